@@ -1,0 +1,85 @@
+// Package patch encodes a file as its difference from a base file. It is tuned
+// for line-oriented text such as apt's indexes and is correct for any bytes.
+//
+// A patch is one format version byte followed by a zstd stream of instructions:
+//
+//	insert: uvarint(length<<1)    the literal bytes
+//	copy:   uvarint(length<<1|1)  varint(base offset - end of the previous copy)
+//
+// A length is never zero. Neither direction holds a file in memory.
+package patch
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+const (
+	formatVersion = 1
+	copyFlag      = 1
+	// windowSize is the zstd window. It bounds the memory that Apply needs.
+	windowSize = 2 << 20
+	bufferSize = 64 << 10
+)
+
+// ErrMalformed reports a patch that violates the format or does not fit its base or target size.
+var ErrMalformed = errors.New("malformed patch")
+
+// Apply writes the targetSize bytes that patch describes to w. It never writes
+// more than targetSize bytes. The caller verifies the hash of the output.
+func Apply(w io.Writer, base *io.SectionReader, patch io.Reader, targetSize int64) error {
+	var version [1]byte
+	if _, err := io.ReadFull(patch, version[:]); err != nil {
+		return fmt.Errorf("read patch format version: %w", err)
+	}
+	if version[0] != formatVersion {
+		return fmt.Errorf("%w: format version: expected %d, actual %d", ErrMalformed, formatVersion, version[0])
+	}
+	decompressor, err := zstd.NewReader(patch, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true),
+		zstd.WithDecoderMaxWindow(windowSize), zstd.WithDecoderMaxMemory(windowSize))
+	if err != nil {
+		return fmt.Errorf("create patch decompressor: %w", err)
+	}
+	defer decompressor.Close()
+	instructions := bufio.NewReader(decompressor)
+	// The wrapper hides any ReadFrom method of w, which would bypass the buffer.
+	output := bufio.NewWriterSize(struct{ io.Writer }{w}, bufferSize)
+
+	var copyEnd int64
+	for targetOffset := int64(0); targetOffset < targetSize; {
+		header, err := binary.ReadUvarint(instructions)
+		if err != nil {
+			return fmt.Errorf("read instruction at target offset %d: %w", targetOffset, err)
+		}
+		length := int64(header >> 1)
+		if length == 0 || length > targetSize-targetOffset {
+			return fmt.Errorf("%w: length %d at offset %d of a %d-byte target", ErrMalformed, length, targetOffset, targetSize)
+		}
+		var source io.Reader = instructions
+		if header&copyFlag != 0 {
+			distance, err := binary.ReadVarint(instructions)
+			if err != nil {
+				return fmt.Errorf("read copy distance at target offset %d: %w", targetOffset, err)
+			}
+			if distance < -copyEnd || distance > base.Size()-copyEnd-length {
+				return fmt.Errorf("%w: copy of %d bytes at distance %d from offset %d exceeds the %d-byte base",
+					ErrMalformed, length, distance, copyEnd, base.Size())
+			}
+			source = io.NewSectionReader(base, copyEnd+distance, length)
+			copyEnd += distance + length
+		}
+		if _, err := io.CopyN(output, source, length); err != nil {
+			return fmt.Errorf("write %d bytes at target offset %d: %w", length, targetOffset, err)
+		}
+		targetOffset += length
+	}
+	if _, err := instructions.ReadByte(); err != io.EOF {
+		return errors.Join(fmt.Errorf("%w: no end of stream after the %d-byte target", ErrMalformed, targetSize), err)
+	}
+	return output.Flush()
+}
