@@ -1,0 +1,79 @@
+// Package cli implements the pkgswarm command line, one file per command or
+// group of related commands.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Exit codes.
+const (
+	exitSuccess     = 0
+	exitFailure     = 1
+	exitInterrupted = 130
+)
+
+// NewRootCommand returns the pkgswarm command with all subcommands.
+func NewRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:     "pkgswarm",
+		Short:   "Distribute a Debian archive peer to peer, for unmodified apt",
+		Version: getVersion(),
+	}
+	addCommandGroup(root, "Peer commands:",
+		newStatusCommand(),
+	)
+	addCommandGroup(root, "Archive commands:") // init, origin, publish
+
+	addCommandGroup(root, "Tracker commands:") // tracker
+
+	addCommandGroup(root, "Demonstration:") // demo
+	return root
+}
+
+// Execute runs root with the process's arguments and returns the exit code.
+// The first SIGINT or SIGTERM cancels the command's context; a second one ends the process.
+func Execute(root *cobra.Command) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+
+	root.SilenceErrors = true
+	root.SilenceUsage = true
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w (see '%s --help')", err, command.CommandPath())
+	})
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	if ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(ctx))) {
+		root.PrintErrf("%s: interrupted\n", command.CommandPath())
+		return exitInterrupted
+	}
+	root.PrintErrf("%s: %v\n", command.CommandPath(), err)
+	return exitFailure
+}
+
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+func getVersion() string {
+	if buildInfo, ok := debug.ReadBuildInfo(); ok {
+		return buildInfo.Main.Version
+	}
+	return "unknown"
+}
