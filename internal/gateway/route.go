@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+	"time"
+)
+
+const (
+	adminPrefix = "/-/"
+	// redirectQuery marks a request that has been redirected once.
+	redirectQuery = "pipelined"
+)
+
+// route is the way that a request is answered.
+type route int
+
+const (
+	// routeRefusal is for requests with a body or a method other than GET and HEAD.
+	routeRefusal route = iota
+	routeAdmin
+	// routeRedirect is for apt's first package. apt sends its other requests only
+	// after one complete response, so an immediate redirect to the same path reveals
+	// the download list without waiting for a file (journal/apt-pipelining.md).
+	routeRedirect
+	// routeReleaseFile opens the file in response order, so that the generations
+	// that a connection sees never go backward.
+	routeReleaseFile
+	// routeFile opens the file as soon as the request arrives.
+	routeFile
+)
+
+// routeRequest classifies the request at requestIndex of its connection.
+func routeRequest(request *http.Request, requestIndex int) route {
+	archivePath := getArchivePath(request)
+	switch name := path.Base(archivePath); {
+	case request.Method != http.MethodGet && request.Method != http.MethodHead, request.ContentLength != 0:
+		return routeRefusal
+	case archivePath == "", strings.HasPrefix(request.URL.Path, adminPrefix):
+		return routeAdmin
+	case name == "InRelease", name == "Release", name == "Release.gpg":
+		return routeReleaseFile
+	case requestIndex == 0 && path.Ext(name) == ".deb" && request.URL.RawQuery == "" && strings.Contains(request.UserAgent(), "APT-HTTP"):
+		return routeRedirect
+	default:
+		return routeFile
+	}
+}
+
+// getArchivePath returns the request's path relative to the archive root. It never contains "..".
+func getArchivePath(request *http.Request) string {
+	return path.Clean("/" + request.URL.Path)[1:]
+}
+
+func (g *gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	connection := request.Context().Value(connectionContextKey{}).(*readAheadConn)
+	connection.handleNextRequest(func(queued queuedRequest) {
+		_ = connection.SetWriteDeadline(time.Now().Add(g.StallTimeout)) // On a closed socket the write fails too.
+		switch queued.route {
+		case routeRefusal:
+			writer.Header().Set("Allow", "GET, HEAD")
+			writer.Header().Set("Connection", "close")
+			writer.WriteHeader(http.StatusMethodNotAllowed)
+			// Keep net/http from waiting for the request's body.
+			_ = connection.SetReadDeadline(time.Now())
+		case routeAdmin:
+			g.Admin.ServeHTTP(writer, request)
+		case routeRedirect:
+			location := url.URL{Path: "/" + getArchivePath(request), RawQuery: redirectQuery}
+			writer.Header().Set("Location", location.String())
+			writer.WriteHeader(http.StatusFound)
+		case routeReleaseFile:
+			// Two versions can have the same modification time, so If-Range cannot tell them apart.
+			request.Header.Del("Range")
+			g.serveFile(connection, writer, request, nil)
+		case routeFile:
+			g.serveFile(connection, writer, request, queued.opening)
+		}
+	})
+}
