@@ -1,0 +1,200 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"pkgswarm/internal/index"
+)
+
+// entry is the state that all Files of one content share.
+// The lock order is prefix.mutex, pathMutex, Store.mutex, mutex.
+type entry struct {
+	// Immutable.
+	store *Store
+	blob  index.Blob // with key zero
+
+	// Guarded by Store.mutex.
+	referenceCount int
+	keys           []index.BlobKey
+
+	prefix prefixHasher
+
+	// pathMutex is held for reading during I/O on the data file, and for writing
+	// to rename, replace or delete it.
+	pathMutex sync.RWMutex
+	isRenamed bool // the data file is in the blob directory
+	epoch     int  // number of times that the data file was deleted or replaced
+
+	isComplete    atomic.Bool
+	hasRecord     atomic.Bool
+	reservedBytes atomic.Int64 // share of Store.reservedBytes
+
+	// mutex guards the fields below. It is never held during I/O.
+	mutex          sync.Mutex
+	pieces         bitset.BitSet // unused while complete
+	pieceHashes    []byte
+	writtenEnd     int64 // end offset of the last stored piece
+	unwrittenBytes int64 // share of Store.unwrittenBytes
+	needsScan      bool  // a resumed file awaits its piece hash list
+	isVerified     bool  // the whole data file matched blob.SHA256 when it was written
+	isWithdrawn    bool
+	changed        chan struct{} // closed at the next change; nil without waiters
+}
+
+// formatPath returns the path of the data file. The caller holds pathMutex.
+func (e *entry) formatPath() string {
+	if e.isRenamed {
+		return e.store.disk.formatBlobPath(e.blob.SHA256)
+	}
+	return e.store.disk.formatPartialPath(e.blob.SHA256)
+}
+
+func (e *entry) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("blob %s: %w", e.blob.SHA256, err)
+}
+
+func (e *entry) buildRecord() record {
+	e.store.mutex.Lock()
+	defer e.store.mutex.Unlock()
+	return record{blob: e.blob, keys: slices.Clone(e.keys)}
+}
+
+func (e *entry) checkWithdrawn() error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isWithdrawn {
+		return ErrWithdrawn
+	}
+	return nil
+}
+
+func (e *entry) checkPieceIndex(pieceIndex int) error {
+	if pieceCount := e.blob.PieceCount(); pieceIndex < 0 || pieceIndex >= pieceCount {
+		return fmt.Errorf("piece index %d is out of range for %d pieces", pieceIndex, pieceCount)
+	}
+	return nil
+}
+
+func (e *entry) hasPiece(pieceIndex int) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.checkPieceIndex(pieceIndex) == nil && (e.isComplete.Load() || e.pieces.Test(uint(pieceIndex)))
+}
+
+// changeState runs change under mutex and wakes the waiters.
+func (e *entry) changeState(change func()) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	change()
+	if e.changed != nil {
+		close(e.changed)
+		e.changed = nil
+	}
+}
+
+// waitUntil blocks until isSatisfied returns true.
+func (e *entry) waitUntil(ctx context.Context, isSatisfied func() bool) error {
+	for !isSatisfied() {
+		e.mutex.Lock()
+		if e.changed == nil {
+			e.changed = make(chan struct{})
+		}
+		changed := e.changed
+		e.mutex.Unlock()
+		if err := e.checkWithdrawn(); err != nil || isSatisfied() {
+			return e.wrapError(err)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-e.store.lifetime.Done():
+			return ErrClosed
+		}
+	}
+	return nil
+}
+
+// markPiece records a stored piece. The caller holds mutex.
+func (e *entry) markPiece(pieceIndex int) {
+	if !e.pieces.Test(uint(pieceIndex)) {
+		offset, length := e.blob.PieceRange(pieceIndex)
+		e.pieces.Set(uint(pieceIndex))
+		e.writtenEnd = max(e.writtenEnd, offset+int64(length))
+		e.setUnwrittenBytes(e.unwrittenBytes - int64(length))
+	}
+}
+
+// setUnwrittenBytes updates the entry's and the store's count. The caller holds mutex.
+func (e *entry) setUnwrittenBytes(byteCount int64) {
+	e.store.unwrittenBytes.Add(byteCount - e.unwrittenBytes)
+	e.unwrittenBytes = byteCount
+}
+
+func (e *entry) releaseReservation() { e.store.reservedBytes.Add(-e.reservedBytes.Swap(0)) }
+
+// accessData runs access on the data file. If access reports lost or damaged
+// data, accessData deletes the file and returns an error wrapping ErrCorrupt.
+func (e *entry) accessData(access func(path string) error) error {
+	e.pathMutex.RLock()
+	epoch := e.epoch
+	err := e.checkWithdrawn()
+	if e.store.lifetime.Err() != nil {
+		err = ErrClosed
+	}
+	if err == nil {
+		err = access(e.formatPath())
+	}
+	e.pathMutex.RUnlock()
+	if err == nil || !isDataLoss(err) {
+		return err
+	}
+	e.store.options.Logger.Warn("deleting corrupt data", "sha256", e.blob.SHA256, "cause", err)
+	// The cause is not wrapped: index.ErrHashMismatch would blame the sender of a piece.
+	return errors.Join(fmt.Errorf("%w: %v", ErrCorrupt, err), e.discardData(epoch))
+}
+
+// discardData deletes all pieces, unless the data file of epoch is already gone.
+// A record stays until the last release, and keeps the space reserved.
+func (e *entry) discardData(epoch int) error {
+	e.pathMutex.Lock()
+	if e.epoch != epoch {
+		e.pathMutex.Unlock()
+		return nil
+	}
+	err := e.store.disk.removeContent(e.formatPath())
+	wasComplete := e.isComplete.Load()
+	e.epoch++
+	e.isRenamed = false
+	e.changeState(func() {
+		e.isComplete.Store(false)
+		e.pieces.ClearAll()
+		e.writtenEnd, e.needsScan, e.isVerified = 0, false, false
+		e.setUnwrittenBytes(e.blob.Size)
+	})
+	e.pathMutex.Unlock()
+	if wasComplete {
+		e.store.notifyRemoved(e.buildRecord())
+		err = errors.Join(err, e.store.disk.syncBlobDirectory())
+	}
+	return err
+}
+
+// withdraw deletes the data and fails every later operation.
+func (e *entry) withdraw() error {
+	e.pathMutex.Lock()
+	e.changeState(func() { e.isWithdrawn = true })
+	epoch := e.epoch
+	e.pathMutex.Unlock()
+	return e.discardData(epoch)
+}

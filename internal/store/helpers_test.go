@@ -1,0 +1,121 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"pkgswarm/internal/index"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// testBlob is a blob with its content.
+type testBlob struct {
+	index.Blob
+	content     []byte
+	pieceHashes []byte
+}
+
+// generateBlob returns pseudo-random content that depends on key and size.
+func generateBlob(key index.BlobKey, size int) testBlob {
+	var seed [32]byte
+	copy(seed[:], encodeKey(key))
+	content := make([]byte, size)
+	rand.NewChaCha8(seed).Read(content)
+	blob, pieceHashes, _ := index.HashBlob(bytes.NewReader(content), int64(size))
+	return testBlob{replaceKey(blob, key), content, pieceHashes}
+}
+
+func (b testBlob) getPiece(pieceIndex int) []byte {
+	offset, length := b.PieceRange(pieceIndex)
+	return b.content[offset:][:length]
+}
+
+// writePieces writes the first pieceCount pieces.
+func (b testBlob) writePieces(file *File, pieceCount int) error {
+	err := file.SetPieceHashes(b.pieceHashes)
+	for pieceIndex := 0; pieceIndex < pieceCount && err == nil; pieceIndex++ {
+		err = file.WritePiece(pieceIndex, b.getPiece(pieceIndex))
+	}
+	return err
+}
+
+// downloadBlob stores blob as a peer does.
+func downloadBlob(s *Store, blob testBlob) error {
+	file, err := s.Acquire(blob.Blob)
+	if err != nil {
+		return err
+	}
+	defer file.Release()
+	if err := blob.writePieces(file, blob.PieceCount()); err != nil {
+		return err
+	}
+	return file.Commit()
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatalf("expected no error, actual %v", err)
+	}
+}
+
+func requireError(t testing.TB, actual, expected error) {
+	t.Helper()
+	if !errors.Is(actual, expected) {
+		t.Fatalf("expected error %v, actual %v", expected, actual)
+	}
+}
+
+func requireEqual[T comparable](t testing.TB, name string, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s: expected %v, actual %v", name, expected, actual)
+	}
+}
+
+func openStore(t testing.TB, directory string, options Options) *Store {
+	t.Helper()
+	options.Logger = slog.New(slog.DiscardHandler)
+	s, err := Open(directory, options)
+	requireNoError(t, err)
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+func acquireFile(t testing.TB, s *Store, blob testBlob) *File {
+	t.Helper()
+	file, err := s.Acquire(blob.Blob)
+	requireNoError(t, err)
+	return file
+}
+
+// requireStored checks that blob is complete under its key and has the right content.
+func requireStored(t testing.TB, s *Store, blob testBlob) {
+	t.Helper()
+	actualBlob, isComplete := s.LookupComplete(blob.Key)
+	file, isAcquired := s.AcquireKey(blob.Key)
+	if !isComplete || !isAcquired || actualBlob != blob.Blob || !s.IsComplete(blob.SHA256) {
+		t.Fatalf("key %d: expected complete blob %v, actual %v, complete %t, acquired %t", blob.Key, blob.Blob, actualBlob, isComplete, isAcquired)
+	}
+	defer file.Release()
+	content, err := io.ReadAll(file.NewReader())
+	requireNoError(t, err)
+	requireEqual(t, "content matches", bytes.Equal(content, blob.content), true)
+}
+
+func waitUntil(t testing.TB, description string, isSatisfied func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !isSatisfied(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
+	}
+}
