@@ -36,7 +36,7 @@ func (s *Size) Set(text string) error {
 
 // String returns the exact size with the largest unit that divides it.
 func (s Size) String() string {
-	for _, unit := range []string{"TiB", "TB", "GiB", "GB", "MiB", "MB", "KiB", "kB"} {
+	for _, unit := range []string{"TiB", "TB", "GiB", "GB", "MiB", "MB", "KiB", "kB", "B"} {
 		if unitSize, _ := humanize.ParseBytes("1" + unit); s > 0 && uint64(s)%unitSize == 0 {
 			return strconv.FormatUint(uint64(s)/unitSize, 10) + unit
 		}
