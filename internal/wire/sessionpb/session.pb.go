@@ -23,8 +23,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Message is the only frame type. Its fields are applied in the order of their
-// numbers. Key lists are sorted, and each element is the difference from the
+// Message carries everything except pieces. Fields 1 to 9 are applied in that
+// order. Key lists are sorted, and each element is the difference from the
 // previous key.
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -39,22 +39,21 @@ type Message struct {
 	// Answers to the receiver's offers, in the order of the offers.
 	Answers []*Answer `protobuf:"bytes,5,rep,name=answers,proto3" json:"answers,omitempty"`
 	Offers  []*Offer  `protobuf:"bytes,6,rep,name=offers,proto3" json:"offers,omitempty"`
-	// Accepted pieces that the sender cannot deliver.
-	Rejections []*PieceList `protobuf:"bytes,7,rep,name=rejections,proto3" json:"rejections,omitempty"`
 	// Blobs that the sender asks the receiver to relay.
-	RelayKeys []uint64 `protobuf:"varint,8,rep,packed,name=relay_keys,json=relayKeys,proto3" json:"relay_keys,omitempty"`
+	RelayKeys []uint64 `protobuf:"varint,7,rep,packed,name=relay_keys,json=relayKeys,proto3" json:"relay_keys,omitempty"`
 	// The sender's measured uplink in KiB per second, or zero if unchanged.
-	UploadRate uint32 `protobuf:"varint,9,opt,name=upload_rate,json=uploadRate,proto3" json:"upload_rate,omitempty"`
-	Piece      *Piece `protobuf:"bytes,10,opt,name=piece,proto3" json:"piece,omitempty"`
+	UploadRate uint32 `protobuf:"varint,8,opt,name=upload_rate,json=uploadRate,proto3" json:"upload_rate,omitempty"`
+	// The sender's predicted total wait for all its downloads, in units of 100 ms, or zero if unchanged.
+	Urgency uint32 `protobuf:"varint,9,opt,name=urgency,proto3" json:"urgency,omitempty"`
 	// The version of the sender's signed state.
-	StateVersion []byte `protobuf:"bytes,11,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	StateVersion []byte `protobuf:"bytes,10,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	// A signed state newer than the receiver's last state_version.
-	State []byte `protobuf:"bytes,12,opt,name=state,proto3" json:"state,omitempty"`
+	State []byte `protobuf:"bytes,11,opt,name=state,proto3" json:"state,omitempty"`
 	// The port on which the sender accepts sessions, or zero if unchanged.
-	ListenPort uint32 `protobuf:"varint,13,opt,name=listen_port,json=listenPort,proto3" json:"listen_port,omitempty"`
+	ListenPort uint32 `protobuf:"varint,12,opt,name=listen_port,json=listenPort,proto3" json:"listen_port,omitempty"`
 	// Asks for contacts (peer exchange).
-	ContactRequest bool       `protobuf:"varint,14,opt,name=contact_request,json=contactRequest,proto3" json:"contact_request,omitempty"`
-	Contacts       []*Contact `protobuf:"bytes,15,rep,name=contacts,proto3" json:"contacts,omitempty"`
+	ContactRequest bool       `protobuf:"varint,13,opt,name=contact_request,json=contactRequest,proto3" json:"contact_request,omitempty"`
+	Contacts       []*Contact `protobuf:"bytes,14,rep,name=contacts,proto3" json:"contacts,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -131,13 +130,6 @@ func (x *Message) GetOffers() []*Offer {
 	return nil
 }
 
-func (x *Message) GetRejections() []*PieceList {
-	if x != nil {
-		return x.Rejections
-	}
-	return nil
-}
-
 func (x *Message) GetRelayKeys() []uint64 {
 	if x != nil {
 		return x.RelayKeys
@@ -152,11 +144,11 @@ func (x *Message) GetUploadRate() uint32 {
 	return 0
 }
 
-func (x *Message) GetPiece() *Piece {
+func (x *Message) GetUrgency() uint32 {
 	if x != nil {
-		return x.Piece
+		return x.Urgency
 	}
-	return nil
+	return 0
 }
 
 func (x *Message) GetStateVersion() []byte {
@@ -545,67 +537,6 @@ func (x *PieceList) GetIndexes() []int32 {
 	return nil
 }
 
-type Piece struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Key   uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Index -1 stands for the blob's piece hash list.
-	Index         int32  `protobuf:"zigzag32,2,opt,name=index,proto3" json:"index,omitempty"`
-	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Piece) Reset() {
-	*x = Piece{}
-	mi := &file_sessionpb_session_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Piece) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Piece) ProtoMessage() {}
-
-func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_sessionpb_session_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Piece.ProtoReflect.Descriptor instead.
-func (*Piece) Descriptor() ([]byte, []int) {
-	return file_sessionpb_session_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Piece) GetKey() uint64 {
-	if x != nil {
-		return x.Key
-	}
-	return 0
-}
-
-func (x *Piece) GetIndex() int32 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *Piece) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
 type Contact struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -617,7 +548,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_sessionpb_session_proto_msgTypes[8]
+	mi := &file_sessionpb_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +560,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_sessionpb_session_proto_msgTypes[8]
+	mi := &file_sessionpb_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +573,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_sessionpb_session_proto_rawDescGZIP(), []int{8}
+	return file_sessionpb_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Contact) GetId() uint64 {
@@ -663,29 +594,26 @@ var File_sessionpb_session_proto protoreflect.FileDescriptor
 
 const file_sessionpb_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\x89\x05\n" +
+	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\xb7\x04\n" +
 	"\aMessage\x12+\n" +
 	"\x11unsubscribed_keys\x18\x01 \x03(\x04R\x10unsubscribedKeys\x12'\n" +
 	"\x0fsubscribed_keys\x18\x02 \x03(\x04R\x0esubscribedKeys\x126\n" +
 	"\bprogress\x18\x03 \x03(\v2\x1a.pkgswarm.session.ProgressR\bprogress\x12#\n" +
 	"\rreceipt_count\x18\x04 \x01(\rR\freceiptCount\x122\n" +
 	"\aanswers\x18\x05 \x03(\v2\x18.pkgswarm.session.AnswerR\aanswers\x12/\n" +
-	"\x06offers\x18\x06 \x03(\v2\x17.pkgswarm.session.OfferR\x06offers\x12;\n" +
+	"\x06offers\x18\x06 \x03(\v2\x17.pkgswarm.session.OfferR\x06offers\x12\x1d\n" +
 	"\n" +
-	"rejections\x18\a \x03(\v2\x1b.pkgswarm.session.PieceListR\n" +
-	"rejections\x12\x1d\n" +
-	"\n" +
-	"relay_keys\x18\b \x03(\x04R\trelayKeys\x12\x1f\n" +
-	"\vupload_rate\x18\t \x01(\rR\n" +
-	"uploadRate\x12-\n" +
-	"\x05piece\x18\n" +
-	" \x01(\v2\x17.pkgswarm.session.PieceR\x05piece\x12#\n" +
-	"\rstate_version\x18\v \x01(\fR\fstateVersion\x12\x14\n" +
-	"\x05state\x18\f \x01(\fR\x05state\x12\x1f\n" +
-	"\vlisten_port\x18\r \x01(\rR\n" +
+	"relay_keys\x18\a \x03(\x04R\trelayKeys\x12\x1f\n" +
+	"\vupload_rate\x18\b \x01(\rR\n" +
+	"uploadRate\x12\x18\n" +
+	"\aurgency\x18\t \x01(\rR\aurgency\x12#\n" +
+	"\rstate_version\x18\n" +
+	" \x01(\fR\fstateVersion\x12\x14\n" +
+	"\x05state\x18\v \x01(\fR\x05state\x12\x1f\n" +
+	"\vlisten_port\x18\f \x01(\rR\n" +
 	"listenPort\x12'\n" +
-	"\x0fcontact_request\x18\x0e \x01(\bR\x0econtactRequest\x125\n" +
-	"\bcontacts\x18\x0f \x03(\v2\x19.pkgswarm.session.ContactR\bcontacts\"C\n" +
+	"\x0fcontact_request\x18\r \x01(\bR\x0econtactRequest\x125\n" +
+	"\bcontacts\x18\x0e \x03(\v2\x19.pkgswarm.session.ContactR\bcontacts\"C\n" +
 	"\bPieceSet\x12\x1f\n" +
 	"\vbyte_offset\x18\x01 \x01(\rR\n" +
 	"byteOffset\x12\x16\n" +
@@ -707,11 +635,7 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\x04busy\x18\x03 \x01(\bR\x04busy\"7\n" +
 	"\tPieceList\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x18\n" +
-	"\aindexes\x18\x02 \x03(\x11R\aindexes\"C\n" +
-	"\x05Piece\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x11R\x05index\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"3\n" +
+	"\aindexes\x18\x02 \x03(\x11R\aindexes\"3\n" +
 	"\aContact\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\fR\aaddressB\"Z pkgswarm/internal/wire/sessionpbb\x06proto3"
@@ -728,7 +652,7 @@ func file_sessionpb_session_proto_rawDescGZIP() []byte {
 	return file_sessionpb_session_proto_rawDescData
 }
 
-var file_sessionpb_session_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_sessionpb_session_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_sessionpb_session_proto_goTypes = []any{
 	(*Message)(nil),     // 0: pkgswarm.session.Message
 	(*PieceSet)(nil),    // 1: pkgswarm.session.PieceSet
@@ -737,25 +661,22 @@ var file_sessionpb_session_proto_goTypes = []any{
 	(*OfferedBlob)(nil), // 4: pkgswarm.session.OfferedBlob
 	(*Answer)(nil),      // 5: pkgswarm.session.Answer
 	(*PieceList)(nil),   // 6: pkgswarm.session.PieceList
-	(*Piece)(nil),       // 7: pkgswarm.session.Piece
-	(*Contact)(nil),     // 8: pkgswarm.session.Contact
+	(*Contact)(nil),     // 7: pkgswarm.session.Contact
 }
 var file_sessionpb_session_proto_depIdxs = []int32{
-	2,  // 0: pkgswarm.session.Message.progress:type_name -> pkgswarm.session.Progress
-	5,  // 1: pkgswarm.session.Message.answers:type_name -> pkgswarm.session.Answer
-	3,  // 2: pkgswarm.session.Message.offers:type_name -> pkgswarm.session.Offer
-	6,  // 3: pkgswarm.session.Message.rejections:type_name -> pkgswarm.session.PieceList
-	7,  // 4: pkgswarm.session.Message.piece:type_name -> pkgswarm.session.Piece
-	8,  // 5: pkgswarm.session.Message.contacts:type_name -> pkgswarm.session.Contact
-	1,  // 6: pkgswarm.session.Progress.excluded:type_name -> pkgswarm.session.PieceSet
-	4,  // 7: pkgswarm.session.Offer.blobs:type_name -> pkgswarm.session.OfferedBlob
-	1,  // 8: pkgswarm.session.OfferedBlob.pieces:type_name -> pkgswarm.session.PieceSet
-	6,  // 9: pkgswarm.session.Answer.accepted:type_name -> pkgswarm.session.PieceList
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	2, // 0: pkgswarm.session.Message.progress:type_name -> pkgswarm.session.Progress
+	5, // 1: pkgswarm.session.Message.answers:type_name -> pkgswarm.session.Answer
+	3, // 2: pkgswarm.session.Message.offers:type_name -> pkgswarm.session.Offer
+	7, // 3: pkgswarm.session.Message.contacts:type_name -> pkgswarm.session.Contact
+	1, // 4: pkgswarm.session.Progress.excluded:type_name -> pkgswarm.session.PieceSet
+	4, // 5: pkgswarm.session.Offer.blobs:type_name -> pkgswarm.session.OfferedBlob
+	1, // 6: pkgswarm.session.OfferedBlob.pieces:type_name -> pkgswarm.session.PieceSet
+	6, // 7: pkgswarm.session.Answer.accepted:type_name -> pkgswarm.session.PieceList
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_sessionpb_session_proto_init() }
@@ -769,7 +690,7 @@ func file_sessionpb_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sessionpb_session_proto_rawDesc), len(file_sessionpb_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

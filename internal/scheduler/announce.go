@@ -1,0 +1,155 @@
+package scheduler
+
+import (
+	"time"
+
+	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/index"
+)
+
+const (
+	// holdingAnnounceDelay batches the reports of completed blobs during an upgrade.
+	holdingAnnounceDelay = 2 * time.Second
+	// leaseRenewalInterval is well below the tracker's lease duration.
+	leaseRenewalInterval = 4 * time.Second
+	// Repeated requests back off from minRequestInterval to maxRequestInterval.
+	minRequestInterval = time.Second
+	maxRequestInterval = 4 * time.Second
+	maxSourceCount     = 32
+)
+
+// trackerState is the next announce.
+type trackerState struct {
+	connected bool
+	requests  []discovery.FileRequest
+	// holdings maps each changed key to whether the blob is now stored.
+	holdings   orderedMap[index.BlobKey, bool]
+	announceAt time.Duration
+}
+
+func (t *trackerState) hasPending() bool { return len(t.holdings.keys) > 0 }
+
+// requestState is the tracker's view of one download.
+type requestState struct {
+	sentAt          time.Duration
+	interval        time.Duration
+	answered        bool
+	holderCount     int
+	downloaderCount int
+}
+
+// SetTrackerConnected reports the state of the tracker connection. A new
+// connection has no state, so every request is repeated.
+func (s *Scheduler) SetTrackerConnected(connected bool) {
+	s.tracker = trackerState{connected: connected}
+	for _, d := range s.downloads.values {
+		if d.started && !d.ended {
+			s.requestSources(d, countInitialSources(d), false)
+		}
+	}
+}
+
+// countInitialSources returns the number of sources that d asks for, which grows with its size.
+func countInitialSources(d *download) int {
+	return int(min(int64(tMinSources)+d.remainingBytes/int64(tSourceBytes), maxSourceCount))
+}
+
+func (s *Scheduler) requestSources(d *download, sourceCount int, slow bool) {
+	if !s.tracker.connected {
+		return
+	}
+	d.request.sentAt = s.now
+	d.request.interval = min(max(2*d.request.interval, minRequestInterval), maxRequestInterval)
+	s.tracker.holdings.remove(d.Key)
+	s.tracker.requests = append(s.tracker.requests, discovery.FileRequest{
+		Key: d.Key, Size: d.Size, SourceCount: sourceCount,
+		MirrorMiss: s.now < d.fallback.mirrorRetryAt, Slow: slow, Relay: d.relay.active,
+	})
+}
+
+// maintainRequest renews a lease, or asks for more sources and a supplementary lease for a slow download.
+func (s *Scheduler) maintainRequest(d *download) {
+	switch sinceRequest := s.now - d.request.sentAt; {
+	case d.relay.active:
+	case d.fallback.leaseBytes > 0 || d.fallback.requestCount > 0:
+		if sinceRequest >= leaseRenewalInterval {
+			s.requestSources(d, 0, false)
+		}
+	case sinceRequest >= d.request.interval && s.isSlow(d):
+		s.requestSources(d, min(2*countInitialSources(d), maxSourceCount), true)
+	}
+}
+
+// isSlow reports whether a lack of sources, rather than this node's downlink or
+// the load of the whole swarm, delays d.
+func (s *Scheduler) isSlow(d *download) bool {
+	if int(d.excluded.Count()) == d.pieceCount {
+		return false
+	}
+	if s.now-s.downlink.progressAt > 1500*time.Millisecond {
+		return true
+	}
+	return d.remainingBytes >= largeBlobSize && !s.isPopular(d) && s.now-s.downlink.busyAt > time.Second &&
+		!d.fallback.hasOriginAccess && min(s.predictRemainingTime(d), computeTransferTime(d.remainingBytes, tFloorRate)) > tSlowTime
+}
+
+func (s *Scheduler) announceHolding(key index.BlobKey, isStored bool) {
+	if !s.tracker.connected {
+		return
+	}
+	if !s.tracker.hasPending() {
+		s.tracker.announceAt = s.now + holdingAnnounceDelay
+	}
+	s.tracker.holdings.remove(key)
+	s.tracker.holdings.add(key, isStored)
+}
+
+func (s *Scheduler) flushAnnounce() {
+	t := &s.tracker
+	if len(t.requests) == 0 && (!t.hasPending() || (s.now < t.announceAt && len(s.downloads.values) > s.relayCount)) {
+		return
+	}
+	announce := discovery.Announce{Requests: t.requests, UploadRate: int64(s.uplinks[wideAreaLink].peakRate)}
+	for i, key := range t.holdings.keys {
+		if t.holdings.values[i] {
+			announce.Completed = append(announce.Completed, key)
+		} else {
+			announce.Removed = append(announce.Removed, key)
+		}
+	}
+	if len(t.requests) > 0 {
+		announce.Neighbors = append(announce.Neighbors, s.neighbors.keys...)
+	}
+	*t = trackerState{connected: true}
+	s.Effects.Announce(announce)
+}
+
+// HandleReply applies a message from the tracker.
+func (s *Scheduler) HandleReply(reply discovery.Reply) {
+	s.AddContacts(reply.Contacts)
+	for _, file := range reply.Files {
+		d := s.downloads.get(file.Key)
+		if d == nil || d.ended {
+			continue
+		}
+		d.request.answered = true
+		d.request.holderCount, d.request.downloaderCount = file.HolderCount, file.DownloaderCount
+		if file.LeaseBytes > 0 {
+			d.fallback.leaseBytes = max(d.fallback.leaseBytes, file.LeaseBytes)
+			d.request.interval = 0
+		}
+		if file.OriginAccess {
+			s.grantOriginAccess(d)
+		}
+		s.maintainFallback(d)
+	}
+}
+
+// AddContacts opens sessions with the contacts that are not neighbors yet.
+func (s *Scheduler) AddContacts(contacts []discovery.Contact) {
+	for _, contact := range contacts[:min(len(contacts), maxNeighbors)] {
+		if contact.ID != s.ID && s.neighbors.get(contact.ID) == nil && (contact.Local || len(s.downloads.values) > 0) {
+			s.Effects.Connect(contact)
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package scheduler
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"pkgswarm/internal/wire/sessionpb"
+)
+
+const (
+	maxOffersPerNeighbor = 8
+	maxOfferedBlobs      = 128
+	maxAcceptedPieces    = 512
+	maxCredit            = maxWindow / 4
+	// spareBlobCount blobs are offered beyond the credit, in case the receiver has obtained the first ones elsewhere.
+	spareBlobCount = 3
+)
+
+// pendingOffer is an offer that awaits its answer.
+type pendingOffer struct {
+	credit  int
+	shares  []offerShare
+	sentAt  time.Duration
+	wasIdle bool // the uplink had no queue when the offer was sent
+	expired bool
+}
+
+// offerShare is the part of an offer's credit that one subscription is expected to use.
+type offerShare struct {
+	subscription *subscription
+	size         int
+	// reserved holds the pieces that the origin offers to nobody else meanwhile.
+	reserved *bitset.BitSet
+}
+
+// countOfferableBytes returns an upper bound of the bytes that sub may accept beyond its unanswered offers.
+func (s *Scheduler) countOfferableBytes(sub *subscription) int64 {
+	b := sub.blob
+	var pieceCount int
+	switch {
+	case s.Seed:
+		return min(int64(b.pieceCount-int(b.seed.pieces.Count()))*int64(b.PieceSize()), b.Size)
+	case b.download != nil:
+		pieceCount = int(b.download.stored.DifferenceCardinality(&sub.excluded))
+	default:
+		pieceCount = b.pieceCount - int(sub.excluded.Count())
+	}
+	return min(int64(pieceCount)*int64(b.PieceSize()), b.Size) - int64(sub.offeredBytes)
+}
+
+// computePriority ranks a subscription for upload, in seconds. The longest
+// predicted wait comes first. A blob that few neighbors ask for ranks higher,
+// because few other uploaders can serve it.
+func (s *Scheduler) computePriority(sub *subscription) float64 {
+	if s.Seed {
+		return computeSeedPriority(sub)
+	}
+	urgency := max(sub.urgency.read(s.now), sub.neighbor.urgency.read(s.now))
+	return urgency.Seconds() + tRareBonus/math.Sqrt(float64(sub.blob.subscriberTotal)) + tSmallBonus/float64(max(sub.blob.pieceCount, 1))
+}
+
+// selectReceiver returns the neighbor that gets the next offer, or nil.
+func (s *Scheduler) selectReceiver(class linkClass) *neighbor {
+	var best *neighbor
+	bestPriority := math.Inf(-1)
+	window := s.uplinks[class].window
+	for _, n := range s.neighbors.values {
+		if len(n.offerable) == 0 || n.linkClass() != class || s.now < n.nextOfferAt ||
+			len(n.offers) >= maxOffersPerNeighbor || !n.isResponsive() {
+			continue
+		}
+		// The load term and the noise keep many uploaders from choosing the same receiver.
+		load := float64(len(n.offers))/4 + float64(n.queuedBytes)/window
+		adjustment := tNoise*s.Random.Float64() - tLoad*load
+		n.offerable = slices.DeleteFunc(n.offerable, func(sub *subscription) bool {
+			priority := s.computePriority(sub) + adjustment
+			if priority <= bestPriority {
+				return false
+			}
+			if sub.isOfferable = s.countOfferableBytes(sub) > 0; sub.isOfferable {
+				best, bestPriority = n, priority
+			}
+			return !sub.isOfferable
+		})
+	}
+	return best
+}
+
+// offerPieces sends n an offer for its subscriptions of the highest priority.
+func (s *Scheduler) offerPieces(n *neighbor) {
+	slices.SortStableFunc(n.offerable, func(a, b *subscription) int {
+		return cmp.Compare(s.computePriority(b), s.computePriority(a))
+	})
+	creditLimit := max(int(s.uplinks[n.linkClass()].window/4), int(tMinCredit)<<10)
+	var offer pendingOffer
+	var blobs []*sessionpb.OfferedBlob
+	for _, sub := range n.offerable {
+		size := int(min(s.countOfferableBytes(sub), int64(creditLimit)))
+		if size <= 0 {
+			continue
+		}
+		share := offerShare{subscription: sub, size: min(size, creditLimit-offer.credit)}
+		if len(blobs) == maxOfferedBlobs || len(blobs) == len(offer.shares)+spareBlobCount || (s.Seed && share.size == 0) {
+			break
+		}
+		var pieces *bitset.BitSet
+		if s.Seed {
+			share.reserved = reserveUnseededPieces(sub.blob, share.size)
+			pieces = share.reserved
+		} else if d := sub.blob.download; d != nil {
+			pieces = d.stored.Difference(&sub.excluded)
+		}
+		offered := &sessionpb.OfferedBlob{Key: uint64(sub.blob.Key)}
+		if pieces != nil {
+			firstIndex, _ := pieces.NextSet(0)
+			offered.Pieces = encodePieceSet(pieces, firstIndex)
+		}
+		blobs = append(blobs, offered)
+		if share.size > 0 {
+			sub.offeredBytes += share.size
+			offer.credit += share.size
+			offer.shares = append(offer.shares, share)
+		}
+	}
+	s.sendOffer(n, offer, blobs)
+}
+
+func (s *Scheduler) sendOffer(n *neighbor, offer pendingOffer, blobs []*sessionpb.OfferedBlob) {
+	u := &s.uplinks[n.linkClass()]
+	creditKiB := (offer.credit + 1023) >> 10
+	offer.credit, offer.sentAt = creditKiB<<10, s.now
+	offer.wasIdle = u.inFlightBytes == 0 || u.window <= minWindow
+	u.offeredBytes += offer.credit
+	if offer.wasIdle || n.delayBase.isValid(s.now) {
+		u.probedAt = s.now
+	}
+	n.offers = append(n.offers, offer)
+	message := s.prepareMessage(n)
+	message.Offers = append(message.Offers, &sessionpb.Offer{Credit: uint32(creditKiB), Blobs: blobs, Timestamp: encodeTimestamp(s.now)})
+}
+
+// releaseOffer returns the credit and the reserved pieces of an answered or overdue offer.
+func (s *Scheduler) releaseOffer(n *neighbor, offer *pendingOffer) {
+	if offer.expired {
+		return
+	}
+	offer.expired = true
+	s.uplinks[n.linkClass()].offeredBytes -= offer.credit
+	for _, share := range offer.shares {
+		share.subscription.offeredBytes -= share.size
+		share.subscription.markOfferable()
+		if share.reserved != nil {
+			releaseReservedPieces(share.subscription, share.reserved)
+		}
+	}
+}

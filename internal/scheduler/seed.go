@@ -1,0 +1,81 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+)
+
+// reseedInterval is the time without an upload of a blob after which the origin
+// sends again the pieces that none of the blob's current subscribers has.
+const reseedInterval = 3 * time.Second
+
+// seedState is the origin's record of what it has sent of one blob.
+type seedState struct {
+	// pieces holds the pieces that are sent, reserved by an offer, or held by a subscriber.
+	pieces    bitset.BitSet
+	updatedAt time.Duration
+}
+
+func (state *seedState) record(now time.Duration, pieceIndex int) {
+	state.pieces.Set(uint(pieceIndex))
+	state.updatedAt = now
+}
+
+// computeSeedPriority ranks popular blobs first, because they need the most
+// forwarding, and small blobs before large ones.
+func computeSeedPriority(sub *subscription) float64 {
+	return tSeedPopularity*math.Log2(float64(min(sub.blob.subscriberTotal, 12))) - tSeedSize*math.Log2(float64(sub.blob.pieceCount+1))
+}
+
+// reserveUnseededPieces reserves the first unsent pieces of b that cover size bytes.
+func reserveUnseededPieces(b *blobState, size int) *bitset.BitSet {
+	reserved := &bitset.BitSet{}
+	firstIndex := findFirstClear(&b.seed.pieces)
+	endIndex := min(b.pieceCount, firstIndex&^7+windowPieceCount)
+	for pieceIndex := firstIndex; pieceIndex < endIndex && size > 0; pieceIndex++ {
+		if !b.seed.pieces.Test(uint(pieceIndex)) {
+			reserved.Set(uint(pieceIndex))
+			size -= b.getPieceLength(pieceIndex)
+		}
+	}
+	b.seed.pieces.InPlaceUnion(reserved)
+	return reserved
+}
+
+// releaseReservedPieces makes the reserved pieces that sub lacks available to every subscriber.
+func releaseReservedPieces(sub *subscription, reserved *bitset.BitSet) {
+	sub.blob.seed.pieces.InPlaceDifference(reserved.Difference(&sub.excluded))
+	for _, other := range sub.blob.subscriptions {
+		other.markOfferable()
+	}
+}
+
+// recomputeSeededPieces forgets the pieces that went to subscribers that have left.
+func (s *Scheduler) recomputeSeededPieces(b *blobState) {
+	b.seed = seedState{updatedAt: s.now}
+	for _, sub := range b.subscriptions {
+		if sub.neighbor.isResponsive() {
+			b.seed.pieces.InPlaceUnion(&sub.excluded)
+		}
+		sub.markOfferable()
+	}
+}
+
+func (s *Scheduler) maintainSeeds() {
+	if !s.Seed {
+		return
+	}
+	for _, n := range s.neighbors.values {
+		for _, sub := range n.subscriptions.values {
+			if b := sub.blob; s.now-b.seed.updatedAt > reseedInterval && sub.offeredBytes == 0 && s.countOfferableBytes(sub) <= 0 {
+				s.recomputeSeededPieces(b)
+			}
+		}
+		// An empty offer reveals a subscriber that was paused while it held the only copy of a piece.
+		if len(n.subscriptions.values) > 0 && len(n.offers) == 0 && s.now-n.lastMessageAt > reseedInterval/2 {
+			s.sendOffer(n, pendingOffer{}, nil)
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package scheduler
+
+import (
+	"os"
+	"strconv"
+	"time"
+)
+
+func readTuning(name string, value float64) float64 {
+	if parsed, err := strconv.ParseFloat(os.Getenv("PKGSWARM_TUNE_"+name), 64); err == nil {
+		return parsed
+	}
+	return value
+}
+
+func readTuningDuration(name string, seconds float64) time.Duration {
+	return time.Duration(readTuning(name, seconds) * float64(time.Second))
+}
+
+// Parameters under measurement.
+var (
+	tAging          = readTuning("AGING", 0.7)
+	tCommit         = readTuning("COMMIT", 1.25)
+	tTargetDelay    = readTuningDuration("TARGET", 0.03)
+	tDecrease       = readTuning("DECREASE", 0.1)
+	tIncrease       = readTuning("INCREASE", 0.6)
+	tRareBonus      = readTuning("RARE", 8)
+	tSmallBonus     = readTuning("SMALL", 1)
+	tNoise          = readTuning("NOISE", 2)
+	tLoad           = readTuning("LOAD", 2)
+	tMinCredit      = readTuning("CREDIT", 32)
+	tSeedPopularity = readTuning("SEEDPOP", 6)
+	tSeedSize       = readTuning("SEEDSIZE", 2)
+	tPriorRate      = readTuning("PRIOR", 1e6)
+	tFloorRate      = readTuning("FLOOR", 4e5)
+	tNominalRate    = readTuning("NOMINAL", 2e6)
+	tShortBonus     = readTuningDuration("SHORT", 15)
+	tBacklog        = readTuning("BACKLOG", 0.5)
+	tMaxRecruits    = readTuning("RECRUITS", 4)
+	tRecruitBytes   = readTuning("RECRUITBYTES", 3e6)
+	tPopular        = readTuning("POPULAR", 24)
+	tMinSources     = readTuning("MINSOURCES", 3)
+	tSourceBytes    = readTuning("SOURCEBYTES", 256e3)
+	tSlowTime       = readTuningDuration("SLOW", 10)
+)
