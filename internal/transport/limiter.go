@@ -1,0 +1,66 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+)
+
+// ipv6NetworkBits is the prefix length of one IPv6 LAN, in which a host can choose any address.
+const ipv6NetworkBits = 64
+
+var errConnectionLimit = errors.New("connection limit reached")
+
+// sourceLimiter bounds a count in total and for each source network.
+type sourceLimiter struct {
+	totalLimit  int
+	sourceLimit int
+
+	mu           sync.Mutex
+	totalCount   int
+	sourceCounts map[netip.Prefix]int
+}
+
+func newSourceLimiter(totalLimit, sourceLimit int) *sourceLimiter {
+	return &sourceLimiter{totalLimit: totalLimit, sourceLimit: sourceLimit, sourceCounts: make(map[netip.Prefix]int)}
+}
+
+// acquireSlot counts one use by source until the idempotent result is called.
+// Loopback sources are subject to the total limit only.
+func (l *sourceLimiter) acquireSlot(source netip.Addr) (release func(), err error) {
+	network, _ := source.Prefix(min(source.BitLen(), ipv6NetworkBits))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.totalCount >= l.totalLimit {
+		return nil, fmt.Errorf("%w: %d in total", errConnectionLimit, l.totalLimit)
+	}
+	if l.sourceCounts[network] >= l.sourceLimit && !source.IsLoopback() {
+		return nil, fmt.Errorf("%w: %d from %s", errConnectionLimit, l.sourceLimit, network)
+	}
+	l.totalCount++
+	l.sourceCounts[network]++
+	return sync.OnceFunc(func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.totalCount--
+		if l.sourceCounts[network]--; l.sourceCounts[network] == 0 {
+			delete(l.sourceCounts, network)
+		}
+	}), nil
+}
+
+// admitConnection calls openConnection if source is within the limits, and counts the connection until it is closed.
+func (l *sourceLimiter) admitConnection(source netip.Addr, openConnection func() (*Conn, error)) (*Conn, error) {
+	release, err := l.acquireSlot(source)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := openConnection()
+	if err != nil {
+		release()
+		return nil, err
+	}
+	conn.onClose = release
+	return conn, nil
+}

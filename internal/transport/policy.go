@@ -1,0 +1,96 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+)
+
+// ErrForbiddenAddress reports an address that the address policy excludes.
+var ErrForbiddenAddress = errors.New("address is forbidden")
+
+// minimumPeerPort excludes the ports of system services from dialing.
+const minimumPeerPort = 1024
+
+// Scope is the extent of the network in which an address identifies one host.
+type Scope int
+
+// The scopes, from narrowest to widest.
+const (
+	// ScopeInvalid is never dialed: unspecified, link-local, multicast, broadcast and reserved addresses.
+	ScopeInvalid Scope = iota
+	ScopeLoopback
+	// ScopePrivate covers RFC 1918, carrier-grade NAT and IPv6 unique local addresses.
+	ScopePrivate
+	ScopePublic
+)
+
+var (
+	carrierGradeNATPrefix = netip.MustParsePrefix("100.64.0.0/10")
+	// reservedPrefixes are not routable, or embed an IPv4 address of any scope.
+	reservedPrefixes = []netip.Prefix{
+		netip.MustParsePrefix("0.0.0.0/8"),
+		netip.MustParsePrefix("240.0.0.0/4"),
+		netip.MustParsePrefix("::/8"), // Includes IPv4-compatible and NAT64 addresses.
+		netip.MustParsePrefix("2002::/16"),
+		netip.MustParsePrefix("fec0::/10"),
+	}
+)
+
+// ClassifyAddress returns the scope of address. An IPv4-mapped address has the scope of its IPv4 form.
+func ClassifyAddress(address netip.Addr) Scope {
+	address = address.Unmap()
+	switch {
+	case address.IsLoopback():
+		return ScopeLoopback
+	case !address.IsGlobalUnicast(), address.Zone() != "", containsAddress(reservedPrefixes, address):
+		return ScopeInvalid
+	case address.IsPrivate(), carrierGradeNATPrefix.Contains(address):
+		return ScopePrivate
+	default:
+		return ScopePublic
+	}
+}
+
+func containsAddress(prefixes []netip.Prefix, address netip.Addr) bool {
+	return slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(address) })
+}
+
+// addressPolicy decides which addresses a peer dials. Its fields come from the
+// local host and the signed roster, so no tracker or peer message can widen it.
+type addressPolicy struct {
+	// listenScope is the scope of the listening address; ScopeInvalid for a wildcard.
+	listenScope Scope
+	// trackerScope is the scope of the tracker address that was connected last.
+	trackerScope Scope
+	// localNetworks are the subnets of the host's interfaces.
+	localNetworks []netip.Prefix
+	// lanOnly excludes everything outside localNetworks.
+	lanOnly bool
+}
+
+// checkTarget returns an error wrapping ErrForbiddenAddress unless target may be dialed.
+func (p addressPolicy) checkTarget(target netip.AddrPort) error {
+	if target.Port() < minimumPeerPort || !p.allowsAddress(target.Addr().Unmap()) {
+		return fmt.Errorf("dial %s: %w", target, ErrForbiddenAddress)
+	}
+	return nil
+}
+
+func (p addressPolicy) allowsAddress(address netip.Addr) bool {
+	scope := ClassifyAddress(address)
+	switch {
+	case scope == ScopeLoopback:
+		return p.listenScope == ScopeLoopback || p.trackerScope == ScopeLoopback
+	case scope == ScopeInvalid, p.listenScope == ScopeLoopback:
+		return false
+	case containsAddress(p.localNetworks, address):
+		return true
+	case p.lanOnly:
+		return false
+	default:
+		// A tracker at a private address means that the swarm runs on a routed private network.
+		return scope == ScopePublic || p.trackerScope == ScopePrivate
+	}
+}
