@@ -10,15 +10,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/config"
+	"pkgswarm/internal/monitoring"
 	"pkgswarm/internal/service"
 )
 
 // configureDaemon makes command run a daemon. It adds --state-directory,
-// --config and the logging flags. Every flag of command, including those added
+// --config, and the logging and monitoring flags. Every flag of command, even one added
 // later, is also a key of the configuration file. The daemon counts as ready and
 // healthy while it answers the status method on its control socket.
 func configureDaemon(command *cobra.Command, stateDirectory *string, run func(context.Context, *slog.Logger) error) {
-	var configPath string
+	var configPath, metricsAddress string
+	var withProfiles bool
 	var logLevel slog.Level
 	logFormat := "text"
 	flags := command.Flags()
@@ -26,6 +28,8 @@ func configureDaemon(command *cobra.Command, stateDirectory *string, run func(co
 	flags.StringVar(&configPath, config.FileFlag, "", "TOML `FILE` whose keys are flag names; FILE.d/*.toml and then flags override it")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
 	flags.Var(config.NewEnum(&logFormat, "text", "json"), "log-format", "format of the log on standard error")
+	flags.StringVar(&metricsAddress, "metrics-listen", "", "`HOST:PORT` for the status page, /-/metrics and /-/healthz, without authentication")
+	flags.BoolVar(&withProfiles, "pprof", false, "serve Go profiles under /debug/pprof/ on --metrics-listen")
 	requireFlags(command, stateDirectoryFlag)
 
 	command.Args = cobra.NoArgs
@@ -37,30 +41,32 @@ func configureDaemon(command *cobra.Command, stateDirectory *string, run func(co
 		return config.ApplyFile(flags, configPath)
 	}
 	command.RunE = func(*cobra.Command, []string) error {
+		if withProfiles && metricsAddress == "" {
+			return errors.New("--pprof requires --metrics-listen")
+		}
 		logger := newLogger(command.ErrOrStderr(), logFormat, logLevel)
 		slog.SetDefault(logger)
-		err := runDaemon(command.Context(), *stateDirectory, logger, run)
-		if cause := context.Cause(command.Context()); cause != nil && (errors.Is(err, context.Canceled) || errors.Is(err, cause)) {
-			return nil
-		}
-		return err
-	}
-}
 
-func runDaemon(ctx context.Context, stateDirectory string, logger *slog.Logger, run func(context.Context, *slog.Logger) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		defer cancel()
-		return run(ctx, logger)
-	})
-	group.Go(func() error {
-		return service.NotifySystemd(ctx, logger, func(ctx context.Context) error {
-			_, err := fetchStatus(ctx, stateDirectory)
-			return err
+		ctx, cancel := context.WithCancel(command.Context())
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error {
+			defer cancel()
+			return run(ctx, logger)
 		})
-	})
-	return group.Wait()
+		group.Go(func() error {
+			return service.NotifySystemd(ctx, logger, func(ctx context.Context) error {
+				_, err := monitoring.FetchStatus(ctx, *stateDirectory)
+				return err
+			})
+		})
+		if metricsAddress != "" {
+			group.Go(func() error { return monitoring.Serve(ctx, metricsAddress, *stateDirectory, withProfiles) })
+		}
+		if err := group.Wait(); !isInterruption(command.Context(), err) {
+			return err
+		}
+		return nil
+	}
 }
 
 func newLogger(output io.Writer, format string, level slog.Level) *slog.Logger {

@@ -55,12 +55,17 @@ func Execute(root *cobra.Command) int {
 	if err == nil {
 		return exitSuccess
 	}
-	if ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(ctx))) {
+	if isInterruption(ctx, err) {
 		root.PrintErrf("%s: interrupted\n", command.CommandPath())
 		return exitInterrupted
 	}
 	root.PrintErrf("%s: %v\n", command.CommandPath(), err)
 	return exitFailure
+}
+
+// isInterruption reports whether err results from the cancellation of ctx.
+func isInterruption(ctx context.Context, err error) bool {
+	return ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(ctx)))
 }
 
 func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
