@@ -1,0 +1,256 @@
+package testbed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netns"
+	"golang.org/x/sys/unix"
+
+	"pkgswarm/internal/workload"
+)
+
+// InterfaceName is the name of the interface from a host to its gateway.
+const InterfaceName = "eth0"
+
+const (
+	frameSize = 1514
+	// burstDuration sizes a shaped link's token bucket, which holds at least two frames.
+	burstDuration = 5 * time.Millisecond
+)
+
+var (
+	// routerAddress is the last address of 198.18.0.0/15, the range reserved for benchmarks.
+	routerAddress = netip.AddrFrom4([4]byte{198, 19, 255, 254})
+	// linkHardwareAddress is shared by both ends of every link, so links work without ARP.
+	linkHardwareAddress = net.HardwareAddr{2, 0, 0, 0, 0, 1}
+
+	errNoNamespace = errors.New("the host has no network namespace of its own")
+)
+
+// Network is a tree of network namespaces, joined by veth pairs, without a route
+// to the outside. The namespaces have no names: the kernel removes them when this
+// process and its children end. To inspect one, use "nsenter --net --target PID".
+type Network struct {
+	// Router is the root of the tree.
+	Router *Host
+
+	addressCount, linkCount atomic.Uint32
+
+	// mutex guards hosts and their namespace descriptors.
+	mutex sync.RWMutex
+	hosts []*Host
+}
+
+// NewNetwork creates a network with only its router. It requires root.
+func NewNetwork() (*Network, error) {
+	if err := CheckNamespaceSupport(); err != nil {
+		return nil, err
+	}
+	network := &Network{}
+	var err error
+	if network.Router, err = network.createHost(routerAddress); err == nil {
+		err = network.Router.netlink.AddrAdd(newLoopbackLink(), &netlink.Addr{IPNet: netlink.NewIPNet(routerAddress.AsSlice())})
+	}
+	if err != nil {
+		network.Close()
+		return nil, err
+	}
+	return network, nil
+}
+
+// CheckNamespaceSupport returns an error unless this process may switch network namespaces.
+func CheckNamespaceSupport() error {
+	return runOnLockedThread(false, func() error {
+		current, err := netns.Get()
+		if err == nil {
+			err = errors.Join(netns.Set(current), current.Close())
+		}
+		if err != nil {
+			return fmt.Errorf("network namespaces require root: %w", err)
+		}
+		return nil
+	})
+}
+
+// Close releases the namespaces. Stop their processes first.
+func (n *Network) Close() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, host := range n.hosts {
+		host.netlink.Close()
+		host.namespace.Close()
+	}
+	n.hosts = nil
+}
+
+// AddHost creates a host behind h, with a public address that the whole network
+// routes to. Consecutive hosts are in different /24 prefixes. Outside a
+// [Network], it returns h itself.
+func (h *Host) AddHost() (*Host, error) {
+	if h.network == nil {
+		return h, nil
+	}
+	number := h.network.addressCount.Add(1) - 1
+	host, err := h.AddPrivateHost(netip.AddrFrom4([4]byte{198, 18 + byte(number>>8&1), byte(number), 1 + byte(number>>9)}))
+	for hop := h; err == nil && hop.gateway != nil; hop = hop.gateway {
+		err = hop.addRouteFromGateway(host.Address)
+	}
+	return host, err
+}
+
+// AddPrivateHost creates a host behind h with an address that only h routes to.
+// A masquerading rule on h's [InterfaceName] then makes h a NAT router.
+func (h *Host) AddPrivateHost(address netip.Addr) (*Host, error) {
+	if h.network == nil {
+		return nil, errNoNamespace
+	}
+	host, err := h.network.createHost(address)
+	if err != nil {
+		return nil, err
+	}
+	if err := host.connectToGateway(h); err != nil {
+		return nil, fmt.Errorf("connect host %s to gateway %s: %w", address, h.Address, err)
+	}
+	return host, nil
+}
+
+func newLoopbackLink() netlink.Link { return &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: 1}} }
+
+func (n *Network) createHost(address netip.Addr) (*Host, error) {
+	host := &Host{Address: address, network: n}
+	err := runOnLockedThread(true, func() (err error) {
+		if host.namespace, err = netns.New(); err != nil {
+			return err
+		}
+		if host.netlink, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
+			host.namespace.Close()
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("create the namespace of %s: %w", address, err)
+	}
+	n.mutex.Lock()
+	n.hosts = append(n.hosts, host)
+	n.mutex.Unlock()
+	return host, errors.Join(
+		host.SetSysctl("ipv4/ip_forward", "1"),
+		host.SetSysctl("ipv4/conf/all/rp_filter", "0"),
+		host.SetSysctl("ipv4/conf/default/rp_filter", "0"),
+		host.SetSysctl("ipv6/conf/default/addr_gen_mode", "1"), // No link-local addresses and their traffic.
+		host.netlink.LinkSetUp(newLoopbackLink()))
+}
+
+func (h *Host) connectToGateway(gateway *Host) (err error) {
+	attributes := netlink.NewLinkAttrs()
+	attributes.Name = fmt.Sprintf("veth%d", h.network.linkCount.Add(1))
+	attributes.HardwareAddr = linkHardwareAddress
+	attributes.NumTxQueues, attributes.NumRxQueues = 1, 1
+	pair := netlink.NewVeth(attributes)
+	pair.PeerName, pair.PeerHardwareAddr, pair.PeerNamespace = InterfaceName, linkHardwareAddress, netlink.NsFd(h.namespace)
+	if err := gateway.netlink.LinkAdd(pair); err != nil {
+		return err
+	}
+	h.gateway, h.gatewayLink = gateway, pair
+	if h.link, err = h.netlink.LinkByName(InterfaceName); err != nil {
+		return err
+	}
+	return errors.Join(
+		gateway.netlink.LinkSetARPOff(pair),
+		gateway.netlink.LinkSetUp(pair),
+		h.netlink.LinkSetARPOff(h.link),
+		h.netlink.LinkSetUp(h.link),
+		h.netlink.AddrAdd(h.link, &netlink.Addr{IPNet: netlink.NewIPNet(h.Address.AsSlice())}),
+		h.netlink.RouteAdd(&netlink.Route{LinkIndex: h.link.Attrs().Index, Gw: gateway.Address.AsSlice(), Flags: int(netlink.FLAG_ONLINK)}),
+		h.addRouteFromGateway(h.Address))
+}
+
+// addRouteFromGateway makes h's gateway send packets for destination to h.
+func (h *Host) addRouteFromGateway(destination netip.Addr) error {
+	return h.gateway.netlink.RouteAdd(&netlink.Route{
+		LinkIndex: h.gatewayLink.Attrs().Index, Dst: netlink.NewIPNet(destination.AsSlice()), Scope: netlink.SCOPE_LINK,
+	})
+}
+
+// SetSysctl sets /proc/sys/net/NAME in the host's namespace.
+func (h *Host) SetSysctl(name, value string) error {
+	if h.network == nil {
+		return errNoNamespace
+	}
+	return h.RunInNamespace(func() error { return os.WriteFile("/proc/sys/net/"+name, []byte(value), 0) })
+}
+
+// ApplyFirewall runs an nftables script in the host's namespace.
+func (h *Host) ApplyFirewall(ctx context.Context, script string) error {
+	if h.network == nil {
+		return errNoNamespace
+	}
+	command := NewCommand(ctx, "nft", "--file", "-")
+	command.Stdin = strings.NewReader(script)
+	_, err := h.RunCommand(command)
+	return err
+}
+
+// DropInboundConnections makes the host unreachable, like a stateful firewall.
+func (h *Host) DropInboundConnections(ctx context.Context) error {
+	return h.ApplyFirewall(ctx, `table inet unreachable {
+		chain input { type filter hook input priority 0; iifname "`+InterfaceName+`" ct state new drop; }
+	}`)
+}
+
+// Shape limits the link between the host and its gateway, frame headers
+// included. Each direction has a drop-tail queue of queueDelay. A zero rate
+// leaves that direction unchanged.
+func (h *Host) Shape(uplink, downlink workload.Rate, queueDelay time.Duration) error {
+	if h.gateway == nil {
+		return errNoNamespace
+	}
+	if err := errors.Join(shapeLink(h.netlink, h.link, uplink, queueDelay), shapeLink(h.gateway.netlink, h.gatewayLink, downlink, queueDelay)); err != nil {
+		return fmt.Errorf("shape the link of %s: %w", h.Address, err)
+	}
+	return nil
+}
+
+func shapeLink(handle *netlink.Handle, link netlink.Link, rate workload.Rate, queueDelay time.Duration) error {
+	if rate == 0 {
+		return nil
+	}
+	burstSize := max(2*frameSize+100, uint32(float64(rate)*burstDuration.Seconds()))
+	return errors.Join(
+		// Without segmentation offload, the counters include the headers of every frame.
+		handle.LinkSetGSOMaxSegs(link, 1),
+		handle.QdiscReplace(&netlink.Tbf{
+			QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT},
+			Rate:       uint64(rate),
+			Buffer:     netlink.Xmittime(uint64(rate), burstSize),
+			Limit:      burstSize + uint32(float64(rate)*queueDelay.Seconds()),
+		}))
+}
+
+// Counters holds the traffic of a host's link to its gateway.
+type Counters struct {
+	SentBytes, ReceivedBytes int64
+}
+
+// ReadCounters returns the interface counters of the host's link, as its gateway sees them.
+func (h *Host) ReadCounters() (Counters, error) {
+	if h.gateway == nil {
+		return Counters{}, errNoNamespace
+	}
+	link, err := h.gateway.netlink.LinkByIndex(h.gatewayLink.Attrs().Index)
+	if err != nil {
+		return Counters{}, fmt.Errorf("read the counters of %s: %w", h.Address, err)
+	}
+	statistics := link.Attrs().Statistics
+	return Counters{SentBytes: int64(statistics.RxBytes), ReceivedBytes: int64(statistics.TxBytes)}, nil
+}
