@@ -1,0 +1,141 @@
+package index
+
+import (
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"strconv"
+)
+
+// Limits of a roster.
+const (
+	MaxTrackerCount   = 64
+	MaxMirrorCount    = 128
+	MaxWithdrawnCount = 4096
+	MaxAddressLength  = 400
+	// FullRollout is the RolloutPercent at which every peer uses the swarm.
+	FullRollout = 100
+)
+
+// Tracker describes one tracker.
+type Tracker struct {
+	// Address is HOST:PORT.
+	Address   string    `toml:"address"`
+	PublicKey PublicKey `toml:"public-key"`
+	// Voting is set if the tracker takes part in reservations.
+	Voting bool   `toml:"voting"`
+	Region string `toml:"region,omitempty"`
+}
+
+// Roster lists a swarm's servers and the policy that needs no tracker majority.
+type Roster struct {
+	// Sequence orders the rosters that are signed under one certificate.
+	Sequence  uint64   `toml:"sequence"`
+	OriginURL string   `toml:"origin"`
+	Mirrors   []string `toml:"mirrors,omitempty"`
+	// RolloutPercent is the share of peers that use the swarm, normally [FullRollout].
+	RolloutPercent int `toml:"rollout-percent"`
+	// Withdrawn lists the content that every node deletes and refuses.
+	Withdrawn []Hash    `toml:"withdrawn,omitempty"`
+	Trackers  []Tracker `toml:"tracker,omitempty"`
+}
+
+// Clone returns a copy that shares no memory with r.
+func (r Roster) Clone() Roster {
+	r.Mirrors, r.Withdrawn, r.Trackers = slices.Clone(r.Mirrors), slices.Clone(r.Withdrawn), slices.Clone(r.Trackers)
+	return r
+}
+
+// Voters returns the voting trackers, in roster order.
+func (r Roster) Voters() []Tracker {
+	return slices.DeleteFunc(slices.Clone(r.Trackers), func(tracker Tracker) bool { return !tracker.Voting })
+}
+
+// IsWithdrawn reports whether contentHash is in r.Withdrawn.
+func (r Roster) IsWithdrawn(contentHash Hash) bool { return slices.Contains(r.Withdrawn, contentHash) }
+
+// Validate returns an error that names the first invalid field.
+func (r Roster) Validate() error {
+	if r.RolloutPercent < 0 || r.RolloutPercent > FullRollout {
+		return fmt.Errorf("rollout percentage %d is outside the range 0 to %d", r.RolloutPercent, FullRollout)
+	}
+	_, err := decodeRoster(r.encode())
+	return err
+}
+
+func (r Roster) validateServers() error {
+	for _, serverURL := range append([]string{r.OriginURL}, r.Mirrors...) {
+		parsed, err := url.Parse(serverURL)
+		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
+			return fmt.Errorf("origin or mirror URL %q must start with http://HOST or https://HOST", serverURL)
+		}
+	}
+	for trackerIndex, tracker := range r.Trackers {
+		host, portText, splitErr := net.SplitHostPort(tracker.Address)
+		port, portErr := strconv.ParseUint(portText, 10, 16)
+		if splitErr != nil || portErr != nil || host == "" || port == 0 {
+			return fmt.Errorf("tracker address %q must be HOST:PORT", tracker.Address)
+		}
+		if tracker.PublicKey == (PublicKey{}) {
+			return fmt.Errorf("tracker %s has no public key", tracker.Address)
+		}
+		for _, other := range r.Trackers[:trackerIndex] {
+			if other.Address == tracker.Address || other.PublicKey == tracker.PublicKey {
+				return fmt.Errorf("trackers %s and %s have the same address or public key", other.Address, tracker.Address)
+			}
+		}
+	}
+	return nil
+}
+
+func (r Roster) encode() []byte {
+	var output encoder
+	output.writeUint(r.Sequence)
+	output.writeString(r.OriginURL)
+	output.writeCount(r.RolloutPercent)
+	output.writeCount(len(r.Trackers))
+	for _, tracker := range r.Trackers {
+		output.writeString(tracker.Address)
+		output.writeFixed(tracker.PublicKey[:])
+		output.writeBool(tracker.Voting)
+		output.writeString(tracker.Region)
+	}
+	output.writeCount(len(r.Mirrors))
+	for _, mirrorURL := range r.Mirrors {
+		output.writeString(mirrorURL)
+	}
+	output.writeCount(len(r.Withdrawn))
+	for _, contentHash := range r.Withdrawn {
+		output.writeFixed(contentHash[:])
+	}
+	return output.data
+}
+
+func decodeRoster(payload []byte) (Roster, error) {
+	input := decoder{data: payload}
+	roster := Roster{
+		Sequence:       input.readCounter("roster sequence"),
+		OriginURL:      input.readString("origin URL length", MaxAddressLength),
+		RolloutPercent: input.readCount("rollout percentage", FullRollout),
+	}
+	for range input.readCount("tracker count", MaxTrackerCount) {
+		tracker := Tracker{Address: input.readString("tracker address length", MaxAddressLength)}
+		input.readFixed("tracker key", tracker.PublicKey[:])
+		tracker.Voting = input.readBool("voting flag")
+		tracker.Region = input.readString("region length", MaxNameLength)
+		roster.Trackers = append(roster.Trackers, tracker)
+	}
+	for range input.readCount("mirror count", MaxMirrorCount) {
+		roster.Mirrors = append(roster.Mirrors, input.readString("mirror URL length", MaxAddressLength))
+	}
+	for range input.readCount("withdrawn hash count", MaxWithdrawnCount) {
+		var contentHash Hash
+		input.readFixed("withdrawn hash", contentHash[:])
+		roster.Withdrawn = append(roster.Withdrawn, contentHash)
+	}
+	if err := input.checkEnd(); err != nil {
+		return Roster{}, err
+	}
+	return roster, roster.validateServers()
+}
