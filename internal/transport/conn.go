@@ -31,8 +31,8 @@ type Conn struct {
 	remoteID  discovery.PeerID
 	protocol  string
 	outbound  bool
-	// onClose releases the connection's share of a limit. It is nil or idempotent.
-	onClose func()
+	// closeHooks are idempotent, and are set before the connection is handed out.
+	closeHooks []func()
 }
 
 // RemoteID returns the identifier derived from RemoteKey.
@@ -68,8 +68,8 @@ func (c *Conn) NetConn() net.Conn {
 // Close closes the socket and never blocks. It omits the TLS close_notify
 // alert, which would wait for a full send buffer; message framing detects truncation.
 func (c *Conn) Close() error {
-	if c.onClose != nil {
-		c.onClose()
+	for _, hook := range c.closeHooks {
+		hook()
 	}
 	return c.socket.Close()
 }

@@ -61,6 +61,6 @@ func (l *sourceLimiter) admitConnection(source netip.Addr, openConnection func()
 		release()
 		return nil, err
 	}
-	conn.onClose = release
+	conn.closeHooks = append(conn.closeHooks, release)
 	return conn, nil
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 )
@@ -57,16 +58,25 @@ func containsAddress(prefixes []netip.Prefix, address netip.Addr) bool {
 	return slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(address) })
 }
 
+// IsOnLocalNetwork reports whether address is in the subnet of one of the
+// host's interfaces. It is false if the interfaces cannot be listed.
+func IsOnLocalNetwork(address netip.Addr) bool {
+	interfaceAddresses, err := net.InterfaceAddrs()
+	return err == nil && slices.ContainsFunc(interfaceAddresses, func(interfaceAddress net.Addr) bool {
+		subnet, isSubnet := interfaceAddress.(*net.IPNet)
+		return isSubnet && subnet.Contains(address.AsSlice())
+	})
+}
+
 // addressPolicy decides which addresses a peer dials. Its fields come from the
 // local host and the signed roster, so no tracker or peer message can widen it.
 type addressPolicy struct {
 	// listenScope is the scope of the listening address; ScopeInvalid for a wildcard.
 	listenScope Scope
 	// trackerScope is the scope of the tracker address that was connected last.
-	trackerScope Scope
-	// localNetworks are the subnets of the host's interfaces.
-	localNetworks []netip.Prefix
-	// lanOnly excludes everything outside localNetworks.
+	trackerScope     Scope
+	isOnLocalNetwork func(netip.Addr) bool
+	// lanOnly excludes everything outside the local networks.
 	lanOnly bool
 }
 
@@ -85,12 +95,10 @@ func (p addressPolicy) allowsAddress(address netip.Addr) bool {
 		return p.listenScope == ScopeLoopback || p.trackerScope == ScopeLoopback
 	case scope == ScopeInvalid, p.listenScope == ScopeLoopback:
 		return false
-	case containsAddress(p.localNetworks, address):
-		return true
 	case p.lanOnly:
-		return false
+		return p.isOnLocalNetwork(address)
 	default:
 		// A tracker at a private address means that the swarm runs on a routed private network.
-		return scope == ScopePublic || p.trackerScope == ScopePrivate
+		return scope == ScopePublic || p.trackerScope == ScopePrivate || p.isOnLocalNetwork(address)
 	}
 }

@@ -39,6 +39,8 @@ type ServerConfig struct {
 	// IsAllowed, if not nil, filters remote addresses before the handshake.
 	IsAllowed func(netip.Addr) bool
 	Logger    *slog.Logger
+
+	acceptsHolePunch bool
 }
 
 // Serve accepts and authenticates connections until ctx is canceled. It then
@@ -55,6 +57,10 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 	connections := newSourceLimiter(maxConnections, cmp.Or(config.MaxConnectionsPerSource, maxConnections))
 	handshakes := newSourceLimiter(maxConnections, max(1, maxHandshakes/4))
 	handshakeSlots := make(chan struct{}, maxHandshakes)
+	runHandshake := config.Identity.Server
+	if config.acceptsHolePunch {
+		runHandshake = config.Identity.authenticateAcceptedSocket
+	}
 
 	authenticateSocket := func(socket net.Conn) (*Conn, error) {
 		defer func() { <-handshakeSlots }()
@@ -68,7 +74,7 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 		}
 		defer releaseHandshake()
 		return connections.admitConnection(source, func() (*Conn, error) {
-			return config.Identity.Server(ctx, socket, config.Protocols...)
+			return runHandshake(ctx, socket, config.Protocols...)
 		})
 	}
 

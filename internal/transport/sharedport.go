@@ -1,0 +1,83 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// listenOnSharedPort returns a listener whose port outbound sockets can also
+// bind. It sets SO_REUSEPORT after binding, so a second listener on the same
+// port still fails with EADDRINUSE.
+func listenOnSharedPort(address string) (net.Listener, error) {
+	config := net.ListenConfig{KeepAliveConfig: keepAlive}
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	rawConn, err := listener.(*net.TCPListener).SyscallConn()
+	if err == nil {
+		err = enablePortSharing(rawConn)
+	}
+	if err != nil {
+		listener.Close()
+		return nil, fmt.Errorf("set SO_REUSEPORT on %s: %w", address, err)
+	}
+	return listener, nil
+}
+
+func enablePortSharing(rawConn syscall.RawConn) error {
+	var optionErr error
+	err := rawConn.Control(func(descriptor uintptr) {
+		optionErr = errors.Join(
+			// SO_REUSEADDR lets a restarted process listen while this socket lingers.
+			unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
+			unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1))
+	})
+	return errors.Join(err, optionErr)
+}
+
+// newBoundDialer returns a dialer whose source is the listening IP address and
+// sourcePort, which is the listening port or zero.
+func (e *Endpoint) newBoundDialer(sourcePort uint16) *net.Dialer {
+	dialer := newDialer()
+	source := &net.TCPAddr{Port: int(sourcePort)}
+	if !e.address.Addr().IsUnspecified() {
+		source.IP = e.address.Addr().AsSlice()
+	}
+	if sourcePort != 0 {
+		dialer.Control = func(_, _ string, rawConn syscall.RawConn) error { return enablePortSharing(rawConn) }
+	}
+	if sourcePort != 0 || source.IP != nil && !source.IP.IsLoopback() {
+		dialer.LocalAddr = source
+	}
+	return dialer
+}
+
+// DialContext connects to a tracker from the listening port, so that the
+// tracker observes the NAT mapping that a hole punch will use. It uses any
+// source if the listening address has no route to the tracker, or if the
+// previous connection between the two ports still exists.
+func (e *Endpoint) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	socket, err := e.newBoundDialer(e.Port()).DialContext(ctx, network, address)
+	if isSourceError(err) {
+		socket, err = newDialer().DialContext(ctx, network, address)
+	}
+	if err != nil {
+		return nil, err
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.trackerScope = ClassifyAddress(convertAddress(socket.RemoteAddr()).Addr())
+	return socket, nil
+}
+
+func isSourceError(err error) bool {
+	_, isFamilyMismatch := errors.AsType[*net.AddrError](err)
+	return isFamilyMismatch || errors.Is(err, unix.EADDRNOTAVAIL) || errors.Is(err, unix.EADDRINUSE) || errors.Is(err, unix.EINVAL)
+}
