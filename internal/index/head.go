@@ -13,6 +13,8 @@ const MaxSectionCount = 64
 type Delta struct {
 	// Base is the key of the snapshot to which the changes apply.
 	Base BlobKey
+	// BaseGeneration is the generation that published that snapshot.
+	BaseGeneration uint64
 	Blob
 }
 
@@ -29,6 +31,8 @@ type Section struct {
 	Delta Delta
 	// History lists the deltas before Delta. Its Size is zero if there is none.
 	History Blob
+	// HistoryGeneration is the BaseGeneration of the oldest delta in History.
+	HistoryGeneration uint64
 }
 
 // Head commits to the whole index of one generation.
@@ -48,6 +52,16 @@ type Head struct {
 // Hash identifies the head. It excludes the signature, so it stays the same
 // when a new signing key signs the head again.
 func (h Head) Hash() Hash { return sha256.Sum256(EncodeHead(h)) }
+
+// FindSection returns the section called name.
+func (h Head) FindSection(name string) (Section, bool) {
+	for _, section := range h.Sections {
+		if section.Name == name {
+			return section, true
+		}
+	}
+	return Section{}, false
+}
 
 // Objects returns the snapshots, deltas and histories that the head names directly.
 func (h Head) Objects() []Location {
@@ -87,6 +101,7 @@ func EncodeHead(head Head) []byte {
 		output.writeBool(section.History.Size > 0)
 		if section.History.Size > 0 {
 			writeContent(&output, &output, section.History)
+			output.writeUint(section.HistoryGeneration)
 		}
 	}
 	return output.data
@@ -118,6 +133,7 @@ func DecodeHead(payload []byte) (Head, error) {
 			if section.History = readContent(&input, &input); section.History.Size == 0 {
 				input.setError("history of section %q is empty", section.Name)
 			}
+			section.HistoryGeneration = input.readCounter("history generation")
 		}
 		if sectionIndex > 0 && section.Name <= head.Sections[sectionIndex-1].Name {
 			input.setError("section %q is repeated or out of order", section.Name)
@@ -129,11 +145,16 @@ func DecodeHead(payload []byte) (Head, error) {
 
 func writeDelta(output *encoder, delta Delta) {
 	output.data = binary.BigEndian.AppendUint64(output.data, uint64(delta.Base))
+	output.writeUint(delta.BaseGeneration)
 	writeContent(output, output, delta.Blob)
 }
 
 func readDelta(input *decoder) Delta {
 	var base [8]byte
 	input.readFixed("delta base", base[:])
-	return Delta{Base: BlobKey(binary.BigEndian.Uint64(base[:])), Blob: readContent(input, input)}
+	return Delta{
+		Base:           BlobKey(binary.BigEndian.Uint64(base[:])),
+		BaseGeneration: input.readCounter("delta base generation"),
+		Blob:           readContent(input, input),
+	}
 }

@@ -1,0 +1,93 @@
+package catalog
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"pkgswarm/internal/index"
+)
+
+const schemaVersion = 1
+
+// revision is one immutable state of the catalog. Rows are versioned, so the
+// rows of a staged revision are on disk but invisible to the committed one.
+type revision struct {
+	revisionRecord
+	database *database
+	// head has generation 0 in an empty catalog.
+	head index.Head
+}
+
+// revisionRecord is the stored form of a revision. Writing it is the commit.
+type revisionRecord struct {
+	SchemaVersion int `json:"schema_version"`
+	// Number increases with each commit. A row that a later revision retired is live.
+	Number uint64 `json:"number"`
+	// LastRowID is the highest visible row ID.
+	LastRowID uint64 `json:"last_row_id"`
+	// LoadedSections names the sections of the head whose entries are stored.
+	LoadedSections []string `json:"loaded_sections"`
+	EncodedHead    []byte   `json:"head"`
+}
+
+// findLoadedSection returns the section called name if its entries are stored.
+func (r *revision) findLoadedSection(name string) (index.Section, bool) {
+	if !slices.Contains(r.LoadedSections, name) {
+		return index.Section{}, false
+	}
+	return r.head.FindSection(name)
+}
+
+// resolveRow returns stored, whose ID is at most LastRowID, as this revision sees it.
+func (r *revision) resolveRow(stored row) Record {
+	if stored.retiredRevision == 0 || stored.retiredRevision > r.Number {
+		return Record{Entry: stored.entry}
+	}
+	return Record{Entry: stored.entry, Retired: true, RetiredGeneration: stored.retiredGeneration}
+}
+
+func (tx transaction) saveRevision(saved *revision) error {
+	record := saved.revisionRecord
+	record.SchemaVersion = schemaVersion
+	if saved.head.Generation > 0 {
+		record.EncodedHead = index.EncodeHead(saved.head)
+	}
+	encoded, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	return tx.openBucket(metaBucket).Put([]byte(revisionKey), appendChecksum([]byte(revisionKey), encoded))
+}
+
+// loadRevision returns the committed revision, or nil for a database without buckets.
+func (tx transaction) loadRevision(db *database) (*revision, error) {
+	if firstBucket, _ := tx.Cursor().First(); firstBucket == nil {
+		return nil, nil
+	}
+	encoded, err := tx.getVerified(metaBucket, []byte(revisionKey))
+	if err != nil {
+		return nil, err
+	}
+	loaded := &revision{database: db}
+	if err := json.Unmarshal(encoded, &loaded.revisionRecord); err != nil {
+		return nil, fmt.Errorf("decode revision: %w", err)
+	}
+	if loaded.SchemaVersion != schemaVersion {
+		return nil, fmt.Errorf("schema version %d is not supported, expected %d", loaded.SchemaVersion, schemaVersion)
+	}
+	if len(loaded.EncodedHead) > 0 {
+		loaded.head, err = index.DecodeHead(loaded.EncodedHead)
+	}
+	return loaded, err
+}
+
+func (r *revision) newReader() Reader { return Reader{getRevision: func() *revision { return r }} }
+
+// write runs operation in a transaction that leaves r committed. It saves r again,
+// because a commit that reported an error may have reached the disk nevertheless.
+func (r *revision) write(operation func(transaction) error) error {
+	defer r.newReader().releasePages()
+	return r.database.write(func(tx transaction) error { return errors.Join(tx.saveRevision(r), operation(tx)) })
+}

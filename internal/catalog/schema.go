@@ -1,0 +1,218 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"go.etcd.io/bbolt"
+
+	"pkgswarm/internal/index"
+)
+
+// Buckets. Integers are 8 bytes, big-endian.
+const (
+	// metaBucket maps revisionKey to a revisionRecord and a checksum.
+	metaBucket = "meta"
+	// rowBucket maps a row ID to retired revision, retired generation, entry and checksum.
+	rowBucket = "rows"
+	// pathBucket maps path, a zero byte and row ID to the section name and a checksum.
+	pathBucket = "paths"
+	// blobBucket is a set of blob key and row ID. It finds hashes too, by their unnumbered key.
+	blobBucket = "blobs"
+	// retiredBucket is a set of retired revision and row ID.
+	retiredBucket = "retired"
+
+	revisionKey = "revision"
+	integerSize = 8
+	// randomInsertFill is the fill ratio of split pages in buckets that are not append-only.
+	randomInsertFill = 0.75
+)
+
+// row is one version of one path. Only its retirement fields ever change.
+type row struct {
+	id                                 uint64
+	retiredRevision, retiredGeneration uint64
+	entry                              index.Entry
+}
+
+// pairKey is a key of blobBucket or retiredBucket.
+type pairKey [2 * integerSize]byte
+
+func formatPairKey(first, rowID uint64) (key pairKey) {
+	binary.BigEndian.PutUint64(key[:], first)
+	binary.BigEndian.PutUint64(key[integerSize:], rowID)
+	return key
+}
+
+func formatInteger(value uint64) []byte { return binary.BigEndian.AppendUint64(nil, value) }
+
+func formatPathPrefix(path string) []byte { return []byte(path + "\x00") }
+
+// parseRowID returns the row ID with which the keys of all buckets except metaBucket end.
+func parseRowID(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-integerSize:]) }
+
+func (r row) formatPathKey() []byte {
+	return binary.BigEndian.AppendUint64(formatPathPrefix(r.entry.Path), r.id)
+}
+
+func (r row) formatRetiredKey() []byte {
+	key := formatPairKey(r.retiredRevision, r.id)
+	return key[:]
+}
+
+// appendBlobKeys appends the row's keys in blobBucket to keys.
+func (r row) appendBlobKeys(keys []pairKey) []pairKey {
+	if r.entry.Key != 0 {
+		keys = append(keys, formatPairKey(uint64(r.entry.Key), r.id))
+	}
+	for _, blob := range listBlobs(r.entry) {
+		keys = append(keys, formatPairKey(uint64(index.DeriveUnnumberedKey(blob.SHA256)), r.id))
+	}
+	return keys
+}
+
+// listBlobs returns the content of entry followed by its patches.
+func listBlobs(entry index.Entry) []index.Blob {
+	blobs := []index.Blob{entry.Blob}
+	for _, patch := range entry.Patches {
+		blobs = append(blobs, patch.Blob)
+	}
+	return blobs
+}
+
+func computeChecksum(key, value []byte) uint32 {
+	return crc32.Update(crc32.ChecksumIEEE(key), crc32.IEEETable, value)
+}
+
+func appendChecksum(key, value []byte) []byte {
+	return binary.BigEndian.AppendUint32(value, computeChecksum(key, value))
+}
+
+// transaction reads and writes the buckets.
+type transaction struct{ *bbolt.Tx }
+
+func (tx transaction) createBuckets(empty *revision) error {
+	for _, name := range []string{metaBucket, rowBucket, pathBucket, blobBucket, retiredBucket} {
+		if _, err := tx.CreateBucket([]byte(name)); err != nil {
+			return err
+		}
+	}
+	return tx.saveRevision(empty)
+}
+
+func (tx transaction) openBucket(name string) *bbolt.Bucket {
+	bucket := tx.Bucket([]byte(name))
+	bucket.FillPercent = 1
+	if name == pathBucket || name == blobBucket {
+		bucket.FillPercent = randomInsertFill
+	}
+	return bucket
+}
+
+// getVerified returns the value of key, which must exist, without its checksum.
+func (tx transaction) getVerified(bucketName string, key []byte) ([]byte, error) {
+	return verifyChecksum(bucketName, key, tx.openBucket(bucketName).Get(key))
+}
+
+// verifyChecksum is the inverse of appendChecksum.
+func verifyChecksum(bucketName string, key, value []byte) ([]byte, error) {
+	size := len(value) - crc32.Size
+	if size < 0 || binary.BigEndian.Uint32(value[size:]) != computeChecksum(key, value[:size]) {
+		return nil, fmt.Errorf("%w: key %x in bucket %s is missing or has a wrong checksum", ErrCorrupt, key, bucketName)
+	}
+	return value[:size], nil
+}
+
+func (tx transaction) getRow(rowID uint64) (row, error) {
+	value, err := tx.getVerified(rowBucket, formatInteger(rowID))
+	if err != nil {
+		return row{}, err
+	}
+	entry, err := index.DecodeEntry(value[2*integerSize:])
+	return row{
+		id:                rowID,
+		retiredRevision:   binary.BigEndian.Uint64(value),
+		retiredGeneration: binary.BigEndian.Uint64(value[integerSize:]),
+		entry:             entry,
+	}, err
+}
+
+func (tx transaction) putRow(stored row) error {
+	key := formatInteger(stored.id)
+	value := binary.BigEndian.AppendUint64(formatInteger(stored.retiredRevision), stored.retiredGeneration)
+	return tx.openBucket(rowBucket).Put(key, appendChecksum(key, index.AppendEntry(value, stored.entry)))
+}
+
+// insertRow adds a live row. The caller adds its keys to blobBucket.
+func (tx transaction) insertRow(stored row) error {
+	key := stored.formatPathKey()
+	return errors.Join(tx.putRow(stored), tx.openBucket(pathBucket).Put(key, appendChecksum(key, []byte(stored.entry.Section))))
+}
+
+// setRetirement retires stored in a revision and generation, or makes it live if both are zero.
+func (tx transaction) setRetirement(stored row, revisionNumber, generation uint64) error {
+	retired := tx.openBucket(retiredBucket)
+	err := retired.Delete(stored.formatRetiredKey())
+	stored.retiredRevision, stored.retiredGeneration = revisionNumber, generation
+	if revisionNumber != 0 {
+		err = errors.Join(err, retired.Put(stored.formatRetiredKey(), nil))
+	}
+	return errors.Join(err, tx.putRow(stored))
+}
+
+func (tx transaction) deleteRow(stored row) error {
+	err := errors.Join(
+		tx.openBucket(rowBucket).Delete(formatInteger(stored.id)),
+		tx.openBucket(pathBucket).Delete(stored.formatPathKey()),
+		tx.openBucket(retiredBucket).Delete(stored.formatRetiredKey()))
+	for _, key := range stored.appendBlobKeys(nil) {
+		err = errors.Join(err, tx.openBucket(blobBucket).Delete(key[:]))
+	}
+	return err
+}
+
+// visitRows calls visit, newest first and until it returns false, for each row
+// up to lastRowID whose key in the named bucket is prefix followed by a row ID.
+func (tx transaction) visitRows(bucketName string, prefix []byte, lastRowID uint64, visit func(row) bool) error {
+	cursor := tx.openBucket(bucketName).Cursor()
+	key, _ := cursor.Seek(binary.BigEndian.AppendUint64(prefix, lastRowID+1))
+	if key == nil {
+		key, _ = cursor.Last()
+	} else {
+		key, _ = cursor.Prev()
+	}
+	for ; bytes.HasPrefix(key, prefix); key, _ = cursor.Prev() {
+		stored, err := tx.getRow(parseRowID(key))
+		if err != nil || !visit(stored) {
+			return err
+		}
+	}
+	return nil
+}
+
+// rowRange selects the rows that a bucket lists from the integer key prefix start on, while isIncluded holds.
+type rowRange struct {
+	bucketName string
+	start      uint64
+	isIncluded func(row) bool
+}
+
+// listRows returns the first batch of the selected rows.
+func (tx transaction) listRows(selection rowRange) ([]row, error) {
+	var rows []row
+	cursor := tx.openBucket(selection.bucketName).Cursor()
+	for key, _ := cursor.Seek(formatInteger(selection.start)); key != nil && len(rows) < rowBatchSize; key, _ = cursor.Next() {
+		stored, err := tx.getRow(parseRowID(key))
+		if err == nil && selection.bucketName == retiredBucket && !bytes.Equal(key, stored.formatRetiredKey()) {
+			err = fmt.Errorf("%w: key %x in bucket %s does not match its row", ErrCorrupt, key, selection.bucketName)
+		}
+		if err != nil || !selection.isIncluded(stored) {
+			return rows, err
+		}
+		rows = append(rows, stored)
+	}
+	return rows, nil
+}
