@@ -1,0 +1,13 @@
+package discovery
+
+// Sharing states to whom a peer uploads. The values are part of the tracker protocol.
+type Sharing uint8
+
+const (
+	// SharingInternet trades with every peer.
+	SharingInternet Sharing = iota
+	// SharingLAN trades only with peers on the same LAN.
+	SharingLAN
+	// SharingOff uploads to nobody.
+	SharingOff
+)
