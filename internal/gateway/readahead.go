@@ -128,7 +128,10 @@ func (c *readAheadConn) readRequests(headers chan<- []byte) {
 		// net/http answers a malformed request with 400 and closes the connection.
 		if request, err := http.ReadRequest(parseBuffer); err == nil {
 			queued.route = routeRequest(request, requestIndex)
-			if queued.route == routeFile && c.gateway.readAheadSlots.TryAcquire(1) {
+			if queued.route == routeRedirect {
+				// apt repeats this request only after its next response. Fetch the file meanwhile.
+				defer c.gateway.startOpening(c.ctx, getArchivePath(request)).close()
+			} else if queued.route == routeFile && c.gateway.readAheadSlots.TryAcquire(1) {
 				queued.opening = c.gateway.startOpening(c.ctx, getArchivePath(request))
 			}
 		}
