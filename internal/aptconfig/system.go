@@ -49,6 +49,9 @@ type sourcesChange struct {
 // gateway at gatewayAddress, and its previous URI as the fallback. It is
 // idempotent, and returns the paths of the sources files that use the gateway.
 func (s System) Enable(gatewayAddress string, archiveURLs []string) ([]string, error) {
+	if parsed, err := url.Parse("//" + gatewayAddress); err != nil || parsed.Host != gatewayAddress || parsed.Hostname() == "" || parsed.Port() == "" {
+		return nil, fmt.Errorf("gateway address %q: expected HOST:PORT", gatewayAddress)
+	}
 	mirrorLists := map[string]string{}
 	change, err := s.editSources(func(entry source) error {
 		if !entry.isActive() {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -21,15 +20,20 @@ const (
 	exitInterrupted = 130
 )
 
+// version is set by packaging/build through the linker.
+var version = "development"
+
 // NewRootCommand returns the pkgswarm command with all subcommands.
 func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:     "pkgswarm",
 		Short:   "Distribute a Debian archive peer to peer, for unmodified apt",
-		Version: getVersion(),
+		Version: version,
 	}
 	addCommandGroup(root, "Peer commands:",
 		newStatusCommand(),
+		newAptCommand(),
+		newDoctorCommand(),
 	)
 	addCommandGroup(root, "Archive commands:") // init, origin, publish
 
@@ -74,11 +78,4 @@ func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Comma
 		command.GroupID = title
 		root.AddCommand(command)
 	}
-}
-
-func getVersion() string {
-	if buildInfo, ok := debug.ReadBuildInfo(); ok {
-		return buildInfo.Main.Version
-	}
-	return "unknown"
 }
