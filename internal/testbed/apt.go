@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/workload"
@@ -121,17 +122,27 @@ func (r *AptRoot) Refresh(ctx context.Context, archive *workload.Archive) (gener
 	return release.Generation, err
 }
 
+// Download marks an earlier version of each of files as installed, runs
+// "apt-get --download-only upgrade" and verifies the result.
+func (r *AptRoot) Download(ctx context.Context, archive *workload.Archive, files []workload.File) error {
+	earlierFiles := slices.Clone(files)
+	for fileIndex := range earlierFiles {
+		earlierFiles[fileIndex].Generation--
+	}
+	if err := r.SetInstalled(archive, earlierFiles); err != nil {
+		return err
+	}
+	if _, err := r.RunAptGet(ctx, "--download-only", "upgrade"); err != nil {
+		return err
+	}
+	return r.VerifyDownloads(archive, files)
+}
+
 // VerifyDownloads returns an error unless apt's cache has the right content for each of files.
 func (r *AptRoot) VerifyDownloads(archive *workload.Archive, files []workload.File) error {
 	for _, file := range files {
-		content, err := os.Open(filepath.Join(r.Directory, "var/cache/apt/archives", filepath.Base(archive.FormatPath(file))))
-		if err != nil {
+		if err := VerifyFile(archive, file, filepath.Join(r.Directory, "var/cache/apt/archives", filepath.Base(archive.FormatPath(file)))); err != nil {
 			return err
-		}
-		err = VerifyContent(archive, file, content)
-		content.Close()
-		if err != nil {
-			return fmt.Errorf("%s: %w", content.Name(), err)
 		}
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 
@@ -130,6 +131,19 @@ func VerifyContent(archive *workload.Archive, file workload.File, content io.Rea
 	}
 }
 
+// VerifyFile applies [VerifyContent] to the file at path.
+func VerifyFile(archive *workload.Archive, file workload.File, path string) error {
+	content, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	if err := VerifyContent(archive, file, content); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
 type clientConnection struct {
 	io.WriteCloser
 	address string
@@ -150,18 +164,27 @@ func (c *Client) useConnection(ctx context.Context, action func(*clientConnectio
 	return err
 }
 
-// fetchPaths requests paths[0] alone, and then keeps pipelineDepth requests in flight.
+// fetchPaths requests paths[0] alone, and then keeps pipelineDepth requests in
+// flight. Like apt, it follows a redirect at the end of the pipeline.
 func (c *clientConnection) fetchPaths(paths []string, readBody func(pathIndex int, body io.Reader) error) error {
+	type request struct {
+		pathIndex int
+		target    string
+	}
+	var requests []request
+	for pathIndex, path := range paths {
+		requests = append(requests, request{pathIndex, "/" + aptPathEscaper.Replace(path)})
+	}
 	// A separate goroutine writes, because the server may not read while it sends.
-	batches := make(chan []string, len(paths))
+	batches := make(chan []request, 2*len(paths))
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		for batch := range batches {
-			var requests []byte
-			for _, path := range batch {
-				requests = fmt.Appendf(requests, "GET /%s HTTP/1.1\r\nHost: %s\r\nUser-Agent: Debian APT-HTTP/1.3 (2.6.1)\r\n\r\n", aptPathEscaper.Replace(path), c.address)
+			var encoded []byte
+			for _, request := range batch {
+				encoded = fmt.Appendf(encoded, "GET %s HTTP/1.1\r\nHost: %s\r\nUser-Agent: Debian APT-HTTP/1.3 (2.6.1)\r\n\r\n", request.target, c.address)
 			}
-			if _, err := c.Write(requests); err != nil {
+			if _, err := c.Write(encoded); err != nil {
 				return // The reader reports the failed connection.
 			}
 		}
@@ -170,22 +193,26 @@ func (c *clientConnection) fetchPaths(paths []string, readBody func(pathIndex in
 	defer close(batches)
 
 	sentCount, windowSize := 0, 1
-	for pathIndex, path := range paths {
-		if end := min(pathIndex+windowSize, len(paths)); end > sentCount {
-			batches <- paths[sentCount:end]
+	for requestIndex := 0; requestIndex < len(requests); requestIndex++ {
+		if end := min(requestIndex+windowSize, len(requests)); end > sentCount {
+			batches <- requests[sentCount:end]
 			sentCount = end
 		}
 		windowSize = pipelineDepth
+		current := requests[requestIndex]
 		response, err := http.ReadResponse(c.reader, nil)
-		if err == nil && response.StatusCode != http.StatusOK {
+		switch {
+		case err != nil:
+		case response.StatusCode == http.StatusOK:
+			err = readBody(current.pathIndex, response.Body)
+		case response.StatusCode == http.StatusFound && requestIndex < len(paths):
+			requests = append(requests, request{current.pathIndex, response.Header.Get("Location")})
+		default:
 			err = StatusError{response.StatusCode}
-		}
-		if err == nil {
-			err = readBody(pathIndex, response.Body)
 		}
 		if err != nil {
 			c.Close()
-			return fmt.Errorf("GET /%s: %w", path, err)
+			return fmt.Errorf("GET %s: %w", current.target, err)
 		}
 		response.Body.Close()
 	}

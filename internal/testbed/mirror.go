@@ -131,26 +131,35 @@ func (m *Mirror) Sync() error { return m.SyncPaths(func(string) bool { return tr
 func (m *Mirror) SyncPaths(isIncluded func(relativePath string) bool) error {
 	m.syncMutex.Lock()
 	defer m.syncMutex.Unlock()
-	sourceFiles, sourceError := listFiles(m.cluster.ArchiveDirectory, isIncluded)
-	mirrorFiles, mirrorError := listFiles(m.Directory, isIncluded)
-	if err := errors.Join(sourceError, mirrorError); err != nil {
+	return syncPaths(m.cluster.ArchiveDirectory, m.Directory, isIncluded)
+}
+
+// SyncDirectory does to targetDirectory what [Mirror.Sync] does to a mirror.
+func SyncDirectory(sourceDirectory, targetDirectory string) error {
+	return syncPaths(sourceDirectory, targetDirectory, func(string) bool { return true })
+}
+
+func syncPaths(sourceDirectory, targetDirectory string, isIncluded func(relativePath string) bool) error {
+	sourceFiles, sourceError := listFiles(sourceDirectory, isIncluded)
+	targetFiles, targetError := listFiles(targetDirectory, isIncluded)
+	if err := errors.Join(sourceError, targetError); err != nil {
 		return err
 	}
 	var changedPaths []string
 	for relativePath, info := range sourceFiles {
-		if !os.SameFile(info, mirrorFiles[relativePath]) {
+		if !os.SameFile(info, targetFiles[relativePath]) {
 			changedPaths = append(changedPaths, relativePath)
 		}
-		delete(mirrorFiles, relativePath)
+		delete(targetFiles, relativePath)
 	}
 	slices.SortFunc(changedPaths, func(a, b string) int { return cmp.Compare(getSyncStage(a), getSyncStage(b)) })
 	for _, relativePath := range changedPaths {
-		if err := LinkFile(filepath.Join(m.cluster.ArchiveDirectory, relativePath), filepath.Join(m.Directory, relativePath)); err != nil {
+		if err := LinkFile(filepath.Join(sourceDirectory, relativePath), filepath.Join(targetDirectory, relativePath)); err != nil {
 			return err
 		}
 	}
-	for relativePath := range mirrorFiles {
-		if err := os.Remove(filepath.Join(m.Directory, relativePath)); err != nil {
+	for relativePath := range targetFiles {
+		if err := os.Remove(filepath.Join(targetDirectory, relativePath)); err != nil {
 			return err
 		}
 	}

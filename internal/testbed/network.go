@@ -49,6 +49,8 @@ type Network struct {
 	// mutex guards hosts and their namespace descriptors.
 	mutex sync.RWMutex
 	hosts []*Host
+	// delayQueues are the queues of the delay device.
+	delayQueues []*os.File
 }
 
 // NewNetwork creates a network with only its router. It requires root.
@@ -90,7 +92,10 @@ func (n *Network) Close() {
 		host.netlink.Close()
 		host.namespace.Close()
 	}
-	n.hosts = nil
+	for _, queue := range n.delayQueues {
+		queue.Close()
+	}
+	n.hosts, n.delayQueues = nil, nil
 }
 
 // AddHost creates a host behind h, with a public address that the whole network
@@ -171,8 +176,25 @@ func (h *Host) connectToGateway(gateway *Host) (err error) {
 		h.netlink.LinkSetARPOff(h.link),
 		h.netlink.LinkSetUp(h.link),
 		h.netlink.AddrAdd(h.link, &netlink.Addr{IPNet: netlink.NewIPNet(h.Address.AsSlice())}),
-		h.netlink.RouteAdd(&netlink.Route{LinkIndex: h.link.Attrs().Index, Gw: gateway.Address.AsSlice(), Flags: int(netlink.FLAG_ONLINK)}),
+		h.netlink.RouteAdd(h.newDefaultRoute()),
 		h.addRouteFromGateway(h.Address))
+}
+
+func (h *Host) newDefaultRoute() *netlink.Route {
+	return &netlink.Route{LinkIndex: h.link.Attrs().Index, Gw: h.gateway.Address.AsSlice(), Flags: int(netlink.FLAG_ONLINK)}
+}
+
+// SetCongestionControl selects the algorithm of the host's new TCP connections.
+func (h *Host) SetCongestionControl(algorithm string) error {
+	if h.gateway == nil {
+		return errNoNamespace
+	}
+	route := h.newDefaultRoute()
+	route.Congctl = algorithm
+	if err := h.netlink.RouteReplace(route); err != nil {
+		return fmt.Errorf("set congestion control %q on %s: %w", algorithm, h.Address, err)
+	}
+	return nil
 }
 
 // addRouteFromGateway makes h's gateway send packets for destination to h.

@@ -104,6 +104,11 @@ func (n *Node) CheckNotCrashed() error {
 	return nil
 }
 
+// AttachLog wraps err with the node's name and the end of its log.
+func (n *Node) AttachLog(err error) error {
+	return fmt.Errorf("%s: %w; end of its log:\n%s", n.Name, err, ReadLogTail(n.LogPath))
+}
+
 // Stop ends the daemon with SIGTERM, and returns an error unless it exits with code 0.
 func (n *Node) Stop() error {
 	if process := n.process.Swap(nil); process != nil {

@@ -83,7 +83,6 @@ func (t *Trace) ComputeBound() Bound {
 		seconds := float64(SumSizes(upgrade.Files)) / t.Machines[upgrade.MachineIndex].Class.Downlink.computeCapacity(time.Second)
 		downlinkWaits = append(downlinkWaits, time.Duration(seconds*float64(time.Second)))
 	}
-	slices.Sort(downlinkWaits)
 
 	firstStart, lastStart := upgrades[0].Start, upgrades[0].Start
 	var demand, unreachableDemand float64
@@ -114,7 +113,7 @@ func (t *Trace) ComputeBound() Bound {
 		}
 	}
 	return Bound{
-		Downlink:     downlinkWaits[len(upgrades)-1],
+		Downlink:     ComputePercentile(downlinkWaits, 99),
 		Uplinks:      findUplinkWait(demand, true),
 		Reachability: findUplinkWait(unreachableDemand, false),
 		Servers:      t.findServerWait(compulsory, firstStart, lastStart),

@@ -131,7 +131,7 @@ func GenerateStorm(config StormConfig) *Trace {
 	trace.Publishes = []Publish{{Generation: timedGeneration}}
 	random := NewRandom(config.Archive.Seed, "starts")
 	for machineIndex, machine := range trace.Machines {
-		trace.AddUpgrade(machineIndex, time.Duration(random.Float64()*float64(config.StartWindow)), machine.Generation, timedGeneration)
+		trace.AddUpgrade(machineIndex, scaleDuration(config.StartWindow, random.Float64()), machine.Generation, timedGeneration)
 	}
 	return trace
 }

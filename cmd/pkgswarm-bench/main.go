@@ -1,0 +1,16 @@
+// Command pkgswarm-bench measures pkgswarm. docs/benchmarks.md describes the method.
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"pkgswarm/internal/cli"
+)
+
+func main() {
+	root := &cobra.Command{Use: "pkgswarm-bench", Short: "Measure pkgswarm on seeded workloads"}
+	root.AddCommand(newScenarioCommands()...)
+	os.Exit(cli.Execute(root))
+}

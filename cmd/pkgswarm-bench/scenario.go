@@ -1,0 +1,96 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"pkgswarm/internal/bench"
+	"pkgswarm/internal/config"
+	"pkgswarm/internal/workload"
+)
+
+// scenarioCommand holds the flags of one scenario.
+type scenarioCommand struct {
+	scenario        bench.Scenario
+	options         bench.Options
+	seeds           []uint
+	machineCount    int
+	roundTrips      []time.Duration
+	outputDirectory string
+	isBrief         bool
+}
+
+func newScenarioCommands() (commands []*cobra.Command) {
+	for _, scenario := range bench.ListScenarios() {
+		s := &scenarioCommand{scenario: scenario, options: bench.NewOptions(), machineCount: 1}
+		if scenario.Configure != nil {
+			scenario.Configure(&s.options)
+		}
+		command := &cobra.Command{Use: scenario.Name, Short: scenario.Description, Args: cobra.NoArgs, RunE: s.runScenario}
+		addBinaryFlag(command, &s.options.Binary)
+		s.addFlags(command.Flags())
+		commands = append(commands, command)
+	}
+	return commands
+}
+
+func (s *scenarioCommand) addFlags(flags *pflag.FlagSet) {
+	options := &s.options
+	if s.scenario.MachineCount > 0 {
+		flags.IntVar(&s.machineCount, "peers", s.scenario.MachineCount, "number of machines")
+	}
+	flags.UintSliceVar(&s.seeds, "seed", []uint{1}, "seeds of the traces, one run each")
+	flags.Var(config.NewEnum(&options.System, bench.Pkgswarm, bench.Nginx, bench.Libtorrent), "system", "system to measure")
+	flags.StringVar(&s.outputDirectory, "output-directory", "", "`DIR` that receives each run's JSON, tables and SVG plot")
+	flags.BoolVar(&s.isBrief, "brief", false, "print one line per run")
+	flags.StringVar(&options.Directory, "directory", options.Directory, "`DIR` for temporary data")
+	flags.StringVar(&options.LogDirectory, "log-directory", "", "`DIR` in which to keep the daemons' logs")
+	flags.StringArrayVar(&options.PeerFlags, "peer-flag", nil, "extra `ARGUMENT` of each peer, as in --peer-flag=--log-level=debug")
+	flags.StringArrayVar(&options.TrackerFlags, "tracker-flag", nil, "extra `ARGUMENT` of each tracker")
+	flags.StringArrayVar(&options.OriginFlags, "origin-flag", nil, "extra `ARGUMENT` of the origin")
+	flags.StringArrayVar(&options.Environment, "environment", nil, "`NAME=VALUE` for the environment of every daemon")
+	flags.DurationVar(&options.QueueDelay, "queue-delay", options.QueueDelay, "queue length of each shaped link")
+	flags.DurationSliceVar(&s.roundTrips, "round-trip", []time.Duration{options.MinRoundTrip, options.MaxRoundTrip}, "added round-trip time, or its range as `MIN,MAX`")
+	flags.StringVar(&options.CongestionControl, "congestion-control", options.CongestionControl, "TCP `ALGORITHM` of all hosts; empty for the kernel's default")
+	flags.IntVar(&options.ShapedHistoryCount, "shaped-history", options.ShapedHistoryCount, "number of generations before the timed run that use shaped links")
+	flags.BoolVar(&options.RestartPeers, "restart-peers", false, "restart all peers before the timed run, which closes their sessions")
+	flags.DurationVar(&options.IdleTime, "idle-time", options.IdleTime, "pause before the timed run")
+	flags.DurationVar(&options.Timeout, "timeout", 0, "wait after which an upgrade fails (default: derived from the bound)")
+	flags.IntVar(&options.AptCount, "apt-count", options.AptCount, "number of machines that run real apt")
+}
+
+func (s *scenarioCommand) runScenario(command *cobra.Command, _ []string) error {
+	if s.machineCount < 1 {
+		return fmt.Errorf("--peers is %d, expected at least 1", s.machineCount)
+	}
+	s.options.MinRoundTrip, s.options.MaxRoundTrip = slices.Min(s.roundTrips), slices.Max(s.roundTrips)
+	var failedNames []string
+	printReport := func(report *bench.Report) error {
+		text := report.FormatTables()
+		if s.isBrief {
+			text = report.FormatSummary()
+		}
+		fmt.Fprintln(command.OutOrStdout(), text)
+		if !report.HasPassed() {
+			failedNames = append(failedNames, report.Name)
+		}
+		if s.outputDirectory == "" {
+			return nil
+		}
+		return report.WriteFiles(s.outputDirectory)
+	}
+	for _, seed := range s.seeds {
+		if err := s.scenario.Run(command.Context(), workload.NewStormConfig(uint64(seed), s.machineCount), s.options, printReport); err != nil {
+			return err
+		}
+	}
+	if len(failedNames) > 0 {
+		return fmt.Errorf("criteria not met in %s", strings.Join(failedNames, ", "))
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package workload
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// publishMargin separates a later publish from the first upgrade that requires it.
+	publishMargin = 2 * time.Second
+	// maxSmallFileSize limits the files of a fresh install.
+	maxSmallFileSize = 256 << 10
+	// churnFraction is the share of machines that join, and the share that leave, in an ordinary day.
+	churnFraction = 0.2
+	// oldInstallFileCount is the number of files of an install from old lists.
+	oldInstallFileCount = 3
+)
+
+// generatePublishes returns a storm without upgrades whose publish is followed by others, interval apart.
+func generatePublishes(config StormConfig, publishCount int, interval time.Duration) *Trace {
+	trace := GenerateStorm(config)
+	trace.Upgrades = nil
+	for len(trace.Publishes) < publishCount {
+		trace.addPublish(config.ChangedFraction, time.Duration(len(trace.Publishes))*interval)
+	}
+	return trace
+}
+
+func (t *Trace) addPublish(changedFraction float64, publishTime time.Duration) {
+	t.Publishes = append(t.Publishes, Publish{Generation: t.Archive.AddGeneration(changedFraction), Time: publishTime})
+}
+
+// GenerateRepeatedStorms returns publishCount publishes, interval apart. All
+// machines upgrade after each publishesPerUpgrade of them.
+func GenerateRepeatedStorms(config StormConfig, publishCount, publishesPerUpgrade int, interval time.Duration) *Trace {
+	trace := generatePublishes(config, publishCount, interval)
+	random := NewRandom(config.Archive.Seed, "starts")
+	for machineIndex, machine := range trace.Machines {
+		generation := machine.Generation
+		for publishIndex := publishesPerUpgrade - 1; publishIndex < publishCount; publishIndex += publishesPerUpgrade {
+			publish := trace.Publishes[publishIndex]
+			start := publish.Time + publishMargin + scaleDuration(config.StartWindow, random.Float64())
+			trace.AddUpgrade(machineIndex, start, generation, publish.Generation)
+			generation = publish.Generation
+		}
+	}
+	return trace
+}
+
+// GenerateOrdinaryDay returns publishCount publishes, interval apart, during which
+// each machine upgrades once. Some machines come online shortly before their
+// upgrade, and some go offline after it.
+func GenerateOrdinaryDay(config StormConfig, publishCount int, interval time.Duration) *Trace {
+	trace := generatePublishes(config, publishCount, interval)
+	random := NewRandom(config.Archive.Seed, "day")
+	for machineIndex := range trace.Machines {
+		machine := &trace.Machines[machineIndex]
+		publish := trace.Publishes[random.IntN(publishCount)]
+		start := publish.Time + publishMargin + scaleDuration(interval-publishMargin, random.Float64())
+		trace.AddUpgrade(machineIndex, start, machine.Generation, publish.Generation)
+		if random.Float64() < churnFraction {
+			machine.JoinTime = max(time.Millisecond, start-time.Second-scaleDuration(interval/2, random.Float64()))
+		}
+		if random.Float64() < churnFraction {
+			machine.LeaveTime = start + scaleDuration(interval, random.Float64())
+		}
+	}
+	return trace
+}
+
+// GenerateMassRebuild returns a storm that replaces a fifth of the packages, with
+// an ordinary publish after half of the bound.
+func GenerateMassRebuild(config StormConfig) *Trace {
+	config.TimedChangedFraction = 0.2
+	trace := GenerateStorm(config)
+	trace.addPublish(config.ChangedFraction, max(trace.ComputeBound().Wait()/2, config.StartWindow+publishMargin))
+	return trace
+}
+
+// GenerateFreshInstalls returns a trace in which every machine has nothing and installs its small packages.
+func GenerateFreshInstalls(config StormConfig) *Trace {
+	config.HistoryGenerationCount = 1
+	trace := GenerateStorm(config)
+	trace.Publishes = nil
+	for machineIndex := range trace.Machines {
+		machine, upgrade := &trace.Machines[machineIndex], &trace.Upgrades[machineIndex]
+		machine.Generation, upgrade.Generation = 0, 1
+		upgrade.Files = slices.DeleteFunc(trace.Archive.ListChangedFiles(machine.Installed, 0, 1),
+			func(file File) bool { return file.Size > maxSmallFileSize })
+	}
+	return trace
+}
+
+// GenerateOldListInstalls returns a trace in which machines install retired files
+// from lists that are up to maxAge generations old, without a refresh. Machines
+// with an even index request files that only one machine, a reachable one, stores.
+// The others request files that no machine stores.
+func GenerateOldListInstalls(config StormConfig, maxAge int) *Trace {
+	config.HistoryGenerationCount, config.MaxLag, config.LaggingFraction = maxAge+1, maxAge, 1
+	trace := GenerateStorm(config)
+	archive, holders, upgrades := trace.Archive, trace.MapHolders(), trace.Upgrades
+	trace.Publishes, trace.Upgrades = nil, nil
+	for machineIndex, machine := range trace.Machines {
+		install := Upgrade{MachineIndex: machineIndex, Start: upgrades[machineIndex].Start}
+		for _, packageIndex := range NewRandom(config.Archive.Seed, "old install", machineIndex).Perm(len(archive.Packages)) {
+			file := archive.GetFile(packageIndex, machine.Generation)
+			isEligible := len(holders[file]) == 0
+			if machineIndex%2 == 0 {
+				isEligible = len(holders[file]) == 1 && !trace.Machines[holders[file][0]].Class.Unreachable
+			}
+			isRetired := file != archive.GetFile(packageIndex, trace.HistoryGenerationCount)
+			if isEligible && isRetired && len(install.Files) < oldInstallFileCount && !slices.Contains(machine.Installed, packageIndex) {
+				install.Files = append(install.Files, file)
+			}
+		}
+		if len(install.Files) > 0 {
+			trace.Upgrades = append(trace.Upgrades, install)
+		}
+	}
+	return trace
+}
+
+// GenerateLoneUpgrade returns the upgrade of the only machine, of the second
+// class, some seconds after the only mirror has the generation.
+func GenerateLoneUpgrade(config StormConfig) *Trace {
+	class := config.Classes[1]
+	class.Fraction = 1
+	config.MachineCount, config.Classes, config.HistoryGenerationCount = 1, []Class{class}, 1
+	config.Servers.MirrorCount, config.Servers.MirrorSyncDelay = 1, 0
+	trace := GenerateStorm(config)
+	trace.Upgrades[0].Start = config.StartWindow
+	return trace
+}
+
+// GenerateTransfer returns two machines on unlimited links: the first stores
+// fileCount files of about totalSize bytes in all, and the second installs them.
+func GenerateTransfer(seed uint64, fileCount int, totalSize int64) *Trace {
+	config := NewArchiveConfig(seed, fileCount, totalSize)
+	config.CommonPackageSize = totalSize / int64(fileCount)
+	archive := NewArchive(config)
+	files := archive.ListChangedFiles(archive.ListPackageIndexes(), 0, 1)
+	return &Trace{
+		Archive:                archive,
+		Servers:                Servers{TrackerCount: 1, MirrorCount: 1},
+		HistoryGenerationCount: 1,
+		Machines:               []Machine{{Class: Class{Name: "holder"}, Generation: 1, Stored: files}, {Class: Class{Name: "requester"}, Generation: 1}},
+		Upgrades:               []Upgrade{{MachineIndex: 1, Generation: 1, Files: files}},
+	}
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(factor * float64(duration))
+}
