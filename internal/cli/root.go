@@ -39,7 +39,7 @@ func NewRootCommand() *cobra.Command {
 
 	addCommandGroup(root, "Tracker commands:") // tracker
 
-	addCommandGroup(root, "Demonstration:") // demo
+	addCommandGroup(root, "Demonstration:", newDemoCommand())
 	return root
 }
 
