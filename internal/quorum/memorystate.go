@@ -1,0 +1,33 @@
+package quorum
+
+import (
+	"sync"
+
+	"pkgswarm/internal/index"
+)
+
+// memoryState is the stateStore of a proposer, whose owner decides what to store.
+type memoryState struct {
+	swarm *index.Swarm
+
+	mu    sync.Mutex
+	state *index.SignedState
+}
+
+func (m *memoryState) State() *index.SignedState { return m.mergeState(nil) }
+
+func (m *memoryState) Roster() index.Roster { return m.State().Roster.Roster }
+
+func (m *memoryState) Receive(encodedState []byte) error {
+	state, err := m.swarm.VerifyUpdate(m.State(), encodedState)
+	m.mergeState(state)
+	return err
+}
+
+// mergeState adopts the newer parts of state, which may be nil, and returns the result.
+func (m *memoryState) mergeState(state *index.SignedState) *index.SignedState {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.state = index.MergeStates(m.state, state)
+	return m.state
+}

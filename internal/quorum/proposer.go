@@ -1,0 +1,209 @@
+package quorum
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/transport"
+)
+
+// pushGracePeriod is how long PushState waits for a majority after the first acknowledgement.
+const pushGracePeriod = time.Second
+
+// ProposerConfig configures [NewProposer].
+type ProposerConfig struct {
+	Swarm *index.Swarm
+	// Key is the signing key that State certifies.
+	Key ed25519.PrivateKey
+	// State is the newest state that the origin knows. Its head, if any, must be committed.
+	State *index.SignedState
+	// MajorityTimeout is DefaultMajorityTimeout if zero.
+	MajorityTimeout time.Duration
+	Logger          *slog.Logger
+}
+
+// Reservation is the exclusive right to sign one head.
+type Reservation struct {
+	Generation uint64
+	// FirstPieceNumber and NextPieceNumber delimit the half-open range of reserved piece numbers.
+	FirstPieceNumber uint64
+	NextPieceNumber  uint64
+}
+
+// Recovery is the result of [Proposer.Recover].
+type Recovery struct {
+	// State holds the newest committed head, or none in a new swarm.
+	State *index.SignedState
+	// Objects is the list that was committed with the head.
+	Objects []index.Blob
+	// IsReplicated is false if the trackers have lost the head's index, or no head
+	// exists. The origin must then commit a new head before it acknowledges a publish.
+	IsReplicated bool
+}
+
+// Proposer is the origin's side of the protocol. Its methods are safe for
+// concurrent use, but only the last reservation can be committed.
+type Proposer struct {
+	config ProposerConfig
+	states *memoryState
+	client *client
+	// unusedReservation is nil after Commit has taken it.
+	unusedReservation atomic.Pointer[Reservation]
+}
+
+// NewProposer returns a proposer without contacting a tracker. The caller must close it.
+func NewProposer(config ProposerConfig) (*Proposer, error) {
+	if config.State == nil {
+		return nil, errors.New("ProposerConfig.State is nil")
+	}
+	identity, err := transport.NewIdentityFromKey(config.Key)
+	if err != nil {
+		return nil, err
+	}
+	config.MajorityTimeout = cmp.Or(config.MajorityTimeout, DefaultMajorityTimeout)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	states := &memoryState{swarm: config.Swarm, state: config.State}
+	return &Proposer{config: config, states: states, client: newClient(config.Swarm, states, newDialFunc(identity))}, nil
+}
+
+// Close ends all requests and closes all connections.
+func (p *Proposer) Close() { p.client.Close() }
+
+// State returns the newest released state that the proposer was given or a tracker sent.
+func (p *Proposer) State() *index.SignedState { return p.states.State() }
+
+// Recover returns a head at least as new as any committed before the call. It
+// commits and releases a head that an interrupted publish left on the trackers,
+// and signs a head of a previous signing key again.
+func (p *Proposer) Recover(ctx context.Context) (Recovery, error) {
+	driver := p.client.newDriver(p.config.MajorityTimeout)
+	result, err := driver.runOperation(ctx, operation{goal: recoverGoal})
+	if err != nil {
+		return Recovery{}, fmt.Errorf("recover head: %w", err)
+	}
+	if result.proposal != (proposal{}) {
+		p.config.Logger.Info("recovered unreleased head", "generation", result.proposal.generation)
+		state, err := p.signState(&driver.payloads[result.proposal.generation].state.Head.Head)
+		if err != nil {
+			return Recovery{}, err
+		}
+		if err := p.PushState(ctx, state); err != nil {
+			return Recovery{}, err
+		}
+	}
+	state := p.State()
+	content := driver.payloads[state.Version().Generation]
+	return Recovery{State: state, Objects: content.objects, IsReplicated: content.state != nil}, nil
+}
+
+// FetchObject writes a committed index object from any voter to destination.
+// After an error, destination may hold partial or unverified content.
+func (p *Proposer) FetchObject(ctx context.Context, object index.Blob, destination io.Writer) error {
+	return p.client.fetchObject(ctx, object, destination)
+}
+
+// Reserve durably reserves a generation and pieceCount piece numbers for a child
+// of parentGeneration, which is zero for the first head. It returns an error
+// wrapping [ErrConflict] if that is not the newest head.
+func (p *Proposer) Reserve(ctx context.Context, parentGeneration, pieceCount uint64) (Reservation, error) {
+	initial := operation{goal: reserveGoal, parentGeneration: parentGeneration, pieceCount: pieceCount}
+	result, err := p.client.newDriver(p.config.MajorityTimeout).runOperation(ctx, initial)
+	if err != nil {
+		return Reservation{}, fmt.Errorf("reserve the successor of generation %d: %w", parentGeneration, err)
+	}
+	reservation := result.phase.request.reservation
+	p.unusedReservation.Store(&reservation)
+	return reservation, nil
+}
+
+// Commit makes head and objects durable on a majority, and returns the state to
+// release with PushState. head must match the last reservation, which the call
+// consumes. After an error the outcome is unknown until the next Recover.
+//
+// objects lists everything needed to rebuild the index. openObject is called
+// concurrently and, for slow voters, also after Commit has returned.
+func (p *Proposer) Commit(ctx context.Context, head *index.SignedHead, objects []index.Blob, openObject func(index.Blob) (io.ReadCloser, error)) (*index.SignedState, error) {
+	reservation := p.unusedReservation.Swap(nil)
+	if reservation == nil || head.Generation != reservation.Generation || head.NextPieceNumber != reservation.NextPieceNumber {
+		return nil, fmt.Errorf("generation %d with next piece number %d does not match the unused reservation %+v", head.Generation, head.NextPieceNumber, reservation)
+	}
+	if err := checkObjectLimits(objects); err != nil {
+		return nil, err
+	}
+	state, err := p.signState(&head.Head)
+	if err != nil {
+		return nil, err
+	}
+	content := payload{state: state, objects: slices.Clone(objects)}
+	driver := p.client.newDriver(p.config.MajorityTimeout)
+	driver.payloads[head.Generation] = content
+	driver.writeObject = func(_ context.Context, object index.Blob, destination io.Writer) error {
+		source, err := openObject(object)
+		if err != nil {
+			return err
+		}
+		defer source.Close()
+		return copyObject(destination, source, object)
+	}
+	if _, err := driver.runOperation(ctx, operation{goal: commitGoal, proposal: content.describeProposal(head.Generation)}); err != nil {
+		return nil, fmt.Errorf("commit generation %d: %w", head.Generation, err)
+	}
+	return state, nil
+}
+
+// signState returns head together with the newest certificate and roster.
+func (p *Proposer) signState(head *index.Head) (*index.SignedState, error) {
+	current := p.State()
+	return p.config.Swarm.SignState(p.config.Key, current.Certificate, current.Roster.Roster, head)
+}
+
+// PushState releases state, whose head must be committed, to every tracker. It
+// returns when a majority of voters holds it, or pushGracePeriod after any
+// tracker does. It fails only if none does; trackers forward states to each other.
+func (p *Proposer) PushState(ctx context.Context, state *index.SignedState) error {
+	roster := p.states.mergeState(state).Roster
+	acknowledgements := make(chan index.Tracker, len(roster.Trackers))
+	failures := make(chan error, len(roster.Trackers))
+	for _, tracker := range roster.Trackers {
+		p.client.startWorker(func() {
+			ctx, cancel := context.WithTimeout(p.client.lifetime, p.config.MajorityTimeout)
+			defer cancel()
+			if err := retryCall(ctx, maxVoteRetryDelay, func() error { return p.client.exchangeStates(ctx, tracker) }); err != nil {
+				failures <- wrapTrackerError(tracker, err)
+				return
+			}
+			acknowledgements <- tracker
+		})
+	}
+
+	var gracePeriodEnd <-chan time.Time
+	var causes []error
+	for missingCount := computeMajority(len(roster.Voters())); missingCount > 0; {
+		if len(causes) == len(roster.Trackers) {
+			return errors.Join(fmt.Errorf("%w: none of %d trackers received the state", ErrNoMajority, len(causes)), errors.Join(causes...))
+		}
+		select {
+		case tracker := <-acknowledgements:
+			gracePeriodEnd = cmp.Or(gracePeriodEnd, time.After(pushGracePeriod))
+			if tracker.Voting {
+				missingCount--
+			}
+		case err := <-failures:
+			causes = append(causes, err)
+		case <-gracePeriodEnd:
+			return nil
+		case <-ctx.Done():
+			return fmt.Errorf("push state: %w", context.Cause(ctx))
+		}
+	}
+	return nil
+}
