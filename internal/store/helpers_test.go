@@ -5,44 +5,25 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"go.uber.org/goleak"
 
-	"pkgswarm/internal/index"
+	"pkgswarm/internal/store/storetest"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// testBlob is a blob with its content.
-type testBlob struct {
-	index.Blob
-	content     []byte
-	pieceHashes []byte
-}
+type testBlob = storetest.Blob
 
-// generateBlob returns pseudo-random content that depends on key and size.
-func generateBlob(key index.BlobKey, size int) testBlob {
-	var seed [32]byte
-	copy(seed[:], encodeKey(key))
-	content := make([]byte, size)
-	rand.NewChaCha8(seed).Read(content)
-	blob, pieceHashes, _ := index.HashBlob(bytes.NewReader(content), int64(size))
-	return testBlob{replaceKey(blob, key), content, pieceHashes}
-}
-
-func (b testBlob) getPiece(pieceIndex int) []byte {
-	offset, length := b.PieceRange(pieceIndex)
-	return b.content[offset:][:length]
-}
+var generateBlob = storetest.GenerateBlob
 
 // writePieces writes the first pieceCount pieces.
-func (b testBlob) writePieces(file *File, pieceCount int) error {
-	err := file.SetPieceHashes(b.pieceHashes)
+func writePieces(file *File, blob testBlob, pieceCount int) error {
+	err := file.SetPieceHashes(blob.PieceHashes)
 	for pieceIndex := 0; pieceIndex < pieceCount && err == nil; pieceIndex++ {
-		err = file.WritePiece(pieceIndex, b.getPiece(pieceIndex))
+		err = file.WritePiece(pieceIndex, blob.Piece(pieceIndex))
 	}
 	return err
 }
@@ -54,7 +35,7 @@ func downloadBlob(s *Store, blob testBlob) error {
 		return err
 	}
 	defer file.Release()
-	if err := blob.writePieces(file, blob.PieceCount()); err != nil {
+	if err := writePieces(file, blob, blob.PieceCount()); err != nil {
 		return err
 	}
 	return file.Commit()
@@ -108,7 +89,7 @@ func requireStored(t testing.TB, s *Store, blob testBlob) {
 	defer file.Release()
 	content, err := io.ReadAll(file.NewReader())
 	requireNoError(t, err)
-	requireEqual(t, "content matches", bytes.Equal(content, blob.content), true)
+	requireEqual(t, "content matches", bytes.Equal(content, blob.Content), true)
 }
 
 func waitUntil(t testing.TB, description string, isSatisfied func() bool) {

@@ -16,14 +16,14 @@ func TestEveryWriteMethodSurvivesRestart(t *testing.T) {
 		"WriteAll": func(s *Store, blob testBlob) error {
 			file := acquireFile(t, s, blob)
 			defer file.Release()
-			requireNoError(t, file.WriteAll(bytes.NewReader(blob.content)))
-			requireEqual(t, "piece hashes match", bytes.Equal(file.PieceHashes(), blob.pieceHashes), true)
+			requireNoError(t, file.WriteAll(bytes.NewReader(blob.Content)))
+			requireEqual(t, "piece hashes match", bytes.Equal(file.PieceHashes(), blob.PieceHashes), true)
 			return file.Commit()
 		},
 		"Import": func(s *Store, blob testBlob) error {
 			batch := s.NewBatch()
 			defer batch.Release()
-			imported, err := batch.Import(bytes.NewReader(blob.content), blob.Size)
+			imported, err := batch.Import(bytes.NewReader(blob.Content), blob.Size)
 			requireNoError(t, err)
 			return batch.Commit(replaceKey(imported, blob.Key))
 		},
@@ -48,7 +48,7 @@ func TestEveryWriteMethodSurvivesRestart(t *testing.T) {
 			for _, blob := range blobs {
 				requireStored(t, s, blob)
 				pieceHashes, _ := s.LookupPieceHashes(blob.PieceRoot)
-				requireEqual(t, "piece hashes match", bytes.Equal(pieceHashes, blob.pieceHashes), true)
+				requireEqual(t, "piece hashes match", bytes.Equal(pieceHashes, blob.PieceHashes), true)
 			}
 			requireEqual(t, "blob count", len(slices.Collect(s.Blobs())), len(blobs))
 			requireEqual(t, "used bytes after restart", s.UsedBytes(), expectedBytes)

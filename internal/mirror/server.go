@@ -1,0 +1,174 @@
+package mirror
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	minBackoff = 250 * time.Millisecond
+	// maxRetryAfter limits the delay that a server can request.
+	maxRetryAfter = 30 * time.Second
+	// penaltyDuration is how long a server ranks last after a failure, unless it succeeds.
+	penaltyDuration = 2 * time.Minute
+	// staleDuration is how long a mirror is assumed to lack a generation.
+	staleDuration = 8 * time.Second
+)
+
+// maxBackoff is shorter for the origin, because nothing replaces it.
+var maxBackoff = [sourceCount]time.Duration{Mirrors: 8 * time.Second, Origin: 2 * time.Second}
+
+var errBackoff = errors.New("in backoff after a failure")
+
+// server is one mirror or the origin, with its recent history.
+type server struct {
+	// Immutable.
+	source        Source
+	configuredURL string
+	baseURL       *url.URL
+
+	// Guarded by Pool.mutex.
+	transferCount       int
+	backoff             time.Duration
+	retryTime           time.Time // no transfer starts before it
+	penaltyEnd          time.Time
+	confirmedGeneration uint64 // highest generation of which it delivered a piece
+	staleGeneration     uint64 // assumed missing until staleEnd
+	staleEnd            time.Time
+}
+
+func newServer(source Source, serverURL string) (*server, error) {
+	baseURL, err := url.Parse(serverURL)
+	if err != nil || baseURL.Host == "" || baseURL.Scheme != "http" && baseURL.Scheme != "https" {
+		return nil, fmt.Errorf("server URL %q is not an absolute http or https URL", serverURL)
+	}
+	return &server{source: source, configuredURL: serverURL, baseURL: baseURL}, nil
+}
+
+// String returns the base URL without a password.
+func (s *server) String() string { return s.baseURL.Redacted() }
+
+func (s *server) formatURL(path string) string {
+	fileURL := *s.baseURL
+	fileURL.Path = strings.TrimSuffix(fileURL.Path, "/") + "/" + path
+	// Like apt, escape "+", which S3 reads as a space.
+	fileURL.RawPath = strings.ReplaceAll(fileURL.EscapedPath(), "+", "%2B")
+	return fileURL.String()
+}
+
+func (p *Pool) listServers(source Source) []*server {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Clone(p.servers[source])
+}
+
+// rankServers orders the servers of source: those without a recent failure first,
+// then by load, with a preference for those that have generation. Ties are
+// random, which spreads the peers of a swarm over the mirrors.
+func (p *Pool) rankServers(source Source, generation uint64) []*server {
+	servers, now := p.listServers(source), time.Now()
+	rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
+	computeCost := func(s *server) int {
+		cost := s.transferCount
+		if s.confirmedGeneration < generation {
+			cost += maxTransferCount / 4
+		}
+		if now.Before(s.penaltyEnd) {
+			cost += 2 * maxTransferCount
+		}
+		return cost
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	slices.SortStableFunc(servers, func(left, right *server) int { return cmp.Compare(computeCost(left), computeCost(right)) })
+	return servers
+}
+
+// checkUsable returns the reason not to ask target for content of generation now.
+func (p *Pool) checkUsable(target *server, generation uint64) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch now := time.Now(); {
+	case generation == target.staleGeneration && generation > target.confirmedGeneration && now.Before(target.staleEnd):
+		return fmt.Errorf("generation %d: %w", generation, ErrNotFound)
+	case now.Before(target.retryTime):
+		return errBackoff
+	}
+	return nil
+}
+
+// isConfirmed reports whether a mirror has delivered content of generation or a later one.
+func (p *Pool) isConfirmed(generation uint64) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.ContainsFunc(p.servers[Mirrors], func(s *server) bool { return s.confirmedGeneration >= generation })
+}
+
+func (p *Pool) updateServers(update func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	update()
+}
+
+// hasWorkingOrigin reports whether there is an origin without a recent failure. The caller holds p.mutex.
+func (p *Pool) hasWorkingOrigin() bool {
+	return len(p.servers[Origin]) > 0 && time.Now().After(p.servers[Origin][0].penaltyEnd)
+}
+
+// computeProbeTimeout is short only while the origin can replace a slow mirror.
+func (p *Pool) computeProbeTimeout() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.hasWorkingOrigin() {
+		return p.options.StallTimeout / probeTimeoutDivisor
+	}
+	return p.options.StallTimeout
+}
+
+// recordFailure updates the history of target after a request for content of generation.
+func (p *Pool) recordFailure(target *server, generation uint64, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	if !errors.Is(err, ErrNotFound) {
+		target.penaltyEnd = now.Add(penaltyDuration)
+	}
+	// One missing file does not prove that a mirror lacks the whole generation.
+	// The assumption therefore holds only while the origin can deliver instead.
+	if target.source == Origin {
+		for _, mirror := range p.servers[Mirrors] {
+			mirror.staleEnd = time.Time{}
+		}
+	} else if isAbsence(err) && generation > target.confirmedGeneration && p.hasWorkingOrigin() &&
+		(generation >= target.staleGeneration || now.After(target.staleEnd)) {
+		target.staleGeneration, target.staleEnd = generation, now.Add(staleDuration)
+	}
+	// Concurrent requests that fail together count once.
+	if isAbsence(err) || now.Before(target.retryTime) {
+		return
+	}
+	target.backoff = min(max(2*target.backoff, minBackoff), maxBackoff[target.source])
+	delay := target.backoff/2 + rand.N(target.backoff/2)
+	if status, isStatus := errors.AsType[*statusError](err); isStatus {
+		delay = max(delay, min(status.retryAfter, maxRetryAfter))
+	}
+	target.retryTime = now.Add(delay)
+}
+
+// isAbsence reports whether err shows a working server that lacks the content.
+func isAbsence(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, errWrongContent) }
+
+// recordProgress ends the backoff of a server that delivered pieces. isDegraded
+// ranks it last nevertheless. The caller holds Pool.mutex.
+func (s *server) recordProgress(isDegraded bool) {
+	s.backoff, s.penaltyEnd = 0, time.Time{}
+	if isDegraded {
+		s.penaltyEnd = time.Now().Add(penaltyDuration)
+	}
+}
