@@ -46,6 +46,10 @@ func (s *Store) AcquireHash(contentHash index.Hash) (*File, bool) {
 		return nil, false
 	}
 	file, err := s.acquire(blob, modeCompleteOnly)
+	if err == nil && !file.IsComplete() { // evicted and acquired again since the lookup
+		file.Release()
+		return nil, false
+	}
 	return file, err == nil
 }
 

@@ -3,13 +3,17 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"go.uber.org/goleak"
 
+	"pkgswarm/internal/index"
 	"pkgswarm/internal/store/storetest"
 )
 
@@ -99,4 +103,45 @@ func waitUntil(t testing.TB, description string, isSatisfied func() bool) {
 			t.Fatalf("timeout while waiting until %s", description)
 		}
 	}
+}
+
+// generateBlobs returns blobs with the keys 1 to count.
+func generateBlobs(count, size int) (blobs []testBlob) {
+	for key := range index.BlobKey(count) {
+		blobs = append(blobs, generateBlob(key+1, size))
+	}
+	return blobs
+}
+
+// importBlob stores blob as the origin does.
+func importBlob(s *Store, blob testBlob) error {
+	batch := s.NewBatch()
+	defer batch.Release()
+	imported, err := batch.Import(bytes.NewReader(blob.Content), blob.Size)
+	if err != nil {
+		return err
+	}
+	return batch.Commit(replaceKey(imported, blob.Key))
+}
+
+func listFiles(t testing.TB, directory string) []string {
+	paths, err := filepath.Glob(directory + "/*")
+	requireNoError(t, err)
+	return paths
+}
+
+func requireEmpty(t testing.TB, s *Store) {
+	t.Helper()
+	requireEqual(t, "files", fmt.Sprint(listFiles(t, s.disk.blobDirectory), listFiles(t, s.disk.partialDirectory)), "[] []")
+	requireEqual(t, "used bytes", s.UsedBytes(), 0)
+	requireEqual(t, "unwritten bytes", s.unwrittenBytes.Load(), 0)
+}
+
+func flipBit(path string, offset int) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	content[offset] ^= 1
+	return os.WriteFile(path, content, fileMode)
 }

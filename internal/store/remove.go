@@ -30,7 +30,8 @@ func protectNothing(index.Hash) bool    { return false }
 func protectEverything(index.Hash) bool { return true }
 
 // Remove durably deletes the content that has contentHash, even if it is protected.
-// Missing content is no error. The error wraps [ErrAcquired] if a File refers to it.
+// Missing content is no error. The error wraps [ErrAcquired] if a File, or a
+// rebuild of the database, refers to it.
 func (s *Store) Remove(contentHash index.Hash) error {
 	removed, err := s.removeAndNotify([]index.Hash{contentHash}, protectNothing)
 	if removed.acquiredCount > 0 {

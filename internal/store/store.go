@@ -121,6 +121,7 @@ func Open(directory string, options Options) (*Store, error) {
 	if err := errors.Join(s.disk.syncBlobDirectory(), s.loadIdlePartials()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store: %w", err), s.Close())
 	}
+	s.startDatabaseCheck()
 	if needsRebuild {
 		s.startRebuild()
 	}
