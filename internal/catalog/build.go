@@ -246,8 +246,8 @@ func iterateChanges(changes []index.Change) iter.Seq2[index.Change, error] {
 
 // isEmpty reports whether changes yields neither a change nor an error.
 func isEmpty(changes iter.Seq2[index.Change, error]) bool {
-	for range changes {
-		return false
-	}
-	return true
+	next, stop := iter.Pull2(changes)
+	defer stop()
+	_, err, hasChange := next()
+	return err == nil && !hasChange
 }

@@ -12,6 +12,11 @@ import (
 // waits for a staged generation to be committed or aborted, and no generation is
 // staged while onUnreferenced runs.
 func (c *Catalog) PruneRetired(ctx context.Context, retainedGenerations uint64, onUnreferenced func(index.Blob)) error {
+	return c.PruneRetiredExcept(ctx, retainedGenerations, 0, onUnreferenced)
+}
+
+// PruneRetiredExcept is like PruneRetired but keeps the entries of pinnedGeneration, however old.
+func (c *Catalog) PruneRetiredExcept(ctx context.Context, retainedGenerations, pinnedGeneration uint64, onUnreferenced func(index.Blob)) error {
 	if err := c.lockWrites(ctx); err != nil {
 		return err
 	}
@@ -21,6 +26,7 @@ func (c *Catalog) PruneRetired(ctx context.Context, retainedGenerations uint64, 
 	expiredRows := rowRange{bucketName: retiredBucket, isIncluded: func(stored row) bool {
 		return current.resolveRow(stored).Retired && current.head.Generation-stored.retiredGeneration >= retainedGenerations
 	}}
+	expiredRows.isSkipped = func(stored row) bool { return current.resolveRow(stored).isLiveIn(pinnedGeneration) }
 	return current.drainRows(ctx, expiredRows, transaction.deleteRow, func(deleted []row) {
 		if onUnreferenced == nil {
 			return
@@ -35,34 +41,4 @@ func (c *Catalog) PruneRetired(ctx context.Context, retainedGenerations uint64, 
 			}
 		}
 	})
-}
-
-// drainRows applies update, which must take a row out of selection, in batches until
-// selection is empty. It calls onBatch, which may be nil, after each batch is durable.
-func (r *revision) drainRows(ctx context.Context, selection rowRange, update func(transaction, row) error, onBatch func([]row)) error {
-	for ctx.Err() == nil {
-		var rows []row
-		err := r.database.read(func(tx transaction) (err error) {
-			rows, err = tx.listRows(selection)
-			return err
-		})
-		if err != nil || len(rows) == 0 {
-			return err
-		}
-		err = r.write(func(tx transaction) error {
-			for _, stored := range rows {
-				if err := update(tx, stored); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		if onBatch != nil {
-			onBatch(rows)
-		}
-	}
-	return context.Cause(ctx)
 }

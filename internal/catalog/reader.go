@@ -21,6 +21,11 @@ type Record struct {
 	RetiredGeneration uint64
 }
 
+// isLiveIn reports whether generation lies between the content's first publish and the entry's retirement.
+func (r Record) isLiveIn(generation uint64) bool {
+	return generation > 0 && r.Generation <= generation && (!r.Retired || generation < r.RetiredGeneration)
+}
+
 // Reader queries a generation. Each call sees one consistent state.
 type Reader struct {
 	getRevision func() *revision
@@ -128,22 +133,30 @@ func formatHashPrefix(contentHash index.Hash) []byte {
 // IsLive reports whether contentHash belongs to a live entry, to one of its
 // patches, or to an object that the head names. It returns true if the catalog
 // cannot be read, so that an error never causes an eviction.
-func (r Reader) IsLive(contentHash index.Hash) bool { return r.IsLiveSince(contentHash, ^uint64(0)) }
+func (r Reader) IsLive(contentHash index.Hash) bool {
+	return r.hasReference(contentHash, func(record Record) bool { return !record.Retired })
+}
+
+// IsLiveIn is like IsLive for the entries of an earlier generation that are not yet pruned.
+func (r Reader) IsLiveIn(contentHash index.Hash, generation uint64) bool {
+	return r.hasReference(contentHash, func(record Record) bool { return record.isLiveIn(generation) })
+}
 
 // IsReferenced is like IsLive but includes every retired entry that is not yet pruned.
-func (r Reader) IsReferenced(contentHash index.Hash) bool { return r.IsLiveSince(contentHash, 0) }
+func (r Reader) IsReferenced(contentHash index.Hash) bool {
+	return r.hasReference(contentHash, func(Record) bool { return true })
+}
 
-// IsLiveSince is like IsLive but includes the entries retired after generation.
-func (r Reader) IsLiveSince(contentHash index.Hash, generation uint64) bool {
+func (r Reader) hasReference(contentHash index.Hash, isIncluded func(Record) bool) bool {
 	if slices.ContainsFunc(r.getRevision().head.Sections, func(section index.Section) bool {
 		return section.Snapshot.SHA256 == contentHash || section.Delta.SHA256 == contentHash || section.History.SHA256 == contentHash
 	}) {
 		return true
 	}
-	record, isFound, err := r.findRecord(blobBucket, formatHashPrefix(contentHash), func(record Record) bool {
-		return slices.ContainsFunc(listBlobs(record.Entry), func(blob index.Blob) bool { return blob.SHA256 == contentHash })
+	_, isFound, err := r.findRecord(blobBucket, formatHashPrefix(contentHash), func(record Record) bool {
+		return isIncluded(record) && slices.ContainsFunc(listBlobs(record.Entry), func(blob index.Blob) bool { return blob.SHA256 == contentHash })
 	})
-	return err != nil || (isFound && (!record.Retired || record.RetiredGeneration > generation))
+	return err != nil || isFound
 }
 
 // LocateKey returns the location of the file (live or retired), patch, or object

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -84,10 +83,3 @@ func (tx transaction) loadRevision(db *database) (*revision, error) {
 }
 
 func (r *revision) newReader() Reader { return Reader{getRevision: func() *revision { return r }} }
-
-// write runs operation in a transaction that leaves r committed. It saves r again,
-// because a commit that reported an error may have reached the disk nevertheless.
-func (r *revision) write(operation func(transaction) error) error {
-	defer r.newReader().releasePages()
-	return r.database.write(func(tx transaction) error { return errors.Join(tx.saveRevision(r), operation(tx)) })
-}

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"bytes"
+	"fmt"
+	"io"
 	"iter"
 
 	"pkgswarm/internal/index"
@@ -33,6 +35,18 @@ func (r Reader) Records(prefix string) iter.Seq2[Record, error] {
 			yield(Record{}, err)
 		}
 	}
+}
+
+// WriteSnapshot writes the snapshot of a loaded section to output. The bytes equal
+// the published snapshot if the publisher's compressor gives the same output, so the
+// caller verifies them against the head.
+func (r Reader) WriteSnapshot(sectionName string, output io.Writer) error {
+	return r.View(func(view Reader) error {
+		if _, isLoaded := view.getRevision().findLoadedSection(sectionName); !isLoaded {
+			return fmt.Errorf("section %q of generation %d is not loaded", sectionName, view.Generation())
+		}
+		return index.WriteChanges(output, view.scanSection(sectionName))
+	})
 }
 
 // scanSection returns the live entries of one section as the changes of its snapshot.

@@ -198,6 +198,8 @@ type rowRange struct {
 	bucketName string
 	start      uint64
 	isIncluded func(row) bool
+	// isSkipped, if not nil, excludes single rows without ending the range.
+	isSkipped func(row) bool
 }
 
 // listRows returns the first batch of the selected rows.
@@ -212,7 +214,9 @@ func (tx transaction) listRows(selection rowRange) ([]row, error) {
 		if err != nil || !selection.isIncluded(stored) {
 			return rows, err
 		}
-		rows = append(rows, stored)
+		if selection.isSkipped == nil || !selection.isSkipped(stored) {
+			rows = append(rows, stored)
+		}
 	}
 	return rows, nil
 }

@@ -11,15 +11,12 @@ import (
 	"pkgswarm/internal/index"
 )
 
-// These limits bound the heap, because bbolt keeps a transaction's dirty pages there.
 const (
-	// rowBatchSize is the limit on the changes in one transaction.
+	// rowBatchSize is the limit on the entries that a writer buffers.
 	rowBatchSize = 4096
-	// blobKeyBatchSize is the limit on the blobBucket keys in one transaction.
-	blobKeyBatchSize = 8192
 	// blobKeyBufferSize is the number of blobBucket keys that are sorted together.
-	// These keys are random: unsorted, each batch would rewrite the whole bucket.
-	blobKeyBufferSize = 16 * blobKeyBatchSize
+	// These keys are random: unsorted, each insertion would rewrite a page.
+	blobKeyBufferSize = 128 << 10
 )
 
 // stager writes the rows of the next revision in transactions of bounded size.
@@ -98,51 +95,38 @@ func (s *stager) addSnapshot(ctx context.Context, section string, snapshot iter.
 // flushChanges writes the buffered changes, and the buffered blob keys too if there
 // are at least minimumKeyCount. A small delta takes one transaction.
 func (s *stager) flushChanges(ctx context.Context, minimumKeyCount int) error {
-	var sortedKeys []pairKey
-	for len(s.changes) > 0 || len(sortedKeys) > 0 || len(s.blobKeys) >= max(minimumKeyCount, 1) {
-		if err := context.Cause(ctx); err != nil {
-			return err
-		}
-		err := s.base.write(func(tx transaction) error {
-			if err := s.writeChanges(tx); err != nil {
-				return err
-			}
-			if len(s.blobKeys) >= max(minimumKeyCount, 1) {
-				sortedKeys, s.blobKeys = s.blobKeys, s.blobKeys[:0]
-				slices.SortFunc(sortedKeys, func(a, b pairKey) int { return bytes.Compare(a[:], b[:]) })
-			}
-			for range min(len(sortedKeys), blobKeyBatchSize) {
-				if err := tx.openBucket(blobBucket).Put(sortedKeys[0][:], nil); err != nil {
-					return err
-				}
-				sortedKeys = sortedKeys[1:]
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
+	if len(s.changes) == 0 && len(s.blobKeys) == 0 {
+		return nil
 	}
-	return nil
+	changes, keyIndex := s.changes, 0
+	s.changes = s.changes[:0]
+	return s.base.writeSteps(ctx, func(tx transaction) (bool, error) {
+		switch {
+		case len(changes) > 0:
+			change := changes[0]
+			changes = changes[1:]
+			return false, s.writeChange(tx, change)
+		case len(s.blobKeys) < minimumKeyCount:
+			return true, nil
+		case keyIndex == len(s.blobKeys):
+			s.blobKeys = s.blobKeys[:0]
+			return true, nil
+		case keyIndex == 0:
+			slices.SortFunc(s.blobKeys, func(a, b pairKey) int { return bytes.Compare(a[:], b[:]) })
+		}
+		keyIndex++
+		return false, tx.openBucket(blobBucket).Put(s.blobKeys[keyIndex-1][:], nil)
+	})
 }
 
-func (s *stager) writeChanges(tx transaction) error {
-	for _, change := range s.changes {
-		if err := s.retirePath(tx, change.Section, change.Path); err != nil {
-			return err
-		}
-		if change.Removed {
-			continue
-		}
-		s.next.LastRowID++
-		added := row{id: s.next.LastRowID, entry: change.Entry}
-		s.blobKeys = added.appendBlobKeys(s.blobKeys)
-		if err := tx.insertRow(added); err != nil {
-			return err
-		}
+func (s *stager) writeChange(tx transaction, change index.Change) error {
+	if err := s.retirePath(tx, change.Section, change.Path); err != nil || change.Removed {
+		return err
 	}
-	s.changes = s.changes[:0]
-	return nil
+	s.next.LastRowID++
+	added := row{id: s.next.LastRowID, entry: change.Entry}
+	s.blobKeys = added.appendBlobKeys(s.blobKeys)
+	return tx.insertRow(added)
 }
 
 // retirePath retires the live row of path in section, if any. Other sections are not
