@@ -41,7 +41,10 @@ type requestState struct {
 // SetTrackerConnected reports the state of the tracker connection. A new
 // connection has no state, so every request is repeated.
 func (s *Scheduler) SetTrackerConnected(connected bool) {
-	s.tracker = trackerState{connected: connected}
+	s.tracker.connected, s.tracker.requests = connected, nil
+	if !connected {
+		s.tracker = trackerState{}
+	}
 	for _, d := range s.downloads.values {
 		if d.started && !d.ended {
 			s.requestSources(d, countInitialSources(d), false)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
-	"pkgswarm/internal/index"
 	"pkgswarm/internal/wire/sessionpb"
 )
 
@@ -46,30 +45,6 @@ func decodePieceSet(set *sessionpb.PieceSet, pieceCount int) iter.Seq[int] {
 				if pieceIndex >= int64(pieceCount) || !yield(int(pieceIndex)) {
 					return
 				}
-			}
-		}
-	}
-}
-
-// encodeKeys sorts keys and returns their successive differences.
-func encodeKeys(keys []index.BlobKey) []uint64 {
-	slices.Sort(keys)
-	var differences []uint64
-	var previous index.BlobKey
-	for _, key := range slices.Compact(keys) {
-		differences = append(differences, uint64(key-previous))
-		previous = key
-	}
-	return differences
-}
-
-func decodeKeys(differences []uint64) iter.Seq[index.BlobKey] {
-	return func(yield func(index.BlobKey) bool) {
-		var key index.BlobKey
-		for _, difference := range differences {
-			key += index.BlobKey(difference)
-			if !yield(key) {
-				return
 			}
 		}
 	}

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -26,14 +25,9 @@ func (s *Scheduler) removeLocalPieces(d *download, candidates []int) []int {
 			candidates = slices.DeleteFunc(candidates, func(pieceIndex int) bool {
 				pieceNumber := uint64(d.Key) + uint64(pieceIndex)
 				return sub.excluded.Test(uint(pieceIndex)) ||
-					computeRendezvousScore(n.id, pieceNumber) > computeRendezvousScore(s.ID, pieceNumber)
+					discovery.ComputeRendezvousScore(n.id, pieceNumber) > discovery.ComputeRendezvousScore(s.ID, pieceNumber)
 			})
 		}
 	}
 	return candidates
-}
-
-// computeRendezvousScore is a hash that every peer computes alike.
-func computeRendezvousScore(id discovery.PeerID, pieceNumber uint64) uint64 {
-	return rand.NewPCG(uint64(id), pieceNumber).Uint64()
 }

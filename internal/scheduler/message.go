@@ -24,12 +24,12 @@ func (s *Scheduler) applyMessage(n *neighbor, message *sessionpb.Message) error 
 	if len(message.Offers) > maxOffersPerNeighbor {
 		return fmt.Errorf("%d offers exceed the limit of %d", len(message.Offers), maxOffersPerNeighbor)
 	}
-	for key := range decodeKeys(message.UnsubscribedKeys) {
+	for key := range discovery.DecodeKeys(message.UnsubscribedKeys) {
 		if sub := n.subscriptions.get(key); sub != nil {
 			s.removeSubscription(sub)
 		}
 	}
-	for key := range decodeKeys(message.SubscribedKeys) {
+	for key := range discovery.DecodeKeys(message.SubscribedKeys) {
 		if err := s.addSubscription(n, key); err != nil {
 			return err
 		}
@@ -81,8 +81,8 @@ func (s *Scheduler) flushMessages() {
 		if n.removed {
 			continue
 		}
-		message.UnsubscribedKeys = encodeKeys(n.pendingUnsubscriptions)
-		message.SubscribedKeys = encodeKeys(slices.DeleteFunc(n.pendingSubscriptions, func(key index.BlobKey) bool {
+		message.UnsubscribedKeys = discovery.EncodeKeys(n.pendingUnsubscriptions)
+		message.SubscribedKeys = discovery.EncodeKeys(slices.DeleteFunc(n.pendingSubscriptions, func(key index.BlobKey) bool {
 			return s.downloads.get(key) == nil
 		}))
 		n.pendingUnsubscriptions, n.pendingSubscriptions = nil, nil

@@ -1,0 +1,76 @@
+package exchange
+
+import (
+	"context"
+	"time"
+
+	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/scheduler"
+	"pkgswarm/internal/wire/sessionpb"
+)
+
+const originDialTimeout = 3 * time.Second
+
+// effects implements [scheduler.Effects] on the event loop.
+type effects struct{ *Exchange }
+
+func (e effects) Send(id discovery.PeerID, message *sessionpb.Message) {
+	s := e.sessions[id]
+	e.attachGossip(s, message)
+	s.enqueue(outboundFrame{message: message})
+}
+
+func (e effects) SendPiece(id discovery.PeerID, key index.BlobKey, pieceIndex, size int) {
+	e.uploadFiles.used = true
+	e.sessions[id].enqueue(outboundFrame{piece: pieceID{key, pieceIndex}, isRejection: size == 0})
+}
+
+func (e effects) Disconnect(id discovery.PeerID, reason error) {
+	e.removeSession(e.sessions[id], reason)
+}
+
+func (e effects) Connect(contact discovery.Contact) {
+	if !e.bans.isBanned(contact.ID, contact.Address.Addr()) {
+		e.config.Connect(contact)
+	}
+}
+
+func (e effects) ConnectOrigin() {
+	e.workers.Go(func() {
+		ctx, cancel := context.WithTimeout(e.ctx, originDialTimeout)
+		defer cancel()
+		conn, err := e.config.DialOrigin(ctx)
+		if err != nil {
+			e.config.Logger.Debug("cannot open a session with the origin", "error", err)
+			e.post(e.scheduler.HandleOriginFailure)
+			return
+		}
+		e.postSession(conn, true)
+	})
+}
+
+func (e effects) Announce(announce discovery.Announce) { e.config.Announce(announce) }
+
+func (e effects) FetchFromServer(request *scheduler.ServerRequest) {
+	d := e.downloads[request.Key]
+	e.workers.Go(func() { e.fetchFromServer(d, request) })
+}
+
+func (e effects) LookupComplete(key index.BlobKey) (index.Blob, bool) {
+	return e.config.Store.LookupComplete(key)
+}
+
+func (e effects) StartRelay(key index.BlobKey) {
+	e.post(func() { e.startRelay(key) })
+}
+
+func (e effects) EndDownload(key index.BlobKey, err error) {
+	d := e.downloads[key]
+	e.workers.Go(func() {
+		if err == nil {
+			err = d.useFile(func() error { return d.file.Commit() })
+		}
+		e.post(func() { e.finishDownload(d, err) })
+	})
+}

@@ -1,0 +1,260 @@
+// Package exchange moves pieces between the store, sessions and servers as the
+// scheduler directs. One event loop owns the scheduler. Each session has a
+// reader and a writer goroutine, which do the hashing and the disk I/O.
+package exchange
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/mirror"
+	"pkgswarm/internal/scheduler"
+	"pkgswarm/internal/store"
+	"pkgswarm/internal/transport"
+)
+
+var (
+	// ErrUnavailable reports a blob that no peer, mirror or origin delivers.
+	ErrUnavailable = scheduler.ErrUnavailable
+	// ErrStopped reports a call that was interrupted by the end of Run.
+	ErrStopped = errors.New("exchange stopped")
+)
+
+// Gossip is the signed state that neighbors pass to each other. Its methods are called concurrently.
+type Gossip interface {
+	// Version returns the encoded version of the local state.
+	Version() []byte
+	// EncodeNewer returns the parts of the local state that are newer than remoteVersion, or nil.
+	EncodeNewer(remoteVersion []byte) []byte
+	// Receive verifies and adopts a neighbor's state.
+	Receive(encodedState []byte) error
+}
+
+// Config holds an exchange's dependencies. A seed needs only ID, Store and Logger.
+type Config struct {
+	ID     discovery.PeerID
+	Store  *store.Store
+	Logger *slog.Logger
+	// Seed selects the origin's policy, which sends each piece into the swarm once.
+	Seed    bool
+	Servers *mirror.Pool
+	// Announce and Connect must not block.
+	Announce   func(discovery.Announce)
+	Connect    func(discovery.Contact)
+	DialOrigin func(context.Context) (*transport.Conn, error)
+	// ResolveKey looks up a blob that a neighbor asks this node to relay.
+	ResolveKey func(index.BlobKey) (index.Location, bool)
+	// Gossip may be nil.
+	Gossip Gossip
+}
+
+// UploadPolicy restricts uploads. A MaxRate, in bytes per second, of zero means no limit.
+type UploadPolicy struct {
+	Enabled bool
+	MaxRate int64
+}
+
+// Stats holds an exchange's counters since its start and its current sizes.
+type Stats struct {
+	BytesFromPeers   int64
+	BytesFromMirrors int64
+	BytesFromOrigin  int64
+	BytesUploaded    int64
+	// BytesRelayed were received only to be forwarded.
+	BytesRelayed int64
+	// BytesDuplicate were received when they were no longer needed.
+	BytesDuplicate int64
+	NeighborCount  int
+	BannedCount    int
+	DownloadCount  int
+	RemainingBytes int64
+}
+
+// Exchange is one node's side of all piece transfers. Its methods are safe for
+// concurrent use, also before Run, and only Run and Fetch block.
+type Exchange struct {
+	// Immutable.
+	config        Config
+	startTime     time.Time
+	wake          chan struct{}
+	downloadSlots chan struct{}
+	uploadFiles   *fileCache
+	bans          *banList
+	// ctx ends with Run. It bounds the goroutines in workers.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	bytesUploaded atomic.Int64
+
+	// Guarded by mutex. Only the event loop modifies downloads.
+	mutex          sync.Mutex
+	events         []func()
+	downloads      map[index.BlobKey]*download
+	publishedStats Stats
+
+	// Owned by the event loop.
+	scheduler *scheduler.Scheduler
+	sessions  map[discovery.PeerID]*session
+	stats     Stats
+	gossip    gossipState
+}
+
+// New returns an exchange with uploads enabled and no tracker connection.
+func New(config Config) *Exchange {
+	e := &Exchange{
+		config:        config,
+		startTime:     time.Now(),
+		wake:          make(chan struct{}, 1),
+		downloadSlots: make(chan struct{}, scheduler.MaxDownloads),
+		uploadFiles:   newFileCache(config.Store),
+		bans:          newBanList(),
+		downloads:     make(map[index.BlobKey]*download),
+		sessions:      make(map[discovery.PeerID]*session),
+	}
+	e.ctx, e.cancel = context.WithCancel(context.Background())
+	e.scheduler = scheduler.New(scheduler.Config{
+		ID: config.ID, Effects: effects{e}, Seed: config.Seed,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	})
+	return e
+}
+
+// Run applies events until ctx is canceled. It then closes every session and returns nil.
+func (e *Exchange) Run(ctx context.Context) error {
+	defer e.shutDown()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+		case <-e.wake:
+		}
+		e.mutex.Lock()
+		events := e.events
+		e.events = nil
+		e.mutex.Unlock()
+
+		now := time.Since(e.startTime)
+		e.scheduler.SetTime(now)
+		for _, apply := range events {
+			apply()
+		}
+		wakeTime := min(e.scheduler.Advance(), e.advanceGossip(now), e.uploadFiles.releaseIdle(now))
+		timer.Reset(wakeTime - now)
+		e.publishStats()
+	}
+}
+
+func (e *Exchange) shutDown() {
+	e.mutex.Lock()
+	e.cancel()
+	events := e.events
+	e.mutex.Unlock()
+	// Pending events may own connections and files.
+	for _, apply := range events {
+		apply()
+	}
+	for _, s := range e.sessions {
+		s.close()
+	}
+	e.workers.Wait()
+	for _, d := range e.downloads {
+		e.finishDownload(d, ErrStopped)
+	}
+	e.workers.Wait()
+	e.uploadFiles.files.Purge()
+}
+
+// post queues apply for the event loop. It returns false if Run has ended. The
+// queue is bounded because each producer waits for its events or holds a download slot.
+func (e *Exchange) post(apply func()) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.ctx.Err() != nil {
+		return false
+	}
+	e.events = append(e.events, apply)
+	notify(e.wake)
+	return true
+}
+
+func notify(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// HandleReply applies a message from the tracker.
+func (e *Exchange) HandleReply(reply discovery.Reply) {
+	e.post(func() { e.scheduler.HandleReply(reply) })
+}
+
+// AddContacts offers contacts that were found without the tracker.
+func (e *Exchange) AddContacts(contacts []discovery.Contact) {
+	e.HandleReply(discovery.Reply{Contacts: contacts})
+}
+
+// SetTrackerConnected reports the state of the tracker connection.
+func (e *Exchange) SetTrackerConnected(connected bool) {
+	e.post(func() {
+		e.gossip.trackerConnected = connected
+		e.scheduler.SetTrackerConnected(connected)
+	})
+}
+
+// Forget stops offering a blob that was removed from the store or withdrawn.
+func (e *Exchange) Forget(blob index.Blob) {
+	e.post(func() {
+		e.uploadFiles.files.Remove(blob.Key)
+		e.scheduler.Forget(blob.Key)
+	})
+}
+
+// AddComplete offers a blob that was stored without Fetch.
+func (e *Exchange) AddComplete(blob index.Blob) {
+	e.post(func() { e.scheduler.AddComplete(blob) })
+}
+
+// Prioritize makes the download of key sequential, for a reader that would otherwise time out.
+func (e *Exchange) Prioritize(key index.BlobKey) {
+	e.post(func() { e.scheduler.Prioritize(key) })
+}
+
+// SetUploadPolicy replaces the upload policy.
+func (e *Exchange) SetUploadPolicy(policy UploadPolicy) {
+	e.post(func() { e.scheduler.SetUploadPolicy(policy.Enabled, policy.MaxRate) })
+}
+
+func (e *Exchange) publishStats() {
+	e.stats.NeighborCount = e.scheduler.NeighborCount()
+	e.stats.RemainingBytes = e.scheduler.RemainingBytes()
+	e.stats.DownloadCount = len(e.downloads)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.publishedStats = e.stats
+}
+
+// Stats returns the current counters, including the bytes fetched from servers.
+func (e *Exchange) Stats() Stats {
+	e.mutex.Lock()
+	stats := e.publishedStats
+	e.mutex.Unlock()
+	stats.BytesUploaded = e.bytesUploaded.Load()
+	stats.BannedCount = e.bans.countBanned()
+	if e.config.Servers != nil {
+		stats.BytesFromMirrors += e.config.Servers.BytesReceived(mirror.Mirrors)
+		stats.BytesFromOrigin += e.config.Servers.BytesReceived(mirror.Origin)
+	}
+	return stats
+}

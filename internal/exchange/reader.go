@@ -1,0 +1,117 @@
+package exchange
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/scheduler"
+	"pkgswarm/internal/wire/sessionpb"
+)
+
+const (
+	// maxUnappliedMessages is how far a session's reader runs ahead of the event loop.
+	maxUnappliedMessages = 8
+	// A neighbor's messages without a piece are delayed beyond this rate and burst.
+	maxMessageRate  = 10_000
+	maxMessageBurst = 10_000
+	readBufferSize  = 512
+)
+
+// readMessages applies the messages of s until the connection or the neighbor fails.
+func (e *Exchange) readMessages(s *session) error {
+	reader := bufio.NewReaderSize(s.conn, readBufferSize)
+	limiter := rate.NewLimiter(maxMessageRate, maxMessageBurst)
+	unapplied := make(chan struct{}, maxUnappliedMessages)
+	for {
+		var apply func()
+		err := readFrame(reader, func(body []byte) (err error) {
+			if err = limiter.Wait(e.ctx); err == nil {
+				apply, err = e.receiveMessage(s, body)
+			}
+			return err
+		}, func(piece pieceID, data []byte) (err error) {
+			apply, err = e.receivePiece(s, piece, data)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		select {
+		case unapplied <- struct{}{}:
+		case <-e.ctx.Done():
+			return errSessionClosed
+		}
+		e.post(func() {
+			<-unapplied
+			if e.sessions[s.id] == s {
+				apply()
+			}
+		})
+	}
+}
+
+// receiveMessage decodes a message and returns the event that applies it.
+func (e *Exchange) receiveMessage(s *session, body []byte) (func(), error) {
+	message := &sessionpb.Message{}
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(body, message); err != nil {
+		return nil, fmt.Errorf("%w: %w", scheduler.ErrProtocol, err)
+	}
+	if err := e.exchangeState(s, message); err != nil {
+		return nil, err
+	}
+	return func() {
+		e.exchangeContacts(s, message)
+		e.scheduler.HandleMessage(s.id, message)
+	}, nil
+}
+
+// receivePiece verifies and stores a piece and returns the event that reports it.
+// Empty data is a rejection.
+func (e *Exchange) receivePiece(s *session, piece pieceID, data []byte) (func(), error) {
+	e.mutex.Lock()
+	d := e.downloads[piece.key]
+	e.mutex.Unlock()
+	size := int64(len(data))
+	isNeeded := d != nil && size > 0
+	var storeErr error
+	if isNeeded {
+		if piece.index >= d.location.PieceCount() || (piece.index == scheduler.PieceHashesIndex && !d.location.NeedsPieceHashes()) {
+			return nil, fmt.Errorf("%w: blob %d has no piece index %d", scheduler.ErrProtocol, piece.key, piece.index)
+		}
+		storeErr = d.useFile(func() error {
+			if piece.index == scheduler.PieceHashesIndex {
+				return d.file.SetPieceHashes(append([]byte(nil), data...))
+			}
+			// The list is missing if its sender has rejected it.
+			if isNeeded = !d.location.NeedsPieceHashes() || d.file.PieceHashes() != nil; !isNeeded {
+				return nil
+			}
+			return d.file.WritePiece(piece.index, data)
+		})
+		if errors.Is(storeErr, index.ErrHashMismatch) {
+			return nil, storeErr
+		}
+	}
+	return func() {
+		if storeErr != nil {
+			e.finishDownload(d, storeErr)
+		}
+		stored := isNeeded && e.downloads[piece.key] == d
+		switch isNew := e.scheduler.HandlePiece(s.id, piece.key, piece.index, stored); {
+		case !isNew:
+			e.stats.BytesDuplicate += size
+		case piece.index == scheduler.PieceHashesIndex:
+		case d.waiterCount == 0:
+			e.stats.BytesRelayed += size
+		case s.isOrigin:
+			e.stats.BytesFromOrigin += size
+		default:
+			e.stats.BytesFromPeers += size
+		}
+	}, nil
+}

@@ -1,0 +1,125 @@
+package exchange
+
+import (
+	"errors"
+	"net/netip"
+	"sync"
+
+	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/scheduler"
+	"pkgswarm/internal/transport"
+)
+
+// maxQueuedMessages limits the messages queued for a neighbor that does not read them.
+const maxQueuedMessages = 8192
+
+var (
+	errReplaced      = errors.New("replaced by another session with the same peer")
+	errSessionClosed = errors.New("session closed")
+)
+
+// session is one connection with a neighbor.
+type session struct {
+	// Immutable.
+	id       discovery.PeerID
+	conn     *transport.Conn
+	address  netip.Addr
+	isOrigin bool
+	isLocal  bool
+	wake     chan struct{}
+	closed   chan struct{}
+	close    func()
+
+	// Guarded by mutex.
+	mutex sync.Mutex
+	queue []outboundFrame
+
+	// Owned by the event loop.
+	gossip sessionGossip
+}
+
+func newSession(conn *transport.Conn, isOrigin bool) *session {
+	s := &session{id: conn.RemoteID(), conn: conn, isOrigin: isOrigin, wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	s.address = conn.RemoteAddrPort().Addr()
+	s.isLocal = isLocalConnection(conn)
+	s.close = sync.OnceFunc(func() {
+		close(s.closed)
+		_ = conn.Close()
+	})
+	return s
+}
+
+func (s *session) enqueue(frame outboundFrame) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.queue) == maxQueuedMessages {
+		s.close()
+		return
+	}
+	s.queue = append(s.queue, frame)
+	notify(s.wake)
+}
+
+// AddSession starts trading on conn and takes ownership of it.
+func (e *Exchange) AddSession(conn *transport.Conn) { e.postSession(conn, false) }
+
+func (e *Exchange) postSession(conn *transport.Conn, isOrigin bool) {
+	s := newSession(conn, isOrigin)
+	if !e.post(func() { e.addSession(s) }) {
+		s.close()
+	}
+}
+
+func (e *Exchange) addSession(s *session) {
+	if !e.admitSession(s) {
+		s.close()
+		if s.isOrigin {
+			e.scheduler.HandleOriginFailure()
+		}
+		return
+	}
+	e.sessions[s.id] = s
+	e.startGossip(s)
+	for _, run := range []func(*session) error{e.readMessages, e.writeMessages} {
+		e.workers.Go(func() {
+			err := run(s)
+			e.post(func() { e.removeSession(s, err) })
+		})
+	}
+}
+
+func (e *Exchange) admitSession(s *session) bool {
+	if s.id == e.config.ID || e.bans.isBanned(s.id, s.address) {
+		return false
+	}
+	if existing := e.sessions[s.id]; existing != nil {
+		// When two peers dial each other, both keep the connection that the lower ID dialed.
+		if s.conn.Outbound() != existing.conn.Outbound() && s.conn.Outbound() != (e.config.ID < s.id) {
+			return false
+		}
+		e.removeSession(existing, errReplaced)
+	}
+	kind := scheduler.RemoteNeighbor
+	if s.isOrigin {
+		kind = scheduler.OriginNeighbor
+	} else if !e.config.Seed && s.isLocal {
+		kind = scheduler.LocalNeighbor
+	}
+	return e.scheduler.AddNeighbor(s.id, kind)
+}
+
+func (e *Exchange) removeSession(s *session, reason error) {
+	if e.sessions[s.id] != s {
+		return
+	}
+	e.scheduler.RemoveNeighbor(s.id)
+	delete(e.sessions, s.id)
+	s.close()
+	if errors.Is(reason, index.ErrHashMismatch) || errors.Is(reason, scheduler.ErrProtocol) || errors.Is(reason, scheduler.ErrWithheld) {
+		e.bans.add(s.id, s.address)
+		e.config.Logger.Warn("banned a peer", "address", s.conn.RemoteAddr().String(), "id", s.id, "reason", reason)
+	} else {
+		e.config.Logger.Debug("session ended", "address", s.conn.RemoteAddr().String(), "reason", reason)
+	}
+}

@@ -1,0 +1,188 @@
+package scheduler
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/wire/sessionpb"
+)
+
+var (
+	storedBlob  = index.Blob{Key: 1, Size: 100 * index.MinPieceSize}
+	missingBlob = index.Blob{Key: 101, Size: 20*index.MinPieceSize + 1}
+)
+
+const neighborID = discovery.PeerID(2)
+
+// recorder is a scheduler with one neighbor whose effects are recorded.
+type recorder struct {
+	*Scheduler
+	messages         []*sessionpb.Message
+	sentBytes        int
+	disconnectReason error
+	requests         []*ServerRequest
+	endErrors        []error
+}
+
+func newRecorder() *recorder {
+	r := &recorder{}
+	r.Scheduler = New(Config{ID: 1, Effects: r, Random: rand.New(rand.NewPCG(1, 2))})
+	r.SetTime(time.Hour)
+	r.SetTrackerConnected(true)
+	r.AddNeighbor(neighborID, RemoteNeighbor)
+	return r
+}
+
+func (r *recorder) Send(_ discovery.PeerID, message *sessionpb.Message) {
+	r.messages = append(r.messages, message)
+}
+func (r *recorder) SendPiece(_ discovery.PeerID, _ index.BlobKey, _, size int) { r.sentBytes += size }
+func (r *recorder) Disconnect(_ discovery.PeerID, reason error)                { r.disconnectReason = reason }
+func (r *recorder) Connect(discovery.Contact)                                  {}
+func (r *recorder) ConnectOrigin()                                             {}
+func (r *recorder) Announce(discovery.Announce)                                {}
+func (r *recorder) FetchFromServer(request *ServerRequest)                     { r.requests = append(r.requests, request) }
+func (r *recorder) StartRelay(index.BlobKey)                                   {}
+func (r *recorder) EndDownload(_ index.BlobKey, err error)                     { r.endErrors = append(r.endErrors, err) }
+func (r *recorder) LookupComplete(key index.BlobKey) (index.Blob, bool) {
+	return storedBlob, key == storedBlob.Key
+}
+
+func (r *recorder) advanceBy(duration time.Duration) {
+	end := r.now + duration
+	for wakeTime := r.Advance(); wakeTime <= end; wakeTime = r.Advance() {
+		r.SetTime(wakeTime)
+	}
+	r.SetTime(end)
+}
+
+func (r *recorder) receive(message *sessionpb.Message) {
+	r.HandleMessage(neighborID, message)
+	r.Advance()
+}
+
+func newCompleteOffer(blob index.Blob, creditKiB uint32) *sessionpb.Message {
+	return &sessionpb.Message{Offers: []*sessionpb.Offer{{Credit: creditKiB, Blobs: []*sessionpb.OfferedBlob{{Key: uint64(blob.Key)}}}}}
+}
+
+func TestNeighborThatWithholdsPiecesCannotBlockFallback(t *testing.T) {
+	r := newRecorder()
+	r.StartDownload(Download{Blob: missingBlob})
+	r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: missingBlob.Key, HolderCount: 9, DownloaderCount: 9}}})
+	for elapsed := time.Second; elapsed <= stallTimeout+2*time.Second; elapsed += time.Second {
+		r.advanceBy(time.Second)
+		r.receive(newCompleteOffer(missingBlob, 1024))
+		if elapsed == maxFallbackDelay+time.Second && len(r.requests) == 0 {
+			t.Errorf("expected a server request within %v, actual none", elapsed)
+		}
+	}
+	if !errors.Is(r.disconnectReason, ErrWithheld) {
+		t.Errorf("expected disconnect reason %v, actual %v", ErrWithheld, r.disconnectReason)
+	}
+}
+
+func TestBlobThatNoServerHasEndsAsUnavailable(t *testing.T) {
+	r := newRecorder()
+	r.StartDownload(Download{Blob: missingBlob})
+	r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: missingBlob.Key, LeaseBytes: missingBlob.Size}}})
+	for answeredCount, end := 0, r.now+maxFallbackDelay; r.now < end; r.advanceBy(10 * time.Millisecond) {
+		for ; answeredCount < len(r.requests); answeredCount++ {
+			r.HandleServerResult(r.requests[answeredCount], ServerNotFound)
+		}
+	}
+	if len(r.requests) < 2 || r.requests[0].FromOrigin || !r.requests[1].FromOrigin {
+		t.Errorf("expected a mirror request and then an origin request, actual %+v", r.requests)
+	}
+	if !slices.Equal(r.endErrors, []error{ErrUnavailable}) {
+		t.Errorf("expected one end with %v, actual %v", ErrUnavailable, r.endErrors)
+	}
+}
+
+func TestMessagesBeyondLimitsEndTheSession(t *testing.T) {
+	excessiveAnswer := &sessionpb.Answer{Accepted: []*sessionpb.PieceList{{Key: uint64(storedBlob.Key), Indexes: make([]int32, 50)}}}
+	for name, message := range map[string]*sessionpb.Message{
+		"subscriptions": {SubscribedKeys: slices.Repeat([]uint64{1}, maxSubscriptions+1)},
+		"offers":        {Offers: slices.Repeat([]*sessionpb.Offer{{}}, maxOffersPerNeighbor+1)},
+		"answers":       {Answers: slices.Repeat([]*sessionpb.Answer{{}}, maxOffersPerNeighbor+1)},
+		"credit":        {Answers: []*sessionpb.Answer{excessiveAnswer}},
+		"receipts":      {ReceiptCount: 1},
+	} {
+		r := newRecorder()
+		r.receive(&sessionpb.Message{SubscribedKeys: []uint64{uint64(storedBlob.Key)}})
+		r.receive(message)
+		if !errors.Is(r.disconnectReason, ErrProtocol) || r.sentBytes != 0 {
+			t.Errorf("%s: expected %v and no upload, actual %v and %d bytes", name, ErrProtocol, r.disconnectReason, r.sentBytes)
+		}
+	}
+}
+
+func TestDisabledUploadsSendNoOffer(t *testing.T) {
+	r := newRecorder()
+	r.SetUploadPolicy(false, 0)
+	r.receive(&sessionpb.Message{SubscribedKeys: []uint64{uint64(storedBlob.Key)}})
+	r.advanceBy(time.Second)
+	if len(r.messages) != 0 {
+		t.Errorf("expected no message, actual %v", r.messages)
+	}
+}
+
+func TestPieceSetsRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var pieces bitset.BitSet
+		var expected []int
+		start := 8 * rapid.IntRange(0, 500).Draw(t, "byteOffset")
+		for _, pieceIndex := range rapid.SliceOfDistinct(rapid.IntRange(0, 4999), rapid.ID).Draw(t, "pieces") {
+			pieces.Set(uint(pieceIndex))
+			if pieceIndex >= start && pieceIndex < start+windowPieceCount {
+				expected = append(expected, pieceIndex)
+			}
+		}
+		slices.Sort(expected)
+		if actual := slices.Collect(decodePieceSet(encodePieceSet(&pieces, uint(start)), 5000)); !slices.Equal(actual, expected) {
+			t.Fatalf("expected pieces %v, actual %v", expected, actual)
+		}
+	})
+}
+
+// FuzzHandleMessage checks that no message sequence panics or leaves state behind a closed session.
+func FuzzHandleMessage(f *testing.F) {
+	var seeds [][]byte
+	for _, message := range []*sessionpb.Message{
+		{SubscribedKeys: []uint64{1, 100}, Progress: []*sessionpb.Progress{{Key: 101, Excluded: &sessionpb.PieceSet{ByteOffset: 1, Bitmap: []byte{5}}}}},
+		{Answers: []*sessionpb.Answer{{Accepted: []*sessionpb.PieceList{{Key: 1, Indexes: []int32{-1, 3}}}}}},
+		newCompleteOffer(missingBlob, 32),
+	} {
+		encoded, err := proto.Marshal(message)
+		if err != nil {
+			f.Fatal(err)
+		}
+		seeds = append(seeds, encoded)
+	}
+	f.Add(seeds[0], seeds[1], seeds[2])
+	f.Fuzz(func(t *testing.T, first, second, third []byte) {
+		r := newRecorder()
+		r.StartDownload(Download{Blob: missingBlob})
+		for _, encoded := range [][]byte{first, second, third} {
+			r.advanceBy(200 * time.Millisecond)
+			if message := (&sessionpb.Message{}); proto.Unmarshal(encoded, message) == nil {
+				r.receive(message)
+			}
+		}
+		r.RemoveNeighbor(neighborID)
+		r.StopDownload(missingBlob.Key, false)
+		r.Advance()
+		u := r.uplinks[wideAreaLink]
+		if actual := [...]int{u.inFlightBytes, u.queuedBytes, u.offeredBytes, r.downlink.inboundBytes, len(r.blobs)}; actual != [5]int{} {
+			t.Errorf("expected no in-flight, queued, offered or inbound bytes and no blobs, actual %v", actual)
+		}
+	})
+}
