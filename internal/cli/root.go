@@ -35,7 +35,15 @@ func NewRootCommand() *cobra.Command {
 		newAptCommand(),
 		newDoctorCommand(),
 	)
-	addCommandGroup(root, "Archive commands:") // init, origin, publish
+	addCommandGroup(root, "Archive commands:",
+		newInitCommand(),
+		newOriginCommand(),
+		newPublishCommand(),
+		newGenerationsCommand(),
+		newRosterCommand(),
+		newWithdrawCommand(),
+		newRotateKeyCommand(),
+	)
 
 	addCommandGroup(root, "Tracker commands:") // tracker
 

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"pkgswarm/internal/origin"
+)
+
+func newInitCommand() *cobra.Command {
+	var config origin.InitConfig
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Create a swarm: its keys and its public swarm.toml",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if _, err := origin.Init(config); err != nil {
+				return err
+			}
+			output, directory := command.OutOrStdout(), config.StateDirectory
+			fmt.Fprintf(output, "Created swarm %q.\n", config.Name)
+			fmt.Fprintf(output, "%s is public: give it to every tracker and peer.\n", filepath.Join(directory, origin.SwarmFileName))
+			for trackerIndex, address := range config.Trackers {
+				fmt.Fprintf(output, "%s is the key of tracker %s.\n", origin.FormatTrackerKeyPath(directory, trackerIndex), address)
+			}
+			fmt.Fprintf(output, "%s signs generations: keep it here and back it up.\n", filepath.Join(directory, origin.SigningKeyFileName))
+			fmt.Fprintf(output, "%s replaces a lost or stolen signing key: move it offline now.\n", filepath.Join(directory, origin.RootKeyFileName))
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.StateDirectory, stateDirectoryFlag, "", "the origin's state `DIR`, which is created")
+	flags.StringVar(&config.Name, "name", "", "permanent `NAME` of the swarm")
+	flags.StringVar(&config.OriginURL, "origin", "", "`URL` at which peers reach the origin")
+	flags.StringArrayVar(&config.Trackers, "tracker", nil, "`HOST:PORT` of a voting tracker; give 1, 3 or 5")
+	flags.StringArrayVar(&config.Mirrors, "mirror", nil, "`URL` of a static copy of the archive; repeatable")
+	requireFlags(command, stateDirectoryFlag, "name", "origin", "tracker")
+	return command
+}
+
+func newOriginCommand() *cobra.Command {
+	var config origin.Config
+	command := &cobra.Command{Use: "origin", Short: "Run the daemon that publishes generations and supplies their first copy"}
+	command.Flags().StringVar(&config.Listen, "listen", "", "`HOST:PORT` of the HTTP server")
+	command.Flags().Uint64Var(&config.RetainedGenerations, "retained-generations", origin.DefaultRetainedGenerations, "keep a retired file for `N` generations")
+	command.Flags().IntVar(&config.MaxTransfers, "max-transfers", origin.DefaultMaxTransfers, "answer 503 above `N` concurrent HTTP transfers")
+	configureDaemon(command, &config.StateDirectory, func(ctx context.Context, logger *slog.Logger) error {
+		if config.RetainedGenerations < 1 || config.MaxTransfers < 1 {
+			return fmt.Errorf("--retained-generations (%d) and --max-transfers (%d) must be at least 1", config.RetainedGenerations, config.MaxTransfers)
+		}
+		config.Logger = logger
+		return origin.Run(ctx, config)
+	})
+	requireFlags(command, "listen")
+	return command
+}
+
+func newRotateKeyCommand() *cobra.Command {
+	var config origin.RotateConfig
+	command := &cobra.Command{
+		Use:   "rotate-key",
+		Short: "Replace the signing key, using the root key",
+		Long: "Replace the signing key, keeping the swarm and its piece numbers. The origin must be stopped.\n" +
+			"The state directory needs only swarm.toml, so this also rebuilds a destroyed origin.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			state, err := origin.RotateKey(command.Context(), config)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Wrote a new signing key with certificate %d. Check this roster, then start the origin, which revokes the previous key.\n", state.Certificate.Serial)
+			return printRoster(command, state.Roster.Roster)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.StateDirectory, stateDirectoryFlag, originStateDirectory, "the origin's state `DIR`")
+	flags.StringVar(&config.RootKeyPath, "root-key", "", "the root key `FILE` that init wrote")
+	flags.StringVar(&config.OriginURL, "origin", "", "new `URL` of the origin")
+	flags.BoolVar(&config.Offline, "offline", false, "keep the state directory's roster instead of fetching the newest one")
+	requireFlags(command, "root-key")
+	return command
+}

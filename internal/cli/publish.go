@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"fmt"
+	"path/filepath"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pkgswarm/internal/config"
+	"pkgswarm/internal/control"
+	"pkgswarm/internal/origin"
+)
+
+func newPublishCommand() *cobra.Command {
+	var request origin.PublishRequest
+	command := &cobra.Command{
+		Use:   "publish ARCHIVE_DIRECTORY",
+		Short: "Publish a directory as the next generation",
+		Long: "Publish a Debian archive, or a plain tree, as the next generation. Exit code 0 means that the\n" +
+			"generation is durable. An unchanged directory gives the current generation, so a retry is safe.",
+		Args: cobra.ExactArgs(1),
+	}
+	stateDirectory, asJSON := addStateDirectoryFlag(command, originStateDirectory), addJSONFlag(command)
+	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "check the archive and count the changes, but publish nothing")
+	command.Flags().StringVar(&request.Keyring, "keyring", "", "refuse a suite that no key in this binary OpenPGP keyring `FILE` has signed")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if arguments[0] == "" {
+			return fmt.Errorf("ARCHIVE_DIRECTORY is empty")
+		}
+		if request.ArchiveDirectory, err = filepath.Abs(arguments[0]); err != nil {
+			return err
+		}
+		if command.Flags().Changed("keyring") {
+			if request.Keyring, err = filepath.Abs(request.Keyring); err != nil {
+				return err
+			}
+		}
+		result, err := callWithProgress[origin.PublishResult](command, *stateDirectory, origin.PublishMethod, request)
+		if err != nil {
+			return err
+		}
+		printWarnings(command, result.Warnings)
+		if *asJSON {
+			return printJSON(command, result)
+		}
+		_, err = fmt.Fprintln(command.OutOrStdout(), formatPublishResult(result))
+		return err
+	}
+	return command
+}
+
+func formatPublishResult(result origin.PublishResult) string {
+	changes := fmt.Sprintf("%d files, %d new or changed, %d removed; %s added in %d pieces, %d pieces retired",
+		result.FileCount, result.ChangedFileCount, result.RemovedFileCount, config.Size(result.AddedBytes), result.AddedPieceCount, result.RetiredPieceCount)
+	switch {
+	case result.Unchanged:
+		return fmt.Sprintf("The archive is unchanged: generation %d is current.", result.Generation)
+	case result.DryRun:
+		return fmt.Sprintf("Dry run against generation %d: %s.", result.Generation, changes)
+	}
+	return fmt.Sprintf("Published generation %d: %s.", result.Generation, changes)
+}
+
+func printWarnings(command *cobra.Command, warnings []string) {
+	for _, warning := range warnings {
+		command.PrintErrln("warning:", warning)
+	}
+}
+
+func newGenerationsCommand() *cobra.Command {
+	command := &cobra.Command{Use: "generations", Short: "List recent generations and how many peers are on each", Args: cobra.NoArgs}
+	stateDirectory, asJSON := addStateDirectoryFlag(command, originStateDirectory), addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		list, err := control.Call[origin.GenerationList](command.Context(), *stateDirectory, origin.GenerationsMethod, control.Empty{}, nil)
+		if err != nil {
+			return err
+		}
+		printWarnings(command, list.Warnings)
+		if *asJSON {
+			return printJSON(command, list)
+		}
+		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "GENERATION\tPEERS\tPUBLISHED (UTC)\tFILES\tCHANGED\tREMOVED\tADDED")
+		for _, usage := range list.Generations {
+			published, changes := "-", "-\t-\t-\t-"
+			if !usage.Time.IsZero() {
+				published = usage.Time.UTC().Format(time.DateTime)
+			}
+			if usage.FileCount > 0 {
+				changes = fmt.Sprintf("%d\t%d\t%d\t%s", usage.FileCount, usage.ChangedFileCount, usage.RemovedFileCount, config.Size(usage.AddedBytes))
+			}
+			fmt.Fprintf(table, "%d\t%d\t%s\t%s\n", usage.Generation.Generation, usage.PeerCount, published, changes)
+		}
+		return table.Flush()
+	}
+	return command
+}

@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/spf13/cobra"
+
+	"pkgswarm/internal/control"
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/origin"
+)
+
+// rosterEditor turns a subcommand's arguments into a change of the current roster.
+type rosterEditor func(current index.Roster, arguments []string) (origin.RosterChange, error)
+
+func newRosterCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "roster",
+		Short: "Show or change the signed list of origin, trackers and mirrors, and the rollout percentage",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(
+		newRosterSubcommand("show", "Print the roster", func(index.Roster, []string) (origin.RosterChange, error) {
+			return origin.RosterChange{}, nil
+		}),
+		newRosterSubcommand("add-mirror URL", "Add a mirror", func(_ index.Roster, arguments []string) (origin.RosterChange, error) {
+			return origin.RosterChange{AddMirrors: arguments}, nil
+		}),
+		newRosterSubcommand("remove-mirror URL", "Remove a mirror", func(_ index.Roster, arguments []string) (origin.RosterChange, error) {
+			return origin.RosterChange{RemoveMirrors: arguments}, nil
+		}),
+		newRosterSubcommand("replace-mirror OLD_URL NEW_URL", "Replace a mirror", func(_ index.Roster, arguments []string) (origin.RosterChange, error) {
+			return origin.RosterChange{RemoveMirrors: arguments[:1], AddMirrors: arguments[1:]}, nil
+		}),
+		newRosterSubcommand("set-origin URL", "Change the origin's URL", func(_ index.Roster, arguments []string) (origin.RosterChange, error) {
+			return origin.RosterChange{OriginURL: arguments[0]}, nil
+		}),
+		newRosterSubcommand("set-rollout PERCENT", "Set the share of peers that use the swarm; at 0 all use mirrors", editRollout),
+		newRosterSubcommand("remove-tracker HOST:PORT", "Remove a tracker", func(_ index.Roster, arguments []string) (origin.RosterChange, error) {
+			return origin.RosterChange{RemoveTrackers: arguments}, nil
+		}),
+		newAddTrackerCommand(),
+		newReplaceTrackerCommand(),
+	)
+	return command
+}
+
+// newRosterSubcommand returns a command that takes the arguments named in use, applies edit's change and prints the roster.
+func newRosterSubcommand(use, short string, edit rosterEditor) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(strings.Count(use, " "))}
+	stateDirectory := addStateDirectoryFlag(command, originStateDirectory)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		current, err := changeRoster(command, *stateDirectory, origin.RosterChange{})
+		if err != nil {
+			return err
+		}
+		change, err := edit(current.Roster, arguments)
+		if err != nil {
+			return err
+		}
+		result, err := changeRoster(command, *stateDirectory, change)
+		if err != nil {
+			return err
+		}
+		return printRoster(command, result.Roster)
+	}
+	return command
+}
+
+func editRollout(_ index.Roster, arguments []string) (origin.RosterChange, error) {
+	percent, err := strconv.Atoi(strings.TrimSuffix(arguments[0], "%"))
+	if err != nil {
+		return origin.RosterChange{}, fmt.Errorf("PERCENT %q is not an integer from 0 to 100", arguments[0])
+	}
+	return origin.RosterChange{RolloutPercent: &percent}, nil
+}
+
+func newAddTrackerCommand() *cobra.Command {
+	var tracker index.Tracker
+	var keyPath string
+	command := newRosterSubcommand("add-tracker HOST:PORT", "Add a tracker", func(_ index.Roster, arguments []string) (_ origin.RosterChange, err error) {
+		tracker.Address = arguments[0]
+		tracker.PublicKey, err = loadOrCreateKey(keyPath)
+		return origin.RosterChange{AddTrackers: []index.Tracker{tracker}}, err
+	})
+	addTrackerKeyFlag(command, &keyPath)
+	command.Flags().BoolVar(&tracker.Voting, "voting", false, "let the tracker vote on publishes")
+	command.Flags().StringVar(&tracker.Region, "region", "", "`NAME` of the region whose peers prefer the tracker")
+	return command
+}
+
+func newReplaceTrackerCommand() *cobra.Command {
+	var keyPath, region string
+	command := newRosterSubcommand("replace-tracker OLD_HOST:PORT NEW_HOST:PORT", "Replace a tracker's address, key or region, keeping its vote",
+		func(current index.Roster, arguments []string) (origin.RosterChange, error) {
+			trackerIndex, err := origin.FindTracker(current, arguments[0])
+			if err != nil {
+				return origin.RosterChange{}, err
+			}
+			tracker := current.Trackers[trackerIndex]
+			tracker.Address, tracker.Region = arguments[1], cmp.Or(region, tracker.Region)
+			tracker.PublicKey, err = loadOrCreateKey(keyPath)
+			return origin.RosterChange{RemoveTrackers: arguments[:1], AddTrackers: []index.Tracker{tracker}}, err
+		})
+	addTrackerKeyFlag(command, &keyPath)
+	command.Flags().StringVar(&region, "region", "", "new region `NAME`")
+	return command
+}
+
+func addTrackerKeyFlag(command *cobra.Command, keyPath *string) {
+	command.Flags().StringVar(keyPath, "key", "", "the tracker's key `FILE`, which is created if it does not exist")
+	requireFlags(command, "key")
+}
+
+func loadOrCreateKey(keyPath string) (index.PublicKey, error) {
+	key, err := index.LoadKey(keyPath)
+	if errors.Is(err, os.ErrNotExist) {
+		key = index.GenerateKey()
+		err = index.SaveKey(keyPath, key)
+	}
+	if err != nil {
+		return index.PublicKey{}, err
+	}
+	return index.DerivePublicKey(key), nil
+}
+
+func newWithdrawCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "withdraw PATH|SHA256...",
+		Short: "Make every node delete and refuse a file, permanently",
+		Long: "Sign a revocation of a file's content. Every node deletes and refuses it, under any path.\n" +
+			"It cannot be undone and needs no tracker majority. Static mirrors keep the file until it leaves the archive.",
+		Args: cobra.MinimumNArgs(1),
+	}
+	stateDirectory := addStateDirectoryFlag(command, originStateDirectory)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		result, err := changeRoster(command, *stateDirectory, origin.RosterChange{Withdraw: arguments})
+		for _, contentHash := range result.Withdrawn {
+			fmt.Fprintln(command.OutOrStdout(), "Withdrew", contentHash)
+		}
+		return err
+	}
+	return command
+}
+
+func changeRoster(command *cobra.Command, stateDirectory string, change origin.RosterChange) (origin.RosterResult, error) {
+	result, err := control.Call[origin.RosterResult](command.Context(), stateDirectory, origin.RosterMethod, change, nil)
+	printWarnings(command, result.Warnings)
+	return result, err
+}
+
+// printRoster writes roster in the form that it has in swarm.toml.
+func printRoster(command *cobra.Command, roster index.Roster) error {
+	return toml.NewEncoder(command.OutOrStdout()).Encode(roster)
+}

@@ -1,0 +1,123 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"pkgswarm/internal/catalog"
+	"pkgswarm/internal/index"
+)
+
+// indexObjects lists the snapshots, deltas and histories that the origin keeps:
+// those of the current head, and those of its predecessor, which peers may still be fetching.
+type indexObjects struct {
+	mutex             sync.Mutex
+	generation        uint64
+	current, previous []index.Location
+}
+
+// listIndexObjects returns the objects of the catalog's head, and all objects to keep.
+func (o *origin) listIndexObjects(ctx context.Context) (current []index.Location, kept []index.Blob) {
+	objects := &o.indexObjects
+	objects.mutex.Lock()
+	defer objects.mutex.Unlock()
+	head, _ := o.catalog.Head()
+	if head.Generation != objects.generation {
+		objects.generation, objects.previous = head.Generation, objects.current
+	}
+	// Without a lost history the list omits that history's deltas, which no peer can find either.
+	objects.current, _ = catalog.ListObjects(ctx, head, o.openObject)
+	return objects.current, listBlobs(slices.Concat(objects.current, objects.previous))
+}
+
+// isReferenced reports whether the store must keep the content that has contentHash.
+func (o *origin) isReferenced(contentHash index.Hash) bool {
+	objects := o.collectionRoots.Load()
+	return objects == nil || (*objects)[contentHash] || o.catalog.IsReferenced(contentHash)
+}
+
+// handleRemoval restores a blob that the store dropped as corrupt.
+func (o *origin) handleRemoval(blob index.Blob) {
+	o.seed.Forget(blob)
+	if o.isReferenced(blob.SHA256) {
+		requestRun(o.restoreRequests)
+	}
+}
+
+// runCollectionLoop collects garbage after each generation, outside the time that a publish waits.
+func (o *origin) runCollectionLoop(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-o.collectionRequests:
+		}
+		if err := o.withGenerationLock(ctx, func() error { return o.collectGarbage(ctx) }); err != nil && ctx.Err() == nil {
+			o.Logger.Error("garbage collection failed", "error", err)
+		}
+		// The publish may have imported or retired the lost files.
+		if o.statistics.getLostFiles().Count > 0 {
+			requestRun(o.restoreRequests)
+		}
+	}
+}
+
+// collectGarbage deletes the files past retention, superseded index objects, and
+// the imports of failed publishes. The caller holds generationLock.
+func (o *origin) collectGarbage(ctx context.Context) error {
+	saveErr := o.hashCache.Save(o.joinPath(hashCacheFileName))
+	if err := o.catalog.PruneRetired(ctx, o.RetainedGenerations, nil); err != nil {
+		return err
+	}
+	_, kept := o.listIndexObjects(ctx)
+	roots := map[index.Hash]bool{}
+	for _, object := range kept {
+		roots[object.SHA256] = true
+	}
+	o.collectionRoots.Store(&roots)
+	defer o.collectionRoots.Store(nil)
+	result, err := o.store.Collect(ctx)
+	o.Logger.Debug("garbage collected", "removed_count", result.RemovedCount, "removed_bytes", result.RemovedBytes)
+	return errors.Join(saveErr, err)
+}
+
+// exportMetadata updates the metadata directory of archiveDirectory, if the swarm lists mirrors.
+func (o *origin) exportMetadata(ctx context.Context, archiveDirectory string) error {
+	o.exportMutex.Lock()
+	defer o.exportMutex.Unlock()
+	current := o.states.State()
+	if len(current.Roster.Mirrors) == 0 {
+		return nil
+	}
+	_, kept := o.listIndexObjects(ctx)
+	err := o.catalog.View(func(view catalog.Reader) error {
+		// The held state can be ahead of or behind the catalog. Signing is deterministic.
+		head, _ := view.Head()
+		state, err := o.swarm.SignState(o.key, current.Certificate, current.Roster.Roster, &head)
+		if err != nil {
+			return err
+		}
+		return o.exporter.Export(ctx, archiveDirectory, state, view, append(kept, listBlobs(head.Objects())...))
+	})
+	if err != nil {
+		return fmt.Errorf("write %s: %w", filepath.Join(archiveDirectory, index.MetadataDirectory), err)
+	}
+	return nil
+}
+
+// refreshMetadata repeats the export of the last publish, if that is still the current generation and its directory exists.
+func (o *origin) refreshMetadata(ctx context.Context) error {
+	published := o.log.getContent()
+	if len(published.Generations) == 0 || published.Generations[0].Generation != o.catalog.Generation() {
+		return nil
+	}
+	if _, err := os.Stat(published.ArchiveDirectory); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return o.exportMetadata(ctx, published.ArchiveDirectory)
+}

@@ -1,0 +1,41 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"pkgswarm/internal/control"
+)
+
+// GenerationsMethod is the control method that returns a [GenerationList].
+const GenerationsMethod = "generations"
+
+// GenerationList holds the recent generations and those that connected peers show, newest first.
+type GenerationList struct {
+	Generations []GenerationUsage `json:"generations"`
+	// Warnings names the trackers whose peers are not counted.
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// GenerationUsage is a generation with the number of connected peers that show it.
+type GenerationUsage struct {
+	Generation
+	PeerCount int `json:"peer_count"`
+}
+
+func (o *origin) listGenerations(ctx context.Context, _ control.Empty, _ control.ProgressFunc) (GenerationList, error) {
+	usages := map[uint64]GenerationUsage{}
+	if head, found := o.catalog.Head(); found {
+		usages[head.Generation] = GenerationUsage{Generation: Generation{Generation: head.Generation, Time: head.Time}}
+	}
+	for _, generation := range o.log.getContent().Generations {
+		usages[generation.Generation] = GenerationUsage{Generation: generation}
+	}
+	var list GenerationList
+	list.Generations = slices.SortedFunc(maps.Values(usages), func(left, right GenerationUsage) int {
+		return cmp.Compare(right.Generation.Generation, left.Generation.Generation)
+	})
+	return list, nil
+}

@@ -1,0 +1,112 @@
+package origin
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"path"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/semaphore"
+
+	"pkgswarm/internal/debian"
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/service"
+	"pkgswarm/internal/transport"
+)
+
+// Admission limits of the HTTP server. A transfer beyond them gets an empty 503 at once.
+const (
+	maxConnectionCount = 8192
+	// writeStallTimeout ends a transfer whose client has stopped reading.
+	writeStallTimeout = time.Minute
+)
+
+func (o *origin) serveHTTP(ctx context.Context, listener net.Listener) error {
+	sessions := transport.UpgradeHandler(o.identity, o.seed.AddSession)
+	transfers := semaphore.NewWeighted(int64(o.MaxTransfers))
+	handler := func(writer http.ResponseWriter, request *http.Request) {
+		requestPath := strings.TrimPrefix(path.Clean("/"+request.URL.Path), "/")
+		switch {
+		case request.Method != http.MethodGet && request.Method != http.MethodHead:
+			writer.Header().Set("Allow", "GET, HEAD")
+			writer.WriteHeader(http.StatusMethodNotAllowed)
+		case requestPath == index.SessionPath:
+			sessions.ServeHTTP(writer, request)
+		case requestPath == index.StatePath:
+			writer.Header().Set("Cache-Control", "no-cache")
+			o.sendContent(writer, request, time.Time{}, bytes.NewReader(o.states.State().Encode()))
+		default:
+			if !transfers.TryAcquire(1) {
+				o.statistics.refusedRequestCount.Add(1)
+				writer.Header().Set("Retry-After", "1")
+				writer.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			defer transfers.Release(1)
+			o.serveFile(writer, request, requestPath)
+		}
+	}
+	return service.ServeHTTP(ctx, &http.Server{Handler: http.HandlerFunc(handler)}, netutil.LimitListener(listener, maxConnectionCount))
+}
+
+// serveFile answers a request for an archive path or an object path.
+func (o *origin) serveFile(writer http.ResponseWriter, request *http.Request, requestPath string) {
+	var modTime time.Time
+	contentHash, err := index.ParseHash(path.Base(requestPath))
+	if err != nil || requestPath != index.FormatObjectPath(contentHash) {
+		record, found, err := o.catalog.Lookup(requestPath)
+		if err != nil {
+			o.Logger.Error("catalog lookup failed", "path", requestPath, "error", err)
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		// A retired mutable path would mix generations.
+		if !found || record.Retired && debian.IsIndexPath(requestPath) && !debian.IsByHashPath(requestPath) {
+			writer.WriteHeader(http.StatusNotFound)
+			return
+		}
+		contentHash, modTime = record.SHA256, record.ModTime
+	}
+	if debian.IsIndexPath(requestPath) {
+		// Two publishes within one second would look like one.
+		request.Header.Del("If-Modified-Since")
+	}
+	if file, found := o.store.AcquireHash(contentHash); found {
+		defer file.Release()
+		o.sendContent(writer, request, modTime, file.NewReader())
+	} else if pieceHashes, found := o.store.LookupPieceHashes(contentHash); found {
+		o.sendContent(writer, request, modTime, bytes.NewReader(pieceHashes))
+	} else {
+		writer.WriteHeader(http.StatusNotFound)
+	}
+}
+
+func (o *origin) sendContent(writer http.ResponseWriter, request *http.Request, modTime time.Time, content io.ReadSeeker) {
+	// Each of thousands of ranges would cost the verification of a piece.
+	if strings.Contains(request.Header.Get("Range"), ",") {
+		request.Header.Del("Range")
+	}
+	writer.Header()["Content-Type"] = nil // Suppresses content sniffing.
+	http.ServeContent(transferWriter{writer, &o.statistics.httpBytes}, request, "", modTime, content)
+}
+
+// transferWriter counts a response's bytes and gives each write a deadline.
+type transferWriter struct {
+	http.ResponseWriter
+	sentBytes *atomic.Int64
+}
+
+func (w transferWriter) Write(data []byte) (int, error) {
+	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeStallTimeout)); err != nil {
+		return 0, err
+	}
+	length, err := w.ResponseWriter.Write(data)
+	w.sentBytes.Add(int64(length))
+	return length, err
+}

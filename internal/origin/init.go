@@ -1,0 +1,148 @@
+package origin
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"pkgswarm/internal/durable"
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/quorum"
+)
+
+// Names in an origin's state directory.
+const (
+	SwarmFileName      = "swarm.toml"
+	RootKeyFileName    = "root.key"
+	SigningKeyFileName = "signing.key"
+	stateFileName      = "state"
+	catalogFileName    = "catalog.db"
+	storeDirectoryName = "store"
+	hashCacheFileName  = "hash-cache"
+	publishLogFileName = "publish-log.json"
+)
+
+// InitConfig describes a new swarm.
+type InitConfig struct {
+	StateDirectory string
+	Name           string
+	OriginURL      string
+	// Trackers holds the HOST:PORT of each voting tracker.
+	Trackers []string
+	Mirrors  []string
+}
+
+// FormatTrackerKeyPath returns the path at which [Init] writes the key of the tracker at trackerIndex.
+func FormatTrackerKeyPath(stateDirectory string, trackerIndex int) string {
+	return filepath.Join(stateDirectory, "trackers", fmt.Sprintf("%d.key", trackerIndex))
+}
+
+// Init creates a swarm: its keys, its first signed state and its swarm file. It never replaces a key.
+func Init(config InitConfig) (*index.Swarm, error) {
+	if len(config.Trackers) == 0 || len(config.Trackers) > quorum.MaxVoterCount {
+		return nil, fmt.Errorf("tracker count %d is outside the range 1 to %d; add further trackers with 'pkgswarm roster add-tracker'", len(config.Trackers), quorum.MaxVoterCount)
+	}
+	directory := config.StateDirectory
+	rootKey := index.GenerateKey()
+	keys := map[string]ed25519.PrivateKey{filepath.Join(directory, RootKeyFileName): rootKey}
+	swarm := &index.Swarm{Name: config.Name, RootKey: index.DerivePublicKey(rootKey), Roster: index.Roster{
+		Sequence: 1, OriginURL: config.OriginURL, Mirrors: config.Mirrors, RolloutPercent: index.FullRollout,
+	}}
+	for trackerIndex, address := range config.Trackers {
+		key := index.GenerateKey()
+		keys[FormatTrackerKeyPath(directory, trackerIndex)] = key
+		swarm.Roster.Trackers = append(swarm.Roster.Trackers, index.Tracker{Address: address, PublicKey: index.DerivePublicKey(key), Voting: true})
+	}
+	encodedSwarm, err := swarm.Encode()
+	if err != nil {
+		return nil, err
+	}
+	if err := durable.MkdirAll(directory, 0o755); err != nil {
+		return nil, err
+	}
+	lock, err := durable.LockDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	for _, name := range []string{SwarmFileName, SigningKeyFileName, RootKeyFileName, "trackers"} {
+		if _, err := os.Lstat(filepath.Join(directory, name)); !errors.Is(err, os.ErrNotExist) {
+			return nil, fmt.Errorf("state directory %s already holds a swarm: %s exists", directory, name)
+		}
+	}
+	if err := durable.MkdirAll(filepath.Dir(FormatTrackerKeyPath(directory, 0)), 0o700); err != nil {
+		return nil, err
+	}
+	for keyPath, key := range keys {
+		if err := index.SaveKey(keyPath, key); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := installSigningKey(directory, swarm, rootKey, 1, swarm.Roster); err != nil {
+		return nil, err
+	}
+	return swarm, durable.WriteFile(filepath.Join(directory, SwarmFileName), encodedSwarm, 0o644)
+}
+
+// installSigningKey writes a new signing key and a state, without a head, that certifies it.
+func installSigningKey(directory string, swarm *index.Swarm, rootKey ed25519.PrivateKey, serial uint64, roster index.Roster) (*index.SignedState, error) {
+	key := index.GenerateKey()
+	certificate, err := swarm.SignCertificate(rootKey, index.KeyCertificate{Serial: serial, SigningKey: index.DerivePublicKey(key)})
+	if err != nil {
+		return nil, err
+	}
+	state, err := swarm.SignState(key, certificate, roster, nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := index.SaveKey(filepath.Join(directory, SigningKeyFileName), key); err != nil {
+		return nil, err
+	}
+	return state, durable.WriteFile(filepath.Join(directory, stateFileName), state.Encode(), 0o644)
+}
+
+// RotateConfig configures [RotateKey].
+type RotateConfig struct {
+	// StateDirectory needs to hold only the swarm file. No origin may be running in it.
+	StateDirectory string
+	RootKeyPath    string
+	// OriginURL, if not empty, replaces the roster's.
+	OriginURL string
+	// Offline keeps the roster of StateDirectory instead of asking trackers and mirrors for a newer one.
+	Offline bool
+}
+
+// RotateKey replaces the signing key. The previous key is revoked once an origin
+// starts with the new one. A crash leaves a directory in which RotateKey can run again.
+func RotateKey(ctx context.Context, config RotateConfig) (*index.SignedState, error) {
+	rootKey, err := index.LoadKey(config.RootKeyPath)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := openStateDirectory(config.StateDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.lock.Close()
+	if !config.Offline && !directory.fetchPublicState(ctx, slog.New(slog.DiscardHandler)) {
+		return nil, errors.New("no tracker or mirror sent the current roster; use --offline to keep the state directory's roster")
+	}
+	roster := directory.states.Roster().Clone()
+	if config.OriginURL != "" {
+		roster.OriginURL = config.OriginURL
+	}
+	roster.Sequence++
+	serial := computeNextSequence(directory.states.StateVersion().CertificateSerial)
+	return installSigningKey(config.StateDirectory, directory.swarm, rootKey, serial, roster)
+}
+
+// computeNextSequence returns a number above current. Deriving it from the clock
+// keeps a state directory that missed a change from repeating that change's number.
+func computeNextSequence(current uint64) uint64 {
+	return max(current+1, uint64(max(time.Now().Unix(), 0)))
+}

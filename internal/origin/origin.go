@@ -1,0 +1,157 @@
+// Package origin implements the publishing role. It turns an archive into a
+// generation, commits it on the trackers, and serves its content over HTTP and
+// as a seed. docs/publishing.md describes its operation.
+package origin
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"pkgswarm/internal/catalog"
+	"pkgswarm/internal/control"
+	"pkgswarm/internal/exchange"
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/metadata"
+	"pkgswarm/internal/mirror"
+	"pkgswarm/internal/quorum"
+	"pkgswarm/internal/service"
+	"pkgswarm/internal/store"
+	"pkgswarm/internal/tree"
+)
+
+// Defaults of [Config].
+const (
+	DefaultRetainedGenerations = 28
+	DefaultMaxTransfers        = 256
+)
+
+// Config configures [Run].
+type Config struct {
+	StateDirectory string
+	// Listen is the HOST:PORT of the HTTP server.
+	Listen string
+	// RetainedGenerations is how many generations a retired file is kept. Zero selects the default.
+	RetainedGenerations uint64
+	// MaxTransfers limits the concurrent HTTP transfers. Zero selects the default.
+	MaxTransfers int
+	Logger       *slog.Logger
+}
+
+// origin is a running daemon. Its fields are immutable unless stated otherwise.
+type origin struct {
+	Config
+	*stateDirectory
+	key      ed25519.PrivateKey
+	catalog  *catalog.Catalog
+	store    *store.Store
+	proposer *quorum.Proposer
+	mirrors  *mirror.Pool
+	seed     *exchange.Exchange
+	log      *publishLog
+	// listenHost is the IP address of the HTTP listener.
+	listenHost string
+
+	// generationLock is held to change the catalog or to collect garbage. It guards hashCache.
+	generationLock *semaphore.Weighted
+	hashCache      *tree.HashCache
+	// rosterMutex serializes roster changes, which do not wait for a publish.
+	rosterMutex sync.Mutex
+	// exportMutex guards exporter.
+	exportMutex sync.Mutex
+	exporter    metadata.Exporter
+
+	indexObjects indexObjects
+	// collectionRoots holds the index objects to keep during a collection. Otherwise it is nil, which protects every blob.
+	collectionRoots atomic.Pointer[map[index.Hash]bool]
+
+	// collectionRequests and restoreRequests wake the background loops.
+	collectionRequests chan struct{}
+	restoreRequests    chan struct{}
+	statistics         statistics
+}
+
+// Run runs an origin until ctx is canceled.
+func Run(ctx context.Context, config Config) (err error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.RetainedGenerations = cmp.Or(config.RetainedGenerations, DefaultRetainedGenerations)
+	config.MaxTransfers = cmp.Or(config.MaxTransfers, DefaultMaxTransfers)
+	o := &origin{
+		Config: config, generationLock: semaphore.NewWeighted(1),
+		collectionRequests: make(chan struct{}, 1), restoreRequests: make(chan struct{}, 1),
+	}
+	if o.stateDirectory, err = openStateDirectory(config.StateDirectory); err != nil {
+		return err
+	}
+	defer o.lock.Close()
+	if o.key, err = index.LoadKey(o.joinPath(SigningKeyFileName)); err != nil {
+		return fmt.Errorf("%w: restore the key from a backup, or replace it with 'pkgswarm rotate-key'", err)
+	}
+	listener, err := service.Listen(config.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	o.listenHost, _, _ = net.SplitHostPort(listener.Addr().String())
+	if o.catalog, err = catalog.Open(o.joinPath(catalogFileName)); err != nil {
+		return err
+	}
+	defer o.catalog.Close()
+	storeOptions := store.Options{IsProtected: o.isReferenced, OnRemove: o.handleRemoval, Logger: o.Logger}
+	if o.store, err = store.Open(o.joinPath(storeDirectoryName), storeOptions); err != nil {
+		return err
+	}
+	defer o.store.Close()
+	o.seed = exchange.New(exchange.Config{ID: o.identity.ID(), Store: o.store, Logger: o.Logger, Seed: true, Gossip: o.states})
+	o.exporter.Store = o.store
+	o.hashCache = tree.LoadHashCache(o.joinPath(hashCacheFileName))
+	o.log = loadPublishLog(o.joinPath(publishLogFileName))
+	o.mirrors = mirror.NewPool(mirror.Options{Logger: o.Logger})
+	defer o.mirrors.Close()
+
+	if err := o.loadState(ctx); err != nil {
+		return err
+	}
+	if o.proposer, err = quorum.NewProposer(quorum.ProposerConfig{Swarm: o.swarm, Key: o.key, State: o.states.State(), Logger: o.Logger}); err != nil {
+		return err
+	}
+	defer o.proposer.Close()
+	return o.runServices(ctx, listener)
+}
+
+func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
+	server := control.NewServer()
+	control.Handle(server, control.StatusMethod, o.getStatus)
+	control.Handle(server, PublishMethod, o.publishArchive)
+	control.Handle(server, RosterMethod, o.changeRoster)
+	control.Handle(server, GenerationsMethod, o.listGenerations)
+
+	o.Logger.Info("origin started", "swarm", o.swarm.Name, "listen", listener.Addr().String(), "generation", o.catalog.Generation())
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Serve(ctx, o.StateDirectory) })
+	group.Go(func() error { return o.serveHTTP(ctx, listener) })
+	group.Go(func() error { return o.seed.Run(ctx) })
+	for _, runLoop := range []func(context.Context){o.runStateLoop, o.runSynchronizationLoop, o.runCollectionLoop, o.runRestoreLoop} {
+		group.Go(func() error {
+			runLoop(ctx)
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// requestRun wakes the loop that receives from requests.
+func requestRun(requests chan struct{}) {
+	select {
+	case requests <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,75 @@
+package origin
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"pkgswarm/internal/archive"
+	"pkgswarm/internal/debian"
+)
+
+const (
+	// aptMaxFutureTime is how far a Date may be ahead of the clock before apt rejects it.
+	aptMaxFutureTime = 10 * time.Second
+	// maxPlausibleClockError separates a Date that some machine may have accepted from one that none has.
+	maxPlausibleClockError = 24 * time.Hour
+)
+
+func (p *publication) addWarning(format string, arguments ...any) {
+	p.result.Warnings = append(p.result.Warnings, fmt.Sprintf(format, arguments...))
+}
+
+// omitWithdrawnFiles keeps withdrawn content, and so its numbers, out of the generation.
+func (p *publication) omitWithdrawnFiles() {
+	p.source.Files = slices.DeleteFunc(p.source.Files, func(file archive.File) bool {
+		isWithdrawn := p.importer.withdrawn[file.SHA256]
+		if isWithdrawn {
+			p.addWarning("%s is withdrawn and was omitted; remove it from the archive, or mirrors keep serving it", file.Path)
+		}
+		return isWithdrawn
+	})
+}
+
+func (p *publication) warnAboutDates(now time.Time) {
+	for _, releasePath := range slices.Sorted(maps.Keys(p.source.Releases)) {
+		release := p.source.Releases[releasePath]
+		if release.Date.Sub(now) > aptMaxFutureTime {
+			p.addWarning("%s: Date %s is in the future; apt rejects it until then", releasePath, release.Date.Format(time.RFC1123))
+		}
+		if !release.ValidUntil.IsZero() && release.ValidUntil.Before(now) {
+			p.addWarning("%s: Valid-Until %s has passed; apt rejects it", releasePath, release.ValidUntil.Format(time.RFC1123))
+		}
+	}
+}
+
+// checkDateOrder refuses a Release file that is older than the published one, because apt would silently ignore it.
+func (p *publication) checkDateOrder() error {
+	for _, releasePath := range slices.Sorted(maps.Keys(p.source.Releases)) {
+		date, publishedDate := p.source.Releases[releasePath].Date, p.readPublishedDate(releasePath)
+		if date.Before(publishedDate) && time.Until(publishedDate) < maxPlausibleClockError {
+			return fmt.Errorf("%s: Date %s is older than the published %s, so apt would ignore it; sign the suite again with a new date",
+				releasePath, date.Format(time.RFC1123), publishedDate.Format(time.RFC1123))
+		}
+	}
+	return nil
+}
+
+// readPublishedDate returns the zero time if the file was not published or is lost, which must not block a publish.
+func (o *origin) readPublishedDate(releasePath string) time.Time {
+	record, found, _ := o.catalog.Lookup(releasePath)
+	if !found {
+		return time.Time{}
+	}
+	content, err := o.openBlob(record.Blob)
+	if err != nil {
+		return time.Time{}
+	}
+	defer content.Close()
+	release, err := debian.ReadRelease(content)
+	if err != nil {
+		return time.Time{}
+	}
+	return release.Date
+}

@@ -1,0 +1,165 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"pkgswarm/internal/archive"
+	"pkgswarm/internal/control"
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/quorum"
+	"pkgswarm/internal/tree"
+)
+
+// PublishMethod is the control method that takes a [PublishRequest] and returns a [PublishResult].
+const PublishMethod = "publish"
+
+// A publish that loses against another origin starts again after a random delay whose limit doubles.
+const (
+	maxCommitAttempts    = 10
+	initialConflictDelay = 20 * time.Millisecond
+)
+
+// PublishRequest asks for a directory to become the next generation. Its paths are absolute.
+type PublishRequest struct {
+	ArchiveDirectory string `json:"archive_directory"`
+	// DryRun checks the archive and counts the changes without storing or publishing anything.
+	DryRun bool `json:"dry_run,omitempty"`
+	// Keyring, if not empty, is the OpenPGP keyring against which every suite's signature is verified.
+	Keyring string `json:"keyring,omitempty"`
+}
+
+// PublishResult is the acknowledgement of a publish.
+type PublishResult struct {
+	// Generation and NextPieceNumber are the current ones if the archive is unchanged or the request is a dry run.
+	Generation      uint64 `json:"generation"`
+	NextPieceNumber uint64 `json:"next_piece_number"`
+	ChangeSummary
+	Unchanged bool     `json:"unchanged"`
+	DryRun    bool     `json:"dry_run"`
+	Warnings  []string `json:"warnings,omitempty"`
+}
+
+// publication is the state of one publish.
+type publication struct {
+	*origin
+	request        PublishRequest
+	reportProgress control.ProgressFunc
+	importer       *importer
+	source         *archive.Archive
+	patches        map[string][]index.Patch
+	result         PublishResult
+}
+
+func (o *origin) publishArchive(ctx context.Context, request PublishRequest, reportProgress control.ProgressFunc) (PublishResult, error) {
+	p := &publication{origin: o, request: request, reportProgress: reportProgress, result: PublishResult{DryRun: request.DryRun}}
+	startTime := time.Now()
+	err := o.checkArchiveDirectory(request.ArchiveDirectory)
+	if err == nil {
+		reportProgress(control.Progress{Stage: "synchronizing with the trackers"})
+		err = o.withGenerationLock(ctx, func() error { return p.runStages(ctx) })
+	}
+	if request.DryRun {
+		return p.result, err
+	}
+	if err != nil {
+		o.statistics.failedPublishCount.Add(1)
+		o.Logger.Error("publish failed", "archive_directory", request.ArchiveDirectory, "error", err)
+		return PublishResult{}, err
+	}
+	o.statistics.publishCount.Add(1)
+	o.Logger.Info("publish acknowledged", "generation", p.result.Generation, "changed_file_count", p.result.ChangedFileCount,
+		"removed_file_count", p.result.RemovedFileCount, "added_bytes", p.result.AddedBytes, "duration", time.Since(startTime))
+	return p.result, nil
+}
+
+// checkArchiveDirectory keeps the origin's keys out of a publish.
+func (o *origin) checkArchiveDirectory(archiveDirectory string) error {
+	if !filepath.IsAbs(archiveDirectory) {
+		return fmt.Errorf("archive directory %q is not an absolute path", archiveDirectory)
+	}
+	archiveRoot, archiveErr := tree.ResolveDirectory(archiveDirectory)
+	stateRoot, stateErr := tree.ResolveDirectory(o.StateDirectory)
+	if err := errors.Join(archiveErr, stateErr); err != nil {
+		return err
+	}
+	if relativePath, err := filepath.Rel(archiveRoot, FormatTrackerKeyPath(stateRoot, 0)); err == nil && filepath.IsLocal(relativePath) {
+		return fmt.Errorf("archive directory %s contains private keys of the state directory %s", archiveDirectory, o.StateDirectory)
+	}
+	return nil
+}
+
+// runStages publishes the archive. The caller holds generationLock.
+func (p *publication) runStages(ctx context.Context) error {
+	recovery, err := p.synchronizeCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	p.importer = p.newImporter(p.request.DryRun)
+	defer p.importer.batch.Release()
+	if err := p.readArchive(ctx); err != nil {
+		return fmt.Errorf("archive %s is refused: %w", p.request.ArchiveDirectory, err)
+	}
+	for attempt := 1; ; attempt++ {
+		if err == nil {
+			err = p.commitChanges(ctx, recovery.IsReplicated)
+		}
+		if !errors.Is(err, quorum.ErrConflict) || attempt == maxCommitAttempts {
+			break
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(rand.N(initialConflictDelay << attempt)):
+		}
+		recovery, err = p.synchronizeCatalog(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	head, _ := p.catalog.Head()
+	p.result.Generation, p.result.NextPieceNumber = head.Generation, head.NextPieceNumber
+	if p.request.DryRun {
+		return nil
+	}
+	defer requestRun(p.collectionRequests)
+	if err := p.log.recordPublish(p.request.ArchiveDirectory, Generation{Generation: head.Generation, Time: head.Time, ChangeSummary: p.result.ChangeSummary}); err != nil {
+		p.Logger.Warn("publish log not saved", "error", err)
+	}
+	p.reportProgress(control.Progress{Stage: "writing " + index.MetadataDirectory})
+	if err := p.exportMetadata(ctx, p.request.ArchiveDirectory); err != nil {
+		return fmt.Errorf("generation %d is published, but mirrors cannot serve it until a repeated publish succeeds: %w", head.Generation, err)
+	}
+	return nil
+}
+
+// readArchive imports the archive's new content and builds the patches of its indexes.
+func (p *publication) readArchive(ctx context.Context) (err error) {
+	p.reportProgress(control.Progress{Stage: "scanning"})
+	var patchesMutex sync.Mutex
+	p.patches = map[string][]index.Patch{}
+	p.source, err = archive.Read(ctx, p.request.ArchiveDirectory, archive.Options{
+		Contents: p.importer, Cache: p.hashCache, Keyring: p.request.Keyring,
+		OnIndex: func(indexPath string, blob index.Blob) error {
+			patches, err := p.importer.buildPatches(indexPath, blob)
+			patchesMutex.Lock()
+			defer patchesMutex.Unlock()
+			p.patches[indexPath] = patches
+			return err
+		},
+		OnProgress: func(completedBytes, totalBytes int64) {
+			p.reportProgress(control.Progress{Stage: "hashing new files", Completed: completedBytes, Total: totalBytes, Unit: control.UnitBytes})
+		},
+	})
+	if err != nil {
+		return err
+	}
+	p.omitWithdrawnFiles()
+	p.warnAboutDates(time.Now())
+	return nil
+}

@@ -1,0 +1,66 @@
+package origin
+
+import (
+	"encoding/json"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"pkgswarm/internal/durable"
+)
+
+const (
+	publishLogVersion = 1
+	// maxLoggedGenerations limits the length of the publish log.
+	maxLoggedGenerations = 100
+)
+
+// Generation describes one publish.
+type Generation struct {
+	Generation uint64 `json:"generation"`
+	// Time and ChangeSummary are zero if this origin has no record of the publish.
+	Time time.Time `json:"time,omitzero"`
+	ChangeSummary
+}
+
+// publishLog records the origin's recent publishes. No guarantee depends on it.
+type publishLog struct {
+	path    string
+	content atomic.Pointer[publishLogContent]
+}
+
+// publishLogContent is immutable.
+type publishLogContent struct {
+	Version          int    `json:"version"`
+	ArchiveDirectory string `json:"archive_directory"`
+	// Generations has the newest first.
+	Generations []Generation `json:"generations"`
+}
+
+// loadPublishLog returns an empty log if the file at path is missing or damaged.
+func loadPublishLog(path string) *publishLog {
+	log, content := &publishLog{path: path}, &publishLogContent{}
+	if encoded, err := os.ReadFile(path); err != nil || json.Unmarshal(encoded, content) != nil || content.Version != publishLogVersion {
+		content = &publishLogContent{}
+	}
+	log.content.Store(content)
+	return log
+}
+
+func (l *publishLog) getContent() *publishLogContent { return l.content.Load() }
+
+// recordPublish adds generation unless it is already the newest. Calls must not overlap.
+func (l *publishLog) recordPublish(archiveDirectory string, generation Generation) error {
+	generations := l.getContent().Generations
+	if len(generations) == 0 || generations[0].Generation != generation.Generation {
+		generations = slices.Concat([]Generation{generation}, generations[:min(len(generations), maxLoggedGenerations-1)])
+	}
+	content := &publishLogContent{Version: publishLogVersion, ArchiveDirectory: archiveDirectory, Generations: generations}
+	l.content.Store(content)
+	encoded, err := json.Marshal(content)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(l.path, encoded, 0o600)
+}

@@ -1,0 +1,196 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/mirror"
+	"pkgswarm/internal/patch"
+	"pkgswarm/internal/store"
+)
+
+const (
+	// maxConcurrentRestores limits the blobs that are fetched at once.
+	maxConcurrentRestores = 64
+	// While files are lost, the delay between attempts doubles within these limits.
+	minRestoreDelay = 5 * time.Second
+	maxRestoreDelay = time.Hour
+)
+
+// runRestoreLoop fetches the live and retained content that the store lacks. It never blocks a publish.
+func (o *origin) runRestoreLoop(ctx context.Context) {
+	var retry <-chan time.Time
+	for delay := minRestoreDelay; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-o.restoreRequests:
+		case <-retry:
+			delay = min(2*delay, maxRestoreDelay)
+		}
+		o.statistics.isRestoring.Store(true)
+		err := errors.Join(o.restoreContents(ctx), o.refreshMetadata(ctx))
+		o.statistics.isRestoring.Store(false)
+		if lostCount := o.statistics.getLostFiles().Count; (lostCount > 0 || err != nil) && ctx.Err() == nil {
+			o.Logger.Warn("restore is incomplete; see 'pkgswarm status'", "lost_file_count", lostCount, "retry_delay", delay, "error", err)
+			retry = time.After(delay)
+		} else {
+			retry, delay = nil, minRestoreDelay
+		}
+	}
+}
+
+// restoreContents tries each source in turn, the cheapest first.
+func (o *origin) restoreContents(ctx context.Context) error {
+	sources := []func(context.Context, []index.Location) error{
+		o.restoreFromTrackers, o.restoreFromArchive, o.restoreFromMirrors, o.restoreFromFullCopies, o.restoreFromPeers,
+	}
+	for sourceIndex := 0; ; sourceIndex++ {
+		missing, err := o.findMissingBlobs(ctx)
+		if err != nil || len(missing) == 0 || sourceIndex == len(sources) {
+			return err
+		}
+		if err := errors.Join(sources[sourceIndex](ctx, missing), ctx.Err()); err != nil {
+			return err
+		}
+	}
+}
+
+// findMissingBlobs lists the referenced blobs that the store lacks under their key, and updates the status.
+func (o *origin) findMissingBlobs(ctx context.Context) ([]index.Location, error) {
+	roster := o.states.Roster()
+	isListed := map[index.BlobKey]bool{}
+	isNewlyMissing := func(blob index.Blob) bool {
+		_, isComplete := o.store.LookupComplete(blob.Key)
+		if (isComplete || blob.Size == 0) && o.store.IsComplete(blob.SHA256) || isListed[blob.Key] || roster.IsWithdrawn(blob.SHA256) {
+			return false
+		}
+		isListed[blob.Key] = true
+		return true
+	}
+	objects, _ := o.listIndexObjects(ctx)
+	missing := slices.DeleteFunc(slices.Clone(objects), func(object index.Location) bool { return !isNewlyMissing(object.Blob) })
+	var lost LostFiles
+	for record, err := range o.catalog.Records("") {
+		if err != nil {
+			return nil, err
+		}
+		if isNewlyMissing(record.Blob) {
+			missing = append(missing, index.Location{Blob: record.Blob, Paths: []string{record.Path}})
+			if lost.Count++; lost.Count <= maxListedLostFiles {
+				lost.Paths = append(lost.Paths, record.Path)
+			}
+		}
+		for _, patch := range record.Patches {
+			if !record.Retired && isNewlyMissing(patch.Blob) {
+				missing = append(missing, index.LocateObject(patch.Blob, 0))
+			}
+		}
+	}
+	o.statistics.lostFiles.Store(&lost)
+	for missingIndex, blob := range missing {
+		if location, found, _ := o.catalog.LocateKey(blob.Key); found {
+			missing[missingIndex] = location
+		}
+	}
+	return missing, nil
+}
+
+// restoreEach calls restore concurrently for each location. A failure leaves the blob to the next source.
+func (o *origin) restoreEach(ctx context.Context, locations []index.Location, restore func(index.Location) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRestores)
+	for _, location := range locations {
+		if ctx.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			if err := restore(location); err != nil {
+				o.Logger.Debug("blob not restored", "path", location.Paths[0], "error", err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (o *origin) restoreFromTrackers(ctx context.Context, _ []index.Location) error {
+	head, _ := o.catalog.Head()
+	return o.restoreEach(ctx, head.Objects(), func(object index.Location) error {
+		return o.restoreBlob(object.Blob, func(file *store.File) error { return o.fetchFromTrackers(ctx, file) })
+	})
+}
+
+func (o *origin) restoreFromMirrors(ctx context.Context, missing []index.Location) error {
+	return o.restoreEach(ctx, missing, func(location index.Location) error {
+		return o.restoreBlob(location.Blob, func(file *store.File) error {
+			return o.mirrors.FetchPieces(ctx, mirror.Mirrors, location, file, 0, location.PieceCount(), nil)
+		})
+	})
+}
+
+// restoreFromArchive reads the directory of the last publish, if it still exists.
+func (o *origin) restoreFromArchive(ctx context.Context, missing []index.Location) error {
+	root, err := os.OpenRoot(o.log.getContent().ArchiveDirectory)
+	if err != nil {
+		o.Logger.Debug("archive directory is unavailable", "error", err)
+		return nil
+	}
+	defer root.Close()
+	return o.restoreEach(ctx, missing, func(location index.Location) error {
+		return o.restoreBlob(location.Blob, func(file *store.File) (err error) {
+			for _, filePath := range location.Paths {
+				if err = copyArchiveFile(root, filePath, file); err == nil {
+					break
+				}
+			}
+			return err
+		})
+	})
+}
+
+func copyArchiveFile(root *os.Root, filePath string, destination *store.File) error {
+	content, err := root.OpenFile(filePath, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	return destination.WriteAll(content)
+}
+
+// restoreFromFullCopies rebuilds the uncompressed indexes that no server has in that form.
+func (o *origin) restoreFromFullCopies(ctx context.Context, missing []index.Location) error {
+	return o.restoreEach(ctx, missing, func(location index.Location) error {
+		for _, filePath := range location.Paths {
+			record, _, err := o.catalog.Lookup(filePath)
+			if err != nil {
+				return err
+			}
+			if copyIndex := slices.IndexFunc(record.Patches, isFullCopy); copyIndex >= 0 && record.SHA256 == location.SHA256 {
+				return o.restoreBlob(location.Blob, func(file *store.File) error { return o.expandFullCopy(record.Patches[copyIndex], file) })
+			}
+		}
+		return nil
+	})
+}
+
+func (o *origin) expandFullCopy(fullCopy index.Patch, destination *store.File) error {
+	compressed, err := o.openBlob(fullCopy.Blob)
+	if err != nil {
+		return err
+	}
+	defer compressed.Close()
+	return o.bufferOnDisk(
+		func(buffer io.Writer) error {
+			return patch.Apply(buffer, newEmptyBase(), compressed, fullCopy.TargetSize)
+		},
+		func(content *io.SectionReader) error { return destination.WriteAll(content) })
+}

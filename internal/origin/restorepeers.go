@@ -1,0 +1,62 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"net"
+
+	"golang.org/x/sync/errgroup"
+
+	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/exchange"
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/trackerclient"
+	"pkgswarm/internal/transport"
+)
+
+// restoreFromPeers joins the swarm as a downloading peer, with its own identity, until every fetch has ended.
+func (o *origin) restoreFromPeers(ctx context.Context, missing []index.Location) error {
+	identity, err := transport.NewIdentity()
+	if err != nil {
+		return err
+	}
+	var trackers *trackerclient.Client
+	var downloads *exchange.Exchange
+	endpoint, err := transport.Listen(transport.EndpointConfig{
+		Identity: identity, Address: net.JoinHostPort(o.listenHost, "0"), Logger: o.Logger,
+		OnSession:          func(conn *transport.Conn) { downloads.AddSession(conn) },
+		SendConnectRequest: func(target discovery.Contact) { trackers.SendConnectRequest(target) },
+	})
+	if err != nil {
+		return err
+	}
+	downloads = exchange.New(exchange.Config{
+		ID: identity.ID(), Store: o.store, Logger: o.Logger, Servers: o.mirrors,
+		Announce:   func(announce discovery.Announce) { trackers.Announce(announce) },
+		Connect:    endpoint.Connect,
+		DialOrigin: func(context.Context) (*transport.Conn, error) { return nil, errors.New("this node is the origin") },
+		ResolveKey: func(index.BlobKey) (index.Location, bool) { return index.Location{}, false },
+	})
+	downloads.SetUploadPolicy(exchange.UploadPolicy{})
+	config := newTrackerConfig(identity, o.states, o.Logger)
+	config.ListenPort, config.Sharing = endpoint.Port(), discovery.SharingInternet
+	config.OnReply, config.OnConnectRequest = downloads.HandleReply, endpoint.HandleConnectRequest
+	config.OnDisconnect = func() { downloads.SetTrackerConnected(false) }
+	config.OnConnect = func(self discovery.Contact) {
+		endpoint.SetSelf(self)
+		downloads.SetTrackerConnected(true)
+	}
+	trackers = trackerclient.New(config)
+	trackers.SetTrackers(o.states.Roster().Trackers)
+
+	ctx, cancel := context.WithCancel(ctx)
+	var group errgroup.Group
+	for _, run := range []func(context.Context) error{endpoint.Run, downloads.Run, trackers.Run} {
+		group.Go(func() error { return run(ctx) })
+	}
+	if err = trackers.Synchronize(ctx); err == nil {
+		err = o.restoreEach(ctx, missing, func(location index.Location) error { return downloads.Fetch(ctx, location) })
+	}
+	cancel()
+	return errors.Join(err, group.Wait())
+}

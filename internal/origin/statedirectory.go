@@ -1,0 +1,112 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/durable"
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/mirror"
+	"pkgswarm/internal/trackerclient"
+	"pkgswarm/internal/transport"
+)
+
+// publicStateTimeout limits one round of requests for the signed state.
+const publicStateTimeout = 5 * time.Second
+
+// stateDirectory is a locked state directory with its swarm file and signed state.
+type stateDirectory struct {
+	path   string
+	lock   io.Closer
+	swarm  *index.Swarm
+	states *index.StateHolder
+	// identity is ephemeral.
+	identity *transport.Identity
+}
+
+func openStateDirectory(path string) (directory *stateDirectory, err error) {
+	directory = &stateDirectory{path: path}
+	if directory.swarm, err = index.LoadSwarm(directory.joinPath(SwarmFileName)); errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%w: copy the swarm's file there, or create a swarm with 'pkgswarm init'", err)
+	} else if err != nil {
+		return nil, err
+	}
+	if directory.identity, err = transport.NewIdentity(); err != nil {
+		return nil, err
+	}
+	if directory.lock, err = durable.LockDirectory(path); err != nil {
+		return nil, err
+	}
+	if directory.states, err = index.OpenStateHolder(directory.swarm, directory.joinPath(stateFileName)); err != nil {
+		return nil, errors.Join(err, directory.lock.Close())
+	}
+	return directory, nil
+}
+
+func (d *stateDirectory) joinPath(name string) string { return filepath.Join(d.path, name) }
+
+// fetchPublicState updates states from trackers and mirrors as a peer would, which
+// needs no key. It follows roster changes and reports whether any server answered.
+func (d *stateDirectory) fetchPublicState(ctx context.Context, logger *slog.Logger) bool {
+	states := d.states
+	var hasAnswer atomic.Bool
+	receiveState := func(encoded []byte) {
+		if states.Receive(encoded) == nil {
+			hasAnswer.Store(true)
+		}
+	}
+	mirrors := mirror.NewPool(mirror.Options{Logger: logger})
+	defer mirrors.Close()
+	for {
+		roster := states.Roster()
+		config := newTrackerConfig(d.identity, states, logger)
+		config.OnState = receiveState
+		trackers := trackerclient.New(config)
+		trackers.SetTrackers(roster.Trackers)
+		mirrors.SetServers(roster.Mirrors, "")
+
+		roundContext, cancel := context.WithTimeout(ctx, publicStateTimeout)
+		var requests, client sync.WaitGroup
+		client.Go(func() { _ = trackers.Run(roundContext) }) // Run always returns nil.
+		requests.Go(func() { mirrors.FetchStates(roundContext, receiveState) })
+		if trackers.Synchronize(roundContext) == nil {
+			hasAnswer.Store(true)
+		}
+		requests.Wait()
+		cancel()
+		client.Wait()
+		if slices.Equal(roster.Trackers, states.Roster().Trackers) {
+			return hasAnswer.Load()
+		}
+	}
+}
+
+// newTrackerConfig configures a tracker client that only receives states.
+func newTrackerConfig(identity *transport.Identity, states *index.StateHolder, logger *slog.Logger) trackerclient.Config {
+	return trackerclient.Config{
+		Identity: identity, Sharing: discovery.SharingOff, Logger: logger,
+		StateVersion: states.StateVersion,
+		Generation:   func() uint64 { return states.StateVersion().Generation },
+		HeldKeys:     func() iter.Seq[index.BlobKey] { return func(func(index.BlobKey) bool) {} },
+		OnState: func(encoded []byte) {
+			if err := states.Receive(encoded); err != nil {
+				logger.Warn("state from tracker rejected", "error", err)
+			}
+		},
+		OnReply:          func(discovery.Reply) {},
+		OnConnect:        func(discovery.Contact) {},
+		OnDisconnect:     func() {},
+		OnConnectRequest: func(discovery.Contact) {},
+	}
+}

@@ -1,0 +1,77 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"pkgswarm/internal/control"
+)
+
+// Status is the origin's response to [control.StatusMethod].
+type Status struct {
+	Role            string    `json:"role"`
+	Swarm           string    `json:"swarm"`
+	Generation      uint64    `json:"generation"`
+	NextPieceNumber uint64    `json:"next_piece_number"`
+	HeadTime        time.Time `json:"head_time,omitzero"`
+	// Synchronized reports that the last request to a tracker majority confirmed Generation.
+	Synchronized   bool  `json:"synchronized"`
+	RolloutPercent int   `json:"rollout_percent"`
+	WithdrawnCount int   `json:"withdrawn_count"`
+	StoreBytes     int64 `json:"store_bytes"`
+	// BytesUploaded counts content sent over HTTP and to neighbors.
+	BytesUploaded       int64 `json:"bytes_uploaded"`
+	NeighborCount       int   `json:"neighbor_count"`
+	RefusedRequestTotal int64 `json:"refused_request_total"`
+	PublishTotal        int64 `json:"publish_total"`
+	FailedPublishTotal  int64 `json:"failed_publish_total"`
+	// Restoring reports that lost files are being fetched.
+	Restoring bool `json:"restoring"`
+	LostFiles
+}
+
+// LostFiles describes the live or retained content that the origin's store lacks.
+type LostFiles struct {
+	Count int `json:"lost_file_count"`
+	// Paths holds at most maxListedLostFiles paths.
+	Paths []string `json:"lost_files,omitempty"`
+}
+
+// maxListedLostFiles keeps a status small.
+const maxListedLostFiles = 100
+
+// statistics holds the mutable values of a [Status].
+type statistics struct {
+	isSynchronized      atomic.Bool
+	synchronizationTime atomic.Pointer[time.Time]
+	isRestoring         atomic.Bool
+	lostFiles           atomic.Pointer[LostFiles]
+	httpBytes           atomic.Int64
+	refusedRequestCount atomic.Int64
+	publishCount        atomic.Int64
+	failedPublishCount  atomic.Int64
+}
+
+func (s *statistics) getLostFiles() LostFiles { return *cmp.Or(s.lostFiles.Load(), &LostFiles{}) }
+
+func (o *origin) getStatus(context.Context, control.Empty, control.ProgressFunc) (Status, error) {
+	head, _ := o.catalog.Head()
+	roster, seed := o.states.Roster(), o.seed.Stats()
+	return Status{
+		Role: "origin", Swarm: o.swarm.Name,
+		Generation: head.Generation, NextPieceNumber: head.NextPieceNumber, HeadTime: head.Time,
+		Synchronized:        o.statistics.isSynchronized.Load(),
+		RolloutPercent:      roster.RolloutPercent,
+		WithdrawnCount:      len(roster.Withdrawn),
+		StoreBytes:          o.store.UsedBytes(),
+		BytesUploaded:       seed.BytesUploaded + o.statistics.httpBytes.Load(),
+		NeighborCount:       seed.NeighborCount,
+		RefusedRequestTotal: o.statistics.refusedRequestCount.Load(),
+		PublishTotal:        o.statistics.publishCount.Load(),
+		FailedPublishTotal:  o.statistics.failedPublishCount.Load(),
+		Restoring:           o.statistics.isRestoring.Load(),
+		LostFiles:           o.statistics.getLostFiles(),
+	}, nil
+}

@@ -1,0 +1,186 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/mirror"
+	"pkgswarm/internal/quorum"
+	"pkgswarm/internal/store"
+)
+
+const (
+	// synchronizationInterval is how often an idle origin looks for another origin's changes.
+	synchronizationInterval = time.Minute
+	// synchronizationRetryDelay separates attempts while there is no tracker majority.
+	synchronizationRetryDelay = time.Second
+)
+
+// loadState completes the signed state after a loss of the disk or a key rotation.
+func (o *origin) loadState(ctx context.Context) error {
+	for o.checkSigningKey() != nil {
+		// The key may be newer than a restored state file.
+		if o.fetchPublicState(ctx, o.Logger); o.states.State() != nil {
+			break
+		}
+		o.Logger.Warn("waiting for a tracker or mirror that has the key certificate")
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(synchronizationRetryDelay):
+		}
+	}
+	if err := o.checkSigningKey(); err != nil {
+		return err
+	}
+	state := o.states.State()
+	if head, found := o.catalog.Head(); found && head.Generation > state.Version().Generation {
+		signed, err := o.swarm.SignState(o.key, state.Certificate, state.Roster.Roster, &head)
+		if err != nil {
+			return err
+		}
+		state = signed
+	}
+	return o.adoptState(state)
+}
+
+// checkSigningKey returns an error unless the newest certificate names this origin's key.
+func (o *origin) checkSigningKey() error {
+	if state := o.states.State(); state == nil || state.Certificate.SigningKey != index.DerivePublicKey(o.key) {
+		return fmt.Errorf("signing key %s is revoked: certificate %d names another key; restore that key or run 'pkgswarm rotate-key'",
+			o.joinPath(SigningKeyFileName), state.Version().CertificateSerial)
+	}
+	return nil
+}
+
+// adoptState stores the newer parts of state, and applies the resulting roster.
+func (o *origin) adoptState(state *index.SignedState) error {
+	err := o.states.Merge(state)
+	roster := o.states.Roster()
+	o.mirrors.SetServers(roster.Mirrors, "")
+	o.seed.NotifyStateChanged()
+	return errors.Join(err, o.store.Withdraw(roster.Withdrawn))
+}
+
+// runStateLoop applies the states that arrive by gossip.
+func (o *origin) runStateLoop(ctx context.Context) {
+	for {
+		state, changed := o.states.Watch()
+		if err := o.adoptState(state); err != nil {
+			o.Logger.Error("apply signed state", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+	}
+}
+
+// runSynchronizationLoop recovers after a start, follows other origins, and
+// delivers a state that no tracker has received.
+func (o *origin) runSynchronizationLoop(ctx context.Context) {
+	var pushedVersion index.StateVersion
+	for hasRecovered, isFailing := false, false; ; {
+		state, changed := o.states.Watch()
+		if state.Version() != pushedVersion && o.proposer.PushState(ctx, state) == nil {
+			pushedVersion = state.Version()
+		}
+		var err error
+		if !hasRecovered || isFailing || o.needsSynchronization() {
+			err = o.withGenerationLock(ctx, func() error {
+				_, err := o.synchronizeCatalog(ctx)
+				return err
+			})
+		}
+		delay := synchronizationInterval
+		if err != nil {
+			delay = synchronizationRetryDelay
+			if !isFailing && ctx.Err() == nil {
+				o.Logger.Warn("publishing is unavailable; downloads continue", "error", err)
+			}
+		} else if !hasRecovered {
+			hasRecovered = true
+			requestRun(o.restoreRequests)
+		}
+		isFailing = err != nil
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-time.After(delay):
+		}
+	}
+}
+
+func (o *origin) needsSynchronization() bool {
+	return o.states.StateVersion().Generation != o.catalog.Generation() ||
+		time.Since(*o.statistics.synchronizationTime.Load()) >= synchronizationInterval
+}
+
+func (o *origin) withGenerationLock(ctx context.Context, run func() error) error {
+	if err := o.generationLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer o.generationLock.Release(1)
+	return run()
+}
+
+// synchronizeCatalog brings the state and the catalog to the newest head that a
+// tracker majority has committed. The caller holds generationLock.
+func (o *origin) synchronizeCatalog(ctx context.Context) (recovery quorum.Recovery, err error) {
+	defer func() {
+		o.statistics.synchronizationTime.Store(new(time.Now()))
+		o.statistics.isSynchronized.Store(err == nil)
+	}()
+	if err := o.checkSigningKey(); err != nil {
+		return recovery, err
+	}
+	recovery, err = o.proposer.Recover(ctx)
+	adoptErr := o.adoptState(o.proposer.State())
+	if err := errors.Join(o.checkSigningKey(), err, adoptErr); err != nil {
+		return recovery, err
+	}
+	head := recovery.State.Head
+	if head == nil || !o.catalog.NeedsCatchUp(head.Head, nil) {
+		return recovery, nil
+	}
+	incoming, err := o.catalog.CatchUp(ctx, head.Head, nil, func(ctx context.Context, object index.Location) (io.ReadCloser, error) {
+		if err := o.restoreBlob(object.Blob, func(file *store.File) error { return o.fetchIndexObject(ctx, recovery, object, file) }); err != nil {
+			return nil, err
+		}
+		return o.openBlob(object.Blob)
+	})
+	if err == nil {
+		err = incoming.Commit()
+	}
+	if err != nil {
+		return recovery, fmt.Errorf("recover the index of generation %d: %w", head.Generation, err)
+	}
+	o.Logger.Info("recovered the index from the trackers", "generation", head.Generation)
+	requestRun(o.restoreRequests)
+	requestRun(o.collectionRequests)
+	return recovery, nil
+}
+
+// fetchIndexObject fetches an object of the recovered head from the trackers, or from the mirrors if the trackers lost it.
+func (o *origin) fetchIndexObject(ctx context.Context, recovery quorum.Recovery, object index.Location, file *store.File) error {
+	if !recovery.IsReplicated {
+		return o.mirrors.FetchPieces(ctx, mirror.Mirrors, object, file, 0, object.PieceCount(), nil)
+	}
+	if !slices.Contains(recovery.Objects, object.Blob) {
+		return fmt.Errorf("index object %s: %w", object.SHA256, store.ErrMissing)
+	}
+	return o.fetchFromTrackers(ctx, file)
+}
+
+func (o *origin) fetchFromTrackers(ctx context.Context, file *store.File) error {
+	return o.bufferOnDisk(
+		func(buffer io.Writer) error { return o.proposer.FetchObject(ctx, file.Blob(), buffer) },
+		func(content *io.SectionReader) error { return file.WriteAll(content) })
+}
