@@ -45,7 +45,7 @@ func NewRootCommand() *cobra.Command {
 		newRotateKeyCommand(),
 	)
 
-	addCommandGroup(root, "Tracker commands:") // tracker
+	addCommandGroup(root, "Tracker commands:", newTrackerCommand())
 
 	addCommandGroup(root, "Demonstration:", newDemoCommand())
 	return root

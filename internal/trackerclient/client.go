@@ -16,6 +16,7 @@ import (
 
 	"pkgswarm/internal/discovery"
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/trackerwire"
 	"pkgswarm/internal/transport"
 	"pkgswarm/internal/wire/trackerpb"
 )
@@ -96,9 +97,10 @@ type Client struct {
 	trackers []index.Tracker
 	settings settings
 	// current is nil while no connection is established.
-	current       *connection
-	status        Status
-	lastRequestAt time.Time
+	current        *connection
+	status         Status
+	lastRequestAt  time.Time
+	connectTargets []uint64
 	// isDisconnected is set from OnDisconnect until the next OnConnect.
 	isDisconnected bool
 	// answered is closed and replaced at every pong, OnConnect and OnDisconnect.
@@ -174,7 +176,21 @@ func (c *Client) demandResponseLocked() {
 
 // SendConnectRequest asks target, through the trackers, for a connect-back or a hole punch.
 func (c *Client) SendConnectRequest(target discovery.Contact) {
-	c.sendMessage(&trackerpb.ClientMessage{ConnectTargets: []uint64{uint64(target.ID)}}, connectRequestDelay)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.connectTargets = append(c.connectTargets, uint64(target.ID)); len(c.connectTargets) == 1 {
+		time.AfterFunc(connectRequestDelay, c.flushConnectRequests)
+	}
+}
+
+func (c *Client) flushConnectRequests() {
+	c.mu.Lock()
+	targets := c.connectTargets
+	c.connectTargets = nil
+	c.mu.Unlock()
+	for chunk := range slices.Chunk(targets, trackerwire.MaxPeerCount) {
+		c.sendMessage(&trackerpb.ClientMessage{ConnectTargets: chunk}, 0)
+	}
 }
 
 // NotifyStateChanged reports the current results of StateVersion and Generation to the tracker.

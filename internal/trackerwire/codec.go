@@ -22,6 +22,8 @@ const (
 	ClientProtocol = "pkgswarm-tracker/1"
 	// LinkProtocol connects two trackers.
 	LinkProtocol = "pkgswarm-link/1"
+	// StatisticsProtocol gives the origin a tracker's peer counts.
+	StatisticsProtocol = "pkgswarm-statistics/1"
 )
 
 // Limits of one message.

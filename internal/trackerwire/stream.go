@@ -26,11 +26,13 @@ const (
 
 // Stream sends and receives messages on a connection. Sending never blocks, and
 // an idle stream has no goroutine or buffer for it. All methods except Receive
-// are safe for concurrent use.
+// and TakeReceivedSize are safe for concurrent use.
 type Stream struct {
 	conn           net.Conn
 	reader         *bufio.Reader
 	queueSizeLimit int
+	// receivedSize belongs to the caller of Receive.
+	receivedSize int
 
 	mu         sync.Mutex
 	queue      []byte
@@ -136,6 +138,13 @@ func (s *Stream) Receive(message proto.Message, sizeLimit int) error {
 	return s.failure
 }
 
+// TakeReceivedSize returns the number of bytes read since its previous call.
+func (s *Stream) TakeReceivedSize() int {
+	size := s.receivedSize
+	s.receivedSize = 0
+	return size
+}
+
 // Close closes the connection and discards the queued messages.
 func (s *Stream) Close() {
 	s.mu.Lock()
@@ -160,6 +169,7 @@ func (r deadlineReader) Read(buffer []byte) (int, error) {
 	s.resetReadDeadlineLocked()
 	s.mu.Unlock()
 	length, err := s.conn.Read(buffer)
+	s.receivedSize += length
 	s.mu.Lock()
 	s.awaitingResponse = false
 	s.mu.Unlock()

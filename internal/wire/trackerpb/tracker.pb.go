@@ -739,6 +739,51 @@ func (x *Memberships) GetFlags() []byte {
 	return nil
 }
 
+// Statistics is the only frame of the statistics protocol. The tracker sends it.
+type Statistics struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	PeersByGeneration map[uint64]uint32      `protobuf:"bytes,1,rep,name=peers_by_generation,json=peersByGeneration,proto3" json:"peers_by_generation,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Statistics) Reset() {
+	*x = Statistics{}
+	mi := &file_trackerpb_tracker_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Statistics) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Statistics) ProtoMessage() {}
+
+func (x *Statistics) ProtoReflect() protoreflect.Message {
+	mi := &file_trackerpb_tracker_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Statistics.ProtoReflect.Descriptor instead.
+func (*Statistics) Descriptor() ([]byte, []int) {
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Statistics) GetPeersByGeneration() map[uint64]uint32 {
+	if x != nil {
+		return x.PeersByGeneration
+	}
+	return nil
+}
+
 var File_trackerpb_tracker_proto protoreflect.FileDescriptor
 
 const file_trackerpb_tracker_proto_rawDesc = "" +
@@ -804,7 +849,13 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"uploadRate\"7\n" +
 	"\vMemberships\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\x04R\x04keys\x12\x14\n" +
-	"\x05flags\x18\x02 \x01(\fR\x05flagsB\"Z pkgswarm/internal/wire/trackerpbb\x06proto3"
+	"\x05flags\x18\x02 \x01(\fR\x05flags\"\xb7\x01\n" +
+	"\n" +
+	"Statistics\x12c\n" +
+	"\x13peers_by_generation\x18\x01 \x03(\v23.pkgswarm.tracker.Statistics.PeersByGenerationEntryR\x11peersByGeneration\x1aD\n" +
+	"\x16PeersByGenerationEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\"Z pkgswarm/internal/wire/trackerpbb\x06proto3"
 
 var (
 	file_trackerpb_tracker_proto_rawDescOnce sync.Once
@@ -818,7 +869,7 @@ func file_trackerpb_tracker_proto_rawDescGZIP() []byte {
 	return file_trackerpb_tracker_proto_rawDescData
 }
 
-var file_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_trackerpb_tracker_proto_goTypes = []any{
 	(*ClientMessage)(nil),   // 0: pkgswarm.tracker.ClientMessage
 	(*Profile)(nil),         // 1: pkgswarm.tracker.Profile
@@ -829,21 +880,24 @@ var file_trackerpb_tracker_proto_goTypes = []any{
 	(*LinkMessage)(nil),     // 6: pkgswarm.tracker.LinkMessage
 	(*PeerDescription)(nil), // 7: pkgswarm.tracker.PeerDescription
 	(*Memberships)(nil),     // 8: pkgswarm.tracker.Memberships
+	(*Statistics)(nil),      // 9: pkgswarm.tracker.Statistics
+	nil,                     // 10: pkgswarm.tracker.Statistics.PeersByGenerationEntry
 }
 var file_trackerpb_tracker_proto_depIdxs = []int32{
-	1, // 0: pkgswarm.tracker.ClientMessage.profile:type_name -> pkgswarm.tracker.Profile
-	2, // 1: pkgswarm.tracker.ClientMessage.report:type_name -> pkgswarm.tracker.Report
-	3, // 2: pkgswarm.tracker.ClientMessage.requests:type_name -> pkgswarm.tracker.Requests
-	4, // 3: pkgswarm.tracker.ServerMessage.files:type_name -> pkgswarm.tracker.FileReplies
-	7, // 4: pkgswarm.tracker.LinkMessage.description:type_name -> pkgswarm.tracker.PeerDescription
-	8, // 5: pkgswarm.tracker.LinkMessage.memberships:type_name -> pkgswarm.tracker.Memberships
-	3, // 6: pkgswarm.tracker.LinkMessage.queries:type_name -> pkgswarm.tracker.Requests
-	8, // 7: pkgswarm.tracker.LinkMessage.decisions:type_name -> pkgswarm.tracker.Memberships
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: pkgswarm.tracker.ClientMessage.profile:type_name -> pkgswarm.tracker.Profile
+	2,  // 1: pkgswarm.tracker.ClientMessage.report:type_name -> pkgswarm.tracker.Report
+	3,  // 2: pkgswarm.tracker.ClientMessage.requests:type_name -> pkgswarm.tracker.Requests
+	4,  // 3: pkgswarm.tracker.ServerMessage.files:type_name -> pkgswarm.tracker.FileReplies
+	7,  // 4: pkgswarm.tracker.LinkMessage.description:type_name -> pkgswarm.tracker.PeerDescription
+	8,  // 5: pkgswarm.tracker.LinkMessage.memberships:type_name -> pkgswarm.tracker.Memberships
+	3,  // 6: pkgswarm.tracker.LinkMessage.queries:type_name -> pkgswarm.tracker.Requests
+	8,  // 7: pkgswarm.tracker.LinkMessage.decisions:type_name -> pkgswarm.tracker.Memberships
+	10, // 8: pkgswarm.tracker.Statistics.peers_by_generation:type_name -> pkgswarm.tracker.Statistics.PeersByGenerationEntry
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_trackerpb_tracker_proto_init() }
@@ -857,7 +911,7 @@ func file_trackerpb_tracker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_trackerpb_tracker_proto_rawDesc), len(file_trackerpb_tracker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

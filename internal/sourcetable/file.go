@@ -1,0 +1,214 @@
+package sourcetable
+
+import (
+	"slices"
+	"time"
+
+	"pkgswarm/internal/index"
+)
+
+const (
+	// SampleSize is the cap of a file's holders, and of its downloaders.
+	SampleSize = 64
+	// replicatedSampleSize is the number of members per sample that all trackers know.
+	replicatedSampleSize = 32
+	// maxPinnedCount leaves room for rolling members when trackers replicate concurrently.
+	maxPinnedCount = 48
+)
+
+// Flags describes a peer's relation to a file. The values are part of the tracker protocol.
+type Flags uint8
+
+// The flags. Supplement and Answer occur only in decisions.
+const (
+	Holder Flags = 1 << iota
+	Downloader
+	Relay
+	Lease
+	OriginAccess
+	// Supplement grants a supplementary lease.
+	Supplement
+	// Answer marks the decision on a query, as opposed to an unprompted one.
+	Answer
+	// replicated marks a member that the other trackers know.
+	replicated
+
+	// pinned covers the flags that exempt a member from replacement.
+	pinned = replicated | Lease | OriginAccess
+)
+
+type member struct {
+	peer  *peer
+	flags Flags
+}
+
+type sample []member
+
+// findMember returns nil if p is not a member.
+func (s sample) findMember(p *peer) *member {
+	for memberIndex := range s {
+		if s[memberIndex].peer == p {
+			return &s[memberIndex]
+		}
+	}
+	return nil
+}
+
+// countMembers returns the number of members that have any of flags.
+func (s sample) countMembers(flags Flags) int {
+	count := 0
+	for _, m := range s {
+		if m.flags&flags != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func (s sample) countOthers(p *peer) int {
+	if s.findMember(p) != nil {
+		return len(s) - 1
+	}
+	return len(s)
+}
+
+// removeMember returns the flags that p had, which are zero if it was not a member.
+func (s *sample) removeMember(p *peer) Flags {
+	m := s.findMember(p)
+	if m == nil {
+		return 0
+	}
+	flags, lastIndex := m.flags, len(*s)-1
+	*m = (*s)[lastIndex]
+	if *s = slices.Delete(*s, lastIndex, lastIndex+1); lastIndex == 0 {
+		*s = nil
+	}
+	return flags
+}
+
+type file struct {
+	key                  index.BlobKey
+	holders, downloaders sample
+	// departureCount is Table.departureCount at the last removal of departed members.
+	departureCount uint64
+	leaseHolder    *peer
+	// leaseExpiresAt is zero until the first lease.
+	leaseExpiresAt time.Duration
+	// nextQueryAt limits the rate of optional queries to the owner.
+	nextQueryAt time.Duration
+	// hasUnsampledHolders is set if a connected holder may be missing from the sample.
+	hasUnsampledHolders bool
+	isReferenced        bool
+}
+
+// fileSet holds a bounded number of files. It approximates LRU eviction with the CLOCK algorithm.
+type fileSet struct {
+	byKey         map[index.BlobKey]*file
+	list          []*file
+	limit         int
+	evictionIndex int
+}
+
+func (s *fileSet) addFile(f *file) {
+	s.byKey[f.key] = f
+	if len(s.list) < s.limit {
+		s.list = append(s.list, f)
+		return
+	}
+	for {
+		s.evictionIndex = (s.evictionIndex + 1) % len(s.list)
+		victim := s.list[s.evictionIndex]
+		if !victim.isReferenced {
+			delete(s.byKey, victim.key)
+			s.list[s.evictionIndex] = f
+			return
+		}
+		victim.isReferenced = false
+	}
+}
+
+// removeFile moves the last file to fileIndex.
+func (s *fileSet) removeFile(fileIndex int) {
+	lastIndex := len(s.list) - 1
+	delete(s.byKey, s.list[fileIndex].key)
+	s.list[fileIndex] = s.list[lastIndex]
+	s.list = slices.Delete(s.list, lastIndex, lastIndex+1)
+}
+
+// findFile returns the file without departed members, or nil.
+func (t *Table) findFile(key index.BlobKey) *file {
+	f := t.files.byKey[key]
+	if f != nil {
+		f.isReferenced = true
+		t.removeDepartedMembers(f)
+	}
+	return f
+}
+
+func (t *Table) ensureFile(key index.BlobKey) *file {
+	f := t.findFile(key)
+	if f == nil {
+		f = &file{key: key}
+		t.files.addFile(f)
+	}
+	return f
+}
+
+func (t *Table) removeDepartedMembers(f *file) {
+	if f.departureCount == t.departureCount {
+		return
+	}
+	f.departureCount = t.departureCount
+	hasDeparted := func(m member) bool { return m.peer.departed }
+	f.holders, f.downloaders = slices.DeleteFunc(f.holders, hasDeparted), slices.DeleteFunc(f.downloaders, hasDeparted)
+	if f.leaseHolder != nil && f.leaseHolder.departed {
+		f.leaseHolder = nil
+	}
+}
+
+// setMembership makes p a holder, a downloader or, with zero flags, neither. It
+// returns p's member, which is nil if there is no room, and the flags that p had.
+// A full sample replaces a member, so that no peer is a source for everybody.
+func (t *Table) setMembership(f *file, p *peer, flags Flags) (m *member, previous Flags) {
+	target := &f.holders
+	if flags&Holder == 0 {
+		target, previous = &f.downloaders, f.holders.removeMember(p)
+	}
+	if flags&Downloader == 0 {
+		previous |= f.downloaders.removeMember(p)
+		if f.leaseHolder == p {
+			f.leaseHolder = nil
+		}
+	}
+	if flags&(Holder|Downloader) == 0 {
+		return nil, previous
+	}
+	if m = target.findMember(p); m != nil {
+		previous, m.flags = m.flags, m.flags&^Relay|flags
+		return m, previous
+	}
+	if flags&pinned == replicated && target.countMembers(pinned) >= maxPinnedCount {
+		return nil, previous
+	}
+	if len(*target) < SampleSize {
+		*target = append(*target, member{p, flags})
+		return &(*target)[len(*target)-1], previous
+	}
+	f.hasUnsampledHolders = f.hasUnsampledHolders || flags&Holder != 0
+	if m = t.selectVictim(*target); m != nil {
+		*m = member{p, flags}
+	}
+	return m, previous
+}
+
+// selectVictim returns a random member that is not pinned and not the only reachable one, or nil.
+func (t *Table) selectVictim(s sample) *member {
+	for range SampleSize {
+		victim := &s[t.config.Random.IntN(len(s))]
+		isOtherReachable := func(m member) bool { return m.peer != victim.peer && m.peer.Reachable }
+		if victim.flags&pinned == 0 && (!victim.peer.Reachable || slices.ContainsFunc(s, isOtherReachable)) {
+			return victim
+		}
+	}
+	return nil
+}

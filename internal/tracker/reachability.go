@@ -1,0 +1,70 @@
+package tracker
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/sourcetable"
+	"pkgswarm/internal/trackerwire"
+	"pkgswarm/internal/transport"
+	"pkgswarm/internal/wire/trackerpb"
+)
+
+const (
+	// probeTimeout covers one retransmission of the SYN.
+	probeTimeout  = 2500 * time.Millisecond
+	maxProbeCount = 4096
+	// minProbePort keeps the tracker from dialing system services.
+	minProbePort = 1024
+)
+
+// decodeProfile returns the profile of a peer that connected from observed, and the addresses to test for reachability.
+func decodeProfile(encoded *trackerpb.Profile, observed netip.AddrPort) (sourcetable.Profile, []netip.AddrPort, error) {
+	if encoded.ListenPort > math.MaxUint16 || encoded.Sharing > uint32(discovery.SharingOff) || len(encoded.Region) > trackerwire.MaxRegionLength {
+		return sourcetable.Profile{}, nil, fmt.Errorf("%w: profile with port %d, sharing %d and a region of %d bytes",
+			trackerwire.ErrMalformed, encoded.ListenPort, encoded.Sharing, len(encoded.Region))
+	}
+	profile := sourcetable.Profile{Sharing: discovery.Sharing(encoded.Sharing), Region: encoded.Region}
+	profile.Address = observed
+	probeTargets := []netip.AddrPort{netip.AddrPortFrom(observed.Addr(), uint16(encoded.ListenPort))}
+	if !observed.Addr().IsLoopback() {
+		local := trackerwire.DecodeAddress(encoded.LocalAddress)
+		isBehindNAT := local.Addr() != observed.Addr() && transport.ClassifyAddress(local.Addr()) == transport.ScopePrivate
+		if isBehindNAT || (local.Addr() == observed.Addr() && local.Addr().Is6()) {
+			profile.LANAddress = local
+		}
+		second := trackerwire.DecodeAddress(encoded.Ipv6Address)
+		if observed.Addr().Is4() && second.Addr().Is6() && transport.ClassifyAddress(second.Addr()) == transport.ScopePublic {
+			profile.HasIPv6, probeTargets = true, append(probeTargets, second)
+		}
+	}
+	return profile, slices.DeleteFunc(probeTargets, func(target netip.AddrPort) bool {
+		return target.Port() < minProbePort || profile.Sharing == discovery.SharingLAN
+	}), nil
+}
+
+// probeClient marks the peer reachable if its key answers at target. isObserved
+// is set if target has the address from which the peer connected.
+func (s *server) probeClient(ctx context.Context, c *client, target netip.AddrPort, isObserved bool) {
+	select {
+	case <-ctx.Done():
+		return
+	case s.probeSlots <- struct{}{}:
+		defer func() { <-s.probeSlots }()
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if s.identity.ProbeEndpoint(ctx, target, c.id) != nil {
+		return
+	}
+	s.updateTable(c, func() { s.table.SetReachable(c.id, target) })
+	if isObserved {
+		self := discovery.Contact{ID: c.id, Address: target, Reachable: true}
+		c.stream.Send(&trackerpb.ServerMessage{Self: trackerwire.EncodeContact(self)}, 0)
+	}
+}

@@ -1,0 +1,66 @@
+package tracker
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"pkgswarm/internal/quorum"
+	"pkgswarm/internal/sourcetable"
+	"pkgswarm/internal/transport"
+	"pkgswarm/internal/wire"
+	"pkgswarm/internal/wire/trackerpb"
+)
+
+// maxGenerationCount limits Status.PeersByGeneration.
+const maxGenerationCount = 32
+
+// Status is the response to the status method. It holds aggregates only.
+type Status struct {
+	Role       string    `json:"role"`
+	Generation uint64    `json:"generation"`
+	HeadTime   time.Time `json:"head_time,omitzero"`
+	// TrackerCount is the number of trackers in the roster.
+	TrackerCount int `json:"tracker_count"`
+	// PeersByGeneration counts the connected peers. Its lowest generation includes all older ones.
+	PeersByGeneration map[uint64]int `json:"peers_by_generation"`
+	sourcetable.Statistics
+	quorum.VoterStatus
+}
+
+func (s *server) buildStatus() Status {
+	state := s.state.Load()
+	status := Status{
+		Role: "tracker", Generation: state.Version().Generation, TrackerCount: len(s.listTrackers()),
+		PeersByGeneration: map[uint64]int{}, VoterStatus: s.voter.Status(),
+	}
+	if status.Generation > 0 {
+		status.HeadTime = state.Head.Time
+	}
+	s.mu.Lock()
+	status.Statistics = s.table.Statistics()
+	clients := slices.Collect(maps.Values(s.clients))
+	s.mu.Unlock()
+	for _, c := range clients {
+		status.PeersByGeneration[min(c.generation.Load(), status.Generation)]++
+	}
+	generations := slices.Sorted(maps.Keys(status.PeersByGeneration))
+	for ; len(generations) > maxGenerationCount; generations = generations[1:] {
+		status.PeersByGeneration[generations[1]] += status.PeersByGeneration[generations[0]]
+		delete(status.PeersByGeneration, generations[0])
+	}
+	return status
+}
+
+// serveStatistics sends the peer counts to the holder of the signing key, and closes conn.
+func (s *server) serveStatistics(conn *transport.Conn) error {
+	defer conn.Close()
+	if state := s.state.Load(); state == nil || !slices.Equal(state.Certificate.SigningKey[:], conn.RemoteKey()) {
+		return transport.ErrUnexpectedIdentity
+	}
+	statistics := &trackerpb.Statistics{PeersByGeneration: map[uint64]uint32{}}
+	for generation, peerCount := range s.buildStatus().PeersByGeneration {
+		statistics.PeersByGeneration[generation] = uint32(peerCount)
+	}
+	return wire.WriteMessage(conn, statistics)
+}

@@ -1,0 +1,185 @@
+// Package tracker runs the tracker role. On one port it serves peers (signed
+// state, sources, leases and connect requests), links to the other trackers, and
+// votes on publishes. See docs/tracker-protocol.md.
+package tracker
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pkgswarm/internal/control"
+	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/durable"
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/quorum"
+	"pkgswarm/internal/service"
+	"pkgswarm/internal/sourcetable"
+	"pkgswarm/internal/trackerwire"
+	"pkgswarm/internal/transport"
+)
+
+// Defaults of [Config].
+const (
+	DefaultMaxConnections           = 150_000
+	DefaultMaxConnectionsPerAddress = 2048
+)
+
+const (
+	maxHandshakes = 4096
+	// recoveryDuration is the time after a start for which files that were published before it get no lease.
+	recoveryDuration = 5 * time.Second
+)
+
+// Config configures [Run].
+type Config struct {
+	StateDirectory string
+	SwarmPath      string
+	KeyPath        string
+	// Listen is HOST:PORT or [service.ActivatedAddress].
+	Listen                   string
+	MaxConnections           uint
+	MaxConnectionsPerAddress uint
+	Logger                   *slog.Logger
+}
+
+type server struct {
+	// Immutable after newServer.
+	logger    *slog.Logger
+	identity  *transport.Identity
+	swarm     *index.Swarm
+	voter     *quorum.Voter
+	startedAt time.Time
+	// probeSlots limits the concurrent reachability tests.
+	probeSlots chan struct{}
+	// rosterChanged signals maintainLinks.
+	rosterChanged chan struct{}
+
+	state atomic.Pointer[index.SignedState]
+
+	// mu guards the table and the connections to which it sends.
+	mu      sync.Mutex
+	table   *sourcetable.Table
+	clients map[discovery.PeerID]*client
+	links   map[sourcetable.TrackerID]*trackerwire.Stream
+}
+
+// Run serves until ctx is canceled, and then returns nil.
+func Run(ctx context.Context, config Config) error {
+	if err := durable.MkdirAll(config.StateDirectory, 0o700); err != nil {
+		return err
+	}
+	lock, err := durable.LockDirectory(config.StateDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	s, err := newServer(config)
+	if err != nil {
+		return err
+	}
+	listener, err := service.Listen(config.Listen)
+	if err != nil {
+		return err
+	}
+	s.logger.Info("tracker is listening", "address", listener.Addr(), "generation", s.state.Load().Version().Generation)
+	return s.serveListener(ctx, listener, config)
+}
+
+func (s *server) serveListener(ctx context.Context, listener net.Listener, config Config) error {
+	controlServer := control.NewServer()
+	control.Handle(controlServer, control.StatusMethod, func(context.Context, control.Empty, control.ProgressFunc) (Status, error) {
+		return s.buildStatus(), nil
+	})
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.voter.Run(ctx) })
+	group.Go(func() error { return s.acceptConnections(ctx, listener, config) })
+	group.Go(func() error { return controlServer.Serve(ctx, config.StateDirectory) })
+	var maintenance sync.WaitGroup
+	defer maintenance.Wait()
+	maintenance.Go(func() { s.maintainLinks(ctx) })
+	maintenance.Go(func() { s.maintainTable(ctx) })
+	return group.Wait()
+}
+
+func newServer(config Config) (*server, error) {
+	swarm, err := index.LoadSwarm(config.SwarmPath)
+	if err != nil {
+		return nil, err
+	}
+	key, err := index.LoadKey(config.KeyPath)
+	if err != nil {
+		return nil, err
+	}
+	identity, err := transport.NewIdentityFromKey(key)
+	if err != nil {
+		return nil, err
+	}
+	s := &server{
+		logger: cmp.Or(config.Logger, slog.Default()), identity: identity, swarm: swarm, startedAt: time.Now(),
+		probeSlots: make(chan struct{}, maxProbeCount), rosterChanged: make(chan struct{}, 1),
+		clients: map[discovery.PeerID]*client{}, links: map[sourcetable.TrackerID]*trackerwire.Stream{},
+	}
+	s.table = sourcetable.New(sourcetable.Config{
+		ID: identity.ID(), Now: func() time.Duration { return time.Since(s.startedAt) },
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Effects: s,
+	})
+	s.voter, err = quorum.OpenVoter(quorum.VoterConfig{
+		Directory: filepath.Join(config.StateDirectory, "quorum"), Swarm: swarm, Key: key, OnRelease: s.adoptState, Logger: s.logger,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open voter: %w", err)
+	}
+	if state := s.voter.State(); state != nil {
+		s.adoptState(state)
+	}
+	if _, isListed := s.findTracker(identity.PublicKey()); !isListed {
+		s.logger.Warn("the roster does not list this tracker's key; no peer connects until it does", "key", config.KeyPath)
+	}
+	return s, nil
+}
+
+func (s *server) acceptConnections(ctx context.Context, listener net.Listener, config Config) error {
+	return transport.Serve(ctx, listener, transport.ServerConfig{
+		Identity:                s.identity,
+		Protocols:               []string{trackerwire.ClientProtocol, trackerwire.LinkProtocol, trackerwire.StatisticsProtocol, quorum.Protocol},
+		MaxConnections:          int(cmp.Or(config.MaxConnections, DefaultMaxConnections)),
+		MaxConnectionsPerSource: int(cmp.Or(config.MaxConnectionsPerAddress, DefaultMaxConnectionsPerAddress)),
+		MaxHandshakes:           maxHandshakes,
+		Logger:                  s.logger,
+		Handle: func(conn *transport.Conn) {
+			switch conn.Protocol() {
+			case trackerwire.ClientProtocol:
+				s.logger.Debug("peer connection ended", "error", s.serveClient(ctx, conn))
+			case trackerwire.LinkProtocol:
+				s.serveLink(ctx, conn)
+			case trackerwire.StatisticsProtocol:
+				s.logger.Debug("statistics connection ended", "error", s.serveStatistics(conn))
+			default:
+				s.voter.ServeConn(ctx, conn)
+			}
+		},
+	})
+}
+
+func (s *server) maintainTable(ctx context.Context) {
+	for ticks := time.Tick(sourcetable.MaintenanceInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			s.mu.Lock()
+			s.table.Maintain()
+			s.mu.Unlock()
+		}
+	}
+}

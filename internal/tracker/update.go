@@ -1,0 +1,84 @@
+package tracker
+
+import (
+	"errors"
+	"fmt"
+
+	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/sourcetable"
+	"pkgswarm/internal/trackerwire"
+	"pkgswarm/internal/wire/trackerpb"
+)
+
+// encodeUpdate splits update into messages that are within the limits.
+func encodeUpdate(update sourcetable.Update) []*trackerpb.LinkMessage {
+	var messages []*trackerpb.LinkMessage
+	for len(messages) == 0 || len(update.Memberships)+len(update.Queries)+len(update.Decisions) > 0 {
+		message := &trackerpb.LinkMessage{PeerId: uint64(update.Peer), Memberships: encodeMemberships(takeChunk(&update.Memberships))}
+		if len(update.Memberships) == 0 {
+			message.Queries = trackerwire.EncodeRequests(takeChunk(&update.Queries))
+			message.Decisions = encodeMemberships(takeChunk(&update.Decisions))
+		}
+		messages = append(messages, message)
+	}
+	if d := update.Description; d != nil {
+		messages[0].Description = &trackerpb.PeerDescription{
+			Address: trackerwire.AppendAddress(nil, d.Address), Reachable: d.Reachable, UploadRate: uint64(d.UploadRate),
+			HasIpv6: d.HasIPv6, Ipv6Address: trackerwire.AppendAddress(nil, d.IPv6Address),
+		}
+	}
+	last := messages[len(messages)-1]
+	last.ConnectTarget, last.Departed = uint64(update.ConnectTarget), update.Departed
+	return messages
+}
+
+// takeChunk removes and returns as many leading items as one list of a message may hold.
+func takeChunk[Item any](items *[]Item) []Item {
+	chunk := (*items)[:min(len(*items), trackerwire.MaxKeyCount)]
+	*items = (*items)[len(chunk):]
+	return chunk
+}
+
+func decodeUpdate(message *trackerpb.LinkMessage) (sourcetable.Update, error) {
+	update := sourcetable.Update{
+		Peer: discovery.PeerID(message.PeerId), ConnectTarget: discovery.PeerID(message.ConnectTarget), Departed: message.Departed,
+	}
+	if d := message.Description; d != nil {
+		update.Description = &sourcetable.Description{
+			Address: trackerwire.DecodeAddress(d.Address), Reachable: d.Reachable, UploadRate: int64(d.UploadRate),
+			HasIPv6: d.HasIpv6, IPv6Address: trackerwire.DecodeAddress(d.Ipv6Address),
+		}
+		if !update.Description.Address.IsValid() {
+			return update, fmt.Errorf("%w: peer address of %d bytes", trackerwire.ErrMalformed, len(d.Address))
+		}
+	}
+	var membershipsErr, queriesErr, decisionsErr error
+	update.Memberships, membershipsErr = decodeMemberships(message.Memberships)
+	update.Queries, queriesErr = trackerwire.DecodeRequests(message.Queries)
+	update.Decisions, decisionsErr = decodeMemberships(message.Decisions)
+	return update, errors.Join(membershipsErr, queriesErr, decisionsErr)
+}
+
+func encodeMemberships(memberships []sourcetable.Membership) *trackerpb.Memberships {
+	if len(memberships) == 0 {
+		return nil
+	}
+	memberships, keys := trackerwire.SortByKey(memberships, func(membership sourcetable.Membership) index.BlobKey { return membership.Key })
+	encoded := &trackerpb.Memberships{Keys: keys, Flags: make([]byte, len(keys))}
+	for membershipIndex, membership := range memberships {
+		encoded.Flags[membershipIndex] = byte(membership.Flags)
+	}
+	return encoded
+}
+
+func decodeMemberships(encoded *trackerpb.Memberships) ([]sourcetable.Membership, error) {
+	if err := trackerwire.CheckListLengths("membership list", len(encoded.GetKeys()), len(encoded.GetFlags())); err != nil {
+		return nil, err
+	}
+	var memberships []sourcetable.Membership
+	for key := range discovery.DecodeKeys(encoded.GetKeys()) {
+		memberships = append(memberships, sourcetable.Membership{Key: key, Flags: sourcetable.Flags(encoded.Flags[len(memberships)])})
+	}
+	return memberships, nil
+}
