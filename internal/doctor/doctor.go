@@ -49,6 +49,8 @@ type peerStatus struct {
 	Role             string    `json:"role"`
 	Generation       uint64    `json:"generation"`
 	HeadTime         time.Time `json:"head_time"`
+	SwitchError      string    `json:"switch_error"`
+	InRollout        bool      `json:"in_rollout"`
 	OnHold           bool      `json:"on_hold"`
 	TrackerConnected bool      `json:"tracker_connected"`
 	Reachable        bool      `json:"reachable"`
@@ -109,10 +111,14 @@ func probeGateway(ctx context.Context, address string) error {
 
 func checkGeneration(status peerStatus) Finding {
 	switch {
+	case status.SwitchError != "":
+		return Finding{"daemon", Failure, "the newest generation cannot be applied: " + status.SwitchError, "restore the network or free disk space; the peer retries by itself"}
 	case status.Generation == 0:
 		return Finding{"daemon", Failure, "the peer has no generation yet", "allow outbound connections to a tracker or mirror in swarm.toml, and check that the archive is published"}
 	case status.OnHold:
 		return Finding{"daemon", Warning, fmt.Sprintf("the peer is on hold at generation %d, so apt sees no updates", status.Generation), `run "pkgswarm unhold"`}
+	case !status.InRollout:
+		return Finding{"daemon", Warning, "this machine is outside the rollout, so apt uses its mirror", "wait until the archive's operator raises the rollout percentage"}
 	}
 	return Finding{"daemon", OK, fmt.Sprintf("the peer is on generation %d", status.Generation), ""}
 }

@@ -1,0 +1,66 @@
+# Example alert rules. They assume scrape jobs whose names start with "pkgswarm".
+groups:
+  - name: pkgswarm
+    rules:
+      - alert: PkgswarmDaemonDown
+        expr: up{job=~"pkgswarm.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Check its systemd unit."
+
+      - alert: PkgswarmOriginWithoutMajority
+        expr: pkgswarm_origin_synchronized == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The origin cannot reach a tracker majority, so publishing has stopped. Restore the trackers."
+
+      - alert: PkgswarmPublishFailed
+        expr: increase(pkgswarm_origin_failed_publish_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A publish failed. Read the origin's log and publish again."
+
+      - alert: PkgswarmNoRecentPublish
+        expr: time() - max(pkgswarm_tracker_head_timestamp_seconds) > 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "Nothing was published for a day. Check the archive tool's post-publish command."
+
+      - alert: PkgswarmOriginLostFiles
+        expr: pkgswarm_origin_lost_file_count > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The origin lacks {{ $value }} files. Its status lists them."
+
+      - alert: PkgswarmTrackerNotVoting
+        expr: pkgswarm_tracker_catching_up == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot catch up. Check its connections to the other trackers."
+
+      - alert: PkgswarmTrackerBehind
+        expr: pkgswarm_tracker_generation < scalar(max(pkgswarm_tracker_generation))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks the newest generation. Check its connections to the other trackers."
+
+      - alert: PkgswarmPeerBehind
+        expr: pkgswarm_peer_generation < pkgswarm_peer_latest_generation and pkgswarm_peer_on_hold == 0 and pkgswarm_peer_in_rollout == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot apply the newest generation. Run pkgswarm doctor there."
+
+      - alert: PkgswarmLowPeerShare
+        expr: >
+          sum(increase(pkgswarm_peer_bytes_from_mirrors_total[1d])) + sum(increase(pkgswarm_peer_bytes_from_origin_total[1d]))
+          > sum(increase(pkgswarm_peer_bytes_from_peers_total[1d]))
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "Servers supply most downloads. Check the trackers and the peers' firewalls."
