@@ -86,7 +86,7 @@ func (d *driver) runMachine(ctx context.Context, voters []index.Tracker, running
 	defer cancel()
 	defer context.AfterFunc(d.lifetime, cancel)()
 
-	deliveries := make(chan delivery)
+	deliveries := make(chan *delivery)
 	var phaseIndex, pendingCount int
 	failures := make([]error, len(voters))
 	for messages := running.startMachine(); !running.isFinished(); {
@@ -110,16 +110,17 @@ func (d *driver) runMachine(ctx context.Context, voters []index.Tracker, running
 			return errors.Join(fmt.Errorf("%w among %d voting trackers", ErrNoMajority, len(voters)), errors.Join(failures...))
 		}
 
-		var result delivery
+		var result *delivery
 		select {
 		case result = <-deliveries:
+		case <-time.After(maxVoteRetryDelay): // A new roster may replace the voter that does not answer.
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", ErrNoMajority, context.Cause(ctx))
 		}
 		if !slices.Equal(voters, d.states.Roster().Voters()) {
 			return errVotersChanged
 		}
-		if result.sent.phaseIndex != phaseIndex {
+		if result == nil || result.sent.phaseIndex != phaseIndex {
 			continue
 		}
 		pendingCount--
@@ -133,10 +134,10 @@ func (d *driver) runMachine(ctx context.Context, voters []index.Tracker, running
 
 // deliverMessage repeats sent until voter answers. The end of ctx stops the
 // retries but not a running attempt, so a slow voter still receives each commit.
-func (d *driver) deliverMessage(ctx context.Context, voter index.Tracker, sent message, content payload) delivery {
+func (d *driver) deliverMessage(ctx context.Context, voter index.Tracker, sent message, content payload) *delivery {
 	ctx, cancel := context.WithTimeout(ctx, d.retryTimeout)
 	defer cancel()
-	result := delivery{sent: sent}
+	result := &delivery{sent: sent}
 	result.err = wrapTrackerError(voter, retryCall(ctx, maxVoteRetryDelay, func() error {
 		err := d.useStream(d.lifetime, ctx, voter, func(active *stream) (err error) {
 			result.response, result.content, err = d.requestVote(active, sent.request, content, d.writeObject)

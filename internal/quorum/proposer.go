@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,8 +17,13 @@ import (
 	"pkgswarm/internal/transport"
 )
 
-// pushGracePeriod is how long PushState waits for a majority after the first acknowledgement.
-const pushGracePeriod = time.Second
+const (
+	// pushGracePeriod is how long PushState waits for a majority after the first acknowledgement.
+	pushGracePeriod = time.Second
+	// The random delay after a conflict starts below initialConflictDelay, and its limit doubles until a commit succeeds.
+	initialConflictDelay = 100 * time.Millisecond
+	maxConflictDoublings = 5
+)
 
 // ProposerConfig configures [NewProposer].
 type ProposerConfig struct {
@@ -58,6 +64,7 @@ type Proposer struct {
 	client *client
 	// unusedReservation is nil after Commit has taken it.
 	unusedReservation atomic.Pointer[Reservation]
+	conflictCount     atomic.Uint32
 }
 
 // NewProposer returns a proposer without contacting a tracker. The caller must close it.
@@ -116,7 +123,7 @@ func (p *Proposer) FetchObject(ctx context.Context, object index.Blob, destinati
 // wrapping [ErrConflict] if that is not the newest head.
 func (p *Proposer) Reserve(ctx context.Context, parentGeneration, pieceCount uint64) (Reservation, error) {
 	initial := operation{goal: reserveGoal, parentGeneration: parentGeneration, pieceCount: pieceCount}
-	result, err := p.client.newDriver(p.config.MajorityTimeout).runOperation(ctx, initial)
+	result, err := p.runContendedOperation(ctx, p.client.newDriver(p.config.MajorityTimeout), initial)
 	if err != nil {
 		return Reservation{}, fmt.Errorf("reserve the successor of generation %d: %w", parentGeneration, err)
 	}
@@ -154,10 +161,21 @@ func (p *Proposer) Commit(ctx context.Context, head *index.SignedHead, objects [
 		defer source.Close()
 		return copyObject(destination, source, object)
 	}
-	if _, err := driver.runOperation(ctx, operation{goal: commitGoal, proposal: content.describeProposal(head.Generation)}); err != nil {
+	if _, err := p.runContendedOperation(ctx, driver, operation{goal: commitGoal, proposal: content.describeProposal(head.Generation)}); err != nil {
 		return nil, fmt.Errorf("commit generation %d: %w", head.Generation, err)
 	}
+	p.conflictCount.Store(0)
 	return state, nil
+}
+
+// runContendedOperation delays the report of a conflict. Two origins that retried
+// at once would keep invalidating each other's reservation.
+func (p *Proposer) runContendedOperation(ctx context.Context, driver *driver, initial operation) (operation, error) {
+	result, err := driver.runOperation(ctx, initial)
+	if errors.Is(err, ErrConflict) {
+		waitForDelay(ctx, rand.N(initialConflictDelay<<min(p.conflictCount.Add(1)-1, maxConflictDoublings)))
+	}
+	return result, err
 }
 
 // signState returns head together with the newest certificate and roster.

@@ -12,8 +12,8 @@ const ipv6NetworkBits = 64
 
 var errConnectionLimit = errors.New("connection limit reached")
 
-// sourceLimiter bounds a count in total and for each source network.
-type sourceLimiter struct {
+// SourceLimiter bounds a count in total and for each IPv4 address or IPv6 /64. It is safe for concurrent use.
+type SourceLimiter struct {
 	totalLimit  int
 	sourceLimit int
 
@@ -22,13 +22,14 @@ type sourceLimiter struct {
 	sourceCounts map[netip.Prefix]int
 }
 
-func newSourceLimiter(totalLimit, sourceLimit int) *sourceLimiter {
-	return &sourceLimiter{totalLimit: totalLimit, sourceLimit: sourceLimit, sourceCounts: make(map[netip.Prefix]int)}
+// NewSourceLimiter returns a limiter with no slot in use.
+func NewSourceLimiter(totalLimit, sourceLimit int) *SourceLimiter {
+	return &SourceLimiter{totalLimit: totalLimit, sourceLimit: sourceLimit, sourceCounts: make(map[netip.Prefix]int)}
 }
 
-// acquireSlot counts one use by source until the idempotent result is called.
+// AcquireSlot counts one use by source until the idempotent result is called.
 // Loopback sources are subject to the total limit only.
-func (l *sourceLimiter) acquireSlot(source netip.Addr) (release func(), err error) {
+func (l *SourceLimiter) AcquireSlot(source netip.Addr) (release func(), err error) {
 	network, _ := source.Prefix(min(source.BitLen(), ipv6NetworkBits))
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -51,8 +52,8 @@ func (l *sourceLimiter) acquireSlot(source netip.Addr) (release func(), err erro
 }
 
 // admitConnection calls openConnection if source is within the limits, and counts the connection until it is closed.
-func (l *sourceLimiter) admitConnection(source netip.Addr, openConnection func() (*Conn, error)) (*Conn, error) {
-	release, err := l.acquireSlot(source)
+func (l *SourceLimiter) admitConnection(source netip.Addr, openConnection func() (*Conn, error)) (*Conn, error) {
+	release, err := l.AcquireSlot(source)
 	if err != nil {
 		return nil, err
 	}

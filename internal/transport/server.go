@@ -54,8 +54,8 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 	logger := cmp.Or(config.Logger, slog.Default())
 	maxConnections := cmp.Or(config.MaxConnections, DefaultMaxConnections)
 	maxHandshakes := cmp.Or(config.MaxHandshakes, DefaultMaxHandshakes)
-	connections := newSourceLimiter(maxConnections, cmp.Or(config.MaxConnectionsPerSource, maxConnections))
-	handshakes := newSourceLimiter(maxConnections, max(1, maxHandshakes/4))
+	connections := NewSourceLimiter(maxConnections, cmp.Or(config.MaxConnectionsPerSource, maxConnections))
+	handshakes := NewSourceLimiter(maxConnections, max(1, maxHandshakes/4))
 	handshakeSlots := make(chan struct{}, maxHandshakes)
 	runHandshake := config.Identity.Server
 	if config.acceptsHolePunch {
@@ -68,7 +68,7 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 		if config.IsAllowed != nil && !config.IsAllowed(source) {
 			return nil, fmt.Errorf("source %s: %w", source, ErrForbiddenAddress)
 		}
-		releaseHandshake, err := handshakes.acquireSlot(source)
+		releaseHandshake, err := handshakes.AcquireSlot(source)
 		if err != nil {
 			return nil, err
 		}

@@ -82,7 +82,7 @@ func (s upgradedSocket) NetConn() net.Conn { return s.Conn }
 // UpgradeHandler returns the handler for [index.SessionPath]. It passes each
 // session to onSession, which owns it. Above its connection limits it answers 503.
 func UpgradeHandler(identity *Identity, onSession func(*Conn)) http.Handler {
-	connections := newSourceLimiter(maxUpgradedConnections, maxUpgradedConnectionsPerSource)
+	connections := NewSourceLimiter(maxUpgradedConnections, maxUpgradedConnectionsPerSource)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !strings.EqualFold(request.Header.Get("Upgrade"), SessionProtocol) {
 			writer.Header().Set("Upgrade", SessionProtocol)
