@@ -31,7 +31,15 @@ func NewRootCommand() *cobra.Command {
 		Version: version,
 	}
 	addCommandGroup(root, "Peer commands:",
+		newPeerCommand(),
 		newStatusCommand(),
+		newGetCommand(),
+		newListCommand(),
+		newHoldCommand(),
+		newUnholdCommand(),
+		newVerifyCommand(),
+		newCleanCommand(),
+		newImportCommand(),
 		newAptCommand(),
 		newDoctorCommand(),
 	)

@@ -1,0 +1,64 @@
+package peer
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// broadcast wakes every goroutine that waits for a change. The zero value is ready.
+type broadcast struct {
+	mutex   sync.Mutex
+	changed chan struct{}
+}
+
+// subscribe returns a channel that the next notifyAll closes. Call it before reading the state.
+func (b *broadcast) subscribe() <-chan struct{} {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.changed == nil {
+		b.changed = make(chan struct{})
+	}
+	return b.changed
+}
+
+func (b *broadcast) notifyAll() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.changed != nil {
+		close(b.changed)
+		b.changed = nil
+	}
+}
+
+// waitUntil evaluates condition after each change, until it holds or ctx is done.
+func (b *broadcast) waitUntil(ctx context.Context, condition func() bool) error {
+	for {
+		changed := b.subscribe()
+		if condition() {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// waitWithTimeout is like waitUntil, and reports whether condition held within timeout.
+func (b *broadcast) waitWithTimeout(ctx context.Context, timeout time.Duration, condition func() bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return b.waitUntil(ctx, condition) == nil
+}
+
+// addJitter returns a random duration between half of duration and duration.
+func addJitter(duration time.Duration) time.Duration { return duration/2 + rand.N(duration/2) }
+
+// computeRetryDelay returns the exponential backoff after failureCount consecutive failures: 1 s to 17 min.
+func computeRetryDelay(failureCount int) time.Duration {
+	const maxExponent = 10
+	return addJitter(time.Second << min(failureCount-1, maxExponent))
+}

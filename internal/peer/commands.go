@@ -1,0 +1,142 @@
+package peer
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"pkgswarm/internal/content"
+	"pkgswarm/internal/control"
+	"pkgswarm/internal/debian"
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/store"
+)
+
+// Methods of the control socket, besides [control.StatusMethod].
+const (
+	GetMethod    = "get"
+	ListMethod   = "list"
+	HoldMethod   = "hold"
+	VerifyMethod = "verify"
+	CleanMethod  = "clean"
+	ImportMethod = "import"
+)
+
+const progressInterval = 200 * time.Millisecond
+
+// GetRequest lists archive paths to store.
+type GetRequest struct {
+	Paths []string `json:"paths"`
+}
+
+// FileTotals counts files and their bytes.
+type FileTotals struct {
+	FileCount int   `json:"file_count"`
+	TotalSize int64 `json:"total_size"`
+}
+
+// HoldRequest puts the peer on hold or releases it.
+type HoldRequest struct {
+	OnHold bool `json:"on_hold"`
+}
+
+// HoldResponse names the current generation.
+type HoldResponse struct {
+	Generation uint64 `json:"generation"`
+}
+
+// VerifyResponse counts the checked files, and those that were corrupt and are now deleted or restored.
+type VerifyResponse struct {
+	FileTotals
+	CorruptCount int `json:"corrupt_count"`
+}
+
+func (p *peer) newControlServer() *control.Server {
+	server := control.NewServer()
+	control.Handle(server, control.StatusMethod, p.handleStatus)
+	control.Handle(server, GetMethod, p.handleGet)
+	control.HandleStream(server, ListMethod, p.handleList)
+	control.Handle(server, HoldMethod, p.handleHold)
+	control.Handle(server, VerifyMethod, p.handleVerify)
+	control.Handle(server, CleanMethod, p.handleClean)
+	control.Handle(server, ImportMethod, p.handleImport)
+	return server
+}
+
+func (p *peer) handleGet(ctx context.Context, request GetRequest, reportProgress control.ProgressFunc) (FileTotals, error) {
+	entries, err := p.resolvePaths(ctx, request.Paths)
+	if err != nil {
+		return FileTotals{}, err
+	}
+	totals := FileTotals{FileCount: len(entries)}
+	for _, entry := range entries {
+		totals.TotalSize += entry.Size
+	}
+	var startedSize, completedSize atomic.Int64
+	result := make(chan error, 1)
+	go func() {
+		result <- content.FetchEach(ctx, entries, func(ctx context.Context, entry index.Entry) error {
+			startedSize.Add(entry.Size)
+			defer completedSize.Add(entry.Size)
+			return p.fetcher.FetchEntry(ctx, entry)
+		})
+	}()
+	for {
+		select {
+		case err := <-result:
+			return totals, p.translateFetchError(err)
+		case <-time.After(progressInterval):
+			// RemainingBytes includes the downloads of other clients, so this is a lower bound.
+			receivedSize := max(completedSize.Load(), startedSize.Load()-p.exchange.Stats().RemainingBytes)
+			reportProgress(control.Progress{Stage: "downloading", Completed: receivedSize, Total: totals.TotalSize, Unit: control.UnitBytes})
+		}
+	}
+}
+
+// resolvePaths returns the entries at paths. Mutable paths come from the newest
+// generation if the peer can reach it, and otherwise from the current one.
+func (p *peer) resolvePaths(ctx context.Context, paths []string) ([]index.Entry, error) {
+	if err := p.checkRollout(); err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(paths, func(archivePath string) bool {
+		_, err := p.lookupPath(archivePath)
+		return err != nil || !debian.IsImmutablePath(archivePath)
+	}) {
+		if err := p.waitForNewestGeneration(ctx); err != nil && p.catalog.Generation() == 0 {
+			return nil, err
+		}
+	}
+	entries := make([]index.Entry, len(paths))
+	for pathIndex, archivePath := range paths {
+		resolved, err := p.resolvePath(ctx, path.Clean("/" + archivePath)[1:])
+		if err != nil {
+			return nil, err
+		}
+		entries[pathIndex] = resolved.Entry
+	}
+	return entries, nil
+}
+
+func (p *peer) handleVerify(ctx context.Context, _ control.Empty, reportProgress control.ProgressFunc) (VerifyResponse, error) {
+	usedBytes := p.store.UsedBytes()
+	result, err := p.store.Verify(ctx, func(progress store.VerifyResult) {
+		reportProgress(control.Progress{Stage: "verifying", Completed: progress.CheckedBytes, Total: usedBytes, Unit: control.UnitBytes})
+	})
+	if err != nil {
+		return VerifyResponse{}, err
+	}
+	err = content.FetchEach(ctx, result.Corrupt, func(ctx context.Context, blob index.Blob) error { return p.restoreContent(ctx, blob.SHA256) })
+	if err != nil {
+		return VerifyResponse{}, fmt.Errorf("deleted %d corrupt files, but cannot fetch all of them again: %w", len(result.Corrupt), err)
+	}
+	return VerifyResponse{FileTotals{result.CheckedCount, result.CheckedBytes}, len(result.Corrupt)}, nil
+}
+
+func (p *peer) handleClean(ctx context.Context, _ control.Empty, _ control.ProgressFunc) (FileTotals, error) {
+	result, err := p.store.Collect(ctx)
+	return FileTotals{result.RemovedCount, result.RemovedBytes}, err
+}

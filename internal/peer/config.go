@@ -1,0 +1,120 @@
+package peer
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"pkgswarm/internal/config"
+	"pkgswarm/internal/debian"
+	"pkgswarm/internal/discovery"
+)
+
+// minInterval is the lower limit of the configurable intervals.
+const minInterval = config.Duration(100 * time.Millisecond)
+
+// Prefetch selects the files that a peer fetches before a client asks for them.
+type Prefetch string
+
+// The values of Prefetch.
+const (
+	PrefetchOff       Prefetch = "off"
+	PrefetchInstalled Prefetch = "installed"
+	PrefetchAll       Prefetch = "all"
+)
+
+// Sharing selects the peers to which a peer uploads.
+type Sharing string
+
+// The values of Sharing.
+const (
+	SharingInternet Sharing = "internet"
+	SharingLAN      Sharing = "lan"
+	SharingOff      Sharing = "off"
+)
+
+var announcedSharing = map[Sharing]discovery.Sharing{
+	SharingInternet: discovery.SharingInternet,
+	SharingLAN:      discovery.SharingLAN,
+	SharingOff:      discovery.SharingOff,
+}
+
+// Config holds the flags of "pkgswarm peer". Start from [NewDefaultConfig].
+type Config struct {
+	StateDirectory string
+	SwarmPath      string
+	// Listen is the HOST:PORT for sessions.
+	Listen string
+	// HTTPListen is the HOST:PORT of the gateway, or "systemd".
+	HTTPListen string
+	// HTTPAllow lists the gateway's clients besides loopback ones.
+	HTTPAllow config.Networks
+	// Region selects the trackers to prefer.
+	Region string
+	// Architectures lists the index sections to load before a client asks for them.
+	Architectures []string
+
+	Sharing Sharing
+	// MaxUploadRate is zero for no fixed limit.
+	MaxUploadRate config.Rate
+
+	Prefetch       Prefetch
+	DpkgStatusPath string
+	// ExportDirectory, if set, requires PrefetchAll.
+	ExportDirectory string
+
+	// MaxStoreSize is zero for no limit.
+	MaxStoreSize config.Size
+	// MinFreeSpace is zero for a twentieth of the file system, at most 2 GB.
+	MinFreeSpace config.Size
+	// RetainedGenerations is the number of generations for which a retired file stays answerable.
+	RetainedGenerations uint64
+
+	// PollInterval is the longest time between two head queries while no tracker is connected.
+	PollInterval config.Duration
+	// MirrorCheckInterval is the longest time for which the peer hides a mirror's newer InRelease.
+	MirrorCheckInterval config.Duration
+}
+
+// NewDefaultConfig returns the defaults. StateDirectory and SwarmPath have none.
+func NewDefaultConfig() Config {
+	return Config{
+		Listen:              ":9978",
+		HTTPListen:          "127.0.0.1:9977",
+		Architectures:       []string{debian.GetHostArchitecture()},
+		Sharing:             SharingInternet,
+		Prefetch:            PrefetchOff,
+		DpkgStatusPath:      "/var/lib/dpkg/status",
+		MaxStoreSize:        20e9,
+		RetainedGenerations: 32,
+		PollInterval:        config.Duration(30 * time.Second),
+		MirrorCheckInterval: config.Duration(5 * time.Minute),
+	}
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.ExportDirectory != "" && c.Prefetch != PrefetchAll:
+		return fmt.Errorf("export-directory %s requires prefetch %q, actual %q", c.ExportDirectory, PrefetchAll, c.Prefetch)
+	case min(c.PollInterval, c.MirrorCheckInterval) < minInterval:
+		return fmt.Errorf("poll-interval %s and mirror-check-interval %s must be at least %s", c.PollInterval, c.MirrorCheckInterval, minInterval)
+	case c.RetainedGenerations == 0:
+		return errors.New("retained-generations must be at least 1")
+	}
+	return nil
+}
+
+// selectMinFreeSpace returns the bytes that the store leaves free on the state directory's file system.
+func (c *Config) selectMinFreeSpace() (int64, error) {
+	const capacityDivisor, maxDefault = 20, 2e9
+	if c.MinFreeSpace > 0 {
+		return int64(c.MinFreeSpace), nil
+	}
+	var fileSystem unix.Statfs_t
+	if err := unix.Statfs(c.StateDirectory, &fileSystem); err != nil {
+		return 0, fmt.Errorf("statfs %s: %w", c.StateDirectory, err)
+	}
+	return min(int64(fileSystem.Blocks*uint64(fileSystem.Bsize)/capacityDivisor), maxDefault), nil
+}

@@ -1,0 +1,116 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"strings"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"pkgswarm/internal/debian"
+	"pkgswarm/internal/gateway"
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/mirror"
+)
+
+const (
+	mirrorCheckTimeout = 2 * time.Second
+	// randomMirrorCount is the number of mirrors that a check asks besides the first, which is apt's fail-over.
+	randomMirrorCount = 2
+	// maxFutureDate bounds a mirror's Date. apt would reject a later one.
+	maxFutureDate = time.Hour
+	// suiteRefusalDuration covers the index requests of one "apt update".
+	suiteRefusalDuration = 10 * time.Minute
+	maxSuiteCount        = 256
+)
+
+// failoverState records when apt must take, or has taken, a suite from a mirror instead of the peer.
+type failoverState struct {
+	// mirrorChecks is keyed by the path of a Release file.
+	mirrorChecks *lru.Cache[string, mirrorCheckResult]
+	// refusalTimes is keyed by the directory of a suite whose Release file was refused last.
+	refusalTimes *lru.Cache[string, time.Time]
+}
+
+type mirrorCheckResult struct {
+	// checkTime has no monotonic reading, so that a suspend counts toward its age.
+	checkTime  time.Time
+	newestDate time.Time
+}
+
+func newFailoverState() (state failoverState) {
+	// lru.New fails only for a size below 1.
+	state.mirrorChecks, _ = lru.New[string, mirrorCheckResult](maxSuiteCount)
+	state.refusalTimes, _ = lru.New[string, time.Time](maxSuiteCount)
+	return state
+}
+
+func (p *peer) recordReleaseResult(releasePath string, err error) {
+	if err == nil {
+		p.failover.refusalTimes.Remove(path.Dir(releasePath))
+	} else if !errors.Is(err, gateway.ErrNotFound) {
+		p.failover.refusalTimes.Add(path.Dir(releasePath), time.Now())
+	}
+}
+
+// checkSuiteNotRefused returns an error for a mutable path of a suite whose Release
+// file apt has just taken from a mirror. The peer's version of that path may not
+// match it, and apt does not fail over after a hash mismatch.
+func (p *peer) checkSuiteNotRefused(archivePath string) error {
+	for _, directory := range p.failover.refusalTimes.Keys() {
+		refusalTime, _ := p.failover.refusalTimes.Peek(directory)
+		isInSuite := directory == "." || strings.HasPrefix(archivePath, directory+"/")
+		if isInSuite && time.Since(refusalTime) < suiteRefusalDuration && !debian.IsImmutablePath(archivePath) {
+			return fmt.Errorf("the Release file of %s was refused, so its indexes must come from the same mirror", directory)
+		}
+	}
+	return nil
+}
+
+// checkReleaseDate fetches release, and returns an error if mirrorDate is after its
+// Date. The swarm is then frozen, and must not hide the newer archive from apt.
+func (p *peer) checkReleaseDate(ctx context.Context, release index.Entry, mirrorDate time.Time) error {
+	return p.fetcher.ReadEntry(ctx, release, func(content io.Reader) error {
+		header, err := debian.ReadReleaseHeader(content)
+		if err == nil && !header.Date.IsZero() && mirrorDate.After(header.Date) {
+			return fmt.Errorf("the swarm is behind the mirrors: its Date is %s, and a mirror's is %s",
+				header.Date.Format(time.RFC3339), mirrorDate.Format(time.RFC3339))
+		}
+		return err
+	})
+}
+
+// fetchMirrorDate returns the newest Date at releasePath on a few mirrors. It
+// returns zero without a request if the head is recent, so a publish storm sends none.
+func (p *peer) fetchMirrorDate(ctx context.Context, releasePath string) time.Time {
+	isRecent := func(eventTime time.Time) bool {
+		return time.Since(eventTime).Abs() < time.Duration(p.config.MirrorCheckInterval)
+	}
+	state, mirrorURLs := p.states.State(), p.states.Roster().Mirrors
+	if len(mirrorURLs) == 0 || state != nil && state.Head != nil && isRecent(state.Head.Time) {
+		return time.Time{}
+	}
+	if result, isCached := p.failover.mirrorChecks.Get(releasePath); isCached && isRecent(result.checkTime) {
+		return result.newestDate
+	}
+	result := mirrorCheckResult{checkTime: time.Now().Round(0)}
+	checkContext, cancel := context.WithTimeout(ctx, mirrorCheckTimeout)
+	defer cancel()
+	pool := p.newTemporaryPool(append(sampleItems(mirrorURLs[1:], randomMirrorCount), mirrorURLs[0]))
+	defer pool.Close()
+	pool.FetchPath(checkContext, mirror.Mirrors, releasePath, debian.MaxReleaseSize, func(prefix []byte) {
+		header, _ := debian.ReadReleaseHeader(bytes.NewReader(prefix))
+		if header.Date.After(result.newestDate) && time.Until(header.Date) < maxFutureDate {
+			result.newestDate = header.Date
+		}
+	})
+	if ctx.Err() == nil && !result.newestDate.IsZero() {
+		p.failover.mirrorChecks.Add(releasePath, result)
+	}
+	return result.newestDate
+}

@@ -1,0 +1,64 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"io"
+	"math"
+
+	"pkgswarm/internal/control"
+	"pkgswarm/internal/durable"
+	"pkgswarm/internal/index"
+)
+
+// ListedFile is one file of the current generation.
+type ListedFile struct {
+	Path             string     `json:"path"`
+	Size             int64      `json:"size"`
+	SHA256           index.Hash `json:"sha256"`
+	FirstPieceNumber uint64     `json:"first_piece_number"`
+	PieceCount       int        `json:"piece_count"`
+	Complete         bool       `json:"complete"`
+}
+
+// handleList spools the listing to an unnamed file. A catalog transaction that
+// waited for a paused client, such as a pager, would block generation switches.
+func (p *peer) handleList(_ context.Context, _ control.Empty, sendItem func(json.RawMessage) error) error {
+	spool, err := durable.CreateUnlinked(p.config.StateDirectory)
+	if err != nil {
+		return err
+	}
+	defer spool.Close()
+	if err := p.writeListing(spool); err != nil {
+		return err
+	}
+	for decoder := json.NewDecoder(io.NewSectionReader(spool, 0, math.MaxInt64)); decoder.More(); {
+		var item json.RawMessage
+		if err := decoder.Decode(&item); err != nil {
+			return err
+		}
+		if err := sendItem(item); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *peer) writeListing(output io.Writer) error {
+	buffered := bufio.NewWriter(output)
+	encoder := json.NewEncoder(buffered)
+	for entry, err := range p.catalog.Entries("") {
+		if err != nil {
+			p.requestSwitchRetry() // The switch rebuilds a corrupt catalog.
+			return err
+		}
+		if err := encoder.Encode(ListedFile{
+			Path: entry.Path, Size: entry.Size, SHA256: entry.SHA256,
+			FirstPieceNumber: uint64(entry.Key), PieceCount: entry.PieceCount(), Complete: p.store.IsComplete(entry.SHA256),
+		}); err != nil {
+			return err
+		}
+	}
+	return buffered.Flush()
+}

@@ -1,0 +1,122 @@
+package peer
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/durable"
+	"pkgswarm/internal/index"
+)
+
+const localStateVersion = 1
+
+// localState is what a peer remembers besides its catalog, store and signed state.
+type localState struct {
+	SwarmID index.Hash `json:"swarm_id"`
+	// RolloutBucket is below 100. The peer uses the swarm if it is below the rollout percentage.
+	RolloutBucket int `json:"rollout_bucket"`
+	// HeldHead is nil unless the peer is on hold.
+	HeldHead *index.Head `json:"held_head,omitempty"`
+	// ServedGeneration is the generation whose InRelease was last served.
+	ServedGeneration uint64 `json:"served_generation"`
+	// RequestedSections lists the index sections that clients have asked for.
+	RequestedSections []string `json:"requested_sections"`
+	// UsedIndexes maps the path of each apt index that clients use to the day of its last request.
+	UsedIndexes map[string]int64 `json:"used_indexes"`
+	// Contacts lists reachable peers, newest last, for use without a tracker.
+	Contacts []discovery.Contact `json:"contacts"`
+}
+
+// localStateEnvelope is the file format. Checksum is the CRC-32 of State.
+type localStateEnvelope struct {
+	FormatVersion int             `json:"format_version"`
+	Checksum      uint32          `json:"checksum"`
+	State         json.RawMessage `json:"state"`
+}
+
+// localStateFile keeps a localState in memory and on disk. Readers never wait for a write.
+type localStateFile struct {
+	path    string
+	logger  *slog.Logger
+	current atomic.Pointer[localState]
+	// mutex serializes updates.
+	mutex sync.Mutex
+}
+
+// openLocalState loads the file at path. It replaces a missing or damaged one with defaults.
+func openLocalState(path string, swarm *index.Swarm, logger *slog.Logger) (*localStateFile, error) {
+	state := &localState{RolloutBucket: rand.IntN(index.FullRollout), UsedIndexes: map[string]int64{}}
+	var envelope localStateEnvelope
+	switch encoded, err := os.ReadFile(path); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return nil, err
+	case json.Unmarshal(encoded, &envelope) != nil || crc32.ChecksumIEEE(envelope.State) != envelope.Checksum || envelope.FormatVersion == 0:
+		logger.Error("replacing damaged local state; repeat 'pkgswarm hold' if the peer was on hold", "path", path)
+	case envelope.FormatVersion != localStateVersion:
+		return nil, fmt.Errorf("%s: format version: expected %d, actual %d", path, localStateVersion, envelope.FormatVersion)
+	default:
+		if err := json.Unmarshal(envelope.State, state); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		if state.SwarmID != swarm.ID() {
+			return nil, fmt.Errorf("%s belongs to another swarm than %q with root key %s; use a new state directory", path, swarm.Name, swarm.RootKey)
+		}
+	}
+	file := &localStateFile{path: path, logger: logger}
+	file.current.Store(state)
+	file.updateOrLog(func(state *localState) { state.SwarmID = swarm.ID() })
+	return file, nil
+}
+
+// get returns the current state, which the caller must not modify.
+func (f *localStateFile) get() *localState { return f.current.Load() }
+
+// update durably applies change. After an error the state is unchanged.
+func (f *localStateFile) update(change func(*localState)) error { return f.applyChange(change, false) }
+
+// updateOrLog is like update, but change takes effect in memory even if the disk is full.
+func (f *localStateFile) updateOrLog(change func(*localState)) {
+	if err := f.applyChange(change, true); err != nil {
+		f.logger.Warn("cannot save local state", "error", err)
+	}
+}
+
+func (f *localStateFile) applyChange(change func(*localState), keepsUnsaved bool) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	next := *f.get()
+	next.RequestedSections, next.UsedIndexes = slices.Clone(next.RequestedSections), maps.Clone(next.UsedIndexes)
+	change(&next)
+	if reflect.DeepEqual(&next, f.get()) {
+		return nil
+	}
+	err := f.writeState(&next)
+	if err == nil || keepsUnsaved {
+		f.current.Store(&next)
+	}
+	return err
+}
+
+func (f *localStateFile) writeState(state *localState) error {
+	encoded, err := json.Marshal(state)
+	if err == nil {
+		encoded, err = json.Marshal(localStateEnvelope{localStateVersion, crc32.ChecksumIEEE(encoded), encoded})
+	}
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", f.path, err)
+	}
+	return durable.WriteFile(f.path, encoded, 0o600)
+}

@@ -1,0 +1,223 @@
+// Package peer is the daemon on each machine. It follows the swarm's signed
+// state, shows one generation of the archive to apt, and connects the catalog,
+// the store and the piece exchange. docs/architecture.md describes its behavior.
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"pkgswarm/internal/catalog"
+	"pkgswarm/internal/content"
+	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/durable"
+	"pkgswarm/internal/exchange"
+	"pkgswarm/internal/export"
+	"pkgswarm/internal/gateway"
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/mirror"
+	"pkgswarm/internal/monitoring"
+	"pkgswarm/internal/service"
+	"pkgswarm/internal/store"
+	"pkgswarm/internal/trackerclient"
+	"pkgswarm/internal/transport"
+)
+
+// Names in the state directory.
+const (
+	localStateName  = "peer.json"
+	signedStateName = "state"
+	catalogName     = "catalog.db"
+	storeName       = "store"
+	spareTreeName   = "export-spare"
+)
+
+// peer holds the components of one daemon. The pointers are immutable once it runs.
+type peer struct {
+	config         Config
+	logger         *slog.Logger
+	swarm          *index.Swarm
+	gatewayAddress string
+
+	local   *localStateFile
+	states  *index.StateHolder
+	catalog *catalog.Catalog
+	store   *store.Store
+	// exporter is nil without an export directory.
+	exporter *export.Exporter
+
+	servers  *mirror.Pool
+	endpoint *transport.Endpoint
+	tracker  *trackerclient.Client
+	exchange *exchange.Exchange
+	fetcher  *content.Fetcher
+
+	// changes is notified when the signed state, the local state, the head query or the switch advances.
+	changes   broadcast
+	policy    policyState
+	headQuery headQueryState
+	failover  failoverState
+	switcher  switchState
+	repair    repairState
+}
+
+// Run runs a peer until ctx is canceled.
+func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	p := &peer{config: config, logger: logger, failover: newFailoverState()}
+	if p.swarm, err = index.LoadSwarm(config.SwarmPath); err != nil {
+		return err
+	}
+	if err := durable.MkdirAll(config.StateDirectory, 0o755); err != nil {
+		return fmt.Errorf("create state directory: %w", err)
+	}
+	lock, err := durable.LockDirectory(config.StateDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+
+	if p.local, err = openLocalState(p.formatStatePath(localStateName), p.swarm, logger); err != nil {
+		return err
+	}
+	if p.states, err = index.OpenStateHolder(p.swarm, p.formatStatePath(signedStateName)); err != nil {
+		return err
+	}
+	if p.catalog, err = catalog.Open(p.formatStatePath(catalogName)); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, p.catalog.Close()) }()
+	minFreeSpace, err := config.selectMinFreeSpace()
+	if err != nil {
+		return err
+	}
+	p.store, err = store.Open(p.formatStatePath(storeName), store.Options{
+		MaxSize: int64(config.MaxStoreSize), MinFreeSpace: minFreeSpace,
+		IsProtected: p.isProtected, OnRemove: p.handleRemoval, Logger: logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, p.store.Close()) }()
+	if config.ExportDirectory != "" {
+		if p.exporter, err = export.Open(config.ExportDirectory, p.formatStatePath(spareTreeName), p.store); err != nil {
+			return err
+		}
+	}
+	if err := p.createNetworkComponents(); err != nil {
+		return err
+	}
+	defer p.servers.Close()
+	defer p.endpoint.Close()
+	return p.runComponents(ctx)
+}
+
+func (p *peer) formatStatePath(name string) string {
+	return filepath.Join(p.config.StateDirectory, name)
+}
+
+// createNetworkComponents connects components that refer to each other. None calls another before it runs.
+func (p *peer) createNetworkComponents() error {
+	identity, err := transport.NewIdentity()
+	if err != nil {
+		return err
+	}
+	p.endpoint, err = transport.Listen(transport.EndpointConfig{
+		Identity: identity, Address: p.config.Listen, LANOnly: p.config.Sharing == SharingLAN, Logger: p.logger,
+		OnSession:          func(session *transport.Conn) { p.exchange.AddSession(session) },
+		SendConnectRequest: func(target discovery.Contact) { p.tracker.SendConnectRequest(target) },
+	})
+	if err != nil {
+		return err
+	}
+	p.servers = mirror.NewPool(mirror.Options{Logger: p.logger})
+	p.exchange = exchange.New(exchange.Config{
+		ID: identity.ID(), Store: p.store, Logger: p.logger, Servers: p.servers,
+		Announce: func(announce discovery.Announce) { p.tracker.Announce(announce) },
+		Connect:  p.endpoint.Connect,
+		DialOrigin: func(ctx context.Context) (*transport.Conn, error) {
+			return transport.DialUpgrade(ctx, identity, p.states.Roster().OriginURL)
+		},
+		ResolveKey: p.locateKey,
+		Gossip:     gossip{p},
+	})
+	p.tracker = trackerclient.New(trackerclient.Config{
+		Identity: identity, ListenPort: p.endpoint.Port(), DialContext: p.endpoint.DialContext,
+		Region: p.config.Region, Sharing: announcedSharing[p.selectSharing()], Logger: p.logger,
+		StateVersion:     p.states.StateVersion,
+		Generation:       p.catalog.Generation,
+		HeldKeys:         p.iterateHeldKeys,
+		OnState:          func(encodedState []byte) { _ = p.receiveState(encodedState) },
+		OnReply:          p.handleTrackerReply,
+		OnConnect:        p.handleTrackerConnect,
+		OnDisconnect:     p.handleTrackerDisconnect,
+		OnConnectRequest: p.endpoint.HandleConnectRequest,
+	})
+	p.fetcher = &content.Fetcher{
+		Store: p.store, Downloader: p.exchange, LocateKey: p.locateKey,
+		TemporaryDirectory: p.config.StateDirectory, Logger: p.logger,
+	}
+	return nil
+}
+
+func (p *peer) runComponents(ctx context.Context) error {
+	listener, err := service.Listen(p.config.HTTPListen)
+	if err != nil {
+		return err
+	}
+	p.gatewayAddress = listener.Addr().String()
+	p.headQuery.contacts = p.local.get().Contacts
+	p.applyPolicy()
+	p.logger.Info("peer started", "swarm", p.swarm.Name, "generation", p.catalog.Generation(), "listen", p.endpoint.Address(), "gateway", p.gatewayAddress)
+
+	group, ctx := errgroup.WithContext(ctx)
+	for _, run := range []func(context.Context) error{p.exchange.Run, p.endpoint.Run, p.tracker.Run} {
+		group.Go(func() error { return run(ctx) })
+	}
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	for _, runLoop := range []func(context.Context){p.runHeadQueries, p.runSwitches, p.runPrefetch, p.runRepairs, p.runCollection} {
+		loops.Go(func() { runLoop(ctx) })
+	}
+	group.Go(func() error {
+		return gateway.Serve(ctx, listener, gateway.Config{
+			Archive: p, Admin: monitoring.NewHandler(p.config.StateDirectory), AllowedNetworks: p.config.HTTPAllow, Logger: p.logger,
+		})
+	})
+	group.Go(func() error { return p.newControlServer().Serve(ctx, p.config.StateDirectory) })
+	return group.Wait()
+}
+
+func (p *peer) iterateHeldKeys() iter.Seq[index.BlobKey] {
+	return func(yield func(index.BlobKey) bool) {
+		for blob := range p.store.Blobs() {
+			if blob.Key != 0 && !yield(blob.Key) {
+				return
+			}
+		}
+	}
+}
+
+// locateKey finds a blob in the newest index that the peer has, or among the objects of the newest head.
+func (p *peer) locateKey(key index.BlobKey) (index.Location, bool) {
+	if location, isFound, _ := p.getNewestCatalog().LocateKey(key); isFound {
+		return location, true
+	}
+	if state := p.states.State(); state != nil && state.Head != nil {
+		for _, object := range state.Head.Objects() {
+			if object.Key == key {
+				return object, true
+			}
+		}
+	}
+	return index.Location{}, false
+}

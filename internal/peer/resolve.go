@@ -1,0 +1,114 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pkgswarm/internal/catalog"
+	"pkgswarm/internal/debian"
+	"pkgswarm/internal/gateway"
+	"pkgswarm/internal/index"
+)
+
+const (
+	// A client that needs the newest generation waits for maxSwitchAttempts, switchAttemptDelay apart.
+	maxSwitchAttempts  = 3
+	switchAttemptDelay = 500 * time.Millisecond
+	// unknownPathTimeout limits the wait of an unknown path for a pending generation.
+	unknownPathTimeout = 15 * time.Second
+)
+
+var errNoGeneration = errors.New("the peer has no generation yet")
+
+// checkRollout returns an error if the rollout percentage sends this machine to the mirrors.
+func (p *peer) checkRollout() error {
+	if p.isInRollout() {
+		return nil
+	}
+	return fmt.Errorf("this machine is outside the swarm's rollout of %d%%", p.states.Roster().RolloutPercent)
+}
+
+// waitForNewestGeneration returns once the peer shows the newest generation that
+// its sources know, or the one on which it is held.
+func (p *peer) waitForNewestGeneration(ctx context.Context) error {
+	if p.local.get().HeldHead == nil {
+		if err := p.refreshHead(ctx); err != nil {
+			return err
+		}
+	}
+	target := p.selectTargetHead(p.states.State())
+	isReached := func() bool { return p.catalog.Generation() >= target.Generation && !p.catalog.IsCorrupt() }
+	for attempt := 1; ; attempt++ {
+		if err := p.waitForSwitch(ctx, isReached); err == nil || attempt == maxSwitchAttempts {
+			return err
+		}
+		p.changes.waitWithTimeout(ctx, switchAttemptDelay, isReached)
+	}
+}
+
+// resolvedPath is the answer to a path in one generation.
+type resolvedPath struct {
+	catalog.Record
+	// shownGeneration is the generation that was current at the lookup.
+	shownGeneration uint64
+}
+
+// lookupPath returns the live entry at path. A retired one is an answer only at
+// an immutable path, which apt's older lists may name.
+func (p *peer) lookupPath(path string) (resolved resolvedPath, err error) {
+	err = p.catalog.View(func(generation catalog.Reader) error {
+		record, isFound, err := generation.Lookup(path)
+		resolved = resolvedPath{record, generation.Generation()}
+		switch {
+		case err != nil:
+			return err
+		case generation.Generation() == 0:
+			return errNoGeneration
+		case !isFound || record.Retired && !debian.IsImmutablePath(path):
+			return fmt.Errorf("%s: %w in generation %d", path, gateway.ErrNotFound, generation.Generation())
+		}
+		return nil
+	})
+	return resolved, err
+}
+
+// resolvePath is like lookupPath, but an unknown path first waits for a pending
+// generation, and for the index section of its architecture.
+func (p *peer) resolvePath(ctx context.Context, path string) (resolvedPath, error) {
+	resolved, err := p.lookupPath(path)
+	if err == nil {
+		return resolved, nil
+	}
+	if !errors.Is(err, gateway.ErrNotFound) {
+		if err := p.waitForNewestGeneration(ctx); err != nil {
+			return resolvedPath{}, err
+		}
+	} else if p.local.get().HeldHead == nil {
+		_ = p.synchronizeTracker(ctx) // Without a tracker, the last known head decides.
+		p.changes.waitWithTimeout(ctx, unknownPathTimeout, func() bool {
+			return p.headQuery.isFirstQueryDone.Load() && (!p.needsSwitch() || p.switcher.lastFailure.Load() != nil)
+		})
+	}
+	if err := p.loadSection(ctx, debian.InferSection(path)); err != nil {
+		return resolvedPath{}, err
+	}
+	return p.lookupPath(path)
+}
+
+// loadSection adds the section name to the catalog, if the archive has it, and keeps following it.
+func (p *peer) loadSection(ctx context.Context, name string) error {
+	isLoaded := func() bool { return slices.Contains(p.catalog.LoadedSections(), name) }
+	head, _ := p.catalog.Head()
+	if isLoaded() || !slices.ContainsFunc(head.Sections, func(section index.Section) bool { return section.Name == name }) {
+		return nil
+	}
+	p.local.updateOrLog(func(state *localState) {
+		if !slices.Contains(state.RequestedSections, name) {
+			state.RequestedSections = append(state.RequestedSections, name)
+		}
+	})
+	return p.waitForSwitch(ctx, isLoaded)
+}
