@@ -12,5 +12,6 @@ import (
 func main() {
 	root := &cobra.Command{Use: "pkgswarm-bench", Short: "Measure pkgswarm on seeded workloads"}
 	root.AddCommand(newScenarioCommands()...)
+	root.AddCommand(newTrackerCommand())
 	os.Exit(cli.Execute(root))
 }

@@ -1,18 +1,43 @@
 package sourcetable
 
 import (
+	"slices"
+
 	"pkgswarm/internal/discovery"
 	"pkgswarm/internal/index"
 )
 
+// maxParallelAnnounceCount limits the requesters that select from the same samples and referral counts.
+const maxParallelAnnounceCount = 32
+
 // Announce applies an announce of the connected peer id. Contacts are sent at
 // once. Each request gets a FileReply, at once or when the file's owner has decided.
 func (t *Table) Announce(id discovery.PeerID, announce discovery.Announce) {
-	p := t.peers[id]
-	if p == nil {
-		return
-	}
+	t.AnnounceBatch([]PeerAnnounce{{id, announce}})
+}
+
+// PeerAnnounce is an announce and its sender.
+type PeerAnnounce struct {
+	Peer discovery.PeerID
+	discovery.Announce
+}
+
+// AnnounceBatch is like Announce for each of announces, which come from distinct
+// peers, but selects their contacts in parallel.
+func (t *Table) AnnounceBatch(announces []PeerAnnounce) {
 	t.now = t.config.Now()
+	for chunk := range slices.Chunk(announces, maxParallelAnnounceCount) {
+		batches := make([]*outputBatch, 0, len(chunk))
+		for _, announce := range chunk {
+			if p := t.peers[announce.Peer]; p != nil {
+				batches = append(batches, t.applyAnnounce(p, announce.Announce))
+			}
+		}
+		t.sendBatches(batches...)
+	}
+}
+
+func (t *Table) applyAnnounce(p *peer, announce discovery.Announce) *outputBatch {
 	t.updateUploadRate(p, announce.UploadRate)
 	batch := outputBatch{peer: p}
 	for _, key := range announce.Removed {
@@ -34,43 +59,7 @@ func (t *Table) Announce(id discovery.PeerID, announce discovery.Announce) {
 		}
 		p.local.knownPeers = append(p.local.knownPeers, announce.Neighbors...)
 	}
-	t.sendBatch(&batch)
-}
-
-// outputBatch collects the messages that one event causes for one connected peer.
-type outputBatch struct {
-	peer *peer
-	// requests lists the files for which the reply selects contacts.
-	requests    []discovery.FileRequest
-	files       []discovery.FileReply
-	memberships []Membership
-	queries     map[*tracker][]discovery.FileRequest
-}
-
-func (t *Table) sendBatch(batch *outputBatch) {
-	p := batch.peer
-	if len(batch.memberships) > 0 || len(batch.queries) > 0 {
-		t.ensureDescribed(p)
-	}
-	for _, other := range t.trackers {
-		if queries := batch.queries[other]; len(queries) > 0 || len(batch.memberships) > 0 {
-			t.config.Effects.SendUpdate(other.id, Update{Peer: p.id, Memberships: batch.memberships, Queries: queries})
-		}
-	}
-	if len(batch.requests) == 0 && len(batch.files) == 0 {
-		return
-	}
-	contacts := t.selectContacts(p, batch.requests)
-	t.statistics.ContactsTotal += uint64(len(contacts))
-	if local := p.local; len(local.queries) == 0 {
-		local.queries, local.knownPeers = nil, nil
-	} else {
-		for _, contact := range contacts {
-			local.knownPeers = append(local.knownPeers, contact.ID)
-		}
-		local.knownPeers = local.knownPeers[max(len(local.knownPeers)-2*MaxContactCount, 0):]
-	}
-	t.config.Effects.SendReply(p.id, discovery.Reply{Contacts: contacts, Files: batch.files})
+	return &batch
 }
 
 // admitFile returns the file of which p may become a member, or nil. Files that

@@ -1,7 +1,7 @@
 package sourcetable
 
 import (
-	"slices"
+	"iter"
 
 	"pkgswarm/internal/discovery"
 	"pkgswarm/internal/transport"
@@ -11,9 +11,6 @@ const (
 	// MaxVisibleHolderCount limits the holders in a file's sample that one site can
 	// enumerate. One more is visible if none of these is connectable.
 	MaxVisibleHolderCount = 32
-	// maxLANContactCount limits the LAN peers in a reply, which are found among at most maxLANScanCount.
-	maxLANContactCount = 32
-	maxLANScanCount    = 128
 
 	// Factors of a candidate's weight.
 	holePunchFactor   = 0.5
@@ -26,6 +23,9 @@ const (
 // candidate is a source of at least one requested file.
 type candidate struct {
 	peer *peer
+	// nextIndex chains the candidates of one bucket.
+	nextIndex   int32
+	bucketIndex uint16
 	// gain sums the candidate's value over the files that still lack sources.
 	gain   float32
 	weight float32
@@ -37,58 +37,42 @@ type candidate struct {
 	isSelected bool
 }
 
-// findLANSources returns the peers on p's LAN that probably hold or download a requested file.
-func (t *Table) findLANSources(p *peer, requests []discovery.FileRequest) []*peer {
-	site := t.sites[p.getSite()]
-	if !p.local.lanAddress.IsValid() || len(site) < 2 {
-		return nil
-	}
-	var sources []*peer
-	firstIndex := t.config.Random.IntN(len(site))
-	for offset := 0; offset < min(len(site), maxLANScanCount) && len(sources) < maxLANContactCount; offset++ {
-		other := site[(firstIndex+offset)%len(site)]
-		hasFile := func(request discovery.FileRequest) bool { return other.local.keys.mayContain(newKeyProbe(request.Key)) }
-		if other != p && other.local.sharing != discovery.SharingOff && slices.ContainsFunc(requests, hasFile) {
-			sources = append(sources, other)
-		}
-	}
-	return sources
-}
-
 // markNeighbors selects the requester's known peers, at whichever tracker they are.
-func (t *Table) markNeighbors() {
-	c := &t.cover
+func (c *cover) markNeighbors() {
 	markPeer := func(neighbor *peer) {
 		if neighbor != nil {
-			candidateIndex := t.ensureCandidate(neighbor)
+			candidateIndex := c.ensureCandidate(neighbor, neighbor.tag)
 			c.candidates[candidateIndex].isSelected, c.candidates[candidateIndex].isConnectable = true, true
 		}
 	}
 	for _, id := range c.requester.local.knownPeers {
-		markPeer(t.peers[id])
-		for _, other := range t.trackers {
+		markPeer(c.table.peers[id])
+		for _, other := range c.table.trackers {
 			markPeer(other.peers[id])
 		}
 	}
 }
 
-// ensureCandidate returns the index of source in cover.candidates.
-func (t *Table) ensureCandidate(source *peer) int32 {
-	if source.coverSerial != t.cover.serial {
-		t.addCandidate(source)
+// findCandidate returns the index of source in c.candidates, or zero.
+func (c *cover) findCandidate(source *peer, tag uint16) int32 {
+	candidateIndex := c.buckets[tag%bucketCount]
+	for candidateIndex != 0 && c.candidates[candidateIndex].peer != source {
+		candidateIndex = c.candidates[candidateIndex].nextIndex
 	}
-	return source.candidateIndex
+	return candidateIndex
 }
 
-func (t *Table) addCandidate(source *peer) {
-	c := &t.cover
+func (c *cover) ensureCandidate(source *peer, tag uint16) int32 {
+	if candidateIndex := c.findCandidate(source, tag); candidateIndex != 0 {
+		return candidateIndex
+	}
 	contact, isUsable := source.buildContact(c.requester)
 	added := candidate{
-		peer: source,
+		peer: source, bucketIndex: tag % bucketCount, nextIndex: c.buckets[tag%bucketCount],
 		// LAN peers share the requester's downlink, so they do not replace sources outside it.
 		isUsable:      isUsable && !contact.Local && source.id != c.requester.id,
 		isConnectable: contact.Reachable || c.requester.Reachable,
-		weight:        source.capacity / float32(referralOffset+source.addReferrals(t.now, 0)) * (1 + t.config.Random.Float32()),
+		weight:        source.capacity / float32(referralOffset+source.countReferrals(c.table.now)) * (1 + c.random.Float32()),
 	}
 	if !added.isConnectable {
 		added.weight *= holePunchFactor
@@ -99,39 +83,91 @@ func (t *Table) addCandidate(source *peer) {
 	if source.region != 0 && source.region == c.requester.region {
 		added.weight *= sameRegionFactor
 	}
-	source.coverSerial, source.candidateIndex = c.serial, int32(len(c.candidates))
+	c.buckets[added.bucketIndex] = int32(len(c.candidates))
 	c.candidates = append(c.candidates, added)
+	return c.buckets[added.bucketIndex]
 }
 
-// appendSource appends source to cover.sources if it is usable, and reports whether it appended a connectable one.
-func (t *Table) appendSource(source *peer, mustBeConnectable bool) (isConnectable bool) {
-	c := &t.cover
-	candidateIndex := t.ensureCandidate(source)
-	added := &c.candidates[candidateIndex]
-	if !added.isUsable || (mustBeConnectable && !added.isConnectable) {
+// window is a part of a sample that may wrap around its end.
+type window struct {
+	members            sample
+	firstIndex, length int
+}
+
+// iterateFrom yields every member once, starting at startOffset.
+func (w window) iterateFrom(startOffset int) iter.Seq[*member] {
+	return func(yield func(*member) bool) {
+		for step := range w.length {
+			memberIndex := w.firstIndex + startOffset + step
+			if startOffset+step >= w.length {
+				memberIndex -= w.length
+			}
+			if memberIndex >= len(w.members) {
+				memberIndex -= len(w.members)
+			}
+			if !yield(&w.members[memberIndex]) {
+				return
+			}
+		}
+	}
+}
+
+// selectVisibleHolders returns the holders that the requester may see. The window's
+// position depends on its site, so neither repeating a request nor a new ID moves it.
+func (c *cover) selectVisibleHolders(f *file) window {
+	if len(f.holders) <= MaxVisibleHolderCount {
+		return window{f.holders, 0, len(f.holders)}
+	}
+	client := discovery.PeerID(c.requester.getSite())
+	if transport.Scope(c.requester.scope) == transport.ScopeLoopback {
+		client = c.requester.id
+	}
+	firstIndex := discovery.ComputeRendezvousScore(client, uint64(f.key)^c.table.secret) % uint64(len(f.holders))
+	return window{f.holders, int(firstIndex), MaxVisibleHolderCount}
+}
+
+// appendSources appends usable members of w to c.sources: every neighbor, up to
+// twice quota candidates of other files, and random members until there are quota
+// and one is connectable. It reports whether one is.
+func (c *cover) appendSources(w window, quota int) (hasConnectable bool) {
+	if w.length == 0 {
 		return false
 	}
-	c.sources = append(c.sources, candidateIndex)
-	return added.isConnectable
+	count, knownCount := 0, int32(len(c.candidates))
+	appendSource := func(m *member, candidateIndex int32) {
+		c.sources, hasConnectable = append(c.sources, candidateIndex), hasConnectable || c.candidates[candidateIndex].isConnectable
+		// The pinned members of a full sample never roll, so there must be enough others to choose.
+		if m.flags&pinned == 0 || len(w.members) < SampleSize {
+			count++
+		}
+	}
+	startOffset := c.random.IntN(w.length)
+	for m := range w.iterateFrom(startOffset) {
+		candidateIndex := c.findCandidate(m.peer, m.tag)
+		if known := &c.candidates[candidateIndex]; known.isUsable && (count < 2*quota || known.isSelected || (known.isConnectable && !hasConnectable)) {
+			appendSource(m, candidateIndex)
+		}
+	}
+	for m := range w.iterateFrom(startOffset) {
+		if hasConnectable && count >= quota {
+			break
+		}
+		if candidateIndex := c.ensureCandidate(m.peer, m.tag); candidateIndex >= knownCount && c.candidates[candidateIndex].isUsable {
+			appendSource(m, candidateIndex)
+		}
+	}
+	return hasConnectable
 }
 
-// appendVisibleHolders appends a window of the holder sample. Its position depends
-// on the requester's site, so neither repeating a request nor a new ID moves it.
-func (t *Table) appendVisibleHolders(f *file) {
-	if len(f.holders) == 0 {
-		return
-	}
-	requester := t.cover.requester
-	client := discovery.PeerID(requester.getSite())
-	if transport.Scope(requester.scope) == transport.ScopeLoopback {
-		client = requester.id
-	}
-	memberIndex := int(discovery.ComputeRendezvousScore(client, uint64(f.key)^t.cover.secret) % uint64(len(f.holders)))
-	hasConnectable := false
-	for offset := 0; offset < len(f.holders) && (offset < MaxVisibleHolderCount || !hasConnectable); offset++ {
-		hasConnectable = t.appendSource(f.holders[memberIndex].peer, offset >= MaxVisibleHolderCount) || hasConnectable
-		if memberIndex++; memberIndex == len(f.holders) {
-			memberIndex = 0
+// appendHolders appends visible holders, and the next connectable one if none of them is.
+func (c *cover) appendHolders(f *file, quota int) {
+	visible := c.selectVisibleHolders(f)
+	hasConnectable := c.appendSources(visible, quota)
+	for offset := visible.length; offset < len(f.holders) && !hasConnectable; offset++ {
+		m := f.holders[(visible.firstIndex+offset)%len(f.holders)]
+		candidateIndex := c.ensureCandidate(m.peer, m.tag)
+		if extra := c.candidates[candidateIndex]; extra.isUsable && extra.isConnectable {
+			c.sources, hasConnectable = append(c.sources, candidateIndex), true
 		}
 	}
 }

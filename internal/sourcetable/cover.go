@@ -2,9 +2,8 @@ package sourcetable
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
-
-	"pkgswarm/internal/discovery"
 )
 
 const (
@@ -14,24 +13,37 @@ const (
 	MaxContactCount = 256
 	// holderGainFactor is the value of a holder relative to a downloader.
 	holderGainFactor = 2
+	// minSpareSourceCount is the least number of candidates that a file draws beyond its source count.
+	minSpareSourceCount = 3
+	bucketCount         = 1 << 13
 )
 
-// cover holds the working memory of selectContacts, which is reused between calls.
+// cover selects sources for one requester at a time. It only reads the table, so several run concurrently.
 type cover struct {
-	secret     uint64
-	serial     uint32
-	requester  *peer
+	table     *Table
+	generator rand.PCG
+	random    *rand.Rand
+	requester *peer
+	// candidates and buckets are a hash table by peer tag. Index zero is an unusable sentinel.
 	candidates []candidate
+	buckets    [bucketCount]int32
 	// sources holds the candidate indexes of all demands.
 	sources  []int32
 	demands  []demand
-	contacts []discovery.Contact
+	selected []*peer
 }
 
-// demand is one requested file that has sources.
+func newCover(table *Table) *cover {
+	c := &cover{table: table, candidates: make([]candidate, 1)}
+	c.random = rand.New(&c.generator)
+	return c
+}
+
+// demand is one requested file.
 type demand struct {
 	size int64
-	// sources holds candidate indexes, the first holderCount of them for holders.
+	file *file
+	// sources holds candidate indexes, the first holderCount of them for preferred holders.
 	sources     []int32
 	holderCount int
 	sourceCount int
@@ -39,48 +51,47 @@ type demand struct {
 	gain float32
 }
 
-// selectContacts returns the LAN sources, followed by a greedy set cover of the requested files.
-func (t *Table) selectContacts(p *peer, requests []discovery.FileRequest) []discovery.Contact {
-	c := &t.cover
-	clear(c.candidates)
-	*c = cover{
-		secret: c.secret, serial: max(c.serial+1, 1), requester: p,
-		candidates: c.candidates[:0], sources: c.sources[:0], demands: c.demands[:0], contacts: c.contacts[:0],
-	}
-	for _, source := range t.findLANSources(p, requests) {
-		t.addContact(source)
-	}
-	if p.local.sharing != discovery.SharingLAN {
-		for _, request := range requests {
-			t.addDemand(request)
-		}
-	}
-	if len(c.demands) > 0 {
-		t.markNeighbors()
-		t.coverDemands()
-	}
-	p.addReferrals(t.now, len(c.contacts))
-	return append([]discovery.Contact(nil), c.contacts...)
-}
-
-func (t *Table) addDemand(request discovery.FileRequest) {
-	c := &t.cover
-	f := t.findFile(request.Key)
-	if f == nil || request.SourceCount <= 0 {
+// selectSources appends a greedy set cover of the requested files to batch.sources.
+func (c *cover) selectSources(batch *outputBatch) {
+	if len(batch.demands) == 0 {
 		return
 	}
-	start := len(c.sources)
-	t.appendVisibleHolders(f)
-	holderCount := len(c.sources) - start
-	for _, m := range f.downloaders {
-		t.appendSource(m.peer, false)
+	c.generator.Seed(batch.seed, 0)
+	c.requester, c.demands, c.selected = batch.peer, batch.demands, batch.sources
+	c.markNeighbors()
+	// Popular files come last, because the candidates of scarce files are often enough for them.
+	slices.SortFunc(c.demands, func(a, b demand) int {
+		return len(a.file.holders) + len(a.file.downloaders) - len(b.file.holders) - len(b.file.downloaders)
+	})
+	for demandIndex := range c.demands {
+		c.collectSources(&c.demands[demandIndex])
 	}
-	if sources := c.sources[start:]; len(sources) > 0 {
-		d := demand{size: request.Size, sources: sources, holderCount: holderCount, sourceCount: min(request.SourceCount, len(sources))}
-		// A source of a scarce file will probably be selected anyway, so other files prefer it.
-		c.addGain(&d, float32(d.sourceCount)/float32(len(sources)))
-		c.demands = append(c.demands, d)
+	c.coverDemands()
+	batch.sources = c.selected
+
+	for _, used := range c.candidates {
+		c.buckets[used.bucketIndex] = 0
 	}
+	clear(c.candidates)
+	c.candidates, c.sources = c.candidates[:1], c.sources[:0]
+}
+
+// collectSources draws the sources among which d selects. Weighing every member
+// of large samples would take most of a tracker's time.
+func (c *cover) collectSources(d *demand) {
+	f := d.file
+	start, quota := len(c.sources), d.sourceCount+max(d.sourceCount, minSpareSourceCount)
+	c.appendHolders(f, max(quota/2, quota-f.downloaders.countOthers(c.requester)))
+	d.holderCount = len(c.sources) - start
+	c.appendSources(window{f.downloaders, 0, len(f.downloaders)}, max(quota/2, quota-d.holderCount))
+	// The few holders of a popular file get no preference, or they would be given to all of its downloaders.
+	if len(f.downloaders) > replicatedSampleSize && len(f.holders) < refillThreshold {
+		d.holderCount = 0
+	}
+	d.sources = c.sources[start:]
+	d.sourceCount = min(d.sourceCount, len(d.sources))
+	// A source of a scarce file will probably be selected anyway, so other files prefer it.
+	c.addGain(d, float32(d.sourceCount)/float32(max(len(d.sources), 1)))
 }
 
 func (c *cover) addGain(d *demand, gain float32) {
@@ -95,55 +106,50 @@ func (c *cover) addGain(d *demand, gain float32) {
 
 // coverDemands gives every file one source, and then a quarter, half and all of its
 // source count, so that the contact limit is shared among the largest files.
-func (t *Table) coverDemands() {
-	c := &t.cover
-	slices.SortStableFunc(c.demands, func(a, b demand) int { return cmp.Compare(b.size, a.size) })
+func (c *cover) coverDemands() {
+	slices.SortFunc(c.demands, func(a, b demand) int { return cmp.Compare(b.size, a.size) })
 	for demandIndex := range c.demands {
 		d := &c.demands[demandIndex]
-		// The few holders of a popular file must not be given to all of its downloaders.
-		if len(d.sources)-d.holderCount < replicatedSampleSize || d.holderCount >= refillThreshold {
-			t.selectOneSource(d.sources[:d.holderCount])
-		}
-		t.selectOneSource(d.sources)
-		t.fillDemand(d, 0)
+		c.selectOneSource(d.sources[:d.holderCount])
+		c.selectOneSource(d.sources)
+		c.fillDemand(d, 0)
 	}
 	for _, divisor := range []int{4, 2, 1} {
 		for demandIndex := range c.demands {
-			if d := &c.demands[demandIndex]; d.gain > 0 && len(c.contacts) < TargetContactCount {
-				t.fillDemand(d, d.sourceCount/divisor)
+			if d := &c.demands[demandIndex]; d.gain > 0 && len(c.selected) < TargetContactCount {
+				c.fillDemand(d, d.sourceCount/divisor)
 			}
 		}
 	}
 }
 
 // selectOneSource makes sure that one of sources is selected, a connectable one if there is any.
-func (t *Table) selectOneSource(sources []int32) {
+func (c *cover) selectOneSource(sources []int32) {
 	for _, mustBeConnectable := range []bool{true, false} {
-		best, selectedCount := t.cover.findBest(sources, mustBeConnectable)
-		if selectedCount > 0 || len(t.cover.contacts) >= MaxContactCount {
+		best, selectedCount := c.findBest(sources, mustBeConnectable)
+		if selectedCount > 0 || len(c.selected) >= MaxContactCount {
 			return
 		}
 		if best != nil {
 			best.isSelected = true
-			t.addContact(best.peer)
+			c.selected = append(c.selected, best.peer)
 			return
 		}
 	}
 }
 
 // fillDemand selects sources until d has targetCount or the reply is full.
-func (t *Table) fillDemand(d *demand, targetCount int) {
-	c := &t.cover
+func (c *cover) fillDemand(d *demand, targetCount int) {
 	for {
 		best, selectedCount := c.findBest(d.sources, false)
 		if selectedCount >= d.sourceCount {
 			c.addGain(d, -d.gain)
 		}
-		if selectedCount >= targetCount || len(c.contacts) >= TargetContactCount {
+		if selectedCount >= targetCount || len(c.selected) >= TargetContactCount {
 			return
 		}
 		best.isSelected = true
-		t.addContact(best.peer)
+		c.selected = append(c.selected, best.peer)
 	}
 }
 
@@ -160,19 +166,4 @@ func (c *cover) findBest(sources []int32, mustBeConnectable bool) (best *candida
 		}
 	}
 	return best, selectedCount
-}
-
-// addContact compares IDs, because a peer that has failed over is briefly known through two trackers.
-func (t *Table) addContact(source *peer) {
-	c := &t.cover
-	hasID := func(contact discovery.Contact) bool { return contact.ID == source.id }
-	if !slices.Contains(c.requester.local.knownPeers, source.id) && !slices.ContainsFunc(c.contacts, hasID) {
-		contact, _ := source.buildContact(c.requester)
-		c.contacts = append(c.contacts, contact)
-		source.addReferrals(t.now, 1)
-		if source.home != nil {
-			// The other trackers give out a replicated member too.
-			source.addReferrals(t.now, len(t.trackers))
-		}
-	}
 }

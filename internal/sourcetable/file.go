@@ -40,6 +40,8 @@ const (
 type member struct {
 	peer  *peer
 	flags Flags
+	// tag is a copy of peer.tag, which saves a cache miss.
+	tag uint16
 }
 
 type sample []member
@@ -191,23 +193,22 @@ func (t *Table) setMembership(f *file, p *peer, flags Flags) (m *member, previou
 		return nil, previous
 	}
 	if len(*target) < SampleSize {
-		*target = append(*target, member{p, flags})
+		*target = append(*target, member{p, flags, p.tag})
 		return &(*target)[len(*target)-1], previous
 	}
 	f.hasUnsampledHolders = f.hasUnsampledHolders || flags&Holder != 0
 	if m = t.selectVictim(*target); m != nil {
-		*m = member{p, flags}
+		*m = member{p, flags, p.tag}
 	}
 	return m, previous
 }
 
-// selectVictim returns a random member that is not pinned and not the only reachable one, or nil.
+// selectVictim returns a random member that is not pinned and not the first reachable one, or nil.
 func (t *Table) selectVictim(s sample) *member {
+	reachableIndex := slices.IndexFunc(s, func(m member) bool { return m.peer.Reachable })
 	for range SampleSize {
-		victim := &s[t.config.Random.IntN(len(s))]
-		isOtherReachable := func(m member) bool { return m.peer != victim.peer && m.peer.Reachable }
-		if victim.flags&pinned == 0 && (!victim.peer.Reachable || slices.ContainsFunc(s, isOtherReachable)) {
-			return victim
+		if victimIndex := t.config.Random.IntN(len(s)); s[victimIndex].flags&pinned == 0 && victimIndex != reachableIndex {
+			return &s[victimIndex]
 		}
 	}
 	return nil

@@ -85,7 +85,7 @@ func (t *Table) sendDecisions(p *peer, decisions []Membership) {
 		batch.requests = append(batch.requests, pending.request)
 		t.applyDecision(&batch, f, pending.request, decision.Flags, 0)
 	}
-	t.sendBatch(&batch)
+	t.sendBatches(&batch)
 }
 
 // repeatQueries passes the queries that the lost tracker has not answered to their new owners.
@@ -103,6 +103,6 @@ func (t *Table) repeatQueries(lost *tracker) {
 				}
 			}
 		}
-		t.sendBatch(&batch)
+		t.sendBatches(&batch)
 	}
 }

@@ -44,18 +44,17 @@ type Profile struct {
 
 // peer is one connection of a peer to this or another tracker. During a failover one ID has two.
 type peer struct {
-	// The fields up to Description are read for every member of a requested file.
 	departed bool
 	scope    uint8
-	// coverSerial equals cover.serial while candidateIndex is valid.
-	coverSerial    uint32
-	candidateIndex int32
-	capacity       float32
-	referralCount  uint32
-	referralEpoch  uint32
-	network        uint32
-	region         uint32
-	id             discovery.PeerID
+	// tag is a hash of id.
+	tag           uint16
+	hasLANAddress bool
+	capacity      float32
+	referralCount uint32
+	referralEpoch uint32
+	network       uint32
+	region        uint32
+	id            discovery.PeerID
 	Description
 	// home is nil and local is set for a peer of this tracker.
 	home  *tracker
@@ -77,7 +76,7 @@ type localPeer struct {
 }
 
 func newPeer(id discovery.PeerID, description Description, region string) *peer {
-	p := &peer{id: id, region: crc32.ChecksumIEEE([]byte(region))}
+	p := &peer{id: id, tag: uint16(discovery.ComputeRendezvousScore(id, 0)), region: crc32.ChecksumIEEE([]byte(region))}
 	p.setDescription(description)
 	return p
 }
@@ -103,8 +102,7 @@ func (p *peer) getSite() discovery.Site { return discovery.DeriveSite(p.Address.
 func (p *peer) canDialIPv6() bool { return p.HasIPv6 || p.Address.Addr().Is6() }
 
 func (p *peer) sharesLAN(other *peer) bool {
-	return p.network == other.network && p.local != nil && other.local != nil && p.getSite() == other.getSite() &&
-		p.local.lanAddress.IsValid() && other.local.lanAddress.IsValid()
+	return p.hasLANAddress && other.hasLANAddress && p.network == other.network && p.getSite() == other.getSite()
 }
 
 // buildContact returns p's contact for receiver. It returns false if they have no
@@ -124,12 +122,13 @@ func (p *peer) buildContact(receiver *peer) (discovery.Contact, bool) {
 	return discovery.Contact{ID: p.id, Address: p.Address, Reachable: p.Reachable}, isUsable
 }
 
-// addReferrals records count new sessions that the tracker has arranged for p, and returns the decayed total.
-func (p *peer) addReferrals(now time.Duration, count int) uint32 {
-	epoch := uint32(now / referralHalfLife)
-	p.referralCount = p.referralCount>>(epoch-p.referralEpoch) + uint32(count)
-	p.referralEpoch = epoch
-	return p.referralCount
+// countReferrals returns the decayed number of sessions that trackers have arranged for p.
+func (p *peer) countReferrals(now time.Duration) uint32 {
+	return p.referralCount >> (uint32(now/referralHalfLife) - p.referralEpoch)
+}
+
+func (p *peer) addReferrals(now time.Duration, count int) {
+	p.referralCount, p.referralEpoch = p.countReferrals(now)+uint32(count), uint32(now/referralHalfLife)
 }
 
 // AddPeer registers a connected peer. It replaces an earlier connection with the same id.
@@ -138,7 +137,7 @@ func (t *Table) AddPeer(id discovery.PeerID, profile Profile) {
 	p := newPeer(id, profile.Description, profile.Region)
 	p.local = &localPeer{lanAddress: profile.LANAddress, sharing: profile.Sharing}
 	t.peers[id], t.peerList = p, append(t.peerList, p)
-	if profile.LANAddress.IsValid() {
+	if p.hasLANAddress = profile.LANAddress.IsValid(); p.hasLANAddress {
 		t.sites[p.getSite()] = append(t.sites[p.getSite()], p)
 	}
 	if p.Reachable {
@@ -154,7 +153,7 @@ func (t *Table) RemovePeer(id discovery.PeerID) {
 	}
 	delete(t.peers, id)
 	t.markDeparted(p)
-	if site := p.getSite(); p.local.lanAddress.IsValid() {
+	if site := p.getSite(); p.hasLANAddress {
 		if t.sites[site] = slices.DeleteFunc(t.sites[site], func(other *peer) bool { return other == p }); len(t.sites[site]) == 0 {
 			delete(t.sites, site)
 		}

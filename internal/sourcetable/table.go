@@ -45,6 +45,8 @@ type Config struct {
 	Effects Effects
 	// MaxFileCount is the file count at which the least recently used file is evicted.
 	MaxFileCount int
+	// WorkerCount limits the goroutines of [Table.AnnounceBatch]. It does not affect the results.
+	WorkerCount int
 }
 
 // Statistics holds a table's aggregates.
@@ -84,7 +86,10 @@ type Table struct {
 	leases leaseState
 	sweep  sweepState
 	refill refillState
-	cover  cover
+	// covers holds the working memory of each worker.
+	covers []*cover
+	// secret keys the hash that positions each site's window of holders.
+	secret uint64
 }
 
 // New returns an empty table.
@@ -98,7 +103,7 @@ func New(config Config) *Table {
 		sites:  map[discovery.Site][]*peer{},
 		files:  fileSet{byKey: map[index.BlobKey]*file{}, limit: config.MaxFileCount},
 		leases: leaseState{updatedAt: config.Now()},
-		cover:  cover{secret: config.Random.Uint64()},
+		secret: config.Random.Uint64(),
 	}
 }
 

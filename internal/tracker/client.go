@@ -83,7 +83,7 @@ func (s *server) serveClient(ctx context.Context, conn *transport.Conn) error {
 				probes.Go(func() { s.probeClient(ctx, c, target, target.Addr() == profile.Address.Addr()) })
 			}
 		}
-		if err := s.handleClientMessage(c, message); err != nil {
+		if err := s.handleClientMessage(ctx, c, message); err != nil {
 			return err
 		}
 	}
@@ -137,18 +137,16 @@ func (c *client) applyReport(report *trackerpb.Report) error {
 	return nil
 }
 
-func (s *server) handleClientMessage(c *client, message *trackerpb.ClientMessage) error {
+func (s *server) handleClientMessage(ctx context.Context, c *client, message *trackerpb.ClientMessage) error {
 	announce, err := trackerwire.DecodeAnnounce(message)
 	if err != nil {
 		return err
 	}
 	if len(announce.Requests)+len(announce.Completed)+len(announce.Removed)+len(message.ConnectTargets) > 0 {
-		s.updateTable(c, func() {
-			s.table.Announce(c.id, announce)
-			for _, target := range message.ConnectTargets {
-				s.table.RelayConnectRequest(c.id, discovery.PeerID(target))
-			}
-		})
+		job := tableJob{client: c, announce: announce, connectTargets: message.ConnectTargets, done: make(chan struct{})}
+		if err := s.submitJob(ctx, job); err != nil {
+			return err
+		}
 	}
 	if message.Ping {
 		s.sendWithState(c, &trackerpb.ServerMessage{Pong: true})

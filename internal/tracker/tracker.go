@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,6 +62,7 @@ type server struct {
 	startedAt time.Time
 	// probeSlots limits the concurrent reachability tests.
 	probeSlots chan struct{}
+	jobs       chan tableJob
 	// rosterChanged signals maintainLinks.
 	rosterChanged chan struct{}
 
@@ -107,7 +109,7 @@ func (s *server) serveListener(ctx context.Context, listener net.Listener, confi
 	var maintenance sync.WaitGroup
 	defer maintenance.Wait()
 	maintenance.Go(func() { s.maintainLinks(ctx) })
-	maintenance.Go(func() { s.maintainTable(ctx) })
+	maintenance.Go(func() { s.processJobs(ctx) })
 	return group.Wait()
 }
 
@@ -126,12 +128,12 @@ func newServer(config Config) (*server, error) {
 	}
 	s := &server{
 		logger: cmp.Or(config.Logger, slog.Default()), identity: identity, swarm: swarm, startedAt: time.Now(),
-		probeSlots: make(chan struct{}, maxProbeCount), rosterChanged: make(chan struct{}, 1),
+		probeSlots: make(chan struct{}, maxProbeCount), rosterChanged: make(chan struct{}, 1), jobs: make(chan tableJob, jobQueueLength),
 		clients: map[discovery.PeerID]*client{}, links: map[sourcetable.TrackerID]*trackerwire.Stream{},
 	}
 	s.table = sourcetable.New(sourcetable.Config{
 		ID: identity.ID(), Now: func() time.Duration { return time.Since(s.startedAt) },
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Effects: s,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Effects: s, WorkerCount: runtime.GOMAXPROCS(0),
 	})
 	s.voter, err = quorum.OpenVoter(quorum.VoterConfig{
 		Directory: filepath.Join(config.StateDirectory, "quorum"), Swarm: swarm, Key: key, OnRelease: s.adoptState, Logger: s.logger,
@@ -169,17 +171,4 @@ func (s *server) acceptConnections(ctx context.Context, listener net.Listener, c
 			}
 		},
 	})
-}
-
-func (s *server) maintainTable(ctx context.Context) {
-	for ticks := time.Tick(sourcetable.MaintenanceInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-			s.mu.Lock()
-			s.table.Maintain()
-			s.mu.Unlock()
-		}
-	}
 }

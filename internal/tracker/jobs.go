@@ -1,0 +1,74 @@
+package tracker
+
+import (
+	"context"
+	"time"
+
+	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/sourcetable"
+)
+
+const (
+	jobQueueLength = 4096
+	// maxJobBatchLength bounds the time for which one batch holds server.mu.
+	maxJobBatchLength = 64
+)
+
+// tableJob is the part of one client message that needs the source table.
+type tableJob struct {
+	client         *client
+	announce       discovery.Announce
+	connectTargets []uint64
+	done           chan struct{}
+}
+
+// submitJob waits until job is applied, so each connection has at most one in the queue.
+func (s *server) submitJob(ctx context.Context, job tableJob) error {
+	select {
+	case <-ctx.Done():
+	case s.jobs <- job:
+	}
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-job.done:
+		return nil
+	}
+}
+
+// processJobs applies jobs and maintains the table until ctx is canceled. It never
+// waits for a batch to fill: batches, and with them parallelism, grow with the load.
+func (s *server) processJobs(ctx context.Context) {
+	for ticks := time.Tick(sourcetable.MaintenanceInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			s.mu.Lock()
+			s.table.Maintain()
+			s.mu.Unlock()
+		case job := <-s.jobs:
+			jobs := append(make([]tableJob, 0, min(1+len(s.jobs), maxJobBatchLength)), job)
+			for len(jobs) < cap(jobs) {
+				jobs = append(jobs, <-s.jobs)
+			}
+			s.applyJobs(jobs)
+		}
+	}
+}
+
+func (s *server) applyJobs(jobs []tableJob) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	announces := make([]sourcetable.PeerAnnounce, 0, len(jobs))
+	for _, job := range jobs {
+		if c := job.client; s.clients[c.id] == c {
+			announces = append(announces, sourcetable.PeerAnnounce{Peer: c.id, Announce: job.announce})
+			for _, target := range job.connectTargets {
+				s.table.RelayConnectRequest(c.id, discovery.PeerID(target))
+			}
+		}
+		close(job.done)
+	}
+	s.table.AnnounceBatch(announces)
+}
