@@ -3,10 +3,14 @@ package origin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"pkgswarm/internal/control"
+	"pkgswarm/internal/trackerclient"
+	"pkgswarm/internal/transport"
 )
 
 // GenerationsMethod is the control method that returns a [GenerationList].
@@ -33,7 +37,32 @@ func (o *origin) listGenerations(ctx context.Context, _ control.Empty, _ control
 	for _, generation := range o.log.getContent().Generations {
 		usages[generation.Generation] = GenerationUsage{Generation: generation}
 	}
+	identity, err := transport.NewIdentityFromKey(o.key)
+	if err != nil {
+		return GenerationList{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, publicStateTimeout)
+	defer cancel()
 	var list GenerationList
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	for _, tracker := range o.states.Roster().Trackers {
+		requests.Go(func() {
+			peerCounts, err := trackerclient.FetchGenerationCounts(ctx, identity, tracker)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				list.Warnings = append(list.Warnings, fmt.Sprintf("the peers of tracker %s are not counted: %v", tracker.Address, err))
+			}
+			for generation, peerCount := range peerCounts {
+				usage := usages[generation]
+				usage.Generation.Generation = generation
+				usage.PeerCount += peerCount
+				usages[generation] = usage
+			}
+		})
+	}
+	requests.Wait()
 	list.Generations = slices.SortedFunc(maps.Values(usages), func(left, right GenerationUsage) int {
 		return cmp.Compare(right.Generation.Generation, left.Generation.Generation)
 	})

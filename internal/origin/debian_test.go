@@ -1,0 +1,189 @@
+package origin
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"pkgswarm/internal/debian"
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/patch"
+)
+
+const packagesPath = "dists/s/main/binary-amd64/Packages"
+
+// buildArchive runs an archive tool, whose state is in toolDirectory.
+func (s *testSwarm) buildArchive(tool, toolDirectory string, version int) {
+	if _, err := exec.LookPath(tool); err != nil {
+		s.Skip(err)
+	}
+	script, err := filepath.Abs("testdata/build-archive")
+	requireNoError(s, err)
+	runScript(s, toolDirectory, fmt.Sprintf("%q %s %d %s", script, tool, version, s.archiveDirectory))
+}
+
+// applyExportedPatch returns the verified result of step, which it reads from the metadata directory.
+func (s *testSwarm) applyExportedPatch(base []byte, step index.Patch) []byte {
+	encoded, err := os.ReadFile(filepath.Join(s.archiveDirectory, index.FormatObjectPath(step.SHA256)))
+	requireNoError(s, err)
+	var target bytes.Buffer
+	requireNoError(s, patch.Apply(&target, io.NewSectionReader(bytes.NewReader(base), 0, int64(len(base))), bytes.NewReader(encoded), step.TargetSize))
+	if actual := sha256.Sum256(target.Bytes()); actual != step.Target {
+		s.Fatalf("patch from %s: expected hash %s, actual %x", step.Base, step.Target, actual)
+	}
+	return target.Bytes()
+}
+
+// checkMirrorCompleteness requires that a copy of the archive directory can supply every entry and its piece hashes.
+func (s *testSwarm) checkMirrorCompleteness(entries map[string]index.Entry) {
+	isAvailable := map[index.Hash]bool{{}: true}
+	for _, entry := range entries {
+		for _, filePath := range []string{entry.Path, index.FormatObjectPath(entry.PieceRoot)} {
+			content, _ := os.ReadFile(filepath.Join(s.archiveDirectory, filePath))
+			isAvailable[sha256.Sum256(content)] = true
+		}
+		if copyIndex := slices.IndexFunc(entry.Patches, isFullCopy); copyIndex >= 0 {
+			isAvailable[sha256.Sum256(s.applyExportedPatch(nil, entry.Patches[copyIndex]))] = true
+		}
+	}
+	for _, entry := range entries {
+		if _, body := s.fetchPath(entry.Path); !isAvailable[entry.SHA256] || !isAvailable[entry.PieceRoot] || sha256.Sum256(body) != entry.SHA256 {
+			s.Errorf("%s: expected a mirror and the origin to supply content %s", entry.Path, entry.SHA256)
+		}
+	}
+}
+
+func TestArchivesOfRealToolsArePublished(t *testing.T) {
+	t.Parallel()
+	for _, tool := range []string{"reprepro", "aptly", "apt-ftparchive"} {
+		t.Run(tool, func(t *testing.T) {
+			t.Parallel()
+			s, toolDirectory := startSwarm(t), t.TempDir()
+			var packages []byte
+			for version := 1; version <= 3; version++ {
+				s.buildArchive(tool, toolDirectory, version)
+				request := PublishRequest{ArchiveDirectory: s.archiveDirectory, Keyring: filepath.Join(toolDirectory, "keyring.gpg"), DryRun: true}
+				planned, err := s.requestPublish(request)
+				requireNoError(t, err)
+				if actual := s.publishDirectory(s.archiveDirectory); actual.ChangeSummary != planned.ChangeSummary || !s.publishDirectory(s.archiveDirectory).Unchanged {
+					t.Errorf("version %d: expected changes %+v and then none, actual %+v", version, planned, actual)
+				}
+				entries := s.readExportedEntries()
+				s.checkMirrorCompleteness(entries)
+				checkSections(t, entries)
+				entry := entries[packagesPath]
+				if len(entry.Patches) != version || entries[debian.FormatByHashPath(packagesPath, entry.SHA256)].Key != entry.Key {
+					t.Fatalf("version %d: expected %[1]d patches and a by-hash path, actual entry %+v", version, entry)
+				}
+				packages = s.applyExportedPatch(packages, entry.Patches[max(version-2, 0)])
+			}
+
+			runScript(t, s.archiveDirectory, "cp -aL . "+s.mirrorDirectory)
+			s.stop()
+			s.testOrigin = s.copyOrigin("swarm.toml signing.key")
+			s.startOrigin()
+			s.waitForStatus("the mirror has supplied every file", func(status Status) bool {
+				_, body := s.fetchPath(packagesPath)
+				return bytes.Equal(body, packages) && status.Count == 0 && !status.Restoring
+			})
+			if result := s.publishDirectory(s.archiveDirectory); !result.Unchanged {
+				t.Errorf("expected an unchanged archive after the recovery, actual %+v", result)
+			}
+		})
+	}
+}
+
+func checkSections(t *testing.T, entries map[string]index.Entry) {
+	for _, entry := range entries {
+		for suffix, expected := range map[string]string{"_all.deb": "", "_amd64.deb": "amd64", "_arm64.deb": "arm64", "InRelease": "", "arm64/Packages": "arm64"} {
+			if strings.HasSuffix(entry.Path, suffix) && entry.Section != expected {
+				t.Errorf("%s: expected section %q, actual %q", entry.Path, expected, entry.Section)
+			}
+		}
+		if directory := path.Dir(entry.Path); directory == "conf" || directory == "db" {
+			t.Errorf("%s: expected reprepro's private files to be omitted", entry.Path)
+		}
+	}
+}
+
+func TestInconsistentArchiveIsRefusedWithPathAndCause(t *testing.T) {
+	t.Parallel()
+	s, toolDirectory := startSwarm(t), t.TempDir()
+	s.buildArchive("apt-ftparchive", toolDirectory, 1)
+	s.publishDirectory(s.archiveDirectory)
+	const relistPool = "rm -r dists; mkdir -p dists/s/main/binary-amd64; apt-ftparchive packages pool >" + packagesPath
+	const writeRelease = "; apt-ftparchive release dists/s >dists/s/Release"
+	byHashPath := debian.FormatByHashPath(packagesPath, s.readExportedEntries()[packagesPath].SHA256)
+	for _, damage := range []struct{ script, path, cause string }{
+		{"rm pool/stable*", "pool/stable_1_all.deb", "missing"},
+		{"truncate -s 10 pool/stable*", "pool/stable_1_all.deb", "size is 10"},
+		{"printf x 1<>pool/stable_1_all.deb", "pool/stable_1_all.deb", "SHA256 hash is"},
+		{"rm " + packagesPath + ".xz", packagesPath + ".xz", "missing"},
+		{"printf x 1<>" + packagesPath + ".xz", packagesPath + ".xz", "SHA256 hash is"},
+		{"echo stale >" + packagesPath, packagesPath, "size is 6"},
+		{"mkdir -p " + path.Dir(byHashPath) + "; touch " + byHashPath, byHashPath, "SHA256 hash is"},
+		{"rm dists/s/*Release", packagesPath, "no InRelease"},
+		{"truncate -s 300 dists/s/InRelease", "dists/s/InRelease", "truncated"},
+		{"sed -i '/arm64/d' dists/s/Release", "dists/s/InRelease", "differs"},
+		{"sed -i '2,$d' dists/s/Release", "dists/s/InRelease", "differs"},
+		{"sed -i 's/^Date:.*/Date: Mon, 01 Jan 2024 00:00:00 UTC/' dists/s/*Release", "dists/s/InRelease", "older"},
+		{"ln -s ../.. pool/outside", "pool/outside", "leaves the tree"},
+		{relistPool + "; sed -i 's|^Filename: |&../|' " + packagesPath + writeRelease, "../pool/", "leaves the archive"},
+		{"cp pool/foreign_1_arm64.deb pool/stable_1_all.deb; " + relistPool + writeRelease, "pool/stable_1_all.deb", "new version"},
+	} {
+		directory := t.TempDir()
+		runScript(t, directory, "cp -a "+s.archiveDirectory+"/. .; "+damage.script)
+		for _, isDryRun := range []bool{true, false} {
+			_, err := s.requestPublish(PublishRequest{ArchiveDirectory: directory, DryRun: isDryRun})
+			requireErrorText(t, err, damage.path, damage.cause)
+		}
+	}
+	if result := s.publishDirectory(s.archiveDirectory); !result.Unchanged || result.Generation != 1 {
+		t.Errorf("expected generation 1 to stay current, actual %+v", result)
+	}
+}
+
+func TestKeyringRefusesUnknownModifiedAndUnsignedSuites(t *testing.T) {
+	t.Parallel()
+	s, toolDirectory := startSwarm(t), t.TempDir()
+	s.buildArchive("apt-ftparchive", toolDirectory, 1)
+	for _, step := range []struct{ script, keyring string }{
+		{"touch " + toolDirectory + "/empty.gpg", "empty.gpg"},
+		{"sed -i 's/^Date:/Label: modified\\nDate:/' dists/s/InRelease", "keyring.gpg"},
+		{"cp dists/s/Release dists/s/InRelease", "keyring.gpg"},
+		{"rm dists/s/InRelease", "keyring.gpg"},
+	} {
+		runScript(t, s.archiveDirectory, step.script)
+		_, err := s.requestPublish(PublishRequest{ArchiveDirectory: s.archiveDirectory, Keyring: filepath.Join(toolDirectory, step.keyring)})
+		requireErrorText(t, err, "Release: no valid signature")
+	}
+}
+
+func TestPatchChainIsBoundedAndAcyclic(t *testing.T) {
+	for _, testCase := range []struct {
+		patchCount, expectedCount int
+		fullCopy                  index.Patch
+	}{
+		{5, 5, index.Patch{Blob: index.Blob{Size: 50}}},
+		{5, 4, index.Patch{Blob: index.Blob{Size: 49}}},
+		{5, 0, index.Patch{Blob: index.Blob{Size: 9}}},
+		{5, 2, index.Patch{Blob: index.Blob{Size: 50}, Target: index.Hash{3}}},
+		{40, maxPatchChainLength, index.Patch{Blob: index.Blob{Size: 1000}}},
+	} {
+		var chain []index.Patch
+		for patchIndex := range testCase.patchCount {
+			chain = append(chain, index.Patch{Base: index.Hash{byte(patchIndex + 1)}, Blob: index.Blob{Size: 10}})
+		}
+		if actual := trimPatchChain(chain, testCase.fullCopy); !slices.Equal(actual, chain[len(chain)-testCase.expectedCount:]) {
+			t.Errorf("%+v: actual length %d", testCase, len(actual))
+		}
+	}
+}
