@@ -42,6 +42,9 @@ func (r *reader) readSuites(ctx context.Context, distsIndexes []int) ([]suite, e
 		if _, isSigned := r.tree.Find(signedPath); !isSigned && len(next.Files) == 0 {
 			continue // The Release file of a component lists nothing.
 		}
+		if file.Path == signedPath && len(next.Files) == 0 {
+			return nil, fmt.Errorf("%s: %w: it lists no file with a SHA256 hash", file.Path, ErrInconsistent)
+		}
 		r.releases[file.Path] = next.Release
 		if signed := r.releases[signedPath]; signed == nil || signed == next.Release {
 			suites = append(suites, next)

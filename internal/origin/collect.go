@@ -71,6 +71,9 @@ func (o *origin) runCollectionLoop(ctx context.Context) {
 // the imports of failed publishes. The caller holds generationLock.
 func (o *origin) collectGarbage(ctx context.Context) error {
 	saveErr := o.hashCache.Save(o.joinPath(hashCacheFileName))
+	if !o.statistics.isSynchronized.Load() {
+		return saveErr
+	}
 	if err := o.catalog.PruneRetired(ctx, o.RetainedGenerations, nil); err != nil {
 		return err
 	}

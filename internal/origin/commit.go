@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"pkgswarm/internal/catalog"
-	"pkgswarm/internal/control"
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/quorum"
 )
@@ -16,24 +15,25 @@ import (
 // commitChanges makes the archive the current generation. An unchanged archive needs
 // no new generation if isReplicated, which states that a tracker majority holds the current one.
 func (p *publication) commitChanges(ctx context.Context, isReplicated bool) error {
+	p.startStage("comparing")
 	var changes *changeSet
 	err := p.catalog.View(func(view catalog.Reader) (err error) {
 		changes, err = computeChanges(view, p.source, p.patches)
 		return err
 	})
 	if err := errors.Join(p.checkDateOrder(), err); err != nil {
-		return fmt.Errorf("archive %s is refused: %w", p.request.ArchiveDirectory, err)
+		return p.wrapRefusal(err)
 	}
 	p.result.ChangeSummary, p.result.Unchanged = changes.summary, changes.isEmpty() && isReplicated
 	if p.request.DryRun {
 		return nil
 	}
 	// The slow sync precedes the reservation, which another origin can invalidate.
-	p.reportProgress(control.Progress{Stage: "syncing new files"})
+	p.startStage("syncing new files")
 	if err := p.commitImports(); err != nil || p.result.Unchanged {
 		return err
 	}
-	p.reportProgress(control.Progress{Stage: "committing on the trackers"})
+	p.startStage("building the index")
 	reservation, err := p.proposer.Reserve(ctx, p.catalog.Generation(), changes.summary.AddedPieceCount)
 	if err != nil {
 		return err
@@ -43,22 +43,36 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 		return err
 	}
 	defer incoming.Abort()
-	return p.releaseGeneration(ctx, incoming)
+	p.startStage("committing on the trackers")
+	if err := p.releaseGeneration(ctx, incoming); err != nil {
+		// The trackers may have committed the generation, so its files are not yet garbage.
+		p.statistics.isSynchronized.Store(false)
+		requestRun(p.synchronizationRequests)
+		return err
+	}
+	return nil
 }
 
-// commitImports makes the imported content durable. Content that was lost gets its piece numbers back.
+// commitImports makes the imported content durable, with the keys that are already known.
 func (p *publication) commitImports() error {
-	var restored []index.Blob
+	var keyedBlobs []index.Blob
+	for _, patches := range p.patches {
+		for _, patch := range patches {
+			if _, isImported := p.importer.importedHashes.Load(patch.SHA256); isImported {
+				keyedBlobs = append(keyedBlobs, patch.Blob)
+			}
+		}
+	}
 	for contentHash := range p.importer.importedHashes.Range {
 		record, found, err := p.catalog.LookupHash(contentHash.(index.Hash))
 		if err != nil {
 			return err
 		}
 		if found {
-			restored = append(restored, record.Blob)
+			keyedBlobs = append(keyedBlobs, record.Blob)
 		}
 	}
-	return p.importer.batch.Commit(restored...)
+	return p.importer.batch.Commit(keyedBlobs...)
 }
 
 // buildGeneration stages the reserved generation, and stores its keys and index objects durably.
@@ -67,11 +81,6 @@ func (p *publication) buildGeneration(ctx context.Context, reservation quorum.Re
 	var keyedBlobs []index.Blob
 	for _, entry := range changes.entries {
 		keyedBlobs = append(keyedBlobs, entry.Blob)
-		for _, patch := range entry.Patches {
-			if _, isImported := p.importer.importedHashes.Load(patch.SHA256); isImported {
-				keyedBlobs = append(keyedBlobs, patch.Blob)
-			}
-		}
 	}
 	incoming, err := p.catalog.Build(ctx, catalog.BuildRequest{
 		Generation: reservation.Generation, NextPieceNumber: reservation.NextPieceNumber, Time: time.Now(),

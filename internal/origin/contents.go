@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"sync"
 
+	"pkgswarm/internal/durable"
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/store"
 )
@@ -54,14 +54,11 @@ func (o *origin) restoreBlob(blob index.Blob, fill func(*store.File) error) erro
 
 // bufferOnDisk passes the output of produce to consume through an unlinked file.
 func (o *origin) bufferOnDisk(produce func(io.Writer) error, consume func(*io.SectionReader) error) error {
-	buffer, err := os.CreateTemp(o.StateDirectory, "buffer-")
+	buffer, err := durable.CreateUnlinked(o.StateDirectory)
 	if err != nil {
 		return err
 	}
 	defer buffer.Close()
-	if err := os.Remove(buffer.Name()); err != nil {
-		return err
-	}
 	if err := produce(buffer); err != nil {
 		return err
 	}

@@ -75,7 +75,9 @@ func allocateAddress(t testing.TB) string {
 func startDaemon(t testing.TB, run func(context.Context, *slog.Logger) error) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error, 1)
-	go func() { result <- run(ctx, slog.New(slog.NewTextHandler(t.Output(), nil))) }()
+	go func() {
+		result <- run(ctx, slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})))
+	}()
 	stop = sync.OnceFunc(func() {
 		cancel()
 		if err := <-result; err != nil {

@@ -6,13 +6,13 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"path"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/netutil"
-	"golang.org/x/sync/semaphore"
 
 	"pkgswarm/internal/debian"
 	"pkgswarm/internal/index"
@@ -22,14 +22,15 @@ import (
 
 // Admission limits of the HTTP server. A transfer beyond them gets an empty 503 at once.
 const (
-	maxConnectionCount = 8192
+	maxConnectionCount    = 8192
+	maxTransfersPerSource = 64
 	// writeStallTimeout ends a transfer whose client has stopped reading.
 	writeStallTimeout = time.Minute
 )
 
 func (o *origin) serveHTTP(ctx context.Context, listener net.Listener) error {
 	sessions := transport.UpgradeHandler(o.identity, o.seed.AddSession)
-	transfers := semaphore.NewWeighted(int64(o.MaxTransfers))
+	transfers := transport.NewSourceLimiter(o.MaxTransfers, maxTransfersPerSource)
 	handler := func(writer http.ResponseWriter, request *http.Request) {
 		requestPath := strings.TrimPrefix(path.Clean("/"+request.URL.Path), "/")
 		switch {
@@ -42,13 +43,15 @@ func (o *origin) serveHTTP(ctx context.Context, listener net.Listener) error {
 			writer.Header().Set("Cache-Control", "no-cache")
 			o.sendContent(writer, request, time.Time{}, bytes.NewReader(o.states.State().Encode()))
 		default:
-			if !transfers.TryAcquire(1) {
+			source, _ := netip.ParseAddrPort(request.RemoteAddr)
+			release, err := transfers.AcquireSlot(source.Addr().Unmap())
+			if err != nil {
 				o.statistics.refusedRequestCount.Add(1)
 				writer.Header().Set("Retry-After", "1")
 				writer.WriteHeader(http.StatusServiceUnavailable)
 				return
 			}
-			defer transfers.Release(1)
+			defer release()
 			o.serveFile(writer, request, requestPath)
 		}
 	}

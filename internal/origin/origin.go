@@ -73,10 +73,11 @@ type origin struct {
 	// collectionRoots holds the index objects to keep during a collection. Otherwise it is nil, which protects every blob.
 	collectionRoots atomic.Pointer[map[index.Hash]bool]
 
-	// collectionRequests and restoreRequests wake the background loops.
-	collectionRequests chan struct{}
-	restoreRequests    chan struct{}
-	statistics         statistics
+	// These channels wake the background loops.
+	synchronizationRequests chan struct{}
+	collectionRequests      chan struct{}
+	restoreRequests         chan struct{}
+	statistics              statistics
 }
 
 // Run runs an origin until ctx is canceled.
@@ -86,7 +87,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	config.MaxTransfers = cmp.Or(config.MaxTransfers, DefaultMaxTransfers)
 	o := &origin{
 		Config: config, generationLock: semaphore.NewWeighted(1),
-		collectionRequests: make(chan struct{}, 1), restoreRequests: make(chan struct{}, 1),
+		synchronizationRequests: make(chan struct{}, 1), collectionRequests: make(chan struct{}, 1), restoreRequests: make(chan struct{}, 1),
 	}
 	if o.stateDirectory, err = openStateDirectory(config.StateDirectory); err != nil {
 		return err

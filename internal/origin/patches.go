@@ -21,8 +21,11 @@ const maxPatchChainLength = 28
 // compressed full copy. The changes are no larger in total than that copy.
 func (i *importer) buildPatches(indexPath string, target index.Blob) ([]index.Patch, error) {
 	previous, _, err := i.origin.catalog.Lookup(indexPath)
-	if err != nil || previous.SHA256 == target.SHA256 {
-		return previous.Patches, err
+	if err != nil {
+		return nil, err
+	}
+	if previous.SHA256 == target.SHA256 {
+		return previous.Patches, i.restoreFullCopy(previous.Patches, target)
 	}
 	if i.isDryRun || target.Size == 0 || i.withdrawn[target.SHA256] {
 		return nil, nil
@@ -47,6 +50,16 @@ func (i *importer) buildPatches(indexPath string, target index.Blob) ([]index.Pa
 		return nil, fmt.Errorf("compress %s: %w", indexPath, err)
 	}
 	return append(trimPatchChain(chain, fullCopy), fullCopy), nil
+}
+
+// restoreFullCopy encodes a lost full copy again, because mirrors may have target in no other form.
+func (i *importer) restoreFullCopy(patches []index.Patch, target index.Blob) error {
+	copyIndex := slices.IndexFunc(patches, isFullCopy)
+	if i.isDryRun || copyIndex < 0 || i.withdrawn[target.SHA256] || i.origin.store.IsComplete(patches[copyIndex].SHA256) {
+		return nil
+	}
+	_, err := i.encodePatch(index.Hash{}, newEmptyBase(), target)
+	return err
 }
 
 func newEmptyBase() *io.SectionReader { return io.NewSectionReader(strings.NewReader(""), 0, 0) }

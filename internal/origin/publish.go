@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"time"
@@ -19,11 +18,8 @@ import (
 // PublishMethod is the control method that takes a [PublishRequest] and returns a [PublishResult].
 const PublishMethod = "publish"
 
-// A publish that loses against another origin starts again after a random delay whose limit doubles.
-const (
-	maxCommitAttempts    = 10
-	initialConflictDelay = 20 * time.Millisecond
-)
+// maxCommitAttempts limits how often a publish starts again after a conflict with another origin.
+const maxCommitAttempts = 30
 
 // PublishRequest asks for a directory to become the next generation. Its paths are absolute.
 type PublishRequest struct {
@@ -61,7 +57,7 @@ func (o *origin) publishArchive(ctx context.Context, request PublishRequest, rep
 	startTime := time.Now()
 	err := o.checkArchiveDirectory(request.ArchiveDirectory)
 	if err == nil {
-		reportProgress(control.Progress{Stage: "synchronizing with the trackers"})
+		p.startStage("synchronizing with the trackers")
 		err = o.withGenerationLock(ctx, func() error { return p.runStages(ctx) })
 	}
 	if request.DryRun {
@@ -103,7 +99,8 @@ func (p *publication) runStages(ctx context.Context) error {
 	p.importer = p.newImporter(p.request.DryRun)
 	defer p.importer.batch.Release()
 	if err := p.readArchive(ctx); err != nil {
-		return fmt.Errorf("archive %s is refused: %w", p.request.ArchiveDirectory, err)
+		// Keeping the imports spares the retry from reading them again.
+		return errors.Join(p.wrapRefusal(err), p.commitImports())
 	}
 	for attempt := 1; ; attempt++ {
 		if err == nil {
@@ -111,11 +108,6 @@ func (p *publication) runStages(ctx context.Context) error {
 		}
 		if !errors.Is(err, quorum.ErrConflict) || attempt == maxCommitAttempts {
 			break
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(rand.N(initialConflictDelay << attempt)):
 		}
 		recovery, err = p.synchronizeCatalog(ctx)
 	}
@@ -131,16 +123,26 @@ func (p *publication) runStages(ctx context.Context) error {
 	if err := p.log.recordPublish(p.request.ArchiveDirectory, Generation{Generation: head.Generation, Time: head.Time, ChangeSummary: p.result.ChangeSummary}); err != nil {
 		p.Logger.Warn("publish log not saved", "error", err)
 	}
-	p.reportProgress(control.Progress{Stage: "writing " + index.MetadataDirectory})
+	p.startStage("writing " + index.MetadataDirectory)
 	if err := p.exportMetadata(ctx, p.request.ArchiveDirectory); err != nil {
 		return fmt.Errorf("generation %d is published, but mirrors cannot serve it until a repeated publish succeeds: %w", head.Generation, err)
 	}
 	return nil
 }
 
+func (p *publication) wrapRefusal(cause error) error {
+	return fmt.Errorf("archive %s is not published: %w", p.request.ArchiveDirectory, cause)
+}
+
+// startStage reports a stage that has no measure of progress.
+func (p *publication) startStage(stage string) {
+	p.Logger.Debug("publish stage started", "stage", stage)
+	p.reportProgress(control.Progress{Stage: stage})
+}
+
 // readArchive imports the archive's new content and builds the patches of its indexes.
 func (p *publication) readArchive(ctx context.Context) (err error) {
-	p.reportProgress(control.Progress{Stage: "scanning"})
+	p.startStage("scanning")
 	var patchesMutex sync.Mutex
 	p.patches = map[string][]index.Patch{}
 	p.source, err = archive.Read(ctx, p.request.ArchiveDirectory, archive.Options{

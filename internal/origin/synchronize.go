@@ -23,12 +23,14 @@ const (
 
 // loadState completes the signed state after a loss of the disk or a key rotation.
 func (o *origin) loadState(ctx context.Context) error {
-	for o.checkSigningKey() != nil {
+	for isFirstAttempt := true; o.checkSigningKey() != nil; isFirstAttempt = false {
 		// The key may be newer than a restored state file.
 		if o.fetchPublicState(ctx, o.Logger); o.states.State() != nil {
 			break
 		}
-		o.Logger.Warn("waiting for a tracker or mirror that has the key certificate")
+		if isFirstAttempt {
+			o.Logger.Warn("waiting for a tracker or mirror that has the key certificate")
+		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -92,7 +94,7 @@ func (o *origin) runSynchronizationLoop(ctx context.Context) {
 			pushedVersion = state.Version()
 		}
 		var err error
-		if !hasRecovered || isFailing || o.needsSynchronization() {
+		if !hasRecovered || o.needsSynchronization() {
 			err = o.withGenerationLock(ctx, func() error {
 				_, err := o.synchronizeCatalog(ctx)
 				return err
@@ -113,13 +115,14 @@ func (o *origin) runSynchronizationLoop(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-changed:
+		case <-o.synchronizationRequests:
 		case <-time.After(delay):
 		}
 	}
 }
 
 func (o *origin) needsSynchronization() bool {
-	return o.states.StateVersion().Generation != o.catalog.Generation() ||
+	return !o.statistics.isSynchronized.Load() || o.states.StateVersion().Generation != o.catalog.Generation() ||
 		time.Since(*o.statistics.synchronizationTime.Load()) >= synchronizationInterval
 }
 
@@ -147,9 +150,19 @@ func (o *origin) synchronizeCatalog(ctx context.Context) (recovery quorum.Recove
 		return recovery, err
 	}
 	head := recovery.State.Head
-	if head == nil || !o.catalog.NeedsCatchUp(head.Head, nil) {
-		return recovery, nil
+	if head != nil && o.catalog.NeedsCatchUp(head.Head, nil) {
+		err = o.recoverIndex(ctx, recovery)
 	}
+	if err == nil && recovery.IsReplicated {
+		// Catching up by a delta does not fetch the snapshot, which new peers and mirrors need.
+		err = o.restoreFromTrackers(ctx, nil)
+	}
+	return recovery, err
+}
+
+// recoverIndex commits the recovered head to the catalog.
+func (o *origin) recoverIndex(ctx context.Context, recovery quorum.Recovery) error {
+	head := recovery.State.Head
 	incoming, err := o.catalog.CatchUp(ctx, head.Head, nil, func(ctx context.Context, object index.Location) (io.ReadCloser, error) {
 		if err := o.restoreBlob(object.Blob, func(file *store.File) error { return o.fetchIndexObject(ctx, recovery, object, file) }); err != nil {
 			return nil, err
@@ -160,12 +173,12 @@ func (o *origin) synchronizeCatalog(ctx context.Context) (recovery quorum.Recove
 		err = incoming.Commit()
 	}
 	if err != nil {
-		return recovery, fmt.Errorf("recover the index of generation %d: %w", head.Generation, err)
+		return fmt.Errorf("recover the index of generation %d: %w", head.Generation, err)
 	}
 	o.Logger.Info("recovered the index from the trackers", "generation", head.Generation)
 	requestRun(o.restoreRequests)
 	requestRun(o.collectionRequests)
-	return recovery, nil
+	return nil
 }
 
 // fetchIndexObject fetches an object of the recovered head from the trackers, or from the mirrors if the trackers lost it.
