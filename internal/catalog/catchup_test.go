@@ -25,6 +25,7 @@ func createLaggingPeer(t *testing.T, lag int) (*publisher, *Catalog, index.Head)
 }
 
 func TestCatchUpCostsAtMostAsMuchAsJoining(t *testing.T) {
+	t.Parallel()
 	// With lag 28 only section "" has deltas that are smaller than its snapshot.
 	for lag, expectedFetchCount := range map[int]int{0: 0, 1: 2, 7: 2 * (7 + 1), 28: 28 + 1 + 1, index.MaxHistoryLength + 2: 2} {
 		origin, peer, _ := createLaggingPeer(t, lag)
@@ -37,6 +38,7 @@ func TestCatchUpCostsAtMostAsMuchAsJoining(t *testing.T) {
 }
 
 func TestCatchUpFetchesAllDeltasConcurrently(t *testing.T) {
+	t.Parallel()
 	const lag = 5
 	origin, peer, head := createLaggingPeer(t, lag)
 	var barrier sync.WaitGroup
@@ -53,6 +55,7 @@ func TestCatchUpFetchesAllDeltasConcurrently(t *testing.T) {
 }
 
 func TestCatchUpSurvivesLossOfAnyDeltaOrHistory(t *testing.T) {
+	t.Parallel()
 	const lag = 3
 	for objectIndex := range 2 * (lag + 2) {
 		origin, peer, head := createLaggingPeer(t, lag)
@@ -65,6 +68,7 @@ func TestCatchUpSurvivesLossOfAnyDeltaOrHistory(t *testing.T) {
 }
 
 func TestFailedCatchUpKeepsCurrentGeneration(t *testing.T) {
+	t.Parallel()
 	origin, peer, head := createLaggingPeer(t, 1)
 	expected := listEntries(t, peer.Reader)
 	deltaHash := head.Sections[1].Delta.SHA256
@@ -83,6 +87,7 @@ func TestFailedCatchUpKeepsCurrentGeneration(t *testing.T) {
 }
 
 func TestCatchUpRefusesOlderAndConflictingHeads(t *testing.T) {
+	t.Parallel()
 	origin, peer, conflictingHead := createLaggingPeer(t, 1)
 	olderHead, _ := peer.Head()
 	origin.updatePeer(peer, nil)
@@ -98,6 +103,7 @@ func TestCatchUpRefusesOlderAndConflictingHeads(t *testing.T) {
 }
 
 func TestCatchUpReplacesForkedGenerationWithSnapshot(t *testing.T) {
+	t.Parallel()
 	origin, _, _ := createLaggingPeer(t, 3)
 	fork, peer := newPublisher(t, createCatalog(t)), createCatalog(t)
 	fork.publishChanges([]index.Entry{fork.createEntry("forked", "")})
@@ -107,6 +113,7 @@ func TestCatchUpReplacesForkedGenerationWithSnapshot(t *testing.T) {
 }
 
 func TestAddingSectionFetchesOnlyItsSnapshot(t *testing.T) {
+	t.Parallel()
 	origin, _, head := createLaggingPeer(t, 2)
 	peer := createCatalog(t)
 	selectNone := func(string) bool { return false }
@@ -134,6 +141,7 @@ func (c *countdownContext) Err() error {
 }
 
 func TestRestartAfterAnyStagingTransactionKeepsCurrentGeneration(t *testing.T) {
+	t.Parallel()
 	origin, peer, _ := createLaggingPeer(t, 0)
 	expected := listEntries(t, peer.Reader)
 	entries := origin.createEntries("amd64", 2*rowBatchSize+1)

@@ -107,6 +107,7 @@ func (m *model) checkCatalogs(t *rapid.T) {
 }
 
 func TestCatalogMatchesModelUnderAbortsRestartsAndPruning(t *testing.T) {
+	t.Parallel()
 	createPath := func() string { return filepath.Join(t.TempDir(), "catalog.db") }
 	rapid.Check(t, func(t *rapid.T) {
 		m := &model{

@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -21,6 +22,11 @@ const (
 	blockHeaderSize = 4
 )
 
+// getCompressor returns the shared compressor, whose tables are too large to allocate for each delta.
+var getCompressor = sync.OnceValues(func() (*zstd.Encoder, error) {
+	return zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(maxBlockSize), zstd.WithEncoderCRC(false))
+})
+
 // Change is one element of a delta or snapshot: an entry that is added or
 // replaced, or the removal of a path. A snapshot has no removals.
 type Change struct {
@@ -32,8 +38,7 @@ type Change struct {
 // WriteChanges streams the changes of one section, in strictly ascending path
 // order, to output. Equal input gives equal output.
 func WriteChanges(output io.Writer, changes iter.Seq2[Change, error]) error {
-	compressor, err := zstd.NewWriter(nil,
-		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(maxBlockSize), zstd.WithEncoderCRC(false))
+	compressor, err := getCompressor()
 	if err != nil {
 		return fmt.Errorf("create compressor: %w", err)
 	}
