@@ -31,7 +31,7 @@ func WriteStream(path string, mode fs.FileMode, writeContent func(io.Writer) err
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	defer pendingFile.Cleanup()
+	defer func() { _ = pendingFile.Cleanup() }()
 	if err := writeContent(pendingFile); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}

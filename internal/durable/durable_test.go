@@ -15,7 +15,7 @@ func TestFailedWriteKeepsPreviousContent(t *testing.T) {
 		t.Fatal(err)
 	}
 	err := WriteStream(path, 0o644, func(writer io.Writer) error {
-		io.WriteString(writer, "second")
+		_, _ = io.WriteString(writer, "second")
 		return io.ErrUnexpectedEOF
 	})
 	if !errors.Is(err, io.ErrUnexpectedEOF) {

@@ -208,7 +208,7 @@ func (f *fetch) startProbes(ctx context.Context, targets []*server) (results cha
 	for _, target := range targets {
 		probes.Go(func() {
 			err := f.tryPaths(func(path string) error { return f.probePath(ctx, target, path) })
-			if err != nil && (ctx.Err() == nil || context.Cause(ctx) == errStalled) {
+			if err != nil && (ctx.Err() == nil || errors.Is(context.Cause(ctx), errStalled)) {
 				f.pool.recordFailure(target, f.location.Generation, err)
 			}
 			results <- probeResult{target, err}

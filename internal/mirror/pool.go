@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -117,26 +118,37 @@ func (p *Pool) SetServers(mirrorURLs []string, originURL string) {
 // bytes that failed verification. States and piece hash lists are not counted.
 func (p *Pool) BytesReceived(source Source) int64 { return p.receivedBytes[source].Load() }
 
-// FetchStates is [Pool.FetchPath] for the signed state of every mirror and of the origin.
+// FetchStates requests the signed state from every mirror and the origin at once, and
+// passes each unverified answer to onState as it arrives, one call at a time. It
+// returns when every server has answered or failed, or ctx is done.
 func (p *Pool) FetchStates(ctx context.Context, onState func(encoded []byte)) {
-	p.fetchFromEach(ctx, append(p.listServers(Mirrors), p.listServers(Origin)...), index.StatePath, index.MaxStateSize, onState)
+	p.fetchFromEach(append(p.listServers(Mirrors), p.listServers(Origin)...), onState, func(target *server) ([]byte, error) {
+		return p.fetchContent(ctx, target, index.StatePath, index.MaxStateSize)
+	})
 }
 
-// FetchPath requests path from every server of source at once, and passes each
-// unverified body of at most sizeLimit bytes to onContent as it arrives, one call
-// at a time. It returns when every server has answered or failed, or ctx is done.
+// FetchPath is like [Pool.FetchStates] for a file of at most sizeLimit bytes on every server of source.
 func (p *Pool) FetchPath(ctx context.Context, source Source, path string, sizeLimit int64, onContent func(content []byte)) {
-	p.fetchFromEach(ctx, p.listServers(source), path, sizeLimit, onContent)
+	p.fetchFromEach(p.listServers(source), onContent, func(target *server) ([]byte, error) {
+		return p.fetchContent(ctx, target, path, sizeLimit)
+	})
 }
 
-func (p *Pool) fetchFromEach(ctx context.Context, servers []*server, path string, sizeLimit int64, onContent func([]byte)) {
+// FetchPrefix is like [Pool.FetchStates] for the first length bytes of path on every server of source.
+func (p *Pool) FetchPrefix(ctx context.Context, source Source, path string, length int64, onContent func(prefix []byte)) {
+	p.fetchFromEach(p.listServers(source), onContent, func(target *server) ([]byte, error) {
+		return p.fetchBody(ctx, target, path, http.Header{"Range": {fmt.Sprintf("bytes=0-%d", length-1)}}, length)
+	})
+}
+
+func (p *Pool) fetchFromEach(servers []*server, onContent func([]byte), fetchFrom func(*server) ([]byte, error)) {
 	var requests sync.WaitGroup
 	var callbackMutex sync.Mutex
 	for _, target := range servers {
 		requests.Go(func() {
-			content, err := p.fetchContent(ctx, target, path, sizeLimit)
+			content, err := fetchFrom(target)
 			if err != nil {
-				p.options.Logger.Debug("request failed", "server", target, "path", path, "error", err)
+				p.options.Logger.Debug("request failed", "server", target, "error", err)
 				return
 			}
 			callbackMutex.Lock()
@@ -149,10 +161,20 @@ func (p *Pool) fetchFromEach(ctx context.Context, servers []*server, path string
 
 // fetchContent returns a whole body of at most sizeLimit bytes.
 func (p *Pool) fetchContent(ctx context.Context, target *server, path string, sizeLimit int64) ([]byte, error) {
-	response, err := p.client.sendRequest(ctx, http.MethodGet, target.formatURL(path), http.Header{"Cache-Control": {"max-age=0"}})
+	content, err := p.fetchBody(ctx, target, path, http.Header{}, sizeLimit+1)
+	if int64(len(content)) > sizeLimit {
+		return nil, fmt.Errorf("%s exceeds the size limit of %d bytes", path, sizeLimit)
+	}
+	return content, err
+}
+
+// fetchBody returns the first length bytes of a response that caches must revalidate.
+func (p *Pool) fetchBody(ctx context.Context, target *server, path string, header http.Header, length int64) ([]byte, error) {
+	header.Set("Cache-Control", "max-age=0")
+	response, err := p.client.sendRequest(ctx, http.MethodGet, target.formatURL(path), header)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	defer response.Close()
-	return io.ReadAll(http.MaxBytesReader(nil, response, sizeLimit))
+	return io.ReadAll(io.LimitReader(response, length))
 }

@@ -201,6 +201,17 @@ func TestFetchStatesDeliversEveryStateWithinTheSizeLimit(t *testing.T) {
 	}
 }
 
+func TestFetchPrefixTruncatesWithAndWithoutRangeSupport(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.files.Store("InRelease", []byte("Date: today"))
+	f.startMirrors("", f, mirrortest.IgnoreRange(f))
+	var prefixes string
+	f.pool.FetchPrefix(t.Context(), Mirrors, "InRelease", 4, func(prefix []byte) { prefixes += string(prefix) })
+	if prefixes != "DateDate" {
+		t.Errorf("expected prefixes %q, actual %q", "DateDate", prefixes)
+	}
+}
+
 func FuzzParseHeaders(f *testing.F) {
 	for _, value := range []string{"bytes 0-9/10", "bytes 5-4/10", "bytes -1-4/*", "99999999999", "Fri, 31 Dec 1999 23:59:59 GMT"} {
 		f.Add(value)

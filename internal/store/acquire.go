@@ -16,6 +16,7 @@ type acquireMode int
 
 const (
 	modeReserve      acquireMode = iota // reserve space for it
+	modeMetadata                        // reserve space for it, including the headroom
 	modeCompleteOnly                    // fail with ErrMissing, unless it is acquired
 	modeStaged                          // count its space without a check, because it is already written
 	modeAdopt                           // accept its file in the blob directory, which the caller verified
@@ -28,6 +29,11 @@ const (
 //
 // Acquire takes microseconds, unless it evicts or verifies data left by an earlier File.
 func (s *Store) Acquire(blob index.Blob) (*File, error) { return s.acquire(blob, modeReserve) }
+
+// AcquireMetadata is [Store.Acquire] for an index object. It may also use the last
+// eighth of MaxSize and half of MinFreeSpace, so that a store full of protected
+// blobs can still load the generation that retires them.
+func (s *Store) AcquireMetadata(blob index.Blob) (*File, error) { return s.acquire(blob, modeMetadata) }
 
 // AcquireKey returns a File for the complete or currently acquired blob that has key.
 func (s *Store) AcquireKey(key index.BlobKey) (*File, bool) {
@@ -131,11 +137,11 @@ func (s *Store) referenceEntry(blob index.Blob, mode acquireMode) (*entry, error
 			s.mutex.Unlock()
 		}
 		s.unlockHash(blob.SHA256)
-		if err != errNeedsEviction {
+		if !errors.Is(err, errNeedsEviction) {
 			return loaded, err
 		}
 		// Eviction locks other hashes, so it runs without the lock of this one.
-		if err := s.evictFor(blob); err != nil {
+		if err := s.evictFor(blob, s.computeLimits(mode)); err != nil {
 			return nil, err
 		}
 	}
@@ -180,7 +186,7 @@ func (s *Store) loadEntry(loaded *entry, mode acquireMode) error {
 			return err
 		}
 	}
-	hasPartialFile, err := s.reserveSpace(blob, mode == modeReserve)
+	hasPartialFile, err := s.reserveSpace(blob, mode)
 	if err != nil {
 		return err
 	}

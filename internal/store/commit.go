@@ -73,7 +73,7 @@ func (s *Store) commitEntries(entries []*entry) error {
 	for _, request := range requests {
 		<-request.done
 		err := request.entry.wrapError(request.err)
-		if request.err == errReplaced {
+		if errors.Is(request.err, errReplaced) {
 			err = s.commitEntries([]*entry{request.entry})
 		}
 		firstErr = cmp.Or(firstErr, err)
@@ -176,11 +176,11 @@ func (s *Store) syncPartialFiles(requests []*commitRequest) {
 			return nil
 		})
 	}
-	workers.Wait()
+	_ = workers.Wait() // Errors are in the requests.
 }
 
 func (r *commitRequest) discardOnError(err error) {
-	if r.err = err; err != nil && err != errReplaced {
+	if r.err = err; err != nil && !errors.Is(err, errReplaced) {
 		r.err = errors.Join(err, r.entry.checkWithdrawn(), r.entry.discardData(r.epoch))
 	}
 }

@@ -157,7 +157,7 @@ func (d *database) update(write func(*bbolt.Tx) error) error {
 		if err != nil {
 			return err
 		}
-		defer tx.Rollback()
+		defer func() { _ = tx.Rollback() }()
 		if err := write(tx); err != nil {
 			return err
 		}
@@ -218,6 +218,6 @@ func recoverDamage(access func() error) (err error) {
 // releaseMappedPages removes a large database from the resident set. Its pages stay in the page cache.
 func releaseMappedPages(tx *bbolt.Tx) {
 	if tx.Size() > maxResidentSize {
-		unix.Syscall(unix.SYS_MADVISE, tx.DB().Info().Data, uintptr(tx.Size()), unix.MADV_DONTNEED)
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, tx.DB().Info().Data, uintptr(tx.Size()), unix.MADV_DONTNEED)
 	}
 }

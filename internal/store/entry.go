@@ -161,7 +161,7 @@ func (e *entry) accessData(access func(path string) error) error {
 	}
 	e.store.options.Logger.Warn("deleting corrupt data", "sha256", e.blob.SHA256, "cause", err)
 	// The cause is not wrapped: index.ErrHashMismatch would blame the sender of a piece.
-	return errors.Join(fmt.Errorf("%w: %v", ErrCorrupt, err), e.discardData(epoch))
+	return errors.Join(fmt.Errorf("%w: %s", ErrCorrupt, err.Error()), e.discardData(epoch))
 }
 
 // discardData deletes all pieces, unless the data file of epoch is already gone.

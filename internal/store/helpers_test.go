@@ -66,8 +66,10 @@ func requireEqual[T comparable](t testing.TB, name string, actual, expected T) {
 	}
 }
 
+// openStore adds the metadata headroom to options.MaxSize, so that Acquire can use exactly MaxSize.
 func openStore(t testing.TB, directory string, options Options) *Store {
 	t.Helper()
+	options.MaxSize += options.MaxSize / (headroomDivisor - 1)
 	options.Logger = slog.New(slog.DiscardHandler)
 	s, err := Open(directory, options)
 	requireNoError(t, err)

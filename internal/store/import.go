@@ -2,7 +2,9 @@ package store
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -16,15 +18,25 @@ type stagedFile struct {
 	disk            *disk
 	path            string
 	size            int64
+	writtenEnd      int64 // less than size after a hole
 	writebackOffset int64
 	blob            index.Blob
 	pieceHashes     []byte
 }
 
-// Write appends data and starts its writeback.
+var zeroBlock [blockSize]byte
+
+// Write appends data and starts its writeback. Trailing zero blocks become a hole.
 func (f *stagedFile) Write(data []byte) (int, error) {
-	if err := f.disk.writeAt(f.path, data, f.size, f.size); err != nil {
-		return 0, err
+	prefix := data
+	for bytes.HasSuffix(prefix, zeroBlock[:]) {
+		prefix = prefix[:len(prefix)-blockSize]
+	}
+	if len(prefix) > 0 {
+		if err := f.disk.writeAt(f.path, prefix, f.size, f.writtenEnd); err != nil {
+			return 0, err
+		}
+		f.writtenEnd = f.size + int64(len(prefix))
 	}
 	f.size += int64(len(data))
 	if length := f.size - f.writebackOffset; length >= writebackInterval {
@@ -38,7 +50,7 @@ func (f *stagedFile) Write(data []byte) (int, error) {
 // it to a temporary file. The file is deleted unless use renames it.
 func (s *Store) stageContent(content io.Reader, size int64, use func(*stagedFile) error) (err error) {
 	staged := &stagedFile{disk: s.disk, path: s.disk.partialDirectory + "/" + rand.Text() + stagedSuffix}
-	defer s.disk.removeFile(staged.path)
+	defer func() { _ = s.disk.removeFile(staged.path) }() // Open removes a file that stays behind.
 	writer := bufio.NewWriterSize(staged, int(min(size, index.MaxPieceSize)))
 	if staged.blob, staged.pieceHashes, err = index.HashBlob(io.TeeReader(content, writer), size); err != nil {
 		return err
@@ -50,6 +62,11 @@ func (s *Store) stageContent(content io.Reader, size int64, use func(*stagedFile
 	}
 	if err := writer.Flush(); err != nil {
 		return err
+	}
+	if staged.writtenEnd < size {
+		if err := s.disk.writeAt(staged.path, zeroBlock[:1], size-1, staged.writtenEnd); err != nil {
+			return err
+		}
 	}
 	return use(staged)
 }
@@ -116,8 +133,8 @@ func (b *Batch) Import(content io.Reader, size int64) (blob index.Blob, err erro
 	if err := checkBlobSize(size); err != nil {
 		return blob, err
 	}
-	for _, err = s.reserveSpace(unhashed, true); err == errNeedsEviction; _, err = s.reserveSpace(unhashed, true) {
-		if err := s.evictFor(unhashed); err != nil {
+	for _, err = s.reserveSpace(unhashed, modeReserve); errors.Is(err, errNeedsEviction); _, err = s.reserveSpace(unhashed, modeReserve) {
+		if err := s.evictFor(unhashed, s.computeLimits(modeReserve)); err != nil {
 			return blob, err
 		}
 	}

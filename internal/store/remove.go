@@ -29,13 +29,13 @@ type removal struct {
 func protectNothing(index.Hash) bool    { return false }
 func protectEverything(index.Hash) bool { return true }
 
-// Remove durably deletes the content that has contentHash, even if it is protected.
-// Missing content is no error. The error wraps [ErrAcquired] if a File, or a
-// rebuild of the database, refers to it.
-func (s *Store) Remove(contentHash index.Hash) error {
-	removed, err := s.removeAndNotify([]index.Hash{contentHash}, protectNothing)
-	if removed.acquiredCount > 0 {
-		return fmt.Errorf("remove blob %s: %w", contentHash, ErrAcquired)
+// Remove durably deletes the contents that have hashes, even if they are protected.
+// Missing content is no error. Content that a File, or a rebuild of the database,
+// refers to is kept, and the error then wraps [ErrAcquired].
+func (s *Store) Remove(hashes ...index.Hash) error {
+	removed, err := s.removeAndNotify(hashes, protectNothing)
+	if err == nil && removed.acquiredCount > 0 {
+		return fmt.Errorf("remove %d of %d blobs: %w", removed.acquiredCount, len(hashes), ErrAcquired)
 	}
 	return err
 }

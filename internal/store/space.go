@@ -23,6 +23,8 @@ const (
 	// repeated for scanBackoffFactor times its duration, so refusals stay quick.
 	slowScanDuration  = 50 * time.Millisecond
 	scanBackoffFactor = 10
+	// headroomDivisor sets the part of MaxSize that only AcquireMetadata uses.
+	headroomDivisor = 8
 )
 
 // errNeedsEviction reports that a reservation exceeds a limit.
@@ -43,6 +45,15 @@ type evictionCandidate struct {
 	accessTime  int64
 }
 
+type spaceLimits struct{ maxSize, minFreeSpace int64 }
+
+func (s *Store) computeLimits(mode acquireMode) spaceLimits {
+	if mode == modeMetadata {
+		return spaceLimits{s.options.MaxSize, s.options.MinFreeSpace / 2}
+	}
+	return spaceLimits{s.options.MaxSize - s.options.MaxSize/headroomDivisor, s.options.MinFreeSpace}
+}
+
 // readFreeSpace returns the bytes that an unprivileged process can still write.
 func (s *Store) readFreeSpace() (int64, error) {
 	var status unix.Statfs_t
@@ -53,39 +64,39 @@ func (s *Store) readFreeSpace() (int64, error) {
 	if err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: s.disk.partialDirectory, Err: err}
 	}
-	return int64(status.Bavail) * int64(status.Bsize), nil
+	return int64(status.Bavail * uint64(status.Bsize)), nil
 }
 
 // computeDeficit returns the bytes to evict before blob fits. The caller holds s.mutex.
-func (s *Store) computeDeficit(blob index.Blob, freeSpace int64) int64 {
+func (s *Store) computeDeficit(blob index.Blob, freeSpace int64, limits spaceLimits) int64 {
 	addedBytes := computeDiskUsage(blob.Size) - s.idlePartials[blob.SHA256].diskUsage
-	deficit := addedBytes + s.unwrittenBytes.Load() - freeSpace + s.options.MinFreeSpace
-	if s.options.MaxSize > 0 {
-		deficit = max(deficit, s.UsedBytes()+addedBytes-s.options.MaxSize)
+	deficit := addedBytes + s.unwrittenBytes.Load() - freeSpace + limits.minFreeSpace
+	if limits.maxSize > 0 {
+		deficit = max(deficit, s.UsedBytes()+addedBytes-limits.maxSize)
 	}
 	return deficit
 }
 
-func (s *Store) readDeficit(blob index.Blob) (int64, error) {
+func (s *Store) readDeficit(blob index.Blob, limits spaceLimits) (int64, error) {
 	freeSpace, err := s.readFreeSpace()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.entries[blob.SHA256] != nil {
 		return 0, err // A concurrent Acquire has reserved the space.
 	}
-	return s.computeDeficit(blob, freeSpace), err
+	return s.computeDeficit(blob, freeSpace, limits), err
 }
 
 // reserveSpace counts blob as reserved and unwritten, in place of its idle partial
-// file if it has one. With checksLimits it may return errNeedsEviction.
-func (s *Store) reserveSpace(blob index.Blob, checksLimits bool) (hasPartialFile bool, err error) {
+// file if it has one. Except in modeStaged it may return errNeedsEviction.
+func (s *Store) reserveSpace(blob index.Blob, mode acquireMode) (hasPartialFile bool, err error) {
 	freeSpace, err := s.readFreeSpace()
 	if err != nil {
 		return false, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if checksLimits && s.computeDeficit(blob, freeSpace) > 0 {
+	if mode != modeStaged && s.computeDeficit(blob, freeSpace, s.computeLimits(mode)) > 0 {
 		return false, errNeedsEviction
 	}
 	_, hasPartialFile = s.takeIdlePartial(blob.SHA256)
@@ -96,21 +107,23 @@ func (s *Store) reserveSpace(blob index.Blob, checksLimits bool) (hasPartialFile
 
 // Trim evicts until the store is within its limits, which other programs may have
 // violated by filling the disk. The error wraps [ErrNoSpace] if that is impossible.
-func (s *Store) Trim() error { return s.evictFor(index.Blob{}) }
+func (s *Store) Trim() error {
+	return s.evictFor(index.Blob{}, spaceLimits{s.options.MaxSize, s.options.MinFreeSpace})
+}
 
 // evictFor removes data until blob fits: unprotected partial files, then
 // unprotected complete blobs, then the other partial files, each oldest first.
-func (s *Store) evictFor(blob index.Blob) error {
+func (s *Store) evictFor(blob index.Blob, limits spaceLimits) error {
 	diskUsage := computeDiskUsage(blob.Size)
-	if s.options.MaxSize > 0 && diskUsage > s.options.MaxSize {
-		return fmt.Errorf("%w: the size limit is %d bytes", ErrNoSpace, s.options.MaxSize)
+	if limits.maxSize > 0 && diskUsage > limits.maxSize {
+		return fmt.Errorf("%w: the size limit is %d bytes", ErrNoSpace, limits.maxSize)
 	}
 	s.eviction.waitingBytes.Add(diskUsage)
 	s.eviction.mutex.Lock()
 	defer s.eviction.mutex.Unlock()
 	s.eviction.waitingBytes.Add(-diskUsage)
 	for {
-		deficit, err := s.readDeficit(blob)
+		deficit, err := s.readDeficit(blob, limits)
 		if err != nil || deficit <= 0 {
 			return err
 		}
@@ -127,7 +140,7 @@ func (s *Store) evictFor(blob index.Blob) error {
 		}
 		if len(hashes) == 0 {
 			return fmt.Errorf("%w: %d more bytes are needed with %d bytes used, a size limit of %d and a free space reserve of %d",
-				ErrNoSpace, deficit, s.UsedBytes(), s.options.MaxSize, s.options.MinFreeSpace)
+				ErrNoSpace, deficit, s.UsedBytes(), limits.maxSize, limits.minFreeSpace)
 		}
 		removed, err := s.removeIdle(hashes, s.options.IsProtected)
 		// The caller of Acquire may hold a lock that OnRemove needs.

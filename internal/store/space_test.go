@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
 	"pkgswarm/internal/index"
@@ -80,6 +81,31 @@ func TestFreeSpaceReserveRefusesNewBlobsAndKeepsProtectedOnes(t *testing.T) {
 	requireEqual(t, "unprotected blob is complete", s.IsComplete(blobs[1].SHA256), false)
 	requireError(t, downloadBlob(s, blobs[2]), ErrNoSpace)
 	requireStored(t, s, blobs[0])
+}
+
+func TestFullStoreStillAcceptsMetadata(t *testing.T) {
+	s, blobs := openStore(t, t.TempDir(), Options{MaxSize: 7 * blockSize}), generateBlobs(2, blockSize)
+	requireNoError(t, downloadBlob(s, generateBlob(3, 7*blockSize)))
+	requireError(t, downloadBlob(s, blobs[0]), ErrNoSpace)
+	for blobIndex, expectedErr := range []error{nil, ErrNoSpace} {
+		_, err := s.AcquireMetadata(blobs[blobIndex].Blob)
+		requireError(t, err, expectedErr)
+	}
+	requireEqual(t, "used bytes", s.UsedBytes(), s.options.MaxSize)
+	requireNoError(t, s.Trim())
+}
+
+func TestImportKeepsSparseContentSparse(t *testing.T) {
+	content := make([]byte, 8<<20+3)
+	content[0], content[5<<20+1] = 1, 1
+	imported, _, err := index.HashBlob(bytes.NewReader(content), int64(len(content)))
+	requireNoError(t, err)
+	s, blob := openStore(t, t.TempDir(), Options{}), testBlob{Blob: replaceKey(imported, 1), Content: content}
+	requireNoError(t, importBlob(s, blob))
+	requireStored(t, s, blob)
+	var status unix.Stat_t
+	requireNoError(t, unix.Stat(s.disk.formatBlobPath(blob.SHA256), &status))
+	requireEqual(t, "file is sparse", status.Blocks*statBlockSize < blob.Size/2, true)
 }
 
 func TestMetadataStaysFlatUnderChurn(t *testing.T) {

@@ -40,6 +40,7 @@ var (
 // Options configures a store. The zero value sets no limit and evicts no complete blob.
 type Options struct {
 	// MaxSize limits the bytes of complete, partial and reserved blobs. Zero means no limit.
+	// Its last eighth is left to [Store.AcquireMetadata].
 	MaxSize int64
 	// MinFreeSpace is the number of bytes that new blobs leave free on the file system.
 	MinFreeSpace int64

@@ -194,6 +194,6 @@ func RespondWithStatus(statusCode int) Fault {
 // ServeLoginPage answers every request with an HTML page and status 200, like a captive portal.
 func ServeLoginPage(http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		io.WriteString(writer, "<!DOCTYPE html><title>Sign in</title><form method=post><input name=password></form>\n")
+		_, _ = io.WriteString(writer, "<!DOCTYPE html><title>Sign in</title><form method=post><input name=password></form>\n")
 	})
 }

@@ -21,7 +21,7 @@ func GenerateBlob(key index.BlobKey, size int) Blob {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], uint64(key))
 	content := make([]byte, size)
-	rand.NewChaCha8(seed).Read(content)
+	_, _ = rand.NewChaCha8(seed).Read(content)
 	blob, pieceHashes, err := index.HashBlob(bytes.NewReader(content), int64(size))
 	if err != nil {
 		panic(err)
