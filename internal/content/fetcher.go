@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
@@ -75,6 +76,25 @@ func (f *Fetcher) StoreEntry(entry index.Entry, source io.Reader) error {
 	if err != nil {
 		return err
 	}
+	return f.storeFile(file, source)
+}
+
+// StoreGenerated is like StoreEntry for an index or index object that writeContent computes.
+func (f *Fetcher) StoreGenerated(blob index.Blob, writeContent func(io.Writer) error) error {
+	file, err := f.Store.Acquire(blob)
+	if err != nil {
+		return err
+	}
+	reader, writer := io.Pipe()
+	var producer sync.WaitGroup
+	defer producer.Wait()
+	defer reader.Close()
+	producer.Go(func() { writer.CloseWithError(writeContent(writer)) })
+	return f.storeFile(file, reader)
+}
+
+// storeFile completes file from source, and releases it.
+func (f *Fetcher) storeFile(file *store.File, source io.Reader) error {
 	defer file.Release()
 	if err := file.WriteAll(source); err != nil {
 		return err
@@ -82,7 +102,7 @@ func (f *Fetcher) StoreEntry(entry index.Entry, source io.Reader) error {
 	if err := file.Commit(); err != nil {
 		return err
 	}
-	f.Downloader.AddComplete(entry.Blob)
+	f.Downloader.AddComplete(file.Blob())
 	return nil
 }
 

@@ -137,15 +137,7 @@ func (f *Fetcher) applyChain(ctx context.Context, entry index.Entry, chain []ind
 		}
 		base = io.NewSectionReader(output, 0, step.TargetSize)
 	}
-	return chain[lastIndex], f.storePatched(entry, base, readers[lastIndex])
-}
-
-// storePatched applies one patch to base. The store verifies the result against entry.
-func (f *Fetcher) storePatched(entry index.Entry, base *io.SectionReader, encodedPatch io.Reader) error {
-	reader, writer := io.Pipe()
-	var applier sync.WaitGroup
-	defer applier.Wait()
-	defer reader.Close()
-	applier.Go(func() { writer.CloseWithError(patch.Apply(writer, base, encodedPatch, entry.Size)) })
-	return f.StoreEntry(entry, reader)
+	return chain[lastIndex], f.StoreGenerated(entry.Blob, func(output io.Writer) error {
+		return patch.Apply(output, base, readers[lastIndex], entry.Size)
+	})
 }

@@ -58,7 +58,11 @@ func (e effects) FetchFromServer(request *scheduler.ServerRequest) {
 }
 
 func (e effects) LookupComplete(key index.BlobKey) (index.Blob, bool) {
-	return e.config.Store.LookupComplete(key)
+	blob, found := e.config.Store.LookupComplete(key)
+	if !found && e.config.OnMissing != nil {
+		e.config.OnMissing(key)
+	}
+	return blob, found
 }
 
 func (e effects) StartRelay(key index.BlobKey) {

@@ -51,6 +51,8 @@ type Config struct {
 	DialOrigin func(context.Context) (*transport.Conn, error)
 	// ResolveKey looks up a blob that a neighbor asks this node to relay.
 	ResolveKey func(index.BlobKey) (index.Location, bool)
+	// OnMissing, if not nil, is told of a blob that a neighbor needs and the store lacks. It must not block.
+	OnMissing func(index.BlobKey)
 	// Gossip may be nil.
 	Gossip Gossip
 }

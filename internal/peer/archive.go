@@ -70,7 +70,7 @@ func (p *peer) openResolved(ctx context.Context, resolved resolvedPath) (gateway
 	if err != nil {
 		return nil, p.translateFetchError(err)
 	}
-	p.recordIndexUse(resolved.Entry)
+	p.recordIndexUse(resolved.canonicalPath)
 	return gatewayFile{stream, p}, nil
 }
 

@@ -60,12 +60,13 @@ type peer struct {
 	fetcher  *content.Fetcher
 
 	// changes is notified when the signed state, the local state, the head query or the switch advances.
-	changes   broadcast
-	policy    policyState
-	headQuery headQueryState
-	failover  failoverState
-	switcher  switchState
-	repair    repairState
+	changes      broadcast
+	policy       policyState
+	headQuery    headQueryState
+	failover     failoverState
+	switcher     switchState
+	regeneration regenerationState
+	repair       repairState
 }
 
 // Run runs a peer until ctx is canceled.
@@ -148,6 +149,7 @@ func (p *peer) createNetworkComponents() error {
 			return transport.DialUpgrade(ctx, identity, p.states.Roster().OriginURL)
 		},
 		ResolveKey: p.locateKey,
+		OnMissing:  p.requestRegeneration,
 		Gossip:     gossip{p},
 	})
 	p.tracker = trackerclient.New(trackerclient.Config{
@@ -177,6 +179,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 	p.gatewayAddress = listener.Addr().String()
 	p.headQuery.contacts = p.local.get().Contacts
 	p.applyPolicy()
+	p.offerDerivedObjects()
 	p.logger.Info("peer started", "swarm", p.swarm.Name, "generation", p.catalog.Generation(), "listen", p.endpoint.Address(), "gateway", p.gatewayAddress)
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -185,7 +188,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 	}
 	var loops sync.WaitGroup
 	defer loops.Wait()
-	for _, runLoop := range []func(context.Context){p.runHeadQueries, p.runSwitches, p.runPrefetch, p.runRepairs, p.runCollection} {
+	for _, runLoop := range []func(context.Context){p.runHeadQueries, p.runSwitches, p.runPrefetch, p.runRepairs, p.runRegeneration, p.runCollection} {
 		loops.Go(func() { runLoop(ctx) })
 	}
 	group.Go(func() error {
@@ -199,6 +202,11 @@ func (p *peer) runComponents(ctx context.Context) error {
 
 func (p *peer) iterateHeldKeys() iter.Seq[index.BlobKey] {
 	return func(yield func(index.BlobKey) bool) {
+		for _, key := range p.regeneration.listOfferedKeys() {
+			if !yield(key) {
+				return
+			}
+		}
 		for blob := range p.store.Blobs() {
 			if blob.Key != 0 && !yield(blob.Key) {
 				return

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"pkgswarm/internal/catalog"
@@ -54,6 +55,8 @@ type resolvedPath struct {
 	catalog.Record
 	// shownGeneration is the generation that was current at the lookup.
 	shownGeneration uint64
+	// canonicalPath is the ordinary name of a by-hash alias, or else Path.
+	canonicalPath string
 }
 
 // lookupPath returns the live entry at path. A retired one is an answer only at
@@ -61,7 +64,7 @@ type resolvedPath struct {
 func (p *peer) lookupPath(path string) (resolved resolvedPath, err error) {
 	err = p.catalog.View(func(generation catalog.Reader) error {
 		record, isFound, err := generation.Lookup(path)
-		resolved = resolvedPath{record, generation.Generation()}
+		resolved = resolvedPath{record, generation.Generation(), path}
 		switch {
 		case err != nil:
 			return err
@@ -70,9 +73,27 @@ func (p *peer) lookupPath(path string) (resolved resolvedPath, err error) {
 		case !isFound || record.Retired && !debian.IsImmutablePath(path):
 			return fmt.Errorf("%s: %w in generation %d", path, gateway.ErrNotFound, generation.Generation())
 		}
-		return nil
+		return resolved.resolveAlias(generation)
 	})
 	return resolved, err
+}
+
+// resolveAlias gives a by-hash alias the name and the patches of the index that it stands for.
+func (r *resolvedPath) resolveAlias(generation catalog.Reader) error {
+	if !debian.IsByHashPath(r.Path) {
+		return nil
+	}
+	directory, _, _ := strings.Cut(r.Path, "/by-hash/")
+	for record, err := range generation.Records(directory + "/") {
+		if err != nil {
+			return err
+		}
+		if record.SHA256 == r.SHA256 && strings.LastIndexByte(record.Path, '/') == len(directory) {
+			r.canonicalPath, r.Patches = record.Path, record.Patches
+			break
+		}
+	}
+	return nil
 }
 
 // resolvePath is like lookupPath, but an unknown path first waits for a pending

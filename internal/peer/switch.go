@@ -80,6 +80,7 @@ func (p *peer) runSwitches(ctx context.Context) {
 			failureCount = 0
 			p.switcher.lastFailure.Store(nil)
 			p.changes.notifyAll()
+			p.offerDerivedObjects()
 			p.tracker.NotifyStateChanged()
 			p.logger.Info("switched generation", "generation", head.Generation, "duration", time.Since(startTime).Round(time.Millisecond))
 		case ctx.Err() == nil && !errors.Is(err, errHoldChanged):
@@ -138,20 +139,23 @@ func (p *peer) switchGeneration(ctx context.Context, head index.Head, state *ind
 	return incoming.Commit()
 }
 
-// fetchRequiredIndexes stores, in one round, the apt indexes that clients or the prefetch use.
+// fetchRequiredIndexes fetches all required indexes in one round.
 func (p *peer) fetchRequiredIndexes(ctx context.Context, generation catalog.Reader) error {
-	entries, err := lookupLiveEntries(generation, p.listUsedIndexes())
+	entries, err := p.listRequiredIndexes(generation)
 	if err != nil {
 		return err
 	}
-	suites, err := p.selectPrefetchSuites(generation)
-	if err != nil {
-		return err
-	}
+	return content.FetchEach(ctx, entries, p.fetchUnlessWithdrawn)
+}
+
+// listRequiredIndexes returns the apt indexes that clients or the prefetch use.
+func (p *peer) listRequiredIndexes(generation catalog.Reader) ([]index.Entry, error) {
+	entries, lookupErr := lookupLiveEntries(generation, p.listUsedIndexes())
+	suites, selectErr := p.selectPrefetchSuites(generation)
 	for _, suite := range suites {
 		entries = append(append(entries, suite.Release), suite.Packages...)
 	}
-	return content.FetchEach(ctx, entries, p.fetchUnlessWithdrawn)
+	return entries, errors.Join(lookupErr, selectErr)
 }
 
 func (p *peer) fetchUnlessWithdrawn(ctx context.Context, entry index.Entry) error {

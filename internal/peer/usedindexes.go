@@ -2,13 +2,10 @@ package peer
 
 import (
 	"maps"
-	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"pkgswarm/internal/debian"
-	"pkgswarm/internal/index"
 )
 
 const (
@@ -19,21 +16,16 @@ const (
 	secondsPerDay       = 24 * 60 * 60
 )
 
-func getDayNumber() int64 { return time.Now().Unix() / secondsPerDay }
-
 // listUsedIndexes returns the mutable paths of the apt indexes that clients use.
 func (p *peer) listUsedIndexes() []string {
 	return slices.Sorted(maps.Keys(p.local.get().UsedIndexes))
 }
 
-// recordIndexUse remembers that a client requested entry, if it is an apt index.
+// recordIndexUse remembers that a client requested indexPath, if it is an apt index.
 // It writes to disk at most once a day for each index.
-func (p *peer) recordIndexUse(entry index.Entry) {
-	if !debian.IsIndexPath(entry.Path) {
-		return
-	}
-	indexPath, today := p.findMutablePath(entry), getDayNumber()
-	if debian.IsImmutablePath(indexPath) || p.local.get().UsedIndexes[indexPath] == today {
+func (p *peer) recordIndexUse(indexPath string) {
+	today := time.Now().Unix() / secondsPerDay
+	if !debian.IsIndexPath(indexPath) || debian.IsImmutablePath(indexPath) || p.local.get().UsedIndexes[indexPath] == today {
 		return
 	}
 	p.local.updateOrLog(func(state *localState) {
@@ -48,16 +40,4 @@ func (p *peer) recordIndexUse(entry index.Entry) {
 		}
 	})
 	p.changes.notifyAll()
-}
-
-// findMutablePath returns the ordinary name of a by-hash entry, or else entry.Path.
-func (p *peer) findMutablePath(entry index.Entry) string {
-	if directory, _, isByHash := strings.Cut(entry.Path, "/by-hash/"); isByHash {
-		for record, err := range p.catalog.Records(directory + "/") {
-			if err == nil && record.SHA256 == entry.SHA256 && path.Dir(record.Path) == directory {
-				return record.Path
-			}
-		}
-	}
-	return entry.Path
 }
