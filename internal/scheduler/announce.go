@@ -33,6 +33,7 @@ func (t *trackerState) hasPending() bool { return len(t.holdings.keys) > 0 }
 type requestState struct {
 	sentAt          time.Duration
 	interval        time.Duration
+	isSlow          bool
 	answered        bool
 	holderCount     int
 	downloaderCount int
@@ -61,7 +62,7 @@ func (s *Scheduler) requestSources(d *download, sourceCount int, slow bool) {
 	if !s.tracker.connected {
 		return
 	}
-	d.request.sentAt = s.now
+	d.request.sentAt, d.request.isSlow = s.now, slow
 	d.request.interval = min(max(2*d.request.interval, minRequestInterval), maxRequestInterval)
 	s.tracker.holdings.remove(d.Key)
 	s.tracker.requests = append(s.tracker.requests, discovery.FileRequest{
@@ -139,6 +140,7 @@ func (s *Scheduler) HandleReply(reply discovery.Reply) {
 		d.request.holderCount, d.request.downloaderCount = file.HolderCount, file.DownloaderCount
 		if file.LeaseBytes > 0 {
 			d.fallback.leaseBytes = max(d.fallback.leaseBytes, file.LeaseBytes)
+			d.fallback.isSupplementary = d.request.isSlow
 			d.request.interval = 0
 		}
 		if file.OriginAccess {

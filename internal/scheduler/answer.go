@@ -100,7 +100,7 @@ func (s *Scheduler) acceptPieces(n *neighbor, d *download, candidates []int, bud
 		accept(PieceHashesIndex)
 	}
 	for _, pieceIndex := range candidates {
-		if !budget.isAvailable() || (n.kind == OriginNeighbor && !s.admitFirstCopy(d, pieceIndex)) {
+		if !budget.isAvailable() || (n.kind == OriginNeighbor && !s.admitOriginPiece(d, pieceIndex)) {
 			break
 		}
 		d.excluded.Set(uint(pieceIndex))

@@ -34,13 +34,9 @@ type downlink struct {
 	busyAt           time.Duration
 	// progressAt advances with the bytes received, by at most the time that they take at minProgressRate.
 	progressAt time.Duration
-	// isSingleRequest is set while the client waits for one file only. apt
-	// reveals the rest of an upgrade after its first file.
-	isSingleRequest bool
 }
 
 func (l *downlink) recordStart(now time.Duration) {
-	l.isSingleRequest = l.remainingBytes == 0
 	if l.remainingBytes == 0 {
 		l.progressAt = now
 		if now-l.activeAt > upgradeGap {
@@ -64,7 +60,7 @@ func advanceProgress(progressAt, now time.Duration, size int) time.Duration {
 func (s *Scheduler) computeUrgency() time.Duration {
 	l := &s.downlink
 	urgency := s.now - l.upgradeStartedAt + computeTransferTime(l.remainingBytes, tNominalRate)
-	if l.isSingleRequest || l.remainingBytes <= shortUpgradeSize {
+	if l.remainingBytes <= shortUpgradeSize {
 		urgency += tShortBonus
 	}
 	return urgency

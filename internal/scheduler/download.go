@@ -188,7 +188,7 @@ func (s *Scheduler) subscribe(n *neighbor, d *download) {
 	}
 	n.pendingSubscriptions = append(n.pendingSubscriptions, d.Key)
 	s.prepareMessage(n)
-	if d.excluded.Any() || d.Size >= largeBlobSize {
+	if d.excluded.Any() || d.Size >= largeBlobSize || n.kind == OriginNeighbor {
 		s.reportProgress(n, d)
 	}
 }
@@ -198,6 +198,10 @@ func (s *Scheduler) reportProgress(n *neighbor, d *download) {
 	progress := &sessionpb.Progress{Key: uint64(d.Key)}
 	if d.Size >= largeBlobSize {
 		progress.Urgency = encodeUrgency(s.now - s.downlink.upgradeStartedAt + min(s.predictRemainingTime(d), computeTransferTime(d.remainingBytes, tFloorRate)))
+	}
+	if n.kind == OriginNeighbor {
+		progress.SubscriberCount, progress.Resend = uint32(d.subscriberTotal), d.fallback.asksForResend
+		d.fallback.reportedSubscriberCount = d.subscriberTotal
 	}
 	if d.excluded.Any() {
 		progress.Excluded = encodePieceSet(&d.excluded, uint(findFirstClear(&d.excluded)))

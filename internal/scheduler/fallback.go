@@ -62,7 +62,15 @@ type originState struct {
 type fallbackState struct {
 	leaseBytes      int64
 	hasOriginAccess bool
-	requestCount    int
+	// asksForResend and reportedSubscriberCount are what the origin was last told.
+	asksForResend           bool
+	reportedSubscriberCount int
+	// isSupplementary is set if the lease is for pieces that other peers have too.
+	isSupplementary   bool
+	isMissingAtOrigin bool
+	requestCount      int
+	// isDelivering is set if a server has sent a piece since the last failure.
+	isDelivering bool
 	// jitter, from 0 to 1, spreads the deadlines of the peers that wait for the same blob.
 	jitter        float64
 	mirrorRetryAt time.Duration
@@ -106,18 +114,47 @@ func (s *Scheduler) isOverdue(d *download) bool {
 		s.now-max(d.progressAt, s.downlink.busyAt) >= starvationTimeout+delay
 }
 
-// maintainFallback opens the origin session and starts the server requests that d is entitled to.
-func (s *Scheduler) maintainFallback(d *download) {
+// maintainOriginSession opens the session that d needs, and tells the origin what has changed.
+func (s *Scheduler) maintainOriginSession(d *download) {
 	f := &d.fallback
-	if f.hasOriginAccess && s.origin.neighbor == nil && !s.origin.connecting && s.now >= s.origin.retryAt {
+	asksForResend := !d.relay.active && ((f.isSupplementary && f.leaseBytes > 0) || s.isOverdue(d))
+	hasChanged := asksForResend != f.asksForResend || d.subscriberTotal > 2*f.reportedSubscriberCount
+	f.asksForResend = asksForResend
+	if n := s.origin.neighbor; n != nil && hasChanged {
+		s.reportProgress(n, d)
+	} else if n == nil && !s.origin.connecting && s.now >= s.origin.retryAt {
 		s.origin.connecting = true
 		s.Effects.ConnectOrigin()
 	}
+}
+
+// admitOriginPiece reports whether to accept a piece on the origin session.
+func (s *Scheduler) admitOriginPiece(d *download, pieceIndex int) bool {
+	if f := &d.fallback; f.isSupplementary && f.leaseBytes > 0 {
+		f.leaseBytes = max(f.leaseBytes-int64(d.PieceSize()), 0)
+		return true
+	}
+	return s.admitFirstCopy(d, pieceIndex)
+}
+
+// usesOriginSession reports whether d leaves the origin's HTTP interface alone. In a
+// session the origin orders the requests of all peers, so HTTP is only its fallback.
+func (s *Scheduler) usesOriginSession(d *download) bool {
+	isSilent := s.origin.neighbor != nil && s.now-s.origin.neighbor.lastMessageAt > maxFallbackDelay
+	return d.fallback.hasOriginAccess && !s.origin.failed && !isSilent && !d.fallback.isMissingAtOrigin &&
+		s.now-d.progressAt < starvationTimeout
+}
+
+// maintainFallback makes the use of servers that d is entitled to.
+func (s *Scheduler) maintainFallback(d *download) {
+	f := &d.fallback
+	if f.hasOriginAccess {
+		s.maintainOriginSession(d)
+	}
 	for !d.relay.active && !d.ended && s.now >= f.retryAt && f.requestCount < maxServerRequests {
-		// The origin session replaces the lease, because it coordinates all of the blob's downloaders.
-		isLeased := f.leaseBytes > 0 && (!f.hasOriginAccess || s.origin.failed || d.request.holderCount > 0)
+		isLeased := f.leaseBytes > 0
 		// The first request also fetches the piece hash list and shows whether the server has the blob.
-		if (!isLeased && !s.isOverdue(d)) || (f.requestCount > 0 && d.remainingBytes == d.Size) {
+		if (!isLeased && !s.isOverdue(d)) || (f.requestCount > 0 && !f.isDelivering) || (s.now < f.mirrorRetryAt && s.usesOriginSession(d)) {
 			return
 		}
 		size := int64(sharedRequestSize)
@@ -182,7 +219,7 @@ func (d *download) findMissingRun(limit int) (firstPiece, pieceCount int) {
 // HandleServerPiece reports a verified and stored piece of request.
 func (s *Scheduler) HandleServerPiece(request *ServerRequest, pieceIndex int) {
 	if d := request.download; !d.ended {
-		d.fallback.failingSince = 0
+		d.fallback.failingSince, d.fallback.isDelivering = 0, true
 		s.recordPiece(d, pieceIndex)
 	}
 }
@@ -204,6 +241,7 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 	}
 	if result != ServerDelivered {
 		f.leaseBytes += request.leaseBytes
+		f.isDelivering = false
 		if request.FromOrigin {
 			s.handleOriginMiss(d, result)
 		} else {
@@ -216,10 +254,10 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 
 func (s *Scheduler) handleMirrorMiss(d *download) {
 	d.fallback.mirrorRetryAt = s.now + mirrorRetryInterval
-	if d.fallback.leaseBytes > 0 && d.request.holderCount == 0 && !d.fallback.hasOriginAccess {
-		s.grantOriginAccess(d)
+	if d.fallback.leaseBytes > 0 && !d.fallback.isSupplementary && !d.fallback.hasOriginAccess {
 		s.requestSources(d, 0, false)
 	}
+	s.grantOriginAccess(d)
 }
 
 // handleOriginMiss schedules another round of servers, or ends a download that nobody serves.

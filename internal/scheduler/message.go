@@ -53,6 +53,11 @@ func (s *Scheduler) applyMessage(n *neighbor, message *sessionpb.Message) error 
 	for _, key := range message.RelayKeys[:min(len(message.RelayKeys), maxRelays)] {
 		s.considerRelay(n, index.BlobKey(key))
 	}
+	for _, key := range message.MissingKeys {
+		if d := s.downloads.get(index.BlobKey(key)); d != nil && n.kind == OriginNeighbor {
+			d.fallback.isMissingAtOrigin = true
+		}
+	}
 	if message.UploadRate != 0 {
 		n.uploadRate = int64(message.UploadRate) << 10
 	}

@@ -42,7 +42,7 @@ func (s *Scheduler) countOfferableBytes(sub *subscription) int64 {
 	b := sub.blob
 	var pieceCount int
 	switch {
-	case s.Seed:
+	case s.Seed && !isResending(sub):
 		return min(int64(b.pieceCount-int(b.seed.pieces.Count()))*int64(b.PieceSize()), b.Size)
 	case b.download != nil:
 		pieceCount = int(b.download.stored.DifferenceCardinality(&sub.excluded))
@@ -60,7 +60,7 @@ func (s *Scheduler) computePriority(sub *subscription) float64 {
 		return computeSeedPriority(sub)
 	}
 	urgency := max(sub.urgency.read(s.now), sub.neighbor.urgency.read(s.now))
-	return urgency.Seconds() + tRareBonus/math.Sqrt(float64(sub.blob.subscriberTotal)) + tSmallBonus/float64(max(sub.blob.pieceCount, 1))
+	return urgency.Seconds() + sub.blob.rarityBonus
 }
 
 // selectReceiver returns the neighbor that gets the next offer, or nil.
@@ -108,7 +108,7 @@ func (s *Scheduler) offerPieces(n *neighbor) {
 			break
 		}
 		var pieces *bitset.BitSet
-		if s.Seed {
+		if s.Seed && !isResending(sub) {
 			share.reserved = reserveUnseededPieces(sub.blob, share.size)
 			pieces = share.reserved
 		} else if d := sub.blob.download; d != nil {

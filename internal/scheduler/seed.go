@@ -11,6 +11,9 @@ import (
 // sends again the pieces that none of the blob's current subscribers has.
 const reseedInterval = 3 * time.Second
 
+// resendPenalty exceeds every other difference in priority.
+const resendPenalty = 1000
+
 // seedState is the origin's record of what it has sent of one blob.
 type seedState struct {
 	// pieces holds the pieces that are sent, reserved by an offer, or held by a subscriber.
@@ -23,10 +26,20 @@ func (state *seedState) record(now time.Duration, pieceIndex int) {
 	state.updatedAt = now
 }
 
+// isResending reports whether the origin would offer sub pieces that it has sent before.
+func isResending(sub *subscription) bool {
+	return sub.asksForResend && int(sub.blob.seed.pieces.Count()) == sub.blob.pieceCount
+}
+
 // computeSeedPriority ranks popular blobs first, because they need the most
-// forwarding, and small blobs before large ones.
+// forwarding, and small blobs before large ones. Second copies come last.
 func computeSeedPriority(sub *subscription) float64 {
-	return tSeedPopularity*math.Log2(float64(min(sub.blob.subscriberTotal, 12))) - tSeedSize*math.Log2(float64(sub.blob.pieceCount+1))
+	b := sub.blob
+	priority := tSeedPopularity*math.Log2(float64(b.subscriberTotal)) - tSeedSize*math.Log2(float64(b.pieceCount+1))
+	if isResending(sub) {
+		priority -= resendPenalty
+	}
+	return priority
 }
 
 // reserveUnseededPieces reserves the first unsent pieces of b that cover size bytes.

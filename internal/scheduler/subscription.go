@@ -25,7 +25,9 @@ type blobState struct {
 	subscriptions []*subscription
 	// subscriberTotal counts past subscribers too. It measures popularity.
 	subscriberTotal int
-	seed            seedState
+	// rarityBonus is the part of a subscription's priority that depends on subscriberTotal.
+	rarityBonus float64
+	seed        seedState
 }
 
 func (b *blobState) describe(blob index.Blob) {
@@ -66,6 +68,8 @@ type subscription struct {
 	offeredBytes int
 	isOfferable  bool // listed in neighbor.offerable
 	removed      bool
+	// asksForResend is set at the origin if no peer supplies the subscriber.
+	asksForResend bool
 }
 
 func (sub *subscription) markOfferable() {
@@ -116,8 +120,12 @@ func (s *Scheduler) addSubscription(n *neighbor, key index.BlobKey) error {
 		if blob, found := s.Effects.LookupComplete(key); found {
 			blob.Key = key
 			sub.blob.describe(blob)
+		} else if s.Seed {
+			message := s.prepareMessage(n)
+			message.MissingKeys = append(message.MissingKeys, uint64(key))
 		}
 	}
+	sub.blob.rarityBonus = -tRareBonus * math.Log2(min(float64(sub.blob.subscriberTotal), tRareCap))
 	sub.excluded.ClearAll()
 	sub.markOfferable()
 	return nil
@@ -145,6 +153,9 @@ func (s *Scheduler) applyProgress(sub *subscription, progress *sessionpb.Progres
 	}
 	if s.Seed {
 		sub.blob.seed.pieces.InPlaceUnion(&sub.excluded)
+		sub.blob.subscriberTotal = max(sub.blob.subscriberTotal, int(min(progress.SubscriberCount, maxNeighbors))+1)
+		sub.asksForResend = progress.Resend
+		sub.markOfferable()
 	}
 }
 

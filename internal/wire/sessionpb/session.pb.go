@@ -24,7 +24,7 @@ const (
 )
 
 // Message carries everything except pieces. Fields 1 to 9 are applied in that
-// order. Key lists are sorted, and each element is the difference from the
+// order. Fields 1 and 2 are sorted, and each element is the difference from the
 // previous key.
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -54,8 +54,10 @@ type Message struct {
 	// Asks for contacts (peer exchange).
 	ContactRequest bool       `protobuf:"varint,13,opt,name=contact_request,json=contactRequest,proto3" json:"contact_request,omitempty"`
 	Contacts       []*Contact `protobuf:"bytes,14,rep,name=contacts,proto3" json:"contacts,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From the origin: subscribed blobs that it lacks.
+	MissingKeys   []uint64 `protobuf:"varint,15,rep,packed,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -186,6 +188,13 @@ func (x *Message) GetContacts() []*Contact {
 	return nil
 }
 
+func (x *Message) GetMissingKeys() []uint64 {
+	if x != nil {
+		return x.MissingKeys
+	}
+	return nil
+}
+
 // PieceSet is a bitmap over a window of one blob's piece indexes.
 type PieceSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -248,7 +257,11 @@ type Progress struct {
 	// Pieces that are stored or in flight, in addition to all pieces before the window.
 	Excluded *PieceSet `protobuf:"bytes,2,opt,name=excluded,proto3" json:"excluded,omitempty"`
 	// The sender's predicted total wait for this blob, in units of 100 ms.
-	Urgency       uint32 `protobuf:"varint,3,opt,name=urgency,proto3" json:"urgency,omitempty"`
+	Urgency uint32 `protobuf:"varint,3,opt,name=urgency,proto3" json:"urgency,omitempty"`
+	// For the origin: the number of the sender's neighbors that have subscribed to the blob.
+	SubscriberCount uint32 `protobuf:"varint,4,opt,name=subscriber_count,json=subscriberCount,proto3" json:"subscriber_count,omitempty"`
+	// For the origin: the sender asks also for pieces that the origin has already sent.
+	Resend        bool `protobuf:"varint,5,opt,name=resend,proto3" json:"resend,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +315,20 @@ func (x *Progress) GetUrgency() uint32 {
 		return x.Urgency
 	}
 	return 0
+}
+
+func (x *Progress) GetSubscriberCount() uint32 {
+	if x != nil {
+		return x.SubscriberCount
+	}
+	return 0
+}
+
+func (x *Progress) GetResend() bool {
+	if x != nil {
+		return x.Resend
+	}
+	return false
 }
 
 // Offer reserves a share of the sender's uplink for the receiver.
@@ -594,7 +621,7 @@ var File_sessionpb_session_proto protoreflect.FileDescriptor
 
 const file_sessionpb_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\xb7\x04\n" +
+	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\xda\x04\n" +
 	"\aMessage\x12+\n" +
 	"\x11unsubscribed_keys\x18\x01 \x03(\x04R\x10unsubscribedKeys\x12'\n" +
 	"\x0fsubscribed_keys\x18\x02 \x03(\x04R\x0esubscribedKeys\x126\n" +
@@ -613,15 +640,18 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\vlisten_port\x18\f \x01(\rR\n" +
 	"listenPort\x12'\n" +
 	"\x0fcontact_request\x18\r \x01(\bR\x0econtactRequest\x125\n" +
-	"\bcontacts\x18\x0e \x03(\v2\x19.pkgswarm.session.ContactR\bcontacts\"C\n" +
+	"\bcontacts\x18\x0e \x03(\v2\x19.pkgswarm.session.ContactR\bcontacts\x12!\n" +
+	"\fmissing_keys\x18\x0f \x03(\x04R\vmissingKeys\"C\n" +
 	"\bPieceSet\x12\x1f\n" +
 	"\vbyte_offset\x18\x01 \x01(\rR\n" +
 	"byteOffset\x12\x16\n" +
-	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"n\n" +
+	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xb1\x01\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x126\n" +
 	"\bexcluded\x18\x02 \x01(\v2\x1a.pkgswarm.session.PieceSetR\bexcluded\x12\x18\n" +
-	"\aurgency\x18\x03 \x01(\rR\aurgency\"r\n" +
+	"\aurgency\x18\x03 \x01(\rR\aurgency\x12)\n" +
+	"\x10subscriber_count\x18\x04 \x01(\rR\x0fsubscriberCount\x12\x16\n" +
+	"\x06resend\x18\x05 \x01(\bR\x06resend\"r\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06credit\x18\x01 \x01(\rR\x06credit\x123\n" +
 	"\x05blobs\x18\x02 \x03(\v2\x1d.pkgswarm.session.OfferedBlobR\x05blobs\x12\x1c\n" +

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pkgswarm/internal/config"
+	"pkgswarm/internal/simulator"
+	"pkgswarm/internal/workload"
+)
+
+func newSimulateCommand() *cobra.Command {
+	command := &cobra.Command{Use: "simulate", Short: "Simulate a storm with the production scheduler and source table", Args: cobra.NoArgs}
+	flags := command.Flags()
+	seeds := flags.UintSlice("seed", []uint{1}, "seeds of the traces, one run each")
+	peerCount := flags.Int("peers", 250, "number of machines")
+	packageCount := flags.Int("packages", 5000, "number of packages")
+	archiveSize := config.Size(2e9)
+	flags.Var(&archiveSize, "archive-size", "total `SIZE` of the packages")
+	roundTrip := flags.Duration("round-trip", 2*time.Millisecond, "round-trip time between any two hosts")
+	isBrief := flags.Bool("brief", false, "print one line per run")
+	command.RunE = func(*cobra.Command, []string) error {
+		if *peerCount < 1 || *packageCount < 1 {
+			return fmt.Errorf("--peers is %d and --packages is %d, expected at least 1", *peerCount, *packageCount)
+		}
+		for _, seed := range *seeds {
+			storm := workload.NewStormConfig(uint64(seed), *peerCount)
+			storm.Archive = workload.NewArchiveConfig(uint64(seed), *packageCount, int64(archiveSize))
+			trace := workload.GenerateStorm(storm)
+			result, err := simulator.Run(trace, *roundTrip)
+			if err != nil {
+				return err
+			}
+			if !*isBrief {
+				fmt.Fprint(command.OutOrStdout(), result.FormatDetails(trace))
+			}
+			fmt.Fprintln(command.OutOrStdout(), result.FormatSummary(trace))
+		}
+		return nil
+	}
+	return command
+}
