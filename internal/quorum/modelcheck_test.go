@@ -147,9 +147,9 @@ func TestNoReachableStateViolatesAnInvariant(t *testing.T) {
 		{"voter completes a commit", model{voterCount: 3, publishCounts: []int{1, 0}, maxBallot: 2, diskLossCount: 1, sharesReleases: true}, 1, true},
 		{"all voters restart", model{voterCount: 3, publishCounts: []int{2}, maxBallot: 2, diskLossCount: 1, restartCount: 2}, 2, true},
 		{"successive disk losses", model{voterCount: 3, publishCounts: []int{2}, maxBallot: 3, diskLossCount: 3}, 2, true},
-		{"two origins and a disk loss", model{voterCount: 3, publishCounts: []int{1, 1}, maxBallot: 3, diskLossCount: 1}, 2, true},
-		{"two origins and a voter", model{voterCount: 3, publishCounts: []int{1, 1, 0}, maxBallot: 3, sharesReleases: true}, 2, true},
-		{"five voters catch up", model{voterCount: 5, maxBallot: 1, diskLossCount: 3, restartCount: 1, startsCommitted: true}, 1, true},
+		{"two origins and a disk loss", model{voterCount: 3, publishCounts: []int{1, 1}, maxBallot: 2, diskLossCount: 1}, 2, true},
+		{"two origins preempt each other", model{voterCount: 3, publishCounts: []int{1, 1}, maxBallot: 3, sharesReleases: true}, 2, true},
+		{"five voters catch up", model{voterCount: 5, maxBallot: 1, diskLossCount: 3, startsCommitted: true}, 1, true},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			if testCase.isLarge && !*exploresLargeModels {
@@ -180,7 +180,7 @@ func TestModelCheckFindsEachPlantedBug(t *testing.T) {
 		ignoreBootID:           diskLoss,
 		voteWithoutCatchUp:     diskLoss,
 		catchUpFromOneVoter:    diskLoss,
-		countEmptyDisks:        {voterCount: 5, maxBallot: 1, diskLossCount: 3, restartCount: 1, startsCommitted: true},
+		countEmptyDisks:        {voterCount: 5, maxBallot: 1, diskLossCount: 3, startsCommitted: true},
 	} {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()

@@ -73,7 +73,7 @@ func IsOnLocalNetwork(address netip.Addr) bool {
 type addressPolicy struct {
 	// listenScope is the scope of the listening address; ScopeInvalid for a wildcard.
 	listenScope Scope
-	// trackerScope is the scope of the tracker address that was connected last.
+	// trackerScope is the scope of the tracker address that was connected last; ScopeInvalid before that.
 	trackerScope     Scope
 	isOnLocalNetwork func(netip.Addr) bool
 	// lanOnly excludes everything outside the local networks.
@@ -92,7 +92,7 @@ func (p addressPolicy) allowsAddress(address netip.Addr) bool {
 	scope := ClassifyAddress(address)
 	switch {
 	case scope == ScopeLoopback:
-		return p.listenScope == ScopeLoopback || p.trackerScope == ScopeLoopback
+		return p.trackerScope == ScopeLoopback || p.listenScope == ScopeLoopback && p.trackerScope == ScopeInvalid
 	case scope == ScopeInvalid, p.listenScope == ScopeLoopback:
 		return false
 	case p.lanOnly:
