@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/time/rate"
 
@@ -30,11 +29,6 @@ const (
 	connectRequestCost = 750
 	// bytesPerToken charges for content that the other costs do not cover.
 	bytesPerToken = 32
-
-	// connectRequestDelay batches the connect requests for one peer.
-	connectRequestDelay = 10 * time.Millisecond
-	// acknowledgementDelay lets a message without content share a packet with the next one.
-	acknowledgementDelay = 200 * time.Millisecond
 )
 
 // client is the connection of one peer.
@@ -152,23 +146,4 @@ func (s *server) handleClientMessage(ctx context.Context, c *client, message *tr
 		s.sendWithState(c, &trackerpb.ServerMessage{Pong: true})
 	}
 	return nil
-}
-
-// SendReply implements [sourcetable.Effects].
-func (s *server) SendReply(to discovery.PeerID, reply discovery.Reply) {
-	var maxDelay time.Duration
-	if len(reply.Contacts) == 0 && len(reply.Files) == 0 {
-		maxDelay = acknowledgementDelay
-	}
-	s.clients[to].stream.Send(trackerwire.EncodeReply(reply), maxDelay)
-}
-
-// SendConnectRequest implements [sourcetable.Effects].
-func (s *server) SendConnectRequest(to discovery.PeerID, from discovery.Contact) {
-	s.clients[to].stream.Send(&trackerpb.ServerMessage{ConnectRequest: trackerwire.EncodeContact(from)}, connectRequestDelay)
-}
-
-// SendRefill implements [sourcetable.Effects].
-func (s *server) SendRefill(to discovery.PeerID, keys []index.BlobKey) {
-	s.clients[to].stream.Send(&trackerpb.ServerMessage{RefillKeys: discovery.EncodeKeys(keys)}, 0)
 }

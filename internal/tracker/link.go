@@ -18,6 +18,7 @@ const (
 	// maxLinkQueueSize holds the snapshot that a new link starts with.
 	maxLinkQueueSize   = 256 << 20
 	maxLinkMessageSize = 256 << 10
+	updateQueueLength  = 4096
 	linkDialTimeout    = 3 * time.Second
 	// The pause between dials doubles from minRedialInterval to maxRedialInterval.
 	minRedialInterval = 20 * time.Millisecond
@@ -109,6 +110,11 @@ func (s *server) serveLink(ctx context.Context, conn *transport.Conn) {
 }
 
 func (s *server) receiveUpdates(conn *transport.Conn, stream *trackerwire.Stream) error {
+	updates := make(chan sourcetable.Update, updateQueueLength)
+	var applier sync.WaitGroup
+	applier.Go(func() { s.applyUpdates(conn.RemoteID(), stream, updates) })
+	defer applier.Wait()
+	defer close(updates)
 	for {
 		message := &trackerpb.LinkMessage{}
 		if err := stream.Receive(message, maxLinkMessageSize); err != nil {
@@ -124,9 +130,19 @@ func (s *server) receiveUpdates(conn *transport.Conn, stream *trackerwire.Stream
 		if err != nil {
 			return err
 		}
+		updates <- update
+	}
+}
+
+// applyUpdates takes s.mu once for all queued updates, so that batches of announces cannot starve a link.
+func (s *server) applyUpdates(from sourcetable.TrackerID, stream *trackerwire.Stream, updates <-chan sourcetable.Update) {
+	for update := range updates {
 		s.mu.Lock()
-		if s.links[conn.RemoteID()] == stream {
-			s.table.ApplyUpdate(conn.RemoteID(), update)
+		if s.links[from] == stream {
+			s.table.ApplyUpdate(from, update)
+			for range len(updates) {
+				s.table.ApplyUpdate(from, <-updates)
+			}
 		}
 		s.mu.Unlock()
 	}
@@ -140,8 +156,10 @@ func (s *server) SendUpdate(to sourcetable.TrackerID, update sourcetable.Update)
 		maxDelay = 0
 	}
 	stream := s.links[to]
-	for _, message := range encodeUpdate(update) {
-		message.Ping = stream.ExpectResponse()
-		stream.Send(message, maxDelay)
+	s.outbox <- func() {
+		for _, message := range encodeUpdate(update) {
+			message.Ping = stream.ExpectResponse()
+			stream.Send(message, maxDelay)
+		}
 	}
 }

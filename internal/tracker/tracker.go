@@ -62,6 +62,7 @@ type server struct {
 	startedAt time.Time
 	// probeSlots limits the concurrent reachability tests.
 	probeSlots chan struct{}
+	outbox     chan func()
 	jobs       chan tableJob
 	// rosterChanged signals maintainLinks.
 	rosterChanged chan struct{}
@@ -102,6 +103,10 @@ func (s *server) serveListener(ctx context.Context, listener net.Listener, confi
 	control.Handle(controlServer, control.StatusMethod, func(context.Context, control.Empty, control.ProgressFunc) (Status, error) {
 		return s.buildStatus(), nil
 	})
+	var sender sync.WaitGroup
+	sender.Go(s.drainOutbox)
+	defer sender.Wait()
+	defer close(s.outbox)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.voter.Run(ctx) })
 	group.Go(func() error { return s.acceptConnections(ctx, listener, config) })
@@ -128,7 +133,8 @@ func newServer(config Config) (*server, error) {
 	}
 	s := &server{
 		logger: cmp.Or(config.Logger, slog.Default()), identity: identity, swarm: swarm, startedAt: time.Now(),
-		probeSlots: make(chan struct{}, maxProbeCount), rosterChanged: make(chan struct{}, 1), jobs: make(chan tableJob, jobQueueLength),
+		probeSlots: make(chan struct{}, maxProbeCount), rosterChanged: make(chan struct{}, 1),
+		jobs: make(chan tableJob, jobQueueLength), outbox: make(chan func(), outboxLength),
 		clients: map[discovery.PeerID]*client{}, links: map[sourcetable.TrackerID]*trackerwire.Stream{},
 	}
 	s.table = sourcetable.New(sourcetable.Config{
