@@ -37,7 +37,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [errcheck]
-        source: '^\s*(case )?<-' # waiting for a goroutine
+        source: '(^\s*|case |\{ )<-' # waiting for a goroutine
 
 issues:
   max-issues-per-linter: 0

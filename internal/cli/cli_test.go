@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"pkgswarm/internal/config"
+	"pkgswarm/internal/monitoring"
+)
+
+func TestPackagedConfigurationAndItsExamplesAreValid(t *testing.T) {
+	for _, role := range []string{"origin", "peer", "tracker"} {
+		content, err := os.ReadFile("../../packaging/config/" + role + ".toml")
+		if err != nil {
+			t.Fatal(err)
+		}
+		path := filepath.Join(t.TempDir(), role+".toml")
+		if err := os.WriteFile(path, regexp.MustCompile(`(?m)^#(\w)`).ReplaceAll(content, []byte("$1")), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		command, _, err := NewRootCommand().Find([]string{role})
+		if err == nil {
+			err = config.ApplyFile(command.Flags(), path)
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestStatusTableKeepsOrderAndShowsUnitsAndRates(t *testing.T) {
+	parseSample := func(encoded string, seconds int64) statusSample {
+		fields, err := monitoring.ParseFields([]byte(encoded))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return statusSample{fields: fields, time: time.Unix(seconds, 0)}
+	}
+	actual := formatStatus(
+		parseSample(`{"role":"peer","number":18446744073709551615,"on_hold":false,"error":"","bytes_uploaded":5000000,"peers_by_age":{"10":1,"9":2}}`, 2),
+		parseSample(`{"bytes_uploaded":1000000}`, 0))
+	const expected = `Role            peer
+Number          18446744073709551615
+On hold         no
+Bytes uploaded  5.0 MB (2.0 MB/s)
+Peers by age    9: 2, 10: 1
+`
+	if actual != expected {
+		t.Errorf("expected:\n%sactual:\n%s", expected, actual)
+	}
+}
