@@ -16,7 +16,7 @@ PIECE_SIZE = 256 * 1024
 DEFAULT_PRIORITY = 4
 POLL_INTERVAL_SECONDS = 0.1
 
-TUNED_SETTINGS: dict[str, bool | int] = {
+TUNED_SETTINGS: dict[str, bool | int | str] = {
     "enable_incoming_utp": False,
     "enable_outgoing_utp": False,
     "enable_dht": False,

@@ -165,7 +165,8 @@ func (c *Client) useConnection(ctx context.Context, action func(*clientConnectio
 }
 
 // fetchPaths requests paths[0] alone, and then keeps pipelineDepth requests in
-// flight. Like apt, it follows a redirect at the end of the pipeline.
+// flight. Like apt, it follows a redirect at the end of the pipeline, once the
+// next response is complete.
 func (c *clientConnection) fetchPaths(paths []string, readBody func(pathIndex int, body io.Reader) error) error {
 	type request struct {
 		pathIndex int
@@ -192,13 +193,13 @@ func (c *clientConnection) fetchPaths(paths []string, readBody func(pathIndex in
 	defer writer.Wait()
 	defer close(batches)
 
-	sentCount, windowSize := 0, 1
+	var sentCount, sendableCount int
 	for requestIndex := 0; requestIndex < len(requests); requestIndex++ {
-		if end := min(requestIndex+windowSize, len(requests)); end > sentCount {
+		if end := max(requestIndex+1, min(requestIndex+pipelineDepth, sendableCount)); end > sentCount {
 			batches <- requests[sentCount:end]
 			sentCount = end
 		}
-		windowSize = pipelineDepth
+		sendableCount = len(requests)
 		current := requests[requestIndex]
 		response, err := http.ReadResponse(c.reader, nil)
 		switch {

@@ -52,7 +52,13 @@ func TestClientSendsTheSameRequestsAsApt(t *testing.T) {
 	mirror.SetMiddleware(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		mutex.Lock()
 		requests = append(requests, request.RequestURI)
+		isFirstPackage := len(requests) == 3
 		mutex.Unlock()
+		if isFirstPackage { // The gateway does this to start apt's pipeline.
+			writer.Header().Set("Location", request.RequestURI+"?pipelined")
+			writer.WriteHeader(http.StatusFound)
+			return
+		}
 		next.ServeHTTP(writer, request)
 	})
 	takeRequests := func() (taken []string) {
@@ -101,7 +107,7 @@ func TestVerifyContentRejectsEveryDifference(t *testing.T) {
 	}
 }
 
-func TestNetworkShapesCountsAndFiltersTraffic(t *testing.T) {
+func TestNetworkShapesCountsDelaysAndFiltersTraffic(t *testing.T) {
 	_, nftError := exec.LookPath("nft")
 	_, nginxError := exec.LookPath("nginx")
 	if err := errors.Join(CheckNamespaceSupport(), nftError, nginxError); err != nil {
@@ -125,6 +131,14 @@ func TestNetworkShapesCountsAndFiltersTraffic(t *testing.T) {
 	}
 	if counters, err := mirror.Host.ReadCounters(); counters.SentBytes < size || counters.ReceivedBytes > size/2 {
 		t.Errorf("after sending %d bytes: counters %+v, error %v", size, counters, err)
+	}
+
+	const roundTrip = 60 * time.Millisecond
+	requireNoError(t, network.AddDelay(roundTrip, roundTrip))
+	start = time.Now()
+	requireNoError(t, client.Host.checkListening(t.Context(), mirror.Address))
+	if elapsed := time.Since(start); elapsed < roundTrip {
+		t.Errorf("expected a handshake of at least %s, actual %s", roundTrip, elapsed)
 	}
 
 	requireNoError(t, mirror.Host.DropInboundConnections(t.Context()))
