@@ -55,6 +55,7 @@ func (s *scenarioCommand) addFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&options.OriginFlags, "origin-flag", nil, "extra `ARGUMENT` of the origin")
 	flags.StringArrayVar(&options.Environment, "environment", nil, "`NAME=VALUE` for the environment of every daemon")
 	flags.DurationVar(&options.QueueDelay, "queue-delay", options.QueueDelay, "queue length of each shaped link")
+	flags.BoolVar(&options.UseAccessRouters, "access-routers", false, "shape each uplink in a router, where the machine's kernel does not see the queue")
 	flags.DurationSliceVar(&s.roundTrips, "round-trip", []time.Duration{options.MinRoundTrip, options.MaxRoundTrip}, "added round-trip time, or its range as `MIN,MAX`")
 	flags.StringVar(&options.CongestionControl, "congestion-control", options.CongestionControl, "TCP `ALGORITHM` of all hosts; empty for the kernel's default")
 	flags.IntVar(&options.ShapedHistoryCount, "shaped-history", options.ShapedHistoryCount, "number of generations before the timed run that use shaped links")

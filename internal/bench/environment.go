@@ -56,11 +56,14 @@ func (e *environment) open(ctx context.Context) (err error) {
 }
 
 func (e *environment) addHost(ctx context.Context, router *testbed.Host, machineIndex int) (host, linkHost *testbed.Host, err error) {
-	host, err = router.AddHost()
+	linkHost, err = router.AddHost()
+	if host = linkHost; err == nil && e.options.UseAccessRouters {
+		host, err = linkHost.AddHost()
+	}
 	if err == nil && e.trace.Machines[machineIndex].Class.Unreachable {
 		err = host.DropInboundConnections(ctx)
 	}
-	return host, host, err
+	return host, linkHost, err
 }
 
 // applyCongestionControl must precede the first connection.
@@ -86,7 +89,7 @@ func (e *environment) shapeLinks(context.Context) error {
 	servers, queueDelay := e.trace.Servers, e.options.QueueDelay
 	errs := []error{e.cluster.ServerRouter.Shape(servers.OriginUplink, 0, queueDelay)}
 	for _, mirror := range e.cluster.Mirrors {
-		errs = append(errs, mirror.Host.Shape(servers.MirrorUplink, 0, queueDelay))
+		errs = append(errs, mirror.Router.Shape(servers.MirrorUplink, 0, queueDelay))
 	}
 	for machineIndex, machine := range e.trace.Machines {
 		errs = append(errs, e.linkHosts[machineIndex].Shape(machine.Class.Uplink, machine.Class.Downlink, queueDelay))

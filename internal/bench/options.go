@@ -38,6 +38,8 @@ type Options struct {
 
 	// QueueDelay is the length of each shaped link's queue.
 	QueueDelay time.Duration `json:"queue_delay_ns"`
+	// UseAccessRouters moves each machine's uplink queue from its own interface to a router.
+	UseAccessRouters bool `json:"use_access_routers"`
 	// MinRoundTrip and MaxRoundTrip limit the round-trip time added between two hosts.
 	MinRoundTrip time.Duration `json:"min_round_trip_ns"`
 	MaxRoundTrip time.Duration `json:"max_round_trip_ns"`

@@ -47,7 +47,7 @@ func (r *run) takeSample() (sample, error) {
 		current.trackerBytes += readCounters(tracker.Host).SentBytes
 	}
 	for _, mirror := range r.cluster.Mirrors {
-		current.mirrorBytes += readCounters(mirror.Host).SentBytes
+		current.mirrorBytes += readCounters(mirror.Router).SentBytes
 	}
 	for _, host := range r.linkHosts {
 		current.machines = append(current.machines, readCounters(host))

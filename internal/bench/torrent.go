@@ -149,10 +149,8 @@ func (n *torrentNode) joinSwarm(ctx context.Context) error {
 	return n.callMethod(ctx, map[string]any{"method": "join_swarm"})
 }
 
-// publish makes every machine connect and offer its stored files before its upgrade starts.
-func (s *torrentSystem) publish(ctx context.Context) error {
-	return testbed.RunForEach(ctx, -1, s.nodes[:len(s.hosts)], func(ctx context.Context, _ int, node *torrentNode) error { return node.joinSwarm(ctx) })
-}
+// publish does nothing: a machine joins the torrent when its upgrade starts. See journal/benchmark-baselines.md.
+func (*torrentSystem) publish(context.Context) error { return nil }
 
 func (s *torrentSystem) syncMirrors(ctx context.Context, _ string) error {
 	origin, mirrors := s.nodes[len(s.hosts)], s.nodes[len(s.hosts)+1:]

@@ -44,6 +44,9 @@ type Mirror struct {
 	Host      *Host
 	Address   string
 	Directory string
+	// Router is the gateway of Host. Shape its link instead of Host's: Linux aborts
+	// a connection whose retransmissions keep finding the host's own queue full.
+	Router *Host
 
 	cluster    *Cluster
 	middleware atomic.Pointer[Middleware]
@@ -53,7 +56,10 @@ type Mirror struct {
 
 func (c *Cluster) newMirror(name string) (_ *Mirror, err error) {
 	mirror := &Mirror{Name: name, Directory: filepath.Join(c.Config.Directory, name), cluster: c}
-	if mirror.Host, err = c.Router.AddHost(); err != nil {
+	if mirror.Router, err = c.Router.AddHost(); err != nil {
+		return nil, err
+	}
+	if mirror.Host, err = mirror.Router.AddHost(); err != nil {
 		return nil, err
 	}
 	if mirror.Address, err = c.ReserveAddress(mirror.Host.Address); err != nil {
