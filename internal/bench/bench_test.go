@@ -36,7 +36,7 @@ func TestEveryScenarioHasAPlayableTrace(t *testing.T) {
 	}
 }
 
-func runSmallStorm(t *testing.T, options Options) (*workload.Trace, *Report) {
+func runSmallTrace(t *testing.T, options Options) (*workload.Trace, *Report) {
 	t.Helper()
 	_, nftError := exec.LookPath("nft")
 	_, nginxError := exec.LookPath("nginx")
@@ -46,6 +46,10 @@ func runSmallStorm(t *testing.T, options Options) (*workload.Trace, *Report) {
 	config := workload.NewStormConfig(1, 6)
 	config.Archive, config.HistoryGenerationCount, config.StartWindow = workload.NewArchiveConfig(1, 100, 5e6), 3, time.Second
 	trace := workload.GenerateStorm(config)
+	if options.System == Pkgswarm {
+		config.Servers.MirrorSyncDelay = time.Second
+		trace = workload.GenerateOrdinaryDay(config, 2, 3*time.Second)
+	}
 	options.Directory, options.IdleTime, options.Logger = t.TempDir(), 0, slog.New(slog.DiscardHandler)
 	report, err := Run(t.Context(), trace, options)
 	if err != nil {
@@ -60,7 +64,7 @@ func runSmallStorm(t *testing.T, options Options) (*workload.Trace, *Report) {
 	return trace, report
 }
 
-func TestEverySystemDeliversAStormAndIsCounted(t *testing.T) {
+func TestEverySystemDeliversATraceAndIsCounted(t *testing.T) {
 	binary, err := testbed.BuildBinary(t.Context(), t.TempDir())
 	if err != nil {
 		t.Fatal(err)
@@ -69,7 +73,7 @@ func TestEverySystemDeliversAStormAndIsCounted(t *testing.T) {
 		t.Run(string(system), func(t *testing.T) {
 			options := NewOptions()
 			options.System, options.Binary, options.AptCount = system, binary, 1
-			trace, report := runSmallStorm(t, options)
+			trace, report := runSmallTrace(t, options)
 			all := report.Groups[0]
 			if all.UpgradeCount != len(trace.Upgrades) || all.FailureCount > 0 || all.ReceivedBytes < report.DemandBytes || report.ServerBytes.Total < report.CompulsoryBytes {
 				t.Errorf("expected %d successful upgrades with all of their bytes counted, actual:\n%s", len(trace.Upgrades), report.FormatTables())
@@ -81,7 +85,7 @@ func TestEverySystemDeliversAStormAndIsCounted(t *testing.T) {
 func TestFailedUpgradeCountsAsInfiniteWait(t *testing.T) {
 	options := NewOptions()
 	options.System, options.Timeout = Nginx, time.Nanosecond
-	_, report := runSmallStorm(t, options)
+	_, report := runSmallTrace(t, options)
 	if report.requireWaitNearBound(1.5); !math.IsInf(report.P99(), 1) || report.HasPassed() {
 		t.Errorf("expected an infinite p99 and a failed criterion, actual:\n%s", report.FormatTables())
 	}

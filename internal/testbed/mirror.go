@@ -146,6 +146,9 @@ func SyncDirectory(sourceDirectory, targetDirectory string) error {
 }
 
 func syncPaths(sourceDirectory, targetDirectory string, isIncluded func(relativePath string) bool) error {
+	if err := os.MkdirAll(targetDirectory, 0o755); err != nil {
+		return err
+	}
 	sourceFiles, sourceError := listFiles(sourceDirectory, isIncluded)
 	targetFiles, targetError := listFiles(targetDirectory, isIncluded)
 	if err := errors.Join(sourceError, targetError); err != nil {
