@@ -155,9 +155,7 @@ func (m model) listSteps(state *modelState) []step {
 			}
 		}
 		for _, sent := range voter.catchUp.startMachine() {
-			if voter.catchUp.answered&selectVoter(sent.voterIndex) == 0 {
-				steps = append(steps, step{kind: catchUpStep, actorIndex: voterIndex, message: sent})
-			}
+			steps = append(steps, step{kind: catchUpStep, actorIndex: voterIndex, message: sent})
 		}
 	}
 	return steps
@@ -226,7 +224,7 @@ func (m model) applyStep(state *modelState, next step) {
 	case catchUpStep:
 		voter := &state.voters[next.actorIndex]
 		voter.catchUp.handleResponse(next.message, m.bug.handleRequest(recipient, next.message.request), highWaterMark{})
-		if voter.catchUp.isFinished() || m.bug == catchUpFromOneVoter {
+		if voter.catchUp.isFinished() || m.bug == catchUpFromOneVoter || m.bug == readEmptyDisksOnce && voter.catchUp.previousRound.voters != 0 {
 			voter.startVoting()
 		}
 	}

@@ -25,6 +25,7 @@ const (
 	voteWithoutCatchUp     plantedBug = "no catch-up"
 	catchUpFromOneVoter    plantedBug = "catch-up from one voter"
 	countEmptyDisks        plantedBug = "catch-up counts empty disks"
+	readEmptyDisksOnce     plantedBug = "catch-up reads empty disks once"
 )
 
 func (b plantedBug) handleRequest(voter *acceptor, sent request) response {
@@ -149,7 +150,7 @@ func TestNoReachableStateViolatesAnInvariant(t *testing.T) {
 		{"successive disk losses", model{voterCount: 3, publishCounts: []int{2}, maxBallot: 3, diskLossCount: 3}, 2, true},
 		{"two origins and a disk loss", model{voterCount: 3, publishCounts: []int{1, 1}, maxBallot: 2, diskLossCount: 1}, 2, true},
 		{"two origins preempt each other", model{voterCount: 3, publishCounts: []int{1, 1}, maxBallot: 3, sharesReleases: true}, 2, true},
-		{"five voters catch up", model{voterCount: 5, maxBallot: 1, diskLossCount: 3, startsCommitted: true}, 1, true},
+		{"five voters catch up", model{voterCount: 5, maxBallot: 1, diskLossCount: 3, startsCommitted: true}, 1, false},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			if testCase.isLarge && !*exploresLargeModels {
@@ -171,6 +172,7 @@ func TestRandomExecutionsOfLargerModelsKeepTheInvariants(t *testing.T) {
 func TestModelCheckFindsEachPlantedBug(t *testing.T) {
 	twoOrigins := model{voterCount: 3, publishCounts: []int{1, 1}, maxBallot: 2}
 	diskLoss := model{voterCount: 3, publishCounts: []int{2}, maxBallot: 3, diskLossCount: 1}
+	fiveVoters := model{voterCount: 5, maxBallot: 1, diskLossCount: 3, startsCommitted: true}
 	for bug, buggyModel := range map[plantedBug]model{
 		ignoreParent:           twoOrigins,
 		ignorePieceMark:        twoOrigins,
@@ -180,7 +182,8 @@ func TestModelCheckFindsEachPlantedBug(t *testing.T) {
 		ignoreBootID:           diskLoss,
 		voteWithoutCatchUp:     diskLoss,
 		catchUpFromOneVoter:    diskLoss,
-		countEmptyDisks:        {voterCount: 5, maxBallot: 1, diskLossCount: 3, startsCommitted: true},
+		countEmptyDisks:        fiveVoters,
+		readEmptyDisksOnce:     fiveVoters,
 	} {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()
