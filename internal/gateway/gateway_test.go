@@ -201,7 +201,8 @@ func TestFailureBeforeTheBodyGivesEmpty503AndKeepsTheConnection(t *testing.T) {
 			t.Parallel()
 			archive.contents = map[string][]byte{"file": {1, 2}}
 			client := dialGateway(t, startGateway(t, archive, Config{StallTimeout: 500 * time.Millisecond}))
-			for range 2 {
+			// One full stall timeout for each request would exceed testTimeout.
+			for range 150 {
 				client.sendRequest("GET /file")
 				client.expectResponse(503, nil)
 			}

@@ -75,8 +75,10 @@ type readAheadConn struct {
 	queuedSize *semaphore.Weighted
 	// handlerMutex is held while a handler runs.
 	handlerMutex sync.Mutex
-	closeOnce    sync.Once
-	closed       chan struct{}
+	// isStalled reports whether the previous response timed out. handlerMutex guards it.
+	isStalled bool
+	closeOnce sync.Once
+	closed    chan struct{}
 }
 
 func (g *gateway) startReadAhead(ctx context.Context, socket net.Conn) *readAheadConn {

@@ -14,6 +14,9 @@ import (
 	"pkgswarm/internal/index"
 )
 
+// stalledTimeoutDivisor shortens the timeout of the response that follows a stalled one.
+const stalledTimeoutDivisor = 100
+
 var pieceBufferPool = sync.Pool{New: func() any { return new([index.MaxPieceSize]byte) }}
 
 // serveFile answers a request for a file. opening is nil unless the file was opened ahead.
@@ -25,7 +28,12 @@ func (g *gateway) serveFile(connection *readAheadConn, writer http.ResponseWrite
 	}
 	ctx, cancel := context.WithCancelCause(connection.ctx)
 	defer cancel(nil)
-	stallTimer := time.AfterFunc(g.StallTimeout, func() { cancel(fmt.Errorf("no data arrived for %v", g.StallTimeout)) })
+	timeout := g.StallTimeout
+	if connection.isStalled {
+		// This file was fetched during that stall too. Do not repeat the wait for each file.
+		timeout /= stalledTimeoutDivisor
+	}
+	stallTimer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no data arrived for %v", g.StallTimeout)) })
 	defer stallTimer.Stop()
 	extendDeadlines := func() {
 		stallTimer.Reset(g.StallTimeout)
@@ -34,6 +42,7 @@ func (g *gateway) serveFile(connection *readAheadConn, writer http.ResponseWrite
 
 	response := &fileResponse{ctx: ctx, writer: writer, onProgress: extendDeadlines}
 	err := response.sendFile(request, opening)
+	connection.isStalled = err != nil && ctx.Err() != nil
 	if err == nil {
 		return
 	}
