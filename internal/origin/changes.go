@@ -2,8 +2,6 @@ package origin
 
 import (
 	"fmt"
-	"path"
-	"slices"
 	"time"
 
 	"pkgswarm/internal/archive"
@@ -117,7 +115,7 @@ func checkReplacement(view catalog.Reader, entry *index.Entry, isDebian bool) er
 	if err != nil || !found || previous.SHA256 == entry.SHA256 {
 		return err
 	}
-	if isDebian && isPackage(*entry) {
+	if isDebian && !debian.IsIndexPath(entry.Path) && debian.IsImmutablePath(entry.Path) {
 		return fmt.Errorf("%s: the package was published with SHA256 hash %s and now has %s; apt with older lists would fail, so give it a new version",
 			entry.Path, previous.SHA256, entry.SHA256)
 	}
@@ -125,11 +123,6 @@ func checkReplacement(view catalog.Reader, entry *index.Entry, isDebian bool) er
 		entry.ModTime = entry.ModTime.Add(time.Second)
 	}
 	return nil
-}
-
-func isPackage(entry index.Entry) bool {
-	return slices.Contains([]string{".deb", ".udeb", ".ddeb"}, path.Ext(entry.Path)) ||
-		entry.Section == debian.SourceSection && !debian.IsIndexPath(entry.Path)
 }
 
 func (c *changeSet) isEmpty() bool { return len(c.entries)+len(c.removedPaths) == 0 }

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -83,6 +84,9 @@ func startDaemon(t testing.TB, run func(context.Context, *slog.Logger) error) (s
 		if err := <-result; err != nil {
 			t.Errorf("daemon failed: %v", err)
 		}
+		// A child that a parallel test is forking holds the daemon's descriptors until its exec.
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
 	})
 	t.Cleanup(stop)
 	return stop
