@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -84,6 +85,7 @@ func trimPatchChain(chain []index.Patch, fullCopy index.Patch) []index.Patch {
 // encodePatch imports the patch that turns base into target.
 func (i *importer) encodePatch(baseHash index.Hash, base *io.SectionReader, target index.Blob) (index.Patch, error) {
 	result := index.Patch{Base: baseHash, Target: target.SHA256, TargetSize: target.Size}
+	startTime := time.Now()
 	targetFile, err := i.origin.store.Acquire(target)
 	if err != nil {
 		return result, err
@@ -95,6 +97,7 @@ func (i *importer) encodePatch(baseHash index.Hash, base *io.SectionReader, targ
 			result.Blob, err = i.Import(content, content.Size())
 			return err
 		})
+	i.origin.Logger.Debug("patch encoded", "base_size", base.Size(), "target_size", target.Size, "patch_size", result.Size, "duration", time.Since(startTime))
 	result.Key = index.DeriveUnnumberedKey(result.SHA256)
 	return result, err
 }
