@@ -1,7 +1,9 @@
 package origin
 
 import (
+	"context"
 	"crypto/sha256"
+	"log/slog"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -9,6 +11,7 @@ import (
 
 	"pkgswarm/internal/control"
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/peer"
 )
 
 func TestOriginRecoversFromAnOldOrEmptyDisk(t *testing.T) {
@@ -158,5 +161,27 @@ func TestInvalidRosterChangesAreRefused(t *testing.T) {
 	}
 	if result, err := s.changeRoster(RosterChange{}); err != nil || result.Roster.Sequence != s.swarm.Roster.Sequence {
 		t.Errorf("expected the initial roster, actual %+v with error %v", result, err)
+	}
+}
+
+func TestFileThatOnlyAPeerHasIsRestored(t *testing.T) {
+	t.Parallel()
+	s := startSwarm(t)
+	s.publishFiles(map[string]string{"held": "x", "lost": "y"})
+	config := peer.NewDefaultConfig()
+	config.StateDirectory, config.SwarmPath = t.TempDir(), filepath.Join(s.config.StateDirectory, SwarmFileName)
+	config.Listen, config.HTTPListen = allocateAddress(t), allocateAddress(t)
+	startDaemon(t, func(ctx context.Context, logger *slog.Logger) error { return peer.Run(ctx, config, logger) })
+	// The gateway and the status method answer as the origin's do.
+	gateway := &testOrigin{TB: t, config: Config{StateDirectory: config.StateDirectory, Listen: config.HTTPListen}}
+	gateway.waitForStatus("the peer has the index", func(status Status) bool { return status.Generation == 1 })
+	waitUntil(t, "the peer has the file", func() bool { return gateway.isServing("held", "x") })
+	s.stop()
+
+	s.testOrigin = s.copyOrigin("swarm.toml signing.key")
+	s.startOrigin()
+	s.waitForStatus("only the other file is lost", func(status Status) bool { return slices.Equal(status.Paths, []string{"lost"}) })
+	if !s.isServing("held", "x") {
+		t.Error("expected the origin to serve the peer's file")
 	}
 }
