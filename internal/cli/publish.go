@@ -1,14 +1,15 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"text/tabwriter"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"pkgswarm/internal/config"
 	"pkgswarm/internal/control"
 	"pkgswarm/internal/origin"
 )
@@ -27,7 +28,7 @@ func newPublishCommand() *cobra.Command {
 	command.Flags().StringVar(&request.Keyring, "keyring", "", "refuse a suite that no key in this binary OpenPGP keyring `FILE` has signed")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if arguments[0] == "" {
-			return fmt.Errorf("ARCHIVE_DIRECTORY is empty")
+			return errors.New("ARCHIVE_DIRECTORY is empty")
 		}
 		if request.ArchiveDirectory, err = filepath.Abs(arguments[0]); err != nil {
 			return err
@@ -53,7 +54,7 @@ func newPublishCommand() *cobra.Command {
 
 func formatPublishResult(result origin.PublishResult) string {
 	changes := fmt.Sprintf("%d files, %d new or changed, %d removed; %s added in %d pieces, %d pieces retired",
-		result.FileCount, result.ChangedFileCount, result.RemovedFileCount, config.Size(result.AddedBytes), result.AddedPieceCount, result.RetiredPieceCount)
+		result.FileCount, result.ChangedFileCount, result.RemovedFileCount, humanize.Bytes(uint64(result.AddedBytes)), result.AddedPieceCount, result.RetiredPieceCount)
 	switch {
 	case result.Unchanged:
 		return fmt.Sprintf("The archive is unchanged: generation %d is current.", result.Generation)
@@ -89,7 +90,7 @@ func newGenerationsCommand() *cobra.Command {
 				published = usage.Time.UTC().Format(time.DateTime)
 			}
 			if usage.FileCount > 0 {
-				changes = fmt.Sprintf("%d\t%d\t%d\t%s", usage.FileCount, usage.ChangedFileCount, usage.RemovedFileCount, config.Size(usage.AddedBytes))
+				changes = fmt.Sprintf("%d\t%d\t%d\t%s", usage.FileCount, usage.ChangedFileCount, usage.RemovedFileCount, humanize.Bytes(uint64(usage.AddedBytes)))
 			}
 			fmt.Fprintf(table, "%d\t%d\t%s\t%s\n", usage.Generation.Generation, usage.PeerCount, published, changes)
 		}

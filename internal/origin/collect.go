@@ -60,10 +60,6 @@ func (o *origin) runCollectionLoop(ctx context.Context) {
 		if err := o.withGenerationLock(ctx, func() error { return o.collectGarbage(ctx) }); err != nil && ctx.Err() == nil {
 			o.Logger.Error("garbage collection failed", "error", err)
 		}
-		// The publish may have imported or retired the lost files.
-		if o.statistics.getLostFiles().Count > 0 {
-			requestRun(o.restoreRequests)
-		}
 	}
 }
 
@@ -86,6 +82,10 @@ func (o *origin) collectGarbage(ctx context.Context) error {
 	defer o.collectionRoots.Store(nil)
 	result, err := o.store.Collect(ctx)
 	o.Logger.Debug("garbage collected", "removed_count", result.RemovedCount, "removed_bytes", result.RemovedBytes)
+	// The publish may have imported lost files, and pruning forgets others.
+	if err == nil && (o.statistics.isRestoring.Load() || o.statistics.getLostFiles().Count > 0) {
+		_, err = o.findMissingBlobs(ctx)
+	}
 	return errors.Join(saveErr, err)
 }
 

@@ -65,6 +65,8 @@ type origin struct {
 	hashCache      *tree.HashCache
 	// rosterMutex serializes roster changes, which do not wait for a publish.
 	rosterMutex sync.Mutex
+	// lostFilesMutex keeps an earlier search for lost files from overwriting the result of a later one.
+	lostFilesMutex sync.Mutex
 	// exportMutex guards exporter.
 	exportMutex sync.Mutex
 	exporter    metadata.Exporter

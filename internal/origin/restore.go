@@ -19,7 +19,7 @@ import (
 
 const (
 	// maxConcurrentRestores limits the blobs that are fetched at once.
-	maxConcurrentRestores = 64
+	maxConcurrentRestores = 256
 	// While files are lost, the delay between attempts doubles within these limits.
 	minRestoreDelay = 5 * time.Second
 	maxRestoreDelay = time.Hour
@@ -66,6 +66,8 @@ func (o *origin) restoreContents(ctx context.Context) error {
 
 // findMissingBlobs lists the referenced blobs that the store lacks under their key, and updates the status.
 func (o *origin) findMissingBlobs(ctx context.Context) ([]index.Location, error) {
+	o.lostFilesMutex.Lock()
+	defer o.lostFilesMutex.Unlock()
 	roster := o.states.Roster()
 	isListed := map[index.BlobKey]bool{}
 	isNewlyMissing := func(blob index.Blob) bool {
