@@ -28,5 +28,12 @@ func LockDirectory(directory string) (io.Closer, error) {
 		}
 		return nil, fmt.Errorf("lock %s: %w", directory, err)
 	}
-	return file, nil
+	return directoryLock{file}, nil
+}
+
+type directoryLock struct{ file *os.File }
+
+// Close unlocks explicitly, because a forked child shares the descriptor until its exec.
+func (l directoryLock) Close() error {
+	return errors.Join(unix.Flock(int(l.file.Fd()), unix.LOCK_UN), l.file.Close())
 }
