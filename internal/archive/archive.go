@@ -48,6 +48,8 @@ type Options struct {
 	Keyring string
 	// OnIndex is called concurrently for each uncompressed apt index, once it is imported.
 	OnIndex func(indexPath string, blob index.Blob) error
+	// OnImported is called after the last import, while Read checks the directory for changes.
+	OnImported func() error
 	// OnProgress is called concurrently with the bytes read and the bytes to read.
 	OnProgress func(completedBytes, totalBytes int64)
 }
@@ -101,14 +103,17 @@ func Read(ctx context.Context, directory string, options Options) (*Archive, err
 	if err := r.readFiles(ctx); err != nil {
 		return nil, err
 	}
+	var group errgroup.Group
+	group.Go(options.OnImported)
+	group.Go(func() error { return scanned.CheckUnchanged(ctx) })
 	options.Cache.Retain(scanned.Files)
-	if err := scanned.CheckUnchanged(ctx); err != nil {
-		return nil, err
-	}
 	for _, file := range r.impliedFiles {
 		r.files = append(r.files, *file)
 	}
 	slices.SortFunc(r.files, func(left, right File) int { return strings.Compare(left.Path, right.Path) })
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
 	return &Archive{Files: r.files, Releases: r.releases}, nil
 }
 

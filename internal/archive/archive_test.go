@@ -37,6 +37,10 @@ func (c *countingContents) Import(content io.Reader, size int64) (index.Blob, er
 
 func (*countingContents) Open(index.Hash) (io.ReadCloser, bool) { return nil, false }
 
+func newOptions(contents Contents) Options {
+	return Options{Contents: contents, Cache: &tree.HashCache{}, OnImported: func() error { return nil }, OnProgress: func(int64, int64) {}}
+}
+
 // writeFile gives every file the same modification time.
 func writeFile(t *testing.T, directory, name, content string) {
 	filePath := filepath.Join(directory, name)
@@ -47,7 +51,7 @@ func writeFile(t *testing.T, directory, name, content string) {
 
 func TestOnlyChangedOrLostFilesAreRead(t *testing.T) {
 	directory, contents := t.TempDir(), &countingContents{onImport: func() {}}
-	options := Options{Contents: contents, Cache: &tree.HashCache{}, OnProgress: func(int64, int64) {}}
+	options := newOptions(contents)
 	for stepIndex, step := range []struct {
 		prepare             func()
 		expectedImportCount int64
@@ -68,7 +72,7 @@ func TestOnlyChangedOrLostFilesAreRead(t *testing.T) {
 func TestChangeOfAnyFileDuringTheReadIsRefused(t *testing.T) {
 	for _, changedName := range []string{"cached", "imported", "created"} {
 		directory, contents := t.TempDir(), &countingContents{onImport: func() {}}
-		options := Options{Contents: contents, Cache: &tree.HashCache{}, OnProgress: func(int64, int64) {}}
+		options := newOptions(contents)
 		writeFile(t, directory, "cached", "1")
 		if _, err := Read(t.Context(), directory, options); err != nil {
 			t.Fatal(err)

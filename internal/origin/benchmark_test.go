@@ -47,10 +47,11 @@ func BenchmarkPublish(b *testing.B) {
 		requireNoError(b, parallel.ForEach(b.Context(), newPaths, func(_ context.Context, newPath string) error {
 			return copyHashAndSync(filepath.Join(s.archiveDirectory, newPath), filepath.Join(outputDirectory, filepath.Base(newPath)))
 		}))
-		referenceDuration += time.Since(startTime)
-		b.Logf("reference for generation %d: %v", generation, time.Since(startTime))
+		copyDuration := time.Since(startTime)
+		referenceDuration += copyDuration
 		b.StartTimer()
 		s.publishDirectory(s.archiveDirectory)
+		b.Logf("generation %d: publish %v, reference %v", generation, time.Since(startTime)-copyDuration, copyDuration)
 	}
 	b.ReportMetric(referenceDuration.Seconds()/float64(b.N), "reference-s/op")
 }

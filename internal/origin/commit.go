@@ -25,13 +25,8 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 		return p.wrapRefusal(err)
 	}
 	p.result.ChangeSummary, p.result.Unchanged = changes.summary, changes.isEmpty() && isReplicated
-	if p.request.DryRun {
+	if p.request.DryRun || p.result.Unchanged {
 		return nil
-	}
-	// The slow sync precedes the reservation, which another origin can invalidate.
-	p.startStage("syncing new files")
-	if err := p.commitImports(); err != nil || p.result.Unchanged {
-		return err
 	}
 	p.startStage("building the index")
 	reservation, err := p.proposer.Reserve(ctx, p.catalog.Generation(), changes.summary.AddedPieceCount)

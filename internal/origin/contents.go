@@ -106,7 +106,9 @@ func (i *importer) Import(content io.Reader, size int64) (index.Blob, error) {
 	if errors.Is(err, store.ErrWithdrawn) && i.withdrawn[blob.SHA256] {
 		return blob, nil
 	}
-	i.importedHashes.Store(blob.SHA256, nil)
+	if err == nil {
+		i.importedHashes.Store(blob.SHA256, nil)
+	}
 	return blob, err
 }
 

@@ -154,6 +154,11 @@ func (p *publication) readArchive(ctx context.Context) (err error) {
 			p.patches[indexPath] = patches
 			return err
 		},
+		// The slow sync precedes the reservation, which another origin can invalidate.
+		OnImported: func() error {
+			p.startStage("syncing new files")
+			return p.commitImports()
+		},
 		OnProgress: func(completedBytes, totalBytes int64) {
 			p.reportProgress(control.Progress{Stage: "hashing new files", Completed: completedBytes, Total: totalBytes, Unit: control.UnitBytes})
 		},
