@@ -60,8 +60,10 @@ func MkdirAll(path string, mode fs.FileMode) error {
 }
 
 // SyncDirectory makes the creations, renames and removals in directory durable.
-func SyncDirectory(directory string) error {
-	file, err := os.Open(directory)
+func SyncDirectory(directory string) error { return syncPath(directory) }
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
@@ -70,15 +72,33 @@ func SyncDirectory(directory string) error {
 
 // SyncFileSystem makes every write to the file system that holds path durable.
 // It is faster than one fsync for each of thousands of files, but it also waits
-// for the unsynced writes of other processes.
+// for the unsynced writes of other processes. On FUSE, where syncfs succeeds
+// without reaching the server, the error wraps [errors.ErrUnsupported].
 func SyncFileSystem(path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	var status unix.Statfs_t
+	if unix.Fstatfs(int(file.Fd()), &status) == nil && status.Type == unix.FUSE_SUPER_MAGIC {
+		return &fs.PathError{Op: "syncfs", Path: path, Err: errors.ErrUnsupported}
+	}
 	if err := unix.Syncfs(int(file.Fd())); err != nil {
 		return &fs.PathError{Op: "syncfs", Path: path, Err: err}
 	}
 	return nil
+}
+
+// SyncTree makes directory and everything below it durable.
+func SyncTree(directory string) error {
+	if err := SyncFileSystem(directory); !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() && !entry.Type().IsRegular() {
+			return err
+		}
+		return syncPath(path)
+	})
 }

@@ -112,7 +112,7 @@ func (e *Exporter) ExportGeneration(ctx context.Context, generation Generation) 
 	updateSpare := func() error { return updateTree(ctx, e.spareDirectory, e.blobs, generation) }
 	for _, step := range []func() error{
 		updateSpare,
-		func() error { return durable.SyncFileSystem(e.spareDirectory) },
+		func() error { return durable.SyncTree(e.spareDirectory) },
 		e.exchangeTrees,
 		func() error { return durable.SyncDirectory(filepath.Dir(e.directory)) },
 		// The previous tree must not keep evicted or withdrawn content alive.

@@ -1,0 +1,190 @@
+package crashfs
+
+import (
+	"maps"
+	"slices"
+	"syscall"
+	"time"
+)
+
+const pageSize = 4096
+
+// page is immutable once it is durable.
+type page [pageSize]byte
+
+// content is one version of an inode: the pages of a file, or the entries of a directory.
+type content struct {
+	size    int64
+	pages   map[int64]*page
+	entries map[string]*inode
+}
+
+func newContent() content { return content{pages: map[int64]*page{}, entries: map[string]*inode{}} }
+
+// resize sets the size, and clears all bytes beyond it.
+func (c *content) resize(size int64) {
+	c.size = size
+	maps.DeleteFunc(c.pages, func(pageIndex int64, _ *page) bool { return pageIndex*pageSize >= size })
+	if last := c.pages[size/pageSize]; last != nil {
+		cleared := *last
+		clear(cleared[size%pageSize:])
+		c.pages[size/pageSize] = &cleared
+	}
+}
+
+type inode struct {
+	number                       uint64
+	mode, linkCount              uint32
+	accessTime, modificationTime time.Time
+	linkTarget                   string
+	// visible is what processes read, and durable is what a power loss leaves.
+	visible, durable content
+	dirtyPages       map[int64]bool
+}
+
+// writeBack stores the selected dirty pages and marks all of them clean.
+func (i *inode) writeBack(isSelected func() bool) {
+	for _, pageIndex := range slices.Sorted(maps.Keys(i.dirtyPages)) {
+		if dirty := i.visible.pages[pageIndex]; dirty != nil && isSelected() {
+			i.durable.pages[pageIndex] = dirty
+		}
+	}
+	clear(i.dirtyPages)
+	if isSelected() {
+		i.durable.size = i.visible.size
+	}
+	i.durable.resize(i.durable.size)
+}
+
+// entryName identifies a directory entry.
+type entryName struct {
+	directory *inode
+	name      string
+}
+
+// change is an atomic set of directory updates. A nil inode removes the entry.
+type change map[entryName]*inode
+
+// tree holds the visible and the durable state of all inodes.
+type tree struct {
+	root       *inode
+	inodeCount uint64
+	usedBytes  int64
+	// pendingChanges are visible but not durable, oldest first.
+	pendingChanges []change
+}
+
+func selectAll() bool { return true }
+
+func newTree() *tree {
+	t := &tree{}
+	t.root = t.createInode(syscall.S_IFDIR | 0o700)
+	t.root.linkCount = 1
+	return t
+}
+
+func (t *tree) createInode(mode uint32) *inode {
+	t.inodeCount++
+	return &inode{
+		number: t.inodeCount, mode: mode, accessTime: time.Now(), modificationTime: time.Now(),
+		visible: newContent(), durable: newContent(), dirtyPages: map[int64]bool{},
+	}
+}
+
+// updateInode runs update and accounts for the pages that it allocates or frees.
+func (t *tree) updateInode(updated *inode, update func()) {
+	countBytes := func() int64 { return int64(min(updated.linkCount, 1)) * int64(len(updated.visible.pages)) * pageSize }
+	t.usedBytes -= countBytes()
+	update()
+	t.usedBytes += countBytes()
+}
+
+// writeData returns the number of bytes written before capacity was exhausted.
+func (t *tree) writeData(file *inode, data []byte, offset, capacity int64) (writtenCount int) {
+	for writtenCount < len(data) {
+		pageIndex, written := offset/pageSize, new(page)
+		if previous := file.visible.pages[pageIndex]; previous != nil {
+			*written = *previous
+		} else if t.usedBytes+pageSize > capacity {
+			break
+		}
+		length := copy(written[offset%pageSize:], data[writtenCount:])
+		writtenCount, offset = writtenCount+length, offset+int64(length)
+		t.updateInode(file, func() { file.visible.pages[pageIndex] = written })
+		file.dirtyPages[pageIndex], file.visible.size, file.modificationTime = true, max(file.visible.size, offset), time.Now()
+	}
+	return writtenCount
+}
+
+func setEntry(entries map[string]*inode, name string, target *inode) {
+	if entries[name] = target; target == nil {
+		delete(entries, name)
+	}
+}
+
+func (t *tree) applyChange(applied change) {
+	for entry, target := range applied {
+		if previous := entry.directory.visible.entries[entry.name]; previous != nil {
+			t.updateInode(previous, func() { previous.linkCount-- })
+		}
+		if target != nil {
+			t.updateInode(target, func() { target.linkCount++ })
+		}
+		setEntry(entry.directory.visible.entries, entry.name, target)
+	}
+	t.pendingChanges = append(t.pendingChanges, applied)
+}
+
+// persistChanges makes the pending changes to the selected entries durable, with
+// the earlier changes to each entry that these involve.
+func (t *tree) persistChanges(isSelected func(entryName) bool) {
+	var persisted, remaining []change
+	involved := change{}
+	isRequired := func(entry entryName) bool {
+		_, isInvolved := involved[entry]
+		return isInvolved || isSelected(entry)
+	}
+	for _, pending := range slices.Backward(t.pendingChanges) {
+		if slices.ContainsFunc(slices.Collect(maps.Keys(pending)), isRequired) {
+			persisted = append(persisted, pending)
+			maps.Copy(involved, pending)
+		} else {
+			remaining = append(remaining, pending)
+		}
+	}
+	for _, pending := range slices.Backward(persisted) {
+		for entry, target := range pending {
+			setEntry(entry.directory.durable.entries, entry.name, target)
+		}
+	}
+	slices.Reverse(remaining)
+	t.pendingChanges = remaining
+}
+
+// visitInodes calls visit for parent, and then once for each visible name below it.
+func visitInodes(parent *inode, visit func(*inode)) {
+	visit(parent)
+	for _, name := range slices.Sorted(maps.Keys(parent.visible.entries)) {
+		visitInodes(parent.visible.entries[name], visit)
+	}
+}
+
+func (t *tree) syncAll() {
+	t.persistChanges(func(entryName) bool { return true })
+	visitInodes(t.root, func(visited *inode) { visited.writeBack(selectAll) })
+}
+
+// discardUnsynced makes the durable state visible, after it has added each unsynced part for which survives returns true.
+func (t *tree) discardUnsynced(survives func() bool) {
+	t.persistChanges(func(entryName) bool { return survives() })
+	t.pendingChanges, t.usedBytes = nil, 0
+	isRestored := map[*inode]bool{}
+	visitInodes(t.root, func(visited *inode) {
+		if !isRestored[visited] {
+			visited.writeBack(survives)
+			visited.visible = content{visited.durable.size, maps.Clone(visited.durable.pages), maps.Clone(visited.durable.entries)}
+			isRestored[visited], visited.linkCount = true, 0
+		}
+		t.updateInode(visited, func() { visited.linkCount++ })
+	})
+}
