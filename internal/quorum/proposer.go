@@ -113,9 +113,19 @@ func (p *Proposer) Recover(ctx context.Context) (Recovery, error) {
 }
 
 // FetchObject writes a committed index object from any voter to destination.
-// After an error, destination may hold partial or unverified content.
+// After an error, destination may hold partial or unverified content. The error
+// wraps [ErrConflict] if a newer commit has replaced the object.
 func (p *Proposer) FetchObject(ctx context.Context, object index.Blob, destination io.Writer) error {
-	return p.client.fetchObject(ctx, object, destination)
+	err := p.client.fetchObject(ctx, object, destination)
+	if err == nil {
+		return nil
+	}
+	recovery, recoverErr := p.Recover(ctx)
+	isListed := slices.ContainsFunc(recovery.Objects, func(listed index.Blob) bool { return listed.SHA256 == object.SHA256 })
+	if recoverErr == nil && recovery.IsReplicated && !isListed {
+		return fmt.Errorf("%w: generation %d does not use index object %s", ErrConflict, recovery.State.Head.Generation, object.SHA256)
+	}
+	return err
 }
 
 // Reserve durably reserves a generation and pieceCount piece numbers for a child

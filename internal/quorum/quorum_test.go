@@ -116,6 +116,19 @@ func TestAbandonedReservationLeavesAGapAndCannotCommit(t *testing.T) {
 	staleOrigin.requireRecovery(state)
 }
 
+func TestFetchOfAReplacedIndexIsAConflict(t *testing.T) {
+	cluster := startCluster(t, 1)
+	origin, slowOrigin := cluster.newOrigin(), cluster.newOrigin()
+	origin.publishHead()
+	recovery, err := slowOrigin.Recover(t.Context())
+	requireNoError(t, err)
+	origin.publishHead()
+	waitUntil(t, "the old index is removed", func() bool { return !cluster.trackers[0].objects.hasObject(recovery.Objects[0]) })
+	if err := slowOrigin.FetchObject(t.Context(), recovery.Objects[0], io.Discard); !errors.Is(err, ErrConflict) {
+		t.Errorf("expected %v, actual %v", ErrConflict, err)
+	}
+}
+
 func TestCommitRefusesAnIndexThatDiffersFromItsHash(t *testing.T) {
 	cluster := startCluster(t, 1)
 	origin := cluster.newOrigin()
