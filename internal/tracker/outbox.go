@@ -12,7 +12,7 @@ import (
 const (
 	outboxLength = 8192
 	// connectRequestDelay batches the connect requests for one peer.
-	connectRequestDelay = 10 * time.Millisecond
+	connectRequestDelay = 40 * time.Millisecond
 	// acknowledgementDelay lets a message without content share a packet with the next one.
 	acknowledgementDelay = 200 * time.Millisecond
 )

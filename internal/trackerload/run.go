@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"syscall"
@@ -36,6 +37,7 @@ const (
 	connectRate = 2500
 	// spareDescriptorCount covers reachability tests and failovers.
 	spareDescriptorCount = 1000
+	generatorGCPercent   = 800
 	phaseTimeout         = time.Minute
 	maxUpgradeDuration   = 8 * time.Second
 )
@@ -215,6 +217,7 @@ func (r *run) runUpgrades(ctx context.Context) error {
 	initialUsages, finalUsages := make([]trackerUsage, len(r.cluster.Trackers)), make([]trackerUsage, len(r.cluster.Trackers))
 	// The generator's own garbage collection would count as latency.
 	runtime.GC()
+	defer debug.SetGCPercent(debug.SetGCPercent(generatorGCPercent))
 	if err := readUsages(r.cluster.Trackers, initialUsages); err != nil {
 		return err
 	}
