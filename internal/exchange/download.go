@@ -154,6 +154,7 @@ func (e *Exchange) finishDownload(d *download, err error) {
 	e.mutex.Lock()
 	delete(e.downloads, key)
 	e.mutex.Unlock()
+	e.config.Logger.Debug("download ended", append(e.scheduler.DescribeDownload(key), "key", key, "error", err)...)
 	e.scheduler.StopDownload(key, err == nil)
 	// A caller of Fetch sees the download's bytes in Stats.
 	e.publishStats()

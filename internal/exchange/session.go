@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/netip"
 	"sync"
+	"time"
 
 	"pkgswarm/internal/discovery"
 	"pkgswarm/internal/index"
@@ -14,6 +15,9 @@ import (
 // maxQueuedMessages limits the messages queued for a neighbor that does not read them.
 const maxQueuedMessages = 8192
 
+// maxLocalRoundTrip tells a LAN from a VPN, whose hosts share a subnet too.
+const maxLocalRoundTrip = 10 * time.Millisecond
+
 var (
 	errReplaced      = errors.New("replaced by another session with the same peer")
 	errSessionClosed = errors.New("session closed")
@@ -22,14 +26,15 @@ var (
 // session is one connection with a neighbor.
 type session struct {
 	// Immutable.
-	id       discovery.PeerID
-	conn     *transport.Conn
-	address  netip.Addr
-	isOrigin bool
-	isLocal  bool
-	wake     chan struct{}
-	closed   chan struct{}
-	close    func()
+	id        discovery.PeerID
+	conn      *transport.Conn
+	address   netip.Addr
+	isOrigin  bool
+	roundTrip time.Duration
+	isLocal   bool
+	wake      chan struct{}
+	closed    chan struct{}
+	close     func()
 
 	// Guarded by mutex.
 	mutex sync.Mutex
@@ -42,7 +47,8 @@ type session struct {
 func newSession(conn *transport.Conn, isOrigin bool) *session {
 	s := &session{id: conn.RemoteID(), conn: conn, isOrigin: isOrigin, wake: make(chan struct{}, 1), closed: make(chan struct{})}
 	s.address = conn.RemoteAddrPort().Addr()
-	s.isLocal = isLocalConnection(conn)
+	s.roundTrip = conn.MinRoundTrip()
+	s.isLocal = s.roundTrip <= maxLocalRoundTrip && !s.address.IsLoopback() && transport.IsOnLocalNetwork(s.address)
 	s.close = sync.OnceFunc(func() {
 		close(s.closed)
 		_ = conn.Close()
@@ -106,7 +112,7 @@ func (e *Exchange) admitSession(s *session) bool {
 	} else if !e.config.Seed && s.isLocal {
 		kind = scheduler.LocalNeighbor
 	}
-	return e.scheduler.AddNeighbor(s.id, kind)
+	return e.scheduler.AddNeighbor(s.id, kind, s.roundTrip)
 }
 
 func (e *Exchange) removeSession(s *session, reason error) {

@@ -90,11 +90,11 @@ func (s *Scheduler) isSlow(d *download) bool {
 	if int(d.excluded.Count()) == d.pieceCount {
 		return false
 	}
-	if s.now-s.downlink.progressAt > 1500*time.Millisecond {
+	if s.now-s.downlink.progressAt > 2500*time.Millisecond {
 		return true
 	}
 	return d.remainingBytes >= largeBlobSize && !s.isPopular(d) && s.now-s.downlink.busyAt > time.Second &&
-		!d.fallback.hasOriginAccess && min(s.predictRemainingTime(d), computeTransferTime(d.remainingBytes, tFloorRate)) > tSlowTime
+		(!d.fallback.hasOriginAccess || d.request.holderCount > 0) && min(s.predictRemainingTime(d), computeTransferTime(d.remainingBytes, tFloorRate)) > tSlowTime
 }
 
 func (s *Scheduler) announceHolding(key index.BlobKey, isStored bool) {

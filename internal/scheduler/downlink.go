@@ -13,11 +13,13 @@ const (
 	minInboundTimeout = 1200 * time.Millisecond
 	// Accepted bytes are limited to baseInboundLimit plus inboundLimitTime at the measured rate.
 	baseInboundLimit = 512 << 10
-	inboundLimitTime = 500 * time.Millisecond
+	inboundLimitTime = 1500 * time.Millisecond
 	// upgradeGap is the idle time that separates two upgrades.
 	upgradeGap = 300 * time.Millisecond
 	// minProgressRate is the rate, in bytes per second, below which sessions count as stalled.
 	minProgressRate = 32 << 10
+	// starvedTime is the time without progress after which a node is served ahead of others.
+	starvedTime = time.Second
 	// shortUpgradeSize is the remainder below which an upgrade is served ahead of longer ones.
 	shortUpgradeSize = 128 << 10
 )
@@ -56,11 +58,23 @@ func advanceProgress(progressAt, now time.Duration, size int) time.Duration {
 	return min(now, max(progressAt, now-maxFallbackDelay)+computeTransferTime(int64(size), minProgressRate))
 }
 
+func (s *Scheduler) weighElapsedTime() time.Duration {
+	return time.Duration(tElapsed * float64(s.now-s.downlink.upgradeStartedAt))
+}
+
+// reportStarvation sends the raised urgency of a starved node to a neighbor, since nothing else would carry it.
+func (s *Scheduler) reportStarvation() {
+	if stalledTime := s.now - s.downlink.progressAt; s.downlink.remainingBytes > 0 && len(s.neighbors.values) > 0 &&
+		stalledTime > starvedTime && stalledTime < maxFallbackDelay {
+		s.prepareMessage(s.neighbors.values[s.Random.IntN(len(s.neighbors.values))])
+	}
+}
+
 // computeUrgency predicts the total wait of the current upgrade.
 func (s *Scheduler) computeUrgency() time.Duration {
 	l := &s.downlink
-	urgency := s.now - l.upgradeStartedAt + computeTransferTime(l.remainingBytes, tNominalRate)
-	if l.remainingBytes <= shortUpgradeSize {
+	urgency := s.weighElapsedTime() + computeTransferTime(l.remainingBytes, tNominalRate)
+	if l.remainingBytes <= shortUpgradeSize || s.now-l.progressAt > starvedTime {
 		urgency += tShortBonus
 	}
 	return urgency
@@ -80,6 +94,9 @@ func (s *Scheduler) HandlePiece(id discovery.PeerID, key index.BlobKey, pieceInd
 	isNew := !d.hasPieceHashes
 	if size := s.recordPiece(d, pieceIndex); size > 0 {
 		isNew = true
+		if n != nil && n.kind == OriginNeighbor {
+			d.markScarce(pieceIndex)
+		}
 		d.rate.add(s.now, size)
 		d.progressAt = advanceProgress(d.progressAt, s.now, size)
 		s.downlink.rate.add(s.now, size)

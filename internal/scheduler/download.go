@@ -160,6 +160,16 @@ func (s *Scheduler) StopDownload(key index.BlobKey, complete bool) {
 	s.releaseBlob(d.blobState)
 }
 
+// DescribeDownload returns log attributes that explain the speed of the download of key.
+func (s *Scheduler) DescribeDownload(key index.BlobKey) []any {
+	d, u := s.downloads.get(key), &s.uplinks[wideAreaLink]
+	return []any{
+		"size", d.Size, "duration", s.now - d.startedAt, "holders", d.request.holderCount, "downloaders", d.request.downloaderCount,
+		"subscribers", d.subscriberTotal, "sources", len(d.sources), "neighbors", len(s.neighbors.values),
+		"piece_latency", s.downlink.pieceLatency, "upload_window", int(u.window), "upload_rate", int(u.rate.read(s.now)), "receipt_time", u.receiptTime, "answer_time", u.answerTime,
+	}
+}
+
 // Prioritize makes a download fetch its pieces in order, for a reader that would otherwise time out.
 func (s *Scheduler) Prioritize(key index.BlobKey) {
 	if d := s.downloads.get(key); d != nil {
@@ -197,7 +207,7 @@ func (s *Scheduler) subscribe(n *neighbor, d *download) {
 func (s *Scheduler) reportProgress(n *neighbor, d *download) {
 	progress := &sessionpb.Progress{Key: uint64(d.Key)}
 	if d.Size >= largeBlobSize {
-		progress.Urgency = encodeUrgency(s.now - s.downlink.upgradeStartedAt + min(s.predictRemainingTime(d), computeTransferTime(d.remainingBytes, tFloorRate)))
+		progress.Urgency = encodeUrgency(s.weighElapsedTime() + min(s.predictRemainingTime(d), computeTransferTime(d.remainingBytes, tFloorRate)))
 	}
 	if n.kind == OriginNeighbor {
 		progress.SubscriberCount, progress.Resend = uint32(d.subscriberTotal), d.fallback.asksForResend
@@ -263,6 +273,7 @@ func (d *download) releasePiece(pieceIndex int) {
 }
 
 func (s *Scheduler) maintainDownloads() {
+	s.reportStarvation()
 	for _, d := range s.downloads.values {
 		if d.ended || !d.started {
 			continue

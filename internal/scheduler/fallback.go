@@ -220,7 +220,9 @@ func (d *download) findMissingRun(limit int) (firstPiece, pieceCount int) {
 func (s *Scheduler) HandleServerPiece(request *ServerRequest, pieceIndex int) {
 	if d := request.download; !d.ended {
 		d.fallback.failingSince, d.fallback.isDelivering = 0, true
-		s.recordPiece(d, pieceIndex)
+		if s.recordPiece(d, pieceIndex) > 0 {
+			d.markScarce(pieceIndex)
+		}
 	}
 }
 

@@ -60,6 +60,9 @@ func (s *Scheduler) computePriority(sub *subscription) float64 {
 		return computeSeedPriority(sub)
 	}
 	urgency := max(sub.urgency.read(s.now), sub.neighbor.urgency.read(s.now))
+	if sub.lacksScarcePiece() {
+		urgency += tScarceBonus
+	}
 	return urgency.Seconds() + sub.blob.rarityBonus
 }
 
@@ -111,6 +114,9 @@ func (s *Scheduler) offerPieces(n *neighbor) {
 		if s.Seed && !isResending(sub) {
 			share.reserved = reserveUnseededPieces(sub.blob, share.size)
 			pieces = share.reserved
+		} else if sub.lacksScarcePiece() {
+			pieces = sub.blob.scarce.Difference(&sub.excluded)
+			share.size = min(share.size, int(pieces.Count())*sub.blob.PieceSize())
 		} else if d := sub.blob.download; d != nil {
 			pieces = d.stored.Difference(&sub.excluded)
 		}

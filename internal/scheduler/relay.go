@@ -37,12 +37,7 @@ type firstCopy struct {
 
 // isForwarded reports whether the piece has reached a subscriber, or every subscriber of a relay.
 func (c firstCopy) isForwarded() bool {
-	holderCount := 0
-	for _, sub := range c.download.subscriptions {
-		if sub.excluded.Test(uint(c.pieceIndex)) {
-			holderCount++
-		}
-	}
+	holderCount := c.download.countCopies(c.pieceIndex)
 	return holderCount == len(c.download.subscriptions) || (holderCount > 0 && !c.download.relay.active)
 }
 

@@ -27,11 +27,17 @@ type blobState struct {
 	subscriberTotal int
 	// rarityBonus is the part of a subscription's priority that depends on subscriberTotal.
 	rarityBonus float64
+	// scarce holds the pieces from servers that fewer than scarceCopyCount subscribers have.
+	scarce      bitset.BitSet
+	scarceCount int
 	seed        seedState
 }
 
 func (b *blobState) describe(blob index.Blob) {
 	b.Blob, b.pieceCount = blob, blob.PieceCount()
+	if b.pieceCount == 0 {
+		b.scarce, b.scarceCount = bitset.BitSet{}, 0
+	}
 }
 
 // getPieceLength returns the length of a piece or of the piece hash list.
@@ -54,7 +60,7 @@ func (u reportedUrgency) read(now time.Duration) time.Duration {
 	if u.value == 0 {
 		return 0
 	}
-	return u.value + time.Duration(float64(now-u.reportedAt)*tAging)
+	return u.value + time.Duration(float64(now-u.reportedAt)*(tElapsed-tAging))
 }
 
 // subscription is a neighbor's interest in one blob.
@@ -88,6 +94,32 @@ func (sub *subscription) exclude(pieceIndex int) {
 	if d := sub.blob.download; d != nil && d.availability[pieceIndex] < math.MaxUint8 {
 		d.availability[pieceIndex]++
 	}
+	if b := sub.blob; b.scarce.Test(uint(pieceIndex)) && b.countCopies(pieceIndex) >= int(tScarceCopies) {
+		b.scarce.Clear(uint(pieceIndex))
+		b.scarceCount--
+	}
+}
+
+// countCopies returns the number of subscribers known to have the piece.
+func (b *blobState) countCopies(pieceIndex int) (copyCount int) {
+	for _, sub := range b.subscriptions {
+		if sub.excluded.Test(uint(pieceIndex)) {
+			copyCount++
+		}
+	}
+	return copyCount
+}
+
+// markScarce records that a new piece came from a server.
+func (b *blobState) markScarce(pieceIndex int) {
+	if b.countCopies(pieceIndex) < int(tScarceCopies) && !b.scarce.Test(uint(pieceIndex)) {
+		b.scarce.Set(uint(pieceIndex))
+		b.scarceCount++
+	}
+}
+
+func (sub *subscription) lacksScarcePiece() bool {
+	return sub.blob.scarceCount > 0 && int(sub.blob.scarce.DifferenceCardinality(&sub.excluded))*sub.blob.PieceSize() > sub.offeredBytes
 }
 
 func (s *Scheduler) getOrAddBlob(key index.BlobKey) *blobState {

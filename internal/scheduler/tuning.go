@@ -19,11 +19,18 @@ func readTuningDuration(name string, seconds float64) time.Duration {
 
 // Parameters under measurement.
 var (
-	tAging          = readTuning("AGING", 0.7)
-	tCommit         = readTuning("COMMIT", 1.25)
-	tTargetDelay    = readTuningDuration("TARGET", 0.03)
-	tDecrease       = readTuning("DECREASE", 0.1)
-	tIncrease       = readTuning("INCREASE", 0.6)
+	tAging        = readTuning("AGING", 0.3)
+	tElapsed      = readTuning("ELAPSED", 1)
+	tScarceCopies = readTuning("COPIES", 2)
+	tScarceBonus  = readTuningDuration("SCARCE", 100)
+
+	tCommit      = readTuning("COMMIT", 1.75)
+	tTargetDelay = readTuningDuration("TARGET", 0.05)
+	tDecrease    = readTuning("DECREASE", 0.2)
+	tIncrease    = readTuning("INCREASE", 0.2)
+	tBaseWindow  = readTuning("BASEWINDOW", 32768)
+	tWindowTime  = readTuningDuration("WINDOWTIME", 0.2)
+
 	tRareBonus      = readTuning("RARE", 3)
 	tRareCap        = readTuning("RARECAP", 64)
 	tNoise          = readTuning("NOISE", 2)

@@ -6,11 +6,8 @@ const (
 	minWindow     = 16 << 10
 	initialWindow = 48 << 10
 	maxWindow     = 8 << 20
-	// maxWindowTime limits the window to this much time at the measured rate,
-	// for links that drop packets before they queue them.
-	maxWindowTime = time.Second
 	// delaySampleInterval is the longest time between delay samples while the window is full.
-	delaySampleInterval = 100 * time.Millisecond
+	delaySampleInterval = 150 * time.Millisecond
 	// delayBaseLifetime bounds the effect of clock drift on a delay base.
 	delayBaseLifetime = 2 * time.Minute
 	// minUploadTimeout is the least time for which an unresponsive neighbor occupies the window.
@@ -49,7 +46,13 @@ type uplink struct {
 	peakRate float64
 	// receiptTime is the average time from sending a piece to its receipt.
 	receiptTime time.Duration
+	// answerTime is the average time from sending an offer to its answer.
+	answerTime time.Duration
 
+	// baseRoundTrip is the average of the receivers' shortest answer times.
+	baseRoundTrip time.Duration
+
+	congestedAt   time.Duration // when the delay last exceeded the target
 	limitedAt     time.Duration // when the window last delayed a piece or an offer
 	previousDelay time.Duration
 	sampledAt     time.Duration
@@ -67,7 +70,7 @@ func (u *uplink) hasRoom(size int) bool {
 
 // needsOffer reports whether the queue could run empty before the next answer.
 func (u *uplink) needsOffer() bool {
-	return float64(u.queuedBytes)+float64(u.offeredBytes)*max(u.acceptance, 0.25) < u.window*tCommit
+	return float64(u.queuedBytes)+float64(u.offeredBytes)*max(u.acceptance, 0.25) < u.window*min(tCommit*float64(u.answerTime+1)/float64(u.receiptTime+1), tCommit)
 }
 
 func (u *uplink) recordReceipt(now time.Duration, sent transfer) {
@@ -90,17 +93,23 @@ func (u *uplink) recordDelay(now, sample time.Duration) {
 	offTarget := float64(tTargetDelay-delay) / float64(tTargetDelay)
 	switch {
 	case offTarget < 0:
-		u.window *= 1 + weight*max(tDecrease*offTarget, -0.4)
+		u.window *= 1 + weight*max(tDecrease*offTarget, -0.5)
+		u.congestedAt = now
 	case now-u.limitedAt <= max(u.receiptTime, delaySampleInterval):
-		limit := initialWindow + u.rate.read(now)*maxWindowTime.Seconds()
-		u.window = min(u.window*(1+weight*tIncrease*offTarget*offTarget), max(limit, u.window))
+		gain := tIncrease
+		if now-u.congestedAt > 8*u.receiptTime {
+			gain = 1
+		}
+		u.window *= 1 + weight*gain*offTarget
 	}
-	u.window = min(max(u.window, minWindow), maxWindow)
+	u.limitWindow(now)
 }
 
-// restartAfterIdle discards a window that was measured too long ago to describe the link.
-func (u *uplink) restartAfterIdle(now time.Duration) {
-	u.window = min(u.window, 2*initialWindow+u.rate.read(now)*maxWindowTime.Seconds())
+// limitWindow keeps the window in proportion to the delivery rate, for links
+// that drop packets before they queue them and after a pause in uploads.
+func (u *uplink) limitWindow(now time.Duration) {
+	u.window = min(u.window, tBaseWindow+u.rate.read(now)*(tWindowTime+2*u.baseRoundTrip).Seconds())
+	u.window = min(max(u.window, minWindow), maxWindow)
 }
 
 // delayBase is the one-way delay to a neighbor without queueing, plus the

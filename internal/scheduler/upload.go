@@ -18,7 +18,7 @@ const (
 func (s *Scheduler) scheduleUploads(class linkClass) {
 	u := &s.uplinks[class]
 	if u.inFlightBytes == 0 {
-		u.restartAfterIdle(s.now)
+		u.limitWindow(s.now)
 	}
 	for len(u.queue) > 0 && s.now >= s.uploadLimit.nextSendTime {
 		piece := u.queue[0]
@@ -87,6 +87,9 @@ func (s *Scheduler) applyAnswer(n *neighbor, answer *sessionpb.Answer) error {
 	n.offers = n.offers[1:]
 	s.releaseOffer(n, &offer)
 	u := &s.uplinks[n.linkClass()]
+	u.answerTime = smoothDuration(u.answerTime, min(s.now-offer.sentAt, u.computeTimeout()))
+	n.minAnswerTime = min(n.minAnswerTime, s.now-offer.sentAt)
+	u.baseRoundTrip = smoothDuration(u.baseRoundTrip, n.minAnswerTime)
 	if delay, valid := n.delayBase.measure(s.now, answer.OneWayDelay, offer.wasIdle); valid {
 		u.recordDelay(s.now, delay)
 	}

@@ -96,6 +96,9 @@ type file struct {
 	leaseHolder    *peer
 	// leaseExpiresAt is zero until the first lease.
 	leaseExpiresAt time.Duration
+	// supplementBytes sums the recent supplementary leases, of which the last was at supplementedAt.
+	supplementBytes float32
+	supplementedAt  time.Duration
 	// nextQueryAt limits the rate of optional queries to the owner.
 	nextQueryAt time.Duration
 	// hasUnsampledHolders is set if a connected holder may be missing from the sample.

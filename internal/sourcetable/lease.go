@@ -17,7 +17,7 @@ const (
 	// Supplementary leases come from a token bucket, in bytes. It is credited with a
 	// share of each file's first lease and at a constant rate, and it decays.
 	supplementSize     = 1 << 20
-	supplementShare    = 0.4
+	supplementShare    = 0.6
 	supplementRate     = 16 << 10
 	maxSupplementTotal = 256 << 20
 	supplementLifetime = 90 * time.Second
@@ -102,8 +102,17 @@ func (t *Table) takeSupplement(request discovery.FileRequest) bool {
 	}
 	t.creditSupplements(0)
 	size := float64(min(request.Size, supplementSize))
-	if t.leases.supplementBytes < size {
+	// A file may take only as much as it leaves, so one huge file cannot starve the others.
+	var takenBytes float64
+	f := t.findFile(request.Key)
+	if f != nil && t.now < f.supplementedAt+supplementLifetime {
+		takenBytes = float64(f.supplementBytes)
+	}
+	if t.leases.supplementBytes < max(size, takenBytes) {
 		return false
+	}
+	if f != nil {
+		f.supplementBytes, f.supplementedAt = float32(takenBytes+size), t.now
 	}
 	t.leases.supplementBytes -= size
 	t.statistics.SupplementaryLeasesTotal++

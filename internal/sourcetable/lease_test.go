@@ -132,7 +132,7 @@ func TestSupplementaryLeasesFollowFirstLeasesAndExpire(t *testing.T) {
 			c.now += 15 * time.Minute
 			expectEqual(t, "bytes after the credit has expired", 1<<20, sumSupplements(50))
 		} else {
-			expectEqual(t, "bytes", 40<<20, sumSupplements(50))
+			expectEqual(t, "bytes, half of the credit", 31<<20, sumSupplements(50))
 		}
 	})
 }

@@ -54,8 +54,9 @@ func (c *Conn) Outbound() bool { return c.outbound }
 
 // NetConn returns the connection beneath TLS, for socket options. It is a
 // *net.TCPConn for every connection that this package dials or accepts.
-func (c *Conn) NetConn() net.Conn {
-	socket := c.socket
+func (c *Conn) NetConn() net.Conn { return unwrapSocket(c.socket) }
+
+func unwrapSocket(socket net.Conn) net.Conn {
 	for {
 		wrapper, isWrapper := socket.(interface{ NetConn() net.Conn })
 		if !isWrapper {

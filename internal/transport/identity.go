@@ -85,13 +85,13 @@ func (i *Identity) PublicKey() ed25519.PublicKey { return i.publicKey }
 // Client performs the client side of the handshake on socket. It accepts any
 // remote key, which the caller must check. On failure it closes socket.
 func (i *Identity) Client(ctx context.Context, socket net.Conn, protocol string) (*Conn, error) {
-	return completeHandshake(ctx, tls.Client(socket, i.newTLSConfig(protocol)), true)
+	return completeHandshake(ctx, tls.Client(newRecordSocket(socket), i.newTLSConfig(protocol)), true)
 }
 
 // Server performs the server side of the handshake on socket, for one of
 // protocols. It accepts any remote key. On failure it closes socket.
 func (i *Identity) Server(ctx context.Context, socket net.Conn, protocols ...string) (*Conn, error) {
-	return completeHandshake(ctx, tls.Server(socket, i.newTLSConfig(protocols...)), false)
+	return completeHandshake(ctx, tls.Server(newRecordSocket(socket), i.newTLSConfig(protocols...)), false)
 }
 
 // Dial connects to address (HOST:PORT) and requires the remote end to prove expectedKey.
@@ -133,6 +133,8 @@ func (i *Identity) newTLSConfig(protocols ...string) *tls.Config {
 		// The default hybrid key exchange would add over 1 kB in each direction.
 		CurvePreferences:       []tls.CurveID{tls.X25519},
 		SessionTicketsDisabled: true,
+		// A piece is useless until it is complete, so small first records only add overhead.
+		DynamicRecordSizingDisabled: true,
 		// No certificate authority exists. TLS still verifies that each end owns its certificate's key.
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true,
