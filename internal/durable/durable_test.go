@@ -45,3 +45,21 @@ func TestLockDirectoryIsExclusiveUntilClosed(t *testing.T) {
 		lock.Close()
 	}
 }
+
+func TestLockDirectoryRemovesOnlyTemporaryFiles(t *testing.T) {
+	directory := t.TempDir()
+	if err := WriteFile(filepath.Join(directory, ".kept1"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	// During the write the directory has the content that a crash would leave.
+	_ = WriteStream(filepath.Join(directory, "state"), 0o600, func(io.Writer) error {
+		lock, err := LockDirectory(directory)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if entries, _ := os.ReadDir(directory); len(entries) != 1 || entries[0].Name() != ".kept1" {
+			t.Errorf("expected only .kept1, actual %v", entries)
+		}
+		return lock.Close()
+	})
+}

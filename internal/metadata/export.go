@@ -81,7 +81,8 @@ func (e *Exporter) Export(ctx context.Context, archiveDirectory string, state *i
 		if objectHash, err := index.ParseHash(path.Base(file.Path)); err == nil && objects[objectHash] != 0 {
 			return nil
 		}
-		return root.Remove(path.Join(objectsDirectory, file.Path))
+		// The temporary file of an interrupted export is gone if this export wrote its object.
+		return root.RemoveAll(path.Join(objectsDirectory, file.Path))
 	})
 }
 

@@ -151,7 +151,10 @@ func TestUnchangedPublishRepairsMetadata(t *testing.T) {
 	s := startSwarm(t)
 	s.publishFiles(map[string]string{"a": "x"})
 	runScript(t, s.archiveDirectory, "cp -a .pkgswarm "+s.mirrorDirectory)
-	for _, damage := range []string{"rm -r .pkgswarm", ": >.pkgswarm/state", "for f in .pkgswarm/objects/*/*; do printf damage 1<>$f; done", "touch .pkgswarm/objects/unused"} {
+	for _, damage := range []string{
+		"rm -r .pkgswarm", ": >.pkgswarm/state", "for f in .pkgswarm/objects/*/*; do printf damage 1<>$f; done",
+		"touch .pkgswarm/objects/unused", "for f in .pkgswarm/state .pkgswarm/objects/*/*; do mv $f $f.tmp; done",
+	} {
 		runScript(t, s.archiveDirectory, damage)
 		if result := s.publishDirectory(s.archiveDirectory); !result.Unchanged {
 			t.Errorf("damage %q: expected an unchanged archive, actual %+v", damage, result)
