@@ -81,7 +81,7 @@ func (f *Fetcher) StoreEntry(entry index.Entry, source io.Reader) error {
 
 // StoreGenerated is like StoreEntry for an index or index object that writeContent computes.
 func (f *Fetcher) StoreGenerated(blob index.Blob, writeContent func(io.Writer) error) error {
-	file, err := f.Store.Acquire(blob)
+	file, err := f.Store.AcquireMetadata(blob)
 	if err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func (f *Fetcher) FetchObject(ctx context.Context, object index.Location) error 
 
 // OpenObject fetches an index object or patch, which stays stored until the reader is closed.
 func (f *Fetcher) OpenObject(ctx context.Context, object index.Location) (io.ReadCloser, error) {
-	file, err := f.Store.Acquire(object.Blob)
+	file, err := f.Store.AcquireMetadata(object.Blob)
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +145,7 @@ func (r objectReader) Close() error {
 func (f *Fetcher) acquireEntry(entry index.Entry) (*store.File, error) {
 	acquire := f.Store.Acquire
 	if debian.IsIndexPath(entry.Path) {
-		acquire = f.Store.Acquire
+		acquire = f.Store.AcquireMetadata
 	}
 	file, err := acquire(entry.Blob)
 	if err != nil {

@@ -91,10 +91,8 @@ func (p *peer) collectExpired(ctx context.Context) error {
 	// No commit may make one of the blobs live between the check and the removal.
 	p.switcher.commitMutex.Lock()
 	defer p.switcher.commitMutex.Unlock()
-	for _, contentHash := range slices.DeleteFunc(expiredHashes, p.isProtected) {
-		if err := p.store.Remove(contentHash); err != nil && !errors.Is(err, store.ErrAcquired) {
-			return err
-		}
+	if err := p.store.Remove(slices.DeleteFunc(expiredHashes, p.isProtected)...); !errors.Is(err, store.ErrAcquired) {
+		return err
 	}
 	return nil
 }

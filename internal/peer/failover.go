@@ -103,7 +103,7 @@ func (p *peer) fetchMirrorDate(ctx context.Context, releasePath string) time.Tim
 	defer cancel()
 	pool := p.newTemporaryPool(append(sampleItems(mirrorURLs[1:], randomMirrorCount), mirrorURLs[0]))
 	defer pool.Close()
-	pool.FetchPath(checkContext, mirror.Mirrors, releasePath, debian.MaxReleaseSize, func(prefix []byte) {
+	pool.FetchPrefix(checkContext, mirror.Mirrors, releasePath, debian.ReleaseHeaderSize, func(prefix []byte) {
 		header, _ := debian.ReadReleaseHeader(bytes.NewReader(prefix))
 		if header.Date.After(result.newestDate) && time.Until(header.Date) < maxFutureDate {
 			result.newestDate = header.Date
