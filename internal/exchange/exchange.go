@@ -53,6 +53,8 @@ type Config struct {
 	ResolveKey func(index.BlobKey) (index.Location, bool)
 	// OnMissing, if not nil, is told of a blob that a neighbor needs and the store lacks. It must not block.
 	OnMissing func(index.BlobKey)
+	// OnContact, if not nil, is told of each neighbor that accepts connections. It must not block.
+	OnContact func(discovery.Contact)
 	// Gossip may be nil.
 	Gossip Gossip
 }

@@ -137,6 +137,9 @@ func (e *Exchange) exchangeState(s *session, message *sessionpb.Message) error {
 func (e *Exchange) exchangeContacts(s *session, message *sessionpb.Message) {
 	if message.ListenPort != 0 {
 		s.gossip.listenPort = uint16(message.ListenPort)
+		if e.config.OnContact != nil {
+			e.config.OnContact(discovery.Contact{ID: s.id, Address: netip.AddrPortFrom(s.address, s.gossip.listenPort), Reachable: true})
+		}
 	}
 	if message.ContactRequest && !e.config.Seed {
 		reply := &sessionpb.Message{}

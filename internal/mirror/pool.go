@@ -127,13 +127,6 @@ func (p *Pool) FetchStates(ctx context.Context, onState func(encoded []byte)) {
 	})
 }
 
-// FetchPath is like [Pool.FetchStates] for a file of at most sizeLimit bytes on every server of source.
-func (p *Pool) FetchPath(ctx context.Context, source Source, path string, sizeLimit int64, onContent func(content []byte)) {
-	p.fetchFromEach(p.listServers(source), onContent, func(target *server) ([]byte, error) {
-		return p.fetchContent(ctx, target, path, sizeLimit)
-	})
-}
-
 // FetchPrefix is like [Pool.FetchStates] for the first length bytes of path on every server of source.
 func (p *Pool) FetchPrefix(ctx context.Context, source Source, path string, length int64, onContent func(prefix []byte)) {
 	p.fetchFromEach(p.listServers(source), onContent, func(target *server) ([]byte, error) {

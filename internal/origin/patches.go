@@ -17,6 +17,9 @@ import (
 // that changes an entry repeats the description of its whole chain.
 const maxPatchChainLength = 28
 
+// patchWorkerCount is the number of cores that compress one index.
+const patchWorkerCount = 8
+
 // buildPatches returns the patches of the uncompressed index at indexPath, whose
 // content is now target: the most recent changes, oldest first, and then a
 // compressed full copy. The changes are no larger in total than that copy.
@@ -92,7 +95,9 @@ func (i *importer) encodePatch(baseHash index.Hash, base *io.SectionReader, targ
 	}
 	defer targetFile.Release()
 	err = i.origin.bufferOnDisk(
-		func(buffer io.Writer) error { return patch.Encode(buffer, base, targetFile.NewReader()) },
+		func(buffer io.Writer) error {
+			return patch.Encode(buffer, base, targetFile.NewReader(), patchWorkerCount)
+		},
 		func(content *io.SectionReader) (err error) {
 			result.Blob, err = i.Import(content, content.Size())
 			return err

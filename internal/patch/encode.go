@@ -19,8 +19,9 @@ const (
 )
 
 // Encode writes to w a patch that turns base into target. An empty base gives a
-// compressed copy of target. The output depends only on the two contents.
-func Encode(w io.Writer, base, target *io.SectionReader) error {
+// compressed copy of target. The output depends only on the two contents. The
+// compression uses workerCount goroutines, but at least two, and memory in proportion.
+func Encode(w io.Writer, base, target *io.SectionReader, workerCount int) error {
 	lines, err := indexLines(base)
 	if err != nil {
 		return fmt.Errorf("index patch base: %w", err)
@@ -29,7 +30,9 @@ func Encode(w io.Writer, base, target *io.SectionReader) error {
 		return fmt.Errorf("write patch format version: %w", err)
 	}
 	compressor, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedBetterCompression),
-		zstd.WithWindowSize(windowSize), zstd.WithEncoderCRC(false))
+		zstd.WithWindowSize(windowSize), zstd.WithEncoderCRC(false),
+		// With one worker the library would produce a different stream.
+		zstd.WithConcurrentBlocks(true), zstd.WithEncoderConcurrency(max(workerCount, 2)))
 	if err != nil {
 		return fmt.Errorf("create patch compressor: %w", err)
 	}

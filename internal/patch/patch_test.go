@@ -18,7 +18,7 @@ func newSection(content []byte) *io.SectionReader {
 func encodeAndVerify(t rapid.TB, base, target []byte) []byte {
 	t.Helper()
 	var encoded, rebuilt bytes.Buffer
-	if err := Encode(&encoded, newSection(base), newSection(target)); err != nil {
+	if err := Encode(&encoded, newSection(base), newSection(target), 1); err != nil {
 		t.Fatal(err)
 	}
 	if err := Apply(&rebuilt, newSection(base), bytes.NewReader(encoded.Bytes()), int64(len(target))); err != nil {
@@ -66,6 +66,17 @@ func TestPatchSizeIsProportionalToTheChange(t *testing.T) {
 	}
 }
 
+func TestOutputIsIndependentOfTheWorkerCount(t *testing.T) {
+	target := generatePackages(30000, 1)
+	var actual bytes.Buffer
+	if err := Encode(&actual, newSection(nil), newSection(target), 8); err != nil {
+		t.Fatal(err)
+	}
+	if expected := encodeAndVerify(t, nil, target); !bytes.Equal(expected, actual.Bytes()) {
+		t.Errorf("8 workers wrote %d bytes that differ from the %d bytes of the minimum", actual.Len(), len(expected))
+	}
+}
+
 func TestApplyRejectsMismatchedInputs(t *testing.T) {
 	base, target := generatePackages(60, 1), generatePackages(60, 2)
 	encoded := encodeAndVerify(t, base, target)
@@ -102,7 +113,7 @@ func BenchmarkTwoPercentOf60000Packages(b *testing.B) {
 	base, target := generatePackages(60000, 1), generatePackages(60000, 2)
 	encoded := encodeAndVerify(b, base, target)
 	for name, operation := range map[string]func() error{
-		"encode": func() error { return Encode(io.Discard, newSection(base), newSection(target)) },
+		"encode": func() error { return Encode(io.Discard, newSection(base), newSection(target), 1) },
 		"apply":  func() error { return Apply(io.Discard, newSection(base), bytes.NewReader(encoded), int64(len(target))) },
 	} {
 		b.Run(name, func(b *testing.B) {

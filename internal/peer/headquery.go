@@ -41,7 +41,7 @@ type headQueryState struct {
 	completedCount atomic.Uint64
 
 	contactsMutex sync.Mutex
-	// contacts lists reachable peers, newest last. The slice is replaced, never modified.
+	// contacts lists reachable past neighbors, newest last.
 	contacts []discovery.Contact
 }
 
@@ -52,23 +52,14 @@ func (s *headQueryState) isStateCurrent() bool {
 func (s *headQueryState) listContacts() []discovery.Contact {
 	s.contactsMutex.Lock()
 	defer s.contactsMutex.Unlock()
-	return s.contacts
+	return slices.Clone(s.contacts)
 }
 
-func (s *headQueryState) addContacts(contacts []discovery.Contact) {
-	added := slices.DeleteFunc(slices.Clone(contacts), func(contact discovery.Contact) bool { return !contact.Reachable })
+func (s *headQueryState) addContact(contact discovery.Contact) {
 	s.contactsMutex.Lock()
 	defer s.contactsMutex.Unlock()
-	merged := slices.DeleteFunc(slices.Clone(s.contacts), func(known discovery.Contact) bool {
-		return slices.ContainsFunc(added, func(contact discovery.Contact) bool { return contact.Address == known.Address })
-	})
-	merged = append(merged, added...)
-	s.contacts = merged[max(0, len(merged)-maxContactCount):]
-}
-
-func (p *peer) handleTrackerReply(reply discovery.Reply) {
-	p.headQuery.addContacts(reply.Contacts)
-	p.exchange.HandleReply(reply)
+	s.contacts = slices.DeleteFunc(s.contacts, func(known discovery.Contact) bool { return known.ID == contact.ID || known.Address == contact.Address })
+	s.contacts = append(s.contacts[max(0, len(s.contacts)+1-maxContactCount):], contact)
 }
 
 func (p *peer) handleTrackerConnect(self discovery.Contact) {

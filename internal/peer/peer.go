@@ -10,6 +10,7 @@ import (
 	"iter"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -150,6 +151,7 @@ func (p *peer) createNetworkComponents() error {
 		},
 		ResolveKey: p.locateKey,
 		OnMissing:  p.requestRegeneration,
+		OnContact:  p.headQuery.addContact,
 		Gossip:     gossip{p},
 	})
 	p.tracker = trackerclient.New(trackerclient.Config{
@@ -159,7 +161,7 @@ func (p *peer) createNetworkComponents() error {
 		Generation:       p.catalog.Generation,
 		HeldKeys:         p.iterateHeldKeys,
 		OnState:          func(encodedState []byte) { _ = p.receiveState(encodedState) },
-		OnReply:          p.handleTrackerReply,
+		OnReply:          p.exchange.HandleReply,
 		OnConnect:        p.handleTrackerConnect,
 		OnDisconnect:     p.handleTrackerDisconnect,
 		OnConnectRequest: p.endpoint.HandleConnectRequest,
@@ -177,7 +179,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 		return err
 	}
 	p.gatewayAddress = listener.Addr().String()
-	p.headQuery.contacts = p.local.get().Contacts
+	p.headQuery.contacts = slices.Clone(p.local.get().Contacts)
 	p.applyPolicy()
 	p.offerDerivedObjects()
 	p.logger.Info("peer started", "swarm", p.swarm.Name, "generation", p.catalog.Generation(), "listen", p.endpoint.Address(), "gateway", p.gatewayAddress)

@@ -58,7 +58,7 @@ func (p *peer) compressContent(contentHash index.Hash, output io.Writer) error {
 		return store.ErrMissing
 	}
 	defer file.Release()
-	return patch.Encode(output, io.NewSectionReader(nil, 0, 0), file.NewReader())
+	return patch.Encode(output, io.NewSectionReader(nil, 0, 0), file.NewReader(), 1)
 }
 
 // offerDerivedObjects announces this peer as a holder of the current generation's derived objects.

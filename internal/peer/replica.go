@@ -73,6 +73,9 @@ func sortUniqueKeys(keys []index.BlobKey) []index.BlobKey {
 // removals and roster changes to the export.
 func (p *peer) refreshReplica(ctx context.Context) error {
 	generation := p.catalog.Generation()
+	if switched := p.switcher.lastExport.Load(); switched != nil && *switched == p.readExportInput(generation) {
+		return nil
+	}
 	refreshExport := func() error {
 		p.switcher.commitMutex.Lock()
 		defer p.switcher.commitMutex.Unlock()
@@ -87,6 +90,19 @@ func (p *peer) refreshReplica(ctx context.Context) error {
 		return err
 	}
 	return refreshExport()
+}
+
+// exportInput summarizes everything that the tree of a complete replica depends on.
+type exportInput struct {
+	version      index.StateVersion
+	removalCount uint64
+}
+
+// readExportInput must be called before the replication and the export of generation.
+func (p *peer) readExportInput(generation uint64) exportInput {
+	version := p.getRosterVersion()
+	version.Generation = generation
+	return exportInput{version, p.repair.removalCount.Load()}
 }
 
 // exportGeneration updates the export directory, if there is one. switchState may

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// A client that needs the newest generation waits for maxSwitchAttempts, switchAttemptDelay apart.
-	maxSwitchAttempts  = 3
+	// A client that needs the newest generation repeats a failed switch, every
+	// switchAttemptDelay, unless it has waited for switchRetryTimeout.
+	switchRetryTimeout = 3 * time.Second
 	switchAttemptDelay = 500 * time.Millisecond
 	// unknownPathTimeout limits the wait of an unknown path for a pending generation.
 	unknownPathTimeout = 15 * time.Second
@@ -42,8 +43,8 @@ func (p *peer) waitForNewestGeneration(ctx context.Context) error {
 	}
 	target := p.selectTargetHead(p.states.State())
 	isReached := func() bool { return p.catalog.Generation() >= target.Generation && !p.catalog.IsCorrupt() }
-	for attempt := 1; ; attempt++ {
-		if err := p.waitForSwitch(ctx, isReached); err == nil || attempt == maxSwitchAttempts {
+	for startTime := time.Now(); ; {
+		if err := p.waitForSwitch(ctx, isReached); err == nil || ctx.Err() != nil || time.Since(startTime) > switchRetryTimeout {
 			return err
 		}
 		p.changes.waitWithTimeout(ctx, switchAttemptDelay, isReached)

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ type switchState struct {
 	// lastFailure is the error of the last finished attempt, or nil. Each failure has its own pointer.
 	lastFailure      atomic.Pointer[error]
 	isRetryRequested atomic.Bool
+	// lastExport is the input of the last switch that reached its commit.
+	lastExport atomic.Pointer[exportInput]
 
 	// commitMutex orders commits, exports and holds. It guards cancelAttempt.
 	commitMutex   sync.Mutex
@@ -107,7 +110,7 @@ func (p *peer) switchGeneration(ctx context.Context, head index.Head, state *ind
 
 	incoming, err := p.catalog.CatchUp(ctx, head, p.usesSection, p.fetcher.OpenObject)
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer incoming.Abort()
 	p.switcher.incoming.Store(incoming)
@@ -115,6 +118,7 @@ func (p *peer) switchGeneration(ctx context.Context, head index.Head, state *ind
 	p.changes.notifyAll()
 	p.logger.Debug("staged generation", "generation", head.Generation)
 
+	input := p.readExportInput(head.Generation)
 	if p.config.Prefetch == PrefetchAll {
 		err = p.replicateGeneration(ctx, incoming.Reader)
 	} else {
@@ -136,6 +140,7 @@ func (p *peer) switchGeneration(ctx context.Context, head index.Head, state *ind
 	if err := p.exportGeneration(ctx, incoming.Reader, state); err != nil {
 		return err
 	}
+	p.switcher.lastExport.Store(&input)
 	return incoming.Commit()
 }
 
