@@ -121,12 +121,14 @@ func GenerateOldListInstalls(config StormConfig, maxAge int) *Trace {
 }
 
 // GenerateLoneUpgrade returns the upgrade of the only machine, of the second
-// class, some seconds after the only mirror has the generation.
+// class, some seconds after the only mirror has the generation. The origin is no
+// faster than the mirror.
 func GenerateLoneUpgrade(config StormConfig) *Trace {
 	class := config.Classes[1]
 	class.Fraction = 1
 	config.MachineCount, config.Classes, config.HistoryGenerationCount = 1, []Class{class}, 1
 	config.Servers.MirrorCount, config.Servers.MirrorSyncDelay = 1, 0
+	config.Servers.OriginUplink = config.Servers.MirrorUplink
 	trace := GenerateStorm(config)
 	trace.Upgrades[0].Start = config.StartWindow
 	return trace

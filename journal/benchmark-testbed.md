@@ -1,0 +1,39 @@
+# The testbed: unnamed namespaces, real history, an emulated apt
+
+## Problem
+
+Speed work needs many runs of 250 to 1,000 real daemons on a shared machine. Set-up has to be short, an
+interrupted run must leave nothing behind, and the load must be the one that apt produces.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Namespaces | `ip netns add` with unique names and a clean-up pass; unnamed namespaces held by descriptors and configured over netlink | Unnamed. Names cannot collide, and the kernel removes them even after SIGKILL. Only `nft` is a subprocess. |
+| Ports on loopback | Listen on port 0 and close it; one 127.x address per node; locked ports below the ephemeral range | Locked ports, with an abstract Unix socket as the lock. A port from the ephemeral range can be taken by an outbound connection while its daemon restarts. With 127.x addresses, a tracker would observe 127.0.0.1 as every source. |
+| Stored files | Copy them into each store; play the earlier generations through the daemons | Play them. The harness then knows no disk format and measures any version. The cost is that sessions and rate estimates come from unshaped links; `--restart-peers` and `--shaped-history` remove that. |
+| Delay | netem; one `wirefilter` process per host; one TUN device in the router | TUN. The kernel used here has no netem, and one device serves any number of hosts. |
+| Unreachable machines | One rule in the router; one rule in each machine | In each machine. A single connection table would drop both SYNs of a simultaneous open, which two real firewalls let through. |
+
+## What was wrong at first
+
+- **Request order.** The client requested packages by index, so the 4 MB package that everyone needs came
+  first. The test that compares its requests with real apt's showed that apt orders them by name.
+- **Shaping a server on its own interface.** With `tbf` on each mirror's interface and about 55 downloads
+  per 10 Mbit/s mirror, 6 of 250 nginx upgrades ended with "connection reset by peer". None of the origin's
+  did, and its queue was in a router. Linux gives up on a connection whose segments the local queue keeps
+  refusing. Mirrors now have a router too; `--access-routers` does the same for machines.
+
+## Calibration
+
+The trace that the targets were set on had 2.26 GB of demand, 42.6 MB compulsory and a bound of 9.5 s.
+This generator, at 250 machines:
+
+| Seed | Demand, GB | Compulsory, MB | Bound, s | Holder-aware bound, s |
+|---|---|---|---|---|
+| 0 | 2.40 | 59.2 | 13.8 | 15.8 |
+| 1 | 2.17 | 30.0 | 9.1 | 9.1 |
+| 2 | 2.39 | 52.5 | 10.6 | 10.6 |
+| 3 | 3.21 | 69.6 | 17.0 | 18.3 |
+| 4 | 2.59 | 42.1 | 11.9 | 11.9 |
+| 5 | 2.99 | 58.7 | 14.5 | 14.5 |
