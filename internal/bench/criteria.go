@@ -58,7 +58,7 @@ func (r *Report) requireStormTargets() {
 // it was discarded is not a duplicate, so it raises the ratio.
 func (r *Report) requireNoRefetch() {
 	all := r.Groups[0]
-	r.RequireAtMost("no piece fetched again: stored / needed bytes", all.computePayloadRatio()-computeRatio(all.Reported[duplicateCounter], all.NeededBytes), 1.01)
+	r.RequireAtMost("no piece fetched again: stored / needed bytes", computeRatio(all.Reported.sumReceived(), all.NeededBytes), 1.01)
 }
 
 // requireHeldFilesFromPeers checks the machines whose requested files all have a holder.

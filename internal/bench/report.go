@@ -96,7 +96,7 @@ type Traffic struct {
 
 // computePayloadRatio returns the reported piece bytes, without deliberate relaying, over the needed bytes.
 func (t Traffic) computePayloadRatio() float64 {
-	return computeRatio(t.Reported.sumReceived()-t.Reported[relayedCounter], t.NeededBytes)
+	return computeRatio(t.Reported.sumReceived()+t.Reported[duplicateCounter], t.NeededBytes)
 }
 
 // GroupSummary describes the upgrades of a set of machines.

@@ -168,7 +168,7 @@ func (r *run) playPublishes(ctx context.Context, group *errgroup.Group) error {
 		syncTime := time.Since(r.epoch) + r.trace.Servers.MirrorSyncDelay
 		sourceDirectory := r.cluster.ArchiveDirectory
 		if publishIndex < len(r.trace.Publishes)-1 {
-			sourceDirectory = filepath.Join(r.directory, fmt.Sprintf("generation-%d", publish.Generation))
+			sourceDirectory = r.getSnapshotDirectory(publishIndex)
 			if err := testbed.SyncDirectory(r.cluster.ArchiveDirectory, sourceDirectory); err != nil {
 				return err
 			}
@@ -214,6 +214,11 @@ func (r *run) playMachine(ctx, upgradeContext context.Context, machineIndex int,
 
 func (r *run) sleepUntil(ctx context.Context, traceTime time.Duration) error {
 	return testbed.SleepUntil(ctx, r.epoch.Add(traceTime))
+}
+
+// getSnapshotDirectory returns where a timed publish is kept until the mirrors get it.
+func (e *environment) getSnapshotDirectory(publishIndex int) string {
+	return filepath.Join(e.directory, fmt.Sprintf("snapshot-%d", publishIndex))
 }
 
 // getFinalGeneration returns the generation that the archive has at the end of the trace.

@@ -45,6 +45,7 @@ type swarmPeer struct {
 }
 
 // ByteCounters holds the fields of a peer's status whose names start with "bytes_".
+// Relayed and duplicate bytes are not part of the bytes from any source.
 type ByteCounters map[string]int64
 
 func (c ByteCounters) sumFromServers() int64 { return c["bytes_from_origin"] + c["bytes_from_mirrors"] }
@@ -139,6 +140,11 @@ func (s *swarmSystem) playEarlierGeneration(ctx context.Context, generation int)
 	if err := s.writer.WriteGeneration(generation); err != nil {
 		return err
 	}
+	if generation == 1 {
+		if err := s.createArchiveCopies(ctx); err != nil {
+			return err
+		}
+	}
 	start := time.Now()
 	if err := s.publish(ctx); err != nil {
 		return err
@@ -159,6 +165,16 @@ func (s *swarmSystem) playEarlierGeneration(ctx context.Context, generation int)
 	s.options.Logger.Info("played generation", "generation", generation,
 		"publish", publishTime.Round(time.Millisecond), "upgrades", time.Since(start).Round(time.Millisecond))
 	return err
+}
+
+// createArchiveCopies makes every copy of the archive before the first publish. A
+// new hard link changes a file's ctime, which would make the origin hash it again.
+func (s *swarmSystem) createArchiveCopies(ctx context.Context) error {
+	errs := []error{s.cluster.SyncMirrors(ctx)}
+	for publishIndex := range len(s.trace.Publishes) - 1 {
+		errs = append(errs, testbed.SyncDirectory(s.cluster.ArchiveDirectory, s.getSnapshotDirectory(publishIndex)))
+	}
+	return errors.Join(errs...)
 }
 
 func (s *swarmSystem) upgradeToEarlierGeneration(ctx context.Context, peer *swarmPeer, machine workload.Machine, generation int) error {
@@ -272,7 +288,9 @@ func runAptUpgrade(ctx context.Context, root *testbed.AptRoot, archive *workload
 func (s *swarmSystem) waitUntilStored(ctx context.Context, peer *swarmPeer, files []workload.File) error {
 	return testbed.WaitUntil(ctx, s.options.Timeout, func(ctx context.Context) error {
 		// A listing is expensive, so it waits until enough bytes have arrived.
-		if received, needed := peer.fetchCounters(ctx).sumReceived()-peer.initialCounters.sumReceived(), workload.SumSizes(files); received < needed {
+		current, initial := peer.fetchCounters(ctx), peer.initialCounters
+		received := current.sumReceived() + current[relayedCounter] - initial.sumReceived() - initial[relayedCounter]
+		if needed := workload.SumSizes(files); received < needed {
 			return fmt.Errorf("prefetched %d of %d bytes", received, needed)
 		}
 		listing, err := peer.ListFiles(ctx)
