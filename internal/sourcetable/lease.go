@@ -16,11 +16,12 @@ const (
 
 	// Supplementary leases come from a token bucket, in bytes. It is credited with a
 	// share of each file's first lease and at a constant rate, and it decays.
-	supplementSize     = 1 << 20
-	supplementShare    = 0.6
-	supplementRate     = 16 << 10
-	maxSupplementTotal = 256 << 20
-	supplementLifetime = 90 * time.Second
+	supplementSize      = 1 << 20
+	supplementShare     = 0.6
+	supplementRate      = 16 << 10
+	maxSupplementTotal  = 256 << 20
+	supplementLifetime  = 90 * time.Second
+	idleSupplementBytes = supplementRate * float64(supplementLifetime/time.Second)
 
 	// optionalQueryInterval is the minimum time between two decisions on a file for
 	// slow requests or for requesters beyond the replicated sample. The others are answered locally.
@@ -30,6 +31,8 @@ const (
 type leaseState struct {
 	supplementBytes float64
 	updatedAt       time.Duration
+	// requestedAt is the time of the last request for a supplementary lease.
+	requestedAt time.Duration
 	// Files with a key below recoveryKeyLimit get no lease before recoveryEndsAt.
 	recoveryKeyLimit index.BlobKey
 	recoveryEndsAt   time.Duration
@@ -39,6 +42,13 @@ type leaseState struct {
 // clock reaches endsAt. After a start, it gives holders time to announce again.
 func (t *Table) DeferLeases(keyLimit index.BlobKey, endsAt time.Duration) {
 	t.leases.recoveryKeyLimit, t.leases.recoveryEndsAt = keyLimit, endsAt
+}
+
+// StartGeneration drops the supplement credit that earlier generations have left, unless it is still in use.
+func (t *Table) StartGeneration() {
+	if l := &t.leases; l.requestedAt == 0 || t.config.Now()-l.requestedAt > LeaseDuration/2 {
+		l.supplementBytes = min(l.supplementBytes, idleSupplementBytes)
+	}
 }
 
 func (t *Table) isRecovering(key index.BlobKey) bool {
@@ -91,9 +101,8 @@ func (t *Table) decideRequest(f *file, p *peer, request discovery.FileRequest) F
 
 func (t *Table) creditSupplements(bytes float64) {
 	l := &t.leases
-	idleLevel := supplementRate * supplementLifetime.Seconds()
 	decay := math.Exp(-(t.now - l.updatedAt).Seconds() / supplementLifetime.Seconds())
-	l.supplementBytes, l.updatedAt = min(idleLevel+(l.supplementBytes-idleLevel)*decay+bytes, maxSupplementTotal), t.now
+	l.supplementBytes, l.updatedAt = min(idleSupplementBytes+(l.supplementBytes-idleSupplementBytes)*decay+bytes, maxSupplementTotal), t.now
 }
 
 func (t *Table) takeSupplement(request discovery.FileRequest) bool {
@@ -101,6 +110,7 @@ func (t *Table) takeSupplement(request discovery.FileRequest) bool {
 		return false
 	}
 	t.creditSupplements(0)
+	t.leases.requestedAt = t.now
 	size := float64(min(request.Size, supplementSize))
 	// A file may take only as much as it leaves, so one huge file cannot starve the others.
 	var takenBytes float64

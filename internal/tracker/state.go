@@ -21,6 +21,9 @@ func (s *server) adoptState(state *index.SignedState) {
 	if previous.Version().Generation == 0 && state.Head != nil && state.Head.Time.Unix() < s.startedAt.Unix() {
 		s.table.DeferLeases(index.BlobKey(state.Head.NextPieceNumber), recoveryDuration)
 	}
+	if state.Version().Generation > previous.Version().Generation {
+		s.table.StartGeneration()
+	}
 	clients := slices.Collect(maps.Values(s.clients))
 	s.mu.Unlock()
 	for _, c := range clients {

@@ -1,0 +1,209 @@
+package exchange
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/mirror"
+	"pkgswarm/internal/store"
+	"pkgswarm/internal/store/storetest"
+	"pkgswarm/internal/transport"
+	"pkgswarm/internal/wire/sessionpb"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// testNode is a running exchange whose tracker never replies.
+type testNode struct {
+	*Exchange
+	identity *transport.Identity
+	url      string
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func startNode(t *testing.T, isSeed bool, originURL string, blobs ...storetest.Blob) *testNode {
+	t.Helper()
+	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
+	blobStore, err := store.Open(t.TempDir(), store.Options{Logger: logger})
+	requireNoError(t, err)
+	for _, blob := range blobs {
+		file, err := blobStore.Acquire(blob.Blob)
+		requireNoError(t, err)
+		requireNoError(t, errors.Join(file.WriteAll(bytes.NewReader(blob.Content)), file.Commit()))
+		file.Release()
+	}
+	identity, err := transport.NewIdentity()
+	requireNoError(t, err)
+	servers := mirror.NewPool(mirror.Options{Logger: logger})
+	node := &testNode{identity: identity, Exchange: New(Config{
+		ID: identity.ID(), Store: blobStore, Logger: logger, Seed: isSeed, Servers: servers,
+		Announce: func(discovery.Announce) {}, Connect: func(discovery.Contact) {},
+		DialOrigin: func(ctx context.Context) (*transport.Conn, error) {
+			return transport.DialUpgrade(ctx, identity, originURL)
+		},
+	})}
+	node.SetTrackerConnected(!isSeed)
+	server := httptest.NewServer(transport.UpgradeHandler(identity, node.AddSession))
+	node.url = server.URL
+	var running sync.WaitGroup
+	running.Go(func() { _ = node.Run(t.Context()) })
+	t.Cleanup(func() {
+		running.Wait()
+		server.Close()
+		servers.Close()
+		requireNoError(t, blobStore.Close())
+	})
+	return node
+}
+
+func (n *testNode) dial(t *testing.T, other *testNode) *transport.Conn {
+	t.Helper()
+	conn, err := transport.DialUpgrade(t.Context(), n.identity, other.url)
+	requireNoError(t, err)
+	return conn
+}
+
+func (n *testNode) fetchAndCompare(t *testing.T, blob storetest.Blob) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := n.Fetch(ctx, index.Location{Blob: blob.Blob, Paths: []string{"file"}}); err != nil {
+		t.Errorf("blob %d: %v", blob.Key, err)
+		return
+	}
+	file, isComplete := n.config.Store.AcquireHash(blob.SHA256)
+	if !isComplete {
+		t.Errorf("blob %d is incomplete after Fetch", blob.Key)
+		return
+	}
+	defer file.Release()
+	if content, err := io.ReadAll(file.NewReader()); err != nil || !bytes.Equal(content, blob.Content) {
+		t.Errorf("blob %d: content differs, error %v", blob.Key, err)
+	}
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout waiting until %s", description)
+		}
+	}
+}
+
+func TestBothEndsOfOneSessionUpload(t *testing.T) {
+	var blobs [2][]storetest.Blob
+	for blobIndex, size := range []int{1, index.MinPieceSize, index.MinPieceSize + 1, 100_000, 1 << 20, 3 << 20} {
+		blobs[blobIndex%2] = append(blobs[blobIndex%2], storetest.GenerateBlob(index.BlobKey(1+1000*blobIndex), size))
+	}
+	nodes := [2]*testNode{startNode(t, false, "", blobs[0]...), startNode(t, false, "", blobs[1]...)}
+	nodes[0].AddSession(nodes[0].dial(t, nodes[1]))
+	var fetches sync.WaitGroup
+	var expectedBytes [2]int64
+	for nodeIndex, node := range nodes {
+		for _, blob := range blobs[1-nodeIndex] {
+			expectedBytes[nodeIndex] += blob.Size
+			fetches.Go(func() { node.fetchAndCompare(t, blob) })
+			fetches.Go(func() { node.fetchAndCompare(t, blob) })
+		}
+	}
+	fetches.Wait()
+	if actual := [2]int64{nodes[0].Stats().BytesFromPeers, nodes[1].Stats().BytesFromPeers}; actual != expectedBytes {
+		t.Errorf("bytes from peers: expected %v, actual %v", expectedBytes, actual)
+	}
+}
+
+func TestDownloadersShareWhatTheSeedSends(t *testing.T) {
+	blob := storetest.GenerateBlob(1, 2<<20)
+	seed := startNode(t, true, "", blob)
+	var nodes []*testNode
+	var fetches sync.WaitGroup
+	for range 4 {
+		node := startNode(t, false, seed.url)
+		for _, other := range nodes {
+			// Both ends dial, so that one of the two sessions must be dropped.
+			node.AddSession(node.dial(t, other))
+			other.AddSession(other.dial(t, node))
+		}
+		nodes = append(nodes, node)
+	}
+	for _, node := range nodes {
+		fetches.Go(func() { node.fetchAndCompare(t, blob) })
+		waitUntil(t, "the download starts", func() bool { return node.Stats().DownloadCount == 1 })
+	}
+	for _, node := range nodes {
+		node.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: blob.Key, DownloaderCount: 3, OriginAccess: true}}})
+	}
+	fetches.Wait()
+	if actual := seed.Stats().BytesUploaded; actual < blob.Size || actual > 2*blob.Size {
+		t.Errorf("seed uploads: expected one to two copies of %d bytes, actual %d", blob.Size, actual)
+	}
+}
+
+func TestCorruptPieceBansItsSenderAndTheMirrorDelivers(t *testing.T) {
+	blob := storetest.GenerateBlob(1, 1000)
+	node := startNode(t, false, "")
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(blob.Content) }))
+	defer server.Close()
+	conn := startNode(t, false, "").dial(t, node)
+	defer conn.Close()
+	var fetch sync.WaitGroup
+	defer fetch.Wait()
+	fetch.Go(func() { node.fetchAndCompare(t, blob) })
+	waitUntil(t, "the download starts", func() bool { return node.Stats().DownloadCount == 1 })
+
+	_, err := conn.Write(appendPieceFrame(nil, pieceID{blob.Key, 0}, make([]byte, blob.Size)))
+	requireNoError(t, err)
+	waitUntil(t, "the sender is banned", func() bool { return node.Stats().BannedCount == 1 })
+	node.config.Servers.SetServers([]string{server.URL}, "")
+	node.SetTrackerConnected(false)
+}
+
+func TestCanceledFetchEndsItsDownload(t *testing.T) {
+	node := startNode(t, false, "")
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if err := node.Fetch(ctx, index.Location{Blob: storetest.GenerateBlob(1, 1000).Blob}); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("expected %v, actual %v", context.DeadlineExceeded, err)
+	}
+	waitUntil(t, "the download ends", func() bool { return node.Stats().DownloadCount == 0 })
+}
+
+func FuzzReadFrame(f *testing.F) {
+	message, _ := appendMessageFrame(nil, &sessionpb.Message{ReceiptCount: 1})
+	f.Add(message)
+	f.Add(appendPieceFrame(nil, pieceID{7, -1}, []byte("data")))
+	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0x7f, 1, 1})
+	f.Fuzz(func(t *testing.T, input []byte) {
+		checkBody := func(body []byte) error {
+			if !bytes.Contains(input, body) {
+				t.Errorf("body %x is not part of the input %x", body, input)
+			}
+			return nil
+		}
+		_ = readFrame(bufio.NewReader(bytes.NewReader(input)), checkBody, func(piece pieceID, data []byte) error {
+			if piece.index < -1 || piece.index >= maxPieceIndex {
+				t.Errorf("piece index %d is out of range", piece.index)
+			}
+			return checkBody(data)
+		})
+	})
+}
