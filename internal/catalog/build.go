@@ -93,8 +93,8 @@ func (b *builder) createHead() (index.Head, error) {
 		head.Parent = parent.Hash()
 	}
 	switch {
-	case b.base.database.isCorrupt.Load():
-		return head, fmt.Errorf("%w: %s", ErrCorrupt, b.base.database.path)
+	case b.base.database.IsDamaged():
+		return head, fmt.Errorf("catalog: %w", ErrCorrupt)
 	case head.Generation <= parent.Generation:
 		return head, fmt.Errorf("%w: generation %d is not above %d", ErrStaleHead, head.Generation, parent.Generation)
 	case head.NextPieceNumber < parent.NextPieceNumber:

@@ -11,15 +11,13 @@ package catalog
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"log/slog"
-	"os"
 	"sync/atomic"
+
+	"pkgswarm/internal/boltfile"
 )
 
 // ErrCorrupt reports a damaged database file. The next CatchUp rebuilds the catalog.
-var ErrCorrupt = errors.New("catalog is corrupt")
+var ErrCorrupt = boltfile.ErrDamaged
 
 // Catalog is the index of the current generation.
 type Catalog struct {
@@ -38,9 +36,6 @@ func Open(path string) (*Catalog, error) {
 	catalog := &Catalog{path: path, writeLock: make(chan struct{}, 1)}
 	catalog.Reader = Reader{getRevision: catalog.current.Load}
 	current, err := openDatabase(path)
-	if errors.Is(err, ErrCorrupt) {
-		current, err = recreateDatabase(path, err)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -49,10 +44,10 @@ func Open(path string) (*Catalog, error) {
 }
 
 // Close waits for open views and closes the database. It discards a staged generation.
-func (c *Catalog) Close() error { return c.current.Load().database.bolt.Close() }
+func (c *Catalog) Close() error { return c.current.Load().database.Close() }
 
 // IsCorrupt reports whether an operation has returned [ErrCorrupt] since the last rebuild.
-func (c *Catalog) IsCorrupt() bool { return c.current.Load().database.isCorrupt.Load() }
+func (c *Catalog) IsCorrupt() bool { return c.current.Load().database.IsDamaged() }
 
 func (c *Catalog) lockWrites(ctx context.Context) error {
 	select {
@@ -70,21 +65,9 @@ func (c *Catalog) resetIfCorrupt() error {
 	if !c.IsCorrupt() {
 		return nil
 	}
-	if err := c.Close(); err != nil {
-		return err
+	empty, err := c.current.Load().database.Recreate(ErrCorrupt)
+	if err == nil {
+		c.current.Store(&revision{database: database{empty}})
 	}
-	empty, err := recreateDatabase(c.path, ErrCorrupt)
-	if err != nil {
-		return err
-	}
-	c.current.Store(empty)
-	return nil
-}
-
-func recreateDatabase(path string, cause error) (*revision, error) {
-	slog.Warn("rebuilding corrupt catalog", "path", path, "error", cause)
-	if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("remove corrupt catalog: %w", err)
-	}
-	return openDatabase(path)
+	return err
 }

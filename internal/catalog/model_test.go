@@ -91,7 +91,6 @@ func (m *model) prunePeer(t *rapid.T) {
 
 func (m *model) checkCatalogs(t *rapid.T) {
 	// The model has no power loss, so fsync would only cost time.
-	m.origin.current.Load().database.bolt.NoSync, m.peer.current.Load().database.bolt.NoSync = true, true
 	requireEntries(t, m.origin.Reader, selectEntries(m.originEntries, nil))
 	requireEntries(t, m.peer.Reader, m.peerEntries)
 	for _, entry := range m.shownEntries {

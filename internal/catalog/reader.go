@@ -69,11 +69,8 @@ func (r Reader) View(use func(Reader) error) (err error) {
 func (r Reader) beginTransaction() (*revision, transaction, error) {
 	for {
 		viewed := r.getRevision()
-		var tx transaction
-		err := viewed.database.runGuarded(func() (err error) {
-			tx.Tx, err = viewed.database.bolt.Begin(false)
-			return err
-		})
+		begun, err := viewed.database.Begin(false)
+		tx := transaction{begun}
 		if err != nil || viewed == r.getRevision() {
 			return viewed, tx, err
 		}
@@ -87,7 +84,7 @@ func (r Reader) beginTransaction() (*revision, transaction, error) {
 func (r Reader) read(operation func(*revision, transaction) error) error {
 	return r.View(func(view Reader) error {
 		viewed := view.getRevision()
-		return viewed.database.runGuarded(func() error { return operation(viewed, *view.pinned) })
+		return viewed.database.RunGuarded(func() error { return operation(viewed, *view.pinned) })
 	})
 }
 

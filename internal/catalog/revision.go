@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"pkgswarm/internal/boltfile"
 	"pkgswarm/internal/index"
 )
 
@@ -14,7 +15,7 @@ const schemaVersion = 1
 // rows of a staged revision are on disk but invisible to the committed one.
 type revision struct {
 	revisionRecord
-	database *database
+	database database
 	// head has generation 0 in an empty catalog.
 	head index.Head
 }
@@ -57,29 +58,21 @@ func (tx transaction) saveRevision(saved *revision) error {
 	if err != nil {
 		return err
 	}
-	return tx.openBucket(metaBucket).Put([]byte(revisionKey), appendChecksum([]byte(revisionKey), encoded))
+	return boltfile.Put(tx.openBucket(metaBucket), []byte(revisionKey), encoded)
 }
 
-// loadRevision returns the committed revision, or nil for a database without buckets.
-func (tx transaction) loadRevision(db *database) (*revision, error) {
-	if firstBucket, _ := tx.Cursor().First(); firstBucket == nil {
-		return nil, nil
+// load reads the committed revision into r.
+func (r *revision) load(tx transaction) (err error) {
+	if err := json.Unmarshal(boltfile.Get(tx.openBucket(metaBucket), []byte(revisionKey)), &r.revisionRecord); err != nil {
+		return fmt.Errorf("decode revision: %w", err)
 	}
-	encoded, err := tx.getVerified(metaBucket, []byte(revisionKey))
-	if err != nil {
-		return nil, err
+	if r.SchemaVersion != schemaVersion {
+		return fmt.Errorf("schema version %d is not supported, expected %d", r.SchemaVersion, schemaVersion)
 	}
-	loaded := &revision{database: db}
-	if err := json.Unmarshal(encoded, &loaded.revisionRecord); err != nil {
-		return nil, fmt.Errorf("decode revision: %w", err)
+	if len(r.EncodedHead) > 0 {
+		r.head, err = index.DecodeHead(r.EncodedHead)
 	}
-	if loaded.SchemaVersion != schemaVersion {
-		return nil, fmt.Errorf("schema version %d is not supported, expected %d", loaded.SchemaVersion, schemaVersion)
-	}
-	if len(loaded.EncodedHead) > 0 {
-		loaded.head, err = index.DecodeHead(loaded.EncodedHead)
-	}
-	return loaded, err
+	return err
 }
 
 func (r *revision) newReader() Reader { return Reader{getRevision: func() *revision { return r }} }

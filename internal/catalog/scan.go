@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 
+	"pkgswarm/internal/boltfile"
 	"pkgswarm/internal/index"
 )
 
@@ -100,10 +101,7 @@ func (s *pathScan) readBatch(viewed *revision, tx transaction) error {
 			s.nextKey = bytes.Clone(key)
 			break
 		}
-		section, err := verifyChecksum(pathBucket, key, value)
-		if err != nil {
-			return err
-		}
+		section := boltfile.StripChecksum(key, value)
 		if parseRowID(key) > viewed.LastRowID || !s.isSectionIncluded(section) {
 			continue
 		}

@@ -5,20 +5,20 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 
 	"go.etcd.io/bbolt"
 
+	"pkgswarm/internal/boltfile"
 	"pkgswarm/internal/index"
 )
 
-// Buckets. Integers are 8 bytes, big-endian.
+// Buckets. Integers are 8 bytes, big-endian. Every value ends with the checksum of [boltfile.Put].
 const (
-	// metaBucket maps revisionKey to a revisionRecord and a checksum.
+	// metaBucket maps revisionKey to a revisionRecord.
 	metaBucket = "meta"
-	// rowBucket maps a row ID to retired revision, retired generation, entry and checksum.
+	// rowBucket maps a row ID to retired revision, retired generation and entry.
 	rowBucket = "rows"
-	// pathBucket maps path, a zero byte and row ID to the section name and a checksum.
+	// pathBucket maps path, a zero byte and row ID to the section name.
 	pathBucket = "paths"
 	// blobBucket is a set of blob key and row ID. It finds hashes too, by their unnumbered key.
 	blobBucket = "blobs"
@@ -83,25 +83,8 @@ func listBlobs(entry index.Entry) []index.Blob {
 	return blobs
 }
 
-func computeChecksum(key, value []byte) uint32 {
-	return crc32.Update(crc32.ChecksumIEEE(key), crc32.IEEETable, value)
-}
-
-func appendChecksum(key, value []byte) []byte {
-	return binary.BigEndian.AppendUint32(value, computeChecksum(key, value))
-}
-
 // transaction reads and writes the buckets.
 type transaction struct{ *bbolt.Tx }
-
-func (tx transaction) createBuckets(empty *revision) error {
-	for _, name := range []string{metaBucket, rowBucket, pathBucket, blobBucket, retiredBucket} {
-		if _, err := tx.CreateBucket([]byte(name)); err != nil {
-			return err
-		}
-	}
-	return tx.saveRevision(empty)
-}
 
 func (tx transaction) openBucket(name string) *bbolt.Bucket {
 	bucket := tx.Bucket([]byte(name))
@@ -112,24 +95,10 @@ func (tx transaction) openBucket(name string) *bbolt.Bucket {
 	return bucket
 }
 
-// getVerified returns the value of key, which must exist, without its checksum.
-func (tx transaction) getVerified(bucketName string, key []byte) ([]byte, error) {
-	return verifyChecksum(bucketName, key, tx.openBucket(bucketName).Get(key))
-}
-
-// verifyChecksum is the inverse of appendChecksum.
-func verifyChecksum(bucketName string, key, value []byte) ([]byte, error) {
-	size := len(value) - crc32.Size
-	if size < 0 || binary.BigEndian.Uint32(value[size:]) != computeChecksum(key, value[:size]) {
-		return nil, fmt.Errorf("%w: key %x in bucket %s is missing or has a wrong checksum", ErrCorrupt, key, bucketName)
-	}
-	return value[:size], nil
-}
-
 func (tx transaction) getRow(rowID uint64) (row, error) {
-	value, err := tx.getVerified(rowBucket, formatInteger(rowID))
-	if err != nil {
-		return row{}, err
+	value := boltfile.Get(tx.openBucket(rowBucket), formatInteger(rowID))
+	if value == nil {
+		return row{}, fmt.Errorf("%w: row %d is missing", ErrCorrupt, rowID)
 	}
 	entry, err := index.DecodeEntry(value[2*integerSize:])
 	return row{
@@ -143,13 +112,13 @@ func (tx transaction) getRow(rowID uint64) (row, error) {
 func (tx transaction) putRow(stored row) error {
 	key := formatInteger(stored.id)
 	value := binary.BigEndian.AppendUint64(formatInteger(stored.retiredRevision), stored.retiredGeneration)
-	return tx.openBucket(rowBucket).Put(key, appendChecksum(key, index.AppendEntry(value, stored.entry)))
+	return boltfile.Put(tx.openBucket(rowBucket), key, index.AppendEntry(value, stored.entry))
 }
 
 // insertRow adds a live row. The caller adds its keys to blobBucket.
 func (tx transaction) insertRow(stored row) error {
 	key := stored.formatPathKey()
-	return errors.Join(tx.putRow(stored), tx.openBucket(pathBucket).Put(key, appendChecksum(key, []byte(stored.entry.Section))))
+	return errors.Join(tx.putRow(stored), boltfile.Put(tx.openBucket(pathBucket), key, []byte(stored.entry.Section)))
 }
 
 // setRetirement retires stored in a revision and generation, or makes it live if both are zero.
@@ -158,7 +127,7 @@ func (tx transaction) setRetirement(stored row, revisionNumber, generation uint6
 	err := retired.Delete(stored.formatRetiredKey())
 	stored.retiredRevision, stored.retiredGeneration = revisionNumber, generation
 	if revisionNumber != 0 {
-		err = errors.Join(err, retired.Put(stored.formatRetiredKey(), nil))
+		err = errors.Join(err, boltfile.Put(retired, stored.formatRetiredKey(), nil))
 	}
 	return errors.Join(err, tx.putRow(stored))
 }

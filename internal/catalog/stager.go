@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 
+	"pkgswarm/internal/boltfile"
 	"pkgswarm/internal/index"
 )
 
@@ -115,7 +116,7 @@ func (s *stager) flushChanges(ctx context.Context, minimumKeyCount int) error {
 			slices.SortFunc(s.blobKeys, func(a, b pairKey) int { return bytes.Compare(a[:], b[:]) })
 		}
 		keyIndex++
-		return false, tx.openBucket(blobBucket).Put(s.blobKeys[keyIndex-1][:], nil)
+		return false, boltfile.Put(tx.openBucket(blobBucket), s.blobKeys[keyIndex-1][:], nil)
 	})
 }
 

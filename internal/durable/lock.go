@@ -24,11 +24,8 @@ func LockDirectory(directory string) (io.Closer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock directory: %w", err)
 	}
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	if err := LockFile(file); err != nil {
 		file.Close()
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			err = ErrLocked
-		}
 		return nil, fmt.Errorf("lock %s: %w", directory, err)
 	}
 	removeTemporaryFiles(directory)
@@ -53,4 +50,13 @@ type directoryLock struct{ file *os.File }
 // Close unlocks explicitly, because a forked child shares the descriptor until its exec.
 func (l directoryLock) Close() error {
 	return errors.Join(unix.Flock(int(l.file.Fd()), unix.LOCK_UN), l.file.Close())
+}
+
+// LockFile takes the exclusive lock of file, or returns [ErrLocked].
+func LockFile(file *os.File) error {
+	err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return ErrLocked
+	}
+	return err
 }

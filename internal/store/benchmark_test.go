@@ -103,7 +103,7 @@ func BenchmarkLargeStore(b *testing.B) {
 		runtime.GC()
 		runtime.ReadMemStats(&memory)
 		b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
-		b.ReportMetric(float64(s.database.minFileSize.Load())/1e6, "database-MB")
+		b.ReportMetric(float64(s.database.file.Size())/1e6, "database-MB")
 	})
 	defer s.Close()
 	b.Run("LookupComplete", func(b *testing.B) {

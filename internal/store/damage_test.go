@@ -126,7 +126,7 @@ func TestBitRotInDatabaseLosesNoBlob(t *testing.T) {
 	requireNoError(t, s.Close())
 	intact, err := os.ReadFile(s.database.path)
 	requireNoError(t, err)
-	random, pageCount := rand.New(rand.NewPCG(1, 2)), int(s.database.minFileSize.Load()/blockSize)
+	random, pageCount := rand.New(rand.NewPCG(1, 2)), int(s.database.file.Size()/blockSize)
 	var offsets []int
 	for pageID := range pageCount {
 		// High bytes of the overflow count and of the first key and value sizes, then random bytes.
@@ -163,17 +163,4 @@ func TestOpenRefusesAnotherFormatVersion(t *testing.T) {
 	requireNoError(t, s.Close())
 	_, err := Open(directory, Options{})
 	requireError(t, err, errUnsupportedVersion)
-}
-
-func FuzzDecodeRecord(f *testing.F) {
-	var contentHash index.Hash
-	f.Add(record{keys: []index.BlobKey{1, 1 << 63}}.encode()[:56])
-	f.Add([]byte{1})
-	f.Fuzz(func(t *testing.T, payload []byte) {
-		value := appendChecksum(contentHash[:], bytes.Clone(payload))
-		var decoded record
-		if recoverDamage(func() error { decoded = decodeRecord(contentHash[:], value); return nil }) == nil {
-			requireEqual(t, "encoded record", string(decoded.encode()), string(value))
-		}
-	})
 }

@@ -5,12 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"iter"
 	"slices"
 
 	"go.etcd.io/bbolt"
 
+	"pkgswarm/internal/boltfile"
 	"pkgswarm/internal/index"
 )
 
@@ -18,7 +18,7 @@ import (
 const maxKeyCount = 8
 
 // record is the database value of one content. Its encoding is the size (8
-// bytes), the piece root (32), the keys (8 each) and a checksum (4), big-endian.
+// bytes), the piece root (32) and the keys (8 each), big-endian.
 type record struct {
 	blob index.Blob      // with key zero
 	keys []index.BlobKey // oldest first
@@ -41,12 +41,11 @@ func (r record) encode() []byte {
 	for _, key := range r.keys {
 		value = append(value, encodeKey(key)...)
 	}
-	return appendChecksum(r.blob.SHA256[:], value)
+	return value
 }
 
-// decodeRecord panics on a damaged value, as bbolt does on a damaged page; see recoverDamage.
+// decodeRecord is the inverse of encode, for a value whose checksum is verified.
 func decodeRecord(contentHash, value []byte) record {
-	value = stripChecksum(contentHash, value)
 	decoded := record{blob: index.Blob{Size: int64(binary.BigEndian.Uint64(value)), SHA256: index.Hash(contentHash), PieceRoot: index.Hash(value[8:])}}
 	for encodedKey := range slices.Chunk(value[8+len(index.Hash{}):], 8) {
 		decoded.keys = append(decoded.keys, index.BlobKey(binary.BigEndian.Uint64(encodedKey)))
@@ -56,28 +55,12 @@ func decodeRecord(contentHash, value []byte) record {
 
 func encodeKey(key index.BlobKey) []byte { return binary.BigEndian.AppendUint64(nil, uint64(key)) }
 
-func computeChecksum(name, payload []byte) uint32 {
-	return crc32.Update(crc32.ChecksumIEEE(name), crc32.IEEETable, payload)
-}
-
-func appendChecksum(name, payload []byte) []byte {
-	return binary.BigEndian.AppendUint32(payload, computeChecksum(name, payload))
-}
-
-func stripChecksum(name, value []byte) []byte {
-	payloadLength := len(value) - crc32.Size
-	if payloadLength < 0 || computeChecksum(name, value[:payloadLength]) != binary.BigEndian.Uint32(value[payloadLength:]) {
-		panic(fmt.Sprintf("checksum mismatch in the value of %.32x", name))
-	}
-	return value[:payloadLength]
-}
-
 func readCounter(tx *bbolt.Tx, name []byte) int64 {
-	return int64(binary.BigEndian.Uint64(stripChecksum(name, tx.Bucket(counterBucket).Get(name))))
+	return int64(binary.BigEndian.Uint64(boltfile.Get(tx.Bucket(counterBucket), name)))
 }
 
 func writeCounter(tx *bbolt.Tx, name []byte, value int64) error {
-	return tx.Bucket(counterBucket).Put(name, appendChecksum(name, binary.BigEndian.AppendUint64(nil, uint64(value))))
+	return boltfile.Put(tx.Bucket(counterBucket), name, binary.BigEndian.AppendUint64(nil, uint64(value)))
 }
 
 func addRecordedBytes(tx *bbolt.Tx, delta int64) error {
@@ -85,7 +68,7 @@ func addRecordedBytes(tx *bbolt.Tx, delta int64) error {
 }
 
 func readRecord(tx *bbolt.Tx, contentHash []byte) (record, bool) {
-	value := tx.Bucket(recordBucket).Get(contentHash)
+	value := boltfile.Get(tx.Bucket(recordBucket), contentHash)
 	if value == nil {
 		return record{}, false
 	}
@@ -95,12 +78,12 @@ func readRecord(tx *bbolt.Tx, contentHash []byte) (record, bool) {
 // writeRecord adds or replaces a record with its secondary index entries.
 func writeRecord(tx *bbolt.Tx, added record) error {
 	contentHash := added.blob.SHA256[:]
-	err := errors.Join(deleteRecord(tx, added), tx.Bucket(recordBucket).Put(contentHash, added.encode()))
+	err := errors.Join(deleteRecord(tx, added), boltfile.Put(tx.Bucket(recordBucket), contentHash, added.encode()))
 	for _, key := range added.keys {
-		err = errors.Join(err, tx.Bucket(keyBucket).Put(encodeKey(key), contentHash))
+		err = errors.Join(err, boltfile.Put(tx.Bucket(keyBucket), encodeKey(key), contentHash))
 	}
 	if added.blob.NeedsPieceHashes() {
-		err = errors.Join(err, tx.Bucket(pieceRootBucket).Put(added.blob.PieceRoot[:], contentHash))
+		err = errors.Join(err, boltfile.Put(tx.Bucket(pieceRootBucket), added.blob.PieceRoot[:], contentHash))
 	}
 	return errors.Join(err, addRecordedBytes(tx, computeDiskUsage(added.blob.Size)))
 }
@@ -114,7 +97,7 @@ func deleteRecord(tx *bbolt.Tx, deleted record) error {
 	}
 	err := errors.Join(tx.Bucket(recordBucket).Delete(contentHash), tx.Bucket(pieceRootBucket).Delete(stored.blob.PieceRoot[:]))
 	for _, key := range stored.keys {
-		if keys := tx.Bucket(keyBucket); bytes.Equal(keys.Get(encodeKey(key)), contentHash) {
+		if keys := tx.Bucket(keyBucket); bytes.Equal(boltfile.Get(keys, encodeKey(key)), contentHash) {
 			err = errors.Join(err, keys.Delete(encodeKey(key)))
 		}
 	}
@@ -136,7 +119,7 @@ func (s *Store) updateRecords(records []record, apply func(*bbolt.Tx, record) er
 	}
 	return s.disk.mutate(operationUpdateDatabase, s.database.path, func() error {
 		err := s.database.update(applyAll)
-		if errors.Is(err, errDamagedDatabase) {
+		if errors.Is(err, boltfile.ErrDamaged) {
 			err = s.database.update(applyAll) // in the replacement
 		}
 		return err
@@ -158,7 +141,7 @@ func (d *database) lookupHash(contentHash index.Hash) (record, bool) {
 
 // lookupKey confirms the secondary index entry, which has no checksum, against the record.
 func (d *database) lookupKey(key index.BlobKey) (record, bool) {
-	stored, isFound := d.lookupRecord(func(tx *bbolt.Tx) []byte { return tx.Bucket(keyBucket).Get(encodeKey(key)) })
+	stored, isFound := d.lookupRecord(func(tx *bbolt.Tx) []byte { return boltfile.Get(tx.Bucket(keyBucket), encodeKey(key)) })
 	if !isFound || !slices.Contains(stored.keys, key) {
 		return record{}, false
 	}
@@ -166,7 +149,7 @@ func (d *database) lookupKey(key index.BlobKey) (record, bool) {
 }
 
 func (d *database) lookupPieceRoot(pieceRoot index.Hash) (record, bool) {
-	stored, isFound := d.lookupRecord(func(tx *bbolt.Tx) []byte { return tx.Bucket(pieceRootBucket).Get(pieceRoot[:]) })
+	stored, isFound := d.lookupRecord(func(tx *bbolt.Tx) []byte { return boltfile.Get(tx.Bucket(pieceRootBucket), pieceRoot[:]) })
 	return stored, isFound && stored.blob.PieceRoot == pieceRoot
 }
 
@@ -180,11 +163,11 @@ func (d *database) iterateRecords() iter.Seq[record] {
 				cursor := tx.Bucket(recordBucket).Cursor()
 				for name, value := cursor.Seek(start); name != nil && len(page) < pageLength; name, value = cursor.Next() {
 					if bytes.Compare(name, start) < 0 {
-						return fmt.Errorf("%w: record %.32x is out of order", errDamagedDatabase, name)
+						return fmt.Errorf("%w: record %.32x is out of order", boltfile.ErrDamaged, name)
 					}
-					page = append(page, decodeRecord(name, value))
+					page = append(page, decodeRecord(name, boltfile.StripChecksum(name, value)))
 				}
-				releaseMappedPages(tx)
+				boltfile.ReleasePages(tx)
 				return nil
 			})
 			if err != nil || len(page) == 0 {

@@ -87,8 +87,7 @@ type Store struct {
 	isClosed     bool
 }
 
-// Open opens or creates the store in directory. Its duration does not depend on
-// the number of complete blobs.
+// Open opens or creates the store in directory. It reads the database once, and no complete blob.
 func Open(directory string, options Options) (*Store, error) {
 	if options.MaxSize < 0 || options.MinFreeSpace < 0 {
 		return nil, fmt.Errorf("open store %s: MaxSize %d and MinFreeSpace %d must not be negative", directory, options.MaxSize, options.MinFreeSpace)
@@ -109,20 +108,19 @@ func Open(directory string, options Options) (*Store, error) {
 		idlePartials: map[index.Hash]idlePartial{},
 		withdrawn:    map[index.Hash]bool{},
 	}
-	s.database = &database{path: filepath.Join(directory, databaseName), logger: options.Logger}
+	s.database = &database{path: filepath.Join(directory, databaseName), onReset: s.startRebuild}
 	if err := s.disk.createDirectories(); err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
-	needsRebuild, err := s.database.open(s.startRebuild)
+	needsRebuild, err := s.database.open(options.Logger)
 	if err != nil {
-		return nil, fmt.Errorf("open store database %s: %w", s.database.path, err)
+		return nil, fmt.Errorf("open store: %w", err)
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	// A killed process may have renamed files without syncing the directory.
 	if err := errors.Join(s.disk.syncBlobDirectory(), s.loadIdlePartials()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store: %w", err), s.Close())
 	}
-	s.startDatabaseCheck()
 	if needsRebuild {
 		s.startRebuild()
 	}

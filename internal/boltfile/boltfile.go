@@ -1,0 +1,214 @@
+// Package boltfile wraps a bbolt file whose content can be rebuilt, so that damage
+// to it is an error and never a crash loop.
+//
+// bbolt trusts its pages: a damaged length or link causes a memory fault, an
+// allocation of gigabytes or an endless loop. [Open] therefore checks the whole
+// file first, and replaces a damaged one. Damage that appears later is reported
+// as [ErrDamaged] if it causes a panic or a wrong checksum, and otherwise by the next Open.
+package boltfile
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/bbolt"
+	"golang.org/x/sys/unix"
+
+	"pkgswarm/internal/durable"
+)
+
+const (
+	// mappingSize reserves address space, because growing the mapping waits for every reader.
+	mappingSize = min(4<<30, math.MaxInt>>3)
+	// fileGrowthSize is the step by which the file grows.
+	fileGrowthSize = 256 << 10
+	// maxResidentSize is the size up to which [ReleasePages] leaves a file mapped.
+	maxResidentSize = 1 << 20
+)
+
+// ErrDamaged reports a file that must be replaced with [DB.Recreate].
+var ErrDamaged = errors.New("database is damaged")
+
+// Config describes a database.
+type Config struct {
+	Path string
+	// BucketNames lists the buckets. Every value in them must be written with [Put].
+	BucketNames []string
+	// Initialize writes the first values of a new file.
+	Initialize func(*bbolt.Tx) error
+	Logger     *slog.Logger
+}
+
+// DB is an open database. Its methods are safe for concurrent use.
+type DB struct {
+	config    Config
+	bolt      *bbolt.DB
+	isDamaged atomic.Bool
+	// minFileSize is the size below which the file was truncated.
+	minFileSize atomic.Int64
+}
+
+// Open opens the file. It creates a missing file and replaces a damaged one. If
+// the file is already open, the error wraps [durable.ErrLocked].
+func Open(config Config) (*DB, error) {
+	db, err := openFile(config)
+	if errors.Is(err, ErrDamaged) {
+		return replaceFile(config, err)
+	}
+	return db, err
+}
+
+// Recreate waits for the open transactions, closes db and returns an empty database at its path.
+func (db *DB) Recreate(cause error) (*DB, error) {
+	_ = db.Close() // The content is discarded.
+	return replaceFile(db.config, cause)
+}
+
+func replaceFile(config Config, cause error) (*DB, error) {
+	config.Logger.Warn("rebuilding a damaged database", "path", config.Path, "cause", cause)
+	if err := errors.Join(os.RemoveAll(config.Path), durable.MkdirAll(filepath.Dir(config.Path), 0o700)); err != nil {
+		return nil, err
+	}
+	return openFile(config)
+}
+
+func openFile(config Config) (*DB, error) {
+	bolt, err := bbolt.Open(config.Path, 0o600, &bbolt.Options{OpenFile: openChecked, InitialMmapSize: mappingSize, FreelistType: bbolt.FreelistArrayType})
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", config.Path, err)
+	}
+	bolt.AllocSize = fileGrowthSize
+	db := &DB{config: config, bolt: bolt}
+	var actualNames []string
+	err = db.View(func(tx *bbolt.Tx) error {
+		return errors.Join(db.recordSize(tx), tx.ForEach(func(name []byte, _ *bbolt.Bucket) error {
+			actualNames = append(actualNames, string(name))
+			return nil
+		}))
+	})
+	if expectedNames := slices.Sorted(slices.Values(config.BucketNames)); err == nil && len(actualNames) == 0 {
+		err = db.Update(config.createBuckets)
+	} else if err == nil && !slices.Equal(actualNames, expectedNames) {
+		err = fmt.Errorf("%w: expected buckets %q, actual %q", ErrDamaged, expectedNames, actualNames)
+	}
+	// A killed process may have left a commit that is visible but not yet durable.
+	if err := errors.Join(err, bolt.Sync(), durable.SyncDirectory(filepath.Dir(config.Path))); err != nil {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", config.Path, err), db.Close())
+	}
+	return db, nil
+}
+
+func (c Config) createBuckets(tx *bbolt.Tx) error {
+	for _, name := range c.BucketNames {
+		if _, err := tx.CreateBucket([]byte(name)); err != nil {
+			return err
+		}
+	}
+	return c.Initialize(tx)
+}
+
+// openChecked takes the lock that bbolt would take, so that no writer changes the file during the check.
+func openChecked(path string, flags int, mode fs.FileMode) (*os.File, error) {
+	file, err := os.OpenFile(path, flags, mode)
+	if err != nil {
+		return nil, err
+	}
+	if err = durable.LockFile(file); err == nil {
+		err = checkFile(file)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// Close waits for the open transactions and closes the file.
+func (db *DB) Close() error { return db.bolt.Close() }
+
+// IsDamaged reports whether an operation has returned [ErrDamaged].
+func (db *DB) IsDamaged() bool { return db.isDamaged.Load() }
+
+// Size returns the number of bytes up to the end of the last page that was ever used.
+func (db *DB) Size() int64 { return db.minFileSize.Load() }
+
+func (db *DB) recordSize(tx *bbolt.Tx) error {
+	db.minFileSize.Store(tx.Size())
+	ReleasePages(tx)
+	return nil
+}
+
+// RunGuarded runs an operation on a transaction, and converts its panics and memory faults to [ErrDamaged].
+func (db *DB) RunGuarded(operation func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: %v", ErrDamaged, cause)
+		}
+		if errors.Is(err, ErrDamaged) {
+			db.isDamaged.Store(true)
+		}
+		if err != nil {
+			err = fmt.Errorf("%s: %w", db.config.Path, err)
+		}
+	}()
+	return operation()
+}
+
+// Begin starts a transaction. The caller uses it within [DB.RunGuarded], and ends it.
+func (db *DB) Begin(isWritable bool) (tx *bbolt.Tx, err error) {
+	err = db.RunGuarded(func() error {
+		// A fault on a meta page would leave bbolt's locks held, so truncation is checked first.
+		minFileSize := db.minFileSize.Load()
+		var status unix.Stat_t
+		if err := unix.Stat(db.config.Path, &status); errors.Is(err, fs.ErrNotExist) || err == nil && status.Size < minFileSize {
+			return fmt.Errorf("%w: expected at least %d bytes, actual %d", ErrDamaged, minFileSize, status.Size)
+		}
+		tx, err = db.bolt.Begin(isWritable)
+		return err
+	})
+	return tx, err
+}
+
+func (db *DB) runTransaction(isWritable bool, operation func(*bbolt.Tx) error) error {
+	tx, err := db.Begin(isWritable)
+	if err != nil {
+		return err
+	}
+	return db.RunGuarded(func() error {
+		// After a panic bbolt's Update would read the damaged file again, and keep its lock.
+		defer func() { _ = tx.Rollback() }()
+		return operation(tx)
+	})
+}
+
+// View runs read in a read-only transaction.
+func (db *DB) View(read func(*bbolt.Tx) error) error { return db.runTransaction(false, read) }
+
+// Update runs write in a transaction that is durable when Update returns nil.
+func (db *DB) Update(write func(*bbolt.Tx) error) error {
+	return db.runTransaction(true, func(tx *bbolt.Tx) error {
+		if err := write(tx); err != nil {
+			return err
+		}
+		if err := tx.Commit(); err != nil {
+			return err
+		}
+		return db.View(db.recordSize)
+	})
+}
+
+// ReleasePages removes a large file from the resident set, to which a scan adds
+// all of it. The pages stay in the page cache. A failure only costs memory.
+func ReleasePages(tx *bbolt.Tx) {
+	if tx.Size() > maxResidentSize {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, tx.DB().Info().Data, uintptr(tx.Size()), unix.MADV_DONTNEED)
+	}
+}

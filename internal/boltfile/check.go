@@ -1,0 +1,176 @@
+package boltfile
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/fnv"
+	"math"
+	"os"
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+)
+
+// Version 2 of bbolt's file format, in the machine's byte order.
+const (
+	// A page header has the page ID (8 bytes), the type (2), the element count (2) and the overflow page count (4).
+	pageTypeOffset, elementCountOffset, overflowCountOffset, pageHeaderSize = 8, 10, 12, 16
+	branchType, leafType, metaType, freelistType                            = 0x01, 0x02, 0x04, 0x10
+
+	// Offsets within a meta page.
+	pageSizeOffset, rootOffset, freelistOffset, pageCountOffset, transactionOffset, metaChecksumOffset = 24, 32, 48, 56, 64, 72
+	metaPageCount, metaSize                                                                            = 2, 80
+
+	// A branch element has the key's relative offset (4), the key's size (4) and the child's page ID (8).
+	// A leaf element has flags (4), the key's relative offset (4), the key's size (4) and the value's size (4).
+	elementSize, pageIDSize = 16, 8
+	// The value of a bucket has its root's page ID (8), a sequence (8) and, if the ID is zero, the root page.
+	bucketHeaderSize = 16
+)
+
+func readUint16(data []byte, offset uint64) uint64 {
+	return uint64(binary.NativeEndian.Uint16(data[offset:]))
+}
+func readUint32(data []byte, offset uint64) uint64 {
+	return uint64(binary.NativeEndian.Uint32(data[offset:]))
+}
+func readUint64(data []byte, offset uint64) uint64 { return binary.NativeEndian.Uint64(data[offset:]) }
+
+// fileChecker reads a file without mapping it. Its methods panic on damage, also by an index out of range.
+type fileChecker struct {
+	file                *os.File
+	pageSize, pageCount uint64
+	claimedPages        bitset.BitSet
+	// buffers holds one page for each depth of the tree.
+	buffers map[int][]byte
+}
+
+// checkFile verifies that every page is either free or reachable exactly once, that
+// all elements lie within their pages, in order, and that all checksums are right.
+// bbolt's own check is not safe on a damaged file.
+func checkFile(file *os.File) (err error) {
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return err
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: %v", ErrDamaged, cause)
+		}
+	}()
+	c := fileChecker{file: file, buffers: map[int][]byte{}}
+	// bbolt would ignore a damaged meta page, and so silently undo the last commit.
+	meta := c.readMeta(0)
+	c.pageSize = readUint32(meta, pageSizeOffset)
+	if other := c.readMeta(1); readUint64(other, transactionOffset) > readUint64(meta, transactionOffset) {
+		meta = other
+	}
+	c.pageCount = readUint64(meta, pageCountOffset)
+	requireValid(c.pageCount <= uint64(info.Size())/c.pageSize, "file size", uint64(info.Size()))
+	c.claimPages(0, metaPageCount)
+	c.checkFreelist(c.readPage(readUint64(meta, freelistOffset), 0))
+	c.checkNode(c.readPage(readUint64(meta, rootOffset), 0), 0, true, new([]byte))
+	requireValid(uint64(c.claimedPages.Count()) == c.pageCount, "count of referenced pages", uint64(c.claimedPages.Count()))
+	return nil
+}
+
+func requireValid(isValid bool, field string, value uint64) {
+	if !isValid {
+		panic(fmt.Sprintf("invalid %s %d", field, value))
+	}
+}
+
+func (c *fileChecker) fillBuffer(buffer []byte, pageID uint64) []byte {
+	if _, err := c.file.ReadAt(buffer, int64(pageID*c.pageSize)); err != nil {
+		panic(fmt.Sprintf("read page %d: %v", pageID, err))
+	}
+	requireValid(readUint64(buffer, 0) == pageID, "ID in page", pageID)
+	return slices.Clip(buffer)
+}
+
+func (c *fileChecker) readMeta(pageID uint64) []byte {
+	meta, hasher := c.fillBuffer(make([]byte, metaSize), pageID), fnv.New64a()
+	hasher.Write(meta[pageHeaderSize:metaChecksumOffset])
+	requireValid(hasher.Sum64() == readUint64(meta, metaChecksumOffset) && readUint16(meta, pageTypeOffset) == metaType, "meta page", pageID)
+	return meta
+}
+
+func (c *fileChecker) claimPages(firstID, count uint64) {
+	for offset := range count {
+		pageID := firstID + offset
+		requireValid(pageID < c.pageCount && !c.claimedPages.Test(uint(pageID)), "reference to page", pageID)
+		c.claimedPages.Set(uint(pageID))
+	}
+}
+
+// readPage returns a page with its overflow pages. It is valid until the next call with the same depth.
+func (c *fileChecker) readPage(pageID uint64, depth int) []byte {
+	readPages := func(count uint64) []byte {
+		c.buffers[depth] = slices.Grow(c.buffers[depth], int(count*c.pageSize))
+		return c.fillBuffer(c.buffers[depth][:count*c.pageSize], pageID)
+	}
+	page := readPages(1)
+	count := 1 + readUint32(page, overflowCountOffset)
+	if c.claimPages(pageID, count); count > 1 {
+		return readPages(count)
+	}
+	return page
+}
+
+func (c *fileChecker) checkFreelist(page []byte) {
+	pageType, count, pageIDs := readUint16(page, pageTypeOffset), readUint16(page, elementCountOffset), page[pageHeaderSize:]
+	requireValid(pageType == freelistType, "freelist page type", pageType)
+	if count == math.MaxUint16 {
+		count, pageIDs = readUint64(pageIDs, 0), pageIDs[pageIDSize:]
+	}
+	for elementIndex := range count {
+		c.claimPages(readUint64(pageIDs, elementIndex*pageIDSize), 1)
+	}
+}
+
+// checkNode checks a subtree whose keys must not be below minKey, which it advances.
+// The leaves of the root bucket hold buckets, and all others hold values.
+func (c *fileChecker) checkNode(page []byte, depth int, isRootBucket bool, minKey *[]byte) {
+	pageID, pageType, count := readUint64(page, 0), readUint16(page, pageTypeOffset), readUint16(page, elementCountOffset)
+	requireValid(pageType == leafType || pageType == branchType, "page type", pageType)
+	// Only an inline bucket, which is then a bare header, and the root of a new file can be empty.
+	requireValid(count > 0 || len(page) == pageHeaderSize || depth == 0, "element count in page", pageID)
+	dataOffset := pageHeaderSize + count*elementSize
+	takeData := func(size uint64) []byte {
+		dataOffset += size
+		return page[dataOffset-size : dataOffset : dataOffset]
+	}
+	takeKey := func(offset, size uint64) []byte {
+		requireValid(offset == dataOffset, "key offset in page", pageID)
+		key := takeData(size)
+		requireValid(bytes.Compare(key, *minKey) >= 0, "key order in page", pageID)
+		*minKey = append((*minKey)[:0], key...)
+		return key
+	}
+	for elementIndex := range count {
+		offset := pageHeaderSize + elementIndex*elementSize
+		element := page[offset:]
+		if pageType == branchType {
+			takeKey(offset+readUint32(element, 0), readUint32(element, 4))
+			c.checkNode(c.readPage(readUint64(element, 8), depth+1), depth+1, isRootBucket, minKey)
+			continue
+		}
+		key := takeKey(offset+readUint32(element, 4), readUint32(element, 8))
+		value := takeData(readUint32(element, 12))
+		requireValid((readUint32(element, 0)&1 != 0) == isRootBucket, "element flags in page", pageID)
+		if isRootBucket {
+			c.checkBucket(value, depth+1)
+		} else {
+			StripChecksum(key, value)
+		}
+	}
+}
+
+func (c *fileChecker) checkBucket(value []byte, depth int) {
+	root := value[bucketHeaderSize:]
+	if rootID := readUint64(value, 0); rootID != 0 {
+		root = c.readPage(rootID, depth)
+	}
+	c.checkNode(root, depth, false, new([]byte))
+}
