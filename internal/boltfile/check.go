@@ -129,9 +129,9 @@ func (c *fileChecker) checkFreelist(page []byte) {
 	}
 }
 
-// checkNode checks a subtree whose keys must not be below minKey, which it advances.
+// checkNode checks a subtree whose keys must exceed previousKey, which it advances, and returns its first key.
 // The leaves of the root bucket hold buckets, and all others hold values.
-func (c *fileChecker) checkNode(page []byte, depth int, isRootBucket bool, minKey *[]byte) {
+func (c *fileChecker) checkNode(page []byte, depth int, isRootBucket bool, previousKey *[]byte) (firstKey []byte) {
 	pageID, pageType, count := readUint64(page, 0), readUint16(page, pageTypeOffset), readUint16(page, elementCountOffset)
 	requireValid(pageType == leafType || pageType == branchType, "page type", pageType)
 	// Only an inline bucket, which is then a bare header, and the root of a new file can be empty.
@@ -144,19 +144,23 @@ func (c *fileChecker) checkNode(page []byte, depth int, isRootBucket bool, minKe
 	takeKey := func(offset, size uint64) []byte {
 		requireValid(offset == dataOffset, "key offset in page", pageID)
 		key := takeData(size)
-		requireValid(bytes.Compare(key, *minKey) >= 0, "key order in page", pageID)
-		*minKey = append((*minKey)[:0], key...)
+		if firstKey == nil {
+			firstKey = key
+		}
 		return key
 	}
 	for elementIndex := range count {
 		offset := pageHeaderSize + elementIndex*elementSize
 		element := page[offset:]
 		if pageType == branchType {
-			takeKey(offset+readUint32(element, 0), readUint32(element, 4))
-			c.checkNode(c.readPage(readUint64(element, 8), depth+1), depth+1, isRootBucket, minKey)
+			key := takeKey(offset+readUint32(element, 0), readUint32(element, 4))
+			childKey := c.checkNode(c.readPage(readUint64(element, 8), depth+1), depth+1, isRootBucket, previousKey)
+			requireValid(bytes.Equal(key, childKey), "branch key in page", pageID)
 			continue
 		}
 		key := takeKey(offset+readUint32(element, 4), readUint32(element, 8))
+		requireValid(bytes.Compare(key, *previousKey) > 0, "key order in page", pageID)
+		*previousKey = append((*previousKey)[:0], key...)
 		value := takeData(readUint32(element, 12))
 		requireValid((readUint32(element, 0)&1 != 0) == isRootBucket, "element flags in page", pageID)
 		if isRootBucket {
@@ -165,6 +169,8 @@ func (c *fileChecker) checkNode(page []byte, depth int, isRootBucket bool, minKe
 			StripChecksum(key, value)
 		}
 	}
+	requireValid(pageID != 0 || dataOffset == uint64(len(page)), "inline bucket size", dataOffset)
+	return firstKey
 }
 
 func (c *fileChecker) checkBucket(value []byte, depth int) {

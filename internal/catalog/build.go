@@ -32,7 +32,7 @@ type BuildRequest struct {
 	Put func(object index.Blob, pieceHashes []byte, content *io.SectionReader) error
 }
 
-// Build stages the next generation and passes its snapshots, deltas and histories
+// Build stages the next generation and passes its index objects
 // to request.Put. The result's Head is ready to be signed. The catalog must have
 // every section loaded.
 func (c *Catalog) Build(ctx context.Context, request BuildRequest) (*Incoming, error) {
@@ -72,7 +72,7 @@ func (b *builder) stageGeneration(ctx context.Context) (*revision, error) {
 		return nil, err
 	}
 	for _, name := range names {
-		section, err := b.buildSection(ctx, name, changesBySection[name], next.newReader().scanSection(name))
+		section, err := b.buildSection(ctx, name, changesBySection[name], next.newReader())
 		if err != nil {
 			return nil, fmt.Errorf("build section %q of generation %d: %w", name, b.Generation, err)
 		}
@@ -140,9 +140,6 @@ func (b *builder) sortChanges() ([]index.Change, error) {
 		if err := entry.Validate(); err != nil {
 			return nil, err
 		}
-		if end := uint64(entry.Key) + uint64(entry.PieceCount()); end > b.NextPieceNumber {
-			return nil, fmt.Errorf("%s: piece number %d is not below the next piece number %d", entry.Path, end-1, b.NextPieceNumber)
-		}
 		changes = append(changes, index.Change{Entry: entry})
 	}
 	for _, path := range b.RemovedPaths {
@@ -157,18 +154,22 @@ func (b *builder) sortChanges() ([]index.Change, error) {
 	return changes, nil
 }
 
-// buildSection writes the objects of one section. It returns the zero section if snapshot is empty.
-func (b *builder) buildSection(ctx context.Context, name string, changes []index.Change, snapshot iter.Seq2[index.Change, error]) (index.Section, error) {
+// buildSection writes the objects of one section. It returns the zero section if it has no live entry in next.
+func (b *builder) buildSection(ctx context.Context, name string, changes []index.Change, next Reader) (index.Section, error) {
 	previous, hasPrevious := b.base.head.FindSection(name)
 	if len(changes) == 0 {
 		return previous, nil
 	}
+	snapshot, retired := next.scanSection(name), next.scanRetired(name)
 	if isEmpty(snapshot) {
 		return index.Section{}, nil
 	}
 	section := index.Section{Name: name, Generation: b.Generation}
 	var err error
 	section.Snapshot, err = b.putObject(index.MaxBlobSize, func(output io.Writer) error { return index.WriteChanges(output, snapshot) })
+	if err == nil && !isEmpty(retired) {
+		section.Retired, err = b.putObject(index.MaxBlobSize, func(output io.Writer) error { return index.WriteChanges(output, retired) })
+	}
 	if err != nil || !hasPrevious {
 		return section, err
 	}

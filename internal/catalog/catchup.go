@@ -67,11 +67,13 @@ func (c *Catalog) stageHead(ctx context.Context, head index.Head, filter Section
 			closeObjects(append(update.deltas, update.snapshot)...)
 		}
 	}()
+	// A stolen key may have signed the entries of an earlier epoch, so no delta is applied to them.
+	isTrusted := index.ComputeEpoch(base.head.Generation) == index.ComputeEpoch(head.Generation)
 	group, fetchContext := errgroup.WithContext(ctx)
 	for _, section := range filter.selectSections(head) {
 		update := &sectionUpdate{section: section, fetch: fetch}
 		updates = append(updates, update)
-		group.Go(func() error { return update.fetchObjects(fetchContext, base) })
+		group.Go(func() error { return update.fetchObjects(fetchContext, base, isTrusted) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -86,6 +88,9 @@ func (c *Catalog) stageHead(ctx context.Context, head index.Head, filter Section
 			return nil, fmt.Errorf("apply section %q of generation %d: %w", update.section.Name, head.Generation, err)
 		}
 		stager.next.LoadedSections = append(stager.next.LoadedSections, update.section.Name)
+		if update.lacksRetired(base) {
+			stager.next.SnapshotSections = append(stager.next.SnapshotSections, update.section.Name)
+		}
 	}
 	for _, name := range base.LoadedSections {
 		if !slices.Contains(stager.next.LoadedSections, name) {
@@ -106,8 +111,9 @@ type sectionUpdate struct {
 	deltas   []*objectReader
 }
 
-func (u *sectionUpdate) fetchObjects(ctx context.Context, base *revision) error {
+func (u *sectionUpdate) fetchObjects(ctx context.Context, base *revision, isTrusted bool) error {
 	stored, isLoaded := base.findLoadedSection(u.section.Name)
+	isLoaded = isLoaded && isTrusted
 	if isLoaded && stored.Snapshot == u.section.Snapshot {
 		return nil
 	}

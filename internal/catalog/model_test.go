@@ -90,7 +90,6 @@ func (m *model) prunePeer(t *rapid.T) {
 }
 
 func (m *model) checkCatalogs(t *rapid.T) {
-	// The model has no power loss, so fsync would only cost time.
 	requireEntries(t, m.origin.Reader, selectEntries(m.originEntries, nil))
 	requireEntries(t, m.peer.Reader, m.peerEntries)
 	for _, entry := range m.shownEntries {
@@ -106,7 +105,7 @@ func (m *model) checkCatalogs(t *rapid.T) {
 }
 
 func TestCatalogMatchesModelUnderAbortsRestartsAndPruning(t *testing.T) {
-	t.Parallel()
+	t.Setenv("TMPDIR", "/dev/shm") // The model has no power loss, so fsync would only cost time.
 	createPath := func() string { return filepath.Join(t.TempDir(), "catalog.db") }
 	rapid.Check(t, func(t *rapid.T) {
 		m := &model{

@@ -23,10 +23,14 @@ func (c *Catalog) PruneRetiredExcept(ctx context.Context, retainedGenerations, p
 	defer c.unlockWrites()
 	defer c.releasePages()
 	current := c.current.Load()
-	expiredRows := rowRange{bucketName: retiredBucket, isIncluded: func(stored row) bool {
-		return current.resolveRow(stored).Retired && current.head.Generation-stored.retiredGeneration >= retainedGenerations
+	// The jump to a new epoch does not age an entry.
+	epochStart := index.ComputeEpoch(current.head.Generation).FirstGeneration() - 1
+	// LoadRetired adds rows out of generation order, so the range is the whole bucket.
+	expiredRows := rowRange{bucketName: retiredBucket, isSkipped: func(stored row) bool {
+		record := current.resolveRow(stored)
+		return !record.Retired || record.isLiveIn(pinnedGeneration) ||
+			current.head.Generation-max(record.RetiredGeneration, epochStart) < retainedGenerations
 	}}
-	expiredRows.isSkipped = func(stored row) bool { return current.resolveRow(stored).isLiveIn(pinnedGeneration) }
 	return current.drainRows(ctx, expiredRows, transaction.deleteRow, func(deleted []row) {
 		if onUnreferenced == nil {
 			return

@@ -146,7 +146,7 @@ func (r Reader) IsReferenced(contentHash index.Hash) bool {
 
 func (r Reader) hasReference(contentHash index.Hash, isIncluded func(Record) bool) bool {
 	if slices.ContainsFunc(r.getRevision().head.Sections, func(section index.Section) bool {
-		return section.Snapshot.SHA256 == contentHash || section.Delta.SHA256 == contentHash || section.History.SHA256 == contentHash
+		return slices.Contains([]index.Hash{section.Snapshot.SHA256, section.Delta.SHA256, section.History.SHA256, section.Retired.SHA256}, contentHash)
 	}) {
 		return true
 	}

@@ -29,7 +29,9 @@ type revisionRecord struct {
 	LastRowID uint64 `json:"last_row_id"`
 	// LoadedSections names the sections of the head whose entries are stored.
 	LoadedSections []string `json:"loaded_sections"`
-	EncodedHead    []byte   `json:"head"`
+	// SnapshotSections names the loaded sections whose retired list is not yet applied.
+	SnapshotSections []string `json:"snapshot_sections"`
+	EncodedHead      []byte   `json:"head"`
 }
 
 // findLoadedSection returns the section called name if its entries are stored.

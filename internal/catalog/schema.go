@@ -162,12 +162,11 @@ func (tx transaction) visitRows(bucketName string, prefix []byte, lastRowID uint
 	return nil
 }
 
-// rowRange selects the rows that a bucket lists from the integer key prefix start on, while isIncluded holds.
+// rowRange selects the rows that a bucket lists from the integer key prefix start on.
 type rowRange struct {
 	bucketName string
 	start      uint64
-	isIncluded func(row) bool
-	// isSkipped, if not nil, excludes single rows without ending the range.
+	// isSkipped, if not nil, excludes single rows.
 	isSkipped func(row) bool
 }
 
@@ -180,7 +179,7 @@ func (tx transaction) listRows(selection rowRange) ([]row, error) {
 		if err == nil && selection.bucketName == retiredBucket && !bytes.Equal(key, stored.formatRetiredKey()) {
 			err = fmt.Errorf("%w: key %x in bucket %s does not match its row", ErrCorrupt, key, selection.bucketName)
 		}
-		if err != nil || !selection.isIncluded(stored) {
+		if err != nil {
 			return rows, err
 		}
 		if selection.isSkipped == nil || !selection.isSkipped(stored) {

@@ -29,12 +29,11 @@ type stager struct {
 
 // newStager deletes the rows of any earlier, uncommitted revision. The caller holds the write lock.
 func newStager(ctx context.Context, base *revision, head index.Head) (*stager, error) {
-	includeAll := func(row) bool { return true }
-	stagedRows := rowRange{bucketName: rowBucket, start: base.LastRowID + 1, isIncluded: includeAll}
+	stagedRows := rowRange{bucketName: rowBucket, start: base.LastRowID + 1}
 	if err := base.drainRows(ctx, stagedRows, transaction.deleteRow, nil); err != nil {
 		return nil, err
 	}
-	retiredRows := rowRange{bucketName: retiredBucket, start: base.Number + 1, isIncluded: includeAll}
+	retiredRows := rowRange{bucketName: retiredBucket, start: base.Number + 1}
 	restoreRow := func(tx transaction, stored row) error { return tx.setRetirement(stored, 0, 0) }
 	if err := base.drainRows(ctx, retiredRows, restoreRow, nil); err != nil {
 		return nil, err
@@ -120,28 +119,31 @@ func (s *stager) flushChanges(ctx context.Context, minimumKeyCount int) error {
 	})
 }
 
+// writeChange affects only the change's section, so a path can move between
+// sections that are applied in either order.
 func (s *stager) writeChange(tx transaction, change index.Change) error {
-	if err := s.retirePath(tx, change.Section, change.Path); err != nil || change.Removed {
+	if end := uint64(change.Key) + uint64(change.PieceCount()); !change.Removed && end > s.next.head.NextPieceNumber {
+		return fmt.Errorf("%w: %s: piece number %d is not below the next piece number %d", index.ErrMalformed, change.Path, end-1, s.next.head.NextPieceNumber)
+	}
+	isRetired := change.RetiredGeneration > 0
+	var existing row
+	err := tx.visitRows(pathBucket, formatPathPrefix(change.Path), s.next.LastRowID, func(stored row) bool {
+		if isRetired && stored.entry.Blob == change.Blob || !isRetired && stored.retiredRevision == 0 && stored.entry.Section == change.Section {
+			existing = stored
+		}
+		return existing.id == 0
+	})
+	if err == nil && existing.id != 0 && !isRetired {
+		err = tx.setRetirement(existing, s.next.Number, s.next.head.Generation)
+	}
+	if err != nil || change.Removed || isRetired && existing.id != 0 {
 		return err
 	}
 	s.next.LastRowID++
 	added := row{id: s.next.LastRowID, entry: change.Entry}
 	s.blobKeys = added.appendBlobKeys(s.blobKeys)
-	return tx.insertRow(added)
-}
-
-// retirePath retires the live row of path in section, if any. Other sections are not
-// affected, so a path can move between sections that are applied in either order.
-func (s *stager) retirePath(tx transaction, section, path string) error {
-	var live row
-	err := tx.visitRows(pathBucket, formatPathPrefix(path), s.next.LastRowID, func(stored row) bool {
-		if stored.retiredRevision == 0 && stored.entry.Section == section && stored.entry.Path == path {
-			live = stored
-		}
-		return live.id == 0
-	})
-	if err != nil || live.id == 0 {
+	if err := tx.insertRow(added); err != nil || !isRetired {
 		return err
 	}
-	return tx.setRetirement(live, s.next.Number, s.next.head.Generation)
+	return tx.setRetirement(added, s.next.Number, min(change.RetiredGeneration, s.next.head.Generation))
 }

@@ -81,6 +81,7 @@ func newRotateKeyCommand() *cobra.Command {
 	flags.StringVar(&config.RootKeyPath, "root-key", "", "the root key `FILE` that init wrote")
 	flags.StringVar(&config.OriginURL, "origin", "", "new `URL` of the origin")
 	flags.BoolVar(&config.Offline, "offline", false, "keep the state directory's roster instead of fetching the newest one")
+	flags.BoolVar(&config.Stolen, "stolen", false, "continue above every generation and piece number that the previous key can sign; publish afterwards")
 	requireFlags(command, "root-key")
 	return command
 }

@@ -22,17 +22,26 @@ const (
 	blockHeaderSize = 4
 )
 
+// The kinds of a change.
+const (
+	liveKind = iota
+	removedKind
+	retiredKind
+)
+
 // getCompressor returns the shared compressor, whose tables are too large to allocate for each delta.
 var getCompressor = sync.OnceValues(func() (*zstd.Encoder, error) {
 	return zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(maxBlockSize), zstd.WithEncoderCRC(false))
 })
 
-// Change is one element of a delta or snapshot: an entry that is added or
+// Change is one element of a delta, snapshot or retired list: an entry that is added or
 // replaced, or the removal of a path. A snapshot has no removals.
 type Change struct {
 	// Entry has only Path and Section if Removed is set.
 	Entry
 	Removed bool
+	// RetiredGeneration is set only in a retired list, to the generation that retired the entry.
+	RetiredGeneration uint64
 }
 
 // WriteChanges streams the changes of one section, in strictly ascending path
@@ -81,7 +90,15 @@ func (w *blockWriter) addChange(change Change) error {
 	w.previousPath = change.Path
 	w.paths.writeCount(prefixLength)
 	w.paths.writeFixed([]byte(change.Path[prefixLength:] + "\x00"))
-	w.paths.writeBool(change.Removed)
+	switch {
+	case change.Removed:
+		w.paths.writeUint(removedKind)
+	case change.RetiredGeneration > 0:
+		w.paths.writeUint(retiredKind)
+		w.numbers.writeUint(change.RetiredGeneration)
+	default:
+		w.paths.writeUint(liveKind)
+	}
 	if !change.Removed {
 		writeEntryFields(&w.numbers, &w.hashes, change.Entry)
 	}
@@ -205,7 +222,11 @@ func (r *blockReader) readChange() (Change, error) {
 	prefixLength := r.paths.readCount("path prefix length", len(r.previousPath))
 	var suffix []byte
 	suffix, r.paths.data, _ = bytes.Cut(r.paths.data, []byte{0})
-	change := Change{Removed: r.paths.readBool("removal flag")}
+	kind := r.paths.readUint("change kind", retiredKind)
+	change := Change{Removed: kind == removedKind}
+	if kind == retiredKind {
+		change.RetiredGeneration = r.numbers.readCounter("retired generation")
+	}
 	if !change.Removed {
 		change.Entry = readEntryFields(&r.numbers, &r.hashes)
 	}

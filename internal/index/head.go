@@ -33,6 +33,8 @@ type Section struct {
 	History Blob
 	// HistoryGeneration is the BaseGeneration of the oldest delta in History.
 	HistoryGeneration uint64
+	// Retired lists the retired entries that the publisher retains. Its Size is zero if there are none.
+	Retired Blob
 }
 
 // Head commits to the whole index of one generation.
@@ -63,11 +65,11 @@ func (h Head) FindSection(name string) (Section, bool) {
 	return Section{}, false
 }
 
-// Objects returns the snapshots, deltas and histories that the head names directly.
+// Objects returns the snapshots, deltas, histories and retired lists that the head names directly.
 func (h Head) Objects() []Location {
 	var objects []Location
 	for _, section := range h.Sections {
-		for _, blob := range []Blob{section.Snapshot, section.Delta.Blob, section.History} {
+		for _, blob := range []Blob{section.Snapshot, section.Delta.Blob, section.History, section.Retired} {
 			if blob.Size > 0 {
 				objects = append(objects, LocateObject(blob, section.Generation))
 			}
@@ -103,6 +105,10 @@ func EncodeHead(head Head) []byte {
 			writeContent(&output, &output, section.History)
 			output.writeUint(section.HistoryGeneration)
 		}
+		output.writeBool(section.Retired.Size > 0)
+		if section.Retired.Size > 0 {
+			writeContent(&output, &output, section.Retired)
+		}
 	}
 	return output.data
 }
@@ -134,6 +140,11 @@ func DecodeHead(payload []byte) (Head, error) {
 				input.setError("history of section %q is empty", section.Name)
 			}
 			section.HistoryGeneration = input.readCounter("history generation")
+		}
+		if input.readBool("retired list flag") {
+			if section.Retired = readContent(&input, &input); section.Retired.Size == 0 {
+				input.setError("retired list of section %q is empty", section.Name)
+			}
 		}
 		if sectionIndex > 0 && section.Name <= head.Sections[sectionIndex-1].Name {
 			input.setError("section %q is repeated or out of order", section.Name)

@@ -23,6 +23,8 @@ type KeyCertificate struct {
 	// Serial is at least 1. A certificate revokes all those with a lower serial.
 	Serial     uint64
 	SigningKey PublicKey
+	// Epoch is the highest epoch in which SigningKey may sign heads.
+	Epoch Epoch
 }
 
 // SignedCertificate is an immutable certificate with a valid signature.
@@ -51,6 +53,7 @@ func (s *Swarm) SignCertificate(rootKey ed25519.PrivateKey, certificate KeyCerti
 	var payload encoder
 	payload.writeUint(certificate.Serial)
 	payload.writeFixed(certificate.SigningKey[:])
+	payload.writeUint(uint64(certificate.Epoch))
 	return s.VerifyCertificate(s.signDocument(certificateKind, rootKey, payload.data))
 }
 
@@ -73,6 +76,7 @@ func decodeCertificate(payload []byte) (KeyCertificate, error) {
 		input.setError("certificate serial is 0")
 	}
 	input.readFixed("signing key", certificate.SigningKey[:])
+	certificate.Epoch = Epoch(input.readUint("epoch", maxEpoch))
 	return certificate, input.checkEnd()
 }
 

@@ -181,6 +181,9 @@ func (s *Swarm) VerifyUpdate(current *SignedState, encoded []byte) (*SignedState
 	}
 	if len(parts.head) > 0 && (update.Head == nil || !bytes.Equal(parts.head, update.Head.document)) {
 		head, err := openDocument(s, headKind, signingKey, parts.head, DecodeHead)
+		if err == nil {
+			err = update.Certificate.Epoch.checkHead(head)
+		}
 		if err != nil {
 			return nil, err
 		}

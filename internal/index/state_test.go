@@ -48,7 +48,7 @@ func TestRotationSupersedesEverythingThatOldKeySigned(t *testing.T) {
 	swarm := indextest.NewSwarm(t)
 	original := swarm.NewStateAt(5)
 	swarm.Roster.Sequence = math.MaxInt64
-	revoked := swarm.NewStateAt(math.MaxInt64)
+	revoked := swarm.NewStateAt(index.Epoch(1).FirstGeneration() - 1)
 	swarm.Roster.Sequence = 2
 	swarm.RotateKey()
 	swarm.RotateKey()
@@ -112,7 +112,8 @@ func TestLargestValidStateFitsSizeLimit(t *testing.T) {
 	}
 	swarm.Roster.Withdrawn = make([]index.Hash, index.MaxWithdrawnCount)
 	head := createHead(index.MaxSectionCount, index.MaxNameLength)
-	if size := len(swarm.NewState(&head).Encode()); size > index.MaxStateSize {
+	// No key of the first epoch may sign this head, so its size is added to that of a small one.
+	if size := len(swarm.NewStateAt(1).Encode()) + len(index.EncodeHead(head)); size > index.MaxStateSize {
 		t.Errorf("expected at most %d bytes, actual %d", index.MaxStateSize, size)
 	}
 }

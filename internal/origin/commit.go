@@ -24,7 +24,8 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 	if err := errors.Join(p.checkDateOrder(), err); err != nil {
 		return p.wrapRefusal(err)
 	}
-	p.result.ChangeSummary, p.result.Unchanged = changes.summary, changes.isEmpty() && isReplicated
+	isInEpoch := index.ComputeEpoch(p.catalog.Generation()) == p.states.State().Certificate.Epoch
+	p.result.ChangeSummary, p.result.Unchanged = changes.summary, changes.isEmpty() && isReplicated && isInEpoch
 	if p.request.DryRun || p.result.Unchanged {
 		return nil
 	}

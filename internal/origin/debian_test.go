@@ -90,9 +90,11 @@ func TestArchivesOfRealToolsArePublished(t *testing.T) {
 			s.stop()
 			s.testOrigin = s.copyOrigin("swarm.toml signing.key")
 			s.startOrigin()
-			s.waitForStatus("the mirror has supplied every file", func(status Status) bool {
+			live := s.readExportedEntries()
+			isLive := func(path string) bool { return live[path].Path != "" }
+			s.waitForStatus("only retired files, which the mirror lacks, are lost", func(status Status) bool {
 				_, body := s.fetchPath(packagesPath)
-				return bytes.Equal(body, packages) && status.Count == 0 && !status.Restoring
+				return bytes.Equal(body, packages) && status.Count > 0 && !slices.ContainsFunc(status.Paths, isLive) && !status.Restoring
 			})
 			if result := s.publishDirectory(s.archiveDirectory); !result.Unchanged {
 				t.Errorf("expected an unchanged archive after the recovery, actual %+v", result)

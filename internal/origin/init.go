@@ -83,16 +83,17 @@ func Init(config InitConfig) (*index.Swarm, error) {
 			return nil, err
 		}
 	}
-	if _, err := installSigningKey(directory, swarm, rootKey, 1, swarm.Roster); err != nil {
+	if _, err := installSigningKey(directory, swarm, rootKey, index.KeyCertificate{Serial: 1}, swarm.Roster); err != nil {
 		return nil, err
 	}
 	return swarm, durable.WriteFile(filepath.Join(directory, SwarmFileName), encodedSwarm, 0o644)
 }
 
 // installSigningKey writes a new signing key and a state, without a head, that certifies it.
-func installSigningKey(directory string, swarm *index.Swarm, rootKey ed25519.PrivateKey, serial uint64, roster index.Roster) (*index.SignedState, error) {
+func installSigningKey(directory string, swarm *index.Swarm, rootKey ed25519.PrivateKey, template index.KeyCertificate, roster index.Roster) (*index.SignedState, error) {
 	key := index.GenerateKey()
-	certificate, err := swarm.SignCertificate(rootKey, index.KeyCertificate{Serial: serial, SigningKey: index.DerivePublicKey(key)})
+	template.SigningKey = index.DerivePublicKey(key)
+	certificate, err := swarm.SignCertificate(rootKey, template)
 	if err != nil {
 		return nil, err
 	}
@@ -115,6 +116,8 @@ type RotateConfig struct {
 	OriginURL string
 	// Offline keeps the roster of StateDirectory instead of asking trackers and mirrors for a newer one.
 	Offline bool
+	// Stolen starts a new [index.Epoch], so that peers which followed a thief follow the swarm again.
+	Stolen bool
 }
 
 // RotateKey replaces the signing key. The previous key is revoked once an origin
@@ -137,8 +140,14 @@ func RotateKey(ctx context.Context, config RotateConfig) (*index.SignedState, er
 		roster.OriginURL = config.OriginURL
 	}
 	roster.Sequence++
-	serial := computeNextSequence(directory.states.StateVersion().CertificateSerial)
-	return installSigningKey(config.StateDirectory, directory.swarm, rootKey, serial, roster)
+	template := index.KeyCertificate{Serial: computeNextSequence(directory.states.StateVersion().CertificateSerial)}
+	if state := directory.states.State(); state != nil {
+		template.Epoch = state.Certificate.Epoch
+	}
+	if config.Stolen {
+		template.Epoch++
+	}
+	return installSigningKey(config.StateDirectory, directory.swarm, rootKey, template, roster)
 }
 
 // computeNextSequence returns a number above current. Deriving it from the clock

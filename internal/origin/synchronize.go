@@ -157,6 +157,12 @@ func (o *origin) synchronizeCatalog(ctx context.Context) (recovery quorum.Recove
 		// Catching up by a delta does not fetch the snapshot, which new peers and mirrors need.
 		err = o.restoreFromTrackers(ctx, nil)
 	}
+	if err == nil {
+		// A lost retired list never blocks a publish.
+		if err := o.catalog.LoadRetired(ctx, o.openObject); err != nil {
+			o.Logger.Warn("retired paths are not recovered", "error", err)
+		}
+	}
 	return recovery, err
 }
 

@@ -98,7 +98,7 @@ func (r *resolvedPath) resolveAlias(generation catalog.Reader) error {
 }
 
 // resolvePath is like lookupPath, but an unknown path first waits for a pending
-// generation, and for the index section of its architecture.
+// generation, for the index section of its architecture, and for the retired entries.
 func (p *peer) resolvePath(ctx context.Context, path string) (resolvedPath, error) {
 	resolved, err := p.lookupPath(path)
 	if err == nil {
@@ -116,6 +116,13 @@ func (p *peer) resolvePath(ctx context.Context, path string) (resolvedPath, erro
 	}
 	if err := p.loadSection(ctx, debian.InferSection(path)); err != nil {
 		return resolvedPath{}, err
+	}
+	if _, err := p.lookupPath(path); errors.Is(err, gateway.ErrNotFound) && debian.IsImmutablePath(path) {
+		ctx, cancel := context.WithTimeout(ctx, unknownPathTimeout)
+		defer cancel()
+		if err := p.catalog.LoadRetired(ctx, p.fetcher.OpenObject); err != nil {
+			p.logger.Info("retired paths are unavailable", "error", err)
+		}
 	}
 	return p.lookupPath(path)
 }

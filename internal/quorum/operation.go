@@ -51,6 +51,8 @@ type operation struct {
 	goal             goal
 	parentGeneration uint64
 	pieceCount       uint64
+	// floor is the end of the earlier epochs. A reservation lies above it.
+	floor highWaterMark
 
 	outcome outcome
 	// proposal is the subject of the next accept phase. After a success it is committed, or zero.
@@ -158,6 +160,7 @@ func (o *operation) startReservePhase() []message {
 	used := highWaterMark{nextPieceNumber: 1}
 	used.raiseTo(o.observed.reserved)
 	used.raiseTo(o.released)
+	used.raiseTo(o.floor)
 	return o.startPhase(request{
 		kind:         reserveRequest,
 		reservation:  Reservation{used.ballot + 1, used.nextPieceNumber, used.nextPieceNumber + o.pieceCount},

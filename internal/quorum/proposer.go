@@ -133,6 +133,8 @@ func (p *Proposer) FetchObject(ctx context.Context, object index.Blob, destinati
 // wrapping [ErrConflict] if that is not the newest head.
 func (p *Proposer) Reserve(ctx context.Context, parentGeneration, pieceCount uint64) (Reservation, error) {
 	initial := operation{goal: reserveGoal, parentGeneration: parentGeneration, pieceCount: pieceCount}
+	epoch := p.State().Certificate.Epoch
+	initial.floor = highWaterMark{epoch.FirstGeneration() - 1, epoch.FirstPieceNumber()}
 	result, err := p.runContendedOperation(ctx, p.client.newDriver(p.config.MajorityTimeout), initial)
 	if err != nil {
 		return Reservation{}, fmt.Errorf("reserve the successor of generation %d: %w", parentGeneration, err)
