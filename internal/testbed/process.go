@@ -21,10 +21,11 @@ const (
 )
 
 // NewCommand returns a command that is killed when ctx is canceled or this
-// process ends. Its environment has only PATH, so it inherits no proxy.
+// process ends. It inherits no environment, and so no proxy.
 func NewCommand(ctx context.Context, program string, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, program, arguments...)
-	command.Env = []string{"PATH=/usr/sbin:/usr/bin:/sbin:/bin"}
+	// Without GORACE, a binary built with the race detector sleeps for 1 s at each exit.
+	command.Env = []string{"PATH=/usr/sbin:/usr/bin:/sbin:/bin", "GORACE=atexit_sleep_ms=0"}
 	// In its own process group, the command does not receive the terminal's SIGINT.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
