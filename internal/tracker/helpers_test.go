@@ -178,13 +178,17 @@ func newIdentity(t *testing.T) *transport.Identity {
 
 // startPeer completes config and returns after the first OnConnect.
 func startPeer(t *testing.T, tracker *testTracker, config trackerclient.Config, heldKeys ...index.BlobKey) *testPeer {
+	return startPeerWithTrackers(t, []*testTracker{tracker}, config, heldKeys...)
+}
+
+func startPeerWithTrackers(t *testing.T, trackers []*testTracker, config trackerclient.Config, heldKeys ...index.BlobKey) *testPeer {
 	const capacity = 100
 	config.Identity = cmp.Or(config.Identity, newIdentity(t))
 	p := &testPeer{
 		id: config.Identity.ID(), states: make(chan []byte, capacity), replies: make(chan discovery.Reply, capacity), disconnects: make(chan struct{}, capacity),
 		connects: make(chan discovery.Contact, capacity), connectRequests: make(chan discovery.Contact, capacity),
 	}
-	config.Logger = tracker.logger
+	config.Logger = trackers[0].logger
 	config.StateVersion = func() index.StateVersion { return index.StateVersion{} }
 	config.Generation = func() uint64 { return 1 }
 	config.HeldKeys = func() iter.Seq[index.BlobKey] { return slices.Values(heldKeys) }
@@ -194,7 +198,7 @@ func startPeer(t *testing.T, tracker *testTracker, config trackerclient.Config, 
 	config.OnDisconnect = func() { p.disconnects <- struct{}{} }
 	config.OnConnectRequest = func(from discovery.Contact) { p.connectRequests <- from }
 	p.Client = trackerclient.New(config)
-	p.SetTrackers(describeTrackers(tracker))
+	p.SetTrackers(describeTrackers(trackers...))
 	startTask(t, p.Run)
 	receiveValue(t, p.connects)
 	return p

@@ -2,8 +2,11 @@ package tracker
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
+	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -17,8 +20,9 @@ import (
 
 const (
 	// probeTimeout covers one retransmission of the SYN.
-	probeTimeout  = 2500 * time.Millisecond
-	maxProbeCount = 4096
+	probeTimeout    = 2500 * time.Millisecond
+	probeRetryDelay = 8 * time.Second
+	maxProbeCount   = 4096
 	// minProbePort keeps the tracker from dialing system services.
 	minProbePort = 1024
 )
@@ -51,15 +55,16 @@ func decodeProfile(encoded *trackerpb.Profile, observed netip.AddrPort) (sourcet
 // probeClient marks the peer reachable if its key answers at target. isObserved
 // is set if target has the address from which the peer connected.
 func (s *server) probeClient(ctx context.Context, c *client, target netip.AddrPort, isObserved bool) {
-	select {
-	case <-ctx.Done():
-		return
-	case s.probeSlots <- struct{}{}:
-		defer func() { <-s.probeSlots }()
+	err := s.probeAddress(ctx, c.id, target)
+	// An overloaded tracker or peer looks like a firewall, so a timeout gets a second test.
+	if timeout, isNetworkError := errors.AsType[net.Error](err); isNetworkError && timeout.Timeout() {
+		select {
+		case <-ctx.Done():
+		case <-time.After(probeRetryDelay + rand.N(probeRetryDelay)):
+			err = s.probeAddress(ctx, c.id, target)
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	if s.identity.ProbeEndpoint(ctx, target, c.id) != nil {
+	if err != nil {
 		return
 	}
 	s.updateTable(c, func() { s.table.SetReachable(c.id, target) })
@@ -67,4 +72,16 @@ func (s *server) probeClient(ctx context.Context, c *client, target netip.AddrPo
 		self := discovery.Contact{ID: c.id, Address: target, Reachable: true}
 		c.stream.Send(&trackerpb.ServerMessage{Self: trackerwire.EncodeContact(self)}, 0)
 	}
+}
+
+func (s *server) probeAddress(ctx context.Context, id discovery.PeerID, target netip.AddrPort) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case s.probeSlots <- struct{}{}:
+		defer func() { <-s.probeSlots }()
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return s.identity.ProbeEndpoint(ctx, target, id)
 }

@@ -3,6 +3,8 @@ package tracker
 import (
 	"context"
 	"errors"
+	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -159,4 +161,64 @@ func TestOnlyTheSigningKeyGetsGenerationCounts(t *testing.T) {
 	if counts, err := trackerclient.FetchGenerationCounts(t.Context(), newIdentity(t), swarm.Roster.Trackers[0]); err == nil {
 		t.Errorf("another key received %v", counts)
 	}
+}
+
+func TestReachabilityTestIsRepeatedAfterTimeout(t *testing.T) {
+	t.Parallel()
+	_, trackers := startTrackers(t, 1)
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	requireSuccess(t, err)
+	defer listener.Close()
+	requireSuccess(t, listener.SetDeadline(time.Now().Add(testTimeout)))
+	identity := newIdentity(t)
+	p := startPeer(t, trackers[0], trackerclient.Config{Identity: identity, ListenPort: listener.Addr().(*net.TCPAddr).AddrPort().Port()})
+	unanswered, err := listener.Accept()
+	requireSuccess(t, err)
+	defer unanswered.Close()
+	answered, err := listener.Accept()
+	requireSuccess(t, err)
+	defer answered.Close()
+	_, err = identity.Server(t.Context(), answered, transport.ProbeProtocol)
+	if self := receiveValue(t, p.connects); !self.Reachable {
+		t.Errorf("expected a reachable contact, actual %v, handshake error %v", self, err)
+	}
+}
+
+// translatedConn has a local address that differs from the one that the tracker observes.
+type translatedConn struct{ net.Conn }
+
+func (translatedConn) LocalAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 9, 9, 9)} }
+
+func TestPeersBehindOneAddressMoveToOneTracker(t *testing.T) {
+	t.Parallel()
+	const peerCount = 12
+	_, trackers := startTrackers(t, 3)
+	dialThroughNAT := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		return translatedConn{conn}, err
+	}
+	for range peerCount {
+		startPeerWithTrackers(t, trackers, trackerclient.Config{DialContext: dialThroughNAT})
+	}
+	countPeers := func() (counts []int) {
+		for _, tracker := range trackers {
+			counts = append(counts, tracker.buildStatus().PeerCount)
+		}
+		return slices.Sorted(slices.Values(counts))
+	}
+	waitForStatus(t, countPeers, func(counts []int) bool { return slices.Equal(counts, []int{0, 0, peerCount}) })
+}
+
+func TestPeerAnswersRefillWithTheKeysThatItHolds(t *testing.T) {
+	t.Parallel()
+	_, trackers := startTrackers(t, 1)
+	tracker := trackers[0]
+	holder := startPeer(t, tracker, trackerclient.Config{}, 1, 2)
+	waitForStatus(t, tracker.buildStatus, func(status Status) bool { return status.FileCount == 2 })
+	holder.Announce(discovery.Announce{Removed: []index.BlobKey{1, 2}})
+	waitForStatus(t, tracker.buildStatus, func(status Status) bool { return status.FileCount == 0 })
+	tracker.mu.Lock()
+	tracker.SendRefill(holder.id, []index.BlobKey{2, 3})
+	tracker.mu.Unlock()
+	waitForStatus(t, tracker.buildStatus, func(status Status) bool { return status.FileCount == 1 })
 }

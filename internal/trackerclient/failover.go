@@ -17,7 +17,7 @@ const (
 	// dialStagger is the time that one tracker gets before the next is dialed as well.
 	dialStagger = 750 * time.Millisecond
 	// disconnectTimeout is the time without a connection after which OnDisconnect is called.
-	disconnectTimeout = 2500 * time.Millisecond
+	disconnectTimeout = 4 * time.Second
 	// activityTimeout is the time after its last request for which a peer counts as active.
 	activityTimeout = 10 * time.Second
 	// After the loss of a tracker, active peers reconnect before idle ones.
