@@ -13,6 +13,7 @@ func main() {
 	root := &cobra.Command{Use: "pkgswarm-bench", Short: "Measure pkgswarm on seeded workloads"}
 	root.AddCommand(newScenarioCommands()...)
 	root.AddCommand(newTrackerCommand())
+	root.AddCommand(newFaultsCommand())
 	root.AddCommand(newSimulateCommand())
 	os.Exit(cli.Execute(root))
 }

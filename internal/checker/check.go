@@ -56,7 +56,7 @@ func Check(history History) []Violation {
 	for _, node := range slices.Sorted(maps.Keys(eventsByNode)) {
 		events := eventsByNode[node]
 		views := a.listViews(events)
-		a.checkViewOrder(views, selectEvents(events, KindDiskReplacement))
+		a.checkViewOrder(events, views)
 		a.checkDurability(events, views)
 	}
 	return a.violations

@@ -8,6 +8,7 @@ import (
 // checkDurability checks that one node neither loses nor fetches again a protected file that it reported complete.
 func (a *analysis) checkDurability(events []*Event, views []view) {
 	reportsByContent := make(map[Content][]*Event)
+	losses := selectEvents(events, KindFetch, KindOfflineMiss)
 	for _, event := range events {
 		if event.Kind == KindResponse || event.Kind == KindGet {
 			reportsByContent[event.Content] = append(reportsByContent[event.Content], event)
@@ -15,11 +16,15 @@ func (a *analysis) checkDurability(events []*Event, views []view) {
 		for _, file := range event.Files {
 			if file.Complete {
 				reportsByContent[file.Content] = append(reportsByContent[file.Content], event)
+			} else {
+				loss := *event
+				loss.Path, loss.Content = file.Path, file.Content
+				losses = append(losses, &loss)
 			}
 		}
 	}
 	damages, diskReplacements := selectEvents(events, KindStoreDamage), selectEvents(events, KindDiskReplacement)
-	for _, loss := range selectEvents(events, KindFetch, KindOfflineMiss) {
+	for _, loss := range losses {
 		for _, report := range reportsByContent[loss.Content] {
 			// Only a response proves that the node has read the file since earlier damage.
 			isDamaged := slices.ContainsFunc(damages, func(damage *Event) bool {

@@ -75,8 +75,13 @@ func (a *analysis) matchesListing(version int, files []ListedFile) bool {
 }
 
 // checkViewOrder checks that one node's generation never decreases on one disk.
-func (a *analysis) checkViewOrder(views []view, diskReplacements []*Event) {
+// A node with a damaged disk may show no generation, but not an older one.
+func (a *analysis) checkViewOrder(events []*Event, views []view) {
+	damages, diskReplacements := selectEvents(events, KindStoreDamage), selectEvents(events, KindDiskReplacement)
 	for _, later := range views {
+		if later.maxVersion == 0 && slices.ContainsFunc(damages, func(damage *Event) bool { return !later.isBefore(damage) }) {
+			continue
+		}
 		for _, earlier := range views {
 			decreased := later.maxVersion < earlier.minVersion || (later.Kind == KindStatus && later.Generation < earlier.Generation)
 			if decreased && earlier.isBefore(later.Event) && !hasEventBetween(diskReplacements, earlier.Event, later.Event) {

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pkgswarm/internal/faults"
+)
+
+func newFaultsCommand() *cobra.Command {
+	var campaign faults.Campaign
+	var buildFlags []string
+	command := &cobra.Command{
+		Use:   "faults",
+		Short: "Run seeded fault schedules and check the five promises (needs root)",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			buildDirectory, err := os.MkdirTemp("", "pkgswarm-build-")
+			if err != nil {
+				return err
+			}
+			defer os.RemoveAll(buildDirectory)
+			if campaign.Binary, err = faults.BuildBinary(command.Context(), buildDirectory, buildFlags...); err != nil {
+				return err
+			}
+			return faults.RunCampaign(command.Context(), campaign, command.OutOrStdout())
+		},
+	}
+	flags := command.Flags()
+	flags.Uint64Var(&campaign.FirstSeed, "seed", 1, "first `SEED`")
+	flags.IntVar(&campaign.ScheduleCount, "schedules", 200, "`COUNT` of schedules, with consecutive seeds")
+	flags.IntVar(&campaign.PeerCount, "peers", 30, "`COUNT` of honest peers in each schedule")
+	flags.IntVar(&campaign.ParallelCount, "parallel", max(1, runtime.NumCPU()/2), "`COUNT` of schedules that run at once")
+	flags.DurationVar(&campaign.FaultDuration, "duration", 15*time.Second, "`DURATION` within which a schedule's faults start, one a second on average")
+	flags.StringVar(&campaign.Directory, "directory", os.TempDir(), "`DIR` for state, which keeps the logs and history of failed schedules")
+	flags.StringArrayVar(&campaign.DaemonFlags, "daemon-flag", nil, "`FLAG` for every daemon, such as --log-level=debug; repeatable")
+	flags.StringArrayVar(&buildFlags, "build-flag", nil, "`FLAG` for go build, such as -race; repeatable")
+	return command
+}

@@ -1,0 +1,89 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"pkgswarm/internal/checker"
+	"pkgswarm/internal/mirror/mirrortest"
+	"pkgswarm/internal/testbed"
+)
+
+// formatTargetAddresses returns the addresses of the fault's targets as an nftables set.
+func (r *run) formatTargetAddresses(fault Fault) string {
+	var addresses []string
+	for _, target := range fault.Targets {
+		addresses = append(addresses, r.daemons[fault.Role][target].node().Host.Address.String())
+	}
+	return "{ " + strings.Join(addresses, ", ") + " }"
+}
+
+// dropPackets makes both routers silently drop the packets that match one of the nftables expressions.
+func (r *run) dropPackets(ctx context.Context, expressions ...string) (healFunc, error) {
+	table := fmt.Sprintf("table inet partition%d", r.nameCount.Add(1))
+	applyScript := func(script string) error {
+		return errors.Join(r.cluster.Router.ApplyFirewall(ctx, script), r.cluster.ServerRouter.ApplyFirewall(ctx, script))
+	}
+	return func() error { return applyScript("delete " + table) },
+		applyScript(table + " {\nchain forward { type filter hook forward priority 0; " + strings.Join(expressions, " drop; ") + " drop; }\n}")
+}
+
+// partitionTargets separates the targets from all other hosts, in the given directions.
+func partitionTargets(dropsInbound, dropsOutbound bool) injectFunc {
+	return func(ctx context.Context, r *run, fault Fault) (healFunc, error) {
+		var expressions []string
+		if dropsInbound {
+			expressions = append(expressions, fmt.Sprintf("ip saddr != %[1]s ip daddr %[1]s", r.formatTargetAddresses(fault)))
+		}
+		if dropsOutbound {
+			expressions = append(expressions, fmt.Sprintf("ip saddr %[1]s ip daddr != %[1]s", r.formatTargetAddresses(fault)))
+		}
+		return r.dropPackets(ctx, expressions...)
+	}
+}
+
+// separatePeers leaves the targets their servers, but none of the sources that the tracker names among them.
+func separatePeers(ctx context.Context, r *run, fault Fault) (healFunc, error) {
+	return r.dropPackets(ctx, fmt.Sprintf("ip saddr %[1]s ip daddr %[1]s", r.formatTargetAddresses(fault)))
+}
+
+// setMirrorFault replaces any current fault of the targets with mirrorFault.
+func setMirrorFault(mirrorFault mirrortest.Fault) injectFunc {
+	return func(_ context.Context, r *run, fault Fault) (healFunc, error) {
+		for _, target := range fault.Targets {
+			r.mirrorFaults[target].Store(&mirrorFault)
+		}
+		return func() error {
+			for _, target := range fault.Targets {
+				r.mirrorFaults[target].CompareAndSwap(&mirrorFault, nil)
+			}
+			return nil
+		}, nil
+	}
+}
+
+func (r *run) newMirrorMiddleware(mirrorIndex int) testbed.Middleware {
+	return func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		r.recordFetch(request)
+		if fault := r.mirrorFaults[mirrorIndex].Load(); fault != nil {
+			next = (*fault)(next)
+		}
+		next.ServeHTTP(writer, request)
+	}
+}
+
+// recordFetch records a peer's request for a package. The network may delay a
+// request for any time, so it is only known to be later than the peer's start.
+func (r *run) recordFetch(request *http.Request) {
+	path, clientAddress := request.URL.Path[1:], netip.MustParseAddrPort(request.RemoteAddr).Addr()
+	peers := r.daemons[RolePeer]
+	peerIndex := slices.IndexFunc(peers, func(d *daemon) bool { return d.node().Host.Address == clientAddress })
+	if content, exists := r.lookupPackage(path); exists && peerIndex >= 0 && request.Method == http.MethodGet {
+		peers[peerIndex].recordEvent(*peers[peerIndex].launchTime.Load(), checker.Event{Kind: checker.KindFetch, Path: path, Content: content})
+	}
+}

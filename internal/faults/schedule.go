@@ -1,0 +1,115 @@
+// Package faults runs seeded schedules of faults against real pkgswarm processes in
+// network namespaces, under continuous publishes and upgrades, and passes what the
+// clients observed to package checker. docs/guarantees.md describes the method.
+package faults
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pkgswarm/internal/workload"
+)
+
+const (
+	mirrorCount      = 3
+	maxFaultDuration = 8 * time.Second
+	// meanFaultGap makes about four faults overlap.
+	meanFaultGap = time.Second
+)
+
+// Role is a kind of fault target.
+type Role string
+
+const (
+	RolePeer    Role = "peer"
+	RoleTracker Role = "tracker"
+	RoleOrigin  Role = "origin"
+	RoleMirror  Role = "mirror"
+)
+
+// Fault is one step of a schedule.
+type Fault struct {
+	Kind string
+	Role Role
+	// Targets holds ascending indexes among the nodes of Role.
+	Targets         []int
+	Start, Duration time.Duration
+	// Seed determines the details, such as the offsets of damaged bytes.
+	Seed uint64
+}
+
+// Name identifies the fault's kind and role.
+func (f Fault) Name() string { return string(f.Role) + "/" + f.Kind }
+
+func (f Fault) String() string {
+	return fmt.Sprintf("%s %v at %s for %s", f.Name(), f.Targets, f.Start, f.Duration)
+}
+
+func (f Fault) newRandom() *rand.Rand { return workload.NewRandom(f.Seed, "fault") }
+
+// Schedule is the complete input of one run.
+type Schedule struct {
+	Seed                    uint64
+	PeerCount, TrackerCount int
+	// Faults overlap, and are ordered by Start.
+	Faults []Fault
+	// SustainedFaults follow one at a time. Every upgrade must finish while one is active.
+	SustainedFaults []Fault
+}
+
+// GenerateSchedule returns the schedule of seed, whose faults start within duration.
+func GenerateSchedule(seed uint64, peerCount int, duration time.Duration) Schedule {
+	random := workload.NewRandom(seed, "schedule")
+	schedule := Schedule{Seed: seed, PeerCount: peerCount, TrackerCount: drawItem(random, []int{1, 3, 3, 5})}
+	usedGroups := map[exclusionGroup]bool{trackerDiskGroup: schedule.TrackerCount == 1}
+	for len(schedule.Faults) < int(duration/meanFaultGap) {
+		kind := drawItem(random, listKinds())
+		// Mirrors and mock peers have many kinds, which would otherwise dominate.
+		if usedGroups[kind.group] || (kind.isVariant && random.IntN(3) > 0) {
+			continue
+		}
+		usedGroups[kind.group] = kind.group != noGroup
+		schedule.Faults = append(schedule.Faults, schedule.drawFault(random, kind, duration))
+	}
+	slices.SortStableFunc(schedule.Faults, func(first, second Fault) int { return cmp.Compare(first.Start, second.Start) })
+
+	role := drawItem(random, []Role{RolePeer, RolePeer, RoleTracker, RoleOrigin, RoleMirror})
+	kinds := slices.DeleteFunc(listKinds(), func(kind faultKind) bool { return kind.role != role || !kind.isSustainable })
+	schedule.SustainedFaults = []Fault{schedule.newSustainedFault(drawItem(random, kinds))}
+	return schedule
+}
+
+func (s *Schedule) countNodes(role Role) int {
+	return map[Role]int{RolePeer: s.PeerCount, RoleTracker: s.TrackerCount, RoleOrigin: 1, RoleMirror: mirrorCount}[role]
+}
+
+func (s *Schedule) drawFault(random *rand.Rand, kind faultKind, maxStart time.Duration) Fault {
+	nodeCount := s.countNodes(kind.role)
+	maxTargetCount := nodeCount
+	if kind.group != noGroup {
+		maxTargetCount = 1
+	} else if kind.role == RolePeer {
+		maxTargetCount = max(1, nodeCount/5)
+	}
+	targets := random.Perm(nodeCount)[:1+random.IntN(maxTargetCount)]
+	slices.Sort(targets)
+	return Fault{kind.name, kind.role, targets, drawDuration(random, maxStart), drawDuration(random, maxFaultDuration), random.Uint64()}
+}
+
+// newSustainedFault returns a fault of every node of the kind's role.
+func (s *Schedule) newSustainedFault(kind faultKind) Fault {
+	fault := Fault{Kind: kind.name, Role: kind.role, Seed: s.Seed}
+	for target := range s.countNodes(kind.role) {
+		fault.Targets = append(fault.Targets, target)
+	}
+	return fault
+}
+
+func drawItem[Item any](random *rand.Rand, items []Item) Item { return items[random.IntN(len(items))] }
+
+func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(limit))).Truncate(time.Millisecond)
+}

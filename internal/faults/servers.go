@@ -1,0 +1,76 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+
+	"pkgswarm/internal/checker"
+	"pkgswarm/internal/testbed"
+)
+
+// formatInitPath returns the path of a file that "pkgswarm init" wrote.
+func (r *run) formatInitPath(name string) string {
+	return filepath.Join(filepath.Dir(r.cluster.SwarmPath), name)
+}
+
+// startSecondOrigin publishes other archive versions through another origin with the same key.
+func startSecondOrigin(ctx context.Context, r *run, fault Fault) (healFunc, error) {
+	node, err := r.cluster.AddServer(string(RoleOrigin))
+	if err != nil {
+		return nil, err
+	}
+	d := r.newDaemon()
+	if err := errors.Join(r.attachNode(d, node, false),
+		copyFiles(ctx, r.formatInitPath("")+"/.", node.StateDirectory), d.startProcess(ctx)); err != nil {
+		return nil, err
+	}
+	return combineHeals([]healFunc{r.startPublisher(ctx, d, fault.newRandom()), d.killProcess}), nil
+}
+
+// replaceMachine kills d for good, and gives it a stopped node with a new address and an empty disk.
+func (r *run) replaceMachine(d *daemon, role Role, flags ...string) error {
+	if err := d.killProcess(); err != nil {
+		return err
+	}
+	node, err := r.cluster.AddServer(string(role), append(flags, r.daemonFlags...)...)
+	if err != nil {
+		return err
+	}
+	return r.attachNode(d, node, d.disk != nil)
+}
+
+// rebuildOrigin follows docs/publishing.md with only swarm.toml and the root key.
+func rebuildOrigin(ctx context.Context, r *run, fault Fault) (healFunc, error) {
+	return injectOnEach(func(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
+		rotateKey := func(ctx context.Context) error {
+			_, err := d.node().RunCommand(ctx, "rotate-key", "--root-key", r.formatInitPath("root.key"), "--origin", "http://"+d.node().Address)
+			return err
+		}
+		return func() error {
+			return errors.Join(d.editDisk(checker.KindDiskReplacement, func() error { return copyFiles(ctx, r.cluster.SwarmPath, d.node().StateDirectory) }),
+				testbed.WaitUntil(ctx, recoveryTimeout, rotateKey), d.startProcess(ctx))
+		}, r.replaceMachine(d, RoleOrigin)
+	})(ctx, r, fault)
+}
+
+// replaceTracker follows docs/publishing.md for a tracker whose key and address are lost.
+func replaceTracker(ctx context.Context, r *run, fault Fault) (healFunc, error) {
+	return injectOnEach(func(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
+		lostAddress, keyPath := d.node().Address, r.formatInitPath(d.node().Name+"-replacement.key")
+		changeRoster := func(ctx context.Context) error {
+			origin := r.publisher.origin.node()
+			// An earlier attempt may have taken effect although it failed.
+			roster, err := origin.RunCommand(ctx, "roster", "show")
+			if err == nil && !strings.Contains(string(roster), d.node().Address) {
+				_, err = origin.RunCommand(ctx, "roster", "replace-tracker", "--key", keyPath, lostAddress, d.node().Address)
+			}
+			return err
+		}
+		return func() error {
+			return errors.Join(testbed.WaitUntil(ctx, recoveryTimeout, changeRoster), d.startProcess(ctx))
+		}, r.replaceMachine(d, RoleTracker, "--swarm", r.cluster.SwarmPath, "--key", keyPath)
+	})(ctx, r, fault)
+}
