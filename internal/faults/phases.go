@@ -77,7 +77,7 @@ func (r *run) runOverlappingFaults(ctx context.Context) error {
 	defer cancel(nil)
 	random := Fault{Seed: r.schedule.Seed}.newRandom()
 	stopPublishes := r.startBackgroundTask(ctx, func(ctx context.Context) error {
-		return r.publisher.publishContinuously(ctx, random, func() error { return r.syncMirrorsPartially(random) })
+		return r.publisher.publishContinuously(ctx, func() error { return r.syncMirrorsPartially(random) })
 	})
 	stopUpgrades := r.startBackgroundTask(ctx, func(ctx context.Context) error { return r.runOnMachines(ctx, (*machine).upgradeContinuously) })
 	startTime := time.Now()

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// publishInterval is the mean pause between two publishes of one publisher.
+	// Publishes start at multiples of publishInterval, so that concurrent publishers collide.
 	publishInterval = 1500 * time.Millisecond
 	// publishTimeout is when a publisher kills its command during faults.
 	publishTimeout = 4 * time.Second
@@ -63,7 +63,8 @@ func (p *publisher) runPublish(ctx context.Context) (generation uint64, err erro
 		event.Error = err.Error()
 	}
 	p.origin.recordEvent(startTime, event)
-	p.logger.Info("publish ended", "node", p.origin.node().Name, "version", p.version, "generation", result.Generation, "error", err)
+	p.logger.Info("publish ended", "node", p.origin.node().Name, "version", p.version, "generation", result.Generation, "acknowledged", err == nil,
+		"output", event.Error[strings.Index(event.Error, ": ")+1:])
 	return result.Generation, err
 }
 
@@ -83,13 +84,12 @@ func (p *publisher) publishNextVersion(ctx context.Context) (generation uint64, 
 }
 
 // publishContinuously calls afterPublish after each attempt, until ctx is canceled.
-func (p *publisher) publishContinuously(ctx context.Context, random *rand.Rand, afterPublish func() error) error {
+func (p *publisher) publishContinuously(ctx context.Context, afterPublish func() error) error {
 	for ctx.Err() == nil {
 		if err := p.writeNextVersion(); err != nil {
 			return err
 		}
-		// Concurrent publishers collide when they round up to the same time.
-		_ = testbed.SleepUntil(ctx, time.Now().Add(publishInterval+drawDuration(random, publishInterval)).Truncate(publishInterval))
+		_ = testbed.SleepUntil(ctx, time.Now().Add(publishInterval).Truncate(publishInterval))
 		publishContext, cancel := context.WithTimeout(ctx, publishTimeout)
 		_, _ = p.runPublish(publishContext) // The history has the result.
 		cancel()
@@ -112,13 +112,13 @@ func (r *run) syncMirrorsPartially(random *rand.Rand) (err error) {
 }
 
 // startPublisher publishes a new directory through origin until the result is called.
-func (r *run) startPublisher(ctx context.Context, origin *daemon, random *rand.Rand) healFunc {
+func (r *run) startPublisher(ctx context.Context, origin *daemon) healFunc {
 	directory := filepath.Join(r.cluster.Config.Directory, fmt.Sprintf("archive-%d", r.nameCount.Add(1)))
 	return r.startBackgroundTask(ctx, func(ctx context.Context) error {
-		return r.newPublisher(origin, directory).publishContinuously(ctx, random, func() error { return nil })
+		return r.newPublisher(origin, directory).publishContinuously(ctx, func() error { return nil })
 	})
 }
 
-func publishConcurrently(ctx context.Context, r *run, fault Fault) (healFunc, error) {
-	return r.startPublisher(ctx, r.publisher.origin, fault.newRandom()), nil
+func publishConcurrently(ctx context.Context, r *run, _ Fault) (healFunc, error) {
+	return r.startPublisher(ctx, r.publisher.origin), nil
 }

@@ -16,7 +16,9 @@ import (
 const (
 	mirrorCount      = 3
 	maxFaultDuration = 8 * time.Second
-	// meanFaultGap makes about four faults overlap.
+	// Most faults of the origin and the trackers are short, because few publishes succeed during them.
+	maxShortFaultDuration = 2 * time.Second
+	// meanFaultGap makes about three faults overlap.
 	meanFaultGap = time.Second
 )
 
@@ -96,7 +98,11 @@ func (s *Schedule) drawFault(random *rand.Rand, kind faultKind, maxStart time.Du
 	}
 	targets := random.Perm(nodeCount)[:1+random.IntN(maxTargetCount)]
 	slices.Sort(targets)
-	return Fault{kind.name, kind.role, targets, drawDuration(random, maxStart), drawDuration(random, maxFaultDuration), random.Uint64()}
+	maxDuration := maxFaultDuration
+	if (kind.role == RoleOrigin || kind.role == RoleTracker) && kind.group == noGroup && random.IntN(5) > 0 {
+		maxDuration = maxShortFaultDuration
+	}
+	return Fault{kind.name, kind.role, targets, drawDuration(random, maxStart), drawDuration(random, maxDuration), random.Uint64()}
 }
 
 // newSustainedFault returns a fault of every node of the kind's role.

@@ -17,7 +17,7 @@ func (r *run) formatInitPath(name string) string {
 }
 
 // startSecondOrigin publishes other archive versions through another origin with the same key.
-func startSecondOrigin(ctx context.Context, r *run, fault Fault) (healFunc, error) {
+func startSecondOrigin(ctx context.Context, r *run, _ Fault) (healFunc, error) {
 	node, err := r.cluster.AddServer(string(RoleOrigin))
 	if err != nil {
 		return nil, err
@@ -27,7 +27,7 @@ func startSecondOrigin(ctx context.Context, r *run, fault Fault) (healFunc, erro
 		copyFiles(ctx, r.formatInitPath("")+"/.", node.StateDirectory), d.startProcess(ctx)); err != nil {
 		return nil, err
 	}
-	return combineHeals([]healFunc{r.startPublisher(ctx, d, fault.newRandom()), d.killProcess}), nil
+	return combineHeals([]healFunc{r.startPublisher(ctx, d), d.killProcess}), nil
 }
 
 // replaceMachine kills d for good, and gives it a stopped node with a new address and an empty disk.
