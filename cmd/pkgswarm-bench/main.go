@@ -14,6 +14,7 @@ func main() {
 	root.AddCommand(newScenarioCommands()...)
 	root.AddCommand(newTrackerCommand())
 	root.AddCommand(newFaultsCommand())
+	root.AddCommand(newLongevityCommands()...)
 	root.AddCommand(newSimulateCommand())
 	os.Exit(cli.Execute(root))
 }

@@ -18,6 +18,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/bbolt"
 	"golang.org/x/sys/unix"
@@ -30,6 +31,8 @@ const (
 	mappingSize = min(4<<30, math.MaxInt>>3)
 	// fileGrowthSize is the step by which the file grows.
 	fileGrowthSize = 256 << 10
+	// The mapping of a killed process, and with it the lock, can outlive that process briefly.
+	lockTimeout, lockRetryDelay = 3 * time.Second, 5 * time.Millisecond
 	// maxResidentSize is the size up to which [ReleasePages] leaves a file mapped.
 	maxResidentSize = 1 << 20
 )
@@ -121,7 +124,11 @@ func openChecked(path string, flags int, mode fs.FileMode) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = durable.LockFile(file); err == nil {
+	deadline := time.Now().Add(lockTimeout)
+	for err = durable.LockFile(file); errors.Is(err, durable.ErrLocked) && time.Now().Before(deadline); err = durable.LockFile(file) {
+		time.Sleep(lockRetryDelay)
+	}
+	if err == nil {
 		err = checkFile(file)
 	}
 	if err != nil {

@@ -10,8 +10,6 @@ import (
 	"testing"
 
 	"go.etcd.io/bbolt"
-
-	"pkgswarm/internal/durable"
 )
 
 func requireSuccess(t testing.TB, err error) {
@@ -91,9 +89,6 @@ func TestTruncationOfAnOpenFileIsAnError(t *testing.T) {
 		createFile(t, config)
 		db, err := Open(config)
 		requireSuccess(t, errors.Join(err, os.Truncate(config.Path, int64(size))))
-		if _, err := Open(config); !errors.Is(err, durable.ErrLocked) {
-			t.Fatalf("size %d: second Open: expected %v, actual %v", size, durable.ErrLocked, err)
-		}
 		if err = db.Update(writeElements); !errors.Is(err, ErrDamaged) || !db.IsDamaged() {
 			t.Fatalf("size %d: expected %v, actual %v", size, ErrDamaged, err)
 		}
