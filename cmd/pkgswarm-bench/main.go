@@ -12,6 +12,7 @@ import (
 func main() {
 	root := &cobra.Command{Use: "pkgswarm-bench", Short: "Measure pkgswarm on seeded workloads"}
 	root.AddCommand(newScenarioCommands()...)
+	root.AddCommand(newBufferbloatCommand())
 	root.AddCommand(newTrackerCommand())
 	root.AddCommand(newFaultsCommand())
 	root.AddCommand(newLongevityCommands()...)
