@@ -56,6 +56,8 @@ type Report struct {
 	Machines []MachineResult `json:"machines"`
 	// Upgrades is ordered by descending wait.
 	Upgrades []UpgradeResult `json:"upgrades"`
+
+	trace *workload.Trace
 }
 
 // BoundSeconds is a [workload.Bound] with its two maxima.

@@ -134,6 +134,8 @@ func ListScenarios() []Scenario {
 			},
 			configureReference: useStockApt, addCriteria: requireStockAptSpeed,
 		},
+		newNATStormScenario(),
+		newSharedRouterScenario(),
 		newTransferScenario("large-file", "One 2 GB file", 1, 2e9),
 		newTransferScenario("small-files", "2,000 small files", 2000, 40e6),
 	}

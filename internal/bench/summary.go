@@ -14,7 +14,7 @@ const largestFileCount = 3
 
 func (r *run) buildReport(initial, final snapshot, samples []sample) *Report {
 	report := &Report{
-		Name: string(r.options.System), Seed: r.trace.Archive.Config.Seed, Options: r.options,
+		Name: string(r.options.System), Seed: r.trace.Archive.Config.Seed, Options: r.options, trace: r.trace,
 		Epoch: r.epoch, DurationSeconds: final.time.Sub(r.epoch).Seconds(),
 		DemandBytes: r.trace.ComputeDemand(), CompulsoryBytes: r.trace.ComputeCompulsoryBytes(),
 		Bound: BoundSeconds{

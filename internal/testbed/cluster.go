@@ -221,9 +221,15 @@ func (c *Cluster) AddPeerOnHost(host *Host, flags ...string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	peer.Environment = []string{smallMachineEnvironment}
+	peer.Environment = []string{smallMachineEnvironment, "DBUS_SYSTEM_BUS_ADDRESS=" + c.SystemBusAddress()}
 	peer.GatewayAddress, err = c.ReserveAddress(loopbackAddress)
 	return peer, err
+}
+
+// SystemBusAddress returns the D-Bus address that peers use instead of the machine's,
+// so that its battery and metered connections do not affect them. A test may start a bus there.
+func (c *Cluster) SystemBusAddress() string {
+	return "unix:path=" + filepath.Join(c.Config.Directory, "bus")
 }
 
 // StartPeers adds and starts peerCount peers.

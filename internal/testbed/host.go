@@ -34,6 +34,7 @@ type Host struct {
 	namespace netns.NsHandle
 	netlink   *netlink.Handle
 	gateway   *Host
+	nextHop   netip.Addr
 	// link and gatewayLink are the two ends of the veth pair to gateway.
 	link, gatewayLink netlink.Link
 }

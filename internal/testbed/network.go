@@ -156,7 +156,8 @@ func (n *Network) createHost(address netip.Addr) (*Host, error) {
 		host.netlink.LinkSetUp(newLoopbackLink()))
 }
 
-func (h *Host) connectToGateway(gateway *Host) (err error) {
+// createLink creates the veth pair to gateway, whose address on that link is nextHop.
+func (h *Host) createLink(gateway *Host, nextHop netip.Addr) (err error) {
 	attributes := netlink.NewLinkAttrs()
 	attributes.Name = fmt.Sprintf("veth%d", h.network.linkCount.Add(1))
 	attributes.HardwareAddr = linkHardwareAddress
@@ -166,13 +167,18 @@ func (h *Host) connectToGateway(gateway *Host) (err error) {
 	if err := gateway.netlink.LinkAdd(pair); err != nil {
 		return err
 	}
-	h.gateway, h.gatewayLink = gateway, pair
-	if h.link, err = h.netlink.LinkByName(InterfaceName); err != nil {
+	h.gateway, h.gatewayLink, h.nextHop = gateway, pair, nextHop
+	h.link, err = h.netlink.LinkByName(InterfaceName)
+	return err
+}
+
+func (h *Host) connectToGateway(gateway *Host) error {
+	if err := h.createLink(gateway, gateway.Address); err != nil {
 		return err
 	}
 	return errors.Join(
-		gateway.netlink.LinkSetARPOff(pair),
-		gateway.netlink.LinkSetUp(pair),
+		gateway.netlink.LinkSetARPOff(h.gatewayLink),
+		gateway.netlink.LinkSetUp(h.gatewayLink),
 		h.netlink.LinkSetARPOff(h.link),
 		h.netlink.LinkSetUp(h.link),
 		h.netlink.AddrAdd(h.link, &netlink.Addr{IPNet: netlink.NewIPNet(h.Address.AsSlice())}),
@@ -181,7 +187,7 @@ func (h *Host) connectToGateway(gateway *Host) (err error) {
 }
 
 func (h *Host) newDefaultRoute() *netlink.Route {
-	return &netlink.Route{LinkIndex: h.link.Attrs().Index, Gw: h.gateway.Address.AsSlice(), Flags: int(netlink.FLAG_ONLINK)}
+	return &netlink.Route{LinkIndex: h.link.Attrs().Index, Gw: h.nextHop.AsSlice(), Flags: int(netlink.FLAG_ONLINK)}
 }
 
 // SetCongestionControl selects the algorithm of the host's new TCP connections.
