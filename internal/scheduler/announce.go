@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"pkgswarm/internal/discovery"
@@ -10,6 +11,10 @@ import (
 const (
 	// holdingAnnounceDelay batches the reports of completed blobs during an upgrade.
 	holdingAnnounceDelay = 2 * time.Second
+	// After announceBurst announces, at most one is sent in each announceInterval. A
+	// stream of small files would otherwise be limited by the tracker's message rate.
+	announceInterval = 20 * time.Millisecond
+	announceBurst    = 200
 	// leaseRenewalInterval is well below the tracker's lease duration.
 	leaseRenewalInterval = 4 * time.Second
 	// Repeated requests back off from minRequestInterval to maxRequestInterval.
@@ -25,6 +30,8 @@ type trackerState struct {
 	// holdings maps each changed key to whether the blob is now stored.
 	holdings   orderedMap[index.BlobKey, bool]
 	announceAt time.Duration
+	// allowedAt is the earliest time of the next announce.
+	allowedAt time.Duration
 }
 
 func (t *trackerState) hasPending() bool { return len(t.holdings.keys) > 0 }
@@ -46,6 +53,7 @@ func (s *Scheduler) SetTrackerConnected(connected bool) {
 	if !connected {
 		s.tracker = trackerState{}
 	}
+	s.tracker.allowedAt = s.now - announceBurst*announceInterval
 	for _, d := range s.downloads.values {
 		if d.started && !d.ended {
 			s.requestSources(d, countInitialSources(d), false)
@@ -104,6 +112,9 @@ func (s *Scheduler) announceHolding(key index.BlobKey, isStored bool) {
 	if !s.tracker.hasPending() {
 		s.tracker.announceAt = s.now + holdingAnnounceDelay
 	}
+	if d := s.downloads.get(key); d == nil || d.ended {
+		s.tracker.requests = slices.DeleteFunc(s.tracker.requests, func(request discovery.FileRequest) bool { return request.Key == key })
+	}
 	s.tracker.holdings.remove(key)
 	s.tracker.holdings.add(key, isStored)
 }
@@ -111,6 +122,9 @@ func (s *Scheduler) announceHolding(key index.BlobKey, isStored bool) {
 func (s *Scheduler) flushAnnounce() {
 	t := &s.tracker
 	if len(t.requests) == 0 && (!t.hasPending() || (s.now < t.announceAt && len(s.downloads.values) > s.relayCount)) {
+		return
+	}
+	if s.now < t.allowedAt {
 		return
 	}
 	announce := discovery.Announce{Requests: t.requests, UploadRate: int64(s.uplinks[wideAreaLink].peakRate)}
@@ -124,7 +138,7 @@ func (s *Scheduler) flushAnnounce() {
 	if len(t.requests) > 0 {
 		announce.Neighbors = append(announce.Neighbors, s.neighbors.keys...)
 	}
-	*t = trackerState{connected: true}
+	*t = trackerState{connected: true, allowedAt: max(t.allowedAt, s.now-announceBurst*announceInterval) + announceInterval}
 	s.Effects.Announce(announce)
 }
 

@@ -133,6 +133,9 @@ func (s *Scheduler) Advance() time.Duration {
 	if len(s.startQueue) > 0 {
 		wakeTime = min(wakeTime, s.startTime)
 	}
+	if s.tracker.allowedAt > s.now {
+		wakeTime = min(wakeTime, s.tracker.allowedAt)
+	}
 	if s.uploadLimit.nextSendTime > s.now {
 		wakeTime = min(wakeTime, s.uploadLimit.nextSendTime)
 	}
