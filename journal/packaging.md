@@ -37,3 +37,14 @@ timeout. After that timeout apt repeats each request eight times before it fails
 Only the gateway uses socket activation by default. An activated origin would
 restart on the next peer's connection while its operator restores a backup or
 rotates a key.
+
+## Measurements
+
+`packaging/test/bootstrap` published 564 Debian 12 packages through reprepro. With
+the origin stopped, mmdebstrap installed 555 of them in 92 s, with 240 MB from three
+peers and no byte from a server (one run).
+
+`packaging/test/boot` passed both of its runs, under software emulation. An upgrade
+with the peer frozen by SIGSTOP took 62 and 65 s, and apt sent no request to the
+mirror: the watchdog restarted the peer behind the open socket.
+`systemd-analyze security` rates the peer's exposure at 1.4 of 10.
