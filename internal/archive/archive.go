@@ -47,7 +47,7 @@ type Options struct {
 	// Keyring is the absolute path of a binary OpenPGP keyring. One of its keys must have signed each suite.
 	Keyring string
 	// OnIndex is called concurrently for each uncompressed apt index, once it is imported.
-	OnIndex func(indexPath string, blob index.Blob) error
+	OnIndex func(indexPath string, blob index.Blob)
 	// OnImported is called after the last import, while Read checks the directory for changes.
 	OnImported func() error
 	// OnProgress is called concurrently with the bytes read and the bytes to read.

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"pkgswarm/internal/debian"
 	"pkgswarm/internal/parallel"
 	"pkgswarm/internal/tree"
@@ -69,17 +67,16 @@ func (r *reader) checkIndex(ctx context.Context, current *aptIndex) error {
 			uncompressed = file
 		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	if isPoolIndex(current.path) {
-		if !hasSource {
-			return fmt.Errorf("%s: %w: no form is uncompressed or has one of the extensions %v", current.path, ErrInconsistent, debian.CompressionExtensions)
-		}
-		group.Go(func() error { return r.readPoolIndex(ctx, source, uncompressed) })
-	}
 	if uncompressed != nil && isUsedUncompressed(current.path) {
-		group.Go(func() error { return r.OnIndex(current.path, uncompressed.Blob) })
+		r.OnIndex(current.path, uncompressed.Blob)
 	}
-	return group.Wait()
+	if !isPoolIndex(current.path) {
+		return nil
+	}
+	if !hasSource {
+		return fmt.Errorf("%s: %w: no form is uncompressed or has one of the extensions %v", current.path, ErrInconsistent, debian.CompressionExtensions)
+	}
+	return r.readPoolIndex(ctx, source, uncompressed)
 }
 
 // isUsedUncompressed is false for the indexes that apt only requests in compressed form.

@@ -15,6 +15,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"pkgswarm/internal/catalog"
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/parallel"
@@ -46,10 +48,6 @@ const (
 // deletes unused objects. view must show the head of state. indexObjects lists
 // the snapshots, deltas and histories to keep. Objects that the store lacks are omitted.
 func (e *Exporter) Export(ctx context.Context, archiveDirectory string, state *index.SignedState, view catalog.Reader, indexObjects []index.Blob) error {
-	objects, err := listObjects(state, view, indexObjects)
-	if err != nil {
-		return err
-	}
 	root, err := os.OpenRoot(archiveDirectory)
 	if err != nil {
 		return err
@@ -58,8 +56,14 @@ func (e *Exporter) Export(ctx context.Context, archiveDirectory string, state *i
 	if err := createPublicDirectory(root, objectsDirectory); err != nil {
 		return err
 	}
-	existing, err := tree.Scan(ctx, filepath.Join(archiveDirectory, objectsDirectory), nil)
-	if err != nil {
+	var existing *tree.Tree
+	var scan errgroup.Group
+	scan.Go(func() (err error) {
+		existing, err = tree.Scan(ctx, filepath.Join(archiveDirectory, objectsDirectory), nil)
+		return err
+	})
+	objects, err := listObjects(state, view, indexObjects)
+	if err := errors.Join(err, scan.Wait()); err != nil {
 		return err
 	}
 	err = parallel.ForEach(ctx, slices.Collect(maps.Keys(objects)), func(ctx context.Context, objectHash index.Hash) error {

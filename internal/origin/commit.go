@@ -52,13 +52,6 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 // commitImports makes the imported content durable, with the keys that are already known.
 func (p *publication) commitImports() error {
 	var keyedBlobs []index.Blob
-	for _, patches := range p.patches {
-		for _, patch := range patches {
-			if _, isImported := p.importer.importedHashes.Load(patch.SHA256); isImported {
-				keyedBlobs = append(keyedBlobs, patch.Blob)
-			}
-		}
-	}
 	for contentHash := range p.importer.importedHashes.Range {
 		record, found, err := p.catalog.LookupHash(contentHash.(index.Hash))
 		if err != nil {

@@ -3,8 +3,10 @@ package origin
 import (
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,33 +22,69 @@ const maxPatchChainLength = 28
 // patchWorkerCount is the number of cores that compress one index.
 const patchWorkerCount = 8
 
+// patchEncoder encodes the patches of one publish in the background. It has its
+// own batch, so that the archive's files can be synced meanwhile.
+type patchEncoder struct {
+	*importer
+	workers errgroup.Group
+	// mutex guards patches, which is keyed by index path, and keyedBlobs.
+	mutex      sync.Mutex
+	patches    map[string][]index.Patch
+	keyedBlobs []index.Blob
+}
+
+func (o *origin) newPatchEncoder(isDryRun bool) *patchEncoder {
+	encoder := &patchEncoder{importer: o.newImporter(isDryRun), patches: map[string][]index.Patch{}}
+	encoder.workers.SetLimit(runtime.GOMAXPROCS(0))
+	return encoder
+}
+
+func (e *patchEncoder) startIndex(indexPath string, target index.Blob) {
+	e.workers.Go(func() error {
+		patches, err := e.buildPatches(indexPath, target)
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.patches[indexPath] = patches
+		return err
+	})
+}
+
+// commitPatches waits for the started indexes and makes their patches durable.
+func (e *patchEncoder) commitPatches() error {
+	defer e.batch.Release()
+	if err := e.workers.Wait(); err != nil {
+		return err
+	}
+	return e.batch.Commit(e.keyedBlobs...)
+}
+
 // buildPatches returns the patches of the uncompressed index at indexPath, whose
 // content is now target: the most recent changes, oldest first, and then a
 // compressed full copy. The changes are no larger in total than that copy.
-func (i *importer) buildPatches(indexPath string, target index.Blob) ([]index.Patch, error) {
-	previous, _, err := i.origin.catalog.Lookup(indexPath)
+func (e *patchEncoder) buildPatches(indexPath string, target index.Blob) ([]index.Patch, error) {
+	previous, _, err := e.origin.catalog.Lookup(indexPath)
 	if err != nil {
 		return nil, err
 	}
 	if previous.SHA256 == target.SHA256 {
-		return previous.Patches, i.restoreFullCopy(previous.Patches, target)
+		return previous.Patches, e.restoreFullCopy(previous.Patches, target)
 	}
-	if i.isDryRun || target.Size == 0 || i.withdrawn[target.SHA256] {
+	if e.isDryRun || target.Size == 0 || e.withdrawn[target.SHA256] {
 		return nil, nil
 	}
 	var fullCopy index.Patch
 	var chain []index.Patch
 	var group errgroup.Group
 	group.Go(func() (err error) {
-		fullCopy, err = i.encodePatch(index.Hash{}, newEmptyBase(), target)
+		fullCopy, err = e.encodePatch(index.Hash{}, newEmptyBase(), target)
 		return err
 	})
-	if base, found := i.origin.store.AcquireHash(previous.SHA256); found {
+	if base, found := e.origin.store.AcquireHash(previous.SHA256); found {
 		// A damaged base costs peers the full copy. It does not block the publish.
-		if latest, err := i.encodePatch(previous.SHA256, base.NewReader(), target); err == nil {
+		if latest, err := e.encodePatch(previous.SHA256, base.NewReader(), target); err == nil {
 			chain = append(slices.DeleteFunc(previous.Patches, isFullCopy), latest)
 		} else {
-			i.origin.Logger.Warn("patch omitted", "path", indexPath, "error", err)
+			e.origin.Logger.Warn("patch omitted", "path", indexPath, "error", err)
 		}
 		base.Release()
 	}
@@ -57,12 +95,12 @@ func (i *importer) buildPatches(indexPath string, target index.Blob) ([]index.Pa
 }
 
 // restoreFullCopy encodes a lost full copy again, because mirrors may have target in no other form.
-func (i *importer) restoreFullCopy(patches []index.Patch, target index.Blob) error {
+func (e *patchEncoder) restoreFullCopy(patches []index.Patch, target index.Blob) error {
 	copyIndex := slices.IndexFunc(patches, isFullCopy)
-	if i.isDryRun || copyIndex < 0 || i.withdrawn[target.SHA256] || i.origin.store.IsComplete(patches[copyIndex].SHA256) {
+	if e.isDryRun || copyIndex < 0 || e.withdrawn[target.SHA256] || e.origin.store.IsComplete(patches[copyIndex].SHA256) {
 		return nil
 	}
-	_, err := i.encodePatch(index.Hash{}, newEmptyBase(), target)
+	_, err := e.encodePatch(index.Hash{}, newEmptyBase(), target)
 	return err
 }
 
@@ -86,23 +124,29 @@ func trimPatchChain(chain []index.Patch, fullCopy index.Patch) []index.Patch {
 }
 
 // encodePatch imports the patch that turns base into target.
-func (i *importer) encodePatch(baseHash index.Hash, base *io.SectionReader, target index.Blob) (index.Patch, error) {
+func (e *patchEncoder) encodePatch(baseHash index.Hash, base *io.SectionReader, target index.Blob) (index.Patch, error) {
 	result := index.Patch{Base: baseHash, Target: target.SHA256, TargetSize: target.Size}
 	startTime := time.Now()
-	targetFile, err := i.origin.store.Acquire(target)
+	targetFile, err := e.origin.store.Acquire(target)
 	if err != nil {
 		return result, err
 	}
 	defer targetFile.Release()
-	err = i.origin.bufferOnDisk(
+	err = e.origin.bufferOnDisk(
 		func(buffer io.Writer) error {
 			return patch.Encode(buffer, base, targetFile.NewReader(), patchWorkerCount)
 		},
 		func(content *io.SectionReader) (err error) {
-			result.Blob, err = i.Import(content, content.Size())
+			result.Blob, err = e.Import(content, content.Size())
 			return err
 		})
-	i.origin.Logger.Debug("patch encoded", "base_size", base.Size(), "target_size", target.Size, "patch_size", result.Size, "duration", time.Since(startTime))
+	if err != nil {
+		return result, err
+	}
+	e.origin.Logger.Debug("patch encoded", "base_size", base.Size(), "target_size", target.Size, "patch_size", result.Size, "duration", time.Since(startTime))
 	result.Key = index.DeriveUnnumberedKey(result.SHA256)
-	return result, err
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.keyedBlobs = append(e.keyedBlobs, result.Blob)
+	return result, nil
 }

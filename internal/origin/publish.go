@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"pkgswarm/internal/archive"
@@ -143,17 +142,10 @@ func (p *publication) startStage(stage string) {
 // readArchive imports the archive's new content and builds the patches of its indexes.
 func (p *publication) readArchive(ctx context.Context) (err error) {
 	p.startStage("scanning")
-	var patchesMutex sync.Mutex
-	p.patches = map[string][]index.Patch{}
+	encoder := p.newPatchEncoder(p.request.DryRun)
 	p.source, err = archive.Read(ctx, p.request.ArchiveDirectory, archive.Options{
 		Contents: p.importer, Cache: p.hashCache, Keyring: p.request.Keyring,
-		OnIndex: func(indexPath string, blob index.Blob) error {
-			patches, err := p.importer.buildPatches(indexPath, blob)
-			patchesMutex.Lock()
-			defer patchesMutex.Unlock()
-			p.patches[indexPath] = patches
-			return err
-		},
+		OnIndex: encoder.startIndex,
 		// The slow sync precedes the reservation, which another origin can invalidate.
 		OnImported: func() error {
 			p.startStage("syncing new files")
@@ -163,7 +155,8 @@ func (p *publication) readArchive(ctx context.Context) (err error) {
 			p.reportProgress(control.Progress{Stage: "hashing new files", Completed: completedBytes, Total: totalBytes, Unit: control.UnitBytes})
 		},
 	})
-	if err != nil {
+	p.patches = encoder.patches
+	if err := errors.Join(err, encoder.commitPatches()); err != nil {
 		return err
 	}
 	p.omitWithdrawnFiles()
