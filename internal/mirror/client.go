@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"net/url"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,10 +45,16 @@ type client struct {
 	selectProxy  func(*http.Request) (*url.URL, error)
 	// transports[scope] connects only to addresses of that scope or a wider one.
 	transports [transport.ScopePublic + 1]*http.Transport
+
+	// mutex guards connected, which resetConnections cancels and replaces.
+	mutex      sync.Mutex
+	connected  context.Context
+	disconnect context.CancelFunc
 }
 
 func newClient(stallTimeout time.Duration, classify func(netip.Addr) transport.Scope, selectProxy func(*http.Request) (*url.URL, error)) *client {
 	c := &client{stallTimeout: stallTimeout, classify: classify, selectProxy: selectProxy}
+	c.connected, c.disconnect = context.WithCancel(context.Background())
 	for scope := range transport.ScopePublic + 1 {
 		c.transports[scope] = &http.Transport{
 			Proxy:                  selectProxy,
@@ -69,6 +76,26 @@ func (c *client) closeIdleConnections() {
 	}
 }
 
+func (c *client) resetConnections() {
+	c.closeIdleConnections()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.disconnect()
+	c.connected, c.disconnect = context.WithCancel(context.Background())
+}
+
+// newRequestContext returns a child of ctx that resetConnections cancels.
+func (c *client) newRequestContext(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	stopWatching := context.AfterFunc(c.connected, func() { cancel(errStalled) })
+	return ctx, func(cause error) {
+		stopWatching()
+		cancel(cause)
+	}
+}
+
 // response is a successful response. Reading it fails with errStalled once a stall
 // timeout was spent in Read without receiving progressTarget bytes.
 type response struct {
@@ -86,7 +113,7 @@ type response struct {
 // sendRequest returns a response with status 200 or 206, or else ErrNotFound, a
 // *statusError or a transport error.
 func (c *client) sendRequest(ctx context.Context, method, fileURL string, header http.Header) (*response, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
+	ctx, cancel := c.newRequestContext(ctx)
 	r := &response{stallTimeout: c.stallTimeout, cancel: cancel, progressTarget: minProgressBytes}
 	request, err := http.NewRequestWithContext(ctx, method, fileURL, nil)
 	if err == nil {

@@ -94,6 +94,9 @@ func newPool(options Options, classify func(netip.Addr) transport.Scope, selectP
 // Close closes the idle connections. Transfers end through their contexts.
 func (p *Pool) Close() { p.client.closeIdleConnections() }
 
+// ResetConnections closes the idle connections, and fails the current requests as if they had stalled.
+func (p *Pool) ResetConnections() { p.client.resetConnections() }
+
 // SetServers replaces the server list. A server that stays keeps its history.
 // An empty originURL means no origin. An invalid URL is logged and skipped.
 func (p *Pool) SetServers(mirrorURLs []string, originURL string) {

@@ -59,6 +59,11 @@ type Config struct {
 	Sharing Sharing
 	// MaxUploadRate is zero for no fixed limit.
 	MaxUploadRate config.Rate
+	// MonthlyUploadLimit applies outside the LAN. It is zero for no limit.
+	MonthlyUploadLimit config.Size
+	// PauseWhenMetered and PauseOnBattery stop uploads and prefetch under those conditions.
+	PauseWhenMetered, PauseOnBattery bool
+	PortMapping, MDNS                bool
 
 	Prefetch       Prefetch
 	DpkgStatusPath string
@@ -85,6 +90,11 @@ func NewDefaultConfig() Config {
 		HTTPListen:          "127.0.0.1:9977",
 		Architectures:       []string{debian.GetHostArchitecture()},
 		Sharing:             SharingInternet,
+		MonthlyUploadLimit:  20e9,
+		PauseWhenMetered:    true,
+		PauseOnBattery:      true,
+		PortMapping:         true,
+		MDNS:                true,
 		Prefetch:            PrefetchOff,
 		DpkgStatusPath:      "/var/lib/dpkg/status",
 		MaxStoreSize:        20e9,

@@ -63,6 +63,7 @@ func (s *headQueryState) addContact(contact discovery.Contact) {
 }
 
 func (p *peer) handleTrackerConnect(self discovery.Contact) {
+	p.recordObservedAddress(self.Address.Addr(), p.headQuery.isDisconnected.Load())
 	p.endpoint.SetSelf(self)
 	p.exchange.SetSelf(self)
 	p.exchange.SetTrackerConnected(true)
@@ -97,6 +98,7 @@ func (p *peer) recordAnswer() {
 // the call, as far as its sources know them.
 func (p *peer) refreshHead(ctx context.Context) error {
 	query := &p.headQuery
+	p.lanQueryRequests.notifyAll()
 	var requestNumber uint64
 	if query.isFirstQueryDone.Load() && p.synchronizeTracker(ctx) != nil {
 		requestNumber = query.requestedCount.Add(1)
@@ -165,6 +167,7 @@ func (p *peer) queryAllSources(ctx context.Context, timeoutAfterAnswer time.Dura
 
 // connectToContacts dials remembered peers if there is no neighbor, and reports whether it did.
 func (p *peer) connectToContacts() bool {
+	p.lanQueryRequests.notifyAll()
 	contacts := sampleItems(p.headQuery.listContacts(), queriedContactCount)
 	if len(contacts) == 0 || p.exchange.Stats().NeighborCount > 0 || !p.isInRollout() {
 		return false

@@ -18,6 +18,7 @@ import (
 	"pkgswarm/internal/discovery"
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/uploadpolicy"
 )
 
 const localStateVersion = 1
@@ -37,6 +38,8 @@ type localState struct {
 	UsedIndexes map[string]int64 `json:"used_indexes"`
 	// Contacts lists reachable peers, newest last, for use without a tracker.
 	Contacts []discovery.Contact `json:"contacts"`
+	// UploadUsage counts against the monthly upload limit.
+	UploadUsage uploadpolicy.Usage `json:"upload_usage"`
 }
 
 // localStateEnvelope is the file format. Checksum is the CRC-32 of State.

@@ -29,6 +29,7 @@ import (
 	"pkgswarm/internal/store"
 	"pkgswarm/internal/trackerclient"
 	"pkgswarm/internal/transport"
+	"pkgswarm/internal/uploadpolicy"
 )
 
 // Names in the state directory.
@@ -60,9 +61,14 @@ type peer struct {
 	exchange *exchange.Exchange
 	fetcher  *content.Fetcher
 
+	// lanQueryRequests is notified when neighbors on the LAN will be needed.
+	lanQueryRequests broadcast
+
 	// changes is notified when the signed state, the local state, the head query or the switch advances.
 	changes      broadcast
 	policy       policyState
+	network      networkState
+	restrictions restrictionState
 	headQuery    headQueryState
 	failover     failoverState
 	switcher     switchState
@@ -91,6 +97,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	if p.local, err = openLocalState(p.formatStatePath(localStateName), p.swarm, logger); err != nil {
 		return err
 	}
+	p.restrictions.quota = uploadpolicy.NewQuota(int64(config.MonthlyUploadLimit), p.local.get().UploadUsage)
 	if p.states, err = index.OpenStateHolder(p.swarm, p.formatStatePath(signedStateName)); err != nil {
 		return err
 	}
@@ -135,7 +142,7 @@ func (p *peer) createNetworkComponents() error {
 	}
 	p.endpoint, err = transport.Listen(transport.EndpointConfig{
 		Identity: identity, Address: p.config.Listen, LANOnly: p.config.Sharing == SharingLAN, Logger: p.logger,
-		OnSession:          func(session *transport.Conn) { p.exchange.AddSession(session) },
+		OnSession:          p.addSession,
 		SendConnectRequest: func(target discovery.Contact) { p.tracker.SendConnectRequest(target) },
 	})
 	if err != nil {
@@ -185,12 +192,15 @@ func (p *peer) runComponents(ctx context.Context) error {
 	p.logger.Info("peer started", "swarm", p.swarm.Name, "generation", p.catalog.Generation(), "listen", p.endpoint.Address(), "gateway", p.gatewayAddress)
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{p.exchange.Run, p.endpoint.Run, p.tracker.Run} {
+	for _, run := range []func(context.Context) error{p.exchange.Run, p.endpoint.Run, p.tracker.Run, p.watchNetwork} {
 		group.Go(func() error { return run(ctx) })
 	}
 	var loops sync.WaitGroup
 	defer loops.Wait()
-	for _, runLoop := range []func(context.Context){p.runHeadQueries, p.runSwitches, p.runPrefetch, p.runRepairs, p.runRegeneration, p.runCollection} {
+	for _, runLoop := range []func(context.Context){
+		p.runPortMapping, p.runLANDiscovery, p.watchHostConditions, p.runUploadQuota,
+		p.runHeadQueries, p.runSwitches, p.runPrefetch, p.runRepairs, p.runRegeneration, p.runCollection,
+	} {
 		loops.Go(func() { runLoop(ctx) })
 	}
 	group.Go(func() error {

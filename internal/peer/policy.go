@@ -58,12 +58,13 @@ func (p *peer) applyPolicy() {
 	}
 	sharing := p.selectSharing()
 	p.tracker.SetSharing(announcedSharing[sharing])
-	p.exchange.SetUploadPolicy(exchange.UploadPolicy{Enabled: isStateCurrent && sharing != SharingOff, MaxRate: int64(p.config.MaxUploadRate)})
+	isUploading := isStateCurrent && sharing != SharingOff && p.restrictions.allowsBackgroundTraffic()
+	p.exchange.SetUploadPolicy(exchange.UploadPolicy{Enabled: isUploading, MaxRate: int64(p.config.MaxUploadRate)})
 }
 
 // selectSharing returns the sharing mode that is in effect.
 func (p *peer) selectSharing() Sharing {
-	if !p.isInRollout() {
+	if !p.isInRollout() || p.restrictions.selectUploadPause() != "" {
 		return SharingOff
 	}
 	return p.config.Sharing

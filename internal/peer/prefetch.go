@@ -31,7 +31,7 @@ type prefetchInput struct {
 }
 
 func (p *peer) readPrefetchInput() prefetchInput {
-	if !p.isInRollout() {
+	if !p.isInRollout() || p.exporter == nil && !p.restrictions.allowsBackgroundTraffic() {
 		return prefetchInput{}
 	}
 	input := prefetchInput{generation: p.catalog.Generation()}

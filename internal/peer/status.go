@@ -27,6 +27,12 @@ type Status struct {
 	Sharing          Sharing  `json:"sharing"`
 	Prefetch         Prefetch `json:"prefetch"`
 
+	// MappedPort is the router's external port that forwards to this peer.
+	MappedPort        uint32      `json:"mapped_port,omitempty"`
+	UploadPauseReason PauseReason `json:"upload_pause_reason,omitempty"`
+	// MonthlyUploadBytes survives restarts.
+	MonthlyUploadBytes int64 `json:"monthly_upload_bytes"`
+
 	NeighborCount  int   `json:"neighbor_count"`
 	BannedCount    int   `json:"banned_count"`
 	DownloadCount  int   `json:"download_count"`
@@ -71,6 +77,8 @@ func (p *peer) handleStatus(context.Context, control.Empty, control.ProgressFunc
 		BytesRelayed:     stats.BytesRelayed,
 		BytesDuplicate:   stats.BytesDuplicate,
 	}
+	status.MappedPort = p.network.mappedPort.Load()
+	status.UploadPauseReason, status.MonthlyUploadBytes = p.restrictions.selectUploadPause(), p.restrictions.quota.Usage().Bytes
 	if failure := p.switcher.lastFailure.Load(); failure != nil && p.needsSwitch() {
 		status.SwitchError = (*failure).Error()
 	}

@@ -83,8 +83,9 @@ type Status struct {
 
 // settings are the values whose change requires a new connection.
 type settings struct {
-	sharing    Sharing
-	mappedPort uint16
+	sharing        Sharing
+	mappedPort     uint16
+	reconnectCount int
 }
 
 // Client is a peer's connection to the trackers. Only Run and Synchronize block.
@@ -142,6 +143,14 @@ func (c *Client) SetMappedPort(externalPort uint16) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.settings.mappedPort = externalPort
+	sendSignal(c.changed)
+}
+
+// Reconnect replaces the connection at once, without waiting for it to time out.
+func (c *Client) Reconnect() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.settings.reconnectCount++
 	sendSignal(c.changed)
 }
 

@@ -87,6 +87,9 @@ func Listen(config EndpointConfig) (*Endpoint, error) {
 	}, nil
 }
 
+// ID returns the identifier of the local peer.
+func (e *Endpoint) ID() discovery.PeerID { return e.config.Identity.ID() }
+
 // Address returns the listening address.
 func (e *Endpoint) Address() netip.AddrPort { return e.address }
 

@@ -20,26 +20,24 @@ func listenOnSharedPort(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	rawConn, err := listener.(*net.TCPListener).SyscallConn()
-	if err == nil {
-		err = enablePortSharing(rawConn)
-	}
-	if err != nil {
+	if err := controlSyscallConn(listener.(*net.TCPListener), enablePortSharing); err != nil {
 		listener.Close()
 		return nil, fmt.Errorf("set SO_REUSEPORT on %s: %w", address, err)
 	}
 	return listener, nil
 }
 
-func enablePortSharing(rawConn syscall.RawConn) error {
-	var optionErr error
-	err := rawConn.Control(func(descriptor uintptr) {
-		optionErr = errors.Join(
-			// SO_REUSEADDR lets a restarted process listen while this socket lingers.
-			unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
-			unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1))
-	})
-	return errors.Join(err, optionErr)
+func enablePortSharing(descriptor int) error {
+	return errors.Join(
+		// SO_REUSEADDR lets a restarted process listen while this socket lingers.
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1))
+}
+
+// prepareSharedPortDial also makes closing abortive. An orderly close over a failed
+// path would block the next connection between the same two ports for minutes.
+func prepareSharedPortDial(descriptor int) error {
+	return errors.Join(enablePortSharing(descriptor), unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}))
 }
 
 // newBoundDialer returns a dialer whose source is the listening IP address and
@@ -51,7 +49,9 @@ func (e *Endpoint) newBoundDialer(sourcePort uint16) *net.Dialer {
 		source.IP = e.address.Addr().AsSlice()
 	}
 	if sourcePort != 0 {
-		dialer.Control = func(_, _ string, rawConn syscall.RawConn) error { return enablePortSharing(rawConn) }
+		dialer.Control = func(_, _ string, rawConn syscall.RawConn) error {
+			return controlRawConn(rawConn, prepareSharedPortDial)
+		}
 	}
 	if sourcePort != 0 || source.IP != nil && !source.IP.IsLoopback() {
 		dialer.LocalAddr = source

@@ -15,22 +15,48 @@ func controlSocket(conn net.Conn, control func(descriptor int) error) error {
 	if !isSocket {
 		return nil
 	}
+	return controlSyscallConn(socket, control)
+}
+
+func controlSyscallConn(socket syscall.Conn, control func(descriptor int) error) error {
 	rawConn, err := socket.SyscallConn()
 	if err != nil {
 		return err
 	}
+	return controlRawConn(rawConn, control)
+}
+
+func controlRawConn(rawConn syscall.RawConn, control func(descriptor int) error) (err error) {
 	controlErr := rawConn.Control(func(descriptor uintptr) { err = control(int(descriptor)) })
 	return errors.Join(controlErr, err)
 }
 
-// MinRoundTrip returns the shortest round trip that TCP has measured, or zero for a closed connection.
-func (c *Conn) MinRoundTrip() (roundTrip time.Duration) {
+// readTCPInfo returns zero values for a closed connection.
+func (c *Conn) readTCPInfo() (info unix.TCPInfo) {
 	_ = controlSocket(c.socket, func(descriptor int) error {
-		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		result, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err == nil {
-			roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+			info = *result
 		}
 		return err
 	})
-	return roundTrip
+	return info
+}
+
+// MinRoundTrip returns the shortest round trip that TCP has measured, or zero for a closed connection.
+func (c *Conn) MinRoundTrip() time.Duration {
+	return time.Duration(c.readTCPInfo().Min_rtt) * time.Microsecond
+}
+
+// MeasureSilence returns the time since data last arrived, or zero for a closed connection.
+func (c *Conn) MeasureSilence() time.Duration {
+	return time.Duration(c.readTCPInfo().Last_data_recv) * time.Millisecond
+}
+
+// IsOnLAN reports whether the remote end is another host on a local network.
+func (c *Conn) IsOnLAN() bool {
+	// The round trip tells a LAN from a VPN, whose hosts share a subnet too.
+	const maxLANRoundTrip = 10 * time.Millisecond
+	address := c.RemoteAddrPort().Addr()
+	return c.MinRoundTrip() <= maxLANRoundTrip && !address.IsLoopback() && IsOnLocalNetwork(address)
 }

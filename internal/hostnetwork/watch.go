@@ -1,0 +1,81 @@
+package hostnetwork
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// settlingTime merges the kernel's notifications of one reconfiguration.
+	settlingTime = 250 * time.Millisecond
+	// heartbeatInterval is the longest time until a suspension is noticed.
+	heartbeatInterval = 3 * time.Second
+	// minSuspension is the time between two heartbeats that counts as a suspension.
+	minSuspension = 10 * time.Second
+)
+
+// Watch calls onChange with the initial state and with each later one, until ctx is
+// canceled. isInterrupted is set if connections have probably failed: a default
+// route has changed, or the machine or the process was suspended.
+func Watch(ctx context.Context, onChange func(state State, isInterrupted bool)) error {
+	notifications, err := openNotifications()
+	if err != nil {
+		return fmt.Errorf("subscribe to address and route changes: %w", err)
+	}
+	defer notifications.Close()
+	defer context.AfterFunc(ctx, func() { notifications.Close() })()
+
+	state, heartbeatTime := ReadState(), readBootClock()
+	onChange(state, false)
+	for {
+		previous, previousHeartbeatTime := state, heartbeatTime
+		if waitForNotification(notifications, time.Now().Add(heartbeatInterval)) {
+			for deadline := time.Now().Add(settlingTime); waitForNotification(notifications, deadline); {
+				continue
+			}
+			state = ReadState()
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		heartbeatTime = readBootClock()
+		isInterrupted := heartbeatTime-previousHeartbeatTime >= minSuspension || state.IPv4 != previous.IPv4 || state.IPv6 != previous.IPv6
+		if isInterrupted || !slices.Equal(state.Links, previous.Links) {
+			onChange(state, isInterrupted)
+		}
+	}
+}
+
+func openNotifications() (*os.File, error) {
+	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE)
+	if err != nil {
+		return nil, err
+	}
+	const groups = unix.RTMGRP_LINK | unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV6_IFADDR | unix.RTMGRP_IPV6_ROUTE
+	if err := unix.Bind(descriptor, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: groups}); err != nil {
+		return nil, errors.Join(err, unix.Close(descriptor))
+	}
+	return os.NewFile(uintptr(descriptor), "netlink"), nil
+}
+
+// waitForNotification discards the notification's content. An overflow of the queue counts as a notification.
+func waitForNotification(notifications *os.File, deadline time.Time) bool {
+	err := notifications.SetReadDeadline(deadline)
+	if err == nil {
+		_, err = notifications.Read(make([]byte, 1))
+	}
+	return err == nil || errors.Is(err, unix.ENOBUFS)
+}
+
+// readBootClock reads the monotonic clock that, unlike Go's, advances while the machine is suspended.
+func readBootClock() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // It fails only for an unknown clock.
+	return time.Duration(now.Nano())
+}

@@ -1,0 +1,102 @@
+package peer
+
+import (
+	"context"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pkgswarm/internal/hostnetwork"
+	"pkgswarm/internal/portmap"
+	"pkgswarm/internal/transport"
+)
+
+// maxSessionSilence is the time without received data after which a session does not survive an outage.
+const maxSessionSilence = 2 * time.Second
+
+// networkState records how the host is connected. Each change notifies peer.changes.
+type networkState struct {
+	// host is nil until it has been read.
+	host              atomic.Pointer[hostnetwork.State]
+	interruptionCount atomic.Uint64
+	// observedAddress is the address that a tracker saw last, or nil.
+	observedAddress atomic.Pointer[netip.Addr]
+	mappedPort      atomic.Uint32
+}
+
+// watchNetwork replaces every connection after a suspension or a route change. TCP would take minutes to notice.
+func (p *peer) watchNetwork(ctx context.Context) error {
+	return hostnetwork.Watch(ctx, func(state hostnetwork.State, isInterrupted bool) {
+		p.network.host.Store(&state)
+		if isInterrupted {
+			p.logger.Info("reconnecting after a suspension or a route change", "ipv4_source", state.IPv4.Source, "ipv6_source", state.IPv6.Source)
+			p.network.interruptionCount.Add(1)
+			p.exchange.CloseSessions(func(*transport.Conn) bool { return true })
+			p.servers.ResetConnections()
+			p.tracker.Reconnect()
+		}
+		p.changes.notifyAll()
+	})
+}
+
+// recordObservedAddress detects the interruptions that the host does not see,
+// such as a captive portal or a new address of the router.
+func (p *peer) recordObservedAddress(address netip.Addr, wasDisconnected bool) {
+	if previous := p.network.observedAddress.Swap(&address); wasDisconnected || previous != nil && *previous != address {
+		p.exchange.CloseSessions(func(session *transport.Conn) bool {
+			return session.MeasureSilence() >= maxSessionSilence && !transport.IsOnLocalNetwork(session.RemoteAddrPort().Addr())
+		})
+	}
+	p.changes.notifyAll()
+}
+
+// isListeningOn reports whether the peer accepts sessions at one of the host's addresses.
+func (p *peer) isListeningOn(address netip.Addr) bool {
+	listenAddress := p.endpoint.Address().Addr()
+	return listenAddress.IsUnspecified() || listenAddress == address
+}
+
+// runPortMapping maps the listening port while the peer shares with the internet and a tracker sees it behind a NAT.
+func (p *peer) runPortMapping(ctx context.Context) {
+	type mappingInput struct {
+		route             hostnetwork.Route
+		interruptionCount uint64
+	}
+	readInput := func() mappingInput {
+		host, observed := p.network.host.Load(), p.network.observedAddress.Load()
+		if !p.config.PortMapping || host == nil || observed == nil || p.selectSharing() != SharingInternet {
+			return mappingInput{}
+		}
+		source := host.IPv4.Source
+		isBehindNAT := observed.Is4() && transport.ClassifyAddress(*observed) == transport.ScopePublic && transport.ClassifyAddress(source) == transport.ScopePrivate
+		if !isBehindNAT || !host.IPv4.Gateway.Is4() || !p.isListeningOn(source) {
+			return mappingInput{}
+		}
+		return mappingInput{host.IPv4, p.network.interruptionCount.Load()}
+	}
+	runForEachInput(ctx, &p.changes, readInput, func(ctx context.Context, input mappingInput) {
+		portmap.MaintainMapping(ctx, portmap.Config{
+			Gateway: input.route.Gateway, Internal: netip.AddrPortFrom(input.route.Source, p.endpoint.Port()), Logger: p.logger,
+			OnChange: func(externalPort uint16) {
+				p.network.mappedPort.Store(uint32(externalPort))
+				p.tracker.SetMappedPort(externalPort)
+			},
+		})
+	})
+}
+
+// runForEachInput calls run for each nonzero result of readInput, and cancels the call when the result changes.
+func runForEachInput[Input comparable](ctx context.Context, changes *broadcast, readInput func() Input, run func(context.Context, Input)) {
+	for ctx.Err() == nil {
+		input := readInput()
+		runContext, cancel := context.WithCancel(ctx)
+		var running sync.WaitGroup
+		if input != *new(Input) {
+			running.Go(func() { run(runContext, input) })
+		}
+		_ = changes.waitUntil(ctx, func() bool { return readInput() != input })
+		cancel()
+		running.Wait()
+	}
+}

@@ -1,0 +1,145 @@
+package portmap
+
+import (
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/huin/goupnp"
+	"github.com/huin/goupnp/httpu"
+	"github.com/huin/goupnp/soap"
+	"github.com/huin/goupnp/ssdp"
+)
+
+const (
+	gatewayDeviceType = "urn:schemas-upnp-org:device:InternetGatewayDevice:1"
+	serviceTypePrefix = "urn:schemas-upnp-org:service:"
+
+	searchTimeout   = 1500 * time.Millisecond
+	searchSendCount = 2
+	requestTimeout  = 3 * time.Second
+	maxResponseSize = 128 << 10
+
+	// If another host has the preferred external port, random ones are tried.
+	portAttemptCount             = 4
+	minRandomPort, maxRandomPort = 10000, 32000
+)
+
+var errNotGateway = errors.New("the host is not the gateway")
+
+// The arguments of the SOAP actions, in the order of the specification.
+type (
+	deleteArguments struct{ NewRemoteHost, NewExternalPort, NewProtocol string }
+	addArguments    struct {
+		NewRemoteHost, NewExternalPort, NewProtocol, NewInternalPort, NewInternalClient string
+		NewEnabled, NewPortMappingDescription, NewLeaseDuration                         string
+	}
+)
+
+func (c Config) addUPnPMapping(ctx context.Context, externalPort uint16) (mapping, error) {
+	location, err := c.searchGateway(ctx)
+	if err != nil {
+		return mapping{}, err
+	}
+	httpClient := newGatewayClient(c.Gateway)
+	service, err := fetchConnectionService(ctx, httpClient, location)
+	if err != nil {
+		return mapping{}, fmt.Errorf("device description %s: %w", location, err)
+	}
+	client := &soap.SOAPClient{EndpointURL: service.ControlURL.URL, HTTPClient: *httpClient}
+	for range portAttemptCount {
+		err = client.PerformActionCtx(ctx, service.ServiceType, "AddPortMapping", &addArguments{
+			NewExternalPort: fmt.Sprint(externalPort), NewProtocol: "TCP",
+			NewInternalPort: fmt.Sprint(c.Internal.Port()), NewInternalClient: c.Internal.Addr().String(),
+			NewEnabled: "1", NewPortMappingDescription: "pkgswarm", NewLeaseDuration: fmt.Sprint(requestedLifetime.Seconds()),
+		}, nil)
+		if err == nil {
+			return mapping{externalPort: externalPort, lifetime: requestedLifetime, remove: func(ctx context.Context) error {
+				return client.PerformActionCtx(ctx, service.ServiceType, "DeletePortMapping", &deleteArguments{NewExternalPort: fmt.Sprint(externalPort), NewProtocol: "TCP"}, nil)
+			}}, nil
+		}
+		externalPort = minRandomPort + rand.N[uint16](maxRandomPort-minRandomPort)
+	}
+	return mapping{}, err
+}
+
+// searchGateway returns the URL of the gateway's device description.
+func (c Config) searchGateway(ctx context.Context) (*url.URL, error) {
+	client, err := httpu.NewHTTPUClientAddr(c.Internal.Addr().String())
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	responses, err := ssdp.RawSearch(ctx, client, gatewayDeviceType, searchSendCount) //nolint:bodyclose // The responses are parsed datagrams.
+	for _, response := range responses {
+		if location, err := response.Location(); err == nil && location.Hostname() == c.Gateway.String() {
+			return location, nil
+		}
+	}
+	return nil, errors.Join(err, fmt.Errorf("gateway %s does not answer the search", c.Gateway))
+}
+
+func fetchConnectionService(ctx context.Context, client *http.Client, location *url.URL) (*goupnp.Service, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, location.String(), nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return parseConnectionService(response.Body, location)
+}
+
+func parseConnectionService(description io.Reader, location *url.URL) (*goupnp.Service, error) {
+	var root goupnp.RootDevice
+	if err := xml.NewDecoder(description).Decode(&root); err != nil {
+		return nil, err
+	}
+	baseURL, err := location.Parse(root.URLBaseStr)
+	if err != nil {
+		return nil, err
+	}
+	root.SetURLBase(baseURL)
+	services := slices.Concat(root.Device.FindService(serviceTypePrefix+"WANIPConnection:2"),
+		root.Device.FindService(serviceTypePrefix+"WANIPConnection:1"), root.Device.FindService(serviceTypePrefix+"WANPPPConnection:1"))
+	if len(services) == 0 {
+		return nil, errors.New("no WAN connection service")
+	}
+	return services[0], nil
+}
+
+// newGatewayClient returns a client that connects only to gateway, whatever URL
+// or redirect a device supplies, and reads at most maxResponseSize bytes.
+func newGatewayClient(gateway netip.Addr) *http.Client {
+	dialGateway := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if target, _ := netip.ParseAddrPort(address); target.Addr() != gateway {
+			return nil, fmt.Errorf("dial %s: %w %s", address, errNotGateway, gateway)
+		}
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return limitedConn{conn, io.LimitReader(conn, maxResponseSize)}, nil
+	}
+	return &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DialContext: dialGateway, DisableKeepAlives: true, DisableCompression: true}}
+}
+
+type limitedConn struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (c limitedConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }

@@ -1,0 +1,100 @@
+// Package uploadpolicy provides the reasons for which a peer stops uploading: a
+// metered connection, battery power and the monthly upload limit.
+package uploadpolicy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/godbus/dbus/v5"
+)
+
+const (
+	busTimeout       = 3 * time.Second
+	busRetryInterval = time.Minute
+
+	// The values of NMMetered that mean a metered connection.
+	meteredYes      = uint32(1)
+	meteredGuessYes = uint32(3)
+)
+
+// busService is a system service whose bus name is also the name of its interface.
+type busService struct {
+	name string
+	path dbus.ObjectPath
+}
+
+var (
+	networkManager = busService{"org.freedesktop.NetworkManager", "/org/freedesktop/NetworkManager"}
+	uPower         = busService{"org.freedesktop.UPower", "/org/freedesktop/UPower"}
+)
+
+// Conditions describes the host. A condition is false if its service does not run.
+type Conditions struct {
+	// IsMetered describes NetworkManager's primary connection.
+	IsMetered bool
+	// IsOnBattery comes from UPower.
+	IsOnBattery bool
+}
+
+// WatchConditions passes the initial conditions and each change to onChange, until ctx is canceled.
+func WatchConditions(ctx context.Context, logger *slog.Logger, onChange func(Conditions)) {
+	var reported *Conditions
+	reportChange := func(conditions Conditions) {
+		if ctx.Err() == nil && (reported == nil || *reported != conditions) {
+			reported = &conditions
+			onChange(conditions)
+		}
+	}
+	for ctx.Err() == nil {
+		logger.Debug("no connection to the system bus", "error", watchBus(ctx, reportChange))
+		reportChange(Conditions{})
+		select {
+		case <-ctx.Done():
+		case <-time.After(busRetryInterval):
+		}
+	}
+}
+
+// watchBus reads the conditions after each signal of their services, until the connection ends.
+func watchBus(ctx context.Context, onRead func(Conditions)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	setupTimer := time.AfterFunc(busTimeout, cancel)
+	defer setupTimer.Stop()
+	bus, err := dbus.ConnectSystemBus(dbus.WithContext(ctx))
+	if err != nil {
+		return err
+	}
+	defer bus.Close()
+	signals := make(chan *dbus.Signal, 16)
+	bus.Signal(signals)
+	for _, service := range []busService{networkManager, uPower} {
+		if err := errors.Join(
+			bus.AddMatchSignal(dbus.WithMatchSender(service.name), dbus.WithMatchObjectPath(service.path), dbus.WithMatchMember("PropertiesChanged")),
+			bus.AddMatchSignal(dbus.WithMatchSender("org.freedesktop.DBus"), dbus.WithMatchMember("NameOwnerChanged"), dbus.WithMatchArg(0, service.name)),
+		); err != nil {
+			return fmt.Errorf("subscribe to %s: %w", service.name, err)
+		}
+	}
+	setupTimer.Stop()
+	for isOpen := true; isOpen; _, isOpen = <-signals {
+		metered := networkManager.readProperty(ctx, bus, "Metered")
+		onRead(Conditions{IsMetered: metered == meteredYes || metered == meteredGuessYes, IsOnBattery: uPower.readProperty(ctx, bus, "OnBattery") == true})
+	}
+	return dbus.ErrClosed
+}
+
+// readProperty returns nil if the service does not answer. It never starts the service.
+func (s busService) readProperty(ctx context.Context, bus *dbus.Conn, property string) any {
+	ctx, cancel := context.WithTimeout(ctx, busTimeout)
+	defer cancel()
+	var value dbus.Variant
+	if bus.Object(s.name, s.path).CallWithContext(ctx, "org.freedesktop.DBus.Properties.Get", dbus.FlagNoAutoStart, s.name, property).Store(&value) != nil {
+		return nil
+	}
+	return value.Value()
+}
