@@ -18,6 +18,9 @@ const maxQueuedMessages = 8192
 // maxLocalRoundTrip tells a LAN from a VPN, whose hosts share a subnet too.
 const maxLocalRoundTrip = 10 * time.Millisecond
 
+// simultaneousDialTime is the time within which two sessions with one peer count as simultaneous.
+const simultaneousDialTime = 5 * time.Second
+
 var (
 	errReplaced      = errors.New("replaced by another session with the same peer")
 	errSessionClosed = errors.New("session closed")
@@ -30,6 +33,7 @@ type session struct {
 	conn      *transport.Conn
 	address   netip.Addr
 	isOrigin  bool
+	openedAt time.Time
 	roundTrip time.Duration
 	isLocal   bool
 	wake      chan struct{}
@@ -47,6 +51,7 @@ type session struct {
 func newSession(conn *transport.Conn, isOrigin bool) *session {
 	s := &session{id: conn.RemoteID(), conn: conn, isOrigin: isOrigin, wake: make(chan struct{}, 1), closed: make(chan struct{})}
 	s.address = conn.RemoteAddrPort().Addr()
+	s.openedAt = time.Now()
 	s.roundTrip = conn.MinRoundTrip()
 	s.isLocal = s.roundTrip <= maxLocalRoundTrip && !s.address.IsLoopback() && transport.IsOnLocalNetwork(s.address)
 	s.close = sync.OnceFunc(func() {
@@ -101,7 +106,8 @@ func (e *Exchange) admitSession(s *session) bool {
 	}
 	if existing := e.sessions[s.id]; existing != nil {
 		// When two peers dial each other, both keep the connection that the lower ID dialed.
-		if s.conn.Outbound() != existing.conn.Outbound() && s.conn.Outbound() != (e.config.ID < s.id) {
+		// An older session may be dead, because its peer was suspended or changed its address.
+		if s.openedAt.Sub(existing.openedAt) < simultaneousDialTime && s.conn.Outbound() != existing.conn.Outbound() && s.conn.Outbound() != (e.config.ID < s.id) {
 			return false
 		}
 		e.removeSession(existing, errReplaced)

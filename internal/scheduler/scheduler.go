@@ -139,6 +139,9 @@ func (s *Scheduler) Advance() time.Duration {
 	if s.uploadLimit.nextSendTime > s.now {
 		wakeTime = min(wakeTime, s.uploadLimit.nextSendTime)
 	}
+	if t := s.uplinks[0].nextSendTime; t > s.now {
+ wakeTime = min(wakeTime, t)
+}
 	return wakeTime
 }
 

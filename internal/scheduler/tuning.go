@@ -19,6 +19,8 @@ func readTuningDuration(name string, seconds float64) time.Duration {
 
 // Parameters under measurement.
 var (
+ tAnswerGain = readTuning("ANSWER", 0)
+ tPace = readTuning("PACE", 0)
 	tAging        = readTuning("AGING", 0.3)
 	tElapsed      = readTuning("ELAPSED", 1)
 	tScarceCopies = readTuning("COPIES", 2)
@@ -40,7 +42,7 @@ var (
 	tSeedSize       = readTuning("SEEDSIZE", 2)
 	tPriorRate      = readTuning("PRIOR", 1e6)
 	tFloorRate      = readTuning("FLOOR", 4e5)
-	tNominalRate    = readTuning("NOMINAL", 2e6)
+	tNominalRate    = readTuning("NOMINAL", 4e6)
 	tShortBonus     = readTuningDuration("SHORT", 15)
 	tBacklog        = readTuning("BACKLOG", 0.5)
 	tMaxRecruits    = readTuning("RECRUITS", 4)

@@ -52,6 +52,7 @@ type uplink struct {
 	// baseRoundTrip is the average of the receivers' shortest answer times.
 	baseRoundTrip time.Duration
 
+	nextSendTime time.Duration
 	congestedAt   time.Duration // when the delay last exceeded the target
 	limitedAt     time.Duration // when the window last delayed a piece or an offer
 	previousDelay time.Duration
@@ -108,7 +109,7 @@ func (u *uplink) recordDelay(now, sample time.Duration) {
 // limitWindow keeps the window in proportion to the delivery rate, for links
 // that drop packets before they queue them and after a pause in uploads.
 func (u *uplink) limitWindow(now time.Duration) {
-	u.window = min(u.window, tBaseWindow+u.rate.read(now)*(tWindowTime+2*u.baseRoundTrip).Seconds())
+	u.window = min(u.window, tBaseWindow+u.rate.read(now)*((tWindowTime+2*u.baseRoundTrip).Seconds()+tAnswerGain*u.answerTime.Seconds()))
 	u.window = min(max(u.window, minWindow), maxWindow)
 }
 

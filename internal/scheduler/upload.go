@@ -22,7 +22,7 @@ func (s *Scheduler) scheduleUploads(class linkClass) {
 	}
 	for len(u.queue) > 0 && s.now >= s.uploadLimit.nextSendTime {
 		piece := u.queue[0]
-		if !u.hasRoom(piece.size) {
+		if !u.hasRoom(piece.size) || s.now < u.nextSendTime {
 			u.limitedAt = s.now
 			break
 		}
@@ -32,6 +32,9 @@ func (s *Scheduler) scheduleUploads(class linkClass) {
 			piece.startedAt = s.now
 			n.sent = append(n.sent, piece.transfer)
 			u.inFlightBytes += piece.size
+			if tPace > 0 && u.receiptTime > 0 {
+				u.nextSendTime = max(u.nextSendTime, s.now-uploadBurstTime) + computeTransferTime(int64(piece.size), tPace*u.window/u.receiptTime.Seconds())
+			}
 			s.uploadLimit.charge(s.now, piece.size)
 			s.Effects.SendPiece(n.id, piece.key, piece.pieceIndex, piece.size)
 		}
