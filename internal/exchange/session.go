@@ -29,16 +29,15 @@ var (
 // session is one connection with a neighbor.
 type session struct {
 	// Immutable.
-	id        discovery.PeerID
-	conn      *transport.Conn
-	address   netip.Addr
-	isOrigin  bool
+	id       discovery.PeerID
+	conn     *transport.Conn
+	address  netip.Addr
+	isOrigin bool
 	openedAt time.Time
-	roundTrip time.Duration
-	isLocal   bool
-	wake      chan struct{}
-	closed    chan struct{}
-	close     func()
+	isLocal  bool
+	wake     chan struct{}
+	closed   chan struct{}
+	close    func()
 
 	// Guarded by mutex.
 	mutex sync.Mutex
@@ -52,8 +51,7 @@ func newSession(conn *transport.Conn, isOrigin bool) *session {
 	s := &session{id: conn.RemoteID(), conn: conn, isOrigin: isOrigin, wake: make(chan struct{}, 1), closed: make(chan struct{})}
 	s.address = conn.RemoteAddrPort().Addr()
 	s.openedAt = time.Now()
-	s.roundTrip = conn.MinRoundTrip()
-	s.isLocal = s.roundTrip <= maxLocalRoundTrip && !s.address.IsLoopback() && transport.IsOnLocalNetwork(s.address)
+	s.isLocal = conn.MinRoundTrip() <= maxLocalRoundTrip && !s.address.IsLoopback() && transport.IsOnLocalNetwork(s.address)
 	s.close = sync.OnceFunc(func() {
 		close(s.closed)
 		_ = conn.Close()
@@ -118,7 +116,7 @@ func (e *Exchange) admitSession(s *session) bool {
 	} else if !e.config.Seed && s.isLocal {
 		kind = scheduler.LocalNeighbor
 	}
-	return e.scheduler.AddNeighbor(s.id, kind, s.roundTrip)
+	return e.scheduler.AddNeighbor(s.id, kind)
 }
 
 func (e *Exchange) removeSession(s *session, reason error) {

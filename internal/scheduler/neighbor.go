@@ -69,7 +69,6 @@ type neighbor struct {
 	sent          []transfer // awaiting a receipt
 	urgency       reportedUrgency
 	nextOfferAt   time.Duration
-	minAnswerTime time.Duration
 	declineCount  int
 	delayBase     delayBase
 
@@ -92,9 +91,9 @@ func (n *neighbor) linkClass() linkClass {
 	return wideAreaLink
 }
 
-// AddNeighbor registers a new session, replacing any with the same id. roundTrip is
-// its shortest round trip so far. AddNeighbor returns false if the session limit leaves no room for it.
-func (s *Scheduler) AddNeighbor(id discovery.PeerID, kind NeighborKind, roundTrip time.Duration) bool {
+// AddNeighbor registers a new session, replacing any with the same id. It
+// returns false if the session limit leaves no room for it.
+func (s *Scheduler) AddNeighbor(id discovery.PeerID, kind NeighborKind) bool {
 	s.RemoveNeighbor(id)
 	limit := maxNeighbors
 	if s.Seed {
@@ -103,7 +102,7 @@ func (s *Scheduler) AddNeighbor(id discovery.PeerID, kind NeighborKind, roundTri
 	if len(s.neighbors.values) >= limit && !s.evictNeighbor(evictionIdleTime) && kind != OriginNeighbor {
 		return false
 	}
-	n := &neighbor{id: id, kind: kind, minAnswerTime: roundTrip, lastMessageAt: s.now, lastTransferAt: s.now}
+	n := &neighbor{id: id, kind: kind, lastMessageAt: s.now, lastTransferAt: s.now}
 	s.neighbors.add(id, n)
 	if kind == OriginNeighbor {
 		s.origin = originState{neighbor: n}

@@ -70,7 +70,7 @@ func (s *Scheduler) computePriority(sub *subscription) float64 {
 func (s *Scheduler) selectReceiver(class linkClass) *neighbor {
 	var best *neighbor
 	bestPriority := math.Inf(-1)
-	window := s.uplinks[class].window
+	window := s.uplinks[class].pacingRate / 4
 	for _, n := range s.neighbors.values {
 		if len(n.offerable) == 0 || n.linkClass() != class || s.now < n.nextOfferAt ||
 			len(n.offers) >= maxOffersPerNeighbor || !n.isResponsive() {
@@ -98,7 +98,7 @@ func (s *Scheduler) offerPieces(n *neighbor) {
 	slices.SortStableFunc(n.offerable, func(a, b *subscription) int {
 		return cmp.Compare(s.computePriority(b), s.computePriority(a))
 	})
-	creditLimit := max(int(s.uplinks[n.linkClass()].window/4), int(tMinCredit)<<10)
+	creditLimit := s.uplinks[n.linkClass()].computeCredit()
 	var offer pendingOffer
 	var blobs []*sessionpb.OfferedBlob
 	for _, sub := range n.offerable {
@@ -139,7 +139,7 @@ func (s *Scheduler) sendOffer(n *neighbor, offer pendingOffer, blobs []*sessionp
 	u := &s.uplinks[n.linkClass()]
 	creditKiB := (offer.credit + 1023) >> 10
 	offer.credit, offer.sentAt = creditKiB<<10, s.now
-	offer.wasIdle = u.inFlightBytes == 0 || u.window <= minWindow
+	offer.wasIdle = u.inFlightBytes == 0
 	u.offeredBytes += offer.credit
 	if offer.wasIdle || n.delayBase.isValid(s.now) {
 		u.probedAt = s.now

@@ -6,7 +6,7 @@ import (
 )
 
 // rateTimeConstant is the averaging time of every rateMeter.
-var rateTimeConstant = readTuningDuration("TAU", 1)
+const rateTimeConstant = time.Second
 
 // rateMeter is an exponentially weighted average of a byte rate.
 type rateMeter struct {

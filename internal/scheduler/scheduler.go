@@ -136,12 +136,12 @@ func (s *Scheduler) Advance() time.Duration {
 	if s.tracker.allowedAt > s.now {
 		wakeTime = min(wakeTime, s.tracker.allowedAt)
 	}
-	if s.uploadLimit.nextSendTime > s.now {
-		wakeTime = min(wakeTime, s.uploadLimit.nextSendTime)
+	for class := range s.uplinks {
+		u := &s.uplinks[class]
+		if sendTime := max(u.nextSendTime, s.uploadLimit.nextSendTime); len(u.queue) > 0 && sendTime > s.now {
+			wakeTime = min(wakeTime, sendTime)
+		}
 	}
-	if t := s.uplinks[0].nextSendTime; t > s.now {
- wakeTime = min(wakeTime, t)
-}
 	return wakeTime
 }
 

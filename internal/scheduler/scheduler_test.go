@@ -38,7 +38,7 @@ func newRecorder() *recorder {
 	r.Scheduler = New(Config{ID: 1, Effects: r, Random: rand.New(rand.NewPCG(1, 2))})
 	r.SetTime(time.Hour)
 	r.SetTrackerConnected(true)
-	r.AddNeighbor(neighborID, RemoteNeighbor, 0)
+	r.AddNeighbor(neighborID, RemoteNeighbor)
 	return r
 }
 
@@ -95,7 +95,7 @@ func TestBlobThatNoServerHasEndsAsUnavailable(t *testing.T) {
 	r.StartDownload(Download{Blob: missingBlob})
 	r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: missingBlob.Key, LeaseBytes: missingBlob.Size}}})
 	const originID = 3
-	r.AddNeighbor(originID, OriginNeighbor, 0)
+	r.AddNeighbor(originID, OriginNeighbor)
 	for answeredCount, end := 0, r.now+maxFallbackDelay; r.now < end; r.advanceBy(10 * time.Millisecond) {
 		r.HandleMessage(originID, &sessionpb.Message{MissingKeys: []uint64{uint64(missingBlob.Key)}})
 		for ; answeredCount < len(r.requests); answeredCount++ {

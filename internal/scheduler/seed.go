@@ -88,7 +88,7 @@ func (s *Scheduler) maintainSeeds() {
 		}
 		// An empty offer reveals a subscriber that was paused while it held the only copy of a piece.
 		if len(n.subscriptions.values) > 0 && len(n.offers) == 0 && s.now-n.lastMessageAt > reseedInterval/2 {
-			s.sendOffer(n, pendingOffer{}, nil)
+			s.sendProbe(n)
 		}
 	}
 }

@@ -1,11 +1,16 @@
 package scheduler
 
-import "time"
+import (
+	"time"
+
+	"pkgswarm/internal/index"
+)
 
 const (
-	minWindow     = 16 << 10
-	initialWindow = 48 << 10
-	maxWindow     = 8 << 20
+	// Limits of the capacity estimate, in bytes per second.
+	minUplinkCapacity     = 8 << 10
+	initialUplinkCapacity = 512 << 10
+	maxWindow             = 8 << 20
 	// delaySampleInterval is the longest time between delay samples while the window is full.
 	delaySampleInterval = 150 * time.Millisecond
 	// delayBaseLifetime bounds the effect of clock drift on a delay base.
@@ -30,15 +35,17 @@ type queuedPiece struct {
 	transfer
 }
 
-// uplink is one congestion window over all sessions of a link class. Like
-// LEDBAT, it sizes the window so that the queue at the bottleneck stays near a
-// target. That keeps a link of unknown rate full and yields to other traffic.
+// uplink paces all sessions of a link class together. A proportional-integral
+// controller sets the rate so that the queueing delay at the bottleneck stays near
+// a target. That keeps a link of unknown rate full and yields to other traffic.
 type uplink struct {
-	window        float64
-	inFlightBytes int // sent and awaiting a receipt
-	queue         []queuedPiece
-	queuedBytes   int
-	offeredBytes  int // credit of unanswered offers
+	// capacity is the integral term, and pacingRate the controller's output, in bytes per second.
+	capacity, pacingRate float64
+	nextSendTime         time.Duration
+	inFlightBytes        int // sent and awaiting a receipt
+	queue                []queuedPiece
+	queuedBytes          int
+	offeredBytes         int // credit of unanswered offers
 	// acceptance is the average share of offered credit that is accepted.
 	acceptance float64
 
@@ -49,29 +56,42 @@ type uplink struct {
 	// answerTime is the average time from sending an offer to its answer.
 	answerTime time.Duration
 
-	// baseRoundTrip is the average of the receivers' shortest answer times.
-	baseRoundTrip time.Duration
-
-	nextSendTime time.Duration
-	congestedAt   time.Duration // when the delay last exceeded the target
+	congestedAt   time.Duration // when the delay last exceeded half of the target
 	limitedAt     time.Duration // when the window last delayed a piece or an offer
 	previousDelay time.Duration
 	sampledAt     time.Duration
-	probedAt      time.Duration
+	// isDraining is set while the uplink must run idle, so that an offer can measure a delay base.
+	isDraining bool
+	probedAt   time.Duration
 }
 
-func newUplink() uplink { return uplink{window: initialWindow, acceptance: 1} }
+func newUplink() uplink {
+	return uplink{capacity: initialUplinkCapacity, pacingRate: initialUplinkCapacity, acceptance: 1}
+}
 
 func (u *uplink) computeTimeout() time.Duration { return max(minUploadTimeout, 4*u.receiptTime) }
 
-// hasRoom reports whether the window admits a piece of size bytes.
-func (u *uplink) hasRoom(size int) bool {
-	return u.inFlightBytes == 0 || float64(u.inFlightBytes+size/2) <= u.window
+// hasRoom reports whether another size bytes may be in flight. This window
+// limits the backlog on links that drop packets before they queue them.
+func (u *uplink) hasRoom(now time.Duration, size int) bool {
+	window := tBaseWindow + u.rate.read(now)*(tWindowTime+u.answerTime).Seconds()
+	return u.inFlightBytes == 0 || (!u.isDraining && float64(u.inFlightBytes+size) <= min(window, maxWindow))
 }
 
 // needsOffer reports whether the queue could run empty before the next answer.
 func (u *uplink) needsOffer() bool {
-	return float64(u.queuedBytes)+float64(u.offeredBytes)*max(u.acceptance, 0.25) < u.window*min(tCommit*float64(u.answerTime+1)/float64(u.receiptTime+1), tCommit)
+	target := min(u.pacingRate*(tCommit*u.answerTime.Seconds()+tCommitTime), maxWindow)
+	return float64(u.queuedBytes)+float64(u.offeredBytes)*max(u.acceptance, 0.25) < target
+}
+
+func (u *uplink) computeCredit() int {
+	return int(min(max(u.pacingRate*tCreditTime, tMinCredit*1024), u.pacingRate, maxCredit))
+}
+
+// recordSend delays the next piece by the time that size bytes take at the pacing rate.
+func (u *uplink) recordSend(now time.Duration, size int) {
+	u.inFlightBytes += size
+	u.nextSendTime = max(u.nextSendTime, now-uploadBurstTime) + computeTransferTime(int64(size), u.pacingRate)
 }
 
 func (u *uplink) recordReceipt(now time.Duration, sent transfer) {
@@ -83,34 +103,38 @@ func (u *uplink) recordReceipt(now time.Duration, sent transfer) {
 	u.peakRate = max(u.peakRate, u.rate.rate)
 }
 
-// recordDelay adjusts the window to a sample of the queueing delay.
+// recordDelay adjusts the rate to a sample of the queueing delay.
 func (u *uplink) recordDelay(now, sample time.Duration) {
 	// The smaller of two samples discounts a queue at one receiver's downlink.
 	delay := min(sample, u.previousDelay)
 	u.previousDelay = sample
-	// The window changes by at most one step in each feedback cycle.
-	weight := min(float64(now-u.sampledAt)/float64(max(u.receiptTime, time.Millisecond)), 1)
+	interval := min(now-u.sampledAt, 2*delaySampleInterval)
 	u.sampledAt = now
-	offTarget := float64(tTargetDelay-delay) / float64(tTargetDelay)
-	switch {
-	case offTarget < 0:
-		u.window *= 1 + weight*max(tDecrease*offTarget, -0.5)
+	// A piece occupies the link for some time even without a standing queue.
+	target := tTargetDelay + min(computeTransferTime(index.MinPieceSize/2, u.capacity), 2*tTargetDelay)
+	if delay > target/2 {
 		u.congestedAt = now
-	case now-u.limitedAt <= max(u.receiptTime, delaySampleInterval):
-		gain := tIncrease
-		if now-u.congestedAt > 8*u.receiptTime {
-			gain = 1
-		}
-		u.window *= 1 + weight*gain*offTarget
 	}
-	u.limitWindow(now)
+	delayError := (target - delay).Seconds()
+	isLimited := now-u.limitedAt <= max(u.answerTime, delaySampleInterval)
+	switch {
+	case isLimited && now-u.congestedAt > tQuiet:
+		u.capacity *= 1 + tIncrease*min(float64(interval)/float64(u.answerTime+time.Millisecond), 1)
+	case isLimited || delayError < 0:
+		u.capacity *= max(1+tIntegral*delayError*interval.Seconds(), 0.5)
+	}
+	u.limitCapacity(now, delayError < 0)
+	u.pacingRate = max(u.capacity*max(1+tProportional*delayError, 0.25), minUplinkCapacity)
 }
 
-// limitWindow keeps the window in proportion to the delivery rate, for links
-// that drop packets before they queue them and after a pause in uploads.
-func (u *uplink) limitWindow(now time.Duration) {
-	u.window = min(u.window, tBaseWindow+u.rate.read(now)*((tWindowTime+2*u.baseRoundTrip).Seconds()+tAnswerGain*u.answerTime.Seconds()))
-	u.window = min(max(u.window, minWindow), maxWindow)
+// limitCapacity keeps the capacity in proportion to the delivery rate.
+func (u *uplink) limitCapacity(now time.Duration, isCongested bool) {
+	limit := initialUplinkCapacity + 2*u.rate.read(now)
+	if isCongested {
+		limit = initialUplinkCapacity/4 + tCongestedGain*u.rate.read(now)
+	}
+	u.capacity = max(min(u.capacity, limit), minUplinkCapacity)
+	u.pacingRate = min(u.pacingRate, limit)
 }
 
 // delayBase is the one-way delay to a neighbor without queueing, plus the

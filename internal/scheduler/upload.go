@@ -18,11 +18,16 @@ const (
 func (s *Scheduler) scheduleUploads(class linkClass) {
 	u := &s.uplinks[class]
 	if u.inFlightBytes == 0 {
-		u.limitWindow(s.now)
+		u.limitCapacity(s.now, false)
+		if u.isDraining && len(u.queue) > 0 {
+			// The probe must leave before the next piece.
+			s.sendProbe(u.queue[0].neighbor)
+			u.isDraining, u.nextSendTime = false, max(u.nextSendTime, s.now+time.Millisecond)
+		}
 	}
 	for len(u.queue) > 0 && s.now >= s.uploadLimit.nextSendTime {
 		piece := u.queue[0]
-		if !u.hasRoom(piece.size) || s.now < u.nextSendTime {
+		if !u.hasRoom(s.now, piece.size) || s.now < u.nextSendTime {
 			u.limitedAt = s.now
 			break
 		}
@@ -31,10 +36,7 @@ func (s *Scheduler) scheduleUploads(class linkClass) {
 		if n := piece.neighbor; !n.removed {
 			piece.startedAt = s.now
 			n.sent = append(n.sent, piece.transfer)
-			u.inFlightBytes += piece.size
-			if tPace > 0 && u.receiptTime > 0 {
-				u.nextSendTime = max(u.nextSendTime, s.now-uploadBurstTime) + computeTransferTime(int64(piece.size), tPace*u.window/u.receiptTime.Seconds())
-			}
+			u.recordSend(s.now, piece.size)
 			s.uploadLimit.charge(s.now, piece.size)
 			s.Effects.SendPiece(n.id, piece.key, piece.pieceIndex, piece.size)
 		}
@@ -68,12 +70,15 @@ func (s *Scheduler) probeDelay(class linkClass) {
 			target = n
 		}
 	}
-	switch {
-	case target == nil:
-		// The minimum window lets the uplink run idle, so that an offer measures a new base.
-		u.window = minWindow
-	case len(target.offers) < maxOffersPerNeighbor:
-		s.sendOffer(target, pendingOffer{}, nil)
+	u.isDraining = target == nil
+	if target != nil {
+		s.sendProbe(target)
+	}
+}
+
+func (s *Scheduler) sendProbe(n *neighbor) {
+	if len(n.offers) < maxOffersPerNeighbor {
+		s.sendOffer(n, pendingOffer{}, nil)
 	}
 }
 
@@ -91,9 +96,8 @@ func (s *Scheduler) applyAnswer(n *neighbor, answer *sessionpb.Answer) error {
 	s.releaseOffer(n, &offer)
 	u := &s.uplinks[n.linkClass()]
 	u.answerTime = smoothDuration(u.answerTime, min(s.now-offer.sentAt, u.computeTimeout()))
-	n.minAnswerTime = min(n.minAnswerTime, s.now-offer.sentAt)
-	u.baseRoundTrip = smoothDuration(u.baseRoundTrip, n.minAnswerTime)
 	if delay, valid := n.delayBase.measure(s.now, answer.OneWayDelay, offer.wasIdle); valid {
+		u.isDraining = false
 		u.recordDelay(s.now, delay)
 	}
 	acceptedBytes, err := s.queueAccepted(n, answer.Accepted, offer.credit)

@@ -15,7 +15,7 @@ import (
 )
 
 // session is shared by its two ends. A message for an end that has closed it is dropped.
-type session struct{ roundTrip time.Duration }
+type session struct{ openedAt time.Duration }
 
 // node is a peer or the origin. It implements [scheduler.Effects].
 type node struct {
@@ -136,9 +136,8 @@ func (n *node) openSession(other *node, kind scheduler.NeighborKind) {
 	exchangeMessages := func(size int, onReply func()) {
 		n.transmit(&n.host, &other.host, size, func() { n.transmit(&other.host, &n.host, size, onReply) })
 	}
-	startTime := n.now
 	exchangeMessages(0, func() {
-		s := &session{n.now - startTime}
+		s := &session{n.now}
 		exchangeMessages(handshakeSize, func() {
 			delete(n.connecting, other.id)
 			n.result.SessionCount++
@@ -151,7 +150,7 @@ func (n *node) openSession(other *node, kind scheduler.NeighborKind) {
 func (n *node) addSession(s *session, other *node, kind scheduler.NeighborKind) {
 	n.sessions[other.id] = s
 	n.handle(func() {
-		if !n.scheduler.AddNeighbor(other.id, kind, s.roundTrip) {
+		if !n.scheduler.AddNeighbor(other.id, kind) {
 			n.Disconnect(other.id, scheduler.ErrSurplus)
 		}
 	})

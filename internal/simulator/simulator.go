@@ -1,5 +1,5 @@
 // Package simulator plays a publish storm through the production scheduler and
-// source table on a modelled network. A run depends only on its inputs.
+// source table on a modeled network. A run depends only on its inputs.
 package simulator
 
 import (
