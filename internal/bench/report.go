@@ -49,6 +49,8 @@ type Report struct {
 	// MeanHostCPU and PeakHostCPU are fractions of all cores. The peak is that of one interval.
 	MeanHostCPU float64 `json:"mean_host_cpu"`
 	PeakHostCPU float64 `json:"peak_host_cpu"`
+	// IdleRoundTrip is measured between two idle, unshaped hosts.
+	IdleRoundTrip Distribution `json:"idle_round_trip_seconds"`
 	// Crashes describes the daemons that ended by themselves.
 	Crashes string `json:"crashes,omitempty"`
 

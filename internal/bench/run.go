@@ -38,9 +38,10 @@ type run struct {
 	*environment
 	system system
 	// swarm is system if that is pkgswarm, which alone supports holds, churn and faults.
-	swarm   *swarmSystem
-	bound   workload.Bound
-	results []UpgradeResult
+	swarm      *swarmSystem
+	bound      workload.Bound
+	results    []UpgradeResult
+	roundTrips []Seconds
 	// epoch is time zero of the trace.
 	epoch time.Time
 }
@@ -128,6 +129,7 @@ func (r *run) playTrace(ctx context.Context) (samples []sample, err error) {
 	errFinished := errors.New("all upgrades have finished")
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.collectSamples(groupContext, &samples) })
+	group.Go(func() error { return r.probeRoundTrips(groupContext) })
 	group.Go(func() error { return r.playPublishes(groupContext, group) })
 
 	cancelFunctions := make([]context.CancelCauseFunc, len(r.trace.Machines))

@@ -29,8 +29,9 @@ func (r *run) buildReport(initial, final snapshot, samples []sample) *Report {
 			summarizeUsage("tracker", initial.trackerUsages, final.trackerUsages),
 			summarizeUsage("origin", []testbed.Usage{initial.originUsage}, []testbed.Usage{final.originUsage}),
 		},
-		MeanHostCPU: computeHostCPU(initial.sample, final.sample),
-		Upgrades:    r.describeUpgrades(),
+		MeanHostCPU:   computeHostCPU(initial.sample, final.sample),
+		IdleRoundTrip: ComputeDistribution(r.roundTrips),
+		Upgrades:      r.describeUpgrades(),
 	}
 	report.ServerBytes.Total = report.ServerBytes.Origin + report.ServerBytes.Trackers + report.ServerBytes.Mirrors
 	if err := r.cluster.CheckNoCrashes(); err != nil {

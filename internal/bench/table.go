@@ -111,6 +111,7 @@ func (r *Report) writeTotals(table io.Writer) {
 		}
 	}
 	fmt.Fprintf(table, "Host CPU\tmean %.0f%%, peak %.0f%%\n", 100*r.MeanHostCPU, 100*r.PeakHostCPU)
+	fmt.Fprintf(table, "Idle round trip\tp50 %.1f ms, p99 %.1f ms\n", 1000*r.IdleRoundTrip.P50, 1000*r.IdleRoundTrip.P99)
 	if r.Crashes != "" {
 		fmt.Fprintln(table, r.Crashes)
 	}

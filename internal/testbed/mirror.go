@@ -29,6 +29,7 @@ http {
 	client_body_temp_path temp; proxy_temp_path temp; fastcgi_temp_path temp; uwsgi_temp_path temp; scgi_temp_path temp;
 	sendfile on;
 	keepalive_requests 100000;
+	keepalive_timeout 600s;
 	send_timeout 600s;
 	server { listen %s; root %q; }
 }
