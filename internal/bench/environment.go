@@ -32,6 +32,12 @@ func (e *environment) open(ctx context.Context) (err error) {
 	if e.network, err = testbed.NewNetwork(); err != nil {
 		return err
 	}
+	// The delay precedes every connection, because TCP remembers its lowest round-trip time.
+	if e.options.MaxRoundTrip > 0 {
+		if err := e.network.AddDelay(e.options.MinRoundTrip, e.options.MaxRoundTrip); err != nil {
+			return err
+		}
+	}
 	if e.directory, err = os.MkdirTemp(e.options.Directory, "pkgswarm-bench-"); err != nil {
 		return err
 	}
@@ -80,7 +86,7 @@ func (e *environment) applyCongestionControl(ctx context.Context) error {
 	})
 }
 
-// shapeLinks applies the trace's rates and the options' delay. Later calls do nothing.
+// shapeLinks applies the trace's rates. Later calls do nothing.
 func (e *environment) shapeLinks(context.Context) error {
 	if e.isShaped {
 		return nil
@@ -93,9 +99,6 @@ func (e *environment) shapeLinks(context.Context) error {
 	}
 	for machineIndex, machine := range e.trace.Machines {
 		errs = append(errs, e.linkHosts[machineIndex].Shape(machine.Class.Uplink, machine.Class.Downlink, queueDelay))
-	}
-	if e.options.MaxRoundTrip > 0 {
-		errs = append(errs, e.network.AddDelay(e.options.MinRoundTrip, e.options.MaxRoundTrip))
 	}
 	return errors.Join(errs...)
 }

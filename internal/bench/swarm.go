@@ -154,7 +154,7 @@ func (s *swarmSystem) playEarlierGeneration(ctx context.Context, generation int)
 		return err
 	}
 	start = time.Now()
-	ctx, cancel := context.WithTimeout(ctx, min(historyTimeout, s.options.Timeout))
+	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
 	defer cancel()
 	err := testbed.RunForEach(ctx, -1, s.peers, func(ctx context.Context, machineIndex int, peer *swarmPeer) error {
 		if err := s.upgradeToEarlierGeneration(ctx, peer, s.trace.Machines[machineIndex], generation); err != nil {

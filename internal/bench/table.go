@@ -70,7 +70,7 @@ func (r *Report) writeSlowestUpgrades(table io.Writer) {
 	}
 	for _, upgrade := range upgrades {
 		if upgrade.Error != "" {
-			fmt.Fprintf(table, "peer-%d failed: %s\n", upgrade.MachineIndex, upgrade.Error)
+			fmt.Fprintf(table, "peer-%d failed: %.200q\n", upgrade.MachineIndex, upgrade.Error)
 		}
 	}
 }

@@ -2,10 +2,14 @@ package testbed
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
+	"runtime"
+	"sync"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -14,7 +18,9 @@ import (
 
 const (
 	delayDeviceName  = "delay"
-	delayQueueCount  = 8
+	delayQueueCount  = 6
+	delayBatchSize   = 64
+	delayThreadNice  = -15
 	delayQueueLength = 16384
 	delayRouteTable  = 100
 	// delayStepBits is the base-2 logarithm of the number of distinct delays.
@@ -43,12 +49,21 @@ func (n *Network) AddDelay(minRoundTrip, maxRoundTrip time.Duration) error {
 	if err := n.Router.RunInNamespace(func() error { return handle.LinkAdd(device) }); err != nil {
 		return fmt.Errorf("create the delay device: %w", err)
 	}
-	n.mutex.Lock()
-	n.delayQueues = device.Fds
-	n.mutex.Unlock()
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
 	for _, queue := range device.Fds {
-		go delayPackets(queue, minRoundTrip/2, maxRoundTrip/2)
+		group.Go(func() {
+			if err := delayPackets(ctx, queue, minRoundTrip/2, maxRoundTrip/2); err != nil {
+				slog.Error("a queue of the delay device failed", "error", err)
+			}
+		})
 	}
+	n.mutex.Lock()
+	n.stopDelay = func() {
+		cancel()
+		group.Wait()
+	}
+	n.mutex.Unlock()
 	delayedRule, undelayedRule := netlink.NewRule(), netlink.NewRule()
 	delayedRule.Priority, delayedRule.Table, delayedRule.IifName = 1, unix.RT_TABLE_MAIN, delayDeviceName
 	undelayedRule.Priority, undelayedRule.Table = 2, delayRouteTable
@@ -65,29 +80,45 @@ func (n *Network) AddDelay(minRoundTrip, maxRoundTrip time.Duration) error {
 	return nil
 }
 
-// delayPackets writes each packet of queue back after its delay, until queue is closed.
-func delayPackets(queue *os.File, minDelay, maxDelay time.Duration) {
-	var steps [delayStepCount]chan delayedPacket
-	for stepIndex := range steps {
-		steps[stepIndex] = make(chan delayedPacket, delayQueueLength)
-		defer close(steps[stepIndex])
-		go func() {
-			for packet := range steps[stepIndex] {
-				time.Sleep(time.Until(packet.dueTime))
-				_, _ = queue.Write(packet.data) // A failed write is a lost packet.
-			}
-		}()
+// delayPackets writes each packet of queue back after its delay, until ctx is
+// canceled. It stands in for the kernel, so it has its own high-priority thread
+// and does not wait for the Go scheduler.
+func delayPackets(ctx context.Context, queue *os.File, minDelay, maxDelay time.Duration) error {
+	defer queue.Close()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	descriptor := int(queue.Fd())
+	attributes, err := unix.SchedGetAttr(0, 0)
+	if err := errors.Join(err, unix.SetNonblock(descriptor, true), unix.Setpriority(unix.PRIO_PROCESS, 0, delayThreadNice)); err != nil {
+		return err
 	}
+	// Each step has one delay, so its packets are due in their order of arrival.
+	var steps [delayStepCount][]delayedPacket
 	buffer := make([]byte, frameSize)
-	for {
-		length, err := queue.Read(buffer)
-		if err != nil {
-			return
+	for ctx.Err() == nil {
+		for range delayBatchSize {
+			length, err := unix.Read(descriptor, buffer)
+			if err != nil {
+				break
+			}
+			// Fibonacci hashing of a sum gives both directions of a pair the same step.
+			addressSum := binary.BigEndian.Uint32(buffer[ipv4SourceOffset:]) + binary.BigEndian.Uint32(buffer[ipv4DestinationOffset:])
+			stepIndex := addressSum * 0x9e3779b1 >> (32 - delayStepBits)
+			delay := minDelay + (maxDelay-minDelay)*time.Duration(stepIndex)/(delayStepCount-1)
+			steps[stepIndex] = append(steps[stepIndex], delayedPacket{bytes.Clone(buffer[:length]), time.Now().Add(delay)})
 		}
-		// Fibonacci hashing of a sum gives both directions of a pair the same step.
-		addressSum := binary.BigEndian.Uint32(buffer[ipv4SourceOffset:]) + binary.BigEndian.Uint32(buffer[ipv4DestinationOffset:])
-		stepIndex := addressSum * 0x9e3779b1 >> (32 - delayStepBits)
-		delay := minDelay + (maxDelay-minDelay)*time.Duration(stepIndex)/(delayStepCount-1)
-		steps[stepIndex] <- delayedPacket{bytes.Clone(buffer[:length]), time.Now().Add(delay)}
+		now := time.Now()
+		wakeTime := now.Add(maxPollInterval)
+		for stepIndex, packets := range steps {
+			for ; len(packets) > 0 && !packets[0].dueTime.After(now); packets = packets[1:] {
+				_, _ = unix.Write(descriptor, packets[0].data) // A failed write is a lost packet.
+			}
+			if steps[stepIndex] = packets; len(packets) > 0 && packets[0].dueTime.Before(wakeTime) {
+				wakeTime = packets[0].dueTime
+			}
+		}
+		timeout := unix.NsecToTimespec(max(0, time.Until(wakeTime).Nanoseconds()))
+		_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, &timeout, nil) // EINTR is an early wake-up.
 	}
+	return unix.SchedSetAttr(0, attributes, 0)
 }

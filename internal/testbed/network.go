@@ -49,8 +49,8 @@ type Network struct {
 	// mutex guards hosts and their namespace descriptors.
 	mutex sync.RWMutex
 	hosts []*Host
-	// delayQueues are the queues of the delay device.
-	delayQueues []*os.File
+	// stopDelay is nil without a delay device.
+	stopDelay func()
 }
 
 // NewNetwork creates a network with only its router. It requires root.
@@ -92,10 +92,10 @@ func (n *Network) Close() {
 		host.netlink.Close()
 		host.namespace.Close()
 	}
-	for _, queue := range n.delayQueues {
-		queue.Close()
+	if n.stopDelay != nil {
+		n.stopDelay()
 	}
-	n.hosts, n.delayQueues = nil, nil
+	n.hosts = nil
 }
 
 // AddHost creates a host behind h, with a public address that the whole network
