@@ -18,7 +18,6 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/bbolt"
 	"golang.org/x/sys/unix"
@@ -31,8 +30,6 @@ const (
 	mappingSize = min(4<<30, math.MaxInt>>3)
 	// fileGrowthSize is the step by which the file grows.
 	fileGrowthSize = 256 << 10
-	// The mapping of a killed process, and with it the lock, can outlive that process briefly.
-	lockTimeout, lockRetryDelay = 3 * time.Second, 5 * time.Millisecond
 	// maxResidentSize is the size up to which [ReleasePages] leaves a file mapped.
 	maxResidentSize = 1 << 20
 )
@@ -54,6 +51,7 @@ type Config struct {
 type DB struct {
 	config    Config
 	bolt      *bbolt.DB
+	lock      *os.File
 	isDamaged atomic.Bool
 	// minFileSize is the size below which the file was truncated.
 	minFileSize atomic.Int64
@@ -84,14 +82,12 @@ func replaceFile(config Config, cause error) (*DB, error) {
 }
 
 func openFile(config Config) (*DB, error) {
-	bolt, err := bbolt.Open(config.Path, 0o600, &bbolt.Options{OpenFile: openChecked, InitialMmapSize: mappingSize, FreelistType: bbolt.FreelistArrayType})
-	if err != nil {
+	db := &DB{config: config}
+	if err := db.mapFile(); err != nil {
 		return nil, fmt.Errorf("open %s: %w", config.Path, err)
 	}
-	bolt.AllocSize = fileGrowthSize
-	db := &DB{config: config, bolt: bolt}
 	var actualNames []string
-	err = db.View(func(tx *bbolt.Tx) error {
+	err := db.View(func(tx *bbolt.Tx) error {
 		return errors.Join(db.recordSize(tx), tx.ForEach(func(name []byte, _ *bbolt.Bucket) error {
 			actualNames = append(actualNames, string(name))
 			return nil
@@ -103,7 +99,7 @@ func openFile(config Config) (*DB, error) {
 		err = fmt.Errorf("%w: expected buckets %q, actual %q", ErrDamaged, expectedNames, actualNames)
 	}
 	// A killed process may have left a commit that is visible but not yet durable.
-	if err := errors.Join(err, bolt.Sync(), durable.SyncDirectory(filepath.Dir(config.Path))); err != nil {
+	if err := errors.Join(err, db.bolt.Sync(), durable.SyncDirectory(filepath.Dir(config.Path))); err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", config.Path, err), db.Close())
 	}
 	return db, nil
@@ -118,27 +114,42 @@ func (c Config) createBuckets(tx *bbolt.Tx) error {
 	return c.Initialize(tx)
 }
 
-// openChecked takes the lock that bbolt would take, so that no writer changes the file during the check.
-func openChecked(path string, flags int, mode fs.FileMode) (*os.File, error) {
-	file, err := os.OpenFile(path, flags, mode)
+// mapFile locks, checks and maps the file.
+func (db *DB) mapFile() error {
+	file, err := os.OpenFile(db.config.Path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	deadline := time.Now().Add(lockTimeout)
-	for err = durable.LockFile(file); errors.Is(err, durable.ErrLocked) && time.Now().Before(deadline); err = durable.LockFile(file) {
-		time.Sleep(lockRetryDelay)
-	}
-	if err == nil {
+	if err = durable.LockFile(file); err == nil {
 		err = checkFile(file)
 	}
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return errors.Join(err, file.Close())
 	}
-	return file, nil
+	db.bolt, err = bbolt.Open(db.config.Path, 0, &bbolt.Options{
+		OpenFile:        func(string, int, fs.FileMode) (*os.File, error) { return file, nil },
+		InitialMmapSize: mappingSize, FreelistType: bbolt.FreelistArrayType,
+	})
+	if err != nil {
+		return err
+	}
+	db.bolt.AllocSize = fileGrowthSize
+	// bbolt's lock lasts as long as the mapping, which can outlive a killed process
+	// by seconds. It is replaced with a lock on a descriptor that is not mapped.
+	if db.lock, err = os.Open(db.config.Path); err == nil {
+		err = errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_UN), durable.LockFile(db.lock))
+	}
+	if err != nil {
+		return errors.Join(err, db.Close())
+	}
+	return nil
 }
 
-// Close waits for the open transactions and closes the file.
-func (db *DB) Close() error { return db.bolt.Close() }
+// Close waits for the open transactions and closes the file. It may be repeated.
+func (db *DB) Close() error {
+	defer db.lock.Close()
+	return db.bolt.Close()
+}
 
 // IsDamaged reports whether an operation has returned [ErrDamaged].
 func (db *DB) IsDamaged() bool { return db.isDamaged.Load() }
