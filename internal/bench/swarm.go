@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,8 @@ const (
 type swarmSystem struct {
 	*environment
 	peers []*swarmPeer
+	// archiveMutex keeps new hard links from changing a file's ctime during a publish.
+	archiveMutex sync.Mutex
 }
 
 type swarmPeer struct {
@@ -218,11 +221,15 @@ func refreshUntil(ctx context.Context, refresh func(context.Context) (int, error
 }
 
 func (s *swarmSystem) publish(ctx context.Context) error {
+	s.archiveMutex.Lock()
+	defer s.archiveMutex.Unlock()
 	_, err := s.cluster.Publish(ctx)
 	return err
 }
 
 func (s *swarmSystem) syncMirrors(ctx context.Context, sourceDirectory string) error {
+	s.archiveMutex.Lock()
+	defer s.archiveMutex.Unlock()
 	return s.copyToMirrors(ctx, sourceDirectory)
 }
 

@@ -105,7 +105,7 @@ func (d *demo) playGenerations(ctx context.Context) error {
 	if err := d.runOnMachines(ctx, "joining", d.machines, func(ctx context.Context, _ int, m *machine) error { return m.joinSwarm(ctx, d.UseApt) }); err != nil {
 		return err
 	}
-	fmt.Fprintf(d.Output, "  %d machines have it installed; %d of them stay on it until generation %d\n", len(d.machines), len(d.machines)-len(currentMachines), d.GenerationCount)
+	fmt.Fprintf(d.Output, "  installed on %d machines, %d of them held there until generation %d\n", len(d.machines), len(d.machines)-len(currentMachines), d.GenerationCount)
 
 	var allResults []upgradeResult
 	for generation := 2; generation <= d.GenerationCount; generation++ {
@@ -136,7 +136,7 @@ func (d *demo) publishGeneration(ctx context.Context, generation int) (published
 	}
 	start := time.Now()
 	if published, err = d.cluster.Publish(ctx); err != nil {
-		return published, err
+		return published, d.cluster.Origin.AttachLog(err)
 	}
 	fmt.Fprintf(d.Output, "  published %d pieces in %.2f s\n", published.AddedPieceCount, time.Since(start).Seconds())
 	return published, d.cluster.SyncMirrors(ctx)
