@@ -117,7 +117,7 @@ func TestPeerThatReachesOnlyAStaticMirrorFollowsGenerations(t *testing.T) {
 	m.installAll(1)
 
 	publishUnseen := func() {
-		s.requireNoError(testbed.StartNodes(s.ctx, append([]*testbed.Node{s.Origin}, s.Trackers...)))
+		s.startOriginAndTrackers()
 		s.publishGeneration()
 		s.killOriginAndTrackers()
 	}

@@ -87,6 +87,26 @@ func TestExportShowsOneGenerationAtATime(t *testing.T) {
 	requireEqual(t, "content of shape", fmt.Sprint(lastGeneration), s.readFile(exportDirectory, "shape"))
 }
 
+func TestReplicaCompletesItsFirstGenerationThroughImport(t *testing.T) {
+	s := startSwarm(t, testbed.Config{MirrorCount: 1})
+	s.publishGeneration()
+	s.requireNoError(s.Origin.Stop())
+	s.requireNoError(os.RemoveAll(filepath.Join(s.Mirrors[0].Directory, "pool")))
+	replica, err := s.AddPeer("--prefetch", "all")
+	s.requireNoError(err)
+	exportDirectory := filepath.Join(replica.StateDirectory, "export")
+	replica.Flags = append(replica.Flags, "--export-directory", exportDirectory)
+	s.requireNoError(replica.Start(s.ctx))
+	s.waitUntil("the replica has started to download", func() bool { return s.countReceivedBytes(replica) > 0 })
+	requireEqual(t, "generation of an incomplete replica", 0, s.fetchStatus(replica).Generation)
+
+	s.runCommand(replica, "import", s.ArchiveDirectory)
+	s.requireNoError(replica.WaitForGeneration(s.ctx, 1))
+	for _, file := range s.listChangedFiles(0) {
+		s.requireNoError(testbed.VerifyFile(s.archive, file, filepath.Join(exportDirectory, s.archive.FormatPath(file))))
+	}
+}
+
 func TestTwelveReplicasShareOneCopyFromTheOrigin(t *testing.T) {
 	s := startSwarm(t, testbed.Config{TrackerCount: 3})
 	replicas := make([]*testbed.Node, 12)

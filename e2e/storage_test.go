@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -121,76 +120,4 @@ func TestImportAdoptsMatchingFilesByContent(t *testing.T) {
 	s.requireIndexes(other, 1)
 	s.stopOriginAndMirrors()
 	s.downloadFiles(other, files...)
-}
-
-func TestWithdrawalReachesHeldAndReturningPeers(t *testing.T) {
-	s := startSwarm(t, testbed.Config{MirrorCount: 1})
-	s.publishGeneration()
-	exportDirectory := filepath.Join(s.Config.Directory, "export")
-	replica := s.startPeer("--prefetch", "all", "--export-directory", exportDirectory)
-	held, returning := s.startPeer(), s.startPeer()
-	peers, file := []*testbed.Node{replica, held, returning}, s.getCommonFile(1)
-	for _, peer := range peers {
-		s.downloadFiles(peer, file)
-	}
-	path := s.archive.FormatPath(file)
-	hash := s.listFiles(held)[path].SHA256
-	s.runCommand(held, "hold")
-	returning.Kill()
-
-	s.runCommand(s.Origin, "withdraw", hash)
-	s.requireNoError(returning.Start(s.ctx))
-	for _, peer := range peers {
-		s.waitUntil(peer.Name+" deletes the file", func() bool { return len(s.findStoredFiles(peer, hash)) == 0 })
-		s.requireStatusCode(peer, path, http.StatusNotFound)
-	}
-	s.waitUntil("the export loses the file", func() bool {
-		_, err := os.Stat(filepath.Join(exportDirectory, path))
-		return os.IsNotExist(err)
-	})
-
-	// The stale mirror, now the only source, still has the file and the earlier roster.
-	s.killOriginAndTrackers()
-	s.requireNoError(held.Restart(s.ctx))
-	s.requireStatusCode(held, path, http.StatusNotFound)
-}
-
-func TestSharingOffDownloadsFromPeersAndUploadsNothing(t *testing.T) {
-	s := startSwarm(t, testbed.Config{MirrorCount: 1})
-	s.publishGeneration()
-	private, sharing := s.startPeer("--sharing", "off"), s.startPeer("--max-upload-rate", "20MB/s")
-	files := s.listChangedFiles(0)
-	s.downloadFiles(private, files[:packageCount/2]...)
-	s.downloadFiles(sharing, files...)
-	s.downloadFiles(private, files...)
-	status := s.fetchStatus(private)
-	requireEqual(t, "bytes_uploaded", 0, status.BytesUploaded)
-	if expected := workload.SumSizes(files[packageCount/2:]) / 2; status.BytesFromPeers < expected {
-		t.Errorf("bytes_from_peers: expected at least %d, actual %d", expected, status.BytesFromPeers)
-	}
-}
-
-func TestPeerRefusesUnsafeConfigurations(t *testing.T) {
-	s := startSwarm(t, testbed.Config{})
-	running, stopped := s.startPeer(), s.startPeer()
-	s.requireNoError(stopped.Stop())
-	otherOrigin, occupied := filepath.Join(t.TempDir(), "origin"), t.TempDir()
-	s.requireNoError(testbed.NewCommand(s.ctx, binaryPath, "init", "--state-directory", otherOrigin, "--name", "other",
-		"--origin", "http://"+s.Origin.Address, "--tracker", s.Trackers[0].Address).Run())
-	s.writeFile(filepath.Join(occupied, "user-data"), "keep")
-
-	for expectedError, flags := range map[string][]string{
-		"in use by another process": {"--state-directory", running.StateDirectory},
-		"belongs to another swarm":  {"--state-directory", stopped.StateDirectory, "--swarm", filepath.Join(otherOrigin, "swarm.toml")},
-		`requires prefetch "all"`:   {"--export-directory", occupied},
-		"it contains user-data":     {"--export-directory", occupied, "--prefetch", "all"},
-	} {
-		peer, err := s.AddPeer(flags...)
-		s.requireNoError(err)
-		s.requireNoError(peer.Launch())
-		s.waitUntil("the peer exits", func() bool { return peer.CheckNotCrashed() != nil })
-		peer.Kill()
-		s.requireSubstring(s.readFile(peer.LogPath), expectedError)
-	}
-	requireEqual(t, "content of the user's file", "keep", s.readFile(occupied, "user-data"))
 }

@@ -165,6 +165,11 @@ func (s *swarm) stopOriginAndMirrors() {
 	}
 }
 
+func (s *swarm) startOriginAndTrackers() {
+	s.t.Helper()
+	s.requireNoError(testbed.StartNodes(s.ctx, append([]*testbed.Node{s.Origin}, s.Trackers...)))
+}
+
 func (s *swarm) killOriginAndTrackers() {
 	s.Origin.Kill()
 	for _, tracker := range s.Trackers {

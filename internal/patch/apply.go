@@ -22,8 +22,8 @@ import (
 const (
 	formatVersion = 1
 	copyFlag      = 1
-	// windowSize is the zstd window. It bounds the memory that Apply needs.
-	windowSize = 2 << 20
+	// windowSize is the zstd window. It bounds the memory of both directions (journal/apt-index-patches.md).
+	windowSize = 512 << 10
 	bufferSize = 64 << 10
 )
 

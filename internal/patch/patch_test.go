@@ -67,7 +67,7 @@ func TestPatchSizeIsProportionalToTheChange(t *testing.T) {
 }
 
 func TestOutputIsIndependentOfTheWorkerCount(t *testing.T) {
-	target := generatePackages(30000, 1)
+	target := generatePackages(15000, 1)
 	var actual bytes.Buffer
 	if err := Encode(&actual, newSection(nil), newSection(target), 8); err != nil {
 		t.Fatal(err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"maps"
+	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -113,5 +114,6 @@ func (p *peer) runRegeneration(ctx context.Context) {
 				p.exchange.Forget(object.Blob)
 			}
 		}
+		debug.FreeOSMemory()
 	}
 }
