@@ -49,9 +49,11 @@ live in that generation, and pruning skips them.
 
 ## Past neighbors
 
-The first version remembered the reachable contacts in tracker replies. The test with a
-restarted peer and no server failed: the peer reached nobody. It now remembers
-the neighbors that report a listening port on a session, whichever side dialed.
+A restarted peer with no server asks past neighbors for the head. That test failed, and
+the first guess was that the remembered contacts were wrong. They now come from sessions instead of
+tracker replies, but the test failed again. The cause was timing: the query waited 1 s, and
+an idle new session sends its state version after 1 s. The query now waits 2 s, or
+its whole 5 s if nothing has answered.
 
 ## A stream of small files
 

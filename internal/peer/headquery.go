@@ -11,6 +11,7 @@ import (
 
 	"pkgswarm/internal/discovery"
 	"pkgswarm/internal/mirror"
+	"pkgswarm/internal/transport"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	// remainingAnswersTimeout limits the wait for the other sources once one has
 	// answered. It does not apply to the first query after a start.
 	remainingAnswersTimeout = time.Second
+	// neighborAnswerTimeout exceeds the 1 s after which an idle new session exchanges state versions.
+	neighborAnswerTimeout = 2 * time.Second
 	// polledServerCount is the number of random servers that a periodic poll asks.
 	polledServerCount = 3
 	// connectedPollFactor lengthens the poll interval while a tracker pushes heads.
@@ -60,6 +63,13 @@ func (s *headQueryState) addContact(contact discovery.Contact) {
 	defer s.contactsMutex.Unlock()
 	s.contacts = slices.DeleteFunc(s.contacts, func(known discovery.Contact) bool { return known.ID == contact.ID || known.Address == contact.Address })
 	s.contacts = append(s.contacts[max(0, len(s.contacts)+1-maxContactCount):], contact)
+}
+
+// addDialedContact remembers an address that accepted a dial. The exchange reports those of inbound neighbors.
+func (s *headQueryState) addDialedContact(session *transport.Conn) {
+	if session.Outbound() {
+		s.addContact(discovery.Contact{ID: session.RemoteID(), Address: session.RemoteAddrPort(), Reachable: true})
+	}
 }
 
 func (p *peer) handleTrackerConnect(self discovery.Contact) {
@@ -159,9 +169,9 @@ func (p *peer) queryAllSources(ctx context.Context, timeoutAfterAnswer time.Dura
 		})
 	})
 	if p.tracker.Synchronize(ctx) != nil && p.connectToContacts() {
-		// A new session starts with an exchange of state versions.
 		previous := p.states.State()
-		p.changes.waitWithTimeout(ctx, remainingAnswersTimeout, func() bool { return p.states.State() != previous })
+		p.changes.waitWithTimeout(ctx, neighborAnswerTimeout, func() bool { return p.states.State() != previous })
+		_ = p.changes.waitUntil(ctx, p.headQuery.hasAnswer.Load)
 	}
 }
 

@@ -74,6 +74,7 @@ func (p *peer) runUploadQuota(ctx context.Context) {
 
 // addSession counts all that the peer sends on session against the monthly limit, unless it stays on the LAN.
 func (p *peer) addSession(session *transport.Conn) {
+	p.headQuery.addDialedContact(session)
 	if !session.IsOnLAN() {
 		session.Conn = p.restrictions.quota.CountWrites(session.Conn)
 	}
