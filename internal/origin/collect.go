@@ -8,17 +8,31 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"pkgswarm/internal/catalog"
 	"pkgswarm/internal/index"
 )
 
-// indexObjects lists the snapshots, deltas and histories that the origin keeps:
-// those of the current head, and those of its predecessor, which peers may still be fetching.
+// Peers may still be fetching the objects of a superseded head. The origin keeps those of the last
+// one, and of up to maxSupersededHeadCount that were current within supersededHeadRetention.
+const (
+	maxSupersededHeadCount  = 8
+	supersededHeadRetention = 10 * time.Minute
+)
+
+// indexObjects lists the snapshots, deltas, histories and retired lists that the origin keeps.
 type indexObjects struct {
-	mutex             sync.Mutex
-	generation        uint64
-	current, previous []index.Location
+	mutex      sync.Mutex
+	generation uint64
+	current    []index.Location
+	// superseded has the oldest head first.
+	superseded []supersededHead
+}
+
+type supersededHead struct {
+	objects []index.Location
+	endTime time.Time
 }
 
 // listIndexObjects returns the objects of the catalog's head, and all objects to keep.
@@ -28,11 +42,19 @@ func (o *origin) listIndexObjects(ctx context.Context) (current []index.Location
 	defer objects.mutex.Unlock()
 	head, _ := o.catalog.Head()
 	if head.Generation != objects.generation {
-		objects.generation, objects.previous = head.Generation, objects.current
+		objects.generation, objects.superseded = head.Generation, append(objects.superseded, supersededHead{objects.current, time.Now()})
+	}
+	for len(objects.superseded) > maxSupersededHeadCount || len(objects.superseded) > 1 && time.Since(objects.superseded[0].endTime) > supersededHeadRetention {
+		objects.superseded = objects.superseded[1:]
 	}
 	// Without a lost history the list omits that history's deltas, which no peer can find either.
 	objects.current, _ = catalog.ListObjects(ctx, head, o.openObject)
-	return objects.current, listBlobs(slices.Concat(objects.current, objects.previous))
+	kept = listBlobs(objects.current)
+	for _, earlier := range objects.superseded {
+		kept = append(kept, listBlobs(earlier.objects)...)
+	}
+	slices.SortFunc(kept, func(a, b index.Blob) int { return slices.Compare(a.SHA256[:], b.SHA256[:]) })
+	return objects.current, slices.Compact(kept)
 }
 
 // isReferenced reports whether the store must keep the content that has contentHash.
