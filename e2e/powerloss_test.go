@@ -167,9 +167,7 @@ func TestDiskFaultInReservationOrCommitLosesNoGenerationAtTheTracker(t *testing.
 		var acknowledged testbed.PublishResult
 		return diskScenario{s.Trackers[0], s.writeGeneration, s.createPublishAction(&acknowledged), func() {
 			// With the disk that init wrote, the origin can learn head and index only from the only tracker.
-			s.Origin.Kill()
-			s.requireNoError(os.RemoveAll(s.Origin.StateDirectory))
-			s.requireNoError(testbed.NewCommand(s.ctx, "cp", "-a", filepath.Dir(s.SwarmPath), s.Origin.StateDirectory).Run())
+			s.replaceDisk(s.Origin, filepath.Dir(s.SwarmPath))
 			s.requireNoError(s.StartServers(s.ctx))
 			s.requireNoError(s.Origin.WaitForGeneration(s.ctx, acknowledged.Generation))
 		}}
