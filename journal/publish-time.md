@@ -1,0 +1,47 @@
+# Time to acknowledge a publish
+
+The target: with 60,000 packages and 90 GB, a 2% publish is acknowledged within twice the time
+to copy, hash and sync its new bytes, plus 2 s.
+
+    go test ./internal/origin -run '^$' -bench Publish -benchtime 6x -v
+
+The benchmark uses sparse packages, three trackers and a 45 MB `Packages`. Its reference copies
+the new files on all cores and leaves holes, which is the strictest reading of the target. All
+runs were on a 32-core AMD EPYC that other jobs overloaded, so each row gives the load average.
+**No run was on an idle machine.** The seed is fixed, so the Nth value of each row is the same change.
+
+| Version | Load | Publish, s | Limit, s | Within the limit |
+|---|---|---|---|---|
+| First | 16 to 90 | 4.9, 4.0, 3.6 | 3.3, 7.9, 2.6 | 1 of 3 |
+| 1. Full copy compressed on 8 cores | 73 to 148 | 2.9, 3.3, 3.5, 4.6 | 3.2, 7.0, 3.8, 3.4 | 3 of 4 |
+| 2. Sync during the second scan | 111 to 147 | 3.0, 3.8, 3.6, 3.5, 4.0, 4.8 | 2.8, 6.9, 3.1, 3.0, 3.2, 9.2 | 2 of 6 |
+| The same, on tmpfs with CPU profiling | up to 290 | 3.1 to 5.5 | 2.8 to 4.6 | 0 of 12 |
+| 3. Patches encoded during the sync and second scan | 500 to 580 | 5.8, 7.2, 5.1, 4.8, 6.3, 7.4 | 4.3, 6.2, 4.9, 3.3, 3.3, 6.3 | 0 of 6 |
+
+Change 1 has a clear gain of its own: the compressed copy of `Packages` took 1.6 to 1.9 s
+before, and 0.4, 0.4, 0.8 and 1.6 s after, for 0.14% more bytes. Changes 2 and 3 each overlap a
+step of 0.2 to 0.4 s, but the load hides their gain. The target is not yet demonstrated.
+
+The fastest publish (2.94 s, after change 1), from the debug log:
+
+| Step | s |
+|---|---|
+| Scan, and import `Packages` | 0.52 |
+| Encode the patch and the full copy, and import 1.4 GB | 0.56 |
+| Scan again | 0.22 |
+| Compare with the catalog | 0.08 |
+| Sync | 0.92 |
+| Reserve, and write delta and snapshots | 0.39 |
+| Commit on the trackers | 0.04 |
+| Update `.pkgswarm` | 0.21 |
+
+The first publish of the 90 GB took 37 to 105 s. With 600,000 packages and 20 GB (tmpfs, load
+410 to 620), the first publish took 277 s. An unchanged publish, including the wait for the
+preceding garbage collection, took 30.2 s, against 4.6 s for 60,000 at a similar load. That run
+reached its time limit before its first 2% publish.
+
+## What remains proportional to the archive
+
+Two scans, one store look-up for each file, the snapshots, and the listing of `.pkgswarm`. The
+scans are what detects a rewritten file and a change during the publish. The look-up lets an
+unchanged retry restore lost content. None was traded for time.
