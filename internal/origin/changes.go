@@ -34,7 +34,12 @@ func computeChanges(view catalog.Reader, source *archive.Archive, patches map[st
 	displaced := map[index.Hash]index.Blob{}
 	files := source.Files
 	addNextFile := func(live index.Entry) {
-		if entry := createEntry(files[0], live, patches[files[0].Path]); !entry.Equal(live) {
+		entry := createEntry(files[0], live, patches[files[0].Path])
+		// checkDateOrder reads a Release file's Date from its ModTime.
+		if release, isRelease := source.Releases[entry.Path]; isRelease {
+			entry.ModTime = time.Unix(max(1, release.Date.Unix()), 0)
+		}
+		if !entry.Equal(live) {
 			changes.entries = append(changes.entries, entry)
 			displaced[live.SHA256] = live.Blob
 		}
@@ -119,7 +124,8 @@ func checkReplacement(view catalog.Reader, entry *index.Entry, isDebian bool) er
 		return fmt.Errorf("%s: the package was published with SHA256 hash %s and now has %s; apt with older lists would fail, so give it a new version",
 			entry.Path, previous.SHA256, entry.SHA256)
 	}
-	if entry.ModTime.Equal(previous.ModTime) {
+	// The gateway never resumes a Release file.
+	if entry.ModTime.Equal(previous.ModTime) && !debian.IsSuiteReleasePath(entry.Path) {
 		entry.ModTime = entry.ModTime.Add(time.Second)
 	}
 	return nil

@@ -95,8 +95,8 @@ func startDaemon(t testing.TB, run func(context.Context, *slog.Logger) error) (s
 // testSwarm is an origin, three trackers and a mirror that serves mirrorDirectory.
 type testSwarm struct {
 	*testOrigin
-	archiveDirectory, mirrorDirectory string
-	stopTrackers                      []func()
+	archiveDirectory, mirrorDirectory, trackersDirectory string
+	stopTrackers                                         []func()
 }
 
 type testOrigin struct {
@@ -107,7 +107,7 @@ type testOrigin struct {
 }
 
 func startSwarm(t testing.TB) *testSwarm {
-	s := &testSwarm{archiveDirectory: t.TempDir(), mirrorDirectory: t.TempDir()}
+	s := &testSwarm{archiveDirectory: t.TempDir(), mirrorDirectory: t.TempDir(), trackersDirectory: t.TempDir()}
 	s.testOrigin = &testOrigin{TB: t, config: Config{StateDirectory: t.TempDir(), Listen: allocateAddress(t), RetainedGenerations: 3}}
 	mirror := httptest.NewServer(http.FileServer(http.Dir(s.mirrorDirectory)))
 	t.Cleanup(mirror.Close)
@@ -130,7 +130,7 @@ func startSwarm(t testing.TB) *testSwarm {
 }
 
 func (s *testSwarm) startTracker(address, keyPath string) (stateDirectory string) {
-	config := tracker.Config{StateDirectory: s.TempDir(), SwarmPath: filepath.Join(s.config.StateDirectory, SwarmFileName), KeyPath: keyPath, Listen: address}
+	config := tracker.Config{StateDirectory: filepath.Join(s.trackersDirectory, address), SwarmPath: filepath.Join(s.config.StateDirectory, SwarmFileName), KeyPath: keyPath, Listen: address}
 	s.stopTrackers = append(s.stopTrackers, startDaemon(s, func(ctx context.Context, logger *slog.Logger) error {
 		config.Logger = logger
 		return tracker.Run(ctx, config)

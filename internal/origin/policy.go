@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"pkgswarm/internal/archive"
-	"pkgswarm/internal/debian"
 )
 
 const (
@@ -48,7 +47,7 @@ func (p *publication) warnAboutDates(now time.Time) {
 func (p *publication) checkDateOrder() error {
 	for _, releasePath := range slices.Sorted(maps.Keys(p.source.Releases)) {
 		date, publishedDate := p.source.Releases[releasePath].Date, p.readPublishedDate(releasePath)
-		if date.Before(publishedDate) && time.Until(publishedDate) < maxPlausibleClockError {
+		if !date.IsZero() && date.Before(publishedDate) && time.Until(publishedDate) < maxPlausibleClockError {
 			return fmt.Errorf("%s: Date %s is older than the published %s, so apt would ignore it; sign the suite again with a new date",
 				releasePath, date.Format(time.RFC1123), publishedDate.Format(time.RFC1123))
 		}
@@ -56,20 +55,9 @@ func (p *publication) checkDateOrder() error {
 	return nil
 }
 
-// readPublishedDate returns the zero time if the file was not published or is lost, which must not block a publish.
+// readPublishedDate returns the zero time if the file was not published. It uses only
+// the index, because a restored or second origin lacks the published content.
 func (o *origin) readPublishedDate(releasePath string) time.Time {
-	record, found, _ := o.catalog.Lookup(releasePath)
-	if !found {
-		return time.Time{}
-	}
-	content, err := o.openBlob(record.Blob)
-	if err != nil {
-		return time.Time{}
-	}
-	defer content.Close()
-	release, err := debian.ReadRelease(content)
-	if err != nil {
-		return time.Time{}
-	}
-	return release.Date
+	record, _, _ := o.catalog.Lookup(releasePath)
+	return record.ModTime
 }

@@ -87,17 +87,15 @@ func (o *origin) changeRoster(ctx context.Context, change RosterChange, _ contro
 	return result, nil
 }
 
-// checkVoterChange also requires a working majority of the current voters, from which new ones catch up.
+// checkVoterChange also requires a surviving majority of the current voters, from which new ones catch up.
 func (o *origin) checkVoterChange(ctx context.Context, current *index.SignedState, next index.Roster) error {
 	if err := quorum.CheckVoterChange(current.Roster.Trackers, next.Trackers); err != nil {
 		return err
 	}
-	return o.withGenerationLock(ctx, func() error {
-		if _, err := o.synchronizeCatalog(ctx); err != nil {
-			return fmt.Errorf("a change of the voting trackers needs a majority of the current ones: %w", err)
-		}
-		return nil
-	})
+	if err := o.proposer.CheckVotesSurvive(ctx, current, next.Trackers); err != nil {
+		return fmt.Errorf("a majority of the voting trackers must stay in the roster, run and have their votes: %w", err)
+	}
+	return nil
 }
 
 func listVoterKeys(roster index.Roster) []string {
