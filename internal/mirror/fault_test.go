@@ -2,8 +2,13 @@ package mirror
 
 import (
 	"fmt"
+	"net/http"
+	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"pkgswarm/internal/mirror/mirrortest"
 )
@@ -29,6 +34,35 @@ func TestEveryFaultEndsInRightBytesOrRefusal(t *testing.T) {
 					}
 					f.rankFirst(f.startMirrors("", fault.Apply(f), f)[0])
 					checkError(t, fetchNewBlob(), nil)
+				})
+			})
+		}
+	}
+}
+
+func TestNoFaultCostsATimeoutOnEachMirrorWhileTheOriginWorks(t *testing.T) {
+	const mirrorCount = 12
+	var cases sync.WaitGroup
+	defer cases.Wait()
+	for _, fault := range mirrortest.ListFaults() {
+		for _, size := range []int{5000, largeSize} {
+			cases.Go(func() {
+				t.Run(fmt.Sprint(fault.Name, size), func(t *testing.T) {
+					f := newFixture(t, Options{StallTimeout: testStallTimeout})
+					var timeoutCount atomic.Int64
+					var faulty http.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+						if request.Method == http.MethodGet && strings.HasPrefix(request.URL.Path, "/pool/") {
+							defer time.AfterFunc(testStallTimeout*3/4, func() { timeoutCount.Add(1) }).Stop()
+						}
+						fault.Apply(f).ServeHTTP(writer, request)
+					})
+					f.startMirrors(f.startServer(f).url, slices.Repeat([]http.Handler{faulty}, mirrorCount)...)
+					if blob := f.publishBlob(size); blob.fetchAll(Mirrors) != nil {
+						checkError(t, blob.fetchAll(Origin), nil)
+					}
+					if actual := timeoutCount.Load(); actual > bypassStallCount {
+						t.Errorf("expected at most %d timeouts, actual %d", bypassStallCount, actual)
+					}
 				})
 			})
 		}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/store"
@@ -31,6 +32,7 @@ type fetch struct {
 	unlockPieceHashes func()
 
 	resumable           []*server // servers that failed after progress, or were slow
+	stallCount          int       // transfers that stalled before their first piece
 	failures            []string
 	hasTransientFailure bool
 }
@@ -162,8 +164,13 @@ func (f *fetch) tryServer(ctx context.Context, target *server, hasAlternative bo
 		return true, nil
 	}
 	p, current := f.pool, &transfer{fetch: f, target: target, hasAlternative: hasAlternative}
-	p.updateServers(func() { target.transferCount++ })
+	var isBypassed bool
+	p.updateServers(func() { target.transferCount, isBypassed = target.transferCount+1, p.isBypassed(target) })
 	defer p.updateServers(func() { target.transferCount-- })
+	if isBypassed {
+		f.addFailure(target, errBypassed)
+		return false, nil
+	}
 	err = f.tryPaths(func(path string) error { return current.transferPath(ctx, path) })
 	switch {
 	case f.reportPieces():
@@ -175,6 +182,11 @@ func (f *fetch) tryServer(ctx context.Context, target *server, hasAlternative bo
 		return true, current.storeErr
 	}
 	p.options.Logger.Debug("transfer failed", "server", target, "path", f.location.Paths[0], "error", err)
+	if errors.Is(err, errStalled) && current.storedCount == 0 {
+		if f.stallCount++; f.stallCount >= bypassStallCount {
+			p.updateServers(func() { p.bypassEnd = time.Now().Add(bypassDuration) })
+		}
+	}
 	if err == nil || !isAbsence(err) && current.storedCount > 0 || errors.Is(err, errStalled) && current.hasRateTarget {
 		p.updateServers(func() { target.recordProgress(true) })
 		f.resumable = append(f.resumable, target)

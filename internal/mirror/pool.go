@@ -74,6 +74,8 @@ type Pool struct {
 	// mutex guards the fields below and the mutable fields of every server.
 	mutex   sync.Mutex
 	servers [sourceCount][]*server
+	// Until bypassEnd, the origin replaces the mirrors.
+	bypassEnd time.Time
 }
 
 // NewPool returns a pool without servers. It uses the proxy named by the environment.

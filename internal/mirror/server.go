@@ -19,12 +19,19 @@ const (
 	penaltyDuration = 2 * time.Minute
 	// staleDuration is how long a mirror is assumed to lack a generation.
 	staleDuration = 8 * time.Second
+	// After bypassStallCount mirrors have stalled in one fetch, a working origin replaces all
+	// mirrors for bypassDuration. Otherwise every file would wait for a timeout on each mirror.
+	bypassStallCount = 2
+	bypassDuration   = time.Minute
 )
 
 // maxBackoff is shorter for the origin, because nothing replaces it.
 var maxBackoff = [sourceCount]time.Duration{Mirrors: 8 * time.Second, Origin: 2 * time.Second}
 
-var errBackoff = errors.New("in backoff after a failure")
+var (
+	errBackoff  = errors.New("in backoff after a failure")
+	errBypassed = errors.New("bypassed after several mirrors stalled")
+)
 
 // server is one mirror or the origin, with its recent history.
 type server struct {
@@ -99,6 +106,8 @@ func (p *Pool) checkUsable(target *server, generation uint64) error {
 		return fmt.Errorf("generation %d: %w", generation, ErrNotFound)
 	case now.Before(target.retryTime):
 		return errBackoff
+	case p.isBypassed(target):
+		return errBypassed
 	}
 	return nil
 }
@@ -119,6 +128,11 @@ func (p *Pool) updateServers(update func()) {
 // hasWorkingOrigin reports whether there is an origin without a recent failure. The caller holds p.mutex.
 func (p *Pool) hasWorkingOrigin() bool {
 	return len(p.servers[Origin]) > 0 && time.Now().After(p.servers[Origin][0].penaltyEnd)
+}
+
+// isBypassed reports whether the origin replaces target. The caller holds p.mutex.
+func (p *Pool) isBypassed(target *server) bool {
+	return target.source == Mirrors && time.Now().Before(p.bypassEnd) && p.hasWorkingOrigin()
 }
 
 // computeProbeTimeout is short only while the origin can replace a slow mirror.
@@ -142,6 +156,7 @@ func (p *Pool) recordFailure(target *server, generation uint64, err error) {
 	// One missing file does not prove that a mirror lacks the whole generation.
 	// The assumption therefore holds only while the origin can deliver instead.
 	if target.source == Origin {
+		p.bypassEnd = time.Time{}
 		for _, mirror := range p.servers[Mirrors] {
 			mirror.staleEnd = time.Time{}
 		}
