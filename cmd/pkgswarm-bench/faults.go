@@ -36,6 +36,7 @@ func newFaultsCommand() *cobra.Command {
 	flags.IntVar(&campaign.ParallelCount, "parallel", max(1, runtime.NumCPU()/2), "`COUNT` of schedules that run at once")
 	flags.DurationVar(&campaign.FaultDuration, "duration", 15*time.Second, "`DURATION` within which a schedule's faults start, one a second on average")
 	flags.StringVar(&campaign.Directory, "directory", os.TempDir(), "`DIR` for state, which keeps the logs and history of failed schedules")
+	flags.BoolVar(&campaign.KeepsDirectories, "keep", false, "keep the state and logs of passed schedules too")
 	flags.StringArrayVar(&campaign.DaemonFlags, "daemon-flag", nil, "`FLAG` for every daemon, such as --log-level=debug; repeatable")
 	flags.StringArrayVar(&buildFlags, "build-flag", nil, "`FLAG` for go build, such as -race; repeatable")
 	return command

@@ -24,6 +24,8 @@ type Campaign struct {
 	ScheduleCount, PeerCount, ParallelCount int
 	// FaultDuration is the time within which the overlapping faults of a schedule start.
 	FaultDuration time.Duration
+	// KeepsDirectories keeps the subdirectories of passed schedules too.
+	KeepsDirectories bool
 }
 
 // RunCampaign writes one line for each schedule and a summary to output. It returns an error if a schedule fails.
@@ -53,11 +55,14 @@ func RunCampaign(ctx context.Context, campaign Campaign, output io.Writer) error
 		if err == nil {
 			results = append(results, result)
 			fmt.Fprintf(output, "seed %d passed: %d upgrades, recovery %.1f s, sustained %s %.1f s, %.0f%% from peers\n", schedule.Seed, result.UpgradeCount,
-				result.PhaseDurations[PhaseRecovery].Seconds(), schedule.SustainedFaults[0].Name(), result.PhaseDurations[PhaseSustained].Seconds(), 100*result.PeerShare)
+				result.PhaseDurations[PhaseRecovery].Seconds(), schedule.SustainedFault.Name(), result.PhaseDurations[PhaseSustained].Seconds(), 100*result.PeerShare)
 		} else if ctx.Err() == nil {
 			failedSeeds = append(failedSeeds, schedule.Seed)
 			fmt.Fprintf(output, "seed %d FAILED, see %s: %v\n", schedule.Seed, options.Directory, err)
 			return nil
+		}
+		if campaign.KeepsDirectories {
+			return context.Cause(ctx)
 		}
 		return errors.Join(context.Cause(ctx), os.RemoveAll(options.Directory))
 	}); err != nil {
@@ -73,7 +78,7 @@ func RunCampaign(ctx context.Context, campaign Campaign, output io.Writer) error
 func writeSummary(output io.Writer, schedules []Schedule, results []Result) {
 	var faultNames []string
 	for _, schedule := range schedules {
-		for _, fault := range slices.Concat(schedule.Faults, schedule.SustainedFaults) {
+		for _, fault := range append([]Fault{schedule.SustainedFault}, schedule.Faults...) {
 			faultNames = append(faultNames, fault.Name())
 		}
 	}
@@ -86,7 +91,7 @@ func writeSummary(output io.Writer, schedules []Schedule, results []Result) {
 	slices.Sort(faultNames)
 	slices.Sort(recoverySeconds)
 	slices.Sort(peerShares)
-	fmt.Fprintf(output, "%d schedules passed: %d faults of %d kinds, %d upgrades, %d checked events\n",
+	fmt.Fprintf(output, "%d schedules passed: %d faults of %d kinds, %d upgrades during faults, %d checked events\n",
 		len(results), len(faultNames), len(slices.Compact(faultNames)), upgradeCount, eventCount)
 	fmt.Fprintf(output, "recovery: median %.1f s, maximum %.1f s; bytes from peers afterward: median %.0f%%, minimum %.0f%%\n",
 		recoverySeconds[len(results)/2], slices.Max(recoverySeconds), peerShares[len(results)/2], peerShares[0])

@@ -3,9 +3,8 @@ package faults
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
-	"slices"
-	"time"
 
 	"pkgswarm/internal/faults/mockpeer"
 	"pkgswarm/internal/mirror/mirrortest"
@@ -87,11 +86,6 @@ func listKinds() []faultKind {
 	return kinds
 }
 
-func (f Fault) findKind() faultKind {
-	kinds := listKinds()
-	return kinds[slices.IndexFunc(kinds, func(kind faultKind) bool { return kind.role == f.Role && kind.name == f.Kind })]
-}
-
 // daemonFault starts a fault of one daemon. Its healFunc may be nil.
 type daemonFault func(ctx context.Context, d *daemon, random *rand.Rand) (healFunc, error)
 
@@ -102,7 +96,7 @@ func injectOnEach(inject daemonFault) injectFunc {
 		var heals []healFunc
 		random := fault.newRandom()
 		for _, target := range fault.Targets {
-			d := r.daemons[fault.Role][target]
+			d := r.daemons[fault.kind.role][target]
 			if err := d.faultLock.Acquire(ctx, 1); err != nil {
 				return nil, err
 			}
@@ -135,15 +129,17 @@ func combineHeals(heals []healFunc) healFunc {
 
 // applyFault calls action while fault is active.
 func (r *run) applyFault(ctx context.Context, fault Fault, action func() error) error {
-	heal, err := fault.findKind().inject(ctx, r, fault)
+	heal, err := fault.kind.inject(ctx, r, fault)
+	if err == nil {
+		r.logger.Info("fault is active", "fault", fault)
+		err = action()
+	}
+	if err == nil {
+		r.logger.Info("healing", "fault", fault)
+		err = heal()
+	}
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w", fault, err)
 	}
-	r.logger.Info("fault is active", "fault", fault)
-	startTime := time.Now()
-	if err := action(); err != nil {
-		return err
-	}
-	r.logger.Info("healing", "fault", fault, "duration", time.Since(startTime))
-	return heal()
+	return nil
 }

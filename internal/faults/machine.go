@@ -18,8 +18,11 @@ import (
 	"pkgswarm/internal/workload"
 )
 
-// maxUpgradePause is the longest pause between two upgrades of one machine during faults.
-const maxUpgradePause = 3 * time.Second
+// Limits of the random pause before an upgrade during faults, and of its random timeout.
+const (
+	maxUpgradePause    = 3 * time.Second
+	maxAttemptDuration = 20 * time.Second
+)
 
 // machine is the user of one peer. It records everything that it observes, and is not safe for concurrent use.
 type machine struct {
@@ -88,7 +91,6 @@ func (m *machine) upgradePackages(ctx context.Context) error {
 		return err
 	}
 	m.installedVersion = release.Generation
-	m.run.upgradeCount.Add(1)
 	return nil
 }
 
@@ -152,9 +154,17 @@ func (m *machine) runRandomCommand(ctx context.Context) (err error) {
 // upgradeContinuously uses the peer until ctx is canceled. Any request may fail during faults.
 func (m *machine) upgradeContinuously(ctx context.Context) error {
 	for testbed.SleepUntil(ctx, time.Now().Add(drawDuration(m.random, maxUpgradePause))) == nil {
-		_, _ = m.inspectPeer(ctx)
-		_ = m.upgradePackages(ctx)
-		_ = m.runRandomCommand(ctx)
+		// Some users interrupt apt early, which cancels downloads at any stage.
+		attemptContext, cancel := context.WithTimeout(ctx, drawDuration(m.random, maxAttemptDuration))
+		_, _ = m.inspectPeer(attemptContext)
+		previousVersion := m.installedVersion
+		if err := m.upgradePackages(attemptContext); err != nil {
+			m.run.logger.Info("upgrade failed", "node", m.node().Name, "error", err)
+		} else if m.installedVersion > previousVersion {
+			m.run.upgradeCount.Add(1)
+		}
+		_ = m.runRandomCommand(attemptContext)
+		cancel()
 	}
 	return nil
 }

@@ -18,7 +18,7 @@ import (
 func (r *run) formatTargetAddresses(fault Fault) string {
 	var addresses []string
 	for _, target := range fault.Targets {
-		addresses = append(addresses, r.daemons[fault.Role][target].node().Host.Address.String())
+		addresses = append(addresses, r.daemons[fault.kind.role][target].node().Host.Address.String())
 	}
 	return "{ " + strings.Join(addresses, ", ") + " }"
 }

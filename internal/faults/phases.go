@@ -25,10 +25,10 @@ func (r *run) runPhases(ctx context.Context, result *Result) error {
 		run  func(context.Context) error
 	}{
 		{"start", r.startCluster},
-		{"first-publish", r.publishAndConverge},
+		{"installation", r.publishAndUpgrade},
 		{"faults", r.runOverlappingFaults},
 		{PhaseRecovery, r.publishAndUpgrade},
-		{PhaseSustained, r.runSustainedFaults},
+		{PhaseSustained, r.runSustainedFault},
 		{"peer-share", func(ctx context.Context) error { return r.measurePeerShare(ctx, result) }},
 		{"audit", r.auditPeers},
 	} {
@@ -85,36 +85,29 @@ func (r *run) runOverlappingFaults(ctx context.Context) error {
 		if err := testbed.SleepUntil(ctx, startTime.Add(fault.Start)); err != nil {
 			return err
 		}
-		if err := r.applyFault(ctx, fault, func() error { return testbed.SleepUntil(ctx, time.Now().Add(fault.Duration)) }); err != nil {
-			return fmt.Errorf("%s: %w", fault, err)
-		}
-		return nil
+		return r.applyFault(ctx, fault, func() error { return testbed.SleepUntil(ctx, time.Now().Add(fault.Duration)) })
 	})
 	return errors.Join(err, stopPublishes(), stopUpgrades())
 }
 
-func (r *run) runSustainedFaults(ctx context.Context) error {
-	for _, fault := range r.schedule.SustainedFaults {
-		if _, err := r.publisher.publishNextVersion(ctx); err != nil {
-			return err
-		}
-		if err := r.applyFault(ctx, fault, func() error {
-			// A publish needs the origin and the trackers.
-			if fault.Role == RolePeer || fault.Role == RoleMirror {
-				if _, err := r.publisher.publishNextVersion(ctx); err != nil {
-					return err
-				}
-			}
-			if err := r.upgradeMachines(ctx); err != nil {
+func (r *run) runSustainedFault(ctx context.Context) error {
+	fault := r.schedule.SustainedFault
+	if _, err := r.publisher.publishNextVersion(ctx); err != nil {
+		return err
+	}
+	return r.applyFault(ctx, fault, func() error {
+		// A publish needs the origin and the trackers.
+		if fault.kind.role == RolePeer || fault.kind.role == RoleMirror {
+			if _, err := r.publisher.publishNextVersion(ctx); err != nil {
 				return err
 			}
-			r.logger.Info("upgrades finished")
-			return testbed.WaitUntil(ctx, recoveryTimeout, r.checkOffendersAreBanned)
-		}); err != nil {
-			return fmt.Errorf("%s: %w", fault.Name(), err)
 		}
-	}
-	return nil
+		if err := r.upgradeMachines(ctx); err != nil {
+			return err
+		}
+		r.logger.Info("upgrades finished")
+		return testbed.WaitUntil(ctx, recoveryTimeout, r.checkOffendersAreBanned)
+	})
 }
 
 // sumDownloads returns the bytes that the running peers have received from peers and from all sources.

@@ -54,7 +54,7 @@ func newArchive(schedule Schedule) *workload.Archive {
 	config := workload.NewArchiveConfig(schedule.Seed, packageCount, archiveSize)
 	config.CommonPackageSize = commonPackageSize
 	archive := workload.NewArchive(config)
-	for range versionsPerFault * (1 + len(schedule.Faults) + len(schedule.SustainedFaults)) {
+	for range versionsPerFault * (1 + len(schedule.Faults)) {
 		archive.AddGeneration(changedFraction, workload.CommonPackage)
 	}
 	return archive
@@ -81,7 +81,7 @@ func (r *run) addDaemon(role Role, node *testbed.Node) error {
 	d, target := r.newDaemon(), len(r.daemons[role])
 	r.daemons[role] = append(r.daemons[role], d)
 	return r.attachNode(d, node, slices.ContainsFunc(r.schedule.Faults, func(fault Fault) bool {
-		return fault.Role == role && slices.Contains(fault.Targets, target) && fault.findKind().needsCrashFS
+		return fault.kind.role == role && slices.Contains(fault.Targets, target) && fault.kind.needsCrashFS
 	}))
 }
 

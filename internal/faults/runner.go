@@ -42,7 +42,9 @@ type Options struct {
 
 // Result holds the measurements of one schedule.
 type Result struct {
-	EventCount, UpgradeCount int
+	EventCount int
+	// UpgradeCount is the number of upgrades that finished during the overlapping faults.
+	UpgradeCount int
 	// PeerShare is the share of bytes from peers in the upgrade after all faults.
 	PeerShare      float64
 	PhaseDurations map[string]time.Duration

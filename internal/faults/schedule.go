@@ -4,7 +4,6 @@
 package faults
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -34,9 +33,8 @@ const (
 
 // Fault is one step of a schedule.
 type Fault struct {
-	Kind string
-	Role Role
-	// Targets holds ascending indexes among the nodes of Role.
+	kind faultKind
+	// Targets holds ascending indexes among the nodes of the kind's role.
 	Targets         []int
 	Start, Duration time.Duration
 	// Seed determines the details, such as the offsets of damaged bytes.
@@ -44,7 +42,7 @@ type Fault struct {
 }
 
 // Name identifies the fault's kind and role.
-func (f Fault) Name() string { return string(f.Role) + "/" + f.Kind }
+func (f Fault) Name() string { return string(f.kind.role) + "/" + f.kind.name }
 
 func (f Fault) String() string {
 	return fmt.Sprintf("%s %v at %s for %s", f.Name(), f.Targets, f.Start, f.Duration)
@@ -56,10 +54,10 @@ func (f Fault) newRandom() *rand.Rand { return workload.NewRandom(f.Seed, "fault
 type Schedule struct {
 	Seed                    uint64
 	PeerCount, TrackerCount int
-	// Faults overlap, and are ordered by Start.
+	// Faults overlap.
 	Faults []Fault
-	// SustainedFaults follow one at a time. Every upgrade must finish while one is active.
-	SustainedFaults []Fault
+	// SustainedFault follows them. Every upgrade must finish while it is active.
+	SustainedFault Fault
 }
 
 // GenerateSchedule returns the schedule of seed, whose faults start within duration.
@@ -76,11 +74,10 @@ func GenerateSchedule(seed uint64, peerCount int, duration time.Duration) Schedu
 		usedGroups[kind.group] = kind.group != noGroup
 		schedule.Faults = append(schedule.Faults, schedule.drawFault(random, kind, duration))
 	}
-	slices.SortStableFunc(schedule.Faults, func(first, second Fault) int { return cmp.Compare(first.Start, second.Start) })
 
 	role := drawItem(random, []Role{RolePeer, RolePeer, RoleTracker, RoleOrigin, RoleMirror})
 	kinds := slices.DeleteFunc(listKinds(), func(kind faultKind) bool { return kind.role != role || !kind.isSustainable })
-	schedule.SustainedFaults = []Fault{schedule.newSustainedFault(drawItem(random, kinds))}
+	schedule.SustainedFault = schedule.newSustainedFault(drawItem(random, kinds))
 	return schedule
 }
 
@@ -102,12 +99,12 @@ func (s *Schedule) drawFault(random *rand.Rand, kind faultKind, maxStart time.Du
 	if (kind.role == RoleOrigin || kind.role == RoleTracker) && kind.group == noGroup && random.IntN(5) > 0 {
 		maxDuration = maxShortFaultDuration
 	}
-	return Fault{kind.name, kind.role, targets, drawDuration(random, maxStart), drawDuration(random, maxDuration), random.Uint64()}
+	return Fault{kind, targets, drawDuration(random, maxStart), drawDuration(random, maxDuration), random.Uint64()}
 }
 
 // newSustainedFault returns a fault of every node of the kind's role.
 func (s *Schedule) newSustainedFault(kind faultKind) Fault {
-	fault := Fault{Kind: kind.name, Role: kind.role, Seed: s.Seed}
+	fault := Fault{kind: kind, Seed: s.Seed}
 	for target := range s.countNodes(kind.role) {
 		fault.Targets = append(fault.Targets, target)
 	}

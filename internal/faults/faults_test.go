@@ -1,0 +1,120 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"pkgswarm/internal/testbed"
+	"pkgswarm/internal/workload"
+)
+
+func TestSchedulesAreReproducibleAndCoverEveryKind(t *testing.T) {
+	faultCounts := make(map[string]int)
+	for seed := uint64(1); seed <= 200; seed++ {
+		schedule := GenerateSchedule(seed, 30, 15*time.Second)
+		if fmt.Sprint(schedule) != fmt.Sprint(GenerateSchedule(seed, 30, 15*time.Second)) {
+			t.Errorf("seed %d gave two different schedules", seed)
+		}
+		for _, fault := range schedule.Faults {
+			faultCounts[fault.Name()]++
+		}
+	}
+	if expected := len(listKinds()); len(faultCounts) != expected {
+		t.Errorf("expected %d kinds of fault, actual %v", expected, faultCounts)
+	}
+}
+
+// listCoveringSchedules deals every kind of fault to one of a few small schedules.
+func listCoveringSchedules() []Schedule {
+	sustainedNames := []string{"peer/mixed-misbehavior", "peer/no-sessions", "tracker/kill", "origin/pause", "mirror/hanging-body"}
+	var schedules []Schedule
+	for _, kind := range listKinds() {
+		schedule := Schedule{Seed: uint64(len(schedules)), PeerCount: minPeerCount, TrackerCount: 3}
+		if schedule.SustainedFault = schedule.newSustainedFault(kind); slices.Contains(sustainedNames, schedule.SustainedFault.Name()) {
+			schedules = append(schedules, schedule)
+		}
+	}
+	// The kinds of one exclusion group become adjacent, and so go to different schedules.
+	kinds := slices.SortedStableFunc(slices.Values(listKinds()), func(first, second faultKind) int { return int(first.group - second.group) })
+	random := workload.NewRandom(1, "covering schedules")
+	for kindIndex, kind := range kinds {
+		schedule := &schedules[kindIndex%len(schedules)]
+		schedule.Faults = append(schedule.Faults, schedule.drawFault(random, kind, 20*time.Second))
+	}
+	return schedules
+}
+
+// buildTestBinary builds daemons with the race detector if this test has it.
+func buildTestBinary(t *testing.T) string {
+	if err := CheckSupport(); err != nil || testing.Short() {
+		t.Skip("skipped with -short, or without root:", err)
+	}
+	var buildFlags []string
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		buildFlags = []string{"-race"}
+	}
+	binary, err := BuildBinary(t.Context(), t.TempDir(), buildFlags...)
+	if err != nil && strings.Contains(err.Error(), "GOMODCACHE") {
+		t.Skip("go build refuses an overlay for a downloaded toolchain:", err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	return binary
+}
+
+func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
+	binary := buildTestBinary(t)
+	// Schedules mostly wait, so all run at once whatever the core count.
+	var runs sync.WaitGroup
+	defer runs.Wait()
+	for _, schedule := range listCoveringSchedules() {
+		runs.Go(func() {
+			t.Run(schedule.SustainedFault.Name(), func(t *testing.T) {
+				directory, err := os.MkdirTemp("", "faults-")
+				if err == nil {
+					_, err = RunSchedule(t.Context(), schedule, Options{Binary: binary, Directory: directory})
+				}
+				if err != nil {
+					t.Fatalf("%v\nend of %s/runner.log:\n%s", err, directory, testbed.ReadLogTail(filepath.Join(directory, "runner.log")))
+				}
+				os.RemoveAll(directory)
+			})
+		})
+	}
+	t.Run("runner reports an unannounced loss of state", func(t *testing.T) {
+		plantedKind := faultKind{role: RolePeer, name: "planted", inject: injectOnEach(loseStateSilently)}
+		schedule := Schedule{PeerCount: minPeerCount, TrackerCount: 1}
+		schedule.SustainedFault = schedule.newSustainedFault(plantedKind)
+		if _, err := RunSchedule(t.Context(), schedule, Options{Binary: binary, Directory: t.TempDir()}); err == nil || !strings.Contains(err.Error(), "P3: ") {
+			t.Errorf("expected a violation of P3, actual %v", err)
+		}
+	})
+}
+
+// loseStateSilently acts like a peer that loses its files in a crash. It first checks that clock jumps take effect.
+func loseStateSilently(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
+	const offset = 48 * time.Hour
+	if err := setClockOffset(d.node(), offset); err != nil {
+		return nil, err
+	}
+	response, err := d.node().Host.NewHTTPClient().Get("http://" + d.node().GatewayAddress + "/-/healthz")
+	if err != nil {
+		return nil, err
+	}
+	response.Body.Close()
+	if date, _ := http.ParseTime(response.Header.Get("Date")); time.Until(date).Round(time.Hour) != offset {
+		return nil, fmt.Errorf("expected a date %s ahead, actual %s", offset, date)
+	}
+	return nil, errors.Join(d.killProcess(), os.RemoveAll(d.formatPath("store")), d.startProcess(ctx))
+}
