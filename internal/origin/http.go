@@ -9,10 +9,9 @@ import (
 	"net/netip"
 	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/net/netutil"
 
 	"pkgswarm/internal/debian"
 	"pkgswarm/internal/index"
@@ -22,8 +21,9 @@ import (
 
 // Admission limits of the HTTP server. A transfer beyond them gets an empty 503 at once.
 const (
-	maxConnectionCount    = 8192
-	maxTransfersPerSource = 64
+	maxConnectionCount      = 8192
+	maxConnectionsPerSource = 512
+	maxTransfersPerSource   = 64
 	// writeStallTimeout ends a transfer whose client has stopped reading.
 	writeStallTimeout = time.Minute
 )
@@ -43,8 +43,7 @@ func (o *origin) serveHTTP(ctx context.Context, listener net.Listener) error {
 			writer.Header().Set("Cache-Control", "no-cache")
 			o.sendContent(writer, request, time.Time{}, bytes.NewReader(o.states.State().Encode()))
 		default:
-			source, _ := netip.ParseAddrPort(request.RemoteAddr)
-			release, err := transfers.AcquireSlot(source.Addr().Unmap())
+			release, err := transfers.AcquireSlot(parseSource(request.RemoteAddr))
 			if err != nil {
 				o.statistics.refusedRequestCount.Add(1)
 				writer.Header().Set("Retry-After", "1")
@@ -55,7 +54,33 @@ func (o *origin) serveHTTP(ctx context.Context, listener net.Listener) error {
 			o.serveFile(writer, request, requestPath)
 		}
 	}
-	return service.ServeHTTP(ctx, &http.Server{Handler: http.HandlerFunc(handler)}, netutil.LimitListener(listener, maxConnectionCount))
+	return service.ServeHTTP(ctx, &http.Server{Handler: http.HandlerFunc(handler), ConnState: newConnectionLimit()}, listener)
+}
+
+// newConnectionLimit returns a hook that closes a connection above the limits at
+// once. An upgraded connection counts against the limits of sessions instead.
+func newConnectionLimit() func(net.Conn, http.ConnState) {
+	limiter := transport.NewSourceLimiter(maxConnectionCount, maxConnectionsPerSource)
+	var releases sync.Map
+	return func(connection net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew:
+			if release, err := limiter.AcquireSlot(parseSource(connection.RemoteAddr().String())); err == nil {
+				releases.Store(connection, release)
+			} else {
+				connection.Close()
+			}
+		case http.StateHijacked, http.StateClosed:
+			if release, wasAdmitted := releases.LoadAndDelete(connection); wasAdmitted {
+				release.(func())()
+			}
+		}
+	}
+}
+
+func parseSource(remoteAddress string) netip.Addr {
+	source, _ := netip.ParseAddrPort(remoteAddress)
+	return source.Addr().Unmap()
 }
 
 // serveFile answers a request for an archive path or an object path.
