@@ -39,6 +39,18 @@ type faultKind struct {
 	isVariant     bool
 }
 
+// computeWeight returns the kind's relative frequency. Otherwise the many variants of
+// mirrors and mock peers would dominate, and most publishes would fail.
+func (k faultKind) computeWeight() float64 {
+	switch {
+	case k.isVariant:
+		return 0.3
+	case k.role.isNeededToPublish() && k.group == noGroup:
+		return 0.4
+	}
+	return 1
+}
+
 // listKinds returns every kind of fault. A change to the list changes the schedule of every seed.
 func listKinds() []faultKind {
 	kinds := []faultKind{

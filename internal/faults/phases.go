@@ -96,8 +96,7 @@ func (r *run) runSustainedFault(ctx context.Context) error {
 		return err
 	}
 	return r.applyFault(ctx, fault, func() error {
-		// A publish needs the origin and the trackers.
-		if fault.kind.role == RolePeer || fault.kind.role == RoleMirror {
+		if !fault.kind.role.isNeededToPublish() {
 			if _, err := r.publisher.publishNextVersion(ctx); err != nil {
 				return err
 			}

@@ -31,6 +31,8 @@ const (
 	RoleMirror  Role = "mirror"
 )
 
+func (r Role) isNeededToPublish() bool { return r == RoleOrigin || r == RoleTracker }
+
 // Fault is one step of a schedule.
 type Fault struct {
 	kind faultKind
@@ -67,8 +69,7 @@ func GenerateSchedule(seed uint64, peerCount int, duration time.Duration) Schedu
 	usedGroups := map[exclusionGroup]bool{trackerDiskGroup: schedule.TrackerCount == 1}
 	for len(schedule.Faults) < int(duration/meanFaultGap) {
 		kind := drawItem(random, listKinds())
-		// Mirrors and mock peers have many kinds, which would otherwise dominate.
-		if usedGroups[kind.group] || (kind.isVariant && random.IntN(3) > 0) {
+		if usedGroups[kind.group] || random.Float64() >= kind.computeWeight() {
 			continue
 		}
 		usedGroups[kind.group] = kind.group != noGroup
@@ -96,7 +97,7 @@ func (s *Schedule) drawFault(random *rand.Rand, kind faultKind, maxStart time.Du
 	targets := random.Perm(nodeCount)[:1+random.IntN(maxTargetCount)]
 	slices.Sort(targets)
 	maxDuration := maxFaultDuration
-	if (kind.role == RoleOrigin || kind.role == RoleTracker) && kind.group == noGroup && random.IntN(5) > 0 {
+	if kind.role.isNeededToPublish() && kind.group == noGroup && random.IntN(5) > 0 {
 		maxDuration = maxShortFaultDuration
 	}
 	return Fault{kind, targets, drawDuration(random, maxStart), drawDuration(random, maxDuration), random.Uint64()}
