@@ -85,8 +85,8 @@ func (r *run) addDaemon(role Role, node *testbed.Node) error {
 	}))
 }
 
-// addMachine adds a peer. The first is a full replica, and every third drops inbound connections.
-func (r *run) addMachine(ctx context.Context, peerIndex int) error {
+// addMachine adds a peer. The first is a full replica.
+func (r *run) addMachine(peerIndex int) error {
 	random := workload.NewRandom(r.schedule.Seed, "machine", peerIndex)
 	flags := []string{"--retained-generations", drawItem(random, []string{"2", "32"})}
 	if peerIndex == 0 {
@@ -96,9 +96,7 @@ func (r *run) addMachine(ctx context.Context, peerIndex int) error {
 	if err != nil {
 		return err
 	}
-	if err = r.addDaemon(RolePeer, node); err == nil && peerIndex%3 == 2 {
-		err = node.Host.DropInboundConnections(ctx)
-	}
+	err = r.addDaemon(RolePeer, node)
 	installedPackages := slices.DeleteFunc(r.archive.ListPackageIndexes(), func(packageIndex int) bool {
 		return packageIndex >= r.archive.Config.BasePackageCount && random.IntN(4) > 0
 	})
@@ -106,13 +104,21 @@ func (r *run) addMachine(ctx context.Context, peerIndex int) error {
 	return err
 }
 
-func (r *run) startCluster(ctx context.Context) error {
+func (r *run) addDaemons() error {
 	err := r.addDaemon(RoleOrigin, r.cluster.Origin)
 	for _, node := range r.cluster.Trackers {
 		err = errors.Join(err, r.addDaemon(RoleTracker, node))
 	}
 	for peerIndex := range r.schedule.PeerCount {
-		err = errors.Join(err, r.addMachine(ctx, peerIndex))
+		err = errors.Join(err, r.addMachine(peerIndex))
+	}
+	return err
+}
+
+// startCluster starts every node. Every third peer drops inbound connections.
+func (r *run) startCluster(ctx context.Context) (err error) {
+	for peerIndex := 2; peerIndex < len(r.machines); peerIndex += 3 {
+		err = errors.Join(err, r.machines[peerIndex].node().Host.DropInboundConnections(ctx))
 	}
 	for mirrorIndex, mirror := range r.cluster.Mirrors {
 		mirror.SetMiddleware(r.newMirrorMiddleware(mirrorIndex))

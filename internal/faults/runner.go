@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"sync"
 	"time"
 
 	"pkgswarm/internal/checker"
@@ -29,6 +30,9 @@ const (
 const maxReportedViolations = 5
 
 var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*|panic serving.*`)
+
+// setupMutex serializes the creation of namespaces. The kernel does so too, but by busy waiting.
+var setupMutex sync.Mutex
 
 // Options configures [RunSchedule].
 type Options struct {
@@ -60,6 +64,9 @@ func CheckSupport() error {
 // daemon, or a publish or an upgrade that does not finish when it must.
 func RunSchedule(ctx context.Context, schedule Schedule, options Options) (Result, error) {
 	result := Result{PhaseDurations: make(map[string]time.Duration)}
+	setupMutex.Lock()
+	endSetup := sync.OnceFunc(setupMutex.Unlock)
+	defer endSetup()
 	network, err := testbed.NewNetwork()
 	if err != nil {
 		return result, err
@@ -84,7 +91,10 @@ func RunSchedule(ctx context.Context, schedule Schedule, options Options) (Resul
 	}
 
 	ctx, cancel := context.WithCancel(ctx)
-	err = errors.Join(r.runPhases(ctx, &result), cluster.CheckNoCrashes())
+	err = r.addDaemons()
+	if endSetup(); err == nil {
+		err = errors.Join(r.runPhases(ctx, &result), cluster.CheckNoCrashes())
+	}
 	cancel()
 	err = errors.Join(err, r.stopCluster())
 	if crash := r.searchLogs(crashPattern); crash != "" {
