@@ -65,7 +65,10 @@ func (o *origin) isReferenced(contentHash index.Hash) bool {
 
 // handleRemoval restores a blob that the store dropped as corrupt.
 func (o *origin) handleRemoval(blob index.Blob) {
-	o.seed.Forget(blob)
+	// A rebuild of the store removes blobs without a key, possibly before o.seed exists.
+	if blob.Key != 0 {
+		o.seed.Forget(blob)
+	}
 	if o.isReferenced(blob.SHA256) {
 		requestRun(o.restoreRequests)
 	}
