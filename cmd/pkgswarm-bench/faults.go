@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,6 +27,8 @@ func newFaultsCommand() *cobra.Command {
 			if campaign.Binary, err = faults.BuildBinary(command.Context(), buildDirectory, buildFlags...); err != nil {
 				return err
 			}
+			// A garbage collection stalls every schedule until each child that is starting has called exec.
+			debug.SetGCPercent(2000)
 			return faults.RunCampaign(command.Context(), campaign, command.OutOrStdout())
 		},
 	}

@@ -177,6 +177,15 @@ func damageBlobs(damage damageFunc) daemonFault {
 	}
 }
 
+// damageBlobsAndDeleteDatabase makes the daemon find corrupt files while it starts.
+func damageBlobsAndDeleteDatabase(ctx context.Context, d *daemon, random *rand.Rand) (healFunc, error) {
+	killError := d.killProcess()
+	_, damageError := damageBlobs(flipBit)(ctx, d, random)
+	return d.newRestart(ctx), errors.Join(killError, damageError, d.editDisk(checker.KindStoreDamage, func() error {
+		return os.Remove(d.formatPath("store/store.db"))
+	}))
+}
+
 // damageMetadata flips bits in one database, vote or state file of a stopped daemon.
 func damageMetadata(ctx context.Context, d *daemon, random *rand.Rand) (healFunc, error) {
 	return d.newRestart(ctx), errors.Join(d.killProcess(), d.editDisk(checker.KindStoreDamage, func() error {

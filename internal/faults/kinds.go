@@ -85,6 +85,7 @@ func listKinds() []faultKind {
 			kinds = append(kinds, []faultKind{
 				{role: role, name: "bit-rot", inject: injectOnEach(damageBlobs(flipBit))},
 				{role: role, name: "truncated-store", inject: injectOnEach(damageBlobs(truncateFile))},
+				{role: role, name: "bit-rot-without-database", inject: injectOnEach(damageBlobsAndDeleteDatabase)},
 				{role: role, name: "deleted-store", inject: injectOnEach(deleteStore)},
 			}...)
 		}
