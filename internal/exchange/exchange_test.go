@@ -194,12 +194,13 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0x7f, 1, 1})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		checkBody := func(body []byte) error {
+			_, _ = decodeMessage(body)
 			if !bytes.Contains(input, body) {
 				t.Errorf("body %x is not part of the input %x", body, input)
 			}
 			return nil
 		}
-		_ = readFrame(bufio.NewReader(bytes.NewReader(input)), checkBody, func(piece pieceID, data []byte) error {
+		_ = readFrame(bufio.NewReader(bytes.NewReader(input)), func(index.BlobKey) int { return 0 }, checkBody, func(piece pieceID, data []byte) error {
 			if piece.index < -1 || piece.index >= maxPieceIndex {
 				t.Errorf("piece index %d is out of range", piece.index)
 			}

@@ -49,7 +49,7 @@ func appendPieceFrame(buffer []byte, piece pieceID, data []byte) []byte {
 }
 
 // readFrame reads one frame and passes its body to onMessage or onPiece, which must not retain it.
-func readFrame(reader *bufio.Reader, onMessage func(body []byte) error, onPiece func(piece pieceID, data []byte) error) error {
+func readFrame(reader *bufio.Reader, getPieceHashesSize func(index.BlobKey) int, onMessage func(body []byte) error, onPiece func(piece pieceID, data []byte) error) error {
 	header, err := binary.ReadUvarint(reader)
 	if err != nil {
 		return err
@@ -72,6 +72,13 @@ func readFrame(reader *bufio.Reader, onMessage func(body []byte) error, onPiece 
 	sizeLimit := uint64(index.MaxPieceSize)
 	if piece.index == scheduler.PieceHashesIndex {
 		sizeLimit = index.MaxPieceHashesSize
+		// A large list that no download needs is not buffered, and counts as a rejection.
+		if size := header / 2; size <= sizeLimit && int(size) > max(index.MaxPieceSize, getPieceHashesSize(piece.key)) {
+			if _, err := reader.Discard(int(size)); err != nil {
+				return err
+			}
+			return onPiece(piece, nil)
+		}
 	}
 	return readBody(reader, header/2, sizeLimit, func(data []byte) error { return onPiece(piece, data) })
 }

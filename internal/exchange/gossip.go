@@ -40,8 +40,8 @@ type sessionGossip struct {
 	isStale          bool
 	listenPort       uint16
 	awaitingContacts bool
-	// stateReplies is used only by the session's reader.
-	stateReplies *rate.Limiter
+	// The limiters are used only by the session's reader.
+	stateReplies, costlyMessages *rate.Limiter
 }
 
 // NotifyStateChanged tells the neighbors the new version of the signed state.
@@ -59,6 +59,7 @@ func (e *Exchange) SetSelf(self discovery.Contact) {
 
 func (e *Exchange) startGossip(s *session) {
 	s.gossip.stateReplies = rate.NewLimiter(rate.Every(stateReplyInterval), stateReplyBurst)
+	s.gossip.costlyMessages = rate.NewLimiter(2*rate.Every(stateReplyInterval), 2*stateReplyBurst)
 	e.markSessionStale(s)
 }
 
@@ -116,6 +117,12 @@ func (e *Exchange) advanceGossip(now time.Duration) time.Duration {
 func (e *Exchange) exchangeState(s *session, message *sessionpb.Message) error {
 	if e.config.Gossip == nil {
 		return nil
+	}
+	// A state costs a signature check, and a contact request a reply.
+	if len(message.State) > 0 || message.ContactRequest {
+		if err := s.gossip.costlyMessages.Wait(e.ctx); err != nil {
+			return err
+		}
 	}
 	if len(message.State) > 0 {
 		if err := e.config.Gossip.Receive(message.State); err != nil {

@@ -2,15 +2,14 @@ package exchange
 
 import (
 	"bufio"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
 	"golang.org/x/time/rate"
-	"google.golang.org/protobuf/proto"
 
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/scheduler"
-	"pkgswarm/internal/wire/sessionpb"
 )
 
 const (
@@ -29,7 +28,7 @@ func (e *Exchange) readMessages(s *session) error {
 	unapplied := make(chan struct{}, maxUnappliedMessages)
 	for {
 		var apply func()
-		err := readFrame(reader, func(body []byte) (err error) {
+		err := readFrame(reader, e.getPieceHashesSize, func(body []byte) (err error) {
 			if err = limiter.Wait(e.ctx); err == nil {
 				apply, err = e.receiveMessage(s, body)
 			}
@@ -57,9 +56,9 @@ func (e *Exchange) readMessages(s *session) error {
 
 // receiveMessage decodes a message and returns the event that applies it.
 func (e *Exchange) receiveMessage(s *session, body []byte) (func(), error) {
-	message := &sessionpb.Message{}
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(body, message); err != nil {
-		return nil, fmt.Errorf("%w: %w", scheduler.ErrProtocol, err)
+	message, err := decodeMessage(body)
+	if err != nil {
+		return nil, err
 	}
 	if err := e.exchangeState(s, message); err != nil {
 		return nil, err
@@ -114,4 +113,14 @@ func (e *Exchange) receivePiece(s *session, piece pieceID, data []byte) (func(),
 			e.stats.BytesFromPeers += size
 		}
 	}, nil
+}
+
+// getPieceHashesSize returns the size of the piece hash list of the download with key, or zero if there is none.
+func (e *Exchange) getPieceHashesSize(key index.BlobKey) int {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if d := e.downloads[key]; d != nil {
+		return d.location.PieceCount() * sha256.Size
+	}
+	return 0
 }

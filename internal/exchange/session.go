@@ -126,7 +126,8 @@ func (e *Exchange) removeSession(s *session, reason error) {
 	e.scheduler.RemoveNeighbor(s.id)
 	delete(e.sessions, s.id)
 	s.close()
-	if errors.Is(reason, index.ErrHashMismatch) || errors.Is(reason, scheduler.ErrProtocol) || errors.Is(reason, scheduler.ErrWithheld) {
+	if errors.Is(reason, index.ErrHashMismatch) || errors.Is(reason, index.ErrBadSignature) ||
+		errors.Is(reason, scheduler.ErrProtocol) || errors.Is(reason, scheduler.ErrWithheld) {
 		e.bans.add(s.id, s.address)
 		e.config.Logger.Warn("banned a peer", "address", s.conn.RemoteAddr().String(), "id", s.id, "reason", reason)
 	} else {
