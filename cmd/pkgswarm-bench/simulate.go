@@ -20,6 +20,8 @@ func newSimulateCommand() *cobra.Command {
 	archiveSize := config.Size(2e9)
 	flags.Var(&archiveSize, "archive-size", "total `SIZE` of the packages")
 	roundTrip := flags.Duration("round-trip", 2*time.Millisecond, "round-trip time between any two hosts")
+	isFreshInstall := flags.Bool("fresh-installs", false, "simulate installs on empty peers instead of upgrades")
+	syncDelay := flags.Duration("mirror-sync-delay", 30*time.Second, "time until the mirrors have the new generation")
 	isBrief := flags.Bool("brief", false, "print one line per run")
 	command.RunE = func(*cobra.Command, []string) error {
 		if *peerCount < 1 || *packageCount < 1 {
@@ -28,7 +30,12 @@ func newSimulateCommand() *cobra.Command {
 		for _, seed := range *seeds {
 			storm := workload.NewStormConfig(uint64(seed), *peerCount)
 			storm.Archive = workload.NewArchiveConfig(uint64(seed), *packageCount, int64(archiveSize))
-			trace := workload.GenerateStorm(storm)
+			storm.Servers.MirrorSyncDelay = *syncDelay
+			generate := workload.GenerateStorm
+			if *isFreshInstall {
+				generate = workload.GenerateFreshInstalls
+			}
+			trace := generate(storm)
 			result, err := simulator.Run(trace, *roundTrip)
 			if err != nil {
 				return err

@@ -83,12 +83,10 @@ func (s *Scheduler) requestSources(d *download, sourceCount int, slow bool) {
 func (s *Scheduler) maintainRequest(d *download) {
 	switch sinceRequest := s.now - d.request.sentAt; {
 	case d.relay.active:
-	case d.fallback.leaseBytes > 0 || d.fallback.requestCount > 0:
-		if sinceRequest >= leaseRenewalInterval {
-			s.requestSources(d, 0, false)
-		}
-	case sinceRequest >= d.request.interval && s.isSlow(d):
+	case sinceRequest >= d.request.interval && !d.lease.hasPieces() && d.lease.supplementBytes <= 0 && s.isSlow(d):
 		s.requestSources(d, min(2*countInitialSources(d), maxSourceCount), true)
+	case d.lease.isHolder && sinceRequest >= leaseRenewalInterval:
+		s.requestSources(d, 0, false)
 	}
 }
 
@@ -153,8 +151,7 @@ func (s *Scheduler) HandleReply(reply discovery.Reply) {
 		d.request.answered = true
 		d.request.holderCount, d.request.downloaderCount = file.HolderCount, file.DownloaderCount
 		if file.LeaseBytes > 0 {
-			d.fallback.leaseBytes = max(d.fallback.leaseBytes, file.LeaseBytes)
-			d.fallback.isSupplementary = d.request.isSlow
+			s.applyLease(d, file)
 			d.request.interval = 0
 		}
 		if file.OriginAccess {

@@ -58,6 +58,7 @@ type download struct {
 	localHolderAt time.Duration
 
 	request  requestState
+	lease    lease
 	fallback fallbackState
 	relay    relayState
 }
@@ -274,6 +275,7 @@ func (d *download) releasePiece(pieceIndex int) {
 
 func (s *Scheduler) maintainDownloads() {
 	s.reportStarvation()
+	s.fillServerRequests()
 	for _, d := range s.downloads.values {
 		if d.ended || !d.started {
 			continue
@@ -285,7 +287,7 @@ func (s *Scheduler) maintainDownloads() {
 			}
 		}
 		s.maintainRequest(d)
-		s.maintainFallback(d)
 		s.maintainRelay(d)
+		s.delegateLease(d)
 	}
 }

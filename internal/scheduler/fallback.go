@@ -14,16 +14,18 @@ const (
 	starvationTimeout = 45 * time.Second
 	// mirrorRetryInterval is the time for which a download avoids the mirrors after a miss.
 	mirrorRetryInterval = 10 * time.Second
-	originRetryInterval = time.Second
 	// serverRetryInterval is the pause after both the mirrors and the origin have failed.
 	serverRetryInterval = time.Second
 	// unreachableTimeout is the time for which a download retries servers that do not answer.
 	unreachableTimeout = 20 * time.Second
 
-	maxServerRequests = 4
-	// Range requests are short while sessions may deliver the same pieces sooner.
-	sharedRequestSize    = 512 << 10
-	exclusiveRequestSize = 16 << 20
+	// Limits of the concurrent server requests of a node, of those without a lease, and of one download.
+	maxServerRequests      = 16
+	maxUnleasedRequests    = 4
+	maxRequestsPerDownload = 4
+	// A request covers requestTime at the measured server rate, and at least minRequestSize.
+	minRequestSize = 256 << 10
+	requestTime    = 500 * time.Millisecond
 )
 
 // ServerRequest is an HTTP request for consecutive pieces.
@@ -35,8 +37,8 @@ type ServerRequest struct {
 	PieceCount int
 
 	download *download
-	// leaseBytes is the part of the lease that a failure returns.
-	leaseBytes int64
+	// refund returns the request's part of the lease.
+	refund func()
 }
 
 // ServerResult is the outcome of a ServerRequest.
@@ -50,25 +52,22 @@ const (
 	ServerFailed
 )
 
-// originState is the session with the origin.
-type originState struct {
-	neighbor   *neighbor
-	connecting bool
-	failed     bool
-	retryAt    time.Duration
+// serverState holds the totals of all server requests.
+type serverState struct {
+	requestCount int
+	rate         rateMeter
+	// forwardedAt is when the uplink will have forwarded the leased pieces requested so far.
+	forwardedAt time.Duration
 }
 
 // fallbackState is one download's use of servers.
 type fallbackState struct {
-	leaseBytes      int64
 	hasOriginAccess bool
 	// asksForResend and reportedSubscriberCount are what the origin was last told.
 	asksForResend           bool
 	reportedSubscriberCount int
-	// isSupplementary is set if the lease is for pieces that other peers have too.
-	isSupplementary   bool
-	isMissingAtOrigin bool
-	requestCount      int
+	isMissingAtOrigin       bool
+	requestCount            int
 	// isDelivering is set if a server has sent a piece since the last failure.
 	isDelivering bool
 	// jitter, from 0 to 1, spreads the deadlines of the peers that wait for the same blob.
@@ -77,20 +76,6 @@ type fallbackState struct {
 	retryAt       time.Duration
 	// failingSince is the time of the first of the consecutive failures at the origin, or zero.
 	failingSince time.Duration
-}
-
-// HandleOriginFailure reports that ConnectOrigin opened no session.
-func (s *Scheduler) HandleOriginFailure() {
-	s.origin = originState{failed: true, retryAt: s.now + s.drawDuration(originRetryInterval/2, originRetryInterval)}
-}
-
-func (s *Scheduler) grantOriginAccess(d *download) {
-	if !d.fallback.hasOriginAccess && s.uploadLimit.enabled {
-		d.fallback.hasOriginAccess = true
-		if s.origin.neighbor != nil {
-			s.subscribe(s.origin.neighbor, d)
-		}
-	}
 }
 
 // isOverdue reports whether d has waited for sessions so long that it may use
@@ -114,86 +99,45 @@ func (s *Scheduler) isOverdue(d *download) bool {
 		s.now-max(d.progressAt, s.downlink.busyAt) >= starvationTimeout+delay
 }
 
-// maintainOriginSession opens the session that d needs, and tells the origin what has changed.
-func (s *Scheduler) maintainOriginSession(d *download) {
-	f := &d.fallback
-	asksForResend := !d.relay.active && ((f.isSupplementary && f.leaseBytes > 0) || s.isOverdue(d))
-	hasChanged := asksForResend != f.asksForResend || d.subscriberTotal > 2*f.reportedSubscriberCount
-	f.asksForResend = asksForResend
-	if n := s.origin.neighbor; n != nil && hasChanged {
-		s.reportProgress(n, d)
-	} else if n == nil && !s.origin.connecting && s.now >= s.origin.retryAt {
-		s.origin.connecting = true
-		s.Effects.ConnectOrigin()
-	}
-}
-
-// admitOriginPiece reports whether to accept a piece on the origin session.
-func (s *Scheduler) admitOriginPiece(d *download, pieceIndex int) bool {
-	if f := &d.fallback; f.isSupplementary && f.leaseBytes > 0 {
-		f.leaseBytes = max(f.leaseBytes-int64(d.PieceSize()), 0)
-		return true
-	}
-	return s.admitFirstCopy(d, pieceIndex)
-}
-
-// usesOriginSession reports whether d leaves the origin's HTTP interface alone. In a
-// session the origin orders the requests of all peers, so HTTP is only its fallback.
-func (s *Scheduler) usesOriginSession(d *download) bool {
-	isSilent := s.origin.neighbor != nil && s.now-s.origin.neighbor.lastMessageAt > maxFallbackDelay
-	return d.fallback.hasOriginAccess && !s.origin.failed && !isSilent && !d.fallback.isMissingAtOrigin &&
-		s.now-d.progressAt < starvationTimeout
-}
-
 // maintainFallback makes the use of servers that d is entitled to.
 func (s *Scheduler) maintainFallback(d *download) {
 	f := &d.fallback
-	if f.hasOriginAccess {
+	if f.hasOriginAccess && !d.ended {
 		s.maintainOriginSession(d)
 	}
-	for !d.relay.active && !d.ended && s.now >= f.retryAt && f.requestCount < maxServerRequests {
-		isLeased := f.leaseBytes > 0
+	for !d.relay.active && !d.ended && s.now >= f.retryAt && f.requestCount < maxRequestsPerDownload && s.servers.requestCount < maxServerRequests {
 		// The first request also fetches the piece hash list and shows whether the server has the blob.
-		if (!isLeased && !s.isOverdue(d)) || (f.requestCount > 0 && !f.isDelivering) || (s.now < f.mirrorRetryAt && s.usesOriginSession(d)) {
+		if (f.requestCount > 0 && !f.isDelivering) || (s.now < f.mirrorRetryAt && s.usesOriginSession(d)) {
 			return
 		}
-		size := int64(sharedRequestSize)
-		if d.request.holderCount == 0 && len(d.sources) == 0 && (isLeased || d.subscriberTotal == 0) {
-			size = exclusiveRequestSize
-		}
-		if isLeased {
-			size = min(size, f.leaseBytes)
-		} else if size == sharedRequestSize && f.requestCount > 0 {
+		request := s.planServerRequest(d)
+		if request.PieceCount == 0 {
 			return
 		}
-		if !s.startServerRequest(d, size) {
-			return
+		for pieceIndex := request.FirstPiece; pieceIndex < request.FirstPiece+request.PieceCount; pieceIndex++ {
+			d.excluded.Set(uint(pieceIndex))
 		}
+		f.requestCount++
+		s.servers.requestCount++
+		s.Effects.FetchFromServer(&request)
 	}
 }
 
-// startServerRequest requests up to size bytes. It returns false if every piece is stored or in flight.
-func (s *Scheduler) startServerRequest(d *download, size int64) bool {
-	firstPiece, pieceCount := d.findMissingRun(int(max(size/int64(d.PieceSize()), 1)))
-	if pieceCount == 0 {
-		return false
+// planServerRequest returns the next request that d is entitled to. It has no pieces if there is none.
+func (s *Scheduler) planServerRequest(d *download) ServerRequest {
+	request := ServerRequest{Key: d.Key, FromOrigin: s.now < d.fallback.mirrorRetryAt, download: d, refund: func() {}}
+	limit := (minRequestSize + int(s.servers.rate.read(s.now)*requestTime.Seconds())) / d.PieceSize()
+	switch {
+	case s.takeLeasedPieces(d, limit, &request):
+	case d.lease.supplementBytes > 0:
+		request.FirstPiece, request.PieceCount = d.findMissingRun(min(limit, int(d.lease.supplementBytes-1)/d.PieceSize()+1))
+		size := int64(request.PieceCount * d.PieceSize())
+		d.lease.supplementBytes -= size
+		request.refund = func() { d.lease.supplementBytes += size }
+	case (d.subscriberTotal == 0 || s.servers.requestCount < maxUnleasedRequests) && s.isOverdue(d):
+		request.FirstPiece, request.PieceCount = d.findMissingRun(limit)
 	}
-	// Rounding down must not leave the blob's short last piece for a request of its own.
-	if last := firstPiece + pieceCount; last == d.pieceCount-1 && !d.excluded.Test(uint(last)) {
-		pieceCount++
-	}
-	for pieceIndex := firstPiece; pieceIndex < firstPiece+pieceCount; pieceIndex++ {
-		d.excluded.Set(uint(pieceIndex))
-	}
-	request := &ServerRequest{
-		Key: d.Key, FromOrigin: s.now < d.fallback.mirrorRetryAt,
-		FirstPiece: firstPiece, PieceCount: pieceCount, download: d,
-		leaseBytes: min(d.fallback.leaseBytes, int64(pieceCount)*int64(d.PieceSize())),
-	}
-	d.fallback.leaseBytes -= request.leaseBytes
-	d.fallback.requestCount++
-	s.Effects.FetchFromServer(request)
-	return true
+	return request
 }
 
 // findMissingRun returns the run of at most limit needed pieces that has the
@@ -220,7 +164,8 @@ func (d *download) findMissingRun(limit int) (firstPiece, pieceCount int) {
 func (s *Scheduler) HandleServerPiece(request *ServerRequest, pieceIndex int) {
 	if d := request.download; !d.ended {
 		d.fallback.failingSince, d.fallback.isDelivering = 0, true
-		if s.recordPiece(d, pieceIndex) > 0 {
+		if size := s.recordPiece(d, pieceIndex); size > 0 {
+			s.servers.rate.add(s.now, size)
 			d.markScarce(pieceIndex)
 		}
 	}
@@ -231,6 +176,8 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 	d := request.download
 	f := &d.fallback
 	f.requestCount--
+	s.servers.requestCount--
+	defer s.fillServerRequests()
 	for pieceIndex := request.FirstPiece; pieceIndex < request.FirstPiece+request.PieceCount && !d.ended; pieceIndex++ {
 		if result == ServerDelivered {
 			s.recordPiece(d, pieceIndex)
@@ -242,7 +189,7 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 		return
 	}
 	if result != ServerDelivered {
-		f.leaseBytes += request.leaseBytes
+		request.refund()
 		f.isDelivering = false
 		if request.FromOrigin {
 			s.handleOriginMiss(d, result)
@@ -254,9 +201,20 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 	s.maintainRequest(d)
 }
 
+// fillServerRequests gives free request slots to waiting downloads, starting at a random one.
+func (s *Scheduler) fillServerRequests() {
+	downloads := s.downloads.values
+	offset := s.Random.IntN(len(downloads) + 1)
+	for i := 0; i < len(downloads) && s.servers.requestCount < maxServerRequests; i++ {
+		if d := downloads[(i+offset)%len(downloads)]; d.started {
+			s.maintainFallback(d)
+		}
+	}
+}
+
 func (s *Scheduler) handleMirrorMiss(d *download) {
 	d.fallback.mirrorRetryAt = s.now + mirrorRetryInterval
-	if d.fallback.leaseBytes > 0 && !d.fallback.isSupplementary && !d.fallback.hasOriginAccess {
+	if d.lease.hasPieces() && !d.fallback.hasOriginAccess {
 		s.requestSources(d, 0, false)
 	}
 	s.grantOriginAccess(d)

@@ -58,6 +58,9 @@ func (s *Scheduler) applyMessage(n *neighbor, message *sessionpb.Message) error 
 			d.fallback.isMissingAtOrigin = true
 		}
 	}
+	for _, delegation := range message.Delegations {
+		s.applyDelegation(delegation)
+	}
 	if message.UploadRate != 0 {
 		n.uploadRate = int64(message.UploadRate) << 10
 	}

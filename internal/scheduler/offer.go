@@ -70,7 +70,7 @@ func (s *Scheduler) computePriority(sub *subscription) float64 {
 func (s *Scheduler) selectReceiver(class linkClass) *neighbor {
 	var best *neighbor
 	bestPriority := math.Inf(-1)
-	window := s.uplinks[class].pacingRate / 4
+	window := s.uplinks[class].predictRate(s.now) / 4
 	for _, n := range s.neighbors.values {
 		if len(n.offerable) == 0 || n.linkClass() != class || s.now < n.nextOfferAt ||
 			len(n.offers) >= maxOffersPerNeighbor || !n.isResponsive() {
@@ -98,7 +98,7 @@ func (s *Scheduler) offerPieces(n *neighbor) {
 	slices.SortStableFunc(n.offerable, func(a, b *subscription) int {
 		return cmp.Compare(s.computePriority(b), s.computePriority(a))
 	})
-	creditLimit := s.uplinks[n.linkClass()].computeCredit()
+	creditLimit := s.uplinks[n.linkClass()].computeCredit(s.now)
 	var offer pendingOffer
 	var blobs []*sessionpb.OfferedBlob
 	for _, sub := range n.offerable {

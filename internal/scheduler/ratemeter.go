@@ -1,27 +1,27 @@
 package scheduler
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
 
-// rateTimeConstant is the averaging time of every rateMeter.
-const rateTimeConstant = time.Second
-
 // rateMeter is an exponentially weighted average of a byte rate.
 type rateMeter struct {
-	rate      float64
-	updatedAt time.Duration
+	// timeConstant is the averaging time. Zero means one second.
+	timeConstant time.Duration
+	rate         float64
+	updatedAt    time.Duration
 }
 
 func (m *rateMeter) add(now time.Duration, byteCount int) {
-	m.rate = m.read(now) + float64(byteCount)/rateTimeConstant.Seconds()
+	m.rate = m.read(now) + float64(byteCount)/cmp.Or(m.timeConstant, time.Second).Seconds()
 	m.updatedAt = now
 }
 
 // read returns the rate in bytes per second.
 func (m *rateMeter) read(now time.Duration) float64 {
-	return m.rate * math.Exp(-float64(now-m.updatedAt)/float64(rateTimeConstant))
+	return m.rate * math.Exp(-float64(now-m.updatedAt)/float64(cmp.Or(m.timeConstant, time.Second)))
 }
 
 // computeTransferTime returns the time that byteCount takes at rate bytes per second.

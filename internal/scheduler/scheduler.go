@@ -83,6 +83,7 @@ type Scheduler struct {
 	downloads     orderedMap[index.BlobKey, *download]
 	origin        originState
 	tracker       trackerState
+	servers       serverState
 	downlink      downlink
 	uplinks       [2]uplink // indexed by linkClass
 	uploadLimit   uploadLimit

@@ -19,6 +19,7 @@ type seedState struct {
 	// pieces holds the pieces that are sent, reserved by an offer, or held by a subscriber.
 	pieces    bitset.BitSet
 	updatedAt time.Duration
+	isStale   bool
 }
 
 func (state *seedState) record(now time.Duration, pieceIndex int) {
@@ -82,7 +83,7 @@ func (s *Scheduler) maintainSeeds() {
 	}
 	for _, n := range s.neighbors.values {
 		for _, sub := range n.subscriptions.values {
-			if b := sub.blob; s.now-b.seed.updatedAt > reseedInterval && sub.offeredBytes == 0 && s.countOfferableBytes(sub) <= 0 {
+			if b := sub.blob; b.seed.isStale || (s.now-b.seed.updatedAt > reseedInterval && sub.offeredBytes == 0 && s.countOfferableBytes(sub) <= 0) {
 				s.recomputeSeededPieces(b)
 			}
 		}

@@ -158,7 +158,11 @@ func (s *Scheduler) addSubscription(n *neighbor, key index.BlobKey) error {
 		}
 	}
 	sub.blob.rarityBonus = -tRareBonus * math.Log2(min(float64(sub.blob.subscriberTotal), tRareCap))
-	sub.excluded.ClearAll()
+	if sub.excluded.Any() {
+		sub.excluded.ClearAll()
+		// The next maintenance offers again what no subscriber has.
+		sub.blob.seed.isStale = true
+	}
 	sub.markOfferable()
 	return nil
 }

@@ -19,13 +19,15 @@ func readTuningDuration(name string, seconds float64) time.Duration {
 
 // Parameters under measurement.
 var (
+	tTau           = readTuningDuration("TAU", 0.5)
+	tMaxError      = readTuningDuration("MAXERROR", 0.2)
 	tTargetDelay   = readTuningDuration("TARGET", 0.025)
 	tIncrease      = readTuning("INCREASE", 0.35)
 	tIntegral      = readTuning("KI", 2)
 	tProportional  = readTuning("KP", 2)
 	tQuiet         = readTuningDuration("QUIET", 0.8)
 	tCongestedGain = readTuning("CGAIN", 1.3)
-	tBaseWindow    = readTuning("BASEWINDOW", 65536)
+	tBaseWindow    = readTuning("BASEWINDOW", 49152)
 	tCommit        = readTuning("COMMIT", 1.5)
 	tCommitTime    = readTuning("COMMITTIME", 0.1)
 	tCreditTime    = readTuning("CREDITTIME", 0.04)

@@ -56,17 +56,17 @@ type uplink struct {
 	// answerTime is the average time from sending an offer to its answer.
 	answerTime time.Duration
 
-	congestedAt   time.Duration // when the delay last exceeded half of the target
-	limitedAt     time.Duration // when the window last delayed a piece or an offer
-	previousDelay time.Duration
-	sampledAt     time.Duration
+	congestedAt    time.Duration // when the delay last exceeded half of the target
+	limitedAt      time.Duration // when the window last delayed a piece or an offer
+	previousDelays [2]time.Duration
+	sampledAt      time.Duration
 	// isDraining is set while the uplink must run idle, so that an offer can measure a delay base.
 	isDraining bool
 	probedAt   time.Duration
 }
 
 func newUplink() uplink {
-	return uplink{capacity: initialUplinkCapacity, pacingRate: initialUplinkCapacity, acceptance: 1}
+	return uplink{capacity: initialUplinkCapacity, pacingRate: initialUplinkCapacity, acceptance: 1, rate: rateMeter{timeConstant: tTau}}
 }
 
 func (u *uplink) computeTimeout() time.Duration { return max(minUploadTimeout, 4*u.receiptTime) }
@@ -79,13 +79,18 @@ func (u *uplink) hasRoom(now time.Duration, size int) bool {
 }
 
 // needsOffer reports whether the queue could run empty before the next answer.
-func (u *uplink) needsOffer() bool {
-	target := min(u.pacingRate*(tCommit*u.answerTime.Seconds()+tCommitTime), maxWindow)
+func (u *uplink) needsOffer(now time.Duration) bool {
+	target := min(u.predictRate(now)*(tCommit*u.answerTime.Seconds()+tCommitTime), maxWindow)
 	return float64(u.queuedBytes)+float64(u.offeredBytes)*max(u.acceptance, 0.25) < target
 }
 
-func (u *uplink) computeCredit() int {
-	return int(min(max(u.pacingRate*tCreditTime, tMinCredit*1024), u.pacingRate, maxCredit))
+// predictRate returns the rate of the near future, which the window may keep below the pacing rate.
+func (u *uplink) predictRate(now time.Duration) float64 {
+	return min(u.pacingRate, max(initialUplinkCapacity/2, 1.5*u.rate.read(now)))
+}
+
+func (u *uplink) computeCredit(now time.Duration) int {
+	return int(min(max(u.predictRate(now)*tCreditTime, tMinCredit*1024), u.pacingRate, maxCredit))
 }
 
 // recordSend delays the next piece by the time that size bytes take at the pacing rate.
@@ -105,17 +110,17 @@ func (u *uplink) recordReceipt(now time.Duration, sent transfer) {
 
 // recordDelay adjusts the rate to a sample of the queueing delay.
 func (u *uplink) recordDelay(now, sample time.Duration) {
-	// The smaller of two samples discounts a queue at one receiver's downlink.
-	delay := min(sample, u.previousDelay)
-	u.previousDelay = sample
+	// The smallest of three samples discounts a receiver whose downlink or processor is busy.
+	delay := min(sample, u.previousDelays[0], u.previousDelays[1])
+	u.previousDelays = [2]time.Duration{sample, u.previousDelays[0]}
 	interval := min(now-u.sampledAt, 2*delaySampleInterval)
 	u.sampledAt = now
 	// A piece occupies the link for some time even without a standing queue.
-	target := tTargetDelay + min(computeTransferTime(index.MinPieceSize/2, u.capacity), 2*tTargetDelay)
+	target := tTargetDelay + min(computeTransferTime(index.MinPieceSize/4, u.capacity), 2*tTargetDelay)
 	if delay > target/2 {
 		u.congestedAt = now
 	}
-	delayError := (target - delay).Seconds()
+	delayError := max(target-delay, -tMaxError).Seconds()
 	isLimited := now-u.limitedAt <= max(u.answerTime, delaySampleInterval)
 	switch {
 	case isLimited && now-u.congestedAt > tQuiet:
@@ -129,7 +134,7 @@ func (u *uplink) recordDelay(now, sample time.Duration) {
 
 // limitCapacity keeps the capacity in proportion to the delivery rate.
 func (u *uplink) limitCapacity(now time.Duration, isCongested bool) {
-	limit := initialUplinkCapacity + 2*u.rate.read(now)
+	limit := max(initialUplinkCapacity+2*u.rate.read(now), u.peakRate)
 	if isCongested {
 		limit = initialUplinkCapacity/4 + tCongestedGain*u.rate.read(now)
 	}

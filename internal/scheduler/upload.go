@@ -41,17 +41,17 @@ func (s *Scheduler) scheduleUploads(class linkClass) {
 			s.Effects.SendPiece(n.id, piece.key, piece.pieceIndex, piece.size)
 		}
 	}
-	for s.uploadLimit.enabled && u.needsOffer() {
+	for s.uploadLimit.enabled && u.needsOffer(s.now) {
 		n := s.selectReceiver(class)
 		if n == nil {
 			break
 		}
 		s.offerPieces(n)
-		if !u.needsOffer() && s.uploadLimit.nextSendTime <= s.now {
+		if !u.needsOffer(s.now) && s.uploadLimit.nextSendTime <= s.now {
 			u.limitedAt = s.now
 		}
 	}
-	if u.inFlightBytes > 0 && s.now-u.probedAt >= delaySampleInterval {
+	if u.inFlightBytes+u.queuedBytes > 0 && s.now-u.probedAt >= delaySampleInterval {
 		s.probeDelay(class)
 	}
 }

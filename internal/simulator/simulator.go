@@ -125,7 +125,7 @@ func (s *simulation) addPeer(machine workload.Machine) {
 }
 
 func (s *simulation) addBlob(size int64, isNew bool) *blob {
-	b := &blob{Blob: index.Blob{Key: s.nextKey, Size: size}, isNew: isNew}
+	b := &blob{Blob: index.Blob{Key: s.nextKey, Size: size}, isNew: isNew && len(s.trace.Publishes) > 0}
 	s.nextKey += index.BlobKey(b.PieceCount())
 	s.blobs[b.Key] = b
 	return b

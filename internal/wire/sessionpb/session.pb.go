@@ -55,7 +55,8 @@ type Message struct {
 	ContactRequest bool       `protobuf:"varint,13,opt,name=contact_request,json=contactRequest,proto3" json:"contact_request,omitempty"`
 	Contacts       []*Contact `protobuf:"bytes,14,rep,name=contacts,proto3" json:"contacts,omitempty"`
 	// From the origin: subscribed blobs that it lacks.
-	MissingKeys   []uint64 `protobuf:"varint,15,rep,packed,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
+	MissingKeys   []uint64      `protobuf:"varint,15,rep,packed,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
+	Delegations   []*Delegation `protobuf:"bytes,16,rep,name=delegations,proto3" json:"delegations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +196,75 @@ func (x *Message) GetMissingKeys() []uint64 {
 	return nil
 }
 
+func (x *Message) GetDelegations() []*Delegation {
+	if x != nil {
+		return x.Delegations
+	}
+	return nil
+}
+
+// Delegation passes a part of the sender's fetch lease to the receiver.
+type Delegation struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Key        uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
+	FirstIndex uint32                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// The index after the last piece.
+	EndIndex      uint32 `protobuf:"varint,3,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delegation) Reset() {
+	*x = Delegation{}
+	mi := &file_sessionpb_session_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delegation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delegation) ProtoMessage() {}
+
+func (x *Delegation) ProtoReflect() protoreflect.Message {
+	mi := &file_sessionpb_session_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delegation.ProtoReflect.Descriptor instead.
+func (*Delegation) Descriptor() ([]byte, []int) {
+	return file_sessionpb_session_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Delegation) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *Delegation) GetFirstIndex() uint32 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *Delegation) GetEndIndex() uint32 {
+	if x != nil {
+		return x.EndIndex
+	}
+	return 0
+}
+
 // PieceSet is a bitmap over a window of one blob's piece indexes.
 type PieceSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -208,7 +278,7 @@ type PieceSet struct {
 
 func (x *PieceSet) Reset() {
 	*x = PieceSet{}
-	mi := &file_sessionpb_session_proto_msgTypes[1]
+	mi := &file_sessionpb_session_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +290,7 @@ func (x *PieceSet) String() string {
 func (*PieceSet) ProtoMessage() {}
 
 func (x *PieceSet) ProtoReflect() protoreflect.Message {
-	mi := &file_sessionpb_session_proto_msgTypes[1]
+	mi := &file_sessionpb_session_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +303,7 @@ func (x *PieceSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceSet.ProtoReflect.Descriptor instead.
 func (*PieceSet) Descriptor() ([]byte, []int) {
-	return file_sessionpb_session_proto_rawDescGZIP(), []int{1}
+	return file_sessionpb_session_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PieceSet) GetByteOffset() uint32 {
@@ -268,7 +338,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_sessionpb_session_proto_msgTypes[2]
+	mi := &file_sessionpb_session_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +350,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_sessionpb_session_proto_msgTypes[2]
+	mi := &file_sessionpb_session_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +363,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_sessionpb_session_proto_rawDescGZIP(), []int{2}
+	return file_sessionpb_session_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Progress) GetKey() uint64 {
@@ -346,7 +416,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_sessionpb_session_proto_msgTypes[3]
+	mi := &file_sessionpb_session_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +428,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_sessionpb_session_proto_msgTypes[3]
+	mi := &file_sessionpb_session_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +441,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_sessionpb_session_proto_rawDescGZIP(), []int{3}
+	return file_sessionpb_session_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Offer) GetCredit() uint32 {
@@ -406,7 +476,7 @@ type OfferedBlob struct {
 
 func (x *OfferedBlob) Reset() {
 	*x = OfferedBlob{}
-	mi := &file_sessionpb_session_proto_msgTypes[4]
+	mi := &file_sessionpb_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +488,7 @@ func (x *OfferedBlob) String() string {
 func (*OfferedBlob) ProtoMessage() {}
 
 func (x *OfferedBlob) ProtoReflect() protoreflect.Message {
-	mi := &file_sessionpb_session_proto_msgTypes[4]
+	mi := &file_sessionpb_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +501,7 @@ func (x *OfferedBlob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferedBlob.ProtoReflect.Descriptor instead.
 func (*OfferedBlob) Descriptor() ([]byte, []int) {
-	return file_sessionpb_session_proto_rawDescGZIP(), []int{4}
+	return file_sessionpb_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OfferedBlob) GetKey() uint64 {
@@ -462,7 +532,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_sessionpb_session_proto_msgTypes[5]
+	mi := &file_sessionpb_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +544,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_sessionpb_session_proto_msgTypes[5]
+	mi := &file_sessionpb_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +557,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_sessionpb_session_proto_rawDescGZIP(), []int{5}
+	return file_sessionpb_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Answer) GetAccepted() []*PieceList {
@@ -522,7 +592,7 @@ type PieceList struct {
 
 func (x *PieceList) Reset() {
 	*x = PieceList{}
-	mi := &file_sessionpb_session_proto_msgTypes[6]
+	mi := &file_sessionpb_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +604,7 @@ func (x *PieceList) String() string {
 func (*PieceList) ProtoMessage() {}
 
 func (x *PieceList) ProtoReflect() protoreflect.Message {
-	mi := &file_sessionpb_session_proto_msgTypes[6]
+	mi := &file_sessionpb_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +617,7 @@ func (x *PieceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceList.ProtoReflect.Descriptor instead.
 func (*PieceList) Descriptor() ([]byte, []int) {
-	return file_sessionpb_session_proto_rawDescGZIP(), []int{6}
+	return file_sessionpb_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PieceList) GetKey() uint64 {
@@ -575,7 +645,7 @@ type Contact struct {
 
 func (x *Contact) Reset() {
 	*x = Contact{}
-	mi := &file_sessionpb_session_proto_msgTypes[7]
+	mi := &file_sessionpb_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +657,7 @@ func (x *Contact) String() string {
 func (*Contact) ProtoMessage() {}
 
 func (x *Contact) ProtoReflect() protoreflect.Message {
-	mi := &file_sessionpb_session_proto_msgTypes[7]
+	mi := &file_sessionpb_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +670,7 @@ func (x *Contact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contact.ProtoReflect.Descriptor instead.
 func (*Contact) Descriptor() ([]byte, []int) {
-	return file_sessionpb_session_proto_rawDescGZIP(), []int{7}
+	return file_sessionpb_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Contact) GetId() uint64 {
@@ -621,7 +691,7 @@ var File_sessionpb_session_proto protoreflect.FileDescriptor
 
 const file_sessionpb_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\xda\x04\n" +
+	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\x9a\x05\n" +
 	"\aMessage\x12+\n" +
 	"\x11unsubscribed_keys\x18\x01 \x03(\x04R\x10unsubscribedKeys\x12'\n" +
 	"\x0fsubscribed_keys\x18\x02 \x03(\x04R\x0esubscribedKeys\x126\n" +
@@ -641,7 +711,14 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"listenPort\x12'\n" +
 	"\x0fcontact_request\x18\r \x01(\bR\x0econtactRequest\x125\n" +
 	"\bcontacts\x18\x0e \x03(\v2\x19.pkgswarm.session.ContactR\bcontacts\x12!\n" +
-	"\fmissing_keys\x18\x0f \x03(\x04R\vmissingKeys\"C\n" +
+	"\fmissing_keys\x18\x0f \x03(\x04R\vmissingKeys\x12>\n" +
+	"\vdelegations\x18\x10 \x03(\v2\x1c.pkgswarm.session.DelegationR\vdelegations\"\\\n" +
+	"\n" +
+	"Delegation\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\rR\n" +
+	"firstIndex\x12\x1b\n" +
+	"\tend_index\x18\x03 \x01(\rR\bendIndex\"C\n" +
 	"\bPieceSet\x12\x1f\n" +
 	"\vbyte_offset\x18\x01 \x01(\rR\n" +
 	"byteOffset\x12\x16\n" +
@@ -682,31 +759,33 @@ func file_sessionpb_session_proto_rawDescGZIP() []byte {
 	return file_sessionpb_session_proto_rawDescData
 }
 
-var file_sessionpb_session_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_sessionpb_session_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_sessionpb_session_proto_goTypes = []any{
 	(*Message)(nil),     // 0: pkgswarm.session.Message
-	(*PieceSet)(nil),    // 1: pkgswarm.session.PieceSet
-	(*Progress)(nil),    // 2: pkgswarm.session.Progress
-	(*Offer)(nil),       // 3: pkgswarm.session.Offer
-	(*OfferedBlob)(nil), // 4: pkgswarm.session.OfferedBlob
-	(*Answer)(nil),      // 5: pkgswarm.session.Answer
-	(*PieceList)(nil),   // 6: pkgswarm.session.PieceList
-	(*Contact)(nil),     // 7: pkgswarm.session.Contact
+	(*Delegation)(nil),  // 1: pkgswarm.session.Delegation
+	(*PieceSet)(nil),    // 2: pkgswarm.session.PieceSet
+	(*Progress)(nil),    // 3: pkgswarm.session.Progress
+	(*Offer)(nil),       // 4: pkgswarm.session.Offer
+	(*OfferedBlob)(nil), // 5: pkgswarm.session.OfferedBlob
+	(*Answer)(nil),      // 6: pkgswarm.session.Answer
+	(*PieceList)(nil),   // 7: pkgswarm.session.PieceList
+	(*Contact)(nil),     // 8: pkgswarm.session.Contact
 }
 var file_sessionpb_session_proto_depIdxs = []int32{
-	2, // 0: pkgswarm.session.Message.progress:type_name -> pkgswarm.session.Progress
-	5, // 1: pkgswarm.session.Message.answers:type_name -> pkgswarm.session.Answer
-	3, // 2: pkgswarm.session.Message.offers:type_name -> pkgswarm.session.Offer
-	7, // 3: pkgswarm.session.Message.contacts:type_name -> pkgswarm.session.Contact
-	1, // 4: pkgswarm.session.Progress.excluded:type_name -> pkgswarm.session.PieceSet
-	4, // 5: pkgswarm.session.Offer.blobs:type_name -> pkgswarm.session.OfferedBlob
-	1, // 6: pkgswarm.session.OfferedBlob.pieces:type_name -> pkgswarm.session.PieceSet
-	6, // 7: pkgswarm.session.Answer.accepted:type_name -> pkgswarm.session.PieceList
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3, // 0: pkgswarm.session.Message.progress:type_name -> pkgswarm.session.Progress
+	6, // 1: pkgswarm.session.Message.answers:type_name -> pkgswarm.session.Answer
+	4, // 2: pkgswarm.session.Message.offers:type_name -> pkgswarm.session.Offer
+	8, // 3: pkgswarm.session.Message.contacts:type_name -> pkgswarm.session.Contact
+	1, // 4: pkgswarm.session.Message.delegations:type_name -> pkgswarm.session.Delegation
+	2, // 5: pkgswarm.session.Progress.excluded:type_name -> pkgswarm.session.PieceSet
+	5, // 6: pkgswarm.session.Offer.blobs:type_name -> pkgswarm.session.OfferedBlob
+	2, // 7: pkgswarm.session.OfferedBlob.pieces:type_name -> pkgswarm.session.PieceSet
+	7, // 8: pkgswarm.session.Answer.accepted:type_name -> pkgswarm.session.PieceList
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_sessionpb_session_proto_init() }
@@ -720,7 +799,7 @@ func file_sessionpb_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sessionpb_session_proto_rawDesc), len(file_sessionpb_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,58 @@
+package scheduler
+
+import "time"
+
+const originRetryInterval = time.Second
+
+// originState is the session with the origin.
+type originState struct {
+	neighbor   *neighbor
+	connecting bool
+	failed     bool
+	retryAt    time.Duration
+}
+
+// HandleOriginFailure reports that ConnectOrigin opened no session.
+func (s *Scheduler) HandleOriginFailure() {
+	s.origin = originState{failed: true, retryAt: s.now + s.drawDuration(originRetryInterval/2, originRetryInterval)}
+}
+
+func (s *Scheduler) grantOriginAccess(d *download) {
+	if !d.fallback.hasOriginAccess && s.uploadLimit.enabled {
+		d.fallback.hasOriginAccess = true
+		if s.origin.neighbor != nil {
+			s.subscribe(s.origin.neighbor, d)
+		}
+	}
+}
+
+// maintainOriginSession opens the session that d needs, and tells the origin what has changed.
+func (s *Scheduler) maintainOriginSession(d *download) {
+	f := &d.fallback
+	asksForResend := !d.relay.active && (d.lease.supplementBytes > 0 || s.isOverdue(d))
+	hasChanged := asksForResend != f.asksForResend || d.subscriberTotal > 2*f.reportedSubscriberCount
+	f.asksForResend = asksForResend
+	if n := s.origin.neighbor; n != nil && hasChanged {
+		s.reportProgress(n, d)
+	} else if n == nil && !s.origin.connecting && s.now >= s.origin.retryAt {
+		s.origin.connecting = true
+		s.Effects.ConnectOrigin()
+	}
+}
+
+// admitOriginPiece reports whether to accept a piece on the origin session.
+func (s *Scheduler) admitOriginPiece(d *download, pieceIndex int) bool {
+	if d.lease.supplementBytes > 0 {
+		d.lease.supplementBytes -= int64(d.PieceSize())
+		return true
+	}
+	return s.admitFirstCopy(d, pieceIndex)
+}
+
+// usesOriginSession reports whether d leaves the origin's HTTP interface alone. In a
+// session the origin orders the requests of all peers, so HTTP is only its fallback.
+func (s *Scheduler) usesOriginSession(d *download) bool {
+	isSilent := s.origin.neighbor != nil && s.now-s.origin.neighbor.lastMessageAt > maxFallbackDelay
+	return d.fallback.hasOriginAccess && !s.origin.failed && !isSilent && !d.fallback.isMissingAtOrigin &&
+		s.now-d.progressAt < starvationTimeout
+}
