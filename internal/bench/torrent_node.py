@@ -36,7 +36,8 @@ class Node:
     """A libtorrent session with at most one torrent."""
 
     def __init__(self, listen_address: str) -> None:
-        self.session = libtorrent.session({**TUNED_SETTINGS, "listen_interfaces": listen_address})
+        settings: dict[str, Any] = {**TUNED_SETTINGS, "listen_interfaces": listen_address}
+        self.session = libtorrent.session(settings)
         self.handle: Any = None
 
     def create_torrent(self, torrent_path: str, directory: str, tracker_url: str) -> None:
