@@ -17,5 +17,6 @@ func main() {
 	root.AddCommand(newFaultsCommand())
 	root.AddCommand(newLongevityCommands()...)
 	root.AddCommand(newSimulateCommand())
+	root.AddCommand(newMultiHostCommand())
 	os.Exit(cli.Execute(root))
 }

@@ -1,0 +1,60 @@
+package workload
+
+import (
+	"slices"
+)
+
+// GenerateStormSeries returns stormCount consecutive storms of one archive. The
+// first is that of [GenerateStorm], and each trace starts from the state that
+// the previous one leaves. The same number of machines lags before every publish:
+// in each storm half of them catch up, and as many current machines fall behind.
+// Every machine upgrades in the last storm.
+func GenerateStormSeries(config StormConfig, stormCount int) []*Trace {
+	first := GenerateStorm(config)
+	archive, machines := first.Archive, first.Machines
+	traces := make([]*Trace, stormCount)
+	for stormIndex := range traces {
+		if stormIndex > 0 {
+			archive.AddGeneration(config.TimedChangedFraction, CommonPackage)
+		}
+		generation := archive.GenerationCount()
+		trace := &Trace{
+			Archive: archive, Servers: config.Servers, HistoryGenerationCount: generation - 1,
+			Machines: slices.Clone(machines), Publishes: []Publish{{Generation: generation}},
+		}
+		var skippedIndexes []int
+		if stormIndex < stormCount-1 {
+			skippedIndexes = trace.selectSkippedMachines(config.MaxLag)
+		}
+		random := NewRandom(config.Archive.Seed, "starts", generation)
+		for machineIndex, machine := range machines {
+			if !slices.Contains(skippedIndexes, machineIndex) {
+				trace.AddUpgrade(machineIndex, scaleDuration(config.StartWindow, random.Float64()), machine.Generation, generation)
+			}
+		}
+		for _, upgrade := range trace.Upgrades {
+			machine := &machines[upgrade.MachineIndex]
+			machine.Generation, machine.Stored = generation, slices.Concat(machine.Stored, upgrade.Files)
+		}
+		traces[stormIndex] = trace
+	}
+	return traces
+}
+
+// selectSkippedMachines returns the indexes of the machines that lag after the trace's storm.
+func (t *Trace) selectSkippedMachines(maxLag int) []int {
+	var laggingIndexes, currentIndexes []int
+	var laggingCount int
+	for _, machineIndex := range NewRandom(t.Archive.Config.Seed, "skipped", t.HistoryGenerationCount).Perm(len(t.Machines)) {
+		machine := t.Machines[machineIndex]
+		lag := t.HistoryGenerationCount - machine.Generation
+		laggingCount += min(lag, 1)
+		if lag == 0 && machine.Class.MayLag {
+			currentIndexes = append(currentIndexes, machineIndex)
+		} else if 0 < lag && lag < maxLag {
+			laggingIndexes = append(laggingIndexes, machineIndex)
+		}
+	}
+	candidates := append(laggingIndexes[:min(len(laggingIndexes), laggingCount/2)], currentIndexes...)
+	return candidates[:min(len(candidates), laggingCount)]
+}
