@@ -10,9 +10,6 @@ import (
 	"pkgswarm/internal/workload"
 )
 
-// rewrittenGenerationCount is the number of generations whose by-hash files a [workload.Writer] keeps.
-const rewrittenGenerationCount = 3
-
 func (d *driver) getArchiveDirectory() string { return filepath.Join(d.WorkDirectory, "archive") }
 
 // copyOriginState durably copies the output of "pkgswarm init", with its file modes, to the state directory.
@@ -22,7 +19,7 @@ func (d *driver) copyOriginState(ctx context.Context) error {
 	return err
 }
 
-func (d *driver) playOrigin(ctx context.Context) error {
+func (d *driver) playOrigin(ctx context.Context) (err error) {
 	writer := workload.NewWriter(d.archive, d.getArchiveDirectory())
 	var resumedGeneration int
 	for _, earlier := range d.earlierRecords {
@@ -37,7 +34,11 @@ func (d *driver) playOrigin(ctx context.Context) error {
 			return err
 		}
 		if resumedGeneration > 0 && generation == resumedGeneration+1 {
-			if err := d.repeatPublish(ctx, writer, resumedGeneration); err != nil {
+			if writer, err = workload.ResumeWriter(d.archive, d.getArchiveDirectory(), resumedGeneration); err != nil {
+				return err
+			}
+			// The origin must acknowledge the unchanged archive with the same generation as before.
+			if err := d.publishGeneration(ctx, resumedGeneration, false); err != nil {
 				return err
 			}
 		}
@@ -52,17 +53,6 @@ func (d *driver) playOrigin(ctx context.Context) error {
 		}
 	}
 	return d.recordFinalStatus(ctx)
-}
-
-// repeatPublish rewrites the archive, which a power loss may have damaged, and
-// publishes it. The origin must acknowledge the same generation as before.
-func (d *driver) repeatPublish(ctx context.Context, writer *workload.Writer, generation int) error {
-	for rewritten := max(1, generation-rewrittenGenerationCount+1); rewritten <= generation; rewritten++ {
-		if err := writer.WriteGeneration(rewritten); err != nil {
-			return err
-		}
-	}
-	return d.publishGeneration(ctx, generation, false)
 }
 
 // publishGeneration publishes until the origin acknowledges. With suspendsOrigin, it

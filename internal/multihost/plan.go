@@ -87,7 +87,7 @@ func NewPlan() Plan {
 		FormatVersion: formatVersion, Seed: 1, PackageCount: reference.Archive.PackageCount, ArchiveSize: reference.Archive.TotalSize,
 		SetupTime: time.Minute, HistoryCount: reference.HistoryGenerationCount, HistoryInterval: 15 * time.Second, SettleTime: 50 * time.Second,
 		StormCount: 5, Interval: 2 * time.Minute, AuditTime: 10 * time.Second,
-		PublishTime: time.Second, StartWindow: reference.StartWindow, MirrorSyncDelay: reference.Servers.MirrorSyncDelay,
+		PublishTime: 2 * time.Second, StartWindow: reference.StartWindow, MirrorSyncDelay: reference.Servers.MirrorSyncDelay,
 	}
 }
 

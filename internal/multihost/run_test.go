@@ -38,7 +38,7 @@ func playSmallPlan(t *testing.T) (plan Plan, resultDirectory string) {
 	plan = NewPlan()
 	plan.PackageCount, plan.ArchiveSize, plan.HistoryCount, plan.StormCount, plan.PowerLossStorm = 200, 5e6, 3, 2, 2
 	plan.SetupTime, plan.HistoryInterval, plan.SettleTime, plan.Interval, plan.AuditTime = 6*time.Second, 3*time.Second, 4*time.Second, 20*time.Second, time.Second
-	plan.StartWindow, plan.MirrorSyncDelay = time.Second, 4*time.Second
+	plan.PublishTime, plan.StartWindow, plan.MirrorSyncDelay = time.Second, time.Second, 4*time.Second
 	var hosts []*testbed.Host
 	for _, role := range []Role{RoleOrigin, RoleTracker, RoleMirror, RolePeer, RolePeer, RolePeer, RolePeer} {
 		host, err := network.Router.AddHost()
