@@ -30,7 +30,10 @@ type repairState struct {
 
 // handleRemoval is the store's callback for a blob that was evicted, withdrawn or corrupt.
 func (p *peer) handleRemoval(blob index.Blob) {
-	p.exchange.Forget(blob)
+	// A rebuild of the store removes blobs without a key, possibly before p.exchange exists.
+	if blob.Key != 0 {
+		p.exchange.Forget(blob)
+	}
 	if p.catalog.IsLive(blob.SHA256) {
 		p.repair.mutex.Lock()
 		if len(p.repair.lostHashes) < maxQueuedRepairCount {
