@@ -50,8 +50,8 @@ type swarm struct {
 	generation int
 }
 
-// startSwarm starts the servers of config. Nothing is published yet.
-func startSwarm(t *testing.T, config testbed.Config) *swarm {
+// startSwarm starts the servers of config, after passing the stopped cluster to each of adjustments. Nothing is published yet.
+func startSwarm(t *testing.T, config testbed.Config, adjustments ...func(*testbed.Cluster) error) *swarm {
 	t.Helper()
 	t.Parallel()
 	config.Binary, config.Directory = binaryPath, t.TempDir()
@@ -59,9 +59,14 @@ func startSwarm(t *testing.T, config testbed.Config) *swarm {
 	archiveConfig.Content = workload.InstallableContent
 	s := &swarm{t: t, ctx: t.Context(), archive: workload.NewArchive(archiveConfig)}
 	var err error
-	s.Cluster, err = testbed.StartCluster(s.ctx, config)
+	s.Cluster, err = testbed.NewCluster(config)
 	s.requireNoError(err)
 	t.Cleanup(s.stopNodes)
+	for _, adjust := range adjustments {
+		s.requireNoError(adjust(s.Cluster))
+	}
+	s.requireNoError(s.InitializeSwarm(s.ctx))
+	s.requireNoError(s.StartServers(s.ctx))
 	s.writer = workload.NewWriter(s.archive, s.ArchiveDirectory)
 	return s
 }

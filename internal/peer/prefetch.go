@@ -31,7 +31,8 @@ type prefetchInput struct {
 }
 
 func (p *peer) readPrefetchInput() prefetchInput {
-	if !p.isInRollout() || p.exporter == nil && !p.restrictions.allowsBackgroundTraffic() {
+	// A full replica is never paused, because it shows a generation only once it has every file.
+	if !p.isInRollout() || p.config.Prefetch != PrefetchAll && !p.restrictions.allowsBackgroundTraffic() {
 		return prefetchInput{}
 	}
 	input := prefetchInput{generation: p.catalog.Generation()}

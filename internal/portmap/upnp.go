@@ -67,6 +67,9 @@ func (c Config) addUPnPMapping(ctx context.Context, externalPort uint16) (mappin
 				return client.PerformActionCtx(ctx, service.ServiceType, "DeletePortMapping", &deleteArguments{NewExternalPort: fmt.Sprint(externalPort), NewProtocol: "TCP"}, nil)
 			}}, nil
 		}
+		if _, isRefusal := errors.AsType[*soap.SOAPFaultError](err); !isRefusal {
+			break // The router may have added the mapping, so the next attempt repeats the request.
+		}
 		externalPort = minRandomPort + rand.N[uint16](maxRandomPort-minRandomPort)
 	}
 	return mapping{}, err

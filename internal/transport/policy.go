@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
+	"time"
 )
 
 // ErrForbiddenAddress reports an address that the address policy excludes.
@@ -61,11 +63,29 @@ func containsAddress(prefixes []netip.Prefix, address netip.Addr) bool {
 // IsOnLocalNetwork reports whether address is in the subnet of one of the
 // host's interfaces. It is false if the interfaces cannot be listed.
 func IsOnLocalNetwork(address netip.Addr) bool {
-	interfaceAddresses, err := net.InterfaceAddrs()
-	return err == nil && slices.ContainsFunc(interfaceAddresses, func(interfaceAddress net.Addr) bool {
+	return slices.ContainsFunc(listInterfaceAddresses(), func(interfaceAddress net.Addr) bool {
 		subnet, isSubnet := interfaceAddress.(*net.IPNet)
 		return isSubnet && subnet.Contains(address.AsSlice())
 	})
+}
+
+// interfaceCache lets a burst of new sessions share one listing, which takes two netlink dumps.
+var interfaceCache struct {
+	mutex     sync.Mutex
+	addresses []net.Addr
+	expiresAt time.Time
+}
+
+func listInterfaceAddresses() []net.Addr {
+	const lifetime = 200 * time.Millisecond
+	cache := &interfaceCache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if time.Now().After(cache.expiresAt) {
+		cache.addresses, _ = net.InterfaceAddrs()
+		cache.expiresAt = time.Now().Add(lifetime)
+	}
+	return cache.addresses
 }
 
 // addressPolicy decides which addresses a peer dials. Its fields come from the
