@@ -23,6 +23,18 @@ interrupted run must leave nothing behind, and the load must be the one that apt
   per 10 Mbit/s mirror, 6 of 250 nginx upgrades ended with "connection reset by peer". None of the origin's
   did, and its queue was in a router. Linux gives up on a connection whose segments the local queue keeps
   refusing. Mirrors now have a router too; `--access-routers` does the same for machines.
+- **Creating hosts concurrently.** On a busy machine, 100 hosts took 23 s and 372 s of kernel CPU from 32
+  threads, against 1.4 to 2.7 s from one; set-up for 1,000 peers took over five minutes. The probable cause
+  is that network sysctl writes retry in a loop until they get the routing lock. Creation is now serial.
+- **Delay in goroutines, added with the shaping.** On a saturated host the idle round trip reached 2.6 s at
+  p99 instead of 0.1 s, and 89 of 90 upgrades missed a 45 s timeout. Utilization also stayed low for the first 10 s,
+  the lifetime of BBR's minimum round-trip estimate, which dated from before the delay. With dedicated
+  threads and the delay present from the first connection, all 90 finished and the p99 was 0.38 s, on a
+  host that was still saturated. The two changes were not measured separately. Every report now has the idle
+  round trip as a validity criterion.
+- **Hard links as copies.** A new link changes a file's ctime. The origin hashed the whole archive again at
+  each publish (10 CPU seconds), and once refused a publish that overlapped a mirror synchronization. Copies
+  are now linked before the first publish, and never during one.
 
 ## Calibration
 

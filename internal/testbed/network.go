@@ -45,6 +45,9 @@ type Network struct {
 	Router *Host
 
 	addressCount, linkCount atomic.Uint32
+	// creationMutex serializes the creation of hosts. A sysctl write spins while
+	// any other thread holds the kernel's routing lock.
+	creationMutex sync.Mutex
 
 	// mutex guards hosts and their namespace descriptors.
 	mutex sync.RWMutex
@@ -119,6 +122,8 @@ func (h *Host) AddPrivateHost(address netip.Addr) (*Host, error) {
 	if h.network == nil {
 		return nil, errNoNamespace
 	}
+	h.network.creationMutex.Lock()
+	defer h.network.creationMutex.Unlock()
 	host, err := h.network.createHost(address)
 	if err != nil {
 		return nil, err
