@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pkgswarm/internal/crashfs"
 	"pkgswarm/internal/testbed"
 )
 
@@ -58,9 +57,7 @@ func TestPeerThatFollowedAStolenKeyMovesForwardToTheGenuineArchive(t *testing.T)
 }
 
 func TestUpgradesContinueOnANearlyFullDisk(t *testing.T) {
-	if err := crashfs.CheckSupport(); err != nil {
-		t.Skip(err)
-	}
+	requireCrashDisk(t)
 	const capacity, minFreeSpace = 8_000_000, 1_000_000 // The archive has 4 MB.
 	s := startSwarm(t, testbed.Config{})
 	peer := s.startPeer("--min-free-space", "1MB")

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -39,9 +40,7 @@ type diskScenario struct {
 // forEachDiskFault runs the scenario that create returns on a new swarm for each fault.
 // create passes the stopped node under test to mountDisk.
 func forEachDiskFault(t *testing.T, create func(s *swarm, mountDisk func(*testbed.Node)) diskScenario) {
-	if err := crashfs.CheckSupport(); err != nil {
-		t.Skip(err)
-	}
+	requireCrashDisk(t)
 	t.Parallel()
 	for variantIndex, fault := range []crashfs.Fault{crashfs.PowerLoss, crashfs.PowerLoss, crashfs.IOError, crashfs.NoSpace} {
 		var random *rand.Rand
@@ -263,4 +262,38 @@ func TestDiskFaultInExportLeavesOneCompleteGeneration(t *testing.T) {
 			s.requireNoError(perform(s.ctx))
 		}}
 	})
+}
+
+// The step after a database's first sync writes the meta page, which commits the transaction.
+func TestFailedCommitOfADatabaseNeedsNoRebuild(t *testing.T) {
+	requireCrashDisk(t)
+	s := startSwarm(t, testbed.Config{})
+	disk := s.moveToCrashDisk(s.Origin)
+	for _, name := range []string{"store.db", "catalog.db"} {
+		for _, operation := range []crashfs.Operation{crashfs.Write, crashfs.SyncFile} {
+			s.publishGeneration()
+			var isSynced, hasFailed atomic.Bool
+			disk.SetInjector(func(step crashfs.Step) crashfs.Fault {
+				if filepath.Base(step.Path) != name {
+					return crashfs.None
+				}
+				if isSynced.Load() && step.Operation == operation && !hasFailed.Swap(true) {
+					return crashfs.NoSpace
+				}
+				isSynced.CompareAndSwap(false, step.Operation == crashfs.SyncFile)
+				return crashfs.None
+			})
+			s.writeGeneration()
+			_, _ = s.Publish(s.ctx) // The fault may hit the previous generation's collection instead.
+			requireEqual(t, "a step of "+name+" failed", true, hasFailed.Load())
+		}
+	}
+	s.publishGeneration()
+	requireEqual(t, "a database was rebuilt", false, strings.Contains(s.readFile(s.Origin.LogPath), "damaged"))
+}
+
+func requireCrashDisk(t *testing.T) {
+	if err := crashfs.CheckSupport(); err != nil {
+		t.Skip(err)
+	}
 }

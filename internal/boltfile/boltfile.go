@@ -10,6 +10,7 @@ package boltfile
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"math"
@@ -18,6 +19,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/bbolt"
 	"golang.org/x/sys/unix"
@@ -32,6 +34,8 @@ const (
 	fileGrowthSize = 256 << 10
 	// maxResidentSize is the size up to which [ReleasePages] leaves a file mapped.
 	maxResidentSize = 1 << 20
+	// damagedCloseTimeout limits the wait for the transactions of a damaged file.
+	damagedCloseTimeout = time.Second
 )
 
 // ErrDamaged reports a file that must be replaced with [DB.Recreate].
@@ -53,6 +57,8 @@ type DB struct {
 	bolt      *bbolt.DB
 	lock      *os.File
 	isDamaged atomic.Bool
+	// hasFailedCommit is set until resolveFailedCommit succeeds.
+	hasFailedCommit atomic.Bool
 	// minFileSize is the size below which the file was truncated.
 	minFileSize atomic.Int64
 }
@@ -136,7 +142,7 @@ func (db *DB) mapFile() error {
 	db.bolt.AllocSize = fileGrowthSize
 	// bbolt's lock lasts as long as the mapping, which can outlive a killed process
 	// by seconds. It is replaced with a lock on a descriptor that is not mapped.
-	if db.lock, err = os.Open(db.config.Path); err == nil {
+	if db.lock, err = os.OpenFile(db.config.Path, os.O_RDWR, 0); err == nil {
 		err = errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_UN), durable.LockFile(db.lock))
 	}
 	if err != nil {
@@ -148,7 +154,18 @@ func (db *DB) mapFile() error {
 // Close waits for the open transactions and closes the file. It may be repeated.
 func (db *DB) Close() error {
 	defer db.lock.Close()
-	return db.bolt.Close()
+	if !db.IsDamaged() {
+		return db.bolt.Close()
+	}
+	// A panic may have left one of bbolt's locks held for good.
+	result := make(chan error, 1)
+	go func() { result <- db.bolt.Close() }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(damagedCloseTimeout):
+		return fmt.Errorf("close %s: %w", db.config.Path, ErrDamaged)
+	}
 }
 
 // IsDamaged reports whether an operation has returned [ErrDamaged].
@@ -183,6 +200,9 @@ func (db *DB) RunGuarded(operation func() error) (err error) {
 // Begin starts a transaction. The caller uses it within [DB.RunGuarded], and ends it.
 func (db *DB) Begin(isWritable bool) (tx *bbolt.Tx, err error) {
 	err = db.RunGuarded(func() error {
+		if isWritable && db.IsDamaged() {
+			return ErrDamaged
+		}
 		// A fault on a meta page would leave bbolt's locks held, so truncation is checked first.
 		minFileSize := db.minFileSize.Load()
 		var status unix.Stat_t
@@ -210,17 +230,48 @@ func (db *DB) runTransaction(isWritable bool, operation func(*bbolt.Tx) error) e
 // View runs read in a read-only transaction.
 func (db *DB) View(read func(*bbolt.Tx) error) error { return db.runTransaction(false, read) }
 
-// Update runs write in a transaction that is durable when Update returns nil.
+// Update runs write in a transaction that is durable when Update returns nil. Calls must not overlap.
 func (db *DB) Update(write func(*bbolt.Tx) error) error {
+	if db.hasFailedCommit.Load() && !db.IsDamaged() {
+		if err := db.RunGuarded(db.resolveFailedCommit); err != nil {
+			return err
+		}
+		db.hasFailedCommit.Store(false)
+	}
 	return db.runTransaction(true, func(tx *bbolt.Tx) error {
 		if err := write(tx); err != nil {
 			return err
 		}
 		if err := tx.Commit(); err != nil {
+			db.hasFailedCommit.Store(true)
 			return err
 		}
 		return db.View(db.recordSize)
 	})
+}
+
+// resolveFailedCommit makes the disk, the page cache and bbolt's free list agree on
+// the outcome of a commit. After a failed write or sync of the meta page, the cached
+// page can differ from the stored one until the kernel reads it again.
+func (db *DB) resolveFailedCommit() error {
+	metaPages := make([]byte, metaPageCount*db.bolt.Info().PageSize)
+	if _, err := db.lock.ReadAt(metaPages, 0); errors.Is(err, io.EOF) {
+		return ErrDamaged
+	} else if err != nil {
+		return err
+	}
+	_, err := db.lock.WriteAt(metaPages, 0)
+	if err := errors.Join(err, db.lock.Sync()); err != nil {
+		return err
+	}
+	// bbolt reloads its free list only when an update fails to commit or panics.
+	type reloadRequest struct{}
+	defer func() {
+		if cause := recover(); cause != nil && cause != (reloadRequest{}) {
+			panic(cause)
+		}
+	}()
+	return db.bolt.Update(func(*bbolt.Tx) error { panic(reloadRequest{}) })
 }
 
 // ReleasePages removes a large file from the resident set, to which a scan adds

@@ -44,10 +44,14 @@ func WriteStream(path string, mode fs.FileMode, writeContent func(io.Writer) err
 // MkdirAll durably creates the directory at path and its missing parents.
 func MkdirAll(path string, mode fs.FileMode) error {
 	path = filepath.Clean(path)
-	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		return nil
-	}
 	parent := filepath.Dir(path)
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		// An earlier call may have ended between mkdir and the sync, unless it had no access to parent.
+		if unix.Access(parent, unix.R_OK|unix.W_OK) != nil {
+			return nil
+		}
+		return SyncDirectory(parent)
+	}
 	if parent != path {
 		if err := MkdirAll(parent, mode); err != nil {
 			return err
