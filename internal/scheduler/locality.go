@@ -7,27 +7,51 @@ import (
 	"pkgswarm/internal/discovery"
 )
 
-// localStallTimeout is the time without progress after which a download stops relying on its LAN.
-const localStallTimeout = 2 * time.Second
+const (
+	// localStallTimeout is the time without progress after which a download stops relying on one more LAN neighbor.
+	localStallTimeout = 2 * time.Second
+	// localOfferTime is the time that LAN neighbors get to offer what they have.
+	localOfferTime = 150 * time.Millisecond
+)
 
 // removeLocalPieces removes the candidates that should not cross the wide-area
 // link to this node: pieces that a neighbor on the LAN has, and pieces that
 // rendezvous hashing assigns to another downloader on the LAN.
 func (s *Scheduler) removeLocalPieces(d *download, candidates []int) []int {
-	if s.now-s.downlink.progressAt > localStallTimeout {
-		return candidates
-	}
-	if d.localHolderAt != 0 && s.now-d.localHolderAt < localStallTimeout {
+	// A stall usually affects the whole LAN, so its members must not all take over at once.
+	ignoredCount := int((s.now - s.downlink.progressAt) / localStallTimeout)
+	hasLocalHolder := d.localHolderAt != 0 && s.now-d.localHolderAt < localStallTimeout
+	if ignoredCount == 0 && (hasLocalHolder || s.expectsLocalOffer(d)) {
 		return nil
 	}
+	var downloaders []*subscription
 	for _, sub := range d.subscriptions {
-		if n := sub.neighbor; n.kind == LocalNeighbor && n.isResponsive() {
-			candidates = slices.DeleteFunc(candidates, func(pieceIndex int) bool {
-				pieceNumber := uint64(d.Key) + uint64(pieceIndex)
-				return sub.excluded.Test(uint(pieceIndex)) ||
-					discovery.ComputeRendezvousScore(n.id, pieceNumber) > discovery.ComputeRendezvousScore(s.ID, pieceNumber)
-			})
+		if sub.neighbor.kind == LocalNeighbor && sub.neighbor.isResponsive() {
+			downloaders = append(downloaders, sub)
 		}
 	}
-	return candidates
+	if len(downloaders) <= ignoredCount {
+		return candidates
+	}
+	return slices.DeleteFunc(candidates, func(pieceIndex int) bool {
+		pieceNumber := uint64(d.Key) + uint64(pieceIndex)
+		ownScore, preferredCount := discovery.ComputeRendezvousScore(s.ID, pieceNumber), 0
+		return slices.ContainsFunc(downloaders, func(sub *subscription) bool {
+			if sub.excluded.Test(uint(pieceIndex)) || discovery.ComputeRendezvousScore(sub.neighbor.id, pieceNumber) > ownScore {
+				preferredCount++
+			}
+			return preferredCount > ignoredCount
+		})
+	})
+}
+
+// expectsLocalOffer reports whether a LAN neighbor may have d without having offered
+// it yet. A neighbor offers a few blobs at a time, so that lasts while it delivers.
+func (s *Scheduler) expectsLocalOffer(d *download) bool {
+	if s.now-d.startedAt >= localStallTimeout || (d.request.answered && d.request.holderCount == 0) {
+		return false
+	}
+	return slices.ContainsFunc(s.neighbors.values, func(n *neighbor) bool {
+		return n.kind == LocalNeighbor && (len(n.inbound) > 0 || s.now-max(n.lastPieceAt, d.startedAt) < localOfferTime)
+	})
 }
