@@ -5,8 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"pkgswarm/internal/testbed"
 )
 
@@ -52,14 +50,8 @@ func (r *run) takeSample() (sample, error) {
 	for _, host := range r.linkHosts {
 		current.machines = append(current.machines, readCounters(host))
 	}
-	fileSystem, err := procfs.NewDefaultFS()
-	if err != nil {
-		return current, err
-	}
-	stat, err := fileSystem.Stat()
-	cpu := stat.CPUTotal
-	current.busyCPUSeconds = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-	current.totalCPUSeconds = current.busyCPUSeconds + cpu.Idle + cpu.Iowait
+	var err error
+	current.busyCPUSeconds, current.totalCPUSeconds, err = ReadHostCPU()
 	return current, errors.Join(append(errs, err)...)
 }
 
