@@ -29,6 +29,8 @@ func Encode(w io.Writer, base, target *io.SectionReader, workerCount int) error 
 	if _, err := w.Write([]byte{formatVersion}); err != nil {
 		return fmt.Errorf("write patch format version: %w", err)
 	}
+	// Each worker allocates its tables, even if the target is too small to give it a job.
+	workerCount = int(min(int64(workerCount), target.Size()/windowSize))
 	compressor, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedBetterCompression),
 		zstd.WithWindowSize(windowSize), zstd.WithEncoderCRC(false),
 		// With one worker the library would produce a different stream.
