@@ -4,7 +4,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -37,7 +36,7 @@ func newFaultsCommand() *cobra.Command {
 	flags.IntVar(&campaign.ScheduleCount, "schedules", 200, "`COUNT` of schedules, with consecutive seeds")
 	flags.IntVar(&campaign.PeerCount, "peers", 30, "`COUNT` of honest peers in each schedule")
 	flags.IntVar(&campaign.ParallelCount, "parallel", max(1, runtime.NumCPU()/2), "`COUNT` of schedules that run at once")
-	flags.DurationVar(&campaign.FaultDuration, "duration", 15*time.Second, "`DURATION` within which a schedule's faults start, one a second on average")
+	flags.IntVar(&campaign.RoundCount, "rounds", 3, "`COUNT` of rounds of five overlapping faults in each schedule")
 	flags.StringVar(&campaign.Directory, "directory", os.TempDir(), "`DIR` for state, which keeps the logs and history of failed schedules")
 	flags.BoolVar(&campaign.KeepsDirectories, "keep", false, "keep the state and logs of passed schedules too")
 	flags.StringArrayVar(&campaign.DaemonFlags, "daemon-flag", nil, "`FLAG` for every daemon, such as --log-level=debug; repeatable")

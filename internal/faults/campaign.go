@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"time"
 
 	"pkgswarm/internal/testbed"
 )
@@ -20,10 +19,8 @@ const minPeerCount = 10
 type Campaign struct {
 	// Options.Directory receives one subdirectory for each schedule, which stays only after a failure.
 	Options
-	FirstSeed                               uint64
-	ScheduleCount, PeerCount, ParallelCount int
-	// FaultDuration is the time within which the overlapping faults of a schedule start.
-	FaultDuration time.Duration
+	FirstSeed                                           uint64
+	ScheduleCount, PeerCount, RoundCount, ParallelCount int
 	// KeepsDirectories keeps the subdirectories of passed schedules too.
 	KeepsDirectories bool
 }
@@ -39,7 +36,7 @@ func RunCampaign(ctx context.Context, campaign Campaign, output io.Writer) error
 	}
 	schedules := make([]Schedule, campaign.ScheduleCount)
 	for i := range schedules {
-		schedules[i] = GenerateSchedule(campaign.FirstSeed+uint64(i), campaign.PeerCount, campaign.FaultDuration)
+		schedules[i] = GenerateSchedule(campaign.FirstSeed+uint64(i), campaign.PeerCount, campaign.RoundCount)
 	}
 	var mutex sync.Mutex
 	var results []Result
@@ -68,17 +65,19 @@ func RunCampaign(ctx context.Context, campaign Campaign, output io.Writer) error
 	}); err != nil {
 		return err
 	}
+	if len(results) > 0 {
+		writeSummary(output, schedules, results)
+	}
 	if len(failedSeeds) > 0 {
 		return fmt.Errorf("%d of %d schedules failed: seeds %v", len(failedSeeds), len(schedules), failedSeeds)
 	}
-	writeSummary(output, schedules, results)
 	return nil
 }
 
 func writeSummary(output io.Writer, schedules []Schedule, results []Result) {
 	var faultNames []string
 	for _, schedule := range schedules {
-		for _, fault := range append([]Fault{schedule.SustainedFault}, schedule.Faults...) {
+		for _, fault := range schedule.listFaults() {
 			faultNames = append(faultNames, fault.Name())
 		}
 	}

@@ -22,11 +22,11 @@ import (
 func TestSchedulesAreReproducibleAndCoverEveryKind(t *testing.T) {
 	faultCounts := make(map[string]int)
 	for seed := uint64(1); seed <= 200; seed++ {
-		schedule := GenerateSchedule(seed, 30, 15*time.Second)
-		if fmt.Sprint(schedule) != fmt.Sprint(GenerateSchedule(seed, 30, 15*time.Second)) {
+		schedule := GenerateSchedule(seed, 30, 3)
+		if fmt.Sprint(schedule) != fmt.Sprint(GenerateSchedule(seed, 30, 3)) {
 			t.Errorf("seed %d gave two different schedules", seed)
 		}
-		for _, fault := range schedule.Faults {
+		for _, fault := range schedule.listFaults() {
 			faultCounts[fault.Name()]++
 		}
 	}
@@ -48,9 +48,13 @@ func listCoveringSchedules() []Schedule {
 	// The kinds of one exclusion group become adjacent, and so go to different schedules.
 	kinds := slices.SortedStableFunc(slices.Values(listKinds()), func(first, second faultKind) int { return int(first.group - second.group) })
 	random := workload.NewRandom(1, "covering schedules")
-	for kindIndex, kind := range kinds {
-		schedule := &schedules[kindIndex%len(schedules)]
-		schedule.Faults = append(schedule.Faults, schedule.drawFault(random, kind, 20*time.Second))
+	for scheduleIndex := range schedules {
+		var faults []Fault
+		for kindIndex := scheduleIndex; kindIndex < len(kinds); kindIndex += len(schedules) {
+			faults = append(faults, schedules[scheduleIndex].drawFault(random, kinds[kindIndex]))
+		}
+		random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
+		schedules[scheduleIndex].Rounds = slices.Collect(slices.Chunk(faults, faultsPerRound+1))
 	}
 	return schedules
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"pkgswarm/internal/faults/mockpeer"
 	"pkgswarm/internal/mirror/mirrortest"
@@ -36,7 +37,9 @@ type faultKind struct {
 	needsCrashFS bool
 	// isSustainable is set if upgrades must finish while the fault affects every node of its role.
 	isSustainable bool
-	isVariant     bool
+	// minDuration leaves time for a publish to a fault that has no effect without one.
+	minDuration time.Duration
+	isVariant   bool
 }
 
 // computeWeight returns the kind's relative frequency. Otherwise the many variants of
@@ -58,8 +61,8 @@ func listKinds() []faultKind {
 		{role: RolePeer, name: "no-sessions", inject: separatePeers, isSustainable: true},
 		{role: RolePeer, name: "mixed-misbehavior", inject: startMockPeers(mockpeer.ListBehaviors()...), isSustainable: true},
 		{role: RoleTracker, name: "replacement", inject: replaceTracker, group: trackerDiskGroup},
-		{role: RoleOrigin, name: "concurrent-publishes", inject: publishConcurrently},
-		{role: RoleOrigin, name: "second-origin", inject: startSecondOrigin, group: signingKeyGroup},
+		{role: RoleOrigin, name: "concurrent-publishes", inject: publishConcurrently, minDuration: 2 * publishInterval},
+		{role: RoleOrigin, name: "second-origin", inject: startSecondOrigin, minDuration: 2 * publishInterval, group: signingKeyGroup},
 		{role: RoleOrigin, name: "rebuild-with-new-key", inject: rebuildOrigin, group: signingKeyGroup},
 	}
 	for _, role := range []Role{RolePeer, RoleTracker, RoleOrigin} {
@@ -77,7 +80,7 @@ func listKinds() []faultKind {
 			{role: role, name: "power-loss", inject: injectOnEach(cutPower), needsCrashFS: true},
 			{role: role, name: "fsync-errors", inject: injectOnEach(failSyncs), needsCrashFS: true},
 			{role: role, name: "full-disk", inject: injectOnEach(fillDisk), needsCrashFS: true},
-			{role: role, name: "old-disk", inject: injectOnEach(restoreOldDisk), group: diskGroup},
+			{role: role, name: "old-disk", inject: injectOnEach(restoreOldDisk), minDuration: 2 * publishInterval, group: diskGroup},
 			{role: role, name: "empty-disk", inject: injectOnEach(emptyDisk), group: diskGroup},
 			{role: role, name: "metadata-bit-rot", inject: injectOnEach(damageMetadata), group: diskGroup},
 		}...)

@@ -80,14 +80,28 @@ func (r *run) runOverlappingFaults(ctx context.Context) error {
 		return r.publisher.publishContinuously(ctx, func() error { return r.syncMirrorsPartially(random) })
 	})
 	stopUpgrades := r.startBackgroundTask(ctx, func(ctx context.Context) error { return r.runOnMachines(ctx, (*machine).upgradeContinuously) })
+	err := testbed.RunForEach(ctx, 1, r.schedule.Rounds, func(ctx context.Context, _ int, round []Fault) error { return r.runRound(ctx, round) })
+	return errors.Join(err, stopPublishes(), stopUpgrades())
+}
+
+// runRound waits for an acknowledgement, so that its faults meet a generation in transit however slow the host is.
+func (r *run) runRound(ctx context.Context, round []Fault) error {
+	previousCount := r.acknowledgementCount.Load()
+	if err := testbed.WaitUntil(ctx, recoveryTimeout, func(context.Context) error {
+		if r.acknowledgementCount.Load() == previousCount {
+			return errors.New("no publish is acknowledged although no fault is active")
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
 	startTime := time.Now()
-	err := testbed.RunForEach(ctx, -1, r.schedule.Faults, func(ctx context.Context, _ int, fault Fault) error {
+	return testbed.RunForEach(ctx, -1, round, func(ctx context.Context, _ int, fault Fault) error {
 		if err := testbed.SleepUntil(ctx, startTime.Add(fault.Start)); err != nil {
 			return err
 		}
 		return r.applyFault(ctx, fault, func() error { return testbed.SleepUntil(ctx, time.Now().Add(fault.Duration)) })
 	})
-	return errors.Join(err, stopPublishes(), stopUpgrades())
 }
 
 func (r *run) runSustainedFault(ctx context.Context) error {

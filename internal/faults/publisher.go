@@ -61,6 +61,8 @@ func (p *publisher) runPublish(ctx context.Context) (generation uint64, err erro
 	event := checker.Event{Kind: checker.KindPublish, ArchiveVersion: p.version, Generation: result.Generation, NextPieceNumber: result.NextPieceNumber}
 	if err != nil {
 		event.Error = err.Error()
+	} else {
+		p.acknowledgementCount.Add(1)
 	}
 	p.origin.recordEvent(startTime, event)
 	p.logger.Info("publish ended", "node", p.origin.node().Name, "version", p.version, "generation", result.Generation, "acknowledged", err == nil,

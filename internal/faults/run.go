@@ -42,19 +42,19 @@ type run struct {
 	machines    []*machine
 	publisher   *publisher
 
-	mirrorFaults                          [mirrorCount]atomic.Pointer[mirrortest.Fault]
-	versionCount, upgradeCount, nameCount atomic.Uint64
-	packageContents                       sync.Map // path to checker.Content
-	banPatterns                           sync.Map // running *mockpeer.Peer to the *regexp.Regexp of its ban
-	disks                                 sync.Map // set of *crashfs.FileSystem
-	backgroundTasks                       sync.WaitGroup
+	mirrorFaults                                                [mirrorCount]atomic.Pointer[mirrortest.Fault]
+	versionCount, acknowledgementCount, upgradeCount, nameCount atomic.Uint64
+	packageContents                                             sync.Map // path to checker.Content
+	banPatterns                                                 sync.Map // running *mockpeer.Peer to the *regexp.Regexp of its ban
+	disks                                                       sync.Map // set of *crashfs.FileSystem
+	backgroundTasks                                             sync.WaitGroup
 }
 
 func newArchive(schedule Schedule) *workload.Archive {
 	config := workload.NewArchiveConfig(schedule.Seed, packageCount, archiveSize)
 	config.CommonPackageSize = commonPackageSize
 	archive := workload.NewArchive(config)
-	for range versionsPerFault * (1 + len(schedule.Faults)) {
+	for range versionsPerFault * len(schedule.listFaults()) {
 		archive.AddGeneration(changedFraction, workload.CommonPackage)
 	}
 	return archive
@@ -80,7 +80,7 @@ func (r *run) attachNode(d *daemon, node *testbed.Node, needsCrashFS bool) (err 
 func (r *run) addDaemon(role Role, node *testbed.Node) error {
 	d, target := r.newDaemon(), len(r.daemons[role])
 	r.daemons[role] = append(r.daemons[role], d)
-	return r.attachNode(d, node, slices.ContainsFunc(r.schedule.Faults, func(fault Fault) bool {
+	return r.attachNode(d, node, slices.ContainsFunc(r.schedule.listFaults(), func(fault Fault) bool {
 		return fault.kind.role == role && slices.Contains(fault.Targets, target) && fault.kind.needsCrashFS
 	}))
 }

@@ -67,6 +67,9 @@ func RunSchedule(ctx context.Context, schedule Schedule, options Options) (Resul
 	setupMutex.Lock()
 	endSetup := sync.OnceFunc(setupMutex.Unlock)
 	defer endSetup()
+	if ctx.Err() != nil {
+		return result, context.Cause(ctx)
+	}
 	network, err := testbed.NewNetwork()
 	if err != nil {
 		return result, err

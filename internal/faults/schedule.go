@@ -13,12 +13,14 @@ import (
 )
 
 const (
-	mirrorCount      = 3
-	maxFaultDuration = 8 * time.Second
-	// Most faults of the origin and the trackers are short, because few publishes succeed during them.
-	maxShortFaultDuration = 2 * time.Second
-	// meanFaultGap makes about three faults overlap.
-	meanFaultGap = time.Second
+	mirrorCount = 3
+	// The faults of one round start within maxFaultStart, and so overlap.
+	faultsPerRound = 5
+	maxFaultStart  = 3 * time.Second
+	// One fault in longFaultRatio may last up to maxLongFaultDuration.
+	maxFaultDuration     = 3 * time.Second
+	maxLongFaultDuration = 12 * time.Second
+	longFaultRatio       = 8
 )
 
 // Role is a kind of fault target.
@@ -56,24 +58,26 @@ func (f Fault) newRandom() *rand.Rand { return workload.NewRandom(f.Seed, "fault
 type Schedule struct {
 	Seed                    uint64
 	PeerCount, TrackerCount int
-	// Faults overlap.
-	Faults []Fault
+	// Each round starts when a publish has been acknowledged after the previous one.
+	Rounds [][]Fault
 	// SustainedFault follows them. Every upgrade must finish while it is active.
 	SustainedFault Fault
 }
 
-// GenerateSchedule returns the schedule of seed, whose faults start within duration.
-func GenerateSchedule(seed uint64, peerCount int, duration time.Duration) Schedule {
+// GenerateSchedule returns the schedule of seed.
+func GenerateSchedule(seed uint64, peerCount, roundCount int) Schedule {
 	random := workload.NewRandom(seed, "schedule")
 	schedule := Schedule{Seed: seed, PeerCount: peerCount, TrackerCount: drawItem(random, []int{1, 3, 3, 5})}
 	usedGroups := map[exclusionGroup]bool{trackerDiskGroup: schedule.TrackerCount == 1}
-	for len(schedule.Faults) < int(duration/meanFaultGap) {
-		kind := drawItem(random, listKinds())
-		if usedGroups[kind.group] || random.Float64() >= kind.computeWeight() {
-			continue
+	for range roundCount {
+		var round []Fault
+		for len(round) < faultsPerRound {
+			if kind := drawItem(random, listKinds()); !usedGroups[kind.group] && random.Float64() < kind.computeWeight() {
+				usedGroups[kind.group] = kind.group != noGroup
+				round = append(round, schedule.drawFault(random, kind))
+			}
 		}
-		usedGroups[kind.group] = kind.group != noGroup
-		schedule.Faults = append(schedule.Faults, schedule.drawFault(random, kind, duration))
+		schedule.Rounds = append(schedule.Rounds, round)
 	}
 
 	role := drawItem(random, []Role{RolePeer, RolePeer, RoleTracker, RoleOrigin, RoleMirror})
@@ -82,11 +86,13 @@ func GenerateSchedule(seed uint64, peerCount int, duration time.Duration) Schedu
 	return schedule
 }
 
+func (s *Schedule) listFaults() []Fault { return append(slices.Concat(s.Rounds...), s.SustainedFault) }
+
 func (s *Schedule) countNodes(role Role) int {
 	return map[Role]int{RolePeer: s.PeerCount, RoleTracker: s.TrackerCount, RoleOrigin: 1, RoleMirror: mirrorCount}[role]
 }
 
-func (s *Schedule) drawFault(random *rand.Rand, kind faultKind, maxStart time.Duration) Fault {
+func (s *Schedule) drawFault(random *rand.Rand, kind faultKind) Fault {
 	nodeCount := s.countNodes(kind.role)
 	maxTargetCount := nodeCount
 	if kind.group != noGroup {
@@ -97,10 +103,10 @@ func (s *Schedule) drawFault(random *rand.Rand, kind faultKind, maxStart time.Du
 	targets := random.Perm(nodeCount)[:1+random.IntN(maxTargetCount)]
 	slices.Sort(targets)
 	maxDuration := maxFaultDuration
-	if kind.role.isNeededToPublish() && kind.group == noGroup && random.IntN(5) > 0 {
-		maxDuration = maxShortFaultDuration
+	if random.IntN(longFaultRatio) == 0 {
+		maxDuration = maxLongFaultDuration
 	}
-	return Fault{kind, targets, drawDuration(random, maxStart), drawDuration(random, maxDuration), random.Uint64()}
+	return Fault{kind, targets, drawDuration(random, maxFaultStart), kind.minDuration + drawDuration(random, maxDuration), random.Uint64()}
 }
 
 // newSustainedFault returns a fault of every node of the kind's role.
