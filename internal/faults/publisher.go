@@ -16,9 +16,10 @@ import (
 
 const (
 	// Publishes start at multiples of publishInterval, so that concurrent publishers collide.
-	publishInterval = 1500 * time.Millisecond
-	// publishTimeout is when a publisher kills its command during faults.
-	publishTimeout = 4 * time.Second
+	publishInterval = 2 * time.Second
+	// A publisher kills its command after minPublishTimeout. Each kill doubles
+	// the timeout of the next attempt, so that publishes finish on a slow host too.
+	minPublishTimeout = 4 * time.Second
 )
 
 // publisher publishes one directory. All publishers take archive versions from one counter.
@@ -87,13 +88,18 @@ func (p *publisher) publishNextVersion(ctx context.Context) (generation uint64, 
 
 // publishContinuously calls afterPublish after each attempt, until ctx is canceled.
 func (p *publisher) publishContinuously(ctx context.Context, afterPublish func() error) error {
-	for ctx.Err() == nil {
+	for timeout := minPublishTimeout; ctx.Err() == nil; {
 		if err := p.writeNextVersion(); err != nil {
 			return err
 		}
 		_ = testbed.SleepUntil(ctx, time.Now().Add(publishInterval).Truncate(publishInterval))
-		publishContext, cancel := context.WithTimeout(ctx, publishTimeout)
+		publishContext, cancel := context.WithTimeout(ctx, timeout)
 		_, _ = p.runPublish(publishContext) // The history has the result.
+		if publishContext.Err() != nil {
+			timeout *= 2
+		} else {
+			timeout = max(minPublishTimeout, timeout*3/4)
+		}
 		cancel()
 		if err := afterPublish(); err != nil {
 			return err

@@ -97,6 +97,8 @@ func (s *Schedule) drawFault(random *rand.Rand, kind faultKind) Fault {
 	maxTargetCount := nodeCount
 	if kind.group != noGroup {
 		maxTargetCount = 1
+	} else if kind.role == RolePeer && kind.needsCrashFS {
+		maxTargetCount = 2 // Each file system costs the runner CPU time throughout the schedule.
 	} else if kind.role == RolePeer {
 		maxTargetCount = max(1, nodeCount/5)
 	}
