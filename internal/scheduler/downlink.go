@@ -18,6 +18,8 @@ const (
 	upgradeGap = 300 * time.Millisecond
 	// minProgressRate is the rate, in bytes per second, below which sessions count as stalled.
 	minProgressRate = 32 << 10
+	// urgencyOffset keeps urgencies positive.
+	urgencyOffset = 5 * time.Second
 	// starvedTime is the time without progress after which a node is served ahead of others.
 	starvedTime = time.Second
 	// shortUpgradeSize is the remainder below which an upgrade is served ahead of longer ones.
@@ -59,7 +61,7 @@ func advanceProgress(progressAt, now time.Duration, size int) time.Duration {
 }
 
 func (s *Scheduler) weighElapsedTime() time.Duration {
-	return time.Duration(tElapsed * float64(s.now-s.downlink.upgradeStartedAt))
+	return urgencyOffset + time.Duration(tElapsed*float64(s.now-s.downlink.upgradeStartedAt))
 }
 
 // reportStarvation sends the raised urgency of a starved node to a neighbor, since nothing else would carry it.
@@ -77,7 +79,8 @@ func (s *Scheduler) computeUrgency() time.Duration {
 	if l.remainingBytes <= shortUpgradeSize || s.now-l.progressAt > starvedTime {
 		urgency += tShortBonus
 	}
-	return urgency
+	// Accepted pieces lower the urgency, so that uploaders do not all fill one downlink.
+	return urgency - computeTransferTime(int64(l.inboundBytes), tInboundRate)
 }
 
 // HandlePiece reports the arrival or the rejection of a piece. If stored is set,

@@ -168,6 +168,7 @@ func (s *Scheduler) DescribeDownload(key index.BlobKey) []any {
 		"size", d.Size, "duration", s.now - d.startedAt, "holders", d.request.holderCount, "downloaders", d.request.downloaderCount,
 		"subscribers", d.subscriberTotal, "sources", len(d.sources), "neighbors", len(s.neighbors.values),
 		"piece_latency", s.downlink.pieceLatency, "pacing_rate", int(u.pacingRate), "upload_rate", int(u.rate.read(s.now)), "receipt_time", u.receiptTime, "answer_time", u.answerTime,
+		"in_flight", u.inFlightBytes, "queued", u.queuedBytes, "acceptance", int(100 * u.acceptance),
 	}
 }
 

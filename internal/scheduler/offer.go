@@ -95,9 +95,13 @@ func (s *Scheduler) selectReceiver(class linkClass) *neighbor {
 
 // offerPieces sends n an offer for its subscriptions of the highest priority.
 func (s *Scheduler) offerPieces(n *neighbor) {
-	slices.SortStableFunc(n.offerable, func(a, b *subscription) int {
-		return cmp.Compare(s.computePriority(b), s.computePriority(a))
-	})
+	for _, sub := range n.offerable {
+		// A small blob reports no urgency of its own. Without a bonus it would start to spread only after all large ones.
+		if sub.offerRank = s.computePriority(sub); sub.blob.Size < largeBlobSize && !s.Seed {
+			sub.offerRank += tSmallBonus
+		}
+	}
+	slices.SortStableFunc(n.offerable, func(a, b *subscription) int { return cmp.Compare(b.offerRank, a.offerRank) })
 	creditLimit := s.uplinks[n.linkClass()].computeCredit(s.now)
 	var offer pendingOffer
 	var blobs []*sessionpb.OfferedBlob

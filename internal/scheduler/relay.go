@@ -66,7 +66,9 @@ func (s *Scheduler) admitFirstCopy(d *download, pieceIndex int) bool {
 // considerRelay handles a neighbor's request to relay the blob with key.
 func (s *Scheduler) considerRelay(n *neighbor, key index.BlobKey) {
 	sub := n.subscriptions.get(key)
-	if sub != nil && sub.blob.pieceCount == 0 && s.relayCount < maxRelays && s.uploadLimit.enabled && s.tracker.connected {
+	// The machines of a LAN share one wide-area link, which their relays would fill.
+	sharesLink := slices.ContainsFunc(s.neighbors.values, func(other *neighbor) bool { return other.kind == LocalNeighbor })
+	if !sharesLink && sub != nil && sub.blob.pieceCount == 0 && s.relayCount < maxRelays && s.uploadLimit.enabled && s.tracker.connected {
 		s.Effects.StartRelay(key)
 	}
 }

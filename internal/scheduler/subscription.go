@@ -72,7 +72,8 @@ type subscription struct {
 	urgency  reportedUrgency
 	// offeredBytes is the part of unanswered offers' credit that counts on this blob.
 	offeredBytes int
-	isOfferable  bool // listed in neighbor.offerable
+	offerRank    float64 // sort key of offerPieces
+	isOfferable  bool    // listed in neighbor.offerable
 	removed      bool
 	// asksForResend is set at the origin if no peer supplies the subscriber.
 	asksForResend bool

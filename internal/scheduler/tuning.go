@@ -19,6 +19,9 @@ func readTuningDuration(name string, seconds float64) time.Duration {
 
 // Parameters under measurement.
 var (
+	tSmallBonus    = readTuning("SMALL", 10)
+	tInboundRate   = readTuning("INBOUND", 4e5)
+	tPeakDecay     = readTuning("PEAKDECAY", 2)
 	tTau           = readTuningDuration("TAU", 0.5)
 	tMaxError      = readTuningDuration("MAXERROR", 0.2)
 	tTargetDelay   = readTuningDuration("TARGET", 0.025)
@@ -29,16 +32,16 @@ var (
 	tCongestedGain = readTuning("CGAIN", 1.3)
 	tBaseWindow    = readTuning("BASEWINDOW", 49152)
 	tCommit        = readTuning("COMMIT", 1.5)
-	tCommitTime    = readTuning("COMMITTIME", 0.1)
+	tCommitTime    = readTuning("COMMITTIME", 0.06)
 	tCreditTime    = readTuning("CREDITTIME", 0.04)
-	tAging         = readTuning("AGING", 0.3)
-	tElapsed       = readTuning("ELAPSED", 1)
-	tScarceCopies  = readTuning("COPIES", 2)
+	tAging         = readTuning("AGING", 0)
+	tElapsed       = readTuning("ELAPSED", 2)
+	tScarceCopies  = readTuning("COPIES", 3)
 	tScarceBonus   = readTuningDuration("SCARCE", 100)
 
-	tWindowTime = readTuningDuration("WINDOWTIME", 0.2)
+	tWindowTime = readTuningDuration("WINDOWTIME", 0.15)
 
-	tRareBonus      = readTuning("RARE", 3)
+	tRareBonus      = readTuning("RARE", 5)
 	tRareCap        = readTuning("RARECAP", 64)
 	tNoise          = readTuning("NOISE", 2)
 	tLoad           = readTuning("LOAD", 2)
@@ -48,7 +51,7 @@ var (
 	tPriorRate      = readTuning("PRIOR", 1e6)
 	tFloorRate      = readTuning("FLOOR", 4e5)
 	tNominalRate    = readTuning("NOMINAL", 4e6)
-	tShortBonus     = readTuningDuration("SHORT", 15)
+	tShortBonus     = readTuningDuration("SHORT", 20)
 	tBacklog        = readTuning("BACKLOG", 0.5)
 	tMaxRecruits    = readTuning("RECRUITS", 4)
 	tRecruitBytes   = readTuning("RECRUITBYTES", 3e6)

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math"
 	"time"
 
 	"pkgswarm/internal/index"
@@ -86,7 +87,7 @@ func (u *uplink) needsOffer(now time.Duration) bool {
 
 // predictRate returns the rate of the near future, which the window may keep below the pacing rate.
 func (u *uplink) predictRate(now time.Duration) float64 {
-	return min(u.pacingRate, max(initialUplinkCapacity/2, 1.5*u.rate.read(now)))
+	return min(u.pacingRate, max(initialUplinkCapacity/2, 1.25*u.rate.read(now)))
 }
 
 func (u *uplink) computeCredit(now time.Duration) int {
@@ -104,6 +105,10 @@ func (u *uplink) recordReceipt(now time.Duration, sent transfer) {
 		u.inFlightBytes -= sent.size
 	}
 	u.receiptTime = smoothDuration(u.receiptTime, min(now-sent.startedAt, 2*u.computeTimeout()))
+	if len(u.queue) > 0 {
+		// While pieces wait, the delivery rate is the link's, so an older peak fades.
+		u.peakRate *= math.Exp(-min(now-u.rate.updatedAt, delaySampleInterval).Seconds() * tPeakDecay)
+	}
 	u.rate.add(now, sent.size)
 	u.peakRate = max(u.peakRate, u.rate.rate)
 }

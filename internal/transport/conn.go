@@ -103,6 +103,11 @@ func completeHandshake(ctx context.Context, tlsConn *tls.Conn, outbound bool) (c
 	if !isEd25519 {
 		return nil, fmt.Errorf("certificate key algorithm is %v, expected Ed25519", certificate.PublicKeyAlgorithm)
 	}
+	if state.NegotiatedProtocol == SessionProtocol {
+		if err := disablePacing(tlsConn); err != nil {
+			return nil, err
+		}
+	}
 	return &Conn{
 		Conn:      tlsConn,
 		socket:    tlsConn.NetConn(),

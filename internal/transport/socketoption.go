@@ -60,3 +60,12 @@ func (c *Conn) IsOnLAN() bool {
 	address := c.RemoteAddrPort().Addr()
 	return c.MinRoundTrip() <= maxLANRoundTrip && !address.IsLoopback() && IsOnLocalNetwork(address)
 }
+
+// disablePacing selects Reno, which every kernel permits. The scheduler controls
+// the uplink for all sessions together, and BBR would slow each short burst
+// to the average rate of its session.
+func disablePacing(conn net.Conn) error {
+	return controlSocket(conn, func(descriptor int) error {
+		return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	})
+}
