@@ -184,7 +184,7 @@ func (s *Scheduler) findDisconnectReason(n *neighbor) error {
 		return ErrStalled
 	case len(n.offers) > 0 && n.offers[0].sentAt < cutoff, len(n.sent) > 0 && n.sent[0].startedAt < cutoff:
 		return ErrStalled
-	case n.kind == OriginNeighbor && len(s.downloads.values) == 0 && s.now-n.lastTransferAt > evictionIdleTime,
+	case n.kind == OriginNeighbor && len(s.downloads.values) == 0 && s.now-n.lastTransferAt > originIdleTimeout,
 		s.Seed && len(n.subscriptions.values) == 0 && s.now-n.lastTransferAt > neighborIdleTimeout:
 		return ErrSurplus
 	}

@@ -2,7 +2,11 @@ package scheduler
 
 import "time"
 
-const originRetryInterval = time.Second
+const (
+	originRetryInterval = time.Second
+	// originIdleTimeout keeps the session open from the index fetch until the upgrade.
+	originIdleTimeout = 6 * time.Second
+)
 
 // originState is the session with the origin.
 type originState struct {

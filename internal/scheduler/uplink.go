@@ -67,7 +67,7 @@ type uplink struct {
 }
 
 func newUplink() uplink {
-	return uplink{capacity: initialUplinkCapacity, pacingRate: initialUplinkCapacity, acceptance: 1, rate: rateMeter{timeConstant: tTau}}
+	return uplink{capacity: tInitial, pacingRate: tInitial, acceptance: 1, rate: rateMeter{timeConstant: tTau}}
 }
 
 func (u *uplink) computeTimeout() time.Duration { return max(minUploadTimeout, 4*u.receiptTime) }
@@ -76,6 +76,10 @@ func (u *uplink) computeTimeout() time.Duration { return max(minUploadTimeout, 4
 // limits the backlog on links that drop packets before they queue them.
 func (u *uplink) hasRoom(now time.Duration, size int) bool {
 	window := tBaseWindow + u.rate.read(now)*(tWindowTime+u.answerTime).Seconds()
+	if u.congestedAt < u.sampledAt {
+		// Without a queue the link is not full, whatever delays the receipts.
+		window *= tOpenGain
+	}
 	return u.inFlightBytes == 0 || (!u.isDraining && float64(u.inFlightBytes+size) <= min(window, maxWindow))
 }
 
