@@ -22,8 +22,10 @@ const (
 // decodeMessage returns an error wrapping [scheduler.ErrProtocol] if body is malformed or too large.
 func decodeMessage(body []byte) (*sessionpb.Message, error) {
 	message := &sessionpb.Message{}
-	if size := estimateDecodedSize(body, message.ProtoReflect().Descriptor()); size > maxDecodedSize {
-		return nil, fmt.Errorf("%w: decoded message of %d bytes exceeds the limit of %d", scheduler.ErrProtocol, size, maxDecodedSize)
+	if len(body) >= maxDecodedSize/decodedMessageSize {
+		if size := estimateDecodedSize(body, message.ProtoReflect().Descriptor()); size > maxDecodedSize {
+			return nil, fmt.Errorf("%w: decoded message of %d bytes exceeds the limit of %d", scheduler.ErrProtocol, size, maxDecodedSize)
+		}
 	}
 	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(body, message); err != nil {
 		return nil, fmt.Errorf("%w: %w", scheduler.ErrProtocol, err)

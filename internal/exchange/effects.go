@@ -18,12 +18,18 @@ type effects struct{ *Exchange }
 func (e effects) Send(id discovery.PeerID, message *sessionpb.Message) {
 	s := e.sessions[id]
 	e.attachGossip(s, message)
-	s.enqueue(outboundFrame{message: message})
+	e.queueFrame(s, outboundFrame{message: message})
+}
+
+func (e effects) queueFrame(s *session, frame outboundFrame) {
+	if s.enqueue(frame) {
+		e.claimedSessions = append(e.claimedSessions, s)
+	}
 }
 
 func (e effects) SendPiece(id discovery.PeerID, key index.BlobKey, pieceIndex, size int) {
 	e.uploadFiles.used = true
-	e.sessions[id].enqueue(outboundFrame{piece: pieceID{key, pieceIndex}, isRejection: size == 0})
+	e.queueFrame(e.sessions[id], outboundFrame{piece: pieceID{key, pieceIndex}, pieceSize: size})
 }
 
 func (e effects) Disconnect(id discovery.PeerID, reason error) {

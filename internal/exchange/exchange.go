@@ -1,6 +1,8 @@
 // Package exchange moves pieces between the store, sessions and servers as the
-// scheduler directs. One event loop owns the scheduler. Each session has a
-// reader and a writer goroutine, which do the hashing and the disk I/O.
+// scheduler directs. One event loop owns the scheduler. The loop is a mutex, not a
+// goroutine: the session reader or timer that has an event runs one iteration and
+// then sends the output, so that a frame wakes only one thread. Hashing and piece
+// I/O happen outside the mutex. A session has a writer goroutine only while it has a backlog.
 package exchange
 
 import (
@@ -93,7 +95,7 @@ type Exchange struct {
 	bans          *banList
 	// ctx ends with Run. It bounds the goroutines in workers.
 	ctx     context.Context
-	cancel  context.CancelFunc
+	cancel  context.CancelCauseFunc
 	workers sync.WaitGroup
 
 	bytesUploaded atomic.Int64
@@ -104,11 +106,17 @@ type Exchange struct {
 	downloads      map[index.BlobKey]*download
 	publishedStats Stats
 
-	// Owned by the event loop.
-	scheduler *scheduler.Scheduler
-	sessions  map[discovery.PeerID]*session
-	stats     Stats
-	gossip    gossipState
+	// Owned by the event loop, which is the goroutine that holds loopMutex.
+	loopMutex      sync.Mutex
+	timer          *kernelTimer
+	timerExpiresAt time.Duration
+	advancedAt     time.Duration
+	// claimedSessions have output that the current iteration must start to write.
+	claimedSessions []*session
+	scheduler       *scheduler.Scheduler
+	sessions        map[discovery.PeerID]*session
+	stats           Stats
+	gossip          gossipState
 }
 
 // New returns an exchange with uploads enabled and no tracker connection.
@@ -123,80 +131,12 @@ func New(config Config) *Exchange {
 		downloads:     make(map[index.BlobKey]*download),
 		sessions:      make(map[discovery.PeerID]*session),
 	}
-	e.ctx, e.cancel = context.WithCancel(context.Background())
+	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.scheduler = scheduler.New(scheduler.Config{
 		ID: config.ID, Effects: effects{e}, Seed: config.Seed,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	return e
-}
-
-// Run applies events until ctx is canceled. It then closes every session and returns nil.
-func (e *Exchange) Run(ctx context.Context) error {
-	defer e.shutDown()
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-timer.C:
-		case <-e.wake:
-		}
-		e.mutex.Lock()
-		events := e.events
-		e.events = nil
-		e.mutex.Unlock()
-
-		now := time.Since(e.startTime)
-		e.scheduler.SetTime(now)
-		for _, apply := range events {
-			apply()
-		}
-		wakeTime := min(e.scheduler.Advance(), e.advanceGossip(now), e.uploadFiles.releaseIdle(now))
-		timer.Reset(wakeTime - now)
-		e.publishStats()
-	}
-}
-
-func (e *Exchange) shutDown() {
-	e.mutex.Lock()
-	e.cancel()
-	events := e.events
-	e.mutex.Unlock()
-	// Pending events may own connections and files.
-	for _, apply := range events {
-		apply()
-	}
-	for _, s := range e.sessions {
-		s.close()
-	}
-	e.workers.Wait()
-	for _, d := range e.downloads {
-		e.finishDownload(d, ErrStopped)
-	}
-	e.workers.Wait()
-	e.uploadFiles.files.Purge()
-}
-
-// post queues apply for the event loop. It returns false if Run has ended. The
-// queue is bounded because each producer waits for its events or holds a download slot.
-func (e *Exchange) post(apply func()) bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.ctx.Err() != nil {
-		return false
-	}
-	e.events = append(e.events, apply)
-	notify(e.wake)
-	return true
-}
-
-func notify(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }
 
 // HandleReply applies a message from the tracker.

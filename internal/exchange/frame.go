@@ -83,6 +83,13 @@ func readFrame(reader *bufio.Reader, getPieceHashesSize func(index.BlobKey) int,
 	return readBody(reader, header/2, sizeLimit, func(data []byte) error { return onPiece(piece, data) })
 }
 
+// hasBufferedMessage reports whether the next frame is a message that reader holds completely.
+func hasBufferedMessage(reader *bufio.Reader) bool {
+	buffered, _ := reader.Peek(reader.Buffered())
+	header, headerLength := binary.Uvarint(buffered)
+	return headerLength > 0 && header%2 == 0 && header/2 <= uint64(len(buffered)-headerLength)
+}
+
 func readBody(reader io.Reader, size, sizeLimit uint64, use func([]byte) error) error {
 	if size > sizeLimit {
 		return fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", scheduler.ErrProtocol, size, sizeLimit)

@@ -134,7 +134,9 @@ func (e *Exchange) exchangeState(s *session, message *sessionpb.Message) error {
 			if err := s.gossip.stateReplies.Wait(e.ctx); err != nil {
 				return err
 			}
-			s.enqueue(outboundFrame{message: &sessionpb.Message{State: state}})
+			if s.enqueue(outboundFrame{message: &sessionpb.Message{State: state}}) {
+				e.startWriting(s)
+			}
 		}
 	}
 	return nil

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// maxUnappliedMessages is how far a session's reader runs ahead of the event loop.
-	maxUnappliedMessages = 8
 	// A neighbor's messages without a piece are delayed beyond this rate and burst.
 	maxMessageRate  = 10_000
 	maxMessageBurst = 10_000
@@ -25,32 +23,40 @@ const (
 func (e *Exchange) readMessages(s *session) error {
 	reader := bufio.NewReaderSize(s.conn, readBufferSize)
 	limiter := rate.NewLimiter(maxMessageRate, maxMessageBurst)
-	unapplied := make(chan struct{}, maxUnappliedMessages)
+	// Frames that arrive together share an iteration. readBufferSize bounds their number.
+	var events []func()
+	minInterval := pieceBatchInterval
+	addEvent := func(apply func(), err error) error {
+		if err == nil {
+			events = append(events, apply)
+		}
+		return err
+	}
+	onMessage := func(body []byte) error {
+		if err := limiter.Wait(e.ctx); err != nil {
+			return err
+		}
+		minInterval = 0
+		return addEvent(e.receiveMessage(s, body))
+	}
+	onPiece := func(piece pieceID, data []byte) error { return addEvent(e.receivePiece(s, piece, data)) }
 	for {
-		var apply func()
-		err := readFrame(reader, e.getPieceHashesSize, func(body []byte) (err error) {
-			if err = limiter.Wait(e.ctx); err == nil {
-				apply, err = e.receiveMessage(s, body)
+		err := readFrame(reader, e.getPieceHashesSize, onMessage, onPiece)
+		if err == nil && hasBufferedMessage(reader) {
+			continue
+		}
+		e.runIteration(minInterval, func() {
+			for _, apply := range events {
+				if e.sessions[s.id] == s {
+					apply()
+				}
 			}
-			return err
-		}, func(piece pieceID, data []byte) (err error) {
-			apply, err = e.receivePiece(s, piece, data)
-			return err
 		})
 		if err != nil {
 			return err
 		}
-		select {
-		case unapplied <- struct{}{}:
-		case <-e.ctx.Done():
-			return errSessionClosed
-		}
-		e.post(func() {
-			<-unapplied
-			if e.sessions[s.id] == s {
-				apply()
-			}
-		})
+		clear(events)
+		events, minInterval = events[:0], pieceBatchInterval
 	}
 }
 
@@ -84,7 +90,7 @@ func (e *Exchange) receivePiece(s *session, piece pieceID, data []byte) (func(),
 		}
 		storeErr = d.useFile(func() error {
 			if piece.index == scheduler.PieceHashesIndex {
-				return d.file.SetPieceHashes(append([]byte(nil), data...))
+				return d.file.SetPieceHashes(data)
 			}
 			// The list is missing if its sender has rejected it.
 			if isNeeded = !d.location.NeedsPieceHashes() || d.file.PieceHashes() != nil; !isNeeded {

@@ -21,10 +21,7 @@ const maxLocalRoundTrip = 10 * time.Millisecond
 // simultaneousDialTime is the time within which two sessions with one peer count as simultaneous.
 const simultaneousDialTime = 5 * time.Second
 
-var (
-	errReplaced      = errors.New("replaced by another session with the same peer")
-	errSessionClosed = errors.New("session closed")
-)
+var errReplaced = errors.New("replaced by another session with the same peer")
 
 // session is one connection with a neighbor.
 type session struct {
@@ -35,39 +32,47 @@ type session struct {
 	isOrigin bool
 	openedAt time.Time
 	isLocal  bool
-	wake     chan struct{}
-	closed   chan struct{}
 	close    func()
 
 	// Guarded by mutex.
 	mutex sync.Mutex
 	queue []outboundFrame
+	// isClaimed is set while one goroutine is responsible for writing queue.
+	isClaimed bool
 
 	// Owned by the event loop.
 	gossip sessionGossip
 }
 
 func newSession(conn *transport.Conn, isOrigin bool) *session {
-	s := &session{id: conn.RemoteID(), conn: conn, isOrigin: isOrigin, wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	s := &session{id: conn.RemoteID(), conn: conn, isOrigin: isOrigin}
 	s.address = conn.RemoteAddrPort().Addr()
 	s.openedAt = time.Now()
 	s.isLocal = conn.MinRoundTrip() <= maxLocalRoundTrip && !s.address.IsLoopback() && transport.IsOnLocalNetwork(s.address)
-	s.close = sync.OnceFunc(func() {
-		close(s.closed)
-		_ = conn.Close()
-	})
+	s.close = sync.OnceFunc(func() { _ = conn.Close() })
 	return s
 }
 
-func (s *session) enqueue(frame outboundFrame) {
+// enqueue queues frame. If it returns true, the caller has claimed s and must call [Exchange.startWriting].
+func (s *session) enqueue(frame outboundFrame) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.queue) == maxQueuedMessages {
 		s.close()
-		return
+		return false
 	}
-	s.queue = append(s.queue, frame)
-	notify(s.wake)
+	wasClaimed := s.isClaimed
+	s.queue, s.isClaimed = append(s.queue, frame), true
+	return !wasClaimed
+}
+
+// dequeueFrames empties the queue. If there is no frame, it ends the caller's claim.
+func (s *session) dequeueFrames() []outboundFrame {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	frames := s.queue
+	s.queue, s.isClaimed = nil, len(frames) > 0
+	return frames
 }
 
 // AddSession starts trading on conn and takes ownership of it.
@@ -90,11 +95,12 @@ func (e *Exchange) addSession(s *session) {
 	}
 	e.sessions[s.id] = s
 	e.startGossip(s)
-	for _, run := range []func(*session) error{e.readMessages, e.writeMessages} {
-		e.workers.Go(func() {
-			err := run(s)
-			e.post(func() { e.removeSession(s, err) })
-		})
+	e.workers.Go(func() { e.closeOnError(s, e.readMessages(s)) })
+}
+
+func (e *Exchange) closeOnError(s *session, err error) {
+	if err != nil {
+		e.post(func() { e.removeSession(s, err) })
 	}
 }
 

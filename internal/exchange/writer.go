@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"errors"
 	"math"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 const (
 	// writeBatchSize is the size from which buffered frames are written.
 	writeBatchSize = 64 << 10
+	// maxInlineSize is the most piece data for one session that an iteration's goroutine sends itself.
+	maxInlineSize = 3 * index.MinPieceSize
 
 	fileCacheSize        = 32
 	fileCacheIdleTimeout = 2 * time.Second
@@ -22,50 +25,77 @@ const (
 
 // outboundFrame is a message or, if that is nil, a piece whose data is read when it is written.
 type outboundFrame struct {
-	message     *sessionpb.Message
-	piece       pieceID
-	isRejection bool
+	message *sessionpb.Message
+	piece   pieceID
+	// pieceSize is zero for a rejection.
+	pieceSize int
 }
 
-// writeMessages writes the queue of s until the session is closed.
-func (e *Exchange) writeMessages(s *session) error {
-	for {
-		select {
-		case <-s.closed:
-			return errSessionClosed
-		case <-s.wake:
+// startWriting sends the queue of s, which the caller has claimed. It never waits
+// for the network: a goroutine takes over a long queue or a full socket. After an
+// error the claim stays, so that nothing more is written.
+func (e *Exchange) startWriting(s *session) {
+	frames := s.dequeueFrames()
+	pieceBytes := 0
+	for _, frame := range frames {
+		pieceBytes += frame.pieceSize
+	}
+	if pieceBytes <= maxInlineSize {
+		var isFlushed bool
+		var err error
+		if frames, err = e.bufferFrames(s, frames); err == nil {
+			isFlushed, err = s.conn.TryFlush()
 		}
-		s.mutex.Lock()
-		frames := s.queue
-		s.queue = nil
-		s.mutex.Unlock()
-		if err := e.writeFrames(s, frames); err != nil {
+		if err != nil {
+			e.closeOnError(s, err)
+			return
+		}
+		if isFlushed && len(frames) == 0 {
+			if frames = s.dequeueFrames(); len(frames) == 0 {
+				return
+			}
+		}
+	}
+	backlog := frames
+	e.workers.Go(func() { e.closeOnError(s, e.writeBacklog(s, backlog)) })
+}
+
+// writeBacklog sends the buffered data of s, then frames, then the queue until that is empty.
+func (e *Exchange) writeBacklog(s *session, frames []outboundFrame) (err error) {
+	for {
+		if err := s.conn.Flush(); err != nil {
+			return err
+		}
+		if len(frames) == 0 {
+			if frames = s.dequeueFrames(); len(frames) == 0 {
+				return nil
+			}
+		}
+		if frames, err = e.bufferFrames(s, frames); err != nil {
 			return err
 		}
 	}
 }
 
-func (e *Exchange) writeFrames(s *session, frames []outboundFrame) (err error) {
+// bufferFrames encrypts one batch of frames and returns the remaining ones.
+func (e *Exchange) bufferFrames(s *session, frames []outboundFrame) (remaining []outboundFrame, err error) {
 	pooled := bufferPool.Get().(*[]byte)
 	defer bufferPool.Put(pooled)
 	buffer := (*pooled)[:0]
-	for frameIndex, frame := range frames {
-		if frame.isRejection {
-			buffer = appendPieceFrame(buffer, frame.piece, nil)
-		} else if frame.message == nil {
-			buffer = e.appendStoredPiece(buffer, frame.piece)
-		} else if buffer, err = appendMessageFrame(buffer, frame.message); err != nil {
-			return err
-		}
-		if len(buffer) >= writeBatchSize || frameIndex == len(frames)-1 {
-			if _, err := s.conn.Write(buffer); err != nil {
-				return err
+	for ; len(frames) > 0 && len(buffer) < writeBatchSize; frames = frames[1:] {
+		switch frame := frames[0]; {
+		case frame.message != nil:
+			if buffer, err = appendMessageFrame(buffer, frame.message); err != nil {
+				return nil, err
 			}
-			buffer = buffer[:0]
+		case frame.pieceSize == 0:
+			buffer = appendPieceFrame(buffer, frame.piece, nil)
+		default:
+			buffer = e.appendStoredPiece(buffer, frame.piece)
 		}
 	}
 	*pooled = buffer
-	return nil
+	return frames, s.conn.Buffer(buffer)
 }
 
 // appendStoredPiece appends the frame of a verified piece, or a rejection if the store cannot supply it.
@@ -86,7 +116,7 @@ func (e *Exchange) appendStoredPiece(buffer []byte, piece pieceID) []byte {
 		e.config.Logger.Warn("cannot upload a piece", "key", piece.key, "piece_index", piece.index, "error", err)
 		e.post(func() {
 			// Fetch restarts a download that has lost pieces.
-			if d := e.downloads[piece.key]; d != nil && d.file == file {
+			if d := e.downloads[piece.key]; d != nil && errors.Is(err, store.ErrCorrupt) {
 				e.finishDownload(d, err)
 			}
 		})

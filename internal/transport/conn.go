@@ -26,11 +26,12 @@ func newDialer() *net.Dialer {
 // Conn is an encrypted connection whose remote end has proved that it owns RemoteKey.
 type Conn struct {
 	net.Conn
-	socket    net.Conn
-	remoteKey ed25519.PublicKey
-	remoteID  discovery.PeerID
-	protocol  string
-	outbound  bool
+	socket     net.Conn
+	sendBuffer *bufferedSocket
+	remoteKey  ed25519.PublicKey
+	remoteID   discovery.PeerID
+	protocol   string
+	outbound   bool
 	// closeHooks are idempotent, and are set before the connection is handed out.
 	closeHooks []func()
 }
@@ -109,12 +110,13 @@ func completeHandshake(ctx context.Context, tlsConn *tls.Conn, outbound bool) (c
 		}
 	}
 	return &Conn{
-		Conn:      tlsConn,
-		socket:    tlsConn.NetConn(),
-		remoteKey: remoteKey,
-		remoteID:  DeriveID(remoteKey),
-		protocol:  state.NegotiatedProtocol,
-		outbound:  outbound,
+		Conn:       tlsConn,
+		socket:     tlsConn.NetConn(),
+		sendBuffer: tlsConn.NetConn().(*recordSocket).bufferedSocket,
+		remoteKey:  remoteKey,
+		remoteID:   DeriveID(remoteKey),
+		protocol:   state.NegotiatedProtocol,
+		outbound:   outbound,
 	}, nil
 }
 

@@ -13,7 +13,7 @@ const recordHeaderSize = 5
 // SO_RCVLOWAT to the missing part of the current record. A record from a slow
 // uplink then wakes the process twice instead of once for each packet.
 type recordSocket struct {
-	net.Conn
+	*bufferedSocket
 	header       [recordHeaderSize]byte
 	headerLength int
 	missingBytes int
@@ -23,11 +23,8 @@ type recordSocket struct {
 }
 
 func newRecordSocket(socket net.Conn) *recordSocket {
-	return &recordSocket{Conn: socket, lowWatermark: 1}
+	return &recordSocket{bufferedSocket: &bufferedSocket{Conn: newRawSocket(socket)}, lowWatermark: 1}
 }
-
-// NetConn returns the wrapped connection.
-func (s *recordSocket) NetConn() net.Conn { return s.Conn }
 
 func (s *recordSocket) Read(buffer []byte) (int, error) {
 	if err := s.setLowWatermark(max(s.missingBytes, 1)); err != nil {

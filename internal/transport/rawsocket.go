@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// rawSocket reads and writes a non-blocking TCP socket with raw system calls. An
+// ordinary call wakes the Go runtime's monitor thread in case it blocks, which
+// costs more than the transfer of a small frame (journal/peer-cpu.md).
+type rawSocket struct {
+	net.Conn
+	reader, writer rawCall
+}
+
+// rawCall is the state of one direction, kept between calls so that they allocate nothing.
+type rawCall struct {
+	name    string
+	number  uintptr
+	poll    func(attempt func(descriptor uintptr) bool) error
+	attempt func(descriptor uintptr) bool
+
+	// Guarded by mutex.
+	mutex     sync.Mutex
+	buffer    []byte
+	mayWait   bool
+	byteCount uintptr
+	errno     syscall.Errno
+}
+
+// newRawSocket returns conn itself unless it is a TCP socket.
+func newRawSocket(conn net.Conn) net.Conn {
+	tcpConn, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return conn
+	}
+	rawConn, err := tcpConn.SyscallConn()
+	if err != nil {
+		return conn
+	}
+	s := &rawSocket{
+		Conn:   conn,
+		reader: rawCall{name: "read", number: unix.SYS_RECVFROM, poll: rawConn.Read},
+		writer: rawCall{name: "write", number: unix.SYS_SENDTO, poll: rawConn.Write},
+	}
+	s.reader.attempt, s.writer.attempt = s.reader.invoke, s.writer.invoke
+	return s
+}
+
+// NetConn returns the wrapped connection.
+func (s *rawSocket) NetConn() net.Conn { return s.Conn }
+
+func (s *rawSocket) Read(buffer []byte) (int, error) {
+	readCount, err := s.reader.transfer(buffer, true)
+	if err == nil && readCount == 0 && len(buffer) > 0 {
+		err = io.EOF
+	}
+	return readCount, err
+}
+
+func (s *rawSocket) Write(data []byte) (writtenCount int, err error) {
+	for writtenCount < len(data) && err == nil {
+		var byteCount int
+		byteCount, err = s.writer.transfer(data[writtenCount:], true)
+		writtenCount += byteCount
+	}
+	return writtenCount, err
+}
+
+// tryWrite writes the part of data that fits the socket's send buffer.
+func (s *rawSocket) tryWrite(data []byte) (int, error) { return s.writer.transfer(data, false) }
+
+// transfer moves a part of buffer. If mayWait is set, it waits until the socket is ready.
+func (c *rawCall) transfer(buffer []byte, mayWait bool) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.buffer, c.mayWait = buffer, mayWait
+	err := c.poll(c.attempt)
+	c.buffer = nil
+	if err == nil && c.errno == unix.EAGAIN {
+		return 0, nil
+	}
+	if err == nil && c.errno != 0 {
+		err = &net.OpError{Op: c.name, Net: "tcp", Err: os.NewSyscallError(c.name, c.errno)}
+	}
+	if err != nil {
+		return 0, err
+	}
+	return int(c.byteCount), nil
+}
+
+// invoke makes the system call. It returns false to wait until the socket is ready.
+func (c *rawCall) invoke(descriptor uintptr) bool {
+	c.byteCount, _, c.errno = unix.RawSyscall6(c.number, descriptor,
+		uintptr(unsafe.Pointer(unsafe.SliceData(c.buffer))), uintptr(len(c.buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	return c.errno != unix.EAGAIN || !c.mayWait
+}
