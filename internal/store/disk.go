@@ -52,6 +52,7 @@ type disk struct {
 	partialDirectory string
 	intercept        interceptor
 	openFileSlots    chan struct{}
+	rawCalls         rawCallGate
 }
 
 func newDisk(directory string, intercept interceptor) *disk {
@@ -102,31 +103,6 @@ func (d *disk) useFile(path string, flags int, use func(*os.File) error) error {
 		return err
 	}
 	return errors.Join(use(file), file.Close())
-}
-
-func (d *disk) readAt(path string, buffer []byte, offset int64) error {
-	return d.useFile(path, os.O_RDONLY, func(file *os.File) error {
-		_, err := file.ReadAt(buffer, offset)
-		return err
-	})
-}
-
-// writeAt writes data to a file whose earlier writes ended at minSize. A deleted
-// or truncated file is an error, because extending it would hide the loss.
-func (d *disk) writeAt(path string, data []byte, offset, minSize int64) error {
-	return d.mutate(operationWrite, path, func() error {
-		return d.useFile(path, os.O_WRONLY|os.O_CREATE, func(file *os.File) error {
-			size, err := file.Seek(0, io.SeekEnd)
-			if err != nil {
-				return err
-			}
-			if size < minSize {
-				return fmt.Errorf("%s: expected at least %d bytes, actual %d: %w", path, minSize, size, io.ErrUnexpectedEOF)
-			}
-			_, err = file.WriteAt(data, offset)
-			return err
-		})
-	})
 }
 
 // startWriteback starts writing a range to the device, so that the final sync is

@@ -1,0 +1,158 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/bits"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxRawSize is the largest read or write that uses raw system calls.
+	maxRawSize = 32 << 10
+	// After raw calls that took over slowCallTime, none is made for rawPauseFactor times their duration.
+	slowCallTime   = 2 * time.Millisecond
+	rawPauseFactor = 50
+)
+
+// rawCallGate decides when piece I/O bypasses the Go scheduler. An ordinary
+// system call wakes the runtime's monitor thread, which costs more than a copy of
+// one piece from or to the page cache (journal/peer-cpu.md). A raw call that waits
+// for the device occupies a processor, as a page fault does. Therefore only one
+// runs at a time, and slow ones take at most 1/rawPauseFactor of the time.
+type rawCallGate struct {
+	mutex     sync.Mutex
+	enteredAt time.Time
+	allowedAt time.Time
+}
+
+func (g *rawCallGate) tryEnter(size int) bool {
+	// A 32-bit architecture passes an offset in two registers.
+	if size > maxRawSize || bits.UintSize < 64 || !g.mutex.TryLock() {
+		return false
+	}
+	if g.enteredAt = time.Now(); g.enteredAt.Before(g.allowedAt) {
+		g.mutex.Unlock()
+		return false
+	}
+	return true
+}
+
+func (g *rawCallGate) leave() {
+	if duration := time.Since(g.enteredAt); duration > slowCallTime {
+		g.allowedAt = g.enteredAt.Add(rawPauseFactor * duration)
+	}
+	g.mutex.Unlock()
+}
+
+// dataFile is a descriptor without the poller registration and the finalizer of an os.File.
+type dataFile struct {
+	descriptor int
+	isRaw      bool
+}
+
+// useDataFile is like useFile, for a transfer of size bytes.
+func (d *disk) useDataFile(operationName, path string, flags, size int, use func(dataFile) error) error {
+	d.openFileSlots <- struct{}{}
+	defer func() { <-d.openFileSlots }()
+	file := dataFile{isRaw: d.rawCalls.tryEnter(size)}
+	if file.isRaw {
+		defer d.rawCalls.leave()
+	}
+	var err error = unix.EINTR
+	for errors.Is(err, unix.EINTR) {
+		if file.descriptor, err = file.openPath(path, flags|unix.O_NOATIME|unix.O_NONBLOCK|unix.O_CLOEXEC); err == nil {
+			err = errors.Join(use(file), file.close())
+		}
+	}
+	if err != nil {
+		return &fs.PathError{Op: operationName, Path: path, Err: err}
+	}
+	return nil
+}
+
+func (d *disk) readAt(path string, buffer []byte, offset int64) error {
+	return d.useDataFile("read", path, unix.O_RDONLY, len(buffer), func(file dataFile) error {
+		return file.transferAll(unix.SYS_PREAD64, unix.Pread, buffer, offset)
+	})
+}
+
+// writeAt writes data to a file whose earlier writes ended at minSize. A deleted
+// or truncated file is an error, because extending it would hide the loss.
+func (d *disk) writeAt(path string, data []byte, offset, minSize int64) error {
+	return d.mutate(operationWrite, path, func() error {
+		return d.useDataFile("write", path, unix.O_WRONLY|unix.O_CREAT, len(data), func(file dataFile) error {
+			size, err := file.readSize()
+			if err != nil {
+				return err
+			}
+			if size < minSize {
+				return fmt.Errorf("expected at least %d bytes, actual %d: %w", minSize, size, io.ErrUnexpectedEOF)
+			}
+			return file.transferAll(unix.SYS_PWRITE64, unix.Pwrite, data, offset)
+		})
+	})
+}
+
+func (f dataFile) openPath(path string, flags int) (int, error) {
+	if !f.isRaw {
+		return unix.Open(path, flags, fileMode)
+	}
+	pathPointer, err := unix.BytePtrFromString(path)
+	if err != nil {
+		return 0, err
+	}
+	directory := unix.AT_FDCWD
+	return convertRawResult(syscall.RawSyscall6(unix.SYS_OPENAT, uintptr(directory), uintptr(unsafe.Pointer(pathPointer)), uintptr(flags), fileMode, 0, 0))
+}
+
+func (f dataFile) close() error {
+	if !f.isRaw {
+		return unix.Close(f.descriptor)
+	}
+	_, err := convertRawResult(syscall.RawSyscall(unix.SYS_CLOSE, uintptr(f.descriptor), 0, 0))
+	return err
+}
+
+func (f dataFile) readSize() (int64, error) {
+	if !f.isRaw {
+		return unix.Seek(f.descriptor, 0, io.SeekEnd)
+	}
+	size, err := convertRawResult(syscall.RawSyscall(unix.SYS_LSEEK, uintptr(f.descriptor), 0, io.SeekEnd))
+	return int64(size), err
+}
+
+// transferAll repeats the system call with rawNumber, or its ordinary form, until it has covered data.
+func (f dataFile) transferAll(rawNumber uintptr, ordinaryCall func(int, []byte, int64) (int, error), data []byte, offset int64) error {
+	for len(data) > 0 {
+		var byteCount int
+		var err error
+		if f.isRaw {
+			byteCount, err = convertRawResult(syscall.RawSyscall6(rawNumber, uintptr(f.descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), uintptr(offset), 0, 0))
+		} else {
+			byteCount, err = ordinaryCall(f.descriptor, data, offset)
+		}
+		if err != nil {
+			return err
+		}
+		if byteCount == 0 {
+			return io.ErrUnexpectedEOF
+		}
+		data, offset = data[byteCount:], offset+int64(byteCount)
+	}
+	return nil
+}
+
+func convertRawResult(result, _ uintptr, errno syscall.Errno) (int, error) {
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(result), nil
+}
