@@ -169,7 +169,7 @@ func TestStreamSurvivesTheCancellationOfAStreamThatSharesItsRebuild(t *testing.T
 	const offset = index.MinPieceSize + 5
 	buffer := make([]byte, index.MaxPieceSize)
 	byteCount, err := streams[1].ReadAt(t.Context(), buffer, offset)
-	if expected := f.contents["v4"][offset : 2*index.MinPieceSize]; err != nil || !bytes.Equal(buffer[:byteCount], expected) {
+	if expected := f.contents["v4"][offset:]; err != nil || !bytes.Equal(buffer[:byteCount], expected) {
 		t.Errorf("expected the %d bytes at offset %d, actual %d bytes with error %v", len(expected), offset, byteCount, err)
 	}
 }

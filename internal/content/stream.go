@@ -92,14 +92,14 @@ func (s *Stream) Size() int64 { return s.entry.Size }
 // ModTime returns the published modification time.
 func (s *Stream) ModTime() time.Time { return s.entry.ModTime }
 
-// ReadAt waits for the piece at offset, and copies its verified bytes from offset on to buffer.
+// ReadAt waits for the piece at offset, and copies the verified bytes that are stored from offset on to buffer.
 func (s *Stream) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
 	pieceSize := int64(s.entry.PieceSize())
 	pieceIndex := int(offset / pieceSize)
 	for {
-		piece, err := s.file.ReadPiece(pieceIndex, buffer)
+		pieces, err := s.file.ReadPieces(pieceIndex, len(buffer)/int(pieceSize), buffer)
 		if err == nil {
-			return copy(buffer, piece[offset%pieceSize:]), nil
+			return copy(buffer, pieces[offset%pieceSize:]), nil
 		}
 		if isDataLoss(err) {
 			err = s.waitForData(ctx, func(ctx context.Context) error { return s.file.WaitPiece(ctx, pieceIndex) })

@@ -76,10 +76,7 @@ type fileResponse struct {
 	onProgress func()
 	file       File
 
-	// buffered is the unread content at bufferedOffset. It is a part of pieceBuffer.
-	pieceBuffer    *[index.MaxPieceSize]byte
-	buffered       []byte
-	bufferedOffset int64
+	pieceBuffer *[index.MaxPieceSize]byte
 
 	statusCode    int
 	remainingSize int64
@@ -118,22 +115,19 @@ func (r *fileResponse) sendFile(request *http.Request, opening *fileOpening) err
 	return r.err
 }
 
+// ReadFrom makes pieceBuffer the copy buffer, so that a run of pieces takes one write.
+func (r *fileResponse) ReadFrom(content io.Reader) (int64, error) {
+	return io.CopyBuffer(struct{ io.Writer }{r}, content, r.pieceBuffer[:])
+}
+
+// ReadAt needs room for whole pieces, whereas data ends with the requested range.
 func (r *fileResponse) ReadAt(data []byte, offset int64) (int, error) {
-	if offset != r.bufferedOffset {
-		r.buffered, r.bufferedOffset = nil, offset
-	}
-	if len(r.buffered) == 0 {
-		var byteCount int
-		if byteCount, r.err = r.file.ReadAt(r.ctx, r.pieceBuffer[:], offset); r.err != nil {
-			return 0, r.err
-		}
-		r.buffered = r.pieceBuffer[:byteCount]
+	var byteCount int
+	if byteCount, r.err = r.file.ReadAt(r.ctx, r.pieceBuffer[:], offset); r.err != nil {
+		return 0, r.err
 	}
 	// io.SectionReader passes a short count on as a short read.
-	byteCount := copy(data, r.buffered)
-	r.buffered = r.buffered[byteCount:]
-	r.bufferedOffset += int64(byteCount)
-	return byteCount, nil
+	return copy(data, r.pieceBuffer[:byteCount]), nil
 }
 
 func (r *fileResponse) Header() http.Header { return r.writer.Header() }

@@ -13,6 +13,9 @@ import (
 	"pkgswarm/internal/index"
 )
 
+// noPiece is the piece index of a wait that no single piece ends.
+const noPiece = -1
+
 // entry is the state that all Files of one content share.
 // The lock order is prefix.mutex, pathMutex, Store.mutex, mutex.
 type entry struct {
@@ -46,6 +49,7 @@ type entry struct {
 	isVerified     bool  // the whole data file matched blob.SHA256 when it was written
 	isWithdrawn    bool
 	changed        chan struct{} // closed at the next change; nil without waiters
+	awaitedPieces  []int         // the only pieces whose arrival closes changed
 }
 
 // formatPath returns the path of the data file. The caller holds pathMutex.
@@ -96,16 +100,34 @@ func (e *entry) changeState(change func()) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	change()
-	if e.changed != nil {
-		close(e.changed)
-		e.changed = nil
+	e.wakeWaiters()
+}
+
+// addPiece records a stored piece, and wakes the waiters if one of them needs it.
+func (e *entry) addPiece(pieceIndex int) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.markPiece(pieceIndex)
+	if slices.Contains(e.awaitedPieces, pieceIndex) {
+		e.wakeWaiters()
 	}
 }
 
-// waitUntil blocks until isSatisfied returns true.
-func (e *entry) waitUntil(ctx context.Context, isSatisfied func() bool) error {
+// wakeWaiters requires that the caller holds mutex.
+func (e *entry) wakeWaiters() {
+	if e.changed != nil {
+		close(e.changed)
+		e.changed, e.awaitedPieces = nil, e.awaitedPieces[:0]
+	}
+}
+
+// waitUntil blocks until isSatisfied, which depends on no piece but the one at pieceIndex, returns true.
+func (e *entry) waitUntil(ctx context.Context, pieceIndex int, isSatisfied func() bool) error {
 	for !isSatisfied() {
 		e.mutex.Lock()
+		if !slices.Contains(e.awaitedPieces, pieceIndex) {
+			e.awaitedPieces = append(e.awaitedPieces, pieceIndex)
+		}
 		if e.changed == nil {
 			e.changed = make(chan struct{})
 		}

@@ -55,7 +55,7 @@ func (f *File) WritePiece(pieceIndex int, data []byte) error {
 		if err := e.store.disk.writeAt(path, data, offset, writtenEnd); err != nil {
 			return err
 		}
-		e.changeState(func() { e.markPiece(pieceIndex) })
+		e.addPiece(pieceIndex)
 		e.schedulePrefixHash(len(data))
 		return nil
 	})
@@ -67,21 +67,33 @@ func (f *File) WritePiece(pieceIndex int, data []byte) error {
 // is damaged, ReadPiece deletes all pieces and the error wraps [ErrCorrupt]; the
 // File can then be written again.
 func (f *File) ReadPiece(pieceIndex int, buffer []byte) ([]byte, error) {
+	return f.ReadPieces(pieceIndex, 1, buffer)
+}
+
+// ReadPieces is like [File.ReadPiece], but appends the stored pieces that directly
+// follow firstIndex, up to maxCount pieces in total.
+func (f *File) ReadPieces(firstIndex, maxCount int, buffer []byte) ([]byte, error) {
 	e := f.entry
 	err := f.accessData(func(path string) error {
-		if !e.hasPiece(pieceIndex) {
-			return fmt.Errorf("piece %d: %w", pieceIndex, ErrMissing)
+		if !e.hasPiece(firstIndex) {
+			return fmt.Errorf("piece %d: %w", firstIndex, ErrMissing)
 		}
 		pieceHashes, err := e.loadPieceHashes(path)
 		if err != nil {
 			return err
 		}
-		offset, length := e.blob.PieceRange(pieceIndex)
-		buffer = slices.Grow(buffer[:0], length)[:length]
-		if err := e.store.disk.readAt(path, buffer, offset); err != nil {
-			return err
+		pieceCount, pieceSize := 1, e.blob.PieceSize()
+		for pieceCount < maxCount && e.hasPiece(firstIndex+pieceCount) {
+			pieceCount++
 		}
-		return e.verifyPiece(pieceIndex, buffer, pieceHashes)
+		offset, _ := e.blob.PieceRange(firstIndex)
+		length := int(min(int64(pieceCount*pieceSize), e.blob.Size-offset))
+		buffer = slices.Grow(buffer[:0], length)[:length]
+		err = e.store.disk.readAt(path, buffer, offset)
+		for start := 0; start < length && err == nil; start += pieceSize {
+			err = e.verifyPiece(firstIndex+start/pieceSize, buffer[start:min(start+pieceSize, length)], pieceHashes)
+		}
+		return err
 	})
 	if err != nil {
 		return nil, e.wrapError(err)
@@ -94,11 +106,13 @@ func (f *File) WaitPiece(ctx context.Context, pieceIndex int) error {
 	if err := f.entry.checkPieceIndex(pieceIndex); err != nil {
 		return f.entry.wrapError(err)
 	}
-	return f.entry.waitUntil(ctx, func() bool { return f.HasPiece(pieceIndex) })
+	return f.entry.waitUntil(ctx, pieceIndex, func() bool { return f.HasPiece(pieceIndex) })
 }
 
 // WaitComplete blocks until a commit succeeds, the blob is withdrawn or ctx is done.
-func (f *File) WaitComplete(ctx context.Context) error { return f.entry.waitUntil(ctx, f.IsComplete) }
+func (f *File) WaitComplete(ctx context.Context) error {
+	return f.entry.waitUntil(ctx, noPiece, f.IsComplete)
+}
 
 // Release drops the reference. Reads, writes and commits in progress finish, and
 // later ones fail with [ErrClosed]. The pieces of a partial blob stay for a resume

@@ -6,6 +6,9 @@ import (
 	"sync"
 )
 
+// readAheadSize is the size of a reader's disk reads while it is used sequentially.
+const readAheadSize = 128 << 10
+
 // NewReader returns a reader that verifies every piece that it reads. Its errors
 // are those of [File.ReadPiece]. It is valid until the File is released.
 func (f *File) NewReader() *io.SectionReader {
@@ -33,10 +36,10 @@ type pieceReader struct {
 	file         *File
 	waitForPiece func(pieceIndex int) error
 
-	// mutex guards the last piece that was read in part.
-	mutex       sync.Mutex
-	cachedIndex int
-	cachedPiece []byte
+	// mutex guards the last pieces that were read.
+	mutex        sync.Mutex
+	cachedOffset int64
+	cachedPieces []byte
 }
 
 func (r *pieceReader) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -58,18 +61,22 @@ func (r *pieceReader) readWithinPiece(buffer []byte, offset int64) (int, error) 
 		return 0, err
 	}
 	pieceOffset, pieceLength := blob.PieceRange(pieceIndex)
-	if offset == pieceOffset && len(buffer) >= pieceLength {
+	if offset == pieceOffset && len(buffer) >= pieceLength && pieceLength >= readAheadSize {
 		piece, err := r.file.ReadPiece(pieceIndex, buffer)
 		return len(piece), err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.cachedPiece == nil || r.cachedIndex != pieceIndex {
+	if cachedEnd := r.cachedOffset + int64(len(r.cachedPieces)); offset < r.cachedOffset || offset >= cachedEnd {
+		maxCount := 1
+		if pieceOffset == cachedEnd {
+			maxCount = readAheadSize / blob.PieceSize()
+		}
 		var err error
-		if r.cachedPiece, err = r.file.ReadPiece(pieceIndex, r.cachedPiece); err != nil {
+		if r.cachedPieces, err = r.file.ReadPieces(pieceIndex, maxCount, r.cachedPieces); err != nil {
 			return 0, err
 		}
-		r.cachedIndex = pieceIndex
+		r.cachedOffset = pieceOffset
 	}
-	return copy(buffer, r.cachedPiece[offset-pieceOffset:]), nil
+	return copy(buffer, r.cachedPieces[offset-r.cachedOffset:pieceOffset+int64(pieceLength)-r.cachedOffset]), nil
 }
