@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"os"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -30,14 +31,14 @@ func newKernelTimer() (*kernelTimer, error) {
 func (t *kernelTimer) setDelay(delay time.Duration) {
 	// With valid arguments the call cannot fail.
 	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(delay, minTimerDelay)))}
-	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, t.descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, t.descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 }
 
 // watchExpiries calls onExpiry at each expiry, until file is closed.
 func (t *kernelTimer) watchExpiries(onExpiry func()) {
 	readExpiry := func(descriptor uintptr) bool {
 		var expiryCount uint64
-		_, _, errno := unix.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(&expiryCount)), unsafe.Sizeof(expiryCount))
+		_, _, errno := syscall.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(&expiryCount)), unsafe.Sizeof(expiryCount))
 		return errno == 0
 	}
 	rawConn, err := t.file.SyscallConn()

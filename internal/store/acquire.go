@@ -217,7 +217,8 @@ func (s *Store) bindKey(acquired *entry, key index.BlobKey) bool {
 // releaseEntry drops one reference, and unloads the entry after the last one.
 func (s *Store) releaseEntry(released *entry, isUse bool) {
 	contentHash := released.blob.SHA256
-	if isUse && released.isComplete.Load() {
+	// An upload releases a File for each piece. One update per second is enough.
+	if second := time.Now().Unix(); isUse && released.isComplete.Load() && released.usedAtSecond.Swap(second) != second {
 		// A failure affects only the eviction order.
 		_ = os.Chtimes(s.disk.formatBlobPath(contentHash), time.Now(), time.Time{})
 	}

@@ -37,6 +37,7 @@ type entry struct {
 
 	isComplete    atomic.Bool
 	hasRecord     atomic.Bool
+	usedAtSecond  atomic.Int64 // Unix time at which the access time was last set
 	reservedBytes atomic.Int64 // share of Store.reservedBytes
 
 	// mutex guards the fields below. It is never held during I/O.

@@ -26,6 +26,8 @@ type stagedFile struct {
 
 var zeroBlock [blockSize]byte
 
+var writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, index.MaxPieceSize) }}
+
 // Write appends data and starts its writeback. Trailing zero blocks become a hole.
 func (f *stagedFile) Write(data []byte) (int, error) {
 	prefix := data
@@ -51,7 +53,9 @@ func (f *stagedFile) Write(data []byte) (int, error) {
 func (s *Store) stageContent(content io.Reader, size int64, use func(*stagedFile) error) (err error) {
 	staged := &stagedFile{disk: s.disk, path: s.disk.partialDirectory + "/" + rand.Text() + stagedSuffix}
 	defer func() { _ = s.disk.removeFile(staged.path) }() // Open removes a file that stays behind.
-	writer := bufio.NewWriterSize(staged, int(min(size, index.MaxPieceSize)))
+	writer := writerPool.Get().(*bufio.Writer)
+	defer writerPool.Put(writer)
+	writer.Reset(staged)
 	if staged.blob, staged.pieceHashes, err = index.HashBlob(io.TeeReader(content, writer), size); err != nil {
 		return err
 	}

@@ -73,8 +73,25 @@ func (s *rawSocket) Write(data []byte) (writtenCount int, err error) {
 	return writtenCount, err
 }
 
-// tryWrite writes the part of data that fits the socket's send buffer.
-func (s *rawSocket) tryWrite(data []byte) (int, error) { return s.writer.transfer(data, false) }
+// tryWrite writes the part of data that socket is known to accept without blocking.
+func tryWrite(socket net.Conn, data []byte) (int, error) {
+	switch socket := socket.(type) {
+	case *rawSocket:
+		return socket.writer.transfer(data, false)
+	case *markedSocket:
+		return tryWrite(socket.Conn, data)
+	}
+	return 0, nil
+}
+
+// setRawOption sets an integer option at the socket level.
+func setRawOption(descriptor int, option uintptr, value int32) error {
+	_, _, errno := syscall.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), unix.SOL_SOCKET, option, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+	if errno != 0 {
+		return os.NewSyscallError("setsockopt", errno)
+	}
+	return nil
+}
 
 // transfer moves a part of buffer. If mayWait is set, it waits until the socket is ready.
 func (c *rawCall) transfer(buffer []byte, mayWait bool) (int, error) {
@@ -97,7 +114,7 @@ func (c *rawCall) transfer(buffer []byte, mayWait bool) (int, error) {
 
 // invoke makes the system call. It returns false to wait until the socket is ready.
 func (c *rawCall) invoke(descriptor uintptr) bool {
-	c.byteCount, _, c.errno = unix.RawSyscall6(c.number, descriptor,
+	c.byteCount, _, c.errno = syscall.RawSyscall6(c.number, descriptor,
 		uintptr(unsafe.Pointer(unsafe.SliceData(c.buffer))), uintptr(len(c.buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
 	return c.errno != unix.EAGAIN || !c.mayWait
 }

@@ -88,11 +88,7 @@ func (c *Conn) Buffer(data []byte) error {
 
 // TryFlush sends as much of the buffered data as is possible without blocking.
 func (c *Conn) TryFlush() (isFlushed bool, err error) {
-	socket, isRaw := c.sendBuffer.Conn.(*rawSocket)
-	if !isRaw {
-		return false, nil
-	}
-	return c.sendBuffer.flushRecords(socket.tryWrite)
+	return c.sendBuffer.flushRecords(func(data []byte) (int, error) { return tryWrite(c.sendBuffer.Conn, data) })
 }
 
 // Flush sends all buffered data.

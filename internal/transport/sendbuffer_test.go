@@ -1,0 +1,45 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/rand"
+	"io"
+	"testing"
+)
+
+func TestTryFlushReturnsOnAFullSocketAndFlushSendsTheRest(t *testing.T) {
+	server := startServer(t, ServerConfig{acceptsHolePunch: true})
+	receiver, err := server.dialServer(t, newTestIdentity(t))
+	requireNoError(t, err)
+	sender := receiveConn(t, server.conns)
+
+	var expected []byte
+	chunk := make([]byte, 100_000)
+	for isFlushed := true; isFlushed; {
+		rand.Read(chunk)
+		expected = append(expected, chunk...)
+		requireNoError(t, sender.Buffer(chunk))
+		isFlushed, err = sender.TryFlush()
+		requireNoError(t, err)
+	}
+	actual := make([]byte, len(expected))
+	_, err = io.ReadFull(receiver, actual[:1])
+	requireNoError(t, err)
+	flushResult := make(chan error, 1)
+	go func() { flushResult <- sender.Flush() }()
+	_, err = io.ReadFull(receiver, actual[1:])
+	requireNoError(t, err)
+	requireNoError(t, <-flushResult)
+	if !bytes.Equal(actual, expected) {
+		t.Errorf("the %d received bytes differ from the buffered ones", len(actual))
+	}
+}
+
+func TestUnsentControlRecordsAreLimited(t *testing.T) {
+	socket := &bufferedSocket{isBuffering: true}
+	_, err := socket.Write(make([]byte, maxUnrequestedBytes))
+	requireNoError(t, err)
+	if _, err := socket.Write([]byte{0}); err == nil {
+		t.Errorf("expected an error after %d bytes", maxUnrequestedBytes)
+	}
+}
