@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -85,6 +86,8 @@ func (o *origin) runCollectionLoop(ctx context.Context) {
 		if err := o.withGenerationLock(ctx, func() error { return o.collectGarbage(ctx) }); err != nil && ctx.Err() == nil {
 			o.Logger.Error("garbage collection failed", "error", err)
 		}
+		// A publish needs several times the memory of serving.
+		debug.FreeOSMemory()
 	}
 }
 

@@ -16,11 +16,13 @@ const (
 	minPrefixLength = 4
 	// lookaheadLineCount is the number of base lines at the cursor that a target line is compared with.
 	lookaheadLineCount = 3
+	// bytesPerWorker is the new content that justifies one compression worker, which needs about 6 MB.
+	bytesPerWorker = 4 << 20
 )
 
 // Encode writes to w a patch that turns base into target. An empty base gives a
 // compressed copy of target. The output depends only on the two contents. The
-// compression uses workerCount goroutines, but at least two, and memory in proportion.
+// compression uses up to workerCount goroutines, but at least two, and memory in proportion.
 func Encode(w io.Writer, base, target *io.SectionReader, workerCount int) error {
 	lines, err := indexLines(base)
 	if err != nil {
@@ -31,6 +33,7 @@ func Encode(w io.Writer, base, target *io.SectionReader, workerCount int) error 
 	}
 	// Each worker allocates its tables, even if the target is too small to give it a job.
 	workerCount = int(min(int64(workerCount), target.Size()/windowSize))
+	workerCount = int(min(int64(workerCount), (target.Size()-base.Size())/bytesPerWorker))
 	compressor, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedBetterCompression),
 		zstd.WithWindowSize(windowSize), zstd.WithEncoderCRC(false),
 		// With one worker the library would produce a different stream.
