@@ -123,11 +123,13 @@ func BenchmarkArchiveSize(b *testing.B) {
 	}
 }
 
+// BenchmarkArchiveAge uses 8,000 piece numbers per generation, and continues at 2^32 after generation 15,000.
 func BenchmarkArchiveAge(b *testing.B) {
 	for b.Loop() {
-		archive, peer := newBenchmarkArchive(b, 5_000), createCatalog(b)
-		for _, generation := range []uint64{300, 1000, 5300} {
+		archive, peer, laggingPeer := newBenchmarkArchive(b, 2_000), createCatalog(b), createCatalog(b)
+		for _, generation := range []uint64{300, 10_000, 15_000, 15_300} {
 			for archive.Generation() < generation {
+				archive.nextPieceNumber = max(archive.nextPieceNumber, archive.Generation()*8000+1, archive.Generation()/15_000<<32)
 				archive.publishUpgrades()
 				archive.updatePeer(peer, nil)
 				requireSuccess(b, archive.PruneRetired(b.Context(), 28, nil))
@@ -135,7 +137,7 @@ func BenchmarkArchiveAge(b *testing.B) {
 			}
 			b.ReportMetric(measureFileMegabytes(b, peer), fmt.Sprint("file-MB@", generation))
 			b.ReportMetric(float64(archive.updatePeer(createCatalog(b), nil))/1e3, fmt.Sprint("join-kB@", generation))
-			archive.nextPieceNumber = max(archive.nextPieceNumber, 1<<32)
+			b.ReportMetric(float64(archive.updatePeer(laggingPeer, nil))/1e3, fmt.Sprint("catch-up-kB@", generation))
 		}
 	}
 }
