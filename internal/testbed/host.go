@@ -30,11 +30,12 @@ type Host struct {
 	Address netip.Addr
 
 	// The other fields are zero in this process's own namespace.
-	network   *Network
-	namespace netns.NsHandle
-	netlink   *netlink.Handle
-	gateway   *Host
-	nextHop   netip.Addr
+	network          *Network
+	namespace        netns.NsHandle
+	netlink          *netlink.Handle
+	gateway          *Host
+	enableForwarding func() error
+	nextHop          netip.Addr
 	// link and gatewayLink are the two ends of the veth pair to gateway.
 	link, gatewayLink netlink.Link
 }

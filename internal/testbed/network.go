@@ -138,6 +138,8 @@ func newLoopbackLink() netlink.Link { return &netlink.Device{LinkAttrs: netlink.
 
 func (n *Network) createHost(address netip.Addr) (*Host, error) {
 	host := &Host{Address: address, network: n}
+	// This write waits busily while any process configures a link, so only gateways make it.
+	host.enableForwarding = sync.OnceValue(func() error { return host.SetSysctl("ipv4/ip_forward", "1") })
 	err := runOnLockedThread(true, func() (err error) {
 		if host.namespace, err = netns.New(); err != nil {
 			return err
@@ -154,10 +156,8 @@ func (n *Network) createHost(address netip.Addr) (*Host, error) {
 	n.hosts = append(n.hosts, host)
 	n.mutex.Unlock()
 	return host, errors.Join(
-		host.SetSysctl("ipv4/ip_forward", "1"),
 		host.SetSysctl("ipv4/conf/all/rp_filter", "0"),
 		host.SetSysctl("ipv4/conf/default/rp_filter", "0"),
-		host.SetSysctl("ipv6/conf/default/addr_gen_mode", "1"), // No link-local addresses and their traffic.
 		host.netlink.LinkSetUp(newLoopbackLink()))
 }
 
@@ -173,8 +173,12 @@ func (h *Host) createLink(gateway *Host, nextHop netip.Addr) (err error) {
 		return err
 	}
 	h.gateway, h.gatewayLink, h.nextHop = gateway, pair, nextHop
-	h.link, err = h.netlink.LinkByName(InterfaceName)
-	return err
+	if h.link, err = h.netlink.LinkByName(InterfaceName); err != nil {
+		return err
+	}
+	const noLinkLocalAddress = 1 // IN6_ADDR_GEN_MODE_NONE, which avoids the traffic of such an address.
+	return errors.Join(gateway.enableForwarding(),
+		gateway.netlink.LinkSetIP6AddrGenMode(pair, noLinkLocalAddress), h.netlink.LinkSetIP6AddrGenMode(h.link, noLinkLocalAddress))
 }
 
 func (h *Host) connectToGateway(gateway *Host) error {
