@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -11,6 +12,10 @@ import (
 // addBinaryFlag adds --binary to a command whose RunE is set. Without the flag,
 // the command first builds pkgswarm from the working directory's module.
 func addBinaryFlag(command *cobra.Command, binary *string) {
+	addCustomBinaryFlag(command, binary, testbed.BuildBinary)
+}
+
+func addCustomBinaryFlag(command *cobra.Command, binary *string, buildBinary func(context.Context, string, ...string) (string, error)) {
 	command.Flags().StringVar(binary, "binary", "", "pkgswarm `FILE` to measure (default: build the current module)")
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -20,7 +25,7 @@ func addBinaryFlag(command *cobra.Command, binary *string) {
 				return err
 			}
 			defer os.RemoveAll(directory)
-			if *binary, err = testbed.BuildBinary(command.Context(), directory); err != nil {
+			if *binary, err = buildBinary(command.Context(), directory); err != nil {
 				return err
 			}
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -18,19 +19,14 @@ func newFaultsCommand() *cobra.Command {
 		Short: "Run seeded fault schedules and check the five promises (needs root)",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			buildDirectory, err := os.MkdirTemp("", "pkgswarm-build-")
-			if err != nil {
-				return err
-			}
-			defer os.RemoveAll(buildDirectory)
-			if campaign.Binary, err = faults.BuildBinary(command.Context(), buildDirectory, buildFlags...); err != nil {
-				return err
-			}
 			// A garbage collection stalls every schedule until each child that is starting has called exec.
 			debug.SetGCPercent(2000)
 			return faults.RunCampaign(command.Context(), campaign, command.OutOrStdout())
 		},
 	}
+	addCustomBinaryFlag(command, &campaign.Binary, func(ctx context.Context, directory string, _ ...string) (string, error) {
+		return faults.BuildBinary(ctx, directory, buildFlags...)
+	})
 	flags := command.Flags()
 	flags.Uint64Var(&campaign.FirstSeed, "seed", 1, "first `SEED`")
 	flags.IntVar(&campaign.ScheduleCount, "schedules", 200, "`COUNT` of schedules, with consecutive seeds")

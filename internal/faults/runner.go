@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"sync"
 	"time"
 
 	"pkgswarm/internal/checker"
@@ -30,9 +29,6 @@ const (
 const maxReportedViolations = 5
 
 var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*|panic serving.*`)
-
-// setupMutex serializes the creation of namespaces. The kernel does so too, but by busy waiting.
-var setupMutex sync.Mutex
 
 // Options configures [RunSchedule].
 type Options struct {
@@ -64,12 +60,6 @@ func CheckSupport() error {
 // daemon, or a publish or an upgrade that does not finish when it must.
 func RunSchedule(ctx context.Context, schedule Schedule, options Options) (Result, error) {
 	result := Result{PhaseDurations: make(map[string]time.Duration)}
-	setupMutex.Lock()
-	endSetup := sync.OnceFunc(setupMutex.Unlock)
-	defer endSetup()
-	if ctx.Err() != nil {
-		return result, context.Cause(ctx)
-	}
 	network, err := testbed.NewNetwork()
 	if err != nil {
 		return result, err
@@ -94,8 +84,7 @@ func RunSchedule(ctx context.Context, schedule Schedule, options Options) (Resul
 	}
 
 	ctx, cancel := context.WithCancel(ctx)
-	err = r.addDaemons()
-	if endSetup(); err == nil {
+	if err = r.addDaemons(); err == nil {
 		err = errors.Join(r.runPhases(ctx, &result), cluster.CheckNoCrashes())
 	}
 	cancel()

@@ -1,0 +1,37 @@
+# Fault testing
+
+The five promises span every package, and each package's tests mock its neighbors. So the question was
+how to observe the whole system under overlapping faults, without a test switch in the daemon.
+
+## Options
+
+| Need | Chosen | Rejected |
+|---|---|---|
+| Oracle | Rules over a recorded history and the hashes of each published directory | A linearizability checker: peers may lag, so the model would be a monotonic register, which two nested loops check. |
+| Partitions | A namespace per node, nftables on the routers | TCP proxies: trackers give out the addresses that they observe, so peers would bypass them. |
+| Clock jumps | `go build -overlay` adds an offset from a mapped file to `time.Now` | libfaketime (Go bypasses libc); time namespaces (no wall clock); an injected clock (changes the product). |
+| Misbehaving peers | Mock peers with their own frame codec | A flag in the daemon. |
+| "Not fetched again" | Frequent listings, mirror requests after a restart, and an offline read after a final crash | Any mirror request after completion: a partition can deliver an old request arbitrarily late. |
+
+## Defects found
+
+| Symptom | Cause | Fix | Regression test |
+|---|---|---|---|
+| Publishing stopped forever (2 of the first 10 schedules) | Of three voters, one was lost and another restarted. It cannot catch up without the lost one, and `replace-tracker` required a voting majority. | Require a majority of readable disks. | `LostTrackerIsReplacedWhileTheOthersWaitForIt` |
+| Every peer showed an older archive under a higher generation | A second or restored origin lacks the published `InRelease`, and skipped the `Date` check. | A Release entry's modification time is its `Date`. | `OlderDateIsRefusedByAnOriginThatLacksThePublishedContent` |
+| No upgrade within 2 minutes while all mirrors hung in the body | Each index object waited 10 s on each mirror, about 45 s per fetch round, although the origin worked. | Bypass the mirrors after two stalls. The same schedule's phase then took 40 s. | `NoFaultCostsATimeoutOnEachMirrorWhileTheOriginWorks` |
+| A peer panicked at its start | The store's rebuild reported a corrupt file before the exchange existed. The origin had the same defect. | Do not forward removals without a key. | Fault `bit-rot-without-database` |
+| A restart after `SIGKILL` found `catalog.db` locked | bbolt's lock lasts as long as the mapping, which can outlive the process. | Lock an unmapped descriptor. | Every schedule's final crash |
+| Senders of forged heads were not banned | Only their session was closed. | Ban on a bad signature. | Fault `mixed-misbehavior` |
+
+Reading the code against the list of limits found four more: a session message of empty nested messages
+decoded to dozens of times its size; unsolicited 4 MiB piece hash lists were buffered; a neighbor could request 10,000
+signature checks a second; and one address could hold all of the origin's connections.
+
+## Mistakes in the runner
+
+- The first schedules drew 15 faults over 15 s. Server faults overlapped so much that some schedules finished no
+  upgrade during their faults, and passed without testing anything. Each round now starts just after an acknowledgement.
+- A fixed 4 s publish timeout killed every publish on a host with a load average of 600. It now doubles.
+- Creating namespaces concurrently cost 31 minutes of system time in a 4.6-minute run: writes to `ip_forward` and
+  `addr_gen_mode` spin on the kernel's routing lock. Creation is now serial and avoids most of those writes.
