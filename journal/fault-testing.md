@@ -34,4 +34,4 @@ signature checks a second; and one address could hold all of the origin's connec
   upgrade during their faults, and passed without testing anything. Each round now starts just after an acknowledgement.
 - A fixed 4 s publish timeout killed every publish on a host with a load average of 600. It now doubles.
 - Creating namespaces concurrently cost 31 minutes of system time in a 4.6-minute run: writes to `ip_forward` and
-  `addr_gen_mode` spin on the kernel's routing lock. Creation is now serial and avoids most of those writes.
+  `addr_gen_mode` spin on the kernel's routing lock. Only routers make such a write now.

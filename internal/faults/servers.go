@@ -44,9 +44,10 @@ func (r *run) replaceMachine(d *daemon, role Role, flags ...string) error {
 
 // rebuildOrigin follows docs/publishing.md with only swarm.toml and the root key.
 func rebuildOrigin(ctx context.Context, r *run, fault Fault) (healFunc, error) {
-	return injectOnEach(func(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
+	return injectOnEach(func(ctx context.Context, d *daemon, random *rand.Rand) (healFunc, error) {
+		stolenFlag := drawItem(random, []string{"--stolen=false", "--stolen"})
 		rotateKey := func(ctx context.Context) error {
-			_, err := d.node().RunCommand(ctx, "rotate-key", "--root-key", r.formatInitPath("root.key"), "--origin", "http://"+d.node().Address)
+			_, err := d.node().RunCommand(ctx, "rotate-key", stolenFlag, "--root-key", r.formatInitPath("root.key"), "--origin", "http://"+d.node().Address)
 			return err
 		}
 		return func() error {

@@ -145,7 +145,7 @@ func encodeForeignState(swarm index.Swarm, state *index.SignedState) []byte {
 	key, head := index.GenerateKey(), state.Head.Head
 	swarm.RootKey = index.DerivePublicKey(key)
 	head.Generation += 1000
-	certificate, err := swarm.SignCertificate(key, index.KeyCertificate{Serial: state.Certificate.Serial + 1000, SigningKey: swarm.RootKey})
+	certificate, err := swarm.SignCertificate(key, index.KeyCertificate{Serial: state.Certificate.Serial + 1000, SigningKey: swarm.RootKey, Epoch: state.Certificate.Epoch})
 	if err == nil {
 		state, err = swarm.SignState(key, certificate, state.Roster.Roster, &head)
 	}
