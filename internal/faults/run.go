@@ -157,7 +157,10 @@ func (r *run) startBackgroundTask(ctx context.Context, task func(context.Context
 	r.backgroundTasks.Go(func() { result <- task(ctx) })
 	return func() error {
 		cancel()
-		return <-result
+		if err := <-result; !errors.Is(err, context.Canceled) {
+			return err
+		}
+		return nil
 	}
 }
 
