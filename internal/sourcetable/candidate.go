@@ -13,9 +13,10 @@ const (
 	MaxVisibleHolderCount = 32
 
 	// Factors of a candidate's weight.
-	holePunchFactor   = 0.5
-	sameNetworkFactor = 1.5
-	sameRegionFactor  = 1.25
+	holePunchFactor      = 0.5
+	translatedPortFactor = 0.1
+	sameNetworkFactor    = 1.5
+	sameRegionFactor     = 1.25
 	// referralOffset is the referral count that halves a candidate's weight.
 	referralOffset = 16
 )
@@ -76,6 +77,9 @@ func (c *cover) ensureCandidate(source *peer, tag uint16) int32 {
 	}
 	if !added.isConnectable {
 		added.weight *= holePunchFactor
+		if source.IsPortTranslated || c.requester.IsPortTranslated {
+			added.weight *= translatedPortFactor
+		}
 	}
 	if source.network == c.requester.network {
 		added.weight *= sameNetworkFactor

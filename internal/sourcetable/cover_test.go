@@ -217,3 +217,21 @@ func TestContactsRespectAddressFamilyAndScope(t *testing.T) {
 		}
 	}
 }
+
+func TestCoverAvoidsHolePunchesThroughTranslatedPorts(t *testing.T) {
+	c := newCluster(1, 0)
+	const requesterID, punchableID = 1, 2
+	for id := discovery.PeerID(1); id <= 4; id++ {
+		profile := newProfile(id)
+		profile.Reachable, profile.IsPortTranslated = false, id > punchableID
+		if c.connectPeer(0, id, profile); id != requesterID {
+			c.completeFiles(id, 1)
+		}
+	}
+	for range 10 {
+		contacts := listContactIDs(c.requestFiles(requesterID, discovery.FileRequest{Key: 1, SourceCount: 1}))
+		if !slices.Equal(contacts, []discovery.PeerID{punchableID}) {
+			t.Fatalf("contacts: expected [%d], actual %v", punchableID, contacts)
+		}
+	}
+}

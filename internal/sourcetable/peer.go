@@ -26,6 +26,8 @@ type Description struct {
 	// Address is the address that the peer's tracker observed, with the listening port once it is Reachable.
 	Address   netip.AddrPort
 	Reachable bool
+	// IsPortTranslated is set if the peer's NAT changed its source port, as every symmetric NAT does.
+	IsPortTranslated bool
 	// HasIPv6 is set if a peer with an IPv4 Address can also dial IPv6.
 	HasIPv6 bool
 	// IPv6Address is a second address that was proved reachable, if any.

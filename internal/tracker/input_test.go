@@ -77,7 +77,7 @@ func FuzzDecodeUpdate(f *testing.F) {
 		Peer: 1, ConnectTarget: 2, Departed: true, Queries: []discovery.FileRequest{{Key: 3, Size: 4, Slow: true}},
 		Memberships: []sourcetable.Membership{{Key: 5, Flags: sourcetable.Holder}}, Decisions: []sourcetable.Membership{{Key: 6, Flags: sourcetable.Lease}},
 		Description: &sourcetable.Description{
-			Address: netip.MustParseAddrPort("192.0.2.1:7"), Reachable: true, HasIPv6: true, IPv6Address: netip.MustParseAddrPort("[2001:db8::1]:8"), UploadRate: 9,
+			Address: netip.MustParseAddrPort("192.0.2.1:7"), Reachable: true, IsPortTranslated: true, HasIPv6: true, IPv6Address: netip.MustParseAddrPort("[2001:db8::1]:8"), UploadRate: 9,
 		},
 	}
 	checkRoundTrip := func(t testing.TB, expected sourcetable.Update) {

@@ -39,6 +39,7 @@ func decodeProfile(encoded *trackerpb.Profile, observed netip.AddrPort) (sourcet
 	if !observed.Addr().IsLoopback() {
 		local := trackerwire.DecodeAddress(encoded.LocalAddress)
 		isBehindNAT := local.Addr() != observed.Addr() && transport.ClassifyAddress(local.Addr()) == transport.ScopePrivate
+		profile.IsPortTranslated = isBehindNAT && local.Port() != observed.Port()
 		if isBehindNAT || (local.Addr() == observed.Addr() && local.Addr().Is6()) {
 			profile.LANAddress = local
 		}

@@ -25,7 +25,7 @@ func encodeUpdate(update sourcetable.Update) []*trackerpb.LinkMessage {
 	if d := update.Description; d != nil {
 		messages[0].Description = &trackerpb.PeerDescription{
 			Address: trackerwire.AppendAddress(nil, d.Address), Reachable: d.Reachable, UploadRate: uint64(d.UploadRate),
-			HasIpv6: d.HasIPv6, Ipv6Address: trackerwire.AppendAddress(nil, d.IPv6Address),
+			IsPortTranslated: d.IsPortTranslated, HasIpv6: d.HasIPv6, Ipv6Address: trackerwire.AppendAddress(nil, d.IPv6Address),
 		}
 	}
 	last := messages[len(messages)-1]
@@ -47,7 +47,7 @@ func decodeUpdate(message *trackerpb.LinkMessage) (sourcetable.Update, error) {
 	if d := message.Description; d != nil {
 		update.Description = &sourcetable.Description{
 			Address: trackerwire.DecodeAddress(d.Address), Reachable: d.Reachable, UploadRate: int64(d.UploadRate),
-			HasIPv6: d.HasIpv6, IPv6Address: trackerwire.DecodeAddress(d.Ipv6Address),
+			IsPortTranslated: d.IsPortTranslated, HasIPv6: d.HasIpv6, IPv6Address: trackerwire.DecodeAddress(d.Ipv6Address),
 		}
 		if !update.Description.Address.IsValid() {
 			return update, fmt.Errorf("%w: peer address of %d bytes", trackerwire.ErrMalformed, len(d.Address))

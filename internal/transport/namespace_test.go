@@ -71,8 +71,7 @@ func startEndpointProcess(t *testing.T, network *testbed.Network, usesNAT bool) 
 	transport.RequireNoError(t, host.DropInboundConnections(t.Context()))
 	contact := discovery.Contact{Address: netip.AddrPortFrom(host.Address, endpointPort)}
 	if usesNAT {
-		transport.RequireNoError(t, host.ApplyFirewall(t.Context(),
-			"table ip nat { chain postrouting { type nat hook postrouting priority srcnat; oifname "+testbed.InterfaceName+" masquerade; }; }"))
+		transport.RequireNoError(t, host.EnableNAT(t.Context(), testbed.PortPreservingNAT))
 		host, err = host.AddPrivateHost(netip.MustParseAddr("192.168.1.2"))
 		transport.RequireNoError(t, err)
 	}

@@ -613,10 +613,12 @@ type PeerDescription struct {
 	Reachable bool                   `protobuf:"varint,2,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	HasIpv6   bool                   `protobuf:"varint,3,opt,name=has_ipv6,json=hasIpv6,proto3" json:"has_ipv6,omitempty"`
 	// Present only if the tracker has verified it.
-	Ipv6Address   []byte `protobuf:"bytes,4,opt,name=ipv6_address,json=ipv6Address,proto3" json:"ipv6_address,omitempty"`
-	UploadRate    uint64 `protobuf:"varint,5,opt,name=upload_rate,json=uploadRate,proto3" json:"upload_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ipv6Address []byte `protobuf:"bytes,4,opt,name=ipv6_address,json=ipv6Address,proto3" json:"ipv6_address,omitempty"`
+	// The peer's NAT changed its source port.
+	IsPortTranslated bool   `protobuf:"varint,6,opt,name=is_port_translated,json=isPortTranslated,proto3" json:"is_port_translated,omitempty"`
+	UploadRate       uint64 `protobuf:"varint,5,opt,name=upload_rate,json=uploadRate,proto3" json:"upload_rate,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PeerDescription) Reset() {
@@ -675,6 +677,13 @@ func (x *PeerDescription) GetIpv6Address() []byte {
 		return x.Ipv6Address
 	}
 	return nil
+}
+
+func (x *PeerDescription) GetIsPortTranslated() bool {
+	if x != nil {
+		return x.IsPortTranslated
+	}
+	return false
 }
 
 func (x *PeerDescription) GetUploadRate() uint64 {
@@ -839,12 +848,13 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\aqueries\x18\x05 \x01(\v2\x1a.pkgswarm.tracker.RequestsR\aqueries\x12;\n" +
 	"\tdecisions\x18\x06 \x01(\v2\x1d.pkgswarm.tracker.MembershipsR\tdecisions\x12%\n" +
 	"\x0econnect_target\x18\a \x01(\x06R\rconnectTarget\x12\x12\n" +
-	"\x04ping\x18\b \x01(\bR\x04ping\"\xa8\x01\n" +
+	"\x04ping\x18\b \x01(\bR\x04ping\"\xd6\x01\n" +
 	"\x0fPeerDescription\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x19\n" +
 	"\bhas_ipv6\x18\x03 \x01(\bR\ahasIpv6\x12!\n" +
-	"\fipv6_address\x18\x04 \x01(\fR\vipv6Address\x12\x1f\n" +
+	"\fipv6_address\x18\x04 \x01(\fR\vipv6Address\x12,\n" +
+	"\x12is_port_translated\x18\x06 \x01(\bR\x10isPortTranslated\x12\x1f\n" +
 	"\vupload_rate\x18\x05 \x01(\x04R\n" +
 	"uploadRate\"7\n" +
 	"\vMemberships\x12\x12\n" +

@@ -1,0 +1,50 @@
+# NAT traversal: TCP simultaneous open, and what symmetric NATs cost
+
+## Problem
+
+Up to 80% of peers are behind NAT. If they cannot reach each other, their uplinks are lost to the swarm.
+
+## Transport
+
+Each option was a minimal program between two Linux masquerading routers in namespaces, without added delay. Each cell is three trials, on a saturated host.
+
+| | TLS over TCP | quic-go 0.67 | go-libp2p 0.55, QUIC | go-libp2p 0.55, TCP |
+|---|---|---|---|---|
+| Two port-preserving NATs that drop unsolicited packets | 3 | 3 | 3 | 0 |
+| One of them symmetric | 0 | 0 | 0 | 0 |
+| Two NATs that answer unsolicited packets | 0 | 0 | 0 | 0 |
+| CPU seconds for 256 MiB, both ends | 0.60 to 0.76 | 4.4 to 4.8 | 4.7 to 6.0 | |
+| Peak resident MB of one end | 5.8 to 6.0 | 11.6 to 13.8 | 27.3 to 29.4 | |
+| Stripped binary, MB | 4.9 | 6.4 | | 21.8 |
+
+TCP stays: QUIC connected no additional pair, at about seven times the CPU. Only Linux routers were tested; other routers may treat UDP better than TCP.
+
+libp2p over TCP first dials directly for 5 s. In a capture, the router then passed the punch's SYN-ACK untranslated, apparently because the abandoned dial had left its connection-tracking entry. pkgswarm's first dial stays open, so it avoids this.
+
+## The storm with 80% behind NAT
+
+**The target, a p99 within 1.3 times the all-reachable one, is not met.**
+
+`pkgswarm-bench nat-storm --peers 90`, seed 1, gave 29.4 s against 23.2 s (1.27 x) and 1.79 x compulsory server bytes. The host was saturated, so that run is not a valid measurement. Its nine slowest machines all had symmetric NATs.
+
+The following is simulation: 250 peers, seeds 1 to 4, with a temporary change that fails every hole punch through a symmetric NAT. Each "+" row adds to the one above it.
+
+| Variant | p99, seconds | Server bytes / compulsory |
+|---|---|---|
+| All reachable | 17.1, 18.7, 26.7, 21.0 | 1.62, 1.39, 1.52, 1.81 |
+| 80% behind NAT, all punchable | 17.5, 18.1, 27.4, 20.6 | 1.67, 1.42, 1.51, 1.70 |
+| A quarter of those symmetric | 35.8, 48.7, 44.6, 34.7 | 1.93, 1.98, 2.44, 2.47 |
+| + **the tracker avoids punches through a translated port (kept)** | 33.2, 36.6, 45.1, 37.6 | 1.88, 2.01, 2.36, 2.44 |
+| + such peers are neither sources nor lease holders | 33.1, 32.4, 50.4, 39.1 | 1.94, 2.32, 2.41, 2.68 |
+| + own leases without a reachable source, no origin session, 10 s more urgency | 31.2, 28.2, 42.5, 30.7 | 2.02, 2.30, 2.53, 2.58 |
+| + punchable peers prefer each other to reachable ones | 29.2, 27.9, 42.4, 30.9 | 2.19, 2.28, 2.55, 2.70 |
+
+Punchable NATs cost nothing measurable. The first guess for the symmetric ones, too few usable contacts, was mostly wrong: the tracker's preference gains little. The slowest upgrades wait for files with few requesters or holders. The likely cause is that those few cannot all connect to each other, while the origin sends each piece only once. The last three rows were rejected, because they exceed the limit of 2.5 on server bytes and still miss the wait.
+
+Not tried: a reachable peer that relays such a file between two unreachable ones. Relays now take pieces only from the origin.
+
+## Port mapping
+
+goupnp's discovery fetches any URL that any host on the LAN announces, without a size limit. The peer uses only its search and SOAP layers, with an HTTP client that can reach nothing but the default gateway.
+
+On a slow host, the first version left three mappings for two peers. It tried a new port after every error, including a timeout of a request that the router may have applied. It now does so only after a refusal.
