@@ -12,11 +12,11 @@ TCP does not report a path that has gone silent. A session with a transfer times
 
 ## Measurements
 
-Seconds from the end of the event until the tracker is connected and a download has received another 128 KiB. Three runs of `TestDownloadResumesAfterInterruptionWithoutBans` on a saturated host; outages last 15 s, and the router then drops the earlier connections silently. No run banned a source.
+Seconds from the end of the event until the tracker is connected and a download has received another 128 KiB. Four runs of `TestDownloadResumesAfterInterruptionWithoutBans` on a saturated host; outages last 15 s, and the router then drops the earlier connections silently. No run banned a source.
 
 | Event | Seconds |
 |---|---|
-| Suspension (SIGSTOP), new address of the host, new address of the router | 0.4 to 1.0 in eight of nine cases, 5.4 in one |
-| Captive portal | 3.2, 5.8, 17.5 |
+| Suspension (SIGSTOP), new address of the host, new address of the router | 0.4 to 1.1 in 11 of 12 cases, 5.4 in one |
+| Captive portal | 0.5, 3.2, 5.8, 17.5 |
 
 The 17.5 s occurred at a load average above 500 on 32 cores, and was not analyzed further. A real machine suspension was not tested.

@@ -12,6 +12,8 @@ const (
 	localStallTimeout = 2 * time.Second
 	// localOfferTime is the time that LAN neighbors get to offer what they have.
 	localOfferTime = 150 * time.Millisecond
+	// minLocalRate is the download rate, in bytes per second, below which remote sources join a holder on the LAN.
+	minLocalRate = 1 << 20
 )
 
 // removeLocalPieces removes the candidates that should not cross the wide-area
@@ -21,7 +23,8 @@ func (s *Scheduler) removeLocalPieces(d *download, candidates []int) []int {
 	// A stall usually affects the whole LAN, so its members must not all take over at once.
 	ignoredCount := int((s.now - s.downlink.progressAt) / localStallTimeout)
 	hasLocalHolder := d.localHolderAt != 0 && s.now-d.localHolderAt < localStallTimeout
-	if ignoredCount == 0 && (hasLocalHolder || s.expectsLocalOffer(d)) {
+	isSlow := s.now-d.startedAt >= localStallTimeout && s.downlink.rate.read(s.now) < minLocalRate
+	if ignoredCount == 0 && ((hasLocalHolder && !isSlow) || s.expectsLocalOffer(d)) {
 		return nil
 	}
 	var downloaders []*subscription

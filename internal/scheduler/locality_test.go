@@ -35,3 +35,17 @@ func TestEachStallAddsOneLANMemberThatFetchesAPiece(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAFastLANHolderExcludesRemoteSources(t *testing.T) {
+	for rate, expected := range map[int]int{minLocalRate / 4: 1, 4 * minLocalRate: 0} {
+		r := newRecorder()
+		r.StartDownload(Download{Blob: missingBlob})
+		r.SetTime(r.now + localStallTimeout)
+		d := r.downloads.get(missingBlob.Key)
+		d.localHolderAt, r.downlink.progressAt = r.now, r.now
+		r.downlink.rate = rateMeter{rate: float64(rate), updatedAt: r.now}
+		if actual := len(r.removeLocalPieces(d, []int{0})); actual != expected {
+			t.Errorf("rate %d: expected %d remote candidates, actual %d", rate, expected, actual)
+		}
+	}
+}
