@@ -20,7 +20,16 @@ const (
 	// Repeated requests back off from minRequestInterval to maxRequestInterval.
 	minRequestInterval = time.Second
 	maxRequestInterval = 4 * time.Second
-	maxSourceCount     = 32
+	// A download asks for minSourceCount sources and one more for each bytesPerSource.
+	minSourceCount = 3
+	maxSourceCount = 32
+	bytesPerSource = 400_000
+
+	// A download asks for a supplementary lease after slowStallTime without any progress, or if it
+	// has at most maxSlowHolderCount holders and would end later than slowUpgradeTime into its upgrade.
+	slowStallTime      = 2500 * time.Millisecond
+	slowUpgradeTime    = 16 * time.Second
+	maxSlowHolderCount = 4
 )
 
 // trackerState is the next announce.
@@ -63,7 +72,7 @@ func (s *Scheduler) SetTrackerConnected(connected bool) {
 
 // countInitialSources returns the number of sources that d asks for, which grows with its size.
 func countInitialSources(d *download) int {
-	return int(min(int64(tMinSources)+d.remainingBytes/int64(tSourceBytes), maxSourceCount))
+	return int(min(minSourceCount+d.remainingBytes/bytesPerSource, maxSourceCount))
 }
 
 func (s *Scheduler) requestSources(d *download, sourceCount int, slow bool) {
@@ -96,11 +105,15 @@ func (s *Scheduler) isSlow(d *download) bool {
 	if int(d.excluded.Count()) == d.pieceCount {
 		return false
 	}
-	if s.now-s.downlink.progressAt > 2500*time.Millisecond {
+	if s.now-s.downlink.progressAt > slowStallTime {
 		return true
 	}
-	return d.remainingBytes >= largeBlobSize && !s.isPopular(d) && s.now-s.downlink.busyAt > time.Second &&
-		(!d.fallback.hasOriginAccess || d.request.holderCount > 0) && min(s.predictRemainingTime(d), computeTransferTime(d.remainingBytes, tFloorRate)) > tSlowTime
+	holderCount := d.request.holderCount
+	if holderCount == 0 || holderCount > maxSlowHolderCount || s.isPopular(d) || d.remainingBytes < minRequestSize || s.now-s.downlink.busyAt < time.Second {
+		return false
+	}
+	// The elapsed time counts, so that a late download gets help for a small remainder too.
+	return s.now-s.downlink.upgradeStartedAt+s.predictRemainingTime(d, holderCount) > slowUpgradeTime
 }
 
 func (s *Scheduler) announceHolding(key index.BlobKey, isStored bool) {

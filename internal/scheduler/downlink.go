@@ -10,7 +10,9 @@ import (
 
 const (
 	// minInboundTimeout is the least time before an accepted piece is accepted from a second source.
-	minInboundTimeout = 1200 * time.Millisecond
+	minInboundTimeout = 1500 * time.Millisecond
+	// finalInboundTimeout replaces it once every remaining piece is in flight.
+	finalInboundTimeout = 800 * time.Millisecond
 	// Accepted bytes are limited to baseInboundLimit plus inboundLimitTime at the measured rate.
 	baseInboundLimit = 512 << 10
 	inboundLimitTime = 1500 * time.Millisecond
@@ -18,12 +20,6 @@ const (
 	upgradeGap = 300 * time.Millisecond
 	// minProgressRate is the rate, in bytes per second, below which sessions count as stalled.
 	minProgressRate = 32 << 10
-	// urgencyOffset keeps urgencies positive.
-	urgencyOffset = 5 * time.Second
-	// starvedTime is the time without progress after which a node is served ahead of others.
-	starvedTime = time.Second
-	// shortUpgradeSize is the remainder below which an upgrade is served ahead of longer ones.
-	shortUpgradeSize = 128 << 10
 )
 
 // downlink holds the totals over all downloads.
@@ -31,6 +27,7 @@ type downlink struct {
 	remainingBytes int64
 	inboundBytes   int // accepted and not yet received
 	rate           rateMeter
+	peakRate       float64 // of the current upgrade
 	// pieceLatency is the average time from accepting a piece to receiving it.
 	pieceLatency     time.Duration
 	upgradeStartedAt time.Duration
@@ -44,12 +41,20 @@ func (l *downlink) recordStart(now time.Duration) {
 	if l.remainingBytes == 0 {
 		l.progressAt = now
 		if now-l.activeAt > upgradeGap {
-			l.upgradeStartedAt = now
+			l.upgradeStartedAt, l.peakRate = now, 0
 		}
 	}
 }
 
-func (l *downlink) computeTimeout() time.Duration { return max(minInboundTimeout, 4*l.pieceLatency) }
+// computeTimeout returns the time after which an accepted piece is accepted from a second source too.
+func (l *downlink) computeTimeout() time.Duration {
+	timeout := max(minInboundTimeout, 3*l.pieceLatency)
+	if l.remainingBytes <= int64(l.inboundBytes) {
+		// Only overdue pieces delay the end, unless the downlink itself is slow.
+		return min(timeout, finalInboundTimeout+computeTransferTime(2*int64(l.inboundBytes), max(l.peakRate, minProgressRate)))
+	}
+	return timeout
+}
 
 func (l *downlink) countFreeBytes(now time.Duration) int {
 	return baseInboundLimit + int(l.rate.read(now)*inboundLimitTime.Seconds()) - l.inboundBytes
@@ -58,29 +63,6 @@ func (l *downlink) countFreeBytes(now time.Duration) int {
 // advanceProgress returns progressAt extended by the time that size bytes earn.
 func advanceProgress(progressAt, now time.Duration, size int) time.Duration {
 	return min(now, max(progressAt, now-maxFallbackDelay)+computeTransferTime(int64(size), minProgressRate))
-}
-
-func (s *Scheduler) weighElapsedTime() time.Duration {
-	return urgencyOffset + time.Duration(tElapsed*float64(s.now-s.downlink.upgradeStartedAt))
-}
-
-// reportStarvation sends the raised urgency of a starved node to a neighbor, since nothing else would carry it.
-func (s *Scheduler) reportStarvation() {
-	if stalledTime := s.now - s.downlink.progressAt; s.downlink.remainingBytes > 0 && len(s.neighbors.values) > 0 &&
-		stalledTime > starvedTime && stalledTime < maxFallbackDelay {
-		s.prepareMessage(s.neighbors.values[s.Random.IntN(len(s.neighbors.values))])
-	}
-}
-
-// computeUrgency predicts the total wait of the current upgrade.
-func (s *Scheduler) computeUrgency() time.Duration {
-	l := &s.downlink
-	urgency := s.weighElapsedTime() + computeTransferTime(l.remainingBytes, tNominalRate)
-	if l.remainingBytes <= shortUpgradeSize || s.now-l.progressAt > starvedTime {
-		urgency += tShortBonus
-	}
-	// Accepted pieces lower the urgency, so that uploaders do not all fill one downlink.
-	return urgency - computeTransferTime(int64(l.inboundBytes), tInboundRate)
 }
 
 // HandlePiece reports the arrival or the rejection of a piece. If stored is set,
@@ -103,6 +85,7 @@ func (s *Scheduler) HandlePiece(id discovery.PeerID, key index.BlobKey, pieceInd
 		d.rate.add(s.now, size)
 		d.progressAt = advanceProgress(d.progressAt, s.now, size)
 		s.downlink.rate.add(s.now, size)
+		s.downlink.peakRate = max(s.downlink.peakRate, s.downlink.rate.rate)
 		if !d.relay.active {
 			s.downlink.activeAt = s.now
 			s.downlink.progressAt = advanceProgress(s.downlink.progressAt, s.now, size)

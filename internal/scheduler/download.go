@@ -17,6 +17,9 @@ const (
 	unsubscribeDelay = 10 * time.Second
 	// largeBlobSize is the size from which a blob can determine an upgrade's wait by itself.
 	largeBlobSize = 1 << 20
+	// Rates assumed where none is measured, in bytes per second.
+	initialDownloadRate = 1_000_000
+	slowUplinkRate      = 200_000
 )
 
 // Download describes a download to start.
@@ -77,7 +80,7 @@ func (s *Scheduler) StartDownload(description Download) {
 	}
 	d.relay.active, d.started, d.ended = description.Relay, false, false
 	d.startedAt, d.progressAt = s.now, s.now
-	d.rate = rateMeter{rate: tPriorRate, updatedAt: s.now}
+	d.rate = rateMeter{rate: initialDownloadRate, updatedAt: s.now}
 	d.fallback.jitter = s.Random.Float64()
 	if !d.relay.active {
 		s.downlink.recordStart(s.now)
@@ -209,7 +212,7 @@ func (s *Scheduler) subscribe(n *neighbor, d *download) {
 func (s *Scheduler) reportProgress(n *neighbor, d *download) {
 	progress := &sessionpb.Progress{Key: uint64(d.Key)}
 	if d.Size >= largeBlobSize {
-		progress.Urgency = encodeUrgency(s.weighElapsedTime() + min(s.predictRemainingTime(d), computeTransferTime(d.remainingBytes, tFloorRate)))
+		progress.Urgency = encodeUrgency(s.weighElapsedTime() + s.predictRemainingTime(d, 2))
 	}
 	if n.kind == OriginNeighbor {
 		progress.SubscriberCount, progress.Resend = uint32(d.subscriberTotal), d.fallback.asksForResend
@@ -228,9 +231,10 @@ func (s *Scheduler) reportProgress(n *neighbor, d *download) {
 	message.Progress = append(message.Progress, progress)
 }
 
-// predictRemainingTime extrapolates the rate at which sessions deliver d.
-func (s *Scheduler) predictRemainingTime(d *download) time.Duration {
-	return computeTransferTime(d.remainingBytes, max(d.rate.read(s.now), 1<<10))
+// predictRemainingTime extrapolates the rate at which sessions deliver d. A
+// download that has not had its turn yet counts on sourceCount slow uplinks.
+func (s *Scheduler) predictRemainingTime(d *download, sourceCount int) time.Duration {
+	return computeTransferTime(d.remainingBytes, max(d.rate.read(s.now), float64(sourceCount*slowUplinkRate)))
 }
 
 // markStored records a piece and returns its size, or zero if it was already stored.

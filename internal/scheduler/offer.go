@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -52,53 +51,12 @@ func (s *Scheduler) countOfferableBytes(sub *subscription) int64 {
 	return min(int64(pieceCount)*int64(b.PieceSize()), b.Size) - int64(sub.offeredBytes)
 }
 
-// computePriority ranks a subscription for upload, in seconds. The longest
-// predicted wait comes first. A blob that few neighbors ask for ranks higher,
-// because few other uploaders can serve it.
-func (s *Scheduler) computePriority(sub *subscription) float64 {
-	if s.Seed {
-		return computeSeedPriority(sub)
-	}
-	urgency := max(sub.urgency.read(s.now), sub.neighbor.urgency.read(s.now))
-	if sub.lacksScarcePiece() {
-		urgency += tScarceBonus
-	}
-	return urgency.Seconds() + sub.blob.rarityBonus
-}
-
-// selectReceiver returns the neighbor that gets the next offer, or nil.
-func (s *Scheduler) selectReceiver(class linkClass) *neighbor {
-	var best *neighbor
-	bestPriority := math.Inf(-1)
-	window := s.uplinks[class].predictRate(s.now) / 4
-	for _, n := range s.neighbors.values {
-		if len(n.offerable) == 0 || n.linkClass() != class || s.now < n.nextOfferAt ||
-			len(n.offers) >= maxOffersPerNeighbor || !n.isResponsive() {
-			continue
-		}
-		// The load term and the noise keep many uploaders from choosing the same receiver.
-		load := float64(len(n.offers))/4 + float64(n.queuedBytes)/window
-		adjustment := tNoise*s.Random.Float64() - tLoad*load
-		n.offerable = slices.DeleteFunc(n.offerable, func(sub *subscription) bool {
-			priority := s.computePriority(sub) + adjustment
-			if priority <= bestPriority {
-				return false
-			}
-			if sub.isOfferable = s.countOfferableBytes(sub) > 0; sub.isOfferable {
-				best, bestPriority = n, priority
-			}
-			return !sub.isOfferable
-		})
-	}
-	return best
-}
-
 // offerPieces sends n an offer for its subscriptions of the highest priority.
 func (s *Scheduler) offerPieces(n *neighbor) {
 	for _, sub := range n.offerable {
 		// A small blob reports no urgency of its own. Without a bonus it would start to spread only after all large ones.
 		if sub.offerRank = s.computePriority(sub); sub.blob.Size < largeBlobSize && !s.Seed {
-			sub.offerRank += tSmallBonus
+			sub.offerRank += smallBlobBonus
 		}
 	}
 	slices.SortStableFunc(n.offerable, func(a, b *subscription) int { return cmp.Compare(b.offerRank, a.offerRank) })

@@ -16,6 +16,13 @@ const (
 	firstCopyTimeout = 2 * time.Second
 	// minFirstCopyBacklog is the backlog that a node with an unknown uplink accepts.
 	minFirstCopyBacklog = 96 << 10
+	// firstCopyBacklogTime, at the measured upload rate, adds to that backlog.
+	firstCopyBacklogTime = 500 * time.Millisecond
+	// A download recruits one relay for each bytesPerRecruit that it lacks.
+	bytesPerRecruit        = 3_000_000
+	maxRecruits            = 4
+	recruitInterval        = 300 * time.Millisecond
+	popularDownloaderCount = 24
 )
 
 // relayState concerns the forwarding of a large new blob that few peers need.
@@ -56,7 +63,7 @@ func (s *Scheduler) admitFirstCopy(d *download, pieceIndex int) bool {
 		backlog += c.download.getPieceLength(c.pieceIndex)
 		return false
 	})
-	if float64(backlog) >= minFirstCopyBacklog+s.uplinks[d.subscriptions[0].neighbor.linkClass()].rate.read(s.now)*tBacklog {
+	if float64(backlog) >= minFirstCopyBacklog+s.uplinks[d.subscriptions[0].neighbor.linkClass()].rate.read(s.now)*firstCopyBacklogTime.Seconds() {
 		return false
 	}
 	s.firstCopies = append(s.firstCopies, firstCopy{d, pieceIndex, s.now})
@@ -84,8 +91,8 @@ func (s *Scheduler) maintainRelay(d *download) {
 		return
 	}
 	if !d.fallback.hasOriginAccess || d.request.holderCount > 0 || len(d.subscriptions) == 0 || s.isPopular(d) ||
-		len(d.relay.recruits) >= min(int(tMaxRecruits), int(d.remainingBytes/int64(tRecruitBytes))) ||
-		s.now-d.relay.recruitedAt < 300*time.Millisecond {
+		len(d.relay.recruits) >= min(maxRecruits, int(d.remainingBytes/bytesPerRecruit)) ||
+		s.now-d.relay.recruitedAt < recruitInterval {
 		return
 	}
 	var fastest *neighbor
@@ -105,5 +112,6 @@ func (s *Scheduler) maintainRelay(d *download) {
 // isPopular reports whether so many peers download d that the swarm's total
 // uplink, not the number of sources, limits its rate.
 func (s *Scheduler) isPopular(d *download) bool {
-	return max(d.subscriberTotal, d.request.downloaderCount) >= int(tPopular)
+	return d.request.downloaderCount >= 2*popularDownloaderCount ||
+		d.subscriberTotal >= max(popularDownloaderCount, 2*len(s.neighbors.values)/3)
 }

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"math"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -33,10 +32,9 @@ func isResending(sub *subscription) bool {
 }
 
 // computeSeedPriority ranks popular blobs first, because they need the most
-// forwarding, and small blobs before large ones. Second copies come last.
+// forwarding. Second copies come last.
 func computeSeedPriority(sub *subscription) float64 {
-	b := sub.blob
-	priority := tSeedPopularity*math.Log2(float64(b.subscriberTotal)) - tSeedSize*math.Log2(float64(b.pieceCount+1))
+	priority := -sub.blob.rarityBonus
 	if isResending(sub) {
 		priority -= resendPenalty
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -15,6 +14,9 @@ import (
 
 // maxSubscriptions limits the blobs to which one neighbor subscribes.
 const maxSubscriptions = MaxDownloads + 2*maxRelays
+
+// scarceCopyCount subscribers get a piece from a server before any other upload.
+const scarceCopyCount = 3
 
 // blobState exists while this node downloads a blob or a neighbor subscribes to it.
 type blobState struct {
@@ -49,20 +51,6 @@ func (b *blobState) getPieceLength(pieceIndex int) int {
 	return length
 }
 
-// reportedUrgency is a neighbor's predicted wait.
-type reportedUrgency struct {
-	value      time.Duration
-	reportedAt time.Duration
-}
-
-// read extrapolates the urgency as if the neighbor had made no progress since its report.
-func (u reportedUrgency) read(now time.Duration) time.Duration {
-	if u.value == 0 {
-		return 0
-	}
-	return u.value + time.Duration(float64(now-u.reportedAt)*(tElapsed-tAging))
-}
-
 // subscription is a neighbor's interest in one blob.
 type subscription struct {
 	neighbor *neighbor
@@ -95,7 +83,7 @@ func (sub *subscription) exclude(pieceIndex int) {
 	if d := sub.blob.download; d != nil && d.availability[pieceIndex] < math.MaxUint8 {
 		d.availability[pieceIndex]++
 	}
-	if b := sub.blob; b.scarce.Test(uint(pieceIndex)) && b.countCopies(pieceIndex) >= int(tScarceCopies) {
+	if b := sub.blob; b.scarce.Test(uint(pieceIndex)) && b.countCopies(pieceIndex) >= scarceCopyCount {
 		b.scarce.Clear(uint(pieceIndex))
 		b.scarceCount--
 	}
@@ -113,7 +101,7 @@ func (b *blobState) countCopies(pieceIndex int) (copyCount int) {
 
 // markScarce records that a new piece came from a server.
 func (b *blobState) markScarce(pieceIndex int) {
-	if b.countCopies(pieceIndex) < int(tScarceCopies) && !b.scarce.Test(uint(pieceIndex)) {
+	if b.countCopies(pieceIndex) < scarceCopyCount && !b.scarce.Test(uint(pieceIndex)) {
 		b.scarce.Set(uint(pieceIndex))
 		b.scarceCount++
 	}
@@ -158,7 +146,7 @@ func (s *Scheduler) addSubscription(n *neighbor, key index.BlobKey) error {
 			message.MissingKeys = append(message.MissingKeys, uint64(key))
 		}
 	}
-	sub.blob.rarityBonus = -tRareBonus * math.Log2(min(float64(sub.blob.subscriberTotal), tRareCap))
+	sub.blob.rarityBonus = -rarityWeight * math.Log2(min(float64(sub.blob.subscriberTotal), maxRaritySubscriberCount))
 	if sub.excluded.Any() {
 		sub.excluded.ClearAll()
 		// The next maintenance offers again what no subscriber has.

@@ -12,10 +12,27 @@ const (
 	minUplinkCapacity     = 8 << 10
 	initialUplinkCapacity = 512 << 10
 	maxWindow             = 8 << 20
-	// delaySampleInterval is the longest time between delay samples while the window is full.
+	// The window is baseWindow plus the bytes delivered in windowTime and one answer time.
+	baseWindow = 24 << 10
+	windowTime = 100 * time.Millisecond
+	// Accepted and offered pieces cover queueTime beyond the time that answers take.
+	queueTime = 120 * time.Millisecond
+	// An offer's credit is creditTime of the uplink, and at least minCredit.
+	creditTime             = 40 * time.Millisecond
+	minCredit              = 32 << 10
+	uploadRateTimeConstant = 500 * time.Millisecond
+
+	targetDelay   = 25 * time.Millisecond
+	maxDelayError = 350 * time.Millisecond
+	// The gains are relative changes of the rate for each second of delay error. The integral one applies each second.
+	proportionalGain = 2
+	integralGain     = 2
+	// After startupQuietTime without a queue, the rate grows by startupGain in each answer time.
+	startupQuietTime = 500 * time.Millisecond
+	startupGain      = 0.35
+
+	// delaySampleInterval is the longest time between delay samples during uploads.
 	delaySampleInterval = 150 * time.Millisecond
-	// delayBaseLifetime bounds the effect of clock drift on a delay base.
-	delayBaseLifetime = 2 * time.Minute
 	// minUploadTimeout is the least time for which an unresponsive neighbor occupies the window.
 	minUploadTimeout = 600 * time.Millisecond
 	// uploadBurstTime is the burst that the configured rate limit allows.
@@ -59,7 +76,7 @@ type uplink struct {
 
 	congestedAt    time.Duration // when the delay last exceeded half of the target
 	limitedAt      time.Duration // when the window last delayed a piece or an offer
-	previousDelays [2]time.Duration
+	neighborDelays []delaySample
 	sampledAt      time.Duration
 	// isDraining is set while the uplink must run idle, so that an offer can measure a delay base.
 	isDraining bool
@@ -67,7 +84,7 @@ type uplink struct {
 }
 
 func newUplink() uplink {
-	return uplink{capacity: tInitial, pacingRate: tInitial, acceptance: 1, rate: rateMeter{timeConstant: tTau}}
+	return uplink{capacity: initialUplinkCapacity, pacingRate: initialUplinkCapacity, acceptance: 1, rate: rateMeter{timeConstant: uploadRateTimeConstant}}
 }
 
 func (u *uplink) computeTimeout() time.Duration { return max(minUploadTimeout, 4*u.receiptTime) }
@@ -75,17 +92,17 @@ func (u *uplink) computeTimeout() time.Duration { return max(minUploadTimeout, 4
 // hasRoom reports whether another size bytes may be in flight. This window
 // limits the backlog on links that drop packets before they queue them.
 func (u *uplink) hasRoom(now time.Duration, size int) bool {
-	window := tBaseWindow + u.rate.read(now)*(tWindowTime+u.answerTime).Seconds()
+	window := baseWindow + u.rate.read(now)*(windowTime+u.answerTime).Seconds()
 	if u.congestedAt < u.sampledAt {
 		// Without a queue the link is not full, whatever delays the receipts.
-		window *= tOpenGain
+		window = 2*window + minCredit
 	}
 	return u.inFlightBytes == 0 || (!u.isDraining && float64(u.inFlightBytes+size) <= min(window, maxWindow))
 }
 
 // needsOffer reports whether the queue could run empty before the next answer.
 func (u *uplink) needsOffer(now time.Duration) bool {
-	target := min(u.predictRate(now)*(tCommit*u.answerTime.Seconds()+tCommitTime), maxWindow)
+	target := min(u.predictRate(now)*(1.5*u.answerTime.Seconds()+queueTime.Seconds()), maxWindow)
 	return float64(u.queuedBytes)+float64(u.offeredBytes)*max(u.acceptance, 0.25) < target
 }
 
@@ -95,7 +112,7 @@ func (u *uplink) predictRate(now time.Duration) float64 {
 }
 
 func (u *uplink) computeCredit(now time.Duration) int {
-	return int(min(max(u.predictRate(now)*tCreditTime, tMinCredit*1024), u.pacingRate, maxCredit))
+	return int(min(max(u.predictRate(now)*creditTime.Seconds(), minCredit), u.pacingRate, maxCredit))
 }
 
 // recordSend delays the next piece by the time that size bytes take at the pacing rate.
@@ -111,67 +128,43 @@ func (u *uplink) recordReceipt(now time.Duration, sent transfer) {
 	u.receiptTime = smoothDuration(u.receiptTime, min(now-sent.startedAt, 2*u.computeTimeout()))
 	if len(u.queue) > 0 {
 		// While pieces wait, the delivery rate is the link's, so an older peak fades.
-		u.peakRate *= math.Exp(-min(now-u.rate.updatedAt, delaySampleInterval).Seconds() * tPeakDecay)
+		u.peakRate *= math.Exp(-min(now-u.rate.updatedAt, delaySampleInterval).Seconds() / uploadRateTimeConstant.Seconds())
 	}
 	u.rate.add(now, sent.size)
 	u.peakRate = max(u.peakRate, u.rate.rate)
 }
 
 // recordDelay adjusts the rate to a sample of the queueing delay.
-func (u *uplink) recordDelay(now, sample time.Duration) {
-	// The smallest of three samples discounts a receiver whose downlink or processor is busy.
-	delay := min(sample, u.previousDelays[0], u.previousDelays[1])
-	u.previousDelays = [2]time.Duration{sample, u.previousDelays[0]}
+func (u *uplink) recordDelay(n *neighbor, now, sample time.Duration) {
+	delay := u.filterDelay(delaySample{n, sample, now})
+	n.excessDelay = delaySample{delay: sample - delay, sampledAt: now}
 	interval := min(now-u.sampledAt, 2*delaySampleInterval)
 	u.sampledAt = now
 	// A piece occupies the link for some time even without a standing queue.
-	target := tTargetDelay + min(computeTransferTime(index.MinPieceSize/4, u.capacity), 2*tTargetDelay)
+	target := targetDelay + min(computeTransferTime(index.MinPieceSize/4, u.capacity), 2*targetDelay)
 	if delay > target/2 {
 		u.congestedAt = now
 	}
-	delayError := max(target-delay, -tMaxError).Seconds()
+	delayError := max(target-delay, -maxDelayError).Seconds()
 	isLimited := now-u.limitedAt <= max(u.answerTime, delaySampleInterval)
 	switch {
-	case isLimited && now-u.congestedAt > tQuiet:
-		u.capacity *= 1 + tIncrease*min(float64(interval)/float64(u.answerTime+time.Millisecond), 1)
+	case isLimited && now-u.congestedAt > startupQuietTime:
+		u.capacity *= 1 + startupGain*min(float64(interval)/float64(u.answerTime+time.Millisecond), 1)
 	case isLimited || delayError < 0:
-		u.capacity *= max(1+tIntegral*delayError*interval.Seconds(), 0.5)
+		u.capacity *= max(1+integralGain*delayError*interval.Seconds(), 0.5)
 	}
 	u.limitCapacity(now, delayError < 0)
-	u.pacingRate = max(u.capacity*max(1+tProportional*delayError, 0.25), minUplinkCapacity)
+	u.pacingRate = max(u.capacity*max(1+proportionalGain*delayError, 0.25), minUplinkCapacity)
 }
 
 // limitCapacity keeps the capacity in proportion to the delivery rate.
 func (u *uplink) limitCapacity(now time.Duration, isCongested bool) {
 	limit := max(initialUplinkCapacity+2*u.rate.read(now), u.peakRate)
 	if isCongested {
-		limit = initialUplinkCapacity/4 + tCongestedGain*u.rate.read(now)
+		limit = initialUplinkCapacity/4 + 1.6*u.rate.read(now)
 	}
 	u.capacity = max(min(u.capacity, limit), minUplinkCapacity)
 	u.pacingRate = min(u.pacingRate, limit)
-}
-
-// delayBase is the one-way delay to a neighbor without queueing, plus the
-// unknown offset between the two clocks.
-type delayBase struct {
-	value     uint32
-	expiresAt time.Duration
-}
-
-func (b *delayBase) isValid(now time.Duration) bool { return now < b.expiresAt }
-
-// measure returns the queueing delay in oneWayDelay. Only a sample taken on an
-// idle uplink can start a base, because any other includes the node's own queue.
-func (b *delayBase) measure(now time.Duration, oneWayDelay uint32, wasIdle bool) (delay time.Duration, valid bool) {
-	if !b.isValid(now) && !wasIdle {
-		return 0, false
-	}
-	delay = subtractTimestamps(oneWayDelay, b.value)
-	if !b.isValid(now) || delay <= 0 {
-		*b = delayBase{value: oneWayDelay, expiresAt: now + delayBaseLifetime}
-		return 0, true
-	}
-	return delay, true
 }
 
 // uploadLimit is the configured upload policy.

@@ -1,0 +1,117 @@
+package scheduler
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// Terms of a downloader's urgency. journal/upload-priority.md has their measured effects.
+const (
+	// elapsedTimeWeight lets upgrades finish in the order of their starts.
+	elapsedTimeWeight = 2
+	// Remaining and accepted bytes count as their time at these rates, in bytes per second.
+	nominalDownlinkRate = 4_000_000
+	inboundDiscountRate = 400_000
+	// urgencyOffset keeps urgencies positive.
+	urgencyOffset = 5 * time.Second
+	// starvedTime is the time without progress after which a node is served ahead of others.
+	starvedTime = time.Second
+	// shortUpgradeSize is the remainder below which an upgrade is served ahead of longer ones.
+	shortUpgradeSize  = 128 << 10
+	shortUpgradeBonus = 20 * time.Second
+)
+
+// Terms that an uploader adds to the urgency, in seconds.
+const (
+	scarcePieceBonus = 100 * time.Second
+	// Each doubling of a blob's subscribers, up to maxRaritySubscriberCount, costs rarityWeight.
+	rarityWeight             = 5
+	maxRaritySubscriberCount = 64
+	smallBlobBonus           = 10
+	priorityNoise            = 2
+	loadPenalty              = 2
+	// excessDelayPenalty applies to each second of queue at the receiver.
+	excessDelayPenalty = 60
+)
+
+// reportedUrgency is a neighbor's predicted wait.
+type reportedUrgency struct {
+	value      time.Duration
+	reportedAt time.Duration
+}
+
+// read extrapolates the urgency as if the neighbor had made no progress since its report.
+func (u reportedUrgency) read(now time.Duration) time.Duration {
+	if u.value == 0 {
+		return 0
+	}
+	return u.value + elapsedTimeWeight*(now-u.reportedAt)
+}
+
+func (s *Scheduler) weighElapsedTime() time.Duration {
+	return urgencyOffset + elapsedTimeWeight*(s.now-s.downlink.upgradeStartedAt)
+}
+
+// reportStarvation sends the raised urgency of a starved node to a neighbor, since nothing else would carry it.
+func (s *Scheduler) reportStarvation() {
+	if stalledTime := s.now - s.downlink.progressAt; s.downlink.remainingBytes > 0 && len(s.neighbors.values) > 0 &&
+		stalledTime > starvedTime && stalledTime < maxFallbackDelay {
+		s.prepareMessage(s.neighbors.values[s.Random.IntN(len(s.neighbors.values))])
+	}
+}
+
+// computeUrgency predicts the total wait of the current upgrade.
+func (s *Scheduler) computeUrgency() time.Duration {
+	l := &s.downlink
+	urgency := s.weighElapsedTime() + computeTransferTime(l.remainingBytes, nominalDownlinkRate)
+	if l.remainingBytes <= shortUpgradeSize || s.now-l.progressAt > starvedTime {
+		urgency += shortUpgradeBonus
+	}
+	// Accepted pieces lower the urgency, so that uploaders do not all fill one downlink.
+	return urgency - computeTransferTime(int64(l.inboundBytes), inboundDiscountRate)
+}
+
+// computePriority ranks a subscription for upload, in seconds. The longest
+// predicted wait comes first. A blob that few neighbors ask for ranks higher,
+// because few other uploaders can serve it.
+func (s *Scheduler) computePriority(sub *subscription) float64 {
+	if s.Seed {
+		return computeSeedPriority(sub)
+	}
+	urgency := max(sub.urgency.read(s.now), sub.neighbor.urgency.read(s.now))
+	if sub.lacksScarcePiece() {
+		urgency += scarcePieceBonus
+	}
+	return urgency.Seconds() + sub.blob.rarityBonus
+}
+
+// selectReceiver returns the neighbor that gets the next offer, or nil.
+func (s *Scheduler) selectReceiver(class linkClass) *neighbor {
+	var best *neighbor
+	bestPriority := math.Inf(-1)
+	window := s.uplinks[class].predictRate(s.now) / 4
+	for _, n := range s.neighbors.values {
+		if len(n.offerable) == 0 || n.linkClass() != class || s.now < n.nextOfferAt ||
+			len(n.offers) >= maxOffersPerNeighbor || !n.isResponsive() {
+			continue
+		}
+		// The load term and the noise keep many uploaders from choosing the same receiver.
+		load := float64(len(n.offers))/4 + float64(n.queuedBytes)/window
+		adjustment := priorityNoise*s.Random.Float64() - loadPenalty*load
+		if s.now-n.excessDelay.sampledAt < time.Second {
+			adjustment -= excessDelayPenalty * n.excessDelay.delay.Seconds()
+		}
+		n.offerable = slices.DeleteFunc(n.offerable, func(sub *subscription) bool {
+			priority := s.computePriority(sub) + adjustment
+			if priority <= bestPriority {
+				return false
+			}
+			if sub.isOfferable = s.countOfferableBytes(sub) > 0; sub.isOfferable {
+				best, bestPriority = n, priority
+			}
+			return !sub.isOfferable
+		})
+	}
+	return best
+}
