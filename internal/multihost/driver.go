@@ -148,6 +148,8 @@ func (d *driver) newNode() *testbed.Node {
 		node.Flags = []string{swarmFlag, fmt.Sprintf("--key=%s/trackers/%d.key", initDirectory, d.plan.getRoleIndex(d.HostIndex))}
 	case RolePeer:
 		node.Flags, node.GatewayAddress = append([]string{swarmFlag}, d.PeerFlags...), gatewayAddress
+		// Without the machine's system bus, its battery and metered connections do not affect the peer.
+		node.Environment = []string{"DBUS_SYSTEM_BUS_ADDRESS=unix:path=" + filepath.Join(d.WorkDirectory, "bus")}
 	case RoleOrigin, RoleMirror:
 	}
 	node.Flags = append(node.Flags, d.DaemonFlags...)

@@ -116,9 +116,21 @@ func (m *merger) summarizeStorm(trace *workload.Trace) *StormSummary {
 		knownTime := m.findTime(hostIndex, func(current record) bool { return current.KnownHead >= uint64(generation) })
 		headDelays = append(headDelays, bench.Seconds(knownTime-acknowledgement))
 	}
-	storm.HeadDelay = bench.ComputeDistribution(headDelays)
+	storm.HeadDelay, storm.UpgraderBound = bench.ComputeDistribution(headDelays), computeUpgraderBound(*trace).Seconds()
 	storm.addFaultCriteria(plan.hasPowerLoss(generation))
 	return storm
+}
+
+// computeUpgraderBound returns the bound of trace if only the upgrading machines upload.
+func computeUpgraderBound(trace workload.Trace) time.Duration {
+	const idleUplink workload.Rate = 1 // Zero would be unlimited.
+	trace.Machines = slices.Clone(trace.Machines)
+	for machineIndex := range trace.Machines {
+		if !slices.ContainsFunc(trace.Upgrades, func(upgrade workload.Upgrade) bool { return upgrade.MachineIndex == machineIndex }) {
+			trace.Machines[machineIndex].Class.Uplink = idleUplink
+		}
+	}
+	return trace.ComputeBound().Wait()
 }
 
 // findTime returns the second of a host's first record that isMatch accepts, or infinity.

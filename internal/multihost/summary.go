@@ -34,6 +34,8 @@ type StormSummary struct {
 	Generation int           `json:"generation"`
 	Faults     string        `json:"faults,omitempty"`
 	Report     *bench.Report `json:"-"`
+	// UpgraderBound is the bound without the uplinks of the machines that skip the storm.
+	UpgraderBound float64 `json:"upgrader_bound_seconds"`
 	// HeadDelay is the time from the acknowledgement until a peer knows the head.
 	HeadDelay     bench.Distribution `json:"head_delay_seconds"`
 	RestartCounts map[Role]int       `json:"restart_counts"`
@@ -76,12 +78,12 @@ func (s *Summary) FormatTables() string {
 }
 
 func (s *Summary) writeWaits(table io.Writer) {
-	fmt.Fprintln(table, "generation\tfaults\tupgrades\tfailed\tp50 s\tp99 s\tmax s\tbound s\tholder-aware s\tserver MB\t/ compulsory\tpublish s\thead p99 s")
+	fmt.Fprintln(table, "generation\tfaults\tupgrades\tfailed\tp50 s\tp99 s\tmax s\tbound s\tupgrader bound s\tserver MB\t/ compulsory\tpublish s\thead p99 s")
 	for _, storm := range s.Storms {
 		report, all := storm.Report, storm.Report.Groups[0]
 		serverBytes := float64(report.ServerBytes.Total)
 		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%.2f\t%.2f\t%.2f\n", storm.Generation, cmp.Or(storm.Faults, "none"),
-			all.UpgradeCount, all.FailureCount, all.Wait.P50, all.Wait.P99, all.Wait.Max, report.Bound.Wait, report.Bound.HolderAware,
+			all.UpgradeCount, all.FailureCount, all.Wait.P50, all.Wait.P99, all.Wait.Max, report.Bound.Wait, storm.UpgraderBound,
 			serverBytes/1e6, serverBytes/float64(report.CompulsoryBytes), report.PublishSeconds, storm.HeadDelay.P99)
 	}
 }

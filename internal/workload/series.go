@@ -5,8 +5,8 @@ import (
 )
 
 // GenerateStormSeries returns stormCount consecutive storms of one archive. The
-// first is that of [GenerateStorm], and each trace starts from the state that
-// the previous one leaves. The same number of machines lags before every publish:
+// first starts from the state of [GenerateStorm], and each other from the state
+// that the previous one leaves. The same number of machines lags before every publish:
 // in each storm half of them catch up, and as many current machines fall behind.
 // Every machine upgrades in the last storm.
 func GenerateStormSeries(config StormConfig, stormCount int) []*Trace {
