@@ -15,9 +15,6 @@ import (
 // maxQueuedMessages limits the messages queued for a neighbor that does not read them.
 const maxQueuedMessages = 8192
 
-// maxLocalRoundTrip tells a LAN from a VPN, whose hosts share a subnet too.
-const maxLocalRoundTrip = 10 * time.Millisecond
-
 // simultaneousDialTime is the time within which two sessions with one peer count as simultaneous.
 const simultaneousDialTime = 5 * time.Second
 
@@ -48,7 +45,7 @@ func newSession(conn *transport.Conn, isOrigin bool) *session {
 	s := &session{id: conn.RemoteID(), conn: conn, isOrigin: isOrigin}
 	s.address = conn.RemoteAddrPort().Addr()
 	s.openedAt = time.Now()
-	s.isLocal = conn.MinRoundTrip() <= maxLocalRoundTrip && !s.address.IsLoopback() && transport.IsOnLocalNetwork(s.address)
+	s.isLocal = conn.IsOnLAN()
 	s.close = sync.OnceFunc(func() { _ = conn.Close() })
 	return s
 }

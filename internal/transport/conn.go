@@ -32,6 +32,8 @@ type Conn struct {
 	remoteID   discovery.PeerID
 	protocol   string
 	outbound   bool
+	// isPunched marks a simultaneous open, whose first round-trip sample can be near zero on any path.
+	isPunched bool
 	// closeHooks are idempotent, and are set before the connection is handed out.
 	closeHooks []func()
 }

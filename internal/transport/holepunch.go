@@ -32,7 +32,11 @@ func (e *Endpoint) punchHole(dialContext context.Context, contact discovery.Cont
 	for dialIndex := 0; ; dialIndex++ {
 		socket, err := dialer.DialContext(dialContext, "tcp", contact.Address.String())
 		if err == nil {
-			return e.config.Identity.authenticatePunchedSocket(e.lifetime, socket, contact.ID)
+			conn, err := e.config.Identity.authenticatePunchedSocket(e.lifetime, socket, contact.ID)
+			if err == nil {
+				conn.isPunched = true
+			}
+			return conn, err
 		}
 		if !errors.Is(err, unix.ECONNREFUSED) || dialIndex == holePunchDialCount-1 {
 			return nil, err

@@ -58,7 +58,7 @@ func (c *Conn) IsOnLAN() bool {
 	// The round trip tells a LAN from a VPN, whose hosts share a subnet too.
 	const maxLANRoundTrip = 10 * time.Millisecond
 	address := c.RemoteAddrPort().Addr()
-	return c.MinRoundTrip() <= maxLANRoundTrip && !address.IsLoopback() && IsOnLocalNetwork(address)
+	return !c.isPunched && c.MinRoundTrip() <= maxLANRoundTrip && !address.IsLoopback() && IsOnLocalNetwork(address)
 }
 
 // disablePacing selects Reno, which every kernel permits. The scheduler controls
