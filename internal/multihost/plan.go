@@ -160,7 +160,7 @@ func (p *Plan) generateStorms() []*workload.Trace {
 	config.Archive = workload.NewArchiveConfig(p.Seed, p.PackageCount, p.ArchiveSize)
 	config.HistoryGenerationCount, config.StartWindow, config.Servers.MirrorSyncDelay = p.HistoryCount, p.StartWindow, p.MirrorSyncDelay
 	config.Servers.TrackerCount, config.Servers.MirrorCount = len(p.listHosts(RoleTracker)), len(p.listHosts(RoleMirror))
-	return workload.GenerateStormSeries(config, p.StormCount)
+	return workload.GenerateStormSeries(config, p.StormCount, p.PowerLossStorm, p.PartitionStorm)
 }
 
 func (p *Plan) getFinalGeneration() int { return p.HistoryCount + p.StormCount }

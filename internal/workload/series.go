@@ -1,15 +1,16 @@
 package workload
 
 import (
+	"math"
 	"slices"
 )
 
 // GenerateStormSeries returns stormCount consecutive storms of one archive. The
 // first starts from the state of [GenerateStorm], and each other from the state
-// that the previous one leaves. The same number of machines lags before every publish:
-// in each storm half of them catch up, and as many current machines fall behind.
-// Every machine upgrades in the last storm.
-func GenerateStormSeries(config StormConfig, stormCount int) []*Trace {
+// that the previous one leaves. Every machine upgrades, except in partialStorms,
+// numbered from 1: the lagging fraction of the machines skips those, and at most
+// half of it was lagging before. The last storm is never partial.
+func GenerateStormSeries(config StormConfig, stormCount int, partialStorms ...int) []*Trace {
 	first := GenerateStorm(config)
 	archive, machines := first.Archive, first.Machines
 	traces := make([]*Trace, stormCount)
@@ -23,8 +24,8 @@ func GenerateStormSeries(config StormConfig, stormCount int) []*Trace {
 			Machines: slices.Clone(machines), Publishes: []Publish{{Generation: generation}},
 		}
 		var skippedIndexes []int
-		if stormIndex < stormCount-1 {
-			skippedIndexes = trace.selectSkippedMachines(config.MaxLag)
+		if stormIndex+1 < stormCount && slices.Contains(partialStorms, stormIndex+1) {
+			skippedIndexes = trace.selectSkippedMachines(int(math.Round(config.LaggingFraction*float64(len(machines)))), config.MaxLag)
 		}
 		random := NewRandom(config.Archive.Seed, "starts", generation)
 		for machineIndex, machine := range machines {
@@ -42,13 +43,11 @@ func GenerateStormSeries(config StormConfig, stormCount int) []*Trace {
 }
 
 // selectSkippedMachines returns the indexes of the machines that lag after the trace's storm.
-func (t *Trace) selectSkippedMachines(maxLag int) []int {
+func (t *Trace) selectSkippedMachines(laggingCount, maxLag int) []int {
 	var laggingIndexes, currentIndexes []int
-	var laggingCount int
 	for _, machineIndex := range NewRandom(t.Archive.Config.Seed, "skipped", t.HistoryGenerationCount).Perm(len(t.Machines)) {
 		machine := t.Machines[machineIndex]
 		lag := t.HistoryGenerationCount - machine.Generation
-		laggingCount += min(lag, 1)
 		if lag == 0 && machine.Class.MayLag {
 			currentIndexes = append(currentIndexes, machineIndex)
 		} else if 0 < lag && lag < maxLag {

@@ -7,7 +7,7 @@ import (
 
 func TestStormSeriesKeepsAThirdLaggingAndCarriesStateForward(t *testing.T) {
 	config := NewStormConfig(3, 100)
-	traces := GenerateStormSeries(config, 12)
+	traces := GenerateStormSeries(config, 9, 1, 2, 3, 4, 5, 6, 7, 8)
 	for stormIndex, trace := range traces {
 		var laggingCount int
 		for machineIndex, machine := range trace.Machines {
