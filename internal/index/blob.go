@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"pkgswarm/internal/experiment"
 )
 
 // Piece geometry. These values are part of the index format.
@@ -57,7 +59,7 @@ type Blob struct {
 
 // PieceSize returns the length of every piece except the last.
 func (b Blob) PieceSize() int {
-	pieceSize := MinPieceSize
+	pieceSize := SelectedPieceSize
 	for pieceSize < MaxPieceSize && b.Size > int64(pieceSize)*targetPieceCount {
 		pieceSize *= 2
 	}
@@ -78,7 +80,10 @@ func (b Blob) PieceRange(pieceIndex int) (offset int64, length int) {
 }
 
 // NeedsPieceHashes reports whether verifying a piece requires the piece hash list.
-func (b Blob) NeedsPieceHashes() bool { return b.Size > MinPieceSize }
+func (b Blob) NeedsPieceHashes() bool { return b.Size > int64(SelectedPieceSize) }
+
+// SelectedPieceSize replaces MinPieceSize in simulations.
+var SelectedPieceSize = int(experiment.ReadParameter("PIECE", 16)) << 10
 
 // HashBlob reads exactly size bytes from content. It returns their description,
 // with a zero Key, and the piece hash list, which is nil unless the blob needs one.

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -74,7 +75,7 @@ func (s *Scheduler) requestSources(d *download, sourceCount int, slow bool) {
 	d.request.interval = min(max(2*d.request.interval, minRequestInterval), maxRequestInterval)
 	s.tracker.holdings.remove(d.Key)
 	s.tracker.requests = append(s.tracker.requests, discovery.FileRequest{
-		Key: d.Key, Size: d.Size, SourceCount: sourceCount,
+		Key: d.Key, Size: d.Size, SourceCount: int(math.Ceil(float64(sourceCount) * tNeighborScale)),
 		MirrorMiss: s.now < d.fallback.mirrorRetryAt, Slow: slow, Relay: d.relay.active,
 	})
 }
@@ -96,7 +97,7 @@ func (s *Scheduler) isSlow(d *download) bool {
 	if int(d.excluded.Count()) == d.pieceCount {
 		return false
 	}
-	if s.now-s.downlink.progressAt > 2500*time.Millisecond {
+	if s.now-s.downlink.progressAt > 2500*time.Millisecond+2*extraPieceTime {
 		return true
 	}
 	return d.remainingBytes >= largeBlobSize && !s.isPopular(d) && s.now-s.downlink.busyAt > time.Second &&

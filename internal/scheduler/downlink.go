@@ -9,17 +9,12 @@ import (
 )
 
 const (
-	// minInboundTimeout is the least time before an accepted piece is accepted from a second source.
-	minInboundTimeout = 1200 * time.Millisecond
 	// Accepted bytes are limited to baseInboundLimit plus inboundLimitTime at the measured rate.
-	baseInboundLimit = 512 << 10
 	inboundLimitTime = 1500 * time.Millisecond
 	// upgradeGap is the idle time that separates two upgrades.
 	upgradeGap = 300 * time.Millisecond
 	// minProgressRate is the rate, in bytes per second, below which sessions count as stalled.
 	minProgressRate = 32 << 10
-	// starvedTime is the time without progress after which a node is served ahead of others.
-	starvedTime = time.Second
 	// shortUpgradeSize is the remainder below which an upgrade is served ahead of longer ones.
 	shortUpgradeSize = 128 << 10
 )

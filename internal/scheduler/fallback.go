@@ -24,8 +24,7 @@ const (
 	maxUnleasedRequests    = 4
 	maxRequestsPerDownload = 4
 	// A request covers requestTime at the measured server rate, and at least minRequestSize.
-	minRequestSize = 256 << 10
-	requestTime    = 500 * time.Millisecond
+	requestTime = 500 * time.Millisecond
 )
 
 // ServerRequest is an HTTP request for consecutive pieces.
@@ -94,7 +93,7 @@ func (s *Scheduler) isOverdue(d *download) bool {
 		low, high = 3*time.Second, 4*time.Second
 	}
 	// The square root makes early deadlines rare: the first peer to fetch a blob supplies the others.
-	delay := low + time.Duration(math.Sqrt(d.fallback.jitter)*float64(high-low))
+	delay := 2*extraPieceTime + low + time.Duration(math.Sqrt(d.fallback.jitter)*float64(high-low))
 	return s.now-max(s.downlink.progressAt, d.startedAt) >= delay ||
 		s.now-max(d.progressAt, s.downlink.busyAt) >= starvationTimeout+delay
 }

@@ -63,7 +63,7 @@ func (s *Scheduler) applyLease(d *download, file discovery.FileReply) {
 		d.lease.addPieces(0, d.pieceCount)
 	case d.request.isSlow:
 		// The tracker gives a holder no supplement, so this renewal stands for one.
-		d.lease.supplementBytes = minRequestSize
+		d.lease.supplementBytes = int64(minRequestSize)
 	}
 }
 

@@ -8,14 +8,8 @@ import (
 )
 
 const (
-	// maxRelays limits the blobs that one node relays at a time.
-	maxRelays = 2
 	// relayIdleTimeout ends a relay that has no subscriber or receives nothing.
 	relayIdleTimeout = 30 * time.Second
-	// firstCopyTimeout is the time after which an unforwarded piece stops counting as backlog.
-	firstCopyTimeout = 2 * time.Second
-	// minFirstCopyBacklog is the backlog that a node with an unknown uplink accepts.
-	minFirstCopyBacklog = 96 << 10
 )
 
 // relayState concerns the forwarding of a large new blob that few peers need.

@@ -120,6 +120,7 @@ func (s *Scheduler) Advance() time.Duration {
 		s.maintainNeighbors()
 		s.maintainDownloads()
 		s.maintainSeeds()
+		s.considerIdleRelay()
 		s.maintenanceAt = s.now + idleMaintenanceInterval
 	}
 	s.scheduleUploads(wideAreaLink)
@@ -148,7 +149,7 @@ func (s *Scheduler) Advance() time.Duration {
 
 // isActive reports whether any timer shorter than idleMaintenanceInterval is running.
 func (s *Scheduler) isActive() bool {
-	if len(s.downloads.values) > 0 || s.tracker.hasPending() || (s.Seed && len(s.blobs) > 0) {
+	if len(s.downloads.values) > 0 || s.tracker.hasPending() || ((s.Seed || tIdleRelaySubscribers > 0) && len(s.blobs) > 0) {
 		return true
 	}
 	for _, n := range s.neighbors.values {

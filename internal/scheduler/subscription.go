@@ -14,7 +14,7 @@ import (
 )
 
 // maxSubscriptions limits the blobs to which one neighbor subscribes.
-const maxSubscriptions = MaxDownloads + 2*maxRelays
+var maxSubscriptions = MaxDownloads + 2*maxRelays
 
 // blobState exists while this node downloads a blob or a neighbor subscribes to it.
 type blobState struct {
@@ -31,6 +31,8 @@ type blobState struct {
 	scarce      bitset.BitSet
 	scarceCount int
 	seed        seedState
+	// isRelayedFromPeers is set if a relay of the blob subscribes at peers too.
+	isRelayedFromPeers bool
 }
 
 func (b *blobState) describe(blob index.Blob) {

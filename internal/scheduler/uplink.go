@@ -15,8 +15,6 @@ const (
 	delaySampleInterval = 150 * time.Millisecond
 	// delayBaseLifetime bounds the effect of clock drift on a delay base.
 	delayBaseLifetime = 2 * time.Minute
-	// minUploadTimeout is the least time for which an unresponsive neighbor occupies the window.
-	minUploadTimeout = 600 * time.Millisecond
 	// uploadBurstTime is the burst that the configured rate limit allows.
 	uploadBurstTime = 20 * time.Millisecond
 )
@@ -66,7 +64,7 @@ type uplink struct {
 }
 
 func newUplink() uplink {
-	return uplink{capacity: initialUplinkCapacity, pacingRate: initialUplinkCapacity, acceptance: 1, rate: rateMeter{timeConstant: tTau}}
+	return uplink{capacity: initialUplinkCapacity, pacingRate: initialUplinkCapacity, acceptance: 1, rate: rateMeter{timeConstant: tTau + extraPieceTime}}
 }
 
 func (u *uplink) computeTimeout() time.Duration { return max(minUploadTimeout, 4*u.receiptTime) }
@@ -74,7 +72,7 @@ func (u *uplink) computeTimeout() time.Duration { return max(minUploadTimeout, 4
 // hasRoom reports whether another size bytes may be in flight. This window
 // limits the backlog on links that drop packets before they queue them.
 func (u *uplink) hasRoom(now time.Duration, size int) bool {
-	window := tBaseWindow + u.rate.read(now)*(tWindowTime+u.answerTime).Seconds()
+	window := tBaseWindow + float64(2*extraPieceBytes) + u.rate.read(now)*(tWindowTime+u.answerTime).Seconds()
 	return u.inFlightBytes == 0 || (!u.isDraining && float64(u.inFlightBytes+size) <= min(window, maxWindow))
 }
 
@@ -86,6 +84,9 @@ func (u *uplink) needsOffer(now time.Duration) bool {
 
 // predictRate returns the rate of the near future, which the window may keep below the pacing rate.
 func (u *uplink) predictRate(now time.Duration) float64 {
+	if tUnpaced {
+		return max(initialUplinkCapacity/2, 1.5*u.rate.read(now))
+	}
 	return min(u.pacingRate, max(initialUplinkCapacity/2, 1.5*u.rate.read(now)))
 }
 
@@ -96,6 +97,9 @@ func (u *uplink) computeCredit(now time.Duration) int {
 // recordSend delays the next piece by the time that size bytes take at the pacing rate.
 func (u *uplink) recordSend(now time.Duration, size int) {
 	u.inFlightBytes += size
+	if tUnpaced {
+		return
+	}
 	u.nextSendTime = max(u.nextSendTime, now-uploadBurstTime) + computeTransferTime(int64(size), u.pacingRate)
 }
 
@@ -116,7 +120,8 @@ func (u *uplink) recordDelay(now, sample time.Duration) {
 	interval := min(now-u.sampledAt, 2*delaySampleInterval)
 	u.sampledAt = now
 	// A piece occupies the link for some time even without a standing queue.
-	target := tTargetDelay + min(computeTransferTime(index.MinPieceSize/4, u.capacity), 2*tTargetDelay)
+	target := tTargetDelay + min(computeTransferTime(index.MinPieceSize/4, u.capacity), 2*tTargetDelay) +
+		computeTransferTime(int64(extraPieceBytes/2), u.capacity)
 	if delay > target/2 {
 		u.congestedAt = now
 	}
@@ -183,3 +188,6 @@ func (l *uploadLimit) charge(now time.Duration, size int) {
 func (s *Scheduler) SetUploadPolicy(enabled bool, maxRate int64) {
 	s.uploadLimit.enabled, s.uploadLimit.maxRate = enabled, maxRate
 }
+
+// SetPeakUploadRate restores the uplink rate, in bytes per second, that an earlier upgrade measured.
+func (s *Scheduler) SetPeakUploadRate(rate float64) { s.uplinks[wideAreaLink].peakRate = rate }

@@ -39,7 +39,7 @@ func (s *simulation) addNode(uplink, downlink workload.Rate) *node {
 	}
 	n.scheduler = scheduler.New(scheduler.Config{
 		ID: n.id, Effects: n, Seed: len(s.nodes) == 0,
-		Random: workload.NewRandom(s.trace.Archive.Config.Seed, "scheduler", len(s.nodes)),
+		Random: workload.NewRandom(s.trace.Archive.Config.Seed, "scheduler", randomOffset+len(s.nodes)),
 	})
 	s.nodes = append(s.nodes, n)
 	return n

@@ -22,8 +22,6 @@ const (
 	commitTime = 20 * time.Millisecond
 	// timeLimit ends a run whose upgrades do not finish.
 	timeLimit = time.Hour
-	// warmSessionCount is the number of sessions that each peer has opened in earlier upgrades.
-	warmSessionCount = 8
 
 	// Sizes of the index objects, in bytes.
 	deltaSizePerPackage = 90
@@ -119,6 +117,10 @@ func (s *simulation) addPeer(machine workload.Machine) {
 	for _, b := range s.resolveFiles(machine.Stored) {
 		n.stored[b.Key] = true
 		announce.Completed = append(announce.Completed, b.Key)
+	}
+	if isUplinkKnown {
+		announce.UploadRate = int64(machine.Class.Uplink)
+		n.scheduler.SetPeakUploadRate(float64(machine.Class.Uplink))
 	}
 	table.Announce(n.id, announce)
 	n.scheduler.SetTrackerConnected(true)

@@ -7,8 +7,6 @@ import (
 )
 
 const (
-	// TargetContactCount limits a reply unless more contacts are needed for one source per file.
-	TargetContactCount = 64
 	// MaxContactCount limits every reply.
 	MaxContactCount = 256
 	// holderGainFactor is the value of a holder relative to a downloader.

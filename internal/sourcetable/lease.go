@@ -17,7 +17,6 @@ const (
 	// Supplementary leases come from a token bucket, in bytes. It is credited with a
 	// share of each file's first lease and at a constant rate, and it decays.
 	supplementSize      = 1 << 20
-	supplementShare     = 0.6
 	supplementRate      = 16 << 10
 	maxSupplementTotal  = 256 << 20
 	supplementLifetime  = 90 * time.Second

@@ -94,7 +94,7 @@ func (p *peer) setDescription(description Description) {
 		uploadRate = min(max(description.UploadRate, minUploadRate), maxUploadRate)
 	}
 	// The square root keeps the neighbor count of a fast peer within its connection limit.
-	p.capacity = float32(math.Sqrt(float64(uploadRate)))
+	p.capacity = float32(math.Pow(float64(uploadRate), uplinkExponent))
 }
 
 func (p *peer) getSite() discovery.Site { return discovery.DeriveSite(p.Address.Addr()) }
