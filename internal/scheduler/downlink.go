@@ -80,8 +80,14 @@ func (s *Scheduler) computeUrgency() time.Duration {
 func (s *Scheduler) HandlePiece(id discovery.PeerID, key index.BlobKey, pieceIndex int, stored bool) bool {
 	d := s.downloads.get(key)
 	n := s.neighbors.get(id)
-	if n != nil {
+	if n != nil && usesPush && n.kind != OriginNeighbor {
+		defer s.confirmPushedPiece(n, key, pieceIndex)
+	} else if n != nil {
 		s.completeInbound(n, key, pieceIndex, stored)
+		if usesPull {
+			n.pull.rate.add(s.now, index.SelectedPieceSize)
+			defer s.requestPieces(n)
+		}
 	}
 	if d == nil || !stored {
 		return false

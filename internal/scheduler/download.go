@@ -57,6 +57,9 @@ type download struct {
 	// localHolderAt is when a neighbor on the LAN last offered the complete blob.
 	localHolderAt time.Duration
 
+	// advertisedCounts counts the haves of each piece in mesh pull.
+	advertisedCounts []uint16
+
 	request  requestState
 	lease    lease
 	fallback fallbackState
@@ -145,6 +148,9 @@ func (s *Scheduler) StopDownload(key index.BlobKey, complete bool) {
 		if d.isSubscribedAt(n) {
 			if len(n.pendingUnsubscriptions) == 0 {
 				n.unsubscribeAt = s.now + unsubscribeDelay
+				if usesPush {
+					n.unsubscribeAt = s.now + haveInterval
+				}
 			}
 			n.pendingUnsubscriptions = append(n.pendingUnsubscriptions, key)
 		}

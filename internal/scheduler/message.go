@@ -61,6 +61,9 @@ func (s *Scheduler) applyMessage(n *neighbor, message *sessionpb.Message) error 
 	for _, delegation := range message.Delegations {
 		s.applyDelegation(delegation)
 	}
+	if err := s.applyPullMessage(n, message); err != nil {
+		return err
+	}
 	if message.UploadRate != 0 {
 		n.uploadRate = int64(message.UploadRate) << 10
 	}

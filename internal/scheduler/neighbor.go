@@ -78,6 +78,8 @@ type neighbor struct {
 	uploadRate  int64
 	// rejectionCount is the excess of rejected pieces over delivered ones.
 	rejectionCount int
+
+	pull pullState
 }
 
 func (n *neighbor) hasTransfers() bool {

@@ -93,6 +93,7 @@ type Scheduler struct {
 	startTime     time.Duration // when startQueue is processed
 	maintenanceAt time.Duration
 
+	pullTimers      pullTimers
 	firstCopies     []firstCopy
 	candidateBuffer []int // reused by rankPieces
 }
@@ -140,7 +141,7 @@ func (s *Scheduler) Advance() time.Duration {
 	}
 	for class := range s.uplinks {
 		u := &s.uplinks[class]
-		if sendTime := max(u.nextSendTime, s.uploadLimit.nextSendTime); len(u.queue) > 0 && sendTime > s.now {
+		if sendTime := max(u.nextSendTime, s.uploadLimit.nextSendTime); (len(u.queue) > 0 || usesPush) && sendTime > s.now {
 			wakeTime = min(wakeTime, sendTime)
 		}
 	}

@@ -78,6 +78,9 @@ type subscription struct {
 	removed      bool
 	// asksForResend is set at the origin if no peer supplies the subscriber.
 	asksForResend bool
+	// advertised holds the pieces for which mesh pull has sent a have.
+	advertised        bitset.BitSet
+	isFullyAdvertised bool
 }
 
 func (sub *subscription) markOfferable() {

@@ -41,7 +41,13 @@ func (s *Scheduler) scheduleUploads(class linkClass) {
 			s.Effects.SendPiece(n.id, piece.key, piece.pieceIndex, piece.size)
 		}
 	}
-	for s.uploadLimit.enabled && u.needsOffer(s.now) {
+	if usesPull && !s.Seed && class == wideAreaLink {
+		s.advancePull()
+	}
+	if usesPush && !s.Seed {
+		s.pushPieces(class)
+	}
+	for (s.Seed || !(usesPull || usesPush)) && s.uploadLimit.enabled && u.needsOffer(s.now) {
 		n := s.selectReceiver(class)
 		if n == nil {
 			break

@@ -29,6 +29,7 @@ type node struct {
 	// waiters has an entry for each download, which is nil for a relay.
 	waiters map[index.BlobKey]func()
 	wakeAt  time.Duration
+	tree    *treePeer
 }
 
 func (s *simulation) addNode(uplink, downlink workload.Rate) *node {

@@ -67,6 +67,7 @@ type simulation struct {
 	blobs    map[index.BlobKey]*blob
 	files    map[workload.File]*blob
 	nextKey  index.BlobKey
+	planner  *treePlanner
 	result   Result
 	err      error
 }
@@ -91,6 +92,9 @@ func Run(trace *workload.Trace, roundTrip time.Duration) (*Result, error) {
 				n.Connect(discovery.Contact{ID: other.id, Reachable: true})
 			}
 		}
+	}
+	if usesTrees {
+		s.planner = newTreePlanner(s)
 	}
 	s.scheduleAt(epoch, s.publish)
 	for len(s.result.Upgrades) < len(trace.Upgrades) && s.err == nil {
@@ -166,7 +170,11 @@ func (s *simulation) publish() {
 func (n *node) runUpgrade(upgrade workload.Upgrade) {
 	getElapsed := func() time.Duration { return n.now - epoch - upgrade.Start }
 	result := UpgradeResult{Upgrade: upgrade, Refresh: getElapsed()}
-	n.fetchBlobs(n.resolveFiles(upgrade.Files), func(last *blob) {
+	fetch := n.fetchBlobs
+	if usesTrees {
+		fetch = n.fetchThroughTrees
+	}
+	fetch(n.resolveFiles(upgrade.Files), func(last *blob) {
 		result.Wait, result.LastFile = getElapsed(), last.file
 		n.result.Upgrades = append(n.result.Upgrades, result)
 	})

@@ -55,8 +55,14 @@ type Message struct {
 	ContactRequest bool       `protobuf:"varint,13,opt,name=contact_request,json=contactRequest,proto3" json:"contact_request,omitempty"`
 	Contacts       []*Contact `protobuf:"bytes,14,rep,name=contacts,proto3" json:"contacts,omitempty"`
 	// From the origin: subscribed blobs that it lacks.
-	MissingKeys   []uint64      `protobuf:"varint,15,rep,packed,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
-	Delegations   []*Delegation `protobuf:"bytes,16,rep,name=delegations,proto3" json:"delegations,omitempty"`
+	MissingKeys []uint64      `protobuf:"varint,15,rep,packed,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
+	Delegations []*Delegation `protobuf:"bytes,16,rep,name=delegations,proto3" json:"delegations,omitempty"`
+	// Mesh pull: pieces that the sender has newly stored.
+	Haves []*OfferedBlob `protobuf:"bytes,17,rep,name=haves,proto3" json:"haves,omitempty"`
+	// Mesh pull: pieces that the sender requests.
+	Requests []*PieceList `protobuf:"bytes,18,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Mesh pull: whether the receiver may request pieces, or absent if unchanged.
+	Unchoked      *bool `protobuf:"varint,19,opt,name=unchoked,proto3,oneof" json:"unchoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +207,27 @@ func (x *Message) GetDelegations() []*Delegation {
 		return x.Delegations
 	}
 	return nil
+}
+
+func (x *Message) GetHaves() []*OfferedBlob {
+	if x != nil {
+		return x.Haves
+	}
+	return nil
+}
+
+func (x *Message) GetRequests() []*PieceList {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+func (x *Message) GetUnchoked() bool {
+	if x != nil && x.Unchoked != nil {
+		return *x.Unchoked
+	}
+	return false
 }
 
 // Delegation passes a part of the sender's fetch lease to the receiver.
@@ -691,7 +718,7 @@ var File_sessionpb_session_proto protoreflect.FileDescriptor
 
 const file_sessionpb_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\x9a\x05\n" +
+	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\xb6\x06\n" +
 	"\aMessage\x12+\n" +
 	"\x11unsubscribed_keys\x18\x01 \x03(\x04R\x10unsubscribedKeys\x12'\n" +
 	"\x0fsubscribed_keys\x18\x02 \x03(\x04R\x0esubscribedKeys\x126\n" +
@@ -712,7 +739,11 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\x0fcontact_request\x18\r \x01(\bR\x0econtactRequest\x125\n" +
 	"\bcontacts\x18\x0e \x03(\v2\x19.pkgswarm.session.ContactR\bcontacts\x12!\n" +
 	"\fmissing_keys\x18\x0f \x03(\x04R\vmissingKeys\x12>\n" +
-	"\vdelegations\x18\x10 \x03(\v2\x1c.pkgswarm.session.DelegationR\vdelegations\"\\\n" +
+	"\vdelegations\x18\x10 \x03(\v2\x1c.pkgswarm.session.DelegationR\vdelegations\x123\n" +
+	"\x05haves\x18\x11 \x03(\v2\x1d.pkgswarm.session.OfferedBlobR\x05haves\x127\n" +
+	"\brequests\x18\x12 \x03(\v2\x1b.pkgswarm.session.PieceListR\brequests\x12\x1f\n" +
+	"\bunchoked\x18\x13 \x01(\bH\x00R\bunchoked\x88\x01\x01B\v\n" +
+	"\t_unchoked\"\\\n" +
 	"\n" +
 	"Delegation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x1f\n" +
@@ -772,20 +803,22 @@ var file_sessionpb_session_proto_goTypes = []any{
 	(*Contact)(nil),     // 8: pkgswarm.session.Contact
 }
 var file_sessionpb_session_proto_depIdxs = []int32{
-	3, // 0: pkgswarm.session.Message.progress:type_name -> pkgswarm.session.Progress
-	6, // 1: pkgswarm.session.Message.answers:type_name -> pkgswarm.session.Answer
-	4, // 2: pkgswarm.session.Message.offers:type_name -> pkgswarm.session.Offer
-	8, // 3: pkgswarm.session.Message.contacts:type_name -> pkgswarm.session.Contact
-	1, // 4: pkgswarm.session.Message.delegations:type_name -> pkgswarm.session.Delegation
-	2, // 5: pkgswarm.session.Progress.excluded:type_name -> pkgswarm.session.PieceSet
-	5, // 6: pkgswarm.session.Offer.blobs:type_name -> pkgswarm.session.OfferedBlob
-	2, // 7: pkgswarm.session.OfferedBlob.pieces:type_name -> pkgswarm.session.PieceSet
-	7, // 8: pkgswarm.session.Answer.accepted:type_name -> pkgswarm.session.PieceList
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	3,  // 0: pkgswarm.session.Message.progress:type_name -> pkgswarm.session.Progress
+	6,  // 1: pkgswarm.session.Message.answers:type_name -> pkgswarm.session.Answer
+	4,  // 2: pkgswarm.session.Message.offers:type_name -> pkgswarm.session.Offer
+	8,  // 3: pkgswarm.session.Message.contacts:type_name -> pkgswarm.session.Contact
+	1,  // 4: pkgswarm.session.Message.delegations:type_name -> pkgswarm.session.Delegation
+	5,  // 5: pkgswarm.session.Message.haves:type_name -> pkgswarm.session.OfferedBlob
+	7,  // 6: pkgswarm.session.Message.requests:type_name -> pkgswarm.session.PieceList
+	2,  // 7: pkgswarm.session.Progress.excluded:type_name -> pkgswarm.session.PieceSet
+	5,  // 8: pkgswarm.session.Offer.blobs:type_name -> pkgswarm.session.OfferedBlob
+	2,  // 9: pkgswarm.session.OfferedBlob.pieces:type_name -> pkgswarm.session.PieceSet
+	7,  // 10: pkgswarm.session.Answer.accepted:type_name -> pkgswarm.session.PieceList
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_sessionpb_session_proto_init() }
@@ -793,6 +826,7 @@ func file_sessionpb_session_proto_init() {
 	if File_sessionpb_session_proto != nil {
 		return
 	}
+	file_sessionpb_session_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
