@@ -99,6 +99,8 @@ func (s *Scheduler) flushMessages() {
 		n.pendingUnsubscriptions, n.pendingSubscriptions = nil, nil
 		if s.downlink.remainingBytes > 0 {
 			message.Urgency = encodeUrgency(s.computeUrgency())
+		} else if tIdleRelaySubscribers > 0 && len(message.SubscribedKeys) > 0 {
+			message.Urgency = encodeUrgency(tIdleRelayUrgency)
 		}
 		if uploadRate > n.advertisedUploadRate+n.advertisedUploadRate/4 {
 			message.UploadRate, n.advertisedUploadRate = uploadRate, uploadRate

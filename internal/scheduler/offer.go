@@ -59,7 +59,13 @@ func (s *Scheduler) computePriority(sub *subscription) float64 {
 	if s.Seed {
 		return computeSeedPriority(sub)
 	}
-	urgency := max(sub.urgency.read(s.now), sub.neighbor.urgency.read(s.now))
+	urgency := sub.neighbor.urgency.read(s.now, tNeighborAging)
+	if sub.blob.subscriberTotal < int(tDeadlineSubscribers) {
+		urgency = max(urgency, sub.urgency.read(s.now, tAging))
+	}
+	if sub.blob.Size < largeBlobSize {
+		urgency += time.Duration(tSmallBonus * float64(time.Second))
+	}
 	if sub.lacksScarcePiece() {
 		urgency += tScarceBonus
 	}

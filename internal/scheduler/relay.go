@@ -70,7 +70,7 @@ func (s *Scheduler) CanRelay() bool { return s.relayCount < maxRelays }
 
 func (s *Scheduler) maintainRelay(d *download) {
 	if d.relay.active {
-		if len(d.subscriptions) == 0 || s.now-d.progressAt > relayIdleTimeout {
+		if len(d.subscriptions) == 0 || s.now-d.progressAt > relayIdleTimeout || (d.isRelayedFromPeers && s.downlink.remainingBytes > 0) {
 			s.endDownload(d, ErrRelayIdle)
 		}
 		return

@@ -58,11 +58,11 @@ type reportedUrgency struct {
 }
 
 // read extrapolates the urgency as if the neighbor had made no progress since its report.
-func (u reportedUrgency) read(now time.Duration) time.Duration {
+func (u reportedUrgency) read(now time.Duration, aging float64) time.Duration {
 	if u.value == 0 {
 		return 0
 	}
-	return u.value + time.Duration(float64(now-u.reportedAt)*(tElapsed-tAging))
+	return u.value + time.Duration(float64(now-u.reportedAt)*(tElapsed-aging))
 }
 
 // subscription is a neighbor's interest in one blob.

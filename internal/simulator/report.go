@@ -39,6 +39,13 @@ func (r *Result) FormatDetails(trace *workload.Trace) string {
 		float64(trace.ComputeDemand())/megabyte, float64(r.ControlBytes)/megabyte, float64(r.DuplicateBytes)/megabyte,
 		float64(r.RelayedBytes)/megabyte, float64(r.HTTPBytes)/megabyte, 2*r.SessionCount/len(trace.Machines))
 	fmt.Fprintf(&text, "refresh p99 %.1f s\n", r.computePercentile(99, func(upgrade UpgradeResult) time.Duration { return upgrade.Refresh }))
+	var meanWaits, upgradeCounts [5]float64
+	for _, upgrade := range r.Upgrades {
+		second := min(int(upgrade.Start.Seconds()), len(meanWaits)-1)
+		upgradeCounts[second]++
+		meanWaits[second] += (upgrade.Wait.Seconds() - meanWaits[second]) / upgradeCounts[second]
+	}
+	fmt.Fprintf(&text, "mean wait by second of start: %.1f\n", meanWaits)
 	holders := trace.MapHolders()
 	// The listed upgrades surround the 99th percentile.
 	for _, upgrade := range r.Upgrades[max(len(r.Upgrades)/100-slowestUpgradeCount/2, 0):][:min(slowestUpgradeCount, len(r.Upgrades))] {
