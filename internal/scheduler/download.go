@@ -216,7 +216,7 @@ func (s *Scheduler) reportProgress(n *neighbor, d *download) {
 	if d.relay.active && d.isRelayedFromPeers {
 		progress.Urgency = uint32(tIdleRelayUrgency / urgencyUnit)
 	} else if d.Size >= largeBlobSize {
-		progress.Urgency = encodeUrgency(s.weighElapsedTime() + min(s.predictRemainingTime(d), computeTransferTime(d.remainingBytes, tFloorRate)))
+		progress.Urgency = encodeUrgency(s.weighElapsedTime() + time.Duration(tBlobWeight*float64(min(s.predictRemainingTime(d), computeTransferTime(d.remainingBytes, tFloorRate)))))
 	}
 	if n.kind == OriginNeighbor {
 		progress.SubscriberCount, progress.Resend = uint32(d.subscriberTotal), d.fallback.asksForResend

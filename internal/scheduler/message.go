@@ -64,6 +64,9 @@ func (s *Scheduler) applyMessage(n *neighbor, message *sessionpb.Message) error 
 	if err := s.applyPullMessage(n, message); err != nil {
 		return err
 	}
+	if n.idleUntil = 0; message.IdleUplink {
+		n.idleUntil = s.now + tIdleReportLifetime
+	}
 	if message.UploadRate != 0 {
 		n.uploadRate = int64(message.UploadRate) << 10
 	}
@@ -105,6 +108,7 @@ func (s *Scheduler) flushMessages() {
 		if uploadRate > n.advertisedUploadRate+n.advertisedUploadRate/4 {
 			message.UploadRate, n.advertisedUploadRate = uploadRate, uploadRate
 		}
+		message.IdleUplink = tIdleReportLifetime > 0 && s.uplinks[wideAreaLink].isIdle && len(s.downloads.values) > 0
 		s.Effects.Send(n.id, message)
 	}
 	clear(s.flushQueue)

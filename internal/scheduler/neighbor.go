@@ -68,6 +68,7 @@ type neighbor struct {
 	queuedBytes   int        // accepted and not yet confirmed by a receipt
 	sent          []transfer // awaiting a receipt
 	urgency       reportedUrgency
+	idleUntil     time.Duration // expiry of the neighbor's report of an idle uplink
 	nextOfferAt   time.Duration
 	declineCount  int
 	delayBase     delayBase
@@ -177,7 +178,7 @@ func (s *Scheduler) maintainNeighbors() {
 }
 
 func (s *Scheduler) findDisconnectReason(n *neighbor) error {
-	cutoff := s.now - stallTimeout
+	cutoff := s.now - stallTimeout - 200*extraPieceTime
 	switch {
 	case len(n.inbound) > 0 && max(n.inbound[0].startedAt, n.lastPieceAt) < cutoff:
 		if s.now-n.lastMessageAt < stallTimeout/4 {

@@ -69,6 +69,9 @@ func (s *Scheduler) computePriority(sub *subscription) float64 {
 	if sub.lacksScarcePiece() {
 		urgency += tScarceBonus
 	}
+	if s.now < sub.neighbor.idleUntil {
+		return urgency.Seconds() - sub.blob.rarityBonus
+	}
 	return urgency.Seconds() + sub.blob.rarityBonus
 }
 

@@ -64,5 +64,7 @@ var (
 	tDeadlineSubscribers  = readTuning("EDF", 1e9)
 	tNeighborAging        = readTuning("NAGING", 0.3)
 	tSmallBonus           = readTuning("SMALL", 0)
+	tIdleReportLifetime   = readTuningDuration("IDLEUP", 0)
+	tBlobWeight           = readTuning("BLOBWEIGHT", 1)
 	tSlowTime             = readTuningDuration("SLOW", 10)
 )

@@ -60,7 +60,9 @@ type uplink struct {
 	sampledAt      time.Duration
 	// isDraining is set while the uplink must run idle, so that an offer can measure a delay base.
 	isDraining bool
-	probedAt   time.Duration
+	// isIdle is set if the last search for a receiver found none.
+	isIdle   bool
+	probedAt time.Duration
 }
 
 func newUplink() uplink {
@@ -191,3 +193,6 @@ func (s *Scheduler) SetUploadPolicy(enabled bool, maxRate int64) {
 
 // SetPeakUploadRate restores the uplink rate, in bytes per second, that an earlier upgrade measured.
 func (s *Scheduler) SetPeakUploadRate(rate float64) { s.uplinks[wideAreaLink].peakRate = rate }
+
+// IsUplinkIdle reports whether the last search for a receiver found none.
+func (s *Scheduler) IsUplinkIdle() bool { return s.uplinks[wideAreaLink].isIdle }

@@ -49,7 +49,7 @@ func (s *Scheduler) scheduleUploads(class linkClass) {
 	}
 	for (s.Seed || !(usesPull || usesPush)) && s.uploadLimit.enabled && u.needsOffer(s.now) {
 		n := s.selectReceiver(class)
-		if n == nil {
+		if u.isIdle = n == nil; u.isIdle {
 			break
 		}
 		s.offerPieces(n)

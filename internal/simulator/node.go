@@ -27,9 +27,10 @@ type node struct {
 	connecting map[discovery.PeerID]bool
 	stored     map[index.BlobKey]bool
 	// waiters has an entry for each download, which is nil for a relay.
-	waiters map[index.BlobKey]func()
-	wakeAt  time.Duration
-	tree    *treePeer
+	waiters       map[index.BlobKey]func()
+	reportedBytes int64
+	wakeAt        time.Duration
+	tree          *treePeer
 }
 
 func (s *simulation) addNode(uplink, downlink workload.Rate) *node {

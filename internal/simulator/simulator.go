@@ -186,6 +186,7 @@ func (s *simulation) sampleUtilization(previousPeerBytes, previousOriginBytes in
 	for _, n := range s.nodes[1:] {
 		peerBytes, peerRate = peerBytes+n.uplink.sentBytes, peerRate+n.uplink.rate
 	}
+	s.printClassUtilization()
 	origin := s.origin.uplink
 	if s.now > epoch {
 		s.result.PeerUtilizations = append(s.result.PeerUtilizations, float64(peerBytes-previousPeerBytes)/float64(peerRate))

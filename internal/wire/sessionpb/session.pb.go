@@ -62,7 +62,9 @@ type Message struct {
 	// Mesh pull: pieces that the sender requests.
 	Requests []*PieceList `protobuf:"bytes,18,rep,name=requests,proto3" json:"requests,omitempty"`
 	// Mesh pull: whether the receiver may request pieces, or absent if unchanged.
-	Unchoked      *bool `protobuf:"varint,19,opt,name=unchoked,proto3,oneof" json:"unchoked,omitempty"`
+	Unchoked *bool `protobuf:"varint,19,opt,name=unchoked,proto3,oneof" json:"unchoked,omitempty"`
+	// The sender has spare uplink and no piece that a neighbor needs.
+	IdleUplink    bool `protobuf:"varint,20,opt,name=idle_uplink,json=idleUplink,proto3" json:"idle_uplink,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +228,13 @@ func (x *Message) GetRequests() []*PieceList {
 func (x *Message) GetUnchoked() bool {
 	if x != nil && x.Unchoked != nil {
 		return *x.Unchoked
+	}
+	return false
+}
+
+func (x *Message) GetIdleUplink() bool {
+	if x != nil {
+		return x.IdleUplink
 	}
 	return false
 }
@@ -718,7 +727,7 @@ var File_sessionpb_session_proto protoreflect.FileDescriptor
 
 const file_sessionpb_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\xb6\x06\n" +
+	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\xd7\x06\n" +
 	"\aMessage\x12+\n" +
 	"\x11unsubscribed_keys\x18\x01 \x03(\x04R\x10unsubscribedKeys\x12'\n" +
 	"\x0fsubscribed_keys\x18\x02 \x03(\x04R\x0esubscribedKeys\x126\n" +
@@ -742,7 +751,9 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\vdelegations\x18\x10 \x03(\v2\x1c.pkgswarm.session.DelegationR\vdelegations\x123\n" +
 	"\x05haves\x18\x11 \x03(\v2\x1d.pkgswarm.session.OfferedBlobR\x05haves\x127\n" +
 	"\brequests\x18\x12 \x03(\v2\x1b.pkgswarm.session.PieceListR\brequests\x12\x1f\n" +
-	"\bunchoked\x18\x13 \x01(\bH\x00R\bunchoked\x88\x01\x01B\v\n" +
+	"\bunchoked\x18\x13 \x01(\bH\x00R\bunchoked\x88\x01\x01\x12\x1f\n" +
+	"\vidle_uplink\x18\x14 \x01(\bR\n" +
+	"idleUplinkB\v\n" +
 	"\t_unchoked\"\\\n" +
 	"\n" +
 	"Delegation\x12\x10\n" +
