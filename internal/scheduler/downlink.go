@@ -10,7 +10,6 @@ import (
 
 const (
 	// Accepted bytes are limited to baseInboundLimit plus inboundLimitTime at the measured rate.
-	inboundLimitTime = 1500 * time.Millisecond
 	// upgradeGap is the idle time that separates two upgrades.
 	upgradeGap = 300 * time.Millisecond
 	// minProgressRate is the rate, in bytes per second, below which sessions count as stalled.

@@ -69,6 +69,7 @@ type neighbor struct {
 	sent          []transfer // awaiting a receipt
 	urgency       reportedUrgency
 	idleUntil     time.Duration // expiry of the neighbor's report of an idle uplink
+	excessDelay   delaySample   // the part of the last delay that is not in the uplink
 	nextOfferAt   time.Duration
 	declineCount  int
 	delayBase     delayBase

@@ -66,5 +66,8 @@ var (
 	tSmallBonus           = readTuning("SMALL", 0)
 	tIdleReportLifetime   = readTuningDuration("IDLEUP", 0)
 	tBlobWeight           = readTuning("BLOBWEIGHT", 1)
+	inboundLimitTime      = readTuningDuration("INTIME", 1.5)
+	tDistinctSamples      = int(readTuning("DISTINCT", 0))
+	tDelayPenalty         = readTuning("DELAYPENALTY", 0)
 	tSlowTime             = readTuningDuration("SLOW", 10)
 )

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"pkgswarm/internal/index"
@@ -57,6 +58,7 @@ type uplink struct {
 	congestedAt    time.Duration // when the delay last exceeded half of the target
 	limitedAt      time.Duration // when the window last delayed a piece or an offer
 	previousDelays [2]time.Duration
+	neighborDelays []delaySample
 	sampledAt      time.Duration
 	// isDraining is set while the uplink must run idle, so that an offer can measure a delay base.
 	isDraining bool
@@ -115,9 +117,13 @@ func (u *uplink) recordReceipt(now time.Duration, sent transfer) {
 }
 
 // recordDelay adjusts the rate to a sample of the queueing delay.
-func (u *uplink) recordDelay(now, sample time.Duration) {
+func (u *uplink) recordDelay(n *neighbor, now, sample time.Duration) {
 	// The smallest of three samples discounts a receiver whose downlink or processor is busy.
 	delay := min(sample, u.previousDelays[0], u.previousDelays[1])
+	if tDistinctSamples > 0 {
+		delay = u.filterDelay(delaySample{n, sample, now})
+	}
+	n.excessDelay = delaySample{delay: sample - delay, sampledAt: now}
 	u.previousDelays = [2]time.Duration{sample, u.previousDelays[0]}
 	interval := min(now-u.sampledAt, 2*delaySampleInterval)
 	u.sampledAt = now
@@ -196,3 +202,33 @@ func (s *Scheduler) SetPeakUploadRate(rate float64) { s.uplinks[wideAreaLink].pe
 
 // IsUplinkIdle reports whether the last search for a receiver found none.
 func (s *Scheduler) IsUplinkIdle() bool { return s.uplinks[wideAreaLink].isIdle }
+
+// DescribeUplink returns the state of the uplink controller.
+func (s *Scheduler) DescribeUplink() []any {
+	u := &s.uplinks[wideAreaLink]
+	return []any{"pacing_rate", int(u.pacingRate), "rate", int(u.rate.read(s.now)), "in_flight", u.inFlightBytes, "queued", u.queuedBytes, "acceptance", int(100 * u.acceptance),
+		"receipt_ms", u.receiptTime.Milliseconds(), "answer_ms", u.answerTime.Milliseconds(), "delays", u.previousDelays, "congested_ms_ago", (s.now - u.congestedAt).Milliseconds()}
+}
+
+// delaySampleLifetime bounds how long an old sample can hide a new queue.
+const delaySampleLifetime = 300 * time.Millisecond
+
+// delaySample is the queueing delay on the path to one neighbor.
+type delaySample struct {
+	neighbor         *neighbor
+	delay, sampledAt time.Duration
+}
+
+// filterDelay returns the smallest of the latest delays to several neighbors.
+// The uplink's queue is in all of them, and a receiver's queue in only one.
+func (u *uplink) filterDelay(sample delaySample) time.Duration {
+	others := slices.DeleteFunc(u.neighborDelays, func(old delaySample) bool {
+		return old.neighbor == sample.neighbor || sample.sampledAt-old.sampledAt > delaySampleLifetime
+	})
+	u.neighborDelays = append(slices.Delete(others, 0, max(len(others)+1-tDistinctSamples, 0)), sample)
+	delay := sample.delay
+	for _, other := range u.neighborDelays {
+		delay = min(delay, other.delay)
+	}
+	return delay
+}

@@ -14,6 +14,9 @@ func (s *simulation) printClassUtilization() {
 	totals := map[string]total{}
 	for _, n := range s.nodes[1:] {
 		name := fmt.Sprint(int(n.uplink.rate)/125000, n.scheduler.RemainingBytes() > 0)
+		if n.uplink.rate > 1e6 && n.id < 60 && s.now > epoch && s.now <= epoch+3*time.Second {
+			fmt.Println(n.scheduler.DescribeUplink()...)
+		}
 		t := totals[name]
 		t.peerCount++
 		t.utilization += float64(n.uplink.sentBytes-n.reportedBytes) / float64(n.uplink.rate)
