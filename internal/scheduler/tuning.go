@@ -69,5 +69,6 @@ var (
 	inboundLimitTime      = readTuningDuration("INTIME", 1.5)
 	tDistinctSamples      = int(readTuning("DISTINCT", 0))
 	tDelayPenalty         = readTuning("DELAYPENALTY", 0)
+	tSlowHolderCount      = int(readTuning("SLOWHOLDERS", 0))
 	tSlowTime             = readTuningDuration("SLOW", 10)
 )

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"time"
 
 	"pkgswarm/internal/discovery"
@@ -42,6 +43,11 @@ func (s *simulation) addTracker() {
 
 func (t *tracker) SendReply(to discovery.PeerID, reply discovery.Reply) {
 	n := t.nodes[to-1]
+	for _, file := range reply.Files {
+		if b := t.blobs[file.Key]; file.LeaseBytes > 0 && (file.HolderCount > 0 || file.LeaseBytes < b.Size) {
+			fmt.Printf("supplement: size %d, generation %d, tracker %d, %d holders, %d downloaders, time %.0f s\n", b.Size, b.file.Generation, t.id, file.HolderCount, file.DownloaderCount, (t.now - epoch).Seconds())
+		}
+	}
 	t.transmit(&t.origin.host, &n.host, len(reply.Contacts)*contactSize+len(reply.Files)*fileRecordSize, func() {
 		n.handle(func() { n.scheduler.HandleReply(reply) })
 	})
