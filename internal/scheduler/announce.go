@@ -85,7 +85,7 @@ func (s *Scheduler) maintainRequest(d *download) {
 	switch sinceRequest := s.now - d.request.sentAt; {
 	case d.relay.active:
 	case sinceRequest >= d.request.interval && !d.lease.hasPieces() && d.lease.supplementBytes <= 0 && s.isSlow(d):
-		s.requestSources(d, min(2*countInitialSources(d), maxSourceCount), true)
+		s.requestSources(d, min(2*countInitialSources(d), maxSourceCount), tSupplementsPopular || !s.isPopular(d))
 	case d.lease.isHolder && sinceRequest >= leaseRenewalInterval:
 		s.requestSources(d, 0, false)
 	}

@@ -70,5 +70,6 @@ var (
 	tDistinctSamples      = int(readTuning("DISTINCT", 0))
 	tDelayPenalty         = readTuning("DELAYPENALTY", 0)
 	tSlowHolderCount      = int(readTuning("SLOWHOLDERS", 0))
+	tSupplementsPopular   = readTuning("POPSUP", 1) != 0
 	tSlowTime             = readTuningDuration("SLOW", 10)
 )
