@@ -62,6 +62,8 @@ type uplink struct {
 	sampledAt      time.Duration
 	// isDraining is set while the uplink must run idle, so that an offer can measure a delay base.
 	isDraining bool
+	// fixedRate, unless zero, replaces the controller's output.
+	fixedRate float64
 	// isIdle is set if the last search for a receiver found none.
 	isIdle   bool
 	probedAt time.Duration
@@ -198,7 +200,10 @@ func (s *Scheduler) SetUploadPolicy(enabled bool, maxRate int64) {
 }
 
 // SetPeakUploadRate restores the uplink rate, in bytes per second, that an earlier upgrade measured.
-func (s *Scheduler) SetPeakUploadRate(rate float64) { s.uplinks[wideAreaLink].peakRate = rate }
+func (s *Scheduler) SetPeakUploadRate(rate float64) {
+	s.uplinks[wideAreaLink].peakRate = rate
+	s.uplinks[wideAreaLink].fixedRate = rate * readTuning("FIXEDRATE", 0)
+}
 
 // IsUplinkIdle reports whether the last search for a receiver found none.
 func (s *Scheduler) IsUplinkIdle() bool { return s.uplinks[wideAreaLink].isIdle }

@@ -25,6 +25,9 @@ func (s *Scheduler) scheduleUploads(class linkClass) {
 			u.isDraining, u.nextSendTime = false, max(u.nextSendTime, s.now+time.Millisecond)
 		}
 	}
+	if u.fixedRate > 0 {
+		u.capacity, u.pacingRate, u.isDraining = u.fixedRate, u.fixedRate, false
+	}
 	for len(u.queue) > 0 && s.now >= s.uploadLimit.nextSendTime {
 		piece := u.queue[0]
 		if !u.hasRoom(s.now, piece.size) || s.now < u.nextSendTime {
