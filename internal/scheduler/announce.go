@@ -99,8 +99,9 @@ func (s *Scheduler) isSlow(d *download) bool {
 	if s.now-s.downlink.progressAt > 2500*time.Millisecond {
 		return true
 	}
-	return d.remainingBytes >= largeBlobSize && !s.isPopular(d) && s.now-s.downlink.busyAt > time.Second &&
-		(!d.fallback.hasOriginAccess || d.request.holderCount > 0) && min(s.predictRemainingTime(d), computeTransferTime(d.remainingBytes, tFloorRate)) > tSlowTime
+	// The elapsed time counts, so that a late download gets help for a small remainder too.
+	return d.request.holderCount > 0 && d.request.holderCount <= tSlowHolderCount && !s.isPopular(d) && d.remainingBytes >= int64(minRequestSize) &&
+		s.now-s.downlink.upgradeStartedAt+min(s.predictRemainingTime(d), computeTransferTime(d.remainingBytes, float64(d.request.holderCount)*tFloorRate/2)) > tSlowTime
 }
 
 func (s *Scheduler) announceHolding(key index.BlobKey, isStored bool) {

@@ -68,6 +68,7 @@ type neighbor struct {
 	queuedBytes   int        // accepted and not yet confirmed by a receipt
 	sent          []transfer // awaiting a receipt
 	urgency       reportedUrgency
+	excessDelay   delaySample // the part of the last delay that is not in the uplink
 	nextOfferAt   time.Duration
 	declineCount  int
 	delayBase     delayBase

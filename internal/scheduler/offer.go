@@ -79,6 +79,9 @@ func (s *Scheduler) selectReceiver(class linkClass) *neighbor {
 		// The load term and the noise keep many uploaders from choosing the same receiver.
 		load := float64(len(n.offers))/4 + float64(n.queuedBytes)/window
 		adjustment := tNoise*s.Random.Float64() - tLoad*load
+		if s.now-n.excessDelay.sampledAt < time.Second {
+			adjustment -= tDelayPenalty * n.excessDelay.delay.Seconds()
+		}
 		n.offerable = slices.DeleteFunc(n.offerable, func(sub *subscription) bool {
 			priority := s.computePriority(sub) + adjustment
 			if priority <= bestPriority {

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"pkgswarm/internal/index"
@@ -59,7 +60,7 @@ type uplink struct {
 
 	congestedAt    time.Duration // when the delay last exceeded half of the target
 	limitedAt      time.Duration // when the window last delayed a piece or an offer
-	previousDelays [2]time.Duration
+	neighborDelays []delaySample
 	sampledAt      time.Duration
 	// isDraining is set while the uplink must run idle, so that an offer can measure a delay base.
 	isDraining bool
@@ -114,10 +115,9 @@ func (u *uplink) recordReceipt(now time.Duration, sent transfer) {
 }
 
 // recordDelay adjusts the rate to a sample of the queueing delay.
-func (u *uplink) recordDelay(now, sample time.Duration) {
-	// The smallest of three samples discounts a receiver whose downlink or processor is busy.
-	delay := min(sample, u.previousDelays[0], u.previousDelays[1])
-	u.previousDelays = [2]time.Duration{sample, u.previousDelays[0]}
+func (u *uplink) recordDelay(n *neighbor, now, sample time.Duration) {
+	delay := u.filterDelay(delaySample{n, sample, now})
+	n.excessDelay = delaySample{delay: sample - delay, sampledAt: now}
 	interval := min(now-u.sampledAt, 2*delaySampleInterval)
 	u.sampledAt = now
 	// A piece occupies the link for some time even without a standing queue.
@@ -187,4 +187,27 @@ func (l *uploadLimit) charge(now time.Duration, size int) {
 // bytes per second. A maxRate of zero means no limit.
 func (s *Scheduler) SetUploadPolicy(enabled bool, maxRate int64) {
 	s.uploadLimit.enabled, s.uploadLimit.maxRate = enabled, maxRate
+}
+
+// delaySampleLifetime bounds how long an old sample can hide a new queue.
+const delaySampleLifetime = 300 * time.Millisecond
+
+// delaySample is the queueing delay on the path to one neighbor.
+type delaySample struct {
+	neighbor         *neighbor
+	delay, sampledAt time.Duration
+}
+
+// filterDelay returns the smallest of the latest delays to several neighbors.
+// The uplink's queue is in all of them, and a receiver's queue in only one.
+func (u *uplink) filterDelay(sample delaySample) time.Duration {
+	others := slices.DeleteFunc(u.neighborDelays, func(old delaySample) bool {
+		return old.neighbor == sample.neighbor || sample.sampledAt-old.sampledAt > delaySampleLifetime
+	})
+	u.neighborDelays = append(slices.Delete(others, 0, max(len(others)+1-tDistinctSamples, 0)), sample)
+	delay := sample.delay
+	for _, other := range u.neighborDelays {
+		delay = min(delay, other.delay)
+	}
+	return delay
 }

@@ -98,7 +98,7 @@ func (s *Scheduler) applyAnswer(n *neighbor, answer *sessionpb.Answer) error {
 	u.answerTime = smoothDuration(u.answerTime, min(s.now-offer.sentAt, u.computeTimeout()))
 	if delay, valid := n.delayBase.measure(s.now, answer.OneWayDelay, offer.wasIdle); valid {
 		u.isDraining = false
-		u.recordDelay(s.now, delay)
+		u.recordDelay(n, s.now, delay)
 	}
 	acceptedBytes, err := s.queueAccepted(n, answer.Accepted, offer.credit)
 	if err != nil || offer.credit == 0 {
