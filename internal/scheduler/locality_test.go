@@ -10,7 +10,7 @@ import (
 
 func TestEachStallAddsOneLANMemberThatFetchesAPiece(t *testing.T) {
 	memberIDs := []discovery.PeerID{10, 11, 12, 13}
-	for stallCount := range len(memberIDs) {
+	for stallCount := range memberIDs {
 		fetcherCounts := make([]int, missingBlob.PieceCount())
 		for _, id := range memberIDs {
 			r := newRecorder()
