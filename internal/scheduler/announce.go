@@ -29,7 +29,7 @@ const (
 	// has at most maxSlowHolderCount holders and would end later than slowUpgradeTime into its upgrade.
 	slowStallTime      = 2500 * time.Millisecond
 	slowUpgradeTime    = 16 * time.Second
-	maxSlowHolderCount = 4
+	maxSlowHolderCount = 8
 )
 
 // trackerState is the next announce.

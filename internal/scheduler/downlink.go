@@ -12,7 +12,7 @@ const (
 	// minInboundTimeout is the least time before an accepted piece is accepted from a second source.
 	minInboundTimeout = 1500 * time.Millisecond
 	// finalInboundTimeout replaces it once every remaining piece is in flight.
-	finalInboundTimeout = 800 * time.Millisecond
+	finalInboundTimeout = 1200 * time.Millisecond
 	// Accepted bytes are limited to baseInboundLimit plus inboundLimitTime at the measured rate.
 	baseInboundLimit = 512 << 10
 	inboundLimitTime = 1500 * time.Millisecond

@@ -211,8 +211,8 @@ func (s *Scheduler) subscribe(n *neighbor, d *download) {
 // reportProgress adds the exclusions and the urgency of d to the next message to n.
 func (s *Scheduler) reportProgress(n *neighbor, d *download) {
 	progress := &sessionpb.Progress{Key: uint64(d.Key)}
-	if d.Size >= largeBlobSize {
-		progress.Urgency = encodeUrgency(s.weighElapsedTime() + s.predictRemainingTime(d, 2))
+	if d.Size >= largeBlobSize && !s.isPopular(d) {
+		progress.Urgency = encodeUrgency(s.weighElapsedTime() + elapsedTimeWeight*s.predictRemainingTime(d, 2))
 	}
 	if n.kind == OriginNeighbor {
 		progress.SubscriberCount, progress.Resend = uint32(d.subscriberTotal), d.fallback.asksForResend

@@ -28,7 +28,7 @@ const (
 	// Each doubling of a blob's subscribers, up to maxRaritySubscriberCount, costs rarityWeight.
 	rarityWeight             = 5
 	maxRaritySubscriberCount = 64
-	smallBlobBonus           = 10
+	smallBlobBonus           = 3
 	priorityNoise            = 2
 	loadPenalty              = 2
 	// excessDelayPenalty applies to each second of queue at the receiver.

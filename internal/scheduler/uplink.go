@@ -103,7 +103,7 @@ func (u *uplink) hasRoom(now time.Duration, size int) bool {
 // needsOffer reports whether the queue could run empty before the next answer.
 func (u *uplink) needsOffer(now time.Duration) bool {
 	target := min(u.predictRate(now)*(1.5*u.answerTime.Seconds()+queueTime.Seconds()), maxWindow)
-	return float64(u.queuedBytes)+float64(u.offeredBytes)*max(u.acceptance, 0.25) < target
+	return float64(u.queuedBytes)+float64(u.offeredBytes)*max(u.acceptance, 0.6) < target
 }
 
 // predictRate returns the rate of the near future, which the window may keep below the pacing rate.
