@@ -12,10 +12,15 @@ const pieceBatchInterval = 250 * time.Microsecond
 
 // Run applies events until ctx is canceled. It then closes every session and returns nil.
 func (e *Exchange) Run(ctx context.Context) (err error) {
-	defer e.shutDown()
-	if e.timer, err = newKernelTimer(); err != nil {
-		return err
+	if e.timer, err = newKernelTimer(); err == nil {
+		e.serveEvents(ctx)
 	}
+	// Not deferred: after a panic in an iteration it would wait forever for loopMutex.
+	e.shutDown()
+	return err
+}
+
+func (e *Exchange) serveEvents(ctx context.Context) {
 	e.workers.Go(func() {
 		e.timer.watchExpiries(func() { e.runIteration(0, func() { e.timerExpiresAt = math.MaxInt64 }) })
 	})
@@ -23,7 +28,7 @@ func (e *Exchange) Run(ctx context.Context) (err error) {
 		e.runIteration(0, func() {})
 		select {
 		case <-ctx.Done():
-			return nil
+			return
 		case <-e.wake:
 		}
 	}

@@ -1,0 +1,69 @@
+package exchange
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"testing"
+
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/scheduler"
+	"pkgswarm/internal/store"
+	"pkgswarm/internal/store/storetest"
+)
+
+func TestNeighborThatDoesNotReadBlocksNoOtherSession(t *testing.T) {
+	blob := storetest.GenerateBlob(1, 100_000)
+	uploader, stalled, downloader := startNode(t, false, "", blob), startNode(t, false, ""), startNode(t, false, "")
+	defer stalled.dial(t, uploader).Close()
+	waitUntil(t, "the session is open", func() bool { return uploader.Stats().NeighborCount == 1 })
+	for queueLength := 0; queueLength < 1000; {
+		uploader.runIteration(0, func() {
+			effects{uploader.Exchange}.SendPiece(stalled.config.ID, blob.Key, 0, index.MinPieceSize)
+			s := uploader.sessions[stalled.config.ID]
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			queueLength = len(s.queue)
+		})
+	}
+	downloader.AddSession(downloader.dial(t, uploader))
+	downloader.fetchAndCompare(t, blob)
+}
+
+func TestCorruptionFoundByAnUploadEndsTheDownload(t *testing.T) {
+	blob, node := storetest.GenerateBlob(1, 100_000), startNode(t, false, "")
+	file, err := node.config.Store.Acquire(blob.Blob)
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(file.WriteAll(bytes.NewReader(blob.Content)), file.Commit(), os.Truncate(file.Path(), 1)))
+	waitUntil(t, "the loop runs", func() bool {
+		node.loopMutex.Lock()
+		defer node.loopMutex.Unlock()
+		return node.advancedAt > 0
+	})
+	var d *download
+	node.runIteration(0, func() {
+		d = node.addDownload(index.Location{Blob: blob.Blob}, file)
+		node.scheduler.StartDownload(scheduler.Download{Blob: blob.Blob})
+	})
+	node.appendStoredPiece(nil, pieceID{blob.Key, 0})
+	waitUntil(t, "the download ends as corrupt", func() bool { return errors.Is(context.Cause(d.ctx), store.ErrCorrupt) })
+}
+
+func TestShutdownEndsAFetchWithErrStopped(t *testing.T) {
+	exchange := New(startNode(t, false, "").config)
+	exchange.SetTrackerConnected(true)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	runResult, fetchResult := make(chan error, 1), make(chan error, 1)
+	go func() { runResult <- exchange.Run(ctx) }()
+	go func() {
+		fetchResult <- exchange.Fetch(t.Context(), index.Location{Blob: storetest.GenerateBlob(1, 100).Blob})
+	}()
+	waitUntil(t, "the download starts", func() bool { return exchange.Stats().DownloadCount == 1 })
+	cancel()
+	requireNoError(t, <-runResult)
+	if err := <-fetchResult; !errors.Is(err, ErrStopped) {
+		t.Errorf("expected error %v, actual %v", ErrStopped, err)
+	}
+}
