@@ -163,6 +163,12 @@ func (s *Scheduler) HandleReply(reply discovery.Reply) {
 		}
 		d.request.answered = true
 		d.request.holderCount, d.request.downloaderCount = file.HolderCount, file.DownloaderCount
+		if d.relay.active && !d.relay.usesHolders && file.HolderCount > 0 {
+			d.relay.usesHolders = true
+			for _, n := range s.neighbors.values {
+				s.subscribe(n, d)
+			}
+		}
 		if file.LeaseBytes > 0 {
 			s.applyLease(d, file)
 			d.request.interval = 0

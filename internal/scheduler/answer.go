@@ -103,6 +103,10 @@ func (s *Scheduler) acceptPieces(n *neighbor, d *download, candidates []int, bud
 		if !budget.isAvailable() || (n.kind == OriginNeighbor && !s.admitOriginPiece(d, pieceIndex)) {
 			break
 		}
+		// A relay multiplies a holder's uplink only with pieces that no downloader has.
+		if d.relay.active && n.kind != OriginNeighbor && (d.availability[pieceIndex] > 0 || !s.admitFirstCopy(d, pieceIndex)) {
+			break
+		}
 		d.excluded.Set(uint(pieceIndex))
 		accept(pieceIndex)
 	}

@@ -193,7 +193,7 @@ func (d *download) isSubscribedAt(n *neighbor) bool {
 	if n.kind == OriginNeighbor {
 		return d.fallback.hasOriginAccess
 	}
-	return d.started && !d.relay.active
+	return d.started && (!d.relay.active || d.relay.usesHolders)
 }
 
 // subscribe asks n for offers of d, if n is a permitted source.
@@ -210,7 +210,7 @@ func (s *Scheduler) subscribe(n *neighbor, d *download) {
 
 // reportProgress adds the exclusions and the urgency of d to the next message to n.
 func (s *Scheduler) reportProgress(n *neighbor, d *download) {
-	progress := &sessionpb.Progress{Key: uint64(d.Key)}
+	progress := &sessionpb.Progress{Key: uint64(d.Key), Relay: d.relay.active}
 	if d.Size >= largeBlobSize && !s.isPopular(d) {
 		progress.Urgency = encodeUrgency(s.weighElapsedTime() + elapsedTimeWeight*s.predictRemainingTime(d, 2))
 	}

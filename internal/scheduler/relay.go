@@ -10,6 +10,9 @@ import (
 const (
 	// maxRelays limits the blobs that one node relays at a time.
 	maxRelays = 2
+	// A blob with holders gets relays only if its remainder has this size and takes this time.
+	minHolderRelayTime = 10 * time.Second
+	minHolderRelaySize = 20 << 20
 	// relayIdleTimeout ends a relay that has no subscriber or receives nothing.
 	relayIdleTimeout = 30 * time.Second
 	// firstCopyTimeout is the time after which an unforwarded piece stops counting as backlog.
@@ -25,12 +28,14 @@ const (
 	popularDownloaderCount = 24
 )
 
-// relayState concerns the forwarding of a large new blob that few peers need.
+// relayState concerns the forwarding of a large blob that few peers need.
 // Their own uplinks would take too long, so they ask fast neighbors to take
-// first copies from the origin and to send each to all of them.
+// first copies from the origin or the holders and to send each to all of them.
 type relayState struct {
 	// active is set if this node only relays the blob.
-	active      bool
+	active bool
+	// usesHolders is set if the relay takes its pieces from peers that hold the whole blob.
+	usesHolders bool
 	recruits    []*neighbor
 	recruitedAt time.Duration
 }
@@ -90,7 +95,7 @@ func (s *Scheduler) maintainRelay(d *download) {
 		}
 		return
 	}
-	if !d.fallback.hasOriginAccess || d.request.holderCount > 0 || len(d.subscriptions) == 0 || s.isPopular(d) ||
+	if !s.needsRelays(d) || len(d.subscriptions) == 0 || s.isPopular(d) ||
 		len(d.relay.recruits) >= min(maxRecruits, int(d.remainingBytes/bytesPerRecruit)) ||
 		s.now-d.relay.recruitedAt < recruitInterval {
 		return
@@ -107,6 +112,16 @@ func (s *Scheduler) maintainRelay(d *download) {
 		message := s.prepareMessage(fastest)
 		message.RelayKeys = append(message.RelayKeys, uint64(d.Key))
 	}
+}
+
+// needsRelays reports whether d is a new blob, or one whose holders are too slow for its downloaders.
+func (s *Scheduler) needsRelays(d *download) bool {
+	if d.request.holderCount == 0 {
+		return d.fallback.hasOriginAccess
+	}
+	// The downloaders forward what a single holder sends without help.
+	return d.request.holderCount > 1 && d.request.holderCount < maxSourceCount &&
+		d.remainingBytes >= minHolderRelaySize && s.predictRemainingTime(d, d.request.holderCount) > minHolderRelayTime
 }
 
 // isPopular reports whether so many peers download d that the swarm's total

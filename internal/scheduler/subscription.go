@@ -168,6 +168,11 @@ func (s *Scheduler) removeSubscription(sub *subscription) {
 }
 
 func (s *Scheduler) applyProgress(sub *subscription, progress *sessionpb.Progress) {
+	if progress.Relay && sub.blob.download != nil {
+		sub.blob.subscriberTotal--
+		s.removeSubscription(sub)
+		return
+	}
 	sub.urgency = reportedUrgency{decodeUrgency(progress.Urgency), s.now}
 	prefixLength := min(8*int64(progress.Excluded.GetByteOffset()), int64(sub.blob.pieceCount))
 	for pieceIndex := findFirstClear(&sub.excluded); int64(pieceIndex) < prefixLength; pieceIndex++ {

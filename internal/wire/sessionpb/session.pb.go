@@ -331,7 +331,9 @@ type Progress struct {
 	// For the origin: the number of the sender's neighbors that have subscribed to the blob.
 	SubscriberCount uint32 `protobuf:"varint,4,opt,name=subscriber_count,json=subscriberCount,proto3" json:"subscriber_count,omitempty"`
 	// For the origin: the sender asks also for pieces that the origin has already sent.
-	Resend        bool `protobuf:"varint,5,opt,name=resend,proto3" json:"resend,omitempty"`
+	Resend bool `protobuf:"varint,5,opt,name=resend,proto3" json:"resend,omitempty"`
+	// The sender only relays the blob. A receiver that downloads it ends the subscription.
+	Relay         bool `protobuf:"varint,6,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +399,13 @@ func (x *Progress) GetSubscriberCount() uint32 {
 func (x *Progress) GetResend() bool {
 	if x != nil {
 		return x.Resend
+	}
+	return false
+}
+
+func (x *Progress) GetRelay() bool {
+	if x != nil {
+		return x.Relay
 	}
 	return false
 }
@@ -722,13 +731,14 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\bPieceSet\x12\x1f\n" +
 	"\vbyte_offset\x18\x01 \x01(\rR\n" +
 	"byteOffset\x12\x16\n" +
-	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xb1\x01\n" +
+	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xc7\x01\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x126\n" +
 	"\bexcluded\x18\x02 \x01(\v2\x1a.pkgswarm.session.PieceSetR\bexcluded\x12\x18\n" +
 	"\aurgency\x18\x03 \x01(\rR\aurgency\x12)\n" +
 	"\x10subscriber_count\x18\x04 \x01(\rR\x0fsubscriberCount\x12\x16\n" +
-	"\x06resend\x18\x05 \x01(\bR\x06resend\"r\n" +
+	"\x06resend\x18\x05 \x01(\bR\x06resend\x12\x14\n" +
+	"\x05relay\x18\x06 \x01(\bR\x05relay\"r\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06credit\x18\x01 \x01(\rR\x06credit\x123\n" +
 	"\x05blobs\x18\x02 \x03(\v2\x1d.pkgswarm.session.OfferedBlobR\x05blobs\x12\x1c\n" +

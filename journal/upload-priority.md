@@ -1,0 +1,38 @@
+# Whom an uploader serves first
+
+Once uplinks were full, the p99 depended on the order of uploads. Figures are simulated
+(250 peers, geometric mean of p99 over the bound; noise is about 0.05). Rows of one table
+share seeds and base.
+
+| Change | Before | After |
+|---|---|---|
+| Pieces from servers go first; starved peers raise their urgency; more supplements, shared fairly (seeds 1 to 8, not separated) | 1.95 | 1.88 |
+| Reported urgency ages as fast as the wait grows; elapsed time weighs 1.5; accepted bytes lower it (seeds 8 and 11 only) | 1.95 | 1.96 |
+| Elapsed weight 3 and rarity weight 5 (seeds 1, 2, 8, 11) | 1.91 | 1.84 |
+| Delay filter across neighbors, less over-offering, and only scarce blobs report an urgency (seeds 1, 4, 8, 11, not separated) | 1.87 | 1.71 |
+
+Elapsed weight 3 raised seed 11 to 2.25 times the compulsory bytes, because late starters
+passed their deadlines, so it is 2.
+
+The last row's main cause was found by adding up the terms for one slow download. The
+4 MB file that everybody needs reported a predicted time as high as that of a 20 MB file
+with eight slow holders, so the holders split their uplinks between the two.
+
+The first row came from listing completion times by file. A 1.4 MB file with 33 requesters
+was complete at one peer after 13 s and at the others only after 19 s: that peer was busy
+with a rarer file.
+
+## Changes without a gain
+
+One at a time, on ten seeds, from 1.95: rarity weight 2 (1.98) or 5 (1.95); noise 5 s
+(1.95); slow trigger at 7 s (1.96) or 14 s (1.97); fewer (1.95) or more sources (1.99);
+three times the relays (1.97). Without relays it was 2.10. On four seeds, from 1.90: a
+bonus for receivers with an idle uplink (1.91) or a fast one (1.95).
+
+## What is left
+
+Headers, acknowledgements and control take 10 to 12% of the uplinks, and a peer has
+nothing new to send before its own start. For seed 1 that puts the best possible p99 near
+15.5 s (a calculation), or 1.7 times the bound, so the goal of 1.5 is out of reach on
+traces with little demand. The other tail is a large old file with one or two slow
+holders, which the bound ignores and the server budget cannot cover.
