@@ -23,6 +23,7 @@ func newLongevityCommands() []*cobra.Command {
 			longevity.SoakConfig{GenerationCount: 15_000, PeerCount: 3, PiecesPerGeneration: 8000, RoundLength: 25, EnterNextEpoch: true}),
 		newArchiveSizeCommand(),
 		newLargeFileCommand(),
+		newCommandsCommand(),
 	}
 }
 
@@ -67,13 +68,27 @@ func newSoakCommand(name, summary string, soak longevity.SoakConfig) *cobra.Comm
 
 func newArchiveSizeCommand() *cobra.Command {
 	size := longevity.ArchiveSizeConfig{TotalSize: 90e9}
-	command := newLongevityCommand("archive-size", "Measure what the index of a large archive costs a peer", func(ctx context.Context, common longevity.Config) (any, error) {
+	command := newLongevityCommand("archive-size", "Measure what the index of a large archive of sparse files costs a peer", func(ctx context.Context, common longevity.Config) (any, error) {
 		return longevity.MeasureArchiveSize(ctx, common, size)
 	})
-	command.Flags().IntVar(&size.PackageCount, "packages", 60_000, "`COUNT` of packages")
-	command.Flags().Var((*config.Size)(&size.TotalSize), "size", "total `SIZE` of the packages, which are sparse")
-	command.Flags().IntVar(&size.UpdateCount, "updates", 3, "`COUNT` of publishes that replace 2% of the packages")
+	addArchiveSizeFlags(command, &size)
 	return command
+}
+
+func newCommandsCommand() *cobra.Command {
+	size, replicaCount := longevity.ArchiveSizeConfig{TotalSize: 2e9}, 1
+	command := newLongevityCommand("commands", "Time each command, and the synchronization of exporting mirrors", func(ctx context.Context, common longevity.Config) (any, error) {
+		return longevity.MeasureCommands(ctx, common, size, replicaCount)
+	})
+	addArchiveSizeFlags(command, &size)
+	command.Flags().IntVar(&replicaCount, "replicas", replicaCount, "`COUNT` of exporting mirrors")
+	return command
+}
+
+func addArchiveSizeFlags(command *cobra.Command, size *longevity.ArchiveSizeConfig) {
+	command.Flags().IntVar(&size.PackageCount, "packages", 60_000, "`COUNT` of packages")
+	command.Flags().Var((*config.Size)(&size.TotalSize), "size", "total `SIZE` of the packages")
+	command.Flags().IntVar(&size.UpdateCount, "updates", 3, "`COUNT` of publishes that replace 2% of the packages")
 }
 
 func newLargeFileCommand() *cobra.Command {
