@@ -166,6 +166,7 @@ func (p *peer) createNetworkComponents() error {
 		Region: p.config.Region, Sharing: announcedSharing[p.selectSharing()], Logger: p.logger,
 		StateVersion:     p.states.StateVersion,
 		Generation:       p.catalog.Generation,
+		DownloadedBytes:  p.countDownloadedBytes,
 		HeldKeys:         p.iterateHeldKeys,
 		OnState:          func(encodedState []byte) { _ = p.receiveState(encodedState) },
 		OnReply:          p.exchange.HandleReply,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/control"
+	"pkgswarm/internal/trackerclient"
 )
 
 // Status is the response of the status method. Byte counters start at zero with the process.
@@ -83,4 +84,9 @@ func (p *peer) handleStatus(context.Context, control.Empty, control.ProgressFunc
 		status.SwitchError = (*failure).Error()
 	}
 	return status, nil
+}
+
+func (p *peer) countDownloadedBytes() trackerclient.DownloadedBytes {
+	stats := p.exchange.Stats()
+	return trackerclient.DownloadedBytes{FromPeers: stats.BytesFromPeers, FromMirrors: stats.BytesFromMirrors, FromOrigin: stats.BytesFromOrigin}
 }

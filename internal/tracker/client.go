@@ -67,6 +67,7 @@ func (s *server) serveClient(ctx context.Context, conn *transport.Conn) error {
 		if err := c.applyReport(message.Report); err != nil {
 			return err
 		}
+		s.downloads.addReport(message.DownloadedBytes)
 		if isFirst {
 			profile, probeTargets, err := decodeProfile(message.Profile, conn.RemoteAddrPort())
 			if err != nil {

@@ -24,6 +24,10 @@ type Status struct {
 	TrackerCount int `json:"tracker_count"`
 	// PeersByGeneration counts the connected peers. Its lowest generation includes all older ones.
 	PeersByGeneration map[uint64]int `json:"peers_by_generation"`
+	// These counters sum the downloads that peers have reported to this tracker.
+	BytesFromPeers   uint64 `json:"bytes_from_peers"`
+	BytesFromMirrors uint64 `json:"bytes_from_mirrors"`
+	BytesFromOrigin  uint64 `json:"bytes_from_origin"`
 	sourcetable.Statistics
 	quorum.VoterStatus
 }
@@ -33,6 +37,7 @@ func (s *server) buildStatus() Status {
 	status := Status{
 		Role: "tracker", Generation: state.Version().Generation, TrackerCount: len(s.listTrackers()),
 		PeersByGeneration: map[uint64]int{}, VoterStatus: s.voter.Status(),
+		BytesFromPeers: s.downloads.fromPeers.Load(), BytesFromMirrors: s.downloads.fromMirrors.Load(), BytesFromOrigin: s.downloads.fromOrigin.Load(),
 	}
 	if status.Generation > 0 {
 		status.HeadTime = state.Head.Time

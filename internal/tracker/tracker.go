@@ -67,7 +67,8 @@ type server struct {
 	// rosterChanged signals maintainLinks.
 	rosterChanged chan struct{}
 
-	state atomic.Pointer[index.SignedState]
+	state     atomic.Pointer[index.SignedState]
+	downloads downloadCounters
 
 	// mu guards the table and the connections to which it sends.
 	mu      sync.Mutex

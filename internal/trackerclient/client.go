@@ -41,8 +41,8 @@ const (
 // ErrDisconnected reports that no tracker answers.
 var ErrDisconnected = errors.New("no tracker is reachable")
 
-// Config configures a [Client]. Every callback is required. The On functions
-// are called one at a time, and may call any method except Synchronize.
+// Config configures a [Client]. Callbacks are required unless stated otherwise. The On
+// functions are called one at a time, and may call any method except Synchronize.
 type Config struct {
 	Identity *transport.Identity
 	// ListenPort is the port that accepts sessions, or zero if there is none.
@@ -58,6 +58,8 @@ type Config struct {
 	StateVersion func() index.StateVersion
 	// Generation returns the generation that the peer shows, for the tracker's statistics.
 	Generation func() uint64
+	// DownloadedBytes returns counters that never decrease, for the tracker's statistics. It may be nil.
+	DownloadedBytes func() DownloadedBytes
 	// HeldKeys yields the keys of all complete blobs.
 	HeldKeys func() iter.Seq[index.BlobKey]
 
@@ -106,6 +108,9 @@ type Client struct {
 	isDisconnected bool
 	// answered is closed and replaced at every pong, OnConnect and OnDisconnect.
 	answered chan struct{}
+
+	reportedBytesMutex sync.Mutex
+	reportedBytes      DownloadedBytes
 }
 
 // New returns a client without trackers.
@@ -202,9 +207,9 @@ func (c *Client) flushConnectRequests() {
 	}
 }
 
-// NotifyStateChanged reports the current results of StateVersion and Generation to the tracker.
+// NotifyStateChanged reports the current results of StateVersion, Generation and DownloadedBytes to the tracker.
 func (c *Client) NotifyStateChanged() {
-	c.sendMessage(&trackerpb.ClientMessage{Report: c.buildReport()}, reportDelay)
+	c.sendMessage(&trackerpb.ClientMessage{Report: c.buildReport(), DownloadedBytes: c.takeUnreportedBytes()}, reportDelay)
 }
 
 func (c *Client) sendMessage(message *trackerpb.ClientMessage, maxDelay time.Duration) {

@@ -117,7 +117,7 @@ func (c *Client) maintainConnection(ctx context.Context, conn *connection) (repl
 		case <-c.changed:
 		case <-keepaliveTicks:
 			conn.stream.ExpectResponse()
-			conn.stream.Send(&trackerpb.ClientMessage{Ping: true}, 0)
+			conn.stream.Send(&trackerpb.ClientMessage{Ping: true, DownloadedBytes: c.takeUnreportedBytes()}, 0)
 		case <-conn.pongs:
 			if backlogTimer == nil {
 				backlogTimer = time.After(backlogInterval)

@@ -110,7 +110,8 @@ function renderStatus(status) {
 
   renderBars("#sources", sources, formatBytes);
   renderGenerations(status.peers_by_generation ?? {});
-  renderRates([...downloadCounters, uploadCounter].filter(isReported));
+  // Peers report to a tracker once a minute, which is too coarse for rates.
+  renderRates(status.role === "tracker" ? [] : [...downloadCounters, uploadCounter].filter(isReported));
   renderDefinitions(
     "#details dl",
     Object.entries(status)

@@ -37,10 +37,11 @@ type ClientMessage struct {
 	// The measured uplink in bytes per second, or zero if unknown.
 	UploadRate uint64 `protobuf:"varint,7,opt,name=upload_rate,json=uploadRate,proto3" json:"upload_rate,omitempty"`
 	// Peers that the sender asks for a connect-back or a hole punch.
-	ConnectTargets []uint64 `protobuf:"fixed64,8,rep,packed,name=connect_targets,json=connectTargets,proto3" json:"connect_targets,omitempty"`
-	Ping           bool     `protobuf:"varint,9,opt,name=ping,proto3" json:"ping,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ConnectTargets  []uint64         `protobuf:"fixed64,8,rep,packed,name=connect_targets,json=connectTargets,proto3" json:"connect_targets,omitempty"`
+	Ping            bool             `protobuf:"varint,9,opt,name=ping,proto3" json:"ping,omitempty"`
+	DownloadedBytes *DownloadedBytes `protobuf:"bytes,10,opt,name=downloaded_bytes,json=downloadedBytes,proto3" json:"downloaded_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClientMessage) Reset() {
@@ -136,6 +137,74 @@ func (x *ClientMessage) GetPing() bool {
 	return false
 }
 
+func (x *ClientMessage) GetDownloadedBytes() *DownloadedBytes {
+	if x != nil {
+		return x.DownloadedBytes
+	}
+	return nil
+}
+
+// DownloadedBytes counts what the peer has received since it last sent this message to any tracker.
+type DownloadedBytes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromPeers     uint64                 `protobuf:"varint,1,opt,name=from_peers,json=fromPeers,proto3" json:"from_peers,omitempty"`
+	FromMirrors   uint64                 `protobuf:"varint,2,opt,name=from_mirrors,json=fromMirrors,proto3" json:"from_mirrors,omitempty"`
+	FromOrigin    uint64                 `protobuf:"varint,3,opt,name=from_origin,json=fromOrigin,proto3" json:"from_origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DownloadedBytes) Reset() {
+	*x = DownloadedBytes{}
+	mi := &file_trackerpb_tracker_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DownloadedBytes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DownloadedBytes) ProtoMessage() {}
+
+func (x *DownloadedBytes) ProtoReflect() protoreflect.Message {
+	mi := &file_trackerpb_tracker_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DownloadedBytes.ProtoReflect.Descriptor instead.
+func (*DownloadedBytes) Descriptor() ([]byte, []int) {
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DownloadedBytes) GetFromPeers() uint64 {
+	if x != nil {
+		return x.FromPeers
+	}
+	return 0
+}
+
+func (x *DownloadedBytes) GetFromMirrors() uint64 {
+	if x != nil {
+		return x.FromMirrors
+	}
+	return 0
+}
+
+func (x *DownloadedBytes) GetFromOrigin() uint64 {
+	if x != nil {
+		return x.FromOrigin
+	}
+	return 0
+}
+
 // Profile describes a peer for the duration of a connection.
 type Profile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -154,7 +223,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[1]
+	mi := &file_trackerpb_tracker_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -166,7 +235,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[1]
+	mi := &file_trackerpb_tracker_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -179,7 +248,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{1}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Profile) GetListenPort() uint32 {
@@ -228,7 +297,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[2]
+	mi := &file_trackerpb_tracker_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +309,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[2]
+	mi := &file_trackerpb_tracker_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +322,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{2}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Report) GetStateVersion() []byte {
@@ -283,7 +352,7 @@ type Requests struct {
 
 func (x *Requests) Reset() {
 	*x = Requests{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[3]
+	mi := &file_trackerpb_tracker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +364,7 @@ func (x *Requests) String() string {
 func (*Requests) ProtoMessage() {}
 
 func (x *Requests) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[3]
+	mi := &file_trackerpb_tracker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +377,7 @@ func (x *Requests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requests.ProtoReflect.Descriptor instead.
 func (*Requests) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{3}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Requests) GetKeys() []uint64 {
@@ -347,7 +416,7 @@ type FileReplies struct {
 
 func (x *FileReplies) Reset() {
 	*x = FileReplies{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[4]
+	mi := &file_trackerpb_tracker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +428,7 @@ func (x *FileReplies) String() string {
 func (*FileReplies) ProtoMessage() {}
 
 func (x *FileReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[4]
+	mi := &file_trackerpb_tracker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +441,7 @@ func (x *FileReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReplies.ProtoReflect.Descriptor instead.
 func (*FileReplies) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{4}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FileReplies) GetKeys() []uint64 {
@@ -424,7 +493,7 @@ type ServerMessage struct {
 
 func (x *ServerMessage) Reset() {
 	*x = ServerMessage{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[5]
+	mi := &file_trackerpb_tracker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +505,7 @@ func (x *ServerMessage) String() string {
 func (*ServerMessage) ProtoMessage() {}
 
 func (x *ServerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[5]
+	mi := &file_trackerpb_tracker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +518,7 @@ func (x *ServerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerMessage.ProtoReflect.Descriptor instead.
 func (*ServerMessage) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{5}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ServerMessage) GetState() []byte {
@@ -523,7 +592,7 @@ type LinkMessage struct {
 
 func (x *LinkMessage) Reset() {
 	*x = LinkMessage{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[6]
+	mi := &file_trackerpb_tracker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +604,7 @@ func (x *LinkMessage) String() string {
 func (*LinkMessage) ProtoMessage() {}
 
 func (x *LinkMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[6]
+	mi := &file_trackerpb_tracker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +617,7 @@ func (x *LinkMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkMessage.ProtoReflect.Descriptor instead.
 func (*LinkMessage) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{6}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LinkMessage) GetPeerId() uint64 {
@@ -623,7 +692,7 @@ type PeerDescription struct {
 
 func (x *PeerDescription) Reset() {
 	*x = PeerDescription{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[7]
+	mi := &file_trackerpb_tracker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +704,7 @@ func (x *PeerDescription) String() string {
 func (*PeerDescription) ProtoMessage() {}
 
 func (x *PeerDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[7]
+	mi := &file_trackerpb_tracker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +717,7 @@ func (x *PeerDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerDescription.ProtoReflect.Descriptor instead.
 func (*PeerDescription) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{7}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeerDescription) GetAddress() []byte {
@@ -706,7 +775,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[8]
+	mi := &file_trackerpb_tracker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +787,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[8]
+	mi := &file_trackerpb_tracker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +800,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{8}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Memberships) GetKeys() []uint64 {
@@ -758,7 +827,7 @@ type Statistics struct {
 
 func (x *Statistics) Reset() {
 	*x = Statistics{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[9]
+	mi := &file_trackerpb_tracker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +839,7 @@ func (x *Statistics) String() string {
 func (*Statistics) ProtoMessage() {}
 
 func (x *Statistics) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[9]
+	mi := &file_trackerpb_tracker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +852,7 @@ func (x *Statistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statistics.ProtoReflect.Descriptor instead.
 func (*Statistics) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{9}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Statistics) GetPeersByGeneration() map[uint64]uint32 {
@@ -797,7 +866,7 @@ var File_trackerpb_tracker_proto protoreflect.FileDescriptor
 
 const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\n" +
-	"\x17trackerpb/tracker.proto\x12\x10pkgswarm.tracker\"\xf4\x02\n" +
+	"\x17trackerpb/tracker.proto\x12\x10pkgswarm.tracker\"\xc2\x03\n" +
 	"\rClientMessage\x123\n" +
 	"\aprofile\x18\x01 \x01(\v2\x19.pkgswarm.tracker.ProfileR\aprofile\x120\n" +
 	"\x06report\x18\x02 \x01(\v2\x18.pkgswarm.tracker.ReportR\x06report\x12!\n" +
@@ -808,7 +877,15 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\vupload_rate\x18\a \x01(\x04R\n" +
 	"uploadRate\x12'\n" +
 	"\x0fconnect_targets\x18\b \x03(\x06R\x0econnectTargets\x12\x12\n" +
-	"\x04ping\x18\t \x01(\bR\x04ping\"\xa4\x01\n" +
+	"\x04ping\x18\t \x01(\bR\x04ping\x12L\n" +
+	"\x10downloaded_bytes\x18\n" +
+	" \x01(\v2!.pkgswarm.tracker.DownloadedBytesR\x0fdownloadedBytes\"t\n" +
+	"\x0fDownloadedBytes\x12\x1d\n" +
+	"\n" +
+	"from_peers\x18\x01 \x01(\x04R\tfromPeers\x12!\n" +
+	"\ffrom_mirrors\x18\x02 \x01(\x04R\vfromMirrors\x12\x1f\n" +
+	"\vfrom_origin\x18\x03 \x01(\x04R\n" +
+	"fromOrigin\"\xa4\x01\n" +
 	"\aProfile\x12\x1f\n" +
 	"\vlisten_port\x18\x01 \x01(\rR\n" +
 	"listenPort\x12\x18\n" +
@@ -879,35 +956,37 @@ func file_trackerpb_tracker_proto_rawDescGZIP() []byte {
 	return file_trackerpb_tracker_proto_rawDescData
 }
 
-var file_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_trackerpb_tracker_proto_goTypes = []any{
 	(*ClientMessage)(nil),   // 0: pkgswarm.tracker.ClientMessage
-	(*Profile)(nil),         // 1: pkgswarm.tracker.Profile
-	(*Report)(nil),          // 2: pkgswarm.tracker.Report
-	(*Requests)(nil),        // 3: pkgswarm.tracker.Requests
-	(*FileReplies)(nil),     // 4: pkgswarm.tracker.FileReplies
-	(*ServerMessage)(nil),   // 5: pkgswarm.tracker.ServerMessage
-	(*LinkMessage)(nil),     // 6: pkgswarm.tracker.LinkMessage
-	(*PeerDescription)(nil), // 7: pkgswarm.tracker.PeerDescription
-	(*Memberships)(nil),     // 8: pkgswarm.tracker.Memberships
-	(*Statistics)(nil),      // 9: pkgswarm.tracker.Statistics
-	nil,                     // 10: pkgswarm.tracker.Statistics.PeersByGenerationEntry
+	(*DownloadedBytes)(nil), // 1: pkgswarm.tracker.DownloadedBytes
+	(*Profile)(nil),         // 2: pkgswarm.tracker.Profile
+	(*Report)(nil),          // 3: pkgswarm.tracker.Report
+	(*Requests)(nil),        // 4: pkgswarm.tracker.Requests
+	(*FileReplies)(nil),     // 5: pkgswarm.tracker.FileReplies
+	(*ServerMessage)(nil),   // 6: pkgswarm.tracker.ServerMessage
+	(*LinkMessage)(nil),     // 7: pkgswarm.tracker.LinkMessage
+	(*PeerDescription)(nil), // 8: pkgswarm.tracker.PeerDescription
+	(*Memberships)(nil),     // 9: pkgswarm.tracker.Memberships
+	(*Statistics)(nil),      // 10: pkgswarm.tracker.Statistics
+	nil,                     // 11: pkgswarm.tracker.Statistics.PeersByGenerationEntry
 }
 var file_trackerpb_tracker_proto_depIdxs = []int32{
-	1,  // 0: pkgswarm.tracker.ClientMessage.profile:type_name -> pkgswarm.tracker.Profile
-	2,  // 1: pkgswarm.tracker.ClientMessage.report:type_name -> pkgswarm.tracker.Report
-	3,  // 2: pkgswarm.tracker.ClientMessage.requests:type_name -> pkgswarm.tracker.Requests
-	4,  // 3: pkgswarm.tracker.ServerMessage.files:type_name -> pkgswarm.tracker.FileReplies
-	7,  // 4: pkgswarm.tracker.LinkMessage.description:type_name -> pkgswarm.tracker.PeerDescription
-	8,  // 5: pkgswarm.tracker.LinkMessage.memberships:type_name -> pkgswarm.tracker.Memberships
-	3,  // 6: pkgswarm.tracker.LinkMessage.queries:type_name -> pkgswarm.tracker.Requests
-	8,  // 7: pkgswarm.tracker.LinkMessage.decisions:type_name -> pkgswarm.tracker.Memberships
-	10, // 8: pkgswarm.tracker.Statistics.peers_by_generation:type_name -> pkgswarm.tracker.Statistics.PeersByGenerationEntry
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	2,  // 0: pkgswarm.tracker.ClientMessage.profile:type_name -> pkgswarm.tracker.Profile
+	3,  // 1: pkgswarm.tracker.ClientMessage.report:type_name -> pkgswarm.tracker.Report
+	4,  // 2: pkgswarm.tracker.ClientMessage.requests:type_name -> pkgswarm.tracker.Requests
+	1,  // 3: pkgswarm.tracker.ClientMessage.downloaded_bytes:type_name -> pkgswarm.tracker.DownloadedBytes
+	5,  // 4: pkgswarm.tracker.ServerMessage.files:type_name -> pkgswarm.tracker.FileReplies
+	8,  // 5: pkgswarm.tracker.LinkMessage.description:type_name -> pkgswarm.tracker.PeerDescription
+	9,  // 6: pkgswarm.tracker.LinkMessage.memberships:type_name -> pkgswarm.tracker.Memberships
+	4,  // 7: pkgswarm.tracker.LinkMessage.queries:type_name -> pkgswarm.tracker.Requests
+	9,  // 8: pkgswarm.tracker.LinkMessage.decisions:type_name -> pkgswarm.tracker.Memberships
+	11, // 9: pkgswarm.tracker.Statistics.peers_by_generation:type_name -> pkgswarm.tracker.Statistics.PeersByGenerationEntry
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_trackerpb_tracker_proto_init() }
@@ -921,7 +1000,7 @@ func file_trackerpb_tracker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_trackerpb_tracker_proto_rawDesc), len(file_trackerpb_tracker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
