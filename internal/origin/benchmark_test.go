@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/parallel"
+	"pkgswarm/internal/testcheck"
 	"pkgswarm/internal/workload"
 )
 
@@ -31,20 +32,20 @@ func BenchmarkPublish(b *testing.B) {
 	}
 	s, packages := startSwarm(b), workload.NewArchive(config)
 	writer := workload.NewWriter(packages, s.archiveDirectory)
-	requireNoError(b, writer.WriteGeneration(1))
+	testcheck.RequireNoError(b, writer.WriteGeneration(1))
 	s.publishDirectory(s.archiveDirectory)
 	s.publishDirectory(s.archiveDirectory)
 	var referenceDuration time.Duration
 	for b.Loop() {
 		b.StopTimer()
 		generation := packages.AddGeneration(0.02)
-		requireNoError(b, writer.WriteGeneration(generation))
+		testcheck.RequireNoError(b, writer.WriteGeneration(generation))
 		newPaths := []string{workload.PackagesPath}
 		for _, file := range packages.ListChangedFiles(packages.ListPackageIndexes(), generation-1, generation) {
 			newPaths = append(newPaths, packages.FormatPath(file))
 		}
 		outputDirectory, startTime := b.TempDir(), time.Now()
-		requireNoError(b, parallel.ForEach(b.Context(), newPaths, func(_ context.Context, newPath string) error {
+		testcheck.RequireNoError(b, parallel.ForEach(b.Context(), newPaths, func(_ context.Context, newPath string) error {
 			return copyHashAndSync(filepath.Join(s.archiveDirectory, newPath), filepath.Join(outputDirectory, filepath.Base(newPath)))
 		}))
 		copyDuration := time.Since(startTime)

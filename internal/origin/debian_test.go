@@ -16,6 +16,7 @@ import (
 	"pkgswarm/internal/debian"
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/patch"
+	"pkgswarm/internal/testcheck"
 )
 
 const packagesPath = "dists/s/main/binary-amd64/Packages"
@@ -26,16 +27,16 @@ func (s *testSwarm) buildArchive(tool, toolDirectory string, version int) {
 		s.Skip(err)
 	}
 	script, err := filepath.Abs("testdata/build-archive")
-	requireNoError(s, err)
+	testcheck.RequireNoError(s, err)
 	runScript(s, toolDirectory, fmt.Sprintf("%q %s %d %s", script, tool, version, s.archiveDirectory))
 }
 
 // applyExportedPatch returns the verified result of step, which it reads from the metadata directory.
 func (s *testSwarm) applyExportedPatch(base []byte, step index.Patch) []byte {
 	encoded, err := os.ReadFile(filepath.Join(s.archiveDirectory, index.FormatObjectPath(step.SHA256)))
-	requireNoError(s, err)
+	testcheck.RequireNoError(s, err)
 	var target bytes.Buffer
-	requireNoError(s, patch.Apply(&target, io.NewSectionReader(bytes.NewReader(base), 0, int64(len(base))), bytes.NewReader(encoded), step.TargetSize))
+	testcheck.RequireNoError(s, patch.Apply(&target, io.NewSectionReader(bytes.NewReader(base), 0, int64(len(base))), bytes.NewReader(encoded), step.TargetSize))
 	if actual := sha256.Sum256(target.Bytes()); actual != step.Target {
 		s.Fatalf("patch from %s: expected hash %s, actual %x", step.Base, step.Target, actual)
 	}
@@ -72,7 +73,7 @@ func TestArchivesOfRealToolsArePublished(t *testing.T) {
 				s.buildArchive(tool, toolDirectory, version)
 				request := PublishRequest{ArchiveDirectory: s.archiveDirectory, Keyring: filepath.Join(toolDirectory, "keyring.gpg"), DryRun: true}
 				planned, err := s.requestPublish(request)
-				requireNoError(t, err)
+				testcheck.RequireNoError(t, err)
 				if actual := s.publishDirectory(s.archiveDirectory); actual.ChangeSummary != planned.ChangeSummary || !s.publishDirectory(s.archiveDirectory).Unchanged {
 					t.Errorf("version %d: expected changes %+v and then none, actual %+v", version, planned, actual)
 				}

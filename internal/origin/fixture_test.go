@@ -18,39 +18,23 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"go.uber.org/goleak"
 
 	"pkgswarm/internal/catalog"
 	"pkgswarm/internal/control"
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/testcheck"
 	"pkgswarm/internal/tracker"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireErrorText(t testing.TB, err error, expectedParts ...string) {
 	t.Helper()
 	for _, part := range expectedParts {
 		if err == nil || !strings.Contains(err.Error(), part) {
 			t.Fatalf("expected an error containing %q, actual %v", part, err)
-		}
-	}
-}
-
-func waitUntil(t testing.TB, description string, isSatisfied func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !isSatisfied(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
 		}
 	}
 }
@@ -67,7 +51,7 @@ func runScript(t testing.TB, directory, script string) {
 // allocateAddress uses a random loopback host, so that no other process takes the port before a daemon does.
 func allocateAddress(t testing.TB) string {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprintf("127.77.%d.%d:0", rand.N(256), 1+rand.N(254)))
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	defer listener.Close()
 	return listener.Addr().String()
 }
@@ -117,7 +101,7 @@ func startSwarm(t testing.TB) *testSwarm {
 	}
 	var err error
 	s.swarm, err = Init(config)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	var trackerDirectories []string
 	for trackerIndex, address := range config.Trackers {
 		trackerDirectories = append(trackerDirectories, s.startTracker(address, FormatTrackerKeyPath(config.StateDirectory, trackerIndex)))
@@ -139,7 +123,7 @@ func (s *testSwarm) startTracker(address, keyPath string) (stateDirectory string
 }
 
 func (s *testSwarm) waitUntilVoting(stateDirectory string) {
-	waitUntil(s, "the tracker votes", func() bool {
+	testcheck.WaitUntil(s, "the tracker votes", func() bool {
 		status, err := control.Call[tracker.Status](s.Context(), stateDirectory, control.StatusMethod, control.Empty{}, nil)
 		return err == nil && status.Voting && !status.CatchingUp
 	})
@@ -163,7 +147,7 @@ func (o *testOrigin) copyOrigin(names string) *testOrigin {
 
 func (o *testOrigin) waitForStatus(description string, isSatisfied func(Status) bool) (status Status) {
 	o.Helper()
-	waitUntil(o, description, func() bool {
+	testcheck.WaitUntil(o, description, func() bool {
 		var err error
 		status, err = control.Call[Status](o.Context(), o.config.StateDirectory, control.StatusMethod, control.Empty{}, nil)
 		return err == nil && isSatisfied(status)
@@ -178,7 +162,7 @@ func (o *testOrigin) requestPublish(request PublishRequest) (PublishResult, erro
 func (o *testOrigin) publishDirectory(directory string) PublishResult {
 	o.Helper()
 	result, err := o.requestPublish(PublishRequest{ArchiveDirectory: directory})
-	requireNoError(o, err)
+	testcheck.RequireNoError(o, err)
 	return result
 }
 
@@ -198,7 +182,7 @@ func (s *testSwarm) publishFiles(seeds map[string]string) PublishResult {
 	s.Helper()
 	runScript(s, s.archiveDirectory, "rm -rf ./*")
 	for name, seed := range seeds {
-		requireNoError(s, os.WriteFile(filepath.Join(s.archiveDirectory, name), generateContent(seed), 0o600))
+		testcheck.RequireNoError(s, os.WriteFile(filepath.Join(s.archiveDirectory, name), generateContent(seed), 0o600))
 	}
 	return s.publishDirectory(s.archiveDirectory)
 }
@@ -206,13 +190,13 @@ func (s *testSwarm) publishFiles(seeds map[string]string) PublishResult {
 // fetchPath requests a path from the origin. headers alternates names and values.
 func (o *testOrigin) fetchPath(path string, headers ...string) (statusCode int, body []byte) {
 	request, err := http.NewRequestWithContext(o.Context(), http.MethodGet, "http://"+o.config.Listen+"/"+path, nil)
-	requireNoError(o, err)
+	testcheck.RequireNoError(o, err)
 	for ; len(headers) > 0; headers = headers[2:] {
 		request.Header.Set(headers[0], headers[1])
 	}
 	request.Close = true
 	response, err := http.DefaultClient.Do(request)
-	requireNoError(o, err)
+	testcheck.RequireNoError(o, err)
 	defer response.Body.Close()
 	body, _ = io.ReadAll(response.Body)
 	return response.StatusCode, body
@@ -225,25 +209,25 @@ func (o *testOrigin) isServing(path, seed string) bool {
 
 func (s *testSwarm) readExportedState() *index.SignedState {
 	encoded, err := os.ReadFile(filepath.Join(s.archiveDirectory, index.StatePath))
-	requireNoError(s, err)
+	testcheck.RequireNoError(s, err)
 	state, err := s.swarm.VerifyState(encoded)
-	requireNoError(s, err)
+	testcheck.RequireNoError(s, err)
 	return state
 }
 
 // readExportedEntries loads the index as a peer that reaches only a mirror would.
 func (s *testSwarm) readExportedEntries() map[string]index.Entry {
 	loaded, err := catalog.Open(filepath.Join(s.TempDir(), catalogFileName))
-	requireNoError(s, err)
+	testcheck.RequireNoError(s, err)
 	defer loaded.Close()
 	incoming, err := loaded.CatchUp(s.Context(), s.readExportedState().Head.Head, nil, func(_ context.Context, object index.Location) (io.ReadCloser, error) {
 		return os.Open(filepath.Join(s.archiveDirectory, object.Paths[0]))
 	})
-	requireNoError(s, err)
+	testcheck.RequireNoError(s, err)
 	defer incoming.Abort()
 	entries := map[string]index.Entry{}
 	for entry, err := range incoming.Entries("") {
-		requireNoError(s, err)
+		testcheck.RequireNoError(s, err)
 		entries[entry.Path] = entry
 	}
 	return entries

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/testcheck"
 )
 
 func TestInitWritesPrivateKeysAndNeverReplacesThem(t *testing.T) {
@@ -21,7 +22,7 @@ func TestInitWritesPrivateKeysAndNeverReplacesThem(t *testing.T) {
 	requireErrorText(t, err, "not a URL")
 	config.OriginURL = "http://127.0.0.1:2"
 	_, err = Init(config)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	for _, name := range []string{RootKeyFileName, SigningKeyFileName, "trackers/0.key"} {
 		if info, err := os.Stat(filepath.Join(config.StateDirectory, name)); err != nil || info.Mode() != 0o600 {
 			t.Errorf("%s: expected mode 0600, actual %v with error %v", name, info, err)
@@ -89,7 +90,7 @@ func TestDryRunAndRefusalsPublishNothing(t *testing.T) {
 	}
 	runScript(t, s.archiveDirectory, "head -c 50000 /dev/urandom >file")
 	planned, err := s.requestPublish(PublishRequest{ArchiveDirectory: s.archiveDirectory, DryRun: true})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	runScript(t, s.archiveDirectory, "test ! -e "+index.MetadataDirectory)
 	s.waitForStatus("nothing is stored", func(status Status) bool { return status.Generation == 0 && status.StoreBytes == 0 })
 	if actual := s.publishDirectory(s.archiveDirectory); actual.Generation != 1 || actual.ChangeSummary != planned.ChangeSummary {
@@ -140,7 +141,7 @@ func TestStoreAndMetadataStopGrowingOnceRetentionIsFull(t *testing.T) {
 	// Generation 9 retired file8, and the retention is 3 generations.
 	for generation := 1; generation <= 12; generation++ {
 		seed, isRetained := strconv.Itoa(generation), generation > 8
-		waitUntil(t, fmt.Sprintf("the presence of file%s is %t", seed, isRetained), func() bool {
+		testcheck.WaitUntil(t, fmt.Sprintf("the presence of file%s is %t", seed, isRetained), func() bool {
 			return s.isServing("file"+seed, seed) == isRetained && s.isServing(index.FormatObjectPath(sha256.Sum256(generateContent(seed))), seed) == isRetained
 		})
 	}
@@ -191,18 +192,18 @@ func TestHTTPRefusesTransfersAboveTheLimitButServesTheState(t *testing.T) {
 	runScript(t, s.archiveDirectory, "truncate -s 32M large; touch small")
 	s.publishDirectory(s.archiveDirectory)
 	stalled, err := new(net.Dialer).DialContext(t.Context(), "tcp", s.config.Listen)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	defer stalled.Close()
 	fmt.Fprint(stalled, "GET /large HTTP/1.1\r\nHost: origin\r\n\r\n")
 	_, err = stalled.Read(make([]byte, 1))
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	for path, expected := range map[string]int{"small": http.StatusServiceUnavailable, index.StatePath: http.StatusOK} {
 		if actual, _ := s.fetchPath(path); actual != expected {
 			t.Errorf("path %s: expected status %d, actual %d", path, expected, actual)
 		}
 	}
 	stalled.Close()
-	waitUntil(t, "transfers are admitted again", func() bool {
+	testcheck.WaitUntil(t, "transfers are admitted again", func() bool {
 		statusCode, _ := s.fetchPath("small")
 		return statusCode == http.StatusOK
 	})

@@ -12,6 +12,7 @@ import (
 	"pkgswarm/internal/control"
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/peer"
+	"pkgswarm/internal/testcheck"
 )
 
 func TestOriginRecoversFromAnOldOrEmptyDisk(t *testing.T) {
@@ -54,7 +55,7 @@ func TestCorruptContentIsRestoredFromTheArchive(t *testing.T) {
 	if _, body := s.fetchPath("a"); len(body) > 0 {
 		t.Errorf("expected no byte of the corrupt piece, actual %d bytes", len(body))
 	}
-	waitUntil(t, "the file is restored", func() bool { return s.isServing("a", "x") })
+	testcheck.WaitUntil(t, "the file is restored", func() bool { return s.isServing("a", "x") })
 }
 
 func TestFirstSwarmFileVerifiesAfterTwoRebuildsFromTheRootKey(t *testing.T) {
@@ -63,7 +64,7 @@ func TestFirstSwarmFileVerifiesAfterTwoRebuildsFromTheRootKey(t *testing.T) {
 	revoked := s.testOrigin
 	previous := s.publishFiles(map[string]string{"a": "x"})
 	_, err := s.changeRoster(RosterChange{RolloutPercent: new(40)})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	for _, seed := range []string{"y", "z"} {
 		s.testOrigin = s.copyOrigin(SwarmFileName)
 		config := RotateConfig{StateDirectory: s.config.StateDirectory, OriginURL: "http://" + s.config.Listen}
@@ -72,7 +73,7 @@ func TestFirstSwarmFileVerifiesAfterTwoRebuildsFromTheRootKey(t *testing.T) {
 		requireErrorText(t, err, "root key")
 		config.RootKeyPath = filepath.Join(revoked.config.StateDirectory, RootKeyFileName)
 		_, err = RotateKey(t.Context(), config)
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		s.startOrigin()
 		next := s.publishFiles(map[string]string{"a": "x", "b": seed})
 		roster := s.readExportedState().Roster
@@ -91,10 +92,10 @@ func TestReplacedTrackerVotes(t *testing.T) {
 	s.publishFiles(map[string]string{"a": "x"})
 	s.stopTrackers[0]()
 	key, keyPath := index.GenerateKey(), filepath.Join(t.TempDir(), "key")
-	requireNoError(t, index.SaveKey(keyPath, key))
+	testcheck.RequireNoError(t, index.SaveKey(keyPath, key))
 	replacement := index.Tracker{Address: allocateAddress(t), PublicKey: index.DerivePublicKey(key), Voting: true}
 	_, err := s.changeRoster(RosterChange{RemoveTrackers: []string{s.swarm.Roster.Trackers[0].Address}, AddTrackers: []index.Tracker{replacement}})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	stateDirectory := s.startTracker(replacement.Address, keyPath)
 	s.waitUntilVoting(stateDirectory)
 	s.stopTrackers[1]()
@@ -114,7 +115,7 @@ func TestRolloutAndWithdrawalNeedNoMajorityButPublishDoes(t *testing.T) {
 	s.stopTrackers[0]()
 	s.stopTrackers[1]()
 	result, err := s.changeRoster(RosterChange{RolloutPercent: new(0), Withdraw: []string{"bad"}})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	if roster := s.readExportedState().Roster; roster.RolloutPercent != 0 || !roster.IsWithdrawn(sha256.Sum256(generateContent("y"))) || len(result.Warnings) > 0 {
 		t.Errorf("expected rollout 0 and one withdrawal, actual %+v with warnings %q", roster.Roster, result.Warnings)
 	}
@@ -130,7 +131,7 @@ func TestWithdrawnContentIsOmittedUnderEveryPath(t *testing.T) {
 	s := startSwarm(t)
 	s.publishFiles(map[string]string{"good": "x", "bad": "y"})
 	_, err := s.changeRoster(RosterChange{Withdraw: []string{s.readExportedEntries()["bad"].SHA256.String()}})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	s.stop()
 	s.startOrigin()
 	for _, result := range []PublishResult{s.publishFiles(map[string]string{"good": "x", "bad": "y", "renamed": "y"}), s.publishDirectory(s.archiveDirectory)} {
@@ -175,7 +176,7 @@ func TestFileThatOnlyAPeerHasIsRestored(t *testing.T) {
 	// The gateway and the status method answer as the origin's do.
 	gateway := &testOrigin{TB: t, config: Config{StateDirectory: config.StateDirectory, Listen: config.HTTPListen}}
 	gateway.waitForStatus("the peer has the index", func(status Status) bool { return status.Generation == 1 })
-	waitUntil(t, "the peer has the file", func() bool { return gateway.isServing("held", "x") })
+	testcheck.WaitUntil(t, "the peer has the file", func() bool { return gateway.isServing("held", "x") })
 	s.stop()
 
 	s.testOrigin = s.copyOrigin("swarm.toml signing.key")

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/testcheck"
 )
 
 func TestOlderDateIsRefusedByAnOriginThatLacksThePublishedContent(t *testing.T) {
@@ -36,12 +37,12 @@ func TestLostTrackerIsReplacedWhileTheOthersWaitForIt(t *testing.T) {
 		}
 	}
 	key, keyPath := index.GenerateKey(), filepath.Join(t.TempDir(), "key")
-	requireNoError(t, index.SaveKey(keyPath, key))
+	testcheck.RequireNoError(t, index.SaveKey(keyPath, key))
 	replacement := index.Tracker{Address: allocateAddress(t), PublicKey: index.DerivePublicKey(key), Voting: true}
 	_, err := s.changeRoster(RosterChange{RemoveTrackers: []string{trackers[1].Address}, AddTrackers: []index.Tracker{replacement}})
 	requireErrorText(t, err, "majority")
 	_, err = s.changeRoster(RosterChange{RemoveTrackers: []string{trackers[0].Address}, AddTrackers: []index.Tracker{replacement}})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	s.waitUntilVoting(s.startTracker(replacement.Address, keyPath))
 	if result := s.publishFiles(map[string]string{"a": "y"}); result.NextPieceNumber != 7 {
 		t.Errorf("expected next piece number 7, actual %+v", result)

@@ -20,6 +20,7 @@ import (
 
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/index/indextest"
+	"pkgswarm/internal/testcheck"
 	"pkgswarm/internal/transport"
 )
 
@@ -33,22 +34,6 @@ var discardLogger = slog.New(slog.DiscardHandler)
 
 func TestMain(m *testing.M) {
 	goleak.VerifyTestMain(m, goleak.IgnoreAnyFunction("os/signal.NotifyContext.func1"))
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t testing.TB, description string, isSatisfied func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !isSatisfied(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
 }
 
 // testCluster runs voters on loopback sockets and real directories.
@@ -82,7 +67,7 @@ func startCluster(t testing.TB, voterCount int) *testCluster {
 // addTracker appends a tracker to the roster. It gets its own loopback address, so no other test takes its port.
 func (c *testCluster) addTracker(voting bool) *testTracker {
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)))
-	requireNoError(c.t, err)
+	testcheck.RequireNoError(c.t, err)
 	defer listener.Close()
 	tracker := &testTracker{
 		address: listener.Addr().String(),
@@ -97,11 +82,11 @@ func (c *testCluster) addTracker(voting bool) *testTracker {
 func (c *testCluster) startTrackers(trackers ...*testTracker) {
 	for _, tracker := range trackers {
 		voter, err := OpenVoter(tracker.config)
-		requireNoError(c.t, err)
+		testcheck.RequireNoError(c.t, err)
 		identity, err := transport.NewIdentityFromKey(tracker.config.Key)
-		requireNoError(c.t, err)
+		testcheck.RequireNoError(c.t, err)
 		listener, err := net.Listen("tcp", tracker.address)
-		requireNoError(c.t, err)
+		testcheck.RequireNoError(c.t, err)
 		ctx, cancel := context.WithCancel(context.Background())
 		var tasks errgroup.Group
 		tasks.Go(func() error { return voter.Run(ctx) })
@@ -112,7 +97,7 @@ func (c *testCluster) startTrackers(trackers ...*testTracker) {
 		})
 		tracker.Voter, tracker.stopTracker = voter, sync.OnceFunc(func() {
 			cancel()
-			requireNoError(c.t, tasks.Wait())
+			testcheck.RequireNoError(c.t, tasks.Wait())
 		})
 		c.t.Cleanup(tracker.stopTracker)
 	}
@@ -122,28 +107,28 @@ func (c *testCluster) startTrackers(trackers ...*testTracker) {
 func (c *testCluster) pauseTracker(tracker *testTracker) {
 	tracker.stopTracker()
 	listener, err := net.Listen("tcp", tracker.address)
-	requireNoError(c.t, err)
+	testcheck.RequireNoError(c.t, err)
 	c.t.Cleanup(func() { listener.Close() })
 }
 
 func (c *testCluster) eraseTrackers(trackers ...*testTracker) {
 	for _, tracker := range trackers {
 		tracker.stopTracker()
-		requireNoError(c.t, os.RemoveAll(tracker.config.Directory))
+		testcheck.RequireNoError(c.t, os.RemoveAll(tracker.config.Directory))
 	}
 }
 
 func (c *testCluster) waitUntilVoting(trackers ...*testTracker) {
 	c.t.Helper()
 	for _, tracker := range trackers {
-		waitUntil(c.t, tracker.address+" votes", func() bool { return tracker.Status().Voting })
+		testcheck.WaitUntil(c.t, tracker.address+" votes", func() bool { return tracker.Status().Voting })
 	}
 }
 
 func (c *testCluster) waitForRelease(expected *index.SignedState, trackers ...*testTracker) {
 	c.t.Helper()
 	for _, tracker := range trackers {
-		waitUntil(c.t, fmt.Sprintf("%s has state %+v", tracker.address, expected.Version()), func() bool {
+		testcheck.WaitUntil(c.t, fmt.Sprintf("%s has state %+v", tracker.address, expected.Version()), func() bool {
 			return bytes.Equal(tracker.State().Encode(), expected.Encode())
 		})
 	}
@@ -152,7 +137,7 @@ func (c *testCluster) waitForRelease(expected *index.SignedState, trackers ...*t
 // newOrigin returns the proposer of an origin with an empty disk.
 func (c *testCluster) newOrigin() testOrigin {
 	proposer, err := NewProposer(ProposerConfig{Swarm: &c.initialSwarm, Key: c.SigningKey, State: c.NewState(nil), MajorityTimeout: time.Minute, Logger: discardLogger})
-	requireNoError(c.t, err)
+	testcheck.RequireNoError(c.t, err)
 	c.t.Cleanup(proposer.Close)
 	return testOrigin{proposer, c.t}
 }
@@ -205,8 +190,8 @@ func (o testOrigin) commitNextHead() (*index.SignedState, error) {
 func (o testOrigin) publishHead() *index.SignedState {
 	o.t.Helper()
 	state, err := o.commitNextHead()
-	requireNoError(o.t, err)
-	requireNoError(o.t, o.PushState(o.t.Context(), state))
+	testcheck.RequireNoError(o.t, err)
+	testcheck.RequireNoError(o.t, o.PushState(o.t.Context(), state))
 	return state
 }
 
@@ -214,12 +199,12 @@ func (o testOrigin) publishHead() *index.SignedState {
 func (o testOrigin) requireRecovery(expected *index.SignedState) {
 	o.t.Helper()
 	recovery, err := o.Recover(o.t.Context())
-	requireNoError(o.t, err)
+	testcheck.RequireNoError(o.t, err)
 	if !recovery.IsReplicated || recovery.State.Head.Hash() != expected.Head.Hash() {
 		o.t.Fatalf("expected replicated generation %d, actual %d with IsReplicated %t", expected.Head.Generation, recovery.State.Version().Generation, recovery.IsReplicated)
 	}
 	var content strings.Builder
-	requireNoError(o.t, o.FetchObject(o.t.Context(), recovery.Objects[0], &content))
+	testcheck.RequireNoError(o.t, o.FetchObject(o.t.Context(), recovery.Objects[0], &content))
 	if content.String() != formatIndexContent(expected.Head.Generation) {
 		o.t.Fatalf("recovered index differs from that of generation %d", expected.Head.Generation)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/index/indextest"
+	"pkgswarm/internal/testcheck"
 	"pkgswarm/internal/wire"
 	"pkgswarm/internal/wire/quorumpb"
 )
@@ -26,7 +27,7 @@ func newFuzzSwarm(f *testing.F) (*indextest.Swarm, votes, payload) {
 	swarm.SigningKey, swarm.RootKey = key, index.DerivePublicKey(key)
 	var err error
 	swarm.Certificate, err = swarm.SignCertificate(key, index.KeyCertificate{Serial: 1, SigningKey: swarm.RootKey})
-	requireNoError(f, err)
+	testcheck.RequireNoError(f, err)
 	content := payload{state: swarm.NewStateAt(2), objects: []index.Blob{indextest.NewEntry(f, "index", 1, []byte("index")).Blob}}
 	return swarm, votes{highWaterMark{3, 1}, content.describeProposal(3)}, content
 }
@@ -42,7 +43,7 @@ func FuzzServeStream(f *testing.F) {
 	} {
 		encoded.StateVersion = index.StateVersion{}.Encode()
 		frame, err := wire.AppendMessage(nil, encoded)
-		requireNoError(f, err)
+		testcheck.RequireNoError(f, err)
 		f.Add(append(frame, "index"...), true)
 		f.Add(append(frame, "index"...), false)
 	}
@@ -50,8 +51,8 @@ func FuzzServeStream(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte, isAuthorized bool) {
 		config := VoterConfig{Directory: t.TempDir(), Swarm: swarm.Swarm, Key: index.GenerateKey(), Logger: discardLogger}
 		voter, err := OpenVoter(config)
-		requireNoError(t, err)
-		requireNoError(t, voter.states.Merge(initialState))
+		testcheck.RequireNoError(t, err)
+		testcheck.RequireNoError(t, voter.states.Merge(initialState))
 		voter.acceptor.finishCatchUp(votes{})
 		var clientKey index.PublicKey
 		if isAuthorized {
@@ -63,11 +64,11 @@ func FuzzServeStream(f *testing.F) {
 		var server sync.WaitGroup
 		server.Go(func() { voter.serveStream(t.Context(), active, clientKey) })
 		_, err = io.Copy(io.Discard, clientEnd)
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		server.Wait()
 
 		restarted, err := OpenVoter(config)
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		if stored := restarted.acceptor.votes; stored != voter.acceptor.votes || !isAuthorized && stored != (votes{}) {
 			t.Errorf("isAuthorized %t: votes in memory %+v, on disk %+v", isAuthorized, voter.acceptor.votes, stored)
 		}
@@ -77,7 +78,7 @@ func FuzzServeStream(f *testing.F) {
 func FuzzDecodeResponse(f *testing.F) {
 	swarm, seedVotes, content := newFuzzSwarm(f)
 	seed, err := proto.Marshal(encodeResponse(response{acceptor{seedVotes, true, true, 7}, true}, content))
-	requireNoError(f, err)
+	testcheck.RequireNoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var encoded quorumpb.Response
@@ -95,7 +96,7 @@ func FuzzDecodeResponse(f *testing.F) {
 func FuzzDecodeVoteFile(f *testing.F) {
 	swarm, seedVotes, content := newFuzzSwarm(f)
 	seed, err := encodeVoteFile(swarm.Swarm, seedVotes, content)
-	requireNoError(f, err)
+	testcheck.RequireNoError(f, err)
 	f.Add(seed[:len(seed)-sha256.Size], uint(0))
 	f.Fuzz(func(t *testing.T, body []byte, corruptOffset uint) {
 		data := appendChecksum(body)

@@ -16,6 +16,7 @@ import (
 
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/index/indextest"
+	"pkgswarm/internal/testcheck"
 )
 
 func TestFaultFreePublishesHaveConsecutiveNumbers(t *testing.T) {
@@ -33,7 +34,7 @@ func TestFaultFreePublishesHaveConsecutiveNumbers(t *testing.T) {
 			cluster.waitForRelease(state, cluster.trackers...)
 			cluster.newOrigin().requireRecovery(state)
 			for _, tracker := range cluster.trackers {
-				waitUntil(t, "old index objects are removed", func() bool {
+				testcheck.WaitUntil(t, "old index objects are removed", func() bool {
 					entries, err := os.ReadDir(tracker.objects.path)
 					return err == nil && len(entries) <= 1
 				})
@@ -74,7 +75,7 @@ func TestMinorityRefusesPublishButAcceptsRoster(t *testing.T) {
 	cluster.Roster.Sequence++
 	cluster.Roster.RolloutPercent = 0
 	origin := cluster.newOrigin()
-	requireNoError(t, origin.PushState(t.Context(), cluster.NewState(nil)))
+	testcheck.RequireNoError(t, origin.PushState(t.Context(), cluster.NewState(nil)))
 	origin.Close()
 	cluster.startTrackers(cluster.trackers[:2]...)
 	cluster.waitForRelease(cluster.NewState(nil), cluster.trackers...)
@@ -85,10 +86,10 @@ func TestVotersReleaseTheCommitOfACrashedOrigin(t *testing.T) {
 	cluster.waitUntilVoting(cluster.trackers...)
 	origin := cluster.newOrigin()
 	state, err := origin.commitNextHead()
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	// An abandoned reservation prevents the voters from repeating the commit under its own ballot.
 	_, err = origin.Reserve(t.Context(), state.Head.Generation, testPieceCount)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	origin.Close()
 	cluster.trackers[0].stopTracker()
 	cluster.waitForRelease(state, cluster.trackers[1:]...)
@@ -99,7 +100,7 @@ func TestAbandonedReservationLeavesAGapAndCannotCommit(t *testing.T) {
 	cluster := startCluster(t, 3)
 	staleOrigin := cluster.newOrigin()
 	staleHead, err := staleOrigin.reserveHead()
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	state := cluster.newOrigin().publishHead()
 	if expected := (highWaterMark{2, 1 + 2*testPieceCount}); describeRelease(state) != expected {
 		t.Errorf("expected numbers %v, actual %v", expected, describeRelease(state))
@@ -121,9 +122,9 @@ func TestFetchOfAReplacedIndexIsAConflict(t *testing.T) {
 	origin, slowOrigin := cluster.newOrigin(), cluster.newOrigin()
 	origin.publishHead()
 	recovery, err := slowOrigin.Recover(t.Context())
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	origin.publishHead()
-	waitUntil(t, "the old index is removed", func() bool { return !cluster.trackers[0].objects.hasObject(recovery.Objects[0]) })
+	testcheck.WaitUntil(t, "the old index is removed", func() bool { return !cluster.trackers[0].objects.hasObject(recovery.Objects[0]) })
 	if err := slowOrigin.FetchObject(t.Context(), recovery.Objects[0], io.Discard); !errors.Is(err, ErrConflict) {
 		t.Errorf("expected %v, actual %v", ErrConflict, err)
 	}
@@ -134,7 +135,7 @@ func TestCommitRefusesAnIndexThatDiffersFromItsHash(t *testing.T) {
 	origin := cluster.newOrigin()
 	previous := origin.publishHead()
 	head, err := origin.reserveHead()
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	origin.config.MajorityTimeout = failureTimeout
 	_, err = origin.Commit(t.Context(), cluster.NewState(&head).Head, []index.Blob{{Size: 7}}, func(index.Blob) (io.ReadCloser, error) {
 		return io.NopCloser(strings.NewReader("corrupt")), nil
@@ -162,7 +163,7 @@ func TestVoterWithDamagedDiskCatchesUpBeforeVoting(t *testing.T) {
 			cluster.waitUntilVoting(cluster.trackers...)
 			damaged, holder, lagging := cluster.trackers[0], cluster.trackers[1], cluster.trackers[2]
 			backupDirectory := t.TempDir()
-			requireNoError(t, os.CopyFS(backupDirectory, os.DirFS(damaged.config.Directory)))
+			testcheck.RequireNoError(t, os.CopyFS(backupDirectory, os.DirFS(damaged.config.Directory)))
 			lagging.stopTracker()
 			origin := cluster.newOrigin()
 			state := origin.publishHead()
@@ -170,7 +171,7 @@ func TestVoterWithDamagedDiskCatchesUpBeforeVoting(t *testing.T) {
 
 			damaged.stopTracker()
 			holder.stopTracker()
-			requireNoError(t, damageDisk(damaged.config.Directory, backupDirectory))
+			testcheck.RequireNoError(t, damageDisk(damaged.config.Directory, backupDirectory))
 			cluster.startTrackers(damaged, lagging)
 			cluster.newOrigin().requireNoMajority(errCatchingUp.Error())
 
@@ -213,7 +214,7 @@ func TestReplacementVoterTakesOverTheIndex(t *testing.T) {
 	cluster.Roster.Trackers = cluster.Roster.Trackers[1:]
 	replacement := cluster.addTracker(true)
 	cluster.startTrackers(cluster.trackers[1], replacement)
-	requireNoError(t, cluster.newOrigin().PushState(t.Context(), cluster.NewState(nil)))
+	testcheck.RequireNoError(t, cluster.newOrigin().PushState(t.Context(), cluster.NewState(nil)))
 
 	cluster.waitUntilVoting(cluster.trackers[1:]...)
 	cluster.trackers[2].stopTracker()
@@ -229,7 +230,7 @@ func TestOriginWithOldRosterCannotUseAReplacedVoter(t *testing.T) {
 	cluster.Roster.Trackers = cluster.Roster.Trackers[1:]
 	replacement := cluster.addTracker(true)
 	cluster.trackers[2].stopTracker()
-	requireNoError(t, cluster.trackers[1].MergeState(cluster.NewState(nil).Encode()))
+	testcheck.RequireNoError(t, cluster.trackers[1].MergeState(cluster.NewState(nil).Encode()))
 	staleOrigin.requireNoMajority(replacement.address)
 }
 
@@ -237,7 +238,7 @@ func TestOneVoterGrowsToThree(t *testing.T) {
 	cluster := startCluster(t, 1)
 	state := cluster.newOrigin().publishHead()
 	cluster.startTrackers(cluster.addTracker(true), cluster.addTracker(true))
-	requireNoError(t, cluster.newOrigin().PushState(t.Context(), cluster.NewState(nil)))
+	testcheck.RequireNoError(t, cluster.newOrigin().PushState(t.Context(), cluster.NewState(nil)))
 	cluster.waitUntilVoting(cluster.trackers...)
 	cluster.eraseTrackers(cluster.trackers[0])
 	cluster.newOrigin().requireRecovery(state)
@@ -252,9 +253,9 @@ func TestNonVotingTrackerFollowsReleases(t *testing.T) {
 	origin.publishHead()
 	origin.Close()
 	cluster.startTrackers(follower)
-	waitUntil(t, "the follower reports the missed generation", func() bool { return releasedGeneration.Load() == 1 })
+	testcheck.WaitUntil(t, "the follower reports the missed generation", func() bool { return releasedGeneration.Load() == 1 })
 	cluster.newOrigin().publishHead()
-	waitUntil(t, "the follower reports the next generation", func() bool { return releasedGeneration.Load() == 2 })
+	testcheck.WaitUntil(t, "the follower reports the next generation", func() bool { return releasedGeneration.Load() == 2 })
 	if status := follower.Status(); status != (VoterStatus{}) {
 		t.Errorf("expected no votes, actual %+v", status)
 	}
@@ -271,7 +272,7 @@ func TestKeyRotationKeepsTheHeadAndRevokesTheOldKey(t *testing.T) {
 	}
 	revokedOrigin.Close()
 	revokedProposer, err := NewProposer(revokedOrigin.config)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	defer revokedProposer.Close()
 	testOrigin{revokedProposer, t}.requireNoMajority("neither the certified signing key")
 	if head := cluster.newOrigin().publishHead().Head; head.Parent != state.Head.Hash() {
@@ -283,7 +284,7 @@ func TestOnlyCertifiedAndVotingKeysMayPropose(t *testing.T) {
 	cluster := startCluster(t, 1)
 	for _, key := range [][]byte{index.GenerateKey(), cluster.addTracker(false).config.Key} {
 		proposer, err := NewProposer(ProposerConfig{Swarm: &cluster.initialSwarm, Key: key, State: cluster.NewState(nil)})
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		t.Cleanup(proposer.Close)
 		testOrigin{proposer, t}.requireNoMajority("neither the certified signing key")
 	}
@@ -325,7 +326,7 @@ func TestTwoOriginsNeverForkWhileVotersLoseDisks(t *testing.T) {
 		tracker, commitCount := cluster.trackers[random.IntN(3)], len(committed)
 		cluster.eraseTrackers(tracker)
 		cluster.startTrackers(tracker)
-		waitUntil(t, "another head is committed", func() bool { return len(committed) >= min(commitCount+1, cap(committed)) || t.Failed() })
+		testcheck.WaitUntil(t, "another head is committed", func() bool { return len(committed) >= min(commitCount+1, cap(committed)) || t.Failed() })
 	}
 	origins.Wait()
 

@@ -13,32 +13,26 @@ import (
 	"testing"
 	"time"
 
+	"pkgswarm/internal/testcheck"
 	"pkgswarm/internal/workload"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // startMirror serves generation 2 of a small installable archive.
 func startMirror(t *testing.T, config Config) (*Cluster, *Mirror, *workload.Archive) {
 	t.Helper()
 	config.Directory, config.MirrorCount = t.TempDir(), 1
 	cluster, err := NewCluster(config)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	t.Cleanup(cluster.Close)
 	archiveConfig := workload.NewArchiveConfig(1, 40, 1e6)
 	archiveConfig.Content = workload.InstallableContent
 	archive := workload.NewArchive(archiveConfig)
 	writer := workload.NewWriter(archive, cluster.ArchiveDirectory)
 	for _, generation := range []int{1, archive.AddGeneration(0.5)} {
-		requireNoError(t, writer.WriteGeneration(generation))
-		requireNoError(t, cluster.SyncMirrors(t.Context()))
+		testcheck.RequireNoError(t, writer.WriteGeneration(generation))
+		testcheck.RequireNoError(t, cluster.SyncMirrors(t.Context()))
 	}
-	requireNoError(t, cluster.Mirrors[0].Start(t.Context()))
+	testcheck.RequireNoError(t, cluster.Mirrors[0].Start(t.Context()))
 	return cluster, cluster.Mirrors[0], archive
 }
 
@@ -69,15 +63,15 @@ func TestClientSendsTheSameRequestsAsApt(t *testing.T) {
 	}
 	node := &Node{Host: mirror.Host, GatewayAddress: mirror.Address, StateDirectory: filepath.Join(t.TempDir(), "peer")}
 	root, err := node.NewAptRoot(archive.ExportKeyring())
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	installed := archive.ListPackageIndexes()
 	changedFiles := archive.ListChangedFiles(installed, 1, 2)
-	requireNoError(t, root.SetInstalled(archive, archive.ListChangedFiles(installed, 0, 1)))
+	testcheck.RequireNoError(t, root.SetInstalled(archive, archive.ListChangedFiles(installed, 0, 1)))
 	_, err = root.Refresh(t.Context(), archive)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	_, err = root.RunAptGet(t.Context(), "upgrade")
-	requireNoError(t, err)
-	requireNoError(t, root.VerifyDownloads(archive, changedFiles))
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, root.VerifyDownloads(archive, changedFiles))
 	payload, err := os.ReadFile(filepath.Join(root.Directory, archive.FormatPayloadPath(changedFiles[0].PackageIndex)))
 	if !bytes.Equal(payload, archive.GeneratePayload(changedFiles[0])) {
 		t.Errorf("dpkg did not install the payload of %v: read error %v", changedFiles[0], err)
@@ -86,8 +80,8 @@ func TestClientSendsTheSameRequestsAsApt(t *testing.T) {
 
 	client := node.NewClient(archive)
 	_, err = client.Refresh(t.Context())
-	requireNoError(t, err)
-	requireNoError(t, client.Download(t.Context(), changedFiles, nil))
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, client.Download(t.Context(), changedFiles, nil))
 	if clientRequests := takeRequests(); !slices.Equal(clientRequests, aptRequests) {
 		t.Errorf("expected apt's requests\n%v\nactual\n%v", aptRequests, clientRequests)
 	}
@@ -97,7 +91,7 @@ func TestVerifyContentRejectsEveryDifference(t *testing.T) {
 	archive := workload.NewArchive(workload.NewArchiveConfig(1, 10, 1e7))
 	file := archive.GetFile(workload.CommonPackage, 1)
 	content, err := io.ReadAll(archive.OpenContent(file))
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	flipped := bytes.Clone(content)
 	flipped[len(flipped)-1] ^= 1
 	for name, wrongContent := range map[string][]byte{"flipped": flipped, "short": content[:len(content)-1], "long": append(bytes.Clone(content), 0)} {
@@ -114,18 +108,18 @@ func TestNetworkShapesCountsDelaysAndFiltersTraffic(t *testing.T) {
 		t.Skip(err)
 	}
 	network, err := NewNetwork()
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	t.Cleanup(network.Close)
 	cluster, mirror, archive := startMirror(t, Config{Network: network, UseNginx: true})
 	const rate = 20 * workload.Mbit
-	requireNoError(t, mirror.Host.Shape(rate, rate, 100*time.Millisecond))
-	requireNoError(t, cluster.Origin.Host.DropInboundConnections(t.Context()))
+	testcheck.RequireNoError(t, mirror.Host.Shape(rate, rate, 100*time.Millisecond))
+	testcheck.RequireNoError(t, cluster.Origin.Host.DropInboundConnections(t.Context()))
 
 	files := archive.ListChangedFiles(archive.ListPackageIndexes(), 0, 2)
 	size := workload.SumSizes(files)
 	client := &Client{Host: cluster.Origin.Host, Address: mirror.Address, Archive: archive}
 	start := time.Now()
-	requireNoError(t, client.Download(t.Context(), files, nil))
+	testcheck.RequireNoError(t, client.Download(t.Context(), files, nil))
 	if actualRate := workload.Rate(float64(size) / time.Since(start).Seconds()); actualRate > rate {
 		t.Errorf("expected at most %.0f bytes per second, actual %.0f", rate, actualRate)
 	}
@@ -134,14 +128,14 @@ func TestNetworkShapesCountsDelaysAndFiltersTraffic(t *testing.T) {
 	}
 
 	const roundTrip = 60 * time.Millisecond
-	requireNoError(t, network.AddDelay(roundTrip, roundTrip))
+	testcheck.RequireNoError(t, network.AddDelay(roundTrip, roundTrip))
 	start = time.Now()
-	requireNoError(t, client.Host.checkListening(t.Context(), mirror.Address))
+	testcheck.RequireNoError(t, client.Host.checkListening(t.Context(), mirror.Address))
 	if elapsed := time.Since(start); elapsed < roundTrip {
 		t.Errorf("expected a handshake of at least %s, actual %s", roundTrip, elapsed)
 	}
 
-	requireNoError(t, mirror.Host.DropInboundConnections(t.Context()))
+	testcheck.RequireNoError(t, mirror.Host.DropInboundConnections(t.Context()))
 	httpClient := cluster.Origin.Host.NewHTTPClient()
 	httpClient.Timeout = 200 * time.Millisecond
 	if _, err := httpClient.Head(mirror.URL()); !os.IsTimeout(err) {

@@ -21,6 +21,7 @@ import (
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/index/indextest"
 	"pkgswarm/internal/testbed"
+	"pkgswarm/internal/testcheck"
 	"pkgswarm/internal/trackerclient"
 	"pkgswarm/internal/transport"
 )
@@ -28,13 +29,6 @@ import (
 const testTimeout = 30 * time.Second
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func receiveValue[Value any](t *testing.T, channel <-chan Value) (value Value) {
 	t.Helper()
@@ -49,7 +43,7 @@ func receiveValue[Value any](t *testing.T, channel <-chan Value) (value Value) {
 // waitForStatus waits until isExpected accepts the result of getStatus.
 func waitForStatus[Value any](t *testing.T, getStatus func() Value, isExpected func(Value) bool) {
 	t.Helper()
-	requireSuccess(t, testbed.WaitUntil(t.Context(), testTimeout, func(context.Context) error {
+	testcheck.RequireNoError(t, testbed.WaitUntil(t.Context(), testTimeout, func(context.Context) error {
 		if status := getStatus(); !isExpected(status) {
 			return fmt.Errorf("unexpected status %+v", status)
 		}
@@ -114,13 +108,13 @@ type testTracker struct {
 
 func (tracker *testTracker) openListener(t *testing.T) {
 	listener, err := net.Listen("tcp", tracker.config.Listen)
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	tracker.listener, tracker.config.Listen = &partitionListener{Listener: listener}, listener.Addr().String()
 }
 
 func (tracker *testTracker) startServer(t *testing.T) {
 	s, err := newServer(tracker.config)
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	tracker.server = s
 	tracker.stop = startTask(t, func(ctx context.Context) error { return s.serveListener(ctx, tracker.listener, tracker.config) })
 }
@@ -137,7 +131,7 @@ func startTrackers(t *testing.T, trackerCount int) (*indextest.Swarm, []*testTra
 	swarm := indextest.NewSwarm(t, addresses...)
 	for trackerIndex, tracker := range trackers {
 		tracker.config.SwarmPath, tracker.config.KeyPath = swarm.WriteFile(), filepath.Join(t.TempDir(), "tracker.key")
-		requireSuccess(t, index.SaveKey(tracker.config.KeyPath, swarm.TrackerKeys[trackerIndex]))
+		testcheck.RequireNoError(t, index.SaveKey(tracker.config.KeyPath, swarm.TrackerKeys[trackerIndex]))
 		tracker.startServer(t)
 	}
 	waitForLinks(t, trackers)
@@ -172,7 +166,7 @@ type testPeer struct {
 
 func newIdentity(t *testing.T) *transport.Identity {
 	identity, err := transport.NewIdentity()
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	return identity
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"pkgswarm/internal/discovery"
 	"pkgswarm/internal/sourcetable"
+	"pkgswarm/internal/testcheck"
 	"pkgswarm/internal/trackerclient"
 	"pkgswarm/internal/trackerwire"
 	"pkgswarm/internal/transport"
@@ -38,8 +39,8 @@ func TestInvalidInputClosesOnlyItsConnection(t *testing.T) {
 			protocol = trackerwire.LinkProtocol
 		}
 		conn, err := newIdentity(t).Dial(t.Context(), trackers[0].config.Listen, protocol, trackers[0].identity.PublicKey())
-		requireSuccess(t, err)
-		requireSuccess(t, conn.SetDeadline(time.Now().Add(testTimeout)))
+		testcheck.RequireNoError(t, err)
+		testcheck.RequireNoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 		if err = wire.WriteMessage(conn, message); err == nil {
 			_, err = io.Copy(io.Discard, conn)
 		}
@@ -99,7 +100,7 @@ func FuzzDecodeUpdate(f *testing.F) {
 		}
 		if update, err := decodeUpdate(&message); err == nil {
 			sorted, err := decodeUpdate(encodeUpdate(update)[0])
-			requireSuccess(t, err)
+			testcheck.RequireNoError(t, err)
 			checkRoundTrip(t, sorted)
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"pkgswarm/internal/discovery"
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/testcheck"
 	"pkgswarm/internal/trackerclient"
 	"pkgswarm/internal/trackerwire"
 	"pkgswarm/internal/transport"
@@ -20,16 +21,16 @@ import (
 func TestPeerReceivesOnlyTheStatePartsThatItLacks(t *testing.T) {
 	t.Parallel()
 	swarm, trackers := startTrackers(t, 3)
-	requireSuccess(t, trackers[0].voter.MergeState(swarm.NewStateAt(1).Encode()))
+	testcheck.RequireNoError(t, trackers[0].voter.MergeState(swarm.NewStateAt(1).Encode()))
 	waitForStatus(t, trackers[1].buildStatus, func(status Status) bool { return status.Generation == 1 })
 	p := startPeer(t, trackers[1], trackerclient.Config{})
 	if len(p.states) != 1 {
 		t.Fatalf("states before OnConnect: expected 1, actual %d", len(p.states))
 	}
 	first, err := swarm.VerifyState(<-p.states)
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	second := swarm.NewStateAt(2)
-	requireSuccess(t, trackers[0].voter.MergeState(second.Encode()))
+	testcheck.RequireNoError(t, trackers[0].voter.MergeState(second.Encode()))
 	if expected, actual := second.EncodeNewer(first.Version()), receiveValue(t, p.states); string(actual) != string(expected) {
 		t.Errorf("pushed state: expected %x, actual %x", expected, actual)
 	}
@@ -58,7 +59,7 @@ func TestPeerIsReachableOnlyIfItsOwnKeyAnswers(t *testing.T) {
 	_, trackers := startTrackers(t, 1)
 	identity := newIdentity(t)
 	endpoint, err := transport.Listen(transport.EndpointConfig{Identity: identity, Address: "127.0.0.1:0"})
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	startTask(t, endpoint.Run)
 	other := startPeer(t, trackers[0], trackerclient.Config{ListenPort: endpoint.Port()})
 	p := startPeer(t, trackers[0], trackerclient.Config{Identity: identity, ListenPort: endpoint.Port(), DialContext: endpoint.DialContext})
@@ -108,7 +109,7 @@ func TestPeersAndTrackersFailOverFromPartitionedTracker(t *testing.T) {
 	if leaseCount, _ := active.requestFiles(t, 50); leaseCount != 49 {
 		t.Errorf("leases of 50 files, of which one has a holder: expected 49, actual %d", leaseCount)
 	}
-	requireSuccess(t, idle.Synchronize(t.Context()))
+	testcheck.RequireNoError(t, idle.Synchronize(t.Context()))
 	if address := idle.Status().TrackerAddress; address == trackers[2].config.Listen || len(active.disconnects)+len(idle.disconnects) > 0 {
 		t.Errorf("expected a failover without OnDisconnect, actual tracker %s", address)
 	}
@@ -122,7 +123,7 @@ func TestRestartedTrackerDefersLeasesWhileHoldersAnnounceAgain(t *testing.T) {
 	tracker := trackers[0]
 	head := swarm.NewStateAt(1).Head.Head
 	head.Time, head.NextPieceNumber = time.Now().Add(-time.Hour), 3
-	requireSuccess(t, tracker.voter.MergeState(swarm.NewState(&head).Encode()))
+	testcheck.RequireNoError(t, tracker.voter.MergeState(swarm.NewState(&head).Encode()))
 	holder := startPeer(t, tracker, trackerclient.Config{}, 100)
 	tracker.stop()
 	receiveValue(t, holder.disconnects)
@@ -143,7 +144,7 @@ func TestRemovedTrackerLosesItsLinksAndPeers(t *testing.T) {
 	p := startPeer(t, trackers[1], trackerclient.Config{})
 	swarm.Roster.Trackers = describeTrackers(trackers[2])
 	swarm.Roster.Sequence++
-	requireSuccess(t, trackers[2].voter.MergeState(swarm.NewState(nil).Encode()))
+	testcheck.RequireNoError(t, trackers[2].voter.MergeState(swarm.NewState(nil).Encode()))
 	p.SetTrackers(swarm.Roster.Trackers)
 	waitForStatus(t, trackers[2].buildStatus, func(status Status) bool { return status.PeerCount == 1 && status.LinkedTrackerCount == 0 })
 }
@@ -151,10 +152,10 @@ func TestRemovedTrackerLosesItsLinksAndPeers(t *testing.T) {
 func TestOnlyTheSigningKeyGetsGenerationCounts(t *testing.T) {
 	t.Parallel()
 	swarm, trackers := startTrackers(t, 1)
-	requireSuccess(t, trackers[0].voter.MergeState(swarm.NewStateAt(2).Encode()))
+	testcheck.RequireNoError(t, trackers[0].voter.MergeState(swarm.NewStateAt(2).Encode()))
 	receiveValue(t, startPeer(t, trackers[0], trackerclient.Config{}).states)
 	origin, err := transport.NewIdentityFromKey(swarm.SigningKey)
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	if counts, err := trackerclient.FetchGenerationCounts(t.Context(), origin, swarm.Roster.Trackers[0]); counts[1] != 1 {
 		t.Errorf("expected one peer on generation 1, actual %v, error %v", counts, err)
 	}
@@ -167,16 +168,16 @@ func TestReachabilityTestIsRepeatedAfterTimeout(t *testing.T) {
 	t.Parallel()
 	_, trackers := startTrackers(t, 1)
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	defer listener.Close()
-	requireSuccess(t, listener.SetDeadline(time.Now().Add(testTimeout)))
+	testcheck.RequireNoError(t, listener.SetDeadline(time.Now().Add(testTimeout)))
 	identity := newIdentity(t)
 	p := startPeer(t, trackers[0], trackerclient.Config{Identity: identity, ListenPort: listener.Addr().(*net.TCPAddr).AddrPort().Port()})
 	unanswered, err := listener.Accept()
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	defer unanswered.Close()
 	answered, err := listener.Accept()
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	defer answered.Close()
 	_, err = identity.Server(t.Context(), answered, transport.ProbeProtocol)
 	if self := receiveValue(t, p.connects); !self.Reachable {

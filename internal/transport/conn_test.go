@@ -25,20 +25,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/testcheck"
 )
 
 const testTimeout = 30 * time.Second
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newTestIdentity(t testing.TB) *Identity {
 	identity, err := NewIdentity()
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	return identity
 }
 
@@ -58,7 +52,7 @@ func receiveConn(t testing.TB, conns <-chan *Conn) *Conn {
 func runUntilCleanup(t testing.TB, serve func(context.Context) error) {
 	var group errgroup.Group
 	group.Go(func() error { return serve(t.Context()) })
-	t.Cleanup(func() { requireNoError(t, group.Wait()) })
+	t.Cleanup(func() { testcheck.RequireNoError(t, group.Wait()) })
 }
 
 // exchangeGreeting checks that data flows in both directions while the other end does the same.
@@ -84,7 +78,7 @@ func requireConnectedPair(t *testing.T, first, second *Conn) {
 		}
 		group.Go(func() error { return exchangeGreeting(conn) })
 	}
-	requireNoError(t, group.Wait())
+	testcheck.RequireNoError(t, group.Wait())
 }
 
 type testServer struct {
@@ -95,7 +89,7 @@ type testServer struct {
 
 func startServer(t *testing.T, config ServerConfig) testServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	server := testServer{newTestIdentity(t), listener.Addr().String(), make(chan *Conn, 16)}
 	config.Identity, config.Protocols, config.Handle = server.Identity, []string{SessionProtocol}, func(conn *Conn) { server.conns <- conn }
 	runUntilCleanup(t, func(ctx context.Context) error { return Serve(ctx, listener, config) })
@@ -113,7 +107,7 @@ func (s testServer) dialServer(t *testing.T, client *Identity) (*Conn, error) {
 func TestHandshakeAuthenticatesBothEnds(t *testing.T) {
 	server, client := startServer(t, ServerConfig{}), newTestIdentity(t)
 	outbound, err := server.dialServer(t, client)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	inbound := receiveConn(t, server.conns)
 	requireConnectedPair(t, outbound, inbound)
 	if outbound.RemoteID() != server.ID() || inbound.RemoteID() != client.ID() || inbound.RemoteAddrPort().String() != outbound.LocalAddr().String() {
@@ -126,10 +120,10 @@ func TestHandshakeAuthenticatesBothEnds(t *testing.T) {
 
 func TestServerRefusesInvalidClients(t *testing.T) {
 	ecdsaKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	ecdsaCertificate, err := x509.CreateCertificate(rand.Reader, template, template, ecdsaKey.Public(), ecdsaKey)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	server := startServer(t, ServerConfig{})
 	for name, modifyConfig := range map[string]func(*tls.Config){
 		"no certificate":     func(config *tls.Config) { config.Certificates = nil },
@@ -144,8 +138,8 @@ func TestServerRefusesInvalidClients(t *testing.T) {
 		config := newTestIdentity(t).newTLSConfig(SessionProtocol)
 		modifyConfig(config)
 		socket, err := net.Dial("tcp", server.address)
-		requireNoError(t, err)
-		requireNoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+		testcheck.RequireNoError(t, err)
+		testcheck.RequireNoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
 		if _, err := tls.Client(socket, config).Read(make([]byte, 1)); err == nil || len(server.conns) > 0 {
 			t.Fatalf("%s: the server accepted the client", name)
 		}
@@ -157,7 +151,7 @@ func TestConnectionLimitCountsOpenConnections(t *testing.T) {
 	server, client := startServer(t, ServerConfig{MaxConnections: 1}), newTestIdentity(t)
 	for range 3 {
 		_, err := server.dialServer(t, client)
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		inbound := receiveConn(t, server.conns)
 		if _, err := server.dialServer(t, client); err == nil {
 			t.Fatal("a connection above MaxConnections was accepted")
@@ -212,7 +206,7 @@ func TestUpgradeOpensSessionThatOutlivesItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	outbound, err := DialUpgrade(ctx, newTestIdentity(t), server.URL+"/prefix/")
 	cancel()
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	defer outbound.Close()
 	requireConnectedPair(t, outbound, receiveConn(t, conns))
 
@@ -220,7 +214,7 @@ func TestUpgradeOpensSessionThatOutlivesItsContext(t *testing.T) {
 		t.Errorf("wrong URL: expected status 404, actual error %v", err)
 	}
 	response, err := server.Client().Get(server.URL + sessionPath)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusUpgradeRequired {
 		t.Errorf("plain request: expected status 426, actual %s", response.Status)
@@ -276,7 +270,7 @@ func BenchmarkHandshake(b *testing.B) {
 				var group errgroup.Group
 				group.Go(tls.Client(countingSocket{clientEnd, &clientByteCount}, config).Handshake)
 				group.Go(tls.Server(countingSocket{serverEnd, &serverByteCount}, config).Handshake)
-				requireNoError(b, group.Wait())
+				testcheck.RequireNoError(b, group.Wait())
 			}
 			b.ReportMetric(float64(clientByteCount.Load())/float64(b.N), "client-B/op")
 			b.ReportMetric(float64(serverByteCount.Load())/float64(b.N), "server-B/op")

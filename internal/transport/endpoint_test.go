@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/testcheck"
 )
 
 type testEndpoint struct {
@@ -26,7 +27,7 @@ func startEndpoint(t *testing.T, reachable bool) testEndpoint {
 		OnSession:          func(conn *Conn) { sessions <- conn },
 		SendConnectRequest: func(target discovery.Contact) { requests <- target },
 	})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	runUntilCleanup(t, endpoint.Run)
 	contact := discovery.Contact{ID: identity.ID(), Address: endpoint.Address(), Reachable: reachable}
 	endpoint.SetSelf(contact)
@@ -113,7 +114,7 @@ func TestPeerOnTheInternetDoesNotDialLoopback(t *testing.T) {
 
 func TestProbeChecksTheIDAndOpensNoSession(t *testing.T) {
 	prober, target := newTestIdentity(t), startEndpoint(t, true)
-	requireNoError(t, prober.ProbeEndpoint(t.Context(), target.Address(), target.contact.ID))
+	testcheck.RequireNoError(t, prober.ProbeEndpoint(t.Context(), target.Address(), target.contact.ID))
 	if err := prober.ProbeEndpoint(t.Context(), target.Address(), target.contact.ID+1); !errors.Is(err, ErrUnexpectedIdentity) {
 		t.Errorf("expected %v, actual %v", ErrUnexpectedIdentity, err)
 	}
@@ -127,7 +128,7 @@ func TestListeningPortIsSharedWithDialsButNotWithListeners(t *testing.T) {
 	var sources []netip.AddrPort
 	for range 2 {
 		socket, err := endpoint.DialContext(t.Context(), "tcp", tracker.address)
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		defer socket.Close()
 		sources = append(sources, socket.LocalAddr().(*net.TCPAddr).AddrPort())
 	}
@@ -141,12 +142,12 @@ func TestListeningPortIsSharedWithDialsButNotWithListeners(t *testing.T) {
 
 func TestRestartedEndpointListensWhileItsTrackerConnectionLingers(t *testing.T) {
 	endpoint, err := Listen(EndpointConfig{Address: "127.0.0.2:0"})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	socket, err := endpoint.DialContext(t.Context(), "tcp", startServer(t, ServerConfig{}).address)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	defer socket.Close()
 	endpoint.Close()
 	restarted, err := Listen(EndpointConfig{Address: endpoint.Address().String()})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	restarted.Close()
 }

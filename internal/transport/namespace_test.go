@@ -16,6 +16,7 @@ import (
 
 	"pkgswarm/internal/discovery"
 	"pkgswarm/internal/testbed"
+	"pkgswarm/internal/testcheck"
 	"pkgswarm/internal/transport"
 )
 
@@ -67,26 +68,26 @@ type endpointProcess struct {
 // startEndpointProcess starts an endpoint behind a stateful firewall, which masquerades if usesNAT is set.
 func startEndpointProcess(t *testing.T, network *testbed.Network, usesNAT bool) endpointProcess {
 	host, err := network.Router.AddHost()
-	transport.RequireNoError(t, err)
-	transport.RequireNoError(t, host.DropInboundConnections(t.Context()))
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, host.DropInboundConnections(t.Context()))
 	contact := discovery.Contact{Address: netip.AddrPortFrom(host.Address, endpointPort)}
 	if usesNAT {
-		transport.RequireNoError(t, host.EnableNAT(t.Context(), testbed.PortPreservingNAT))
+		testcheck.RequireNoError(t, host.EnableNAT(t.Context(), testbed.PortPreservingNAT))
 		host, err = host.AddPrivateHost(netip.MustParseAddr("192.168.1.2"))
-		transport.RequireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	command := testbed.NewCommand(ctx, os.Args[0])
 	command.Env = []string{endpointProcessVariable + "=1"}
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
-	transport.RequireNoError(t, errors.Join(inputErr, outputErr, host.RunInNamespace(command.Start)))
+	testcheck.RequireNoError(t, errors.Join(inputErr, outputErr, host.RunInNamespace(command.Start)))
 	t.Cleanup(func() {
 		cancel()
 		_ = command.Wait() // The process always ends by a signal.
 	})
 	process := endpointProcess{contact, json.NewEncoder(input), json.NewDecoder(output)}
-	transport.RequireNoError(t, process.output.Decode(&process.contact.ID))
+	testcheck.RequireNoError(t, process.output.Decode(&process.contact.ID))
 	return process
 }
 
@@ -102,17 +103,17 @@ func TestHolePunchConnectsTwoHostsThatDropInboundConnections(t *testing.T) {
 			t.Run(fmt.Sprintf("nat=%t/relay=%s", usesNAT, relayDelay), func(t *testing.T) {
 				t.Parallel()
 				network, err := testbed.NewNetwork()
-				transport.RequireNoError(t, err)
+				testcheck.RequireNoError(t, err)
 				t.Cleanup(network.Close)
-				transport.RequireNoError(t, network.AddDelay(roundTrip, roundTrip))
+				testcheck.RequireNoError(t, network.AddDelay(roundTrip, roundTrip))
 				first, second := startEndpointProcess(t, network, usesNAT), startEndpointProcess(t, network, usesNAT)
 
-				transport.RequireNoError(t, first.input.Encode(second.contact))
+				testcheck.RequireNoError(t, first.input.Encode(second.contact))
 				time.Sleep(relayDelay)
 				startTime := time.Now()
-				transport.RequireNoError(t, second.input.Encode(first.contact))
+				testcheck.RequireNoError(t, second.input.Encode(first.contact))
 				var remoteIDs [2]discovery.PeerID
-				transport.RequireNoError(t, errors.Join(first.output.Decode(&remoteIDs[0]), second.output.Decode(&remoteIDs[1])))
+				testcheck.RequireNoError(t, errors.Join(first.output.Decode(&remoteIDs[0]), second.output.Decode(&remoteIDs[1])))
 				t.Logf("both ends have the session %s after the second dial", time.Since(startTime).Round(time.Millisecond))
 				if expected := [2]discovery.PeerID{second.contact.ID, first.contact.ID}; remoteIDs != expected {
 					t.Errorf("expected remote peers %x, actual %x", expected, remoteIDs)

@@ -5,12 +5,14 @@ import (
 	"crypto/rand"
 	"io"
 	"testing"
+
+	"pkgswarm/internal/testcheck"
 )
 
 func TestTryFlushReturnsOnAFullSocketAndFlushSendsTheRest(t *testing.T) {
 	server := startServer(t, ServerConfig{acceptsHolePunch: true})
 	receiver, err := server.dialServer(t, newTestIdentity(t))
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	sender := receiveConn(t, server.conns)
 
 	var expected []byte
@@ -18,18 +20,18 @@ func TestTryFlushReturnsOnAFullSocketAndFlushSendsTheRest(t *testing.T) {
 	for isFlushed := true; isFlushed; {
 		rand.Read(chunk)
 		expected = append(expected, chunk...)
-		requireNoError(t, sender.Buffer(chunk))
+		testcheck.RequireNoError(t, sender.Buffer(chunk))
 		isFlushed, err = sender.TryFlush()
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 	}
 	actual := make([]byte, len(expected))
 	_, err = io.ReadFull(receiver, actual[:1])
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	flushResult := make(chan error, 1)
 	go func() { flushResult <- sender.Flush() }()
 	_, err = io.ReadFull(receiver, actual[1:])
-	requireNoError(t, err)
-	requireNoError(t, <-flushResult)
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, <-flushResult)
 	if !bytes.Equal(actual, expected) {
 		t.Errorf("the %d received bytes differ from the buffered ones", len(actual))
 	}
@@ -38,7 +40,7 @@ func TestTryFlushReturnsOnAFullSocketAndFlushSendsTheRest(t *testing.T) {
 func TestUnsentControlRecordsAreLimited(t *testing.T) {
 	socket := &bufferedSocket{isBuffering: true}
 	_, err := socket.Write(make([]byte, maxUnrequestedBytes))
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	if _, err := socket.Write([]byte{0}); err == nil {
 		t.Errorf("expected an error after %d bytes", maxUnrequestedBytes)
 	}

@@ -1,4 +1,0 @@
-package transport
-
-// RequireNoError is requireNoError for the external test package.
-var RequireNoError = requireNoError
