@@ -27,8 +27,8 @@ type environment struct {
 	isShaped         bool
 }
 
-// open creates the directory and the unshaped network. The caller calls close even after an error.
-func (e *environment) open(ctx context.Context) (err error) {
+// openResources creates the directory and the unshaped network. The caller calls close even after an error.
+func (e *environment) openResources(ctx context.Context) (err error) {
 	if e.network, err = testbed.NewNetwork(); err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ type nginxSystem struct {
 	serverAddresses []string
 }
 
-func (s *nginxSystem) prepare(ctx context.Context) (err error) {
+func (s *nginxSystem) prepareNodes(ctx context.Context) (err error) {
 	if err := errors.Join(s.writer.WriteGeneration(s.getFinalGeneration()), s.cluster.SyncMirrors(ctx)); err != nil {
 		return err
 	}
@@ -71,7 +71,7 @@ func (s *nginxSystem) runUpgrade(ctx context.Context, upgrade workload.Upgrade, 
 	return flushFileSystem(directory)
 }
 
-func (*nginxSystem) publish(context.Context) error             { return nil }
+func (*nginxSystem) publishGeneration(context.Context) error   { return nil }
 func (*nginxSystem) syncMirrors(context.Context, string) error { return nil }
 func (*nginxSystem) getProcess(int) *testbed.Process           { return nil }
 

@@ -19,10 +19,10 @@ import (
 
 // system is one way to distribute a trace's files.
 type system interface {
-	// prepare brings all nodes to their state before the timed run.
-	prepare(ctx context.Context) error
-	// publish returns when the content of the archive directory is acknowledged.
-	publish(ctx context.Context) error
+	// prepareNodes brings all nodes to their state before the timed run.
+	prepareNodes(ctx context.Context) error
+	// publishGeneration returns when the content of the archive directory is acknowledged.
+	publishGeneration(ctx context.Context) error
 	// syncMirrors gives the mirrors the generation in sourceDirectory.
 	syncMirrors(ctx context.Context, sourceDirectory string) error
 	// runUpgrade returns when all files of upgrade are delivered and verified.
@@ -58,12 +58,12 @@ func Run(ctx context.Context, trace *workload.Trace, options Options) (report *R
 		err = errors.Join(err, r.close())
 	}()
 	options.Logger.Info("preparing", "system", options.System, "machines", len(trace.Machines), "seed", trace.Archive.Config.Seed, "bound", r.bound.Wait())
-	for _, step := range []func(context.Context) error{r.open, r.applyCongestionControl, r.system.prepare, r.shapeLinks} {
+	for _, step := range []func(context.Context) error{r.openResources, r.applyCongestionControl, r.system.prepareNodes, r.shapeLinks} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
 	}
-	return r.measure(ctx)
+	return r.measureTrace(ctx)
 }
 
 func (r *run) selectSystem() error {
@@ -89,7 +89,7 @@ func (r *run) selectSystem() error {
 	return nil
 }
 
-func (r *run) measure(ctx context.Context) (*Report, error) {
+func (r *run) measureTrace(ctx context.Context) (*Report, error) {
 	if len(r.trace.Publishes) > 0 {
 		if err := r.writer.WriteGeneration(r.trace.Publishes[0].Generation); err != nil {
 			return nil, err
@@ -104,7 +104,7 @@ func (r *run) measure(ctx context.Context) (*Report, error) {
 	}
 	publishStart := time.Now()
 	if len(r.trace.Publishes) > 0 {
-		if err := r.system.publish(ctx); err != nil {
+		if err := r.system.publishGeneration(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -163,7 +163,7 @@ func (r *run) playPublishes(ctx context.Context, group *errgroup.Group) error {
 			if err := errors.Join(r.writer.WriteGeneration(publish.Generation), r.sleepUntil(ctx, publish.Time)); err != nil {
 				return err
 			}
-			if err := r.system.publish(ctx); err != nil {
+			if err := r.system.publishGeneration(ctx); err != nil {
 				return err
 			}
 		}

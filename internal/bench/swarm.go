@@ -75,7 +75,7 @@ func (p *swarmPeer) fetchCounters(ctx context.Context) ByteCounters {
 	return counters
 }
 
-func (s *swarmSystem) prepare(ctx context.Context) (err error) {
+func (s *swarmSystem) prepareNodes(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, s.cluster.CheckNoCrashes()) }()
 	nodes, err := s.addPeers()
 	if err != nil {
@@ -149,7 +149,7 @@ func (s *swarmSystem) playEarlierGeneration(ctx context.Context, generation int)
 		}
 	}
 	start := time.Now()
-	if err := s.publish(ctx); err != nil {
+	if err := s.publishGeneration(ctx); err != nil {
 		return err
 	}
 	publishTime := time.Since(start)
@@ -220,7 +220,7 @@ func refreshUntil(ctx context.Context, refresh func(context.Context) (int, error
 	}
 }
 
-func (s *swarmSystem) publish(ctx context.Context) error {
+func (s *swarmSystem) publishGeneration(ctx context.Context) error {
 	s.archiveMutex.Lock()
 	defer s.archiveMutex.Unlock()
 	_, err := s.cluster.Publish(ctx)

@@ -46,7 +46,7 @@ type torrentNode struct {
 	replies  *bufio.Reader
 }
 
-func (s *torrentSystem) prepare(ctx context.Context) error {
+func (s *torrentSystem) prepareNodes(ctx context.Context) error {
 	archive := s.trace.Archive
 	var unreachableAddresses []netip.Addr
 	for machineIndex, machine := range s.trace.Machines {
@@ -149,8 +149,8 @@ func (n *torrentNode) joinSwarm(ctx context.Context) error {
 	return n.callMethod(ctx, map[string]any{"method": "join_swarm"})
 }
 
-// publish does nothing: a machine joins the torrent when its upgrade starts. See journal/benchmark-baselines.md.
-func (*torrentSystem) publish(context.Context) error { return nil }
+// publishGeneration does nothing: a machine joins the torrent when its upgrade starts. See journal/benchmark-baselines.md.
+func (*torrentSystem) publishGeneration(context.Context) error { return nil }
 
 func (s *torrentSystem) syncMirrors(ctx context.Context, _ string) error {
 	origin, mirrors := s.nodes[len(s.hosts)], s.nodes[len(s.hosts)+1:]

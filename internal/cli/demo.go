@@ -31,7 +31,7 @@ uses only 127.0.0.1, and removes its data from $TMPDIR when it ends.`,
 				}
 				bars := &progressBars{container: mpb.New(mpb.WithOutput(configuration.Output))}
 				defer bars.close()
-				return action(bars.update)
+				return action(bars.showProgress)
 			}
 			return demo.Run(command.Context(), configuration)
 		},

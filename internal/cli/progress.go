@@ -18,7 +18,7 @@ func callWithProgress[Response any](command *cobra.Command, stateDirectory, meth
 	if output := command.ErrOrStderr(); isTerminal(output) {
 		bars := &progressBars{container: mpb.New(mpb.WithOutput(output))}
 		defer bars.close()
-		onProgress = bars.update
+		onProgress = bars.showProgress
 	}
 	return control.Call[Response](command.Context(), stateDirectory, method, request, onProgress)
 }
@@ -35,7 +35,7 @@ type progressBars struct {
 	bar       *mpb.Bar
 }
 
-func (p *progressBars) update(progress control.Progress) {
+func (p *progressBars) showProgress(progress control.Progress) {
 	if p.bar == nil || progress.Stage != p.stage {
 		if p.bar != nil {
 			p.bar.Abort(true)
