@@ -8,7 +8,7 @@ import (
 
 // layers lists the directories below internal/, lowest layer first, as docs/architecture.md does.
 var layers = []struct{ name, directories string }{
-	{"daemon support", "aptconfig config control durable hostnetwork monitoring parallel service"},
+	{"daemon support", "aptconfig config control durable hostnetwork monitoring notify parallel service"},
 	{"formats and storage", "boltfile catalog debian discovery index patch store trackerwire wire wire/quorumpb wire/sessionpb wire/trackerpb"},
 	{"transfer", "exchange mirror scheduler transport"},
 	{"parts of the peer", "content export gateway mdns portmap prefetch trackerclient uploadpolicy"},
@@ -17,7 +17,7 @@ var layers = []struct{ name, directories string }{
 	{"roles", "origin peer tracker"},
 	{"command line", "cli doctor"},
 	{"test infrastructure", "bench checker crashfs demo faults faults/mockpeer index/indextest longevity mirror/mirrortest " +
-		"multihost simulator store/storetest testbed trackerload workload"},
+		"multihost simulator store/storetest testbed testcheck trackerload workload"},
 }
 
 func TestNoPackageImportsAHigherLayer(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"pkgswarm/internal/catalog"
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/notify"
 )
 
 // Peers may still be fetching the objects of a superseded head. The origin keeps those of the last
@@ -71,7 +72,7 @@ func (o *origin) handleRemoval(blob index.Blob) {
 		o.seed.Forget(blob)
 	}
 	if o.isReferenced(blob.SHA256) {
-		requestRun(o.restoreRequests)
+		notify.SendSignal(o.restoreRequests)
 	}
 }
 

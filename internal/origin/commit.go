@@ -9,6 +9,7 @@ import (
 
 	"pkgswarm/internal/catalog"
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/notify"
 	"pkgswarm/internal/quorum"
 )
 
@@ -43,7 +44,7 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 	if err := p.releaseGeneration(ctx, incoming); err != nil {
 		// The trackers may have committed the generation, so its files are not yet garbage.
 		p.statistics.isSynchronized.Store(false)
-		requestRun(p.synchronizationRequests)
+		notify.SendSignal(p.synchronizationRequests)
 		return err
 	}
 	return nil

@@ -150,11 +150,3 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	}
 	return group.Wait()
 }
-
-// requestRun wakes the loop that receives from requests.
-func requestRun(requests chan struct{}) {
-	select {
-	case requests <- struct{}{}:
-	default:
-	}
-}

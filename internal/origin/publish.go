@@ -10,6 +10,7 @@ import (
 	"pkgswarm/internal/archive"
 	"pkgswarm/internal/control"
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/notify"
 	"pkgswarm/internal/quorum"
 	"pkgswarm/internal/tree"
 )
@@ -118,7 +119,7 @@ func (p *publication) runStages(ctx context.Context) error {
 	if p.request.DryRun {
 		return nil
 	}
-	defer requestRun(p.collectionRequests)
+	defer notify.SendSignal(p.collectionRequests)
 	if err := p.log.recordPublish(p.request.ArchiveDirectory, Generation{Generation: head.Generation, Time: head.Time, ChangeSummary: p.result.ChangeSummary}); err != nil {
 		p.Logger.Warn("publish log not saved", "error", err)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/mirror"
+	"pkgswarm/internal/notify"
 	"pkgswarm/internal/quorum"
 	"pkgswarm/internal/store"
 )
@@ -108,7 +109,7 @@ func (o *origin) runSynchronizationLoop(ctx context.Context) {
 			}
 		} else if !hasRecovered {
 			hasRecovered = true
-			requestRun(o.restoreRequests)
+			notify.SendSignal(o.restoreRequests)
 		}
 		isFailing = err != nil
 		select {
@@ -182,8 +183,8 @@ func (o *origin) recoverIndex(ctx context.Context, recovery quorum.Recovery) err
 		return fmt.Errorf("recover the index of generation %d: %w", head.Generation, err)
 	}
 	o.Logger.Info("recovered the index from the trackers", "generation", head.Generation)
-	requestRun(o.restoreRequests)
-	requestRun(o.collectionRequests)
+	notify.SendSignal(o.restoreRequests)
+	notify.SendSignal(o.collectionRequests)
 	return nil
 }
 

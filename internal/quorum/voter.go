@@ -16,6 +16,7 @@ import (
 
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/notify"
 	"pkgswarm/internal/transport"
 )
 
@@ -181,10 +182,7 @@ func (v *Voter) updateAcceptor(content payload, update func(*acceptor)) (payload
 	}
 	v.acceptor, v.acceptedContent = next, content
 	if isNewProposal {
-		select {
-		case v.acceptedSignal <- struct{}{}:
-		default:
-		}
+		notify.SendSignal(v.acceptedSignal)
 	}
 	return content, nil
 }

@@ -6,16 +6,14 @@ import (
 	"slices"
 
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/notify"
 	"pkgswarm/internal/wire/trackerpb"
 )
 
 // adoptState pushes a released state to every peer. Its calls are serialized.
 func (s *server) adoptState(state *index.SignedState) {
 	previous := s.state.Swap(state)
-	select {
-	case s.rosterChanged <- struct{}{}:
-	default:
-	}
+	notify.SendSignal(s.rosterChanged)
 	s.mu.Lock()
 	// A head's time has whole seconds.
 	if previous.Version().Generation == 0 && state.Head != nil && state.Head.Time.Unix() < s.startedAt.Unix() {

@@ -16,6 +16,7 @@ import (
 
 	"pkgswarm/internal/discovery"
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/notify"
 	"pkgswarm/internal/trackerwire"
 	"pkgswarm/internal/transport"
 	"pkgswarm/internal/wire/trackerpb"
@@ -131,7 +132,7 @@ func (c *Client) SetTrackers(trackers []index.Tracker) {
 	defer c.mu.Unlock()
 	if !slices.Equal(c.trackers, trackers) {
 		c.trackers = slices.Clone(trackers)
-		sendSignal(c.changed)
+		notify.SendSignal(c.changed)
 	}
 }
 
@@ -140,7 +141,7 @@ func (c *Client) SetSharing(sharing Sharing) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.settings.sharing = sharing
-	sendSignal(c.changed)
+	notify.SendSignal(c.changed)
 }
 
 // SetMappedPort reports the router's external port that forwards to ListenPort, or zero if there is none.
@@ -148,7 +149,7 @@ func (c *Client) SetMappedPort(externalPort uint16) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.settings.mappedPort = externalPort
-	sendSignal(c.changed)
+	notify.SendSignal(c.changed)
 }
 
 // Reconnect replaces the connection at once, without waiting for it to time out.
@@ -156,7 +157,7 @@ func (c *Client) Reconnect() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.settings.reconnectCount++
-	sendSignal(c.changed)
+	notify.SendSignal(c.changed)
 }
 
 // Status returns the state of the connection.
@@ -184,7 +185,7 @@ func (c *Client) demandResponseLocked() {
 	if c.current != nil {
 		c.current.stream.ExpectResponse()
 	} else if !c.isDisconnected {
-		sendSignal(c.demanded)
+		notify.SendSignal(c.demanded)
 	}
 }
 
@@ -253,11 +254,4 @@ func (c *Client) releaseWaiters() {
 	defer c.mu.Unlock()
 	close(c.answered)
 	c.answered = make(chan struct{})
-}
-
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"pkgswarm/internal/discovery"
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/notify"
 	"pkgswarm/internal/trackerwire"
 	"pkgswarm/internal/wire/trackerpb"
 )
@@ -145,7 +146,7 @@ func (c *Client) isObsolete(conn *connection) bool {
 		return false
 	}
 	if conn.settings != c.settings {
-		sendSignal(c.demanded)
+		notify.SendSignal(c.demanded)
 	}
 	return true
 }
@@ -210,7 +211,7 @@ func (c *Client) handleMessage(conn *connection, message *trackerpb.ServerMessag
 		c.announceRefill(slices.Sorted(discovery.DecodeKeys(message.RefillKeys)))
 	}
 	if message.Pong {
-		sendSignal(conn.pongs)
+		notify.SendSignal(conn.pongs)
 		c.releaseWaiters()
 	}
 	return nil

@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"pkgswarm/internal/notify"
 )
 
 const (
@@ -54,10 +56,7 @@ func (q *Quota) addBytes(byteCount int64) Usage {
 	q.usage.Bytes += byteCount
 	if q.unsavedBytes += byteCount; reachesLimit || q.unsavedBytes >= maxUnsavedBytes {
 		q.unsavedBytes = 0
-		select {
-		case q.wake <- struct{}{}:
-		default:
-		}
+		notify.SendSignal(q.wake)
 	}
 	return q.usage
 }

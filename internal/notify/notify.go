@@ -1,0 +1,10 @@
+// Package notify wakes a goroutine through a channel of capacity one.
+package notify
+
+// SendSignal never blocks: a signal that is still pending in signals stands for this one too.
+func SendSignal(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
+	}
+}
