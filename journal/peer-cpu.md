@@ -1,0 +1,86 @@
+# CPU and memory on the data path
+
+A peer used about 1.3 CPU seconds in a storm. For 1,000 peers on 32 cores the goal
+was 0.5. **The result is 0.85 to 0.9, so the goal is not met.**
+
+Storm figures are sums over the peers of `pkgswarm-bench storm --peers 40` (seed 1,
+9.3 MB per peer, `GOMAXPROCS=2`) on a virtual machine that other work saturated.
+Each is one run. The unchanged code measured 46 to 63 s, so differences of a few
+seconds are noise.
+
+## Problem
+
+`perf` showed 19% in the Go runtime's monitor thread (`sysmon`), 15% in the goroutine
+scheduler, 12% in opening, reading and writing files, and only 7% in SHA-256.
+
+- A frame passed from a reader to the event loop to a writer. Each step woke a thread.
+- Any ordinary system call in an idle process wakes `sysmon`, which then polls every
+  20 µs. A runtime timer wakes it too.
+- A 16 KiB piece and its header are two TLS records, which took two writes.
+
+## Changes
+
+These runs had `perf` attached, which adds to each context switch.
+
+| Version (cumulative) | CPU seconds | Context switches |
+|---|---|---|
+| Start, two runs | 62.7, 58.5 | 903,000, 678,000 |
+| Loop under a mutex on the reader's goroutine; one non-blocking write; timerfd; raw calls on dialed sockets | 48.4 | 553,000 |
+| Raw calls for piece reads and writes | 46.1 | 529,000 |
+| Runs of pieces in one read and one HTTP write; a waiter wakes only for its piece | 47.1 (the host stalled for 20 s) | 449,000 |
+| Raw calls on accepted sockets and for `SO_RCVLOWAT`; no `utimensat` for each uploaded piece | 37.2, 38.7 | 297,000, 303,000 |
+| The last row without raw piece I/O | 46.1 | 460,000 |
+
+One ordinary call per wake-up brings back the whole cost of `sysmon`, so the raw
+calls paid off only once the last ordinary one was gone.
+
+Without `perf`, old and new at the same time: 52.7 against 36.2 s (p99 wait 29.1
+against 27.9 s), and 57.1 against 33.9 s (that pair includes scheduler changes).
+
+A raw call on a file occupies a processor and delays garbage collection while it
+waits for the device, like a page fault in the mapped databases. `store.rawCallGate`
+therefore allows one at a time, of at most 32 KiB, and pauses after a slow one.
+
+## What did not help
+
+| Attempt | CPU seconds |
+|---|---|
+| Unchanged, for comparison with the next three | 46.0 |
+| `GOMAXPROCS=1` | 49.9 |
+| Raw calls on dialed sockets alone | 52.8 |
+| Both | 51.7 |
+| Final code with a minimum offer of 64 instead of 32 KiB | 34.4 against 36.2 |
+
+## What remains
+
+The profile is flat: sending 10% (the testbed's forwarding runs inside that call),
+`sysmon` 10%, polling 10%, the piece scheduler 10%, file calls 8%, SHA-256 7%,
+Protocol Buffers 4%, garbage collection 4%. Halving it needs fewer frames per byte.
+
+In the first 2.5 s of a storm, rebuilding `Packages` takes 17% of the peers' samples
+and staging the catalog 14%. Each is about 2% of the whole storm, so no verification
+pass was removed. The benchmark's own process takes 2.1 s for 40 peers.
+
+## Two peers on an unshaped link
+
+Time relative to stock apt, on a host that was 41 to 89% busy:
+
+| | Start | These changes | Also a 50 ms rate meter in the uplink controller |
+|---|---|---|---|
+| `large-file` | 1.40 | 1.64, 1.24 | 1.27 |
+| `small-files` | not measured | 1.33, 1.18 | 0.73, 0.70 |
+
+The two peers' CPU for 2 GB fell from 22.8 s to between 15.2 and 19.0 s. Four SHA-256
+passes are 36% of it: upload, receipt, whole file, and delivery to apt.
+
+The controller limits its rate to twice a 0.5 s average, so a fast link needs seconds
+to fill. Two schedulers on a modeled 300 MB/s link took 2.14 s for 30 MB, and 0.74 s
+with the shorter meter.
+
+## The origin's memory
+
+The peak came from `publish`, not from the storm: the live heap was 60 to 80 MB while
+patches were compressed with eight workers each, and under 10 MB in the storm. Now a
+patch gets one worker for each 4 MiB of new content (at least two), import buffers are
+pooled, and memory is returned after each publish. Together these lowered the peak
+resident size from 179 to 184 MB to 111 to 120 MB.
