@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,12 +11,23 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"sync"
 
 	"pkgswarm/internal/catalog"
 	"pkgswarm/internal/debian"
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/parallel"
 	"pkgswarm/internal/store"
 )
+
+// batchLength is the number of records that are in memory at once.
+const batchLength = 2048
+
+type comparedRecord struct {
+	catalog.Record
+	// isCurrent is set if the tree needs no change for the record.
+	isCurrent bool
+}
 
 // treeUpdate changes only the paths that differ. It never writes into an existing
 // file, which may be a link into the store or open in the HTTP server.
@@ -41,16 +53,69 @@ func updateTree(ctx context.Context, directory string, blobs *store.Store, gener
 	}
 	// Live entries come first, because a path belongs to the first entry that claims it.
 	for _, isRetired := range []bool{false, true} {
-		for record, err := range generation.Catalog.Records("") {
-			if err == nil && record.Retired == isRetired {
-				err = update.linkRecord(record)
-			}
-			if err = errors.Join(err, context.Cause(ctx)); err != nil {
-				return err
-			}
+		if err := update.linkRecords(ctx, generation.Catalog, isRetired); err != nil {
+			return err
 		}
 	}
-	return update.removeUnexpected()
+	return update.removeUnexpected(ctx)
+}
+
+// linkRecords adds either the live or the retired records of generation.
+func (u *treeUpdate) linkRecords(ctx context.Context, generation catalog.Reader, isRetired bool) error {
+	var batch []*comparedRecord
+	for record, err := range generation.Records("") {
+		if err == nil && record.Retired == isRetired {
+			if batch = append(batch, &comparedRecord{Record: record}); len(batch) == batchLength {
+				batch, err = nil, u.linkBatch(ctx, batch)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return u.linkBatch(ctx, batch)
+}
+
+// linkBatch compares the records with the tree in parallel, and adds those that differ in order.
+func (u *treeUpdate) linkBatch(ctx context.Context, batch []*comparedRecord) error {
+	if err := parallel.ForEach(ctx, batch, func(_ context.Context, record *comparedRecord) error {
+		isExported := !record.Retired || debian.IsImmutablePath(record.Path)
+		record.isCurrent = isExported && len(record.Patches) == 0 && u.hasBlob(record.Path, record.Blob)
+		return nil
+	}); err != nil {
+		return context.Cause(ctx)
+	}
+	for _, record := range batch {
+		if record.isCurrent {
+			u.markExpected(record.Path)
+			if record.NeedsPieceHashes() {
+				u.markExpected(index.FormatObjectPath(record.PieceRoot))
+			}
+		} else if err := u.linkRecord(record.Record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasBlob reports whether linkBlob would change nothing.
+func (u *treeUpdate) hasBlob(relativePath string, blob index.Blob) bool {
+	info, err := os.Lstat(filepath.Join(u.directory, relativePath))
+	if err != nil || info.Mode() != fileMode {
+		return false
+	}
+	if storedInfo, err := os.Stat(u.blobs.FormatPath(blob.SHA256)); err != nil || !os.SameFile(info, storedInfo) {
+		return false
+	}
+	if !blob.NeedsPieceHashes() {
+		return true
+	}
+	info, err = os.Lstat(filepath.Join(u.directory, index.FormatObjectPath(blob.PieceRoot)))
+	return err == nil && info.Mode() == fileMode && info.Size() == computePieceHashesSize(blob)
+}
+
+func computePieceHashesSize(blob index.Blob) int64 {
+	return int64(blob.PieceCount() * len(index.Hash{}))
 }
 
 func (u *treeUpdate) linkRecord(record catalog.Record) error {
@@ -90,9 +155,7 @@ func (u *treeUpdate) linkBlob(relativePath string, blob index.Blob) error {
 		return err
 	}
 	return u.ensurePath(index.FormatObjectPath(blob.PieceRoot),
-		func(_ string, info fs.FileInfo) bool {
-			return info.Size() == int64(blob.PieceCount()*len(index.Hash{}))
-		},
+		func(_ string, info fs.FileInfo) bool { return info.Size() == computePieceHashesSize(blob) },
 		func(fullPath string) error { return os.WriteFile(fullPath, file.PieceHashes(), fileMode) }, fileMode)
 }
 
@@ -138,14 +201,41 @@ func (u *treeUpdate) isExpected(relativePath string) bool {
 	return isFound
 }
 
-func (u *treeUpdate) removeUnexpected() error {
-	return fs.WalkDir(os.DirFS(u.directory), ".", func(relativePath string, entry fs.DirEntry, err error) error {
-		if err != nil || u.isExpected(relativePath) {
+// markExpected keeps the existing relativePath and its directories.
+func (u *treeUpdate) markExpected(relativePath string) {
+	for ; !u.isExpected(relativePath); relativePath = path.Dir(relativePath) {
+		u.expectedPaths[maphash.String(u.seed, relativePath)] = struct{}{}
+	}
+}
+
+// removeUnexpected visits the directories of each depth in parallel.
+func (u *treeUpdate) removeUnexpected(ctx context.Context) error {
+	for directories := []string{"."}; len(directories) > 0; {
+		var mutex sync.Mutex
+		var subdirectories []string
+		if err := parallel.ForEach(ctx, directories, func(_ context.Context, directory string) error {
+			remaining, err := u.pruneDirectory(directory)
+			mutex.Lock()
+			defer mutex.Unlock()
+			subdirectories = append(subdirectories, remaining...)
 			return err
+		}); err != nil {
+			return cmp.Or(context.Cause(ctx), err)
 		}
-		if err := os.RemoveAll(filepath.Join(u.directory, relativePath)); err != nil || !entry.IsDir() {
-			return err
+		directories = subdirectories
+	}
+	return nil
+}
+
+// pruneDirectory removes the unexpected entries of directory, and returns its remaining subdirectories.
+func (u *treeUpdate) pruneDirectory(directory string) (subdirectories []string, err error) {
+	entries, err := os.ReadDir(filepath.Join(u.directory, directory))
+	for _, entry := range entries {
+		if relativePath := path.Join(directory, entry.Name()); !u.isExpected(relativePath) {
+			err = cmp.Or(err, os.RemoveAll(filepath.Join(u.directory, relativePath)))
+		} else if entry.IsDir() {
+			subdirectories = append(subdirectories, relativePath)
 		}
-		return fs.SkipDir
-	})
+	}
+	return subdirectories, err
 }
