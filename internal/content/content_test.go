@@ -17,6 +17,7 @@ import (
 	"pkgswarm/internal/index/indextest"
 	"pkgswarm/internal/patch"
 	"pkgswarm/internal/store"
+	"pkgswarm/internal/testcheck"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -179,5 +180,25 @@ func TestStreamReturnsTheErrorOfItsFetch(t *testing.T) {
 	delete(f.contents, "v0")
 	if err := f.ReadEntry(t.Context(), f.versions[0], func(io.Reader) error { return nil }); !errors.Is(err, errUnavailable) {
 		t.Errorf("expected error %v, actual %v", errUnavailable, err)
+	}
+}
+
+func TestStreamCountsThePiecesOfAPatchThatIsArriving(t *testing.T) {
+	f := newFixture(t)
+	f.beforeFetch = func(ctx context.Context) error {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	entry := f.versions[lastVersion]
+	stream, err := f.OpenEntry(t.Context(), entry)
+	testcheck.RequireNoError(t, err)
+	defer stream.Close()
+	initialCount, fullCopy := stream.CountInputPieces(), entry.Patches[lastVersion].Blob
+	file, err := f.Store.Acquire(fullCopy)
+	testcheck.RequireNoError(t, err)
+	defer file.Release()
+	testcheck.RequireNoError(t, file.WriteAll(bytes.NewReader(f.contents["full"])))
+	if actual := stream.CountInputPieces(); initialCount != 0 || actual != fullCopy.PieceCount() {
+		t.Errorf("input pieces: expected 0 and then %d, actual %d and then %d", fullCopy.PieceCount(), initialCount, actual)
 	}
 }

@@ -92,6 +92,26 @@ func (s *Stream) Size() int64 { return s.entry.Size }
 // ModTime returns the published modification time.
 func (s *Stream) ModTime() time.Time { return s.entry.ModTime }
 
+// CountInputPieces returns the number of stored pieces of the content's patches, or zero if the content is complete.
+func (s *Stream) CountInputPieces() (pieceCount int) {
+	if s.file.IsComplete() {
+		return 0
+	}
+	for _, step := range s.entry.Patches {
+		file, isFound := s.fetcher.Store.AcquireKey(step.Key)
+		if !isFound {
+			continue
+		}
+		for pieceIndex := range step.PieceCount() {
+			if file.HasPiece(pieceIndex) {
+				pieceCount++
+			}
+		}
+		file.Release()
+	}
+	return pieceCount
+}
+
 // ReadAt waits for the piece at offset, and copies the verified bytes that are stored from offset on to buffer.
 func (s *Stream) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
 	pieceSize := int64(s.entry.PieceSize())

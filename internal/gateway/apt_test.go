@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/testbed"
@@ -184,4 +185,29 @@ func TestAptUpgradesWithoutAnUpdateAfterDisable(t *testing.T) {
 	requireSuccess(t, err)
 	f.runUpgrade()
 	f.expectMirrorRequestCount(aptPackageCount)
+}
+
+func TestAptWaitsBeyondTheStallTimeoutOnlyWhileAnIndexPatchArrives(t *testing.T) {
+	for name, test := range map[string]struct {
+		piecesPerRequest int64
+		usesMirror       bool
+	}{"arriving": {1, false}, "stalled": {0, true}} {
+		t.Run(name, func(t *testing.T) {
+			const slowRequestCount = 2
+			f := newAptFixture(t)
+			var readCount atomic.Int64
+			f.archive.onRead = func(ctx context.Context, path string, _ int64) error {
+				if !strings.Contains(path, "/by-hash/") || readCount.Add(1) > slowRequestCount {
+					return nil
+				}
+				f.archive.inputPieceCount.Add(test.piecesPerRequest)
+				return waitForSignal(ctx, nil)
+			}
+			serveArchive(t, f.listener, f.archive, Config{StallTimeout: 2 * time.Second})
+			f.runUpdate()
+			if requestCount := f.mirrorRequestCount.Load(); (requestCount > 0) != test.usesMirror {
+				t.Errorf("use of the mirror: expected %t, actual %d requests", test.usesMirror, requestCount)
+			}
+		})
+	}
 }

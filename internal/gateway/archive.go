@@ -37,6 +37,9 @@ type File interface {
 	// copies at least one byte from there into buffer, and returns the count. It
 	// may stop at the end of a piece. buffer has room for the largest piece.
 	ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error)
+	// CountInputPieces returns a number that grows while data arrives from which
+	// the content will be computed. Until then, ReadAt has nothing to return.
+	CountInputPieces() int
 	// WaitComplete waits until the whole content matches its hash and is durable.
 	WaitComplete(ctx context.Context) error
 	// Close cancels this request's interest in the fetch and releases the file.

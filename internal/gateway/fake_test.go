@@ -31,7 +31,8 @@ type fakeArchive struct {
 	onRead         func(ctx context.Context, path string, offset int64) error
 	onWaitComplete func(ctx context.Context) error
 
-	openFileCount atomic.Int64
+	openFileCount   atomic.Int64
+	inputPieceCount atomic.Int64
 }
 
 func (a *fakeArchive) Open(ctx context.Context, path string) (File, error) {
@@ -57,6 +58,8 @@ type fakeFile struct {
 func (f *fakeFile) Size() int64 { return int64(len(f.content)) }
 
 func (f *fakeFile) ModTime() time.Time { return testModTime }
+
+func (f *fakeFile) CountInputPieces() int { return int(f.archive.inputPieceCount.Load()) }
 
 func (f *fakeFile) Close() { f.archive.openFileCount.Add(-1) }
 

@@ -46,6 +46,16 @@ func (g *gateway) serveFile(connection *readAheadConn, writer http.ResponseWrite
 	if err == nil {
 		return
 	}
+	if connection.isStalled && connection.ctx.Err() == nil && !response.isHeaderSent && response.file != nil {
+		// A redirect restarts apt's timeout. apt follows it only to a URL that it has not requested yet.
+		if pieceCount := response.file.CountInputPieces(); pieceCount > response.initialInputPieceCount {
+			connection.isStalled = false
+			extendDeadlines()
+			clear(writer.Header())
+			redirectToSamePath(writer, request, fmt.Sprint("pieces=", pieceCount))
+			return
+		}
+	}
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
@@ -75,6 +85,8 @@ type fileResponse struct {
 	writer     http.ResponseWriter
 	onProgress func()
 	file       File
+	// initialInputPieceCount is the result of file.CountInputPieces at the start of the response.
+	initialInputPieceCount int
 
 	pieceBuffer *[index.MaxPieceSize]byte
 
@@ -94,7 +106,7 @@ func (r *fileResponse) sendFile(request *http.Request, opening *fileOpening) err
 			return opening.err
 		}
 	}
-	r.file = opening.file
+	r.file, r.initialInputPieceCount = opening.file, opening.file.CountInputPieces()
 	r.pieceBuffer = pieceBufferPool.Get().(*[index.MaxPieceSize]byte)
 	defer pieceBufferPool.Put(r.pieceBuffer)
 

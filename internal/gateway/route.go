@@ -68,9 +68,7 @@ func (g *gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		case routeAdmin:
 			g.Admin.ServeHTTP(writer, request)
 		case routeRedirect:
-			location := url.URL{Path: "/" + getArchivePath(request), RawQuery: redirectQuery}
-			writer.Header().Set("Location", location.String())
-			writer.WriteHeader(http.StatusFound)
+			redirectToSamePath(writer, request, redirectQuery)
 		case routeReleaseFile:
 			// Two versions can have the same modification time, so If-Range cannot tell them apart.
 			request.Header.Del("Range")
@@ -79,4 +77,10 @@ func (g *gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 			g.serveFile(connection, writer, request, queued.opening)
 		}
 	})
+}
+
+func redirectToSamePath(writer http.ResponseWriter, request *http.Request, query string) {
+	location := url.URL{Path: "/" + getArchivePath(request), RawQuery: query}
+	writer.Header().Set("Location", location.String())
+	writer.WriteHeader(http.StatusFound)
 }
