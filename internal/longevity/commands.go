@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -93,7 +94,7 @@ func (m Measurements) addReplicaCosts(ctx context.Context, s *swarm, replicaCoun
 }
 
 // addReplication records the time from the return of start until every replica shows generation,
-// and the bytes that leave the origin's interface as a multiple of the generation's new packages.
+// and the bytes that leave the origin's interface as a multiple of the new packages and Packages.gz.
 func (m Measurements) addReplication(ctx context.Context, name string, s *swarm, replicas []*testbed.Node, generation int, start func() error) error {
 	before, err := s.Origin.Host.ReadCounters()
 	if err := errors.Join(err, start()); err != nil {
@@ -105,7 +106,11 @@ func (m Measurements) addReplication(ctx context.Context, name string, s *swarm,
 	})
 	m.raiseTo(name+"_seconds", time.Since(startTime).Seconds())
 	after, afterErr := s.Origin.Host.ReadCounters()
-	newBytes := workload.SumSizes(s.archive.ListChangedFiles(s.archive.ListPackageIndexes(), generation-1, generation))
+	compressedIndex, statErr := os.Stat(filepath.Join(s.ArchiveDirectory, workload.PackagesPath+".gz"))
+	if err := errors.Join(err, afterErr, statErr); err != nil {
+		return err
+	}
+	newBytes := compressedIndex.Size() + workload.SumSizes(s.archive.ListChangedFiles(s.archive.ListPackageIndexes(), generation-1, generation))
 	m.raiseTo(name+"_origin_copy_count", float64(after.SentBytes-before.SentBytes)/float64(newBytes))
-	return errors.Join(err, afterErr)
+	return nil
 }

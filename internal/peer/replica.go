@@ -20,6 +20,8 @@ import (
 func (p *peer) replicateGeneration(ctx context.Context, generation catalog.Reader) error {
 	// Only keys are collected: an open catalog transaction must not wait for the network.
 	var fileKeys, patchKeys []index.BlobKey
+	// A lookup by key may find an index's by-hash alias, which has no patches.
+	patchedEntries := map[index.BlobKey]index.Entry{}
 	for entry, err := range generation.Entries("") {
 		if err == nil && entry.Size == 0 {
 			err = p.fetchUnlessWithdrawn(ctx, entry)
@@ -30,7 +32,7 @@ func (p *peer) replicateGeneration(ctx context.Context, generation catalog.Reade
 			return err
 		}
 		for _, patch := range entry.Patches {
-			patchKeys = append(patchKeys, patch.Key)
+			patchKeys, patchedEntries[entry.Key] = append(patchKeys, patch.Key), entry
 		}
 	}
 
@@ -56,6 +58,9 @@ func (p *peer) replicateGeneration(ctx context.Context, generation catalog.Reade
 
 	// All replicas fetch in key order, so they trade the same files at the same time.
 	return content.FetchEach(ctx, sortUniqueKeys(fileKeys), func(ctx context.Context, key index.BlobKey) error {
+		if entry, hasPatches := patchedEntries[key]; hasPatches {
+			return p.fetchUnlessWithdrawn(ctx, entry)
+		}
 		record, isFound, err := generation.LookupKey(key)
 		if err != nil || !isFound || record.Retired {
 			return err
