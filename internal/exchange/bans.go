@@ -33,7 +33,7 @@ func newBanList() *banList {
 	return &banList{bans}
 }
 
-func (l *banList) add(id discovery.PeerID, address netip.Addr) {
+func (l *banList) addBan(id discovery.PeerID, address netip.Addr) {
 	l.bans.Add(id, ban{address, time.Now().Add(banDuration)})
 }
 

@@ -74,14 +74,14 @@ func (e *Exchange) fetchOnce(ctx context.Context, location index.Location) error
 		return file.Commit()
 	}
 	joined := make(chan *download, 1)
-	if !e.post(func() { joined <- e.joinDownload(location, file) }) {
+	if !e.postEvent(func() { joined <- e.joinDownload(location, file) }) {
 		file.Release()
 		return ErrStopped
 	}
 	d := <-joined
 	select {
 	case <-ctx.Done():
-		e.post(func() {
+		e.postEvent(func() {
 			if d.waiterCount--; d.waiterCount == 0 {
 				e.finishDownload(d, context.Canceled)
 			}
@@ -176,13 +176,13 @@ func (e *Exchange) fetchFromServer(d *download, request *scheduler.ServerRequest
 	}
 	err := d.useFile(func() error {
 		return e.config.Servers.FetchPieces(d.ctx, source, d.location, d.file, request.FirstPiece, request.PieceCount, func(pieceIndex int) {
-			e.post(func() { e.scheduler.HandleServerPiece(request, pieceIndex) })
+			e.postEvent(func() { e.scheduler.HandleServerPiece(request, pieceIndex) })
 		})
 	})
 	if err != nil && d.ctx.Err() == nil {
 		e.config.Logger.Debug("server request failed", "paths", d.location.Paths, "from_origin", request.FromOrigin, "error", err)
 	}
-	e.post(func() {
+	e.postEvent(func() {
 		switch {
 		case err == nil:
 			e.scheduler.HandleServerResult(request, scheduler.ServerDelivered)

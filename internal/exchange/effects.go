@@ -22,7 +22,7 @@ func (e effects) Send(id discovery.PeerID, message *sessionpb.Message) {
 }
 
 func (e effects) queueFrame(s *session, frame outboundFrame) {
-	if s.enqueue(frame) {
+	if s.enqueueFrame(frame) {
 		e.claimedSessions = append(e.claimedSessions, s)
 	}
 }
@@ -49,7 +49,7 @@ func (e effects) ConnectOrigin() {
 		conn, err := e.config.DialOrigin(ctx)
 		if err != nil {
 			e.config.Logger.Debug("cannot open a session with the origin", "error", err)
-			e.post(e.scheduler.HandleOriginFailure)
+			e.postEvent(e.scheduler.HandleOriginFailure)
 			return
 		}
 		e.postSession(conn, true)
@@ -72,7 +72,7 @@ func (e effects) LookupComplete(key index.BlobKey) (index.Blob, bool) {
 }
 
 func (e effects) StartRelay(key index.BlobKey) {
-	e.post(func() { e.startRelay(key) })
+	e.postEvent(func() { e.startRelay(key) })
 }
 
 func (e effects) EndDownload(key index.BlobKey, err error) {
@@ -81,6 +81,6 @@ func (e effects) EndDownload(key index.BlobKey, err error) {
 		if err == nil {
 			err = d.useFile(func() error { return d.file.Commit() })
 		}
-		e.post(func() { e.finishDownload(d, err) })
+		e.postEvent(func() { e.finishDownload(d, err) })
 	})
 }

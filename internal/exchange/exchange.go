@@ -141,7 +141,7 @@ func New(config Config) *Exchange {
 
 // HandleReply applies a message from the tracker.
 func (e *Exchange) HandleReply(reply discovery.Reply) {
-	e.post(func() { e.scheduler.HandleReply(reply) })
+	e.postEvent(func() { e.scheduler.HandleReply(reply) })
 }
 
 // AddContacts offers contacts that were found without the tracker.
@@ -151,7 +151,7 @@ func (e *Exchange) AddContacts(contacts []discovery.Contact) {
 
 // SetTrackerConnected reports the state of the tracker connection.
 func (e *Exchange) SetTrackerConnected(connected bool) {
-	e.post(func() {
+	e.postEvent(func() {
 		e.gossip.trackerConnected = connected
 		e.scheduler.SetTrackerConnected(connected)
 	})
@@ -159,7 +159,7 @@ func (e *Exchange) SetTrackerConnected(connected bool) {
 
 // Forget stops offering a blob that was removed from the store or withdrawn.
 func (e *Exchange) Forget(blob index.Blob) {
-	e.post(func() {
+	e.postEvent(func() {
 		e.uploadFiles.files.Remove(blob.Key)
 		e.scheduler.Forget(blob.Key)
 	})
@@ -167,17 +167,17 @@ func (e *Exchange) Forget(blob index.Blob) {
 
 // AddComplete offers a blob that was stored without Fetch.
 func (e *Exchange) AddComplete(blob index.Blob) {
-	e.post(func() { e.scheduler.AddComplete(blob) })
+	e.postEvent(func() { e.scheduler.AddComplete(blob) })
 }
 
 // Prioritize makes the download of key sequential, for a reader that would otherwise time out.
 func (e *Exchange) Prioritize(key index.BlobKey) {
-	e.post(func() { e.scheduler.Prioritize(key) })
+	e.postEvent(func() { e.scheduler.Prioritize(key) })
 }
 
 // SetUploadPolicy replaces the upload policy.
 func (e *Exchange) SetUploadPolicy(policy UploadPolicy) {
-	e.post(func() { e.scheduler.SetUploadPolicy(policy.Enabled, policy.MaxRate) })
+	e.postEvent(func() { e.scheduler.SetUploadPolicy(policy.Enabled, policy.MaxRate) })
 }
 
 func (e *Exchange) publishStats() {

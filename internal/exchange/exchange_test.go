@@ -20,6 +20,7 @@ import (
 	"pkgswarm/internal/mirror"
 	"pkgswarm/internal/store"
 	"pkgswarm/internal/store/storetest"
+	"pkgswarm/internal/testcheck"
 	"pkgswarm/internal/transport"
 	"pkgswarm/internal/wire/sessionpb"
 )
@@ -33,26 +34,19 @@ type testNode struct {
 	url      string
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startNode(t *testing.T, isSeed bool, originURL string, blobs ...storetest.Blob) *testNode {
 	t.Helper()
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
 	blobStore, err := store.Open(t.TempDir(), store.Options{Logger: logger})
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	for _, blob := range blobs {
 		file, err := blobStore.Acquire(blob.Blob)
-		requireNoError(t, err)
-		requireNoError(t, errors.Join(file.WriteAll(bytes.NewReader(blob.Content)), file.Commit()))
+		testcheck.RequireNoError(t, err)
+		testcheck.RequireNoError(t, errors.Join(file.WriteAll(bytes.NewReader(blob.Content)), file.Commit()))
 		file.Release()
 	}
 	identity, err := transport.NewIdentity()
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	servers := mirror.NewPool(mirror.Options{Logger: logger})
 	node := &testNode{identity: identity, Exchange: New(Config{
 		ID: identity.ID(), Store: blobStore, Logger: logger, Seed: isSeed, Servers: servers,
@@ -70,15 +64,15 @@ func startNode(t *testing.T, isSeed bool, originURL string, blobs ...storetest.B
 		running.Wait()
 		server.Close()
 		servers.Close()
-		requireNoError(t, blobStore.Close())
+		testcheck.RequireNoError(t, blobStore.Close())
 	})
 	return node
 }
 
-func (n *testNode) dial(t *testing.T, other *testNode) *transport.Conn {
+func (n *testNode) dialNode(t *testing.T, other *testNode) *transport.Conn {
 	t.Helper()
 	conn, err := transport.DialUpgrade(t.Context(), n.identity, other.url)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	return conn
 }
 
@@ -100,22 +94,13 @@ func (n *testNode) fetchAndCompare(t *testing.T, blob storetest.Blob) {
 	}
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
-
 func TestBothEndsOfOneSessionUpload(t *testing.T) {
 	var blobs [2][]storetest.Blob
 	for blobIndex, size := range []int{1, index.MinPieceSize, index.MinPieceSize + 1, 100_000, 1 << 20, 3 << 20} {
 		blobs[blobIndex%2] = append(blobs[blobIndex%2], storetest.GenerateBlob(index.BlobKey(1+1000*blobIndex), size))
 	}
 	nodes := [2]*testNode{startNode(t, false, "", blobs[0]...), startNode(t, false, "", blobs[1]...)}
-	nodes[0].AddSession(nodes[0].dial(t, nodes[1]))
+	nodes[0].AddSession(nodes[0].dialNode(t, nodes[1]))
 	var fetches sync.WaitGroup
 	var expectedBytes [2]int64
 	for nodeIndex, node := range nodes {
@@ -140,14 +125,14 @@ func TestDownloadersShareWhatTheSeedSends(t *testing.T) {
 		node := startNode(t, false, seed.url)
 		for _, other := range nodes {
 			// Both ends dial, so that one of the two sessions must be dropped.
-			node.AddSession(node.dial(t, other))
-			other.AddSession(other.dial(t, node))
+			node.AddSession(node.dialNode(t, other))
+			other.AddSession(other.dialNode(t, node))
 		}
 		nodes = append(nodes, node)
 	}
 	for _, node := range nodes {
 		fetches.Go(func() { node.fetchAndCompare(t, blob) })
-		waitUntil(t, "the download starts", func() bool { return node.Stats().DownloadCount == 1 })
+		testcheck.WaitUntil(t, "the download starts", func() bool { return node.Stats().DownloadCount == 1 })
 	}
 	for _, node := range nodes {
 		node.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: blob.Key, DownloaderCount: 3, OriginAccess: true}}})
@@ -163,16 +148,16 @@ func TestCorruptPieceBansItsSenderAndTheMirrorDelivers(t *testing.T) {
 	node := startNode(t, false, "")
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(blob.Content) }))
 	defer server.Close()
-	conn := startNode(t, false, "").dial(t, node)
+	conn := startNode(t, false, "").dialNode(t, node)
 	defer conn.Close()
 	var fetch sync.WaitGroup
 	defer fetch.Wait()
 	fetch.Go(func() { node.fetchAndCompare(t, blob) })
-	waitUntil(t, "the download starts", func() bool { return node.Stats().DownloadCount == 1 })
+	testcheck.WaitUntil(t, "the download starts", func() bool { return node.Stats().DownloadCount == 1 })
 
 	_, err := conn.Write(appendPieceFrame(nil, pieceID{blob.Key, 0}, make([]byte, blob.Size)))
-	requireNoError(t, err)
-	waitUntil(t, "the sender is banned", func() bool { return node.Stats().BannedCount == 1 })
+	testcheck.RequireNoError(t, err)
+	testcheck.WaitUntil(t, "the sender is banned", func() bool { return node.Stats().BannedCount == 1 })
 	node.config.Servers.SetServers([]string{server.URL}, "")
 	node.SetTrackerConnected(false)
 }
@@ -184,7 +169,7 @@ func TestCanceledFetchEndsItsDownload(t *testing.T) {
 	if err := node.Fetch(ctx, index.Location{Blob: storetest.GenerateBlob(1, 1000).Blob}); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("expected %v, actual %v", context.DeadlineExceeded, err)
 	}
-	waitUntil(t, "the download ends", func() bool { return node.Stats().DownloadCount == 0 })
+	testcheck.WaitUntil(t, "the download ends", func() bool { return node.Stats().DownloadCount == 0 })
 }
 
 func FuzzReadFrame(f *testing.F) {

@@ -45,11 +45,11 @@ type sessionGossip struct {
 }
 
 // NotifyStateChanged tells the neighbors the new version of the signed state.
-func (e *Exchange) NotifyStateChanged() { e.post(e.markSessionsStale) }
+func (e *Exchange) NotifyStateChanged() { e.postEvent(e.markSessionsStale) }
 
 // SetSelf records this node's address as the tracker observed it.
 func (e *Exchange) SetSelf(self discovery.Contact) {
-	e.post(func() {
+	e.postEvent(func() {
 		if self.Reachable && e.gossip.listenPort != self.Address.Port() {
 			e.gossip.listenPort = self.Address.Port()
 			e.markSessionsStale()
@@ -134,7 +134,7 @@ func (e *Exchange) exchangeState(s *session, message *sessionpb.Message) error {
 			if err := s.gossip.stateReplies.Wait(e.ctx); err != nil {
 				return err
 			}
-			if s.enqueue(outboundFrame{message: &sessionpb.Message{State: state}}) {
+			if s.enqueueFrame(outboundFrame{message: &sessionpb.Message{State: state}}) {
 				e.startWriting(s)
 			}
 		}

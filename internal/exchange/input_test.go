@@ -11,6 +11,7 @@ import (
 
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/scheduler"
+	"pkgswarm/internal/testcheck"
 	"pkgswarm/internal/wire/sessionpb"
 )
 
@@ -30,7 +31,7 @@ func TestDecodedSizeOfEveryKindOfListIsLimited(t *testing.T) {
 		}, nil},
 	} {
 		body, err := proto.Marshal(test.message)
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		if _, err := decodeMessage(body); !errors.Is(err, test.expectedError) {
 			t.Errorf("%s: expected error %v, actual %v", name, test.expectedError, err)
 		}
@@ -41,7 +42,7 @@ func TestLargePieceHashListIsBufferedOnlyForItsDownload(t *testing.T) {
 	frame := appendPieceFrame(nil, pieceID{1, scheduler.PieceHashesIndex}, make([]byte, index.MaxPieceHashesSize))
 	for _, expectedSize := range []int{0, index.MaxPieceHashesSize} {
 		reader, actualSize := bufio.NewReader(bytes.NewReader(frame)), -1
-		requireNoError(t, readFrame(reader, func(index.BlobKey) int { return expectedSize }, nil, func(_ pieceID, data []byte) error {
+		testcheck.RequireNoError(t, readFrame(reader, func(index.BlobKey) int { return expectedSize }, nil, func(_ pieceID, data []byte) error {
 			actualSize = len(data)
 			return nil
 		}))

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math"
 	"time"
+
+	"pkgswarm/internal/notify"
 )
 
 // pieceBatchInterval is the least time between two runs of the scheduler for
@@ -97,18 +99,15 @@ func (e *Exchange) shutDown() {
 	e.uploadFiles.files.Purge()
 }
 
-// post queues apply for the event loop. It returns false if Run has ended. The
+// postEvent queues apply for the event loop. It returns false if Run has ended. The
 // queue is bounded because each producer waits for its events or holds a download slot.
-func (e *Exchange) post(apply func()) bool {
+func (e *Exchange) postEvent(apply func()) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.ctx.Err() != nil {
 		return false
 	}
 	e.events = append(e.events, apply)
-	select {
-	case e.wake <- struct{}{}:
-	default:
-	}
+	notify.SendSignal(e.wake)
 	return true
 }

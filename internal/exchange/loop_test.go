@@ -11,13 +11,14 @@ import (
 	"pkgswarm/internal/scheduler"
 	"pkgswarm/internal/store"
 	"pkgswarm/internal/store/storetest"
+	"pkgswarm/internal/testcheck"
 )
 
 func TestNeighborThatDoesNotReadBlocksNoOtherSession(t *testing.T) {
 	blob := storetest.GenerateBlob(1, 100_000)
 	uploader, stalled, downloader := startNode(t, false, "", blob), startNode(t, false, ""), startNode(t, false, "")
-	defer stalled.dial(t, uploader).Close()
-	waitUntil(t, "the session is open", func() bool { return uploader.Stats().NeighborCount == 1 })
+	defer stalled.dialNode(t, uploader).Close()
+	testcheck.WaitUntil(t, "the session is open", func() bool { return uploader.Stats().NeighborCount == 1 })
 	for queueLength := 0; queueLength < 1000; {
 		uploader.runIteration(0, func() {
 			effects{uploader.Exchange}.SendPiece(stalled.config.ID, blob.Key, 0, index.MinPieceSize)
@@ -27,16 +28,16 @@ func TestNeighborThatDoesNotReadBlocksNoOtherSession(t *testing.T) {
 			queueLength = len(s.queue)
 		})
 	}
-	downloader.AddSession(downloader.dial(t, uploader))
+	downloader.AddSession(downloader.dialNode(t, uploader))
 	downloader.fetchAndCompare(t, blob)
 }
 
 func TestCorruptionFoundByAnUploadEndsTheDownload(t *testing.T) {
 	blob, node := storetest.GenerateBlob(1, 100_000), startNode(t, false, "")
 	file, err := node.config.Store.Acquire(blob.Blob)
-	requireNoError(t, err)
-	requireNoError(t, errors.Join(file.WriteAll(bytes.NewReader(blob.Content)), file.Commit(), os.Truncate(file.Path(), 1)))
-	waitUntil(t, "the loop runs", func() bool {
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, errors.Join(file.WriteAll(bytes.NewReader(blob.Content)), file.Commit(), os.Truncate(file.Path(), 1)))
+	testcheck.WaitUntil(t, "the loop runs", func() bool {
 		node.loopMutex.Lock()
 		defer node.loopMutex.Unlock()
 		return node.advancedAt > 0
@@ -47,7 +48,7 @@ func TestCorruptionFoundByAnUploadEndsTheDownload(t *testing.T) {
 		node.scheduler.StartDownload(scheduler.Download{Blob: blob.Blob})
 	})
 	node.appendStoredPiece(nil, pieceID{blob.Key, 0})
-	waitUntil(t, "the download ends as corrupt", func() bool { return errors.Is(context.Cause(d.ctx), store.ErrCorrupt) })
+	testcheck.WaitUntil(t, "the download ends as corrupt", func() bool { return errors.Is(context.Cause(d.ctx), store.ErrCorrupt) })
 }
 
 func TestShutdownEndsAFetchWithErrStopped(t *testing.T) {
@@ -60,9 +61,9 @@ func TestShutdownEndsAFetchWithErrStopped(t *testing.T) {
 	go func() {
 		fetchResult <- exchange.Fetch(t.Context(), index.Location{Blob: storetest.GenerateBlob(1, 100).Blob})
 	}()
-	waitUntil(t, "the download starts", func() bool { return exchange.Stats().DownloadCount == 1 })
+	testcheck.WaitUntil(t, "the download starts", func() bool { return exchange.Stats().DownloadCount == 1 })
 	cancel()
-	requireNoError(t, <-runResult)
+	testcheck.RequireNoError(t, <-runResult)
 	if err := <-fetchResult; !errors.Is(err, ErrStopped) {
 		t.Errorf("expected error %v, actual %v", ErrStopped, err)
 	}

@@ -50,8 +50,8 @@ func newSession(conn *transport.Conn, isOrigin bool) *session {
 	return s
 }
 
-// enqueue queues frame. If it returns true, the caller has claimed s and must call [Exchange.startWriting].
-func (s *session) enqueue(frame outboundFrame) bool {
+// enqueueFrame queues frame. If it returns true, the caller has claimed s and must call [Exchange.startWriting].
+func (s *session) enqueueFrame(frame outboundFrame) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.queue) == maxQueuedMessages {
@@ -77,7 +77,7 @@ func (e *Exchange) AddSession(conn *transport.Conn) { e.postSession(conn, false)
 
 func (e *Exchange) postSession(conn *transport.Conn, isOrigin bool) {
 	s := newSession(conn, isOrigin)
-	if !e.post(func() { e.addSession(s) }) {
+	if !e.postEvent(func() { e.addSession(s) }) {
 		s.close()
 	}
 }
@@ -97,7 +97,7 @@ func (e *Exchange) addSession(s *session) {
 
 func (e *Exchange) closeOnError(s *session, err error) {
 	if err != nil {
-		e.post(func() { e.removeSession(s, err) })
+		e.postEvent(func() { e.removeSession(s, err) })
 	}
 }
 
@@ -131,7 +131,7 @@ func (e *Exchange) removeSession(s *session, reason error) {
 	s.close()
 	if errors.Is(reason, index.ErrHashMismatch) || errors.Is(reason, index.ErrBadSignature) ||
 		errors.Is(reason, scheduler.ErrProtocol) || errors.Is(reason, scheduler.ErrWithheld) {
-		e.bans.add(s.id, s.address)
+		e.bans.addBan(s.id, s.address)
 		e.config.Logger.Warn("banned a peer", "address", s.conn.RemoteAddr().String(), "id", s.id, "reason", reason)
 	} else {
 		e.config.Logger.Debug("session ended", "address", s.conn.RemoteAddr().String(), "reason", reason)

@@ -100,7 +100,7 @@ func (e *Exchange) bufferFrames(s *session, frames []outboundFrame) (remaining [
 
 // appendStoredPiece appends the frame of a verified piece, or a rejection if the store cannot supply it.
 func (e *Exchange) appendStoredPiece(buffer []byte, piece pieceID) []byte {
-	file, found := e.uploadFiles.acquire(piece.key)
+	file, found := e.uploadFiles.acquireFile(piece.key)
 	if !found {
 		e.Forget(index.Blob{Key: piece.key})
 		return appendPieceFrame(buffer, piece, nil)
@@ -114,7 +114,7 @@ func (e *Exchange) appendStoredPiece(buffer []byte, piece pieceID) []byte {
 	data, err := file.ReadPiece(piece.index, *pooled)
 	if err != nil {
 		e.config.Logger.Warn("cannot upload a piece", "key", piece.key, "piece_index", piece.index, "error", err)
-		e.post(func() {
+		e.postEvent(func() {
 			// Fetch restarts a download that has lost pieces.
 			if d := e.downloads[piece.key]; d != nil && errors.Is(err, store.ErrCorrupt) {
 				e.finishDownload(d, err)
@@ -144,8 +144,8 @@ func newFileCache(blobStore *store.Store) *fileCache {
 	return &fileCache{store: blobStore, files: files}
 }
 
-// acquire returns the file with key. The caller releases it.
-func (c *fileCache) acquire(key index.BlobKey) (*store.File, bool) {
+// acquireFile returns the file with key. The caller releases it.
+func (c *fileCache) acquireFile(key index.BlobKey) (*store.File, bool) {
 	if _, cached := c.files.Get(key); !cached {
 		if file, found := c.store.AcquireKey(key); found {
 			if present, _ := c.files.ContainsOrAdd(key, file); present {

@@ -18,6 +18,7 @@ import (
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/testbed"
+	"pkgswarm/internal/testcheck"
 	"pkgswarm/internal/workload"
 )
 
@@ -34,13 +35,6 @@ type aptFixture struct {
 	mirrorRequestCount atomic.Int64
 }
 
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newAptFixture(t *testing.T) *aptFixture {
 	t.Helper()
 	if _, err := exec.LookPath("apt-get"); err != nil {
@@ -50,8 +44,8 @@ func newAptFixture(t *testing.T) *aptFixture {
 	f := &aptFixture{t: t, archive: &fakeArchive{contents: map[string][]byte{}}, listener: listenLoopback(t)}
 	f.workload = workload.NewArchive(workload.NewArchiveConfig(1, aptPackageCount, 8<<20))
 	directory := t.TempDir()
-	requireSuccess(t, workload.NewWriter(f.workload, directory).WriteGeneration(f.workload.AddGeneration(1)))
-	requireSuccess(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+	testcheck.RequireNoError(t, workload.NewWriter(f.workload, directory).WriteGeneration(f.workload.AddGeneration(1)))
+	testcheck.RequireNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			f.archive.contents[path], err = os.ReadFile(filepath.Join(directory, path))
 		}
@@ -67,27 +61,27 @@ func newAptFixture(t *testing.T) *aptFixture {
 
 	var err error
 	f.root, err = testbed.NewStockAptRoot(testbed.NewLoopbackHost(), t.TempDir(), f.workload.ExportKeyring(), mirrorURL)
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	sourceLine := fmt.Appendf(nil, "deb [signed-by=%s/etc/apt/archive.gpg] %s %s %s\n", f.root.Directory, mirrorURL, workload.Suite, workload.Component)
-	requireSuccess(t, os.WriteFile(filepath.Join(f.root.Directory, "etc/apt/sources.list"), sourceLine, 0o644))
-	requireSuccess(t, f.root.SetInstalled(f.workload, f.workload.ListChangedFiles(f.workload.ListPackageIndexes(), 0, 1)))
+	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(f.root.Directory, "etc/apt/sources.list"), sourceLine, 0o644))
+	testcheck.RequireNoError(t, f.root.SetInstalled(f.workload, f.workload.ListChangedFiles(f.workload.ListPackageIndexes(), 0, 1)))
 	_, err = aptconfig.System{Root: f.root.Directory}.Enable(f.listener.Addr().String(), []string{mirrorURL})
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	return f
 }
 
 func (f *aptFixture) runUpdate() {
 	f.t.Helper()
 	_, err := f.root.Refresh(f.t.Context(), f.workload)
-	requireSuccess(f.t, err)
+	testcheck.RequireNoError(f.t, err)
 }
 
 // runUpgrade downloads and verifies every package.
 func (f *aptFixture) runUpgrade() {
 	f.t.Helper()
 	_, err := f.root.RunAptGet(f.t.Context(), "--download-only", "upgrade")
-	requireSuccess(f.t, err)
-	requireSuccess(f.t, f.root.VerifyDownloads(f.workload, f.workload.ListChangedFiles(f.workload.ListPackageIndexes(), 1, 2)))
+	testcheck.RequireNoError(f.t, err)
+	testcheck.RequireNoError(f.t, f.root.VerifyDownloads(f.workload, f.workload.ListChangedFiles(f.workload.ListPackageIndexes(), 1, 2)))
 }
 
 func (f *aptFixture) expectMirrorRequestCount(expected int64) {
@@ -150,9 +144,9 @@ func TestAptUsesTheMirrorWhenTheGatewayIsStopped(t *testing.T) {
 func TestAptResumesAfterARestartBehindAnOpenSocket(t *testing.T) {
 	f := newAptFixture(t)
 	socket, err := f.listener.File()
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	secondListener, err := net.FileListener(socket)
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	socket.Close()
 
 	interrupted := make(chan struct{})
@@ -182,7 +176,7 @@ func TestAptUpgradesWithoutAnUpdateAfterDisable(t *testing.T) {
 	serveArchive(t, f.listener, f.archive, Config{})
 	f.runUpdate()
 	_, err := aptconfig.System{Root: f.root.Directory}.Disable()
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	f.runUpgrade()
 	f.expectMirrorRequestCount(aptPackageCount)
 }

@@ -115,15 +115,6 @@ func listenLoopback(t *testing.T) *net.TCPListener {
 	return listener
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %v: expected %s", testTimeout, description)
-		}
-	}
-}
-
 // waitForSignal blocks until signal is closed or ctx is canceled. A nil signal never closes.
 func waitForSignal(ctx context.Context, signal <-chan struct{}) error {
 	select {

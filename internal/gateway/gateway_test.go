@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/service"
+	"pkgswarm/internal/testcheck"
 )
 
 // testClient speaks HTTP on one connection, so that it can pipeline.
@@ -131,7 +132,7 @@ func TestPipelinedRequestsAreOpenedConcurrentlyAndAnsweredInOrder(t *testing.T) 
 	for i := range requestCount {
 		client.sendRequest(fmt.Sprint("GET /", i))
 	}
-	waitUntil(t, "a full read-ahead queue", func() bool { return archive.openFileCount.Load() >= maxQueuedRequestCount })
+	testcheck.WaitUntil(t, "a full read-ahead queue", func() bool { return archive.openFileCount.Load() >= maxQueuedRequestCount })
 	if count := archive.openFileCount.Load(); count > maxQueuedRequestCount+2 {
 		t.Errorf("open files: expected at most %d, actual %d", maxQueuedRequestCount+2, count)
 	}
@@ -155,9 +156,9 @@ func TestDisconnectCancelsEveryPipelinedRequest(t *testing.T) {
 	for range 50 {
 		client.sendRequest("GET /file")
 	}
-	waitUntil(t, "50 open files", func() bool { return archive.openFileCount.Load() == 50 })
+	testcheck.WaitUntil(t, "50 open files", func() bool { return archive.openFileCount.Load() == 50 })
 	client.Close()
-	waitUntil(t, "50 canceled and closed files", func() bool { return canceledCount.Load() == 50 && archive.openFileCount.Load() == 0 })
+	testcheck.WaitUntil(t, "50 canceled and closed files", func() bool { return canceledCount.Load() == 50 && archive.openFileCount.Load() == 0 })
 }
 
 func TestBodyStreamsAndItsLastByteWaitsForDurability(t *testing.T) {

@@ -41,7 +41,7 @@ func (p *peer) openRelease(ctx context.Context, releasePath string) (gateway.Fil
 	}
 	var mirrorDate time.Time
 	var mirrorCheck sync.WaitGroup
-	if p.local.get().HeldHead == nil {
+	if p.local.getState().HeldHead == nil {
 		mirrorCheck.Go(func() { mirrorDate = p.fetchMirrorDate(ctx, releasePath) })
 	}
 	err := p.waitForNewestGeneration(ctx)
@@ -57,7 +57,7 @@ func (p *peer) openRelease(ctx context.Context, releasePath string) (gateway.Fil
 	if err := p.checkReleaseDate(ctx, resolved.Entry, mirrorDate); err != nil {
 		return nil, err
 	}
-	if resolved.shownGeneration > p.local.get().ServedGeneration {
+	if resolved.shownGeneration > p.local.getState().ServedGeneration {
 		p.local.updateOrLog(func(state *localState) {
 			state.ServedGeneration = max(state.ServedGeneration, resolved.shownGeneration)
 		})

@@ -13,8 +13,8 @@ type broadcast struct {
 	changed chan struct{}
 }
 
-// subscribe returns a channel that the next notifyAll closes. Call it before reading the state.
-func (b *broadcast) subscribe() <-chan struct{} {
+// getChangeSignal returns a channel that the next notifyAll closes. Call it before reading the state.
+func (b *broadcast) getChangeSignal() <-chan struct{} {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.changed == nil {
@@ -35,7 +35,7 @@ func (b *broadcast) notifyAll() {
 // waitUntil evaluates condition after each change, until it holds or ctx is done.
 func (b *broadcast) waitUntil(ctx context.Context, condition func() bool) error {
 	for {
-		changed := b.subscribe()
+		changed := b.getChangeSignal()
 		if condition() {
 			return nil
 		}

@@ -29,7 +29,7 @@ const (
 func (p *peer) isProtected(contentHash index.Hash) bool {
 	// The incoming generation is read first, so that a concurrent commit cannot hide it.
 	return p.getNewestCatalog().IsLive(contentHash) || p.catalog.IsLive(contentHash) ||
-		p.catalog.IsLiveIn(contentHash, p.local.get().ServedGeneration) ||
+		p.catalog.IsLiveIn(contentHash, p.local.getState().ServedGeneration) ||
 		// A catalog that is being rebuilt knows none of the stored files.
 		p.catalog.Generation() == 0 && p.switcher.incoming.Load() == nil
 }
@@ -63,7 +63,7 @@ func (p *peer) runCollection(ctx context.Context) {
 
 // collectExpired deletes the catalog entries and blobs whose retention has ended.
 func (p *peer) collectExpired(ctx context.Context) error {
-	if err := p.catalog.PruneRetiredExcept(ctx, p.config.RetainedGenerations, p.local.get().ServedGeneration, nil); err != nil {
+	if err := p.catalog.PruneRetiredExcept(ctx, p.config.RetainedGenerations, p.local.getState().ServedGeneration, nil); err != nil {
 		return err
 	}
 	var expiredHashes []index.Hash

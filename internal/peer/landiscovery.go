@@ -51,7 +51,7 @@ func (p *peer) runLANDiscovery(ctx context.Context) {
 // runLANQueries sends a query at once, and then whenever lanQueryRequests is notified.
 func (p *peer) runLANQueries(ctx context.Context, service mdns.Service) {
 	for ctx.Err() == nil {
-		requested := p.lanQueryRequests.subscribe()
+		requested := p.lanQueryRequests.getChangeSignal()
 		if err := service.QueryPeers(ctx, func(contact discovery.Contact) { p.exchange.AddContacts([]discovery.Contact{contact}) }); err != nil {
 			p.logger.Debug("cannot query the LAN", "subnet", service.Link.Subnet, "error", err)
 		}

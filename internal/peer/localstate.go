@@ -84,11 +84,13 @@ func openLocalState(path string, swarm *index.Swarm, logger *slog.Logger) (*loca
 	return file, nil
 }
 
-// get returns the current state, which the caller must not modify.
-func (f *localStateFile) get() *localState { return f.current.Load() }
+// getState returns the current state, which the caller must not modify.
+func (f *localStateFile) getState() *localState { return f.current.Load() }
 
-// update durably applies change. After an error the state is unchanged.
-func (f *localStateFile) update(change func(*localState)) error { return f.applyChange(change, false) }
+// updateState durably applies change. After an error the state is unchanged.
+func (f *localStateFile) updateState(change func(*localState)) error {
+	return f.applyChange(change, false)
+}
 
 // updateOrLog is like update, but change takes effect in memory even if the disk is full.
 func (f *localStateFile) updateOrLog(change func(*localState)) {
@@ -100,10 +102,10 @@ func (f *localStateFile) updateOrLog(change func(*localState)) {
 func (f *localStateFile) applyChange(change func(*localState), keepsUnsaved bool) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	next := *f.get()
+	next := *f.getState()
 	next.RequestedSections, next.UsedIndexes = slices.Clone(next.RequestedSections), maps.Clone(next.UsedIndexes)
 	change(&next)
-	if reflect.DeepEqual(&next, f.get()) {
+	if reflect.DeepEqual(&next, f.getState()) {
 		return nil
 	}
 	err := f.writeState(&next)

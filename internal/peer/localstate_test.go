@@ -14,7 +14,7 @@ func TestLocalStateIsReadExactlyOrNotAtAll(t *testing.T) {
 	head := swarm.NewStateAt(7).Head.Head
 	file, err := openLocalState(path, swarm.Swarm, slog.New(slog.DiscardHandler))
 	if err == nil {
-		err = file.update(func(state *localState) { state.HeldHead, state.ServedGeneration = &head, 5 })
+		err = file.updateState(func(state *localState) { state.HeldHead, state.ServedGeneration = &head, 5 })
 	}
 	encoded, readErr := os.ReadFile(path)
 	if err != nil || readErr != nil {
@@ -32,7 +32,7 @@ func TestLocalStateIsReadExactlyOrNotAtAll(t *testing.T) {
 		if file, err = openLocalState(path, swarm.Swarm, slog.New(slog.DiscardHandler)); err != nil {
 			t.Fatalf("damage at offset %d: %v", offset, err)
 		}
-		state := file.get()
+		state := file.getState()
 		isExact := state.HeldHead != nil && state.HeldHead.Hash() == head.Hash() && state.ServedGeneration == 5
 		if isDefault := state.HeldHead == nil && state.ServedGeneration == 0; isExact != (offset < 0) || isExact == isDefault {
 			t.Errorf("damage at offset %d: unexpected state %+v", offset, state)

@@ -97,7 +97,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	if p.local, err = openLocalState(p.formatStatePath(localStateName), p.swarm, logger); err != nil {
 		return err
 	}
-	p.restrictions.quota = uploadpolicy.NewQuota(int64(config.MonthlyUploadLimit), p.local.get().UploadUsage)
+	p.restrictions.quota = uploadpolicy.NewQuota(int64(config.MonthlyUploadLimit), p.local.getState().UploadUsage)
 	if p.states, err = index.OpenStateHolder(p.swarm, p.formatStatePath(signedStateName)); err != nil {
 		return err
 	}
@@ -187,7 +187,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 		return err
 	}
 	p.gatewayAddress = listener.Addr().String()
-	p.headQuery.contacts = slices.Clone(p.local.get().Contacts)
+	p.headQuery.contacts = slices.Clone(p.local.getState().Contacts)
 	p.applyPolicy()
 	p.offerDerivedObjects()
 	p.logger.Info("peer started", "swarm", p.swarm.Name, "generation", p.catalog.Generation(), "listen", p.endpoint.Address(), "gateway", p.gatewayAddress)

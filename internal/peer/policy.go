@@ -73,7 +73,7 @@ func (p *peer) selectSharing() Sharing {
 // isInRollout reports whether this peer uses the swarm. An exporting peer always
 // does, because it is one of the mirrors to which the others are sent.
 func (p *peer) isInRollout() bool {
-	return p.exporter != nil || p.local.get().RolloutBucket < p.states.Roster().RolloutPercent
+	return p.exporter != nil || p.local.getState().RolloutBucket < p.states.Roster().RolloutPercent
 }
 
 // gossip exchanges the signed state with neighbors, each of which counts as a source of the head.

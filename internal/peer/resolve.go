@@ -36,7 +36,7 @@ func (p *peer) checkRollout() error {
 // waitForNewestGeneration returns once the peer shows the newest generation that
 // its sources know, or the one on which it is held.
 func (p *peer) waitForNewestGeneration(ctx context.Context) error {
-	if p.local.get().HeldHead == nil {
+	if p.local.getState().HeldHead == nil {
 		if err := p.refreshHead(ctx); err != nil {
 			return err
 		}
@@ -108,7 +108,7 @@ func (p *peer) resolvePath(ctx context.Context, path string) (resolvedPath, erro
 		if err := p.waitForNewestGeneration(ctx); err != nil {
 			return resolvedPath{}, err
 		}
-	} else if p.local.get().HeldHead == nil {
+	} else if p.local.getState().HeldHead == nil {
 		_ = p.synchronizeTracker(ctx) // Without a tracker, the last known head decides.
 		p.changes.waitWithTimeout(ctx, unknownPathTimeout, func() bool {
 			return p.headQuery.isFirstQueryDone.Load() && (!p.needsSwitch() || p.switcher.lastFailure.Load() != nil)

@@ -57,7 +57,7 @@ func (p *peer) handleStatus(context.Context, control.Empty, control.ProgressFunc
 		Generation:       head.Generation,
 		LatestGeneration: max(head.Generation, p.states.StateVersion().Generation),
 		HeadTime:         head.Time,
-		OnHold:           p.local.get().HeldHead != nil,
+		OnHold:           p.local.getState().HeldHead != nil,
 		InRollout:        p.isInRollout(),
 		TrackerConnected: connection.Connected,
 		TrackerAddress:   connection.TrackerAddress,

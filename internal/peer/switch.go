@@ -46,7 +46,7 @@ func (p *peer) getNewestCatalog() catalog.Reader {
 func (p *peer) selectTargetHead(state *index.SignedState) index.Head {
 	current, _ := p.catalog.Head()
 	target := current
-	if heldHead := p.local.get().HeldHead; heldHead != nil {
+	if heldHead := p.local.getState().HeldHead; heldHead != nil {
 		target = *heldHead
 	} else if state != nil && state.Head != nil && p.isInRollout() {
 		target = state.Head.Head
@@ -58,7 +58,7 @@ func (p *peer) selectTargetHead(state *index.SignedState) index.Head {
 }
 
 func (p *peer) usesSection(name string) bool {
-	return p.config.Prefetch == PrefetchAll || slices.Contains(p.config.Architectures, name) || slices.Contains(p.local.get().RequestedSections, name)
+	return p.config.Prefetch == PrefetchAll || slices.Contains(p.config.Architectures, name) || slices.Contains(p.local.getState().RequestedSections, name)
 }
 
 func (p *peer) needsSwitch() bool {
@@ -130,7 +130,7 @@ func (p *peer) switchGeneration(ctx context.Context, head index.Head, state *ind
 
 	p.switcher.commitMutex.Lock()
 	defer p.switcher.commitMutex.Unlock()
-	if heldHead := p.local.get().HeldHead; heldHead != nil && head.Generation > max(heldHead.Generation, p.catalog.Generation()) {
+	if heldHead := p.local.getState().HeldHead; heldHead != nil && head.Generation > max(heldHead.Generation, p.catalog.Generation()) {
 		return errHoldChanged
 	}
 	if serial := p.states.StateVersion().CertificateSerial; serial != state.Version().CertificateSerial {
@@ -212,7 +212,7 @@ func (p *peer) handleHold(_ context.Context, request HoldRequest, _ control.Prog
 	p.switcher.commitMutex.Lock()
 	defer p.switcher.commitMutex.Unlock()
 	head, _ := p.catalog.Head()
-	err := p.local.update(func(state *localState) {
+	err := p.local.updateState(func(state *localState) {
 		if !request.OnHold {
 			state.HeldHead = nil
 		} else if state.HeldHead == nil {

@@ -18,14 +18,14 @@ const (
 
 // listUsedIndexes returns the mutable paths of the apt indexes that clients use.
 func (p *peer) listUsedIndexes() []string {
-	return slices.Sorted(maps.Keys(p.local.get().UsedIndexes))
+	return slices.Sorted(maps.Keys(p.local.getState().UsedIndexes))
 }
 
 // recordIndexUse remembers that a client requested indexPath, if it is an apt index.
 // It writes to disk at most once a day for each index.
 func (p *peer) recordIndexUse(indexPath string) {
 	today := time.Now().Unix() / secondsPerDay
-	if !debian.IsIndexPath(indexPath) || debian.IsImmutablePath(indexPath) || p.local.get().UsedIndexes[indexPath] == today {
+	if !debian.IsIndexPath(indexPath) || debian.IsImmutablePath(indexPath) || p.local.getState().UsedIndexes[indexPath] == today {
 		return
 	}
 	p.local.updateOrLog(func(state *localState) {

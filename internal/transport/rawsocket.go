@@ -49,7 +49,7 @@ func newRawSocket(conn net.Conn) net.Conn {
 		reader: rawCall{name: "read", number: unix.SYS_RECVFROM, poll: rawConn.Read},
 		writer: rawCall{name: "write", number: unix.SYS_SENDTO, poll: rawConn.Write},
 	}
-	s.reader.attempt, s.writer.attempt = s.reader.invoke, s.writer.invoke
+	s.reader.attempt, s.writer.attempt = s.reader.invokeSystemCall, s.writer.invokeSystemCall
 	return s
 }
 
@@ -57,7 +57,7 @@ func newRawSocket(conn net.Conn) net.Conn {
 func (s *rawSocket) NetConn() net.Conn { return s.Conn }
 
 func (s *rawSocket) Read(buffer []byte) (int, error) {
-	readCount, err := s.reader.transfer(buffer, true)
+	readCount, err := s.reader.transferBytes(buffer, true)
 	if err == nil && readCount == 0 && len(buffer) > 0 {
 		err = io.EOF
 	}
@@ -67,7 +67,7 @@ func (s *rawSocket) Read(buffer []byte) (int, error) {
 func (s *rawSocket) Write(data []byte) (writtenCount int, err error) {
 	for writtenCount < len(data) && err == nil {
 		var byteCount int
-		byteCount, err = s.writer.transfer(data[writtenCount:], true)
+		byteCount, err = s.writer.transferBytes(data[writtenCount:], true)
 		writtenCount += byteCount
 	}
 	return writtenCount, err
@@ -77,7 +77,7 @@ func (s *rawSocket) Write(data []byte) (writtenCount int, err error) {
 func tryWrite(socket net.Conn, data []byte) (int, error) {
 	switch socket := socket.(type) {
 	case *rawSocket:
-		return socket.writer.transfer(data, false)
+		return socket.writer.transferBytes(data, false)
 	case *markedSocket:
 		return tryWrite(socket.Conn, data)
 	}
@@ -93,8 +93,8 @@ func setRawOption(descriptor int, option uintptr, value int32) error {
 	return nil
 }
 
-// transfer moves a part of buffer. If mayWait is set, it waits until the socket is ready.
-func (c *rawCall) transfer(buffer []byte, mayWait bool) (int, error) {
+// transferBytes moves a part of buffer. If mayWait is set, it waits until the socket is ready.
+func (c *rawCall) transferBytes(buffer []byte, mayWait bool) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.buffer, c.mayWait = buffer, mayWait
@@ -112,8 +112,8 @@ func (c *rawCall) transfer(buffer []byte, mayWait bool) (int, error) {
 	return int(c.byteCount), nil
 }
 
-// invoke makes the system call. It returns false to wait until the socket is ready.
-func (c *rawCall) invoke(descriptor uintptr) bool {
+// invokeSystemCall makes the system call. It returns false to wait until the socket is ready.
+func (c *rawCall) invokeSystemCall(descriptor uintptr) bool {
 	c.byteCount, _, c.errno = syscall.RawSyscall6(c.number, descriptor,
 		uintptr(unsafe.Pointer(unsafe.SliceData(c.buffer))), uintptr(len(c.buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
 	return c.errno != unix.EAGAIN || !c.mayWait
