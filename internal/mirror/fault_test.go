@@ -57,8 +57,13 @@ func TestNoFaultCostsATimeoutOnEachMirrorWhileTheOriginWorks(t *testing.T) {
 						fault.Apply(f).ServeHTTP(writer, request)
 					})
 					f.startMirrors(f.startServer(f).url, slices.Repeat([]http.Handler{faulty}, mirrorCount)...)
-					if blob := f.publishBlob(size); blob.fetchAll(Mirrors) != nil {
-						checkError(t, blob.fetchAll(Origin), nil)
+					for range bypassStallCount + 1 {
+						if blob := f.publishBlob(size); blob.fetchAll(Mirrors) != nil {
+							checkError(t, blob.fetchAll(Origin), nil)
+						}
+						for _, mirror := range f.pool.listServers(Mirrors) {
+							f.pool.updateServers(func() { mirror.retryTime = time.Time{} })
+						}
 					}
 					if actual := timeoutCount.Load(); actual > bypassStallCount {
 						t.Errorf("expected at most %d timeouts, actual %d", bypassStallCount, actual)

@@ -32,7 +32,7 @@ type fetch struct {
 	unlockPieceHashes func()
 
 	resumable           []*server // servers that failed after progress, or were slow
-	stallCount          int       // transfers that stalled before their first piece
+	stallCount          int       // requests that stalled before their first piece
 	failures            []string
 	hasTransientFailure bool
 }
@@ -132,6 +132,10 @@ func (f *fetch) tryServers(ctx context.Context) error {
 			return context.Cause(ctx)
 		} else if result.err != nil {
 			f.addFailure(result.target, result.err)
+			// Unanswered probes alone cost too little to bypass mirrors that are merely stale.
+			if f.stallCount > 0 {
+				f.countStall(result.err)
+			}
 		} else if isDone, err := f.tryServer(ctx, result.target, remainingCount > 1); isDone {
 			return err
 		}
@@ -182,10 +186,8 @@ func (f *fetch) tryServer(ctx context.Context, target *server, hasAlternative bo
 		return true, current.storeErr
 	}
 	p.options.Logger.Debug("transfer failed", "server", target, "path", f.location.Paths[0], "error", err)
-	if errors.Is(err, errStalled) && current.storedCount == 0 {
-		if f.stallCount++; f.stallCount >= bypassStallCount {
-			p.updateServers(func() { p.bypassEnd = time.Now().Add(bypassDuration) })
-		}
+	if current.storedCount == 0 {
+		f.countStall(err)
 	}
 	if err == nil || !isAbsence(err) && current.storedCount > 0 || errors.Is(err, errStalled) && current.hasRateTarget {
 		p.updateServers(func() { target.recordProgress(true) })
@@ -195,6 +197,15 @@ func (f *fetch) tryServer(ctx context.Context, target *server, hasAlternative bo
 		f.addFailure(target, err)
 	}
 	return false, nil
+}
+
+// countStall starts the bypass of the mirrors if err is the last of bypassStallCount stalls.
+func (f *fetch) countStall(err error) {
+	if errors.Is(err, errStalled) {
+		if f.stallCount++; f.stallCount >= bypassStallCount {
+			f.pool.updateServers(func() { f.pool.bypassEnd = time.Now().Add(bypassDuration) })
+		}
+	}
 }
 
 // tryPaths calls tryPath for each path of the location, until the content is not absent.
