@@ -106,16 +106,19 @@ func listKinds() []faultKind {
 type daemonFault func(ctx context.Context, d *daemon, random *rand.Rand) (healFunc, error)
 
 // injectOnEach applies inject to each target. A daemon has one such fault at a
-// time. Targets are locked in ascending order, so waiting cannot deadlock.
+// time. All targets are locked first, in ascending order, because the fault that
+// holds one of them may need the others running in order to heal.
 func injectOnEach(inject daemonFault) injectFunc {
 	return func(ctx context.Context, r *run, fault Fault) (healFunc, error) {
 		var heals []healFunc
 		random := fault.newRandom()
 		for _, target := range fault.Targets {
-			d := r.daemons[fault.kind.role][target]
-			if err := d.faultLock.Acquire(ctx, 1); err != nil {
+			if err := r.daemons[fault.kind.role][target].faultLock.Acquire(ctx, 1); err != nil {
 				return nil, err
 			}
+		}
+		for _, target := range fault.Targets {
+			d := r.daemons[fault.kind.role][target]
 			r.logger.Info("injecting", "fault", fault.Name(), "node", d.node().Name)
 			heal, err := inject(ctx, d, random)
 			if err != nil {
