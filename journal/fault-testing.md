@@ -35,3 +35,18 @@ signature checks a second; and one address could hold all of the origin's connec
 - A fixed 4 s publish timeout killed every publish on a host with a load average of 600. It now doubles.
 - Creating namespaces concurrently cost 31 minutes of system time in a 4.6-minute run: writes to `ip_forward` and
   `addr_gen_mode` spin on the kernel's routing lock. Only routers make such a write now.
+- Seeds 239 and 350 deadlocked: one fault had stopped two trackers and waited for a third, whose replacement needed
+  those two. A fault now locks all its targets first, and both seeds pass.
+
+## Runs
+
+| Seeds | Host | Result |
+|---|---|---|
+| 1 to 21, 20 at once, interrupted | 32 cores at a load average of 600 | Five failed because no publish was acknowledged in 2 minutes. In the four that were examined, the origin's disk was FUSE, on which a publish took over 45 s. The same seeds pass below. |
+| 1 to 204 | 12 x 8 cores | All passed. With mirrors that hang before their headers, the upgrade took 60.6 s. |
+| 205 to 402 | 9 x 8 cores | 196 passed; two met the runner's deadlock. |
+| 1001 to 1024, 20 peers, race detector | 3 x 8 cores | All passed. |
+| 1 to 204, after unanswered probes count toward the mirror bypass | 12 x 8 cores | All passed. The 60.6 s became 27.9 s (one schedule; the build had other changes too). |
+
+Still slow: mirrors that stall in the body cost each peer two 10 s timeouts before it uses the origin, because
+pieces in flight from a server are not requested from neighbors as well.
