@@ -42,7 +42,7 @@ signature checks a second; and one address could hold all of the origin's connec
 
 | Seeds | Host | Result |
 |---|---|---|
-| 1 to 21, 20 at once, interrupted | 32 cores at a load average of 600 | Five failed because no publish was acknowledged in 2 minutes. In the four that were examined, the origin's disk was FUSE, on which a publish took over 45 s. The same seeds pass below. |
+| 1 to 21, 20 at once, interrupted | 32 cores at a load average of 600 | Eight passed, and eight failed because no publish was acknowledged in 2 minutes. In the four that were examined, the origin's disk was FUSE, on which a publish took 45 s or more. The same seeds pass below. |
 | 1 to 204 | 12 x 8 cores | All passed. With mirrors that hang before their headers, the upgrade took 60.6 s. |
 | 205 to 402 | 9 x 8 cores | 196 passed; two met the runner's deadlock. |
 | 1001 to 1024, 20 peers, race detector | 3 x 8 cores | All passed. |
