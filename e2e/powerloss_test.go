@@ -58,6 +58,8 @@ func forEachDiskFault(t *testing.T, create func(s *swarm, mountDisk func(*testbe
 				scenario.node.Kill()
 				s.requireNoError(disk.Reboot(random))
 				scenario.verify()
+				// This also keeps interrupted work from accumulating.
+				s.requireNoError(scenario.perform(s.ctx))
 				return stepCount
 			}
 			injectAt(0) // The first generation has more steps than the others.
@@ -99,7 +101,9 @@ func (s *swarm) performWithFault(scenario diskScenario, disk *crashfs.FileSystem
 	defer cancel()
 	var stepCounter atomic.Int64
 	disk.SetInjector(func(step crashfs.Step) crashfs.Fault {
-		if stepCounter.Add(1) != stepNumber {
+		// On other file systems, the hundreds of syncs within an export are one syncfs.
+		isTreeSync := crashfs.FailSyncs(step) != crashfs.None && strings.Contains(step.Path, "/export-spare/")
+		if isTreeSync || stepCounter.Add(1) != stepNumber {
 			return crashfs.None
 		}
 		if s.t.Logf("%s at step %d: %v", fault, stepNumber, step); fault == crashfs.PowerLoss {
@@ -259,7 +263,6 @@ func TestDiskFaultInExportLeavesOneCompleteGeneration(t *testing.T) {
 				s.requireNoError(testbed.VerifyFile(s.archive, file, filepath.Join(exportDirectory, s.archive.FormatPath(file))))
 			}
 			s.requireNoError(replica.Start(s.ctx))
-			s.requireNoError(perform(s.ctx))
 		}}
 	})
 }

@@ -16,7 +16,7 @@ const legendMargin = 1.5
 
 // RenderSVG plots four resources of each role against the generation.
 func (r SoakReport) RenderSVG() ([]byte, error) {
-	canvas, tiles := vgsvg.New(24*vg.Centimeter, 16*vg.Centimeter), draw.Tiles{Rows: 2, Cols: 2}
+	canvas, tiles := vgsvg.New(24*vg.Centimeter, 16*vg.Centimeter), draw.Tiles{Rows: 2, Cols: 2, PadX: vg.Centimeter, PadRight: vg.Centimeter}
 	for chartIndex, chart := range []struct {
 		name, label string
 		unit        float64
