@@ -122,7 +122,7 @@ func TestConcurrentEventsHaveNoOrder(t *testing.T) {
 	}
 }
 
-func TestSerializedHistoriesMergeAcrossHosts(t *testing.T) {
+func TestReuseOfANumberIsFoundAcrossSerializedHistories(t *testing.T) {
 	reusingListing := newListing(2, func(file *ListedFile) { file.FirstPieceNumber = 1 })
 	reusingListing.Node = "remote peer"
 	encoded, err := json.Marshal(newSequentialHistory("remote", reusingListing))
@@ -135,13 +135,9 @@ func TestSerializedHistoriesMergeAcrossHosts(t *testing.T) {
 	}
 	recorder := NewRecorder("local")
 	recorder.RecordEvent(time.Now(), *newListing(1))
-	merged, err := MergeHistories(recorder.History(), remote)
-	if violations := Check(merged); err != nil || len(violations) != 1 || violations[0].Promise != PromiseIntegrity {
-		t.Errorf("expected one violation of P1, actual %v, error %v", violations, err)
-	}
-	recorder.RecordArchive(1, testArchives[2])
-	if _, err := MergeHistories(recorder.History(), remote); err == nil {
-		t.Error("expected an error for conflicting archive versions")
+	remote.Events = append(remote.Events, recorder.History().Events...)
+	if violations := Check(remote); len(violations) != 1 || violations[0].Promise != PromiseIntegrity {
+		t.Errorf("expected one violation of P1, actual %v", violations)
 	}
 }
 

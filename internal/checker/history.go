@@ -10,7 +10,6 @@ package checker
 
 import (
 	"fmt"
-	"maps"
 	"time"
 )
 
@@ -98,19 +97,4 @@ type History struct {
 	// Archives holds each archive version. Versions are positive.
 	Archives map[int]Archive `json:"archives"`
 	Events   []*Event        `json:"events"`
-}
-
-// MergeHistories returns the union of histories. It fails if two of them differ on an archive version.
-func MergeHistories(histories ...History) (History, error) {
-	merged := History{Archives: make(map[int]Archive)}
-	for _, history := range histories {
-		for version, archive := range history.Archives {
-			if previous, exists := merged.Archives[version]; exists && !maps.Equal(previous, archive) {
-				return History{}, fmt.Errorf("the histories differ on the content of archive version %d", version)
-			}
-			merged.Archives[version] = archive
-		}
-		merged.Events = append(merged.Events, history.Events...)
-	}
-	return merged, nil
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"io"
 	"sync"
 )
@@ -12,29 +11,12 @@ const readAheadSize = 128 << 10
 // NewReader returns a reader that verifies every piece that it reads. Its errors
 // are those of [File.ReadPiece]. It is valid until the File is released.
 func (f *File) NewReader() *io.SectionReader {
-	return f.newReader(func(int) error { return nil })
-}
-
-// NewWaitingReader is like [File.NewReader], but a read waits until its pieces are
-// stored or ctx is done. A read of the last piece waits until the blob is
-// complete, so a client that receives the last byte has a durable file.
-func (f *File) NewWaitingReader(ctx context.Context) *io.SectionReader {
-	return f.newReader(func(pieceIndex int) error {
-		if pieceIndex == f.entry.blob.PieceCount()-1 {
-			return f.WaitComplete(ctx)
-		}
-		return f.WaitPiece(ctx, pieceIndex)
-	})
-}
-
-func (f *File) newReader(waitForPiece func(pieceIndex int) error) *io.SectionReader {
-	return io.NewSectionReader(&pieceReader{file: f, waitForPiece: waitForPiece}, 0, f.entry.blob.Size)
+	return io.NewSectionReader(&pieceReader{file: f}, 0, f.entry.blob.Size)
 }
 
 // pieceReader reads within the bounds that its io.SectionReader enforces.
 type pieceReader struct {
-	file         *File
-	waitForPiece func(pieceIndex int) error
+	file *File
 
 	// mutex guards the last pieces that were read.
 	mutex        sync.Mutex
@@ -57,9 +39,6 @@ func (r *pieceReader) ReadAt(buffer []byte, offset int64) (int, error) {
 func (r *pieceReader) readWithinPiece(buffer []byte, offset int64) (int, error) {
 	blob := r.file.entry.blob
 	pieceIndex := int(offset / int64(blob.PieceSize()))
-	if err := r.waitForPiece(pieceIndex); err != nil {
-		return 0, err
-	}
 	pieceOffset, pieceLength := blob.PieceRange(pieceIndex)
 	if offset == pieceOffset && len(buffer) >= pieceLength && pieceLength >= readAheadSize {
 		piece, err := r.file.ReadPiece(pieceIndex, buffer)

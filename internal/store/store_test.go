@@ -7,10 +7,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/iotest"
-	"testing/synctest"
 
 	"golang.org/x/sync/errgroup"
 
@@ -142,28 +140,6 @@ func TestReaderConformsToIOContracts(t *testing.T) {
 		requireNoError(t, downloadBlob(s, blob))
 		requireNoError(t, iotest.TestReader(acquireFile(t, s, blob).NewReader(), blob.Content))
 	}
-}
-
-func TestWaitingReaderWithholdsLastPieceUntilCommit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		blob := generateBlob(1, 3*index.MinPieceSize)
-		file := acquireFile(t, openStore(t, t.TempDir(), Options{}), blob)
-		var readCount atomic.Int64
-		go func() {
-			reader, buffer := file.NewWaitingReader(t.Context()), make([]byte, 1024)
-			for byteCount := 1; byteCount > 0; readCount.Add(int64(byteCount)) {
-				byteCount, _ = reader.Read(buffer)
-			}
-		}()
-		for writtenCount, expectedCount := range []int64{0, 1, 2, 2} {
-			requireNoError(t, writePieces(file, blob, writtenCount))
-			synctest.Wait()
-			requireEqual(t, "bytes read", readCount.Load(), expectedCount*index.MinPieceSize)
-		}
-		requireNoError(t, file.Commit())
-		synctest.Wait()
-		requireEqual(t, "bytes read after the commit", readCount.Load(), blob.Size)
-	})
 }
 
 func TestWithdrawDeletesAndRefusesContentInEveryState(t *testing.T) {
