@@ -9,15 +9,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"pkgswarm/internal/testcheck"
+
 	"go.etcd.io/bbolt"
 )
-
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func createConfig(t testing.TB) Config {
 	return Config{
@@ -38,20 +33,20 @@ func writeElements(tx *bbolt.Tx) error {
 // createFile returns the content of a database with every kind of page.
 func createFile(t testing.TB, config Config) []byte {
 	db, err := Open(config)
-	requireSuccess(t, err)
-	requireSuccess(t, errors.Join(db.Update(writeElements), db.Close()))
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, errors.Join(db.Update(writeElements), db.Close()))
 	content, err := os.ReadFile(config.Path)
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	return content[:db.Size()]
 }
 
 // dumpElements opens content, returns its elements and checks that it accepts a write.
 func dumpElements(t testing.TB, config Config, content []byte) (dump []byte) {
-	requireSuccess(t, os.WriteFile(config.Path, content, 0o600))
+	testcheck.RequireNoError(t, os.WriteFile(config.Path, content, 0o600))
 	db, err := Open(config)
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	db.bolt.NoSync = true
-	requireSuccess(t, db.View(func(tx *bbolt.Tx) error {
+	testcheck.RequireNoError(t, db.View(func(tx *bbolt.Tx) error {
 		return tx.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
 			return bucket.ForEach(func(key, _ []byte) error {
 				dump = fmt.Appendf(dump, "%s/%s=%s\n", name, key, Get(bucket, key))
@@ -59,7 +54,7 @@ func dumpElements(t testing.TB, config Config, content []byte) (dump []byte) {
 			})
 		})
 	}))
-	requireSuccess(t, errors.Join(db.Update(writeElements), db.Close()))
+	testcheck.RequireNoError(t, errors.Join(db.Update(writeElements), db.Close()))
 	return dump
 }
 
@@ -88,13 +83,13 @@ func TestTruncationOfAnOpenFileIsAnError(t *testing.T) {
 	for size := len(createFile(t, config)) - 1; size >= 0; size -= 3000 {
 		createFile(t, config)
 		db, err := Open(config)
-		requireSuccess(t, errors.Join(err, os.Truncate(config.Path, int64(size))))
+		testcheck.RequireNoError(t, errors.Join(err, os.Truncate(config.Path, int64(size))))
 		if err = db.Update(writeElements); !errors.Is(err, ErrDamaged) || !db.IsDamaged() {
 			t.Fatalf("size %d: expected %v, actual %v", size, ErrDamaged, err)
 		}
 		db, err = db.Recreate(err)
-		requireSuccess(t, err)
-		requireSuccess(t, db.Close())
+		testcheck.RequireNoError(t, err)
+		testcheck.RequireNoError(t, db.Close())
 	}
 }
 

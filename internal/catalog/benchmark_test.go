@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/testcheck"
 )
 
 var pathListFile = flag.String("paths", "", "file with one pool path per line, used in place of synthetic paths")
@@ -27,7 +28,7 @@ func newBenchmarkArchive(b *testing.B, fileCount int) *benchmarkArchive {
 	var listedPaths []string
 	if *pathListFile != "" {
 		content, err := os.ReadFile(*pathListFile)
-		requireSuccess(b, err)
+		testcheck.RequireNoError(b, err)
 		listedPaths = strings.Fields(string(content))
 	}
 	var entries []index.Entry
@@ -66,7 +67,7 @@ func (a *benchmarkArchive) publishUpgrades() {
 
 func measureFileMegabytes(b *testing.B, catalog *Catalog) float64 {
 	info, err := os.Stat(catalog.path)
-	requireSuccess(b, err)
+	testcheck.RequireNoError(b, err)
 	return float64(info.Size()) / 1e6
 }
 
@@ -132,8 +133,8 @@ func BenchmarkArchiveAge(b *testing.B) {
 				archive.nextPieceNumber = max(archive.nextPieceNumber, archive.Generation()*8000+1, archive.Generation()/15_000<<32)
 				archive.publishUpgrades()
 				archive.updatePeer(peer, nil)
-				requireSuccess(b, archive.PruneRetired(b.Context(), 28, nil))
-				requireSuccess(b, peer.PruneRetired(b.Context(), 28, nil))
+				testcheck.RequireNoError(b, archive.PruneRetired(b.Context(), 28, nil))
+				testcheck.RequireNoError(b, peer.PruneRetired(b.Context(), 28, nil))
 			}
 			b.ReportMetric(measureFileMegabytes(b, peer), fmt.Sprint("file-MB@", generation))
 			b.ReportMetric(float64(archive.updatePeer(createCatalog(b), nil))/1e3, fmt.Sprint("join-kB@", generation))

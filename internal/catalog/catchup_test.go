@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/testcheck"
 )
 
 // createLaggingPeer returns an origin with two sections and a peer that is lag generations behind.
@@ -50,7 +51,7 @@ func TestCatchUpFetchesAllDeltasConcurrently(t *testing.T) {
 		}
 		return origin.fetchObject(ctx, object)
 	})
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	requireEntries(t, incoming.Reader, listEntries(t, origin.Reader))
 }
 
@@ -60,7 +61,7 @@ func TestCatchUpSurvivesLossOfAnyDeltaOrHistory(t *testing.T) {
 	for objectIndex := range 2 * (lag + 2) {
 		origin, peer, head := createLaggingPeer(t, lag)
 		objects, err := ListObjects(t.Context(), head, origin.fetchObject)
-		requireSuccess(t, err)
+		testcheck.RequireNoError(t, err)
 		delete(origin.objects, objects[objectIndex].SHA256)
 		origin.updatePeer(peer, nil)
 		requireEntries(t, peer.Reader, listEntries(t, origin.Reader))
@@ -82,7 +83,7 @@ func TestFailedCatchUpKeepsCurrentGeneration(t *testing.T) {
 	}
 	clear(origin.objects)
 	_, err := peer.CatchUp(t.Context(), head, nil, origin.fetchObject)
-	requireError(t, err, errUnavailable)
+	testcheck.RequireError(t, err, errUnavailable)
 	requireEntries(t, peer.Reader, expected)
 }
 
@@ -95,7 +96,7 @@ func TestCatchUpRefusesOlderAndConflictingHeads(t *testing.T) {
 	conflictingHead.NextPieceNumber++
 	for _, head := range []index.Head{olderHead, conflictingHead} {
 		_, err := peer.CatchUp(t.Context(), head, nil, origin.fetchObject)
-		requireError(t, err, ErrStaleHead)
+		testcheck.RequireError(t, err, ErrStaleHead)
 		if peer.NeedsCatchUp(head, nil) {
 			t.Errorf("generation %d: expected NeedsCatchUp to be false", head.Generation)
 		}
@@ -151,7 +152,7 @@ func TestRestartAfterAnyStagingTransactionKeepsCurrentGeneration(t *testing.T) {
 		ctx.remainingCallCount.Store(callCount)
 		_, err := peer.CatchUp(ctx, head, nil, origin.fetchObject)
 		if isStaged = err == nil && callCount > 0; !isStaged {
-			requireError(t, err, context.Canceled)
+			testcheck.RequireError(t, err, context.Canceled)
 		}
 		peer = reopenCatalog(t, peer)
 		requireEntries(t, peer.Reader, expected)

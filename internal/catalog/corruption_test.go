@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"pkgswarm/internal/testcheck"
 )
 
 // TestDamagedFileGivesNoWrongEntryAndIsRebuilt damages each page of a database in turn.
@@ -16,7 +18,7 @@ func TestDamagedFileGivesNoWrongEntryAndIsRebuilt(t *testing.T) {
 	origin.updatePeer(original, nil)
 	expected := listEntries(t, original.Reader)
 	content, err := os.ReadFile(original.path)
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	pageSize := os.Getpagesize()
 	content = content[:(len(bytes.TrimRight(content, "\x00"))/pageSize+1)*pageSize]
 	random := rand.NewChaCha8([32]byte{})
@@ -38,11 +40,11 @@ func TestDamagedFileGivesNoWrongEntryAndIsRebuilt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "catalog.db")
 			for offset := 0; offset < len(content); offset += pageSize {
-				requireSuccess(t, os.WriteFile(path, damagePage(bytes.Clone(content), offset), 0o600))
+				testcheck.RequireNoError(t, os.WriteFile(path, damagePage(bytes.Clone(content), offset), 0o600))
 				peer := openCatalog(t, path)
 				for entry, err := range peer.Entries("") {
 					if err != nil {
-						requireError(t, err, ErrCorrupt)
+						testcheck.RequireError(t, err, ErrCorrupt)
 					} else if !slices.ContainsFunc(expected, entry.Equal) {
 						t.Fatalf("offset %d: unexpected entry %+v", offset, entry)
 					}
@@ -51,7 +53,7 @@ func TestDamagedFileGivesNoWrongEntryAndIsRebuilt(t *testing.T) {
 					origin.updatePeer(peer, nil)
 				}
 				requireEntries(t, peer.Reader, expected)
-				requireSuccess(t, peer.Close())
+				testcheck.RequireNoError(t, peer.Close())
 			}
 		})
 	}

@@ -22,7 +22,7 @@ func openDatabase(path string) (*revision, error) {
 		return nil, err
 	}
 	committed := &revision{database: database{file}}
-	if err := committed.database.read(committed.load); err != nil {
+	if err := committed.database.read(committed.loadRevision); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return committed, nil

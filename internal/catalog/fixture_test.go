@@ -19,6 +19,7 @@ import (
 	"go.uber.org/goleak"
 
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/testcheck"
 )
 
 var errUnavailable = errors.New("object is unavailable")
@@ -33,23 +34,11 @@ type reporter interface {
 	Context() context.Context
 }
 
-func requireSuccess(t reporter, err error) {
-	t.Helper()
-	requireError(t, err, nil)
-}
-
-func requireError(t reporter, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("expected error %v, actual %v", expected, actual)
-	}
-}
-
 func openCatalog(t reporter, path string) *Catalog {
 	t.Helper()
 	catalog, err := Open(path)
-	requireSuccess(t, err)
-	t.Cleanup(func() { requireSuccess(t, catalog.Close()) })
+	testcheck.RequireNoError(t, err)
+	t.Cleanup(func() { testcheck.RequireNoError(t, catalog.Close()) })
 	return catalog
 }
 
@@ -59,7 +48,7 @@ func createCatalog(t testing.TB) *Catalog {
 
 func reopenCatalog(t reporter, catalog *Catalog) *Catalog {
 	t.Helper()
-	requireSuccess(t, catalog.Close())
+	testcheck.RequireNoError(t, catalog.Close())
 	return openCatalog(t, catalog.path)
 }
 
@@ -67,7 +56,7 @@ func listEntries(t reporter, reader Reader) []index.Entry {
 	t.Helper()
 	var entries []index.Entry
 	for entry, err := range reader.Entries("") {
-		requireSuccess(t, err)
+		testcheck.RequireNoError(t, err)
 		entries = append(entries, entry)
 	}
 	return entries
@@ -139,8 +128,8 @@ func (p *publisher) createRequest(entries []index.Entry, removedPaths ...string)
 func (p *publisher) publishChanges(entries []index.Entry, removedPaths ...string) index.Head {
 	p.t.Helper()
 	incoming, err := p.Build(p.t.Context(), p.createRequest(entries, removedPaths...))
-	requireSuccess(p.t, err)
-	requireSuccess(p.t, incoming.Commit())
+	testcheck.RequireNoError(p.t, err)
+	testcheck.RequireNoError(p.t, incoming.Commit())
 	head, _ := p.Head()
 	return head
 }
@@ -173,14 +162,14 @@ func (p *publisher) stageOn(peer *Catalog, filter SectionFilter) *Incoming {
 	p.fetched = nil
 	head, _ := p.Head()
 	incoming, err := peer.CatchUp(p.t.Context(), head, filter, p.fetchObject)
-	requireSuccess(p.t, err)
+	testcheck.RequireNoError(p.t, err)
 	return incoming
 }
 
 // updatePeer brings peer to the publisher's generation and returns the fetched byte count.
 func (p *publisher) updatePeer(peer *Catalog, filter SectionFilter) int64 {
 	p.t.Helper()
-	requireSuccess(p.t, p.stageOn(peer, filter).Commit())
+	testcheck.RequireNoError(p.t, p.stageOn(peer, filter).Commit())
 	var byteCount int64
 	for _, blob := range p.fetched {
 		byteCount += blob.Size
@@ -192,7 +181,7 @@ func (p *publisher) updatePeer(peer *Catalog, filter SectionFilter) int64 {
 func (p *publisher) collectObjects() {
 	head, _ := p.Head()
 	locations, err := ListObjects(p.t.Context(), head, p.fetchObject)
-	requireSuccess(p.t, err)
+	testcheck.RequireNoError(p.t, err)
 	retained := map[index.Hash][]byte{}
 	for _, location := range locations {
 		retained[location.SHA256] = p.objects[location.SHA256]

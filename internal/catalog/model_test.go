@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/testcheck"
 )
 
 var modelSections = []string{"", "amd64", "arm64"}
@@ -51,12 +52,12 @@ func (m *model) buildGeneration(t *rapid.T) {
 	request := m.origin.createRequest(entries, removedPaths...)
 	request.Generation += rapid.Uint64Range(0, 2).Draw(t, "gap")
 	incoming, err := m.origin.Build(t.Context(), request)
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	defer incoming.Abort()
 	requireEntries(t, incoming.Reader, selectEntries(expected, nil))
 	m.checkCatalogs(t)
 	if rapid.IntRange(0, 4).Draw(t, "outcome") < 4 {
-		requireSuccess(t, incoming.Commit())
+		testcheck.RequireNoError(t, incoming.Commit())
 		m.originEntries = expected
 		m.origin.collectObjects()
 	}
@@ -71,7 +72,7 @@ func (m *model) updatePeer(t *rapid.T) {
 	m.checkCatalogs(t)
 	switch rapid.SampledFrom([]string{"commit", "commit", "abort", "restart"}).Draw(t, "outcome") {
 	case "commit":
-		requireSuccess(t, incoming.Commit())
+		testcheck.RequireNoError(t, incoming.Commit())
 		m.peerEntries = expected
 		for _, entry := range expected {
 			m.shownEntries[entry.Key] = entry
@@ -84,7 +85,7 @@ func (m *model) updatePeer(t *rapid.T) {
 }
 
 func (m *model) prunePeer(t *rapid.T) {
-	requireSuccess(t, m.peer.PruneRetired(t.Context(), rapid.Uint64Range(0, 3).Draw(t, "retention"), func(blob index.Blob) {
+	testcheck.RequireNoError(t, m.peer.PruneRetired(t.Context(), rapid.Uint64Range(0, 3).Draw(t, "retention"), func(blob index.Blob) {
 		delete(m.shownEntries, blob.Key)
 	}))
 }

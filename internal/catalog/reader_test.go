@@ -9,6 +9,7 @@ import (
 
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/index/indextest"
+	"pkgswarm/internal/testcheck"
 )
 
 func TestRepublishRollbackRenameAndEmptyFile(t *testing.T) {
@@ -37,7 +38,7 @@ func TestRepublishRollbackRenameAndEmptyFile(t *testing.T) {
 		expected  []index.Blob
 	}{{3, nil}, {2, []index.Blob{second.Blob}}, {0, nil}} {
 		var unreferenced []index.Blob
-		requireSuccess(t, peer.PruneRetired(t.Context(), step.retention, func(blob index.Blob) { unreferenced = append(unreferenced, blob) }))
+		testcheck.RequireNoError(t, peer.PruneRetired(t.Context(), step.retention, func(blob index.Blob) { unreferenced = append(unreferenced, blob) }))
 		if !slices.Equal(unreferenced, step.expected) {
 			t.Errorf("retention %d: expected unreferenced blobs %v, actual %v", step.retention, step.expected, unreferenced)
 		}
@@ -101,7 +102,7 @@ func TestViewShowsOneGenerationDuringCommitsAndPruning(t *testing.T) {
 	})
 	for range 15 {
 		origin.publishChanges(origin.createEntries("", entryCount))
-		requireSuccess(t, origin.PruneRetired(ctx, 0, nil))
+		testcheck.RequireNoError(t, origin.PruneRetired(ctx, 0, nil))
 	}
 }
 
@@ -113,7 +114,7 @@ func TestPruningKeepsExactlyThePinnedGeneration(t *testing.T) {
 		versions = append(versions, origin.createEntry("a", ""))
 		origin.publishChanges(versions[versionIndex:])
 	}
-	requireSuccess(t, origin.PruneRetiredExcept(t.Context(), 0, pinnedGeneration, nil))
+	testcheck.RequireNoError(t, origin.PruneRetiredExcept(t.Context(), 0, pinnedGeneration, nil))
 	for _, entry := range versions {
 		isPinned := entry.Generation == pinnedGeneration
 		expected := [2]bool{isPinned, isPinned || entry.Generation == lastGeneration}
@@ -128,7 +129,7 @@ func TestPeerRegeneratesSnapshotFromDeltas(t *testing.T) {
 	origin.updatePeer(peer, nil)
 	for _, section := range head.Sections {
 		var snapshot bytes.Buffer
-		requireSuccess(t, peer.WriteSnapshot(section.Name, &snapshot))
+		testcheck.RequireNoError(t, peer.WriteSnapshot(section.Name, &snapshot))
 		if !bytes.Equal(snapshot.Bytes(), origin.objects[section.Snapshot.SHA256]) {
 			t.Errorf("section %q: regenerated snapshot differs from the published one", section.Name)
 		}

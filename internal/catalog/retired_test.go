@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/testcheck"
 )
 
 func TestEveryPeerAnswersTheRetiredPathsThatTheOriginRetains(t *testing.T) {
@@ -14,9 +15,9 @@ func TestEveryPeerAnswersTheRetiredPathsThatTheOriginRetains(t *testing.T) {
 	requireSameAnswers := func(peer *Catalog) {
 		t.Helper()
 		origin.updatePeer(peer, nil)
-		requireSuccess(t, peer.LoadRetired(t.Context(), origin.fetchObject))
-		requireSuccess(t, peer.LoadRetired(t.Context(), nil))
-		requireSuccess(t, peer.PruneRetired(t.Context(), retention, nil))
+		testcheck.RequireNoError(t, peer.LoadRetired(t.Context(), origin.fetchObject))
+		testcheck.RequireNoError(t, peer.LoadRetired(t.Context(), nil))
+		testcheck.RequireNoError(t, peer.PruneRetired(t.Context(), retention, nil))
 		requireEntries(t, peer.Reader, listEntries(t, origin.Reader))
 		for _, entry := range entries {
 			expected, isRetained, _ := origin.Lookup(entry.Path)
@@ -31,7 +32,7 @@ func TestEveryPeerAnswersTheRetiredPathsThatTheOriginRetains(t *testing.T) {
 	origin.updatePeer(lagging, nil)
 	for entryIndex := 1; entryIndex < len(entries); entryIndex++ {
 		origin.publishChanges(entries[entryIndex:entryIndex+1], entries[entryIndex-1].Path)
-		requireSuccess(t, origin.PruneRetired(t.Context(), retention, nil))
+		testcheck.RequireNoError(t, origin.PruneRetired(t.Context(), retention, nil))
 		origin.collectObjects()
 		requireSameAnswers(following)
 		if entryIndex >= 7 {
@@ -42,9 +43,9 @@ func TestEveryPeerAnswersTheRetiredPathsThatTheOriginRetains(t *testing.T) {
 }
 
 func TestNewEpochReplacesAForgedIndex(t *testing.T) {
-	origin, victim := newPublisher(t, createCatalog(t)), createCatalog(t)
+	origin, follower := newPublisher(t, createCatalog(t)), createCatalog(t)
 	genuine := origin.publishChanges(origin.createEntries("", 20))
-	origin.updatePeer(victim, nil)
+	origin.updatePeer(follower, nil)
 
 	// The forged head names the genuine snapshot, so the next genuine delta seems to apply.
 	thief := newPublisher(t, createCatalog(t))
@@ -56,19 +57,19 @@ func TestNewEpochReplacesAForgedIndex(t *testing.T) {
 			forged.Generation, forged.Sections[0].Snapshot = index.Epoch(1).FirstGeneration()-1, genuine.Sections[0].Snapshot
 			understated := forged
 			understated.NextPieceNumber--
-			_, err := victim.CatchUp(t.Context(), understated, nil, thief.fetchObject)
-			requireError(t, err, index.ErrMalformed)
+			_, err := follower.CatchUp(t.Context(), understated, nil, thief.fetchObject)
+			testcheck.RequireError(t, err, index.ErrMalformed)
 		}
-		incoming, err := victim.CatchUp(t.Context(), forged, nil, thief.fetchObject)
-		requireSuccess(t, err)
-		requireSuccess(t, incoming.Commit())
+		incoming, err := follower.CatchUp(t.Context(), forged, nil, thief.fetchObject)
+		testcheck.RequireNoError(t, err)
+		testcheck.RequireNoError(t, incoming.Commit())
 	}
 
 	request := origin.createRequest([]index.Entry{origin.createEntry("new", "")})
 	request.Generation = index.Epoch(1).FirstGeneration()
 	incoming, err := origin.Build(t.Context(), request)
-	requireSuccess(t, err)
-	requireSuccess(t, incoming.Commit())
-	origin.updatePeer(victim, nil)
-	requireEntries(t, victim.Reader, listEntries(t, origin.Reader))
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, incoming.Commit())
+	origin.updatePeer(follower, nil)
+	requireEntries(t, follower.Reader, listEntries(t, origin.Reader))
 }

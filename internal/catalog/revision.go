@@ -63,8 +63,8 @@ func (tx transaction) saveRevision(saved *revision) error {
 	return boltfile.Put(tx.openBucket(metaBucket), []byte(revisionKey), encoded)
 }
 
-// load reads the committed revision into r.
-func (r *revision) load(tx transaction) (err error) {
+// loadRevision reads the committed revision into r.
+func (r *revision) loadRevision(tx transaction) (err error) {
 	if err := json.Unmarshal(boltfile.Get(tx.openBucket(metaBucket), []byte(revisionKey)), &r.revisionRecord); err != nil {
 		return fmt.Errorf("decode revision: %w", err)
 	}

@@ -132,7 +132,7 @@ func (n *node) Setattr(_ context.Context, _ fs.FileHandle, in *fuse.SetAttrIn, o
 		return n.serveRequest(setAttributes)
 	}
 	return n.serveStep(Truncate, "", func(t *tree) syscall.Errno {
-		t.updateInode(n.inode, func() { n.inode.visible.resize(int64(size)) })
+		t.updateInode(n.inode, func() { n.inode.visible.setSize(int64(size)) })
 		n.inode.dirtyPages[int64(size)/pageSize], n.inode.modificationTime = true, time.Now()
 		return setAttributes()
 	})

@@ -21,8 +21,8 @@ type content struct {
 
 func newContent() content { return content{pages: map[int64]*page{}, entries: map[string]*inode{}} }
 
-// resize sets the size, and clears all bytes beyond it.
-func (c *content) resize(size int64) {
+// setSize sets the size, and clears all bytes beyond it.
+func (c *content) setSize(size int64) {
 	c.size = size
 	maps.DeleteFunc(c.pages, func(pageIndex int64, _ *page) bool { return pageIndex*pageSize >= size })
 	if last := c.pages[size/pageSize]; last != nil {
@@ -53,7 +53,7 @@ func (i *inode) writeBack(isSelected func() bool) {
 	if isSelected() {
 		i.durable.size = i.visible.size
 	}
-	i.durable.resize(i.durable.size)
+	i.durable.setSize(i.durable.size)
 }
 
 // entryName identifies a directory entry.

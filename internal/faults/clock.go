@@ -77,5 +77,5 @@ func setClockOffset(node *testbed.Node, offset time.Duration) error {
 func jumpClock(_ context.Context, d *daemon, random *rand.Rand) (healFunc, error) {
 	const day = 24 * time.Hour
 	offset := drawItem(random, []time.Duration{-3650 * day, -30 * day, -time.Hour, time.Hour, 30 * day, 3650 * day})
-	return func() error { return setClockOffset(d.node(), 0) }, setClockOffset(d.node(), offset)
+	return func() error { return setClockOffset(d.getNode(), 0) }, setClockOffset(d.getNode(), offset)
 }

@@ -26,7 +26,9 @@ const (
 // originBackupFiles are the files of the origin that nothing else can supply.
 var originBackupFiles = []string{"swarm.toml", "signing.key"}
 
-func (d *daemon) formatPath(name string) string { return filepath.Join(d.node().StateDirectory, name) }
+func (d *daemon) formatPath(name string) string {
+	return filepath.Join(d.getNode().StateDirectory, name)
+}
 
 // listBlobs returns the paths of the complete files in the daemon's store.
 func (d *daemon) listBlobs() []string {
@@ -50,7 +52,7 @@ func copyFiles(ctx context.Context, paths ...string) error {
 
 // removeState empties the state directory except for keptNames.
 func (d *daemon) removeState(keptNames ...string) error {
-	entries, err := os.ReadDir(d.node().StateDirectory)
+	entries, err := os.ReadDir(d.getNode().StateDirectory)
 	for _, entry := range entries {
 		if !slices.Contains(keptNames, entry.Name()) {
 			err = errors.Join(err, os.RemoveAll(d.formatPath(entry.Name())))
@@ -60,7 +62,7 @@ func (d *daemon) removeState(keptNames ...string) error {
 }
 
 func cutPower(ctx context.Context, d *daemon, random *rand.Rand) (healFunc, error) {
-	if err := d.node().CheckNotCrashed(); err != nil {
+	if err := d.getNode().CheckNotCrashed(); err != nil {
 		return nil, err
 	}
 	powerContext, cancel := context.WithTimeout(ctx, powerLossTimeout)
@@ -75,7 +77,7 @@ func cutPower(ctx context.Context, d *daemon, random *rand.Rand) (healFunc, erro
 	})
 	<-powerContext.Done()
 	d.disk.CutPower()
-	d.node().Kill()
+	d.getNode().Kill()
 	return d.newRestart(ctx), d.disk.Reboot(drawItem(random, []*rand.Rand{nil, random}))
 }
 
@@ -85,7 +87,7 @@ func (d *daemon) newDiskRepair(ctx context.Context) healFunc {
 	return func() error {
 		d.disk.SetInjector(nil)
 		d.disk.SetCapacity(crashfs.DefaultCapacity)
-		if _, err := d.waitForStatus(ctx, func(status) bool { return true }); d.node().CheckNotCrashed() == nil {
+		if _, err := d.waitForStatus(ctx, func(status) bool { return true }); d.getNode().CheckNotCrashed() == nil {
 			return err
 		}
 		return d.startProcess(ctx)
@@ -104,7 +106,7 @@ func fillDisk(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
 
 // restoreOldDisk takes a backup now, and restores it when the fault ends.
 func restoreOldDisk(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
-	stateDirectory := d.node().StateDirectory
+	stateDirectory := d.getNode().StateDirectory
 	backupDirectory := stateDirectory + ".backup"
 	restoreBackup := func() error {
 		return errors.Join(d.removeState(), copyFiles(ctx, backupDirectory+"/.", stateDirectory), os.RemoveAll(backupDirectory))
@@ -190,7 +192,7 @@ func damageBlobsAndDeleteDatabase(ctx context.Context, d *daemon, random *rand.R
 func damageMetadata(ctx context.Context, d *daemon, random *rand.Rand) (healFunc, error) {
 	return d.newRestart(ctx), errors.Join(d.killProcess(), d.editDisk(checker.KindStoreDamage, func() error {
 		var paths []string
-		err := filepath.WalkDir(d.node().StateDirectory, func(path string, entry fs.DirEntry, err error) error {
+		err := filepath.WalkDir(d.getNode().StateDirectory, func(path string, entry fs.DirEntry, err error) error {
 			switch {
 			case err != nil:
 			case entry.Name() == "blobs" || entry.Name() == "trackers":

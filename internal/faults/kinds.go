@@ -119,7 +119,7 @@ func injectOnEach(inject daemonFault) injectFunc {
 		}
 		for _, target := range fault.Targets {
 			d := r.daemons[fault.kind.role][target]
-			r.logger.Info("injecting", "fault", fault.Name(), "node", d.node().Name)
+			r.logger.Info("injecting", "fault", fault.Name(), "node", d.getNode().Name)
 			heal, err := inject(ctx, d, random)
 			if err != nil {
 				return nil, err

@@ -37,11 +37,11 @@ type machine struct {
 // fetchPath records and returns a complete response of the gateway.
 func (m *machine) fetchPath(ctx context.Context, path string) ([]byte, error) {
 	startTime := time.Now()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+m.node().GatewayAddress+"/"+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+m.getNode().GatewayAddress+"/"+path, nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := m.node().Host.NewHTTPClient().Do(request)
+	response, err := m.getNode().Host.NewHTTPClient().Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func (m *machine) recordFile(startTime time.Time, kind checker.Kind, file worklo
 // downloadFiles pipelines requests like apt, and compares every byte, also of a partial response.
 func (m *machine) downloadFiles(ctx context.Context, files []workload.File) error {
 	startTime := time.Now()
-	err := m.node().NewClient(m.run.archive).Download(ctx, files, func(file workload.File) { m.recordFile(startTime, checker.KindResponse, file) })
+	err := m.getNode().NewClient(m.run.archive).Download(ctx, files, func(file workload.File) { m.recordFile(startTime, checker.KindResponse, file) })
 	if errors.Is(err, testbed.ErrWrongContent) {
 		m.recordEvent(startTime, checker.Event{Kind: checker.KindWrongBytes, Error: err.Error()})
 	}
@@ -103,7 +103,7 @@ func (m *machine) upgradeToVersion(ctx context.Context, version int) error {
 			err = fmt.Errorf("expected archive version %d, actual %d", version, m.installedVersion)
 		}
 		if err != nil {
-			m.run.logger.Info("repeating an upgrade", "node", m.node().Name, "error", err)
+			m.run.logger.Info("repeating an upgrade", "node", m.getNode().Name, "error", err)
 		}
 		return err
 	})
@@ -122,7 +122,7 @@ func (m *machine) inspectPeer(ctx context.Context) (files []checker.ListedFile, 
 	}
 	m.recordEvent(startTime, checker.Event{Kind: checker.KindStatus, Generation: current.Generation})
 	startTime = time.Now()
-	if err := control.CallStream(ctx, m.node().StateDirectory, peer.ListMethod, control.Empty{}, func(file checker.ListedFile) error {
+	if err := control.CallStream(ctx, m.getNode().StateDirectory, peer.ListMethod, control.Empty{}, func(file checker.ListedFile) error {
 		files = append(files, file)
 		return nil
 	}); err != nil {
@@ -132,7 +132,7 @@ func (m *machine) inspectPeer(ctx context.Context) (files []checker.ListedFile, 
 	return files, nil
 }
 
-// runRandomCommand does one of the other things that a user does.
+// runRandomCommand runs a user command other than an upgrade.
 func (m *machine) runRandomCommand(ctx context.Context) (err error) {
 	archive, startTime := m.run.archive, time.Now()
 	switch version := max(m.installedVersion, 1); m.random.IntN(8) {
@@ -159,7 +159,7 @@ func (m *machine) upgradeContinuously(ctx context.Context) error {
 		_, _ = m.inspectPeer(attemptContext)
 		previousVersion := m.installedVersion
 		if err := m.upgradePackages(attemptContext); err != nil {
-			m.run.logger.Info("upgrade failed", "node", m.node().Name, "error", err)
+			m.run.logger.Info("upgrade failed", "node", m.getNode().Name, "error", err)
 		} else if m.installedVersion > previousVersion {
 			m.run.upgradeCount.Add(1)
 		}

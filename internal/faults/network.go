@@ -18,7 +18,7 @@ import (
 func (r *run) formatTargetAddresses(fault Fault) string {
 	var addresses []string
 	for _, target := range fault.Targets {
-		addresses = append(addresses, r.daemons[fault.kind.role][target].node().Host.Address.String())
+		addresses = append(addresses, r.daemons[fault.kind.role][target].getNode().Host.Address.String())
 	}
 	return "{ " + strings.Join(addresses, ", ") + " }"
 }
@@ -82,7 +82,7 @@ func (r *run) newMirrorMiddleware(mirrorIndex int) testbed.Middleware {
 func (r *run) recordFetch(request *http.Request) {
 	path, clientAddress := request.URL.Path[1:], netip.MustParseAddrPort(request.RemoteAddr).Addr()
 	peers := r.daemons[RolePeer]
-	peerIndex := slices.IndexFunc(peers, func(d *daemon) bool { return d.node().Host.Address == clientAddress })
+	peerIndex := slices.IndexFunc(peers, func(d *daemon) bool { return d.getNode().Host.Address == clientAddress })
 	if content, exists := r.lookupPackage(path); exists && peerIndex >= 0 && request.Method == http.MethodGet {
 		peers[peerIndex].recordEvent(*peers[peerIndex].launchTime.Load(), checker.Event{Kind: checker.KindFetch, Path: path, Content: content})
 	}

@@ -58,7 +58,7 @@ func (r *run) lookupPackage(path string) (checker.Content, bool) {
 
 func (p *publisher) runPublish(ctx context.Context) (generation uint64, err error) {
 	startTime := time.Now()
-	result, err := testbed.RunJSONCommand[testbed.PublishResult](ctx, p.origin.node(), "publish", p.directory)
+	result, err := testbed.RunJSONCommand[testbed.PublishResult](ctx, p.origin.getNode(), "publish", p.directory)
 	event := checker.Event{Kind: checker.KindPublish, ArchiveVersion: p.version, Generation: result.Generation, NextPieceNumber: result.NextPieceNumber}
 	if err != nil {
 		event.Error = err.Error()
@@ -66,7 +66,7 @@ func (p *publisher) runPublish(ctx context.Context) (generation uint64, err erro
 		p.acknowledgementCount.Add(1)
 	}
 	p.origin.recordEvent(startTime, event)
-	p.logger.Info("publish ended", "node", p.origin.node().Name, "version", p.version, "generation", result.Generation, "acknowledged", err == nil,
+	p.logger.Info("publish ended", "node", p.origin.getNode().Name, "version", p.version, "generation", result.Generation, "acknowledged", err == nil,
 		"output", event.Error[strings.Index(event.Error, ": ")+1:])
 	return result.Generation, err
 }

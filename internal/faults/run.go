@@ -118,7 +118,7 @@ func (r *run) addDaemons() error {
 // startCluster starts every node. Every third peer drops inbound connections.
 func (r *run) startCluster(ctx context.Context) (err error) {
 	for peerIndex := 2; peerIndex < len(r.machines); peerIndex += 3 {
-		err = errors.Join(err, r.machines[peerIndex].node().Host.DropInboundConnections(ctx))
+		err = errors.Join(err, r.machines[peerIndex].getNode().Host.DropInboundConnections(ctx))
 	}
 	for mirrorIndex, mirror := range r.cluster.Mirrors {
 		mirror.SetMiddleware(r.newMirrorMiddleware(mirrorIndex))
@@ -144,7 +144,7 @@ func (r *run) runOnDaemons(ctx context.Context, action func(context.Context, Rol
 func (r *run) runOnMachines(ctx context.Context, action func(*machine, context.Context) error) error {
 	return testbed.RunForEach(ctx, -1, r.machines, func(ctx context.Context, _ int, m *machine) error {
 		if err := action(m, ctx); err != nil {
-			return fmt.Errorf("%s: %w", m.node().Name, err)
+			return fmt.Errorf("%s: %w", m.getNode().Name, err)
 		}
 		return nil
 	})

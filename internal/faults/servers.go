@@ -47,11 +47,11 @@ func rebuildOrigin(ctx context.Context, r *run, fault Fault) (healFunc, error) {
 	return injectOnEach(func(ctx context.Context, d *daemon, random *rand.Rand) (healFunc, error) {
 		stolenFlag := drawItem(random, []string{"--stolen=false", "--stolen"})
 		rotateKey := func(ctx context.Context) error {
-			_, err := d.node().RunCommand(ctx, "rotate-key", stolenFlag, "--root-key", r.formatInitPath("root.key"), "--origin", "http://"+d.node().Address)
+			_, err := d.getNode().RunCommand(ctx, "rotate-key", stolenFlag, "--root-key", r.formatInitPath("root.key"), "--origin", "http://"+d.getNode().Address)
 			return err
 		}
 		return func() error {
-			return errors.Join(d.editDisk(checker.KindDiskReplacement, func() error { return copyFiles(ctx, r.cluster.SwarmPath, d.node().StateDirectory) }),
+			return errors.Join(d.editDisk(checker.KindDiskReplacement, func() error { return copyFiles(ctx, r.cluster.SwarmPath, d.getNode().StateDirectory) }),
 				testbed.WaitUntil(ctx, recoveryTimeout, rotateKey), d.startProcess(ctx))
 		}, r.replaceMachine(d, RoleOrigin)
 	})(ctx, r, fault)
@@ -60,13 +60,13 @@ func rebuildOrigin(ctx context.Context, r *run, fault Fault) (healFunc, error) {
 // replaceTracker follows docs/publishing.md for a tracker whose key and address are lost.
 func replaceTracker(ctx context.Context, r *run, fault Fault) (healFunc, error) {
 	return injectOnEach(func(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
-		lostAddress, keyPath := d.node().Address, r.formatInitPath(d.node().Name+"-replacement.key")
+		lostAddress, keyPath := d.getNode().Address, r.formatInitPath(d.getNode().Name+"-replacement.key")
 		changeRoster := func(ctx context.Context) error {
-			origin := r.publisher.origin.node()
+			origin := r.publisher.origin.getNode()
 			// An earlier attempt may have taken effect although it failed.
 			roster, err := origin.RunCommand(ctx, "roster", "show")
-			if err == nil && !strings.Contains(string(roster), d.node().Address) {
-				_, err = origin.RunCommand(ctx, "roster", "replace-tracker", "--key", keyPath, lostAddress, d.node().Address)
+			if err == nil && !strings.Contains(string(roster), d.getNode().Address) {
+				_, err = origin.RunCommand(ctx, "roster", "replace-tracker", "--key", keyPath, lostAddress, d.getNode().Address)
 			}
 			return err
 		}

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"pkgswarm/internal/testcheck"
+
 	"github.com/klauspost/compress/zstd"
 )
 
@@ -36,9 +38,9 @@ func decodeChanges(encoded []byte) ([]Change, error) {
 func requireRoundTrip(t testing.TB, changes []Change) []byte {
 	t.Helper()
 	encoded, err := encodeChanges(changes)
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	decoded, err := decodeChanges(encoded)
-	requireSuccess(t, err)
+	testcheck.RequireNoError(t, err)
 	if !slices.EqualFunc(decoded, changes, func(a, b Change) bool { return a.Removed == b.Removed && a.Equal(b.Entry) }) {
 		t.Fatalf("expected %d changes, actual %d, or their fields differ", len(changes), len(decoded))
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"pkgswarm/internal/testcheck"
 )
 
 var (
@@ -20,7 +22,7 @@ var (
 // fuzzCanonicalCodec checks that sample decodes, and that all accepted input is the encoding of its value.
 func fuzzCanonicalCodec[T any](f *testing.F, sample T, encode func(T) []byte, decode func([]byte) (T, error)) {
 	_, err := decode(encode(sample))
-	requireSuccess(f, err)
+	testcheck.RequireNoError(f, err)
 	f.Add(encode(sample))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if value, err := decode(encoded); err == nil && !bytes.Equal(encode(value), encoded) {

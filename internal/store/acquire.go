@@ -28,12 +28,14 @@ const (
 // released. Errors wrap [ErrNoSpace] or [ErrWithdrawn] where these apply.
 //
 // Acquire takes microseconds, unless it evicts or verifies data left by an earlier File.
-func (s *Store) Acquire(blob index.Blob) (*File, error) { return s.acquire(blob, modeReserve) }
+func (s *Store) Acquire(blob index.Blob) (*File, error) { return s.acquireBlob(blob, modeReserve) }
 
 // AcquireMetadata is [Store.Acquire] for an index object. It may also use the last
 // eighth of MaxSize and half of MinFreeSpace, so that a store full of protected
 // blobs can still load the generation that retires them.
-func (s *Store) AcquireMetadata(blob index.Blob) (*File, error) { return s.acquire(blob, modeMetadata) }
+func (s *Store) AcquireMetadata(blob index.Blob) (*File, error) {
+	return s.acquireBlob(blob, modeMetadata)
+}
 
 // AcquireKey returns a File for the complete or currently acquired blob that has key.
 func (s *Store) AcquireKey(key index.BlobKey) (*File, bool) {
@@ -41,7 +43,7 @@ func (s *Store) AcquireKey(key index.BlobKey) (*File, bool) {
 	if blob.SHA256 == (index.Hash{}) {
 		return nil, false
 	}
-	file, err := s.acquire(blob, modeCompleteOnly)
+	file, err := s.acquireBlob(blob, modeCompleteOnly)
 	return file, err == nil
 }
 
@@ -51,7 +53,7 @@ func (s *Store) AcquireHash(contentHash index.Hash) (*File, bool) {
 	if !isComplete {
 		return nil, false
 	}
-	file, err := s.acquire(blob, modeCompleteOnly)
+	file, err := s.acquireBlob(blob, modeCompleteOnly)
 	if err == nil && !file.IsComplete() { // evicted and acquired again since the lookup
 		file.Release()
 		return nil, false
@@ -59,7 +61,7 @@ func (s *Store) AcquireHash(contentHash index.Hash) (*File, bool) {
 	return file, err == nil
 }
 
-func (s *Store) acquire(blob index.Blob, mode acquireMode) (*File, error) {
+func (s *Store) acquireBlob(blob index.Blob, mode acquireMode) (*File, error) {
 	acquired, err := s.referenceEntry(replaceKey(blob, 0), mode)
 	if err != nil {
 		return nil, fmt.Errorf("acquire blob %s of %d bytes: %w", blob.SHA256, blob.Size, err)

@@ -13,6 +13,7 @@ import (
 
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/testcheck"
 )
 
 var largeStoreBlobCount = flag.Int("blob-count", 60_000, "number of blobs in BenchmarkLargeStore")
@@ -37,18 +38,18 @@ func measureWrites(b *testing.B, directory string, directoryCount int, blobs []t
 	for range b.N {
 		b.StopTimer()
 		root, err := os.MkdirTemp(directory, "")
-		requireNoError(b, err)
+		testcheck.RequireNoError(b, err)
 		stores := make([]*Store, directoryCount)
 		for storeIndex := range stores {
 			stores[storeIndex] = openStore(b, fmt.Sprint(root, "/", storeIndex), Options{})
 		}
-		requireNoError(b, durable.SyncFileSystem(root))
+		testcheck.RequireNoError(b, durable.SyncFileSystem(root))
 		b.StartTimer()
 		var writers errgroup.Group
 		for _, s := range stores {
 			writers.Go(func() error { return errors.Join(write(s, blobs), s.Close()) })
 		}
-		requireNoError(b, writers.Wait())
+		testcheck.RequireNoError(b, writers.Wait())
 	}
 }
 
@@ -85,18 +86,18 @@ func BenchmarkLargeStore(b *testing.B) {
 		var keyedBlobs []index.Blob
 		for key := firstKey; key < min(firstKey+20_000, *largeStoreBlobCount+1); key++ {
 			blob, err := batch.Import(bytes.NewReader(encodeKey(index.BlobKey(key))), 8)
-			requireNoError(b, err)
+			testcheck.RequireNoError(b, err)
 			keyedBlobs = append(keyedBlobs, replaceKey(blob, index.BlobKey(key)))
 		}
-		requireNoError(b, batch.Commit(keyedBlobs...))
+		testcheck.RequireNoError(b, batch.Commit(keyedBlobs...))
 		batch.Release()
 	}
 	b.Run("Open", func(b *testing.B) {
 		for b.Loop() {
-			requireNoError(b, s.Close())
+			testcheck.RequireNoError(b, s.Close())
 			var err error
 			s, err = Open(directory, Options{})
-			requireNoError(b, err)
+			testcheck.RequireNoError(b, err)
 		}
 		var memory runtime.MemStats
 		runtime.GC()

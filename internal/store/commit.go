@@ -161,7 +161,7 @@ func (s *Store) commitGroup(group []*commitRequest) {
 func (s *Store) syncPartialFiles(requests []*commitRequest) {
 	syncFile := (*os.File).Sync
 	if directory := s.disk.partialDirectory; len(requests) >= minFileSystemSyncCount &&
-		s.disk.mutate(operationSyncFileSystem, directory, func() error { return durable.SyncFileSystem(directory) }) == nil {
+		s.disk.runMutation(operationSyncFileSystem, directory, func() error { return durable.SyncFileSystem(directory) }) == nil {
 		// This only collects the file's writeback error, which syncfs may have reported to another process.
 		syncFile = func(file *os.File) error {
 			return os.NewSyscallError("sync_file_range", unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE))
@@ -172,7 +172,7 @@ func (s *Store) syncPartialFiles(requests []*commitRequest) {
 	for _, request := range requests {
 		workers.Go(func() error {
 			path := s.disk.formatPartialPath(request.entry.blob.SHA256)
-			request.discardOnError(s.disk.mutate(operationSyncFile, path, func() error { return s.disk.useFile(path, os.O_WRONLY, syncFile) }))
+			request.discardOnError(s.disk.runMutation(operationSyncFile, path, func() error { return s.disk.useFile(path, os.O_WRONLY, syncFile) }))
 			return nil
 		})
 	}

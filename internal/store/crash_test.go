@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/testcheck"
 )
 
 // simulatedFile is the content of one inode in the page cache and on the device.
@@ -39,7 +40,7 @@ type powerLossRecorder struct {
 	images      []crashImage
 }
 
-func (r *powerLossRecorder) intercept(kind operation, path string, perform func() error) error {
+func (r *powerLossRecorder) interceptOperation(kind operation, path string, perform func() error) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := perform(); err != nil {
@@ -132,13 +133,13 @@ func requireReportsHold(t *testing.T, directory string, blobs []testBlob, isComp
 			requireEqual(t, fmt.Sprintf("blob %d is complete", blob.Key), isComplete, expected)
 		}
 		if !isComplete {
-			requireNoError(t, downloadBlob(s, blob))
+			testcheck.RequireNoError(t, downloadBlob(s, blob))
 		}
 		requireStored(t, s, blob)
 	}
 	s.waitGroup.Wait()
 	_, err := s.Collect(t.Context())
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	requireEmpty(t, s)
 }
 
@@ -146,25 +147,25 @@ func TestPowerLossAfterEveryWriteKeepsEveryReport(t *testing.T) {
 	blobs := generateLifecycleBlobs()
 	r := &powerLossRecorder{directory: t.TempDir(), random: rand.New(rand.NewPCG(1, 2)),
 		cachedNames: map[string]*simulatedFile{}, syncedNames: map[string]*simulatedFile{}, isCompleted: map[index.BlobKey]bool{}}
-	s := openStore(t, r.directory, Options{intercept: r.intercept})
+	s := openStore(t, r.directory, Options{interceptOperation: r.interceptOperation})
 	runLifecycle(t, s, blobs, func(key index.BlobKey, isCompleted bool, apply func() error) {
 		r.mutex.Lock()
 		delete(r.isCompleted, key)
 		r.mutex.Unlock()
-		requireNoError(t, apply())
+		testcheck.RequireNoError(t, apply())
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.isCompleted[key] = isCompleted
 		r.recordImages("report")
 	})
-	requireNoError(t, s.Close())
+	testcheck.RequireNoError(t, s.Close())
 	for _, image := range r.images {
 		t.Run(image.step, func(t *testing.T) {
 			t.Parallel()
 			directory := t.TempDir()
 			for name, content := range image.files {
 				path := filepath.Join(directory, name)
-				requireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), directoryMode), os.WriteFile(path, content, fileMode)))
+				testcheck.RequireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), directoryMode), os.WriteFile(path, content, fileMode)))
 			}
 			requireReportsHold(t, directory, blobs, image.isCompleted)
 		})
@@ -180,7 +181,7 @@ func TestErrorAtEveryWriteIsReportedAndKeepsEveryReport(t *testing.T) {
 				var remainingCount atomic.Int64
 				var isErrorExpected atomic.Bool
 				directory, isCompleted := t.TempDir(), map[index.BlobKey]bool{}
-				s := openStore(t, directory, Options{intercept: func(kind operation, path string, perform func() error) error {
+				s := openStore(t, directory, Options{interceptOperation: func(kind operation, path string, perform func() error) error {
 					if remainingCount.Add(-1) != 0 {
 						return perform()
 					}
@@ -195,11 +196,11 @@ func TestErrorAtEveryWriteIsReportedAndKeepsEveryReport(t *testing.T) {
 						t.Fatalf("step %d: expected an error for %v, actual %v", failingStep, errno, err)
 					}
 					if err != nil {
-						requireNoError(t, apply())
+						testcheck.RequireNoError(t, apply())
 					}
 					isCompleted[key] = isComplete
 				})
-				requireNoError(t, s.Close())
+				testcheck.RequireNoError(t, s.Close())
 				requireReportsHold(t, directory, blobs, isCompleted)
 				hasFailed = remainingCount.Load() <= 0
 			}
@@ -211,7 +212,7 @@ func TestFailedSyncIsNeverRetriedOnTheSameData(t *testing.T) {
 	for _, blobCount := range []int{1, minFileSystemSyncCount} {
 		var isFailing atomic.Bool
 		isFailing.Store(true)
-		s := openStore(t, t.TempDir(), Options{intercept: func(kind operation, _ string, perform func() error) error {
+		s := openStore(t, t.TempDir(), Options{interceptOperation: func(kind operation, _ string, perform func() error) error {
 			if isFailing.Load() && (kind == operationSyncFile || kind == operationSyncFileSystem) {
 				return unix.EIO
 			}
@@ -220,11 +221,11 @@ func TestFailedSyncIsNeverRetriedOnTheSameData(t *testing.T) {
 		batch := s.NewBatch()
 		for _, blob := range generateBlobs(blobCount, 100) {
 			_, err := batch.Import(strings.NewReader(string(blob.Content)), blob.Size)
-			requireNoError(t, err)
+			testcheck.RequireNoError(t, err)
 		}
-		requireError(t, batch.Commit(), unix.EIO)
+		testcheck.RequireError(t, batch.Commit(), unix.EIO)
 		isFailing.Store(false)
-		requireError(t, batch.Commit(), ErrMissing)
+		testcheck.RequireError(t, batch.Commit(), ErrMissing)
 		batch.Release()
 		requireEmpty(t, s)
 	}

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/testcheck"
 )
 
 var fileDamages = map[string]func(path string) error{
@@ -28,20 +29,20 @@ func TestDamagedBlobIsNeverReadOrKept(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				removedCount, blob := 0, generateBlob(1, size)
 				s := openStore(t, t.TempDir(), Options{OnRemove: func(index.Blob) { removedCount++ }})
-				requireNoError(t, downloadBlob(s, blob))
+				testcheck.RequireNoError(t, downloadBlob(s, blob))
 				file := acquireFile(t, s, blob)
-				requireNoError(t, damageFile(file.Path()))
+				testcheck.RequireNoError(t, damageFile(file.Path()))
 				_, err := io.ReadAll(file.NewReader())
-				requireError(t, err, ErrCorrupt)
+				testcheck.RequireError(t, err, ErrCorrupt)
 				requireEqual(t, "blob is reported", file.HasPiece(0) || s.IsComplete(blob.SHA256), false)
 				requireEqual(t, "kept files", len(listFiles(t, s.disk.blobDirectory)), 0)
-				requireNoError(t, downloadBlob(s, blob))
+				testcheck.RequireNoError(t, downloadBlob(s, blob))
 				file.Release()
 				requireStored(t, s, blob)
 
-				requireNoError(t, damageFile(file.Path()))
+				testcheck.RequireNoError(t, damageFile(file.Path()))
 				result, err := s.Verify(t.Context(), nil)
-				requireNoError(t, err)
+				testcheck.RequireNoError(t, err)
 				requireEqual(t, "Verify lists the blob", slices.Equal(result.Corrupt, []index.Blob{blob.Blob}), true)
 				requireEqual(t, "OnRemove calls", removedCount, 2)
 				requireEmpty(t, s)
@@ -54,12 +55,12 @@ func TestDamagedPartialFileIsNeverCommitted(t *testing.T) {
 	for name, damageFile := range fileDamages {
 		t.Run(name, func(t *testing.T) {
 			s, blob := openStore(t, t.TempDir(), Options{}), generateBlob(1, 100_000)
-			requireNoError(t, writePieces(acquireFile(t, s, blob), blob, 3))
-			requireNoError(t, damageFile(s.disk.formatPartialPath(blob.SHA256)))
+			testcheck.RequireNoError(t, writePieces(acquireFile(t, s, blob), blob, 3))
+			testcheck.RequireNoError(t, damageFile(s.disk.formatPartialPath(blob.SHA256)))
 			err := downloadBlob(s, blob)
-			requireError(t, err, ErrCorrupt)
+			testcheck.RequireError(t, err, ErrCorrupt)
 			requireEqual(t, "error blames the sender", errors.Is(err, index.ErrHashMismatch), false)
-			requireNoError(t, downloadBlob(s, blob))
+			testcheck.RequireNoError(t, downloadBlob(s, blob))
 			requireStored(t, s, blob)
 		})
 	}
@@ -67,10 +68,10 @@ func TestDamagedPartialFileIsNeverCommitted(t *testing.T) {
 
 func TestDamagedPieceHashListIsRecomputed(t *testing.T) {
 	s, blob := openStore(t, t.TempDir(), Options{}), generateBlob(1, 2*maxRehashSize)
-	requireNoError(t, downloadBlob(s, blob))
+	testcheck.RequireNoError(t, downloadBlob(s, blob))
 	path := s.disk.formatBlobPath(blob.SHA256) + pieceHashesSuffix
 	for name, damageFile := range fileDamages {
-		requireNoError(t, damageFile(path))
+		testcheck.RequireNoError(t, damageFile(path))
 		requireStored(t, s, blob)
 		pieceHashes, _ := os.ReadFile(path)
 		requireEqual(t, name+" list is repaired", bytes.Equal(pieceHashes, blob.PieceHashes), true)
@@ -97,21 +98,21 @@ func TestLostDatabaseIsRebuiltFromFiles(t *testing.T) {
 			directory := t.TempDir()
 			s := openStore(t, directory, Options{})
 			for _, blob := range blobs {
-				requireNoError(t, downloadBlob(s, blob))
+				testcheck.RequireNoError(t, downloadBlob(s, blob))
 			}
 			s.waitGroup.Wait()
 			expectedBytes := s.UsedBytes()
 			if remainingSize < 0 {
-				requireNoError(t, os.Remove(s.database.path))
+				testcheck.RequireNoError(t, os.Remove(s.database.path))
 			} else {
-				requireNoError(t, os.Truncate(s.database.path, remainingSize))
+				testcheck.RequireNoError(t, os.Truncate(s.database.path, remainingSize))
 			}
 			if !isOpen {
-				requireNoError(t, s.Close())
+				testcheck.RequireNoError(t, s.Close())
 				s = openStore(t, directory, Options{})
 			}
 			requireRecovery(t, s, blobs[:5])
-			waitUntil(t, "every file has a record", func() bool { return len(slices.Collect(s.Blobs())) == len(blobs) && s.UsedBytes() == expectedBytes })
+			testcheck.WaitUntil(t, "every file has a record", func() bool { return len(slices.Collect(s.Blobs())) == len(blobs) && s.UsedBytes() == expectedBytes })
 			requireRecovery(t, s, blobs)
 		}
 	}
@@ -121,11 +122,11 @@ func TestBitRotInDatabaseLosesNoBlob(t *testing.T) {
 	directory, blobs := t.TempDir(), generateBlobs(50, 10)
 	s := openStore(t, directory, Options{})
 	for _, blob := range blobs {
-		requireNoError(t, downloadBlob(s, blob))
+		testcheck.RequireNoError(t, downloadBlob(s, blob))
 	}
-	requireNoError(t, s.Close())
+	testcheck.RequireNoError(t, s.Close())
 	intact, err := os.ReadFile(s.database.path)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	random, pageCount := rand.New(rand.NewPCG(1, 2)), int(s.database.file.Size()/blockSize)
 	var offsets []int
 	for pageID := range pageCount {
@@ -137,30 +138,30 @@ func TestBitRotInDatabaseLosesNoBlob(t *testing.T) {
 	for _, offset := range offsets {
 		damaged := bytes.Clone(intact)
 		damaged[offset] ^= 1 << random.IntN(8)
-		requireNoError(t, errors.Join(os.Remove(s.database.path), os.WriteFile(s.database.path, damaged, 0o600)))
+		testcheck.RequireNoError(t, errors.Join(os.Remove(s.database.path), os.WriteFile(s.database.path, damaged, 0o600)))
 		s = openStore(t, directory, Options{})
 		requireRecovery(t, s, blobs)
 		s.waitGroup.Wait() // A rebuild keeps its blobs acquired.
-		requireNoError(t, errors.Join(s.Remove(blobs[0].SHA256), downloadBlob(s, blobs[0]), s.Close()))
+		testcheck.RequireNoError(t, errors.Join(s.Remove(blobs[0].SHA256), downloadBlob(s, blobs[0]), s.Close()))
 	}
 }
 
 func TestStoreWorksAfterItsDirectoryIsDeleted(t *testing.T) {
 	directory, blob := filepath.Join(t.TempDir(), "store"), generateBlob(1, 100_000)
 	s := openStore(t, directory, Options{MaxSize: computeDiskUsage(blob.Size)})
-	requireNoError(t, downloadBlob(s, blob))
+	testcheck.RequireNoError(t, downloadBlob(s, blob))
 	s.waitGroup.Wait()
-	requireNoError(t, os.RemoveAll(directory))
+	testcheck.RequireNoError(t, os.RemoveAll(directory))
 	requireEqual(t, "deleted blob is complete", s.IsComplete(blob.SHA256), false)
-	requireNoError(t, downloadBlob(s, blob))
+	testcheck.RequireNoError(t, downloadBlob(s, blob))
 	requireStored(t, s, blob)
 }
 
 func TestOpenRefusesAnotherFormatVersion(t *testing.T) {
 	directory := t.TempDir()
 	s := openStore(t, directory, Options{})
-	requireNoError(t, s.database.update(func(tx *bbolt.Tx) error { return writeCounter(tx, versionCounter, formatVersion+1) }))
-	requireNoError(t, s.Close())
+	testcheck.RequireNoError(t, s.database.runWriteTransaction(func(tx *bbolt.Tx) error { return writeCounter(tx, versionCounter, formatVersion+1) }))
+	testcheck.RequireNoError(t, s.Close())
 	_, err := Open(directory, Options{})
-	requireError(t, err, errUnsupportedVersion)
+	testcheck.RequireError(t, err, errUnsupportedVersion)
 }

@@ -43,8 +43,8 @@ type database struct {
 	isClosed bool
 }
 
-// open opens the database and reports whether files may lack their records.
-func (d *database) open(logger *slog.Logger) (needsRebuild bool, err error) {
+// openFile opens the database and reports whether files may lack their records.
+func (d *database) openFile(logger *slog.Logger) (needsRebuild bool, err error) {
 	bucketNames := []string{string(recordBucket), string(keyBucket), string(pieceRootBucket), string(counterBucket)}
 	if d.file, err = boltfile.Open(boltfile.Config{Path: d.path, BucketNames: bucketNames, Initialize: initializeCounters, Logger: logger}); err != nil {
 		return false, err
@@ -78,12 +78,12 @@ func (d *database) close() error {
 	return d.file.Close()
 }
 
-func (d *database) view(read func(*bbolt.Tx) error) error {
+func (d *database) runReadTransaction(read func(*bbolt.Tx) error) error {
 	return d.useFile(func(file *boltfile.DB) error { return file.View(read) })
 }
 
-// update runs write in a transaction that is durable when update returns nil.
-func (d *database) update(write func(*bbolt.Tx) error) error {
+// runWriteTransaction runs write in a transaction that is durable when update returns nil.
+func (d *database) runWriteTransaction(write func(*bbolt.Tx) error) error {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
 	return d.useFile(func(file *boltfile.DB) error { return errors.Join(file.Update(write), file.View(d.loadRecordedBytes)) })

@@ -48,22 +48,22 @@ type interceptor func(kind operation, path string, perform func() error) error
 
 // disk performs the file operations of a store. No descriptor outlives a call.
 type disk struct {
-	blobDirectory    string
-	partialDirectory string
-	intercept        interceptor
-	openFileSlots    chan struct{}
-	rawCalls         rawCallGate
+	blobDirectory      string
+	partialDirectory   string
+	interceptOperation interceptor
+	openFileSlots      chan struct{}
+	rawCalls           rawCallGate
 }
 
-func newDisk(directory string, intercept interceptor) *disk {
-	if intercept == nil {
-		intercept = func(_ operation, _ string, perform func() error) error { return perform() }
+func newDisk(directory string, interceptOperation interceptor) *disk {
+	if interceptOperation == nil {
+		interceptOperation = func(_ operation, _ string, perform func() error) error { return perform() }
 	}
 	return &disk{
-		blobDirectory:    filepath.Join(directory, "blobs"),
-		partialDirectory: filepath.Join(directory, "partial"),
-		intercept:        intercept,
-		openFileSlots:    make(chan struct{}, maxOpenFiles),
+		blobDirectory:      filepath.Join(directory, "blobs"),
+		partialDirectory:   filepath.Join(directory, "partial"),
+		interceptOperation: interceptOperation,
+		openFileSlots:      make(chan struct{}, maxOpenFiles),
 	}
 }
 
@@ -79,12 +79,12 @@ func (d *disk) formatPartialPath(contentHash index.Hash) string {
 	return d.partialDirectory + "/" + contentHash.String()
 }
 
-// mutate runs perform and maps a full disk to ErrNoSpace. If the store's
+// runMutation runs perform and maps a full disk to ErrNoSpace. If the store's
 // directories were deleted, it creates them and runs perform again.
-func (d *disk) mutate(kind operation, path string, perform func() error) error {
-	err := d.intercept(kind, path, perform)
+func (d *disk) runMutation(kind operation, path string, perform func() error) error {
+	err := d.interceptOperation(kind, path, perform)
 	if errors.Is(err, fs.ErrNotExist) && d.createDirectories() == nil {
-		err = d.intercept(kind, path, perform)
+		err = d.interceptOperation(kind, path, perform)
 	}
 	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
 		return fmt.Errorf("%w: %w", ErrNoSpace, err)
@@ -114,12 +114,12 @@ func (d *disk) startWriteback(path string, offset, length int64) {
 }
 
 func (d *disk) renameFile(oldPath, newPath string) error {
-	return d.mutate(operationRename, newPath, func() error { return os.Rename(oldPath, newPath) })
+	return d.runMutation(operationRename, newPath, func() error { return os.Rename(oldPath, newPath) })
 }
 
 // removeFile removes path if it exists.
 func (d *disk) removeFile(path string) error {
-	return d.mutate(operationRemove, path, func() error {
+	return d.runMutation(operationRemove, path, func() error {
 		if err := unix.Unlink(path); err != nil && err != unix.ENOENT {
 			return &fs.PathError{Op: "unlink", Path: path, Err: err}
 		}
@@ -133,7 +133,7 @@ func (d *disk) removeContent(path string) error {
 }
 
 func (d *disk) syncBlobDirectory() error {
-	return d.mutate(operationSyncDirectory, d.blobDirectory, func() error { return durable.SyncDirectory(d.blobDirectory) })
+	return d.runMutation(operationSyncDirectory, d.blobDirectory, func() error { return durable.SyncDirectory(d.blobDirectory) })
 }
 
 func (d *disk) hasCompleteFile(blob index.Blob) bool {

@@ -213,8 +213,8 @@ func (e *entry) discardData(epoch int) error {
 	return err
 }
 
-// withdraw deletes the data and fails every later operation.
-func (e *entry) withdraw() error {
+// withdrawContent deletes the data and fails every later operation.
+func (e *entry) withdrawContent() error {
 	e.pathMutex.Lock()
 	e.changeState(func() { e.isWithdrawn = true })
 	epoch := e.epoch

@@ -2,19 +2,18 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"go.uber.org/goleak"
 
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/store/storetest"
+	"pkgswarm/internal/testcheck"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -45,20 +44,6 @@ func downloadBlob(s *Store, blob testBlob) error {
 	return file.Commit()
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("expected no error, actual %v", err)
-	}
-}
-
-func requireError(t testing.TB, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("expected error %v, actual %v", expected, actual)
-	}
-}
-
 func requireEqual[T comparable](t testing.TB, name string, actual, expected T) {
 	t.Helper()
 	if actual != expected {
@@ -72,7 +57,7 @@ func openStore(t testing.TB, directory string, options Options) *Store {
 	options.MaxSize += options.MaxSize / (headroomDivisor - 1)
 	options.Logger = slog.New(slog.DiscardHandler)
 	s, err := Open(directory, options)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	t.Cleanup(func() { s.Close() })
 	return s
 }
@@ -80,7 +65,7 @@ func openStore(t testing.TB, directory string, options Options) *Store {
 func acquireFile(t testing.TB, s *Store, blob testBlob) *File {
 	t.Helper()
 	file, err := s.Acquire(blob.Blob)
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	return file
 }
 
@@ -94,17 +79,8 @@ func requireStored(t testing.TB, s *Store, blob testBlob) {
 	}
 	defer file.Release()
 	content, err := io.ReadAll(file.NewReader())
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	requireEqual(t, "content matches", bytes.Equal(content, blob.Content), true)
-}
-
-func waitUntil(t testing.TB, description string, isSatisfied func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !isSatisfied(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
 }
 
 // generateBlobs returns blobs with the keys 1 to count.
@@ -128,7 +104,7 @@ func importBlob(s *Store, blob testBlob) error {
 
 func listFiles(t testing.TB, directory string) []string {
 	paths, err := filepath.Glob(directory + "/*")
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	return paths
 }
 

@@ -159,7 +159,7 @@ func (b *Batch) Import(content io.Reader, size int64) (blob index.Blob, err erro
 }
 
 func (b *Batch) addBlob(blob index.Blob, mode acquireMode) (*entry, error) {
-	file, err := b.store.acquire(blob, mode)
+	file, err := b.store.acquireBlob(blob, mode)
 	if err != nil {
 		return nil, err
 	}

@@ -45,7 +45,7 @@ func (g *rawCallGate) tryEnter(size int) bool {
 	return true
 }
 
-func (g *rawCallGate) leave() {
+func (g *rawCallGate) leaveCall() {
 	if duration := time.Since(g.enteredAt); duration > slowCallTime {
 		g.allowedAt = g.enteredAt.Add(rawPauseFactor * duration)
 	}
@@ -64,7 +64,7 @@ func (d *disk) useDataFile(operationName, path string, flags, size int, use func
 	defer func() { <-d.openFileSlots }()
 	file := dataFile{isRaw: d.rawCalls.tryEnter(size)}
 	if file.isRaw {
-		defer d.rawCalls.leave()
+		defer d.rawCalls.leaveCall()
 	}
 	var err error = unix.EINTR
 	for errors.Is(err, unix.EINTR) {
@@ -87,7 +87,7 @@ func (d *disk) readAt(path string, buffer []byte, offset int64) error {
 // writeAt writes data to a file whose earlier writes ended at minSize. A deleted
 // or truncated file is an error, because extending it would hide the loss.
 func (d *disk) writeAt(path string, data []byte, offset, minSize int64) error {
-	return d.mutate(operationWrite, path, func() error {
+	return d.runMutation(operationWrite, path, func() error {
 		return d.useDataFile("write", path, unix.O_WRONLY|unix.O_CREAT, len(data), func(file dataFile) error {
 			size, err := file.readSize()
 			if err != nil {

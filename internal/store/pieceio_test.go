@@ -16,7 +16,7 @@ func TestRawCallsAreExclusiveAndPauseAfterASlowOne(t *testing.T) {
 			t.Fatal("a second call entered concurrently")
 		}
 		time.Sleep(2 * slowCallTime)
-		gate.leave()
+		gate.leaveCall()
 		if gate.tryEnter(1) {
 			t.Fatal("a call entered directly after a slow one")
 		}

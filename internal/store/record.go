@@ -117,10 +117,10 @@ func (s *Store) updateRecords(records []record, apply func(*bbolt.Tx, record) er
 		}
 		return nil
 	}
-	return s.disk.mutate(operationUpdateDatabase, s.database.path, func() error {
-		err := s.database.update(applyAll)
+	return s.disk.runMutation(operationUpdateDatabase, s.database.path, func() error {
+		err := s.database.runWriteTransaction(applyAll)
 		if errors.Is(err, boltfile.ErrDamaged) {
-			err = s.database.update(applyAll) // in the replacement
+			err = s.database.runWriteTransaction(applyAll) // in the replacement
 		}
 		return err
 	})
@@ -128,7 +128,7 @@ func (s *Store) updateRecords(records []record, apply func(*bbolt.Tx, record) er
 
 // lookupRecord returns the record whose content hash resolveHash returns. A damaged database has no records.
 func (d *database) lookupRecord(resolveHash func(*bbolt.Tx) []byte) (stored record, isFound bool) {
-	err := d.view(func(tx *bbolt.Tx) error {
+	err := d.runReadTransaction(func(tx *bbolt.Tx) error {
 		stored, isFound = readRecord(tx, resolveHash(tx))
 		return nil
 	})
@@ -159,7 +159,7 @@ func (d *database) iterateRecords() iter.Seq[record] {
 		var start []byte
 		for {
 			var page []record
-			err := d.view(func(tx *bbolt.Tx) error {
+			err := d.runReadTransaction(func(tx *bbolt.Tx) error {
 				cursor := tx.Bucket(recordBucket).Cursor()
 				for name, value := cursor.Seek(start); name != nil && len(page) < pageLength; name, value = cursor.Next() {
 					if bytes.Compare(name, start) < 0 {

@@ -50,7 +50,7 @@ func (s *Store) Withdraw(hashes []index.Hash) error {
 		s.withdrawn[contentHash] = true
 		s.mutex.Unlock()
 		if acquired := s.referenceOrLock(contentHash); acquired != nil {
-			err = errors.Join(err, acquired.withdraw())
+			err = errors.Join(err, acquired.withdrawContent())
 			s.releaseEntry(acquired, false)
 		} else {
 			s.unlockHash(contentHash)

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/testcheck"
 )
 
 func TestEvictionMatchesLeastRecentlyUsedModel(t *testing.T) {
@@ -23,7 +24,7 @@ func TestEvictionMatchesLeastRecentlyUsedModel(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		protectedMask = 0
 		_, err := s.Collect(t.Context())
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		protectedMask = rapid.Uint8().Draw(r, "protectedMask")
 		var stored []int // least recently used first
 		for _, blobIndex := range rapid.SliceOfN(rapid.IntRange(0, len(blobs)-1), 8, 8).Draw(r, "requests") {
@@ -36,7 +37,7 @@ func TestEvictionMatchesLeastRecentlyUsedModel(t *testing.T) {
 			if len(stored) < capacity {
 				stored, expectedErr = append(stored, blobIndex), nil
 			}
-			requireError(t, downloadBlob(s, blobs[blobIndex]), expectedErr)
+			testcheck.RequireError(t, downloadBlob(s, blobs[blobIndex]), expectedErr)
 			for other, blob := range blobs {
 				if isComplete := s.IsComplete(blob.SHA256); isComplete != slices.Contains(stored, other) {
 					r.Fatalf("expected blobs %v, actual IsComplete of blob %d is %t", stored, other, isComplete)
@@ -50,22 +51,22 @@ func TestEvictionTakesPartialFilesFirstAndNeverAnAcquiredBlob(t *testing.T) {
 	blobs := generateBlobs(5, 2*index.MinPieceSize)
 	removedBlobs := make(chan index.Blob, len(blobs))
 	s := openStore(t, t.TempDir(), Options{MaxSize: 2 * blobs[0].Size, IsProtected: protectNothing, OnRemove: func(blob index.Blob) { removedBlobs <- blob }})
-	requireNoError(t, downloadBlob(s, blobs[0]))
+	testcheck.RequireNoError(t, downloadBlob(s, blobs[0]))
 	partial := acquireFile(t, s, blobs[1])
-	requireNoError(t, writePieces(partial, blobs[1], 1))
+	testcheck.RequireNoError(t, writePieces(partial, blobs[1], 1))
 	partial.Release()
-	requireError(t, downloadBlob(s, generateBlob(9, 5*index.MinPieceSize)), ErrNoSpace)
+	testcheck.RequireError(t, downloadBlob(s, generateBlob(9, 5*index.MinPieceSize)), ErrNoSpace)
 	acquireFile(t, s, blobs[2])
-	requireNoError(t, downloadBlob(s, blobs[2]))
+	testcheck.RequireNoError(t, downloadBlob(s, blobs[2]))
 	requireStored(t, s, blobs[0])
 
 	acquireFile(t, s, blobs[3])
 	requireEqual(t, "evicted blob", <-removedBlobs, blobs[0].Blob)
-	requireError(t, downloadBlob(s, blobs[4]), ErrNoSpace)
-	requireError(t, importBlob(s, blobs[4]), ErrNoSpace)
-	requireError(t, s.Remove(blobs[2].SHA256), ErrAcquired)
+	testcheck.RequireError(t, downloadBlob(s, blobs[4]), ErrNoSpace)
+	testcheck.RequireError(t, importBlob(s, blobs[4]), ErrNoSpace)
+	testcheck.RequireError(t, s.Remove(blobs[2].SHA256), ErrAcquired)
 	result, err := s.Collect(t.Context())
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	requireEqual(t, "collected", result, CollectResult{})
 	requireStored(t, s, blobs[2])
 }
@@ -73,38 +74,38 @@ func TestEvictionTakesPartialFilesFirstAndNeverAnAcquiredBlob(t *testing.T) {
 func TestFreeSpaceReserveRefusesNewBlobsAndKeepsProtectedOnes(t *testing.T) {
 	directory, blobs := t.TempDir(), generateBlobs(3, 100)
 	s := openStore(t, directory, Options{})
-	requireNoError(t, downloadBlob(s, blobs[0]))
-	requireNoError(t, downloadBlob(s, blobs[1]))
-	requireNoError(t, s.Close())
+	testcheck.RequireNoError(t, downloadBlob(s, blobs[0]))
+	testcheck.RequireNoError(t, downloadBlob(s, blobs[1]))
+	testcheck.RequireNoError(t, s.Close())
 	s = openStore(t, directory, Options{MinFreeSpace: 1 << 60, IsProtected: func(contentHash index.Hash) bool { return contentHash == blobs[0].SHA256 }})
-	requireError(t, s.Trim(), ErrNoSpace)
+	testcheck.RequireError(t, s.Trim(), ErrNoSpace)
 	requireEqual(t, "unprotected blob is complete", s.IsComplete(blobs[1].SHA256), false)
-	requireError(t, downloadBlob(s, blobs[2]), ErrNoSpace)
+	testcheck.RequireError(t, downloadBlob(s, blobs[2]), ErrNoSpace)
 	requireStored(t, s, blobs[0])
 }
 
 func TestFullStoreStillAcceptsMetadata(t *testing.T) {
 	s, blobs := openStore(t, t.TempDir(), Options{MaxSize: 7 * blockSize}), generateBlobs(2, blockSize)
-	requireNoError(t, downloadBlob(s, generateBlob(3, 7*blockSize)))
-	requireError(t, downloadBlob(s, blobs[0]), ErrNoSpace)
+	testcheck.RequireNoError(t, downloadBlob(s, generateBlob(3, 7*blockSize)))
+	testcheck.RequireError(t, downloadBlob(s, blobs[0]), ErrNoSpace)
 	for blobIndex, expectedErr := range []error{nil, ErrNoSpace} {
 		_, err := s.AcquireMetadata(blobs[blobIndex].Blob)
-		requireError(t, err, expectedErr)
+		testcheck.RequireError(t, err, expectedErr)
 	}
 	requireEqual(t, "used bytes", s.UsedBytes(), s.options.MaxSize)
-	requireNoError(t, s.Trim())
+	testcheck.RequireNoError(t, s.Trim())
 }
 
 func TestImportKeepsSparseContentSparse(t *testing.T) {
 	content := make([]byte, 8<<20+3)
 	content[0], content[5<<20+1] = 1, 1
 	imported, _, err := index.HashBlob(bytes.NewReader(content), int64(len(content)))
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	s, blob := openStore(t, t.TempDir(), Options{}), testBlob{Blob: replaceKey(imported, 1), Content: content}
-	requireNoError(t, importBlob(s, blob))
+	testcheck.RequireNoError(t, importBlob(s, blob))
 	requireStored(t, s, blob)
 	var status unix.Stat_t
-	requireNoError(t, unix.Stat(s.disk.formatBlobPath(blob.SHA256), &status))
+	testcheck.RequireNoError(t, unix.Stat(s.disk.formatBlobPath(blob.SHA256), &status))
 	requireEqual(t, "file is sparse", status.Blocks*statBlockSize < blob.Size/2, true)
 }
 
@@ -117,15 +118,15 @@ func TestMetadataStaysFlatUnderChurn(t *testing.T) {
 		for offset := range index.BlobKey(30) {
 			blob := generateBlob(round<<32+offset+1, index.MinPieceSize+1)
 			_, err := batch.Import(bytes.NewReader(blob.Content), blob.Size)
-			requireNoError(t, err)
+			testcheck.RequireNoError(t, err)
 			keyedBlobs = append(keyedBlobs, blob.Blob)
 		}
-		requireNoError(t, batch.Commit(keyedBlobs...))
+		testcheck.RequireNoError(t, batch.Commit(keyedBlobs...))
 		batch.Release()
 		_, err := s.Collect(t.Context())
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		info, err := os.Stat(s.database.path)
-		requireNoError(t, err)
+		testcheck.RequireNoError(t, err)
 		databaseSizes = append(databaseSizes, info.Size())
 	}
 	requireEmpty(t, s)

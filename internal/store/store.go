@@ -54,8 +54,8 @@ type Options struct {
 	// Logger defaults to [slog.Default].
 	Logger *slog.Logger
 
-	// intercept wraps every disk mutation, for fault injection.
-	intercept interceptor
+	// interceptOperation wraps every disk mutation, for fault injection.
+	interceptOperation interceptor
 }
 
 // Store is a content-addressed blob store in one directory.
@@ -101,7 +101,7 @@ func Open(directory string, options Options) (*Store, error) {
 	}
 	s := &Store{
 		options:      options,
-		disk:         newDisk(directory, options.intercept),
+		disk:         newDisk(directory, options.interceptOperation),
 		entries:      map[index.Hash]*entry{},
 		entriesByKey: map[index.BlobKey]*entry{},
 		hashLocks:    map[index.Hash]chan struct{}{},
@@ -112,7 +112,7 @@ func Open(directory string, options Options) (*Store, error) {
 	if err := s.disk.createDirectories(); err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
-	needsRebuild, err := s.database.open(options.Logger)
+	needsRebuild, err := s.database.openFile(options.Logger)
 	if err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}

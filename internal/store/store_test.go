@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/testcheck"
 )
 
 var boundarySizes = []int{0, 1, index.MinPieceSize, index.MinPieceSize + 1, maxRehashSize, maxRehashSize + 1, 2*writebackInterval + 5}
@@ -23,7 +24,7 @@ func TestEveryWriteMethodSurvivesRestart(t *testing.T) {
 		"WriteAll": func(s *Store, blob testBlob) error {
 			file := acquireFile(t, s, blob)
 			defer file.Release()
-			requireNoError(t, file.WriteAll(bytes.NewReader(blob.Content)))
+			testcheck.RequireNoError(t, file.WriteAll(bytes.NewReader(blob.Content)))
 			requireEqual(t, "piece hashes match", bytes.Equal(file.PieceHashes(), blob.PieceHashes), true)
 			return file.Commit()
 		},
@@ -37,13 +38,13 @@ func TestEveryWriteMethodSurvivesRestart(t *testing.T) {
 			var expectedBytes int64
 			for sizeIndex, size := range boundarySizes {
 				blob := generateBlob(index.BlobKey(1<<40+sizeIndex), size)
-				requireNoError(t, writeBlob(s, blob))
+				testcheck.RequireNoError(t, writeBlob(s, blob))
 				blobs = append(blobs, blob)
 				expectedBytes += computeDiskUsage(blob.Size)
 			}
 			requireEqual(t, "used bytes", s.UsedBytes(), expectedBytes)
 			requireEqual(t, "unwritten bytes", s.unwrittenBytes.Load(), 0)
-			requireNoError(t, s.Close())
+			testcheck.RequireNoError(t, s.Close())
 
 			s = openStore(t, directory, Options{})
 			for _, blob := range blobs {
@@ -61,22 +62,22 @@ func TestBadInputIsRefusedAndLosesNothing(t *testing.T) {
 	s := openStore(t, t.TempDir(), Options{})
 	blob, other := generateBlob(1, 50_000), generateBlob(2, 50_000)
 	file := acquireFile(t, s, blob)
-	requireError(t, file.WritePiece(0, blob.Piece(0)), ErrMissing)
-	requireError(t, file.SetPieceHashes(other.PieceHashes), index.ErrHashMismatch)
-	requireError(t, file.SetPieceHashes(blob.PieceHashes[:32]), index.ErrHashMismatch)
-	requireNoError(t, writePieces(file, blob, 1))
+	testcheck.RequireError(t, file.WritePiece(0, blob.Piece(0)), ErrMissing)
+	testcheck.RequireError(t, file.SetPieceHashes(other.PieceHashes), index.ErrHashMismatch)
+	testcheck.RequireError(t, file.SetPieceHashes(blob.PieceHashes[:32]), index.ErrHashMismatch)
+	testcheck.RequireNoError(t, writePieces(file, blob, 1))
 	for _, data := range [][]byte{nil, blob.Piece(2), blob.Piece(1)[1:], blob.Content} {
-		requireError(t, file.WritePiece(1, data), index.ErrHashMismatch)
+		testcheck.RequireError(t, file.WritePiece(1, data), index.ErrHashMismatch)
 	}
 	for _, pieceIndex := range []int{-1, blob.PieceCount()} {
 		_, err := file.ReadPiece(pieceIndex, nil)
-		requireError(t, err, ErrMissing)
+		testcheck.RequireError(t, err, ErrMissing)
 		requireEqual(t, "write out of range fails", file.WritePiece(pieceIndex, nil) != nil, true)
 	}
-	requireError(t, file.WriteAll(bytes.NewReader(other.Content)), index.ErrHashMismatch)
-	requireError(t, file.WriteAll(bytes.NewReader(slices.Concat(blob.Content, []byte{0}))), index.ErrHashMismatch)
-	requireError(t, file.WriteAll(bytes.NewReader(blob.Content[1:])), io.ErrUnexpectedEOF)
-	requireError(t, file.Commit(), ErrMissing)
+	testcheck.RequireError(t, file.WriteAll(bytes.NewReader(other.Content)), index.ErrHashMismatch)
+	testcheck.RequireError(t, file.WriteAll(bytes.NewReader(slices.Concat(blob.Content, []byte{0}))), index.ErrHashMismatch)
+	testcheck.RequireError(t, file.WriteAll(bytes.NewReader(blob.Content[1:])), io.ErrUnexpectedEOF)
+	testcheck.RequireError(t, file.Commit(), ErrMissing)
 	for _, size := range []int64{-1, blob.Size + 1, index.MaxBlobSize + 1} {
 		_, err := s.Acquire(index.Blob{SHA256: blob.SHA256, PieceRoot: blob.PieceRoot, Size: size})
 		requireEqual(t, "Acquire with a wrong size fails", err != nil, true)
@@ -84,8 +85,8 @@ func TestBadInputIsRefusedAndLosesNothing(t *testing.T) {
 	requireEqual(t, "piece 0 is kept", file.HasPiece(0), true)
 	file.Release()
 	file.Release()
-	requireError(t, file.WritePiece(1, blob.Piece(1)), ErrClosed)
-	requireNoError(t, downloadBlob(s, blob))
+	testcheck.RequireError(t, file.WritePiece(1, blob.Piece(1)), ErrClosed)
+	testcheck.RequireNoError(t, downloadBlob(s, blob))
 	requireStored(t, s, blob)
 	requireEqual(t, "files left in the partial directory", len(listFiles(t, s.disk.partialDirectory)), 0)
 }
@@ -96,22 +97,22 @@ func TestResumeKeepsExactlyTheValidPieces(t *testing.T) {
 			directory, blob := t.TempDir(), generateBlob(1, size)
 			s := openStore(t, directory, Options{})
 			file := acquireFile(t, s, blob)
-			requireNoError(t, writePieces(file, blob, 3))
-			requireNoError(t, file.WritePiece(9, blob.Piece(9)))
+			testcheck.RequireNoError(t, writePieces(file, blob, 3))
+			testcheck.RequireNoError(t, file.WritePiece(9, blob.Piece(9)))
 			if isReleased {
 				file.Release()
 			}
-			requireNoError(t, s.Close())
-			requireNoError(t, flipBit(s.disk.formatPartialPath(blob.SHA256), index.MinPieceSize))
+			testcheck.RequireNoError(t, s.Close())
+			testcheck.RequireNoError(t, flipBit(s.disk.formatPartialPath(blob.SHA256), index.MinPieceSize))
 
 			s = openStore(t, directory, Options{MaxSize: computeDiskUsage(blob.Size)})
 			file = acquireFile(t, s, blob)
 			requireEqual(t, "list is known", file.PieceHashes() != nil, isReleased || size > maxRehashSize)
-			requireNoError(t, file.SetPieceHashes(blob.PieceHashes))
+			testcheck.RequireNoError(t, file.SetPieceHashes(blob.PieceHashes))
 			for pieceIndex := range blob.PieceCount() {
 				requireEqual(t, fmt.Sprint("piece ", pieceIndex), file.HasPiece(pieceIndex), slices.Contains([]int{0, 2, 9}, pieceIndex))
 			}
-			requireNoError(t, downloadBlob(s, blob))
+			testcheck.RequireNoError(t, downloadBlob(s, blob))
 			requireStored(t, s, blob)
 		}
 	}
@@ -121,9 +122,9 @@ func TestContentKeepsItsNewestKeys(t *testing.T) {
 	directory, blob := t.TempDir(), generateBlob(1, 100)
 	s := openStore(t, directory, Options{})
 	for blob.Key = 1; blob.Key <= maxKeyCount+1; blob.Key++ {
-		requireNoError(t, downloadBlob(s, blob))
+		testcheck.RequireNoError(t, downloadBlob(s, blob))
 	}
-	requireNoError(t, s.Close())
+	testcheck.RequireNoError(t, s.Close())
 	s = openStore(t, directory, Options{})
 	_, isFound := s.AcquireKey(1)
 	requireEqual(t, "oldest key is found", isFound, false)
@@ -137,8 +138,8 @@ func TestReaderConformsToIOContracts(t *testing.T) {
 	s := openStore(t, t.TempDir(), Options{})
 	for _, size := range []int{0, 1, 2*index.MinPieceSize + 3} {
 		blob := generateBlob(1, size)
-		requireNoError(t, downloadBlob(s, blob))
-		requireNoError(t, iotest.TestReader(acquireFile(t, s, blob).NewReader(), blob.Content))
+		testcheck.RequireNoError(t, downloadBlob(s, blob))
+		testcheck.RequireNoError(t, iotest.TestReader(acquireFile(t, s, blob).NewReader(), blob.Content))
 	}
 }
 
@@ -146,23 +147,23 @@ func TestWithdrawDeletesAndRefusesContentInEveryState(t *testing.T) {
 	var removedKeys []index.BlobKey
 	s := openStore(t, t.TempDir(), Options{OnRemove: func(blob index.Blob) { removedKeys = append(removedKeys, blob.Key) }})
 	blobs := generateBlobs(5, 2*maxRehashSize)
-	requireNoError(t, errors.Join(downloadBlob(s, blobs[0]), downloadBlob(s, blobs[1])))
+	testcheck.RequireNoError(t, errors.Join(downloadBlob(s, blobs[0]), downloadBlob(s, blobs[1])))
 	complete, partial, idle := acquireFile(t, s, blobs[0]), acquireFile(t, s, blobs[2]), acquireFile(t, s, blobs[3])
-	requireNoError(t, errors.Join(writePieces(partial, blobs[2], 2), writePieces(idle, blobs[3], 2)))
+	testcheck.RequireNoError(t, errors.Join(writePieces(partial, blobs[2], 2), writePieces(idle, blobs[3], 2)))
 	idle.Release()
 	waitResult := make(chan error)
 	go func() { waitResult <- partial.WaitComplete(t.Context()) }()
 	for _, blob := range blobs {
-		requireNoError(t, s.Withdraw([]index.Hash{blob.SHA256, blob.SHA256}))
+		testcheck.RequireNoError(t, s.Withdraw([]index.Hash{blob.SHA256, blob.SHA256}))
 		_, err := s.Acquire(blob.Blob)
-		requireError(t, err, ErrWithdrawn)
+		testcheck.RequireError(t, err, ErrWithdrawn)
 		_, err = s.NewBatch().Import(bytes.NewReader(blob.Content), blob.Size)
-		requireError(t, err, ErrWithdrawn)
+		testcheck.RequireError(t, err, ErrWithdrawn)
 	}
-	requireError(t, <-waitResult, ErrWithdrawn)
+	testcheck.RequireError(t, <-waitResult, ErrWithdrawn)
 	_, err := complete.ReadPiece(0, nil)
-	requireError(t, err, ErrWithdrawn)
-	requireError(t, partial.WritePiece(3, blobs[2].Piece(3)), ErrWithdrawn)
+	testcheck.RequireError(t, err, ErrWithdrawn)
+	testcheck.RequireError(t, partial.WritePiece(3, blobs[2].Piece(3)), ErrWithdrawn)
 	requireEqual(t, "removed keys", fmt.Sprint(removedKeys), "[1 2]")
 	complete.Release()
 	partial.Release()
@@ -202,9 +203,9 @@ func TestConcurrentUseAndEvictionKeepTheAccountsExact(t *testing.T) {
 			return nil
 		})
 	}
-	requireNoError(t, workers.Wait())
+	testcheck.RequireNoError(t, workers.Wait())
 	s.waitGroup.Wait()
 	_, err := s.Collect(t.Context())
-	requireNoError(t, err)
+	testcheck.RequireNoError(t, err)
 	requireEmpty(t, s)
 }

@@ -71,8 +71,8 @@ func (s *Store) startRebuild() {
 		defer s.rebuildMutex.Unlock()
 		err := s.adoptUnrecordedFiles(s.lifetime)
 		if err == nil {
-			err = s.disk.mutate(operationUpdateDatabase, s.database.path, func() error {
-				return s.database.update(func(tx *bbolt.Tx) error { return writeCounter(tx, needsRebuildCounter, 0) })
+			err = s.disk.runMutation(operationUpdateDatabase, s.database.path, func() error {
+				return s.database.runWriteTransaction(func(tx *bbolt.Tx) error { return writeCounter(tx, needsRebuildCounter, 0) })
 			})
 		}
 		if err != nil && s.lifetime.Err() == nil {
