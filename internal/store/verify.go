@@ -1,14 +1,22 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
+	"runtime"
+	"slices"
+	"sync"
 
 	"go.etcd.io/bbolt"
+	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/index"
 )
+
+// maxConcurrentVerifications limits the cores and the disk seeks of [Store.Verify].
+const maxConcurrentVerifications = 4
 
 // VerifyResult counts what [Store.Verify] has read.
 type VerifyResult struct {
@@ -23,21 +31,34 @@ type VerifyResult struct {
 // valid files that the database lacks. onProgress, if not nil, receives the totals after each blob.
 func (s *Store) Verify(ctx context.Context, onProgress func(VerifyResult)) (VerifyResult, error) {
 	var result VerifyResult
+	var resultMutex sync.Mutex
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(min(runtime.GOMAXPROCS(0), maxConcurrentVerifications))
 	for stored := range s.database.iterateRecords() {
-		if ctx.Err() != nil {
-			return result, context.Cause(ctx)
+		if groupContext.Err() != nil {
+			break
 		}
-		if err := s.verifyBlob(stored.blob); errors.Is(err, ErrCorrupt) {
-			result.Corrupt = append(result.Corrupt, stored.listBlobs()[0])
-		} else if err != nil && !errors.Is(err, ErrWithdrawn) {
-			return result, err
-		}
-		result.CheckedCount++
-		result.CheckedBytes += stored.blob.Size
-		if onProgress != nil {
-			onProgress(result)
-		}
+		group.Go(func() error {
+			err := s.verifyBlob(stored.blob)
+			resultMutex.Lock()
+			defer resultMutex.Unlock()
+			if errors.Is(err, ErrCorrupt) {
+				result.Corrupt = append(result.Corrupt, stored.listBlobs()[0])
+			} else if err != nil && !errors.Is(err, ErrWithdrawn) {
+				return err
+			}
+			result.CheckedCount++
+			result.CheckedBytes += stored.blob.Size
+			if onProgress != nil {
+				onProgress(result)
+			}
+			return nil
+		})
 	}
+	if err := cmp.Or(group.Wait(), context.Cause(ctx)); err != nil {
+		return result, err
+	}
+	slices.SortFunc(result.Corrupt, func(a, b index.Blob) int { return cmp.Compare(a.Key, b.Key) })
 	return result, s.adoptUnrecordedFiles(ctx)
 }
 
