@@ -151,6 +151,10 @@ func (e *Exchange) finishDownload(d *download, err error) {
 	if e.downloads[key] != d {
 		return
 	}
+	if d.file.IsComplete() {
+		// A reader of the file sees the commit first, and may cancel its fetch.
+		err = nil
+	}
 	e.mutex.Lock()
 	delete(e.downloads, key)
 	e.mutex.Unlock()

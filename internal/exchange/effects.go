@@ -81,6 +81,12 @@ func (e effects) EndDownload(key index.BlobKey, err error) {
 		if err == nil {
 			err = d.useFile(func() error { return d.file.Commit() })
 		}
-		e.postEvent(func() { e.finishDownload(d, err) })
+		e.postEvent(func() {
+			if e.downloads[key] != d && err == nil {
+				// The download was canceled during its commit.
+				e.scheduler.AddComplete(d.location.Blob)
+			}
+			e.finishDownload(d, err)
+		})
 	})
 }

@@ -32,6 +32,8 @@ type testNode struct {
 	*Exchange
 	identity *transport.Identity
 	url      string
+	// completedKeys holds the keys that the node has announced as complete.
+	completedKeys *sync.Map
 }
 
 func startNode(t *testing.T, isSeed bool, originURL string, blobs ...storetest.Blob) *testNode {
@@ -48,9 +50,15 @@ func startNode(t *testing.T, isSeed bool, originURL string, blobs ...storetest.B
 	identity, err := transport.NewIdentity()
 	testcheck.RequireNoError(t, err)
 	servers := mirror.NewPool(mirror.Options{Logger: logger})
-	node := &testNode{identity: identity, Exchange: New(Config{
+	completedKeys := new(sync.Map)
+	recordAnnounce := func(announce discovery.Announce) {
+		for _, key := range announce.Completed {
+			completedKeys.Store(key, true)
+		}
+	}
+	node := &testNode{identity: identity, completedKeys: completedKeys, Exchange: New(Config{
 		ID: identity.ID(), Store: blobStore, Logger: logger, Seed: isSeed, Servers: servers,
-		Announce: func(discovery.Announce) {}, Connect: func(discovery.Contact) {},
+		Announce: recordAnnounce, Connect: func(discovery.Contact) {},
 		DialOrigin: func(ctx context.Context) (*transport.Conn, error) {
 			return transport.DialUpgrade(ctx, identity, originURL)
 		},
@@ -191,5 +199,25 @@ func FuzzReadFrame(f *testing.F) {
 			}
 			return checkBody(data)
 		})
+	})
+}
+
+// The gateway cancels a fetch as soon as the store reports the file complete.
+func TestBlobIsAnnouncedIfItsFetchIsCanceledAfterTheCommit(t *testing.T) {
+	blob, node := storetest.GenerateBlob(1, 1000), startNode(t, false, "")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var fetch sync.WaitGroup
+	fetch.Go(func() { _ = node.Fetch(ctx, index.Location{Blob: blob.Blob}) })
+	testcheck.WaitUntil(t, "the download starts", func() bool { return node.Stats().DownloadCount == 1 })
+	file, err := node.config.Store.Acquire(blob.Blob)
+	testcheck.RequireNoError(t, err)
+	defer file.Release()
+	testcheck.RequireNoError(t, errors.Join(file.WriteAll(bytes.NewReader(blob.Content)), file.Commit()))
+	cancel()
+	fetch.Wait()
+	testcheck.WaitUntil(t, "the blob is announced", func() bool {
+		_, isAnnounced := node.completedKeys.Load(blob.Key)
+		return isAnnounced
 	})
 }
