@@ -33,7 +33,7 @@ func (s *Scheduler) grantOriginAccess(d *download) {
 // maintainOriginSession opens the session that d needs, and tells the origin what has changed.
 func (s *Scheduler) maintainOriginSession(d *download) {
 	f := &d.fallback
-	asksForResend := !d.relay.active && (d.lease.supplementBytes > 0 || s.isOverdue(d))
+	asksForResend := !d.relay.active && (d.lease.supplementBytes > 0 || (d.lease.isHolder && d.subscriberTotal == 0) || s.isOverdue(d))
 	hasChanged := asksForResend != f.asksForResend || d.subscriberTotal > 2*f.reportedSubscriberCount
 	f.asksForResend = asksForResend
 	if n := s.origin.neighbor; n != nil && hasChanged {

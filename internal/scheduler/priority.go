@@ -19,6 +19,7 @@ const (
 	starvedTime = time.Second
 	// shortUpgradeSize is the remainder below which an upgrade is served ahead of longer ones.
 	shortUpgradeSize  = 128 << 10
+	starvationWeight  = 25
 	shortUpgradeBonus = 20 * time.Second
 )
 
@@ -65,8 +66,12 @@ func (s *Scheduler) reportStarvation() {
 func (s *Scheduler) computeUrgency() time.Duration {
 	l := &s.downlink
 	urgency := s.weighElapsedTime() + computeTransferTime(l.remainingBytes, nominalDownlinkRate)
-	if l.remainingBytes <= shortUpgradeSize || s.now-l.progressAt > starvedTime {
+	if l.remainingBytes <= shortUpgradeSize {
 		urgency += shortUpgradeBonus
+	}
+	// The bonus grows until some uploader responds, well before the node turns to servers.
+	if stalledTime := s.now - l.progressAt; stalledTime > starvedTime {
+		urgency += starvationWeight * min(stalledTime, slowStallTime)
 	}
 	// Accepted pieces lower the urgency, so that uploaders do not all fill one downlink.
 	return urgency - computeTransferTime(int64(l.inboundBytes), inboundDiscountRate)

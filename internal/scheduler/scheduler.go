@@ -93,6 +93,7 @@ type Scheduler struct {
 	startTime     time.Duration // when startQueue is processed
 	maintenanceAt time.Duration
 
+	seedTotals      map[index.BlobKey]seedTotal
 	firstCopies     []firstCopy
 	candidateBuffer []int // reused by rankPieces
 }
@@ -102,6 +103,7 @@ func New(config Config) *Scheduler {
 	return &Scheduler{
 		Config:      config,
 		blobs:       make(map[index.BlobKey]*blobState),
+		seedTotals:  make(map[index.BlobKey]seedTotal),
 		uplinks:     [2]uplink{newUplink(), newUplink()},
 		uploadLimit: uploadLimit{enabled: true},
 	}

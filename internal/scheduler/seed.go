@@ -1,14 +1,19 @@
 package scheduler
 
 import (
+	"maps"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
+
+	"pkgswarm/internal/index"
 )
 
 // reseedInterval is the time without an upload of a blob after which the origin
 // sends again the pieces that none of the blob's current subscribers has.
 const reseedInterval = 3 * time.Second
+
+const seedTotalLifetime = time.Minute
 
 // resendPenalty exceeds every other difference in priority.
 const resendPenalty = 1000
@@ -21,9 +26,25 @@ type seedState struct {
 	isStale   bool
 }
 
-func (state *seedState) record(now time.Duration, pieceIndex int) {
-	state.pieces.Set(uint(pieceIndex))
-	state.updatedAt = now
+// seedTotal counts the recent uploads of one blob. It outlives the blob's subscriptions.
+type seedTotal struct {
+	pieceCount int
+	updatedAt  time.Duration
+}
+
+func (s *Scheduler) recordSeededPiece(b *blobState, pieceIndex int) {
+	b.seed.pieces.Set(uint(pieceIndex))
+	b.seed.updatedAt = s.now
+	s.seedTotals[b.Key] = seedTotal{s.seedTotals[b.Key].pieceCount + 1, s.now}
+	s.limitFirstCopies(b)
+}
+
+// limitFirstCopies marks every piece as sent once the origin has sent a little more
+// than the whole blob. Further pieces then go only to subscribers that ask for a resend.
+func (s *Scheduler) limitFirstCopies(b *blobState) {
+	if s.seedTotals[b.Key].pieceCount > b.pieceCount+b.pieceCount/8 {
+		b.seed.pieces.ClearAll().FlipRange(0, uint(b.pieceCount))
+	}
 }
 
 // isResending reports whether the origin would offer sub pieces that it has sent before.
@@ -73,12 +94,14 @@ func (s *Scheduler) recomputeSeededPieces(b *blobState) {
 		}
 		sub.markOfferable()
 	}
+	s.limitFirstCopies(b)
 }
 
 func (s *Scheduler) maintainSeeds() {
 	if !s.Seed {
 		return
 	}
+	maps.DeleteFunc(s.seedTotals, func(_ index.BlobKey, total seedTotal) bool { return s.now-total.updatedAt > seedTotalLifetime })
 	for _, n := range s.neighbors.values {
 		for _, sub := range n.subscriptions.values {
 			if b := sub.blob; b.seed.isStale || (s.now-b.seed.updatedAt > reseedInterval && sub.offeredBytes == 0 && s.countOfferableBytes(sub) <= 0) {

@@ -141,6 +141,7 @@ func (s *Scheduler) addSubscription(n *neighbor, key index.BlobKey) error {
 		if blob, found := s.Effects.LookupComplete(key); found {
 			blob.Key = key
 			sub.blob.describe(blob)
+			s.limitFirstCopies(sub.blob)
 		} else if s.Seed {
 			message := s.prepareMessage(n)
 			message.MissingKeys = append(message.MissingKeys, uint64(key))

@@ -69,6 +69,8 @@ type uplink struct {
 
 	rate     rateMeter
 	peakRate float64
+	// recentRate lets a fast link speed up before rate has caught up.
+	recentRate rateMeter
 	// receiptTime is the average time from sending a piece to its receipt.
 	receiptTime time.Duration
 	// answerTime is the average time from sending an offer to its answer.
@@ -84,7 +86,7 @@ type uplink struct {
 }
 
 func newUplink() uplink {
-	return uplink{capacity: initialUplinkCapacity, pacingRate: initialUplinkCapacity, acceptance: 1, rate: rateMeter{timeConstant: uploadRateTimeConstant}}
+	return uplink{capacity: initialUplinkCapacity, pacingRate: initialUplinkCapacity, acceptance: 1, recentRate: rateMeter{timeConstant: uploadRateTimeConstant / 10}, rate: rateMeter{timeConstant: uploadRateTimeConstant}}
 }
 
 func (u *uplink) computeTimeout() time.Duration { return max(minUploadTimeout, 4*u.receiptTime) }
@@ -106,9 +108,14 @@ func (u *uplink) needsOffer(now time.Duration) bool {
 	return float64(u.queuedBytes)+float64(u.offeredBytes)*max(u.acceptance, 0.6) < target
 }
 
+// readGrowingRate returns the delivery rate. The margin keeps the noise of recentRate from slow links.
+func (u *uplink) readGrowingRate(now time.Duration) float64 {
+	return max(u.rate.read(now), u.recentRate.read(now)-initialUplinkCapacity)
+}
+
 // predictRate returns the rate of the near future, which the window may keep below the pacing rate.
 func (u *uplink) predictRate(now time.Duration) float64 {
-	return min(u.pacingRate, max(initialUplinkCapacity/2, 1.25*u.rate.read(now)))
+	return min(u.pacingRate, max(initialUplinkCapacity/2, 1.25*u.readGrowingRate(now)))
 }
 
 func (u *uplink) computeCredit(now time.Duration) int {
@@ -131,6 +138,7 @@ func (u *uplink) recordReceipt(now time.Duration, sent transfer) {
 		u.peakRate *= math.Exp(-min(now-u.rate.updatedAt, delaySampleInterval).Seconds() / uploadRateTimeConstant.Seconds())
 	}
 	u.rate.add(now, sent.size)
+	u.recentRate.add(now, sent.size)
 	u.peakRate = max(u.peakRate, u.rate.rate)
 }
 
@@ -159,7 +167,7 @@ func (u *uplink) recordDelay(n *neighbor, now, sample time.Duration) {
 
 // limitCapacity keeps the capacity in proportion to the delivery rate.
 func (u *uplink) limitCapacity(now time.Duration, isCongested bool) {
-	limit := max(initialUplinkCapacity+2*u.rate.read(now), u.peakRate)
+	limit := max(initialUplinkCapacity+2*u.readGrowingRate(now), u.peakRate)
 	if isCongested {
 		limit = initialUplinkCapacity/4 + 1.6*u.rate.read(now)
 	}

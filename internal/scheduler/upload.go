@@ -160,7 +160,7 @@ func (s *Scheduler) recordAccepted(sub *subscription, pieceIndex int) (int, erro
 		}
 		sub.exclude(pieceIndex)
 		if s.Seed {
-			sub.blob.seed.record(s.now, pieceIndex)
+			s.recordSeededPiece(sub.blob, pieceIndex)
 		}
 	}
 	return sub.blob.getPieceLength(pieceIndex), nil
