@@ -29,6 +29,12 @@ Figures are simulated: 250 peers, seeds 1 to 8, geometric mean of p99 over the b
 HTTP responses filled the origin's queue, the delay-sensitive session yielded to them,
 first copies slowed down, and more peers became overdue. Seed 3 went from 42.0 to 27.6 s.
 
+On real sockets, seed 101 still cost 2.48 times the compulsory bytes. Its storm lasts 30 s,
+late starters starved, and the origin forgot what it had sent whenever subscribers changed.
+A cap on unrequested copies gave 2.29, and a starvation bonus that grows with time 1.86
+(one run each). Per-blob counters then showed 12 MB of supplements spent on the three most
+popular files, which now get none. Seeds 101 to 103 count as tuned from here on.
+
 Modeling apt's habit of requesting its first file alone cost 5.6 s on seed 1 (26.9
 against 21.3 s) and 12.2 s on seed 2: the origin idled until the lists were known. The
 gateway's redirect removed it.

@@ -93,7 +93,8 @@ func (s *Scheduler) maintainRequest(d *download) {
 	switch sinceRequest := s.now - d.request.sentAt; {
 	case d.relay.active:
 	case sinceRequest >= d.request.interval && !d.lease.hasPieces() && d.lease.supplementBytes <= 0 && s.isSlow(d):
-		s.requestSources(d, min(2*countInitialSources(d), maxSourceCount), true)
+		// More sources cure a popular blob that is already spreading, so it leaves the supplements to scarce ones.
+		s.requestSources(d, min(2*countInitialSources(d), maxSourceCount), !s.isPopular(d) || d.Size < largeBlobSize)
 	case d.lease.isHolder && sinceRequest >= leaseRenewalInterval:
 		s.requestSources(d, 0, false)
 	}
