@@ -124,3 +124,32 @@ func TestTwelveReplicasShareOneCopyFromTheOrigin(t *testing.T) {
 		t.Errorf("the origin sent %d of %d bytes, which exceeds 1.5 copies of the %d-byte archive", originBytes, receivedBytes, archiveSize)
 	}
 }
+
+func TestExportOutlivesTheLossOfTheStore(t *testing.T) {
+	for _, lostPath := range []string{"store", "store/blobs", "store/store.db"} {
+		t.Run(filepath.Base(lostPath), func(t *testing.T) {
+			s := startSwarm(t, testbed.Config{})
+			exportDirectory := filepath.Join(s.Config.Directory, "export")
+			replica := s.startPeer("--prefetch", "all", "--export-directory", exportDirectory)
+			s.publishGeneration()
+			s.requireNoError(replica.WaitForGeneration(s.ctx, 1))
+			files := s.listChangedFiles(0)
+			corruptPath := s.archive.FormatPath(files[0])
+			s.corruptStoredFile(replica, corruptPath)
+			replica.Kill()
+			s.killOriginAndTrackers()
+			s.requireNoError(os.RemoveAll(filepath.Join(replica.StateDirectory, lostPath)))
+
+			s.requireNoError(replica.Start(s.ctx))
+			s.waitUntil("the corrupt file leaves the export", func() bool {
+				_, err := os.Stat(filepath.Join(exportDirectory, corruptPath))
+				return err != nil
+			})
+			for _, file := range files[1:] {
+				s.requireNoError(testbed.VerifyFile(s.archive, file, filepath.Join(exportDirectory, s.archive.FormatPath(file))))
+			}
+			requireEqual(t, "exported InRelease", s.readFile(s.ArchiveDirectory, workload.InReleasePath), s.readFile(exportDirectory, workload.InReleasePath))
+			s.downloadFiles(replica, files[1:]...)
+		})
+	}
+}

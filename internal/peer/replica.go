@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -89,12 +92,46 @@ func (p *peer) refreshReplica(ctx context.Context) error {
 	// A withdrawal must not wait for downloads. A first export must.
 	var exportErr error
 	if p.exporter != nil && p.exporter.ReadGeneration() == generation {
-		exportErr = refreshExport()
+		if exportErr = p.restoreFromExport(ctx); exportErr == nil {
+			exportErr = refreshExport()
+		}
 	}
 	if err := errors.Join(exportErr, p.replicateGeneration(ctx, p.catalog.Reader)); err != nil {
 		return err
 	}
 	return refreshExport()
+}
+
+// restoreFromExport stores the valid exported copies of the live content that the
+// store has lost. The next export would otherwise delete them.
+func (p *peer) restoreFromExport(ctx context.Context) error {
+	exportedPaths := map[index.Blob]string{}
+	addIfMissing := func(blob index.Blob, path string) {
+		if !p.store.IsComplete(blob.SHA256) {
+			exportedPaths[blob] = path
+		}
+	}
+	head, _ := p.catalog.Head()
+	for _, object := range head.Objects() {
+		addIfMissing(object.Blob, index.FormatObjectPath(object.SHA256))
+	}
+	for entry, err := range p.catalog.Entries("") {
+		if err != nil {
+			return err
+		}
+		addIfMissing(entry.Blob, entry.Path)
+	}
+	return content.FetchEach(ctx, slices.Collect(maps.Keys(exportedPaths)), func(_ context.Context, blob index.Blob) error {
+		source, err := os.Open(filepath.Join(p.config.ExportDirectory, exportedPaths[blob]))
+		if err == nil {
+			defer source.Close()
+			err = p.fetcher.StoreEntry(index.Entry{Path: exportedPaths[blob], Blob: blob}, source)
+		}
+		if err != nil {
+			p.logger.Debug("the export has no usable copy of a missing file", "error", err)
+		}
+		return nil
+	})
 }
 
 // exportInput summarizes everything that the tree of a complete replica depends on.
