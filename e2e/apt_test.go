@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"pkgswarm/internal/testbed"
 	"pkgswarm/internal/workload"
@@ -166,6 +167,14 @@ func TestFrozenSwarmDoesNotHideANewerMirror(t *testing.T) {
 	for name, freezeSwarm := range map[string]func(*swarm){
 		"publish fails":                func(*swarm) {},
 		"origin and trackers are dead": (*swarm).killOriginAndTrackers,
+		"the mirror is slow": func(s *swarm) {
+			s.Mirrors[0].SetMiddleware(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+				if strings.HasSuffix(request.URL.Path, "/InRelease") {
+					time.Sleep(3 * time.Second)
+				}
+				next.ServeHTTP(writer, request)
+			})
+		},
 		"the mirror has no by-hash files": func(s *swarm) {
 			s.Mirrors[0].SetMiddleware(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 				if strings.Contains(request.URL.Path, "/by-hash/") {

@@ -19,7 +19,9 @@ import (
 )
 
 const (
-	mirrorCheckTimeout = 2 * time.Second
+	// A check waits longer for the first mirror, so that a slow link cannot hide its Date.
+	firstMirrorTimeout  = 10 * time.Second
+	randomMirrorTimeout = 2 * time.Second
 	// randomMirrorCount is the number of mirrors that a check asks besides the first, which is apt's fail-over.
 	randomMirrorCount = 2
 	// maxFutureDate bounds a mirror's Date. apt would reject a later one.
@@ -99,18 +101,31 @@ func (p *peer) fetchMirrorDate(ctx context.Context, releasePath string) time.Tim
 		return result.newestDate
 	}
 	result := mirrorCheckResult{checkTime: time.Now().Round(0)}
-	checkContext, cancel := context.WithTimeout(ctx, mirrorCheckTimeout)
-	defer cancel()
-	pool := p.newTemporaryPool(append(sampleItems(mirrorURLs[1:], randomMirrorCount), mirrorURLs[0]))
-	defer pool.Close()
-	pool.FetchPrefix(checkContext, mirror.Mirrors, releasePath, debian.ReleaseHeaderSize, func(prefix []byte) {
-		header, _ := debian.ReadReleaseHeader(bytes.NewReader(prefix))
-		if header.Date.After(result.newestDate) && time.Until(header.Date) < maxFutureDate {
-			result.newestDate = header.Date
-		}
-	})
+	randomDate := make(chan time.Time)
+	go func() {
+		randomDate <- p.fetchNewestDate(ctx, sampleItems(mirrorURLs[1:], randomMirrorCount), releasePath, randomMirrorTimeout)
+	}()
+	result.newestDate = p.fetchNewestDate(ctx, mirrorURLs[:1], releasePath, firstMirrorTimeout)
+	if date := <-randomDate; date.After(result.newestDate) {
+		result.newestDate = date
+	}
 	if ctx.Err() == nil && !result.newestDate.IsZero() {
 		p.failover.mirrorChecks.Add(releasePath, result)
 	}
 	return result.newestDate
+}
+
+// fetchNewestDate returns the newest plausible Date that mirrorURLs send within timeout, or zero.
+func (p *peer) fetchNewestDate(ctx context.Context, mirrorURLs []string, releasePath string, timeout time.Duration) (newestDate time.Time) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	pool := p.newTemporaryPool(mirrorURLs)
+	defer pool.Close()
+	pool.FetchPrefix(ctx, mirror.Mirrors, releasePath, debian.ReleaseHeaderSize, func(prefix []byte) {
+		header, _ := debian.ReadReleaseHeader(bytes.NewReader(prefix))
+		if header.Date.After(newestDate) && time.Until(header.Date) < maxFutureDate {
+			newestDate = header.Date
+		}
+	})
+	return newestDate
 }
