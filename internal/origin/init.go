@@ -132,8 +132,10 @@ func RotateKey(ctx context.Context, config RotateConfig) (*index.SignedState, er
 		return nil, err
 	}
 	defer directory.lock.Close()
-	if !config.Offline && !directory.fetchPublicState(ctx, slog.New(slog.DiscardHandler)) {
-		return nil, errors.New("no tracker or mirror sent the current roster; use --offline to keep the state directory's roster")
+	if !config.Offline {
+		if hasAnswer, _ := directory.fetchPublicState(ctx, slog.New(slog.DiscardHandler)); !hasAnswer {
+			return nil, errors.New("no tracker or mirror sent the current roster; use --offline to keep the state directory's roster")
+		}
 	}
 	roster := directory.states.Roster().Clone()
 	if config.OriginURL != "" {

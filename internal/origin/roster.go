@@ -51,7 +51,7 @@ func (o *origin) changeRoster(ctx context.Context, change RosterChange, _ contro
 	o.rosterMutex.Lock()
 	defer o.rosterMutex.Unlock()
 	// An edit of an outdated roster would revert the changes since.
-	o.fetchPublicState(ctx, o.Logger)
+	_, hasTrackerAnswer := o.fetchPublicState(ctx, o.Logger)
 	if err := o.checkSigningKey(); err != nil {
 		return result, err
 	}
@@ -67,7 +67,13 @@ func (o *origin) changeRoster(ctx context.Context, change RosterChange, _ contro
 			return result, err
 		}
 	}
-	result.Roster.Sequence = computeNextSequence(result.Roster.Sequence)
+	if hasTrackerAnswer {
+		result.Roster.Sequence = computeNextSequence(result.Roster.Sequence)
+	} else {
+		// The disk may be old. This sequence is not above that of any roster that the origin missed.
+		result.Roster.Sequence++
+		result.Warnings = append(result.Warnings, "no tracker confirmed the edited roster; a newer one, if any exists, replaces this change")
+	}
 	signed, err := o.swarm.SignState(o.key, current.Certificate, result.Roster, nil)
 	if err != nil {
 		return result, err

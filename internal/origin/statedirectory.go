@@ -57,8 +57,8 @@ func openStateDirectory(path string) (directory *stateDirectory, err error) {
 func (d *stateDirectory) joinPath(name string) string { return filepath.Join(d.path, name) }
 
 // fetchPublicState updates states from trackers and mirrors as a peer would, which
-// needs no key. It follows roster changes and reports whether any server answered.
-func (d *stateDirectory) fetchPublicState(ctx context.Context, logger *slog.Logger) bool {
+// needs no key. It follows roster changes and reports whether any server, and any tracker, answered.
+func (d *stateDirectory) fetchPublicState(ctx context.Context, logger *slog.Logger) (hasServerAnswer, hasTrackerAnswer bool) {
 	states := d.states
 	var hasAnswer atomic.Bool
 	receiveState := func(encoded []byte) {
@@ -80,14 +80,12 @@ func (d *stateDirectory) fetchPublicState(ctx context.Context, logger *slog.Logg
 		var requests, client sync.WaitGroup
 		client.Go(func() { _ = trackers.Run(roundContext) }) // Run always returns nil.
 		requests.Go(func() { mirrors.FetchStates(roundContext, receiveState) })
-		if trackers.Synchronize(roundContext) == nil {
-			hasAnswer.Store(true)
-		}
+		hasTrackerAnswer = trackers.Synchronize(roundContext) == nil || hasTrackerAnswer
 		requests.Wait()
 		cancel()
 		client.Wait()
 		if slices.Equal(roster.Trackers, states.Roster().Trackers) {
-			return hasAnswer.Load()
+			return hasAnswer.Load() || hasTrackerAnswer, hasTrackerAnswer
 		}
 	}
 }

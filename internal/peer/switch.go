@@ -51,7 +51,8 @@ func (p *peer) selectTargetHead(state *index.SignedState) index.Head {
 	} else if state != nil && state.Head != nil && p.isInRollout() {
 		target = state.Head.Head
 	}
-	if target.Generation <= current.Generation {
+	// After the loss of the catalog and the signed state, only ServedGeneration identifies a stale head.
+	if target.Generation <= current.Generation || target.Generation < p.local.getState().ServedGeneration {
 		return current
 	}
 	return target
