@@ -85,3 +85,18 @@ func TestMirrorSuppliesEscapedPathsAndBoundarySizes(t *testing.T) {
 		s.requireContent(peer, (&url.URL{Path: path}).EscapedPath(), content)
 	}
 }
+
+func TestReleaseIsRefusedUntilItsGenerationIsRecordedAsServed(t *testing.T) {
+	s := startSwarm(t, testbed.Config{})
+	s.publishGeneration()
+	peer := s.startPeer()
+	s.requireIndexes(peer, 1)
+	s.publishGeneration()
+	// A directory at this path makes every write of the local state fail.
+	localStatePath := filepath.Join(peer.StateDirectory, "peer.json")
+	s.requireNoError(os.Remove(localStatePath))
+	s.requireNoError(os.Mkdir(localStatePath, 0o755))
+	s.requireStatusCode(peer, workload.InReleasePath, http.StatusServiceUnavailable)
+	s.requireNoError(os.Remove(localStatePath))
+	s.requireIndexes(peer, 2)
+}

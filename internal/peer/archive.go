@@ -58,9 +58,12 @@ func (p *peer) openRelease(ctx context.Context, releasePath string) (gateway.Fil
 		return nil, err
 	}
 	if resolved.shownGeneration > p.local.getState().ServedGeneration {
-		p.local.updateOrLog(func(state *localState) {
+		// The generation's files must stay protected after a crash.
+		if err := p.local.updateState(func(state *localState) {
 			state.ServedGeneration = max(state.ServedGeneration, resolved.shownGeneration)
-		})
+		}); err != nil {
+			return nil, err
+		}
 	}
 	return p.openResolved(ctx, resolved)
 }
