@@ -36,3 +36,10 @@ nothing new to send before its own start. For seed 1 that puts the best possible
 15.5 s (a calculation), or 1.7 times the bound, so the goal of 1.5 is out of reach on
 traces with little demand. The other tail is a large old file with one or two slow
 holders, which the bound ignores and the server budget cannot cover.
+
+## A blocked reader
+
+A download used to turn sequential once apt had waited 10 s for it. On an ordinary day with
+a popular 64 MB file (seed 21, 120 real peers) nearly all downloaders did, fast uplinks ran at
+30 to 70%, the p99 was 134 s, and one file got no data for 100 s, so the gateway answered 503.
+Now only the next 256 KiB go first, and they come from a server after 45 s.

@@ -28,7 +28,7 @@ type Downloader interface {
 	Fetch(ctx context.Context, location index.Location) error
 	// AddComplete offers a blob that was stored without Fetch.
 	AddComplete(index.Blob)
-	// Prioritize makes a download sequential.
+	// Prioritize makes a download fetch its first missing pieces next.
 	Prioritize(index.BlobKey)
 }
 

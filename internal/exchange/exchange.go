@@ -170,7 +170,7 @@ func (e *Exchange) AddComplete(blob index.Blob) {
 	e.postEvent(func() { e.scheduler.AddComplete(blob) })
 }
 
-// Prioritize makes the download of key sequential, for a reader that would otherwise time out.
+// Prioritize makes the download of key fetch its first missing pieces next, for a reader that would otherwise time out.
 func (e *Exchange) Prioritize(key index.BlobKey) {
 	e.postEvent(func() { e.scheduler.Prioritize(key) })
 }

@@ -68,7 +68,7 @@ func (s *Scheduler) rankPieces(n *neighbor, d *download, offered *sessionpb.Piec
 	if n.kind == RemoteNeighbor {
 		candidates = s.removeLocalPieces(d, candidates)
 	}
-	if len(candidates) == 0 || d.isSequential || (len(d.subscriptions) == 0 && d.request.downloaderCount == 0) {
+	if len(candidates) == 0 || candidates[0] < d.awaitedEndIndex || (len(d.subscriptions) == 0 && d.request.downloaderCount == 0) {
 		return candidates
 	}
 	// A random rotation breaks ties and leaves long runs of missing pieces for range requests.

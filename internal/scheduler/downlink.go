@@ -115,7 +115,8 @@ func (s *Scheduler) completeInbound(n *neighbor, key index.BlobKey, pieceIndex i
 		}
 		return
 	}
-	n.rejectionCount = max(n.rejectionCount-1, 0)
+	// Deliveries earn credit, because an honest uploader that finds a file corrupt rejects its whole queue.
+	n.rejectionCount = max(n.rejectionCount-rejectionsPerDelivery, -2*maxAcceptedPieces)
 	latency := min(s.now-inbound.startedAt, 2*s.downlink.computeTimeout())
 	s.downlink.pieceLatency = smoothDuration(s.downlink.pieceLatency, latency)
 	if !inbound.expired {

@@ -55,8 +55,9 @@ type download struct {
 	// rate and progressAt describe the pieces received through sessions.
 	rate       rateMeter
 	progressAt time.Duration
-	// isSequential is set once a reader has waited long for the next piece.
-	isSequential bool
+	// A reader has waited since awaitedAt for pieces before awaitedEndIndex.
+	awaitedEndIndex int
+	awaitedAt       time.Duration
 	// localHolderAt is when a neighbor on the LAN last offered the complete blob.
 	localHolderAt time.Duration
 
@@ -175,12 +176,15 @@ func (s *Scheduler) DescribeDownload(key index.BlobKey) []any {
 	}
 }
 
-// Prioritize makes a download fetch its pieces in order, for a reader that would otherwise time out.
+// Prioritize makes a download fetch its first missing pieces next, for a reader that would otherwise time out.
+// The rest stays rarest-first, because downloaders that all go in order have little to trade.
 func (s *Scheduler) Prioritize(key index.BlobKey) {
-	if d := s.downloads.get(key); d != nil {
-		d.isSequential = true
+	if d := s.downloads.get(key); d != nil && !d.isAwaited() {
+		d.awaitedEndIndex, d.awaitedAt = findFirstClear(&d.stored)+1+minRequestSize/d.PieceSize(), s.now
 	}
 }
+
+func (d *download) isAwaited() bool { return findFirstClear(&d.stored) < d.awaitedEndIndex }
 
 func (s *Scheduler) endDownload(d *download, err error) {
 	if !d.ended {
@@ -211,7 +215,7 @@ func (s *Scheduler) subscribe(n *neighbor, d *download) {
 // reportProgress adds the exclusions and the urgency of d to the next message to n.
 func (s *Scheduler) reportProgress(n *neighbor, d *download) {
 	progress := &sessionpb.Progress{Key: uint64(d.Key), Relay: d.relay.active}
-	if d.Size >= largeBlobSize && !s.isPopular(d) {
+	if (d.Size >= largeBlobSize && !s.isPopular(d)) || (s.now-d.awaitedAt >= starvationTimeout/2 && d.isAwaited()) {
 		progress.Urgency = encodeUrgency(s.weighElapsedTime() + elapsedTimeWeight*s.predictRemainingTime(d, 2))
 	}
 	if n.kind == OriginNeighbor {

@@ -96,6 +96,7 @@ func (s *Scheduler) isOverdue(d *download) bool {
 	// The square root makes early deadlines rare: the first peer to fetch a blob supplies the others.
 	delay := low + time.Duration(math.Sqrt(d.fallback.jitter)*float64(high-low))
 	return s.now-max(s.downlink.progressAt, d.startedAt) >= delay ||
+		(s.now-d.awaitedAt >= starvationTimeout && d.isAwaited()) ||
 		s.now-max(d.progressAt, s.downlink.busyAt) >= starvationTimeout+delay
 }
 
@@ -151,6 +152,9 @@ func (d *download) findMissingRun(limit int) (firstPiece, pieceCount int) {
 			if d.availability[end] == 0 {
 				score += 3
 			}
+		}
+		if score > 0 && start < d.awaitedEndIndex {
+			return start, end - start
 		}
 		if score > bestScore {
 			firstPiece, pieceCount, bestScore = start, end-start, score

@@ -23,7 +23,8 @@ const (
 	// stallTimeout is the time without a response after which a session is closed.
 	stallTimeout = 30 * time.Second
 	// maxRejections is the rejectionCount above which a neighbor is taken to offer pieces that it lacks.
-	maxRejections = 64
+	maxRejections         = 64
+	rejectionsPerDelivery = 4
 )
 
 // NeighborKind is the relation of a neighbor to this node.
@@ -77,7 +78,7 @@ type neighbor struct {
 	inbound     []transfer
 	lastPieceAt time.Duration
 	uploadRate  int64
-	// rejectionCount is the excess of rejected pieces over delivered ones.
+	// rejectionCount rises with each rejected piece and falls with each delivered one.
 	rejectionCount int
 }
 

@@ -19,7 +19,7 @@ const (
 	starvedTime = time.Second
 	// shortUpgradeSize is the remainder below which an upgrade is served ahead of longer ones.
 	shortUpgradeSize  = 128 << 10
-	starvationWeight  = 25
+	starvationWeight  = 15
 	shortUpgradeBonus = 20 * time.Second
 )
 

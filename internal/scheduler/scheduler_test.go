@@ -189,3 +189,24 @@ func FuzzHandleMessage(f *testing.F) {
 		}
 	})
 }
+
+func TestBlockedReaderGetsItsPiecesFirstWhileOthersProgress(t *testing.T) {
+	blob := index.Blob{Key: 500, Size: 2000 * index.MinPieceSize}
+	r := newRecorder()
+	r.StartDownload(Download{Blob: blob, HasPieceHashes: true})
+	r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: blob.Key, HolderCount: 60, DownloaderCount: 60}}})
+	r.Prioritize(blob.Key)
+	// The neighbor keeps delivering, but never the start of the blob.
+	for byteOffset := uint32(100); time.Duration(byteOffset-100)*time.Second <= starvationTimeout; byteOffset++ {
+		r.advanceBy(time.Second)
+		offer := newCompleteOffer(blob, 128)
+		offer.Offers[0].Blobs[0].Pieces = &sessionpb.PieceSet{ByteOffset: byteOffset, Bitmap: []byte{0xff}}
+		r.receive(offer)
+		for bit := range 8 {
+			r.HandlePiece(neighborID, blob.Key, 8*int(byteOffset)+bit, true)
+		}
+	}
+	if r.disconnectReason != nil || len(r.requests) != 1 || r.requests[0].FirstPiece != 0 {
+		t.Errorf("expected one server request from piece 0, actual %d requests and disconnect reason %v", len(r.requests), r.disconnectReason)
+	}
+}
