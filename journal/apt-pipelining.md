@@ -52,3 +52,24 @@ and passes the same bytes to `net/http` through a pipe. That keeps
 `http.ServeContent` for `Range` and `If-Range`. Release files are opened in
 response order: two concurrent opens across a generation switch could otherwise
 show one connection a newer generation before an older one.
+
+## An index on a slow link
+
+A rebuilt index has no byte to send until its compressed copy has arrived. With 15,000 packages at
+128 kbit/s and no mirror, `apt-get update` failed after 103 s, when the gateway's stall timeout gave a 503.
+
+| Option | Verdict |
+|---|---|
+| Stream the decompressor's output | Not built: the bytes would be served before they are checked against the index's own hash. |
+| Send the header early | Not built: it restarts apt's timeout only once, and rules out the 503. |
+| **At each timeout, redirect to the same path if patch pieces have arrived** | The same update succeeded after 169 s (one run). |
+
+`InRelease` gets no redirect. If the switch that it waits for takes over 100 s, apt still uses its mirror.
+
+## Canceling a finished fetch
+
+The end-to-end upgrade test failed in 3 of 24 runs: the second machine took over 10% of its bytes from
+the mirror. The first guess, supplementary leases, was wrong; the trackers had granted none. The gateway
+closes a file as soon as the store reports it complete, and that cancellation could reach the exchange before
+the result of the commit. In one log, 3 of 40 stored packages were thus reported to the tracker as absent.
+The exchange now announces a complete file however its download ends, and the test passed 32 of 32 runs.

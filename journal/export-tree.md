@@ -21,3 +21,26 @@ With 60,000 packages and 2% replaced, the time from the acknowledgement until th
 generation was 12, 15 and 28 s, download and both tree updates included. The data was on tmpfs, and the 32-core
 host had a load average of several hundred, so these are upper bounds. The cost is linear
 in the archive, not in the change. At four publishes a day, a delta path was not worth a second mechanism.
+
+## Making the comparison cheaper
+
+`pkgswarm-bench commands` showed that this was the slowest operation that repeats with each publish. The
+comparison acquired every blob, which also set its access time, and used one core. It now uses two `stat`
+calls for an unchanged file, on all cores, and reads directories in parallel. A record of the tree in
+memory was considered and not built: it would need its own recovery after a crash or a repair.
+
+The same benchmark counted 3.8 bytes from the origin for each byte of new packages. The replica looked
+`Packages` up by key, found its by-hash alias, which has no patches, and downloaded it uncompressed.
+The test with twelve replicas had missed this, because its index is tiny.
+
+| 60,000 packages, 2 GB, one replica, slowest update of a run | Seconds | Copies of the packages and `Packages.gz`, seed 2 |
+|---|---|---|
+| Before | 10.5, 22.0, 12.2 | 2.10 |
+| Parallel comparison | 4.9 | |
+| That, and `Packages` rebuilt from a patch | 4.7, 5.5 | 1.37 |
+
+Seed 1 still gives 1.58 copies. These packages average 33 kB, so the compressed copy of `Packages` and the
+snapshots, which a replica also stores, are a large share of a publish.
+
+`verify` with four workers took 4.3 and 5.6 s instead of 6.7 to 7.7 s. `import` and a replica's first
+generation are slower still, but run once, and were left as they are.
