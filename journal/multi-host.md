@@ -51,3 +51,53 @@ files remains open.
 
 **Ramp.** In run A's last storm the two slow classes used over 80% of their uplinks from second 4,
 but the fast class only from second 7.
+
+## 1,000 machines
+
+[docs/multi-host.md](../docs/multi-host.md#results) has the set-up and the tables. In the storms
+without faults p99 was 2.3, 2.3 and 4.7 x bound; 250 peers on one machine reach about 2.0. That
+comparison changes the size, the seed and the round trips at once. The causes below are read from
+one run's reports, without a control run, and none is fixed. Seconds count from the first upgrade's start.
+The machines' total CPU use never exceeded 33%, and the sites' medians differed by 0.3 s at most in these storms.
+
+**Generations 9 and 11 miss by 1.2 and 1.5 s: the ramp.** Both needed 7.9 GB, and the peers' uplinks
+total 565 MB/s. Generation 9's bulk ended at about second 21:
+
+| Use of the uplinks | Seconds |
+|---|---|
+| Needed bytes | 14.0 |
+| Headers, acknowledgements, control messages, duplicates and relaying | 1.9 |
+| Unused in the first 7 s | 4.1 |
+| Unused later | about 1 |
+
+From second 10 every class used about 90% of its uplinks or more, so only the start has much to gain.
+The origin was almost idle until second 3, and reached 90% at second 5. No new package can move before
+the index refresh (p99 1.6 s; 2.9 s in generation 11), a tracker reply and a session with the origin.
+Each takes round trips of up to 150 ms, and a new connection may also get the tunnels' first-packet delay.
+The 100-peer runs had no such delay and a similar ramp, so the round trips are the likelier cause.
+
+**Generation 13 misses by 14 s: small rare files wait at the origin.** It had a new 64 MB package
+with four requesters. The bound omits the largest 1% of upgrades, but the origin still has to send
+that package. The peers' uplinks fell below 10% at second 20, with 186 upgrades unfinished, while
+the origin stayed near 90% until second 28. By second 30 it had sent 141 MB; the compulsory bytes
+without that package were 50 MB. The upgrades at p99 waited 14 to 22 s for one file of under 1 MB
+with three or four requesters. The origin offers popular blobs first, so these files probably queued
+behind the large package. The next experiment is to order first copies by requesters per byte.
+
+**The maxima: large files with few requesters.**
+
+- The same four peers needed over 160 s for untimed generation 5, which also replaced that package.
+  While sampled, they received about 300 kB/s each, the rate of one another's 2 and 4 Mbit/s uplinks,
+  although the mirrors were nearly idle. Their upgrades to generation 9 therefore started over 70 s late, which is its maximum.
+- In generation 13 they received up to 4.8 MB/s until second 30, then mostly under 0.7 MB/s, and waited
+  44 to 56 s. In generation 12 a lone requester got 64 MB from the origin in 21 s.
+- One upgrade of generation 9 took 64 s for a 13.8 MB file with one 2 Mbit/s holder. It got nothing
+  from the servers, which ended 24 MB under their limit. This is the open problem of
+  [supplementary-leases.md](supplementary-leases.md).
+
+**The partition missed its storm.** Requested to begin with the publish, it reached the trackers 19 s
+after it, when 658 of 659 upgrades had finished. Changing the network of 1,000 machines took 13 to 48 s.
+A repeat should request it 15 s before the publish, in a storm with more demand.
+
+**Disturbances.** The servers started about 50 s late, and the tunnels of some machines were reported
+missing or unresponsive during the untimed generations. One of these peers had the sixth-longest wait of generation 9, 21.7 s.
