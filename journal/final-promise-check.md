@@ -1,0 +1,98 @@
+# Final promise check
+
+The checker and the tests could share a blind spot with the code. A reviewer who wrote neither listed
+the promises from the design and the user documents, compared the list with the checks, and probed
+the gaps with real processes.
+
+## The promises and their checks
+
+| | Promise | Fault schedules | Other check |
+|---|---|---|---|
+| P1 | A number means the same bytes, also after a restore or with two origins | Yes, by file | Model check |
+| P1 | A complete file matches the signed index | Yes | |
+| P1 | A piece is verified before it is stored, forwarded or served | Only when served | `store`, `exchange`; large-file probe |
+| P1 | Corrupt data is deleted and fetched again | Only after `verify`, in peers' `blobs/` | `CorruptFilesAreFetchedAgain` |
+| P2 | Listings and mutable paths come from one generation | Yes, for one suite and architecture | |
+| P2 | The generation never decreases | Yes, with one damaged file per fault | Defect 4 |
+| P2 | A switch waits for the used apt indexes, and a replica's for every file | No | New: `ShownGenerationHasItsRequiredFilesWithoutAnySource` |
+| P2 | Retired pool and by-hash paths stay answerable | No: a refusal passes | `AptInstallsFromListsOfAnEarlierGeneration` |
+| P2 | An export is one complete generation | No | `DiskFaultInExport...`; defect 1 |
+| P2 | A hold survives a restart | No | `HoldSurvivesACrashAndUnholdCatchesUp` |
+| P3 | A reported file survives a crash and is not fetched again | Yes, but only mirrors record requests | `DiskFault` tests |
+| P3 | Files of the current generation are never evicted | Only by `clean` and retention | `store`; eviction probe |
+| P3 | Nor those of the incoming or the last served one | No | `CleanKeeps...` (last served only); defect 5 |
+| P3 | A full store refuses new files | No | `FullStoreRefusesNewFiles...` |
+| P4 | An acknowledged generation survives origin restarts | Only by the order of later acknowledgements | `DiskFault` tests |
+| P4 | Its files are durable at the origin | No: the next publish would restore them | `DiskFaultInPublish...` |
+| P4 | Every connected peer sees it | Only the generations published after healing | |
+| P4 | Any one path delivers the head | Partly | `e2e`: mirror, peer and origin alone |
+| P5 | No wrong byte, whatever mirrors and peers do | Yes | |
+| P5 | No lease, tracker or peer blocks the fallback | Yes, but no tracker lies | `scheduler` |
+| Docs | A frozen swarm hides no update | No | `FrozenSwarm...`; defect 2 |
+| Docs | A withdrawal is permanent and reaches every node | No | `e2e/policy_test.go`; defect 3 |
+| Docs | The first `swarm.toml` joins after rotations and a rebuild | One rotation | `FirstSwarmFileVerifiesAfterTwoRebuilds...` |
+| Docs | Inputs are bounded, and no message causes a forbidden dial | No | Limit, policy and fuzz tests |
+
+## Defects
+
+All five were in the gaps above. Each regression test failed before its fix.
+
+| | Symptom | Fix | Regression test |
+|---|---|---|---|
+| 1 | A replica that lost its store deleted the valid files of its export. | Copy them back, verified, before the export is refreshed. | `ExportOutlivesTheLossOfTheStore` |
+| 2 | A frozen swarm hid updates indefinitely if the mirror needed over 2 s. | Wait 10 s for the first mirror. An unreachable one now delays `InRelease` that long once the head is 5 minutes old. | `FrozenSwarmDoesNotHideANewerMirror` |
+| 3 | A restored origin that reached no tracker reverted a withdrawal with its next roster change, whose sequence came from the clock. | Add only 1 to an unconfirmed sequence. Refusing the change would prevent the replacement of a lost only tracker. | `IsolatedOriginWithAnOldRosterRevertsNoWithdrawal` |
+| 4 | A peer without `catalog.db` and `state` served a stale mirror's older `InRelease`. | Ignore heads below the generation last served. | `PeerThatLostItsCatalogAndStateServesNoOlderRelease` |
+| 5 | `InRelease` was served although `peer.json` could not be written, so a crash left that generation's files evictable. | Refuse it. | `ReleaseIsRefusedUntilItsGenerationIsRecordedAsServed` |
+
+## Probes that found no violation
+
+| Probe | Result |
+|---|---|
+| Twelve 21 MB files on three peers, with kills and 248 overwrites in partial files, blobs and hash lists | No wrong byte in 127 range responses; no corrupt piece forwarded |
+| A 4 MB store under 40 generations of 4.8 MB, with concurrent requests, `clean` and kills | 680 responses and 280 refusals; no live file lost |
+| Paths with `%`, `?`, `#`, `:` and spaces, and sizes at the piece boundaries, from a mirror alone | Correct; kept as a test |
+
+## Fault run
+
+Commit 310627c, which includes the five fixes, on a shared 32-core machine (load average 26 to 134):
+
+```sh
+pkgswarm-bench faults --seed 5001 --schedules 72 --parallel 6 --directory /dev/shm/f
+pkgswarm-bench faults --seed 5073 --schedules 12 --parallel 6 --directory /dev/shm/f
+```
+
+All 84 schedules passed at the first attempt: 1,344 faults, 17,418 upgrades during faults, and 628,802 checked events.
+Recovery took at most 31.9 s, and peers then supplied at least 93% of the bytes. Seeds 1 to 204 were not repeated after the fixes.
+
+With `-every-write-step` at f23e8df, the tracker's scenario passed all 228 injections. The origin's was stopped after 1,426
+without a failure: one power loss variant was past step 650 and still in the collection, probably because each
+interrupted collection leaves more files for the next. The three peer scenarios ran only their default three steps.
+
+## Remaining weaknesses
+
+Observed:
+
+- Trackers do not serve the index to peers. If the origin stops before any peer or mirror has a new index,
+  peers know the head but refuse `InRelease` (after 20 s in the probe) until it returns.
+- `publish` does not read stored files again, so it acknowledges a generation whose copy at the origin has bit rot.
+  The first request restored it from the archive.
+- `rotate-key --offline` on an older `state` reverts later withdrawals and other roster changes.
+- A held peer that loses its catalog shows no generation if nobody has the held one's snapshot any more.
+- A peer that finds a large file corrupt rejects the pieces that it has offered. After 64, the receiver bans it for an hour.
+- The origin's HTTP server answers any retired path outside `dists/`. A peer answers only package and by-hash paths.
+
+From reading the code:
+
+- The frozen-swarm check needs a mirror in the roster that answers within its timeout.
+- Two unconfirmed edits of one roster get the same sequence, and each node keeps the first that it receives.
+- Restoring a lost store from the export needs space for a second copy.
+
+Of the fault schedules:
+
+- The initial packages have at most 200 kB, so stored hash lists and larger pieces are hardly exercised.
+- Their client imitates apt. Real apt runs only in `e2e/` and the gateway's tests.
+- One tracker at most loses its disk, and never the only one.
+- After damage to a peer's store, only a later HTTP response counts as a report for P3.
+- A ban by one honest peer satisfies the ban check.
+- CI injects disk faults at three write steps per scenario, and runs only the fuzz tests' seed inputs.
