@@ -34,3 +34,5 @@ On seeds 9 and 13 a 64 MB file of an earlier generation, with 13 and 5 holders, 
 | 7 | 39.5 | 38.9 | 1.97 | 1.89 |
 
 Seed 6 lost 2.6 s, and 1.4 and 2.1 s with two earlier versions; the cause was not found. The conditions (at least 2 holders, another downloader, 20 MiB remaining) were selected on these seeds. Without the holder and size limits, the maximum of seed 9 rose from 44 to 53 s. Requiring three downloaders lost the gain on seed 13 (52.1 s). Seed 13 still exceeds 1.5 x bound + 5 s, which is 33 s.
+
+Relays for files with holders were adopted in commit 6f9043b. On ten seeds they changed p99 over the bound from 1.71 to 1.61 (simulation).

@@ -43,3 +43,10 @@ A download used to turn sequential once apt had waited 10 s for it. On an ordina
 a popular 64 MB file (seed 21, 120 real peers) nearly all downloaders did, fast uplinks ran at
 30 to 70%, the p99 was 134 s, and one file got no data for 100 s, so the gateway answered 503.
 Now only the next 256 KiB go first, and they come from a server after 45 s.
+The same trace then had a p99 of 118 s and no failure.
+
+## Last experiments
+
+- A starvation bonus of 25 s for each second of stall scored 1.79 on five seeds; 15 s lowered each p99 by 0.2 to 2.2 s.
+- Withholding supplements during a download's first 4 s lowered the server bytes of `old-lists` from 4.8 to 3.0 MB, not to zero. It was not kept.
+- On the unseen seeds 201 to 203, the tuning since `baseline` lowered the median by 3 to 5 s and server bytes from 1.7 to 2.3 times compulsory to 1.5, but not the p99. Half a copy of the server budget is unspent while large rare files set the tail. A larger supplement share, one bucket for all trackers, and supplements from the idle origin are untried on this code.
