@@ -93,6 +93,9 @@ func (o *origin) checkArchiveDirectory(archiveDirectory string) error {
 // runStages publishes the archive. The caller holds generationLock.
 func (p *publication) runStages(ctx context.Context) error {
 	recovery, err := p.synchronizeCatalog(ctx)
+	for attempt := 1; errors.Is(err, quorum.ErrConflict) && attempt < maxCommitAttempts; attempt++ {
+		recovery, err = p.synchronizeCatalog(ctx)
+	}
 	if err != nil {
 		return err
 	}
