@@ -51,3 +51,11 @@ its files are not garbage. Collection now waits until a tracker majority has ans
 
 Parallel tests failed twice with "directory is in use": a forked child holds a `flock` until its
 `exec`. Waiting on `syscall.ForkLock` after each stop missed one path; an explicit unlock fixed it.
+
+## A recovery that raced with a second origin
+
+The test with two concurrent origins failed once. One origin read generation 4 without its
+index objects while the other committed generation 5, took the index for lost, and found it on
+no mirror. A publish now reads the trackers again in that case, and starts over if they have
+moved on. The cause comes from the log: 226 runs of the old code did not reproduce it, and 228
+of the new code passed.
