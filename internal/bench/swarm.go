@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/control"
+	"pkgswarm/internal/peer"
 	"pkgswarm/internal/testbed"
 	"pkgswarm/internal/workload"
 )
@@ -198,8 +199,7 @@ func (s *swarmSystem) upgradeToEarlierGeneration(ctx context.Context, peer *swar
 	}
 	// Without a timed publish, only apt's lists lag, and the daemon follows the swarm.
 	if peer.isHeld = generation < s.trace.HistoryGenerationCount && len(s.trace.Publishes) > 0; peer.isHeld {
-		_, err := peer.RunCommand(ctx, "hold")
-		return err
+		return peer.setHold(ctx, true)
 	}
 	return nil
 }
@@ -233,7 +233,7 @@ func (s *swarmSystem) syncMirrors(ctx context.Context, sourceDirectory string) e
 	return s.copyToMirrors(ctx, sourceDirectory)
 }
 
-// releaseHolds runs "unhold" on the lagging peers that are online.
+// releaseHolds ends the hold of the lagging peers that are online.
 func (s *swarmSystem) releaseHolds(ctx context.Context) error {
 	return testbed.RunForEach(ctx, runtime.GOMAXPROCS(0), s.peers, func(ctx context.Context, machineIndex int, peer *swarmPeer) error {
 		if s.trace.Machines[machineIndex].JoinTime > 0 {
@@ -243,10 +243,16 @@ func (s *swarmSystem) releaseHolds(ctx context.Context) error {
 	})
 }
 
-func (p *swarmPeer) releaseHold(ctx context.Context) (err error) {
-	if p.isHeld {
-		_, err = p.RunCommand(ctx, "unhold")
+func (p *swarmPeer) releaseHold(ctx context.Context) error {
+	if !p.isHeld {
+		return nil
 	}
+	return p.setHold(ctx, false)
+}
+
+// setHold uses the control socket, because a process for each peer would load the host.
+func (p *swarmPeer) setHold(ctx context.Context, isOnHold bool) error {
+	_, err := control.Call[peer.HoldResponse](ctx, p.StateDirectory, peer.HoldMethod, peer.HoldRequest{OnHold: isOnHold}, nil)
 	return err
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"sync"
 
@@ -120,24 +119,15 @@ func (f *Fetcher) applyChain(ctx context.Context, entry index.Entry, chain []ind
 		return failedPatch, err
 	}
 
-	// Two files take turns as base and output of the intermediate versions.
-	var intermediates [2]*os.File
+	intermediate := patch.NewChain(base, func() (patch.ScratchFile, error) { return durable.CreateUnlinked(f.TemporaryDirectory) })
+	defer intermediate.Close()
 	lastIndex := len(chain) - 1
 	for patchIndex, step := range chain[:lastIndex] {
-		output := intermediates[patchIndex%2]
-		if output == nil {
-			if output, err = durable.CreateUnlinked(f.TemporaryDirectory); err != nil {
-				return step, err
-			}
-			defer output.Close()
-			intermediates[patchIndex%2] = output
-		}
-		if err := patch.Apply(io.NewOffsetWriter(output, 0), base, readers[patchIndex], step.TargetSize); err != nil {
+		if err := intermediate.AddPatch(readers[patchIndex], step.TargetSize); err != nil {
 			return step, err
 		}
-		base = io.NewSectionReader(output, 0, step.TargetSize)
 	}
 	return chain[lastIndex], f.StoreGenerated(entry.Blob, func(output io.Writer) error {
-		return patch.Apply(output, base, readers[lastIndex], entry.Size)
+		return patch.Apply(output, intermediate.Content(), readers[lastIndex], entry.Size)
 	})
 }

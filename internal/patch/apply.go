@@ -33,6 +33,33 @@ var ErrMalformed = errors.New("malformed patch")
 // Apply writes the targetSize bytes that patch describes to w. It never writes
 // more than targetSize bytes. The caller verifies the hash of the output.
 func Apply(w io.Writer, base *io.SectionReader, patch io.Reader, targetSize int64) error {
+	output := newOutputBuffer(w)
+	err := visitInstructions(base, patch, targetSize, func(current instruction) error {
+		_, err := io.CopyN(output, current.content, current.length)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return output.Flush()
+}
+
+func newOutputBuffer(w io.Writer) *bufio.Writer {
+	// The wrapper hides any ReadFrom method of w, which would bypass the buffer.
+	return bufio.NewWriterSize(struct{ io.Writer }{w}, bufferSize)
+}
+
+// instruction describes the length bytes of the target at targetOffset.
+type instruction struct {
+	targetOffset, length int64
+	isCopy               bool
+	baseOffset           int64 // of a copy
+	// content supplies the bytes. Those of an insert must be read before the next instruction.
+	content io.Reader
+}
+
+// visitInstructions validates each instruction of patch and passes it to visit.
+func visitInstructions(base *io.SectionReader, patch io.Reader, targetSize int64, visit func(instruction) error) error {
 	var version [1]byte
 	if _, err := io.ReadFull(patch, version[:]); err != nil {
 		return fmt.Errorf("read patch format version: %w", err)
@@ -47,8 +74,6 @@ func Apply(w io.Writer, base *io.SectionReader, patch io.Reader, targetSize int6
 	}
 	defer decompressor.Close()
 	instructions := bufio.NewReader(decompressor)
-	// The wrapper hides any ReadFrom method of w, which would bypass the buffer.
-	output := bufio.NewWriterSize(struct{ io.Writer }{w}, bufferSize)
 
 	var copyEnd int64
 	for targetOffset := int64(0); targetOffset < targetSize; {
@@ -60,8 +85,8 @@ func Apply(w io.Writer, base *io.SectionReader, patch io.Reader, targetSize int6
 		if length == 0 || length > targetSize-targetOffset {
 			return fmt.Errorf("%w: length %d at offset %d of a %d-byte target", ErrMalformed, length, targetOffset, targetSize)
 		}
-		var source io.Reader = instructions
-		if header&copyFlag != 0 {
+		current := instruction{targetOffset: targetOffset, length: length, isCopy: header&copyFlag != 0, content: instructions}
+		if current.isCopy {
 			distance, err := binary.ReadVarint(instructions)
 			if err != nil {
 				return fmt.Errorf("read copy distance at target offset %d: %w", targetOffset, err)
@@ -70,10 +95,11 @@ func Apply(w io.Writer, base *io.SectionReader, patch io.Reader, targetSize int6
 				return fmt.Errorf("%w: copy of %d bytes at distance %d from offset %d exceeds the %d-byte base",
 					ErrMalformed, length, distance, copyEnd, base.Size())
 			}
-			source = io.NewSectionReader(base, copyEnd+distance, length)
+			current.baseOffset = copyEnd + distance
+			current.content = io.NewSectionReader(base, current.baseOffset, length)
 			copyEnd += distance + length
 		}
-		if _, err := io.CopyN(output, source, length); err != nil {
+		if err := visit(current); err != nil {
 			return fmt.Errorf("write %d bytes at target offset %d: %w", length, targetOffset, err)
 		}
 		targetOffset += length
@@ -81,5 +107,5 @@ func Apply(w io.Writer, base *io.SectionReader, patch io.Reader, targetSize int6
 	if _, err := instructions.ReadByte(); err != io.EOF {
 		return errors.Join(fmt.Errorf("%w: no end of stream after the %d-byte target", ErrMalformed, targetSize), err)
 	}
-	return output.Flush()
+	return nil
 }
