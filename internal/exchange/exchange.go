@@ -1,8 +1,9 @@
 // Package exchange moves pieces between the store, sessions and servers as the
 // scheduler directs. One event loop owns the scheduler. The loop is a mutex, not a
-// goroutine: the session reader or timer that has an event runs one iteration and
-// then sends the output, so that a frame wakes only one thread. Hashing and piece
-// I/O happen outside the mutex. A session has a writer goroutine only while it has a backlog.
+// goroutine: whoever has events runs one iteration and then sends the output. That is
+// mostly the polling goroutine, which reads all sessions, so that a batch of frames
+// wakes only one thread. Hashing and piece I/O happen outside the mutex. A session
+// has a goroutine of its own only while it has a backlog or a message that must wait.
 package exchange
 
 import (
@@ -107,10 +108,13 @@ type Exchange struct {
 	publishedStats Stats
 
 	// Owned by the event loop, which is the goroutine that holds loopMutex.
-	loopMutex      sync.Mutex
-	timer          *kernelTimer
+	loopMutex sync.Mutex
+	poller    *transport.Poller[*session]
+	// now is the scheduler's time, and advanceAt the time at which it must run without an event.
+	now, advanceAt time.Duration
+	// pollAt, if not zero, ends the pause that the wake limit imposes on polls and on advanceAt.
+	pollAt         time.Duration
 	timerExpiresAt time.Duration
-	advancedAt     time.Duration
 	// claimedSessions have output that the current iteration must start to write.
 	claimedSessions []*session
 	scheduler       *scheduler.Scheduler

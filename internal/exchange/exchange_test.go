@@ -1,7 +1,6 @@
 package exchange
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -186,19 +185,16 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(appendPieceFrame(nil, pieceID{7, -1}, []byte("data")))
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0x7f, 1, 1})
 	f.Fuzz(func(t *testing.T, input []byte) {
-		checkBody := func(body []byte) error {
-			_, _ = decodeMessage(body)
-			if !bytes.Contains(input, body) {
-				t.Errorf("body %x is not part of the input %x", body, input)
+		frames, _ := readAllFrames(bytes.NewReader(input), 0)
+		for _, frame := range frames {
+			_, _ = decodeMessage(frame.body)
+			if !bytes.Contains(input, frame.body) {
+				t.Errorf("body %x is not part of the input %x", frame.body, input)
 			}
-			return nil
+			if frame.piece.index < -1 || frame.piece.index >= maxPieceIndex {
+				t.Errorf("piece index %d is out of range", frame.piece.index)
+			}
 		}
-		_ = readFrame(bufio.NewReader(bytes.NewReader(input)), func(index.BlobKey) int { return 0 }, checkBody, func(piece pieceID, data []byte) error {
-			if piece.index < -1 || piece.index >= maxPieceIndex {
-				t.Errorf("piece index %d is out of range", piece.index)
-			}
-			return checkBody(data)
-		})
 	})
 }
 

@@ -1,8 +1,8 @@
 package exchange
 
 import (
-	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -24,8 +24,8 @@ import (
 const (
 	maxMessageSize = index.MaxStateSize + 512<<10
 	maxPieceIndex  = index.MaxBlobSize / index.MaxPieceSize
-	// readChunkSize is the most that a frame's buffer grows ahead of the bytes received.
-	readChunkSize = index.MaxPieceSize
+	// readChunkSize is the free space that a read needs: the content of one TLS record.
+	readChunkSize = 16 << 10
 )
 
 // pieceID names a piece or a piece hash list.
@@ -48,62 +48,93 @@ func appendPieceFrame(buffer []byte, piece pieceID, data []byte) []byte {
 	return append(buffer, data...)
 }
 
-// readFrame reads one frame and passes its body to onMessage or onPiece, which must not retain it.
-func readFrame(reader *bufio.Reader, getPieceHashesSize func(index.BlobKey) int, onMessage func(body []byte) error, onPiece func(piece pieceID, data []byte) error) error {
-	header, err := binary.ReadUvarint(reader)
-	if err != nil {
-		return err
+// errIncompleteFrame reports that the next frame has not arrived completely.
+var errIncompleteFrame = errors.New("incomplete frame")
+
+// inboundFrame is a received frame. Its body is valid until the next call of its [frameReader].
+type inboundFrame struct {
+	isMessage bool
+	piece     pieceID
+	body      []byte
+	// encodedSize includes the header, and a body that is discarded.
+	encodedSize int
+}
+
+// frameReader splits a stream into frames. It holds a buffer only while a frame is incomplete.
+type frameReader struct {
+	buffer *[]byte
+	// offset is where the next frame starts. It exceeds the buffer while a body is being discarded.
+	offset int
+}
+
+// readInput reads from source once.
+func (r *frameReader) readInput(source io.Reader) (int, error) {
+	if r.buffer == nil {
+		r.buffer = bufferPool.Get().(*[]byte)
+		*r.buffer = (*r.buffer)[:0]
 	}
-	if header%2 == 0 {
-		return readBody(reader, header/2, maxMessageSize, onMessage)
+	data := *r.buffer
+	if consumedCount := min(r.offset, len(data)); consumedCount > 0 {
+		data = data[:copy(data, data[consumedCount:])]
+		r.offset -= consumedCount
 	}
-	key, err := binary.ReadUvarint(reader)
-	if err != nil {
-		return err
+	data = slices.Grow(data, readChunkSize)
+	readCount, err := source.Read(data[len(data):cap(data)])
+	if *r.buffer = data[:len(data)+readCount]; len(*r.buffer) == 0 {
+		bufferPool.Put(r.buffer)
+		r.buffer = nil
 	}
-	encodedIndex, err := binary.ReadUvarint(reader)
-	if err != nil {
-		return err
+	if readCount > 0 {
+		return readCount, nil // The next read repeats the error.
 	}
+	return 0, err
+}
+
+// peekFrame returns the next frame without consuming it, or errIncompleteFrame.
+func (r *frameReader) peekFrame(getPieceHashesSize func(index.BlobKey) int) (frame inboundFrame, err error) {
+	if r.buffer == nil || r.offset >= len(*r.buffer) {
+		return frame, errIncompleteFrame
+	}
+	data := (*r.buffer)[r.offset:]
+	frame.isMessage = data[0]%2 == 0
+	var fields [3]uint64
+	for fieldIndex := range fields {
+		value, length := binary.Uvarint(data)
+		if length == 0 {
+			return frame, errIncompleteFrame
+		} else if length < 0 {
+			return frame, fmt.Errorf("%w: field %d of a frame header exceeds 64 bits", scheduler.ErrProtocol, fieldIndex)
+		}
+		fields[fieldIndex], data = value, data[length:]
+		if frame.encodedSize += length; frame.isMessage {
+			break
+		}
+	}
+	size, key, encodedIndex := fields[0]/2, index.BlobKey(fields[1]), fields[2]
 	if encodedIndex > maxPieceIndex {
-		return fmt.Errorf("%w: piece index %d exceeds the limit of %d", scheduler.ErrProtocol, encodedIndex-1, maxPieceIndex-1)
+		return frame, fmt.Errorf("%w: piece index %d exceeds the limit of %d", scheduler.ErrProtocol, encodedIndex-1, maxPieceIndex-1)
 	}
-	piece := pieceID{index.BlobKey(key), int(encodedIndex) - 1}
+	frame.piece = pieceID{key, int(encodedIndex) - 1}
 	sizeLimit := uint64(index.MaxPieceSize)
-	if piece.index == scheduler.PieceHashesIndex {
+	if frame.isMessage {
+		sizeLimit = maxMessageSize
+	} else if frame.piece.index == scheduler.PieceHashesIndex {
 		sizeLimit = index.MaxPieceHashesSize
-		// A large list that no download needs is not buffered, and counts as a rejection.
-		if size := header / 2; size <= sizeLimit && int(size) > max(index.MaxPieceSize, getPieceHashesSize(piece.key)) {
-			if _, err := reader.Discard(int(size)); err != nil {
-				return err
-			}
-			return onPiece(piece, nil)
-		}
 	}
-	return readBody(reader, header/2, sizeLimit, func(data []byte) error { return onPiece(piece, data) })
-}
-
-// hasBufferedMessage reports whether the next frame is a message that reader holds completely.
-func hasBufferedMessage(reader *bufio.Reader) bool {
-	buffered, _ := reader.Peek(reader.Buffered())
-	header, headerLength := binary.Uvarint(buffered)
-	return headerLength > 0 && header%2 == 0 && header/2 <= uint64(len(buffered)-headerLength)
-}
-
-func readBody(reader io.Reader, size, sizeLimit uint64, use func([]byte) error) error {
 	if size > sizeLimit {
-		return fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", scheduler.ErrProtocol, size, sizeLimit)
+		return frame, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", scheduler.ErrProtocol, size, sizeLimit)
 	}
-	pooled := bufferPool.Get().(*[]byte)
-	defer bufferPool.Put(pooled)
-	body := (*pooled)[:0]
-	for len(body) < int(size) {
-		chunkSize := min(int(size)-len(body), readChunkSize)
-		body = slices.Grow(body, chunkSize)[:len(body)+chunkSize]
-		if _, err := io.ReadFull(reader, body[len(body)-chunkSize:]); err != nil {
-			return err
-		}
+	frame.encodedSize += int(size)
+	// A large list that no download needs is not buffered, and counts as a rejection.
+	if !frame.isMessage && size > index.MaxPieceSize && int(size) > getPieceHashesSize(key) {
+		return frame, nil
 	}
-	*pooled = body
-	return use(body)
+	if int(size) > len(data) {
+		return frame, errIncompleteFrame
+	}
+	frame.body = data[:size]
+	return frame, nil
 }
+
+// consumeFrame advances past the frame that peekFrame returned.
+func (r *frameReader) consumeFrame(frame inboundFrame) { r.offset += frame.encodedSize }

@@ -112,14 +112,17 @@ func (e *Exchange) advanceGossip(now time.Duration) time.Duration {
 	return math.MaxInt64
 }
 
-// exchangeState adopts the neighbor's state and answers its version. It runs in
-// the session's reader, because it verifies signatures and writes to disk.
-func (e *Exchange) exchangeState(s *session, message *sessionpb.Message) error {
+// exchangeState adopts the neighbor's state and answers its version. It runs
+// outside the event loop, because it verifies signatures and writes to disk.
+func (e *Exchange) exchangeState(s *session, message *sessionpb.Message, mayBlock bool) error {
 	if e.config.Gossip == nil {
 		return nil
 	}
 	// A state costs a signature check, and a contact request a reply.
 	if len(message.State) > 0 || message.ContactRequest {
+		if !mayBlock {
+			return errMustBlock
+		}
 		if err := s.gossip.costlyMessages.Wait(e.ctx); err != nil {
 			return err
 		}
@@ -131,6 +134,9 @@ func (e *Exchange) exchangeState(s *session, message *sessionpb.Message) error {
 	}
 	if len(message.StateVersion) > 0 {
 		if state := e.config.Gossip.EncodeNewer(message.StateVersion); state != nil {
+			if !mayBlock {
+				return errMustBlock
+			}
 			if err := s.gossip.stateReplies.Wait(e.ctx); err != nil {
 				return err
 			}

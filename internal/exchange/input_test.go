@@ -1,11 +1,12 @@
 package exchange
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
+	"io"
 	"slices"
 	"testing"
+	"testing/iotest"
 
 	"google.golang.org/protobuf/proto"
 
@@ -38,16 +39,42 @@ func TestDecodedSizeOfEveryKindOfListIsLimited(t *testing.T) {
 	}
 }
 
+// readAllFrames returns the frames of source, and the error that ended them.
+func readAllFrames(source io.Reader, pieceHashesSize int) (frames []inboundFrame, err error) {
+	var reader frameReader
+	for err == nil {
+		var frame inboundFrame
+		if frame, err = reader.peekFrame(func(index.BlobKey) int { return pieceHashesSize }); err == nil {
+			reader.consumeFrame(frame)
+			frame.body = bytes.Clone(frame.body)
+			frames = append(frames, frame)
+		} else if errors.Is(err, errIncompleteFrame) {
+			_, err = reader.readInput(source)
+		}
+	}
+	return frames, err
+}
+
+func TestFramesSurviveASplitAtEveryByte(t *testing.T) {
+	piece, data := pieceID{1 << 40, 300}, bytes.Repeat([]byte("data"), 100)
+	stream, err := appendMessageFrame(appendPieceFrame(nil, piece, data), &sessionpb.Message{})
+	testcheck.RequireNoError(t, err)
+	frames, err := readAllFrames(iotest.OneByteReader(bytes.NewReader(stream)), 0)
+	if !errors.Is(err, io.EOF) || len(frames) != 2 || frames[0].piece != piece || !bytes.Equal(frames[0].body, data) || !frames[1].isMessage {
+		t.Errorf("expected piece %v and an empty message, actual %v and error %v", piece, frames, err)
+	}
+}
+
 func TestLargePieceHashListIsBufferedOnlyForItsDownload(t *testing.T) {
-	frame := appendPieceFrame(nil, pieceID{1, scheduler.PieceHashesIndex}, make([]byte, index.MaxPieceHashesSize))
+	stream := appendPieceFrame(nil, pieceID{1, scheduler.PieceHashesIndex}, make([]byte, index.MaxPieceHashesSize))
+	stream = appendPieceFrame(stream, pieceID{1, 0}, []byte("data"))
 	for _, expectedSize := range []int{0, index.MaxPieceHashesSize} {
-		reader, actualSize := bufio.NewReader(bytes.NewReader(frame)), -1
-		testcheck.RequireNoError(t, readFrame(reader, func(index.BlobKey) int { return expectedSize }, nil, func(_ pieceID, data []byte) error {
-			actualSize = len(data)
-			return nil
-		}))
-		if _, err := reader.ReadByte(); err == nil || actualSize != expectedSize {
-			t.Errorf("expected %d buffered bytes and the end of the frame, actual %d and error %v", expectedSize, actualSize, err)
+		frames, err := readAllFrames(bytes.NewReader(stream), expectedSize)
+		if len(frames) != 2 {
+			t.Fatalf("expected 2 frames, actual %d and error %v", len(frames), err)
+		}
+		if len(frames[0].body) != expectedSize || string(frames[1].body) != "data" {
+			t.Errorf("expected %d buffered bytes and then a piece, actual %d and %q", expectedSize, len(frames[0].body), frames[1].body)
 		}
 	}
 }

@@ -1,69 +1,138 @@
 package exchange
 
 import (
+	"cmp"
 	"context"
-	"math"
+	"errors"
+	"slices"
 	"time"
 
 	"pkgswarm/internal/notify"
+	"pkgswarm/internal/transport"
 )
 
-// pieceBatchInterval is the least time between two runs of the scheduler for
-// received pieces, so that on a fast link one message confirms many.
-const pieceBatchInterval = 250 * time.Microsecond
+const (
+	// minTimerDelay lets one expiry send several pieces on a fast link.
+	minTimerDelay = 500 * time.Microsecond
+	// maxInlineWriteTime limits how long an iteration's goroutine sends output itself,
+	// so that a slow disk or many fast sessions do not delay the next poll.
+	maxInlineWriteTime = 3 * time.Millisecond
+)
 
 // Run applies events until ctx is canceled. It then closes every session and returns nil.
 func (e *Exchange) Run(ctx context.Context) (err error) {
-	if e.timer, err = newKernelTimer(); err == nil {
-		e.serveEvents(ctx)
+	if e.poller, err = transport.NewPoller[*session](); err == nil {
+		defer e.poller.Close()
+		err = e.serveEvents(ctx)
 	}
 	// Not deferred: after a panic in an iteration it would wait forever for loopMutex.
 	e.shutDown()
 	return err
 }
 
-func (e *Exchange) serveEvents(ctx context.Context) {
-	e.workers.Go(func() {
-		e.timer.watchExpiries(func() { e.runIteration(0, func() { e.timerExpiresAt = math.MaxInt64 }) })
-	})
+func (e *Exchange) serveEvents(ctx context.Context) error {
+	defer e.poller.Interrupt()
+	pollResult := make(chan error, 1)
+	e.workers.Go(func() { pollResult <- e.pollSessions() })
 	for {
-		e.runIteration(0, func() {})
+		e.runIteration(func() {})
 		select {
 		case <-ctx.Done():
-			return
+			return nil
+		case err := <-pollResult:
+			return err
 		case <-e.wake:
 		}
 	}
 }
 
-// runIteration runs the event loop once on the calling goroutine: it applies the
-// posted events and then apply, advances the scheduler as soon as minInterval has
-// passed since the last time, and sends the output. The caller holds no lock.
-func (e *Exchange) runIteration(minInterval time.Duration, apply func()) {
+// pollSessions runs an iteration for each batch of input and each expiry of the timer, until the poller fails.
+func (e *Exchange) pollSessions() error {
+	var batch inputBatch
+	var limiter wakeLimiter
+	var countedUploadBytes int64
+	for pollAt := time.Duration(0); ; batch.reset() {
+		readableSessions, err := e.poller.Wait(pollAt == 0)
+		if err != nil {
+			return err
+		}
+		wokeAt := time.Since(e.startTime)
+		var blockedSessions []*session
+		for _, s := range readableSessions {
+			err := e.readAvailable(s, &batch)
+			if err == nil {
+				continue
+			}
+			_ = s.conn.SetPolling(false) // It fails only for a closed connection, which is not polled.
+			if errors.Is(err, errMustBlock) {
+				blockedSessions = append(blockedSessions, s)
+			} else {
+				batch.events = append(batch.events, inputEvent{s, s.inputArrivedAt, func() { e.removeSession(s, err) }})
+			}
+		}
+		e.runIteration(func() {
+			e.applyInput(batch.events)
+			pollAt = 0
+			if len(readableSessions) > 0 || wokeAt >= e.advanceAt {
+				uploadBytes := e.bytesUploaded.Load() - countedUploadBytes
+				countedUploadBytes += uploadBytes
+				if allowedAt := limiter.recordWake(wokeAt, batch.byteCount+uploadBytes); allowedAt > time.Since(e.startTime) {
+					pollAt = allowedAt
+				}
+			}
+			// The timer may have expired, so it must be set again even for the same time.
+			e.pollAt, e.timerExpiresAt = pollAt, 0
+		})
+		for _, s := range blockedSessions {
+			e.startReader(s)
+		}
+	}
+}
+
+// applyInput applies each event at the time at which the kernel received its frame,
+// so that the scheduler does not mistake the wait for a poll for network delay.
+func (e *Exchange) applyInput(events []inputEvent) {
+	slices.SortStableFunc(events, func(a, b inputEvent) int { return cmp.Compare(a.arrivedAt, b.arrivedAt) })
+	for _, event := range events {
+		if e.sessions[event.session.id] == event.session {
+			e.setTime(event.arrivedAt)
+			event.apply()
+		}
+	}
+}
+
+func (e *Exchange) setTime(now time.Duration) {
+	e.now = max(e.now, now)
+	e.scheduler.SetTime(e.now)
+}
+
+// runIteration runs the event loop once on the calling goroutine: it calls apply, applies
+// the posted events, advances the scheduler and sends the output. The caller holds no lock.
+func (e *Exchange) runIteration(apply func()) {
 	e.loopMutex.Lock()
 	if e.ctx.Err() != nil {
 		e.loopMutex.Unlock()
 		return
 	}
-	now := time.Since(e.startTime)
-	e.scheduler.SetTime(now)
-	e.applyPostedEvents()
 	apply()
-	wakeTime := min(e.advancedAt+minInterval, e.timerExpiresAt)
-	if now >= wakeTime {
-		e.advancedAt = now
-		wakeTime = min(e.scheduler.Advance(), e.advanceGossip(now), e.uploadFiles.releaseIdle(now))
-		e.publishStats()
-	}
-	if wakeTime != e.timerExpiresAt {
-		e.timerExpiresAt = wakeTime
-		e.timer.setDelay(wakeTime - now)
+	now := time.Since(e.startTime)
+	e.setTime(now)
+	e.applyPostedEvents()
+	e.advanceAt = min(e.scheduler.Advance(), e.advanceGossip(now), e.uploadFiles.releaseIdle(now))
+	e.publishStats()
+	if expiresAt := cmp.Or(e.pollAt, max(e.advanceAt, now+minTimerDelay)); expiresAt != e.timerExpiresAt {
+		e.timerExpiresAt = expiresAt
+		e.poller.SetTimer(expiresAt - now)
 	}
 	claimedSessions := e.claimedSessions
 	e.claimedSessions = nil
 	e.loopMutex.Unlock()
 	for _, s := range claimedSessions {
-		e.startWriting(s)
+		if time.Since(e.startTime) < now+maxInlineWriteTime {
+			e.startWriting(s)
+		} else {
+			e.startBacklogWriter(s, nil)
+		}
 	}
 }
 
@@ -87,9 +156,6 @@ func (e *Exchange) shutDown() {
 	e.applyPostedEvents()
 	for _, s := range e.sessions {
 		s.close()
-	}
-	if e.timer != nil {
-		_ = e.timer.file.Close()
 	}
 	e.workers.Wait()
 	for _, d := range e.downloads {

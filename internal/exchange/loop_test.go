@@ -4,14 +4,18 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net"
 	"os"
 	"testing"
+	"time"
 
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/scheduler"
 	"pkgswarm/internal/store"
 	"pkgswarm/internal/store/storetest"
 	"pkgswarm/internal/testcheck"
+	"pkgswarm/internal/transport"
+	"pkgswarm/internal/wire/sessionpb"
 )
 
 func TestNeighborThatDoesNotReadBlocksNoOtherSession(t *testing.T) {
@@ -20,7 +24,7 @@ func TestNeighborThatDoesNotReadBlocksNoOtherSession(t *testing.T) {
 	defer stalled.dialNode(t, uploader).Close()
 	testcheck.WaitUntil(t, "the session is open", func() bool { return uploader.Stats().NeighborCount == 1 })
 	for queueLength := 0; queueLength < 1000; {
-		uploader.runIteration(0, func() {
+		uploader.runIteration(func() {
 			effects{uploader.Exchange}.SendPiece(stalled.config.ID, blob.Key, 0, index.MinPieceSize)
 			s := uploader.sessions[stalled.config.ID]
 			s.mutex.Lock()
@@ -40,10 +44,10 @@ func TestCorruptionFoundByAnUploadEndsTheDownload(t *testing.T) {
 	testcheck.WaitUntil(t, "the loop runs", func() bool {
 		node.loopMutex.Lock()
 		defer node.loopMutex.Unlock()
-		return node.advancedAt > 0
+		return node.now > 0
 	})
 	var d *download
-	node.runIteration(0, func() {
+	node.runIteration(func() {
 		d = node.addDownload(index.Location{Blob: blob.Blob}, file)
 		node.scheduler.StartDownload(scheduler.Download{Blob: blob.Blob})
 	})
@@ -66,5 +70,43 @@ func TestShutdownEndsAFetchWithErrStopped(t *testing.T) {
 	testcheck.RequireNoError(t, <-runResult)
 	if err := <-fetchResult; !errors.Is(err, ErrStopped) {
 		t.Errorf("expected error %v, actual %v", ErrStopped, err)
+	}
+}
+
+// A session through an HTTPS proxy has no descriptor of its own either.
+func TestSessionThatCannotBePolledTransfersABlob(t *testing.T) {
+	blob := storetest.GenerateBlob(1, 1<<20)
+	uploader, downloader := startNode(t, false, "", blob), startNode(t, false, "")
+	clientEnd, serverEnd := net.Pipe()
+	go func() {
+		if conn, err := uploader.identity.Server(t.Context(), serverEnd, transport.SessionProtocol); err == nil {
+			uploader.AddSession(conn)
+		}
+	}()
+	conn, err := downloader.identity.Client(t.Context(), clientEnd, transport.SessionProtocol)
+	testcheck.RequireNoError(t, err)
+	downloader.AddSession(conn)
+	downloader.fetchAndCompare(t, blob)
+}
+
+func TestSessionIsPolledAgainAfterABurstThatExceedsTheBatchLimit(t *testing.T) {
+	node := startNode(t, false, "")
+	conn := startNode(t, false, "").dialNode(t, node)
+	defer conn.Close()
+	testcheck.RequireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	var reader frameReader
+	for _, emptyMessageCount := range []int{2 * maxBatchLength, 0} {
+		input, err := appendMessageFrame(make([]byte, emptyMessageCount), &sessionpb.Message{Offers: []*sessionpb.Offer{{}}})
+		testcheck.RequireNoError(t, err)
+		_, err = conn.Write(input)
+		for reply := (&sessionpb.Message{}); err == nil && len(reply.Answers) == 0; {
+			if frame, peekErr := reader.peekFrame(nil); peekErr == nil {
+				reader.consumeFrame(frame)
+				reply, err = decodeMessage(frame.body)
+			} else {
+				_, err = reader.readInput(conn)
+			}
+		}
+		testcheck.RequireNoError(t, err)
 	}
 }

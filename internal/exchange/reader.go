@@ -1,72 +1,123 @@
 package exchange
 
 import (
-	"bufio"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-
-	"golang.org/x/time/rate"
+	"time"
 
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/scheduler"
+	"pkgswarm/internal/transport"
 )
 
 const (
 	// A neighbor's messages without a piece are delayed beyond this rate and burst.
 	maxMessageRate  = 10_000
 	maxMessageBurst = 10_000
-	readBufferSize  = 512
+	// These limit the memory of one poll. Sessions with further input get a goroutine.
+	maxBatchLength       = 4096
+	maxBatchMessageBytes = 128 << 10
 )
 
-// readMessages applies the messages of s until the connection or the neighbor fails.
-func (e *Exchange) readMessages(s *session) error {
-	reader := bufio.NewReaderSize(s.conn, readBufferSize)
-	limiter := rate.NewLimiter(maxMessageRate, maxMessageBurst)
-	// Frames that arrive together share an iteration. readBufferSize bounds their number.
-	var events []func()
-	minInterval := pieceBatchInterval
-	addEvent := func(apply func(), err error) error {
-		if err == nil {
-			events = append(events, apply)
+// errMustBlock reports a frame that the polling goroutine cannot handle, because it must wait for a limit or the disk.
+var errMustBlock = errors.New("frame requires a blocking call")
+
+// inputEvent applies one received frame.
+type inputEvent struct {
+	session   *session
+	arrivedAt time.Duration
+	apply     func()
+}
+
+// inputBatch collects the frames that share an iteration.
+type inputBatch struct {
+	mayBlock     bool
+	events       []inputEvent
+	byteCount    int64
+	messageBytes int
+}
+
+func (b *inputBatch) reset() {
+	clear(b.events)
+	b.events, b.byteCount, b.messageBytes = b.events[:0], 0, 0
+}
+
+// startReader reads s on a goroutine of its own, which may block, until the poller can take over.
+func (e *Exchange) startReader(s *session) {
+	e.workers.Go(func() {
+		var err error
+		for batch := (inputBatch{mayBlock: true}); err == nil; batch.reset() {
+			if err = e.receiveFrames(s, &batch); len(batch.events) > 0 {
+				e.runIteration(func() { e.applyInput(batch.events) })
+			}
+			if err == nil {
+				_, err = s.input.readInput(s.conn)
+			}
 		}
-		return err
-	}
-	onMessage := func(body []byte) error {
-		if err := limiter.Wait(e.ctx); err != nil {
+		if errors.Is(err, transport.ErrNoInput) {
+			err = s.conn.SetPolling(true)
+		}
+		e.closeOnError(s, err)
+	})
+}
+
+// readAvailable adds the input of a session that the poller reported to batch. It never waits for the network.
+func (e *Exchange) readAvailable(s *session, batch *inputBatch) error {
+	for {
+		readCount, err := s.input.readInput(s.conn)
+		if errors.Is(err, transport.ErrNoInput) {
+			return nil
+		} else if err != nil {
 			return err
 		}
-		minInterval = 0
-		return addEvent(e.receiveMessage(s, body))
-	}
-	onPiece := func(piece pieceID, data []byte) error { return addEvent(e.receivePiece(s, piece, data)) }
-	for {
-		err := readFrame(reader, e.getPieceHashesSize, onMessage, onPiece)
-		if err == nil && hasBufferedMessage(reader) {
-			continue
+		batch.byteCount += int64(readCount)
+		if err := e.receiveFrames(s, batch); err != nil {
+			return err
 		}
-		e.runIteration(minInterval, func() {
-			for _, apply := range events {
-				if e.sessions[s.id] == s {
-					apply()
-				}
-			}
-		})
+	}
+}
+
+// receiveFrames adds the buffered frames of s to batch. A frame that fails stays buffered.
+func (e *Exchange) receiveFrames(s *session, batch *inputBatch) error {
+	for {
+		frame, err := s.input.peekFrame(e.getPieceHashesSize)
+		var apply func()
+		switch {
+		case errors.Is(err, errIncompleteFrame):
+			return nil
+		case err != nil:
+		case !batch.mayBlock && len(batch.events) >= maxBatchLength:
+			err = errMustBlock
+		case frame.isMessage:
+			apply, err = e.receiveMessage(s, frame.body, batch)
+		default:
+			apply, err = e.receivePiece(s, frame.piece, frame.body)
+		}
 		if err != nil {
 			return err
 		}
-		clear(events)
-		events, minInterval = events[:0], pieceBatchInterval
+		s.input.consumeFrame(frame)
+		age := s.conn.MeasureInputAge()
+		s.inputArrivedAt = max(s.inputArrivedAt, time.Since(e.startTime)-age)
+		batch.events = append(batch.events, inputEvent{s, s.inputArrivedAt, apply})
 	}
 }
 
 // receiveMessage decodes a message and returns the event that applies it.
-func (e *Exchange) receiveMessage(s *session, body []byte) (func(), error) {
+func (e *Exchange) receiveMessage(s *session, body []byte, batch *inputBatch) (func(), error) {
+	if batch.mayBlock {
+		if err := s.messageLimiter.Wait(e.ctx); err != nil {
+			return nil, err
+		}
+	} else if batch.messageBytes += len(body); batch.messageBytes > maxBatchMessageBytes || !s.messageLimiter.Allow() {
+		return nil, errMustBlock
+	}
 	message, err := decodeMessage(body)
 	if err != nil {
 		return nil, err
 	}
-	if err := e.exchangeState(s, message); err != nil {
+	if err := e.exchangeState(s, message, batch.mayBlock); err != nil {
 		return nil, err
 	}
 	return func() {

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"pkgswarm/internal/discovery"
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/scheduler"
@@ -37,6 +39,11 @@ type session struct {
 	// isClaimed is set while one goroutine is responsible for writing queue.
 	isClaimed bool
 
+	// Owned by the polling goroutine while polling is enabled, and otherwise by [Exchange.startReader].
+	input          frameReader
+	inputArrivedAt time.Duration
+	messageLimiter *rate.Limiter
+
 	// Owned by the event loop.
 	gossip sessionGossip
 }
@@ -46,6 +53,7 @@ func newSession(conn *transport.Conn, isOrigin bool) *session {
 	s.address = conn.RemoteAddrPort().Addr()
 	s.openedAt = time.Now()
 	s.isLocal = conn.IsOnLAN()
+	s.messageLimiter = rate.NewLimiter(maxMessageRate, maxMessageBurst)
 	s.close = sync.OnceFunc(func() { _ = conn.Close() })
 	return s
 }
@@ -83,7 +91,7 @@ func (e *Exchange) postSession(conn *transport.Conn, isOrigin bool) {
 }
 
 func (e *Exchange) addSession(s *session) {
-	if !e.admitSession(s) {
+	if e.ctx.Err() != nil || !e.admitSession(s) {
 		s.close()
 		if s.isOrigin {
 			e.scheduler.HandleOriginFailure()
@@ -92,7 +100,8 @@ func (e *Exchange) addSession(s *session) {
 	}
 	e.sessions[s.id] = s
 	e.startGossip(s)
-	e.workers.Go(func() { e.closeOnError(s, e.readMessages(s)) })
+	e.poller.Add(s.conn, s)
+	e.startReader(s)
 }
 
 func (e *Exchange) closeOnError(s *session, err error) {

@@ -56,8 +56,11 @@ func (e *Exchange) startWriting(s *session) {
 			}
 		}
 	}
-	backlog := frames
-	e.workers.Go(func() { e.closeOnError(s, e.writeBacklog(s, backlog)) })
+	e.startBacklogWriter(s, frames)
+}
+
+func (e *Exchange) startBacklogWriter(s *session, frames []outboundFrame) {
+	e.workers.Go(func() { e.closeOnError(s, e.writeBacklog(s, frames)) })
 }
 
 // writeBacklog sends the buffered data of s, then frames, then the queue until that is empty.

@@ -78,6 +78,8 @@ func tryWrite(socket net.Conn, data []byte) (int, error) {
 	switch socket := socket.(type) {
 	case *rawSocket:
 		return socket.writer.transferBytes(data, false)
+	case *polledSocket:
+		return socket.tryWrite(data)
 	case *markedSocket:
 		return tryWrite(socket.Conn, data)
 	}
@@ -104,7 +106,7 @@ func (c *rawCall) transferBytes(buffer []byte, mayWait bool) (int, error) {
 		return 0, nil
 	}
 	if err == nil && c.errno != 0 {
-		err = &net.OpError{Op: c.name, Net: "tcp", Err: os.NewSyscallError(c.name, c.errno)}
+		err = newSocketError(c.name, c.errno)
 	}
 	if err != nil {
 		return 0, err
@@ -114,7 +116,17 @@ func (c *rawCall) transferBytes(buffer []byte, mayWait bool) (int, error) {
 
 // invokeSystemCall makes the system call. It returns false to wait until the socket is ready.
 func (c *rawCall) invokeSystemCall(descriptor uintptr) bool {
-	c.byteCount, _, c.errno = syscall.RawSyscall6(c.number, descriptor,
-		uintptr(unsafe.Pointer(unsafe.SliceData(c.buffer))), uintptr(len(c.buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	c.byteCount, c.errno = transferRaw(c.number, descriptor, c.buffer)
 	return c.errno != unix.EAGAIN || !c.mayWait
+}
+
+// transferRaw calls sendto or recvfrom, as number selects, without blocking.
+func transferRaw(number, descriptor uintptr, buffer []byte) (byteCount uintptr, errno syscall.Errno) {
+	byteCount, _, errno = syscall.RawSyscall6(number, descriptor,
+		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	return byteCount, errno
+}
+
+func newSocketError(operation string, errno syscall.Errno) error {
+	return &net.OpError{Op: operation, Net: "tcp", Err: os.NewSyscallError(operation, errno)}
 }

@@ -1,0 +1,31 @@
+package exchange
+
+import "time"
+
+const (
+	// A busy node polls its sessions minWakeRate times per second, or once for each
+	// bytesPerWake of traffic if that is more often. After an idle period, wakeBurst polls are immediate.
+	minWakeRate  = 50
+	bytesPerWake = 64 << 10
+	wakeBurst    = 64
+	// trafficTimeConstant is the period over which the traffic rate is averaged.
+	trafficTimeConstant = 50 * time.Millisecond
+)
+
+// wakeLimiter is a token bucket that makes the frames of different sessions share a
+// wake-up. With cold caches a wake-up costs several times as much as a frame (journal/peer-cpu.md).
+type wakeLimiter struct {
+	usedTokens  float64
+	trafficRate float64 // bytes per second, sent and received
+	updatedAt   time.Duration
+}
+
+// recordWake counts a wake-up that transferred byteCount bytes, and returns the earliest time of the next.
+func (l *wakeLimiter) recordWake(now time.Duration, byteCount int64) time.Duration {
+	elapsed, timeConstant := (now - l.updatedAt).Seconds(), trafficTimeConstant.Seconds()
+	l.updatedAt = now
+	l.trafficRate = (l.trafficRate*timeConstant + float64(byteCount)) / (timeConstant + elapsed)
+	wakeRate := max(minWakeRate, l.trafficRate/bytesPerWake)
+	l.usedTokens = min(max(l.usedTokens-elapsed*wakeRate, 0), wakeBurst) + 1
+	return now + time.Duration(max(l.usedTokens-wakeBurst, 0)/wakeRate*float64(time.Second))
+}
