@@ -35,6 +35,8 @@ type database struct {
 
 	recordedBytes atomic.Int64 // disk usage of all recorded blobs
 
+	keyCache keyCache
+
 	// writeMutex orders the updates of recordedBytes like the transactions.
 	writeMutex sync.Mutex
 	// mutex is held for reading during a transaction, and for writing to replace file.
@@ -111,6 +113,7 @@ func (d *database) useFile(use func(*boltfile.DB) error) error {
 		}
 		d.file = empty
 		d.recordedBytes.Store(0)
+		d.keyCache.invalidateAll()
 		d.onReset()
 	}
 	return err

@@ -118,6 +118,7 @@ func (s *Store) updateRecords(records []record, apply func(*bbolt.Tx, record) er
 		return nil
 	}
 	return s.disk.runMutation(operationUpdateDatabase, s.database.path, func() error {
+		defer s.database.keyCache.invalidateRecords(records)
 		err := s.database.runWriteTransaction(applyAll)
 		if errors.Is(err, boltfile.ErrDamaged) {
 			err = s.database.runWriteTransaction(applyAll) // in the replacement
@@ -139,13 +140,17 @@ func (d *database) lookupHash(contentHash index.Hash) (record, bool) {
 	return d.lookupRecord(func(*bbolt.Tx) []byte { return contentHash[:] })
 }
 
-// lookupKey confirms the secondary index entry, which has no checksum, against the record.
-func (d *database) lookupKey(key index.BlobKey) (record, bool) {
-	stored, isFound := d.lookupRecord(func(tx *bbolt.Tx) []byte { return boltfile.Get(tx.Bucket(keyBucket), encodeKey(key)) })
-	if !isFound || !slices.Contains(stored.keys, key) {
-		return record{}, false
-	}
-	return stored, true
+// lookupKey returns the recorded blob that has key, with key zero.
+func (d *database) lookupKey(key index.BlobKey) (index.Blob, bool) {
+	blob := d.keyCache.getOrLoad(key, func() index.Blob {
+		stored, isFound := d.lookupRecord(func(tx *bbolt.Tx) []byte { return boltfile.Get(tx.Bucket(keyBucket), encodeKey(key)) })
+		// The secondary index entry has no checksum, so the record must confirm it.
+		if !isFound || !slices.Contains(stored.keys, key) {
+			return index.Blob{}
+		}
+		return stored.blob
+	})
+	return blob, blob != index.Blob{}
 }
 
 func (d *database) lookupPieceRoot(pieceRoot index.Hash) (record, bool) {

@@ -154,8 +154,8 @@ func (s *Store) LookupComplete(key index.BlobKey) (index.Blob, bool) {
 	if acquired != nil {
 		return replaceKey(acquired.blob, key), acquired.isComplete.Load()
 	}
-	stored, isFound := s.database.lookupKey(key)
-	return replaceKey(stored.blob, key), isFound && s.disk.hasCompleteFile(stored.blob)
+	blob, isFound := s.database.lookupKey(key)
+	return replaceKey(blob, key), isFound && s.disk.hasCompleteFile(blob)
 }
 
 // IsComplete reports whether the content that has contentHash is complete and durable.

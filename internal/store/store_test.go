@@ -209,3 +209,19 @@ func TestConcurrentUseAndEvictionKeepTheAccountsExact(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	requireEmpty(t, s)
 }
+
+func TestCachedKeyLookupsFollowCommitsAndRemovals(t *testing.T) {
+	s, blob := openStore(t, t.TempDir(), Options{}), generateBlobs(1, 1000)[0]
+	requireFound := func(expected bool) {
+		t.Helper()
+		for range 2 {
+			_, isFound := s.LookupComplete(blob.Key)
+			requireEqual(t, "LookupComplete", isFound, expected)
+		}
+	}
+	requireFound(false)
+	requireEqual(t, "download error", downloadBlob(s, blob), nil)
+	requireFound(true)
+	requireEqual(t, "removal error", s.Remove(blob.SHA256), nil)
+	requireFound(false)
+}
