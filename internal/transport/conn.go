@@ -109,7 +109,7 @@ func completeHandshake(ctx context.Context, tlsConn *tls.Conn, outbound bool) (c
 		return nil, fmt.Errorf("certificate key algorithm is %v, expected Ed25519", certificate.PublicKeyAlgorithm)
 	}
 	if state.NegotiatedProtocol == SessionProtocol {
-		if err := disablePacing(tlsConn); err != nil {
+		if err := controlSocket(tlsConn, disablePacing); err != nil {
 			return nil, err
 		}
 	}

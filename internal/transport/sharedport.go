@@ -20,9 +20,11 @@ func listenOnSharedPort(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := controlSyscallConn(listener.(*net.TCPListener), enablePortSharing); err != nil {
+	if err := controlSyscallConn(listener.(*net.TCPListener), func(descriptor int) error {
+		return errors.Join(enablePortSharing(descriptor), disablePacing(descriptor))
+	}); err != nil {
 		listener.Close()
-		return nil, fmt.Errorf("set SO_REUSEPORT on %s: %w", address, err)
+		return nil, fmt.Errorf("set SO_REUSEPORT and TCP_CONGESTION on %s: %w", address, err)
 	}
 	return listener, nil
 }
@@ -48,10 +50,12 @@ func (e *Endpoint) newBoundDialer(sourcePort uint16) *net.Dialer {
 	if !e.address.Addr().IsUnspecified() {
 		source.IP = e.address.Addr().AsSlice()
 	}
-	if sourcePort != 0 {
-		dialer.Control = func(_, _ string, rawConn syscall.RawConn) error {
-			return controlRawConn(rawConn, prepareSharedPortDial)
+	dialer.Control = func(_, _ string, rawConn syscall.RawConn) error {
+		err := controlRawConn(rawConn, disablePacing)
+		if err == nil && sourcePort != 0 {
+			err = controlRawConn(rawConn, prepareSharedPortDial)
 		}
+		return err
 	}
 	if sourcePort != 0 || source.IP != nil && !source.IP.IsLoopback() {
 		dialer.LocalAddr = source

@@ -65,10 +65,9 @@ func (c *Conn) IsOnLAN() bool {
 }
 
 // disablePacing selects Reno, which every kernel permits. The scheduler controls
-// the uplink for all sessions together, and BBR would slow each short burst
-// to the average rate of its session.
-func disablePacing(conn net.Conn) error {
-	return controlSocket(conn, func(descriptor int) error {
-		return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-	})
+// the uplink for all sessions together, and BBR would slow each short burst to the
+// average rate of its session. A connection that was established with BBR keeps its
+// timer for each packet, so the call has its full effect only before connect or accept.
+func disablePacing(descriptor int) error {
+	return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
 }
