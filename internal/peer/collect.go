@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"pkgswarm/internal/catalog"
 	"pkgswarm/internal/debian"
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/store"
@@ -77,7 +78,7 @@ func (p *peer) collectExpired(ctx context.Context) error {
 		case err != nil:
 			return err
 		case isFile:
-			if debian.IsIndexPath(record.Path) && record.RetiredGeneration+retainedIndexGenerations <= p.catalog.Generation() {
+			if p.isExpiredIndex(record) {
 				expiredHashes = append(expiredHashes, blob.SHA256)
 			}
 		case blob.Key.IsNumbered():
@@ -86,8 +87,36 @@ func (p *peer) collectExpired(ctx context.Context) error {
 			oldObjects = append(oldObjects, blob)
 		}
 	}
-	expiredHashes = append(expiredHashes, p.selectExpiredObjects(ctx, oldObjects)...)
+	return p.removeUnprotected(append(expiredHashes, p.selectExpiredObjects(ctx, oldObjects)...))
+}
 
+// isExpiredIndex reports whether the retention of an unprotected apt index has ended.
+func (p *peer) isExpiredIndex(record catalog.Record) bool {
+	return debian.IsIndexPath(record.Path) && record.RetiredGeneration+retainedIndexGenerations <= p.catalog.Generation()
+}
+
+// collectExpiredVersions deletes the expired earlier versions of apt indexes. It runs before their
+// successors are stored, so that publishes in quick succession do not accumulate them.
+func (p *peer) collectExpiredVersions(entries []index.Entry) error {
+	var expiredHashes []index.Hash
+	for _, entry := range entries {
+		for _, edge := range entry.Patches {
+			if slices.Contains(expiredHashes, edge.Base) || !p.store.IsComplete(edge.Base) {
+				continue
+			}
+			record, isFound, err := p.catalog.LookupHash(edge.Base)
+			if err != nil {
+				return err
+			}
+			if isFound && p.isExpiredIndex(record) {
+				expiredHashes = append(expiredHashes, edge.Base)
+			}
+		}
+	}
+	return p.removeUnprotected(expiredHashes)
+}
+
+func (p *peer) removeUnprotected(expiredHashes []index.Hash) error {
 	// No commit may make one of the blobs live between the check and the removal.
 	p.switcher.commitMutex.Lock()
 	defer p.switcher.commitMutex.Unlock()

@@ -151,6 +151,9 @@ func (p *peer) fetchRequiredIndexes(ctx context.Context, generation catalog.Read
 	if err != nil {
 		return err
 	}
+	if err := p.collectExpiredVersions(entries); err != nil {
+		p.logger.Warn("cannot delete expired apt indexes", "error", err)
+	}
 	return content.FetchEach(ctx, entries, p.fetchUnlessWithdrawn)
 }
 
