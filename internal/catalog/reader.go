@@ -161,6 +161,7 @@ func (r Reader) hasReference(contentHash index.Hash, isIncluded func(Record) boo
 // hash, then its other paths, newest first, and last the object path.
 func (r Reader) LocateKey(key index.BlobKey) (index.Location, bool, error) {
 	var location index.Location
+	isLive := false
 	err := r.visitRecords(blobBucket, formatInteger(uint64(key)), func(record Record) bool {
 		for _, patch := range record.Patches {
 			if patch.Key == key {
@@ -172,6 +173,7 @@ func (r Reader) LocateKey(key index.BlobKey) (index.Location, bool, error) {
 				return false
 			}
 		}
+		isLive = isLive || (record.Key == key && !record.Retired)
 		if record.Key == key && !slices.Contains(location.Paths, record.Path) {
 			position := len(location.Paths)
 			if strings.HasSuffix(record.Path, record.SHA256.String()) {
@@ -185,6 +187,7 @@ func (r Reader) LocateKey(key index.BlobKey) (index.Location, bool, error) {
 		return index.Location{}, false, err
 	}
 	if location.Key != 0 {
+		location.IsRetired = len(location.Paths) > 0 && !isLive
 		location.Paths = append(location.Paths, index.FormatObjectPath(location.SHA256))
 		return location, true, nil
 	}

@@ -32,6 +32,11 @@ func TestRepublishRollbackRenameAndEmptyFile(t *testing.T) {
 	if !peer.IsLiveIn(second.SHA256, 3) || peer.IsLiveIn(second.SHA256, 4) {
 		t.Error("expected the second content to be live in generation 3 but not 4")
 	}
+	for key, expected := range map[index.BlobKey]bool{first.Key: false, second.Key: true} {
+		if location, _, err := peer.LocateKey(key); location.IsRetired != expected {
+			t.Errorf("key %d: expected IsRetired %t, actual %+v, error %v", key, expected, location, err)
+		}
+	}
 	// The second content retired two generations ago. The first is still live under path b.
 	for _, step := range []struct {
 		retention uint64

@@ -26,4 +26,6 @@ type Location struct {
 	// Generation is the generation that first published the content, or zero if
 	// unknown. A mirror on an earlier generation does not have it.
 	Generation uint64
+	// IsRetired is set for a file that is at none of its paths any more. Mirrors have usually deleted it.
+	IsRetired bool
 }
