@@ -59,6 +59,7 @@ func (e *Exchange) pollSessions() error {
 		wokeAt := time.Since(e.startTime)
 		var blockedSessions []*session
 		for _, s := range readableSessions {
+			limiter.recordInput(wokeAt, s)
 			err := e.readAvailable(s, &batch)
 			if err == nil {
 				continue

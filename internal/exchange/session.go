@@ -44,6 +44,9 @@ type session struct {
 	inputArrivedAt time.Duration
 	messageLimiter *rate.Limiter
 
+	// activePeriodEnd is owned by the [wakeLimiter].
+	activePeriodEnd time.Duration
+
 	// Owned by the event loop.
 	gossip sessionGossip
 }

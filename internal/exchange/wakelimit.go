@@ -10,6 +10,10 @@ const (
 	wakeBurst    = 64
 	// trafficTimeConstant is the period over which the traffic rate is averaged.
 	trafficTimeConstant = 50 * time.Millisecond
+	// The limit applies while at least minActiveSessions have input within one activityPeriod.
+	// Fewer have little to share, and a delay would slow the start of a fast transfer.
+	minActiveSessions = 8
+	activityPeriod    = time.Second
 )
 
 // wakeLimiter is a token bucket that makes the frames of different sessions share a
@@ -18,6 +22,24 @@ type wakeLimiter struct {
 	usedTokens  float64
 	trafficRate float64 // bytes per second, sent and received
 	updatedAt   time.Duration
+
+	// activeCount sessions have had input in the period that ends at periodEnd.
+	activeCount  int
+	periodEnd    time.Duration
+	limitedUntil time.Duration
+}
+
+// recordInput counts s as active.
+func (l *wakeLimiter) recordInput(now time.Duration, s *session) {
+	if now >= l.periodEnd {
+		l.activeCount, l.periodEnd = 0, now+activityPeriod
+	}
+	if s.activePeriodEnd != l.periodEnd {
+		s.activePeriodEnd = l.periodEnd
+		if l.activeCount++; l.activeCount >= minActiveSessions {
+			l.limitedUntil = l.periodEnd + activityPeriod
+		}
+	}
 }
 
 // recordWake counts a wake-up that transferred byteCount bytes, and returns the earliest time of the next.
@@ -25,6 +47,10 @@ func (l *wakeLimiter) recordWake(now time.Duration, byteCount int64) time.Durati
 	elapsed, timeConstant := (now - l.updatedAt).Seconds(), trafficTimeConstant.Seconds()
 	l.updatedAt = now
 	l.trafficRate = (l.trafficRate*timeConstant + float64(byteCount)) / (timeConstant + elapsed)
+	if now >= l.limitedUntil {
+		l.usedTokens = 0
+		return now
+	}
 	wakeRate := max(minWakeRate, l.trafficRate/bytesPerWake)
 	l.usedTokens = min(max(l.usedTokens-elapsed*wakeRate, 0), wakeBurst) + 1
 	return now + time.Duration(max(l.usedTokens-wakeBurst, 0)/wakeRate*float64(time.Second))
