@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"pkgswarm/internal/control"
 	"pkgswarm/internal/peer"
 	"pkgswarm/internal/testbed"
@@ -91,7 +93,10 @@ func (s *swarmSystem) prepareNodes(ctx context.Context) (err error) {
 	if err := s.cluster.StartServers(ctx); err != nil {
 		return err
 	}
-	if err := testbed.StartNodes(ctx, nodes); err != nil {
+	if err := s.runWhileWriting(1, func() error { return testbed.StartNodes(ctx, nodes) }); err != nil {
+		return err
+	}
+	if err := s.createArchiveCopies(ctx); err != nil {
 		return err
 	}
 	for generation := 1; generation <= s.trace.HistoryGenerationCount; generation++ {
@@ -134,18 +139,19 @@ func (s *swarmSystem) addPeers() (nodes []*testbed.Node, err error) {
 	return nodes, nil
 }
 
-// playEarlierGeneration publishes generation and upgrades the machines that reached it.
+// runWhileWriting calls action while it writes generation to the archive directory, if that is part of the history.
+func (s *swarmSystem) runWhileWriting(generation int, action func() error) error {
+	var writing errgroup.Group
+	if generation <= s.trace.HistoryGenerationCount {
+		writing.Go(func() error { return s.writer.WriteGeneration(generation) })
+	}
+	return errors.Join(action(), writing.Wait())
+}
+
+// playEarlierGeneration publishes generation, upgrades the machines that reached it, and writes the next one.
 func (s *swarmSystem) playEarlierGeneration(ctx context.Context, generation int) error {
 	if generation > s.trace.HistoryGenerationCount-s.options.ShapedHistoryCount {
 		if err := s.shapeLinks(ctx); err != nil {
-			return err
-		}
-	}
-	if err := s.writer.WriteGeneration(generation); err != nil {
-		return err
-	}
-	if generation == 1 {
-		if err := s.createArchiveCopies(ctx); err != nil {
 			return err
 		}
 	}
@@ -160,11 +166,13 @@ func (s *swarmSystem) playEarlierGeneration(ctx context.Context, generation int)
 	start = time.Now()
 	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
 	defer cancel()
-	err := testbed.RunForEach(ctx, -1, s.peers, func(ctx context.Context, machineIndex int, peer *swarmPeer) error {
-		if err := s.upgradeToEarlierGeneration(ctx, peer, s.trace.Machines[machineIndex], generation); err != nil {
-			return peer.AttachLog(err)
-		}
-		return nil
+	err := s.runWhileWriting(generation+1, func() error {
+		return testbed.RunForEach(ctx, -1, s.peers, func(ctx context.Context, machineIndex int, peer *swarmPeer) error {
+			if err := s.upgradeToEarlierGeneration(ctx, peer, s.trace.Machines[machineIndex], generation); err != nil {
+				return peer.AttachLog(err)
+			}
+			return nil
+		})
 	})
 	s.options.Logger.Info("played generation", "generation", generation,
 		"publish", publishTime.Round(time.Millisecond), "upgrades", time.Since(start).Round(time.Millisecond))
