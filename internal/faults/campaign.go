@@ -21,6 +21,8 @@ type Campaign struct {
 	Options
 	FirstSeed                                           uint64
 	ScheduleCount, PeerCount, RoundCount, ParallelCount int
+	// IsDense selects [GenerateDenseSchedule].
+	IsDense bool
 	// KeepsDirectories keeps the subdirectories of passed schedules too.
 	KeepsDirectories bool
 }
@@ -34,9 +36,13 @@ func RunCampaign(ctx context.Context, campaign Campaign, output io.Writer) error
 	if err := errors.Join(CheckSupport(), os.MkdirAll(campaign.Directory, 0o755)); err != nil {
 		return err
 	}
+	generateSchedule := GenerateSchedule
+	if campaign.IsDense {
+		generateSchedule = GenerateDenseSchedule
+	}
 	schedules := make([]Schedule, campaign.ScheduleCount)
 	for i := range schedules {
-		schedules[i] = GenerateSchedule(campaign.FirstSeed+uint64(i), campaign.PeerCount, campaign.RoundCount)
+		schedules[i] = generateSchedule(campaign.FirstSeed+uint64(i), campaign.PeerCount, campaign.RoundCount)
 	}
 	var mutex sync.Mutex
 	var results []Result

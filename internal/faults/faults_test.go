@@ -20,18 +20,20 @@ import (
 )
 
 func TestSchedulesAreReproducibleAndCoverEveryKind(t *testing.T) {
-	faultCounts := make(map[string]int)
-	for seed := uint64(1); seed <= 200; seed++ {
-		schedule := GenerateSchedule(seed, 30, 3)
-		if fmt.Sprint(schedule) != fmt.Sprint(GenerateSchedule(seed, 30, 3)) {
-			t.Errorf("seed %d gave two different schedules", seed)
+	for _, generateSchedule := range []func(uint64, int, int) Schedule{GenerateSchedule, GenerateDenseSchedule} {
+		faultCounts := make(map[string]int)
+		for seed := uint64(1); seed <= 200; seed++ {
+			schedule := generateSchedule(seed, 30, 3)
+			if fmt.Sprint(schedule) != fmt.Sprint(generateSchedule(seed, 30, 3)) {
+				t.Errorf("seed %d gave two different schedules", seed)
+			}
+			for _, fault := range schedule.listFaults() {
+				faultCounts[fault.Name()]++
+			}
 		}
-		for _, fault := range schedule.listFaults() {
-			faultCounts[fault.Name()]++
+		if expected := len(listKinds()); len(faultCounts) != expected {
+			t.Errorf("expected %d kinds of fault, actual %v", expected, faultCounts)
 		}
-	}
-	if expected := len(listKinds()); len(faultCounts) != expected {
-		t.Errorf("expected %d kinds of fault, actual %v", expected, faultCounts)
 	}
 }
 
@@ -82,9 +84,9 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 	// Schedules mostly wait, so all run at once whatever the core count.
 	var runs sync.WaitGroup
 	defer runs.Wait()
-	for _, schedule := range listCoveringSchedules() {
+	for _, schedule := range append(listCoveringSchedules(), GenerateDenseSchedule(1, minPeerCount, 3)) {
 		runs.Go(func() {
-			t.Run(schedule.SustainedFault.Name(), func(t *testing.T) {
+			t.Run(fmt.Sprintf("%s,dense=%t", schedule.SustainedFault.Name(), schedule.IsDense), func(t *testing.T) {
 				directory, err := os.MkdirTemp("", "faults-")
 				if err == nil {
 					_, err = RunSchedule(t.Context(), schedule, Options{Binary: binary, Directory: directory})

@@ -95,6 +95,8 @@ func (r *run) runRound(ctx context.Context, round []Fault) error {
 	}); err != nil {
 		return err
 	}
+	r.isRoundActive.Store(true)
+	defer r.isRoundActive.Store(false)
 	startTime := time.Now()
 	return testbed.RunForEach(ctx, -1, round, func(ctx context.Context, _ int, fault Fault) error {
 		if err := testbed.SleepUntil(ctx, startTime.Add(fault.Start)); err != nil {

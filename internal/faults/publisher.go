@@ -19,6 +19,7 @@ const (
 	publishInterval = 2 * time.Second
 	// A publisher kills its command after minPublishTimeout. Each kill doubles
 	// the timeout of the next attempt, so that publishes finish on a slow host too.
+	// During the faults of a dense schedule the timeout is fixed.
 	minPublishTimeout = 4 * time.Second
 )
 
@@ -88,11 +89,18 @@ func (p *publisher) publishNextVersion(ctx context.Context) (generation uint64, 
 
 // publishContinuously calls afterPublish after each attempt, until ctx is canceled.
 func (p *publisher) publishContinuously(ctx context.Context, afterPublish func() error) error {
+	interval := publishInterval
+	if p.schedule.IsDense {
+		interval = densePublishInterval
+	}
 	for timeout := minPublishTimeout; ctx.Err() == nil; {
 		if err := p.writeNextVersion(); err != nil {
 			return err
 		}
-		_ = testbed.SleepUntil(ctx, time.Now().Add(publishInterval).Truncate(publishInterval))
+		_ = testbed.SleepUntil(ctx, time.Now().Add(interval).Truncate(interval))
+		if p.schedule.IsDense && p.isRoundActive.Load() {
+			timeout = minPublishTimeout
+		}
 		publishContext, cancel := context.WithTimeout(ctx, timeout)
 		_, _ = p.runPublish(publishContext) // The history has the result.
 		if publishContext.Err() != nil {

@@ -44,6 +44,7 @@ type run struct {
 
 	mirrorFaults                                                [mirrorCount]atomic.Pointer[mirrortest.Fault]
 	versionCount, acknowledgementCount, upgradeCount, nameCount atomic.Uint64
+	isRoundActive                                               atomic.Bool
 	packageContents                                             sync.Map // path to checker.Content
 	banPatterns                                                 sync.Map // running *mockpeer.Peer to the *regexp.Regexp of its ban
 	disks                                                       sync.Map // set of *crashfs.FileSystem

@@ -58,6 +58,8 @@ func (f Fault) newRandom() *rand.Rand { return workload.NewRandom(f.Seed, "fault
 type Schedule struct {
 	Seed                    uint64
 	PeerCount, TrackerCount int
+	// IsDense is set by [GenerateDenseSchedule].
+	IsDense bool
 	// Each round starts when a publish has been acknowledged after the previous one.
 	Rounds [][]Fault
 	// SustainedFault follows them. Every upgrade must finish while it is active.
@@ -66,24 +68,30 @@ type Schedule struct {
 
 // GenerateSchedule returns the schedule of seed.
 func GenerateSchedule(seed uint64, peerCount, roundCount int) Schedule {
-	random := workload.NewRandom(seed, "schedule")
-	schedule := Schedule{Seed: seed, PeerCount: peerCount, TrackerCount: drawItem(random, []int{1, 3, 3, 5})}
-	usedGroups := map[exclusionGroup]bool{trackerDiskGroup: schedule.TrackerCount == 1}
+	schedule := Schedule{Seed: seed, PeerCount: peerCount}
+	schedule.drawRounds(roundCount, faultsPerRound, faultKind.computeWeight, schedule.drawFault)
+	return schedule
+}
+
+// drawRounds sets the tracker count, the rounds and the sustained fault.
+func (s *Schedule) drawRounds(roundCount, roundSize int, computeWeight func(faultKind) float64, drawFault func(*rand.Rand, faultKind) Fault) {
+	random := workload.NewRandom(s.Seed, "schedule")
+	s.TrackerCount = drawItem(random, []int{1, 3, 3, 5})
+	usedGroups := map[exclusionGroup]bool{trackerDiskGroup: s.TrackerCount == 1}
 	for range roundCount {
 		var round []Fault
-		for len(round) < faultsPerRound {
-			if kind := drawItem(random, listKinds()); !usedGroups[kind.group] && random.Float64() < kind.computeWeight() {
+		for len(round) < roundSize {
+			if kind := drawItem(random, listKinds()); !usedGroups[kind.group] && random.Float64() < computeWeight(kind) {
 				usedGroups[kind.group] = kind.group != noGroup
-				round = append(round, schedule.drawFault(random, kind))
+				round = append(round, drawFault(random, kind))
 			}
 		}
-		schedule.Rounds = append(schedule.Rounds, round)
+		s.Rounds = append(s.Rounds, round)
 	}
 
 	role := drawItem(random, []Role{RolePeer, RolePeer, RoleTracker, RoleOrigin, RoleMirror})
 	kinds := slices.DeleteFunc(listKinds(), func(kind faultKind) bool { return kind.role != role || !kind.isSustainable })
-	schedule.SustainedFault = schedule.newSustainedFault(drawItem(random, kinds))
-	return schedule
+	s.SustainedFault = s.newSustainedFault(drawItem(random, kinds))
 }
 
 func (s *Schedule) listFaults() []Fault { return append(slices.Concat(s.Rounds...), s.SustainedFault) }
@@ -92,18 +100,23 @@ func (s *Schedule) countNodes(role Role) int {
 	return map[Role]int{RolePeer: s.PeerCount, RoleTracker: s.TrackerCount, RoleOrigin: 1, RoleMirror: mirrorCount}[role]
 }
 
-func (s *Schedule) drawFault(random *rand.Rand, kind faultKind) Fault {
+func (s *Schedule) drawTargets(random *rand.Rand, kind faultKind) []int {
 	nodeCount := s.countNodes(kind.role)
 	maxTargetCount := nodeCount
 	if kind.group != noGroup {
 		maxTargetCount = 1
-	} else if kind.role == RolePeer && kind.needsCrashFS {
+	} else if kind.role == RolePeer && kind.needsCrashFS && !s.IsDense {
 		maxTargetCount = 2 // Each file system costs the runner CPU time throughout the schedule.
 	} else if kind.role == RolePeer {
 		maxTargetCount = max(1, nodeCount/5)
 	}
 	targets := random.Perm(nodeCount)[:1+random.IntN(maxTargetCount)]
 	slices.Sort(targets)
+	return targets
+}
+
+func (s *Schedule) drawFault(random *rand.Rand, kind faultKind) Fault {
+	targets := s.drawTargets(random, kind)
 	maxDuration := maxFaultDuration
 	if random.IntN(longFaultRatio) == 0 {
 		maxDuration = maxLongFaultDuration
