@@ -53,13 +53,14 @@ func forEachDiskFault(t *testing.T, create func(s *swarm, mountDisk func(*testbe
 			var disk *crashfs.FileSystem
 			scenario := create(s, func(node *testbed.Node) { disk = s.moveToCrashDisk(node) })
 			injectAt := func(stepNumber int64) int64 {
+				scenario.prepare()
 				stepCount := s.performWithFault(scenario, disk, fault, stepNumber)
 				disk.CutPower()
 				scenario.node.Kill()
 				s.requireNoError(disk.Reboot(random))
 				scenario.verify()
-				// This also keeps interrupted work from accumulating.
-				s.requireNoError(scenario.perform(s.ctx))
+				// Interrupted background work must end here, or it would add steps to every later injection.
+				s.performWithFault(scenario, disk, fault, 0)
 				return stepCount
 			}
 			injectAt(0) // The first generation has more steps than the others.
@@ -96,7 +97,6 @@ func (s *swarm) moveToCrashDisk(node *testbed.Node) *crashfs.FileSystem {
 // performWithFault injects fault at one step, and returns the number of steps up to the end of
 // the first attempt. After a failed step that leaves the power on, a repetition must succeed.
 func (s *swarm) performWithFault(scenario diskScenario, disk *crashfs.FileSystem, fault crashfs.Fault, stepNumber int64) int64 {
-	scenario.prepare()
 	ctx, cancel := context.WithTimeout(s.ctx, conditionTimeout)
 	defer cancel()
 	var stepCounter atomic.Int64
