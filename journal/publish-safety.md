@@ -56,6 +56,10 @@ Parallel tests failed twice with "directory is in use": a forked child holds a `
 
 The test with two concurrent origins failed once. One origin read generation 4 without its
 index objects while the other committed generation 5, took the index for lost, and found it on
-no mirror. A publish now reads the trackers again in that case, and starts over if they have
-moved on. The cause comes from the log: 226 runs of the old code did not reproduce it, and 228
-of the new code passed.
+no mirror. 226 runs did not reproduce it. The first fix (0506adc) made the origin read the trackers
+again after the failed download, which left `Recover` returning a wrong result.
+
+The cause: `Recover` paired the votes of a majority with the newest released state, but a voter attaches its state after
+its vote, and a slow voter's response arrives later still. The state could therefore be newer than every vote, which looked like a lost index.
+`Recover` now reports a loss only for a head that it knew before the read, and otherwise reads again.
+`HeadThatIsReleasedDuringARecoveryIsNotReportedAsLost` publishes between the vote and the result; it failed 20 of 20 runs before the fix.

@@ -81,11 +81,16 @@ type importer struct {
 }
 
 func (o *origin) newImporter(isDryRun bool) *importer {
-	withdrawn := map[index.Hash]bool{}
-	for _, contentHash := range o.states.Roster().Withdrawn {
-		withdrawn[contentHash] = true
+	created := &importer{origin: o, isDryRun: isDryRun, withdrawn: map[index.Hash]bool{}, batch: o.store.NewBatch()}
+	created.loadWithdrawals()
+	return created
+}
+
+// loadWithdrawals adds the withdrawals of the current roster. No import may run concurrently.
+func (i *importer) loadWithdrawals() {
+	for _, contentHash := range i.origin.states.Roster().Withdrawn {
+		i.withdrawn[contentHash] = true
 	}
-	return &importer{origin: o, isDryRun: isDryRun, withdrawn: withdrawn, batch: o.store.NewBatch()}
 }
 
 func (i *importer) Lookup(contentHash index.Hash) (index.Blob, bool) {

@@ -92,27 +92,11 @@ func (o *origin) checkArchiveDirectory(archiveDirectory string) error {
 
 // runStages publishes the archive. The caller holds generationLock.
 func (p *publication) runStages(ctx context.Context) error {
-	recovery, err := p.synchronizeCatalog(ctx)
-	for attempt := 1; errors.Is(err, quorum.ErrConflict) && attempt < maxCommitAttempts; attempt++ {
-		recovery, err = p.synchronizeCatalog(ctx)
-	}
-	if err != nil {
-		return err
-	}
 	p.importer = p.newImporter(p.request.DryRun)
 	defer p.importer.batch.Release()
-	if err := p.readArchive(ctx); err != nil {
-		// Keeping the imports spares the retry from reading them again.
-		return errors.Join(p.wrapRefusal(err), p.commitImports())
-	}
-	for attempt := 1; ; attempt++ {
-		if err == nil {
-			err = p.commitChanges(ctx, recovery.IsReplicated)
-		}
-		if !errors.Is(err, quorum.ErrConflict) || attempt == maxCommitAttempts {
-			break
-		}
-		recovery, err = p.synchronizeCatalog(ctx)
+	err := p.attemptPublish(ctx)
+	for attempt := 1; errors.Is(err, quorum.ErrConflict) && attempt < maxCommitAttempts; attempt++ {
+		err = p.attemptPublish(ctx)
 	}
 	if err != nil {
 		return err
@@ -131,6 +115,22 @@ func (p *publication) runStages(ctx context.Context) error {
 		return fmt.Errorf("generation %d is published, but mirrors cannot serve it until a repeated publish succeeds: %w", head.Generation, err)
 	}
 	return nil
+}
+
+// attemptPublish commits the archive as a child of the newest head. Repeated attempts read the archive once.
+func (p *publication) attemptPublish(ctx context.Context) error {
+	recovery, err := p.synchronizeCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	if p.source == nil {
+		p.importer.loadWithdrawals()
+		if err := p.readArchive(ctx); err != nil {
+			// Keeping the imports spares the next publish from reading them again.
+			return errors.Join(p.wrapRefusal(err), p.commitImports())
+		}
+	}
+	return p.commitChanges(ctx, recovery.IsReplicated)
 }
 
 func (p *publication) wrapRefusal(cause error) error {

@@ -153,9 +153,6 @@ func (o *origin) synchronizeCatalog(ctx context.Context) (recovery quorum.Recove
 	head := recovery.State.Head
 	if head != nil && o.catalog.NeedsCatchUp(head.Head, nil) {
 		err = o.recoverIndex(ctx, recovery)
-		if err != nil && !recovery.IsReplicated && o.isRecoveryOutdated(ctx, recovery) {
-			err = fmt.Errorf("%w: %w", quorum.ErrConflict, err)
-		}
 	}
 	if err == nil && recovery.IsReplicated {
 		// Catching up by a delta does not fetch the snapshot, which new peers and mirrors need.
@@ -168,13 +165,6 @@ func (o *origin) synchronizeCatalog(ctx context.Context) (recovery quorum.Recove
 		}
 	}
 	return recovery, err
-}
-
-// isRecoveryOutdated reports whether the index of recovery only appeared lost,
-// because another origin committed a head while the trackers were being read.
-func (o *origin) isRecoveryOutdated(ctx context.Context, recovery quorum.Recovery) bool {
-	current, err := o.proposer.Recover(ctx)
-	return err == nil && (current.IsReplicated || current.State.Version().Generation > recovery.State.Version().Generation)
 }
 
 // recoverIndex commits the recovered head to the catalog.

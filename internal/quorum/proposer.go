@@ -92,6 +92,17 @@ func (p *Proposer) State() *index.SignedState { return p.states.State() }
 // commits and releases a head that an interrupted publish left on the trackers,
 // and signs a head of a previous signing key again.
 func (p *Proposer) Recover(ctx context.Context) (Recovery, error) {
+	for {
+		// Votes prove the loss of a head only if they were read after its release.
+		knownGeneration := p.State().Version().Generation
+		recovery, err := p.attemptRecovery(ctx)
+		if err != nil || recovery.IsReplicated || recovery.State.Version().Generation == knownGeneration {
+			return recovery, err
+		}
+	}
+}
+
+func (p *Proposer) attemptRecovery(ctx context.Context) (Recovery, error) {
 	driver := p.client.newDriver(p.config.MajorityTimeout)
 	result, err := driver.runOperation(ctx, operation{goal: recoverGoal})
 	if err != nil {
@@ -125,7 +136,7 @@ func (p *Proposer) FetchObject(ctx context.Context, object index.Blob, destinati
 	if recoverErr == nil && recovery.IsReplicated && !isListed {
 		return fmt.Errorf("%w: generation %d does not use index object %s", ErrConflict, recovery.State.Head.Generation, object.SHA256)
 	}
-	return err
+	return errors.Join(err, recoverErr)
 }
 
 // Reserve durably reserves a generation and pieceCount piece numbers for a child
