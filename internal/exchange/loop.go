@@ -11,13 +11,8 @@ import (
 	"pkgswarm/internal/transport"
 )
 
-const (
-	// minTimerDelay lets one expiry send several pieces on a fast link.
-	minTimerDelay = 500 * time.Microsecond
-	// maxInlineWriteTime limits how long an iteration's goroutine sends output itself,
-	// so that a slow disk or many fast sessions do not delay the next poll.
-	maxInlineWriteTime = 3 * time.Millisecond
-)
+// minTimerDelay lets one expiry send several pieces on a fast link.
+const minTimerDelay = 500 * time.Microsecond
 
 // Run applies events until ctx is canceled. It then closes every session and returns nil.
 func (e *Exchange) Run(ctx context.Context) (err error) {
@@ -128,13 +123,7 @@ func (e *Exchange) runIteration(apply func()) {
 	claimedSessions := e.claimedSessions
 	e.claimedSessions = nil
 	e.loopMutex.Unlock()
-	for _, s := range claimedSessions {
-		if time.Since(e.startTime) < now+maxInlineWriteTime {
-			e.startWriting(s)
-		} else {
-			e.startBacklogWriter(s, nil)
-		}
-	}
+	e.startWritingAll(claimedSessions)
 }
 
 func (e *Exchange) applyPostedEvents() {

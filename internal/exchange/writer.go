@@ -3,6 +3,7 @@ package exchange
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -18,6 +19,9 @@ const (
 	writeBatchSize = 64 << 10
 	// maxInlineSize is the most piece data for one session that an iteration's goroutine sends itself.
 	maxInlineSize = 3 * index.MinPieceSize
+	// maxInlineWriteTime limits how long one goroutine sends the output of an iteration,
+	// so that a slow disk or many fast sessions do not delay the next poll.
+	maxInlineWriteTime = 3 * time.Millisecond
 
 	fileCacheSize        = 32
 	fileCacheIdleTimeout = 2 * time.Second
@@ -29,6 +33,16 @@ type outboundFrame struct {
 	piece   pieceID
 	// pieceSize is zero for a rejection.
 	pieceSize int
+}
+
+// startWritingAll calls startWriting for each of sessions. After maxInlineWriteTime, two goroutines share the rest.
+func (e *Exchange) startWritingAll(sessions []*session) {
+	for startTime := time.Now(); len(sessions) > 0 && time.Since(startTime) < maxInlineWriteTime; sessions = sessions[1:] {
+		e.startWriting(sessions[0])
+	}
+	for half := range slices.Chunk(sessions, max((len(sessions)+1)/2, 1)) {
+		e.workers.Go(func() { e.startWritingAll(half) })
+	}
 }
 
 // startWriting sends the queue of s, which the caller has claimed. It never waits

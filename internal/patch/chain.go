@@ -6,12 +6,12 @@ import (
 	"sort"
 )
 
-const (
-	// A copy is stored as a reference if it has at least minReferenceLength bytes and
-	// 1/maxReferenceCount of the target, which bounds the memory of one overlay.
-	minReferenceLength = 512
-	maxReferenceCount  = 8192
-)
+// extentBudget bounds the memory of one overlay. Once it has this many extents, only
+// a copy of at least 1/extentBudget of the target is stored as a reference.
+const extentBudget = 8192
+
+// maxOverlayCount limits the overlays that are in memory at once.
+const maxOverlayCount = 10
 
 // ScratchFile is an empty temporary file that disappears when it is closed.
 type ScratchFile interface {
@@ -43,14 +43,14 @@ func (c *Chain) AddPatch(patch io.Reader, targetSize int64) error {
 		return err
 	}
 	// A full copy releases the earlier files, so that all together stay under three versions.
-	isFullCopy := c.scratchSize >= targetSize
+	isFullCopy := c.scratchSize >= targetSize || len(c.scratchFiles) >= maxOverlayCount
 	output := newOutputBuffer(scratchFile)
 	var target overlay
 	var writtenSize int64
 	isLastWritten := false
 	err = visitInstructions(c.content, patch, targetSize, func(current instruction) error {
 		targetEnd := current.targetOffset + current.length
-		if current.isCopy && !isFullCopy && current.length >= max(minReferenceLength, targetSize/maxReferenceCount) {
+		if current.isCopy && !isFullCopy && (len(target) < extentBudget || current.length >= targetSize/extentBudget) {
 			target, isLastWritten = append(target, extent{targetEnd, c.content, current.baseOffset - current.targetOffset}), false
 			return nil
 		}
