@@ -107,8 +107,10 @@ func (s *Scheduler) completeInbound(n *neighbor, key index.BlobKey, pieceIndex i
 	s.prepareMessage(n).ReceiptCount++
 	if !stored {
 		s.abandonInbound(&inbound)
+		// The pieces of one blob in one answer count once, because one corrupt file causes the rejection of all.
+		continuesRun := position == 0 && len(n.inbound) > 0 && n.inbound[0].key == key && n.inbound[0].startedAt == inbound.startedAt
 		// A piece of a canceled download is discarded through no fault of n.
-		if s.downloads.get(key) != nil {
+		if s.downloads.get(key) != nil && !continuesRun {
 			if n.rejectionCount++; n.rejectionCount > maxRejections {
 				s.disconnect(n, ErrWithheld)
 			}

@@ -1,0 +1,27 @@
+package scheduler
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestRejectionsCountOnceForEachAnswer(t *testing.T) {
+	r := newRecorder()
+	r.StartDownload(Download{Blob: missingBlob, HasPieceHashes: true})
+	n := r.neighbors.get(neighborID)
+	for answerCount := range maxRejections + 1 {
+		if r.disconnectReason != nil {
+			t.Fatalf("expected a session after %d rejected answers, actual %v", answerCount, r.disconnectReason)
+		}
+		r.advanceBy(time.Millisecond)
+		r.receive(newCompleteOffer(missingBlob, 1024))
+		for _, accepted := range slices.Clone(n.inbound) {
+			r.HandlePiece(neighborID, accepted.key, accepted.pieceIndex, false)
+		}
+	}
+	if !errors.Is(r.disconnectReason, ErrWithheld) {
+		t.Errorf("expected disconnect reason %v, actual %v", ErrWithheld, r.disconnectReason)
+	}
+}
