@@ -100,3 +100,45 @@ func TestReleaseIsRefusedUntilItsGenerationIsRecordedAsServed(t *testing.T) {
 	s.requireNoError(os.Remove(localStatePath))
 	s.requireIndexes(peer, 2)
 }
+
+func TestHeldPeerRebuildsALostCatalogWithoutAnySource(t *testing.T) {
+	s := startSwarm(t, testbed.Config{})
+	s.publishGeneration()
+	peer := s.startPeer()
+	s.requireIndexes(peer, 1)
+	s.publishGeneration()
+	s.requireIndexes(peer, 2) // This switch uses a delta.
+	s.downloadFiles(peer, s.getCommonFile(2))
+	s.runCommand(peer, "hold")
+	s.publishGeneration()
+	peer.Kill()
+	s.killOriginAndTrackers()
+	s.requireNoError(os.Remove(filepath.Join(peer.StateDirectory, "catalog.db")))
+
+	s.requireNoError(peer.Start(s.ctx))
+	s.requireIndexes(peer, 2)
+	s.downloadFiles(peer, s.getCommonFile(2))
+}
+
+func TestGenerationThatOnlyTrackersHoldReachesPeersThroughARebuiltOrigin(t *testing.T) {
+	s := startSwarm(t, testbed.Config{})
+	s.publishGeneration()
+	peer := s.startPeer()
+	s.requireIndexes(peer, 1)
+	s.downloadFiles(peer, s.getCommonFile(1))
+	peer.Kill()
+	s.publishGeneration()
+	s.replaceDisk(s.Origin, filepath.Dir(s.SwarmPath))
+
+	s.requireNoError(peer.Start(s.ctx))
+	s.requireStatusCode(peer, workload.InReleasePath, http.StatusServiceUnavailable)
+	s.downloadFiles(peer, s.getCommonFile(1))
+
+	s.requireNoError(s.Origin.Start(s.ctx))
+	result, err := s.Publish(s.ctx)
+	s.requireNoError(err)
+	requireEqual(t, "generation after the repeated publish", 2, result.Generation)
+	s.waitForStatusCode(peer, workload.InReleasePath, http.StatusOK)
+	s.requireIndexes(peer, 2)
+	s.downloadFiles(peer, s.listChangedFiles(1)...)
+}

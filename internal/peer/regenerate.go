@@ -34,14 +34,20 @@ func (s *regenerationState) listOfferedKeys() []index.BlobKey {
 	return slices.Collect(maps.Keys(s.offered))
 }
 
-// listDerivedObjects returns the objects that the current catalog and the stored apt indexes determine.
-func (p *peer) listDerivedObjects() (objects []derivedObject) {
+// listSnapshots returns the snapshots of the loaded sections.
+func (p *peer) listSnapshots() (objects []derivedObject) {
 	head, _ := p.catalog.Head()
 	for _, section := range head.Sections {
 		if slices.Contains(p.catalog.LoadedSections(), section.Name) {
 			objects = append(objects, derivedObject{section.Snapshot, func(output io.Writer) error { return p.catalog.WriteSnapshot(section.Name, output) }})
 		}
 	}
+	return objects
+}
+
+// listDerivedObjects returns the objects that the current catalog and the stored apt indexes determine.
+func (p *peer) listDerivedObjects() []derivedObject {
+	objects := p.listSnapshots()
 	entries, _ := p.listRequiredIndexes(p.catalog.Reader)
 	for _, entry := range entries {
 		for _, fullCopy := range entry.Patches {
@@ -82,6 +88,23 @@ func (p *peer) offerDerivedObjects() {
 	p.regeneration.mutex.Unlock()
 	if len(announce.Completed)+len(announce.Removed) > 0 {
 		p.tracker.Announce(announce)
+	}
+}
+
+// storeHeldSnapshots lets a peer on hold rebuild a lost catalog from its own store,
+// because other nodes keep only the snapshots of recent generations.
+func (p *peer) storeHeldSnapshots() {
+	if p.local.getState().HeldHead == nil {
+		return
+	}
+	for _, snapshot := range p.listSnapshots() {
+		if p.store.IsComplete(snapshot.SHA256) {
+			continue
+		}
+		if err := p.fetcher.StoreGenerated(snapshot.Blob, snapshot.writeContent); err != nil {
+			p.logger.Warn("cannot store the held index; a loss of the catalog may require 'pkgswarm unhold'", "object", snapshot.SHA256, "error", err)
+		}
+		debug.FreeOSMemory()
 	}
 }
 

@@ -74,6 +74,7 @@ func (p *peer) requestSwitchRetry() {
 }
 
 func (p *peer) runSwitches(ctx context.Context) {
+	p.storeHeldSnapshots()
 	failureCount := 0
 	for ctx.Err() == nil && p.changes.waitUntil(ctx, p.needsSwitch) == nil {
 		state, startTime := p.states.State(), time.Now()
@@ -84,6 +85,7 @@ func (p *peer) runSwitches(ctx context.Context) {
 			failureCount = 0
 			p.switcher.lastFailure.Store(nil)
 			p.changes.notifyAll()
+			p.storeHeldSnapshots()
 			p.offerDerivedObjects()
 			p.tracker.NotifyStateChanged()
 			p.logger.Info("switched generation", "generation", head.Generation, "duration", time.Since(startTime).Round(time.Millisecond))
@@ -227,5 +229,6 @@ func (p *peer) handleHold(_ context.Context, request HoldRequest, _ control.Prog
 		p.switcher.cancelAttempt(errHoldChanged)
 	}
 	p.requestSwitchRetry()
+	p.storeHeldSnapshots()
 	return HoldResponse{head.Generation}, err
 }
