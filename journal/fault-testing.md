@@ -38,6 +38,27 @@ signature checks a second; and one address could hold all of the origin's connec
 - Seeds 239 and 350 deadlocked: one fault had stopped two trackers and waited for a third, whose replacement needed
   those two. A fault now locks all its targets first, and both seeds pass.
 
+## Review of the changes that eased the runner
+
+A model that wrote none of the runner reviewed three commits. None changed a checker rule, a 2-minute limit or the peer share,
+and none hid a known violation. But **none left the test as strict**: each removed stress.
+
+| Commit | Stricter | Less strict |
+|---|---|---|
+| 1440df0, weights | More generations are in transit during faults. | Most origin and tracker faults have 0.4 times the weight. |
+| 3da1323, rounds | A publish must succeed between rounds. A second origin or an old disk lasts long enough to meet a publish. | The swarm recovers after every five faults, and most faults last up to 3 s instead of 8 s. |
+| 68965e0, slow hosts | | Fewer publishes, fewer of them killed, and disk faults on 2 peers instead of 6. It followed failing runs, although the killed publishes were the runner's mistake: nothing promises a publish within 4 s. |
+
+Reverting would lose the stricter parts, so `--dense` restores the stress beside them. It also draws server faults
+of up to 8 s, of which the first runner limited four in five to 2 s. CI runs one such schedule.
+
+| Mean of seeds 1 to 1,000, 30 peers | Rounds | Dense |
+|---|---|---|
+| Origin and tracker faults | 5.1 | 7.9 |
+| Overlapping pairs of them | 2.5 | 13.4 |
+| Peers with a disk fault | 1.5 | 2.4 |
+| Fault duration | 2.3 s | 4.2 s |
+
 ## Runs
 
 | Seeds | Host | Result |

@@ -69,17 +69,21 @@ With `-every-write-step` at f23e8df, the tracker's scenario passed all 228 injec
 without a failure: one power loss variant was past step 650 and still in the collection, probably because each
 interrupted collection leaves more files for the next. The three peer scenarios ran only their default three steps.
 
+## Weaknesses that were examined afterward
+
+| Weakness | Decision | Rejected | Test |
+|---|---|---|---|
+| `rotate-key --offline` on an older `state` reverted later withdrawals. | The new key's first start copies them from a tracker. A thief's withdrawals look the same, so a flag discards them: an unavailable file is the safer default. | Asking in `rotate-key`, which may have no network. A union on every node, which would make a thief's withdrawals permanent. | `OfflineRotationFromABackup...` |
+| `publish` acknowledged a corrupt stored copy, and even dropped a valid import in its favor. | Verify a stored copy when its content is imported again; scrub daily; `publish --verify`. | Reading 90 GB in every publish. | `origin/scrub_test.go` |
+| A held peer that lost its catalog needed a snapshot that nobody keeps. | `hold` regenerates the snapshots into the store. | Keeping old snapshots on servers, which grows with age. | `HeldPeerRebuildsALostCatalog...` |
+| The holder of one corrupt file was banned. Credit for earlier deliveries did not help a new neighbor: 6 bans in 6 trials with 2 to 32 MB. | Count the rejections of one blob in one answer once: 0 in 9. A neighbor that rejects everything is banned after 65 answers instead of 65 pieces. | A higher limit, which depends on the window. | `HolderOfOneCorruptFileIsNotBanned` |
+| Peers refuse `InRelease` while only trackers have the new index. | Unchanged: P5 allows a refusal, and the generation survives the origin's disk. | Serving the index from trackers: `InRelease` and the packages are files, which trackers lack. Serving the old `InRelease`, which hides an update that a mirror may have. | `GenerationThatOnlyTrackersHold...` |
+| 0.4 to 1.3% of refreshes just after an acknowledgement showed the previous generation. | Unchanged: that generation is complete and not older than one already shown (P2), and P4 says "eventually". The release waits for a majority, and a peer asks one tracker. | A majority read for each refresh, which multiplies the trackers' load in a storm. Waiting for every tracker, which lets a paused one delay each publish. | |
+
 ## Remaining weaknesses
 
 Observed:
 
-- Trackers do not serve the index to peers. If the origin stops before any peer or mirror has a new index,
-  peers know the head but refuse `InRelease` (after 20 s in the probe) until it returns.
-- `publish` does not read stored files again, so it acknowledges a generation whose copy at the origin has bit rot.
-  The first request restored it from the archive.
-- `rotate-key --offline` on an older `state` reverts later withdrawals and other roster changes.
-- A held peer that loses its catalog shows no generation if nobody has the held one's snapshot any more.
-- A peer that finds a large file corrupt rejects the pieces that it has offered. After 64, the receiver bans it for an hour.
 - The origin's HTTP server answers any retired path outside `dists/`. A peer answers only package and by-hash paths.
 
 From reading the code:

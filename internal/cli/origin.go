@@ -48,9 +48,14 @@ func newOriginCommand() *cobra.Command {
 	command.Flags().StringVar(&config.Listen, "listen", "", "`HOST:PORT` of the HTTP server")
 	command.Flags().Uint64Var(&config.RetainedGenerations, "retained-generations", origin.DefaultRetainedGenerations, "keep a retired file for `N` generations")
 	command.Flags().IntVar(&config.MaxTransfers, "max-transfers", origin.DefaultMaxTransfers, "answer 503 above `N` concurrent HTTP transfers")
+	command.Flags().DurationVar(&config.ScrubInterval, "scrub-interval", origin.DefaultScrubInterval, "`DURATION` between background verifications of every stored file")
+	command.Flags().BoolVar(&config.DiscardMissedWithdrawals, "discard-missed-withdrawals", false, "at the first start after rotate-key, do not ask the trackers for withdrawals of the previous key")
 	configureDaemon(command, &config.StateDirectory, func(ctx context.Context, logger *slog.Logger) error {
 		if config.RetainedGenerations < 1 || config.MaxTransfers < 1 {
 			return fmt.Errorf("--retained-generations (%d) and --max-transfers (%d) must be at least 1", config.RetainedGenerations, config.MaxTransfers)
+		}
+		if config.ScrubInterval <= 0 {
+			return fmt.Errorf("--scrub-interval (%s) must be positive", config.ScrubInterval)
 		}
 		config.Logger = logger
 		return origin.Run(ctx, config)

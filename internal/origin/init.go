@@ -17,15 +17,19 @@ import (
 
 // Names in an origin's state directory.
 const (
-	SwarmFileName      = "swarm.toml"
-	RootKeyFileName    = "root.key"
-	SigningKeyFileName = "signing.key"
-	stateFileName      = "state"
-	catalogFileName    = "catalog.db"
-	storeDirectoryName = "store"
-	hashCacheFileName  = "hash-cache"
-	publishLogFileName = "publish-log.json"
+	SwarmFileName         = "swarm.toml"
+	RootKeyFileName       = "root.key"
+	SigningKeyFileName    = "signing.key"
+	stateFileName         = "state"
+	previousStateFileName = "previous-state"
+	scrubTimeFileName     = "last-scrub"
+	catalogFileName       = "catalog.db"
+	storeDirectoryName    = "store"
+	hashCacheFileName     = "hash-cache"
+	publishLogFileName    = "publish-log.json"
 )
+
+const initialCertificateSerial = 1
 
 // InitConfig describes a new swarm.
 type InitConfig struct {
@@ -83,7 +87,7 @@ func Init(config InitConfig) (*index.Swarm, error) {
 			return nil, err
 		}
 	}
-	if _, err := installSigningKey(directory, swarm, rootKey, index.KeyCertificate{Serial: 1}, swarm.Roster); err != nil {
+	if _, err := installSigningKey(directory, swarm, rootKey, index.KeyCertificate{Serial: initialCertificateSerial}, swarm.Roster); err != nil {
 		return nil, err
 	}
 	return swarm, durable.WriteFile(filepath.Join(directory, SwarmFileName), encodedSwarm, 0o644)

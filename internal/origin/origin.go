@@ -12,6 +12,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -32,6 +33,7 @@ import (
 const (
 	DefaultRetainedGenerations = 28
 	DefaultMaxTransfers        = 256
+	DefaultScrubInterval       = 24 * time.Hour
 )
 
 // Config configures [Run].
@@ -43,7 +45,11 @@ type Config struct {
 	RetainedGenerations uint64
 	// MaxTransfers limits the concurrent HTTP transfers. Zero selects the default.
 	MaxTransfers int
-	Logger       *slog.Logger
+	// ScrubInterval separates two verifications of the whole store. Zero selects the default.
+	ScrubInterval time.Duration
+	// DiscardMissedWithdrawals makes the first start after a key rotation ignore the previous key's newest roster.
+	DiscardMissedWithdrawals bool
+	Logger                   *slog.Logger
 }
 
 // origin is a running daemon. Its fields are immutable unless stated otherwise.
@@ -87,6 +93,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.RetainedGenerations = cmp.Or(config.RetainedGenerations, DefaultRetainedGenerations)
 	config.MaxTransfers = cmp.Or(config.MaxTransfers, DefaultMaxTransfers)
+	config.ScrubInterval = cmp.Or(config.ScrubInterval, DefaultScrubInterval)
 	o := &origin{
 		Config: config, generationLock: semaphore.NewWeighted(1),
 		synchronizationRequests: make(chan struct{}, 1), collectionRequests: make(chan struct{}, 1), restoreRequests: make(chan struct{}, 1),
@@ -142,7 +149,7 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return server.Serve(ctx, o.StateDirectory) })
 	group.Go(func() error { return o.serveHTTP(ctx, listener) })
 	group.Go(func() error { return o.seed.Run(ctx) })
-	for _, runLoop := range []func(context.Context){o.runStateLoop, o.runSynchronizationLoop, o.runCollectionLoop, o.runRestoreLoop} {
+	for _, runLoop := range []func(context.Context){o.runStateLoop, o.runSynchronizationLoop, o.runCollectionLoop, o.runRestoreLoop, o.runScrubLoop} {
 		group.Go(func() error {
 			runLoop(ctx)
 			return nil

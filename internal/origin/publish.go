@@ -26,6 +26,8 @@ type PublishRequest struct {
 	ArchiveDirectory string `json:"archive_directory"`
 	// DryRun checks the archive and counts the changes without storing or publishing anything.
 	DryRun bool `json:"dry_run,omitempty"`
+	// Verify reads every stored file first, and replaces the corrupt ones.
+	Verify bool `json:"verify,omitempty"`
 	// Keyring, if not empty, is the OpenPGP keyring against which every suite's signature is verified.
 	Keyring string `json:"keyring,omitempty"`
 }
@@ -56,6 +58,9 @@ func (o *origin) publishArchive(ctx context.Context, request PublishRequest, rep
 	p := &publication{origin: o, request: request, reportProgress: reportProgress, result: PublishResult{DryRun: request.DryRun}}
 	startTime := time.Now()
 	err := o.checkArchiveDirectory(request.ArchiveDirectory)
+	if err == nil && request.Verify {
+		err = p.verifyBeforePublish(ctx)
+	}
 	if err == nil {
 		p.startStage("synchronizing with the trackers")
 		err = o.withGenerationLock(ctx, func() error { return p.runStages(ctx) })

@@ -24,21 +24,19 @@ const (
 
 // loadState completes the signed state after a loss of the disk or a key rotation.
 func (o *origin) loadState(ctx context.Context) error {
-	for isFirstAttempt := true; o.checkSigningKey() != nil; isFirstAttempt = false {
+	if o.checkSigningKey() != nil {
 		// The key may be newer than a restored state file.
-		if o.fetchPublicState(ctx, o.Logger); o.states.State() != nil {
-			break
-		}
-		if isFirstAttempt {
-			o.Logger.Warn("waiting for a tracker or mirror that has the key certificate")
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(synchronizationRetryDelay):
+		if err := o.waitForServers(ctx, "waiting for a tracker or mirror that has the key certificate", func() bool {
+			o.fetchPublicState(ctx, o.Logger)
+			return o.states.State() != nil
+		}); err != nil {
+			return err
 		}
 	}
 	if err := o.checkSigningKey(); err != nil {
+		return err
+	}
+	if err := o.inheritWithdrawals(ctx); err != nil {
 		return err
 	}
 	state := o.states.State()
@@ -50,6 +48,19 @@ func (o *origin) loadState(ctx context.Context) error {
 		state = signed
 	}
 	return o.adoptState(state)
+}
+
+// waitForServers repeats query until it succeeds, and logs warning after its first failure.
+func (o *origin) waitForServers(ctx context.Context, warning string, query func() bool) error {
+	for isFirstAttempt := true; !query(); isFirstAttempt = false {
+		if isFirstAttempt {
+			o.Logger.Warn(warning)
+		}
+		if !notify.WaitForDelay(ctx, synchronizationRetryDelay) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // checkSigningKey returns an error unless the newest certificate names this origin's key.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/notify"
 )
 
 const (
@@ -99,7 +100,7 @@ func (d *driver) runMachine(ctx context.Context, voters []index.Tracker, running
 			pendingCount++
 			content := d.payloads[sent.proposal.generation]
 			d.startWorker(func() {
-				waitForDelay(ctx, delay)
+				notify.WaitForDelay(ctx, delay)
 				select {
 				case deliveries <- d.deliverMessage(ctx, voters[sent.voterIndex], sent, content):
 				case <-ctx.Done():
@@ -154,19 +155,9 @@ func (d *driver) deliverMessage(ctx context.Context, voter index.Tracker, sent m
 // retryCall repeats call with exponential backoff until it succeeds or ctx ends, and returns its last result.
 func retryCall(ctx context.Context, maxDelay time.Duration, call func() error) error {
 	for delay := initialRetryDelay; ; delay = min(2*delay, maxDelay) {
-		if err := call(); err == nil || !waitForDelay(ctx, delay) {
+		if err := call(); err == nil || !notify.WaitForDelay(ctx, delay) {
 			return err
 		}
-	}
-}
-
-// waitForDelay reports whether delay elapsed before ctx ended.
-func waitForDelay(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

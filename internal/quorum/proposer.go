@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/notify"
 	"pkgswarm/internal/transport"
 )
 
@@ -196,7 +197,7 @@ func (p *Proposer) Commit(ctx context.Context, head *index.SignedHead, objects [
 func (p *Proposer) runContendedOperation(ctx context.Context, driver *driver, initial operation) (operation, error) {
 	result, err := driver.runOperation(ctx, initial)
 	if errors.Is(err, ErrConflict) {
-		waitForDelay(ctx, rand.N(initialConflictDelay<<min(p.conflictCount.Add(1)-1, maxConflictDoublings)))
+		notify.WaitForDelay(ctx, rand.N(initialConflictDelay<<min(p.conflictCount.Add(1)-1, maxConflictDoublings)))
 	}
 	return result, err
 }

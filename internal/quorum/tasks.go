@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/index"
+	"pkgswarm/internal/notify"
 )
 
 const (
@@ -72,7 +73,7 @@ func (v *Voter) maintainMembership(ctx context.Context) {
 		v.mu.Unlock()
 		if !needsCatchUp {
 			waitForSignal(ctx, replaced)
-		} else if err := v.runCatchUp(ctx, voters, selfIndex); err != nil && !errors.Is(err, errVotersChanged) && waitForDelay(ctx, catchUpRetryDelay) {
+		} else if err := v.runCatchUp(ctx, voters, selfIndex); err != nil && !errors.Is(err, errVotersChanged) && notify.WaitForDelay(ctx, catchUpRetryDelay) {
 			v.config.Logger.Warn("tracker does not vote until it has caught up from the other voting trackers", "error", err)
 		}
 	}
@@ -129,11 +130,11 @@ func (v *Voter) completeAbandonedCommits(ctx context.Context) {
 			waitForSignal(ctx, v.acceptedSignal)
 		case current.accepted != previous:
 			previous = current.accepted
-			waitForDelay(ctx, releaseTimeout)
+			notify.WaitForDelay(ctx, releaseTimeout)
 		default:
 			if err := v.recoverHead(ctx); err == nil {
 				waitForSignal(ctx, v.acceptedSignal)
-			} else if waitForDelay(ctx, releaseTimeout) {
+			} else if notify.WaitForDelay(ctx, releaseTimeout) {
 				v.config.Logger.Warn("cannot decide unreleased head", "generation", current.accepted.generation, "error", err)
 			}
 		}

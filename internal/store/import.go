@@ -149,6 +149,12 @@ func (b *Batch) Import(content io.Reader, size int64) (blob index.Blob, err erro
 	defer s.unwrittenBytes.Add(-size)
 	err = s.stageContent(content, size, func(staged *stagedFile) error {
 		blob = staged.blob
+		// A stored copy is preferred to the staged one, so a corrupt one must be deleted first.
+		if s.IsComplete(blob.SHA256) {
+			if err := s.verifyBlob(blob); err != nil && !errors.Is(err, ErrCorrupt) {
+				return err
+			}
+		}
 		added, err := b.addBlob(blob, modeStaged)
 		if err != nil {
 			return err
