@@ -77,7 +77,7 @@ func (n *Node) Start(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	return WaitUntil(ctx, readyTimeout, func(ctx context.Context) error {
+	err := WaitUntil(ctx, readyTimeout, func(ctx context.Context) error {
 		if err := n.CheckNotCrashed(); err != nil {
 			cancel(err)
 		}
@@ -89,6 +89,10 @@ func (n *Node) Start(ctx context.Context) error {
 		_, err := n.FetchStatus(ctx)
 		return err
 	})
+	if err != nil && ctx.Err() == nil {
+		return n.AttachLog(fmt.Errorf("the process runs but has not finished starting: %w", err))
+	}
+	return err
 }
 
 // Process returns the daemon's process, or nil before a start and after [Node.Stop] or [Node.Kill].
