@@ -18,6 +18,8 @@ const (
 	// These limit the memory of one poll. Sessions with further input get a goroutine.
 	maxBatchLength       = 4096
 	maxBatchMessageBytes = 128 << 10
+	// A piece hash list makes the store verify a resumed file, which takes long if the list exceeds this size.
+	maxInlinePieceHashesSize = 256 * sha256.Size
 )
 
 // errMustBlock reports a frame that the polling goroutine cannot handle, because it must wait for a limit or the disk.
@@ -91,6 +93,8 @@ func (e *Exchange) receiveFrames(s *session, batch *inputBatch) error {
 			err = errMustBlock
 		case frame.isMessage:
 			apply, err = e.receiveMessage(s, frame.body, batch)
+		case !batch.mayBlock && frame.piece.index == scheduler.PieceHashesIndex && len(frame.body) > maxInlinePieceHashesSize:
+			err = errMustBlock
 		default:
 			apply, err = e.receivePiece(s, frame.piece, frame.body)
 		}
