@@ -121,6 +121,7 @@ func (e *Exchange) receiveMessage(s *session, body []byte, batch *inputBatch) (f
 	if err != nil {
 		return nil, err
 	}
+	s.keys.decodeKeys(message)
 	if err := e.exchangeState(s, message, batch.mayBlock); err != nil {
 		return nil, err
 	}

@@ -44,6 +44,8 @@ type session struct {
 	inputArrivedAt time.Duration
 	messageLimiter *rate.Limiter
 
+	keys keyCodec
+
 	// activePeriodEnd is owned by the [wakeLimiter].
 	activePeriodEnd time.Duration
 

@@ -55,8 +55,13 @@ type Message struct {
 	ContactRequest bool       `protobuf:"varint,13,opt,name=contact_request,json=contactRequest,proto3" json:"contact_request,omitempty"`
 	Contacts       []*Contact `protobuf:"bytes,14,rep,name=contacts,proto3" json:"contacts,omitempty"`
 	// From the origin: subscribed blobs that it lacks.
-	MissingKeys   []uint64      `protobuf:"varint,15,rep,packed,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
-	Delegations   []*Delegation `protobuf:"bytes,16,rep,name=delegations,proto3" json:"delegations,omitempty"`
+	MissingKeys []uint64      `protobuf:"varint,15,rep,packed,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
+	Delegations []*Delegation `protobuf:"bytes,16,rep,name=delegations,proto3" json:"delegations,omitempty"`
+	// The sender understands key_block. It sets this in its first message.
+	AcceptsKeyBlock bool `protobuf:"varint,30,opt,name=accepts_key_block,json=acceptsKeyBlock,proto3" json:"accepts_key_block,omitempty"`
+	// From this message on, the keys in the sender's progress, answers and offers have block 1
+	// and this block exchanged. The block of a key is key >> 27. Zero means unchanged.
+	KeyBlock      uint64 `protobuf:"varint,31,opt,name=key_block,json=keyBlock,proto3" json:"key_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +206,20 @@ func (x *Message) GetDelegations() []*Delegation {
 		return x.Delegations
 	}
 	return nil
+}
+
+func (x *Message) GetAcceptsKeyBlock() bool {
+	if x != nil {
+		return x.AcceptsKeyBlock
+	}
+	return false
+}
+
+func (x *Message) GetKeyBlock() uint64 {
+	if x != nil {
+		return x.KeyBlock
+	}
+	return 0
 }
 
 // Delegation passes a part of the sender's fetch lease to the receiver.
@@ -700,7 +719,7 @@ var File_sessionpb_session_proto protoreflect.FileDescriptor
 
 const file_sessionpb_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\x9a\x05\n" +
+	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\xe3\x05\n" +
 	"\aMessage\x12+\n" +
 	"\x11unsubscribed_keys\x18\x01 \x03(\x04R\x10unsubscribedKeys\x12'\n" +
 	"\x0fsubscribed_keys\x18\x02 \x03(\x04R\x0esubscribedKeys\x126\n" +
@@ -721,7 +740,9 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\x0fcontact_request\x18\r \x01(\bR\x0econtactRequest\x125\n" +
 	"\bcontacts\x18\x0e \x03(\v2\x19.pkgswarm.session.ContactR\bcontacts\x12!\n" +
 	"\fmissing_keys\x18\x0f \x03(\x04R\vmissingKeys\x12>\n" +
-	"\vdelegations\x18\x10 \x03(\v2\x1c.pkgswarm.session.DelegationR\vdelegations\"\\\n" +
+	"\vdelegations\x18\x10 \x03(\v2\x1c.pkgswarm.session.DelegationR\vdelegations\x12*\n" +
+	"\x11accepts_key_block\x18\x1e \x01(\bR\x0facceptsKeyBlock\x12\x1b\n" +
+	"\tkey_block\x18\x1f \x01(\x04R\bkeyBlock\"\\\n" +
 	"\n" +
 	"Delegation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x1f\n" +
