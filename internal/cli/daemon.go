@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"runtime"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -43,6 +44,10 @@ func configureDaemon(command *cobra.Command, stateDirectory *string, run func(co
 	command.RunE = func(*cobra.Command, []string) error {
 		if withProfiles && metricsAddress == "" {
 			return errors.New("--pprof requires --metrics-listen")
+		}
+		if !withProfiles {
+			// The heap profile never frees the record of a sampled stack and size, so it grows with uptime.
+			runtime.MemProfileRate = 0
 		}
 		logger := newLogger(command.ErrOrStderr(), logFormat, logLevel)
 		slog.SetDefault(logger)
