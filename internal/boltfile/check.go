@@ -60,16 +60,12 @@ func checkFile(file *os.File) (err error) {
 		}
 	}()
 	c := fileChecker{file: file, buffers: map[int][]byte{}}
-	// bbolt would ignore a damaged meta page, and so silently undo the last commit.
-	meta := c.readMeta(0)
-	c.pageSize = readUint32(meta, pageSizeOffset)
-	if other := c.readMeta(1); readUint64(other, transactionOffset) > readUint64(meta, transactionOffset) {
-		meta = other
-	}
-	c.pageCount = readUint64(meta, pageCountOffset)
+	meta := c.readCurrentMeta()
 	requireValid(c.pageCount <= uint64(info.Size())/c.pageSize, "file size", uint64(info.Size()))
 	c.claimPages(0, metaPageCount)
-	c.checkFreelist(c.readPage(readUint64(meta, freelistOffset), 0))
+	for _, pageID := range c.readFreelist(meta) {
+		c.claimPages(pageID, 1)
+	}
 	c.checkNode(c.readPage(readUint64(meta, rootOffset), 0), 0, true, new([]byte))
 	requireValid(uint64(c.claimedPages.Count()) == c.pageCount, "count of referenced pages", uint64(c.claimedPages.Count()))
 	return nil
@@ -87,6 +83,18 @@ func (c *fileChecker) fillBuffer(buffer []byte, pageID uint64) []byte {
 	}
 	requireValid(readUint64(buffer, 0) == pageID, "ID in page", pageID)
 	return slices.Clip(buffer)
+}
+
+// readCurrentMeta returns the newer meta page, and sets pageSize and pageCount.
+func (c *fileChecker) readCurrentMeta() []byte {
+	// bbolt would ignore a damaged meta page, and so silently undo the last commit.
+	meta := c.readMeta(0)
+	c.pageSize = readUint32(meta, pageSizeOffset)
+	if other := c.readMeta(1); readUint64(other, transactionOffset) > readUint64(meta, transactionOffset) {
+		meta = other
+	}
+	c.pageCount = readUint64(meta, pageCountOffset)
+	return meta
 }
 
 func (c *fileChecker) readMeta(pageID uint64) []byte {
@@ -118,15 +126,18 @@ func (c *fileChecker) readPage(pageID uint64, depth int) []byte {
 	return page
 }
 
-func (c *fileChecker) checkFreelist(page []byte) {
+// readFreelist returns the IDs of the free pages, which bbolt stores in ascending order.
+func (c *fileChecker) readFreelist(meta []byte) (freeIDs []uint64) {
+	page := c.readPage(readUint64(meta, freelistOffset), 0)
 	pageType, count, pageIDs := readUint16(page, pageTypeOffset), readUint16(page, elementCountOffset), page[pageHeaderSize:]
 	requireValid(pageType == freelistType, "freelist page type", pageType)
 	if count == math.MaxUint16 {
 		count, pageIDs = readUint64(pageIDs, 0), pageIDs[pageIDSize:]
 	}
 	for elementIndex := range count {
-		c.claimPages(readUint64(pageIDs, elementIndex*pageIDSize), 1)
+		freeIDs = append(freeIDs, readUint64(pageIDs, elementIndex*pageIDSize))
 	}
+	return freeIDs
 }
 
 // checkNode checks a subtree whose keys must exceed previousKey, which it advances, and returns its first key.

@@ -2,6 +2,9 @@ package catalog
 
 import (
 	"context"
+	"log/slog"
+	"maps"
+	"slices"
 
 	"pkgswarm/internal/index"
 )
@@ -23,13 +26,19 @@ func (c *Catalog) PruneRetiredExcept(ctx context.Context, retainedGenerations, p
 	defer c.unlockWrites()
 	defer c.releasePages()
 	current := c.current.Load()
-	// The jump to a new epoch does not age an entry.
-	epochStart := index.ComputeEpoch(current.head.Generation).FirstGeneration() - 1
+	defer func() {
+		if err := current.database.DeallocateFreePages(); err != nil {
+			slog.Warn("the catalog's free pages stay allocated", "error", err)
+		}
+	}()
+	lastExpired, err := current.findLastExpiredGeneration(retainedGenerations)
+	if err != nil {
+		return err
+	}
 	// LoadRetired adds rows out of generation order, so the range is the whole bucket.
 	expiredRows := rowRange{bucketName: retiredBucket, isSkipped: func(stored row) bool {
 		record := current.resolveRow(stored)
-		return !record.Retired || record.isLiveIn(pinnedGeneration) ||
-			current.head.Generation-max(record.RetiredGeneration, epochStart) < retainedGenerations
+		return !record.Retired || record.isLiveIn(pinnedGeneration) || record.RetiredGeneration > lastExpired
 	}}
 	return current.drainRows(ctx, expiredRows, transaction.deleteRow, func(deleted []row) {
 		if onUnreferenced == nil {
@@ -45,4 +54,31 @@ func (c *Catalog) PruneRetiredExcept(ctx context.Context, retainedGenerations, p
 			}
 		}
 	})
+}
+
+// findLastExpiredGeneration returns the generation that is retainedGenerations older than
+// the current one, or zero. The numbers that a new epoch skips do not count as generations.
+func (r *revision) findLastExpiredGeneration(retainedGenerations uint64) (uint64, error) {
+	epochStart := index.ComputeEpoch(r.head.Generation).FirstGeneration() - 1
+	epochAge := r.head.Generation - epochStart
+	if epochAge >= retainedGenerations {
+		return r.head.Generation - retainedGenerations, nil
+	}
+	if epochStart == 0 {
+		return 0, nil
+	}
+	earlierGenerations := map[uint64]bool{}
+	for record, err := range r.newReader().Records("") {
+		if err != nil {
+			return 0, err
+		}
+		if record.Retired && record.RetiredGeneration <= epochStart {
+			earlierGenerations[record.RetiredGeneration] = true
+		}
+	}
+	sorted, retainedCount := slices.Sorted(maps.Keys(earlierGenerations)), retainedGenerations-epochAge
+	if uint64(len(sorted)) <= retainedCount {
+		return 0, nil
+	}
+	return sorted[uint64(len(sorted))-retainedCount-1], nil
 }

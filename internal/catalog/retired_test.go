@@ -73,3 +73,27 @@ func TestNewEpochReplacesAForgedIndex(t *testing.T) {
 	origin.updatePeer(follower, nil)
 	requireEntries(t, follower.Reader, listEntries(t, origin.Reader))
 }
+
+func TestNewEpochNeitherShortensNorExtendsRetention(t *testing.T) {
+	const retainedCount = 4
+	origin := newPublisher(t, createCatalog(t))
+	for publishCount := range 4 * retainedCount {
+		request := origin.createRequest([]index.Entry{origin.createEntry("replaced", "")})
+		if publishCount == 2*retainedCount {
+			request.Generation = index.Epoch(1).FirstGeneration()
+		}
+		incoming, err := origin.Build(t.Context(), request)
+		testcheck.RequireNoError(t, err)
+		testcheck.RequireNoError(t, incoming.Commit())
+		testcheck.RequireNoError(t, origin.PruneRetired(t.Context(), retainedCount, nil))
+		retiredCount := 0
+		for record, err := range origin.Records("") {
+			if testcheck.RequireNoError(t, err); record.Retired {
+				retiredCount++
+			}
+		}
+		if expected := min(publishCount, retainedCount); retiredCount != expected {
+			t.Errorf("generation %d: expected %d retired entries, actual %d", request.Generation, expected, retiredCount)
+		}
+	}
+}
