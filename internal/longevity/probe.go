@@ -17,10 +17,27 @@ import (
 )
 
 const (
-	probeCount = 5
+	probeCount = 15
 	// announceDelay exceeds the time for which a peer batches its announces.
 	announceDelay = 2 * time.Second
 )
+
+// probeNewPeers returns the median and the range of each cost of probeCount
+// new peers. Other load on the host changes restart times and the batching of messages.
+func (s *swarm) probeNewPeers(ctx context.Context) (Measurements, error) {
+	var probes []Measurements
+	for range probeCount {
+		probe, err := s.probeNewPeer(ctx)
+		if err != nil {
+			return nil, err
+		}
+		probes = append(probes, probe)
+	}
+	costs := computeMedians(probes)
+	costs.addWithPrefix("min", computePercentiles(probes, 1))
+	costs.addWithPrefix("max", computePercentiles(probes, 100))
+	return costs, nil
+}
 
 // probeNewPeer measures a peer that joins, downloads every package and restarts.
 func (s *swarm) probeNewPeer(ctx context.Context) (Measurements, error) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,8 +29,9 @@ const (
 	maxConcurrentPublishes = 4
 	// sampleInterval is the number of generations between samples.
 	sampleInterval = 50
-	// checkpointSampleCount is the number of samples whose median a checkpoint reports.
-	checkpointSampleCount = 3
+	// A checkpoint reports the medians of one sample after each of its last checkpointWindow publishes.
+	// That spans several cycles of a peer's garbage collection.
+	checkpointWindow = 100
 )
 
 // SoakConfig describes a swarm that runs for many generations.
@@ -60,8 +60,10 @@ type Sample struct {
 
 // SoakReport is the result of [RunSoak].
 type SoakReport struct {
-	Samples             []Sample            `json:"-"`
-	Checkpoints         []Sample            `json:"checkpoints"`
+	Samples     []Sample `json:"-"`
+	Checkpoints []Sample `json:"checkpoints"`
+	// CatchUps holds the costs of the peers that were stopped for each of measuredLags.
+	CatchUps            Measurements        `json:"catch_ups"`
 	UpgradeCount        int64               `json:"upgrade_count"`
 	RetriedUpgradeCount int64               `json:"retried_upgrade_count"`
 	EventCount          int                 `json:"event_count"`
@@ -71,11 +73,14 @@ type SoakReport struct {
 type soak struct {
 	*swarm
 	SoakConfig
-	config   Config
-	recorder *checker.Recorder
-	contents contentTable
-	machines []*machine
-	report   SoakReport
+	config       Config
+	recorder     *checker.Recorder
+	contents     contentTable
+	machines     []*machine
+	report       SoakReport
+	stoppedPeers []stoppedPeer
+	// windowSamples holds the samples for the next checkpoint.
+	windowSamples []Measurements
 	// published is the last acknowledgement.
 	published                  testbed.PublishResult
 	upgradeCount, retriedCount atomic.Int64
@@ -97,7 +102,7 @@ func RunSoak(ctx context.Context, config Config, soakConfig SoakConfig) (SoakRep
 	}
 	err := config.runSwarm(ctx, archive, testbed.Config{TrackerCount: 3}, func(started *swarm) error {
 		s.swarm = started
-		err := s.addMachines()
+		err := errors.Join(s.addMachines(), os.MkdirAll(s.ArchiveDirectory, 0o755), s.writeFiller(permanentPath, 0))
 		for generation := s.RoundLength; err == nil && generation <= publishCount; generation += s.RoundLength {
 			if err = s.runRound(ctx, generation); err == nil && generation%sampleInterval == 0 {
 				err = s.takeSample(ctx, generation)
@@ -124,6 +129,9 @@ func (s *soak) runRound(ctx context.Context, lastGeneration int) error {
 			if err := s.publishWithFillers(ctx, generation); err != nil {
 				return err
 			}
+			if err := s.prepareCheckpoint(ctx, generation); err != nil {
+				return err
+			}
 			if generation == max(firstGeneration, lastGeneration-maxConcurrentPublishes) {
 				for _, machine := range s.machines {
 					group.Go(func() error { return machine.runRound(ctx, generation) })
@@ -138,8 +146,7 @@ func (s *soak) runRound(ctx context.Context, lastGeneration int) error {
 func (s *soak) publishWithFillers(ctx context.Context, generation int) error {
 	err := s.writer.WriteGeneration(generation)
 	for fillerIndex := 0; fillerIndex*fillerPieceCount < s.PiecesPerGeneration; fillerIndex++ {
-		path := filepath.Join(s.ArchiveDirectory, fmt.Sprint("filler-", fillerIndex))
-		err = errors.Join(err, os.RemoveAll(path), os.WriteFile(path, fmt.Appendln(nil, generation, fillerIndex), 0o644), os.Truncate(path, fillerSize))
+		err = errors.Join(err, s.writeFiller(fmt.Sprint("filler-", fillerIndex), generation))
 	}
 	if s.CheckHistory {
 		scanned, scanErr := checker.ScanArchive(s.ArchiveDirectory)
@@ -159,6 +166,12 @@ func (s *soak) publishWithFillers(ctx context.Context, generation int) error {
 	return err
 }
 
+// writeFiller replaces a sparse file with one whose content is unique to name and generation.
+func (s *soak) writeFiller(name string, generation int) error {
+	path := filepath.Join(s.ArchiveDirectory, name)
+	return errors.Join(os.RemoveAll(path), os.WriteFile(path, fmt.Appendln(nil, generation, name), 0o644), os.Truncate(path, fillerSize))
+}
+
 func (s *soak) recordEvent(startTime time.Time, node *testbed.Node, event checker.Event) {
 	if event.Node = node.Name; s.CheckHistory {
 		s.recorder.RecordEvent(startTime, event)
@@ -169,54 +182,6 @@ func (s *soak) rotateKey(ctx context.Context) error {
 	stopErr := s.Origin.Stop()
 	_, err := s.Origin.RunCommand(ctx, "rotate-key", "--stolen", "--root-key", filepath.Join(filepath.Dir(s.SwarmPath), "root.key"))
 	return errors.Join(stopErr, err, s.Origin.Start(ctx))
-}
-
-// takeSample measures the origin, the trackers and the peers that never restart.
-func (s *soak) takeSample(ctx context.Context, generation int) error {
-	nodesByRole := map[string][]*testbed.Node{"origin": {s.Origin}, "tracker": s.Trackers}
-	for _, machine := range s.machines {
-		if machine.behavior == stable {
-			nodesByRole["peer"] = append(nodesByRole["peer"], machine.peer)
-		}
-	}
-	sample := Sample{PublishCount: generation, NextPieceNumber: s.published.NextPieceNumber, Values: Measurements{}}
-	for role, nodes := range nodesByRole {
-		resources, err := measureResources(ctx, nodes...)
-		if err != nil {
-			return err
-		}
-		sample.Values.addWithPrefix(role, resources)
-	}
-	sample.Values["peer_index_bytes"] = measureDiskUsage(filepath.Join(nodesByRole["peer"][0].StateDirectory, "catalog.db"))
-	s.report.Samples = append(s.report.Samples, sample)
-	s.config.Logger.Info("sample", "publish_count", generation, "values", sample.Values)
-	if !slices.Contains([]int{BaselineGeneration, s.GenerationCount, s.archive.GenerationCount()}, generation) {
-		return nil
-	}
-	return s.addCheckpoint(ctx, sample)
-}
-
-// addCheckpoint reports the medians of the last samples, and the costs of a new peer.
-func (s *soak) addCheckpoint(ctx context.Context, checkpoint Sample) error {
-	var recent, probes []Measurements
-	for _, sample := range s.report.Samples[len(s.report.Samples)-checkpointSampleCount:] {
-		recent = append(recent, sample.Values)
-	}
-	for range probeCount {
-		probe, err := s.probeNewPeer(ctx)
-		if err != nil {
-			return fmt.Errorf("new peer after %d publishes: %w", checkpoint.PublishCount, err)
-		}
-		probes = append(probes, probe)
-	}
-	checkpoint.Values = computeMedians(recent)
-	checkpoint.Values.addWithPrefix("new_peer", computeMedians(probes))
-	if len(s.report.Checkpoints) > 0 {
-		checkpoint.Ratios = checkpoint.Values.divideBy(s.report.Checkpoints[0].Values)
-	}
-	s.report.Checkpoints = append(s.report.Checkpoints, checkpoint)
-	s.config.Logger.Info("checkpoint", "publish_count", checkpoint.PublishCount, "values", checkpoint.Values)
-	return nil
 }
 
 // checkHistory brings every machine to the last generation, and checks all recorded events.

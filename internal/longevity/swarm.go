@@ -49,7 +49,7 @@ func (c Config) runSwarm(ctx context.Context, archive *workload.Archive, cluster
 		return err
 	}
 	defer cluster.Network.Close()
-	flags := []string{"--metrics-listen", metricsAddress, "--pprof"}
+	flags := []string{"--metrics-listen", metricsAddress}
 	cluster.Binary, cluster.Directory = c.Binary, c.Directory
 	cluster.OriginFlags, cluster.TrackerFlags, cluster.PeerFlags = flags, flags, flags
 	started, err := testbed.StartCluster(ctx, cluster)
@@ -80,17 +80,19 @@ func (s *swarm) startPeer(ctx context.Context) (*testbed.Node, error) {
 // Measurements maps names, which end with their unit, to values.
 type Measurements map[string]float64
 
-// computeMedians returns the median of each name of the first element.
-func computeMedians(series []Measurements) Measurements {
-	medians := Measurements{}
+func computeMedians(series []Measurements) Measurements { return computePercentiles(series, 50) }
+
+// computePercentiles returns a percentile of each name of the first element.
+func computePercentiles(series []Measurements, percent int) Measurements {
+	percentiles := Measurements{}
 	for name := range series[0] {
 		var values []float64
 		for _, measurements := range series {
 			values = append(values, measurements[name])
 		}
-		medians[name] = workload.ComputePercentile(values, 50)
+		percentiles[name] = workload.ComputePercentile(values, percent)
 	}
-	return medians
+	return percentiles
 }
 
 // divideBy returns the ratio of each value to that of baseline, unless that is zero.
