@@ -44,3 +44,20 @@ snapshots, which a replica also stores, are a large share of a publish.
 
 `verify` with four workers took 4.3 and 5.6 s instead of 6.7 to 7.7 s. `import` and a replica's first
 generation are slower still, but run once, and were left as they are.
+
+## Empty replicas and the origin's limit on repeated copies
+
+Twelve empty replicas became slower with 935063e, which limits the origin to 9/8 unrequested copies of a blob.
+The benchmark's earlier `get` peer had received one copy of some files and left. The replicas got the
+remaining eighth, and then waited for their fallback deadline. That deadline restarts with any progress, so the files finished one by one.
+
+`pkgswarm-bench commands --packages 2000 --size 300MB --replicas 12 --updates 1` on 12 overloaded cores. Only the two sides of one row are comparable.
+
+| Change | Without it, seconds | With it, seconds |
+|---|---|---|
+| 935063e; seeds 1 and 2 | 18, 16 | 48, 70 |
+| No limit; seed 1. The origin sent 1.67 copies, above the allowed 1.5. | 108 | 55 |
+| Limit only the pieces that were sent before. A wrong guess: all had been. | 99, 73 | 76, 62 |
+| Do not count the copy of a lone downloader; seeds 1 to 3 | 42, 51, 31 | 19, 15, 17 |
+
+The last change kept the origin at 1.13 to 1.30 copies. It is not applied, because its effect on a storm is unmeasured.
