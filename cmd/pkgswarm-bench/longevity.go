@@ -22,6 +22,7 @@ func newLongevityCommands() []*cobra.Command {
 		newSoakCommand("aging", "Compare the costs of an old swarm with those of a young one",
 			longevity.SoakConfig{GenerationCount: 15_000, PeerCount: 3, PiecesPerGeneration: 8000, RoundLength: 25, EnterNextEpoch: true}),
 		newArchiveSizeCommand(),
+		newPublishTimeCommand(),
 		newLargeFileCommand(),
 		newCommandsCommand(),
 	}
@@ -70,6 +71,15 @@ func newArchiveSizeCommand() *cobra.Command {
 	size := longevity.ArchiveSizeConfig{TotalSize: 90e9}
 	command := newLongevityCommand("archive-size", "Measure what the index of a large archive of sparse files costs a peer", func(ctx context.Context, common longevity.Config) (any, error) {
 		return longevity.MeasureArchiveSize(ctx, common, size)
+	})
+	addArchiveSizeFlags(command, &size)
+	return command
+}
+
+func newPublishTimeCommand() *cobra.Command {
+	size := longevity.ArchiveSizeConfig{TotalSize: 90e9}
+	command := newLongevityCommand("publish-time", "Compare each publish of a large archive with a copy of its new files", func(ctx context.Context, common longevity.Config) (any, error) {
+		return longevity.MeasurePublishTime(ctx, common, size)
 	})
 	addArchiveSizeFlags(command, &size)
 	return command

@@ -25,17 +25,26 @@ type ArchiveSizeConfig struct {
 	UpdateCount int
 }
 
-// MeasureArchiveSize measures what the index of a large archive costs one peer.
-func MeasureArchiveSize(ctx context.Context, config Config, size ArchiveSizeConfig) (Measurements, error) {
+func (size ArchiveSizeConfig) createSparseArchive(seed uint64) (*workload.Archive, error) {
 	if size.PackageCount < 1 || size.UpdateCount < 1 {
 		return nil, fmt.Errorf("package count %d and update count %d must be positive", size.PackageCount, size.UpdateCount)
 	}
-	archiveConfig := workload.NewArchiveConfig(config.Seed, size.PackageCount, size.TotalSize)
+	archiveConfig := workload.NewArchiveConfig(seed, size.PackageCount, size.TotalSize)
 	archiveConfig.Content = workload.SparseContent
-	archive, result := workload.NewArchive(archiveConfig), Measurements{}
+	archive := workload.NewArchive(archiveConfig)
 	for range size.UpdateCount {
 		archive.AddGeneration(changedFraction)
 	}
+	return archive, nil
+}
+
+// MeasureArchiveSize measures what the index of a large archive costs one peer.
+func MeasureArchiveSize(ctx context.Context, config Config, size ArchiveSizeConfig) (Measurements, error) {
+	archive, err := size.createSparseArchive(config.Seed)
+	if err != nil {
+		return nil, err
+	}
+	result := Measurements{}
 	return result, config.runSwarm(ctx, archive, testbed.Config{}, func(s *swarm) error {
 		peer, err := s.startPeer(ctx)
 		if err != nil {
