@@ -134,13 +134,17 @@ func loadOrCreateKey(keyPath string) (index.PublicKey, error) {
 func newWithdrawCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "withdraw PATH|SHA256...",
-		Short: "Make every node delete and refuse a file, permanently",
+		Short: "Make every node delete and refuse a file",
 		Long: "Sign a revocation of a file's content. Every node deletes and refuses it, under any path.\n" +
-			"It cannot be undone and needs no tracker majority. Static mirrors keep the file until it leaves the archive.",
+			"It has no time limit and needs no tracker majority. Static mirrors keep the file until it leaves the archive.",
 		Args: cobra.MinimumNArgs(1),
 	}
 	stateDirectory := addStateDirectoryFlag(command, originStateDirectory)
+	isExpiry := command.Flags().Bool("expire", false, "remove these hashes, whose files are past retention, from the list of withdrawals")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *isExpiry {
+			return expireWithdrawals(command, *stateDirectory, arguments)
+		}
 		result, err := changeRoster(command, *stateDirectory, origin.RosterChange{Withdraw: arguments})
 		for _, contentHash := range result.Withdrawn {
 			fmt.Fprintln(command.OutOrStdout(), "Withdrew", contentHash)
@@ -148,6 +152,20 @@ func newWithdrawCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+func expireWithdrawals(command *cobra.Command, stateDirectory string, arguments []string) (err error) {
+	hashes := make([]index.Hash, len(arguments))
+	for argumentIndex, argument := range arguments {
+		if hashes[argumentIndex], err = index.ParseHash(argument); err != nil {
+			return err
+		}
+	}
+	result, err := changeRoster(command, stateDirectory, origin.RosterChange{ExpireWithdrawals: hashes})
+	if err == nil {
+		fmt.Fprintf(command.OutOrStdout(), "The roster lists %d of at most %d withdrawals\n", len(result.Roster.Withdrawn), index.MaxWithdrawnCount)
+	}
+	return err
 }
 
 func changeRoster(command *cobra.Command, stateDirectory string, change origin.RosterChange) (origin.RosterResult, error) {

@@ -33,6 +33,8 @@ type RosterChange struct {
 	RolloutPercent *int     `json:"rollout_percent,omitempty"`
 	// Withdraw holds SHA-256 hashes in hexadecimal, or paths of live or retained files.
 	Withdraw []string `json:"withdraw,omitempty"`
+	// ExpireWithdrawals holds withdrawn hashes that no live or retained file has.
+	ExpireWithdrawals []index.Hash `json:"expire_withdrawals,omitempty"`
 }
 
 // RosterResult is the roster after a change.
@@ -56,6 +58,9 @@ func (o *origin) changeRoster(ctx context.Context, change RosterChange, _ contro
 		return result, err
 	}
 	if err := o.resolveWithdrawals(change.Withdraw, &result); err != nil {
+		return result, err
+	}
+	if err := o.checkPastRetention(change.ExpireWithdrawals); err != nil {
 		return result, err
 	}
 	current := o.states.State()
@@ -137,6 +142,16 @@ func (o *origin) resolveWithdrawals(targets []string, result *RosterResult) erro
 	return nil
 }
 
+// checkPastRetention keeps the end of a withdrawal from making retired piece numbers live again.
+func (o *origin) checkPastRetention(hashes []index.Hash) error {
+	for _, contentHash := range hashes {
+		if record, found, err := o.catalog.LookupHash(contentHash); err != nil || found {
+			return cmp.Or(err, fmt.Errorf("the withdrawal of %s cannot expire while %s is live or retained", contentHash, record.Path))
+		}
+	}
+	return nil
+}
+
 // applyRosterChange returns the validated result of change.
 func applyRosterChange(current index.Roster, change RosterChange, withdrawn []index.Hash) (index.Roster, error) {
 	roster := current.Clone()
@@ -154,9 +169,19 @@ func applyRosterChange(current index.Roster, change RosterChange, withdrawn []in
 		}
 		roster.Mirrors = slices.Delete(roster.Mirrors, mirrorIndex, mirrorIndex+1)
 	}
+	for _, contentHash := range change.ExpireWithdrawals {
+		hashIndex := slices.Index(roster.Withdrawn, contentHash)
+		if hashIndex < 0 {
+			return roster, fmt.Errorf("hash %s is not withdrawn; see 'pkgswarm roster show'", contentHash)
+		}
+		roster.Withdrawn = slices.Delete(roster.Withdrawn, hashIndex, hashIndex+1)
+	}
 	roster.Trackers = appendMissing(roster.Trackers, change.AddTrackers)
 	roster.Mirrors = appendMissing(roster.Mirrors, change.AddMirrors)
 	roster.Withdrawn = appendMissing(roster.Withdrawn, withdrawn)
+	if len(roster.Withdrawn) > index.MaxWithdrawnCount {
+		return roster, fmt.Errorf("%d withdrawals exceed the limit of %d; end old ones with 'pkgswarm withdraw --expire'", len(roster.Withdrawn), index.MaxWithdrawnCount)
+	}
 	roster.OriginURL = cmp.Or(change.OriginURL, roster.OriginURL)
 	roster.RolloutPercent = *cmp.Or(change.RolloutPercent, &roster.RolloutPercent)
 	return roster, roster.Validate()
