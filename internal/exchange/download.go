@@ -117,7 +117,7 @@ func (e *Exchange) startRelay(key index.BlobKey) {
 		return
 	}
 	if location, found := e.config.ResolveKey(key); found {
-		if file, err := e.config.Store.Acquire(location.Blob); err == nil {
+		if file, err := e.config.Store.AcquireForRelay(location.Blob); err == nil {
 			e.scheduleDownload(e.addDownload(location, file))
 		}
 	}

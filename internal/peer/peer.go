@@ -111,7 +111,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	}
 	p.store, err = store.Open(p.formatStatePath(storeName), store.Options{
 		MaxSize: int64(config.MaxStoreSize), MinFreeSpace: minFreeSpace,
-		IsProtected: p.isProtected, OnRemove: p.handleRemoval, Logger: logger,
+		IsProtected: p.isProtected, OnRemove: p.handleRemoval, OnRemoveRelayed: p.forgetBlob, Logger: logger,
 	})
 	if err != nil {
 		return err

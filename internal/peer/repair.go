@@ -28,12 +28,17 @@ type repairState struct {
 	lostHashes []index.Hash
 }
 
-// handleRemoval is the store's callback for a blob that was evicted, withdrawn or corrupt.
-func (p *peer) handleRemoval(blob index.Blob) {
+// forgetBlob stops offering a blob that has left the store.
+func (p *peer) forgetBlob(blob index.Blob) {
 	// A rebuild of the store removes blobs without a key, possibly before p.exchange exists.
 	if blob.Key != 0 {
 		p.exchange.Forget(blob)
 	}
+}
+
+// handleRemoval is the store's callback for a blob that was evicted, withdrawn or corrupt.
+func (p *peer) handleRemoval(blob index.Blob) {
+	p.forgetBlob(blob)
 	if p.catalog.IsLive(blob.SHA256) {
 		p.repair.mutex.Lock()
 		if len(p.repair.lostHashes) < maxQueuedRepairCount {

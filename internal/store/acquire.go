@@ -17,6 +17,7 @@ type acquireMode int
 const (
 	modeReserve      acquireMode = iota // reserve space for it
 	modeMetadata                        // reserve space for it, including the headroom
+	modeRelay                           // reserve space for it, and mark it as relayed
 	modeCompleteOnly                    // fail with ErrMissing, unless it is acquired
 	modeStaged                          // count its space without a check, because it is already written
 	modeAdopt                           // accept its file in the blob directory, which the caller verified
@@ -70,6 +71,9 @@ func (s *Store) acquireBlob(blob index.Blob, mode acquireMode) (*File, error) {
 	if err := errors.Join(compareBlobs(acquired.blob, blob), acquired.checkWithdrawn()); err != nil {
 		file.Release()
 		return nil, acquired.wrapError(err)
+	}
+	if mode == modeReserve || mode == modeMetadata || mode == modeStaged {
+		s.unmarkRelayed(blob.SHA256)
 	}
 	isNewKey := s.bindKey(acquired, blob.Key)
 	if acquired.isComplete.Load() && (isNewKey || !acquired.hasRecord.Load()) {
@@ -133,6 +137,9 @@ func (s *Store) referenceEntry(blob index.Blob, mode acquireMode) (*entry, error
 		if err == nil {
 			s.mutex.Lock()
 			s.entries[blob.SHA256] = loaded
+			if mode == modeRelay && !loaded.isComplete.Load() {
+				s.relayed[blob.SHA256] = true
+			}
 			for _, key := range loaded.keys {
 				s.entriesByKey[key] = loaded
 			}
@@ -238,6 +245,7 @@ func (s *Store) releaseEntry(released *entry, isUse bool) {
 		s.mutex.Unlock()
 		return
 	}
+	delete(s.relayed, contentHash)
 	s.hashLocks[contentHash] = make(chan struct{})
 	s.mutex.Unlock()
 	defer s.unlockHash(contentHash)

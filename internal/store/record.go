@@ -22,6 +22,8 @@ const maxKeyCount = 8
 type record struct {
 	blob index.Blob      // with key zero
 	keys []index.BlobKey // oldest first
+	// wasRelayed is set by a removal, and is not encoded.
+	wasRelayed bool
 }
 
 // listBlobs returns one blob for each key, or one with key zero if there is none.

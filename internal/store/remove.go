@@ -136,7 +136,7 @@ func (s *Store) removeIdle(hashes []index.Hash, isProtected func(index.Hash) boo
 			removed.RemovedBytes += partial.diskUsage
 		}
 		stored, hasRecord := s.database.lookupHash(contentHash)
-		stored.blob.SHA256 = contentHash
+		stored.blob.SHA256, stored.wasRelayed = contentHash, s.isRelayed(contentHash)
 		isStored := hasRecord || s.disk.readAccessTime(contentHash) != 0
 		isLost := hasRecord && !s.disk.hasCompleteFile(stored.blob)
 		if isLost || isStored && !isProtected(contentHash) {
@@ -156,6 +156,7 @@ func (s *Store) deleteBlobs(records []record) error {
 			if err := s.disk.removeContent(s.disk.formatBlobPath(deleted.blob.SHA256)); err != nil {
 				return err
 			}
+			s.unmarkRelayed(deleted.blob.SHA256)
 		}
 		if err := s.disk.syncBlobDirectory(); err != nil {
 			return err

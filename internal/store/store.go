@@ -51,6 +51,8 @@ type Options struct {
 	// OnRemove is called, with no lock held, once for each key of a complete blob
 	// that was evicted, removed, withdrawn or found corrupt.
 	OnRemove func(index.Blob)
+	// OnRemoveRelayed, if not nil, replaces OnRemove for the removal of an intact relayed blob.
+	OnRemoveRelayed func(index.Blob)
 	// Logger defaults to [slog.Default].
 	Logger *slog.Logger
 
@@ -82,6 +84,7 @@ type Store struct {
 	hashLocks    map[index.Hash]chan struct{} // hashes being loaded, unloaded or removed
 	idlePartials map[index.Hash]idlePartial
 	withdrawn    map[index.Hash]bool
+	relayed      map[index.Hash]bool // see [Store.AcquireForRelay]
 	commitQueue  []*commitRequest
 	isCommitting bool
 	isClosed     bool
@@ -107,6 +110,10 @@ func Open(directory string, options Options) (*Store, error) {
 		hashLocks:    map[index.Hash]chan struct{}{},
 		idlePartials: map[index.Hash]idlePartial{},
 		withdrawn:    map[index.Hash]bool{},
+		relayed:      map[index.Hash]bool{},
+	}
+	s.options.IsProtected = func(contentHash index.Hash) bool {
+		return !s.isRelayed(contentHash) && options.IsProtected(contentHash)
 	}
 	s.database = &database{path: filepath.Join(directory, databaseName), onReset: s.startRebuild}
 	if err := s.disk.createDirectories(); err != nil {
@@ -118,7 +125,7 @@ func Open(directory string, options Options) (*Store, error) {
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	// A killed process may have renamed files without syncing the directory.
-	if err := errors.Join(s.disk.syncBlobDirectory(), s.loadIdlePartials()); err != nil {
+	if err := errors.Join(s.disk.syncBlobDirectory(), s.loadIdlePartials(), s.takeRelayedList()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store: %w", err), s.Close())
 	}
 	if needsRebuild {
@@ -130,10 +137,14 @@ func Open(directory string, options Options) (*Store, error) {
 // Close finishes the queued commits and closes the database. Partial files stay for a later resume.
 func (s *Store) Close() error {
 	s.mutex.Lock()
+	wasClosed := s.isClosed
 	s.isClosed = true
 	s.mutex.Unlock()
 	s.cancel()
 	s.waitGroup.Wait()
+	if !wasClosed {
+		s.saveRelayedList()
+	}
 	return s.database.close()
 }
 
@@ -158,15 +169,22 @@ func (s *Store) LookupComplete(key index.BlobKey) (index.Blob, bool) {
 	return replaceKey(blob, key), isFound && s.disk.hasCompleteFile(blob)
 }
 
-// IsComplete reports whether the content that has contentHash is complete and durable.
+// IsComplete reports whether the content that has contentHash is complete, durable and not relayed.
 func (s *Store) IsComplete(contentHash index.Hash) bool {
 	_, isComplete := s.LookupHash(contentHash)
 	return isComplete
 }
 
 // LookupHash returns the complete blob that has contentHash, with its newest
-// recorded key, or with key zero if it has none.
+// recorded key, or with key zero if it has none. It does not find a relayed blob.
 func (s *Store) LookupHash(contentHash index.Hash) (index.Blob, bool) {
+	// A concurrent eviction removes the mark, and a concurrent relay adds it.
+	wasRelayed := s.isRelayed(contentHash)
+	blob, isComplete := s.lookupStored(contentHash)
+	return blob, isComplete && !wasRelayed && !s.isRelayed(contentHash)
+}
+
+func (s *Store) lookupStored(contentHash index.Hash) (index.Blob, bool) {
 	stored, isFound := s.database.lookupHash(contentHash)
 	isComplete := isFound && s.disk.hasCompleteFile(stored.blob)
 	// The entry is read last: during a commit the file is visible before it is durable.
@@ -200,7 +218,7 @@ func (s *Store) LookupPieceHashes(pieceRoot index.Hash) ([]byte, bool) {
 func (s *Store) Blobs() iter.Seq[index.Blob] {
 	return func(yield func(index.Blob) bool) {
 		for stored := range s.database.iterateRecords() {
-			if !s.IsComplete(stored.blob.SHA256) {
+			if _, isComplete := s.lookupStored(stored.blob.SHA256); !isComplete {
 				continue
 			}
 			for _, blob := range stored.listBlobs() {
@@ -219,7 +237,11 @@ func (s *Store) UsedBytes() int64 { return s.database.recordedBytes.Load() + s.r
 func (s *Store) notifyRemoved(records ...record) {
 	for _, removed := range records {
 		for _, blob := range removed.listBlobs() {
-			s.options.OnRemove(blob)
+			if removed.wasRelayed && s.options.OnRemoveRelayed != nil {
+				s.options.OnRemoveRelayed(blob)
+			} else {
+				s.options.OnRemove(blob)
+			}
 		}
 	}
 }
