@@ -21,6 +21,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.Var(&archiveSize, "archive-size", "total `SIZE` of the packages")
 	roundTrip := flags.Duration("round-trip", 2*time.Millisecond, "round-trip time between any two hosts")
 	isFreshInstall := flags.Bool("fresh-installs", false, "simulate installs on empty peers instead of upgrades")
+	hasNATs := flags.Bool("nat", false, "put 80% of the machines behind NATs, as in nat-storm")
 	syncDelay := flags.Duration("mirror-sync-delay", 30*time.Second, "time until the mirrors have the new generation")
 	isBrief := flags.Bool("brief", false, "print one line per run")
 	command.RunE = func(*cobra.Command, []string) error {
@@ -34,6 +35,8 @@ func newSimulateCommand() *cobra.Command {
 			generate := workload.GenerateStorm
 			if *isFreshInstall {
 				generate = workload.GenerateFreshInstalls
+			} else if *hasNATs {
+				generate = workload.GenerateNATStorm
 			}
 			trace := generate(storm)
 			result, err := simulator.Run(trace, *roundTrip)

@@ -17,26 +17,16 @@ const sharedRouterMachineCount = 30
 
 var privateSubnet = netip.MustParsePrefix("192.168.1.0/24")
 
-// routerKinds is assigned to the machines in rotation: 80% have a NAT, and a quarter of those a symmetric one.
-var routerKinds = []struct {
-	name string
-	nat  testbed.NATKind
-}{
-	{"public", ""},
-	{"symmetric", testbed.SymmetricNAT},
-	{"punchable", testbed.PortPreservingNAT},
-	{"punchable", testbed.PortPreservingNAT},
-	{"punchable", testbed.PortPreservingNAT},
-}
+var natKinds = map[workload.RouterKind]testbed.NATKind{workload.PunchableRouter: testbed.PortPreservingNAT, workload.SymmetricRouter: testbed.SymmetricNAT}
 
 func newNATStormScenario() Scenario {
 	return Scenario{
 		Name: "nat-storm", Description: "The storm with 80% of the machines behind NAT routers without port mapping, against all reachable", MachineCount: 250,
 		GenerateTrace: func(config workload.StormConfig) *workload.Trace {
-			trace := workload.GenerateStorm(config)
+			trace := workload.GenerateNATStorm(config)
 			for machineIndex := range trace.Machines {
-				class := &trace.Machines[machineIndex].Class
-				class.Name, class.Unreachable = fmt.Sprintf("%s-%g", routerKinds[machineIndex%len(routerKinds)].name, class.Uplink/workload.Mbit), false
+				// The routers take the place of firewalls, so the reference run has neither.
+				trace.Machines[machineIndex].Class.Unreachable = false
 			}
 			return trace
 		},
@@ -53,7 +43,7 @@ func addHostBehindOwnRouter(ctx context.Context, gateway *testbed.Host, machineI
 	if router, err = gateway.AddHost(); err != nil {
 		return nil, nil, err
 	}
-	if nat := routerKinds[machineIndex%len(routerKinds)].nat; nat == "" {
+	if nat := natKinds[workload.GetRouterKind(machineIndex)]; nat == "" {
 		host, err = router.AddHost()
 	} else if err = router.EnableNAT(ctx, nat); err == nil {
 		host, err = router.AddPrivateHost(privateSubnet.Addr().Next())

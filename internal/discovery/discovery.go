@@ -58,6 +58,8 @@ type FileReply struct {
 	// HolderCount and DownloaderCount exclude the receiver and saturate at the table's cap.
 	HolderCount     int
 	DownloaderCount int
+	// BlockedCount is the number of those with which NATs probably prevent a session.
+	BlockedCount int
 	// LeaseBytes is the number of further bytes of the blob that the receiver may fetch from servers.
 	LeaseBytes int64
 	// OriginAccess permits the receiver to request the blob on a session with the origin.

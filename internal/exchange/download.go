@@ -140,7 +140,7 @@ func (e *Exchange) scheduleDownload(d *download) {
 		}
 	}
 	e.scheduler.StartDownload(scheduler.Download{
-		Blob: d.location.Blob, Stored: &stored,
+		Blob: d.location.Blob, Stored: &stored, IsRetired: d.location.IsRetired,
 		HasPieceHashes: d.file.PieceHashes() != nil, Relay: d.waiterCount == 0,
 	})
 }

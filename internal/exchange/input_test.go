@@ -18,7 +18,7 @@ import (
 
 func TestDecodedSizeOfEveryKindOfListIsLimited(t *testing.T) {
 	const elementCount = 200_000
-	largestProgress := &sessionpb.Progress{Key: 1 << 63, Urgency: 600, Excluded: &sessionpb.PieceSet{ByteOffset: 1, Bitmap: make([]byte, 256)}}
+	largestProgress := &sessionpb.Progress{Key: 1 << 63, Scarcity: 600, Excluded: &sessionpb.PieceSet{ByteOffset: 1, Bitmap: make([]byte, 256)}}
 	for name, test := range map[string]struct {
 		message       *sessionpb.Message
 		expectedError error

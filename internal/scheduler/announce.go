@@ -23,13 +23,15 @@ const (
 	// A download asks for minSourceCount sources and one more for each bytesPerSource.
 	minSourceCount = 3
 	maxSourceCount = 32
-	bytesPerSource = 400_000
+	bytesPerSource = 450_000
 
 	// A download asks for a supplementary lease after slowStallTime without any progress, or if it
 	// has at most maxSlowHolderCount holders and would end later than slowUpgradeTime into its upgrade.
 	slowStallTime      = 2500 * time.Millisecond
-	slowUpgradeTime    = 16 * time.Second
+	slowUpgradeTime    = 15 * time.Second
 	maxSlowHolderCount = 8
+
+	popularDownloaderCount = 24
 )
 
 // trackerState is the next announce.
@@ -53,6 +55,16 @@ type requestState struct {
 	answered        bool
 	holderCount     int
 	downloaderCount int
+	blockedCount    int
+}
+
+func (r *requestState) countConnectableSources() int {
+	return max(r.holderCount+r.downloaderCount-r.blockedCount, 0)
+}
+
+// computeConnectableShare returns the share of the sources with which a session is possible.
+func (r *requestState) computeConnectableShare() float64 {
+	return max(1-float64(r.blockedCount)/float64(max(r.holderCount+r.downloaderCount, 1)), 0)
 }
 
 // SetTrackerConnected reports the state of the tracker connection. A new
@@ -79,6 +91,7 @@ func (s *Scheduler) requestSources(d *download, sourceCount int, slow bool) {
 	if !s.tracker.connected {
 		return
 	}
+	slow = slow && !d.isLeftToHolders()
 	d.request.sentAt, d.request.isSlow = s.now, slow
 	d.request.interval = min(max(2*d.request.interval, minRequestInterval), maxRequestInterval)
 	s.tracker.holdings.remove(d.Key)
@@ -88,14 +101,15 @@ func (s *Scheduler) requestSources(d *download, sourceCount int, slow bool) {
 	})
 }
 
-// maintainRequest renews a lease, or asks for more sources and a supplementary lease for a slow download.
+// maintainRequest asks for more sources and a supplementary lease for a slow download.
+// It also renews a lease, and the source counts of a stalled download that has few sources.
 func (s *Scheduler) maintainRequest(d *download) {
 	switch sinceRequest := s.now - d.request.sentAt; {
 	case d.relay.active:
 	case sinceRequest >= d.request.interval && !d.lease.hasPieces() && d.lease.supplementBytes <= 0 && s.isSlow(d):
 		// More sources cure a popular blob that is already spreading, so it leaves the supplements to scarce ones.
 		s.requestSources(d, min(2*countInitialSources(d), maxSourceCount), !s.isPopular(d) || d.Size < largeBlobSize)
-	case d.lease.isHolder && sinceRequest >= leaseRenewalInterval:
+	case sinceRequest >= leaseRenewalInterval && (d.lease.isHolder || (d.request.countConnectableSources() < minSourceCount && s.now-d.progressAt > starvedTime)):
 		s.requestSources(d, 0, false)
 	}
 }
@@ -109,12 +123,22 @@ func (s *Scheduler) isSlow(d *download) bool {
 	if s.now-s.downlink.progressAt > slowStallTime {
 		return true
 	}
-	holderCount := d.request.holderCount
-	if holderCount == 0 || holderCount > maxSlowHolderCount || s.isPopular(d) || d.remainingBytes < minRequestSize || s.now-s.downlink.busyAt < time.Second {
+	if d.request.blockedCount > 0 && d.remainingBytes < minRequestSize && d.request.countConnectableSources() < minSourceCount {
+		return s.now-d.progressAt > maxFallbackDelay
+	}
+	holderCount := max(int(float64(d.request.holderCount)*d.request.computeConnectableShare()), 1)
+	if d.request.holderCount == 0 || holderCount > maxSlowHolderCount || s.isPopular(d) || d.remainingBytes < minRequestSize || s.now-s.downlink.busyAt < time.Second {
 		return false
 	}
 	// The elapsed time counts, so that a late download gets help for a small remainder too.
 	return s.now-s.downlink.upgradeStartedAt+s.predictRemainingTime(d, holderCount) > slowUpgradeTime
+}
+
+// isPopular reports whether so many peers download d that the swarm's total
+// uplink, not the number of sources, limits its rate.
+func (s *Scheduler) isPopular(d *download) bool {
+	return d.request.downloaderCount >= 2*popularDownloaderCount ||
+		d.subscriberTotal >= max(popularDownloaderCount, 2*len(s.neighbors.values)/3)
 }
 
 func (s *Scheduler) announceHolding(key index.BlobKey, isStored bool) {
@@ -163,12 +187,9 @@ func (s *Scheduler) HandleReply(reply discovery.Reply) {
 			continue
 		}
 		d.request.answered = true
-		d.request.holderCount, d.request.downloaderCount = file.HolderCount, file.DownloaderCount
-		if d.relay.active && !d.relay.usesHolders && file.HolderCount > 0 {
-			d.relay.usesHolders = true
-			for _, n := range s.neighbors.values {
-				s.subscribe(n, d)
-			}
+		d.request.holderCount, d.request.downloaderCount, d.request.blockedCount = file.HolderCount, file.DownloaderCount, file.BlockedCount
+		if d.relay.active && file.HolderCount > 0 {
+			s.extendRelaySources(d, holderSources)
 		}
 		if file.LeaseBytes > 0 {
 			s.applyLease(d, file)

@@ -104,7 +104,7 @@ func (s *Scheduler) acceptPieces(n *neighbor, d *download, candidates []int, bud
 			break
 		}
 		// A relay multiplies a holder's uplink only with pieces that no downloader has.
-		if d.relay.active && n.kind != OriginNeighbor && (d.availability[pieceIndex] > 0 || !s.admitFirstCopy(d, pieceIndex)) {
+		if d.relay.active && n.kind != OriginNeighbor && (int(d.availability[pieceIndex]) > len(d.subscriptions)/minRelayFanOut || !s.admitFirstCopy(d, pieceIndex)) {
 			break
 		}
 		d.excluded.Set(uint(pieceIndex))

@@ -42,16 +42,17 @@ type delaySample struct {
 	delay, sampledAt time.Duration
 }
 
-// filterDelay returns the smallest of the latest delays to several neighbors.
-// The uplink's queue is in all of them, and a receiver's queue in only one.
+// filterDelay returns the lower tertile of the latest delays to several neighbors. The uplink's
+// queue is in all of them, and a receiver's queue in only one. The minimum would miss a fluctuating queue.
 func (u *uplink) filterDelay(sample delaySample) time.Duration {
 	others := slices.DeleteFunc(u.neighborDelays, func(old delaySample) bool {
 		return old.neighbor == sample.neighbor || sample.sampledAt-old.sampledAt > delaySampleLifetime
 	})
 	u.neighborDelays = append(slices.Delete(others, 0, max(len(others)+1-maxDelaySamples, 0)), sample)
-	delay := sample.delay
+	delays := make([]time.Duration, 0, maxDelaySamples)
 	for _, other := range u.neighborDelays {
-		delay = min(delay, other.delay)
+		delays = append(delays, other.delay)
 	}
-	return delay
+	slices.Sort(delays)
+	return delays[len(delays)/3]
 }

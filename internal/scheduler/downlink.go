@@ -104,7 +104,10 @@ func (s *Scheduler) completeInbound(n *neighbor, key index.BlobKey, pieceIndex i
 	inbound := n.inbound[position]
 	n.inbound = slices.Delete(n.inbound, position, position+1)
 	n.lastMessageAt, n.lastPieceAt, n.lastTransferAt = s.now, s.now, s.now
-	s.prepareMessage(n).ReceiptCount++
+	// One receipt confirms two pieces of the same offer.
+	if n.receiptCount++; n.receiptCount > 1 || len(n.inbound) == 0 || n.inbound[0].startedAt != inbound.startedAt {
+		s.prepareMessage(n)
+	}
 	if !stored {
 		s.abandonInbound(&inbound)
 		// The pieces of one blob in one answer count once, because one corrupt file causes the rejection of all.

@@ -30,6 +30,8 @@ type Download struct {
 	HasPieceHashes bool
 	// Relay is set if the blob is fetched only to forward it.
 	Relay bool
+	// IsRetired is set if no current path has the blob, so that the origin is its only server.
+	IsRetired bool
 }
 
 // download is the state of one blob that is being fetched.
@@ -41,6 +43,7 @@ type download struct {
 	// availability counts, for each piece, the subscribers known to have it.
 	availability   []uint8
 	hasPieceHashes bool
+	isRetired      bool
 	// pieceHashesSource is the neighbor from which the piece hash list is in flight.
 	pieceHashesSource *neighbor
 	remainingBytes    int64
@@ -60,11 +63,15 @@ type download struct {
 	awaitedAt       time.Duration
 	// localHolderAt is when a neighbor on the LAN last offered the complete blob.
 	localHolderAt time.Duration
+	// deferred holds the pieces declined since reclaimedAt because the LAN will supply them.
+	deferred    bitset.BitSet
+	reclaimedAt time.Duration
 
-	request  requestState
-	lease    lease
-	fallback fallbackState
-	relay    relayState
+	request     requestState
+	lease       lease
+	fallback    fallbackState
+	relay       relayState
+	recruitment recruitment
 }
 
 // StartDownload starts fetching a blob of at least one piece. For a blob that is
@@ -98,6 +105,7 @@ func newDownload(b *blobState, description Download) *download {
 		blobState:      b,
 		availability:   make([]uint8, b.pieceCount),
 		hasPieceHashes: description.HasPieceHashes || !b.NeedsPieceHashes(),
+		isRetired:      description.IsRetired,
 		remainingBytes: b.Size,
 	}
 	if description.Stored != nil {
@@ -197,7 +205,7 @@ func (d *download) isSubscribedAt(n *neighbor) bool {
 	if n.kind == OriginNeighbor {
 		return d.fallback.hasOriginAccess
 	}
-	return d.started && (!d.relay.active || d.relay.usesHolders)
+	return d.started && (!d.relay.active || d.relay.sources > originSource)
 }
 
 // subscribe asks n for offers of d, if n is a permitted source.
@@ -207,23 +215,29 @@ func (s *Scheduler) subscribe(n *neighbor, d *download) {
 	}
 	n.pendingSubscriptions = append(n.pendingSubscriptions, d.Key)
 	s.prepareMessage(n)
-	if d.excluded.Any() || d.Size >= largeBlobSize || n.kind == OriginNeighbor {
+	if d.excluded.Any() || d.Size >= largeBlobSize || n.kind == OriginNeighbor || d.relay.active || d.isIsolated() {
 		s.reportProgress(n, d)
 	}
 }
 
-// reportProgress adds the exclusions and the urgency of d to the next message to n.
+// reportProgress adds the exclusions and the scarcity of d to the next message to n.
 func (s *Scheduler) reportProgress(n *neighbor, d *download) {
-	progress := &sessionpb.Progress{Key: uint64(d.Key), Relay: d.relay.active}
-	if (d.Size >= largeBlobSize && !s.isPopular(d)) || (s.now-d.awaitedAt >= starvationTimeout/2 && d.isAwaited()) {
-		progress.Urgency = encodeUrgency(s.weighElapsedTime() + elapsedTimeWeight*s.predictRemainingTime(d, 2))
+	progress := &sessionpb.Progress{Key: uint64(d.Key), Relay: d.relay.active, Isolated: d.isIsolated()}
+	if scarcity := s.computeScarcity(d); scarcity > 0 {
+		progress.Scarcity = encodeUrgency(scarcity)
+	}
+	if n.kind == OriginNeighbor || d.relay.active {
+		progress.SubscriberCount = uint32(d.subscriberTotal)
 	}
 	if n.kind == OriginNeighbor {
-		progress.SubscriberCount, progress.Resend = uint32(d.subscriberTotal), d.fallback.asksForResend
-		d.fallback.reportedSubscriberCount = d.subscriberTotal
+		progress.Resend, d.fallback.reportedSubscriberCount = d.fallback.asksForResend, d.subscriberTotal
 	}
-	if d.excluded.Any() {
-		progress.Excluded = encodePieceSet(&d.excluded, uint(findFirstClear(&d.excluded)))
+	excluded := &d.excluded
+	if n.kind == RemoteNeighbor && d.deferred.Any() {
+		excluded = excluded.Union(&d.deferred)
+	}
+	if excluded.Any() {
+		progress.Excluded = encodePieceSet(excluded, uint(findFirstClear(excluded)))
 		if !slices.Contains(d.sources, n) {
 			d.sources = append(slices.DeleteFunc(d.sources, func(source *neighbor) bool { return source.removed }), n)
 		}
@@ -289,6 +303,7 @@ func (s *Scheduler) maintainDownloads() {
 		if d.ended || !d.started {
 			continue
 		}
+		s.reclaimDeferredPieces(d)
 		if d.needsReset {
 			d.needsReset = false
 			for _, n := range d.sources {
@@ -296,7 +311,11 @@ func (s *Scheduler) maintainDownloads() {
 			}
 		}
 		s.maintainRequest(d)
-		s.maintainRelay(d)
+		if d.relay.active {
+			s.maintainRelay(d)
+		} else {
+			s.recruitRelays(d)
+		}
 		s.delegateLease(d)
 	}
 }

@@ -78,6 +78,9 @@ type fallbackState struct {
 	failingSince time.Duration
 }
 
+// isLeftToHolders reports whether d uses the origin only if its holders deliver nothing.
+func (d *download) isLeftToHolders() bool { return d.isRetired && d.request.holderCount > 0 }
+
 // isOverdue reports whether d has waited for sessions so long that it may use
 // servers without a lease. Only verified bytes extend the wait, so no tracker
 // or peer can block the fallback.
@@ -90,6 +93,8 @@ func (s *Scheduler) isOverdue(d *download) bool {
 		low, high = 500*time.Millisecond, 2*time.Second
 	case !s.tracker.connected:
 		low, high = 500*time.Millisecond, 5*time.Second
+	case d.isLeftToHolders():
+		low = maxFallbackDelay - time.Second
 	case d.request.answered && d.request.downloaderCount == 0 && d.subscriberTotal == 0:
 		low, high = 3*time.Second, 4*time.Second
 	}

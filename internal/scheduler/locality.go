@@ -27,25 +27,39 @@ func (s *Scheduler) removeLocalPieces(d *download, candidates []int) []int {
 	if ignoredCount == 0 && ((hasLocalHolder && !isSlow) || s.expectsLocalOffer(d)) {
 		return nil
 	}
-	var downloaders []*subscription
-	for _, sub := range d.subscriptions {
-		if sub.neighbor.kind == LocalNeighbor && sub.neighbor.isResponsive() {
-			downloaders = append(downloaders, sub)
-		}
-	}
+	downloaders := d.listLocalDownloaders()
 	if len(downloaders) <= ignoredCount {
 		return candidates
 	}
 	return slices.DeleteFunc(candidates, func(pieceIndex int) bool {
 		pieceNumber := uint64(d.Key) + uint64(pieceIndex)
 		ownScore, preferredCount := discovery.ComputeRendezvousScore(s.ID, pieceNumber), 0
-		return slices.ContainsFunc(downloaders, func(sub *subscription) bool {
+		isDeferred := slices.ContainsFunc(downloaders, func(sub *subscription) bool {
 			if sub.excluded.Test(uint(pieceIndex)) || discovery.ComputeRendezvousScore(sub.neighbor.id, pieceNumber) > ownScore {
 				preferredCount++
 			}
 			return preferredCount > ignoredCount
 		})
+		d.deferred.SetTo(uint(pieceIndex), isDeferred)
+		return isDeferred
 	})
+}
+
+func (d *download) listLocalDownloaders() (downloaders []*subscription) {
+	for _, sub := range d.subscriptions {
+		if sub.neighbor.kind == LocalNeighbor && sub.neighbor.isResponsive() {
+			downloaders = append(downloaders, sub)
+		}
+	}
+	return downloaders
+}
+
+// reclaimDeferredPieces lets remote neighbors offer the pieces that the LAN has failed to deliver.
+func (s *Scheduler) reclaimDeferredPieces(d *download) {
+	if s.now-max(d.progressAt, d.reclaimedAt) >= localStallTimeout && d.deferred.Any() {
+		d.deferred.ClearAll()
+		d.needsReset, d.reclaimedAt = true, s.now
+	}
 }
 
 // expectsLocalOffer reports whether a LAN neighbor may have d without having offered

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -47,5 +48,28 @@ func TestOnlyAFastLANHolderExcludesRemoteSources(t *testing.T) {
 		if actual := len(r.removeLocalPieces(d, []int{0})); actual != expected {
 			t.Errorf("rate %d: expected %d remote candidates, actual %d", rate, expected, actual)
 		}
+	}
+}
+
+func TestPiecesLeftToTheLANAreExcludedUntilItStalls(t *testing.T) {
+	const localID = 10
+	r := newRecorder()
+	r.StartDownload(Download{Blob: missingBlob})
+	r.AddNeighbor(localID, LocalNeighbor)
+	r.HandleMessage(localID, &sessionpb.Message{
+		SubscribedKeys: []uint64{uint64(missingBlob.Key)},
+		Progress:       []*sessionpb.Progress{{Key: uint64(missingBlob.Key), Excluded: &sessionpb.PieceSet{ByteOffset: 3}}},
+	})
+	r.advanceBy(localOfferTime)
+	r.receive(newCompleteOffer(missingBlob, 32))
+	if answer := r.messages[len(r.messages)-1]; len(answer.Answers[0].Accepted) > 0 || answer.Progress[0].Excluded.GetByteOffset() != 2 {
+		t.Errorf("expected an answer that excludes every piece, actual %v", answer)
+	}
+	r.messages = nil
+	r.advanceBy(localStallTimeout)
+	if !slices.ContainsFunc(r.messages, func(message *sessionpb.Message) bool {
+		return len(message.SubscribedKeys) == 1 && len(message.Progress) == 0
+	}) {
+		t.Errorf("expected a new subscription without exclusions, actual %v", r.messages)
 	}
 }

@@ -64,6 +64,7 @@ func (s *Scheduler) applyMessage(n *neighbor, message *sessionpb.Message) error 
 	if message.UploadRate != 0 {
 		n.uploadRate = int64(message.UploadRate) << 10
 	}
+	n.isReachable = n.isReachable || message.ListenPort != 0
 	if message.Urgency != 0 {
 		n.urgency = reportedUrgency{decodeUrgency(message.Urgency), s.now}
 	}
@@ -89,6 +90,7 @@ func (s *Scheduler) flushMessages() {
 		if n.removed {
 			continue
 		}
+		message.ReceiptCount, n.receiptCount = uint32(n.receiptCount), 0
 		message.UnsubscribedKeys = discovery.EncodeKeys(n.pendingUnsubscriptions)
 		message.SubscribedKeys = discovery.EncodeKeys(slices.DeleteFunc(n.pendingSubscriptions, func(key index.BlobKey) bool {
 			return s.downloads.get(key) == nil
@@ -96,8 +98,10 @@ func (s *Scheduler) flushMessages() {
 		n.pendingUnsubscriptions, n.pendingSubscriptions = nil, nil
 		if s.downlink.remainingBytes > 0 {
 			message.Urgency = encodeUrgency(s.computeUrgency())
+		} else if s.relayCount > 0 {
+			message.Urgency = encodeUrgency(0)
 		}
-		if uploadRate > n.advertisedUploadRate+n.advertisedUploadRate/4 {
+		if uploadRate > n.advertisedUploadRate+n.advertisedUploadRate/4 || uploadRate < n.advertisedUploadRate/2 {
 			message.UploadRate, n.advertisedUploadRate = uploadRate, uploadRate
 		}
 		s.Effects.Send(n.id, message)

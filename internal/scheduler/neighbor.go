@@ -52,6 +52,7 @@ type neighbor struct {
 	id             discovery.PeerID
 	kind           NeighborKind
 	removed        bool
+	isReachable    bool // accepts inbound connections
 	lastMessageAt  time.Duration
 	lastTransferAt time.Duration
 
@@ -61,6 +62,7 @@ type neighbor struct {
 	pendingUnsubscriptions []index.BlobKey
 	unsubscribeAt          time.Duration
 	advertisedUploadRate   uint32
+	receiptCount           int
 
 	// Uploads to the neighbor.
 	subscriptions orderedMap[index.BlobKey, *subscription]
@@ -72,7 +74,9 @@ type neighbor struct {
 	excessDelay   delaySample // the part of the last delay that is not in the uplink
 	nextOfferAt   time.Duration
 	declineCount  int
-	delayBase     delayBase
+	// creditLimit, unless zero, bounds offers after the neighbor has left credit unused.
+	creditLimit int
+	delayBase   delayBase
 
 	// Downloads from the neighbor.
 	inbound     []transfer
@@ -162,7 +166,7 @@ func (s *Scheduler) maintainNeighbors() {
 	for _, n := range slices.Backward(s.neighbors.values) {
 		s.expireInbound(n, inboundCutoff)
 		s.expireUploads(n, s.now-s.uplinks[n.linkClass()].computeTimeout())
-		if len(n.pendingUnsubscriptions) > 0 && s.now >= n.unsubscribeAt {
+		if (len(n.pendingUnsubscriptions) > 0 && s.now >= n.unsubscribeAt) || (n.receiptCount > 0 && s.now-n.lastPieceAt >= activeMaintenanceInterval) {
 			s.prepareMessage(n)
 		}
 		if reason := s.findDisconnectReason(n); reason != nil {

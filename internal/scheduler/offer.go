@@ -54,13 +54,16 @@ func (s *Scheduler) countOfferableBytes(sub *subscription) int64 {
 // offerPieces sends n an offer for its subscriptions of the highest priority.
 func (s *Scheduler) offerPieces(n *neighbor) {
 	for _, sub := range n.offerable {
-		// A small blob reports no urgency of its own. Without a bonus it would start to spread only after all large ones.
+		// Without a bonus, a small blob would start to spread only after all large ones.
 		if sub.offerRank = s.computePriority(sub); sub.blob.Size < largeBlobSize && !s.Seed {
 			sub.offerRank += smallBlobBonus
 		}
 	}
 	slices.SortStableFunc(n.offerable, func(a, b *subscription) int { return cmp.Compare(b.offerRank, a.offerRank) })
 	creditLimit := s.uplinks[n.linkClass()].computeCredit(s.now)
+	if n.creditLimit > 0 {
+		creditLimit = min(creditLimit, n.creditLimit)
+	}
 	var offer pendingOffer
 	var blobs []*sessionpb.OfferedBlob
 	for _, sub := range n.offerable {

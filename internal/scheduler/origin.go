@@ -33,7 +33,7 @@ func (s *Scheduler) grantOriginAccess(d *download) {
 // maintainOriginSession opens the session that d needs, and tells the origin what has changed.
 func (s *Scheduler) maintainOriginSession(d *download) {
 	f := &d.fallback
-	asksForResend := !d.relay.active && (d.lease.supplementBytes > 0 || (d.lease.isHolder && d.subscriberTotal == 0) || s.isOverdue(d))
+	asksForResend := !d.relay.active && (d.lease.supplementBytes > 0 || (d.lease.isHolder && d.subscriberTotal == 0) || s.isOverdue(d) || s.lacksFirstCopies(d))
 	hasChanged := asksForResend != f.asksForResend || d.subscriberTotal > 2*f.reportedSubscriberCount
 	f.asksForResend = asksForResend
 	if n := s.origin.neighbor; n != nil && hasChanged {
@@ -44,13 +44,20 @@ func (s *Scheduler) maintainOriginSession(d *download) {
 	}
 }
 
+// lacksFirstCopies reports whether d is late because the origin's pieces go to peers that it cannot connect to.
+func (s *Scheduler) lacksFirstCopies(d *download) bool {
+	age := s.now - d.startedAt
+	return d.request.blockedCount > 0 && d.subscriberTotal < minSourceCount && age > bridgeStallTime &&
+		float64(d.remainingBytes) > d.rate.read(s.now)*(slowUpgradeTime-age).Seconds()
+}
+
 // admitOriginPiece reports whether to accept a piece on the origin session.
 func (s *Scheduler) admitOriginPiece(d *download, pieceIndex int) bool {
 	if d.lease.supplementBytes > 0 {
 		d.lease.supplementBytes -= int64(d.PieceSize())
 		return true
 	}
-	return s.admitFirstCopy(d, pieceIndex)
+	return (d.fallback.asksForResend && d.request.blockedCount > 0) || s.admitFirstCopy(d, pieceIndex)
 }
 
 // usesOriginSession reports whether d leaves the origin's HTTP interface alone. In a

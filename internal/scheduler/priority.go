@@ -1,42 +1,59 @@
 package scheduler
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 )
 
-// Terms of a downloader's urgency. journal/upload-priority.md has their measured effects.
+// An upload's priority is the sum of the receiver's urgency, the blob's scarcity and the
+// uploader's own terms. journal/upload-priority.md has their measured effects.
+
+// Terms of the urgency.
 const (
 	// elapsedTimeWeight lets upgrades finish in the order of their starts.
-	elapsedTimeWeight = 2
+	elapsedTimeWeight = 3
 	// Remaining and accepted bytes count as their time at these rates, in bytes per second.
-	nominalDownlinkRate = 4_000_000
-	inboundDiscountRate = 400_000
+	nominalDownlinkRate = 6_000_000
+	inboundDiscountRate = 200_000
 	// urgencyOffset keeps urgencies positive.
 	urgencyOffset = 5 * time.Second
 	// starvedTime is the time without progress after which a node is served ahead of others.
-	starvedTime = time.Second
+	starvedTime      = time.Second
+	starvationWeight = 16
 	// shortUpgradeSize is the remainder below which an upgrade is served ahead of longer ones.
 	shortUpgradeSize  = 128 << 10
-	starvationWeight  = 15
 	shortUpgradeBonus = 20 * time.Second
+	// idleUplinkBonus gets a node pieces that it can pass on.
+	idleUplinkBonus = 10 * time.Second
 )
 
-// Terms that an uploader adds to the urgency, in seconds.
+// Terms of the scarcity.
 const (
-	scarcePieceBonus = 100 * time.Second
-	// Each doubling of a blob's subscribers, up to maxRaritySubscriberCount, costs rarityWeight.
-	rarityWeight             = 5
-	maxRaritySubscriberCount = 64
-	smallBlobBonus           = 3
-	priorityNoise            = 2
-	loadPenalty              = 2
+	// Each halving of a blob's sources below commonSourceCount adds rarityWeight.
+	rarityWeight      = 3 * time.Second
+	commonSourceCount = 64
+	// supplyTimeWeight applies to the time that the blob's sources need to send it.
+	supplyTimeWeight = 3
+	// blockedSourceBonus applies to the share of the sources that NATs block.
+	blockedSourceBonus = 40 * time.Second
+	// Each doubling of the downloaders on the LAN, which all get one received piece, adds localDemandWeight.
+	localDemandWeight = 5 * time.Second
+	maxScarcity       = maxUrgency / 2
+)
+
+// Terms that an uploader adds. Those without a unit are seconds.
+const (
+	scarcePieceBonus = 40 * time.Second
+	smallBlobBonus   = 6
+	priorityNoise    = 3
+	loadPenalty      = 2
 	// excessDelayPenalty applies to each second of queue at the receiver.
 	excessDelayPenalty = 60
 )
 
-// reportedUrgency is a neighbor's predicted wait.
+// reportedUrgency is a neighbor's last report of computeUrgency.
 type reportedUrgency struct {
 	value      time.Duration
 	reportedAt time.Duration
@@ -50,10 +67,6 @@ func (u reportedUrgency) read(now time.Duration) time.Duration {
 	return u.value + elapsedTimeWeight*(now-u.reportedAt)
 }
 
-func (s *Scheduler) weighElapsedTime() time.Duration {
-	return urgencyOffset + elapsedTimeWeight*(s.now-s.downlink.upgradeStartedAt)
-}
-
 // reportStarvation sends the raised urgency of a starved node to a neighbor, since nothing else would carry it.
 func (s *Scheduler) reportStarvation() {
 	if stalledTime := s.now - s.downlink.progressAt; s.downlink.remainingBytes > 0 && len(s.neighbors.values) > 0 &&
@@ -62,10 +75,10 @@ func (s *Scheduler) reportStarvation() {
 	}
 }
 
-// computeUrgency predicts the total wait of the current upgrade.
+// computeUrgency ranks the current upgrade among those of other nodes.
 func (s *Scheduler) computeUrgency() time.Duration {
 	l := &s.downlink
-	urgency := s.weighElapsedTime() + computeTransferTime(l.remainingBytes, nominalDownlinkRate)
+	urgency := urgencyOffset + elapsedTimeWeight*(s.now-l.upgradeStartedAt) + computeTransferTime(l.remainingBytes, nominalDownlinkRate)
 	if l.remainingBytes <= shortUpgradeSize {
 		urgency += shortUpgradeBonus
 	}
@@ -73,22 +86,58 @@ func (s *Scheduler) computeUrgency() time.Duration {
 	if stalledTime := s.now - l.progressAt; stalledTime > starvedTime {
 		urgency += starvationWeight * min(stalledTime, slowStallTime)
 	}
+	if u := &s.uplinks[wideAreaLink]; u.queuedBytes+u.offeredBytes == 0 && s.now-u.limitedAt > activeMaintenanceInterval {
+		urgency += idleUplinkBonus
+	}
 	// Accepted pieces lower the urgency, so that uploaders do not all fill one downlink.
 	return urgency - computeTransferTime(int64(l.inboundBytes), inboundDiscountRate)
 }
 
-// computePriority ranks a subscription for upload, in seconds. The longest
-// predicted wait comes first. A blob that few neighbors ask for ranks higher,
-// because few other uploaders can serve it.
+// computeRarityBonus returns the priority of a blob that only sourceCount neighbors can supply.
+func computeRarityBonus(sourceCount int) time.Duration {
+	return scaleDuration(rarityWeight, math.Log2(commonSourceCount/float64(min(max(sourceCount, 1), commonSourceCount))))
+}
+
+// computeScarcity returns how far ahead of the rest of its upgrade d must be served, because it has few sources.
+func (s *Scheduler) computeScarcity(d *download) time.Duration {
+	if s.now-d.awaitedAt >= starvationTimeout/2 && d.isAwaited() {
+		return maxUrgency
+	}
+	if d.relay.active {
+		// A relay inherits the priority of its subscribers.
+		var priority time.Duration
+		for _, sub := range d.subscriptions {
+			priority = max(priority, sub.neighbor.urgency.read(s.now)+sub.scarcity)
+		}
+		if s.downlink.remainingBytes > 0 {
+			priority -= s.computeUrgency()
+		}
+		return priority
+	}
+	if !d.request.answered {
+		return 0
+	}
+	connectableShare := d.request.computeConnectableShare()
+	holderCount := connectableShare * float64(d.request.holderCount)
+	downloaderCount := max(float64(d.subscriberTotal), connectableShare*float64(d.request.downloaderCount)*2/3)
+	// Other downloaders add their uplinks, but also compete for the sources.
+	sourceCount := max(1, min(holderCount, maxSourceCount)+downloaderCount) / math.Sqrt(1+downloaderCount)
+	// With the remainder alone, the end of the blob would wait for the upgrade's turn and then be too slow.
+	supplyTime := computeTransferTime((d.Size+d.remainingBytes)/2, sourceCount*slowUplinkRate)
+	return min(maxScarcity, computeRarityBonus(int(holderCount+downloaderCount))+supplyTimeWeight*supplyTime+
+		scaleDuration(blockedSourceBonus, 1-connectableShare)+scaleDuration(localDemandWeight, math.Log2(float64(1+len(d.listLocalDownloaders())))))
+}
+
+// computePriority ranks a subscription for upload, in seconds.
 func (s *Scheduler) computePriority(sub *subscription) float64 {
 	if s.Seed {
 		return computeSeedPriority(sub)
 	}
-	urgency := max(sub.urgency.read(s.now), sub.neighbor.urgency.read(s.now))
+	urgency := sub.neighbor.urgency.read(s.now) + cmp.Or(sub.scarcity, sub.blob.rarityBonus)
 	if sub.lacksScarcePiece() {
 		urgency += scarcePieceBonus
 	}
-	return urgency.Seconds() + sub.blob.rarityBonus
+	return urgency.Seconds()
 }
 
 // selectReceiver returns the neighbor that gets the next offer, or nil.
@@ -97,8 +146,8 @@ func (s *Scheduler) selectReceiver(class linkClass) *neighbor {
 	bestPriority := math.Inf(-1)
 	window := s.uplinks[class].predictRate(s.now) / 4
 	for _, n := range s.neighbors.values {
-		if len(n.offerable) == 0 || n.linkClass() != class || s.now < n.nextOfferAt ||
-			len(n.offers) >= maxOffersPerNeighbor || !n.isResponsive() {
+		if len(n.offerable) == 0 || n.linkClass() != class || s.now < n.nextOfferAt || !n.isResponsive() ||
+			len(n.offers) >= maxOffersPerNeighbor || (len(n.offers) > 0 && n.declineCount > 0) {
 			continue
 		}
 		// The load term and the noise keep many uploaders from choosing the same receiver.

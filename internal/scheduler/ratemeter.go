@@ -36,3 +36,7 @@ func smoothDuration(average, sample time.Duration) time.Duration {
 	}
 	return average + (sample-average)/8
 }
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}

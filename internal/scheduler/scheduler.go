@@ -76,7 +76,8 @@ type Config struct {
 // All times are durations since an arbitrary instant of a monotonic clock.
 type Scheduler struct {
 	Config
-	now time.Duration
+	now      time.Duration
+	IsPublic bool
 
 	neighbors     orderedMap[discovery.PeerID, *neighbor]
 	blobs         map[index.BlobKey]*blobState

@@ -210,3 +210,31 @@ func TestBlockedReaderGetsItsPiecesFirstWhileOthersProgress(t *testing.T) {
 		t.Errorf("expected one server request from piece 0, actual %d requests and disconnect reason %v", len(r.requests), r.disconnectReason)
 	}
 }
+
+func TestOfferStartsWithTheScarcestBlob(t *testing.T) {
+	keys := []uint64{uint64(storedBlob.Key), uint64(missingBlob.Key)}
+	for _, scarceKey := range keys {
+		r := newRecorder()
+		r.StartDownload(Download{Blob: missingBlob})
+		r.recordPiece(r.downloads.get(missingBlob.Key), 0)
+		r.receive(&sessionpb.Message{
+			SubscribedKeys: []uint64{keys[0], keys[1] - keys[0]},
+			Progress:       []*sessionpb.Progress{{Key: scarceKey, Scarcity: encodeUrgency(time.Minute)}},
+		})
+		if actual := r.messages[0].Offers[0].Blobs[0].Key; actual != scarceKey {
+			t.Errorf("first offered blob: expected %d, actual %d", scarceKey, actual)
+		}
+	}
+}
+
+func TestReceiptOfAPieceDoesNotWaitForAMissingSecondPiece(t *testing.T) {
+	r := newRecorder()
+	r.StartDownload(Download{Blob: missingBlob, HasPieceHashes: true})
+	r.advanceBy(startBatchDelay)
+	r.receive(newCompleteOffer(missingBlob, 32))
+	r.HandlePiece(neighborID, missingBlob.Key, 0, true)
+	r.advanceBy(2 * activeMaintenanceInterval)
+	if actual := r.messages[len(r.messages)-1].ReceiptCount; actual != 1 {
+		t.Errorf("receipt count: expected 1, actual %d", actual)
+	}
+}

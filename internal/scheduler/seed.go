@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"maps"
+	"math"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -14,6 +15,9 @@ import (
 const reseedInterval = 3 * time.Second
 
 const seedTotalLifetime = time.Minute
+
+// seedPopularityWeight doublings of a blob's size offset one doubling of its subscribers.
+const seedPopularityWeight = 5
 
 // resendPenalty exceeds every other difference in priority.
 const resendPenalty = 1000
@@ -53,9 +57,9 @@ func isResending(sub *subscription) bool {
 }
 
 // computeSeedPriority ranks popular blobs first, because they need the most
-// forwarding. Second copies come last.
+// forwarding, and then small ones. Second copies come last.
 func computeSeedPriority(sub *subscription) float64 {
-	priority := -sub.blob.rarityBonus
+	priority := seedPopularityWeight*math.Log2(float64(max(sub.blob.subscriberTotal, 1))) - math.Log2(float64(sub.blob.pieceCount+4))
 	if isResending(sub) {
 		priority -= resendPenalty
 	}

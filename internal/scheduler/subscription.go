@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -27,8 +28,8 @@ type blobState struct {
 	subscriptions []*subscription
 	// subscriberTotal counts past subscribers too. It measures popularity.
 	subscriberTotal int
-	// rarityBonus is the part of a subscription's priority that depends on subscriberTotal.
-	rarityBonus float64
+	// rarityBonus stands in for the scarcity of subscribers that have reported none.
+	rarityBonus time.Duration
 	// scarce holds the pieces from servers that fewer than scarceCopyCount subscribers have.
 	scarce      bitset.BitSet
 	scarceCount int
@@ -57,12 +58,15 @@ type subscription struct {
 	blob     *blobState
 	// excluded holds the pieces that the neighbor is known to have stored or in flight.
 	excluded bitset.BitSet
-	urgency  reportedUrgency
+	// scarcity is the subscriber's last report of computeScarcity, or zero.
+	scarcity time.Duration
 	// offeredBytes is the part of unanswered offers' credit that counts on this blob.
 	offeredBytes int
 	offerRank    float64 // sort key of offerPieces
 	isOfferable  bool    // listed in neighbor.offerable
 	removed      bool
+	// isRelay and isIsolated repeat the subscriber's last progress report.
+	isRelay, isIsolated bool
 	// asksForResend is set at the origin if no peer supplies the subscriber.
 	asksForResend bool
 }
@@ -147,7 +151,7 @@ func (s *Scheduler) addSubscription(n *neighbor, key index.BlobKey) error {
 			message.MissingKeys = append(message.MissingKeys, uint64(key))
 		}
 	}
-	sub.blob.rarityBonus = -rarityWeight * math.Log2(min(float64(sub.blob.subscriberTotal), maxRaritySubscriberCount))
+	sub.blob.rarityBonus = computeRarityBonus(sub.blob.subscriberTotal)
 	if sub.excluded.Any() {
 		sub.excluded.ClearAll()
 		// The next maintenance offers again what no subscriber has.
@@ -169,12 +173,17 @@ func (s *Scheduler) removeSubscription(sub *subscription) {
 }
 
 func (s *Scheduler) applyProgress(sub *subscription, progress *sessionpb.Progress) {
-	if progress.Relay && sub.blob.download != nil {
+	if progress.Relay && !sub.isRelay {
 		sub.blob.subscriberTotal--
+	} else if !progress.Relay && sub.isRelay {
+		sub.blob.subscriberTotal++
+	}
+	sub.isRelay, sub.isIsolated = progress.Relay, progress.Isolated
+	if d := sub.blob.download; sub.isRelay && d != nil && (d.relay.active || (int(progress.SubscriberCount) < minRelayFanOut && !sub.isIsolated)) {
 		s.removeSubscription(sub)
 		return
 	}
-	sub.urgency = reportedUrgency{decodeUrgency(progress.Urgency), s.now}
+	sub.scarcity = decodeUrgency(progress.Scarcity)
 	prefixLength := min(8*int64(progress.Excluded.GetByteOffset()), int64(sub.blob.pieceCount))
 	for pieceIndex := findFirstClear(&sub.excluded); int64(pieceIndex) < prefixLength; pieceIndex++ {
 		sub.exclude(pieceIndex)

@@ -16,7 +16,7 @@ const (
 	baseWindow = 24 << 10
 	windowTime = 100 * time.Millisecond
 	// Accepted and offered pieces cover queueTime beyond the time that answers take.
-	queueTime = 120 * time.Millisecond
+	queueTime = 130 * time.Millisecond
 	// An offer's credit is creditTime of the uplink, and at least minCredit.
 	creditTime             = 40 * time.Millisecond
 	minCredit              = 32 << 10

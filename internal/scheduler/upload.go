@@ -105,6 +105,9 @@ func (s *Scheduler) applyAnswer(n *neighbor, answer *sessionpb.Answer) error {
 		return err
 	}
 	u.acceptance += (min(float64(acceptedBytes)/float64(offer.credit), 1) - u.acceptance) / 8
+	if n.creditLimit > 0 || 2*acceptedBytes < offer.credit {
+		n.creditLimit = max(2*acceptedBytes, minCredit)
+	}
 	if acceptedBytes > 0 {
 		n.declineCount, n.lastTransferAt = 0, s.now
 		return nil

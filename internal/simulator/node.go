@@ -27,8 +27,9 @@ type node struct {
 	connecting map[discovery.PeerID]bool
 	stored     map[index.BlobKey]bool
 	// waiters has an entry for each download, which is nil for a relay.
-	waiters map[index.BlobKey]func()
-	wakeAt  time.Duration
+	waiters                  map[index.BlobKey]func()
+	wakeAt                   time.Duration
+	isReachable, isSymmetric bool
 }
 
 func (s *simulation) addNode(uplink, downlink workload.Rate) *node {
@@ -90,6 +91,9 @@ func (n *node) sendFrame(id discovery.PeerID, size int, apply func(receiver *nod
 
 func (n *node) Send(id discovery.PeerID, message *sessionpb.Message) {
 	size := proto.Size(message) + 1
+	if n.isReachable {
+		message.ListenPort = 1
+	}
 	n.result.ControlBytes += int64(size + tlsOverhead + 2*segmentHeader)
 	n.sendFrame(id, size, func(receiver *node) { receiver.scheduler.HandleMessage(n.id, message) })
 }
@@ -115,10 +119,10 @@ func (n *node) Disconnect(id discovery.PeerID, reason error) {
 	delete(n.sessions, id)
 }
 
-// Connect assumes that every hole punch succeeds, as it does through the reference storm's firewalls.
+// Connect lets every hole punch succeed, except through a symmetric NAT.
 func (n *node) Connect(contact discovery.Contact) {
 	other := n.nodes[contact.ID-1]
-	if n.connecting[other.id] || other.connecting[n.id] {
+	if n.connecting[other.id] || other.connecting[n.id] || (!n.isReachable && !other.isReachable && (n.isSymmetric || other.isSymmetric)) {
 		return
 	}
 	n.connecting[other.id] = true

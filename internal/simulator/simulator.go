@@ -111,9 +111,10 @@ func Run(trace *workload.Trace, roundTrip time.Duration) (*Result, error) {
 func (s *simulation) addPeer(machine workload.Machine) {
 	n := s.addNode(machine.Class.Uplink, machine.Class.Downlink)
 	address := netip.AddrFrom4([4]byte{198, 18 + byte(n.id>>16), byte(n.id >> 8), byte(n.id)})
+	n.isReachable, n.isSymmetric = !machine.Class.Unreachable, machine.Class.HasSymmetricNAT
 	table := n.getTracker().table
 	table.AddPeer(n.id, sourcetable.Profile{
-		Description: sourcetable.Description{Address: netip.AddrPortFrom(address, 1), Reachable: !machine.Class.Unreachable},
+		Description: sourcetable.Description{Address: netip.AddrPortFrom(address, 1), Reachable: n.isReachable, IsPortTranslated: n.isSymmetric},
 	})
 	var announce discovery.Announce
 	for _, b := range s.resolveFiles(machine.Stored) {

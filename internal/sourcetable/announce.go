@@ -152,7 +152,10 @@ func (t *Table) applyDecision(batch *outputBatch, f *file, request discovery.Fil
 }
 
 func buildFileReply(f *file, receiver *peer) discovery.FileReply {
-	return discovery.FileReply{Key: f.key, HolderCount: f.holders.countOthers(receiver), DownloaderCount: f.downloaders.countOthers(receiver)}
+	return discovery.FileReply{
+		Key: f.key, HolderCount: f.holders.countOthers(receiver), DownloaderCount: f.downloaders.countOthers(receiver),
+		BlockedCount: f.countBlockedSources(receiver),
+	}
 }
 
 // answerNonMember answers a peer that supplies nobody outside its LAN. Its lease

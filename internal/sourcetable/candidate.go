@@ -77,9 +77,13 @@ func (c *cover) ensureCandidate(source *peer, tag uint16) int32 {
 	}
 	if !added.isConnectable {
 		added.weight *= holePunchFactor
-		if source.IsPortTranslated || c.requester.IsPortTranslated {
+		if source.isBlockedFrom(c.requester) {
 			added.weight *= translatedPortFactor
 		}
+	}
+	if source.hasLANAddress {
+		// The peers of a site share one uplink.
+		added.weight /= float32(len(c.table.sites[source.getSite()]))
 	}
 	if source.network == c.requester.network {
 		added.weight *= sameNetworkFactor

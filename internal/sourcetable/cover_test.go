@@ -228,6 +228,7 @@ func TestCoverAvoidsHolePunchesThroughTranslatedPorts(t *testing.T) {
 			c.completeFiles(id, 1)
 		}
 	}
+	expectEqual(t, "blocked sources", 2, c.requestFiles(requesterID, discovery.FileRequest{Key: 1}).Files[0].BlockedCount)
 	for range 10 {
 		contacts := listContactIDs(c.requestFiles(requesterID, discovery.FileRequest{Key: 1, SourceCount: 1}))
 		if !slices.Equal(contacts, []discovery.PeerID{punchableID}) {

@@ -106,6 +106,22 @@ type file struct {
 	isReferenced        bool
 }
 
+// countBlockedSources returns the number of members with which receiver probably cannot open a session.
+func (f *file) countBlockedSources(receiver *peer) (blockedCount int) {
+	// A receiver that can punch holes finds enough sources in large samples, whose scan would be costly.
+	if receiver.Reachable || (!receiver.IsPortTranslated && len(f.holders)+len(f.downloaders) > refillThreshold) {
+		return 0
+	}
+	for _, members := range []sample{f.holders, f.downloaders} {
+		for _, m := range members {
+			if m.peer != receiver && m.peer.isBlockedFrom(receiver) {
+				blockedCount++
+			}
+		}
+	}
+	return blockedCount
+}
+
 // fileSet holds a bounded number of files. It approximates LRU eviction with the CLOCK algorithm.
 type fileSet struct {
 	byKey         map[index.BlobKey]*file

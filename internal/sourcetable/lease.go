@@ -1,7 +1,6 @@
 package sourcetable
 
 import (
-	"math"
 	"time"
 
 	"pkgswarm/internal/discovery"
@@ -12,16 +11,7 @@ const (
 	// LeaseDuration is the time after its holder's last request at which a lease expires.
 	LeaseDuration = 10 * time.Second
 	// MaxOriginAccessCount limits a file's downloaders with origin access, and separately its relays.
-	MaxOriginAccessCount = 12
-
-	// Supplementary leases come from a token bucket, in bytes. It is credited with a
-	// share of each file's first lease and at a constant rate, and it decays.
-	supplementSize      = 1 << 20
-	supplementShare     = 0.6
-	supplementRate      = 16 << 10
-	maxSupplementTotal  = 256 << 20
-	supplementLifetime  = 90 * time.Second
-	idleSupplementBytes = supplementRate * float64(supplementLifetime/time.Second)
+	MaxOriginAccessCount = 16
 
 	// optionalQueryInterval is the minimum time between two decisions on a file for
 	// slow requests or for requesters beyond the replicated sample. The others are answered locally.
@@ -29,10 +19,6 @@ const (
 )
 
 type leaseState struct {
-	supplementBytes float64
-	updatedAt       time.Duration
-	// requestedAt is the time of the last request for a supplementary lease.
-	requestedAt time.Duration
 	// Files with a key below recoveryKeyLimit get no lease before recoveryEndsAt.
 	recoveryKeyLimit index.BlobKey
 	recoveryEndsAt   time.Duration
@@ -42,13 +28,6 @@ type leaseState struct {
 // clock reaches endsAt. After a start, it gives holders time to announce again.
 func (t *Table) DeferLeases(keyLimit index.BlobKey, endsAt time.Duration) {
 	t.leases.recoveryKeyLimit, t.leases.recoveryEndsAt = keyLimit, endsAt
-}
-
-// StartGeneration drops the supplement credit that earlier generations have left, unless it is still in use.
-func (t *Table) StartGeneration() {
-	if l := &t.leases; l.requestedAt == 0 || t.config.Now()-l.requestedAt > LeaseDuration/2 {
-		l.supplementBytes = min(l.supplementBytes, idleSupplementBytes)
-	}
 }
 
 func (t *Table) isRecovering(key index.BlobKey) bool {
@@ -86,7 +65,7 @@ func (t *Table) decideRequest(f *file, p *peer, request discovery.FileRequest) F
 	switch {
 	case t.isLeasable(f):
 		if f.leaseExpiresAt == 0 {
-			t.creditSupplements(supplementShare * float64(request.Size))
+			t.changeSupplementBudget(int64(supplementShare * float64(request.Size)))
 		}
 		t.statistics.LeasesTotal++
 		fallthrough
@@ -97,36 +76,6 @@ func (t *Table) decideRequest(f *file, p *peer, request discovery.FileRequest) F
 		flags |= Supplement
 	}
 	return flags | t.distributeOriginAccess(f, p, request.MirrorMiss)
-}
-
-func (t *Table) creditSupplements(bytes float64) {
-	l := &t.leases
-	decay := math.Exp(-(t.now - l.updatedAt).Seconds() / supplementLifetime.Seconds())
-	l.supplementBytes, l.updatedAt = min(idleSupplementBytes+(l.supplementBytes-idleSupplementBytes)*decay+bytes, maxSupplementTotal), t.now
-}
-
-func (t *Table) takeSupplement(request discovery.FileRequest) bool {
-	if !request.Slow || t.isRecovering(request.Key) {
-		return false
-	}
-	t.creditSupplements(0)
-	t.leases.requestedAt = t.now
-	size := float64(min(request.Size, supplementSize))
-	// A file may take only as much as it leaves, so one huge file cannot starve the others.
-	var takenBytes float64
-	f := t.findFile(request.Key)
-	if f != nil && t.now < f.supplementedAt+supplementLifetime {
-		takenBytes = float64(f.supplementBytes)
-	}
-	if t.leases.supplementBytes < max(size, takenBytes) {
-		return false
-	}
-	if f != nil {
-		f.supplementBytes, f.supplementedAt = float32(takenBytes+size), t.now
-	}
-	t.leases.supplementBytes -= size
-	t.statistics.SupplementaryLeasesTotal++
-	return true
 }
 
 // distributeOriginAccess fills the origin access slots of a file without holders

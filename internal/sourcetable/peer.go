@@ -124,6 +124,15 @@ func (p *peer) buildContact(receiver *peer) (discovery.Contact, bool) {
 	return discovery.Contact{ID: p.id, Address: p.Address, Reachable: p.Reachable}, isUsable
 }
 
+// isBlockedFrom reports whether a session with receiver needs a hole punch through a NAT that is probably symmetric.
+func (p *peer) isBlockedFrom(receiver *peer) bool {
+	if receiver.Reachable || (!p.IsPortTranslated && !receiver.IsPortTranslated) {
+		return false
+	}
+	contact, _ := p.buildContact(receiver)
+	return !contact.Reachable
+}
+
 // countReferrals returns the decayed number of sessions that trackers have arranged for p.
 func (p *peer) countReferrals(now time.Duration) uint32 {
 	return p.referralCount >> (uint32(now/referralHalfLife) - p.referralEpoch)

@@ -34,6 +34,8 @@ type Update struct {
 	ConnectTarget discovery.PeerID
 	Departed      bool
 	Decisions     []Membership
+	// SupplementBytes changes the budget for supplementary leases. It concerns no peer.
+	SupplementBytes int64
 }
 
 // tracker is one link to another tracker.
@@ -104,6 +106,7 @@ func (t *Table) ApplyUpdate(from TrackerID, update Update) {
 		return
 	}
 	t.now = t.config.Now()
+	t.supplements.addBytes(t.now, float64(update.SupplementBytes))
 	sender := t.trackers[trackerIndex]
 	p := sender.peers[update.Peer]
 	switch {

@@ -59,10 +59,17 @@ func (t *Table) prepareCover(batch *outputBatch) {
 	if batch.peer.local.sharing == discovery.SharingLAN {
 		return
 	}
+	// Connected LAN peers fetch a file together, so each needs only a share of the remote sources.
+	lanPeerCount := 1
+	for _, source := range batch.sources {
+		if slices.Contains(batch.peer.local.knownPeers, source.id) {
+			lanPeerCount++
+		}
+	}
 	batch.demands = make([]demand, 0, len(batch.requests))
 	for _, request := range batch.requests {
 		if f := t.findFile(request.Key); f != nil && request.SourceCount > 0 {
-			batch.demands = append(batch.demands, demand{file: f, size: request.Size, sourceCount: min(request.SourceCount, TargetContactCount)})
+			batch.demands = append(batch.demands, demand{file: f, size: request.Size, sourceCount: (min(request.SourceCount, TargetContactCount)-1)/lanPeerCount + 1})
 		}
 	}
 }

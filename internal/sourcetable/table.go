@@ -83,9 +83,10 @@ type Table struct {
 	// departureCount tells whether a file may have departed members, which are removed lazily.
 	departureCount uint64
 
-	leases leaseState
-	sweep  sweepState
-	refill refillState
+	leases      leaseState
+	supplements supplementBudget
+	sweep       sweepState
+	refill      refillState
 	// covers holds the working memory of each worker.
 	covers []*cover
 	// secret keys the hash that positions each site's window of holders.
@@ -98,12 +99,12 @@ func New(config Config) *Table {
 		config.MaxFileCount = DefaultMaxFileCount
 	}
 	return &Table{
-		config: config,
-		peers:  map[discovery.PeerID]*peer{},
-		sites:  map[discovery.Site][]*peer{},
-		files:  fileSet{byKey: map[index.BlobKey]*file{}, limit: config.MaxFileCount},
-		leases: leaseState{updatedAt: config.Now()},
-		secret: config.Random.Uint64(),
+		config:      config,
+		peers:       map[discovery.PeerID]*peer{},
+		sites:       map[discovery.Site][]*peer{},
+		files:       fileSet{byKey: map[index.BlobKey]*file{}, limit: config.MaxFileCount},
+		supplements: supplementBudget{updatedAt: config.Now()},
+		secret:      config.Random.Uint64(),
 	}
 }
 

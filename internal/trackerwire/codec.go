@@ -156,6 +156,10 @@ func EncodeFileReplies(replies []discovery.FileReply) *trackerpb.FileReplies {
 		if reply.LeaseBytes > 0 {
 			encoded.LeaseBytes = append(encoded.LeaseBytes, uint64(reply.LeaseBytes))
 		}
+		if reply.BlockedCount > 0 {
+			zeros := make([]uint32, replyIndex-len(encoded.BlockedCounts))
+			encoded.BlockedCounts = append(append(encoded.BlockedCounts, zeros...), uint32(reply.BlockedCount))
+		}
 	}
 	return encoded
 }
@@ -171,6 +175,9 @@ func DecodeFileReplies(encoded *trackerpb.FileReplies) ([]discovery.FileReply, e
 		options := encoded.Options[len(replies)]
 		reply := discovery.FileReply{
 			Key: key, HolderCount: int(options >> 2), DownloaderCount: int(encoded.DownloaderCounts[len(replies)]), OriginAccess: options&1 != 0,
+		}
+		if len(replies) < len(encoded.BlockedCounts) {
+			reply.BlockedCount = int(encoded.BlockedCounts[len(replies)])
 		}
 		if options&2 != 0 {
 			if len(leases) == 0 {

@@ -82,7 +82,7 @@ var sampleReply = discovery.Reply{
 		{ID: 1, Address: netip.MustParseAddrPort("192.0.2.1:7000"), Reachable: true},
 		{ID: 1 << 63, Address: netip.MustParseAddrPort("[2001:db8::1]:7001"), Local: true},
 	},
-	Files: []discovery.FileReply{{Key: 3, HolderCount: 64, DownloaderCount: 2, OriginAccess: true}, {Key: 1 << 63, LeaseBytes: 99}},
+	Files: []discovery.FileReply{{Key: 3, HolderCount: 64, DownloaderCount: 2, OriginAccess: true}, {Key: 1 << 63, LeaseBytes: 99, BlockedCount: 5}},
 }
 
 func TestReplySurvivesEncoding(t *testing.T) {

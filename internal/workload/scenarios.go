@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"fmt"
 	"slices"
 	"time"
 )
@@ -64,6 +65,33 @@ func GenerateOrdinaryDay(config StormConfig, publishCount int, interval time.Dur
 		if random.Float64() < churnFraction {
 			machine.LeaveTime = start + scaleDuration(interval, random.Float64())
 		}
+	}
+	return trace
+}
+
+// RouterKind is the kind of a machine's router in [GenerateNATStorm].
+type RouterKind string
+
+// The kinds of router.
+const (
+	PublicRouter    RouterKind = "public"
+	PunchableRouter RouterKind = "punchable"
+	SymmetricRouter RouterKind = "symmetric"
+)
+
+// GetRouterKind returns the router of a machine in [GenerateNATStorm].
+func GetRouterKind(machineIndex int) RouterKind {
+	kinds := []RouterKind{PublicRouter, SymmetricRouter, PunchableRouter, PunchableRouter, PunchableRouter}
+	return kinds[machineIndex%len(kinds)]
+}
+
+// GenerateNATStorm returns a storm in which 80% of the machines have a NAT, and a quarter of those a symmetric one.
+func GenerateNATStorm(config StormConfig) *Trace {
+	trace := GenerateStorm(config)
+	for machineIndex := range trace.Machines {
+		class, router := &trace.Machines[machineIndex].Class, GetRouterKind(machineIndex)
+		class.Name = fmt.Sprintf("%s-%g", router, class.Uplink/Mbit)
+		class.Unreachable, class.HasSymmetricNAT = router != PublicRouter, router == SymmetricRouter
 	}
 	return trace
 }

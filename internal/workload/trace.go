@@ -19,6 +19,8 @@ type Class struct {
 	Downlink Rate
 	// Unreachable machines drop inbound connections.
 	Unreachable bool
+	// HasSymmetricNAT is set for unreachable machines that no hole punch reaches.
+	HasSymmetricNAT bool
 	// MayLag reports whether lagging machines are drawn from this class.
 	MayLag bool
 }

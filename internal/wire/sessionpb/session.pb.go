@@ -345,14 +345,16 @@ type Progress struct {
 	Key   uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Pieces that are stored or in flight, in addition to all pieces before the window.
 	Excluded *PieceSet `protobuf:"bytes,2,opt,name=excluded,proto3" json:"excluded,omitempty"`
-	// The sender's predicted total wait for this blob, in units of 100 ms.
-	Urgency uint32 `protobuf:"varint,3,opt,name=urgency,proto3" json:"urgency,omitempty"`
 	// For the origin: the number of the sender's neighbors that have subscribed to the blob.
 	SubscriberCount uint32 `protobuf:"varint,4,opt,name=subscriber_count,json=subscriberCount,proto3" json:"subscriber_count,omitempty"`
 	// For the origin: the sender asks also for pieces that the origin has already sent.
 	Resend bool `protobuf:"varint,5,opt,name=resend,proto3" json:"resend,omitempty"`
 	// The sender only relays the blob. A receiver that downloads it ends the subscription.
-	Relay         bool `protobuf:"varint,6,opt,name=relay,proto3" json:"relay,omitempty"`
+	Relay bool `protobuf:"varint,6,opt,name=relay,proto3" json:"relay,omitempty"`
+	// What this blob adds to the sender's urgency because it has few sources, in units of 100 ms.
+	Scarcity uint32 `protobuf:"varint,7,opt,name=scarcity,proto3" json:"scarcity,omitempty"`
+	// NATs separate the sender, or a subscriber for which it relays, from most sources of the blob.
+	Isolated      bool `protobuf:"varint,8,opt,name=isolated,proto3" json:"isolated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,13 +403,6 @@ func (x *Progress) GetExcluded() *PieceSet {
 	return nil
 }
 
-func (x *Progress) GetUrgency() uint32 {
-	if x != nil {
-		return x.Urgency
-	}
-	return 0
-}
-
 func (x *Progress) GetSubscriberCount() uint32 {
 	if x != nil {
 		return x.SubscriberCount
@@ -425,6 +420,20 @@ func (x *Progress) GetResend() bool {
 func (x *Progress) GetRelay() bool {
 	if x != nil {
 		return x.Relay
+	}
+	return false
+}
+
+func (x *Progress) GetScarcity() uint32 {
+	if x != nil {
+		return x.Scarcity
+	}
+	return 0
+}
+
+func (x *Progress) GetIsolated() bool {
+	if x != nil {
+		return x.Isolated
 	}
 	return false
 }
@@ -752,14 +761,15 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\bPieceSet\x12\x1f\n" +
 	"\vbyte_offset\x18\x01 \x01(\rR\n" +
 	"byteOffset\x12\x16\n" +
-	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xc7\x01\n" +
+	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xeb\x01\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x126\n" +
-	"\bexcluded\x18\x02 \x01(\v2\x1a.pkgswarm.session.PieceSetR\bexcluded\x12\x18\n" +
-	"\aurgency\x18\x03 \x01(\rR\aurgency\x12)\n" +
+	"\bexcluded\x18\x02 \x01(\v2\x1a.pkgswarm.session.PieceSetR\bexcluded\x12)\n" +
 	"\x10subscriber_count\x18\x04 \x01(\rR\x0fsubscriberCount\x12\x16\n" +
 	"\x06resend\x18\x05 \x01(\bR\x06resend\x12\x14\n" +
-	"\x05relay\x18\x06 \x01(\bR\x05relay\"r\n" +
+	"\x05relay\x18\x06 \x01(\bR\x05relay\x12\x1a\n" +
+	"\bscarcity\x18\a \x01(\rR\bscarcity\x12\x1a\n" +
+	"\bisolated\x18\b \x01(\bR\bisolatedJ\x04\b\x03\x10\x04\"r\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06credit\x18\x01 \x01(\rR\x06credit\x123\n" +
 	"\x05blobs\x18\x02 \x03(\v2\x1d.pkgswarm.session.OfferedBlobR\x05blobs\x12\x1c\n" +

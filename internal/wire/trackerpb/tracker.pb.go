@@ -401,7 +401,7 @@ func (x *Requests) GetOptions() []uint32 {
 	return nil
 }
 
-// FileReplies holds three lists of equal length, and lease_bytes.
+// FileReplies holds three lists of equal length, and two shorter ones.
 type FileReplies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  []uint64               `protobuf:"varint,1,rep,packed,name=keys,proto3" json:"keys,omitempty"`
@@ -409,7 +409,9 @@ type FileReplies struct {
 	Options          []uint32 `protobuf:"varint,2,rep,packed,name=options,proto3" json:"options,omitempty"`
 	DownloaderCounts []uint32 `protobuf:"varint,3,rep,packed,name=downloader_counts,json=downloaderCounts,proto3" json:"downloader_counts,omitempty"`
 	// One element for each file that has a lease.
-	LeaseBytes    []uint64 `protobuf:"varint,4,rep,packed,name=lease_bytes,json=leaseBytes,proto3" json:"lease_bytes,omitempty"`
+	LeaseBytes []uint64 `protobuf:"varint,4,rep,packed,name=lease_bytes,json=leaseBytes,proto3" json:"lease_bytes,omitempty"`
+	// The sources that the peer probably cannot connect to. Trailing zeros are omitted.
+	BlockedCounts []uint32 `protobuf:"varint,5,rep,packed,name=blocked_counts,json=blockedCounts,proto3" json:"blocked_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +470,13 @@ func (x *FileReplies) GetDownloaderCounts() []uint32 {
 func (x *FileReplies) GetLeaseBytes() []uint64 {
 	if x != nil {
 		return x.LeaseBytes
+	}
+	return nil
+}
+
+func (x *FileReplies) GetBlockedCounts() []uint32 {
+	if x != nil {
+		return x.BlockedCounts
 	}
 	return nil
 }
@@ -585,9 +594,11 @@ type LinkMessage struct {
 	// A peer of the receiver that the peer asks for a connection.
 	ConnectTarget uint64 `protobuf:"fixed64,7,opt,name=connect_target,json=connectTarget,proto3" json:"connect_target,omitempty"`
 	// Asks for any message in response.
-	Ping          bool `protobuf:"varint,8,opt,name=ping,proto3" json:"ping,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ping bool `protobuf:"varint,8,opt,name=ping,proto3" json:"ping,omitempty"`
+	// The sender's change of the budget for supplementary leases, which all trackers share.
+	SupplementBytes int64 `protobuf:"zigzag64,9,opt,name=supplement_bytes,json=supplementBytes,proto3" json:"supplement_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LinkMessage) Reset() {
@@ -674,6 +685,13 @@ func (x *LinkMessage) GetPing() bool {
 		return x.Ping
 	}
 	return false
+}
+
+func (x *LinkMessage) GetSupplementBytes() int64 {
+	if x != nil {
+		return x.SupplementBytes
+	}
+	return 0
 }
 
 type PeerDescription struct {
@@ -901,13 +919,14 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\bRequests\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\x04R\x04keys\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\x04R\x05sizes\x12\x18\n" +
-	"\aoptions\x18\x03 \x03(\rR\aoptions\"\x89\x01\n" +
+	"\aoptions\x18\x03 \x03(\rR\aoptions\"\xb0\x01\n" +
 	"\vFileReplies\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\x04R\x04keys\x12\x18\n" +
 	"\aoptions\x18\x02 \x03(\rR\aoptions\x12+\n" +
 	"\x11downloader_counts\x18\x03 \x03(\rR\x10downloaderCounts\x12\x1f\n" +
 	"\vlease_bytes\x18\x04 \x03(\x04R\n" +
-	"leaseBytes\"\xe8\x01\n" +
+	"leaseBytes\x12%\n" +
+	"\x0eblocked_counts\x18\x05 \x03(\rR\rblockedCounts\"\xe8\x01\n" +
 	"\rServerMessage\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x12\n" +
 	"\x04self\x18\x02 \x01(\fR\x04self\x12\x1a\n" +
@@ -916,7 +935,7 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x0fconnect_request\x18\x05 \x01(\fR\x0econnectRequest\x12\x1f\n" +
 	"\vrefill_keys\x18\x06 \x03(\x04R\n" +
 	"refillKeys\x12\x12\n" +
-	"\x04pong\x18\a \x01(\bR\x04pong\"\xf6\x02\n" +
+	"\x04pong\x18\a \x01(\bR\x04pong\"\xa1\x03\n" +
 	"\vLinkMessage\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12C\n" +
 	"\vdescription\x18\x02 \x01(\v2!.pkgswarm.tracker.PeerDescriptionR\vdescription\x12?\n" +
@@ -925,7 +944,8 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\aqueries\x18\x05 \x01(\v2\x1a.pkgswarm.tracker.RequestsR\aqueries\x12;\n" +
 	"\tdecisions\x18\x06 \x01(\v2\x1d.pkgswarm.tracker.MembershipsR\tdecisions\x12%\n" +
 	"\x0econnect_target\x18\a \x01(\x06R\rconnectTarget\x12\x12\n" +
-	"\x04ping\x18\b \x01(\bR\x04ping\"\xd6\x01\n" +
+	"\x04ping\x18\b \x01(\bR\x04ping\x12)\n" +
+	"\x10supplement_bytes\x18\t \x01(\x12R\x0fsupplementBytes\"\xd6\x01\n" +
 	"\x0fPeerDescription\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x19\n" +

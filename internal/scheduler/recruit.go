@@ -1,0 +1,92 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	recruitInterval = 300 * time.Millisecond
+	// A download recruits one fast relay for each bytesPerRelay that it lacks: at
+	// most initialRelayCount at first, and one more in each relayGrowthInterval.
+	bytesPerRelay       = 3_000_000
+	initialRelayCount   = 4
+	relayGrowthInterval = 1500 * time.Millisecond
+	// minRelayRate is the least upload rate of a fast relay, in bytes per second.
+	minRelayRate = 800_000
+	// A blob with holders gets fast relays only if its remainder has this size and takes this time.
+	minHolderRelaySize = 12_000_000
+	minHolderRelayTime = 10 * time.Second
+
+	// A download with blocked sources needs one source, another for each bytesPerBridge
+	// that it lacks and for each bridgeStallTime without progress, and at most maxBridgeCount.
+	bytesPerBridge  = 1_000_000
+	bridgeStallTime = 5 * time.Second
+	maxBridgeCount  = 12
+)
+
+// recruitment lists the neighbors that a download has asked to relay its blob.
+type recruitment struct {
+	relays    []*neighbor
+	updatedAt time.Duration
+}
+
+// recruitRelays asks for a relay that bridges NATs, or for one that adds a fast uplink.
+func (s *Scheduler) recruitRelays(d *download) {
+	switch {
+	case s.now-d.recruitment.updatedAt < recruitInterval:
+	case s.needsBridge(d):
+		s.recruitRelay(d, func(n *neighbor) float64 { return float64(n.uploadRate+slowUplinkRate) * s.Random.Float64() })
+	case s.needsFastRelay(d):
+		s.recruitRelay(d, func(n *neighbor) float64 {
+			if n.uploadRate == 0 && d.request.holderCount == 0 {
+				// An unmeasured uplink is better than an idle origin.
+				return 1
+			}
+			return float64(n.uploadRate - minRelayRate)
+		})
+	}
+}
+
+// needsBridge reports whether NATs block so many sources of d that the others and its relays are too few.
+func (s *Scheduler) needsBridge(d *download) bool {
+	if d.request.blockedCount == 0 || int(d.excluded.Count()) == d.pieceCount {
+		return false
+	}
+	neededCount := 1 + min(int(d.remainingBytes/bytesPerBridge), d.request.blockedCount) + int((s.now-d.progressAt)/bridgeStallTime)
+	return d.request.countConnectableSources()+len(d.recruitment.relays) < min(neededCount, maxBridgeCount)
+}
+
+// needsFastRelay reports whether the uplinks of the holders and downloaders of d would take too long.
+func (s *Scheduler) needsFastRelay(d *download) bool {
+	relayLimit := min(initialRelayCount+int((s.now-d.startedAt)/relayGrowthInterval), int(d.remainingBytes/bytesPerRelay), maxSourceCount)
+	if len(d.subscriptions) == 0 || len(d.recruitment.relays) >= relayLimit {
+		return false
+	}
+	holderCount := d.request.holderCount
+	if holderCount == 0 {
+		return d.fallback.hasOriginAccess || len(d.subscriptions) >= minRelayFanOut
+	}
+	// The downloaders forward what a single holder sends without help.
+	return holderCount > 1 && holderCount < maxSourceCount && d.remainingBytes >= minHolderRelaySize &&
+		s.predictRemainingTime(d, 1+holderCount/(1+len(d.subscriptions))) > minHolderRelayTime
+}
+
+// recruitRelay asks the reachable neighbor with the highest positive score to relay d.
+func (s *Scheduler) recruitRelay(d *download, computeScore func(*neighbor) float64) {
+	var best *neighbor
+	var bestScore float64
+	for _, n := range s.neighbors.values {
+		if n.kind == RemoteNeighbor && n.isReachable && n.subscriptions.get(d.Key) == nil && !slices.Contains(d.recruitment.relays, n) {
+			if score := computeScore(n); score > bestScore {
+				best, bestScore = n, score
+			}
+		}
+	}
+	if best != nil {
+		d.recruitment.relays, d.recruitment.updatedAt = append(d.recruitment.relays, best), s.now
+		s.reportProgress(best, d)
+		message := s.prepareMessage(best)
+		message.RelayKeys = append(message.RelayKeys, uint64(d.Key))
+	}
+}

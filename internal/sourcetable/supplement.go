@@ -1,0 +1,81 @@
+package sourcetable
+
+import (
+	"math"
+	"time"
+
+	"pkgswarm/internal/discovery"
+)
+
+const (
+	supplementSize = 1 << 20
+	// The budget is credited with supplementShare of each file's first lease, and at supplementRate, in bytes per second.
+	supplementShare     = 0.62
+	supplementRate      = 16 << 10
+	maxSupplementTotal  = 256 << 20
+	supplementLifetime  = 90 * time.Second
+	idleSupplementBytes = supplementRate * float64(supplementLifetime/time.Second)
+	// For reserveTime after the last first lease, a file must leave reserveShare of what it has taken.
+	reserveTime  = 20 * time.Second
+	reserveShare = 0.5
+)
+
+// supplementBudget is the decaying token bucket of supplementary leases. Trackers send
+// each other their changes, so it overdraws by at most the leases of one link delay.
+type supplementBudget struct {
+	bytes                            float64
+	updatedAt, creditedAt, debitedAt time.Duration
+}
+
+func (b *supplementBudget) addBytes(now time.Duration, bytes float64) {
+	if bytes == 0 {
+		return
+	}
+	b.bytes, b.updatedAt = min(max(b.readBytes(now)+bytes, -maxSupplementTotal), maxSupplementTotal), now
+	if bytes > 0 {
+		b.creditedAt = now
+	} else {
+		b.debitedAt = now
+	}
+}
+
+func (b *supplementBudget) readBytes(now time.Duration) float64 {
+	return idleSupplementBytes + (b.bytes-idleSupplementBytes)*math.Exp(-(now-b.updatedAt).Seconds()/supplementLifetime.Seconds())
+}
+
+// StartGeneration drops the supplement credit that earlier generations have left, unless it is still in use.
+func (t *Table) StartGeneration() {
+	if b := &t.supplements; b.debitedAt == 0 || t.config.Now()-b.debitedAt > LeaseDuration/2 {
+		b.bytes = min(b.bytes, idleSupplementBytes)
+	}
+}
+
+func (t *Table) changeSupplementBudget(bytes int64) {
+	t.supplements.addBytes(t.now, float64(bytes))
+	t.broadcastUpdate(Update{SupplementBytes: bytes})
+}
+
+func (t *Table) takeSupplement(request discovery.FileRequest) bool {
+	if !request.Slow || t.isRecovering(request.Key) {
+		return false
+	}
+	size := min(request.Size, supplementSize)
+	var takenBytes, reserve float64
+	f := t.findFile(request.Key)
+	if f != nil && t.now < f.supplementedAt+supplementLifetime {
+		takenBytes = float64(f.supplementBytes)
+	}
+	// The reserve keeps one huge file from starving the others while a storm lasts.
+	if t.now-t.supplements.creditedAt < reserveTime {
+		reserve = reserveShare * takenBytes
+	}
+	if t.supplements.readBytes(t.now) < max(float64(size), reserve) {
+		return false
+	}
+	if f != nil {
+		f.supplementBytes, f.supplementedAt = float32(takenBytes+float64(size)), t.now
+	}
+	t.changeSupplementBudget(-size)
+	t.statistics.SupplementaryLeasesTotal++
+	return true
+}
