@@ -80,7 +80,7 @@ func (s *Scheduler) HandlePiece(id discovery.PeerID, key index.BlobKey, pieceInd
 	if size := s.recordPiece(d, pieceIndex); size > 0 {
 		isNew = true
 		if n != nil && n.kind == OriginNeighbor {
-			d.markScarce(pieceIndex)
+			d.markScarce(pieceIndex, s.now)
 		}
 		d.rate.add(s.now, size)
 		d.progressAt = advanceProgress(d.progressAt, s.now, size)

@@ -12,6 +12,8 @@ const (
 	minFirstCopyBacklog = 96 << 10
 	// firstCopyBacklogTime, at the measured upload rate, adds to that backlog.
 	firstCopyBacklogTime = 500 * time.Millisecond
+	// subscriberWaitTime is the age from which a download without subscribers counts as the only one.
+	subscriberWaitTime = 500 * time.Millisecond
 	// Subscribers also supply each other, so copiesPerUpload missing copies count as one piece of backlog.
 	copiesPerUpload = 4
 )
@@ -37,7 +39,9 @@ func (c firstCopy) countUnsentCopies() int {
 // what its uplink can forward promptly.
 func (s *Scheduler) admitFirstCopy(d *download, pieceIndex int) bool {
 	if len(d.subscriptions) == 0 {
-		return !d.relay.active && (d.request.blockedCount == 0 || d.fallback.asksForResend)
+		// The first requester in a storm would otherwise take much of a popular blob before others subscribe.
+		mayBeFirst := s.now-d.startedAt < subscriberWaitTime && int(d.excluded.Count())*d.PieceSize() >= minFirstCopyBacklog
+		return !d.relay.active && !mayBeFirst && (d.request.blockedCount == 0 || d.fallback.asksForResend)
 	}
 	backlog := 0
 	s.firstCopies = slices.DeleteFunc(s.firstCopies, func(c firstCopy) bool {

@@ -136,6 +136,10 @@ func (s *Scheduler) computePriority(sub *subscription) float64 {
 	urgency := sub.neighbor.urgency.read(s.now) + cmp.Or(sub.scarcity, sub.blob.rarityBonus)
 	if sub.lacksScarcePiece() {
 		urgency += scarcePieceBonus
+		if sub.blob.subscriberTotal >= popularDownloaderCount {
+			// Many upgrades wait for the piece, so no other upload may hold it back for long.
+			urgency += scaleDuration(scarcePieceBonus, (s.now - sub.blob.scarceSince).Seconds())
+		}
 	}
 	return urgency.Seconds()
 }

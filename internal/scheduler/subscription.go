@@ -33,6 +33,8 @@ type blobState struct {
 	// scarce holds the pieces from servers that fewer than scarceCopyCount subscribers have.
 	scarce      bitset.BitSet
 	scarceCount int
+	// scarceSince is when scarce last became non-empty.
+	scarceSince time.Duration
 	seed        seedState
 }
 
@@ -104,7 +106,10 @@ func (b *blobState) countCopies(pieceIndex int) (copyCount int) {
 }
 
 // markScarce records that a new piece came from a server.
-func (b *blobState) markScarce(pieceIndex int) {
+func (b *blobState) markScarce(pieceIndex int, now time.Duration) {
+	if b.scarceCount == 0 {
+		b.scarceSince = now
+	}
 	if b.countCopies(pieceIndex) < scarceCopyCount && !b.scarce.Test(uint(pieceIndex)) {
 		b.scarce.Set(uint(pieceIndex))
 		b.scarceCount++

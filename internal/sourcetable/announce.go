@@ -52,6 +52,7 @@ func (t *Table) applyAnnounce(p *peer, announce discovery.Announce) *outputBatch
 	}
 	if len(announce.Requests) > 0 {
 		t.statistics.AnnouncesTotal++
+		t.chargeAnnounce()
 		t.statistics.RequestsTotal += uint64(len(announce.Requests))
 		batch.requests, batch.files = announce.Requests, make([]discovery.FileReply, 0, len(announce.Requests))
 		for _, request := range announce.Requests {

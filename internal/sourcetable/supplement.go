@@ -10,11 +10,13 @@ import (
 const (
 	supplementSize = 1 << 20
 	// The budget is credited with supplementShare of each file's first lease, and at supplementRate, in bytes per second.
-	supplementShare     = 0.62
+	supplementShare     = 0.66
 	supplementRate      = 16 << 10
-	maxSupplementTotal  = 256 << 20
+	maxSupplementTotal  = 2 << 30
 	supplementLifetime  = 90 * time.Second
 	idleSupplementBytes = supplementRate * float64(supplementLifetime/time.Second)
+	// announceCost is what a tracker sends for one announce, headers included. It counts as server bytes too.
+	announceCost = 2 << 10
 	// For reserveTime after the last first lease, a file must leave reserveShare of what it has taken.
 	reserveTime  = 20 * time.Second
 	reserveShare = 0.5
@@ -23,8 +25,10 @@ const (
 // supplementBudget is the decaying token bucket of supplementary leases. Trackers send
 // each other their changes, so it overdraws by at most the leases of one link delay.
 type supplementBudget struct {
-	bytes                            float64
-	updatedAt, creditedAt, debitedAt time.Duration
+	bytes                 float64
+	updatedAt, creditedAt time.Duration
+	// debitedAt is the time of the last supplementary lease of full size.
+	debitedAt time.Duration
 }
 
 func (b *supplementBudget) addBytes(now time.Duration, bytes float64) {
@@ -34,7 +38,7 @@ func (b *supplementBudget) addBytes(now time.Duration, bytes float64) {
 	b.bytes, b.updatedAt = min(max(b.readBytes(now)+bytes, -maxSupplementTotal), maxSupplementTotal), now
 	if bytes > 0 {
 		b.creditedAt = now
-	} else {
+	} else if bytes == -supplementSize {
 		b.debitedAt = now
 	}
 }
@@ -46,13 +50,21 @@ func (b *supplementBudget) readBytes(now time.Duration) float64 {
 // StartGeneration drops the supplement credit that earlier generations have left, unless it is still in use.
 func (t *Table) StartGeneration() {
 	if b := &t.supplements; b.debitedAt == 0 || t.config.Now()-b.debitedAt > LeaseDuration/2 {
-		b.bytes = min(b.bytes, idleSupplementBytes)
+		b.bytes, b.updatedAt = 0, t.config.Now()
 	}
 }
 
 func (t *Table) changeSupplementBudget(bytes int64) {
 	t.supplements.addBytes(t.now, float64(bytes))
 	t.broadcastUpdate(Update{SupplementBytes: bytes})
+}
+
+// chargeAnnounce debits announces, in batches, from the credit of first leases.
+func (t *Table) chargeAnnounce() {
+	const batchSize = 32
+	if t.statistics.AnnouncesTotal%batchSize == 0 && t.supplements.readBytes(t.now) > idleSupplementBytes {
+		t.changeSupplementBudget(-batchSize * announceCost)
+	}
 }
 
 func (t *Table) takeSupplement(request discovery.FileRequest) bool {
