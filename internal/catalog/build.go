@@ -42,6 +42,12 @@ func (c *Catalog) Build(ctx context.Context, request BuildRequest) (*Incoming, e
 	})
 }
 
+// changeReference is an [index.Change] without a copy of its entry, because a first generation changes every file.
+type changeReference struct {
+	*index.Entry
+	Removed bool
+}
+
 type builder struct {
 	BuildRequest
 	base          *revision
@@ -106,8 +112,8 @@ func (b *builder) createHead() (index.Head, error) {
 }
 
 // groupChanges returns the effective changes, sorted by path, of every current or new section.
-func (b *builder) groupChanges() (map[string][]index.Change, error) {
-	changesBySection := make(map[string][]index.Change)
+func (b *builder) groupChanges() (map[string][]changeReference, error) {
+	changesBySection := make(map[string][]changeReference)
 	for _, name := range b.base.LoadedSections {
 		changesBySection[name] = nil
 	}
@@ -123,9 +129,9 @@ func (b *builder) groupChanges() (map[string][]index.Change, error) {
 			}
 			isLive := isFound && !stored.Retired
 			if isLive && (change.Removed || stored.Section != change.Section) {
-				changesBySection[stored.Section] = append(changesBySection[stored.Section], index.Change{Entry: stored.Entry, Removed: true})
+				changesBySection[stored.Section] = append(changesBySection[stored.Section], changeReference{Entry: new(stored.Entry), Removed: true})
 			}
-			if !change.Removed && (!isLive || !stored.Equal(change.Entry)) {
+			if !change.Removed && (!isLive || !stored.Equal(*change.Entry)) {
 				changesBySection[change.Section] = append(changesBySection[change.Section], change)
 			}
 		}
@@ -134,18 +140,18 @@ func (b *builder) groupChanges() (map[string][]index.Change, error) {
 }
 
 // sortChanges validates the requested changes and returns them in path order.
-func (b *builder) sortChanges() ([]index.Change, error) {
-	changes := make([]index.Change, 0, len(b.Entries)+len(b.RemovedPaths))
-	for _, entry := range b.Entries {
+func (b *builder) sortChanges() ([]changeReference, error) {
+	changes := make([]changeReference, 0, len(b.Entries)+len(b.RemovedPaths))
+	for entryIndex, entry := range b.Entries {
 		if err := entry.Validate(); err != nil {
 			return nil, err
 		}
-		changes = append(changes, index.Change{Entry: entry})
+		changes = append(changes, changeReference{Entry: &b.Entries[entryIndex]})
 	}
 	for _, path := range b.RemovedPaths {
-		changes = append(changes, index.Change{Entry: index.Entry{Path: path}, Removed: true})
+		changes = append(changes, changeReference{Entry: &index.Entry{Path: path}, Removed: true})
 	}
-	slices.SortFunc(changes, func(a, b index.Change) int { return strings.Compare(a.Path, b.Path) })
+	slices.SortFunc(changes, func(a, b changeReference) int { return strings.Compare(a.Path, b.Path) })
 	for changeIndex := 1; changeIndex < len(changes); changeIndex++ {
 		if path := changes[changeIndex].Path; path == changes[changeIndex-1].Path {
 			return nil, fmt.Errorf("%s is changed twice in generation %d", path, b.Generation)
@@ -155,7 +161,7 @@ func (b *builder) sortChanges() ([]index.Change, error) {
 }
 
 // buildSection writes the objects of one section. It returns the zero section if it has no live entry in next.
-func (b *builder) buildSection(ctx context.Context, name string, changes []index.Change, next Reader) (index.Section, error) {
+func (b *builder) buildSection(ctx context.Context, name string, changes []changeReference, next Reader) (index.Section, error) {
 	previous, hasPrevious := b.base.head.FindSection(name)
 	if len(changes) == 0 {
 		return previous, nil
@@ -235,10 +241,10 @@ func (b *builder) putObject(sizeLimit int64, write func(io.Writer) error) (blob 
 	return blob, b.Put(blob, pieceHashes, io.NewSectionReader(file, 0, size))
 }
 
-func iterateChanges(changes []index.Change) iter.Seq2[index.Change, error] {
+func iterateChanges(changes []changeReference) iter.Seq2[index.Change, error] {
 	return func(yield func(index.Change, error) bool) {
 		for _, change := range changes {
-			if !yield(change, nil) {
+			if !yield(index.Change{Entry: *change.Entry, Removed: change.Removed}, nil) {
 				return
 			}
 		}

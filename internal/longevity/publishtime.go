@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -44,11 +45,11 @@ func MeasurePublishTime(ctx context.Context, config Config, size ArchiveSizeConf
 
 func (s *swarm) measurePublish(ctx context.Context, generation int) (Measurements, error) {
 	result := Measurements{}
-	err := s.writer.WriteGeneration(generation)
+	err := errors.Join(s.writer.WriteGeneration(generation), resetPeakMemory(s.Origin))
 	if err == nil && generation > 1 {
 		err = result.addReferenceCopy(ctx, s, generation)
 	}
-	// The unchanged publish also waits for the garbage collection of the first.
+	// The unchanged publish also waits for the garbage collection that follows the first.
 	for _, name := range []string{"publish_seconds", "repeated_publish_seconds"} {
 		if startTime := time.Now(); err == nil {
 			_, err = s.Publish(ctx)
@@ -56,6 +57,11 @@ func (s *swarm) measurePublish(ctx context.Context, generation int) (Measurement
 		}
 	}
 	return result, errors.Join(err, result.addPeakMemory(s.Origin))
+}
+
+// resetPeakMemory sets the peak resident size of node to the current one; see proc_pid_clear_refs(5).
+func resetPeakMemory(node *testbed.Node) error {
+	return os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", node.Process().PID()), []byte("5"), 0)
 }
 
 func (m Measurements) addReferenceCopy(ctx context.Context, s *swarm, generation int) error {

@@ -62,6 +62,7 @@ func (p *publication) commitImports() error {
 			keyedBlobs = append(keyedBlobs, record.Blob)
 		}
 	}
+	p.importer.importedHashes.Clear()
 	return p.importer.batch.Commit(keyedBlobs...)
 }
 

@@ -195,7 +195,12 @@ func (b *Batch) Commit(keyedBlobs ...index.Blob) error {
 	}
 	// In hash order each transaction changes few pages.
 	slices.SortFunc(entries, func(left, right *entry) int { return slices.Compare(left.blob.SHA256[:], right.blob.SHA256[:]) })
-	return b.store.commitEntries(entries)
+	for group := range slices.Chunk(entries, maxGroupLength) {
+		if err := b.store.commitEntries(group); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Release releases the blobs of the batch. Uncommitted imports become partial files.
