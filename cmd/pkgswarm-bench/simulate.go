@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,7 +21,9 @@ func newSimulateCommand() *cobra.Command {
 	packageCount := flags.Int("packages", 5000, "number of packages")
 	archiveSize := config.Size(2e9)
 	flags.Var(&archiveSize, "archive-size", "total `SIZE` of the packages")
-	roundTrip := flags.Duration("round-trip", 2*time.Millisecond, "round-trip time between any two hosts")
+	roundTrips := flags.DurationSlice("round-trip", []time.Duration{2 * time.Millisecond}, "round-trip time between any two hosts, or the `MIN,MAX` of a uniform distribution")
+	timeout := flags.Duration("timeout", time.Hour, "simulated time after which an upgrade's wait counts as infinite")
+	mirrorCount := flags.Uint("mirrors", 0, "`COUNT` of mirrors that share the reference storm's mirror capacity, or 0 for 10 Mbit/s each")
 	isFreshInstall := flags.Bool("fresh-installs", false, "simulate installs on empty peers instead of upgrades")
 	hasNATs := flags.Bool("nat", false, "put 80% of the machines behind NATs, as in nat-storm")
 	syncDelay := flags.Duration("mirror-sync-delay", 30*time.Second, "time until the mirrors have the new generation")
@@ -32,6 +36,10 @@ func newSimulateCommand() *cobra.Command {
 			storm := workload.NewStormConfig(uint64(seed), *peerCount)
 			storm.Archive = workload.NewArchiveConfig(uint64(seed), *packageCount, int64(archiveSize))
 			storm.Servers.MirrorSyncDelay = *syncDelay
+			if servers := &storm.Servers; *mirrorCount > 0 {
+				servers.MirrorUplink *= workload.Rate(servers.MirrorCount) / workload.Rate(*mirrorCount)
+				servers.MirrorCount = int(*mirrorCount)
+			}
 			generate := workload.GenerateStorm
 			if *isFreshInstall {
 				generate = workload.GenerateFreshInstalls
@@ -39,7 +47,9 @@ func newSimulateCommand() *cobra.Command {
 				generate = workload.GenerateNATStorm
 			}
 			trace := generate(storm)
-			result, err := simulator.Run(trace, *roundTrip)
+			result, err := simulator.Run(command.Context(), trace, simulator.Config{
+				MinRoundTrip: slices.Min(*roundTrips), MaxRoundTrip: slices.Max(*roundTrips), Timeout: *timeout, Logger: slog.Default(),
+			})
 			if err != nil {
 				return err
 			}

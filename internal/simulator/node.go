@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -14,27 +13,26 @@ import (
 	"pkgswarm/internal/workload"
 )
 
-// session is shared by its two ends. A message for an end that has closed it is dropped.
-type session struct{ openedAt time.Duration }
-
 // node is a peer or the origin. It implements [scheduler.Effects].
 type node struct {
 	*simulation
-	host
+	*host
 	id         discovery.PeerID
 	scheduler  *scheduler.Scheduler
 	sessions   map[discovery.PeerID]*session
 	connecting map[discovery.PeerID]bool
 	stored     map[index.BlobKey]bool
 	// waiters has an entry for each download, which is nil for a relay.
-	waiters                  map[index.BlobKey]func()
-	wakeAt                   time.Duration
+	waiters  map[index.BlobKey]func()
+	wakeAt   time.Duration
+	counters Counters
+	// isReachable and isSymmetric never change during a run, so other nodes may read them.
 	isReachable, isSymmetric bool
 }
 
 func (s *simulation) addNode(uplink, downlink workload.Rate) *node {
 	n := &node{
-		simulation: s, host: host{link{rate: uplink}, link{rate: downlink}}, id: discovery.PeerID(len(s.nodes) + 1),
+		simulation: s, host: s.network.addHost(uplink, downlink), id: discovery.PeerID(len(s.nodes) + 1),
 		sessions: map[discovery.PeerID]*session{}, connecting: map[discovery.PeerID]bool{},
 		stored: map[index.BlobKey]bool{}, waiters: map[index.BlobKey]func(){},
 	}
@@ -80,82 +78,21 @@ func (n *node) fetchBlobs(blobs []*blob, onComplete func(*blob)) {
 	})
 }
 
-func (n *node) sendFrame(id discovery.PeerID, size int, apply func(receiver *node)) {
-	receiver, s := n.nodes[id-1], n.sessions[id]
-	n.transmit(&n.host, &receiver.host, size, func() {
-		if receiver.sessions[n.id] == s {
-			receiver.handle(func() { apply(receiver) })
-		}
-	})
-}
-
 func (n *node) Send(id discovery.PeerID, message *sessionpb.Message) {
 	size := proto.Size(message) + 1
 	if n.isReachable {
 		message.ListenPort = 1
 	}
-	n.result.ControlBytes += int64(size + tlsOverhead + 2*segmentHeader)
+	n.counters.ControlBytes += int64(size + tlsOverhead + 2*segmentHeader)
 	n.sendFrame(id, size, func(receiver *node) { receiver.scheduler.HandleMessage(n.id, message) })
 }
 
 func (n *node) SendPiece(id discovery.PeerID, key index.BlobKey, pieceIndex, size int) {
 	n.sendFrame(id, size+fileRecordSize, func(receiver *node) {
 		if !receiver.scheduler.HandlePiece(n.id, key, pieceIndex, size > 0) {
-			n.result.DuplicateBytes += int64(size)
+			receiver.counters.DuplicateBytes += int64(size)
 		} else if receiver.waiters[key] == nil {
-			n.result.RelayedBytes += int64(size)
-		}
-	})
-}
-
-func (n *node) Disconnect(id discovery.PeerID, reason error) {
-	if errors.Is(reason, scheduler.ErrProtocol) || errors.Is(reason, scheduler.ErrWithheld) {
-		n.err = fmt.Errorf("node %d banned the honest node %d: %w", n.id, id, reason)
-	}
-	n.sendFrame(id, 0, func(receiver *node) {
-		delete(receiver.sessions, n.id)
-		receiver.scheduler.RemoveNeighbor(n.id)
-	})
-	delete(n.sessions, id)
-}
-
-// Connect lets every hole punch succeed, except through a symmetric NAT.
-func (n *node) Connect(contact discovery.Contact) {
-	other := n.nodes[contact.ID-1]
-	if n.connecting[other.id] || other.connecting[n.id] || (!n.isReachable && !other.isReachable && (n.isSymmetric || other.isSymmetric)) {
-		return
-	}
-	n.connecting[other.id] = true
-	if contact.Reachable {
-		n.openSession(other, scheduler.RemoteNeighbor)
-		return
-	}
-	n.transmit(&n.origin.host, &other.host, contactSize, func() { n.openSession(other, scheduler.RemoteNeighbor) })
-}
-
-func (n *node) ConnectOrigin() { n.openSession(n.origin, scheduler.OriginNeighbor) }
-
-// openSession takes two round trips, for TCP and TLS.
-func (n *node) openSession(other *node, kind scheduler.NeighborKind) {
-	exchangeMessages := func(size int, onReply func()) {
-		n.transmit(&n.host, &other.host, size, func() { n.transmit(&other.host, &n.host, size, onReply) })
-	}
-	exchangeMessages(0, func() {
-		s := &session{n.now}
-		exchangeMessages(handshakeSize, func() {
-			delete(n.connecting, other.id)
-			n.result.SessionCount++
-			n.addSession(s, other, kind)
-			other.addSession(s, n, scheduler.RemoteNeighbor)
-		})
-	})
-}
-
-func (n *node) addSession(s *session, other *node, kind scheduler.NeighborKind) {
-	n.sessions[other.id] = s
-	n.handle(func() {
-		if !n.scheduler.AddNeighbor(other.id, kind) {
-			n.Disconnect(other.id, scheduler.ErrSurplus)
+			receiver.counters.RelayedBytes += int64(size)
 		}
 	})
 }
@@ -164,7 +101,7 @@ func (n *node) getTracker() *tracker { return n.trackers[int(n.id)%len(n.tracker
 
 func (n *node) Announce(announce discovery.Announce) {
 	recordCount := len(announce.Requests) + len(announce.Completed) + len(announce.Neighbors)
-	n.transmit(&n.host, &n.origin.host, recordCount*fileRecordSize, func() { n.getTracker().table.Announce(n.id, announce) })
+	n.transmit(n.origin.host, recordCount*fileRecordSize, func() { n.getTracker().table.Announce(n.id, announce) })
 }
 
 func (n *node) LookupComplete(key index.BlobKey) (index.Blob, bool) {

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -19,7 +20,14 @@ func (r *Result) computePercentile(percent int, getTime func(UpgradeResult) time
 	for upgradeIndex, upgrade := range r.Upgrades {
 		times[upgradeIndex] = getTime(upgrade)
 	}
-	return workload.ComputePercentile(times, percent).Seconds()
+	return convertToSeconds(workload.ComputePercentile(times, percent))
+}
+
+func convertToSeconds(duration time.Duration) float64 {
+	if duration == never {
+		return math.Inf(1)
+	}
+	return duration.Seconds()
 }
 
 // FormatSummary returns the main figures of the run of trace on one line.
@@ -38,7 +46,7 @@ func (r *Result) FormatDetails(trace *workload.Trace) string {
 	fmt.Fprintf(&text, "MB: demand %.0f, control %.1f, duplicate %.1f, relayed %.1f, HTTP %.1f; %d sessions per peer\n",
 		float64(trace.ComputeDemand())/megabyte, float64(r.ControlBytes)/megabyte, float64(r.DuplicateBytes)/megabyte,
 		float64(r.RelayedBytes)/megabyte, float64(r.HTTPBytes)/megabyte, 2*r.SessionCount/len(trace.Machines))
-	fmt.Fprintf(&text, "refresh p99 %.1f s\n", r.computePercentile(99, func(upgrade UpgradeResult) time.Duration { return upgrade.Refresh }))
+	fmt.Fprintf(&text, "%d unfinished upgrades; refresh p99 %.1f s\n", r.UnfinishedCount, r.computePercentile(99, func(upgrade UpgradeResult) time.Duration { return upgrade.Refresh }))
 	holders := trace.MapHolders()
 	// The listed upgrades surround the 99th percentile.
 	for _, upgrade := range r.Upgrades[max(len(r.Upgrades)/100-slowestUpgradeCount/2, 0):][:min(slowestUpgradeCount, len(r.Upgrades))] {
@@ -49,7 +57,7 @@ func (r *Result) FormatDetails(trace *workload.Trace) string {
 			}
 		}
 		fmt.Fprintf(&text, "wait %.1f s: start %.1f s, %.1f MB; last file %.2f MB of generation %d, %d holders, %d requesters\n",
-			upgrade.Wait.Seconds(), upgrade.Start.Seconds(), float64(workload.SumSizes(upgrade.Files))/megabyte,
+			convertToSeconds(upgrade.Wait), upgrade.Start.Seconds(), float64(workload.SumSizes(upgrade.Files))/megabyte,
 			float64(upgrade.LastFile.Size)/megabyte, upgrade.LastFile.Generation, len(holders[upgrade.LastFile]), requesterCount)
 	}
 	return text.String()

@@ -20,6 +20,9 @@ const (
 	responseWindow = 2
 )
 
+// connectRequestDelay is the time for which a tracker batches the connect requests to one peer.
+const connectRequestDelay = 40 * time.Millisecond
+
 // tracker is a source table on the origin's host. It implements [sourcetable.Effects].
 type tracker struct {
 	*simulation
@@ -30,7 +33,7 @@ type tracker struct {
 func (s *simulation) addTracker() {
 	t := &tracker{simulation: s, id: sourcetable.TrackerID(len(s.trackers) + 1)}
 	t.table = sourcetable.New(sourcetable.Config{
-		ID: t.id, Effects: t, Now: func() time.Duration { return s.now },
+		ID: t.id, Effects: t, Now: func() time.Duration { return s.origin.now },
 		Random: workload.NewRandom(s.trace.Archive.Config.Seed, "tracker", int(t.id)),
 	})
 	s.trackers = append(s.trackers, t)
@@ -38,57 +41,73 @@ func (s *simulation) addTracker() {
 		t.table.AddTracker(other.id, "")
 		other.table.AddTracker(t.id, "")
 	}
+	t.maintainTable()
+}
+
+func (t *tracker) maintainTable() {
+	t.table.Maintain()
+	t.origin.scheduleAt(t.origin.now+sourcetable.MaintenanceInterval, t.maintainTable)
 }
 
 func (t *tracker) SendReply(to discovery.PeerID, reply discovery.Reply) {
 	n := t.nodes[to-1]
-	t.transmit(&t.origin.host, &n.host, len(reply.Contacts)*contactSize+len(reply.Files)*fileRecordSize, func() {
+	t.origin.transmit(n.host, len(reply.Contacts)*contactSize+len(reply.Files)*fileRecordSize, func() {
 		n.handle(func() { n.scheduler.HandleReply(reply) })
 	})
 }
 
 func (t *tracker) SendUpdate(to sourcetable.TrackerID, update sourcetable.Update) {
-	t.scheduleAt(t.now+time.Millisecond, func() { t.trackers[to-1].table.ApplyUpdate(t.id, update) })
+	t.origin.scheduleAt(t.origin.now+time.Millisecond, func() { t.trackers[to-1].table.ApplyUpdate(t.id, update) })
 }
 
-// SendConnectRequest is never called, because node.Connect models the relay.
-func (t *tracker) SendConnectRequest(discovery.PeerID, discovery.Contact) {}
+func (t *tracker) SendConnectRequest(to discovery.PeerID, from discovery.Contact) {
+	n := t.nodes[to-1]
+	t.origin.scheduleAt(t.origin.now+connectRequestDelay, func() {
+		t.origin.transmit(n.host, contactSize, func() { n.openSession(t.nodes[from.ID-1], scheduler.RemoteNeighbor) })
+	})
+}
 
 // SendRefill is never called, because no holder leaves.
 func (t *tracker) SendRefill(discovery.PeerID, []index.BlobKey) {}
 
 // FetchFromServer streams the pieces of request from the origin or a random mirror.
 func (n *node) FetchFromServer(request *scheduler.ServerRequest) {
-	server, blob := &n.origin.host, n.blobs[request.Key]
+	server, blob := n.origin.host, n.blobs[request.Key]
 	if !request.FromOrigin {
-		server = &n.mirrors[n.scheduler.Random.IntN(len(n.mirrors))]
+		server = n.mirrors[n.scheduler.Random.IntN(len(n.mirrors))]
 	}
 	finish := func(result scheduler.ServerResult) {
 		n.handle(func() { n.scheduler.HandleServerResult(request, result) })
 	}
+	delay := n.computeDelay(server)
+	windowLength := responseWindow + int(2*delay.Seconds()*float64(n.downlink.rate))/blob.PieceSize()
+	// nextPiece, response and sendNextPiece belong to the server's process.
 	nextPiece, endPiece := request.FirstPiece, request.FirstPiece+request.PieceCount
+	var response connection
 	var sendNextPiece func()
 	sendNextPiece = func() {
-		if nextPiece == endPiece || n.stored[request.Key] {
+		if nextPiece == endPiece {
 			return
 		}
 		pieceIndex := nextPiece
 		nextPiece++
 		_, size := blob.PieceRange(pieceIndex)
-		n.result.HTTPBytes += int64(size)
-		n.transmit(server, &n.host, size, func() {
+		server.transmitOn(&response, n.host, size, func() {
+			n.counters.HTTPBytes += int64(size)
 			n.handle(func() { n.scheduler.HandleServerPiece(request, pieceIndex) })
-			if sendNextPiece(); pieceIndex == endPiece-1 {
+			if pieceIndex == endPiece-1 {
 				finish(scheduler.ServerDelivered)
+			} else if !n.stored[request.Key] {
+				n.scheduleOn(server.process, n.now+delay, sendNextPiece)
 			}
 		})
 	}
-	n.transmit(&n.host, server, httpHeaderSize, func() {
-		if !request.FromOrigin && blob.isNew && n.now < epoch+n.trace.Servers.MirrorSyncDelay {
-			n.transmit(server, &n.host, httpHeaderSize, func() { finish(scheduler.ServerNotFound) })
+	n.transmit(server, httpHeaderSize, func() {
+		if !request.FromOrigin && blob.isNew && server.now < epoch+n.trace.Servers.MirrorSyncDelay {
+			server.transmit(n.host, httpHeaderSize, func() { finish(scheduler.ServerNotFound) })
 			return
 		}
-		for range responseWindow + int(2*n.delay.Seconds()*float64(n.downlink.rate))/blob.PieceSize() {
+		for range windowLength {
 			sendNextPiece()
 		}
 	})

@@ -1,12 +1,16 @@
 // Package simulator plays a publish storm through the production scheduler and
-// source table on a modeled network. A run depends only on its inputs.
+// source table on a modeled network. A run uses every core, but its result depends
+// only on its inputs. docs/simulation.md describes the model.
 package simulator
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"log/slog"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"pkgswarm/internal/discovery"
@@ -20,8 +24,8 @@ const (
 	epoch = 10 * time.Second
 	// commitTime stands for the local work between two stages of an upgrade.
 	commitTime = 20 * time.Millisecond
-	// timeLimit ends a run whose upgrades do not finish.
-	timeLimit = time.Hour
+	// progressInterval is the real time between two progress messages.
+	progressInterval = 30 * time.Second
 	// warmSessionCount is the number of sessions that each peer has opened in earlier upgrades.
 	warmSessionCount = 8
 
@@ -31,10 +35,28 @@ const (
 	releaseSize         = 1500
 )
 
+// Config describes the network and the limit of a run.
+type Config struct {
+	// The round-trip times of the pairs of hosts are uniform from MinRoundTrip to MaxRoundTrip.
+	MinRoundTrip, MaxRoundTrip time.Duration
+	// Timeout is the simulated time after the publish at which the run ends.
+	Timeout time.Duration
+	// Logger receives the progress of a long run. It may be nil.
+	Logger *slog.Logger
+}
+
+// Counters holds sums over nodes.
+type Counters struct {
+	// HTTPBytes is the piece data that the origin and the mirrors delivered over HTTP.
+	HTTPBytes                                  int64
+	ControlBytes, DuplicateBytes, RelayedBytes int64
+	SessionCount                               int
+}
+
 // UpgradeResult is the outcome of one upgrade.
 type UpgradeResult struct {
 	workload.Upgrade
-	// The times count from the upgrade's start.
+	// The times count from the upgrade's start. A stage that did not end has the largest Duration.
 	Refresh, Wait time.Duration
 	// LastFile is the file that arrived last.
 	LastFile workload.File
@@ -44,10 +66,11 @@ type UpgradeResult struct {
 type Result struct {
 	// Upgrades is ordered by descending wait.
 	Upgrades []UpgradeResult
-	// ServerBytes is what the origin, the trackers and the mirrors sent to peers. HTTPBytes is the piece data of it sent over HTTP.
-	ServerBytes, HTTPBytes                     int64
-	ControlBytes, DuplicateBytes, RelayedBytes int64
-	SessionCount                               int
+	// UnfinishedCount is the number of upgrades that did not end within the timeout.
+	UnfinishedCount int
+	// ServerBytes is what the origin, the trackers and the mirrors sent to peers.
+	ServerBytes int64
+	Counters
 	// The utilizations of all peers' uplinks and of the origin's have one element for each second.
 	PeerUtilizations, OriginUtilizations []float64
 }
@@ -60,27 +83,43 @@ type blob struct {
 }
 
 type simulation struct {
-	network
+	network  network
 	trace    *workload.Trace
 	nodes    []*node // indexed by ID - 1
 	origin   *node
 	trackers []*tracker
-	mirrors  []host
+	mirrors  []*host
 	blobs    map[index.BlobKey]*blob
 	files    map[workload.File]*blob
 	nextKey  index.BlobKey
 	result   Result
-	err      error
+	// finishedCount counts the elements of result.Upgrades that are final.
+	finishedCount atomic.Int64
 }
 
 // Run simulates trace, which has at most one publish and one upgrade for each machine.
-func Run(trace *workload.Trace, roundTrip time.Duration) (*Result, error) {
-	s := &simulation{
-		network: network{delay: roundTrip / 2}, trace: trace, nextKey: 1,
-		mirrors: slices.Repeat([]host{{uplink: link{rate: trace.Servers.MirrorUplink}}}, trace.Servers.MirrorCount),
-		blobs:   map[index.BlobKey]*blob{}, files: map[workload.File]*blob{},
+func Run(ctx context.Context, trace *workload.Trace, config Config) (*Result, error) {
+	if config.MinRoundTrip < time.Microsecond || config.MaxRoundTrip < config.MinRoundTrip {
+		return nil, fmt.Errorf("round-trip times from %v to %v, expected an ascending range from at least 1µs", config.MinRoundTrip, config.MaxRoundTrip)
 	}
+	s := &simulation{
+		network: network{engine{lookahead: config.MinRoundTrip / 2}, (config.MaxRoundTrip - config.MinRoundTrip) / 2},
+		trace:   trace, nextKey: 1, blobs: map[index.BlobKey]*blob{}, files: map[workload.File]*blob{},
+	}
+	s.addHosts()
+	s.schedulePublish()
+	if err := s.runStorm(ctx, config); err != nil {
+		return nil, err
+	}
+	return s.collectResult(), nil
+}
+
+func (s *simulation) addHosts() {
+	trace := s.trace
 	s.origin = s.addNode(trace.Servers.OriginUplink, 0)
+	for range trace.Servers.MirrorCount {
+		s.mirrors = append(s.mirrors, s.network.addHost(trace.Servers.MirrorUplink, 0))
+	}
 	for range trace.Servers.TrackerCount {
 		s.addTracker()
 	}
@@ -94,18 +133,51 @@ func Run(trace *workload.Trace, roundTrip time.Duration) (*Result, error) {
 			}
 		}
 	}
-	s.scheduleAt(epoch, s.publish)
-	for len(s.result.Upgrades) < len(trace.Upgrades) && s.err == nil {
-		if s.applyNextEvent(); s.now > timeLimit {
-			s.err = fmt.Errorf("%d of %d upgrades finished within %v", len(s.result.Upgrades), len(trace.Upgrades), timeLimit)
+}
+
+// runStorm advances by seconds, and samples the uplinks after each.
+func (s *simulation) runStorm(ctx context.Context, config Config) error {
+	isDone := func() bool { return int(s.finishedCount.Load()) == len(s.trace.Upgrades) }
+	var previousPeers, previousOrigin link
+	loggedAt := time.Now()
+	for elapsed := time.Duration(0); elapsed <= config.Timeout && !isDone(); elapsed += time.Second {
+		if err := s.network.runUntil(ctx, epoch+elapsed, isDone); err != nil {
+			return err
+		}
+		var peers link
+		for _, n := range s.nodes[1:] {
+			peers.sentBytes, peers.rate = peers.sentBytes+n.uplink.sentBytes, peers.rate+n.uplink.rate
+		}
+		origin := s.origin.uplink
+		if elapsed > 0 {
+			s.result.PeerUtilizations = append(s.result.PeerUtilizations, float64(peers.sentBytes-previousPeers.sentBytes)/float64(peers.rate))
+			s.result.OriginUtilizations = append(s.result.OriginUtilizations, float64(origin.sentBytes-previousOrigin.sentBytes)/float64(origin.rate))
+		}
+		previousPeers, previousOrigin = peers, origin
+		if config.Logger != nil && time.Since(loggedAt) >= progressInterval {
+			loggedAt = time.Now()
+			config.Logger.Info("simulating", "simulated_time", elapsed, "finished_upgrade_count", s.finishedCount.Load())
 		}
 	}
+	return nil
+}
+
+func (s *simulation) collectResult() *Result {
+	for _, n := range s.nodes {
+		s.result.HTTPBytes += n.counters.HTTPBytes
+		s.result.ControlBytes += n.counters.ControlBytes
+		s.result.DuplicateBytes += n.counters.DuplicateBytes
+		s.result.RelayedBytes += n.counters.RelayedBytes
+		s.result.SessionCount += n.counters.SessionCount
+	}
+	s.result.UnfinishedCount = len(s.trace.Upgrades) - int(s.finishedCount.Load())
 	s.result.ServerBytes = s.origin.uplink.sentBytes
 	for _, mirror := range s.mirrors {
 		s.result.ServerBytes += mirror.uplink.sentBytes
 	}
 	slices.SortStableFunc(s.result.Upgrades, func(a, b UpgradeResult) int { return cmp.Compare(b.Wait, a.Wait) })
-	return &s.result, s.err
+	result := s.result
+	return &result
 }
 
 func (s *simulation) addPeer(machine workload.Machine) {
@@ -143,44 +215,31 @@ func (s *simulation) resolveFiles(files []workload.File) (blobs []*blob) {
 	return blobs
 }
 
-// publish sends the head to every peer, which then fetches the index delta, and after it apt's indexes.
-func (s *simulation) publish() {
+// schedulePublish sends the head to every peer, which then fetches the index delta, and after it apt's indexes.
+func (s *simulation) schedulePublish() {
 	archive := s.trace.Archive
 	changeCount := int64(1 + len(archive.ListChangedFiles(archive.ListPackageIndexes(), s.trace.HistoryGenerationCount, archive.GenerationCount())))
 	delta := []*blob{s.addBlob(changeCount*deltaSizePerPackage, true)}
 	aptIndexes := []*blob{s.addBlob(releaseSize, true), s.addBlob(changeCount*patchSizePerPackage, true)}
-	for _, upgrade := range s.trace.Upgrades {
-		n := s.nodes[1+upgrade.MachineIndex]
-		s.transmit(&s.origin.host, &n.host, stateSize, func() {
+	s.result.Upgrades = make([]UpgradeResult, len(s.trace.Upgrades))
+	for upgradeIndex, upgrade := range s.trace.Upgrades {
+		n, result, files := s.nodes[1+upgrade.MachineIndex], &s.result.Upgrades[upgradeIndex], s.resolveFiles(upgrade.Files)
+		*result = UpgradeResult{Upgrade: upgrade, Refresh: never, Wait: never}
+		refreshIndexes := func() {
 			n.fetchBlobs(delta, func(*blob) {
 				n.fetchBlobs(aptIndexes, func(*blob) {
-					s.scheduleAt(max(s.now, epoch+upgrade.Start), func() { n.runUpgrade(upgrade) })
+					n.scheduleAt(max(n.now, epoch+upgrade.Start), func() { n.runUpgrade(result, files) })
 				})
 			})
-		})
+		}
+		s.origin.scheduleAt(epoch, func() { s.origin.transmit(n.host, stateSize, refreshIndexes) })
 	}
-	s.sampleUtilization(0, 0)
 }
 
-func (n *node) runUpgrade(upgrade workload.Upgrade) {
-	getElapsed := func() time.Duration { return n.now - epoch - upgrade.Start }
-	result := UpgradeResult{Upgrade: upgrade, Refresh: getElapsed()}
-	n.fetchBlobs(n.resolveFiles(upgrade.Files), func(last *blob) {
-		result.Wait, result.LastFile = getElapsed(), last.file
-		n.result.Upgrades = append(n.result.Upgrades, result)
+func (n *node) runUpgrade(result *UpgradeResult, files []*blob) {
+	result.Refresh = n.now - epoch - result.Start
+	n.fetchBlobs(files, func(last *blob) {
+		result.Wait, result.LastFile = n.now-epoch-result.Start, last.file
+		n.finishedCount.Add(1)
 	})
-}
-
-func (s *simulation) sampleUtilization(previousPeerBytes, previousOriginBytes int64) {
-	var peerBytes int64
-	var peerRate workload.Rate
-	for _, n := range s.nodes[1:] {
-		peerBytes, peerRate = peerBytes+n.uplink.sentBytes, peerRate+n.uplink.rate
-	}
-	origin := s.origin.uplink
-	if s.now > epoch {
-		s.result.PeerUtilizations = append(s.result.PeerUtilizations, float64(peerBytes-previousPeerBytes)/float64(peerRate))
-		s.result.OriginUtilizations = append(s.result.OriginUtilizations, float64(origin.sentBytes-previousOriginBytes)/float64(origin.rate))
-	}
-	s.scheduleAt(s.now+time.Second, func() { s.sampleUtilization(peerBytes, origin.sentBytes) })
 }

@@ -77,13 +77,14 @@ type Archive struct {
 	Config   ArchiveConfig
 	Packages []Package
 
-	generationCount int
-	getSigningKey   func() (*openpgp.Entity, *packet.Config)
+	generationCount      int
+	installProbabilities []float64
+	getSigningKey        func() (*openpgp.Entity, *packet.Config)
 }
 
 // NewArchive returns an archive with one generation. config.PackageCount must be positive.
 func NewArchive(config ArchiveConfig) *Archive {
-	archive := &Archive{Config: config, generationCount: 1}
+	archive := &Archive{Config: config, generationCount: 1, installProbabilities: computeInstallProbabilities(config)}
 	archive.getSigningKey = sync.OnceValues(archive.deriveSigningKey)
 	random := NewRandom(config.Seed, "packages")
 	for packageIndex, size := range generateSizes(config) {

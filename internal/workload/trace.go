@@ -1,8 +1,11 @@
 package workload
 
 import (
+	"context"
 	"math"
 	"time"
+
+	"pkgswarm/internal/parallel"
 )
 
 // Rate is a link rate in bytes per second. Zero is unlimited.
@@ -150,15 +153,24 @@ func (t *Trace) AddUpgrade(machineIndex int, start time.Duration, fromGeneration
 func (a *Archive) GenerateInstalled(machineIndex int) []int {
 	random := NewRandom(a.Config.Seed, "installed", machineIndex)
 	machineFactor := 0.5 + random.Float64()
-	popularCount := min(100, float64(len(a.Packages))/10)
 	var installed []int
-	for packageIndex := range a.Packages {
-		rank := packageIndex - a.Config.BasePackageCount + 1
-		if rank < 1 || random.Float64() < machineFactor*min(1, math.Pow(popularCount/float64(rank), 1.5)) {
+	for packageIndex, probability := range a.installProbabilities {
+		if packageIndex < a.Config.BasePackageCount || random.Float64() < machineFactor*probability {
 			installed = append(installed, packageIndex)
 		}
 	}
 	return installed
+}
+
+// computeInstallProbabilities returns the share of the machines that have each package.
+func computeInstallProbabilities(config ArchiveConfig) []float64 {
+	popularCount := min(100, float64(config.PackageCount)/10)
+	probabilities := make([]float64, config.PackageCount)
+	for packageIndex := range probabilities {
+		rank := max(packageIndex-config.BasePackageCount+1, 0)
+		probabilities[packageIndex] = min(1, math.Pow(popularCount/float64(rank), 1.5))
+	}
+	return probabilities
 }
 
 func generateMachines(config StormConfig, archive *Archive) []Machine {
@@ -174,16 +186,22 @@ func generateMachines(config StormConfig, archive *Archive) []Machine {
 	shuffleSlice(random, machines)
 	laggingCount := int(math.Round(config.LaggingFraction * float64(len(machines))))
 	maxLag := min(config.MaxLag, archive.GenerationCount()-1)
-	for _, machineIndex := range random.Perm(len(machines)) {
+	machineIndexes := random.Perm(len(machines))
+	for _, machineIndex := range machineIndexes {
 		machine := &machines[machineIndex]
 		if machine.Class.MayLag && laggingCount > 0 && maxLag > 0 {
 			laggingCount--
 			machine.Generation -= 1 + random.IntN(maxLag)
 		}
+	}
+	// Neither the context nor the function can fail.
+	_ = parallel.ForEach(context.Background(), machineIndexes, func(_ context.Context, machineIndex int) error {
+		machine := &machines[machineIndex]
 		machine.Installed = archive.GenerateInstalled(machineIndex)
 		for generation := 2; generation <= machine.Generation; generation++ {
 			machine.Stored = append(machine.Stored, archive.ListChangedFiles(machine.Installed, generation-1, generation)...)
 		}
-	}
+		return nil
+	})
 	return machines
 }
