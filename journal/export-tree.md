@@ -60,4 +60,4 @@ remaining eighth, and then waited for their fallback deadline. That deadline res
 | Limit only the pieces that were sent before. A wrong guess: all had been. | 99, 73 | 76, 62 |
 | Do not count the copy of a lone downloader; seeds 1 to 3 | 42, 51, 31 | 19, 15, 17 |
 
-The last change kept the origin at 1.13 to 1.30 copies. It is not applied, because its effect on a storm is unmeasured.
+The last change kept the origin at 1.13 to 1.30 copies. It was applied, together with a refund for subscribers whose session ends.

@@ -7,7 +7,7 @@ import (
 
 const (
 	// firstCopyTimeout is the time after which an unforwarded piece stops counting as backlog.
-	firstCopyTimeout = 2 * time.Second
+	firstCopyTimeout = 1500 * time.Millisecond
 	// minFirstCopyBacklog is the backlog that a node with an unknown uplink accepts.
 	minFirstCopyBacklog = 96 << 10
 	// firstCopyBacklogTime, at the measured upload rate, adds to that backlog.

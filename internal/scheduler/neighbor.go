@@ -132,7 +132,7 @@ func (s *Scheduler) RemoveNeighbor(id discovery.PeerID) {
 	for _, sub := range slices.Clone(n.subscriptions.values) {
 		s.removeSubscription(sub)
 		if s.Seed {
-			s.recomputeSeededPieces(sub.blob)
+			s.forgetSeededPieces(sub)
 		}
 	}
 	if n == s.origin.neighbor {

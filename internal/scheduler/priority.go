@@ -13,7 +13,7 @@ import (
 // Terms of the urgency.
 const (
 	// elapsedTimeWeight lets upgrades finish in the order of their starts.
-	elapsedTimeWeight = 3
+	elapsedTimeWeight = 4
 	// Remaining and accepted bytes count as their time at these rates, in bytes per second.
 	nominalDownlinkRate = 6_000_000
 	inboundDiscountRate = 200_000
@@ -23,10 +23,8 @@ const (
 	starvedTime      = time.Second
 	starvationWeight = 16
 	// shortUpgradeSize is the remainder below which an upgrade is served ahead of longer ones.
-	shortUpgradeSize  = 128 << 10
+	shortUpgradeSize  = 512 << 10
 	shortUpgradeBonus = 20 * time.Second
-	// idleUplinkBonus gets a node pieces that it can pass on.
-	idleUplinkBonus = 10 * time.Second
 )
 
 // Terms of the scarcity.
@@ -46,7 +44,7 @@ const (
 // Terms that an uploader adds. Those without a unit are seconds.
 const (
 	scarcePieceBonus = 40 * time.Second
-	smallBlobBonus   = 6
+	smallBlobBonus   = 8
 	priorityNoise    = 3
 	loadPenalty      = 2
 	// excessDelayPenalty applies to each second of queue at the receiver.
@@ -85,9 +83,6 @@ func (s *Scheduler) computeUrgency() time.Duration {
 	// The bonus grows until some uploader responds, well before the node turns to servers.
 	if stalledTime := s.now - l.progressAt; stalledTime > starvedTime {
 		urgency += starvationWeight * min(stalledTime, slowStallTime)
-	}
-	if u := &s.uplinks[wideAreaLink]; u.queuedBytes+u.offeredBytes == 0 && s.now-u.limitedAt > activeMaintenanceInterval {
-		urgency += idleUplinkBonus
 	}
 	// Accepted pieces lower the urgency, so that uploaders do not all fill one downlink.
 	return urgency - computeTransferTime(int64(l.inboundBytes), inboundDiscountRate)

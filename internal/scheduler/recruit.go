@@ -7,11 +7,13 @@ import (
 
 const (
 	recruitInterval = 300 * time.Millisecond
-	// A download recruits one fast relay for each bytesPerRelay that it lacks: at
-	// most initialRelayCount at first, and one more in each relayGrowthInterval.
+	// A download recruits one fast relay for each bytesPerRelay that it lacks:
+	// at most initialRelayCount at first, and one more in each relayGrowthInterval.
 	bytesPerRelay       = 3_000_000
 	initialRelayCount   = 4
 	relayGrowthInterval = 1500 * time.Millisecond
+	// minCommonRelaySize is the size from which even a blob that most downloading neighbors need gets relays.
+	minCommonRelaySize = 8_000_000
 	// minRelayRate is the least upload rate of a fast relay, in bytes per second.
 	minRelayRate = 800_000
 	// A blob with holders gets fast relays only if its remainder has this size and takes this time.
@@ -60,7 +62,7 @@ func (s *Scheduler) needsBridge(d *download) bool {
 // needsFastRelay reports whether the uplinks of the holders and downloaders of d would take too long.
 func (s *Scheduler) needsFastRelay(d *download) bool {
 	relayLimit := min(initialRelayCount+int((s.now-d.startedAt)/relayGrowthInterval), int(d.remainingBytes/bytesPerRelay), maxSourceCount)
-	if len(d.subscriptions) == 0 || len(d.recruitment.relays) >= relayLimit {
+	if len(d.subscriptions) == 0 || len(d.recruitment.relays) >= relayLimit || (d.Size < minCommonRelaySize && s.mayBeCommon(d)) {
 		return false
 	}
 	holderCount := d.request.holderCount
@@ -70,6 +72,17 @@ func (s *Scheduler) needsFastRelay(d *download) bool {
 	// The downloaders forward what a single holder sends without help.
 	return holderCount > 1 && holderCount < maxSourceCount && d.remainingBytes >= minHolderRelaySize &&
 		s.predictRemainingTime(d, 1+holderCount/(1+len(d.subscriptions))) > minHolderRelayTime
+}
+
+// mayBeCommon reports whether few of the downloading neighbors are known not to need d.
+func (s *Scheduler) mayBeCommon(d *download) bool {
+	downloadingCount := 0
+	for _, n := range s.neighbors.values {
+		if len(n.subscriptions.values) > 0 {
+			downloadingCount++
+		}
+	}
+	return downloadingCount-d.subscriberTotal < max(minRelayFanOut, downloadingCount/3)
 }
 
 // recruitRelay asks the reachable neighbor with the highest positive score to relay d.

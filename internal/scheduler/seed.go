@@ -17,7 +17,7 @@ const reseedInterval = 3 * time.Second
 const seedTotalLifetime = time.Minute
 
 // seedPopularityWeight doublings of a blob's size offset one doubling of its subscribers.
-const seedPopularityWeight = 5
+const seedPopularityWeight = 3
 
 // resendPenalty exceeds every other difference in priority.
 const resendPenalty = 1000
@@ -36,11 +36,23 @@ type seedTotal struct {
 	updatedAt  time.Duration
 }
 
-func (s *Scheduler) recordSeededPiece(b *blobState, pieceIndex int) {
+func (s *Scheduler) recordSeededPiece(sub *subscription, pieceIndex int) {
+	b := sub.blob
 	b.seed.pieces.Set(uint(pieceIndex))
 	b.seed.updatedAt = s.now
+	// A copy for a lone downloader, which may leave, must not use up the first copy of later ones.
+	if sub.asksForResend && len(b.subscriptions) == 1 {
+		return
+	}
+	sub.seededCount++
 	s.seedTotals[b.Key] = seedTotal{s.seedTotals[b.Key].pieceCount + 1, s.now}
 	s.limitFirstCopies(b)
+}
+
+// forgetSeededPieces lets the origin replace the pieces that went to a subscriber whose session has ended.
+func (s *Scheduler) forgetSeededPieces(sub *subscription) {
+	s.seedTotals[sub.blob.Key] = seedTotal{max(s.seedTotals[sub.blob.Key].pieceCount-sub.seededCount, 0), s.now}
+	s.recomputeSeededPieces(sub.blob)
 }
 
 // limitFirstCopies marks every piece as sent once the origin has sent a little more

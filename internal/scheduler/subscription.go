@@ -16,8 +16,12 @@ import (
 // maxSubscriptions limits the blobs to which one neighbor subscribes.
 const maxSubscriptions = MaxDownloads + 2*maxRelays
 
-// scarceCopyCount subscribers get a piece from a server before any other upload.
-const scarceCopyCount = 3
+// A piece from a server goes before other uploads until minScarceCopyCount
+// subscribers have it, or one in subscribersPerScarceCopy.
+const (
+	minScarceCopyCount       = 3
+	subscribersPerScarceCopy = 8
+)
 
 // blobState exists while this node downloads a blob or a neighbor subscribes to it.
 type blobState struct {
@@ -30,7 +34,7 @@ type blobState struct {
 	subscriberTotal int
 	// rarityBonus stands in for the scarcity of subscribers that have reported none.
 	rarityBonus time.Duration
-	// scarce holds the pieces from servers that fewer than scarceCopyCount subscribers have.
+	// scarce holds the pieces from servers that too few subscribers have.
 	scarce      bitset.BitSet
 	scarceCount int
 	// scarceSince is when scarce last became non-empty.
@@ -71,6 +75,8 @@ type subscription struct {
 	isRelay, isIsolated bool
 	// asksForResend is set at the origin if no peer supplies the subscriber.
 	asksForResend bool
+	// seededCount is the subscriber's part of the origin's seedTotal.
+	seededCount int
 }
 
 func (sub *subscription) markOfferable() {
@@ -89,7 +95,7 @@ func (sub *subscription) exclude(pieceIndex int) {
 	if d := sub.blob.download; d != nil && d.availability[pieceIndex] < math.MaxUint8 {
 		d.availability[pieceIndex]++
 	}
-	if b := sub.blob; b.scarce.Test(uint(pieceIndex)) && b.countCopies(pieceIndex) >= scarceCopyCount {
+	if b := sub.blob; b.scarce.Test(uint(pieceIndex)) && !b.isScarce(pieceIndex) {
 		b.scarce.Clear(uint(pieceIndex))
 		b.scarceCount--
 	}
@@ -105,12 +111,16 @@ func (b *blobState) countCopies(pieceIndex int) (copyCount int) {
 	return copyCount
 }
 
+func (b *blobState) isScarce(pieceIndex int) bool {
+	return b.countCopies(pieceIndex) < max(minScarceCopyCount, len(b.subscriptions)/subscribersPerScarceCopy)
+}
+
 // markScarce records that a new piece came from a server.
 func (b *blobState) markScarce(pieceIndex int, now time.Duration) {
 	if b.scarceCount == 0 {
 		b.scarceSince = now
 	}
-	if b.countCopies(pieceIndex) < scarceCopyCount && !b.scarce.Test(uint(pieceIndex)) {
+	if b.isScarce(pieceIndex) && !b.scarce.Test(uint(pieceIndex)) {
 		b.scarce.Set(uint(pieceIndex))
 		b.scarceCount++
 	}

@@ -163,7 +163,7 @@ func (s *Scheduler) recordAccepted(sub *subscription, pieceIndex int) (int, erro
 		}
 		sub.exclude(pieceIndex)
 		if s.Seed {
-			s.recordSeededPiece(sub.blob, pieceIndex)
+			s.recordSeededPiece(sub, pieceIndex)
 		}
 	}
 	return sub.blob.getPieceLength(pieceIndex), nil
