@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"strconv"
 	"time"
@@ -16,7 +17,7 @@ import (
 
 func newMultiHostCommand() *cobra.Command {
 	command := &cobra.Command{Use: "multi-host", Short: "Play storms on separate machines, and check the promises"}
-	command.AddCommand(newPrepareCommand(), newHostRunCommand(), newMergeCommand())
+	command.AddCommand(newPrepareCommand(), newCreateNamespacesCommand(), newHostRunCommand(), newMergeCommand())
 	return command
 }
 
@@ -25,7 +26,7 @@ func newPrepareCommand() *cobra.Command {
 	var binary string
 	command := &cobra.Command{
 		Use:   "prepare HOSTS_FILE PLAN_DIRECTORY",
-		Short: `Create a swarm and a plan for the hosts, given as "ADDRESS ROLE SITE" lines`,
+		Short: `Create a swarm and a plan for the hosts, given as "ADDRESS ROLE SITE [MACHINE]" lines`,
 		Args:  cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			text, err := os.ReadFile(arguments[0])
@@ -59,6 +60,26 @@ func newPrepareCommand() *cobra.Command {
 	flags.IntVar(&plan.PowerLossStorm, "power-loss-storm", 0, "`NUMBER`, from 1, of the storm in which you cut power; the origin is suspended at its acknowledgement")
 	flags.IntVar(&plan.PartitionStorm, "partition-storm", 0, "`NUMBER`, from 1, of the storm in which you partition the network")
 	return command
+}
+
+func newCreateNamespacesCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "create-namespaces PLAN_DIRECTORY MACHINE",
+		Short: `Create a network namespace for each host of this machine, and print "INDEX NAMESPACE" lines (needs root)`,
+		Args:  cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			plan, planError := multihost.LoadPlan(arguments[0])
+			address, addressError := netip.ParseAddr(arguments[1])
+			if err := errors.Join(planError, addressError); err != nil {
+				return err
+			}
+			hostIndexes, err := plan.CreateNamespaces(command.Context(), &testbed.Host{Address: address})
+			for _, hostIndex := range hostIndexes {
+				fmt.Fprintln(command.OutOrStdout(), hostIndex, multihost.FormatNamespaceName(plan.Hosts[hostIndex].Address))
+			}
+			return err
+		},
+	}
 }
 
 func newHostRunCommand() *cobra.Command {

@@ -43,11 +43,13 @@ const (
 	metadataPort = 9979
 )
 
-// HostSpec describes one machine.
+// HostSpec describes one host: a machine, or a network namespace on one.
 type HostSpec struct {
 	Address netip.Addr
 	Role    Role
 	Site    string
+	// Machine is the address of the machine that has the host's namespace. It is set for all hosts or for none.
+	Machine netip.Addr `json:",omitzero"`
 }
 
 func (h HostSpec) formatAddress(port uint16) string {
@@ -91,15 +93,18 @@ func NewPlan() Plan {
 	}
 }
 
-// ParseHosts parses one "ADDRESS ROLE SITE" line for each host.
+// ParseHosts parses one "ADDRESS ROLE SITE [MACHINE]" line for each host.
 func ParseHosts(text string) (hosts []HostSpec, err error) {
 	for line := range strings.Lines(strings.TrimSpace(text)) {
 		fields := strings.Fields(line)
-		if len(fields) != 3 {
-			return nil, fmt.Errorf("line %d: expected ADDRESS ROLE SITE, actual %q", len(hosts)+1, line)
+		if len(fields) != 3 && len(fields) != 4 {
+			return nil, fmt.Errorf("line %d: expected ADDRESS ROLE SITE [MACHINE], actual %q", len(hosts)+1, line)
 		}
 		host := HostSpec{Role: Role(fields[1]), Site: fields[2]}
-		if host.Address, err = netip.ParseAddr(fields[0]); err != nil {
+		if host.Address, err = netip.ParseAddr(fields[0]); err == nil && len(fields) == 4 {
+			host.Machine, err = netip.ParseAddr(fields[3])
+		}
+		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", len(hosts)+1, err)
 		}
 		hosts = append(hosts, host)
@@ -114,6 +119,9 @@ func (p *Plan) validate() error {
 		}
 		if !host.Address.Is4() || slices.ContainsFunc(p.Hosts[:hostIndex], func(other HostSpec) bool { return other.Address == host.Address }) {
 			return fmt.Errorf("host %d: expected a unique IPv4 address, actual %s", hostIndex, host.Address)
+		}
+		if host.Machine.Is6() || host.Machine.IsValid() != p.Hosts[0].Machine.IsValid() {
+			return fmt.Errorf("host %d: expected an IPv4 machine address for all hosts or for none, actual %s", hostIndex, host.Machine)
 		}
 	}
 	// Samples are one second apart, and one must coincide with each timed publish.
