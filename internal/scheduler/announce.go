@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -26,10 +27,10 @@ const (
 	bytesPerSource = 450_000
 
 	// A download asks for a supplementary lease after slowStallTime without any progress, or if it
-	// has at most maxSlowHolderCount holders and would end later than slowUpgradeTime into its upgrade.
+	// has at most maxSlowSourceCount sources and would end later than slowUpgradeTime into its upgrade.
 	slowStallTime      = 2500 * time.Millisecond
 	slowUpgradeTime    = 15 * time.Second
-	maxSlowHolderCount = 8
+	maxSlowSourceCount = 8
 
 	popularDownloaderCount = 24
 )
@@ -106,7 +107,7 @@ func (s *Scheduler) requestSources(d *download, sourceCount int, slow bool) {
 func (s *Scheduler) maintainRequest(d *download) {
 	switch sinceRequest := s.now - d.request.sentAt; {
 	case d.relay.active:
-	case sinceRequest >= d.request.interval && !d.lease.hasPieces() && d.lease.supplementBytes <= 0 && s.isSlow(d):
+	case sinceRequest >= d.request.interval && (!d.lease.hasPieces() || s.isForwardingLimited(d)) && d.lease.supplementBytes <= 0 && s.isSlow(d):
 		// More sources cure a popular blob that is already spreading, so it leaves the supplements to scarce ones.
 		s.requestSources(d, min(2*countInitialSources(d), maxSourceCount), !s.isPopular(d) || d.Size < largeBlobSize)
 	case sinceRequest >= leaseRenewalInterval && (d.lease.isHolder || (d.request.countConnectableSources() < minSourceCount && s.now-d.progressAt > starvedTime)):
@@ -126,12 +127,17 @@ func (s *Scheduler) isSlow(d *download) bool {
 	if d.request.blockedCount > 0 && d.remainingBytes < minRequestSize && d.request.countConnectableSources() < minSourceCount {
 		return s.now-d.progressAt > maxFallbackDelay
 	}
-	holderCount := max(int(float64(d.request.holderCount)*d.request.computeConnectableShare()), 1)
-	if d.request.holderCount == 0 || holderCount > maxSlowHolderCount || s.isPopular(d) || d.remainingBytes < minRequestSize || s.now-s.downlink.busyAt < time.Second {
+	sourceCount := d.request.holderCount
+	if sourceCount == 0 && !d.fallback.hasOriginAccess && len(d.subscriptions) > 0 {
+		// The downloaders take one copy from the mirrors and exchange their parts.
+		sourceCount = 1 + len(d.subscriptions)
+	}
+	sourceCount = int(math.Ceil(float64(sourceCount) * max(d.request.computeConnectableShare(), 1.0/commonSourceCount)))
+	if sourceCount == 0 || sourceCount > maxSlowSourceCount || s.isPopular(d) || d.remainingBytes < minRequestSize || s.now-s.downlink.busyAt < time.Second {
 		return false
 	}
 	// The elapsed time counts, so that a late download gets help for a small remainder too.
-	return s.now-s.downlink.upgradeStartedAt+s.predictRemainingTime(d, holderCount) > slowUpgradeTime
+	return s.now-s.downlink.upgradeStartedAt+s.predictRemainingTime(d, sourceCount) > slowUpgradeTime
 }
 
 // isPopular reports whether so many peers download d that the swarm's total

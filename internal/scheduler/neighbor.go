@@ -65,15 +65,16 @@ type neighbor struct {
 	receiptCount           int
 
 	// Uploads to the neighbor.
-	subscriptions orderedMap[index.BlobKey, *subscription]
-	offerable     []*subscription // subscriptions that may have a piece to offer
-	offers        []pendingOffer
-	queuedBytes   int        // accepted and not yet confirmed by a receipt
-	sent          []transfer // awaiting a receipt
-	urgency       reportedUrgency
-	excessDelay   delaySample // the part of the last delay that is not in the uplink
-	nextOfferAt   time.Duration
-	declineCount  int
+	subscriptions   orderedMap[index.BlobKey, *subscription]
+	offerable       []*subscription // subscriptions that may have a piece to offer
+	offers          []pendingOffer
+	queuedBytes     int        // accepted and not yet confirmed by a receipt
+	sent            []transfer // awaiting a receipt
+	urgency         reportedUrgency
+	excessDelay     delaySample // the part of the last delay that is not in the uplink
+	maxBlobPriority cachedPriority
+	nextOfferAt     time.Duration
+	declineCount    int
 	// creditLimit, unless zero, bounds offers after the neighbor has left credit unused.
 	creditLimit int
 	delayBase   delayBase

@@ -55,7 +55,7 @@ func (s *Scheduler) countOfferableBytes(sub *subscription) int64 {
 func (s *Scheduler) offerPieces(n *neighbor) {
 	for _, sub := range n.offerable {
 		// Without a bonus, a small blob would start to spread only after all large ones.
-		if sub.offerRank = s.computePriority(sub); sub.blob.Size < largeBlobSize && !s.Seed {
+		if sub.offerRank = s.computeBlobPriority(sub); sub.blob.Size < largeBlobSize && !s.Seed {
 			sub.offerRank += smallBlobBonus
 		}
 	}

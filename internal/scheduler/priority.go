@@ -15,16 +15,17 @@ const (
 	// elapsedTimeWeight lets upgrades finish in the order of their starts.
 	elapsedTimeWeight = 4
 	// Remaining and accepted bytes count as their time at these rates, in bytes per second.
-	nominalDownlinkRate = 6_000_000
+	nominalDownlinkRate = 2_500_000
 	inboundDiscountRate = 200_000
 	// urgencyOffset keeps urgencies positive.
 	urgencyOffset = 5 * time.Second
 	// starvedTime is the time without progress after which a node is served ahead of others.
 	starvedTime      = time.Second
 	starvationWeight = 16
-	// shortUpgradeSize is the remainder below which an upgrade is served ahead of longer ones.
-	shortUpgradeSize  = 512 << 10
-	shortUpgradeBonus = 20 * time.Second
+	// Each halving of the remainder from longUpgradeSize down to shortUpgradeSize adds shortUpgradeWeight.
+	shortUpgradeSize   = 512 << 10
+	longUpgradeSize    = 8 << 20
+	shortUpgradeWeight = 5 * time.Second
 )
 
 // Terms of the scarcity.
@@ -77,9 +78,7 @@ func (s *Scheduler) reportStarvation() {
 func (s *Scheduler) computeUrgency() time.Duration {
 	l := &s.downlink
 	urgency := urgencyOffset + elapsedTimeWeight*(s.now-l.upgradeStartedAt) + computeTransferTime(l.remainingBytes, nominalDownlinkRate)
-	if l.remainingBytes <= shortUpgradeSize {
-		urgency += shortUpgradeBonus
-	}
+	urgency += scaleDuration(shortUpgradeWeight, math.Log2(float64(longUpgradeSize)/float64(min(max(l.remainingBytes, shortUpgradeSize), longUpgradeSize))))
 	// The bonus grows until some uploader responds, well before the node turns to servers.
 	if stalledTime := s.now - l.progressAt; stalledTime > starvedTime {
 		urgency += starvationWeight * min(stalledTime, slowStallTime)
@@ -123,20 +122,28 @@ func (s *Scheduler) computeScarcity(d *download) time.Duration {
 		scaleDuration(blockedSourceBonus, 1-connectableShare)+scaleDuration(localDemandWeight, math.Log2(float64(1+len(d.listLocalDownloaders())))))
 }
 
-// computePriority ranks a subscription for upload, in seconds.
-func (s *Scheduler) computePriority(sub *subscription) float64 {
+// computeBlobPriority ranks a subscription among those of its neighbor, in seconds.
+func (s *Scheduler) computeBlobPriority(sub *subscription) float64 {
 	if s.Seed {
 		return computeSeedPriority(sub)
 	}
-	urgency := sub.neighbor.urgency.read(s.now) + cmp.Or(sub.scarcity, sub.blob.rarityBonus)
+	priority := cmp.Or(sub.scarcity, sub.blob.rarityBonus)
 	if sub.lacksScarcePiece() {
-		urgency += scarcePieceBonus
+		priority += scarcePieceBonus
 		if sub.blob.subscriberTotal >= popularDownloaderCount {
 			// Many upgrades wait for the piece, so no other upload may hold it back for long.
-			urgency += scaleDuration(scarcePieceBonus, (s.now - sub.blob.scarceSince).Seconds())
+			priority += scaleDuration(scarcePieceBonus, (s.now - sub.blob.scarceSince).Seconds())
 		}
 	}
-	return urgency.Seconds()
+	return priority.Seconds()
+}
+
+const priorityCacheLifetime = 300 * time.Millisecond
+
+// cachedPriority lets selectReceiver skip the subscriptions of a neighbor that cannot rank first.
+type cachedPriority struct {
+	value     float64
+	expiresAt time.Duration
 }
 
 // selectReceiver returns the neighbor that gets the next offer, or nil.
@@ -155,8 +162,17 @@ func (s *Scheduler) selectReceiver(class linkClass) *neighbor {
 		if s.now-n.excessDelay.sampledAt < time.Second {
 			adjustment -= excessDelayPenalty * n.excessDelay.delay.Seconds()
 		}
+		if !s.Seed {
+			adjustment += n.urgency.read(s.now).Seconds()
+		}
+		if s.now < n.maxBlobPriority.expiresAt && n.maxBlobPriority.value+adjustment <= bestPriority {
+			continue
+		}
+		n.maxBlobPriority = cachedPriority{math.Inf(-1), s.now + priorityCacheLifetime}
 		n.offerable = slices.DeleteFunc(n.offerable, func(sub *subscription) bool {
-			priority := s.computePriority(sub) + adjustment
+			blobPriority := s.computeBlobPriority(sub)
+			n.maxBlobPriority.value = max(n.maxBlobPriority.value, blobPriority)
+			priority := blobPriority + adjustment
 			if priority <= bestPriority {
 				return false
 			}

@@ -96,8 +96,8 @@ func (s *Scheduler) recruitRelay(d *download, computeScore func(*neighbor) float
 			}
 		}
 	}
-	if best != nil {
-		d.recruitment.relays, d.recruitment.updatedAt = append(d.recruitment.relays, best), s.now
+	if d.recruitment.updatedAt = s.now; best != nil {
+		d.recruitment.relays = append(d.recruitment.relays, best)
 		s.reportProgress(best, d)
 		message := s.prepareMessage(best)
 		message.RelayKeys = append(message.RelayKeys, uint64(d.Key))

@@ -81,7 +81,7 @@ type subscription struct {
 
 func (sub *subscription) markOfferable() {
 	if !sub.isOfferable && !sub.removed && sub.blob.pieceCount > 0 {
-		sub.isOfferable = true
+		sub.isOfferable, sub.neighbor.maxBlobPriority = true, cachedPriority{}
 		sub.neighbor.offerable = append(sub.neighbor.offerable, sub)
 	}
 }
@@ -123,6 +123,9 @@ func (b *blobState) markScarce(pieceIndex int, now time.Duration) {
 	if b.isScarce(pieceIndex) && !b.scarce.Test(uint(pieceIndex)) {
 		b.scarce.Set(uint(pieceIndex))
 		b.scarceCount++
+		for _, sub := range b.subscriptions {
+			sub.neighbor.maxBlobPriority = cachedPriority{}
+		}
 	}
 }
 
@@ -198,7 +201,7 @@ func (s *Scheduler) applyProgress(sub *subscription, progress *sessionpb.Progres
 		s.removeSubscription(sub)
 		return
 	}
-	sub.scarcity = decodeUrgency(progress.Scarcity)
+	sub.scarcity, sub.neighbor.maxBlobPriority = decodeUrgency(progress.Scarcity), cachedPriority{}
 	prefixLength := min(8*int64(progress.Excluded.GetByteOffset()), int64(sub.blob.pieceCount))
 	for pieceIndex := findFirstClear(&sub.excluded); int64(pieceIndex) < prefixLength; pieceIndex++ {
 		sub.exclude(pieceIndex)

@@ -132,10 +132,10 @@ func TestSupplementaryLeasesFollowFirstLeasesAndExpire(t *testing.T) {
 			c.now += 15 * time.Minute
 			expectEqual(t, "bytes after the credit has expired", 1<<20, sumSupplements(50))
 		} else {
-			expectEqual(t, "bytes, two thirds of the credit", 45<<20, sumSupplements(50))
+			expectEqual(t, "bytes, two thirds of the credit", 42<<20, sumSupplements(50))
 			request.Key++
 			c.completeFiles(1, request.Key)
-			expectEqual(t, "bytes of a second file, whichever tracker owns it", 15<<20, sumSupplements(50))
+			expectEqual(t, "bytes of a second file, whichever tracker owns it", 14<<20, sumSupplements(50))
 		}
 	})
 }

@@ -10,7 +10,7 @@ import (
 const (
 	supplementSize = 1 << 20
 	// The budget is credited with supplementShare of each file's first lease, and at supplementRate, in bytes per second.
-	supplementShare     = 0.66
+	supplementShare     = 0.62
 	supplementRate      = 16 << 10
 	maxSupplementTotal  = 2 << 30
 	supplementLifetime  = 90 * time.Second
