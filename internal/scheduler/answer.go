@@ -37,7 +37,7 @@ func (s *Scheduler) answerOffer(n *neighbor, offer *sessionpb.Offer) {
 			d.localHolderAt = s.now
 		}
 		if !d.ended && budget.isAvailable() {
-			if indexes := s.acceptPieces(n, d, s.rankPieces(n, d, offered.Pieces), &budget); len(indexes) > 0 {
+			if indexes := s.acceptPieces(n, d, offered, &budget); len(indexes) > 0 {
 				answer.Accepted = append(answer.Accepted, &sessionpb.PieceList{Key: offered.Key, Indexes: indexes})
 			}
 		}
@@ -80,12 +80,16 @@ func (s *Scheduler) rankPieces(n *neighbor, d *download, offered *sessionpb.Piec
 	return candidates
 }
 
-// acceptPieces accepts a prefix of candidates, after the piece hash list if d needs it.
-func (s *Scheduler) acceptPieces(n *neighbor, d *download, candidates []int, budget *acceptBudget) []int32 {
+// acceptPieces accepts the best of the offered pieces, after the piece hash list if d needs it.
+func (s *Scheduler) acceptPieces(n *neighbor, d *download, offered *sessionpb.OfferedBlob, budget *acceptBudget) []int32 {
+	candidates, forwardDepth := s.rankPieces(n, d, offered.Pieces), int(min(offered.ForwardDepth, uint32(maxForwardDepth-1)))
+	if n.kind == OriginNeighbor {
+		forwardDepth = maxForwardDepth
+	}
 	var indexes []int32
 	accept := func(pieceIndex int) {
 		size := d.getPieceLength(pieceIndex)
-		n.inbound = append(n.inbound, transfer{key: d.Key, pieceIndex: pieceIndex, size: size, startedAt: s.now})
+		n.inbound = append(n.inbound, transfer{key: d.Key, pieceIndex: pieceIndex, size: size, startedAt: s.now, forwardDepth: forwardDepth})
 		s.downlink.inboundBytes += size
 		budget.bytes -= size
 		budget.pieces--
@@ -101,6 +105,9 @@ func (s *Scheduler) acceptPieces(n *neighbor, d *download, candidates []int, bud
 	}
 	for _, pieceIndex := range candidates {
 		if !budget.isAvailable() || (n.kind == OriginNeighbor && !s.admitOriginPiece(d, pieceIndex)) {
+			break
+		}
+		if tBack > 0 && forwardDepth > 0 && len(d.subscriptions) > 8 && float64(s.countFreshBytes(forwardDepth)) > tBack*s.uplinks[0].predictRate(s.now) {
 			break
 		}
 		// A relay multiplies a holder's uplink only with pieces that no downloader has.

@@ -70,8 +70,9 @@ func advanceProgress(progressAt, now time.Duration, size int) time.Duration {
 func (s *Scheduler) HandlePiece(id discovery.PeerID, key index.BlobKey, pieceIndex int, stored bool) bool {
 	d := s.downloads.get(key)
 	n := s.neighbors.get(id)
+	var forwardDepth int
 	if n != nil {
-		s.completeInbound(n, key, pieceIndex, stored)
+		forwardDepth = s.completeInbound(n, key, pieceIndex, stored)
 	}
 	if d == nil || !stored {
 		return false
@@ -79,9 +80,7 @@ func (s *Scheduler) HandlePiece(id discovery.PeerID, key index.BlobKey, pieceInd
 	isNew := !d.hasPieceHashes
 	if size := s.recordPiece(d, pieceIndex); size > 0 {
 		isNew = true
-		if n != nil && n.kind == OriginNeighbor {
-			d.markScarce(pieceIndex)
-		}
+		d.markFresh(pieceIndex, forwardDepth, s.now)
 		d.rate.add(s.now, size)
 		d.progressAt = advanceProgress(d.progressAt, s.now, size)
 		s.downlink.rate.add(s.now, size)
@@ -95,11 +94,11 @@ func (s *Scheduler) HandlePiece(id discovery.PeerID, key index.BlobKey, pieceInd
 }
 
 // completeInbound removes a piece from the pieces expected from n and confirms it.
-func (s *Scheduler) completeInbound(n *neighbor, key index.BlobKey, pieceIndex int, stored bool) {
+func (s *Scheduler) completeInbound(n *neighbor, key index.BlobKey, pieceIndex int, stored bool) (forwardDepth int) {
 	position := slices.IndexFunc(n.inbound, func(t transfer) bool { return t.key == key && t.pieceIndex == pieceIndex })
 	if position < 0 {
 		s.disconnect(n, ErrProtocol)
-		return
+		return 0
 	}
 	inbound := n.inbound[position]
 	n.inbound = slices.Delete(n.inbound, position, position+1)
@@ -113,7 +112,7 @@ func (s *Scheduler) completeInbound(n *neighbor, key index.BlobKey, pieceIndex i
 				s.disconnect(n, ErrWithheld)
 			}
 		}
-		return
+		return 0
 	}
 	// Deliveries earn credit, because an honest uploader that finds a file corrupt rejects its whole queue.
 	n.rejectionCount = max(n.rejectionCount-rejectionsPerDelivery, -2*maxAcceptedPieces)
@@ -122,6 +121,7 @@ func (s *Scheduler) completeInbound(n *neighbor, key index.BlobKey, pieceIndex i
 	if !inbound.expired {
 		s.downlink.inboundBytes -= inbound.size
 	}
+	return inbound.forwardDepth
 }
 
 func (s *Scheduler) abandonInbound(inbound *transfer) {

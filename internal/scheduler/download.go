@@ -189,6 +189,7 @@ func (d *download) isAwaited() bool { return findFirstClear(&d.stored) < d.await
 func (s *Scheduler) endDownload(d *download, err error) {
 	if !d.ended {
 		d.ended = true
+		s.trace(d) // TRACE
 		s.Effects.EndDownload(d.Key, err)
 	}
 }
@@ -215,9 +216,7 @@ func (s *Scheduler) subscribe(n *neighbor, d *download) {
 // reportProgress adds the exclusions and the urgency of d to the next message to n.
 func (s *Scheduler) reportProgress(n *neighbor, d *download) {
 	progress := &sessionpb.Progress{Key: uint64(d.Key), Relay: d.relay.active}
-	if (d.Size >= largeBlobSize && !s.isPopular(d)) || (s.now-d.awaitedAt >= starvationTimeout/2 && d.isAwaited()) {
-		progress.Urgency = encodeUrgency(s.weighElapsedTime() + elapsedTimeWeight*s.predictRemainingTime(d, 2))
-	}
+	progress.Scarcity = encodeUrgency(s.computeScarcity(d))
 	if n.kind == OriginNeighbor {
 		progress.SubscriberCount, progress.Resend = uint32(d.subscriberTotal), d.fallback.asksForResend
 		d.fallback.reportedSubscriberCount = d.subscriberTotal
@@ -263,6 +262,7 @@ func (d *download) markStored(pieceIndex int) int {
 // recordPiece is markStored with the totals and the end of the download.
 func (s *Scheduler) recordPiece(d *download, pieceIndex int) int {
 	size := d.markStored(pieceIndex)
+	s.tracePiece(d, pieceIndex) // TRACE
 	if !d.relay.active {
 		s.downlink.remainingBytes -= int64(size)
 	}

@@ -170,7 +170,7 @@ func (s *Scheduler) HandleServerPiece(request *ServerRequest, pieceIndex int) {
 		d.fallback.failingSince, d.fallback.isDelivering = 0, true
 		if size := s.recordPiece(d, pieceIndex); size > 0 {
 			s.servers.rate.add(s.now, size)
-			d.markScarce(pieceIndex)
+			d.markFresh(pieceIndex, maxForwardDepth, s.now)
 		}
 	}
 }

@@ -43,6 +43,8 @@ type transfer struct {
 	pieceIndex int
 	size       int
 	startedAt  time.Duration
+	// forwardDepth is the depth that an inbound piece gets as a [freshPiece].
+	forwardDepth int
 	// expired transfers may still finish, but no longer occupy a window.
 	expired bool
 }

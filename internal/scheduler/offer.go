@@ -73,16 +73,16 @@ func (s *Scheduler) offerPieces(n *neighbor) {
 			break
 		}
 		var pieces *bitset.BitSet
+		offered := &sessionpb.OfferedBlob{Key: uint64(sub.blob.Key)}
 		if s.Seed && !isResending(sub) {
 			share.reserved = reserveUnseededPieces(sub.blob, share.size)
 			pieces = share.reserved
-		} else if sub.lacksScarcePiece() {
-			pieces = sub.blob.scarce.Difference(&sub.excluded)
+		} else if depth := sub.findFreshDepth(); depth > 0 {
+			pieces, offered.ForwardDepth = sub.selectFreshPieces(depth), uint32(depth-1)
 			share.size = min(share.size, int(pieces.Count())*sub.blob.PieceSize())
 		} else if d := sub.blob.download; d != nil {
 			pieces = d.stored.Difference(&sub.excluded)
 		}
-		offered := &sessionpb.OfferedBlob{Key: uint64(sub.blob.Key)}
 		if pieces != nil {
 			firstIndex, _ := pieces.NextSet(0)
 			offered.Pieces = encodePieceSet(pieces, firstIndex)

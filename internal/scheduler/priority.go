@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -9,17 +10,14 @@ import (
 // Terms of a downloader's urgency. journal/upload-priority.md has their measured effects.
 const (
 	// elapsedTimeWeight lets upgrades finish in the order of their starts.
-	elapsedTimeWeight = 2
 	// Remaining and accepted bytes count as their time at these rates, in bytes per second.
 	nominalDownlinkRate = 4_000_000
-	inboundDiscountRate = 400_000
 	// urgencyOffset keeps urgencies positive.
 	urgencyOffset = 5 * time.Second
 	// starvedTime is the time without progress after which a node is served ahead of others.
 	starvedTime = time.Second
 	// shortUpgradeSize is the remainder below which an upgrade is served ahead of longer ones.
 	shortUpgradeSize  = 128 << 10
-	starvationWeight  = 15
 	shortUpgradeBonus = 20 * time.Second
 )
 
@@ -27,9 +25,7 @@ const (
 const (
 	scarcePieceBonus = 100 * time.Second
 	// Each doubling of a blob's subscribers, up to maxRaritySubscriberCount, costs rarityWeight.
-	rarityWeight             = 5
 	maxRaritySubscriberCount = 64
-	smallBlobBonus           = 3
 	priorityNoise            = 2
 	loadPenalty              = 2
 	// excessDelayPenalty applies to each second of queue at the receiver.
@@ -77,6 +73,21 @@ func (s *Scheduler) computeUrgency() time.Duration {
 	return urgency - computeTransferTime(int64(l.inboundBytes), inboundDiscountRate)
 }
 
+// computeRarityBonus returns the priority of a blob that only sourceCount neighbors can supply.
+func computeRarityBonus(sourceCount int) time.Duration {
+	return time.Duration(rarityWeight * float64(time.Second) * math.Log2(maxRaritySubscriberCount/float64(min(max(sourceCount, 1), maxRaritySubscriberCount))))
+}
+
+// computeScarcity returns how far ahead of the rest of its upgrade d must be served, because it has few sources.
+func (s *Scheduler) computeScarcity(d *download) time.Duration {
+	if s.now-d.awaitedAt >= starvationTimeout/2 && d.isAwaited() {
+		return scarcePieceBonus
+	}
+	downloaderCount := max(d.subscriberTotal, d.request.downloaderCount*2/3)
+	sourceCount := max(1, min(d.request.holderCount, maxSourceCount)+downloaderCount/2)
+	return computeRarityBonus(d.request.holderCount+downloaderCount) + computeTransferTime(int64(tCrit*float64(d.Size+d.remainingBytes)/2), float64(sourceCount*slowUplinkRate))
+}
+
 // computePriority ranks a subscription for upload, in seconds. The longest
 // predicted wait comes first. A blob that few neighbors ask for ranks higher,
 // because few other uploaders can serve it.
@@ -84,11 +95,14 @@ func (s *Scheduler) computePriority(sub *subscription) float64 {
 	if s.Seed {
 		return computeSeedPriority(sub)
 	}
-	urgency := max(sub.urgency.read(s.now), sub.neighbor.urgency.read(s.now))
-	if sub.lacksScarcePiece() {
-		urgency += scarcePieceBonus
+	urgency := sub.neighbor.urgency.read(s.now) + cmp.Or(sub.scarcity, sub.blob.rarityBonus)
+	if depth := sub.findFreshDepth(); depth > 0 {
+		if tNew > 0 {
+			return s.weighElapsedTime().Seconds() + tRev*(s.weighElapsedTime()-sub.neighbor.urgency.read(s.now)).Seconds() + tDepthW*float64(depth) + (urgency-sub.neighbor.urgency.read(s.now)).Seconds() + tFast*min(float64(sub.neighbor.uploadRate)/1e6, 2)
+		}
+		return urgency.Seconds() + tDepthW*float64(depth) + tFast*min(float64(sub.neighbor.uploadRate)/1e6, 2)
 	}
-	return urgency.Seconds() + sub.blob.rarityBonus
+	return urgency.Seconds()
 }
 
 // selectReceiver returns the neighbor that gets the next offer, or nil.

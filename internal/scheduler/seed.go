@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"maps"
+	"math"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -36,6 +37,7 @@ func (s *Scheduler) recordSeededPiece(b *blobState, pieceIndex int) {
 	b.seed.pieces.Set(uint(pieceIndex))
 	b.seed.updatedAt = s.now
 	s.seedTotals[b.Key] = seedTotal{s.seedTotals[b.Key].pieceCount + 1, s.now}
+	s.traceSeed(b) // TRACE
 	s.limitFirstCopies(b)
 }
 
@@ -55,7 +57,7 @@ func isResending(sub *subscription) bool {
 // computeSeedPriority ranks popular blobs first, because they need the most
 // forwarding. Second copies come last.
 func computeSeedPriority(sub *subscription) float64 {
-	priority := -sub.blob.rarityBonus
+	priority := 5*math.Log2(float64(sub.blob.subscriberTotal)) - 5*tAlpha*math.Log2(float64(max(sub.blob.Size, 65536)))
 	if isResending(sub) {
 		priority -= resendPenalty
 	}

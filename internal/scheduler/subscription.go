@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -14,9 +15,6 @@ import (
 
 // maxSubscriptions limits the blobs to which one neighbor subscribes.
 const maxSubscriptions = MaxDownloads + 2*maxRelays
-
-// scarceCopyCount subscribers get a piece from a server before any other upload.
-const scarceCopyCount = 3
 
 // blobState exists while this node downloads a blob or a neighbor subscribes to it.
 type blobState struct {
@@ -28,17 +26,16 @@ type blobState struct {
 	// subscriberTotal counts past subscribers too. It measures popularity.
 	subscriberTotal int
 	// rarityBonus is the part of a subscription's priority that depends on subscriberTotal.
-	rarityBonus float64
-	// scarce holds the pieces from servers that fewer than scarceCopyCount subscribers have.
-	scarce      bitset.BitSet
-	scarceCount int
+	rarityBonus time.Duration
+	// freshPieces is ordered by descending depth.
+	freshPieces []freshPiece
 	seed        seedState
 }
 
 func (b *blobState) describe(blob index.Blob) {
 	b.Blob, b.pieceCount = blob, blob.PieceCount()
 	if b.pieceCount == 0 {
-		b.scarce, b.scarceCount = bitset.BitSet{}, 0
+		b.freshPieces = nil
 	}
 }
 
@@ -57,7 +54,8 @@ type subscription struct {
 	blob     *blobState
 	// excluded holds the pieces that the neighbor is known to have stored or in flight.
 	excluded bitset.BitSet
-	urgency  reportedUrgency
+	// scarcity is the subscriber's last report of computeScarcity, or zero.
+	scarcity time.Duration
 	// offeredBytes is the part of unanswered offers' credit that counts on this blob.
 	offeredBytes int
 	offerRank    float64 // sort key of offerPieces
@@ -83,10 +81,6 @@ func (sub *subscription) exclude(pieceIndex int) {
 	if d := sub.blob.download; d != nil && d.availability[pieceIndex] < math.MaxUint8 {
 		d.availability[pieceIndex]++
 	}
-	if b := sub.blob; b.scarce.Test(uint(pieceIndex)) && b.countCopies(pieceIndex) >= scarceCopyCount {
-		b.scarce.Clear(uint(pieceIndex))
-		b.scarceCount--
-	}
 }
 
 // countCopies returns the number of subscribers known to have the piece.
@@ -97,18 +91,6 @@ func (b *blobState) countCopies(pieceIndex int) (copyCount int) {
 		}
 	}
 	return copyCount
-}
-
-// markScarce records that a new piece came from a server.
-func (b *blobState) markScarce(pieceIndex int) {
-	if b.countCopies(pieceIndex) < scarceCopyCount && !b.scarce.Test(uint(pieceIndex)) {
-		b.scarce.Set(uint(pieceIndex))
-		b.scarceCount++
-	}
-}
-
-func (sub *subscription) lacksScarcePiece() bool {
-	return sub.blob.scarceCount > 0 && int(sub.blob.scarce.DifferenceCardinality(&sub.excluded))*sub.blob.PieceSize() > sub.offeredBytes
 }
 
 func (s *Scheduler) getOrAddBlob(key index.BlobKey) *blobState {
@@ -147,7 +129,7 @@ func (s *Scheduler) addSubscription(n *neighbor, key index.BlobKey) error {
 			message.MissingKeys = append(message.MissingKeys, uint64(key))
 		}
 	}
-	sub.blob.rarityBonus = -rarityWeight * math.Log2(min(float64(sub.blob.subscriberTotal), maxRaritySubscriberCount))
+	sub.blob.rarityBonus = computeRarityBonus(sub.blob.subscriberTotal)
 	if sub.excluded.Any() {
 		sub.excluded.ClearAll()
 		// The next maintenance offers again what no subscriber has.
@@ -174,7 +156,7 @@ func (s *Scheduler) applyProgress(sub *subscription, progress *sessionpb.Progres
 		s.removeSubscription(sub)
 		return
 	}
-	sub.urgency = reportedUrgency{decodeUrgency(progress.Urgency), s.now}
+	sub.scarcity = decodeUrgency(progress.Scarcity)
 	prefixLength := min(8*int64(progress.Excluded.GetByteOffset()), int64(sub.blob.pieceCount))
 	for pieceIndex := findFirstClear(&sub.excluded); int64(pieceIndex) < prefixLength; pieceIndex++ {
 		sub.exclude(pieceIndex)

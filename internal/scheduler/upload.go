@@ -159,6 +159,7 @@ func (s *Scheduler) recordAccepted(sub *subscription, pieceIndex int) (int, erro
 			return 0, nil
 		}
 		sub.exclude(pieceIndex)
+		sub.blob.recordForwarded(pieceIndex, s.now)
 		if s.Seed {
 			s.recordSeededPiece(sub.blob, pieceIndex)
 		}

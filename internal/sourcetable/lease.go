@@ -12,7 +12,6 @@ const (
 	// LeaseDuration is the time after its holder's last request at which a lease expires.
 	LeaseDuration = 10 * time.Second
 	// MaxOriginAccessCount limits a file's downloaders with origin access, and separately its relays.
-	MaxOriginAccessCount = 12
 
 	// Supplementary leases come from a token bucket, in bytes. It is credited with a
 	// share of each file's first lease and at a constant rate, and it decays.

@@ -326,14 +326,14 @@ type Progress struct {
 	Key   uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Pieces that are stored or in flight, in addition to all pieces before the window.
 	Excluded *PieceSet `protobuf:"bytes,2,opt,name=excluded,proto3" json:"excluded,omitempty"`
-	// The sender's predicted total wait for this blob, in units of 100 ms.
-	Urgency uint32 `protobuf:"varint,3,opt,name=urgency,proto3" json:"urgency,omitempty"`
 	// For the origin: the number of the sender's neighbors that have subscribed to the blob.
 	SubscriberCount uint32 `protobuf:"varint,4,opt,name=subscriber_count,json=subscriberCount,proto3" json:"subscriber_count,omitempty"`
 	// For the origin: the sender asks also for pieces that the origin has already sent.
 	Resend bool `protobuf:"varint,5,opt,name=resend,proto3" json:"resend,omitempty"`
 	// The sender only relays the blob. A receiver that downloads it ends the subscription.
-	Relay         bool `protobuf:"varint,6,opt,name=relay,proto3" json:"relay,omitempty"`
+	Relay bool `protobuf:"varint,6,opt,name=relay,proto3" json:"relay,omitempty"`
+	// What this blob adds to the sender's urgency because it has few sources, in units of 100 ms.
+	Scarcity      uint32 `protobuf:"varint,7,opt,name=scarcity,proto3" json:"scarcity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,13 +382,6 @@ func (x *Progress) GetExcluded() *PieceSet {
 	return nil
 }
 
-func (x *Progress) GetUrgency() uint32 {
-	if x != nil {
-		return x.Urgency
-	}
-	return 0
-}
-
 func (x *Progress) GetSubscriberCount() uint32 {
 	if x != nil {
 		return x.SubscriberCount
@@ -408,6 +401,13 @@ func (x *Progress) GetRelay() bool {
 		return x.Relay
 	}
 	return false
+}
+
+func (x *Progress) GetScarcity() uint32 {
+	if x != nil {
+		return x.Scarcity
+	}
+	return 0
 }
 
 // Offer reserves a share of the sender's uplink for the receiver.
@@ -478,7 +478,9 @@ type OfferedBlob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Absent if every piece is offered.
-	Pieces        *PieceSet `protobuf:"bytes,2,opt,name=pieces,proto3" json:"pieces,omitempty"`
+	Pieces *PieceSet `protobuf:"bytes,2,opt,name=pieces,proto3" json:"pieces,omitempty"`
+	// The number of further hops for which the pieces go before other uploads.
+	ForwardDepth  uint32 `protobuf:"varint,3,opt,name=forward_depth,json=forwardDepth,proto3" json:"forward_depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +527,13 @@ func (x *OfferedBlob) GetPieces() *PieceSet {
 		return x.Pieces
 	}
 	return nil
+}
+
+func (x *OfferedBlob) GetForwardDepth() uint32 {
+	if x != nil {
+		return x.ForwardDepth
+	}
+	return 0
 }
 
 // Answer accepts any number of the pieces of one offer.
@@ -731,21 +740,22 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\bPieceSet\x12\x1f\n" +
 	"\vbyte_offset\x18\x01 \x01(\rR\n" +
 	"byteOffset\x12\x16\n" +
-	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xc7\x01\n" +
+	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xcf\x01\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x126\n" +
-	"\bexcluded\x18\x02 \x01(\v2\x1a.pkgswarm.session.PieceSetR\bexcluded\x12\x18\n" +
-	"\aurgency\x18\x03 \x01(\rR\aurgency\x12)\n" +
+	"\bexcluded\x18\x02 \x01(\v2\x1a.pkgswarm.session.PieceSetR\bexcluded\x12)\n" +
 	"\x10subscriber_count\x18\x04 \x01(\rR\x0fsubscriberCount\x12\x16\n" +
 	"\x06resend\x18\x05 \x01(\bR\x06resend\x12\x14\n" +
-	"\x05relay\x18\x06 \x01(\bR\x05relay\"r\n" +
+	"\x05relay\x18\x06 \x01(\bR\x05relay\x12\x1a\n" +
+	"\bscarcity\x18\a \x01(\rR\bscarcityJ\x04\b\x03\x10\x04\"r\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06credit\x18\x01 \x01(\rR\x06credit\x123\n" +
 	"\x05blobs\x18\x02 \x03(\v2\x1d.pkgswarm.session.OfferedBlobR\x05blobs\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\rR\ttimestamp\"S\n" +
+	"\ttimestamp\x18\x03 \x01(\rR\ttimestamp\"x\n" +
 	"\vOfferedBlob\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x122\n" +
-	"\x06pieces\x18\x02 \x01(\v2\x1a.pkgswarm.session.PieceSetR\x06pieces\"y\n" +
+	"\x06pieces\x18\x02 \x01(\v2\x1a.pkgswarm.session.PieceSetR\x06pieces\x12#\n" +
+	"\rforward_depth\x18\x03 \x01(\rR\fforwardDepth\"y\n" +
 	"\x06Answer\x127\n" +
 	"\baccepted\x18\x01 \x03(\v2\x1b.pkgswarm.session.PieceListR\baccepted\x12\"\n" +
 	"\rone_way_delay\x18\x02 \x01(\rR\voneWayDelay\x12\x12\n" +
