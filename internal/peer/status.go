@@ -81,7 +81,7 @@ func (p *peer) handleStatus(context.Context, control.Empty, control.ProgressFunc
 	status.MappedPort = p.network.mappedPort.Load()
 	status.UploadPauseReason, status.MonthlyUploadBytes = p.restrictions.selectUploadPause(), p.restrictions.quota.Usage().Bytes
 	if failure := p.switcher.lastFailure.Load(); failure != nil && p.needsSwitch() {
-		status.SwitchError = (*failure).Error()
+		status.SwitchError = failure.err.Error()
 	}
 	return status, nil
 }

@@ -19,12 +19,18 @@ import (
 
 var errHoldChanged = errors.New("the peer was put on hold during the switch")
 
+// switchFailure is a failed attempt to switch to generation.
+type switchFailure struct {
+	generation uint64
+	err        error
+}
+
 // switchState is the progress of the generation switches, which runSwitches performs one at a time.
 type switchState struct {
 	// incoming is the staged generation, or nil.
 	incoming atomic.Pointer[catalog.Incoming]
 	// lastFailure is the error of the last finished attempt, or nil. Each failure has its own pointer.
-	lastFailure      atomic.Pointer[error]
+	lastFailure      atomic.Pointer[switchFailure]
 	isRetryRequested atomic.Bool
 	// lastExport is the input of the last switch that reached its commit.
 	lastExport atomic.Pointer[exportInput]
@@ -92,7 +98,7 @@ func (p *peer) runSwitches(ctx context.Context) {
 		case ctx.Err() == nil && !errors.Is(err, errHoldChanged):
 			failureCount++
 			err = fmt.Errorf("switch to generation %d: %w", head.Generation, err)
-			p.switcher.lastFailure.Store(&err)
+			p.switcher.lastFailure.Store(&switchFailure{head.Generation, err})
 			p.changes.notifyAll()
 			p.logger.Warn("staying on the current generation", "generation", p.catalog.Generation(), "error", err)
 			p.changes.waitWithTimeout(ctx, min(computeRetryDelay(failureCount), time.Duration(p.config.PollInterval)), func() bool {
@@ -192,21 +198,21 @@ func lookupLiveEntries(generation catalog.Reader, paths []string) ([]index.Entry
 }
 
 // waitForSwitch waits until isReached holds or no switch is pending. It returns
-// the error of an attempt that fails meanwhile.
+// the error of an attempt that fails meanwhile, unless its head was already superseded.
 func (p *peer) waitForSwitch(ctx context.Context, isReached func() bool) error {
 	isDone := func() bool { return isReached() || !p.needsSwitch() }
 	if isDone() {
 		return nil
 	}
-	earlierFailure := p.switcher.lastFailure.Load()
+	earlierFailure, target := p.switcher.lastFailure.Load(), p.selectTargetHead(p.states.State())
 	p.requestSwitchRetry()
 	var switchErr error
 	waitErr := p.changes.waitUntil(ctx, func() bool {
 		if isDone() {
 			return true
 		}
-		if failure := p.switcher.lastFailure.Load(); failure != nil && failure != earlierFailure {
-			switchErr = *failure
+		if failure := p.switcher.lastFailure.Load(); failure != nil && failure != earlierFailure && failure.generation >= target.Generation {
+			switchErr = failure.err
 		}
 		return switchErr != nil
 	})
