@@ -16,6 +16,8 @@ const (
 	releaseTimeout = 2 * time.Second
 	// catchUpRetryDelay separates two catch-up attempts.
 	catchUpRetryDelay = 200 * time.Millisecond
+	// replicationInterval separates two successful exchanges of an unchanged state.
+	replicationInterval = 10 * time.Second
 	// maxReplicationRetryDelay bounds the backoff toward a tracker that is down.
 	maxReplicationRetryDelay = 2 * time.Second
 )
@@ -47,15 +49,18 @@ func (v *Voter) reportRelease(_ context.Context, state *index.SignedState) {
 	}
 }
 
-// replicateState exchanges states with each other tracker, until it succeeds once or ctx ends.
+// replicateState exchanges states with each other tracker, at once and then periodically, until ctx ends.
+// Nobody pushes to a tracker that the roster has dropped, so only the repetition tells it, and through it its peers.
 func (v *Voter) replicateState(ctx context.Context, _ *index.SignedState) {
 	for _, tracker := range v.states.Roster().Trackers {
 		if tracker.PublicKey == v.publicKey {
 			continue
 		}
 		v.client.startWorker(func() {
-			if err := retryCall(ctx, maxReplicationRetryDelay, func() error { return v.client.exchangeStates(ctx, tracker) }); err != nil {
-				v.config.Logger.Debug("state was not replicated", "tracker", tracker.Address, "error", err)
+			for isActive := true; isActive; isActive = notify.WaitForDelay(ctx, replicationInterval) {
+				if err := retryCall(ctx, maxReplicationRetryDelay, func() error { return v.client.exchangeStates(ctx, tracker) }); err != nil {
+					v.config.Logger.Debug("state was not replicated", "tracker", tracker.Address, "error", err)
+				}
 			}
 		})
 	}
