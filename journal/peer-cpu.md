@@ -1,7 +1,7 @@
 # CPU and memory on the data path
 
 A peer used about 1.3 CPU seconds in a storm. For 1,000 peers on 32 cores the goal
-was 0.5. **The result is 0.85 to 0.9, so the goal is not met.**
+was 0.5. These changes reached 0.85 to 0.9. [session-polling.md](session-polling.md) continues from there.
 
 Storm figures are sums over the peers of `pkgswarm-bench storm --peers 40` (seed 1,
 9.3 MB per peer, `GOMAXPROCS=2`) on a virtual machine that other work saturated.

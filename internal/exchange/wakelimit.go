@@ -17,7 +17,7 @@ const (
 )
 
 // wakeLimiter is a token bucket that makes the frames of different sessions share a
-// wake-up. With cold caches a wake-up costs several times as much as a frame (journal/peer-cpu.md).
+// wake-up. With cold caches a wake-up costs several times as much as a frame (journal/session-polling.md).
 type wakeLimiter struct {
 	usedTokens  float64
 	trafficRate float64 // bytes per second, sent and received

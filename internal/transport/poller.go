@@ -17,7 +17,7 @@ const maxPollEvents = 256
 
 // Poller lets one goroutine read many connections and wait for a timer. Unlike
 // the runtime's poller, it can leave input in the kernel without waking the
-// process, and its timer wakes one thread instead of three (journal/peer-cpu.md).
+// process, and its timer wakes one thread instead of three (journal/session-polling.md).
 type Poller[Owner any] struct {
 	// socketSet is the epoll instance of the connections. wakeSet contains timer and
 	// socketSet, and is the only descriptor that the runtime watches.
