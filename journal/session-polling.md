@@ -3,7 +3,7 @@
 ## Problem
 
 After the changes in [peer-cpu.md](peer-cpu.md), a peer used 0.92 CPU seconds in a storm.
-The goal was 0.4. **The result is 0.53 to 0.62, and 1,000 peers still saturate 32 cores.**
+The goal was 0.4. **The result is 0.53 to 0.62 at 250 peers, and 1,000 peers still saturate 32 cores.**
 
 The profile was flat, so system calls were counted. For about 530 received pieces, a peer
 made 2,400 sends and woke about 2,600 times. That is roughly 270 µs for each wake-up, whereas
@@ -54,6 +54,13 @@ Pairs of simultaneous runs with 60 peers:
 | 25 polls per second | 40.1, 35.2 | p50 0.5 s longer; not kept |
 
 TLS handshakes are 2% of the samples at 250 peers and 6% at 500, and were left alone.
+
+## 1,000 peers on one machine
+
+`storm --peers 1000 --seed 41` completed every upgrade in 61 GB of memory, with a p50 of 37.7 s and
+a p99 of 49.5 s against a limit of 16.8 s. The host was saturated for 43 s; other work used about 6 cores.
+A peer was charged 0.97 CPU seconds, of which 31% were the kernel's network interrupts and 9% the
+runtime's monitor thread. The idle counters still showed 6 to 13%, so only the round-trip criterion rejected the run as overloaded.
 
 ## What remains
 
