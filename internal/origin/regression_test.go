@@ -44,6 +44,10 @@ func TestLostTrackerIsReplacedWhileTheOthersWaitForIt(t *testing.T) {
 	_, err = s.changeRoster(RosterChange{RemoveTrackers: []string{trackers[0].Address}, AddTrackers: []index.Tracker{replacement}})
 	testcheck.RequireNoError(t, err)
 	s.waitUntilVoting(s.startTracker(replacement.Address, keyPath))
+	// A voter that catches up during a reservation can refuse it, which leaves a gap in the numbers.
+	for _, tracker := range trackers[1:] {
+		s.waitUntilVoting(filepath.Join(s.trackersDirectory, tracker.Address))
+	}
 	if result := s.publishFiles(map[string]string{"a": "y"}); result.NextPieceNumber != 7 {
 		t.Errorf("expected next piece number 7, actual %+v", result)
 	}
