@@ -67,7 +67,7 @@ Recovery took at most 31.9 s, and peers then supplied at least 93% of the bytes.
 
 With `-every-write-step` at f23e8df, the tracker's scenario passed all 228 injections. The origin's was stopped after 1,426
 without a failure: one power loss variant was past step 650 and still in the collection, probably because each
-interrupted collection leaves more files for the next. The three peer scenarios ran only their default three steps.
+interrupted collection leaves more files for the next. (With a wait for that collection between injections, it ends after 1,051.) The three peer scenarios ran only their default three steps.
 
 ## Weaknesses that were examined afterward
 
