@@ -69,6 +69,7 @@ of up to 8 s, of which the first runner limited four in five to 2 s. CI runs one
 | 1001 to 1024, 20 peers, race detector | 3 x 8 cores | All passed. |
 | 1 to 204, after unanswered probes count toward the mirror bypass | 12 x 8 cores | All passed. The 60.6 s became 27.9 s (one schedule; the build had other changes too). |
 | Dense, 1 to 60 | 12 cores of a host at a load average of 100 to 200 | All passed at the first attempt. Recovery took up to 48.9 s (seed 59). |
+| Dense, 61 to 72, at c9cc547 | The same cores | All passed. Recovery took up to 36.3 s. |
 
 Still slow: mirrors that stall in the body cost each peer two 10 s timeouts before it uses the origin, because
 pieces in flight from a server are not requested from neighbors as well.
