@@ -3,6 +3,7 @@ package tracker
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 
@@ -36,52 +37,74 @@ type client struct {
 	id         discovery.PeerID
 	stream     *trackerwire.Stream
 	generation atomic.Uint64
+	address    netip.AddrPort
+	limiter    *rate.Limiter
+	// cancel closes the stream and ends the reachability tests.
+	cancel context.CancelFunc
 
 	mu sync.Mutex
 	// stateVersion is the version that the peer has reported or was sent.
 	stateVersion index.StateVersion
 }
 
-// serveClient returns the reason for which the connection ended.
-func (s *server) serveClient(ctx context.Context, conn *transport.Conn) error {
-	var probes sync.WaitGroup
-	defer probes.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	c := &client{id: conn.RemoteID(), stream: trackerwire.NewStream(conn, maxClientQueueSize)}
+// startClient serves conn in s.clientTasks until it fails or ctx is canceled.
+func (s *server) startClient(ctx context.Context, conn *transport.Conn) {
+	c := &client{
+		id: conn.RemoteID(), address: conn.RemoteAddrPort(),
+		stream: trackerwire.NewStream(conn, maxClientQueueSize), limiter: rate.NewLimiter(tokenRate, tokenBurst),
+	}
+	ctx, c.cancel = context.WithCancel(ctx)
 	context.AfterFunc(ctx, c.stream.Close)
-	defer s.unregisterClient(c)
+	s.startReceiver(ctx, c, true)
+}
 
-	limiter := rate.NewLimiter(tokenRate, tokenBurst)
-	for isFirst := true; ; isFirst = false {
-		message := &trackerpb.ClientMessage{}
-		if err := c.stream.Receive(message, trackerwire.MaxClientMessageSize); err != nil {
-			return err
+// startReceiver uses a new goroutine for each message. Handling one doubles
+// the stack, which an idle connection would otherwise keep.
+func (s *server) startReceiver(ctx context.Context, c *client, isFirst bool) {
+	s.clientTasks.Go(func() {
+		if err := s.receiveMessage(ctx, c, isFirst); err != nil {
+			s.unregisterClient(c)
+			c.cancel()
+			s.logger.Debug("peer connection ended", "error", err)
+			return
 		}
-		if err := limiter.WaitN(ctx, computeCost(message)+c.stream.TakeReceivedSize()/bytesPerToken); err != nil {
-			return err
-		}
-		if isFirst != (message.Profile != nil) {
-			return fmt.Errorf("%w: exactly the first message must have a profile", trackerwire.ErrMalformed)
-		}
-		if err := c.applyReport(message.Report); err != nil {
-			return err
-		}
-		s.downloads.addReport(message.DownloadedBytes)
-		if isFirst {
-			profile, probeTargets, err := decodeProfile(message.Profile, conn.RemoteAddrPort())
-			if err != nil {
-				return err
-			}
-			s.registerClient(c, profile)
-			for _, target := range probeTargets {
-				probes.Go(func() { s.probeClient(ctx, c, target, target.Addr() == profile.Address.Addr()) })
-			}
-		}
-		if err := s.handleClientMessage(ctx, c, message); err != nil {
+		s.startReceiver(ctx, c, false)
+	})
+}
+
+func (s *server) receiveMessage(ctx context.Context, c *client, isFirst bool) error {
+	message := &trackerpb.ClientMessage{}
+	if err := c.stream.Receive(message, trackerwire.MaxClientMessageSize); err != nil {
+		return err
+	}
+	if err := c.limiter.WaitN(ctx, computeCost(message)+c.stream.TakeReceivedSize()/bytesPerToken); err != nil {
+		return err
+	}
+	if isFirst != (message.Profile != nil) {
+		return fmt.Errorf("%w: exactly the first message must have a profile", trackerwire.ErrMalformed)
+	}
+	if err := c.applyReport(message.Report); err != nil {
+		return err
+	}
+	s.downloads.addReport(message.DownloadedBytes)
+	if isFirst {
+		if err := s.applyProfile(ctx, c, message.Profile); err != nil {
 			return err
 		}
 	}
+	return s.handleClientMessage(ctx, c, message)
+}
+
+func (s *server) applyProfile(ctx context.Context, c *client, encoded *trackerpb.Profile) error {
+	profile, probeTargets, err := decodeProfile(encoded, c.address)
+	if err != nil {
+		return err
+	}
+	s.registerClient(c, profile)
+	for _, target := range probeTargets {
+		s.clientTasks.Go(func() { s.probeClient(ctx, c, target, target.Addr() == c.address.Addr()) })
+	}
+	return nil
 }
 
 func computeCost(message *trackerpb.ClientMessage) int {

@@ -69,6 +69,8 @@ type server struct {
 
 	state     atomic.Pointer[index.SignedState]
 	downloads downloadCounters
+	// clientTasks holds the goroutines of the peers' connections.
+	clientTasks sync.WaitGroup
 
 	// mu guards the table and the connections to which it sends.
 	mu      sync.Mutex
@@ -158,6 +160,7 @@ func newServer(config Config) (*server, error) {
 }
 
 func (s *server) acceptConnections(ctx context.Context, listener net.Listener, config Config) error {
+	defer s.clientTasks.Wait()
 	return transport.Serve(ctx, listener, transport.ServerConfig{
 		Identity:                s.identity,
 		Protocols:               []string{trackerwire.ClientProtocol, trackerwire.LinkProtocol, trackerwire.StatisticsProtocol, quorum.Protocol},
@@ -168,7 +171,7 @@ func (s *server) acceptConnections(ctx context.Context, listener net.Listener, c
 		Handle: func(conn *transport.Conn) {
 			switch conn.Protocol() {
 			case trackerwire.ClientProtocol:
-				s.logger.Debug("peer connection ended", "error", s.serveClient(ctx, conn))
+				s.startClient(ctx, conn)
 			case trackerwire.LinkProtocol:
 				s.serveLink(ctx, conn)
 			case trackerwire.StatisticsProtocol:
