@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"log"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -28,7 +30,12 @@ import (
 
 const testTimeout = 30 * time.Second
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == "tracker" {
+		log.Fatal(runMultiplexedTracker(os.Args[2:]))
+	}
+	goleak.VerifyTestMain(m)
+}
 
 func receiveValue[Value any](t *testing.T, channel <-chan Value) (value Value) {
 	t.Helper()

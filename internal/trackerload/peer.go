@@ -1,6 +1,7 @@
 package trackerload
 
 import (
+	"context"
 	"iter"
 	"log/slog"
 	"net"
@@ -42,15 +43,17 @@ func derivePeerAddress(peerIndex int) netip.Addr {
 	return netip.AddrFrom4([4]byte{127, 1 + byte(peerIndex>>16), byte(peerIndex >> 8), byte(peerIndex)})
 }
 
-func newPeer(peerIndex int, listenPort uint16, heldKeys []index.BlobKey) (*peer, error) {
+func newPeer(peerIndex int, listenPort uint16, heldKeys []index.BlobKey, dialFrom func(context.Context, netip.Addr, string) (net.Conn, error)) (*peer, error) {
 	identity, err := transport.NewIdentity()
 	if err != nil {
 		return nil, err
 	}
 	p := &peer{identity: identity, address: derivePeerAddress(peerIndex), heldKeys: heldKeys, leases: map[index.BlobKey]int64{}}
-	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: p.address.AsSlice()}}
+	dialTracker := func(ctx context.Context, _, address string) (net.Conn, error) {
+		return dialFrom(ctx, p.address, address)
+	}
 	p.client = trackerclient.New(trackerclient.Config{
-		Identity: identity, ListenPort: listenPort, DialContext: dialer.DialContext, Logger: slog.New(slog.DiscardHandler),
+		Identity: identity, ListenPort: listenPort, DialContext: dialTracker, Logger: slog.New(slog.DiscardHandler),
 		StateVersion:     func() index.StateVersion { return index.StateVersion{} },
 		Generation:       func() uint64 { return 0 },
 		HeldKeys:         p.listHeldKeys,

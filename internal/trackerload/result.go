@@ -7,7 +7,7 @@ import (
 	"pkgswarm/internal/workload"
 )
 
-// Result holds the measurements of one run. Tracker figures come from the kernel.
+// Result holds the measurements of one run.
 type Result struct {
 	PeerCount          int     `json:"peer_count"`
 	ReachablePeerCount int     `json:"reachable_peer_count"`
@@ -30,11 +30,16 @@ type Result struct {
 	// DisconnectCount counts the times that a peer found no tracker during the announces.
 	DisconnectCount int `json:"disconnect_count"`
 
-	TrackerPeakResidentBytes int64 `json:"tracker_peak_resident_bytes"`
-	// The remaining figures are sums over the trackers, including their traffic with each other.
+	// The traffic from trackers to peers includes TLS framing, but no TCP or IP headers.
+	PeerBytesPerAnnounce float64 `json:"tracker_bytes_per_announce"`
+	PeerReadsPerAnnounce float64 `json:"peer_reads_per_announce"`
+
+	// LinkBytesPerAnnounce is the traffic between trackers. It is measured only with multiplexed peers.
+	LinkBytesPerAnnounce float64 `json:"link_bytes_per_announce,omitzero"`
+
+	// The kernel's counters: the largest peak of a tracker, and the sum of the CPU times.
+	TrackerPeakResidentBytes       int64   `json:"tracker_peak_resident_bytes"`
 	TrackerMicrosecondsPerAnnounce float64 `json:"tracker_cpu_us_per_announce"`
-	TrackerBytesPerAnnounce        float64 `json:"tracker_bytes_per_announce"`
-	TrackerWritesPerAnnounce       float64 `json:"tracker_writes_per_announce"`
 }
 
 // sumCompulsoryBytes returns the size of the files in upgrades that no peer holds yet.
@@ -80,15 +85,4 @@ func (r *Result) addPeerMeasurements(peers []*peer, compulsoryBytes int64, upgra
 		return float64(workload.ComputePercentile(latencies, percent).Microseconds()) / 1e3
 	}
 	r.LatencyP50Milliseconds, r.LatencyP99Milliseconds, r.LatencyMaxMilliseconds = computeMilliseconds(50), computeMilliseconds(99), computeMilliseconds(100)
-}
-
-func (r *Result) addTrackerMeasurements(initial, final []trackerUsage) {
-	announceCount := float64(r.AnnounceCount)
-	for trackerIndex, usage := range final {
-		before := initial[trackerIndex]
-		r.TrackerPeakResidentBytes = max(r.TrackerPeakResidentBytes, usage.peakResidentBytes)
-		r.TrackerMicrosecondsPerAnnounce += float64((usage.cpuTime - before.cpuTime).Microseconds()) / announceCount
-		r.TrackerBytesPerAnnounce += float64(usage.writtenBytes-before.writtenBytes) / announceCount
-		r.TrackerWritesPerAnnounce += float64(usage.writeCount-before.writeCount) / announceCount
-	}
 }

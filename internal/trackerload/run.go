@@ -1,14 +1,14 @@
 // Package trackerload measures trackers under the load of many peers. It runs
-// real tracker processes, and the production tracker client over one loopback
-// socket per peer. docs/capacity.md describes the workload.
+// tracker processes, and the production tracker client for each peer.
+// docs/capacity.md describes the workload.
 package trackerload
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -34,7 +34,7 @@ const (
 )
 
 const (
-	connectRate = 2500
+	connectRate = 4000
 	// spareDescriptorCount covers reachability tests and failovers.
 	spareDescriptorCount = 1000
 	generatorGCPercent   = 800
@@ -46,6 +46,9 @@ const (
 type Config struct {
 	// Cluster needs Binary, Directory and TrackerCount.
 	Cluster testbed.Config
+	// MultiplexedTrackerBinary, if set, is a program that takes the arguments of "pkgswarm tracker"
+	// and serves on [ListenMultiplexed]. Peers then have in-memory streams instead of a socket each.
+	MultiplexedTrackerBinary string
 	// TrackerCoreCount is the number of cores to which each tracker is pinned, or zero.
 	TrackerCoreCount int
 	PeerCount        int
@@ -62,6 +65,9 @@ func (c Config) validate() error {
 	if min(c.Cluster.TrackerCount, c.PeerCount, c.AnnounceCount) < 1 || c.Window <= 0 || c.TrackerCoreCount < 0 {
 		return fmt.Errorf("%d trackers of %d cores, %d peers, %d announces and a window of %v: each must be positive",
 			c.Cluster.TrackerCount, c.TrackerCoreCount, c.PeerCount, c.AnnounceCount, c.Window)
+	}
+	if c.MultiplexedTrackerBinary != "" {
+		return nil
 	}
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
@@ -84,6 +90,9 @@ type run struct {
 	interests *interests
 	peers     []*peer
 	result    Result
+	trackers  *trackerSet
+	// peerTraffic is counted at the peers' ends.
+	peerTraffic trafficCounters
 }
 
 // Run connects the peers, publishes a head, and then sends the announces.
@@ -91,12 +100,14 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	if err := config.validate(); err != nil {
 		return Result{}, err
 	}
+	// The generator's own garbage collection would count as latency.
+	defer debug.SetGCPercent(debug.SetGCPercent(generatorGCPercent))
 	cluster, err := testbed.NewCluster(config.Cluster)
 	if err != nil {
 		return Result{}, err
 	}
 	defer cluster.Close()
-	if err := startServers(ctx, cluster, config.TrackerCoreCount); err != nil {
+	if err := cluster.InitializeSwarm(ctx); err != nil {
 		return Result{}, err
 	}
 	var tasks sync.WaitGroup
@@ -105,6 +116,12 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	defer cancel()
 	r := &run{Config: config, cluster: cluster, result: Result{PeerCount: config.PeerCount, AnnounceCount: config.AnnounceCount}}
 	r.interests = newInterests(config.Seed, heldGenerationCount+r.countRounds())
+	if r.trackers, err = startTrackers(ctx, cluster.Trackers, config); err != nil {
+		return Result{}, err
+	}
+	if err := cluster.Origin.Start(ctx); err != nil {
+		return Result{}, err
+	}
 	if err := r.connectPeers(ctx, &tasks); err != nil {
 		return Result{}, fmt.Errorf("connect peers: %w", err)
 	}
@@ -131,7 +148,7 @@ func (r *run) connectPeers(ctx context.Context, tasks *sync.WaitGroup) error {
 	context.AfterFunc(ctx, func() { listener.Close() })
 	r.peers = make([]*peer, r.PeerCount)
 	if err := testbed.RunForEach(ctx, runtime.NumCPU(), r.peers, func(_ context.Context, peerIndex int, _ *peer) (err error) {
-		r.peers[peerIndex], err = newPeer(peerIndex, listener.Addr().(*net.TCPAddr).AddrPort().Port(), r.interests.listHeldKeys(peerIndex))
+		r.peers[peerIndex], err = newPeer(peerIndex, listener.Addr().(*net.TCPAddr).AddrPort().Port(), r.interests.listHeldKeys(peerIndex), r.dialTracker)
 		return err
 	}); err != nil {
 		return err
@@ -150,6 +167,14 @@ func (r *run) connectPeers(ctx context.Context, tasks *sync.WaitGroup) error {
 	err = r.waitForPeers(ctx, func(p *peer) bool { return p.client.Status().Connected })
 	r.result.ConnectSeconds = time.Since(start).Seconds()
 	return err
+}
+
+func (r *run) dialTracker(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
+	conn, err := r.trackers.dialTracker(ctx, source, address)
+	if err != nil {
+		return nil, err
+	}
+	return countingConn{conn, &r.peerTraffic}, nil
 }
 
 func (r *run) waitForPeers(ctx context.Context, isReady func(*peer) bool) error {
@@ -214,17 +239,17 @@ func (r *run) scheduleUpgrades() (upgrades []upgrade, upgradeDuration time.Durat
 func (r *run) runUpgrades(ctx context.Context) error {
 	upgrades, upgradeDuration := r.scheduleUpgrades()
 	compulsoryBytes := sumCompulsoryBytes(r.peers, upgrades)
-	initialUsages, finalUsages := make([]trackerUsage, len(r.cluster.Trackers)), make([]trackerUsage, len(r.cluster.Trackers))
-	// The generator's own garbage collection would count as latency.
 	runtime.GC()
-	defer debug.SetGCPercent(debug.SetGCPercent(generatorGCPercent))
-	if err := readUsages(r.cluster.Trackers, initialUsages); err != nil {
+	initialUsage, err := r.trackers.readUsage()
+	if err != nil {
 		return err
 	}
+	r.peerTraffic.readBytes.Store(0)
+	r.peerTraffic.readCount.Store(0)
 	r.Logger.Info("announcing", "announce_count", r.AnnounceCount, "window", r.Window)
 	start := time.Now().Add(time.Second)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return r.injectFault(ctx, start.Add(r.Window/3), finalUsages) })
+	group.Go(func() error { return r.injectFault(ctx, start.Add(r.Window/3)) })
 	for peerIndex, p := range r.peers {
 		p.runLocked(func() { p.disconnectCount = 0 })
 		group.Go(func() error {
@@ -242,24 +267,28 @@ func (r *run) runUpgrades(ctx context.Context) error {
 			return nil
 		})
 	}
-	if err := errors.Join(group.Wait(), readUsages(r.cluster.Trackers, finalUsages)); err != nil {
+	if err := group.Wait(); err != nil {
 		return err
 	}
+	finalUsage, err := r.trackers.readUsage()
+	r.result.TrackerPeakResidentBytes = r.trackers.peakResidentBytes
+	announceCount := float64(r.AnnounceCount)
+	r.result.TrackerMicrosecondsPerAnnounce = float64((finalUsage.cpuTime - initialUsage.cpuTime).Microseconds()) / announceCount
+	r.result.LinkBytesPerAnnounce = float64(finalUsage.linkBytes-initialUsage.linkBytes) / announceCount
+	r.result.PeerBytesPerAnnounce = float64(r.peerTraffic.readBytes.Load()) / announceCount
+	r.result.PeerReadsPerAnnounce = float64(r.peerTraffic.readCount.Load()) / announceCount
 	r.result.addPeerMeasurements(r.peers, compulsoryBytes, upgradeDuration)
-	r.result.addTrackerMeasurements(initialUsages, finalUsages)
-	return nil
+	return err
 }
 
-// injectFault records the usages first, because a killed tracker has none afterward.
-func (r *run) injectFault(ctx context.Context, faultAt time.Time, usages []trackerUsage) error {
-	if err := errors.Join(testbed.SleepUntil(ctx, faultAt), readUsages(r.cluster.Trackers, usages)); err != nil {
+// injectFault reads the usage first, because a killed tracker has none afterward.
+func (r *run) injectFault(ctx context.Context, faultAt time.Time) error {
+	if err := testbed.SleepUntil(ctx, faultAt); err != nil {
 		return err
 	}
-	switch r.Fault {
-	case FaultKill:
-		r.cluster.Trackers[0].Kill()
-	case FaultPause:
-		r.cluster.Trackers[0].Pause()
+	if _, err := r.trackers.readUsage(); err != nil {
+		return err
 	}
+	r.trackers.injectFault(r.Fault)
 	return nil
 }

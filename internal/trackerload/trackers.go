@@ -3,6 +3,8 @@ package trackerload
 import (
 	"context"
 	"fmt"
+	"net"
+	"net/netip"
 	"os"
 	"runtime"
 	"time"
@@ -11,6 +13,25 @@ import (
 
 	"pkgswarm/internal/testbed"
 )
+
+// trackerUsage holds the counters of one tracker, or their sums.
+type trackerUsage struct {
+	cpuTime time.Duration
+	// linkBytes covers both directions of the accepted links. It is zero unless the peers are multiplexed.
+	linkBytes int64
+}
+
+// trackerSet is the tracker processes under load.
+type trackerSet struct {
+	nodes []*testbed.Node
+	// dialers maps the trackers' addresses. It is empty if each peer has its own socket.
+	dialers map[string]*multiplexedDialer
+	// usages holds the last reading of each tracker, because a killed or paused one has none.
+	usages []trackerUsage
+	// failedCount is the number of trackers, from the first, that are killed or paused.
+	failedCount       int
+	peakResidentBytes int64
+}
 
 // pinProcess restricts every thread of a process to coreCount cores, starting at firstCore.
 func pinProcess(processID, firstCore, coreCount int) error {
@@ -34,55 +55,70 @@ func pinProcess(processID, firstCore, coreCount int) error {
 	return nil
 }
 
-// startServers starts the origin and the trackers, each tracker on its own coreCount cores unless that is zero.
-func startServers(ctx context.Context, cluster *testbed.Cluster, coreCount int) error {
-	if err := cluster.InitializeSwarm(ctx); err != nil {
-		return err
-	}
-	for _, node := range cluster.Trackers {
-		node.Environment = append(node.Environment, fmt.Sprintf("GOMAXPROCS=%d", coreCount))
-	}
-	if err := cluster.StartServers(ctx); err != nil || coreCount == 0 {
-		return err
-	}
-	for trackerIndex, node := range cluster.Trackers {
-		if err := pinProcess(node.Process().PID(), trackerIndex*coreCount, coreCount); err != nil {
-			return err
+// startTrackers starts each of nodes, on its own cores unless config.TrackerCoreCount is zero.
+func startTrackers(ctx context.Context, nodes []*testbed.Node, config Config) (_ *trackerSet, err error) {
+	s := &trackerSet{nodes: nodes, dialers: map[string]*multiplexedDialer{}, usages: make([]trackerUsage, len(nodes))}
+	for trackerIndex, node := range nodes {
+		node.Environment = append(node.Environment, fmt.Sprintf("GOMAXPROCS=%d", config.TrackerCoreCount))
+		if config.MultiplexedTrackerBinary == "" {
+			err = node.Start(ctx)
+		} else {
+			node.Binary = config.MultiplexedTrackerBinary
+			err = s.startMultiplexedTracker(ctx, node)
+		}
+		if err == nil && config.TrackerCoreCount > 0 {
+			err = pinProcess(node.Process().PID(), trackerIndex*config.TrackerCoreCount, config.TrackerCoreCount)
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	return s, nil
 }
 
-// trackerUsage holds the kernel's counters for one tracker process.
-type trackerUsage struct {
-	peakResidentBytes int64
-	cpuTime           time.Duration
-	// writtenBytes includes TLS framing, but no TCP or IP headers.
-	writtenBytes, writeCount int64
+func (s *trackerSet) startMultiplexedTracker(ctx context.Context, node *testbed.Node) error {
+	if err := node.Launch(); err != nil {
+		return err
+	}
+	return testbed.WaitUntil(ctx, phaseTimeout, func(context.Context) (err error) {
+		s.dialers[node.Address], err = newMultiplexedDialer(ctx, node.Address)
+		return err
+	})
 }
 
-// readUsages updates the element of usages for each running tracker.
-func readUsages(trackers []*testbed.Node, usages []trackerUsage) error {
-	for trackerIndex, node := range trackers {
-		process := node.Process()
-		if process == nil {
-			continue
-		}
-		resources, err := process.ReadUsage()
-		if err != nil {
-			return err
-		}
-		path := fmt.Sprintf("/proc/%d/io", process.PID())
-		counters, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		usage := trackerUsage{peakResidentBytes: resources.PeakResidentBytes, cpuTime: resources.CPUTime}
-		var ignored int64
-		if _, err := fmt.Sscanf(string(counters), "rchar: %d\nwchar: %d\nsyscr: %d\nsyscw: %d", &ignored, &usage.writtenBytes, &ignored, &usage.writeCount); err != nil {
-			return fmt.Errorf("parse %s: %w", path, err)
-		}
-		usages[trackerIndex] = usage
+func (s *trackerSet) dialTracker(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
+	if dialer := s.dialers[address]; dialer != nil {
+		return dialer.openStream(source)
 	}
-	return nil
+	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: source.AsSlice()}}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+func (s *trackerSet) injectFault(fault string) {
+	switch fault {
+	case FaultKill:
+		s.nodes[0].Kill()
+		s.failedCount = 1
+	case FaultPause:
+		s.nodes[0].Pause()
+		s.failedCount = 1
+	}
+}
+
+func (s *trackerSet) readUsage() (total trackerUsage, err error) {
+	for trackerIndex, node := range s.nodes {
+		usage := &s.usages[trackerIndex]
+		if trackerIndex >= s.failedCount {
+			resources, err := node.Process().ReadUsage()
+			if dialer := s.dialers[node.Address]; err == nil && dialer != nil {
+				usage.linkBytes, err = dialer.fetchLinkBytes()
+			}
+			if err != nil {
+				return trackerUsage{}, err
+			}
+			usage.cpuTime, s.peakResidentBytes = resources.CPUTime, max(s.peakResidentBytes, resources.PeakResidentBytes)
+		}
+		total.cpuTime, total.linkBytes = total.cpuTime+usage.cpuTime, total.linkBytes+usage.linkBytes
+	}
+	return total, nil
 }
