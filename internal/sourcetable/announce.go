@@ -10,6 +10,9 @@ import (
 // maxParallelAnnounceCount limits the requesters that select from the same samples and referral counts.
 const maxParallelAnnounceCount = 32
 
+// surplusHolderInterval is the mean number of surplus holders for each one that enters a full sample.
+const surplusHolderInterval = 8
+
 // Announce applies an announce of the connected peer id. Contacts are sent at
 // once. Each request gets a FileReply, at once or when the file's owner has decided.
 func (t *Table) Announce(id discovery.PeerID, announce discovery.Announce) {
@@ -46,6 +49,9 @@ func (t *Table) applyAnnounce(p *peer, announce discovery.Announce) *outputBatch
 		}
 	}
 	for _, key := range announce.Completed {
+		if t.skipSurplusHolder(p, key) {
+			continue
+		}
 		if f := t.admitFile(p, key); f != nil {
 			t.setLocalMembership(&batch, f, Holder)
 		}
@@ -61,6 +67,21 @@ func (t *Table) applyAnnounce(p *peer, announce discovery.Announce) *outputBatch
 		p.local.knownPeers = append(p.local.knownPeers, announce.Neighbors...)
 	}
 	return &batch
+}
+
+// skipSurplusHolder leaves most holders that did not download on this connection out of a
+// full sample. After a failover, inserting every one would keep the table busy for seconds.
+func (t *Table) skipSurplusHolder(p *peer, key index.BlobKey) (isSkipped bool) {
+	f := t.files.byKey[key]
+	if f == nil || !f.hasUnsampledHolders || len(f.holders) < SampleSize ||
+		p.local.keys.mayContain(newKeyProbe(key)) || t.config.Random.IntN(surplusHolderInterval) == 0 {
+		return false
+	}
+	if p.Reachable && f.holders.findReachable() < 0 {
+		return false
+	}
+	p.local.keys.addKey(key)
+	return true
 }
 
 // admitFile returns the file of which p may become a member, or nil. Files that

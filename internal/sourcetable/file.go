@@ -56,6 +56,11 @@ func (s sample) findMember(p *peer) *member {
 	return nil
 }
 
+// findReachable returns the index of the first reachable member, or -1.
+func (s sample) findReachable() int {
+	return slices.IndexFunc(s, func(m member) bool { return m.peer.Reachable })
+}
+
 // countMembers returns the number of members that have any of flags.
 func (s sample) countMembers(flags Flags) int {
 	count := 0
@@ -179,8 +184,9 @@ func (t *Table) removeDepartedMembers(f *file) {
 	if f.departureCount == t.departureCount {
 		return
 	}
+	checkedCount := f.departureCount
 	f.departureCount = t.departureCount
-	hasDeparted := func(m member) bool { return m.peer.departed }
+	hasDeparted := func(m member) bool { return *t.findLastDeparture(m.tag) > checkedCount && m.peer.departed }
 	f.holders, f.downloaders = slices.DeleteFunc(f.holders, hasDeparted), slices.DeleteFunc(f.downloaders, hasDeparted)
 	if f.leaseHolder != nil && f.leaseHolder.departed {
 		f.leaseHolder = nil
@@ -224,7 +230,7 @@ func (t *Table) setMembership(f *file, p *peer, flags Flags) (m *member, previou
 
 // selectVictim returns a random member that is not pinned and not the first reachable one, or nil.
 func (t *Table) selectVictim(s sample) *member {
-	reachableIndex := slices.IndexFunc(s, func(m member) bool { return m.peer.Reachable })
+	reachableIndex := s.findReachable()
 	for range SampleSize {
 		if victimIndex := t.config.Random.IntN(len(s)); s[victimIndex].flags&pinned == 0 && victimIndex != reachableIndex {
 			return &s[victimIndex]

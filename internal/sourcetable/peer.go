@@ -180,6 +180,11 @@ func (t *Table) RemovePeer(id discovery.PeerID) {
 func (t *Table) markDeparted(p *peer) {
 	p.departed = true
 	t.departureCount++
+	*t.findLastDeparture(p.tag) = t.departureCount
+}
+
+func (t *Table) findLastDeparture(tag uint16) *uint64 {
+	return &t.lastDepartures[int(tag)%len(t.lastDepartures)]
 }
 
 // SetReachable records that the peer accepts connections at address, which is its

@@ -82,6 +82,8 @@ type Table struct {
 	files fileSet
 	// departureCount tells whether a file may have departed members, which are removed lazily.
 	departureCount uint64
+	// lastDepartures holds the departureCount of the last departure by peer tag. It saves a cache miss for most members.
+	lastDepartures [1 << 12]uint64
 
 	leases      leaseState
 	supplements supplementBudget
