@@ -45,7 +45,8 @@ func MeasurePublishTime(ctx context.Context, config Config, size ArchiveSizeConf
 
 func (s *swarm) measurePublish(ctx context.Context, generation int) (Measurements, error) {
 	result := Measurements{}
-	err := errors.Join(s.writer.WriteGeneration(generation), resetPeakMemory(s.Origin))
+	before, err := s.Origin.Process().ReadUsage()
+	err = errors.Join(err, s.writer.WriteGeneration(generation), resetPeakMemory(s.Origin))
 	if err == nil && generation > 1 {
 		err = result.addReferenceCopy(ctx, s, generation)
 	}
@@ -56,7 +57,9 @@ func (s *swarm) measurePublish(ctx context.Context, generation int) (Measurement
 			result[name] = time.Since(startTime).Seconds()
 		}
 	}
-	return result, errors.Join(err, result.addPeakMemory(s.Origin))
+	after, usageErr := s.Origin.Process().ReadUsage()
+	result["origin_cpu_seconds"], result["origin_peak_resident_bytes"] = (after.CPUTime - before.CPUTime).Seconds(), float64(after.PeakResidentBytes)
+	return result, errors.Join(err, usageErr)
 }
 
 // resetPeakMemory sets the peak resident size of node to the current one; see proc_pid_clear_refs(5).
