@@ -128,10 +128,14 @@ func (s *Scheduler) computeBlobPriority(sub *subscription) float64 {
 		return computeSeedPriority(sub)
 	}
 	priority := cmp.Or(sub.scarcity, sub.blob.rarityBonus)
+	if sub.blob.Size <= minCredit && sub.blob.subscriberTotal < minSourceCount {
+		// One offer completes the blob, and no other uplink may have it.
+		priority += maxScarcity
+	}
 	if sub.lacksScarcePiece() {
 		priority += scarcePieceBonus
-		if sub.blob.subscriberTotal >= popularDownloaderCount {
-			// Many upgrades wait for the piece, so no other upload may hold it back for long.
+		if sub.blob.subscriberTotal >= popularDownloaderCount || sub.blob.Size < largeBlobSize {
+			// Many upgrades wait for the piece, or it costs little, so no other upload may hold it back for long.
 			priority += scaleDuration(scarcePieceBonus, (s.now - sub.blob.scarceSince).Seconds())
 		}
 	}

@@ -137,9 +137,19 @@ func (u *uplink) recordReceipt(now time.Duration, sent transfer) {
 		// While pieces wait, the delivery rate is the link's, so an older peak fades.
 		u.peakRate *= math.Exp(-min(now-u.rate.updatedAt, delaySampleInterval).Seconds() / uploadRateTimeConstant.Seconds())
 	}
+	u.raiseToReceiptRate(now, sent)
 	u.rate.add(now, sent.size)
 	u.recentRate.add(now, sent.size)
 	u.peakRate = max(u.peakRate, u.rate.rate)
+}
+
+// raiseToReceiptRate raises the capacity to half of the rate at which a piece of the largest size
+// was delivered. Such pieces yield too few delay samples for a quick start on a fast link.
+func (u *uplink) raiseToReceiptRate(now time.Duration, sent transfer) {
+	rate := float64(sent.size) / 2 / max(now-sent.startedAt, time.Millisecond).Seconds()
+	if sent.size > index.MaxPieceSize/2 && rate > u.capacity && now-u.congestedAt > startupQuietTime {
+		u.capacity, u.pacingRate, u.nextSendTime = rate, rate, min(u.nextSendTime, now)
+	}
 }
 
 // recordDelay adjusts the rate to a sample of the queueing delay.
