@@ -13,6 +13,8 @@ import (
 const (
 	// maxForwardingBacklog is the upload time of leased pieces beyond which a node requests no more of them.
 	maxForwardingBacklog = 500 * time.Millisecond
+	// congestionTimeout is the time after which a lease that waits for congested mirrors uses the origin too.
+	congestionTimeout = time.Second
 	// minLeaseHoldTime limits how often a lease moves while every uplink is busy.
 	minLeaseHoldTime = 200 * time.Millisecond
 )
@@ -81,10 +83,21 @@ func (s *Scheduler) isForwardingLimited(d *download) bool {
 	return len(d.subscriptions) > 0 && s.uploadLimit.enabled && s.servers.forwardedAt > s.now+maxForwardingBacklog
 }
 
+// areServersCongested reports whether this node's server requests are so slow that another would only delay them.
+func (s *Scheduler) areServersCongested() bool {
+	return len(s.neighbors.values) > idleNeighborCount && s.servers.requestCount > int(s.servers.rate.read(s.now)/minProgressRate)
+}
+
 // takeLeasedPieces moves up to limit pieces from the lease to request, and reports whether there were any.
 func (s *Scheduler) takeLeasedPieces(d *download, limit int, request *ServerRequest) bool {
 	l := &d.lease
 	if !l.hasPieces() || s.isForwardingLimited(d) {
+		return false
+	}
+	if s.areServersCongested() {
+		if s.now-d.startedAt > congestionTimeout {
+			s.grantOriginAccess(d)
+		}
 		return false
 	}
 	for pieceIndex := range l.pieces.Clone().EachSet() {
@@ -115,7 +128,7 @@ func (s *Scheduler) takeLeasedPieces(d *download, limit int, request *ServerRequ
 func (s *Scheduler) delegateLease(d *download) {
 	l := &d.lease
 	if !l.hasPieces() || len(d.subscriptions) == 0 || s.now < d.fallback.mirrorRetryAt || s.now-l.receivedAt < minLeaseHoldTime ||
-		(!s.isForwardingLimited(d) && s.servers.requestCount < maxServerRequests) {
+		(!s.isForwardingLimited(d) && s.servers.requestCount < maxServerRequests && !s.areServersCongested()) {
 		return
 	}
 	drawSubscriber := func() *neighbor { return d.subscriptions[s.Random.IntN(len(d.subscriptions))].neighbor }

@@ -238,3 +238,21 @@ func TestReceiptOfAPieceDoesNotWaitForAMissingSecondPiece(t *testing.T) {
 		t.Errorf("receipt count: expected 1, actual %d", actual)
 	}
 }
+
+func TestLeaseBehindCongestedMirrorsUsesTheOriginOnlyInAStorm(t *testing.T) {
+	for neighborCount, expected := range map[int]bool{1: false, 2 * idleNeighborCount: true} {
+		r := newRecorder()
+		for id := range discovery.PeerID(neighborCount) {
+			r.AddNeighbor(neighborID+id, RemoteNeighbor)
+		}
+		secondBlob := index.Blob{Key: 500, Size: index.MinPieceSize}
+		for _, blob := range []index.Blob{missingBlob, secondBlob} {
+			r.StartDownload(Download{Blob: blob})
+			r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: blob.Key, LeaseBytes: blob.Size}}})
+		}
+		r.advanceBy(2 * congestionTimeout)
+		if actual := r.downloads.get(secondBlob.Key).fallback.hasOriginAccess; actual != expected {
+			t.Errorf("%d neighbors: expected origin access %v, actual %v", neighborCount, expected, actual)
+		}
+	}
+}
