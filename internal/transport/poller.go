@@ -72,14 +72,16 @@ func (p *Poller[Owner]) Close() {
 
 // Add moves conn, which no other goroutine may be using, from the runtime's poller
 // to p. Read then returns [ErrNoInput] instead of blocking, and Wait reports owner
-// once [Conn.SetPolling] has enabled it. Deadlines no longer apply. A connection that
-// cannot be moved, such as one inside another TLS connection, stays unchanged.
+// once [Conn.SetPolling] has enabled it. Deadlines no longer apply, and data must be sent with
+// [Conn.Buffer]. A connection that cannot be moved, such as one inside another TLS connection, stays unchanged.
 func (p *Poller[Owner]) Add(conn *Conn, owner Owner) {
 	socket := newPolledSocket(conn.sendBuffer.Conn, p.socketSet)
 	if socket == nil {
 		return
 	}
 	conn.sendBuffer.Conn, conn.polled = socket, socket
+	// TLS writes alerts and key updates within Read. A wait for the socket there would block Wait forever.
+	conn.sendBuffer.setRequested(false)
 	descriptor := int32(socket.descriptor)
 	socket.onClose = func() {
 		p.mutex.Lock()

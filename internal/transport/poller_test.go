@@ -63,14 +63,22 @@ func TestInputAgeIncludesTheWaitForThePoll(t *testing.T) {
 	})
 }
 
+// TLS sends alerts and key updates from within Read. That runs on the only goroutine that can end a wait for the socket.
+func TestUnrequestedWriteOfAPolledConnectionNeverBlocks(t *testing.T) {
+	_, polled, _ := startPolledSession(t)
+	timer := time.AfterFunc(10*time.Second, func() { polled.Close() })
+	if _, err := polled.Write(make([]byte, 64<<20)); !timer.Stop() || err == nil {
+		t.Errorf("expected an error before the connection is closed, actual %v", err)
+	}
+}
+
 func TestBlockedWriteOfAPolledConnectionResumesOrEndsWithClose(t *testing.T) {
 	data := make([]byte, 64<<20)
 	poller, polled, remote := startPolledSession(t)
 	results := make(chan error)
 	go func() {
 		for range 2 {
-			_, err := polled.Write(data)
-			results <- err
+			results <- errors.Join(polled.Buffer(data), polled.Flush())
 		}
 	}()
 	go func() {

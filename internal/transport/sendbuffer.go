@@ -11,7 +11,7 @@ const maxUnrequestedBytes = 4 << 10
 
 var sendBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// bufferedSocket collects TLS records from the first [Conn.Buffer] call on, so
+// bufferedSocket collects TLS records from the first [Conn.Buffer] or [Poller.Add] call on, so
 // that encryption never waits for the network and records share a system call.
 type bufferedSocket struct {
 	net.Conn
