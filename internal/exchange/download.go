@@ -58,7 +58,9 @@ func (e *Exchange) Fetch(ctx context.Context, location index.Location) error {
 		if err == nil {
 			return nil
 		}
-		if attempt == maxFetchAttempts || (!errors.Is(err, store.ErrCorrupt) && !errors.Is(err, store.ErrMissing)) {
+		// A caller gets ErrRelayIdle if it joins a relay that the scheduler has just ended.
+		isRetryable := errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrMissing) || errors.Is(err, scheduler.ErrRelayIdle)
+		if attempt == maxFetchAttempts || !isRetryable {
 			return fmt.Errorf("fetch blob %s: %w", location.SHA256, err)
 		}
 	}
@@ -113,7 +115,7 @@ func (e *Exchange) joinDownload(location index.Location, file *store.File) *down
 }
 
 func (e *Exchange) startRelay(key index.BlobKey) {
-	if e.downloads[key] != nil || !e.scheduler.CanRelay() {
+	if e.downloads[key] != nil || e.refusesRelays || !e.scheduler.CanRelay() {
 		return
 	}
 	if location, found := e.config.ResolveKey(key); found {
