@@ -59,8 +59,8 @@ func (s *Store) saveRelayedList() {
 	var encoded []byte
 	s.mutex.Lock()
 	for contentHash := range s.relayed {
-		// Acquire still succeeds for a blob that has a File.
-		if s.entries[contentHash] == nil {
+		// Acquire still succeeds for a blob that has a File or is being loaded.
+		if s.entries[contentHash] == nil && s.hashLocks[contentHash] == nil {
 			encoded = append(encoded, contentHash[:]...)
 		}
 	}
