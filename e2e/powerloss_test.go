@@ -59,8 +59,13 @@ func forEachDiskFault(t *testing.T, create func(s *swarm, mountDisk func(*testbe
 				scenario.node.Kill()
 				s.requireNoError(disk.Reboot(random))
 				scenario.verify()
-				// Interrupted background work must end here, or it would add steps to every later injection.
-				s.performWithFault(scenario, disk, fault, 0)
+				if *everyWriteStep {
+					// Interrupted background work must end here, or its steps would accumulate without limit.
+					s.performWithFault(scenario, disk, fault, 0)
+				} else {
+					// The next fault may hit the background work that resumes after this one.
+					s.requireNoError(scenario.perform(s.ctx))
+				}
 				return stepCount
 			}
 			injectAt(0) // The first generation has more steps than the others.

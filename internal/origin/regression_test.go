@@ -45,11 +45,15 @@ func TestLostTrackerIsReplacedWhileTheOthersWaitForIt(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	s.waitUntilVoting(s.startTracker(replacement.Address, keyPath))
 	// A voter that catches up during a reservation can refuse it, which leaves a gap in the numbers.
+	first := s.publishFiles(map[string]string{"a": "y"})
+	if first.NextPieceNumber < 7 || first.AddedPieceCount != 3 {
+		t.Errorf("expected 3 added pieces and a next piece number of at least 7, actual %+v", first)
+	}
 	for _, tracker := range trackers[1:] {
 		s.waitUntilVoting(filepath.Join(s.trackersDirectory, tracker.Address))
 	}
-	if result := s.publishFiles(map[string]string{"a": "y"}); result.NextPieceNumber != 7 {
-		t.Errorf("expected next piece number 7, actual %+v", result)
+	if result := s.publishFiles(map[string]string{"a": "z"}); result.NextPieceNumber != first.NextPieceNumber+3 {
+		t.Errorf("expected next piece number %d, actual %+v", first.NextPieceNumber+3, result)
 	}
 }
 
