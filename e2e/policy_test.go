@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -42,6 +44,21 @@ func TestWithdrawalReachesHeldAndReturningPeers(t *testing.T) {
 	s.killOriginAndTrackers()
 	s.requireNoError(held.Restart(s.ctx))
 	s.requireStatusCode(held, path, http.StatusNotFound)
+}
+
+func TestContentIsPublishedAgainAfterItsWithdrawalHasExpired(t *testing.T) {
+	s := startSwarm(t, testbed.Config{})
+	hash := fmt.Sprintf("%x", sha256.Sum256([]byte("content")))
+	s.runCommand(s.Origin, "withdraw", hash)
+	s.publishTree(map[string]string{"other": "x"})
+	exportDirectory := filepath.Join(s.Config.Directory, "export")
+	replica := s.startPeer("--prefetch", "all", "--export-directory", exportDirectory)
+	s.requireNoError(replica.WaitForGeneration(s.ctx, 1))
+
+	s.runCommand(s.Origin, "withdraw", "--expire", hash)
+	s.publishTree(map[string]string{"other": "x", "file": "content"})
+	s.requireNoError(replica.WaitForGeneration(s.ctx, 2))
+	requireEqual(t, "exported file", "content", s.readFile(exportDirectory, "file"))
 }
 
 func TestSharingOffDownloadsFromPeersAndUploadsNothing(t *testing.T) {

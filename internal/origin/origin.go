@@ -71,6 +71,8 @@ type origin struct {
 	hashCache      *tree.HashCache
 	// rosterMutex serializes roster changes, which do not wait for a publish.
 	rosterMutex sync.Mutex
+	// adoptionMutex keeps an earlier roster from being applied after a later one.
+	adoptionMutex sync.Mutex
 	// lostFilesMutex keeps an earlier search for lost files from overwriting the result of a later one.
 	lostFilesMutex sync.Mutex
 	// exportMutex guards exporter.

@@ -75,6 +75,8 @@ func (o *origin) checkSigningKey() error {
 // adoptState stores the newer parts of state, and applies the resulting roster.
 func (o *origin) adoptState(state *index.SignedState) error {
 	err := o.states.Merge(state)
+	o.adoptionMutex.Lock()
+	defer o.adoptionMutex.Unlock()
 	roster := o.states.Roster()
 	o.mirrors.SetServers(roster.Mirrors, "")
 	o.seed.NotifyStateChanged()

@@ -21,6 +21,8 @@ import (
 // replicateGeneration stores every file of generation, and those of its patches
 // and index objects that are available.
 func (p *peer) replicateGeneration(ctx context.Context, generation catalog.Reader) error {
+	// The store must not refuse a file whose withdrawal expired with the state of this generation.
+	p.applyPolicy()
 	// Only keys are collected: an open catalog transaction must not wait for the network.
 	var fileKeys, patchKeys []index.BlobKey
 	// A lookup by key may find an index's by-hash alias, which has no patches.

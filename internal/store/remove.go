@@ -41,14 +41,17 @@ func (s *Store) Remove(hashes ...index.Hash) error {
 }
 
 // Withdraw durably deletes the contents that have hashes, even if they are protected
-// or acquired, and refuses them until the store is closed. Calls accumulate.
-// The caller repeats the whole list after each Open.
+// or acquired, and refuses them. Each call replaces the previous list, so calls must not overlap.
+// The caller repeats the list after each Open.
 func (s *Store) Withdraw(hashes []index.Hash) error {
+	s.mutex.Lock()
+	clear(s.withdrawn)
+	for _, contentHash := range hashes {
+		s.withdrawn[contentHash] = true
+	}
+	s.mutex.Unlock()
 	var err error
 	for _, contentHash := range hashes {
-		s.mutex.Lock()
-		s.withdrawn[contentHash] = true
-		s.mutex.Unlock()
 		if acquired := s.referenceOrLock(contentHash); acquired != nil {
 			err = errors.Join(err, acquired.withdrawContent())
 			s.releaseEntry(acquired, false)
