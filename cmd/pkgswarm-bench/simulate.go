@@ -50,13 +50,16 @@ func newSimulateCommand() *cobra.Command {
 			result, err := simulator.Run(command.Context(), trace, simulator.Config{
 				MinRoundTrip: slices.Min(*roundTrips), MaxRoundTrip: slices.Max(*roundTrips), Timeout: *timeout, Logger: slog.Default(),
 			})
-			if err != nil {
+			if result == nil {
 				return err
 			}
 			if !*isBrief {
 				fmt.Fprint(command.OutOrStdout(), result.FormatDetails(trace))
 			}
 			fmt.Fprintln(command.OutOrStdout(), result.FormatSummary(trace))
+			if err != nil {
+				return err
+			}
 		}
 		return nil
 	}

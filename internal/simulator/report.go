@@ -46,7 +46,8 @@ func (r *Result) FormatDetails(trace *workload.Trace) string {
 	fmt.Fprintf(&text, "MB: demand %.0f, control %.1f, duplicate %.1f, relayed %.1f, HTTP %.1f; %d sessions per peer\n",
 		float64(trace.ComputeDemand())/megabyte, float64(r.ControlBytes)/megabyte, float64(r.DuplicateBytes)/megabyte,
 		float64(r.RelayedBytes)/megabyte, float64(r.HTTPBytes)/megabyte, 2*r.SessionCount/len(trace.Machines))
-	fmt.Fprintf(&text, "%d unfinished upgrades; refresh p99 %.1f s\n", r.UnfinishedCount, r.computePercentile(99, func(upgrade UpgradeResult) time.Duration { return upgrade.Refresh }))
+	fmt.Fprintf(&text, "%d unfinished upgrades; %d bans; refresh p99 %.1f s\n", r.UnfinishedCount, r.BanCount,
+		r.computePercentile(99, func(upgrade UpgradeResult) time.Duration { return upgrade.Refresh }))
 	holders := trace.MapHolders()
 	// The listed upgrades surround the 99th percentile.
 	for _, upgrade := range r.Upgrades[max(len(r.Upgrades)/100-slowestUpgradeCount/2, 0):][:min(slowestUpgradeCount, len(r.Upgrades))] {

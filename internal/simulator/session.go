@@ -36,7 +36,9 @@ func (s *session) getConnection(sender, receiver discovery.PeerID) *connection {
 }
 
 func (n *node) Disconnect(id discovery.PeerID, reason error) {
-	if errors.Is(reason, scheduler.ErrProtocol) || errors.Is(reason, scheduler.ErrWithheld) {
+	if errors.Is(reason, scheduler.ErrWithheld) {
+		n.counters.BanCount++
+	} else if errors.Is(reason, scheduler.ErrProtocol) {
 		n.err = fmt.Errorf("node %d banned the honest node %d: %w", n.id, id, reason)
 	}
 	n.sendFrame(id, 0, func(receiver *node) { receiver.removeSession(n.id) })

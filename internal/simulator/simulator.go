@@ -51,6 +51,8 @@ type Counters struct {
 	HTTPBytes                                  int64
 	ControlBytes, DuplicateBytes, RelayedBytes int64
 	SessionCount                               int
+	// BanCount counts the bans for withheld pieces. Every node is honest, so each is a mistake.
+	BanCount int
 }
 
 // UpgradeResult is the outcome of one upgrade.
@@ -98,6 +100,7 @@ type simulation struct {
 }
 
 // Run simulates trace, which has at most one publish and one upgrade for each machine.
+// A run that fails or is canceled after its start returns its partial result with the error.
 func Run(ctx context.Context, trace *workload.Trace, config Config) (*Result, error) {
 	if config.MinRoundTrip < time.Microsecond || config.MaxRoundTrip < config.MinRoundTrip {
 		return nil, fmt.Errorf("round-trip times from %v to %v, expected an ascending range from at least 1µs", config.MinRoundTrip, config.MaxRoundTrip)
@@ -108,10 +111,8 @@ func Run(ctx context.Context, trace *workload.Trace, config Config) (*Result, er
 	}
 	s.addHosts()
 	s.schedulePublish()
-	if err := s.runStorm(ctx, config); err != nil {
-		return nil, err
-	}
-	return s.collectResult(), nil
+	err := s.runStorm(ctx, config)
+	return s.collectResult(), err
 }
 
 func (s *simulation) addHosts() {
@@ -168,6 +169,7 @@ func (s *simulation) collectResult() *Result {
 		s.result.ControlBytes += n.counters.ControlBytes
 		s.result.DuplicateBytes += n.counters.DuplicateBytes
 		s.result.RelayedBytes += n.counters.RelayedBytes
+		s.result.BanCount += n.counters.BanCount
 		s.result.SessionCount += n.counters.SessionCount
 	}
 	s.result.UnfinishedCount = len(s.trace.Upgrades) - int(s.finishedCount.Load())

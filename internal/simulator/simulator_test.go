@@ -25,8 +25,8 @@ func TestStormFinishesMostlyFromPeers(t *testing.T) {
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		if result.UnfinishedCount > 0 {
-			t.Errorf("seed %d: expected no unfinished upgrade, actual %d", seed, result.UnfinishedCount)
+		if result.UnfinishedCount > 0 || result.BanCount > 0 {
+			t.Errorf("seed %d: expected no unfinished upgrade and no ban, actual %d and %d", seed, result.UnfinishedCount, result.BanCount)
 		}
 		demand := trace.ComputeDemand()
 		if limit := 2*trace.ComputeCompulsoryBytes() + demand*3/100; result.ServerBytes > limit {
