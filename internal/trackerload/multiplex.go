@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -63,6 +64,31 @@ func (c *streamConn) Close() error {
 type multiplexedDialer struct {
 	address  netip.AddrPort
 	carriers []*yamux.Session
+
+	mu      sync.Mutex
+	streams []*streamConn
+}
+
+// carrierSocket closes the dialer's streams before it reports a failure. In a failed yamux
+// session, each reader spins until the session has reached its stream, and thousands starve the session.
+type carrierSocket struct {
+	net.Conn
+	dialer *multiplexedDialer
+}
+
+func (s carrierSocket) Read(buffer []byte) (int, error) { return s.checkResult(s.Conn.Read(buffer)) }
+func (s carrierSocket) Write(data []byte) (int, error)  { return s.checkResult(s.Conn.Write(data)) }
+
+func (s carrierSocket) checkResult(length int, err error) (int, error) {
+	if d := s.dialer; err != nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		for _, stream := range d.streams {
+			stream.Close()
+		}
+		d.streams = nil
+	}
+	return length, err
 }
 
 // newMultiplexedDialer connects the carriers, which are closed when ctx is canceled.
@@ -77,11 +103,11 @@ func newMultiplexedDialer(ctx context.Context, trackerAddress string) (*multiple
 		if err != nil {
 			return nil, err
 		}
-		carrier, err := yamux.Client(socket, newCarrierConfig())
+		carrier, err := yamux.Client(carrierSocket{socket, d}, newCarrierConfig())
 		if err != nil {
 			return nil, errors.Join(err, socket.Close())
 		}
-		context.AfterFunc(ctx, func() { carrier.Close() })
+		context.AfterFunc(ctx, func() { socket.Close() })
 		d.carriers = append(d.carriers, carrier)
 	}
 	return d, nil
@@ -96,7 +122,11 @@ func (d *multiplexedDialer) openStream(source netip.Addr) (net.Conn, error) {
 	if _, err := stream.Write(header[:]); err != nil {
 		return nil, errors.Join(err, stream.Close())
 	}
-	return &streamConn{Stream: stream, local: netip.AddrPortFrom(source, 1), remote: d.address}, nil
+	conn := &streamConn{Stream: stream, local: netip.AddrPortFrom(source, 1), remote: d.address}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.streams = append(d.streams, conn)
+	return conn, nil
 }
 
 func (d *multiplexedDialer) fetchLinkBytes() (byteCount int64, err error) {
