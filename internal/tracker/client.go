@@ -120,6 +120,7 @@ func (s *server) registerClient(c *client, profile sourcetable.Profile) {
 		previous.stream.Close()
 	}
 	s.clients[c.id] = c
+	s.clientCount.Store(uint32(len(s.clients)))
 	s.table.AddPeer(c.id, profile)
 	s.sendWithState(c, &trackerpb.ServerMessage{Self: self})
 }
@@ -127,6 +128,7 @@ func (s *server) registerClient(c *client, profile sourcetable.Profile) {
 func (s *server) unregisterClient(c *client) {
 	s.updateTable(c, func() {
 		delete(s.clients, c.id)
+		s.clientCount.Store(uint32(len(s.clients)))
 		s.table.RemovePeer(c.id)
 	})
 }

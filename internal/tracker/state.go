@@ -41,6 +41,7 @@ func (s *server) sendWithState(c *client, message *trackerpb.ServerMessage) {
 		message.State, c.stateVersion = encoded, state.Version()
 	}
 	if message != nil {
+		message.PeerCount = s.clientCount.Load()
 		c.stream.Send(message, 0)
 	}
 }

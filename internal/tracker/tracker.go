@@ -69,6 +69,8 @@ type server struct {
 
 	state     atomic.Pointer[index.SignedState]
 	downloads downloadCounters
+	// clientCount is a copy of len(clients).
+	clientCount atomic.Uint32
 	// clientTasks holds the goroutines of the peers' connections.
 	clientTasks sync.WaitGroup
 

@@ -1,6 +1,7 @@
 package trackerclient
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -33,6 +34,9 @@ type connection struct {
 	// selector is the subject of the rendezvous hash that ranks the trackers.
 	selector uint64
 	pongs    chan struct{}
+
+	// trackerPeerCount is the last reported one. It belongs to receiveMessages until that returns.
+	trackerPeerCount uint32
 
 	// backlog holds the sorted keys that remain to be announced. Client.mu guards it.
 	backlog []index.BlobKey
@@ -178,6 +182,7 @@ func (c *Client) receiveMessages(conn *connection) error {
 }
 
 func (c *Client) handleMessage(conn *connection, message *trackerpb.ServerMessage) error {
+	conn.trackerPeerCount = cmp.Or(message.PeerCount, conn.trackerPeerCount)
 	if len(message.State) > 0 {
 		c.config.OnState(message.State)
 	}

@@ -21,8 +21,12 @@ const (
 	// activityTimeout is the time after its last request for which a peer counts as active.
 	activityTimeout = 10 * time.Second
 	// After the loss of a tracker, active peers reconnect before idle ones.
-	activeFailoverJitter = 100 * time.Millisecond
-	idleFailoverJitter   = 4 * time.Second
+	activeFailoverJitter  = 100 * time.Millisecond
+	minIdleFailoverJitter = 4 * time.Second
+	maxIdleFailoverJitter = time.Minute
+	// idleFailoverRate is the number of a tracker's idle peers that reconnect per second. Each costs a
+	// survivor about 1 ms of CPU time, for its handshake and its reachability test.
+	idleFailoverRate = 2000
 	// The pause between rounds of dials doubles from minRetryInterval to maxRetryInterval.
 	minRetryInterval = 200 * time.Millisecond
 	maxRetryInterval = 5 * time.Second
@@ -45,13 +49,15 @@ func (c *Client) Run(ctx context.Context) error {
 			c.reportDisconnect(ctx, err)
 		}
 		connectedAt := time.Now()
+		var trackerPeerCount uint32
 		for conn != nil {
 			selector, failedTracker = conn.selector, conn.tracker
-			conn = c.serveConnection(ctx, conn)
+			replacement := c.serveConnection(ctx, conn)
+			conn, trackerPeerCount = replacement, conn.trackerPeerCount
 		}
 		if time.Since(connectedAt) >= stableDuration {
 			retryInterval = 0
-			c.waitForFailover(ctx)
+			c.waitForFailover(ctx, trackerPeerCount)
 			continue
 		}
 		retryInterval = min(max(2*retryInterval, minRetryInterval), maxRetryInterval)
@@ -61,12 +67,16 @@ func (c *Client) Run(ctx context.Context) error {
 }
 
 // waitForFailover spreads the reconnections of a failed tracker's peers over time.
-func (c *Client) waitForFailover(ctx context.Context) {
-	jitter := idleFailoverJitter
+func (c *Client) waitForFailover(ctx context.Context, trackerPeerCount uint32) {
+	jitter := computeIdleFailoverJitter(trackerPeerCount)
 	if c.isActive() {
 		jitter = activeFailoverJitter
 	}
 	waitForSignal(ctx, c.demanded, rand.N(jitter))
+}
+
+func computeIdleFailoverJitter(trackerPeerCount uint32) time.Duration {
+	return min(max(time.Duration(trackerPeerCount)*time.Second/idleFailoverRate, minIdleFailoverJitter), maxIdleFailoverJitter)
 }
 
 func (c *Client) isActive() bool {

@@ -494,8 +494,10 @@ type ServerMessage struct {
 	// The contact of a peer that asks for a connect-back or a hole punch.
 	ConnectRequest []byte `protobuf:"bytes,5,opt,name=connect_request,json=connectRequest,proto3" json:"connect_request,omitempty"`
 	// Files that the peer announces again if it holds them.
-	RefillKeys    []uint64 `protobuf:"varint,6,rep,packed,name=refill_keys,json=refillKeys,proto3" json:"refill_keys,omitempty"`
-	Pong          bool     `protobuf:"varint,7,opt,name=pong,proto3" json:"pong,omitempty"`
+	RefillKeys []uint64 `protobuf:"varint,6,rep,packed,name=refill_keys,json=refillKeys,proto3" json:"refill_keys,omitempty"`
+	Pong       bool     `protobuf:"varint,7,opt,name=pong,proto3" json:"pong,omitempty"`
+	// The number of the tracker's peers. It accompanies the first message, each state and each pong.
+	PeerCount     uint32 `protobuf:"varint,8,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +579,13 @@ func (x *ServerMessage) GetPong() bool {
 		return x.Pong
 	}
 	return false
+}
+
+func (x *ServerMessage) GetPeerCount() uint32 {
+	if x != nil {
+		return x.PeerCount
+	}
+	return 0
 }
 
 // LinkMessage is a frame between two trackers.
@@ -926,7 +935,7 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x11downloader_counts\x18\x03 \x03(\rR\x10downloaderCounts\x12\x1f\n" +
 	"\vlease_bytes\x18\x04 \x03(\x04R\n" +
 	"leaseBytes\x12%\n" +
-	"\x0eblocked_counts\x18\x05 \x03(\rR\rblockedCounts\"\xe8\x01\n" +
+	"\x0eblocked_counts\x18\x05 \x03(\rR\rblockedCounts\"\x87\x02\n" +
 	"\rServerMessage\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x12\n" +
 	"\x04self\x18\x02 \x01(\fR\x04self\x12\x1a\n" +
@@ -935,7 +944,9 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x0fconnect_request\x18\x05 \x01(\fR\x0econnectRequest\x12\x1f\n" +
 	"\vrefill_keys\x18\x06 \x03(\x04R\n" +
 	"refillKeys\x12\x12\n" +
-	"\x04pong\x18\a \x01(\bR\x04pong\"\xa1\x03\n" +
+	"\x04pong\x18\a \x01(\bR\x04pong\x12\x1d\n" +
+	"\n" +
+	"peer_count\x18\b \x01(\rR\tpeerCount\"\xa1\x03\n" +
 	"\vLinkMessage\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12C\n" +
 	"\vdescription\x18\x02 \x01(\v2!.pkgswarm.tracker.PeerDescriptionR\vdescription\x12?\n" +
