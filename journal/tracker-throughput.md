@@ -42,9 +42,36 @@ On three idle 8-core virtual machines, one run each, with the generator on the s
 
 So most of the remaining tail had come from the generator.
 
-## Not measured
+## 100,000 and 200,000 peers
 
-100,000 connections on one tracker, and 200,000 on three. Every available machine had a hard
-limit of 20,000 file descriptors per process, and raising it was refused. Memory extrapolates to
-3.9 GB against a target of 4 GB, which is no margin. In the profile, a connection had an 8 KiB
-goroutine stack and about 10 kB of live heap, half of it TLS state; garbage collection doubles the sum.
+Every available machine had a hard limit of 20,000 file descriptors per process, so nothing above
+19,000 kernel sockets is measured. All runs here are single ones on a busy machine.
+
+| Transport | Result |
+|---|---|
+| Trackers inside the generator, over `net.Pipe` | 100,000 peers: p99 732 ms; 1.87 GB live, of which 0.79 GB were stacks. With 200,000 the shared heap took 4 to 12 s to collect, and the run did not finish. Rejected: it measures the generator. |
+| Tracker processes, yamux streams over 32 Unix sockets | Chosen. [capacity.md](../docs/capacity.md) has the figures. |
+
+The profiles led to these changes. Their gains were not measured separately.
+
+| Finding | Change |
+|---|---|
+| An idle connection kept an 8 KiB stack. | A new goroutine for each message. The peak with 19,000 sockets was 733 MB, against 774 to 793 MB before. |
+| Registering a peer's 255 held keys took about 240 µs of serial time, mostly cache misses in full samples. | One in eight surplus holders enters a full sample. |
+| After any departure, the next look-up of a file dereferenced all of its members. | A table of departures by peer tag filters them first. |
+| A reconnection costs about 1 ms of CPU time, so 67,000 within 4 s need over 7 cores on each survivor. | The tracker reports its peer count, and idle peers fail over at 2,000 per second. |
+
+A wrong guess: three runs with a killed tracker never ended, which looked like a reconnection storm.
+It was the generator. In a failed yamux session every reader spins until the session closes its stream.
+
+**Still missed:** after the kill at 200,000 peers, 13 and 29% of the announces had no complete reply
+within 8 s. A survivor used 4.1 of its 6 cores, 39% of that for handshakes, and its table was busy only 40% of
+the time. The untested explanation is a convoy: each registration takes the table's mutex from its
+own goroutine, which then waits for a core behind the handshakes. Next, pass registrations through
+the job queue, and repeat on an idle machine.
+
+## Removing a tracker
+
+The first end-to-end test of `roster remove-tracker` failed. States were pushed only to the trackers of the
+new roster, so the removed one kept its peers and never gave them another head. Pushing once to the old
+roster would miss a partitioned tracker, so every tracker now exchanges states every 10 s.
