@@ -1,0 +1,59 @@
+package e2e
+
+import (
+	"testing"
+
+	"pkgswarm/internal/testbed"
+)
+
+// startSeparatedPeers returns a reachable peer with relayFlags, and two peers that cannot connect to each other.
+func (s *swarm) startSeparatedPeers(relayFlags ...string) (relay, holder, requester *testbed.Node) {
+	s.publishTree(map[string]string{sharedPath: generateRandomContent(sharedFileSize), "other": generateRandomContent(sharedFileSize / 8)})
+	relay = s.startPeerOnNewHost(s.Router.AddHost, relayFlags...)
+	holder = s.startPeerOnNewHost(s.addLAN(testbed.SymmetricNAT).AddHost)
+	requester = s.startPeerOnNewHost(s.addLAN(testbed.SymmetricNAT).AddHost)
+	// Only a neighbor is asked to relay, and only a common file makes two peers neighbors.
+	for _, node := range []*testbed.Node{requester, relay} {
+		s.waitUntil(node.Name+" has a tracker", func() bool { return s.fetchPeerStatus(node).TrackerConnected })
+		s.runCommand(node, "get", "other")
+	}
+	return relay, holder, requester
+}
+
+func TestRelayedFileIsEvictableUntilItIsReportedComplete(t *testing.T) {
+	t.Parallel()
+	for name, isRequested := range map[string]bool{"only relayed": false, "requested": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startSwarm(t, newNamespaceConfig(t))
+			relay, holder, requester := s.startSeparatedPeers()
+			s.waitUntil("the relay is reachable", func() bool { return s.fetchPeerStatus(relay).Reachable })
+			s.makeOnlySource(holder)
+			s.runCommand(requester, "get", sharedPath)
+			listed := s.listFiles(relay)[sharedPath]
+			requireEqual(t, "the relayed file is listed as complete", false, listed.Complete)
+
+			// The stop saves the list of relayed files, which must not outlive the request.
+			s.requireNoError(relay.Stop())
+			s.requireNoError(relay.Start(s.ctx))
+			if isRequested {
+				s.runCommand(relay, "get", sharedPath)
+				s.requireNoError(relay.Restart(s.ctx))
+			}
+			s.runCommand(relay, "clean")
+			requireEqual(t, "the file is stored after clean", isRequested, len(s.findStoredFiles(relay, listed.SHA256)) > 0)
+		})
+	}
+}
+
+func TestRestrictedPeerRelaysNothingAndTheRequesterFallsBack(t *testing.T) {
+	t.Parallel()
+	for _, flag := range []string{"--sharing=off", "--sharing=lan", "--max-upload-rate=1MB/s"} {
+		t.Run(flag, func(t *testing.T) {
+			s := startSwarm(t, newNamespaceConfig(t))
+			relay, holder, requester := s.startSeparatedPeers(flag)
+			s.runCommand(holder, "get", sharedPath)
+			s.runCommand(requester, "get", sharedPath)
+			requireEqual(t, "bytes_relayed", 0, s.fetchPeerStatus(relay).BytesRelayed)
+		})
+	}
+}
