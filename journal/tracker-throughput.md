@@ -66,9 +66,10 @@ It was the generator. In a failed yamux session every reader spins until the ses
 
 **Still missed:** after the kill at 200,000 peers, 13 and 29% of the announces had no complete reply
 within 8 s. A survivor used 4.1 of its 6 cores, 39% of that for handshakes, and its table was busy only 40% of
-the time. The untested explanation is a convoy: each registration takes the table's mutex from its
-own goroutine, which then waits for a core behind the handshakes. Next, pass registrations through
-the job queue, and repeat on an idle machine.
+the time. The cause is not known. One guess was a convoy on the table's mutex, which each new connection takes
+from its own goroutine. Passing registrations through the job queue left 30% unanswered instead of 29%, and
+peers found no tracker 17,893 times, so it was dropped. Next, repeat on an idle machine and profile the
+generator, which performs the other half of every handshake.
 
 ## Removing a tracker
 
