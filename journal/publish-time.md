@@ -20,7 +20,7 @@ runs were on a 32-core AMD EPYC that other jobs overloaded, so each row gives th
 
 Change 1 has a clear gain of its own: the compressed copy of `Packages` took 1.6 to 1.9 s
 before, and 0.4, 0.4, 0.8 and 1.6 s after, for 0.14% more bytes. Changes 2 and 3 each overlap a
-step of 0.2 to 0.4 s, but the load hides their gain. The target is not yet demonstrated.
+step of 0.2 to 0.4 s, but the load hides their gain.
 
 The fastest publish (2.94 s, after change 1), from the debug log:
 
@@ -39,6 +39,18 @@ The first publish of the 90 GB took 37 to 105 s. With 600,000 packages and 20 GB
 410 to 620), the first publish took 277 s. An unchanged publish, including the wait for the
 preceding garbage collection, took 30.2 s, against 4.6 s for 60,000 at a similar load. That run
 reached its time limit before its first 2% publish.
+
+## Through the command
+
+`pkgswarm-bench publish-time` replaced that Go benchmark. With 20 of 32 cores free and no further
+change, six of six publishes were within the limit: 2.0 to 3.5 s against 2.7 to 8.0 s, the closest at
+2.49 against 2.85 s. On 12 saturated cores, with 2 GB of packages, none of six was. The 2 s are
+mostly spent: an unchanged publish takes 1.5 to 2.1 s.
+
+The first publish of 600,000 files peaked at 2,735 MB. The catalog's builder made two more copies of
+every entry, the set of imported hashes outlived its use, and every file had its commit request
+at once. Without those the peak is 1,731 to 1,893 MB. The three were not measured separately. A 2% publish of that
+archive still needs 1.4 to 1.6 GB; it was not profiled.
 
 ## What remains proportional to the archive
 
