@@ -51,7 +51,9 @@ func (s *Scheduler) recordSeededPiece(sub *subscription, pieceIndex int) {
 
 // forgetSeededPieces lets the origin replace the pieces that went to a subscriber whose session has ended.
 func (s *Scheduler) forgetSeededPieces(sub *subscription) {
-	s.seedTotals[sub.blob.Key] = seedTotal{max(s.seedTotals[sub.blob.Key].pieceCount-sub.seededCount, 0), s.now}
+	if total, isSeeded := s.seedTotals[sub.blob.Key]; isSeeded {
+		s.seedTotals[sub.blob.Key] = seedTotal{max(total.pieceCount-sub.seededCount, 0), s.now}
+	}
 	s.recomputeSeededPieces(sub.blob)
 }
 
