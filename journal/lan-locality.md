@@ -20,6 +20,20 @@ Each figure is one run on a busy host. Other parts of the scheduler changed betw
 
 The LAN's median wait was 1.3 to 2.4 s without outside peers. With them, the median of all machines was 13 to 19 s. An uploader does not know that one piece sent into the LAN serves 30 machines.
 
+## Second attempt
+
+Members now report the pieces that they leave to the LAN as excluded, share their source counts, and rank
+higher at uploaders. Trackers give out a large site's peers less often. Seed 21 went from 1.44 to 1.34 copies
+before the higher rank; seed 311, whose copy is only 15 MB, has 1.46.
+
+| Uploads to outside peers, seed 311 | Uploaded | Copies | p99 of all peers |
+|---|---|---|---|
+| Unrestricted (kept) | 83 MB | 1.46 | 31 s |
+| Only scarce blobs | 77 MB | 1.44 | 29 s |
+| Only first copies and tiny blobs, on a saturated host | 17 MB | 1.28 | 35 s |
+
+So about 0.2 copies are acknowledgements of uploads. Withholding the uplink still misses 1.2 and costs everybody else.
+
 ## Discovery
 
 The tracker already introduces peers with one public address, so mDNS matters only without a tracker, or on a LAN with public addresses. It uses one-shot queries with unicast responses: multicast announcements would make every peer of a large LAN dial each new one.

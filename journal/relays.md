@@ -36,3 +36,16 @@ On seeds 9 and 13 a 64 MB file of an earlier generation, with 13 and 5 holders, 
 Seed 6 lost 2.6 s, and 1.4 and 2.1 s with two earlier versions; the cause was not found. The conditions (at least 2 holders, another downloader, 20 MiB remaining) were selected on these seeds. Without the holder and size limits, the maximum of seed 9 rose from 44 to 53 s. Requiring three downloaders lost the gain on seed 13 (52.1 s). Seed 13 still exceeds 1.5 x bound + 5 s, which is 33 s.
 
 Relays for files with holders were adopted in commit 6f9043b. On ten seeds they changed p99 over the bound from 1.71 to 1.61 (simulation).
+
+## Relays that take from downloaders
+
+A new file can come only from its requesters. For 14.6 MB with 246 of 1,000 peers, their uplinks need
+29 s. A relay with 7 subscribers may now take pieces from downloaders too. That lowered the p99 of
+seed 10 from 30.1 to 28.3 s at 1,000 peers, and of seeds 6 and 10 by 3.1 and 2.5 s at 250.
+
+| Mistake | Effect | Fix |
+|---|---|---|
+| Any neighbor could relay | Slow holders of other scarce files were recruited: 1.82 x bound against 1.72 | At least 800 kB/s |
+| Full relays accepted one piece of each large offer | The origin was 30 to 70% idle | Credit follows the last acceptance; seeds 3 and 42 gained 1.5 and 2.3 s with one other change |
+| Relays for the file that everybody needs | Seed 12 lost 1.4 s | None below 8 MB for common files |
+| Relays stayed subscribed, so leases were delegated to them | 32 real upgrades did not finish ([multi-host.md](multi-host.md)) | Delegate only to downloaders |

@@ -30,3 +30,16 @@ The base asks when an unpopular file's predicted remaining time exceeds `SLOW` s
 **Result.** No trigger changes the p99. Stricter ones spend fewer bytes and also lower the maximum, because the budget goes to the files that need it. On seeds 3, 5, 6 and 7 the holder-count trigger again left the p99 unchanged (1.55 x bound) and lowered server bytes from 1.69 to 1.57 x, with no gain in the maximum.
 
 **Open problem.** Each tracker has its own part of the budget, and one file may take about half of that. On seed 6 a 30 MB file with one holder received one supplement of 1 MiB and took 132 s.
+
+## One bucket
+
+Trackers now share one bucket, and a file leaves half of what it took, for 20 s. On seed 1 the real maximum
+fell from 39 to 26 to 29 s, with new priorities in the same runs; one later run passed 30 s. Server bytes rose from
+1.72 to 1.88 x. A share of 0.7 gave 2.08 x on a trace with 13 MB, so announces are charged too and the
+share is 0.62. One real run of 1,000 peers still sent 2.07 x.
+
+## Congested mirrors
+
+Fresh installs on 250 peers need 130 MB, which take 52 s from two mirrors while the origin is idle.
+A lease that waits behind slow requests now subscribes at the origin too. The simulated p99 fell from 59.6
+to 40.2 s. Real runs, on different seeds, went from 2.72 to 2.28 x bound.
