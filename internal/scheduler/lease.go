@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -131,9 +132,14 @@ func (s *Scheduler) delegateLease(d *download) {
 		(!s.isForwardingLimited(d) && s.servers.requestCount < maxServerRequests && !s.areServersCongested()) {
 		return
 	}
-	drawSubscriber := func() *neighbor { return d.subscriptions[s.Random.IntN(len(d.subscriptions))].neighbor }
-	n := drawSubscriber()
-	if other := drawSubscriber(); other.uploadRate > n.uploadRate {
+	// A relay never uses the mirrors, so pieces that were delegated to one would be lost.
+	downloaders := slices.DeleteFunc(slices.Clone(d.subscriptions), func(sub *subscription) bool { return sub.isRelay })
+	if len(downloaders) == 0 {
+		return
+	}
+	drawDownloader := func() *neighbor { return downloaders[s.Random.IntN(len(downloaders))].neighbor }
+	n := drawDownloader()
+	if other := drawDownloader(); other.uploadRate > n.uploadRate {
 		n = other
 	}
 	if !n.isResponsive() {

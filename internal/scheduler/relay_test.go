@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/index"
 	"pkgswarm/internal/wire/sessionpb"
 )
 
@@ -42,6 +43,21 @@ func TestDownloaderSuppliesOnlyRelaysThatMultiplyOrBridge(t *testing.T) {
 		r.receive(&sessionpb.Message{SubscribedKeys: []uint64{key}, Progress: []*sessionpb.Progress{progress}})
 		if actual := len(r.neighbors.get(neighborID).offers) > 0; actual != expected {
 			t.Errorf("progress %v: expected offer %v, actual %v", progress, expected, actual)
+		}
+	}
+}
+
+func TestLeaseIsDelegatedToDownloadersButNotToRelays(t *testing.T) {
+	blob := index.Blob{Key: 500, Size: 1000 * index.MinPieceSize}
+	for _, isRelay := range []bool{false, true} {
+		r := newRecorder()
+		r.StartDownload(Download{Blob: blob})
+		progress := &sessionpb.Progress{Key: uint64(blob.Key), Relay: isRelay, SubscriberCount: minRelayFanOut}
+		r.receive(&sessionpb.Message{SubscribedKeys: []uint64{progress.Key}, Progress: []*sessionpb.Progress{progress}})
+		r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: blob.Key, LeaseBytes: blob.Size}}})
+		r.advanceBy(time.Second)
+		if actual := slices.ContainsFunc(r.messages, func(message *sessionpb.Message) bool { return len(message.Delegations) > 0 }); actual == isRelay {
+			t.Errorf("isRelay %v: expected delegation %v, actual %v", isRelay, !isRelay, actual)
 		}
 	}
 }
