@@ -54,10 +54,21 @@ but the fast class only from second 7.
 
 ## 1,000 machines
 
-[docs/multi-host.md](../docs/multi-host.md#results) has the set-up and the tables. In the storms
-without faults p99 was 2.3, 2.3 and 4.7 x bound; 250 peers on one machine reach about 2.0. That
+Commit f23e8df, seed 41, 90 s between storms, 984 peers on one-core virtual machines, and the same
+sites. The checker found no violation in 178,967 events.
+
+| Generation | Faults | p50 / p99 / max, s | Bound, s | Server / compulsory |
+|---|---|---|---|---|
+| 9 | None | 15.8 / 18.1 / 76.3 | 8.0 | 1.50 |
+| 10 | Power loss | 21.1 / 25.2 / 25.3 | 2.4 | 1.80 |
+| 11 | None | 16.4 / 18.9 / 20.5 | 8.2 | 1.43 |
+| 12 | Late partition | 10.8 / 12.8 / 21.3 | 1.7 | 1.15 |
+| 13 | None | 13.9 / 28.0 / 55.9 | 6.0 | 1.61 |
+
+The tunnels delayed the first packet to a host not contacted for 30 s. In the storms
+without faults p99 was 2.3, 2.3 and 4.7 x bound; 250 peers on one machine reached about 2.0. That
 comparison changes the size, the seed and the round trips at once. The causes below are read from
-one run's reports, without a control run, and none is fixed. Seconds count from the first upgrade's start.
+one run's reports, without a control run, and describe that commit. Seconds count from the first upgrade's start.
 The machines' total CPU use never exceeded 33%, and the sites' medians differed by 0.3 s at most in these storms.
 
 **Generations 9 and 11 miss by 1.2 and 1.5 s: the ramp.** Both needed 7.9 GB, and the peers' uplinks
@@ -101,3 +112,53 @@ A repeat should request it 15 s before the publish, in a storm with more demand.
 
 **Disturbances.** The servers started about 50 s late, and the tunnels of some machines were reported
 missing or unresponsive during the untimed generations. One of these peers had the sixth-longest wait of generation 9, 21.7 s.
+
+## 1,000 peers on 50 machines
+
+[docs/multi-host.md](../docs/multi-host.md#results) has the set-up and the tables. The causes below are
+read from single runs. Seconds count from the start of the publish.
+
+**Density.** A rehearsal put 20, 25 and 40 peers on four-core machines. Their CPU use in a storm was
+about 57%, 59% and 91%, and the site with the saturated machine had a p99 of 20.4 s against 16.8 s.
+The runs therefore use 20. The machines' network drops foreign addresses, so the namespaces need an
+overlay; the kernel had VXLAN, but neither IP-in-IP nor GRE.
+
+**Seed 303: a lost lease.** A 64 MB package of untimed generation 8 had 22 requesters, and 10 lagging
+ones later. After 125 s none had completed it. Each took under 2 MB from the mirrors. Only two, with
+4 Mbit/s uplinks, received pieces from the origin, at about 0.45 MB/s together. Steady progress kept the
+fallback off, and more than 8 sources rule out a supplementary lease. The lease holder delegated ranges
+to any subscriber and preferred fast ones, which include relays. A relay never requests pieces from a
+mirror, so its ranges were lost. A unit test confirms this defect, and leases now go only to downloaders.
+That it caused this failure is an inference from the byte counts. The other 968 upgrades ended by second 40.
+`simulate --mirror-sync-delay 0s` with 250 peers does not reproduce the failure. On seeds 1 to 6 the fix
+changed p99 by under 1 s, and the two longest maxima from 70 and 126 s to 53 and 117 s.
+
+**Seed 302 exceeds the server limit by 2.1 MB.** For 28.2 compulsory MB the origin sent 38.6 MB, the
+mirrors 12.6 MB and the trackers 7.2 MB. Counted only until the last upgrade's end, the ratio is 2.03.
+
+**Generations 11 and 13 of seed 301 miss by 3.0 and 3.8 s: the ramp.** Without delay, p99 was 1.6 and
+1.7 x bound and the uplinks reached 90% at second 6 or 7. With delay it was 2.3 and 2.7 x bound, and
+they did so at seconds 12 and 9. The seeds and commits differ too. Status samples of generation 11 show:
+
+| Second | Event |
+|---|---|
+| 1.5 | The peers know the head. |
+| 2.5 | The origin sends its first byte. Before that, the lease holder has to try the stale mirrors. |
+| 3.1 | Most peers have the 9 kB of index objects. |
+| 4.0 | Most have `InRelease` and the patch too, and have switched. |
+| 7.5 | The origin has 590 sessions, and sends pieces at about half of its uplink's rate. |
+
+Origin access that comes with the first lease of a new head would avoid the mirror requests. It is untried.
+
+**Generation 9 misses by 9.2 s: a stalled switch.** Every peer needed 6.5 to 10.7 s to switch, against
+about 2.5 s in generation 11. The origin and the peers were idle meanwhile, and the mirrors became busy
+4 s after the head, which matches the fallback without a lease. The cause is unknown. The stall
+did not recur in the three storms that were sampled.
+
+**The partition.** The origin sent almost nothing for about 4 s after it began, although two sites
+could still reach it. Three peers of the separated site needed 138 to 145 s for a 64 MB package that
+the other sites had by second 65; they received about 0.4 MB/s from peers. One also read exactly 64.0 MB
+from mirrors, in addition to 70 MB from peers and the origin. None of this is explained or fixed.
+
+**The other maxima.** In generation 9 one peer was still upgrading to generation 8. In generation 13 four
+peers took 47 to 49 s for the same 64 MB package, which had 13 slow holders, and got nothing from the servers.
