@@ -29,7 +29,7 @@ the gaps with real processes.
 | P5 | No wrong byte, whatever mirrors and peers do | Yes | |
 | P5 | No lease, tracker or peer blocks the fallback | Yes, but no tracker lies | `scheduler` |
 | Docs | A frozen swarm hides no update | No | `FrozenSwarm...`; defect 2 |
-| Docs | A withdrawal is permanent and reaches every node | No | `e2e/policy_test.go`; defect 3 |
+| Docs | A withdrawal persists and reaches every node | No | `e2e/policy_test.go`; defect 3 |
 | Docs | The first `swarm.toml` joins after rotations and a rebuild | One rotation | `FirstSwarmFileVerifiesAfterTwoRebuilds...` |
 | Docs | Inputs are bounded, and no message causes a forbidden dial | No | Limit, policy and fuzz tests |
 
@@ -80,10 +80,64 @@ interrupted collection leaves more files for the next. (With a wait for that col
 | Peers refuse `InRelease` while only trackers have the new index. | Unchanged: P5 allows a refusal, and the generation survives the origin's disk. | Serving the index from trackers: `InRelease` and the packages are files, which trackers lack. Serving the old `InRelease`, which hides an update that a mirror may have. | `GenerationThatOnlyTrackersHold...` |
 | 0.4 to 1.3% of refreshes just after an acknowledgement showed the previous generation. | Unchanged: that generation is complete and not older than one already shown (P2), and P4 says "eventually". The release waits for a majority, and a peer asks one tracker. | A majority read for each refresh, which multiplies the trackers' load in a storm. Waiting for every tracker, which lets a paused one delay each publish. | |
 
+## Second check: the changes since 0.1.0
+
+Another model, which wrote none of the code, took the promises from the design and the documents and reviewed
+`ac65420..525a957` against them. It read the simulator, the benchmarks and the upload ranking only in part or not at all.
+These promises were new, or missing above:
+
+| | Promise | Check |
+|---|---|---|
+| P3 | A relayed file is evictable only until it is reported | `RelayedFileIsEvictableUntilItIsReportedComplete`; defect 10 |
+| P2, P4 | Returning the catalog's free pages loses no commit | By reading: only pages that are free in a durable commit are punched, and only without a reader |
+| P5 | No relay, NAT or empty supplement budget blocks the fallback | `RestrictedPeerRelaysNothingAndTheRequesterFallsBack`; `isOverdue` depends on none of them; defects 6 and 9 |
+| Docs | A paused, limited or LAN-only peer spends no traffic on others' files | Defect 8 |
+| Docs | A withdrawal lasts until `withdraw --expire` | Defect 7 |
+| Release | Nodes and state of 0.1.0 keep working | `e2e/compatibility_test.go`, in both directions and with piece numbers above 2^28 |
+
+The tests of defects 6 to 9 failed before their fixes.
+
+| | Symptom | Fix | Regression test |
+|---|---|---|---|
+| 6 | Until a session's first message, up to 1 s, TLS wrote alerts and key updates directly from `Read`. With a full socket the polling goroutine would wait for itself, which stops every session and the fallback timer. The test shows the blocking write, not a whole attack. | Buffer from `Poller.Add` on. | `UnrequestedWriteOfAPolledConnectionNeverBlocks` |
+| 7 | After `withdraw --expire`, running stores still refused the content. Each publish of an archive with it failed until the origin restarted, and a running replica would then have switched without the file. | Each roster replaces the store's list. | `ContentIsPublishedAgainAfterItsWithdrawalHasExpired` |
+| 8 | A relay kept downloading after a pause. A peer with `--max-upload-rate`, or with `--sharing lan` and neighbors over 10 ms away, accepted new relays. | Any restriction ends and refuses relays. | `RestrictedUploadPolicyEndsAndRefusesRelays` |
+| 9 | A request that joined a relay at its end failed with "no neighbor needs the relayed file". | Start again. | `FetchThatJoinsAnEndingRelayStartsAgain` |
+| 10 | A request that raced with `Store.Close` could report a blob that the saved list marked as relayed. | Omit blobs that are being loaded. | None; found by reading |
+
+Two changed fault tests had lost an overlap:
+
+| Test | Lost | Now |
+|---|---|---|
+| `DiskFault`, since 67bc13b | A fault during background work that resumes after the previous fault | Only `-every-write-step`, which otherwise never ends, waits for that work |
+| `LostTrackerIsReplaced...`, since 6a59648 | A publish while voters catch up | That publish must succeed without reusing a number, and a second one after the catch-up must leave no gap. The protocol allows the first gap. |
+
+| Probe | Result |
+|---|---|
+| One piece write blocks for 45 s | The peer uploaded nothing meanwhile. Two neighbors had its file from the mirror after 3.7 and 3.9 s. Its own download ended 0.1 s after the write, and nobody was banned. Left unchanged, because its fallback writes to the same disk. |
+| Seeds 8001 to 8008 with a `--binary` script that runs ac65420 or c31155a at random for each start and command | All passed: 128 faults, 1,629 upgrades. Clock jumps have no effect on these binaries. |
+| A search for runs of six repeated lines | Only imports, generated code, flag definitions and setup code in tests |
+
+Every schedule passed at the first attempt, at load averages of about 70 to 155. Both commits include fixes 6 to 10;
+525a957 adds the slower failover of idle peers, and bounds the origin's seed totals to blobs that it has sent.
+
+| Commit | Kind | Seeds | Faults | Upgrades during faults | Checked events | Longest recovery | Least share from peers |
+|---|---|---|---|---|---|---|---|
+| 0339499 | Ordinary | 9001 to 9100 | 1,600 | 19,638 | 719,401 | 40.9 s | 97% |
+| 0339499 | Dense | 9001 to 9080 | 1,280 | 7,723 | 504,314 | 35.3 s | 96% |
+| 525a957 | Ordinary | 9101 to 9172 | 1,152 | 14,970 | 526,493 | 28.5 s | 89% |
+| 525a957 | Dense | 9081 to 9140 | 960 | 6,017 | 383,071 | 35.9 s | 100% |
+
+Earlier commits had passed seeds 1 to 204 (3,264 faults, 39,718 upgrades) and dense seeds 1 to 60 (960 faults, 6,075 upgrades).
+
 ## Remaining weaknesses
 
 Observed:
 
+- Only an existing neighbor is asked to relay, and the tracker introduces only sources. The first version of the relay
+  test did not establish that session, and failed intermittently (1 of 8 in one batch): with the servers stopped, the requester refused the file.
+- One blocked disk write stops all of a peer's sessions.
+- If every mirror hangs within the body, an upgrade takes up to 66 s.
 - The origin's HTTP server answers any retired path outside `dists/`. A peer answers only package and by-hash paths.
 
 From reading the code:
@@ -91,10 +145,19 @@ From reading the code:
 - The frozen-swarm check needs a mirror in the roster that answers within its timeout.
 - Two unconfirmed edits of one roster get the same sequence, and each node keeps the first that it receives.
 - Restoring a lost store from the export needs space for a second copy.
+- A peer whose disk blocks for 30 s can still send subscriptions, so a neighbor that awaits pieces may ban it.
+- A neighbor that declines to relay does not say so, and counts as one of the requester's 12 relays.
+- A relay in a full store evicts retired and partial files, and does so on the event loop.
+- After a crash, relayed files are ordinary ones and stay until they are retired.
+- Release 0.1.0 ignores `store/relayed`. A file that it reports between a downgrade and the next upgrade can be evicted.
+- After `withdraw --expire`, a publish adds the content again without a warning if the archive still has it.
+- Partitioned trackers each spend the whole shared supplement budget, and a 0.1.0 tracker keeps its own.
 
 Of the fault schedules:
 
 - The initial packages have at most 200 kB, so stored hash lists and larger pieces are hardly exercised.
+- With a 2 MB archive and no NAT, relays are hardly exercised.
+- `crashfs` has no holes, so no power loss hits the return of the catalog's free pages.
 - Their client imitates apt. Real apt runs only in `e2e/` and the gateway's tests.
 - One tracker at most loses its disk, and never the only one.
 - After damage to a peer's store, only a later HTTP response counts as a report for P3.
