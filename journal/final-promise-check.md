@@ -118,8 +118,10 @@ Two changed fault tests had lost an overlap:
 | Seeds 8001 to 8008 with a `--binary` script that runs ac65420 or c31155a at random for each start and command | All passed: 128 faults, 1,629 upgrades. Clock jumps have no effect on these binaries. |
 | A search for runs of six repeated lines | Only imports, generated code, flag definitions and setup code in tests |
 
-Every schedule passed at the first attempt, at load averages of about 70 to 155. Both commits include fixes 6 to 10;
+Every schedule passed at the first attempt, at load averages of about 70 to 155. All three commits include fixes 6 to 10;
 525a957 adds the slower failover of idle peers, and bounds the origin's seed totals to blobs that it has sent.
+5b264f7 no longer delegates leases to relays. This review and the schedules both missed that defect; a
+[run with 1,000 peers](multi-host.md) found it.
 
 | Commit | Kind | Seeds | Faults | Upgrades during faults | Checked events | Longest recovery | Least share from peers |
 |---|---|---|---|---|---|---|---|
@@ -127,6 +129,8 @@ Every schedule passed at the first attempt, at load averages of about 70 to 155.
 | 0339499 | Dense | 9001 to 9080 | 1,280 | 7,723 | 504,314 | 35.3 s | 96% |
 | 525a957 | Ordinary | 9101 to 9172 | 1,152 | 14,970 | 526,493 | 28.5 s | 89% |
 | 525a957 | Dense | 9081 to 9140 | 960 | 6,017 | 383,071 | 35.9 s | 100% |
+| 5b264f7 | Ordinary | 9173 to 9208 | 576 | 7,659 | 265,989 | 28.0 s | 100% |
+| 5b264f7 | Dense | 9141 to 9170 | 480 | 2,667 | 192,795 | 28.2 s | 100% |
 
 Earlier commits had passed seeds 1 to 204 (3,264 faults, 39,718 upgrades) and dense seeds 1 to 60 (960 faults, 6,075 upgrades).
 
@@ -137,6 +141,7 @@ Observed:
 - Only an existing neighbor is asked to relay, and the tracker introduces only sources. The first version of the relay
   test did not establish that session, and failed intermittently (1 of 8 in one batch): with the servers stopped, the requester refused the file.
 - One blocked disk write stops all of a peer's sessions.
+- In a simulation of 50,000 peers, 47 honest but overloaded peers were banned for withholding pieces.
 - If every mirror hangs within the body, an upgrade takes up to 66 s.
 - The origin's HTTP server answers any retired path outside `dists/`. A peer answers only package and by-hash paths.
 
@@ -146,6 +151,7 @@ From reading the code:
 - Two unconfirmed edits of one roster get the same sequence, and each node keeps the first that it receives.
 - Restoring a lost store from the export needs space for a second copy.
 - A peer whose disk blocks for 30 s can still send subscriptions, so a neighbor that awaits pieces may ban it.
+- A lease range is not issued again if its delegate leaves, so a file can arrive at just above the fallback's minimum rate.
 - A neighbor that declines to relay does not say so, and counts as one of the requester's 12 relays.
 - A relay in a full store evicts retired and partial files, and does so on the event loop.
 - After a crash, relayed files are ordinary ones and stay until they are retired.
