@@ -169,3 +169,6 @@ Of the fault schedules:
 - After damage to a peer's store, only a later HTTP response counts as a report for P3.
 - A ban by one honest peer satisfies the ban check.
 - CI injects disk faults at three write steps per scenario, and runs only the fuzz tests' seed inputs.
+
+A model that did not write the two restored overlaps (1252016) read them. The sampled disk faults overlap resumed
+work again. The tracker test permits a gap in the numbers during the catch-up, as the design does, and no reuse.

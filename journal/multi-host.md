@@ -162,3 +162,6 @@ from mirrors, in addition to 70 MB from peers and the origin. None of this is ex
 
 **The other maxima.** In generation 9 one peer was still upgrading to generation 8. In generation 13 four
 peers took 47 to 49 s for the same 64 MB package, which had 13 slow holders, and got nothing from the servers.
+
+The lease fix was later compared in simulation, with 800 peers and mirrors in sync. The maximum of seed 3 fell from
+69 to 30 s, and that of seed 13 stayed at 37 s. Server bytes rose from 1.76 and 1.90 to 2.01 and 2.11 x compulsory.

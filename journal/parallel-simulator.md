@@ -27,3 +27,14 @@ additions were not measured separately.
   honest neighbor for withholding a piece for 30 s, and the simulator took any ban for fatal. It now counts them.
 - With 4,000 peers and the production archive, the index refresh had a p99 of 4.7 s while uplinks were 13% used.
 - Of the CPU time, `selectReceiver` took 36%, `rankPieces` 8% and `recruitRelay` 8%.
+
+## The first complete runs with 50,000 peers
+
+A run took 10 to 15 minutes on shared cores. [simulation.md](../docs/simulation.md#production-size) has the figures.
+
+- A generation has 1,200 new files, and each may have 32 peers with origin access, so the origin's 1,024 sessions
+  are too few. With 16,384, HTTP bytes fell from 11.0 to 2.0 GB. The limit was not raised, because the origin's
+  memory with that many real sessions is unmeasured.
+- I guessed that leases delegated to relays caused the unfinished upgrades. That fix changed their number from 587
+  to 580. The eight that the first run listed had 56 to 147 MB each; the cause is not known.
+- Peer uplinks run at about 70%, and a peer opens 176 to 266 sessions against a limit of 160 at a time.

@@ -76,3 +76,8 @@ generator, which performs the other half of every handshake.
 The first end-to-end test of `roster remove-tracker` failed. States were pushed only to the trackers of the
 new roster, so the removed one kept its peers and never gave them another head. Pushing once to the old
 roster would miss a partitioned tracker, so every tracker now exchanges states every 10 s.
+
+## The failover on an idle machine
+
+The same kill at 200,000 peers, with seed 23 and no other work on the machine, answered every announce
+(p99 3.4 s) and leased 1.00 copies. So the miss above probably came from the saturated host.
