@@ -135,9 +135,7 @@ func (s *Scheduler) processStartQueue() {
 			continue
 		}
 		d.started = true
-		for _, n := range s.neighbors.values {
-			s.subscribe(n, d)
-		}
+		s.subscribeAtNeighbors(d)
 		s.requestSources(d, countInitialSources(d), false)
 		s.maintainFallback(d)
 	}
@@ -206,6 +204,12 @@ func (d *download) isSubscribedAt(n *neighbor) bool {
 		return d.fallback.hasOriginAccess
 	}
 	return d.started && (!d.relay.active || d.relay.sources > originSource)
+}
+
+func (s *Scheduler) subscribeAtNeighbors(d *download) {
+	for _, n := range s.neighbors.values {
+		s.subscribe(n, d)
+	}
 }
 
 // subscribe asks n for offers of d, if n is a permitted source.

@@ -8,7 +8,7 @@ import (
 )
 
 // An upload's priority is the sum of the receiver's urgency, the blob's scarcity and the
-// uploader's own terms. journal/upload-priority.md has their measured effects.
+// uploader's own terms. journal/scarcity-priority.md has their measured effects.
 
 // Terms of the urgency.
 const (

@@ -35,9 +35,7 @@ const (
 func (s *Scheduler) extendRelaySources(d *download, sources relaySources) {
 	if sources > d.relay.sources {
 		d.relay.sources = sources
-		for _, n := range s.neighbors.values {
-			s.subscribe(n, d)
-		}
+		s.subscribeAtNeighbors(d)
 	}
 }
 

@@ -76,8 +76,7 @@ type Config struct {
 // All times are durations since an arbitrary instant of a monotonic clock.
 type Scheduler struct {
 	Config
-	now      time.Duration
-	IsPublic bool
+	now time.Duration
 
 	neighbors     orderedMap[discovery.PeerID, *neighbor]
 	blobs         map[index.BlobKey]*blobState
