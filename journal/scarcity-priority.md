@@ -63,3 +63,12 @@ finishes early. They sit at the first few starters, which are overloaded and for
 | Ignore urgency for such pieces, or admit fewer (5 settings) | 1.74 to 1.76 | 1.11 to 1.17 |
 
 This is still the main reason for the median: two real runs of seed 402 had 17.2 and 13.0 s.
+
+## Smaller experiments
+
+| Change | Result |
+|---|---|
+| A download without subscribers takes only 96 KiB from the origin in its first 0.5 s, and scarce pieces gain priority with age (kept; not separated) | Simulated p99 of seed 25 fell by 2.3 s; those of seeds 12 and 14 rose by 0.6 and 0.5 s |
+| Rare blobs of at most 32 KiB go first (kept) | Real `old-lists` took 0 instead of 3.5 kB from servers, one run each |
+| A steeper urgency above 5 or 8 MiB remaining (three settings, rejected) | Simulated p99 was 1.71 to 1.77 x bound; single seeds changed by -1.2 to +0.5 s |
+| No yielding: a delay target of 2 s (rejected) | Real p99 of seed 404 was 35.7 against 27.1 s, and received bytes 1.20 against 1.11 x |
