@@ -30,8 +30,10 @@ type seedState struct {
 	isStale   bool
 }
 
-// seedTotal counts the recent uploads of one blob. It outlives the blob's subscriptions.
+// seedTotal describes the recent uploads of one blob. It outlives the blob's subscriptions.
 type seedTotal struct {
+	sent bitset.BitSet
+	// pieceCount counts a piece as often as it was sent.
 	pieceCount int
 	updatedAt  time.Duration
 }
@@ -45,23 +47,26 @@ func (s *Scheduler) recordSeededPiece(sub *subscription, pieceIndex int) {
 		return
 	}
 	sub.seededCount++
-	s.seedTotals[b.Key] = seedTotal{s.seedTotals[b.Key].pieceCount + 1, s.now}
+	total := s.seedTotals[b.Key]
+	total.sent.Set(uint(pieceIndex))
+	total.pieceCount, total.updatedAt = total.pieceCount+1, s.now
+	s.seedTotals[b.Key] = total
 	s.limitFirstCopies(b)
 }
 
 // forgetSeededPieces lets the origin replace the pieces that went to a subscriber whose session has ended.
 func (s *Scheduler) forgetSeededPieces(sub *subscription) {
 	if total, isSeeded := s.seedTotals[sub.blob.Key]; isSeeded {
-		s.seedTotals[sub.blob.Key] = seedTotal{max(total.pieceCount-sub.seededCount, 0), s.now}
+		s.seedTotals[sub.blob.Key] = seedTotal{total.sent, max(total.pieceCount-sub.seededCount, 0), s.now}
 	}
 	s.recomputeSeededPieces(sub.blob)
 }
 
-// limitFirstCopies marks every piece as sent once the origin has sent a little more
-// than the whole blob. Further pieces then go only to subscribers that ask for a resend.
+// limitFirstCopies ends the repetition of pieces once the origin has sent a little more
+// than the whole blob. Sent pieces then go only to subscribers that ask for a resend.
 func (s *Scheduler) limitFirstCopies(b *blobState) {
-	if s.seedTotals[b.Key].pieceCount > b.pieceCount+b.pieceCount/8 {
-		b.seed.pieces.ClearAll().FlipRange(0, uint(b.pieceCount))
+	if total := s.seedTotals[b.Key]; total.pieceCount > b.pieceCount+b.pieceCount/8 {
+		b.seed.pieces.InPlaceUnion(&total.sent)
 	}
 }
 
@@ -109,6 +114,13 @@ func (s *Scheduler) recomputeSeededPieces(b *blobState) {
 	for _, sub := range b.subscriptions {
 		if sub.neighbor.isResponsive() {
 			b.seed.pieces.InPlaceUnion(&sub.excluded)
+		}
+		for _, offer := range sub.neighbor.offers {
+			for _, share := range offer.shares {
+				if share.subscription == sub && share.reserved != nil && !offer.expired {
+					b.seed.pieces.InPlaceUnion(share.reserved)
+				}
+			}
 		}
 		sub.markOfferable()
 	}

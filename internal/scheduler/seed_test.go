@@ -15,3 +15,30 @@ func TestEndedSessionLeavesNoSeedTotalForAnUnknownKey(t *testing.T) {
 		t.Errorf("seed totals: expected none, actual %v", r.seedTotals)
 	}
 }
+
+// newSeedRecorder returns an origin with a subscription to storedBlob, and that subscription.
+func newSeedRecorder() (*recorder, *subscription) {
+	r := newRecorder()
+	r.Seed = true
+	r.receive(&sessionpb.Message{SubscribedKeys: []uint64{uint64(storedBlob.Key)}})
+	return r, r.blobs[storedBlob.Key].subscriptions[0]
+}
+
+func TestRepeatedPiecesDoNotKeepTheOriginFromSendingTheOthers(t *testing.T) {
+	r, sub := newSeedRecorder()
+	for range 2 * storedBlob.PieceCount() {
+		r.recordSeededPiece(sub, 0)
+	}
+	if lastIndex := uint(storedBlob.PieceCount() - 1); sub.blob.seed.pieces.Test(lastIndex) {
+		t.Errorf("piece %d after repetitions of piece 0: expected unsent, actual sent", lastIndex)
+	}
+}
+
+func TestRecomputationKeepsThePiecesOfUnansweredOffersReserved(t *testing.T) {
+	r, sub := newSeedRecorder()
+	expected := sub.blob.seed.pieces.Count()
+	r.recomputeSeededPieces(sub.blob)
+	if actual := sub.blob.seed.pieces.Count(); expected == 0 || actual != expected {
+		t.Errorf("reserved pieces: expected %d and more than 0, actual %d", expected, actual)
+	}
+}
