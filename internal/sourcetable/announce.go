@@ -113,7 +113,9 @@ func (t *Table) setLocalMembership(batch *outputBatch, f *file, flags Flags) Fla
 		if flags&Downloader != 0 {
 			members = f.downloaders
 		}
-		if len(t.trackers) > 0 && (flags&(Relay|pinned) != 0 || members.countMembers(replicated) < replicatedSampleSize) {
+		// The owner must know the relays to which it may grant origin access.
+		needsOwner := flags&pinned != 0 || (flags&Relay != 0 && members.countMembers(Relay) <= MaxOriginAccessCount)
+		if len(t.trackers) > 0 && (needsOwner || members.countMembers(replicated) < replicatedSampleSize) {
 			m.flags |= replicated
 		}
 		current = m.flags

@@ -19,6 +19,8 @@ const (
 	sameRegionFactor     = 1.25
 	// referralOffset is the referral count that halves a candidate's weight.
 	referralOffset = 16
+	// maxReferralCount is the referral count from which a peer is probably near its session limit.
+	maxReferralCount = 128
 )
 
 // candidate is a source of at least one requested file.
@@ -32,6 +34,8 @@ type candidate struct {
 	weight float32
 	// isUsable is false for a peer that is not to be given or counted.
 	isUsable bool
+	// isOverloaded is set for a peer that is given only as the single source of a file.
+	isOverloaded bool
 	// isConnectable is set if a session needs no hole punch.
 	isConnectable bool
 	// isSelected is set for neighbors and for the contacts of the reply.
@@ -68,12 +72,14 @@ func (c *cover) ensureCandidate(source *peer, tag uint16) int32 {
 		return candidateIndex
 	}
 	contact, isUsable := source.buildContact(c.requester)
+	referralCount := source.countReferrals(c.table.now)
 	added := candidate{
 		peer: source, bucketIndex: tag % bucketCount, nextIndex: c.buckets[tag%bucketCount],
 		// LAN peers share the requester's downlink, so they do not replace sources outside it.
 		isUsable:      isUsable && !contact.Local && source.id != c.requester.id,
+		isOverloaded:  referralCount >= maxReferralCount,
 		isConnectable: contact.Reachable || c.requester.Reachable,
-		weight:        source.capacity / float32(referralOffset+source.countReferrals(c.table.now)) * (1 + c.random.Float32()),
+		weight:        source.capacity / float32(referralOffset+referralCount) * (1 + c.random.Float32()),
 	}
 	if !added.isConnectable {
 		added.weight *= holePunchFactor
@@ -134,25 +140,25 @@ func (c *cover) selectVisibleHolders(f *file) window {
 	return window{f.holders, int(firstIndex), MaxVisibleHolderCount}
 }
 
-// appendSources appends usable members of w to c.sources: every neighbor, up to
-// twice quota candidates of other files, and random members until there are quota
-// and one is connectable. It reports whether one is.
-func (c *cover) appendSources(w window, quota int) (hasConnectable bool) {
+// appendSources appends usable members of w without the excluded flags to c.sources: every
+// neighbor, up to twice quota candidates of other files, and random members until there are
+// quota and one is connectable. It returns how many count toward quota, and whether one is connectable.
+func (c *cover) appendSources(w window, quota int, excluded Flags) (count int, hasConnectable bool) {
 	if w.length == 0 {
-		return false
+		return 0, false
 	}
-	count, knownCount := 0, int32(len(c.candidates))
+	knownCount := int32(len(c.candidates))
 	appendSource := func(m *member, candidateIndex int32) {
 		c.sources, hasConnectable = append(c.sources, candidateIndex), hasConnectable || c.candidates[candidateIndex].isConnectable
 		// The pinned members of a full sample never roll, so there must be enough others to choose.
-		if m.flags&pinned == 0 || len(w.members) < SampleSize {
+		if source := &c.candidates[candidateIndex]; (m.flags&pinned == 0 || len(w.members) < SampleSize) && (!source.isOverloaded || source.isSelected) {
 			count++
 		}
 	}
 	startOffset := c.random.IntN(w.length)
 	for m := range w.iterateFrom(startOffset) {
 		candidateIndex := c.findCandidate(m.peer, m.tag)
-		if known := &c.candidates[candidateIndex]; known.isUsable && (count < 2*quota || known.isSelected || (known.isConnectable && !hasConnectable)) {
+		if known := &c.candidates[candidateIndex]; known.isUsable && m.flags&excluded == 0 && (count < 2*quota || known.isSelected || (known.isConnectable && !hasConnectable)) {
 			appendSource(m, candidateIndex)
 		}
 	}
@@ -160,17 +166,20 @@ func (c *cover) appendSources(w window, quota int) (hasConnectable bool) {
 		if hasConnectable && count >= quota {
 			break
 		}
+		if m.flags&excluded != 0 || m.peer.departed {
+			continue
+		}
 		if candidateIndex := c.ensureCandidate(m.peer, m.tag); candidateIndex >= knownCount && c.candidates[candidateIndex].isUsable {
 			appendSource(m, candidateIndex)
 		}
 	}
-	return hasConnectable
+	return count, hasConnectable
 }
 
 // appendHolders appends visible holders, and the next connectable one if none of them is.
 func (c *cover) appendHolders(f *file, quota int) {
 	visible := c.selectVisibleHolders(f)
-	hasConnectable := c.appendSources(visible, quota)
+	_, hasConnectable := c.appendSources(visible, quota, 0)
 	for offset := visible.length; offset < len(f.holders) && !hasConnectable; offset++ {
 		m := f.holders[(visible.firstIndex+offset)%len(f.holders)]
 		candidateIndex := c.ensureCandidate(m.peer, m.tag)
@@ -178,4 +187,21 @@ func (c *cover) appendHolders(f *file, quota int) {
 			c.sources, hasConnectable = append(c.sources, candidateIndex), true
 		}
 	}
+}
+
+// appendDownloaders appends members of the downloader sample and, in proportion to its size, of the overflow.
+func (c *cover) appendDownloaders(d *demand, quota int) {
+	f := d.file
+	var excluded Flags
+	if d.isRelay {
+		// Relays take nothing from each other.
+		excluded = Relay
+	}
+	if f.overflow != nil {
+		members := f.overflow.members
+		w := window{members, c.random.IntN(len(members)), min(len(members), SampleSize)}
+		count, _ := c.appendSources(w, quota*len(members)/(len(members)+SampleSize/2), 0)
+		quota = max(quota-count, 1)
+	}
+	c.appendSources(window{f.downloaders, 0, len(f.downloaders)}, quota, excluded)
 }

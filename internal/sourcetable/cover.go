@@ -41,8 +41,9 @@ func newCover(table *Table) *cover {
 
 // demand is one requested file.
 type demand struct {
-	size int64
-	file *file
+	size    int64
+	file    *file
+	isRelay bool
 	// sources holds candidate indexes, the first holderCount of them for preferred holders.
 	sources     []int32
 	holderCount int
@@ -83,7 +84,7 @@ func (c *cover) collectSources(d *demand) {
 	start, quota := len(c.sources), d.sourceCount+max(d.sourceCount, minSpareSourceCount)
 	c.appendHolders(f, max(quota/2, quota-f.downloaders.countOthers(c.requester)))
 	d.holderCount = len(c.sources) - start
-	c.appendSources(window{f.downloaders, 0, len(f.downloaders)}, max(quota/2, quota-d.holderCount))
+	c.appendDownloaders(d, max(quota/2, quota-d.holderCount))
 	// The few holders of a popular file get no preference, or they would be given to all of its downloaders.
 	if len(f.downloaders) > replicatedSampleSize && len(f.holders) < refillThreshold {
 		d.holderCount = 0
@@ -142,10 +143,11 @@ func (c *cover) selectOneSource(sources []int32) {
 func (c *cover) fillDemand(d *demand, targetCount int) {
 	for {
 		best, selectedCount := c.findBest(d.sources, false)
-		if selectedCount >= d.sourceCount {
+		isExhausted := best == nil || best.isOverloaded
+		if selectedCount >= d.sourceCount || isExhausted {
 			c.addGain(d, -d.gain)
 		}
-		if selectedCount >= targetCount || len(c.selected) >= TargetContactCount {
+		if selectedCount >= targetCount || isExhausted || len(c.selected) >= TargetContactCount {
 			return
 		}
 		best.isSelected = true
@@ -161,7 +163,8 @@ func (c *cover) findBest(sources []int32, mustBeConnectable bool) (best *candida
 		case mustBeConnectable && !source.isConnectable:
 		case source.isSelected:
 			selectedCount++
-		case best == nil || source.gain*source.weight > bestScore:
+		case best == nil || (best.isOverloaded && !source.isOverloaded) ||
+			(best.isOverloaded == source.isOverloaded && source.gain*source.weight > bestScore):
 			best, bestScore = source, source.gain*source.weight
 		}
 	}

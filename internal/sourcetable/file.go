@@ -96,6 +96,8 @@ func (s *sample) removeMember(p *peer) Flags {
 type file struct {
 	key                  index.BlobKey
 	holders, downloaders sample
+	// overflow is nil unless the file has more downloaders than its sample.
+	overflow *overflow
 	// departureCount is Table.departureCount at the last removal of departed members.
 	departureCount uint64
 	leaseHolder    *peer
@@ -109,6 +111,8 @@ type file struct {
 	// hasUnsampledHolders is set if a connected holder may be missing from the sample.
 	hasUnsampledHolders bool
 	isReferenced        bool
+	// originAccessLimit is zero until this tracker decides on a request.
+	originAccessLimit uint8
 }
 
 // countBlockedSources returns the number of members with which receiver probably cannot open a session.
@@ -197,6 +201,7 @@ func (t *Table) removeDepartedMembers(f *file) {
 // returns p's member, which is nil if there is no room, and the flags that p had.
 // A full sample replaces a member, so that no peer is a source for everybody.
 func (t *Table) setMembership(f *file, p *peer, flags Flags) (m *member, previous Flags) {
+	f.removeFromOverflow(p)
 	target := &f.holders
 	if flags&Holder == 0 {
 		target, previous = &f.downloaders, f.holders.removeMember(p)
@@ -222,8 +227,12 @@ func (t *Table) setMembership(f *file, p *peer, flags Flags) (m *member, previou
 		return &(*target)[len(*target)-1], previous
 	}
 	f.hasUnsampledHolders = f.hasUnsampledHolders || flags&Holder != 0
+	displaced := member{p, flags, p.tag}
 	if m = t.selectVictim(*target); m != nil {
-		*m = member{p, flags, p.tag}
+		*m, displaced = displaced, *m
+	}
+	if flags&Downloader != 0 {
+		t.addToOverflow(f, displaced)
 	}
 	return m, previous
 }

@@ -48,6 +48,7 @@ func (t *Table) sweepFiles() {
 		}
 		f := t.files.list[t.sweep.fileIndex]
 		t.removeDepartedMembers(f)
+		f.sweepOverflow()
 		if len(t.trackers) > 0 {
 			t.promoteMembers(f, f.holders, &promotions)
 			t.promoteMembers(f, f.downloaders, &promotions)
@@ -55,7 +56,7 @@ func (t *Table) sweepFiles() {
 		if f.hasUnsampledHolders && len(f.holders) < refillThreshold && len(t.refill.nextKeys) < maxRefillKeyCount {
 			f.hasUnsampledHolders, t.refill.nextKeys = false, append(t.refill.nextKeys, f.key)
 		}
-		if len(f.holders) == 0 && len(f.downloaders) == 0 && !f.hasUnsampledHolders && !t.isLeased(f) {
+		if len(f.holders) == 0 && len(f.downloaders) == 0 && f.overflow == nil && !f.hasUnsampledHolders && !t.isLeased(f) {
 			t.files.removeFile(t.sweep.fileIndex)
 		} else {
 			t.sweep.fileIndex++

@@ -1,0 +1,73 @@
+package sourcetable
+
+import (
+	"math/rand/v2"
+	"slices"
+)
+
+// maxOverflowCount is the cap of a file's overflow.
+const maxOverflowCount = 4096
+
+// overflow holds, in random order, this tracker's downloaders of one file that its sample
+// has no room for. With the sample alone, thousands of requesters would share the same few contacts.
+type overflow struct {
+	members sample
+	indexes map[*peer]int32
+}
+
+// addMember inserts m, which must be absent. At the cap it replaces a random member.
+func (o *overflow) addMember(m member, random *rand.Rand) {
+	if len(o.members) == maxOverflowCount {
+		o.removeMember(o.members[random.IntN(maxOverflowCount)].peer)
+	}
+	o.members = append(o.members, m)
+	lastIndex := len(o.members) - 1
+	otherIndex := random.IntN(len(o.members))
+	o.setMember(lastIndex, o.members[otherIndex])
+	o.setMember(otherIndex, m)
+}
+
+func (o *overflow) setMember(memberIndex int, m member) {
+	o.members[memberIndex], o.indexes[m.peer] = m, int32(memberIndex)
+}
+
+func (o *overflow) removeMember(p *peer) {
+	if memberIndex, exists := o.indexes[p]; exists {
+		lastIndex := len(o.members) - 1
+		o.setMember(int(memberIndex), o.members[lastIndex])
+		o.members = slices.Delete(o.members, lastIndex, lastIndex+1)
+		delete(o.indexes, p)
+	}
+}
+
+// addToOverflow keeps m, which has lost or not found room in the downloader sample, unless it is a relay or remote.
+func (t *Table) addToOverflow(f *file, m member) {
+	if m.flags&Relay != 0 || m.peer.local == nil {
+		return
+	}
+	if f.overflow == nil {
+		f.overflow = &overflow{indexes: map[*peer]int32{}}
+	}
+	f.overflow.addMember(m, t.config.Random)
+}
+
+func (f *file) removeFromOverflow(p *peer) {
+	if f.overflow == nil {
+		return
+	}
+	if f.overflow.removeMember(p); len(f.overflow.members) == 0 {
+		f.overflow = nil
+	}
+}
+
+// sweepOverflow removes the departed members. Until then, covers skip them.
+func (f *file) sweepOverflow() {
+	if f.overflow == nil {
+		return
+	}
+	for _, m := range slices.Backward(f.overflow.members) {
+		if m.peer.departed {
+			f.removeFromOverflow(m.peer)
+		}
+	}
+}

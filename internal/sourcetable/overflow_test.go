@@ -1,0 +1,51 @@
+package sourcetable
+
+import (
+	"testing"
+
+	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/index"
+)
+
+func TestLateRelaysShareAllCurrentDownloaders(t *testing.T) {
+	const downloaderCount, relayCount, sourceCount = 1500, 600, 32
+	c := newCluster(3, 0)
+	for id := range discovery.PeerID(downloaderCount) {
+		c.requestFiles(id+1, discovery.FileRequest{Key: 7, SourceCount: sourceCount})
+	}
+	hasLeft := func(id discovery.PeerID) bool { return id%10 < 2 }
+	for id := discovery.PeerID(10); id <= downloaderCount; id += 10 {
+		c.homes[id].RemovePeer(id)
+		c.sendAnnounce(id-9, discovery.Announce{Removed: []index.BlobKey{7}})
+	}
+	c.deliverUpdates()
+	referralCounts := map[discovery.PeerID]int{}
+	for id := range discovery.PeerID(relayCount) {
+		contacts := listContactIDs(c.requestFiles(downloaderCount+1+id, discovery.FileRequest{Key: 7, SourceCount: sourceCount, Relay: true}))
+		expectEqual(t, "contacts", sourceCount, len(contacts))
+		for _, contact := range contacts {
+			if referralCounts[contact]++; contact > downloaderCount || hasLeft(contact) || referralCounts[contact] > relayCount/8 {
+				t.Fatalf("peer %d is a relay, has left, or was given to too many relays (%d)", contact, referralCounts[contact])
+			}
+		}
+	}
+}
+
+func TestOverflowIsCappedAndEndsWithItsDownloads(t *testing.T) {
+	c := newCluster(1, 0)
+	const peerCount = maxOverflowCount + 2*SampleSize
+	for id := range discovery.PeerID(peerCount) {
+		c.requestFiles(id+1, discovery.FileRequest{Key: 7}, discovery.FileRequest{Key: 7})
+	}
+	f := c.tables[0].findFile(7)
+	expectEqual(t, "members and indexes", [2]int{maxOverflowCount, maxOverflowCount}, [2]int{len(f.overflow.members), len(f.overflow.indexes)})
+	for id := range discovery.PeerID(peerCount) {
+		if id%2 == 0 {
+			c.completeFiles(id+1, 7)
+		} else {
+			c.tables[0].RemovePeer(id + 1)
+		}
+	}
+	c.advanceTime(MaintenanceInterval)
+	expectEqual(t, "overflow", nil, f.overflow)
+}
