@@ -1,6 +1,7 @@
 package sourcetable
 
 import (
+	"cmp"
 	"time"
 
 	"pkgswarm/internal/discovery"
@@ -12,6 +13,9 @@ const (
 	LeaseDuration = 10 * time.Second
 	// MaxOriginAccessCount limits a file's downloaders with origin access, and separately its relays.
 	MaxOriginAccessCount = 16
+	// Within that limit, a numbered file gets minOriginAccessCount and one more for each bytesPerOriginAccess.
+	minOriginAccessCount = 2
+	bytesPerOriginAccess = 64 << 10
 
 	// optionalQueryInterval is the minimum time between two decisions on a file for
 	// slow requests or for requesters beyond the replicated sample. The others are answered locally.
@@ -62,10 +66,11 @@ func (t *Table) needsDecision(f *file, request discovery.FileRequest, flags Flag
 // decideRequest returns what the owner grants to p.
 func (t *Table) decideRequest(f *file, p *peer, request discovery.FileRequest) Flags {
 	flags := Answer
+	f.originAccessLimit = computeOriginAccessLimit(request)
 	switch {
 	case t.isLeasable(f):
 		if f.leaseExpiresAt == 0 {
-			t.changeSupplementBudget(int64(supplementShare * float64(request.Size)))
+			t.changeSupplementBudget(BudgetChange{Bytes: int64(supplementShare * float64(request.Size))})
 		}
 		t.statistics.LeasesTotal++
 		fallthrough
@@ -85,7 +90,7 @@ func (t *Table) distributeOriginAccess(f *file, requester *peer, isMirrorMiss bo
 		return 0
 	}
 	for _, role := range []Flags{0, Relay} {
-		freeCount := MaxOriginAccessCount
+		freeCount := int(cmp.Or(f.originAccessLimit, MaxOriginAccessCount))
 		var waiting []*member
 		for memberIndex := range f.downloaders {
 			switch m := &f.downloaders[memberIndex]; {
@@ -110,4 +115,13 @@ func (t *Table) distributeOriginAccess(f *file, requester *peer, isMirrorMiss bo
 		}
 	}
 	return requesterFlags
+}
+
+// computeOriginAccessLimit returns how many downloaders of the requested file get origin access.
+// Each takes a session at the origin, which sends a piece only once.
+func computeOriginAccessLimit(request discovery.FileRequest) uint8 {
+	if !request.Key.IsNumbered() {
+		return MaxOriginAccessCount
+	}
+	return uint8(min(minOriginAccessCount+max(request.Size, 0)/bytesPerOriginAccess, MaxOriginAccessCount))
 }

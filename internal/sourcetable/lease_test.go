@@ -169,3 +169,41 @@ func TestTrackerLossCausesNoSecondLease(t *testing.T) {
 		expectEqual(t, "lease of a file that was not announced again", testFileSize, c.requestLease(2, heldKey))
 	}
 }
+
+func TestSmallFileGetsFewOriginAccesses(t *testing.T) {
+	runOnClusters(t, func(t *testing.T, c *cluster, key index.BlobKey) {
+		for key, expected := range map[index.BlobKey]int{key: minOriginAccessCount + 1, key | index.DeriveUnnumberedKey(index.Hash{}): MaxOriginAccessCount} {
+			accessCount := 0
+			for id := range discovery.PeerID(2 * MaxOriginAccessCount) {
+				files := c.requestFiles(id+1, discovery.FileRequest{Key: key, Size: bytesPerOriginAccess, MirrorMiss: true}).Files
+				if files[len(files)-1].OriginAccess {
+					accessCount++
+				}
+			}
+			expectEqual(t, fmt.Sprintf("origin accesses for key %d", key), expected, accessCount)
+		}
+	})
+}
+
+func TestNewGenerationKeepsOnlyABudgetThatGrantsUse(t *testing.T) {
+	for _, isGrant := range []bool{false, true} {
+		c := newCluster(2, 0)
+		c.advanceTime(time.Second)
+		c.requestLease(1, 7)
+		c.tables[0].changeSupplementBudget(BudgetChange{Bytes: -supplementSize, IsGrant: isGrant})
+		c.deliverUpdates()
+		c.tables[1].StartGeneration()
+		expectEqual(t, "budget is kept", isGrant, c.tables[1].supplements.readBytes(c.now) > 0)
+	}
+}
+
+func TestPartitionedTrackersDivideTheBudget(t *testing.T) {
+	c := newCluster(3, 0)
+	c.requestLease(1, 7)
+	budget := c.tables[0].supplements.readBytes(c.now)
+	c.unlinkTables(c.tables[0], c.tables[1])
+	c.unlinkTables(c.tables[0], c.tables[2])
+	for trackerIndex, expected := range []int{33, 66, 66} {
+		expectEqual(t, "percent of the budget", expected, int(100*c.tables[trackerIndex].supplements.readBytes(c.now)/budget))
+	}
+}

@@ -34,8 +34,8 @@ type Update struct {
 	ConnectTarget discovery.PeerID
 	Departed      bool
 	Decisions     []Membership
-	// SupplementBytes changes the budget for supplementary leases. It concerns no peer.
-	SupplementBytes int64
+	// BudgetChange concerns no peer.
+	BudgetChange BudgetChange
 }
 
 // tracker is one link to another tracker.
@@ -84,6 +84,7 @@ func (t *Table) RemoveTracker(id TrackerID) {
 	if trackerIndex < 0 {
 		return
 	}
+	t.supplements.removeShare(t.now, 1+len(t.trackers))
 	lost := t.trackers[trackerIndex]
 	lost.isLost, lost.lostAt = true, t.now
 	t.trackers, t.lostTrackers = slices.Delete(t.trackers, trackerIndex, trackerIndex+1), append(t.lostTrackers, lost)
@@ -106,7 +107,7 @@ func (t *Table) ApplyUpdate(from TrackerID, update Update) {
 		return
 	}
 	t.now = t.config.Now()
-	t.supplements.addBytes(t.now, float64(update.SupplementBytes))
+	t.supplements.applyChange(t.now, update.BudgetChange)
 	sender := t.trackers[trackerIndex]
 	p := sender.peers[update.Peer]
 	switch {

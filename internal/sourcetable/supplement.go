@@ -27,20 +27,33 @@ const (
 type supplementBudget struct {
 	bytes                 float64
 	updatedAt, creditedAt time.Duration
-	// debitedAt is the time of the last supplementary lease of full size.
-	debitedAt time.Duration
+	// grantedAt is the time of the last supplementary lease.
+	grantedAt time.Duration
 }
 
-func (b *supplementBudget) addBytes(now time.Duration, bytes float64) {
-	if bytes == 0 {
+// BudgetChange is a change of the budget for supplementary leases.
+type BudgetChange struct {
+	Bytes int64
+	// IsGrant is set if the change pays for a supplementary lease.
+	IsGrant bool
+}
+
+func (b *supplementBudget) applyChange(now time.Duration, change BudgetChange) {
+	if change.Bytes == 0 {
 		return
 	}
-	b.bytes, b.updatedAt = min(max(b.readBytes(now)+bytes, -maxSupplementTotal), maxSupplementTotal), now
-	if bytes > 0 {
+	b.bytes, b.updatedAt = min(max(b.readBytes(now)+float64(change.Bytes), -maxSupplementTotal), maxSupplementTotal), now
+	if change.Bytes > 0 {
 		b.creditedAt = now
-	} else if bytes == -supplementSize {
-		b.debitedAt = now
 	}
+	if change.IsGrant {
+		b.grantedAt = now
+	}
+}
+
+// removeShare gives up the share of one of trackerCount trackers, which may go on spending it behind a partition.
+func (b *supplementBudget) removeShare(now time.Duration, trackerCount int) {
+	b.applyChange(now, BudgetChange{Bytes: -int64(max(b.readBytes(now), 0)) / int64(trackerCount)})
 }
 
 func (b *supplementBudget) readBytes(now time.Duration) float64 {
@@ -49,21 +62,21 @@ func (b *supplementBudget) readBytes(now time.Duration) float64 {
 
 // StartGeneration drops the supplement credit that earlier generations have left, unless it is still in use.
 func (t *Table) StartGeneration() {
-	if b := &t.supplements; b.debitedAt == 0 || t.config.Now()-b.debitedAt > LeaseDuration/2 {
+	if b := &t.supplements; b.grantedAt == 0 || t.config.Now()-b.grantedAt > LeaseDuration/2 {
 		b.bytes, b.updatedAt = 0, t.config.Now()
 	}
 }
 
-func (t *Table) changeSupplementBudget(bytes int64) {
-	t.supplements.addBytes(t.now, float64(bytes))
-	t.broadcastUpdate(Update{SupplementBytes: bytes})
+func (t *Table) changeSupplementBudget(change BudgetChange) {
+	t.supplements.applyChange(t.now, change)
+	t.broadcastUpdate(Update{BudgetChange: change})
 }
 
 // chargeAnnounce debits announces, in batches, from the credit of first leases.
 func (t *Table) chargeAnnounce() {
 	const batchSize = 32
 	if t.statistics.AnnouncesTotal%batchSize == 0 && t.supplements.readBytes(t.now) > idleSupplementBytes {
-		t.changeSupplementBudget(-batchSize * announceCost)
+		t.changeSupplementBudget(BudgetChange{Bytes: -batchSize * announceCost})
 	}
 }
 
@@ -87,7 +100,7 @@ func (t *Table) takeSupplement(request discovery.FileRequest) bool {
 	if f != nil {
 		f.supplementBytes, f.supplementedAt = float32(takenBytes+float64(size)), t.now
 	}
-	t.changeSupplementBudget(-size)
+	t.changeSupplementBudget(BudgetChange{Bytes: -size, IsGrant: true})
 	t.statistics.SupplementaryLeasesTotal++
 	return true
 }

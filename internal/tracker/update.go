@@ -29,7 +29,8 @@ func encodeUpdate(update sourcetable.Update) []*trackerpb.LinkMessage {
 		}
 	}
 	last := messages[len(messages)-1]
-	last.ConnectTarget, last.Departed, last.SupplementBytes = uint64(update.ConnectTarget), update.Departed, update.SupplementBytes
+	last.ConnectTarget, last.Departed = uint64(update.ConnectTarget), update.Departed
+	last.SupplementBytes, last.IsSupplementGrant = update.BudgetChange.Bytes, update.BudgetChange.IsGrant
 	return messages
 }
 
@@ -43,7 +44,7 @@ func takeChunk[Item any](items *[]Item) []Item {
 func decodeUpdate(message *trackerpb.LinkMessage) (sourcetable.Update, error) {
 	update := sourcetable.Update{
 		Peer: discovery.PeerID(message.PeerId), ConnectTarget: discovery.PeerID(message.ConnectTarget), Departed: message.Departed,
-		SupplementBytes: message.SupplementBytes,
+		BudgetChange: sourcetable.BudgetChange{Bytes: message.SupplementBytes, IsGrant: message.IsSupplementGrant},
 	}
 	if d := message.Description; d != nil {
 		update.Description = &sourcetable.Description{
