@@ -98,7 +98,7 @@ func (s *Scheduler) requestSources(d *download, sourceCount int, slow bool) {
 	s.tracker.holdings.remove(d.Key)
 	s.tracker.requests = append(s.tracker.requests, discovery.FileRequest{
 		Key: d.Key, Size: d.Size, SourceCount: sourceCount,
-		MirrorMiss: s.now < d.fallback.mirrorRetryAt, Slow: slow, Relay: d.relay.active,
+		MirrorMiss: s.now < d.fallback.mirrorRetryAt || d.fallback.isIndexUpdate, Slow: slow, Relay: d.relay.active,
 	})
 }
 

@@ -103,8 +103,7 @@ func (s *Scheduler) acceptPieces(n *neighbor, d *download, candidates []int, bud
 		if !budget.isAvailable() || (n.kind == OriginNeighbor && !s.admitOriginPiece(d, pieceIndex)) {
 			break
 		}
-		// A relay multiplies a source's uplink only with pieces that few of its subscribers have.
-		if d.relay.active && n.kind != OriginNeighbor && (int(d.availability[pieceIndex]) > len(d.subscriptions)/minRelayFanOut || !s.admitFirstCopy(d, pieceIndex)) {
+		if d.relay.active && n.kind != OriginNeighbor && (!d.isWorthRelaying(pieceIndex) || !s.admitFirstCopy(d, pieceIndex)) {
 			break
 		}
 		d.excluded.Set(uint(pieceIndex))

@@ -126,6 +126,7 @@ func (s *Scheduler) countDownload(d *download, sign int) {
 }
 
 func (s *Scheduler) processStartQueue() {
+	hasIndexObject := slices.ContainsFunc(s.startQueue, func(d *download) bool { return !d.Key.IsNumbered() })
 	for _, d := range s.startQueue {
 		if d.ended || d.started {
 			continue
@@ -134,7 +135,7 @@ func (s *Scheduler) processStartQueue() {
 			s.endDownload(d, nil)
 			continue
 		}
-		d.started = true
+		d.started, d.fallback.isIndexUpdate = true, hasIndexObject && d.Size <= maxIndexUpdateSize
 		s.subscribeAtNeighbors(d)
 		s.requestSources(d, countInitialSources(d), false)
 		s.maintainFallback(d)
@@ -302,6 +303,7 @@ func (d *download) releasePiece(pieceIndex int) {
 
 func (s *Scheduler) maintainDownloads() {
 	s.reportStarvation()
+	s.updateRelayUrgency()
 	s.fillServerRequests()
 	for _, d := range s.downloads.values {
 		if d.ended || !d.started {
@@ -320,6 +322,7 @@ func (s *Scheduler) maintainDownloads() {
 		} else {
 			s.recruitRelays(d)
 		}
+		d.reclaimDelegations()
 		s.delegateLease(d)
 	}
 }

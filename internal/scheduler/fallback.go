@@ -63,6 +63,9 @@ type serverState struct {
 // fallbackState is one download's use of servers.
 type fallbackState struct {
 	hasOriginAccess bool
+	// isIndexUpdate is set for a small blob that starts with an index object. Every upgrade
+	// waits for it and no mirror has it yet, so all peers with origin access take a whole copy.
+	isIndexUpdate bool
 	// asksForResend and reportedSubscriberCount are what the origin was last told.
 	asksForResend           bool
 	reportedSubscriberCount int

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -31,6 +32,13 @@ type lease struct {
 	receivedAt time.Duration
 	// supplementBytes may be spent on any pieces, also on ones that other peers have.
 	supplementBytes int64
+	delegations     []delegation
+}
+
+// delegation is a range of a lease that was passed to a subscriber.
+type delegation struct {
+	delegate             *subscription
+	firstIndex, endIndex int
 }
 
 func (l *lease) hasPieces() bool { return l.pieces.Any() }
@@ -70,10 +78,10 @@ func (s *Scheduler) applyLease(d *download, file discovery.FileReply) {
 	}
 }
 
-func (s *Scheduler) applyDelegation(delegation *sessionpb.Delegation) {
-	d := s.downloads.get(index.BlobKey(delegation.Key))
-	if d != nil && d.started && delegation.FirstIndex < delegation.EndIndex && int64(delegation.EndIndex) <= int64(d.pieceCount) {
-		d.lease.addPieces(int(delegation.FirstIndex), int(delegation.EndIndex))
+func (s *Scheduler) applyDelegation(message *sessionpb.Delegation) {
+	d := s.downloads.get(index.BlobKey(message.Key))
+	if d != nil && d.started && message.FirstIndex < message.EndIndex && int64(message.EndIndex) <= int64(d.pieceCount) {
+		d.lease.addPieces(int(message.FirstIndex), int(message.EndIndex))
 		d.lease.receivedAt = s.now
 		s.maintainFallback(d)
 	}
@@ -137,15 +145,34 @@ func (s *Scheduler) delegateLease(d *download) {
 	if len(downloaders) == 0 {
 		return
 	}
-	drawDownloader := func() *neighbor { return downloaders[s.Random.IntN(len(downloaders))].neighbor }
-	n := drawDownloader()
-	if other := drawDownloader(); other.uploadRate > n.uploadRate {
-		n = other
+	delegate := downloaders[s.Random.IntN(len(downloaders))]
+	if other := downloaders[s.Random.IntN(len(downloaders))]; other.neighbor.uploadRate > delegate.neighbor.uploadRate {
+		delegate = other
 	}
-	if !n.isResponsive() {
+	if !delegate.neighbor.isResponsive() {
 		return
 	}
 	firstIndex, endIndex := l.takeRun(max(int(l.pieces.Count())/2, 2*minRequestSize/d.PieceSize()), true)
-	message := s.prepareMessage(n)
+	l.delegations = append(l.delegations, delegation{delegate, firstIndex, endIndex})
+	message := s.prepareMessage(delegate.neighbor)
 	message.Delegations = append(message.Delegations, &sessionpb.Delegation{Key: uint64(d.Key), FirstIndex: uint32(firstIndex), EndIndex: uint32(endIndex)})
+}
+
+// reclaimDelegations returns to the lease the missing pieces of the delegates that have left or canceled their download.
+func (d *download) reclaimDelegations() {
+	d.lease.delegations = slices.DeleteFunc(d.lease.delegations, func(delegated delegation) bool {
+		if !delegated.delegate.removed {
+			return false
+		}
+		for pieceIndex := delegated.firstIndex; pieceIndex < delegated.endIndex; pieceIndex++ {
+			if delegated.delegate.neighbor.removed {
+				// The delegate's copy is gone.
+				d.availability[pieceIndex] = uint8(min(d.countCopies(pieceIndex), math.MaxUint8))
+			}
+			if !d.stored.Test(uint(pieceIndex)) && d.availability[pieceIndex] == 0 {
+				d.lease.pieces.Set(uint(pieceIndex))
+			}
+		}
+		return true
+	})
 }

@@ -99,7 +99,7 @@ func (s *Scheduler) flushMessages() {
 		if s.downlink.remainingBytes > 0 {
 			message.Urgency = encodeUrgency(s.computeUrgency())
 		} else if s.relayCount > 0 {
-			message.Urgency = encodeUrgency(0)
+			message.Urgency = encodeUrgency(s.relayUrgency.read(s.now))
 		}
 		if uploadRate > n.advertisedUploadRate+n.advertisedUploadRate/4 || uploadRate < n.advertisedUploadRate/2 {
 			message.UploadRate, n.advertisedUploadRate = uploadRate, uploadRate

@@ -12,7 +12,7 @@ import (
 const (
 	// maxNeighbors and maxSeedNeighbors are the session limits of a peer and of the origin.
 	maxNeighbors     = 160
-	maxSeedNeighbors = 1024
+	maxSeedNeighbors = 4096
 	// idleNeighborCount sessions stay open between upgrades, so that the next
 	// generation's index spreads without connection set-up.
 	idleNeighborCount = 24
@@ -22,6 +22,9 @@ const (
 	evictionIdleTime = 2 * time.Second
 	// stallTimeout is the time without a response after which a session is closed.
 	stallTimeout = 30 * time.Second
+	// uploadQueueTimeout is the longest time for which a neighbor waits for its turn in the upload
+	// queue. Its session is then closed, well before it would ban this node for withholding pieces.
+	uploadQueueTimeout = stallTimeout / 2
 	// maxRejections is the rejectionCount above which a neighbor is taken to offer pieces that it lacks.
 	maxRejections         = 64
 	rejectionsPerDelivery = 4
@@ -68,8 +71,9 @@ type neighbor struct {
 	subscriptions   orderedMap[index.BlobKey, *subscription]
 	offerable       []*subscription // subscriptions that may have a piece to offer
 	offers          []pendingOffer
-	queuedBytes     int        // accepted and not yet confirmed by a receipt
-	sent            []transfer // awaiting a receipt
+	queuedBytes     int           // accepted and not yet confirmed by a receipt
+	servedAt        time.Duration // the last receipt, or the time from which queuedBytes is positive
+	sent            []transfer    // awaiting a receipt
 	urgency         reportedUrgency
 	excessDelay     delaySample // the part of the last delay that is not in the uplink
 	maxBlobPriority cachedPriority
@@ -191,6 +195,8 @@ func (s *Scheduler) findDisconnectReason(n *neighbor) error {
 		return ErrStalled
 	case len(n.offers) > 0 && n.offers[0].sentAt < cutoff, len(n.sent) > 0 && n.sent[0].startedAt < cutoff:
 		return ErrStalled
+	case n.queuedBytes > 0 && len(n.sent) == 0 && s.now-n.servedAt > uploadQueueTimeout:
+		return ErrOverloaded
 	case n.kind == OriginNeighbor && len(s.downloads.values) == 0 && s.now-n.lastTransferAt > originIdleTimeout,
 		s.Seed && len(n.subscriptions.values) == 0 && s.now-n.lastTransferAt > neighborIdleTimeout:
 		return ErrSurplus

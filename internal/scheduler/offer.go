@@ -63,6 +63,8 @@ func (s *Scheduler) offerPieces(n *neighbor) {
 	creditLimit := s.uplinks[n.linkClass()].computeCredit(s.now)
 	if n.creditLimit > 0 {
 		creditLimit = min(creditLimit, n.creditLimit)
+	} else if s.Seed {
+		creditLimit = s.shareSeedCredit(creditLimit)
 	}
 	var offer pendingOffer
 	var blobs []*sessionpb.OfferedBlob

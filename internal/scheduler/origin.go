@@ -6,6 +6,8 @@ const (
 	originRetryInterval = time.Second
 	// originIdleTimeout keeps the session open from the index fetch until the upgrade.
 	originIdleTimeout = 6 * time.Second
+	// maxIndexUpdateSize is the size up to which a blob is worth several copies from the origin.
+	maxIndexUpdateSize = 256 << 10
 )
 
 // originState is the session with the origin.
@@ -33,7 +35,7 @@ func (s *Scheduler) grantOriginAccess(d *download) {
 // maintainOriginSession opens the session that d needs, and tells the origin what has changed.
 func (s *Scheduler) maintainOriginSession(d *download) {
 	f := &d.fallback
-	asksForResend := !d.relay.active && (d.lease.supplementBytes > 0 || (d.lease.isHolder && d.subscriberTotal == 0) || s.isOverdue(d) || s.lacksFirstCopies(d))
+	asksForResend := !d.relay.active && (f.isIndexUpdate || d.lease.supplementBytes > 0 || (d.lease.isHolder && d.subscriberTotal == 0) || s.isOverdue(d) || s.lacksFirstCopies(d))
 	hasChanged := asksForResend != f.asksForResend || d.subscriberTotal > 2*f.reportedSubscriberCount
 	f.asksForResend = asksForResend
 	if n := s.origin.neighbor; n != nil && hasChanged {
@@ -57,7 +59,7 @@ func (s *Scheduler) admitOriginPiece(d *download, pieceIndex int) bool {
 		d.lease.supplementBytes -= int64(d.PieceSize())
 		return true
 	}
-	return (d.fallback.asksForResend && d.request.blockedCount > 0) || s.admitFirstCopy(d, pieceIndex)
+	return d.fallback.isIndexUpdate || (d.fallback.asksForResend && d.request.blockedCount > 0) || s.admitFirstCopy(d, pieceIndex)
 }
 
 // usesOriginSession reports whether d leaves the origin's HTTP interface alone. In a

@@ -98,15 +98,7 @@ func (s *Scheduler) computeScarcity(d *download) time.Duration {
 		return maxUrgency
 	}
 	if d.relay.active {
-		// A relay inherits the priority of its subscribers.
-		var priority time.Duration
-		for _, sub := range d.subscriptions {
-			priority = max(priority, sub.neighbor.urgency.read(s.now)+sub.scarcity)
-		}
-		if s.downlink.remainingBytes > 0 {
-			priority -= s.computeUrgency()
-		}
-		return priority
+		return s.computeRelayScarcity(d)
 	}
 	if !d.request.answered {
 		return 0

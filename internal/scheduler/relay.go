@@ -14,10 +14,12 @@ const (
 	relayIdleTimeout = 30 * time.Second
 	// minRelayFanOut is the number of subscribers from which a relay is worth an upload of a downloader.
 	minRelayFanOut = 7
+	// relayBonus ranks a relay ahead of its subscribers, because each piece that it takes reaches several of them.
+	relayBonus = 10 * time.Second
 )
 
 // relayState concerns a blob that this node fetches only to forward it. A relay
-// takes pieces that few of its subscribers have, and sends each to all of them.
+// takes pieces that many of its subscribers lack, and sends each to all of those.
 type relayState struct {
 	active  bool
 	sources relaySources
@@ -71,4 +73,36 @@ func (d *download) isIsolated() bool {
 		return slices.ContainsFunc(d.subscriptions, func(sub *subscription) bool { return sub.isIsolated })
 	}
 	return d.request.blockedCount > 0 && len(d.recruitment.relays) > 0
+}
+
+// updateRelayUrgency records the urgency that this node reports while it only relays.
+// Neighbors extrapolate it, so a relay's priority keeps up with that of its subscribers.
+func (s *Scheduler) updateRelayUrgency() {
+	s.relayUrgency = reportedUrgency{reportedAt: s.now}
+	for _, d := range s.downloads.values {
+		if d.relay.active {
+			for _, sub := range d.subscriptions {
+				s.relayUrgency.value = max(s.relayUrgency.value, sub.neighbor.urgency.read(s.now))
+			}
+		}
+	}
+}
+
+// computeRelayScarcity returns the scarcity that ranks the relay d just ahead of its most urgent subscriber.
+func (s *Scheduler) computeRelayScarcity(d *download) time.Duration {
+	var priority time.Duration
+	for _, sub := range d.subscriptions {
+		priority = max(priority, sub.neighbor.urgency.read(s.now)+sub.scarcity)
+	}
+	urgency := s.relayUrgency.read(s.now)
+	if s.downlink.remainingBytes > 0 {
+		urgency = s.computeUrgency()
+	}
+	return priority + relayBonus - urgency
+}
+
+// isWorthRelaying reports whether so many subscribers lack the piece that the relay d multiplies a source's uplink with it.
+func (d *download) isWorthRelaying(pieceIndex int) bool {
+	copyCount := int(d.availability[pieceIndex])
+	return copyCount <= len(d.subscriptions)/minRelayFanOut || len(d.subscriptions)-copyCount >= minRelayFanOut
 }

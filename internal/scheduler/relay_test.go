@@ -61,3 +61,40 @@ func TestLeaseIsDelegatedToDownloadersButNotToRelays(t *testing.T) {
 		}
 	}
 }
+
+// startRelay starts a relay of missingBlob for subscriberCount neighbors, of which the first holderCount have piece 0.
+func (r *recorder) startRelay(subscriberCount, holderCount int) *download {
+	r.StartDownload(Download{Blob: missingBlob, Relay: true})
+	for subscriberIndex := range subscriberCount {
+		id, key := neighborID+discovery.PeerID(subscriberIndex), uint64(missingBlob.Key)
+		progress := &sessionpb.Progress{Key: key, Scarcity: encodeUrgency(time.Minute)}
+		if subscriberIndex < holderCount {
+			progress.Excluded = &sessionpb.PieceSet{Bitmap: []byte{1}}
+		}
+		r.AddNeighbor(id, RemoteNeighbor)
+		r.HandleMessage(id, &sessionpb.Message{SubscribedKeys: []uint64{key}, Progress: []*sessionpb.Progress{progress}, Urgency: encodeUrgency(time.Minute)})
+	}
+	return r.downloads.get(missingBlob.Key)
+}
+
+func TestRelayTakesAPieceThatEnoughSubscribersLack(t *testing.T) {
+	for lackingCount, expected := range map[int]bool{minRelayFanOut - 1: false, minRelayFanOut: true} {
+		if actual := newRecorder().startRelay(30, 30-lackingCount).isWorthRelaying(0); actual != expected {
+			t.Errorf("%d of 30 subscribers lack the piece: expected %v, actual %v", lackingCount, expected, actual)
+		}
+	}
+}
+
+func TestRelayStaysAheadOfItsSubscribersWithoutANewProgressReport(t *testing.T) {
+	r := newRecorder()
+	d := r.startRelay(minRelayFanOut, 0)
+	r.advanceBy(time.Second)
+	scarcity := r.computeScarcity(d)
+	r.advanceBy(relayIdleTimeout / 2)
+	r.receive(&sessionpb.Message{Offers: []*sessionpb.Offer{{}}})
+	sub := d.subscriptions[0]
+	priority, subscriberPriority := decodeUrgency(r.messages[len(r.messages)-1].Urgency)+scarcity, sub.neighbor.urgency.read(r.now)+sub.scarcity
+	if priority <= subscriberPriority {
+		t.Errorf("priority: expected more than %v, actual %v", subscriberPriority, priority)
+	}
+}

@@ -34,6 +34,7 @@ var (
 	ErrProtocol    = errors.New("protocol violation")
 	ErrWithheld    = errors.New("neighbor withholds accepted pieces")
 	ErrStalled     = errors.New("neighbor does not respond")
+	ErrOverloaded  = errors.New("uplink is too busy for the accepted pieces")
 	ErrSurplus     = errors.New("session limit reached")
 	ErrUnavailable = errors.New("no peer, mirror or origin delivers the file")
 	ErrRelayIdle   = errors.New("no neighbor needs the relayed file")
@@ -88,6 +89,7 @@ type Scheduler struct {
 	uplinks       [2]uplink // indexed by linkClass
 	uploadLimit   uploadLimit
 	relayCount    int
+	relayUrgency  reportedUrgency
 	flushQueue    []*neighbor
 	startQueue    []*download
 	startTime     time.Duration // when startQueue is processed
@@ -100,11 +102,15 @@ type Scheduler struct {
 
 // New returns a scheduler with no neighbors, no tracker and uploads enabled.
 func New(config Config) *Scheduler {
+	minAcceptance := minPeerAcceptance
+	if config.Seed {
+		minAcceptance = minSeedAcceptance
+	}
 	return &Scheduler{
 		Config:      config,
 		blobs:       make(map[index.BlobKey]*blobState),
 		seedTotals:  make(map[index.BlobKey]seedTotal),
-		uplinks:     [2]uplink{newUplink(), newUplink()},
+		uplinks:     [2]uplink{newUplink(minAcceptance), newUplink(minAcceptance)},
 		uploadLimit: uploadLimit{enabled: true},
 	}
 }

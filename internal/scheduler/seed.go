@@ -19,6 +19,9 @@ const seedTotalLifetime = time.Minute
 // seedPopularityWeight doublings of a blob's size offset one doubling of its subscribers.
 const seedPopularityWeight = 3
 
+// fullCreditNeighborCount is the number of sessions up to which the origin offers whole credits.
+const fullCreditNeighborCount = 16
+
 // resendPenalty exceeds every other difference in priority.
 const resendPenalty = 1000
 
@@ -83,6 +86,12 @@ func computeSeedPriority(sub *subscription) float64 {
 		priority -= resendPenalty
 	}
 	return priority
+}
+
+// shareSeedCredit returns the part of credit that a subscriber gets until its answers show what it takes.
+// Whole credits of a fast origin would fill its window with a few offers that are mostly declined.
+func (s *Scheduler) shareSeedCredit(credit int) int {
+	return min(credit, max(2*minCredit, credit*fullCreditNeighborCount/len(s.neighbors.values)))
 }
 
 // reserveUnseededPieces reserves the first unsent pieces of b that cover size bytes.

@@ -17,6 +17,10 @@ const (
 	windowTime = 100 * time.Millisecond
 	// Accepted and offered pieces cover queueTime beyond the time that answers take.
 	queueTime = 130 * time.Millisecond
+	// The least share of offered credit that is expected to be accepted. Most of the origin's
+	// subscribers decline, because they take only what they can forward.
+	minPeerAcceptance = 0.6
+	minSeedAcceptance = 0.2
 	// An offer's credit is creditTime of the uplink, and at least minCredit.
 	creditTime             = 40 * time.Millisecond
 	minCredit              = 32 << 10
@@ -66,6 +70,8 @@ type uplink struct {
 	offeredBytes         int // credit of unanswered offers
 	// acceptance is the average share of offered credit that is accepted.
 	acceptance float64
+	// minAcceptance limits the credit that is offered beyond the queue's need.
+	minAcceptance float64
 
 	rate     rateMeter
 	peakRate float64
@@ -85,8 +91,8 @@ type uplink struct {
 	probedAt   time.Duration
 }
 
-func newUplink() uplink {
-	return uplink{capacity: initialUplinkCapacity, pacingRate: initialUplinkCapacity, acceptance: 1, recentRate: rateMeter{timeConstant: uploadRateTimeConstant / 10}, rate: rateMeter{timeConstant: uploadRateTimeConstant}}
+func newUplink(minAcceptance float64) uplink {
+	return uplink{minAcceptance: minAcceptance, capacity: initialUplinkCapacity, pacingRate: initialUplinkCapacity, acceptance: 1, recentRate: rateMeter{timeConstant: uploadRateTimeConstant / 10}, rate: rateMeter{timeConstant: uploadRateTimeConstant}}
 }
 
 func (u *uplink) computeTimeout() time.Duration { return max(minUploadTimeout, 4*u.receiptTime) }
@@ -105,7 +111,7 @@ func (u *uplink) hasRoom(now time.Duration, size int) bool {
 // needsOffer reports whether the queue could run empty before the next answer.
 func (u *uplink) needsOffer(now time.Duration) bool {
 	target := min(u.predictRate(now)*(1.5*u.answerTime.Seconds()+queueTime.Seconds()), maxWindow)
-	return float64(u.queuedBytes)+float64(u.offeredBytes)*max(u.acceptance, 0.6) < target
+	return float64(u.queuedBytes)+float64(u.offeredBytes)*max(u.acceptance, u.minAcceptance) < target
 }
 
 // readGrowingRate returns the delivery rate. The margin keeps the noise of recentRate from slow links.

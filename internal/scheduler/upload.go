@@ -126,6 +126,9 @@ func (s *Scheduler) applyAnswer(n *neighbor, answer *sessionpb.Answer) error {
 // queueAccepted queues the accepted pieces and returns their total size.
 func (s *Scheduler) queueAccepted(n *neighbor, accepted []*sessionpb.PieceList, credit int) (int, error) {
 	u := &s.uplinks[n.linkClass()]
+	if n.queuedBytes == 0 {
+		n.servedAt = s.now
+	}
 	acceptedBytes, pieceCount := 0, 0
 	for _, list := range accepted {
 		key := index.BlobKey(list.Key)
@@ -177,7 +180,7 @@ func (s *Scheduler) applyReceipts(n *neighbor, receiptCount int) error {
 		s.uplinks[n.linkClass()].recordReceipt(s.now, sent)
 		n.queuedBytes -= sent.size
 		// A receiver that was busy has room again.
-		n.nextOfferAt = 0
+		n.nextOfferAt, n.servedAt = 0, s.now
 	}
 	n.sent = n.sent[receiptCount:]
 	return nil

@@ -199,17 +199,21 @@ func (s *simulation) addPeer(machine workload.Machine) {
 	n.scheduler.SetTrackerConnected(true)
 }
 
-func (s *simulation) addBlob(size int64, isNew bool) *blob {
-	b := &blob{Blob: index.Blob{Key: s.nextKey, Size: size}, isNew: isNew && len(s.trace.Publishes) > 0}
+func (s *simulation) addBlob(key index.BlobKey, size int64, isNew bool) *blob {
+	b := &blob{Blob: index.Blob{Key: key, Size: size}, isNew: isNew && len(s.trace.Publishes) > 0}
 	s.nextKey += index.BlobKey(b.PieceCount())
 	s.blobs[b.Key] = b
 	return b
 }
 
+func (s *simulation) addIndexObject(size int64) *blob {
+	return s.addBlob(index.DeriveUnnumberedKey(index.Hash{})|s.nextKey, size, true)
+}
+
 func (s *simulation) resolveFiles(files []workload.File) (blobs []*blob) {
 	for _, file := range files {
 		if s.files[file] == nil {
-			s.files[file] = s.addBlob(file.Size, file.Generation > s.trace.HistoryGenerationCount)
+			s.files[file] = s.addBlob(s.nextKey, file.Size, file.Generation > s.trace.HistoryGenerationCount)
 			s.files[file].file = file
 		}
 		blobs = append(blobs, s.files[file])
@@ -221,8 +225,8 @@ func (s *simulation) resolveFiles(files []workload.File) (blobs []*blob) {
 func (s *simulation) schedulePublish() {
 	archive := s.trace.Archive
 	changeCount := int64(1 + len(archive.ListChangedFiles(archive.ListPackageIndexes(), s.trace.HistoryGenerationCount, archive.GenerationCount())))
-	delta := []*blob{s.addBlob(changeCount*deltaSizePerPackage, true)}
-	aptIndexes := []*blob{s.addBlob(releaseSize, true), s.addBlob(changeCount*patchSizePerPackage, true)}
+	delta := []*blob{s.addIndexObject(changeCount * deltaSizePerPackage)}
+	aptIndexes := []*blob{s.addBlob(s.nextKey, releaseSize, true), s.addIndexObject(changeCount * patchSizePerPackage)}
 	s.result.Upgrades = make([]UpgradeResult, len(s.trace.Upgrades))
 	for upgradeIndex, upgrade := range s.trace.Upgrades {
 		n, result, files := s.nodes[1+upgrade.MachineIndex], &s.result.Upgrades[upgradeIndex], s.resolveFiles(upgrade.Files)
