@@ -115,7 +115,7 @@ func (e *Exchange) joinDownload(location index.Location, file *store.File) *down
 }
 
 func (e *Exchange) startRelay(key index.BlobKey) {
-	if e.downloads[key] != nil || e.refusesRelays || !e.scheduler.CanRelay() {
+	if e.downloads[key] != nil || !e.scheduler.CanRelay() {
 		return
 	}
 	if location, found := e.config.ResolveKey(key); found {

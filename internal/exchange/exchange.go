@@ -62,14 +62,8 @@ type Config struct {
 	Gossip Gossip
 }
 
-// UploadPolicy restricts uploads. A MaxRate, in bytes per second, of zero means no limit.
-// A node with any restriction relays nothing.
-type UploadPolicy struct {
-	Enabled bool
-	MaxRate int64
-	// LANOnly is set if the caller adds only sessions of the local network.
-	LANOnly bool
-}
+// UploadPolicy restricts uploads and relays.
+type UploadPolicy = scheduler.UploadPolicy
 
 // Stats holds an exchange's counters since its start and its current sizes.
 type Stats struct {
@@ -124,7 +118,6 @@ type Exchange struct {
 	sessions        map[discovery.PeerID]*session
 	stats           Stats
 	gossip          gossipState
-	refusesRelays   bool
 }
 
 // New returns an exchange with uploads enabled and no tracker connection.
@@ -185,17 +178,7 @@ func (e *Exchange) Prioritize(key index.BlobKey) {
 
 // SetUploadPolicy replaces the upload policy.
 func (e *Exchange) SetUploadPolicy(policy UploadPolicy) {
-	e.postEvent(func() { e.applyUploadPolicy(policy) })
-}
-
-func (e *Exchange) applyUploadPolicy(policy UploadPolicy) {
-	e.scheduler.SetUploadPolicy(policy.Enabled, policy.MaxRate)
-	e.refusesRelays = policy != UploadPolicy{Enabled: true}
-	for _, d := range e.downloads {
-		if e.refusesRelays && d.waiterCount == 0 {
-			e.finishDownload(d, context.Canceled)
-		}
-	}
+	e.postEvent(func() { e.scheduler.SetUploadPolicy(policy) })
 }
 
 func (e *Exchange) publishStats() {

@@ -59,15 +59,6 @@ type requestState struct {
 	blockedCount    int
 }
 
-func (r *requestState) countConnectableSources() int {
-	return max(r.holderCount+r.downloaderCount-r.blockedCount, 0)
-}
-
-// computeConnectableShare returns the share of the sources with which a session is possible.
-func (r *requestState) computeConnectableShare() float64 {
-	return max(1-float64(r.blockedCount)/float64(max(r.holderCount+r.downloaderCount, 1)), 0)
-}
-
 // SetTrackerConnected reports the state of the tracker connection. A new
 // connection has no state, so every request is repeated.
 func (s *Scheduler) SetTrackerConnected(connected bool) {
@@ -121,11 +112,8 @@ func (s *Scheduler) isSlow(d *download) bool {
 	if int(d.excluded.Count()) == d.pieceCount {
 		return false
 	}
-	if s.now-s.downlink.progressAt > slowStallTime {
+	if s.now-s.downlink.progressAt > slowStallTime || s.isStalledByNAT(d) {
 		return true
-	}
-	if d.request.blockedCount > 0 && d.remainingBytes < minRequestSize && d.request.countConnectableSources() < minSourceCount {
-		return s.now-d.progressAt > maxFallbackDelay
 	}
 	sourceCount := d.request.holderCount
 	if sourceCount == 0 && !d.fallback.hasOriginAccess && len(d.subscriptions) > 0 {

@@ -41,7 +41,7 @@ func (s *Scheduler) admitFirstCopy(d *download, pieceIndex int) bool {
 	if len(d.subscriptions) == 0 {
 		// The first requester in a storm would otherwise take much of a popular blob before others subscribe.
 		mayBeFirst := s.now-d.startedAt < subscriberWaitTime && int(d.excluded.Count())*d.PieceSize() >= minFirstCopyBacklog
-		return !d.relay.active && !mayBeFirst && (d.request.blockedCount == 0 || d.fallback.asksForResend)
+		return !d.relay.active && !mayBeFirst && !d.wouldStrandFirstCopy()
 	}
 	backlog := 0
 	s.firstCopies = slices.DeleteFunc(s.firstCopies, func(c firstCopy) bool {

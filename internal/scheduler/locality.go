@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	localOfferTime = 150 * time.Millisecond
 	// minLocalRate is the download rate, in bytes per second, below which remote sources join a holder on the LAN.
 	minLocalRate = 1 << 20
+	// Each doubling of the downloaders on the LAN, which all get one received piece, adds localDemandWeight to the scarcity.
+	localDemandWeight = 5 * time.Second
 )
 
 // removeLocalPieces removes the candidates that should not cross the wide-area
@@ -71,4 +74,14 @@ func (s *Scheduler) expectsLocalOffer(d *download) bool {
 	return slices.ContainsFunc(s.neighbors.values, func(n *neighbor) bool {
 		return n.kind == LocalNeighbor && (len(n.inbound) > 0 || s.now-max(n.lastPieceAt, d.startedAt) < localOfferTime)
 	})
+}
+
+// computeLocalDemandBonus returns what the other downloaders on the LAN add to the scarcity of d.
+func (s *Scheduler) computeLocalDemandBonus(d *download) time.Duration {
+	return scaleDuration(localDemandWeight, math.Log2(float64(1+len(d.listLocalDownloaders()))))
+}
+
+// sharesLink reports whether other peers on the LAN use this node's wide-area link.
+func (s *Scheduler) sharesLink() bool {
+	return slices.ContainsFunc(s.neighbors.values, func(n *neighbor) bool { return n.kind == LocalNeighbor })
 }

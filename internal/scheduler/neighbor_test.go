@@ -12,7 +12,7 @@ func TestOverloadedUploaderClosesTheSessionBeforeItIsBanned(t *testing.T) {
 	// At these rate limits, in bytes per second, a piece follows every 64 s and every 8 s.
 	for maxRate, expected := range map[int64]error{256: ErrOverloaded, 2048: nil} {
 		r := newRecorder()
-		r.SetUploadPolicy(true, maxRate)
+		r.SetUploadPolicy(UploadPolicy{Enabled: true, MaxRate: maxRate})
 		r.receive(&sessionpb.Message{SubscribedKeys: []uint64{uint64(storedBlob.Key)}})
 		for pieceIndex, end := int32(0), r.now+stallTimeout*2/3; r.now < end && r.disconnectReason == nil; r.advanceBy(100 * time.Millisecond) {
 			n := r.neighbors.get(neighborID)

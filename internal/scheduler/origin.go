@@ -46,20 +46,13 @@ func (s *Scheduler) maintainOriginSession(d *download) {
 	}
 }
 
-// lacksFirstCopies reports whether d is late because the origin's pieces go to peers that it cannot connect to.
-func (s *Scheduler) lacksFirstCopies(d *download) bool {
-	age := s.now - d.startedAt
-	return d.request.blockedCount > 0 && d.subscriberTotal < minSourceCount && age > bridgeStallTime &&
-		float64(d.remainingBytes) > d.rate.read(s.now)*(slowUpgradeTime-age).Seconds()
-}
-
 // admitOriginPiece reports whether to accept a piece on the origin session.
 func (s *Scheduler) admitOriginPiece(d *download, pieceIndex int) bool {
 	if d.lease.supplementBytes > 0 {
 		d.lease.supplementBytes -= int64(d.PieceSize())
 		return true
 	}
-	return d.fallback.isIndexUpdate || (d.fallback.asksForResend && d.request.blockedCount > 0) || s.admitFirstCopy(d, pieceIndex)
+	return d.fallback.isIndexUpdate || d.takesSecondCopies() || s.admitFirstCopy(d, pieceIndex)
 }
 
 // usesOriginSession reports whether d leaves the origin's HTTP interface alone. In a

@@ -35,11 +35,7 @@ const (
 	commonSourceCount = 64
 	// supplyTimeWeight applies to the time that the blob's sources need to send it.
 	supplyTimeWeight = 3
-	// blockedSourceBonus applies to the share of the sources that NATs block.
-	blockedSourceBonus = 40 * time.Second
-	// Each doubling of the downloaders on the LAN, which all get one received piece, adds localDemandWeight.
-	localDemandWeight = 5 * time.Second
-	maxScarcity       = maxUrgency / 2
+	maxScarcity      = maxUrgency / 2
 )
 
 // Terms that an uploader adds. Those without a unit are seconds.
@@ -111,7 +107,7 @@ func (s *Scheduler) computeScarcity(d *download) time.Duration {
 	// With the remainder alone, the end of the blob would wait for the upgrade's turn and then be too slow.
 	supplyTime := computeTransferTime((d.Size+d.remainingBytes)/2, sourceCount*slowUplinkRate)
 	return min(maxScarcity, computeRarityBonus(int(holderCount+downloaderCount))+supplyTimeWeight*supplyTime+
-		scaleDuration(blockedSourceBonus, 1-connectableShare)+scaleDuration(localDemandWeight, math.Log2(float64(1+len(d.listLocalDownloaders())))))
+		s.computeBlockedBonus(d)+s.computeLocalDemandBonus(d))
 }
 
 // computeBlobPriority ranks a subscription among those of its neighbor, in seconds.

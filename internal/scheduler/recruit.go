@@ -19,12 +19,6 @@ const (
 	// A blob with holders gets fast relays only if its remainder has this size and takes this time.
 	minHolderRelaySize = 12_000_000
 	minHolderRelayTime = 10 * time.Second
-
-	// A download with blocked sources needs one source, another for each bytesPerBridge
-	// that it lacks and for each bridgeStallTime without progress, and at most maxBridgeCount.
-	bytesPerBridge  = 1_000_000
-	bridgeStallTime = 5 * time.Second
-	maxBridgeCount  = 12
 )
 
 // recruitment lists the neighbors that a download has asked to relay its blob.
@@ -37,8 +31,7 @@ type recruitment struct {
 func (s *Scheduler) recruitRelays(d *download) {
 	switch {
 	case s.now-d.recruitment.updatedAt < recruitInterval:
-	case s.needsBridge(d):
-		s.recruitRelay(d, func(n *neighbor) float64 { return float64(n.uploadRate+slowUplinkRate) * s.Random.Float64() })
+	case s.recruitBridge(d):
 	case s.needsFastRelay(d):
 		s.recruitRelay(d, func(n *neighbor) float64 {
 			if n.uploadRate == 0 && d.request.holderCount == 0 {
@@ -48,15 +41,6 @@ func (s *Scheduler) recruitRelays(d *download) {
 			return float64(n.uploadRate - minRelayRate)
 		})
 	}
-}
-
-// needsBridge reports whether NATs block so many sources of d that the others and its relays are too few.
-func (s *Scheduler) needsBridge(d *download) bool {
-	if d.request.blockedCount == 0 || int(d.excluded.Count()) == d.pieceCount {
-		return false
-	}
-	neededCount := 1 + min(int(d.remainingBytes/bytesPerBridge), d.request.blockedCount) + int((s.now-d.progressAt)/bridgeStallTime)
-	return d.request.countConnectableSources()+len(d.recruitment.relays) < min(neededCount, maxBridgeCount)
 }
 
 // needsFastRelay reports whether the uplinks of the holders and downloaders of d would take too long.

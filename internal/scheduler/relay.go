@@ -44,15 +44,16 @@ func (s *Scheduler) extendRelaySources(d *download, sources relaySources) {
 // considerRelay handles a neighbor's request to relay the blob with key.
 func (s *Scheduler) considerRelay(n *neighbor, key index.BlobKey) {
 	sub := n.subscriptions.get(key)
-	// The machines of a LAN share one wide-area link, which their relays would fill.
-	sharesLink := slices.ContainsFunc(s.neighbors.values, func(other *neighbor) bool { return other.kind == LocalNeighbor })
-	if !sharesLink && sub != nil && sub.blob.pieceCount == 0 && s.CanRelay() && s.uploadLimit.enabled && s.tracker.connected {
+	if sub != nil && sub.blob.pieceCount == 0 && s.CanRelay() {
 		s.Effects.StartRelay(key)
 	}
 }
 
-// CanRelay reports whether another relay may start.
-func (s *Scheduler) CanRelay() bool { return s.relayCount < maxRelays }
+// CanRelay reports whether another relay may start. The machines of a LAN
+// share one wide-area link, which their relays would fill.
+func (s *Scheduler) CanRelay() bool {
+	return s.relayCount < maxRelays && !s.uploadLimit.isRestricted && s.tracker.connected && !s.sharesLink()
+}
 
 func (s *Scheduler) maintainRelay(d *download) {
 	for _, sub := range slices.Backward(d.subscriptions) {
@@ -60,19 +61,11 @@ func (s *Scheduler) maintainRelay(d *download) {
 			s.removeSubscription(sub)
 		}
 	}
-	if len(d.subscriptions) == 0 || s.now-d.progressAt > relayIdleTimeout {
+	if len(d.subscriptions) == 0 || s.uploadLimit.isRestricted || s.now-d.progressAt > relayIdleTimeout {
 		s.endDownload(d, ErrRelayIdle)
 	} else if len(d.subscriptions) >= minRelayFanOut || d.isIsolated() {
 		s.extendRelaySources(d, downloaderSources)
 	}
-}
-
-// isIsolated reports whether NATs leave too few sources to d or, for a relay, to one of its subscribers.
-func (d *download) isIsolated() bool {
-	if d.relay.active {
-		return slices.ContainsFunc(d.subscriptions, func(sub *subscription) bool { return sub.isIsolated })
-	}
-	return d.request.blockedCount > 0 && len(d.recruitment.relays) > 0
 }
 
 // updateRelayUrgency records the urgency that this node reports while it only relays.

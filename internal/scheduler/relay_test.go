@@ -98,3 +98,20 @@ func TestRelayStaysAheadOfItsSubscribersWithoutANewProgressReport(t *testing.T) 
 		t.Errorf("priority: expected more than %v, actual %v", subscriberPriority, priority)
 	}
 }
+
+func TestRestrictedUploadPolicyEndsAndRefusesRelays(t *testing.T) {
+	for _, policy := range []UploadPolicy{{}, {Enabled: true, MaxRate: 1000}, {Enabled: true, LANOnly: true}} {
+		r := newRecorder()
+		r.receive(&sessionpb.Message{SubscribedKeys: []uint64{uint64(missingBlob.Key)}})
+		r.StartDownload(Download{Blob: missingBlob, Relay: true})
+		r.advanceBy(time.Second)
+		if !r.CanRelay() || len(r.endErrors) > 0 {
+			t.Fatalf("before %+v: expected CanRelay and no end, actual %v and %v", policy, r.CanRelay(), r.endErrors)
+		}
+		r.SetUploadPolicy(policy)
+		r.advanceBy(activeMaintenanceInterval)
+		if r.CanRelay() || !slices.Equal(r.endErrors, []error{ErrRelayIdle}) {
+			t.Errorf("after %+v: expected no CanRelay and %v, actual %v and %v", policy, ErrRelayIdle, r.CanRelay(), r.endErrors)
+		}
+	}
+}

@@ -130,7 +130,7 @@ func TestMessagesBeyondLimitsEndTheSession(t *testing.T) {
 
 func TestDisabledUploadsSendNoOffer(t *testing.T) {
 	r := newRecorder()
-	r.SetUploadPolicy(false, 0)
+	r.SetUploadPolicy(UploadPolicy{})
 	r.receive(&sessionpb.Message{SubscribedKeys: []uint64{uint64(storedBlob.Key)}})
 	r.advanceBy(time.Second)
 	if len(r.messages) != 0 {

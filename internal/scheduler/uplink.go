@@ -193,7 +193,9 @@ func (u *uplink) limitCapacity(now time.Duration, isCongested bool) {
 
 // uploadLimit is the configured upload policy.
 type uploadLimit struct {
-	enabled      bool
+	enabled bool
+	// isRestricted is set by any restriction. Such a node relays nothing.
+	isRestricted bool
 	maxRate      int64
 	nextSendTime time.Duration
 }
@@ -204,8 +206,17 @@ func (l *uploadLimit) charge(now time.Duration, size int) {
 	}
 }
 
-// SetUploadPolicy enables or disables offers and limits uploads to maxRate
-// bytes per second. A maxRate of zero means no limit.
-func (s *Scheduler) SetUploadPolicy(enabled bool, maxRate int64) {
-	s.uploadLimit.enabled, s.uploadLimit.maxRate = enabled, maxRate
+// UploadPolicy restricts uploads. A MaxRate, in bytes per second, of zero means no limit.
+// A node with any restriction relays nothing.
+type UploadPolicy struct {
+	Enabled bool
+	MaxRate int64
+	// LANOnly is set if the caller adds only sessions of the local network.
+	LANOnly bool
+}
+
+// SetUploadPolicy replaces the upload policy.
+func (s *Scheduler) SetUploadPolicy(policy UploadPolicy) {
+	s.uploadLimit.enabled, s.uploadLimit.maxRate = policy.Enabled, policy.MaxRate
+	s.uploadLimit.isRestricted = policy != UploadPolicy{Enabled: true}
 }
