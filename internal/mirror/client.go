@@ -108,18 +108,19 @@ type response struct {
 	waitDuration   time.Duration
 	byteCounter    *atomic.Int64 // optional
 	readErr        error         // result of the last Read
+	readDuration   time.Duration // of the last Read
 }
 
 // sendRequest returns a response with status 200 or 206, or else ErrNotFound, a
 // *statusError or a transport error.
-func (c *client) sendRequest(ctx context.Context, method, fileURL string, header http.Header) (*response, error) {
+func (c *client) sendRequest(ctx context.Context, method, fileURL string, header http.Header, stallTimeout time.Duration) (*response, error) {
 	ctx, cancel := c.newRequestContext(ctx)
-	r := &response{stallTimeout: c.stallTimeout, cancel: cancel, progressTarget: minProgressBytes}
+	r := &response{stallTimeout: stallTimeout, cancel: cancel, progressTarget: minProgressBytes}
 	request, err := http.NewRequestWithContext(ctx, method, fileURL, nil)
 	if err == nil {
 		request.Header = header
 		header.Set("User-Agent", "pkgswarm")
-		r.stallTimer = time.AfterFunc(c.stallTimeout, func() { cancel(errStalled) })
+		r.stallTimer = time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
 		r.Response, err = (&http.Client{Transport: &redirectChain{client: c}}).Do(request)
 		r.stallTimer.Stop()
 	}
@@ -148,7 +149,8 @@ func (r *response) Read(buffer []byte) (int, error) {
 	r.stallTimer.Reset(r.stallTimeout - r.waitDuration)
 	byteCount, err := r.Body.Read(buffer)
 	r.stallTimer.Stop()
-	r.waitDuration += time.Since(startTime)
+	r.readDuration = time.Since(startTime)
+	r.waitDuration += r.readDuration
 	if r.progressBytes += byteCount; r.progressBytes >= r.progressTarget {
 		r.progressBytes, r.waitDuration = 0, 0
 	}
@@ -158,6 +160,9 @@ func (r *response) Read(buffer []byte) (int, error) {
 	}
 	return byteCount, err
 }
+
+// isSilent reports whether the last Read waited for most of the stall timeout, which a slow transfer does not.
+func (r *response) isSilent() bool { return r.readDuration > r.stallTimeout/2 }
 
 func (r *response) Close() error {
 	defer r.cancel(nil)

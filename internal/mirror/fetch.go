@@ -32,7 +32,7 @@ type fetch struct {
 	unlockPieceHashes func()
 
 	resumable           []*server // servers that failed after progress, or were slow
-	stallCount          int       // requests that stalled before their first piece
+	hasStalled          bool      // a transfer stalled
 	failures            []string
 	hasTransientFailure bool
 }
@@ -133,8 +133,8 @@ func (f *fetch) tryServers(ctx context.Context) error {
 		} else if result.err != nil {
 			f.addFailure(result.target, result.err)
 			// Unanswered probes alone cost too little to bypass mirrors that are merely stale.
-			if f.stallCount > 0 {
-				f.countStall(result.err)
+			if f.hasStalled && errors.Is(result.err, errStalled) {
+				f.pool.recordStall(result.target)
 			}
 		} else if isDone, err := f.tryServer(ctx, result.target, remainingCount > 1); isDone {
 			return err
@@ -169,16 +169,25 @@ func (f *fetch) tryServer(ctx context.Context, target *server, hasAlternative bo
 	}
 	p, current := f.pool, &transfer{fetch: f, target: target, hasAlternative: hasAlternative}
 	var isBypassed bool
-	p.updateServers(func() { target.transferCount, isBypassed = target.transferCount+1, p.isBypassed(target) })
+	p.updateServers(func() {
+		target.transferCount++
+		isBypassed, current.stallTimeout = p.isBypassed(target), p.computeStallTimeout(target)
+	})
 	defer p.updateServers(func() { target.transferCount-- })
 	if isBypassed {
 		f.addFailure(target, errBypassed)
 		return false, nil
 	}
+	startTime := time.Now()
 	err = f.tryPaths(func(path string) error { return current.transferPath(ctx, path) })
 	switch {
 	case f.reportPieces():
-		p.updateServers(func() { target.recordProgress(current.ignoresRange) })
+		p.updateServers(func() {
+			target.recordProgress(current.ignoresRange)
+			if current.storedCount > 0 {
+				target.stalledAt, target.deliveredAt = time.Time{}, time.Now()
+			}
+		})
 		return true, nil
 	case ctx.Err() != nil:
 		return true, context.Cause(ctx)
@@ -186,8 +195,10 @@ func (f *fetch) tryServer(ctx context.Context, target *server, hasAlternative bo
 		return true, current.storeErr
 	}
 	p.options.Logger.Debug("transfer failed", "server", target, "path", f.location.Paths[0], "error", err)
-	if current.storedCount == 0 {
-		f.countStall(err)
+	// ResetConnections ends a transfer early, through no fault of target.
+	if errors.Is(err, errStalled) && time.Since(startTime) >= current.stallTimeout && (current.storedCount == 0 || current.isSilent) {
+		f.hasStalled = true
+		p.recordStall(target)
 	}
 	if err == nil || !isAbsence(err) && current.storedCount > 0 || errors.Is(err, errStalled) && current.hasRateTarget {
 		p.updateServers(func() { target.recordProgress(true) })
@@ -197,15 +208,6 @@ func (f *fetch) tryServer(ctx context.Context, target *server, hasAlternative bo
 		f.addFailure(target, err)
 	}
 	return false, nil
-}
-
-// countStall starts the bypass of the mirrors if err is the last of bypassStallCount stalls.
-func (f *fetch) countStall(err error) {
-	if errors.Is(err, errStalled) {
-		if f.stallCount++; f.stallCount >= bypassStallCount {
-			f.pool.updateServers(func() { f.pool.bypassEnd = time.Now().Add(bypassDuration) })
-		}
-	}
 }
 
 // tryPaths calls tryPath for each path of the location, until the content is not absent.
@@ -244,7 +246,7 @@ func (f *fetch) startProbes(ctx context.Context, targets []*server) (results cha
 }
 
 func (f *fetch) probePath(ctx context.Context, target *server, path string) error {
-	response, err := f.pool.client.sendRequest(ctx, http.MethodHead, target.formatURL(path), http.Header{})
+	response, err := f.pool.client.sendRequest(ctx, http.MethodHead, target.formatURL(path), http.Header{}, f.pool.options.StallTimeout)
 	if status, isStatus := errors.AsType[*statusError](err); isStatus && (status.statusCode == http.StatusMethodNotAllowed || status.statusCode == http.StatusNotImplemented) {
 		return nil
 	}

@@ -74,8 +74,6 @@ type Pool struct {
 	// mutex guards the fields below and the mutable fields of every server.
 	mutex   sync.Mutex
 	servers [sourceCount][]*server
-	// Until bypassEnd, the origin replaces the mirrors.
-	bypassEnd time.Time
 }
 
 // NewPool returns a pool without servers. It uses the proxy named by the environment.
@@ -128,14 +126,14 @@ func (p *Pool) BytesReceived(source Source) int64 { return p.receivedBytes[sourc
 // returns when every server has answered or failed, or ctx is done.
 func (p *Pool) FetchStates(ctx context.Context, onState func(encoded []byte)) {
 	p.fetchFromEach(append(p.listServers(Mirrors), p.listServers(Origin)...), onState, func(target *server) ([]byte, error) {
-		return p.fetchContent(ctx, target, index.StatePath, index.MaxStateSize)
+		return p.fetchContent(ctx, target, index.StatePath, index.MaxStateSize, p.options.StallTimeout)
 	})
 }
 
 // FetchPrefix is like [Pool.FetchStates] for the first length bytes of path on every server of source.
 func (p *Pool) FetchPrefix(ctx context.Context, source Source, path string, length int64, onContent func(prefix []byte)) {
 	p.fetchFromEach(p.listServers(source), onContent, func(target *server) ([]byte, error) {
-		return p.fetchBody(ctx, target, path, http.Header{"Range": {fmt.Sprintf("bytes=0-%d", length-1)}}, length)
+		return p.fetchBody(ctx, target, path, http.Header{"Range": {fmt.Sprintf("bytes=0-%d", length-1)}}, length, p.options.StallTimeout)
 	})
 }
 
@@ -158,8 +156,8 @@ func (p *Pool) fetchFromEach(servers []*server, onContent func([]byte), fetchFro
 }
 
 // fetchContent returns a whole body of at most sizeLimit bytes.
-func (p *Pool) fetchContent(ctx context.Context, target *server, path string, sizeLimit int64) ([]byte, error) {
-	content, err := p.fetchBody(ctx, target, path, http.Header{}, sizeLimit+1)
+func (p *Pool) fetchContent(ctx context.Context, target *server, path string, sizeLimit int64, stallTimeout time.Duration) ([]byte, error) {
+	content, err := p.fetchBody(ctx, target, path, http.Header{}, sizeLimit+1, stallTimeout)
 	if int64(len(content)) > sizeLimit {
 		return nil, fmt.Errorf("%s exceeds the size limit of %d bytes", path, sizeLimit)
 	}
@@ -167,9 +165,9 @@ func (p *Pool) fetchContent(ctx context.Context, target *server, path string, si
 }
 
 // fetchBody returns the first length bytes of a response that caches must revalidate.
-func (p *Pool) fetchBody(ctx context.Context, target *server, path string, header http.Header, length int64) ([]byte, error) {
+func (p *Pool) fetchBody(ctx context.Context, target *server, path string, header http.Header, length int64, stallTimeout time.Duration) ([]byte, error) {
 	header.Set("Cache-Control", "max-age=0")
-	response, err := p.client.sendRequest(ctx, http.MethodGet, target.formatURL(path), header)
+	response, err := p.client.sendRequest(ctx, http.MethodGet, target.formatURL(path), header, stallTimeout)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

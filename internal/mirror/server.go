@@ -19,19 +19,12 @@ const (
 	penaltyDuration = 2 * time.Minute
 	// staleDuration is how long a mirror is assumed to lack a generation.
 	staleDuration = 8 * time.Second
-	// After bypassStallCount mirrors have stalled in one fetch, a working origin replaces all
-	// mirrors for bypassDuration. Otherwise every file would wait for a timeout on each mirror.
-	bypassStallCount = 2
-	bypassDuration   = time.Minute
 )
 
 // maxBackoff is shorter for the origin, because nothing replaces it.
 var maxBackoff = [sourceCount]time.Duration{Mirrors: 8 * time.Second, Origin: 2 * time.Second}
 
-var (
-	errBackoff  = errors.New("in backoff after a failure")
-	errBypassed = errors.New("bypassed after several mirrors stalled")
-)
+var errBackoff = errors.New("in backoff after a failure")
 
 // server is one mirror or the origin, with its recent history.
 type server struct {
@@ -48,6 +41,8 @@ type server struct {
 	confirmedGeneration uint64 // highest generation of which it delivered a piece
 	staleGeneration     uint64 // assumed missing until staleEnd
 	staleEnd            time.Time
+	// At most one of stalledAt and deliveredAt is set.
+	stalledAt, deliveredAt time.Time
 }
 
 func newServer(source Source, serverURL string) (*server, error) {
@@ -130,11 +125,6 @@ func (p *Pool) hasWorkingOrigin() bool {
 	return len(p.servers[Origin]) > 0 && time.Now().After(p.servers[Origin][0].penaltyEnd)
 }
 
-// isBypassed reports whether the origin replaces target. The caller holds p.mutex.
-func (p *Pool) isBypassed(target *server) bool {
-	return target.source == Mirrors && time.Now().Before(p.bypassEnd) && p.hasWorkingOrigin()
-}
-
 // computeProbeTimeout is short only while the origin can replace a slow mirror.
 func (p *Pool) computeProbeTimeout() time.Duration {
 	p.mutex.Lock()
@@ -156,9 +146,8 @@ func (p *Pool) recordFailure(target *server, generation uint64, err error) {
 	// One missing file does not prove that a mirror lacks the whole generation.
 	// The assumption therefore holds only while the origin can deliver instead.
 	if target.source == Origin {
-		p.bypassEnd = time.Time{}
 		for _, mirror := range p.servers[Mirrors] {
-			mirror.staleEnd = time.Time{}
+			mirror.staleEnd, mirror.stalledAt = time.Time{}, time.Time{}
 		}
 	} else if isAbsence(err) && generation > target.confirmedGeneration && p.hasWorkingOrigin() &&
 		(generation >= target.staleGeneration || now.After(target.staleEnd)) {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"pkgswarm/internal/index"
 )
@@ -29,9 +30,11 @@ type transfer struct {
 	*fetch
 	target         *server
 	hasAlternative bool
+	stallTimeout   time.Duration
 
 	storedCount   int   // pieces that this transfer added to the file
 	hasRateTarget bool  // preferredProgressBytes applied
+	isSilent      bool  // the body stopped, as opposed to being slow
 	ignoresRange  bool  // the server answered a range request with the whole file
 	isListMissing bool  // no server delivered the piece hash list
 	storeErr      error // a local failure, which no other server can remedy
@@ -46,8 +49,9 @@ func (t *transfer) transferPath(ctx context.Context, path string) error {
 	defer listRequest.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var listErr error
 	if needsList {
-		listRequest.Go(func() { t.fetchPieceHashes(ctx, t.target) })
+		listRequest.Go(func() { listErr = t.fetchPieceHashes(ctx, t.target) })
 	}
 
 	header := http.Header{}
@@ -55,7 +59,7 @@ func (t *transfer) transferPath(ctx context.Context, path string) error {
 	if lastOffset, lastLength := blob.PieceRange(t.endPiece - 1); !isWholeFile {
 		header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, lastOffset+int64(lastLength)-1))
 	}
-	body, err := t.pool.client.sendRequest(ctx, http.MethodGet, t.target.formatURL(path), header)
+	body, err := t.pool.client.sendRequest(ctx, http.MethodGet, t.target.formatURL(path), header, t.stallTimeout)
 	if err != nil {
 		return err
 	}
@@ -67,6 +71,10 @@ func (t *transfer) transferPath(ctx context.Context, path string) error {
 	t.ignoresRange = !isWholeFile && body.StatusCode == http.StatusOK
 
 	listRequest.Wait()
+	if errors.Is(listErr, errStalled) && t.pool.canReplace(t.target) {
+		// The body would most likely cost a second timeout.
+		return fmt.Errorf("piece hash list: %w", listErr)
+	}
 	if needsList && t.lacksPieceHashes() {
 		t.fetchPieceHashesFromOthers(ctx)
 	}
@@ -80,7 +88,7 @@ func (t *transfer) transferPath(ctx context.Context, path string) error {
 		return t.handleWriteResult(body, t.file.WriteAll(io.LimitReader(body, blob.Size)))
 	}
 	t.unlockPieceHashes()
-	if t.hasAlternative {
+	if t.hasAlternative && t.stallTimeout == t.pool.options.StallTimeout {
 		t.hasRateTarget, body.progressTarget = true, preferredProgressBytes
 	}
 	if t.ignoresRange {
@@ -114,6 +122,7 @@ func (t *transfer) storePieces(body *response, firstPiece, endPiece int) error {
 	for pieceIndex := firstPiece; pieceIndex < endPiece; pieceIndex++ {
 		_, length := t.location.PieceRange(pieceIndex)
 		if _, err := io.ReadFull(body, buffer[:length]); err != nil {
+			t.isSilent = body.isSilent()
 			return fmt.Errorf("read piece %d: %w", pieceIndex, err)
 		}
 		if !t.file.HasPiece(pieceIndex) {
@@ -144,17 +153,17 @@ func (t *transfer) handleWriteResult(body *response, err error) error {
 	return err
 }
 
-// fetchPieceHashes sets the piece hash list of the file from target and reports whether that succeeded.
-func (t *transfer) fetchPieceHashes(ctx context.Context, target *server) bool {
+// fetchPieceHashes sets the piece hash list of the file from target.
+func (t *transfer) fetchPieceHashes(ctx context.Context, target *server) error {
 	path := index.FormatObjectPath(t.location.PieceRoot)
-	pieceHashes, err := t.pool.fetchContent(ctx, target, path, int64(t.location.PieceCount())*sha256.Size)
+	pieceHashes, err := t.pool.fetchContent(ctx, target, path, int64(t.location.PieceCount())*sha256.Size, t.stallTimeout)
 	if err == nil {
 		err = t.file.SetPieceHashes(pieceHashes)
 	}
 	if err != nil && ctx.Err() == nil {
 		t.pool.options.Logger.Debug("request failed", "server", target, "path", path, "error", err)
 	}
-	return err == nil
+	return err
 }
 
 // fetchPieceHashesFromOthers asks a few other mirrors and then the origin.
@@ -169,7 +178,7 @@ func (t *transfer) fetchPieceHashesFromOthers(ctx context.Context) {
 	defer cancel()
 	mirrors := listUsable(Mirrors)
 	for _, other := range append(mirrors[:min(len(mirrors), maxListFallbackCount)], listUsable(Origin)...) {
-		if t.fetchPieceHashes(ctx, other) {
+		if t.fetchPieceHashes(ctx, other) == nil {
 			return
 		}
 	}

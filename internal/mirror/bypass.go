@@ -1,0 +1,58 @@
+package mirror
+
+import (
+	"errors"
+	"time"
+)
+
+// Without a bypass, every file would wait for a timeout on each mirror that hangs. While the origin works,
+// a mirror that stalled is skipped, and once bypassStallCount have, so is each that has not delivered recently.
+const (
+	bypassStallCount = 2
+	// bypassDuration is how long a stall or a delivery counts.
+	bypassDuration = time.Minute
+)
+
+var errBypassed = errors.New("bypassed after a stall of this mirror or of several others")
+
+// recordStall notes that target has stopped sending.
+func (p *Pool) recordStall(target *server) {
+	p.updateServers(func() { target.stalledAt, target.deliveredAt = time.Now(), time.Time{} })
+}
+
+// canReplace reports whether target is a mirror and the origin works.
+func (p *Pool) canReplace(target *server) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return target.source == Mirrors && p.hasWorkingOrigin()
+}
+
+// countStallsAgainst returns the number of recently stalled mirrors, or zero if target is
+// not a mirror, has delivered recently, or cannot be replaced. The caller holds p.mutex.
+func (p *Pool) countStallsAgainst(target *server) (stallCount int) {
+	if target.source != Mirrors || time.Since(target.deliveredAt) < bypassDuration || !p.hasWorkingOrigin() {
+		return 0
+	}
+	for _, mirror := range p.servers[Mirrors] {
+		if mirror.hasStalled() {
+			stallCount++
+		}
+	}
+	return stallCount
+}
+
+func (s *server) hasStalled() bool { return time.Since(s.stalledAt) < bypassDuration }
+
+// isBypassed reports whether the origin replaces target. The caller holds p.mutex.
+func (p *Pool) isBypassed(target *server) bool {
+	stallCount := p.countStallsAgainst(target)
+	return stallCount >= bypassStallCount || (stallCount > 0 && target.hasStalled())
+}
+
+// computeStallTimeout is short for a mirror that may hang like another one. The caller holds p.mutex.
+func (p *Pool) computeStallTimeout(target *server) time.Duration {
+	if p.countStallsAgainst(target) > 0 {
+		return p.options.StallTimeout / probeTimeoutDivisor
+	}
+	return p.options.StallTimeout
+}
