@@ -142,7 +142,6 @@ Observed:
   test did not establish that session, and failed intermittently (1 of 8 in one batch): with the servers stopped, the requester refused the file.
 - One blocked disk write stops all of a peer's sessions.
 - In a simulation of 50,000 peers, 47 honest but overloaded peers were banned for withholding pieces.
-- If every mirror hangs within the body, an upgrade takes up to 66 s.
 - The origin's HTTP server answers any retired path outside `dists/`. A peer answers only package and by-hash paths.
 
 From reading the code:
@@ -163,7 +162,6 @@ Of the fault schedules:
 
 - The initial packages have at most 200 kB, so stored hash lists and larger pieces are hardly exercised.
 - With a 2 MB archive and no NAT, relays are hardly exercised.
-- `crashfs` has no holes, so no power loss hits the return of the catalog's free pages.
 - Their client imitates apt. Real apt runs only in `e2e/` and the gateway's tests.
 - One tracker at most loses its disk, and never the only one.
 - After damage to a peer's store, only a later HTTP response counts as a report for P3.

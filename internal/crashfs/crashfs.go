@@ -4,7 +4,7 @@
 // It guarantees only what POSIX does: fsync on a file makes its data durable but
 // not its name, and fsync on a directory makes its entries durable but not their
 // data. A rename is atomic. As in Linux, a failed fsync marks the pages clean, so
-// that a second fsync succeeds without storing them.
+// that a second fsync succeeds without storing them. A hole is durable like a write.
 package crashfs
 
 import (
@@ -31,6 +31,7 @@ const (
 	Create        Operation = "create"
 	Write         Operation = "write"
 	Truncate      Operation = "truncate"
+	PunchHole     Operation = "punch-hole"
 	Rename        Operation = "rename"
 	Remove        Operation = "remove"
 	SyncFile      Operation = "sync-file"

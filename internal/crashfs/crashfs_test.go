@@ -37,6 +37,7 @@ func TestRebootKeepsExactlyWhatWasSynced(t *testing.T) {
 		{"echo 1 >a; sync a .; echo 2 >b; mv b a; sync .", "a="},
 		{"mkdir d; echo 1 >d/a; sync d/a d", ""},
 		{"mkdir d e; echo 1 >d/a; sync . d d/a; mv d/a e; sync e", "e/a=1"},
+		{"echo 1 >a; truncate -s 4096 a; echo 2 >>a; sync a .; fallocate -p -l 4096 a; sync a", "a=2"},
 		{"echo 1 >a; ln a b; sync b .", "a=1 b=1"},
 	} {
 		fileSystem, runScript := mountForShell(t)

@@ -240,6 +240,17 @@ func (n *node) Write(_ context.Context, _ fs.FileHandle, data []byte, offset int
 	return writtenCount, errno
 }
 
+// Allocate supports only holes of whole pages.
+func (n *node) Allocate(_ context.Context, _ fs.FileHandle, offset, size uint64, mode uint32) syscall.Errno {
+	if mode != unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE || offset%pageSize != 0 || size%pageSize != 0 {
+		return syscall.EOPNOTSUPP
+	}
+	return n.serveStep(PunchHole, "", func(t *tree) syscall.Errno {
+		t.punchHole(n.inode, int64(offset/pageSize), int64((offset+size)/pageSize))
+		return 0
+	})
+}
+
 func (n *node) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
 	if n.IsDir() {
 		return n.serveStep(SyncDirectory, "", func(t *tree) syscall.Errno {

@@ -47,6 +47,8 @@ func (i *inode) writeBack(isSelected func() bool) {
 	for _, pageIndex := range slices.Sorted(maps.Keys(i.dirtyPages)) {
 		if dirty := i.visible.pages[pageIndex]; dirty != nil && isSelected() {
 			i.durable.pages[pageIndex] = dirty
+		} else if dirty == nil && pageIndex*pageSize < i.visible.size && isSelected() {
+			delete(i.durable.pages, pageIndex)
 		}
 	}
 	clear(i.dirtyPages)
@@ -114,6 +116,18 @@ func (t *tree) writeData(file *inode, data []byte, offset, capacity int64) (writ
 		file.dirtyPages[pageIndex], file.visible.size, file.modificationTime = true, max(file.visible.size, offset), time.Now()
 	}
 	return writtenCount
+}
+
+// punchHole frees the pages of file from firstIndex up to endIndex.
+func (t *tree) punchHole(file *inode, firstIndex, endIndex int64) {
+	t.updateInode(file, func() {
+		for pageIndex := range file.visible.pages {
+			if pageIndex >= firstIndex && pageIndex < endIndex {
+				delete(file.visible.pages, pageIndex)
+				file.dirtyPages[pageIndex] = true
+			}
+		}
+	})
 }
 
 func setEntry(entries map[string]*inode, name string, target *inode) {
