@@ -2,7 +2,7 @@
 // scheduler directs. One event loop owns the scheduler. The loop is a mutex, not a
 // goroutine: whoever has events runs one iteration and then sends the output. That is
 // mostly the polling goroutine, which reads all sessions, so that a batch of frames
-// wakes only one thread. Hashing and piece I/O happen outside the mutex. A session
+// wakes only one thread. Hashing and piece reads happen outside the mutex, and disk writes on other goroutines. A session
 // has a goroutine of its own only while it has a backlog or a message that must wait.
 package exchange
 
@@ -127,11 +127,11 @@ func New(config Config) *Exchange {
 		startTime:     time.Now(),
 		wake:          make(chan struct{}, 1),
 		downloadSlots: make(chan struct{}, scheduler.MaxDownloads),
-		uploadFiles:   newFileCache(config.Store),
 		bans:          newBanList(),
 		downloads:     make(map[index.BlobKey]*download),
 		sessions:      make(map[discovery.PeerID]*session),
 	}
+	e.uploadFiles = newFileCache(config.Store, &e.workers)
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.scheduler = scheduler.New(scheduler.Config{
 		ID: config.ID, Effects: effects{e}, Seed: config.Seed,

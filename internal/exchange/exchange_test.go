@@ -33,12 +33,19 @@ type testNode struct {
 	url      string
 	// completedKeys holds the keys that the node has announced as complete.
 	completedKeys *sync.Map
+	// diskLock blocks every mutation of the store while it is locked.
+	diskLock *sync.RWMutex
 }
 
 func startNode(t *testing.T, isSeed bool, originURL string, blobs ...storetest.Blob) *testNode {
 	t.Helper()
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
-	blobStore, err := store.Open(t.TempDir(), store.Options{Logger: logger})
+	diskLock := new(sync.RWMutex)
+	blobStore, err := store.Open(t.TempDir(), store.Options{Logger: logger, InterceptOperation: func(_ store.Operation, _ string, perform func() error) error {
+		diskLock.RLock()
+		defer diskLock.RUnlock()
+		return perform()
+	}})
 	testcheck.RequireNoError(t, err)
 	for _, blob := range blobs {
 		file, err := blobStore.Acquire(blob.Blob)
@@ -55,7 +62,7 @@ func startNode(t *testing.T, isSeed bool, originURL string, blobs ...storetest.B
 			completedKeys.Store(key, true)
 		}
 	}
-	node := &testNode{identity: identity, completedKeys: completedKeys, Exchange: New(Config{
+	node := &testNode{identity: identity, completedKeys: completedKeys, diskLock: diskLock, Exchange: New(Config{
 		ID: identity.ID(), Store: blobStore, Logger: logger, Seed: isSeed, Servers: servers,
 		Announce: recordAnnounce, Connect: func(discovery.Contact) {},
 		DialOrigin: func(ctx context.Context) (*transport.Conn, error) {

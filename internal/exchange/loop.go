@@ -151,8 +151,8 @@ func (e *Exchange) shutDown() {
 	for _, d := range e.downloads {
 		e.finishDownload(d, ErrStopped)
 	}
-	e.workers.Wait()
 	e.uploadFiles.files.Purge()
+	e.workers.Wait()
 }
 
 // postEvent queues apply for the event loop. It returns false if Run has ended. The

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -34,6 +35,24 @@ func TestNeighborThatDoesNotReadBlocksNoOtherSession(t *testing.T) {
 	}
 	downloader.AddSession(downloader.dialNode(t, uploader))
 	downloader.fetchAndCompare(t, blob)
+}
+
+func TestBlockedDiskWriteStopsNoOtherSession(t *testing.T) {
+	// The incoming blob exceeds the store's write buffer.
+	storedBlob, incomingBlob := storetest.GenerateBlob(1, 1<<20), storetest.GenerateBlob(1000, 8<<20)
+	node, source, downloader := startNode(t, false, "", storedBlob), startNode(t, false, "", incomingBlob), startNode(t, false, "")
+	var fetch sync.WaitGroup
+	defer fetch.Wait()
+	node.diskLock.Lock()
+	defer node.diskLock.Unlock()
+	node.AddSession(node.dialNode(t, source))
+	fetch.Go(func() { node.fetchAndCompare(t, incomingBlob) })
+	testcheck.WaitUntil(t, "the write buffer is full", func() bool {
+		receivedBytes := node.Stats().BytesFromPeers
+		return receivedBytes >= 2<<20 && source.Stats().BytesUploaded > receivedBytes
+	})
+	downloader.AddSession(downloader.dialNode(t, node))
+	downloader.fetchAndCompare(t, storedBlob)
 }
 
 func TestCorruptionFoundByAnUploadEndsTheDownload(t *testing.T) {

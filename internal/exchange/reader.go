@@ -8,6 +8,7 @@ import (
 
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/scheduler"
+	"pkgswarm/internal/store"
 	"pkgswarm/internal/transport"
 )
 
@@ -96,7 +97,7 @@ func (e *Exchange) receiveFrames(s *session, batch *inputBatch) error {
 		case !batch.mayBlock && frame.piece.index == scheduler.PieceHashesIndex && len(frame.body) > maxInlinePieceHashesSize:
 			err = errMustBlock
 		default:
-			apply, err = e.receivePiece(s, frame.piece, frame.body)
+			apply, err = e.receivePiece(s, frame.piece, frame.body, batch.mayBlock)
 		}
 		if err != nil {
 			return err
@@ -133,7 +134,7 @@ func (e *Exchange) receiveMessage(s *session, body []byte, batch *inputBatch) (f
 
 // receivePiece verifies and stores a piece and returns the event that reports it.
 // Empty data is a rejection.
-func (e *Exchange) receivePiece(s *session, piece pieceID, data []byte) (func(), error) {
+func (e *Exchange) receivePiece(s *session, piece pieceID, data []byte, mayBlock bool) (func(), error) {
 	e.mutex.Lock()
 	d := e.downloads[piece.key]
 	e.mutex.Unlock()
@@ -152,8 +153,14 @@ func (e *Exchange) receivePiece(s *session, piece pieceID, data []byte) (func(),
 			if isNeeded = !d.location.NeedsPieceHashes() || d.file.PieceHashes() != nil; !isNeeded {
 				return nil
 			}
-			return d.file.WritePiece(piece.index, data)
+			if mayBlock {
+				return d.file.WritePiece(piece.index, data)
+			}
+			return d.file.BufferPiece(piece.index, data)
 		})
+		if errors.Is(storeErr, store.ErrBufferFull) {
+			return nil, errMustBlock
+		}
 		if errors.Is(storeErr, index.ErrHashMismatch) {
 			return nil, storeErr
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -156,8 +157,9 @@ type fileCache struct {
 	releaseAt time.Duration
 }
 
-func newFileCache(blobStore *store.Store) *fileCache {
-	files, _ := lru.NewWithEvict(fileCacheSize, func(_ index.BlobKey, file *store.File) { file.Release() })
+// newFileCache returns a cache that releases files on workers, because a last release writes to the disk.
+func newFileCache(blobStore *store.Store, workers *sync.WaitGroup) *fileCache {
+	files, _ := lru.NewWithEvict(fileCacheSize, func(_ index.BlobKey, file *store.File) { workers.Go(file.Release) })
 	return &fileCache{store: blobStore, files: files}
 }
 

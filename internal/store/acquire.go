@@ -223,15 +223,11 @@ func (s *Store) bindKey(acquired *entry, key index.BlobKey) bool {
 	return true
 }
 
-// releaseEntry drops one reference, and unloads the entry after the last one.
+// releaseEntry drops one reference, and unloads the entry after the last one. Only that one writes to the disk.
 func (s *Store) releaseEntry(released *entry, isUse bool) {
 	contentHash := released.blob.SHA256
-	// An upload releases a File for each piece. One update per second is enough.
-	if second := time.Now().Unix(); isUse && released.isComplete.Load() && released.usedAtSecond.Swap(second) != second {
-		// A failure affects only the eviction order.
-		_ = os.Chtimes(s.disk.formatBlobPath(contentHash), time.Now(), time.Time{})
-	}
 	s.mutex.Lock()
+	released.isUsed = released.isUsed || isUse
 	released.referenceCount--
 	if released.referenceCount > 0 {
 		s.mutex.Unlock()
@@ -243,6 +239,10 @@ func (s *Store) releaseEntry(released *entry, isUse bool) {
 	}
 	if released.isComplete.Load() || s.isClosed {
 		s.mutex.Unlock()
+		if released.isUsed {
+			// A failure affects only the eviction order.
+			_ = os.Chtimes(s.disk.formatBlobPath(contentHash), time.Now(), time.Time{})
+		}
 		return
 	}
 	delete(s.relayed, contentHash)

@@ -40,7 +40,7 @@ type powerLossRecorder struct {
 	images      []crashImage
 }
 
-func (r *powerLossRecorder) interceptOperation(kind operation, path string, perform func() error) error {
+func (r *powerLossRecorder) InterceptOperation(kind Operation, path string, perform func() error) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := perform(); err != nil {
@@ -147,7 +147,7 @@ func TestPowerLossAfterEveryWriteKeepsEveryReport(t *testing.T) {
 	blobs := generateLifecycleBlobs()
 	r := &powerLossRecorder{directory: t.TempDir(), random: rand.New(rand.NewPCG(1, 2)),
 		cachedNames: map[string]*simulatedFile{}, syncedNames: map[string]*simulatedFile{}, isCompleted: map[index.BlobKey]bool{}}
-	s := openStore(t, r.directory, Options{interceptOperation: r.interceptOperation})
+	s := openStore(t, r.directory, Options{InterceptOperation: r.InterceptOperation})
 	runLifecycle(t, s, blobs, func(key index.BlobKey, isCompleted bool, apply func() error) {
 		r.mutex.Lock()
 		delete(r.isCompleted, key)
@@ -181,7 +181,7 @@ func TestErrorAtEveryWriteIsReportedAndKeepsEveryReport(t *testing.T) {
 				var remainingCount atomic.Int64
 				var isErrorExpected atomic.Bool
 				directory, isCompleted := t.TempDir(), map[index.BlobKey]bool{}
-				s := openStore(t, directory, Options{interceptOperation: func(kind operation, path string, perform func() error) error {
+				s := openStore(t, directory, Options{InterceptOperation: func(kind Operation, path string, perform func() error) error {
 					if remainingCount.Add(-1) != 0 {
 						return perform()
 					}
@@ -212,7 +212,7 @@ func TestFailedSyncIsNeverRetriedOnTheSameData(t *testing.T) {
 	for _, blobCount := range []int{1, minFileSystemSyncCount} {
 		var isFailing atomic.Bool
 		isFailing.Store(true)
-		s := openStore(t, t.TempDir(), Options{interceptOperation: func(kind operation, _ string, perform func() error) error {
+		s := openStore(t, t.TempDir(), Options{InterceptOperation: func(kind Operation, _ string, perform func() error) error {
 			if isFailing.Load() && (kind == operationSyncFile || kind == operationSyncFileSystem) {
 				return unix.EIO
 			}

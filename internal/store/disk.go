@@ -22,7 +22,8 @@ const (
 	// fileMode lets a web server read a hard link to a blob.
 	fileMode      = 0o644
 	directoryMode = 0o700
-	// maxOpenFiles limits the descriptors of concurrent piece reads, writes and syncs.
+	// maxOpenFiles limits the descriptors of concurrent writes, syncs and scans. Piece reads
+	// have the same limit by themselves, so that blocked writes cannot stop them.
 	maxOpenFiles = 64
 	// blockSize is the unit in which disk usage is counted.
 	blockSize = 4096
@@ -30,40 +31,42 @@ const (
 	pageLength = 1024
 )
 
-// operation names a kind of disk mutation.
-type operation string
+// Operation names a kind of disk mutation.
+type Operation string
 
 const (
-	operationWrite          operation = "write"
-	operationSyncFile       operation = "sync file"
-	operationSyncDirectory  operation = "sync directory"
-	operationSyncFileSystem operation = "sync file system"
-	operationRename         operation = "rename"
-	operationRemove         operation = "remove"
-	operationUpdateDatabase operation = "update database"
+	operationWrite          Operation = "write"
+	operationSyncFile       Operation = "sync file"
+	operationSyncDirectory  Operation = "sync directory"
+	operationSyncFileSystem Operation = "sync file system"
+	operationRename         Operation = "rename"
+	operationRemove         Operation = "remove"
+	operationUpdateDatabase Operation = "update database"
 )
 
-// interceptor runs or fails the mutation of path that perform carries out.
-type interceptor func(kind operation, path string, perform func() error) error
+// Interceptor runs or fails the mutation of path that perform carries out.
+type Interceptor func(kind Operation, path string, perform func() error) error
 
 // disk performs the file operations of a store. No descriptor outlives a call.
 type disk struct {
 	blobDirectory      string
 	partialDirectory   string
-	interceptOperation interceptor
+	interceptOperation Interceptor
 	openFileSlots      chan struct{}
+	readSlots          chan struct{}
 	rawCalls           rawCallGate
 }
 
-func newDisk(directory string, interceptOperation interceptor) *disk {
+func newDisk(directory string, interceptOperation Interceptor) *disk {
 	if interceptOperation == nil {
-		interceptOperation = func(_ operation, _ string, perform func() error) error { return perform() }
+		interceptOperation = func(_ Operation, _ string, perform func() error) error { return perform() }
 	}
 	return &disk{
 		blobDirectory:      filepath.Join(directory, "blobs"),
 		partialDirectory:   filepath.Join(directory, "partial"),
 		interceptOperation: interceptOperation,
 		openFileSlots:      make(chan struct{}, maxOpenFiles),
+		readSlots:          make(chan struct{}, maxOpenFiles),
 	}
 }
 
@@ -81,7 +84,7 @@ func (d *disk) formatPartialPath(contentHash index.Hash) string {
 
 // runMutation runs perform and maps a full disk to ErrNoSpace. If the store's
 // directories were deleted, it creates them and runs perform again.
-func (d *disk) runMutation(kind operation, path string, perform func() error) error {
+func (d *disk) runMutation(kind Operation, path string, perform func() error) error {
 	err := d.interceptOperation(kind, path, perform)
 	if errors.Is(err, fs.ErrNotExist) && d.createDirectories() == nil {
 		err = d.interceptOperation(kind, path, perform)

@@ -17,7 +17,7 @@ import (
 const noPiece = -1
 
 // entry is the state that all Files of one content share.
-// The lock order is prefix.mutex, pathMutex, Store.mutex, mutex.
+// The lock order is prefix.mutex, pathMutex, flushMutex, Store.mutex, mutex.
 type entry struct {
 	// Immutable.
 	store *Store
@@ -26,6 +26,7 @@ type entry struct {
 	// Guarded by Store.mutex.
 	referenceCount int
 	keys           []index.BlobKey
+	isUsed         bool // the last release sets the access time
 
 	prefix prefixHasher
 
@@ -35,16 +36,20 @@ type entry struct {
 	isRenamed bool // the data file is in the blob directory
 	epoch     int  // number of times that the data file was deleted or replaced
 
+	// flushMutex is held while buffered pieces are written.
+	flushMutex sync.Mutex
+
 	isComplete    atomic.Bool
 	hasRecord     atomic.Bool
-	usedAtSecond  atomic.Int64 // Unix time at which the access time was last set
 	reservedBytes atomic.Int64 // share of Store.reservedBytes
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex          sync.Mutex
-	pieces         bitset.BitSet // unused while complete
+	pieces         bitset.BitSet  // unused while complete
+	buffered       map[int][]byte // the stored pieces that are not in the data file yet
 	pieceHashes    []byte
-	writtenEnd     int64 // end offset of the last stored piece
+	hasUnsavedList bool  // the next write stores pieceHashes too
+	writtenEnd     int64 // end offset of the last piece in the data file
 	unwrittenBytes int64 // share of Store.unwrittenBytes
 	needsScan      bool  // a resumed file awaits its piece hash list
 	isVerified     bool  // the whole data file matched blob.SHA256 when it was written
@@ -104,14 +109,30 @@ func (e *entry) changeState(change func()) {
 	e.wakeWaiters()
 }
 
-// addPiece records a stored piece, and wakes the waiters if one of them needs it.
-func (e *entry) addPiece(pieceIndex int) {
+func (e *entry) locatePiece(pieceIndex int, data []byte) extent {
+	offset, _ := e.blob.PieceRange(pieceIndex)
+	return extent{offset, data}
+}
+
+// writeExtents writes verified pieces, sorted by offset, to the data file. The caller holds pathMutex.
+func (e *entry) writeExtents(path string, extents ...extent) error {
+	e.mutex.Lock()
+	writtenEnd, pieceHashes, hasUnsavedList := e.writtenEnd, e.pieceHashes, e.hasUnsavedList
+	e.hasUnsavedList = false
+	e.mutex.Unlock()
+	if hasUnsavedList {
+		e.writePieceHashesFile(path, pieceHashes)
+	}
+	if err := e.store.disk.writeExtents(path, writtenEnd, extents...); err != nil {
+		return err
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.markPiece(pieceIndex)
-	if slices.Contains(e.awaitedPieces, pieceIndex) {
-		e.wakeWaiters()
+	for _, written := range extents {
+		e.writtenEnd = max(e.writtenEnd, written.offset+int64(len(written.data)))
+		e.prefix.pendingBytes.Add(int64(len(written.data)))
 	}
+	return nil
 }
 
 // wakeWaiters requires that the caller holds mutex.
@@ -148,13 +169,19 @@ func (e *entry) waitUntil(ctx context.Context, pieceIndex int, isSatisfied func(
 	return nil
 }
 
-// markPiece records a stored piece. The caller holds mutex.
+// markPiece records a stored piece, and wakes the waiters if one of them needs it. The caller holds mutex.
 func (e *entry) markPiece(pieceIndex int) {
-	if !e.pieces.Test(uint(pieceIndex)) {
-		offset, length := e.blob.PieceRange(pieceIndex)
-		e.pieces.Set(uint(pieceIndex))
+	if e.pieces.Test(uint(pieceIndex)) {
+		return
+	}
+	offset, length := e.blob.PieceRange(pieceIndex)
+	e.pieces.Set(uint(pieceIndex))
+	e.setUnwrittenBytes(e.unwrittenBytes - int64(length))
+	if e.buffered[pieceIndex] == nil {
 		e.writtenEnd = max(e.writtenEnd, offset+int64(length))
-		e.setUnwrittenBytes(e.unwrittenBytes - int64(length))
+	}
+	if slices.Contains(e.awaitedPieces, pieceIndex) {
+		e.wakeWaiters()
 	}
 }
 
@@ -202,6 +229,7 @@ func (e *entry) discardData(epoch int) error {
 	e.changeState(func() {
 		e.isComplete.Store(false)
 		e.pieces.ClearAll()
+		e.dropBufferedPieces()
 		e.writtenEnd, e.needsScan, e.isVerified = 0, false, false
 		e.setUnwrittenBytes(e.blob.Size)
 	})

@@ -36,6 +36,21 @@ func (f *File) IsComplete() bool { return f.entry.isComplete.Load() }
 // if the piece hash list is unknown.
 func (f *File) WritePiece(pieceIndex int, data []byte) error {
 	e := f.entry
+	return f.storePiece(pieceIndex, data, func(path string) error {
+		err := e.writeExtents(path, e.locatePiece(pieceIndex, data))
+		if err == nil {
+			e.mutex.Lock()
+			e.markPiece(pieceIndex)
+			e.mutex.Unlock()
+			e.schedulePrefixHash()
+		}
+		return err
+	})
+}
+
+// storePiece calls write if data is the piece at pieceIndex, and that is not stored yet.
+func (f *File) storePiece(pieceIndex int, data []byte, write func(path string) error) error {
+	e := f.entry
 	var inputErr error // kept apart from disk errors, which delete the file
 	err := f.accessData(func(path string) error {
 		if inputErr = e.checkPieceIndex(pieceIndex); inputErr != nil || e.hasPiece(pieceIndex) {
@@ -48,16 +63,7 @@ func (f *File) WritePiece(pieceIndex int, data []byte) error {
 		if inputErr = e.verifyPiece(pieceIndex, data, pieceHashes); inputErr != nil {
 			return nil
 		}
-		e.mutex.Lock()
-		writtenEnd := e.writtenEnd
-		e.mutex.Unlock()
-		offset, _ := e.blob.PieceRange(pieceIndex)
-		if err := e.store.disk.writeAt(path, data, offset, writtenEnd); err != nil {
-			return err
-		}
-		e.addPiece(pieceIndex)
-		e.schedulePrefixHash(len(data))
-		return nil
+		return write(path)
 	})
 	return e.wrapError(cmp.Or(err, inputErr))
 }
@@ -70,7 +76,7 @@ func (f *File) ReadPiece(pieceIndex int, buffer []byte) ([]byte, error) {
 	return f.ReadPieces(pieceIndex, 1, buffer)
 }
 
-// ReadPieces is like [File.ReadPiece], but appends the stored pieces that directly
+// ReadPieces is like [File.ReadPiece], but may append stored pieces that directly
 // follow firstIndex, up to maxCount pieces in total.
 func (f *File) ReadPieces(firstIndex, maxCount int, buffer []byte) ([]byte, error) {
 	e := f.entry
@@ -78,14 +84,15 @@ func (f *File) ReadPieces(firstIndex, maxCount int, buffer []byte) ([]byte, erro
 		if !e.hasPiece(firstIndex) {
 			return fmt.Errorf("piece %d: %w", firstIndex, ErrMissing)
 		}
+		var isBuffered bool
+		if buffer, isBuffered = e.readBufferedPiece(firstIndex, buffer); isBuffered {
+			return nil
+		}
 		pieceHashes, err := e.loadPieceHashes(path)
 		if err != nil {
 			return err
 		}
-		pieceCount, pieceSize := 1, e.blob.PieceSize()
-		for pieceCount < maxCount && e.hasPiece(firstIndex+pieceCount) {
-			pieceCount++
-		}
+		pieceCount, pieceSize := 1+e.countWrittenPieces(firstIndex+1, max(maxCount-1, 0)), e.blob.PieceSize()
 		offset, _ := e.blob.PieceRange(firstIndex)
 		length := int(min(int64(pieceCount*pieceSize), e.blob.Size-offset))
 		buffer = slices.Grow(buffer[:0], length)[:length]

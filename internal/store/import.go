@@ -35,7 +35,7 @@ func (f *stagedFile) Write(data []byte) (int, error) {
 		prefix = prefix[:len(prefix)-blockSize]
 	}
 	if len(prefix) > 0 {
-		if err := f.disk.writeAt(f.path, prefix, f.size, f.writtenEnd); err != nil {
+		if err := f.disk.writeExtents(f.path, f.writtenEnd, extent{f.size, prefix}); err != nil {
 			return 0, err
 		}
 		f.writtenEnd = f.size + int64(len(prefix))
@@ -68,7 +68,7 @@ func (s *Store) stageContent(content io.Reader, size int64, use func(*stagedFile
 		return err
 	}
 	if staged.writtenEnd < size {
-		if err := s.disk.writeAt(staged.path, zeroBlock[:1], size-1, staged.writtenEnd); err != nil {
+		if err := s.disk.writeExtents(staged.path, staged.writtenEnd, extent{size - 1, zeroBlock[:1]}); err != nil {
 			return err
 		}
 	}
@@ -93,6 +93,7 @@ func (e *entry) installStagedFile(staged *stagedFile) error {
 	e.epoch++
 	e.changeState(func() {
 		e.isVerified, e.needsScan = true, false
+		e.dropBufferedPieces()
 		for pieceIndex := range e.blob.PieceCount() {
 			e.markPiece(pieceIndex)
 		}

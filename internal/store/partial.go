@@ -112,7 +112,9 @@ func (e *entry) scanPieces(path string, pieceHashes []byte) {
 func (e *entry) suspendPartialFile() {
 	s, path := e.store, e.formatPath()
 	e.releaseReservation()
+	_ = e.flushPieces(path) // A resume fetches the pieces that it does not find.
 	e.mutex.Lock()
+	e.dropBufferedPieces()
 	e.setUnwrittenBytes(0)
 	hasData, pieceHashes := e.pieces.Any() || e.needsScan, e.pieceHashes
 	e.mutex.Unlock()

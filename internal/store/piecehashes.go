@@ -40,14 +40,11 @@ func (f *File) SetPieceHashes(pieceHashes []byte) error {
 	}
 	return e.wrapError(f.accessData(func(path string) error {
 		e.mutex.Lock()
-		isNew, needsScan := e.pieceHashes == nil, e.needsScan
-		if isNew {
-			e.pieceHashes, e.needsScan = bytes.Clone(pieceHashes), false
+		needsScan := e.needsScan
+		if e.pieceHashes == nil {
+			e.pieceHashes, e.needsScan, e.hasUnsavedList = bytes.Clone(pieceHashes), false, e.blob.Size > maxRehashSize
 		}
 		e.mutex.Unlock()
-		if isNew && e.blob.Size > maxRehashSize {
-			e.writePieceHashesFile(path, pieceHashes)
-		}
 		if needsScan {
 			e.scanPieces(path, pieceHashes)
 		}
@@ -101,7 +98,7 @@ func (e *entry) writePieceHashesFile(dataPath string, pieceHashes []byte) {
 	if pieceHashes == nil {
 		return
 	}
-	if err := e.store.disk.writeAt(dataPath+pieceHashesSuffix, pieceHashes, 0, 0); err != nil {
+	if err := e.store.disk.writeExtents(dataPath+pieceHashesSuffix, 0, extent{0, pieceHashes}); err != nil {
 		e.store.options.Logger.Warn("cannot store a piece hash list", "error", err)
 	}
 }

@@ -15,16 +15,16 @@ import (
 )
 
 const (
-	// maxRawSize is the largest read or write that uses raw system calls.
+	// maxRawSize is the largest read that uses raw system calls.
 	maxRawSize = 32 << 10
 	// After raw calls that took over slowCallTime, none is made for rawPauseFactor times their duration.
 	slowCallTime   = 2 * time.Millisecond
 	rawPauseFactor = 50
 )
 
-// rawCallGate decides when piece I/O bypasses the Go scheduler. An ordinary
+// rawCallGate decides when a read bypasses the Go scheduler. An ordinary
 // system call wakes the runtime's monitor thread, which costs more than a copy of
-// one piece from or to the page cache (journal/peer-cpu.md). A raw call that waits
+// one piece from the page cache (journal/peer-cpu.md). A raw call that waits
 // for the device occupies a processor, as a page fault does. Therefore only one
 // runs at a time, and slow ones take at most 1/rawPauseFactor of the time.
 type rawCallGate struct {
@@ -58,14 +58,9 @@ type dataFile struct {
 	isRaw      bool
 }
 
-// useDataFile is like useFile, for a transfer of size bytes.
-func (d *disk) useDataFile(operationName, path string, flags, size int, use func(dataFile) error) error {
-	d.openFileSlots <- struct{}{}
-	defer func() { <-d.openFileSlots }()
-	file := dataFile{isRaw: d.rawCalls.tryEnter(size)}
-	if file.isRaw {
-		defer d.rawCalls.leaveCall()
-	}
+// useDataFile is like useFile. If isRaw is set, it makes only raw system calls.
+func (d *disk) useDataFile(operationName, path string, flags int, isRaw bool, use func(dataFile) error) error {
+	file := dataFile{isRaw: isRaw}
 	var err error = unix.EINTR
 	for errors.Is(err, unix.EINTR) {
 		if file.descriptor, err = file.openPath(path, flags|unix.O_NOATIME|unix.O_NONBLOCK|unix.O_CLOEXEC); err == nil {
@@ -79,24 +74,38 @@ func (d *disk) useDataFile(operationName, path string, flags, size int, use func
 }
 
 func (d *disk) readAt(path string, buffer []byte, offset int64) error {
-	return d.useDataFile("read", path, unix.O_RDONLY, len(buffer), func(file dataFile) error {
-		return file.transferAll(unix.SYS_PREAD64, unix.Pread, buffer, offset)
+	d.readSlots <- struct{}{}
+	defer func() { <-d.readSlots }()
+	isRaw := d.rawCalls.tryEnter(len(buffer))
+	if isRaw {
+		defer d.rawCalls.leaveCall()
+	}
+	return d.useDataFile("read", path, unix.O_RDONLY, isRaw, func(file dataFile) error {
+		return transferAll(file.readAt, extent{offset, buffer})
 	})
 }
 
-// writeAt writes data to a file whose earlier writes ended at minSize. A deleted
+// extent is a part of a file.
+type extent struct {
+	offset int64
+	data   []byte
+}
+
+// writeExtents writes to a file whose earlier writes ended at minSize. A deleted
 // or truncated file is an error, because extending it would hide the loss.
-func (d *disk) writeAt(path string, data []byte, offset, minSize int64) error {
+func (d *disk) writeExtents(path string, minSize int64, extents ...extent) error {
 	return d.runMutation(operationWrite, path, func() error {
-		return d.useDataFile("write", path, unix.O_WRONLY|unix.O_CREAT, len(data), func(file dataFile) error {
-			size, err := file.readSize()
+		d.openFileSlots <- struct{}{}
+		defer func() { <-d.openFileSlots }()
+		return d.useDataFile("write", path, unix.O_WRONLY|unix.O_CREAT, false, func(file dataFile) error {
+			size, err := unix.Seek(file.descriptor, 0, io.SeekEnd)
 			if err != nil {
 				return err
 			}
 			if size < minSize {
 				return fmt.Errorf("expected at least %d bytes, actual %d: %w", minSize, size, io.ErrUnexpectedEOF)
 			}
-			return file.transferAll(unix.SYS_PWRITE64, unix.Pwrite, data, offset)
+			return transferAll(file.writeAt, extents...)
 		})
 	})
 }
@@ -121,31 +130,30 @@ func (f dataFile) close() error {
 	return err
 }
 
-func (f dataFile) readSize() (int64, error) {
+func (f dataFile) readAt(buffer []byte, offset int64) (int, error) {
 	if !f.isRaw {
-		return unix.Seek(f.descriptor, 0, io.SeekEnd)
+		return unix.Pread(f.descriptor, buffer, offset)
 	}
-	size, err := convertRawResult(syscall.RawSyscall(unix.SYS_LSEEK, uintptr(f.descriptor), 0, io.SeekEnd))
-	return int64(size), err
+	return convertRawResult(syscall.RawSyscall6(unix.SYS_PREAD64, uintptr(f.descriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), uintptr(offset), 0, 0))
 }
 
-// transferAll repeats the system call with rawNumber, or its ordinary form, until it has covered data.
-func (f dataFile) transferAll(rawNumber uintptr, ordinaryCall func(int, []byte, int64) (int, error), data []byte, offset int64) error {
-	for len(data) > 0 {
-		var byteCount int
-		var err error
-		if f.isRaw {
-			byteCount, err = convertRawResult(syscall.RawSyscall6(rawNumber, uintptr(f.descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), uintptr(offset), 0, 0))
-		} else {
-			byteCount, err = ordinaryCall(f.descriptor, data, offset)
+func (f dataFile) writeAt(data []byte, offset int64) (int, error) {
+	return unix.Pwrite(f.descriptor, data, offset)
+}
+
+// transferAll repeats transfer until it has covered extents.
+func transferAll(transfer func([]byte, int64) (int, error), extents ...extent) error {
+	for _, remainder := range extents {
+		for len(remainder.data) > 0 {
+			byteCount, err := transfer(remainder.data, remainder.offset)
+			if err != nil {
+				return err
+			}
+			if byteCount == 0 {
+				return io.ErrUnexpectedEOF
+			}
+			remainder = extent{remainder.offset + int64(byteCount), remainder.data[byteCount:]}
 		}
-		if err != nil {
-			return err
-		}
-		if byteCount == 0 {
-			return io.ErrUnexpectedEOF
-		}
-		data, offset = data[byteCount:], offset+int64(byteCount)
 	}
 	return nil
 }

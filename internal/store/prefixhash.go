@@ -34,8 +34,8 @@ type prefixHasher struct {
 
 // schedulePrefixHash starts a background pass after every writebackInterval
 // written bytes. The caller holds a reference.
-func (e *entry) schedulePrefixHash(writtenByteCount int) {
-	if e.prefix.pendingBytes.Add(int64(writtenByteCount)) < writebackInterval || e.prefix.isScheduled.Swap(true) {
+func (e *entry) schedulePrefixHash() {
+	if e.prefix.pendingBytes.Load() < writebackInterval || e.prefix.isScheduled.Swap(true) {
 		return
 	}
 	e.prefix.pendingBytes.Store(0)
@@ -64,10 +64,8 @@ func (e *entry) hashNextChunk(path string) (hasAdvanced bool, err error) {
 		prefix.hasher, prefix.epoch, prefix.hashedSize, prefix.writebackOffset = sha256.New(), e.epoch, 0, 0
 	}
 	pieceSize := int64(e.blob.PieceSize())
-	end := prefix.hashedSize
-	for end < min(e.blob.Size, prefix.hashedSize+index.MaxPieceSize) && e.hasPiece(int(end/pieceSize)) {
-		end = min(end+pieceSize, e.blob.Size)
-	}
+	pieceCount := e.countWrittenPieces(int((prefix.hashedSize+pieceSize-1)/pieceSize), int(index.MaxPieceSize/pieceSize))
+	end := min(prefix.hashedSize+int64(pieceCount)*pieceSize, e.blob.Size)
 	if end == prefix.hashedSize {
 		return false, nil
 	}
@@ -95,8 +93,11 @@ func (e *entry) verifyContent(path string) error {
 	if pieceCount := e.blob.PieceCount(); storedCount < pieceCount {
 		return fmt.Errorf("%d of %d pieces: %w", pieceCount-storedCount, pieceCount, ErrMissing)
 	}
+	if err := e.flushPieces(path); err != nil {
+		return err
+	}
 	if e.blob.Size == 0 {
-		if err := e.store.disk.writeAt(path, nil, 0, 0); err != nil {
+		if err := e.store.disk.writeExtents(path, 0); err != nil {
 			return err
 		}
 	}

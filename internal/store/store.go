@@ -56,8 +56,8 @@ type Options struct {
 	// Logger defaults to [slog.Default].
 	Logger *slog.Logger
 
-	// interceptOperation wraps every disk mutation, for fault injection.
-	interceptOperation interceptor
+	// InterceptOperation wraps every disk mutation, for fault injection.
+	InterceptOperation Interceptor
 }
 
 // Store is a content-addressed blob store in one directory.
@@ -74,6 +74,7 @@ type Store struct {
 	reservedBytes atomic.Int64
 	// unwrittenBytes counts the reserved bytes that the file system still reports as free.
 	unwrittenBytes atomic.Int64
+	writeBehind    writeBehind
 	eviction       evictionState
 	rebuildMutex   sync.Mutex
 
@@ -104,7 +105,7 @@ func Open(directory string, options Options) (*Store, error) {
 	}
 	s := &Store{
 		options:      options,
-		disk:         newDisk(directory, options.interceptOperation),
+		disk:         newDisk(directory, options.InterceptOperation),
 		entries:      map[index.Hash]*entry{},
 		entriesByKey: map[index.BlobKey]*entry{},
 		hashLocks:    map[index.Hash]chan struct{}{},
