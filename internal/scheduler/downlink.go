@@ -25,9 +25,12 @@ const (
 // downlink holds the totals over all downloads.
 type downlink struct {
 	remainingBytes int64
-	inboundBytes   int // accepted and not yet received
-	rate           rateMeter
-	peakRate       float64 // of the current upgrade
+	receivedBytes  int64 // of the current upgrade
+	// sizeRank is the share of the neighbors whose upgrades are smaller.
+	sizeRank     float64
+	inboundBytes int // accepted and not yet received
+	rate         rateMeter
+	peakRate     float64 // of the current upgrade
 	// pieceLatency is the average time from accepting a piece to receiving it.
 	pieceLatency     time.Duration
 	upgradeStartedAt time.Duration
@@ -41,7 +44,7 @@ func (l *downlink) recordStart(now time.Duration) {
 	if l.remainingBytes == 0 {
 		l.progressAt = now
 		if now-l.activeAt > upgradeGap {
-			l.upgradeStartedAt, l.peakRate = now, 0
+			l.upgradeStartedAt, l.peakRate, l.receivedBytes = now, 0, 0
 		}
 	}
 }

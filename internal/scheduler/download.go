@@ -127,6 +127,7 @@ func (s *Scheduler) countDownload(d *download, sign int) {
 
 func (s *Scheduler) processStartQueue() {
 	hasIndexObject := slices.ContainsFunc(s.startQueue, func(d *download) bool { return !d.Key.IsNumbered() })
+	s.updateSizeRank()
 	for _, d := range s.startQueue {
 		if d.ended || d.started {
 			continue
@@ -284,6 +285,7 @@ func (s *Scheduler) recordPiece(d *download, pieceIndex int) int {
 	size := d.markStored(pieceIndex)
 	if !d.relay.active {
 		s.downlink.remainingBytes -= int64(size)
+		s.downlink.receivedBytes += int64(size)
 	}
 	if d.remainingBytes == 0 {
 		s.endDownload(d, nil)
@@ -302,6 +304,7 @@ func (d *download) releasePiece(pieceIndex int) {
 }
 
 func (s *Scheduler) maintainDownloads() {
+	s.updateSizeRank()
 	s.reportStarvation()
 	s.updateRelayUrgency()
 	s.fillServerRequests()

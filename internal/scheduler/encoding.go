@@ -18,7 +18,7 @@ const (
 
 	urgencyUnit = 100 * time.Millisecond
 	// maxUrgency limits the advantage that a neighbor gains by overstating its urgency.
-	maxUrgency = 5 * time.Minute
+	maxUrgency = 20 * time.Minute
 
 	timestampModulus = 1 << 14
 )

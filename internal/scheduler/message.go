@@ -64,6 +64,9 @@ func (s *Scheduler) applyMessage(n *neighbor, message *sessionpb.Message) error 
 	if message.UploadRate != 0 {
 		n.uploadRate = int64(message.UploadRate) << 10
 	}
+	if message.UpgradeSize != 0 {
+		n.upgradeSize = reportedSize{message.UpgradeSize, s.now}
+	}
 	n.isReachable = n.isReachable || message.ListenPort != 0
 	if message.Urgency != 0 {
 		n.urgency = reportedUrgency{decodeUrgency(message.Urgency), s.now}
@@ -97,7 +100,7 @@ func (s *Scheduler) flushMessages() {
 		}))
 		n.pendingUnsubscriptions, n.pendingSubscriptions = nil, nil
 		if s.downlink.remainingBytes > 0 {
-			message.Urgency = encodeUrgency(s.computeUrgency())
+			message.Urgency, message.UpgradeSize = encodeUrgency(s.computeUrgency()), s.reportUpgradeSize(n)
 		} else if s.relayCount > 0 {
 			message.Urgency = encodeUrgency(s.relayUrgency.read(s.now))
 		}

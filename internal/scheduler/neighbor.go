@@ -65,6 +65,7 @@ type neighbor struct {
 	pendingUnsubscriptions []index.BlobKey
 	unsubscribeAt          time.Duration
 	advertisedUploadRate   uint32
+	advertisedSize         reportedSize
 	receiptCount           int
 
 	// Uploads to the neighbor.
@@ -75,13 +76,15 @@ type neighbor struct {
 	servedAt        time.Duration // the last receipt, or the time from which queuedBytes is positive
 	sent            []transfer    // awaiting a receipt
 	urgency         reportedUrgency
+	upgradeSize     reportedSize
 	excessDelay     delaySample // the part of the last delay that is not in the uplink
 	maxBlobPriority cachedPriority
 	nextOfferAt     time.Duration
 	declineCount    int
 	// creditLimit, unless zero, bounds offers after the neighbor has left credit unused.
-	creditLimit int
-	delayBase   delayBase
+	creditLimit   int
+	delayBase     delayBase
+	minAnswerTime time.Duration
 
 	// Downloads from the neighbor.
 	inbound     []transfer

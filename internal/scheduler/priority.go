@@ -15,17 +15,13 @@ const (
 	// elapsedTimeWeight lets upgrades finish in the order of their starts.
 	elapsedTimeWeight = 4
 	// Remaining and accepted bytes count as their time at these rates, in bytes per second.
-	nominalDownlinkRate = 2_500_000
-	inboundDiscountRate = 200_000
+	nominalDownlinkRate = 1_500_000
+	inboundDiscountRate = 250_000
 	// urgencyOffset keeps urgencies positive.
 	urgencyOffset = 5 * time.Second
 	// starvedTime is the time without progress after which a node is served ahead of others.
 	starvedTime      = time.Second
 	starvationWeight = 16
-	// Each halving of the remainder from longUpgradeSize down to shortUpgradeSize adds shortUpgradeWeight.
-	shortUpgradeSize   = 512 << 10
-	longUpgradeSize    = 8 << 20
-	shortUpgradeWeight = 5 * time.Second
 )
 
 // Terms of the scarcity.
@@ -34,18 +30,24 @@ const (
 	rarityWeight      = 3 * time.Second
 	commonSourceCount = 64
 	// supplyTimeWeight applies to the time that the blob's sources need to send it.
-	supplyTimeWeight = 3
-	maxScarcity      = maxUrgency / 2
+	supplyTimeWeight = 2
+	// The share of the sources that one of n+1 downloaders gets is n+1 to the power of -competitionExponent.
+	competitionExponent = 0.35
+	maxScarcity         = maxUrgency / 2
 )
 
 // Terms that an uploader adds. Those without a unit are seconds.
 const (
-	scarcePieceBonus = 40 * time.Second
-	smallBlobBonus   = 8
-	priorityNoise    = 3
-	loadPenalty      = 2
+	// A scarce piece gets scarcePieceBonus, scarceAgeWeight for each second of its age,
+	// and forwarderRateWeight for each doubling of the receiver's uplink.
+	scarcePieceBonus    = 80 * time.Second
+	scarceAgeWeight     = 40 * time.Second
+	forwarderRateWeight = 7 * time.Second
+	smallBlobBonus      = 8
+	priorityNoise       = 2
+	loadPenalty         = 1.5
 	// excessDelayPenalty applies to each second of queue at the receiver.
-	excessDelayPenalty = 60
+	excessDelayPenalty = 25
 )
 
 // reportedUrgency is a neighbor's last report of computeUrgency.
@@ -74,7 +76,7 @@ func (s *Scheduler) reportStarvation() {
 func (s *Scheduler) computeUrgency() time.Duration {
 	l := &s.downlink
 	urgency := urgencyOffset + elapsedTimeWeight*(s.now-l.upgradeStartedAt) + computeTransferTime(l.remainingBytes, nominalDownlinkRate)
-	urgency += scaleDuration(shortUpgradeWeight, math.Log2(float64(longUpgradeSize)/float64(min(max(l.remainingBytes, shortUpgradeSize), longUpgradeSize))))
+	urgency += l.computeSizeRankBonus()
 	// The bonus grows until some uploader responds, well before the node turns to servers.
 	if stalledTime := s.now - l.progressAt; stalledTime > starvedTime {
 		urgency += starvationWeight * min(stalledTime, slowStallTime)
@@ -103,7 +105,7 @@ func (s *Scheduler) computeScarcity(d *download) time.Duration {
 	holderCount := connectableShare * float64(d.request.holderCount)
 	downloaderCount := max(float64(d.subscriberTotal), connectableShare*float64(d.request.downloaderCount)*2/3)
 	// Other downloaders add their uplinks, but also compete for the sources.
-	sourceCount := max(1, min(holderCount, maxSourceCount)+downloaderCount) / math.Sqrt(1+downloaderCount)
+	sourceCount := max(1, min(holderCount, maxSourceCount)+downloaderCount) / math.Pow(1+downloaderCount, competitionExponent)
 	// With the remainder alone, the end of the blob would wait for the upgrade's turn and then be too slow.
 	supplyTime := computeTransferTime((d.Size+d.remainingBytes)/2, sourceCount*slowUplinkRate)
 	return min(maxScarcity, computeRarityBonus(int(holderCount+downloaderCount))+supplyTimeWeight*supplyTime+
@@ -121,10 +123,12 @@ func (s *Scheduler) computeBlobPriority(sub *subscription) float64 {
 		priority += maxScarcity
 	}
 	if sub.lacksScarcePiece() {
-		priority += scarcePieceBonus
+		// The piece should reach a fast uplink soon, so only half of the receiver's own urgency counts.
+		priority += scarcePieceBonus + scaleDuration(forwarderRateWeight, math.Log2(1+float64(sub.neighbor.uploadRate)/slowUplinkRate)) -
+			sub.neighbor.urgency.read(s.now)/2
 		if sub.blob.subscriberTotal >= popularDownloaderCount || sub.blob.Size < largeBlobSize {
 			// Many upgrades wait for the piece, or it costs little, so no other upload may hold it back for long.
-			priority += scaleDuration(scarcePieceBonus, (s.now - sub.blob.scarceSince).Seconds())
+			priority += scaleDuration(scarceAgeWeight, (s.now - sub.blob.scarceSince).Seconds())
 		}
 	}
 	return priority.Seconds()

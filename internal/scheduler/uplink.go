@@ -12,10 +12,14 @@ const (
 	minUplinkCapacity     = 8 << 10
 	initialUplinkCapacity = 512 << 10
 	maxWindow             = 8 << 20
-	// The window is baseWindow plus the bytes delivered in windowTime and one answer time.
-	baseWindow = 24 << 10
-	windowTime = 100 * time.Millisecond
-	// Accepted and offered pieces cover queueTime beyond the time that answers take.
+	// The window is baseWindow plus the bytes delivered in windowTime, one answer time, and the
+	// windowRoundTrips that TCP's slow start adds on a session that is used now and then.
+	baseWindow       = 24 << 10
+	windowTime       = 100 * time.Millisecond
+	windowRoundTrips = 1.5
+	// maxRoundTrip limits the effect of one neighbor on the window.
+	maxRoundTrip = 300 * time.Millisecond
+	// Accepted and offered pieces cover queueTime beyond the time that answers, and the repetition of a declined offer, take.
 	queueTime = 130 * time.Millisecond
 	// The least share of offered credit that is expected to be accepted. Most of the origin's
 	// subscribers decline, because they take only what they can forward.
@@ -81,6 +85,8 @@ type uplink struct {
 	receiptTime time.Duration
 	// answerTime is the average time from sending an offer to its answer.
 	answerTime time.Duration
+	// roundTrip is the average over the answers of their senders' least answer times.
+	roundTrip time.Duration
 
 	congestedAt    time.Duration // when the delay last exceeded half of the target
 	limitedAt      time.Duration // when the window last delayed a piece or an offer
@@ -100,7 +106,7 @@ func (u *uplink) computeTimeout() time.Duration { return max(minUploadTimeout, 4
 // hasRoom reports whether another size bytes may be in flight. This window
 // limits the backlog on links that drop packets before they queue them.
 func (u *uplink) hasRoom(now time.Duration, size int) bool {
-	window := baseWindow + u.rate.read(now)*(windowTime+u.answerTime).Seconds()
+	window := baseWindow + u.rate.read(now)*(windowTime+u.answerTime+scaleDuration(u.roundTrip, windowRoundTrips)).Seconds()
 	if u.congestedAt < u.sampledAt {
 		// Without a queue the link is not full, whatever delays the receipts.
 		window = 2*window + minCredit
@@ -110,7 +116,7 @@ func (u *uplink) hasRoom(now time.Duration, size int) bool {
 
 // needsOffer reports whether the queue could run empty before the next answer.
 func (u *uplink) needsOffer(now time.Duration) bool {
-	target := min(u.predictRate(now)*(1.5*u.answerTime.Seconds()+queueTime.Seconds()), maxWindow)
+	target := min(u.predictRate(now)*(1.5*u.answerTime.Seconds()+(u.roundTrip+queueTime).Seconds()), maxWindow)
 	return float64(u.queuedBytes)+float64(u.offeredBytes)*max(u.acceptance, u.minAcceptance) < target
 }
 

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -96,6 +97,8 @@ func (s *Scheduler) applyAnswer(n *neighbor, answer *sessionpb.Answer) error {
 	s.releaseOffer(n, &offer)
 	u := &s.uplinks[n.linkClass()]
 	u.answerTime = smoothDuration(u.answerTime, min(s.now-offer.sentAt, u.computeTimeout()))
+	n.minAnswerTime = min(cmp.Or(n.minAnswerTime, maxRoundTrip), s.now-offer.sentAt)
+	u.roundTrip = smoothDuration(u.roundTrip, n.minAnswerTime)
 	if delay, valid := n.delayBase.measure(s.now, answer.OneWayDelay, offer.wasIdle); valid {
 		u.isDraining = false
 		u.recordDelay(n, s.now, delay)

@@ -57,6 +57,8 @@ type Message struct {
 	// From the origin: subscribed blobs that it lacks.
 	MissingKeys []uint64      `protobuf:"varint,15,rep,packed,name=missing_keys,json=missingKeys,proto3" json:"missing_keys,omitempty"`
 	Delegations []*Delegation `protobuf:"bytes,16,rep,name=delegations,proto3" json:"delegations,omitempty"`
+	// The total size of the sender's current downloads, finished ones included, in KiB, or zero if unchanged.
+	UpgradeSize uint64 `protobuf:"varint,17,opt,name=upgrade_size,json=upgradeSize,proto3" json:"upgrade_size,omitempty"`
 	// The sender understands key_block. It sets this in its first message.
 	AcceptsKeyBlock bool `protobuf:"varint,30,opt,name=accepts_key_block,json=acceptsKeyBlock,proto3" json:"accepts_key_block,omitempty"`
 	// From this message on, the keys in the sender's progress, answers and offers have block 1
@@ -206,6 +208,13 @@ func (x *Message) GetDelegations() []*Delegation {
 		return x.Delegations
 	}
 	return nil
+}
+
+func (x *Message) GetUpgradeSize() uint64 {
+	if x != nil {
+		return x.UpgradeSize
+	}
+	return 0
 }
 
 func (x *Message) GetAcceptsKeyBlock() bool {
@@ -728,7 +737,7 @@ var File_sessionpb_session_proto protoreflect.FileDescriptor
 
 const file_sessionpb_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\xe3\x05\n" +
+	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\x86\x06\n" +
 	"\aMessage\x12+\n" +
 	"\x11unsubscribed_keys\x18\x01 \x03(\x04R\x10unsubscribedKeys\x12'\n" +
 	"\x0fsubscribed_keys\x18\x02 \x03(\x04R\x0esubscribedKeys\x126\n" +
@@ -749,7 +758,8 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\x0fcontact_request\x18\r \x01(\bR\x0econtactRequest\x125\n" +
 	"\bcontacts\x18\x0e \x03(\v2\x19.pkgswarm.session.ContactR\bcontacts\x12!\n" +
 	"\fmissing_keys\x18\x0f \x03(\x04R\vmissingKeys\x12>\n" +
-	"\vdelegations\x18\x10 \x03(\v2\x1c.pkgswarm.session.DelegationR\vdelegations\x12*\n" +
+	"\vdelegations\x18\x10 \x03(\v2\x1c.pkgswarm.session.DelegationR\vdelegations\x12!\n" +
+	"\fupgrade_size\x18\x11 \x01(\x04R\vupgradeSize\x12*\n" +
 	"\x11accepts_key_block\x18\x1e \x01(\bR\x0facceptsKeyBlock\x12\x1b\n" +
 	"\tkey_block\x18\x1f \x01(\x04R\bkeyBlock\"\\\n" +
 	"\n" +
