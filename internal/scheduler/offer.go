@@ -25,7 +25,9 @@ type pendingOffer struct {
 	shares  []offerShare
 	sentAt  time.Duration
 	wasIdle bool // the uplink had no queue when the offer was sent
-	expired bool
+	// followsBurst is set if the offer was sent before the uplink's burstEndsAt.
+	followsBurst bool
+	expired      bool
 }
 
 // offerShare is the part of an offer's credit that one subscription is expected to use.
@@ -107,8 +109,9 @@ func (s *Scheduler) sendOffer(n *neighbor, offer pendingOffer, blobs []*sessionp
 	creditKiB := (offer.credit + 1023) >> 10
 	offer.credit, offer.sentAt = creditKiB<<10, s.now
 	offer.wasIdle = u.inFlightBytes == 0
+	offer.followsBurst = !offer.wasIdle && s.now < u.burstEndsAt
 	u.offeredBytes += offer.credit
-	if offer.wasIdle || n.delayBase.isValid(s.now) {
+	if offer.wasIdle || (n.delayBase.isValid(s.now) && !offer.followsBurst) {
 		u.probedAt = s.now
 	}
 	n.offers = append(n.offers, offer)

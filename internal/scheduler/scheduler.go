@@ -147,6 +147,9 @@ func (s *Scheduler) Advance() time.Duration {
 	}
 	for class := range s.uplinks {
 		u := &s.uplinks[class]
+		if u.burstEndsAt > s.now && u.burstEndsAt-u.probedAt >= delaySampleInterval {
+			wakeTime = min(wakeTime, u.burstEndsAt)
+		}
 		if sendTime := max(u.nextSendTime, s.uploadLimit.nextSendTime); len(u.queue) > 0 && sendTime > s.now {
 			wakeTime = min(wakeTime, sendTime)
 		}

@@ -39,6 +39,8 @@ const (
 	startupQuietTime = 500 * time.Millisecond
 	startupGain      = 0.35
 
+	// burstAllowance is the part of a piece that a delay sample may wait for. More would pass for a queue and lower the rate.
+	burstAllowance = index.MinPieceSize / 2
 	// delaySampleInterval is the longest time between delay samples during uploads.
 	delaySampleInterval = 150 * time.Millisecond
 	// minUploadTimeout is the least time for which an unresponsive neighbor occupies the window.
@@ -68,10 +70,12 @@ type uplink struct {
 	// capacity is the integral term, and pacingRate the controller's output, in bytes per second.
 	capacity, pacingRate float64
 	nextSendTime         time.Duration
-	inFlightBytes        int // sent and awaiting a receipt
-	queue                []queuedPiece
-	queuedBytes          int
-	offeredBytes         int // credit of unanswered offers
+	// Until burstEndsAt, a message waits behind more than burstAllowance bytes of the last piece even without a standing queue.
+	burstEndsAt   time.Duration
+	inFlightBytes int // sent and awaiting a receipt
+	queue         []queuedPiece
+	queuedBytes   int
+	offeredBytes  int // credit of unanswered offers
 	// acceptance is the average share of offered credit that is accepted.
 	acceptance float64
 	// minAcceptance limits the credit that is offered beyond the queue's need.
@@ -138,6 +142,7 @@ func (u *uplink) computeCredit(now time.Duration) int {
 func (u *uplink) recordSend(now time.Duration, size int) {
 	u.inFlightBytes += size
 	u.nextSendTime = max(u.nextSendTime, now-uploadBurstTime) + computeTransferTime(int64(size), u.pacingRate)
+	u.burstEndsAt = u.nextSendTime - computeTransferTime(burstAllowance, u.pacingRate)
 }
 
 func (u *uplink) recordReceipt(now time.Duration, sent transfer) {

@@ -52,7 +52,7 @@ func (s *Scheduler) scheduleUploads(class linkClass) {
 			u.limitedAt = s.now
 		}
 	}
-	if u.inFlightBytes+u.queuedBytes > 0 && s.now-u.probedAt >= delaySampleInterval {
+	if u.inFlightBytes+u.queuedBytes > 0 && s.now-u.probedAt >= delaySampleInterval && s.now >= u.burstEndsAt {
 		s.probeDelay(class)
 	}
 }
@@ -99,7 +99,7 @@ func (s *Scheduler) applyAnswer(n *neighbor, answer *sessionpb.Answer) error {
 	u.answerTime = smoothDuration(u.answerTime, min(s.now-offer.sentAt, u.computeTimeout()))
 	n.minAnswerTime = min(cmp.Or(n.minAnswerTime, maxRoundTrip), s.now-offer.sentAt)
 	u.roundTrip = smoothDuration(u.roundTrip, n.minAnswerTime)
-	if delay, valid := n.delayBase.measure(s.now, answer.OneWayDelay, offer.wasIdle); valid {
+	if delay, valid := n.delayBase.measure(s.now, answer.OneWayDelay, offer.wasIdle); valid && !offer.followsBurst {
 		u.isDraining = false
 		u.recordDelay(n, s.now, delay)
 	}
