@@ -62,7 +62,7 @@ finishes early. They sit at the first few starters, which are overloaded and for
 | A later base, on 5 other seeds | 1.73 | 1.19 |
 | Ignore urgency for such pieces, or admit fewer (5 settings) | 1.74 to 1.76 | 1.11 to 1.17 |
 
-This is still the main reason for the median: two real runs of seed 402 had 17.2 and 13.0 s.
+I took this for the main reason for the median. [short-upgrades-first.md](short-upgrades-first.md) shows that it was not.
 
 ## Smaller experiments
 

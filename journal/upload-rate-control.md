@@ -32,3 +32,36 @@ twice as wide while there is none.
 
 Recovery after yielding takes seconds, and alone on a 5 Mbit/s link with a deep buffer the
 rate oscillates. Scheduling delay on a saturated host looks like a queue and lowers the rate.
+
+## Round trips of 40 to 150 ms
+
+The simulated plateau was 90% instead of 97%. Sampling every idle uplink for its cause showed that the
+20 Mbit/s links waited for the window 9 to 11% of the time, and the slow ones for answers 2 to 6%. A session
+that is used now and then is in TCP slow start, so a receipt takes several round trips.
+
+| Five seeds with delay and three without | p99 / bound |
+|---|---|
+| Base | 1.88 |
+| The window grows by 1.5 round trips | 1.84 |
+| The queue of offers also grows by one (chosen) | 1.82 |
+| Twice both | 1.83 |
+| The chosen one, with more offers and a delay target of 35 ms | 1.84 |
+
+The round trip is the mean of the neighbors' least answer times. The answer time itself includes queues, so a
+window that grew with it would feed them.
+
+## An uploader's own piece is not a queue
+
+Three 2 Mbit/s holders of a 64 MB file sent at 40% of their links once the storm was over. That file has 32 KiB
+pieces, so a probe behind one waited 131 ms, and the controller lowered the rate although the link was idle most of the time.
+Samples that leave before the last piece should have left, but for an allowance, are now ignored.
+
+| Allowance (8 simulated traces) | p99 / bound | Maximum / bound | Slowest upgrade of seed 13 |
+|---|---|---|---|
+| Unlimited, as before | 1.93 | 2.97 | over 150 s |
+| 16 KiB | 1.90 | 2.78 | 129 s |
+| 8 KiB (chosen) | 1.86 | 2.75 | 109 s |
+| 4 KiB | 1.87 | 2.69 | 111 s |
+
+The last two rows also had room for two large pieces in the window. That gained nothing at 16 KiB (1.89, 128 s), and was dropped.
+Subtracting the piece's time at an estimated link rate was rejected on paper: behind a competing upload that estimate is low, and would hide the queue.

@@ -1,0 +1,70 @@
+# Short upgrades first
+
+**Problem.** The median wait was 0.5 to 0.65 of libtorrent's, and the target is 0.5. A machine that needed
+6 MB waited as long as one that needed 25 MB. [scarcity-priority.md](scarcity-priority.md) blamed first
+copies that stall at the earliest starters. That was only a part of it.
+
+Figures are **simulated** geometric means over seeds 1 to 4, 8 and 401 to 403 at 250 peers, as multiples of the bound.
+
+## A defect of the origin
+
+A trace of every piece's copies showed that on two seeds the origin sent the last pieces of the 4 MB file
+after 17 and 22 s, although the rest had left by second 3. It stops repeating pieces after 1.125 copies, but it
+did so by marking *every* piece as sent. Repetitions had used up that allowance, because a
+recomputation dropped the reservations of unanswered offers. The whole swarm then waited for the fallback deadline.
+With both fixed, the origin sent 276 instead of 337 pieces of that file, and p50 fell from 1.18 to 1.13.
+
+## Oracles
+
+Before building anything, I gave the simulated peers perfect knowledge, one kind at a time.
+
+| Knowledge | p99 | p50 |
+|---|---|---|
+| None | 1.63 | 1.13 |
+| Every piece's true copy count, for rarest-first | 1.64 | 1.09 |
+| The same, to forward a piece first until it has 8 copies | 1.61 | 1.12 |
+| Until it has 24 copies | 1.65 | 1.09 |
+| The same, preferring fast receivers and ignoring their urgency | 1.67 | 1.04 |
+| **Whether the upgrade is in the smaller 55% of the storm** | 1.64 | **0.89** |
+
+Better piece statistics are worth little. The earlier bonus for a small *remainder* also helped long upgrades
+near their end, which cost p99. A bonus by the rank of the *total* size does not.
+
+## Decision
+
+Each peer tells each neighbor its upgrade's size once (about 4 bytes), and ranks itself among those reports. A fixed
+size threshold would fit one workload only. The bonus fades between the ranks 0.55 and 0.7. Scarce pieces also prefer fast receivers.
+On 26 other seeds, p50 fell from 1.09 to 0.85 and p99 stayed at 1.62. Server bytes rose from 1.56 to 1.65 times the
+compulsory ones, probably because long upgrades look slow for longer and ask for supplements.
+
+## What did not lower the p99
+
+| Change | p99 | p50 |
+|---|---|---|
+| A bonus of 20 s (the first version) | 1.67 | 0.95 |
+| True least laxity (remaining bytes at 0.9 MB/s), bonus 45 s | 1.71 | 0.84 |
+| Remaining bytes at 0.6 MB/s, bonus 70 s | 1.77 | 0.87 |
+| Elapsed time weighs 7 instead of 4 | 1.71 | 0.87 |
+| Half the scarcity, noise and load terms | 1.76 | 0.80 |
+| A relay takes a piece that only 2 subscribers lack (26 seeds, base 1.63) | 1.63 | 0.85 |
+| Twice the starvation bonus, or 4 s before a stall counts (other seeds, base 1.78) | 1.78 to 1.79 | 1.02 to 1.04 |
+
+A scan of 27 parameters in 264 runs found no effect on the p99 above 1.3%.
+
+## Why little is left
+
+For seed 402 (bound 10.3 s, simulated p99 17.3 s):
+
+| Item | Seconds |
+|---|---|
+| Bound | 10.3 |
+| The costliest 1%, which the bound omits but the uplinks still carry, and servers that may not use all their capacity | 0.6 |
+| Headers, acknowledgements, handshakes and control | 1.8 |
+| The first 4 s. Peers that have started cannot download faster, and lagging peers have nothing to send. A perfect rate controller would save about 0.35 s. | 2.0 |
+| Idle uplinks afterward (3%) | 0.5 |
+| The last 2 s, when too few downlinks remain to fill the uplinks | 0.9 |
+| Imperfect order | 1.2 |
+
+The second to fifth rows come from the uplink counters; the last two are a fluid-model calculation and the remainder.
+The goal of 1.5 times the bound allows 5.2 s above it. Those costs hardly depend on the demand, so the goal holds
+only on traces with a bound above about 16 s.
