@@ -10,23 +10,14 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
 	"golang.org/x/sys/unix"
-
-	"pkgswarm/internal/workload"
 )
 
 // InterfaceName is the name of the interface from a host to its gateway.
 const InterfaceName = "eth0"
-
-const (
-	frameSize = 1514
-	// burstDuration sizes a shaped link's token bucket, which holds at least two frames.
-	burstDuration = 5 * time.Millisecond
-)
 
 var (
 	// routerAddress is the last address of 198.18.0.0/15, the range reserved for benchmarks.
@@ -243,35 +234,6 @@ func (h *Host) DropInboundConnections(ctx context.Context) error {
 	return h.ApplyFirewall(ctx, `table inet unreachable {
 		chain input { type filter hook input priority 0; iifname "`+InterfaceName+`" ct state new drop; }
 	}`)
-}
-
-// Shape limits the link between the host and its gateway, frame headers
-// included. Each direction has a drop-tail queue of queueDelay. A zero rate
-// leaves that direction unchanged.
-func (h *Host) Shape(uplink, downlink workload.Rate, queueDelay time.Duration) error {
-	if h.gateway == nil {
-		return errNoNamespace
-	}
-	if err := errors.Join(shapeLink(h.netlink, h.link, uplink, queueDelay), shapeLink(h.gateway.netlink, h.gatewayLink, downlink, queueDelay)); err != nil {
-		return fmt.Errorf("shape the link of %s: %w", h.Address, err)
-	}
-	return nil
-}
-
-func shapeLink(handle *netlink.Handle, link netlink.Link, rate workload.Rate, queueDelay time.Duration) error {
-	if rate == 0 {
-		return nil
-	}
-	burstSize := max(2*frameSize+100, uint32(float64(rate)*burstDuration.Seconds()))
-	return errors.Join(
-		// Without segmentation offload, the counters include the headers of every frame.
-		handle.LinkSetGSOMaxSegs(link, 1),
-		handle.QdiscReplace(&netlink.Tbf{
-			QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT},
-			Rate:       uint64(rate),
-			Buffer:     netlink.Xmittime(uint64(rate), burstSize),
-			Limit:      burstSize + uint32(float64(rate)*queueDelay.Seconds()),
-		}))
 }
 
 // Counters holds the traffic of a host's link to its gateway.

@@ -123,7 +123,8 @@ func TestNetworkShapesCountsDelaysAndFiltersTraffic(t *testing.T) {
 	if actualRate := workload.Rate(float64(size) / time.Since(start).Seconds()); actualRate > rate {
 		t.Errorf("expected at most %.0f bytes per second, actual %.0f", rate, actualRate)
 	}
-	if counters, err := mirror.Host.ReadCounters(); counters.SentBytes < size || counters.ReceivedBytes > size/2 {
+	// A frame has at least 54 bytes of Ethernet, IP and TCP headers.
+	if counters, err := mirror.Host.ReadCounters(); counters.SentBytes < size*frameSize/(frameSize-54) || counters.ReceivedBytes > size/2 {
 		t.Errorf("after sending %d bytes: counters %+v, error %v", size, counters, err)
 	}
 
