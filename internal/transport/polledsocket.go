@@ -64,7 +64,7 @@ func newPolledSocket(socket net.Conn, socketSet int) *polledSocket {
 	}
 	_ = socket.Close()
 	// Without timestamps, input counts as arriving when it is read.
-	_ = setRawOption(s.descriptor, unix.SO_TIMESTAMPNS, 1)
+	_ = setRawOption(s.descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 	return s
 }
 
@@ -144,6 +144,8 @@ func (s *polledSocket) tryWrite(data []byte) (writtenCount int, err error) {
 		byteCount, errno := transferRaw(unix.SYS_SENDTO, uintptr(descriptor), data)
 		if errno == 0 {
 			writtenCount = int(byteCount)
+			// The reply to a message then carries its acknowledgement. The kernel resets this option by itself.
+			_ = setRawOption(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
 		} else if errno != unix.EAGAIN {
 			return newSocketError("write", errno)
 		}

@@ -86,9 +86,9 @@ func tryWrite(socket net.Conn, data []byte) (int, error) {
 	return 0, nil
 }
 
-// setRawOption sets an integer option at the socket level.
-func setRawOption(descriptor int, option uintptr, value int32) error {
-	_, _, errno := syscall.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), unix.SOL_SOCKET, option, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+// setRawOption sets an integer socket option.
+func setRawOption(descriptor int, level, option uintptr, value int32) error {
+	_, _, errno := syscall.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), level, option, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
 	if errno != 0 {
 		return os.NewSyscallError("setsockopt", errno)
 	}

@@ -53,6 +53,6 @@ func (s *recordSocket) setLowWatermark(byteCount int) error {
 	}
 	s.lowWatermark = byteCount
 	return controlSocket(s.Conn, func(descriptor int) error {
-		return setRawOption(descriptor, unix.SO_RCVLOWAT, int32(byteCount))
+		return setRawOption(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, int32(byteCount))
 	})
 }
