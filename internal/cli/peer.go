@@ -8,6 +8,7 @@ import (
 
 	"pkgswarm/internal/config"
 	"pkgswarm/internal/peer"
+	"pkgswarm/internal/service"
 )
 
 func newPeerCommand() *cobra.Command {
@@ -44,6 +45,7 @@ func newPeerCommand() *cobra.Command {
 		if settings.Prefetch == peer.PrefetchAll && !flags.Changed(maxStoreSizeFlag) {
 			settings.MaxStoreSize = 0
 		}
+		service.LimitHeapGrowth()
 		return peer.Run(ctx, settings, logger)
 	})
 	return command
