@@ -101,6 +101,8 @@ func (s *Scheduler) maintainRequest(d *download) {
 	case sinceRequest >= d.request.interval && (!d.lease.hasPieces() || s.isForwardingLimited(d)) && d.lease.supplementBytes <= 0 && s.isSlow(d):
 		// More sources cure a popular blob that is already spreading, so it leaves the supplements to scarce ones.
 		s.requestSources(d, min(2*countInitialSources(d), maxSourceCount), !s.isPopular(d) || d.Size < largeBlobSize)
+	case sinceRequest >= maxRequestInterval && s.needsLateSources(d):
+		s.requestSources(d, 2*maxSourceCount, false)
 	case sinceRequest >= leaseRenewalInterval && (d.lease.isHolder || (d.request.countConnectableSources() < minSourceCount && s.now-d.progressAt > starvedTime)):
 		s.requestSources(d, 0, false)
 	}
@@ -126,6 +128,13 @@ func (s *Scheduler) isSlow(d *download) bool {
 	}
 	// The elapsed time counts, so that a late download gets help for a small remainder too.
 	return s.now-s.downlink.upgradeStartedAt+s.predictRemainingTime(d, sourceCount) > slowUpgradeTime
+}
+
+// needsLateSources reports whether the large download d is slow and has room for the
+// downloaders and relays that have started since its last request.
+func (s *Scheduler) needsLateSources(d *download) bool {
+	return d.Size >= minCommonRelaySize && len(d.subscriptions) > 0 && len(s.neighbors.values) < maxNeighbors*3/4 &&
+		s.now-s.downlink.busyAt > time.Second && s.predictRemainingTime(d, 1) > slowUpgradeTime
 }
 
 // isPopular reports whether so many peers download d that the swarm's total

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -165,10 +164,6 @@ func (d *download) reclaimDelegations() {
 			return false
 		}
 		for pieceIndex := delegated.firstIndex; pieceIndex < delegated.endIndex; pieceIndex++ {
-			if delegated.delegate.neighbor.removed {
-				// The delegate's copy is gone.
-				d.availability[pieceIndex] = uint8(min(d.countCopies(pieceIndex), math.MaxUint8))
-			}
 			if !d.stored.Test(uint(pieceIndex)) && d.availability[pieceIndex] == 0 {
 				d.lease.pieces.Set(uint(pieceIndex))
 			}

@@ -14,7 +14,7 @@ const (
 	maxOffersPerNeighbor = 8
 	maxOfferedBlobs      = 128
 	maxAcceptedPieces    = 512
-	maxCredit            = maxWindow / 4
+	maxCredit            = 2 << 20
 	// spareBlobCount blobs are offered beyond the credit, in case the receiver has obtained the first ones elsewhere.
 	spareBlobCount = 3
 )

@@ -115,3 +115,14 @@ func TestRestrictedUploadPolicyEndsAndRefusesRelays(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayForgetsThePiecesOfSubscribersThatFinish(t *testing.T) {
+	r := newRecorder()
+	d := r.startRelay(3*minRelayFanOut, 2*minRelayFanOut)
+	for id := range discovery.PeerID(2 * minRelayFanOut) {
+		r.HandleMessage(neighborID+id, &sessionpb.Message{UnsubscribedKeys: []uint64{uint64(missingBlob.Key)}})
+	}
+	if !d.isWorthRelaying(0) {
+		t.Errorf("expected to relay a piece that all %d subscribers lack, actual availability %d", len(d.subscriptions), d.availability[0])
+	}
+}

@@ -102,15 +102,15 @@ type Scheduler struct {
 
 // New returns a scheduler with no neighbors, no tracker and uploads enabled.
 func New(config Config) *Scheduler {
-	minAcceptance := minPeerAcceptance
+	limits := peerUplinkLimits
 	if config.Seed {
-		minAcceptance = minSeedAcceptance
+		limits = seedUplinkLimits
 	}
 	return &Scheduler{
 		Config:      config,
 		blobs:       make(map[index.BlobKey]*blobState),
 		seedTotals:  make(map[index.BlobKey]seedTotal),
-		uplinks:     [2]uplink{newUplink(minAcceptance), newUplink(minAcceptance)},
+		uplinks:     [2]uplink{newUplink(limits), newUplink(limits)},
 		uploadLimit: uploadLimit{enabled: true},
 	}
 }

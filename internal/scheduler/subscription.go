@@ -101,6 +101,15 @@ func (sub *subscription) exclude(pieceIndex int) {
 	}
 }
 
+// subtractAvailability stops counting the subscriber's pieces as available.
+func (sub *subscription) subtractAvailability() {
+	if d := sub.blob.download; d != nil {
+		for pieceIndex := range sub.excluded.EachSet() {
+			d.availability[pieceIndex] = max(d.availability[pieceIndex], 1) - 1
+		}
+	}
+}
+
 // countCopies returns the number of subscribers known to have the piece.
 func (b *blobState) countCopies(pieceIndex int) (copyCount int) {
 	for _, sub := range b.subscriptions {
@@ -171,6 +180,7 @@ func (s *Scheduler) addSubscription(n *neighbor, key index.BlobKey) error {
 	}
 	sub.blob.rarityBonus = computeRarityBonus(sub.blob.subscriberTotal)
 	if sub.excluded.Any() {
+		sub.subtractAvailability()
 		sub.excluded.ClearAll()
 		// The next maintenance offers again what no subscriber has.
 		sub.blob.seed.isStale = true
@@ -181,6 +191,10 @@ func (s *Scheduler) addSubscription(n *neighbor, key index.BlobKey) error {
 
 func (s *Scheduler) removeSubscription(sub *subscription) {
 	sub.removed = true
+	// A neighbor that has finished still supplies a downloader, but a relay counts only those that it supplies.
+	if d := sub.blob.download; d != nil && (d.relay.active || sub.neighbor.removed) {
+		sub.subtractAvailability()
+	}
 	sub.neighbor.subscriptions.remove(sub.blob.Key)
 	isSame := func(other *subscription) bool { return other == sub }
 	sub.blob.subscriptions = slices.DeleteFunc(sub.blob.subscriptions, isSame)

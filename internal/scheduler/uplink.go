@@ -11,7 +11,6 @@ const (
 	// Limits of the capacity estimate, in bytes per second.
 	minUplinkCapacity     = 8 << 10
 	initialUplinkCapacity = 512 << 10
-	maxWindow             = 8 << 20
 	// The window is baseWindow plus the bytes delivered in windowTime, one answer time, and the
 	// windowRoundTrips that TCP's slow start adds on a session that is used now and then.
 	baseWindow       = 24 << 10
@@ -21,10 +20,6 @@ const (
 	maxRoundTrip = 300 * time.Millisecond
 	// Accepted and offered pieces cover queueTime beyond the time that answers, and the repetition of a declined offer, take.
 	queueTime = 130 * time.Millisecond
-	// The least share of offered credit that is expected to be accepted. Most of the origin's
-	// subscribers decline, because they take only what they can forward.
-	minPeerAcceptance = 0.6
-	minSeedAcceptance = 0.2
 	// An offer's credit is creditTime of the uplink, and at least minCredit.
 	creditTime             = 40 * time.Millisecond
 	minCredit              = 32 << 10
@@ -49,6 +44,21 @@ const (
 	uploadBurstTime = 20 * time.Millisecond
 )
 
+// uplinkLimits holds the limits in which a peer and the origin differ.
+type uplinkLimits struct {
+	// minAcceptance is the least share of offered credit that is expected to be accepted.
+	minAcceptance float64
+	// maxWindow limits the bytes in flight, and separately the queued ones.
+	maxWindow float64
+}
+
+var (
+	peerUplinkLimits = uplinkLimits{minAcceptance: 0.6, maxWindow: 8 << 20}
+	// Most of the origin's subscribers decline, because they take only what they can forward.
+	// Its window sustains about 2 Gbit/s over the Internet.
+	seedUplinkLimits = uplinkLimits{minAcceptance: 0.2, maxWindow: 48 << 20}
+)
+
 // linkClass separates traffic that crosses the uplink from traffic on the LAN.
 type linkClass int
 
@@ -67,6 +77,7 @@ type queuedPiece struct {
 // controller sets the rate so that the queueing delay at the bottleneck stays near
 // a target. That keeps a link of unknown rate full and yields to other traffic.
 type uplink struct {
+	uplinkLimits
 	// capacity is the integral term, and pacingRate the controller's output, in bytes per second.
 	capacity, pacingRate float64
 	nextSendTime         time.Duration
@@ -78,8 +89,6 @@ type uplink struct {
 	offeredBytes  int // credit of unanswered offers
 	// acceptance is the average share of offered credit that is accepted.
 	acceptance float64
-	// minAcceptance limits the credit that is offered beyond the queue's need.
-	minAcceptance float64
 
 	rate     rateMeter
 	peakRate float64
@@ -101,8 +110,8 @@ type uplink struct {
 	probedAt   time.Duration
 }
 
-func newUplink(minAcceptance float64) uplink {
-	return uplink{minAcceptance: minAcceptance, capacity: initialUplinkCapacity, pacingRate: initialUplinkCapacity, acceptance: 1, recentRate: rateMeter{timeConstant: uploadRateTimeConstant / 10}, rate: rateMeter{timeConstant: uploadRateTimeConstant}}
+func newUplink(limits uplinkLimits) uplink {
+	return uplink{uplinkLimits: limits, capacity: initialUplinkCapacity, pacingRate: initialUplinkCapacity, acceptance: 1, recentRate: rateMeter{timeConstant: uploadRateTimeConstant / 10}, rate: rateMeter{timeConstant: uploadRateTimeConstant}}
 }
 
 func (u *uplink) computeTimeout() time.Duration { return max(minUploadTimeout, 4*u.receiptTime) }
@@ -115,12 +124,12 @@ func (u *uplink) hasRoom(now time.Duration, size int) bool {
 		// Without a queue the link is not full, whatever delays the receipts.
 		window = 2*window + minCredit
 	}
-	return u.inFlightBytes == 0 || (!u.isDraining && float64(u.inFlightBytes+size) <= min(window, maxWindow))
+	return u.inFlightBytes == 0 || (!u.isDraining && float64(u.inFlightBytes+size) <= min(window, u.maxWindow))
 }
 
 // needsOffer reports whether the queue could run empty before the next answer.
 func (u *uplink) needsOffer(now time.Duration) bool {
-	target := min(u.predictRate(now)*(1.5*u.answerTime.Seconds()+(u.roundTrip+queueTime).Seconds()), maxWindow)
+	target := min(u.predictRate(now)*(1.5*u.answerTime.Seconds()+(u.roundTrip+queueTime).Seconds()), u.maxWindow)
 	return float64(u.queuedBytes)+float64(u.offeredBytes)*max(u.acceptance, u.minAcceptance) < target
 }
 

@@ -113,9 +113,7 @@ func (t *Table) setLocalMembership(batch *outputBatch, f *file, flags Flags) Fla
 		if flags&Downloader != 0 {
 			members = f.downloaders
 		}
-		// The owner must know the relays to which it may grant origin access.
-		needsOwner := flags&pinned != 0 || (flags&Relay != 0 && members.countMembers(Relay) <= MaxOriginAccessCount)
-		if len(t.trackers) > 0 && (needsOwner || members.countMembers(replicated) < replicatedSampleSize) {
+		if len(t.trackers) > 0 && (flags&pinned != 0 || members.countReplicationSlots(flags&Relay) > 0) {
 			m.flags |= replicated
 		}
 		current = m.flags

@@ -72,6 +72,21 @@ func (s sample) countMembers(flags Flags) int {
 	return count
 }
 
+// countReplicationSlots returns how many more members of role, which is Relay or zero, are to be
+// replicated. The owner must know the relays to which it may grant origin access.
+func (s sample) countReplicationSlots(role Flags) int {
+	freeCount := replicatedSampleSize
+	if role == Relay {
+		freeCount = MaxOriginAccessCount
+	}
+	for _, m := range s {
+		if m.flags&(replicated|Relay) == replicated|role {
+			freeCount--
+		}
+	}
+	return freeCount
+}
+
 func (s sample) countOthers(p *peer) int {
 	if s.findMember(p) != nil {
 		return len(s) - 1

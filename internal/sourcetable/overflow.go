@@ -71,3 +71,11 @@ func (f *file) sweepOverflow() {
 		}
 	}
 }
+
+// estimateDownloadingNeighbors returns how many of p's neighbors probably download f without being in its sample.
+func (t *Table) estimateDownloadingNeighbors(f *file, p *peer) int {
+	if f.overflow == nil {
+		return 0
+	}
+	return len(p.local.knownPeers) * len(f.overflow.members) / len(t.peers)
+}

@@ -49,3 +49,31 @@ func TestOverflowIsCappedAndEndsWithItsDownloads(t *testing.T) {
 	c.advanceTime(MaintenanceInterval)
 	expectEqual(t, "overflow", nil, f.overflow)
 }
+
+func TestFileThatEverybodyDownloadsAddsFewContacts(t *testing.T) {
+	c := newCluster(1, 0)
+	var announce discovery.Announce
+	for id := range discovery.PeerID(1000) {
+		c.requestFiles(id+1, discovery.FileRequest{Key: 7})
+		if id%50 == 0 {
+			announce.Neighbors = append(announce.Neighbors, id+1)
+		}
+	}
+	announce.Requests = []discovery.FileRequest{{Key: 7, SourceCount: len(announce.Neighbors)}}
+	c.sendAnnounce(2000, announce)
+	if contacts := c.takeReply(2000).Contacts; len(contacts) > 2 {
+		t.Errorf("contacts: expected at most 2, actual %d", len(contacts))
+	}
+}
+
+func TestRelaysLeaveTheReplicatedSampleToDownloaders(t *testing.T) {
+	c := newCluster(3, 0)
+	for id := range discovery.PeerID(200) {
+		c.requestFiles(id+1, discovery.FileRequest{Key: 7, Relay: true})
+	}
+	for id := range discovery.PeerID(replicatedSampleSize) {
+		c.requestFiles(id+1000, discovery.FileRequest{Key: 7})
+	}
+	contacts := c.requestFiles(2000, discovery.FileRequest{Key: 7, SourceCount: replicatedSampleSize, Relay: true}).Contacts
+	expectEqual(t, "contacts", replicatedSampleSize, len(contacts))
+}

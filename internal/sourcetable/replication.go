@@ -176,11 +176,11 @@ func (t *Table) describeMember(f *file, m member) Membership {
 
 // promoteMembers replicates members of this tracker until the replicated part of the sample is full.
 func (t *Table) promoteMembers(f *file, members sample, promotions *membershipBatch) {
-	replicatedCount := members.countMembers(replicated)
+	freeCount := members.countReplicationSlots(0)
 	for memberIndex, m := range members {
-		if m.flags&replicated == 0 && (replicatedCount < replicatedSampleSize || m.flags&pinned != 0) {
+		if m.flags&replicated == 0 && ((freeCount > 0 && m.flags&Relay == 0) || m.flags&pinned != 0) {
 			members[memberIndex].flags |= replicated
-			replicatedCount++
+			freeCount--
 			promotions.addMembership(m.peer, t.describeMember(f, m))
 		}
 	}

@@ -69,7 +69,11 @@ func (t *Table) prepareCover(batch *outputBatch) {
 	batch.demands = make([]demand, 0, len(batch.requests))
 	for _, request := range batch.requests {
 		if f := t.findFile(request.Key); f != nil && request.SourceCount > 0 {
-			batch.demands = append(batch.demands, demand{file: f, isRelay: request.Relay, size: request.Size, sourceCount: (min(request.SourceCount, TargetContactCount)-1)/lanPeerCount + 1})
+			sourceCount := min(request.SourceCount, TargetContactCount)
+			if !request.Relay {
+				sourceCount = max(sourceCount-t.estimateDownloadingNeighbors(f, batch.peer), 1)
+			}
+			batch.demands = append(batch.demands, demand{file: f, isRelay: request.Relay, size: request.Size, sourceCount: (sourceCount-1)/lanPeerCount + 1})
 		}
 	}
 }
