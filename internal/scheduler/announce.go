@@ -83,6 +83,10 @@ func (s *Scheduler) requestSources(d *download, sourceCount int, slow bool) {
 	if !s.tracker.connected {
 		return
 	}
+	if !d.locality.isFetcher {
+		// The reply lists the sources on the LAN regardless.
+		sourceCount, slow = 0, false
+	}
 	slow = slow && !d.isLeftToHolders()
 	d.request.sentAt, d.request.isSlow = s.now, slow
 	d.request.interval = min(max(2*d.request.interval, minRequestInterval), maxRequestInterval)
@@ -175,7 +179,7 @@ func (s *Scheduler) flushAnnounce() {
 		}
 	}
 	if len(t.requests) > 0 {
-		announce.Neighbors = append(announce.Neighbors, s.neighbors.keys...)
+		announce.Neighbors = s.listSourceNeighbors()
 	}
 	*t = trackerState{connected: true, allowedAt: max(t.allowedAt, s.now-announceBurst*announceInterval) + announceInterval}
 	s.Effects.Announce(announce)
@@ -201,6 +205,7 @@ func (s *Scheduler) HandleReply(reply discovery.Reply) {
 		if file.OriginAccess {
 			s.grantOriginAccess(d)
 		}
+		s.maintainLocality(d)
 		s.maintainFallback(d)
 	}
 }

@@ -34,7 +34,7 @@ func (s *Scheduler) answerOffer(n *neighbor, offer *sessionpb.Offer) {
 			}
 		}
 		if n.kind == LocalNeighbor && offered.Pieces == nil {
-			d.localHolderAt = s.now
+			d.locality.holderAt = s.now
 		}
 		if !d.ended && budget.isAvailable() {
 			if indexes := s.acceptPieces(n, d, s.rankPieces(n, d, offered.Pieces), &budget); len(indexes) > 0 {

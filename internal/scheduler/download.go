@@ -61,16 +61,12 @@ type download struct {
 	// A reader has waited since awaitedAt for pieces before awaitedEndIndex.
 	awaitedEndIndex int
 	awaitedAt       time.Duration
-	// localHolderAt is when a neighbor on the LAN last offered the complete blob.
-	localHolderAt time.Duration
-	// deferred holds the pieces declined since reclaimedAt because the LAN will supply them.
-	deferred    bitset.BitSet
-	reclaimedAt time.Duration
 
 	request     requestState
 	lease       lease
 	fallback    fallbackState
 	relay       relayState
+	locality    localityState
 	recruitment recruitment
 }
 
@@ -126,6 +122,7 @@ func (s *Scheduler) countDownload(d *download, sign int) {
 }
 
 func (s *Scheduler) processStartQueue() {
+	s.maintainSite()
 	hasIndexObject := slices.ContainsFunc(s.startQueue, func(d *download) bool { return !d.Key.IsNumbered() })
 	s.updateSizeRank()
 	for _, d := range s.startQueue {
@@ -136,6 +133,7 @@ func (s *Scheduler) processStartQueue() {
 			s.endDownload(d, nil)
 			continue
 		}
+		s.startLocality(d)
 		d.started, d.fallback.isIndexUpdate = true, hasIndexObject && d.Size <= maxIndexUpdateSize
 		s.subscribeAtNeighbors(d)
 		s.requestSources(d, countInitialSources(d), false)
@@ -205,7 +203,7 @@ func (d *download) isSubscribedAt(n *neighbor) bool {
 	if n.kind == OriginNeighbor {
 		return d.fallback.hasOriginAccess
 	}
-	return d.started && (!d.relay.active || d.relay.sources > originSource)
+	return d.started && d.locality.permitsSource(n) && (!d.relay.active || d.relay.sources > originSource)
 }
 
 func (s *Scheduler) subscribeAtNeighbors(d *download) {
@@ -221,14 +219,14 @@ func (s *Scheduler) subscribe(n *neighbor, d *download) {
 	}
 	n.pendingSubscriptions = append(n.pendingSubscriptions, d.Key)
 	s.prepareMessage(n)
-	if d.excluded.Any() || d.Size >= largeBlobSize || n.kind == OriginNeighbor || d.relay.active || d.isIsolated() {
+	if d.excluded.Any() || d.Size >= largeBlobSize || n.kind == OriginNeighbor || d.relay.active || d.isIsolated() || s.getLocalRole(n, d) != followerRole {
 		s.reportProgress(n, d)
 	}
 }
 
 // reportProgress adds the exclusions and the scarcity of d to the next message to n.
 func (s *Scheduler) reportProgress(n *neighbor, d *download) {
-	progress := &sessionpb.Progress{Key: uint64(d.Key), Relay: d.relay.active, Isolated: d.isIsolated()}
+	progress := &sessionpb.Progress{Key: uint64(d.Key), Relay: d.relay.active, Isolated: d.isIsolated(), LocalRole: s.getLocalRole(n, d)}
 	if scarcity := s.computeScarcity(d); scarcity > 0 {
 		progress.Scarcity = encodeUrgency(scarcity)
 	}
@@ -238,11 +236,7 @@ func (s *Scheduler) reportProgress(n *neighbor, d *download) {
 	if n.kind == OriginNeighbor {
 		progress.Resend, d.fallback.reportedSubscriberCount = d.fallback.asksForResend, d.subscriberTotal
 	}
-	excluded := &d.excluded
-	if n.kind == RemoteNeighbor && d.deferred.Any() {
-		excluded = excluded.Union(&d.deferred)
-	}
-	if excluded.Any() {
+	if excluded := d.listExcludedPieces(n); excluded.Any() {
 		progress.Excluded = encodePieceSet(excluded, uint(findFirstClear(excluded)))
 		if !slices.Contains(d.sources, n) {
 			d.sources = append(slices.DeleteFunc(d.sources, func(source *neighbor) bool { return source.removed }), n)
@@ -312,7 +306,7 @@ func (s *Scheduler) maintainDownloads() {
 		if d.ended || !d.started {
 			continue
 		}
-		s.reclaimDeferredPieces(d)
+		s.maintainLocality(d)
 		if d.needsReset {
 			d.needsReset = false
 			for _, n := range d.sources {
@@ -322,7 +316,7 @@ func (s *Scheduler) maintainDownloads() {
 		s.maintainRequest(d)
 		if d.relay.active {
 			s.maintainRelay(d)
-		} else {
+		} else if d.locality.isFetcher {
 			s.recruitRelays(d)
 		}
 		d.reclaimDelegations()

@@ -9,30 +9,75 @@ import (
 	"pkgswarm/internal/wire/sessionpb"
 )
 
-func TestEachStallAddsOneLANMemberThatFetchesAPiece(t *testing.T) {
-	memberIDs := []discovery.PeerID{10, 11, 12, 13}
-	for stallCount := range memberIDs {
-		fetcherCounts := make([]int, missingBlob.PieceCount())
-		for _, id := range memberIDs {
-			r := newRecorder()
-			r.ID = id
-			r.StartDownload(Download{Blob: missingBlob})
-			for _, otherID := range memberIDs {
-				if otherID != id {
-					r.AddNeighbor(otherID, LocalNeighbor)
-					r.HandleMessage(otherID, &sessionpb.Message{SubscribedKeys: []uint64{uint64(missingBlob.Key)}})
-				}
-			}
-			d := r.downloads.get(missingBlob.Key)
-			r.SetTime(r.now + localOfferTime + time.Duration(stallCount)*localStallTimeout)
-			for pieceIndex := range fetcherCounts {
-				fetcherCounts[pieceIndex] += len(r.removeLocalPieces(d, []int{pieceIndex}))
+// addLocalDownloader adds a neighbor on the LAN that downloads missingBlob in role.
+func (r *recorder) addLocalDownloader(id discovery.PeerID, role sessionpb.LocalRole) {
+	key := uint64(missingBlob.Key)
+	r.AddNeighbor(id, LocalNeighbor)
+	r.HandleMessage(id, &sessionpb.Message{SubscribedKeys: []uint64{key}, Progress: []*sessionpb.Progress{{Key: key, LocalRole: role}}})
+}
+
+// startWithLAN returns the download of each of memberIDs after elapsed, when the others have reported role.
+func startWithLAN(memberIDs []discovery.PeerID, role sessionpb.LocalRole, elapsed time.Duration) map[*recorder]*download {
+	downloads := map[*recorder]*download{}
+	for _, id := range memberIDs {
+		r := newRecorder()
+		r.ID = id
+		for _, otherID := range memberIDs {
+			if otherID != id {
+				r.addLocalDownloader(otherID, role)
 			}
 		}
-		for pieceIndex, actual := range fetcherCounts {
-			if actual != stallCount+1 {
-				t.Fatalf("piece %d after %d stall timeouts: expected %d fetchers, actual %d", pieceIndex, stallCount, stallCount+1, actual)
+		r.StartDownload(Download{Blob: missingBlob})
+		r.advanceBy(elapsed)
+		downloads[r] = r.downloads.get(missingBlob.Key)
+	}
+	return downloads
+}
+
+func TestOneLANMemberFetchesABlobAndEachStallAddsAnother(t *testing.T) {
+	memberIDs := []discovery.PeerID{10, 11, 12, 13}
+	for _, test := range []struct {
+		role                 sessionpb.LocalRole
+		stallCount, expected int
+	}{
+		{followerRole, 0, 1}, {followerRole, 1, 2}, {followerRole, 3, 4}, {fetcherRole, 0, 0}, {fetcherRole, 3, 4}, {passiveRole, 0, 4},
+	} {
+		actual := 0
+		for r, d := range startWithLAN(memberIDs, test.role, 3*localOfferTime+time.Duration(test.stallCount)*localStallTimeout) {
+			if d.isSubscribedAt(r.neighbors.get(neighborID)) {
+				actual++
 			}
+		}
+		if actual != test.expected {
+			t.Errorf("%+v: actual fetcher count %d", test, actual)
+		}
+	}
+}
+
+func TestSimultaneousFetchersDivideThePieces(t *testing.T) {
+	downloads := startWithLAN([]discovery.PeerID{10, 11, 12}, fetcherRole, 3*localOfferTime)
+	for pieceIndex := range missingBlob.PieceCount() {
+		actual := 0
+		for r, d := range downloads {
+			actual += len(r.removeLocalPieces(d, []int{pieceIndex}))
+		}
+		if actual != 1 {
+			t.Errorf("piece %d: expected 1 fetcher, actual %d", pieceIndex, actual)
+		}
+	}
+}
+
+func TestRestrictedMemberIsPassive(t *testing.T) {
+	for policy, expected := range map[UploadPolicy]sessionpb.LocalRole{
+		{}: passiveRole, {Enabled: true, LANOnly: true}: passiveRole, {Enabled: true, MaxRate: 1000}: fetcherRole,
+	} {
+		r := newRecorder()
+		r.SetUploadPolicy(policy)
+		r.AddNeighbor(neighborID, LocalNeighbor)
+		r.StartDownload(Download{Blob: missingBlob})
+		r.advanceBy(3 * localOfferTime)
+		if actual := r.messages[len(r.messages)-1].Progress[0].LocalRole; actual != expected {
+			t.Errorf("%+v: expected %v, actual %v", policy, expected, actual)
 		}
 	}
 }
@@ -43,7 +88,7 @@ func TestOnlyAFastLANHolderExcludesRemoteSources(t *testing.T) {
 		r.StartDownload(Download{Blob: missingBlob})
 		r.SetTime(r.now + localStallTimeout)
 		d := r.downloads.get(missingBlob.Key)
-		d.localHolderAt, r.downlink.progressAt = r.now, r.now
+		d.locality.holderAt, r.downlink.progressAt = r.now, r.now
 		r.downlink.rate = rateMeter{rate: float64(rate), updatedAt: r.now}
 		if actual := len(r.removeLocalPieces(d, []int{0})); actual != expected {
 			t.Errorf("rate %d: expected %d remote candidates, actual %d", rate, expected, actual)
@@ -55,6 +100,7 @@ func TestPiecesLeftToTheLANAreExcludedUntilItStalls(t *testing.T) {
 	const localID = 10
 	r := newRecorder()
 	r.StartDownload(Download{Blob: missingBlob})
+	r.advanceBy(startBatchDelay)
 	r.AddNeighbor(localID, LocalNeighbor)
 	r.HandleMessage(localID, &sessionpb.Message{
 		SubscribedKeys: []uint64{uint64(missingBlob.Key)},

@@ -24,6 +24,7 @@ func (s *Scheduler) applyMessage(n *neighbor, message *sessionpb.Message) error 
 	if len(message.Offers) > maxOffersPerNeighbor {
 		return fmt.Errorf("%d offers exceed the limit of %d", len(message.Offers), maxOffersPerNeighbor)
 	}
+	s.applySiteMembership(n, message)
 	for key := range discovery.DecodeKeys(message.UnsubscribedKeys) {
 		if sub := n.subscriptions.get(key); sub != nil {
 			s.removeSubscription(sub)
@@ -107,6 +108,7 @@ func (s *Scheduler) flushMessages() {
 		if uploadRate > n.advertisedUploadRate+n.advertisedUploadRate/4 || uploadRate < n.advertisedUploadRate/2 {
 			message.UploadRate, n.advertisedUploadRate = uploadRate, uploadRate
 		}
+		s.attachSiteMembership(n, message)
 		s.Effects.Send(n.id, message)
 	}
 	clear(s.flushQueue)

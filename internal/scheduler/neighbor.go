@@ -58,6 +58,7 @@ type neighbor struct {
 	isReachable    bool // accepts inbound connections
 	lastMessageAt  time.Duration
 	lastTransferAt time.Duration
+	site           neighborSiteState
 
 	// The next message to the neighbor.
 	message                *sessionpb.Message

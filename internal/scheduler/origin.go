@@ -52,6 +52,9 @@ func (s *Scheduler) admitOriginPiece(d *download, pieceIndex int) bool {
 		d.lease.supplementBytes -= int64(d.PieceSize())
 		return true
 	}
+	if s.leavesFirstCopies(d) {
+		return false
+	}
 	return d.fallback.isIndexUpdate || d.takesSecondCopies() || s.admitFirstCopy(d, pieceIndex)
 }
 

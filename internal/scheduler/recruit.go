@@ -74,7 +74,7 @@ func (s *Scheduler) recruitRelay(d *download, computeScore func(*neighbor) float
 	var best *neighbor
 	var bestScore float64
 	for _, n := range s.neighbors.values {
-		if n.kind == RemoteNeighbor && n.isReachable && n.subscriptions.get(d.Key) == nil && !slices.Contains(d.recruitment.relays, n) {
+		if n.kind == RemoteNeighbor && n.isReachable && !n.site.isMember && n.subscriptions.get(d.Key) == nil && !slices.Contains(d.recruitment.relays, n) {
 			if score := computeScore(n); score > bestScore {
 				best, bestScore = n, score
 			}

@@ -85,6 +85,7 @@ type Scheduler struct {
 	origin        originState
 	tracker       trackerState
 	servers       serverState
+	site          siteState
 	downlink      downlink
 	uplinks       [2]uplink // indexed by linkClass
 	uploadLimit   uploadLimit
@@ -126,6 +127,7 @@ func (s *Scheduler) Advance() time.Duration {
 	}
 	if s.now >= s.maintenanceAt {
 		s.maintainNeighbors()
+		s.maintainSite()
 		s.maintainDownloads()
 		s.maintainSeeds()
 		s.maintenanceAt = s.now + idleMaintenanceInterval

@@ -71,8 +71,9 @@ type subscription struct {
 	offerRank    float64 // sort key of offerPieces
 	isOfferable  bool    // listed in neighbor.offerable
 	removed      bool
-	// isRelay and isIsolated repeat the subscriber's last progress report.
+	// isRelay, isIsolated and localRole repeat the subscriber's last progress report.
 	isRelay, isIsolated bool
+	localRole           sessionpb.LocalRole
 	// asksForResend is set at the origin if no peer supplies the subscriber.
 	asksForResend bool
 	// seededCount is the subscriber's part of the origin's seedTotal.
@@ -210,7 +211,7 @@ func (s *Scheduler) applyProgress(sub *subscription, progress *sessionpb.Progres
 	} else if !progress.Relay && sub.isRelay {
 		sub.blob.subscriberTotal++
 	}
-	sub.isRelay, sub.isIsolated = progress.Relay, progress.Isolated
+	sub.isRelay, sub.isIsolated, sub.localRole = progress.Relay, progress.Isolated, progress.LocalRole
 	if d := sub.blob.download; sub.isRelay && d != nil && (d.relay.active || (int(progress.SubscriberCount) < minRelayFanOut && !sub.isIsolated)) {
 		s.removeSubscription(sub)
 		return

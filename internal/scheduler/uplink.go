@@ -215,9 +215,9 @@ func (u *uplink) limitCapacity(now time.Duration, isCongested bool) {
 type uploadLimit struct {
 	enabled bool
 	// isRestricted is set by any restriction. Such a node relays nothing.
-	isRestricted bool
-	maxRate      int64
-	nextSendTime time.Duration
+	isRestricted, isLANOnly bool
+	maxRate                 int64
+	nextSendTime            time.Duration
 }
 
 func (l *uploadLimit) charge(now time.Duration, size int) {
@@ -238,5 +238,5 @@ type UploadPolicy struct {
 // SetUploadPolicy replaces the upload policy.
 func (s *Scheduler) SetUploadPolicy(policy UploadPolicy) {
 	s.uploadLimit.enabled, s.uploadLimit.maxRate = policy.Enabled, policy.MaxRate
-	s.uploadLimit.isRestricted = policy != UploadPolicy{Enabled: true}
+	s.uploadLimit.isRestricted, s.uploadLimit.isLANOnly = policy != UploadPolicy{Enabled: true}, policy.LANOnly
 }

@@ -59,13 +59,6 @@ func (t *Table) prepareCover(batch *outputBatch) {
 	if batch.peer.local.sharing == discovery.SharingLAN {
 		return
 	}
-	// Connected LAN peers fetch a file together, so each needs only a share of the remote sources.
-	lanPeerCount := 1
-	for _, source := range batch.sources {
-		if slices.Contains(batch.peer.local.knownPeers, source.id) {
-			lanPeerCount++
-		}
-	}
 	batch.demands = make([]demand, 0, len(batch.requests))
 	for _, request := range batch.requests {
 		if f := t.findFile(request.Key); f != nil && request.SourceCount > 0 {
@@ -73,7 +66,7 @@ func (t *Table) prepareCover(batch *outputBatch) {
 			if !request.Relay {
 				sourceCount = max(sourceCount-t.estimateDownloadingNeighbors(f, batch.peer), 1)
 			}
-			batch.demands = append(batch.demands, demand{file: f, isRelay: request.Relay, size: request.Size, sourceCount: (sourceCount-1)/lanPeerCount + 1})
+			batch.demands = append(batch.demands, demand{file: f, isRelay: request.Relay, size: request.Size, sourceCount: sourceCount})
 		}
 	}
 }

@@ -23,6 +23,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// LocalRole is a downloader's part in bringing a blob into its LAN.
+type LocalRole int32
+
+const (
+	// The sender expects the blob from the LAN, and takes over in its turn.
+	LocalRole_LOCAL_ROLE_UNSPECIFIED LocalRole = 0
+	// The sender takes the blob from remote neighbors.
+	LocalRole_LOCAL_ROLE_FETCHER LocalRole = 1
+	// The sender does not upload, or has no remote neighbors.
+	LocalRole_LOCAL_ROLE_PASSIVE LocalRole = 2
+)
+
+// Enum value maps for LocalRole.
+var (
+	LocalRole_name = map[int32]string{
+		0: "LOCAL_ROLE_UNSPECIFIED",
+		1: "LOCAL_ROLE_FETCHER",
+		2: "LOCAL_ROLE_PASSIVE",
+	}
+	LocalRole_value = map[string]int32{
+		"LOCAL_ROLE_UNSPECIFIED": 0,
+		"LOCAL_ROLE_FETCHER":     1,
+		"LOCAL_ROLE_PASSIVE":     2,
+	}
+)
+
+func (x LocalRole) Enum() *LocalRole {
+	p := new(LocalRole)
+	*p = x
+	return p
+}
+
+func (x LocalRole) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LocalRole) Descriptor() protoreflect.EnumDescriptor {
+	return file_sessionpb_session_proto_enumTypes[0].Descriptor()
+}
+
+func (LocalRole) Type() protoreflect.EnumType {
+	return &file_sessionpb_session_proto_enumTypes[0]
+}
+
+func (x LocalRole) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LocalRole.Descriptor instead.
+func (LocalRole) EnumDescriptor() ([]byte, []int) {
+	return file_sessionpb_session_proto_rawDescGZIP(), []int{0}
+}
+
 // Message carries everything except pieces. Fields 1 to 9 are applied in that
 // order. Fields 1 and 2 are sorted, and each element is the difference from the
 // previous key.
@@ -59,6 +112,9 @@ type Message struct {
 	Delegations []*Delegation `protobuf:"bytes,16,rep,name=delegations,proto3" json:"delegations,omitempty"`
 	// The total size of the sender's current downloads, finished ones included, in KiB, or zero if unchanged.
 	UpgradeSize uint64 `protobuf:"varint,17,opt,name=upgrade_size,json=upgradeSize,proto3" json:"upgrade_size,omitempty"`
+	// The sender shares its uplink with many peers, so the receiver should subscribe only to blobs
+	// that others cannot supply. Absent if unchanged.
+	SiteMember *bool `protobuf:"varint,24,opt,name=site_member,json=siteMember,proto3,oneof" json:"site_member,omitempty"`
 	// The sender understands key_block. It sets this in its first message.
 	AcceptsKeyBlock bool `protobuf:"varint,30,opt,name=accepts_key_block,json=acceptsKeyBlock,proto3" json:"accepts_key_block,omitempty"`
 	// From this message on, the keys in the sender's progress, answers and offers have block 1
@@ -217,6 +273,13 @@ func (x *Message) GetUpgradeSize() uint64 {
 	return 0
 }
 
+func (x *Message) GetSiteMember() bool {
+	if x != nil && x.SiteMember != nil {
+		return *x.SiteMember
+	}
+	return false
+}
+
 func (x *Message) GetAcceptsKeyBlock() bool {
 	if x != nil {
 		return x.AcceptsKeyBlock
@@ -363,7 +426,9 @@ type Progress struct {
 	// What this blob adds to the sender's urgency because it has few sources, in units of 100 ms.
 	Scarcity uint32 `protobuf:"varint,7,opt,name=scarcity,proto3" json:"scarcity,omitempty"`
 	// NATs separate the sender, or a subscriber for which it relays, from most sources of the blob.
-	Isolated      bool `protobuf:"varint,8,opt,name=isolated,proto3" json:"isolated,omitempty"`
+	Isolated bool `protobuf:"varint,8,opt,name=isolated,proto3" json:"isolated,omitempty"`
+	// For a neighbor on the LAN.
+	LocalRole     LocalRole `protobuf:"varint,14,opt,name=local_role,json=localRole,proto3,enum=pkgswarm.session.LocalRole" json:"local_role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,6 +510,13 @@ func (x *Progress) GetIsolated() bool {
 		return x.Isolated
 	}
 	return false
+}
+
+func (x *Progress) GetLocalRole() LocalRole {
+	if x != nil {
+		return x.LocalRole
+	}
+	return LocalRole_LOCAL_ROLE_UNSPECIFIED
 }
 
 // Offer reserves a share of the sender's uplink for the receiver.
@@ -737,7 +809,7 @@ var File_sessionpb_session_proto protoreflect.FileDescriptor
 
 const file_sessionpb_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\x86\x06\n" +
+	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\xbc\x06\n" +
 	"\aMessage\x12+\n" +
 	"\x11unsubscribed_keys\x18\x01 \x03(\x04R\x10unsubscribedKeys\x12'\n" +
 	"\x0fsubscribed_keys\x18\x02 \x03(\x04R\x0esubscribedKeys\x126\n" +
@@ -759,9 +831,12 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\bcontacts\x18\x0e \x03(\v2\x19.pkgswarm.session.ContactR\bcontacts\x12!\n" +
 	"\fmissing_keys\x18\x0f \x03(\x04R\vmissingKeys\x12>\n" +
 	"\vdelegations\x18\x10 \x03(\v2\x1c.pkgswarm.session.DelegationR\vdelegations\x12!\n" +
-	"\fupgrade_size\x18\x11 \x01(\x04R\vupgradeSize\x12*\n" +
+	"\fupgrade_size\x18\x11 \x01(\x04R\vupgradeSize\x12$\n" +
+	"\vsite_member\x18\x18 \x01(\bH\x00R\n" +
+	"siteMember\x88\x01\x01\x12*\n" +
 	"\x11accepts_key_block\x18\x1e \x01(\bR\x0facceptsKeyBlock\x12\x1b\n" +
-	"\tkey_block\x18\x1f \x01(\x04R\bkeyBlock\"\\\n" +
+	"\tkey_block\x18\x1f \x01(\x04R\bkeyBlockB\x0e\n" +
+	"\f_site_member\"\\\n" +
 	"\n" +
 	"Delegation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x1f\n" +
@@ -771,7 +846,7 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\bPieceSet\x12\x1f\n" +
 	"\vbyte_offset\x18\x01 \x01(\rR\n" +
 	"byteOffset\x12\x16\n" +
-	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xeb\x01\n" +
+	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xa7\x02\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x126\n" +
 	"\bexcluded\x18\x02 \x01(\v2\x1a.pkgswarm.session.PieceSetR\bexcluded\x12)\n" +
@@ -779,7 +854,9 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\x06resend\x18\x05 \x01(\bR\x06resend\x12\x14\n" +
 	"\x05relay\x18\x06 \x01(\bR\x05relay\x12\x1a\n" +
 	"\bscarcity\x18\a \x01(\rR\bscarcity\x12\x1a\n" +
-	"\bisolated\x18\b \x01(\bR\bisolatedJ\x04\b\x03\x10\x04\"r\n" +
+	"\bisolated\x18\b \x01(\bR\bisolated\x12:\n" +
+	"\n" +
+	"local_role\x18\x0e \x01(\x0e2\x1b.pkgswarm.session.LocalRoleR\tlocalRoleJ\x04\b\x03\x10\x04\"r\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06credit\x18\x01 \x01(\rR\x06credit\x123\n" +
 	"\x05blobs\x18\x02 \x03(\v2\x1d.pkgswarm.session.OfferedBlobR\x05blobs\x12\x1c\n" +
@@ -796,7 +873,11 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\aindexes\x18\x02 \x03(\x11R\aindexes\"3\n" +
 	"\aContact\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\fR\aaddressB\"Z pkgswarm/internal/wire/sessionpbb\x06proto3"
+	"\aaddress\x18\x02 \x01(\fR\aaddress*W\n" +
+	"\tLocalRole\x12\x1a\n" +
+	"\x16LOCAL_ROLE_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12LOCAL_ROLE_FETCHER\x10\x01\x12\x16\n" +
+	"\x12LOCAL_ROLE_PASSIVE\x10\x02B\"Z pkgswarm/internal/wire/sessionpbb\x06proto3"
 
 var (
 	file_sessionpb_session_proto_rawDescOnce sync.Once
@@ -810,33 +891,36 @@ func file_sessionpb_session_proto_rawDescGZIP() []byte {
 	return file_sessionpb_session_proto_rawDescData
 }
 
+var file_sessionpb_session_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_sessionpb_session_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_sessionpb_session_proto_goTypes = []any{
-	(*Message)(nil),     // 0: pkgswarm.session.Message
-	(*Delegation)(nil),  // 1: pkgswarm.session.Delegation
-	(*PieceSet)(nil),    // 2: pkgswarm.session.PieceSet
-	(*Progress)(nil),    // 3: pkgswarm.session.Progress
-	(*Offer)(nil),       // 4: pkgswarm.session.Offer
-	(*OfferedBlob)(nil), // 5: pkgswarm.session.OfferedBlob
-	(*Answer)(nil),      // 6: pkgswarm.session.Answer
-	(*PieceList)(nil),   // 7: pkgswarm.session.PieceList
-	(*Contact)(nil),     // 8: pkgswarm.session.Contact
+	(LocalRole)(0),      // 0: pkgswarm.session.LocalRole
+	(*Message)(nil),     // 1: pkgswarm.session.Message
+	(*Delegation)(nil),  // 2: pkgswarm.session.Delegation
+	(*PieceSet)(nil),    // 3: pkgswarm.session.PieceSet
+	(*Progress)(nil),    // 4: pkgswarm.session.Progress
+	(*Offer)(nil),       // 5: pkgswarm.session.Offer
+	(*OfferedBlob)(nil), // 6: pkgswarm.session.OfferedBlob
+	(*Answer)(nil),      // 7: pkgswarm.session.Answer
+	(*PieceList)(nil),   // 8: pkgswarm.session.PieceList
+	(*Contact)(nil),     // 9: pkgswarm.session.Contact
 }
 var file_sessionpb_session_proto_depIdxs = []int32{
-	3, // 0: pkgswarm.session.Message.progress:type_name -> pkgswarm.session.Progress
-	6, // 1: pkgswarm.session.Message.answers:type_name -> pkgswarm.session.Answer
-	4, // 2: pkgswarm.session.Message.offers:type_name -> pkgswarm.session.Offer
-	8, // 3: pkgswarm.session.Message.contacts:type_name -> pkgswarm.session.Contact
-	1, // 4: pkgswarm.session.Message.delegations:type_name -> pkgswarm.session.Delegation
-	2, // 5: pkgswarm.session.Progress.excluded:type_name -> pkgswarm.session.PieceSet
-	5, // 6: pkgswarm.session.Offer.blobs:type_name -> pkgswarm.session.OfferedBlob
-	2, // 7: pkgswarm.session.OfferedBlob.pieces:type_name -> pkgswarm.session.PieceSet
-	7, // 8: pkgswarm.session.Answer.accepted:type_name -> pkgswarm.session.PieceList
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	4,  // 0: pkgswarm.session.Message.progress:type_name -> pkgswarm.session.Progress
+	7,  // 1: pkgswarm.session.Message.answers:type_name -> pkgswarm.session.Answer
+	5,  // 2: pkgswarm.session.Message.offers:type_name -> pkgswarm.session.Offer
+	9,  // 3: pkgswarm.session.Message.contacts:type_name -> pkgswarm.session.Contact
+	2,  // 4: pkgswarm.session.Message.delegations:type_name -> pkgswarm.session.Delegation
+	3,  // 5: pkgswarm.session.Progress.excluded:type_name -> pkgswarm.session.PieceSet
+	0,  // 6: pkgswarm.session.Progress.local_role:type_name -> pkgswarm.session.LocalRole
+	6,  // 7: pkgswarm.session.Offer.blobs:type_name -> pkgswarm.session.OfferedBlob
+	3,  // 8: pkgswarm.session.OfferedBlob.pieces:type_name -> pkgswarm.session.PieceSet
+	8,  // 9: pkgswarm.session.Answer.accepted:type_name -> pkgswarm.session.PieceList
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_sessionpb_session_proto_init() }
@@ -844,18 +928,20 @@ func file_sessionpb_session_proto_init() {
 	if File_sessionpb_session_proto != nil {
 		return
 	}
+	file_sessionpb_session_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sessionpb_session_proto_rawDesc), len(file_sessionpb_session_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_sessionpb_session_proto_goTypes,
 		DependencyIndexes: file_sessionpb_session_proto_depIdxs,
+		EnumInfos:         file_sessionpb_session_proto_enumTypes,
 		MessageInfos:      file_sessionpb_session_proto_msgTypes,
 	}.Build()
 	File_sessionpb_session_proto = out.File

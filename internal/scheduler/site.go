@@ -1,0 +1,158 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/index"
+	"pkgswarm/internal/wire/sessionpb"
+)
+
+// The many machines of a site share one wide-area link. Each of them would use it like a link of its own, so
+// they tell their remote neighbors, which then subscribe there only to blobs that other peers cannot supply.
+
+const (
+	// minSiteSize is the number of machines from which a LAN counts as a site.
+	minSiteSize = 8
+	// maxRareSourceCount is the number of sources up to which all of them may well be at one site.
+	maxRareSourceCount = 3
+	// siteStallTimeout is the time without progress after which a node turns to sites. It is below the earliest fallback to servers.
+	siteStallTimeout = 3500 * time.Millisecond
+	// siteWaitTime is the time in which the other downloaders of a new blob subscribe.
+	siteWaitTime = 300 * time.Millisecond
+)
+
+// siteState is this node's view of sites.
+type siteState struct {
+	isMember bool
+	// areCommon is set if too many remote neighbors are at sites to do without their uplinks.
+	areCommon bool
+}
+
+// neighborSiteState is what one session has said about sites.
+type neighborSiteState struct {
+	// isMember is the neighbor's last report, and isReportedMember this node's.
+	isMember, isReportedMember bool
+}
+
+// maintainSite updates s.site, and tells the remote neighbors of a change.
+func (s *Scheduler) maintainSite() {
+	localCount, memberCount := 0, 0
+	for _, n := range s.neighbors.values {
+		if n.kind == LocalNeighbor {
+			localCount++
+		} else if n.site.isMember {
+			memberCount++
+		}
+	}
+	// The lower limit for a member keeps single sessions from changing its state.
+	s.site.isMember = localCount+1 >= minSiteSize || (s.site.isMember && localCount+1 >= minSiteSize/2)
+	s.site.areCommon = 3*memberCount > 2*(len(s.neighbors.values)-localCount)
+	for _, n := range s.neighbors.values {
+		if n.kind == RemoteNeighbor && n.site.isReportedMember != s.site.isMember {
+			s.prepareMessage(n)
+		}
+	}
+}
+
+func (s *Scheduler) attachSiteMembership(n *neighbor, message *sessionpb.Message) {
+	if n.kind == RemoteNeighbor && n.site.isReportedMember != s.site.isMember {
+		n.site.isReportedMember, message.SiteMember = s.site.isMember, new(s.site.isMember)
+	}
+}
+
+func (s *Scheduler) applySiteMembership(n *neighbor, message *sessionpb.Message) {
+	if message.SiteMember == nil || n.kind != RemoteNeighbor || *message.SiteMember == n.site.isMember {
+		return
+	}
+	n.site.isMember = *message.SiteMember
+	for _, d := range s.downloads.values {
+		if !d.locality.usesSites {
+			s.updateSubscription(n, d)
+		}
+	}
+}
+
+// updateSubscription follows a change of whether n is a permitted source of d.
+func (s *Scheduler) updateSubscription(n *neighbor, d *download) {
+	if d.isSubscribedAt(n) {
+		s.subscribe(n, d)
+	} else if d.started && d.locality.isFetcher {
+		n.pendingSubscriptions = slices.DeleteFunc(n.pendingSubscriptions, func(key index.BlobKey) bool { return key == d.Key })
+		n.pendingUnsubscriptions = append(n.pendingUnsubscriptions, d.Key)
+		// Otherwise the next answer carries it.
+		n.unsubscribeAt = s.now + unsubscribeDelay
+	}
+}
+
+// maintainSiteUse subscribes to d at sites while it needs them.
+func (s *Scheduler) maintainSiteUse(d *download) {
+	l := &d.locality
+	if stalledTime := s.now - s.downlink.progressAt; stalledTime > siteStallTimeout && !l.dependsOnSites {
+		// A blob that others download too is more likely to wait for its turn than for a site.
+		l.dependsOnSites = d.countOutsideSubscribers() < maxRareSourceCount || stalledTime > 2*siteStallTimeout
+	}
+	if l.usesSites == s.needsSites(d) {
+		return
+	}
+	l.usesSites = !l.usesSites
+	for _, n := range s.neighbors.values {
+		if n.site.isMember {
+			s.updateSubscription(n, d)
+		}
+	}
+}
+
+// avoidsSites reports whether this node subscribes at sites only when it must. Sites trade freely with each other.
+func (s *Scheduler) avoidsSites() bool {
+	return !s.site.isMember && !s.site.areCommon && s.tracker.connected
+}
+
+// listSourceNeighbors returns the neighbors that the tracker may count as sources.
+func (s *Scheduler) listSourceNeighbors() (ids []discovery.PeerID) {
+	for _, n := range s.neighbors.values {
+		if !n.site.isMember || !s.avoidsSites() {
+			ids = append(ids, n.id)
+		}
+	}
+	return ids
+}
+
+func (s *Scheduler) needsSites(d *download) bool {
+	r := &d.request
+	if !s.avoidsSites() || d.locality.dependsOnSites {
+		return true
+	}
+	if !r.answered || r.computeConnectableShare()*float64(r.holderCount) > maxRareSourceCount {
+		return false
+	}
+	if r.holderCount == 0 && s.now-d.startedAt < siteWaitTime {
+		return false
+	}
+	// A site may have taken all of a small blob before others asked for it.
+	return d.Size <= minFirstCopyBacklog || d.fallback.isIndexUpdate || d.countOutsideSubscribers() < maxRareSourceCount
+}
+
+// countOutsideSubscribers returns the number of subscribers that are neither on this node's LAN nor at a site.
+func (d *download) countOutsideSubscribers() (subscriberCount int) {
+	for _, sub := range d.subscriptions {
+		if sub.neighbor.kind == RemoteNeighbor && !sub.neighbor.site.isMember {
+			subscriberCount++
+		}
+	}
+	return subscriberCount
+}
+
+// leavesFirstCopies reports whether peers outside this node's site should take the first copies of d. They would not ask the site for them.
+func (s *Scheduler) leavesFirstCopies(d *download) bool {
+	switch {
+	case !s.site.isMember || s.now-d.progressAt > localStallTimeout:
+		return false
+	case d.Size <= minFirstCopyBacklog || d.fallback.isIndexUpdate:
+		return !d.locality.isFetcher && s.now-d.startedAt < siteWaitTime
+	case d.fallback.asksForResend:
+		return false
+	}
+	return s.now-d.startedAt < 2*siteWaitTime || d.countOutsideSubscribers() > 0 || d.request.downloaderCount > len(d.listLocalDownloaders())+maxRareSourceCount
+}
