@@ -15,6 +15,9 @@ import (
 const (
 	// minSiteSize is the number of machines from which a LAN counts as a site.
 	minSiteSize = 8
+	// An idle member keeps memberIdleSessionCount remote sessions, and closes the others after memberIdleTimeout.
+	memberIdleSessionCount = 4
+	memberIdleTimeout      = 2 * time.Second
 	// maxRareSourceCount is the number of sources up to which all of them may well be at one site.
 	maxRareSourceCount = 3
 	// siteStallTimeout is the time without progress after which a node turns to sites. It is below the earliest fallback to servers.
@@ -54,6 +57,19 @@ func (s *Scheduler) maintainSite() {
 			s.prepareMessage(n)
 		}
 	}
+	if s.site.isMember && len(s.downloads.values) == 0 {
+		s.closeIdleRemoteSessions(len(s.neighbors.values) - localCount - memberIdleSessionCount)
+	}
+}
+
+// closeIdleRemoteSessions closes up to surplusCount of them. Each would bring its neighbor's subscriptions across the shared link.
+func (s *Scheduler) closeIdleRemoteSessions(surplusCount int) {
+	for _, n := range slices.Backward(s.neighbors.values) {
+		if surplusCount > 0 && n.kind == RemoteNeighbor && !n.hasTransfers() && len(n.subscriptions.values) == 0 && s.now-n.lastTransferAt > memberIdleTimeout {
+			s.disconnect(n, ErrSurplus)
+			surplusCount--
+		}
+	}
 }
 
 func (s *Scheduler) attachSiteMembership(n *neighbor, message *sessionpb.Message) {
@@ -90,8 +106,8 @@ func (s *Scheduler) updateSubscription(n *neighbor, d *download) {
 func (s *Scheduler) maintainSiteUse(d *download) {
 	l := &d.locality
 	if stalledTime := s.now - s.downlink.progressAt; stalledTime > siteStallTimeout && !l.dependsOnSites {
-		// A blob that others download too is more likely to wait for its turn than for a site.
-		l.dependsOnSites = d.countOutsideSubscribers() < maxRareSourceCount || stalledTime > 2*siteStallTimeout
+		// A blob with many sources is more likely to wait for its turn than for a site.
+		l.dependsOnSites = (d.request.holderCount <= maxSlowSourceCount && d.countOutsideSubscribers() < maxRareSourceCount) || stalledTime > 2*siteStallTimeout
 	}
 	if l.usesSites == s.needsSites(d) {
 		return
