@@ -10,12 +10,14 @@ import (
 
 const (
 	// blockedSourceBonus applies to the share of the sources that NATs block.
-	blockedSourceBonus = 40 * time.Second
+	blockedSourceBonus = 25 * time.Second
 	// A download with blocked sources needs one source, another for each bytesPerBridge
 	// that it lacks and for each bridgeStallTime without progress, and at most maxBridgeCount.
 	bytesPerBridge  = 1_000_000
 	bridgeStallTime = 5 * time.Second
 	maxBridgeCount  = 12
+	// bridgeAnswerTimeout is the time in which a neighbor that accepts to relay subscribes to the blob.
+	bridgeAnswerTimeout = time.Second
 )
 
 func (r *requestState) countConnectableSources() int {
@@ -47,11 +49,32 @@ func (s *Scheduler) recruitBridge(d *download) bool {
 		return false
 	}
 	neededCount := 1 + min(int(d.remainingBytes/bytesPerBridge), d.request.blockedCount) + int((s.now-d.progressAt)/bridgeStallTime)
-	if d.request.countConnectableSources()+len(d.recruitment.relays) >= min(neededCount, maxBridgeCount) {
+	if d.request.countConnectableSources()+s.countBridges(d) >= min(neededCount, maxBridgeCount) {
 		return false
 	}
-	s.recruitRelay(d, func(n *neighbor) float64 { return float64(n.uploadRate+slowUplinkRate) * s.Random.Float64() })
+	s.recruitRelay(d, func(n *neighbor) float64 {
+		if !n.isReachable {
+			return 0
+		}
+		return float64(n.uploadRate+slowUplinkRate) * s.Random.Float64()
+	})
 	return true
+}
+
+// countBridges returns the number of neighbors that relay d or may yet start to. One that declines
+// says nothing, but one that accepts subscribes at the requester, until it has the whole blob.
+func (s *Scheduler) countBridges(d *download) (bridgeCount int) {
+	for _, n := range d.recruitment.relays {
+		if !n.removed && (n.subscriptions.get(d.Key) != nil || s.now-d.recruitment.updatedAt < bridgeAnswerTimeout) {
+			bridgeCount++
+		}
+	}
+	return bridgeCount
+}
+
+// isBridgedPiece reports whether an isolated subscriber of the relay d lacks the piece. The subscribers that have it may be out of its reach.
+func (d *download) isBridgedPiece(pieceIndex int) bool {
+	return slices.ContainsFunc(d.subscriptions, func(sub *subscription) bool { return sub.isIsolated && !sub.excluded.Test(uint(pieceIndex)) })
 }
 
 // isStalledByNAT reports whether d needs a supplementary lease for a small remainder that its few connectable sources do not deliver.

@@ -34,7 +34,7 @@ func (s *Scheduler) recruitRelays(d *download) {
 	case s.recruitBridge(d):
 	case s.needsFastRelay(d):
 		s.recruitRelay(d, func(n *neighbor) float64 {
-			if n.uploadRate == 0 && d.request.holderCount == 0 {
+			if n.uploadRate == 0 && n.isReachable && d.request.holderCount == 0 {
 				// An unmeasured uplink is better than an idle origin.
 				return 1
 			}
@@ -69,12 +69,12 @@ func (s *Scheduler) mayBeCommon(d *download) bool {
 	return downloadingCount-d.subscriberTotal < max(minRelayFanOut, downloadingCount/3)
 }
 
-// recruitRelay asks the reachable neighbor with the highest positive score to relay d.
+// recruitRelay asks the neighbor with the highest positive score to relay d.
 func (s *Scheduler) recruitRelay(d *download, computeScore func(*neighbor) float64) {
 	var best *neighbor
 	var bestScore float64
 	for _, n := range s.neighbors.values {
-		if n.kind == RemoteNeighbor && n.isReachable && !n.site.isMember && n.subscriptions.get(d.Key) == nil && !slices.Contains(d.recruitment.relays, n) {
+		if n.kind == RemoteNeighbor && !n.site.isMember && n.subscriptions.get(d.Key) == nil && !slices.Contains(d.recruitment.relays, n) {
 			if score := computeScore(n); score > bestScore {
 				best, bestScore = n, score
 			}

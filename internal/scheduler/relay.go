@@ -97,5 +97,5 @@ func (s *Scheduler) computeRelayScarcity(d *download) time.Duration {
 // isWorthRelaying reports whether so many subscribers lack the piece that the relay d multiplies a source's uplink with it.
 func (d *download) isWorthRelaying(pieceIndex int) bool {
 	copyCount := int(d.availability[pieceIndex])
-	return copyCount <= len(d.subscriptions)/minRelayFanOut || len(d.subscriptions)-copyCount >= minRelayFanOut
+	return copyCount <= len(d.subscriptions)/minRelayFanOut || len(d.subscriptions)-copyCount >= minRelayFanOut || d.isBridgedPiece(pieceIndex)
 }
