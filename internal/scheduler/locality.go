@@ -76,10 +76,10 @@ func (s *Scheduler) maintainLocality(d *download) {
 	if !l.isFetcher && s.shouldFetch(d) {
 		l.isFetcher = true
 		for _, n := range s.neighbors.values {
-			if n.kind == RemoteNeighbor {
-				s.subscribe(n, d)
-			} else if n.kind == LocalNeighbor {
+			if n.kind == LocalNeighbor {
 				s.reportProgress(n, d)
+			} else if n.kind != OriginNeighbor {
+				s.subscribe(n, d)
 			}
 		}
 		s.requestSources(d, countInitialSources(d), false)

@@ -35,8 +35,9 @@ func TestSiteIsAskedOnlyForRareOrStalledBlobs(t *testing.T) {
 		{0, 0, 2 * siteWaitTime, true},
 		{0, 5, 2 * siteWaitTime, false},
 		{20, 0, time.Second, false},
-		{20, 0, siteStallTimeout + time.Second, true},
-		{20, 5, siteStallTimeout + time.Second, false},
+		{5, 0, siteStallTimeout + time.Second, true},
+		{20, 0, siteStallTimeout + time.Second, false},
+		{5, 5, siteStallTimeout + time.Second, false},
 		{20, 5, 2*siteStallTimeout + time.Second, true},
 	} {
 		r, d := startWithSiteNeighbor(test.holderCount, test.outsideCount)
@@ -82,5 +83,18 @@ func TestRemoteNeighborsLearnOfEachChangeOfMembership(t *testing.T) {
 	}
 	if expected := []bool{true, false}; !slices.Equal(actual, expected) {
 		t.Errorf("expected the reports %v, actual %v", expected, actual)
+	}
+}
+
+func TestIdleMemberKeepsFewRemoteSessions(t *testing.T) {
+	r := newRecorder()
+	for id := range discovery.PeerID(minSiteSize) {
+		r.AddNeighbor(10+id, LocalNeighbor)
+		r.AddNeighbor(100+id, RemoteNeighbor)
+	}
+	r.receive(&sessionpb.Message{SubscribedKeys: []uint64{uint64(missingBlob.Key)}})
+	r.advanceBy(2 * idleMaintenanceInterval)
+	if actual, expected := r.NeighborCount(), minSiteSize+memberIdleSessionCount; actual != expected || r.neighbors.get(neighborID) == nil {
+		t.Errorf("expected %d neighbors with the subscriber among them, actual %v", expected, r.neighbors.keys)
 	}
 }
