@@ -74,12 +74,12 @@ func disableSegmentationOffload(interfaceName string) error {
 		return err
 	}
 	defer unix.Close(socket)
-	type ethtoolValue struct{ command, value uint32 }
+	type ethtoolValue struct{ command, isEnabled uint32 }
 	request := struct {
 		name    [unix.IFNAMSIZ]byte
 		setting *ethtoolValue
 		_       [24]byte // the rest of struct ifreq
-	}{setting: &ethtoolValue{command: unix.ETHTOOL_STSO}}
+	}{setting: &ethtoolValue{command: unix.ETHTOOL_STSO, isEnabled: 0}}
 	copy(request.name[:], interfaceName)
 	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(socket), unix.SIOCETHTOOL, uintptr(unsafe.Pointer(&request))); errno != 0 {
 		return os.NewSyscallError("disable TCP segmentation offload", errno)
