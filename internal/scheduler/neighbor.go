@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// maxNeighbors and maxSeedNeighbors are the session limits of a peer and of the origin.
+	// maxNeighbors and maxSeedNeighbors are the session limits of a peer and of the origin. The transport
+	// accepts somewhat more connections, so that a new session can replace an idle one.
 	maxNeighbors     = 160
-	maxSeedNeighbors = 4096
+	maxSeedNeighbors = 3840
 	// idleNeighborCount sessions stay open between upgrades, so that the next
 	// generation's index spreads without connection set-up.
 	idleNeighborCount = 24
