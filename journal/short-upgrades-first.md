@@ -37,6 +37,20 @@ size threshold would fit one workload only. The bonus fades between the ranks 0.
 On 26 other seeds, p50 fell from 1.09 to 0.85 and p99 stayed at 1.62. Server bytes rose from 1.56 to 1.65 times the
 compulsory ones, probably because long upgrades look slow for longer and ask for supplements.
 
+That bonus of 26 s cost up to 9% of the p99 on light traces, and was too small for heavy ones. It is therefore the
+time of the neighbors' mean upgrade at a fixed rate (14 traces, three of them with delay):
+
+| Rate | p99 | p50 |
+|---|---|---|
+| No bonus | 1.60 | 1.38 |
+| 900 KiB/s | 1.64 | 1.14 |
+| 600 KiB/s | 1.65 | 1.04 |
+| 400 KiB/s | 1.67 | 0.96 |
+| **600 KiB/s, fading between the ranks 0.45 and 0.62** | 1.63 | 1.03 |
+
+So the p99 pays 2% for a quarter of the median. A scarcity that rises faster for files with few downloaders
+(four settings, 16 traces, half of them overloaded) moved the p99 by at most 1%.
+
 ## What did not lower the p99
 
 | Change | p99 | p50 |

@@ -26,11 +26,11 @@ const (
 type downlink struct {
 	remainingBytes int64
 	receivedBytes  int64 // of the current upgrade
-	// sizeRank is the share of the neighbors whose upgrades are smaller.
-	sizeRank     float64
-	inboundBytes int // accepted and not yet received
-	rate         rateMeter
-	peakRate     float64 // of the current upgrade
+	// sizeRankBonus is the part of the urgency that a short upgrade gets.
+	sizeRankBonus time.Duration
+	inboundBytes  int // accepted and not yet received
+	rate          rateMeter
+	peakRate      float64 // of the current upgrade
 	// pieceLatency is the average time from accepting a piece to receiving it.
 	pieceLatency     time.Duration
 	upgradeStartedAt time.Duration

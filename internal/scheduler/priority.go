@@ -76,7 +76,7 @@ func (s *Scheduler) reportStarvation() {
 func (s *Scheduler) computeUrgency() time.Duration {
 	l := &s.downlink
 	urgency := urgencyOffset + elapsedTimeWeight*(s.now-l.upgradeStartedAt) + computeTransferTime(l.remainingBytes, nominalDownlinkRate)
-	urgency += l.computeSizeRankBonus()
+	urgency += l.sizeRankBonus
 	// The bonus grows until some uploader responds, well before the node turns to servers.
 	if stalledTime := s.now - l.progressAt; stalledTime > starvedTime {
 		urgency += starvationWeight * min(stalledTime, slowStallTime)

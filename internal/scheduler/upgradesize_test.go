@@ -13,8 +13,8 @@ func TestOnlyAnUpgradeThatIsShortAmongRecentOnesGetsTheBonus(t *testing.T) {
 	for _, test := range []struct {
 		neighborSize uint64
 		age          time.Duration
-		expected     time.Duration
-	}{{2 * ownSize, 0, sizeRankBonus}, {ownSize / 2, 0, 0}, {ownSize / 2, upgradeSizeLifetime, sizeRankBonus}} {
+		expectsBonus bool
+	}{{2 * ownSize, 0, true}, {ownSize / 2, 0, false}, {ownSize / 2, upgradeSizeLifetime, true}} {
 		r := newRecorder()
 		for id := neighborID; id < neighborID+4; id++ {
 			r.AddNeighbor(id, RemoteNeighbor)
@@ -23,8 +23,8 @@ func TestOnlyAnUpgradeThatIsShortAmongRecentOnesGetsTheBonus(t *testing.T) {
 		r.SetTime(r.now + test.age)
 		r.StartDownload(Download{Blob: missingBlob})
 		r.advanceBy(startBatchDelay)
-		if actual := r.downlink.computeSizeRankBonus(); actual != test.expected {
-			t.Errorf("%d KiB among upgrades of %d KiB, %v old: expected a bonus of %v, actual %v", ownSize, test.neighborSize, test.age, test.expected, actual)
+		if actual := r.downlink.sizeRankBonus; (actual > 0) != test.expectsBonus {
+			t.Errorf("%d KiB among upgrades of %d KiB, %v old: expected a bonus: %v, actual %v", ownSize, test.neighborSize, test.age, test.expectsBonus, actual)
 		}
 	}
 }
