@@ -1,7 +1,7 @@
 package scheduler
 
 import (
-	"cmp"
+	"math"
 	"slices"
 
 	"pkgswarm/internal/index"
@@ -73,11 +73,24 @@ func (s *Scheduler) rankPieces(n *neighbor, d *download, offered *sessionpb.Piec
 	}
 	// A random rotation breaks ties and leaves long runs of missing pieces for range requests.
 	rotation := s.Random.IntN(len(candidates))
-	candidates = append(candidates, candidates[:rotation]...)
-	s.candidateBuffer = candidates
-	candidates = candidates[rotation:]
-	slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(d.availability[a], d.availability[b]) })
-	return candidates
+	// A counting sort, into the second half of the buffer.
+	var positions [math.MaxUint8 + 2]int32
+	for _, pieceIndex := range candidates {
+		positions[int(d.availability[pieceIndex])+1]++
+	}
+	for availability := range math.MaxUint8 {
+		positions[availability+1] += positions[availability]
+	}
+	s.candidateBuffer = append(candidates, candidates...)
+	ranked := s.candidateBuffer[len(candidates):]
+	for _, part := range [2][]int{candidates[rotation:], candidates[:rotation]} {
+		for _, pieceIndex := range part {
+			position := &positions[d.availability[pieceIndex]]
+			ranked[*position] = pieceIndex
+			*position++
+		}
+	}
+	return ranked
 }
 
 // acceptPieces accepts a prefix of candidates, after the piece hash list if d needs it.

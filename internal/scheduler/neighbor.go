@@ -71,7 +71,7 @@ type neighbor struct {
 	receiptCount           int
 
 	// Uploads to the neighbor.
-	subscriptions   orderedMap[index.BlobKey, *subscription]
+	subscriptions   sortedMap[index.BlobKey, *subscription]
 	offerable       []*subscription // subscriptions that may have a piece to offer
 	offers          []pendingOffer
 	queuedBytes     int           // accepted and not yet confirmed by a receipt

@@ -134,7 +134,11 @@ func (s *Scheduler) computeBlobPriority(sub *subscription) float64 {
 	return priority.Seconds()
 }
 
-const priorityCacheLifetime = 300 * time.Millisecond
+// A cached priority lasts priorityCacheLifetime, or longer if the neighbor has hundreds of subscriptions.
+const (
+	priorityCacheLifetime        = 300 * time.Millisecond
+	cacheLifetimePerSubscription = 10 * time.Millisecond
+)
 
 // cachedPriority lets selectReceiver skip the subscriptions of a neighbor that cannot rank first.
 type cachedPriority struct {
@@ -164,7 +168,7 @@ func (s *Scheduler) selectReceiver(class linkClass) *neighbor {
 		if s.now < n.maxBlobPriority.expiresAt && n.maxBlobPriority.value+adjustment <= bestPriority {
 			continue
 		}
-		n.maxBlobPriority = cachedPriority{math.Inf(-1), s.now + priorityCacheLifetime}
+		n.maxBlobPriority = cachedPriority{math.Inf(-1), s.now + max(priorityCacheLifetime, cacheLifetimePerSubscription*time.Duration(len(n.offerable)))}
 		n.offerable = slices.DeleteFunc(n.offerable, func(sub *subscription) bool {
 			blobPriority := s.computeBlobPriority(sub)
 			n.maxBlobPriority.value = max(n.maxBlobPriority.value, blobPriority)

@@ -197,12 +197,19 @@ func (s *Scheduler) removeSubscription(sub *subscription) {
 		sub.subtractAvailability()
 	}
 	sub.neighbor.subscriptions.remove(sub.blob.Key)
-	isSame := func(other *subscription) bool { return other == sub }
-	sub.blob.subscriptions = slices.DeleteFunc(sub.blob.subscriptions, isSame)
+	sub.blob.subscriptions = deleteSubscription(sub.blob.subscriptions, sub)
 	if sub.isOfferable {
-		sub.neighbor.offerable = slices.DeleteFunc(sub.neighbor.offerable, isSame)
+		sub.neighbor.offerable = deleteSubscription(sub.neighbor.offerable, sub)
 	}
 	s.releaseBlob(sub.blob)
+}
+
+// deleteSubscription is several times faster than slices.DeleteFunc.
+func deleteSubscription(subscriptions []*subscription, sub *subscription) []*subscription {
+	if position := slices.Index(subscriptions, sub); position >= 0 {
+		return slices.Delete(subscriptions, position, position+1)
+	}
+	return subscriptions
 }
 
 func (s *Scheduler) applyProgress(sub *subscription, progress *sessionpb.Progress) {
