@@ -12,7 +12,7 @@ func (s *swarm) startSeparatedPeers(relayFlags ...string) (relay, holder, reques
 	relay = s.startPeerOnNewHost(s.Router.AddHost, relayFlags...)
 	holder = s.startPeerOnNewHost(s.addLAN(testbed.SymmetricNAT).AddHost)
 	requester = s.startPeerOnNewHost(s.addLAN(testbed.SymmetricNAT).AddHost)
-	// Only a neighbor is asked to relay, and only a common file makes two peers neighbors.
+	// A common file makes the two neighbors, also if the tracker would not introduce a restricted relay.
 	for _, node := range []*testbed.Node{requester, relay} {
 		s.waitUntil(node.Name+" has a tracker", func() bool { return s.fetchPeerStatus(node).TrackerConnected })
 		s.runCommand(node, "get", "other")
@@ -56,4 +56,27 @@ func TestRestrictedPeerRelaysNothingAndTheRequesterFallsBack(t *testing.T) {
 			requireEqual(t, "bytes_relayed", 0, s.fetchPeerStatus(relay).BytesRelayed)
 		})
 	}
+}
+
+func TestSymmetricNATsTradeThroughAnIntroducedPeerAndNeverThroughAServer(t *testing.T) {
+	s := startSwarm(t, newNamespaceConfig(t, "tcpdump"))
+	s.publishSharedFile()
+	holder, requester := s.startPeerOnNewHost(s.addLAN(testbed.SymmetricNAT).AddHost), s.startPeerOnNewHost(s.addLAN(testbed.SymmetricNAT).AddHost)
+	// The requester is stopped meanwhile, so it has no session with the relay.
+	relay := s.addPeerOnNewHost(s.Router.AddHost)
+	s.requireNoError(requester.Stop())
+	s.requireNoError(relay.Start(s.ctx))
+	s.waitUntil("the relay is reachable", func() bool {
+		status := s.fetchPeerStatus(relay)
+		return status.Reachable && status.Generation == 1
+	})
+	s.makeOnlySource(holder)
+	stopCapture := s.startCapture(s.Trackers[0].Host)
+	s.requireNoError(requester.Start(s.ctx))
+	s.runCommand(requester, "get", sharedPath)
+	totalBytes := 0
+	for _, sentBytes := range stopCapture() {
+		totalBytes += sentBytes
+	}
+	s.requireControlTraffic("all peers", totalBytes)
 }

@@ -59,6 +59,7 @@ func (t *Table) prepareCover(batch *outputBatch) {
 	if batch.peer.local.sharing == discovery.SharingLAN {
 		return
 	}
+	t.appendBridge(batch)
 	batch.demands = make([]demand, 0, len(batch.requests))
 	for _, request := range batch.requests {
 		if f := t.findFile(request.Key); f != nil && request.SourceCount > 0 {
