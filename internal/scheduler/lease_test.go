@@ -30,8 +30,10 @@ func TestRangeOfADelegateThatLeavesIsFetchedBeforeTheFallbackDeadline(t *testing
 		}
 		leave(r)
 		r.advanceBy(2 * activeMaintenanceInterval)
-		for requestIndex := 0; requestIndex < len(r.requests); requestIndex++ {
-			r.HandleServerResult(r.requests[requestIndex], ServerDelivered)
+		for len(r.requests) > 0 {
+			request := r.requests[0]
+			r.requests = r.requests[1:]
+			r.HandleServerResult(request, ServerDelivered)
 		}
 		if remainingBytes := r.RemainingBytes(); remainingBytes != 0 {
 			t.Errorf("%s: remaining bytes: expected 0, actual %d", name, remainingBytes)

@@ -185,16 +185,22 @@ func TestSmallFileGetsFewOriginAccesses(t *testing.T) {
 	})
 }
 
-func TestNewGenerationKeepsOnlyABudgetThatGrantsUse(t *testing.T) {
-	for _, isGrant := range []bool{false, true} {
-		c := newCluster(2, 0)
-		c.advanceTime(time.Second)
-		c.requestLease(1, 7)
-		c.tables[0].changeSupplementBudget(BudgetChange{Bytes: -supplementSize, IsGrant: isGrant})
-		c.deliverUpdates()
-		c.tables[1].StartGeneration()
-		expectEqual(t, "budget is kept", isGrant, c.tables[1].supplements.readBytes(c.now) > 0)
-	}
+func TestNewGenerationKeepsTheBudgetOnlyWhileASupplementedFileDownloads(t *testing.T) {
+	runOnClusters(t, func(t *testing.T, c *cluster, key index.BlobKey) {
+		expectBudget := func(description string, expected bool) {
+			for _, table := range c.tables {
+				table.StartGeneration()
+				expectEqual(t, description, expected, table.supplements.readBytes(c.now) > 0)
+			}
+		}
+		c.requestLease(1, key)
+		c.completeFiles(1, key)
+		c.requestFiles(2, discovery.FileRequest{Key: key, Size: 1000, Slow: true})
+		c.requestFiles(3, discovery.FileRequest{Key: key, Size: 1000, Relay: true})
+		expectBudget("budget during the download", true)
+		c.completeFiles(2, key)
+		expectBudget("budget after the download", false)
+	})
 }
 
 func TestPartitionedTrackersDivideTheBudget(t *testing.T) {

@@ -2,9 +2,11 @@ package sourcetable
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/index"
 )
 
 const (
@@ -20,22 +22,24 @@ const (
 	// For reserveTime after the last first lease, a file must leave reserveShare of what it has taken.
 	reserveTime  = 20 * time.Second
 	reserveShare = 0.5
+	// maxGrantedKeyCount is the number of supplementary leases whose files tell whether a storm still lasts.
+	maxGrantedKeyCount = 16
 )
 
 // supplementBudget is the decaying token bucket of supplementary leases. Trackers send
 // each other their changes, so it overdraws by at most the leases of one link delay.
 type supplementBudget struct {
-	bytes                 float64
-	updatedAt, creditedAt time.Duration
-	// grantedAt is the time of the last supplementary lease.
-	grantedAt time.Duration
+	bytes                            float64
+	updatedAt, creditedAt, grantedAt time.Duration
+	// grantedKeys lists the files of the last supplementary leases, the latest last.
+	grantedKeys []index.BlobKey
 }
 
 // BudgetChange is a change of the budget for supplementary leases.
 type BudgetChange struct {
 	Bytes int64
-	// IsGrant is set if the change pays for a supplementary lease.
-	IsGrant bool
+	// GrantedKey, unless zero, is the file for whose supplementary lease the change pays.
+	GrantedKey index.BlobKey
 }
 
 func (b *supplementBudget) applyChange(now time.Duration, change BudgetChange) {
@@ -46,7 +50,8 @@ func (b *supplementBudget) applyChange(now time.Duration, change BudgetChange) {
 	if change.Bytes > 0 {
 		b.creditedAt = now
 	}
-	if change.IsGrant {
+	if change.GrantedKey != 0 {
+		b.grantedKeys = append(b.grantedKeys[max(len(b.grantedKeys)+1-maxGrantedKeyCount, 0):], change.GrantedKey)
 		b.grantedAt = now
 	}
 }
@@ -60,9 +65,14 @@ func (b *supplementBudget) readBytes(now time.Duration) float64 {
 	return idleSupplementBytes + (b.bytes-idleSupplementBytes)*math.Exp(-(now-b.updatedAt).Seconds()/supplementLifetime.Seconds())
 }
 
-// StartGeneration drops the supplement credit that earlier generations have left, unless it is still in use.
+// StartGeneration drops the supplement credit that earlier generations have left, unless
+// a file that has just had a supplementary lease is still being downloaded.
 func (t *Table) StartGeneration() {
-	if b := &t.supplements; b.grantedAt == 0 || t.config.Now()-b.grantedAt > LeaseDuration/2 {
+	isDownloading := func(key index.BlobKey) bool {
+		f := t.findFile(key)
+		return f != nil && len(f.downloaders) > f.downloaders.countMembers(Relay)
+	}
+	if b := &t.supplements; t.config.Now()-b.grantedAt > LeaseDuration/2 || !slices.ContainsFunc(b.grantedKeys, isDownloading) {
 		b.bytes, b.updatedAt = 0, t.config.Now()
 	}
 }
@@ -100,7 +110,7 @@ func (t *Table) takeSupplement(request discovery.FileRequest) bool {
 	if f != nil {
 		f.supplementBytes, f.supplementedAt = float32(takenBytes+float64(size)), t.now
 	}
-	t.changeSupplementBudget(BudgetChange{Bytes: -size, IsGrant: true})
+	t.changeSupplementBudget(BudgetChange{Bytes: -size, GrantedKey: request.Key})
 	t.statistics.SupplementaryLeasesTotal++
 	return true
 }

@@ -30,7 +30,7 @@ func encodeUpdate(update sourcetable.Update) []*trackerpb.LinkMessage {
 	}
 	last := messages[len(messages)-1]
 	last.ConnectTarget, last.Departed = uint64(update.ConnectTarget), update.Departed
-	last.SupplementBytes, last.IsSupplementGrant = update.BudgetChange.Bytes, update.BudgetChange.IsGrant
+	last.SupplementBytes, last.SupplementKey = update.BudgetChange.Bytes, uint64(update.BudgetChange.GrantedKey)
 	return messages
 }
 
@@ -44,7 +44,7 @@ func takeChunk[Item any](items *[]Item) []Item {
 func decodeUpdate(message *trackerpb.LinkMessage) (sourcetable.Update, error) {
 	update := sourcetable.Update{
 		Peer: discovery.PeerID(message.PeerId), ConnectTarget: discovery.PeerID(message.ConnectTarget), Departed: message.Departed,
-		BudgetChange: sourcetable.BudgetChange{Bytes: message.SupplementBytes, IsGrant: message.IsSupplementGrant},
+		BudgetChange: sourcetable.BudgetChange{Bytes: message.SupplementBytes, GrantedKey: index.BlobKey(message.SupplementKey)},
 	}
 	if d := message.Description; d != nil {
 		update.Description = &sourcetable.Description{

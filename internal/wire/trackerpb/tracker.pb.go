@@ -606,10 +606,10 @@ type LinkMessage struct {
 	Ping bool `protobuf:"varint,8,opt,name=ping,proto3" json:"ping,omitempty"`
 	// The sender's change of the budget for supplementary leases, which all trackers share.
 	SupplementBytes int64 `protobuf:"zigzag64,9,opt,name=supplement_bytes,json=supplementBytes,proto3" json:"supplement_bytes,omitempty"`
-	// supplement_bytes pays for a supplementary lease.
-	IsSupplementGrant bool `protobuf:"varint,10,opt,name=is_supplement_grant,json=isSupplementGrant,proto3" json:"is_supplement_grant,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Unless zero, the file for whose supplementary lease supplement_bytes pays.
+	SupplementKey uint64 `protobuf:"varint,10,opt,name=supplement_key,json=supplementKey,proto3" json:"supplement_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkMessage) Reset() {
@@ -705,11 +705,11 @@ func (x *LinkMessage) GetSupplementBytes() int64 {
 	return 0
 }
 
-func (x *LinkMessage) GetIsSupplementGrant() bool {
+func (x *LinkMessage) GetSupplementKey() uint64 {
 	if x != nil {
-		return x.IsSupplementGrant
+		return x.SupplementKey
 	}
-	return false
+	return 0
 }
 
 type PeerDescription struct {
@@ -955,7 +955,7 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"refillKeys\x12\x12\n" +
 	"\x04pong\x18\a \x01(\bR\x04pong\x12\x1d\n" +
 	"\n" +
-	"peer_count\x18\b \x01(\rR\tpeerCount\"\xd1\x03\n" +
+	"peer_count\x18\b \x01(\rR\tpeerCount\"\xc8\x03\n" +
 	"\vLinkMessage\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12C\n" +
 	"\vdescription\x18\x02 \x01(\v2!.pkgswarm.tracker.PeerDescriptionR\vdescription\x12?\n" +
@@ -965,9 +965,9 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\tdecisions\x18\x06 \x01(\v2\x1d.pkgswarm.tracker.MembershipsR\tdecisions\x12%\n" +
 	"\x0econnect_target\x18\a \x01(\x06R\rconnectTarget\x12\x12\n" +
 	"\x04ping\x18\b \x01(\bR\x04ping\x12)\n" +
-	"\x10supplement_bytes\x18\t \x01(\x12R\x0fsupplementBytes\x12.\n" +
-	"\x13is_supplement_grant\x18\n" +
-	" \x01(\bR\x11isSupplementGrant\"\xd6\x01\n" +
+	"\x10supplement_bytes\x18\t \x01(\x12R\x0fsupplementBytes\x12%\n" +
+	"\x0esupplement_key\x18\n" +
+	" \x01(\x04R\rsupplementKey\"\xd6\x01\n" +
 	"\x0fPeerDescription\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x19\n" +
