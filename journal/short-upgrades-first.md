@@ -82,3 +82,10 @@ For seed 402 (bound 10.3 s, simulated p99 17.3 s):
 The second to fifth rows come from the uplink counters; the last two are a fluid-model calculation and the remainder.
 The goal of 1.5 times the bound allows 5.2 s above it. Those costs hardly depend on the demand, so the goal holds
 only on traces with a bound above about 16 s.
+
+## Urgency at the origin
+
+When the origin's uplink is the bottleneck, it sent large unpopular files last, however long their downloaders had waited.
+On 16 traces, half of them with five times the changes and starts over 30 s, a weight for the receiver's urgency gave a
+p99 of 2.20 (none), 2.14 (0.2), 2.11 (0.5) and 2.15 (1) times the bound; it is 0.4. Adding the blob's scarcity too was
+worse (2.24 and 2.31 against 2.25). Indexes are exempt, or a second publish would wait for the first one's storm.

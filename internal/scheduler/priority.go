@@ -46,6 +46,8 @@ const (
 	smallBlobBonus      = 8
 	priorityNoise       = 2
 	loadPenalty         = 1.5
+	// seedUrgencyWeight applies to a receiver's urgency at the origin, where a blob's popularity matters more.
+	seedUrgencyWeight = 0.4
 	// excessDelayPenalty applies to each second of queue at the receiver.
 	excessDelayPenalty = 25
 )
@@ -115,7 +117,12 @@ func (s *Scheduler) computeScarcity(d *download) time.Duration {
 // computeBlobPriority ranks a subscription among those of its neighbor, in seconds.
 func (s *Scheduler) computeBlobPriority(sub *subscription) float64 {
 	if s.Seed {
-		return computeSeedPriority(sub)
+		urgency := sub.neighbor.urgency.read(s.now)
+		if b := sub.blob; b.Size <= minCredit || (!b.Key.IsNumbered() && b.Size <= maxIndexUpdateSize) {
+			// The indexes of a new generation must not wait for the downloads of the previous one.
+			urgency = maxUrgency
+		}
+		return computeSeedPriority(sub) + seedUrgencyWeight*min(urgency, maxUrgency).Seconds()
 	}
 	priority := cmp.Or(sub.scarcity, sub.blob.rarityBonus)
 	if sub.blob.Size <= minCredit && sub.blob.subscriberTotal < minSourceCount {

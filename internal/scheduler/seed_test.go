@@ -3,6 +3,7 @@ package scheduler
 import (
 	"testing"
 
+	"pkgswarm/internal/index"
 	"pkgswarm/internal/wire/sessionpb"
 )
 
@@ -40,5 +41,18 @@ func TestRecomputationKeepsThePiecesOfUnansweredOffersReserved(t *testing.T) {
 	r.recomputeSeededPieces(sub.blob)
 	if actual := sub.blob.seed.pieces.Count(); expected == 0 || actual != expected {
 		t.Errorf("reserved pieces: expected %d and more than 0, actual %d", expected, actual)
+	}
+}
+
+func TestOriginRanksAnUrgentSubscriberHigherButATinyBlobFirst(t *testing.T) {
+	r, sub := newSeedRecorder()
+	initialPriority := r.computeBlobPriority(sub)
+	r.receive(&sessionpb.Message{Urgency: encodeUrgency(maxUrgency / 2)})
+	urgentPriority := r.computeBlobPriority(sub)
+	tinyBlob := &blobState{}
+	tinyBlob.describe(index.Blob{Key: missingBlob.Key, Size: 1500})
+	tinyPriority := r.computeBlobPriority(&subscription{neighbor: &neighbor{}, blob: tinyBlob})
+	if initialPriority >= urgentPriority || urgentPriority >= tinyPriority {
+		t.Errorf("expected ascending priorities, actual %v, %v when urgent, and %v for a tiny blob", initialPriority, urgentPriority, tinyPriority)
 	}
 }
