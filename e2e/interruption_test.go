@@ -17,8 +17,8 @@ import (
 
 const (
 	outageDuration = 15 * time.Second
-	// maxRecoveryTime leaves slack for a busy host, and is below the 30 s after which a silent session times out.
-	maxRecoveryTime = 20 * time.Second
+	// maxRecoveryTime is the limit in docs/networks.md.
+	maxRecoveryTime = 10 * time.Second
 
 	// outageRules make a router drop all traffic, and answer new connections from its port 8080.
 	outageRules = `table inet outage {

@@ -1,0 +1,45 @@
+package e2e
+
+import (
+	"sync"
+	"testing"
+
+	"pkgswarm/internal/testbed"
+)
+
+func TestLANPullsOneCopyAndStillSuppliesWhatOnlyItHas(t *testing.T) {
+	const memberCount, fileSize = 8, 4 * sharedFileSize
+	s := startSwarm(t, newNamespaceConfig(t))
+	s.publishTree(map[string]string{sharedPath: generateRandomContent(fileSize), "rare": generateRandomContent(sharedFileSize)})
+	lan, outsider := s.addLAN(testbed.PortPreservingNAT), s.startPeerOnNewHost(s.Router.AddHost, "--max-upload-rate=4MB/s")
+	var members []*testbed.Node
+	for range memberCount {
+		members = append(members, s.startPeerOnNewHost(lan.AddHost))
+	}
+	s.runCommand(members[0], "get", "rare")
+	s.makeOnlySource(outsider)
+	getOnAllMembers := func(path string) {
+		var downloads sync.WaitGroup
+		for _, member := range members {
+			downloads.Go(func() {
+				if _, err := member.RunCommand(s.ctx, "get", path); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		downloads.Wait()
+	}
+	getOnAllMembers("rare")
+
+	initial, err := lan.Router.ReadCounters()
+	s.requireNoError(err)
+	getOnAllMembers(sharedPath)
+	final, err := lan.Router.ReadCounters()
+	s.requireNoError(err)
+	copyCount := float64(final.ReceivedBytes-initial.ReceivedBytes) / fileSize
+	if t.Logf("copies over the WAN link: %.3f", copyCount); copyCount > 1.2 {
+		t.Errorf("copies over the WAN link: expected at most 1.2, actual %.3f", copyCount)
+	}
+	// The eight holders are at one site, and no server runs.
+	s.runCommand(outsider, "get", "rare")
+}
