@@ -213,7 +213,7 @@ func (s *Scheduler) HandleReply(reply discovery.Reply) {
 // AddContacts opens sessions with the contacts that are not neighbors yet.
 func (s *Scheduler) AddContacts(contacts []discovery.Contact) {
 	for _, contact := range contacts[:min(len(contacts), maxNeighbors)] {
-		if contact.ID != s.ID && s.neighbors.get(contact.ID) == nil && (contact.Local || len(s.downloads.values) > 0) {
+		if contact.ID != s.ID && s.neighbors.get(contact.ID) == nil && (contact.Local || len(s.downloads.values) > 0) && s.admitContact(contact) {
 			s.Effects.Connect(contact)
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	// An idle member keeps memberIdleSessionCount remote sessions, and closes the others after memberIdleTimeout.
 	memberIdleSessionCount = 4
 	memberIdleTimeout      = 2 * time.Second
+	// maxDialedCount limits the contacts whose sites are remembered.
+	maxDialedCount = 4 * maxNeighbors
 	// maxRareSourceCount is the number of sources up to which all of them may well be at one site.
 	maxRareSourceCount = 3
 	// siteStallTimeout is the time without progress after which a node turns to sites. It is below the earliest fallback to servers.
@@ -31,6 +33,9 @@ type siteState struct {
 	isMember bool
 	// areCommon is set if too many remote neighbors are at sites to do without their uplinks.
 	areCommon bool
+	// dialed holds the sites of this upgrade's contacts, and known those among them that have a member.
+	dialed map[discovery.PeerID]discovery.Site
+	known  []discovery.Site
 }
 
 // neighborSiteState is what one session has said about sites.
@@ -47,7 +52,13 @@ func (s *Scheduler) maintainSite() {
 			localCount++
 		} else if n.site.isMember {
 			memberCount++
+			if site, isDialed := s.site.dialed[n.id]; isDialed && !slices.Contains(s.site.known, site) {
+				s.site.known = append(s.site.known, site)
+			}
 		}
+	}
+	if len(s.downloads.values) == 0 || len(s.site.dialed) > maxDialedCount {
+		s.site.dialed, s.site.known = nil, nil
 	}
 	// The lower limit for a member keeps single sessions from changing its state.
 	s.site.isMember = localCount+1 >= minSiteSize || (s.site.isMember && localCount+1 >= minSiteSize/2)
@@ -133,6 +144,23 @@ func (s *Scheduler) listSourceNeighbors() (ids []discovery.PeerID) {
 		}
 	}
 	return ids
+}
+
+// admitContact reports whether to dial contact, and records its site if so. A tracker that is asked for
+// ever more sources ends up giving every member of a site, which helps only a download that uses sites.
+func (s *Scheduler) admitContact(contact discovery.Contact) bool {
+	site := discovery.DeriveSite(contact.Address.Addr())
+	mayNeedContact := func(d *download) bool {
+		return !d.request.answered || (d.locality.usesSites && s.now-d.request.sentAt < minRequestInterval)
+	}
+	if s.avoidsSites() && slices.Contains(s.site.known, site) && !slices.ContainsFunc(s.downloads.values, mayNeedContact) {
+		return false
+	}
+	if s.site.dialed == nil {
+		s.site.dialed = map[discovery.PeerID]discovery.Site{}
+	}
+	s.site.dialed[contact.ID] = site
+	return true
 }
 
 func (s *Scheduler) needsSites(d *download) bool {

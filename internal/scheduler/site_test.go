@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -96,5 +97,17 @@ func TestIdleMemberKeepsFewRemoteSessions(t *testing.T) {
 	r.advanceBy(2 * idleMaintenanceInterval)
 	if actual, expected := r.NeighborCount(), minSiteSize+memberIdleSessionCount; actual != expected || r.neighbors.get(neighborID) == nil {
 		t.Errorf("expected %d neighbors with the subscriber among them, actual %v", expected, r.neighbors.keys)
+	}
+}
+
+func TestFurtherMembersOfASiteAreDialedOnlyForADownloadThatUsesSites(t *testing.T) {
+	member, other := netip.MustParseAddrPort("198.18.0.1:1"), netip.MustParseAddrPort("198.18.0.2:1")
+	for holderCount, expected := range map[int]bool{1: true, 20: false} {
+		r, _ := startWithSiteNeighbor(holderCount, 0)
+		r.admitContact(discovery.Contact{ID: neighborID, Address: member})
+		r.advanceBy(2 * activeMaintenanceInterval)
+		if actual := r.admitContact(discovery.Contact{ID: 50, Address: member}); actual != expected || !r.admitContact(discovery.Contact{ID: 51, Address: other}) {
+			t.Errorf("%d holders: expected %v for the member and true for another peer, actual %v for the member", holderCount, expected, actual)
+		}
 	}
 }
