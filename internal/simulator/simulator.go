@@ -227,6 +227,9 @@ func (s *simulation) schedulePublish() {
 	changeCount := int64(1 + len(archive.ListChangedFiles(archive.ListPackageIndexes(), s.trace.HistoryGenerationCount, archive.GenerationCount())))
 	delta := []*blob{s.addIndexObject(changeCount * deltaSizePerPackage)}
 	aptIndexes := []*blob{s.addBlob(s.nextKey, releaseSize, true), s.addIndexObject(changeCount * patchSizePerPackage)}
+	for _, t := range s.trackers {
+		s.origin.scheduleAt(epoch, t.table.StartGeneration)
+	}
 	s.result.Upgrades = make([]UpgradeResult, len(s.trace.Upgrades))
 	for upgradeIndex, upgrade := range s.trace.Upgrades {
 		n, result, files := s.nodes[1+upgrade.MachineIndex], &s.result.Upgrades[upgradeIndex], s.resolveFiles(upgrade.Files)

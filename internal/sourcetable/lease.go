@@ -70,7 +70,7 @@ func (t *Table) decideRequest(f *file, p *peer, request discovery.FileRequest) F
 	switch {
 	case t.isLeasable(f):
 		if f.leaseExpiresAt == 0 {
-			t.changeSupplementBudget(BudgetChange{Bytes: int64(supplementShare * float64(request.Size))})
+			t.creditFirstLease(request.Size)
 		}
 		t.statistics.LeasesTotal++
 		fallthrough

@@ -213,3 +213,18 @@ func TestPartitionedTrackersDivideTheBudget(t *testing.T) {
 		expectEqual(t, "percent of the budget", expected, int(100*c.tables[trackerIndex].supplements.readBytes(c.now)/budget))
 	}
 }
+
+func TestFirstLeasesRepayTheCostOfAGeneration(t *testing.T) {
+	c := newCluster(1, 0)
+	const peerCount = 1500
+	for id := range discovery.PeerID(peerCount) {
+		c.connectPeer(0, id+1, newProfile(id+1))
+	}
+	c.tables[0].StartGeneration()
+	size := float64(testFileSize)
+	credit := int64(supplementShare * size)
+	for key, expected := range []int64{credit / 2, 2*credit - peerCount*generationCost, 3*credit - peerCount*generationCost} {
+		c.requestLease(1, index.BlobKey(key+1))
+		expectEqual(t, "budget in KiB", expected>>10, int64(c.tables[0].supplements.readBytes(c.now))>>10)
+	}
+}

@@ -19,6 +19,8 @@ const (
 	idleSupplementBytes = supplementRate * float64(supplementLifetime/time.Second)
 	// announceCost is what a tracker sends for one announce, headers included. It counts as server bytes too.
 	announceCost = 2 << 10
+	// generationCost is the same for the head and the index update of one peer. They precede any credit, so first leases repay them.
+	generationCost = 3 << 10
 	// For reserveTime after the last first lease, a file must leave reserveShare of what it has taken.
 	reserveTime  = 20 * time.Second
 	reserveShare = 0.5
@@ -31,6 +33,8 @@ const (
 type supplementBudget struct {
 	bytes                            float64
 	updatedAt, creditedAt, grantedAt time.Duration
+	// debt is the unpaid generationCost of this tracker's peers.
+	debt int64
 	// grantedKeys lists the files of the last supplementary leases, the latest last.
 	grantedKeys []index.BlobKey
 }
@@ -68,6 +72,7 @@ func (b *supplementBudget) readBytes(now time.Duration) float64 {
 // StartGeneration drops the supplement credit that earlier generations have left, unless
 // a file that has just had a supplementary lease is still being downloaded.
 func (t *Table) StartGeneration() {
+	t.supplements.debt = generationCost * int64(len(t.peers))
 	isDownloading := func(key index.BlobKey) bool {
 		f := t.findFile(key)
 		return f != nil && len(f.downloaders) > f.downloaders.countMembers(Relay)
@@ -80,6 +85,14 @@ func (t *Table) StartGeneration() {
 func (t *Table) changeSupplementBudget(change BudgetChange) {
 	t.supplements.applyChange(t.now, change)
 	t.broadcastUpdate(Update{BudgetChange: change})
+}
+
+// creditFirstLease credits the budget for a file of size bytes. Up to half of the credit repays the debt.
+func (t *Table) creditFirstLease(size int64) {
+	credit := int64(supplementShare * float64(size))
+	repayment := min(credit/2, t.supplements.debt)
+	t.supplements.debt -= repayment
+	t.changeSupplementBudget(BudgetChange{Bytes: credit - repayment})
 }
 
 // chargeAnnounce debits announces, in batches, from the credit of first leases.
