@@ -15,6 +15,8 @@ const (
 	startBatchDelay = 3 * time.Millisecond
 	// unsubscribeDelay is the longest time that an unsubscription waits for another message to carry it.
 	unsubscribeDelay = 10 * time.Second
+	// indexMirrorDelay keeps the lease holder of an index update from waiting for a hanging mirror while the origin delivers.
+	indexMirrorDelay = 2 * time.Second
 	// largeBlobSize is the size from which a blob can determine an upgrade's wait by itself.
 	largeBlobSize = 1 << 20
 	// Rates assumed where none is measured, in bytes per second.
@@ -135,6 +137,9 @@ func (s *Scheduler) processStartQueue() {
 		}
 		s.startLocality(d)
 		d.started, d.fallback.isIndexUpdate = true, hasIndexObject && d.Size <= maxIndexUpdateSize
+		if d.fallback.isIndexUpdate && s.tracker.connected {
+			d.fallback.mirrorRetryAt = s.now + indexMirrorDelay
+		}
 		s.subscribeAtNeighbors(d)
 		s.requestSources(d, countInitialSources(d), false)
 		s.maintainFallback(d)
