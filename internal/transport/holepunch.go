@@ -51,7 +51,7 @@ func (e *Endpoint) punchHole(dialContext context.Context, contact discovery.Cont
 
 func (i *Identity) authenticatePunchedSocket(ctx context.Context, socket net.Conn, remoteID discovery.PeerID) (*Conn, error) {
 	if i.id < remoteID {
-		return i.Client(ctx, &markedSocket{Conn: newRawSocket(socket)}, SessionProtocol)
+		return i.Client(ctx, &markedSocket{Conn: socket}, SessionProtocol)
 	}
 	if _, err := socket.Write([]byte{serverRoleMarker}); err != nil {
 		socket.Close()
@@ -64,7 +64,7 @@ func (i *Identity) authenticatePunchedSocket(ctx context.Context, socket net.Con
 func (i *Identity) authenticateAcceptedSocket(ctx context.Context, socket net.Conn, protocols ...string) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	marked := &markedSocket{Conn: newRawSocket(socket)}
+	marked := &markedSocket{Conn: socket}
 	stopClosing := context.AfterFunc(ctx, func() { socket.Close() })
 	hasMarker, err := marked.readMarker()
 	stopClosing()

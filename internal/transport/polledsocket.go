@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -21,7 +22,9 @@ const maxReadSize = 512 << 10
 // poller reports it again. It is a temporary net.Error, which TLS does not treat as fatal.
 var ErrNoInput error = unix.EAGAIN
 
-// polledSocket is a TCP socket that a [Poller] watches instead of the runtime.
+// polledSocket is a TCP socket that a [Poller] watches instead of the runtime. It uses raw system
+// calls, because an ordinary one wakes the runtime's monitor thread in case it blocks, which
+// costs more than the transfer of a small frame (journal/peer-cpu.md).
 type polledSocket struct {
 	// Conn is closed, and supplies only the addresses.
 	net.Conn
@@ -45,8 +48,6 @@ type polledSocket struct {
 func newPolledSocket(socket net.Conn, socketSet int) *polledSocket {
 	switch wrapper := socket.(type) {
 	// After the handshake, none of these wrappers holds data.
-	case *rawSocket:
-		return newPolledSocket(wrapper.Conn, socketSet)
 	case *markedSocket:
 		return newPolledSocket(wrapper.Conn, socketSet)
 	case upgradedSocket:
@@ -141,7 +142,8 @@ func (s *polledSocket) Read(buffer []byte) (readCount int, err error) {
 // tryWrite writes the part of data that fits the send buffer.
 func (s *polledSocket) tryWrite(data []byte) (writtenCount int, err error) {
 	err = s.useDescriptor(func(descriptor int) error {
-		byteCount, errno := transferRaw(unix.SYS_SENDTO, uintptr(descriptor), data)
+		byteCount, _, errno := syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(descriptor),
+			uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
 		if errno == 0 {
 			writtenCount = int(byteCount)
 			// The reply to a message then carries its acknowledgement. The kernel resets this option by itself.
@@ -175,6 +177,10 @@ func (s *polledSocket) Close() error {
 		s.isClosed = true
 		return errors.Join(s.setInterest(0), unix.Close(descriptor))
 	})
+}
+
+func newSocketError(operation string, errno syscall.Errno) error {
+	return &net.OpError{Op: operation, Net: "tcp", Err: os.NewSyscallError(operation, errno)}
 }
 
 // SetPolling sets whether the [Poller] of c reports its input. It requires that Read has returned [ErrNoInput].

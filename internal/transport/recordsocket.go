@@ -23,7 +23,7 @@ type recordSocket struct {
 }
 
 func newRecordSocket(socket net.Conn) *recordSocket {
-	return &recordSocket{bufferedSocket: &bufferedSocket{Conn: newRawSocket(socket)}, lowWatermark: 1}
+	return &recordSocket{bufferedSocket: &bufferedSocket{Conn: socket}, lowWatermark: 1}
 }
 
 func (s *recordSocket) Read(buffer []byte) (int, error) {

@@ -86,9 +86,12 @@ func (c *Conn) Buffer(data []byte) error {
 	return err
 }
 
-// TryFlush sends as much of the buffered data as is possible without blocking.
+// TryFlush sends as much of the buffered data as is possible without blocking. That is none unless a [Poller] watches c.
 func (c *Conn) TryFlush() (isFlushed bool, err error) {
-	return c.sendBuffer.flushRecords(func(data []byte) (int, error) { return tryWrite(c.sendBuffer.Conn, data) })
+	if c.polled == nil {
+		return false, nil
+	}
+	return c.sendBuffer.flushRecords(c.polled.tryWrite)
 }
 
 // Flush sends all buffered data.

@@ -4,17 +4,24 @@ import (
 	"bytes"
 	"crypto/rand"
 	"io"
+	"sync"
 	"testing"
 
 	"pkgswarm/internal/testcheck"
 )
 
 func TestTryFlushReturnsOnAFullSocketAndFlushSendsTheRest(t *testing.T) {
-	server := startServer(t, ServerConfig{acceptsHolePunch: true})
-	receiver, err := server.dialServer(t, newTestIdentity(t))
-	testcheck.RequireNoError(t, err)
-	sender := receiveConn(t, server.conns)
+	poller, sender, receiver := startPolledSession(t)
+	var polling sync.WaitGroup
+	defer polling.Wait()
+	defer poller.Interrupt()
+	polling.Go(func() {
+		for err := error(nil); err == nil; {
+			_, err = poller.Wait(true)
+		}
+	})
 
+	var err error
 	var expected []byte
 	chunk := make([]byte, 100_000)
 	for isFlushed := true; isFlushed; {

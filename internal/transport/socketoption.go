@@ -3,8 +3,10 @@ package transport
 import (
 	"errors"
 	"net"
+	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,6 +34,15 @@ func controlSyscallConn(socket syscall.Conn, control func(descriptor int) error)
 func controlRawConn(rawConn syscall.RawConn, control func(descriptor int) error) (err error) {
 	controlErr := rawConn.Control(func(descriptor uintptr) { err = control(int(descriptor)) })
 	return errors.Join(controlErr, err)
+}
+
+// setRawOption sets an integer socket option with a raw system call.
+func setRawOption(descriptor int, level, option uintptr, value int32) error {
+	_, _, errno := syscall.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), level, option, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+	if errno != 0 {
+		return os.NewSyscallError("setsockopt", errno)
+	}
+	return nil
 }
 
 // readTCPInfo returns zero values for a closed connection.
