@@ -89,3 +89,6 @@ When the origin's uplink is the bottleneck, it sent large unpopular files last, 
 On 16 traces, half of them with five times the changes and starts over 30 s, a weight for the receiver's urgency gave a
 p99 of 2.20 (none), 2.14 (0.2), 2.11 (0.5) and 2.15 (1) times the bound; it is 0.4. Adding the blob's scarcity too was
 worse (2.24 and 2.31 against 2.25). Indexes are exempt, or a second publish would wait for the first one's storm.
+
+That form cost 3% of the p99 and 0.09 copies with 1,000 peers and delay (1.93 against 1.88, six seeds), because it also
+reordered the first seconds. Only the urgency above 60 s counts now: 1.90 there, and still 2.11 on the 16 traces.

@@ -46,7 +46,8 @@ const (
 	smallBlobBonus      = 8
 	priorityNoise       = 2
 	loadPenalty         = 1.5
-	// seedUrgencyWeight applies to a receiver's urgency at the origin, where a blob's popularity matters more.
+	// At the origin, seedUrgencyWeight applies to the urgency above minSeedUrgency. Early in a storm only popularity counts.
+	minSeedUrgency    = time.Minute
 	seedUrgencyWeight = 0.4
 	// excessDelayPenalty applies to each second of queue at the receiver.
 	excessDelayPenalty = 25
@@ -120,9 +121,9 @@ func (s *Scheduler) computeBlobPriority(sub *subscription) float64 {
 		urgency := sub.neighbor.urgency.read(s.now)
 		if b := sub.blob; b.Size <= minCredit || (!b.Key.IsNumbered() && b.Size <= maxIndexUpdateSize) {
 			// The indexes of a new generation must not wait for the downloads of the previous one.
-			urgency = maxUrgency
+			urgency = s.peakUrgency
 		}
-		return computeSeedPriority(sub) + seedUrgencyWeight*min(urgency, maxUrgency).Seconds()
+		return computeSeedPriority(sub) + seedUrgencyWeight*max(min(urgency, maxUrgency)-minSeedUrgency, 0).Seconds()
 	}
 	priority := cmp.Or(sub.scarcity, sub.blob.rarityBonus)
 	if sub.blob.Size <= minCredit && sub.blob.subscriberTotal < minSourceCount {

@@ -96,6 +96,7 @@ type Scheduler struct {
 	startTime     time.Duration // when startQueue is processed
 	maintenanceAt time.Duration
 
+	peakUrgency     time.Duration // the highest among the origin's subscribers
 	seedTotals      map[index.BlobKey]seedTotal
 	firstCopies     []firstCopy
 	candidateBuffer []int // reused by rankPieces

@@ -141,8 +141,10 @@ func (s *Scheduler) maintainSeeds() {
 		return
 	}
 	maps.DeleteFunc(s.seedTotals, func(_ index.BlobKey, total seedTotal) bool { return s.now-total.updatedAt > seedTotalLifetime })
+	s.peakUrgency = 0
 	for _, n := range s.neighbors.values {
 		for _, sub := range n.subscriptions.values {
+			s.peakUrgency = max(s.peakUrgency, n.urgency.read(s.now))
 			if b := sub.blob; b.seed.isStale || (s.now-b.seed.updatedAt > reseedInterval && sub.offeredBytes == 0 && s.countOfferableBytes(sub) <= 0) {
 				s.recomputeSeededPieces(b)
 			}

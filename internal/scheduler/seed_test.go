@@ -48,6 +48,7 @@ func TestOriginRanksAnUrgentSubscriberHigherButATinyBlobFirst(t *testing.T) {
 	r, sub := newSeedRecorder()
 	initialPriority := r.computeBlobPriority(sub)
 	r.receive(&sessionpb.Message{Urgency: encodeUrgency(maxUrgency / 2)})
+	r.maintainSeeds()
 	urgentPriority := r.computeBlobPriority(sub)
 	tinyBlob := &blobState{}
 	tinyBlob.describe(index.Blob{Key: missingBlob.Key, Size: 1500})
