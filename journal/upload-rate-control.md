@@ -65,3 +65,21 @@ Samples that leave before the last piece should have left, but for an allowance,
 
 The last two rows also had room for two large pieces in the window. That gained nothing at 16 KiB (1.89, 128 s), and was dropped.
 Subtracting the piece's time at an estimated link rate was rejected on paper: behind a competing upload that estimate is low, and would hide the queue.
+
+## Yielding to an upload that starts later
+
+In `bufferbloat` a competing upload kept 78, 84 and 78% of the link (seeds 311 to 313), against a target of 80%.
+CUBIC builds its queue slowly, and a delay of 100 ms lowered the rate by only 15% in each second.
+The variants ran side by side on a busy host. The cost is the mean p99 of `simulate --peers 250`, seeds 1 to 8.
+
+| Variant | Competing upload keeps, % | Simulated p99 |
+|---|---|---|
+| Before | 70, 74, 85 | |
+| A five times higher integral gain beyond 60 ms of error | 88, 87, 88 | +5.2% |
+| A five times higher gain after 0.8 s above the target | 92, 91, 94 | +7.7% |
+| After 1.5 s | 93, 91, 91 | +2.2% |
+| After 1.5 s above twice the target | 86, 81, 92 | +0.7% without seed 6 |
+| **After 2 s (chosen)** | 93, 84, 91 | +0.6% without seed 6 |
+
+Seed 6 varies between 28 and 32 s with any change; the last two rows lowered it by 11%.
+The size of a delay does not tell a competitor from the peer's own overshoot, which is frequent in a storm. Its duration does.

@@ -30,6 +30,9 @@ const (
 	// The gains are relative changes of the rate for each second of delay error. The integral one applies each second.
 	proportionalGain = 2
 	integralGain     = 2
+	// A node's own queue drains within yieldTime. One that stays above the target for longer belongs to other traffic, and yieldGain applies.
+	yieldTime = 2 * time.Second
+	yieldGain = 10
 	// After startupQuietTime without a queue, the rate grows by startupGain in each answer time.
 	startupQuietTime = 500 * time.Millisecond
 	startupGain      = 0.35
@@ -102,6 +105,7 @@ type uplink struct {
 	roundTrip time.Duration
 
 	congestedAt    time.Duration // when the delay last exceeded half of the target
+	queuedSince    time.Duration // when the delay rose above the target, or zero while it is below
 	limitedAt      time.Duration // when the window last delayed a piece or an offer
 	neighborDelays []delaySample
 	sampledAt      time.Duration
@@ -191,7 +195,14 @@ func (u *uplink) recordDelay(n *neighbor, now, sample time.Duration) {
 	}
 	delayError := max(target-delay, -maxDelayError).Seconds()
 	isLimited := now-u.limitedAt <= max(u.answerTime, delaySampleInterval)
+	if delayError >= 0 {
+		u.queuedSince = 0
+	} else if u.queuedSince == 0 {
+		u.queuedSince = now
+	}
 	switch {
+	case delayError < 0 && now-u.queuedSince > yieldTime:
+		u.capacity *= max(1+yieldGain*delayError*interval.Seconds(), 0.5)
 	case isLimited && now-u.congestedAt > startupQuietTime:
 		u.capacity *= 1 + startupGain*min(float64(interval)/float64(u.answerTime+time.Millisecond), 1)
 	case isLimited || delayError < 0:
