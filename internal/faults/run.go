@@ -20,12 +20,13 @@ import (
 	"pkgswarm/internal/workload"
 )
 
-// The archive is small, so that many schedules run at once.
 const (
-	packageCount      = 40
-	archiveSize       = 2_000_000
-	commonPackageSize = 200_000
-	changedFraction   = 0.1
+	// DefaultArchiveSize is small, so that many schedules run at once.
+	DefaultArchiveSize = 2_000_000
+	packageCount       = 40
+	// The largest packages have 1/commonPackageRatio of the archive's size. One of them changes in every version.
+	commonPackageRatio = 10
+	changedFraction    = 0.1
 	// versionsPerFault bounds the archive versions that the publishers use.
 	versionsPerFault = 30
 )
@@ -51,9 +52,9 @@ type run struct {
 	backgroundTasks                                             sync.WaitGroup
 }
 
-func newArchive(schedule Schedule) *workload.Archive {
+func newArchive(schedule Schedule, archiveSize int64) *workload.Archive {
 	config := workload.NewArchiveConfig(schedule.Seed, packageCount, archiveSize)
-	config.CommonPackageSize = commonPackageSize
+	config.CommonPackageSize = archiveSize / commonPackageRatio
 	archive := workload.NewArchive(config)
 	for range versionsPerFault * len(schedule.listFaults()) {
 		archive.AddGeneration(changedFraction, workload.CommonPackage)

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -38,6 +39,8 @@ type Options struct {
 	Directory string
 	// DaemonFlags is passed to every origin, tracker and peer.
 	DaemonFlags []string
+	// ArchiveSize is the size of one generation in bytes. Zero means [DefaultArchiveSize].
+	ArchiveSize int64
 }
 
 // Result holds the measurements of one schedule.
@@ -80,7 +83,7 @@ func RunSchedule(ctx context.Context, schedule Schedule, options Options) (Resul
 	defer log.Close()
 	r := &run{
 		schedule: schedule, daemonFlags: options.DaemonFlags, logger: slog.New(slog.NewTextHandler(log, nil)),
-		recorder: checker.NewRecorder(""), archive: newArchive(schedule), cluster: cluster, daemons: make(map[Role][]*daemon),
+		recorder: checker.NewRecorder(""), archive: newArchive(schedule, cmp.Or(options.ArchiveSize, DefaultArchiveSize)), cluster: cluster, daemons: make(map[Role][]*daemon),
 	}
 
 	ctx, cancel := context.WithCancel(ctx)
