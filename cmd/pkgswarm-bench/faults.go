@@ -34,6 +34,7 @@ func newFaultsCommand() *cobra.Command {
 	flags.IntVar(&campaign.ParallelCount, "parallel", max(1, runtime.NumCPU()/2), "`COUNT` of schedules that run at once")
 	flags.IntVar(&campaign.RoundCount, "rounds", 3, "`COUNT` of rounds of five overlapping faults in each schedule")
 	flags.Int64Var(&campaign.ArchiveSize, "archive-size", faults.DefaultArchiveSize, "`BYTES` in one generation of the archive; the largest packages have a tenth")
+	flags.IntVar(&campaign.SiteSize, "site-size", 0, "`COUNT` of the peers that share one LAN behind a NAT")
 	flags.BoolVar(&campaign.IsDense, "dense", false, "inject all faults without a recovery between rounds, and more of them into servers and disks")
 	flags.StringVar(&campaign.Directory, "directory", os.TempDir(), "`DIR` for state, which keeps the logs and history of failed schedules")
 	flags.BoolVar(&campaign.KeepsDirectories, "keep", false, "keep the state and logs of passed schedules too")

@@ -12,7 +12,23 @@ import (
 	"pkgswarm/internal/checker"
 	"pkgswarm/internal/mirror/mirrortest"
 	"pkgswarm/internal/testbed"
+	"pkgswarm/internal/workload"
 )
+
+// addSiteHosts creates hostCount hosts on one LAN. The seed selects the kind of its NAT.
+func (r *run) addSiteHosts(ctx context.Context, hostCount int) error {
+	if hostCount <= 0 {
+		return nil
+	}
+	natKind := drawItem(workload.NewRandom(r.schedule.Seed, "site"), []testbed.NATKind{testbed.PortPreservingNAT, testbed.SymmetricNAT})
+	lan, err := r.cluster.Router.AddLANBehindNAT(ctx, netip.MustParsePrefix("192.168.0.0/22"), natKind)
+	for err == nil && len(r.siteHosts) < hostCount {
+		var host *testbed.Host
+		host, err = lan.AddHost()
+		r.siteHosts = append(r.siteHosts, host)
+	}
+	return err
+}
 
 // formatTargetAddresses returns the addresses of the fault's targets as an nftables set.
 func (r *run) formatTargetAddresses(fault Fault) string {
@@ -24,13 +40,19 @@ func (r *run) formatTargetAddresses(fault Fault) string {
 }
 
 // dropPackets makes both routers silently drop the packets that match one of the nftables expressions.
+// The hosts of the site do so too, because no router sees their addresses or their packets to the LAN.
 func (r *run) dropPackets(ctx context.Context, expressions ...string) (healFunc, error) {
 	table := fmt.Sprintf("table inet partition%d", r.nameCount.Add(1))
-	applyScript := func(script string) error {
-		return errors.Join(r.cluster.Router.ApplyFirewall(ctx, script), r.cluster.ServerRouter.ApplyFirewall(ctx, script))
+	applyScripts := func(routerScript, hostScript string) error {
+		return errors.Join(r.cluster.Router.ApplyFirewall(ctx, routerScript), r.cluster.ServerRouter.ApplyFirewall(ctx, routerScript),
+			testbed.RunForEach(ctx, -1, r.siteHosts, func(ctx context.Context, _ int, host *testbed.Host) error { return host.ApplyFirewall(ctx, hostScript) }))
 	}
-	return func() error { return applyScript("delete " + table) },
-		applyScript(table + " {\nchain forward { type filter hook forward priority 0; " + strings.Join(expressions, " drop; ") + " drop; }\n}")
+	formatChain := func(hook, exemption string) string {
+		return fmt.Sprintf("chain %[1]s { type filter hook %[1]s priority 0; %s%s drop; }\n", hook, exemption, strings.Join(expressions, " drop; "))
+	}
+	return func() error { return applyScripts("delete "+table, "delete "+table) }, applyScripts(
+		table+" {\n"+formatChain("forward", "")+"}",
+		table+" {\n"+formatChain("input", "iifname lo accept; ")+formatChain("output", "oifname lo accept; ")+"}")
 }
 
 // partitionTargets separates the targets from all other hosts, in the given directions.

@@ -42,6 +42,8 @@ type run struct {
 	daemons     map[Role][]*daemon
 	machines    []*machine
 	publisher   *publisher
+	// siteHosts are the hosts of the last peers, which share one LAN.
+	siteHosts []*testbed.Host
 
 	mirrorFaults                                                [mirrorCount]atomic.Pointer[mirrortest.Fault]
 	versionCount, acknowledgementCount, upgradeCount, nameCount atomic.Uint64
@@ -94,7 +96,13 @@ func (r *run) addMachine(peerIndex int) error {
 	if peerIndex == 0 {
 		flags = append(flags, "--prefetch", "all")
 	}
-	node, err := r.cluster.AddPeer(flags...)
+	var node *testbed.Node
+	var err error
+	if siteIndex := peerIndex - (r.schedule.PeerCount - len(r.siteHosts)); siteIndex >= 0 {
+		node, err = r.cluster.AddPeerOnHost(r.siteHosts[siteIndex], flags...)
+	} else {
+		node, err = r.cluster.AddPeer(flags...)
+	}
 	if err != nil {
 		return err
 	}

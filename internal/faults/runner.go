@@ -41,6 +41,8 @@ type Options struct {
 	DaemonFlags []string
 	// ArchiveSize is the size of one generation in bytes. Zero means [DefaultArchiveSize].
 	ArchiveSize int64
+	// SiteSize peers share one LAN behind a NAT. The NAT hides which of them sent a request to a mirror.
+	SiteSize int
 }
 
 // Result holds the measurements of one schedule.
@@ -87,7 +89,10 @@ func RunSchedule(ctx context.Context, schedule Schedule, options Options) (Resul
 	}
 
 	ctx, cancel := context.WithCancel(ctx)
-	if err = r.addDaemons(); err == nil {
+	if err = r.addSiteHosts(ctx, min(options.SiteSize, schedule.PeerCount)); err == nil {
+		err = r.addDaemons()
+	}
+	if err == nil {
 		err = errors.Join(r.runPhases(ctx, &result), cluster.CheckNoCrashes())
 	}
 	cancel()
