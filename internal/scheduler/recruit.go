@@ -53,8 +53,8 @@ func (s *Scheduler) needsFastRelay(d *download) bool {
 	if holderCount == 0 {
 		return d.fallback.hasOriginAccess || len(d.subscriptions) >= minRelayFanOut
 	}
-	// The downloaders forward what a single holder sends without help.
-	return holderCount > 1 && holderCount < maxSourceCount && d.remainingBytes >= minHolderRelaySize &&
+	// The downloaders forward what a single holder sends without help. Many holders suffice unless the downloaders are many too.
+	return holderCount > 1 && (holderCount < maxSourceCount || s.isPopular(d)) && d.remainingBytes >= minHolderRelaySize &&
 		s.predictRemainingTime(d, 1+holderCount/(1+len(d.subscriptions))) > minHolderRelayTime
 }
 

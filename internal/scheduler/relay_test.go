@@ -126,3 +126,16 @@ func TestRelayForgetsThePiecesOfSubscribersThatFinish(t *testing.T) {
 		t.Errorf("expected to relay a piece that all %d subscribers lack, actual availability %d", len(d.subscriptions), d.availability[0])
 	}
 }
+
+func TestLargeFileWithManyHoldersGetsRelaysOnlyIfItIsPopular(t *testing.T) {
+	blob := index.Blob{Key: 500, Size: 100_000_000}
+	for downloaderCount, expected := range map[int]bool{1: false, 2 * popularDownloaderCount: true} {
+		r := newRecorder()
+		r.StartDownload(Download{Blob: blob})
+		r.receive(&sessionpb.Message{SubscribedKeys: []uint64{uint64(blob.Key)}})
+		r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: blob.Key, HolderCount: 64, DownloaderCount: downloaderCount}}})
+		if actual := r.needsFastRelay(r.downloads.get(blob.Key)); actual != expected {
+			t.Errorf("%d downloaders: expected relays %v, actual %v", downloaderCount, expected, actual)
+		}
+	}
+}
