@@ -3,6 +3,7 @@ package scheduler
 import (
 	"testing"
 
+	"pkgswarm/internal/discovery"
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/wire/sessionpb"
 )
@@ -55,5 +56,17 @@ func TestOriginRanksAnUrgentSubscriberHigherButATinyBlobFirst(t *testing.T) {
 	tinyPriority := r.computeBlobPriority(&subscription{neighbor: &neighbor{}, blob: tinyBlob})
 	if initialPriority >= urgentPriority || urgentPriority >= tinyPriority {
 		t.Errorf("expected ascending priorities, actual %v, %v when urgent, and %v for a tiny blob", initialPriority, urgentPriority, tinyPriority)
+	}
+}
+
+func TestOriginDividesItsCreditAmongManySessions(t *testing.T) {
+	r, _ := newSeedRecorder()
+	for _, step := range []struct{ neighborCount, expected int }{{fullCreditNeighborCount, maxCredit}, {4 * fullCreditNeighborCount, maxCredit / 4}, {1000, 2 * minCredit}} {
+		for id := range discovery.PeerID(step.neighborCount) {
+			r.AddNeighbor(neighborID+id, RemoteNeighbor)
+		}
+		if actual := r.shareSeedCredit(maxCredit); actual != step.expected {
+			t.Errorf("%d sessions: expected credit %d, actual %d", step.neighborCount, step.expected, actual)
+		}
 	}
 }

@@ -147,11 +147,13 @@ func (c *cover) appendSources(w window, quota int, excluded Flags) (count int, h
 	if w.length == 0 {
 		return 0, false
 	}
-	knownCount := int32(len(c.candidates))
+	overloadedCount, knownCount := 0, int32(len(c.candidates))
 	appendSource := func(m *member, candidateIndex int32) {
 		c.sources, hasConnectable = append(c.sources, candidateIndex), hasConnectable || c.candidates[candidateIndex].isConnectable
-		// The pinned members of a full sample never roll, so there must be enough others to choose.
-		if source := &c.candidates[candidateIndex]; (m.flags&pinned == 0 || len(w.members) < SampleSize) && (!source.isOverloaded || source.isSelected) {
+		if source := &c.candidates[candidateIndex]; source.isOverloaded && !source.isSelected {
+			overloadedCount++
+		} else if m.flags&pinned == 0 || len(w.members) < SampleSize {
+			// The pinned members of a full sample never roll, so there must be enough others to choose.
 			count++
 		}
 	}
@@ -163,7 +165,8 @@ func (c *cover) appendSources(w window, quota int, excluded Flags) (count int, h
 		}
 	}
 	for m := range w.iterateFrom(startOffset) {
-		if hasConnectable && count >= quota {
+		// Overloaded members count half, so that a sample of them is not read to its end for each request.
+		if hasConnectable && count+overloadedCount/2 >= quota {
 			break
 		}
 		if m.flags&excluded != 0 || m.peer.departed {
@@ -199,7 +202,7 @@ func (c *cover) appendDownloaders(d *demand, quota int) {
 	}
 	if f.overflow != nil {
 		members := f.overflow.members
-		w := window{members, c.random.IntN(len(members)), min(len(members), SampleSize)}
+		w := window{members, c.random.IntN(len(members)), min(len(members), 2*quota)}
 		count, _ := c.appendSources(w, quota*len(members)/(len(members)+SampleSize/2), 0)
 		quota = max(quota-count, 1)
 	}

@@ -18,7 +18,10 @@ type overflow struct {
 // addMember inserts m, which must be absent. At the cap it replaces a random member.
 func (o *overflow) addMember(m member, random *rand.Rand) {
 	if len(o.members) == maxOverflowCount {
-		o.removeMember(o.members[random.IntN(maxOverflowCount)].peer)
+		victimIndex := random.IntN(maxOverflowCount)
+		delete(o.indexes, o.members[victimIndex].peer)
+		o.setMember(victimIndex, m)
+		return
 	}
 	o.members = append(o.members, m)
 	lastIndex := len(o.members) - 1
