@@ -135,6 +135,7 @@ func (t *Table) handleRequest(batch *outputBatch, request discovery.FileRequest)
 		batch.files = append(batch.files, t.answerNonMember(p, request))
 		return
 	}
+	f.isLarge = f.isLarge || request.Size >= minOverflowFileSize
 	flags := Downloader
 	if request.Relay {
 		flags |= Relay

@@ -126,6 +126,8 @@ type file struct {
 	// hasUnsampledHolders is set if a connected holder may be missing from the sample.
 	hasUnsampledHolders bool
 	isReferenced        bool
+	// isLarge is set once a peer of this tracker has requested at least minOverflowFileSize.
+	isLarge bool
 	// originAccessLimit is zero until this tracker decides on a request.
 	originAccessLimit uint8
 }

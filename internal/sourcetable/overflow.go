@@ -5,10 +5,14 @@ import (
 	"slices"
 )
 
-// maxOverflowCount is the cap of a file's overflow.
-const maxOverflowCount = 4096
+const (
+	// maxOverflowCount is the cap of a file's overflow.
+	maxOverflowCount = 4096
+	// minOverflowFileSize is the size below which a file needs so few sources that its sample suffices.
+	minOverflowFileSize = 1 << 20
+)
 
-// overflow holds, in random order, this tracker's downloaders of one file that its sample
+// overflow holds, in random order, this tracker's downloaders of one large file that its sample
 // has no room for. With the sample alone, thousands of requesters would share the same few contacts.
 type overflow struct {
 	members sample
@@ -45,7 +49,7 @@ func (o *overflow) removeMember(p *peer) {
 
 // addToOverflow keeps m, which has lost or not found room in the downloader sample, unless it is a relay or remote.
 func (t *Table) addToOverflow(f *file, m member) {
-	if m.flags&Relay != 0 || m.peer.local == nil {
+	if !f.isLarge || m.flags&Relay != 0 || m.peer.local == nil {
 		return
 	}
 	if f.overflow == nil {

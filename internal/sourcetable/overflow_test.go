@@ -11,7 +11,7 @@ func TestLateRelaysShareAllCurrentDownloaders(t *testing.T) {
 	const downloaderCount, relayCount, sourceCount = 1500, 600, 32
 	c := newCluster(3, 0)
 	for id := range discovery.PeerID(downloaderCount) {
-		c.requestFiles(id+1, discovery.FileRequest{Key: 7, SourceCount: sourceCount})
+		c.requestFiles(id+1, discovery.FileRequest{Key: 7, Size: testFileSize, SourceCount: sourceCount})
 	}
 	hasLeft := func(id discovery.PeerID) bool { return id%10 < 2 }
 	for id := discovery.PeerID(10); id <= downloaderCount; id += 10 {
@@ -21,7 +21,7 @@ func TestLateRelaysShareAllCurrentDownloaders(t *testing.T) {
 	c.deliverUpdates()
 	referralCounts := map[discovery.PeerID]int{}
 	for id := range discovery.PeerID(relayCount) {
-		contacts := listContactIDs(c.requestFiles(downloaderCount+1+id, discovery.FileRequest{Key: 7, SourceCount: sourceCount, Relay: true}))
+		contacts := listContactIDs(c.requestFiles(downloaderCount+1+id, discovery.FileRequest{Key: 7, Size: testFileSize, SourceCount: sourceCount, Relay: true}))
 		expectEqual(t, "contacts", sourceCount, len(contacts))
 		for _, contact := range contacts {
 			if referralCounts[contact]++; contact > downloaderCount || hasLeft(contact) || referralCounts[contact] > relayCount/8 {
@@ -35,7 +35,7 @@ func TestOverflowIsCappedAndEndsWithItsDownloads(t *testing.T) {
 	c := newCluster(1, 0)
 	const peerCount = maxOverflowCount + 2*SampleSize
 	for id := range discovery.PeerID(peerCount) {
-		c.requestFiles(id+1, discovery.FileRequest{Key: 7}, discovery.FileRequest{Key: 7})
+		c.requestFiles(id+1, discovery.FileRequest{Key: 7, Size: testFileSize}, discovery.FileRequest{Key: 7, Size: testFileSize})
 	}
 	f := c.tables[0].findFile(7)
 	expectEqual(t, "members and indexes", [2]int{maxOverflowCount, maxOverflowCount}, [2]int{len(f.overflow.members), len(f.overflow.indexes)})
@@ -54,12 +54,12 @@ func TestFileThatEverybodyDownloadsAddsFewContacts(t *testing.T) {
 	c := newCluster(1, 0)
 	var announce discovery.Announce
 	for id := range discovery.PeerID(1000) {
-		c.requestFiles(id+1, discovery.FileRequest{Key: 7})
+		c.requestFiles(id+1, discovery.FileRequest{Key: 7, Size: testFileSize})
 		if id%50 == 0 {
 			announce.Neighbors = append(announce.Neighbors, id+1)
 		}
 	}
-	announce.Requests = []discovery.FileRequest{{Key: 7, SourceCount: len(announce.Neighbors)}}
+	announce.Requests = []discovery.FileRequest{{Key: 7, Size: testFileSize, SourceCount: len(announce.Neighbors)}}
 	c.sendAnnounce(2000, announce)
 	if contacts := c.takeReply(2000).Contacts; len(contacts) > 2 {
 		t.Errorf("contacts: expected at most 2, actual %d", len(contacts))
@@ -69,11 +69,11 @@ func TestFileThatEverybodyDownloadsAddsFewContacts(t *testing.T) {
 func TestRelaysLeaveTheReplicatedSampleToDownloaders(t *testing.T) {
 	c := newCluster(3, 0)
 	for id := range discovery.PeerID(200) {
-		c.requestFiles(id+1, discovery.FileRequest{Key: 7, Relay: true})
+		c.requestFiles(id+1, discovery.FileRequest{Key: 7, Size: testFileSize, Relay: true})
 	}
 	for id := range discovery.PeerID(replicatedSampleSize) {
-		c.requestFiles(id+1000, discovery.FileRequest{Key: 7})
+		c.requestFiles(id+1000, discovery.FileRequest{Key: 7, Size: testFileSize})
 	}
-	contacts := c.requestFiles(2000, discovery.FileRequest{Key: 7, SourceCount: replicatedSampleSize, Relay: true}).Contacts
+	contacts := c.requestFiles(2000, discovery.FileRequest{Key: 7, Size: testFileSize, SourceCount: replicatedSampleSize, Relay: true}).Contacts
 	expectEqual(t, "contacts", replicatedSampleSize, len(contacts))
 }
