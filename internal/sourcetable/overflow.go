@@ -10,6 +10,8 @@ const (
 	maxOverflowCount = 4096
 	// minOverflowFileSize is the size below which a file needs so few sources that its sample suffices.
 	minOverflowFileSize = 1 << 20
+	// maxOverflowsPerPeer is a peer's limit of concurrent downloads. It keeps the memory of all overflows proportional to the connections.
+	maxOverflowsPerPeer = 1024
 )
 
 // overflow holds, in random order, this tracker's downloaders of one large file that its sample
@@ -21,9 +23,10 @@ type overflow struct {
 
 // addMember inserts m, which must be absent. At the cap it replaces a random member.
 func (o *overflow) addMember(m member, random *rand.Rand) {
+	m.peer.local.overflowCount++
 	if len(o.members) == maxOverflowCount {
 		victimIndex := random.IntN(maxOverflowCount)
-		delete(o.indexes, o.members[victimIndex].peer)
+		o.removeIndex(o.members[victimIndex].peer)
 		o.setMember(victimIndex, m)
 		return
 	}
@@ -38,18 +41,23 @@ func (o *overflow) setMember(memberIndex int, m member) {
 	o.members[memberIndex], o.indexes[m.peer] = m, int32(memberIndex)
 }
 
+func (o *overflow) removeIndex(p *peer) {
+	delete(o.indexes, p)
+	p.local.overflowCount--
+}
+
 func (o *overflow) removeMember(p *peer) {
 	if memberIndex, exists := o.indexes[p]; exists {
 		lastIndex := len(o.members) - 1
 		o.setMember(int(memberIndex), o.members[lastIndex])
 		o.members = slices.Delete(o.members, lastIndex, lastIndex+1)
-		delete(o.indexes, p)
+		o.removeIndex(p)
 	}
 }
 
 // addToOverflow keeps m, which has lost or not found room in the downloader sample, unless it is a relay or remote.
 func (t *Table) addToOverflow(f *file, m member) {
-	if !f.isLarge || m.flags&Relay != 0 || m.peer.local == nil {
+	if !f.isLarge || m.flags&Relay != 0 || m.peer.local == nil || m.peer.local.overflowCount >= maxOverflowsPerPeer {
 		return
 	}
 	if f.overflow == nil {

@@ -77,3 +77,31 @@ func TestRelaysLeaveTheReplicatedSampleToDownloaders(t *testing.T) {
 	contacts := c.requestFiles(2000, discovery.FileRequest{Key: 7, Size: testFileSize, SourceCount: replicatedSampleSize, Relay: true}).Contacts
 	expectEqual(t, "contacts", replicatedSampleSize, len(contacts))
 }
+
+func TestOnePeerIsInALimitedNumberOfOverflows(t *testing.T) {
+	const peerCount, fileCount = 3 * SampleSize, 2 * maxOverflowsPerPeer
+	c := newCluster(1, 0)
+	var requests []discovery.FileRequest
+	var keys []index.BlobKey
+	for key := range index.BlobKey(fileCount) {
+		requests, keys = append(requests, discovery.FileRequest{Key: key + 1, Size: testFileSize}), append(keys, key+1)
+	}
+	for id := range discovery.PeerID(peerCount) {
+		c.requestFiles(id+1, requests...)
+	}
+	overflowCounts := map[*peer]int{}
+	for _, f := range c.tables[0].files.list {
+		if f.overflow != nil {
+			for _, m := range f.overflow.members {
+				overflowCounts[m.peer]++
+			}
+		}
+	}
+	for p, overflowCount := range overflowCounts {
+		if overflowCount > maxOverflowsPerPeer {
+			t.Fatalf("overflows with peer %d: expected at most %d, actual %d", p.id, maxOverflowsPerPeer, overflowCount)
+		}
+	}
+	c.sendAnnounce(1, discovery.Announce{Removed: keys})
+	expectEqual(t, "overflows of a peer without downloads", 0, c.tables[0].peers[1].local.overflowCount)
+}

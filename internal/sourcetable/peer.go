@@ -70,6 +70,8 @@ type localPeer struct {
 	isDescribed bool
 	// createdFileCount is the number of files that entered the table through this connection.
 	createdFileCount int
+	// overflowCount is the number of overflows that hold the peer, including those of evicted files.
+	overflowCount int
 	// queries holds the requests that await their owner's decision.
 	queries map[index.BlobKey]query
 	// knownPeers lists the neighbors and the contacts sent, while there are queries.
