@@ -306,6 +306,7 @@ func (s *Scheduler) maintainDownloads() {
 	s.updateSizeRank()
 	s.reportStarvation()
 	s.updateRelayUrgency()
+	s.hedgeServerRequests()
 	s.fillServerRequests()
 	for _, d := range s.downloads.values {
 		if d.ended || !d.started {

@@ -37,6 +37,9 @@ type ServerRequest struct {
 	PieceCount int
 
 	download *download
+	sentAt   time.Duration
+	// isHedged is set once sessions may deliver the same pieces.
+	isHedged bool
 	// refund returns the request's part of the lease.
 	refund func()
 }
@@ -54,8 +57,8 @@ const (
 
 // serverState holds the totals of all server requests.
 type serverState struct {
-	requestCount int
-	rate         rateMeter
+	requests []*ServerRequest
+	rate     rateMeter
 	// forwardedAt is when the uplink will have forwarded the leased pieces requested so far.
 	forwardedAt time.Duration
 }
@@ -114,7 +117,7 @@ func (s *Scheduler) maintainFallback(d *download) {
 	if f.hasOriginAccess && !d.ended {
 		s.maintainOriginSession(d)
 	}
-	for !d.relay.active && !d.ended && s.now >= f.retryAt && f.requestCount < maxRequestsPerDownload && s.servers.requestCount < maxServerRequests {
+	for !d.relay.active && !d.ended && s.now >= f.retryAt && f.requestCount < maxRequestsPerDownload && len(s.servers.requests) < maxServerRequests {
 		// The first request also fetches the piece hash list and shows whether the server has the blob.
 		if (f.requestCount > 0 && !f.isDelivering) || (s.now < f.mirrorRetryAt && s.usesOriginSession(d)) {
 			return
@@ -127,7 +130,7 @@ func (s *Scheduler) maintainFallback(d *download) {
 			d.excluded.Set(uint(pieceIndex))
 		}
 		f.requestCount++
-		s.servers.requestCount++
+		request.sentAt, s.servers.requests = s.now, append(s.servers.requests, &request)
 		s.Effects.FetchFromServer(&request)
 	}
 }
@@ -143,7 +146,7 @@ func (s *Scheduler) planServerRequest(d *download) ServerRequest {
 		size := int64(request.PieceCount * d.PieceSize())
 		d.lease.supplementBytes -= size
 		request.refund = func() { d.lease.supplementBytes += size }
-	case (d.subscriberTotal == 0 || s.servers.requestCount < maxUnleasedRequests) && s.isOverdue(d):
+	case (d.subscriberTotal == 0 || len(s.servers.requests) < maxUnleasedRequests) && s.isOverdue(d):
 		request.FirstPiece, request.PieceCount = d.findMissingRun(limit)
 	}
 	return request
@@ -188,7 +191,7 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 	d := request.download
 	f := &d.fallback
 	f.requestCount--
-	s.servers.requestCount--
+	s.servers.removeRequest(request)
 	defer s.fillServerRequests()
 	for pieceIndex := request.FirstPiece; pieceIndex < request.FirstPiece+request.PieceCount && !d.ended; pieceIndex++ {
 		if result == ServerDelivered {
@@ -217,7 +220,7 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 func (s *Scheduler) fillServerRequests() {
 	downloads := s.downloads.values
 	offset := s.Random.IntN(len(downloads) + 1)
-	for i := 0; i < len(downloads) && s.servers.requestCount < maxServerRequests; i++ {
+	for i := 0; i < len(downloads) && len(s.servers.requests) < maxServerRequests; i++ {
 		if d := downloads[(i+offset)%len(downloads)]; d.started {
 			s.maintainFallback(d)
 		}

@@ -93,7 +93,7 @@ func (s *Scheduler) isForwardingLimited(d *download) bool {
 
 // areServersCongested reports whether this node's server requests are so slow that another would only delay them.
 func (s *Scheduler) areServersCongested() bool {
-	return len(s.neighbors.values) > idleNeighborCount && s.servers.requestCount > int(s.servers.rate.read(s.now)/minProgressRate)
+	return len(s.neighbors.values) > idleNeighborCount && len(s.servers.requests) > int(s.servers.rate.read(s.now)/minProgressRate)
 }
 
 // takeLeasedPieces moves up to limit pieces from the lease to request, and reports whether there were any.
@@ -136,7 +136,7 @@ func (s *Scheduler) takeLeasedPieces(d *download, limit int, request *ServerRequ
 func (s *Scheduler) delegateLease(d *download) {
 	l := &d.lease
 	if !l.hasPieces() || len(d.subscriptions) == 0 || s.now < d.fallback.mirrorRetryAt || s.now-l.receivedAt < minLeaseHoldTime ||
-		(!s.isForwardingLimited(d) && s.servers.requestCount < maxServerRequests && !s.areServersCongested()) {
+		(!s.isForwardingLimited(d) && len(s.servers.requests) < maxServerRequests && !s.areServersCongested()) {
 		return
 	}
 	// A relay never uses the mirrors, so pieces that were delegated to one would be lost.
