@@ -138,8 +138,6 @@ Earlier commits had passed seeds 1 to 204 (3,264 faults, 39,718 upgrades) and de
 
 Observed:
 
-- Only an existing neighbor is asked to relay, and the tracker introduces only sources. The first version of the relay
-  test did not establish that session, and failed intermittently (1 of 8 in one batch): with the servers stopped, the requester refused the file.
 - One blocked disk write stops all of a peer's sessions.
 - In a simulation of 50,000 peers, 47 honest but overloaded peers were banned for withholding pieces.
 - The origin's HTTP server answers any retired path outside `dists/`. A peer answers only package and by-hash paths.
@@ -151,7 +149,6 @@ From reading the code:
 - Restoring a lost store from the export needs space for a second copy.
 - A peer whose disk blocks for 30 s can still send subscriptions, so a neighbor that awaits pieces may ban it.
 - A lease range is not issued again if its delegate leaves, so a file can arrive at just above the fallback's minimum rate.
-- A neighbor that declines to relay does not say so, and counts as one of the requester's 12 relays.
 - A relay in a full store evicts retired and partial files, and does so on the event loop.
 - After a crash, relayed files are ordinary ones and stay until they are retired.
 - Release 0.1.0 ignores `store/relayed`. A file that it reports between a downgrade and the next upgrade can be evicted.

@@ -13,3 +13,30 @@ Round trips exclude connection setup. With fresh mirrors the chosen option sends
 **The shortcut is a guess.** One missing file does not prove that a generation is missing: the mirror may have deleted a retired file. The assumption therefore covers exactly one generation for 8 s, and is dropped when the origin fails. For the same reason the probe timeout is short only while the origin works. The first version always used 2.5 s, which would never have selected a slow mirror that was the only source.
 
 **Bugs that the tests found.** Without a piece hash list, the first version staged a range response as if it were the whole file. The redirect check compared scopes in the wrong direction for proxied requests; its test covers all 16 scope pairs, with and without a proxy.
+
+## Mirrors that hang
+
+With every mirror hanging within the body, the upgrade of a fault schedule took up to 66 s. There were four causes.
+
+1. The piece hash list and the body each waited for a whole timeout on the same mirror.
+2. Stalls were counted within one fetch, so a single mirror, or mirrors in backoff, were never bypassed.
+3. A mirror that hung after some pieces was resumed, at one timeout for each attempt.
+4. Each stage of an upgrade has other lease holders, and a peer that fell back withheld its requested pieces from its neighbors.
+
+| Time that three files spend on mirrors, in timeouts | Before | After |
+|---|---|---|
+| One mirror hangs before its headers | 3 | 1 |
+| One mirror hangs in the first piece | 6 | 1 |
+| 3 or 12 mirrors hang in the first piece | 4.5 | 1.25 |
+| They hang after 8 pieces | 12 | 1 to 1.25 |
+
+| Sustained phase of `pkgswarm-bench faults`, on a busy host | Seed 99 | Seed 231 |
+|---|---|---|
+| Before | 32.9 s, 59.1 s | 79.0 s |
+| Causes 1 to 3: stalls are remembered for each mirror | 31.9 s | 61.0 s |
+| + cause 4: after 3 s without data from any server, sessions compete with the request | 7.6 s | 7.2 s |
+
+The pool's fixes alone gained little in a swarm, because each peer still learned of the fault separately. A first timeout of
+2.5 s was rejected on paper: congested mirrors are silent that long, and a storm would then move to the origin for a minute.
+The competition changed no figure in 12 simulated storms. In three simulated fresh installs, which congest the mirrors, p99 fell by 0 to 9%
+and server bytes rose from 1.63 to 1.71 times the compulsory ones.

@@ -62,3 +62,46 @@ fifth must carry all demand of the symmetric fifth.
 goupnp's discovery fetches any URL that any host on the LAN announces, without a size limit. The peer uses only its search and SOAP layers, with an HTTP client that can reach nothing but the default gateway.
 
 On a slow host, the first version left three mappings for two peers. It tried a new port after every error, including a timeout of a request that the router may have applied. It now does so only after a refusal.
+
+## The seeds that missed
+
+A trace of every simulated piece, summed by the kinds of its two ends, showed two causes.
+
+- **Bridges refused pieces.** A relay took only pieces that nearly all of its subscribers lacked. A punchable subscriber
+  that had a piece thus hid it from the symmetric one, which could not reach that subscriber (seeds 1 and 8).
+- **Fast relays had to be reachable.** Reachable uplinks are full until the symmetric fifth is done, so the 26 punchable
+  requesters of a 10.7 MB file had only their own uplinks, while fast punchable peers were idle (seeds 3 and 6).
+
+Simulation, 250 peers, p99 over that of the reference storm:
+
+| Variant | Seed 1 | 3 | 6 | 8 | Mean with seeds 2, 4 and 7 |
+|---|---|---|---|---|---|
+| Before | 1.48 | 1.47 | 1.36 | 1.60 | 1.33 |
+| Only: a bridge takes what its isolated subscriber lacks | 1.28 | 1.46 | 1.32 | 1.22 | 1.25 |
+| Only: any neighbor with a measured fast uplink may relay | 1.48 | 1.25 | 1.44 | 1.36 | 1.27 |
+| Only: twice the bonus for blocked sources (rejected) | 1.49 | 1.53 | 1.49 | 1.38 | 1.34 |
+| The first two | 1.26 | 1.23 | 1.21 | 1.20 | 1.18 |
+| The first two, preferring unreachable relays (rejected) | 1.26 | 1.21 | 1.36 | 1.15 | 1.19 |
+| That, with a bonus of 24 s instead of 40 s | 1.24 | 1.23 | 1.25 | 1.16 | 1.18 |
+| That, with 12 s | 1.26 | 1.27 | 1.24 | 1.15 | 1.19 |
+
+The first two and a bonus of 25 s were kept. The bonus hardly changes p99, but the smaller one lowers p50 by 0.6 s.
+A tracker that prefers punchable sources fourfold changed nothing (1.273 against 1.269 on the seven worst seeds).
+
+Two gaps were closed without a measurable effect on storms. A bridge that accepts subscribes at its requester, so one that
+has not done so after 1 s no longer counts; an explicit refusal would not cover released peers. A requester with fewer than
+8 neighbors and only blocked sources now gets a reachable contact from the tracker. Its end-to-end test failed before.
+
+Seeds 1 to 8 and 17 to 24, of which the latter were not used for tuning, with the other scheduler changes of the same period:
+
+| | Mean ratio | Worst | Above 1.3 | Worst server bytes / compulsory |
+|---|---|---|---|---|
+| Commit 0cd539d | 1.26 | 1.73 | 6 of 16 | 2.30 |
+| After | 1.19 | 1.40 | 2 of 16 | 2.01 |
+
+Seeds 10 and 14 also miss, with 1.34. There the reachable uplinks are full throughout, and about nine tenths of their
+bytes go to symmetric peers, so no ranking can gain much. On seed 6 the only holder of a file is reachable, and shares its
+2 Mbit/s with that demand. A 15 s bonus for rare blobs at such uploaders moved seed 6 from 1.25 to 1.12 and seed 24 from 1.24 to 1.34,
+left the mean of eight seeds at 1.27, and was rejected. One seed's ratio varies by up to 0.16 between commits.
+
+Real runs of `nat-storm --peers 100` gave 1.01 and 1.20 on seeds 1 and 8, with 1.73 and 1.44 times the compulsory bytes.

@@ -83,3 +83,6 @@ The variants ran side by side on a busy host. The cost is the mean p99 of `simul
 
 Seed 6 varies between 28 and 32 s with any change; the last two rows lowered it by 11%.
 The size of a delay does not tell a competitor from the peer's own overshoot, which is frequent in a storm. Its duration does.
+
+Six more runs of the chosen variant at load averages of 50 to 100 kept 79, 88, 90, 86, 89 and 81%, and added 62, 21, 35, 24, 67 and 39 ms to
+the ping. In the first, the idle ping was 61 ms instead of 26, so the testbed itself was late. The last three ran at the lowest CPU priority.
