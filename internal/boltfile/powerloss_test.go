@@ -106,7 +106,11 @@ func TestDeallocationLosesNoCommitInAPowerLoss(t *testing.T) {
 			stepCount++
 			return faults[stepCount]
 		})
-		output, _ := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestWriteVersions$", "-writer-path", path).Output() // A fault may end it.
+		writer := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestWriteVersions$", "-writer-path", path)
+		writer.Env = []string{"GORACE=atexit_sleep_ms=0"}
+		output, _ := writer.Output() // A fault may end it.
+		// This also orders the injector's writes before the reads below.
+		disk.SetInjector(nil)
 		testcheck.RequireNoError(t, disk.Reboot(rand.New(rand.NewPCG(seed, uint64(stepCount)))))
 		actual := readVersion(t, path)
 		for version := actual + 1; version < len(versionKeyCounts); version++ {
