@@ -84,12 +84,12 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 	// Schedules mostly wait, so all run at once whatever the core count.
 	var runs sync.WaitGroup
 	defer runs.Wait()
-	for _, schedule := range append(listCoveringSchedules(), GenerateDenseSchedule(1, minPeerCount, 3)) {
+	startSchedule := func(name string, schedule Schedule, options Options) {
 		runs.Go(func() {
-			t.Run(fmt.Sprintf("%s,dense=%t", schedule.SustainedFault.Name(), schedule.IsDense), func(t *testing.T) {
+			t.Run(name, func(t *testing.T) {
 				directory, err := os.MkdirTemp("", "faults-")
-				if err == nil {
-					_, err = RunSchedule(t.Context(), schedule, Options{Binary: binary, Directory: directory})
+				if options.Binary, options.Directory = binary, directory; err == nil {
+					_, err = RunSchedule(t.Context(), schedule, options)
 				}
 				if err != nil {
 					t.Fatalf("%v\nend of %s/runner.log:\n%s", err, directory, testbed.ReadLogTail(filepath.Join(directory, "runner.log")))
@@ -98,6 +98,11 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 			})
 		})
 	}
+	for _, schedule := range listCoveringSchedules() {
+		startSchedule(schedule.SustainedFault.Name(), schedule, Options{})
+	}
+	startSchedule("dense", GenerateDenseSchedule(1, minPeerCount, 3), Options{})
+	startSchedule("site with larger packages", GenerateSchedule(1, minPeerCount, 1), Options{SiteSize: 8, ArchiveSize: 6_000_000})
 	t.Run("runner reports an unannounced loss of state", func(t *testing.T) {
 		plantedKind := faultKind{role: RolePeer, name: "planted", inject: injectOnEach(loseStateSilently)}
 		schedule := Schedule{PeerCount: minPeerCount, TrackerCount: 1}
