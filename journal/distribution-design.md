@@ -2,7 +2,7 @@
 
 **Problem.** In a storm the peers' uplinks are the bottleneck. Somebody must decide which piece each uplink sends next, without idle time, duplicates or much control traffic.
 
-**Method.** All figures are **simulation**: `pkgswarm-bench simulate --seed 1,2,4,8`, the reference storm with 250 peers, a 2 ms round trip unless stated. The base is commit 6fcbd07. Commit 200778e, which is in the history but not in the tree, adds each alternative behind a variable: `PULL=1` below means `PKGSWARM_TUNE_PULL=1`. Columns with one figure are means over the seeds. The model has no loss, TCP congestion control, CPU or disk cost, and every hole punch succeeds.
+**Method.** [trade-offs-on-real-processes.md](trade-offs-on-real-processes.md) compares offers, pull and push with real daemons. The tables here are **simulation**: `pkgswarm-bench simulate --seed 1,2,4,8`, the reference storm with 250 peers, a 2 ms round trip unless stated. The base is commit 6fcbd07. Commit 200778e, which is in the history but not in the tree, adds each alternative behind a variable: `PULL=1` below means `PKGSWARM_TUNE_PULL=1`. Columns with one figure are means over the seeds. The model has no loss, TCP congestion control, CPU or disk cost, and every hole punch succeeds.
 
 **Noise.** Three runs of the base with different scheduler random sources (`REPEAT=0,1,2`) gave 1.89, 1.92 and 1.89 x bound and 1.68, 1.56 and 1.65 x compulsory bytes. One seed's p99 moved by up to 1.7 s. Differences under about 0.05 x bound are not significant.
 
@@ -29,6 +29,8 @@
 ## Decision
 
 Offers stay. Pull has the same median but a longer tail and twice the control bytes. Push wastes uplink on duplicates, far beyond the limit of 1.15 times the needed bytes.
+
+Real daemons, on a briefly saturated host, confirmed the result for push. Pull was closer than simulated: its median was 1 to 2 s shorter and its p99 clearly longer on one seed of three, but it received 1.19 times the needed bytes.
 
 Trees are the serious alternative. At 2 ms their second setting equals the mesh at p99 and halves the maximum. They lose at 100 ms. They also put a tracker message on the path of every chunk, so tracker load grows with the bytes traded and a tracker failure stops all transfers; the mesh would still be needed as the fallback.
 

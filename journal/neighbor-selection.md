@@ -2,7 +2,7 @@
 
 **Problem.** More neighbors give an uplink more receivers and a download more sources. Each costs a handshake, subscriptions and memory.
 
-All figures are **simulation**, on base commit 6fcbd07 unless stated. The alternatives are in commit 200778e. [distribution-design.md](distribution-design.md) gives the method and the noise.
+[trade-offs-on-real-processes.md](trade-offs-on-real-processes.md) has the same comparisons with real daemons. The tables here are **simulation**, on base commit 6fcbd07 unless stated. The alternatives are in commit 200778e. [distribution-design.md](distribution-design.md) gives the method and the noise.
 
 ## Count
 
@@ -17,7 +17,7 @@ All figures are **simulation**, on base commit 6fcbd07 unless stated. The altern
 | 0.5, 100 ms | 20.3, 22.1, 23.4, 20.3 | 2.10 | 17.9 | 1.67 (1.86) | 39 | 3.2% |
 | **1**, 100 ms | 18.8, 21.3, 23.8, 20.9 | 2.06 | 17.9 | 1.68 (1.83) | 64 | 3.5% |
 
-The p99 is flat over a fourfold range of sessions. Nothing supports a higher count, and half the count is a cheap way to save handshakes and memory.
+The p99 is flat over a fourfold range of sessions. Nothing supports a higher count, and half the count looked like a cheap way to save handshakes and memory. With real daemons it cost 0.4 to 1.4 s of p99.
 
 ## Choice by uplink
 
@@ -30,7 +30,7 @@ The tracker weights a source by its reported upload rate to the power `EXPONENT`
 | Square root, rates known | 17.7, 19.5, 21.0, 20.3 | 1.92 | 17.0 | 1.69 (1.83) |
 | Proportional, rates known | 17.4, 19.7, 21.1, 19.8 | 1.90 | 16.9 | 1.65 (1.84) |
 
-The expected gain did not appear. Fast peers already have receivers from the second second on, so more neighbors do not raise their utilization. The weight is harmless here; links that differ by more than tenfold were not measured.
+The expected gain did not appear. Fast peers already have receivers from the second second on, so more neighbors do not raise their utilization. The weight is harmless here; links that differ by more than tenfold were not measured. Real daemons showed no gain either, and were 1 s faster without the weight on one seed of three.
 
 ## Sessions kept between generations
 
@@ -43,4 +43,4 @@ Each peer opens `WARM` sessions before the publish, so it has about twice as man
 | **About 16 sessions**, 100 ms | 18.8, 21.3, 23.8, 20.9 | 2.06 | 17.9 | 1.68 (1.83) | 1.8 |
 | None, 100 ms | 20.8, 22.2, 24.9, 21.1 | 2.17 | 18.4 | 1.66 (1.89) | 2.2 |
 
-Sessions stay open. The gain is near the noise at 2 ms and about 1 s of p99 at 100 ms.
+Sessions stay open. The gain is near the noise at 2 ms and about 1 s of p99 at 100 ms. Real daemons gained 0.7 to 2.4 s of p50 and at most 1.1 s of p99 without added delay, and nothing at 40 to 150 ms.

@@ -2,7 +2,7 @@
 
 **Problem.** A peer forwards a piece only after it has verified all of it. At 2 Mbit/s each hop takes 66 ms for 16 KiB and 4.2 s for 1 MiB. Small pieces cost more hashes and more messages.
 
-All figures are **simulation**, on base commit 6fcbd07 unless stated. The alternatives are in commit 200778e. [distribution-design.md](distribution-design.md) gives the method and the noise.
+[trade-offs-on-real-processes.md](trade-offs-on-real-processes.md) has the same comparison with real daemons. The tables here are **simulation**, on base commit 6fcbd07 unless stated. The alternatives are in commit 200778e. [distribution-design.md](distribution-design.md) gives the method and the noise.
 
 `PIECE` sets the size in KiB. Windows, backlog limits, request sizes, timeouts and the delay target grow with it.
 
@@ -25,8 +25,8 @@ Large pieces also distort the delay samples of the uplink controller. To separat
 | 256 KiB | 40.2, 35.3, 37.6, 42.0 | 3.83 | 20.8 | 1.78 (1.90) |
 | 1,024 KiB | 73.0, 79.3, 107.9, 76.9 | 8.16 | 37.4 | 2.95 (3.94) |
 
-**Decision.** 16 KiB. 32 KiB is about equal and would halve the piece count, so it is the first change to try if CPU time per piece becomes the limit. From 64 KiB the tail grows.
+**Decision.** 16 KiB. 32 KiB is about equal and would halve the piece count, so it is the first change to try if CPU time per piece becomes the limit. From 64 KiB the tail grows. Real daemons agree: 32 KiB had the same p99 and saved at most 8% of the CPU time, and 64 KiB added 2 to 4 s.
 
 **Failures.** The first 256 KiB runs ended with honest peers banned for withholding, because the 30 s stall timeout had not been scaled. Without pacing (`UNPACED=1`), 256 KiB gave 6.77 x bound and 1,024 KiB gave 10.26.
 
-**Limit of the model.** A simulated link sends a piece as one unit, so other sessions' messages wait behind all of it. Real connections interleave packets. The figures probably overstate the cost of the two largest sizes.
+**Limit of the model.** A simulated link sends a piece as one unit, so other sessions' messages wait behind all of it. Real connections interleave packets. The effect is moderate: with real daemons, 256 KiB gave a p99 of 59 and 42 s on seeds 1 and 2, and 1,024 KiB over 90 s on seed 2.
