@@ -22,8 +22,7 @@ const (
 	// fileMode lets a web server read a hard link to a blob.
 	fileMode      = 0o644
 	directoryMode = 0o700
-	// maxOpenFiles limits the descriptors of concurrent writes, syncs and scans. Piece reads
-	// have the same limit by themselves, so that blocked writes cannot stop them.
+	// maxOpenFiles limits the descriptors for reading, and separately those for writing, so that blocked writes stop no read.
 	maxOpenFiles = 64
 	// blockSize is the unit in which disk usage is counted.
 	blockSize = 4096
@@ -52,7 +51,7 @@ type disk struct {
 	blobDirectory      string
 	partialDirectory   string
 	interceptOperation Interceptor
-	openFileSlots      chan struct{}
+	writeSlots         chan struct{}
 	readSlots          chan struct{}
 	rawCalls           rawCallGate
 }
@@ -65,7 +64,7 @@ func newDisk(directory string, interceptOperation Interceptor) *disk {
 		blobDirectory:      filepath.Join(directory, "blobs"),
 		partialDirectory:   filepath.Join(directory, "partial"),
 		interceptOperation: interceptOperation,
-		openFileSlots:      make(chan struct{}, maxOpenFiles),
+		writeSlots:         make(chan struct{}, maxOpenFiles),
 		readSlots:          make(chan struct{}, maxOpenFiles),
 	}
 }
@@ -98,8 +97,12 @@ func (d *disk) runMutation(kind Operation, path string, perform func() error) er
 // useFile opens path for the duration of use. Reads leave the access time
 // unchanged, because it orders eviction.
 func (d *disk) useFile(path string, flags int, use func(*os.File) error) error {
-	d.openFileSlots <- struct{}{}
-	defer func() { <-d.openFileSlots }()
+	slots := d.writeSlots
+	if flags == os.O_RDONLY {
+		slots = d.readSlots
+	}
+	slots <- struct{}{}
+	defer func() { <-slots }()
 	// O_NONBLOCK has no effect on a regular file, and saves four fcntl calls in os.OpenFile.
 	file, err := os.OpenFile(path, flags|unix.O_NOATIME|unix.O_NONBLOCK, fileMode)
 	if err != nil {
@@ -111,7 +114,7 @@ func (d *disk) useFile(path string, flags int, use func(*os.File) error) error {
 // startWriteback starts writing a range to the device, so that the final sync is
 // short. That sync reports any error.
 func (d *disk) startWriteback(path string, offset, length int64) {
-	_ = d.useFile(path, os.O_RDONLY, func(file *os.File) error {
+	_ = d.useFile(path, os.O_WRONLY, func(file *os.File) error {
 		return unix.SyncFileRange(int(file.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE)
 	})
 }

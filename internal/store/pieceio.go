@@ -95,8 +95,8 @@ type extent struct {
 // or truncated file is an error, because extending it would hide the loss.
 func (d *disk) writeExtents(path string, minSize int64, extents ...extent) error {
 	return d.runMutation(operationWrite, path, func() error {
-		d.openFileSlots <- struct{}{}
-		defer func() { <-d.openFileSlots }()
+		d.writeSlots <- struct{}{}
+		defer func() { <-d.writeSlots }()
 		return d.useDataFile("write", path, unix.O_WRONLY|unix.O_CREAT, false, func(file dataFile) error {
 			size, err := unix.Seek(file.descriptor, 0, io.SeekEnd)
 			if err != nil {
