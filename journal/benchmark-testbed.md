@@ -49,3 +49,28 @@ This generator, at 250 machines:
 | 3 | 3.21 | 69.6 | 17.0 | 18.3 |
 | 4 | 2.59 | 42.1 | 11.9 | 11.9 |
 | 5 | 2.99 | 58.7 | 14.5 | 14.5 |
+
+## Timers of the shaped links
+
+Software interrupts were about 60 of the 170 CPU seconds of a storm of 250 peers, and the `tbf` timer, one for each frame,
+about 25 of those. A capture also showed that 0.8% of the sent packets were retransmissions of frames that had
+never left the host. A socket reads its device's segmentation limit only with a new route, so sessions from the
+unshaped generations still queued packets of up to 64 KiB. `tbf` split them and silently dropped what did not fit.
+Sessions opened after the shaping, which include all of the baselines', did not have that loss.
+
+Shaping now flushes the routes, and lets one queued packet hold the frames of one token bucket (2 at 2 and 4 Mbit/s,
+8 at 20). With TSO off, the kernel splits it after the queue, so the MTU, the counters and the burst size are unchanged.
+
+| `storm --seed 1` | Before | After |
+|---|---|---|
+| 110 peers, simultaneously on 10 cores each: CPU seconds in software interrupts | 35.2 | 29.4 |
+| The same runs: p99, s | 16.5 | 15.1 |
+| 250 peers, one after the other: p99, s | 17.0 | 16.0 |
+| The same runs: the peers' CPU seconds | 124 | 113 |
+
+**The shorter waits are an effect of the testbed, not of the product,** so times from before and after this change are not comparable.
+The new behavior is no closer to a real link, whose queue is in a router and drops silently. `--access-routers` remains that case.
+The route flush and the grouping were not measured separately.
+
+Letting the grouped packet cross the link whole would save routing too. It was not built, because the receiver would
+send fewer acknowledgements than on a real link.

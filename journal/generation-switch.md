@@ -60,3 +60,24 @@ its whole 5 s if nothing has answered.
 A new replica of 60,000 small files ran at about 140 files a second on loopback. Each finished file
 started another, which cost one or two announces, and a tracker reads 200 messages a second from one
 peer. With announces merged beyond 50 a second, it finished in 76 s (790 files a second).
+
+## A stalled switch
+
+On real machines one switch took 6.5 to 10.7 s on every peer ([multi-host.md](multi-host.md)). Delay alone does not
+reproduce that: with `storm --peers 100 --round-trip 40ms,150ms`, the slowest switch of eight generations took 1.8 s.
+
+One peer got the lease of each index object, and asked a mirror first, with a timeout of 10 s. The others got
+origin access only after its report of a miss, asked for a supplementary lease after 2.5 s, and used the mirrors
+by themselves after 4 s. That matches the idle origin and the mirrors that became busy after 4 s. The run's logs
+are gone, so a stalled lease holder is the probable cause, not a proven one.
+
+`TestHangingMirrorDelaysNoGenerationSwitch`, with 24 peers and one mirror that never answers, two runs each:
+
+| Version | Switch |
+|---|---|
+| 0cd539d | 12.5 to 22.6 s on every peer |
+| Every request for an index update reports a mirror miss, so 16 peers get origin access (b6a1c87) | 12.5 s on the 2 lease holders, under 0.2 s on the others |
+| Also no mirror request for an index update in its first 2 s | not over 0.3 s |
+
+The last row was measured with a variant that recognized an update by the age of the head. With round trips of 40 to
+150 ms and 60 peers, that variant lowered the median switch from 0.83 to 0.71 s (mean of eight generations, one run).

@@ -153,7 +153,7 @@ Origin access that comes with the first lease of a new head would avoid the mirr
 **Generation 9 misses by 9.2 s: a stalled switch.** Every peer needed 6.5 to 10.7 s to switch, against
 about 2.5 s in generation 11. The origin and the peers were idle meanwhile, and the mirrors became busy
 4 s after the head, which matches the fallback without a lease. The cause is unknown. The stall
-did not recur in the three storms that were sampled.
+did not recur in the three storms that were sampled. [generation-switch.md](generation-switch.md#a-stalled-switch) has a later reproduction.
 
 **The partition.** The origin sent almost nothing for about 4 s after it began, although two sites
 could still reach it. Three peers of the separated site needed 138 to 145 s for a 64 MB package that

@@ -40,7 +40,7 @@ without a reader. A session's descriptor is therefore duplicated, and the origin
 - **Patch chains.** A lagging peer wrote each intermediate version of `Packages`, which was 8% of
   the samples in the first 1.5 s. It now writes only the inserted bytes. The first version also
   wrote copies under 512 bytes, and spent 3% verifying the 16 KiB pieces around them.
-- **Cost.** A write that blocks on the disk now delays the input of all sessions, not of one.
+- **Cost.** A write that blocked on the disk delayed the input of all sessions, until [write-behind.md](write-behind.md).
 
 ## What did not help
 
