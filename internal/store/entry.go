@@ -38,6 +38,8 @@ type entry struct {
 
 	// flushMutex is held while buffered pieces are written.
 	flushMutex sync.Mutex
+	// flushLossCount counts the background flushes that failed and so deleted all pieces.
+	flushLossCount atomic.Int64
 
 	isComplete    atomic.Bool
 	hasRecord     atomic.Bool

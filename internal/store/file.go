@@ -16,6 +16,8 @@ type File struct {
 	entry      *entry
 	key        index.BlobKey
 	isReleased atomic.Bool
+	// flushLossCount is that of entry when the File was acquired.
+	flushLossCount int64
 }
 
 // Blob returns the description with which the File was acquired.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -54,8 +55,12 @@ func (w *writeBehind) releasePiece(piece []byte) {
 // BufferPiece is like [File.WritePiece], but does not wait for the disk. The piece
 // can be read at once. It is written in the background, by the commit or by the last
 // release. If the error wraps [ErrBufferFull], the caller uses WritePiece, which reports any disk error.
+// If it wraps [ErrCorrupt], earlier pieces are lost, and the caller starts again with a new File.
 func (f *File) BufferPiece(pieceIndex int, data []byte) error {
 	e := f.entry
+	if e.flushLossCount.Load() != f.flushLossCount {
+		return e.wrapError(fmt.Errorf("%w: a background write failed", ErrCorrupt))
+	}
 	defer e.store.scheduleFlush()
 	return f.storePiece(pieceIndex, data, func(string) error {
 		e.mutex.Lock()
@@ -84,8 +89,10 @@ func (s *Store) scheduleFlush() {
 	s.startTask(func() {
 		defer s.writeBehind.isFlushing.Store(false)
 		for _, e := range s.referenceBufferingEntries() {
-			// After an error the pieces stay buffered, and the commit or WritePiece reports it.
-			_ = e.accessData(e.flushPieces)
+			// After any other error the pieces stay buffered, and the commit or WritePiece reports it.
+			if errors.Is(e.accessData(e.flushPieces), ErrCorrupt) {
+				e.flushLossCount.Add(1)
+			}
 			e.schedulePrefixHash()
 			s.releaseEntry(e, false)
 		}

@@ -78,3 +78,31 @@ func TestFailedFlushFailsTheCommitAndLimitsTheBuffer(t *testing.T) {
 	requireStored(t, s, smallBlob)
 	testcheck.WaitUntil(t, "the buffer is empty", func() bool { return s.writeBehind.byteCount.Load() == 0 })
 }
+
+func TestFlushThatLosesPiecesFailsTheNextBufferPiece(t *testing.T) {
+	var isFailing atomic.Bool
+	s := openStore(t, t.TempDir(), Options{InterceptOperation: func(kind Operation, _ string, perform func() error) error {
+		if kind == operationWrite && isFailing.Load() {
+			return unix.EIO
+		}
+		return perform()
+	}})
+	blob := generateBlob(1, flushThreshold+index.MinPieceSize)
+	file, lastIndex := acquireFile(t, s, blob), blob.PieceCount()-1
+	defer file.Release()
+	testcheck.RequireNoError(t, file.SetPieceHashes(blob.PieceHashes))
+	isFailing.Store(true)
+	for pieceIndex := range lastIndex {
+		testcheck.RequireNoError(t, file.BufferPiece(pieceIndex, blob.Piece(pieceIndex)))
+	}
+	s.waitGroup.Wait()
+	requireEqual(t, "the first piece is stored", file.HasPiece(0), false)
+	requireEqual(t, "the loss is reported", errors.Is(file.BufferPiece(lastIndex, blob.Piece(lastIndex)), ErrCorrupt), true)
+
+	isFailing.Store(false)
+	nextFile := acquireFile(t, s, blob)
+	defer nextFile.Release()
+	_, err := bufferPieces(nextFile, blob)
+	testcheck.RequireNoError(t, errors.Join(err, nextFile.Commit()))
+	requireStored(t, s, blob)
+}
