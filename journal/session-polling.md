@@ -70,3 +70,40 @@ of 32 cores during a 16 s storm. Larger frames would be cheaper, but would hide 
 
 A peer's first 2.5 s cost 0.12 CPU seconds: sessions and handshakes 35%, rebuilding and serving
 `Packages` 20%, staging the catalog 11%, garbage collection 6%. No verification pass was removed.
+
+## The floor, and further attempts
+
+A profile of the whole host, `storm --peers 250 --seed 1` on 0cd539d, with `perf` attached and other work on half of the cores:
+
+| Part | CPU seconds per peer |
+|---|---|
+| Kernel: link emulation and TCP in software interrupts, for 12,600 packets each way | 0.25, of which timers 0.10 |
+| Waking and polling, about 900 times | 0.07 |
+| Sending, receiving and TLS, without the interrupts | 0.08 |
+| SHA-256: four passes over 8.7 MB and four over `Packages` | 0.04 |
+| Everything else in the peer; no item exceeds 0.03 | 0.22 |
+| The benchmark's own process | 0.02 |
+
+Hashing, encryption (0.006), copying (0.03) and one warm pass of each packet through the kernel (about 0.04 by estimate) would
+be 0.12 s. The rest is mostly cache misses after each wake-up: one small map look-up per ready socket took 0.5% of a peer's time.
+The steady part of a storm needs about 30 ms per second and peer, and 32 cores offer 1,000 peers 32. The first two seconds need twice that,
+because every peer switches at once. **1,000 peers therefore still saturate 32 cores.** 250 peers confined to 8 cores, of
+which other work took a fifth, had a p50 of 31 s instead of 12.
+
+Simultaneous runs on a busy host; the same code differs by about 3%:
+
+| Attempt | Peers | The peers' CPU seconds, without and with | Decision |
+|---|---|---|---|
+| Transparent huge pages for the heap | 90 | 52.1, 48.8; 36.5, 33.8 | Not kept: 4 MB more resident, and a fresh install has 3 MB to spare |
+| Profile-guided optimization | 90 | 36.5, 37.3 | Not kept |
+| No raw system calls in handshakes and on the tracker connection | 120 | 54.7, 56.8; 54.0, 52.3; 72.9, 50.9 | Kept: 110 fewer lines. The 72.9 is unexplained. |
+| A credit of at least 64 instead of 32 KiB | 120 | 65.4, 63.1; 73.6, 69.5; 82.1, 78.2 | Not kept; see [fresh-install-overhead.md](fresh-install-overhead.md) |
+
+From 0cd539d to b55659d, which includes [write-behind.md](write-behind.md), the testbed's grouped frames
+([benchmark-testbed.md](benchmark-testbed.md)) and all scheduler changes between them, with 110 peers on 10 cores each:
+
+| Seed | The peers' CPU seconds | Software interrupts on those cores (partly included in the former) |
+|---|---|---|
+| 1 | 56.2, 45.5 | 33.0, 23.8 |
+| 2 | 57.3, 51.2 | 39.9, 32.4 |
+| 3 | 66.5, 66.2 | 33.5, 29.7 |

@@ -20,7 +20,7 @@ and 54.2 after, which is within the noise. The median peer's resident size rose 
 
 The buffer holds 2 MiB. When it is full, a session that delivers a piece gets its own goroutine and writes
 directly, so it alone waits and also learns of a disk error. A failed background write keeps its pieces
-buffered, and the commit repeats it, so no error has to be remembered.
+buffered, and the commit repeats it.
 
 Three other writes were on the same path: the piece hash list, the access time of an uploaded file once a
 second, and the last release of a file in the upload cache. The list now goes with the first pieces, and the
@@ -31,3 +31,9 @@ other two happen together on another goroutine.
 - A read that waits for the device.
 - An upload of a file whose rename or deletion is blocked, or whose lost piece hash list is being rewritten.
 - The start of a relay that has to evict files.
+
+## A mistake
+
+The first version assumed that the commit would report every failure of a background write. After `EIO` the store
+deletes all pieces, and the scheduler went on offering them until the rest had arrived. An independent check found that.
+The next `BufferPiece` now fails, which restarts the download.
