@@ -79,10 +79,26 @@ The variants ran side by side on a busy host. The cost is the mean p99 of `simul
 | A five times higher gain after 0.8 s above the target | 92, 91, 94 | +7.7% |
 | After 1.5 s | 93, 91, 91 | +2.2% |
 | After 1.5 s above twice the target | 86, 81, 92 | +0.7% without seed 6 |
-| **After 2 s (chosen)** | 93, 84, 91 | +0.6% without seed 6 |
+| After 2 s (chosen at first) | 93, 84, 91 | +0.6% without seed 6 |
 
 Seed 6 varies between 28 and 32 s with any change; the last two rows lowered it by 11%.
 The size of a delay does not tell a competitor from the peer's own overshoot, which is frequent in a storm. Its duration does.
 
-Six more runs of the chosen variant at load averages of 50 to 100 kept 79, 88, 90, 86, 89 and 81%, and added 62, 21, 35, 24, 67 and 39 ms to
-the ping. In the first, the idle ping was 61 ms instead of 26, so the testbed itself was late. The last three ran at the lowest CPU priority.
+Nine more runs with 2 s kept 79 to 91%, but three added 62 to 67 ms to the ping. That looked like host load at first. In fact the
+scenario's round trip differs from run to run (20 to 60 ms), and the known misses had 43 and 61 ms.
+With the round trip fixed at 55 to 60 ms, four runs each on a saturated host:
+
+| Variant | Added ping, ms | Competing upload keeps, % | Peer alone, Mbit/s |
+|---|---|---|---|
+| Commit 0cd539d | 0 to 11 | 72 to 85 | 2.4 to 3.8 |
+| The wider window and the ignored samples above | 1 to 42 | 67 to 72 | 2.3 to 3.8 |
+| + yielding after 2 s | 22 to 55 | 74 to 88 | 3.6 to 3.9 |
+| + slow growth near the rate of the last long queue (rejected) | 0 to 2 | 74 to 85 | 0.6 to 2.5 |
+| Instead, a startup gain of 0.12 for 4 s after a delay of 150 ms | 1 to 2 | 79 to 92 | 2.5 to 2.7 |
+| + yielding after 1.5 s | 1 to 3 | 87 to 93 | 2.0 to 2.7 |
+| + the full gain once a competitor has left | 16 to 47 | 78 to 82 | 3.6 to 3.7 |
+| **+ a gain of 0.2 (chosen)** | 8 to 60 | 82 to 92 | 3.1 to 3.6 |
+
+The rows with a low ping only recovered slowly after the competitor, and left half of the link unused. The chosen variant
+costs nothing in simulation (p99 0.995 of that with 2 s, seeds 1 to 8). With a round trip of 26 ms it kept 88 to 91% and added 15 to 48 ms.
+The rate still oscillates, so the ping target is missed in about one of four runs on the longest path, and the 90th percentile is near 250 ms.

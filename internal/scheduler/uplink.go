@@ -31,11 +31,15 @@ const (
 	proportionalGain = 2
 	integralGain     = 2
 	// A node's own queue drains within yieldTime. One that stays above the target for longer belongs to other traffic, and yieldGain applies.
-	yieldTime = 2 * time.Second
+	yieldTime = 1500 * time.Millisecond
 	yieldGain = 10
 	// After startupQuietTime without a queue, the rate grows by startupGain in each answer time.
 	startupQuietTime = 500 * time.Millisecond
 	startupGain      = 0.35
+	// For cautiousTime after a delay above overshootDelay, cautiousGain replaces startupGain, which would overshoot again on a long path.
+	overshootDelay = 150 * time.Millisecond
+	cautiousTime   = 4 * time.Second
+	cautiousGain   = 0.2
 
 	// burstAllowance is the part of a piece that a delay sample may wait for. More would pass for a queue and lower the rate.
 	burstAllowance = index.MinPieceSize / 2
@@ -107,6 +111,7 @@ type uplink struct {
 	congestedAt    time.Duration // when the delay last exceeded half of the target
 	queuedSince    time.Duration // when the delay rose above the target, or zero while it is below
 	limitedAt      time.Duration // when the window last delayed a piece or an offer
+	cautiousUntil  time.Duration
 	neighborDelays []delaySample
 	sampledAt      time.Duration
 	// isDraining is set while the uplink must run idle, so that an offer can measure a delay base.
@@ -195,6 +200,9 @@ func (u *uplink) recordDelay(n *neighbor, now, sample time.Duration) {
 	}
 	delayError := max(target-delay, -maxDelayError).Seconds()
 	isLimited := now-u.limitedAt <= max(u.answerTime, delaySampleInterval)
+	if delay > overshootDelay {
+		u.cautiousUntil = now + cautiousTime
+	}
 	if delayError >= 0 {
 		u.queuedSince = 0
 	} else if u.queuedSince == 0 {
@@ -202,9 +210,15 @@ func (u *uplink) recordDelay(n *neighbor, now, sample time.Duration) {
 	}
 	switch {
 	case delayError < 0 && now-u.queuedSince > yieldTime:
+		// The queue is no overshoot, so the rate may recover at full speed.
+		u.cautiousUntil = 0
 		u.capacity *= max(1+yieldGain*delayError*interval.Seconds(), 0.5)
 	case isLimited && now-u.congestedAt > startupQuietTime:
-		u.capacity *= 1 + startupGain*min(float64(interval)/float64(u.answerTime+time.Millisecond), 1)
+		gain := startupGain
+		if now < u.cautiousUntil {
+			gain = cautiousGain
+		}
+		u.capacity *= 1 + gain*min(float64(interval)/float64(u.answerTime+time.Millisecond), 1)
 	case isLimited || delayError < 0:
 		u.capacity *= max(1+integralGain*delayError*interval.Seconds(), 0.5)
 	}

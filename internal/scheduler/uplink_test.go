@@ -25,3 +25,17 @@ func TestOnlyTheDelayAfterAPieceHasLeftLowersTheRate(t *testing.T) {
 		}
 	}
 }
+
+func TestRateGrowsMoreSlowlyAfterAnOvershoot(t *testing.T) {
+	measureGrowth := func(firstDelay time.Duration) float64 {
+		u, n, now := newUplink(peerUplinkLimits), &neighbor{}, time.Hour
+		u.recordDelay(n, now, firstDelay)
+		now += 2 * startupQuietTime
+		u.capacity, u.limitedAt = initialUplinkCapacity/2, now
+		u.recordDelay(n, now, 0)
+		return u.capacity / (initialUplinkCapacity / 2)
+	}
+	if ordinary, cautious := measureGrowth(0), measureGrowth(2*overshootDelay); cautious <= 1 || cautious >= ordinary {
+		t.Errorf("growth after an overshoot: expected between 1 and %.2f, actual %.2f", ordinary, cautious)
+	}
+}
