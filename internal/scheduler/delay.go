@@ -10,7 +10,10 @@ const (
 	delayBaseLifetime = 2 * time.Minute
 	// delaySampleLifetime bounds how long an old sample can hide a new queue.
 	delaySampleLifetime = 300 * time.Millisecond
-	maxDelaySamples     = 8
+	// The origin takes thousands of samples in a second, so among few of them most would now and then be high by chance.
+	maxSeedDelaySamples = 64
+	// maxDelayRank is the number of lower samples that the filter ignores at most.
+	maxDelayRank = 2
 )
 
 // delayBase is the one-way delay to a neighbor without queueing, plus the
@@ -42,17 +45,23 @@ type delaySample struct {
 	delay, sampledAt time.Duration
 }
 
+// isQueueEmpty reports whether the latest samples show no queue. An origin with many sessions
+// then starts delay bases without running idle, because it evicts the sessions that have one.
+func (u *uplink) isQueueEmpty(now time.Duration) bool {
+	return now-u.sampledAt < delaySampleLifetime && u.congestedAt < u.sampledAt-delaySampleLifetime
+}
+
 // filterDelay returns the lower tertile of the latest delays to several neighbors. The uplink's
 // queue is in all of them, and a receiver's queue in only one. The minimum would miss a fluctuating queue.
 func (u *uplink) filterDelay(sample delaySample) time.Duration {
 	others := slices.DeleteFunc(u.neighborDelays, func(old delaySample) bool {
 		return old.neighbor == sample.neighbor || sample.sampledAt-old.sampledAt > delaySampleLifetime
 	})
-	u.neighborDelays = append(slices.Delete(others, 0, max(len(others)+1-maxDelaySamples, 0)), sample)
-	delays := make([]time.Duration, 0, maxDelaySamples)
+	u.neighborDelays = append(slices.Delete(others, 0, max(len(others)+1-u.maxDelaySamples, 0)), sample)
+	delays := make([]time.Duration, 0, maxSeedDelaySamples)
 	for _, other := range u.neighborDelays {
 		delays = append(delays, other.delay)
 	}
 	slices.Sort(delays)
-	return delays[len(delays)/3]
+	return delays[min(len(delays)/3, maxDelayRank)]
 }

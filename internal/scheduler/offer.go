@@ -25,6 +25,8 @@ type pendingOffer struct {
 	shares  []offerShare
 	sentAt  time.Duration
 	wasIdle bool // the uplink had no queue when the offer was sent
+	// startsBase is set if the answer starts a delay base on a busy uplink. It is then no delay sample.
+	startsBase bool
 	// followsBurst is set if the offer was sent before the uplink's burstEndsAt.
 	followsBurst bool
 	expired      bool
@@ -109,6 +111,7 @@ func (s *Scheduler) sendOffer(n *neighbor, offer pendingOffer, blobs []*sessionp
 	creditKiB := (offer.credit + 1023) >> 10
 	offer.credit, offer.sentAt = creditKiB<<10, s.now
 	offer.wasIdle = u.inFlightBytes == 0
+	offer.startsBase = !offer.wasIdle && !n.delayBase.isValid(s.now) && len(s.neighbors.values) > maxSeedNeighbors/4 && u.isQueueEmpty(s.now)
 	offer.followsBurst = !offer.wasIdle && s.now < u.burstEndsAt
 	u.offeredBytes += offer.credit
 	if offer.wasIdle || (n.delayBase.isValid(s.now) && !offer.followsBurst) {

@@ -1,7 +1,9 @@
 package scheduler
 
 import (
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"pkgswarm/internal/discovery"
 	"pkgswarm/internal/index"
@@ -67,6 +69,33 @@ func TestOriginDividesItsCreditAmongManySessions(t *testing.T) {
 		}
 		if actual := r.shareSeedCredit(maxCredit); actual != step.expected {
 			t.Errorf("%d sessions: expected credit %d, actual %d", step.neighborCount, step.expected, actual)
+		}
+	}
+}
+
+func TestQueuesAtHalfOfTheReceiversNeverLookLikeAQueueAtTheOrigin(t *testing.T) {
+	u, random := newUplink(seedUplinkLimits), rand.New(rand.NewPCG(1, 2))
+	for sampleIndex := range 10_000 {
+		sample := delaySample{&neighbor{}, time.Duration(random.IntN(2)) * time.Second, time.Duration(sampleIndex) * time.Millisecond}
+		if delay := u.filterDelay(sample); sampleIndex >= maxSeedDelaySamples && delay > 0 {
+			t.Fatalf("sample %d: expected no delay, actual %v", sampleIndex, delay)
+		}
+	}
+}
+
+func TestCrowdedOriginStartsDelayBasesOnlyWithoutAQueue(t *testing.T) {
+	for queueDelay, expected := range map[time.Duration]bool{0: true, 2 * targetDelay: false} {
+		r, _ := newSeedRecorder()
+		for id := range discovery.PeerID(maxSeedNeighbors / 2) {
+			r.AddNeighbor(neighborID+id, RemoteNeighbor)
+		}
+		u, n := &r.uplinks[wideAreaLink], r.neighbors.values[1]
+		u.inFlightBytes = minCredit
+		u.recordDelay(r.neighbors.values[0], r.now, queueDelay)
+		r.sendProbe(n)
+		r.HandleMessage(n.id, &sessionpb.Message{Answers: []*sessionpb.Answer{{}}})
+		if actual := n.delayBase.isValid(r.now); actual != expected || len(u.neighborDelays) != 1 {
+			t.Errorf("queue of %v: expected base %v and 1 sample, actual %v and %d", queueDelay, expected, actual, len(u.neighborDelays))
 		}
 	}
 }

@@ -57,13 +57,15 @@ type uplinkLimits struct {
 	minAcceptance float64
 	// maxWindow limits the bytes in flight, and separately the queued ones.
 	maxWindow float64
+	// maxDelaySamples is the number of neighbors over which the delay is filtered.
+	maxDelaySamples int
 }
 
 var (
-	peerUplinkLimits = uplinkLimits{minAcceptance: 0.6, maxWindow: 8 << 20}
+	peerUplinkLimits = uplinkLimits{minAcceptance: 0.6, maxWindow: 8 << 20, maxDelaySamples: 8}
 	// Most of the origin's subscribers decline, because they take only what they can forward.
 	// Its window sustains about 2 Gbit/s over the Internet.
-	seedUplinkLimits = uplinkLimits{minAcceptance: 0.2, maxWindow: 48 << 20}
+	seedUplinkLimits = uplinkLimits{minAcceptance: 0.2, maxWindow: 48 << 20, maxDelaySamples: maxSeedDelaySamples}
 )
 
 // linkClass separates traffic that crosses the uplink from traffic on the LAN.

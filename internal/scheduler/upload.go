@@ -99,7 +99,7 @@ func (s *Scheduler) applyAnswer(n *neighbor, answer *sessionpb.Answer) error {
 	u.answerTime = smoothDuration(u.answerTime, min(s.now-offer.sentAt, u.computeTimeout()))
 	n.minAnswerTime = min(cmp.Or(n.minAnswerTime, maxRoundTrip), s.now-offer.sentAt)
 	u.roundTrip = smoothDuration(u.roundTrip, n.minAnswerTime)
-	if delay, valid := n.delayBase.measure(s.now, answer.OneWayDelay, offer.wasIdle); valid && !offer.followsBurst {
+	if delay, valid := n.delayBase.measure(s.now, answer.OneWayDelay, offer.wasIdle || offer.startsBase); valid && !offer.followsBurst && !offer.startsBase {
 		u.isDraining = false
 		u.recordDelay(n, s.now, delay)
 	}
