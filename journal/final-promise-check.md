@@ -138,7 +138,7 @@ Earlier commits had passed seeds 1 to 204 (3,264 faults, 39,718 upgrades) and de
 
 Observed:
 
-- One blocked disk write stops all of a peer's sessions.
+- One blocked disk write stops all of a peer's sessions. Fixed since for piece writes: [write-behind.md](write-behind.md).
 - In a simulation of 50,000 peers, 47 honest but overloaded peers were banned for withholding pieces.
 - The origin's HTTP server answers any retired path outside `dists/`. A peer answers only package and by-hash paths.
 

@@ -67,3 +67,21 @@ The largest part was the neighbors' subscriptions, at about 180 bytes each.
 Two changes together gave 60.0 to 60.9 MB in three runs: a sorted slice instead of a hash map for a neighbor's subscriptions,
 and a heap that grows by only 6 MiB, or a quarter of its size, between collections. They were not measured separately.
 The collector's share of the CPU rose from 5 to 9% in this scenario. A heap under 6 MiB is not affected.
+
+## Waits, and a collapse on a starved host
+
+`fresh-installs --peers 250 --seed 312`, one run each. Other work shared the host, and every run saturated it at some point.
+
+| Commit | Other load | p50, s | p99, s | Received / needed | Servers, MB | Simulated p99, s |
+|---|---|---|---|---|---|---|
+| 0cd539d | light | 39.7 | 43.9 | 1.208 | 189 | 39.1 |
+| b55659d | heavy | 52.9 | 63.3 | 1.228 | | 43.0 |
+| Between b55659d and 4f2e637, with debug logs | load average 320 | 86.0 | 10 failures | 1.249 | 533 | 35.0 |
+| 4f2e637 | heavy | 50.1 | 54.3 | 1.230 | 271 | |
+
+The peers' first seconds, with 100 handshakes and 50,000 subscriptions each, saturate the host. In the worst run the
+uplinks then stayed under 35% for 40 s. Peers turned to the servers, whose transfers stalled, 21,000 session ends were logged,
+and 10 upgrades got status 404 for a file that no server delivered in time. The simulator, which has no CPU cost, shows none
+of this. **It is not established that load alone explains these runs.** Side by side with 125 peers, 0cd539d and b55659d had a p50 of
+46.2 and 47.6 s, but a p99 of 49.3 and 62.2 s: three peers of the latter waited 10 to 20 s for small rare files while the links were
+idle. The cause is unknown.
