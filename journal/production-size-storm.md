@@ -86,8 +86,18 @@ The origin's pacer starts at 512 KiB/s, so more receivers do not help.
 - Heads and index announces precede any credit and went uncharged. Charging 3 KiB for each peer lowered the worst of eight storms of 1,000 peers
   from 1.89 to 1.78 x, with the same p99.
 
-## What remains
+## Result
 
-Uplinks are over 90% used from second 7 to 41, so the rest is volume. The bound omits the largest 1% of the upgrades, a tenth of the demand,
-but the swarm serves them at the same time. Relaying and control messages add 4% each, headers about 7%, and the refresh 4 s.
+| 50,000 peers | p50 | p99 | Unfinished | Server / compulsory | Bans |
+|---|---|---|---|---|---|
+| Before | 40.5 s | over 150 s | 580 after 150 s | 8.23 | 28 |
+| The two tables' fixes, 4,096 origin sessions | 27.6 s | 51.2 s | 16 after 100 s | 1.98 | 0 |
+| Final | 28.6 s | 52.7 s | 2 after 150 s | 1.93 | 0 |
+
+The final row adds the pacer fix, the budget charge, overflows for large files only, relays for popular old files, and other changes of
+the main branch; none was measured alone at this size. Peers still downloading at second 80 fell from 113 to 19, probably through those relays.
+No other seed was run with the production archive.
+
+Uplinks are about 90% used from second 7 to 41, so the rest is volume. The bound omits the largest 1% of the upgrades,
+but the swarm serves them at the same time. Relaying and control messages add 5% each, headers about 7%, and the refresh 4 s.
 A file of hundreds of megabytes with a few slow holders still takes minutes, because the supplement budget is spent by then.
