@@ -2,7 +2,7 @@
 
 **Problem.** The few downloaders of a large new file have too little uplink between them, while other peers are idle early and late in a storm. A relay adds its uplink but also consumes a copy.
 
-All figures are **simulation**, on base commit 6fcbd07 unless stated. The alternatives are in commit 200778e. [distribution-design.md](distribution-design.md) gives the method and the noise.
+[trade-offs-on-real-processes.md](trade-offs-on-real-processes.md) has real runs. The figures here are **simulation**, on base commit 6fcbd07 unless stated. The alternatives are in commit 200778e. [distribution-design.md](distribution-design.md) gives the method and the noise.
 
 - **Off** (`RECRUITS=0`).
 - **Recruited.** A downloader of a large, unpopular new file asks up to 4 fast neighbors. They take first copies from the origin only, and send each to all downloaders.

@@ -2,7 +2,7 @@
 
 **Problem.** A large old file with one 2 Mbit/s holder takes 50 s while the servers are idle. Trackers grant supplementary leases from a budget, which is a share of the first-copy bytes plus 16 KiB/s. All server bytes must stay under 2 x compulsory.
 
-All figures are **simulation**, on base commit 6fcbd07 unless stated. The alternatives are in commit 200778e. [distribution-design.md](distribution-design.md) gives the method and the noise.
+[trade-offs-on-real-processes.md](trade-offs-on-real-processes.md) has real runs. The figures here are **simulation**, on base commit 6fcbd07 unless stated. The alternatives are in commit 200778e. [distribution-design.md](distribution-design.md) gives the method and the noise.
 
 ## Share (`SHARE`)
 
