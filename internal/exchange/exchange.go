@@ -2,8 +2,9 @@
 // scheduler directs. One event loop owns the scheduler. The loop is a mutex, not a
 // goroutine: whoever has events runs one iteration and then sends the output. That is
 // mostly the polling goroutine, which reads all sessions, so that a batch of frames
-// wakes only one thread. Hashing and piece reads happen outside the mutex, and disk writes on other goroutines. A session
-// has a goroutine of its own only while it has a backlog or a message that must wait.
+// wakes only one thread. Hashing and piece reads happen outside the mutex, and disk
+// writes on other goroutines. A session has a goroutine of its own only while it has a
+// backlog or a message that must wait.
 package exchange
 
 import (

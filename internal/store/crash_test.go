@@ -40,7 +40,7 @@ type powerLossRecorder struct {
 	images      []crashImage
 }
 
-func (r *powerLossRecorder) InterceptOperation(kind Operation, path string, perform func() error) error {
+func (r *powerLossRecorder) interceptOperation(kind Operation, path string, perform func() error) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := perform(); err != nil {
@@ -147,7 +147,7 @@ func TestPowerLossAfterEveryWriteKeepsEveryReport(t *testing.T) {
 	blobs := generateLifecycleBlobs()
 	r := &powerLossRecorder{directory: t.TempDir(), random: rand.New(rand.NewPCG(1, 2)),
 		cachedNames: map[string]*simulatedFile{}, syncedNames: map[string]*simulatedFile{}, isCompleted: map[index.BlobKey]bool{}}
-	s := openStore(t, r.directory, Options{InterceptOperation: r.InterceptOperation})
+	s := openStore(t, r.directory, Options{InterceptOperation: r.interceptOperation})
 	runLifecycle(t, s, blobs, func(key index.BlobKey, isCompleted bool, apply func() error) {
 		r.mutex.Lock()
 		delete(r.isCompleted, key)
