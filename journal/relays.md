@@ -49,3 +49,21 @@ seed 10 from 30.1 to 28.3 s at 1,000 peers, and of seeds 6 and 10 by 3.1 and 2.5
 | Full relays accepted one piece of each large offer | The origin was 30 to 70% idle | Credit follows the last acceptance; seeds 3 and 42 gained 1.5 and 2.3 s with one other change |
 | Relays for the file that everybody needs | Seed 12 lost 1.4 s | None below 8 MB for common files |
 | Relays stayed subscribed, so leases were delegated to them | 32 real upgrades did not finish ([multi-host.md](multi-host.md)) | Delegate only to downloaders |
+
+## Fewer relays
+
+After relays were made to keep working in large storms, they took twice the bytes in small ones. Single real runs of
+0cd539d and 478e45b gave a p99 of 39.9 and 42.4 s on seed 403, and 22.1 and 23.7 s on seed 4 with delay; the peers
+sent 2.5% more. The bonus of short upgrades and faster yielding (1.8% in simulation) also lie between those commits.
+
+| Simulated, each by itself on 15 traces | p99 / bound |
+|---|---|
+| Base | 1.73 |
+| No priority bonus for a relay | 1.71 |
+| One relay for each 6 MB | 1.72 |
+| 2 relays at first and one more every 3 s | 1.71 |
+| A fan-out of 12 | 1.70 |
+| Relays for a common file only from 20 MB | 1.71 |
+
+All are near the noise, and all point one way. The third and the last are adopted: together 1.66 against 1.67 on 26
+traces, with the worst server bytes at 1.88 instead of 2.03, and no change at 1,000 peers. Adding the first two gave 1.68.

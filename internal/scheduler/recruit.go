@@ -10,10 +10,10 @@ const (
 	// A download recruits one fast relay for each bytesPerRelay that it lacks:
 	// at most initialRelayCount at first, and one more in each relayGrowthInterval.
 	bytesPerRelay       = 3_000_000
-	initialRelayCount   = 4
-	relayGrowthInterval = 1500 * time.Millisecond
+	initialRelayCount   = 2
+	relayGrowthInterval = 3 * time.Second
 	// minCommonRelaySize is the size from which even a blob that most downloading neighbors need gets relays.
-	minCommonRelaySize = 8_000_000
+	minCommonRelaySize = 20_000_000
 	// minRelayRate is the least upload rate of a fast relay, in bytes per second.
 	minRelayRate = 800_000
 	// A blob with holders gets fast relays only if its remainder has this size and takes this time.
