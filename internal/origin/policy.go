@@ -47,7 +47,9 @@ func (p *publication) warnAboutDates(now time.Time) {
 func (p *publication) checkDateOrder() error {
 	for _, releasePath := range slices.Sorted(maps.Keys(p.source.Releases)) {
 		date, publishedDate := p.source.Releases[releasePath].Date, p.readPublishedDate(releasePath)
-		if !date.IsZero() && date.Before(publishedDate) && time.Until(publishedDate) < maxPlausibleClockError {
+		// If both dates are far ahead, this machine's clock may be the wrong one.
+		correctsFutureDate := time.Until(publishedDate) >= maxPlausibleClockError && time.Until(date) < maxPlausibleClockError
+		if !date.IsZero() && date.Before(publishedDate) && !correctsFutureDate {
 			return fmt.Errorf("%s: Date %s is older than the published %s, so apt would ignore it; sign the suite again with a new date",
 				releasePath, date.Format(time.RFC1123), publishedDate.Format(time.RFC1123))
 		}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"pkgswarm/internal/index"
 	"pkgswarm/internal/testcheck"
@@ -24,6 +25,24 @@ func TestOlderDateIsRefusedByAnOriginThatLacksThePublishedContent(t *testing.T) 
 		_, err := o.requestPublish(PublishRequest{ArchiveDirectory: s.archiveDirectory})
 		requireErrorText(t, err, "older")
 	}
+}
+
+// To an origin whose clock is years behind, every Date is in the future.
+func TestOnlyAPlausibleDateReplacesALaterOneInTheFuture(t *testing.T) {
+	t.Parallel()
+	s := startSwarm(t)
+	s.buildArchive("apt-ftparchive", t.TempDir(), 1)
+	setDate := func(yearOffset int) {
+		date := time.Now().UTC().AddDate(yearOffset, 0, 0).Format(time.RFC1123)
+		runScript(t, s.archiveDirectory, "sed -i 's/^Date:.*/Date: "+date+"/' dists/s/*Release")
+	}
+	setDate(10)
+	s.publishDirectory(s.archiveDirectory)
+	setDate(9)
+	_, err := s.requestPublish(PublishRequest{ArchiveDirectory: s.archiveDirectory})
+	requireErrorText(t, err, "older")
+	setDate(0)
+	s.publishDirectory(s.archiveDirectory)
 }
 
 func TestLostTrackerIsReplacedWhileTheOthersWaitForIt(t *testing.T) {
