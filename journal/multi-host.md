@@ -115,7 +115,7 @@ missing or unresponsive during the untimed generations. One of these peers had t
 
 ## 1,000 peers on 50 machines
 
-[docs/multi-host.md](../docs/multi-host.md#results) has the set-up and the tables. The causes below are
+docs/multi-host.md at commit 0cd539d has the set-up and the tables. The causes below are
 read from single runs. Seconds count from the start of the publish.
 
 **Density.** A rehearsal put 20, 25 and 40 peers on four-core machines. Their CPU use in a storm was
@@ -165,3 +165,30 @@ peers took 47 to 49 s for the same 64 MB package, which had 13 slow holders, and
 
 The lease fix was later compared in simulation, with 800 peers and mirrors in sync. The maximum of seed 3 fell from
 69 to 30 s, and that of seed 13 stayed at 37 s. Server bytes rose from 1.76 and 1.90 to 2.01 and 2.11 x compulsory.
+
+## 1,000 peers on 36 machines
+
+[docs/multi-host.md](../docs/multi-host.md#results) has the tables of this run of 97c766c. It put 28 peers on most
+four-core machines to cost less. A rehearsal with all 28 peers on one machine had used 30% of its CPU, but
+none of its peer-to-peer traffic crossed a tunnel. That was a mistake: the real run used 66 to 75%.
+
+| Generation | Machine with most of the 10 slowest upgrades | Their index refresh, s | p99 of the three sites, s | Fast uplinks at the plateau |
+|---|---|---|---|---|
+| 9 | A, 5 | 6.9 to 10.0 | 22.7, 22.8, 33.7 | 95% |
+| 11 | B, 9 | 2.5 to 5.2 | 17.9, 21.2, 19.4 | 85% |
+| 13 | A, 10 | 3.3 to 9.7 | 40.4, 37.8, 51.2 | 70% |
+
+Machine A used three times the median machine's CPU at the end of the run. A machine holds 2.8% of the peers, so
+one slow machine sets the p99. The simulator gives 21.5 s for generation 9, close to the two other sites.
+
+- **Generation 11** has a bound of 5.4 s, so its limit leaves 7.7 s. The uplinks reached 90% only at second 6 or 7:
+  the origin's uplink was nearly idle until second 3, while the indexes spread. Few peers lagged, so there was little
+  old data to send meanwhile. This ramp is a weakness of the product, not of the machines.
+- **Generation 13** lost a quarter of its fast uplinks throughout. A busy processor delays packets, and the rate
+  controller takes that for a queue; it also yields faster than in the previous run. That is a guess: no control run separates
+  it from an effect of the partition before it.
+- **Generation 9 sent 2.17 times** its 22.5 compulsory MB: the origin 29.5, the mirrors 13.2 and the trackers 6.2 MB. The count
+  runs for the whole 75 s. Two peers refreshed only after 38 s, which I did not examine; one earlier run had a peer that was still in its previous upgrade.
+- No generation switch stalled on all peers, and the partition's maximum fell from 145 to 54 s. The seeds differ.
+
+The partition began 5 s later than planned.
