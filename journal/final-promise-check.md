@@ -134,36 +134,108 @@ Every schedule passed at the first attempt, at load averages of about 70 to 155.
 
 Earlier commits had passed seeds 1 to 204 (3,264 faults, 39,718 upgrades) and dense seeds 1 to 60 (960 faults, 6,075 upgrades).
 
+A model that did not write the two restored overlaps (1252016) read them. The sampled disk faults overlap resumed
+work again. The tracker test permits a gap in the numbers during the catch-up, as the design does, and no reuse.
+
+## Third check: write-behind, sites and large storms
+
+A third model, which wrote none of the code, listed the promises again and reviewed `0cd539d..54b8802`. It did not
+review the simulator or the benchmarks, and read the rate controller only for overflow and blocking. The changes touch these promises:
+
+| | Promise | Check |
+|---|---|---|
+| P1 | A buffered piece is verified before it is forwarded | `BufferedPiecesAreVerifiedReadableAndCommitted`; schedules with corrupt pieces and larger packages |
+| P3 | No file is reported while a piece is only in memory | The commit flushes before it hashes and syncs; `-every-write-step`; defect 12 |
+| P5 | No LAN fetcher, site, urgency or reported size blocks the fallback | `isOverdue` depends on none of them, and the values are clamped; schedules with a site |
+| P5 | Skipped mirrors return when the origin fails or lacks a file | `mirror/bypass_test.go`; schedules without the origin |
+| Docs | A peer that withholds pieces is banned | The downloader's rule is unchanged; every sustained `withhold-pieces` fault ended in bans |
+| Docs | `--sharing lan` trades only on the LAN | By reading: the tracker returns before it adds a bridge, and the transport's filter is unchanged |
+| Docs | The limits on input bound memory | Defect 11 |
+| Docs | A Release file with an older `Date` is refused | Defect 13 |
+| Release | Nodes and state of ac65420 and 0cd539d keep working | `e2e/compatibility_test.go` with each binary; schedules with mixed binaries |
+
+Each test failed before its fix.
+
+| | Symptom | Fix | Regression test |
+|---|---|---|---|
+| 11 | A tracker's overflow lists had a cap per file but none per peer. The connections of one address could have exhausted its memory. | A peer is in at most 1,024. | `OnePeerIsInALimitedNumberOfOverflows` |
+| 12 | `EIO` in a background write deleted all pieces and told nobody. The download went on to its end, and apt's stream waited for that. | The next buffered piece restarts the download. | `FlushThatLosesPiecesFailsTheNextBufferPiece` |
+| 13 | An origin whose clock was 10 years behind accepted an older `Date`, because the exception for correcting a future one applied. Dense seed 11223 found it: of two concurrent publishes the older archive became the later generation. Generation numbers never decreased. The defect is older than 0cd539d. | The exception requires a plausible new `Date`. The checker is unchanged. | `OnlyAPlausibleDateReplacesALaterOneInTheFuture` |
+
+No changed fault test became less strict:
+
+| Test | Change |
+|---|---|
+| `store/crash_test.go` | Renamed identifiers only |
+| `e2e/interruption_test.go`, `testbed_test.go` | Stricter: recovery in 10 s instead of 20 s; the counters must include every frame's headers |
+| `crashfs` | Supports holes, so a power loss can now hit the return of free pages |
+| `testbed/shape.go` | Same rate, burst and queue. The fault schedules shape no link. |
+| `RestrictedUploadPolicyEndsAndRefusesRelays` | Moved to `scheduler`. A relay now ends at the next maintenance instead of at once. |
+| `EachStallAddsOneLANMember...` | Replaced by tests of the new rule, which assigns whole files |
+
+The schedules had no LAN and no file above 200 kB, so they reached few of these changes. `--site-size` and
+`--archive-size` add both, and CI runs one such schedule. *Site* below is 10 of 20 peers and a 10 MB archive, *large* is 12 peers
+and 40 MB, and *mixed* runs ac65420, 0cd539d or the commit at random for each start and command.
+
+| Commit | Kind | Seeds | Faults | Upgrades during faults | Checked events | Longest recovery |
+|---|---|---|---|---|---|---|
+| ab37bf8 | Ordinary | 11001 to 11030 | 480 | 6,156 | 220,312 | 23.6 s |
+| ab37bf8 | Dense; **11223 failed** and is counted only in the faults | 11201 to 11230 | 480 | 2,816 | 192,898 | 38.1 s |
+| ab37bf8 | Site | 11401 to 11418 | 288 | 2,033 | 84,687 | 56.5 s |
+| ab37bf8 | Large, dense | 11601 to 11609 | 144 | 278 | 24,255 | 14.2 s |
+| 54b8802 | Ordinary | 13001 to 13060 | 960 | 12,309 | 438,635 | 23.3 s |
+| 54b8802 | Dense | 13201 to 13260 | 960 | 6,436 | 390,697 | 32.4 s |
+| 54b8802 | Site | 13401 to 13432 | 512 | 3,568 | 145,561 | 26.1 s |
+| 54b8802 | Large, dense | 13601 to 13618 | 288 | 674 | 51,167 | 24.1 s |
+| 54b8802 | Mixed, site | 13801 to 13810 | 160 | 951 | 44,915 | 21.8 s |
+
+Commit 54b8802 has all three fixes, and passes seed 11223. On earlier commits, all 82 schedules with seeds from 10001 passed: 12 mixed, 6 with
+the race detector and 2 with 34 MB packages among them. So did 28 on 97c766c, until defect 13 ended that run.
+With `-every-write-step` at eca25bb, a peer's switch and download passed all 964 injections, and its first start passed too.
+
+`LANPullsOneCopy...` failed once at a load average of 390. On 2 cores it passed 10 of 10 runs with 1.01 copies. With 8 runs
+at once on those cores, it failed 1 of 24, and 6 of 16 in a later series. Longer LAN timers did not help. Logging showed that the
+starved LAN needed 14 to 32 s for 8 MiB, and that a second member turned to the remote source after the fetcher had finished.
+That is the intended result below `minLocalRate`, so the test and the rule are unchanged.
+
 ## Remaining weaknesses
 
 Observed:
 
-- One blocked disk write stops all of a peer's sessions. Fixed since for piece writes: [write-behind.md](write-behind.md).
-- In a simulation of 50,000 peers, 47 honest but overloaded peers were banned for withholding pieces.
+- If a generation's files are lost with its origin, peers try its patches and indexes for about 30 s before they take the next generation.
+- One upgrade with a partitioned origin took 44.4 s (dense seed 13219; 6 to 9 s in three repetitions), and one recovery with a site 56.5 s
+  (seed 11418). Both passed, so their logs were not kept, and the causes are unknown.
+- The median upgrade without the origin took 4.2 s, against 1.8 s in the second check. Index updates now ask the origin first.
+- `LANPullsOneCopy...` can fail on a host that is too busy to move 1 MiB/s across the LAN.
 - The origin's HTTP server answers any retired path outside `dists/`. A peer answers only package and by-hash paths.
 
 From reading the code:
 
+- A blocked disk read, or a blocked rename of a file in transfer, stops all of a peer's sessions.
+- A peer whose disk blocks for 30 s can still send subscriptions, so a neighbor that awaits pieces may ban it.
+- A neighbor can claim an urgency of 20 minutes, and is then served first, also at the origin. Others fall back to
+  mirrors within 10 s, but to the origin's HTTP interface only after 45 s.
+- A withholder that closes its session within 30 s looks like an overloaded uploader, and is not banned.
+- A neighbor that claims to be at a site is spared most uploads.
+- On a LAN with older releases, the two versions divide a file by different rules, which can cost stalls of 2 s.
+- A tracker takes a file's size from the requester, so a wrong one can lower the file's origin access to 2 peers.
+- A lease range is issued again if its delegate leaves, but not if it stays and stalls.
 - The frozen-swarm check needs a mirror in the roster that answers within its timeout.
 - Two unconfirmed edits of one roster get the same sequence, and each node keeps the first that it receives.
 - Restoring a lost store from the export needs space for a second copy.
-- A peer whose disk blocks for 30 s can still send subscriptions, so a neighbor that awaits pieces may ban it.
-- A lease range is not issued again if its delegate leaves, so a file can arrive at just above the fallback's minimum rate.
 - A relay in a full store evicts retired and partial files, and does so on the event loop.
 - After a crash, relayed files are ordinary ones and stay until they are retired.
 - Release 0.1.0 ignores `store/relayed`. A file that it reports between a downgrade and the next upgrade can be evicted.
 - After `withdraw --expire`, a publish adds the content again without a warning if the archive still has it.
-- Partitioned trackers each spend the whole shared supplement budget, and a 0.1.0 tracker keeps its own.
+- A 0.1.0 tracker keeps a supplement budget of its own.
 
 Of the fault schedules:
 
-- The initial packages have at most 200 kB, so stored hash lists and larger pieces are hardly exercised.
-- With a 2 MB archive and no NAT, relays are hardly exercised.
+- Relays occur only with a site or a large archive, and then rarely. No link is shaped or delayed.
+- No mock peer lies about urgency, upgrade size or its role on a LAN.
+- Mirrors cannot tell the peers of a site apart, so a repeated fetch by one of them goes unnoticed.
 - Their client imitates apt. Real apt runs only in `e2e/` and the gateway's tests.
 - One tracker at most loses its disk, and never the only one.
 - After damage to a peer's store, only a later HTTP response counts as a report for P3.
 - A ban by one honest peer satisfies the ban check.
 - CI injects disk faults at three write steps per scenario, and runs only the fuzz tests' seed inputs.
-
-A model that did not write the two restored overlaps (1252016) read them. The sampled disk faults overlap resumed
-work again. The tracker test permits a gap in the numbers during the catch-up, as the design does, and no reuse.
