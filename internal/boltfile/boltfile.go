@@ -156,7 +156,7 @@ func (db *DB) mapFile() error {
 
 // Close waits for the open transactions and closes the file. It may be repeated.
 func (db *DB) Close() error {
-	defer db.lock.Close()
+	defer func() { _ = durable.CloseLockedFile(db.lock) }() // It fails if Close is repeated.
 	if !db.IsDamaged() {
 		return db.bolt.Close()
 	}

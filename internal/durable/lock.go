@@ -47,9 +47,11 @@ func removeTemporaryFiles(directory string) {
 
 type directoryLock struct{ file *os.File }
 
-// Close unlocks explicitly, because a forked child shares the descriptor until its exec.
-func (l directoryLock) Close() error {
-	return errors.Join(unix.Flock(int(l.file.Fd()), unix.LOCK_UN), l.file.Close())
+func (l directoryLock) Close() error { return CloseLockedFile(l.file) }
+
+// CloseLockedFile unlocks file before it closes it, because a forked child shares the descriptor until its exec.
+func CloseLockedFile(file *os.File) error {
+	return errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_UN), file.Close())
 }
 
 // LockFile takes the exclusive lock of file, or returns [ErrLocked].
