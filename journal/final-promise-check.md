@@ -198,6 +198,10 @@ at once on those cores, it failed 1 of 24, and 6 of 16 in a later series. Longer
 starved LAN needed 14 to 32 s for 8 MiB, and that a second member turned to the remote source after the fetcher had finished.
 That is the intended result below `minLocalRate`, so the test and the rule are unchanged.
 
+After that check, one test run failed because a closed database stayed locked: a child that a parallel test was forking
+shared the descriptor. `Close` now unlocks explicitly (6ae9e76, with a test). Its author then ran seeds 14001 to 14024 and
+dense seeds 14201 to 14212, which passed. Nobody else has reviewed that change.
+
 ## Remaining weaknesses
 
 Observed:

@@ -92,3 +92,18 @@ worse (2.24 and 2.31 against 2.25). Indexes are exempt, or a second publish woul
 
 That form cost 3% of the p99 and 0.09 copies with 1,000 peers and delay (1.93 against 1.88, six seeds), because it also
 reordered the first seconds. Only the urgency above 60 s counts now: 1.90 there, and still 2.11 on the 16 traces.
+
+## On real processes
+
+Single alternating runs of 0cd539d and 478e45b, which differ in many other changes too:
+
+| Seed | p50 before, after | p99 before, after |
+|---|---|---|
+| 401 | 16.6, 13.6 s | 29.7 (with 2.47 copies from servers), 34.0 s (1.80) |
+| 403 | 32.9, 26.0 s | 39.9, 42.4 s |
+| 402 with `--access-routers` | 13.4, 12.5 s | 18.1, 17.7 s |
+| 402 with delay (the first run had a noisy host) | 15.3, 13.7 s | 21.7, 18.8 s |
+| 4 with delay | 15.5, 14.4 s | 22.1, 23.7 s |
+
+The median fell by 7 to 21%, less than in simulation, and the p99 did not improve. `ordinary-day --seed 21 --peers 120`
+went from 91 to 112 s, on a busy host and before the origin used urgency. Small groups that share a rare new file set its tail.
