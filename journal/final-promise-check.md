@@ -200,7 +200,8 @@ That is the intended result below `minLocalRate`, so the test and the rule are u
 
 After that check, one test run failed because a closed database stayed locked: a child that a parallel test was forking
 shared the descriptor. `Close` now unlocks explicitly (6ae9e76, with a test). Its author then ran seeds 14001 to 14024 and
-dense seeds 14201 to 14212, which passed. Nobody else has reviewed that change.
+dense seeds 14201 to 14212, which passed. Nobody else has reviewed that change. The next run failed to bind a restarted origin's port, probably for the same
+reason. The origin tests' fixture now waits for running child processes after it stops a daemon; no limit or assertion changed.
 
 ## Remaining weaknesses
 

@@ -39,8 +39,13 @@ func requireErrorText(t testing.TB, err error, expectedParts ...string) {
 	}
 }
 
+// childMutex is held for reading while a child process runs.
+var childMutex sync.RWMutex
+
 func runScript(t testing.TB, directory, script string) {
 	t.Helper()
+	childMutex.RLock()
+	defer childMutex.RUnlock()
 	command := exec.CommandContext(context.WithoutCancel(t.Context()), "sh", "-ec", script)
 	command.Dir = directory
 	if output, err := command.CombinedOutput(); err != nil {
@@ -50,6 +55,9 @@ func runScript(t testing.TB, directory, script string) {
 
 // allocateAddress uses a random loopback host, so that no other process takes the port before a daemon does.
 func allocateAddress(t testing.TB) string {
+	// No child may inherit the listener.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprintf("127.77.%d.%d:0", rand.N(256), 1+rand.N(254)))
 	testcheck.RequireNoError(t, err)
 	defer listener.Close()
@@ -68,7 +76,10 @@ func startDaemon(t testing.TB, run func(context.Context, *slog.Logger) error) (s
 		if err := <-result; err != nil {
 			t.Errorf("daemon failed: %v", err)
 		}
-		// A child that a parallel test is forking holds the daemon's descriptors until its exec.
+		// A child that a parallel test is starting holds the daemon's descriptors until the end of its exec.
+		childMutex.Lock()
+		defer childMutex.Unlock()
+		// A daemon's own child, gpgv, may be starting too.
 		syscall.ForkLock.RLock()
 		defer syscall.ForkLock.RUnlock()
 	})
