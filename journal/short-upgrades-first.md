@@ -101,6 +101,7 @@ Single alternating runs of 0cd539d and 478e45b, which differ in many other chang
 |---|---|---|
 | 401 | 16.6, 13.6 s | 29.7 (with 2.47 copies from servers), 34.0 s (1.80) |
 | 403 | 32.9, 26.0 s | 39.9, 42.4 s |
+| 402 (a noisy host, worse for the first run) | 13.2, 11.7 s | 21.3, 17.0 s |
 | 402 with `--access-routers` | 13.4, 12.5 s | 18.1, 17.7 s |
 | 402 with delay (the first run had a noisy host) | 15.3, 13.7 s | 21.7, 18.8 s |
 | 4 with delay | 15.5, 14.4 s | 22.1, 23.7 s |
