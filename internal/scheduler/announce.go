@@ -32,6 +32,9 @@ const (
 	slowUpgradeTime    = 15 * time.Second
 	maxSlowSourceCount = 8
 
+	// minLateSourceSize is the size from which a slow download asks for the sources that started after it.
+	minLateSourceSize = 20_000_000
+
 	popularDownloaderCount = 24
 )
 
@@ -137,7 +140,7 @@ func (s *Scheduler) isSlow(d *download) bool {
 // needsLateSources reports whether the large download d is slow and has room for the
 // downloaders and relays that have started since its last request.
 func (s *Scheduler) needsLateSources(d *download) bool {
-	return d.Size >= minCommonRelaySize && len(d.subscriptions) > 0 && len(s.neighbors.values) < maxNeighbors*3/4 &&
+	return d.Size >= minLateSourceSize && len(d.subscriptions) > 0 && len(s.neighbors.values) < maxNeighbors*3/4 &&
 		s.now-s.downlink.busyAt > time.Second && s.predictRemainingTime(d, 1) > slowUpgradeTime
 }
 

@@ -88,7 +88,7 @@ func (s *Scheduler) applyDelegation(message *sessionpb.Delegation) {
 
 // isForwardingLimited reports whether others wait for d while this node cannot forward more.
 func (s *Scheduler) isForwardingLimited(d *download) bool {
-	return len(d.subscriptions) > 0 && s.uploadLimit.enabled && s.servers.forwardedAt > s.now+maxForwardingBacklog
+	return len(d.subscriptions) > 0 && s.uploadLimit.Enabled && s.servers.forwardedAt > s.now+maxForwardingBacklog
 }
 
 // areServersCongested reports whether this node's server requests are so slow that another would only delay them.

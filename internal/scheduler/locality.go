@@ -49,7 +49,7 @@ func (l *localityState) permitsSource(n *neighbor) bool {
 }
 
 // isPassive reports whether the LAN cannot rely on this node to fetch for it.
-func (s *Scheduler) isPassive() bool { return !s.uploadLimit.enabled || s.uploadLimit.isLANOnly }
+func (s *Scheduler) isPassive() bool { return !s.uploadLimit.Enabled || s.uploadLimit.LANOnly }
 
 // getLocalRole returns the role in d that n is told.
 func (s *Scheduler) getLocalRole(n *neighbor, d *download) sessionpb.LocalRole {

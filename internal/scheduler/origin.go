@@ -24,7 +24,7 @@ func (s *Scheduler) HandleOriginFailure() {
 }
 
 func (s *Scheduler) grantOriginAccess(d *download) {
-	if !d.fallback.hasOriginAccess && s.uploadLimit.enabled {
+	if !d.fallback.hasOriginAccess && s.uploadLimit.Enabled {
 		d.fallback.hasOriginAccess = true
 		if s.origin.neighbor != nil {
 			s.subscribe(s.origin.neighbor, d)

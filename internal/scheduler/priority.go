@@ -46,9 +46,6 @@ const (
 	smallBlobBonus      = 8
 	priorityNoise       = 2
 	loadPenalty         = 1.5
-	// At the origin, seedUrgencyWeight applies to the urgency above minSeedUrgency. Early in a storm only popularity counts.
-	minSeedUrgency    = time.Minute
-	seedUrgencyWeight = 0.4
 	// excessDelayPenalty applies to each second of queue at the receiver.
 	excessDelayPenalty = 25
 )
@@ -118,12 +115,7 @@ func (s *Scheduler) computeScarcity(d *download) time.Duration {
 // computeBlobPriority ranks a subscription among those of its neighbor, in seconds.
 func (s *Scheduler) computeBlobPriority(sub *subscription) float64 {
 	if s.Seed {
-		urgency := sub.neighbor.urgency.read(s.now)
-		if b := sub.blob; b.Size <= minCredit || (!b.Key.IsNumbered() && b.Size <= maxIndexUpdateSize) {
-			// The indexes of a new generation must not wait for the downloads of the previous one.
-			urgency = s.peakUrgency
-		}
-		return computeSeedPriority(sub) + seedUrgencyWeight*max(min(urgency, maxUrgency)-minSeedUrgency, 0).Seconds()
+		return s.computeSeedPriority(sub)
 	}
 	priority := cmp.Or(sub.scarcity, sub.blob.rarityBonus)
 	if sub.blob.Size <= minCredit && sub.blob.subscriberTotal < minSourceCount {

@@ -52,7 +52,7 @@ func (s *Scheduler) considerRelay(n *neighbor, key index.BlobKey) {
 // CanRelay reports whether another relay may start. The machines of a LAN
 // share one wide-area link, which their relays would fill.
 func (s *Scheduler) CanRelay() bool {
-	return s.relayCount < maxRelays && !s.uploadLimit.isRestricted && s.tracker.connected && !s.sharesLink()
+	return s.relayCount < maxRelays && !s.uploadLimit.isRestricted() && s.tracker.connected && !s.sharesLink()
 }
 
 func (s *Scheduler) maintainRelay(d *download) {
@@ -61,7 +61,7 @@ func (s *Scheduler) maintainRelay(d *download) {
 			s.removeSubscription(sub)
 		}
 	}
-	if len(d.subscriptions) == 0 || s.uploadLimit.isRestricted || s.now-d.progressAt > relayIdleTimeout {
+	if len(d.subscriptions) == 0 || s.uploadLimit.isRestricted() || s.now-d.progressAt > relayIdleTimeout {
 		s.endDownload(d, ErrRelayIdle)
 	} else if len(d.subscriptions) >= minRelayFanOut || d.isIsolated() {
 		s.extendRelaySources(d, downloaderSources)

@@ -113,7 +113,7 @@ func New(config Config) *Scheduler {
 		blobs:       make(map[index.BlobKey]*blobState),
 		seedTotals:  make(map[index.BlobKey]seedTotal),
 		uplinks:     [2]uplink{newUplink(limits), newUplink(limits)},
-		uploadLimit: uploadLimit{enabled: true},
+		uploadLimit: uploadLimit{UploadPolicy: UploadPolicy{Enabled: true}},
 	}
 }
 

@@ -19,6 +19,12 @@ const seedTotalLifetime = time.Minute
 // seedPopularityWeight doublings of a blob's size offset one doubling of its subscribers.
 const seedPopularityWeight = 3
 
+// seedUrgencyWeight applies to the urgency above minSeedUrgency. Early in a storm only popularity counts.
+const (
+	minSeedUrgency    = time.Minute
+	seedUrgencyWeight = 0.4
+)
+
 // fullCreditNeighborCount is the number of sessions up to which the origin offers whole credits.
 const fullCreditNeighborCount = 16
 
@@ -79,13 +85,18 @@ func isResending(sub *subscription) bool {
 }
 
 // computeSeedPriority ranks popular blobs first, because they need the most
-// forwarding, and then small ones. Second copies come last.
-func computeSeedPriority(sub *subscription) float64 {
+// forwarding, and then small ones, unless an upgrade has waited long. Second copies come last.
+func (s *Scheduler) computeSeedPriority(sub *subscription) float64 {
 	priority := seedPopularityWeight*math.Log2(float64(max(sub.blob.subscriberTotal, 1))) - math.Log2(float64(sub.blob.pieceCount+4))
 	if isResending(sub) {
 		priority -= resendPenalty
 	}
-	return priority
+	urgency := sub.neighbor.urgency.read(s.now)
+	if b := sub.blob; b.Size <= minCredit || (!b.Key.IsNumbered() && b.Size <= maxIndexUpdateSize) {
+		// The indexes of a new generation must not wait for the downloads of the previous one.
+		urgency = s.peakUrgency
+	}
+	return priority + seedUrgencyWeight*max(min(urgency, maxUrgency)-minSeedUrgency, 0).Seconds()
 }
 
 // shareSeedCredit returns the part of credit that a subscriber gets until its answers show what it takes.

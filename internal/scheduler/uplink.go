@@ -240,16 +240,13 @@ func (u *uplink) limitCapacity(now time.Duration, isCongested bool) {
 
 // uploadLimit is the configured upload policy.
 type uploadLimit struct {
-	enabled bool
-	// isRestricted is set by any restriction. Such a node relays nothing.
-	isRestricted, isLANOnly bool
-	maxRate                 int64
-	nextSendTime            time.Duration
+	UploadPolicy
+	nextSendTime time.Duration
 }
 
 func (l *uploadLimit) charge(now time.Duration, size int) {
-	if l.maxRate > 0 {
-		l.nextSendTime = max(l.nextSendTime, now-uploadBurstTime) + computeTransferTime(int64(size), float64(l.maxRate))
+	if l.MaxRate > 0 {
+		l.nextSendTime = max(l.nextSendTime, now-uploadBurstTime) + computeTransferTime(int64(size), float64(l.MaxRate))
 	}
 }
 
@@ -262,8 +259,7 @@ type UploadPolicy struct {
 	LANOnly bool
 }
 
+func (p UploadPolicy) isRestricted() bool { return p != UploadPolicy{Enabled: true} }
+
 // SetUploadPolicy replaces the upload policy.
-func (s *Scheduler) SetUploadPolicy(policy UploadPolicy) {
-	s.uploadLimit.enabled, s.uploadLimit.maxRate = policy.Enabled, policy.MaxRate
-	s.uploadLimit.isRestricted, s.uploadLimit.isLANOnly = policy != UploadPolicy{Enabled: true}, policy.LANOnly
-}
+func (s *Scheduler) SetUploadPolicy(policy UploadPolicy) { s.uploadLimit.UploadPolicy = policy }

@@ -42,7 +42,7 @@ func (s *Scheduler) scheduleUploads(class linkClass) {
 			s.Effects.SendPiece(n.id, piece.key, piece.pieceIndex, piece.size)
 		}
 	}
-	for s.uploadLimit.enabled && u.needsOffer(s.now) {
+	for s.uploadLimit.Enabled && u.needsOffer(s.now) {
 		n := s.selectReceiver(class)
 		if n == nil {
 			break
