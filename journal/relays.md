@@ -67,3 +67,6 @@ sent 2.5% more. The bonus of short upgrades and faster yielding (1.8% in simulat
 
 All are near the noise, and all point one way. The third and the last are adopted: together 1.66 against 1.67 on 26
 traces, with the worst server bytes at 1.88 instead of 2.03, and no change at 1,000 peers. Adding the first two gave 1.68.
+
+The last change had a side effect that I noticed only afterward. The request for late sources shared that constant, so it
+now starts at 20 instead of 8 MB too. The rows above and all figures of 97c766c include both effects. It has its own constant now.
