@@ -1,8 +1,8 @@
 # Regenerate with: go tool -modfile=tools/buf.mod buf generate
 version: v2
 inputs:
-  - directory: internal/wire
+  - directory: internal/format/wire
 plugins:
   - local: [go, tool, -modfile=tools/buf.mod, protoc-gen-go]
-    out: internal/wire
+    out: internal/format/wire
     opt: paths=source_relative

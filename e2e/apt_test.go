@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"pkgswarm/internal/testbed"
-	"pkgswarm/internal/workload"
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
 )
 
 // machine is a peer with its own apt and dpkg.

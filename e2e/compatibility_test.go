@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"pkgswarm/internal/testbed"
-	"pkgswarm/internal/workload"
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
 )
 
 var releasedBinary = flag.String("released-binary", "", "absolute path of the previous release's pkgswarm, for the compatibility tests")

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pkgswarm/internal/testbed"
-	"pkgswarm/internal/workload"
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
 )
 
 func TestExportedTreeServesStockAptAndMirrorOnlyPeers(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"pkgswarm/internal/testbed"
-	"pkgswarm/internal/workload"
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
 )
 
 func TestPathsFollowRepublishRollbackRenameAndEmptyFiles(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"testing"
 
-	"pkgswarm/internal/testbed"
-	"pkgswarm/internal/workload"
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
 )
 
 // Version 1 is live at its by-hash path until generation 4, and expires in generation 6.

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"pkgswarm/internal/testbed"
+	"pkgswarm/internal/testing/testbed"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pkgswarm/internal/testbed"
+	"pkgswarm/internal/testing/testbed"
 )
 
 // replaceDisk kills node and gives it a copy of sourceDirectory as its state.

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"pkgswarm/internal/peer"
-	"pkgswarm/internal/testbed"
+	"pkgswarm/internal/testing/testbed"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"pkgswarm/internal/testbed"
+	"pkgswarm/internal/testing/testbed"
 )
 
 func TestPeerThatStoppedDuringASwitchServesInReleaseAfterThatGenerationIsCollected(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"pkgswarm/internal/testbed"
-	"pkgswarm/internal/workload"
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
 )
 
 func TestWithdrawalReachesHeldAndReturningPeers(t *testing.T) {

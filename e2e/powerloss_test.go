@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"pkgswarm/internal/crashfs"
-	"pkgswarm/internal/testbed"
-	"pkgswarm/internal/workload"
+	"pkgswarm/internal/testing/crashfs"
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"testing"
 
-	"pkgswarm/internal/testbed"
+	"pkgswarm/internal/testing/testbed"
 )
 
 func TestPortMappingMakesPeersReachableUntilTheyStop(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"pkgswarm/internal/testbed"
-	"pkgswarm/internal/workload"
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
 )
 
 func TestIsolatedOriginWithAnOldRosterRevertsNoWithdrawal(t *testing.T) {

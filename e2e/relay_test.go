@@ -3,7 +3,7 @@ package e2e
 import (
 	"testing"
 
-	"pkgswarm/internal/testbed"
+	"pkgswarm/internal/testing/testbed"
 )
 
 // startSeparatedPeers returns a reachable peer with relayFlags, and two peers that cannot connect to each other.

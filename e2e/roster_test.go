@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pkgswarm/internal/testbed"
+	"pkgswarm/internal/testing/testbed"
 )
 
 func TestPeersUseAnAddedTrackerUntilItIsRemoved(t *testing.T) {

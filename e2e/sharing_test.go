@@ -10,8 +10,8 @@ import (
 	"github.com/godbus/dbus/v5/prop"
 
 	"pkgswarm/internal/peer"
-	"pkgswarm/internal/testbed"
-	"pkgswarm/internal/workload"
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
 )
 
 // maxControlBytes is less than one piece: enough for handshakes, requests and receipts only.

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"testing"
 
-	"pkgswarm/internal/testbed"
+	"pkgswarm/internal/testing/testbed"
 )
 
 func TestLANPullsOneCopyAndStillSuppliesWhatOnlyItHas(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pkgswarm/internal/testbed"
-	"pkgswarm/internal/workload"
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
 )
 
 // corruptStoredFile inverts the last byte of the peer's copy of path.

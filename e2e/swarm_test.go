@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"pkgswarm/internal/testbed"
-	"pkgswarm/internal/workload"
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
 )
 
 const (

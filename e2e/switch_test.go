@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"pkgswarm/internal/testbed"
+	"pkgswarm/internal/testing/testbed"
 )
 
 // One peer gets the lease of a new index object. If it asked a mirror first, its switch would wait for that mirror.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pkgswarm/internal/testbed"
+	"pkgswarm/internal/testing/testbed"
 )
 
 // addBinaryFlag adds --binary to a command whose RunE is set. Without the flag,

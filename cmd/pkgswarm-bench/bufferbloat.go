@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pkgswarm/internal/bench"
+	"pkgswarm/internal/testing/bench"
 )
 
 func newBufferbloatCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pkgswarm/internal/faults"
+	"pkgswarm/internal/testing/faults"
 )
 
 func newFaultsCommand() *cobra.Command {

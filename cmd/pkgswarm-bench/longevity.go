@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pkgswarm/internal/config"
-	"pkgswarm/internal/longevity"
-	"pkgswarm/internal/workload"
+	"pkgswarm/internal/daemon/config"
+	"pkgswarm/internal/testing/longevity"
+	"pkgswarm/internal/testing/workload"
 )
 
 func newLongevityCommands() []*cobra.Command {

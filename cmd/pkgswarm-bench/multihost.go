@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pkgswarm/internal/config"
-	"pkgswarm/internal/multihost"
-	"pkgswarm/internal/testbed"
+	"pkgswarm/internal/daemon/config"
+	"pkgswarm/internal/testing/multihost"
+	"pkgswarm/internal/testing/testbed"
 )
 
 func newMultiHostCommand() *cobra.Command {

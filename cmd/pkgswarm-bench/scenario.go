@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"pkgswarm/internal/bench"
-	"pkgswarm/internal/config"
-	"pkgswarm/internal/workload"
+	"pkgswarm/internal/daemon/config"
+	"pkgswarm/internal/testing/bench"
+	"pkgswarm/internal/testing/workload"
 )
 
 // scenarioCommand holds the flags of one scenario.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pkgswarm/internal/config"
-	"pkgswarm/internal/simulator"
-	"pkgswarm/internal/workload"
+	"pkgswarm/internal/daemon/config"
+	"pkgswarm/internal/testing/simulator"
+	"pkgswarm/internal/testing/workload"
 )
 
 func newSimulateCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pkgswarm/internal/config"
-	"pkgswarm/internal/trackerload"
+	"pkgswarm/internal/daemon/config"
+	"pkgswarm/internal/testing/trackerload"
 )
 
 func newTrackerCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pkgswarm/internal/aptconfig"
-	"pkgswarm/internal/index"
+	"pkgswarm/internal/format/index"
 )
 
 // Defaults of the Debian package.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"pkgswarm/internal/config"
-	"pkgswarm/internal/monitoring"
+	"pkgswarm/internal/daemon/config"
+	"pkgswarm/internal/daemon/monitoring"
 )
 
 func TestPackagedConfigurationAndItsExamplesAreValid(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"pkgswarm/internal/config"
-	"pkgswarm/internal/monitoring"
-	"pkgswarm/internal/service"
+	"pkgswarm/internal/daemon/config"
+	"pkgswarm/internal/daemon/monitoring"
+	"pkgswarm/internal/daemon/service"
 )
 
 // configureDaemon makes command run a daemon. It adds --state-directory,

@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/vbauerster/mpb/v8"
 
-	"pkgswarm/internal/control"
-	"pkgswarm/internal/demo"
+	"pkgswarm/internal/cli/demo"
+	"pkgswarm/internal/daemon/control"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pkgswarm/internal/doctor"
+	"pkgswarm/internal/cli/doctor"
 )
 
 func newDoctorCommand() *cobra.Command {

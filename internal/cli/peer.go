@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pkgswarm/internal/config"
+	"pkgswarm/internal/daemon/config"
+	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/peer"
-	"pkgswarm/internal/service"
 )
 
 func newPeerCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"pkgswarm/internal/control"
+	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/peer"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/vbauerster/mpb/v8/decor"
 	"golang.org/x/term"
 
-	"pkgswarm/internal/control"
+	"pkgswarm/internal/daemon/control"
 )
 
 // callWithProgress calls a daemon's method. If standard error is a terminal, it

@@ -10,7 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"pkgswarm/internal/control"
+	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/origin"
 )
 

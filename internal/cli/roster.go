@@ -11,8 +11,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
-	"pkgswarm/internal/control"
-	"pkgswarm/internal/index"
+	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin"
 )
 

@@ -15,7 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"pkgswarm/internal/monitoring"
+	"pkgswarm/internal/daemon/monitoring"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"time"
 
-	"pkgswarm/internal/archive"
-	"pkgswarm/internal/catalog"
-	"pkgswarm/internal/debian"
-	"pkgswarm/internal/index"
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/archive"
+	"pkgswarm/internal/storage/catalog"
 )
 
 // changeSet is the difference between the current generation and an archive.

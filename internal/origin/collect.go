@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"pkgswarm/internal/catalog"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/notify"
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/catalog"
 )
 
 // Peers may still be fetching the objects of a superseded head. The origin keeps those of the last

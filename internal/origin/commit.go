@@ -7,10 +7,10 @@ import (
 	"io"
 	"time"
 
-	"pkgswarm/internal/catalog"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/notify"
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/quorum"
+	"pkgswarm/internal/storage/catalog"
 )
 
 // commitChanges makes the archive the current generation. An unchanged archive needs

@@ -8,8 +8,8 @@ import (
 	"sync"
 
 	"pkgswarm/internal/durable"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/store"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/store"
 )
 
 // storedContent reads a verified blob and releases it when closed.

@@ -13,10 +13,10 @@ import (
 	"strings"
 	"testing"
 
-	"pkgswarm/internal/debian"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/patch"
-	"pkgswarm/internal/testcheck"
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/patch"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 const packagesPath = "dists/s/main/binary-amd64/Packages"

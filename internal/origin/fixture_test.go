@@ -21,10 +21,10 @@ import (
 
 	"go.uber.org/goleak"
 
-	"pkgswarm/internal/catalog"
-	"pkgswarm/internal/control"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/testcheck"
+	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/catalog"
+	"pkgswarm/internal/testing/testcheck"
 	"pkgswarm/internal/tracker"
 )
 

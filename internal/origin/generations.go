@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sync"
 
-	"pkgswarm/internal/control"
-	"pkgswarm/internal/trackerclient"
-	"pkgswarm/internal/transport"
+	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/transfer/trackerclient"
 )
 
 // GenerationsMethod is the control method that returns a [GenerationList].

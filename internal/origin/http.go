@@ -13,10 +13,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pkgswarm/internal/debian"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/service"
-	"pkgswarm/internal/transport"
+	"pkgswarm/internal/daemon/service"
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/network/transport"
 )
 
 // Admission limits of the HTTP server. A transfer beyond them gets an empty 503 at once.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/durable"
-	"pkgswarm/internal/index"
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/quorum"
 )
 

@@ -17,16 +17,16 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"pkgswarm/internal/catalog"
-	"pkgswarm/internal/control"
-	"pkgswarm/internal/exchange"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/metadata"
-	"pkgswarm/internal/mirror"
+	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/daemon/service"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/dirscan"
+	"pkgswarm/internal/origin/mirrormetadata"
 	"pkgswarm/internal/quorum"
-	"pkgswarm/internal/service"
-	"pkgswarm/internal/store"
-	"pkgswarm/internal/tree"
+	"pkgswarm/internal/storage/catalog"
+	"pkgswarm/internal/storage/store"
+	"pkgswarm/internal/transfer/exchange"
+	"pkgswarm/internal/transfer/mirror"
 )
 
 // Defaults of [Config].
@@ -68,7 +68,7 @@ type origin struct {
 
 	// generationLock is held to change the catalog or to collect garbage. It guards hashCache.
 	generationLock *semaphore.Weighted
-	hashCache      *tree.HashCache
+	hashCache      *dirscan.HashCache
 	// rosterMutex serializes roster changes, which do not wait for a publish.
 	rosterMutex sync.Mutex
 	// adoptionMutex keeps an earlier roster from being applied after a later one.
@@ -77,7 +77,7 @@ type origin struct {
 	lostFilesMutex sync.Mutex
 	// exportMutex guards exporter.
 	exportMutex sync.Mutex
-	exporter    metadata.Exporter
+	exporter    mirrormetadata.Exporter
 
 	indexObjects indexObjects
 	// collectionRoots holds the index objects to keep during a collection. Otherwise it is nil, which protects every blob.
@@ -124,7 +124,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer o.store.Close()
 	o.seed = exchange.New(exchange.Config{ID: o.identity.ID(), Store: o.store, Logger: o.Logger, Seed: true, Gossip: o.states})
 	o.exporter.Store = o.store
-	o.hashCache = tree.LoadHashCache(o.joinPath(hashCacheFileName))
+	o.hashCache = dirscan.LoadHashCache(o.joinPath(hashCacheFileName))
 	o.log = loadPublishLog(o.joinPath(publishLogFileName))
 	o.mirrors = mirror.NewPool(mirror.Options{Logger: o.Logger})
 	defer o.mirrors.Close()

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/patch"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/patch"
 )
 
 // maxPatchChainLength is one week at four publishes a day. Every index delta

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"pkgswarm/internal/archive"
+	"pkgswarm/internal/origin/archive"
 )
 
 const (

@@ -7,12 +7,12 @@ import (
 	"path/filepath"
 	"time"
 
-	"pkgswarm/internal/archive"
-	"pkgswarm/internal/control"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/notify"
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/archive"
+	"pkgswarm/internal/origin/dirscan"
 	"pkgswarm/internal/quorum"
-	"pkgswarm/internal/tree"
 )
 
 // PublishMethod is the control method that takes a [PublishRequest] and returns a [PublishResult].
@@ -84,8 +84,8 @@ func (o *origin) checkArchiveDirectory(archiveDirectory string) error {
 	if !filepath.IsAbs(archiveDirectory) {
 		return fmt.Errorf("archive directory %q is not an absolute path", archiveDirectory)
 	}
-	archiveRoot, archiveErr := tree.ResolveDirectory(archiveDirectory)
-	stateRoot, stateErr := tree.ResolveDirectory(o.StateDirectory)
+	archiveRoot, archiveErr := dirscan.ResolveDirectory(archiveDirectory)
+	stateRoot, stateErr := dirscan.ResolveDirectory(o.StateDirectory)
 	if err := errors.Join(archiveErr, stateErr); err != nil {
 		return err
 	}

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"testing"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/testcheck"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 func TestInitWritesPrivateKeysAndNeverReplacesThem(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"testing"
 
-	"pkgswarm/internal/control"
-	"pkgswarm/internal/index"
+	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer"
-	"pkgswarm/internal/testcheck"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 func TestOriginRecoversFromAnOldOrEmptyDisk(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/testcheck"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 func TestOlderDateIsRefusedByAnOriginThatLacksThePublishedContent(t *testing.T) {

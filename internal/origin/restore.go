@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/mirror"
-	"pkgswarm/internal/patch"
-	"pkgswarm/internal/store"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/patch"
+	"pkgswarm/internal/storage/store"
+	"pkgswarm/internal/transfer/mirror"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pkgswarm/internal/discovery"
-	"pkgswarm/internal/exchange"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/trackerclient"
-	"pkgswarm/internal/transport"
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/transfer/exchange"
+	"pkgswarm/internal/transfer/trackerclient"
 )
 
 // restoreFromPeers joins the swarm as a downloading peer, with its own identity, until every fetch has ended.

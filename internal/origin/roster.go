@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"pkgswarm/internal/control"
-	"pkgswarm/internal/index"
+	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/quorum"
 )
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"pkgswarm/internal/index"
+	"pkgswarm/internal/format/index"
 )
 
 // previousStateTimeout limits one search for the previous key's roster, which a thief's trackers could prolong.

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pkgswarm/internal/testcheck"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 func TestOfflineRotationFromABackupKeepsLaterWithdrawalsOnly(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 	"os"
 	"time"
 
-	"pkgswarm/internal/control"
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/durable"
-	"pkgswarm/internal/notify"
-	"pkgswarm/internal/store"
+	"pkgswarm/internal/storage/store"
 )
 
 // scrubRate limits the background verification, in bytes per second. 90 GB take about an hour.

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pkgswarm/internal/testcheck"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 // startSwarmWithBitRot publishes the file "a" with seed "x", and damages the origin's copy.

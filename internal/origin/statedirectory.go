@@ -14,12 +14,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pkgswarm/internal/discovery"
 	"pkgswarm/internal/durable"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/mirror"
-	"pkgswarm/internal/trackerclient"
-	"pkgswarm/internal/transport"
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/transfer/mirror"
+	"pkgswarm/internal/transfer/trackerclient"
 )
 
 // publicStateTimeout limits one round of requests for the signed state.

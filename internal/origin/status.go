@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pkgswarm/internal/control"
+	"pkgswarm/internal/daemon/control"
 )
 
 // Status is the origin's response to [control.StatusMethod].

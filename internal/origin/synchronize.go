@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/mirror"
-	"pkgswarm/internal/notify"
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/quorum"
-	"pkgswarm/internal/store"
+	"pkgswarm/internal/storage/store"
+	"pkgswarm/internal/transfer/mirror"
 )
 
 const (

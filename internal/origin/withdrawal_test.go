@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"testing"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/testcheck"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 func TestFullWithdrawalListAcceptsAHashOnceAnotherHasExpired(t *testing.T) {

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"pkgswarm/internal/content"
-	"pkgswarm/internal/debian"
-	"pkgswarm/internal/exchange"
-	"pkgswarm/internal/gateway"
-	"pkgswarm/internal/store"
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/peer/content"
+	"pkgswarm/internal/peer/gateway"
+	"pkgswarm/internal/storage/store"
+	"pkgswarm/internal/transfer/exchange"
 )
 
 // Open implements [gateway.Archive].

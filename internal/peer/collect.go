@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"pkgswarm/internal/catalog"
-	"pkgswarm/internal/debian"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/store"
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/catalog"
+	"pkgswarm/internal/storage/store"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pkgswarm/internal/content"
-	"pkgswarm/internal/control"
-	"pkgswarm/internal/debian"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/store"
+	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/content"
+	"pkgswarm/internal/storage/store"
 )
 
 // Methods of the control socket, besides [control.StatusMethod].

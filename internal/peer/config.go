@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"pkgswarm/internal/config"
-	"pkgswarm/internal/debian"
-	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/daemon/config"
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/discovery"
 )
 
 // minInterval is the lower limit of the configurable intervals.

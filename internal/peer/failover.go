@@ -12,10 +12,10 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"pkgswarm/internal/debian"
-	"pkgswarm/internal/gateway"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/mirror"
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/gateway"
+	"pkgswarm/internal/transfer/mirror"
 )
 
 const (

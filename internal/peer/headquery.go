@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pkgswarm/internal/discovery"
-	"pkgswarm/internal/mirror"
-	"pkgswarm/internal/transport"
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/transfer/mirror"
 )
 
 const (

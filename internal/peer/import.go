@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pkgswarm/internal/control"
-	"pkgswarm/internal/index"
+	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/format/index"
 )
 
 // importConcurrency is high so that many files share each group commit.

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"pkgswarm/internal/discovery"
-	"pkgswarm/internal/hostnetwork"
-	"pkgswarm/internal/mdns"
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/network/hostnetwork"
+	"pkgswarm/internal/network/mdns"
 )
 
 const (

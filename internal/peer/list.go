@@ -7,9 +7,9 @@ import (
 	"io"
 	"math"
 
-	"pkgswarm/internal/control"
+	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/durable"
-	"pkgswarm/internal/index"
+	"pkgswarm/internal/format/index"
 )
 
 // ListedFile is one file of the current generation.

@@ -15,10 +15,10 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"pkgswarm/internal/discovery"
 	"pkgswarm/internal/durable"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/uploadpolicy"
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/uploadpolicy"
 )
 
 const localStateVersion = 1

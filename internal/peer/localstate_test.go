@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pkgswarm/internal/index/indextest"
+	"pkgswarm/internal/format/index/indextest"
 )
 
 func TestLocalStateIsReadExactlyOrNotAtAll(t *testing.T) {

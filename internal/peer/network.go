@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pkgswarm/internal/hostnetwork"
-	"pkgswarm/internal/portmap"
-	"pkgswarm/internal/transport"
+	"pkgswarm/internal/network/hostnetwork"
+	"pkgswarm/internal/network/portmap"
+	"pkgswarm/internal/network/transport"
 )
 
 // maxSessionSilence is the time without received data after which a session does not survive an outage.

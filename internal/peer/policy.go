@@ -4,8 +4,8 @@ import (
 	"errors"
 	"sync"
 
-	"pkgswarm/internal/exchange"
-	"pkgswarm/internal/index"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/transfer/exchange"
 )
 
 // policyState records which roster is in effect.

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"pkgswarm/internal/catalog"
-	"pkgswarm/internal/content"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/prefetch"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/content"
+	"pkgswarm/internal/peer/prefetch"
+	"pkgswarm/internal/storage/catalog"
 )
 
 // dpkgPollInterval is the time between two checks of dpkg's status file.

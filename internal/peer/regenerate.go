@@ -8,10 +8,10 @@ import (
 	"slices"
 	"sync"
 
-	"pkgswarm/internal/discovery"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/patch"
-	"pkgswarm/internal/store"
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/patch"
+	"pkgswarm/internal/storage/store"
 )
 
 // derivedObject is a snapshot, or the compressed copy of an apt index. A peer that

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pkgswarm/internal/content"
-	"pkgswarm/internal/index"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/content"
 )
 
 const (

@@ -11,11 +11,11 @@ import (
 	"slices"
 	"sync"
 
-	"pkgswarm/internal/catalog"
-	"pkgswarm/internal/content"
-	"pkgswarm/internal/export"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/store"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/content"
+	"pkgswarm/internal/peer/export"
+	"pkgswarm/internal/storage/catalog"
+	"pkgswarm/internal/storage/store"
 )
 
 // replicateGeneration stores every file of generation, and those of its patches

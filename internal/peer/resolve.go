@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"pkgswarm/internal/catalog"
-	"pkgswarm/internal/debian"
-	"pkgswarm/internal/gateway"
-	"pkgswarm/internal/index"
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/gateway"
+	"pkgswarm/internal/storage/catalog"
 )
 
 const (

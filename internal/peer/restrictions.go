@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 
-	"pkgswarm/internal/transport"
-	"pkgswarm/internal/uploadpolicy"
+	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/peer/uploadpolicy"
 )
 
 // PauseReason names the condition that stops uploads. It is empty if there is none.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"pkgswarm/internal/control"
-	"pkgswarm/internal/trackerclient"
+	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/transfer/trackerclient"
 )
 
 // Status is the response of the status method. Byte counters start at zero with the process.

@@ -10,11 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pkgswarm/internal/catalog"
-	"pkgswarm/internal/content"
-	"pkgswarm/internal/control"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/store"
+	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/content"
+	"pkgswarm/internal/storage/catalog"
+	"pkgswarm/internal/storage/store"
 )
 
 var errHoldChanged = errors.New("the peer was put on hold during the switch")

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"pkgswarm/internal/debian"
+	"pkgswarm/internal/format/debian"
 )
 
 const (

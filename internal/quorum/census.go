@@ -3,7 +3,7 @@ package quorum
 import (
 	"context"
 
-	"pkgswarm/internal/index"
+	"pkgswarm/internal/format/index"
 )
 
 // diskCensus is the state machine that finishes when a majority of voters has answered from a non-empty disk.

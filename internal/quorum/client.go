@@ -10,10 +10,10 @@ import (
 	"slices"
 	"sync"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/transport"
-	"pkgswarm/internal/wire"
-	"pkgswarm/internal/wire/quorumpb"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire"
+	"pkgswarm/internal/format/wire/quorumpb"
+	"pkgswarm/internal/network/transport"
 )
 
 // maxStreamsPerTracker bounds the calls that accumulate for a paused tracker.

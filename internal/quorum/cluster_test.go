@@ -18,10 +18,10 @@ import (
 	"go.uber.org/goleak"
 	"golang.org/x/sync/errgroup"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/index/indextest"
-	"pkgswarm/internal/testcheck"
-	"pkgswarm/internal/transport"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/index/indextest"
+	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 const (

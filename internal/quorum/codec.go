@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"math"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/wire/quorumpb"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire/quorumpb"
 )
 
 // Limits of a message.

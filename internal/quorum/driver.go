@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/notify"
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/index"
 )
 
 const (

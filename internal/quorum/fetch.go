@@ -9,8 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/wire/quorumpb"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire/quorumpb"
 )
 
 // fetchAttemptCount allows for one pooled connection that the voter has closed.

@@ -13,11 +13,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/index/indextest"
-	"pkgswarm/internal/testcheck"
-	"pkgswarm/internal/wire"
-	"pkgswarm/internal/wire/quorumpb"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/index/indextest"
+	"pkgswarm/internal/format/wire"
+	"pkgswarm/internal/format/wire/quorumpb"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 // newFuzzSwarm returns a swarm and a proposal whose keys are equal in every fuzzing process.

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"pkgswarm/internal/index"
+	"pkgswarm/internal/format/index"
 )
 
 // MaxVoterCount is the limit on the voting trackers of a roster.

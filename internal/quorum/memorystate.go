@@ -3,7 +3,7 @@ package quorum
 import (
 	"sync"
 
-	"pkgswarm/internal/index"
+	"pkgswarm/internal/format/index"
 )
 
 // memoryState is the stateStore of a proposer, whose owner decides what to store.

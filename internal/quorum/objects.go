@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"pkgswarm/internal/durable"
-	"pkgswarm/internal/index"
+	"pkgswarm/internal/format/index"
 )
 
 // objectDirectory holds the index objects of a voter's accepted proposal, each in a file named by its hash.

@@ -13,9 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/notify"
-	"pkgswarm/internal/transport"
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/network/transport"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"testing"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/testcheck"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 // observedStore calls afterReceive for each state that a voter's response carries.

@@ -14,9 +14,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/index/indextest"
-	"pkgswarm/internal/testcheck"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/index/indextest"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 func TestFaultFreePublishesHaveConsecutiveNumbers(t *testing.T) {

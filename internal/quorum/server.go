@@ -7,10 +7,10 @@ import (
 	"io"
 	"time"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/transport"
-	"pkgswarm/internal/wire"
-	"pkgswarm/internal/wire/quorumpb"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire"
+	"pkgswarm/internal/format/wire/quorumpb"
+	"pkgswarm/internal/network/transport"
 )
 
 // Limits of [Voter.ServeConn].

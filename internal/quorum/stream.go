@@ -10,8 +10,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/wire"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire"
 )
 
 // stallTimeout bounds each read and write, so a transfer that progresses never times out.

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/notify"
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/index"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/wire/quorumpb"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire/quorumpb"
 )
 
 const voteFileVersion = 1

@@ -14,10 +14,10 @@ import (
 	"path/filepath"
 	"sync"
 
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/durable"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/notify"
-	"pkgswarm/internal/transport"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/network/transport"
 )
 
 // The contents of VoterConfig.Directory.

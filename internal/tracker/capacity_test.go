@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"pkgswarm/internal/testbed"
-	"pkgswarm/internal/testcheck"
-	"pkgswarm/internal/trackerload"
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/testcheck"
+	"pkgswarm/internal/testing/trackerload"
 )
 
 var loadSeed = flag.Uint64("seed", 21, "seed of BenchmarkCapacity's workload")

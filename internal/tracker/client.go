@@ -9,12 +9,12 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pkgswarm/internal/discovery"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/sourcetable"
-	"pkgswarm/internal/trackerwire"
-	"pkgswarm/internal/transport"
-	"pkgswarm/internal/wire/trackerpb"
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/trackerwire"
+	"pkgswarm/internal/format/wire/trackerpb"
+	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/tracker/sourcetable"
 )
 
 const (

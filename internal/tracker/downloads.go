@@ -3,7 +3,7 @@ package tracker
 import (
 	"sync/atomic"
 
-	"pkgswarm/internal/wire/trackerpb"
+	"pkgswarm/internal/format/wire/trackerpb"
 )
 
 // maxReportedBytes exceeds what a 10 Gbit/s link receives between two keepalives.

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pkgswarm/internal/trackerclient"
+	"pkgswarm/internal/transfer/trackerclient"
 )
 
 func TestStatusCountsEachPlausibleReportedByteOnce(t *testing.T) {

@@ -19,13 +19,13 @@ import (
 
 	"go.uber.org/goleak"
 
-	"pkgswarm/internal/discovery"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/index/indextest"
-	"pkgswarm/internal/testbed"
-	"pkgswarm/internal/testcheck"
-	"pkgswarm/internal/trackerclient"
-	"pkgswarm/internal/transport"
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/index/indextest"
+	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/testcheck"
+	"pkgswarm/internal/transfer/trackerclient"
 )
 
 const testTimeout = 30 * time.Second

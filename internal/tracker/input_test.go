@@ -11,14 +11,14 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"pkgswarm/internal/discovery"
-	"pkgswarm/internal/sourcetable"
-	"pkgswarm/internal/testcheck"
-	"pkgswarm/internal/trackerclient"
-	"pkgswarm/internal/trackerwire"
-	"pkgswarm/internal/transport"
-	"pkgswarm/internal/wire"
-	"pkgswarm/internal/wire/trackerpb"
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/trackerwire"
+	"pkgswarm/internal/format/wire"
+	"pkgswarm/internal/format/wire/trackerpb"
+	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/testing/testcheck"
+	"pkgswarm/internal/tracker/sourcetable"
+	"pkgswarm/internal/transfer/trackerclient"
 )
 
 func TestInvalidInputClosesOnlyItsConnection(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"pkgswarm/internal/discovery"
-	"pkgswarm/internal/sourcetable"
-	"pkgswarm/internal/trackerwire"
-	"pkgswarm/internal/wire/trackerpb"
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/trackerwire"
+	"pkgswarm/internal/format/wire/trackerpb"
+	"pkgswarm/internal/tracker/sourcetable"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/sourcetable"
-	"pkgswarm/internal/trackerwire"
-	"pkgswarm/internal/transport"
-	"pkgswarm/internal/wire/trackerpb"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/trackerwire"
+	"pkgswarm/internal/format/wire/trackerpb"
+	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/tracker/sourcetable"
 )
 
 const (

@@ -3,10 +3,10 @@ package tracker
 import (
 	"time"
 
-	"pkgswarm/internal/discovery"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/trackerwire"
-	"pkgswarm/internal/wire/trackerpb"
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/trackerwire"
+	"pkgswarm/internal/format/wire/trackerpb"
 )
 
 const (

@@ -11,11 +11,11 @@ import (
 	"slices"
 	"time"
 
-	"pkgswarm/internal/discovery"
-	"pkgswarm/internal/sourcetable"
-	"pkgswarm/internal/trackerwire"
-	"pkgswarm/internal/transport"
-	"pkgswarm/internal/wire/trackerpb"
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/trackerwire"
+	"pkgswarm/internal/format/wire/trackerpb"
+	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/tracker/sourcetable"
 )
 
 const (

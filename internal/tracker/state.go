@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/notify"
-	"pkgswarm/internal/wire/trackerpb"
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire/trackerpb"
 )
 
 // adoptState pushes a released state to every peer. Its calls are serialized.

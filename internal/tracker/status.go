@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"pkgswarm/internal/format/wire"
+	"pkgswarm/internal/format/wire/trackerpb"
+	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/quorum"
-	"pkgswarm/internal/sourcetable"
-	"pkgswarm/internal/transport"
-	"pkgswarm/internal/wire"
-	"pkgswarm/internal/wire/trackerpb"
+	"pkgswarm/internal/tracker/sourcetable"
 )
 
 // maxGenerationCount limits Status.PeersByGeneration.

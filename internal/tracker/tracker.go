@@ -18,15 +18,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pkgswarm/internal/control"
-	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/durable"
-	"pkgswarm/internal/index"
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/trackerwire"
+	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/quorum"
-	"pkgswarm/internal/service"
-	"pkgswarm/internal/sourcetable"
-	"pkgswarm/internal/trackerwire"
-	"pkgswarm/internal/transport"
+	"pkgswarm/internal/tracker/sourcetable"
 )
 
 // Defaults of [Config].

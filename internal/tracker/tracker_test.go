@@ -8,14 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"pkgswarm/internal/control"
-	"pkgswarm/internal/discovery"
+	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/durable"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/testcheck"
-	"pkgswarm/internal/trackerclient"
-	"pkgswarm/internal/trackerwire"
-	"pkgswarm/internal/transport"
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/trackerwire"
+	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/testing/testcheck"
+	"pkgswarm/internal/transfer/trackerclient"
 )
 
 func TestPeerReceivesOnlyTheStatePartsThatItLacks(t *testing.T) {

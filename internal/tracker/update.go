@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 
-	"pkgswarm/internal/discovery"
-	"pkgswarm/internal/index"
-	"pkgswarm/internal/sourcetable"
-	"pkgswarm/internal/trackerwire"
-	"pkgswarm/internal/wire/trackerpb"
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/trackerwire"
+	"pkgswarm/internal/format/wire/trackerpb"
+	"pkgswarm/internal/tracker/sourcetable"
 )
 
 // encodeUpdate splits update into messages that are within the limits.

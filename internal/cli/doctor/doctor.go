@@ -1,0 +1,174 @@
+// Package doctor diagnoses the installation of a peer.
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sys/unix"
+
+	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/daemon/control"
+)
+
+const (
+	requestTimeout = 5 * time.Second
+	// maxClockLag is apt's Acquire::Max-FutureTime.
+	maxClockLag = 10 * time.Second
+	// maxHeadAge is the validity period of Debian's security suite.
+	maxHeadAge = 7 * 24 * time.Hour
+	// minFreeSpace is the free space below which a large upgrade may not fit.
+	minFreeSpace = 2 * humanize.GByte
+)
+
+// Severity classifies a finding.
+type Severity string
+
+// Severities. With a warning the peer still serves apt; with a failure it does not.
+const (
+	OK      Severity = "ok"
+	Warning Severity = "warning"
+	Failure Severity = "failure"
+)
+
+// Finding is the result of one check.
+type Finding struct {
+	Check    string   `json:"check"`
+	Severity Severity `json:"severity"`
+	Message  string   `json:"message"`
+	// Fix is empty only if Severity is OK.
+	Fix string `json:"fix,omitempty"`
+}
+
+// peerStatus holds the status fields that the checks use.
+type peerStatus struct {
+	Role             string    `json:"role"`
+	Generation       uint64    `json:"generation"`
+	HeadTime         time.Time `json:"head_time"`
+	SwitchError      string    `json:"switch_error"`
+	InRollout        bool      `json:"in_rollout"`
+	OnHold           bool      `json:"on_hold"`
+	TrackerConnected bool      `json:"tracker_connected"`
+	Reachable        bool      `json:"reachable"`
+	Sharing          string    `json:"sharing"`
+}
+
+// RunChecks examines the peer that uses stateDirectory, and the apt configuration of system.
+func RunChecks(ctx context.Context, stateDirectory string, system aptconfig.System) []Finding {
+	findings := []Finding{checkApt(ctx, system)}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	status, err := control.Call[peerStatus](ctx, stateDirectory, control.StatusMethod, control.Empty{}, nil)
+	switch {
+	case err != nil:
+		return append(findings, Finding{"daemon", Failure, err.Error(), `as root, run "systemctl restart pkgswarm-peer" and read "journalctl -u pkgswarm-peer"`})
+	case status.Role != "peer":
+		return append(findings, Finding{"daemon", Failure, fmt.Sprintf("the daemon of %s has the role %q", stateDirectory, status.Role), "pass a peer's --state-directory"})
+	}
+	return append(findings, checkGeneration(status), checkTrackers(status), checkReachability(status), checkClock(status, time.Now()), checkDisk(stateDirectory))
+}
+
+func checkApt(ctx context.Context, system aptconfig.System) Finding {
+	const enableFix = `run "pkgswarm apt enable"`
+	state, err := system.ReadState()
+	switch {
+	case err != nil:
+		return Finding{"apt", Failure, err.Error(), "correct that file, and " + enableFix}
+	case len(state.SourcesPaths) == 0:
+		return Finding{"apt", Failure, "no source uses the gateway", enableFix}
+	}
+	if err := probeGateway(ctx, state.GatewayAddress); err != nil {
+		return Finding{"apt", Failure, fmt.Sprintf("the gateway at %s does not answer: %v", state.GatewayAddress, err),
+			`start the peer, or run "pkgswarm apt enable --gateway HOST:PORT" with its address`}
+	}
+	if !state.HasCurrentSettings {
+		return Finding{"apt", Warning, "apt.conf.d/50pkgswarm is missing, modified or from another version", enableFix}
+	}
+	return Finding{"apt", OK, fmt.Sprintf("the gateway at %s serves %s", state.GatewayAddress, strings.Join(state.SourcesPaths, ", ")), ""}
+}
+
+func probeGateway(ctx context.Context, address string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/-/healthz", nil)
+	if err != nil {
+		return err
+	}
+	// Like apt, use no proxy.
+	client := http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+	response, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("status %s", response.Status)
+	}
+	return nil
+}
+
+func checkGeneration(status peerStatus) Finding {
+	switch {
+	case status.SwitchError != "":
+		return Finding{"daemon", Failure, "the newest generation cannot be applied: " + status.SwitchError, "restore the network or free disk space; the peer retries by itself"}
+	case status.Generation == 0:
+		return Finding{"daemon", Failure, "the peer has no generation yet", "allow outbound connections to a tracker or mirror in swarm.toml, and check that the archive is published"}
+	case status.OnHold:
+		return Finding{"daemon", Warning, fmt.Sprintf("the peer is on hold at generation %d, so apt sees no updates", status.Generation), `run "pkgswarm unhold"`}
+	case !status.InRollout:
+		return Finding{"daemon", Warning, "this machine is outside the rollout, so apt uses its mirror", "wait until the archive's operator raises the rollout percentage"}
+	}
+	return Finding{"daemon", OK, fmt.Sprintf("the peer is on generation %d", status.Generation), ""}
+}
+
+func checkTrackers(status peerStatus) Finding {
+	switch {
+	case status.TrackerConnected:
+		return Finding{"trackers", OK, "connected", ""}
+	case status.Sharing != "internet":
+		return Finding{"trackers", OK, "not needed with sharing = " + status.Sharing, ""}
+	}
+	return Finding{"trackers", Warning, "no tracker answers, so more downloads use mirrors", "allow outbound TCP connections to the trackers in swarm.toml"}
+}
+
+func checkReachability(status peerStatus) Finding {
+	switch {
+	case status.Sharing != "internet":
+		return Finding{"reachability", OK, "not needed with sharing = " + status.Sharing, ""}
+	case !status.TrackerConnected:
+		return Finding{"reachability", Warning, "unknown, because a tracker tests it", "restore the connection to a tracker"}
+	case !status.Reachable:
+		return Finding{"reachability", Warning, "inbound connections do not arrive, so fewer peers can connect",
+			`allow or forward the TCP port of the "listen" setting, or enable UPnP or NAT-PMP on the router`}
+	}
+	return Finding{"reachability", OK, "other peers can connect", ""}
+}
+
+// checkClock compares now with the signed time of the peer's generation.
+func checkClock(status peerStatus, now time.Time) Finding {
+	const clockFix = `run "timedatectl set-ntp true"`
+	switch age := now.Sub(status.HeadTime); {
+	case status.Generation == 0:
+		return Finding{"clock", Warning, "no publish time to compare with", `if "date" is wrong, ` + clockFix}
+	case age < -maxClockLag:
+		return Finding{"clock", Failure, fmt.Sprintf("the clock is %v behind the last publish, so apt rejects the archive", -age.Round(time.Second)), clockFix}
+	case age > maxHeadAge && !status.OnHold:
+		return Finding{"clock", Warning, fmt.Sprintf("the last publish seems %d days old", age/(24*time.Hour)), `if "date" is wrong, ` + clockFix + "; otherwise tell the archive's operator"}
+	}
+	return Finding{"clock", OK, "consistent with the last publish", ""}
+}
+
+func checkDisk(stateDirectory string) Finding {
+	var fileSystem unix.Statfs_t
+	if err := unix.Statfs(stateDirectory, &fileSystem); err != nil {
+		return Finding{"disk", Failure, fmt.Sprintf("read the free space of %s: %v", stateDirectory, err), "check the file system"}
+	}
+	freeSpace := fileSystem.Bavail * uint64(fileSystem.Bsize)
+	message := fmt.Sprintf("%s free in %s", humanize.Bytes(freeSpace), stateDirectory)
+	if freeSpace < minFreeSpace {
+		return Finding{"disk", Warning, message, `free disk space, for example with "pkgswarm clean" and "apt-get clean"`}
+	}
+	return Finding{"disk", OK, message, ""}
+}

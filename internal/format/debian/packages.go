@@ -1,0 +1,108 @@
+package debian
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"path"
+	"path/filepath"
+	"strconv"
+
+	"pkgswarm/internal/format/index"
+)
+
+// File is a file that a Release, Packages or Sources file lists.
+type File struct {
+	// Path is clean and stays inside the directory that it is relative to.
+	Path string
+	Size int64
+	// SHA256 is zero if a Packages paragraph has no SHA256 field.
+	SHA256 index.Hash
+}
+
+// Package is one paragraph of a Packages file. Its Path is relative to the archive's root.
+type Package struct {
+	Name, Version, Architecture string
+	File
+}
+
+// InstalledPackage is a package that dpkg's status database lists as installed.
+type InstalledPackage struct {
+	Name, Version, Architecture string
+	// Held reports that the package is on hold, so apt does not upgrade it.
+	Held bool
+}
+
+// ReadPackages calls visit for each paragraph of an uncompressed Packages file.
+func ReadPackages(content io.Reader, visit func(Package) error) error {
+	fieldNames := []string{"Package", "Version", "Architecture", "Filename", "Size", "SHA256"}
+	return scanParagraphs(content, fieldNames, func(values [][]byte) error {
+		file, err := parseFile(string(values[3]), values[4], values[5])
+		if err != nil {
+			return err
+		}
+		return visit(Package{Name: string(values[0]), Version: string(values[1]), Architecture: string(values[2]), File: file})
+	})
+}
+
+// ReadSources calls visit for each file that an uncompressed Sources file lists with a SHA-256 hash.
+func ReadSources(content io.Reader, visit func(File) error) error {
+	return scanParagraphs(content, []string{"Directory", "Checksums-Sha256"}, func(values [][]byte) error {
+		return scanChecksums(values[1], func(hexHash, size []byte, name string) error {
+			file, err := parseFile(path.Join(string(values[0]), name), size, hexHash)
+			if err != nil {
+				return err
+			}
+			return visit(file)
+		})
+	})
+}
+
+// ReadInstalled calls visit for each installed package in dpkg's status file.
+func ReadInstalled(content io.Reader, visit func(InstalledPackage) error) error {
+	return scanParagraphs(content, []string{"Package", "Version", "Architecture", "Status"}, func(values [][]byte) error {
+		status := bytes.Fields(values[3]) // selection, error flag, state
+		if len(status) != 3 || string(status[2]) == "not-installed" || string(status[2]) == "config-files" {
+			return nil
+		}
+		return visit(InstalledPackage{
+			Name: string(values[0]), Version: string(values[1]), Architecture: string(values[2]),
+			Held: string(status[0]) == "hold",
+		})
+	})
+}
+
+// scanChecksums calls visit for each "HASH SIZE NAME" line of a checksum field.
+func scanChecksums(field []byte, visit func(hexHash, size []byte, name string) error) error {
+	for line := range bytes.Lines(field) {
+		columns := bytes.Fields(line)
+		if len(columns) == 0 {
+			continue
+		}
+		if len(columns) != 3 {
+			return fmt.Errorf("%w: checksum line %.200q has %d columns, expected 3", ErrMalformed, line, len(columns))
+		}
+		if err := visit(columns[0], columns[1], string(columns[2])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func parseFile(name string, size, hexHash []byte) (File, error) {
+	if !filepath.IsLocal(name) {
+		return File{}, fmt.Errorf("%w: path %.300q is empty or leaves the archive", ErrMalformed, name)
+	}
+	file := File{Path: path.Clean(name)}
+	var err error
+	if file.Size, err = strconv.ParseInt(string(size), 10, 64); err != nil || file.Size < 0 {
+		return File{}, fmt.Errorf("%w: %s has the invalid size %.40q", ErrMalformed, file.Path, size)
+	}
+	if len(hexHash) > 0 {
+		if decoded, err := hex.AppendDecode(file.SHA256[:0], hexHash); err != nil || len(decoded) != len(file.SHA256) {
+			return File{}, fmt.Errorf("%w: %s has the invalid SHA-256 hash %.80q", ErrMalformed, file.Path, hexHash)
+		}
+	}
+	return file, nil
+}

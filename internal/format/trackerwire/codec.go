@@ -1,0 +1,260 @@
+// Package trackerwire holds what both ends of a tracker connection share: the
+// limits, the conversion between discovery values and messages, and a message
+// stream with batching and failure detection. See docs/tracker-protocol.md.
+package trackerwire
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire/trackerpb"
+)
+
+// ALPN protocol names. The number is the version of the wire format.
+const (
+	// ClientProtocol connects a peer to a tracker.
+	ClientProtocol = "pkgswarm-tracker/1"
+	// LinkProtocol connects two trackers.
+	LinkProtocol = "pkgswarm-link/1"
+	// StatisticsProtocol gives the origin a tracker's peer counts.
+	StatisticsProtocol = "pkgswarm-statistics/1"
+)
+
+// Limits of one message.
+const (
+	MaxClientMessageSize = 192 << 10
+	MaxServerMessageSize = index.MaxStateSize + 4<<10
+	// MaxKeyCount applies to each key list.
+	MaxKeyCount = 4096
+	// MaxPeerCount applies to each list of peers.
+	MaxPeerCount    = 256
+	MaxRegionLength = 64
+)
+
+// ErrMalformed reports a message that violates the protocol.
+var ErrMalformed = errors.New("malformed tracker message")
+
+const contactHeaderSize = 9
+
+// packBits returns a value whose bit i is bits[i].
+func packBits(bits ...bool) uint32 {
+	var value uint32
+	for bitIndex, isSet := range bits {
+		if isSet {
+			value |= 1 << bitIndex
+		}
+	}
+	return value
+}
+
+// AppendAddress appends the encoding of address, which is empty if address is invalid.
+func AppendAddress(buffer []byte, address netip.AddrPort) []byte {
+	if !address.IsValid() {
+		return buffer
+	}
+	return binary.LittleEndian.AppendUint16(append(buffer, address.Addr().Unmap().AsSlice()...), address.Port())
+}
+
+// DecodeAddress is the inverse of [AppendAddress]. It returns an invalid address for malformed input.
+func DecodeAddress(encoded []byte) netip.AddrPort {
+	portOffset := max(len(encoded)-2, 0)
+	address, isValid := netip.AddrFromSlice(encoded[:portOffset])
+	if !isValid {
+		return netip.AddrPort{}
+	}
+	return netip.AddrPortFrom(address.Unmap(), binary.LittleEndian.Uint16(encoded[portOffset:]))
+}
+
+// EncodeContact returns 15 bytes for an IPv4 contact and 27 for an IPv6 one.
+func EncodeContact(contact discovery.Contact) []byte {
+	encoded := binary.LittleEndian.AppendUint64(make([]byte, 0, 16), uint64(contact.ID))
+	return AppendAddress(append(encoded, byte(packBits(contact.Reachable, contact.Local))), contact.Address)
+}
+
+// DecodeContact is the inverse of [EncodeContact].
+func DecodeContact(encoded []byte) (discovery.Contact, error) {
+	address := DecodeAddress(encoded[min(len(encoded), contactHeaderSize):])
+	if !address.IsValid() {
+		return discovery.Contact{}, fmt.Errorf("%w: contact of %d bytes", ErrMalformed, len(encoded))
+	}
+	flags := encoded[contactHeaderSize-1]
+	return discovery.Contact{
+		ID: discovery.PeerID(binary.LittleEndian.Uint64(encoded)), Address: address, Reachable: flags&1 != 0, Local: flags&2 != 0,
+	}, nil
+}
+
+// SortByKey returns a copy of items in stable key order, and the successive differences of their keys.
+func SortByKey[Item any](items []Item, getKey func(Item) index.BlobKey) (sorted []Item, differences []uint64) {
+	sorted = slices.Clone(items)
+	slices.SortStableFunc(sorted, func(a, b Item) int { return cmp.Compare(getKey(a), getKey(b)) })
+	differences = make([]uint64, len(sorted))
+	var previous index.BlobKey
+	for itemIndex, item := range sorted {
+		differences[itemIndex] = uint64(getKey(item) - previous)
+		previous = getKey(item)
+	}
+	return sorted, differences
+}
+
+// CheckListLengths returns an error unless keyCount is within the limit and equals each of otherCounts.
+func CheckListLengths(name string, keyCount int, otherCounts ...int) error {
+	if keyCount > MaxKeyCount || slices.ContainsFunc(otherCounts, func(count int) bool { return count != keyCount }) {
+		return fmt.Errorf("%w: %s has %d keys (limit %d) and lists of lengths %v", ErrMalformed, name, keyCount, MaxKeyCount, otherCounts)
+	}
+	return nil
+}
+
+// EncodeRequests returns the requests in key order, or nil if there are none.
+func EncodeRequests(requests []discovery.FileRequest) *trackerpb.Requests {
+	if len(requests) == 0 {
+		return nil
+	}
+	requests, keys := SortByKey(requests, func(request discovery.FileRequest) index.BlobKey { return request.Key })
+	encoded := &trackerpb.Requests{Keys: keys}
+	for _, request := range requests {
+		encoded.Sizes = append(encoded.Sizes, uint64(request.Size))
+		encoded.Options = append(encoded.Options, uint32(request.SourceCount)<<3|packBits(request.MirrorMiss, request.Slow, request.Relay))
+	}
+	return encoded
+}
+
+// DecodeRequests is the inverse of [EncodeRequests].
+func DecodeRequests(encoded *trackerpb.Requests) ([]discovery.FileRequest, error) {
+	if err := CheckListLengths("request list", len(encoded.GetKeys()), len(encoded.GetSizes()), len(encoded.GetOptions())); err != nil {
+		return nil, err
+	}
+	requests := slices.Grow([]discovery.FileRequest(nil), len(encoded.GetKeys()))
+	for key := range discovery.DecodeKeys(encoded.GetKeys()) {
+		size, options := encoded.Sizes[len(requests)], encoded.Options[len(requests)]
+		if size > index.MaxBlobSize {
+			return nil, fmt.Errorf("%w: blob %d has size %d, above the limit %d", ErrMalformed, key, size, int64(index.MaxBlobSize))
+		}
+		requests = append(requests, discovery.FileRequest{
+			Key: key, Size: int64(size), SourceCount: int(options >> 3),
+			MirrorMiss: options&1 != 0, Slow: options&2 != 0, Relay: options&4 != 0,
+		})
+	}
+	return requests, nil
+}
+
+// EncodeFileReplies returns the replies in key order, or nil if there are none.
+func EncodeFileReplies(replies []discovery.FileReply) *trackerpb.FileReplies {
+	if len(replies) == 0 {
+		return nil
+	}
+	replies, keys := SortByKey(replies, func(reply discovery.FileReply) index.BlobKey { return reply.Key })
+	encoded := &trackerpb.FileReplies{Keys: keys, Options: make([]uint32, len(keys)), DownloaderCounts: make([]uint32, len(keys))}
+	for replyIndex, reply := range replies {
+		encoded.Options[replyIndex] = uint32(reply.HolderCount)<<2 | packBits(reply.OriginAccess, reply.LeaseBytes > 0)
+		encoded.DownloaderCounts[replyIndex] = uint32(reply.DownloaderCount)
+		if reply.LeaseBytes > 0 {
+			encoded.LeaseBytes = append(encoded.LeaseBytes, uint64(reply.LeaseBytes))
+		}
+		if reply.BlockedCount > 0 {
+			zeros := make([]uint32, replyIndex-len(encoded.BlockedCounts))
+			encoded.BlockedCounts = append(append(encoded.BlockedCounts, zeros...), uint32(reply.BlockedCount))
+		}
+	}
+	return encoded
+}
+
+// DecodeFileReplies is the inverse of [EncodeFileReplies].
+func DecodeFileReplies(encoded *trackerpb.FileReplies) ([]discovery.FileReply, error) {
+	if err := CheckListLengths("reply list", len(encoded.GetKeys()), len(encoded.GetOptions()), len(encoded.GetDownloaderCounts())); err != nil {
+		return nil, err
+	}
+	replies := slices.Grow([]discovery.FileReply(nil), len(encoded.GetKeys()))
+	leases := encoded.GetLeaseBytes()
+	for key := range discovery.DecodeKeys(encoded.GetKeys()) {
+		options := encoded.Options[len(replies)]
+		reply := discovery.FileReply{
+			Key: key, HolderCount: int(options >> 2), DownloaderCount: int(encoded.DownloaderCounts[len(replies)]), OriginAccess: options&1 != 0,
+		}
+		if len(replies) < len(encoded.BlockedCounts) {
+			reply.BlockedCount = int(encoded.BlockedCounts[len(replies)])
+		}
+		if options&2 != 0 {
+			if len(leases) == 0 {
+				return nil, fmt.Errorf("%w: the lease of blob %d has no size", ErrMalformed, key)
+			}
+			reply.LeaseBytes, leases = int64(min(leases[0], index.MaxBlobSize)), leases[1:]
+		}
+		replies = append(replies, reply)
+	}
+	return replies, nil
+}
+
+// EncodeReply returns the message that carries reply.
+func EncodeReply(reply discovery.Reply) *trackerpb.ServerMessage {
+	message := &trackerpb.ServerMessage{Files: EncodeFileReplies(reply.Files), Contacts: make([][]byte, len(reply.Contacts))}
+	for contactIndex, contact := range reply.Contacts {
+		message.Contacts[contactIndex] = EncodeContact(contact)
+	}
+	return message
+}
+
+// DecodeReply is the inverse of [EncodeReply].
+func DecodeReply(message *trackerpb.ServerMessage) (discovery.Reply, error) {
+	if len(message.Contacts) > MaxPeerCount {
+		return discovery.Reply{}, fmt.Errorf("%w: %d contacts exceed the limit %d", ErrMalformed, len(message.Contacts), MaxPeerCount)
+	}
+	contacts := slices.Grow([]discovery.Contact(nil), len(message.Contacts))
+	for _, encoded := range message.Contacts {
+		contact, err := DecodeContact(encoded)
+		if err != nil {
+			return discovery.Reply{}, err
+		}
+		contacts = append(contacts, contact)
+	}
+	files, err := DecodeFileReplies(message.Files)
+	return discovery.Reply{Contacts: contacts, Files: files}, err
+}
+
+// EncodeAnnounce splits announce into messages that are within the limits.
+func EncodeAnnounce(announce discovery.Announce) []*trackerpb.ClientMessage {
+	var messages []*trackerpb.ClientMessage
+	for keys := range slices.Chunk(announce.Removed, MaxKeyCount) {
+		messages = append(messages, &trackerpb.ClientMessage{RemovedKeys: discovery.EncodeKeys(keys)})
+	}
+	for keys := range slices.Chunk(announce.Completed, MaxKeyCount) {
+		messages = append(messages, &trackerpb.ClientMessage{CompletedKeys: discovery.EncodeKeys(keys)})
+	}
+	var neighbors []uint64
+	for _, neighbor := range announce.Neighbors[:min(len(announce.Neighbors), MaxPeerCount)] {
+		neighbors = append(neighbors, uint64(neighbor))
+	}
+	for requests := range slices.Chunk(announce.Requests, MaxKeyCount) {
+		messages = append(messages, &trackerpb.ClientMessage{Requests: EncodeRequests(requests), Neighbors: neighbors})
+	}
+	if len(messages) > 0 {
+		messages[0].UploadRate = uint64(max(announce.UploadRate, 0))
+	}
+	return messages
+}
+
+// DecodeAnnounce returns the announce in one message.
+func DecodeAnnounce(message *trackerpb.ClientMessage) (discovery.Announce, error) {
+	if err := CheckListLengths("key list", max(len(message.CompletedKeys), len(message.RemovedKeys))); err != nil {
+		return discovery.Announce{}, err
+	}
+	if peerCount := max(len(message.Neighbors), len(message.ConnectTargets)); peerCount > MaxPeerCount {
+		return discovery.Announce{}, fmt.Errorf("%w: %d peers exceed the limit %d", ErrMalformed, peerCount, MaxPeerCount)
+	}
+	requests, err := DecodeRequests(message.Requests)
+	announce := discovery.Announce{
+		Requests:   requests,
+		Completed:  slices.Collect(discovery.DecodeKeys(message.CompletedKeys)),
+		Removed:    slices.Collect(discovery.DecodeKeys(message.RemovedKeys)),
+		UploadRate: max(int64(message.UploadRate), 0),
+	}
+	for _, neighbor := range message.Neighbors {
+		announce.Neighbors = append(announce.Neighbors, discovery.PeerID(neighbor))
+	}
+	return announce, err
+}

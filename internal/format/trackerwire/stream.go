@@ -1,0 +1,177 @@
+package trackerwire
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"pkgswarm/internal/format/wire"
+)
+
+const (
+	// ResponseTimeout is the silence after which an end that owes a response counts as failed.
+	ResponseTimeout = 2 * time.Second
+	// KeepaliveInterval is the time between pings on an idle connection.
+	KeepaliveInterval = time.Minute
+	// idleTimeout is the silence after which any connection is closed.
+	idleTimeout  = 2*KeepaliveInterval + 10*time.Second
+	writeTimeout = 30 * time.Second
+	// readBufferSize is small because TLS buffers a whole record already.
+	readBufferSize = 64
+)
+
+// Stream sends and receives messages on a connection. Sending never blocks, and
+// an idle stream has no goroutine or buffer for it. All methods except Receive
+// and TakeReceivedSize are safe for concurrent use.
+type Stream struct {
+	conn           net.Conn
+	reader         *bufio.Reader
+	queueSizeLimit int
+	// receivedSize belongs to the caller of Receive.
+	receivedSize int
+
+	mu         sync.Mutex
+	queue      []byte
+	flushTimer *time.Timer
+	// flushAt is the time at which flushTimer fires, or zero if it is not set.
+	flushAt          time.Time
+	isFlushing       bool
+	awaitingResponse bool
+	failure          error
+}
+
+// NewStream returns a stream that fails when more than queueSizeLimit bytes wait to be written.
+func NewStream(conn net.Conn, queueSizeLimit int) *Stream {
+	stream := &Stream{conn: conn, queueSizeLimit: queueSizeLimit}
+	stream.reader = bufio.NewReaderSize(deadlineReader{stream}, readBufferSize)
+	return stream
+}
+
+// Send queues message. It is written after at most maxDelay, in one batch with every other queued message.
+func (s *Stream) Send(message proto.Message, maxDelay time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.failure != nil {
+		return
+	}
+	var err error
+	if s.queue, err = wire.AppendMessage(s.queue, message); err != nil {
+		s.closeLocked(fmt.Errorf("encode message: %w", err))
+		return
+	}
+	if len(s.queue) > s.queueSizeLimit {
+		s.closeLocked(fmt.Errorf("send queue of %d bytes exceeds the limit %d", len(s.queue), s.queueSizeLimit))
+		return
+	}
+	flushAt := time.Now().Add(maxDelay)
+	if s.isFlushing || (!s.flushAt.IsZero() && !flushAt.Before(s.flushAt)) {
+		return
+	}
+	s.flushAt = flushAt
+	if s.flushTimer == nil {
+		s.flushTimer = time.AfterFunc(maxDelay, s.flushQueue)
+	} else {
+		s.flushTimer.Reset(maxDelay)
+	}
+}
+
+func (s *Stream) flushQueue() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.isFlushing {
+		return
+	}
+	s.isFlushing, s.flushAt = true, time.Time{}
+	for len(s.queue) > 0 {
+		batch := s.queue
+		s.queue = nil
+		s.mu.Unlock()
+		err := s.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+		if err == nil {
+			_, err = s.conn.Write(batch)
+		}
+		s.mu.Lock()
+		if err != nil {
+			s.closeLocked(err)
+		}
+	}
+	s.isFlushing = false
+}
+
+// ExpectResponse makes Receive fail unless data arrives within [ResponseTimeout].
+// It returns false if a response was expected already.
+func (s *Stream) ExpectResponse() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.awaitingResponse {
+		return false
+	}
+	s.awaitingResponse = true
+	s.resetReadDeadlineLocked()
+	return true
+}
+
+func (s *Stream) resetReadDeadlineLocked() {
+	timeout := idleTimeout
+	if s.awaitingResponse {
+		timeout = ResponseTimeout
+	}
+	if err := s.conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+		s.closeLocked(err)
+	}
+}
+
+// Receive reads the next message, which may have up to sizeLimit bytes. On
+// failure it closes the stream and returns the stream's first error.
+func (s *Stream) Receive(message proto.Message, sizeLimit int) error {
+	err := wire.ReadMessage(s.reader, message, sizeLimit)
+	if err == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closeLocked(err)
+	return s.failure
+}
+
+// TakeReceivedSize returns the number of bytes read since its previous call.
+func (s *Stream) TakeReceivedSize() int {
+	size := s.receivedSize
+	s.receivedSize = 0
+	return size
+}
+
+// Close closes the connection and discards the queued messages.
+func (s *Stream) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closeLocked(net.ErrClosed)
+}
+
+func (s *Stream) closeLocked(cause error) {
+	if s.failure == nil {
+		s.failure, s.queue = cause, nil
+		s.conn.Close()
+	}
+}
+
+// deadlineReader applies the timeouts to each read, so that neither a long
+// message on a slow link nor a slow consumer counts as silence.
+type deadlineReader struct{ stream *Stream }
+
+func (r deadlineReader) Read(buffer []byte) (int, error) {
+	s := r.stream
+	s.mu.Lock()
+	s.resetReadDeadlineLocked()
+	s.mu.Unlock()
+	length, err := s.conn.Read(buffer)
+	s.receivedSize += length
+	s.mu.Lock()
+	s.awaitingResponse = false
+	s.mu.Unlock()
+	return length, err
+}

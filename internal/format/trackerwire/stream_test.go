@@ -1,0 +1,63 @@
+package trackerwire
+
+import (
+	"errors"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pkgswarm/internal/format/wire/trackerpb"
+)
+
+// runWithStream runs test on a simulated clock, with a stream and the other end of its connection.
+func runWithStream(t *testing.T, test func(t *testing.T, stream *Stream, remote net.Conn)) {
+	synctest.Test(t, func(t *testing.T) {
+		local, remote := net.Pipe()
+		stream := NewStream(local, 1000)
+		defer stream.Close()
+		test(t, stream, remote)
+	})
+}
+
+func TestMessagesAreBatchedUntilTheEarliestDeadline(t *testing.T) {
+	runWithStream(t, func(t *testing.T, stream *Stream, remote net.Conn) {
+		start := time.Now()
+		for _, maxDelay := range []time.Duration{time.Second, time.Millisecond, time.Minute} {
+			stream.Send(&trackerpb.ServerMessage{Pong: true}, maxDelay)
+		}
+		if length, err := remote.Read(make([]byte, 100)); length != 9 || time.Since(start) != time.Millisecond {
+			t.Errorf("expected 9 bytes after 1ms, actual %d after %v, error %v", length, time.Since(start), err)
+		}
+	})
+}
+
+func TestReceiveTimesOutSoonOnlyWhileResponseIsExpected(t *testing.T) {
+	runWithStream(t, func(t *testing.T, stream *Stream, remote net.Conn) {
+		stream.ExpectResponse()
+		NewStream(remote, 1000).Send(&trackerpb.ServerMessage{}, ResponseTimeout/2)
+		if err := stream.Receive(&trackerpb.ServerMessage{}, 100); err != nil {
+			t.Fatal(err)
+		}
+		start := time.Now()
+		time.AfterFunc(time.Minute, func() { stream.ExpectResponse() })
+		time.AfterFunc(time.Minute+ResponseTimeout/2, func() { stream.ExpectResponse() })
+		err := stream.Receive(&trackerpb.ServerMessage{}, 100)
+		if expected := time.Minute + ResponseTimeout; !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(start) != expected {
+			t.Errorf("expected a timeout after %v, actual %v after %v", expected, err, time.Since(start))
+		}
+	})
+}
+
+func TestStreamFailsWhenRemoteEndDoesNotRead(t *testing.T) {
+	runWithStream(t, func(t *testing.T, stream *Stream, _ net.Conn) {
+		for range 1000 {
+			stream.Send(&trackerpb.ServerMessage{Pong: true}, 0)
+		}
+		if err := stream.Receive(&trackerpb.ServerMessage{}, 100); err == nil || !strings.Contains(err.Error(), "send queue") {
+			t.Errorf("expected a send queue error, actual %v", err)
+		}
+	})
+}

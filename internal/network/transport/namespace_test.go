@@ -1,0 +1,124 @@
+package transport_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"net/netip"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/testcheck"
+)
+
+const (
+	endpointProcessVariable = "PKGSWARM_TEST_ENDPOINT_PROCESS"
+	endpointPort            = 7000
+)
+
+func TestMain(m *testing.M) {
+	if os.Getenv(endpointProcessVariable) != "" {
+		log.Fatal(runEndpointProcess())
+	}
+	goleak.VerifyTestMain(m)
+}
+
+// runEndpointProcess is an unreachable endpoint in its own process, and so in its own
+// namespace. It prints its PeerID, connects to each contact on standard input and
+// prints the remote PeerID of each session.
+func runEndpointProcess() error {
+	identity, err := transport.NewIdentity()
+	if err != nil {
+		return err
+	}
+	endpoint, err := transport.Listen(transport.EndpointConfig{
+		Identity: identity, Address: fmt.Sprint(":", endpointPort),
+		OnSession:          func(conn *transport.Conn) { fmt.Println(uint64(conn.RemoteID())) },
+		SendConnectRequest: func(discovery.Contact) {},
+	})
+	if err != nil {
+		return err
+	}
+	go func() { log.Fatal(endpoint.Run(context.Background())) }()
+	fmt.Println(uint64(identity.ID()))
+	for input := json.NewDecoder(os.Stdin); ; {
+		var contact discovery.Contact
+		if err := input.Decode(&contact); err != nil {
+			return err
+		}
+		endpoint.Connect(contact)
+	}
+}
+
+type endpointProcess struct {
+	contact discovery.Contact
+	input   *json.Encoder
+	output  *json.Decoder
+}
+
+// startEndpointProcess starts an endpoint behind a stateful firewall, which masquerades if usesNAT is set.
+func startEndpointProcess(t *testing.T, network *testbed.Network, usesNAT bool) endpointProcess {
+	host, err := network.Router.AddHost()
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, host.DropInboundConnections(t.Context()))
+	contact := discovery.Contact{Address: netip.AddrPortFrom(host.Address, endpointPort)}
+	if usesNAT {
+		testcheck.RequireNoError(t, host.EnableNAT(t.Context(), testbed.PortPreservingNAT))
+		host, err = host.AddPrivateHost(netip.MustParseAddr("192.168.1.2"))
+		testcheck.RequireNoError(t, err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	command := testbed.NewCommand(ctx, os.Args[0])
+	command.Env = []string{endpointProcessVariable + "=1"}
+	input, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	testcheck.RequireNoError(t, errors.Join(inputErr, outputErr, host.RunInNamespace(command.Start)))
+	t.Cleanup(func() {
+		cancel()
+		_ = command.Wait() // The process always ends by a signal.
+	})
+	process := endpointProcess{contact, json.NewEncoder(input), json.NewDecoder(output)}
+	testcheck.RequireNoError(t, process.output.Decode(&process.contact.ID))
+	return process
+}
+
+func TestHolePunchConnectsTwoHostsThatDropInboundConnections(t *testing.T) {
+	_, nftErr := exec.LookPath("nft")
+	if err := errors.Join(testbed.CheckNamespaceSupport(), nftErr); err != nil {
+		t.Skip(err)
+	}
+	const roundTrip = 40 * time.Millisecond
+	for _, usesNAT := range []bool{false, true} {
+		// relayDelay is the time that the connect request spends in the tracker. With zero, the SYNs cross.
+		for _, relayDelay := range []time.Duration{0, roundTrip, 1200 * time.Millisecond} {
+			t.Run(fmt.Sprintf("nat=%t/relay=%s", usesNAT, relayDelay), func(t *testing.T) {
+				t.Parallel()
+				network, err := testbed.NewNetwork()
+				testcheck.RequireNoError(t, err)
+				t.Cleanup(network.Close)
+				testcheck.RequireNoError(t, network.AddDelay(roundTrip, roundTrip))
+				first, second := startEndpointProcess(t, network, usesNAT), startEndpointProcess(t, network, usesNAT)
+
+				testcheck.RequireNoError(t, first.input.Encode(second.contact))
+				time.Sleep(relayDelay)
+				startTime := time.Now()
+				testcheck.RequireNoError(t, second.input.Encode(first.contact))
+				var remoteIDs [2]discovery.PeerID
+				testcheck.RequireNoError(t, errors.Join(first.output.Decode(&remoteIDs[0]), second.output.Decode(&remoteIDs[1])))
+				t.Logf("both ends have the session %s after the second dial", time.Since(startTime).Round(time.Millisecond))
+				if expected := [2]discovery.PeerID{second.contact.ID, first.contact.ID}; remoteIDs != expected {
+					t.Errorf("expected remote peers %x, actual %x", expected, remoteIDs)
+				}
+			})
+		}
+	}
+}

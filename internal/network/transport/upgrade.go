@@ -1,0 +1,115 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/netip"
+	"net/url"
+	"strings"
+
+	"pkgswarm/internal/format/index"
+)
+
+// Limits on the open sessions of one [UpgradeHandler].
+const (
+	maxUpgradedConnections          = 4096
+	maxUpgradedConnectionsPerSource = 256
+)
+
+const upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + SessionProtocol + "\r\n\r\n"
+
+// upgradeTransport uses HTTP/1.1 only, which a custom DialContext implies.
+var upgradeTransport = &http.Transport{
+	Proxy:                  http.ProxyFromEnvironment,
+	DialContext:            newDialer().DialContext,
+	DisableKeepAlives:      true,
+	DisableCompression:     true,
+	MaxResponseHeaderBytes: 16 << 10,
+}
+
+// DialUpgrade opens a session with the origin at originURL through an HTTP
+// upgrade. The remote key is not checked, because every piece is verified.
+func DialUpgrade(ctx context.Context, identity *Identity, originURL string) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	socket, err := requestUpgrade(ctx, originURL)
+	if err != nil {
+		return nil, fmt.Errorf("open session with origin %s: %w", originURL, err)
+	}
+	return identity.Client(ctx, socket, SessionProtocol)
+}
+
+func requestUpgrade(ctx context.Context, originURL string) (net.Conn, error) {
+	sessionURL, err := url.JoinPath(originURL, index.SessionPath)
+	if err != nil {
+		return nil, err
+	}
+	var socket net.Conn
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { socket = info.Conn }})
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, sessionURL, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Connection", "Upgrade")
+	request.Header.Set("Upgrade", SessionProtocol)
+	response, err := upgradeTransport.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	stream, isUpgraded := response.Body.(io.ReadWriteCloser)
+	if !isUpgraded {
+		response.Body.Close()
+		return nil, fmt.Errorf("expected an upgrade to %s, received status %q", SessionProtocol, response.Status)
+	}
+	return upgradedSocket{Conn: socket, stream: stream}, nil
+}
+
+// upgradedSocket reads through the response body, which owns the HTTP client's read buffer.
+type upgradedSocket struct {
+	net.Conn
+	stream io.Reader
+}
+
+func (s upgradedSocket) Read(buffer []byte) (int, error) { return s.stream.Read(buffer) }
+
+func (s upgradedSocket) NetConn() net.Conn { return s.Conn }
+
+// UpgradeHandler returns the handler for [index.SessionPath]. It passes each
+// session to onSession, which owns it. Above its connection limits it answers 503.
+func UpgradeHandler(identity *Identity, onSession func(*Conn)) http.Handler {
+	connections := NewSourceLimiter(maxUpgradedConnections, maxUpgradedConnectionsPerSource)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !strings.EqualFold(request.Header.Get("Upgrade"), SessionProtocol) {
+			writer.Header().Set("Upgrade", SessionProtocol)
+			http.Error(writer, "expected header Upgrade: "+SessionProtocol, http.StatusUpgradeRequired)
+			return
+		}
+		source, _ := netip.ParseAddrPort(request.RemoteAddr)
+		conn, err := connections.admitConnection(source.Addr().Unmap(), func() (*Conn, error) {
+			return acceptUpgrade(request.Context(), identity, writer)
+		})
+		if err == nil {
+			onSession(conn)
+		} else if errors.Is(err, errConnectionLimit) {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		}
+	})
+}
+
+func acceptUpgrade(ctx context.Context, identity *Identity, writer http.ResponseWriter) (*Conn, error) {
+	// The client sends nothing before it has read the response, so the server's read buffer is empty.
+	socket, _, err := http.NewResponseController(writer).Hijack()
+	if err != nil {
+		return nil, err
+	}
+	if _, err := io.WriteString(socket, upgradeResponse); err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return identity.Server(ctx, socket, SessionProtocol)
+}

@@ -1,0 +1,176 @@
+// Package archive turns a directory into the files of a generation. It imports
+// new content and, if the directory has dists/, checks it as a Debian archive.
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pkgswarm/internal/concurrency/parallel"
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/dirscan"
+)
+
+// ErrInconsistent reports a Debian archive whose files and indexes disagree.
+var ErrInconsistent = errors.New("inconsistent archive")
+
+// repreproDirectories are the private directories of a reprepro base directory.
+var repreproDirectories = []string{"conf", "db", "lists", "logs"}
+
+// Contents is the content-addressed storage into which [Read] imports. Its methods are called concurrently.
+type Contents interface {
+	// Lookup describes the content that has contentHash, unless it needs an import.
+	Lookup(contentHash index.Hash) (index.Blob, bool)
+	// Import reads size bytes of content and describes them.
+	Import(content io.Reader, size int64) (index.Blob, error)
+	// Open returns the content that has contentHash, if it is stored.
+	Open(contentHash index.Hash) (io.ReadCloser, bool)
+}
+
+// Options configures [Read]. Every field except Keyring is required.
+type Options struct {
+	Contents Contents
+	// Cache avoids reading unchanged files. Read updates it.
+	Cache *dirscan.HashCache
+	// Keyring is the absolute path of a binary OpenPGP keyring. One of its keys must have signed each suite.
+	Keyring string
+	// OnIndex is called concurrently for each uncompressed apt index, once it is imported.
+	OnIndex func(indexPath string, blob index.Blob)
+	// OnImported is called after the last import, while Read checks the directory for changes.
+	OnImported func() error
+	// OnProgress is called concurrently with the bytes read and the bytes to read.
+	OnProgress func(completedBytes, totalBytes int64)
+}
+
+// File is one path of an archive. Its Key is zero.
+type File struct {
+	Path string
+	index.Blob
+	ModTime time.Time
+	Section string
+	// IsListed is set if a Release, Packages or Sources file names the path. Otherwise Section is only a default.
+	IsListed bool
+}
+
+// Archive is the verified content of a directory.
+type Archive struct {
+	// Files is sorted by path. It includes the by-hash paths and the uncompressed
+	// indexes that a Release file implies, even if they are not on disk.
+	Files []File
+	// Releases maps the path of each suite's InRelease and Release file to its content. It is empty for a plain tree.
+	Releases map[string]*debian.Release
+}
+
+// reader holds the state of one [Read].
+type reader struct {
+	Options
+	tree     *dirscan.Tree
+	releases map[string]*debian.Release
+	// files[i] describes dirscan.Files[i]. One goroutine sets its Blob; mutex guards Section and IsListed.
+	files    []File
+	progress progressCounter
+
+	mutex sync.Mutex
+	// impliedFiles holds the files that are not on disk.
+	impliedFiles map[string]*File
+	// poolReferences are checked once every file is hashed.
+	poolReferences []poolReference
+}
+
+// Read scans directory, imports the content that options.Contents lacks, and
+// checks that the archive is consistent and did not change meanwhile.
+func Read(ctx context.Context, directory string, options Options) (*Archive, error) {
+	scanned, err := dirscan.Scan(ctx, directory, newExcludeFunc(directory))
+	if err != nil {
+		return nil, err
+	}
+	if len(scanned.Files) == 0 {
+		return nil, fmt.Errorf("directory %s contains no files", directory)
+	}
+	r := &reader{Options: options, tree: scanned, files: make([]File, len(scanned.Files)), impliedFiles: map[string]*File{}}
+	if err := r.readFiles(ctx); err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	group.Go(options.OnImported)
+	group.Go(func() error { return scanned.CheckUnchanged(ctx) })
+	options.Cache.Retain(scanned.Files)
+	for _, file := range r.impliedFiles {
+		r.files = append(r.files, *file)
+	}
+	slices.SortFunc(r.files, func(left, right File) int { return strings.Compare(left.Path, right.Path) })
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return &Archive{Files: r.files, Releases: r.releases}, nil
+}
+
+// readFiles processes the indexes while it imports the other files.
+func (r *reader) readFiles(ctx context.Context) error {
+	var distsIndexes, poolIndexes []int
+	for fileIndex, file := range r.tree.Files {
+		r.files[fileIndex] = File{Path: file.Path, ModTime: file.ModTime()}
+		if debian.IsIndexPath(file.Path) {
+			r.files[fileIndex].Section = debian.FindIndexSection(file.Path)
+			distsIndexes = append(distsIndexes, fileIndex)
+		} else {
+			poolIndexes = append(poolIndexes, fileIndex)
+		}
+	}
+	suites, err := r.readSuites(ctx, distsIndexes)
+	if err != nil {
+		return err
+	}
+	if r.Keyring != "" {
+		if len(suites) == 0 {
+			return fmt.Errorf("no InRelease or Release file exists to verify with keyring %s", r.Keyring)
+		}
+		if err := parallel.ForEach(ctx, suites, r.verifySignature); err != nil {
+			return err
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.importFiles(ctx, poolIndexes) })
+	group.Go(func() error {
+		if err := r.importFiles(ctx, distsIndexes); err != nil {
+			return err
+		}
+		return r.checkSuites(ctx, suites)
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return r.checkPoolHashes()
+}
+
+// newExcludeFunc omits the swarm's metadata, reprepro's private directories, and
+// the absolute symbolic links, named like indexes, that aptly keeps in by-hash directories.
+func newExcludeFunc(directory string) dirscan.ExcludeFunc {
+	_, err := os.Stat(filepath.Join(directory, "conf/distributions"))
+	isRepreproBase := err == nil
+	return func(filePath string, isSymlink bool) bool {
+		return filePath == index.MetadataDirectory ||
+			isRepreproBase && slices.Contains(repreproDirectories, filePath) ||
+			isSymlink && debian.IsByHashPath(filePath) && strings.Trim(path.Base(filePath), "0123456789abcdef") != ""
+	}
+}
+
+// markListed assigns section. A file that is listed for several sections is loaded by every peer.
+func (f *File) markListed(section string) {
+	if f.IsListed && f.Section != section {
+		section = ""
+	}
+	f.IsListed, f.Section = true, section
+}

@@ -1,0 +1,68 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"pkgswarm/internal/concurrency/parallel"
+)
+
+// progressCounter counts the bytes that are read from the archive.
+type progressCounter struct {
+	completedBytes, totalBytes atomic.Int64
+}
+
+// progressWriter reports the bytes written to it as progress.
+type progressWriter struct{ *reader }
+
+func (w progressWriter) Write(data []byte) (int, error) {
+	w.OnProgress(w.progress.completedBytes.Add(int64(len(data))), w.progress.totalBytes.Load())
+	return len(data), nil
+}
+
+// importFiles sets the Blob of the files at fileIndexes. It reads only those that changed or are not stored.
+func (r *reader) importFiles(ctx context.Context, fileIndexes []int) error {
+	var mutex sync.Mutex
+	var pendingIndexes []int
+	err := parallel.ForEach(ctx, fileIndexes, func(_ context.Context, fileIndex int) error {
+		if !r.resolveFromCache(fileIndex) {
+			r.progress.totalBytes.Add(r.tree.Files[fileIndex].Size())
+			mutex.Lock()
+			defer mutex.Unlock()
+			pendingIndexes = append(pendingIndexes, fileIndex)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// One file is hashed by one core, so the largest start first.
+	slices.SortFunc(pendingIndexes, func(left, right int) int {
+		return cmp.Compare(r.tree.Files[right].Size(), r.tree.Files[left].Size())
+	})
+	return parallel.ForEach(ctx, pendingIndexes, r.importFile)
+}
+
+func (r *reader) resolveFromCache(fileIndex int) bool {
+	contentHash, found := r.Cache.Lookup(r.tree.Files[fileIndex])
+	if found {
+		r.files[fileIndex].Blob, found = r.Contents.Lookup(contentHash)
+	}
+	return found
+}
+
+func (r *reader) importFile(ctx context.Context, fileIndex int) error {
+	source := r.tree.Files[fileIndex]
+	err := r.tree.ReadFile(ctx, source, func(content io.Reader) (err error) {
+		r.files[fileIndex].Blob, err = r.Contents.Import(io.TeeReader(content, progressWriter{r}), source.Size())
+		return err
+	})
+	if err == nil {
+		r.Cache.Add(source, r.files[fileIndex].SHA256)
+	}
+	return err
+}

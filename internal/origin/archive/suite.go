@@ -1,0 +1,89 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
+
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/index"
+)
+
+// suite is a directory under dists/ with a Release or InRelease file.
+type suite struct {
+	*debian.Release
+	directory   string
+	releasePath string
+}
+
+// readSuites parses the Release and InRelease files among distsIndexes.
+func (r *reader) readSuites(ctx context.Context, distsIndexes []int) ([]suite, error) {
+	r.releases = map[string]*debian.Release{}
+	var suites []suite
+	for _, fileIndex := range distsIndexes {
+		file := r.tree.Files[fileIndex]
+		if name := path.Base(file.Path); name != "InRelease" && name != "Release" {
+			continue
+		}
+		next := suite{directory: path.Dir(file.Path), releasePath: file.Path}
+		err := r.tree.ReadFile(ctx, file, func(content io.Reader) (err error) {
+			next.Release, err = debian.ReadRelease(content)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		// "apt-ftparchive release . > Release" lists its own incomplete output.
+		next.Files = slices.DeleteFunc(next.Files, func(listed debian.File) bool { return listed.Path == "Release" || listed.Path == "InRelease" })
+		signedPath := next.directory + "/InRelease"
+		if _, isSigned := r.tree.Find(signedPath); !isSigned && len(next.Files) == 0 {
+			continue // The Release file of a component lists nothing.
+		}
+		if file.Path == signedPath && len(next.Files) == 0 {
+			return nil, fmt.Errorf("%s: %w: it lists no file with a SHA256 hash", file.Path, ErrInconsistent)
+		}
+		r.releases[file.Path] = next.Release
+		if signed := r.releases[signedPath]; signed == nil || signed == next.Release {
+			suites = append(suites, next)
+		} else if !signed.Date.Equal(next.Date) || !slices.Equal(signed.Files, next.Files) {
+			return nil, fmt.Errorf("%s: %w: its date or file list differs from %s; sign the suite again", signedPath, ErrInconsistent, file.Path)
+		}
+	}
+	return suites, r.checkSuiteCoverage(suites, distsIndexes)
+}
+
+// checkSuiteCoverage detects a suite whose Release file is missing.
+func (r *reader) checkSuiteCoverage(suites []suite, distsIndexes []int) error {
+	for _, fileIndex := range distsIndexes {
+		filePath := r.tree.Files[fileIndex].Path
+		if len(suites) > 0 && !isPoolIndex(filePath) {
+			continue
+		}
+		if !slices.ContainsFunc(suites, func(s suite) bool { return strings.HasPrefix(filePath, s.directory+"/") }) {
+			return fmt.Errorf("%s: %w: its suite has no InRelease or Release file with SHA256 hashes", filePath, ErrInconsistent)
+		}
+	}
+	return nil
+}
+
+// findListed returns the index of the file that the index at listingPath describes as listed.
+func (r *reader) findListed(listed debian.File, listingPath string) (int, error) {
+	fileIndex, found := r.tree.Find(listed.Path)
+	if !found {
+		return 0, fmt.Errorf("%s: %w: the file is missing, but %s lists it", listed.Path, ErrInconsistent, listingPath)
+	}
+	if size := r.tree.Files[fileIndex].Size(); size != listed.Size {
+		return 0, fmt.Errorf("%s: %w: its size is %d, but %s lists %d", listed.Path, ErrInconsistent, size, listingPath, listed.Size)
+	}
+	return fileIndex, nil
+}
+
+func checkHash(file *File, expectedHash index.Hash, listingPath string) error {
+	if file.SHA256 != expectedHash {
+		return fmt.Errorf("%s: %w: its SHA256 hash is %s, but %s lists %s", file.Path, ErrInconsistent, file.SHA256, listingPath, expectedHash)
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+// Package mirrormetadata maintains an archive's .pkgswarm directory, from which a
+// static mirror serves the signed state, the index, patches and piece hash lists.
+package mirrormetadata
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"pkgswarm/internal/concurrency/parallel"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/dirscan"
+	"pkgswarm/internal/storage/catalog"
+	"pkgswarm/internal/storage/store"
+)
+
+const objectsDirectory = index.MetadataDirectory + "/objects"
+
+// Exporter writes metadata directories. Its files are derived data and are not
+// synced: an export verifies every file that this Exporter has not yet verified,
+// and repairs it. Calls must not overlap.
+type Exporter struct {
+	Store  *store.Store
+	hashes dirscan.HashCache
+}
+
+// objectKind selects what an export does with an object.
+type objectKind int
+
+const (
+	// retiredObject is kept for one more generation, but is not written.
+	retiredObject objectKind = iota + 1
+	storedBlob
+	pieceHashList
+)
+
+// Export writes the objects of view under archiveDirectory, then state, and then
+// deletes unused objects. view must show the head of state. indexObjects lists
+// the snapshots, deltas and histories to keep. Objects that the store lacks are omitted.
+func (e *Exporter) Export(ctx context.Context, archiveDirectory string, state *index.SignedState, view catalog.Reader, indexObjects []index.Blob) error {
+	root, err := os.OpenRoot(archiveDirectory)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	if err := createPublicDirectory(root, objectsDirectory); err != nil {
+		return err
+	}
+	var existing *dirscan.Tree
+	var scan errgroup.Group
+	scan.Go(func() (err error) {
+		existing, err = dirscan.Scan(ctx, filepath.Join(archiveDirectory, objectsDirectory), nil)
+		return err
+	})
+	objects, err := listObjects(state, view, indexObjects)
+	if err := errors.Join(err, scan.Wait()); err != nil {
+		return err
+	}
+	err = parallel.ForEach(ctx, slices.Collect(maps.Keys(objects)), func(ctx context.Context, objectHash index.Hash) error {
+		if objects[objectHash] == retiredObject || e.isIntact(ctx, existing, objectHash) {
+			return nil
+		}
+		return e.writeObject(root, objectHash, objects[objectHash])
+	})
+	if err != nil {
+		return err
+	}
+	e.hashes.Retain(existing.Files)
+	if current, _ := root.ReadFile(index.StatePath); !bytes.Equal(current, state.Encode()) {
+		if err := replaceFile(root, index.StatePath, bytes.NewReader(state.Encode())); err != nil {
+			return err
+		}
+	}
+	return parallel.ForEach(ctx, existing.Files, func(_ context.Context, file dirscan.File) error {
+		if objectHash, err := index.ParseHash(path.Base(file.Path)); err == nil && objects[objectHash] != 0 {
+			return nil
+		}
+		// The temporary file of an interrupted export is gone if this export wrote its object.
+		return root.RemoveAll(path.Join(objectsDirectory, file.Path))
+	})
+}
+
+func listObjects(state *index.SignedState, view catalog.Reader, indexObjects []index.Blob) (map[index.Hash]objectKind, error) {
+	objects := map[index.Hash]objectKind{}
+	addBlob := func(blob index.Blob, isRetired bool) {
+		blobKind, listKind := storedBlob, pieceHashList
+		if isRetired {
+			blobKind, listKind = retiredObject, retiredObject
+		}
+		if !blob.Key.IsNumbered() {
+			objects[blob.SHA256] = max(objects[blob.SHA256], blobKind)
+		}
+		if blob.NeedsPieceHashes() {
+			objects[blob.PieceRoot] = max(objects[blob.PieceRoot], listKind)
+		}
+	}
+	for _, object := range indexObjects {
+		addBlob(object, false)
+	}
+	for record, err := range view.Records("") {
+		if err != nil {
+			return nil, err
+		}
+		if record.Retired && record.RetiredGeneration < state.Head.Generation {
+			continue
+		}
+		addBlob(record.Blob, record.Retired)
+		for _, patch := range record.Patches {
+			addBlob(patch.Blob, record.Retired)
+		}
+	}
+	return objects, nil
+}
+
+// isIntact reports whether existing holds the object with the right content.
+func (e *Exporter) isIntact(ctx context.Context, existing *dirscan.Tree, objectHash index.Hash) bool {
+	fileIndex, found := existing.Find(index.FormatObjectPath(objectHash)[len(objectsDirectory)+1:])
+	if !found {
+		return false
+	}
+	file := existing.Files[fileIndex]
+	actualHash, found := e.hashes.Lookup(file)
+	if !found {
+		hasher := sha256.New()
+		err := existing.ReadFile(ctx, file, func(content io.Reader) error {
+			_, err := io.CopyN(hasher, content, file.Size())
+			return err
+		})
+		if err != nil {
+			return false
+		}
+		hasher.Sum(actualHash[:0])
+		e.hashes.Add(file, actualHash)
+	}
+	return actualHash == objectHash
+}
+
+func (e *Exporter) writeObject(root *os.Root, objectHash index.Hash, kind objectKind) error {
+	objectPath := index.FormatObjectPath(objectHash)
+	if kind == pieceHashList {
+		if pieceHashes, found := e.Store.LookupPieceHashes(objectHash); found {
+			return replaceFile(root, objectPath, bytes.NewReader(pieceHashes))
+		}
+	} else if file, found := e.Store.AcquireHash(objectHash); found {
+		defer file.Release()
+		return replaceFile(root, objectPath, file.NewReader())
+	}
+	return nil
+}
+
+// replaceFile atomically writes a file that a web server can read, whatever the umask.
+func replaceFile(root *os.Root, filePath string, content io.Reader) error {
+	if err := createPublicDirectory(root, path.Dir(filePath)); err != nil {
+		return err
+	}
+	temporaryPath := filePath + ".tmp"
+	file, err := root.Create(temporaryPath)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	if err := errors.Join(err, file.Chmod(0o644), file.Close()); err != nil {
+		return fmt.Errorf("write %s: %w", filePath, errors.Join(err, root.Remove(temporaryPath)))
+	}
+	return root.Rename(temporaryPath, filePath)
+}
+
+func createPublicDirectory(root *os.Root, directory string) error {
+	if _, err := root.Stat(directory); !errors.Is(err, os.ErrNotExist) || directory == "." {
+		return err
+	}
+	if err := createPublicDirectory(root, path.Dir(directory)); err != nil {
+		return err
+	}
+	if err := root.Mkdir(directory, 0o755); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return root.Chmod(directory, 0o755)
+}

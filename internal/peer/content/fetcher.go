@@ -1,0 +1,178 @@
+// Package content brings published files into a peer's store, by download or by
+// rebuilding them from patches, and reads them while they arrive.
+package content
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/store"
+)
+
+// maxConcurrentFetches limits one [FetchEach] call. It leaves most of the
+// exchange's download slots to apt.
+const maxConcurrentFetches = 256
+
+// Downloader is the part of the piece exchange that a [Fetcher] uses.
+type Downloader interface {
+	// Fetch returns when the blob at location is complete and durable in the store.
+	Fetch(ctx context.Context, location index.Location) error
+	// AddComplete offers a blob that was stored without Fetch.
+	AddComplete(index.Blob)
+	// Prioritize makes a download fetch its first missing pieces next.
+	Prioritize(index.BlobKey)
+}
+
+// Fetcher stores files. Its fields are immutable, and its methods are safe for concurrent use.
+type Fetcher struct {
+	Store      *store.Store
+	Downloader Downloader
+	// LocateKey returns every server path of a blob.
+	LocateKey func(index.BlobKey) (index.Location, bool)
+	// TemporaryDirectory receives the unnamed intermediate files of a patch chain.
+	TemporaryDirectory string
+	Logger             *slog.Logger
+
+	rebuilds singleflight.Group
+}
+
+// FetchEach calls fetch concurrently for every item. A failure does not stop the
+// other calls; the first one is returned.
+func FetchEach[Item any](ctx context.Context, items []Item, fetch func(context.Context, Item) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentFetches)
+	for _, item := range items {
+		if ctx.Err() != nil {
+			group.Go(func() error { return context.Cause(ctx) })
+			break
+		}
+		group.Go(func() error { return fetch(ctx, item) })
+	}
+	return group.Wait()
+}
+
+// FetchEntry returns when the content of entry is complete and durable.
+func (f *Fetcher) FetchEntry(ctx context.Context, entry index.Entry) error {
+	file, err := f.acquireEntry(entry)
+	if err != nil {
+		return err
+	}
+	defer file.Release()
+	return f.completeFile(ctx, entry, file)
+}
+
+// StoreEntry verifies source against entry, stores it durably and offers it to other peers.
+func (f *Fetcher) StoreEntry(entry index.Entry, source io.Reader) error {
+	file, err := f.acquireEntry(entry)
+	if err != nil {
+		return err
+	}
+	return f.storeFile(file, source)
+}
+
+// StoreGenerated is like StoreEntry for an index or index object that writeContent computes.
+func (f *Fetcher) StoreGenerated(blob index.Blob, writeContent func(io.Writer) error) error {
+	file, err := f.Store.AcquireMetadata(blob)
+	if err != nil {
+		return err
+	}
+	reader, writer := io.Pipe()
+	var producer sync.WaitGroup
+	defer producer.Wait()
+	defer reader.Close()
+	producer.Go(func() { writer.CloseWithError(writeContent(writer)) })
+	return f.storeFile(file, reader)
+}
+
+// storeFile completes file from source, and releases it.
+func (f *Fetcher) storeFile(file *store.File, source io.Reader) error {
+	defer file.Release()
+	if err := file.WriteAll(source); err != nil {
+		return err
+	}
+	if err := file.Commit(); err != nil {
+		return err
+	}
+	f.Downloader.AddComplete(file.Blob())
+	return nil
+}
+
+// FetchObject returns when an index object or patch is complete and durable.
+func (f *Fetcher) FetchObject(ctx context.Context, object index.Location) error {
+	reader, err := f.OpenObject(ctx, object)
+	if err != nil {
+		return err
+	}
+	return reader.Close()
+}
+
+// OpenObject fetches an index object or patch, which stays stored until the reader is closed.
+func (f *Fetcher) OpenObject(ctx context.Context, object index.Location) (io.ReadCloser, error) {
+	file, err := f.Store.AcquireMetadata(object.Blob)
+	if err != nil {
+		return nil, err
+	}
+	if !file.IsComplete() {
+		if err := f.Downloader.Fetch(ctx, object); err != nil {
+			file.Release()
+			return nil, err
+		}
+	}
+	return objectReader{file.NewReader(), file}, nil
+}
+
+type objectReader struct {
+	*io.SectionReader
+	file *store.File
+}
+
+func (r objectReader) Close() error {
+	r.file.Release()
+	return nil
+}
+
+// acquireEntry lets apt's indexes use the store's headroom: without them a full
+// store could not reach the generation that retires its files.
+func (f *Fetcher) acquireEntry(entry index.Entry) (*store.File, error) {
+	acquire := f.Store.Acquire
+	if debian.IsIndexPath(entry.Path) {
+		acquire = f.Store.AcquireMetadata
+	}
+	file, err := acquire(entry.Blob)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", entry.Path, err)
+	}
+	return file, nil
+}
+
+func (f *Fetcher) completeFile(ctx context.Context, entry index.Entry, file *store.File) error {
+	for len(entry.Patches) > 0 && !file.IsComplete() && ctx.Err() == nil {
+		// A shared rebuild ends with the context of its first caller. The others then repeat it.
+		if err := f.rebuildOnce(ctx, entry); !errors.Is(err, context.Canceled) {
+			break
+		}
+	}
+	if file.IsComplete() {
+		return nil
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	location, isFound := f.LocateKey(entry.Key)
+	if !isFound {
+		location = index.Location{Blob: entry.Blob, Paths: []string{entry.Path}, Generation: entry.Generation}
+	}
+	if err := f.Downloader.Fetch(ctx, location); err != nil {
+		return fmt.Errorf("%s: %w", entry.Path, err)
+	}
+	return nil
+}

@@ -1,0 +1,133 @@
+package content
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"pkgswarm/internal/durable"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/patch"
+	"pkgswarm/internal/storage/store"
+)
+
+// rebuildOnce runs rebuildEntry, or waits for a concurrent run for the same content.
+func (f *Fetcher) rebuildOnce(ctx context.Context, entry index.Entry) error {
+	select {
+	case result := <-f.rebuilds.DoChan(entry.SHA256.String(), func() (any, error) {
+		f.rebuildEntry(ctx, entry)
+		return nil, ctx.Err()
+	}):
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// rebuildEntry tries the patch chains of entry, cheapest first. If none works,
+// the content stays incomplete.
+func (f *Fetcher) rebuildEntry(ctx context.Context, entry index.Entry) {
+	entry.Patches = slices.Clone(entry.Patches)
+	for {
+		chain := planChain(entry, f.Store.IsComplete)
+		if len(chain) == 0 {
+			return
+		}
+		failedPatch, err := f.applyChain(ctx, entry, chain)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		f.Logger.Info("cannot rebuild a file from a patch", "path", entry.Path, "patch", failedPatch.SHA256, "error", err)
+		entry.Patches = slices.DeleteFunc(entry.Patches, func(candidate index.Patch) bool { return candidate == failedPatch })
+	}
+}
+
+// planChain returns the patches, in order of application, that lead from stored
+// content or from nothing to entry with the fewest downloaded bytes. It returns
+// nil if no chain is smaller than the content itself.
+func planChain(entry index.Entry, isStored func(index.Hash) bool) []index.Patch {
+	type route struct {
+		size  int64
+		chain []index.Patch
+	}
+	// Bellman-Ford from the target backward. A rollback makes the graph cyclic.
+	routes := map[index.Hash]route{entry.SHA256: {}}
+	best := route{size: entry.Size}
+	for isImproved := true; isImproved; {
+		isImproved = false
+		for _, edge := range entry.Patches {
+			rest, isReachable := routes[edge.Target]
+			if !isReachable {
+				continue
+			}
+			size := rest.size + 1
+			if !isStored(edge.SHA256) {
+				size = rest.size + edge.Size
+			}
+			if known, isKnown := routes[edge.Base]; size >= best.size || isKnown && size >= known.size {
+				continue
+			}
+			routes[edge.Base], isImproved = route{size, append([]index.Patch{edge}, rest.chain...)}, true
+			if edge.Base == (index.Hash{}) || isStored(edge.Base) {
+				best = routes[edge.Base]
+			}
+		}
+	}
+	return best.chain
+}
+
+// applyChain fetches all patches of chain in one round, and stores their result.
+// With an error it returns the patch to avoid.
+func (f *Fetcher) applyChain(ctx context.Context, entry index.Entry, chain []index.Patch) (failedPatch index.Patch, err error) {
+	base := io.NewSectionReader(nil, 0, 0)
+	if chain[0].Base != (index.Hash{}) {
+		baseFile, isStored := f.Store.AcquireHash(chain[0].Base)
+		if !isStored {
+			return chain[0], fmt.Errorf("base %s: %w", chain[0].Base, store.ErrMissing)
+		}
+		defer baseFile.Release()
+		base = baseFile.NewReader()
+	}
+
+	readers := make([]io.ReadCloser, len(chain))
+	defer func() {
+		for _, reader := range readers {
+			if reader != nil {
+				reader.Close()
+			}
+		}
+	}()
+	var firstFailure sync.Once
+	group, groupContext := errgroup.WithContext(ctx)
+	for patchIndex, step := range chain {
+		group.Go(func() (err error) {
+			object := index.LocateObject(step.Blob, 0)
+			if step.Target == entry.SHA256 {
+				object.Generation = entry.Generation
+			}
+			if readers[patchIndex], err = f.OpenObject(groupContext, object); err != nil {
+				firstFailure.Do(func() { failedPatch = step })
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return failedPatch, err
+	}
+
+	intermediate := patch.NewChain(base, func() (patch.ScratchFile, error) { return durable.CreateUnlinked(f.TemporaryDirectory) })
+	defer intermediate.Close()
+	lastIndex := len(chain) - 1
+	for patchIndex, step := range chain[:lastIndex] {
+		if err := intermediate.AddPatch(readers[patchIndex], step.TargetSize); err != nil {
+			return step, err
+		}
+	}
+	return chain[lastIndex], f.StoreGenerated(entry.Blob, func(output io.Writer) error {
+		return patch.Apply(output, intermediate.Content(), readers[lastIndex], entry.Size)
+	})
+}

@@ -1,0 +1,174 @@
+package content
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/store"
+)
+
+const (
+	// maxFetchCount limits the fetches of one stream whose data is found corrupt again and again.
+	maxFetchCount = 3
+	// prioritizeDelay is the wait for one piece after which its download becomes
+	// sequential. Rarest-first order could otherwise exceed apt's idle timeout.
+	prioritizeDelay = 15 * time.Second
+)
+
+var errFetched = errors.New("fetch succeeded")
+
+// Stream reads a file while it arrives, and fetches it again if the stored data
+// is corrupt. One goroutine uses it at a time.
+type Stream struct {
+	fetcher *Fetcher
+	entry   index.Entry
+	file    *store.File
+	// ctx ends with the stream. It bounds the goroutines in fetches.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	fetches sync.WaitGroup
+	// lastFetch is nil before the first fetch. When that ends, its cause is errFetched or the failure.
+	lastFetch  context.Context
+	fetchCount int
+}
+
+// OpenEntry starts to fetch entry unless it is stored. The fetch ends with ctx or [Stream.Close].
+func (f *Fetcher) OpenEntry(ctx context.Context, entry index.Entry) (*Stream, error) {
+	file, err := f.acquireEntry(entry)
+	if err != nil {
+		return nil, err
+	}
+	stream := &Stream{fetcher: f, entry: entry, file: file}
+	stream.ctx, stream.cancel = context.WithCancel(ctx)
+	if !file.IsComplete() {
+		stream.startFetch()
+	}
+	return stream, nil
+}
+
+// ReadEntry fetches entry and passes its verified content to read. It calls read
+// again, from the start, if the stored data turns out to be corrupt.
+func (f *Fetcher) ReadEntry(ctx context.Context, entry index.Entry, read func(io.Reader) error) error {
+	stream, err := f.OpenEntry(ctx, entry)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for {
+		if err := stream.WaitComplete(ctx); err != nil {
+			return err
+		}
+		if err := read(stream.file.NewReader()); !isDataLoss(err) {
+			return err
+		}
+	}
+}
+
+func isDataLoss(err error) bool {
+	return errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrMissing)
+}
+
+func (s *Stream) startFetch() {
+	fetch, finish := context.WithCancelCause(s.ctx)
+	s.lastFetch = fetch
+	s.fetchCount++
+	s.fetches.Go(func() {
+		err := s.fetcher.completeFile(s.ctx, s.entry, s.file)
+		if err == nil {
+			err = errFetched
+		}
+		finish(err)
+	})
+}
+
+// Size returns the length of the content.
+func (s *Stream) Size() int64 { return s.entry.Size }
+
+// ModTime returns the published modification time.
+func (s *Stream) ModTime() time.Time { return s.entry.ModTime }
+
+// CountInputPieces returns the number of stored pieces of the content's patches, or zero if the content is complete.
+func (s *Stream) CountInputPieces() (pieceCount int) {
+	if s.file.IsComplete() {
+		return 0
+	}
+	for _, step := range s.entry.Patches {
+		file, isFound := s.fetcher.Store.AcquireKey(step.Key)
+		if !isFound {
+			continue
+		}
+		for pieceIndex := range step.PieceCount() {
+			if file.HasPiece(pieceIndex) {
+				pieceCount++
+			}
+		}
+		file.Release()
+	}
+	return pieceCount
+}
+
+// ReadAt waits for the piece at offset, and copies the verified bytes that are stored from offset on to buffer.
+func (s *Stream) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	pieceSize := int64(s.entry.PieceSize())
+	pieceIndex := int(offset / pieceSize)
+	for {
+		pieces, err := s.file.ReadPieces(pieceIndex, len(buffer)/int(pieceSize), buffer)
+		if err == nil {
+			return copy(buffer, pieces[offset%pieceSize:]), nil
+		}
+		if isDataLoss(err) {
+			err = s.waitForData(ctx, func(ctx context.Context) error { return s.file.WaitPiece(ctx, pieceIndex) })
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+}
+
+// WaitComplete waits until the whole content is verified and durable.
+func (s *Stream) WaitComplete(ctx context.Context) error {
+	if s.file.IsComplete() {
+		return nil
+	}
+	return s.waitForData(ctx, s.file.WaitComplete)
+}
+
+// waitForData keeps a fetch running until wait succeeds, and returns the fetch's error if it fails.
+func (s *Stream) waitForData(ctx context.Context, wait func(context.Context) error) error {
+	defer time.AfterFunc(prioritizeDelay, func() { s.fetcher.Downloader.Prioritize(s.entry.Key) }).Stop()
+	if s.lastFetch == nil {
+		s.startFetch()
+	}
+	for {
+		waitContext, cancel := context.WithCancel(s.lastFetch)
+		stop := context.AfterFunc(ctx, cancel)
+		err := wait(waitContext)
+		stop()
+		cancel()
+		switch fetchResult := context.Cause(s.lastFetch); {
+		case err == nil || s.file.IsComplete():
+			return nil
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case fetchResult == nil:
+			return err
+		case !errors.Is(fetchResult, errFetched):
+			return fetchResult
+		case s.fetchCount == maxFetchCount:
+			return fmt.Errorf("%s: %w after each of %d fetches", s.entry.Path, store.ErrCorrupt, maxFetchCount)
+		}
+		s.startFetch()
+	}
+}
+
+// Close cancels the fetch and releases the file. Its pieces stay for a later fetch.
+func (s *Stream) Close() {
+	s.cancel()
+	s.fetches.Wait()
+	s.file.Release()
+}

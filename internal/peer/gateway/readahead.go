@@ -1,0 +1,200 @@
+package gateway
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"pkgswarm/internal/daemon/service"
+)
+
+// Limits of the unanswered requests of one connection. Beyond them, requests stay in the socket.
+const (
+	maxQueuedRequestCount = 1024
+	maxQueuedRequestSize  = 512 << 10
+)
+
+// queuedRequest is a request that has been read and not yet answered.
+type queuedRequest struct {
+	header []byte
+	route  route
+	// opening is nil unless the request's file is opened ahead of its response.
+	opening *fileOpening
+}
+
+// fileOpening is an asynchronous call of [Archive.Open].
+type fileOpening struct {
+	cancel context.CancelFunc
+	// done is closed when file and err are set.
+	done chan struct{}
+	file File
+	err  error
+}
+
+func (g *gateway) startOpening(ctx context.Context, path string) *fileOpening {
+	ctx, cancel := context.WithCancel(ctx)
+	opening := &fileOpening{cancel: cancel, done: make(chan struct{})}
+	go func() {
+		defer close(opening.done)
+		opening.file, opening.err = g.Archive.Open(ctx, path)
+	}()
+	return opening
+}
+
+// close cancels the call and closes its file.
+func (o *fileOpening) close() {
+	o.cancel()
+	<-o.done
+	if o.err == nil {
+		o.file.Close()
+	}
+}
+
+// readAheadConn reads requests from a client ahead of net/http, which handles
+// pipelined requests one at a time and does not notice a disconnect behind them.
+//
+// net/http reads the same requests from a pipe, and writes to the socket directly.
+type readAheadConn struct {
+	// Conn is net/http's end of the pipe.
+	net.Conn
+	socket  net.Conn
+	gateway *gateway
+	// ctx is canceled when the client disconnects or the gateway stops.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// requests holds the requests whose handler has not started.
+	requests   chan queuedRequest
+	queuedSize *semaphore.Weighted
+	// handlerMutex is held while a handler runs.
+	handlerMutex sync.Mutex
+	// isStalled reports whether the previous response timed out. handlerMutex guards it.
+	isStalled bool
+	closeOnce sync.Once
+	closed    chan struct{}
+}
+
+func (g *gateway) startReadAhead(ctx context.Context, socket net.Conn) *readAheadConn {
+	serverEnd, forwarderEnd := net.Pipe()
+	connection := &readAheadConn{
+		Conn:       serverEnd,
+		socket:     socket,
+		gateway:    g,
+		requests:   make(chan queuedRequest, maxQueuedRequestCount),
+		queuedSize: semaphore.NewWeighted(maxQueuedRequestSize),
+		closed:     make(chan struct{}),
+	}
+	connection.ctx, connection.cancel = context.WithCancel(ctx)
+	// A header leaves this queue before its request leaves connection.requests, so a send never blocks.
+	headers := make(chan []byte, maxQueuedRequestCount)
+	g.workers.Go(func() {
+		defer forwarderEnd.Close()
+		for header := range headers {
+			_, _ = forwarderEnd.Write(header) // Fails only after Close, which also ends readRequests.
+		}
+	})
+	g.workers.Go(func() {
+		defer g.connectionSlots.Release(1)
+		connection.readRequests(headers)
+		connection.cancel()
+		close(headers)
+		close(connection.requests)
+		<-connection.closed
+		connection.handlerMutex.Lock()
+		defer connection.handlerMutex.Unlock()
+		for request := range connection.requests {
+			connection.releaseRequest(request)
+		}
+	})
+	return connection
+}
+
+// readRequests queues requests until the connection ends.
+func (c *readAheadConn) readRequests(headers chan<- []byte) {
+	reader := bufio.NewReader(c.socket)
+	parseBuffer := bufio.NewReader(nil)
+	for requestIndex := 0; ; requestIndex++ {
+		header, err := readHeader(reader)
+		if err != nil || c.queuedSize.Acquire(c.ctx, int64(len(header))) != nil {
+			return
+		}
+		queued := queuedRequest{header: header}
+		parseBuffer.Reset(bytes.NewReader(header))
+		// net/http answers a malformed request with 400 and closes the connection.
+		if request, err := http.ReadRequest(parseBuffer); err == nil {
+			queued.route = routeRequest(request, requestIndex)
+			if queued.route == routeRedirect {
+				// apt repeats this request only after its next response. Fetch the file meanwhile.
+				defer c.gateway.startOpening(c.ctx, getArchivePath(request)).close()
+			} else if queued.route == routeFile && c.gateway.readAheadSlots.TryAcquire(1) {
+				queued.opening = c.gateway.startOpening(c.ctx, getArchivePath(request))
+			}
+		}
+		select {
+		case c.requests <- queued:
+			headers <- header
+		case <-c.closed:
+			c.releaseRequest(queued)
+			return
+		}
+	}
+}
+
+// readHeader returns the bytes up to and including the next empty line.
+func readHeader(reader io.ByteReader) ([]byte, error) {
+	header := make([]byte, 0, 256)
+	for len(header) < service.MaxHeaderSize {
+		nextByte, err := reader.ReadByte()
+		if err != nil {
+			return nil, err
+		}
+		header = append(header, nextByte)
+		if nextByte == '\n' && (bytes.HasSuffix(header, []byte("\n\r\n")) || bytes.HasSuffix(header, []byte("\n\n"))) {
+			return header, nil
+		}
+	}
+	return nil, errors.New("request header exceeds the size limit")
+}
+
+// handleNextRequest passes the oldest queued request to handler, and then releases it.
+func (c *readAheadConn) handleNextRequest(handler func(queuedRequest)) {
+	c.handlerMutex.Lock()
+	defer c.handlerMutex.Unlock()
+	request, ok := <-c.requests
+	if !ok {
+		panic(http.ErrAbortHandler)
+	}
+	defer c.releaseRequest(request)
+	handler(request)
+}
+
+func (c *readAheadConn) releaseRequest(request queuedRequest) {
+	if request.opening != nil {
+		request.opening.close()
+		c.gateway.readAheadSlots.Release(1)
+	}
+	c.queuedSize.Release(int64(len(request.header)))
+}
+
+func (c *readAheadConn) Write(data []byte) (int, error) { return c.socket.Write(data) }
+
+func (c *readAheadConn) SetWriteDeadline(deadline time.Time) error {
+	return c.socket.SetWriteDeadline(deadline)
+}
+
+func (c *readAheadConn) LocalAddr() net.Addr { return c.socket.LocalAddr() }
+
+func (c *readAheadConn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
+
+func (c *readAheadConn) Close() error {
+	c.cancel()
+	c.closeOnce.Do(func() { close(c.closed) })
+	return errors.Join(c.Conn.Close(), c.socket.Close())
+}

@@ -1,0 +1,174 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"pkgswarm/internal/format/index"
+)
+
+// stalledTimeoutDivisor shortens the timeout of the response that follows a stalled one.
+const stalledTimeoutDivisor = 100
+
+var pieceBufferPool = sync.Pool{New: func() any { return new([index.MaxPieceSize]byte) }}
+
+// serveFile answers a request for a file. opening is nil unless the file was opened ahead.
+func (g *gateway) serveFile(connection *readAheadConn, writer http.ResponseWriter, request *http.Request, opening *fileOpening) {
+	path := getArchivePath(request)
+	if opening == nil {
+		opening = g.startOpening(connection.ctx, path)
+		defer opening.close()
+	}
+	ctx, cancel := context.WithCancelCause(connection.ctx)
+	defer cancel(nil)
+	timeout := g.StallTimeout
+	if connection.isStalled {
+		// This file was fetched during that stall too. Do not repeat the wait for each file.
+		timeout /= stalledTimeoutDivisor
+	}
+	stallTimer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no data arrived for %v", g.StallTimeout)) })
+	defer stallTimer.Stop()
+	extendDeadlines := func() {
+		stallTimer.Reset(g.StallTimeout)
+		_ = connection.SetWriteDeadline(time.Now().Add(g.StallTimeout)) // On a closed socket the write fails too.
+	}
+
+	response := &fileResponse{ctx: ctx, writer: writer, onProgress: extendDeadlines}
+	err := response.sendFile(request, opening)
+	connection.isStalled = err != nil && ctx.Err() != nil
+	if err == nil {
+		return
+	}
+	if connection.isStalled && connection.ctx.Err() == nil && !response.isHeaderSent && response.file != nil {
+		// A redirect restarts apt's timeout. apt follows it only to a URL that it has not requested yet.
+		if pieceCount := response.file.CountInputPieces(); pieceCount > response.initialInputPieceCount {
+			connection.isStalled = false
+			extendDeadlines()
+			clear(writer.Header())
+			redirectToSamePath(writer, request, fmt.Sprint("pieces=", pieceCount))
+			return
+		}
+	}
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	if connection.ctx.Err() == nil && !errors.Is(err, ErrNotFound) {
+		g.Logger.Warn("gateway request failed", "path", path, "error", err)
+	}
+	if response.isHeaderSent || connection.ctx.Err() != nil {
+		// apt reconnects, and resumes a truncated body with a Range request.
+		panic(http.ErrAbortHandler)
+	}
+	// With a body, apt would retry for 7 s before it tries the next mirror.
+	extendDeadlines()
+	clear(writer.Header())
+	if errors.Is(err, ErrNotFound) {
+		writer.WriteHeader(http.StatusNotFound)
+	} else {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}
+}
+
+// fileResponse is both the content and the response writer of one call of
+// [http.ServeContent]. It delays the header until there is data to send, so that
+// a failed fetch still gets an error status, and it delays the last write until
+// the file is complete.
+type fileResponse struct {
+	ctx        context.Context
+	writer     http.ResponseWriter
+	onProgress func()
+	file       File
+	// initialInputPieceCount is the result of file.CountInputPieces at the start of the response.
+	initialInputPieceCount int
+
+	pieceBuffer *[index.MaxPieceSize]byte
+
+	statusCode    int
+	remainingSize int64
+	isHeaderSent  bool
+	// err is the read or write error, which ServeContent does not return.
+	err error
+}
+
+func (r *fileResponse) sendFile(request *http.Request, opening *fileOpening) error {
+	select {
+	case <-r.ctx.Done():
+		return r.ctx.Err()
+	case <-opening.done:
+		if opening.err != nil {
+			return opening.err
+		}
+	}
+	r.file, r.initialInputPieceCount = opening.file, opening.file.CountInputPieces()
+	r.pieceBuffer = pieceBufferPool.Get().(*[index.MaxPieceSize]byte)
+	defer pieceBufferPool.Put(r.pieceBuffer)
+
+	// Dates have a resolution of one second, so a 304 could hide a publish.
+	request.Header.Del("If-Modified-Since")
+	// ServeContent would read a multipart response from another goroutine.
+	if strings.Contains(request.Header.Get("Range"), ",") {
+		request.Header.Del("Range")
+	}
+	r.Header().Set("Content-Type", "application/octet-stream")
+	http.ServeContent(r, request, "", r.file.ModTime(), io.NewSectionReader(r, 0, r.file.Size()))
+	if r.err == nil && r.file.Size() == 0 {
+		r.err = r.file.WaitComplete(r.ctx)
+	}
+	if r.err == nil {
+		r.sendHeader()
+	}
+	return r.err
+}
+
+// ReadFrom makes pieceBuffer the copy buffer, so that a run of pieces takes one write.
+func (r *fileResponse) ReadFrom(content io.Reader) (int64, error) {
+	return io.CopyBuffer(struct{ io.Writer }{r}, content, r.pieceBuffer[:])
+}
+
+// ReadAt needs room for whole pieces, whereas data ends with the requested range.
+func (r *fileResponse) ReadAt(data []byte, offset int64) (int, error) {
+	var byteCount int
+	if byteCount, r.err = r.file.ReadAt(r.ctx, r.pieceBuffer[:], offset); r.err != nil {
+		return 0, r.err
+	}
+	// io.SectionReader passes a short count on as a short read.
+	return copy(data, r.pieceBuffer[:byteCount]), nil
+}
+
+func (r *fileResponse) Header() http.Header { return r.writer.Header() }
+
+func (r *fileResponse) WriteHeader(statusCode int) {
+	r.statusCode = statusCode
+	// Only responses without content have no length.
+	r.remainingSize, _ = strconv.ParseInt(r.Header().Get("Content-Length"), 10, 64)
+}
+
+func (r *fileResponse) Write(data []byte) (int, error) {
+	if r.statusCode >= http.StatusBadRequest {
+		return len(data), nil
+	}
+	if r.remainingSize -= int64(len(data)); r.remainingSize <= 0 {
+		if r.err = r.file.WaitComplete(r.ctx); r.err != nil {
+			return 0, r.err
+		}
+	}
+	r.onProgress()
+	r.sendHeader()
+	var byteCount int
+	byteCount, r.err = r.writer.Write(data)
+	return byteCount, r.err
+}
+
+func (r *fileResponse) sendHeader() {
+	if !r.isHeaderSent {
+		r.isHeaderSent = true
+		r.writer.WriteHeader(r.statusCode)
+	}
+}

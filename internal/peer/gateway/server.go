@@ -1,0 +1,120 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"pkgswarm/internal/daemon/service"
+)
+
+const (
+	// DefaultStallTimeout is below the 120 s timeout in aptconfig.Settings, because
+	// apt repeats a request eight times after its own timeout before it fails over.
+	DefaultStallTimeout = 100 * time.Second
+
+	// maxConnectionCount limits client connections. Further ones are closed at once.
+	maxConnectionCount = 512
+	// maxReadAheadCount limits the files that are open ahead of their response, over all connections.
+	maxReadAheadCount = 4096
+)
+
+// Config configures a gateway.
+type Config struct {
+	Archive Archive
+	// Admin serves the paths under /-/. It may be nil.
+	Admin http.Handler
+	// AllowedNetworks lists the clients that may connect besides loopback ones.
+	AllowedNetworks []netip.Prefix
+	// StallTimeout limits the time that a response makes no progress. Zero selects [DefaultStallTimeout].
+	StallTimeout time.Duration
+	// Logger defaults to [slog.Default].
+	Logger *slog.Logger
+}
+
+// gateway is the state shared by all connections.
+type gateway struct {
+	Config
+	connectionSlots *semaphore.Weighted
+	readAheadSlots  *semaphore.Weighted
+	// workers tracks the goroutines that may use Archive.
+	workers sync.WaitGroup
+}
+
+type connectionContextKey struct{}
+
+// Serve answers HTTP requests on the TCP listener until ctx is canceled, and
+// then returns nil. Every file is closed when it returns.
+func Serve(ctx context.Context, listener net.Listener, config Config) error {
+	config.StallTimeout = cmp.Or(config.StallTimeout, DefaultStallTimeout)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.Admin == nil {
+		config.Admin = http.NotFoundHandler()
+	}
+	g := &gateway{
+		Config:          config,
+		connectionSlots: semaphore.NewWeighted(maxConnectionCount),
+		readAheadSlots:  semaphore.NewWeighted(maxReadAheadCount),
+	}
+	defer g.workers.Wait()
+	server := &http.Server{
+		Handler: g,
+		// The handler must see every request to keep its position in the connection's queue.
+		DisableGeneralOptionsHandler: true,
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, connectionContextKey{}, connection)
+		},
+	}
+	return service.ServeHTTP(ctx, server, &clientListener{Listener: listener, ctx: ctx, gateway: g, refusalLog: rate.Sometimes{Interval: time.Minute}})
+}
+
+// clientListener applies the allow list and the connection limit.
+type clientListener struct {
+	net.Listener
+	ctx        context.Context
+	gateway    *gateway
+	refusalLog rate.Sometimes
+}
+
+func (l *clientListener) Accept() (net.Conn, error) {
+	for {
+		connection, err := l.Listener.Accept()
+		switch {
+		case err != nil:
+			return nil, err
+		case !isClientAllowed(connection.RemoteAddr(), l.gateway.AllowedNetworks):
+			l.refuseConnection(connection, "the address is not in --http-allow")
+		case !l.gateway.connectionSlots.TryAcquire(1):
+			l.refuseConnection(connection, "too many connections")
+		default:
+			return l.gateway.startReadAhead(l.ctx, connection), nil
+		}
+	}
+}
+
+func (l *clientListener) refuseConnection(connection net.Conn, reason string) {
+	l.refusalLog.Do(func() {
+		l.gateway.Logger.Warn("gateway refused a client", "client", connection.RemoteAddr(), "reason", reason)
+	})
+	connection.Close()
+}
+
+func isClientAllowed(client net.Addr, allowedNetworks []netip.Prefix) bool {
+	tcpAddress, ok := client.(*net.TCPAddr)
+	if !ok {
+		return false
+	}
+	address := tcpAddress.AddrPort().Addr().Unmap().WithZone("")
+	return address.IsLoopback() || slices.ContainsFunc(allowedNetworks, func(network netip.Prefix) bool {
+		return network.Contains(address)
+	})
+}

@@ -1,0 +1,88 @@
+package uploadpolicy
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"pkgswarm/internal/concurrency/notify"
+)
+
+const (
+	// maxUnsavedBytes limits the uploads that a crash removes from the count.
+	maxUnsavedBytes = 16 << 20
+	// saveInterval is the longest time until a change is saved or a new month is noticed.
+	saveInterval = 10 * time.Minute
+	monthLayout  = "2006-01"
+)
+
+// Usage is the number of bytes sent in one calendar month, in UTC.
+type Usage struct {
+	Month string `json:"month"`
+	Bytes int64  `json:"bytes"`
+}
+
+// Quota counts sent bytes against a monthly limit. It is safe for concurrent use.
+type Quota struct {
+	// Immutable.
+	limit int64
+	wake  chan struct{}
+
+	mutex        sync.Mutex
+	usage        Usage
+	unsavedBytes int64
+}
+
+// NewQuota continues from the saved usage. A limit of zero means no limit.
+func NewQuota(limit int64, saved Usage) *Quota {
+	return &Quota{limit: limit, usage: saved, wake: make(chan struct{}, 1)}
+}
+
+// Usage returns the usage of the current month.
+func (q *Quota) Usage() Usage { return q.addBytes(0) }
+
+// IsExhausted reports whether the current month's usage has reached the limit.
+func (q *Quota) IsExhausted() bool { return q.limit > 0 && q.Usage().Bytes >= q.limit }
+
+func (q *Quota) addBytes(byteCount int64) Usage {
+	month := time.Now().UTC().Format(monthLayout)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.usage.Month != month {
+		q.usage = Usage{Month: month}
+	}
+	reachesLimit := q.usage.Bytes < q.limit && q.usage.Bytes+byteCount >= q.limit
+	q.usage.Bytes += byteCount
+	if q.unsavedBytes += byteCount; reachesLimit || q.unsavedBytes >= maxUnsavedBytes {
+		q.unsavedBytes = 0
+		notify.SendSignal(q.wake)
+	}
+	return q.usage
+}
+
+// Run calls onUsage whenever the usage should be saved or IsExhausted may have
+// changed, and for the last time when ctx is canceled.
+func (q *Quota) Run(ctx context.Context, onUsage func(Usage)) {
+	for isLast := false; !isLast; onUsage(q.Usage()) {
+		select {
+		case <-ctx.Done():
+			isLast = true
+		case <-q.wake:
+		case <-time.After(saveInterval):
+		}
+	}
+}
+
+// CountWrites returns a connection whose writes count against the quota.
+func (q *Quota) CountWrites(conn net.Conn) net.Conn { return countingConn{conn, q} }
+
+type countingConn struct {
+	net.Conn
+	quota *Quota
+}
+
+func (c countingConn) Write(data []byte) (int, error) {
+	c.quota.addBytes(int64(len(data)))
+	return c.Conn.Write(data)
+}

@@ -1,0 +1,183 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"pkgswarm/internal/format/index"
+)
+
+// ErrStaleHead reports a generation that would move the catalog backward or give
+// its current generation another head.
+var ErrStaleHead = errors.New("generation does not follow the catalog's")
+
+// SectionFilter selects the sections to load. A nil filter selects all. Section "" is always loaded.
+type SectionFilter func(name string) bool
+
+func (f SectionFilter) selectSections(head index.Head) []index.Section {
+	return slices.DeleteFunc(slices.Clone(head.Sections), func(section index.Section) bool {
+		return f != nil && section.Name != "" && !f(section.Name)
+	})
+}
+
+// NeedsCatchUp reports whether CatchUp has work to do: head is newer, or it is the
+// current head and either filter selects other sections or the catalog is corrupt.
+func (c *Catalog) NeedsCatchUp(head index.Head, filter SectionFilter) bool {
+	current := c.current.Load()
+	if head.Generation != current.head.Generation {
+		return head.Generation > current.head.Generation
+	}
+	hasSameSections := slices.EqualFunc(filter.selectSections(head), current.LoadedSections,
+		func(section index.Section, name string) bool { return section.Name == name })
+	return (c.IsCorrupt() || !hasSameSections) && head.Hash() == current.head.Hash()
+}
+
+// CatchUp stages the generation of head, whose signature the caller has verified.
+//
+// For each selected section it fetches the missing deltas, or the snapshot if that
+// is smaller or any delta is unavailable. Fetches are concurrent and take one round,
+// or two if a section needs several deltas. head may be the current head, to change
+// the loaded sections; the entries of a section that is no longer selected retire.
+func (c *Catalog) CatchUp(ctx context.Context, head index.Head, filter SectionFilter, fetch FetchFunc) (*Incoming, error) {
+	return c.stageIncoming(ctx, func() (*revision, error) {
+		if current, _ := c.Head(); head.Generation <= current.Generation && head.Hash() != current.Hash() {
+			return nil, fmt.Errorf("%w: head %s has generation %d, current head %s has %d",
+				ErrStaleHead, head.Hash(), head.Generation, current.Hash(), current.Generation)
+		}
+		staged, err := c.stageHead(ctx, head, filter, fetch)
+		if errors.Is(err, ErrCorrupt) {
+			return c.stageHead(ctx, head, filter, fetch)
+		}
+		return staged, err
+	})
+}
+
+func (c *Catalog) stageHead(ctx context.Context, head index.Head, filter SectionFilter, fetch FetchFunc) (*revision, error) {
+	if err := c.resetIfCorrupt(); err != nil {
+		return nil, err
+	}
+	base := c.current.Load()
+	var updates []*sectionUpdate
+	defer func() {
+		for _, update := range updates {
+			closeObjects(append(update.deltas, update.snapshot)...)
+		}
+	}()
+	// A stolen key may have signed the entries of an earlier epoch, so no delta is applied to them.
+	isTrusted := index.ComputeEpoch(base.head.Generation) == index.ComputeEpoch(head.Generation)
+	group, fetchContext := errgroup.WithContext(ctx)
+	for _, section := range filter.selectSections(head) {
+		update := &sectionUpdate{section: section, fetch: fetch}
+		updates = append(updates, update)
+		group.Go(func() error { return update.fetchObjects(fetchContext, base, isTrusted) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+
+	stager, err := newStager(ctx, base, head)
+	if err != nil {
+		return nil, err
+	}
+	for _, update := range updates {
+		if err := update.stageObjects(ctx, stager); err != nil {
+			return nil, fmt.Errorf("apply section %q of generation %d: %w", update.section.Name, head.Generation, err)
+		}
+		stager.next.LoadedSections = append(stager.next.LoadedSections, update.section.Name)
+		if update.lacksRetired(base) {
+			stager.next.SnapshotSections = append(stager.next.SnapshotSections, update.section.Name)
+		}
+	}
+	for _, name := range base.LoadedSections {
+		if !slices.Contains(stager.next.LoadedSections, name) {
+			if err := stager.addSnapshot(ctx, name, iterateChanges(nil)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return stager.next, stager.flushChanges(ctx, 0)
+}
+
+// sectionUpdate holds the objects that bring one section up to date: a snapshot,
+// deltas in order of application, or neither.
+type sectionUpdate struct {
+	section  index.Section
+	fetch    FetchFunc
+	snapshot *objectReader
+	deltas   []*objectReader
+}
+
+func (u *sectionUpdate) fetchObjects(ctx context.Context, base *revision, isTrusted bool) error {
+	stored, isLoaded := base.findLoadedSection(u.section.Name)
+	isLoaded = isLoaded && isTrusted
+	if isLoaded && stored.Snapshot == u.section.Snapshot {
+		return nil
+	}
+	// The publisher lists deltas only as far back as they are smaller than the snapshot.
+	isOneBehind := u.section.Delta.Size > 0 && u.section.Delta.Base == stored.Snapshot.Key
+	isInHistory := u.section.History.Size > 0 && stored.Generation >= u.section.HistoryGeneration
+	var deltaErr, err error
+	if isLoaded && (isOneBehind || isInHistory) {
+		if u.deltas, deltaErr = u.fetchDeltas(ctx, stored.Snapshot.Key); deltaErr == nil || ctx.Err() != nil {
+			return deltaErr
+		}
+	}
+	if u.snapshot, err = fetchObject(ctx, index.LocateObject(u.section.Snapshot, u.section.Generation), u.fetch); err != nil {
+		return errors.Join(deltaErr, err)
+	}
+	return nil
+}
+
+// fetchDeltas returns the deltas that follow the snapshot with baseKey.
+func (u *sectionUpdate) fetchDeltas(ctx context.Context, baseKey index.BlobKey) ([]*objectReader, error) {
+	group, ctx := errgroup.WithContext(ctx)
+	startFetch := func(result **objectReader, location index.Location) {
+		group.Go(func() (err error) {
+			*result, err = fetchObject(ctx, location, u.fetch)
+			return err
+		})
+	}
+	var newest *objectReader
+	var earlier []*objectReader
+	startFetch(&newest, index.LocateObject(u.section.Delta.Blob, u.section.Generation))
+	if u.section.Delta.Base != baseKey {
+		group.Go(func() error {
+			history, err := fetchHistory(ctx, u.section, u.fetch)
+			if err != nil {
+				return err
+			}
+			firstIndex := slices.IndexFunc(history, func(delta index.Delta) bool { return delta.Base == baseKey })
+			if firstIndex < 0 {
+				return fmt.Errorf("history of section %q has no delta for snapshot key %d", u.section.Name, baseKey)
+			}
+			earlier = make([]*objectReader, len(history)-firstIndex)
+			for deltaIndex, location := range locateHistory(u.section, history[firstIndex:]) {
+				startFetch(&earlier[deltaIndex], location)
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	deltas := slices.Concat(earlier, []*objectReader{newest})
+	if err != nil {
+		closeObjects(deltas...)
+		return nil, err
+	}
+	return deltas, nil
+}
+
+func (u *sectionUpdate) stageObjects(ctx context.Context, stager *stager) error {
+	if u.snapshot != nil {
+		return stager.addSnapshot(ctx, u.section.Name, index.ReadChanges(u.snapshot, u.section.Name))
+	}
+	for _, delta := range u.deltas {
+		if err := stager.addDelta(ctx, index.ReadChanges(delta, u.section.Name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,253 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"pkgswarm/internal/format/index"
+)
+
+// noPiece is the piece index of a wait that no single piece ends.
+const noPiece = -1
+
+// entry is the state that all Files of one content share.
+// The lock order is prefix.mutex, pathMutex, flushMutex, Store.mutex, mutex.
+type entry struct {
+	// Immutable.
+	store *Store
+	blob  index.Blob // with key zero
+
+	// Guarded by Store.mutex.
+	referenceCount int
+	keys           []index.BlobKey
+	isUsed         bool // the last release sets the access time
+
+	prefix prefixHasher
+
+	// pathMutex is held for reading during I/O on the data file, and for writing
+	// to rename, replace or delete it.
+	pathMutex sync.RWMutex
+	isRenamed bool // the data file is in the blob directory
+	epoch     int  // number of times that the data file was deleted or replaced
+
+	// flushMutex is held while buffered pieces are written.
+	flushMutex sync.Mutex
+	// flushLossCount counts the background flushes that failed and so deleted all pieces.
+	flushLossCount atomic.Int64
+
+	isComplete    atomic.Bool
+	hasRecord     atomic.Bool
+	reservedBytes atomic.Int64 // share of Store.reservedBytes
+
+	// mutex guards the fields below. It is never held during I/O.
+	mutex          sync.Mutex
+	pieces         bitset.BitSet  // unused while complete
+	buffered       map[int][]byte // the stored pieces that are not in the data file yet
+	pieceHashes    []byte
+	hasUnsavedList bool  // the next write stores pieceHashes too
+	writtenEnd     int64 // end offset of the last piece in the data file
+	unwrittenBytes int64 // share of Store.unwrittenBytes
+	needsScan      bool  // a resumed file awaits its piece hash list
+	isVerified     bool  // the whole data file matched blob.SHA256 when it was written
+	isWithdrawn    bool
+	changed        chan struct{} // closed at the next change; nil without waiters
+	awaitedPieces  []int         // the only pieces whose arrival closes changed
+}
+
+// formatPath returns the path of the data file. The caller holds pathMutex.
+func (e *entry) formatPath() string {
+	if e.isRenamed {
+		return e.store.disk.formatBlobPath(e.blob.SHA256)
+	}
+	return e.store.disk.formatPartialPath(e.blob.SHA256)
+}
+
+func (e *entry) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("blob %s: %w", e.blob.SHA256, err)
+}
+
+func (e *entry) buildRecord() record {
+	e.store.mutex.Lock()
+	defer e.store.mutex.Unlock()
+	return record{blob: e.blob, keys: slices.Clone(e.keys)}
+}
+
+func (e *entry) checkWithdrawn() error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isWithdrawn {
+		return ErrWithdrawn
+	}
+	return nil
+}
+
+func (e *entry) checkPieceIndex(pieceIndex int) error {
+	if pieceCount := e.blob.PieceCount(); pieceIndex < 0 || pieceIndex >= pieceCount {
+		return fmt.Errorf("piece index %d is out of range for %d pieces", pieceIndex, pieceCount)
+	}
+	return nil
+}
+
+func (e *entry) hasPiece(pieceIndex int) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.checkPieceIndex(pieceIndex) == nil && (e.isComplete.Load() || e.pieces.Test(uint(pieceIndex)))
+}
+
+// changeState runs change under mutex and wakes the waiters.
+func (e *entry) changeState(change func()) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	change()
+	e.wakeWaiters()
+}
+
+func (e *entry) locatePiece(pieceIndex int, data []byte) extent {
+	offset, _ := e.blob.PieceRange(pieceIndex)
+	return extent{offset, data}
+}
+
+// writeExtents writes verified pieces, sorted by offset, to the data file. The caller holds pathMutex.
+func (e *entry) writeExtents(path string, extents ...extent) error {
+	e.mutex.Lock()
+	writtenEnd, pieceHashes, hasUnsavedList := e.writtenEnd, e.pieceHashes, e.hasUnsavedList
+	e.hasUnsavedList = false
+	e.mutex.Unlock()
+	if hasUnsavedList {
+		e.writePieceHashesFile(path, pieceHashes)
+	}
+	if err := e.store.disk.writeExtents(path, writtenEnd, extents...); err != nil {
+		return err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, written := range extents {
+		e.writtenEnd = max(e.writtenEnd, written.offset+int64(len(written.data)))
+		e.prefix.pendingBytes.Add(int64(len(written.data)))
+	}
+	return nil
+}
+
+// wakeWaiters requires that the caller holds mutex.
+func (e *entry) wakeWaiters() {
+	if e.changed != nil {
+		close(e.changed)
+		e.changed, e.awaitedPieces = nil, e.awaitedPieces[:0]
+	}
+}
+
+// waitUntil blocks until isSatisfied, which depends on no piece but the one at pieceIndex, returns true.
+func (e *entry) waitUntil(ctx context.Context, pieceIndex int, isSatisfied func() bool) error {
+	for !isSatisfied() {
+		e.mutex.Lock()
+		if !slices.Contains(e.awaitedPieces, pieceIndex) {
+			e.awaitedPieces = append(e.awaitedPieces, pieceIndex)
+		}
+		if e.changed == nil {
+			e.changed = make(chan struct{})
+		}
+		changed := e.changed
+		e.mutex.Unlock()
+		if err := e.checkWithdrawn(); err != nil || isSatisfied() {
+			return e.wrapError(err)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-e.store.lifetime.Done():
+			return ErrClosed
+		}
+	}
+	return nil
+}
+
+// markPiece records a stored piece, and wakes the waiters if one of them needs it. The caller holds mutex.
+func (e *entry) markPiece(pieceIndex int) {
+	if e.pieces.Test(uint(pieceIndex)) {
+		return
+	}
+	offset, length := e.blob.PieceRange(pieceIndex)
+	e.pieces.Set(uint(pieceIndex))
+	e.setUnwrittenBytes(e.unwrittenBytes - int64(length))
+	if e.buffered[pieceIndex] == nil {
+		e.writtenEnd = max(e.writtenEnd, offset+int64(length))
+	}
+	if slices.Contains(e.awaitedPieces, pieceIndex) {
+		e.wakeWaiters()
+	}
+}
+
+// setUnwrittenBytes updates the entry's and the store's count. The caller holds mutex.
+func (e *entry) setUnwrittenBytes(byteCount int64) {
+	e.store.unwrittenBytes.Add(byteCount - e.unwrittenBytes)
+	e.unwrittenBytes = byteCount
+}
+
+func (e *entry) releaseReservation() { e.store.reservedBytes.Add(-e.reservedBytes.Swap(0)) }
+
+// accessData runs access on the data file. If access reports lost or damaged
+// data, accessData deletes the file and returns an error wrapping ErrCorrupt.
+func (e *entry) accessData(access func(path string) error) error {
+	e.pathMutex.RLock()
+	epoch := e.epoch
+	err := e.checkWithdrawn()
+	if e.store.lifetime.Err() != nil {
+		err = ErrClosed
+	}
+	if err == nil {
+		err = access(e.formatPath())
+	}
+	e.pathMutex.RUnlock()
+	if err == nil || !isDataLoss(err) {
+		return err
+	}
+	e.store.options.Logger.Warn("deleting corrupt data", "sha256", e.blob.SHA256, "cause", err)
+	// The cause is not wrapped: index.ErrHashMismatch would blame the sender of a piece.
+	return errors.Join(fmt.Errorf("%w: %s", ErrCorrupt, err.Error()), e.discardData(epoch))
+}
+
+// discardData deletes all pieces, unless the data file of epoch is already gone.
+// A record stays until the last release, and keeps the space reserved.
+func (e *entry) discardData(epoch int) error {
+	e.pathMutex.Lock()
+	if e.epoch != epoch {
+		e.pathMutex.Unlock()
+		return nil
+	}
+	err := e.store.disk.removeContent(e.formatPath())
+	wasComplete := e.isComplete.Load()
+	e.epoch++
+	e.isRenamed = false
+	e.changeState(func() {
+		e.isComplete.Store(false)
+		e.pieces.ClearAll()
+		e.dropBufferedPieces()
+		e.writtenEnd, e.needsScan, e.isVerified = 0, false, false
+		e.setUnwrittenBytes(e.blob.Size)
+	})
+	e.pathMutex.Unlock()
+	if wasComplete {
+		e.store.notifyRemoved(e.buildRecord())
+		err = errors.Join(err, e.store.disk.syncBlobDirectory())
+	}
+	return err
+}
+
+// withdrawContent deletes the data and fails every later operation.
+func (e *entry) withdrawContent() error {
+	e.pathMutex.Lock()
+	e.changeState(func() { e.isWithdrawn = true })
+	epoch := e.epoch
+	e.pathMutex.Unlock()
+	return e.discardData(epoch)
+}

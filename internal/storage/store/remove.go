@@ -1,0 +1,172 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+
+	"pkgswarm/internal/format/index"
+)
+
+// CollectResult counts what [Store.Collect] removed.
+type CollectResult struct {
+	// RemovedCount is the number of complete blobs and partial files.
+	RemovedCount int
+	// RemovedBytes is their disk usage.
+	RemovedBytes int64
+}
+
+// removal is the outcome of removeIdle.
+type removal struct {
+	CollectResult
+	records       []record
+	acquiredCount int
+}
+
+func protectNothing(index.Hash) bool    { return false }
+func protectEverything(index.Hash) bool { return true }
+
+// Remove durably deletes the contents that have hashes, even if they are protected.
+// Missing content is no error. Content that a File, or a rebuild of the database,
+// refers to is kept, and the error then wraps [ErrAcquired].
+func (s *Store) Remove(hashes ...index.Hash) error {
+	removed, err := s.removeAndNotify(hashes, protectNothing)
+	if err == nil && removed.acquiredCount > 0 {
+		return fmt.Errorf("remove %d of %d blobs: %w", removed.acquiredCount, len(hashes), ErrAcquired)
+	}
+	return err
+}
+
+// Withdraw durably deletes the contents that have hashes, even if they are protected
+// or acquired, and refuses them. Each call replaces the previous list, so calls must not overlap.
+// The caller repeats the list after each Open.
+func (s *Store) Withdraw(hashes []index.Hash) error {
+	s.mutex.Lock()
+	clear(s.withdrawn)
+	for _, contentHash := range hashes {
+		s.withdrawn[contentHash] = true
+	}
+	s.mutex.Unlock()
+	var err error
+	for _, contentHash := range hashes {
+		if acquired := s.referenceOrLock(contentHash); acquired != nil {
+			err = errors.Join(err, acquired.withdrawContent())
+			s.releaseEntry(acquired, false)
+		} else {
+			s.unlockHash(contentHash)
+		}
+	}
+	_, removeErr := s.removeAndNotify(hashes, protectNothing)
+	return errors.Join(err, removeErr)
+}
+
+// Collect removes every complete blob and partial file that is neither protected
+// nor acquired, whatever the limits. [Store.Trim] only enforces the limits.
+func (s *Store) Collect(ctx context.Context) (CollectResult, error) {
+	var result CollectResult
+	hashes := s.selectPartials(math.MaxInt64, func(contentHash index.Hash) bool { return !s.options.IsProtected(contentHash) })
+	removeSelected := func() error {
+		removed, err := s.removeAndNotify(hashes, s.options.IsProtected)
+		result.RemovedCount += removed.RemovedCount
+		result.RemovedBytes += removed.RemovedBytes
+		hashes = hashes[:0]
+		return errors.Join(err, context.Cause(ctx))
+	}
+	for blob := range s.iterateRemovable() {
+		if hashes = append(hashes, blob.SHA256); len(hashes) >= maxGroupLength {
+			if err := removeSelected(); err != nil {
+				return result, err
+			}
+		}
+	}
+	err := removeSelected()
+	return result, err
+}
+
+// iterateRemovable yields the recorded blobs that are not acquired, and are unprotected or have lost their file.
+func (s *Store) iterateRemovable() iter.Seq[index.Blob] {
+	return func(yield func(index.Blob) bool) {
+		for stored := range s.database.iterateRecords() {
+			s.mutex.Lock()
+			isAcquired := s.entries[stored.blob.SHA256] != nil
+			s.mutex.Unlock()
+			if isAcquired || s.options.IsProtected(stored.blob.SHA256) && s.disk.hasCompleteFile(stored.blob) {
+				continue
+			}
+			if !yield(stored.blob) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Store) removeAndNotify(hashes []index.Hash, isProtected func(index.Hash) bool) (removal, error) {
+	s.eviction.mutex.Lock()
+	removed, err := s.removeIdle(hashes, isProtected)
+	s.eviction.mutex.Unlock()
+	s.notifyRemoved(removed.records...)
+	return removed, err
+}
+
+// removeIdle removes the partial files and the unprotected complete blobs among
+// hashes that are not acquired. The caller holds s.eviction.mutex.
+func (s *Store) removeIdle(hashes []index.Hash, isProtected func(index.Hash) bool) (removed removal, err error) {
+	if s.lifetime.Err() != nil {
+		return removed, ErrClosed
+	}
+	isLocked := map[index.Hash]bool{}
+	for _, contentHash := range hashes {
+		if isLocked[contentHash] {
+			continue
+		}
+		if acquired := s.referenceOrLock(contentHash); acquired != nil {
+			removed.acquiredCount++
+			s.releaseEntry(acquired, false)
+			continue
+		}
+		isLocked[contentHash] = true
+		defer s.unlockHash(contentHash)
+
+		s.mutex.Lock()
+		partial, hasPartialFile := s.takeIdlePartial(contentHash)
+		s.mutex.Unlock()
+		if hasPartialFile {
+			err = errors.Join(err, s.disk.removeContent(s.disk.formatPartialPath(contentHash)))
+			removed.RemovedCount++
+			removed.RemovedBytes += partial.diskUsage
+		}
+		stored, hasRecord := s.database.lookupHash(contentHash)
+		stored.blob.SHA256, stored.wasRelayed = contentHash, s.isRelayed(contentHash)
+		isStored := hasRecord || s.disk.readAccessTime(contentHash) != 0
+		isLost := hasRecord && !s.disk.hasCompleteFile(stored.blob)
+		if isLost || isStored && !isProtected(contentHash) {
+			removed.records = append(removed.records, stored)
+			removed.RemovedCount++
+			removed.RemovedBytes += computeDiskUsage(stored.blob.Size)
+		}
+	}
+	return removed, errors.Join(err, s.deleteBlobs(removed.records))
+}
+
+// deleteBlobs durably deletes the files of records, and then the records, so that
+// a crash leaves no file without a record. The caller holds the locks of their hashes.
+func (s *Store) deleteBlobs(records []record) error {
+	for group := range slices.Chunk(records, maxGroupLength) {
+		for _, deleted := range group {
+			if err := s.disk.removeContent(s.disk.formatBlobPath(deleted.blob.SHA256)); err != nil {
+				return err
+			}
+			s.unmarkRelayed(deleted.blob.SHA256)
+		}
+		if err := s.disk.syncBlobDirectory(); err != nil {
+			return err
+		}
+		if err := s.updateRecords(group, deleteRecord); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,210 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"pkgswarm/internal/format/index"
+)
+
+const (
+	// maxCandidateCount is the number of least recently used blobs that one scan selects.
+	maxCandidateCount = 4096
+	// A scan that takes longer than slowScanDuration and finds nothing is not
+	// repeated for scanBackoffFactor times its duration, so refusals stay quick.
+	slowScanDuration  = 50 * time.Millisecond
+	scanBackoffFactor = 10
+	// headroomDivisor sets the part of MaxSize that only AcquireMetadata uses.
+	headroomDivisor = 8
+)
+
+// errNeedsEviction reports that a reservation exceeds a limit.
+var errNeedsEviction = errors.New("reservation needs eviction")
+
+// evictionState is guarded by its mutex, which also serializes all holders of several hash locks.
+type evictionState struct {
+	mutex        sync.Mutex
+	candidates   []evictionCandidate // least recently used first
+	nextScanTime time.Time
+	// waitingBytes is the disk usage of the blobs that wait for an eviction. It is not guarded.
+	waitingBytes atomic.Int64
+}
+
+type evictionCandidate struct {
+	contentHash index.Hash
+	diskUsage   int64
+	accessTime  int64
+}
+
+type spaceLimits struct{ maxSize, minFreeSpace int64 }
+
+func (s *Store) computeLimits(mode acquireMode) spaceLimits {
+	if mode == modeMetadata {
+		return spaceLimits{s.options.MaxSize, s.options.MinFreeSpace / 2}
+	}
+	return spaceLimits{s.options.MaxSize - s.options.MaxSize/headroomDivisor, s.options.MinFreeSpace}
+}
+
+// readFreeSpace returns the bytes that an unprivileged process can still write.
+func (s *Store) readFreeSpace() (int64, error) {
+	var status unix.Statfs_t
+	err := unix.Statfs(s.disk.partialDirectory, &status)
+	if errors.Is(err, fs.ErrNotExist) && s.disk.createDirectories() == nil {
+		err = unix.Statfs(s.disk.partialDirectory, &status)
+	}
+	if err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: s.disk.partialDirectory, Err: err}
+	}
+	return int64(status.Bavail * uint64(status.Bsize)), nil
+}
+
+// computeDeficit returns the bytes to evict before blob fits. The caller holds s.mutex.
+func (s *Store) computeDeficit(blob index.Blob, freeSpace int64, limits spaceLimits) int64 {
+	addedBytes := computeDiskUsage(blob.Size) - s.idlePartials[blob.SHA256].diskUsage
+	deficit := addedBytes + s.unwrittenBytes.Load() - freeSpace + limits.minFreeSpace
+	if limits.maxSize > 0 {
+		deficit = max(deficit, s.UsedBytes()+addedBytes-limits.maxSize)
+	}
+	return deficit
+}
+
+func (s *Store) readDeficit(blob index.Blob, limits spaceLimits) (int64, error) {
+	freeSpace, err := s.readFreeSpace()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.entries[blob.SHA256] != nil {
+		return 0, err // A concurrent Acquire has reserved the space.
+	}
+	return s.computeDeficit(blob, freeSpace, limits), err
+}
+
+// reserveSpace counts blob as reserved and unwritten, in place of its idle partial
+// file if it has one. Except in modeStaged it may return errNeedsEviction.
+func (s *Store) reserveSpace(blob index.Blob, mode acquireMode) (hasPartialFile bool, err error) {
+	freeSpace, err := s.readFreeSpace()
+	if err != nil {
+		return false, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if mode != modeStaged && s.computeDeficit(blob, freeSpace, s.computeLimits(mode)) > 0 {
+		return false, errNeedsEviction
+	}
+	_, hasPartialFile = s.takeIdlePartial(blob.SHA256)
+	s.reservedBytes.Add(computeDiskUsage(blob.Size))
+	s.unwrittenBytes.Add(blob.Size)
+	return hasPartialFile, nil
+}
+
+// Trim evicts until the store is within its limits, which other programs may have
+// violated by filling the disk. The error wraps [ErrNoSpace] if that is impossible.
+func (s *Store) Trim() error {
+	return s.evictFor(index.Blob{}, spaceLimits{s.options.MaxSize, s.options.MinFreeSpace})
+}
+
+// evictFor removes data until blob fits: unprotected partial files, then
+// unprotected complete blobs, then the other partial files, each oldest first.
+func (s *Store) evictFor(blob index.Blob, limits spaceLimits) error {
+	diskUsage := computeDiskUsage(blob.Size)
+	if limits.maxSize > 0 && diskUsage > limits.maxSize {
+		return fmt.Errorf("%w: the size limit is %d bytes", ErrNoSpace, limits.maxSize)
+	}
+	s.eviction.waitingBytes.Add(diskUsage)
+	s.eviction.mutex.Lock()
+	defer s.eviction.mutex.Unlock()
+	s.eviction.waitingBytes.Add(-diskUsage)
+	for {
+		deficit, err := s.readDeficit(blob, limits)
+		if err != nil || deficit <= 0 {
+			return err
+		}
+		// One removal, and so one sync, also serves the waiting callers.
+		targetBytes := deficit + s.eviction.waitingBytes.Load()
+		hashes := s.selectPartials(deficit, func(contentHash index.Hash) bool {
+			return contentHash != blob.SHA256 && !s.options.IsProtected(contentHash)
+		})
+		if len(hashes) == 0 {
+			hashes = s.selectCompleteBlobs(targetBytes)
+		}
+		if len(hashes) == 0 {
+			hashes = s.selectPartials(deficit, func(contentHash index.Hash) bool { return contentHash != blob.SHA256 })
+		}
+		if len(hashes) == 0 {
+			return fmt.Errorf("%w: %d more bytes are needed with %d bytes used, a size limit of %d and a free space reserve of %d",
+				ErrNoSpace, deficit, s.UsedBytes(), limits.maxSize, limits.minFreeSpace)
+		}
+		removed, err := s.removeIdle(hashes, s.options.IsProtected)
+		// The caller of Acquire may hold a lock that OnRemove needs.
+		s.startTask(func() { s.notifyRemoved(removed.records...) })
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// selectPartials returns the oldest eligible idle partial files that together occupy targetBytes.
+func (s *Store) selectPartials(targetBytes int64, isEligible func(index.Hash) bool) (hashes []index.Hash) {
+	s.mutex.Lock()
+	partials := maps.Clone(s.idlePartials)
+	s.mutex.Unlock()
+	compareAge := func(left, right index.Hash) int {
+		return cmp.Compare(partials[left].writeTime, partials[right].writeTime)
+	}
+	for _, contentHash := range slices.SortedFunc(maps.Keys(partials), compareAge) {
+		if targetBytes > 0 && isEligible(contentHash) {
+			hashes = append(hashes, contentHash)
+			targetBytes -= partials[contentHash].diskUsage
+		}
+	}
+	return hashes
+}
+
+// selectCompleteBlobs returns the least recently used evictable blobs, up to targetBytes.
+func (s *Store) selectCompleteBlobs(targetBytes int64) (hashes []index.Hash) {
+	state := &s.eviction
+	for targetBytes > 0 {
+		if len(state.candidates) == 0 && len(hashes) == 0 {
+			s.scanCandidates()
+		}
+		if len(state.candidates) == 0 {
+			break
+		}
+		candidate := state.candidates[0]
+		state.candidates = state.candidates[1:]
+		if s.disk.readAccessTime(candidate.contentHash) == candidate.accessTime {
+			hashes = append(hashes, candidate.contentHash)
+			targetBytes -= candidate.diskUsage
+		}
+	}
+	return hashes
+}
+
+func (s *Store) scanCandidates() {
+	state, startTime := &s.eviction, time.Now()
+	if startTime.Before(state.nextScanTime) {
+		return
+	}
+	keepOldest := func() {
+		slices.SortFunc(state.candidates, func(left, right evictionCandidate) int { return cmp.Compare(left.accessTime, right.accessTime) })
+		state.candidates = state.candidates[:min(len(state.candidates), maxCandidateCount)]
+	}
+	for blob := range s.iterateRemovable() {
+		state.candidates = append(state.candidates, evictionCandidate{blob.SHA256, computeDiskUsage(blob.Size), s.disk.readAccessTime(blob.SHA256)})
+		if len(state.candidates) == 2*maxCandidateCount {
+			keepOldest()
+		}
+	}
+	keepOldest()
+	if duration := time.Since(startTime); len(state.candidates) == 0 && duration > slowScanDuration {
+		state.nextScanTime = time.Now().Add(scanBackoffFactor * duration)
+	}
+}

@@ -1,0 +1,143 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"runtime"
+	"slices"
+	"sync"
+
+	"go.etcd.io/bbolt"
+	"golang.org/x/sync/errgroup"
+
+	"pkgswarm/internal/format/index"
+)
+
+// maxConcurrentVerifications limits the cores and the disk seeks of [Store.Verify].
+const maxConcurrentVerifications = 4
+
+// VerifyResult counts what [Store.Verify] has read.
+type VerifyResult struct {
+	// CheckedCount and CheckedBytes include the corrupt blobs.
+	CheckedCount int
+	CheckedBytes int64
+	// Corrupt lists the blobs that were damaged or missing, and are now deleted.
+	Corrupt []index.Blob
+}
+
+// Verify hashes every complete blob and deletes the damaged ones. It also records
+// valid files that the database lacks. onProgress, if not nil, receives the totals after each blob.
+func (s *Store) Verify(ctx context.Context, onProgress func(VerifyResult)) (VerifyResult, error) {
+	var result VerifyResult
+	var resultMutex sync.Mutex
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(min(runtime.GOMAXPROCS(0), maxConcurrentVerifications))
+	for stored := range s.database.iterateRecords() {
+		if groupContext.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			err := s.verifyBlob(stored.blob)
+			resultMutex.Lock()
+			defer resultMutex.Unlock()
+			if errors.Is(err, ErrCorrupt) {
+				result.Corrupt = append(result.Corrupt, stored.listBlobs()[0])
+			} else if err != nil && !errors.Is(err, ErrWithdrawn) {
+				return err
+			}
+			result.CheckedCount++
+			result.CheckedBytes += stored.blob.Size
+			if onProgress != nil {
+				onProgress(result)
+			}
+			return nil
+		})
+	}
+	if err := cmp.Or(group.Wait(), context.Cause(ctx)); err != nil {
+		return result, err
+	}
+	slices.SortFunc(result.Corrupt, func(a, b index.Blob) int { return cmp.Compare(a.Key, b.Key) })
+	return result, s.adoptUnrecordedFiles(ctx)
+}
+
+func (s *Store) verifyBlob(blob index.Blob) error {
+	checked, err := s.referenceEntry(blob, modeCompleteOnly)
+	if errors.Is(err, ErrMissing) {
+		// With every blob protected, only a record without its file is removed.
+		removed, err := s.removeAndNotify([]index.Hash{blob.SHA256}, protectEverything)
+		if err == nil && len(removed.records) > 0 {
+			return ErrCorrupt
+		}
+		return err
+	}
+	if err != nil {
+		return err
+	}
+	defer s.releaseEntry(checked, false)
+	return checked.accessData(func(path string) (err error) {
+		if checked.isRenamed {
+			_, _, err = s.disk.hashFile(path, blob.SHA256)
+		}
+		return err
+	})
+}
+
+// startRebuild fills a new database from the blob directory in the background.
+// If it is interrupted, the next Open continues it.
+func (s *Store) startRebuild() {
+	s.startTask(func() {
+		s.rebuildMutex.Lock()
+		defer s.rebuildMutex.Unlock()
+		err := s.adoptUnrecordedFiles(s.lifetime)
+		if err == nil {
+			err = s.disk.runMutation(operationUpdateDatabase, s.database.path, func() error {
+				return s.database.runWriteTransaction(func(tx *bbolt.Tx) error { return writeCounter(tx, needsRebuildCounter, 0) })
+			})
+		}
+		if err != nil && s.lifetime.Err() == nil {
+			s.options.Logger.Warn("cannot rebuild the store database", "path", s.database.path, "error", err)
+		}
+	})
+}
+
+// adoptUnrecordedFiles records the valid files of the blob directory that have no
+// record, and deletes the invalid ones. A numbered key returns with the next Acquire.
+func (s *Store) adoptUnrecordedFiles(ctx context.Context) error {
+	if err := s.disk.createDirectories(); err != nil {
+		return err
+	}
+	return visitDirectory(s.disk.blobDirectory, func(names []string) error {
+		batch := s.NewBatch()
+		defer batch.Release()
+		for _, name := range names {
+			if err := errors.Join(context.Cause(ctx), s.adoptFile(batch, name)); err != nil {
+				return err
+			}
+		}
+		return batch.Commit()
+	})
+}
+
+func (s *Store) adoptFile(batch *Batch, name string) error {
+	path := s.disk.blobDirectory + "/" + name
+	contentHash, isHash := parseFileName(name)
+	if !isHash {
+		return s.removeOrphan(path)
+	}
+	if _, hasRecord := s.database.lookupHash(contentHash); hasRecord {
+		return nil
+	}
+	blob, _, err := s.disk.hashFile(path, contentHash)
+	if err == nil {
+		_, err = batch.addBlob(blob, modeAdopt)
+	}
+	if !errors.Is(err, fs.ErrNotExist) && (isDataLoss(err) || errors.Is(err, ErrWithdrawn)) {
+		err = s.Remove(contentHash)
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrMissing) || errors.Is(err, ErrAcquired) {
+		return nil // The file was removed meanwhile, or its reader will find the damage.
+	}
+	return err
+}

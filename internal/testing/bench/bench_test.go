@@ -1,0 +1,92 @@
+package bench
+
+import (
+	"errors"
+	"log/slog"
+	"math"
+	"os"
+	"os/exec"
+	"slices"
+	"testing"
+	"time"
+
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
+)
+
+func TestEveryScenarioHasAPlayableTrace(t *testing.T) {
+	for _, scenario := range ListScenarios() {
+		trace := scenario.GenerateTrace(workload.NewStormConfig(1, 40))
+		if len(trace.Upgrades) == 0 {
+			t.Errorf("%s: the trace has no upgrade", scenario.Name)
+		}
+		publishTimes := map[int]time.Duration{}
+		for _, publish := range trace.Publishes {
+			publishTimes[publish.Generation] = publish.Time
+		}
+		for _, upgrade := range trace.Upgrades {
+			machine := trace.Machines[upgrade.MachineIndex]
+			if upgrade.Start < max(machine.JoinTime, publishTimes[upgrade.Generation]) {
+				t.Errorf("%s: machine %d starts at %s, before it joins or its generation is published", scenario.Name, upgrade.MachineIndex, upgrade.Start)
+			}
+			if slices.ContainsFunc(upgrade.Files, func(file workload.File) bool { return slices.Contains(machine.Stored, file) }) {
+				t.Errorf("%s: machine %d requests a file that it stores", scenario.Name, upgrade.MachineIndex)
+			}
+		}
+	}
+}
+
+func runSmallTrace(t *testing.T, options Options) (*workload.Trace, *Report) {
+	t.Helper()
+	_, nftError := exec.LookPath("nft")
+	_, nginxError := exec.LookPath("nginx")
+	if err := errors.Join(testbed.CheckNamespaceSupport(), nftError, nginxError, exec.Command(pythonPath, "-c", "import libtorrent").Run()); err != nil {
+		t.Skip(err)
+	}
+	config := workload.NewStormConfig(1, 6)
+	config.Archive, config.HistoryGenerationCount, config.StartWindow = workload.NewArchiveConfig(1, 100, 5e6), 3, time.Second
+	trace := workload.GenerateStorm(config)
+	if options.System == Pkgswarm {
+		config.Servers.MirrorSyncDelay = time.Second
+		trace = workload.GenerateOrdinaryDay(config, 2, 3*time.Second)
+	}
+	options.Directory, options.IdleTime, options.Logger = t.TempDir(), 0, slog.New(slog.DiscardHandler)
+	report, err := Run(t.Context(), trace, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if entries, err := os.ReadDir(options.Directory); len(entries) > 0 || err != nil {
+		t.Errorf("expected an empty directory after the run, actual %v, error %v", entries, err)
+	}
+	if err := report.WriteFiles(t.TempDir()); err != nil {
+		t.Error(err)
+	}
+	return trace, report
+}
+
+func TestEverySystemDeliversATraceAndIsCounted(t *testing.T) {
+	binary, err := testbed.BuildBinary(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, system := range []SystemName{Pkgswarm, Nginx, Libtorrent} {
+		t.Run(string(system), func(t *testing.T) {
+			options := NewOptions()
+			options.System, options.Binary, options.AptCount = system, binary, 1
+			trace, report := runSmallTrace(t, options)
+			all := report.Groups[0]
+			if all.UpgradeCount != len(trace.Upgrades) || all.FailureCount > 0 || all.ReceivedBytes < report.DemandBytes || report.ServerBytes.Total < report.CompulsoryBytes {
+				t.Errorf("expected %d successful upgrades with all of their bytes counted, actual:\n%s", len(trace.Upgrades), report.FormatTables())
+			}
+		})
+	}
+}
+
+func TestFailedUpgradeCountsAsInfiniteWait(t *testing.T) {
+	options := NewOptions()
+	options.System, options.Timeout = Nginx, time.Nanosecond
+	_, report := runSmallTrace(t, options)
+	if report.requireWaitNearBound(1.5); !math.IsInf(report.P99(), 1) || report.HasPassed() {
+		t.Errorf("expected an infinite p99 and a failed criterion, actual:\n%s", report.FormatTables())
+	}
+}

@@ -1,0 +1,131 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
+)
+
+func TestSchedulesAreReproducibleAndCoverEveryKind(t *testing.T) {
+	for _, generateSchedule := range []func(uint64, int, int) Schedule{GenerateSchedule, GenerateDenseSchedule} {
+		faultCounts := make(map[string]int)
+		for seed := uint64(1); seed <= 200; seed++ {
+			schedule := generateSchedule(seed, 30, 3)
+			if fmt.Sprint(schedule) != fmt.Sprint(generateSchedule(seed, 30, 3)) {
+				t.Errorf("seed %d gave two different schedules", seed)
+			}
+			for _, fault := range schedule.listFaults() {
+				faultCounts[fault.Name()]++
+			}
+		}
+		if expected := len(listKinds()); len(faultCounts) != expected {
+			t.Errorf("expected %d kinds of fault, actual %v", expected, faultCounts)
+		}
+	}
+}
+
+// listCoveringSchedules deals every kind of fault to one of a few small schedules.
+func listCoveringSchedules() []Schedule {
+	sustainedNames := []string{"peer/mixed-misbehavior", "peer/no-sessions", "tracker/kill", "origin/pause", "mirror/hanging-body"}
+	var schedules []Schedule
+	for _, kind := range listKinds() {
+		schedule := Schedule{Seed: uint64(len(schedules)), PeerCount: minPeerCount, TrackerCount: 3}
+		if schedule.SustainedFault = schedule.newSustainedFault(kind); slices.Contains(sustainedNames, schedule.SustainedFault.Name()) {
+			schedules = append(schedules, schedule)
+		}
+	}
+	// The kinds of one exclusion group become adjacent, and so go to different schedules.
+	kinds := slices.SortedStableFunc(slices.Values(listKinds()), func(first, second faultKind) int { return int(first.group - second.group) })
+	random := workload.NewRandom(1, "covering schedules")
+	for scheduleIndex := range schedules {
+		var faults []Fault
+		for kindIndex := scheduleIndex; kindIndex < len(kinds); kindIndex += len(schedules) {
+			faults = append(faults, schedules[scheduleIndex].drawFault(random, kinds[kindIndex]))
+		}
+		random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
+		schedules[scheduleIndex].Rounds = slices.Collect(slices.Chunk(faults, faultsPerRound+1))
+	}
+	return schedules
+}
+
+// buildTestBinary builds daemons with the race detector if this test has it.
+func buildTestBinary(t *testing.T) string {
+	if err := CheckSupport(); err != nil || testing.Short() {
+		t.Skip("skipped with -short, or without root:", err)
+	}
+	var buildFlags []string
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		buildFlags = []string{"-race"}
+	}
+	binary, err := BuildBinary(t.Context(), t.TempDir(), buildFlags...)
+	if err != nil && strings.Contains(err.Error(), "GOMODCACHE") {
+		t.Skip("go build refuses an overlay for a downloaded toolchain:", err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	return binary
+}
+
+func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
+	binary := buildTestBinary(t)
+	// Schedules mostly wait, so all run at once whatever the core count.
+	var runs sync.WaitGroup
+	defer runs.Wait()
+	startSchedule := func(name string, schedule Schedule, options Options) {
+		runs.Go(func() {
+			t.Run(name, func(t *testing.T) {
+				directory, err := os.MkdirTemp("", "faults-")
+				if options.Binary, options.Directory = binary, directory; err == nil {
+					_, err = RunSchedule(t.Context(), schedule, options)
+				}
+				if err != nil {
+					t.Fatalf("%v\nend of %s/runner.log:\n%s", err, directory, testbed.ReadLogTail(filepath.Join(directory, "runner.log")))
+				}
+				os.RemoveAll(directory)
+			})
+		})
+	}
+	for _, schedule := range listCoveringSchedules() {
+		startSchedule(schedule.SustainedFault.Name(), schedule, Options{})
+	}
+	startSchedule("dense", GenerateDenseSchedule(1, minPeerCount, 3), Options{})
+	startSchedule("site with larger packages", GenerateSchedule(1, minPeerCount, 1), Options{SiteSize: 8, ArchiveSize: 6_000_000})
+	t.Run("runner reports an unannounced loss of state", func(t *testing.T) {
+		plantedKind := faultKind{role: RolePeer, name: "planted", inject: injectOnEach(loseStateSilently)}
+		schedule := Schedule{PeerCount: minPeerCount, TrackerCount: 1}
+		schedule.SustainedFault = schedule.newSustainedFault(plantedKind)
+		if _, err := RunSchedule(t.Context(), schedule, Options{Binary: binary, Directory: t.TempDir()}); err == nil || !strings.Contains(err.Error(), "P3: ") {
+			t.Errorf("expected a violation of P3, actual %v", err)
+		}
+	})
+}
+
+// loseStateSilently acts like a peer that loses its files in a crash. It first checks that clock jumps take effect.
+func loseStateSilently(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
+	const offset = 48 * time.Hour
+	if err := setClockOffset(d.getNode(), offset); err != nil {
+		return nil, err
+	}
+	response, err := d.getNode().Host.NewHTTPClient().Get("http://" + d.getNode().GatewayAddress + "/-/healthz")
+	if err != nil {
+		return nil, err
+	}
+	response.Body.Close()
+	if date, _ := http.ParseTime(response.Header.Get("Date")); time.Until(date).Round(time.Hour) != offset {
+		return nil, fmt.Errorf("expected a date %s ahead, actual %s", offset, date)
+	}
+	return nil, errors.Join(d.killProcess(), os.RemoveAll(d.formatPath("store")), d.startProcess(ctx))
+}

@@ -1,0 +1,196 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"regexp"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"pkgswarm/internal/testing/checker"
+	"pkgswarm/internal/testing/crashfs"
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
+	"pkgswarm/internal/transfer/mirror/mirrortest"
+)
+
+const (
+	// DefaultArchiveSize is small, so that many schedules run at once.
+	DefaultArchiveSize = 2_000_000
+	packageCount       = 40
+	// The largest packages have 1/commonPackageRatio of the archive's size. One of them changes in every version.
+	commonPackageRatio = 10
+	changedFraction    = 0.1
+	// versionsPerFault bounds the archive versions that the publishers use.
+	versionsPerFault = 30
+)
+
+// run is the state of one schedule. Its plain fields are immutable after startCluster.
+type run struct {
+	schedule    Schedule
+	daemonFlags []string
+	logger      *slog.Logger
+	recorder    *checker.Recorder
+	archive     *workload.Archive
+	cluster     *testbed.Cluster
+	daemons     map[Role][]*daemon
+	machines    []*machine
+	publisher   *publisher
+	// siteHosts are the hosts of the last peers, which share one LAN.
+	siteHosts []*testbed.Host
+
+	mirrorFaults                                                [mirrorCount]atomic.Pointer[mirrortest.Fault]
+	versionCount, acknowledgementCount, upgradeCount, nameCount atomic.Uint64
+	isRoundActive                                               atomic.Bool
+	packageContents                                             sync.Map // path to checker.Content
+	banPatterns                                                 sync.Map // running *mockpeer.Peer to the *regexp.Regexp of its ban
+	disks                                                       sync.Map // set of *crashfs.FileSystem
+	backgroundTasks                                             sync.WaitGroup
+}
+
+func newArchive(schedule Schedule, archiveSize int64) *workload.Archive {
+	config := workload.NewArchiveConfig(schedule.Seed, packageCount, archiveSize)
+	config.CommonPackageSize = archiveSize / commonPackageRatio
+	archive := workload.NewArchive(config)
+	for range versionsPerFault * len(schedule.listFaults()) {
+		archive.AddGeneration(changedFraction, workload.CommonPackage)
+	}
+	return archive
+}
+
+func (r *run) newDaemon() *daemon {
+	return &daemon{recorder: r.recorder, faultLock: semaphore.NewWeighted(1)}
+}
+
+// attachNode makes the stopped node the machine of d, with an adjustable clock and an empty disk.
+func (r *run) attachNode(d *daemon, node *testbed.Node, needsCrashFS bool) (err error) {
+	node.Environment = []string{"GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0", clockVariable + "=" + formatClockPath(node)}
+	d.currentNode.Store(node)
+	if needsCrashFS {
+		if d.disk, err = crashfs.Mount(node.StateDirectory); err != nil {
+			return err
+		}
+		r.disks.Store(d.disk, true)
+	}
+	return errors.Join(os.MkdirAll(node.StateDirectory, 0o700), setClockOffset(node, 0))
+}
+
+func (r *run) addDaemon(role Role, node *testbed.Node) error {
+	d, target := r.newDaemon(), len(r.daemons[role])
+	r.daemons[role] = append(r.daemons[role], d)
+	return r.attachNode(d, node, slices.ContainsFunc(r.schedule.listFaults(), func(fault Fault) bool {
+		return fault.kind.role == role && slices.Contains(fault.Targets, target) && fault.kind.needsCrashFS
+	}))
+}
+
+// addMachine adds a peer. The first is a full replica.
+func (r *run) addMachine(peerIndex int) error {
+	random := workload.NewRandom(r.schedule.Seed, "machine", peerIndex)
+	flags := []string{"--retained-generations", drawItem(random, []string{"2", "32"})}
+	if peerIndex == 0 {
+		flags = append(flags, "--prefetch", "all")
+	}
+	var node *testbed.Node
+	var err error
+	if siteIndex := peerIndex - (r.schedule.PeerCount - len(r.siteHosts)); siteIndex >= 0 {
+		node, err = r.cluster.AddPeerOnHost(r.siteHosts[siteIndex], flags...)
+	} else {
+		node, err = r.cluster.AddPeer(flags...)
+	}
+	if err != nil {
+		return err
+	}
+	err = r.addDaemon(RolePeer, node)
+	installedPackages := slices.DeleteFunc(r.archive.ListPackageIndexes(), func(packageIndex int) bool {
+		return packageIndex >= r.archive.Config.BasePackageCount && random.IntN(4) > 0
+	})
+	r.machines = append(r.machines, &machine{daemon: r.daemons[RolePeer][peerIndex], run: r, random: random, installedPackages: installedPackages})
+	return err
+}
+
+func (r *run) addDaemons() error {
+	err := r.addDaemon(RoleOrigin, r.cluster.Origin)
+	for _, node := range r.cluster.Trackers {
+		err = errors.Join(err, r.addDaemon(RoleTracker, node))
+	}
+	for peerIndex := range r.schedule.PeerCount {
+		err = errors.Join(err, r.addMachine(peerIndex))
+	}
+	return err
+}
+
+// startCluster starts every node. Every third peer drops inbound connections.
+func (r *run) startCluster(ctx context.Context) (err error) {
+	for peerIndex := 2; peerIndex < len(r.machines); peerIndex += 3 {
+		err = errors.Join(err, r.machines[peerIndex].getNode().Host.DropInboundConnections(ctx))
+	}
+	for mirrorIndex, mirror := range r.cluster.Mirrors {
+		mirror.SetMiddleware(r.newMirrorMiddleware(mirrorIndex))
+		err = errors.Join(err, mirror.Start(ctx))
+	}
+	if err := errors.Join(err, r.cluster.InitializeSwarm(ctx)); err != nil {
+		return err
+	}
+	r.publisher = r.newPublisher(r.daemons[RoleOrigin][0], r.cluster.ArchiveDirectory)
+	return r.runOnDaemons(ctx, func(ctx context.Context, _ Role, d *daemon) error { return d.startProcess(ctx) })
+}
+
+// runOnDaemons calls action for the trackers, the origin and the peers, concurrently within each role.
+func (r *run) runOnDaemons(ctx context.Context, action func(context.Context, Role, *daemon) error) error {
+	for _, role := range []Role{RoleTracker, RoleOrigin, RolePeer} {
+		if err := testbed.RunForEach(ctx, -1, r.daemons[role], func(ctx context.Context, _ int, d *daemon) error { return action(ctx, role, d) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) runOnMachines(ctx context.Context, action func(*machine, context.Context) error) error {
+	return testbed.RunForEach(ctx, -1, r.machines, func(ctx context.Context, _ int, m *machine) error {
+		if err := action(m, ctx); err != nil {
+			return fmt.Errorf("%s: %w", m.getNode().Name, err)
+		}
+		return nil
+	})
+}
+
+// startBackgroundTask runs task until the result is called, which returns the task's error.
+func (r *run) startBackgroundTask(ctx context.Context, task func(context.Context) error) func() error {
+	ctx, cancel := context.WithCancel(ctx)
+	result := make(chan error, 1)
+	r.backgroundTasks.Go(func() { result <- task(ctx) })
+	return func() error {
+		cancel()
+		if err := <-result; !errors.Is(err, context.Canceled) {
+			return err
+		}
+		return nil
+	}
+}
+
+// searchLogs returns the path of a daemon's log and its first match of pattern, or "" if no log has one.
+func (r *run) searchLogs(pattern *regexp.Regexp) string {
+	for _, node := range r.cluster.Nodes() {
+		log, _ := os.ReadFile(node.LogPath) // A daemon that never started has no log.
+		if match := pattern.Find(log); match != nil {
+			return node.LogPath + ": " + string(match)
+		}
+	}
+	return ""
+}
+
+// stopCluster ends every process and unmounts every disk. The context of the run must be canceled.
+func (r *run) stopCluster() (err error) {
+	r.backgroundTasks.Wait()
+	r.cluster.Close()
+	for disk := range r.disks.Range {
+		err = errors.Join(err, disk.(*crashfs.FileSystem).Close())
+	}
+	return err
+}

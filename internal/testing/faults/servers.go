@@ -1,0 +1,77 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+
+	"pkgswarm/internal/testing/checker"
+	"pkgswarm/internal/testing/testbed"
+)
+
+// formatInitPath returns the path of a file that "pkgswarm init" wrote.
+func (r *run) formatInitPath(name string) string {
+	return filepath.Join(filepath.Dir(r.cluster.SwarmPath), name)
+}
+
+// startSecondOrigin publishes other archive versions through another origin with the same key.
+func startSecondOrigin(ctx context.Context, r *run, _ Fault) (healFunc, error) {
+	node, err := r.cluster.AddServer(string(RoleOrigin))
+	if err != nil {
+		return nil, err
+	}
+	d := r.newDaemon()
+	if err := errors.Join(r.attachNode(d, node, false),
+		copyFiles(ctx, r.formatInitPath("")+"/.", node.StateDirectory), d.startProcess(ctx)); err != nil {
+		return nil, err
+	}
+	return combineHeals([]healFunc{r.startPublisher(ctx, d), d.killProcess}), nil
+}
+
+// replaceMachine kills d for good, and gives it a stopped node with a new address and an empty disk.
+func (r *run) replaceMachine(d *daemon, role Role, flags ...string) error {
+	if err := d.killProcess(); err != nil {
+		return err
+	}
+	node, err := r.cluster.AddServer(string(role), append(flags, r.daemonFlags...)...)
+	if err != nil {
+		return err
+	}
+	return r.attachNode(d, node, d.disk != nil)
+}
+
+// rebuildOrigin follows docs/publishing.md with only swarm.toml and the root key.
+func rebuildOrigin(ctx context.Context, r *run, fault Fault) (healFunc, error) {
+	return injectOnEach(func(ctx context.Context, d *daemon, random *rand.Rand) (healFunc, error) {
+		stolenFlag := drawItem(random, []string{"--stolen=false", "--stolen"})
+		rotateKey := func(ctx context.Context) error {
+			_, err := d.getNode().RunCommand(ctx, "rotate-key", stolenFlag, "--root-key", r.formatInitPath("root.key"), "--origin", "http://"+d.getNode().Address)
+			return err
+		}
+		return func() error {
+			return errors.Join(d.editDisk(checker.KindDiskReplacement, func() error { return copyFiles(ctx, r.cluster.SwarmPath, d.getNode().StateDirectory) }),
+				testbed.WaitUntil(ctx, recoveryTimeout, rotateKey), d.startProcess(ctx))
+		}, r.replaceMachine(d, RoleOrigin)
+	})(ctx, r, fault)
+}
+
+// replaceTracker follows docs/publishing.md for a tracker whose key and address are lost.
+func replaceTracker(ctx context.Context, r *run, fault Fault) (healFunc, error) {
+	return injectOnEach(func(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
+		lostAddress, keyPath := d.getNode().Address, r.formatInitPath(d.getNode().Name+"-replacement.key")
+		changeRoster := func(ctx context.Context) error {
+			origin := r.publisher.origin.getNode()
+			// An earlier attempt may have taken effect although it failed.
+			roster, err := origin.RunCommand(ctx, "roster", "show")
+			if err == nil && !strings.Contains(string(roster), d.getNode().Address) {
+				_, err = origin.RunCommand(ctx, "roster", "replace-tracker", "--key", keyPath, lostAddress, d.getNode().Address)
+			}
+			return err
+		}
+		return func() error {
+			return errors.Join(testbed.WaitUntil(ctx, recoveryTimeout, changeRoster), d.startProcess(ctx))
+		}, r.replaceMachine(d, RoleTracker, "--swarm", r.cluster.SwarmPath, "--key", keyPath)
+	})(ctx, r, fault)
+}

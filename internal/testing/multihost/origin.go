@@ -1,0 +1,91 @@
+package multihost
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"pkgswarm/internal/testing/checker"
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
+)
+
+func (d *driver) getArchiveDirectory() string { return filepath.Join(d.WorkDirectory, "archive") }
+
+// copyOriginState durably copies the output of "pkgswarm init", with its file modes, to the state directory.
+func (d *driver) copyOriginState(ctx context.Context) error {
+	_, err := d.Host.RunCommand(testbed.NewCommand(ctx, "sh", "-c", `mkdir -p "$2" && cp -a "$1/." "$2" && sync --file-system "$2"`,
+		"sh", filepath.Join(d.PlanDirectory, initDirectoryName), d.StateDirectory))
+	return err
+}
+
+func (d *driver) playOrigin(ctx context.Context) (err error) {
+	writer := workload.NewWriter(d.archive, d.getArchiveDirectory())
+	var resumedGeneration int
+	for _, earlier := range d.earlierRecords {
+		if earlier.isAcknowledgement() {
+			resumedGeneration = earlier.Event.ArchiveVersion
+		}
+	}
+	for generation := resumedGeneration + 1; generation <= d.plan.getFinalGeneration(); generation++ {
+		// Writing the archive late keeps its CPU time out of the previous storm.
+		publishStart := d.plan.getPublishStart(generation)
+		if err := d.sleepUntil(ctx, publishStart-d.plan.Interval*2/5); err != nil {
+			return err
+		}
+		if resumedGeneration > 0 && generation == resumedGeneration+1 {
+			if writer, err = workload.ResumeWriter(d.archive, d.getArchiveDirectory(), resumedGeneration); err != nil {
+				return err
+			}
+			// The origin must acknowledge the unchanged archive with the same generation as before.
+			if err := d.publishGeneration(ctx, resumedGeneration, false); err != nil {
+				return err
+			}
+		}
+		if err := writer.WriteGeneration(generation); err != nil {
+			return err
+		}
+		if err := d.sleepUntil(ctx, publishStart); err != nil {
+			return err
+		}
+		if err := d.publishGeneration(ctx, generation, d.plan.hasPowerLoss(generation)); err != nil {
+			return err
+		}
+	}
+	return d.recordFinalStatus(ctx)
+}
+
+// publishGeneration publishes until the origin acknowledges. With suspendsOrigin, it
+// then stops the process at once, so that a power loss within half an interval finds
+// the disk as it was at the acknowledgement.
+func (d *driver) publishGeneration(ctx context.Context, generation int, suspendsOrigin bool) error {
+	var result testbed.PublishResult
+	if err := d.retryUntilAudit(ctx, func(ctx context.Context) (err error) {
+		start := d.getElapsed()
+		result, err = testbed.RunJSONCommand[testbed.PublishResult](ctx, d.node, "publish", d.getArchiveDirectory())
+		event := checker.Event{Kind: checker.KindPublish, ArchiveVersion: generation, Generation: result.Generation, NextPieceNumber: result.NextPieceNumber}
+		if err != nil {
+			event.Error = err.Error()
+		} else if suspendsOrigin {
+			d.node.Pause()
+		}
+		d.recordEvent(start, event)
+		return err
+	}); err != nil {
+		return fmt.Errorf("publish generation %d: %w", generation, err)
+	}
+	if result.Generation != uint64(generation) {
+		d.appendRecord(record{Error: fmt.Sprintf("archive generation %d was acknowledged as %d, so head delays and mirror times are invalid", generation, result.Generation)})
+	}
+	if suspendsOrigin {
+		if err := d.sleepUntil(ctx, d.getElapsed()+d.plan.Interval/2); err != nil {
+			return err
+		}
+		d.node.Resume()
+	}
+	return nil
+}
+
+func (r record) isAcknowledgement() bool {
+	return r.Event != nil && r.Event.Kind == checker.KindPublish && r.Event.Error == ""
+}

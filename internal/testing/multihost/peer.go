@@ -1,0 +1,204 @@
+package multihost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/peer"
+	"pkgswarm/internal/testing/bench"
+	"pkgswarm/internal/testing/checker"
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
+)
+
+const (
+	headPollInterval = 20 * time.Millisecond
+	// maxRecordedErrorCount limits the failed attempts that are recorded for one upgrade.
+	maxRecordedErrorCount = 3
+)
+
+var errStaleRefresh = errors.New("InRelease shows an earlier generation")
+
+// machine is the user of a peer.
+type machine struct {
+	*driver
+	machineIndex int
+	client       *testbed.Client
+	// aptRoot is nil unless the machine runs real apt.
+	aptRoot *testbed.AptRoot
+}
+
+func (d *driver) playPeer(ctx context.Context) (err error) {
+	m := &machine{driver: d, machineIndex: d.plan.getRoleIndex(d.HostIndex), client: d.node.NewClient(d.archive)}
+	if workload.NewRandom(d.plan.Seed, "apt").Perm(len(d.storms[0].Machines))[m.machineIndex] < d.plan.AptCount {
+		// apt's files belong on the work directory's file system, not beside the daemon's.
+		owner := testbed.Node{Host: d.Host, GatewayAddress: gatewayAddress, StateDirectory: filepath.Join(d.WorkDirectory, d.name)}
+		if m.aptRoot, err = owner.NewAptRoot(d.archive.ExportKeyring()); err != nil {
+			return err
+		}
+	}
+	firstGeneration := 1
+	for _, earlier := range d.earlierRecords {
+		if earlier.Upgrade != nil {
+			firstGeneration = earlier.Generation + 1
+		}
+	}
+	for generation := firstGeneration; generation <= d.plan.getFinalGeneration(); generation++ {
+		if err := m.playGeneration(ctx, generation); err != nil {
+			return fmt.Errorf("generation %d: %w", generation, err)
+		}
+	}
+	if err := d.recordFinalStatus(ctx); err != nil {
+		return err
+	}
+	return d.recordListing(ctx, d.hashStore())
+}
+
+// findUpgrade returns the machine's upgrade to generation, with a Start that counts from the start time.
+func (m *machine) findUpgrade(generation int) (workload.Upgrade, bool) {
+	epoch := m.plan.getPublishStart(generation) + m.plan.PublishTime
+	if generation <= m.plan.HistoryCount {
+		initial := m.storms[0].Machines[m.machineIndex]
+		offset := time.Duration(workload.NewRandom(m.plan.Seed, "history", generation, m.machineIndex).Float64() * float64(m.plan.StartWindow))
+		files := m.archive.ListChangedFiles(initial.Installed, max(1, generation-1), generation)
+		return workload.Upgrade{Start: epoch + offset, Generation: generation, Files: files}, generation <= initial.Generation
+	}
+	for _, upgrade := range m.storms[generation-m.plan.HistoryCount-1].Upgrades {
+		if upgrade.MachineIndex == m.machineIndex {
+			upgrade.Start += epoch
+			return upgrade, true
+		}
+	}
+	return workload.Upgrade{}, false
+}
+
+// playGeneration upgrades to generation, or holds the daemon back if the machine skips it.
+func (m *machine) playGeneration(ctx context.Context, generation int) error {
+	upgrade, isUpgrading := m.findUpgrade(generation)
+	if !isUpgrading {
+		return m.callMethod(ctx, peer.HoldMethod, peer.HoldRequest{OnHold: true})
+	}
+	if err := m.sleepUntil(ctx, m.plan.getPublishStart(generation)+m.plan.PublishTime); err != nil {
+		return err
+	}
+	if _, isCurrent := m.findUpgrade(max(1, generation-1)); !isCurrent {
+		if err := m.callMethod(ctx, peer.HoldMethod, peer.HoldRequest{OnHold: false}); err != nil {
+			return err
+		}
+	}
+	if err := m.sleepUntil(ctx, upgrade.Start); err != nil {
+		return err
+	}
+	result := m.runUpgrade(ctx, upgrade)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if result.Error != "" {
+		m.recordEvent(upgrade.Start, checker.Event{Kind: checker.KindUnfinishedUpgrade, Error: result.Error})
+	}
+	if generation <= m.plan.HistoryCount {
+		result.Files, result.DeliveryTimes = nil, nil
+	}
+	m.appendRecord(record{Generation: generation, Upgrade: result})
+	return m.recordStatus(ctx, checker.KindStatus)
+}
+
+// runUpgrade repeats the unfinished part of upgrade until it succeeds, like a user during an outage.
+func (m *machine) runUpgrade(ctx context.Context, upgrade workload.Upgrade) *bench.HostUpgrade {
+	result := &bench.HostUpgrade{UsesApt: m.aptRoot != nil && upgrade.Generation > m.plan.HistoryCount}
+	var errorCount int
+	err := m.retryUntilAudit(ctx, func(ctx context.Context) (err error) {
+		start := m.getElapsed()
+		if result.Refresh == 0 {
+			err = m.refreshIndexes(ctx, upgrade, result)
+		}
+		if errors.Is(err, errStaleRefresh) || errors.Is(err, testbed.StatusError{StatusCode: http.StatusServiceUnavailable}) {
+			result.RefreshRetryCount++
+			return err
+		}
+		if err == nil {
+			err = m.downloadFiles(ctx, upgrade, result)
+		}
+		if errors.Is(err, testbed.ErrWrongContent) {
+			m.recordEvent(start, checker.Event{Kind: checker.KindWrongBytes, Error: err.Error()})
+			result.Error = err.Error()
+			return nil
+		}
+		if errorCount++; err != nil && ctx.Err() == nil && errorCount <= maxRecordedErrorCount {
+			m.appendRecord(record{Generation: upgrade.Generation, RetriedError: err.Error()})
+		}
+		return err
+	})
+	if result.Wait = m.getElapsed() - upgrade.Start; err != nil {
+		result.Error = err.Error()
+	}
+	return result
+}
+
+func (m *machine) refreshIndexes(ctx context.Context, upgrade workload.Upgrade, result *bench.HostUpgrade) error {
+	start, refresh := m.getElapsed(), m.client.Refresh
+	if result.UsesApt {
+		refresh = func(ctx context.Context) (int, error) { return m.aptRoot.Refresh(ctx, m.archive) }
+	}
+	generation, err := refresh(ctx)
+	if err != nil {
+		return err
+	}
+	m.recordEvent(start, checker.Event{Kind: checker.KindResponse, Path: workload.InReleasePath, ArchiveVersion: generation})
+	if generation < upgrade.Generation {
+		return fmt.Errorf("%w: expected %d, actual %d", errStaleRefresh, upgrade.Generation, generation)
+	}
+	result.Refresh = m.getElapsed() - upgrade.Start
+	return nil
+}
+
+func (m *machine) downloadFiles(ctx context.Context, upgrade workload.Upgrade, result *bench.HostUpgrade) error {
+	start := m.getElapsed()
+	recordFile := func(file workload.File) {
+		result.Files, result.DeliveryTimes = append(result.Files, file), append(result.DeliveryTimes, m.getElapsed()-upgrade.Start)
+		m.recordEvent(start, checker.Event{Kind: checker.KindResponse, Path: m.archive.FormatPath(file), ArchiveVersion: file.Generation})
+	}
+	files := slices.DeleteFunc(slices.Clone(upgrade.Files), func(file workload.File) bool { return slices.Contains(result.Files, file) })
+	if !result.UsesApt {
+		return m.client.Download(ctx, files, recordFile)
+	}
+	if err := m.aptRoot.Download(ctx, m.archive, files); err != nil {
+		return err
+	}
+	for _, file := range files {
+		recordFile(file)
+	}
+	return nil
+}
+
+func (m *machine) callMethod(ctx context.Context, method string, request any) error {
+	_, err := control.Call[control.Empty](ctx, m.StateDirectory, method, request, nil)
+	return err
+}
+
+// watchHeads records when the peer first knows each timed generation's head.
+func (d *driver) watchHeads(ctx context.Context) error {
+	var knownHead uint64
+	for generation := d.plan.HistoryCount + 1; generation <= d.plan.getFinalGeneration(); generation++ {
+		for pollTime := d.plan.getPublishStart(generation); knownHead < uint64(generation) && pollTime < d.plan.getAuditStart(); pollTime = d.getElapsed() + headPollInterval {
+			if err := d.sleepUntil(ctx, pollTime); err != nil {
+				return err
+			}
+			status, err := d.fetchStatus(ctx)
+			if err != nil {
+				return err
+			}
+			if status.LatestGeneration > knownHead {
+				knownHead = status.LatestGeneration
+				d.appendRecord(record{KnownHead: knownHead})
+			}
+		}
+	}
+	return nil
+}

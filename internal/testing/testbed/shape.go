@@ -1,0 +1,88 @@
+package testbed
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+	"unsafe"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"pkgswarm/internal/testing/workload"
+)
+
+const (
+	frameSize = 1514
+	// burstDuration sizes a shaped link's token bucket, which holds at least two frames.
+	burstDuration = 5 * time.Millisecond
+)
+
+// Shape limits the link between the host and its gateway, frame headers
+// included. Each direction has a drop-tail queue of queueDelay. A zero rate
+// leaves that direction unchanged.
+func (h *Host) Shape(uplink, downlink workload.Rate, queueDelay time.Duration) error {
+	if h.gateway == nil {
+		return errNoNamespace
+	}
+	err := errors.Join(shapeLink(h.netlink, h.link, uplink, queueDelay), shapeLink(h.gateway.netlink, h.gatewayLink, downlink, queueDelay))
+	if err == nil && uplink != 0 {
+		err = h.groupFrames(computeBurstSize(uplink) / frameSize)
+	}
+	if err != nil {
+		return fmt.Errorf("shape the link of %s: %w", h.Address, err)
+	}
+	return nil
+}
+
+func computeBurstSize(rate workload.Rate) uint32 {
+	return max(2*frameSize+100, uint32(float64(rate)*burstDuration.Seconds()))
+}
+
+func shapeLink(handle *netlink.Handle, link netlink.Link, rate workload.Rate, queueDelay time.Duration) error {
+	if rate == 0 {
+		return nil
+	}
+	burstSize := computeBurstSize(rate)
+	return errors.Join(
+		// Without segmentation offload, the counters include the headers of every frame.
+		handle.LinkSetGSOMaxSegs(link, 1),
+		handle.QdiscReplace(&netlink.Tbf{
+			QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT},
+			Rate:       uint64(rate),
+			Buffer:     netlink.Xmittime(uint64(rate), burstSize),
+			Limit:      burstSize + uint32(float64(rate)*queueDelay.Seconds()),
+		}))
+}
+
+// groupFrames lets up to frameCount frames of a TCP connection wait in the uplink's queue as one
+// packet, which needs one timer. The queue charges the headers of each, and they cross the link
+// separately (journal/benchmark-testbed.md).
+func (h *Host) groupFrames(frameCount uint32) error {
+	return errors.Join(
+		h.RunInNamespace(func() error { return disableSegmentationOffload(InterfaceName) }),
+		h.netlink.LinkSetGSOMaxSegs(h.link, int(frameCount)),
+		// An open connection reads the new limit only with a new route.
+		h.SetSysctl("ipv4/route/flush", "1"))
+}
+
+// disableSegmentationOffload is "ethtool --offload interfaceName tso off".
+func disableSegmentationOffload(interfaceName string) error {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(socket)
+	type ethtoolValue struct{ command, isEnabled uint32 }
+	request := struct {
+		name    [unix.IFNAMSIZ]byte
+		setting *ethtoolValue
+		_       [24]byte // the rest of struct ifreq
+	}{setting: &ethtoolValue{command: unix.ETHTOOL_STSO, isEnabled: 0}}
+	copy(request.name[:], interfaceName)
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(socket), unix.SIOCETHTOOL, uintptr(unsafe.Pointer(&request))); errno != 0 {
+		return os.NewSyscallError("disable TCP segmentation offload", errno)
+	}
+	return nil
+}

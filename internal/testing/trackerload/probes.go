@@ -1,0 +1,50 @@
+package trackerload
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"pkgswarm/internal/network/transport"
+)
+
+// listenOnLoopback accepts connections to one port of every IPv4 loopback address.
+func listenOnLoopback(ctx context.Context) (net.Listener, error) {
+	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
+		var bindErr error
+		err := socket.Control(func(descriptor uintptr) { bindErr = unix.BindToDevice(int(descriptor), "lo") })
+		return errors.Join(err, bindErr)
+	}}
+	return config.Listen(ctx, "tcp4", ":0")
+}
+
+// answerProbes passes the reachability test for every second peer, until listener is closed.
+func answerProbes(ctx context.Context, listener net.Listener, peers []*peer) {
+	identities := map[netip.Addr]*transport.Identity{}
+	for peerIndex := 0; peerIndex < len(peers); peerIndex += 2 {
+		identities[peers[peerIndex].address] = peers[peerIndex].identity
+	}
+	var handshakes sync.WaitGroup
+	defer handshakes.Wait()
+	for {
+		socket, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			continue
+		}
+		handshakes.Go(func() {
+			defer socket.Close()
+			if identity := identities[socket.LocalAddr().(*net.TCPAddr).AddrPort().Addr()]; identity != nil {
+				// A failed handshake leaves the peer unreachable, which the result shows.
+				_, _ = identity.Server(ctx, socket, transport.ProbeProtocol)
+			}
+		})
+	}
+}

@@ -1,0 +1,204 @@
+package sourcetable
+
+import (
+	"slices"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+)
+
+// maxParallelAnnounceCount limits the requesters that select from the same samples and referral counts.
+const maxParallelAnnounceCount = 32
+
+// surplusHolderInterval is the mean number of surplus holders for each one that enters a full sample.
+const surplusHolderInterval = 8
+
+// Announce applies an announce of the connected peer id. Contacts are sent at
+// once. Each request gets a FileReply, at once or when the file's owner has decided.
+func (t *Table) Announce(id discovery.PeerID, announce discovery.Announce) {
+	t.AnnounceBatch([]PeerAnnounce{{id, announce}})
+}
+
+// PeerAnnounce is an announce and its sender.
+type PeerAnnounce struct {
+	Peer discovery.PeerID
+	discovery.Announce
+}
+
+// AnnounceBatch is like Announce for each of announces, which come from distinct
+// peers, but selects their contacts in parallel.
+func (t *Table) AnnounceBatch(announces []PeerAnnounce) {
+	t.now = t.config.Now()
+	for chunk := range slices.Chunk(announces, maxParallelAnnounceCount) {
+		batches := make([]*outputBatch, 0, len(chunk))
+		for _, announce := range chunk {
+			if p := t.peers[announce.Peer]; p != nil {
+				batches = append(batches, t.applyAnnounce(p, announce.Announce))
+			}
+		}
+		t.sendBatches(batches...)
+	}
+}
+
+func (t *Table) applyAnnounce(p *peer, announce discovery.Announce) *outputBatch {
+	t.updateUploadRate(p, announce.UploadRate)
+	batch := outputBatch{peer: p}
+	for _, key := range announce.Removed {
+		if f := t.findFile(key); f != nil {
+			t.setLocalMembership(&batch, f, 0)
+		}
+	}
+	for _, key := range announce.Completed {
+		if t.skipSurplusHolder(p, key) {
+			continue
+		}
+		if f := t.admitFile(p, key); f != nil {
+			t.setLocalMembership(&batch, f, Holder)
+		}
+	}
+	if len(announce.Requests) > 0 {
+		t.statistics.AnnouncesTotal++
+		t.chargeAnnounce()
+		t.statistics.RequestsTotal += uint64(len(announce.Requests))
+		batch.requests, batch.files = announce.Requests, make([]discovery.FileReply, 0, len(announce.Requests))
+		for _, request := range announce.Requests {
+			t.handleRequest(&batch, request)
+		}
+		p.local.knownPeers = append(p.local.knownPeers, announce.Neighbors...)
+	}
+	return &batch
+}
+
+// skipSurplusHolder leaves most holders that did not download on this connection out of a
+// full sample. After a failover, inserting every one would keep the table busy for seconds.
+func (t *Table) skipSurplusHolder(p *peer, key index.BlobKey) (isSkipped bool) {
+	f := t.files.byKey[key]
+	if f == nil || !f.hasUnsampledHolders || len(f.holders) < SampleSize ||
+		p.local.keys.mayContain(newKeyProbe(key)) || t.config.Random.IntN(surplusHolderInterval) == 0 {
+		return false
+	}
+	if p.Reachable && f.holders.findReachable() < 0 {
+		return false
+	}
+	p.local.keys.addKey(key)
+	return true
+}
+
+// admitFile returns the file of which p may become a member, or nil. Files that
+// one connection creates cannot fill more than half of the table, so it cannot evict every other file.
+func (t *Table) admitFile(p *peer, key index.BlobKey) *file {
+	p.local.keys.addKey(key)
+	if p.local.sharing != discovery.SharingInternet {
+		return nil
+	}
+	f := t.findFile(key)
+	if f == nil && min(p.local.createdFileCount, len(t.files.list)) < t.files.limit/2 {
+		p.local.createdFileCount++
+		f = t.ensureFile(key)
+	}
+	return f
+}
+
+// setLocalMembership changes the membership of the batch's peer, and replicates the
+// change if the other trackers know the member or need it. It returns the resulting flags.
+func (t *Table) setLocalMembership(batch *outputBatch, f *file, flags Flags) Flags {
+	if pending, exists := batch.peer.local.queries[f.key]; exists {
+		pending.isCanceled = flags&Downloader == 0
+		batch.peer.local.queries[f.key] = pending
+	}
+	m, previous := t.setMembership(f, batch.peer, flags)
+	var current Flags
+	if m != nil {
+		members := f.holders
+		if flags&Downloader != 0 {
+			members = f.downloaders
+		}
+		if len(t.trackers) > 0 && (flags&pinned != 0 || members.countReplicationSlots(flags&Relay) > 0) {
+			m.flags |= replicated
+		}
+		current = m.flags
+	}
+	switch {
+	case current&replicated != 0 && (current != previous || flags&Lease != 0):
+		// The Lease flag renews the lease, so it is sent only for a grant or a renewal.
+		batch.memberships = append(batch.memberships, Membership{f.key, current&^(replicated|Lease) | flags&Lease})
+	case current&replicated == 0 && previous&replicated != 0:
+		batch.memberships = append(batch.memberships, Membership{Key: f.key})
+	}
+	return current
+}
+
+func (t *Table) handleRequest(batch *outputBatch, request discovery.FileRequest) {
+	p := batch.peer
+	f := t.admitFile(p, request.Key)
+	if f == nil {
+		batch.files = append(batch.files, t.answerNonMember(p, request))
+		return
+	}
+	f.isLarge = f.isLarge || request.Size >= minOverflowFileSize
+	flags := Downloader
+	if request.Relay {
+		flags |= Relay
+	} else if t.isLeased(f) && f.leaseHolder.id == p.id {
+		flags |= Lease
+		t.setLease(f, p)
+	}
+	current := t.setLocalMembership(batch, f, flags)
+	if t.needsDecision(f, request, current&^Lease|flags) {
+		if owner := t.selectOwner(f.key); owner == nil {
+			flags |= t.decideRequest(f, p, request)
+		} else if t.forwardRequest(batch, owner, request) {
+			return
+		}
+	}
+	if len(f.holders) == 0 {
+		flags |= t.distributeOriginAccess(f, p, false)
+	}
+	t.applyDecision(batch, f, request, flags, current)
+}
+
+// applyDecision records the grants in flags that are not among the member's current flags, and adds the FileReply.
+func (t *Table) applyDecision(batch *outputBatch, f *file, request discovery.FileRequest, flags, current Flags) {
+	if granted := flags & (Lease | OriginAccess); granted&^current != 0 || (granted != 0 && flags&Answer != 0) {
+		current = t.setLocalMembership(batch, f, flags&Relay|granted|Downloader)
+	}
+	reply := buildFileReply(f, batch.peer)
+	reply.OriginAccess = (flags|current)&OriginAccess != 0
+	switch {
+	case flags&Lease != 0:
+		t.setLease(f, batch.peer)
+		reply.LeaseBytes = request.Size
+	case flags&Supplement != 0:
+		reply.LeaseBytes = min(request.Size, supplementSize)
+	}
+	batch.files = append(batch.files, reply)
+}
+
+func buildFileReply(f *file, receiver *peer) discovery.FileReply {
+	return discovery.FileReply{
+		Key: f.key, HolderCount: f.holders.countOthers(receiver), DownloaderCount: f.downloaders.countOthers(receiver),
+		BlockedCount: f.countBlockedSources(receiver),
+	}
+}
+
+// answerNonMember answers a peer that supplies nobody outside its LAN. Its lease
+// is not recorded, so it never keeps another peer from getting one.
+func (t *Table) answerNonMember(p *peer, request discovery.FileRequest) discovery.FileReply {
+	reply := discovery.FileReply{Key: request.Key}
+	isSupplied := t.isRecovering(request.Key)
+	if p.local.sharing == discovery.SharingLAN {
+		reply.DownloaderCount = len(t.findLANSources(p, []discovery.FileRequest{request}))
+		isSupplied = reply.DownloaderCount > 0 && !request.Slow
+	} else if f := t.findFile(request.Key); f != nil {
+		reply = buildFileReply(f, p)
+		isSupplied = !t.isLeasable(f)
+	}
+	switch {
+	case request.Relay:
+	case !isSupplied:
+		reply.LeaseBytes = request.Size
+	case t.takeSupplement(request):
+		reply.LeaseBytes = min(request.Size, supplementSize)
+	}
+	return reply
+}

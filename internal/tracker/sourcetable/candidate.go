@@ -1,0 +1,210 @@
+package sourcetable
+
+import (
+	"iter"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/network/transport"
+)
+
+const (
+	// MaxVisibleHolderCount limits the holders in a file's sample that one site can
+	// enumerate. One more is visible if none of these is connectable.
+	MaxVisibleHolderCount = 32
+
+	// Factors of a candidate's weight.
+	holePunchFactor      = 0.5
+	translatedPortFactor = 0.1
+	sameNetworkFactor    = 1.5
+	sameRegionFactor     = 1.25
+	// referralOffset is the referral count that halves a candidate's weight.
+	referralOffset = 16
+	// maxReferralCount is the referral count from which a peer is probably near its session limit.
+	maxReferralCount = 128
+)
+
+// candidate is a source of at least one requested file.
+type candidate struct {
+	peer *peer
+	// nextIndex chains the candidates of one bucket.
+	nextIndex   int32
+	bucketIndex uint16
+	// gain sums the candidate's value over the files that still lack sources.
+	gain   float32
+	weight float32
+	// isUsable is false for a peer that is not to be given or counted.
+	isUsable bool
+	// isOverloaded is set for a peer that is given only as the single source of a file.
+	isOverloaded bool
+	// isConnectable is set if a session needs no hole punch.
+	isConnectable bool
+	// isSelected is set for neighbors and for the contacts of the reply.
+	isSelected bool
+}
+
+// markNeighbors selects the requester's known peers, at whichever tracker they are.
+func (c *cover) markNeighbors() {
+	markPeer := func(neighbor *peer) {
+		if neighbor != nil {
+			candidateIndex := c.ensureCandidate(neighbor, neighbor.tag)
+			c.candidates[candidateIndex].isSelected, c.candidates[candidateIndex].isConnectable = true, true
+		}
+	}
+	for _, id := range c.requester.local.knownPeers {
+		markPeer(c.table.peers[id])
+		for _, other := range c.table.trackers {
+			markPeer(other.peers[id])
+		}
+	}
+}
+
+// findCandidate returns the index of source in c.candidates, or zero.
+func (c *cover) findCandidate(source *peer, tag uint16) int32 {
+	candidateIndex := c.buckets[tag%bucketCount]
+	for candidateIndex != 0 && c.candidates[candidateIndex].peer != source {
+		candidateIndex = c.candidates[candidateIndex].nextIndex
+	}
+	return candidateIndex
+}
+
+func (c *cover) ensureCandidate(source *peer, tag uint16) int32 {
+	if candidateIndex := c.findCandidate(source, tag); candidateIndex != 0 {
+		return candidateIndex
+	}
+	contact, isUsable := source.buildContact(c.requester)
+	referralCount := source.countReferrals(c.table.now)
+	added := candidate{
+		peer: source, bucketIndex: tag % bucketCount, nextIndex: c.buckets[tag%bucketCount],
+		// LAN peers share the requester's downlink, so they do not replace sources outside it.
+		isUsable:      isUsable && !contact.Local && source.id != c.requester.id,
+		isOverloaded:  referralCount >= maxReferralCount,
+		isConnectable: contact.Reachable || c.requester.Reachable,
+		weight:        source.capacity / float32(referralOffset+referralCount) * (1 + c.random.Float32()),
+	}
+	if !added.isConnectable {
+		added.weight *= holePunchFactor
+		if source.isBlockedFrom(c.requester) {
+			added.weight *= translatedPortFactor
+		}
+	}
+	if source.hasLANAddress {
+		// The peers of a site share one uplink.
+		added.weight /= float32(len(c.table.sites[source.getSite()]))
+	}
+	if source.network == c.requester.network {
+		added.weight *= sameNetworkFactor
+	}
+	if source.region != 0 && source.region == c.requester.region {
+		added.weight *= sameRegionFactor
+	}
+	c.buckets[added.bucketIndex] = int32(len(c.candidates))
+	c.candidates = append(c.candidates, added)
+	return c.buckets[added.bucketIndex]
+}
+
+// window is a part of a sample that may wrap around its end.
+type window struct {
+	members            sample
+	firstIndex, length int
+}
+
+// iterateFrom yields every member once, starting at startOffset.
+func (w window) iterateFrom(startOffset int) iter.Seq[*member] {
+	return func(yield func(*member) bool) {
+		for step := range w.length {
+			memberIndex := w.firstIndex + startOffset + step
+			if startOffset+step >= w.length {
+				memberIndex -= w.length
+			}
+			if memberIndex >= len(w.members) {
+				memberIndex -= len(w.members)
+			}
+			if !yield(&w.members[memberIndex]) {
+				return
+			}
+		}
+	}
+}
+
+// selectVisibleHolders returns the holders that the requester may see. The window's
+// position depends on its site, so neither repeating a request nor a new ID moves it.
+func (c *cover) selectVisibleHolders(f *file) window {
+	if len(f.holders) <= MaxVisibleHolderCount {
+		return window{f.holders, 0, len(f.holders)}
+	}
+	client := discovery.PeerID(c.requester.getSite())
+	if transport.Scope(c.requester.scope) == transport.ScopeLoopback {
+		client = c.requester.id
+	}
+	firstIndex := discovery.ComputeRendezvousScore(client, uint64(f.key)^c.table.secret) % uint64(len(f.holders))
+	return window{f.holders, int(firstIndex), MaxVisibleHolderCount}
+}
+
+// appendSources appends usable members of w without the excluded flags to c.sources: every
+// neighbor, up to twice quota candidates of other files, and random members until there are
+// quota and one is connectable. It returns how many count toward quota, and whether one is connectable.
+func (c *cover) appendSources(w window, quota int, excluded Flags) (count int, hasConnectable bool) {
+	if w.length == 0 {
+		return 0, false
+	}
+	overloadedCount, knownCount := 0, int32(len(c.candidates))
+	appendSource := func(m *member, candidateIndex int32) {
+		c.sources, hasConnectable = append(c.sources, candidateIndex), hasConnectable || c.candidates[candidateIndex].isConnectable
+		if source := &c.candidates[candidateIndex]; source.isOverloaded && !source.isSelected {
+			overloadedCount++
+		} else if m.flags&pinned == 0 || len(w.members) < SampleSize {
+			// The pinned members of a full sample never roll, so there must be enough others to choose.
+			count++
+		}
+	}
+	startOffset := c.random.IntN(w.length)
+	for m := range w.iterateFrom(startOffset) {
+		candidateIndex := c.findCandidate(m.peer, m.tag)
+		if known := &c.candidates[candidateIndex]; known.isUsable && m.flags&excluded == 0 && (count < 2*quota || known.isSelected || (known.isConnectable && !hasConnectable)) {
+			appendSource(m, candidateIndex)
+		}
+	}
+	for m := range w.iterateFrom(startOffset) {
+		// Overloaded members count half, so that a sample of them is not read to its end for each request.
+		if hasConnectable && count+overloadedCount/2 >= quota {
+			break
+		}
+		if m.flags&excluded != 0 || m.peer.departed {
+			continue
+		}
+		if candidateIndex := c.ensureCandidate(m.peer, m.tag); candidateIndex >= knownCount && c.candidates[candidateIndex].isUsable {
+			appendSource(m, candidateIndex)
+		}
+	}
+	return count, hasConnectable
+}
+
+// appendHolders appends visible holders, and the next connectable one if none of them is.
+func (c *cover) appendHolders(f *file, quota int) {
+	visible := c.selectVisibleHolders(f)
+	_, hasConnectable := c.appendSources(visible, quota, 0)
+	for offset := visible.length; offset < len(f.holders) && !hasConnectable; offset++ {
+		m := f.holders[(visible.firstIndex+offset)%len(f.holders)]
+		candidateIndex := c.ensureCandidate(m.peer, m.tag)
+		if extra := c.candidates[candidateIndex]; extra.isUsable && extra.isConnectable {
+			c.sources, hasConnectable = append(c.sources, candidateIndex), true
+		}
+	}
+}
+
+// appendDownloaders appends members of the downloader sample and, in proportion to its size, of the overflow.
+func (c *cover) appendDownloaders(d *demand, quota int) {
+	f := d.file
+	var excluded Flags
+	if d.isRelay {
+		// Relays take nothing from each other.
+		excluded = Relay
+	}
+	if f.overflow != nil {
+		members := f.overflow.members
+		w := window{members, c.random.IntN(len(members)), min(len(members), 2*quota)}
+		count, _ := c.appendSources(w, quota*len(members)/(len(members)+SampleSize/2), 0)
+		quota = max(quota-count, 1)
+	}
+	c.appendSources(window{f.downloaders, 0, len(f.downloaders)}, quota, excluded)
+}

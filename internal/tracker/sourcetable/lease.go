@@ -1,0 +1,127 @@
+package sourcetable
+
+import (
+	"cmp"
+	"time"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+)
+
+const (
+	// LeaseDuration is the time after its holder's last request at which a lease expires.
+	LeaseDuration = 10 * time.Second
+	// MaxOriginAccessCount limits a file's downloaders with origin access, and separately its relays.
+	MaxOriginAccessCount = 16
+	// Within that limit, a numbered file gets minOriginAccessCount and one more for each bytesPerOriginAccess.
+	minOriginAccessCount = 2
+	bytesPerOriginAccess = 64 << 10
+
+	// optionalQueryInterval is the minimum time between two decisions on a file for
+	// slow requests or for requesters beyond the replicated sample. The others are answered locally.
+	optionalQueryInterval = 20 * time.Millisecond
+)
+
+type leaseState struct {
+	// Files with a key below recoveryKeyLimit get no lease before recoveryEndsAt.
+	recoveryKeyLimit index.BlobKey
+	recoveryEndsAt   time.Duration
+}
+
+// DeferLeases withholds the leases of files with a key below keyLimit until the
+// clock reaches endsAt. After a start, it gives holders time to announce again.
+func (t *Table) DeferLeases(keyLimit index.BlobKey, endsAt time.Duration) {
+	t.leases.recoveryKeyLimit, t.leases.recoveryEndsAt = keyLimit, endsAt
+}
+
+func (t *Table) isRecovering(key index.BlobKey) bool {
+	return t.now < t.leases.recoveryEndsAt && key < t.leases.recoveryKeyLimit
+}
+
+func (t *Table) isLeased(f *file) bool { return f.leaseHolder != nil && t.now < f.leaseExpiresAt }
+
+func (t *Table) isLeasable(f *file) bool {
+	return len(f.holders) == 0 && !t.isLeased(f) && !t.isRecovering(f.key)
+}
+
+func (t *Table) setLease(f *file, p *peer) {
+	f.leaseHolder, f.leaseExpiresAt = p, t.now+LeaseDuration
+}
+
+// needsDecision reports whether the owner might grant something to a requester with flags.
+func (t *Table) needsDecision(f *file, request discovery.FileRequest, flags Flags) bool {
+	needsServer := t.isLeasable(f) || (request.MirrorMiss && len(f.holders) == 0 && f.downloaders.countMembers(OriginAccess) == 0)
+	switch {
+	case request.Relay, !needsServer && (!request.Slow || flags&Lease != 0):
+		return false
+	case needsServer && (flags&replicated != 0 || len(t.trackers) == 0):
+		return true
+	case t.now < f.nextQueryAt:
+		return false
+	}
+	f.nextQueryAt = t.now + optionalQueryInterval
+	return true
+}
+
+// decideRequest returns what the owner grants to p.
+func (t *Table) decideRequest(f *file, p *peer, request discovery.FileRequest) Flags {
+	flags := Answer
+	f.originAccessLimit = computeOriginAccessLimit(request)
+	switch {
+	case t.isLeasable(f):
+		if f.leaseExpiresAt == 0 {
+			t.creditFirstLease(request.Size)
+		}
+		t.statistics.LeasesTotal++
+		fallthrough
+	case t.isLeased(f) && f.leaseHolder.id == p.id:
+		t.setLease(f, p)
+		flags |= Lease
+	case t.takeSupplement(request):
+		flags |= Supplement
+	}
+	return flags | t.distributeOriginAccess(f, p, request.MirrorMiss)
+}
+
+// distributeOriginAccess fills the origin access slots of a file without holders
+// that the mirrors lack. It notifies every new grantee except requester, whose grant it returns.
+func (t *Table) distributeOriginAccess(f *file, requester *peer, isMirrorMiss bool) (requesterFlags Flags) {
+	if len(f.holders) > 0 || (!isMirrorMiss && (f.downloaders.countMembers(OriginAccess) == 0 || t.selectOwner(f.key) != nil)) {
+		return 0
+	}
+	for _, role := range []Flags{0, Relay} {
+		freeCount := int(cmp.Or(f.originAccessLimit, MaxOriginAccessCount))
+		var waiting []*member
+		for memberIndex := range f.downloaders {
+			switch m := &f.downloaders[memberIndex]; {
+			case m.flags&Relay != role:
+			case m.flags&OriginAccess != 0:
+				freeCount--
+			case m.peer == requester:
+				waiting = append([]*member{m}, waiting...)
+			default:
+				waiting = append(waiting, m)
+			}
+		}
+		for _, m := range waiting[:min(max(freeCount, 0), len(waiting))] {
+			if m.peer == requester {
+				requesterFlags = OriginAccess
+			} else {
+				t.sendDecisions(m.peer, []Membership{{f.key, OriginAccess}})
+			}
+			if m.peer.home != nil {
+				m.flags |= OriginAccess
+			}
+		}
+	}
+	return requesterFlags
+}
+
+// computeOriginAccessLimit returns how many downloaders of the requested file get origin access.
+// Each takes a session at the origin, which sends a piece only once.
+func computeOriginAccessLimit(request discovery.FileRequest) uint8 {
+	if !request.Key.IsNumbered() {
+		return MaxOriginAccessCount
+	}
+	return uint8(min(minOriginAccessCount+max(request.Size, 0)/bytesPerOriginAccess, MaxOriginAccessCount))
+}

@@ -1,0 +1,92 @@
+package exchange
+
+import (
+	"context"
+	"time"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire/sessionpb"
+	"pkgswarm/internal/transfer/scheduler"
+)
+
+const originDialTimeout = 3 * time.Second
+
+// effects implements [scheduler.Effects] on the event loop.
+type effects struct{ *Exchange }
+
+func (e effects) Send(id discovery.PeerID, message *sessionpb.Message) {
+	s := e.sessions[id]
+	e.attachGossip(s, message)
+	e.queueFrame(s, outboundFrame{message: message})
+}
+
+func (e effects) queueFrame(s *session, frame outboundFrame) {
+	if s.enqueueFrame(frame) {
+		e.claimedSessions = append(e.claimedSessions, s)
+	}
+}
+
+func (e effects) SendPiece(id discovery.PeerID, key index.BlobKey, pieceIndex, size int) {
+	e.uploadFiles.used = true
+	e.queueFrame(e.sessions[id], outboundFrame{piece: pieceID{key, pieceIndex}, pieceSize: size})
+}
+
+func (e effects) Disconnect(id discovery.PeerID, reason error) {
+	e.removeSession(e.sessions[id], reason)
+}
+
+func (e effects) Connect(contact discovery.Contact) {
+	if !e.bans.isBanned(contact.ID, contact.Address.Addr()) {
+		e.config.Connect(contact)
+	}
+}
+
+func (e effects) ConnectOrigin() {
+	e.workers.Go(func() {
+		ctx, cancel := context.WithTimeout(e.ctx, originDialTimeout)
+		defer cancel()
+		conn, err := e.config.DialOrigin(ctx)
+		if err != nil {
+			e.config.Logger.Debug("cannot open a session with the origin", "error", err)
+			e.postEvent(e.scheduler.HandleOriginFailure)
+			return
+		}
+		e.postSession(conn, true)
+	})
+}
+
+func (e effects) Announce(announce discovery.Announce) { e.config.Announce(announce) }
+
+func (e effects) FetchFromServer(request *scheduler.ServerRequest) {
+	d := e.downloads[request.Key]
+	e.workers.Go(func() { e.fetchFromServer(d, request) })
+}
+
+func (e effects) LookupComplete(key index.BlobKey) (index.Blob, bool) {
+	blob, found := e.config.Store.LookupComplete(key)
+	if !found && e.config.OnMissing != nil {
+		e.config.OnMissing(key)
+	}
+	return blob, found
+}
+
+func (e effects) StartRelay(key index.BlobKey) {
+	e.postEvent(func() { e.startRelay(key) })
+}
+
+func (e effects) EndDownload(key index.BlobKey, err error) {
+	d := e.downloads[key]
+	e.workers.Go(func() {
+		if err == nil {
+			err = d.useFile(func() error { return d.file.Commit() })
+		}
+		e.postEvent(func() {
+			if e.downloads[key] != d && err == nil {
+				// The download was canceled during its commit.
+				e.scheduler.AddComplete(d.location.Blob)
+			}
+			e.finishDownload(d, err)
+		})
+	})
+}

@@ -1,0 +1,153 @@
+package exchange
+
+import (
+	"errors"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/transfer/scheduler"
+)
+
+// maxQueuedMessages limits the messages queued for a neighbor that does not read them.
+const maxQueuedMessages = 8192
+
+// simultaneousDialTime is the time within which two sessions with one peer count as simultaneous.
+const simultaneousDialTime = 5 * time.Second
+
+var errReplaced = errors.New("replaced by another session with the same peer")
+
+// session is one connection with a neighbor.
+type session struct {
+	// Immutable.
+	id       discovery.PeerID
+	conn     *transport.Conn
+	address  netip.Addr
+	isOrigin bool
+	openedAt time.Time
+	isLocal  bool
+	close    func()
+
+	// Guarded by mutex.
+	mutex sync.Mutex
+	queue []outboundFrame
+	// isClaimed is set while one goroutine is responsible for writing queue.
+	isClaimed bool
+
+	// Owned by the polling goroutine while polling is enabled, and otherwise by [Exchange.startReader].
+	input          frameReader
+	inputArrivedAt time.Duration
+	messageLimiter *rate.Limiter
+
+	keys keyCodec
+
+	// activePeriodEnd is owned by the [wakeLimiter].
+	activePeriodEnd time.Duration
+
+	// Owned by the event loop.
+	gossip sessionGossip
+}
+
+func newSession(conn *transport.Conn, isOrigin bool) *session {
+	s := &session{id: conn.RemoteID(), conn: conn, isOrigin: isOrigin}
+	s.address = conn.RemoteAddrPort().Addr()
+	s.openedAt = time.Now()
+	s.isLocal = conn.IsOnLAN()
+	s.messageLimiter = rate.NewLimiter(maxMessageRate, maxMessageBurst)
+	s.close = sync.OnceFunc(func() { _ = conn.Close() })
+	return s
+}
+
+// enqueueFrame queues frame. If it returns true, the caller has claimed s and must call [Exchange.startWriting].
+func (s *session) enqueueFrame(frame outboundFrame) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.queue) == maxQueuedMessages {
+		s.close()
+		return false
+	}
+	wasClaimed := s.isClaimed
+	s.queue, s.isClaimed = append(s.queue, frame), true
+	return !wasClaimed
+}
+
+// dequeueFrames empties the queue. If there is no frame, it ends the caller's claim.
+func (s *session) dequeueFrames() []outboundFrame {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	frames := s.queue
+	s.queue, s.isClaimed = nil, len(frames) > 0
+	return frames
+}
+
+// AddSession starts trading on conn and takes ownership of it.
+func (e *Exchange) AddSession(conn *transport.Conn) { e.postSession(conn, false) }
+
+func (e *Exchange) postSession(conn *transport.Conn, isOrigin bool) {
+	s := newSession(conn, isOrigin)
+	if !e.postEvent(func() { e.addSession(s) }) {
+		s.close()
+	}
+}
+
+func (e *Exchange) addSession(s *session) {
+	if e.ctx.Err() != nil || !e.admitSession(s) {
+		s.close()
+		if s.isOrigin {
+			e.scheduler.HandleOriginFailure()
+		}
+		return
+	}
+	e.sessions[s.id] = s
+	e.startGossip(s)
+	e.poller.Add(s.conn, s)
+	e.startReader(s)
+}
+
+func (e *Exchange) closeOnError(s *session, err error) {
+	if err != nil {
+		e.postEvent(func() { e.removeSession(s, err) })
+	}
+}
+
+func (e *Exchange) admitSession(s *session) bool {
+	if s.id == e.config.ID || e.bans.isBanned(s.id, s.address) {
+		return false
+	}
+	if existing := e.sessions[s.id]; existing != nil {
+		// When two peers dial each other, both keep the connection that the lower ID dialed.
+		// An older session may be dead, because its peer was suspended or changed its address.
+		if s.openedAt.Sub(existing.openedAt) < simultaneousDialTime && s.conn.Outbound() != existing.conn.Outbound() && s.conn.Outbound() != (e.config.ID < s.id) {
+			return false
+		}
+		e.removeSession(existing, errReplaced)
+	}
+	kind := scheduler.RemoteNeighbor
+	if s.isOrigin {
+		kind = scheduler.OriginNeighbor
+	} else if !e.config.Seed && s.isLocal {
+		kind = scheduler.LocalNeighbor
+	}
+	return e.scheduler.AddNeighbor(s.id, kind)
+}
+
+func (e *Exchange) removeSession(s *session, reason error) {
+	if e.sessions[s.id] != s {
+		return
+	}
+	e.scheduler.RemoveNeighbor(s.id)
+	delete(e.sessions, s.id)
+	s.close()
+	if errors.Is(reason, index.ErrHashMismatch) || errors.Is(reason, index.ErrBadSignature) ||
+		errors.Is(reason, scheduler.ErrProtocol) || errors.Is(reason, scheduler.ErrWithheld) {
+		e.bans.addBan(s.id, s.address)
+		e.config.Logger.Warn("banned a peer", "address", s.conn.RemoteAddr().String(), "id", s.id, "reason", reason)
+	} else {
+		e.config.Logger.Debug("session ended", "address", s.conn.RemoteAddr().String(), "reason", reason)
+	}
+}

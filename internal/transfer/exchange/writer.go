@@ -1,0 +1,191 @@
+package exchange
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire/sessionpb"
+	"pkgswarm/internal/storage/store"
+	"pkgswarm/internal/transfer/scheduler"
+)
+
+const (
+	// writeBatchSize is the size from which buffered frames are written.
+	writeBatchSize = 64 << 10
+	// maxInlineSize is the most piece data for one session that an iteration's goroutine sends itself.
+	maxInlineSize = 3 * index.MinPieceSize
+	// maxInlineWriteTime limits how long one goroutine sends the output of an iteration,
+	// so that a slow disk or many fast sessions do not delay the next poll.
+	maxInlineWriteTime = 3 * time.Millisecond
+
+	fileCacheSize        = 32
+	fileCacheIdleTimeout = 2 * time.Second
+)
+
+// outboundFrame is a message or, if that is nil, a piece whose data is read when it is written.
+type outboundFrame struct {
+	message *sessionpb.Message
+	piece   pieceID
+	// pieceSize is zero for a rejection.
+	pieceSize int
+}
+
+// startWritingAll calls startWriting for each of sessions. After maxInlineWriteTime, two goroutines share the rest.
+func (e *Exchange) startWritingAll(sessions []*session) {
+	for startTime := time.Now(); len(sessions) > 0 && time.Since(startTime) < maxInlineWriteTime; sessions = sessions[1:] {
+		e.startWriting(sessions[0])
+	}
+	for half := range slices.Chunk(sessions, max((len(sessions)+1)/2, 1)) {
+		e.workers.Go(func() { e.startWritingAll(half) })
+	}
+}
+
+// startWriting sends the queue of s, which the caller has claimed. It never waits
+// for the network: a goroutine takes over a long queue or a full socket. After an
+// error the claim stays, so that nothing more is written.
+func (e *Exchange) startWriting(s *session) {
+	frames := s.dequeueFrames()
+	pieceBytes := 0
+	for _, frame := range frames {
+		pieceBytes += frame.pieceSize
+	}
+	if pieceBytes <= maxInlineSize {
+		var isFlushed bool
+		var err error
+		if frames, err = e.bufferFrames(s, frames); err == nil {
+			isFlushed, err = s.conn.TryFlush()
+		}
+		if err != nil {
+			e.closeOnError(s, err)
+			return
+		}
+		if isFlushed && len(frames) == 0 {
+			if frames = s.dequeueFrames(); len(frames) == 0 {
+				return
+			}
+		}
+	}
+	e.startBacklogWriter(s, frames)
+}
+
+func (e *Exchange) startBacklogWriter(s *session, frames []outboundFrame) {
+	e.workers.Go(func() { e.closeOnError(s, e.writeBacklog(s, frames)) })
+}
+
+// writeBacklog sends the buffered data of s, then frames, then the queue until that is empty.
+func (e *Exchange) writeBacklog(s *session, frames []outboundFrame) (err error) {
+	for {
+		if err := s.conn.Flush(); err != nil {
+			return err
+		}
+		if len(frames) == 0 {
+			if frames = s.dequeueFrames(); len(frames) == 0 {
+				return nil
+			}
+		}
+		if frames, err = e.bufferFrames(s, frames); err != nil {
+			return err
+		}
+	}
+}
+
+// bufferFrames encrypts one batch of frames and returns the remaining ones.
+func (e *Exchange) bufferFrames(s *session, frames []outboundFrame) (remaining []outboundFrame, err error) {
+	pooled := bufferPool.Get().(*[]byte)
+	defer bufferPool.Put(pooled)
+	buffer := (*pooled)[:0]
+	for ; len(frames) > 0 && len(buffer) < writeBatchSize; frames = frames[1:] {
+		switch frame := frames[0]; {
+		case frame.message != nil:
+			if buffer, err = appendMessageFrame(buffer, s.keys.encodeKeys(frame.message)); err != nil {
+				return nil, err
+			}
+		case frame.pieceSize == 0:
+			buffer = appendPieceFrame(buffer, frame.piece, nil)
+		default:
+			buffer = e.appendStoredPiece(buffer, frame.piece)
+		}
+	}
+	*pooled = buffer
+	return frames, s.conn.Buffer(buffer)
+}
+
+// appendStoredPiece appends the frame of a verified piece, or a rejection if the store cannot supply it.
+func (e *Exchange) appendStoredPiece(buffer []byte, piece pieceID) []byte {
+	file, found := e.uploadFiles.acquireFile(piece.key)
+	if !found {
+		e.Forget(index.Blob{Key: piece.key})
+		return appendPieceFrame(buffer, piece, nil)
+	}
+	defer file.Release()
+	if piece.index == scheduler.PieceHashesIndex {
+		return appendPieceFrame(buffer, piece, file.PieceHashes())
+	}
+	pooled := bufferPool.Get().(*[]byte)
+	defer bufferPool.Put(pooled)
+	data, err := file.ReadPiece(piece.index, *pooled)
+	if err != nil {
+		e.config.Logger.Warn("cannot upload a piece", "key", piece.key, "piece_index", piece.index, "error", err)
+		e.postEvent(func() {
+			// Fetch restarts a download that has lost pieces.
+			if d := e.downloads[piece.key]; d != nil && errors.Is(err, store.ErrCorrupt) {
+				e.finishDownload(d, err)
+			}
+		})
+		e.Forget(index.Blob{Key: piece.key})
+		return appendPieceFrame(buffer, piece, nil)
+	}
+	*pooled = data
+	e.bytesUploaded.Add(int64(len(data)))
+	return appendPieceFrame(buffer, piece, data)
+}
+
+// fileCache keeps recently uploaded files acquired, so that the store loads a
+// piece hash list once for a run of pieces.
+type fileCache struct {
+	store *store.Store
+	files *lru.Cache[index.BlobKey, *store.File]
+
+	// Owned by the event loop.
+	used      bool
+	releaseAt time.Duration
+}
+
+// newFileCache returns a cache that releases files on workers, because a last release writes to the disk.
+func newFileCache(blobStore *store.Store, workers *sync.WaitGroup) *fileCache {
+	files, _ := lru.NewWithEvict(fileCacheSize, func(_ index.BlobKey, file *store.File) { workers.Go(file.Release) })
+	return &fileCache{store: blobStore, files: files}
+}
+
+// acquireFile returns the file with key. The caller releases it.
+func (c *fileCache) acquireFile(key index.BlobKey) (*store.File, bool) {
+	if _, cached := c.files.Get(key); !cached {
+		if file, found := c.store.AcquireKey(key); found {
+			if present, _ := c.files.ContainsOrAdd(key, file); present {
+				file.Release()
+			}
+		}
+	}
+	return c.store.AcquireKey(key)
+}
+
+// releaseIdle empties the cache after a pause in uploads, which lets the store
+// evict the files. It returns the time of its next call.
+func (c *fileCache) releaseIdle(now time.Duration) time.Duration {
+	if c.used {
+		c.used, c.releaseAt = false, now+fileCacheIdleTimeout
+	}
+	if now < c.releaseAt {
+		return c.releaseAt
+	}
+	if c.files.Len() > 0 {
+		c.files.Purge()
+	}
+	return math.MaxInt64
+}

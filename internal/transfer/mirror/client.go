@@ -1,0 +1,190 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pkgswarm/internal/network/transport"
+)
+
+const (
+	// minProgressBytes is what a body must deliver within each stall timeout.
+	minProgressBytes = 16 << 10
+	maxHeaderSize    = 32 << 10
+	// maxDrainSize is the longest unused body that is read to keep its connection.
+	maxDrainSize = 2 << 10
+	idleTimeout  = 30 * time.Second
+)
+
+var (
+	errWrongContent = errors.New("different content")
+	errStalled      = errors.New("transfer stalled")
+)
+
+// statusError is a response status that neither delivers nor denies the content.
+type statusError struct {
+	statusCode int
+	retryAfter time.Duration
+}
+
+func (e *statusError) Error() string { return fmt.Sprintf("HTTP status %d", e.statusCode) }
+
+// client sends requests with stall timeouts and the redirect policy.
+type client struct {
+	stallTimeout time.Duration
+	classify     func(netip.Addr) transport.Scope
+	selectProxy  func(*http.Request) (*url.URL, error)
+	// transports[scope] connects only to addresses of that scope or a wider one.
+	transports [transport.ScopePublic + 1]*http.Transport
+
+	// mutex guards connected, which resetConnections cancels and replaces.
+	mutex      sync.Mutex
+	connected  context.Context
+	disconnect context.CancelFunc
+}
+
+func newClient(stallTimeout time.Duration, classify func(netip.Addr) transport.Scope, selectProxy func(*http.Request) (*url.URL, error)) *client {
+	c := &client{stallTimeout: stallTimeout, classify: classify, selectProxy: selectProxy}
+	c.connected, c.disconnect = context.WithCancel(context.Background())
+	for scope := range transport.ScopePublic + 1 {
+		c.transports[scope] = &http.Transport{
+			Proxy:                  selectProxy,
+			DialContext:            c.newDialer(scope).DialContext,
+			TLSHandshakeTimeout:    stallTimeout,
+			DisableCompression:     true,
+			MaxIdleConns:           4 * maxTransferCount,
+			MaxIdleConnsPerHost:    2 * maxTransferCount,
+			IdleConnTimeout:        idleTimeout,
+			MaxResponseHeaderBytes: maxHeaderSize,
+		}
+	}
+	return c
+}
+
+func (c *client) closeIdleConnections() {
+	for _, scoped := range c.transports {
+		scoped.CloseIdleConnections()
+	}
+}
+
+func (c *client) resetConnections() {
+	c.closeIdleConnections()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.disconnect()
+	c.connected, c.disconnect = context.WithCancel(context.Background())
+}
+
+// newRequestContext returns a child of ctx that resetConnections cancels.
+func (c *client) newRequestContext(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	stopWatching := context.AfterFunc(c.connected, func() { cancel(errStalled) })
+	return ctx, func(cause error) {
+		stopWatching()
+		cancel(cause)
+	}
+}
+
+// response is a successful response. Reading it fails with errStalled once a stall
+// timeout was spent in Read without receiving progressTarget bytes.
+type response struct {
+	*http.Response
+	stallTimeout   time.Duration
+	stallTimer     *time.Timer
+	cancel         context.CancelCauseFunc
+	progressTarget int
+	progressBytes  int
+	waitDuration   time.Duration
+	byteCounter    *atomic.Int64 // optional
+	readErr        error         // result of the last Read
+	readDuration   time.Duration // of the last Read
+}
+
+// sendRequest returns a response with status 200 or 206, or else ErrNotFound, a
+// *statusError or a transport error.
+func (c *client) sendRequest(ctx context.Context, method, fileURL string, header http.Header, stallTimeout time.Duration) (*response, error) {
+	ctx, cancel := c.newRequestContext(ctx)
+	r := &response{stallTimeout: stallTimeout, cancel: cancel, progressTarget: minProgressBytes}
+	request, err := http.NewRequestWithContext(ctx, method, fileURL, nil)
+	if err == nil {
+		request.Header = header
+		header.Set("User-Agent", "pkgswarm")
+		r.stallTimer = time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
+		r.Response, err = (&http.Client{Transport: &redirectChain{client: c}}).Do(request)
+		r.stallTimer.Stop()
+	}
+	if err != nil {
+		cancel(nil)
+		return nil, err
+	}
+	switch r.StatusCode {
+	case http.StatusOK, http.StatusPartialContent:
+		return r, nil
+	case http.StatusNotFound, http.StatusGone, http.StatusForbidden, http.StatusRequestedRangeNotSatisfiable:
+		err = ErrNotFound // Object stores answer 403 for a missing key.
+	default:
+		err = &statusError{statusCode: r.StatusCode, retryAfter: parseRetryAfter(r.Header.Get("Retry-After"))}
+	}
+	if r.ContentLength <= maxDrainSize {
+		r.stallTimeout /= 10
+		_, _ = io.CopyN(io.Discard, r, maxDrainSize+1) // An error only costs the connection.
+	}
+	r.Close()
+	return nil, err
+}
+
+func (r *response) Read(buffer []byte) (int, error) {
+	startTime := time.Now()
+	r.stallTimer.Reset(r.stallTimeout - r.waitDuration)
+	byteCount, err := r.Body.Read(buffer)
+	r.stallTimer.Stop()
+	r.readDuration = time.Since(startTime)
+	r.waitDuration += r.readDuration
+	if r.progressBytes += byteCount; r.progressBytes >= r.progressTarget {
+		r.progressBytes, r.waitDuration = 0, 0
+	}
+	r.readErr = err
+	if r.byteCounter != nil {
+		r.byteCounter.Add(int64(byteCount))
+	}
+	return byteCount, err
+}
+
+// isSilent reports whether the last Read waited for most of the stall timeout, which a slow transfer does not.
+func (r *response) isSilent() bool { return r.readDuration > r.stallTimeout/2 }
+
+func (r *response) Close() error {
+	defer r.cancel(nil)
+	return r.Body.Close()
+}
+
+// parseRetryAfter returns the delay that a Retry-After value requests, or zero if it is invalid.
+func parseRetryAfter(value string) time.Duration {
+	if seconds, err := strconv.ParseUint(value, 10, 32); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	if retryTime, err := http.ParseTime(value); err == nil {
+		return max(time.Until(retryTime), 0)
+	}
+	return 0
+}
+
+// parseContentRange returns the offset of the first byte and the size of the whole file.
+func parseContentRange(value string) (offset, size int64, err error) {
+	var lastOffset int64
+	if _, err := fmt.Sscanf(value, "bytes %d-%d/%d", &offset, &lastOffset, &size); err != nil || offset < 0 || offset > lastOffset || lastOffset >= size {
+		return 0, 0, fmt.Errorf("invalid Content-Range %.64q", value)
+	}
+	return offset, size, nil
+}

@@ -1,0 +1,176 @@
+// Package mirror fetches blobs from untrusted static HTTP servers: the mirrors
+// and the origin. Every byte is verified by the store before it is kept.
+// docs/storage.md describes server selection, timeouts and backoff.
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/network/transport"
+)
+
+const (
+	defaultStallTimeout = 10 * time.Second
+	// maxTransferCount limits the concurrent transfers from each source.
+	maxTransferCount = 16
+)
+
+var (
+	// ErrUnavailable reports that no server of a source delivered the requested pieces.
+	ErrUnavailable = errors.New("no server delivered the content")
+	// ErrNotFound accompanies ErrUnavailable if every server lacks the content.
+	// Without it a server failed or was in backoff, so a prompt retry may succeed.
+	ErrNotFound = errors.New("not found")
+)
+
+// Source selects a group of servers.
+type Source int
+
+const (
+	// Mirrors are the static copies of the archive.
+	Mirrors Source = iota
+	// Origin is the publishing server, which has every retained blob at its object path.
+	Origin
+	sourceCount
+)
+
+// Options configures a Pool. The zero value is valid.
+type Options struct {
+	// StallTimeout limits the wait for response headers, and for each further
+	// 16 KiB of a body. The default is 10 s.
+	StallTimeout time.Duration
+	// Logger defaults to [slog.Default].
+	Logger *slog.Logger
+}
+
+// Pool is an HTTP client for the mirrors and the origin. It is safe for concurrent use.
+type Pool struct {
+	// Immutable.
+	options       Options
+	client        *client
+	transferSlots [sourceCount]*semaphore.Weighted
+
+	receivedBytes [sourceCount]atomic.Int64
+
+	generationLocks  keyedLock[uint64]     // held while probing the mirrors for a generation
+	pieceHashesLocks keyedLock[index.Hash] // held while fetching the piece hash list of a blob
+	wholeFileLocks   keyedLock[index.Hash] // held while reading from a server that ignores Range
+
+	// mutex guards the fields below and the mutable fields of every server.
+	mutex   sync.Mutex
+	servers [sourceCount][]*server
+}
+
+// NewPool returns a pool without servers. It uses the proxy named by the environment.
+func NewPool(options Options) *Pool {
+	return newPool(options, transport.ClassifyAddress, http.ProxyFromEnvironment)
+}
+
+func newPool(options Options, classify func(netip.Addr) transport.Scope, selectProxy func(*http.Request) (*url.URL, error)) *Pool {
+	options.StallTimeout = cmp.Or(options.StallTimeout, defaultStallTimeout)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	pool := &Pool{options: options, client: newClient(options.StallTimeout, classify, selectProxy)}
+	for source := range pool.transferSlots {
+		pool.transferSlots[source] = semaphore.NewWeighted(maxTransferCount)
+	}
+	return pool
+}
+
+// Close closes the idle connections. Transfers end through their contexts.
+func (p *Pool) Close() { p.client.closeIdleConnections() }
+
+// ResetConnections closes the idle connections, and fails the current requests as if they had stalled.
+func (p *Pool) ResetConnections() { p.client.resetConnections() }
+
+// SetServers replaces the server list. A server that stays keeps its history.
+// An empty originURL means no origin. An invalid URL is logged and skipped.
+func (p *Pool) SetServers(mirrorURLs []string, originURL string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for source, serverURLs := range [sourceCount][]string{Mirrors: mirrorURLs, Origin: {originURL}} {
+		var servers []*server
+		for _, serverURL := range slices.Compact(slices.Sorted(slices.Values(serverURLs))) {
+			if serverIndex := slices.IndexFunc(p.servers[source], func(s *server) bool { return s.configuredURL == serverURL }); serverIndex >= 0 {
+				servers = append(servers, p.servers[source][serverIndex])
+			} else if added, err := newServer(Source(source), serverURL); err == nil {
+				servers = append(servers, added)
+			} else if serverURL != "" {
+				p.options.Logger.Warn("skipping a server", "error", err)
+			}
+		}
+		p.servers[source] = servers
+	}
+}
+
+// BytesReceived returns the bytes of blob content received from source, including
+// bytes that failed verification. States and piece hash lists are not counted.
+func (p *Pool) BytesReceived(source Source) int64 { return p.receivedBytes[source].Load() }
+
+// FetchStates requests the signed state from every mirror and the origin at once, and
+// passes each unverified answer to onState as it arrives, one call at a time. It
+// returns when every server has answered or failed, or ctx is done.
+func (p *Pool) FetchStates(ctx context.Context, onState func(encoded []byte)) {
+	p.fetchFromEach(append(p.listServers(Mirrors), p.listServers(Origin)...), onState, func(target *server) ([]byte, error) {
+		return p.fetchContent(ctx, target, index.StatePath, index.MaxStateSize, p.options.StallTimeout)
+	})
+}
+
+// FetchPrefix is like [Pool.FetchStates] for the first length bytes of path on every server of source.
+func (p *Pool) FetchPrefix(ctx context.Context, source Source, path string, length int64, onContent func(prefix []byte)) {
+	p.fetchFromEach(p.listServers(source), onContent, func(target *server) ([]byte, error) {
+		return p.fetchBody(ctx, target, path, http.Header{"Range": {fmt.Sprintf("bytes=0-%d", length-1)}}, length, p.options.StallTimeout)
+	})
+}
+
+func (p *Pool) fetchFromEach(servers []*server, onContent func([]byte), fetchFrom func(*server) ([]byte, error)) {
+	var requests sync.WaitGroup
+	var callbackMutex sync.Mutex
+	for _, target := range servers {
+		requests.Go(func() {
+			content, err := fetchFrom(target)
+			if err != nil {
+				p.options.Logger.Debug("request failed", "server", target, "error", err)
+				return
+			}
+			callbackMutex.Lock()
+			defer callbackMutex.Unlock()
+			onContent(content)
+		})
+	}
+	requests.Wait()
+}
+
+// fetchContent returns a whole body of at most sizeLimit bytes.
+func (p *Pool) fetchContent(ctx context.Context, target *server, path string, sizeLimit int64, stallTimeout time.Duration) ([]byte, error) {
+	content, err := p.fetchBody(ctx, target, path, http.Header{}, sizeLimit+1, stallTimeout)
+	if int64(len(content)) > sizeLimit {
+		return nil, fmt.Errorf("%s exceeds the size limit of %d bytes", path, sizeLimit)
+	}
+	return content, err
+}
+
+// fetchBody returns the first length bytes of a response that caches must revalidate.
+func (p *Pool) fetchBody(ctx context.Context, target *server, path string, header http.Header, length int64, stallTimeout time.Duration) ([]byte, error) {
+	header.Set("Cache-Control", "max-age=0")
+	response, err := p.client.sendRequest(ctx, http.MethodGet, target.formatURL(path), header, stallTimeout)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	defer response.Close()
+	return io.ReadAll(io.LimitReader(response, length))
+}

@@ -1,0 +1,86 @@
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/netip"
+	"regexp"
+	"syscall"
+
+	"pkgswarm/internal/network/transport"
+)
+
+var (
+	errForbiddenRedirect = errors.New("redirect to a more local address than the server's")
+	// qualifiedName excludes single labels, and numeric forms such as 0x7f.1 that a proxy may read as an address.
+	qualifiedName = regexp.MustCompile(`\.[A-Za-z][A-Za-z0-9-]*\.?$`)
+	localName     = regexp.MustCompile(`(?i)\.(localhost|local|internal|home\.arpa)\.?$`)
+)
+
+// newDialer checks each address after name resolution, so that a DNS name cannot hide it.
+func (c *client) newDialer(minScope transport.Scope) *net.Dialer {
+	return &net.Dialer{Timeout: c.stallTimeout, KeepAlive: -1, Control: func(_, address string, _ syscall.RawConn) error {
+		addressPort, err := netip.ParseAddrPort(address)
+		if err == nil && c.classify(addressPort.Addr()) < minScope {
+			return errForbiddenRedirect
+		}
+		return err
+	}}
+}
+
+// resolveScopes returns the widest and the narrowest scope of the host of a proxied
+// request. Behind a proxy, public names often have no local DNS record.
+func (c *client) resolveScopes(request *http.Request) (maxScope, minScope transport.Scope) {
+	host := request.URL.Hostname()
+	addresses, err := net.DefaultResolver.LookupNetIP(request.Context(), "ip", host)
+	if err != nil && (!qualifiedName.MatchString(host) || localName.MatchString(host)) {
+		return transport.ScopePublic, transport.ScopeInvalid
+	}
+	if err != nil {
+		return transport.ScopePublic, transport.ScopePublic
+	}
+	maxScope, minScope = transport.ScopeInvalid, transport.ScopePublic
+	for _, address := range addresses {
+		maxScope, minScope = max(maxScope, c.classify(address)), min(minScope, c.classify(address))
+	}
+	return maxScope, minScope
+}
+
+// redirectChain is the http.RoundTripper of one request and its redirects.
+// A redirect may not lead to a narrower scope than that of the server that sent it.
+type redirectChain struct {
+	client *client
+	// minScope is the scope of the previous server. It is not yet known if proxiedRequest is set.
+	minScope       transport.Scope
+	proxiedRequest *http.Request
+}
+
+func (r *redirectChain) RoundTrip(request *http.Request) (*http.Response, error) {
+	c, isRedirect := r.client, request.Response != nil
+	if !isRedirect {
+		r.minScope = transport.ScopeInvalid // The signed server list may name any address.
+	} else if r.proxiedRequest != nil {
+		r.minScope, _ = c.resolveScopes(r.proxiedRequest)
+		r.proxiedRequest = nil
+	}
+	proxyURL, err := c.selectProxy(request)
+	if err != nil {
+		return nil, err
+	}
+	if proxyURL == nil {
+		trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+			r.minScope = c.classify(info.Conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
+		}}
+		return c.transports[r.minScope].RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+	}
+	if isRedirect {
+		if _, scope := c.resolveScopes(request); scope < r.minScope {
+			return nil, fmt.Errorf("host %s: %w", request.URL.Host, errForbiddenRedirect)
+		}
+	}
+	r.proxiedRequest = request
+	return c.transports[transport.ScopeInvalid].RoundTrip(request)
+}

@@ -1,0 +1,49 @@
+package mirror
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httputil"
+	"net/netip"
+	"net/url"
+	"strings"
+	"testing"
+
+	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/transfer/mirror/mirrortest"
+)
+
+// classifyTestAddress gives the loopback address 127.0.0.N the scope N, so that no test traffic leaves the host.
+func classifyTestAddress(address netip.Addr) transport.Scope {
+	return transport.Scope(address.As16()[15]) % (transport.ScopePublic + 1)
+}
+
+func TestRedirectNeverReachesNarrowerScope(t *testing.T) {
+	hosts := []string{"127.0.0.4", "127.0.0.1", "127.0.0.2", "127.0.0.3"} // indexed by scope
+	for _, usesProxy := range []bool{false, true} {
+		for mirrorScope, mirrorHost := range hosts {
+			for targetScope, targetHost := range hosts {
+				t.Run(fmt.Sprintf("scope %d to %d, proxy %t", mirrorScope, targetScope, usesProxy), func(t *testing.T) {
+					f := newFixture(t, Options{})
+					target := f.startServerAt(targetHost, f)
+					mirror := f.startServerAt(mirrorHost, mirrortest.RedirectTo(strings.Replace(target.url, "127.0.0.1", "localhost", 1))(f))
+					var proxyURL *url.URL
+					if usesProxy {
+						proxyURL, _ = url.Parse(f.startServer(&httputil.ReverseProxy{
+							Rewrite:   func(*httputil.ProxyRequest) {},
+							Transport: &http.Transport{DisableKeepAlives: true},
+						}).url)
+					}
+					f.pool = newPool(Options{}, classifyTestAddress, http.ProxyURL(proxyURL))
+					f.pool.SetServers([]string{mirror.url}, "")
+					if err := f.publishBlob(100).fetchAll(Mirrors); targetScope >= mirrorScope {
+						checkError(t, err, nil)
+					} else {
+						checkError(t, err, ErrUnavailable)
+						checkCount(t, "requests to the target", target.requestCount.Load(), 0)
+					}
+				})
+			}
+		}
+	}
+}

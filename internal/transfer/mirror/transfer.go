@@ -1,0 +1,217 @@
+package mirror
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"pkgswarm/internal/format/index"
+)
+
+const (
+	// maxUnlistedSize is the size up to which a whole blob is fetched without
+	// its piece hash list, which saves a request.
+	maxUnlistedSize = 128 << 10
+	// preferredProgressBytes replaces minProgressBytes while an untried server remains.
+	preferredProgressBytes = 256 << 10
+	// maxListFallbackCount limits the other mirrors that are asked for a piece hash list.
+	maxListFallbackCount = 2
+)
+
+// transfer is one attempt of a fetch on one server.
+type transfer struct {
+	*fetch
+	target         *server
+	hasAlternative bool
+	stallTimeout   time.Duration
+
+	storedCount   int   // pieces that this transfer added to the file
+	hasRateTarget bool  // preferredProgressBytes applied
+	isSilent      bool  // the body stopped, as opposed to being slow
+	ignoresRange  bool  // the server answered a range request with the whole file
+	isListMissing bool  // no server delivered the piece hash list
+	storeErr      error // a local failure, which no other server can remedy
+}
+
+// transferPath requests the rest of the range at path and stores it.
+func (t *transfer) transferPath(ctx context.Context, path string) error {
+	blob := t.location.Blob
+	isWholeFile := t.isListMissing || t.nextPiece == 0 && t.endPiece == blob.PieceCount()
+	needsList := t.lacksPieceHashes() && !t.isListMissing && (!isWholeFile || blob.Size > maxUnlistedSize)
+	var listRequest sync.WaitGroup
+	defer listRequest.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var listErr error
+	if needsList {
+		listRequest.Go(func() { listErr = t.fetchPieceHashes(ctx, t.target) })
+	}
+
+	header := http.Header{}
+	offset, _ := blob.PieceRange(t.nextPiece)
+	if lastOffset, lastLength := blob.PieceRange(t.endPiece - 1); !isWholeFile {
+		header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, lastOffset+int64(lastLength)-1))
+	}
+	body, err := t.pool.client.sendRequest(ctx, http.MethodGet, t.target.formatURL(path), header, t.stallTimeout)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if err := body.checkRange(offset, blob.Size); err != nil {
+		return err
+	}
+	body.byteCounter = &t.pool.receivedBytes[t.source]
+	t.ignoresRange = !isWholeFile && body.StatusCode == http.StatusOK
+
+	listRequest.Wait()
+	if errors.Is(listErr, errStalled) && t.pool.canReplace(t.target) {
+		// The body would most likely cost a second timeout.
+		return fmt.Errorf("piece hash list: %w", listErr)
+	}
+	if needsList && t.lacksPieceHashes() {
+		t.fetchPieceHashesFromOthers(ctx)
+	}
+	if t.lacksPieceHashes() && !isWholeFile && !t.ignoresRange {
+		// Only the whole file can be verified.
+		body.Close()
+		t.isListMissing = true
+		return t.transferPath(ctx, path)
+	}
+	if t.lacksPieceHashes() {
+		return t.handleWriteResult(body, t.file.WriteAll(io.LimitReader(body, blob.Size)))
+	}
+	t.unlockPieceHashes()
+	if t.hasAlternative && t.stallTimeout == t.pool.options.StallTimeout {
+		t.hasRateTarget, body.progressTarget = true, preferredProgressBytes
+	}
+	if t.ignoresRange {
+		return t.storeWholeResponse(ctx, body)
+	}
+	return t.storePieces(body, t.nextPiece, t.endPiece)
+}
+
+// storeWholeResponse keeps every piece from a server that ignores Range, so that
+// the transfers of the blob's other ranges need not read the file again.
+func (t *transfer) storeWholeResponse(ctx context.Context, body *response) error {
+	hasWaited := false
+	unlock, err := t.pool.wholeFileLocks.lockKey(ctx, t.location.SHA256, func() {
+		hasWaited = true
+		body.Close()
+	})
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if hasWaited || t.reportPieces() {
+		return nil
+	}
+	return t.storePieces(body, 0, t.location.PieceCount())
+}
+
+// storePieces reads the pieces from firstPiece up to endPiece from body.
+func (t *transfer) storePieces(body *response, firstPiece, endPiece int) error {
+	_, bufferSize := t.location.PieceRange(firstPiece)
+	buffer := make([]byte, bufferSize)
+	for pieceIndex := firstPiece; pieceIndex < endPiece; pieceIndex++ {
+		_, length := t.location.PieceRange(pieceIndex)
+		if _, err := io.ReadFull(body, buffer[:length]); err != nil {
+			t.isSilent = body.isSilent()
+			return fmt.Errorf("read piece %d: %w", pieceIndex, err)
+		}
+		if !t.file.HasPiece(pieceIndex) {
+			if err := t.handleWriteResult(body, t.file.WritePiece(pieceIndex, buffer[:length])); err != nil {
+				return err
+			}
+		}
+		t.reportPieces()
+	}
+	return nil
+}
+
+// handleWriteResult attributes the result of a write to the server or to the store.
+func (t *transfer) handleWriteResult(body *response, err error) error {
+	switch {
+	case err == nil:
+		if t.storedCount++; t.storedCount == 1 {
+			t.pool.updateServers(func() { t.target.confirmedGeneration = max(t.target.confirmedGeneration, t.location.Generation) })
+			t.unlockGeneration()
+		}
+	case errors.Is(err, index.ErrHashMismatch):
+		return body.describeMismatch(err)
+	case body.readErr != nil && (errors.Is(err, body.readErr) || errors.Is(err, io.ErrUnexpectedEOF)):
+		// WriteAll could not read the body.
+	default:
+		t.storeErr = err
+	}
+	return err
+}
+
+// fetchPieceHashes sets the piece hash list of the file from target.
+func (t *transfer) fetchPieceHashes(ctx context.Context, target *server) error {
+	path := index.FormatObjectPath(t.location.PieceRoot)
+	pieceHashes, err := t.pool.fetchContent(ctx, target, path, int64(t.location.PieceCount())*sha256.Size, t.stallTimeout)
+	if err == nil {
+		err = t.file.SetPieceHashes(pieceHashes)
+	}
+	if err != nil && ctx.Err() == nil {
+		t.pool.options.Logger.Debug("request failed", "server", target, "path", path, "error", err)
+	}
+	return err
+}
+
+// fetchPieceHashesFromOthers asks a few other mirrors and then the origin.
+func (t *transfer) fetchPieceHashesFromOthers(ctx context.Context) {
+	listUsable := func(source Source) []*server {
+		return slices.DeleteFunc(t.pool.rankServers(source, t.location.Generation), func(other *server) bool {
+			return other == t.target || t.pool.checkUsable(other, t.location.Generation) != nil
+		})
+	}
+	// The open response waits meanwhile, and can be staged without a list.
+	ctx, cancel := context.WithTimeout(ctx, t.pool.options.StallTimeout/probeTimeoutDivisor)
+	defer cancel()
+	mirrors := listUsable(Mirrors)
+	for _, other := range append(mirrors[:min(len(mirrors), maxListFallbackCount)], listUsable(Origin)...) {
+		if t.fetchPieceHashes(ctx, other) == nil {
+			return
+		}
+	}
+}
+
+// checkRange checks that the response is a whole file of expectedSize, or its part from expectedOffset.
+func (r *response) checkRange(expectedOffset, expectedSize int64) error {
+	if r.StatusCode == http.StatusOK {
+		return r.checkSize(r.ContentLength, expectedSize)
+	}
+	offset, size, err := parseContentRange(r.Header.Get("Content-Range"))
+	if err != nil {
+		return err
+	}
+	if offset != expectedOffset {
+		return fmt.Errorf("expected a range from offset %d, actual %d", expectedOffset, offset)
+	}
+	return r.checkSize(size, expectedSize)
+}
+
+// checkSize accepts a negative actualSize, which means unknown.
+func (r *response) checkSize(actualSize, expectedSize int64) error {
+	if actualSize >= 0 && actualSize != expectedSize {
+		return r.describeMismatch(fmt.Errorf("expected %d bytes, actual %d", expectedSize, actualSize))
+	}
+	return nil
+}
+
+// describeMismatch wraps errWrongContent, unless the response is the page of a
+// captive portal or proxy, which says nothing about the files of the server.
+func (r *response) describeMismatch(cause error) error {
+	if strings.HasPrefix(r.Header.Get("Content-Type"), "text/html") {
+		return fmt.Errorf("unexpected HTML page: %w", cause)
+	}
+	return fmt.Errorf("%w: %w", errWrongContent, cause)
+}

@@ -1,0 +1,126 @@
+package scheduler
+
+import (
+	"math"
+	"slices"
+
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire/sessionpb"
+)
+
+// smallPieceHashesSize is the size up to which fetching a piece hash list twice is cheaper than waiting for it.
+const smallPieceHashesSize = 1 << 10
+
+// answerOffer accepts the most useful pieces of offer.
+func (s *Scheduler) answerOffer(n *neighbor, offer *sessionpb.Offer) {
+	answer := &sessionpb.Answer{OneWayDelay: (encodeTimestamp(s.now) - offer.Timestamp) % timestampModulus}
+	message := s.prepareMessage(n)
+	message.Answers = append(message.Answers, answer)
+	budget := acceptBudget{bytes: int(min(offer.Credit, maxCredit>>10)) << 10, pieces: maxAcceptedPieces}
+	if freeBytes := s.downlink.countFreeBytes(s.now); freeBytes < budget.bytes {
+		budget.bytes, answer.Busy, s.downlink.busyAt = freeBytes, true, s.now
+	}
+	if len(n.inbound) > 0 && n.inbound[0].expired {
+		budget.bytes, answer.Busy = 0, true
+	}
+	for _, offered := range offer.Blobs[:min(len(offer.Blobs), maxOfferedBlobs)] {
+		d := s.downloads.get(index.BlobKey(offered.Key))
+		if d == nil || !d.isSubscribedAt(n) {
+			continue
+		}
+		if sub := n.subscriptions.get(d.Key); sub != nil {
+			for pieceIndex := range decodePieceSet(offered.Pieces, d.pieceCount) {
+				sub.exclude(pieceIndex)
+			}
+		}
+		if n.kind == LocalNeighbor && offered.Pieces == nil {
+			d.locality.holderAt = s.now
+		}
+		if !d.ended && budget.isAvailable() {
+			if indexes := s.acceptPieces(n, d, s.rankPieces(n, d, offered.Pieces), &budget); len(indexes) > 0 {
+				answer.Accepted = append(answer.Accepted, &sessionpb.PieceList{Key: offered.Key, Indexes: indexes})
+			}
+		}
+		s.reportProgress(n, d)
+	}
+}
+
+// acceptBudget is what remains of an offer's credit.
+type acceptBudget struct{ bytes, pieces int }
+
+func (b *acceptBudget) isAvailable() bool { return b.bytes > 0 && b.pieces > 0 }
+
+// rankPieces returns the offered pieces that d needs, rarest first. A nil
+// offered stands for every piece. Without other downloaders the order is
+// sequential, so that the client can read the file while it arrives.
+func (s *Scheduler) rankPieces(n *neighbor, d *download, offered *sessionpb.PieceSet) []int {
+	candidates := s.candidateBuffer[:0]
+	if offered != nil {
+		candidates = slices.AppendSeq(candidates, decodePieceSet(offered, d.pieceCount))
+	} else {
+		firstIndex := findFirstClear(&d.excluded)
+		for pieceIndex := firstIndex; pieceIndex < min(d.pieceCount, firstIndex&^7+windowPieceCount); pieceIndex++ {
+			candidates = append(candidates, pieceIndex)
+		}
+	}
+	s.candidateBuffer = candidates
+	candidates = slices.DeleteFunc(candidates, func(pieceIndex int) bool { return d.excluded.Test(uint(pieceIndex)) })
+	if n.kind == RemoteNeighbor {
+		candidates = s.removeLocalPieces(d, candidates)
+	}
+	if len(candidates) == 0 || candidates[0] < d.awaitedEndIndex || (len(d.subscriptions) == 0 && d.request.downloaderCount == 0) {
+		return candidates
+	}
+	// A random rotation breaks ties and leaves long runs of missing pieces for range requests.
+	rotation := s.Random.IntN(len(candidates))
+	// A counting sort, into the second half of the buffer.
+	var positions [math.MaxUint8 + 2]int32
+	for _, pieceIndex := range candidates {
+		positions[int(d.availability[pieceIndex])+1]++
+	}
+	for availability := range math.MaxUint8 {
+		positions[availability+1] += positions[availability]
+	}
+	s.candidateBuffer = append(candidates, candidates...)
+	ranked := s.candidateBuffer[len(candidates):]
+	for _, part := range [2][]int{candidates[rotation:], candidates[:rotation]} {
+		for _, pieceIndex := range part {
+			position := &positions[d.availability[pieceIndex]]
+			ranked[*position] = pieceIndex
+			*position++
+		}
+	}
+	return ranked
+}
+
+// acceptPieces accepts a prefix of candidates, after the piece hash list if d needs it.
+func (s *Scheduler) acceptPieces(n *neighbor, d *download, candidates []int, budget *acceptBudget) []int32 {
+	var indexes []int32
+	accept := func(pieceIndex int) {
+		size := d.getPieceLength(pieceIndex)
+		n.inbound = append(n.inbound, transfer{key: d.Key, pieceIndex: pieceIndex, size: size, startedAt: s.now})
+		s.downlink.inboundBytes += size
+		budget.bytes -= size
+		budget.pieces--
+		indexes = append(indexes, int32(pieceIndex))
+	}
+	if len(candidates) > 0 && !d.hasPieceHashes && d.pieceHashesSource != n {
+		// A piece can be verified only if the list arrives first, on the same session.
+		if d.pieceHashesSource != nil && d.getPieceLength(PieceHashesIndex) > smallPieceHashesSize {
+			return nil
+		}
+		d.pieceHashesSource = n
+		accept(PieceHashesIndex)
+	}
+	for _, pieceIndex := range candidates {
+		if !budget.isAvailable() || (n.kind == OriginNeighbor && !s.admitOriginPiece(d, pieceIndex)) {
+			break
+		}
+		if d.relay.active && n.kind != OriginNeighbor && (!d.isWorthRelaying(pieceIndex) || !s.admitFirstCopy(d, pieceIndex)) {
+			break
+		}
+		d.excluded.Set(uint(pieceIndex))
+		accept(pieceIndex)
+	}
+	return indexes
+}

@@ -1,0 +1,153 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+)
+
+const (
+	// minInboundTimeout is the least time before an accepted piece is accepted from a second source.
+	minInboundTimeout = 1500 * time.Millisecond
+	// finalInboundTimeout replaces it once every remaining piece is in flight.
+	finalInboundTimeout = 1200 * time.Millisecond
+	// Accepted bytes are limited to baseInboundLimit plus inboundLimitTime at the measured rate.
+	baseInboundLimit = 512 << 10
+	inboundLimitTime = 1500 * time.Millisecond
+	// upgradeGap is the idle time that separates two upgrades.
+	upgradeGap = 300 * time.Millisecond
+	// minProgressRate is the rate, in bytes per second, below which sessions count as stalled.
+	minProgressRate = 32 << 10
+)
+
+// downlink holds the totals over all downloads.
+type downlink struct {
+	remainingBytes int64
+	receivedBytes  int64 // of the current upgrade
+	// sizeRankBonus is the part of the urgency that a short upgrade gets.
+	sizeRankBonus time.Duration
+	inboundBytes  int // accepted and not yet received
+	rate          rateMeter
+	peakRate      float64 // of the current upgrade
+	// pieceLatency is the average time from accepting a piece to receiving it.
+	pieceLatency     time.Duration
+	upgradeStartedAt time.Duration
+	activeAt         time.Duration
+	busyAt           time.Duration
+	// progressAt advances with the bytes received, by at most the time that they take at minProgressRate.
+	progressAt time.Duration
+}
+
+func (l *downlink) recordStart(now time.Duration) {
+	if l.remainingBytes == 0 {
+		l.progressAt = now
+		if now-l.activeAt > upgradeGap {
+			l.upgradeStartedAt, l.peakRate, l.receivedBytes = now, 0, 0
+		}
+	}
+}
+
+// computeTimeout returns the time after which an accepted piece is accepted from a second source too.
+func (l *downlink) computeTimeout() time.Duration {
+	timeout := max(minInboundTimeout, 3*l.pieceLatency)
+	if l.remainingBytes <= int64(l.inboundBytes) {
+		// Only overdue pieces delay the end, unless the downlink itself is slow.
+		return min(timeout, finalInboundTimeout+computeTransferTime(2*int64(l.inboundBytes), max(l.peakRate, minProgressRate)))
+	}
+	return timeout
+}
+
+func (l *downlink) countFreeBytes(now time.Duration) int {
+	return baseInboundLimit + int(l.rate.read(now)*inboundLimitTime.Seconds()) - l.inboundBytes
+}
+
+// advanceProgress returns progressAt extended by the time that size bytes earn.
+func advanceProgress(progressAt, now time.Duration, size int) time.Duration {
+	return min(now, max(progressAt, now-maxFallbackDelay)+computeTransferTime(int64(size), minProgressRate))
+}
+
+// HandlePiece reports the arrival or the rejection of a piece. If stored is set,
+// the piece is verified and stored. It returns false for a piece that added nothing.
+func (s *Scheduler) HandlePiece(id discovery.PeerID, key index.BlobKey, pieceIndex int, stored bool) bool {
+	d := s.downloads.get(key)
+	n := s.neighbors.get(id)
+	if n != nil {
+		s.completeInbound(n, key, pieceIndex, stored)
+	}
+	if d == nil || !stored {
+		return false
+	}
+	isNew := !d.hasPieceHashes
+	if size := s.recordPiece(d, pieceIndex); size > 0 {
+		isNew = true
+		if n != nil && n.kind == OriginNeighbor {
+			d.markScarce(pieceIndex, s.now)
+		}
+		d.rate.add(s.now, size)
+		d.progressAt = advanceProgress(d.progressAt, s.now, size)
+		s.downlink.rate.add(s.now, size)
+		s.downlink.peakRate = max(s.downlink.peakRate, s.downlink.rate.rate)
+		if !d.relay.active {
+			s.downlink.activeAt = s.now
+			s.downlink.progressAt = advanceProgress(s.downlink.progressAt, s.now, size)
+		}
+	}
+	return isNew
+}
+
+// completeInbound removes a piece from the pieces expected from n and confirms it.
+func (s *Scheduler) completeInbound(n *neighbor, key index.BlobKey, pieceIndex int, stored bool) {
+	position := slices.IndexFunc(n.inbound, func(t transfer) bool { return t.key == key && t.pieceIndex == pieceIndex })
+	if position < 0 {
+		s.disconnect(n, ErrProtocol)
+		return
+	}
+	inbound := n.inbound[position]
+	n.inbound = slices.Delete(n.inbound, position, position+1)
+	n.lastMessageAt, n.lastPieceAt, n.lastTransferAt = s.now, s.now, s.now
+	// One receipt confirms two pieces of the same offer.
+	if n.receiptCount++; n.receiptCount > 1 || len(n.inbound) == 0 || n.inbound[0].startedAt != inbound.startedAt {
+		s.prepareMessage(n)
+	}
+	if !stored {
+		s.abandonInbound(&inbound)
+		// The pieces of one blob in one answer count once, because one corrupt file causes the rejection of all.
+		continuesRun := position == 0 && len(n.inbound) > 0 && n.inbound[0].key == key && n.inbound[0].startedAt == inbound.startedAt
+		// A piece of a canceled download is discarded through no fault of n.
+		if s.downloads.get(key) != nil && !continuesRun {
+			if n.rejectionCount++; n.rejectionCount > maxRejections {
+				s.disconnect(n, ErrWithheld)
+			}
+		}
+		return
+	}
+	// Deliveries earn credit, because an honest uploader that finds a file corrupt rejects its whole queue.
+	n.rejectionCount = max(n.rejectionCount-rejectionsPerDelivery, -2*maxAcceptedPieces)
+	latency := min(s.now-inbound.startedAt, 2*s.downlink.computeTimeout())
+	s.downlink.pieceLatency = smoothDuration(s.downlink.pieceLatency, latency)
+	if !inbound.expired {
+		s.downlink.inboundBytes -= inbound.size
+	}
+}
+
+func (s *Scheduler) abandonInbound(inbound *transfer) {
+	if inbound.expired {
+		return
+	}
+	inbound.expired = true
+	s.downlink.inboundBytes -= inbound.size
+	if d := s.downloads.get(inbound.key); d != nil {
+		d.releasePiece(inbound.pieceIndex)
+	}
+}
+
+// expireInbound gives up on the pieces accepted from n no later than cutoff.
+func (s *Scheduler) expireInbound(n *neighbor, cutoff time.Duration) {
+	for i := range n.inbound {
+		if n.inbound[i].startedAt <= cutoff {
+			s.abandonInbound(&n.inbound[i])
+		}
+	}
+}

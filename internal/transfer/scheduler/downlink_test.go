@@ -1,0 +1,31 @@
+package scheduler
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"pkgswarm/internal/format/discovery"
+)
+
+func TestRejectionsCountOnceForEachAnswer(t *testing.T) {
+	r := newRecorder()
+	r.StartDownload(Download{Blob: missingBlob, HasPieceHashes: true})
+	r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: missingBlob.Key, HolderCount: 9, DownloaderCount: 9}}})
+	r.advanceBy(time.Second)
+	n := r.neighbors.get(neighborID)
+	for answerCount := range maxRejections + 1 {
+		if r.disconnectReason != nil {
+			t.Fatalf("expected a session after %d rejected answers, actual %v", answerCount, r.disconnectReason)
+		}
+		r.advanceBy(time.Millisecond)
+		r.receive(newCompleteOffer(missingBlob, 1024))
+		for _, accepted := range slices.Clone(n.inbound) {
+			r.HandlePiece(neighborID, accepted.key, accepted.pieceIndex, false)
+		}
+	}
+	if !errors.Is(r.disconnectReason, ErrWithheld) {
+		t.Errorf("expected disconnect reason %v, actual %v", ErrWithheld, r.disconnectReason)
+	}
+}

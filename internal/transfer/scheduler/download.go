@@ -1,0 +1,331 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire/sessionpb"
+)
+
+const (
+	// startBatchDelay collects the downloads of one upgrade into one announce and one subscription message.
+	startBatchDelay = 3 * time.Millisecond
+	// unsubscribeDelay is the longest time that an unsubscription waits for another message to carry it.
+	unsubscribeDelay = 10 * time.Second
+	// indexMirrorDelay keeps the lease holder of an index update from waiting for a hanging mirror while the origin delivers.
+	indexMirrorDelay = 2 * time.Second
+	// largeBlobSize is the size from which a blob can determine an upgrade's wait by itself.
+	largeBlobSize = 1 << 20
+	// Rates assumed where none is measured, in bytes per second.
+	initialDownloadRate = 1_000_000
+	slowUplinkRate      = 200_000
+)
+
+// Download describes a download to start.
+type Download struct {
+	Blob index.Blob
+	// Stored holds the pieces that are already stored. It may be nil.
+	Stored         *bitset.BitSet
+	HasPieceHashes bool
+	// Relay is set if the blob is fetched only to forward it.
+	Relay bool
+	// IsRetired is set if no current path has the blob, so that the origin is its only server.
+	IsRetired bool
+}
+
+// download is the state of one blob that is being fetched.
+type download struct {
+	*blobState
+	stored bitset.BitSet
+	// excluded holds the pieces that are stored or in flight.
+	excluded bitset.BitSet
+	// availability counts, for each piece, the subscribers known to have it.
+	availability   []uint8
+	hasPieceHashes bool
+	isRetired      bool
+	// pieceHashesSource is the neighbor from which the piece hash list is in flight.
+	pieceHashesSource *neighbor
+	remainingBytes    int64
+
+	startedAt time.Duration
+	started   bool // announced and subscribed
+	ended     bool // EndDownload was called
+	// sources lists the neighbors that have been sent the download's progress.
+	sources []*neighbor
+	// needsReset is set if sources exclude a piece that is no longer in flight.
+	needsReset bool
+	// rate and progressAt describe the pieces received through sessions.
+	rate       rateMeter
+	progressAt time.Duration
+	// A reader has waited since awaitedAt for pieces before awaitedEndIndex.
+	awaitedEndIndex int
+	awaitedAt       time.Duration
+
+	request     requestState
+	lease       lease
+	fallback    fallbackState
+	relay       relayState
+	locality    localityState
+	recruitment recruitment
+}
+
+// StartDownload starts fetching a blob of at least one piece. For a blob that is
+// being relayed, it turns the relay into an ordinary download.
+func (s *Scheduler) StartDownload(description Download) {
+	b := s.getOrAddBlob(description.Blob.Key)
+	d := b.download
+	if d == nil {
+		b.describe(description.Blob)
+		d = newDownload(b, description)
+		s.downloads.add(b.Key, d)
+	} else {
+		s.countDownload(d, -1)
+	}
+	d.relay.active, d.started, d.ended = description.Relay, false, false
+	d.startedAt, d.progressAt = s.now, s.now
+	d.rate = rateMeter{rate: initialDownloadRate, updatedAt: s.now}
+	d.fallback.jitter = s.Random.Float64()
+	if !d.relay.active {
+		s.downlink.recordStart(s.now)
+	}
+	s.countDownload(d, 1)
+	if len(s.startQueue) == 0 {
+		s.startTime = s.now + startBatchDelay
+	}
+	s.startQueue = append(s.startQueue, d)
+}
+
+func newDownload(b *blobState, description Download) *download {
+	b.download = &download{
+		blobState:      b,
+		availability:   make([]uint8, b.pieceCount),
+		hasPieceHashes: description.HasPieceHashes || !b.NeedsPieceHashes(),
+		isRetired:      description.IsRetired,
+		remainingBytes: b.Size,
+	}
+	if description.Stored != nil {
+		for pieceIndex := range description.Stored.EachSet() {
+			b.download.markStored(int(pieceIndex))
+		}
+	}
+	return b.download
+}
+
+// countDownload adds d to the totals if sign is 1, and subtracts it if sign is -1.
+func (s *Scheduler) countDownload(d *download, sign int) {
+	if d.relay.active {
+		s.relayCount += sign
+	} else {
+		s.downlink.remainingBytes += int64(sign) * d.remainingBytes
+	}
+}
+
+func (s *Scheduler) processStartQueue() {
+	s.maintainSite()
+	hasIndexObject := slices.ContainsFunc(s.startQueue, func(d *download) bool { return !d.Key.IsNumbered() })
+	s.updateSizeRank()
+	for _, d := range s.startQueue {
+		if d.ended || d.started {
+			continue
+		}
+		if d.remainingBytes == 0 {
+			s.endDownload(d, nil)
+			continue
+		}
+		s.startLocality(d)
+		d.started, d.fallback.isIndexUpdate = true, hasIndexObject && d.Size <= maxIndexUpdateSize
+		if d.fallback.isIndexUpdate && s.tracker.connected {
+			d.fallback.mirrorRetryAt = s.now + indexMirrorDelay
+		}
+		s.subscribeAtNeighbors(d)
+		s.requestSources(d, countInitialSources(d), false)
+		s.maintainFallback(d)
+	}
+	s.startQueue = nil
+}
+
+// StopDownload ends a download. If complete is set, the blob is durable and stays on offer.
+func (s *Scheduler) StopDownload(key index.BlobKey, complete bool) {
+	d := s.downloads.get(key)
+	if d == nil {
+		return
+	}
+	s.downloads.remove(key)
+	s.countDownload(d, -1)
+	d.ended, d.download = true, nil
+	for _, n := range s.neighbors.values {
+		if d.isSubscribedAt(n) {
+			if len(n.pendingUnsubscriptions) == 0 {
+				n.unsubscribeAt = s.now + unsubscribeDelay
+			}
+			n.pendingUnsubscriptions = append(n.pendingUnsubscriptions, key)
+		}
+		if s.downlink.remainingBytes == 0 {
+			// The next stage of an upgrade usually starts within this time and carries the keys.
+			n.unsubscribeAt = min(n.unsubscribeAt, s.now+activeMaintenanceInterval)
+		}
+	}
+	if complete {
+		s.AddComplete(d.Blob)
+	} else {
+		s.Forget(key)
+	}
+	s.releaseBlob(d.blobState)
+}
+
+// DescribeDownload returns log attributes that explain the speed of the download of key.
+func (s *Scheduler) DescribeDownload(key index.BlobKey) []any {
+	d, u := s.downloads.get(key), &s.uplinks[wideAreaLink]
+	return []any{
+		"size", d.Size, "duration", s.now - d.startedAt, "holders", d.request.holderCount, "downloaders", d.request.downloaderCount,
+		"subscribers", d.subscriberTotal, "sources", len(d.sources), "neighbors", len(s.neighbors.values),
+		"piece_latency", s.downlink.pieceLatency, "pacing_rate", int(u.pacingRate), "upload_rate", int(u.rate.read(s.now)), "receipt_time", u.receiptTime, "answer_time", u.answerTime,
+		"in_flight", u.inFlightBytes, "queued", u.queuedBytes, "acceptance", int(100 * u.acceptance),
+	}
+}
+
+// Prioritize makes a download fetch its first missing pieces next, for a reader that would otherwise time out.
+// The rest stays rarest-first, because downloaders that all go in order have little to trade.
+func (s *Scheduler) Prioritize(key index.BlobKey) {
+	if d := s.downloads.get(key); d != nil && !d.isAwaited() {
+		d.awaitedEndIndex, d.awaitedAt = findFirstClear(&d.stored)+1+minRequestSize/d.PieceSize(), s.now
+	}
+}
+
+func (d *download) isAwaited() bool { return findFirstClear(&d.stored) < d.awaitedEndIndex }
+
+func (s *Scheduler) endDownload(d *download, err error) {
+	if !d.ended {
+		d.ended = true
+		s.Effects.EndDownload(d.Key, err)
+	}
+}
+
+func (d *download) isSubscribedAt(n *neighbor) bool {
+	if n.kind == OriginNeighbor {
+		return d.fallback.hasOriginAccess
+	}
+	return d.started && d.locality.permitsSource(n) && (!d.relay.active || d.relay.sources > originSource)
+}
+
+func (s *Scheduler) subscribeAtNeighbors(d *download) {
+	for _, n := range s.neighbors.values {
+		s.subscribe(n, d)
+	}
+}
+
+// subscribe asks n for offers of d, if n is a permitted source.
+func (s *Scheduler) subscribe(n *neighbor, d *download) {
+	if d.ended || n.removed || !d.isSubscribedAt(n) {
+		return
+	}
+	n.pendingSubscriptions = append(n.pendingSubscriptions, d.Key)
+	s.prepareMessage(n)
+	if d.excluded.Any() || d.Size >= largeBlobSize || n.kind == OriginNeighbor || d.relay.active || d.isIsolated() || s.getLocalRole(n, d) != followerRole {
+		s.reportProgress(n, d)
+	}
+}
+
+// reportProgress adds the exclusions and the scarcity of d to the next message to n.
+func (s *Scheduler) reportProgress(n *neighbor, d *download) {
+	progress := &sessionpb.Progress{Key: uint64(d.Key), Relay: d.relay.active, Isolated: d.isIsolated(), LocalRole: s.getLocalRole(n, d)}
+	if scarcity := s.computeScarcity(d); scarcity > 0 {
+		progress.Scarcity = encodeUrgency(scarcity)
+	}
+	if n.kind == OriginNeighbor || d.relay.active {
+		progress.SubscriberCount = uint32(d.subscriberTotal)
+	}
+	if n.kind == OriginNeighbor {
+		progress.Resend, d.fallback.reportedSubscriberCount = d.fallback.asksForResend, d.subscriberTotal
+	}
+	if excluded := d.listExcludedPieces(n); excluded.Any() {
+		progress.Excluded = encodePieceSet(excluded, uint(findFirstClear(excluded)))
+		if !slices.Contains(d.sources, n) {
+			d.sources = append(slices.DeleteFunc(d.sources, func(source *neighbor) bool { return source.removed }), n)
+		}
+	}
+	message := s.prepareMessage(n)
+	if last := len(message.Progress) - 1; last >= 0 && message.Progress[last].Key == progress.Key {
+		message.Progress = message.Progress[:last]
+	}
+	message.Progress = append(message.Progress, progress)
+}
+
+// predictRemainingTime extrapolates the rate at which sessions deliver d. A
+// download that has not had its turn yet counts on sourceCount slow uplinks.
+func (s *Scheduler) predictRemainingTime(d *download, sourceCount int) time.Duration {
+	return computeTransferTime(d.remainingBytes, max(d.rate.read(s.now), float64(sourceCount*slowUplinkRate)))
+}
+
+// markStored records a piece and returns its size, or zero if it was already stored.
+func (d *download) markStored(pieceIndex int) int {
+	// A verified piece implies the piece hash list.
+	d.hasPieceHashes = true
+	if pieceIndex == PieceHashesIndex || d.stored.Test(uint(pieceIndex)) {
+		return 0
+	}
+	d.stored.Set(uint(pieceIndex))
+	d.excluded.Set(uint(pieceIndex))
+	size := d.getPieceLength(pieceIndex)
+	d.remainingBytes -= int64(size)
+	for _, sub := range d.subscriptions {
+		if !sub.excluded.Test(uint(pieceIndex)) {
+			sub.markOfferable()
+		}
+	}
+	return size
+}
+
+// recordPiece is markStored with the totals and the end of the download.
+func (s *Scheduler) recordPiece(d *download, pieceIndex int) int {
+	size := d.markStored(pieceIndex)
+	if !d.relay.active {
+		s.downlink.remainingBytes -= int64(size)
+		s.downlink.receivedBytes += int64(size)
+	}
+	if d.remainingBytes == 0 {
+		s.endDownload(d, nil)
+	}
+	return size
+}
+
+// releasePiece makes a piece that did not arrive eligible for other sources.
+func (d *download) releasePiece(pieceIndex int) {
+	if pieceIndex == PieceHashesIndex {
+		d.pieceHashesSource = nil
+	} else if !d.stored.Test(uint(pieceIndex)) {
+		d.excluded.Clear(uint(pieceIndex))
+		d.needsReset = true
+	}
+}
+
+func (s *Scheduler) maintainDownloads() {
+	s.updateSizeRank()
+	s.reportStarvation()
+	s.updateRelayUrgency()
+	s.hedgeServerRequests()
+	s.fillServerRequests()
+	for _, d := range s.downloads.values {
+		if d.ended || !d.started {
+			continue
+		}
+		s.maintainLocality(d)
+		if d.needsReset {
+			d.needsReset = false
+			for _, n := range d.sources {
+				s.subscribe(n, d)
+			}
+		}
+		s.maintainRequest(d)
+		if d.relay.active {
+			s.maintainRelay(d)
+		} else if d.locality.isFetcher {
+			s.recruitRelays(d)
+		}
+		d.reclaimDelegations()
+		s.delegateLease(d)
+	}
+}

@@ -1,0 +1,42 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire/sessionpb"
+)
+
+func TestRangeOfADelegateThatLeavesIsFetchedBeforeTheFallbackDeadline(t *testing.T) {
+	blob := index.Blob{Key: 500, Size: 200 * index.MinPieceSize}
+	keys := []uint64{uint64(blob.Key)}
+	for name, leave := range map[string]func(*recorder){
+		"disconnect": func(r *recorder) { r.RemoveNeighbor(neighborID) },
+		"cancel":     func(r *recorder) { r.receive(&sessionpb.Message{UnsubscribedKeys: keys}) },
+		"disconnect with the range in flight": func(r *recorder) {
+			r.receive(&sessionpb.Message{Progress: []*sessionpb.Progress{{Key: keys[0], Excluded: &sessionpb.PieceSet{ByteOffset: 24, Bitmap: []byte{0xff}}}}})
+			r.RemoveNeighbor(neighborID)
+		},
+	} {
+		r := newRecorder()
+		r.StartDownload(Download{Blob: blob})
+		r.receive(&sessionpb.Message{SubscribedKeys: keys})
+		r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: blob.Key, LeaseBytes: blob.Size, DownloaderCount: 1}}})
+		r.advanceBy(time.Second)
+		if l := &r.downloads.get(blob.Key).lease; len(l.delegations) == 0 || l.pieces.Test(199) {
+			t.Fatalf("%s: expected a delegation of the last piece, actual %+v", name, l.delegations)
+		}
+		leave(r)
+		r.advanceBy(2 * activeMaintenanceInterval)
+		for len(r.requests) > 0 {
+			request := r.requests[0]
+			r.requests = r.requests[1:]
+			r.HandleServerResult(request, ServerDelivered)
+		}
+		if remainingBytes := r.RemainingBytes(); remainingBytes != 0 {
+			t.Errorf("%s: remaining bytes: expected 0, actual %d", name, remainingBytes)
+		}
+	}
+}

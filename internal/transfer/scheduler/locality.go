@@ -1,0 +1,188 @@
+package scheduler
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/wire/sessionpb"
+)
+
+const (
+	// localStallTimeout is the time without progress after which a download stops relying on one more LAN neighbor.
+	localStallTimeout = 2 * time.Second
+	// localOfferTime is the time that LAN neighbors get to offer what they have.
+	localOfferTime = 150 * time.Millisecond
+	// minLocalRate is the download rate, in bytes per second, below which remote sources join a holder on the LAN.
+	minLocalRate = 1 << 20
+	// Each doubling of the downloaders on the LAN, which all get one received piece, adds localDemandWeight to the scarcity.
+	localDemandWeight = 5 * time.Second
+)
+
+const (
+	followerRole = sessionpb.LocalRole_LOCAL_ROLE_UNSPECIFIED
+	fetcherRole  = sessionpb.LocalRole_LOCAL_ROLE_FETCHER
+	passiveRole  = sessionpb.LocalRole_LOCAL_ROLE_PASSIVE
+)
+
+// localityState is how a download shares its work with the LAN. Of the LAN's downloaders
+// of a blob, only the fetcher subscribes at remote neighbors. The others get its pieces.
+type localityState struct {
+	// isFetcher stays set until the download ends.
+	isFetcher bool
+	// ignoresAssignments is set by a stall, after which another fetcher may never deliver its share.
+	ignoresAssignments bool
+	// usesSites is set while the download is subscribed at sites, and dependsOnSites once that is permanent.
+	usesSites, dependsOnSites bool
+	// holderAt is when a neighbor on the LAN last offered the complete blob.
+	holderAt time.Duration
+	// deferred holds the pieces declined since reclaimedAt because the LAN will supply them.
+	deferred    bitset.BitSet
+	reclaimedAt time.Duration
+}
+
+func (l *localityState) permitsSource(n *neighbor) bool {
+	return n.kind == LocalNeighbor || (l.isFetcher && (l.usesSites || !n.site.isMember))
+}
+
+// isPassive reports whether the LAN cannot rely on this node to fetch for it.
+func (s *Scheduler) isPassive() bool { return !s.uploadLimit.Enabled || s.uploadLimit.LANOnly }
+
+// getLocalRole returns the role in d that n is told.
+func (s *Scheduler) getLocalRole(n *neighbor, d *download) sessionpb.LocalRole {
+	switch {
+	case n.kind != LocalNeighbor:
+	case s.isPassive():
+		return passiveRole
+	case d.locality.isFetcher:
+		return fetcherRole
+	}
+	return followerRole
+}
+
+// startLocality prepares the first subscriptions of d.
+func (s *Scheduler) startLocality(d *download) {
+	d.locality.isFetcher = d.locality.isFetcher || !s.sharesLink()
+	s.maintainSiteUse(d)
+}
+
+func (s *Scheduler) maintainLocality(d *download) {
+	l := &d.locality
+	s.maintainSiteUse(d)
+	l.ignoresAssignments = l.ignoresAssignments || s.countLocalStalls() > 0
+	if !l.isFetcher && s.shouldFetch(d) {
+		l.isFetcher = true
+		for _, n := range s.neighbors.values {
+			if n.kind == LocalNeighbor {
+				s.reportProgress(n, d)
+			} else if n.kind != OriginNeighbor {
+				s.subscribe(n, d)
+			}
+		}
+		s.requestSources(d, countInitialSources(d), false)
+	}
+	// Remote neighbors may offer again the pieces that the LAN has failed to deliver.
+	if s.now-max(d.progressAt, l.reclaimedAt) >= localStallTimeout && l.deferred.Any() {
+		l.deferred.ClearAll()
+		d.needsReset, l.reclaimedAt = true, s.now
+	}
+}
+
+// countLocalStalls returns the number of LAN neighbors on which this node no longer relies.
+// A stall usually affects the whole LAN, so its members must not all take over at once.
+func (s *Scheduler) countLocalStalls() int {
+	return int((s.now - s.downlink.progressAt) / localStallTimeout)
+}
+
+// shouldFetch reports whether this node is next in the LAN's order of fetchers of d:
+// the current ones, and then the other downloaders by rendezvous hash.
+func (s *Scheduler) shouldFetch(d *download) bool {
+	if s.expectsLocalHolder(d) {
+		return false
+	}
+	precedingCount := 0
+	for _, sub := range d.listLocalDownloaders() {
+		if sub.localRole == fetcherRole || s.isPassive() || s.isOutranked(sub.neighbor, uint64(d.Key)) {
+			precedingCount++
+		}
+	}
+	return precedingCount <= s.countLocalStalls()
+}
+
+func (s *Scheduler) isOutranked(n *neighbor, subject uint64) bool {
+	return discovery.ComputeRendezvousScore(n.id, subject) > discovery.ComputeRendezvousScore(s.ID, subject)
+}
+
+// removeLocalPieces removes the candidates that should not cross the wide-area
+// link to this node: pieces that a neighbor on the LAN has, and pieces that
+// rendezvous hashing assigns to another fetcher on the LAN.
+func (s *Scheduler) removeLocalPieces(d *download, candidates []int) []int {
+	if s.expectsLocalHolder(d) {
+		return nil
+	}
+	downloaders, ignoredCount := d.listLocalDownloaders(), s.countLocalStalls()
+	if len(downloaders) <= ignoredCount {
+		return candidates
+	}
+	return slices.DeleteFunc(candidates, func(pieceIndex int) bool {
+		preferredCount := 0
+		isDeferred := slices.ContainsFunc(downloaders, func(sub *subscription) bool {
+			isAssigned := sub.localRole == fetcherRole && !d.locality.ignoresAssignments && s.isOutranked(sub.neighbor, uint64(d.Key)+uint64(pieceIndex))
+			if isAssigned || sub.excluded.Test(uint(pieceIndex)) {
+				preferredCount++
+			}
+			return preferredCount > ignoredCount
+		})
+		d.locality.deferred.SetTo(uint(pieceIndex), isDeferred)
+		return isDeferred
+	})
+}
+
+// listExcludedPieces returns the pieces that n should not offer.
+func (d *download) listExcludedPieces(n *neighbor) *bitset.BitSet {
+	if n.kind == RemoteNeighbor && d.locality.deferred.Any() {
+		return d.excluded.Union(&d.locality.deferred)
+	}
+	return &d.excluded
+}
+
+// listLocalDownloaders returns the subscribers on the LAN that can fetch d for it.
+func (d *download) listLocalDownloaders() (downloaders []*subscription) {
+	for _, sub := range d.subscriptions {
+		if sub.neighbor.kind == LocalNeighbor && sub.localRole != passiveRole && sub.neighbor.isResponsive() {
+			downloaders = append(downloaders, sub)
+		}
+	}
+	return downloaders
+}
+
+// expectsLocalHolder reports whether a LAN neighbor that has all of d delivers it fast enough, or may yet offer it.
+func (s *Scheduler) expectsLocalHolder(d *download) bool {
+	if s.countLocalStalls() > 0 {
+		return false
+	}
+	hasHolder := d.locality.holderAt != 0 && s.now-d.locality.holderAt < localStallTimeout
+	if s.now-d.startedAt >= localStallTimeout {
+		return hasHolder && s.downlink.rate.read(s.now) >= minLocalRate
+	}
+	if hasHolder || (d.request.answered && d.request.holderCount == 0) {
+		return hasHolder
+	}
+	// A neighbor offers a few blobs at a time, so the wait lasts while it delivers.
+	return slices.ContainsFunc(s.neighbors.values, func(n *neighbor) bool {
+		return n.kind == LocalNeighbor && (len(n.inbound) > 0 || s.now-max(n.lastPieceAt, d.startedAt) < localOfferTime)
+	})
+}
+
+// computeLocalDemandBonus returns what the other downloaders on the LAN add to the scarcity of d.
+func (s *Scheduler) computeLocalDemandBonus(d *download) time.Duration {
+	return scaleDuration(localDemandWeight, math.Log2(float64(1+len(d.listLocalDownloaders()))))
+}
+
+// sharesLink reports whether other peers on the LAN use this node's wide-area link.
+func (s *Scheduler) sharesLink() bool {
+	return slices.ContainsFunc(s.neighbors.values, func(n *neighbor) bool { return n.kind == LocalNeighbor })
+}

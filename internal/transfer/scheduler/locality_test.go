@@ -1,0 +1,121 @@
+package scheduler
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/wire/sessionpb"
+)
+
+// addLocalDownloader adds a neighbor on the LAN that downloads missingBlob in role.
+func (r *recorder) addLocalDownloader(id discovery.PeerID, role sessionpb.LocalRole) {
+	key := uint64(missingBlob.Key)
+	r.AddNeighbor(id, LocalNeighbor)
+	r.HandleMessage(id, &sessionpb.Message{SubscribedKeys: []uint64{key}, Progress: []*sessionpb.Progress{{Key: key, LocalRole: role}}})
+}
+
+// startWithLAN returns the download of each of memberIDs after elapsed, when the others have reported role.
+func startWithLAN(memberIDs []discovery.PeerID, role sessionpb.LocalRole, elapsed time.Duration) map[*recorder]*download {
+	downloads := map[*recorder]*download{}
+	for _, id := range memberIDs {
+		r := newRecorder()
+		r.ID = id
+		for _, otherID := range memberIDs {
+			if otherID != id {
+				r.addLocalDownloader(otherID, role)
+			}
+		}
+		r.StartDownload(Download{Blob: missingBlob})
+		r.advanceBy(elapsed)
+		downloads[r] = r.downloads.get(missingBlob.Key)
+	}
+	return downloads
+}
+
+func TestOneLANMemberFetchesABlobAndEachStallAddsAnother(t *testing.T) {
+	memberIDs := []discovery.PeerID{10, 11, 12, 13}
+	for _, test := range []struct {
+		role                 sessionpb.LocalRole
+		stallCount, expected int
+	}{
+		{followerRole, 0, 1}, {followerRole, 1, 2}, {followerRole, 3, 4}, {fetcherRole, 0, 0}, {fetcherRole, 3, 4}, {passiveRole, 0, 4},
+	} {
+		actual := 0
+		for r, d := range startWithLAN(memberIDs, test.role, 3*localOfferTime+time.Duration(test.stallCount)*localStallTimeout) {
+			if d.isSubscribedAt(r.neighbors.get(neighborID)) {
+				actual++
+			}
+		}
+		if actual != test.expected {
+			t.Errorf("%+v: actual fetcher count %d", test, actual)
+		}
+	}
+}
+
+func TestSimultaneousFetchersDivideThePieces(t *testing.T) {
+	downloads := startWithLAN([]discovery.PeerID{10, 11, 12}, fetcherRole, 3*localOfferTime)
+	for pieceIndex := range missingBlob.PieceCount() {
+		actual := 0
+		for r, d := range downloads {
+			actual += len(r.removeLocalPieces(d, []int{pieceIndex}))
+		}
+		if actual != 1 {
+			t.Errorf("piece %d: expected 1 fetcher, actual %d", pieceIndex, actual)
+		}
+	}
+}
+
+func TestRestrictedMemberIsPassive(t *testing.T) {
+	for policy, expected := range map[UploadPolicy]sessionpb.LocalRole{
+		{}: passiveRole, {Enabled: true, LANOnly: true}: passiveRole, {Enabled: true, MaxRate: 1000}: fetcherRole,
+	} {
+		r := newRecorder()
+		r.SetUploadPolicy(policy)
+		r.AddNeighbor(neighborID, LocalNeighbor)
+		r.StartDownload(Download{Blob: missingBlob})
+		r.advanceBy(3 * localOfferTime)
+		if actual := r.messages[len(r.messages)-1].Progress[0].LocalRole; actual != expected {
+			t.Errorf("%+v: expected %v, actual %v", policy, expected, actual)
+		}
+	}
+}
+
+func TestOnlyAFastLANHolderExcludesRemoteSources(t *testing.T) {
+	for rate, expected := range map[int]int{minLocalRate / 4: 1, 4 * minLocalRate: 0} {
+		r := newRecorder()
+		r.StartDownload(Download{Blob: missingBlob})
+		r.SetTime(r.now + localStallTimeout)
+		d := r.downloads.get(missingBlob.Key)
+		d.locality.holderAt, r.downlink.progressAt = r.now, r.now
+		r.downlink.rate = rateMeter{rate: float64(rate), updatedAt: r.now}
+		if actual := len(r.removeLocalPieces(d, []int{0})); actual != expected {
+			t.Errorf("rate %d: expected %d remote candidates, actual %d", rate, expected, actual)
+		}
+	}
+}
+
+func TestPiecesLeftToTheLANAreExcludedUntilItStalls(t *testing.T) {
+	const localID = 10
+	r := newRecorder()
+	r.StartDownload(Download{Blob: missingBlob})
+	r.advanceBy(startBatchDelay)
+	r.AddNeighbor(localID, LocalNeighbor)
+	r.HandleMessage(localID, &sessionpb.Message{
+		SubscribedKeys: []uint64{uint64(missingBlob.Key)},
+		Progress:       []*sessionpb.Progress{{Key: uint64(missingBlob.Key), Excluded: &sessionpb.PieceSet{ByteOffset: 3}}},
+	})
+	r.advanceBy(localOfferTime)
+	r.receive(newCompleteOffer(missingBlob, 32))
+	if answer := r.messages[len(r.messages)-1]; len(answer.Answers[0].Accepted) > 0 || answer.Progress[0].Excluded.GetByteOffset() != 2 {
+		t.Errorf("expected an answer that excludes every piece, actual %v", answer)
+	}
+	r.messages = nil
+	r.advanceBy(localStallTimeout)
+	if !slices.ContainsFunc(r.messages, func(message *sessionpb.Message) bool {
+		return len(message.SubscribedKeys) == 1 && len(message.Progress) == 0
+	}) {
+		t.Errorf("expected a new subscription without exclusions, actual %v", r.messages)
+	}
+}

@@ -1,0 +1,210 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire/sessionpb"
+)
+
+const (
+	// maxNeighbors and maxSeedNeighbors are the session limits of a peer and of the origin. The transport
+	// accepts somewhat more connections, so that a new session can replace an idle one.
+	maxNeighbors     = 160
+	maxSeedNeighbors = 3840
+	// idleNeighborCount sessions stay open between upgrades, so that the next
+	// generation's index spreads without connection set-up.
+	idleNeighborCount = 24
+	// neighborIdleTimeout is the time without a transfer after which a surplus session is closed.
+	neighborIdleTimeout = 30 * time.Second
+	// evictionIdleTime is the same for a session whose slot a new session needs.
+	evictionIdleTime = 2 * time.Second
+	// stallTimeout is the time without a response after which a session is closed.
+	stallTimeout = 30 * time.Second
+	// uploadQueueTimeout is the longest time for which a neighbor waits for its turn in the upload
+	// queue. Its session is then closed, well before it would ban this node for withholding pieces.
+	uploadQueueTimeout = stallTimeout / 2
+	// maxRejections is the rejectionCount above which a neighbor is taken to offer pieces that it lacks.
+	maxRejections         = 64
+	rejectionsPerDelivery = 4
+)
+
+// NeighborKind is the relation of a neighbor to this node.
+type NeighborKind int
+
+// The kinds of neighbor.
+const (
+	RemoteNeighbor NeighborKind = iota
+	LocalNeighbor
+	OriginNeighbor
+)
+
+// transfer is one accepted piece.
+type transfer struct {
+	key        index.BlobKey
+	pieceIndex int
+	size       int
+	startedAt  time.Duration
+	// expired transfers may still finish, but no longer occupy a window.
+	expired bool
+}
+
+// neighbor is the state of one session.
+type neighbor struct {
+	id             discovery.PeerID
+	kind           NeighborKind
+	removed        bool
+	isReachable    bool // accepts inbound connections
+	lastMessageAt  time.Duration
+	lastTransferAt time.Duration
+	site           neighborSiteState
+
+	// The next message to the neighbor.
+	message                *sessionpb.Message
+	pendingSubscriptions   []index.BlobKey
+	pendingUnsubscriptions []index.BlobKey
+	unsubscribeAt          time.Duration
+	advertisedUploadRate   uint32
+	advertisedSize         reportedSize
+	receiptCount           int
+
+	// Uploads to the neighbor.
+	subscriptions   sortedMap[index.BlobKey, *subscription]
+	offerable       []*subscription // subscriptions that may have a piece to offer
+	offers          []pendingOffer
+	queuedBytes     int           // accepted and not yet confirmed by a receipt
+	servedAt        time.Duration // the last receipt, or the time from which queuedBytes is positive
+	sent            []transfer    // awaiting a receipt
+	urgency         reportedUrgency
+	upgradeSize     reportedSize
+	excessDelay     delaySample // the part of the last delay that is not in the uplink
+	maxBlobPriority cachedPriority
+	nextOfferAt     time.Duration
+	declineCount    int
+	// creditLimit, unless zero, bounds offers after the neighbor has left credit unused.
+	creditLimit   int
+	delayBase     delayBase
+	minAnswerTime time.Duration
+
+	// Downloads from the neighbor.
+	inbound     []transfer
+	lastPieceAt time.Duration
+	uploadRate  int64
+	// rejectionCount rises with each rejected piece and falls with each delivered one.
+	rejectionCount int
+}
+
+func (n *neighbor) hasTransfers() bool {
+	return len(n.offers) > 0 || n.queuedBytes > 0 || len(n.inbound) > 0
+}
+
+func (n *neighbor) linkClass() linkClass {
+	if n.kind == LocalNeighbor {
+		return localLink
+	}
+	return wideAreaLink
+}
+
+// AddNeighbor registers a new session, replacing any with the same id. It
+// returns false if the session limit leaves no room for it.
+func (s *Scheduler) AddNeighbor(id discovery.PeerID, kind NeighborKind) bool {
+	s.RemoveNeighbor(id)
+	limit := maxNeighbors
+	if s.Seed {
+		limit = maxSeedNeighbors
+	}
+	if len(s.neighbors.values) >= limit && !s.evictNeighbor(evictionIdleTime) && kind != OriginNeighbor {
+		return false
+	}
+	n := &neighbor{id: id, kind: kind, lastMessageAt: s.now, lastTransferAt: s.now}
+	s.neighbors.add(id, n)
+	if kind == OriginNeighbor {
+		s.origin = originState{neighbor: n}
+	}
+	for _, d := range s.downloads.values {
+		s.subscribe(n, d)
+	}
+	return true
+}
+
+// RemoveNeighbor forgets a closed session.
+func (s *Scheduler) RemoveNeighbor(id discovery.PeerID) {
+	n := s.neighbors.get(id)
+	if n == nil {
+		return
+	}
+	n.removed = true
+	s.neighbors.remove(id)
+	s.expireInbound(n, s.now)
+	s.expireUploads(n, s.now)
+	for _, sub := range slices.Clone(n.subscriptions.values) {
+		s.removeSubscription(sub)
+		if s.Seed {
+			s.forgetSeededPieces(sub)
+		}
+	}
+	if n == s.origin.neighbor {
+		s.origin = originState{retryAt: s.now + originRetryInterval}
+	}
+}
+
+func (s *Scheduler) disconnect(n *neighbor, reason error) {
+	s.RemoveNeighbor(n.id)
+	s.Effects.Disconnect(n.id, reason)
+}
+
+// evictNeighbor closes the session that has been idle longest, if that is at least minIdleTime.
+func (s *Scheduler) evictNeighbor(minIdleTime time.Duration) bool {
+	var oldest *neighbor
+	for _, n := range s.neighbors.values {
+		if !n.hasTransfers() && n.kind != OriginNeighbor && (oldest == nil || n.lastTransferAt < oldest.lastTransferAt) {
+			oldest = n
+		}
+	}
+	if oldest == nil || s.now-oldest.lastTransferAt < minIdleTime {
+		return false
+	}
+	s.disconnect(oldest, ErrSurplus)
+	return true
+}
+
+// maintainNeighbors applies the timeouts of every session.
+func (s *Scheduler) maintainNeighbors() {
+	inboundCutoff := s.now - s.downlink.computeTimeout()
+	for _, n := range slices.Backward(s.neighbors.values) {
+		s.expireInbound(n, inboundCutoff)
+		s.expireUploads(n, s.now-s.uplinks[n.linkClass()].computeTimeout())
+		if (len(n.pendingUnsubscriptions) > 0 && s.now >= n.unsubscribeAt) || (n.receiptCount > 0 && s.now-n.lastPieceAt >= activeMaintenanceInterval) {
+			s.prepareMessage(n)
+		}
+		if reason := s.findDisconnectReason(n); reason != nil {
+			s.disconnect(n, reason)
+		}
+	}
+	for len(s.downloads.values) == 0 && !s.Seed && len(s.neighbors.values) > idleNeighborCount {
+		if !s.evictNeighbor(neighborIdleTimeout) {
+			break
+		}
+	}
+}
+
+func (s *Scheduler) findDisconnectReason(n *neighbor) error {
+	cutoff := s.now - stallTimeout
+	switch {
+	case len(n.inbound) > 0 && max(n.inbound[0].startedAt, n.lastPieceAt) < cutoff:
+		if s.now-n.lastMessageAt < stallTimeout/4 {
+			return ErrWithheld
+		}
+		return ErrStalled
+	case len(n.offers) > 0 && n.offers[0].sentAt < cutoff, len(n.sent) > 0 && n.sent[0].startedAt < cutoff:
+		return ErrStalled
+	case n.queuedBytes > 0 && len(n.sent) == 0 && s.now-n.servedAt > uploadQueueTimeout:
+		return ErrOverloaded
+	case n.kind == OriginNeighbor && len(s.downloads.values) == 0 && s.now-n.lastTransferAt > originIdleTimeout,
+		s.Seed && len(n.subscriptions.values) == 0 && s.now-n.lastTransferAt > neighborIdleTimeout:
+		return ErrSurplus
+	}
+	return nil
+}

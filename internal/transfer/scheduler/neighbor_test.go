@@ -1,0 +1,34 @@
+package scheduler
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"pkgswarm/internal/format/wire/sessionpb"
+)
+
+func TestOverloadedUploaderClosesTheSessionBeforeItIsBanned(t *testing.T) {
+	// At these rate limits, in bytes per second, a piece follows every 64 s and every 8 s.
+	for maxRate, expected := range map[int64]error{256: ErrOverloaded, 2048: nil} {
+		r := newRecorder()
+		r.SetUploadPolicy(UploadPolicy{Enabled: true, MaxRate: maxRate})
+		r.receive(&sessionpb.Message{SubscribedKeys: []uint64{uint64(storedBlob.Key)}})
+		for pieceIndex, end := int32(0), r.now+stallTimeout*2/3; r.now < end && r.disconnectReason == nil; r.advanceBy(100 * time.Millisecond) {
+			n := r.neighbors.get(neighborID)
+			message := &sessionpb.Message{ReceiptCount: uint32(len(n.sent))}
+			for _, offer := range n.offers {
+				answer := &sessionpb.Answer{}
+				if offer.credit > 0 {
+					answer.Accepted = []*sessionpb.PieceList{{Key: uint64(storedBlob.Key), Indexes: []int32{pieceIndex}}}
+					pieceIndex++
+				}
+				message.Answers = append(message.Answers, answer)
+			}
+			r.receive(message)
+		}
+		if !errors.Is(r.disconnectReason, expected) {
+			t.Errorf("maxRate %d: expected disconnect reason %v, actual %v", maxRate, expected, r.disconnectReason)
+		}
+	}
+}

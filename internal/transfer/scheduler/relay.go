@@ -1,0 +1,101 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"pkgswarm/internal/format/index"
+)
+
+const (
+	// maxRelays limits the blobs that one node relays at a time.
+	maxRelays = 16
+	// relayIdleTimeout ends a relay that receives nothing.
+	relayIdleTimeout = 30 * time.Second
+	// minRelayFanOut is the number of subscribers from which a relay is worth an upload of a downloader.
+	minRelayFanOut = 7
+	// relayBonus ranks a relay ahead of its subscribers, because each piece that it takes reaches several of them.
+	relayBonus = 10 * time.Second
+)
+
+// relayState concerns a blob that this node fetches only to forward it. A relay
+// takes pieces that many of its subscribers lack, and sends each to all of those.
+type relayState struct {
+	active  bool
+	sources relaySources
+}
+
+// relaySources is the set of nodes from which a relay takes pieces. Each includes the ones before it.
+type relaySources int
+
+const (
+	originSource relaySources = iota
+	holderSources
+	downloaderSources
+)
+
+func (s *Scheduler) extendRelaySources(d *download, sources relaySources) {
+	if sources > d.relay.sources {
+		d.relay.sources = sources
+		s.subscribeAtNeighbors(d)
+	}
+}
+
+// considerRelay handles a neighbor's request to relay the blob with key.
+func (s *Scheduler) considerRelay(n *neighbor, key index.BlobKey) {
+	sub := n.subscriptions.get(key)
+	if sub != nil && sub.blob.pieceCount == 0 && s.CanRelay() {
+		s.Effects.StartRelay(key)
+	}
+}
+
+// CanRelay reports whether another relay may start. The machines of a LAN
+// share one wide-area link, which their relays would fill.
+func (s *Scheduler) CanRelay() bool {
+	return s.relayCount < maxRelays && !s.uploadLimit.isRestricted() && s.tracker.connected && !s.sharesLink()
+}
+
+func (s *Scheduler) maintainRelay(d *download) {
+	for _, sub := range slices.Backward(d.subscriptions) {
+		if sub.isRelay {
+			s.removeSubscription(sub)
+		}
+	}
+	if len(d.subscriptions) == 0 || s.uploadLimit.isRestricted() || s.now-d.progressAt > relayIdleTimeout {
+		s.endDownload(d, ErrRelayIdle)
+	} else if len(d.subscriptions) >= minRelayFanOut || d.isIsolated() {
+		s.extendRelaySources(d, downloaderSources)
+	}
+}
+
+// updateRelayUrgency records the urgency that this node reports while it only relays.
+// Neighbors extrapolate it, so a relay's priority keeps up with that of its subscribers.
+func (s *Scheduler) updateRelayUrgency() {
+	s.relayUrgency = reportedUrgency{reportedAt: s.now}
+	for _, d := range s.downloads.values {
+		if d.relay.active {
+			for _, sub := range d.subscriptions {
+				s.relayUrgency.value = max(s.relayUrgency.value, sub.neighbor.urgency.read(s.now))
+			}
+		}
+	}
+}
+
+// computeRelayScarcity returns the scarcity that ranks the relay d just ahead of its most urgent subscriber.
+func (s *Scheduler) computeRelayScarcity(d *download) time.Duration {
+	var priority time.Duration
+	for _, sub := range d.subscriptions {
+		priority = max(priority, sub.neighbor.urgency.read(s.now)+sub.scarcity)
+	}
+	urgency := s.relayUrgency.read(s.now)
+	if s.downlink.remainingBytes > 0 {
+		urgency = s.computeUrgency()
+	}
+	return priority + relayBonus - urgency
+}
+
+// isWorthRelaying reports whether so many subscribers lack the piece that the relay d multiplies a source's uplink with it.
+func (d *download) isWorthRelaying(pieceIndex int) bool {
+	copyCount := int(d.availability[pieceIndex])
+	return copyCount <= len(d.subscriptions)/minRelayFanOut || len(d.subscriptions)-copyCount >= minRelayFanOut || d.isBridgedPiece(pieceIndex)
+}

@@ -1,0 +1,185 @@
+// Package scheduler decides which pieces a node sends and receives. It is a
+// state machine without I/O: the caller reports events with the current time,
+// calls [Scheduler.Advance] after them, and carries out the requested [Effects].
+//
+// Trading is offer-driven. A downloader subscribes to blobs at its neighbors. An
+// uploader with spare uplink offers credit to the most urgent subscriber, which
+// accepts the rarest offered pieces that it has neither stored nor in flight.
+// Piece bitmaps travel only inside offers and answers, so control traffic is
+// proportional to data traffic and independent of the number of neighbors.
+package scheduler
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire/sessionpb"
+)
+
+const (
+	// PieceHashesIndex is the piece index that stands for a blob's piece hash list.
+	PieceHashesIndex = -1
+	// MaxDownloads is the number of concurrent downloads that the caller may start.
+	MaxDownloads = 1024
+
+	activeMaintenanceInterval = 100 * time.Millisecond
+	idleMaintenanceInterval   = 30 * time.Second
+)
+
+// Reasons passed to [Effects.Disconnect] and [Effects.EndDownload].
+var (
+	ErrProtocol    = errors.New("protocol violation")
+	ErrWithheld    = errors.New("neighbor withholds accepted pieces")
+	ErrStalled     = errors.New("neighbor does not respond")
+	ErrOverloaded  = errors.New("uplink is too busy for the accepted pieces")
+	ErrSurplus     = errors.New("session limit reached")
+	ErrUnavailable = errors.New("no peer, mirror or origin delivers the file")
+	ErrRelayIdle   = errors.New("no neighbor needs the relayed file")
+)
+
+// Effects is the scheduler's only output. No method may block or call the scheduler.
+type Effects interface {
+	// Send queues a message. Messages and pieces reach a neighbor in call order.
+	Send(id discovery.PeerID, message *sessionpb.Message)
+	// SendPiece queues a piece of size bytes, or a rejection if size is zero or the piece cannot be read.
+	SendPiece(id discovery.PeerID, key index.BlobKey, pieceIndex, size int)
+	// Disconnect closes a session that the scheduler has already removed.
+	Disconnect(id discovery.PeerID, reason error)
+	// Connect tries to open a session. A success is reported through AddNeighbor.
+	Connect(contact discovery.Contact)
+	// ConnectOrigin is answered by AddNeighbor or by HandleOriginFailure.
+	ConnectOrigin()
+	Announce(announce discovery.Announce)
+	// FetchFromServer is answered by HandleServerPiece calls and one HandleServerResult.
+	FetchFromServer(request *ServerRequest)
+	// LookupComplete returns the stored complete blob that has key.
+	LookupComplete(key index.BlobKey) (index.Blob, bool)
+	// StartRelay may be answered by StartDownload with Relay set.
+	StartRelay(key index.BlobKey)
+	// EndDownload reports that every piece is stored (err is nil) or that the
+	// download cannot continue. It is answered by StopDownload.
+	EndDownload(key index.BlobKey, err error)
+}
+
+// Config holds a scheduler's fixed inputs.
+type Config struct {
+	ID      discovery.PeerID
+	Effects Effects
+	Random  *rand.Rand
+	// Seed selects the origin's policy, which sends each piece into the swarm once.
+	Seed bool
+}
+
+// Scheduler is the trading state of one node. It is not safe for concurrent use.
+// All times are durations since an arbitrary instant of a monotonic clock.
+type Scheduler struct {
+	Config
+	now time.Duration
+
+	neighbors     orderedMap[discovery.PeerID, *neighbor]
+	blobs         map[index.BlobKey]*blobState
+	downloads     orderedMap[index.BlobKey, *download]
+	origin        originState
+	tracker       trackerState
+	servers       serverState
+	site          siteState
+	downlink      downlink
+	uplinks       [2]uplink // indexed by linkClass
+	uploadLimit   uploadLimit
+	relayCount    int
+	relayUrgency  reportedUrgency
+	flushQueue    []*neighbor
+	startQueue    []*download
+	startTime     time.Duration // when startQueue is processed
+	maintenanceAt time.Duration
+
+	peakUrgency     time.Duration // the highest among the origin's subscribers
+	seedTotals      map[index.BlobKey]seedTotal
+	firstCopies     []firstCopy
+	candidateBuffer []int // reused by rankPieces
+}
+
+// New returns a scheduler with no neighbors, no tracker and uploads enabled.
+func New(config Config) *Scheduler {
+	limits := peerUplinkLimits
+	if config.Seed {
+		limits = seedUplinkLimits
+	}
+	return &Scheduler{
+		Config:      config,
+		blobs:       make(map[index.BlobKey]*blobState),
+		seedTotals:  make(map[index.BlobKey]seedTotal),
+		uplinks:     [2]uplink{newUplink(limits), newUplink(limits)},
+		uploadLimit: uploadLimit{UploadPolicy: UploadPolicy{Enabled: true}},
+	}
+}
+
+// SetTime sets the time of the events that follow. It must not decrease.
+func (s *Scheduler) SetTime(now time.Duration) { s.now = now }
+
+// Advance acts on the events reported so far. It returns the time at which it
+// must be called again if no event occurs earlier.
+func (s *Scheduler) Advance() time.Duration {
+	if len(s.startQueue) > 0 && s.now >= s.startTime {
+		s.processStartQueue()
+	}
+	if s.now >= s.maintenanceAt {
+		s.maintainNeighbors()
+		s.maintainSite()
+		s.maintainDownloads()
+		s.maintainSeeds()
+		s.maintenanceAt = s.now + idleMaintenanceInterval
+	}
+	s.scheduleUploads(wideAreaLink)
+	s.scheduleUploads(localLink)
+	s.flushMessages()
+	s.flushAnnounce()
+
+	if soon := s.now + activeMaintenanceInterval; soon < s.maintenanceAt && s.isActive() {
+		s.maintenanceAt = soon
+	}
+	wakeTime := s.maintenanceAt
+	if len(s.startQueue) > 0 {
+		wakeTime = min(wakeTime, s.startTime)
+	}
+	if s.tracker.allowedAt > s.now {
+		wakeTime = min(wakeTime, s.tracker.allowedAt)
+	}
+	for class := range s.uplinks {
+		u := &s.uplinks[class]
+		if u.burstEndsAt > s.now && u.burstEndsAt-u.probedAt >= delaySampleInterval {
+			wakeTime = min(wakeTime, u.burstEndsAt)
+		}
+		if sendTime := max(u.nextSendTime, s.uploadLimit.nextSendTime); len(u.queue) > 0 && sendTime > s.now {
+			wakeTime = min(wakeTime, sendTime)
+		}
+	}
+	return wakeTime
+}
+
+// isActive reports whether any timer shorter than idleMaintenanceInterval is running.
+func (s *Scheduler) isActive() bool {
+	if len(s.downloads.values) > 0 || s.tracker.hasPending() || (s.Seed && len(s.blobs) > 0) {
+		return true
+	}
+	for _, n := range s.neighbors.values {
+		if n.hasTransfers() || len(n.pendingUnsubscriptions) > 0 || len(n.offerable) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// NeighborCount returns the number of sessions.
+func (s *Scheduler) NeighborCount() int { return len(s.neighbors.values) }
+
+// RemainingBytes returns the bytes that the downloads, relays excluded, still lack.
+func (s *Scheduler) RemainingBytes() int64 { return s.downlink.remainingBytes }
+
+// drawDuration returns a uniformly distributed duration from low to high.
+func (s *Scheduler) drawDuration(low, high time.Duration) time.Duration {
+	return low + time.Duration(s.Random.Int64N(int64(high-low)+1))
+}

@@ -1,0 +1,257 @@
+// Package trackerclient keeps a peer connected to one tracker. It selects the
+// tracker, detects its failure, fails over, and announces the peer's files on
+// every new connection. See docs/tracker-protocol.md.
+package trackerclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/trackerwire"
+	"pkgswarm/internal/format/wire/trackerpb"
+	"pkgswarm/internal/network/transport"
+)
+
+// Sharing states to whom the peer uploads.
+type Sharing = discovery.Sharing
+
+// The values of [Sharing].
+const (
+	SharingInternet = discovery.SharingInternet
+	SharingLAN      = discovery.SharingLAN
+	SharingOff      = discovery.SharingOff
+)
+
+const (
+	// connectRequestDelay batches the connect requests that one reply causes.
+	connectRequestDelay = 2 * time.Millisecond
+	// reportDelay lets a report share a packet with the next announce.
+	reportDelay = time.Second
+)
+
+// ErrDisconnected reports that no tracker answers.
+var ErrDisconnected = errors.New("no tracker is reachable")
+
+// Config configures a [Client]. Callbacks are required unless stated otherwise. The On
+// functions are called one at a time, and may call any method except Synchronize.
+type Config struct {
+	Identity *transport.Identity
+	// ListenPort is the port that accepts sessions, or zero if there is none.
+	ListenPort uint16
+	// DialContext opens the TCP connection. Hole punching requires one that dials
+	// from the listening port. If it is nil, any port is used.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// Region selects the trackers to prefer. It may be empty.
+	Region  string
+	Sharing Sharing
+	Logger  *slog.Logger
+
+	StateVersion func() index.StateVersion
+	// Generation returns the generation that the peer shows, for the tracker's statistics.
+	Generation func() uint64
+	// DownloadedBytes returns counters that never decrease, for the tracker's statistics. It may be nil.
+	DownloadedBytes func() DownloadedBytes
+	// HeldKeys yields the keys of all complete blobs.
+	HeldKeys func() iter.Seq[index.BlobKey]
+
+	// OnState receives the parts of the tracker's signed state that the peer lacks.
+	OnState func(encodedState []byte)
+	OnReply func(discovery.Reply)
+	// OnConnect is called for every new connection, after OnState, and again when
+	// the tracker has proved the peer reachable. The caller must repeat its requests.
+	OnConnect func(self discovery.Contact)
+	// OnDisconnect is called when no tracker answers. A successful failover does
+	// not call it, so that the loss of one tracker sends nobody to the mirrors.
+	OnDisconnect     func()
+	OnConnectRequest func(from discovery.Contact)
+}
+
+// Status describes the tracker connection.
+type Status struct {
+	Connected      bool
+	TrackerAddress string
+	// Self is the peer's contact as the tracker observes it.
+	Self discovery.Contact
+}
+
+// settings are the values whose change requires a new connection.
+type settings struct {
+	sharing        Sharing
+	mappedPort     uint16
+	reconnectCount int
+}
+
+// Client is a peer's connection to the trackers. Only Run and Synchronize block.
+type Client struct {
+	config Config
+	// changed signals a change of trackers or settings; demanded signals that a caller needs a connection now.
+	changed, demanded chan struct{}
+
+	mu       sync.Mutex
+	trackers []index.Tracker
+	settings settings
+	// current is nil while no connection is established.
+	current        *connection
+	status         Status
+	lastRequestAt  time.Time
+	connectTargets []uint64
+	// isDisconnected is set from OnDisconnect until the next OnConnect.
+	isDisconnected bool
+	// answered is closed and replaced at every pong, OnConnect and OnDisconnect.
+	answered chan struct{}
+
+	reportedBytesMutex sync.Mutex
+	reportedBytes      DownloadedBytes
+}
+
+// New returns a client without trackers.
+func New(config Config) *Client {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.DialContext == nil {
+		config.DialContext = new(net.Dialer).DialContext
+	}
+	return &Client{
+		config: config, settings: settings{sharing: config.Sharing},
+		changed: make(chan struct{}, 1), demanded: make(chan struct{}, 1), answered: make(chan struct{}),
+	}
+}
+
+// SetTrackers replaces the list of trackers.
+func (c *Client) SetTrackers(trackers []index.Tracker) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !slices.Equal(c.trackers, trackers) {
+		c.trackers = slices.Clone(trackers)
+		notify.SendSignal(c.changed)
+	}
+}
+
+// SetSharing changes to whom the tracker gives this peer as a source.
+func (c *Client) SetSharing(sharing Sharing) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.settings.sharing = sharing
+	notify.SendSignal(c.changed)
+}
+
+// SetMappedPort reports the router's external port that forwards to ListenPort, or zero if there is none.
+func (c *Client) SetMappedPort(externalPort uint16) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.settings.mappedPort = externalPort
+	notify.SendSignal(c.changed)
+}
+
+// Reconnect replaces the connection at once, without waiting for it to time out.
+func (c *Client) Reconnect() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.settings.reconnectCount++
+	notify.SendSignal(c.changed)
+}
+
+// Status returns the state of the connection.
+func (c *Client) Status() Status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.status
+}
+
+// Announce sends announce, or drops it while no connection is established.
+func (c *Client) Announce(announce discovery.Announce) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(announce.Requests) > 0 {
+		c.demandResponseLocked()
+	}
+	if c.current != nil {
+		c.current.sendAnnounce(announce)
+	}
+}
+
+// demandResponseLocked starts the response timeout, or else speeds up the failover.
+func (c *Client) demandResponseLocked() {
+	c.lastRequestAt = time.Now()
+	if c.current != nil {
+		c.current.stream.ExpectResponse()
+	} else if !c.isDisconnected {
+		notify.SendSignal(c.demanded)
+	}
+}
+
+// SendConnectRequest asks target, through the trackers, for a connect-back or a hole punch.
+func (c *Client) SendConnectRequest(target discovery.Contact) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.connectTargets = append(c.connectTargets, uint64(target.ID)); len(c.connectTargets) == 1 {
+		time.AfterFunc(connectRequestDelay, c.flushConnectRequests)
+	}
+}
+
+func (c *Client) flushConnectRequests() {
+	c.mu.Lock()
+	targets := c.connectTargets
+	c.connectTargets = nil
+	c.mu.Unlock()
+	for chunk := range slices.Chunk(targets, trackerwire.MaxPeerCount) {
+		c.sendMessage(&trackerpb.ClientMessage{ConnectTargets: chunk}, 0)
+	}
+}
+
+// NotifyStateChanged reports the current results of StateVersion, Generation and DownloadedBytes to the tracker.
+func (c *Client) NotifyStateChanged() {
+	c.sendMessage(&trackerpb.ClientMessage{Report: c.buildReport(), DownloadedBytes: c.takeUnreportedBytes()}, reportDelay)
+}
+
+func (c *Client) sendMessage(message *trackerpb.ClientMessage, maxDelay time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.current != nil {
+		c.current.stream.Send(message, maxDelay)
+	}
+}
+
+func (c *Client) buildReport() *trackerpb.Report {
+	return &trackerpb.Report{StateVersion: c.config.StateVersion().Encode(), Generation: c.config.Generation()}
+}
+
+// Synchronize returns nil once a live tracker has answered and OnState has
+// received its state. That takes one round trip, or a failover if the tracker is
+// paused or unreachable. It returns [ErrDisconnected] if no tracker answers.
+func (c *Client) Synchronize(ctx context.Context) error {
+	c.mu.Lock()
+	answered, isDisconnected := c.answered, c.isDisconnected
+	c.demandResponseLocked()
+	c.mu.Unlock()
+	if isDisconnected {
+		return ErrDisconnected
+	}
+	c.sendMessage(&trackerpb.ClientMessage{Ping: true}, 0)
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-answered:
+	}
+	if !c.Status().Connected {
+		return ErrDisconnected
+	}
+	return nil
+}
+
+// releaseWaiters ends the pending calls of Synchronize.
+func (c *Client) releaseWaiters() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	close(c.answered)
+	c.answered = make(chan struct{})
+}

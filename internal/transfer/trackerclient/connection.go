@@ -1,0 +1,234 @@
+package trackerclient
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/trackerwire"
+	"pkgswarm/internal/format/wire/trackerpb"
+)
+
+const (
+	// backlogInterval keeps the announce of held keys below the tracker's rate limit.
+	backlogInterval = 100 * time.Millisecond
+	// migrationInterval is the mean time between attempts to return to the preferred tracker.
+	migrationInterval = 2 * time.Minute
+)
+
+// connection is an established connection to one tracker.
+type connection struct {
+	// Immutable once the connection is established.
+	tracker      index.Tracker
+	settings     settings
+	stream       *trackerwire.Stream
+	report       *trackerpb.Report
+	firstMessage trackerpb.ServerMessage
+	// selector is the subject of the rendezvous hash that ranks the trackers.
+	selector uint64
+	pongs    chan struct{}
+
+	// trackerPeerCount is the last reported one. It belongs to receiveMessages until that returns.
+	trackerPeerCount uint32
+
+	// backlog holds the sorted keys that remain to be announced. Client.mu guards it.
+	backlog []index.BlobKey
+}
+
+func (conn *connection) sendAnnounce(announce discovery.Announce) {
+	if len(conn.backlog) > 0 && len(announce.Removed) > 0 {
+		removedKeys := slices.Sorted(slices.Values(announce.Removed))
+		conn.backlog = slices.DeleteFunc(conn.backlog, func(key index.BlobKey) bool { return containsKey(removedKeys, key) })
+	}
+	for _, message := range trackerwire.EncodeAnnounce(announce) {
+		conn.stream.Send(message, 0)
+	}
+}
+
+func containsKey(sortedKeys []index.BlobKey, key index.BlobKey) bool {
+	_, found := slices.BinarySearch(sortedKeys, key)
+	return found
+}
+
+// serveConnection makes conn the current connection until it fails or is
+// replaced. It returns the replacement, if any.
+func (c *Client) serveConnection(ctx context.Context, conn *connection) *connection {
+	c.mu.Lock()
+	c.current = conn
+	c.mu.Unlock()
+	if !proto.Equal(conn.report, c.buildReport()) {
+		c.NotifyStateChanged()
+	}
+	backlog := slices.Sorted(c.config.HeldKeys())
+	c.mu.Lock()
+	conn.backlog = backlog
+	c.mu.Unlock()
+	c.sendBacklogChunk(conn)
+
+	connectionContext, cancel := context.WithCancel(ctx)
+	receiveResult := make(chan error)
+	go func() {
+		err := c.receiveMessages(conn)
+		cancel()
+		receiveResult <- err
+	}()
+	replacement := c.maintainConnection(connectionContext, conn)
+	conn.stream.Close()
+	if err := <-receiveResult; replacement == nil && ctx.Err() == nil {
+		c.config.Logger.Info("tracker connection ended", "tracker", conn.tracker.Address, "error", err)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.current = replacement; replacement == nil {
+		c.status = Status{}
+	}
+	return replacement
+}
+
+// maintainConnection sends the backlog and pings until ctx is canceled or conn
+// is obsolete. It returns a connection to a better tracker if it has made one.
+func (c *Client) maintainConnection(ctx context.Context, conn *connection) (replacement *connection) {
+	dialContext, cancel := context.WithCancel(ctx)
+	var migration chan dialResult
+	defer func() {
+		cancel()
+		if migration != nil {
+			replacement = (<-migration).conn
+		}
+	}()
+	startMigration := func() {
+		if trackers := c.rankTrackers(conn.selector); migration == nil && len(trackers) > 0 && trackers[0] != conn.tracker {
+			migration = make(chan dialResult)
+			go c.sendDialResult(dialContext, trackers[0], migration)
+		}
+	}
+	if conn.selector != uint64(c.config.Identity.ID()) {
+		startMigration()
+	}
+	keepaliveTicks := time.Tick(trackerwire.KeepaliveInterval - rand.N(trackerwire.KeepaliveInterval/4))
+	migrationTicks := time.Tick(migrationInterval/2 + rand.N(migrationInterval))
+	var backlogTimer <-chan time.Time
+	for !c.isObsolete(conn) {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-c.changed:
+		case <-keepaliveTicks:
+			conn.stream.ExpectResponse()
+			conn.stream.Send(&trackerpb.ClientMessage{Ping: true, DownloadedBytes: c.takeUnreportedBytes()}, 0)
+		case <-conn.pongs:
+			if backlogTimer == nil {
+				backlogTimer = time.After(backlogInterval)
+			}
+		case <-backlogTimer:
+			backlogTimer = nil
+			c.sendBacklogChunk(conn)
+		case <-migrationTicks:
+			if !c.isActive() {
+				startMigration()
+			}
+		case result := <-migration:
+			if migration = nil; result.err == nil {
+				return result.conn
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Client) isObsolete(conn *connection) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if conn.settings == c.settings && slices.ContainsFunc(c.trackers, func(tracker index.Tracker) bool { return tracker.PublicKey == conn.tracker.PublicKey }) {
+		return false
+	}
+	if conn.settings != c.settings {
+		notify.SendSignal(c.demanded)
+	}
+	return true
+}
+
+// sendBacklogChunk announces held keys. Each chunk waits for the pong of the
+// previous one, so that a request never queues behind more than one chunk.
+func (c *Client) sendBacklogChunk(conn *connection) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	chunk := conn.backlog
+	if conn.backlog = nil; len(chunk) > trackerwire.MaxKeyCount {
+		chunk, conn.backlog = chunk[:trackerwire.MaxKeyCount], chunk[trackerwire.MaxKeyCount:]
+	}
+	if len(chunk) > 0 {
+		conn.stream.Send(&trackerpb.ClientMessage{CompletedKeys: discovery.EncodeKeys(chunk), Ping: conn.backlog != nil}, 0)
+	}
+}
+
+func (c *Client) receiveMessages(conn *connection) error {
+	for message := &conn.firstMessage; ; {
+		if err := c.handleMessage(conn, message); err != nil {
+			return err
+		}
+		message.Reset()
+		if err := conn.stream.Receive(message, trackerwire.MaxServerMessageSize); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) handleMessage(conn *connection, message *trackerpb.ServerMessage) error {
+	conn.trackerPeerCount = cmp.Or(message.PeerCount, conn.trackerPeerCount)
+	if len(message.State) > 0 {
+		c.config.OnState(message.State)
+	}
+	if message.Self != nil {
+		self, err := trackerwire.DecodeContact(message.Self)
+		if err != nil {
+			return err
+		}
+		c.mu.Lock()
+		c.status, c.isDisconnected = Status{Connected: true, TrackerAddress: conn.tracker.Address, Self: self}, false
+		c.mu.Unlock()
+		c.config.Logger.Debug("connected to tracker", "tracker", conn.tracker.Address, "address", self.Address, "reachable", self.Reachable)
+		c.config.OnConnect(self)
+		c.releaseWaiters()
+	}
+	if message.Files != nil || len(message.Contacts) > 0 {
+		reply, err := trackerwire.DecodeReply(message)
+		if err != nil {
+			return err
+		}
+		c.config.OnReply(reply)
+	}
+	if message.ConnectRequest != nil {
+		from, err := trackerwire.DecodeContact(message.ConnectRequest)
+		if err != nil {
+			return err
+		}
+		c.config.OnConnectRequest(from)
+	}
+	if len(message.RefillKeys) > 0 {
+		c.announceRefill(slices.Sorted(discovery.DecodeKeys(message.RefillKeys)))
+	}
+	if message.Pong {
+		notify.SendSignal(conn.pongs)
+		c.releaseWaiters()
+	}
+	return nil
+}
+
+// announceRefill announces those of sortedKeys that the peer holds.
+func (c *Client) announceRefill(sortedKeys []index.BlobKey) {
+	var announce discovery.Announce
+	for key := range c.config.HeldKeys() {
+		if containsKey(sortedKeys, key) {
+			announce.Completed = append(announce.Completed, key)
+		}
+	}
+	c.Announce(announce)
+}

@@ -1,0 +1,128 @@
+package trackerclient
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/trackerwire"
+	"pkgswarm/internal/format/wire/trackerpb"
+	"pkgswarm/internal/network/transport"
+)
+
+const (
+	// dialTimeout applies to the name look-up, to the handshake with each address, and to the first message.
+	dialTimeout  = 5 * time.Second
+	maxQueueSize = 8 << 20
+)
+
+type dialResult struct {
+	conn *connection
+	err  error
+}
+
+func (c *Client) sendDialResult(ctx context.Context, tracker index.Tracker, results chan<- dialResult) {
+	conn, err := c.openConnection(ctx, tracker)
+	if err != nil {
+		err = fmt.Errorf("tracker %s: %w", tracker.Address, err)
+	}
+	results <- dialResult{conn, err}
+}
+
+// openConnection dials tracker, sends the profile and waits for the first message.
+func (c *Client) openConnection(ctx context.Context, tracker index.Tracker) (*connection, error) {
+	socket, err := c.dialTracker(ctx, tracker)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	conn := &connection{
+		tracker: tracker, settings: c.settings, selector: uint64(c.config.Identity.ID()),
+		stream: trackerwire.NewStream(socket, maxQueueSize), pongs: make(chan struct{}, 1),
+	}
+	c.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, conn.stream.Close)()
+
+	localAddress := socket.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+	profile := &trackerpb.Profile{
+		ListenPort:   uint32(cmp.Or(conn.settings.mappedPort, c.config.ListenPort)),
+		Sharing:      uint32(conn.settings.sharing),
+		Region:       c.config.Region,
+		LocalAddress: trackerwire.AppendAddress(nil, netip.AddrPortFrom(localAddress, c.config.ListenPort)),
+	}
+	if localAddress.Is4() && !localAddress.IsLoopback() {
+		profile.Ipv6Address = trackerwire.AppendAddress(nil, netip.AddrPortFrom(findPublicIPv6Address(), c.config.ListenPort))
+	}
+	conn.report = c.buildReport()
+	conn.stream.Send(&trackerpb.ClientMessage{Profile: profile, Report: conn.report}, 0)
+	if err := conn.stream.Receive(&conn.firstMessage, trackerwire.MaxServerMessageSize); err != nil {
+		return nil, err
+	}
+	self, err := trackerwire.DecodeContact(conn.firstMessage.Self)
+	if err != nil {
+		conn.stream.Close()
+		return nil, err
+	}
+	// The peers of one LAN must meet at one tracker, which alone knows their private addresses.
+	if observedAddress := self.Address.Addr(); observedAddress != localAddress || (observedAddress.Is6() && !observedAddress.IsLoopback()) {
+		conn.selector = uint64(discovery.DeriveSite(observedAddress))
+	}
+	return conn, nil
+}
+
+// dialTracker tries the tracker's IPv4 addresses first, because only the tracker
+// can observe a public IPv4 address, whereas a host knows its IPv6 address.
+func (c *Client) dialTracker(ctx context.Context, tracker index.Tracker) (*transport.Conn, error) {
+	host, port, err := net.SplitHostPort(tracker.Address)
+	if err != nil {
+		return nil, err
+	}
+	lookupContext, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	addresses, err := net.DefaultResolver.LookupNetIP(lookupContext, "ip", host)
+	slices.SortStableFunc(addresses, func(a, b netip.Addr) int { return a.Unmap().BitLen() - b.Unmap().BitLen() })
+	for _, address := range addresses {
+		var socket *transport.Conn
+		socket, err = c.dialAddress(ctx, net.JoinHostPort(address.Unmap().String(), port), tracker.PublicKey[:])
+		if err == nil {
+			return socket, nil
+		}
+	}
+	return nil, fmt.Errorf("connect: %w", err)
+}
+
+func (c *Client) dialAddress(ctx context.Context, address string, expectedKey ed25519.PublicKey) (*transport.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	socket, err := c.config.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := c.config.Identity.Client(ctx, socket, trackerwire.ClientProtocol)
+	if err == nil && !expectedKey.Equal(conn.RemoteKey()) {
+		conn.Close()
+		return nil, fmt.Errorf("%w: expected key %x, actual %x", transport.ErrUnexpectedIdentity, expectedKey, conn.RemoteKey())
+	}
+	return conn, err
+}
+
+// findPublicIPv6Address returns an invalid address if the host has none or cannot list its interfaces.
+func findPublicIPv6Address() netip.Addr {
+	networks, _ := net.InterfaceAddrs()
+	for _, network := range networks {
+		prefix, err := netip.ParsePrefix(network.String())
+		if err == nil && prefix.Addr().Is6() && transport.ClassifyAddress(prefix.Addr()) == transport.ScopePublic {
+			return prefix.Addr()
+		}
+	}
+	return netip.Addr{}
+}
