@@ -7,7 +7,7 @@ import (
 )
 
 // layers lists the directories directly below internal/, lowest layer first, as
-// docs/architecture.md does. Directories of one layer must not import each other.
+// docs/internals/architecture.md does. Directories of one layer must not import each other.
 var layers = []string{
 	"concurrency durable",
 	"aptconfig",

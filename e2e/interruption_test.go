@@ -17,7 +17,7 @@ import (
 
 const (
 	outageDuration = 15 * time.Second
-	// maxRecoveryTime is the limit in docs/networks.md.
+	// maxRecoveryTime is the limit in docs/guides/networks.md.
 	maxRecoveryTime = 10 * time.Second
 
 	// outageRules make a router drop all traffic, and answer new connections from its port 8080.

@@ -1,4 +1,4 @@
-// Command pkgswarm-bench measures pkgswarm. docs/benchmarks.md describes the method.
+// Command pkgswarm-bench measures pkgswarm. docs/internals/benchmarks.md describes the method.
 package main
 
 import (

@@ -1,6 +1,6 @@
 // Package origin implements the publishing role. It turns an archive into a
 // generation, commits it on the trackers, and serves its content over HTTP and
-// as a seed. docs/publishing.md describes its operation.
+// as a seed. docs/guides/publishing.md describes its operation.
 package origin
 
 import (

@@ -4,7 +4,7 @@
 //
 // The origin's [Proposer] reserves numbers, signs a head, commits it and
 // releases it. Every tracker runs a [Voter]. The protocol is Paxos on one
-// register, with generation numbers as ballots; docs/consensus.md describes it.
+// register, with generation numbers as ballots; docs/internals/consensus.md describes it.
 //
 // All protocol decisions are made by three comparable values without I/O, which
 // the model check explores: acceptor, operation and catchUp.

@@ -60,7 +60,7 @@ func TestEveryMultiplexedAnnounceIsAnsweredAfterTrackerIsKilled(t *testing.T) {
 	}
 }
 
-// BenchmarkCapacity measures trackers without a socket for each peer. docs/capacity.md describes the method.
+// BenchmarkCapacity measures trackers without a socket for each peer. docs/guides/capacity.md describes the method.
 func BenchmarkCapacity(b *testing.B) {
 	for _, load := range []struct {
 		trackerCount, coreCount, peerCount int

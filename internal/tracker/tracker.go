@@ -1,6 +1,6 @@
 // Package tracker runs the tracker role. On one port it serves peers (signed
 // state, sources, leases and connect requests), links to the other trackers, and
-// votes on publishes. See docs/tracker-protocol.md.
+// votes on publishes. See docs/reference/tracker-protocol.md.
 package tracker
 
 import (

@@ -1,6 +1,6 @@
 // Package trackerwire holds what both ends of a tracker connection share: the
 // limits, the conversion between discovery values and messages, and a message
-// stream with batching and failure detection. See docs/tracker-protocol.md.
+// stream with batching and failure detection. See docs/reference/tracker-protocol.md.
 package trackerwire
 
 import (

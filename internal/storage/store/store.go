@@ -3,7 +3,7 @@
 // A blob is complete if the database has its record and the blob directory has
 // a file of the recorded size. A file enters that directory only after it is
 // verified and synced. Every read verifies the data again. The database is
-// rebuilt from the files if it is lost. docs/storage.md gives the write order.
+// rebuilt from the files if it is lost. docs/internals/storage.md gives the write order.
 //
 // All methods are safe for concurrent use.
 package store

@@ -1,6 +1,6 @@
 // Package bench plays workload traces against pkgswarm and two baselines, with
 // one process and one shaped network namespace per node, and reports waits and
-// bytes as measured from outside. docs/benchmarks.md describes the method.
+// bytes as measured from outside. docs/internals/benchmarks.md describes the method.
 package bench
 
 import (

@@ -1,5 +1,5 @@
 // Package checker checks a history of what publishers and clients observed against
-// the promises P1 to P5 of docs/guarantees.md. It imports no product package, so a
+// the promises P1 to P5 of docs/reference/guarantees.md. It imports no product package, so a
 // defect in the product cannot hide the same defect here.
 //
 // The reference data is a list of archive versions, which publishers submit in

@@ -42,7 +42,7 @@ func (r *run) replaceMachine(d *daemon, role Role, flags ...string) error {
 	return r.attachNode(d, node, d.disk != nil)
 }
 
-// rebuildOrigin follows docs/publishing.md with only swarm.toml and the root key.
+// rebuildOrigin follows docs/guides/publishing.md with only swarm.toml and the root key.
 func rebuildOrigin(ctx context.Context, r *run, fault Fault) (healFunc, error) {
 	return injectOnEach(func(ctx context.Context, d *daemon, random *rand.Rand) (healFunc, error) {
 		stolenFlag := drawItem(random, []string{"--stolen=false", "--stolen"})
@@ -57,7 +57,7 @@ func rebuildOrigin(ctx context.Context, r *run, fault Fault) (healFunc, error) {
 	})(ctx, r, fault)
 }
 
-// replaceTracker follows docs/publishing.md for a tracker whose key and address are lost.
+// replaceTracker follows docs/guides/publishing.md for a tracker whose key and address are lost.
 func replaceTracker(ctx context.Context, r *run, fault Fault) (healFunc, error) {
 	return injectOnEach(func(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
 		lostAddress, keyPath := d.getNode().Address, r.formatInitPath(d.getNode().Name+"-replacement.key")

@@ -1,7 +1,7 @@
 // Package multihost plays a series of storms on separate machines. The machines
 // share a plan and a start time, and have no coordinator: each derives its part of
 // the trace from the seed and writes one small result file. [Merge] checks the
-// promises and reports each storm. docs/multi-host.md describes the method.
+// promises and reports each storm. docs/internals/multi-host.md describes the method.
 package multihost
 
 import (

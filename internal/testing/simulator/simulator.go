@@ -1,6 +1,6 @@
 // Package simulator plays a publish storm through the production scheduler and
 // source table on a modeled network. A run uses every core, but its result depends
-// only on its inputs. docs/simulation.md describes the model.
+// only on its inputs. docs/internals/simulation.md describes the model.
 package simulator
 
 import (

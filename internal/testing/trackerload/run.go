@@ -1,6 +1,6 @@
 // Package trackerload measures trackers under the load of many peers. It runs
 // tracker processes, and the production tracker client for each peer.
-// docs/capacity.md describes the workload.
+// docs/guides/capacity.md describes the workload.
 package trackerload
 
 import (

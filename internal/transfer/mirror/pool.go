@@ -1,6 +1,6 @@
 // Package mirror fetches blobs from untrusted static HTTP servers: the mirrors
 // and the origin. Every byte is verified by the store before it is kept.
-// docs/storage.md describes server selection, timeouts and backoff.
+// docs/internals/storage.md describes server selection, timeouts and backoff.
 package mirror
 
 import (

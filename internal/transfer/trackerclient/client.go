@@ -1,6 +1,6 @@
 // Package trackerclient keeps a peer connected to one tracker. It selects the
 // tracker, detects its failure, fails over, and announces the peer's files on
-// every new connection. See docs/tracker-protocol.md.
+// every new connection. See docs/reference/tracker-protocol.md.
 package trackerclient
 
 import (

@@ -1,4 +1,4 @@
-// The tracker protocols. docs/tracker-protocol.md describes their rules and limits.
+// The tracker protocols. docs/reference/tracker-protocol.md describes their rules and limits.
 // Key lists are sorted, and each element is the difference from the previous key.
 // An address is 4 or 16 bytes followed by a little-endian port.
 

@@ -19,7 +19,7 @@ import (
 // offeredCredit is the credit of each offer in KiB.
 const offeredCredit = 256
 
-// session encodes frames from docs/session-protocol.md, independently of the product's codec.
+// session encodes frames from docs/reference/session-protocol.md, independently of the product's codec.
 type session struct {
 	*Peer
 	connection    *transport.Conn
