@@ -1,0 +1,69 @@
+// Package deltapath defines the archive paths of package deltas:
+//
+//	.pkgswarm/deltas/TARGET-BASE-INSTALLED
+//
+// A path holds all that a peer needs to select a delta, so the index format has no field for deltas, and a peer
+// that does not know them sees ordinary files. docs/reference/formats.md describes the three fields.
+package deltapath
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"pkgswarm/internal/format/index"
+)
+
+// Prefix starts the path of every delta.
+const Prefix = index.MetadataDirectory + "/deltas/"
+
+// ShortHash is the first 8 bytes of a SHA-256 hash. A collision makes a peer try a delta whose result fails
+// verification.
+type ShortHash [8]byte
+
+// Shorten returns the first 8 bytes of hash.
+func Shorten(hash index.Hash) ShortHash { return ShortHash(hash[:]) }
+
+// HashIdentity identifies a package by the three fields that its control file shares with dpkg's status file.
+func HashIdentity(packageName, version, architecture string) ShortHash {
+	return Shorten(sha256.Sum256(fmt.Appendln(nil, packageName, version, architecture)))
+}
+
+// Name identifies the delta from one package file to another.
+type Name struct {
+	// Target is derived from the SHA-256 hash of the file that the delta rebuilds.
+	Target ShortHash
+	// Base is the SHA-256 hash of the older file.
+	Base index.Hash
+	// Installed is the [HashIdentity] of the older package.
+	Installed ShortHash
+}
+
+// Path returns the delta's path in the archive.
+func (n Name) Path() string { return fmt.Sprintf("%s%x-%s-%x", Prefix, n.Target, n.Base, n.Installed) }
+
+// FormatTargetPrefix returns the common prefix of the paths of the deltas that rebuild target.
+func FormatTargetPrefix(target index.Hash) string {
+	return fmt.Sprintf("%s%x-", Prefix, Shorten(target))
+}
+
+// IsDelta reports whether archivePath is in the directory of deltas.
+func IsDelta(archivePath string) bool { return strings.HasPrefix(archivePath, Prefix) }
+
+// Parse is the inverse of [Name.Path]. It returns false for any other path.
+func Parse(archivePath string) (Name, bool) {
+	var name Name
+	fields, hasPrefix := strings.CutPrefix(archivePath, Prefix)
+	if !hasPrefix {
+		return name, false
+	}
+	decoded, err := hex.DecodeString(strings.ReplaceAll(fields, "-", ""))
+	if err != nil {
+		return name, false
+	}
+	for _, field := range [][]byte{name.Target[:], name.Base[:], name.Installed[:]} {
+		decoded = decoded[copy(field, decoded):]
+	}
+	return name, name.Path() == archivePath
+}
