@@ -97,7 +97,7 @@ func (s *Scheduler) rankPieces(n *neighbor, d *download, offered *sessionpb.Piec
 func (s *Scheduler) acceptPieces(n *neighbor, d *download, candidates []int, budget *acceptBudget) []int32 {
 	var indexes []int32
 	accept := func(pieceIndex int) {
-		size := d.getPieceLength(pieceIndex)
+		size := d.pieceLength(pieceIndex)
 		n.inbound = append(n.inbound, transfer{key: d.Key, pieceIndex: pieceIndex, size: size, startedAt: s.now})
 		s.downlink.inboundBytes += size
 		budget.bytes -= size
@@ -106,7 +106,7 @@ func (s *Scheduler) acceptPieces(n *neighbor, d *download, candidates []int, bud
 	}
 	if len(candidates) > 0 && !d.hasPieceHashes && d.pieceHashesSource != n {
 		// A piece can be verified only if the list arrives first, on the same session.
-		if d.pieceHashesSource != nil && d.getPieceLength(PieceHashesIndex) > smallPieceHashesSize {
+		if d.pieceHashesSource != nil && d.pieceLength(PieceHashesIndex) > smallPieceHashesSize {
 			return nil
 		}
 		d.pieceHashesSource = n

@@ -36,6 +36,7 @@ type downlink struct {
 	upgradeStartedAt time.Duration
 	activeAt         time.Duration
 	busyAt           time.Duration
+	lastPieceAt      time.Duration // from any source
 	// progressAt advances with the bytes received, by at most the time that they take at minProgressRate.
 	progressAt time.Duration
 }
@@ -46,6 +47,13 @@ func (l *downlink) recordStart(now time.Duration) {
 		if now-l.activeAt > upgradeGap {
 			l.upgradeStartedAt, l.peakRate, l.receivedBytes = now, 0, 0
 		}
+	}
+}
+
+// recordResume keeps a time without need for the network from counting as a stall.
+func (l *downlink) recordResume(now time.Duration) {
+	if l.remainingBytes == 0 {
+		l.progressAt = now
 	}
 }
 

@@ -34,18 +34,28 @@ type Download struct {
 	Relay bool
 	// IsRetired is set if no current path has the blob, so that the origin is its only server.
 	IsRetired bool
+	// IsIndex is set for a piece index object, an apt index or a patch of one. It never waits behind packages.
+	IsIndex bool
+	Demand  Demand
 }
 
 // download is the state of one blob that is being fetched.
 type download struct {
 	*blobState
 	stored bitset.BitSet
-	// excluded holds the pieces that are stored or in flight.
+	// excluded holds the pieces that are stored, in flight or reserved.
 	excluded bitset.BitSet
+	// reserved holds the missing pieces that a local source will supply.
+	reserved      bitset.BitSet
+	reservedBytes int64
 	// availability counts, for each piece, the subscribers known to have it.
 	availability   []uint8
 	hasPieceHashes bool
 	isRetired      bool
+	isIndex        bool
+	demand         Demand
+	demandRank     int // sort key of listByDemand
+	lastPieceAt    time.Duration
 	// pieceHashesSource is the neighbor from which the piece hash list is in flight.
 	pieceHashesSource *neighbor
 	remainingBytes    int64
@@ -84,14 +94,22 @@ func (s *Scheduler) StartDownload(description Download) {
 	} else {
 		s.countDownload(d, -1)
 	}
-	d.relay.active, d.started, d.ended = description.Relay, false, false
-	d.startedAt, d.progressAt = s.now, s.now
-	d.rate = rateMeter{rate: initialDownloadRate, updatedAt: s.now}
-	d.fallback.jitter = s.Random.Float64()
+	d.relay.active, d.ended = description.Relay, false
+	d.isIndex, d.demand = description.IsIndex || !d.Key.IsNumbered(), description.Demand
+	s.demandOrder = nil
 	if !d.relay.active {
 		s.downlink.recordStart(s.now)
 	}
 	s.countDownload(d, 1)
+	s.queueStart(d)
+}
+
+// queueStart restarts the timers of d, and has the next batch announce it and subscribe to it.
+func (s *Scheduler) queueStart(d *download) {
+	d.started = false
+	d.startedAt, d.progressAt = s.now, s.now
+	d.rate = rateMeter{rate: initialDownloadRate, updatedAt: s.now}
+	d.fallback.jitter = s.Random.Float64()
 	if len(s.startQueue) == 0 {
 		s.startTime = s.now + startBatchDelay
 	}
@@ -119,7 +137,7 @@ func (s *Scheduler) countDownload(d *download, sign int) {
 	if d.relay.active {
 		s.relayCount += sign
 	} else {
-		s.downlink.remainingBytes += int64(sign) * d.remainingBytes
+		s.downlink.remainingBytes += int64(sign) * d.countNetworkBytes()
 	}
 }
 
@@ -135,6 +153,9 @@ func (s *Scheduler) processStartQueue() {
 			s.endDownload(d, nil)
 			continue
 		}
+		if d.countNetworkBytes() == 0 {
+			continue
+		}
 		s.startLocality(d)
 		d.started, d.fallback.isIndexUpdate = true, hasIndexObject && d.Size <= maxIndexUpdateSize
 		if d.fallback.isIndexUpdate && s.tracker.connected {
@@ -147,7 +168,8 @@ func (s *Scheduler) processStartQueue() {
 	s.startQueue = nil
 }
 
-// StopDownload ends a download. If complete is set, the blob is durable and stays on offer.
+// StopDownload ends a download and releases its server requests and reservations.
+// If complete is set, the blob is durable and stays on offer.
 func (s *Scheduler) StopDownload(key index.BlobKey, complete bool) {
 	d := s.downloads.get(key)
 	if d == nil {
@@ -156,6 +178,7 @@ func (s *Scheduler) StopDownload(key index.BlobKey, complete bool) {
 	s.downloads.remove(key)
 	s.countDownload(d, -1)
 	d.ended, d.download = true, nil
+	s.servers.requests = slices.DeleteFunc(s.servers.requests, func(r *ServerRequest) bool { return r.download == d })
 	for _, n := range s.neighbors.values {
 		if d.isSubscribedAt(n) {
 			if len(n.pendingUnsubscriptions) == 0 {
@@ -269,8 +292,12 @@ func (d *download) markStored(pieceIndex int) int {
 	}
 	d.stored.Set(uint(pieceIndex))
 	d.excluded.Set(uint(pieceIndex))
-	size := d.getPieceLength(pieceIndex)
+	size := d.pieceLength(pieceIndex)
 	d.remainingBytes -= int64(size)
+	if d.reserved.Test(uint(pieceIndex)) {
+		d.reserved.Clear(uint(pieceIndex))
+		d.reservedBytes -= int64(size)
+	}
 	for _, sub := range d.subscriptions {
 		if !sub.excluded.Test(uint(pieceIndex)) {
 			sub.markOfferable()
@@ -281,10 +308,13 @@ func (d *download) markStored(pieceIndex int) int {
 
 // recordPiece is markStored with the totals and the end of the download.
 func (s *Scheduler) recordPiece(d *download, pieceIndex int) int {
+	s.countDownload(d, -1)
 	size := d.markStored(pieceIndex)
+	s.countDownload(d, 1)
+	d.lastPieceAt = s.now
 	if !d.relay.active {
-		s.downlink.remainingBytes -= int64(size)
 		s.downlink.receivedBytes += int64(size)
+		s.downlink.lastPieceAt = s.now
 	}
 	if d.remainingBytes == 0 {
 		s.endDownload(d, nil)
@@ -296,13 +326,14 @@ func (s *Scheduler) recordPiece(d *download, pieceIndex int) int {
 func (d *download) releasePiece(pieceIndex int) {
 	if pieceIndex == PieceHashesIndex {
 		d.pieceHashesSource = nil
-	} else if !d.stored.Test(uint(pieceIndex)) {
+	} else if !d.stored.Test(uint(pieceIndex)) && !d.reserved.Test(uint(pieceIndex)) {
 		d.excluded.Clear(uint(pieceIndex))
 		d.needsReset = true
 	}
 }
 
 func (s *Scheduler) maintainDownloads() {
+	s.demandOrder = nil
 	s.updateSizeRank()
 	s.reportStarvation()
 	s.updateRelayUrgency()

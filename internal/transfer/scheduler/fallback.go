@@ -33,8 +33,10 @@ type ServerRequest struct {
 	Key index.BlobKey
 	// FromOrigin selects the origin instead of the mirrors.
 	FromOrigin bool
-	FirstPiece int
-	PieceCount int
+	// UsesSpareCapacity is set if the request only shortens a client's wait. Its failure does not lead to the origin.
+	UsesSpareCapacity bool
+	FirstPiece        int
+	PieceCount        int
 
 	download *download
 	sentAt   time.Duration
@@ -53,6 +55,8 @@ const (
 	// ServerNotFound means that the server answered that it lacks the blob.
 	ServerNotFound
 	ServerFailed
+	// ServerBusy means that the mirrors work but refuse more requests at present.
+	ServerBusy
 )
 
 // serverState holds the totals of all server requests.
@@ -208,20 +212,22 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 		f.isDelivering = false
 		if request.FromOrigin {
 			s.handleOriginMiss(d, result)
+		} else if result == ServerBusy && s.now-max(d.startedAt, s.downlink.lastPieceAt) < maxFallbackDelay {
+			f.retryAt = s.now + s.drawDuration(serverRetryInterval/2, serverRetryInterval)
 		} else {
 			s.handleMirrorMiss(d)
 		}
 	}
-	s.maintainFallback(d)
 	s.maintainRequest(d)
 }
 
-// fillServerRequests gives free request slots to waiting downloads, starting at a random one.
+// fillServerRequests gives free request slots to the waiting downloads, in the order of demand.
 func (s *Scheduler) fillServerRequests() {
-	downloads := s.downloads.values
-	offset := s.Random.IntN(len(downloads) + 1)
-	for i := 0; i < len(downloads) && len(s.servers.requests) < maxServerRequests; i++ {
-		if d := downloads[(i+offset)%len(downloads)]; d.started {
+	for _, d := range s.listByDemand() {
+		if len(s.servers.requests) >= maxServerRequests {
+			return
+		}
+		if d.started {
 			s.maintainFallback(d)
 		}
 	}

@@ -51,7 +51,7 @@ func (s *Scheduler) admitFirstCopy(d *download, pieceIndex int) bool {
 		unsentCount := c.countUnsentCopies()
 		// A large blob needs the most time, so smaller ones do not hold it back.
 		if c.download.Size >= d.Size {
-			backlog += (unsentCount + copiesPerUpload - 1) / copiesPerUpload * c.download.getPieceLength(c.pieceIndex)
+			backlog += (unsentCount + copiesPerUpload - 1) / copiesPerUpload * c.download.pieceLength(c.pieceIndex)
 		}
 		return unsentCount == 0
 	})

@@ -54,6 +54,7 @@ type Effects interface {
 	ConnectOrigin()
 	Announce(announce discovery.Announce)
 	// FetchFromServer is answered by HandleServerPiece calls and one HandleServerResult.
+	// StopDownload ends the request too, and later reports of it are ignored.
 	FetchFromServer(request *ServerRequest)
 	// LookupComplete returns the stored complete blob that has key.
 	LookupComplete(key index.BlobKey) (index.Blob, bool)
@@ -91,6 +92,7 @@ type Scheduler struct {
 	uploadLimit   uploadLimit
 	relayCount    int
 	relayUrgency  reportedUrgency
+	demandOrder   []*download // cache of listByDemand
 	flushQueue    []*neighbor
 	startQueue    []*download
 	startTime     time.Duration // when startQueue is processed

@@ -113,7 +113,7 @@ func reserveUnseededPieces(b *blobState, size int) *bitset.BitSet {
 	for pieceIndex := firstIndex; pieceIndex < endIndex && size > 0; pieceIndex++ {
 		if !b.seed.pieces.Test(uint(pieceIndex)) {
 			reserved.Set(uint(pieceIndex))
-			size -= b.getPieceLength(pieceIndex)
+			size -= b.pieceLength(pieceIndex)
 		}
 	}
 	b.seed.pieces.InPlaceUnion(reserved)

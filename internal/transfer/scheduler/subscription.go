@@ -49,8 +49,8 @@ func (b *blobState) describe(blob index.Blob) {
 	}
 }
 
-// getPieceLength returns the length of a piece or of the piece hash list.
-func (b *blobState) getPieceLength(pieceIndex int) int {
+// pieceLength returns the length of a piece or of the piece hash list.
+func (b *blobState) pieceLength(pieceIndex int) int {
 	if pieceIndex == PieceHashesIndex {
 		return b.pieceCount * sha256.Size
 	}

@@ -172,7 +172,7 @@ func (s *Scheduler) recordAccepted(sub *subscription, pieceIndex int) (int, erro
 			s.recordSeededPiece(sub, pieceIndex)
 		}
 	}
-	return sub.blob.getPieceLength(pieceIndex), nil
+	return sub.blob.pieceLength(pieceIndex), nil
 }
 
 func (s *Scheduler) applyReceipts(n *neighbor, receiptCount int) error {

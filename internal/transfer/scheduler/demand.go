@@ -1,0 +1,46 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+
+	"pkgswarm/internal/format/index"
+)
+
+// Demand states who waits for a download. The zero value is a background download, such as prefetch.
+type Demand struct {
+	// Client identifies the client that awaits the blob. It is zero if none does.
+	Client uint64
+	// Position orders the downloads of one client. The client reads the lowest first.
+	Position uint64
+}
+
+// SetDemand replaces the demand of the download of key, if there is one.
+func (s *Scheduler) SetDemand(key index.BlobKey, demand Demand) {
+	if d := s.downloads.get(key); d != nil && d.demand != demand {
+		d.demand = demand
+		s.demandOrder = nil
+	}
+}
+
+// listByDemand returns the downloads in the order in which they get server requests: indexes,
+// then each client's first download, each client's second and so on, and then background downloads.
+// The list may contain downloads that have ended.
+func (s *Scheduler) listByDemand() []*download {
+	if s.demandOrder != nil {
+		return s.demandOrder
+	}
+	order := slices.Clone(s.downloads.values)
+	slices.SortStableFunc(order, func(a, b *download) int { return cmp.Compare(a.demand.Position, b.demand.Position) })
+	downloadCounts := map[uint64]int{0: MaxDownloads}
+	for _, d := range order {
+		downloadCounts[d.demand.Client]++
+		d.demandRank = downloadCounts[d.demand.Client]
+		if d.isIndex {
+			d.demandRank = 0
+		}
+	}
+	slices.SortStableFunc(order, func(a, b *download) int { return a.demandRank - b.demandRank })
+	s.demandOrder = order
+	return order
+}
