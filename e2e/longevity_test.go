@@ -30,7 +30,7 @@ func TestRecoveredOriginRefusesNewBytesUnderARetiredPath(t *testing.T) {
 	s.replaceDisk(s.Origin, filepath.Dir(s.SwarmPath))
 	s.requireNoError(s.Origin.Start(s.ctx))
 	s.archive.Packages[s.getCommonFile(1).PackageIndex].Size += 1024
-	s.requireNoError(s.writer.WriteGeneration(1))
+	s.requireNoError(s.publisher.WriteGeneration(1))
 	_, err := s.Publish(s.ctx)
 	requireEqual(t, "the publish failed", true, err != nil)
 	s.requireSubstring(err.Error(), s.archive.FormatPath(s.getCommonFile(1))+": the package was published with")

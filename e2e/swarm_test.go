@@ -42,10 +42,10 @@ func TestMain(m *testing.M) {
 // swarm is a running cluster with a generated archive. Its methods fail the test on an error.
 type swarm struct {
 	*testbed.Cluster
-	t       *testing.T
-	ctx     context.Context
-	archive *workload.Archive
-	writer  *workload.Writer
+	t         *testing.T
+	ctx       context.Context
+	archive   *workload.Archive
+	publisher *testbed.Publisher
 	// generation is the last generation that publishGeneration published.
 	generation int
 }
@@ -67,7 +67,7 @@ func startSwarm(t *testing.T, config testbed.Config, adjustments ...func(*testbe
 	}
 	s.requireNoError(s.InitializeSwarm(s.ctx))
 	s.requireNoError(s.StartServers(s.ctx))
-	s.writer = workload.NewWriter(s.archive, s.ArchiveDirectory)
+	s.publisher = s.NewPublisher(s.archive)
 	return s
 }
 
@@ -115,7 +115,7 @@ func (s *swarm) writeGeneration() {
 	if s.generation++; s.generation > 1 {
 		s.archive.AddGeneration(0.1, workload.CommonPackage)
 	}
-	s.requireNoError(s.writer.WriteGeneration(s.generation))
+	s.requireNoError(s.publisher.WriteGeneration(s.generation))
 }
 
 // publishGeneration publishes the archive's next generation and synchronizes the mirrors.

@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"sync"
-	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -46,10 +45,10 @@ type Config struct {
 
 type demo struct {
 	Config
-	archive  *workload.Archive
-	writer   *workload.Writer
-	cluster  *testbed.Cluster
-	machines []*machine
+	archive   *workload.Archive
+	publisher *testbed.Publisher
+	cluster   *testbed.Cluster
+	machines  []*machine
 }
 
 // Run runs the demonstration in a temporary directory, which it removes before it returns.
@@ -76,8 +75,8 @@ func Run(ctx context.Context, configuration Config) (err error) {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer d.cluster.Close()
-	d.writer = workload.NewWriter(d.archive, d.cluster.ArchiveDirectory)
-	if err := errors.Join(d.playGenerations(ctx), d.cluster.CheckNoCrashes()); err != nil {
+	d.publisher = d.cluster.NewPublisher(d.archive)
+	if err := errors.Join(d.runGenerations(ctx), d.cluster.CheckNoCrashes()); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	if d.KeepRunning {
@@ -87,15 +86,17 @@ func Run(ctx context.Context, configuration Config) (err error) {
 	return nil
 }
 
-func (d *demo) playGenerations(ctx context.Context) error {
+func (d *demo) runGenerations(ctx context.Context) error {
 	peers, err := d.cluster.StartPeers(ctx, d.PeerCount)
 	if err != nil {
 		return err
 	}
 	var currentMachines []*machine
 	for machineIndex, peer := range peers {
-		m := &machine{peer: peer, archive: d.archive, installed: d.archive.GenerateInstalled(machineIndex), isLagging: (machineIndex+1)%laggingPeriod == 0}
-		if d.machines = append(d.machines, m); !m.isLagging {
+		m := &machine{Machine: peer.NewMachine(d.archive, d.archive.GenerateInstalled(machineIndex)), archive: d.archive}
+		m.isLagging = (machineIndex+1)%laggingPeriod == 0
+		d.machines = append(d.machines, m)
+		if !m.isLagging {
 			currentMachines = append(currentMachines, m)
 		}
 	}
@@ -112,7 +113,7 @@ func (d *demo) playGenerations(ctx context.Context) error {
 		if generation == d.GenerationCount {
 			currentMachines = d.machines
 		}
-		results, err := d.playGeneration(ctx, generation, currentMachines)
+		results, err := d.runGeneration(ctx, generation, currentMachines)
 		if err != nil {
 			return err
 		}
@@ -131,18 +132,15 @@ func (d *demo) playGenerations(ctx context.Context) error {
 func (d *demo) publishGeneration(ctx context.Context, generation int) (published testbed.PublishResult, err error) {
 	files := d.archive.ListChangedFiles(d.archive.ListPackageIndexes(), generation-1, generation)
 	fmt.Fprintf(d.Output, "\nGeneration %d: %d new packages, %s\n", generation, len(files), formatSize(workload.SumSizes(files)))
-	if err := d.writer.WriteGeneration(generation); err != nil {
-		return published, err
-	}
-	start := time.Now()
-	if published, err = d.cluster.Publish(ctx); err != nil {
+	published, duration, err := d.publisher.PublishGeneration(ctx, generation)
+	if err != nil {
 		return published, d.cluster.Origin.AttachLog(err)
 	}
-	fmt.Fprintf(d.Output, "  published %d pieces in %.2f s\n", published.AddedPieceCount, time.Since(start).Seconds())
+	fmt.Fprintf(d.Output, "  published %d pieces in %.2f s\n", published.AddedPieceCount, duration.Seconds())
 	return published, d.cluster.SyncMirrors(ctx)
 }
 
-func (d *demo) playGeneration(ctx context.Context, generation int, machines []*machine) ([]upgradeResult, error) {
+func (d *demo) runGeneration(ctx context.Context, generation int, machines []*machine) ([]upgradeResult, error) {
 	published, err := d.publishGeneration(ctx, generation)
 	if err != nil {
 		return nil, err
@@ -156,7 +154,7 @@ func (d *demo) playGeneration(ctx context.Context, generation int, machines []*m
 		return results, err
 	}
 	return results, d.runOnMachines(ctx, "installing", machines, func(ctx context.Context, _ int, m *machine) error {
-		_, err := m.aptRoot.RunAptGet(ctx, "--no-download", "--option", "DPkg::Options::=--force-unsafe-io", "upgrade")
+		_, err := m.AptRoot.RunAptGet(ctx, "--no-download", "--option", "DPkg::Options::=--force-unsafe-io", "upgrade")
 		return err
 	})
 }
@@ -169,7 +167,7 @@ func (d *demo) runOnMachines(ctx context.Context, stage string, machines []*mach
 		onProgress(progress)
 		return testbed.RunForEach(ctx, -1, machines, func(ctx context.Context, machineIndex int, m *machine) error {
 			if err := action(ctx, machineIndex, m); err != nil {
-				return m.peer.AttachLog(err)
+				return m.AttachLog(err)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -199,9 +197,9 @@ func (d *demo) printResults(results []upgradeResult) {
 func (d *demo) printInstructions() {
 	first := d.machines[0]
 	fmt.Fprintf(d.Output, "\nThe swarm runs until you press Ctrl-C. Its logs are in %s. Try:\n", d.cluster.Config.LogDirectory)
-	fmt.Fprintf(d.Output, "  http://%s/-/\n  %s status --state-directory %s\n", first.peer.GatewayAddress, d.Binary, first.peer.StateDirectory)
+	fmt.Fprintf(d.Output, "  http://%s/-/\n  %s status --state-directory %s\n", first.GatewayAddress, d.Binary, first.StateDirectory)
 	if d.UseApt {
-		fmt.Fprintf(d.Output, "  PATH=$PATH:/usr/sbin:/sbin APT_CONFIG=%s/apt.conf apt-get install %s\n", first.aptRoot.Directory, d.archive.Packages[d.PackageCount-1].Name)
+		fmt.Fprintf(d.Output, "  PATH=$PATH:/usr/sbin:/sbin APT_CONFIG=%s/apt.conf apt-get install %s\n", first.AptRoot.Directory, d.archive.Packages[d.PackageCount-1].Name)
 	}
 }
 

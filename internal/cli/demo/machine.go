@@ -10,15 +10,12 @@ import (
 
 // machine is one peer with its installed packages.
 type machine struct {
-	peer      *testbed.Node
+	// Machine.AptRoot is nil if the machine uses "pkgswarm get".
+	*testbed.Machine
 	archive   *workload.Archive
-	installed []int
 	isLagging bool
-	// aptRoot is nil if the machine uses "pkgswarm get".
-	aptRoot *testbed.AptRoot
-	// generation and status describe the machine after its last upgrade.
-	generation int
-	status     testbed.Status
+	// status is the peer's status after the last upgrade.
+	status testbed.Status
 }
 
 type upgradeResult struct {
@@ -29,23 +26,25 @@ type upgradeResult struct {
 
 // joinSwarm gives the machine the state of a fresh installation of generation 1: indexes, but no package files.
 func (m *machine) joinSwarm(ctx context.Context, useApt bool) (err error) {
-	m.generation = 1
-	if err := m.peer.WaitForGeneration(ctx, 1); err != nil {
+	m.Generation = 1
+	if err := m.WaitForGeneration(ctx, 1); err != nil {
 		return err
 	}
 	if useApt {
-		if m.aptRoot, err = m.peer.NewAptRoot(m.archive.ExportKeyring()); err != nil {
+		m.AptRoot, err = m.NewAptRoot(m.archive.ExportKeyring())
+		if err != nil {
 			return err
 		}
-		if err := m.aptRoot.SetInstalled(m.archive, m.archive.ListChangedFiles(m.installed, 0, 1)); err != nil {
+		if err := m.AptRoot.SetInstalled(m.archive, m.archive.ListChangedFiles(m.Installed, 0, 1)); err != nil {
 			return err
 		}
-		if _, err := m.aptRoot.Refresh(ctx, m.archive); err != nil {
+		if _, err := m.Refresh(ctx, m.Generation); err != nil {
 			return err
 		}
 	}
-	if m.status, err = m.peer.FetchStatus(ctx); err == nil && m.isLagging {
-		_, err = m.peer.RunCommand(ctx, "hold")
+	m.status, err = m.FetchStatus(ctx)
+	if err == nil && m.isLagging {
+		err = m.SetHold(ctx, true)
 	}
 	return err
 }
@@ -55,20 +54,20 @@ func (m *machine) joinSwarm(ctx context.Context, useApt bool) (err error) {
 func (m *machine) downloadUpgrade(ctx context.Context, generation int, swarmGeneration uint64) (upgradeResult, error) {
 	start := time.Now()
 	if m.isLagging {
-		if _, err := m.peer.RunCommand(ctx, "unhold"); err != nil {
+		if err := m.SetHold(ctx, false); err != nil {
 			return upgradeResult{}, err
 		}
 	}
-	if err := m.peer.WaitForGeneration(ctx, swarmGeneration); err != nil {
+	if err := m.WaitForGeneration(ctx, swarmGeneration); err != nil {
 		return upgradeResult{}, err
 	}
-	files := m.archive.ListChangedFiles(m.installed, m.generation, generation)
+	files := m.archive.ListChangedFiles(m.Installed, m.Generation, generation)
 	if err := m.downloadFiles(ctx, files); err != nil {
 		return upgradeResult{}, err
 	}
 	wait, previous := time.Since(start), m.status
-	status, err := m.peer.FetchStatus(ctx)
-	m.generation, m.status = generation, status
+	status, err := m.FetchStatus(ctx)
+	m.Generation, m.status = generation, status
 	return upgradeResult{
 		wait: wait, fileCount: len(files),
 		peerBytes:   status.BytesFromPeers - previous.BytesFromPeers,
@@ -78,21 +77,22 @@ func (m *machine) downloadUpgrade(ctx context.Context, generation int, swarmGene
 }
 
 func (m *machine) downloadFiles(ctx context.Context, files []workload.File) error {
-	if m.aptRoot != nil {
-		if _, err := m.aptRoot.Refresh(ctx, m.archive); err != nil {
+	if m.AptRoot != nil {
+		if _, err := m.Refresh(ctx, m.Generation); err != nil {
 			return err
 		}
-		if _, err := m.aptRoot.RunAptGet(ctx, "--download-only", "upgrade"); err != nil {
+		// Machine.Download would overwrite dpkg's status, which the installation needs.
+		if _, err := m.AptRoot.RunAptGet(ctx, "--download-only", "upgrade"); err != nil {
 			return err
 		}
-		return m.aptRoot.VerifyDownloads(m.archive, files)
+		return m.AptRoot.VerifyDownloads(m.archive, files)
 	}
 	arguments := []string{"get"}
 	for _, file := range files {
 		arguments = append(arguments, m.archive.FormatPath(file))
 	}
-	if _, err := m.peer.RunCommand(ctx, arguments...); err != nil {
+	if _, err := m.RunCommand(ctx, arguments...); err != nil {
 		return err
 	}
-	return m.peer.NewClient(m.archive).Download(ctx, files, nil)
+	return m.Download(ctx, files, nil)
 }

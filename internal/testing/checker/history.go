@@ -46,7 +46,8 @@ const (
 	KindFinalStatus Kind = "final-status"
 	// KindList is a peer's listing, which showed Files.
 	KindList Kind = "list"
-	// KindResponse is a complete HTTP response for Path with Content.
+	// KindResponse is a complete HTTP response for Path with Content. A client that has compared
+	// every byte with the published file may name its ArchiveVersion instead; see [Recorder.RecordEvent].
 	KindResponse Kind = "response"
 	// KindWrongBytes is a complete or partial response that a streaming client
 	// found to differ from the published file. Error describes it.

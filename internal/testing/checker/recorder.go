@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -37,11 +38,15 @@ func (r *Recorder) RecordArchive(version int, archive Archive) {
 	r.history.Archives[version] = archive
 }
 
-// RecordEvent adds an event that began at startTime and ends now.
+// RecordEvent adds an event that began at startTime and ends now. An event with a Path
+// and an ArchiveVersion gets its Content from that version, which must have been recorded.
 func (r *Recorder) RecordEvent(startTime time.Time, event Event) {
 	event.Host, event.Start, event.End = r.host, startTime.Sub(r.epoch), time.Since(r.epoch)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if event.Path != "" && event.ArchiveVersion > 0 {
+		event.Content = r.history.Archives[event.ArchiveVersion][event.Path]
+	}
 	r.history.Events = append(r.history.Events, &event)
 }
 
@@ -70,13 +75,18 @@ func HashFile(path string) (Content, error) {
 }
 
 // ScanArchive hashes the files that a publish of directory would publish.
-func ScanArchive(directory string) (Archive, error) {
+func ScanArchive(directory string) (Archive, error) { return RescanArchive(directory, nil) }
+
+// RescanArchive is like [ScanArchive], but takes the immutable files below pool/ from previous.
+func RescanArchive(directory string, previous Archive) (Archive, error) {
 	archive := make(Archive)
 	return archive, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		if path == metadataDirectory {
 			return fs.SkipDir
 		}
-		if err == nil && !entry.IsDir() {
+		if content, exists := previous[path]; exists && strings.HasPrefix(path, "pool/") {
+			archive[path] = content
+		} else if err == nil && !entry.IsDir() {
 			archive[path], err = HashFile(filepath.Join(directory, path))
 		}
 		return err

@@ -74,8 +74,8 @@ func setClockOffset(node *testbed.Node, offset time.Duration) error {
 	return errors.Join(binary.Write(file, binary.NativeEndian, int64(offset.Seconds())), file.Close())
 }
 
-func jumpClock(_ context.Context, d *daemon, random *rand.Rand) (healFunc, error) {
+func jumpClock(_ context.Context, d *daemon, random *rand.Rand) (revertFaultFunc, error) {
 	const day = 24 * time.Hour
 	offset := drawItem(random, []time.Duration{-3650 * day, -30 * day, -time.Hour, time.Hour, 30 * day, 3650 * day})
-	return func() error { return setClockOffset(d.getNode(), 0) }, setClockOffset(d.getNode(), offset)
+	return func() error { return setClockOffset(d.node(), 0) }, setClockOffset(d.node(), offset)
 }

@@ -39,21 +39,21 @@ type status struct {
 	Voting           bool `json:"voting"`
 }
 
-func (d *daemon) getNode() *testbed.Node { return d.currentNode.Load() }
+func (d *daemon) node() *testbed.Node { return d.currentNode.Load() }
 
 func (d *daemon) recordEvent(startTime time.Time, event checker.Event) {
-	event.Node = d.getNode().Name
+	event.Node = d.node().Name
 	d.recorder.RecordEvent(startTime, event)
 }
 
 // callMethod does what a command does, without the CPU time of a process start.
 func (d *daemon) callMethod(ctx context.Context, method string, request any) error {
-	_, err := control.Call[control.Empty](ctx, d.getNode().StateDirectory, method, request, nil)
+	_, err := control.Call[control.Empty](ctx, d.node().StateDirectory, method, request, nil)
 	return err
 }
 
 func (d *daemon) fetchStatus(ctx context.Context) (status, error) {
-	return control.Call[status](ctx, d.getNode().StateDirectory, control.StatusMethod, control.Empty{}, nil)
+	return control.Call[status](ctx, d.node().StateDirectory, control.StatusMethod, control.Empty{}, nil)
 }
 
 // waitForStatus returns the first status that isReached accepts, or else the last one.
@@ -61,7 +61,7 @@ func (d *daemon) waitForStatus(ctx context.Context, isReached func(status) bool)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	err = testbed.WaitUntil(ctx, recoveryTimeout, func(ctx context.Context) error {
-		if err := d.getNode().CheckNotCrashed(); err != nil {
+		if err := d.node().CheckNotCrashed(); err != nil {
 			cancel(err)
 		}
 		current, err := d.fetchStatus(ctx)
@@ -69,7 +69,7 @@ func (d *daemon) waitForStatus(ctx context.Context, isReached func(status) bool)
 			return err
 		}
 		if last = current; !isReached(current) {
-			return fmt.Errorf("%s has the status %+v", d.getNode().Name, current)
+			return fmt.Errorf("%s has the status %+v", d.node().Name, current)
 		}
 		return nil
 	})
@@ -78,7 +78,7 @@ func (d *daemon) waitForStatus(ctx context.Context, isReached func(status) bool)
 
 func (d *daemon) startProcess(ctx context.Context) error {
 	d.launchTime.Store(new(time.Now()))
-	if err := d.getNode().Launch(); err != nil {
+	if err := d.node().Launch(); err != nil {
 		return err
 	}
 	_, err := d.waitForStatus(ctx, func(status) bool { return true })
@@ -87,38 +87,38 @@ func (d *daemon) startProcess(ctx context.Context) error {
 
 // killProcess sends SIGKILL. It returns an error if the process had already ended by itself.
 func (d *daemon) killProcess() error {
-	defer d.getNode().Kill()
-	return d.getNode().CheckNotCrashed()
+	defer d.node().Kill()
+	return d.node().CheckNotCrashed()
 }
 
-func (d *daemon) newRestart(ctx context.Context) healFunc {
+func (d *daemon) newRestart(ctx context.Context) revertFaultFunc {
 	return func() error { return d.startProcess(ctx) }
 }
 
-func killDaemon(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
+func killDaemon(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFunc, error) {
 	return d.newRestart(ctx), d.killProcess()
 }
 
-func terminateDaemon(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
-	return d.newRestart(ctx), d.getNode().Stop()
+func terminateDaemon(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFunc, error) {
+	return d.newRestart(ctx), d.node().Stop()
 }
 
-func pauseDaemon(_ context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
-	d.getNode().Pause()
+func pauseDaemon(_ context.Context, d *daemon, _ *rand.Rand) (revertFaultFunc, error) {
+	d.node().Pause()
 	return func() error {
-		d.getNode().Resume()
+		d.node().Resume()
 		return nil
 	}, nil
 }
 
-func holdGeneration(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
+func holdGeneration(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFunc, error) {
 	setHold := func(onHold bool) error { return d.callMethod(ctx, peer.HoldMethod, peer.HoldRequest{OnHold: onHold}) }
 	return func() error { return setHold(false) }, setHold(true)
 }
 
 // startSecondDaemon requires that a second daemon on other ports refuses the state directory.
-func startSecondDaemon(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
-	node := d.getNode()
+func startSecondDaemon(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFunc, error) {
+	node := d.node()
 	role, _, _ := strings.Cut(node.Name, "-")
 	arguments := append([]string{role, "--listen", netip.AddrPortFrom(node.Host.Address, 9000).String()}, node.Flags...)
 	if node.GatewayAddress != "" {

@@ -27,7 +27,7 @@ const (
 var originBackupFiles = []string{"swarm.toml", "signing.key"}
 
 func (d *daemon) formatPath(name string) string {
-	return filepath.Join(d.getNode().StateDirectory, name)
+	return filepath.Join(d.node().StateDirectory, name)
 }
 
 // listBlobs returns the paths of the complete files in the daemon's store.
@@ -52,7 +52,7 @@ func copyFiles(ctx context.Context, paths ...string) error {
 
 // removeState empties the state directory except for keptNames.
 func (d *daemon) removeState(keptNames ...string) error {
-	entries, err := os.ReadDir(d.getNode().StateDirectory)
+	entries, err := os.ReadDir(d.node().StateDirectory)
 	for _, entry := range entries {
 		if !slices.Contains(keptNames, entry.Name()) {
 			err = errors.Join(err, os.RemoveAll(d.formatPath(entry.Name())))
@@ -61,8 +61,8 @@ func (d *daemon) removeState(keptNames ...string) error {
 	return err
 }
 
-func cutPower(ctx context.Context, d *daemon, random *rand.Rand) (healFunc, error) {
-	if err := d.getNode().CheckNotCrashed(); err != nil {
+func cutPower(ctx context.Context, d *daemon, random *rand.Rand) (revertFaultFunc, error) {
+	if err := d.node().CheckNotCrashed(); err != nil {
 		return nil, err
 	}
 	powerContext, cancel := context.WithTimeout(ctx, powerLossTimeout)
@@ -77,36 +77,36 @@ func cutPower(ctx context.Context, d *daemon, random *rand.Rand) (healFunc, erro
 	})
 	<-powerContext.Done()
 	d.disk.CutPower()
-	d.getNode().Kill()
+	d.node().Kill()
 	return d.newRestart(ctx), d.disk.Reboot(drawItem(random, []*rand.Rand{nil, random}))
 }
 
-// newDiskRepair returns a healFunc that repairs the disk. Like a service manager,
+// newDiskRepair returns a revertFaultFunc that repairs the disk. Like a service manager,
 // it restarts a daemon that has exited because of the disk's errors.
-func (d *daemon) newDiskRepair(ctx context.Context) healFunc {
+func (d *daemon) newDiskRepair(ctx context.Context) revertFaultFunc {
 	return func() error {
 		d.disk.SetInjector(nil)
 		d.disk.SetCapacity(crashfs.DefaultCapacity)
-		if _, err := d.waitForStatus(ctx, func(status) bool { return true }); d.getNode().CheckNotCrashed() == nil {
+		if _, err := d.waitForStatus(ctx, func(status) bool { return true }); d.node().CheckNotCrashed() == nil {
 			return err
 		}
 		return d.startProcess(ctx)
 	}
 }
 
-func failSyncs(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
+func failSyncs(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFunc, error) {
 	d.disk.SetInjector(crashfs.FailSyncs)
 	return d.newDiskRepair(ctx), nil
 }
 
-func fillDisk(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
+func fillDisk(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFunc, error) {
 	d.disk.SetCapacity(d.disk.UsedBytes())
 	return d.newDiskRepair(ctx), nil
 }
 
 // restoreOldDisk takes a backup now, and restores it when the fault ends.
-func restoreOldDisk(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
-	stateDirectory := d.getNode().StateDirectory
+func restoreOldDisk(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFunc, error) {
+	stateDirectory := d.node().StateDirectory
 	backupDirectory := stateDirectory + ".backup"
 	restoreBackup := func() error {
 		return errors.Join(d.removeState(), copyFiles(ctx, backupDirectory+"/.", stateDirectory), os.RemoveAll(backupDirectory))
@@ -117,13 +117,13 @@ func restoreOldDisk(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, err
 	return heal, errors.Join(d.killProcess(), copyFiles(ctx, stateDirectory, backupDirectory), d.startProcess(ctx))
 }
 
-func emptyDisk(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
+func emptyDisk(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFunc, error) {
 	return d.newRestart(ctx), errors.Join(d.killProcess(), d.editDisk(checker.KindDiskReplacement, func() error {
 		return d.removeState(originBackupFiles...)
 	}))
 }
 
-func deleteStore(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
+func deleteStore(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFunc, error) {
 	return d.newRestart(ctx), errors.Join(d.killProcess(), d.editDisk(checker.KindStoreDamage, func() error {
 		return os.RemoveAll(d.formatPath("store"))
 	}))
@@ -167,7 +167,7 @@ func ignoreNotExist(err error) error {
 
 // damageBlobs damages half of the stored files of a running daemon.
 func damageBlobs(damage damageFunc) daemonFault {
-	return func(_ context.Context, d *daemon, random *rand.Rand) (healFunc, error) {
+	return func(_ context.Context, d *daemon, random *rand.Rand) (revertFaultFunc, error) {
 		return nil, d.editDisk(checker.KindStoreDamage, func() (err error) {
 			for _, path := range d.listBlobs() {
 				if random.IntN(2) == 0 {
@@ -180,7 +180,7 @@ func damageBlobs(damage damageFunc) daemonFault {
 }
 
 // damageBlobsAndDeleteDatabase makes the daemon find corrupt files while it starts.
-func damageBlobsAndDeleteDatabase(ctx context.Context, d *daemon, random *rand.Rand) (healFunc, error) {
+func damageBlobsAndDeleteDatabase(ctx context.Context, d *daemon, random *rand.Rand) (revertFaultFunc, error) {
 	killError := d.killProcess()
 	_, damageError := damageBlobs(flipBit)(ctx, d, random)
 	return d.newRestart(ctx), errors.Join(killError, damageError, d.editDisk(checker.KindStoreDamage, func() error {
@@ -189,10 +189,10 @@ func damageBlobsAndDeleteDatabase(ctx context.Context, d *daemon, random *rand.R
 }
 
 // damageMetadata flips bits in one database, vote or state file of a stopped daemon.
-func damageMetadata(ctx context.Context, d *daemon, random *rand.Rand) (healFunc, error) {
+func damageMetadata(ctx context.Context, d *daemon, random *rand.Rand) (revertFaultFunc, error) {
 	return d.newRestart(ctx), errors.Join(d.killProcess(), d.editDisk(checker.KindStoreDamage, func() error {
 		var paths []string
-		err := filepath.WalkDir(d.getNode().StateDirectory, func(path string, entry fs.DirEntry, err error) error {
+		err := filepath.WalkDir(d.node().StateDirectory, func(path string, entry fs.DirEntry, err error) error {
 			switch {
 			case err != nil:
 			case entry.Name() == "blobs" || entry.Name() == "trackers":

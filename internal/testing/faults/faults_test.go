@@ -114,12 +114,12 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 }
 
 // loseStateSilently acts like a peer that loses its files in a crash. It first checks that clock jumps take effect.
-func loseStateSilently(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
+func loseStateSilently(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFunc, error) {
 	const offset = 48 * time.Hour
-	if err := setClockOffset(d.getNode(), offset); err != nil {
+	if err := setClockOffset(d.node(), offset); err != nil {
 		return nil, err
 	}
-	response, err := d.getNode().Host.NewHTTPClient().Get("http://" + d.getNode().GatewayAddress + "/-/healthz")
+	response, err := d.node().Host.NewHTTPClient().Get("http://" + d.node().GatewayAddress + "/-/healthz")
 	if err != nil {
 		return nil, err
 	}

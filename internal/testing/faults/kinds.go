@@ -11,11 +11,11 @@ import (
 	"pkgswarm/internal/transfer/mirror/mirrortest"
 )
 
-// healFunc ends a fault.
-type healFunc func() error
+// revertFaultFunc ends a fault.
+type revertFaultFunc func() error
 
 // injectFunc starts a fault. After an error, the run ends without healing.
-type injectFunc func(ctx context.Context, r *run, fault Fault) (healFunc, error)
+type injectFunc func(ctx context.Context, r *run, fault Fault) (revertFaultFunc, error)
 
 // exclusionGroup names kinds of which a schedule has at most one fault.
 type exclusionGroup int
@@ -102,15 +102,15 @@ func listKinds() []faultKind {
 	return kinds
 }
 
-// daemonFault starts a fault of one daemon. Its healFunc may be nil.
-type daemonFault func(ctx context.Context, d *daemon, random *rand.Rand) (healFunc, error)
+// daemonFault starts a fault of one daemon. Its revertFaultFunc may be nil.
+type daemonFault func(ctx context.Context, d *daemon, random *rand.Rand) (revertFaultFunc, error)
 
 // injectOnEach applies inject to each target. A daemon has one such fault at a
 // time. All targets are locked first, in ascending order, because the fault that
 // holds one of them may need the others running in order to heal.
 func injectOnEach(inject daemonFault) injectFunc {
-	return func(ctx context.Context, r *run, fault Fault) (healFunc, error) {
-		var heals []healFunc
+	return func(ctx context.Context, r *run, fault Fault) (revertFaultFunc, error) {
+		var heals []revertFaultFunc
 		random := fault.newRandom()
 		for _, target := range fault.Targets {
 			if err := r.daemons[fault.kind.role][target].faultLock.Acquire(ctx, 1); err != nil {
@@ -119,7 +119,7 @@ func injectOnEach(inject daemonFault) injectFunc {
 		}
 		for _, target := range fault.Targets {
 			d := r.daemons[fault.kind.role][target]
-			r.logger.Info("injecting", "fault", fault.Name(), "node", d.getNode().Name)
+			r.logger.Info("injecting", "fault", fault.Name(), "node", d.node().Name)
 			heal, err := inject(ctx, d, random)
 			if err != nil {
 				return nil, err
@@ -137,7 +137,7 @@ func injectOnEach(inject daemonFault) injectFunc {
 	}
 }
 
-func combineHeals(heals []healFunc) healFunc {
+func combineHeals(heals []revertFaultFunc) revertFaultFunc {
 	return func() (err error) {
 		for _, heal := range heals {
 			err = errors.Join(err, heal())

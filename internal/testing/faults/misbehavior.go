@@ -15,12 +15,12 @@ const minBannedOffenseCount = 5
 
 // startMockPeers adds misbehaving peers until they are 20% of the swarm.
 func startMockPeers(behaviors ...mockpeer.Behavior) injectFunc {
-	return func(ctx context.Context, r *run, _ Fault) (healFunc, error) {
+	return func(ctx context.Context, r *run, _ Fault) (revertFaultFunc, error) {
 		swarm, err := index.LoadSwarm(r.cluster.SwarmPath)
 		if err != nil {
 			return nil, err
 		}
-		var heals []healFunc
+		var heals []revertFaultFunc
 		for mockIndex := range max(len(behaviors), (r.schedule.PeerCount+3)/4) {
 			host, err := r.cluster.Router.AddHost()
 			if err != nil {

@@ -34,14 +34,14 @@ func (r *run) addSiteHosts(ctx context.Context, hostCount int) error {
 func (r *run) formatTargetAddresses(fault Fault) string {
 	var addresses []string
 	for _, target := range fault.Targets {
-		addresses = append(addresses, r.daemons[fault.kind.role][target].getNode().Host.Address.String())
+		addresses = append(addresses, r.daemons[fault.kind.role][target].node().Host.Address.String())
 	}
 	return "{ " + strings.Join(addresses, ", ") + " }"
 }
 
 // dropPackets makes both routers silently drop the packets that match one of the nftables expressions.
 // The hosts of the site do so too, because no router sees their addresses or their packets to the LAN.
-func (r *run) dropPackets(ctx context.Context, expressions ...string) (healFunc, error) {
+func (r *run) dropPackets(ctx context.Context, expressions ...string) (revertFaultFunc, error) {
 	table := fmt.Sprintf("table inet partition%d", r.nameCount.Add(1))
 	applyScripts := func(routerScript, hostScript string) error {
 		return errors.Join(r.cluster.Router.ApplyFirewall(ctx, routerScript), r.cluster.ServerRouter.ApplyFirewall(ctx, routerScript),
@@ -57,7 +57,7 @@ func (r *run) dropPackets(ctx context.Context, expressions ...string) (healFunc,
 
 // partitionTargets separates the targets from all other hosts, in the given directions.
 func partitionTargets(dropsInbound, dropsOutbound bool) injectFunc {
-	return func(ctx context.Context, r *run, fault Fault) (healFunc, error) {
+	return func(ctx context.Context, r *run, fault Fault) (revertFaultFunc, error) {
 		var expressions []string
 		if dropsInbound {
 			expressions = append(expressions, fmt.Sprintf("ip saddr != %[1]s ip daddr %[1]s", r.formatTargetAddresses(fault)))
@@ -70,13 +70,13 @@ func partitionTargets(dropsInbound, dropsOutbound bool) injectFunc {
 }
 
 // separatePeers leaves the targets their servers, but none of the sources that the tracker names among them.
-func separatePeers(ctx context.Context, r *run, fault Fault) (healFunc, error) {
+func separatePeers(ctx context.Context, r *run, fault Fault) (revertFaultFunc, error) {
 	return r.dropPackets(ctx, fmt.Sprintf("ip saddr %[1]s ip daddr %[1]s", r.formatTargetAddresses(fault)))
 }
 
 // setMirrorFault replaces any current fault of the targets with mirrorFault.
 func setMirrorFault(mirrorFault mirrortest.Fault) injectFunc {
-	return func(_ context.Context, r *run, fault Fault) (healFunc, error) {
+	return func(_ context.Context, r *run, fault Fault) (revertFaultFunc, error) {
 		for _, target := range fault.Targets {
 			r.mirrorFaults[target].Store(&mirrorFault)
 		}
@@ -104,7 +104,7 @@ func (r *run) newMirrorMiddleware(mirrorIndex int) testbed.Middleware {
 func (r *run) recordFetch(request *http.Request) {
 	path, clientAddress := request.URL.Path[1:], netip.MustParseAddrPort(request.RemoteAddr).Addr()
 	peers := r.daemons[RolePeer]
-	peerIndex := slices.IndexFunc(peers, func(d *daemon) bool { return d.getNode().Host.Address == clientAddress })
+	peerIndex := slices.IndexFunc(peers, func(d *daemon) bool { return d.node().Host.Address == clientAddress })
 	if content, exists := r.lookupPackage(path); exists && peerIndex >= 0 && request.Method == http.MethodGet {
 		peers[peerIndex].recordEvent(*peers[peerIndex].launchTime.Load(), checker.Event{Kind: checker.KindFetch, Path: path, Content: content})
 	}

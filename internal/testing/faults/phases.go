@@ -62,7 +62,7 @@ func (r *run) publishAndConverge(ctx context.Context) error {
 }
 
 func (r *run) upgradeMachines(ctx context.Context) error {
-	return r.runOnMachines(ctx, func(m *machine, ctx context.Context) error { return m.upgradeToVersion(ctx, r.publisher.version) })
+	return r.runOnMachines(ctx, func(m *machine, ctx context.Context) error { return m.upgradeToVersion(ctx, r.publisher.Generation) })
 }
 
 func (r *run) publishAndUpgrade(ctx context.Context) error {

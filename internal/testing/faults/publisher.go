@@ -26,29 +26,30 @@ const (
 // publisher publishes one directory. All publishers take archive versions from one counter.
 type publisher struct {
 	*run
-	origin    *daemon
-	directory string
-	writer    *workload.Writer
-	version   int
+	*testbed.Publisher
+	origin *daemon
 }
 
 func (r *run) newPublisher(origin *daemon, directory string) *publisher {
-	return &publisher{run: r, origin: origin, directory: directory, writer: workload.NewWriter(r.archive, directory)}
+	p := &publisher{run: r, origin: origin, Publisher: origin.node().NewPublisher(r.archive, directory)}
+	p.OnEvent, p.OnArchive = r.recorder.RecordEvent, r.recordArchive
+	return p
 }
 
+// writeNextVersion holds versionMutex, so that all earlier versions are recorded before this one is published.
 func (p *publisher) writeNextVersion() error {
-	p.version = int(p.versionCount.Add(1))
-	if err := p.writer.WriteGeneration(p.version); err != nil {
-		return err
-	}
-	archive, err := checker.ScanArchive(p.directory)
-	p.recorder.RecordArchive(p.version, archive)
+	p.versionMutex.Lock()
+	defer p.versionMutex.Unlock()
+	return p.WriteGeneration(int(p.versionCount.Add(1)))
+}
+
+func (r *run) recordArchive(version int, archive checker.Archive) {
+	r.recorder.RecordArchive(version, archive)
 	for path, content := range archive {
 		if strings.HasPrefix(path, "pool/") {
-			p.packageContents.Store(path, content)
+			r.packageContents.Store(path, content)
 		}
 	}
-	return err
 }
 
 func (r *run) lookupPackage(path string) (checker.Content, bool) {
@@ -58,17 +59,13 @@ func (r *run) lookupPackage(path string) (checker.Content, bool) {
 }
 
 func (p *publisher) runPublish(ctx context.Context) (generation uint64, err error) {
-	startTime := time.Now()
-	result, err := testbed.RunJSONCommand[testbed.PublishResult](ctx, p.origin.getNode(), "publish", p.directory)
-	event := checker.Event{Kind: checker.KindPublish, ArchiveVersion: p.version, Generation: result.Generation, NextPieceNumber: result.NextPieceNumber}
-	if err != nil {
-		event.Error = err.Error()
-	} else {
+	p.Origin = p.origin.node()
+	result, err := p.Publish(ctx)
+	if err == nil {
 		p.acknowledgementCount.Add(1)
 	}
-	p.origin.recordEvent(startTime, event)
-	p.logger.Info("publish ended", "node", p.origin.getNode().Name, "version", p.version, "generation", result.Generation, "acknowledged", err == nil,
-		"output", event.Error[strings.Index(event.Error, ": ")+1:])
+	p.logger.Info("publish ended",
+		"node", p.Origin.Name, "version", p.Generation, "generation", result.Generation, "error", err)
 	return result.Generation, err
 }
 
@@ -128,13 +125,13 @@ func (r *run) syncMirrorsPartially(random *rand.Rand) (err error) {
 }
 
 // startPublisher publishes a new directory through origin until the result is called.
-func (r *run) startPublisher(ctx context.Context, origin *daemon) healFunc {
+func (r *run) startPublisher(ctx context.Context, origin *daemon) revertFaultFunc {
 	directory := filepath.Join(r.cluster.Config.Directory, fmt.Sprintf("archive-%d", r.nameCount.Add(1)))
 	return r.startBackgroundTask(ctx, func(ctx context.Context) error {
 		return r.newPublisher(origin, directory).publishContinuously(ctx, func() error { return nil })
 	})
 }
 
-func publishConcurrently(ctx context.Context, r *run, _ Fault) (healFunc, error) {
+func publishConcurrently(ctx context.Context, r *run, _ Fault) (revertFaultFunc, error) {
 	return r.startPublisher(ctx, r.publisher.origin), nil
 }

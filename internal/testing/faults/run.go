@@ -51,6 +51,7 @@ type run struct {
 	packageContents                                             sync.Map // path to checker.Content
 	banPatterns                                                 sync.Map // running *mockpeer.Peer to the *regexp.Regexp of its ban
 	disks                                                       sync.Map // set of *crashfs.FileSystem
+	versionMutex                                                sync.Mutex
 	backgroundTasks                                             sync.WaitGroup
 }
 
@@ -110,7 +111,9 @@ func (r *run) addMachine(peerIndex int) error {
 	installedPackages := slices.DeleteFunc(r.archive.ListPackageIndexes(), func(packageIndex int) bool {
 		return packageIndex >= r.archive.Config.BasePackageCount && random.IntN(4) > 0
 	})
-	r.machines = append(r.machines, &machine{daemon: r.daemons[RolePeer][peerIndex], run: r, random: random, installedPackages: installedPackages})
+	user := node.NewMachine(r.archive, installedPackages)
+	user.OnEvent = r.recorder.RecordEvent
+	r.machines = append(r.machines, &machine{daemon: r.daemons[RolePeer][peerIndex], user: user, run: r, random: random})
 	return err
 }
 
@@ -128,7 +131,7 @@ func (r *run) addDaemons() error {
 // startCluster starts every node. Every third peer drops inbound connections.
 func (r *run) startCluster(ctx context.Context) (err error) {
 	for peerIndex := 2; peerIndex < len(r.machines); peerIndex += 3 {
-		err = errors.Join(err, r.machines[peerIndex].getNode().Host.DropInboundConnections(ctx))
+		err = errors.Join(err, r.machines[peerIndex].node().Host.DropInboundConnections(ctx))
 	}
 	for mirrorIndex, mirror := range r.cluster.Mirrors {
 		mirror.SetMiddleware(r.newMirrorMiddleware(mirrorIndex))
@@ -154,7 +157,7 @@ func (r *run) runOnDaemons(ctx context.Context, action func(context.Context, Rol
 func (r *run) runOnMachines(ctx context.Context, action func(*machine, context.Context) error) error {
 	return testbed.RunForEach(ctx, -1, r.machines, func(ctx context.Context, _ int, m *machine) error {
 		if err := action(m, ctx); err != nil {
-			return fmt.Errorf("%s: %w", m.getNode().Name, err)
+			return fmt.Errorf("%s: %w", m.node().Name, err)
 		}
 		return nil
 	})

@@ -17,7 +17,7 @@ func (r *run) formatInitPath(name string) string {
 }
 
 // startSecondOrigin publishes other archive versions through another origin with the same key.
-func startSecondOrigin(ctx context.Context, r *run, _ Fault) (healFunc, error) {
+func startSecondOrigin(ctx context.Context, r *run, _ Fault) (revertFaultFunc, error) {
 	node, err := r.cluster.AddServer(string(RoleOrigin))
 	if err != nil {
 		return nil, err
@@ -27,7 +27,7 @@ func startSecondOrigin(ctx context.Context, r *run, _ Fault) (healFunc, error) {
 		copyFiles(ctx, r.formatInitPath("")+"/.", node.StateDirectory), d.startProcess(ctx)); err != nil {
 		return nil, err
 	}
-	return combineHeals([]healFunc{r.startPublisher(ctx, d), d.killProcess}), nil
+	return combineHeals([]revertFaultFunc{r.startPublisher(ctx, d), d.killProcess}), nil
 }
 
 // replaceMachine kills d for good, and gives it a stopped node with a new address and an empty disk.
@@ -43,30 +43,30 @@ func (r *run) replaceMachine(d *daemon, role Role, flags ...string) error {
 }
 
 // rebuildOrigin follows docs/guides/publishing.md with only swarm.toml and the root key.
-func rebuildOrigin(ctx context.Context, r *run, fault Fault) (healFunc, error) {
-	return injectOnEach(func(ctx context.Context, d *daemon, random *rand.Rand) (healFunc, error) {
+func rebuildOrigin(ctx context.Context, r *run, fault Fault) (revertFaultFunc, error) {
+	return injectOnEach(func(ctx context.Context, d *daemon, random *rand.Rand) (revertFaultFunc, error) {
 		stolenFlag := drawItem(random, []string{"--stolen=false", "--stolen"})
 		rotateKey := func(ctx context.Context) error {
-			_, err := d.getNode().RunCommand(ctx, "rotate-key", stolenFlag, "--root-key", r.formatInitPath("root.key"), "--origin", "http://"+d.getNode().Address)
+			_, err := d.node().RunCommand(ctx, "rotate-key", stolenFlag, "--root-key", r.formatInitPath("root.key"), "--origin", "http://"+d.node().Address)
 			return err
 		}
 		return func() error {
-			return errors.Join(d.editDisk(checker.KindDiskReplacement, func() error { return copyFiles(ctx, r.cluster.SwarmPath, d.getNode().StateDirectory) }),
+			return errors.Join(d.editDisk(checker.KindDiskReplacement, func() error { return copyFiles(ctx, r.cluster.SwarmPath, d.node().StateDirectory) }),
 				testbed.WaitUntil(ctx, recoveryTimeout, rotateKey), d.startProcess(ctx))
 		}, r.replaceMachine(d, RoleOrigin)
 	})(ctx, r, fault)
 }
 
 // replaceTracker follows docs/guides/publishing.md for a tracker whose key and address are lost.
-func replaceTracker(ctx context.Context, r *run, fault Fault) (healFunc, error) {
-	return injectOnEach(func(ctx context.Context, d *daemon, _ *rand.Rand) (healFunc, error) {
-		lostAddress, keyPath := d.getNode().Address, r.formatInitPath(d.getNode().Name+"-replacement.key")
+func replaceTracker(ctx context.Context, r *run, fault Fault) (revertFaultFunc, error) {
+	return injectOnEach(func(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFunc, error) {
+		lostAddress, keyPath := d.node().Address, r.formatInitPath(d.node().Name+"-replacement.key")
 		changeRoster := func(ctx context.Context) error {
-			origin := r.publisher.origin.getNode()
+			origin := r.publisher.origin.node()
 			// An earlier attempt may have taken effect although it failed.
 			roster, err := origin.RunCommand(ctx, "roster", "show")
-			if err == nil && !strings.Contains(string(roster), d.getNode().Address) {
-				_, err = origin.RunCommand(ctx, "roster", "replace-tracker", "--key", keyPath, lostAddress, d.getNode().Address)
+			if err == nil && !strings.Contains(string(roster), d.node().Address) {
+				_, err = origin.RunCommand(ctx, "roster", "replace-tracker", "--key", keyPath, lostAddress, d.node().Address)
 			}
 			return err
 		}

@@ -18,7 +18,7 @@ func (s *soak) measureRoles(ctx context.Context) (Measurements, error) {
 	nodesByRole := map[string][]*testbed.Node{"origin": {s.Origin}, "tracker": s.Trackers}
 	for _, machine := range s.machines {
 		if machine.behavior == stable {
-			nodesByRole["peer"] = append(nodesByRole["peer"], machine.peer)
+			nodesByRole["peer"] = append(nodesByRole["peer"], machine.Node)
 		}
 	}
 	values := Measurements{"peer_index_bytes": measureDiskUsage(filepath.Join(nodesByRole["peer"][0].StateDirectory, "catalog.db"))}

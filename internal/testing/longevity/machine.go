@@ -1,12 +1,11 @@
 package longevity
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"sync"
 	"time"
 
 	"pkgswarm/internal/testing/checker"
@@ -35,30 +34,15 @@ const (
 	behaviorCount
 )
 
-// contentTable holds the scanned archive of each generation. It is safe for concurrent use.
-type contentTable struct{ archives sync.Map }
-
-func (t *contentTable) addArchive(generation int, archive checker.Archive) {
-	t.archives.Store(generation, archive)
-}
-
-func (t *contentTable) getContent(generation int, path string) checker.Content {
-	stored, _ := t.archives.Load(generation)
-	archive, _ := stored.(checker.Archive)
-	return archive[path]
-}
-
 // machine is a peer with its apt client.
 type machine struct {
-	soak      *soak
-	behavior  behavior
-	peer      *testbed.Node
-	client    *testbed.Client
-	random    *rand.Rand
-	installed []int
-	// generation is that of the last upgrade, and nextGeneration the earliest for the next.
-	generation, nextGeneration int
-	isOnHold                   bool
+	*testbed.Machine
+	soak     *soak
+	behavior behavior
+	random   *rand.Rand
+	// nextGeneration is the earliest generation of the next upgrade.
+	nextGeneration int
+	isOnHold       bool
 }
 
 func (s *soak) addMachines() error {
@@ -67,10 +51,14 @@ func (s *soak) addMachines() error {
 		if err != nil {
 			return err
 		}
-		s.machines = append(s.machines, &machine{
-			soak: s, behavior: behavior(machineIndex) % behaviorCount, peer: peer, client: peer.NewClient(s.archive),
-			random: workload.NewRandom(s.config.Seed, "soak", machineIndex), installed: s.archive.GenerateInstalled(machineIndex),
-		})
+		m := &machine{
+			Machine: peer.NewMachine(s.archive, s.archive.GenerateInstalled(machineIndex)), soak: s,
+			behavior: behavior(machineIndex) % behaviorCount, random: workload.NewRandom(s.config.Seed, "soak", machineIndex),
+		}
+		if s.CheckHistory {
+			m.OnEvent = s.recorder.RecordEvent
+		}
+		s.machines = append(s.machines, m)
 	}
 	return nil
 }
@@ -84,16 +72,16 @@ func (m *machine) runRound(ctx context.Context, generation int) error {
 	switch {
 	case err != nil:
 	case m.behavior == restarting && m.random.IntN(restartDivisor) == 0:
-		if m.peer.Kill(); m.random.IntN(diskLossDivisor) == 0 {
-			m.soak.recordEvent(time.Now(), m.peer, checker.Event{Kind: checker.KindDiskReplacement})
-			m.generation, err = 0, os.RemoveAll(m.peer.StateDirectory)
+		if m.Kill(); m.random.IntN(diskLossDivisor) == 0 {
+			m.RecordEvent(time.Now(), checker.Event{Kind: checker.KindDiskReplacement})
+			m.Generation, err = 0, os.RemoveAll(m.StateDirectory)
 		}
 	case m.behavior == lagging:
 		m.nextGeneration, m.isOnHold = generation+1+m.random.IntN(maxLag), m.random.IntN(2) == 0
 		if m.isOnHold {
-			_, err = m.peer.RunCommand(ctx, "hold")
+			err = m.SetHold(ctx, true)
 		} else {
-			err = m.peer.Stop()
+			err = m.Stop()
 		}
 	}
 	return err
@@ -101,71 +89,43 @@ func (m *machine) runRound(ctx context.Context, generation int) error {
 
 // upgradePackages brings the peer online and downloads the installed packages that have changed.
 func (m *machine) upgradePackages(ctx context.Context, minGeneration int) (err error) {
-	isReturning := m.isOnHold || m.peer.Process() == nil
+	isReturning := m.isOnHold || m.Process() == nil
 	if m.isOnHold {
-		_, err = m.peer.RunCommand(ctx, "unhold")
+		err = m.SetHold(ctx, false)
 	} else if isReturning {
-		err = m.peer.Start(ctx)
+		err = m.Start(ctx)
 	}
-	if m.isOnHold = false; err != nil {
+	m.isOnHold = false
+	if err != nil {
 		return err
 	}
-	var failures []error
-	err = testbed.WaitUntil(ctx, upgradeTimeout, func(ctx context.Context) error {
-		err := m.attemptUpgrade(ctx, minGeneration)
-		failures = append(failures, err)
-		return err
+	var firstFailure error
+	err = m.UpgradeWithRetries(ctx, minGeneration, upgradeTimeout, func(err error) {
+		firstFailure = cmp.Or(firstFailure, err)
 	})
-	if m.soak.upgradeCount.Add(1); failures[0] != nil {
+	m.soak.upgradeCount.Add(1)
+	if firstFailure != nil {
 		m.soak.retriedCount.Add(1)
-		m.soak.config.Logger.Warn("upgrade was retried", "peer", m.peer.Name, "generation", minGeneration, "error", failures[0])
-	}
-	if allFailures := errors.Join(failures...); errors.Is(allFailures, testbed.ErrWrongContent) {
-		err = allFailures
+		m.soak.config.Logger.Warn("upgrade was retried", "peer", m.Name, "generation", minGeneration, "error", firstFailure)
 	}
 	if err == nil && isReturning {
 		err = m.recordState(ctx, checker.KindStatus)
 	}
 	if err != nil {
-		return m.peer.AttachLog(err)
+		return m.AttachLog(err)
 	}
 	return nil
 }
 
-func (m *machine) attemptUpgrade(ctx context.Context, minGeneration int) error {
-	startTime, archive := time.Now(), m.soak.archive
-	// The client has verified that each response has the published content.
-	recordResponse := func(generation int, path string) {
-		m.soak.recordEvent(startTime, m.peer, checker.Event{Kind: checker.KindResponse, Path: path, Content: m.soak.contents.getContent(generation, path)})
-	}
-	generation, err := m.client.Refresh(ctx)
+// recordState records a status and a listing. It fails if the peer has lost a live file that it delivered.
+func (m *machine) recordState(ctx context.Context, statusKind checker.Kind) error {
+	archive := m.soak.archive
+	files, err := m.RecordState(ctx, statusKind)
 	if err != nil {
 		return err
 	}
-	if recordResponse(generation, workload.InReleasePath); generation < minGeneration {
-		return fmt.Errorf("expected at least generation %d, actual %d", minGeneration, generation)
-	}
-	err = m.client.Download(ctx, archive.ListChangedFiles(m.installed, m.generation, generation), func(file workload.File) {
-		recordResponse(generation, archive.FormatPath(file))
-	})
-	if err == nil {
-		m.generation = generation
-	}
-	return err
-}
-
-// recordState records a status and a listing. It fails if the peer has lost a live file that it delivered.
-func (m *machine) recordState(ctx context.Context, statusKind checker.Kind) error {
-	startTime, archive := time.Now(), m.soak.archive
-	status, statusErr := m.peer.FetchStatus(ctx)
-	files, listErr := testbed.RunJSONCommand[[]checker.ListedFile](ctx, m.peer, "list")
-	if err := errors.Join(statusErr, listErr); err != nil {
-		return err
-	}
-	m.soak.recordEvent(startTime, m.peer, checker.Event{Kind: statusKind, Generation: status.Generation})
-	m.soak.recordEvent(startTime, m.peer, checker.Event{Kind: checker.KindList, Files: files})
 	isDelivered := map[string]bool{}
-	for _, file := range archive.ListChangedFiles(m.installed, 0, m.generation) {
+	for _, file := range archive.ListChangedFiles(m.Installed, 0, m.Generation) {
 		isDelivered[archive.FormatPath(file)] = true
 	}
 	for _, file := range files {

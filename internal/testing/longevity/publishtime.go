@@ -46,7 +46,7 @@ func MeasurePublishTime(ctx context.Context, config Config, size ArchiveSizeConf
 func (s *swarm) measurePublish(ctx context.Context, generation int) (Measurements, error) {
 	result := Measurements{}
 	before, err := s.Origin.Process().ReadUsage()
-	err = errors.Join(err, s.writer.WriteGeneration(generation), resetPeakMemory(s.Origin))
+	err = errors.Join(err, s.publisher.WriteGeneration(generation), resetPeakMemory(s.Origin))
 	if err == nil && generation > 1 {
 		err = result.addReferenceCopy(ctx, s, generation)
 	}

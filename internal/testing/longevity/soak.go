@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -75,7 +74,6 @@ type soak struct {
 	SoakConfig
 	config       Config
 	recorder     *checker.Recorder
-	contents     contentTable
 	machines     []*machine
 	report       SoakReport
 	stoppedPeers []stoppedPeer
@@ -102,6 +100,9 @@ func RunSoak(ctx context.Context, config Config, soakConfig SoakConfig) (SoakRep
 	}
 	err := config.runSwarm(ctx, archive, testbed.Config{TrackerCount: 3}, func(started *swarm) error {
 		s.swarm = started
+		if s.CheckHistory {
+			s.publisher.OnEvent, s.publisher.OnArchive = s.recorder.RecordEvent, s.recorder.RecordArchive
+		}
 		err := errors.Join(s.addMachines(), os.MkdirAll(s.ArchiveDirectory, 0o755), s.writeFiller(permanentPath, 0))
 		for generation := s.RoundLength; err == nil && generation <= publishCount; generation += s.RoundLength {
 			if err = s.runRound(ctx, generation); err == nil && generation%sampleInterval == 0 {
@@ -143,26 +144,13 @@ func (s *soak) runRound(ctx context.Context, lastGeneration int) error {
 	return group.Wait()
 }
 
-func (s *soak) publishWithFillers(ctx context.Context, generation int) error {
-	err := s.writer.WriteGeneration(generation)
+func (s *soak) publishWithFillers(ctx context.Context, generation int) (err error) {
 	for fillerIndex := 0; fillerIndex*fillerPieceCount < s.PiecesPerGeneration; fillerIndex++ {
-		err = errors.Join(err, s.writeFiller(fmt.Sprint("filler-", fillerIndex), generation))
+		if err := s.writeFiller(fmt.Sprint("filler-", fillerIndex), generation); err != nil {
+			return err
+		}
 	}
-	if s.CheckHistory {
-		scanned, scanErr := checker.ScanArchive(s.ArchiveDirectory)
-		s.recorder.RecordArchive(generation, scanned)
-		s.contents.addArchive(generation, scanned)
-		err = errors.Join(err, scanErr)
-	}
-	if err != nil {
-		return err
-	}
-	startTime := time.Now()
-	if s.published, err = s.Publish(ctx); err == nil {
-		s.recordEvent(startTime, s.Origin, checker.Event{
-			Kind: checker.KindPublish, ArchiveVersion: generation, Generation: s.published.Generation, NextPieceNumber: s.published.NextPieceNumber,
-		})
-	}
+	s.published, _, err = s.publisher.PublishGeneration(ctx, generation)
 	return err
 }
 
@@ -170,12 +158,6 @@ func (s *soak) publishWithFillers(ctx context.Context, generation int) error {
 func (s *soak) writeFiller(name string, generation int) error {
 	path := filepath.Join(s.ArchiveDirectory, name)
 	return errors.Join(os.RemoveAll(path), os.WriteFile(path, fmt.Appendln(nil, generation, name), 0o644), os.Truncate(path, fillerSize))
-}
-
-func (s *soak) recordEvent(startTime time.Time, node *testbed.Node, event checker.Event) {
-	if event.Node = node.Name; s.CheckHistory {
-		s.recorder.RecordEvent(startTime, event)
-	}
 }
 
 func (s *soak) rotateKey(ctx context.Context) error {

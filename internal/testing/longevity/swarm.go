@@ -39,8 +39,8 @@ type Config struct {
 // swarm is a cluster with the archive that it publishes.
 type swarm struct {
 	*testbed.Cluster
-	archive *workload.Archive
-	writer  *workload.Writer
+	archive   *workload.Archive
+	publisher *testbed.Publisher
 }
 
 // runSwarm runs measure on a new swarm, and fails if a daemon has crashed meanwhile.
@@ -57,16 +57,12 @@ func (c Config) runSwarm(ctx context.Context, archive *workload.Archive, cluster
 		return err
 	}
 	defer started.Close()
-	return errors.Join(measure(&swarm{started, archive, workload.NewWriter(archive, started.ArchiveDirectory)}), started.CheckNoCrashes())
+	return errors.Join(measure(&swarm{started, archive, started.NewPublisher(archive)}), started.CheckNoCrashes())
 }
 
 func (s *swarm) publishGeneration(ctx context.Context, generation int) (time.Duration, error) {
-	if err := s.writer.WriteGeneration(generation); err != nil {
-		return 0, err
-	}
-	startTime := time.Now()
-	_, err := s.Publish(ctx)
-	return time.Since(startTime), err
+	_, duration, err := s.publisher.PublishGeneration(ctx, generation)
+	return duration, err
 }
 
 func (s *swarm) startPeer(ctx context.Context) (*testbed.Node, error) {

@@ -5,7 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 
+	"pkgswarm/internal/testing/checker"
 	"pkgswarm/internal/testing/workload"
 )
 
@@ -52,6 +53,11 @@ type Client struct {
 // uncompressed Packages by hash. It returns the archive generation that they
 // show. It must not be called concurrently on one client.
 func (c *Client) Refresh(ctx context.Context) (generation int, err error) {
+	return c.refresh(ctx, func(string, checker.Content) {})
+}
+
+// refresh passes each complete response to onResponse.
+func (c *Client) refresh(ctx context.Context, onResponse func(string, checker.Content)) (generation int, err error) {
 	var release workload.Release
 	err = c.useConnection(ctx, func(connection *clientConnection) error {
 		err := connection.fetchPaths([]string{workload.InReleasePath}, func(_ int, body io.Reader) error {
@@ -59,6 +65,8 @@ func (c *Client) Refresh(ctx context.Context) (generation int, err error) {
 			if err != nil {
 				return err
 			}
+			content, _ := checker.HashContent(bytes.NewReader(inRelease)) // The reader cannot fail.
+			onResponse(workload.InReleasePath, content)
 			if release, err = c.Archive.VerifyRelease(inRelease); err != nil {
 				return fmt.Errorf("%w: %w", ErrWrongContent, err)
 			}
@@ -68,12 +76,13 @@ func (c *Client) Refresh(ctx context.Context) (generation int, err error) {
 			return err
 		}
 		return connection.fetchPaths([]string{release.Packages.FormatByHashPath()}, func(_ int, body io.Reader) error {
-			hasher := sha256.New()
-			if _, err := io.Copy(hasher, body); err != nil {
+			content, err := checker.HashContent(body)
+			if err != nil {
 				return err
 			}
-			if actualHash := hasher.Sum(nil); !bytes.Equal(actualHash, release.Packages.SHA256) {
-				return fmt.Errorf("%w: actual SHA-256 %x", ErrWrongContent, actualHash)
+			onResponse(release.Packages.FormatByHashPath(), content)
+			if content.SHA256 != hex.EncodeToString(release.Packages.SHA256) {
+				return fmt.Errorf("%w: actual SHA-256 %s", ErrWrongContent, content.SHA256)
 			}
 			c.packagesHash = release.Packages.SHA256
 			return nil

@@ -1,6 +1,6 @@
 // Package testbed runs clusters of real pkgswarm processes, on loopback or in
 // network namespaces, with static mirrors, private apt roots and a verifying
-// client. It uses the product only through its command line and HTTP, so it
+// client. It uses the product only through its command line, control socket and HTTP, so it
 // works with any version's binary. Child processes end with this process.
 package testbed
 

@@ -1,0 +1,72 @@
+package testbed
+
+import (
+	"context"
+	"time"
+
+	"pkgswarm/internal/testing/checker"
+	"pkgswarm/internal/testing/workload"
+)
+
+// Publisher writes the generations of an archive to a directory and publishes it. It is not safe for concurrent use.
+type Publisher struct {
+	Origin    *Node
+	Directory string
+	Writer    *workload.Writer
+	// Generation is the archive generation that was last written to Directory.
+	Generation int
+	// OnEvent, which may be nil, receives each publish, acknowledged or not.
+	OnEvent EventFunc
+	// OnArchive, which may be nil, receives the hashes of all files in Directory after each write.
+	OnArchive func(generation int, archive checker.Archive)
+
+	scanned checker.Archive
+}
+
+// NewPublisher returns a publisher of archive through the origin n.
+func (n *Node) NewPublisher(archive *workload.Archive, directory string) *Publisher {
+	return &Publisher{Origin: n, Directory: directory, Writer: workload.NewWriter(archive, directory)}
+}
+
+// NewPublisher returns a publisher of archive in ArchiveDirectory.
+func (c *Cluster) NewPublisher(archive *workload.Archive) *Publisher {
+	return c.Origin.NewPublisher(archive, c.ArchiveDirectory)
+}
+
+// WriteGeneration makes Directory hold generation. Files that are not part of the archive stay.
+func (p *Publisher) WriteGeneration(generation int) (err error) {
+	p.Generation = generation
+	if err := p.Writer.WriteGeneration(generation); err != nil || p.OnArchive == nil {
+		return err
+	}
+	p.scanned, err = checker.RescanArchive(p.Directory, p.scanned)
+	p.OnArchive(generation, p.scanned)
+	return err
+}
+
+// Publish runs "pkgswarm publish" on Directory once.
+func (p *Publisher) Publish(ctx context.Context, flags ...string) (PublishResult, error) {
+	startTime := time.Now()
+	result, err := RunJSONCommand[PublishResult](ctx, p.Origin, append([]string{"publish", p.Directory}, flags...)...)
+	if p.OnEvent != nil {
+		event := checker.Event{
+			Kind: checker.KindPublish, Node: p.Origin.Name, ArchiveVersion: p.Generation,
+			Generation: result.Generation, NextPieceNumber: result.NextPieceNumber,
+		}
+		if err != nil {
+			event.Error = err.Error()
+		}
+		p.OnEvent(startTime, event)
+	}
+	return result, err
+}
+
+// PublishGeneration writes and publishes generation. It also returns the duration of the publish alone.
+func (p *Publisher) PublishGeneration(ctx context.Context, generation int) (PublishResult, time.Duration, error) {
+	if err := p.WriteGeneration(generation); err != nil {
+		return PublishResult{}, 0, err
+	}
+	startTime := time.Now()
+	result, err := p.Publish(ctx)
+	return result, time.Since(startTime), err
+}
