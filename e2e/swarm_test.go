@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
 )
@@ -74,7 +75,7 @@ func startSwarm(t *testing.T, config testbed.Config, adjustments ...func(*testbe
 // stopNodes fails the test unless every running daemon exits cleanly, which excludes data races.
 func (s *swarm) stopNodes() {
 	defer s.Close()
-	_ = testbed.RunForEach(context.Background(), -1, s.Nodes(), func(_ context.Context, _ int, node *testbed.Node) error {
+	_ = parallel.ForEachLimited(context.Background(), parallel.Unlimited, s.Nodes(), func(_ context.Context, _ int, node *testbed.Node) error {
 		if err := node.Stop(); err != nil {
 			s.t.Errorf("stop %s: %v", node.Name, err)
 		}

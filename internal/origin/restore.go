@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pkgswarm/internal/concurrency/backoff"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/patch"
 	"pkgswarm/internal/storage/store"
@@ -28,22 +29,25 @@ const (
 // runRestoreLoop fetches the live and retained content that the store lacks. It never blocks a publish.
 func (o *origin) runRestoreLoop(ctx context.Context) {
 	var retry <-chan time.Time
-	for delay := minRestoreDelay; ; {
+	retryPolicy := backoff.Policy{Initial: minRestoreDelay, Max: maxRestoreDelay}
+	for failureCount := 1; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-o.restoreRequests:
 		case <-retry:
-			delay = min(2*delay, maxRestoreDelay)
+			failureCount++
 		}
 		o.statistics.isRestoring.Store(true)
 		err := errors.Join(o.restoreContents(ctx), o.refreshMetadata(ctx))
 		o.statistics.isRestoring.Store(false)
 		if lostCount := o.statistics.getLostFiles().Count; (lostCount > 0 || err != nil) && ctx.Err() == nil {
+			delay := retryPolicy.ComputeDelay(failureCount)
 			o.Logger.Warn("restore is incomplete; see 'pkgswarm status'", "lost_file_count", lostCount, "retry_delay", delay, "error", err)
 			retry = time.After(delay)
 		} else {
-			retry, delay = nil, minRestoreDelay
+			retry = nil
+			failureCount = 1
 		}
 	}
 }

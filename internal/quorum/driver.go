@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"pkgswarm/internal/concurrency/backoff"
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
 )
@@ -154,8 +155,9 @@ func (d *driver) deliverMessage(ctx context.Context, voter index.Tracker, sent m
 
 // retryCall repeats call with exponential backoff until it succeeds or ctx ends, and returns its last result.
 func retryCall(ctx context.Context, maxDelay time.Duration, call func() error) error {
-	for delay := initialRetryDelay; ; delay = min(2*delay, maxDelay) {
-		if err := call(); err == nil || !notify.WaitForDelay(ctx, delay) {
+	retryPolicy := backoff.Policy{Initial: initialRetryDelay, Max: maxDelay}
+	for failureCount := 1; ; failureCount++ {
+		if err := call(); err == nil || !notify.WaitForDelay(ctx, retryPolicy.ComputeDelay(failureCount)) {
 			return err
 		}
 	}

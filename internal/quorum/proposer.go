@@ -8,11 +8,11 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"pkgswarm/internal/concurrency/backoff"
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
@@ -23,7 +23,7 @@ const (
 	pushGracePeriod = time.Second
 	// The random delay after a conflict starts below initialConflictDelay, and its limit doubles until a commit succeeds.
 	initialConflictDelay = 100 * time.Millisecond
-	maxConflictDoublings = 5
+	maxConflictDelay     = 3200 * time.Millisecond
 )
 
 // ProposerConfig configures [NewProposer].
@@ -197,7 +197,8 @@ func (p *Proposer) Commit(ctx context.Context, head *index.SignedHead, objects [
 func (p *Proposer) runContendedOperation(ctx context.Context, driver *driver, initial operation) (operation, error) {
 	result, err := driver.runOperation(ctx, initial)
 	if errors.Is(err, ErrConflict) {
-		notify.WaitForDelay(ctx, rand.N(initialConflictDelay<<min(p.conflictCount.Add(1)-1, maxConflictDoublings)))
+		retryPolicy := backoff.Policy{Initial: initialConflictDelay, Max: maxConflictDelay}
+		notify.WaitForDelay(ctx, retryPolicy.ComputeFullJitterDelay(int(p.conflictCount.Add(1))))
 	}
 	return result, err
 }

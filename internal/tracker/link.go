@@ -2,11 +2,12 @@ package tracker
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"pkgswarm/internal/concurrency/backoff"
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/trackerwire"
 	"pkgswarm/internal/format/wire/trackerpb"
@@ -63,7 +64,8 @@ func (s *server) maintainLinks(ctx context.Context) {
 }
 
 func (s *server) redialLink(ctx context.Context, tracker index.Tracker) {
-	for interval := minRedialInterval; ctx.Err() == nil; interval = min(2*interval, maxRedialInterval) {
+	retryPolicy := backoff.Policy{Initial: minRedialInterval, Max: maxRedialInterval}
+	for failureCount := 1; ctx.Err() == nil; failureCount++ {
 		dialContext, cancel := context.WithTimeout(ctx, linkDialTimeout)
 		conn, err := s.identity.Dial(dialContext, tracker.Address, trackerwire.LinkProtocol, tracker.PublicKey[:])
 		cancel()
@@ -72,10 +74,7 @@ func (s *server) redialLink(ctx context.Context, tracker index.Tracker) {
 		} else {
 			s.serveLink(ctx, conn)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(interval/2 + rand.N(interval/2)):
-		}
+		notify.WaitForDelay(ctx, retryPolicy.ComputeDelay(failureCount))
 	}
 }
 

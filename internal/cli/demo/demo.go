@@ -12,6 +12,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/daemon/config"
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/testing/testbed"
@@ -165,7 +166,7 @@ func (d *demo) runOnMachines(ctx context.Context, stage string, machines []*mach
 		var mutex sync.Mutex
 		progress := control.Progress{Stage: "  " + stage, Total: int64(len(machines)), Unit: "machines"}
 		onProgress(progress)
-		return testbed.RunForEach(ctx, -1, machines, func(ctx context.Context, machineIndex int, m *machine) error {
+		return parallel.ForEachLimited(ctx, parallel.Unlimited, machines, func(ctx context.Context, machineIndex int, m *machine) error {
 			if err := action(ctx, machineIndex, m); err != nil {
 				return m.AttachLog(err)
 			}

@@ -11,6 +11,8 @@ import (
 	"net/netip"
 	"time"
 
+	"pkgswarm/internal/concurrency/backoff"
+
 	natpmp "github.com/jackpal/go-nat-pmp"
 )
 
@@ -45,16 +47,17 @@ type mapping struct {
 // MaintainMapping creates and renews a mapping until ctx is canceled, and then removes it.
 func MaintainMapping(ctx context.Context, config Config) {
 	var current mapping
-	for retryInterval := minInterval; ctx.Err() == nil; {
+	for failureCount := 0; ctx.Err() == nil; {
 		next, err := config.addMapping(ctx, current.externalPort)
 		interval := max(min(next.lifetime, requestedLifetime)/2, minInterval)
 		if err == nil {
-			retryInterval = minInterval
+			failureCount = 0
 		} else if ctx.Err() != nil {
 			break
 		} else {
 			config.Logger.Debug("cannot map the port", "gateway", config.Gateway, "error", err)
-			interval, retryInterval = retryInterval, min(2*retryInterval, maxRetryInterval)
+			failureCount++
+			interval = backoff.Policy{Initial: minInterval, Max: maxRetryInterval}.ComputeDelay(failureCount)
 		}
 		if next.externalPort != current.externalPort {
 			config.Logger.Info("port mapping changed", "gateway", config.Gateway, "external_port", next.externalPort)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -17,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"pkgswarm/internal/testing/testcheck"
+
 	"go.uber.org/goleak"
 )
 
@@ -26,8 +27,11 @@ const validDescription = `<root><device><serviceList><service><serviceType>` + s
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func TestMappingIsRenewedWithItsExternalPortAndRemoved(t *testing.T) {
-	// NAT-PMP has a fixed port, so concurrent runs need different loopback addresses.
-	gateway := netip.AddrFrom4([4]byte{127, 1 + rand.N[byte](250), rand.N[byte](250), 1})
+	testcheck.RunInNetworkNamespace(t, checkRenewalAndRemoval)
+}
+
+func checkRenewalAndRemoval(t *testing.T) {
+	gateway := netip.MustParseAddr("127.0.0.2")
 	router, err := net.ListenPacket("udp", netip.AddrPortFrom(gateway, 5351).String())
 	if err != nil {
 		t.Fatal(err)

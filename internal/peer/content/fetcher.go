@@ -3,6 +3,7 @@
 package content
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,9 +11,9 @@ import (
 	"log/slog"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/store"
@@ -48,16 +49,15 @@ type Fetcher struct {
 // FetchEach calls fetch concurrently for every item. A failure does not stop the
 // other calls; the first one is returned.
 func FetchEach[Item any](ctx context.Context, items []Item, fetch func(context.Context, Item) error) error {
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentFetches)
-	for _, item := range items {
-		if ctx.Err() != nil {
-			group.Go(func() error { return context.Cause(ctx) })
-			break
+	var firstFailure error
+	var once sync.Once
+	err := parallel.ForEachLimited(ctx, maxConcurrentFetches, items, func(_ context.Context, _ int, item Item) error {
+		if err := fetch(ctx, item); err != nil {
+			once.Do(func() { firstFailure = err })
 		}
-		group.Go(func() error { return fetch(ctx, item) })
-	}
-	return group.Wait()
+		return nil
+	})
+	return cmp.Or(firstFailure, err)
 }
 
 // FetchEntry returns when the content of entry is complete and durable.

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
 )
@@ -154,7 +155,7 @@ func (r *bufferbloatRun) measurePhase(ctx context.Context, name string, duration
 }
 
 func (r *bufferbloatRun) downloadFromHolder(ctx context.Context) error {
-	return testbed.RunForEach(ctx, -1, r.trace.Upgrades, func(ctx context.Context, _ int, upgrade workload.Upgrade) error {
+	return parallel.ForEachLimited(ctx, parallel.Unlimited, r.trace.Upgrades, func(ctx context.Context, _ int, upgrade workload.Upgrade) error {
 		for {
 			// Without servers, a gateway answers 404 when its only source yields for long.
 			err := r.peers[upgrade.MachineIndex].client.Download(ctx, upgrade.Files, nil)

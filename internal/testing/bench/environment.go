@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
 )
@@ -55,7 +56,7 @@ func (e *environment) openResources(ctx context.Context) (err error) {
 		addHost = e.addHost
 	}
 	e.hosts, e.linkHosts = make([]*testbed.Host, len(e.trace.Machines)), make([]*testbed.Host, len(e.trace.Machines))
-	return testbed.RunForEach(ctx, setupConcurrency, e.trace.Machines, func(ctx context.Context, machineIndex int, _ workload.Machine) (err error) {
+	return parallel.ForEachLimited(ctx, setupConcurrency, e.trace.Machines, func(ctx context.Context, machineIndex int, _ workload.Machine) (err error) {
 		e.hosts[machineIndex], e.linkHosts[machineIndex], err = addHost(ctx, e.network.Router, machineIndex)
 		return err
 	})
@@ -81,7 +82,7 @@ func (e *environment) applyCongestionControl(ctx context.Context) error {
 	for _, mirror := range e.cluster.Mirrors {
 		hosts = append(hosts, mirror.Host)
 	}
-	return testbed.RunForEach(ctx, 1, hosts, func(_ context.Context, _ int, host *testbed.Host) error {
+	return parallel.ForEachLimited(ctx, 1, hosts, func(_ context.Context, _ int, host *testbed.Host) error {
 		return host.SetCongestionControl(e.options.CongestionControl)
 	})
 }
@@ -105,7 +106,7 @@ func (e *environment) shapeLinks(context.Context) error {
 
 // copyToMirrors makes every mirror's directory equal to sourceDirectory, without network traffic.
 func (e *environment) copyToMirrors(ctx context.Context, sourceDirectory string) error {
-	return testbed.RunForEach(ctx, -1, e.cluster.Mirrors, func(_ context.Context, _ int, mirror *testbed.Mirror) error {
+	return parallel.ForEachLimited(ctx, parallel.Unlimited, e.cluster.Mirrors, func(_ context.Context, _ int, mirror *testbed.Mirror) error {
 		return testbed.SyncDirectory(sourceDirectory, mirror.Directory)
 	})
 }
@@ -119,7 +120,7 @@ func (e *environment) close() error {
 	}
 	// Removing the directories of 1,000 peers one at a time takes half a minute.
 	entries, _ := os.ReadDir(e.directory) // The final RemoveAll reports any error.
-	return errors.Join(testbed.RunForEach(context.Background(), setupConcurrency, entries, func(_ context.Context, _ int, entry os.DirEntry) error {
+	return errors.Join(parallel.ForEachLimited(context.Background(), setupConcurrency, entries, func(_ context.Context, _ int, entry os.DirEntry) error {
 		return os.RemoveAll(filepath.Join(e.directory, entry.Name()))
 	}), os.RemoveAll(e.directory))
 }

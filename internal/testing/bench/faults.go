@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
 )
@@ -32,7 +33,7 @@ func (r *run) injectFaults(ctx context.Context, cancelUpgrades []context.CancelC
 	}
 	peers := r.swarm.peers
 	serverBytes := make([]int64, len(peers))
-	if err := testbed.RunForEach(ctx, setupConcurrency, peers, func(ctx context.Context, machineIndex int, peer *swarmPeer) error {
+	if err := parallel.ForEachLimited(ctx, setupConcurrency, peers, func(ctx context.Context, machineIndex int, peer *swarmPeer) error {
 		serverBytes[machineIndex] = peer.fetchCounters(ctx).sumFromServers() - peer.initialCounters.sumFromServers()
 		return nil
 	}); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/testing/testbed"
 )
 
@@ -75,7 +76,7 @@ func (r *run) takeSnapshot(ctx context.Context) (current snapshot, err error) {
 		current.trackerUsages = append(current.trackerUsages, readUsage(tracker.Process()))
 	}
 	current.machineUsages, current.peerCounters = make([]testbed.Usage, len(r.hosts)), make([]ByteCounters, len(r.hosts))
-	return current, testbed.RunForEach(ctx, setupConcurrency, r.hosts, func(ctx context.Context, machineIndex int, _ *testbed.Host) error {
+	return current, parallel.ForEachLimited(ctx, setupConcurrency, r.hosts, func(ctx context.Context, machineIndex int, _ *testbed.Host) error {
 		current.machineUsages[machineIndex] = readUsage(r.system.getProcess(machineIndex))
 		if r.swarm != nil {
 			current.peerCounters[machineIndex] = r.swarm.peers[machineIndex].fetchCounters(ctx)

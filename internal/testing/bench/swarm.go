@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/peer"
 	"pkgswarm/internal/testing/testbed"
@@ -107,7 +108,7 @@ func (s *swarmSystem) prepareNodes(ctx context.Context) (err error) {
 	if err := s.shapeLinks(ctx); err != nil {
 		return err
 	}
-	return testbed.RunForEach(ctx, setupConcurrency, s.peers, func(ctx context.Context, machineIndex int, peer *swarmPeer) (err error) {
+	return parallel.ForEachLimited(ctx, setupConcurrency, s.peers, func(ctx context.Context, machineIndex int, peer *swarmPeer) (err error) {
 		if s.trace.Machines[machineIndex].JoinTime > 0 {
 			return peer.Stop()
 		}
@@ -167,7 +168,7 @@ func (s *swarmSystem) playEarlierGeneration(ctx context.Context, generation int)
 	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
 	defer cancel()
 	err := s.runWhileWriting(generation+1, func() error {
-		return testbed.RunForEach(ctx, -1, s.peers, func(ctx context.Context, machineIndex int, peer *swarmPeer) error {
+		return parallel.ForEachLimited(ctx, parallel.Unlimited, s.peers, func(ctx context.Context, machineIndex int, peer *swarmPeer) error {
 			if err := s.upgradeToEarlierGeneration(ctx, peer, s.trace.Machines[machineIndex], generation); err != nil {
 				return peer.AttachLog(err)
 			}
@@ -243,7 +244,7 @@ func (s *swarmSystem) syncMirrors(ctx context.Context, sourceDirectory string) e
 
 // releaseHolds ends the hold of the lagging peers that are online.
 func (s *swarmSystem) releaseHolds(ctx context.Context) error {
-	return testbed.RunForEach(ctx, runtime.GOMAXPROCS(0), s.peers, func(ctx context.Context, machineIndex int, peer *swarmPeer) error {
+	return parallel.ForEachLimited(ctx, runtime.GOMAXPROCS(0), s.peers, func(ctx context.Context, machineIndex int, peer *swarmPeer) error {
 		if s.trace.Machines[machineIndex].JoinTime > 0 {
 			return nil
 		}

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
 )
@@ -75,7 +76,7 @@ func (s *torrentSystem) prepareNodes(ctx context.Context) error {
 
 	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
 	defer cancel()
-	if err := errors.Join(s.writer.WriteGeneration(s.getFinalGeneration()), testbed.RunForEach(ctx, setupConcurrency, s.nodes, s.startNode)); err != nil {
+	if err := errors.Join(s.writer.WriteGeneration(s.getFinalGeneration()), parallel.ForEachLimited(ctx, setupConcurrency, s.nodes, s.startNode)); err != nil {
 		return err
 	}
 	if err := origin.callMethod(ctx, map[string]any{
@@ -84,7 +85,7 @@ func (s *torrentSystem) prepareNodes(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	return testbed.RunForEach(ctx, setupConcurrency, s.nodes, func(ctx context.Context, nodeIndex int, node *torrentNode) error {
+	return parallel.ForEachLimited(ctx, setupConcurrency, s.nodes, func(ctx context.Context, nodeIndex int, node *torrentNode) error {
 		if err := s.loadTorrent(ctx, node); err != nil || nodeIndex < len(s.hosts) && len(node.requestedFiles) > 0 {
 			return err
 		}
@@ -154,7 +155,7 @@ func (*torrentSystem) publishGeneration(context.Context) error { return nil }
 
 func (s *torrentSystem) syncMirrors(ctx context.Context, _ string) error {
 	origin, mirrors := s.nodes[len(s.hosts)], s.nodes[len(s.hosts)+1:]
-	return testbed.RunForEach(ctx, -1, mirrors, func(ctx context.Context, _ int, mirror *torrentNode) error {
+	return parallel.ForEachLimited(ctx, parallel.Unlimited, mirrors, func(ctx context.Context, _ int, mirror *torrentNode) error {
 		mirror.storedFiles = origin.storedFiles
 		if err := s.loadTorrent(ctx, mirror); err != nil {
 			return err

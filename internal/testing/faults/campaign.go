@@ -9,7 +9,7 @@ import (
 	"slices"
 	"sync"
 
-	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/concurrency/parallel"
 )
 
 // minPeerCount is the smallest swarm in which peers can supply minPeerShare of an upgrade with a margin.
@@ -47,7 +47,7 @@ func RunCampaign(ctx context.Context, campaign Campaign, output io.Writer) error
 	var mutex sync.Mutex
 	var results []Result
 	var failedSeeds []uint64
-	if err := testbed.RunForEach(ctx, campaign.ParallelCount, schedules, func(ctx context.Context, _ int, schedule Schedule) (err error) {
+	if err := parallel.ForEachLimited(ctx, campaign.ParallelCount, schedules, func(ctx context.Context, _ int, schedule Schedule) (err error) {
 		options := campaign.Options
 		if options.Directory, err = os.MkdirTemp(campaign.Directory, fmt.Sprintf("faults-%d-", schedule.Seed)); err != nil {
 			return err

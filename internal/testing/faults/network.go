@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/testing/checker"
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
@@ -45,7 +46,7 @@ func (r *run) dropPackets(ctx context.Context, expressions ...string) (revertFau
 	table := fmt.Sprintf("table inet partition%d", r.nameCount.Add(1))
 	applyScripts := func(routerScript, hostScript string) error {
 		return errors.Join(r.cluster.Router.ApplyFirewall(ctx, routerScript), r.cluster.ServerRouter.ApplyFirewall(ctx, routerScript),
-			testbed.RunForEach(ctx, -1, r.siteHosts, func(ctx context.Context, _ int, host *testbed.Host) error { return host.ApplyFirewall(ctx, hostScript) }))
+			parallel.ForEachLimited(ctx, parallel.Unlimited, r.siteHosts, func(ctx context.Context, _ int, host *testbed.Host) error { return host.ApplyFirewall(ctx, hostScript) }))
 	}
 	formatChain := func(hook, exemption string) string {
 		return fmt.Sprintf("chain %[1]s { type filter hook %[1]s priority 0; %s%s drop; }\n", hook, exemption, strings.Join(expressions, " drop; "))

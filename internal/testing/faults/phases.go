@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/testing/checker"
 	"pkgswarm/internal/testing/testbed"
 )
@@ -80,7 +81,7 @@ func (r *run) runOverlappingFaults(ctx context.Context) error {
 		return r.publisher.publishContinuously(ctx, func() error { return r.syncMirrorsPartially(random) })
 	})
 	stopUpgrades := r.startBackgroundTask(ctx, func(ctx context.Context) error { return r.runOnMachines(ctx, (*machine).upgradeContinuously) })
-	err := testbed.RunForEach(ctx, 1, r.schedule.Rounds, func(ctx context.Context, _ int, round []Fault) error { return r.runRound(ctx, round) })
+	err := parallel.ForEachLimited(ctx, 1, r.schedule.Rounds, func(ctx context.Context, _ int, round []Fault) error { return r.runRound(ctx, round) })
 	return errors.Join(err, stopPublishes(), stopUpgrades())
 }
 
@@ -98,7 +99,7 @@ func (r *run) runRound(ctx context.Context, round []Fault) error {
 	r.isRoundActive.Store(true)
 	defer r.isRoundActive.Store(false)
 	startTime := time.Now()
-	return testbed.RunForEach(ctx, -1, round, func(ctx context.Context, _ int, fault Fault) error {
+	return parallel.ForEachLimited(ctx, parallel.Unlimited, round, func(ctx context.Context, _ int, fault Fault) error {
 		if err := testbed.SleepUntil(ctx, startTime.Add(fault.Start)); err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/testing/checker"
 	"pkgswarm/internal/testing/crashfs"
 	"pkgswarm/internal/testing/testbed"
@@ -147,7 +148,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 // runOnDaemons calls action for the trackers, the origin and the peers, concurrently within each role.
 func (r *run) runOnDaemons(ctx context.Context, action func(context.Context, Role, *daemon) error) error {
 	for _, role := range []Role{RoleTracker, RoleOrigin, RolePeer} {
-		if err := testbed.RunForEach(ctx, -1, r.daemons[role], func(ctx context.Context, _ int, d *daemon) error { return action(ctx, role, d) }); err != nil {
+		if err := parallel.ForEachLimited(ctx, parallel.Unlimited, r.daemons[role], func(ctx context.Context, _ int, d *daemon) error { return action(ctx, role, d) }); err != nil {
 			return err
 		}
 	}
@@ -155,7 +156,7 @@ func (r *run) runOnDaemons(ctx context.Context, action func(context.Context, Rol
 }
 
 func (r *run) runOnMachines(ctx context.Context, action func(*machine, context.Context) error) error {
-	return testbed.RunForEach(ctx, -1, r.machines, func(ctx context.Context, _ int, m *machine) error {
+	return parallel.ForEachLimited(ctx, parallel.Unlimited, r.machines, func(ctx context.Context, _ int, m *machine) error {
 		if err := action(m, ctx); err != nil {
 			return fmt.Errorf("%s: %w", m.node().Name, err)
 		}

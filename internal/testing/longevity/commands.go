@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
 )
@@ -101,7 +102,7 @@ func (m Measurements) addReplication(ctx context.Context, name string, s *swarm,
 		return err
 	}
 	startTime := time.Now()
-	err = testbed.RunForEach(ctx, -1, replicas, func(ctx context.Context, _ int, replica *testbed.Node) error {
+	err = parallel.ForEachLimited(ctx, parallel.Unlimited, replicas, func(ctx context.Context, _ int, replica *testbed.Node) error {
 		return testbed.WaitUntil(ctx, joinTimeout, func(ctx context.Context) error { return replica.WaitForGeneration(ctx, uint64(generation)) })
 	})
 	m.raiseTo(name+"_seconds", time.Since(startTime).Seconds())

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/testing/checker"
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
@@ -168,7 +169,7 @@ func (s *soak) rotateKey(ctx context.Context) error {
 
 // checkHistory brings every machine to the last generation, and checks all recorded events.
 func (s *soak) checkHistory(ctx context.Context) error {
-	err := testbed.RunForEach(ctx, -1, s.machines, func(ctx context.Context, _ int, machine *machine) error {
+	err := parallel.ForEachLimited(ctx, parallel.Unlimited, s.machines, func(ctx context.Context, _ int, machine *machine) error {
 		return errors.Join(machine.upgradePackages(ctx, s.archive.GenerationCount()), machine.recordState(ctx, checker.KindFinalStatus))
 	})
 	history := s.recorder.History()

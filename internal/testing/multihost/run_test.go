@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/testing/checker"
 	"pkgswarm/internal/testing/testbed"
 )
@@ -52,7 +53,7 @@ func playSmallPlan(t *testing.T) (plan Plan, resultDirectory string) {
 		t.Fatal(err)
 	}
 	startTime := time.Now().Add(2 * time.Second)
-	if err := testbed.RunForEach(t.Context(), -1, hosts, func(ctx context.Context, hostIndex int, host *testbed.Host) error {
+	if err := parallel.ForEachLimited(t.Context(), parallel.Unlimited, hosts, func(ctx context.Context, hostIndex int, host *testbed.Host) error {
 		workDirectory := filepath.Join(directory, strconv.Itoa(hostIndex))
 		options := HostOptions{
 			Host: host, Binary: binary, PlanDirectory: planDirectory, HostIndex: hostIndex, StartTime: startTime, Interface: testbed.InterfaceName,

@@ -16,6 +16,8 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+
+	"pkgswarm/internal/concurrency/parallel"
 )
 
 // smallMachineEnvironment sizes a Go process for two cores, so that 1,000 peers
@@ -164,7 +166,7 @@ func (c *Cluster) StartServers(ctx context.Context) error {
 
 // StartNodes starts nodes concurrently and waits until all are ready.
 func StartNodes(ctx context.Context, nodes []*Node) error {
-	return RunForEach(ctx, max(8, runtime.GOMAXPROCS(0)), nodes, func(ctx context.Context, _ int, node *Node) error { return node.Start(ctx) })
+	return parallel.ForEachLimited(ctx, max(8, runtime.GOMAXPROCS(0)), nodes, func(ctx context.Context, _ int, node *Node) error { return node.Start(ctx) })
 }
 
 // ReserveAddress returns address with a port that is reserved until [Cluster.Close].
@@ -257,7 +259,7 @@ func (c *Cluster) Publish(ctx context.Context, flags ...string) (PublishResult, 
 
 // SyncMirrors synchronizes every mirror with ArchiveDirectory.
 func (c *Cluster) SyncMirrors(ctx context.Context) error {
-	return RunForEach(ctx, -1, c.Mirrors, func(_ context.Context, _ int, mirror *Mirror) error { return mirror.Sync() })
+	return parallel.ForEachLimited(ctx, parallel.Unlimited, c.Mirrors, func(_ context.Context, _ int, mirror *Mirror) error { return mirror.Sync() })
 }
 
 // CheckNoCrashes returns an error for each daemon that has ended by itself.

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -40,20 +38,4 @@ func SleepUntil(ctx context.Context, deadline time.Time) error {
 	case <-time.After(time.Until(deadline)):
 	}
 	return context.Cause(ctx)
-}
-
-// RunForEach calls action for each item, at most concurrencyLimit at a time, or
-// all at once if it is negative. The first error cancels the other calls.
-func RunForEach[T any](ctx context.Context, concurrencyLimit int, items []T, action func(ctx context.Context, itemIndex int, item T) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrencyLimit)
-	for itemIndex, item := range items {
-		group.Go(func() error {
-			if ctx.Err() != nil {
-				return context.Cause(ctx)
-			}
-			return action(ctx, itemIndex, item)
-		})
-	}
-	return group.Wait()
 }

@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/testing/testbed"
@@ -147,7 +148,7 @@ func (r *run) connectPeers(ctx context.Context, tasks *sync.WaitGroup) error {
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
 	r.peers = make([]*peer, r.PeerCount)
-	if err := testbed.RunForEach(ctx, runtime.NumCPU(), r.peers, func(_ context.Context, peerIndex int, _ *peer) (err error) {
+	if err := parallel.ForEachLimited(ctx, runtime.NumCPU(), r.peers, func(_ context.Context, peerIndex int, _ *peer) (err error) {
 		r.peers[peerIndex], err = newPeer(peerIndex, listener.Addr().(*net.TCPAddr).AddrPort().Port(), r.interests.listHeldKeys(peerIndex), r.dialTracker)
 		return err
 	}); err != nil {

@@ -197,6 +197,7 @@ func (e *Exchange) fetchFromServer(d *download, request *scheduler.ServerRequest
 		case errors.Is(err, mirror.ErrUnavailable):
 			e.scheduler.HandleServerResult(request, scheduler.ServerFailed)
 		default:
+			// StopDownload releases the request.
 			e.finishDownload(d, err)
 		}
 	})

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"pkgswarm/internal/concurrency/backoff"
 )
 
 const (
@@ -35,7 +37,7 @@ type server struct {
 
 	// Guarded by Pool.mutex.
 	transferCount       int
-	backoff             time.Duration
+	failureCount        int
 	retryTime           time.Time // no transfer starts before it
 	penaltyEnd          time.Time
 	confirmedGeneration uint64 // highest generation of which it delivered a piece
@@ -157,8 +159,8 @@ func (p *Pool) recordFailure(target *server, generation uint64, err error) {
 	if isAbsence(err) || now.Before(target.retryTime) {
 		return
 	}
-	target.backoff = min(max(2*target.backoff, minBackoff), maxBackoff[target.source])
-	delay := target.backoff/2 + rand.N(target.backoff/2)
+	target.failureCount++
+	delay := backoff.Policy{Initial: minBackoff, Max: maxBackoff[target.source]}.ComputeDelay(target.failureCount)
 	if status, isStatus := errors.AsType[*statusError](err); isStatus {
 		delay = max(delay, min(status.retryAfter, maxRetryAfter))
 	}
@@ -171,7 +173,8 @@ func isAbsence(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is
 // recordProgress ends the backoff of a server that delivered pieces. isDegraded
 // ranks it last nevertheless. The caller holds Pool.mutex.
 func (s *server) recordProgress(isDegraded bool) {
-	s.backoff, s.penaltyEnd = 0, time.Time{}
+	s.failureCount = 0
+	s.penaltyEnd = time.Time{}
 	if isDegraded {
 		s.penaltyEnd = time.Now().Add(penaltyDuration)
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"pkgswarm/internal/concurrency/backoff"
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
@@ -38,7 +39,8 @@ const (
 func (c *Client) Run(ctx context.Context) error {
 	selector := uint64(c.config.Identity.ID())
 	var failedTracker index.Tracker
-	var retryInterval time.Duration
+	retryPolicy := backoff.Policy{Initial: minRetryInterval, Max: maxRetryInterval}
+	failureCount := 0
 	for ctx.Err() == nil {
 		trackers := c.rankTrackers(selector)
 		if failedIndex := slices.Index(trackers, failedTracker); failedIndex >= 0 {
@@ -56,12 +58,12 @@ func (c *Client) Run(ctx context.Context) error {
 			conn, trackerPeerCount = replacement, conn.trackerPeerCount
 		}
 		if time.Since(connectedAt) >= stableDuration {
-			retryInterval = 0
+			failureCount = 0
 			c.waitForFailover(ctx, trackerPeerCount)
 			continue
 		}
-		retryInterval = min(max(2*retryInterval, minRetryInterval), maxRetryInterval)
-		waitForSignal(ctx, c.changed, retryInterval/2+rand.N(retryInterval/2))
+		failureCount++
+		waitForSignal(ctx, c.changed, retryPolicy.ComputeDelay(failureCount))
 	}
 	return nil
 }
