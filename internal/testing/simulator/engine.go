@@ -45,8 +45,9 @@ func (q *eventQueue) Pop() any {
 // engine is a conservative parallel discrete-event simulator. An event affects another
 // process after lookahead at the earliest, so within a window of that length all processes run concurrently.
 type engine struct {
-	lookahead time.Duration
-	processes []*process
+	lookahead  time.Duration
+	isParallel bool
+	processes  []*process
 	// nextTimes[i] is the time of the first event of processes[i], whose mutex guards it.
 	nextTimes []time.Duration
 	active    []*process
@@ -137,7 +138,7 @@ func (e *engine) runWindow(ctx context.Context, end time.Duration) error {
 			e.active = append(e.active, e.processes[processIndex])
 		}
 	}
-	if len(e.active) >= minParallelProcessCount {
+	if e.isParallel && len(e.active) >= minParallelProcessCount {
 		return parallel.ForEach(ctx, e.active, func(_ context.Context, p *process) error { return p.runUntil(end) })
 	}
 	for _, p := range e.active {

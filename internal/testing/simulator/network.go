@@ -18,6 +18,9 @@ const (
 // minRetransmissionTimeout is Linux's. A connection's congestion window halves in each idle timeout.
 const minRetransmissionTimeout = 200 * time.Millisecond
 
+// lanDelay is the one-way delay between two hosts of one site.
+const lanDelay = 150 * time.Microsecond
+
 // link is one direction of an access link: a lossless first-in, first-out queue.
 type link struct {
 	rate      workload.Rate
@@ -40,24 +43,47 @@ func (l *link) enqueue(now time.Duration, size int) (start, end time.Duration) {
 // acknowledgements and TCP slow start, but models no loss.
 type network struct {
 	engine
-	// delaySpread is the largest one-way delay minus the smallest, which is the engine's lookahead.
-	delaySpread time.Duration
+	roundTrips workload.RoundTripRange
+	partition  workload.Partition
 }
 
-type host struct {
+// site is one access link with the hosts behind it, which share a process.
+type site struct {
 	*process
 	network          *network
 	uplink, downlink link
+	// delay and isCutOff never change during a run, so other sites may read them.
+	delay    time.Duration
+	isCutOff bool
 }
 
-func (n *network) addHost(uplink, downlink workload.Rate) *host {
-	return &host{process: n.addProcess(), network: n, uplink: link{rate: uplink}, downlink: link{rate: downlink}}
+type host struct {
+	*site
+	// lanUplink and lanDownlink carry the traffic between the hosts of one site.
+	lanUplink, lanDownlink link
 }
 
-// computeDelay returns the one-way delay between h and other, which is uniformly distributed over the pairs of hosts.
+// addHost returns the only host of a new site.
+func (n *network) addHost(uplink, downlink workload.Rate, delay time.Duration) *host {
+	return &host{site: &site{
+		process: n.addProcess(), network: n, uplink: link{rate: uplink}, downlink: link{rate: downlink}, delay: delay,
+	}}
+}
+
+// computeDelay returns the one-way delay between h and other.
 func (h *host) computeDelay(other *host) time.Duration {
+	if h.site == other.site {
+		return lanDelay
+	}
+	roundTrips := h.network.roundTrips
 	hash := discovery.ComputeRendezvousScore(discovery.PeerID(min(h.index, other.index)), uint64(max(h.index, other.index)))
-	return h.network.lookahead + time.Duration(hash%uint64(h.network.delaySpread+1))
+	return h.delay + other.delay + roundTrips.Min/2 + time.Duration(hash%uint64((roundTrips.Max-roundTrips.Min)/2+1))
+}
+
+// isSeparatedFrom reports whether a partition currently drops the packets between h and other.
+func (h *host) isSeparatedFrom(other *host) bool {
+	partition := h.network.partition
+	return h.isCutOff != other.isCutOff && epoch+partition.Start <= h.now && h.now < epoch+partition.End
 }
 
 // transmit sends size bytes and calls deliver as an event of receiver.
@@ -70,14 +96,22 @@ func (h *host) transmitOn(c *connection, receiver *host, size int, deliver func(
 	segmentCount := (size+tlsOverhead)/segmentPayload + 1
 	wireSize := size + tlsOverhead + segmentCount*segmentHeader
 	delay := h.computeDelay(receiver)
-	start, end := h.uplink.enqueue(h.now, wireSize)
+	uplink, downlink, returnLink := &h.uplink, &receiver.downlink, &receiver.uplink
+	if h.site == receiver.site {
+		uplink, downlink, returnLink = &h.lanUplink, &receiver.lanDownlink, &receiver.lanUplink
+	}
+	start, end := uplink.enqueue(h.now, wireSize)
 	if c != nil {
 		end = c.applyCongestionWindow(start, end, size, 2*delay)
 	}
+	if h.isSeparatedFrom(receiver) {
+		// TCP retransmits the message until the partition ends.
+		start = max(start, epoch+h.network.partition.End)
+	}
 	arrivalTime := end + delay
 	h.scheduleOn(receiver.process, start+delay, func() {
-		_, receivedAt := receiver.downlink.enqueue(receiver.now, wireSize)
-		receiver.uplink.enqueue(receiver.now, (segmentCount+1)/2*segmentHeader)
+		_, receivedAt := downlink.enqueue(receiver.now, wireSize)
+		returnLink.enqueue(receiver.now, (segmentCount+1)/2*segmentHeader)
 		receiver.scheduleAt(max(receivedAt, arrivalTime), deliver)
 	})
 }

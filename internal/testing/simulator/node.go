@@ -13,28 +13,54 @@ import (
 	"pkgswarm/internal/transfer/scheduler"
 )
 
-// node is a peer or the origin. It implements [scheduler.Effects].
+// node is a peer or the origin. Like the exchange, it implements [scheduler.Effects].
 type node struct {
+	// Immutable during a run, so other nodes may read them.
 	*simulation
 	*host
-	id         discovery.PeerID
-	scheduler  *scheduler.Scheduler
-	sessions   map[discovery.PeerID]*session
-	connecting map[discovery.PeerID]bool
-	stored     map[index.BlobKey]bool
-	// waiters has an entry for each download, which is nil for a relay.
-	waiters  map[index.BlobKey]func()
-	wakeAt   time.Duration
-	counters Counters
-	// isReachable and isSymmetric never change during a run, so other nodes may read them.
-	isReachable, isSymmetric bool
+	id      discovery.PeerID
+	machine workload.Machine
+
+	scheduler *scheduler.Scheduler
+	wakeAt    time.Duration
+	isOnline  bool
+	// tracker is nil while the node has no tracker connection.
+	tracker *tracker
+	// isKnownReachable is set once a tracker's probe has succeeded.
+	isKnownReachable bool
+	sessions         map[discovery.PeerID]*session
+	connecting       map[discovery.PeerID]bool
+	stored           map[index.BlobKey]bool
+	downloads        map[index.BlobKey]*download
+	// queuedFetches holds the fetches beyond [scheduler.MaxDownloads].
+	queuedFetches []fetch
+	pool          pool
+	catalog       catalog
+	counters      Counters
 }
 
-func (s *simulation) addNode(uplink, downlink workload.Rate) *node {
+// fetch is one caller's request for a blob.
+type fetch struct {
+	blob *blob
+	// isAwaited is set if a client waits for the blob.
+	isAwaited bool
+	onStored  func()
+}
+
+// download is one blob in transfer. That of a relay has no fetches.
+type download struct {
+	*blob
+	fetches        []fetch
+	receivedBytes  int64
+	hasPieceHashes bool
+	serverRequests []*serverRequest
+}
+
+func (s *simulation) addNode(h *host, machine workload.Machine) *node {
 	n := &node{
-		simulation: s, host: s.network.addHost(uplink, downlink), id: discovery.PeerID(len(s.nodes) + 1),
+		simulation: s, host: h, id: discovery.PeerID(len(s.nodes) + 1), machine: machine,
 		sessions: map[discovery.PeerID]*session{}, connecting: map[discovery.PeerID]bool{},
-		stored: map[index.BlobKey]bool{}, waiters: map[index.BlobKey]func(){},
+		stored: map[index.BlobKey]bool{}, downloads: map[index.BlobKey]*download{},
 	}
 	n.scheduler = scheduler.New(scheduler.Config{
 		ID: n.id, Effects: n, Seed: len(s.nodes) == 0,
@@ -44,43 +70,117 @@ func (s *simulation) addNode(uplink, downlink workload.Rate) *node {
 	return n
 }
 
-// handle applies one event to the scheduler, as the exchange's event loop does.
-func (n *node) handle(apply func()) {
+// applyEvent applies one event to the scheduler, as the exchange's event loop does.
+func (n *node) applyEvent(apply func()) {
+	if !n.isOnline {
+		return
+	}
 	n.scheduler.SetTime(n.now)
 	apply()
 	if wakeAt := n.scheduler.Advance(); wakeAt < n.wakeAt || n.wakeAt <= n.now {
 		n.wakeAt = wakeAt
 		n.scheduleAt(wakeAt, func() {
 			if n.wakeAt == wakeAt {
-				n.handle(func() {})
+				n.applyEvent(func() {})
 			}
 		})
 	}
 }
 
-// fetchBlobs downloads blobs concurrently and then calls onComplete with the one that finished last.
-func (n *node) fetchBlobs(blobs []*blob, onComplete func(*blob)) {
-	remainingCount := len(blobs)
-	n.handle(func() {
-		for _, b := range blobs {
-			onBlob := func() {
-				if remainingCount--; remainingCount == 0 {
-					n.scheduleAt(n.now+commitTime, func() { onComplete(b) })
-				}
-			}
-			if n.stored[b.Key] {
-				onBlob()
-				continue
-			}
-			n.waiters[b.Key] = onBlob
-			n.scheduler.StartDownload(scheduler.Download{Blob: b.Blob})
+// fetchBlobs downloads blobs concurrently, and then calls onComplete with the one that finished last, or nil.
+func (n *node) fetchBlobs(blobs []*blob, isAwaited bool, onComplete func(last *blob)) {
+	remainingCount := len(blobs) + 1
+	countDown := func(b *blob) {
+		remainingCount--
+		if remainingCount == 0 {
+			n.scheduleAt(n.now+commitTime, func() { onComplete(b) })
 		}
+	}
+	for _, b := range blobs {
+		n.queuedFetches = append(n.queuedFetches, fetch{blob: b, isAwaited: isAwaited, onStored: func() { countDown(b) }})
+	}
+	n.applyEvent(n.startFetches)
+	countDown(nil)
+}
+
+func (n *node) startFetches() {
+	for len(n.queuedFetches) > 0 && len(n.downloads) < scheduler.MaxDownloads {
+		f := n.queuedFetches[0]
+		n.queuedFetches = n.queuedFetches[1:]
+		if n.stored[f.blob.Key] {
+			f.onStored()
+			continue
+		}
+		d := n.downloads[f.blob.Key]
+		if d == nil {
+			d = n.addDownload(f.blob)
+		}
+		d.fetches = append(d.fetches, f)
+		if len(d.fetches) == 1 {
+			n.counters.NeededBytes += max(d.Size-d.receivedBytes, 0)
+			n.scheduleDownload(d)
+		}
+	}
+}
+
+func (n *node) addDownload(b *blob) *download {
+	d := &download{blob: b}
+	n.downloads[b.Key] = d
+	return d
+}
+
+func (n *node) scheduleDownload(d *download) {
+	n.scheduler.StartDownload(scheduler.Download{
+		Blob: d.Blob, Relay: len(d.fetches) == 0, IsRetired: d.isRetiredIn(n.catalog.generation),
 	})
+}
+
+func (n *node) StartRelay(key index.BlobKey) {
+	n.scheduleAt(n.now, func() {
+		n.applyEvent(func() {
+			if n.downloads[key] == nil && !n.stored[key] && n.canResolve(n.blobs[key]) && n.scheduler.CanRelay() {
+				n.scheduleDownload(n.addDownload(n.blobs[key]))
+			}
+		})
+	})
+}
+
+func (n *node) EndDownload(key index.BlobKey, err error) {
+	d := n.downloads[key]
+	wasRelay := len(d.fetches) == 0
+	n.scheduleAt(n.now, func() {
+		if err != nil && !wasRelay {
+			n.counters.FailureCount++
+			n.logger.Debug("download failed", "node", n.id, "key", key, "error", err)
+		}
+		n.finishDownload(d, err == nil)
+		// The fetches of a failed download start again, as they do when a client repeats its request.
+		n.queuedFetches = append(d.fetches, n.queuedFetches...)
+		n.applyEvent(n.startFetches)
+	})
+}
+
+func (n *node) finishDownload(d *download, isComplete bool) {
+	delete(n.downloads, d.Key)
+	if isComplete {
+		n.stored[d.Key] = true
+	}
+	n.applyEvent(func() { n.scheduler.StopDownload(d.Key, isComplete) })
+	n.cancelServerRequests(d)
+}
+
+func (n *node) LookupComplete(key index.BlobKey) (index.Blob, bool) {
+	b := n.blobs[key]
+	if b == nil {
+		n.err = fmt.Errorf("node %d looked up the unknown key %d", n.id, key)
+		return index.Blob{}, false
+	}
+	return b.Blob, n.stored[key] || n == n.origin
 }
 
 func (n *node) Send(id discovery.PeerID, message *sessionpb.Message) {
 	size := proto.Size(message) + 1
-	if n.isReachable {
+	if n.isKnownReachable {
 		message.ListenPort = 1
 	}
 	n.counters.ControlBytes += int64(size + tlsOverhead + 2*segmentHeader)
@@ -89,44 +189,23 @@ func (n *node) Send(id discovery.PeerID, message *sessionpb.Message) {
 
 func (n *node) SendPiece(id discovery.PeerID, key index.BlobKey, pieceIndex, size int) {
 	n.sendFrame(id, size+fileRecordSize, func(receiver *node) {
-		if !receiver.scheduler.HandlePiece(n.id, key, pieceIndex, size > 0) {
-			receiver.counters.DuplicateBytes += int64(size)
-		} else if receiver.waiters[key] == nil {
-			receiver.counters.RelayedBytes += int64(size)
+		if d := receiver.downloads[key]; pieceIndex != scheduler.PieceHashesIndex {
+			receiver.countPayload(d, size)
+		} else if d != nil && size > 0 {
+			d.hasPieceHashes = true
 		}
+		receiver.scheduler.HandlePiece(n.id, key, pieceIndex, size > 0)
 	})
 }
 
-func (n *node) getTracker() *tracker { return n.trackers[int(n.id)%len(n.trackers)] }
-
-func (n *node) Announce(announce discovery.Announce) {
-	recordCount := len(announce.Requests) + len(announce.Completed) + len(announce.Neighbors)
-	n.transmit(n.origin.host, recordCount*fileRecordSize, func() { n.getTracker().table.Announce(n.id, announce) })
-}
-
-func (n *node) LookupComplete(key index.BlobKey) (index.Blob, bool) {
-	return n.blobs[key].Blob, n.stored[key] || n == n.origin
-}
-
-func (n *node) StartRelay(key index.BlobKey) {
-	n.scheduleAt(n.now, func() {
-		if _, isActive := n.waiters[key]; !isActive && !n.stored[key] && n.scheduler.CanRelay() {
-			n.waiters[key] = nil
-			n.handle(func() { n.scheduler.StartDownload(scheduler.Download{Blob: n.blobs[key].Blob, Relay: true}) })
-		}
-	})
-}
-
-func (n *node) EndDownload(key index.BlobKey, err error) {
-	n.scheduleAt(n.now, func() {
-		onBlob := n.waiters[key]
-		delete(n.waiters, key)
-		n.stored[key] = err == nil
-		n.handle(func() { n.scheduler.StopDownload(key, err == nil) })
-		if onBlob != nil && err != nil {
-			n.err = fmt.Errorf("node %d, blob %d: %w", n.id, key, err)
-		} else if onBlob != nil {
-			onBlob()
-		}
-	})
+// countPayload records size received bytes of d, which is nil if the download has ended.
+func (n *node) countPayload(d *download, size int) {
+	if d != nil {
+		d.receivedBytes += int64(size)
+	}
+	if d != nil && len(d.fetches) == 0 {
+		n.counters.RelayedBytes += int64(size)
+	} else {
+		n.counters.PayloadBytes += int64(size)
+	}
 }

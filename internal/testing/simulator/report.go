@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -15,10 +16,15 @@ const (
 	megabyte            = 1e6
 )
 
-func (r *Result) computePercentile(percent int, getTime func(UpgradeResult) time.Duration) float64 {
+// ComputeWait returns a percentile of the waits, in seconds. An unfinished upgrade counts as infinite.
+func (r *Result) ComputeWait(percent int) float64 {
+	return r.computePercentile(percent, func(upgrade UpgradeResult) time.Duration { return upgrade.Wait })
+}
+
+func (r *Result) computePercentile(percent int, selectTime func(UpgradeResult) time.Duration) float64 {
 	times := make([]time.Duration, len(r.Upgrades))
 	for upgradeIndex, upgrade := range r.Upgrades {
-		times[upgradeIndex] = getTime(upgrade)
+		times[upgradeIndex] = selectTime(upgrade)
 	}
 	return convertToSeconds(workload.ComputePercentile(times, percent))
 }
@@ -30,36 +36,100 @@ func convertToSeconds(duration time.Duration) float64 {
 	return duration.Seconds()
 }
 
-// FormatSummary returns the main figures of the run of trace on one line.
-func (r *Result) FormatSummary(trace *workload.Trace) string {
-	getWait := func(upgrade UpgradeResult) time.Duration { return upgrade.Wait }
-	bound, p99 := trace.ComputeBound(), r.computePercentile(99, getWait)
-	return fmt.Sprintf("simulation, seed %d: p50 %.1f s, p99 %.1f s (%.2f x bound %.1f s, holder-aware %.1f s), max %.1f s; servers sent %.1f MB (%.2f x compulsory)",
-		trace.Archive.Config.Seed, r.computePercentile(50, getWait), p99, p99/bound.Wait().Seconds(), bound.Wait().Seconds(), bound.HolderAwareWait().Seconds(),
-		r.computePercentile(100, getWait), float64(r.ServerBytes)/megabyte, float64(r.ServerBytes)/float64(trace.ComputeCompulsoryBytes()))
+// ComputePayloadRatio returns the payload that the peers received, relative to the bytes that they needed.
+func (r *Result) ComputePayloadRatio() float64 {
+	return float64(r.PayloadBytes) / float64(max(r.NeededBytes, 1))
 }
 
-// FormatDetails returns the accounting of the run of trace.
+// countAboveSpeedFloor returns the number of upgrades that exceed the speed floor of their own wait with mirrors alone.
+func (r *Result) countAboveSpeedFloor() (count int) {
+	for _, upgrade := range r.Upgrades {
+		if convertToSeconds(upgrade.Wait) > workload.ComputeSpeedFloor(upgrade.MirrorWait.Seconds()) {
+			count++
+		}
+	}
+	return count
+}
+
+// ListMisses returns the names of the targets that the run did not meet.
+func (r *Result) ListMisses(targets workload.Targets) (names []string) {
+	addMiss := func(name string, isMissed bool) {
+		if isMissed {
+			names = append(names, name)
+		}
+	}
+	p99 := r.ComputeWait(99)
+	addMiss("unfinished", r.UnfinishedCount > 0)
+	addMiss("failures", r.FailureCount > 0)
+	addMiss("bans", r.BanCount > 0)
+	addMiss("p99", p99 > targets.MaxP99)
+	addMiss("floor", targets.HasSpeedFloor && p99 > workload.ComputeSpeedFloor(targets.MirrorP99))
+	addMiss("job_floor", targets.HasSpeedFloorPerJob && r.countAboveSpeedFloor() > len(r.Upgrades)/100)
+	addMiss("server", float64(r.ServerBytes) > targets.MaxServerBytes)
+	addMiss("origin", float64(r.OriginBytes) > targets.MaxOriginBytes)
+	addMiss("payload", r.ComputePayloadRatio() > workload.MaxPayloadRatio)
+	return names
+}
+
+// FormatSummary returns the main figures of the run of trace as one line of KEY=VALUE pairs. Times are in seconds.
+func (r *Result) FormatSummary(trace *workload.Trace, targets workload.Targets) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "seed=%d peers=%d", trace.Archive.Config.Seed, len(trace.Machines))
+	if trace.Variant != "" {
+		fmt.Fprintf(&text, " variant=%s", trace.Variant)
+	}
+	fmt.Fprintf(&text, " p50=%.2f p99=%.2f max=%.2f", r.ComputeWait(50), r.ComputeWait(99), r.ComputeWait(100))
+	if trace.Partition.End > 0 {
+		connected := Result{Upgrades: slices.DeleteFunc(slices.Clone(r.Upgrades), func(upgrade UpgradeResult) bool {
+			return trace.Machines[upgrade.MachineIndex].IsCutOff
+		})}
+		fmt.Fprintf(&text, " connected_p99=%.2f", connected.ComputeWait(99))
+	}
+	fmt.Fprintf(&text, " bound=%.2f p99_limit=%.2f mirrors_p99=%.2f above_floor=%d unfinished=%d",
+		targets.Bound, targets.MaxP99, targets.MirrorP99, r.countAboveSpeedFloor(), r.UnfinishedCount)
+	fmt.Fprintf(&text, " server_mb=%.1f server_limit_mb=%.1f origin_mb=%.1f compulsory_mb=%.1f demand_mb=%.1f",
+		float64(r.ServerBytes)/megabyte, targets.MaxServerBytes/megabyte, float64(r.OriginBytes)/megabyte,
+		targets.CompulsoryBytes/megabyte, targets.DemandBytes/megabyte)
+	fmt.Fprintf(&text, " payload=%.3f relayed_mb=%.1f misses=%s", r.ComputePayloadRatio(),
+		float64(r.RelayedBytes)/megabyte, cmp.Or(strings.Join(r.ListMisses(targets), ","), "none"))
+	return text.String()
+}
+
+// FormatDetails returns the accounting of the run of trace, and the upgrades around the 99th percentile.
 func (r *Result) FormatDetails(trace *workload.Trace) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "peer uplink utilization by second:   %.2f\norigin uplink utilization by second: %.2f\n", r.PeerUtilizations, r.OriginUtilizations)
-	fmt.Fprintf(&text, "MB: demand %.0f, control %.1f, duplicate %.1f, relayed %.1f, HTTP %.1f; %d sessions per peer\n",
-		float64(trace.ComputeDemand())/megabyte, float64(r.ControlBytes)/megabyte, float64(r.DuplicateBytes)/megabyte,
-		float64(r.RelayedBytes)/megabyte, float64(r.HTTPBytes)/megabyte, 2*r.SessionCount/len(trace.Machines))
-	fmt.Fprintf(&text, "%d unfinished upgrades; %d bans; refresh p99 %.1f s\n", r.UnfinishedCount, r.BanCount,
-		r.computePercentile(99, func(upgrade UpgradeResult) time.Duration { return upgrade.Refresh }))
+	text.WriteString(trace.FormatShape())
+	fmt.Fprintf(&text, "peer uplink utilization by second:   %.2f\n", r.PeerUtilizations)
+	fmt.Fprintf(&text, "origin uplink utilization by second: %.2f\n", r.OriginUtilizations)
+	fmt.Fprintf(&text, "mirror uplink utilization by second: %.2f\n", r.MirrorUtilizations)
+	fmt.Fprintf(&text, "control %.1f MB, HTTP %.1f MB; %d sessions per peer\n",
+		float64(r.ControlBytes)/megabyte, float64(r.HTTPBytes)/megabyte, 2*r.SessionCount/len(trace.Machines))
+	selectRefresh := func(upgrade UpgradeResult) time.Duration { return upgrade.Refresh }
+	fmt.Fprintf(&text, "%d failed downloads; %d bans; refresh p50 %.2f s, p99 %.2f s\n",
+		r.FailureCount, r.BanCount, r.computePercentile(50, selectRefresh), r.computePercentile(99, selectRefresh))
 	holders := trace.MapHolders()
-	// The listed upgrades surround the 99th percentile.
-	for _, upgrade := range r.Upgrades[max(len(r.Upgrades)/100-slowestUpgradeCount/2, 0):][:min(slowestUpgradeCount, len(r.Upgrades))] {
-		requesterCount := 0
-		for _, other := range trace.Upgrades {
-			if slices.Contains(other.Files, upgrade.LastFile) {
-				requesterCount++
-			}
-		}
-		fmt.Fprintf(&text, "wait %.1f s: start %.1f s, %.1f MB; last file %.2f MB of generation %d, %d holders, %d requesters\n",
-			convertToSeconds(upgrade.Wait), upgrade.Start.Seconds(), float64(workload.SumSizes(upgrade.Files))/megabyte,
-			float64(upgrade.LastFile.Size)/megabyte, upgrade.LastFile.Generation, len(holders[upgrade.LastFile]), requesterCount)
+	firstIndex := max(len(r.Upgrades)/100-slowestUpgradeCount/2, 0)
+	for _, upgrade := range r.Upgrades[firstIndex:][:min(slowestUpgradeCount, len(r.Upgrades))] {
+		text.WriteString(upgrade.formatLine(trace, len(holders[upgrade.LastFile])))
 	}
 	return text.String()
+}
+
+func (u UpgradeResult) formatLine(trace *workload.Trace, holderCount int) string {
+	requesterCount := 0
+	for _, other := range trace.Upgrades {
+		if slices.Contains(other.Files, u.LastFile) {
+			requesterCount++
+		}
+	}
+	class := trace.Machines[u.MachineIndex].Class
+	// The origin has ID 1.
+	line := fmt.Sprintf("wait %.1f s (mirrors alone %.1f): node %d, %s %s, start %.1f s, refresh %.1f s, %d files, %.1f MB",
+		convertToSeconds(u.Wait), u.MirrorWait.Seconds(), u.MachineIndex+2, class.Name, class.FormatReachability(),
+		u.Start.Seconds(), convertToSeconds(u.Refresh), len(u.Files), float64(workload.SumSizes(u.Files))/megabyte)
+	if fileIndex := slices.Index(u.Files, u.LastFile); fileIndex >= 0 {
+		line += fmt.Sprintf("; last file: key %d, %.2f MB, generation %d, %d holders, %d requesters",
+			u.blobs[fileIndex].Key, float64(u.LastFile.Size)/megabyte, u.LastFile.Generation, holderCount, requesterCount)
+	}
+	return line + "\n"
 }

@@ -3,13 +3,27 @@ package simulator
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/transfer/scheduler"
 )
 
-// handshakeFlightSize is the mean size of the three flights of a mutual TLS handshake, in bytes.
-const handshakeFlightSize = 870
+const (
+	// handshakeFlightSize is the mean size of the three flights of a mutual TLS handshake, in bytes.
+	handshakeFlightSize = 870
+	originDialTimeout   = 3 * time.Second
+)
+
+// session has one connection for each direction, which only its sender accesses.
+type session [2]connection
+
+func (s *session) selectConnection(sender, receiver discovery.PeerID) *connection {
+	if sender < receiver {
+		return &s[0]
+	}
+	return &s[1]
+}
 
 // sendFrame calls apply as an event of the neighbor, unless that has closed the session.
 func (n *node) sendFrame(id discovery.PeerID, size int, apply func(receiver *node)) {
@@ -18,21 +32,11 @@ func (n *node) sendFrame(id discovery.PeerID, size int, apply func(receiver *nod
 	if s == nil {
 		return
 	}
-	n.transmitOn(s.getConnection(n.id, id), receiver.host, size, func() {
+	n.transmitOn(s.selectConnection(n.id, id), receiver.host, size, func() {
 		if receiver.sessions[n.id] == s {
-			receiver.handle(func() { apply(receiver) })
+			receiver.applyEvent(func() { apply(receiver) })
 		}
 	})
-}
-
-// session has one connection for each direction, which only its sender accesses.
-type session [2]connection
-
-func (s *session) getConnection(sender, receiver discovery.PeerID) *connection {
-	if sender < receiver {
-		return &s[0]
-	}
-	return &s[1]
 }
 
 func (n *node) Disconnect(id discovery.PeerID, reason error) {
@@ -41,6 +45,10 @@ func (n *node) Disconnect(id discovery.PeerID, reason error) {
 	} else if errors.Is(reason, scheduler.ErrProtocol) {
 		n.err = fmt.Errorf("node %d banned the honest node %d: %w", n.id, id, reason)
 	}
+	n.closeSession(id)
+}
+
+func (n *node) closeSession(id discovery.PeerID) {
 	n.sendFrame(id, 0, func(receiver *node) { receiver.removeSession(n.id) })
 	delete(n.sessions, id)
 }
@@ -50,59 +58,88 @@ func (n *node) removeSession(id discovery.PeerID) {
 	n.scheduler.RemoveNeighbor(id)
 }
 
-// Connect lets every hole punch succeed, except through a symmetric NAT.
 func (n *node) Connect(contact discovery.Contact) {
-	other := n.nodes[contact.ID-1]
-	if !n.isReachable && !other.isReachable && (n.isSymmetric || other.isSymmetric) {
+	if contact.Reachable {
+		n.openSession(n.nodes[contact.ID-1])
 		return
 	}
-	if contact.Reachable {
-		n.openSession(other, scheduler.RemoteNeighbor)
+	t := n.tracker
+	if t == nil || n.isSeparatedFrom(t.host) {
 		return
 	}
 	// The requests that one reply causes share a packet, so they are not charged to the uplink.
-	n.scheduleOn(n.origin.process, max(n.now, n.uplink.freeAt)+n.computeDelay(n.origin.host), func() {
-		n.getTracker().table.RelayConnectRequest(n.id, contact.ID)
+	n.scheduleOn(t.process, max(n.now, n.uplink.freeAt)+n.computeDelay(t.host), func() {
+		t.table.RelayConnectRequest(n.id, contact.ID)
 	})
 }
 
-func (n *node) ConnectOrigin() { n.openSession(n.origin, scheduler.OriginNeighbor) }
+func (n *node) ConnectOrigin() {
+	if n.isSeparatedFrom(n.origin.host) {
+		n.scheduleAt(n.now+originDialTimeout, func() { n.applyEvent(n.scheduler.HandleOriginFailure) })
+		return
+	}
+	n.openSession(n.origin)
+}
+
+// canConnect reports whether a dial, a connect-back or a hole punch between n and other succeeds.
+func (n *node) canConnect(other *node) bool {
+	class, otherClass := n.machine.Class, other.machine.Class
+	if n.site != other.site && class.Unreachable && otherClass.Unreachable {
+		return !class.BlocksHolePunches() && !otherClass.BlocksHolePunches()
+	}
+	return true
+}
 
 // openSession plays the TCP handshake. Of two crossing attempts, that of the lower ID continues.
-func (n *node) openSession(other *node, kind scheduler.NeighborKind) {
-	if n.connecting[other.id] || n.sessions[other.id] != nil {
+// A failure is silent, as it is for the scheduler of a real peer.
+func (n *node) openSession(other *node) {
+	if n.connecting[other.id] || n.sessions[other.id] != nil || !n.canConnect(other) || n.isSeparatedFrom(other.host) {
 		return
 	}
 	n.connecting[other.id] = true
 	n.transmit(other.host, 0, func() {
-		if other.connecting[n.id] && other.id < n.id {
-			return
+		switch {
+		case !other.isOnline:
+			other.transmit(n.host, 0, func() { delete(n.connecting, other.id) })
+		case !other.connecting[n.id] || other.id > n.id:
+			other.connecting[n.id] = true
+			other.transmit(n.host, 0, func() { n.runTLSHandshake(other) })
 		}
-		other.connecting[n.id] = true
-		other.transmit(n.host, 0, func() { n.runTLSHandshake(other, kind) })
 	})
 }
 
-func (n *node) runTLSHandshake(other *node, kind scheduler.NeighborKind) {
+func (n *node) runTLSHandshake(other *node) {
 	n.transmit(other.host, handshakeFlightSize, func() {
 		other.transmit(n.host, handshakeFlightSize, func() {
 			s := &session{}
-			n.transmit(other.host, handshakeFlightSize, func() { other.addSession(s, n.id, scheduler.RemoteNeighbor) })
+			n.transmit(other.host, handshakeFlightSize, func() { other.addSession(s, n) })
 			n.counters.SessionCount++
-			n.addSession(s, other.id, kind)
+			n.addSession(s, other)
 		})
 	})
 }
 
-func (n *node) addSession(s *session, id discovery.PeerID, kind scheduler.NeighborKind) {
-	delete(n.connecting, id)
-	n.handle(func() {
+func (n *node) addSession(s *session, other *node) {
+	delete(n.connecting, other.id)
+	if !n.isOnline {
+		n.sessions[other.id] = s
+		n.closeSession(other.id)
+		return
+	}
+	kind := scheduler.RemoteNeighbor
+	if other == n.origin {
+		kind = scheduler.OriginNeighbor
+	} else if other.site == n.site {
+		kind = scheduler.LocalNeighbor
+	}
+	n.applyEvent(func() {
 		// A handshake can overtake the end of the previous session, which waits for its congestion window.
-		if n.sessions[id] != nil {
-			n.removeSession(id)
+		if n.sessions[other.id] != nil {
+			n.removeSession(other.id)
 		}
-		if n.sessions[id] = s; !n.scheduler.AddNeighbor(id, kind) {
-			n.Disconnect(id, scheduler.ErrSurplus)
+		n.sessions[other.id] = s
+		if !n.scheduler.AddNeighbor(other.id, kind) {
+			n.closeSession(other.id)
 		}
 	})
 }

@@ -2,7 +2,6 @@ package simulator
 
 import (
 	"reflect"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -10,57 +9,61 @@ import (
 	"pkgswarm/internal/testing/workload"
 )
 
-var wideAreaConfig = Config{MinRoundTrip: 40 * time.Millisecond, MaxRoundTrip: 150 * time.Millisecond, Timeout: time.Hour}
-
-func generateSmallStorm(seed uint64, peerCount int) *workload.Trace {
+// generateSmallTrace returns a trace of the named scenario on a tenth of the reference archive, with its targets.
+func generateSmallTrace(t *testing.T, name string, seed uint64, peerCount int) (*workload.Trace, workload.Targets) {
+	t.Helper()
+	scenario, err := workload.FindScenario(name)
+	if err != nil {
+		t.Fatal(err)
+	}
 	storm := workload.NewStormConfig(seed, peerCount)
 	storm.Archive = workload.NewArchiveConfig(seed, 1000, 200e6)
-	return workload.GenerateStorm(storm)
+	trace := scenario.GenerateTrace(storm)
+	return trace, scenario.ComputeTargets(trace)
 }
 
-func TestStormFinishesMostlyFromPeers(t *testing.T) {
-	for seed, roundTrip := range []time.Duration{time.Millisecond, 40 * time.Millisecond, 150 * time.Millisecond} {
-		trace := generateSmallStorm(uint64(seed), 40)
-		result, err := Run(t.Context(), trace, Config{MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip, Timeout: time.Hour})
-		if err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
-		}
-		if result.UnfinishedCount > 0 || result.BanCount > 0 {
-			t.Errorf("seed %d: expected no unfinished upgrade and no ban, actual %d and %d", seed, result.UnfinishedCount, result.BanCount)
-		}
-		demand := trace.ComputeDemand()
-		if limit := 2*trace.ComputeCompulsoryBytes() + demand*3/100; result.ServerBytes > limit {
-			t.Errorf("seed %d: expected at most %d server bytes, actual %d", seed, limit, result.ServerBytes)
-		}
-		if result.DuplicateBytes > demand/20 {
-			t.Errorf("seed %d: expected at most %d duplicate bytes, actual %d", seed, demand/20, result.DuplicateBytes)
-		}
-	}
-}
-
-func TestResultDoesNotDependOnCoreCount(t *testing.T) {
-	runOnCores := func(coreCount int) *Result {
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(coreCount))
-		result, err := Run(t.Context(), generateSmallStorm(7, minParallelProcessCount+16), wideAreaConfig)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return result
-	}
-	if first, second := runOnCores(1), runOnCores(4); !reflect.DeepEqual(first, second) {
-		t.Errorf("expected equal results, actual counters %+v and %+v", first.Counters, second.Counters)
-	}
-}
-
-func TestUpgradesBeyondTimeoutHaveInfiniteWait(t *testing.T) {
-	trace, config := generateSmallStorm(1, 10), wideAreaConfig
-	config.Timeout = time.Second
+func runTrace(t testing.TB, trace *workload.Trace, config Config) *Result {
+	t.Helper()
 	result, err := Run(t.Context(), trace, config)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if summary := result.FormatSummary(trace); result.UnfinishedCount != 10 || !strings.Contains(summary, "p99 +Inf s") {
-		t.Errorf("expected 10 unfinished upgrades and an infinite p99, actual %d and %q", result.UnfinishedCount, summary)
+	return result
+}
+
+func TestResultDoesNotDependOnParallelism(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"partition-storm", "ordinary-day"} {
+		trace, _ := generateSmallTrace(t, name, 7, minParallelProcessCount+16)
+		first := runTrace(t, trace, Config{Timeout: time.Hour})
+		second := runTrace(t, trace, Config{Timeout: time.Hour, IsParallel: true})
+		if !reflect.DeepEqual(first, second) {
+			t.Errorf("%s: expected equal results, actual counters %+v and %+v", name, first.Counters, second.Counters)
+		}
+	}
+}
+
+func TestStormFinishesMostlyFromPeers(t *testing.T) {
+	t.Parallel()
+	for seed, roundTrip := range []time.Duration{time.Millisecond, 40 * time.Millisecond, 150 * time.Millisecond} {
+		trace, targets := generateSmallTrace(t, "storm", uint64(seed), 40)
+		trace.RoundTrips = workload.RoundTripRange{Min: roundTrip, Max: roundTrip}
+		result := runTrace(t, trace, Config{Timeout: time.Hour})
+		if result.UnfinishedCount+result.BanCount+result.FailureCount > 0 ||
+			float64(result.ServerBytes) > targets.MaxServerBytes ||
+			result.ComputePayloadRatio() > workload.MaxPayloadRatio {
+			t.Errorf("expected no failure, and server bytes and payload within their limits, actual %s",
+				result.FormatSummary(trace, targets))
+		}
+	}
+}
+
+func TestUpgradesBeyondTimeoutHaveInfiniteWait(t *testing.T) {
+	trace, targets := generateSmallTrace(t, "prefetch-storm", 1, 10)
+	result := runTrace(t, trace, Config{Timeout: time.Second})
+	summary := result.FormatSummary(trace, targets)
+	if !strings.Contains(summary, " unfinished=10 ") || !strings.Contains(summary, " p99=+Inf ") {
+		t.Errorf("expected 10 unfinished upgrades and an infinite p99, actual %q", summary)
 	}
 }
 
@@ -77,21 +80,6 @@ func TestSlowStartDelaysNewAndIdleConnections(t *testing.T) {
 func BenchmarkReferenceStorm(b *testing.B) {
 	trace := workload.GenerateStorm(workload.NewStormConfig(1, 250))
 	for b.Loop() {
-		if _, err := Run(b.Context(), trace, wideAreaConfig); err != nil {
-			b.Fatal(err)
-		}
-	}
-}
-
-func BenchmarkProductionArchive(b *testing.B) {
-	storm := workload.NewStormConfig(1, 1000)
-	storm.Archive = workload.NewArchiveConfig(1, 60_000, 90e9)
-	trace := workload.GenerateStorm(storm)
-	for b.Loop() {
-		result, err := Run(b.Context(), trace, wideAreaConfig)
-		if err != nil {
-			b.Fatal(err)
-		}
-		b.Log(result.FormatSummary(trace))
+		runTrace(b, trace, Config{Timeout: time.Hour})
 	}
 }

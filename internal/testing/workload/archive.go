@@ -37,20 +37,29 @@ type ArchiveConfig struct {
 	// BasePackageCount is the number of packages, from index 0, that every machine has.
 	BasePackageCount  int
 	CommonPackageSize int64
-	Content           ContentKind
+	// PopularityExponent is the power of the rank by which the share of machines with a package falls.
+	PopularityExponent float64
+	Content            ContentKind
 }
 
 // NewArchiveConfig returns the reference archive's proportions at the given
 // scale. The reference archive itself has 5,000 packages and 2 GB.
 func NewArchiveConfig(seed uint64, packageCount int, totalSize int64) ArchiveConfig {
 	return ArchiveConfig{
-		Seed:              seed,
-		PackageCount:      packageCount,
-		TotalSize:         totalSize,
-		MaxFileSize:       max(totalSize*32/1000, 4*totalSize/int64(max(packageCount, 1))),
-		BasePackageCount:  min(300, max(1, packageCount/5)),
-		CommonPackageSize: min(4_000_000, max(minFileSize, totalSize/50)),
+		Seed:               seed,
+		PackageCount:       packageCount,
+		TotalSize:          totalSize,
+		MaxFileSize:        max(totalSize*32/1000, 4*totalSize/int64(max(packageCount, 1))),
+		BasePackageCount:   min(300, max(1, packageCount/5)),
+		CommonPackageSize:  min(4_000_000, max(minFileSize, totalSize/50)),
+		PopularityExponent: 1.5,
 	}
+}
+
+// setMaxFileSize also changes TotalSize, so that the other packages keep about their sizes.
+func (c *ArchiveConfig) setMaxFileSize(size int64) {
+	c.TotalSize += 2 * (size - c.MaxFileSize)
+	c.MaxFileSize = size
 }
 
 // Package is one binary package. Its size is the same in every generation.
@@ -77,7 +86,9 @@ type Archive struct {
 	Config   ArchiveConfig
 	Packages []Package
 
-	generationCount      int
+	generationCount int
+	// changeCounts[i] is the number of packages that generation i+2 replaced.
+	changeCounts         []int
 	installProbabilities []float64
 	getSigningKey        func() (*openpgp.Entity, *packet.Config)
 }
@@ -114,11 +125,21 @@ func (a *Archive) AddGeneration(changedFraction float64, extraPackageIndexes ...
 	changed := NewRandom(a.Config.Seed, "generation", a.generationCount).Perm(len(a.Packages))[:changedCount]
 	changed = append(changed, extraPackageIndexes...)
 	slices.Sort(changed)
-	for _, packageIndex := range slices.Compact(changed) {
+	changed = slices.Compact(changed)
+	a.changeCounts = append(a.changeCounts, len(changed))
+	for _, packageIndex := range changed {
 		history := &a.Packages[packageIndex].generations
 		*history = append(*history, int32(a.generationCount))
 	}
 	return a.generationCount
+}
+
+// CountChanges returns the number of versions published after fromGeneration, which is positive, up to toGeneration.
+func (a *Archive) CountChanges(fromGeneration, toGeneration int) (changeCount int) {
+	for generation := fromGeneration + 1; generation <= toGeneration; generation++ {
+		changeCount += a.changeCounts[generation-2]
+	}
+	return changeCount
 }
 
 // GetFile returns the version of the package at packageIndex that is live in generation.

@@ -18,7 +18,7 @@ type Bound struct {
 	Downlink time.Duration
 	// Uplinks: all demand fits all uplinks.
 	Uplinks time.Duration
-	// Reachability: the demand of unreachable machines fits the uplinks of servers and reachable machines.
+	// Reachability: the demand of unreachable machines fits the uplinks that can reach them.
 	Reachability time.Duration
 	// Servers: the compulsory bytes fit the servers that have them.
 	Servers time.Duration
@@ -85,19 +85,20 @@ func (t *Trace) ComputeBound() Bound {
 	}
 
 	firstStart, lastStart := upgrades[0].Start, upgrades[0].Start
-	var demand, unreachableDemand float64
 	for _, upgrade := range upgrades {
 		firstStart, lastStart = min(firstStart, upgrade.Start), max(lastStart, upgrade.Start)
-		demand += float64(SumSizes(upgrade.Files))
-		if t.Machines[upgrade.MachineIndex].Class.Unreachable {
-			unreachableDemand += float64(SumSizes(upgrade.Files))
-		}
 	}
-	findUplinkWait := func(demand float64, includeUnreachable bool) time.Duration {
+	findUplinkWait := func(isReceiver, isSender func(Class) bool) time.Duration {
+		var demand float64
+		for _, upgrade := range upgrades {
+			if isReceiver(t.Machines[upgrade.MachineIndex].Class) {
+				demand += float64(SumSizes(upgrade.Files))
+			}
+		}
 		return findSmallestWait(func(wait time.Duration) bool {
 			capacity := t.computeServerCapacity(0, firstStart, lastStart+wait)
 			for _, machine := range t.Machines {
-				if includeUnreachable || !machine.Class.Unreachable {
+				if isSender(machine.Class) {
 					capacity += machine.Class.Uplink.computeCapacity(lastStart + wait - firstStart)
 				}
 			}
@@ -109,15 +110,20 @@ func (t *Trace) ComputeBound() Bound {
 	compulsory := serverLoad{}
 	for file := range firstRequests {
 		if len(holders[file]) == 0 {
-			compulsory[t.getMirrorSyncTime(file)] += file.Size
+			compulsory[t.FindMirrorSyncTime(file.Generation)] += file.Size
 		}
 	}
+	isAny := func(Class) bool { return true }
+	isReachable := func(class Class) bool { return !class.Unreachable }
+	isUnreachable := func(class Class) bool { return class.Unreachable }
+	isConnectable := func(class Class) bool { return !class.BlocksHolePunches() }
 	return Bound{
-		Downlink:     ComputePercentile(downlinkWaits, 99),
-		Uplinks:      findUplinkWait(demand, true),
-		Reachability: findUplinkWait(unreachableDemand, false),
-		Servers:      t.findServerWait(compulsory, firstStart, lastStart),
-		Holders:      t.findHolderWait(holders, firstRequests),
+		Downlink: ComputePercentile(downlinkWaits, 99),
+		Uplinks:  findUplinkWait(isAny, isAny),
+		Reachability: max(findUplinkWait(isUnreachable, isConnectable),
+			findUplinkWait(Class.BlocksHolePunches, isReachable)),
+		Servers: t.findServerWait(compulsory, firstStart, lastStart),
+		Holders: t.findHolderWait(holders, firstRequests),
 	}
 }
 
@@ -150,7 +156,7 @@ func (t *Trace) findHolderWait(holders map[File][]int, firstRequests map[File]ti
 			continue
 		}
 		longestWait = max(longestWait, findSmallestWait(func(wait time.Duration) bool {
-			capacity := t.computeServerCapacity(t.getMirrorSyncTime(file), start, start+wait)
+			capacity := t.computeServerCapacity(t.FindMirrorSyncTime(file.Generation), start, start+wait)
 			for _, machineIndex := range holders[file] {
 				capacity += t.Machines[machineIndex].Class.Uplink.computeCapacity(wait)
 			}
@@ -163,18 +169,22 @@ func (t *Trace) findHolderWait(holders map[File][]int, firstRequests map[File]ti
 			continue
 		}
 		load := serverLoad{}
-		for _, lastFile := range compulsoryFiles[firstIndex:] {
-			load[t.getMirrorSyncTime(lastFile)] += lastFile.Size
+		laterFiles := compulsoryFiles[firstIndex:]
+		for lastIndex, lastFile := range laterFiles {
+			load[t.FindMirrorSyncTime(lastFile.Generation)] += lastFile.Size
+			if lastIndex+1 < len(laterFiles) && firstRequests[laterFiles[lastIndex+1]] == firstRequests[lastFile] {
+				continue
+			}
 			longestWait = max(longestWait, t.findServerWait(load, firstRequests[firstFile], firstRequests[lastFile]))
 		}
 	}
 	return longestWait
 }
 
-// getMirrorSyncTime returns when the mirrors get file.
-func (t *Trace) getMirrorSyncTime(file File) time.Duration {
+// FindMirrorSyncTime returns when the mirrors get generation.
+func (t *Trace) FindMirrorSyncTime(generation int) time.Duration {
 	for _, publish := range t.Publishes {
-		if publish.Generation == file.Generation {
+		if publish.Generation == generation {
 			return publish.Time + t.Servers.MirrorSyncDelay
 		}
 	}

@@ -2,182 +2,202 @@ package workload
 
 import (
 	"fmt"
-	"slices"
+	"math"
 	"time"
 )
 
-const (
-	// publishMargin separates a later publish from the first upgrade that requires it.
-	publishMargin = 2 * time.Second
-	// maxSmallFileSize limits the files of a fresh install.
-	maxSmallFileSize = 256 << 10
-	// churnFraction is the share of machines that join, and the share that leave, in an ordinary day.
-	churnFraction = 0.2
-	// oldInstallFileCount is the number of files of an install from old lists.
-	oldInstallFileCount = 3
-)
+// MaxPayloadRatio limits the payload that peers receive, relative to the bytes that they need.
+const MaxPayloadRatio = 1.05
 
-// generatePublishes returns a storm without upgrades whose publish is followed by others, interval apart.
-func generatePublishes(config StormConfig, publishCount int, interval time.Duration) *Trace {
-	trace := GenerateStorm(config)
-	trace.Upgrades = nil
-	for len(trace.Publishes) < publishCount {
-		trace.addPublish(config.ChangedFraction, time.Duration(len(trace.Publishes))*interval)
+// Scenario is a family of traces with its limits. The simulator and the benchmark with real processes share it.
+type Scenario struct {
+	Name        string
+	Description string
+	// MachineCount is the default number of machines, or zero if the seed determines it.
+	MachineCount  int
+	GenerateTrace func(StormConfig) *Trace
+	// setLimits lowers the limits that apply to the scenario.
+	setLimits func(*Targets)
+}
+
+// Targets holds the reference figures of a trace and the limits that follow from them.
+// Times are in seconds. A limit that does not apply is infinite.
+type Targets struct {
+	// Bound is the bound that MaxP99 refers to.
+	Bound float64
+	// MirrorP99 is the estimated p99 wait with the mirrors alone.
+	MirrorP99                    float64
+	CompulsoryBytes, DemandBytes float64
+
+	MaxP99, MaxServerBytes, MaxOriginBytes float64
+	// HasSpeedFloor is set if the p99 must also be within [ComputeSpeedFloor] of that with the mirrors alone.
+	HasSpeedFloor bool
+	// HasSpeedFloorPerJob is set if the same holds for 99% of the jobs, each compared with itself.
+	HasSpeedFloorPerJob bool
+
+	holderAwareBound float64
+}
+
+// ComputeSpeedFloor returns the longest wait permitted where stock apt takes stockSeconds.
+func ComputeSpeedFloor(stockSeconds float64) float64 { return 1.25*stockSeconds + 1 }
+
+// ComputeTargets returns the targets of one of the scenario's traces.
+func (s Scenario) ComputeTargets(trace *Trace) Targets {
+	bound := trace.ComputeBound()
+	targets := Targets{
+		Bound: bound.Wait().Seconds(), holderAwareBound: bound.HolderAwareWait().Seconds(),
+		MirrorP99:       ComputePercentile(trace.EstimateMirrorWaits(), 99).Seconds(),
+		CompulsoryBytes: float64(trace.ComputeCompulsoryBytes()), DemandBytes: float64(trace.ComputeDemand()),
+		MaxP99: math.Inf(1), MaxServerBytes: math.Inf(1), MaxOriginBytes: math.Inf(1),
 	}
-	return trace
+	if s.setLimits != nil {
+		s.setLimits(&targets)
+	}
+	return targets
 }
 
-func (t *Trace) addPublish(changedFraction float64, publishTime time.Duration) {
-	t.Publishes = append(t.Publishes, Publish{Generation: t.Archive.AddGeneration(changedFraction), Time: publishTime})
+func (t *Targets) limitP99(boundFactor float64) { t.MaxP99 = boundFactor*t.Bound + 5 }
+
+func (t *Targets) limitServerBytes(demandFraction float64) {
+	t.MaxServerBytes = 2*t.CompulsoryBytes + demandFraction*t.DemandBytes
 }
 
-// GenerateRepeatedStorms returns publishCount publishes, interval apart. All
-// machines upgrade after each publishesPerUpgrade of them.
-func GenerateRepeatedStorms(config StormConfig, publishCount, publishesPerUpgrade int, interval time.Duration) *Trace {
-	trace := generatePublishes(config, publishCount, interval)
-	random := NewRandom(config.Archive.Seed, "starts")
-	for machineIndex, machine := range trace.Machines {
-		generation := machine.Generation
-		for publishIndex := publishesPerUpgrade - 1; publishIndex < publishCount; publishIndex += publishesPerUpgrade {
-			publish := trace.Publishes[publishIndex]
-			start := publish.Time + publishMargin + scaleDuration(config.StartWindow, random.Float64())
-			trace.AddUpgrade(machineIndex, start, generation, publish.Generation)
-			generation = publish.Generation
+func setStormLimits(t *Targets) {
+	t.limitP99(1.5)
+	t.limitServerBytes(0.03)
+	t.MaxOriginBytes = 2 * t.CompulsoryBytes
+}
+
+func setRandomLimits(t *Targets) {
+	t.Bound, t.HasSpeedFloor = t.holderAwareBound, true
+	t.limitP99(1.5)
+	if t.MirrorP99 > 5*t.Bound {
+		t.limitServerBytes(0.05)
+	}
+}
+
+func setSpeedFloor(t *Targets) { t.HasSpeedFloor = true }
+
+// FindScenario returns the scenario that has name.
+func FindScenario(name string) (Scenario, error) {
+	var names []string
+	for _, scenario := range ListScenarios() {
+		if scenario.Name == name {
+			return scenario, nil
 		}
+		names = append(names, scenario.Name)
 	}
-	return trace
+	return Scenario{}, fmt.Errorf("unknown scenario %q, expected one of %v", name, names)
 }
 
-// GenerateOrdinaryDay returns publishCount publishes, interval apart, during which
-// each machine upgrades once. Some machines come online shortly before their
-// upgrade, and some go offline after it.
-func GenerateOrdinaryDay(config StormConfig, publishCount int, interval time.Duration) *Trace {
-	trace := generatePublishes(config, publishCount, interval)
-	random := NewRandom(config.Archive.Seed, "day")
-	for machineIndex := range trace.Machines {
-		machine := &trace.Machines[machineIndex]
-		publish := trace.Publishes[random.IntN(publishCount)]
-		start := publish.Time + publishMargin + scaleDuration(interval-publishMargin, random.Float64())
-		trace.AddUpgrade(machineIndex, start, machine.Generation, publish.Generation)
-		if random.Float64() < churnFraction {
-			machine.JoinTime = max(time.Millisecond, start-time.Second-scaleDuration(interval/2, random.Float64()))
-		}
-		if random.Float64() < churnFraction {
-			machine.LeaveTime = start + scaleDuration(interval, random.Float64())
-		}
-	}
-	return trace
+// ListScenarios returns every scenario.
+func ListScenarios() []Scenario {
+	return append(listStormScenarios(), listInstallScenarios()...)
 }
 
-// RouterKind is the kind of a machine's router in [GenerateNATStorm].
-type RouterKind string
-
-// The kinds of router.
-const (
-	PublicRouter    RouterKind = "public"
-	PunchableRouter RouterKind = "punchable"
-	SymmetricRouter RouterKind = "symmetric"
-)
-
-// GetRouterKind returns the router of a machine in [GenerateNATStorm].
-func GetRouterKind(machineIndex int) RouterKind {
-	kinds := []RouterKind{PublicRouter, SymmetricRouter, PunchableRouter, PunchableRouter, PunchableRouter}
-	return kinds[machineIndex%len(kinds)]
-}
-
-// GenerateNATStorm returns a storm in which 80% of the machines have a NAT, and a quarter of those a symmetric one.
-func GenerateNATStorm(config StormConfig) *Trace {
-	trace := GenerateStorm(config)
-	for machineIndex := range trace.Machines {
-		class, router := &trace.Machines[machineIndex].Class, GetRouterKind(machineIndex)
-		class.Name = fmt.Sprintf("%s-%g", router, class.Uplink/Mbit)
-		class.Unreachable, class.HasSymmetricNAT = router != PublicRouter, router == SymmetricRouter
-	}
-	return trace
-}
-
-// GenerateMassRebuild returns a storm that replaces a fifth of the packages, with
-// an ordinary publish after half of the bound.
-func GenerateMassRebuild(config StormConfig) *Trace {
-	config.TimedChangedFraction = 0.2
-	trace := GenerateStorm(config)
-	trace.addPublish(config.ChangedFraction, max(trace.ComputeBound().Wait()/2, config.StartWindow+publishMargin))
-	return trace
-}
-
-// GenerateFreshInstalls returns a trace in which every machine has nothing and installs its small packages.
-func GenerateFreshInstalls(config StormConfig) *Trace {
-	config.HistoryGenerationCount = 1
-	trace := GenerateStorm(config)
-	trace.Publishes = nil
-	for machineIndex := range trace.Machines {
-		machine, upgrade := &trace.Machines[machineIndex], &trace.Upgrades[machineIndex]
-		machine.Generation, upgrade.Generation = 0, 1
-		upgrade.Files = slices.DeleteFunc(trace.Archive.ListChangedFiles(machine.Installed, 0, 1),
-			func(file File) bool { return file.Size > maxSmallFileSize })
-	}
-	return trace
-}
-
-// GenerateOldListInstalls returns a trace in which machines install retired files
-// from lists that are up to maxAge generations old, without a refresh. Machines
-// with an even index request files that only one machine, a reachable one, stores.
-// The others request files that no machine stores.
-func GenerateOldListInstalls(config StormConfig, maxAge int) *Trace {
-	config.HistoryGenerationCount, config.MaxLag, config.LaggingFraction = maxAge+1, maxAge, 1
-	trace := GenerateStorm(config)
-	archive, holders, upgrades := trace.Archive, trace.MapHolders(), trace.Upgrades
-	trace.Publishes, trace.Upgrades = nil, nil
-	for machineIndex, machine := range trace.Machines {
-		install := Upgrade{MachineIndex: machineIndex, Start: upgrades[machineIndex].Start}
-		for _, packageIndex := range NewRandom(config.Archive.Seed, "old install", machineIndex).Perm(len(archive.Packages)) {
-			file := archive.GetFile(packageIndex, machine.Generation)
-			isEligible := len(holders[file]) == 0
-			if machineIndex%2 == 0 {
-				isEligible = len(holders[file]) == 1 && !trace.Machines[holders[file][0]].Class.Unreachable
-			}
-			isRetired := file != archive.GetFile(packageIndex, trace.HistoryGenerationCount)
-			if isEligible && isRetired && len(install.Files) < oldInstallFileCount && !slices.Contains(machine.Installed, packageIndex) {
-				install.Files = append(install.Files, file)
-			}
-		}
-		if len(install.Files) > 0 {
-			trace.Upgrades = append(trace.Upgrades, install)
-		}
-	}
-	return trace
-}
-
-// GenerateLoneUpgrade returns the upgrade of the only machine, of the second
-// class, some seconds after the only mirror has the generation. The origin is no
-// faster than the mirror.
-func GenerateLoneUpgrade(config StormConfig) *Trace {
-	class := config.Classes[1]
-	class.Fraction = 1
-	config.MachineCount, config.Classes, config.HistoryGenerationCount = 1, []Class{class}, 1
-	config.Servers.MirrorCount, config.Servers.MirrorSyncDelay = 1, 0
-	config.Servers.OriginUplink = config.Servers.MirrorUplink
-	trace := GenerateStorm(config)
-	trace.Upgrades[0].Start = config.StartWindow
-	return trace
-}
-
-// GenerateTransfer returns two machines on unlimited links: the first stores
-// fileCount files of about totalSize bytes in all, and the second installs them.
-func GenerateTransfer(seed uint64, fileCount int, totalSize int64) *Trace {
-	config := NewArchiveConfig(seed, fileCount, totalSize)
-	config.CommonPackageSize = totalSize / int64(fileCount)
-	archive := NewArchive(config)
-	files := archive.ListChangedFiles(archive.ListPackageIndexes(), 0, 1)
-	return &Trace{
-		Archive:                archive,
-		Servers:                Servers{TrackerCount: 1, MirrorCount: 1},
-		HistoryGenerationCount: 1,
-		Machines:               []Machine{{Class: Class{Name: "holder"}, Generation: 1, Stored: files}, {Class: Class{Name: "requester"}, Generation: 1}},
-		Upgrades:               []Upgrade{{MachineIndex: 1, Generation: 1, Files: files}},
+func listStormScenarios() []Scenario {
+	return []Scenario{
+		{
+			Name: "random", Description: "A workload whose links, NATs, lag, jobs and servers are drawn from the seed",
+			GenerateTrace: GenerateRandom, setLimits: setRandomLimits,
+		},
+		{
+			Name: "storm", Description: "The reference storm: every machine upgrades within 5 s of a publish",
+			MachineCount: 250, GenerateTrace: GenerateStorm, setLimits: setStormLimits,
+		},
+		{
+			Name: "slow-storm", Description: "The storm with a quarter of every rate",
+			MachineCount: 250, setLimits: setStormLimits,
+			GenerateTrace: func(config StormConfig) *Trace { return GenerateScaledStorm(config, 0.25) },
+		},
+		{
+			Name: "fast-storm", Description: "The storm with ten times every rate",
+			MachineCount: 250, setLimits: setStormLimits,
+			GenerateTrace: func(config StormConfig) *Trace { return GenerateScaledStorm(config, 10) },
+		},
+		{
+			Name: "large-package-storm", Description: "The storm with packages of up to 400 MB",
+			MachineCount: 250, GenerateTrace: GenerateLargePackageStorm, setLimits: setStormLimits,
+		},
+		{
+			Name: "prefetch-storm", Description: "The storm with --prefetch installed, until the files are stored",
+			MachineCount: 250, GenerateTrace: GeneratePrefetchStorm,
+			setLimits: func(t *Targets) {
+				t.limitP99(1.5)
+				t.limitServerBytes(0)
+			},
+		},
+		{
+			Name: "nat-storm", Description: "The storm with 80% of the machines behind NATs without port mapping",
+			MachineCount: 250, GenerateTrace: GenerateNATStorm,
+		},
+		{
+			Name: "partition-storm", Description: "The storm with a third of the machines cut off for 30 s",
+			MachineCount: 250, GenerateTrace: GeneratePartitionStorm,
+		},
+		{
+			Name: "shared-router", Description: "The storm with 30 of the machines on one LAN, behind one NAT router",
+			MachineCount: 100, GenerateTrace: GenerateSharedRouterStorm,
+		},
+		{
+			Name: "mass-rebuild", Description: "A storm that replaces 20% of the packages, with a second publish in it",
+			MachineCount: 250, GenerateTrace: GenerateMassRebuild, setLimits: func(t *Targets) { t.limitP99(1.5) },
+		},
+		{
+			Name: "ordinary-day", Description: "Starts spread over four publishes, while machines join and leave",
+			MachineCount: 250, setLimits: func(t *Targets) { t.limitP99(2) },
+			GenerateTrace: func(config StormConfig) *Trace { return GenerateOrdinaryDay(config, 4, 25*time.Second) },
+		},
 	}
 }
 
-func scaleDuration(duration time.Duration, factor float64) time.Duration {
-	return time.Duration(factor * float64(duration))
+func listInstallScenarios() []Scenario {
+	return []Scenario{
+		{
+			Name: "fresh-installs", Description: "Hundreds of small files on empty peers",
+			MachineCount: 250, GenerateTrace: GenerateFreshInstalls, setLimits: func(t *Targets) { t.limitP99(2) },
+		},
+		{
+			Name: "old-lists", Description: "Installs of retired files from lists up to 28 generations old",
+			MachineCount:  50,
+			GenerateTrace: func(config StormConfig) *Trace { return GenerateOldListInstalls(config, 28) },
+		},
+		{
+			Name: "slow-holders", Description: "One client, slow holders and an idle mirror; 36 seeds cover all cases",
+			GenerateTrace: GenerateSlowHolders, setLimits: setSpeedFloor,
+		},
+		{
+			Name: "fast-holders", Description: "An install of 300 MB from 10 holders that can fill the client's downlink",
+			GenerateTrace: func(config StormConfig) *Trace { return generateInstall(config.Archive.Seed, 100, 300e6, 10) },
+			setLimits: func(t *Targets) {
+				t.HasSpeedFloor = true
+				t.limitServerBytes(0.1)
+			},
+		},
+		{
+			Name: "long-tail", Description: "Single installs of rare packages while the mirrors have spare capacity",
+			MachineCount: 200, GenerateTrace: GenerateLongTail,
+			setLimits: func(t *Targets) { t.HasSpeedFloorPerJob = true },
+		},
+		{
+			Name: "short-lived", Description: "Empty peers start, refresh, install 70 MB and leave",
+			MachineCount: 60, GenerateTrace: GenerateShortLived, setLimits: setSpeedFloor,
+		},
+		{
+			Name: "lone-peer", Description: "One peer in an empty swarm with an idle mirror and a 50 ms round trip",
+			GenerateTrace: GenerateLoneUpgrade, setLimits: setSpeedFloor,
+		},
+		{
+			Name: "limited-mirror", Description: "An install from a mirror that allows 4 connections for each address",
+			GenerateTrace: GenerateLimitedMirror,
+			setLimits: func(t *Targets) {
+				t.HasSpeedFloor = true
+				t.MaxOriginBytes = 0.05 * t.DemandBytes
+			},
+		},
+		{
+			Name: "slow-link", Description: "An install of 24 files at 128 kbit/s (even seeds) or 256 kbit/s",
+			GenerateTrace: GenerateSlowLink, setLimits: setSpeedFloor,
+		},
+	}
 }

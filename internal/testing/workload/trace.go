@@ -1,8 +1,10 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"pkgswarm/internal/concurrency/parallel"
@@ -22,10 +24,17 @@ type Class struct {
 	Downlink Rate
 	// Unreachable machines drop inbound connections.
 	Unreachable bool
-	// HasSymmetricNAT is set for unreachable machines that no hole punch reaches.
+	// HasSymmetricNAT is set for unreachable machines whose NAT changes source ports, which trackers observe.
 	HasSymmetricNAT bool
+	// DropsHolePunches is set for unreachable machines whose firewall drops every inbound SYN.
+	DropsHolePunches bool
 	// MayLag reports whether lagging machines are drawn from this class.
 	MayLag bool
+}
+
+// BlocksHolePunches reports whether a machine of the class can have sessions only with reachable machines.
+func (c Class) BlocksHolePunches() bool {
+	return c.Unreachable && (c.HasSymmetricNAT || c.DropsHolePunches)
 }
 
 // Servers describes the origin, the trackers and the mirrors.
@@ -37,6 +46,22 @@ type Servers struct {
 	MirrorUplink Rate
 	// MirrorSyncDelay is the time from an acknowledgement until the mirrors have that generation.
 	MirrorSyncDelay time.Duration
+	// MirrorConnectionLimit is the number of concurrent requests that a mirror allows each address. Zero is unlimited.
+	MirrorConnectionLimit int
+	// Delay is what a server's link adds to the one-way delay of each packet.
+	Delay time.Duration
+}
+
+// RoundTripRange is the range over which the round-trip times of the pairs of hosts are uniformly distributed.
+type RoundTripRange struct{ Min, Max time.Duration }
+
+// Partition is an interval in which no packet passes between two sides. One side has the
+// first tracker, the first third of the mirrors, rounded up, and the machines with IsCutOff.
+type Partition struct{ Start, End time.Duration }
+
+// IsMirrorCutOff reports whether a partition separates the mirror at mirrorIndex from the origin.
+func (t *Trace) IsMirrorCutOff(mirrorIndex int) bool {
+	return t.Partition.End > 0 && 3*mirrorIndex < t.Servers.MirrorCount
 }
 
 // Machine is the state of one client before the timed run.
@@ -44,12 +69,20 @@ type Machine struct {
 	Class Class
 	// Installed lists package indexes in ascending order.
 	Installed []int
-	// Generation is the last generation that the machine upgraded to.
+	// Generation is the last generation that the machine upgraded to, or zero if it has no indexes.
 	Generation int
 	// Stored lists what the machine downloaded: each file when its generation was published.
 	Stored []File
 	// JoinTime and LeaveTime limit when the machine is online. Zero is no limit.
 	JoinTime, LeaveTime time.Duration
+	// LeavesAfterUpgrades takes the machine offline when its last upgrade ends.
+	LeavesAfterUpgrades bool
+	// Delay is what the machine's link adds to the one-way delay of each packet.
+	Delay time.Duration
+	// IsOnLAN puts the machine on the trace's only LAN. Class then describes the link of the LAN's router.
+	IsOnLAN bool
+	// IsCutOff separates the machine from the origin during [Trace.Partition].
+	IsCutOff bool
 }
 
 // Publish is a publish of the timed run.
@@ -70,13 +103,22 @@ type Upgrade struct {
 // Trace is a complete workload. Times count from the acknowledgement of the
 // first timed publish, or from the start of the timed run if there is none.
 type Trace struct {
+	// Variant names the case that the seed selected, if the scenario has several.
+	Variant string
 	Archive *Archive
 	Servers Servers
+	// RoundTrips excludes the Delay of the two hosts.
+	RoundTrips RoundTripRange
+	// LANRate is the rate of each link on the LAN.
+	LANRate   Rate
+	Partition Partition
+	// IsPrefetch is set if the peers download the upgrades' files by themselves, while no client waits.
+	IsPrefetch bool
 	// HistoryGenerationCount is the number of generations published before the timed run.
 	HistoryGenerationCount int
 	Machines               []Machine
 	Publishes              []Publish
-	// Upgrades are not empty. Those of one machine are ordered by start.
+	// The Upgrades of one machine are ordered by start.
 	Upgrades []Upgrade
 }
 
@@ -84,6 +126,7 @@ type Trace struct {
 type StormConfig struct {
 	Archive                ArchiveConfig
 	Servers                Servers
+	RoundTrips             RoundTripRange
 	Classes                []Class
 	MachineCount           int
 	HistoryGenerationCount int
@@ -93,6 +136,8 @@ type StormConfig struct {
 	LaggingFraction                       float64
 	MaxLag                                int
 	StartWindow                           time.Duration
+	// ReplacesLargestPackage adds the largest package to the timed generation.
+	ReplacesLargestPackage bool
 }
 
 // NewStormConfig returns the reference storm. Its servers are defined for 250
@@ -108,6 +153,7 @@ func NewStormConfig(seed uint64, machineCount int) StormConfig {
 			MirrorUplink:    10 * Mbit,
 			MirrorSyncDelay: 30 * time.Second,
 		},
+		RoundTrips: RoundTripRange{Min: 40 * time.Millisecond, Max: 150 * time.Millisecond},
 		Classes: []Class{
 			{Name: "fast", Fraction: 0.1, Uplink: 20 * Mbit, Downlink: 100 * Mbit},
 			{Name: "medium", Fraction: 0.4, Uplink: 4 * Mbit, Downlink: 40 * Mbit, MayLag: true},
@@ -130,9 +176,17 @@ func GenerateStorm(config StormConfig) *Trace {
 	for archive.GenerationCount() < config.HistoryGenerationCount {
 		archive.AddGeneration(config.ChangedFraction)
 	}
-	trace := &Trace{Archive: archive, Servers: config.Servers, HistoryGenerationCount: archive.GenerationCount()}
+	trace := &Trace{
+		Archive: archive, Servers: config.Servers, RoundTrips: config.RoundTrips,
+		HistoryGenerationCount: archive.GenerationCount(),
+	}
 	trace.Machines = generateMachines(config, archive)
-	timedGeneration := archive.AddGeneration(config.TimedChangedFraction, CommonPackage)
+	extraPackageIndexes := []int{CommonPackage}
+	if config.ReplacesLargestPackage {
+		compareSizes := func(a, b int) int { return cmp.Compare(archive.Packages[a].Size, archive.Packages[b].Size) }
+		extraPackageIndexes = append(extraPackageIndexes, slices.MaxFunc(archive.ListPackageIndexes(), compareSizes))
+	}
+	timedGeneration := archive.AddGeneration(config.TimedChangedFraction, extraPackageIndexes...)
 	trace.Publishes = []Publish{{Generation: timedGeneration}}
 	random := NewRandom(config.Archive.Seed, "starts")
 	for machineIndex, machine := range trace.Machines {
@@ -168,7 +222,7 @@ func computeInstallProbabilities(config ArchiveConfig) []float64 {
 	probabilities := make([]float64, config.PackageCount)
 	for packageIndex := range probabilities {
 		rank := max(packageIndex-config.BasePackageCount+1, 0)
-		probabilities[packageIndex] = min(1, math.Pow(popularCount/float64(rank), 1.5))
+		probabilities[packageIndex] = min(1, math.Pow(popularCount/float64(rank), config.PopularityExponent))
 	}
 	return probabilities
 }

@@ -55,7 +55,7 @@ func TestBoundMatchesManualCalculation(t *testing.T) {
 		Publishes: []Publish{{Generation: 2}},
 		Machines: []Machine{
 			{Class: Class{Uplink: 300, Downlink: 1000}, Stored: []File{oldFile}},
-			{Class: Class{Uplink: 500, Downlink: 2000, Unreachable: true}},
+			{Class: Class{Uplink: 500, Downlink: 2000, Unreachable: true, DropsHolePunches: true}},
 		},
 		Upgrades: []Upgrade{
 			{MachineIndex: 0, Files: []File{newFile}},

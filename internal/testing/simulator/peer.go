@@ -1,0 +1,194 @@
+package simulator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"pkgswarm/internal/format/discovery"
+)
+
+const (
+	// commitTime stands for the local work between two stages of an upgrade.
+	commitTime = 20 * time.Millisecond
+	// startupTime is the time from the start of a daemon until it dials a tracker.
+	startupTime = 100 * time.Millisecond
+	// warmSessionCount is the number of sessions that each peer has tried to open in earlier upgrades.
+	warmSessionCount = 8
+)
+
+// catalog is the state of a peer's generation switches.
+type catalog struct {
+	// generation is committed, stagedGeneration has its piece index, and headGeneration is the newest known.
+	generation, stagedGeneration, headGeneration int
+	isSwitching                                  bool
+	// onSwitch continues a client's refresh after the next switch. It is nil if no client waits.
+	onSwitch func()
+}
+
+// startPeer gives n its state before the run, and schedules its upgrades.
+func (n *node) startPeer(upgrades []*UpgradeResult) {
+	machine := n.machine
+	generation := machine.Generation
+	if len(n.trace.Publishes) == 0 && machine.JoinTime == 0 && generation > 0 {
+		// Only apt's lists lag. The daemon has followed the swarm.
+		generation = n.trace.HistoryGenerationCount
+	}
+	n.catalog = catalog{generation: generation, stagedGeneration: generation, headGeneration: generation}
+	for _, b := range append(n.resolveFiles(machine.Stored), n.listStoredIndexes(generation)...) {
+		n.stored[b.Key] = true
+	}
+	if machine.JoinTime > 0 {
+		n.scheduleAt(epoch+machine.JoinTime+startupTime, func() {
+			n.isOnline = true
+			n.connectTracker()
+		})
+	} else {
+		n.joinBeforeRun()
+	}
+	n.runUpgrades(upgrades)
+}
+
+// listStoredIndexes returns the index objects of a peer that has followed every generation up to generation.
+func (n *node) listStoredIndexes(generation int) []*blob {
+	if generation == 0 {
+		return nil
+	}
+	current := n.indexes[generation]
+	blobs := []*blob{current.snapshot, current.history, current.release, current.packages}
+	for _, objects := range n.indexes[2 : generation+1] {
+		blobs = append(blobs, objects.delta, objects.patch)
+	}
+	return blobs
+}
+
+func (n *node) joinBeforeRun() {
+	n.isOnline, n.tracker = true, n.selectTracker()
+	n.tracker.addPeer(n)
+	if !n.machine.Class.Unreachable {
+		n.isKnownReachable = true
+		n.tracker.table.SetReachable(n.id, n.computePublicAddress())
+	}
+	n.tracker.table.Announce(n.id, n.buildHoldingsAnnounce())
+	n.scheduler.SetTrackerConnected(true)
+	if len(n.machine.Stored) == 0 {
+		return
+	}
+	for range warmSessionCount {
+		if other := n.nodes[1+n.scheduler.Random.IntN(len(n.trace.Machines))]; other != n {
+			n.Connect(discovery.Contact{ID: other.id, Reachable: true})
+		}
+	}
+}
+
+func (n *node) leaveSwarm() {
+	n.isOnline = false
+	n.disconnectTracker()
+	for _, id := range slices.Sorted(maps.Keys(n.sessions)) {
+		n.closeSession(id)
+	}
+	for _, key := range slices.Sorted(maps.Keys(n.downloads)) {
+		n.cancelServerRequests(n.downloads[key])
+	}
+}
+
+// canResolve reports whether n has the piece index that describes b.
+func (n *node) canResolve(b *blob) bool {
+	return b.Key.IsNumbered() && b.generation <= n.catalog.stagedGeneration
+}
+
+// handleHead switches to generation, after the switch that is in progress.
+func (n *node) handleHead(generation int) {
+	c := &n.catalog
+	c.headGeneration = max(c.headGeneration, generation)
+	if c.isSwitching || c.generation == c.headGeneration {
+		return
+	}
+	c.isSwitching = true
+	n.fetchIndexRounds(c.headGeneration, n.planIndexRounds(c.generation, c.headGeneration))
+}
+
+// planIndexRounds returns the sequential rounds of downloads that a switch makes. The last holds apt's indexes.
+func (n *node) planIndexRounds(fromGeneration, toGeneration int) [][]*blob {
+	target := n.indexes[toGeneration]
+	switch fromGeneration {
+	case 0:
+		return [][]*blob{{target.snapshot}, {target.release}, {target.packages}}
+	case toGeneration - 1:
+		return [][]*blob{{target.delta}, {target.release, target.patch}}
+	}
+	var earlierDeltas []*blob
+	aptIndexes := []*blob{target.release, target.patch}
+	for _, objects := range n.indexes[fromGeneration+1 : toGeneration] {
+		earlierDeltas, aptIndexes = append(earlierDeltas, objects.delta), append(aptIndexes, objects.patch)
+	}
+	return [][]*blob{{target.delta, target.history}, earlierDeltas, aptIndexes}
+}
+
+func (n *node) fetchIndexRounds(generation int, rounds [][]*blob) {
+	if len(rounds) == 0 {
+		n.commitGeneration(generation)
+		return
+	}
+	if len(rounds) == 1 {
+		n.catalog.stagedGeneration = generation
+	}
+	n.fetchBlobs(rounds[0], n.catalog.onSwitch != nil, func(*blob) { n.fetchIndexRounds(generation, rounds[1:]) })
+}
+
+func (n *node) commitGeneration(generation int) {
+	c, objects := &n.catalog, n.indexes[generation]
+	c.generation, c.isSwitching = generation, false
+	n.applyEvent(func() {
+		// A peer derives these objects from what it has downloaded.
+		for _, b := range []*blob{objects.snapshot, objects.history, objects.packages} {
+			if !n.stored[b.Key] {
+				n.stored[b.Key] = true
+				n.scheduler.AddComplete(b.Blob)
+			}
+		}
+	})
+	if onSwitch := c.onSwitch; onSwitch != nil {
+		c.onSwitch = nil
+		onSwitch()
+	}
+	n.handleHead(generation)
+}
+
+// runUpgrades runs upgrades one at a time, and then takes the machine offline if the trace says so.
+func (n *node) runUpgrades(upgrades []*UpgradeResult) {
+	if len(upgrades) == 0 {
+		if n.machine.LeavesAfterUpgrades || n.machine.LeaveTime > 0 {
+			n.scheduleAt(max(n.now, epoch+n.machine.LeaveTime), n.leaveSwarm)
+		}
+		return
+	}
+	upgrade := upgrades[0]
+	startTime := epoch + upgrade.Start
+	downloadFiles := func() {
+		upgrade.Refresh = n.now - startTime
+		n.fetchBlobs(upgrade.blobs, !n.trace.IsPrefetch, func(last *blob) {
+			upgrade.Wait = n.now - startTime
+			if last != nil {
+				upgrade.LastFile = last.file
+			}
+			n.finishedCount.Add(1)
+			n.runUpgrades(upgrades[1:])
+		})
+	}
+	n.scheduleAt(max(n.now, startTime, epoch+n.machine.JoinTime+startupTime), func() {
+		if n.tracker != nil && len(n.trace.Publishes) == 0 {
+			// A peer without indexes loads them at a client's first request.
+			n.handleHead(upgrade.Generation)
+		}
+		n.waitForGeneration(upgrade.Generation, downloadFiles)
+	})
+}
+
+func (n *node) waitForGeneration(generation int, onReached func()) {
+	if n.catalog.generation >= generation {
+		onReached()
+		return
+	}
+	n.catalog.onSwitch = func() { n.waitForGeneration(generation, onReached) }
+}
