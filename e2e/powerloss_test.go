@@ -106,7 +106,7 @@ func (s *swarm) performWithFault(scenario diskScenario, disk *crashfs.FileSystem
 	defer cancel()
 	var stepCounter atomic.Int64
 	disk.SetInjector(func(step crashfs.Step) crashfs.Fault {
-		// On other file systems, the hundreds of syncs within an export are one syncfs.
+		// The hundreds of concurrent syncs within an export precede one rename, and are not counted as steps.
 		isTreeSync := crashfs.FailSyncs(step) != crashfs.None && strings.Contains(step.Path, "/export-spare/")
 		if isTreeSync || stepCounter.Add(1) != stepNumber {
 			return crashfs.None

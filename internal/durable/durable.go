@@ -3,16 +3,24 @@
 package durable
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
+
+// MaxConcurrentSyncs is the number of fsync calls to run at once. Concurrent calls share the
+// journal commits and the device's cache flushes.
+const MaxConcurrentSyncs = 32
 
 // WriteFile atomically and durably replaces the file at path with data.
 // A crash leaves either the previous content or data.
@@ -74,35 +82,22 @@ func syncPath(path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// SyncFileSystem makes every write to the file system that holds path durable.
-// It is faster than one fsync for each of thousands of files, but it also waits
-// for the unsynced writes of other processes. On FUSE, where syncfs succeeds
-// without reaching the server, the error wraps [errors.ErrUnsupported].
-func SyncFileSystem(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	var status unix.Statfs_t
-	if unix.Fstatfs(int(file.Fd()), &status) == nil && status.Type == unix.FUSE_SUPER_MAGIC {
-		return &fs.PathError{Op: "syncfs", Path: path, Err: errors.ErrUnsupported}
-	}
-	if err := unix.Syncfs(int(file.Fd())); err != nil {
-		return &fs.PathError{Op: "syncfs", Path: path, Err: err}
-	}
-	return nil
-}
-
-// SyncTree makes directory and everything below it durable.
-func SyncTree(directory string) error {
-	if err := SyncFileSystem(directory); !errors.Is(err, errors.ErrUnsupported) {
-		return err
-	}
-	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.IsDir() && !entry.Type().IsRegular() {
-			return err
+// SyncPaths makes paths, which are relative to root, durable, and skips those that do not exist.
+// Unlike syncfs, it does not wait for the unsynced writes of other processes, and ctx can end it.
+func SyncPaths(ctx context.Context, root string, paths iter.Seq[string]) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(MaxConcurrentSyncs)
+	for path := range paths {
+		if groupContext.Err() != nil {
+			break
 		}
-		return syncPath(path)
-	})
+		group.Go(func() error {
+			err := syncPath(filepath.Join(root, path))
+			if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
+				return nil
+			}
+			return err
+		})
+	}
+	return cmp.Or(group.Wait(), context.Cause(ctx))
 }

@@ -7,10 +7,12 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -45,8 +47,12 @@ type Exporter struct {
 	directory      string
 	spareDirectory string
 	blobs          *store.Store
-	// mutex serializes updates.
+
+	// mutex serializes updates and guards the fields below.
 	mutex sync.Mutex
+	// spareChanges holds the relative paths in the spare tree that are not durable. It is nil if
+	// any of them may not be, because an earlier process or a failed update has changed the tree.
+	spareChanges map[string]bool
 }
 
 // Open prepares directory, which must be missing, empty or an earlier export.
@@ -76,16 +82,26 @@ func (e *Exporter) prepareDirectories() (err error) {
 	if _, err := os.Stat(filepath.Join(e.directory, markerPath)); err != nil && len(names) > 0 {
 		return fmt.Errorf("it contains %s, which an export would delete; use an empty directory, and adopt existing files with 'pkgswarm import'", names[0].Name())
 	}
-	// This rename needs the same permissions as the exchange of the two trees.
+	return e.probeExchange()
+}
+
+// probeExchange exchanges two empty directories, so that an unsuitable location fails before any download.
+func (e *Exporter) probeExchange() error {
 	probePath := filepath.Join(filepath.Dir(e.directory), ".pkgswarm-probe-"+filepath.Base(e.directory))
 	sourcePath := filepath.Join(e.spareDirectory, filepath.Base(probePath))
-	if err := os.MkdirAll(sourcePath, directoryMode); err != nil {
-		return err
+	defer os.Remove(probePath)
+	defer os.Remove(sourcePath)
+	err := errors.Join(os.MkdirAll(sourcePath, directoryMode), os.MkdirAll(probePath, directoryMode))
+	if err == nil {
+		err = exchangeDirectories(sourcePath, probePath)
 	}
-	if err := unix.Rename(sourcePath, probePath); err != nil {
+	if errors.Is(err, unix.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return fmt.Errorf("its file system must support RENAME_EXCHANGE, as ext4, XFS and Btrfs do: %w", err)
+	}
+	if err != nil {
 		return fmt.Errorf("its parent must be writable and on the same mount as %s: %w", e.spareDirectory, err)
 	}
-	return os.Remove(probePath)
+	return nil
 }
 
 // ReadGeneration returns the number of the exported generation, or zero if there is none.
@@ -109,25 +125,54 @@ func (e *Exporter) ExportGeneration(ctx context.Context, generation Generation) 
 	if e.ReadGeneration() > generation.Catalog.Generation() {
 		return nil
 	}
-	updateSpare := func() error { return updateTree(ctx, e.spareDirectory, e.blobs, generation) }
-	for _, step := range []func() error{
-		updateSpare,
-		func() error { return durable.SyncTree(e.spareDirectory) },
-		e.exchangeTrees,
-		func() error { return durable.SyncDirectory(filepath.Dir(e.directory)) },
-		// The previous tree must not keep evicted or withdrawn content alive.
-		updateSpare,
-	} {
-		if err := step(); err != nil {
-			return fmt.Errorf("export generation %d to %s: %w", generation.Catalog.Generation(), e.directory, err)
-		}
+	if err := e.replaceTrees(ctx, generation); err != nil {
+		return fmt.Errorf("export generation %d to %s: %w", generation.Catalog.Generation(), e.directory, err)
 	}
 	return nil
 }
 
-func (e *Exporter) exchangeTrees() error {
-	if err := unix.Renameat2(unix.AT_FDCWD, e.spareDirectory, unix.AT_FDCWD, e.directory, unix.RENAME_EXCHANGE); err != nil {
-		return &fs.PathError{Op: "exchange with", Path: e.spareDirectory, Err: err}
+func (e *Exporter) replaceTrees(ctx context.Context, generation Generation) error {
+	earlierChanges := e.spareChanges
+	e.spareChanges = nil
+	changes, err := updateTree(ctx, e.spareDirectory, e.blobs, generation)
+	if err != nil {
+		return err
+	}
+	if earlierChanges == nil {
+		if earlierChanges, err = listUnsharedPaths(ctx, e.spareDirectory); err != nil {
+			return err
+		}
+	}
+	maps.Copy(changes, earlierChanges)
+	if err := durable.SyncPaths(ctx, e.spareDirectory, maps.Keys(changes)); err != nil {
+		return err
+	}
+	if err := exchangeDirectories(e.spareDirectory, e.directory); err != nil {
+		return err
+	}
+	if err := durable.SyncDirectory(filepath.Dir(e.directory)); err != nil {
+		return err
+	}
+	// The previous tree, which was durable, must not keep evicted or withdrawn content alive.
+	e.spareChanges, err = updateTree(ctx, e.spareDirectory, e.blobs, generation)
+	return err
+}
+
+// listUnsharedPaths returns the relative paths below root that satisfy isUnshared.
+func listUnsharedPaths(ctx context.Context, root string) (map[string]bool, error) {
+	paths := map[string]bool{}
+	err := fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && isUnshared(path, entry.IsDir()) {
+			paths[path] = true
+		}
+		return cmp.Or(err, context.Cause(ctx))
+	})
+	return paths, err
+}
+
+func exchangeDirectories(first, second string) error {
+	if err := unix.Renameat2(unix.AT_FDCWD, first, unix.AT_FDCWD, second, unix.RENAME_EXCHANGE); err != nil {
+		return &os.LinkError{Op: "exchange", Old: first, New: second, Err: err}
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"pkgswarm/internal/concurrency/parallel"
@@ -38,10 +39,18 @@ type treeUpdate struct {
 	// new for each update.
 	expectedPaths map[uint64]struct{}
 	seed          maphash.Seed
+	// changes holds the relative paths that need a sync.
+	changes map[string]bool
 }
 
-func updateTree(ctx context.Context, directory string, blobs *store.Store, generation Generation) error {
-	update := &treeUpdate{directory: directory, blobs: blobs, expectedPaths: map[uint64]struct{}{}, seed: maphash.MakeSeed()}
+// updateTree makes directory show generation, and returns the relative paths that then need a sync.
+func updateTree(
+	ctx context.Context, directory string, blobs *store.Store, generation Generation,
+) (map[string]bool, error) {
+	update := &treeUpdate{
+		directory: directory, blobs: blobs,
+		expectedPaths: map[uint64]struct{}{}, seed: maphash.MakeSeed(), changes: map[string]bool{},
+	}
 	err := errors.Join(
 		update.writeFile(index.StatePath, generation.State.Encode()),
 		update.writeFile(markerPath, fmt.Appendf(nil, markerFormat, generation.Catalog.Generation())))
@@ -49,15 +58,18 @@ func updateTree(ctx context.Context, directory string, blobs *store.Store, gener
 		err = errors.Join(err, update.linkObject(object.Blob))
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// Live entries come first, because a path belongs to the first entry that claims it.
 	for _, isRetired := range []bool{false, true} {
 		if err := update.linkRecords(ctx, generation.Catalog, isRetired); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return update.removeUnexpected(ctx)
+	if err := update.removeUnexpected(ctx); err != nil {
+		return nil, err
+	}
+	return update.changes, nil
 }
 
 // linkRecords adds either the live or the retired records of generation.
@@ -189,11 +201,25 @@ func (u *treeUpdate) ensurePath(relativePath string, isCurrent func(fullPath str
 		if err := create(fullPath); err != nil {
 			return err
 		}
-	} else if info.Mode().Perm() == mode {
+		if info, err = os.Lstat(fullPath); err != nil {
+			return err
+		}
+		u.changes[path.Dir(relativePath)] = true
+		if isUnshared(relativePath, info.IsDir()) {
+			u.changes[relativePath] = true
+		}
+	}
+	if info.Mode().Perm() == mode {
 		return nil
 	}
 	// The HTTP server runs as another user, so the daemon's umask must not apply.
+	u.changes[relativePath] = true
 	return os.Chmod(fullPath, mode)
+}
+
+// isUnshared reports whether relativePath may be anything but a link to a file that the store has synced.
+func isUnshared(relativePath string, isDirectory bool) bool {
+	return isDirectory || strings.HasPrefix(relativePath, index.MetadataDirectory)
 }
 
 func (u *treeUpdate) isExpected(relativePath string) bool {
@@ -214,10 +240,13 @@ func (u *treeUpdate) removeUnexpected(ctx context.Context) error {
 		var mutex sync.Mutex
 		var subdirectories []string
 		if err := parallel.ForEach(ctx, directories, func(_ context.Context, directory string) error {
-			remaining, err := u.pruneDirectory(directory)
+			remaining, isChanged, err := u.pruneDirectory(directory)
 			mutex.Lock()
 			defer mutex.Unlock()
 			subdirectories = append(subdirectories, remaining...)
+			if isChanged {
+				u.changes[directory] = true
+			}
 			return err
 		}); err != nil {
 			return cmp.Or(context.Cause(ctx), err)
@@ -228,14 +257,15 @@ func (u *treeUpdate) removeUnexpected(ctx context.Context) error {
 }
 
 // pruneDirectory removes the unexpected entries of directory, and returns its remaining subdirectories.
-func (u *treeUpdate) pruneDirectory(directory string) (subdirectories []string, err error) {
+func (u *treeUpdate) pruneDirectory(directory string) (subdirectories []string, isChanged bool, err error) {
 	entries, err := os.ReadDir(filepath.Join(u.directory, directory))
 	for _, entry := range entries {
 		if relativePath := path.Join(directory, entry.Name()); !u.isExpected(relativePath) {
 			err = cmp.Or(err, os.RemoveAll(filepath.Join(u.directory, relativePath)))
+			isChanged = true
 		} else if entry.IsDir() {
 			subdirectories = append(subdirectories, relativePath)
 		}
 	}
-	return subdirectories, err
+	return subdirectories, isChanged, err
 }

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
-	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/testing/testcheck"
 )
@@ -43,7 +43,7 @@ func measureWrites(b *testing.B, directory string, directoryCount int, blobs []t
 		for storeIndex := range stores {
 			stores[storeIndex] = openStore(b, fmt.Sprint(root, "/", storeIndex), Options{})
 		}
-		testcheck.RequireNoError(b, durable.SyncFileSystem(root))
+		testcheck.RequireNoError(b, syncFileSystem(root))
 		b.StartTimer()
 		var writers errgroup.Group
 		for _, s := range stores {
@@ -53,13 +53,22 @@ func measureWrites(b *testing.B, directory string, directoryCount int, blobs []t
 	}
 }
 
+func syncFileSystem(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return unix.Syncfs(int(file.Fd()))
+}
+
 func writePlainFiles(s *Store, blobs []testBlob) error {
 	for _, blob := range blobs {
 		if err := os.WriteFile(s.disk.formatPartialPath(blob.SHA256), blob.Content, fileMode); err != nil {
 			return err
 		}
 	}
-	return durable.SyncFileSystem(s.disk.partialDirectory)
+	return syncFileSystem(s.disk.partialDirectory)
 }
 
 func writeAndCommit(s *Store, blobs []testBlob) error {

@@ -7,19 +7,12 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/durable"
 )
 
-const (
-	// maxGroupLength limits the blobs of one group commit, and so the memory of its transaction.
-	maxGroupLength = 4096
-	// maxConcurrentSyncs limits the fsync calls in progress.
-	maxConcurrentSyncs = 16
-	// minFileSystemSyncCount is the number of files from which one syncfs replaces their fsync calls.
-	minFileSystemSyncCount = 128
-)
+// maxGroupLength limits the blobs of one group commit, and so the memory of its transaction.
+const maxGroupLength = 4096
 
 // errReplaced reports that a data file was deleted or replaced during its commit.
 var errReplaced = errors.New("data file changed during the commit")
@@ -159,20 +152,13 @@ func (s *Store) commitGroup(group []*commitRequest) {
 // syncPartialFiles makes the data of requests durable. A file whose sync fails is
 // deleted: the kernel has marked its pages clean, so a retry would falsely succeed.
 func (s *Store) syncPartialFiles(requests []*commitRequest) {
-	syncFile := (*os.File).Sync
-	if directory := s.disk.partialDirectory; len(requests) >= minFileSystemSyncCount &&
-		s.disk.runMutation(operationSyncFileSystem, directory, func() error { return durable.SyncFileSystem(directory) }) == nil {
-		// This only collects the file's writeback error, which syncfs may have reported to another process.
-		syncFile = func(file *os.File) error {
-			return os.NewSyscallError("sync_file_range", unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE))
-		}
-	}
 	var workers errgroup.Group
-	workers.SetLimit(maxConcurrentSyncs)
+	workers.SetLimit(durable.MaxConcurrentSyncs)
 	for _, request := range requests {
 		workers.Go(func() error {
 			path := s.disk.formatPartialPath(request.entry.blob.SHA256)
-			request.discardOnError(s.disk.runMutation(operationSyncFile, path, func() error { return s.disk.useFile(path, os.O_WRONLY, syncFile) }))
+			syncFile := func() error { return s.disk.useFile(path, os.O_WRONLY, (*os.File).Sync) }
+			request.discardOnError(s.disk.runMutation(operationSyncFile, path, syncFile))
 			return nil
 		})
 	}

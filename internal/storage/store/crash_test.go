@@ -209,11 +209,11 @@ func TestErrorAtEveryWriteIsReportedAndKeepsEveryReport(t *testing.T) {
 }
 
 func TestFailedSyncIsNeverRetriedOnTheSameData(t *testing.T) {
-	for _, blobCount := range []int{1, minFileSystemSyncCount} {
+	for _, blobCount := range []int{1, 128} {
 		var isFailing atomic.Bool
 		isFailing.Store(true)
 		s := openStore(t, t.TempDir(), Options{InterceptOperation: func(kind Operation, _ string, perform func() error) error {
-			if isFailing.Load() && (kind == operationSyncFile || kind == operationSyncFileSystem) {
+			if isFailing.Load() && kind == operationSyncFile {
 				return unix.EIO
 			}
 			return perform()

@@ -37,7 +37,6 @@ const (
 	operationWrite          Operation = "write"
 	operationSyncFile       Operation = "sync file"
 	operationSyncDirectory  Operation = "sync directory"
-	operationSyncFileSystem Operation = "sync file system"
 	operationRename         Operation = "rename"
 	operationRemove         Operation = "remove"
 	operationUpdateDatabase Operation = "update database"

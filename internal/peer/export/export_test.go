@@ -1,0 +1,56 @@
+package export
+
+import (
+	"flag"
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"pkgswarm/internal/storage/store"
+	"pkgswarm/internal/testing/peertest"
+	"pkgswarm/internal/testing/testcheck"
+)
+
+var benchmarkFileCount = flag.Int("file-count", 60_000, "number of files in BenchmarkExport")
+
+// BenchmarkExport uses Debian's layout, in which a directory has about two packages.
+func BenchmarkExport(b *testing.B) {
+	directory := b.TempDir()
+	archive := peertest.NewArchive(b)
+	blobs := peertest.OpenStore(b, store.Options{})
+	publishVersion := func(version int) {
+		contents := map[string]string{}
+		for fileIndex := range *benchmarkFileCount {
+			fileVersion := 1
+			if fileIndex%50 == 0 {
+				fileVersion = version
+			}
+			path := fmt.Sprintf("pool/%d/%d/p%d_%d_all.deb", fileIndex/1000, fileIndex/2, fileIndex, fileVersion)
+			contents[path] = path
+		}
+		archive.Publish(contents)
+		archive.StoreFiles(blobs)
+	}
+	var exporter *Exporter
+	openExporter := func() {
+		var err error
+		exporter, err = Open(filepath.Join(directory, "export"), filepath.Join(directory, "spare"), blobs)
+		testcheck.RequireNoError(b, err)
+	}
+	measureExport := func(unit string) {
+		startTime := time.Now()
+		generation := Generation{Catalog: archive.Catalog.Reader, State: archive.State()}
+		testcheck.RequireNoError(b, exporter.ExportGeneration(b.Context(), generation))
+		b.ReportMetric(time.Since(startTime).Seconds(), unit)
+	}
+	openExporter()
+	publishVersion(1)
+	measureExport("s/first")
+	publishVersion(2)
+	measureExport("s/second")
+	publishVersion(3)
+	measureExport("s/third")
+	openExporter()
+	measureExport("s/restart")
+}
