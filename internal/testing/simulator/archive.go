@@ -9,8 +9,6 @@ import (
 
 // Approximate sizes of the index objects, in bytes.
 const (
-	deltaSizePerPackage      = 90
-	snapshotSizePerPackage   = 73
 	historySizePerGeneration = 50
 	releaseSize              = 1500
 )
@@ -53,8 +51,8 @@ func (s *simulation) addIndexObjects() {
 		}
 		changeCount := 1 + archive.CountChanges(max(generation-1, 1), generation)
 		s.indexes[generation] = indexObjects{
-			snapshot: addObject(len(archive.Packages) * snapshotSizePerPackage),
-			delta:    addObject(changeCount * deltaSizePerPackage),
+			snapshot: addObject(len(archive.Packages) * workload.SnapshotSizePerPackage),
+			delta:    addObject(changeCount * workload.DeltaSizePerPackage),
 			history:  addObject(generation * historySizePerGeneration),
 			release:  s.addBlob(0, releaseSize, generation),
 			packages: addObject(len(archive.Packages) * workload.PackagesSizePerPackage),

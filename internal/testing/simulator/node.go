@@ -41,10 +41,9 @@ type node struct {
 
 // fetch is one caller's request for a blob.
 type fetch struct {
-	blob *blob
-	// isAwaited is set if a client waits for the blob.
-	isAwaited bool
-	onStored  func()
+	blob     *blob
+	demand   scheduler.Demand
+	onStored func()
 }
 
 // download is one blob in transfer. That of a relay has no fetches.
@@ -96,8 +95,12 @@ func (n *node) fetchBlobs(blobs []*blob, isAwaited bool, onComplete func(last *b
 			n.scheduleAt(n.now+commitTime, func() { onComplete(b) })
 		}
 	}
-	for _, b := range blobs {
-		n.queuedFetches = append(n.queuedFetches, fetch{blob: b, isAwaited: isAwaited, onStored: func() { countDown(b) }})
+	for position, b := range blobs {
+		f := fetch{blob: b, onStored: func() { countDown(b) }}
+		if isAwaited {
+			f.demand = scheduler.Demand{Client: 1, Position: uint64(position)}
+		}
+		n.queuedFetches = append(n.queuedFetches, f)
 	}
 	n.applyEvent(n.startFetches)
 	countDown(nil)
@@ -130,9 +133,14 @@ func (n *node) addDownload(b *blob) *download {
 }
 
 func (n *node) scheduleDownload(d *download) {
-	n.scheduler.StartDownload(scheduler.Download{
-		Blob: d.Blob, Relay: len(d.fetches) == 0, IsRetired: d.isRetiredIn(n.catalog.generation),
-	})
+	description := scheduler.Download{
+		Blob: d.Blob, Relay: len(d.fetches) == 0,
+		IsRetired: d.isRetiredIn(n.catalog.generation), IsIndex: d.file == workload.File{},
+	}
+	if len(d.fetches) > 0 {
+		description.Demand = d.fetches[0].demand
+	}
+	n.scheduler.StartDownload(description)
 }
 
 func (n *node) StartRelay(key index.BlobKey) {

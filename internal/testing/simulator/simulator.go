@@ -164,7 +164,7 @@ func (s *simulation) addPeers() {
 		}
 		if machine.IsOnLAN {
 			lanSite = h.site
-			h.lanUplink.rate, h.lanDownlink.rate = s.trace.LANRate, s.trace.LANRate
+			h.lanUplink.rate, h.lanDownlink.rate = machine.LANRate, machine.LANRate
 		}
 		s.addNode(h, machine)
 	}

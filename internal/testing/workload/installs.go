@@ -81,6 +81,33 @@ func GenerateSlowLink(config StormConfig) *Trace {
 	return trace
 }
 
+// GenerateLANHolders returns an install of 1 GB at 1 Gbit/s from ten holders with 100 Mbit/s on the same LAN.
+func GenerateLANHolders(config StormConfig) *Trace {
+	trace := generateInstall(config.Archive.Seed, 1, 1e9, 10)
+	for machineIndex := range trace.Machines {
+		machine := &trace.Machines[machineIndex]
+		machine.Class = Class{Name: "LAN", Uplink: 4 * Mbit, Downlink: 40 * Mbit, Unreachable: true}
+		machine.IsOnLAN, machine.LANRate = true, 100*Mbit
+	}
+	trace.Machines[0].LANRate = 1000 * Mbit
+	return trace
+}
+
+// GenerateSequentialInstalls returns 20 installs of one file of 200 kB each, a second apart, from an idle origin.
+func GenerateSequentialInstalls(config StormConfig) *Trace {
+	const fileCount, fileSize = 20, 200_000
+	trace := generateInstall(config.Archive.Seed, fileCount, fileCount*fileSize, 0)
+	trace.Servers.MirrorCount, trace.Upgrades = 0, nil
+	trace.RoundTrips = RoundTripRange{Min: time.Millisecond, Max: time.Millisecond}
+	for packageIndex := range fileCount {
+		trace.Archive.Packages[packageIndex].Size = fileSize
+		trace.Upgrades = append(trace.Upgrades, Upgrade{
+			Start: time.Duration(packageIndex) * time.Second, Files: []File{trace.Archive.GetFile(packageIndex, 1)},
+		})
+	}
+	return trace
+}
+
 // GenerateLongTail returns one install of a rare package on each machine, within a minute. Half of the
 // installs follow a refresh. Independently, half are of a file that one to three machines store.
 func GenerateLongTail(config StormConfig) *Trace {

@@ -7,8 +7,11 @@ import (
 	"time"
 )
 
-// Approximate sizes of apt's indexes, in bytes.
+// Approximate sizes of the indexes, in bytes.
 const (
+	// SnapshotSizePerPackage applies to the piece index, and DeltaSizePerPackage to each change of it.
+	SnapshotSizePerPackage = 73
+	DeltaSizePerPackage    = 90
 	// PackagesSizePerPackage applies to the compressed Packages file.
 	PackagesSizePerPackage = 135
 	// PatchSizePerPackage applies to each changed package of a patch to that file.
@@ -23,6 +26,20 @@ const (
 	// unlimitedRate stands for a rate of zero.
 	unlimitedRate = 100_000 * Mbit
 )
+
+// EstimateIndexBytes returns the size of the indexes that all peers download to reach the last generation.
+func (t *Trace) EstimateIndexBytes() (size int64) {
+	finalGeneration := t.HistoryGenerationCount + len(t.Publishes)
+	for _, machine := range t.Machines {
+		if machine.Generation == 0 {
+			size += int64(len(t.Archive.Packages)) * (SnapshotSizePerPackage + PackagesSizePerPackage)
+		} else if len(t.Publishes) > 0 {
+			changeCount := t.Archive.CountChanges(machine.Generation, finalGeneration)
+			size += int64(changeCount) * (DeltaSizePerPackage + PatchSizePerPackage)
+		}
+	}
+	return size
+}
 
 // mirrorFlow is one upgrade of stock apt. Times are in seconds.
 type mirrorFlow struct {

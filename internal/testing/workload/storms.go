@@ -220,7 +220,7 @@ func GenerateLoneUpgrade(config StormConfig) *Trace {
 }
 
 // GenerateTransfer returns two machines on unlimited links: the first stores
-// fileCount files of about totalSize bytes in all, and the second installs them.
+// fileCount files of about totalSize bytes in all, and the second installs them. The servers are slow.
 func GenerateTransfer(seed uint64, fileCount int, totalSize int64) *Trace {
 	config := NewArchiveConfig(seed, fileCount, totalSize)
 	config.CommonPackageSize = totalSize / int64(fileCount)
@@ -228,7 +228,7 @@ func GenerateTransfer(seed uint64, fileCount int, totalSize int64) *Trace {
 	files := archive.ListChangedFiles(archive.ListPackageIndexes(), 0, 1)
 	return &Trace{
 		Archive:                archive,
-		Servers:                Servers{TrackerCount: 1, MirrorCount: 1},
+		Servers:                Servers{OriginUplink: 10 * Mbit, TrackerCount: 1, MirrorCount: 1, MirrorUplink: 10 * Mbit},
 		HistoryGenerationCount: 1,
 		Machines:               []Machine{{Class: Class{Name: "holder"}, Generation: 1, Stored: files}, {Class: Class{Name: "requester"}, Generation: 1}},
 		Upgrades:               []Upgrade{{MachineIndex: 1, Generation: 1, Files: files}},

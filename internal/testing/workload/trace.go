@@ -81,6 +81,8 @@ type Machine struct {
 	Delay time.Duration
 	// IsOnLAN puts the machine on the trace's only LAN. Class then describes the link of the LAN's router.
 	IsOnLAN bool
+	// LANRate is the rate of the machine's link to that LAN.
+	LANRate Rate
 	// IsCutOff separates the machine from the origin during [Trace.Partition].
 	IsCutOff bool
 }
@@ -109,9 +111,7 @@ type Trace struct {
 	Servers Servers
 	// RoundTrips excludes the Delay of the two hosts.
 	RoundTrips RoundTripRange
-	// LANRate is the rate of each link on the LAN.
-	LANRate   Rate
-	Partition Partition
+	Partition  Partition
 	// IsPrefetch is set if the peers download the upgrades' files by themselves, while no client waits.
 	IsPrefetch bool
 	// HistoryGenerationCount is the number of generations published before the timed run.
