@@ -13,11 +13,16 @@ import (
 
 func newInitCommand() *cobra.Command {
 	var config origin.InitConfig
+	var mirrorRates []string
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Create a swarm: its keys and its public swarm.toml",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			config.MirrorRates, err = parseMirrorRates(mirrorRates)
+			if err != nil {
+				return err
+			}
 			if _, err := origin.Init(config); err != nil {
 				return err
 			}
@@ -38,6 +43,8 @@ func newInitCommand() *cobra.Command {
 	flags.StringVar(&config.OriginURL, "origin", "", "`URL` at which peers reach the origin")
 	flags.StringArrayVar(&config.Trackers, "tracker", nil, "`HOST:PORT` of a voting tracker; give 1, 3 or 5")
 	flags.StringArrayVar(&config.Mirrors, "mirror", nil, "`URL` of a static copy of the archive; repeatable")
+	flags.StringArrayVar(&mirrorRates, "mirror-rate", nil,
+		"`URL=RATE` limits what all peers together take from that mirror to speed up downloads; repeatable")
 	requireFlags(command, stateDirectoryFlag, "name", "origin", "tracker")
 	return command
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
+	"pkgswarm/internal/daemon/config"
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin"
@@ -30,15 +31,14 @@ func newRosterCommand() *cobra.Command {
 		newRosterSubcommand("show", "Print the roster", func(index.Roster, []string) (origin.RosterChange, error) {
 			return origin.RosterChange{}, nil
 		}),
-		newRosterSubcommand("add-mirror URL", "Add a mirror", func(_ index.Roster, arguments []string) (origin.RosterChange, error) {
-			return origin.RosterChange{AddMirrors: arguments}, nil
-		}),
+		newAddMirrorCommand(),
+		newRosterSubcommand("set-mirror-rate URL RATE",
+			"Limit what all peers together take from a mirror to speed up downloads; 0 removes the limit",
+			editMirrorRate),
 		newRosterSubcommand("remove-mirror URL", "Remove a mirror", func(_ index.Roster, arguments []string) (origin.RosterChange, error) {
 			return origin.RosterChange{RemoveMirrors: arguments}, nil
 		}),
-		newRosterSubcommand("replace-mirror OLD_URL NEW_URL", "Replace a mirror", func(_ index.Roster, arguments []string) (origin.RosterChange, error) {
-			return origin.RosterChange{RemoveMirrors: arguments[:1], AddMirrors: arguments[1:]}, nil
-		}),
+		newRosterSubcommand("replace-mirror OLD_URL NEW_URL", "Replace a mirror, keeping its rate", editMirrorURL),
 		newRosterSubcommand("set-origin URL", "Change the origin's URL", func(_ index.Roster, arguments []string) (origin.RosterChange, error) {
 			return origin.RosterChange{OriginURL: arguments[0]}, nil
 		}),
@@ -80,6 +80,50 @@ func editRollout(_ index.Roster, arguments []string) (origin.RosterChange, error
 		return origin.RosterChange{}, fmt.Errorf("PERCENT %q is not an integer from 0 to 100", arguments[0])
 	}
 	return origin.RosterChange{RolloutPercent: &percent}, nil
+}
+
+func newAddMirrorCommand() *cobra.Command {
+	var rate config.Rate
+	edit := func(_ index.Roster, arguments []string) (origin.RosterChange, error) {
+		change := origin.RosterChange{AddMirrors: arguments}
+		if rate > 0 {
+			change.MirrorRates = map[string]int64{arguments[0]: int64(rate)}
+		}
+		return change, nil
+	}
+	command := newRosterSubcommand("add-mirror URL", "Add a mirror", edit)
+	command.Flags().Var(&rate, "rate", "limit on what all peers together take from the mirror to speed up downloads")
+	return command
+}
+
+func editMirrorRate(_ index.Roster, arguments []string) (origin.RosterChange, error) {
+	rates, err := parseMirrorRates([]string{arguments[0] + "=" + arguments[1]})
+	return origin.RosterChange{MirrorRates: rates}, err
+}
+
+// parseMirrorRates parses values of the form URL=RATE.
+func parseMirrorRates(values []string) (map[string]int64, error) {
+	rates := map[string]int64{}
+	for _, value := range values {
+		separatorIndex := strings.LastIndex(value, "=")
+		if separatorIndex < 0 {
+			return nil, fmt.Errorf("mirror rate %q does not have the form URL=RATE", value)
+		}
+		var rate config.Rate
+		if err := rate.Set(value[separatorIndex+1:]); err != nil {
+			return nil, fmt.Errorf("RATE %q: %w", value[separatorIndex+1:], err)
+		}
+		rates[value[:separatorIndex]] = int64(rate)
+	}
+	return rates, nil
+}
+
+func editMirrorURL(current index.Roster, arguments []string) (origin.RosterChange, error) {
+	return origin.RosterChange{
+		RemoveMirrors: arguments[:1],
+		AddMirrors:    arguments[1:],
+		MirrorRates:   map[string]int64{arguments[1]: current.MirrorRates[arguments[0]]},
+	}, nil
 }
 
 func newAddTrackerCommand() *cobra.Command {
@@ -141,11 +185,21 @@ func newWithdrawCommand() *cobra.Command {
 	}
 	stateDirectory := addStateDirectoryFlag(command, originStateDirectory)
 	isExpiry := command.Flags().Bool("expire", false, "remove these hashes, whose files are past retention, from the list of withdrawals")
+	isUndo := command.Flags().Bool("undo", false, "end the withdrawal of these files, so that nodes serve them again")
+	reason := command.Flags().String("reason", "", "one line of `TEXT` that apt shows when it refuses the file")
+	command.MarkFlagsMutuallyExclusive("expire", "undo", "reason")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *isExpiry {
 			return expireWithdrawals(command, *stateDirectory, arguments)
 		}
-		result, err := changeRoster(command, *stateDirectory, origin.RosterChange{Withdraw: arguments})
+		change := origin.RosterChange{Withdraw: arguments, Reason: strings.TrimSpace(*reason)}
+		if *isUndo {
+			change = origin.RosterChange{UndoWithdrawals: arguments}
+		}
+		result, err := changeRoster(command, *stateDirectory, change)
+		for _, contentHash := range result.Restored {
+			fmt.Fprintln(command.OutOrStdout(), "Restored", contentHash)
+		}
 		for _, contentHash := range result.Withdrawn {
 			fmt.Fprintln(command.OutOrStdout(), "Withdrew", contentHash)
 		}
@@ -170,6 +224,10 @@ func expireWithdrawals(command *cobra.Command, stateDirectory string, arguments 
 
 func changeRoster(command *cobra.Command, stateDirectory string, change origin.RosterChange) (origin.RosterResult, error) {
 	result, err := control.Call[origin.RosterResult](command.Context(), stateDirectory, origin.RosterMethod, change, nil)
+	if result.Unconfirmed {
+		result.Warnings = append(result.Warnings, "no tracker majority confirmed the roster; "+
+			"if the origin has missed a newer one, the two are merged and that one's trackers stay")
+	}
 	printWarnings(command, result.Warnings)
 	return result, err
 }

@@ -112,7 +112,7 @@ func (o *origin) collectGarbage(ctx context.Context) error {
 	result, err := o.store.Collect(ctx)
 	o.Logger.Debug("garbage collected", "removed_count", result.RemovedCount, "removed_bytes", result.RemovedBytes)
 	// The publish may have imported lost files, and pruning forgets others.
-	if err == nil && (o.statistics.isRestoring.Load() || o.statistics.getLostFiles().Count > 0) {
+	if err == nil && (o.statistics.isRestoring.Load() || o.statistics.LostFiles().Count > 0) {
 		_, err = o.findMissingBlobs(ctx)
 	}
 	return errors.Join(saveErr, err)
@@ -144,11 +144,15 @@ func (o *origin) exportMetadata(ctx context.Context, archiveDirectory string) er
 
 // refreshMetadata repeats the export of the last publish, if that is still the current generation and its directory exists.
 func (o *origin) refreshMetadata(ctx context.Context) error {
-	published := o.log.getContent()
+	published := o.log.Content()
 	if len(published.Generations) == 0 || published.Generations[0].Generation != o.catalog.Generation() {
 		return nil
 	}
 	if _, err := os.Stat(published.ArchiveDirectory); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	// A restored origin must not replace the newer metadata that it has yet to recover.
+	if o.mergeArchiveState().Version().Generation > o.catalog.Generation() {
 		return nil
 	}
 	return o.exportMetadata(ctx, published.ArchiveDirectory)

@@ -7,14 +7,19 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/trackerwire"
 	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/transfer/trackerclient"
 )
 
 // GenerationsMethod is the control method that returns a [GenerationList].
 const GenerationsMethod = "generations"
+
+const holderQueryTimeout = 2 * time.Second
 
 // GenerationList holds the recent generations and those that connected peers show, newest first.
 type GenerationList struct {
@@ -34,7 +39,7 @@ func (o *origin) listGenerations(ctx context.Context, _ control.Empty, _ control
 	if head, found := o.catalog.Head(); found {
 		usages[head.Generation] = GenerationUsage{Generation: Generation{Generation: head.Generation, Time: head.Time}}
 	}
-	for _, generation := range o.log.getContent().Generations {
+	for _, generation := range o.log.Content().Generations {
 		usages[generation.Generation] = GenerationUsage{Generation: generation}
 	}
 	identity, err := transport.NewIdentityFromKey(o.key)
@@ -67,4 +72,32 @@ func (o *origin) listGenerations(ctx context.Context, _ control.Empty, _ control
 		return cmp.Compare(right.Generation.Generation, left.Generation.Generation)
 	})
 	return list, nil
+}
+
+// FetchHolderCounts returns, for each of keys that has a holder, the largest sample of holders
+// among the trackers that answer within holderQueryTimeout. A sample has at most 64 members.
+func (o *origin) FetchHolderCounts(ctx context.Context, keys []index.BlobKey) map[index.BlobKey]int {
+	holderCounts := map[index.BlobKey]int{}
+	identity, err := transport.NewIdentityFromKey(o.key)
+	if err != nil {
+		return holderCounts
+	}
+	ctx, cancel := context.WithTimeout(ctx, holderQueryTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	for _, tracker := range o.states.Roster().Trackers {
+		requests.Go(func() {
+			for chunk := range slices.Chunk(keys, trackerwire.MaxKeyCount) {
+				counts, _ := trackerclient.FetchHolderCounts(ctx, identity, tracker, chunk)
+				mutex.Lock()
+				for key, count := range counts {
+					holderCounts[key] = max(holderCounts[key], count)
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	requests.Wait()
+	return holderCounts
 }

@@ -17,16 +17,17 @@ import (
 
 // Names in an origin's state directory.
 const (
-	SwarmFileName         = "swarm.toml"
-	RootKeyFileName       = "root.key"
-	SigningKeyFileName    = "signing.key"
-	stateFileName         = "state"
-	previousStateFileName = "previous-state"
-	scrubTimeFileName     = "last-scrub"
-	catalogFileName       = "catalog.db"
-	storeDirectoryName    = "store"
-	hashCacheFileName     = "hash-cache"
-	publishLogFileName    = "publish-log.json"
+	SwarmFileName      = "swarm.toml"
+	RootKeyFileName    = "root.key"
+	SigningKeyFileName = "signing.key"
+	stateFileName      = "state"
+	scrubTimeFileName  = "last-scrub"
+	catalogFileName    = "catalog.db"
+	storeDirectoryName = "store"
+	hashCacheFileName  = "hash-cache"
+	publishLogFileName = "publish-log.json"
+	// newSwarmFileName exists from Init until the origin first starts.
+	newSwarmFileName = "new-swarm"
 )
 
 const initialCertificateSerial = 1
@@ -39,6 +40,8 @@ type InitConfig struct {
 	// Trackers holds the HOST:PORT of each voting tracker.
 	Trackers []string
 	Mirrors  []string
+	// MirrorRates maps elements of Mirrors to bytes per second.
+	MirrorRates map[string]int64
 }
 
 // FormatTrackerKeyPath returns the path at which [Init] writes the key of the tracker at trackerIndex.
@@ -66,6 +69,11 @@ func Init(config InitConfig) (*index.Swarm, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Only the signed roster has the rates, because earlier releases refuse a swarm file with unknown keys.
+	roster := swarm.Roster.Clone()
+	if err := applyServerChanges(&roster, RosterChange{MirrorRates: config.MirrorRates}); err != nil {
+		return nil, err
+	}
 	if err := durable.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
@@ -87,7 +95,11 @@ func Init(config InitConfig) (*index.Swarm, error) {
 			return nil, err
 		}
 	}
-	if _, err := installSigningKey(directory, swarm, rootKey, index.KeyCertificate{Serial: initialCertificateSerial}, swarm.Roster); err != nil {
+	template := index.KeyCertificate{Serial: initialCertificateSerial}
+	if _, err := installSigningKey(directory, swarm, rootKey, template, roster); err != nil {
+		return nil, err
+	}
+	if err := durable.WriteFile(filepath.Join(directory, newSwarmFileName), nil, 0o644); err != nil {
 		return nil, err
 	}
 	return swarm, durable.WriteFile(filepath.Join(directory, SwarmFileName), encodedSwarm, 0o644)
@@ -145,8 +157,9 @@ func RotateKey(ctx context.Context, config RotateConfig) (*index.SignedState, er
 	if config.OriginURL != "" {
 		roster.OriginURL = config.OriginURL
 	}
-	roster.Sequence++
-	template := index.KeyCertificate{Serial: computeNextSequence(directory.states.StateVersion().CertificateSerial)}
+	// The new certificate starts a new order, so a sequence that a thief has exhausted does not carry over.
+	roster.Sequence = computeRosterSequence(0, false, time.Now())
+	template := index.KeyCertificate{Serial: computeNextSerial(directory.states.StateVersion().CertificateSerial)}
 	if state := directory.states.State(); state != nil {
 		template.Epoch = state.Certificate.Epoch
 	}
@@ -156,8 +169,8 @@ func RotateKey(ctx context.Context, config RotateConfig) (*index.SignedState, er
 	return installSigningKey(config.StateDirectory, directory.swarm, rootKey, template, roster)
 }
 
-// computeNextSequence returns a number above current. Deriving it from the clock
+// computeNextSerial returns a number above current. Deriving it from the clock
 // keeps a state directory that missed a change from repeating that change's number.
-func computeNextSequence(current uint64) uint64 {
+func computeNextSerial(current uint64) uint64 {
 	return max(current+1, uint64(max(time.Now().Unix(), 0)))
 }

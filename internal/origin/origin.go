@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,10 +66,16 @@ type origin struct {
 	log      *publishLog
 	// listenHost is the IP address of the HTTP listener.
 	listenHost string
+	// isNewSwarm is set in the first run after Init, when no node can have a head yet.
+	isNewSwarm bool
 
-	// generationLock is held to change the catalog or to collect garbage. It guards hashCache.
+	// generationLock is held to change the catalog or to collect garbage. It guards hashCache and hasCaughtUp.
 	generationLock *semaphore.Weighted
 	hashCache      *dirscan.HashCache
+	// hasCaughtUp is set once a publish of this process has consulted the mirrors and the trackers' peers.
+	hasCaughtUp bool
+	// publishingDirectory is the archive of the running publish, or nil.
+	publishingDirectory atomic.Pointer[string]
 	// rosterMutex serializes roster changes, which do not wait for a publish.
 	rosterMutex sync.Mutex
 	// adoptionMutex keeps an earlier roster from being applied after a later one.
@@ -132,7 +139,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := o.loadState(ctx); err != nil {
 		return err
 	}
-	if o.proposer, err = quorum.NewProposer(quorum.ProposerConfig{Swarm: o.swarm, Key: o.key, State: o.states.State(), Logger: o.Logger}); err != nil {
+	o.isNewSwarm = os.Remove(o.joinPath(newSwarmFileName)) == nil
+	o.proposer, err = quorum.NewProposer(quorum.ProposerConfig{
+		Swarm: o.swarm, Key: o.key, State: o.states.State(), OnState: o.receiveState, Logger: o.Logger,
+	})
+	if err != nil {
 		return err
 	}
 	defer o.proposer.Close()
@@ -141,7 +152,7 @@ func Run(ctx context.Context, config Config) (err error) {
 
 func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	server := control.NewServer()
-	control.Handle(server, control.StatusMethod, o.getStatus)
+	control.Handle(server, control.StatusMethod, o.buildStatus)
 	control.Handle(server, PublishMethod, o.publishArchive)
 	control.Handle(server, RosterMethod, o.changeRoster)
 	control.Handle(server, GenerationsMethod, o.listGenerations)
@@ -151,7 +162,11 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return server.Serve(ctx, o.StateDirectory) })
 	group.Go(func() error { return o.serveHTTP(ctx, listener) })
 	group.Go(func() error { return o.seed.Run(ctx) })
-	for _, runLoop := range []func(context.Context){o.runStateLoop, o.runSynchronizationLoop, o.runCollectionLoop, o.runRestoreLoop, o.runScrubLoop} {
+	loops := []func(context.Context){
+		o.runStateLoop, o.runSynchronizationLoop, o.runRosterLoop,
+		o.runCollectionLoop, o.runRestoreLoop, o.runScrubLoop,
+	}
+	for _, runLoop := range loops {
 		group.Go(func() error {
 			runLoop(ctx)
 			return nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/archive"
 )
 
@@ -22,9 +23,11 @@ func (p *publication) addWarning(format string, arguments ...any) {
 
 // omitWithdrawnFiles keeps withdrawn content, and so its numbers, out of the generation.
 func (p *publication) omitWithdrawnFiles() {
+	p.omittedPaths = map[index.Hash]string{}
 	p.source.Files = slices.DeleteFunc(p.source.Files, func(file archive.File) bool {
 		isWithdrawn := p.importer.withdrawn[file.SHA256]
 		if isWithdrawn {
+			p.omittedPaths[file.SHA256] = file.Path
 			p.addWarning("%s is withdrawn and was omitted; remove it from the archive, or mirrors keep serving it", file.Path)
 		}
 		return isWithdrawn

@@ -52,6 +52,10 @@ type publication struct {
 	source         *archive.Archive
 	patches        map[string][]index.Patch
 	result         PublishResult
+	// archiveState is the state that the archive had before the publish. It may be nil.
+	archiveState *index.SignedState
+	// omittedPaths holds a path for each withdrawn hash that the archive has.
+	omittedPaths map[index.Hash]string
 }
 
 func (o *origin) publishArchive(ctx context.Context, request PublishRequest, reportProgress control.ProgressFunc) (PublishResult, error) {
@@ -97,6 +101,11 @@ func (o *origin) checkArchiveDirectory(archiveDirectory string) error {
 
 // runStages publishes the archive. The caller holds generationLock.
 func (p *publication) runStages(ctx context.Context) error {
+	p.publishingDirectory.Store(&p.request.ArchiveDirectory)
+	defer p.publishingDirectory.Store(nil)
+	if err := p.catchUp(ctx); err != nil {
+		return err
+	}
 	p.importer = p.newImporter(p.request.DryRun)
 	defer p.importer.batch.Release()
 	err := p.attemptPublish(ctx)
@@ -112,7 +121,8 @@ func (p *publication) runStages(ctx context.Context) error {
 		return nil
 	}
 	defer notify.SendSignal(p.collectionRequests)
-	if err := p.log.recordPublish(p.request.ArchiveDirectory, Generation{Generation: head.Generation, Time: head.Time, ChangeSummary: p.result.ChangeSummary}); err != nil {
+	generation := Generation{Generation: head.Generation, Time: head.Time, ChangeSummary: p.result.ChangeSummary}
+	if err := p.log.recordPublish(p.request.ArchiveDirectory, generation, p.omittedPaths); err != nil {
 		p.Logger.Warn("publish log not saved", "error", err)
 	}
 	p.startStage("writing " + index.MetadataDirectory)
@@ -126,6 +136,9 @@ func (p *publication) runStages(ctx context.Context) error {
 func (p *publication) attemptPublish(ctx context.Context) error {
 	recovery, err := p.synchronizeCatalog(ctx)
 	if err != nil {
+		return err
+	}
+	if err := p.checkNumbersUnused(); err != nil {
 		return err
 	}
 	if p.source == nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/durable"
+	"pkgswarm/internal/format/index"
 )
 
 const (
@@ -36,6 +37,8 @@ type publishLogContent struct {
 	ArchiveDirectory string `json:"archive_directory"`
 	// Generations has the newest first.
 	Generations []Generation `json:"generations"`
+	// OmittedPaths holds a path for each withdrawn hash that the archive had at the last publish.
+	OmittedPaths map[index.Hash]string `json:"omitted_paths,omitempty"`
 }
 
 // loadPublishLog returns an empty log if the file at path is missing or damaged.
@@ -48,15 +51,17 @@ func loadPublishLog(path string) *publishLog {
 	return log
 }
 
-func (l *publishLog) getContent() *publishLogContent { return l.content.Load() }
+func (l *publishLog) Content() *publishLogContent { return l.content.Load() }
 
 // recordPublish adds generation unless it is already the newest. Calls must not overlap.
-func (l *publishLog) recordPublish(archiveDirectory string, generation Generation) error {
-	generations := l.getContent().Generations
+func (l *publishLog) recordPublish(archiveDirectory string, generation Generation, omitted map[index.Hash]string) error {
+	generations := l.Content().Generations
 	if len(generations) == 0 || generations[0].Generation != generation.Generation {
 		generations = slices.Concat([]Generation{generation}, generations[:min(len(generations), maxLoggedGenerations-1)])
 	}
-	content := &publishLogContent{Version: publishLogVersion, ArchiveDirectory: archiveDirectory, Generations: generations}
+	content := &publishLogContent{
+		Version: publishLogVersion, ArchiveDirectory: archiveDirectory, Generations: generations, OmittedPaths: omitted,
+	}
 	l.content.Store(content)
 	encoded, err := json.Marshal(content)
 	if err != nil {

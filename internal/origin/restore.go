@@ -41,7 +41,7 @@ func (o *origin) runRestoreLoop(ctx context.Context) {
 		o.statistics.isRestoring.Store(true)
 		err := errors.Join(o.restoreContents(ctx), o.refreshMetadata(ctx))
 		o.statistics.isRestoring.Store(false)
-		if lostCount := o.statistics.getLostFiles().Count; (lostCount > 0 || err != nil) && ctx.Err() == nil {
+		if lostCount := o.statistics.LostFiles().Count; (lostCount > 0 || err != nil) && ctx.Err() == nil {
 			delay := retryPolicy.ComputeDelay(failureCount)
 			o.Logger.Warn("restore is incomplete; see 'pkgswarm status'", "lost_file_count", lostCount, "retry_delay", delay, "error", err)
 			retry = time.After(delay)
@@ -52,9 +52,12 @@ func (o *origin) runRestoreLoop(ctx context.Context) {
 	}
 }
 
+// restoreFunc stores those of the missing blobs that one source has.
+type restoreFunc func(ctx context.Context, missing []index.Location) error
+
 // restoreContents tries each source in turn, the cheapest first.
 func (o *origin) restoreContents(ctx context.Context) error {
-	sources := []func(context.Context, []index.Location) error{
+	sources := []restoreFunc{
 		o.restoreFromTrackers, o.restoreFromArchive, o.restoreFromMirrors, o.restoreFromFullCopies, o.restoreFromPeers,
 	}
 	for sourceIndex := 0; ; sourceIndex++ {
@@ -143,9 +146,9 @@ func (o *origin) restoreFromMirrors(ctx context.Context, missing []index.Locatio
 	})
 }
 
-// restoreFromArchive reads the directory of the last publish, if it still exists.
+// restoreFromArchive reads the directory of the running or last publish, if it still exists.
 func (o *origin) restoreFromArchive(ctx context.Context, missing []index.Location) error {
-	root, err := os.OpenRoot(o.log.getContent().ArchiveDirectory)
+	root, err := o.openArchive()
 	if err != nil {
 		o.Logger.Debug("archive directory is unavailable", "error", err)
 		return nil

@@ -3,9 +3,8 @@ package origin
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
+	"errors"
 	"fmt"
-	"path"
 	"reflect"
 	"slices"
 	"time"
@@ -18,21 +17,24 @@ import (
 // RosterMethod is the control method that takes a [RosterChange] and returns a [RosterResult].
 const RosterMethod = "roster"
 
-// rosterPushTimeout limits the wait for a tracker to receive a roster.
-const rosterPushTimeout = 3 * time.Second
-
 // RosterChange describes an edit of the signed roster. The zero value only reads it.
-// Removals precede additions. Adding a mirror or withdrawing content again changes nothing.
+// Removals precede additions. Adding a mirror or a withdrawal again is no error.
 type RosterChange struct {
 	AddTrackers []index.Tracker `json:"add_trackers,omitempty"`
 	// RemoveTrackers holds addresses.
 	RemoveTrackers []string `json:"remove_trackers,omitempty"`
 	AddMirrors     []string `json:"add_mirrors,omitempty"`
 	RemoveMirrors  []string `json:"remove_mirrors,omitempty"`
-	OriginURL      string   `json:"origin_url,omitempty"`
-	RolloutPercent *int     `json:"rollout_percent,omitempty"`
+	// MirrorRates maps the URLs of mirrors to bytes per second. Zero removes a limit.
+	MirrorRates    map[string]int64 `json:"mirror_rates,omitempty"`
+	OriginURL      string           `json:"origin_url,omitempty"`
+	RolloutPercent *int             `json:"rollout_percent,omitempty"`
 	// Withdraw holds SHA-256 hashes in hexadecimal, or paths of live or retained files.
 	Withdraw []string `json:"withdraw,omitempty"`
+	// Reason, if not empty, becomes the reason of each element of Withdraw.
+	Reason string `json:"reason,omitempty"`
+	// UndoWithdrawals names withdrawn content as Withdraw does.
+	UndoWithdrawals []string `json:"undo_withdrawals,omitempty"`
 	// ExpireWithdrawals holds withdrawn hashes that no live or retained file has.
 	ExpireWithdrawals []index.Hash `json:"expire_withdrawals,omitempty"`
 }
@@ -42,60 +44,59 @@ type RosterResult struct {
 	Roster index.Roster `json:"roster"`
 	// Withdrawn holds the hash of each element of [RosterChange.Withdraw].
 	Withdrawn []index.Hash `json:"withdrawn,omitempty"`
-	Warnings  []string     `json:"warnings,omitempty"`
+	// Restored holds the hash of each element of [RosterChange.UndoWithdrawals].
+	Restored []index.Hash `json:"restored,omitempty"`
+	// Unconfirmed is set if no tracker majority confirmed the edited roster and stored the result.
+	Unconfirmed bool     `json:"unconfirmed,omitempty"`
+	Warnings    []string `json:"warnings,omitempty"`
 }
 
 // changeRoster signs and distributes a roster. Only a change of the voters needs a tracker majority.
-func (o *origin) changeRoster(ctx context.Context, change RosterChange, _ control.ProgressFunc) (result RosterResult, err error) {
+func (o *origin) changeRoster(ctx context.Context, change RosterChange, _ control.ProgressFunc) (RosterResult, error) {
 	if reflect.ValueOf(change).IsZero() {
 		return RosterResult{Roster: o.states.Roster()}, nil
 	}
 	o.rosterMutex.Lock()
 	defer o.rosterMutex.Unlock()
-	// An edit of an outdated roster would revert the changes since.
-	_, hasTrackerAnswer := o.fetchPublicState(ctx, o.Logger)
+	exchange, _ := o.mergeAllStates(ctx)
+	result, err := o.editRoster(ctx, change)
+	if err != nil {
+		return RosterResult{}, err
+	}
+	err = o.releaseRoster(ctx, &result, exchange.HasMajority)
+	return result, err
+}
+
+// editRoster checks change and applies it to the roster in effect.
+func (o *origin) editRoster(ctx context.Context, change RosterChange) (result RosterResult, err error) {
 	if err := o.checkSigningKey(); err != nil {
 		return result, err
 	}
 	if err := o.resolveWithdrawals(change.Withdraw, &result); err != nil {
 		return result, err
 	}
-	if err := o.checkPastRetention(change.ExpireWithdrawals); err != nil {
+	if err := o.resolveUndoneWithdrawals(change.UndoWithdrawals, &result); err != nil {
 		return result, err
 	}
-	current := o.states.State()
-	if result.Roster, err = applyRosterChange(current.Roster.Roster, change, result.Withdrawn); err != nil {
+	if err := o.checkPastRetention(change.ExpireWithdrawals, &result); err != nil {
 		return result, err
 	}
-	if !slices.Equal(listVoterKeys(current.Roster.Roster), listVoterKeys(result.Roster)) {
-		if err := o.checkVoterChange(ctx, current, result.Roster); err != nil {
-			return result, err
-		}
-	}
-	if hasTrackerAnswer {
-		result.Roster.Sequence = computeNextSequence(result.Roster.Sequence)
-	} else {
-		// The disk may be old. This sequence is not above that of any roster that the origin missed.
-		result.Roster.Sequence++
-		result.Warnings = append(result.Warnings, "no tracker confirmed the edited roster; a newer one, if any exists, replaces this change")
-	}
-	signed, err := o.swarm.SignState(o.key, current.Certificate, result.Roster, nil)
-	if err != nil {
+	current := o.states.Roster()
+	result.Roster = current.Clone()
+	if err := applyServerChanges(&result.Roster, change); err != nil {
 		return result, err
 	}
-	if err := o.adoptState(signed); err != nil {
+	if err := applyWithdrawalChanges(&result, change); err != nil {
 		return result, err
 	}
-	o.Logger.Info("roster changed", "sequence", result.Roster.Sequence)
-	pushContext, cancel := context.WithTimeout(ctx, rosterPushTimeout)
-	defer cancel()
-	if err := o.proposer.PushState(pushContext, o.states.State()); err != nil {
-		result.Warnings = append(result.Warnings, "no tracker has received the roster yet; the origin serves it and keeps sending it")
+	result.Roster.RecordChanges(current, time.Now())
+	if err := validateRoster(result.Roster); err != nil {
+		return result, err
 	}
-	if err := o.refreshMetadata(ctx); err != nil {
-		result.Warnings = append(result.Warnings, fmt.Sprintf("mirrors get the roster only with the next publish: %v", err))
+	if slices.Equal(listVoterKeys(current), listVoterKeys(result.Roster)) {
+		return result, nil
 	}
-	return result, nil
+	return result, o.checkVoterChange(ctx, o.states.State(), result.Roster)
 }
 
 // checkVoterChange also requires a surviving majority of the current voters, from which new ones catch up.
@@ -118,73 +119,66 @@ func listVoterKeys(roster index.Roster) []string {
 	return keys
 }
 
-// resolveWithdrawals sets result.Withdrawn to the hashes that targets name.
-func (o *origin) resolveWithdrawals(targets []string, result *RosterResult) error {
-	for _, target := range targets {
-		contentHash, parseErr := index.ParseHash(target)
-		if parseErr != nil {
-			record, found, err := o.catalog.Lookup(path.Clean(target))
-			if err != nil || !found {
-				return cmp.Or(err, fmt.Errorf("%q is neither a SHA-256 hash nor the path of a live or retained file", target))
-			}
-			contentHash = record.SHA256
-		} else if _, found, _ := o.catalog.LookupHash(contentHash); !found {
-			if blob, isStored := o.store.LookupHash(contentHash); isStored && !blob.Key.IsNumbered() {
-				return fmt.Errorf("hash %s belongs to the swarm's index, which cannot be withdrawn", contentHash)
-			}
-			result.Warnings = append(result.Warnings, fmt.Sprintf("no live or retained file has hash %s", contentHash))
-		}
-		if contentHash == sha256.Sum256(nil) {
-			return fmt.Errorf("%q is empty; withdrawing it would withdraw every empty file", target)
-		}
-		result.Withdrawn = append(result.Withdrawn, contentHash)
-	}
-	return nil
-}
-
-// checkPastRetention keeps the end of a withdrawal from making retired piece numbers live again.
-func (o *origin) checkPastRetention(hashes []index.Hash) error {
-	for _, contentHash := range hashes {
-		if record, found, err := o.catalog.LookupHash(contentHash); err != nil || found {
-			return cmp.Or(err, fmt.Errorf("the withdrawal of %s cannot expire while %s is live or retained", contentHash, record.Path))
-		}
-	}
-	return nil
-}
-
-// applyRosterChange returns the validated result of change.
-func applyRosterChange(current index.Roster, change RosterChange, withdrawn []index.Hash) (index.Roster, error) {
-	roster := current.Clone()
+func applyServerChanges(roster *index.Roster, change RosterChange) error {
 	for _, address := range change.RemoveTrackers {
-		trackerIndex, err := FindTracker(roster, address)
+		trackerIndex, err := FindTracker(*roster, address)
 		if err != nil {
-			return roster, err
+			return err
 		}
 		roster.Trackers = slices.Delete(roster.Trackers, trackerIndex, trackerIndex+1)
 	}
 	for _, mirrorURL := range change.RemoveMirrors {
-		mirrorIndex := slices.Index(roster.Mirrors, mirrorURL)
-		if mirrorIndex < 0 {
-			return roster, fmt.Errorf("the roster has no mirror %q; its mirrors are %q", mirrorURL, roster.Mirrors)
+		if err := checkMirrorListed(*roster, mirrorURL); err != nil {
+			return err
 		}
-		roster.Mirrors = slices.Delete(roster.Mirrors, mirrorIndex, mirrorIndex+1)
-	}
-	for _, contentHash := range change.ExpireWithdrawals {
-		hashIndex := slices.Index(roster.Withdrawn, contentHash)
-		if hashIndex < 0 {
-			return roster, fmt.Errorf("hash %s is not withdrawn; see 'pkgswarm roster show'", contentHash)
-		}
-		roster.Withdrawn = slices.Delete(roster.Withdrawn, hashIndex, hashIndex+1)
+		roster.RemoveMirror(mirrorURL)
 	}
 	roster.Trackers = appendMissing(roster.Trackers, change.AddTrackers)
 	roster.Mirrors = appendMissing(roster.Mirrors, change.AddMirrors)
-	roster.Withdrawn = appendMissing(roster.Withdrawn, withdrawn)
-	if len(roster.Withdrawn) > index.MaxWithdrawnCount {
-		return roster, fmt.Errorf("%d withdrawals exceed the limit of %d; end old ones with 'pkgswarm withdraw --expire'", len(roster.Withdrawn), index.MaxWithdrawnCount)
+	for mirrorURL, rate := range change.MirrorRates {
+		if err := checkMirrorListed(*roster, mirrorURL); err != nil {
+			return err
+		}
+		roster.SetMirror(mirrorURL, rate)
 	}
 	roster.OriginURL = cmp.Or(change.OriginURL, roster.OriginURL)
 	roster.RolloutPercent = *cmp.Or(change.RolloutPercent, &roster.RolloutPercent)
-	return roster, roster.Validate()
+	return nil
+}
+
+func checkMirrorListed(roster index.Roster, mirrorURL string) error {
+	if !slices.Contains(roster.Mirrors, mirrorURL) {
+		return fmt.Errorf("the roster has no mirror %q; its mirrors are %q", mirrorURL, roster.Mirrors)
+	}
+	return nil
+}
+
+// applyWithdrawalChanges edits result.Roster. result holds the hashes that change names.
+func applyWithdrawalChanges(result *RosterResult, change RosterChange) error {
+	roster := &result.Roster
+	for _, contentHash := range slices.Concat(change.ExpireWithdrawals, result.Restored) {
+		if !roster.IsWithdrawn(contentHash) {
+			return fmt.Errorf("hash %s is not withdrawn; see 'pkgswarm roster show'", contentHash)
+		}
+	}
+	for _, contentHash := range slices.Concat(change.ExpireWithdrawals, result.Restored) {
+		roster.RemoveWithdrawal(contentHash)
+	}
+	for _, contentHash := range result.Withdrawn {
+		roster.SetWithdrawal(contentHash, cmp.Or(change.Reason, roster.WithdrawalReasons[contentHash]))
+	}
+	return nil
+}
+
+func validateRoster(roster index.Roster) error {
+	err := roster.Validate()
+	if count := len(roster.Withdrawn); count > index.MaxWithdrawnCount {
+		err = fmt.Errorf("%w: %d withdrawals exceed the limit %d", index.ErrRosterFull, count, index.MaxWithdrawnCount)
+	}
+	if errors.Is(err, index.ErrRosterFull) {
+		return fmt.Errorf("%w; end old withdrawals with 'pkgswarm withdraw --expire'", err)
+	}
+	return err
 }
 
 // FindTracker returns the index in roster.Trackers of the tracker at address.

@@ -27,6 +27,8 @@ type Status struct {
 	RefusedRequestTotal int64 `json:"refused_request_total"`
 	PublishTotal        int64 `json:"publish_total"`
 	FailedPublishTotal  int64 `json:"failed_publish_total"`
+	// ConflictingGeneration is not zero after two heads have contradicted each other.
+	ConflictingGeneration uint64 `json:"conflicting_generation"`
 	// Restoring reports that lost files are being fetched.
 	Restoring bool `json:"restoring"`
 	LostFiles
@@ -54,24 +56,25 @@ type statistics struct {
 	failedPublishCount  atomic.Int64
 }
 
-func (s *statistics) getLostFiles() LostFiles { return *cmp.Or(s.lostFiles.Load(), &LostFiles{}) }
+func (s *statistics) LostFiles() LostFiles { return *cmp.Or(s.lostFiles.Load(), &LostFiles{}) }
 
-func (o *origin) getStatus(context.Context, control.Empty, control.ProgressFunc) (Status, error) {
+func (o *origin) buildStatus(context.Context, control.Empty, control.ProgressFunc) (Status, error) {
 	head, _ := o.catalog.Head()
 	roster, seed := o.states.Roster(), o.seed.Stats()
 	return Status{
 		Role: "origin", Swarm: o.swarm.Name,
 		Generation: head.Generation, NextPieceNumber: head.NextPieceNumber, HeadTime: head.Time,
-		Synchronized:        o.statistics.isSynchronized.Load(),
-		RolloutPercent:      roster.RolloutPercent,
-		WithdrawnCount:      len(roster.Withdrawn),
-		StoreBytes:          o.store.UsedBytes(),
-		BytesUploaded:       seed.BytesUploaded + o.statistics.httpBytes.Load(),
-		NeighborCount:       seed.NeighborCount,
-		RefusedRequestTotal: o.statistics.refusedRequestCount.Load(),
-		PublishTotal:        o.statistics.publishCount.Load(),
-		FailedPublishTotal:  o.statistics.failedPublishCount.Load(),
-		Restoring:           o.statistics.isRestoring.Load(),
-		LostFiles:           o.statistics.getLostFiles(),
+		Synchronized:          o.statistics.isSynchronized.Load(),
+		RolloutPercent:        roster.RolloutPercent,
+		WithdrawnCount:        len(roster.Withdrawn),
+		StoreBytes:            o.store.UsedBytes(),
+		BytesUploaded:         seed.BytesUploaded + o.statistics.httpBytes.Load(),
+		NeighborCount:         seed.NeighborCount,
+		RefusedRequestTotal:   o.statistics.refusedRequestCount.Load(),
+		PublishTotal:          o.statistics.publishCount.Load(),
+		FailedPublishTotal:    o.statistics.failedPublishCount.Load(),
+		ConflictingGeneration: o.states.ConflictingGeneration(),
+		Restoring:             o.statistics.isRestoring.Load(),
+		LostFiles:             o.statistics.LostFiles(),
 	}, nil
 }

@@ -12,7 +12,6 @@ import (
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/quorum"
 	"pkgswarm/internal/storage/store"
-	"pkgswarm/internal/transfer/mirror"
 )
 
 const (
@@ -36,7 +35,7 @@ func (o *origin) loadState(ctx context.Context) error {
 	if err := o.checkSigningKey(); err != nil {
 		return err
 	}
-	if err := o.inheritWithdrawals(ctx); err != nil {
+	if err := o.inheritPreviousState(ctx); err != nil {
 		return err
 	}
 	state := o.states.State()
@@ -98,15 +97,11 @@ func (o *origin) runStateLoop(ctx context.Context) {
 	}
 }
 
-// runSynchronizationLoop recovers after a start, follows other origins, and
-// delivers a state that no tracker has received.
+// runSynchronizationLoop recovers after a start, and follows other origins.
 func (o *origin) runSynchronizationLoop(ctx context.Context) {
-	var pushedVersion index.StateVersion
+	o.mergeArchiveState()
 	for hasRecovered, isFailing := false, false; ; {
-		state, changed := o.states.Watch()
-		if state.Version() != pushedVersion && o.proposer.PushState(ctx, state) == nil {
-			pushedVersion = state.Version()
-		}
+		_, changed := o.states.Watch()
 		var err error
 		if !hasRecovered || o.needsSynchronization() {
 			err = o.withGenerationLock(ctx, func() error {
@@ -158,9 +153,10 @@ func (o *origin) synchronizeCatalog(ctx context.Context) (recovery quorum.Recove
 	if err := o.checkSigningKey(); err != nil {
 		return recovery, err
 	}
+	o.proposer.MergeState(o.states.State())
 	recovery, err = o.proposer.Recover(ctx)
 	adoptErr := o.adoptState(o.proposer.State())
-	if err := errors.Join(o.checkSigningKey(), err, adoptErr); err != nil {
+	if err := errors.Join(o.checkSigningKey(), o.checkConflict(), err, adoptErr); err != nil {
 		return recovery, err
 	}
 	head := recovery.State.Head
@@ -170,6 +166,10 @@ func (o *origin) synchronizeCatalog(ctx context.Context) (recovery quorum.Recove
 	if err == nil && recovery.IsReplicated {
 		// Catching up by a delta does not fetch the snapshot, which new peers and mirrors need.
 		err = o.restoreFromTrackers(ctx, nil)
+	} else if err == nil && head != nil {
+		err = o.restoreEach(ctx, head.Objects(), func(object index.Location) error {
+			return o.restoreIndexObject(ctx, recovery, object)
+		})
 	}
 	if err == nil {
 		// A lost retired list never blocks a publish.
@@ -183,33 +183,44 @@ func (o *origin) synchronizeCatalog(ctx context.Context) (recovery quorum.Recove
 // recoverIndex commits the recovered head to the catalog.
 func (o *origin) recoverIndex(ctx context.Context, recovery quorum.Recovery) error {
 	head := recovery.State.Head
-	incoming, err := o.catalog.CatchUp(ctx, head.Head, nil, func(ctx context.Context, object index.Location) (io.ReadCloser, error) {
-		if err := o.restoreBlob(object.Blob, func(file *store.File) error { return o.fetchIndexObject(ctx, recovery, object, file) }); err != nil {
+	fetchObject := func(ctx context.Context, object index.Location) (io.ReadCloser, error) {
+		if err := o.restoreIndexObject(ctx, recovery, object); err != nil {
 			return nil, err
 		}
 		return o.openBlob(object.Blob)
-	})
+	}
+	incoming, err := o.catalog.CatchUp(ctx, head.Head, nil, fetchObject)
 	if err == nil {
 		err = incoming.Commit()
 	}
 	if err != nil {
 		return fmt.Errorf("recover the index of generation %d: %w", head.Generation, err)
 	}
-	o.Logger.Info("recovered the index from the trackers", "generation", head.Generation)
+	o.Logger.Info("recovered the index", "generation", head.Generation)
 	notify.SendSignal(o.restoreRequests)
 	notify.SendSignal(o.collectionRequests)
 	return nil
 }
 
-// fetchIndexObject fetches an object of the recovered head from the trackers, or from the mirrors if the trackers lost it.
-func (o *origin) fetchIndexObject(ctx context.Context, recovery quorum.Recovery, object index.Location, file *store.File) error {
+// restoreIndexObject stores an object of the recovered head. It comes
+// from the trackers or, if they have lost it, from any other source.
+func (o *origin) restoreIndexObject(ctx context.Context, recovery quorum.Recovery, object index.Location) error {
 	if !recovery.IsReplicated {
-		return o.mirrors.FetchPieces(ctx, mirror.Mirrors, object, file, 0, object.PieceCount(), nil)
+		for _, restore := range []restoreFunc{o.restoreFromArchive, o.restoreFromMirrors, o.restoreFromPeers} {
+			if o.store.IsComplete(object.SHA256) {
+				break
+			}
+			if err := restore(ctx, []index.Location{object}); err != nil {
+				return err
+			}
+		}
 	}
-	if !slices.Contains(recovery.Objects, object.Blob) {
-		return fmt.Errorf("index object %s: %w", object.SHA256, store.ErrMissing)
-	}
-	return o.fetchFromTrackers(ctx, file)
+	return o.restoreBlob(object.Blob, func(file *store.File) error {
+		if !slices.Contains(recovery.Objects, object.Blob) {
+			return fmt.Errorf("index object %s: %w", object.SHA256, store.ErrMissing)
+		}
+		return o.fetchFromTrackers(ctx, file)
+	})
 }
 
 func (o *origin) fetchFromTrackers(ctx context.Context, file *store.File) error {

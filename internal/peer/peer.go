@@ -165,6 +165,7 @@ func (p *peer) createNetworkComponents() error {
 		Identity: identity, ListenPort: p.endpoint.Port(), DialContext: p.endpoint.DialContext,
 		Region: p.config.Region, Sharing: announcedSharing[p.selectSharing()], Logger: p.logger,
 		StateVersion:     p.states.StateVersion,
+		States:           p.states,
 		Generation:       p.catalog.Generation,
 		DownloadedBytes:  p.countDownloadedBytes,
 		HeldKeys:         p.iterateHeldKeys,

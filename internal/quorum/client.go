@@ -45,11 +45,11 @@ type client struct {
 	cancelLifetime context.CancelFunc
 	workers        sync.WaitGroup
 
-	mu    sync.Mutex
+	mutex sync.Mutex
 	pools map[index.Tracker]*streamPool
 }
 
-// streamPool holds the streams to one tracker. client.mu guards idle.
+// streamPool holds the streams to one tracker. client.mutex guards idle.
 type streamPool struct {
 	activeSlots chan struct{}
 	idle        []*stream
@@ -73,19 +73,19 @@ func newClient(swarm *index.Swarm, states stateStore, dialTracker dialFunc) *cli
 
 // Close ends every call and closes every connection.
 func (c *client) Close() {
-	c.mu.Lock()
+	c.mutex.Lock()
 	c.cancelLifetime()
 	for _, pool := range c.pools {
 		pool.closeIdleStreams()
 	}
-	c.mu.Unlock()
+	c.mutex.Unlock()
 	c.workers.Wait()
 }
 
 // startWorker runs work in a goroutine for which Close waits. After Close, work fails promptly by itself.
 func (c *client) startWorker(work func()) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.lifetime.Err() != nil {
 		go work()
 		return
@@ -93,10 +93,10 @@ func (c *client) startWorker(work func()) {
 	c.workers.Go(work)
 }
 
-// getPool returns the pool of tracker. Creating one drops the pools of trackers that left the roster.
-func (c *client) getPool(tracker index.Tracker) *streamPool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+// ensurePool returns the pool of tracker. Creating one drops the pools of trackers that left the roster.
+func (c *client) ensurePool(tracker index.Tracker) *streamPool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.pools[tracker] == nil {
 		maps.DeleteFunc(c.pools, func(pooledTracker index.Tracker, pool *streamPool) bool {
 			if slices.Contains(c.states.Roster().Trackers, pooledTracker) {
@@ -113,7 +113,7 @@ func (c *client) getPool(tracker index.Tracker) *streamPool {
 // useStream calls runExchange with an idle or new stream to tracker. waitContext bounds
 // the wait for a free slot and ctx the rest. A failure closes the tracker's idle streams too.
 func (c *client) useStream(ctx, waitContext context.Context, tracker index.Tracker, runExchange func(*stream) error) error {
-	pool := c.getPool(tracker)
+	pool := c.ensurePool(tracker)
 	select {
 	case pool.activeSlots <- struct{}{}:
 	default:
@@ -136,8 +136,8 @@ func (c *client) useStream(ctx, waitContext context.Context, tracker index.Track
 	stopClosing := context.AfterFunc(ctx, func() { active.socket.Close() })
 	err := runExchange(active)
 
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	pool.idle = append(pool.idle, active)
 	if !stopClosing() || err != nil || c.pools[tracker] != pool || c.lifetime.Err() != nil {
 		pool.closeIdleStreams()
@@ -146,8 +146,8 @@ func (c *client) useStream(ctx, waitContext context.Context, tracker index.Track
 }
 
 func (c *client) takeIdleStream(pool *streamPool) *stream {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if len(pool.idle) == 0 {
 		return nil
 	}
@@ -206,9 +206,19 @@ func (c *client) requestVote(active *stream, request request, content payload, w
 }
 
 // exchangeStates makes this node and tracker merge each other's released state.
-func (c *client) exchangeStates(ctx context.Context, tracker index.Tracker) error {
-	return c.useStream(ctx, ctx, tracker, func(active *stream) error {
-		_, err := c.exchangeMessages(active, &quorumpb.Request{})
+// The response is nil after an error.
+func (c *client) exchangeStates(ctx context.Context, tracker index.Tracker) (response *quorumpb.Response, err error) {
+	err = c.useStream(ctx, ctx, tracker, func(active *stream) error {
+		response, err = c.exchangeMessages(active, &quorumpb.Request{})
 		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	for _, encodedState := range response.UnmergedStates[:min(len(response.UnmergedStates), index.MaxUnmergedCount)] {
+		if err := c.states.Receive(encodedState); err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
 }

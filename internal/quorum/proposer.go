@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// pushGracePeriod is how long PushState waits for a majority after the first acknowledgement.
-	pushGracePeriod = time.Second
 	// The random delay after a conflict starts below initialConflictDelay, and its limit doubles until a commit succeeds.
 	initialConflictDelay = 100 * time.Millisecond
 	maxConflictDelay     = 3200 * time.Millisecond
@@ -33,6 +31,8 @@ type ProposerConfig struct {
 	Key ed25519.PrivateKey
 	// State is the newest state that the origin knows. Its head, if any, must be committed.
 	State *index.SignedState
+	// OnState, if not nil, receives each state that a tracker sends. An error refuses that tracker's answer.
+	OnState func(encodedState []byte) error
 	// MajorityTimeout is DefaultMajorityTimeout if zero.
 	MajorityTimeout time.Duration
 	Logger          *slog.Logger
@@ -79,7 +79,7 @@ func NewProposer(config ProposerConfig) (*Proposer, error) {
 	}
 	config.MajorityTimeout = cmp.Or(config.MajorityTimeout, DefaultMajorityTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	states := &memoryState{swarm: config.Swarm, state: config.State}
+	states := &memoryState{swarm: config.Swarm, onState: config.OnState, state: config.State}
 	return &Proposer{config: config, states: states, client: newClient(config.Swarm, states, newDialFunc(identity))}, nil
 }
 
@@ -88,6 +88,9 @@ func (p *Proposer) Close() { p.client.Close() }
 
 // State returns the newest released state that the proposer was given or a tracker sent.
 func (p *Proposer) State() *index.SignedState { return p.states.State() }
+
+// MergeState adopts the newer parts of state, whose head must be committed.
+func (p *Proposer) MergeState(state *index.SignedState) { p.states.mergeState(state) }
 
 // Recover returns a head at least as new as any committed before the call. It
 // commits and releases a head that an interrupted publish left on the trackers,
@@ -188,6 +191,11 @@ func (p *Proposer) Commit(ctx context.Context, head *index.SignedHead, objects [
 	if _, err := p.runContendedOperation(ctx, driver, operation{goal: commitGoal, proposal: content.describeProposal(head.Generation)}); err != nil {
 		return nil, fmt.Errorf("commit generation %d: %w", head.Generation, err)
 	}
+	if released := p.State().Head; released != nil && released.Generation == head.Generation {
+		if released.Hash() != head.Hash() {
+			return nil, fmt.Errorf("%w: another head of generation %d is released", ErrConflict, head.Generation)
+		}
+	}
 	p.conflictCount.Store(0)
 	return state, nil
 }
@@ -207,46 +215,4 @@ func (p *Proposer) runContendedOperation(ctx context.Context, driver *driver, in
 func (p *Proposer) signState(head *index.Head) (*index.SignedState, error) {
 	current := p.State()
 	return p.config.Swarm.SignState(p.config.Key, current.Certificate, current.Roster.Roster, head)
-}
-
-// PushState releases state, whose head must be committed, to every tracker. It
-// returns when a majority of voters holds it, or pushGracePeriod after any
-// tracker does. It fails only if none does; trackers forward states to each other.
-func (p *Proposer) PushState(ctx context.Context, state *index.SignedState) error {
-	roster := p.states.mergeState(state).Roster
-	acknowledgements := make(chan index.Tracker, len(roster.Trackers))
-	failures := make(chan error, len(roster.Trackers))
-	for _, tracker := range roster.Trackers {
-		p.client.startWorker(func() {
-			ctx, cancel := context.WithTimeout(p.client.lifetime, p.config.MajorityTimeout)
-			defer cancel()
-			if err := retryCall(ctx, maxVoteRetryDelay, func() error { return p.client.exchangeStates(ctx, tracker) }); err != nil {
-				failures <- wrapTrackerError(tracker, err)
-				return
-			}
-			acknowledgements <- tracker
-		})
-	}
-
-	var gracePeriodEnd <-chan time.Time
-	var causes []error
-	for missingCount := computeMajority(len(roster.Voters())); missingCount > 0; {
-		if len(causes) == len(roster.Trackers) {
-			return errors.Join(fmt.Errorf("%w: none of %d trackers received the state", ErrNoMajority, len(causes)), errors.Join(causes...))
-		}
-		select {
-		case tracker := <-acknowledgements:
-			gracePeriodEnd = cmp.Or(gracePeriodEnd, time.After(pushGracePeriod))
-			if tracker.Voting {
-				missingCount--
-			}
-		case err := <-failures:
-			causes = append(causes, err)
-		case <-gracePeriodEnd:
-			return nil
-		case <-ctx.Done():
-			return fmt.Errorf("push state: %w", context.Cause(ctx))
-		}
-	}
-	return nil
 }

@@ -179,7 +179,7 @@ func TestVoterWithDamagedDiskCatchesUpBeforeVoting(t *testing.T) {
 			cluster.waitUntilVoting(cluster.trackers...)
 			holder.stopTracker()
 			cluster.newOrigin().requireRecovery(state)
-			if _, content := damaged.getAcceptor(); !damaged.objects.hasObject(content.objects[0]) {
+			if _, content := damaged.readAcceptor(); !damaged.objects.hasObject(content.objects[0]) {
 				t.Error("the catch-up did not restore the index")
 			}
 		})

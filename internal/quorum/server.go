@@ -92,7 +92,9 @@ func (v *Voter) serveAction(active *stream, clientKey index.PublicKey, encoded *
 		}
 	}
 	if encoded.Action == nil {
-		return v.writeResponse(active, &quorumpb.Response{})
+		response := v.describeExchange()
+		response.UnmergedStates = v.states.EncodeUnmerged()
+		return v.writeResponse(active, response)
 	}
 	if err := v.authorizeAction(clientKey); err != nil {
 		return err
@@ -104,9 +106,13 @@ func (v *Voter) serveAction(active *stream, clientKey index.PublicKey, encoded *
 	if err != nil {
 		return err
 	}
+	if request.kind == acceptRequest && index.AreHeadsForked(v.State(), content.state) {
+		// A peer or mirror has supplied a head that the restored voters had lost. Answer as to a read.
+		request.kind = readRequest
+	}
 	if request.kind == acceptRequest {
 		defer v.pinObjects()()
-		current, acceptedContent := v.getAcceptor()
+		current, acceptedContent := v.readAcceptor()
 		if !current.canGrant(request) {
 			return v.writeResponse(active, encodeResponse(response{acceptor: current}, acceptedContent))
 		}
@@ -125,6 +131,9 @@ func (v *Voter) serveAction(active *stream, clientKey index.PublicKey, encoded *
 	if err != nil {
 		v.config.Logger.Error("cannot store vote", "error", err)
 		return err
+	}
+	if result.granted && request.kind == acceptRequest && clientKey == content.state.Certificate.SigningKey {
+		v.hasAcceptedFromOrigin.Store(true)
 	}
 	return v.writeResponse(active, encodeResponse(result, acceptedContent))
 }

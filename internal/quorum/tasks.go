@@ -16,10 +16,6 @@ const (
 	releaseTimeout = 2 * time.Second
 	// catchUpRetryDelay separates two catch-up attempts.
 	catchUpRetryDelay = 200 * time.Millisecond
-	// replicationInterval separates two successful exchanges of an unchanged state.
-	replicationInterval = 10 * time.Second
-	// maxReplicationRetryDelay bounds the backoff toward a tracker that is down.
-	maxReplicationRetryDelay = 2 * time.Second
 )
 
 // followStates calls handleState with the released state, which may be nil, and
@@ -49,33 +45,20 @@ func (v *Voter) reportRelease(_ context.Context, state *index.SignedState) {
 	}
 }
 
-// replicateState exchanges states with each other tracker, at once and then periodically, until ctx ends.
-// Nobody pushes to a tracker that the roster has dropped, so only the repetition tells it, and through it its peers.
-func (v *Voter) replicateState(ctx context.Context, _ *index.SignedState) {
-	for _, tracker := range v.states.Roster().Trackers {
-		if tracker.PublicKey == v.publicKey {
-			continue
-		}
-		v.client.startWorker(func() {
-			for isActive := true; isActive; isActive = notify.WaitForDelay(ctx, replicationInterval) {
-				if err := retryCall(ctx, maxReplicationRetryDelay, func() error { return v.client.exchangeStates(ctx, tracker) }); err != nil {
-					v.config.Logger.Debug("state was not replicated", "tracker", tracker.Address, "error", err)
-				}
-			}
-		})
-	}
-}
-
 // maintainMembership votes exactly while the roster lists this tracker as voting and it has caught up.
 func (v *Voter) maintainMembership(ctx context.Context) {
+	if v.config.BeforeCatchUp != nil {
+		v.config.BeforeCatchUp(ctx, v.states.Roster())
+	}
 	for ctx.Err() == nil {
 		_, replaced := v.states.Watch()
 		voters := v.states.Roster().Voters()
 		selfIndex := findTracker(voters, v.publicKey)
-		v.mu.Lock()
+		v.mutex.Lock()
 		v.acceptor.voting = v.acceptor.voting && selfIndex >= 0
 		needsCatchUp := !v.acceptor.voting && selfIndex >= 0
-		v.mu.Unlock()
+		v.visibleAcceptor.Store(new(v.acceptor))
+		v.mutex.Unlock()
 		if !needsCatchUp {
 			waitForSignal(ctx, replaced)
 		} else if err := v.runCatchUp(ctx, voters, selfIndex); err != nil && !errors.Is(err, errVotersChanged) && notify.WaitForDelay(ctx, catchUpRetryDelay) {
@@ -91,7 +74,7 @@ func (v *Voter) runCatchUp(ctx context.Context, voters []index.Tracker, selfInde
 		return err
 	}
 	defer v.pinObjects()()
-	current, content := v.getAcceptor()
+	current, content := v.readAcceptor()
 	if running.collected.accepted.ballot > current.accepted.ballot {
 		content = driver.payloads[running.collected.accepted.generation]
 	}
@@ -126,7 +109,7 @@ func (v *Voter) fetchMissingObjects(ctx context.Context, objects []index.Blob) e
 func (v *Voter) completeAbandonedCommits(ctx context.Context) {
 	var previous proposal
 	for ctx.Err() == nil {
-		current, content := v.getAcceptor()
+		current, content := v.readAcceptor()
 		accepted, released := content.state.Version(), v.State().Version()
 		// Only the origin can release a head whose signing key has been replaced.
 		isUnreleased := accepted.Generation > released.Generation && accepted.CertificateSerial >= released.CertificateSerial

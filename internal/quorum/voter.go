@@ -13,6 +13,8 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/durable"
@@ -39,7 +41,9 @@ type VoterConfig struct {
 	Key ed25519.PrivateKey
 	// OnRelease, if not nil, receives the stored state and then each newer one, from one goroutine of Run.
 	OnRelease func(*index.SignedState)
-	Logger    *slog.Logger
+	// BeforeCatchUp, if not nil, is called once before the voter first votes. It may call MergeState.
+	BeforeCatchUp func(context.Context, index.Roster)
+	Logger        *slog.Logger
 }
 
 // VoterStatus describes a voter for operators.
@@ -49,6 +53,8 @@ type VoterStatus struct {
 	CatchingUp         bool   `json:"catching_up"`
 	ReservedGeneration uint64 `json:"reserved_generation"`
 	AcceptedGeneration uint64 `json:"accepted_generation"`
+	// ConflictingGeneration is not zero after two heads have contradicted each other.
+	ConflictingGeneration uint64 `json:"conflicting_generation"`
 }
 
 // Voter is a tracker's side of the protocol. On a non-voting tracker it only follows released states.
@@ -61,9 +67,16 @@ type Voter struct {
 	// acceptedSignal holds a token after the accepted proposal has changed.
 	acceptedSignal     chan struct{}
 	unknownClientSlots chan struct{}
+	startTime          time.Time
 
-	// mu is held during writes of the vote file, so only durable votes are visible.
-	mu              sync.Mutex
+	exchanges exchangeResults
+	// hasAcceptedFromOrigin is set once an origin, which catches up first, has sent an accepted proposal.
+	hasAcceptedFromOrigin atomic.Bool
+	// visibleAcceptor is a copy of acceptor for the readers that must not wait for the disk.
+	visibleAcceptor atomic.Pointer[acceptor]
+
+	// mutex is held during writes of the vote file, so only durable votes are visible.
+	mutex           sync.Mutex
 	acceptor        acceptor
 	acceptedContent payload
 }
@@ -82,14 +95,19 @@ func OpenVoter(config VoterConfig) (*Voter, error) {
 		acceptedSignal:     make(chan struct{}, 1),
 		unknownClientSlots: make(chan struct{}, maxUnknownClients),
 		acceptor:           acceptor{bootID: rand.Uint64()},
+		startTime:          time.Now(),
 	}
+	v.exchanges.byTracker = map[index.PublicKey]*exchangeResult{}
+	v.exchanges.changed = make(chan struct{})
 	if err := durable.MkdirAll(v.objects.path, directoryMode); err != nil {
 		return nil, err
 	}
 	if err := v.loadVotes(); err != nil {
 		return nil, err
 	}
-	if v.states, err = index.OpenStateHolder(config.Swarm, filepath.Join(config.Directory, stateFileName)); err != nil {
+	v.visibleAcceptor.Store(new(v.acceptor))
+	v.states, err = index.OpenStateHolder(config.Swarm, filepath.Join(config.Directory, stateFileName))
+	if err != nil {
 		return nil, err
 	}
 	dialRemote := newDialFunc(identity)
@@ -126,18 +144,19 @@ func (v *Voter) MergeState(encodedState []byte) error { return v.states.Receive(
 
 // Status returns the voter's current status.
 func (v *Voter) Status() VoterStatus {
-	current, _ := v.getAcceptor()
+	current, _ := v.readAcceptor()
 	return VoterStatus{
-		Voting:             current.voting,
-		CatchingUp:         !current.voting && findTracker(v.states.Roster().Voters(), v.publicKey) >= 0,
-		ReservedGeneration: current.reserved.ballot,
-		AcceptedGeneration: current.accepted.generation,
+		Voting:                current.voting,
+		CatchingUp:            !current.voting && findTracker(v.states.Roster().Voters(), v.publicKey) >= 0,
+		ReservedGeneration:    current.reserved.ballot,
+		AcceptedGeneration:    current.accepted.generation,
+		ConflictingGeneration: v.states.ConflictingGeneration(),
 	}
 }
 
-func (v *Voter) getAcceptor() (acceptor, payload) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
+func (v *Voter) readAcceptor() (acceptor, payload) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
 	return v.acceptor, v.acceptedContent
 }
 
@@ -163,8 +182,8 @@ func (v *Voter) loadVotes() error {
 // content belongs to the proposal that update may accept. The result is the
 // content of the accepted proposal after the update.
 func (v *Voter) updateAcceptor(content payload, update func(*acceptor)) (payload, error) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
 	next := v.acceptor
 	update(&next)
 	isNewProposal := next.accepted != v.acceptor.accepted
@@ -181,6 +200,7 @@ func (v *Voter) updateAcceptor(content payload, update func(*acceptor)) (payload
 		}
 	}
 	v.acceptor, v.acceptedContent = next, content
+	v.visibleAcceptor.Store(&next)
 	if isNewProposal {
 		notify.SendSignal(v.acceptedSignal)
 	}
@@ -193,7 +213,7 @@ func (v *Voter) pinObjects() (unpinObjects func()) {
 	return func() {
 		v.objects.collectionLock.RUnlock()
 		err := v.objects.collectGarbage(func() []index.Blob {
-			_, content := v.getAcceptor()
+			_, content := v.readAcceptor()
 			return content.objects
 		})
 		if err != nil {

@@ -28,6 +28,8 @@ const (
 	messageCost        = 250
 	requestCost        = 16
 	connectRequestCost = 750
+	// stateCost pays for the verification of three signatures.
+	stateCost = 25_000
 	// bytesPerToken charges for content that the other costs do not cover.
 	bytesPerToken = 32
 )
@@ -41,8 +43,10 @@ type client struct {
 	limiter    *rate.Limiter
 	// cancel closes the stream and ends the reachability tests.
 	cancel context.CancelFunc
+	// pongMutex is held from a ping to its pong, which keeps the pongs in order.
+	pongMutex sync.Mutex
 
-	mu sync.Mutex
+	mutex sync.Mutex
 	// stateVersion is the version that the peer has reported or was sent.
 	stateVersion index.StateVersion
 }
@@ -86,6 +90,9 @@ func (s *server) receiveMessage(ctx context.Context, c *client, isFirst bool) er
 	if err := c.applyReport(message.Report); err != nil {
 		return err
 	}
+	if err := s.mergePeerState(message.State); err != nil {
+		return err
+	}
 	s.downloads.addReport(message.DownloadedBytes)
 	if isFirst {
 		if err := s.applyProfile(ctx, c, message.Profile); err != nil {
@@ -108,14 +115,18 @@ func (s *server) applyProfile(ctx context.Context, c *client, encoded *trackerpb
 }
 
 func computeCost(message *trackerpb.ClientMessage) int {
-	return messageCost + len(message.CompletedKeys) + len(message.RemovedKeys) +
+	cost := messageCost + len(message.CompletedKeys) + len(message.RemovedKeys) +
 		requestCost*len(message.Requests.GetKeys()) + connectRequestCost*len(message.ConnectTargets)
+	if len(message.State) > 0 {
+		cost += stateCost
+	}
+	return cost
 }
 
 func (s *server) registerClient(c *client, profile sourcetable.Profile) {
 	self := trackerwire.EncodeContact(discovery.Contact{ID: c.id, Address: profile.Address})
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if previous := s.clients[c.id]; previous != nil {
 		previous.stream.Close()
 	}
@@ -133,10 +144,10 @@ func (s *server) unregisterClient(c *client) {
 	})
 }
 
-// updateTable calls update with s.mu held, unless a newer connection of the same peer has replaced c.
+// updateTable calls update with s.mutex held, unless a newer connection of the same peer has replaced c.
 func (s *server) updateTable(c *client, update func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.clients[c.id] == c {
 		update()
 	}
@@ -151,8 +162,8 @@ func (c *client) applyReport(report *trackerpb.Report) error {
 		return fmt.Errorf("%w: state version: %w", trackerwire.ErrMalformed, err)
 	}
 	c.generation.Store(report.Generation)
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.stateVersion = version
 	return nil
 }
@@ -169,7 +180,7 @@ func (s *server) handleClientMessage(ctx context.Context, c *client, message *tr
 		}
 	}
 	if message.Ping {
-		s.sendWithState(c, &trackerpb.ServerMessage{Pong: true})
+		s.answerPing(ctx, c)
 	}
 	return nil
 }

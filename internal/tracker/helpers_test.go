@@ -47,11 +47,11 @@ func receiveValue[Value any](t *testing.T, channel <-chan Value) (value Value) {
 	return value
 }
 
-// waitForStatus waits until isExpected accepts the result of getStatus.
-func waitForStatus[Value any](t *testing.T, getStatus func() Value, isExpected func(Value) bool) {
+// waitForStatus waits until isExpected accepts the result of fetchStatus.
+func waitForStatus[Value any](t *testing.T, fetchStatus func() Value, isExpected func(Value) bool) {
 	t.Helper()
 	testcheck.RequireNoError(t, testbed.WaitUntil(t.Context(), testTimeout, func(context.Context) error {
-		if status := getStatus(); !isExpected(status) {
+		if status := fetchStatus(); !isExpected(status) {
 			return fmt.Errorf("unexpected status %+v", status)
 		}
 		return nil

@@ -12,7 +12,7 @@ import (
 
 const (
 	jobQueueLength = 4096
-	// maxJobBatchLength bounds the time for which one batch holds server.mu.
+	// maxJobBatchLength bounds the time for which one batch holds server.mutex.
 	maxJobBatchLength = 64
 )
 
@@ -49,9 +49,9 @@ func (s *server) processJobs(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticks:
-			s.mu.Lock()
+			s.mutex.Lock()
 			s.table.Maintain()
-			s.mu.Unlock()
+			s.mutex.Unlock()
 		case job := <-s.jobs:
 			jobs := append(make([]tableJob, 0, min(1+len(s.jobs), maxJobBatchLength)), job)
 			for len(jobs) < cap(jobs) {
@@ -63,8 +63,8 @@ func (s *server) processJobs(ctx context.Context) {
 }
 
 func (s *server) applyJobs(jobs []tableJob) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	announces := make([]sourcetable.PeerAnnounce, 0, len(jobs))
 	for _, job := range jobs {
 		if c := job.client; s.clients[c.id] == c {

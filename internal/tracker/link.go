@@ -55,11 +55,11 @@ func (s *server) maintainLinks(ctx context.Context) {
 		case <-time.After(trackerwire.KeepaliveInterval):
 		}
 		// The response to a ping also makes the link of a removed tracker end.
-		s.mu.Lock()
+		s.mutex.Lock()
 		for _, stream := range s.links {
 			stream.Send(&trackerpb.LinkMessage{Ping: stream.ExpectResponse()}, 0)
 		}
-		s.mu.Unlock()
+		s.mutex.Unlock()
 	}
 }
 
@@ -88,20 +88,20 @@ func (s *server) serveLink(ctx context.Context, conn *transport.Conn) {
 	if !isListed || id == s.identity.ID() {
 		return
 	}
-	s.mu.Lock()
+	s.mutex.Lock()
 	if previous := s.links[id]; previous != nil {
 		previous.Close()
 	}
 	s.links[id] = stream
 	s.table.AddTracker(id, tracker.Region)
-	s.mu.Unlock()
+	s.mutex.Unlock()
 	s.logger.Info("linked to tracker", "tracker", tracker.Address)
 
 	if err := s.receiveUpdates(conn, stream); ctx.Err() == nil {
 		s.logger.Warn("link to tracker ended", "tracker", tracker.Address, "error", err)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.links[id] == stream {
 		delete(s.links, id)
 		s.table.RemoveTracker(id)
@@ -133,17 +133,17 @@ func (s *server) receiveUpdates(conn *transport.Conn, stream *trackerwire.Stream
 	}
 }
 
-// applyUpdates takes s.mu once for all queued updates, so that batches of announces cannot starve a link.
+// applyUpdates takes s.mutex once for all queued updates, so that batches of announces cannot starve a link.
 func (s *server) applyUpdates(from sourcetable.TrackerID, stream *trackerwire.Stream, updates <-chan sourcetable.Update) {
 	for update := range updates {
-		s.mu.Lock()
+		s.mutex.Lock()
 		if s.links[from] == stream {
 			s.table.ApplyUpdate(from, update)
 			for range len(updates) {
 				s.table.ApplyUpdate(from, <-updates)
 			}
 		}
-		s.mu.Unlock()
+		s.mutex.Unlock()
 	}
 }
 

@@ -17,7 +17,7 @@ const (
 	acknowledgementDelay = 200 * time.Millisecond
 )
 
-// drainOutbox encodes and queues the table's messages, in order and without server.mu, until the outbox is closed.
+// drainOutbox encodes and queues the table's messages, in order and without server.mutex, until the outbox is closed.
 func (s *server) drainOutbox() {
 	for sendMessage := range s.outbox {
 		sendMessage()

@@ -8,13 +8,20 @@ import (
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/wire/trackerpb"
+	"pkgswarm/internal/tracker/sourcetable"
 )
 
-// adoptState pushes a released state to every peer. Its calls are serialized.
-func (s *server) adoptState(state *index.SignedState) {
+// adoptState makes the voter's released state the one that the table uses and that peers receive.
+func (s *server) adoptState() {
+	if s.voter.State() == s.state.Load() {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := s.voter.State()
 	previous := s.state.Swap(state)
 	notify.SendSignal(s.rosterChanged)
-	s.mu.Lock()
+	s.table.SetPublished(describePublished(state))
 	// A head's time has whole seconds.
 	if previous.Version().Generation == 0 && state.Head != nil && state.Head.Time.Unix() < s.startedAt.Unix() {
 		s.table.DeferLeases(index.BlobKey(state.Head.NextPieceNumber), recoveryDuration)
@@ -22,8 +29,25 @@ func (s *server) adoptState(state *index.SignedState) {
 	if state.Version().Generation > previous.Version().Generation {
 		s.table.StartGeneration()
 	}
+}
+
+func describePublished(state *index.SignedState) sourcetable.Published {
+	var published sourcetable.Published
+	if state.Head != nil {
+		published.NextPieceNumber = index.BlobKey(state.Head.NextPieceNumber)
+	}
+	for _, mirrorURL := range state.Roster.Mirrors {
+		published.MirrorRates = append(published.MirrorRates, state.Roster.MirrorRates[mirrorURL])
+	}
+	return published
+}
+
+// pushState sends the voter's released state to every peer.
+func (s *server) pushState(*index.SignedState) {
+	s.adoptState()
+	s.mutex.Lock()
 	clients := slices.Collect(maps.Values(s.clients))
-	s.mu.Unlock()
+	s.mutex.Unlock()
 	for _, c := range clients {
 		s.sendWithState(c, nil)
 	}
@@ -31,8 +55,8 @@ func (s *server) adoptState(state *index.SignedState) {
 
 // sendWithState sends the parts of the state that c lacks, in message unless that is nil.
 func (s *server) sendWithState(c *client, message *trackerpb.ServerMessage) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	state := s.state.Load()
 	if encoded := state.EncodeNewer(c.stateVersion); encoded != nil {
 		if message == nil {
@@ -42,6 +66,7 @@ func (s *server) sendWithState(c *client, message *trackerpb.ServerMessage) {
 	}
 	if message != nil {
 		message.PeerCount = s.clientCount.Load()
+		message.StateVersion = state.Version().Encode()
 		c.stream.Send(message, 0)
 	}
 }

@@ -1,10 +1,13 @@
 package tracker
 
 import (
+	"bufio"
 	"maps"
 	"slices"
 	"time"
 
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/trackerwire"
 	"pkgswarm/internal/format/wire"
 	"pkgswarm/internal/format/wire/trackerpb"
 	"pkgswarm/internal/network/transport"
@@ -14,6 +17,9 @@ import (
 
 // maxGenerationCount limits Status.PeersByGeneration.
 const maxGenerationCount = 32
+
+// statisticsTimeout limits the lifetime of a statistics connection.
+const statisticsTimeout = 10 * time.Second
 
 // Status is the response to the status method. It holds aggregates only.
 type Status struct {
@@ -42,10 +48,10 @@ func (s *server) buildStatus() Status {
 	if status.Generation > 0 {
 		status.HeadTime = state.Head.Time
 	}
-	s.mu.Lock()
+	s.mutex.Lock()
 	status.Statistics = s.table.Statistics()
 	clients := slices.Collect(maps.Values(s.clients))
-	s.mu.Unlock()
+	s.mutex.Unlock()
 	for _, c := range clients {
 		status.PeersByGeneration[min(c.generation.Load(), status.Generation)]++
 	}
@@ -57,7 +63,7 @@ func (s *server) buildStatus() Status {
 	return status
 }
 
-// serveStatistics sends the peer counts to the holder of the signing key, and closes conn.
+// serveStatistics sends peer and holder counts to the owner of the signing key, and closes conn.
 func (s *server) serveStatistics(conn *transport.Conn) error {
 	defer conn.Close()
 	if state := s.state.Load(); state == nil || !slices.Equal(state.Certificate.SigningKey[:], conn.RemoteKey()) {
@@ -67,5 +73,27 @@ func (s *server) serveStatistics(conn *transport.Conn) error {
 	for generation, peerCount := range s.buildStatus().PeersByGeneration {
 		statistics.PeersByGeneration[generation] = uint32(peerCount)
 	}
-	return wire.WriteMessage(conn, statistics)
+	if err := conn.SetDeadline(time.Now().Add(statisticsTimeout)); err != nil {
+		return err
+	}
+	if err := wire.WriteMessage(conn, statistics); err != nil {
+		return err
+	}
+	var query trackerpb.HolderQuery
+	if err := wire.ReadMessage(bufio.NewReader(conn), &query, trackerwire.MaxClientMessageSize); err != nil {
+		return err
+	}
+	return wire.WriteMessage(conn, &trackerpb.Statistics{HoldersByKey: s.countHolders(query.Keys)})
+}
+
+func (s *server) countHolders(encodedKeys []uint64) map[uint64]uint32 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	holderCounts := map[uint64]uint32{}
+	for key := range discovery.DecodeKeys(encodedKeys) {
+		if holderCount := s.table.CountHolders(key); holderCount > 0 {
+			holderCounts[uint64(key)] = uint32(holderCount)
+		}
+	}
+	return holderCounts
 }

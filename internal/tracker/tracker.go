@@ -74,8 +74,8 @@ type server struct {
 	// clientTasks holds the goroutines of the peers' connections.
 	clientTasks sync.WaitGroup
 
-	// mu guards the table and the connections to which it sends.
-	mu      sync.Mutex
+	// mutex guards the table and the connections to which it sends.
+	mutex   sync.Mutex
 	table   *sourcetable.Table
 	clients map[discovery.PeerID]*client
 	links   map[sourcetable.TrackerID]*trackerwire.Stream
@@ -147,14 +147,13 @@ func newServer(config Config) (*server, error) {
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Effects: s, WorkerCount: runtime.GOMAXPROCS(0),
 	})
 	s.voter, err = quorum.OpenVoter(quorum.VoterConfig{
-		Directory: filepath.Join(config.StateDirectory, "quorum"), Swarm: swarm, Key: key, OnRelease: s.adoptState, Logger: s.logger,
+		Directory: filepath.Join(config.StateDirectory, "quorum"), Swarm: swarm, Key: key,
+		OnRelease: s.pushState, BeforeCatchUp: s.mergeMirrorStates, Logger: s.logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open voter: %w", err)
 	}
-	if state := s.voter.State(); state != nil {
-		s.adoptState(state)
-	}
+	s.adoptState()
 	if _, isListed := s.findTracker(identity.PublicKey()); !isListed {
 		s.logger.Warn("the roster does not list this tracker's key; no peer connects until it does", "key", config.KeyPath)
 	}

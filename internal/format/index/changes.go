@@ -29,8 +29,8 @@ const (
 	retiredKind
 )
 
-// getCompressor returns the shared compressor, whose tables are too large to allocate for each delta.
-var getCompressor = sync.OnceValues(func() (*zstd.Encoder, error) {
+// loadCompressor returns the shared compressor, whose tables are too large to allocate for each delta.
+var loadCompressor = sync.OnceValues(func() (*zstd.Encoder, error) {
 	return zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(maxBlockSize), zstd.WithEncoderCRC(false))
 })
 
@@ -47,7 +47,7 @@ type Change struct {
 // WriteChanges streams the changes of one section, in strictly ascending path
 // order, to output. Equal input gives equal output.
 func WriteChanges(output io.Writer, changes iter.Seq2[Change, error]) error {
-	compressor, err := getCompressor()
+	compressor, err := loadCompressor()
 	if err != nil {
 		return fmt.Errorf("create compressor: %w", err)
 	}

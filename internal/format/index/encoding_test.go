@@ -42,6 +42,15 @@ func FuzzDecodeRoster(f *testing.F) {
 	fuzzCanonicalCodec(f, roster, Roster.encode, decodeRoster)
 }
 
+func FuzzDecodeRosterExtension(f *testing.F) {
+	f.Add(newExtendedRoster().encode())
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if roster, err := decodeRoster(encoded); err == nil {
+			testcheck.RequireNoError(t, roster.Validate())
+		}
+	})
+}
+
 func FuzzDecodeEntry(f *testing.F) {
 	fuzzCanonicalCodec(f, sampleEntry, func(entry Entry) []byte { return AppendEntry(nil, entry) }, DecodeEntry)
 }

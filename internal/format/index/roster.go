@@ -2,6 +2,7 @@ package index
 
 import (
 	"fmt"
+	"maps"
 	"net"
 	"net/url"
 	"slices"
@@ -10,10 +11,14 @@ import (
 
 // Limits of a roster.
 const (
-	MaxTrackerCount   = 64
-	MaxMirrorCount    = 128
-	MaxWithdrawnCount = 4096
+	MaxTrackerCount = 64
+	MaxMirrorCount  = 128
+	// MaxWithdrawnCount leaves room within maxHashListLength for maxChangeTimeCount change times.
+	MaxWithdrawnCount = 3840
 	MaxAddressLength  = 400
+	MaxReasonLength   = 200
+	// maxHashListLength limits the withdrawn hashes and the blocks of the extension together.
+	maxHashListLength = 4096
 	// FullRollout is the RolloutPercent at which every peer uses the swarm.
 	FullRollout = 100
 )
@@ -39,11 +44,23 @@ type Roster struct {
 	// Withdrawn lists the content that every node deletes and refuses.
 	Withdrawn []Hash    `toml:"withdrawn,omitempty"`
 	Trackers  []Tracker `toml:"tracker,omitempty"`
+	// MirrorRates maps a mirror's URL to the bytes per second that the whole swarm may take
+	// from it to speed up downloads that a client awaits. Each rate is positive.
+	MirrorRates map[string]int64 `toml:"mirror-rates,omitempty"`
+	// WithdrawalReasons holds the publisher's reason for those withdrawn hashes that have one.
+	WithdrawalReasons map[Hash]string `toml:"withdrawal-reasons,omitempty"`
+
+	changeTimes changeTimes
 }
 
 // Clone returns a copy that shares no memory with r.
 func (r Roster) Clone() Roster {
-	r.Mirrors, r.Withdrawn, r.Trackers = slices.Clone(r.Mirrors), slices.Clone(r.Withdrawn), slices.Clone(r.Trackers)
+	r.Mirrors = slices.Clone(r.Mirrors)
+	r.Withdrawn = slices.Clone(r.Withdrawn)
+	r.Trackers = slices.Clone(r.Trackers)
+	r.MirrorRates = maps.Clone(r.MirrorRates)
+	r.WithdrawalReasons = maps.Clone(r.WithdrawalReasons)
+	r.changeTimes.byKey = maps.Clone(r.changeTimes.byKey)
 	return r
 }
 
@@ -55,10 +72,54 @@ func (r Roster) Voters() []Tracker {
 // IsWithdrawn reports whether contentHash is in r.Withdrawn.
 func (r Roster) IsWithdrawn(contentHash Hash) bool { return slices.Contains(r.Withdrawn, contentHash) }
 
+// SetMirror adds mirrorURL unless it is listed, and sets its rate. A rate of zero removes the limit.
+func (r *Roster) SetMirror(mirrorURL string, rate int64) {
+	if !slices.Contains(r.Mirrors, mirrorURL) {
+		r.Mirrors = append(r.Mirrors, mirrorURL)
+	}
+	setNonzero(&r.MirrorRates, mirrorURL, rate)
+}
+
+// RemoveMirror removes mirrorURL and its rate.
+func (r *Roster) RemoveMirror(mirrorURL string) {
+	r.Mirrors = slices.DeleteFunc(r.Mirrors, func(listed string) bool { return listed == mirrorURL })
+	delete(r.MirrorRates, mirrorURL)
+}
+
+// SetWithdrawal adds contentHash unless it is withdrawn, and sets its reason, which may be empty.
+func (r *Roster) SetWithdrawal(contentHash Hash, reason string) {
+	if !r.IsWithdrawn(contentHash) {
+		r.Withdrawn = append(r.Withdrawn, contentHash)
+	}
+	setNonzero(&r.WithdrawalReasons, contentHash, reason)
+}
+
+// RemoveWithdrawal removes contentHash and its reason.
+func (r *Roster) RemoveWithdrawal(contentHash Hash) {
+	r.Withdrawn = slices.DeleteFunc(r.Withdrawn, func(listed Hash) bool { return listed == contentHash })
+	delete(r.WithdrawalReasons, contentHash)
+}
+
+// setNonzero stores value in *target, which may be nil. The zero value deletes key.
+func setNonzero[Key, Value comparable](target *map[Key]Value, key Key, value Value) {
+	var zero Value
+	switch {
+	case value == zero:
+		delete(*target, key)
+	case *target == nil:
+		*target = map[Key]Value{key: value}
+	default:
+		(*target)[key] = value
+	}
+}
+
 // Validate returns an error that names the first invalid field.
 func (r Roster) Validate() error {
 	if r.RolloutPercent < 0 || r.RolloutPercent > FullRollout {
 		return fmt.Errorf("rollout percentage %d is outside the range 0 to %d", r.RolloutPercent, FullRollout)
+	}
+	if err := r.validateExtension(); err != nil {
+		return err
 	}
 	_, err := decodeRoster(r.encode())
 	return err
@@ -105,8 +166,9 @@ func (r Roster) encode() []byte {
 	for _, mirrorURL := range r.Mirrors {
 		output.writeString(mirrorURL)
 	}
-	output.writeCount(len(r.Withdrawn))
-	for _, contentHash := range r.Withdrawn {
+	hashList := append(r.encodeExtension(), r.Withdrawn...)
+	output.writeCount(len(hashList))
+	for _, contentHash := range hashList {
 		output.writeFixed(contentHash[:])
 	}
 	return output.data
@@ -129,12 +191,15 @@ func decodeRoster(payload []byte) (Roster, error) {
 	for range input.readCount("mirror count", MaxMirrorCount) {
 		roster.Mirrors = append(roster.Mirrors, input.readString("mirror URL length", MaxAddressLength))
 	}
-	for range input.readCount("withdrawn hash count", MaxWithdrawnCount) {
+	for range input.readCount("withdrawn hash count", maxHashListLength) {
 		var contentHash Hash
 		input.readFixed("withdrawn hash", contentHash[:])
 		roster.Withdrawn = append(roster.Withdrawn, contentHash)
 	}
 	if err := input.checkEnd(); err != nil {
+		return Roster{}, err
+	}
+	if err := roster.extractExtension(); err != nil {
 		return Roster{}, err
 	}
 	return roster, roster.validateServers()

@@ -149,6 +149,15 @@ func (s *Swarm) VerifyState(encoded []byte) (*SignedState, error) {
 // which may be nil. It returns current itself if encoded has nothing newer, and
 // does so without verification if encoded is under a revoked certificate.
 func (s *Swarm) VerifyUpdate(current *SignedState, encoded []byte) (*SignedState, error) {
+	update, err := s.completeUpdate(current, encoded)
+	if err != nil {
+		return nil, err
+	}
+	return MergeStates(current, update), nil
+}
+
+// completeUpdate verifies encoded, and takes the documents that it omits from current.
+func (s *Swarm) completeUpdate(current *SignedState, encoded []byte) (*SignedState, error) {
 	parts, err := decodeStateParts(encoded)
 	if err != nil {
 		return nil, fmt.Errorf("signed state: %w", err)
@@ -189,7 +198,7 @@ func (s *Swarm) VerifyUpdate(current *SignedState, encoded []byte) (*SignedState
 		}
 		update.Head = &SignedHead{head, bytes.Clone(parts.head)}
 	}
-	return MergeStates(current, &update), nil
+	return &update, nil
 }
 
 // stateParts holds the unverified documents of a state. An omitted document is empty.

@@ -6,64 +6,112 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"pkgswarm/internal/durable"
 )
 
-// ErrStateNotSaved reports a valid state that could not be written to disk. Its sender is not at fault.
-var ErrStateNotSaved = errors.New("signed state not saved")
+var (
+	// ErrStateNotSaved reports a valid state that could not be written to disk. Its sender is not at fault.
+	ErrStateNotSaved = errors.New("signed state not saved")
+	// ErrConflictingHead reports a validly signed head that differs from the held one of the same generation.
+	ErrConflictingHead = errors.New("two different heads have one generation number")
+)
+
+// ForkRemedy tells the publisher how to continue after numbers were used twice.
+const ForkRemedy = "the publisher must run 'pkgswarm rotate-key --stolen' and publish"
+
+const (
+	// unmergedFileSuffix turns the path of a state file into that of the unmerged rosters.
+	unmergedFileSuffix = "-unmerged"
+	// maxVisibilityDelay is how long a new state stays invisible while its write is blocked.
+	maxVisibilityDelay = 500 * time.Millisecond
+)
 
 // StateHolder keeps a node's newest signed state in memory and on disk. It is
 // safe for concurrent use, and readers never wait for a disk write.
 type StateHolder struct {
 	swarm *Swarm
-	path  string
+	// path is empty if the holder has no file.
+	path string
 
-	current atomic.Pointer[heldState]
-	// writeMutex serializes updates and guards savedState.
+	// current is the visible state.
+	current          atomic.Pointer[heldState]
+	conflictingState atomic.Pointer[SignedState]
+	// mergeMutex guards newest and the writes of current. It is never held during disk I/O.
+	mergeMutex sync.Mutex
+	newest     *heldState
+	// writeMutex serializes disk writes and guards saved.
 	writeMutex sync.Mutex
-	savedState *SignedState
+	saved      *heldState
 }
 
-type heldState struct {
-	state *SignedState
-	// replaced is closed when a newer state replaces this one.
-	replaced chan struct{}
+// NewStateHolder returns an empty holder that keeps its state only in memory.
+func NewStateHolder(swarm *Swarm) *StateHolder {
+	holder := &StateHolder{swarm: swarm, newest: &heldState{roster: swarm.Roster, replaced: make(chan struct{})}}
+	holder.current.Store(holder.newest)
+	return holder
 }
 
 // OpenStateHolder loads the state stored at path, if any. A file that does not
 // verify is logged and ignored, because any other node can supply the state again.
 func OpenStateHolder(swarm *Swarm, path string) (*StateHolder, error) {
-	holder := &StateHolder{swarm: swarm, path: path}
+	holder := NewStateHolder(swarm)
 	encoded, err := os.ReadFile(path)
 	if err == nil {
-		if holder.savedState, err = swarm.VerifyState(encoded); err != nil {
+		if err := holder.Receive(encoded); err != nil {
 			slog.Warn("ignoring invalid signed state", "path", path, "error", err)
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read signed state: %w", err)
 	}
-	holder.current.Store(&heldState{holder.savedState, make(chan struct{})})
+	if encoded, err := os.ReadFile(path + unmergedFileSuffix); err == nil {
+		for input := (decoder{data: encoded}); len(input.data) > 0; {
+			if err := holder.Receive(input.readBytes("state size", MaxStateSize)); err != nil {
+				slog.Warn("ignoring invalid unmerged rosters", "path", path+unmergedFileSuffix, "error", err)
+				break
+			}
+		}
+	}
+	holder.path = path
+	holder.saved = holder.newest
 	return holder, nil
 }
 
 // State returns the newest state, or nil if there is none.
 func (h *StateHolder) State() *SignedState { return h.current.Load().state }
 
-// Watch returns the newest state, which may be nil, and a channel that is closed when it is replaced.
+// Watch returns the newest state, which may be nil, and a channel that is closed when it or Roster changes.
 func (h *StateHolder) Watch() (*SignedState, <-chan struct{}) {
 	held := h.current.Load()
 	return held.state, held.replaced
 }
 
-// Roster returns the newest signed roster, or else the swarm file's. The caller must not modify its slices.
-func (h *StateHolder) Roster() Roster {
-	if state := h.State(); state != nil {
-		return state.Roster.Roster
+// Roster returns the roster in effect: the newest signed one with the changes of the unmerged
+// ones, or else the swarm file's. The caller must not modify its slices or maps.
+func (h *StateHolder) Roster() Roster { return h.current.Load().roster }
+
+// EncodeUnmerged returns states whose rosters have changes that the newest roster lacks, because the origin
+// that signed it had missed them. Nodes pass them toward the origin, which signs the result of Roster.
+func (h *StateHolder) EncodeUnmerged() [][]byte {
+	var encodedStates [][]byte
+	for _, state := range h.current.Load().unmerged {
+		encodedStates = append(encodedStates, state.Encode())
 	}
-	return h.swarm.Roster
+	return encodedStates
+}
+
+// ConflictingGeneration returns the generation of the last received head that contradicted the held one.
+// It is zero if there was none since the start of the process and under the current certificate.
+func (h *StateHolder) ConflictingGeneration() uint64 {
+	conflicting := h.conflictingState.Load().Version()
+	if conflicting.CertificateSerial != h.StateVersion().CertificateSerial {
+		return 0
+	}
+	return conflicting.Generation
 }
 
 // StateVersion returns the version of the newest state.
@@ -85,37 +133,87 @@ func (h *StateHolder) EncodeNewer(remoteVersion []byte) []byte {
 // Receive verifies a complete or partial state and merges it as Merge does. An
 // outdated state is not an error.
 func (h *StateHolder) Receive(encodedState []byte) error {
-	state, err := h.swarm.VerifyUpdate(h.State(), encodedState)
+	state, err := h.swarm.completeUpdate(h.State(), encodedState)
 	if err != nil {
 		return err
 	}
 	return h.Merge(state)
 }
 
-// Merge adopts the newer parts of state and writes the result durably before it
-// becomes visible. If the write fails, the result becomes visible nevertheless,
-// so that a full disk cannot suppress a revocation; the error then wraps
-// [ErrStateNotSaved], and the next call repeats the write.
+// Merge adopts the newer parts of state and writes the result durably before it becomes
+// visible. If the write fails or exceeds maxVisibilityDelay, the result becomes visible
+// nevertheless, so that a full or hung disk cannot suppress a revocation or a head. After a
+// failure the error wraps [ErrStateNotSaved], and the next call repeats the write.
+//
+// A second head of the held generation is refused with [ErrConflictingHead]. Its roster is merged.
 func (h *StateHolder) Merge(state *SignedState) error {
-	h.writeMutex.Lock()
-	defer h.writeMutex.Unlock()
-	previous := h.current.Load()
-	merged := MergeStates(previous.state, state)
-	err := h.saveState(merged)
-	if merged != previous.state {
-		h.current.Store(&heldState{merged, make(chan struct{})})
-		close(previous.replaced)
-	}
-	return err
+	h.mergeMutex.Lock()
+	previous := h.newest.state
+	merged := h.newest.mergeState(state)
+	h.newest = merged
+	h.mergeMutex.Unlock()
+
+	conflictErr := h.checkFork(previous, state)
+	defer time.AfterFunc(maxVisibilityDelay, func() { h.exposeState(merged) }).Stop()
+	saveErr := h.saveNewest()
+	h.exposeState(merged)
+	return errors.Join(conflictErr, saveErr)
 }
 
-func (h *StateHolder) saveState(state *SignedState) error {
-	if state == h.savedState {
+// checkFork raises the alert if received contradicts held. A forked head of a later
+// generation is not an error, because the swarm can only continue by following it.
+func (h *StateHolder) checkFork(held, received *SignedState) error {
+	if !AreHeadsForked(held, received) {
 		return nil
 	}
-	if err := durable.WriteFile(h.path, state.Encode(), 0o644); err != nil {
+	generation := received.Head.Generation
+	if h.conflictingState.Swap(received).Version() != received.Version() {
+		slog.Error("the signing key has used generation or piece numbers twice; "+ForkRemedy,
+			"held_generation", held.Head.Generation, "held_head", held.Head.Hash(),
+			"received_generation", generation, "received_head", received.Head.Hash())
+	}
+	if generation != held.Head.Generation {
+		return nil
+	}
+	return fmt.Errorf("%w, %d: %s", ErrConflictingHead, generation, ForkRemedy)
+}
+
+func (h *StateHolder) exposeState(held *heldState) {
+	h.mergeMutex.Lock()
+	defer h.mergeMutex.Unlock()
+	if previous := h.current.Load(); previous.revision < held.revision {
+		h.current.Store(held)
+		close(previous.replaced)
+	}
+}
+
+func (h *StateHolder) saveNewest() error {
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
+	h.mergeMutex.Lock()
+	newest := h.newest
+	h.mergeMutex.Unlock()
+	if h.path == "" || newest == h.saved {
+		return nil
+	}
+	if err := h.writeFiles(newest); err != nil {
 		return fmt.Errorf("%w: %w", ErrStateNotSaved, err)
 	}
-	h.savedState = state
+	h.saved = newest
 	return nil
+}
+
+// writeFiles writes the unmerged rosters first, because the state file may have the only copy of one.
+func (h *StateHolder) writeFiles(held *heldState) error {
+	// A file of rosters that have since been merged stays, and has no effect when it is loaded.
+	if len(held.unmerged) > 0 && !slices.Equal(held.unmerged, h.saved.unmerged) {
+		var output encoder
+		for _, state := range held.unmerged {
+			output.writeBytes(state.Encode())
+		}
+		if err := durable.WriteFile(h.path+unmergedFileSuffix, output.data, 0o644); err != nil {
+			return err
+		}
+	}
+	return durable.WriteFile(h.path, held.state.Encode(), 0o644)
 }

@@ -6,9 +6,11 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/index/indextest"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 func openHolder(t *testing.T, swarm *indextest.Swarm, path string, expectedGeneration uint64) *index.StateHolder {
@@ -62,5 +64,46 @@ func TestHolderRepeatsFailedWriteAndIgnoresCorruptFile(t *testing.T) {
 	}
 	if originURL := openHolder(t, swarm, path, 0).Roster().OriginURL; originURL != swarm.Roster.OriginURL {
 		t.Errorf("expected origin %s, actual %s", swarm.Roster.OriginURL, originURL)
+	}
+}
+
+func signWithdrawal(swarm *indextest.Swarm, base index.Roster, sequence uint64, contentHash index.Hash) []byte {
+	swarm.Roster = base.Clone()
+	swarm.Roster.Sequence = sequence
+	swarm.Roster.SetWithdrawal(contentHash, "")
+	swarm.Roster.RecordChanges(base, time.Now())
+	return swarm.NewState(nil).Encode()
+}
+
+func TestHolderKeepsAWithdrawalThatTheNewestRosterMissed(t *testing.T) {
+	for _, secondSequence := range []uint64{4, 5, 6} {
+		swarm, path := indextest.NewSwarm(t), filepath.Join(t.TempDir(), "state")
+		holder, base := openHolder(t, swarm, path, 0), swarm.Roster
+		testcheck.RequireNoError(t, holder.Receive(signWithdrawal(swarm, base, 5, index.Hash{1})))
+		testcheck.RequireNoError(t, holder.Receive(signWithdrawal(swarm, base, secondSequence, index.Hash{2})))
+		holder = openHolder(t, swarm, path, 0)
+		if withdrawn := holder.Roster().Withdrawn; len(withdrawn) != 2 || len(holder.EncodeUnmerged()) != 1 {
+			t.Fatalf("sequence %d: expected 2 withdrawals and 1 unmerged roster, actual %v", secondSequence, withdrawn)
+		}
+		testcheck.RequireNoError(t, holder.Receive(signWithdrawal(swarm, holder.Roster(), 7, index.Hash{3})))
+		if unmerged := openHolder(t, swarm, path, 0).EncodeUnmerged(); len(unmerged) > 0 {
+			t.Errorf("sequence %d: expected no unmerged roster, actual %d", secondSequence, len(unmerged))
+		}
+	}
+}
+
+func TestHolderRefusesASecondHeadOfOneGenerationUntilTheKeyIsRotated(t *testing.T) {
+	swarm := indextest.NewSwarm(t)
+	holder := index.NewStateHolder(swarm.Swarm)
+	testcheck.RequireNoError(t, holder.Merge(swarm.NewState(&index.Head{Generation: 7, NextPieceNumber: 10})))
+	second := &index.Head{Generation: 7, NextPieceNumber: 11}
+	testcheck.RequireError(t, holder.Receive(swarm.NewState(second).Encode()), index.ErrConflictingHead)
+	if head := holder.State().Head; head.NextPieceNumber != 10 || holder.ConflictingGeneration() != 7 {
+		t.Errorf("expected the first head and conflict 7, actual %+v and %d", head.Head, holder.ConflictingGeneration())
+	}
+	swarm.RotateKey()
+	testcheck.RequireNoError(t, holder.Merge(swarm.NewState(second)))
+	if generation := holder.ConflictingGeneration(); generation != 0 {
+		t.Errorf("expected no conflict under the new key, actual generation %d", generation)
 	}
 }

@@ -69,6 +69,7 @@ type Table struct {
 	config     Config
 	now        time.Duration
 	statistics Statistics
+	published  Published
 
 	peers map[discovery.PeerID]*peer
 	// peerList has the values of peers in a deterministic order, and departed peers until the next Maintain.

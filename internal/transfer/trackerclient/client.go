@@ -57,6 +57,8 @@ type Config struct {
 	Logger  *slog.Logger
 
 	StateVersion func() index.StateVersion
+	// States, if not nil, supplies the signed states that a tracker lacks.
+	States *index.StateHolder
 	// Generation returns the generation that the peer shows, for the tracker's statistics.
 	Generation func() uint64
 	// DownloadedBytes returns counters that never decrease, for the tracker's statistics. It may be nil.

@@ -167,12 +167,20 @@ type Response struct {
 	// sends their contents in this order and then receives a second response.
 	MissingObjects []uint32 `protobuf:"varint,4,rep,packed,name=missing_objects,json=missingObjects,proto3" json:"missing_objects,omitempty"`
 	// Absent if the voter's disk was empty and it has not caught up.
-	Votes         *Votes `protobuf:"bytes,5,opt,name=votes,proto3" json:"votes,omitempty"`
-	BootId        uint64 `protobuf:"fixed64,6,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	Voting        bool   `protobuf:"varint,7,opt,name=voting,proto3" json:"voting,omitempty"`
-	Granted       bool   `protobuf:"varint,8,opt,name=granted,proto3" json:"granted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Votes   *Votes `protobuf:"bytes,5,opt,name=votes,proto3" json:"votes,omitempty"`
+	BootId  uint64 `protobuf:"fixed64,6,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Voting  bool   `protobuf:"varint,7,opt,name=voting,proto3" json:"voting,omitempty"`
+	Granted bool   `protobuf:"varint,8,opt,name=granted,proto3" json:"granted,omitempty"`
+	// The remaining fields answer a request without an action.
+	// Set unless the tracker votes.
+	CatchingUp         bool   `protobuf:"varint,9,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	AcceptedGeneration uint64 `protobuf:"varint,10,opt,name=accepted_generation,json=acceptedGeneration,proto3" json:"accepted_generation,omitempty"`
+	// The time until the peers that were running at the tracker's start have connected and sent their states.
+	PeerWaitMilliseconds uint32 `protobuf:"varint,11,opt,name=peer_wait_milliseconds,json=peerWaitMilliseconds,proto3" json:"peer_wait_milliseconds,omitempty"`
+	// Signed states whose rosters have changes that the released roster lacks.
+	UnmergedStates [][]byte `protobuf:"bytes,12,rep,name=unmerged_states,json=unmergedStates,proto3" json:"unmerged_states,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -259,6 +267,34 @@ func (x *Response) GetGranted() bool {
 		return x.Granted
 	}
 	return false
+}
+
+func (x *Response) GetCatchingUp() bool {
+	if x != nil {
+		return x.CatchingUp
+	}
+	return false
+}
+
+func (x *Response) GetAcceptedGeneration() uint64 {
+	if x != nil {
+		return x.AcceptedGeneration
+	}
+	return 0
+}
+
+func (x *Response) GetPeerWaitMilliseconds() uint32 {
+	if x != nil {
+		return x.PeerWaitMilliseconds
+	}
+	return 0
+}
+
+func (x *Response) GetUnmergedStates() [][]byte {
+	if x != nil {
+		return x.UnmergedStates
+	}
+	return nil
 }
 
 type Read struct {
@@ -628,7 +664,7 @@ const file_quorumpb_quorum_proto_rawDesc = "" +
 	"\areserve\x18\x04 \x01(\v2\x18.pkgswarm.quorum.ReserveH\x00R\areserve\x123\n" +
 	"\x06accept\x18\x05 \x01(\v2\x19.pkgswarm.quorum.ProposalH\x00R\x06accept\x12/\n" +
 	"\x05fetch\x18\x06 \x01(\v2\x17.pkgswarm.quorum.ObjectH\x00R\x05fetchB\b\n" +
-	"\x06action\"\xfd\x01\n" +
+	"\x06action\"\xae\x03\n" +
 	"\bResponse\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\fR\fstateVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12\x14\n" +
@@ -637,7 +673,13 @@ const file_quorumpb_quorum_proto_rawDesc = "" +
 	"\x05votes\x18\x05 \x01(\v2\x16.pkgswarm.quorum.VotesR\x05votes\x12\x17\n" +
 	"\aboot_id\x18\x06 \x01(\x06R\x06bootId\x12\x16\n" +
 	"\x06voting\x18\a \x01(\bR\x06voting\x12\x18\n" +
-	"\agranted\x18\b \x01(\bR\agranted\"\x06\n" +
+	"\agranted\x18\b \x01(\bR\agranted\x12\x1f\n" +
+	"\vcatching_up\x18\t \x01(\bR\n" +
+	"catchingUp\x12/\n" +
+	"\x13accepted_generation\x18\n" +
+	" \x01(\x04R\x12acceptedGeneration\x124\n" +
+	"\x16peer_wait_milliseconds\x18\v \x01(\rR\x14peerWaitMilliseconds\x12'\n" +
+	"\x0funmerged_states\x18\f \x03(\fR\x0eunmergedStates\"\x06\n" +
 	"\x04Read\"\xa0\x01\n" +
 	"\aReserve\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x04R\x06ballot\x12,\n" +

@@ -40,8 +40,10 @@ type ClientMessage struct {
 	ConnectTargets  []uint64         `protobuf:"fixed64,8,rep,packed,name=connect_targets,json=connectTargets,proto3" json:"connect_targets,omitempty"`
 	Ping            bool             `protobuf:"varint,9,opt,name=ping,proto3" json:"ping,omitempty"`
 	DownloadedBytes *DownloadedBytes `protobuf:"bytes,10,opt,name=downloaded_bytes,json=downloadedBytes,proto3" json:"downloaded_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Parts of a signed state that the tracker lacks.
+	State         []byte `protobuf:"bytes,15,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClientMessage) Reset() {
@@ -140,6 +142,13 @@ func (x *ClientMessage) GetPing() bool {
 func (x *ClientMessage) GetDownloadedBytes() *DownloadedBytes {
 	if x != nil {
 		return x.DownloadedBytes
+	}
+	return nil
+}
+
+func (x *ClientMessage) GetState() []byte {
+	if x != nil {
+		return x.State
 	}
 	return nil
 }
@@ -497,7 +506,11 @@ type ServerMessage struct {
 	RefillKeys []uint64 `protobuf:"varint,6,rep,packed,name=refill_keys,json=refillKeys,proto3" json:"refill_keys,omitempty"`
 	Pong       bool     `protobuf:"varint,7,opt,name=pong,proto3" json:"pong,omitempty"`
 	// The number of the tracker's peers. It accompanies the first message, each state and each pong.
-	PeerCount     uint32 `protobuf:"varint,8,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
+	PeerCount uint32 `protobuf:"varint,8,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
+	// The version of the tracker's signed state. It accompanies peer_count.
+	StateVersion []byte `protobuf:"bytes,15,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	// Set in a pong unless a majority of the voters has just confirmed the tracker's state.
+	MayBeBehind   bool `protobuf:"varint,20,opt,name=may_be_behind,json=mayBeBehind,proto3" json:"may_be_behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +599,20 @@ func (x *ServerMessage) GetPeerCount() uint32 {
 		return x.PeerCount
 	}
 	return 0
+}
+
+func (x *ServerMessage) GetStateVersion() []byte {
+	if x != nil {
+		return x.StateVersion
+	}
+	return nil
+}
+
+func (x *ServerMessage) GetMayBeBehind() bool {
+	if x != nil {
+		return x.MayBeBehind
+	}
+	return false
 }
 
 // LinkMessage is a frame between two trackers.
@@ -853,12 +880,14 @@ func (x *Memberships) GetFlags() []byte {
 	return nil
 }
 
-// Statistics is the only frame of the statistics protocol. The tracker sends it.
+// Statistics is a tracker's frame in the statistics protocol. It sends one at once, and one after a HolderQuery.
 type Statistics struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	PeersByGeneration map[uint64]uint32      `protobuf:"bytes,1,rep,name=peers_by_generation,json=peersByGeneration,proto3" json:"peers_by_generation,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The size of the holder sample of each queried key that has a holder.
+	HoldersByKey  map[uint64]uint32 `protobuf:"bytes,2,rep,name=holders_by_key,json=holdersByKey,proto3" json:"holders_by_key,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Statistics) Reset() {
@@ -898,11 +927,62 @@ func (x *Statistics) GetPeersByGeneration() map[uint64]uint32 {
 	return nil
 }
 
+func (x *Statistics) GetHoldersByKey() map[uint64]uint32 {
+	if x != nil {
+		return x.HoldersByKey
+	}
+	return nil
+}
+
+type HolderQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []uint64               `protobuf:"varint,1,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HolderQuery) Reset() {
+	*x = HolderQuery{}
+	mi := &file_trackerpb_tracker_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HolderQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HolderQuery) ProtoMessage() {}
+
+func (x *HolderQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_trackerpb_tracker_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HolderQuery.ProtoReflect.Descriptor instead.
+func (*HolderQuery) Descriptor() ([]byte, []int) {
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *HolderQuery) GetKeys() []uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 var File_trackerpb_tracker_proto protoreflect.FileDescriptor
 
 const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\n" +
-	"\x17trackerpb/tracker.proto\x12\x10pkgswarm.tracker\"\xc2\x03\n" +
+	"\x17trackerpb/tracker.proto\x12\x10pkgswarm.tracker\"\xd8\x03\n" +
 	"\rClientMessage\x123\n" +
 	"\aprofile\x18\x01 \x01(\v2\x19.pkgswarm.tracker.ProfileR\aprofile\x120\n" +
 	"\x06report\x18\x02 \x01(\v2\x18.pkgswarm.tracker.ReportR\x06report\x12!\n" +
@@ -915,7 +995,8 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x0fconnect_targets\x18\b \x03(\x06R\x0econnectTargets\x12\x12\n" +
 	"\x04ping\x18\t \x01(\bR\x04ping\x12L\n" +
 	"\x10downloaded_bytes\x18\n" +
-	" \x01(\v2!.pkgswarm.tracker.DownloadedBytesR\x0fdownloadedBytes\"t\n" +
+	" \x01(\v2!.pkgswarm.tracker.DownloadedBytesR\x0fdownloadedBytes\x12\x14\n" +
+	"\x05state\x18\x0f \x01(\fR\x05state\"t\n" +
 	"\x0fDownloadedBytes\x12\x1d\n" +
 	"\n" +
 	"from_peers\x18\x01 \x01(\x04R\tfromPeers\x12!\n" +
@@ -944,7 +1025,7 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x11downloader_counts\x18\x03 \x03(\rR\x10downloaderCounts\x12\x1f\n" +
 	"\vlease_bytes\x18\x04 \x03(\x04R\n" +
 	"leaseBytes\x12%\n" +
-	"\x0eblocked_counts\x18\x05 \x03(\rR\rblockedCounts\"\x87\x02\n" +
+	"\x0eblocked_counts\x18\x05 \x03(\rR\rblockedCounts\"\xd0\x02\n" +
 	"\rServerMessage\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x12\n" +
 	"\x04self\x18\x02 \x01(\fR\x04self\x12\x1a\n" +
@@ -955,7 +1036,9 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"refillKeys\x12\x12\n" +
 	"\x04pong\x18\a \x01(\bR\x04pong\x12\x1d\n" +
 	"\n" +
-	"peer_count\x18\b \x01(\rR\tpeerCount\"\xc8\x03\n" +
+	"peer_count\x18\b \x01(\rR\tpeerCount\x12#\n" +
+	"\rstate_version\x18\x0f \x01(\fR\fstateVersion\x12\"\n" +
+	"\rmay_be_behind\x18\x14 \x01(\bR\vmayBeBehind\"\xc8\x03\n" +
 	"\vLinkMessage\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12C\n" +
 	"\vdescription\x18\x02 \x01(\v2!.pkgswarm.tracker.PeerDescriptionR\vdescription\x12?\n" +
@@ -978,13 +1061,19 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"uploadRate\"7\n" +
 	"\vMemberships\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\x04R\x04keys\x12\x14\n" +
-	"\x05flags\x18\x02 \x01(\fR\x05flags\"\xb7\x01\n" +
+	"\x05flags\x18\x02 \x01(\fR\x05flags\"\xce\x02\n" +
 	"\n" +
 	"Statistics\x12c\n" +
-	"\x13peers_by_generation\x18\x01 \x03(\v23.pkgswarm.tracker.Statistics.PeersByGenerationEntryR\x11peersByGeneration\x1aD\n" +
+	"\x13peers_by_generation\x18\x01 \x03(\v23.pkgswarm.tracker.Statistics.PeersByGenerationEntryR\x11peersByGeneration\x12T\n" +
+	"\x0eholders_by_key\x18\x02 \x03(\v2..pkgswarm.tracker.Statistics.HoldersByKeyEntryR\fholdersByKey\x1aD\n" +
 	"\x16PeersByGenerationEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B)Z'pkgswarm/internal/format/wire/trackerpbb\x06proto3"
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a?\n" +
+	"\x11HoldersByKeyEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"!\n" +
+	"\vHolderQuery\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\x04R\x04keysB)Z'pkgswarm/internal/format/wire/trackerpbb\x06proto3"
 
 var (
 	file_trackerpb_tracker_proto_rawDescOnce sync.Once
@@ -998,7 +1087,7 @@ func file_trackerpb_tracker_proto_rawDescGZIP() []byte {
 	return file_trackerpb_tracker_proto_rawDescData
 }
 
-var file_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_trackerpb_tracker_proto_goTypes = []any{
 	(*ClientMessage)(nil),   // 0: pkgswarm.tracker.ClientMessage
 	(*DownloadedBytes)(nil), // 1: pkgswarm.tracker.DownloadedBytes
@@ -1011,7 +1100,9 @@ var file_trackerpb_tracker_proto_goTypes = []any{
 	(*PeerDescription)(nil), // 8: pkgswarm.tracker.PeerDescription
 	(*Memberships)(nil),     // 9: pkgswarm.tracker.Memberships
 	(*Statistics)(nil),      // 10: pkgswarm.tracker.Statistics
-	nil,                     // 11: pkgswarm.tracker.Statistics.PeersByGenerationEntry
+	(*HolderQuery)(nil),     // 11: pkgswarm.tracker.HolderQuery
+	nil,                     // 12: pkgswarm.tracker.Statistics.PeersByGenerationEntry
+	nil,                     // 13: pkgswarm.tracker.Statistics.HoldersByKeyEntry
 }
 var file_trackerpb_tracker_proto_depIdxs = []int32{
 	2,  // 0: pkgswarm.tracker.ClientMessage.profile:type_name -> pkgswarm.tracker.Profile
@@ -1023,12 +1114,13 @@ var file_trackerpb_tracker_proto_depIdxs = []int32{
 	9,  // 6: pkgswarm.tracker.LinkMessage.memberships:type_name -> pkgswarm.tracker.Memberships
 	4,  // 7: pkgswarm.tracker.LinkMessage.queries:type_name -> pkgswarm.tracker.Requests
 	9,  // 8: pkgswarm.tracker.LinkMessage.decisions:type_name -> pkgswarm.tracker.Memberships
-	11, // 9: pkgswarm.tracker.Statistics.peers_by_generation:type_name -> pkgswarm.tracker.Statistics.PeersByGenerationEntry
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 9: pkgswarm.tracker.Statistics.peers_by_generation:type_name -> pkgswarm.tracker.Statistics.PeersByGenerationEntry
+	13, // 10: pkgswarm.tracker.Statistics.holders_by_key:type_name -> pkgswarm.tracker.Statistics.HoldersByKeyEntry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_trackerpb_tracker_proto_init() }
@@ -1042,7 +1134,7 @@ func file_trackerpb_tracker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_trackerpb_tracker_proto_rawDesc), len(file_trackerpb_tracker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,130 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// The extension holds the fields of a roster that format version 1 has no place for. It is
+// encoded as blocks of a hash's size before the withdrawn hashes. A node that does not know it
+// withdraws these blocks, which no content has as its hash, and forwards the roster intact.
+
+// ErrRosterFull reports that withdrawals and their reasons exceed the size limit of a roster.
+var ErrRosterFull = errors.New("the roster is full")
+
+// extensionMarker is the first block of an extension.
+var extensionMarker = Hash([]byte("pkgswarm roster extension v1\x00\x00\x00\x00"))
+
+const extensionBlockSize = len(Hash{})
+
+func (r Roster) validateExtension() error {
+	for mirrorURL, rate := range r.MirrorRates {
+		if rate <= 0 || !slices.Contains(r.Mirrors, mirrorURL) {
+			return fmt.Errorf("rate %d of %q must be positive and belong to one of the mirrors %q",
+				rate, mirrorURL, r.Mirrors)
+		}
+	}
+	for _, reason := range r.WithdrawalReasons {
+		if err := validateReason(reason); err != nil {
+			return err
+		}
+	}
+	if length := len(r.encodeExtension()) + len(r.Withdrawn); length > maxHashListLength {
+		return fmt.Errorf("%w: %d withdrawals and their reasons need %d bytes, the limit is %d",
+			ErrRosterFull, len(r.Withdrawn), length*extensionBlockSize, maxHashListLength*extensionBlockSize)
+	}
+	return nil
+}
+
+// validateReason accepts only text that is safe in a terminal and in an HTTP header.
+func validateReason(reason string) error {
+	isUnprintable := func(character rune) bool { return !unicode.IsGraphic(character) }
+	if len(reason) > MaxReasonLength || !utf8.ValidString(reason) || strings.ContainsFunc(reason, isUnprintable) {
+		return fmt.Errorf("reason %q must be one line of at most %d bytes of printable UTF-8", reason, MaxReasonLength)
+	}
+	return nil
+}
+
+// encodeExtension returns the blocks of the extension, or nil if r needs none.
+func (r Roster) encodeExtension() []Hash {
+	if len(r.MirrorRates)+len(r.WithdrawalReasons)+len(r.changeTimes.byKey) == 0 {
+		return nil
+	}
+	var content encoder
+	content.writeCount(len(r.MirrorRates))
+	for _, mirrorURL := range slices.Sorted(maps.Keys(r.MirrorRates)) {
+		content.writeSettingKey(deriveMirrorKey(mirrorURL))
+		content.writeUint(uint64(r.MirrorRates[mirrorURL]))
+	}
+	keysByReason := map[string][]settingKey{}
+	for _, contentHash := range r.Withdrawn {
+		if reason := r.WithdrawalReasons[contentHash]; reason != "" {
+			keysByReason[reason] = append(keysByReason[reason], deriveWithdrawalKey(contentHash))
+		}
+	}
+	content.writeCount(len(keysByReason))
+	for _, reason := range slices.Sorted(maps.Keys(keysByReason)) {
+		content.writeString(reason)
+		content.writeCount(len(keysByReason[reason]))
+		for _, key := range keysByReason[reason] {
+			content.writeSettingKey(key)
+		}
+	}
+	content.writeChangeTimes(r.changeTimes)
+
+	var framed encoder
+	framed.writeBytes(content.data)
+	blocks := []Hash{extensionMarker}
+	for chunk := range slices.Chunk(framed.data, extensionBlockSize) {
+		var block Hash
+		copy(block[:], chunk)
+		blocks = append(blocks, block)
+	}
+	return blocks
+}
+
+// extractExtension removes the extension, if any, from r.Withdrawn and sets its fields.
+func (r *Roster) extractExtension() error {
+	if len(r.Withdrawn) == 0 || r.Withdrawn[0] != extensionMarker {
+		return nil
+	}
+	var framed decoder
+	for _, block := range r.Withdrawn[1:] {
+		framed.data = append(framed.data, block[:]...)
+	}
+	content := decoder{data: framed.readBytes("roster extension size", MaxStateSize)}
+	withdrawnCount := len(framed.data) / extensionBlockSize
+	r.Withdrawn = append([]Hash(nil), r.Withdrawn[len(r.Withdrawn)-withdrawnCount:]...)
+
+	rates := map[settingKey]int64{}
+	for range content.readCount("mirror rate count", MaxMirrorCount) {
+		key := content.readSettingKey()
+		rates[key] = int64(content.readCounter("mirror rate"))
+	}
+	reasons := map[settingKey]string{}
+	for range content.readCount("reason count", maxHashListLength) {
+		reason := content.readString("reason length", MaxReasonLength)
+		if err := validateReason(reason); err != nil {
+			content.setError("%v", err)
+		}
+		for range content.readCount("reason's withdrawal count", maxHashListLength) {
+			reasons[content.readSettingKey()] = reason
+		}
+	}
+	// Any bytes after the change times are fields of a later release.
+	r.changeTimes = content.readChangeTimes()
+
+	// An origin that does not know the extension leaves the keys of what it removes. They are dropped here.
+	for _, mirrorURL := range r.Mirrors {
+		setNonzero(&r.MirrorRates, mirrorURL, rates[deriveMirrorKey(mirrorURL)])
+	}
+	for _, contentHash := range r.Withdrawn {
+		setNonzero(&r.WithdrawalReasons, contentHash, reasons[deriveWithdrawalKey(contentHash)])
+	}
+	return errors.Join(framed.err, content.err)
+}

@@ -1,0 +1,127 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/quorum"
+)
+
+// An origin cannot tell whether its disk, or those of the trackers, came from a backup.
+// Before it signs, it therefore reads every other place that may hold a newer state.
+
+// stateExchangeTimeout limits the wait for the states of trackers and mirrors.
+const stateExchangeTimeout = 3 * time.Second
+
+// receiveState merges a state that a tracker sent. Only a full disk is no error.
+func (o *origin) receiveState(encodedState []byte) error {
+	err := o.states.Receive(encodedState)
+	if errors.Is(err, index.ErrStateNotSaved) && !errors.Is(err, index.ErrConflictingHead) {
+		return nil
+	}
+	return err
+}
+
+// exchangeStates makes the origin and the trackers that answer merge each other's states.
+func (o *origin) exchangeStates(ctx context.Context) (quorum.Exchange, error) {
+	ctx, cancel := context.WithTimeout(ctx, stateExchangeTimeout)
+	defer cancel()
+	return o.proposer.ExchangeStates(ctx, o.states.State())
+}
+
+// mergeMirrorStates ignores invalid states, because mirrors are untrusted. o.states records a conflict.
+func (o *origin) mergeMirrorStates(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, stateExchangeTimeout)
+	defer cancel()
+	o.mirrors.FetchStates(ctx, func(encodedState []byte) { _ = o.states.Receive(encodedState) })
+}
+
+// mergeAllStates merges the states of the archive, the mirrors and the trackers.
+func (o *origin) mergeAllStates(ctx context.Context) (quorum.Exchange, error) {
+	o.mergeArchiveState()
+	var mirrorQuery sync.WaitGroup
+	defer mirrorQuery.Wait()
+	mirrorQuery.Go(func() { o.mergeMirrorStates(ctx) })
+	return o.exchangeStates(ctx)
+}
+
+// openArchive opens the directory of the running or last publish.
+func (o *origin) openArchive() (*os.Root, error) {
+	if directory := o.publishingDirectory.Load(); directory != nil {
+		return os.OpenRoot(*directory)
+	}
+	return os.OpenRoot(o.log.Content().ArchiveDirectory)
+}
+
+// mergeArchiveState merges and returns the state in the archive's metadata directory, or nil if there is no valid one.
+func (o *origin) mergeArchiveState() *index.SignedState {
+	root, err := o.openArchive()
+	if err != nil {
+		return nil
+	}
+	defer root.Close()
+	file, err := root.OpenFile(index.StatePath, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	encoded, _ := io.ReadAll(io.LimitReader(file, index.MaxStateSize))
+	state, err := o.swarm.VerifyState(encoded)
+	if err == nil {
+		err = o.adoptState(state)
+	}
+	if err != nil {
+		o.Logger.Debug("state of the archive was not merged", "error", err)
+	}
+	return state
+}
+
+// catchUp finds the heads that the trackers may have lost together with the origin. The caller holds generationLock.
+func (p *publication) catchUp(ctx context.Context) error {
+	p.archiveState = p.mergeArchiveState()
+	if p.hasCaughtUp {
+		return nil
+	}
+	var mirrorQuery sync.WaitGroup
+	defer mirrorQuery.Wait()
+	mirrorQuery.Go(func() { p.mergeMirrorStates(ctx) })
+	exchange, err := p.proposer.ExchangeStates(ctx, p.states.State())
+	if err != nil {
+		return errors.Join(p.checkConflict(), err)
+	}
+	if exchange.PeerWait > 0 && !p.isNewSwarm {
+		p.startStage("waiting for peers to connect to the restarted trackers")
+		notify.WaitForDelay(ctx, exchange.PeerWait)
+	}
+	mirrorQuery.Wait()
+	p.hasCaughtUp = ctx.Err() == nil
+	return ctx.Err()
+}
+
+// checkConflict returns an error if the signing key has signed two heads that contradict each other.
+func (o *origin) checkConflict() error {
+	if generation := o.states.ConflictingGeneration(); generation != 0 {
+		return fmt.Errorf("%w, %d: %s", index.ErrConflictingHead, generation, index.ForkRemedy)
+	}
+	return nil
+}
+
+// checkNumbersUnused refuses to continue from the recovered head if a later or different one exists.
+func (p *publication) checkNumbersUnused() error {
+	// A head of an earlier signing key is not merged, but its numbers are in use.
+	archived := p.archiveState.Version().Generation
+	current := p.states.State()
+	if archived > current.Version().Generation && archived >= current.Certificate.Epoch.FirstGeneration() {
+		return fmt.Errorf("%s has generation %d of an earlier signing key, but the trackers have only %d: %s",
+			index.StatePath, archived, current.Version().Generation, index.ForkRemedy)
+	}
+	return p.checkConflict()
+}

@@ -1,0 +1,96 @@
+package origin
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/index"
+)
+
+const (
+	// A roster's sequence is its term times sequencesPerTerm, plus the Unix time in units of sequenceTimeUnit.
+	sequencesPerTerm = 1_000_000_000_000
+	sequenceTimeUnit = 10 * time.Millisecond
+	// maxSequenceStep bounds the random step that replaces a clock which is behind.
+	maxSequenceStep = 1000
+	// rosterPollInterval is how often the origin asks the trackers for rosters that it has missed.
+	rosterPollInterval = 5 * time.Second
+)
+
+// computeRosterSequence returns a sequence above current that no restored or second origin repeats.
+// Only a roster that a majority confirmed as the newest starts a term. An edit of any other roster
+// therefore ranks below every confirmed change that the origin has missed.
+func computeRosterSequence(current uint64, isConfirmed bool, now time.Time) uint64 {
+	term := current / sequencesPerTerm
+	if isConfirmed {
+		term++
+	}
+	clock := uint64(max(now.UnixMilli(), 0)/sequenceTimeUnit.Milliseconds()) % sequencesPerTerm
+	if sequence := term*sequencesPerTerm + clock; sequence > current {
+		return sequence
+	}
+	return current + 1 + rand.Uint64N(maxSequenceStep)
+}
+
+// releaseRoster signs result.Roster with a new sequence, sends it to the trackers and the archive, and
+// completes result. isConfirmed states that the roster is derived from the newest one of a tracker
+// majority. The caller holds rosterMutex.
+func (o *origin) releaseRoster(ctx context.Context, result *RosterResult, isConfirmed bool) error {
+	previous := o.states.State()
+	result.Roster.Sequence = computeRosterSequence(result.Roster.Sequence, isConfirmed, time.Now())
+	signed, err := o.swarm.SignState(o.key, previous.Certificate, result.Roster, nil)
+	if err != nil {
+		return err
+	}
+	if err := o.adoptState(signed); err != nil {
+		return err
+	}
+	o.Logger.Info("roster changed", "sequence", result.Roster.Sequence)
+	isRestored := func(contentHash index.Hash) bool { return !result.Roster.IsWithdrawn(contentHash) }
+	if slices.ContainsFunc(previous.Roster.Withdrawn, isRestored) {
+		notify.SendSignal(o.restoreRequests)
+	}
+	exchange, err := o.exchangeStates(ctx)
+	if err != nil {
+		result.Warnings = append(result.Warnings,
+			"no tracker has received the roster yet; the origin serves it and keeps sending it")
+	}
+	result.Unconfirmed = !isConfirmed || !exchange.HasMajority
+	if err := o.refreshMetadata(ctx); err != nil {
+		result.Warnings = append(result.Warnings,
+			fmt.Sprintf("mirrors get the roster only with the next publish: %v", err))
+	}
+	return nil
+}
+
+// runRosterLoop delivers the state to the trackers, and signs the merge of
+// the rosters that a restored or second origin has signed independently.
+func (o *origin) runRosterLoop(ctx context.Context) {
+	for {
+		_, changed := o.states.Watch()
+		exchange, _ := o.exchangeStates(ctx)
+		if err := o.signMergedRoster(ctx, exchange.HasMajority); err != nil {
+			o.Logger.Error("merged roster not released", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-time.After(rosterPollInterval):
+		}
+	}
+}
+
+func (o *origin) signMergedRoster(ctx context.Context, isConfirmed bool) error {
+	o.rosterMutex.Lock()
+	defer o.rosterMutex.Unlock()
+	if len(o.states.EncodeUnmerged()) == 0 || o.checkSigningKey() != nil {
+		return nil
+	}
+	o.Logger.Warn("merging two rosters that were signed independently; check 'pkgswarm roster show'")
+	return o.releaseRoster(ctx, &RosterResult{Roster: o.states.Roster()}, isConfirmed)
+}

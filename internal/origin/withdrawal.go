@@ -1,0 +1,75 @@
+package origin
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"path"
+
+	"pkgswarm/internal/format/index"
+)
+
+// resolveTarget returns the hash that target spells, or that of the live or retained file at the path target.
+func (o *origin) resolveTarget(target string) (index.Hash, error) {
+	if contentHash, err := index.ParseHash(target); err == nil {
+		return contentHash, nil
+	}
+	record, found, err := o.catalog.Lookup(path.Clean(target))
+	if err == nil && !found {
+		err = fmt.Errorf("%q is neither a SHA-256 hash nor the path of a live or retained file", target)
+	}
+	return record.SHA256, err
+}
+
+// resolveWithdrawals sets result.Withdrawn to the hashes that targets name.
+func (o *origin) resolveWithdrawals(targets []string, result *RosterResult) error {
+	for _, target := range targets {
+		contentHash, err := o.resolveTarget(target)
+		if err != nil {
+			return err
+		}
+		if _, found, _ := o.catalog.LookupHash(contentHash); !found {
+			if blob, isStored := o.store.LookupHash(contentHash); isStored && !blob.Key.IsNumbered() {
+				return fmt.Errorf("hash %s belongs to the swarm's index, which cannot be withdrawn", contentHash)
+			}
+			result.Warnings = append(result.Warnings, fmt.Sprintf("no live or retained file has hash %s", contentHash))
+		}
+		if contentHash == sha256.Sum256(nil) {
+			return fmt.Errorf("%q is empty; withdrawing it would withdraw every empty file", target)
+		}
+		result.Withdrawn = append(result.Withdrawn, contentHash)
+	}
+	return nil
+}
+
+// resolveUndoneWithdrawals sets result.Restored to the hashes that targets name.
+func (o *origin) resolveUndoneWithdrawals(targets []string, result *RosterResult) error {
+	for _, target := range targets {
+		contentHash, err := o.resolveTarget(target)
+		if err != nil {
+			return err
+		}
+		if record, found, _ := o.catalog.LookupHash(contentHash); !found || record.Retired {
+			result.Warnings = append(result.Warnings,
+				fmt.Sprintf("the current generation omits %q; publish again if the archive still has it", target))
+		}
+		result.Restored = append(result.Restored, contentHash)
+	}
+	return nil
+}
+
+// checkPastRetention refuses the expiry of a withdrawal that still has an effect at the origin.
+func (o *origin) checkPastRetention(hashes []index.Hash, result *RosterResult) error {
+	for _, contentHash := range hashes {
+		if record, found, err := o.catalog.LookupHash(contentHash); err != nil || found {
+			return cmp.Or(err, fmt.Errorf(
+				"the withdrawal of %s cannot expire while %s is live or retained; --undo serves the file again",
+				contentHash, record.Path))
+		}
+		if omittedPath, found := o.log.Content().OmittedPaths[contentHash]; found {
+			result.Warnings = append(result.Warnings,
+				fmt.Sprintf("the next publish adds %s again unless you remove it from the archive", omittedPath))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package quorum
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire/quorumpb"
+)
+
+// pushGracePeriod is how long ExchangeStates waits for a majority after the first answer.
+const pushGracePeriod = 2 * readLeaseDuration
+
+// Exchange is the result of [Proposer.ExchangeStates].
+type Exchange struct {
+	// HasMajority is set if a majority of the voters answered and had caught up.
+	HasMajority bool
+	// PeerWait is the time until the first of the answering trackers has heard from its peers since its start.
+	PeerWait time.Duration
+}
+
+// PushState releases state, whose head must be committed, as ExchangeStates does.
+func (p *Proposer) PushState(ctx context.Context, state *index.SignedState) error {
+	_, err := p.ExchangeStates(ctx, state)
+	return err
+}
+
+// ExchangeStates sends state to every tracker and merges theirs, following changes of the roster.
+// It fails only if no tracker answers; trackers forward states to each other.
+// After a success, no tracker that lacks a committed head of state confirms its own.
+func (p *Proposer) ExchangeStates(ctx context.Context, state *index.SignedState) (Exchange, error) {
+	for {
+		roster := p.states.mergeState(state).Roster.Roster
+		exchange, err := p.collectAnswers(ctx, roster)
+		if slices.Equal(roster.Trackers, p.states.Roster().Trackers) {
+			return exchange, err
+		}
+	}
+}
+
+type trackerAnswer struct {
+	tracker  index.Tracker
+	response *quorumpb.Response
+	err      error
+}
+
+// collectAnswers returns when every tracker of roster has answered. Otherwise it returns once a majority
+// has answered and the others' read leases have expired, or pushGracePeriod after the first answer.
+func (p *Proposer) collectAnswers(ctx context.Context, roster index.Roster) (Exchange, error) {
+	leaseEnd := time.After(readLeaseDuration)
+	answers := make(chan trackerAnswer, len(roster.Trackers))
+	for _, tracker := range roster.Trackers {
+		p.client.startWorker(func() { answers <- p.askTracker(tracker) })
+	}
+	exchange := Exchange{PeerWait: peerReconnectDuration}
+	missingCount := computeMajority(len(roster.Voters()))
+	var deadline <-chan time.Time
+	var causes []error
+	for range roster.Trackers {
+		var answer trackerAnswer
+		select {
+		case answer = <-answers:
+		case <-deadline:
+			return exchange, nil
+		case <-ctx.Done():
+			return Exchange{}, fmt.Errorf("exchange states with the trackers: %w", context.Cause(ctx))
+		}
+		if answer.err != nil {
+			causes = append(causes, answer.err)
+			continue
+		}
+		peerWait := time.Duration(answer.response.PeerWaitMilliseconds) * time.Millisecond
+		exchange.PeerWait = min(exchange.PeerWait, peerWait)
+		deadline = cmp.Or(deadline, time.After(pushGracePeriod))
+		if answer.tracker.Voting && !answer.response.CatchingUp {
+			missingCount--
+		}
+		if missingCount <= 0 {
+			exchange.HasMajority = true
+			deadline = leaseEnd
+		}
+	}
+	if len(causes) == len(roster.Trackers) {
+		return Exchange{}, fmt.Errorf("%w: none of %d trackers received the state\n%w",
+			ErrNoMajority, len(causes), errors.Join(causes...))
+	}
+	return exchange, nil
+}
+
+// askTracker outlives its caller, so that a slow tracker still receives the state.
+func (p *Proposer) askTracker(tracker index.Tracker) trackerAnswer {
+	ctx, cancel := context.WithTimeout(p.client.lifetime, p.config.MajorityTimeout)
+	defer cancel()
+	answer := trackerAnswer{tracker: tracker}
+	answer.err = wrapTrackerError(tracker, retryCall(ctx, maxVoteRetryDelay, func() (err error) {
+		answer.response, err = p.client.exchangeStates(ctx, tracker)
+		return err
+	}))
+	return answer
+}
