@@ -83,8 +83,8 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) AddComplete(index.Blob)   {}
-func (f *fixture) Prioritize(index.BlobKey) {}
+func (f *fixture) AddComplete(index.Blob)        {}
+func (f *fixture) Prioritize(index.BlobKey, int) {}
 
 func (f *fixture) Fetch(ctx context.Context, location index.Location) error {
 	if err := f.beforeFetch(ctx); err != nil {

@@ -17,6 +17,7 @@ import (
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/store"
+	"pkgswarm/internal/transfer/demand"
 )
 
 // maxConcurrentFetches limits one [FetchEach] call. It leaves most of the
@@ -29,8 +30,8 @@ type Downloader interface {
 	Fetch(ctx context.Context, location index.Location) error
 	// AddComplete offers a blob that was stored without Fetch.
 	AddComplete(index.Blob)
-	// Prioritize makes a download fetch its first missing pieces next.
-	Prioritize(index.BlobKey)
+	// Prioritize makes a download fetch the piece at pieceIndex next.
+	Prioritize(key index.BlobKey, pieceIndex int)
 }
 
 // Fetcher stores files. Its fields are immutable, and its methods are safe for concurrent use.
@@ -47,12 +48,13 @@ type Fetcher struct {
 }
 
 // FetchEach calls fetch concurrently for every item. A failure does not stop the
-// other calls; the first one is returned.
+// other calls; the first one is returned. If a client awaits ctx, each item's index is its position.
 func FetchEach[Item any](ctx context.Context, items []Item, fetch func(context.Context, Item) error) error {
 	var firstFailure error
 	var once sync.Once
-	err := parallel.ForEachLimited(ctx, maxConcurrentFetches, items, func(_ context.Context, _ int, item Item) error {
-		if err := fetch(ctx, item); err != nil {
+	client := demand.FromContext(ctx).Client
+	err := parallel.ForEachLimited(ctx, maxConcurrentFetches, items, func(_ context.Context, i int, item Item) error {
+		if err := fetch(demand.WithClient(ctx, client, uint64(i)), item); err != nil {
 			once.Do(func() { firstFailure = err })
 		}
 		return nil
@@ -122,7 +124,7 @@ func (f *Fetcher) OpenObject(ctx context.Context, object index.Location) (io.Rea
 		return nil, err
 	}
 	if !file.IsComplete() {
-		if err := f.Downloader.Fetch(ctx, object); err != nil {
+		if err := f.Downloader.Fetch(demand.WithIndex(ctx), object); err != nil {
 			file.Release()
 			return nil, err
 		}
@@ -155,6 +157,9 @@ func (f *Fetcher) acquireEntry(entry index.Entry) (*store.File, error) {
 }
 
 func (f *Fetcher) completeFile(ctx context.Context, entry index.Entry, file *store.File) error {
+	if debian.IsIndexPath(entry.Path) {
+		ctx = demand.WithIndex(ctx)
+	}
 	for len(entry.Patches) > 0 && !file.IsComplete() && ctx.Err() == nil {
 		// A shared rebuild ends with the context of its first caller. The others then repeat it.
 		if err := f.rebuildOnce(ctx, entry); !errors.Is(err, context.Canceled) {

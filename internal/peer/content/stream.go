@@ -10,17 +10,23 @@ import (
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/store"
+	"pkgswarm/internal/transfer/demand"
 )
 
 const (
 	// maxFetchCount limits the fetches of one stream whose data is found corrupt again and again.
 	maxFetchCount = 3
-	// prioritizeDelay is the wait for one piece after which its download becomes
-	// sequential. Rarest-first order could otherwise exceed apt's idle timeout.
+	// prioritizeDelay is the wait for one piece after which its download fetches that
+	// piece next. Rarest-first order could otherwise exceed apt's idle timeout.
 	prioritizeDelay = 15 * time.Second
+	// partialPrioritizeDelay replaces it for a client that reads only a part of the file.
+	partialPrioritizeDelay = 20 * time.Millisecond
 )
 
-var errFetched = errors.New("fetch succeeded")
+var (
+	errFetched     = errors.New("fetch succeeded")
+	errPieceIsLate = errors.New("the awaited piece is late")
+)
 
 // Stream reads a file while it arrives, and fetches it again if the stored data
 // is corrupt. One goroutine uses it at a time.
@@ -122,11 +128,28 @@ func (s *Stream) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, 
 			return copy(buffer, pieces[offset%pieceSize:]), nil
 		}
 		if isDataLoss(err) {
-			err = s.waitForData(ctx, func(ctx context.Context) error { return s.file.WaitPiece(ctx, pieceIndex) })
+			err = s.waitForPiece(ctx, pieceIndex)
 		}
 		if err != nil {
 			return 0, err
 		}
+	}
+}
+
+// waitForPiece repeats its call of Prioritize, which has no effect before the download has started.
+func (s *Stream) waitForPiece(ctx context.Context, pieceIndex int) error {
+	delay := prioritizeDelay
+	if demand.IsPartialRead(ctx) {
+		delay = partialPrioritizeDelay
+	}
+	for {
+		waitContext, cancel := context.WithTimeoutCause(ctx, delay, errPieceIsLate)
+		err := s.waitForData(waitContext, func(ctx context.Context) error { return s.file.WaitPiece(ctx, pieceIndex) })
+		cancel()
+		if !errors.Is(err, errPieceIsLate) {
+			return err
+		}
+		s.fetcher.Downloader.Prioritize(s.entry.Key, pieceIndex)
 	}
 }
 
@@ -140,7 +163,6 @@ func (s *Stream) WaitComplete(ctx context.Context) error {
 
 // waitForData keeps a fetch running until wait succeeds, and returns the fetch's error if it fails.
 func (s *Stream) waitForData(ctx context.Context, wait func(context.Context) error) error {
-	defer time.AfterFunc(prioritizeDelay, func() { s.fetcher.Downloader.Prioritize(s.entry.Key) }).Stop()
 	if s.lastFetch == nil {
 		s.startFetch()
 	}

@@ -2,7 +2,7 @@
 //
 // It reads pipelined requests ahead, so that all their files are fetched
 // concurrently. It streams verified bytes as they arrive, and withholds the last
-// byte of each response until the file is durable. Every error response has an
+// byte of each file until the file is durable. Every error response has an
 // empty body, which makes apt try its next mirror at once.
 package gateway
 

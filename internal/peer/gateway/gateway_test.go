@@ -154,7 +154,7 @@ func TestDisconnectCancelsEveryPipelinedRequest(t *testing.T) {
 	}
 	client := dialGateway(t, startGateway(t, archive, Config{}))
 	for range 50 {
-		client.sendRequest("GET /file")
+		client.sendRequest("GET /file", "User-Agent: Debian APT-HTTP/1.3")
 	}
 	testcheck.WaitUntil(t, "50 open files", func() bool { return archive.openFileCount.Load() == 50 })
 	client.Close()
@@ -163,14 +163,15 @@ func TestDisconnectCancelsEveryPipelinedRequest(t *testing.T) {
 
 func TestBodyStreamsAndItsLastByteWaitsForDurability(t *testing.T) {
 	content := generateContent(200_000)
-	for _, size := range []int{len(content), 150_000} {
+	for _, offset := range []int{0, 50_000} {
+		size := len(content) - offset
 		durable := make(chan struct{})
 		archive := &fakeArchive{
 			contents:       map[string][]byte{"file": content},
 			onWaitComplete: func(ctx context.Context) error { return waitForSignal(ctx, durable) },
 		}
 		client := dialGateway(t, startGateway(t, archive, Config{}))
-		client.sendRequest("GET /file", fmt.Sprint("Range: bytes=0-", size-1))
+		client.sendRequest("GET /file", fmt.Sprintf("Range: bytes=%d-%d", offset, len(content)-1))
 		client.readHeader()
 		body := make([]byte, size)
 		if _, err := io.ReadFull(client.reader, body[:100_000]); err != nil {
@@ -183,7 +184,7 @@ func TestBodyStreamsAndItsLastByteWaitsForDurability(t *testing.T) {
 		}
 		close(durable)
 		client.setTimeout(testTimeout)
-		if _, err := io.ReadFull(client.reader, body[100_000+byteCount:]); err != nil || !bytes.Equal(body, content[:size]) {
+		if _, err := io.ReadFull(client.reader, body[100_000+byteCount:]); err != nil || !bytes.Equal(body, content[offset:]) {
 			t.Fatalf("size %d: body differs, error %v", size, err)
 		}
 	}

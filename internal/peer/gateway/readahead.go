@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"pkgswarm/internal/daemon/service"
+	"pkgswarm/internal/transfer/demand"
 )
 
 // Limits of the unanswered requests of one connection. Beyond them, requests stay in the socket.
@@ -21,6 +22,9 @@ const (
 	maxQueuedRequestCount = 1024
 	maxQueuedRequestSize  = 512 << 10
 )
+
+// halfClosedTimeoutDivisor shortens the stall timeout for a client that has ended its input.
+const halfClosedTimeoutDivisor = 10
 
 // queuedRequest is a request that has been read and not yet answered.
 type queuedRequest struct {
@@ -77,8 +81,11 @@ type readAheadConn struct {
 	handlerMutex sync.Mutex
 	// isStalled reports whether the previous response timed out. handlerMutex guards it.
 	isStalled bool
-	closeOnce sync.Once
-	closed    chan struct{}
+	// writeMutex is held during a write. It guards hasWritten, which waitForResponses clears.
+	writeMutex sync.Mutex
+	hasWritten bool
+	closeOnce  sync.Once
+	closed     chan struct{}
 }
 
 func (g *gateway) startReadAhead(ctx context.Context, socket net.Conn) *readAheadConn {
@@ -91,7 +98,7 @@ func (g *gateway) startReadAhead(ctx context.Context, socket net.Conn) *readAhea
 		queuedSize: semaphore.NewWeighted(maxQueuedRequestSize),
 		closed:     make(chan struct{}),
 	}
-	connection.ctx, connection.cancel = context.WithCancel(ctx)
+	connection.ctx, connection.cancel = context.WithCancel(demand.WithClient(ctx, demand.NewClient(), 0))
 	// A header leaves this queue before its request leaves connection.requests, so a send never blocks.
 	headers := make(chan []byte, maxQueuedRequestCount)
 	g.workers.Go(func() {
@@ -102,7 +109,9 @@ func (g *gateway) startReadAhead(ctx context.Context, socket net.Conn) *readAhea
 	})
 	g.workers.Go(func() {
 		defer g.connectionSlots.Release(1)
-		connection.readRequests(headers)
+		if isHalfClosed := connection.readRequests(headers); isHalfClosed {
+			connection.waitForResponses()
+		}
 		connection.cancel()
 		close(headers)
 		close(connection.requests)
@@ -116,25 +125,30 @@ func (g *gateway) startReadAhead(ctx context.Context, socket net.Conn) *readAhea
 	return connection
 }
 
-// readRequests queues requests until the connection ends.
-func (c *readAheadConn) readRequests(headers chan<- []byte) {
+// readRequests queues requests until the client's input ends. It reports whether the client may still be reading.
+func (c *readAheadConn) readRequests(headers chan<- []byte) (isHalfClosed bool) {
+	client := demand.FromContext(c.ctx).Client
+	isApt := false
 	reader := bufio.NewReader(c.socket)
 	parseBuffer := bufio.NewReader(nil)
 	for requestIndex := 0; ; requestIndex++ {
 		header, err := readHeader(reader)
 		if err != nil || c.queuedSize.Acquire(c.ctx, int64(len(header))) != nil {
-			return
+			// apt never half-closes, so its downloads end at once.
+			return errors.Is(err, io.EOF) && !isApt
 		}
+		ctx := demand.WithClient(c.ctx, client, uint64(requestIndex))
 		queued := queuedRequest{header: header}
 		parseBuffer.Reset(bytes.NewReader(header))
 		// net/http answers a malformed request with 400 and closes the connection.
 		if request, err := http.ReadRequest(parseBuffer); err == nil {
+			isApt = isFromApt(request)
 			queued.route = routeRequest(request, requestIndex)
 			if queued.route == routeRedirect {
 				// apt repeats this request only after its next response. Fetch the file meanwhile.
-				defer c.gateway.startOpening(c.ctx, getArchivePath(request)).close()
+				defer c.gateway.startOpening(ctx, getArchivePath(request)).close()
 			} else if queued.route == routeFile && c.gateway.readAheadSlots.TryAcquire(1) {
-				queued.opening = c.gateway.startOpening(c.ctx, getArchivePath(request))
+				queued.opening = c.gateway.startOpening(ctx, getArchivePath(request))
 			}
 		}
 		select {
@@ -142,8 +156,25 @@ func (c *readAheadConn) readRequests(headers chan<- []byte) {
 			headers <- header
 		case <-c.closed:
 			c.releaseRequest(queued)
+			return false
+		}
+	}
+}
+
+// waitForResponses waits until every queued request is answered. TCP does not tell a half-closed
+// client from one that has left until a write fails, so the wait also ends when nothing is written.
+func (c *readAheadConn) waitForResponses() {
+	for hasWritten := true; hasWritten && c.ctx.Err() == nil; {
+		ctx, cancel := context.WithTimeout(c.ctx, c.gateway.StallTimeout/halfClosedTimeoutDivisor)
+		err := c.queuedSize.Acquire(ctx, maxQueuedRequestSize)
+		cancel()
+		if err == nil {
 			return
 		}
+		c.writeMutex.Lock()
+		hasWritten = c.hasWritten
+		c.hasWritten = false
+		c.writeMutex.Unlock()
 	}
 }
 
@@ -183,7 +214,12 @@ func (c *readAheadConn) releaseRequest(request queuedRequest) {
 	c.queuedSize.Release(int64(len(request.header)))
 }
 
-func (c *readAheadConn) Write(data []byte) (int, error) { return c.socket.Write(data) }
+func (c *readAheadConn) Write(data []byte) (int, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.hasWritten = true
+	return c.socket.Write(data)
+}
 
 func (c *readAheadConn) SetWriteDeadline(deadline time.Time) error {
 	return c.socket.SetWriteDeadline(deadline)

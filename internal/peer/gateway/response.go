@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/transfer/demand"
 )
 
 // stalledTimeoutDivisor shortens the timeout of the response that follows a stalled one.
@@ -78,7 +79,7 @@ func (g *gateway) serveFile(connection *readAheadConn, writer http.ResponseWrite
 
 // fileResponse is both the content and the response writer of one call of
 // [http.ServeContent]. It delays the header until there is data to send, so that
-// a failed fetch still gets an error status, and it delays the last write until
+// a failed fetch still gets an error status, and it delays the file's last byte until
 // the file is complete.
 type fileResponse struct {
 	ctx        context.Context
@@ -148,13 +149,18 @@ func (r *fileResponse) WriteHeader(statusCode int) {
 	r.statusCode = statusCode
 	// Only responses without content have no length.
 	r.remainingSize, _ = strconv.ParseInt(r.Header().Get("Content-Length"), 10, 64)
+	finalRangeSuffix := fmt.Sprintf("-%d/%d", r.file.Size()-1, r.file.Size())
+	if statusCode == http.StatusPartialContent && !strings.HasSuffix(r.Header().Get("Content-Range"), finalRangeSuffix) {
+		r.ctx = demand.WithPartialRead(r.ctx)
+	}
 }
 
 func (r *fileResponse) Write(data []byte) (int, error) {
 	if r.statusCode >= http.StatusBadRequest {
 		return len(data), nil
 	}
-	if r.remainingSize -= int64(len(data)); r.remainingSize <= 0 {
+	r.remainingSize -= int64(len(data))
+	if r.remainingSize <= 0 && !demand.IsPartialRead(r.ctx) {
 		if r.err = r.file.WaitComplete(r.ctx); r.err != nil {
 			return 0, r.err
 		}

@@ -42,12 +42,14 @@ func routeRequest(request *http.Request, requestIndex int) route {
 		return routeAdmin
 	case name == "InRelease", name == "Release", name == "Release.gpg":
 		return routeReleaseFile
-	case requestIndex == 0 && path.Ext(name) == ".deb" && request.URL.RawQuery == "" && strings.Contains(request.UserAgent(), "APT-HTTP"):
+	case requestIndex == 0 && path.Ext(name) == ".deb" && request.URL.RawQuery == "" && isFromApt(request):
 		return routeRedirect
 	default:
 		return routeFile
 	}
 }
+
+func isFromApt(request *http.Request) bool { return strings.Contains(request.UserAgent(), "APT-HTTP") }
 
 // getArchivePath returns the request's path relative to the archive root. It never contains "..".
 func getArchivePath(request *http.Request) string {

@@ -52,7 +52,7 @@ type disk struct {
 	interceptOperation Interceptor
 	writeSlots         chan struct{}
 	readSlots          chan struct{}
-	rawCalls           rawCallGate
+	mutations          mutationList
 }
 
 func newDisk(directory string, interceptOperation Interceptor) *disk {
@@ -83,6 +83,7 @@ func (d *disk) formatPartialPath(contentHash index.Hash) string {
 // runMutation runs perform and maps a full disk to ErrNoSpace. If the store's
 // directories were deleted, it creates them and runs perform again.
 func (d *disk) runMutation(kind Operation, path string, perform func() error) error {
+	defer d.mutations.removeMutation(d.mutations.addMutation())
 	err := d.interceptOperation(kind, path, perform)
 	if errors.Is(err, fs.ErrNotExist) && d.createDirectories() == nil {
 		err = d.interceptOperation(kind, path, perform)

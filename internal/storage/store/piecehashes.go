@@ -28,6 +28,9 @@ func (f *File) PieceHashes() []byte {
 	return pieceHashes
 }
 
+// HasPieceHashes reports whether the piece hash list is in memory. It never waits for the disk.
+func (f *File) HasPieceHashes() bool { return f.entry.getCachedPieceHashes() != nil }
+
 // SetPieceHashes stores a copy of the piece hash list, or returns an error
 // wrapping [index.ErrHashMismatch]. Pieces of a resumed file may become present.
 func (f *File) SetPieceHashes(pieceHashes []byte) error {

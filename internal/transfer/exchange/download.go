@@ -4,20 +4,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/bits-and-blooms/bitset"
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/store"
-	"pkgswarm/internal/transfer/mirror"
 	"pkgswarm/internal/transfer/scheduler"
 )
 
-// maxFetchAttempts limits the restarts of a download whose stored pieces turn out corrupt.
-const maxFetchAttempts = 3
+const (
+	// maxFetchAttempts limits the restarts of a download whose stored pieces turn out corrupt.
+	maxFetchAttempts = 3
+	// maxStartingRelays limits the relays that wait for the disk before they start.
+	maxStartingRelays = 16
+)
 
-// download is one blob in transfer, shared by all Fetch calls for it.
+// download is one blob in transfer, shared by all Fetch calls for it. It owns a store file, a
+// slot, its waiters and its server requests. Only [Exchange.finishDownload] releases them.
 type download struct {
 	// Immutable.
 	location index.Location
@@ -28,14 +33,23 @@ type download struct {
 	// fileLock is held for reading during each use of file, and for writing to release it.
 	fileLock sync.RWMutex
 
-	// waiterCount is owned by the event loop. It is zero for a relay.
-	waiterCount int
+	// The remaining fields are owned by the event loop. A relay has no waiters and no slot.
+	waiters []*waiter
+	hasSlot bool
+	// serverErr is the result of the last server request.
+	serverErr error
+	// loggedCause is the cause of the last stall that was logged.
+	loggedCause scheduler.StallCause
 }
 
 var errComplete = errors.New("download complete")
 
 // useFile calls use unless the download has ended.
 func (d *download) useFile(use func() error) error {
+	if err := d.ctx.Err(); err != nil {
+		// The release of the file may hold fileLock while it waits for the disk.
+		return err
+	}
 	d.fileLock.RLock()
 	defer d.fileLock.RUnlock()
 	if err := d.ctx.Err(); err != nil {
@@ -44,22 +58,18 @@ func (d *download) useFile(use func() error) error {
 	return use()
 }
 
-// Fetch returns when the blob at location is complete and durable in the store.
-// It returns an error wrapping [ErrUnavailable] if nobody delivers the blob.
+// Fetch returns when the blob at location is complete and durable in the store. It returns an
+// error wrapping [ErrUnavailable] if nobody delivers the blob. The values that package demand
+// stores in ctx set the download's priority, and mirror.RequireTLS restricts its servers.
 func (e *Exchange) Fetch(ctx context.Context, location index.Location) error {
-	select {
-	case e.downloadSlots <- struct{}{}:
-		defer func() { <-e.downloadSlots }()
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 	for attempt := 1; ; attempt++ {
 		err := e.fetchOnce(ctx, location)
 		if err == nil {
 			return nil
 		}
+		isDataLoss := errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrMissing)
 		// A caller gets ErrRelayIdle if it joins a relay that the scheduler has just ended.
-		isRetryable := errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrMissing) || errors.Is(err, scheduler.ErrRelayIdle)
+		isRetryable := isDataLoss || errors.Is(err, scheduler.ErrRelayIdle)
 		if attempt == maxFetchAttempts || !isRetryable {
 			return fmt.Errorf("fetch blob %s: %w", location.SHA256, err)
 		}
@@ -75,19 +85,16 @@ func (e *Exchange) fetchOnce(ctx context.Context, location index.Location) error
 		defer file.Release()
 		return file.Commit()
 	}
+	w := newWaiter(ctx)
 	joined := make(chan *download, 1)
-	if !e.postEvent(func() { joined <- e.joinDownload(location, file) }) {
+	if !e.postEvent(func() { joined <- e.joinDownload(location, file, w) }) {
 		file.Release()
 		return ErrStopped
 	}
 	d := <-joined
 	select {
 	case <-ctx.Done():
-		e.postEvent(func() {
-			if d.waiterCount--; d.waiterCount == 0 {
-				e.finishDownload(d, context.Canceled)
-			}
-		})
+		e.postEvent(func() { e.leaveDownload(d, w) })
 		return context.Cause(ctx)
 	case <-d.ctx.Done():
 	}
@@ -100,38 +107,81 @@ func (e *Exchange) fetchOnce(ctx context.Context, location index.Location) error
 	return nil
 }
 
-// joinDownload adds a waiter to the download of location. It takes ownership of file.
-func (e *Exchange) joinDownload(location index.Location, file *store.File) *download {
-	d := e.downloads[location.Key]
-	if d == nil {
-		d = e.addDownload(location, file)
-	} else {
-		file.Release()
-	}
-	if d.waiterCount++; d.waiterCount == 1 {
+// joinDownload adds w to the download of location. It takes ownership of file.
+func (e *Exchange) joinDownload(location index.Location, file *store.File, w *waiter) *download {
+	d, _ := e.addDownload(location, file)
+	d.waiters = append(d.waiters, w)
+	e.slots.addWaiter(w)
+	if d.hasSlot {
+		e.scheduler.SetDemand(location.Key, e.slots.selectDemand(d))
+	} else if e.slots.requestSlot(d) {
 		e.scheduleDownload(d)
 	}
 	return d
 }
 
-func (e *Exchange) startRelay(key index.BlobKey) {
-	if e.downloads[key] != nil || !e.scheduler.CanRelay() {
+func (e *Exchange) leaveDownload(d *download, w *waiter) {
+	if e.downloads[d.location.Key] != d {
 		return
 	}
-	if location, found := e.config.ResolveKey(key); found {
-		if file, err := e.config.Store.AcquireForRelay(location.Blob); err == nil {
-			e.scheduleDownload(e.addDownload(location, file))
-		}
+	d.waiters = slices.DeleteFunc(d.waiters, func(other *waiter) bool { return other == w })
+	e.slots.removeWaiter(w)
+	if len(d.waiters) == 0 {
+		e.finishDownload(d, context.Canceled)
+	} else {
+		e.scheduler.SetDemand(d.location.Key, e.slots.selectDemand(d))
 	}
 }
 
-func (e *Exchange) addDownload(location index.Location, file *store.File) *download {
-	d := &download{location: location, file: file}
+// startRelay acquires the file of a relay on a worker, because that reads the catalog and may evict files.
+func (e *Exchange) startRelay(key index.BlobKey) {
+	if e.downloads[key] != nil || e.startingRelays[key] || len(e.startingRelays) == maxStartingRelays {
+		return
+	}
+	e.startingRelays[key] = true
+	e.postEvent(func() {
+		if e.ctx.Err() == nil && e.scheduler.CanRelay() {
+			e.workers.Go(func() { e.acquireRelay(key) })
+		} else {
+			delete(e.startingRelays, key)
+		}
+	})
+}
+
+func (e *Exchange) acquireRelay(key index.BlobKey) {
+	defer e.postEvent(func() { delete(e.startingRelays, key) })
+	location, isFound := e.config.ResolveKey(key)
+	if !isFound {
+		return
+	}
+	file, err := e.config.Store.AcquireForRelay(location.Blob)
+	if err != nil {
+		return
+	}
+	isPosted := e.postEvent(func() {
+		if !e.scheduler.CanRelay() {
+			e.workers.Go(file.Release)
+		} else if d, isNew := e.addDownload(location, file); isNew {
+			e.scheduleDownload(d)
+		}
+	})
+	if !isPosted {
+		file.Release()
+	}
+}
+
+// addDownload returns the download of location, which it creates if necessary. It takes ownership of file.
+func (e *Exchange) addDownload(location index.Location, file *store.File) (d *download, isNew bool) {
+	if d = e.downloads[location.Key]; d != nil {
+		e.workers.Go(file.Release)
+		return d, false
+	}
+	d = &download{location: location, file: file}
 	d.ctx, d.cancel = context.WithCancelCause(e.ctx)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.downloads[location.Key] = d
-	return d
+	return d, true
 }
 
 func (e *Exchange) scheduleDownload(d *download) {
@@ -143,11 +193,15 @@ func (e *Exchange) scheduleDownload(d *download) {
 	}
 	e.scheduler.StartDownload(scheduler.Download{
 		Blob: d.location.Blob, Stored: &stored, IsRetired: d.location.IsRetired,
-		HasPieceHashes: d.file.PieceHashes() != nil, Relay: d.waiterCount == 0,
+		HasPieceHashes: d.file.HasPieceHashes(), Relay: len(d.waiters) == 0,
+		IsIndex: d.isIndex(), Demand: e.slots.selectDemand(d),
 	})
+	for firstIndex, endIndex := range iterateRuns(e.reservations[d.location.Key]) {
+		e.scheduler.ReservePieces(d.location.Key, firstIndex, endIndex)
+	}
 }
 
-// finishDownload ends d and wakes its waiters. A nil err means that the blob is durable.
+// finishDownload ends d, releases all that it owns and wakes its waiters. A nil err means that the blob is durable.
 func (e *Exchange) finishDownload(d *download, err error) {
 	key := d.location.Key
 	if e.downloads[key] != d {
@@ -160,11 +214,19 @@ func (e *Exchange) finishDownload(d *download, err error) {
 	e.mutex.Lock()
 	delete(e.downloads, key)
 	e.mutex.Unlock()
-	e.config.Logger.Debug("download ended", append(e.scheduler.DescribeDownload(key), "key", key, "error", err)...)
-	e.scheduler.StopDownload(key, err == nil)
+	if !slices.Contains(e.slots.queue, d) {
+		e.config.Logger.Debug("download ended", append(e.scheduler.DescribeDownload(key), "key", key, "error", err)...)
+		e.scheduler.StopDownload(key, err == nil)
+	} else if err == nil {
+		e.scheduler.AddComplete(d.location.Blob)
+	}
+	if next := e.slots.releaseDownload(d); next != nil {
+		e.scheduleDownload(next)
+	}
 	// A caller of Fetch sees the download's bytes in Stats.
 	e.publishStats()
 	if err == nil {
+		e.recordCompletion(d.location.Blob)
 		err = errComplete
 	}
 	d.cancel(err)
@@ -172,33 +234,5 @@ func (e *Exchange) finishDownload(d *download, err error) {
 		d.fileLock.Lock()
 		defer d.fileLock.Unlock()
 		d.file.Release()
-	})
-}
-
-func (e *Exchange) fetchFromServer(d *download, request *scheduler.ServerRequest) {
-	source := mirror.Mirrors
-	if request.FromOrigin {
-		source = mirror.Origin
-	}
-	err := d.useFile(func() error {
-		return e.config.Servers.FetchPieces(d.ctx, source, d.location, d.file, request.FirstPiece, request.PieceCount, func(pieceIndex int) {
-			e.postEvent(func() { e.scheduler.HandleServerPiece(request, pieceIndex) })
-		})
-	})
-	if err != nil && d.ctx.Err() == nil {
-		e.config.Logger.Debug("server request failed", "paths", d.location.Paths, "from_origin", request.FromOrigin, "error", err)
-	}
-	e.postEvent(func() {
-		switch {
-		case err == nil:
-			e.scheduler.HandleServerResult(request, scheduler.ServerDelivered)
-		case errors.Is(err, mirror.ErrNotFound):
-			e.scheduler.HandleServerResult(request, scheduler.ServerNotFound)
-		case errors.Is(err, mirror.ErrUnavailable):
-			e.scheduler.HandleServerResult(request, scheduler.ServerFailed)
-		default:
-			// StopDownload releases the request.
-			e.finishDownload(d, err)
-		}
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/wire/sessionpb"
-	"pkgswarm/internal/transfer/scheduler"
 )
 
 const originDialTimeout = 3 * time.Second
@@ -33,7 +32,7 @@ func (e effects) SendPiece(id discovery.PeerID, key index.BlobKey, pieceIndex, s
 }
 
 func (e effects) Disconnect(id discovery.PeerID, reason error) {
-	e.removeSession(e.sessions[id], reason)
+	e.closeSession(e.sessions[id], reason)
 }
 
 func (e effects) Connect(contact discovery.Contact) {
@@ -58,22 +57,7 @@ func (e effects) ConnectOrigin() {
 
 func (e effects) Announce(announce discovery.Announce) { e.config.Announce(announce) }
 
-func (e effects) FetchFromServer(request *scheduler.ServerRequest) {
-	d := e.downloads[request.Key]
-	e.workers.Go(func() { e.fetchFromServer(d, request) })
-}
-
-func (e effects) LookupComplete(key index.BlobKey) (index.Blob, bool) {
-	blob, found := e.config.Store.LookupComplete(key)
-	if !found && e.config.OnMissing != nil {
-		e.config.OnMissing(key)
-	}
-	return blob, found
-}
-
-func (e effects) StartRelay(key index.BlobKey) {
-	e.postEvent(func() { e.startRelay(key) })
-}
+func (e effects) StartRelay(key index.BlobKey) { e.startRelay(key) }
 
 func (e effects) EndDownload(key index.BlobKey, err error) {
 	d := e.downloads[key]
@@ -84,7 +68,7 @@ func (e effects) EndDownload(key index.BlobKey, err error) {
 		e.postEvent(func() {
 			if e.downloads[key] != d && err == nil {
 				// The download was canceled during its commit.
-				e.scheduler.AddComplete(d.location.Blob)
+				e.addComplete(d.location.Blob)
 			}
 			e.finishDownload(d, err)
 		})

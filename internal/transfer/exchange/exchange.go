@@ -16,11 +16,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/transfer/mirror"
+	"pkgswarm/internal/transfer/ratelimit"
 	"pkgswarm/internal/transfer/scheduler"
 )
 
@@ -66,22 +70,6 @@ type Config struct {
 // UploadPolicy restricts uploads and relays.
 type UploadPolicy = scheduler.UploadPolicy
 
-// Stats holds an exchange's counters since its start and its current sizes.
-type Stats struct {
-	BytesFromPeers   int64
-	BytesFromMirrors int64
-	BytesFromOrigin  int64
-	BytesUploaded    int64
-	// BytesRelayed were received only to be forwarded.
-	BytesRelayed int64
-	// BytesDuplicate were received when they were no longer needed.
-	BytesDuplicate int64
-	NeighborCount  int
-	BannedCount    int
-	DownloadCount  int
-	RemainingBytes int64
-}
-
 // Exchange is one node's side of all piece transfers. Its methods are safe for
 // concurrent use, also before Run, and only Run and Fetch block.
 type Exchange struct {
@@ -89,7 +77,7 @@ type Exchange struct {
 	config        Config
 	startTime     time.Time
 	wake          chan struct{}
-	downloadSlots chan struct{}
+	downloadLimit *ratelimit.Bucket
 	uploadFiles   *fileCache
 	bans          *banList
 	// ctx ends with Run. It bounds the goroutines in workers.
@@ -97,7 +85,7 @@ type Exchange struct {
 	cancel  context.CancelCauseFunc
 	workers sync.WaitGroup
 
-	bytesUploaded atomic.Int64
+	bytesUploaded, bytesFromSessions atomic.Int64
 
 	// Guarded by mutex. Only the event loop modifies downloads.
 	mutex          sync.Mutex
@@ -119,24 +107,39 @@ type Exchange struct {
 	sessions        map[discovery.PeerID]*session
 	stats           Stats
 	gossip          gossipState
+	slots           slotTable
+	reservations    map[index.BlobKey]*bitset.BitSet
+	startingRelays  map[index.BlobKey]bool
+	stallCheckAt    time.Duration
+	// lookup belongs to the message that the scheduler is handling.
+	lookup      *storeLookup
+	completions *lru.Cache[index.BlobKey, completion]
 }
 
 // New returns an exchange with uploads enabled and no tracker connection.
 func New(config Config) *Exchange {
 	e := &Exchange{
-		config:        config,
-		startTime:     time.Now(),
-		wake:          make(chan struct{}, 1),
-		downloadSlots: make(chan struct{}, scheduler.MaxDownloads),
-		bans:          newBanList(),
-		downloads:     make(map[index.BlobKey]*download),
-		sessions:      make(map[discovery.PeerID]*session),
+		config:         config,
+		startTime:      time.Now(),
+		wake:           make(chan struct{}, 1),
+		downloadLimit:  new(ratelimit.Bucket),
+		slots:          slotTable{positions: make(map[uint64][]uint64)},
+		reservations:   make(map[index.BlobKey]*bitset.BitSet),
+		startingRelays: make(map[index.BlobKey]bool),
+		bans:           newBanList(),
+		downloads:      make(map[index.BlobKey]*download),
+		sessions:       make(map[discovery.PeerID]*session),
 	}
+	if config.Servers != nil {
+		e.downloadLimit = config.Servers.DownloadLimit()
+	}
+	e.completions, _ = lru.New[index.BlobKey, completion](maxCompletionCount)
 	e.uploadFiles = newFileCache(config.Store, &e.workers)
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.scheduler = scheduler.New(scheduler.Config{
 		ID: config.ID, Effects: effects{e}, Seed: config.Seed,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		InboundLimit: e.downloadLimit.CountAvailableBytes,
+		Random:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	return e
 }
@@ -167,13 +170,8 @@ func (e *Exchange) Forget(blob index.Blob) {
 	})
 }
 
-// AddComplete offers a blob that was stored without Fetch.
-func (e *Exchange) AddComplete(blob index.Blob) {
-	e.postEvent(func() { e.scheduler.AddComplete(blob) })
-}
-
-// Prioritize makes the download of key fetch its first missing pieces next, for a reader that would otherwise time out.
-func (e *Exchange) Prioritize(key index.BlobKey) {
+// Prioritize makes the download of key fetch the piece at pieceIndex next, for a reader that waits for it.
+func (e *Exchange) Prioritize(key index.BlobKey, _ int) {
 	e.postEvent(func() { e.scheduler.Prioritize(key) })
 }
 
@@ -182,25 +180,5 @@ func (e *Exchange) SetUploadPolicy(policy UploadPolicy) {
 	e.postEvent(func() { e.scheduler.SetUploadPolicy(policy) })
 }
 
-func (e *Exchange) publishStats() {
-	e.stats.NeighborCount = e.scheduler.NeighborCount()
-	e.stats.RemainingBytes = e.scheduler.RemainingBytes()
-	e.stats.DownloadCount = len(e.downloads)
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.publishedStats = e.stats
-}
-
-// Stats returns the current counters, including the bytes fetched from servers.
-func (e *Exchange) Stats() Stats {
-	e.mutex.Lock()
-	stats := e.publishedStats
-	e.mutex.Unlock()
-	stats.BytesUploaded = e.bytesUploaded.Load()
-	stats.BannedCount = e.bans.countBanned()
-	if e.config.Servers != nil {
-		stats.BytesFromMirrors += e.config.Servers.BytesReceived(mirror.Mirrors)
-		stats.BytesFromOrigin += e.config.Servers.BytesReceived(mirror.Origin)
-	}
-	return stats
-}
+// SetMaxDownloadRate limits the content bytes per second from all sessions and servers. Zero removes the limit.
+func (e *Exchange) SetMaxDownloadRate(bytesPerSecond int64) { e.downloadLimit.SetRate(bytesPerSecond) }

@@ -114,7 +114,7 @@ func (e *Exchange) runIteration(apply func()) {
 	now := time.Since(e.startTime)
 	e.setTime(now)
 	e.applyPostedEvents()
-	e.advanceAt = min(e.scheduler.Advance(), e.advanceGossip(now), e.uploadFiles.releaseIdle(now))
+	e.advanceAt = min(e.scheduler.Advance(), e.advanceGossip(now), e.uploadFiles.releaseIdle(now), e.checkStalls(now))
 	e.publishStats()
 	if expiresAt := cmp.Or(e.pollAt, max(e.advanceAt, now+minTimerDelay)); expiresAt != e.timerExpiresAt {
 		e.timerExpiresAt = expiresAt

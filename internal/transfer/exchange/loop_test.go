@@ -67,7 +67,7 @@ func TestCorruptionFoundByAnUploadEndsTheDownload(t *testing.T) {
 	})
 	var d *download
 	node.runIteration(func() {
-		d = node.addDownload(index.Location{Blob: blob.Blob}, file)
+		d, _ = node.addDownload(index.Location{Blob: blob.Blob}, file)
 		node.scheduler.StartDownload(scheduler.Download{Blob: blob.Blob})
 	})
 	node.appendStoredPiece(nil, pieceID{blob.Key, 0})

@@ -122,13 +122,15 @@ func (e *Exchange) receiveMessage(s *session, body []byte, batch *inputBatch) (f
 	if err != nil {
 		return nil, err
 	}
-	s.keys.decodeKeys(message)
 	if err := e.exchangeState(s, message, batch.mayBlock); err != nil {
 		return nil, err
 	}
+	lookup := e.lookUpSubscriptions(message)
 	return func() {
 		e.exchangeContacts(s, message)
+		e.lookup = lookup
 		e.scheduler.HandleMessage(s.id, message)
+		e.lookup = nil
 	}, nil
 }
 
@@ -139,6 +141,9 @@ func (e *Exchange) receivePiece(s *session, piece pieceID, data []byte, mayBlock
 	d := e.downloads[piece.key]
 	e.mutex.Unlock()
 	size := int64(len(data))
+	e.bytesFromSessions.Add(size)
+	// The scheduler accepts only what the bucket holds, so a session never waits for it.
+	e.downloadLimit.ChargeBytes(len(data))
 	isNeeded := d != nil && size > 0
 	var storeErr error
 	if isNeeded {
@@ -174,7 +179,7 @@ func (e *Exchange) receivePiece(s *session, piece pieceID, data []byte, mayBlock
 		case !isNew:
 			e.stats.BytesDuplicate += size
 		case piece.index == scheduler.PieceHashesIndex:
-		case d.waiterCount == 0:
+		case len(d.waiters) == 0:
 			e.stats.BytesRelayed += size
 		case s.isOrigin:
 			e.stats.BytesFromOrigin += size

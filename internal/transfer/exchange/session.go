@@ -44,8 +44,6 @@ type session struct {
 	inputArrivedAt time.Duration
 	messageLimiter *rate.Limiter
 
-	keys keyCodec
-
 	// activePeriodEnd is owned by the [wakeLimiter].
 	activePeriodEnd time.Duration
 
@@ -85,7 +83,7 @@ func (s *session) dequeueFrames() []outboundFrame {
 	return frames
 }
 
-// AddSession starts trading on conn and takes ownership of it.
+// AddSession starts a session on conn and takes ownership of it.
 func (e *Exchange) AddSession(conn *transport.Conn) { e.postSession(conn, false) }
 
 func (e *Exchange) postSession(conn *transport.Conn, isOrigin bool) {
@@ -141,6 +139,11 @@ func (e *Exchange) removeSession(s *session, reason error) {
 		return
 	}
 	e.scheduler.RemoveNeighbor(s.id)
+	e.closeSession(s, reason)
+}
+
+// closeSession ends a session that the scheduler no longer has.
+func (e *Exchange) closeSession(s *session, reason error) {
 	delete(e.sessions, s.id)
 	s.close()
 	if errors.Is(reason, index.ErrHashMismatch) || errors.Is(reason, index.ErrBadSignature) ||

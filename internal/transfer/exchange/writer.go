@@ -103,7 +103,7 @@ func (e *Exchange) bufferFrames(s *session, frames []outboundFrame) (remaining [
 	for ; len(frames) > 0 && len(buffer) < writeBatchSize; frames = frames[1:] {
 		switch frame := frames[0]; {
 		case frame.message != nil:
-			if buffer, err = appendMessageFrame(buffer, s.keys.encodeKeys(frame.message)); err != nil {
+			if buffer, err = appendMessageFrame(buffer, frame.message); err != nil {
 				return nil, err
 			}
 		case frame.pieceSize == 0:

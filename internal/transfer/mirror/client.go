@@ -10,7 +10,6 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"pkgswarm/internal/network/transport"
@@ -106,9 +105,9 @@ type response struct {
 	progressTarget int
 	progressBytes  int
 	waitDuration   time.Duration
-	byteCounter    *atomic.Int64 // optional
-	readErr        error         // result of the last Read
-	readDuration   time.Duration // of the last Read
+	onRead         func(byteCount int) // optional
+	readErr        error               // result of the last Read
+	readDuration   time.Duration       // of the last Read
 }
 
 // sendRequest returns a response with status 200 or 206, or else ErrNotFound, a
@@ -155,8 +154,8 @@ func (r *response) Read(buffer []byte) (int, error) {
 		r.progressBytes, r.waitDuration = 0, 0
 	}
 	r.readErr = err
-	if r.byteCounter != nil {
-		r.byteCounter.Add(int64(byteCount))
+	if r.onRead != nil {
+		r.onRead(byteCount)
 	}
 	return byteCount, err
 }

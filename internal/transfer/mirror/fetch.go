@@ -112,7 +112,7 @@ func (f *fetch) lockGeneration(ctx context.Context) {
 func (f *fetch) tryServers(ctx context.Context) error {
 	var candidates []*server
 	for _, target := range f.pool.rankServers(f.source, f.location.Generation) {
-		if err := f.pool.checkUsable(target, f.location.Generation); err != nil {
+		if err := f.pool.checkUsable(ctx, target, f.location.Generation); err != nil {
 			f.addFailure(target, err)
 		} else {
 			candidates = append(candidates, target)

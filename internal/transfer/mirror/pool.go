@@ -22,6 +22,7 @@ import (
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/transfer/ratelimit"
 )
 
 const (
@@ -66,6 +67,7 @@ type Pool struct {
 	transferSlots [sourceCount]*semaphore.Weighted
 
 	receivedBytes [sourceCount]atomic.Int64
+	downloadLimit ratelimit.Bucket
 
 	generationLocks  keyedLock[uint64]     // held while probing the mirrors for a generation
 	pieceHashesLocks keyedLock[index.Hash] // held while fetching the piece hash list of a blob
@@ -93,6 +95,9 @@ func newPool(options Options, classify func(netip.Addr) transport.Scope, selectP
 
 // Close closes the idle connections. Transfers end through their contexts.
 func (p *Pool) Close() { p.client.closeIdleConnections() }
+
+// DownloadLimit returns the bucket that limits the rate of blob content.
+func (p *Pool) DownloadLimit() *ratelimit.Bucket { return &p.downloadLimit }
 
 // ResetConnections closes the idle connections, and fails the current requests as if they had stalled.
 func (p *Pool) ResetConnections() { p.client.resetConnections() }

@@ -59,6 +59,9 @@ type redirectChain struct {
 }
 
 func (r *redirectChain) RoundTrip(request *http.Request) (*http.Response, error) {
+	if err := checkScheme(request.Context(), request.URL); err != nil {
+		return nil, err
+	}
 	c, isRedirect := r.client, request.Response != nil
 	if !isRedirect {
 		r.minScope = transport.ScopeInvalid // The signed server list may name any address.

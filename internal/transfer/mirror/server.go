@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -95,7 +96,10 @@ func (p *Pool) rankServers(source Source, generation uint64) []*server {
 }
 
 // checkUsable returns the reason not to ask target for content of generation now.
-func (p *Pool) checkUsable(target *server, generation uint64) error {
+func (p *Pool) checkUsable(ctx context.Context, target *server, generation uint64) error {
+	if err := checkScheme(ctx, target.baseURL); err != nil {
+		return err
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch now := time.Now(); {
@@ -139,6 +143,9 @@ func (p *Pool) computeProbeTimeout() time.Duration {
 
 // recordFailure updates the history of target after a request for content of generation.
 func (p *Pool) recordFailure(target *server, generation uint64, err error) {
+	if errors.Is(err, errPlainHTTP) {
+		return // The server redirected to a URL that other clients may use.
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()

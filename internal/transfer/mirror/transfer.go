@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
 )
 
@@ -67,7 +68,12 @@ func (t *transfer) transferPath(ctx context.Context, path string) error {
 	if err := body.checkRange(offset, blob.Size); err != nil {
 		return err
 	}
-	body.byteCounter = &t.pool.receivedBytes[t.source]
+	body.onRead = func(byteCount int) {
+		t.pool.receivedBytes[t.source].Add(int64(byteCount))
+		if delay := t.pool.downloadLimit.ChargeBytes(byteCount); delay > 0 {
+			notify.WaitForDelay(ctx, delay)
+		}
+	}
 	t.ignoresRange = !isWholeFile && body.StatusCode == http.StatusOK
 
 	listRequest.Wait()
@@ -170,7 +176,7 @@ func (t *transfer) fetchPieceHashes(ctx context.Context, target *server) error {
 func (t *transfer) fetchPieceHashesFromOthers(ctx context.Context) {
 	listUsable := func(source Source) []*server {
 		return slices.DeleteFunc(t.pool.rankServers(source, t.location.Generation), func(other *server) bool {
-			return other == t.target || t.pool.checkUsable(other, t.location.Generation) != nil
+			return other == t.target || t.pool.checkUsable(ctx, other, t.location.Generation) != nil
 		})
 	}
 	// The open response waits meanwhile, and can be staged without a list.

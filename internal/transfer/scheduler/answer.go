@@ -17,7 +17,11 @@ func (s *Scheduler) answerOffer(n *neighbor, offer *sessionpb.Offer) {
 	message := s.prepareMessage(n)
 	message.Answers = append(message.Answers, answer)
 	budget := acceptBudget{bytes: int(min(offer.Credit, maxCredit>>10)) << 10, pieces: maxAcceptedPieces}
-	if freeBytes := s.downlink.countFreeBytes(s.now); freeBytes < budget.bytes {
+	freeBytes := s.downlink.countFreeBytes(s.now)
+	if s.InboundLimit != nil {
+		freeBytes = min(freeBytes, s.InboundLimit()-s.downlink.inboundBytes)
+	}
+	if freeBytes < budget.bytes {
 		budget.bytes, answer.Busy, s.downlink.busyAt = freeBytes, true, s.now
 	}
 	if len(n.inbound) > 0 && n.inbound[0].expired {

@@ -70,6 +70,8 @@ type Config struct {
 	ID      discovery.PeerID
 	Effects Effects
 	Random  *rand.Rand
+	// InboundLimit, if not nil, returns the most bytes that may be accepted and not yet received. It limits the rate.
+	InboundLimit func() int
 	// Seed selects the origin's policy, which sends each piece into the swarm once.
 	Seed bool
 }

@@ -114,12 +114,7 @@ type Message struct {
 	UpgradeSize uint64 `protobuf:"varint,17,opt,name=upgrade_size,json=upgradeSize,proto3" json:"upgrade_size,omitempty"`
 	// The sender shares its uplink with many peers, so the receiver should subscribe only to blobs
 	// that others cannot supply. Absent if unchanged.
-	SiteMember *bool `protobuf:"varint,24,opt,name=site_member,json=siteMember,proto3,oneof" json:"site_member,omitempty"`
-	// The sender understands key_block. It sets this in its first message.
-	AcceptsKeyBlock bool `protobuf:"varint,30,opt,name=accepts_key_block,json=acceptsKeyBlock,proto3" json:"accepts_key_block,omitempty"`
-	// From this message on, the keys in the sender's progress, answers and offers have block 1
-	// and this block exchanged. The block of a key is key >> 27. Zero means unchanged.
-	KeyBlock      uint64 `protobuf:"varint,31,opt,name=key_block,json=keyBlock,proto3" json:"key_block,omitempty"`
+	SiteMember    *bool `protobuf:"varint,24,opt,name=site_member,json=siteMember,proto3,oneof" json:"site_member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,20 +273,6 @@ func (x *Message) GetSiteMember() bool {
 		return *x.SiteMember
 	}
 	return false
-}
-
-func (x *Message) GetAcceptsKeyBlock() bool {
-	if x != nil {
-		return x.AcceptsKeyBlock
-	}
-	return false
-}
-
-func (x *Message) GetKeyBlock() uint64 {
-	if x != nil {
-		return x.KeyBlock
-	}
-	return 0
 }
 
 // Delegation passes a part of the sender's fetch lease to the receiver.
@@ -809,7 +790,7 @@ var File_sessionpb_session_proto protoreflect.FileDescriptor
 
 const file_sessionpb_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\xbc\x06\n" +
+	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\xff\x05\n" +
 	"\aMessage\x12+\n" +
 	"\x11unsubscribed_keys\x18\x01 \x03(\x04R\x10unsubscribedKeys\x12'\n" +
 	"\x0fsubscribed_keys\x18\x02 \x03(\x04R\x0esubscribedKeys\x126\n" +
@@ -833,10 +814,8 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\vdelegations\x18\x10 \x03(\v2\x1c.pkgswarm.session.DelegationR\vdelegations\x12!\n" +
 	"\fupgrade_size\x18\x11 \x01(\x04R\vupgradeSize\x12$\n" +
 	"\vsite_member\x18\x18 \x01(\bH\x00R\n" +
-	"siteMember\x88\x01\x01\x12*\n" +
-	"\x11accepts_key_block\x18\x1e \x01(\bR\x0facceptsKeyBlock\x12\x1b\n" +
-	"\tkey_block\x18\x1f \x01(\x04R\bkeyBlockB\x0e\n" +
-	"\f_site_member\"\\\n" +
+	"siteMember\x88\x01\x01B\x0e\n" +
+	"\f_site_memberJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\\\n" +
 	"\n" +
 	"Delegation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x1f\n" +

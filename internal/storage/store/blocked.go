@@ -1,0 +1,36 @@
+package store
+
+import (
+	"container/list"
+	"sync"
+	"time"
+)
+
+// mutationList holds the start times of the disk mutations in progress, oldest first.
+type mutationList struct {
+	mutex      sync.Mutex
+	startTimes list.List
+}
+
+func (l *mutationList) addMutation() *list.Element {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.startTimes.PushBack(time.Now())
+}
+
+func (l *mutationList) removeMutation(mutation *list.Element) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.startTimes.Remove(mutation)
+}
+
+// MeasureBlockedTime returns the age of the oldest write, sync or rename in progress, or zero if there is none.
+func (s *Store) MeasureBlockedTime() time.Duration {
+	mutations := &s.disk.mutations
+	mutations.mutex.Lock()
+	defer mutations.mutex.Unlock()
+	if oldest := mutations.startTimes.Front(); oldest != nil {
+		return time.Since(oldest.Value.(time.Time))
+	}
+	return 0
+}

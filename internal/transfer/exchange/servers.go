@@ -1,0 +1,61 @@
+package exchange
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"pkgswarm/internal/transfer/mirror"
+	"pkgswarm/internal/transfer/scheduler"
+)
+
+func (e effects) FetchFromServer(request *scheduler.ServerRequest) {
+	d := e.downloads[request.Key]
+	ctx := d.ctx
+	// A waiter that permits plain HTTP would reveal the file's name by its own download.
+	if len(d.waiters) > 0 && !slices.ContainsFunc(d.waiters, func(w *waiter) bool { return !w.requiresTLS }) {
+		ctx = mirror.RequireTLS(ctx)
+	}
+	e.stats.ServerTransferCount++
+	e.workers.Go(func() {
+		err := d.useFile(func() error { return e.fetchFromServer(ctx, d, request) })
+		if err != nil && ctx.Err() == nil {
+			e.config.Logger.Debug("server request failed",
+				"paths", d.location.Paths, "from_origin", request.FromOrigin, "error", err)
+		}
+		e.postEvent(func() { e.finishServerRequest(d, request, err) })
+	})
+}
+
+func (e *Exchange) fetchFromServer(ctx context.Context, d *download, request *scheduler.ServerRequest) error {
+	source := mirror.Mirrors
+	if request.FromOrigin {
+		source = mirror.Origin
+	}
+	onPiece := func(pieceIndex int) {
+		e.postEvent(func() {
+			if request.UsesSpareCapacity {
+				_, length := d.location.PieceRange(pieceIndex)
+				e.stats.BytesFromSpareMirrors += int64(length)
+			}
+			e.scheduler.HandleServerPiece(request, pieceIndex)
+		})
+	}
+	return e.config.Servers.FetchPieces(ctx, source, d.location, d.file, request.FirstPiece, request.PieceCount, onPiece)
+}
+
+func (e *Exchange) finishServerRequest(d *download, request *scheduler.ServerRequest, err error) {
+	e.stats.ServerTransferCount--
+	d.serverErr = err
+	switch {
+	case err == nil:
+		e.scheduler.HandleServerResult(request, scheduler.ServerDelivered)
+	case errors.Is(err, mirror.ErrNotFound):
+		e.scheduler.HandleServerResult(request, scheduler.ServerNotFound)
+	case errors.Is(err, mirror.ErrUnavailable):
+		e.scheduler.HandleServerResult(request, scheduler.ServerFailed)
+	default:
+		// The store failed, or d has ended. StopDownload releases the request.
+		e.finishDownload(d, err)
+	}
+}

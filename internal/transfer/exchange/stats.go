@@ -1,0 +1,152 @@
+package exchange
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/transfer/mirror"
+	"pkgswarm/internal/transfer/scheduler"
+)
+
+const (
+	// minStallDuration is the time without a piece after which a download counts as stalled.
+	minStallDuration   = 10 * time.Second
+	stallCheckInterval = time.Second
+)
+
+// StallDiskBlocked means that a write, sync or rename in the store does not return.
+const StallDiskBlocked scheduler.StallCause = "disk_blocked"
+
+// Stats holds an exchange's counters since its start and its current sizes.
+type Stats struct {
+	BytesFromPeers   int64
+	BytesFromMirrors int64
+	// BytesFromSpareMirrors is the part of BytesFromMirrors that only shortened a client's wait.
+	BytesFromSpareMirrors int64
+	BytesFromOrigin       int64
+	BytesUploaded         int64
+	// BytesRelayed were received only to be forwarded.
+	BytesRelayed int64
+	// BytesDuplicate were received when they were no longer needed.
+	BytesDuplicate int64
+	NeighborCount  int
+	BannedCount    int
+
+	// The remaining fields are zero on an idle node.
+	DownloadCount  int
+	RemainingBytes int64
+	// Resources is what the scheduler holds.
+	Resources scheduler.Resources
+	// DownloadSlotCount counts the downloads that are neither relays nor queued.
+	DownloadSlotCount int
+	// ServerTransferCount counts the server requests whose goroutine still runs.
+	ServerTransferCount int
+	// ReservationCount counts the keys that have reserved pieces.
+	ReservationCount int
+	// Stalls lists the stalled downloads, the longest first. The caller must not modify it.
+	Stalls []Stall
+}
+
+// Stall describes a download that has received nothing for at least minStallDuration.
+type Stall struct {
+	Path     string
+	Duration time.Duration
+	Cause    scheduler.StallCause
+	// Error describes the failure of the download's last server request. It may be empty.
+	Error string
+}
+
+func (e *Exchange) publishStats() {
+	e.stats.NeighborCount = e.scheduler.NeighborCount()
+	e.stats.RemainingBytes = e.scheduler.RemainingBytes()
+	e.stats.Resources = e.scheduler.CountResources()
+	e.stats.DownloadCount = len(e.downloads)
+	e.stats.DownloadSlotCount = e.slots.usedCount
+	e.stats.ReservationCount = len(e.reservations)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.publishedStats = e.stats
+}
+
+// Stats returns the current counters, including the bytes fetched from servers.
+func (e *Exchange) Stats() Stats {
+	e.mutex.Lock()
+	stats := e.publishedStats
+	e.mutex.Unlock()
+	stats.BytesUploaded = e.bytesUploaded.Load()
+	stats.BannedCount = e.bans.countBanned()
+	if e.config.Servers != nil {
+		stats.BytesFromMirrors += e.config.Servers.BytesReceived(mirror.Mirrors)
+		stats.BytesFromOrigin += e.config.Servers.BytesReceived(mirror.Origin)
+	}
+	return stats
+}
+
+// ReceivedBytes returns the content bytes from all sessions and servers, without the event loop's delay.
+func (e *Exchange) ReceivedBytes() int64 {
+	byteCount := e.bytesFromSessions.Load()
+	if servers := e.config.Servers; servers != nil {
+		byteCount += servers.BytesReceived(mirror.Mirrors) + servers.BytesReceived(mirror.Origin)
+	}
+	return byteCount
+}
+
+// checkStalls updates and logs the stalls, and returns the time of its next call.
+func (e *Exchange) checkStalls(now time.Duration) time.Duration {
+	if len(e.downloads) == 0 {
+		e.stats.Stalls = nil
+		return math.MaxInt64
+	}
+	if now < e.stallCheckAt {
+		return e.stallCheckAt
+	}
+	e.stallCheckAt = now + stallCheckInterval
+	var stalls, newStalls []Stall
+	for _, found := range e.findStalls() {
+		d := e.downloads[found.Key]
+		stall := d.describeStall(found)
+		stalls = append(stalls, stall)
+		if d.loggedCause != stall.Cause {
+			d.loggedCause = stall.Cause
+			newStalls = append(newStalls, stall)
+		}
+	}
+	slices.SortFunc(stalls, func(a, b Stall) int {
+		return cmp.Or(cmp.Compare(b.Duration, a.Duration), cmp.Compare(a.Path, b.Path))
+	})
+	e.stats.Stalls = stalls
+	if len(newStalls) > 0 {
+		first := newStalls[0]
+		e.config.Logger.Warn("a download is stalled; run 'pkgswarm doctor'",
+			"path", first.Path, "cause", first.Cause, "error", first.Error, "stalled_count", len(stalls))
+	}
+	return e.stallCheckAt
+}
+
+// findStalls attributes every stall to the disk while that is blocked, because the scheduler sees only silent sources.
+func (e *Exchange) findStalls() (stalls []scheduler.Stall) {
+	blockedTime := e.config.Store.MeasureBlockedTime()
+	if blockedTime < minStallDuration {
+		return e.scheduler.ListStalls(minStallDuration)
+	}
+	for key, d := range e.downloads {
+		if d.hasSlot {
+			stalls = append(stalls, scheduler.Stall{Key: key, Duration: blockedTime, Cause: StallDiskBlocked})
+		}
+	}
+	return stalls
+}
+
+func (d *download) describeStall(found scheduler.Stall) Stall {
+	stall := Stall{Path: index.FormatObjectPath(d.location.SHA256), Duration: found.Duration, Cause: found.Cause}
+	if len(d.location.Paths) > 0 {
+		stall.Path = d.location.Paths[0]
+	}
+	if d.serverErr != nil {
+		stall.Error = d.serverErr.Error()
+	}
+	return stall
+}

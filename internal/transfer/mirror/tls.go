@@ -1,0 +1,27 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+)
+
+// errPlainHTTP wraps ErrNotFound, because the server works and a retry does not help.
+var errPlainHTTP = fmt.Errorf("the client requires https: %w", ErrNotFound)
+
+type requireTLSKey struct{}
+
+// RequireTLS restricts the requests of ctx, redirects included, to https URLs.
+func RequireTLS(ctx context.Context) context.Context {
+	return context.WithValue(ctx, requireTLSKey{}, true)
+}
+
+// RequiresTLS reports whether ctx derives from [RequireTLS].
+func RequiresTLS(ctx context.Context) bool { return ctx.Value(requireTLSKey{}) != nil }
+
+func checkScheme(ctx context.Context, target *url.URL) error {
+	if target.Scheme != "https" && RequiresTLS(ctx) {
+		return errPlainHTTP
+	}
+	return nil
+}
