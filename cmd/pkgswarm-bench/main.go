@@ -14,6 +14,7 @@ func main() {
 	root.AddCommand(newScenarioCommands()...)
 	root.AddCommand(newBufferbloatCommand())
 	root.AddCommand(newTrackerCommand())
+	root.AddCommand(newDownloadPairsCommand())
 	root.AddCommand(newFaultsCommand())
 	root.AddCommand(newLongevityCommands()...)
 	root.AddCommand(newSimulateCommand())

@@ -1,0 +1,165 @@
+package delta
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"strconv"
+	"strings"
+
+	"pkgswarm/internal/delta/arena"
+	"pkgswarm/internal/delta/xz"
+)
+
+const (
+	arMagic      = "!<arch>\n"
+	arHeaderSize = 60
+	// maxMemberCount bounds the ar members before the data member.
+	maxMemberCount = 16
+)
+
+// archive is a file with xz blocks: a package or a compressed kernel module.
+type archive struct {
+	reader *io.SectionReader
+	// blocks have offsets in the whole file.
+	blocks []xz.Block
+	// plainRanges locates each block in the plain stream.
+	plainRanges []Range
+	plainSize   int64
+	// dataOffset is the offset of a package's data member in the plain stream. The control member precedes it.
+	dataOffset int64
+}
+
+// CheckPackage returns an error wrapping [ErrUnsupported] if the headers of deb show that it can be neither the target
+// nor the base of a delta. It decompresses nothing.
+func CheckPackage(deb *io.SectionReader) error {
+	_, err := openPackage(deb)
+	return err
+}
+
+func openPackage(deb *io.SectionReader) (*archive, error) {
+	var header [arHeaderSize]byte
+	if err := readFull(deb, header[:len(arMagic)], 0, ErrUnsupported); err != nil {
+		return nil, err
+	}
+	if string(header[:len(arMagic)]) != arMagic {
+		return nil, fmt.Errorf("%w: not an ar archive", ErrUnsupported)
+	}
+	a := &archive{reader: deb}
+	offset := int64(len(arMagic))
+	for range maxMemberCount {
+		if err := readFull(deb, header[:], offset, ErrUnsupported); err != nil {
+			return nil, fmt.Errorf("find data.tar.xz: %w", err)
+		}
+		name := strings.TrimRight(string(header[:16]), " /")
+		size, err := strconv.ParseUint(strings.TrimSpace(string(header[48:58])), 10, 63)
+		if err != nil {
+			return nil, fmt.Errorf("%w: size of member %q: %w", ErrUnsupported, name, err)
+		}
+		member := Range{offset + arHeaderSize, int64(size)}
+		if name == "control.tar.xz" || name == "data.tar.xz" {
+			a.dataOffset = a.plainSize
+			if err := a.addStream(member); err != nil {
+				return nil, fmt.Errorf("member %s: %w", name, classifyError(err, ErrUnsupported))
+			}
+		}
+		if name == "data.tar.xz" && len(a.blocks) > 0 {
+			return a, nil
+		}
+		offset = member.End() + member.Size%2
+	}
+	return nil, fmt.Errorf("%w: no data.tar.xz among the first %d members", ErrUnsupported, maxMemberCount)
+}
+
+// openModule opens a compressed kernel module.
+func openModule(reader *io.SectionReader) (*archive, error) {
+	a := &archive{reader: reader}
+	if err := a.addStream(Range{Size: reader.Size()}); err != nil {
+		return nil, err
+	}
+	if a.plainSize == 0 || a.plainSize > maxModuleSize {
+		return nil, fmt.Errorf("%w: module of %d uncompressed bytes", xz.ErrInvalid, a.plainSize)
+	}
+	return a, nil
+}
+
+func newSectionReader(data []byte) *io.SectionReader {
+	return io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
+}
+
+func (a *archive) addStream(stream Range) error {
+	blocks, err := xz.ListBlocks(io.NewSectionReader(a.reader, stream.Offset, stream.Size), maxBlockSize)
+	for _, block := range blocks {
+		if block.Size > maxTargetSize {
+			return fmt.Errorf("%w: block of %d compressed bytes", xz.ErrInvalid, block.Size)
+		}
+		block.Offset += stream.Offset
+		a.blocks = append(a.blocks, block)
+		a.plainRanges = append(a.plainRanges, Range{a.plainSize, int64(block.PlainSize)})
+		a.plainSize += int64(block.PlainSize)
+	}
+	return err
+}
+
+// decodeBlocks fills plain with whole blocks from firstIndex on. Unless tokens is nil, it appends their tokens.
+func (a *archive) decodeBlocks(ctx context.Context, plain []byte, firstIndex int, tokens []xz.Token) ([]xz.Token, error) {
+	var memory arena.Arena
+	defer memory.Free()
+	var decoder xz.Decoder
+	for _, block := range a.blocks[firstIndex:] {
+		if block.PlainSize > len(plain) || ctx.Err() != nil {
+			break
+		}
+		chunks := arena.Allocate[byte](&memory, int(block.Size))
+		err := readFull(a.reader, chunks, block.Offset, xz.ErrInvalid)
+		if err != nil {
+			return nil, err
+		}
+		if tokens == nil {
+			err = decoder.Decode(plain[:block.PlainSize], chunks)
+		} else {
+			tokens, err = decoder.AppendTokens(tokens, plain[:block.PlainSize], chunks)
+		}
+		if err != nil {
+			return nil, err
+		}
+		plain = plain[block.PlainSize:]
+		memory.Free()
+	}
+	return tokens, ctx.Err()
+}
+
+// listFiles returns the regular files of the tar archive plain[start:] that every user can read once they are
+// installed. It stops at the first malformed or truncated entry: a file that is not listed only makes a delta larger.
+func listFiles(plain []byte, start int64) []baseFile {
+	var files []baseFile
+	reader := bytes.NewReader(plain[min(start, int64(len(plain))):])
+	for entries := tar.NewReader(reader); ; {
+		header, err := entries.Next()
+		if err != nil && !errors.Is(err, tar.ErrInsecurePath) || header.Size > int64(reader.Len()) {
+			return files
+		}
+		file := baseFile{path: path.Clean(header.Name), Range: Range{int64(len(plain) - reader.Len()), header.Size}}
+		if header.Typeflag == tar.TypeReg && header.Mode&0o004 != 0 && header.Size > 0 && isValidPath(file.path) {
+			file.isExecutable = header.Mode&0o100 != 0
+			files = append(files, file)
+		}
+	}
+}
+
+func isValidPath(filePath string) bool {
+	return len(filePath) <= maxPathLength && fs.ValidPath(filePath)
+}
+
+// readModificationTime returns the time of the first ar member, to which dpkg-deb also clamps the times of the files.
+func (a *archive) readModificationTime() int {
+	var field [12]byte
+	_, _ = a.reader.ReadAt(field[:], int64(len(arMagic))+16) // A wrong time only makes a delta larger.
+	seconds, _ := strconv.ParseUint(strings.TrimSpace(string(field[:])), 10, 31)
+	return int(seconds)
+}

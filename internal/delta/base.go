@@ -1,0 +1,220 @@
+package delta
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"sort"
+	"strings"
+	"syscall"
+)
+
+const (
+	tarRecordSize = 512
+	moduleSuffix  = ".ko.xz"
+	// maxOpenFileCount bounds the file descriptors of one part.
+	maxOpenFileCount = 64
+)
+
+// Base provides the files of the old package. It is safe for concurrent use until it is closed.
+type Base interface {
+	io.Closer
+
+	// checkFiles returns an error if one of files is known to be unavailable without reading it.
+	checkFiles(files []baseFile) error
+	// prepareFiles does the work that files need before they are opened, and frees the memory for it.
+	prepareFiles(ctx context.Context, files []baseFile) error
+	openFile(file baseFile) (openedFile, error)
+}
+
+// openedFile is the content of a baseFile.
+type openedFile struct {
+	*io.SectionReader
+	// isDecompressed tells that the file is a kernel module, and the content its uncompressed form.
+	isDecompressed bool
+	// descriptor is nil if the file has none of its own.
+	descriptor *os.File
+}
+
+func (f openedFile) close() {
+	if f.descriptor != nil {
+		f.descriptor.Close()
+	}
+}
+
+type installedBase struct {
+	root *os.Root
+	// err tells why root is nil.
+	err error
+}
+
+// NewInstalledBase returns the files that dpkg has installed below rootDirectory. It reads only regular files within
+// that directory.
+func NewInstalledBase(rootDirectory string) Base {
+	root, err := os.OpenRoot(rootDirectory)
+	return &installedBase{root, err}
+}
+
+func (b *installedBase) Close() error {
+	if b.root == nil {
+		return nil
+	}
+	return b.root.Close()
+}
+
+func (b *installedBase) checkFiles(files []baseFile) error {
+	for _, file := range files {
+		if b.err != nil {
+			return fmt.Errorf("%w: %w", ErrBaseMismatch, b.err)
+		}
+		info, err := b.root.Stat(file.path)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrBaseMismatch, err)
+		}
+		if !info.Mode().IsRegular() || info.Size() != file.Size {
+			return fmt.Errorf("%w: %s is not a regular file of %d bytes", ErrBaseMismatch, file.path, file.Size)
+		}
+	}
+	return nil
+}
+
+func (b *installedBase) prepareFiles(_ context.Context, files []baseFile) error {
+	return b.checkFiles(files)
+}
+
+func (b *installedBase) openFile(file baseFile) (openedFile, error) {
+	// O_NONBLOCK matters if a FIFO has replaced the file since it was checked.
+	descriptor, err := b.root.OpenFile(file.path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return openedFile{}, fmt.Errorf("%w: %w", ErrBaseMismatch, err)
+	}
+	return openedFile{SectionReader: io.NewSectionReader(descriptor, 0, file.Size), descriptor: descriptor}, nil
+}
+
+func padToRecord(size int64) int64 { return (size + tarRecordSize - 1) &^ (tarRecordSize - 1) }
+
+func (f baseFile) isModule() bool { return strings.HasSuffix(f.path, moduleSuffix) }
+
+// imageContentSize returns the number of the file's bytes in a base image. An image has none of a compressed module,
+// because the intermediate versions of a chain have modules only in uncompressed form.
+func (f baseFile) imageContentSize() int64 {
+	if f.isModule() {
+		return 0
+	}
+	return f.Size
+}
+
+// formatTarHeader returns the header that dpkg-deb would most likely write for the file in the new package.
+func (f baseFile) formatTarHeader(modificationTime int) (header [tarRecordSize]byte) {
+	mode := 0o644
+	if f.isExecutable {
+		mode = 0o755
+	}
+	copy(header[:100], "./"+f.path)
+	copy(header[100:], fmt.Sprintf("%07o\x000000000\x000000000\x00%011o\x00%011o\x00        0", mode, f.Size, modificationTime))
+	copy(header[257:], "ustar  \x00root")
+	copy(header[297:], "root")
+	sum := 0
+	for _, value := range header {
+		sum += int(value)
+	}
+	copy(header[148:], fmt.Sprintf("%06o\x00", sum))
+	return header
+}
+
+// listImageOffsets returns the offset of each file's header in the image of files, followed by the image's size.
+func listImageOffsets(files []baseFile) []int64 {
+	offsets := make([]int64, len(files)+1)
+	for index, file := range files {
+		offsets[index+1] = offsets[index] + tarRecordSize + padToRecord(file.imageContentSize())
+	}
+	return offsets
+}
+
+// findImageFile returns the index of the file that contains offset, or the number of files.
+func findImageFile(offsets []int64, offset int64) int {
+	return sort.Search(len(offsets)-1, func(index int) bool { return offsets[index+1] > offset })
+}
+
+// imageReader reads the base image of a manifest: a tar archive of its files, from which the patch copies. Because
+// the image has headers, one copy can span many unchanged files.
+type imageReader struct {
+	base      Base
+	manifest  *manifest
+	offsets   []int64
+	openFiles map[int]openedFile
+}
+
+func newImageReader(base Base, m *manifest) *imageReader {
+	return &imageReader{base, m, listImageOffsets(m.files), map[int]openedFile{}}
+}
+
+func (r *imageReader) closeFiles() {
+	for _, file := range r.openFiles {
+		file.close()
+	}
+	clear(r.openFiles)
+}
+
+func (r *imageReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	for count := 0; count < len(buffer); {
+		position := offset + int64(count)
+		index := findImageFile(r.offsets, position)
+		if index == len(r.manifest.files) {
+			return count, io.EOF
+		}
+		file := r.manifest.files[index]
+		piece := buffer[count:min(int64(len(buffer)), r.offsets[index+1]-offset)]
+		switch contentOffset := position - r.offsets[index] - tarRecordSize; {
+		case contentOffset < 0:
+			header := file.formatTarHeader(r.manifest.modificationTime)
+			piece = piece[:copy(piece, header[contentOffset+tarRecordSize:])]
+		case contentOffset < file.imageContentSize():
+			piece = piece[:min(int64(len(piece)), file.Size-contentOffset)]
+			if err := r.readContent(index, piece, contentOffset); err != nil {
+				return count, fmt.Errorf("read %s: %w", file.path, err)
+			}
+		default:
+			clear(piece)
+		}
+		count += len(piece)
+	}
+	return len(buffer), nil
+}
+
+func (r *imageReader) readContent(index int, buffer []byte, offset int64) error {
+	file, isOpen := r.openFiles[index]
+	if !isOpen {
+		if len(r.openFiles) == maxOpenFileCount {
+			r.closeFiles()
+		}
+		var err error
+		if file, err = r.base.openFile(r.manifest.files[index]); err != nil {
+			return err
+		}
+		r.openFiles[index] = file
+	}
+	return readFull(file, buffer, offset, ErrBaseMismatch)
+}
+
+// readModule fills plain with the uncompressed content of a kernel module of base.
+func readModule(ctx context.Context, plain []byte, base Base, file baseFile) error {
+	opened, err := base.openFile(file)
+	if err != nil {
+		return err
+	}
+	defer opened.close()
+	if opened.isDecompressed {
+		return readFull(opened, plain, 0, ErrBaseMismatch)
+	}
+	compressed, err := openModule(opened.SectionReader)
+	if err != nil {
+		return classifyError(err, ErrBaseMismatch)
+	}
+	if compressed.plainSize != int64(len(plain)) {
+		return fmt.Errorf("%w: expected %d uncompressed bytes, actual %d", ErrBaseMismatch, len(plain), compressed.plainSize)
+	}
+	_, err = compressed.decodeBlocks(ctx, plain, 0, nil)
+	return classifyError(err, ErrBaseMismatch)
+}

@@ -1,0 +1,194 @@
+package delta
+
+import (
+	"context"
+	"io"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"pkgswarm/internal/delta/arena"
+	"pkgswarm/internal/delta/patch"
+)
+
+const dpkgInfoDirectory = "var/lib/dpkg/info/"
+
+// optionalPaths matches the files that small installations exclude with dpkg's path-exclude option.
+var optionalPaths = regexp.MustCompile(`^usr/share/(doc|man|info|locale|help|gnome/help|groff|lintian|linda)/`)
+
+// A part uses optional files only if they save minOptionalGain bytes, and 1/optionalGainDivisor of what the others do.
+const (
+	minOptionalGain     = 8 << 10
+	optionalGainDivisor = 4
+)
+
+// source is the old package as the generator sees it. It is safe for concurrent use.
+type source struct {
+	// files has the control files first and the optional files last. offsets locates them in their base image.
+	files   []baseFile
+	offsets []int64
+	image   []byte
+	// controlSize and requiredSize are the sizes of the image up to the data files and up to the optional files.
+	controlSize, requiredSize int
+	index                     *patch.Index
+	// modules is keyed by file name, because the directory contains the kernel's version.
+	modules map[string]sourceModule
+}
+
+type sourceModule struct {
+	fileIndex  int
+	compressed []byte
+}
+
+// loadSource indexes the files in the first maxBaseSize uncompressed bytes of old.
+func loadSource(ctx context.Context, memory *arena.Arena, old *archive, modificationTime int) (*source, error) {
+	var plainMemory arena.Arena
+	defer plainMemory.Free()
+	plain, err := old.decodePrefix(ctx, &plainMemory, maxBaseSize)
+	if err != nil {
+		return nil, err
+	}
+	var required, optional []baseFile
+	for _, file := range listInstalledFiles(plain, old.dataOffset) {
+		if optionalPaths.MatchString(file.path) {
+			optional = append(optional, file)
+		} else {
+			required = append(required, file)
+		}
+	}
+	s := &source{files: slices.Concat(required, optional), modules: map[string]sourceModule{}}
+	s.offsets = listImageOffsets(s.files)
+	s.requiredSize = int(s.offsets[len(required)])
+	s.image = arena.Allocate[byte](memory, int(s.offsets[len(s.files)]))
+	moduleBuffer := arena.Allocate[byte](memory, len(plain))
+	for index, file := range s.files {
+		if file.Offset < old.dataOffset {
+			s.controlSize = int(s.offsets[index+1])
+		}
+		header := file.formatTarHeader(modificationTime)
+		copy(s.image[s.offsets[index]:], header[:])
+		if file.isModule() {
+			size := copy(moduleBuffer, file.slice(plain))
+			s.modules[path.Base(file.path)] = sourceModule{index, moduleBuffer[:size]}
+			moduleBuffer = moduleBuffer[size:]
+		} else {
+			copy(s.image[s.offsets[index]+tarRecordSize:], file.slice(plain))
+		}
+	}
+	plainMemory.Free()
+	s.index = patch.NewIndex(memory, s.image)
+	return s, nil
+}
+
+// decodePrefix returns the blocks that end within the first maxSize bytes of the plain stream.
+func (a *archive) decodePrefix(ctx context.Context, memory *arena.Arena, maxSize int64) ([]byte, error) {
+	var size int64
+	for _, block := range a.plainRanges {
+		if block.End() <= maxSize {
+			size = block.End()
+		}
+	}
+	plain := arena.Allocate[byte](memory, int(size))
+	_, err := a.decodeBlocks(ctx, plain, 0, nil)
+	return plain, err
+}
+
+// listInstalledFiles returns the files of a package that dpkg installs unchanged and that administrators do not edit.
+func listInstalledFiles(plain []byte, dataOffset int64) []baseFile {
+	var files []baseFile
+	fields, isConffile := map[string]string{}, map[string]bool{}
+	for _, file := range listFiles(plain[:min(dataOffset, int64(len(plain)))], 0) {
+		switch file.path {
+		case "control":
+			for line := range strings.Lines(string(file.slice(plain))) {
+				name, value, _ := strings.Cut(line, ":")
+				fields[name] = strings.TrimSpace(value)
+			}
+		case "conffiles":
+			for line := range strings.Lines(string(file.slice(plain))) {
+				_, conffile, _ := strings.Cut(strings.TrimSpace(line), "/")
+				isConffile[conffile] = true
+			}
+		default:
+			files = append(files, file)
+		}
+	}
+	prefix := dpkgInfoDirectory + fields["Package"]
+	if fields["Multi-Arch"] == "same" {
+		prefix += ":" + fields["Architecture"]
+	}
+	for index := range files {
+		files[index].path = prefix + "." + files[index].path
+	}
+	return slices.DeleteFunc(append(files, listFiles(plain, dataOffset)...), func(file baseFile) bool {
+		return isConffile[file.path] || strings.HasPrefix(file.path, "etc/") || !isValidPath(file.path)
+	})
+}
+
+// findCopies returns the copies from the image for target, a block of the control member or of the data member.
+func (s *source) findCopies(target plainTarget, isControl bool) []patch.Copy {
+	alignments := s.index.FindAlignments(target.plain)
+	selectWithin := func(imageSize int) ([]patch.Copy, int) {
+		alignments = slices.DeleteFunc(alignments, func(next patch.Copy) bool { return int(next.Source) >= imageSize })
+		return patch.SelectCopies(s.image[:imageSize], target.plain, target.tokens, alignments)
+	}
+	if isControl {
+		copies, _ := selectWithin(s.controlSize)
+		return copies
+	}
+	copies, savedSize := selectWithin(len(s.image))
+	if !slices.ContainsFunc(copies, func(next patch.Copy) bool { return int(next.Source+next.Length) > s.requiredSize }) {
+		return copies
+	}
+	requiredCopies, requiredSavedSize := selectWithin(s.requiredSize)
+	if savedSize-requiredSavedSize > max(requiredSavedSize/optionalGainDivisor, minOptionalGain) {
+		return copies
+	}
+	return requiredCopies
+}
+
+// selectFiles sets the files of m to those that copies and m's modules use, and makes both refer to that selection.
+// It returns the base image of the selection.
+func (s *source) selectFiles(m *manifest, copies []patch.Copy) io.ReaderAt {
+	isUsed := make([]bool, len(s.files))
+	for _, current := range copies {
+		index := findImageFile(s.offsets, int64(current.Source))
+		for ; s.offsets[index] < int64(current.Source+current.Length); index++ {
+			isUsed[index] = true
+		}
+	}
+	for _, current := range m.modules {
+		isUsed[current.fileIndex] = true
+	}
+	selection := &selectedImage{image: s.image}
+	selectedIndexes := make([]int, len(s.files))
+	for index, file := range s.files {
+		if isUsed[index] {
+			selectedIndexes[index] = len(m.files)
+			m.files = append(m.files, file)
+			selection.sourceOffsets = append(selection.sourceOffsets, s.offsets[index])
+		}
+	}
+	selection.offsets = listImageOffsets(m.files)
+	for copyIndex, current := range copies {
+		index := findImageFile(s.offsets, int64(current.Source))
+		copies[copyIndex].Source += int32(selection.offsets[selectedIndexes[index]] - s.offsets[index])
+	}
+	for moduleIndex, current := range m.modules {
+		m.modules[moduleIndex].fileIndex = selectedIndexes[current.fileIndex]
+	}
+	return selection
+}
+
+// selectedImage reads the base image of some of a source's files from the image of all. A read must be that of a
+// copy, whose files are adjacent in both.
+type selectedImage struct {
+	image                  []byte
+	offsets, sourceOffsets []int64
+}
+
+func (s *selectedImage) ReadAt(buffer []byte, offset int64) (int, error) {
+	index := findImageFile(s.offsets, offset)
+	return copy(buffer, s.image[s.sourceOffsets[index]+offset-s.offsets[index]:]), nil
+}
