@@ -32,8 +32,6 @@ type Conn struct {
 	remoteID   discovery.PeerID
 	protocol   string
 	outbound   bool
-	// polled is nil unless a [Poller] watches the connection.
-	polled *polledSocket
 	// isPunched marks a simultaneous open, whose first round-trip sample can be near zero on any path.
 	isPunched bool
 	// closeHooks are idempotent, and are set before the connection is handed out.
@@ -58,7 +56,7 @@ func (c *Conn) Protocol() string { return c.protocol }
 func (c *Conn) Outbound() bool { return c.outbound }
 
 // NetConn returns the connection beneath TLS, for socket options. It is a
-// *net.TCPConn for every connection that this package dials or accepts, until [Poller.Add].
+// *net.TCPConn for every connection that this package dials or accepts.
 func (c *Conn) NetConn() net.Conn { return unwrapSocket(c.socket) }
 
 func unwrapSocket(socket net.Conn) net.Conn {

@@ -4,51 +4,45 @@ import (
 	"bytes"
 	"crypto/rand"
 	"io"
+	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"pkgswarm/internal/testing/testcheck"
 )
 
-func TestTryFlushReturnsOnAFullSocketAndFlushSendsTheRest(t *testing.T) {
-	poller, sender, receiver := startPolledSession(t)
-	var polling sync.WaitGroup
-	defer polling.Wait()
-	defer poller.Interrupt()
-	polling.Go(func() {
-		for err := error(nil); err == nil; {
-			_, err = poller.Wait(true)
-		}
-	})
-
-	var err error
-	var expected []byte
-	chunk := make([]byte, 100_000)
-	for isFlushed := true; isFlushed; {
-		rand.Read(chunk)
-		expected = append(expected, chunk...)
-		testcheck.RequireNoError(t, sender.Buffer(chunk))
-		isFlushed, err = sender.TryFlush()
-		testcheck.RequireNoError(t, err)
-	}
-	actual := make([]byte, len(expected))
-	_, err = io.ReadFull(receiver, actual[:1])
-	testcheck.RequireNoError(t, err)
-	flushResult := make(chan error, 1)
-	go func() { flushResult <- sender.Flush() }()
-	_, err = io.ReadFull(receiver, actual[1:])
-	testcheck.RequireNoError(t, err)
-	testcheck.RequireNoError(t, <-flushResult)
-	if !bytes.Equal(actual, expected) {
-		t.Errorf("the %d received bytes differ from the buffered ones", len(actual))
-	}
+type writeCountingConn struct {
+	net.Conn
+	writeCount atomic.Int64
 }
 
-func TestUnsentControlRecordsAreLimited(t *testing.T) {
-	socket := &bufferedSocket{isBuffering: true}
-	_, err := socket.Write(make([]byte, maxUnrequestedBytes))
+func (c *writeCountingConn) Write(data []byte) (int, error) {
+	c.writeCount.Add(1)
+	return c.Conn.Write(data)
+}
+
+func TestBatchOfSeveralRecordsTakesOneWrite(t *testing.T) {
+	identity, err := NewIdentity()
 	testcheck.RequireNoError(t, err)
-	if _, err := socket.Write([]byte{0}); err == nil {
-		t.Errorf("expected an error after %d bytes", maxUnrequestedBytes)
+	clientEnd, serverEnd := net.Pipe()
+	var actual []byte
+	var receiver sync.WaitGroup
+	receiver.Go(func() {
+		if conn, err := identity.Server(t.Context(), serverEnd, SessionProtocol); err == nil {
+			actual, _ = io.ReadAll(conn)
+		}
+	})
+	socket := &writeCountingConn{Conn: clientEnd}
+	sender, err := identity.Client(t.Context(), socket, SessionProtocol)
+	testcheck.RequireNoError(t, err)
+	expected := make([]byte, 100_000)
+	rand.Read(expected)
+	socket.writeCount.Store(0)
+	testcheck.RequireNoError(t, sender.WriteBatch(expected))
+	sender.Close()
+	receiver.Wait()
+	if writeCount := socket.writeCount.Load(); writeCount != 1 || !bytes.Equal(actual, expected) {
+		t.Errorf("expected %d equal bytes in 1 write, actual %d bytes in %d", len(expected), len(actual), writeCount)
 	}
 }

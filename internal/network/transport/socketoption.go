@@ -13,9 +13,6 @@ import (
 
 // controlSocket calls control with the descriptor beneath conn, if there is one.
 func controlSocket(conn net.Conn, control func(descriptor int) error) error {
-	if polled, isPolled := unwrapSocket(conn).(*polledSocket); isPolled {
-		return polled.useDescriptor(control)
-	}
 	socket, isSocket := unwrapSocket(conn).(syscall.Conn)
 	if !isSocket {
 		return nil
@@ -36,7 +33,8 @@ func controlRawConn(rawConn syscall.RawConn, control func(descriptor int) error)
 	return errors.Join(controlErr, err)
 }
 
-// setRawOption sets an integer socket option with a raw system call.
+// setRawOption sets an integer socket option with a raw system call, which cannot block
+// and does not wake the runtime's monitor thread.
 func setRawOption(descriptor int, level, option uintptr, value int32) error {
 	_, _, errno := syscall.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), level, option, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
 	if errno != 0 {

@@ -22,7 +22,7 @@ func (e effects) Send(id discovery.PeerID, message *sessionpb.Message) {
 
 func (e effects) queueFrame(s *session, frame outboundFrame) {
 	if s.enqueueFrame(frame) {
-		e.claimedSessions = append(e.claimedSessions, s)
+		e.sessionsWithOutput = append(e.sessionsWithOutput, s)
 	}
 }
 

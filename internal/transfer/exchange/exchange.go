@@ -1,10 +1,8 @@
 // Package exchange moves pieces between the store, sessions and servers as the
-// scheduler directs. One event loop owns the scheduler. The loop is a mutex, not a
-// goroutine: whoever has events runs one iteration and then sends the output. That is
-// mostly the polling goroutine, which reads all sessions, so that a batch of frames
-// wakes only one thread. Hashing and piece reads happen outside the mutex, and disk
-// writes on other goroutines. A session has a goroutine of its own only while it has a
-// backlog or a message that must wait.
+// scheduler directs. One goroutine, the event loop, owns the scheduler and never
+// waits for the disk or the network. Each session has a reader, which verifies and
+// stores pieces, and a writer, which reads them from the store. Workers make server
+// requests, commit files and release them. All of them report to the loop with events.
 package exchange
 
 import (
@@ -74,12 +72,13 @@ type UploadPolicy = scheduler.UploadPolicy
 // concurrent use, also before Run, and only Run and Fetch block.
 type Exchange struct {
 	// Immutable.
-	config        Config
-	startTime     time.Time
-	wake          chan struct{}
-	downloadLimit *ratelimit.Bucket
-	uploadFiles   *fileCache
-	bans          *banList
+	config    Config
+	startTime time.Time
+	// wake starts an iteration at once, and frameArrived when the wakeLimiter allows.
+	wake, frameArrived chan struct{}
+	downloadLimit      *ratelimit.Bucket
+	uploadFiles        *fileCache
+	bans               *banList
 	// ctx ends with Run. It bounds the goroutines in workers.
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -89,28 +88,24 @@ type Exchange struct {
 
 	// Guarded by mutex. Only the event loop modifies downloads.
 	mutex          sync.Mutex
-	events         []func()
+	events         []event
 	downloads      map[index.BlobKey]*download
 	publishedStats Stats
 
-	// Owned by the event loop, which is the goroutine that holds loopMutex.
-	loopMutex sync.Mutex
-	poller    *transport.Poller[*session]
-	// now is the scheduler's time, and advanceAt the time at which it must run without an event.
-	now, advanceAt time.Duration
-	// pollAt, if not zero, ends the pause that the wake limit imposes on polls and on advanceAt.
-	pollAt         time.Duration
-	timerExpiresAt time.Duration
-	// claimedSessions have output that the current iteration must start to write.
-	claimedSessions []*session
-	scheduler       *scheduler.Scheduler
-	sessions        map[discovery.PeerID]*session
-	stats           Stats
-	gossip          gossipState
-	slots           slotTable
-	reservations    map[index.BlobKey]*bitset.BitSet
-	startingRelays  map[index.BlobKey]bool
-	stallCheckAt    time.Duration
+	// Owned by the event loop. now is the scheduler's time.
+	now         time.Duration
+	spareEvents []event
+	wakeLimiter wakeLimiter
+	// sessionsWithOutput holds the sessions whose writer the current iteration must wake.
+	sessionsWithOutput []*session
+	scheduler          *scheduler.Scheduler
+	sessions           map[discovery.PeerID]*session
+	stats              Stats
+	gossip             gossipState
+	slots              slotTable
+	reservations       map[index.BlobKey]*bitset.BitSet
+	startingRelays     map[index.BlobKey]bool
+	stallCheckAt       time.Duration
 	// lookup belongs to the message that the scheduler is handling.
 	lookup      *storeLookup
 	completions *lru.Cache[index.BlobKey, completion]
@@ -122,6 +117,7 @@ func New(config Config) *Exchange {
 		config:         config,
 		startTime:      time.Now(),
 		wake:           make(chan struct{}, 1),
+		frameArrived:   make(chan struct{}, 1),
 		downloadLimit:  new(ratelimit.Bucket),
 		slots:          slotTable{positions: make(map[uint64][]uint64)},
 		reservations:   make(map[index.BlobKey]*bitset.BitSet),

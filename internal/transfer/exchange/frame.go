@@ -1,11 +1,12 @@
 package exchange
 
 import (
+	"bufio"
+	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"math/bits"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -24,8 +25,8 @@ import (
 const (
 	maxMessageSize = index.MaxStateSize + 512<<10
 	maxPieceIndex  = index.MaxBlobSize / index.MaxPieceSize
-	// readChunkSize is the free space that a read needs: the content of one TLS record.
-	readChunkSize = 16 << 10
+	// readBufferSize holds several messages. Longer bodies bypass the buffer.
+	readBufferSize = 512
 )
 
 // pieceID names a piece or a piece hash list.
@@ -34,7 +35,19 @@ type pieceID struct {
 	index int
 }
 
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+// bufferPools[i] holds buffers of 1<<i bytes, so that a session that waits for a small piece holds no large buffer.
+var bufferPools [bits.UintSize]sync.Pool
+
+// acquireBuffer returns a buffer of at least size bytes, for [releaseBuffer].
+func acquireBuffer(size int) *[]byte {
+	sizeClass := bits.Len(uint(max(size, readBufferSize) - 1))
+	if buffer, isPooled := bufferPools[sizeClass].Get().(*[]byte); isPooled {
+		return buffer
+	}
+	return new(make([]byte, 1<<sizeClass))
+}
+
+func releaseBuffer(buffer *[]byte) { bufferPools[bits.Len(uint(len(*buffer)-1))].Put(buffer) }
 
 func appendMessageFrame(buffer []byte, message *sessionpb.Message) ([]byte, error) {
 	buffer = binary.AppendUvarint(buffer, 2*uint64(proto.Size(message)))
@@ -48,93 +61,92 @@ func appendPieceFrame(buffer []byte, piece pieceID, data []byte) []byte {
 	return append(buffer, data...)
 }
 
-// errIncompleteFrame reports that the next frame has not arrived completely.
-var errIncompleteFrame = errors.New("incomplete frame")
-
 // inboundFrame is a received frame. Its body is valid until the next call of its [frameReader].
 type inboundFrame struct {
 	isMessage bool
 	piece     pieceID
 	body      []byte
-	// encodedSize includes the header, and a body that is discarded.
-	encodedSize int
 }
 
-// frameReader splits a stream into frames. It holds a buffer only while a frame is incomplete.
+// frameReader splits a stream into frames. It holds no pooled buffer while it waits for a header.
 type frameReader struct {
-	buffer *[]byte
-	// offset is where the next frame starts. It exceeds the buffer while a body is being discarded.
-	offset int
+	source *bufio.Reader
+	// lookUpPieceHashesSize returns the size of the piece hash list that a download needs, or zero.
+	lookUpPieceHashesSize func(index.BlobKey) int
+	body                  *[]byte
 }
 
-// readInput reads from source once.
-func (r *frameReader) readInput(source io.Reader) (int, error) {
-	if r.buffer == nil {
-		r.buffer = bufferPool.Get().(*[]byte)
-		*r.buffer = (*r.buffer)[:0]
-	}
-	data := *r.buffer
-	if consumedCount := min(r.offset, len(data)); consumedCount > 0 {
-		data = data[:copy(data, data[consumedCount:])]
-		r.offset -= consumedCount
-	}
-	data = slices.Grow(data, readChunkSize)
-	readCount, err := source.Read(data[len(data):cap(data)])
-	if *r.buffer = data[:len(data)+readCount]; len(*r.buffer) == 0 {
-		bufferPool.Put(r.buffer)
-		r.buffer = nil
-	}
-	if readCount > 0 {
-		return readCount, nil // The next read repeats the error.
-	}
-	return 0, err
+func newFrameReader(source io.Reader, lookUpPieceHashesSize func(index.BlobKey) int) *frameReader {
+	return &frameReader{source: bufio.NewReaderSize(source, readBufferSize), lookUpPieceHashesSize: lookUpPieceHashesSize}
 }
 
-// peekFrame returns the next frame without consuming it, or errIncompleteFrame.
-func (r *frameReader) peekFrame(getPieceHashesSize func(index.BlobKey) int) (frame inboundFrame, err error) {
-	if r.buffer == nil || r.offset >= len(*r.buffer) {
-		return frame, errIncompleteFrame
+// readFrame returns the next frame. The error wraps [scheduler.ErrProtocol] if that is malformed.
+func (r *frameReader) readFrame() (inboundFrame, error) {
+	if r.body != nil {
+		releaseBuffer(r.body)
+		r.body = nil
 	}
-	data := (*r.buffer)[r.offset:]
-	frame.isMessage = data[0]%2 == 0
+	frame, size, err := r.readHeader()
+	if err != nil {
+		return frame, err
+	}
+	// A large list that no download needs is not buffered, and counts as a rejection.
+	if !frame.isMessage && size > index.MaxPieceSize && size > r.lookUpPieceHashesSize(frame.piece.key) {
+		_, err = r.source.Discard(size)
+		return frame, err
+	}
+	if size > index.MaxPieceSize {
+		// The buffer grows with the data that arrives, not with the size that the neighbor claims.
+		var body bytes.Buffer
+		_, err = io.CopyN(&body, r.source, int64(size))
+		frame.body = body.Bytes()
+		return frame, err
+	}
+	r.body = acquireBuffer(size)
+	frame.body = (*r.body)[:size]
+	_, err = io.ReadFull(r.source, frame.body)
+	return frame, err
+}
+
+func (r *frameReader) readHeader() (frame inboundFrame, size int, err error) {
 	var fields [3]uint64
-	for fieldIndex := range fields {
-		value, length := binary.Uvarint(data)
-		if length == 0 {
-			return frame, errIncompleteFrame
-		} else if length < 0 {
-			return frame, fmt.Errorf("%w: field %d of a frame header exceeds 64 bits", scheduler.ErrProtocol, fieldIndex)
+	for fieldIndex := 0; fieldIndex < len(fields) && !frame.isMessage; fieldIndex++ {
+		fields[fieldIndex], err = r.readVarint()
+		if err != nil {
+			return frame, 0, err
 		}
-		fields[fieldIndex], data = value, data[length:]
-		if frame.encodedSize += length; frame.isMessage {
-			break
-		}
+		frame.isMessage = fields[0]%2 == 0
 	}
-	size, key, encodedIndex := fields[0]/2, index.BlobKey(fields[1]), fields[2]
+	length, key, encodedIndex := fields[0]/2, index.BlobKey(fields[1]), fields[2]
 	if encodedIndex > maxPieceIndex {
-		return frame, fmt.Errorf("%w: piece index %d exceeds the limit of %d", scheduler.ErrProtocol, encodedIndex-1, maxPieceIndex-1)
+		return frame, 0, fmt.Errorf("%w: piece index %d exceeds the limit of %d",
+			scheduler.ErrProtocol, encodedIndex-1, maxPieceIndex-1)
 	}
 	frame.piece = pieceID{key, int(encodedIndex) - 1}
-	sizeLimit := uint64(index.MaxPieceSize)
+	limit := uint64(index.MaxPieceSize)
 	if frame.isMessage {
-		sizeLimit = maxMessageSize
+		limit = maxMessageSize
 	} else if frame.piece.index == scheduler.PieceHashesIndex {
-		sizeLimit = index.MaxPieceHashesSize
+		limit = index.MaxPieceHashesSize
 	}
-	if size > sizeLimit {
-		return frame, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", scheduler.ErrProtocol, size, sizeLimit)
+	if length > limit {
+		return frame, 0, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", scheduler.ErrProtocol, length, limit)
 	}
-	frame.encodedSize += int(size)
-	// A large list that no download needs is not buffered, and counts as a rejection.
-	if !frame.isMessage && size > index.MaxPieceSize && int(size) > getPieceHashesSize(key) {
-		return frame, nil
-	}
-	if int(size) > len(data) {
-		return frame, errIncompleteFrame
-	}
-	frame.body = data[:size]
-	return frame, nil
+	return frame, int(length), nil
 }
 
-// consumeFrame advances past the frame that peekFrame returned.
-func (r *frameReader) consumeFrame(frame inboundFrame) { r.offset += frame.encodedSize }
+// readVarint differs from [binary.ReadUvarint] in that it tells an overflow from a read error.
+func (r *frameReader) readVarint() (uint64, error) {
+	for encoded := make([]byte, 0, binary.MaxVarintLen64+1); ; {
+		nextByte, err := r.source.ReadByte()
+		if err != nil {
+			return 0, err
+		}
+		encoded = append(encoded, nextByte)
+		if value, length := binary.Uvarint(encoded); length > 0 {
+			return value, nil
+		} else if length < 0 {
+			return 0, fmt.Errorf("%w: a field of a frame header exceeds 64 bits", scheduler.ErrProtocol)
+		}
+	}
+}

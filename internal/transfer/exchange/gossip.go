@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/wire/sessionpb"
 	"pkgswarm/internal/network/transport"
@@ -114,15 +115,12 @@ func (e *Exchange) advanceGossip(now time.Duration) time.Duration {
 
 // exchangeState adopts the neighbor's state and answers its version. It runs
 // outside the event loop, because it verifies signatures and writes to disk.
-func (e *Exchange) exchangeState(s *session, message *sessionpb.Message, mayBlock bool) error {
+func (e *Exchange) exchangeState(s *session, message *sessionpb.Message) error {
 	if e.config.Gossip == nil {
 		return nil
 	}
 	// A state costs a signature check, and a contact request a reply.
 	if len(message.State) > 0 || message.ContactRequest {
-		if !mayBlock {
-			return errMustBlock
-		}
 		if err := s.gossip.costlyMessages.Wait(e.ctx); err != nil {
 			return err
 		}
@@ -134,14 +132,11 @@ func (e *Exchange) exchangeState(s *session, message *sessionpb.Message, mayBloc
 	}
 	if len(message.StateVersion) > 0 {
 		if state := e.config.Gossip.EncodeNewer(message.StateVersion); state != nil {
-			if !mayBlock {
-				return errMustBlock
-			}
 			if err := s.gossip.stateReplies.Wait(e.ctx); err != nil {
 				return err
 			}
 			if s.enqueueFrame(outboundFrame{message: &sessionpb.Message{State: state}}) {
-				e.startWriting(s)
+				notify.SendSignal(s.outputQueued)
 			}
 		}
 	}

@@ -41,18 +41,15 @@ func TestDecodedSizeOfEveryKindOfListIsLimited(t *testing.T) {
 
 // readAllFrames returns the frames of source, and the error that ended them.
 func readAllFrames(source io.Reader, pieceHashesSize int) (frames []inboundFrame, err error) {
-	var reader frameReader
-	for err == nil {
-		var frame inboundFrame
-		if frame, err = reader.peekFrame(func(index.BlobKey) int { return pieceHashesSize }); err == nil {
-			reader.consumeFrame(frame)
-			frame.body = bytes.Clone(frame.body)
-			frames = append(frames, frame)
-		} else if errors.Is(err, errIncompleteFrame) {
-			_, err = reader.readInput(source)
+	reader := newFrameReader(source, func(index.BlobKey) int { return pieceHashesSize })
+	for {
+		frame, err := reader.readFrame()
+		if err != nil {
+			return frames, err
 		}
+		frame.body = bytes.Clone(frame.body)
+		frames = append(frames, frame)
 	}
-	return frames, err
 }
 
 func TestFramesSurviveASplitAtEveryByte(t *testing.T) {

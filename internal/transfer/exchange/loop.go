@@ -1,100 +1,90 @@
 package exchange
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"slices"
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
-	"pkgswarm/internal/network/transport"
 )
 
 // minTimerDelay lets one expiry send several pieces on a fast link.
 const minTimerDelay = 500 * time.Microsecond
 
-// Run applies events until ctx is canceled. It then closes every session and returns nil.
-func (e *Exchange) Run(ctx context.Context) (err error) {
-	if e.poller, err = transport.NewPoller[*session](); err == nil {
-		defer e.poller.Close()
-		err = e.serveEvents(ctx)
+// event is a call that the event loop makes.
+type event struct {
+	postedAt time.Duration
+	// session is set for a received frame, which is dropped if the session has ended.
+	session *session
+	apply   func()
+}
+
+// Run is the event loop. It applies events until ctx is canceled, and then closes every session and returns nil.
+func (e *Exchange) Run(ctx context.Context) error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		advanceAt := e.runIteration()
+		allowedAt := e.wakeLimiter.recordWake(e.now, e.bytesUploaded.Load()+e.bytesFromSessions.Load())
+		if !e.waitUntil(ctx, timer, allowedAt, nil) {
+			e.waitUntil(ctx, timer, advanceAt, e.frameArrived)
+		}
 	}
-	// Not deferred: after a panic in an iteration it would wait forever for loopMutex.
 	e.shutDown()
-	return err
+	return nil
 }
 
-func (e *Exchange) serveEvents(ctx context.Context) error {
-	defer e.poller.Interrupt()
-	pollResult := make(chan error, 1)
-	e.workers.Go(func() { pollResult <- e.pollSessions() })
-	for {
-		e.runIteration(func() {})
-		select {
-		case <-ctx.Done():
-			return nil
-		case err := <-pollResult:
-			return err
-		case <-e.wake:
-		}
+// waitUntil waits until deadline, and reports whether a signal or the end of ctx interrupted it.
+func (e *Exchange) waitUntil(
+	ctx context.Context, timer *time.Timer, deadline time.Duration, frameArrived <-chan struct{},
+) (isInterrupted bool) {
+	delay := deadline - time.Since(e.startTime)
+	if delay <= 0 {
+		return false
 	}
+	timer.Reset(delay)
+	select {
+	case <-timer.C:
+		return false
+	case <-ctx.Done():
+	case <-e.wake:
+	case <-frameArrived:
+	}
+	return true
 }
 
-// pollSessions runs an iteration for each batch of input and each expiry of the timer, until the poller fails.
-func (e *Exchange) pollSessions() error {
-	var batch inputBatch
-	var limiter wakeLimiter
-	var countedUploadBytes int64
-	for pollAt := time.Duration(0); ; batch.reset() {
-		readableSessions, err := e.poller.Wait(pollAt == 0)
-		if err != nil {
-			return err
-		}
-		wokeAt := time.Since(e.startTime)
-		var blockedSessions []*session
-		for _, s := range readableSessions {
-			limiter.recordInput(wokeAt, s)
-			err := e.readAvailable(s, &batch)
-			if err == nil {
-				continue
-			}
-			_ = s.conn.SetPolling(false) // It fails only for a closed connection, which is not polled.
-			if errors.Is(err, errMustBlock) {
-				blockedSessions = append(blockedSessions, s)
-			} else {
-				batch.events = append(batch.events, inputEvent{s, s.inputArrivedAt, func() { e.removeSession(s, err) }})
-			}
-		}
-		e.runIteration(func() {
-			e.applyInput(batch.events)
-			pollAt = 0
-			if len(readableSessions) > 0 || wokeAt >= e.advanceAt {
-				uploadBytes := e.bytesUploaded.Load() - countedUploadBytes
-				countedUploadBytes += uploadBytes
-				if allowedAt := limiter.recordWake(wokeAt, batch.byteCount+uploadBytes); allowedAt > time.Since(e.startTime) {
-					pollAt = allowedAt
-				}
-			}
-			// The timer may have expired, so it must be set again even for the same time.
-			e.pollAt, e.timerExpiresAt = pollAt, 0
-		})
-		for _, s := range blockedSessions {
-			e.startReader(s)
-		}
+// runIteration applies the posted events, advances the scheduler and wakes the
+// writers. It returns the time at which it must run again without an event.
+func (e *Exchange) runIteration() time.Duration {
+	e.applyPostedEvents()
+	e.setTime(time.Since(e.startTime))
+	advanceAt := min(e.scheduler.Advance(), e.advanceGossip(e.now), e.uploadFiles.releaseIdle(e.now), e.checkStalls(e.now))
+	e.publishStats()
+	for _, s := range e.sessionsWithOutput {
+		notify.SendSignal(s.outputQueued)
 	}
+	clear(e.sessionsWithOutput)
+	e.sessionsWithOutput = e.sessionsWithOutput[:0]
+	return max(advanceAt, e.now+minTimerDelay)
 }
 
-// applyInput applies each event at the time at which the kernel received its frame,
-// so that the scheduler does not mistake the wait for a poll for network delay.
-func (e *Exchange) applyInput(events []inputEvent) {
-	slices.SortStableFunc(events, func(a, b inputEvent) int { return cmp.Compare(a.arrivedAt, b.arrivedAt) })
-	for _, event := range events {
-		if e.sessions[event.session.id] == event.session {
-			e.setTime(event.arrivedAt)
-			event.apply()
+// applyPostedEvents applies each event at the time of its posting, so
+// that the scheduler does not mistake the wait for the loop for network delay.
+func (e *Exchange) applyPostedEvents() {
+	e.mutex.Lock()
+	events := e.events
+	e.events = e.spareEvents
+	e.mutex.Unlock()
+	for _, posted := range events {
+		e.setTime(posted.postedAt)
+		if s := posted.session; s == nil {
+			posted.apply()
+		} else if e.sessions[s.id] == s {
+			e.wakeLimiter.recordInput(e.now, s)
+			posted.apply()
 		}
 	}
+	clear(events)
+	e.spareEvents = events[:0]
 }
 
 func (e *Exchange) setTime(now time.Duration) {
@@ -102,47 +92,11 @@ func (e *Exchange) setTime(now time.Duration) {
 	e.scheduler.SetTime(e.now)
 }
 
-// runIteration runs the event loop once on the calling goroutine: it calls apply, applies
-// the posted events, advances the scheduler and sends the output. The caller holds no lock.
-func (e *Exchange) runIteration(apply func()) {
-	e.loopMutex.Lock()
-	if e.ctx.Err() != nil {
-		e.loopMutex.Unlock()
-		return
-	}
-	apply()
-	now := time.Since(e.startTime)
-	e.setTime(now)
-	e.applyPostedEvents()
-	e.advanceAt = min(e.scheduler.Advance(), e.advanceGossip(now), e.uploadFiles.releaseIdle(now), e.checkStalls(now))
-	e.publishStats()
-	if expiresAt := cmp.Or(e.pollAt, max(e.advanceAt, now+minTimerDelay)); expiresAt != e.timerExpiresAt {
-		e.timerExpiresAt = expiresAt
-		e.poller.SetTimer(expiresAt - now)
-	}
-	claimedSessions := e.claimedSessions
-	e.claimedSessions = nil
-	e.loopMutex.Unlock()
-	e.startWritingAll(claimedSessions)
-}
-
-func (e *Exchange) applyPostedEvents() {
-	e.mutex.Lock()
-	events := e.events
-	e.events = nil
-	e.mutex.Unlock()
-	for _, apply := range events {
-		apply()
-	}
-}
-
 func (e *Exchange) shutDown() {
-	e.loopMutex.Lock()
 	e.mutex.Lock()
 	e.cancel(ErrStopped)
 	e.mutex.Unlock()
-	e.loopMutex.Unlock()
-	// No iteration runs from here on. Pending events may own connections and files.
+	// No event is accepted from here on. Pending events may own connections and files.
 	e.applyPostedEvents()
 	for _, s := range e.sessions {
 		s.close()
@@ -155,15 +109,31 @@ func (e *Exchange) shutDown() {
 	e.workers.Wait()
 }
 
-// postEvent queues apply for the event loop. It returns false if Run has ended. The
-// queue is bounded because each producer waits for its events or holds a download slot.
-func (e *Exchange) postEvent(apply func()) bool {
+// postEvent queues apply for the event loop, and never blocks. It returns false if Run has ended.
+// The queue has no limit. It stays short because the loop never waits for I/O, and because
+// the only remote producers, the sessions' readers, wait for their events (maxPendingInput).
+func (e *Exchange) postEvent(apply func()) bool { return e.queueEvent(event{apply: apply}, e.wake) }
+
+func (e *Exchange) queueEvent(posted event, signal chan<- struct{}) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.ctx.Err() != nil {
 		return false
 	}
-	e.events = append(e.events, apply)
-	notify.SendSignal(e.wake)
+	posted.postedAt = time.Since(e.startTime)
+	e.events = append(e.events, posted)
+	notify.SendSignal(signal)
 	return true
+}
+
+// runOnLoop is like postEvent, but waits until apply has returned.
+func (e *Exchange) runOnLoop(apply func()) {
+	applied := make(chan struct{})
+	isPosted := e.postEvent(func() {
+		apply()
+		close(applied)
+	})
+	if isPosted {
+		<-applied
+	}
 }

@@ -25,7 +25,7 @@ func TestNeighborThatDoesNotReadBlocksNoOtherSession(t *testing.T) {
 	defer stalled.dialNode(t, uploader).Close()
 	testcheck.WaitUntil(t, "the session is open", func() bool { return uploader.Stats().NeighborCount == 1 })
 	for queueLength := 0; queueLength < 1000; {
-		uploader.runIteration(func() {
+		uploader.runOnLoop(func() {
 			effects{uploader.Exchange}.SendPiece(stalled.config.ID, blob.Key, 0, index.MinPieceSize)
 			s := uploader.sessions[stalled.config.ID]
 			s.mutex.Lock()
@@ -60,13 +60,8 @@ func TestCorruptionFoundByAnUploadEndsTheDownload(t *testing.T) {
 	file, err := node.config.Store.Acquire(blob.Blob)
 	testcheck.RequireNoError(t, err)
 	testcheck.RequireNoError(t, errors.Join(file.WriteAll(bytes.NewReader(blob.Content)), file.Commit(), os.Truncate(file.Path(), 1)))
-	testcheck.WaitUntil(t, "the loop runs", func() bool {
-		node.loopMutex.Lock()
-		defer node.loopMutex.Unlock()
-		return node.now > 0
-	})
 	var d *download
-	node.runIteration(func() {
+	node.runOnLoop(func() {
 		d, _ = node.addDownload(index.Location{Blob: blob.Blob}, file)
 		node.scheduler.StartDownload(scheduler.Download{Blob: blob.Blob})
 	})
@@ -93,7 +88,7 @@ func TestShutdownEndsAFetchWithErrStopped(t *testing.T) {
 }
 
 // A session through an HTTPS proxy has no descriptor of its own either.
-func TestSessionThatCannotBePolledTransfersABlob(t *testing.T) {
+func TestSessionWithoutADescriptorTransfersABlob(t *testing.T) {
 	blob := storetest.GenerateBlob(1, 1<<20)
 	uploader, downloader := startNode(t, false, "", blob), startNode(t, false, "")
 	clientEnd, serverEnd := net.Pipe()
@@ -108,22 +103,20 @@ func TestSessionThatCannotBePolledTransfersABlob(t *testing.T) {
 	downloader.fetchAndCompare(t, blob)
 }
 
-func TestSessionIsPolledAgainAfterABurstThatExceedsTheBatchLimit(t *testing.T) {
+func TestSessionContinuesAfterABurstThatExceedsThePendingInputLimit(t *testing.T) {
 	node := startNode(t, false, "")
 	conn := startNode(t, false, "").dialNode(t, node)
 	defer conn.Close()
 	testcheck.RequireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
-	var reader frameReader
-	for _, emptyMessageCount := range []int{2 * maxBatchLength, 0} {
+	reader := newFrameReader(conn, nil)
+	for _, emptyMessageCount := range []int{16 * maxPendingInput / eventSize, 0} {
 		input, err := appendMessageFrame(make([]byte, emptyMessageCount), &sessionpb.Message{Offers: []*sessionpb.Offer{{}}})
 		testcheck.RequireNoError(t, err)
 		_, err = conn.Write(input)
 		for reply := (&sessionpb.Message{}); err == nil && len(reply.Answers) == 0; {
-			if frame, peekErr := reader.peekFrame(nil); peekErr == nil {
-				reader.consumeFrame(frame)
+			var frame inboundFrame
+			if frame, err = reader.readFrame(); err == nil {
 				reply, err = decodeMessage(frame.body)
-			} else {
-				_, err = reader.readInput(conn)
 			}
 		}
 		testcheck.RequireNoError(t, err)

@@ -4,10 +4,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"time"
 
 	"pkgswarm/internal/format/index"
-	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/transfer/scheduler"
 )
@@ -16,113 +14,48 @@ const (
 	// A neighbor's messages without a piece are delayed beyond this rate and burst.
 	maxMessageRate  = 10_000
 	maxMessageBurst = 10_000
-	// These limit the memory of one poll. Sessions with further input get a goroutine.
-	maxBatchLength       = 4096
-	maxBatchMessageBytes = 128 << 10
-	// A piece hash list makes the store verify a resumed file, which takes long if the list exceeds this size.
-	maxInlinePieceHashesSize = 256 * sha256.Size
+	// A reader waits for the event loop after maxPendingInput bytes of messages. Each frame adds eventSize.
+	maxPendingInput = 16 << 10
+	eventSize       = 32
 )
 
-// errMustBlock reports a frame that the polling goroutine cannot handle, because it must wait for a limit or the disk.
-var errMustBlock = errors.New("frame requires a blocking call")
-
-// inputEvent applies one received frame.
-type inputEvent struct {
-	session   *session
-	arrivedAt time.Duration
-	apply     func()
-}
-
-// inputBatch collects the frames that share an iteration.
-type inputBatch struct {
-	mayBlock     bool
-	events       []inputEvent
-	byteCount    int64
-	messageBytes int
-}
-
-func (b *inputBatch) reset() {
-	clear(b.events)
-	b.events, b.byteCount, b.messageBytes = b.events[:0], 0, 0
-}
-
-// startReader reads s on a goroutine of its own, which may block, until the poller can take over.
-func (e *Exchange) startReader(s *session) {
-	e.workers.Go(func() {
-		var err error
-		for batch := (inputBatch{mayBlock: true}); err == nil; batch.reset() {
-			if err = e.receiveFrames(s, &batch); len(batch.events) > 0 {
-				e.runIteration(func() { e.applyInput(batch.events) })
-			}
-			if err == nil {
-				_, err = s.input.readInput(s.conn)
-			}
-		}
-		if errors.Is(err, transport.ErrNoInput) {
-			err = s.conn.SetPolling(true)
-		}
-		e.closeOnError(s, err)
-	})
-}
-
-// readAvailable adds the input of a session that the poller reported to batch. It never waits for the network.
-func (e *Exchange) readAvailable(s *session, batch *inputBatch) error {
-	for {
-		readCount, err := s.input.readInput(s.conn)
-		if errors.Is(err, transport.ErrNoInput) {
-			return nil
-		} else if err != nil {
+// readSession passes the frames of s to the event loop until the connection fails.
+func (e *Exchange) readSession(s *session) error {
+	input := newFrameReader(s.conn, e.lookUpPieceHashesSize)
+	for pendingInput := 0; ; {
+		frame, err := input.readFrame()
+		if err != nil {
 			return err
 		}
-		batch.byteCount += int64(readCount)
-		if err := e.receiveFrames(s, batch); err != nil {
-			return err
-		}
-	}
-}
-
-// receiveFrames adds the buffered frames of s to batch. A frame that fails stays buffered.
-func (e *Exchange) receiveFrames(s *session, batch *inputBatch) error {
-	for {
-		frame, err := s.input.peekFrame(e.getPieceHashesSize)
 		var apply func()
-		switch {
-		case errors.Is(err, errIncompleteFrame):
-			return nil
-		case err != nil:
-		case !batch.mayBlock && len(batch.events) >= maxBatchLength:
-			err = errMustBlock
-		case frame.isMessage:
-			apply, err = e.receiveMessage(s, frame.body, batch)
-		case !batch.mayBlock && frame.piece.index == scheduler.PieceHashesIndex && len(frame.body) > maxInlinePieceHashesSize:
-			err = errMustBlock
-		default:
-			apply, err = e.receivePiece(s, frame.piece, frame.body, batch.mayBlock)
+		if frame.isMessage {
+			pendingInput += len(frame.body)
+			apply, err = e.receiveMessage(s, frame.body)
+		} else {
+			apply, err = e.receivePiece(s, frame.piece, frame.body)
 		}
 		if err != nil {
 			return err
 		}
-		s.input.consumeFrame(frame)
-		age := s.conn.MeasureInputAge()
-		s.inputArrivedAt = max(s.inputArrivedAt, time.Since(e.startTime)-age)
-		batch.events = append(batch.events, inputEvent{s, s.inputArrivedAt, apply})
+		e.queueEvent(event{session: s, apply: apply}, e.frameArrived)
+		pendingInput += eventSize
+		if pendingInput >= maxPendingInput {
+			pendingInput = 0
+			e.runOnLoop(func() {})
+		}
 	}
 }
 
 // receiveMessage decodes a message and returns the event that applies it.
-func (e *Exchange) receiveMessage(s *session, body []byte, batch *inputBatch) (func(), error) {
-	if batch.mayBlock {
-		if err := s.messageLimiter.Wait(e.ctx); err != nil {
-			return nil, err
-		}
-	} else if batch.messageBytes += len(body); batch.messageBytes > maxBatchMessageBytes || !s.messageLimiter.Allow() {
-		return nil, errMustBlock
+func (e *Exchange) receiveMessage(s *session, body []byte) (func(), error) {
+	if err := s.messageLimiter.Wait(e.ctx); err != nil {
+		return nil, err
 	}
 	message, err := decodeMessage(body)
 	if err != nil {
 		return nil, err
 	}
-	if err := e.exchangeState(s, message, batch.mayBlock); err != nil {
+	if err := e.exchangeState(s, message); err != nil {
 		return nil, err
 	}
 	lookup := e.lookUpSubscriptions(message)
@@ -136,7 +69,7 @@ func (e *Exchange) receiveMessage(s *session, body []byte, batch *inputBatch) (f
 
 // receivePiece verifies and stores a piece and returns the event that reports it.
 // Empty data is a rejection.
-func (e *Exchange) receivePiece(s *session, piece pieceID, data []byte, mayBlock bool) (func(), error) {
+func (e *Exchange) receivePiece(s *session, piece pieceID, data []byte) (func(), error) {
 	e.mutex.Lock()
 	d := e.downloads[piece.key]
 	e.mutex.Unlock()
@@ -158,14 +91,11 @@ func (e *Exchange) receivePiece(s *session, piece pieceID, data []byte, mayBlock
 			if isNeeded = !d.location.NeedsPieceHashes() || d.file.PieceHashes() != nil; !isNeeded {
 				return nil
 			}
-			if mayBlock {
-				return d.file.WritePiece(piece.index, data)
+			if err := d.file.BufferPiece(piece.index, data); !errors.Is(err, store.ErrBufferFull) {
+				return err
 			}
-			return d.file.BufferPiece(piece.index, data)
+			return d.file.WritePiece(piece.index, data)
 		})
-		if errors.Is(storeErr, store.ErrBufferFull) {
-			return nil, errMustBlock
-		}
 		if errors.Is(storeErr, index.ErrHashMismatch) {
 			return nil, storeErr
 		}
@@ -189,8 +119,8 @@ func (e *Exchange) receivePiece(s *session, piece pieceID, data []byte, mayBlock
 	}, nil
 }
 
-// getPieceHashesSize returns the size of the piece hash list of the download with key, or zero if there is none.
-func (e *Exchange) getPieceHashesSize(key index.BlobKey) int {
+// lookUpPieceHashesSize returns the size of the piece hash list of the download with key, or zero if there is none.
+func (e *Exchange) lookUpPieceHashesSize(key index.BlobKey) int {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if d := e.downloads[key]; d != nil {

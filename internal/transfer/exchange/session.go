@@ -32,16 +32,14 @@ type session struct {
 	openedAt time.Time
 	isLocal  bool
 	close    func()
+	// closed is closed by close. outputQueued wakes the writer.
+	closed, outputQueued chan struct{}
 
 	// Guarded by mutex.
 	mutex sync.Mutex
 	queue []outboundFrame
-	// isClaimed is set while one goroutine is responsible for writing queue.
-	isClaimed bool
 
-	// Owned by the polling goroutine while polling is enabled, and otherwise by [Exchange.startReader].
-	input          frameReader
-	inputArrivedAt time.Duration
+	// messageLimiter is owned by the reader.
 	messageLimiter *rate.Limiter
 
 	// activePeriodEnd is owned by the [wakeLimiter].
@@ -57,11 +55,16 @@ func newSession(conn *transport.Conn, isOrigin bool) *session {
 	s.openedAt = time.Now()
 	s.isLocal = conn.IsOnLAN()
 	s.messageLimiter = rate.NewLimiter(maxMessageRate, maxMessageBurst)
-	s.close = sync.OnceFunc(func() { _ = conn.Close() })
+	s.closed = make(chan struct{})
+	s.outputQueued = make(chan struct{}, 1)
+	s.close = sync.OnceFunc(func() {
+		close(s.closed)
+		_ = conn.Close()
+	})
 	return s
 }
 
-// enqueueFrame queues frame. If it returns true, the caller has claimed s and must call [Exchange.startWriting].
+// enqueueFrame queues frame. If it returns true, the caller must signal outputQueued.
 func (s *session) enqueueFrame(frame outboundFrame) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -69,17 +72,15 @@ func (s *session) enqueueFrame(frame outboundFrame) bool {
 		s.close()
 		return false
 	}
-	wasClaimed := s.isClaimed
-	s.queue, s.isClaimed = append(s.queue, frame), true
-	return !wasClaimed
+	s.queue = append(s.queue, frame)
+	return len(s.queue) == 1
 }
 
-// dequeueFrames empties the queue. If there is no frame, it ends the caller's claim.
 func (s *session) dequeueFrames() []outboundFrame {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	frames := s.queue
-	s.queue, s.isClaimed = nil, len(frames) > 0
+	s.queue = nil
 	return frames
 }
 
@@ -103,8 +104,8 @@ func (e *Exchange) addSession(s *session) {
 	}
 	e.sessions[s.id] = s
 	e.startGossip(s)
-	e.poller.Add(s.conn, s)
-	e.startReader(s)
+	e.workers.Go(func() { e.closeOnError(s, e.readSession(s)) })
+	e.workers.Go(func() { e.closeOnError(s, e.writeSession(s)) })
 }
 
 func (e *Exchange) closeOnError(s *session, err error) {

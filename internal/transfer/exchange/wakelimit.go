@@ -3,8 +3,8 @@ package exchange
 import "time"
 
 const (
-	// A busy node polls its sessions minWakeRate times per second, or once for each
-	// bytesPerWake of traffic if that is more often. After an idle period, wakeBurst polls are immediate.
+	// A busy node runs its event loop minWakeRate times per second, or once for each
+	// bytesPerWake of traffic if that is more often. After an idle period, wakeBurst iterations are immediate.
 	minWakeRate  = 50
 	bytesPerWake = 64 << 10
 	wakeBurst    = 64
@@ -16,12 +16,13 @@ const (
 	activityPeriod    = time.Second
 )
 
-// wakeLimiter is a token bucket that makes the frames of different sessions share a
-// wake-up. With cold caches a wake-up costs several times as much as a frame (journal/session-polling.md).
+// wakeLimiter is a token bucket that makes the frames of different sessions share an iteration
+// and its writes. With cold caches a wake-up costs several frames (journal/session-polling.md).
 type wakeLimiter struct {
 	usedTokens  float64
 	trafficRate float64 // bytes per second, sent and received
 	updatedAt   time.Duration
+	totalBytes  int64
 
 	// activeCount sessions have had input in the period that ends at periodEnd.
 	activeCount  int
@@ -42,8 +43,10 @@ func (l *wakeLimiter) recordInput(now time.Duration, s *session) {
 	}
 }
 
-// recordWake counts a wake-up that transferred byteCount bytes, and returns the earliest time of the next.
-func (l *wakeLimiter) recordWake(now time.Duration, byteCount int64) time.Duration {
+// recordWake counts a wake-up, and returns the earliest time of the next. totalBytes counts all traffic so far.
+func (l *wakeLimiter) recordWake(now time.Duration, totalBytes int64) time.Duration {
+	byteCount := totalBytes - l.totalBytes
+	l.totalBytes = totalBytes
 	elapsed, timeConstant := (now - l.updatedAt).Seconds(), trafficTimeConstant.Seconds()
 	l.updatedAt = now
 	l.trafficRate = (l.trafficRate*timeConstant + float64(byteCount)) / (timeConstant + elapsed)

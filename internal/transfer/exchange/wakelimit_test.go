@@ -10,8 +10,8 @@ func TestWakeRateGrowsWithTheTrafficRate(t *testing.T) {
 	for trafficRate, expectedRate := range map[float64]float64{0: minWakeRate, 1e6: minWakeRate, 1e8: 1e8 / bytesPerWake} {
 		limiter := wakeLimiter{limitedUntil: duration}
 		wakeCount := 0
-		for previous, now := time.Duration(0), time.Duration(0); now < duration; wakeCount++ {
-			previous, now = now, limiter.recordWake(now, int64(trafficRate*(now-previous).Seconds()))
+		for now := time.Duration(0); now < duration; wakeCount++ {
+			now = limiter.recordWake(now, int64(trafficRate*now.Seconds()))
 			if wakeCount < wakeBurst && now > 0 {
 				t.Fatalf("wake-up %d of the burst is delayed until %v", wakeCount, now)
 			}

@@ -3,7 +3,6 @@ package exchange
 import (
 	"errors"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,15 +17,12 @@ import (
 const (
 	// writeBatchSize is the size from which buffered frames are written.
 	writeBatchSize = 64 << 10
-	// maxInlineSize is the most piece data for one session that an iteration's goroutine sends itself.
-	maxInlineSize = 3 * index.MinPieceSize
-	// maxInlineWriteTime limits how long one goroutine sends the output of an iteration,
-	// so that a slow disk or many fast sessions do not delay the next poll.
-	maxInlineWriteTime = 3 * time.Millisecond
 
 	fileCacheSize        = 32
 	fileCacheIdleTimeout = 2 * time.Second
 )
+
+var batchPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // outboundFrame is a message or, if that is nil, a piece whose data is read when it is written.
 type outboundFrame struct {
@@ -36,69 +32,25 @@ type outboundFrame struct {
 	pieceSize int
 }
 
-// startWritingAll calls startWriting for each of sessions. After maxInlineWriteTime, two goroutines share the rest.
-func (e *Exchange) startWritingAll(sessions []*session) {
-	for startTime := time.Now(); len(sessions) > 0 && time.Since(startTime) < maxInlineWriteTime; sessions = sessions[1:] {
-		e.startWriting(sessions[0])
+// writeSession sends the queue of s until the session is closed or a write fails.
+func (e *Exchange) writeSession(s *session) (err error) {
+	for err == nil {
+		select {
+		case <-s.closed:
+			return nil
+		case <-s.outputQueued:
+		}
+		for frames := s.dequeueFrames(); len(frames) > 0 && err == nil; {
+			frames, err = e.writeBatch(s, frames)
+		}
 	}
-	for half := range slices.Chunk(sessions, max((len(sessions)+1)/2, 1)) {
-		e.workers.Go(func() { e.startWritingAll(half) })
-	}
+	return err
 }
 
-// startWriting sends the queue of s, which the caller has claimed. It never waits
-// for the network: a goroutine takes over a long queue or a full socket. After an
-// error the claim stays, so that nothing more is written.
-func (e *Exchange) startWriting(s *session) {
-	frames := s.dequeueFrames()
-	pieceBytes := 0
-	for _, frame := range frames {
-		pieceBytes += frame.pieceSize
-	}
-	if pieceBytes <= maxInlineSize {
-		var isFlushed bool
-		var err error
-		if frames, err = e.bufferFrames(s, frames); err == nil {
-			isFlushed, err = s.conn.TryFlush()
-		}
-		if err != nil {
-			e.closeOnError(s, err)
-			return
-		}
-		if isFlushed && len(frames) == 0 {
-			if frames = s.dequeueFrames(); len(frames) == 0 {
-				return
-			}
-		}
-	}
-	e.startBacklogWriter(s, frames)
-}
-
-func (e *Exchange) startBacklogWriter(s *session, frames []outboundFrame) {
-	e.workers.Go(func() { e.closeOnError(s, e.writeBacklog(s, frames)) })
-}
-
-// writeBacklog sends the buffered data of s, then frames, then the queue until that is empty.
-func (e *Exchange) writeBacklog(s *session, frames []outboundFrame) (err error) {
-	for {
-		if err := s.conn.Flush(); err != nil {
-			return err
-		}
-		if len(frames) == 0 {
-			if frames = s.dequeueFrames(); len(frames) == 0 {
-				return nil
-			}
-		}
-		if frames, err = e.bufferFrames(s, frames); err != nil {
-			return err
-		}
-	}
-}
-
-// bufferFrames encrypts one batch of frames and returns the remaining ones.
-func (e *Exchange) bufferFrames(s *session, frames []outboundFrame) (remaining []outboundFrame, err error) {
-	pooled := bufferPool.Get().(*[]byte)
-	defer bufferPool.Put(pooled)
+// writeBatch sends the first frames with one system call, and returns the remaining ones.
+func (e *Exchange) writeBatch(s *session, frames []outboundFrame) (remaining []outboundFrame, err error) {
+	pooled := batchPool.Get().(*[]byte)
+	defer batchPool.Put(pooled)
 	buffer := (*pooled)[:0]
 	for ; len(frames) > 0 && len(buffer) < writeBatchSize; frames = frames[1:] {
 		switch frame := frames[0]; {
@@ -113,7 +65,7 @@ func (e *Exchange) bufferFrames(s *session, frames []outboundFrame) (remaining [
 		}
 	}
 	*pooled = buffer
-	return frames, s.conn.Buffer(buffer)
+	return frames, s.conn.WriteBatch(buffer)
 }
 
 // appendStoredPiece appends the frame of a verified piece, or a rejection if the store cannot supply it.
@@ -127,8 +79,8 @@ func (e *Exchange) appendStoredPiece(buffer []byte, piece pieceID) []byte {
 	if piece.index == scheduler.PieceHashesIndex {
 		return appendPieceFrame(buffer, piece, file.PieceHashes())
 	}
-	pooled := bufferPool.Get().(*[]byte)
-	defer bufferPool.Put(pooled)
+	pooled := acquireBuffer(file.Blob().PieceSize())
+	defer releaseBuffer(pooled)
 	data, err := file.ReadPiece(piece.index, *pooled)
 	if err != nil {
 		e.config.Logger.Warn("cannot upload a piece", "key", piece.key, "piece_index", piece.index, "error", err)
@@ -141,7 +93,6 @@ func (e *Exchange) appendStoredPiece(buffer []byte, piece pieceID) []byte {
 		e.Forget(index.Blob{Key: piece.key})
 		return appendPieceFrame(buffer, piece, nil)
 	}
-	*pooled = data
 	e.bytesUploaded.Add(int64(len(data)))
 	return appendPieceFrame(buffer, piece, data)
 }
