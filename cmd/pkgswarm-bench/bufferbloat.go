@@ -36,7 +36,7 @@ func newBufferbloatCommand() *cobra.Command {
 	flags.StringVar(&options.LogDirectory, "log-directory", "", "`DIR` in which to keep the daemons' logs")
 	flags.StringArrayVar(&options.Environment, "environment", nil, "`NAME=VALUE` for the environment of every daemon")
 	flags.StringVar(&options.CongestionControl, "congestion-control", options.CongestionControl, "TCP `ALGORITHM` of all hosts")
-	flags.DurationVar(&options.MinRoundTrip, "min-round-trip", options.MinRoundTrip, "shortest added round-trip time")
-	flags.DurationVar(&options.MaxRoundTrip, "max-round-trip", options.MaxRoundTrip, "longest added round-trip time")
+	flags.DurationVar(&options.RoundTrips.Min, "min-round-trip", options.RoundTrips.Min, "shortest added round-trip time")
+	flags.DurationVar(&options.RoundTrips.Max, "max-round-trip", options.RoundTrips.Max, "longest added round-trip time")
 	return command
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,7 +28,7 @@ type scenarioCommand struct {
 
 func newScenarioCommands() (commands []*cobra.Command) {
 	for _, scenario := range bench.ListScenarios() {
-		s := &scenarioCommand{scenario: scenario, options: bench.NewOptions(), machineCount: 1}
+		s := &scenarioCommand{scenario: scenario, options: bench.NewOptions()}
 		if scenario.Configure != nil {
 			scenario.Configure(&s.options)
 		}
@@ -41,9 +42,7 @@ func newScenarioCommands() (commands []*cobra.Command) {
 
 func (s *scenarioCommand) addFlags(flags *pflag.FlagSet) {
 	options := &s.options
-	if s.scenario.MachineCount > 0 {
-		flags.IntVar(&s.machineCount, "peers", s.scenario.MachineCount, "number of machines")
-	}
+	flags.IntVar(&s.machineCount, "peers", 0, "`COUNT` of machines, unless the scenario fixes it")
 	flags.UintSliceVar(&s.seeds, "seed", []uint{1}, "seeds of the traces, one run each")
 	flags.Var(config.NewEnum(&options.System, bench.Pkgswarm, bench.Nginx, bench.Libtorrent), "system", "system to measure")
 	flags.StringVar(&s.outputDirectory, "output-directory", "", "`DIR` that receives each run's JSON, tables and SVG plot")
@@ -56,7 +55,9 @@ func (s *scenarioCommand) addFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&options.Environment, "environment", nil, "`NAME=VALUE` for the environment of every daemon")
 	flags.DurationVar(&options.QueueDelay, "queue-delay", options.QueueDelay, "queue length of each shaped link")
 	flags.BoolVar(&options.UseAccessRouters, "access-routers", false, "shape each uplink in a router, where the machine's kernel does not see the queue")
-	flags.DurationSliceVar(&s.roundTrips, "round-trip", []time.Duration{options.MinRoundTrip, options.MaxRoundTrip}, "added round-trip time, or its range as `MIN,MAX`")
+	flags.DurationSliceVar(&s.roundTrips, "round-trip", nil,
+		"added round-trip time, or its range as `MIN,MAX` (default: the scenario's)")
+	flags.BoolVar(&options.SkipReference, "no-reference", false, "omit the reference run, and the criteria that need it")
 	flags.StringVar(&options.CongestionControl, "congestion-control", options.CongestionControl, "TCP `ALGORITHM` of all hosts; empty for the kernel's default")
 	flags.IntVar(&options.ShapedHistoryCount, "shaped-history", options.ShapedHistoryCount, "number of generations before the timed run that use shaped links")
 	flags.BoolVar(&options.RestartPeers, "restart-peers", false, "restart all peers before the timed run, which closes their sessions")
@@ -66,10 +67,13 @@ func (s *scenarioCommand) addFlags(flags *pflag.FlagSet) {
 }
 
 func (s *scenarioCommand) runScenario(command *cobra.Command, _ []string) error {
-	if s.machineCount < 1 {
+	if s.machineCount < 0 {
 		return fmt.Errorf("--peers is %d, expected at least 1", s.machineCount)
 	}
-	s.options.MinRoundTrip, s.options.MaxRoundTrip = slices.Min(s.roundTrips), slices.Max(s.roundTrips)
+	s.machineCount = cmp.Or(s.machineCount, s.scenario.MachineCount)
+	if len(s.roundTrips) > 0 {
+		s.options.RoundTrips = &workload.RoundTripRange{Min: slices.Min(s.roundTrips), Max: slices.Max(s.roundTrips)}
+	}
 	var failedNames []string
 	printReport := func(report *bench.Report) error {
 		text := report.FormatTables()

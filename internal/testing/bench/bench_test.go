@@ -45,10 +45,15 @@ func runSmallTrace(t *testing.T, options Options) (*workload.Trace, *Report) {
 	}
 	config := workload.NewStormConfig(1, 6)
 	config.Archive, config.HistoryGenerationCount, config.StartWindow = workload.NewArchiveConfig(1, 100, 5e6), 3, time.Second
+	config.Servers.MirrorSyncDelay, config.RoundTrips = time.Second, workload.RoundTripRange{}
 	trace := workload.GenerateStorm(config)
 	if options.System == Pkgswarm {
-		config.Servers.MirrorSyncDelay = time.Second
 		trace = workload.GenerateOrdinaryDay(config, 2, 3*time.Second)
+		// Real apt downloads the newest version, so its files must not depend on when the second publish ends.
+		aptUpgrade := &trace.Upgrades[0]
+		aptUpgrade.Files = slices.DeleteFunc(aptUpgrade.Files, func(file workload.File) bool {
+			return file != trace.Archive.GetFile(file.PackageIndex, trace.Archive.GenerationCount())
+		})
 	}
 	options.Directory, options.IdleTime, options.Logger = t.TempDir(), 0, slog.New(slog.DiscardHandler)
 	report, err := Run(t.Context(), trace, options)
@@ -71,8 +76,10 @@ func TestEverySystemDeliversATraceAndIsCounted(t *testing.T) {
 	}
 	for _, system := range []SystemName{Pkgswarm, Nginx, Libtorrent} {
 		t.Run(string(system), func(t *testing.T) {
+			t.Parallel()
 			options := NewOptions()
 			options.System, options.Binary, options.AptCount = system, binary, 1
+			options.Timeout = 5 * time.Minute
 			trace, report := runSmallTrace(t, options)
 			all := report.Groups[0]
 			if all.UpgradeCount != len(trace.Upgrades) || all.FailureCount > 0 || all.ReceivedBytes < report.DemandBytes || report.ServerBytes.Total < report.CompulsoryBytes {

@@ -55,7 +55,7 @@ type bufferbloatRun struct {
 func NewBufferbloatOptions() Options {
 	options := NewOptions()
 	options.QueueDelay, options.CongestionControl = 500*time.Millisecond, "cubic"
-	options.MinRoundTrip, options.MaxRoundTrip = 20*time.Millisecond, 60*time.Millisecond
+	options.RoundTrips = &workload.RoundTripRange{Min: 20 * time.Millisecond, Max: 60 * time.Millisecond}
 	options.UseAccessRouters, options.Timeout = true, historyTimeout
 	return options
 }
@@ -158,7 +158,7 @@ func (r *bufferbloatRun) downloadFromHolder(ctx context.Context) error {
 	return parallel.ForEachLimited(ctx, parallel.Unlimited, r.trace.Upgrades, func(ctx context.Context, _ int, upgrade workload.Upgrade) error {
 		for {
 			// Without servers, a gateway answers 404 when its only source yields for long.
-			err := r.peers[upgrade.MachineIndex].client.Download(ctx, upgrade.Files, nil)
+			err := r.peers[upgrade.MachineIndex].Client.Download(ctx, upgrade.Files, nil)
 			if !errors.Is(err, testbed.StatusError{StatusCode: http.StatusNotFound}) && !errors.Is(err, io.ErrUnexpectedEOF) {
 				return err
 			}

@@ -2,8 +2,11 @@ package bench
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+
+	"pkgswarm/internal/testing/workload"
 )
 
 // Criterion is one requirement and whether a run met it.
@@ -23,20 +26,35 @@ func (r *Report) P99() float64 { return float64(r.Groups[0].Wait.P99) }
 
 // RequireAtMost adds the criterion that actual is at most a finite limit.
 func (r *Report) RequireAtMost(name string, actual, limit float64) {
-	r.Criteria = append(r.Criteria, Criterion{Name: name, Detail: fmt.Sprintf("%.4g, limit %.4g", actual, limit), Passed: actual <= limit && !math.IsInf(limit, 0)})
+	r.Criteria = append(r.Criteria, Criterion{
+		Name: name, Detail: fmt.Sprintf("%.4g, limit %.4g", actual, limit), Passed: actual <= limit && !math.IsInf(limit, 0),
+	})
 }
 
 // requireValidRun adds the criteria of every run of every system.
 func (r *Report) requireValidRun() {
 	r.RequireAtMost("failed upgrades", float64(r.Groups[0].FailureCount), 0)
 	r.RequireAtMost("host not saturated: peak CPU, %", 100*r.PeakHostCPU, 95)
-	r.RequireAtMost("testbed not overloaded: p90 idle round trip, ms", 1000*float64(r.IdleRoundTrip.P90), float64(r.Options.MaxRoundTrip.Milliseconds()+10))
+	r.RequireAtMost("testbed not overloaded: p90 idle round trip, ms",
+		1000*float64(r.IdleRoundTrip.P90), float64(r.Options.selectRoundTrips(r.trace).Max.Milliseconds()+10))
 	r.Criteria = append(r.Criteria, Criterion{Name: "no daemon crashed", Passed: r.Crashes == ""})
 }
 
-func (r *Report) requireLowOverhead() {
-	all := r.Groups[0]
-	r.RequireAtMost("received / needed bytes, without relaying", computeRatio(all.ReceivedBytes-all.Reported[relayedCounter], all.NeededBytes), 1.15)
+// requireTargets adds the finite limits of targets, and that of the payload.
+func (r *Report) requireTargets(targets workload.Targets) {
+	requireIfLimited := func(name string, actual, limit float64) {
+		if !math.IsInf(limit, 1) {
+			r.RequireAtMost(name, actual, limit)
+		}
+	}
+	requireIfLimited("p99 seconds", r.P99(), targets.MaxP99)
+	requireIfLimited("server MB", convertToMegabytes(r.ServerBytes.Total), targets.MaxServerBytes/megabyte)
+	requireIfLimited("origin MB", convertToMegabytes(r.ServerBytes.Origin), targets.MaxOriginBytes/megabyte)
+	// With several publishes, prefetch also downloads versions that no upgrade needs.
+	if all := r.Groups[0].Traffic; !r.trace.IsPrefetch || len(r.trace.Publishes) == 1 {
+		all.NeededBytes += r.trace.EstimateIndexBytes()
+		r.RequireAtMost("payload / needed bytes", all.computePayloadRatio(), workload.MaxPayloadRatio)
+	}
 }
 
 func (r *Report) requireWaitNearBound(boundFactor float64) {
@@ -44,14 +62,12 @@ func (r *Report) requireWaitNearBound(boundFactor float64) {
 }
 
 func (r *Report) requireFewServerBytes(demandPercent float64) {
-	r.RequireAtMost(fmt.Sprintf("server MB within 2 x compulsory + %g%% of demand", demandPercent), convertToMegabytes(r.ServerBytes.Total),
-		2*convertToMegabytes(r.CompulsoryBytes)+demandPercent/100*convertToMegabytes(r.DemandBytes))
+	name := fmt.Sprintf("server MB within 2 x compulsory + %g%% of demand", demandPercent)
+	limit := 2*convertToMegabytes(r.CompulsoryBytes) + demandPercent/100*convertToMegabytes(r.DemandBytes)
+	r.RequireAtMost(name, convertToMegabytes(r.ServerBytes.Total), limit)
 }
 
-func (r *Report) requireStormTargets() {
-	r.requireWaitNearBound(1.5)
-	r.requireFewServerBytes(0)
-	r.requireLowOverhead()
+func (r *Report) requireSmallPeers() {
 	r.RequireAtMost("peak resident MB of a peer", convertToMegabytes(r.Roles[0].MaxPeakResidentBytes), 64)
 }
 
@@ -62,13 +78,67 @@ func (r *Report) requireNoRefetch() {
 	r.RequireAtMost("no piece fetched again: stored / needed bytes", computeRatio(all.Reported.sumReceived(), all.NeededBytes), 1.01)
 }
 
-// requireHeldFilesFromPeers checks the machines whose requested files all have a holder.
-func (r *Report) requireHeldFilesFromPeers() {
-	var serverBytes int64
-	for _, upgrade := range r.Upgrades {
-		if upgrade.CompulsoryBytes == 0 {
-			serverBytes += r.Machines[upgrade.MachineIndex].Reported.sumFromServers()
+// requireOneCopyPerLAN compares the router's traffic with the files that the LAN needs and does not store.
+func (r *Report) requireOneCopyPerLAN() {
+	files := map[workload.File]bool{}
+	holders := r.trace.MapHolders()
+	isOnLAN := func(machineIndex int) bool { return r.trace.Machines[machineIndex].IsOnLAN }
+	for _, upgrade := range r.trace.Upgrades {
+		for _, file := range upgrade.Files {
+			if isOnLAN(upgrade.MachineIndex) && !slices.ContainsFunc(holders[file], isOnLAN) {
+				files[file] = true
+			}
 		}
 	}
-	r.RequireAtMost("server MB for files that a reachable peer holds", convertToMegabytes(serverBytes), 0)
+	copySize := workload.SumSizes(slices.Collect(maps.Keys(files)))
+	// The counters of each machine on the LAN are those of the router.
+	r.RequireAtMost("copies over the WAN link, all frames", computeRatio(r.Machines[0].ReceivedBytes, copySize), 1.2)
+}
+
+func requireStockAptSpeed(report, reference *Report) {
+	report.RequireAtMost("seconds within 1.25 x stock apt", report.P99(), 1.25*reference.P99())
+}
+
+func requireSpeedFloor(report, reference *Report) {
+	report.RequireAtMost("p99 seconds within the speed floor", report.P99(), workload.ComputeSpeedFloor(reference.P99()))
+}
+
+// requireSpeedFloorPerJob compares traces that have one upgrade for each machine.
+func requireSpeedFloorPerJob(report, reference *Report) {
+	stockWaits := map[int]float64{}
+	for _, upgrade := range reference.Upgrades {
+		stockWaits[upgrade.MachineIndex] = float64(upgrade.Wait)
+	}
+	var slowCount, verySlowCount float64
+	for _, upgrade := range report.Upgrades {
+		stockWait := stockWaits[upgrade.MachineIndex]
+		if float64(upgrade.Wait) > workload.ComputeSpeedFloor(stockWait) {
+			slowCount++
+		}
+		if float64(upgrade.Wait) > 3*stockWait+1 {
+			verySlowCount++
+		}
+	}
+	report.RequireAtMost("jobs above the speed floor", slowCount, float64(len(report.Upgrades)/100))
+	report.RequireAtMost("jobs above 3 x stock apt + 1 s", verySlowCount, 0)
+}
+
+func requirePartitionLimits(report, reference *Report) {
+	computeP99 := func(r *Report, isCutOff bool) float64 {
+		var waits []float64
+		for _, upgrade := range r.Upgrades {
+			if r.trace.Machines[upgrade.MachineIndex].IsCutOff != isCutOff {
+				continue
+			}
+			wait := float64(upgrade.Wait)
+			if isCutOff {
+				wait -= max(r.trace.Partition.End.Seconds()-upgrade.StartSeconds, 0)
+			}
+			waits = append(waits, wait)
+		}
+		return workload.ComputePercentile(waits, 99)
+	}
+	limit := 1.25*computeP99(reference, false) + 3
+	report.RequireAtMost("connected side's p99 seconds", computeP99(report, false), limit)
+	report.RequireAtMost("other side's p99 seconds after the partition", computeP99(report, true), limit)
 }

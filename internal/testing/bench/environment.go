@@ -22,8 +22,10 @@ type environment struct {
 	directory string
 	network   *testbed.Network
 	cluster   *testbed.Cluster
-	writer    *workload.Writer
-	// hosts and linkHosts are indexed by machine. See [Options.AddHost].
+	publisher *testbed.Publisher
+	// lan is nil unless a machine is on a LAN.
+	lan *testbed.LAN
+	// hosts and linkHosts are indexed by machine. See [environment.addHost].
 	hosts, linkHosts []*testbed.Host
 	isShaped         bool
 }
@@ -34,8 +36,8 @@ func (e *environment) openResources(ctx context.Context) (err error) {
 		return err
 	}
 	// The delay precedes every connection, because TCP remembers its lowest round-trip time.
-	if e.options.MaxRoundTrip > 0 {
-		if err := e.network.AddDelay(e.options.MinRoundTrip, e.options.MaxRoundTrip); err != nil {
+	if roundTrips := e.options.selectRoundTrips(e.trace); roundTrips.Max+e.trace.Servers.Delay > 0 {
+		if err := e.network.AddDelay(roundTrips.Min, roundTrips.Max); err != nil {
 			return err
 		}
 	}
@@ -50,38 +52,42 @@ func (e *environment) openResources(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	e.writer = workload.NewWriter(e.trace.Archive, e.cluster.ArchiveDirectory)
-	addHost := e.options.AddHost
-	if addHost == nil {
-		addHost = e.addHost
-	}
-	e.hosts, e.linkHosts = make([]*testbed.Host, len(e.trace.Machines)), make([]*testbed.Host, len(e.trace.Machines))
-	return parallel.ForEachLimited(ctx, setupConcurrency, e.trace.Machines, func(ctx context.Context, machineIndex int, _ workload.Machine) (err error) {
-		e.hosts[machineIndex], e.linkHosts[machineIndex], err = addHost(ctx, e.network.Router, machineIndex)
-		return err
-	})
+	e.publisher = e.cluster.NewPublisher(e.trace.Archive)
+	return e.addHosts(ctx)
 }
 
-func (e *environment) addHost(ctx context.Context, router *testbed.Host, machineIndex int) (host, linkHost *testbed.Host, err error) {
-	linkHost, err = router.AddHost()
-	if host = linkHost; err == nil && e.options.UseAccessRouters {
-		host, err = linkHost.AddHost()
+func (e *environment) addHosts(ctx context.Context) (err error) {
+	servers, machines := e.trace.Servers, e.trace.Machines
+	for _, mirror := range e.cluster.Mirrors {
+		mirror.ConnectionLimit = servers.MirrorConnectionLimit
 	}
-	if err == nil && e.trace.Machines[machineIndex].Class.Unreachable {
-		err = host.DropInboundConnections(ctx)
+	if servers.Delay > 0 {
+		for _, host := range e.listServerHosts() {
+			host.SetDelay(servers.Delay)
+		}
 	}
-	return host, linkHost, err
+	if slices.ContainsFunc(machines, func(machine workload.Machine) bool { return machine.IsOnLAN }) {
+		e.lan, err = e.network.Router.AddLANBehindNAT(ctx, privateSubnet, testbed.PortPreservingNAT)
+		if err != nil {
+			return err
+		}
+	}
+	e.hosts, e.linkHosts = make([]*testbed.Host, len(machines)), make([]*testbed.Host, len(machines))
+	return parallel.ForEachLimited(ctx, setupConcurrency, machines,
+		func(ctx context.Context, machineIndex int, machine workload.Machine) (err error) {
+			e.hosts[machineIndex], e.linkHosts[machineIndex], err = e.addHost(ctx, machine)
+			return err
+		})
+}
+
+// hasCurrentLists reports whether real apt refreshes its lists on the machine before the timed run.
+func (e *environment) hasCurrentLists(machineIndex int) bool {
+	return len(e.trace.Publishes) == 0 && e.trace.Machines[machineIndex].Generation > 0
 }
 
 // applyCongestionControl must precede the first connection.
 func (e *environment) applyCongestionControl(ctx context.Context) error {
-	hosts := slices.Clone(e.hosts)
-	for _, node := range e.cluster.Nodes() {
-		hosts = append(hosts, node.Host)
-	}
-	for _, mirror := range e.cluster.Mirrors {
-		hosts = append(hosts, mirror.Host)
-	}
+	hosts := slices.Concat(e.hosts, e.listServerHosts())
 	return parallel.ForEachLimited(ctx, 1, hosts, func(_ context.Context, _ int, host *testbed.Host) error {
 		return host.SetCongestionControl(e.options.CongestionControl)
 	})
@@ -100,6 +106,7 @@ func (e *environment) shapeLinks(context.Context) error {
 	}
 	for machineIndex, machine := range e.trace.Machines {
 		errs = append(errs, e.linkHosts[machineIndex].Shape(machine.Class.Uplink, machine.Class.Downlink, queueDelay))
+		errs = append(errs, e.hosts[machineIndex].Shape(machine.LANRate, machine.LANRate, queueDelay))
 	}
 	return errors.Join(errs...)
 }

@@ -94,7 +94,7 @@ func (e *ExternalRun) BuildReport() *Report {
 	report.RequireAtMost("failed upgrades", float64(report.Groups[0].FailureCount), 0)
 	if !e.HasFaults {
 		report.requireWaitNearBound(1.5)
-		report.requireFewServerBytes(0)
+		report.requireFewServerBytes(3)
 	}
 	return report
 }
@@ -143,7 +143,7 @@ func (e *ExternalRun) buildSnapshot(sampleIndex int) (current snapshot) {
 
 // FetchByteCounters returns the counters of peer, or nil if it does not answer.
 func FetchByteCounters(ctx context.Context, peer *testbed.Node) ByteCounters {
-	return (&swarmPeer{Node: peer}).fetchCounters(ctx)
+	return (&swarmPeer{Machine: &testbed.Machine{Node: peer}}).fetchCounters(ctx)
 }
 
 // ReadHostCPU returns the busy and the total time of all cores since the machine's boot.

@@ -1,79 +1,153 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"path/filepath"
-	"slices"
 
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
 )
 
-// nginxSystem is the baseline without peers: the origin and the mirrors are
-// static servers that have the generation at once. Each machine uses one server,
-// chosen so that their loads are proportional to their uplinks.
+// nginxSystem is stock apt with the mirrors alone. Each machine uses one mirror, or the origin if there is none.
 type nginxSystem struct {
 	*environment
+	// origin is nil if there are mirrors.
 	origin *testbed.Process
-	// serverAddresses is indexed by machine.
-	serverAddresses []string
+	// clients is indexed by machine. aptRoots holds the machines that run real apt.
+	clients  []*testbed.Client
+	aptRoots map[int]*testbed.AptRoot
+	// synchronized is closed when the mirrors have the timed generation. Upgrades wait for it.
+	synchronized chan struct{}
 }
 
-func (s *nginxSystem) prepareNodes(ctx context.Context) (err error) {
-	if err := errors.Join(s.writer.WriteGeneration(s.getFinalGeneration()), s.cluster.SyncMirrors(ctx)); err != nil {
-		return err
+func (s *nginxSystem) prepareNodes(ctx context.Context) error {
+	s.synchronized = make(chan struct{})
+	if len(s.trace.Publishes) == 0 {
+		close(s.synchronized)
 	}
-	type server struct {
-		address     string
-		uplink      workload.Rate
-		busySeconds float64
-	}
-	var servers []*server
-	for _, mirror := range s.cluster.Mirrors {
-		if err := mirror.Start(ctx); err != nil {
-			return err
-		}
-		servers = append(servers, &server{address: mirror.Address, uplink: s.trace.Servers.MirrorUplink})
-	}
-	origin := s.cluster.Origin
-	if s.origin, err = origin.Host.StartNginx(ctx, origin.Address, s.cluster.ArchiveDirectory, origin.StateDirectory); err != nil {
-		return err
-	}
-	servers = append(servers, &server{address: origin.Address, uplink: s.trace.Servers.OriginUplink})
-
-	s.serverAddresses = make([]string, len(s.hosts))
-	for _, upgrade := range s.trace.Upgrades {
-		leastBusy := slices.MinFunc(servers, func(a, b *server) int { return cmp.Compare(a.busySeconds, b.busySeconds) })
-		leastBusy.busySeconds += float64(workload.SumSizes(upgrade.Files)) / float64(max(leastBusy.uplink, 1))
-		s.serverAddresses[upgrade.MachineIndex] = leastBusy.address
-	}
-	return nil
-}
-
-func (s *nginxSystem) runUpgrade(ctx context.Context, upgrade workload.Upgrade, result *UpgradeResult) error {
-	host, address, archive := s.hosts[upgrade.MachineIndex], s.serverAddresses[upgrade.MachineIndex], s.trace.Archive
-	if upgrade.MachineIndex >= s.options.AptCount {
-		// The baseline gets its indexes free.
-		client := &testbed.Client{Host: host, Address: address, Archive: archive}
-		return client.Download(ctx, upgrade.Files, result.recordFile)
-	}
-	directory := filepath.Join(s.cluster.Config.Directory, fmt.Sprintf("apt-%d", upgrade.MachineIndex))
-	root, err := testbed.NewStockAptRoot(host, directory, archive.ExportKeyring(), "http://"+address+"/")
+	addresses, err := s.startServers(ctx)
 	if err != nil {
 		return err
 	}
-	if err := runAptUpgrade(ctx, root, archive, upgrade, result); err != nil || !s.options.SyncAfterApt {
-		return err
+	s.clients, s.aptRoots = make([]*testbed.Client, len(s.hosts)), map[int]*testbed.AptRoot{}
+	for upgradeIndex, mirrorIndex := range s.trace.AssignMirrors() {
+		machineIndex := s.trace.Upgrades[upgradeIndex].MachineIndex
+		s.clients[machineIndex] = &testbed.Client{
+			Host: s.hosts[machineIndex], Address: addresses[mirrorIndex], Archive: s.trace.Archive,
+		}
+		if machineIndex < s.options.AptCount {
+			err = errors.Join(err, s.addAptRoot(ctx, machineIndex))
+		}
 	}
-	return flushFileSystem(directory)
+	return err
 }
 
-func (*nginxSystem) publishGeneration(context.Context) error   { return nil }
-func (*nginxSystem) syncMirrors(context.Context, string) error { return nil }
-func (*nginxSystem) getProcess(int) *testbed.Process           { return nil }
+func (s *nginxSystem) startServers(ctx context.Context) (addresses []string, err error) {
+	if err := errors.Join(s.publisher.WriteGeneration(s.computeFinalGeneration()), s.cluster.SyncMirrors(ctx)); err != nil {
+		return nil, err
+	}
+	if origin := s.cluster.Origin; len(s.cluster.Mirrors) == 0 {
+		s.origin, err = origin.Host.StartNginx(ctx, origin.Address, s.cluster.ArchiveDirectory, origin.StateDirectory)
+		return []string{origin.Address}, err
+	}
+	for _, mirror := range s.cluster.Mirrors {
+		err = errors.Join(err, mirror.Start(ctx))
+		addresses = append(addresses, mirror.Address)
+	}
+	return addresses, err
+}
+
+func (s *nginxSystem) addAptRoot(ctx context.Context, machineIndex int) error {
+	client := s.clients[machineIndex]
+	directory := filepath.Join(s.cluster.Config.Directory, fmt.Sprintf("apt-%d", machineIndex))
+	root, err := testbed.NewStockAptRoot(client.Host, directory, client.Archive.ExportKeyring(), "http://"+client.Address+"/")
+	if err == nil && s.hasCurrentLists(machineIndex) {
+		_, err = root.Refresh(ctx, client.Archive)
+	}
+	s.aptRoots[machineIndex] = root
+	return err
+}
+
+func (s *nginxSystem) runUpgrade(ctx context.Context, upgrade workload.Upgrade, result *UpgradeResult) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-s.synchronized:
+	}
+	root := s.aptRoots[upgrade.MachineIndex]
+	result.UsesApt = root != nil
+	if upgrade.Generation > 0 {
+		if err := s.refreshIndexes(ctx, upgrade); err != nil {
+			return err
+		}
+		result.Refresh = result.measureElapsed()
+	}
+	if root == nil {
+		return s.clients[upgrade.MachineIndex].Download(ctx, upgrade.Files, result.recordFile)
+	}
+	if len(upgrade.Files) == 0 {
+		return nil
+	}
+	if err := root.Download(ctx, s.trace.Archive, upgrade.Files); err != nil || !s.options.SyncAfterApt {
+		return err
+	}
+	return flushFileSystem(root.Directory)
+}
+
+// refreshIndexes requests InRelease, and then the compressed Packages file. The archive has no patches for apt,
+// so a machine that has lists and does not run real apt requests as many bytes of that file as patches would have.
+func (s *nginxSystem) refreshIndexes(ctx context.Context, upgrade workload.Upgrade) error {
+	if root := s.aptRoots[upgrade.MachineIndex]; root != nil {
+		_, err := root.Refresh(ctx, s.trace.Archive)
+		return err
+	}
+	client := s.clients[upgrade.MachineIndex]
+	transport := &http.Transport{DialContext: client.Host.DialContext, DisableCompression: true}
+	defer transport.CloseIdleConnections()
+	baseURL := "http://" + client.Address + "/"
+	if err := discardResponse(ctx, transport, baseURL+workload.InReleasePath, http.Header{}); err != nil {
+		return err
+	}
+	header := http.Header{}
+	if generation := s.trace.Machines[upgrade.MachineIndex].Generation; generation > 0 {
+		size := s.trace.Archive.CountChanges(generation, upgrade.Generation) * workload.PatchSizePerPackage
+		if size == 0 {
+			return nil
+		}
+		header.Set("Range", fmt.Sprintf("bytes=0-%d", size-1))
+	}
+	return discardResponse(ctx, transport, baseURL+workload.PackagesPath+".gz", header)
+}
+
+func discardResponse(ctx context.Context, transport *http.Transport, url string, header http.Header) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	request.Header = header
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode >= http.StatusMultipleChoices {
+		return fmt.Errorf("GET %s: %w", url, testbed.StatusError{StatusCode: response.StatusCode})
+	}
+	_, err = io.Copy(io.Discard, response.Body)
+	return err
+}
+
+func (s *nginxSystem) syncMirrors(context.Context, string) error {
+	close(s.synchronized)
+	return nil
+}
+
+func (*nginxSystem) publishGeneration(context.Context) error { return nil }
+func (*nginxSystem) findProcess(int) *testbed.Process        { return nil }
 
 func (s *nginxSystem) close() {
 	if s.origin != nil {

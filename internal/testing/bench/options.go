@@ -4,11 +4,10 @@
 package bench
 
 import (
-	"context"
 	"log/slog"
 	"time"
 
-	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
 )
 
 // SystemName selects what distributes the files.
@@ -39,10 +38,10 @@ type Options struct {
 	// QueueDelay is the length of each shaped link's queue.
 	QueueDelay time.Duration `json:"queue_delay_ns"`
 	// UseAccessRouters moves each machine's uplink queue from its own interface to a router.
+	// That of an unreachable machine is then a NAT.
 	UseAccessRouters bool `json:"use_access_routers"`
-	// MinRoundTrip and MaxRoundTrip limit the round-trip time added between two hosts.
-	MinRoundTrip time.Duration `json:"min_round_trip_ns"`
-	MaxRoundTrip time.Duration `json:"max_round_trip_ns"`
+	// RoundTrips, if set, replaces the trace's round-trip times.
+	RoundTrips *workload.RoundTripRange `json:"round_trips_ns,omitempty"`
 	// CongestionControl overrides the kernel's default TCP algorithm.
 	CongestionControl string `json:"congestion_control,omitempty"`
 
@@ -59,21 +58,27 @@ type Options struct {
 	AptCount int `json:"apt_count"`
 	// SyncAfterApt adds the time to flush the file system to each upgrade of stock apt.
 	SyncAfterApt bool `json:"sync_after_apt"`
-	// Prefetch runs peers with "--prefetch installed". An upgrade then sends no
-	// request, and ends when the peer has stored its files.
-	Prefetch bool `json:"prefetch"`
+	// DisableMDNS stands for a LAN without multicast.
+	DisableMDNS bool `json:"disable_mdns"`
+	// SkipReference omits a scenario's reference run, and the criteria that need it.
+	SkipReference bool `json:"skip_reference"`
 	// InjectFaults kills or pauses a tracker, the origin and some peers during the run.
 	InjectFaults bool `json:"inject_faults"`
-
-	// AddHost, if set, creates the host of a machine and returns it with the host
-	// whose link is shaped and counted, which may be a router in front of it. It
-	// is called concurrently, and is responsible for dropping inbound connections.
-	AddHost func(ctx context.Context, router *testbed.Host, machineIndex int) (host, linkHost *testbed.Host, err error) `json:"-"`
 
 	Logger *slog.Logger `json:"-"`
 }
 
+func (o *Options) selectRoundTrips(trace *workload.Trace) workload.RoundTripRange {
+	if o.RoundTrips != nil {
+		return *o.RoundTrips
+	}
+	return trace.RoundTrips
+}
+
 // NewOptions returns the options of the reference measurements.
 func NewOptions() Options {
-	return Options{System: Pkgswarm, Directory: "/dev/shm", QueueDelay: 100 * time.Millisecond, IdleTime: 2 * time.Second, Logger: slog.Default()}
+	return Options{
+		System: Pkgswarm, Directory: "/dev/shm", Logger: slog.Default(),
+		QueueDelay: 100 * time.Millisecond, IdleTime: 2 * time.Second,
+	}
 }

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -185,21 +184,15 @@ type FileResult struct {
 	RequesterCount   int     `json:"requester_count"`
 }
 
-func (u *UpgradeResult) getElapsed() Seconds { return Seconds(time.Since(u.start).Seconds()) }
-
-func (u *UpgradeResult) timeRefresh(ctx context.Context, refresh func(context.Context) (int, error), expectedGeneration int) (err error) {
-	u.RefreshRetryCount, err = refreshUntil(ctx, refresh, expectedGeneration)
-	u.Refresh = u.getElapsed()
-	return err
-}
+func (u *UpgradeResult) measureElapsed() Seconds { return Seconds(time.Since(u.start).Seconds()) }
 
 func (u *UpgradeResult) recordFile(file workload.File) {
-	u.deliveredFiles, u.deliveryTimes = append(u.deliveredFiles, file), append(u.deliveryTimes, u.getElapsed())
+	u.deliveredFiles, u.deliveryTimes = append(u.deliveredFiles, file), append(u.deliveryTimes, u.measureElapsed())
 	u.FirstFile = u.deliveryTimes[0]
 }
 
 func (u *UpgradeResult) recordEnd(err error) {
-	if u.Wait, u.err = u.getElapsed(), err; err != nil {
+	if u.Wait, u.err = u.measureElapsed(), err; err != nil {
 		u.Wait, u.Error = Seconds(math.Inf(1)), err.Error()
 	}
 }

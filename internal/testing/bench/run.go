@@ -27,8 +27,8 @@ type system interface {
 	syncMirrors(ctx context.Context, sourceDirectory string) error
 	// runUpgrade returns when all files of upgrade are delivered and verified.
 	runUpgrade(ctx context.Context, upgrade workload.Upgrade, result *UpgradeResult) error
-	// getProcess returns the daemon of a machine, or nil.
-	getProcess(machineIndex int) *testbed.Process
+	// findProcess returns the daemon of a machine, or nil.
+	findProcess(machineIndex int) *testbed.Process
 	// close ends the processes that are not part of the cluster.
 	close()
 }
@@ -82,8 +82,11 @@ func (r *run) selectSystem() error {
 	default:
 		return fmt.Errorf("unknown system %q", r.options.System)
 	}
-	if r.swarm == nil && (len(r.trace.Publishes) > 1 || r.trace.Upgrades[0].Generation == 0 || r.options.Prefetch || r.options.InjectFaults) {
-		return fmt.Errorf("system %s supports only upgrades to one generation, without prefetch or faults", r.options.System)
+	if r.swarm == nil && (len(r.trace.Publishes) > 1 || r.trace.IsPrefetch || r.options.InjectFaults) {
+		return fmt.Errorf("system %s supports only one publish, without prefetch or faults", r.options.System)
+	}
+	if r.options.System == Libtorrent && r.trace.Upgrades[0].Generation == 0 {
+		return errors.New("system libtorrent supports only upgrades that refresh their indexes")
 	}
 	r.options.Timeout = cmp.Or(r.options.Timeout, time.Minute+time.Duration(boundsPerTimeout*float64(r.bound.HolderAwareWait())))
 	return nil
@@ -91,7 +94,7 @@ func (r *run) selectSystem() error {
 
 func (r *run) measureTrace(ctx context.Context) (*Report, error) {
 	if len(r.trace.Publishes) > 0 {
-		if err := r.writer.WriteGeneration(r.trace.Publishes[0].Generation); err != nil {
+		if err := r.publisher.WriteGeneration(r.trace.Publishes[0].Generation); err != nil {
 			return nil, err
 		}
 	}
@@ -143,6 +146,9 @@ func (r *run) playTrace(ctx context.Context) (samples []sample, err error) {
 	if r.swarm != nil {
 		group.Go(func() error { return r.swarm.releaseHolds(groupContext) })
 	}
+	if r.trace.Partition.End > 0 {
+		group.Go(func() error { return r.playPartition(groupContext) })
+	}
 	if r.options.InjectFaults {
 		group.Go(func() error { return r.injectFaults(groupContext, cancelFunctions) })
 	}
@@ -160,7 +166,7 @@ func (r *run) playTrace(ctx context.Context) (samples []sample, err error) {
 func (r *run) playPublishes(ctx context.Context, group *errgroup.Group) error {
 	for publishIndex, publish := range r.trace.Publishes {
 		if publishIndex > 0 {
-			if err := errors.Join(r.writer.WriteGeneration(publish.Generation), r.sleepUntil(ctx, publish.Time)); err != nil {
+			if err := errors.Join(r.publisher.WriteGeneration(publish.Generation), r.sleepUntil(ctx, publish.Time)); err != nil {
 				return err
 			}
 			if err := r.system.publishGeneration(ctx); err != nil {
@@ -170,7 +176,7 @@ func (r *run) playPublishes(ctx context.Context, group *errgroup.Group) error {
 		syncTime := time.Since(r.epoch) + r.trace.Servers.MirrorSyncDelay
 		sourceDirectory := r.cluster.ArchiveDirectory
 		if publishIndex < len(r.trace.Publishes)-1 {
-			sourceDirectory = r.getSnapshotDirectory(publishIndex)
+			sourceDirectory = r.formatSnapshotDirectory(publishIndex)
 			if err := testbed.SyncDirectory(r.cluster.ArchiveDirectory, sourceDirectory); err != nil {
 				return err
 			}
@@ -190,8 +196,8 @@ func (r *run) playPublishes(ctx context.Context, group *errgroup.Group) error {
 func (r *run) playMachine(ctx, upgradeContext context.Context, machineIndex int, onUpgraded func()) error {
 	machine := r.trace.Machines[machineIndex]
 	var joinError error
-	if machine.JoinTime > 0 && r.sleepUntil(ctx, machine.JoinTime) == nil {
-		joinError = r.swarm.peers[machineIndex].joinSwarm(ctx)
+	if r.swarm != nil && machine.JoinTime > 0 && r.sleepUntil(ctx, machine.JoinTime) == nil {
+		joinError = r.swarm.peers[machineIndex].Start(ctx)
 	}
 	for upgradeIndex, upgrade := range r.trace.Upgrades {
 		if upgrade.MachineIndex != machineIndex {
@@ -208,7 +214,8 @@ func (r *run) playMachine(ctx, upgradeContext context.Context, machineIndex int,
 		result.recordEnd(err)
 	}
 	onUpgraded()
-	if machine.LeaveTime > 0 && r.sleepUntil(ctx, machine.LeaveTime) == nil {
+	isLeaving := machine.LeaveTime > 0 || machine.LeavesAfterUpgrades
+	if r.swarm != nil && isLeaving && r.sleepUntil(ctx, machine.LeaveTime) == nil {
 		r.swarm.disablePeer(ctx, machineIndex, (*testbed.Node).Kill)
 	}
 	return nil
@@ -218,13 +225,13 @@ func (r *run) sleepUntil(ctx context.Context, traceTime time.Duration) error {
 	return testbed.SleepUntil(ctx, r.epoch.Add(traceTime))
 }
 
-// getSnapshotDirectory returns where a timed publish is kept until the mirrors get it.
-func (e *environment) getSnapshotDirectory(publishIndex int) string {
+// formatSnapshotDirectory returns where a timed publish is kept until the mirrors get it.
+func (e *environment) formatSnapshotDirectory(publishIndex int) string {
 	return filepath.Join(e.directory, fmt.Sprintf("snapshot-%d", publishIndex))
 }
 
-// getFinalGeneration returns the generation that the archive has at the end of the trace.
-func (e *environment) getFinalGeneration() int {
+// computeFinalGeneration returns the generation that the archive has at the end of the trace.
+func (e *environment) computeFinalGeneration() int {
 	return e.trace.HistoryGenerationCount + len(e.trace.Publishes)
 }
 

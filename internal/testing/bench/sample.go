@@ -77,7 +77,7 @@ func (r *run) takeSnapshot(ctx context.Context) (current snapshot, err error) {
 	}
 	current.machineUsages, current.peerCounters = make([]testbed.Usage, len(r.hosts)), make([]ByteCounters, len(r.hosts))
 	return current, parallel.ForEachLimited(ctx, setupConcurrency, r.hosts, func(ctx context.Context, machineIndex int, _ *testbed.Host) error {
-		current.machineUsages[machineIndex] = readUsage(r.system.getProcess(machineIndex))
+		current.machineUsages[machineIndex] = readUsage(r.system.findProcess(machineIndex))
 		if r.swarm != nil {
 			current.peerCounters[machineIndex] = r.swarm.peers[machineIndex].fetchCounters(ctx)
 		}

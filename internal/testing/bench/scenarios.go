@@ -9,172 +9,196 @@ import (
 	"pkgswarm/internal/testing/workload"
 )
 
-// Scenario is a workload with its requirements.
+// Scenario is a workload with the way to play it on real processes.
 type Scenario struct {
-	Name        string
-	Description string
-	// MachineCount is the default number of machines, or zero if the trace fixes it.
-	MachineCount  int
-	GenerateTrace func(workload.StormConfig) *workload.Trace
+	workload.Scenario
 	// Configure, if set, changes the default options.
 	Configure func(*Options)
-	// configureReference, if set, derives the options of a second run of the same trace.
-	configureReference func(*Options)
-	// addCriteria adds pkgswarm's requirements. reference is nil without configureReference.
-	addCriteria func(report, reference *Report)
+	// configureReference, if set, changes a copy of the trace and of the options for a second run.
+	configureReference func(*workload.Trace, *Options)
+	// compareReference adds the requirements that refer to that run.
+	compareReference func(report, reference *Report)
+	// addCriteria, if set, adds the requirements beyond the [workload.Targets].
+	addCriteria func(*Report)
 }
 
 // ListScenarios returns every scenario.
-func ListScenarios() []Scenario {
-	enablePrefetch := func(options *Options) { options.Prefetch = true }
-	useStockApt := func(options *Options) { options.System = Nginx }
-	requireStockAptSpeed := func(report, reference *Report) {
-		report.RequireAtMost("seconds within 1.25 x stock apt", report.P99(), 1.25*reference.P99())
-		report.requireLowOverhead()
+func ListScenarios() (scenarios []Scenario) {
+	extensions := mapExtensions()
+	for _, shared := range workload.ListScenarios() {
+		scenario := extensions[shared.Name]
+		scenario.Scenario = shared
+		scenarios = append(scenarios, scenario)
 	}
-	newTransferScenario := func(name, files string, fileCount int, totalSize int64) Scenario {
-		return Scenario{
-			Name: name, Description: files + " between two peers on an unshaped link and a real disk, against stock apt",
-			GenerateTrace: func(config workload.StormConfig) *workload.Trace {
-				return workload.GenerateTransfer(config.Archive.Seed, fileCount, totalSize)
-			},
-			Configure: func(options *Options) {
-				options.Directory, options.AptCount, options.SyncAfterApt = "/var/tmp", 2, true
-			},
-			configureReference: useStockApt, addCriteria: requireStockAptSpeed,
-		}
-	}
-	return []Scenario{
-		{
-			Name: "storm", Description: "The reference storm: every machine upgrades within 5 s of a publish", MachineCount: 250,
-			GenerateTrace: workload.GenerateStorm,
-			addCriteria:   func(report, _ *Report) { report.requireStormTargets() },
+	return append(scenarios, listUnsimulatedScenarios()...)
+}
+
+func useRealApt(options *Options) { options.AptCount = 1 }
+
+func useStockApt(_ *workload.Trace, options *Options) { options.System = Nginx }
+
+// mapExtensions returns, by name, what real processes add to the scenarios that the simulator shares.
+func mapExtensions() map[string]Scenario {
+	return map[string]Scenario{
+		"storm":          {addCriteria: (*Report).requireSmallPeers},
+		"prefetch-storm": {addCriteria: (*Report).requireSmallPeers},
+		"mass-rebuild":   {addCriteria: (*Report).requireNoRefetch},
+		"shared-router":  {addCriteria: (*Report).requireOneCopyPerLAN},
+		"slow-holders":   {Configure: useRealApt},
+		"limited-mirror": {Configure: useRealApt},
+		"slow-link":      {Configure: useRealApt},
+		"lan-holders":    {Configure: func(options *Options) { options.DisableMDNS = true }},
+		"lone-peer": {
+			Configure:          func(options *Options) { options.AptCount, options.ShapedHistoryCount = 1, 1 },
+			configureReference: useStockApt, compareReference: requireStockAptSpeed,
 		},
-		{
-			Name: "prefetch-storm", Description: "The storm with --prefetch installed, from the acknowledgement until the files are stored", MachineCount: 250,
-			GenerateTrace: func(config workload.StormConfig) *workload.Trace {
-				config.StartWindow = 0
-				return workload.GenerateStorm(config)
+		"nat-storm": {
+			Configure: func(options *Options) { options.UseAccessRouters = true },
+			configureReference: func(trace *workload.Trace, _ *Options) {
+				for machineIndex := range trace.Machines {
+					trace.Machines[machineIndex].Class.Unreachable = false
+				}
 			},
-			Configure:   enablePrefetch,
-			addCriteria: func(report, _ *Report) { report.requireStormTargets() },
-		},
-		{
-			Name: "prefetch-waste", Description: "Bytes prefetched and never installed, with four publishes per upgrade", MachineCount: 100,
-			GenerateTrace: func(config workload.StormConfig) *workload.Trace {
-				config.HistoryGenerationCount = 1
-				return workload.GenerateRepeatedStorms(config, 4, 4, 25*time.Second)
-			},
-			Configure:   enablePrefetch,
-			addCriteria: func(_, _ *Report) {},
-		},
-		{
-			Name: "faulty-storm", Description: "The storm with a tracker, the origin and 10% of the peers killed or paused, against no faults", MachineCount: 250,
-			GenerateTrace:      workload.GenerateStorm,
-			Configure:          func(options *Options) { options.InjectFaults = true },
-			configureReference: func(options *Options) { options.InjectFaults = false },
-			addCriteria: func(report, reference *Report) {
-				report.RequireAtMost("survivors' p99 seconds within 1.5 x fault-free + 5", report.P99(), 1.5*reference.P99()+5)
-				report.requireLowOverhead()
+			compareReference: func(report, reference *Report) {
+				report.RequireAtMost("p99 seconds within 1.3 x all reachable", report.P99(), 1.3*reference.P99())
 			},
 		},
-		{
-			Name: "generations", Description: "Five generations, after each of which all machines upgrade at once", MachineCount: 100,
-			GenerateTrace: func(config workload.StormConfig) *workload.Trace {
-				config.HistoryGenerationCount, config.StartWindow = 1, 0
-				return workload.GenerateRepeatedStorms(config, 5, 1, 25*time.Second)
-			},
-			addCriteria: func(report, _ *Report) {
-				report.requireFewServerBytes(3)
-				report.requireLowOverhead()
-			},
+		"partition-storm": {
+			configureReference: func(trace *workload.Trace, _ *Options) { trace.Partition = workload.Partition{} },
+			compareReference:   requirePartitionLimits,
 		},
-		{
-			Name: "ordinary-day", Description: "Starts spread over four publishes, while machines join and leave", MachineCount: 250,
-			GenerateTrace: func(config workload.StormConfig) *workload.Trace {
-				return workload.GenerateOrdinaryDay(config, 4, 25*time.Second)
-			},
-			addCriteria: func(report, _ *Report) {
-				report.requireWaitNearBound(2)
-				report.requireFewServerBytes(3)
-				report.requireLowOverhead()
-			},
-		},
-		{
-			Name: "mass-rebuild", Description: "A storm that replaces 20% of the packages, with a second publish in its middle", MachineCount: 250,
-			GenerateTrace: workload.GenerateMassRebuild,
-			addCriteria: func(report, _ *Report) {
-				report.requireWaitNearBound(1.5)
-				report.requireNoRefetch()
-				report.requireLowOverhead()
-			},
-		},
-		{
-			Name: "fresh-installs", Description: "Hundreds of small files on empty peers", MachineCount: 250,
-			GenerateTrace: workload.GenerateFreshInstalls,
-			addCriteria: func(report, _ *Report) {
-				report.requireWaitNearBound(2)
-				report.requireLowOverhead()
-			},
-		},
-		{
-			Name: "old-lists", Description: "Installs of retired files from lists up to 28 generations old", MachineCount: 50,
-			GenerateTrace: func(config workload.StormConfig) *workload.Trace { return workload.GenerateOldListInstalls(config, 28) },
-			addCriteria: func(report, _ *Report) {
-				report.requireHeldFilesFromPeers()
-				report.requireLowOverhead()
-			},
-		},
-		{
-			Name: "lone-peer", Description: "One peer in an empty swarm with an idle mirror and a 50 ms round trip, against stock apt",
-			GenerateTrace: workload.GenerateLoneUpgrade,
-			Configure: func(options *Options) {
-				options.AptCount, options.MinRoundTrip, options.MaxRoundTrip = 1, 50*time.Millisecond, 50*time.Millisecond
-				options.ShapedHistoryCount = 1
-			},
-			configureReference: useStockApt, addCriteria: requireStockAptSpeed,
-		},
-		newNATStormScenario(),
-		newSharedRouterScenario(),
-		newTransferScenario("large-file", "One 2 GB file", 1, 2e9),
-		newTransferScenario("small-files", "2,000 small files", 2000, 40e6),
 	}
 }
 
-// Run plays the scenario, after its reference run if it has one, and passes each report to onReport.
-func (s Scenario) Run(ctx context.Context, config workload.StormConfig, options Options, onReport func(*Report) error) error {
-	trace := s.GenerateTrace(config)
-	runOnce := func(label string, options Options) (*Report, error) {
-		name := fmt.Sprintf("%s-%d-seed%d-%s", s.Name, len(trace.Machines), config.Archive.Seed, label)
-		if options.LogDirectory != "" {
-			options.LogDirectory = filepath.Join(options.LogDirectory, name)
-		}
-		report, err := Run(ctx, trace, options)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
-		}
-		report.Name = name
-		report.requireValidRun()
-		return report, nil
+func listUnsimulatedScenarios() []Scenario {
+	return []Scenario{
+		{
+			Scenario: workload.Scenario{
+				Name: "faulty-storm", Description: "The storm with a tracker, the origin and 10% of the peers killed or paused",
+				MachineCount: 250, GenerateTrace: workload.GenerateStorm,
+			},
+			Configure:          func(options *Options) { options.InjectFaults = true },
+			configureReference: func(_ *workload.Trace, options *Options) { options.InjectFaults = false },
+			compareReference: func(report, reference *Report) {
+				report.RequireAtMost("survivors' p99 seconds within 1.5 x fault-free + 5", report.P99(), 1.5*reference.P99()+5)
+			},
+		},
+		{Scenario: workload.Scenario{
+			Name: "prefetch-waste", Description: "Bytes prefetched and never installed, with four publishes per upgrade",
+			MachineCount: 100,
+			GenerateTrace: func(config workload.StormConfig) *workload.Trace {
+				config.HistoryGenerationCount = 1
+				trace := workload.GenerateRepeatedStorms(config, 4, 4, 25*time.Second)
+				trace.IsPrefetch = true
+				return trace
+			},
+		}},
+		{
+			Scenario: workload.Scenario{
+				Name: "generations", Description: "Five generations, after each of which all machines upgrade at once",
+				MachineCount: 100,
+				GenerateTrace: func(config workload.StormConfig) *workload.Trace {
+					config.HistoryGenerationCount, config.StartWindow = 1, 0
+					return workload.GenerateRepeatedStorms(config, 5, 1, 25*time.Second)
+				},
+			},
+			addCriteria: func(report *Report) { report.requireFewServerBytes(3) },
+		},
+		newDiskTransferScenario("large-file", "One 2 GB file", 1, 2e9),
+		newDiskTransferScenario("small-files", "2,000 small files", 2000, 40e6),
+		newTransferScenario("fast-link", "One 1 GB file", 1, 1e9),
 	}
-	var reference *Report
-	if s.configureReference != nil && options.System == Pkgswarm {
-		referenceOptions := options
-		s.configureReference(&referenceOptions)
-		var err error
-		if reference, err = runOnce("reference", referenceOptions); err != nil {
+}
+
+// newTransferScenario requires half of the rate of nginx, or of 10 Gbit/s if nginx is faster.
+func newTransferScenario(name, files string, fileCount int, totalSize int64) Scenario {
+	return Scenario{
+		Scenario: workload.Scenario{
+			Name: name, Description: files + " between two peers on an unshaped link",
+			GenerateTrace: func(config workload.StormConfig) *workload.Trace {
+				return workload.GenerateTransfer(config.Archive.Seed, fileCount, totalSize)
+			},
+		},
+		configureReference: func(trace *workload.Trace, options *Options) {
+			trace.Servers.MirrorUplink, options.System = 0, Nginx
+		},
+		compareReference: func(report, reference *Report) {
+			linkSeconds := float64(totalSize) / float64(10_000*workload.Mbit)
+			report.RequireAtMost("seconds within 2 x nginx at 10 Gbit/s", report.P99(), 2*max(reference.P99(), linkSeconds))
+		},
+	}
+}
+
+func newDiskTransferScenario(name, files string, fileCount int, totalSize int64) Scenario {
+	scenario := newTransferScenario(name, files, fileCount, totalSize)
+	scenario.Description += " and a real disk"
+	scenario.Configure = func(options *Options) {
+		options.Directory, options.AptCount, options.SyncAfterApt = "/var/tmp", 2, true
+	}
+	scenario.compareReference = requireStockAptSpeed
+	return scenario
+}
+
+// Run plays the scenario and then its reference run, if it needs one. It passes each report to onReport.
+func (s Scenario) Run(
+	ctx context.Context, config workload.StormConfig, options Options, onReport func(*Report) error,
+) error {
+	report, err := s.playTrace(ctx, s.GenerateTrace(config), options, string(options.System))
+	if err != nil {
+		return err
+	}
+	if options.System != Pkgswarm {
+		return onReport(report)
+	}
+	targets := s.ComputeTargets(report.trace)
+	report.requireTargets(targets)
+	if s.addCriteria != nil {
+		s.addCriteria(report)
+	}
+	s.selectReference(report, targets, options.SkipReference)
+	if s.configureReference != nil && !options.SkipReference {
+		trace := s.GenerateTrace(config)
+		s.configureReference(trace, &options)
+		reference, err := s.playTrace(ctx, trace, options, "reference")
+		if err != nil {
 			return err
 		}
+		s.compareReference(report, reference)
 		if err := onReport(reference); err != nil {
 			return err
 		}
 	}
-	report, err := runOnce(string(options.System), options)
-	if err != nil {
-		return err
-	}
-	if options.System == Pkgswarm {
-		s.addCriteria(report, reference)
-	}
 	return onReport(report)
+}
+
+// selectReference makes stock apt the reference of a scenario with a speed floor. It compares report with the
+// estimate instead if that is over twice the measured wait, where a real run would be long and change no verdict.
+func (s *Scenario) selectReference(report *Report, targets workload.Targets, usesEstimate bool) {
+	switch {
+	case s.configureReference != nil:
+	case targets.HasSpeedFloorPerJob:
+		s.configureReference, s.compareReference = useStockApt, requireSpeedFloorPerJob
+	case targets.HasSpeedFloor && (usesEstimate || targets.MirrorP99 > 2*report.P99()):
+		limit := workload.ComputeSpeedFloor(targets.MirrorP99)
+		report.RequireAtMost("p99 seconds within the estimated speed floor", report.P99(), limit)
+	case targets.HasSpeedFloor:
+		s.configureReference, s.compareReference = useStockApt, requireSpeedFloor
+	}
+}
+
+func (s Scenario) playTrace(ctx context.Context, trace *workload.Trace, options Options, label string) (*Report, error) {
+	name := fmt.Sprintf("%s-%d-seed%d-%s", s.Name, len(trace.Machines), trace.Archive.Config.Seed, label)
+	if trace.Variant != "" {
+		name += "-" + trace.Variant
+	}
+	if options.LogDirectory != "" {
+		options.LogDirectory = filepath.Join(options.LogDirectory, name)
+	}
+	report, err := Run(ctx, trace, options)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	report.Name = name
+	report.requireValidRun()
+	return report, nil
 }

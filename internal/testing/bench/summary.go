@@ -98,6 +98,9 @@ func (r *run) describeUpgrades() []UpgradeResult {
 				files[position].Delay, previousTime = result.deliveryTimes[position]-previousTime, result.deliveryTimes[position]
 			}
 		}
+		if len(files) == 0 {
+			continue
+		}
 		slices.SortFunc(files, func(a, b FileResult) int { return cmp.Compare(b.Size, a.Size) })
 		result.NotableFiles = slices.Clone(files[:min(len(files), largestFileCount)])
 		if slowest := slices.MaxFunc(files, func(a, b FileResult) int { return cmp.Compare(a.Delay, b.Delay) }); !slices.Contains(result.NotableFiles, slowest) {

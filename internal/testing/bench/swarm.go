@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -16,7 +14,6 @@ import (
 
 	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/daemon/control"
-	"pkgswarm/internal/peer"
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
 )
@@ -40,8 +37,8 @@ type swarmSystem struct {
 }
 
 type swarmPeer struct {
-	*testbed.Node
-	client *testbed.Client
+	// The machine has no AptRoot before the timed run.
+	*testbed.Machine
 	// aptRoot is nil unless the machine runs real apt or prefetches.
 	aptRoot *testbed.AptRoot
 	isHeld  bool
@@ -105,37 +102,46 @@ func (s *swarmSystem) prepareNodes(ctx context.Context) (err error) {
 			return fmt.Errorf("generation %d, before the timed run: %w", generation, err)
 		}
 	}
-	if err := s.shapeLinks(ctx); err != nil {
-		return err
-	}
-	return parallel.ForEachLimited(ctx, setupConcurrency, s.peers, func(ctx context.Context, machineIndex int, peer *swarmPeer) (err error) {
-		if s.trace.Machines[machineIndex].JoinTime > 0 {
-			return peer.Stop()
-		}
-		if s.options.RestartPeers {
-			err = errors.Join(peer.Stop(), peer.Start(ctx))
-		}
-		peer.initialCounters = peer.fetchCounters(ctx)
-		return err
-	})
+	return parallel.ForEachLimited(ctx, setupConcurrency, s.peers, s.finishPreparation)
 }
 
+func (s *swarmSystem) finishPreparation(ctx context.Context, machineIndex int, peer *swarmPeer) (err error) {
+	if machineIndex < s.options.AptCount {
+		peer.AptRoot = peer.aptRoot
+	}
+	if s.trace.Machines[machineIndex].JoinTime > 0 {
+		return nil
+	}
+	if s.options.RestartPeers {
+		err = errors.Join(peer.Stop(), peer.Start(ctx))
+	}
+	peer.initialCounters = peer.fetchCounters(ctx)
+	return err
+}
+
+// addPeers returns the daemons that run before the timed run.
 func (s *swarmSystem) addPeers() (nodes []*testbed.Node, err error) {
 	for machineIndex, host := range s.hosts {
 		node, err := s.cluster.AddPeerOnHost(host)
 		if err != nil {
 			return nil, err
 		}
-		peer := &swarmPeer{Node: node, client: node.NewClient(s.trace.Archive)}
-		if machineIndex < s.options.AptCount || s.options.Prefetch {
+		peer := &swarmPeer{Machine: node.NewMachine(s.trace.Archive, nil)}
+		if machineIndex < s.options.AptCount || s.trace.IsPrefetch {
 			if peer.aptRoot, err = node.NewAptRoot(s.trace.Archive.ExportKeyring(), s.cluster.Mirrors...); err != nil {
 				return nil, err
 			}
 		}
-		if s.options.Prefetch {
+		if s.trace.IsPrefetch {
 			node.Flags = append(node.Flags, "--prefetch", "installed", "--dpkg-status", peer.aptRoot.StatusPath())
 		}
-		s.peers, nodes = append(s.peers, peer), append(nodes, node)
+		if s.options.DisableMDNS {
+			node.Flags = append(node.Flags, "--mdns=false")
+		}
+		s.peers = append(s.peers, peer)
+		if machine := s.trace.Machines[machineIndex]; machine.JoinTime == 0 || machine.Generation > 0 {
+			nodes = append(nodes, node)
+		}
 	}
 	return nodes, nil
 }
@@ -144,7 +150,7 @@ func (s *swarmSystem) addPeers() (nodes []*testbed.Node, err error) {
 func (s *swarmSystem) runWhileWriting(generation int, action func() error) error {
 	var writing errgroup.Group
 	if generation <= s.trace.HistoryGenerationCount {
-		writing.Go(func() error { return s.writer.WriteGeneration(generation) })
+		writing.Go(func() error { return s.publisher.WriteGeneration(generation) })
 	}
 	return errors.Join(action(), writing.Wait())
 }
@@ -169,7 +175,7 @@ func (s *swarmSystem) playEarlierGeneration(ctx context.Context, generation int)
 	defer cancel()
 	err := s.runWhileWriting(generation+1, func() error {
 		return parallel.ForEachLimited(ctx, parallel.Unlimited, s.peers, func(ctx context.Context, machineIndex int, peer *swarmPeer) error {
-			if err := s.upgradeToEarlierGeneration(ctx, peer, s.trace.Machines[machineIndex], generation); err != nil {
+			if err := s.upgradeToEarlierGeneration(ctx, machineIndex, generation); err != nil {
 				return peer.AttachLog(err)
 			}
 			return nil
@@ -185,42 +191,52 @@ func (s *swarmSystem) playEarlierGeneration(ctx context.Context, generation int)
 func (s *swarmSystem) createArchiveCopies(ctx context.Context) error {
 	errs := []error{s.cluster.SyncMirrors(ctx)}
 	for publishIndex := range len(s.trace.Publishes) - 1 {
-		errs = append(errs, testbed.SyncDirectory(s.cluster.ArchiveDirectory, s.getSnapshotDirectory(publishIndex)))
+		errs = append(errs, testbed.SyncDirectory(s.cluster.ArchiveDirectory, s.formatSnapshotDirectory(publishIndex)))
 	}
 	return errors.Join(errs...)
 }
 
-func (s *swarmSystem) upgradeToEarlierGeneration(ctx context.Context, peer *swarmPeer, machine workload.Machine, generation int) error {
-	if generation > machine.Generation {
+func (s *swarmSystem) upgradeToEarlierGeneration(ctx context.Context, machineIndex, generation int) error {
+	peer, machine := s.peers[machineIndex], s.trace.Machines[machineIndex]
+	isOtherGeneration := func(file workload.File) bool { return file.Generation != generation }
+	files := slices.DeleteFunc(slices.Clone(machine.Stored), isOtherGeneration)
+	// After the first refresh, a daemon follows apt's indexes by itself.
+	if generation > machine.Generation || len(files) == 0 && 1 < generation && generation < machine.Generation {
 		return nil
 	}
-	if _, err := refreshUntil(ctx, peer.client.Refresh, generation); err != nil {
+	if _, err := peer.refreshUntil(ctx, generation); err != nil {
 		return err
 	}
-	files := slices.DeleteFunc(slices.Clone(machine.Stored), func(file workload.File) bool { return file.Generation != generation })
-	if err := peer.client.Download(ctx, files, nil); err != nil || generation < machine.Generation {
+	if err := peer.Download(ctx, files, nil); err != nil || generation < machine.Generation {
 		return err
 	}
-	if s.options.Prefetch {
-		if err := peer.aptRoot.SetInstalled(s.trace.Archive, s.trace.Archive.ListChangedFiles(machine.Installed, 0, generation)); err != nil {
-			return err
-		}
-	}
-	// Without a timed publish, only apt's lists lag, and the daemon follows the swarm.
-	if peer.isHeld = generation < s.trace.HistoryGenerationCount && len(s.trace.Publishes) > 0; peer.isHeld {
-		return peer.setHold(ctx, true)
-	}
-	return nil
+	return s.endHistory(ctx, machineIndex)
 }
 
-// refreshUntil repeats refresh while it shows less than expectedGeneration or
-// gets status 503. It returns the number of repetitions.
-func refreshUntil(ctx context.Context, refresh func(context.Context) (int, error), expectedGeneration int) (retryCount int, err error) {
+// endHistory leaves a machine in its state after its last upgrade before the timed run.
+func (s *swarmSystem) endHistory(ctx context.Context, machineIndex int) (err error) {
+	peer, machine, archive := s.peers[machineIndex], s.trace.Machines[machineIndex], s.trace.Archive
+	if s.trace.IsPrefetch {
+		err = peer.aptRoot.SetInstalled(archive, archive.ListChangedFiles(machine.Installed, 0, machine.Generation))
+	} else if peer.aptRoot != nil && s.hasCurrentLists(machineIndex) {
+		_, err = peer.aptRoot.Refresh(ctx, archive)
+	}
+	if machine.JoinTime > 0 {
+		return errors.Join(err, peer.Stop())
+	}
+	// Without a timed publish, only apt's lists lag, and the daemon follows the swarm.
+	peer.isHeld = machine.Generation < s.trace.HistoryGenerationCount && len(s.trace.Publishes) > 0
+	if peer.isHeld {
+		return errors.Join(err, peer.SetHold(ctx, true))
+	}
+	return err
+}
+
+// refreshUntil repeats a refresh while the peer does not serve expectedGeneration. It returns the number of retries.
+func (p *swarmPeer) refreshUntil(ctx context.Context, expectedGeneration int) (retryCount int, err error) {
 	for ; ; retryCount++ {
-		generation, err := refresh(ctx)
-		if err == nil && generation < expectedGeneration {
-			err = fmt.Errorf("InRelease: expected generation %d, actual %d", expectedGeneration, generation)
-		} else if !errors.Is(err, testbed.StatusError{StatusCode: http.StatusServiceUnavailable}) {
+		_, err := p.Refresh(ctx, expectedGeneration)
+		if !testbed.IsPeerBehind(err) {
 			return retryCount, err
 		}
 		if cause := testbed.SleepUntil(ctx, time.Now().Add(refreshRetryInterval)); cause != nil {
@@ -232,7 +248,7 @@ func refreshUntil(ctx context.Context, refresh func(context.Context) (int, error
 func (s *swarmSystem) publishGeneration(ctx context.Context) error {
 	s.archiveMutex.Lock()
 	defer s.archiveMutex.Unlock()
-	_, err := s.cluster.Publish(ctx)
+	_, err := s.publisher.Publish(ctx)
 	return err
 }
 
@@ -242,35 +258,14 @@ func (s *swarmSystem) syncMirrors(ctx context.Context, sourceDirectory string) e
 	return s.copyToMirrors(ctx, sourceDirectory)
 }
 
-// releaseHolds ends the hold of the lagging peers that are online.
+// releaseHolds ends the hold of the lagging peers.
 func (s *swarmSystem) releaseHolds(ctx context.Context) error {
-	return parallel.ForEachLimited(ctx, runtime.GOMAXPROCS(0), s.peers, func(ctx context.Context, machineIndex int, peer *swarmPeer) error {
-		if s.trace.Machines[machineIndex].JoinTime > 0 {
+	return parallel.ForEach(ctx, s.peers, func(ctx context.Context, peer *swarmPeer) error {
+		if !peer.isHeld {
 			return nil
 		}
-		return peer.releaseHold(ctx)
+		return peer.SetHold(ctx, false)
 	})
-}
-
-func (p *swarmPeer) releaseHold(ctx context.Context) error {
-	if !p.isHeld {
-		return nil
-	}
-	return p.setHold(ctx, false)
-}
-
-// setHold uses the control socket, because a process for each peer would load the host.
-func (p *swarmPeer) setHold(ctx context.Context, isOnHold bool) error {
-	_, err := control.Call[peer.HoldResponse](ctx, p.StateDirectory, peer.HoldMethod, peer.HoldRequest{OnHold: isOnHold}, nil)
-	return err
-}
-
-// joinSwarm starts a peer that was offline.
-func (p *swarmPeer) joinSwarm(ctx context.Context) error {
-	if err := p.Start(ctx); err != nil {
-		return err
-	}
-	return p.releaseHold(ctx)
 }
 
 // disablePeer saves a peer's counters, and then kills or pauses it with action.
@@ -282,28 +277,18 @@ func (s *swarmSystem) disablePeer(ctx context.Context, machineIndex int, action 
 
 func (s *swarmSystem) runUpgrade(ctx context.Context, upgrade workload.Upgrade, result *UpgradeResult) error {
 	peer := s.peers[upgrade.MachineIndex]
-	switch {
-	case s.options.Prefetch:
-		if err := s.waitUntilStored(ctx, peer, upgrade.Files); err != nil {
-			return err
-		}
-	case peer.aptRoot != nil:
-		return runAptUpgrade(ctx, peer.aptRoot, s.trace.Archive, upgrade, result)
-	case upgrade.Generation > 0:
-		if err := result.timeRefresh(ctx, peer.client.Refresh, upgrade.Generation); err != nil {
-			return err
-		}
+	result.UsesApt = peer.AptRoot != nil
+	var err error
+	if s.trace.IsPrefetch {
+		err = s.waitUntilStored(ctx, peer, upgrade.Files)
+	} else if upgrade.Generation > 0 {
+		result.RefreshRetryCount, err = peer.refreshUntil(ctx, upgrade.Generation)
+		result.Refresh = result.measureElapsed()
 	}
-	return peer.client.Download(ctx, upgrade.Files, result.recordFile)
-}
-
-func runAptUpgrade(ctx context.Context, root *testbed.AptRoot, archive *workload.Archive, upgrade workload.Upgrade, result *UpgradeResult) error {
-	result.UsesApt = true
-	refresh := func(ctx context.Context) (int, error) { return root.Refresh(ctx, archive) }
-	if err := result.timeRefresh(ctx, refresh, upgrade.Generation); err != nil {
+	if err != nil || len(upgrade.Files) == 0 {
 		return err
 	}
-	return root.Download(ctx, archive, upgrade.Files)
+	return peer.Download(ctx, upgrade.Files, result.recordFile)
 }
 
 // waitUntilStored waits, without requesting them, until the peer lists files as complete.
@@ -329,7 +314,7 @@ func (s *swarmSystem) waitUntilStored(ctx context.Context, peer *swarmPeer, file
 	})
 }
 
-func (s *swarmSystem) getProcess(machineIndex int) *testbed.Process {
+func (s *swarmSystem) findProcess(machineIndex int) *testbed.Process {
 	return s.peers[machineIndex].Process()
 }
 

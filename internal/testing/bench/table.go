@@ -20,9 +20,18 @@ func convertToMegabytes(byteCount int64) float64 { return float64(byteCount) / m
 // FormatSummary returns the run's main figures on one line.
 func (r *Report) FormatSummary() string {
 	all := r.Groups[0]
-	return fmt.Sprintf("%s: p50 %.2f s, p99 %.2f s (%.2f x bound %.1f s), max %.2f s, %d failed; servers sent %.1f MB (%.2f x compulsory); host CPU %.0f%%",
-		r.Name, all.Wait.P50, all.Wait.P99, computeRatio(float64(all.Wait.P99), r.Bound.Wait), r.Bound.Wait, all.Wait.Max, all.FailureCount,
-		convertToMegabytes(r.ServerBytes.Total), computeRatio(r.ServerBytes.Total, r.CompulsoryBytes), 100*r.MeanHostCPU)
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s: p50 %.2f s, p99 %.2f s (bound %.1f s, holder-aware %.1f s), max %.2f s, %d failed",
+		r.Name, all.Wait.P50, all.Wait.P99, r.Bound.Wait, r.Bound.HolderAware, all.Wait.Max, all.FailureCount)
+	fmt.Fprintf(&text, "; servers sent %.1f MB (%.2f x compulsory); host CPU %.0f%%, peak %.0f%%",
+		convertToMegabytes(r.ServerBytes.Total), computeRatio(r.ServerBytes.Total, r.CompulsoryBytes),
+		100*r.MeanHostCPU, 100*r.PeakHostCPU)
+	for _, criterion := range r.Criteria {
+		if !criterion.Passed {
+			fmt.Fprintf(&text, "; MISS %s: %s", criterion.Name, criterion.Detail)
+		}
+	}
+	return text.String()
 }
 
 // FormatTables returns the whole report as text.
@@ -98,11 +107,7 @@ func (r *Report) writeTotals(table io.Writer) {
 			counters = append(counters, fmt.Sprintf("%s %.1f", strings.TrimPrefix(name, "bytes_"), convertToMegabytes(all.Reported[name])))
 		}
 		fmt.Fprintf(table, "Peers report, MB\t%s\n", strings.Join(counters, ", "))
-		var worstRatio float64
-		for _, machine := range r.Machines {
-			worstRatio = max(worstRatio, machine.computePayloadRatio())
-		}
-		fmt.Fprintf(table, "Payload/needed\t%.3f without relaying; worst peer %.3f\n", all.computePayloadRatio(), worstRatio)
+		fmt.Fprintf(table, "Payload/needed\t%.3f with indexes, without relaying\n", all.computePayloadRatio())
 	}
 	for _, role := range r.Roles {
 		if role.MaxPeakResidentBytes > 0 {
@@ -119,7 +124,7 @@ func (r *Report) writeTotals(table io.Writer) {
 
 func (r *Report) writeCriteria(table io.Writer) {
 	for _, criterion := range r.Criteria {
-		verdict := "FAIL"
+		verdict := "MISS"
 		if criterion.Passed {
 			verdict = "pass"
 		}

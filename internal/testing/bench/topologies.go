@@ -2,115 +2,94 @@ package bench
 
 import (
 	"context"
-	"fmt"
-	"maps"
+	"errors"
 	"net/netip"
-	"slices"
-	"sync"
 
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
 )
 
-// sharedRouterMachineCount machines, those with the lowest indexes, are behind the shared router.
-const sharedRouterMachineCount = 30
-
 var privateSubnet = netip.MustParsePrefix("192.168.1.0/24")
 
-var natKinds = map[workload.RouterKind]testbed.NATKind{workload.PunchableRouter: testbed.PortPreservingNAT, workload.SymmetricRouter: testbed.SymmetricNAT}
-
-func newNATStormScenario() Scenario {
-	return Scenario{
-		Name: "nat-storm", Description: "The storm with 80% of the machines behind NAT routers without port mapping, against all reachable", MachineCount: 250,
-		GenerateTrace: func(config workload.StormConfig) *workload.Trace {
-			trace := workload.GenerateNATStorm(config)
-			for machineIndex := range trace.Machines {
-				// The routers take the place of firewalls, so the reference run has neither.
-				trace.Machines[machineIndex].Class.Unreachable = false
-			}
-			return trace
-		},
-		Configure:          func(options *Options) { options.AddHost = addHostBehindOwnRouter },
-		configureReference: func(options *Options) { options.AddHost, options.UseAccessRouters = nil, true },
-		addCriteria: func(report, reference *Report) {
-			report.RequireAtMost("p99 seconds within 1.3 x all reachable", report.P99(), 1.3*reference.P99())
-			report.RequireAtMost("server bytes / compulsory", computeRatio(report.ServerBytes.Total, report.CompulsoryBytes), 2.5)
-		},
+// addHost creates the host of machine. linkHost is the host whose link is shaped and counted:
+// host itself, or a router in front of it.
+func (e *environment) addHost(ctx context.Context, machine workload.Machine) (host, linkHost *testbed.Host, err error) {
+	if machine.IsOnLAN {
+		host, err = e.lan.AddHost()
+		return host, e.lan.Router, err
 	}
-}
-
-func addHostBehindOwnRouter(ctx context.Context, gateway *testbed.Host, machineIndex int) (host, router *testbed.Host, err error) {
-	if router, err = gateway.AddHost(); err != nil {
+	linkHost, err = e.network.Router.AddHost()
+	if err != nil {
 		return nil, nil, err
 	}
-	if nat := natKinds[workload.GetRouterKind(machineIndex)]; nat == "" {
-		host, err = router.AddHost()
-	} else if err = router.EnableNAT(ctx, nat); err == nil {
-		host, err = router.AddPrivateHost(privateSubnet.Addr().Next())
+	if machine.Delay > 0 {
+		linkHost.SetDelay(machine.Delay)
 	}
-	return host, router, err
+	host, err = e.addHostBehindLink(ctx, linkHost, machine.Class)
+	if err == nil && machine.Class.DropsHolePunches {
+		err = host.DropHolePunches(ctx, e.listTrackerHosts())
+	}
+	return host, linkHost, err
 }
 
-func newSharedRouterScenario() Scenario {
-	return Scenario{
-		Name: "shared-router", Description: "The storm with 30 of the machines on one LAN, behind one NAT router", MachineCount: 100,
-		GenerateTrace: func(config workload.StormConfig) *workload.Trace {
-			trace := workload.GenerateStorm(config)
-			for machineIndex := range trace.Machines {
-				class := &trace.Machines[machineIndex].Class
-				class.Name, class.Unreachable = fmt.Sprintf("public-%g", class.Uplink/workload.Mbit), false
-				if machineIndex < sharedRouterMachineCount {
-					*class = workload.Class{Name: "LAN", Uplink: 20 * workload.Mbit, Downlink: 100 * workload.Mbit}
-				}
-			}
-			return trace
-		},
-		Configure: func(options *Options) { options.AddHost = new(sharedRouter).addHost },
-		addCriteria: func(report, _ *Report) {
-			// The counters of each machine on the LAN are those of the router.
-			report.RequireAtMost("copies over the WAN link, all frames", computeRatio(report.Machines[0].ReceivedBytes, computeLANCopySize(report.trace)), 1.2)
-		},
+func (e *environment) addHostBehindLink(
+	ctx context.Context, linkHost *testbed.Host, class workload.Class,
+) (*testbed.Host, error) {
+	addHostBehindNAT := func(kind testbed.NATKind) (*testbed.Host, error) {
+		host, err := linkHost.AddPrivateHost(privateSubnet.Addr().Next())
+		return host, errors.Join(err, linkHost.EnableNAT(ctx, kind))
+	}
+	switch {
+	case class.Unreachable && class.HasSymmetricNAT:
+		return addHostBehindNAT(testbed.SymmetricNAT)
+	case class.Unreachable && e.options.UseAccessRouters:
+		return addHostBehindNAT(testbed.PortPreservingNAT)
+	case class.Unreachable:
+		return linkHost, linkHost.DropInboundConnections(ctx)
+	case e.options.UseAccessRouters:
+		return linkHost.AddHost()
+	default:
+		return linkHost, nil
 	}
 }
 
-// sharedRouter holds the LAN of the current run.
-type sharedRouter struct {
-	mutex   sync.Mutex
-	gateway *testbed.Host
-	lan     *testbed.LAN
+func (e *environment) listTrackerHosts() (hosts []*testbed.Host) {
+	for _, tracker := range e.cluster.Trackers {
+		hosts = append(hosts, tracker.Host)
+	}
+	return hosts
 }
 
-func (s *sharedRouter) addHost(ctx context.Context, gateway *testbed.Host, machineIndex int) (host, linkHost *testbed.Host, err error) {
-	if machineIndex >= sharedRouterMachineCount {
-		host, err = gateway.AddHost()
-		return host, host, err
+func (e *environment) listServerHosts() []*testbed.Host {
+	hosts := append(e.listTrackerHosts(), e.cluster.Origin.Host)
+	for _, mirror := range e.cluster.Mirrors {
+		hosts = append(hosts, mirror.Host)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.gateway != gateway {
-		if s.lan, err = gateway.AddLANBehindNAT(ctx, privateSubnet, testbed.PortPreservingNAT); err != nil {
-			return nil, nil, err
-		}
-		s.gateway = gateway
-	}
-	host, err = s.lan.AddHost()
-	return host, s.lan.Router, err
+	return hosts
 }
 
-// computeLANCopySize returns the size of one copy of each file that a machine on the LAN needs and none stores.
-func computeLANCopySize(trace *workload.Trace) int64 {
-	files := map[workload.File]bool{}
-	for _, upgrade := range trace.Upgrades {
-		for _, file := range upgrade.Files {
-			if upgrade.MachineIndex < sharedRouterMachineCount {
-				files[file] = true
-			}
+// playPartition starts and ends the trace's partition.
+func (r *run) playPartition(ctx context.Context) error {
+	side := r.listTrackerHosts()[:1]
+	for mirrorIndex, mirror := range r.cluster.Mirrors {
+		if r.trace.IsMirrorCutOff(mirrorIndex) {
+			side = append(side, mirror.Host)
 		}
 	}
-	for _, machine := range trace.Machines[:min(sharedRouterMachineCount, len(trace.Machines))] {
-		for _, file := range machine.Stored {
-			delete(files, file)
+	for machineIndex, machine := range r.trace.Machines {
+		if machine.IsCutOff {
+			side = append(side, r.hosts[machineIndex], r.linkHosts[machineIndex])
 		}
 	}
-	return workload.SumSizes(slices.Collect(maps.Keys(files)))
+	router, serverRouter := r.cluster.Router, r.cluster.ServerRouter
+	if err := r.sleepUntil(ctx, r.trace.Partition.Start); err != nil {
+		return err
+	}
+	if err := errors.Join(router.StartPartition(ctx, side), serverRouter.StartPartition(ctx, side)); err != nil {
+		return err
+	}
+	if err := r.sleepUntil(ctx, r.trace.Partition.End); err != nil {
+		return err
+	}
+	return errors.Join(router.EndPartition(ctx), serverRouter.EndPartition(ctx))
 }

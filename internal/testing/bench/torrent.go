@@ -59,7 +59,7 @@ func (s *torrentSystem) prepareNodes(ctx context.Context) error {
 	for _, upgrade := range s.trace.Upgrades {
 		s.nodes[upgrade.MachineIndex].requestedFiles = upgrade.Files
 	}
-	origin := &torrentNode{name: "origin", host: s.cluster.Origin.Host, storedFiles: archive.ListChangedFiles(archive.ListPackageIndexes(), 0, s.getFinalGeneration())}
+	origin := &torrentNode{name: "origin", host: s.cluster.Origin.Host, storedFiles: archive.ListChangedFiles(archive.ListPackageIndexes(), 0, s.computeFinalGeneration())}
 	s.nodes = append(s.nodes, origin)
 	mirroredFiles := archive.ListChangedFiles(archive.ListPackageIndexes(), 0, s.trace.HistoryGenerationCount)
 	for _, mirror := range s.cluster.Mirrors {
@@ -76,7 +76,7 @@ func (s *torrentSystem) prepareNodes(ctx context.Context) error {
 
 	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
 	defer cancel()
-	if err := errors.Join(s.writer.WriteGeneration(s.getFinalGeneration()), parallel.ForEachLimited(ctx, setupConcurrency, s.nodes, s.startNode)); err != nil {
+	if err := errors.Join(s.publisher.WriteGeneration(s.computeFinalGeneration()), parallel.ForEachLimited(ctx, setupConcurrency, s.nodes, s.startNode)); err != nil {
 		return err
 	}
 	if err := origin.callMethod(ctx, map[string]any{
@@ -114,7 +114,7 @@ func (s *torrentSystem) loadTorrent(ctx context.Context, node *torrentNode) erro
 	archive, directory := s.trace.Archive, filepath.Join(s.directory, node.name)
 	storedPaths, requestedPaths := []string{}, []string{}
 	for _, file := range node.storedFiles {
-		if file != archive.GetFile(file.PackageIndex, s.getFinalGeneration()) {
+		if file != archive.GetFile(file.PackageIndex, s.computeFinalGeneration()) {
 			continue
 		}
 		path := archive.FormatPath(file)
@@ -178,7 +178,7 @@ func (s *torrentSystem) runUpgrade(ctx context.Context, upgrade workload.Upgrade
 	})
 }
 
-func (s *torrentSystem) getProcess(machineIndex int) *testbed.Process {
+func (s *torrentSystem) findProcess(machineIndex int) *testbed.Process {
 	return s.nodes[machineIndex].process
 }
 

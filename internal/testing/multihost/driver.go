@@ -213,6 +213,11 @@ func (d *driver) appendRecord(current record) {
 	d.journal.appendRecord(current)
 }
 
+// recordObservation is a [testbed.EventFunc].
+func (d *driver) recordObservation(startTime time.Time, event checker.Event) {
+	d.recordEvent(startTime.Sub(d.StartTime.Round(0)).Truncate(time.Microsecond), event)
+}
+
 // recordEvent adds an event that began at start and ends now.
 func (d *driver) recordEvent(start time.Duration, event checker.Event) {
 	event.Start = start

@@ -71,7 +71,7 @@ func (r *reference) checkHistory(plan *Plan, recordsByHost [][]record) (eventCou
 			if event == nil {
 				continue
 			}
-			if event.Kind == checker.KindResponse {
+			if event.Kind == checker.KindResponse && event.ArchiveVersion > 0 {
 				// The host has compared every byte with this content, or verified its signature.
 				event.Content = r.archives[event.ArchiveVersion][event.Path]
 			}

@@ -20,7 +20,7 @@ func (d *driver) copyOriginState(ctx context.Context) error {
 }
 
 func (d *driver) playOrigin(ctx context.Context) (err error) {
-	writer := workload.NewWriter(d.archive, d.getArchiveDirectory())
+	publisher := d.node.NewPublisher(d.archive, d.getArchiveDirectory())
 	var resumedGeneration int
 	for _, earlier := range d.earlierRecords {
 		if earlier.isAcknowledgement() {
@@ -34,21 +34,23 @@ func (d *driver) playOrigin(ctx context.Context) (err error) {
 			return err
 		}
 		if resumedGeneration > 0 && generation == resumedGeneration+1 {
-			if writer, err = workload.ResumeWriter(d.archive, d.getArchiveDirectory(), resumedGeneration); err != nil {
+			publisher.Generation = resumedGeneration
+			publisher.Writer, err = workload.ResumeWriter(d.archive, publisher.Directory, resumedGeneration)
+			if err != nil {
 				return err
 			}
 			// The origin must acknowledge the unchanged archive with the same generation as before.
-			if err := d.publishGeneration(ctx, resumedGeneration, false); err != nil {
+			if err := d.publishGeneration(ctx, publisher, false); err != nil {
 				return err
 			}
 		}
-		if err := writer.WriteGeneration(generation); err != nil {
+		if err := publisher.WriteGeneration(generation); err != nil {
 			return err
 		}
 		if err := d.sleepUntil(ctx, publishStart); err != nil {
 			return err
 		}
-		if err := d.publishGeneration(ctx, generation, d.plan.hasPowerLoss(generation)); err != nil {
+		if err := d.publishGeneration(ctx, publisher, d.plan.hasPowerLoss(generation)); err != nil {
 			return err
 		}
 	}
@@ -58,18 +60,17 @@ func (d *driver) playOrigin(ctx context.Context) (err error) {
 // publishGeneration publishes until the origin acknowledges. With suspendsOrigin, it
 // then stops the process at once, so that a power loss within half an interval finds
 // the disk as it was at the acknowledgement.
-func (d *driver) publishGeneration(ctx context.Context, generation int, suspendsOrigin bool) error {
-	var result testbed.PublishResult
-	if err := d.retryUntilAudit(ctx, func(ctx context.Context) (err error) {
-		start := d.getElapsed()
-		result, err = testbed.RunJSONCommand[testbed.PublishResult](ctx, d.node, "publish", d.getArchiveDirectory())
-		event := checker.Event{Kind: checker.KindPublish, ArchiveVersion: generation, Generation: result.Generation, NextPieceNumber: result.NextPieceNumber}
-		if err != nil {
-			event.Error = err.Error()
-		} else if suspendsOrigin {
+func (d *driver) publishGeneration(ctx context.Context, publisher *testbed.Publisher, suspendsOrigin bool) error {
+	publisher.OnEvent = func(startTime time.Time, event checker.Event) {
+		if suspendsOrigin && event.Error == "" {
 			d.node.Pause()
 		}
-		d.recordEvent(start, event)
+		d.recordObservation(startTime, event)
+	}
+	generation := publisher.Generation
+	var result testbed.PublishResult
+	if err := d.retryUntilAudit(ctx, func(ctx context.Context) (err error) {
+		result, err = publisher.Publish(ctx)
 		return err
 	}); err != nil {
 		return fmt.Errorf("publish generation %d: %w", generation, err)

@@ -1,16 +1,14 @@
 package multihost
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"path/filepath"
 	"slices"
 	"time"
 
-	"pkgswarm/internal/daemon/control"
-	"pkgswarm/internal/peer"
 	"pkgswarm/internal/testing/bench"
 	"pkgswarm/internal/testing/checker"
 	"pkgswarm/internal/testing/testbed"
@@ -23,19 +21,18 @@ const (
 	maxRecordedErrorCount = 3
 )
 
-var errStaleRefresh = errors.New("InRelease shows an earlier generation")
-
 // machine is the user of a peer.
 type machine struct {
 	*driver
 	machineIndex int
-	client       *testbed.Client
+	user         *testbed.Machine
 	// aptRoot is nil unless the machine runs real apt.
 	aptRoot *testbed.AptRoot
 }
 
 func (d *driver) playPeer(ctx context.Context) (err error) {
-	m := &machine{driver: d, machineIndex: d.plan.getRoleIndex(d.HostIndex), client: d.node.NewClient(d.archive)}
+	m := &machine{driver: d, machineIndex: d.plan.getRoleIndex(d.HostIndex), user: d.node.NewMachine(d.archive, nil)}
+	m.user.OnEvent = d.recordObservation
 	if workload.NewRandom(d.plan.Seed, "apt").Perm(len(d.storms[0].Machines))[m.machineIndex] < d.plan.AptCount {
 		// apt's files belong on the work directory's file system, not beside the daemon's.
 		owner := testbed.Node{Host: d.Host, GatewayAddress: gatewayAddress, StateDirectory: filepath.Join(d.WorkDirectory, d.name)}
@@ -82,13 +79,13 @@ func (m *machine) findUpgrade(generation int) (workload.Upgrade, bool) {
 func (m *machine) playGeneration(ctx context.Context, generation int) error {
 	upgrade, isUpgrading := m.findUpgrade(generation)
 	if !isUpgrading {
-		return m.callMethod(ctx, peer.HoldMethod, peer.HoldRequest{OnHold: true})
+		return m.user.SetHold(ctx, true)
 	}
 	if err := m.sleepUntil(ctx, m.plan.getPublishStart(generation)+m.plan.PublishTime); err != nil {
 		return err
 	}
 	if _, isCurrent := m.findUpgrade(max(1, generation-1)); !isCurrent {
-		if err := m.callMethod(ctx, peer.HoldMethod, peer.HoldRequest{OnHold: false}); err != nil {
+		if err := m.user.SetHold(ctx, false); err != nil {
 			return err
 		}
 	}
@@ -112,21 +109,23 @@ func (m *machine) playGeneration(ctx context.Context, generation int) error {
 // runUpgrade repeats the unfinished part of upgrade until it succeeds, like a user during an outage.
 func (m *machine) runUpgrade(ctx context.Context, upgrade workload.Upgrade) *bench.HostUpgrade {
 	result := &bench.HostUpgrade{UsesApt: m.aptRoot != nil && upgrade.Generation > m.plan.HistoryCount}
+	if result.UsesApt {
+		m.user.AptRoot = m.aptRoot
+	}
 	var errorCount int
 	err := m.retryUntilAudit(ctx, func(ctx context.Context) (err error) {
-		start := m.getElapsed()
 		if result.Refresh == 0 {
-			err = m.refreshIndexes(ctx, upgrade, result)
+			_, err = m.user.Refresh(ctx, upgrade.Generation)
 		}
-		if errors.Is(err, errStaleRefresh) || errors.Is(err, testbed.StatusError{StatusCode: http.StatusServiceUnavailable}) {
+		if testbed.IsPeerBehind(err) {
 			result.RefreshRetryCount++
 			return err
 		}
 		if err == nil {
+			result.Refresh = cmp.Or(result.Refresh, m.getElapsed()-upgrade.Start)
 			err = m.downloadFiles(ctx, upgrade, result)
 		}
 		if errors.Is(err, testbed.ErrWrongContent) {
-			m.recordEvent(start, checker.Event{Kind: checker.KindWrongBytes, Error: err.Error()})
 			result.Error = err.Error()
 			return nil
 		}
@@ -141,45 +140,12 @@ func (m *machine) runUpgrade(ctx context.Context, upgrade workload.Upgrade) *ben
 	return result
 }
 
-func (m *machine) refreshIndexes(ctx context.Context, upgrade workload.Upgrade, result *bench.HostUpgrade) error {
-	start, refresh := m.getElapsed(), m.client.Refresh
-	if result.UsesApt {
-		refresh = func(ctx context.Context) (int, error) { return m.aptRoot.Refresh(ctx, m.archive) }
-	}
-	generation, err := refresh(ctx)
-	if err != nil {
-		return err
-	}
-	m.recordEvent(start, checker.Event{Kind: checker.KindResponse, Path: workload.InReleasePath, ArchiveVersion: generation})
-	if generation < upgrade.Generation {
-		return fmt.Errorf("%w: expected %d, actual %d", errStaleRefresh, upgrade.Generation, generation)
-	}
-	result.Refresh = m.getElapsed() - upgrade.Start
-	return nil
-}
-
 func (m *machine) downloadFiles(ctx context.Context, upgrade workload.Upgrade, result *bench.HostUpgrade) error {
-	start := m.getElapsed()
-	recordFile := func(file workload.File) {
-		result.Files, result.DeliveryTimes = append(result.Files, file), append(result.DeliveryTimes, m.getElapsed()-upgrade.Start)
-		m.recordEvent(start, checker.Event{Kind: checker.KindResponse, Path: m.archive.FormatPath(file), ArchiveVersion: file.Generation})
-	}
-	files := slices.DeleteFunc(slices.Clone(upgrade.Files), func(file workload.File) bool { return slices.Contains(result.Files, file) })
-	if !result.UsesApt {
-		return m.client.Download(ctx, files, recordFile)
-	}
-	if err := m.aptRoot.Download(ctx, m.archive, files); err != nil {
-		return err
-	}
-	for _, file := range files {
-		recordFile(file)
-	}
-	return nil
-}
-
-func (m *machine) callMethod(ctx context.Context, method string, request any) error {
-	_, err := control.Call[control.Empty](ctx, m.StateDirectory, method, request, nil)
-	return err
+	isDelivered := func(file workload.File) bool { return slices.Contains(result.Files, file) }
+	return m.user.Download(ctx, slices.DeleteFunc(slices.Clone(upgrade.Files), isDelivered), func(file workload.File) {
+		result.Files = append(result.Files, file)
+		result.DeliveryTimes = append(result.DeliveryTimes, m.getElapsed()-upgrade.Start)
+	})
 }
 
 // watchHeads records when the peer first knows each timed generation's head.

@@ -18,8 +18,8 @@ import (
 	"pkgswarm/internal/format/index"
 )
 
-// nginxConfigFormat takes the listen address and the root directory. Without a
-// master process, nginx has no children that could outlive it.
+// nginxConfigFormat takes further directives, the listen address and the root directory.
+// Without a master process, nginx has no children that could outlive it.
 const nginxConfigFormat = `daemon off;
 master_process off;
 pid nginx.pid;
@@ -31,6 +31,7 @@ http {
 	keepalive_requests 100000;
 	keepalive_timeout 600s;
 	send_timeout 600s;
+	%s
 	server { listen %s; root %q; }
 }
 `
@@ -48,6 +49,8 @@ type Mirror struct {
 	// Router is the gateway of Host. Shape its link instead of Host's: Linux aborts
 	// a connection whose retransmissions keep finding the host's own queue full.
 	Router *Host
+	// ConnectionLimit is the number of concurrent requests that nginx allows each address. Zero is unlimited.
+	ConnectionLimit int
 
 	cluster    *Cluster
 	middleware atomic.Pointer[Middleware]
@@ -78,7 +81,11 @@ func (m *Mirror) SetMiddleware(middleware Middleware) { m.middleware.Store(&midd
 // Start starts a stopped mirror.
 func (m *Mirror) Start(ctx context.Context) error {
 	if m.cluster.Config.UseNginx {
-		process, err := m.Host.StartNginx(ctx, m.Address, m.Directory, m.Directory+"-nginx")
+		var directives string
+		if m.ConnectionLimit > 0 {
+			directives = fmt.Sprintf("limit_conn_zone $remote_addr zone=clients:1m; limit_conn clients %d;", m.ConnectionLimit)
+		}
+		process, err := m.Host.StartNginx(ctx, m.Address, m.Directory, m.Directory+"-nginx", directives)
 		if err == nil {
 			m.stopServer.Store(new(process.Kill))
 		}
@@ -113,8 +120,12 @@ func (m *Mirror) Stop() {
 }
 
 // StartNginx serves rootDirectory on address. workDirectory receives the configuration, access.log and error.log.
-func (h *Host) StartNginx(ctx context.Context, address, rootDirectory, workDirectory string) (*Process, error) {
-	if err := writeFiles(workDirectory, map[string]string{"nginx.conf": fmt.Sprintf(nginxConfigFormat, address, rootDirectory)}); err != nil {
+// directives are added to the configuration's http block.
+func (h *Host) StartNginx(
+	ctx context.Context, address, rootDirectory, workDirectory string, directives ...string,
+) (*Process, error) {
+	config := fmt.Sprintf(nginxConfigFormat, strings.Join(directives, " "), address, rootDirectory)
+	if err := writeFiles(workDirectory, map[string]string{"nginx.conf": config}); err != nil {
 		return nil, err
 	}
 	command := NewCommand(context.Background(), "/usr/sbin/nginx", "-p", workDirectory, "-c", "nginx.conf", "-e", "stderr")

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 // NATKind is the nftables statement with which a router translates addresses.
@@ -43,6 +44,39 @@ enable_natpmp=%s
 // EnableNAT makes the host translate the IPv4 addresses of the hosts behind it.
 func (h *Host) EnableNAT(ctx context.Context, kind NATKind) error {
 	return h.ApplyFirewall(ctx, fmt.Sprintf(natRulesFormat, InterfaceName, kind))
+}
+
+// formatAddressSet returns the addresses of hosts as an nftables set.
+func formatAddressSet(hosts []*Host) string {
+	addresses := make([]string, len(hosts))
+	for hostIndex, host := range hosts {
+		addresses[hostIndex] = host.Address.String()
+	}
+	return "{ " + strings.Join(addresses, ", ") + " }"
+}
+
+// DropHolePunches makes the host drop every packet to a daemon's listening port, except those from trackers.
+// A peer on the host then looks punchable to trackers, but can only dial reachable peers.
+func (h *Host) DropHolePunches(ctx context.Context, trackers []*Host) error {
+	return h.ApplyFirewall(ctx, fmt.Sprintf(`table inet unpunchable {
+		chain input { type filter hook input priority 0; iifname %q tcp dport %d-%d ip saddr != %s drop; }
+	}`, InterfaceName, minReservedPort, maxReservedPort, formatAddressSet(trackers)))
+}
+
+// StartPartition makes the router h drop the packets between the hosts of side and all others.
+func (h *Host) StartPartition(ctx context.Context, side []*Host) error {
+	return h.ApplyFirewall(ctx, fmt.Sprintf(`table ip sides {
+		chain forward {
+			type filter hook forward priority 0
+			ip saddr %[1]s ip daddr != %[1]s drop
+			ip daddr %[1]s ip saddr != %[1]s drop
+		}
+	}`, formatAddressSet(side)))
+}
+
+// EndPartition undoes [Host.StartPartition].
+func (h *Host) EndPartition(ctx context.Context) error {
+	return h.ApplyFirewall(ctx, "delete table ip sides")
 }
 
 // AddLANBehindNAT creates a NAT router behind h, and a LAN behind that router.

@@ -43,8 +43,9 @@ type Network struct {
 	// mutex guards hosts and their namespace descriptors.
 	mutex sync.RWMutex
 	hosts []*Host
-	// stopDelay is nil without a delay device.
+	// stopDelay and delays are nil without a delay device.
 	stopDelay func()
+	delays    *delayTable
 }
 
 // NewNetwork creates a network with only its router. It requires root.

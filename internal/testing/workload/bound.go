@@ -80,7 +80,9 @@ func (t *Trace) ComputeBound() Bound {
 	}
 	var downlinkWaits []time.Duration
 	for _, upgrade := range t.Upgrades {
-		seconds := float64(SumSizes(upgrade.Files)) / t.Machines[upgrade.MachineIndex].Class.Downlink.computeCapacity(time.Second)
+		machine := t.Machines[upgrade.MachineIndex]
+		downlink := cmp.Or(machine.LANRate, machine.Class.Downlink)
+		seconds := float64(SumSizes(upgrade.Files)) / downlink.computeCapacity(time.Second)
 		downlinkWaits = append(downlinkWaits, time.Duration(seconds*float64(time.Second)))
 	}
 

@@ -177,10 +177,7 @@ func listInstallScenarios() []Scenario {
 		{
 			Name: "lan-holders", Description: "An install of 1 GB from 10 holders on a LAN without multicast",
 			GenerateTrace: GenerateLANHolders,
-			setLimits: func(t *Targets) {
-				t.Bound = t.DemandBytes / float64(1000*Mbit)
-				t.MaxP99 = ComputeSpeedFloor(t.Bound / payloadFraction)
-			},
+			setLimits:     func(t *Targets) { t.MaxP99 = ComputeSpeedFloor(t.Bound / payloadFraction) },
 		},
 		{
 			Name: "sequential-files", Description: "Files of 200 kB, one at a time, from an idle origin",

@@ -1,0 +1,51 @@
+package simulator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// A simulated run is deterministic, but any change of the scheduler redraws its random choices. The limits are
+// therefore means over seeds, about 15% above the current values. Lower them when the scheduler improves.
+func TestSchedulerIsNoSlowerAndUsesServersNoMore(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		scenario                      string
+		peerCount                     int
+		seeds                         []uint64
+		maxP50, maxP99, maxServerSize float64 // seconds, seconds and megabytes
+	}{
+		{"storm", 50, []uint64{1, 2, 3}, 0, 0, 0},
+		{"prefetch-storm", 30, []uint64{1, 2}, 0, 0, 0},
+		{"nat-storm", 30, []uint64{1, 2}, 0, 0, 0},
+		{"shared-router", 40, []uint64{1, 2}, 0, 0, 0},
+		{"random", 30, []uint64{1, 2, 3, 4}, 0, 0, 0},
+		{"long-tail", 40, []uint64{1, 2}, 0, 0, 0},
+		{"short-lived", 6, []uint64{1, 2}, 0, 0, 0},
+		{"old-lists", 10, []uint64{1, 2}, 0, 0, 0},
+		{"slow-holders", 0, []uint64{12, 16, 20}, 0, 0, 0},
+	} {
+		t.Run(test.scenario, func(t *testing.T) {
+			t.Parallel()
+			var p50, p99, serverSize float64
+			seedCount := float64(len(test.seeds))
+			for _, seed := range test.seeds {
+				trace, targets := generateSmallTrace(t, test.scenario, seed, test.peerCount)
+				result := runTrace(t, trace, Config{Timeout: 10 * time.Minute})
+				if result.UnfinishedCount+result.FailureCount+result.BanCount > 0 {
+					t.Errorf("expected no unfinished upgrade, failure or ban, actual %s", result.FormatSummary(trace, targets))
+				}
+				p50 += result.ComputeWait(50) / seedCount
+				p99 += result.ComputeWait(99) / seedCount
+				serverSize += float64(result.ServerBytes) / megabyte / seedCount
+			}
+			actual := fmt.Sprintf("%.1f, %.1f, %.1f", p50, p99, serverSize)
+			t.Log(actual)
+			if p50 > test.maxP50 || p99 > test.maxP99 || serverSize > test.maxServerSize {
+				t.Errorf("mean p50, p99 and server MB: expected at most %g, %g, %g, actual %s",
+					test.maxP50, test.maxP99, test.maxServerSize, actual)
+			}
+		})
+	}
+}
