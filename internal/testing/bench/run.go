@@ -113,7 +113,7 @@ func (r *run) measureTrace(ctx context.Context) (*Report, error) {
 	}
 	r.epoch = time.Now()
 	r.options.Logger.Info("timed run started")
-	samples, err := r.playTrace(ctx)
+	samples, err := r.runTrace(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -127,13 +127,13 @@ func (r *run) measureTrace(ctx context.Context) (*Report, error) {
 	return report, nil
 }
 
-// playTrace runs until the last upgrade ends, and returns the samples taken meanwhile.
-func (r *run) playTrace(ctx context.Context) (samples []sample, err error) {
+// runTrace runs until the last upgrade ends, and returns the samples taken meanwhile.
+func (r *run) runTrace(ctx context.Context) (samples []sample, err error) {
 	errFinished := errors.New("all upgrades have finished")
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.collectSamples(groupContext, &samples) })
 	group.Go(func() error { return r.probeRoundTrips(groupContext) })
-	group.Go(func() error { return r.playPublishes(groupContext, group) })
+	group.Go(func() error { return r.runPublishes(groupContext, group) })
 
 	cancelFunctions := make([]context.CancelCauseFunc, len(r.trace.Machines))
 	var upgrading sync.WaitGroup
@@ -141,13 +141,13 @@ func (r *run) playTrace(ctx context.Context) (samples []sample, err error) {
 	for machineIndex := range r.trace.Machines {
 		var upgradeContext context.Context
 		upgradeContext, cancelFunctions[machineIndex] = context.WithCancelCause(groupContext)
-		group.Go(func() error { return r.playMachine(groupContext, upgradeContext, machineIndex, upgrading.Done) })
+		group.Go(func() error { return r.runMachine(groupContext, upgradeContext, machineIndex, upgrading.Done) })
 	}
 	if r.swarm != nil {
 		group.Go(func() error { return r.swarm.releaseHolds(groupContext) })
 	}
 	if r.trace.Partition.End > 0 {
-		group.Go(func() error { return r.playPartition(groupContext) })
+		group.Go(func() error { return r.runPartition(groupContext) })
 	}
 	if r.options.InjectFaults {
 		group.Go(func() error { return r.injectFaults(groupContext, cancelFunctions) })
@@ -162,8 +162,8 @@ func (r *run) playTrace(ctx context.Context) (samples []sample, err error) {
 	return samples, context.Cause(ctx)
 }
 
-// playPublishes makes every publish after the first, and adds their mirror synchronizations to group.
-func (r *run) playPublishes(ctx context.Context, group *errgroup.Group) error {
+// runPublishes makes every publish after the first, and adds their mirror synchronizations to group.
+func (r *run) runPublishes(ctx context.Context, group *errgroup.Group) error {
 	for publishIndex, publish := range r.trace.Publishes {
 		if publishIndex > 0 {
 			if err := errors.Join(r.publisher.WriteGeneration(publish.Generation), r.sleepUntil(ctx, publish.Time)); err != nil {
@@ -191,9 +191,9 @@ func (r *run) playPublishes(ctx context.Context, group *errgroup.Group) error {
 	return nil
 }
 
-// playMachine brings a machine online, runs its upgrades under upgradeContext,
+// runMachine brings a machine online, runs its upgrades under upgradeContext,
 // calls onUpgraded, and takes the machine offline.
-func (r *run) playMachine(ctx, upgradeContext context.Context, machineIndex int, onUpgraded func()) error {
+func (r *run) runMachine(ctx, upgradeContext context.Context, machineIndex int, onUpgraded func()) error {
 	machine := r.trace.Machines[machineIndex]
 	var joinError error
 	if r.swarm != nil && machine.JoinTime > 0 && r.sleepUntil(ctx, machine.JoinTime) == nil {

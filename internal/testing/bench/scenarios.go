@@ -143,7 +143,7 @@ func newDiskTransferScenario(name, files string, fileCount int, totalSize int64)
 func (s Scenario) Run(
 	ctx context.Context, config workload.StormConfig, options Options, onReport func(*Report) error,
 ) error {
-	report, err := s.playTrace(ctx, s.GenerateTrace(config), options, string(options.System))
+	report, err := s.runTrace(ctx, s.GenerateTrace(config), options, string(options.System))
 	if err != nil {
 		return err
 	}
@@ -159,7 +159,7 @@ func (s Scenario) Run(
 	if s.configureReference != nil && !options.SkipReference {
 		trace := s.GenerateTrace(config)
 		s.configureReference(trace, &options)
-		reference, err := s.playTrace(ctx, trace, options, "reference")
+		reference, err := s.runTrace(ctx, trace, options, "reference")
 		if err != nil {
 			return err
 		}
@@ -186,7 +186,7 @@ func (s *Scenario) selectReference(report *Report, targets workload.Targets, use
 	}
 }
 
-func (s Scenario) playTrace(ctx context.Context, trace *workload.Trace, options Options, label string) (*Report, error) {
+func (s Scenario) runTrace(ctx context.Context, trace *workload.Trace, options Options, label string) (*Report, error) {
 	name := fmt.Sprintf("%s-%d-seed%d-%s", s.Name, len(trace.Machines), trace.Archive.Config.Seed, label)
 	if trace.Variant != "" {
 		name += "-" + trace.Variant

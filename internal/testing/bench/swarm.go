@@ -98,7 +98,7 @@ func (s *swarmSystem) prepareNodes(ctx context.Context) (err error) {
 		return err
 	}
 	for generation := 1; generation <= s.trace.HistoryGenerationCount; generation++ {
-		if err := s.playEarlierGeneration(ctx, generation); err != nil {
+		if err := s.runEarlierGeneration(ctx, generation); err != nil {
 			return fmt.Errorf("generation %d, before the timed run: %w", generation, err)
 		}
 	}
@@ -155,8 +155,8 @@ func (s *swarmSystem) runWhileWriting(generation int, action func() error) error
 	return errors.Join(action(), writing.Wait())
 }
 
-// playEarlierGeneration publishes generation, upgrades the machines that reached it, and writes the next one.
-func (s *swarmSystem) playEarlierGeneration(ctx context.Context, generation int) error {
+// runEarlierGeneration publishes generation, upgrades the machines that reached it, and writes the next one.
+func (s *swarmSystem) runEarlierGeneration(ctx context.Context, generation int) error {
 	if generation > s.trace.HistoryGenerationCount-s.options.ShapedHistoryCount {
 		if err := s.shapeLinks(ctx); err != nil {
 			return err

@@ -68,8 +68,8 @@ func (e *environment) listServerHosts() []*testbed.Host {
 	return hosts
 }
 
-// playPartition starts and ends the trace's partition.
-func (r *run) playPartition(ctx context.Context) error {
+// runPartition starts and ends the trace's partition.
+func (r *run) runPartition(ctx context.Context) error {
 	side := r.listTrackerHosts()[:1]
 	for mirrorIndex, mirror := range r.cluster.Mirrors {
 		if r.trace.IsMirrorCutOff(mirrorIndex) {

@@ -80,7 +80,7 @@ func (s *torrentSystem) prepareNodes(ctx context.Context) error {
 		return err
 	}
 	if err := origin.callMethod(ctx, map[string]any{
-		"method": "create_torrent", "torrent_path": s.getTorrentPath(), "directory": s.cluster.ArchiveDirectory,
+		"method": "create_torrent", "torrent_path": s.formatTorrentPath(), "directory": s.cluster.ArchiveDirectory,
 		"tracker_url": "http://" + trackerNode.Address + "/announce",
 	}); err != nil {
 		return err
@@ -93,7 +93,7 @@ func (s *torrentSystem) prepareNodes(ctx context.Context) error {
 	})
 }
 
-func (s *torrentSystem) getTorrentPath() string {
+func (s *torrentSystem) formatTorrentPath() string {
 	return filepath.Join(s.directory, "generation.torrent")
 }
 
@@ -127,7 +127,7 @@ func (s *torrentSystem) loadTorrent(ctx context.Context, node *torrentNode) erro
 		requestedPaths = append(requestedPaths, archive.FormatPath(file))
 	}
 	return node.callMethod(ctx, map[string]any{
-		"method": "load_torrent", "torrent_path": s.getTorrentPath(), "directory": directory,
+		"method": "load_torrent", "torrent_path": s.formatTorrentPath(), "directory": directory,
 		"stored_paths": storedPaths, "requested_paths": requestedPaths,
 	})
 }

@@ -26,7 +26,7 @@ func (d *driver) fetchStatus(ctx context.Context) (daemonStatus, error) {
 }
 
 func (d *driver) recordStatus(ctx context.Context, kind checker.Kind) error {
-	start := d.getElapsed()
+	start := d.measureElapsed()
 	status, err := d.fetchStatus(ctx)
 	if err == nil {
 		d.recordEvent(start, checker.Event{Kind: kind, Generation: status.Generation})
@@ -36,7 +36,7 @@ func (d *driver) recordStatus(ctx context.Context, kind checker.Kind) error {
 
 // recordFinalStatus waits for the audit, and records the daemon's generation.
 func (d *driver) recordFinalStatus(ctx context.Context) error {
-	if err := d.sleepUntil(ctx, d.plan.getAuditStart()); err != nil {
+	if err := d.sleepUntil(ctx, d.plan.computeAuditStart()); err != nil {
 		return err
 	}
 	return d.recordStatus(ctx, checker.KindFinalStatus)
@@ -45,7 +45,7 @@ func (d *driver) recordFinalStatus(ctx context.Context) error {
 // hashStore returns the SHA-256 of each intact file in a peer's store, and records the
 // others. Nothing damages a disk in these runs, so every complete file must be intact.
 func (d *driver) hashStore() map[string]bool {
-	start, intactHashes := d.getElapsed(), make(map[string]bool)
+	start, intactHashes := d.measureElapsed(), make(map[string]bool)
 	paths, _ := filepath.Glob(filepath.Join(d.StateDirectory, "store/blobs", strings.Repeat("?", 64))) // Without a match, every file counts as lost.
 	for _, path := range paths {
 		switch content, err := checker.HashFile(path); {
@@ -64,7 +64,7 @@ func (d *driver) recordListing(ctx context.Context, intactHashes map[string]bool
 	if err := d.recordStatus(ctx, checker.KindStatus); err != nil {
 		return err
 	}
-	start := d.getElapsed()
+	start := d.measureElapsed()
 	var files []checker.ListedFile
 	if err := control.CallStream(ctx, d.StateDirectory, peer.ListMethod, control.Empty{}, func(file checker.ListedFile) error {
 		file.Complete = file.Complete && intactHashes[file.SHA256]

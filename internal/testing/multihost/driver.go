@@ -77,13 +77,13 @@ func RunHost(ctx context.Context, options HostOptions) error {
 		return err
 	}
 	d.appendRecord(record{StartTime: d.StartTime})
-	if err = d.playPlan(ctx); err != nil && ctx.Err() == nil {
+	if err = d.runPlan(ctx); err != nil && ctx.Err() == nil {
 		d.appendRecord(record{Error: err.Error()})
 	}
 	return errors.Join(err, d.journal.writeResult(filepath.Join(d.OutputDirectory, d.name+resultSuffix)))
 }
 
-func (d *driver) playPlan(ctx context.Context) error {
+func (d *driver) runPlan(ctx context.Context) error {
 	d.link = d.newAccessLink()
 	defer d.link.Remove(context.WithoutCancel(ctx))
 	if err := d.link.Apply(ctx); err != nil {
@@ -92,13 +92,13 @@ func (d *driver) playPlan(ctx context.Context) error {
 	tasks := []func(context.Context) error{d.collectSamples}
 	switch d.spec.Role {
 	case RoleOrigin:
-		tasks = append(tasks, d.playOrigin, d.serveMetadata)
+		tasks = append(tasks, d.runOrigin, d.serveMetadata)
 	case RoleTracker:
 		tasks = append(tasks, d.recordFinalStatus)
 	case RoleMirror:
-		tasks = append(tasks, d.playMirror, d.serveArchive)
+		tasks = append(tasks, d.runMirror, d.serveArchive)
 	case RolePeer:
-		tasks = append(tasks, d.playPeer, d.watchHeads)
+		tasks = append(tasks, d.runPeer, d.watchHeads)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -128,7 +128,7 @@ func (d *driver) newAccessLink() *testbed.AccessLink {
 	link := &testbed.AccessLink{Host: d.Host, Interface: d.Interface, QueueDelay: bench.NewOptions().QueueDelay, FilteredPort: servicePort, ExemptPort: metadataPort}
 	switch trace := d.storms[0]; d.spec.Role {
 	case RolePeer:
-		link.Class, link.ExemptPort = trace.Machines[d.plan.getRoleIndex(d.HostIndex)].Class, 0
+		link.Class, link.ExemptPort = trace.Machines[d.plan.findRoleIndex(d.HostIndex)].Class, 0
 	case RoleOrigin:
 		link.Class.Uplink = trace.Servers.OriginUplink
 	case RoleTracker, RoleMirror:
@@ -145,7 +145,7 @@ func (d *driver) newNode() *testbed.Node {
 	swarmFlag := "--swarm=" + filepath.Join(initDirectory, "swarm.toml")
 	switch d.spec.Role {
 	case RoleTracker:
-		node.Flags = []string{swarmFlag, fmt.Sprintf("--key=%s/trackers/%d.key", initDirectory, d.plan.getRoleIndex(d.HostIndex))}
+		node.Flags = []string{swarmFlag, fmt.Sprintf("--key=%s/trackers/%d.key", initDirectory, d.plan.findRoleIndex(d.HostIndex))}
 	case RolePeer:
 		node.Flags, node.GatewayAddress = append([]string{swarmFlag}, d.PeerFlags...), gatewayAddress
 		// Without the machine's system bus, its battery and metered connections do not affect the peer.
@@ -190,8 +190,8 @@ func (d *driver) restartDaemon(ctx context.Context) error {
 	return d.recordListing(ctx, intactHashes)
 }
 
-// getElapsed reads the wall clock, which unlike the monotonic one continues after a reboot.
-func (d *driver) getElapsed() time.Duration {
+// measureElapsed reads the wall clock, which unlike the monotonic one continues after a reboot.
+func (d *driver) measureElapsed() time.Duration {
 	return time.Since(d.StartTime.Round(0)).Truncate(time.Microsecond)
 }
 
@@ -200,16 +200,16 @@ func (d *driver) sleepUntil(ctx context.Context, planTime time.Duration) error {
 }
 
 func (d *driver) waitForEnd(ctx context.Context) error {
-	return d.sleepUntil(ctx, d.plan.getAuditStart()+d.plan.AuditTime)
+	return d.sleepUntil(ctx, d.plan.computeAuditStart()+d.plan.AuditTime)
 }
 
 // retryUntilAudit repeats action until it succeeds or the audit starts.
 func (d *driver) retryUntilAudit(ctx context.Context, action func(context.Context) error) error {
-	return testbed.WaitUntil(ctx, d.plan.getAuditStart()-d.getElapsed(), action)
+	return testbed.WaitUntil(ctx, d.plan.computeAuditStart()-d.measureElapsed(), action)
 }
 
 func (d *driver) appendRecord(current record) {
-	current.Time = d.getElapsed()
+	current.Time = d.measureElapsed()
 	d.journal.appendRecord(current)
 }
 

@@ -78,14 +78,14 @@ func (m *merger) readResults(resultDirectory string) (hostErrors []string, err e
 			hostErrors = append(hostErrors, fmt.Sprintf("host %d (%s) did not finish; it has %d records", hostIndex, name, len(records)))
 		}
 		m.records = append(m.records, records)
-		m.series = append(m.series, buildSeries(records, m.plan.getPublishStart(m.plan.HistoryCount+1), m.plan.getAuditStart()))
+		m.series = append(m.series, buildSeries(records, m.plan.computePublishStart(m.plan.HistoryCount+1), m.plan.computeAuditStart()))
 	}
 	return hostErrors, nil
 }
 
 func (m *merger) summarizeStorm(trace *workload.Trace) *StormSummary {
 	plan, generation := m.plan, trace.Publishes[0].Generation
-	publishStart := plan.getPublishStart(generation)
+	publishStart := plan.computePublishStart(generation)
 	storm := &StormSummary{Generation: generation, Faults: plan.describeFaults(generation), RestartCounts: make(map[Role]int)}
 	hostsByRole := make(map[Role][]bench.HostMeasurements)
 	var restartedWaits []bench.Seconds
@@ -109,7 +109,7 @@ func (m *merger) summarizeStorm(trace *workload.Trace) *StormSummary {
 	acknowledgement := m.findTime(plan.listHosts(RoleOrigin)[0], func(current record) bool {
 		return current.isAcknowledgement() && current.Event.ArchiveVersion == generation
 	})
-	acknowledgement = min(acknowledgement, plan.getAuditStart().Seconds())
+	acknowledgement = min(acknowledgement, plan.computeAuditStart().Seconds())
 	storm.Report.PublishSeconds = acknowledgement - publishStart.Seconds()
 	var headDelays []bench.Seconds
 	for _, hostIndex := range plan.listHosts(RolePeer) {
@@ -148,7 +148,7 @@ func (m *merger) collectMeasurements(hostIndex int, storm *StormSummary) bench.H
 	firstIndex := (storm.Generation - plan.HistoryCount - 1) * sampleCount
 	host := bench.HostMeasurements{Address: spec.Address, Site: spec.Site, Samples: m.series[hostIndex][firstIndex : firstIndex+sampleCount+1]}
 	for _, current := range m.records[hostIndex] {
-		if offset := current.Time - plan.getPublishStart(storm.Generation); current.isStart() && 0 <= offset && offset < plan.Interval {
+		if offset := current.Time - plan.computePublishStart(storm.Generation); current.isStart() && 0 <= offset && offset < plan.Interval {
 			host.HasRestarted = true
 		}
 		if current.Generation == storm.Generation && current.Upgrade != nil {

@@ -45,7 +45,7 @@ func (d *driver) serveHTTP(ctx context.Context, port uint16, handler http.Handle
 }
 
 func (d *driver) serveArchive(ctx context.Context) error {
-	return d.serveHTTP(ctx, servicePort, http.FileServer(http.Dir(d.getArchiveDirectory())))
+	return d.serveHTTP(ctx, servicePort, http.FileServer(http.Dir(d.formatArchiveDirectory())))
 }
 
 // serveMetadata answers "GET /TIME" with the metadata files that were modified at or after TIME.
@@ -56,7 +56,7 @@ func (d *driver) serveMetadata(ctx context.Context) error {
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 			return
 		}
-		update, err := readMetadata(os.DirFS(d.getArchiveDirectory()), since)
+		update, err := readMetadata(os.DirFS(d.formatArchiveDirectory()), since)
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return
@@ -88,15 +88,15 @@ func readMetadata(archive fs.FS, since int64) (metadataUpdate, error) {
 	})
 }
 
-func (d *driver) playMirror(ctx context.Context) error {
+func (d *driver) runMirror(ctx context.Context) error {
 	swarm, err := index.LoadSwarm(filepath.Join(d.PlanDirectory, initDirectoryName, "swarm.toml"))
 	if err != nil {
 		return err
 	}
-	writer := workload.NewWriter(d.archive, d.getArchiveDirectory())
+	writer := workload.NewWriter(d.archive, d.formatArchiveDirectory())
 	var since int64
-	for generation := 1; generation <= d.plan.getFinalGeneration(); generation++ {
-		syncTime := d.plan.getPublishStart(generation)
+	for generation := 1; generation <= d.plan.computeFinalGeneration(); generation++ {
+		syncTime := d.plan.computePublishStart(generation)
 		if generation > d.plan.HistoryCount {
 			syncTime += d.plan.PublishTime + d.plan.MirrorSyncDelay
 		}
@@ -121,7 +121,7 @@ func (d *driver) playMirror(ctx context.Context) error {
 		}); err != nil {
 			return fmt.Errorf("fetch the metadata of generation %d: %w", generation, err)
 		}
-		if err := update.writeFiles(d.getArchiveDirectory()); err != nil {
+		if err := update.writeFiles(d.formatArchiveDirectory()); err != nil {
 			return err
 		}
 		since = update.StateTime
@@ -132,7 +132,7 @@ func (d *driver) playMirror(ctx context.Context) error {
 func (d *driver) fetchMetadata(ctx context.Context, since int64) (update metadataUpdate, err error) {
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%s/%d", d.plan.getOrigin().formatAddress(metadataPort), since), nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%s/%d", d.plan.findOrigin().formatAddress(metadataPort), since), nil)
 	if err != nil {
 		return update, err
 	}

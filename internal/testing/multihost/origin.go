@@ -4,13 +4,14 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"pkgswarm/internal/testing/checker"
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
 )
 
-func (d *driver) getArchiveDirectory() string { return filepath.Join(d.WorkDirectory, "archive") }
+func (d *driver) formatArchiveDirectory() string { return filepath.Join(d.WorkDirectory, "archive") }
 
 // copyOriginState durably copies the output of "pkgswarm init", with its file modes, to the state directory.
 func (d *driver) copyOriginState(ctx context.Context) error {
@@ -19,17 +20,17 @@ func (d *driver) copyOriginState(ctx context.Context) error {
 	return err
 }
 
-func (d *driver) playOrigin(ctx context.Context) (err error) {
-	publisher := d.node.NewPublisher(d.archive, d.getArchiveDirectory())
+func (d *driver) runOrigin(ctx context.Context) (err error) {
+	publisher := d.node.NewPublisher(d.archive, d.formatArchiveDirectory())
 	var resumedGeneration int
 	for _, earlier := range d.earlierRecords {
 		if earlier.isAcknowledgement() {
 			resumedGeneration = earlier.Event.ArchiveVersion
 		}
 	}
-	for generation := resumedGeneration + 1; generation <= d.plan.getFinalGeneration(); generation++ {
+	for generation := resumedGeneration + 1; generation <= d.plan.computeFinalGeneration(); generation++ {
 		// Writing the archive late keeps its CPU time out of the previous storm.
-		publishStart := d.plan.getPublishStart(generation)
+		publishStart := d.plan.computePublishStart(generation)
 		if err := d.sleepUntil(ctx, publishStart-d.plan.Interval*2/5); err != nil {
 			return err
 		}
@@ -79,7 +80,7 @@ func (d *driver) publishGeneration(ctx context.Context, publisher *testbed.Publi
 		d.appendRecord(record{Error: fmt.Sprintf("archive generation %d was acknowledged as %d, so head delays and mirror times are invalid", generation, result.Generation)})
 	}
 	if suspendsOrigin {
-		if err := d.sleepUntil(ctx, d.getElapsed()+d.plan.Interval/2); err != nil {
+		if err := d.sleepUntil(ctx, d.measureElapsed()+d.plan.Interval/2); err != nil {
 			return err
 		}
 		d.node.Resume()

@@ -30,8 +30,8 @@ type machine struct {
 	aptRoot *testbed.AptRoot
 }
 
-func (d *driver) playPeer(ctx context.Context) (err error) {
-	m := &machine{driver: d, machineIndex: d.plan.getRoleIndex(d.HostIndex), user: d.node.NewMachine(d.archive, nil)}
+func (d *driver) runPeer(ctx context.Context) (err error) {
+	m := &machine{driver: d, machineIndex: d.plan.findRoleIndex(d.HostIndex), user: d.node.NewMachine(d.archive, nil)}
 	m.user.OnEvent = d.recordObservation
 	if workload.NewRandom(d.plan.Seed, "apt").Perm(len(d.storms[0].Machines))[m.machineIndex] < d.plan.AptCount {
 		// apt's files belong on the work directory's file system, not beside the daemon's.
@@ -46,8 +46,8 @@ func (d *driver) playPeer(ctx context.Context) (err error) {
 			firstGeneration = earlier.Generation + 1
 		}
 	}
-	for generation := firstGeneration; generation <= d.plan.getFinalGeneration(); generation++ {
-		if err := m.playGeneration(ctx, generation); err != nil {
+	for generation := firstGeneration; generation <= d.plan.computeFinalGeneration(); generation++ {
+		if err := m.runGeneration(ctx, generation); err != nil {
 			return fmt.Errorf("generation %d: %w", generation, err)
 		}
 	}
@@ -59,7 +59,7 @@ func (d *driver) playPeer(ctx context.Context) (err error) {
 
 // findUpgrade returns the machine's upgrade to generation, with a Start that counts from the start time.
 func (m *machine) findUpgrade(generation int) (workload.Upgrade, bool) {
-	epoch := m.plan.getPublishStart(generation) + m.plan.PublishTime
+	epoch := m.plan.computePublishStart(generation) + m.plan.PublishTime
 	if generation <= m.plan.HistoryCount {
 		initial := m.storms[0].Machines[m.machineIndex]
 		offset := time.Duration(workload.NewRandom(m.plan.Seed, "history", generation, m.machineIndex).Float64() * float64(m.plan.StartWindow))
@@ -75,13 +75,13 @@ func (m *machine) findUpgrade(generation int) (workload.Upgrade, bool) {
 	return workload.Upgrade{}, false
 }
 
-// playGeneration upgrades to generation, or holds the daemon back if the machine skips it.
-func (m *machine) playGeneration(ctx context.Context, generation int) error {
+// runGeneration upgrades to generation, or holds the daemon back if the machine skips it.
+func (m *machine) runGeneration(ctx context.Context, generation int) error {
 	upgrade, isUpgrading := m.findUpgrade(generation)
 	if !isUpgrading {
 		return m.user.SetHold(ctx, true)
 	}
-	if err := m.sleepUntil(ctx, m.plan.getPublishStart(generation)+m.plan.PublishTime); err != nil {
+	if err := m.sleepUntil(ctx, m.plan.computePublishStart(generation)+m.plan.PublishTime); err != nil {
 		return err
 	}
 	if _, isCurrent := m.findUpgrade(max(1, generation-1)); !isCurrent {
@@ -122,7 +122,7 @@ func (m *machine) runUpgrade(ctx context.Context, upgrade workload.Upgrade) *ben
 			return err
 		}
 		if err == nil {
-			result.Refresh = cmp.Or(result.Refresh, m.getElapsed()-upgrade.Start)
+			result.Refresh = cmp.Or(result.Refresh, m.measureElapsed()-upgrade.Start)
 			err = m.downloadFiles(ctx, upgrade, result)
 		}
 		if errors.Is(err, testbed.ErrWrongContent) {
@@ -134,7 +134,7 @@ func (m *machine) runUpgrade(ctx context.Context, upgrade workload.Upgrade) *ben
 		}
 		return err
 	})
-	if result.Wait = m.getElapsed() - upgrade.Start; err != nil {
+	if result.Wait = m.measureElapsed() - upgrade.Start; err != nil {
 		result.Error = err.Error()
 	}
 	return result
@@ -144,15 +144,15 @@ func (m *machine) downloadFiles(ctx context.Context, upgrade workload.Upgrade, r
 	isDelivered := func(file workload.File) bool { return slices.Contains(result.Files, file) }
 	return m.user.Download(ctx, slices.DeleteFunc(slices.Clone(upgrade.Files), isDelivered), func(file workload.File) {
 		result.Files = append(result.Files, file)
-		result.DeliveryTimes = append(result.DeliveryTimes, m.getElapsed()-upgrade.Start)
+		result.DeliveryTimes = append(result.DeliveryTimes, m.measureElapsed()-upgrade.Start)
 	})
 }
 
 // watchHeads records when the peer first knows each timed generation's head.
 func (d *driver) watchHeads(ctx context.Context) error {
 	var knownHead uint64
-	for generation := d.plan.HistoryCount + 1; generation <= d.plan.getFinalGeneration(); generation++ {
-		for pollTime := d.plan.getPublishStart(generation); knownHead < uint64(generation) && pollTime < d.plan.getAuditStart(); pollTime = d.getElapsed() + headPollInterval {
+	for generation := d.plan.HistoryCount + 1; generation <= d.plan.computeFinalGeneration(); generation++ {
+		for pollTime := d.plan.computePublishStart(generation); knownHead < uint64(generation) && pollTime < d.plan.computeAuditStart(); pollTime = d.measureElapsed() + headPollInterval {
 			if err := d.sleepUntil(ctx, pollTime); err != nil {
 				return err
 			}

@@ -153,14 +153,14 @@ func (p *Plan) listHosts(role Role) (hostIndexes []int) {
 	return hostIndexes
 }
 
-func (p *Plan) getOrigin() HostSpec { return p.Hosts[p.listHosts(RoleOrigin)[0]] }
+func (p *Plan) findOrigin() HostSpec { return p.Hosts[p.listHosts(RoleOrigin)[0]] }
 
-func (p *Plan) getRoleIndex(hostIndex int) int {
+func (p *Plan) findRoleIndex(hostIndex int) int {
 	return slices.Index(p.listHosts(p.Hosts[hostIndex].Role), hostIndex)
 }
 
 func (p *Plan) formatHostName(hostIndex int) string {
-	return fmt.Sprintf("%s-%d", p.Hosts[hostIndex].Role, p.getRoleIndex(hostIndex))
+	return fmt.Sprintf("%s-%d", p.Hosts[hostIndex].Role, p.findRoleIndex(hostIndex))
 }
 
 func (p *Plan) generateStorms() []*workload.Trace {
@@ -171,21 +171,23 @@ func (p *Plan) generateStorms() []*workload.Trace {
 	return workload.GenerateStormSeries(config, p.StormCount, p.PowerLossStorm, p.PartitionStorm)
 }
 
-func (p *Plan) getFinalGeneration() int { return p.HistoryCount + p.StormCount }
+func (p *Plan) computeFinalGeneration() int { return p.HistoryCount + p.StormCount }
 
-// getPublishStart returns when the publish of generation starts.
-func (p *Plan) getPublishStart(generation int) time.Duration {
+// computePublishStart returns when the publish of generation starts.
+func (p *Plan) computePublishStart(generation int) time.Duration {
 	switch {
 	case generation == 1:
 		return 0
 	case generation <= p.HistoryCount:
 		return p.SetupTime + time.Duration(generation-2)*p.HistoryInterval
 	default:
-		return max(p.SetupTime, p.getPublishStart(p.HistoryCount)) + p.SettleTime + time.Duration(generation-p.HistoryCount-1)*p.Interval
+		return max(p.SetupTime, p.computePublishStart(p.HistoryCount)) + p.SettleTime + time.Duration(generation-p.HistoryCount-1)*p.Interval
 	}
 }
 
-func (p *Plan) getAuditStart() time.Duration { return p.getPublishStart(p.getFinalGeneration() + 1) }
+func (p *Plan) computeAuditStart() time.Duration {
+	return p.computePublishStart(p.computeFinalGeneration() + 1)
+}
 
 // describeFaults names the faults of generation's storm, or returns "".
 func (p *Plan) describeFaults(generation int) string {
@@ -208,10 +210,10 @@ func (p *Plan) FormatSchedule() string {
 	var text strings.Builder
 	for stormIndex, trace := range p.generateStorms() {
 		generation, bound := trace.Publishes[0].Generation, trace.ComputeBound()
-		fmt.Fprintf(&text, "second %.0f: storm %d, generation %d, %d upgrades, bound %.1f s (holder-aware %.1f s) %s\n", p.getPublishStart(generation).Seconds(),
+		fmt.Fprintf(&text, "second %.0f: storm %d, generation %d, %d upgrades, bound %.1f s (holder-aware %.1f s) %s\n", p.computePublishStart(generation).Seconds(),
 			stormIndex+1, generation, len(trace.Upgrades), bound.Wait().Seconds(), bound.HolderAwareWait().Seconds(), p.describeFaults(generation))
 	}
-	return text.String() + fmt.Sprintf("second %.0f: end\n", (p.getAuditStart()+p.AuditTime).Seconds())
+	return text.String() + fmt.Sprintf("second %.0f: end\n", (p.computeAuditStart()+p.AuditTime).Seconds())
 }
 
 // Prepare creates a swarm with binary, and writes it and the plan to planDirectory.

@@ -93,7 +93,7 @@ func TestPlanRejectsInvalidHosts(t *testing.T) {
 func FuzzParseHosts(f *testing.F) {
 	f.Add(validHosts)
 	f.Fuzz(func(t *testing.T, text string) {
-		if plan, err := validateHosts(text); err == nil && !plan.getOrigin().Address.Is4() {
+		if plan, err := validateHosts(text); err == nil && !plan.findOrigin().Address.Is4() {
 			t.Errorf("%q was accepted without an IPv4 origin", text)
 		}
 	})

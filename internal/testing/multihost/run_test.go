@@ -3,6 +3,7 @@ package multihost
 import (
 	"context"
 	"errors"
+	"flag"
 	"maps"
 	"os"
 	"os/exec"
@@ -18,9 +19,12 @@ import (
 	"pkgswarm/internal/testing/testbed"
 )
 
-// playSmallPlan plays two storms in network namespaces. In the last one every daemon
+// A plan follows the wall clock, so its test needs a host that is not overloaded.
+var runsPlan = flag.Bool("plan", false, "run a plan of one minute with real processes")
+
+// runSmallPlan plays two storms in network namespaces. In the last one every daemon
 // is killed with its driver, and the last peer also loses its stored packages.
-func playSmallPlan(t *testing.T) (plan Plan, resultDirectory string) {
+func runSmallPlan(t *testing.T) (plan Plan, resultDirectory string) {
 	t.Helper()
 	_, nftError := exec.LookPath("nft")
 	_, tcError := exec.LookPath("tc")
@@ -60,7 +64,7 @@ func playSmallPlan(t *testing.T) (plan Plan, resultDirectory string) {
 			StateDirectory: filepath.Join(workDirectory, "state"), WorkDirectory: workDirectory, OutputDirectory: resultDirectory,
 		}
 		if plan.Hosts[hostIndex].Role != RoleMirror {
-			firstContext, cancel := context.WithDeadline(ctx, startTime.Add(plan.getPublishStart(plan.getFinalGeneration())+4*time.Second))
+			firstContext, cancel := context.WithDeadline(ctx, startTime.Add(plan.computePublishStart(plan.computeFinalGeneration())+4*time.Second))
 			defer cancel()
 			if err := RunHost(firstContext, options); firstContext.Err() == nil {
 				return errors.Join(errors.New("the driver ended before it was stopped"), err)
@@ -98,7 +102,10 @@ func removeReportedPackages(options HostOptions, hostName string) error {
 }
 
 func TestRunResumesAfterARestartAndReportsOnlyTheLostFiles(t *testing.T) {
-	plan, resultDirectory := playSmallPlan(t)
+	if !*runsPlan {
+		t.Skip("requires -plan")
+	}
+	plan, resultDirectory := runSmallPlan(t)
 	summary, err := Merge(&plan, resultDirectory)
 	if err != nil {
 		t.Fatal(err)

@@ -19,8 +19,8 @@ func (d *driver) collectSamples(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	firstTime := d.plan.getPublishStart(d.plan.HistoryCount + 1)
-	for sampleTime := max(firstTime, d.getElapsed().Truncate(time.Second)+time.Second); sampleTime <= d.plan.getAuditStart(); sampleTime += time.Second {
+	firstTime := d.plan.computePublishStart(d.plan.HistoryCount + 1)
+	for sampleTime := max(firstTime, d.measureElapsed().Truncate(time.Second)+time.Second); sampleTime <= d.plan.computeAuditStart(); sampleTime += time.Second {
 		if err := d.sleepUntil(ctx, sampleTime); err != nil {
 			return err
 		}

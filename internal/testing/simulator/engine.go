@@ -62,7 +62,7 @@ type process struct {
 	// err ends the run.
 	err error
 
-	mu     sync.Mutex
+	mutex  sync.Mutex
 	events eventQueue
 }
 
@@ -78,8 +78,8 @@ func (p *process) scheduleAt(at time.Duration, apply func()) { p.scheduleOn(p, a
 // scheduleOn adds an event to target. Unless target is p, at must be at least the lookahead after p.now.
 func (p *process) scheduleOn(target *process, at time.Duration, apply func()) {
 	p.sequence++
-	target.mu.Lock()
-	defer target.mu.Unlock()
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
 	target.events = append(target.events, event{at, uint64(p.index)<<sequenceBits | p.sequence, apply})
 	heap.Push(&target.events, nil)
 	if at == target.events[0].time {
@@ -89,8 +89,8 @@ func (p *process) scheduleOn(target *process, at time.Duration, apply func()) {
 
 // takeEventBefore removes and returns the first event, if it is earlier than end.
 func (p *process) takeEventBefore(end time.Duration) (next event, exists bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	if next.time = never; len(p.events) > 0 {
 		next = p.events[0]
 	}

@@ -111,7 +111,7 @@ func Run(ctx context.Context, trace *workload.Trace, config Config) (*Result, er
 	if s.network.lookahead < time.Microsecond {
 		return nil, fmt.Errorf("the shortest delay between two hosts is %v, expected at least 1µs", s.network.lookahead)
 	}
-	err := s.playTrace(ctx, config.Timeout)
+	err := s.runTrace(ctx, config.Timeout)
 	return s.collectResult(), err
 }
 
@@ -204,8 +204,8 @@ func sumUplinks(sites []*site) (total link) {
 	return total
 }
 
-// playTrace advances by seconds, and samples the uplinks after each.
-func (s *simulation) playTrace(ctx context.Context, timeout time.Duration) error {
+// runTrace advances by seconds, and samples the uplinks after each.
+func (s *simulation) runTrace(ctx context.Context, timeout time.Duration) error {
 	var lastStart time.Duration
 	for _, upgrade := range s.trace.Upgrades {
 		lastStart = max(lastStart, upgrade.Start)

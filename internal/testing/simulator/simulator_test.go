@@ -33,8 +33,12 @@ func runTrace(t testing.TB, trace *workload.Trace, config Config) *Result {
 
 func TestResultDoesNotDependOnParallelism(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"partition-storm", "ordinary-day"} {
-		trace, _ := generateSmallTrace(t, name, 7, minParallelProcessCount+16)
+	storm := workload.NewStormConfig(7, minParallelProcessCount+16)
+	storm.Archive, storm.StartWindow = workload.NewArchiveConfig(7, 100, 10e6), 2*time.Second
+	for name, trace := range map[string]*workload.Trace{
+		"partition":    workload.GeneratePartitionStorm(storm),
+		"ordinary day": workload.GenerateOrdinaryDay(storm, 2, 3*time.Second),
+	} {
 		first := runTrace(t, trace, Config{Timeout: time.Hour})
 		second := runTrace(t, trace, Config{Timeout: time.Hour, IsParallel: true})
 		if !reflect.DeepEqual(first, second) {

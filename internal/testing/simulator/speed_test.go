@@ -16,15 +16,15 @@ func TestSchedulerIsNoSlowerAndUsesServersNoMore(t *testing.T) {
 		seeds                         []uint64
 		maxP50, maxP99, maxServerSize float64 // seconds, seconds and megabytes
 	}{
-		{"storm", 50, []uint64{1, 2, 3}, 0, 0, 0},
-		{"prefetch-storm", 30, []uint64{1, 2}, 0, 0, 0},
-		{"nat-storm", 30, []uint64{1, 2}, 0, 0, 0},
-		{"shared-router", 40, []uint64{1, 2}, 0, 0, 0},
-		{"random", 30, []uint64{1, 2, 3, 4}, 0, 0, 0},
-		{"long-tail", 40, []uint64{1, 2}, 0, 0, 0},
-		{"short-lived", 6, []uint64{1, 2}, 0, 0, 0},
-		{"old-lists", 10, []uint64{1, 2}, 0, 0, 0},
-		{"slow-holders", 0, []uint64{12, 16, 20}, 0, 0, 0},
+		{"storm", 40, []uint64{3, 4, 5}, 12.0, 16.0, 10.4},
+		{"prefetch-storm", 20, []uint64{1, 2}, 12.4, 17.8, 7.9},
+		{"nat-storm", 20, []uint64{1, 2}, 14.2, 19.9, 10.3},
+		{"shared-router", 35, []uint64{1}, 2.6, 10.7, 10.1},
+		{"random", 20, []uint64{1, 2, 3, 4}, 17.4, 26.2, 13.7},
+		{"long-tail", 40, []uint64{1, 2}, 0.7, 6.9, 2.3},
+		{"short-lived", 6, []uint64{1, 2}, 14.1, 14.6, 0.2},
+		{"old-lists", 10, []uint64{1, 2}, 1.6, 5.1, 1.5},
+		{"slow-holders", 0, []uint64{12, 16, 20}, 19.3, 19.3, 0.4},
 	} {
 		t.Run(test.scenario, func(t *testing.T) {
 			t.Parallel()

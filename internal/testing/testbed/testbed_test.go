@@ -129,17 +129,30 @@ func TestNetworkShapesCountsDelaysAndFiltersTraffic(t *testing.T) {
 	}
 
 	const roundTrip = 60 * time.Millisecond
-	testcheck.RequireNoError(t, network.AddDelay(roundTrip, roundTrip))
+	testcheck.RequireNoError(t, network.AddDelay(roundTrip/2, roundTrip/2))
+	mirror.Host.SetDelay(roundTrip / 4)
 	start = time.Now()
 	testcheck.RequireNoError(t, client.Host.checkListening(t.Context(), mirror.Address))
 	if elapsed := time.Since(start); elapsed < roundTrip {
 		t.Errorf("expected a handshake of at least %s, actual %s", roundTrip, elapsed)
 	}
 
-	testcheck.RequireNoError(t, mirror.Host.DropInboundConnections(t.Context()))
-	httpClient := cluster.Origin.Host.NewHTTPClient()
-	httpClient.Timeout = 200 * time.Millisecond
-	if _, err := httpClient.Head(mirror.URL()); !os.IsTimeout(err) {
-		t.Errorf("request to an unreachable host: expected a timeout, actual error %v", err)
+	requireTimeout := func(cause string) {
+		t.Helper()
+		httpClient := cluster.Origin.Host.NewHTTPClient()
+		httpClient.Timeout = 200 * time.Millisecond
+		if _, err := httpClient.Head(mirror.URL()); !os.IsTimeout(err) {
+			t.Errorf("request through %s: expected a timeout, actual error %v", cause, err)
+		}
 	}
+	testcheck.RequireNoError(t, network.Router.StartPartition(t.Context(), []*Host{mirror.Host}))
+	requireTimeout("a partition")
+	testcheck.RequireNoError(t, network.Router.EndPartition(t.Context()))
+	trackerHost := cluster.Trackers[0].Host
+	testcheck.RequireNoError(t, mirror.Host.DropHolePunches(t.Context(), []*Host{trackerHost}))
+	requireTimeout("a firewall that admits only trackers")
+	testcheck.RequireNoError(t, trackerHost.checkListening(t.Context(), mirror.Address))
+	testcheck.RequireNoError(t, mirror.Host.ApplyFirewall(t.Context(), "flush ruleset"))
+	testcheck.RequireNoError(t, mirror.Host.DropInboundConnections(t.Context()))
+	requireTimeout("a stateful firewall")
 }
