@@ -168,7 +168,7 @@ The lease fix was later compared in simulation, with 800 peers and mirrors in sy
 
 ## 1,000 peers on 36 machines
 
-[docs/multi-host.md](../docs/multi-host.md#results) has the tables of this run of 97c766c. It put 28 peers on most
+docs/multi-host.md at commit b9e6a2a has the tables of this run of 97c766c. It put 28 peers on most
 four-core machines to cost less. A rehearsal with all 28 peers on one machine had used 30% of its CPU, but
 none of its peer-to-peer traffic crossed a tunnel. That was a mistake: the real run used 66 to 75%.
 

@@ -30,7 +30,7 @@ additions were not measured separately.
 
 ## The first complete runs with 50,000 peers
 
-A run took 10 to 15 minutes on shared cores. [simulation.md](../docs/simulation.md#production-size) has the figures.
+A run took 10 to 15 minutes on shared cores. docs/simulation.md at commit b9e6a2a has the figures.
 
 - A generation has 1,200 new files, and each may have 32 peers with origin access, so the origin's 1,024 sessions
   are too few. With 16,384, HTTP bytes fell from 11.0 to 2.0 GB. The limit was not raised, because the origin's

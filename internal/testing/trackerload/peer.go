@@ -2,6 +2,7 @@ package trackerload
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"log/slog"
 	"net"
@@ -43,12 +44,22 @@ func derivePeerAddress(peerIndex int) netip.Addr {
 	return netip.AddrFrom4([4]byte{127, 1 + byte(peerIndex>>16), byte(peerIndex >> 8), byte(peerIndex)})
 }
 
-func newPeer(peerIndex int, listenPort uint16, heldKeys []index.BlobKey, dialFrom func(context.Context, netip.Addr, string) (net.Conn, error)) (*peer, error) {
+func newPeer(
+	peerIndex int,
+	listenPort uint16,
+	heldKeys []index.BlobKey,
+	dialFrom func(context.Context, netip.Addr, string) (net.Conn, error),
+) (*peer, error) {
 	identity, err := transport.NewIdentity()
 	if err != nil {
 		return nil, err
 	}
-	p := &peer{identity: identity, address: derivePeerAddress(peerIndex), heldKeys: heldKeys, leases: map[index.BlobKey]int64{}}
+	p := &peer{
+		identity: identity,
+		address:  derivePeerAddress(peerIndex),
+		heldKeys: heldKeys,
+		leases:   map[index.BlobKey]int64{},
+	}
 	dialTracker := func(ctx context.Context, _, address string) (net.Conn, error) {
 		return dialFrom(ctx, p.address, address)
 	}
@@ -87,6 +98,22 @@ func (p *peer) startUpgrade(requests []discovery.FileRequest, scheduledAt time.T
 	defer p.mu.Unlock()
 	p.requests, p.announcedAt, p.unansweredKeys = requests, scheduledAt, appendKeys(nil, requests)
 	p.sendRequestsLocked()
+}
+
+// checkAnswered returns an error unless every file has its reply and the tracker's probe has the expected result.
+func (p *peer) checkAnswered(isReachable bool) error {
+	actualReachable := p.client.Status().Self.Reachable
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.unansweredKeys) > 0 || actualReachable != isReachable {
+		return fmt.Errorf(
+			"peer %s: %d unanswered files, reachable %t",
+			p.address,
+			len(p.unansweredKeys),
+			actualReachable,
+		)
+	}
+	return nil
 }
 
 // completeUpgrade reports the files as held. An announce that is unanswered by now never gets a latency.
