@@ -264,7 +264,7 @@ func TestPrefetchStoresExactlyTheUpgradesOfInstalledPackages(t *testing.T) {
 	}
 	requireEqual(t, "prefetched packages", len(upgrades), completeCount)
 
-	s.killOriginAndTrackers()
+	s.Origin.Kill() // The tracker confirms the head, and has no file.
 	m.updateLists(2)
 	s.requireNoError(m.apt.Download(s.ctx, s.archive, upgrades))
 }

@@ -123,7 +123,7 @@ func TestRestartedPeerWithoutSourcesServesStoredFilesButNoInRelease(t *testing.T
 	s.requireIndexes(peer, 1)
 	s.downloadFiles(peer, s.listChangedFiles(0)...)
 	s.killOriginAndTrackers()
-	s.requireIndexes(peer, 1)
+	s.requireStatusCode(peer, workload.InReleasePath, http.StatusServiceUnavailable)
 
 	s.requireNoError(peer.Restart(s.ctx))
 	s.downloadFiles(peer, s.listChangedFiles(0)...)
@@ -151,8 +151,12 @@ func TestPeerLearnsTheHeadFromARememberedPeerAlone(t *testing.T) {
 	s.killOriginAndTrackers()
 
 	s.requireNoError(returning.Start(s.ctx))
-	s.requireIndexes(returning, 2)
+	s.requireNoError(returning.WaitForGeneration(s.ctx, 2))
 	s.downloadFiles(returning, s.getCommonFile(2))
+	// A neighbor cannot confirm that no newer head exists.
+	s.requireStatusCode(returning, workload.InReleasePath, http.StatusServiceUnavailable)
+	s.runCommand(returning, "hold")
+	s.requireIndexes(returning, 2)
 }
 
 func TestPeerLoadsAnotherArchitectureWhenAClientAsksForIt(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/peer/gateway"
+	"pkgswarm/internal/peer/localstate"
 	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/transfer/exchange"
 )
@@ -41,10 +42,10 @@ func (p *peer) openRelease(ctx context.Context, releasePath string) (gateway.Fil
 	}
 	var mirrorDate time.Time
 	var mirrorCheck sync.WaitGroup
-	if p.local.getState().HeldHead == nil {
+	if p.local.State().HeldHead == nil {
 		mirrorCheck.Go(func() { mirrorDate = p.fetchMirrorDate(ctx, releasePath) })
 	}
-	err := p.waitForNewestGeneration(ctx)
+	err := p.waitForConfirmedGeneration(ctx)
 	mirrorCheck.Wait()
 	if err != nil {
 		return nil, err
@@ -53,13 +54,19 @@ func (p *peer) openRelease(ctx context.Context, releasePath string) (gateway.Fil
 	if err != nil {
 		return nil, err
 	}
+	// Without this file a full store would protect the generation last served forever.
+	reservation, err := p.store.AcquireRequired(resolved.Blob)
+	if err != nil {
+		return nil, err
+	}
+	defer reservation.Release()
 	// This also fetches the file, so that a failure counts as a refusal of the suite.
 	if err := p.checkReleaseDate(ctx, resolved.Entry, mirrorDate); err != nil {
 		return nil, err
 	}
-	if resolved.shownGeneration > p.local.getState().ServedGeneration {
+	if resolved.shownGeneration > p.local.State().ServedGeneration {
 		// The generation's files must stay protected after a crash.
-		if err := p.local.updateState(func(state *localState) {
+		if err := p.local.Update(func(state *localstate.State) {
 			state.ServedGeneration = max(state.ServedGeneration, resolved.shownGeneration)
 		}); err != nil {
 			return nil, err

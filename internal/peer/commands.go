@@ -13,6 +13,7 @@ import (
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/storage/store"
+	"pkgswarm/internal/transfer/demand"
 )
 
 // Methods of the control socket, besides [control.StatusMethod].
@@ -67,6 +68,7 @@ func (p *peer) newControlServer() *control.Server {
 }
 
 func (p *peer) handleGet(ctx context.Context, request GetRequest, reportProgress control.ProgressFunc) (FileTotals, error) {
+	ctx = demand.WithClient(ctx, demand.NewClient(), 0)
 	entries, err := p.resolvePaths(ctx, request.Paths)
 	if err != nil {
 		return FileTotals{}, err
@@ -121,6 +123,12 @@ func (p *peer) resolvePaths(ctx context.Context, paths []string) ([]index.Entry,
 	return entries, nil
 }
 
+func (p *peer) handleHold(_ context.Context, request HoldRequest, _ control.ProgressFunc) (HoldResponse, error) {
+	heldGeneration, err := p.switcher.SetHold(request.OnHold)
+	p.regenerator.StoreHeldSnapshots()
+	return HoldResponse{heldGeneration}, err
+}
+
 func (p *peer) handleVerify(ctx context.Context, _ control.Empty, reportProgress control.ProgressFunc) (VerifyResponse, error) {
 	usedBytes := p.store.UsedBytes()
 	result, err := p.store.Verify(ctx, func(progress store.VerifyResult) {
@@ -129,7 +137,9 @@ func (p *peer) handleVerify(ctx context.Context, _ control.Empty, reportProgress
 	if err != nil {
 		return VerifyResponse{}, err
 	}
-	err = content.FetchEach(ctx, result.Corrupt, func(ctx context.Context, blob index.Blob) error { return p.restoreContent(ctx, blob.SHA256) })
+	err = content.FetchEach(ctx, result.Corrupt, func(ctx context.Context, blob index.Blob) error {
+		return p.retention.RestoreContent(ctx, blob.SHA256)
+	})
 	if err != nil {
 		return VerifyResponse{}, fmt.Errorf("deleted %d corrupt files, but cannot fetch all of them again: %w", len(result.Corrupt), err)
 	}

@@ -15,6 +15,7 @@ import (
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/gateway"
+	"pkgswarm/internal/peer/headsource"
 	"pkgswarm/internal/transfer/mirror"
 )
 
@@ -103,7 +104,8 @@ func (p *peer) fetchMirrorDate(ctx context.Context, releasePath string) time.Tim
 	result := mirrorCheckResult{checkTime: time.Now().Round(0)}
 	randomDate := make(chan time.Time)
 	go func() {
-		randomDate <- p.fetchNewestDate(ctx, sampleItems(mirrorURLs[1:], randomMirrorCount), releasePath, randomMirrorTimeout)
+		randomURLs := headsource.SampleItems(mirrorURLs[1:], randomMirrorCount)
+		randomDate <- p.fetchNewestDate(ctx, randomURLs, releasePath, randomMirrorTimeout)
 	}()
 	result.newestDate = p.fetchNewestDate(ctx, mirrorURLs[:1], releasePath, firstMirrorTimeout)
 	if date := <-randomDate; date.After(result.newestDate) {

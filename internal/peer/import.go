@@ -10,11 +10,14 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/catalog"
 )
 
 // importConcurrency is high so that many files share each group commit.
@@ -38,9 +41,10 @@ type ImportResponse struct {
 
 // importRun is the state of one import.
 type importRun struct {
-	peer           *peer
-	directory      fs.FS
-	reportProgress control.ProgressFunc
+	peer             *peer
+	directory        fs.FS
+	reportProgress   control.ProgressFunc
+	hasStagingFailed atomic.Bool
 
 	// mutex guards the fields below.
 	mutex        sync.Mutex
@@ -63,7 +67,7 @@ func (p *peer) handleImport(ctx context.Context, request ImportRequest, reportPr
 	group.SetLimit(importConcurrency)
 	walkErr := fs.WalkDir(run.directory, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
-			group.Go(func() error { return run.importFile(path) })
+			group.Go(func() error { return run.importFile(groupContext, path) })
 		}
 		return errors.Join(run.skipUnreadable(err), groupContext.Err())
 	})
@@ -76,9 +80,9 @@ func (p *peer) handleImport(ctx context.Context, request ImportRequest, reportPr
 // waitForImportIndex waits for an index to match against. A staged one suffices,
 // because a replica commits its first generation only when it has every file.
 func (p *peer) waitForImportIndex(ctx context.Context) error {
-	headErr := p.refreshHead(ctx)
-	err := p.waitForSwitch(ctx, func() bool { return p.switcher.incoming.Load() != nil })
-	if p.getNewestCatalog().Generation() > 0 {
+	headErr := p.heads.Refresh(ctx)
+	err := p.switcher.WaitUntilStaged(ctx)
+	if p.switcher.Newest().Generation() > 0 {
 		return nil
 	}
 	return cmp.Or(err, headErr, errNoGeneration)
@@ -110,8 +114,28 @@ func (r *importRun) readFile(path string, read func(io.Reader) error) error {
 	return read(source)
 }
 
+// lookupContent finds contentHash in the loaded sections, or in the one that path implies.
+func (r *importRun) lookupContent(
+	ctx context.Context, path string, contentHash index.Hash,
+) (catalog.Record, bool, error) {
+	switcher := r.peer.switcher
+	if record, isFound, err := switcher.Newest().LookupHash(contentHash); isFound || err != nil {
+		return record, isFound, err
+	}
+	// A replica's index is not staged between two attempts of its switch.
+	if !r.hasStagingFailed.Load() && switcher.WaitUntilStaged(ctx) != nil {
+		r.hasStagingFailed.Store(true)
+	}
+	if r.peer.config.Prefetch != PrefetchAll {
+		if err := switcher.LoadSection(ctx, debian.InferSection(path)); err != nil {
+			return catalog.Record{}, false, fmt.Errorf("load the index for %s: %w", path, err)
+		}
+	}
+	return switcher.Newest().LookupHash(contentHash)
+}
+
 // importFile hashes the file before it copies it, so that unmatched files cause no write or eviction.
-func (r *importRun) importFile(path string) error {
+func (r *importRun) importFile(ctx context.Context, path string) error {
 	hasher := sha256.New()
 	if err := r.readFile(path, func(source io.Reader) error {
 		_, err := io.Copy(hasher, source)
@@ -119,7 +143,7 @@ func (r *importRun) importFile(path string) error {
 	}); err != nil {
 		return r.skipUnreadable(err)
 	}
-	record, isFound, err := r.peer.getNewestCatalog().LookupHash(index.Hash(hasher.Sum(nil)))
+	record, isFound, err := r.lookupContent(ctx, path, index.Hash(hasher.Sum(nil)))
 	switch {
 	case err != nil:
 		return err

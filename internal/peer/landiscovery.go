@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/network/hostnetwork"
 	"pkgswarm/internal/network/mdns"
@@ -28,7 +29,7 @@ func (p *peer) runLANDiscovery(ctx context.Context) {
 		}
 		return discoveryInput{}
 	}
-	runForEachInput(ctx, &p.changes, readInput, func(ctx context.Context, input discoveryInput) {
+	notify.RunForEachInput(ctx, &p.changes, readInput, func(ctx context.Context, input discoveryInput) {
 		var workers sync.WaitGroup
 		defer workers.Wait()
 		for _, link := range input.host.Links[:min(len(input.host.Links), maxLANLinkCount)] {
@@ -51,7 +52,7 @@ func (p *peer) runLANDiscovery(ctx context.Context) {
 // runLANQueries sends a query at once, and then whenever lanQueryRequests is notified.
 func (p *peer) runLANQueries(ctx context.Context, service mdns.Service) {
 	for ctx.Err() == nil {
-		requested := p.lanQueryRequests.getChangeSignal()
+		requested := p.lanQueryRequests.Changed()
 		if err := service.QueryPeers(ctx, func(contact discovery.Contact) { p.exchange.AddContacts([]discovery.Contact{contact}) }); err != nil {
 			p.logger.Debug("cannot query the LAN", "subnet", service.Link.Subnet, "error", err)
 		}

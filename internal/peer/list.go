@@ -50,7 +50,7 @@ func (p *peer) writeListing(output io.Writer) error {
 	encoder := json.NewEncoder(buffered)
 	for entry, err := range p.catalog.Entries("") {
 		if err != nil {
-			p.requestSwitchRetry() // The switch rebuilds a corrupt catalog.
+			p.switcher.RequestRetry() // The switch rebuilds a corrupt catalog.
 			return err
 		}
 		if err := encoder.Encode(ListedFile{

@@ -3,17 +3,21 @@ package peer
 import (
 	"context"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/network/hostnetwork"
 	"pkgswarm/internal/network/portmap"
 	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/peer/localstate"
 )
 
 // maxSessionSilence is the time without received data after which a session does not survive an outage.
 const maxSessionSilence = 2 * time.Second
+
+// contactSavingInterval is the longest time for which new past neighbors are only in memory.
+const contactSavingInterval = time.Minute
 
 // networkState records how the host is connected. Each change notifies peer.changes.
 type networkState struct {
@@ -23,6 +27,8 @@ type networkState struct {
 	// observedAddress is the address that a tracker saw last, or nil.
 	observedAddress atomic.Pointer[netip.Addr]
 	mappedPort      atomic.Uint32
+	// isTrackerDisconnected is set while no tracker answers.
+	isTrackerDisconnected atomic.Bool
 }
 
 // watchNetwork replaces every connection after a suspension or a route change. TCP would take minutes to notice.
@@ -36,7 +42,7 @@ func (p *peer) watchNetwork(ctx context.Context) error {
 			p.servers.ResetConnections()
 			p.tracker.Reconnect()
 		}
-		p.changes.notifyAll()
+		p.changes.NotifyAll()
 	})
 }
 
@@ -48,7 +54,7 @@ func (p *peer) recordObservedAddress(address netip.Addr, wasDisconnected bool) {
 			return session.MeasureSilence() >= maxSessionSilence && !transport.IsOnLocalNetwork(session.RemoteAddrPort().Addr())
 		})
 	}
-	p.changes.notifyAll()
+	p.changes.NotifyAll()
 }
 
 // isListeningOn reports whether the peer accepts sessions at one of the host's addresses.
@@ -75,7 +81,7 @@ func (p *peer) runPortMapping(ctx context.Context) {
 		}
 		return mappingInput{host.IPv4, p.network.interruptionCount.Load()}
 	}
-	runForEachInput(ctx, &p.changes, readInput, func(ctx context.Context, input mappingInput) {
+	notify.RunForEachInput(ctx, &p.changes, readInput, func(ctx context.Context, input mappingInput) {
 		portmap.MaintainMapping(ctx, portmap.Config{
 			Gateway: input.route.Gateway, Internal: netip.AddrPortFrom(input.route.Source, p.endpoint.Port()), Logger: p.logger,
 			OnChange: func(externalPort uint16) {
@@ -86,17 +92,10 @@ func (p *peer) runPortMapping(ctx context.Context) {
 	})
 }
 
-// runForEachInput calls run for each nonzero result of readInput, and cancels the call when the result changes.
-func runForEachInput[Input comparable](ctx context.Context, changes *broadcast, readInput func() Input, run func(context.Context, Input)) {
-	for ctx.Err() == nil {
-		input := readInput()
-		runContext, cancel := context.WithCancel(ctx)
-		var running sync.WaitGroup
-		if input != *new(Input) {
-			running.Go(func() { run(runContext, input) })
-		}
-		_ = changes.waitUntil(ctx, func() bool { return readInput() != input })
-		cancel()
-		running.Wait()
+// runContactSaving writes the past neighbors to disk periodically, if they have changed, and when ctx ends.
+func (p *peer) runContactSaving(ctx context.Context) {
+	for isRunning := true; isRunning; {
+		isRunning = notify.WaitForDelay(ctx, contactSavingInterval)
+		p.local.UpdateOrLog(func(state *localstate.State) { state.Contacts = p.heads.ListContacts() })
 	}
 }

@@ -10,11 +10,12 @@ import (
 	"iter"
 	"log/slog"
 	"path/filepath"
-	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/daemon/monitoring"
 	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/durable"
@@ -24,6 +25,10 @@ import (
 	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/peer/export"
 	"pkgswarm/internal/peer/gateway"
+	"pkgswarm/internal/peer/generation"
+	"pkgswarm/internal/peer/headsource"
+	"pkgswarm/internal/peer/localstate"
+	"pkgswarm/internal/peer/retention"
 	"pkgswarm/internal/peer/uploadpolicy"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/storage/store"
@@ -48,7 +53,7 @@ type peer struct {
 	swarm          *index.Swarm
 	gatewayAddress string
 
-	local   *localStateFile
+	local   *localstate.File
 	states  *index.StateHolder
 	catalog *catalog.Catalog
 	store   *store.Store
@@ -61,19 +66,21 @@ type peer struct {
 	exchange *exchange.Exchange
 	fetcher  *content.Fetcher
 
-	// lanQueryRequests is notified when neighbors on the LAN will be needed.
-	lanQueryRequests broadcast
+	heads       *headsource.Source
+	switcher    *generation.Switcher
+	retention   *retention.Policy
+	regenerator *retention.Regenerator
+	// hasParts is set once the pointers above are.
+	hasParts atomic.Bool
 
-	// changes is notified when the signed state, the local state, the head query or the switch advances.
-	changes      broadcast
+	// lanQueryRequests is notified when neighbors on the LAN will be needed.
+	lanQueryRequests notify.Broadcast
+	// changes is notified when an input of the port mapping, the LAN discovery or the prefetch changes.
+	changes      notify.Broadcast
 	policy       policyState
 	network      networkState
 	restrictions restrictionState
-	headQuery    headQueryState
 	failover     failoverState
-	switcher     switchState
-	regeneration regenerationState
-	repair       repairState
 }
 
 // Run runs a peer until ctx is canceled.
@@ -94,10 +101,10 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	}
 	defer lock.Close()
 
-	if p.local, err = openLocalState(p.formatStatePath(localStateName), p.swarm, logger); err != nil {
+	if p.local, err = localstate.Open(p.formatStatePath(localStateName), p.swarm, logger); err != nil {
 		return err
 	}
-	p.restrictions.quota = uploadpolicy.NewQuota(int64(config.MonthlyUploadLimit), p.local.getState().UploadUsage)
+	p.restrictions.quota = uploadpolicy.NewQuota(int64(config.MonthlyUploadLimit), p.local.State().UploadUsage)
 	if p.states, err = index.OpenStateHolder(p.swarm, p.formatStatePath(signedStateName)); err != nil {
 		return err
 	}
@@ -111,22 +118,30 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	}
 	p.store, err = store.Open(p.formatStatePath(storeName), store.Options{
 		MaxSize: int64(config.MaxStoreSize), MinFreeSpace: minFreeSpace,
-		IsProtected: p.isProtected, OnRemove: p.handleRemoval, OnRemoveRelayed: p.forgetBlob, Logger: logger,
+		IsProtected: p.isProtected, OnRemove: p.handleRemoval, OnRemoveRelayed: p.forgetBlob,
+		RemoveLinks: p.removeExportedLinks, Logger: logger,
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.store.Close()) }()
 	if config.ExportDirectory != "" {
-		if p.exporter, err = export.Open(config.ExportDirectory, p.formatStatePath(spareTreeName), p.store); err != nil {
+		offerBlob := func(blob index.Blob) { p.exchange.AddComplete(blob) }
+		p.exporter, err = export.Open(config.ExportDirectory, p.formatStatePath(spareTreeName), p.store, offerBlob)
+		if err != nil {
 			return err
 		}
 	}
+	p.heads = p.createHeadSource()
 	if err := p.createNetworkComponents(); err != nil {
 		return err
 	}
 	defer p.servers.Close()
 	defer p.endpoint.Close()
+	p.switcher = p.createSwitcher()
+	p.retention = p.createRetentionPolicy()
+	p.regenerator = p.createRegenerator()
+	p.hasParts.Store(true)
 	return p.runComponents(ctx)
 }
 
@@ -156,10 +171,12 @@ func (p *peer) createNetworkComponents() error {
 		DialOrigin: func(ctx context.Context) (*transport.Conn, error) {
 			return transport.DialUpgrade(ctx, identity, p.states.Roster().OriginURL)
 		},
-		ResolveKey: p.locateKey,
-		OnMissing:  p.requestRegeneration,
-		OnContact:  p.headQuery.addContact,
-		Gossip:     gossip{p},
+		ResolveKey:        p.locateKey,
+		OnMissing:         func(key index.BlobKey) { p.regenerator.RequestObject(key) },
+		OnContact:         p.heads.AddContact,
+		Gossip:            gossip{p.states, p.heads},
+		IsStateCurrent:    p.heads.IsCurrent,
+		OnCurrentNeighbor: p.heads.HandleCurrentNeighbor,
 	})
 	p.tracker = trackerclient.New(trackerclient.Config{
 		Identity: identity, ListenPort: p.endpoint.Port(), DialContext: p.endpoint.DialContext,
@@ -169,10 +186,11 @@ func (p *peer) createNetworkComponents() error {
 		Generation:       p.catalog.Generation,
 		DownloadedBytes:  p.countDownloadedBytes,
 		HeldKeys:         p.iterateHeldKeys,
-		OnState:          func(encodedState []byte) { _ = p.receiveState(encodedState) },
+		OnState:          func(encodedState []byte) { _ = p.heads.Receive(encodedState) },
 		OnReply:          p.exchange.HandleReply,
 		OnConnect:        p.handleTrackerConnect,
 		OnDisconnect:     p.handleTrackerDisconnect,
+		OnPong:           p.heads.SetTrackerReliable,
 		OnConnectRequest: p.endpoint.HandleConnectRequest,
 	})
 	p.fetcher = &content.Fetcher{
@@ -188,9 +206,9 @@ func (p *peer) runComponents(ctx context.Context) error {
 		return err
 	}
 	p.gatewayAddress = listener.Addr().String()
-	p.headQuery.contacts = slices.Clone(p.local.getState().Contacts)
+	p.adoptExportedState()
 	p.applyPolicy()
-	p.offerDerivedObjects()
+	p.regenerator.OfferObjects()
 	p.logger.Info("peer started", "swarm", p.swarm.Name, "generation", p.catalog.Generation(), "listen", p.endpoint.Address(), "gateway", p.gatewayAddress)
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -201,7 +219,8 @@ func (p *peer) runComponents(ctx context.Context) error {
 	defer loops.Wait()
 	for _, runLoop := range []func(context.Context){
 		p.runPortMapping, p.runLANDiscovery, p.watchHostConditions, p.runUploadQuota,
-		p.runHeadQueries, p.runSwitches, p.runPrefetch, p.runRepairs, p.runRegeneration, p.runCollection,
+		p.heads.Run, p.switcher.Run, p.retention.Run, p.regenerator.Run, p.runContactSaving,
+		p.runPrefetch,
 	} {
 		loops.Go(func() { runLoop(ctx) })
 	}
@@ -214,9 +233,19 @@ func (p *peer) runComponents(ctx context.Context) error {
 	return group.Wait()
 }
 
+// adoptExportedState makes a peer whose state directory is older than its export catch up with that.
+func (p *peer) adoptExportedState() {
+	if p.exporter == nil {
+		return
+	}
+	if encodedState, err := p.exporter.ReadState(); err == nil {
+		_ = p.heads.Receive(encodedState) // The export may belong to an earlier swarm.
+	}
+}
+
 func (p *peer) iterateHeldKeys() iter.Seq[index.BlobKey] {
 	return func(yield func(index.BlobKey) bool) {
-		for _, key := range p.regeneration.listOfferedKeys() {
+		for _, key := range p.regenerator.ListOfferedKeys() {
 			if !yield(key) {
 				return
 			}
@@ -231,7 +260,7 @@ func (p *peer) iterateHeldKeys() iter.Seq[index.BlobKey] {
 
 // locateKey finds a blob in the newest index that the peer has, or among the objects of the newest head.
 func (p *peer) locateKey(key index.BlobKey) (index.Location, bool) {
-	if location, isFound, _ := p.getNewestCatalog().LocateKey(key); isFound {
+	if location, isFound, _ := p.switcher.Newest().LocateKey(key); isFound {
 		return location, true
 	}
 	if state := p.states.State(); state != nil && state.Head != nil {

@@ -1,10 +1,11 @@
 package peer
 
 import (
-	"errors"
+	"slices"
 	"sync"
 
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/headsource"
 	"pkgswarm/internal/transfer/exchange"
 )
 
@@ -12,32 +13,9 @@ import (
 type policyState struct {
 	mutex sync.Mutex
 	// appliedRoster is the certificate serial and roster sequence, if isApplied.
-	appliedRoster index.StateVersion
-	isApplied     bool
-}
-
-// receiveState verifies a signed state from any source, and adopts its newer parts.
-func (p *peer) receiveState(encodedState []byte) error {
-	previous := p.states.State()
-	if err := p.states.Receive(encodedState); errors.Is(err, index.ErrStateNotSaved) {
-		p.logger.Warn("cannot save the signed state", "error", err)
-	} else if err != nil {
-		p.logger.Debug("ignoring an invalid signed state", "error", err)
-		return err
-	}
-	if p.states.State() != previous {
-		p.applyPolicy()
-		p.changes.notifyAll()
-		p.exchange.NotifyStateChanged()
-		p.tracker.NotifyStateChanged()
-	}
-	return nil
-}
-
-func (p *peer) getRosterVersion() index.StateVersion {
-	version := p.states.StateVersion()
-	version.Generation = 0
-	return version
+	appliedRoster    index.StateVersion
+	appliedWithdrawn []index.Hash
+	isApplied        bool
 }
 
 // applyPolicy passes the newest roster and the upload policy to the components.
@@ -46,10 +24,15 @@ func (p *peer) applyPolicy() {
 	p.policy.mutex.Lock()
 	defer p.policy.mutex.Unlock()
 	// A returning peer uploads nothing until it has learned and applied the withdrawals that it missed.
-	isStateCurrent := p.headQuery.isStateCurrent()
-	if version := p.getRosterVersion(); !p.policy.isApplied || version != p.policy.appliedRoster {
-		p.policy.appliedRoster, p.policy.isApplied = version, true
-		roster := p.states.Roster()
+	isStateCurrent := p.heads.IsCurrent()
+	version := p.states.StateVersion()
+	version.Generation = 0
+	roster := p.states.Roster()
+	isApplied := p.policy.isApplied && version == p.policy.appliedRoster
+	if !isApplied || !slices.Equal(roster.Withdrawn, p.policy.appliedWithdrawn) {
+		p.policy.isApplied = true
+		p.policy.appliedRoster = version
+		p.policy.appliedWithdrawn = roster.Withdrawn
 		p.servers.SetServers(roster.Mirrors, roster.OriginURL)
 		p.tracker.SetTrackers(roster.Trackers)
 		if err := p.store.Withdraw(roster.Withdrawn); err != nil {
@@ -73,20 +56,13 @@ func (p *peer) selectSharing() Sharing {
 // isInRollout reports whether this peer uses the swarm. An exporting peer always
 // does, because it is one of the mirrors to which the others are sent.
 func (p *peer) isInRollout() bool {
-	return p.exporter != nil || p.local.getState().RolloutBucket < p.states.Roster().RolloutPercent
+	return p.exporter != nil || p.local.State().RolloutBucket < p.states.Roster().RolloutPercent
 }
 
-// gossip exchanges the signed state with neighbors, each of which counts as a source of the head.
-type gossip struct{ *peer }
-
-func (g gossip) Version() []byte { return g.states.Version() }
-
-func (g gossip) EncodeNewer(remoteVersion []byte) []byte {
-	remote, err := index.DecodeStateVersion(remoteVersion)
-	if err == nil && remote.Generation > 0 && !remote.HasNewerPart(g.states.StateVersion()) {
-		g.recordAnswer()
-	}
-	return g.states.EncodeNewer(remoteVersion)
+// gossip answers neighbors from the signed state, and passes their states to the head source.
+type gossip struct {
+	*index.StateHolder
+	heads *headsource.Source
 }
 
-func (g gossip) Receive(encodedState []byte) error { return g.receiveAnswer(encodedState) }
+func (g gossip) Receive(encodedState []byte) error { return g.heads.Receive(encodedState) }

@@ -7,10 +7,13 @@ import (
 	"sync"
 	"time"
 
+	"pkgswarm/internal/concurrency/backoff"
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/peer/prefetch"
 	"pkgswarm/internal/storage/catalog"
+	"pkgswarm/internal/storage/store"
 )
 
 // dpkgPollInterval is the time between two checks of dpkg's status file.
@@ -19,27 +22,16 @@ const dpkgPollInterval = 5 * time.Second
 // prefetchInput summarizes everything that the result of a prefetch pass depends on.
 type prefetchInput struct {
 	// generation is zero if nothing is to be prefetched.
-	generation uint64
-
-	// For PrefetchInstalled.
+	generation        uint64
 	usedIndexes       string
 	dpkgStatusModTime int64
-
-	// For PrefetchAll.
-	roster       index.StateVersion
-	removalCount uint64
 }
 
 func (p *peer) readPrefetchInput() prefetchInput {
-	// A full replica is never paused, because it shows a generation only once it has every file.
-	if !p.isInRollout() || p.config.Prefetch != PrefetchAll && !p.restrictions.allowsBackgroundTraffic() {
+	if !p.isInRollout() || !p.restrictions.allowsBackgroundTraffic() {
 		return prefetchInput{}
 	}
 	input := prefetchInput{generation: p.catalog.Generation()}
-	if p.config.Prefetch == PrefetchAll {
-		input.roster, input.removalCount = p.getRosterVersion(), p.repair.settledRemovalCount.Load()
-		return input
-	}
 	input.usedIndexes = strings.Join(p.listUsedIndexes(), "\n")
 	if info, err := os.Stat(p.config.DpkgStatusPath); err == nil {
 		input.dpkgStatusModTime = info.ModTime().UnixNano()
@@ -49,13 +41,11 @@ func (p *peer) readPrefetchInput() prefetchInput {
 
 // runPrefetch runs one pass for each input, and cancels it when the input changes.
 func (p *peer) runPrefetch(ctx context.Context) {
-	if p.config.Prefetch == PrefetchOff {
+	if p.config.Prefetch != PrefetchInstalled {
 		return
 	}
-	// The files of an outdated generation are not worth fetching, but an export must apply withdrawals.
-	_ = p.changes.waitUntil(ctx, func() bool {
-		return p.headQuery.isFirstQueryDone.Load() && (p.exporter != nil || !p.needsSwitch())
-	})
+	// The files of an outdated generation are not needed.
+	_ = p.changes.WaitUntil(ctx, func() bool { return p.heads.IsFirstQueryDone() && !p.switcher.IsPending() })
 	for ctx.Err() == nil {
 		input := p.readPrefetchInput()
 		passContext, cancel := context.WithCancel(ctx)
@@ -64,7 +54,7 @@ func (p *peer) runPrefetch(ctx context.Context) {
 			pass.Go(func() { p.prefetchWithRetries(passContext) })
 		}
 		for isChanged := false; !isChanged && ctx.Err() == nil; {
-			isChanged = p.changes.waitWithTimeout(ctx, dpkgPollInterval, func() bool { return p.readPrefetchInput() != input })
+			isChanged = p.changes.WaitWithTimeout(ctx, dpkgPollInterval, func() bool { return p.readPrefetchInput() != input })
 		}
 		cancel()
 		pass.Wait()
@@ -72,21 +62,16 @@ func (p *peer) runPrefetch(ctx context.Context) {
 }
 
 func (p *peer) prefetchWithRetries(ctx context.Context) {
-	runPass := p.prefetchUpgrades
-	if p.config.Prefetch == PrefetchAll {
-		runPass = p.refreshReplica
-	}
+	retries := backoff.Policy{Initial: time.Second, Max: 15 * time.Minute}
 	for failureCount := 1; ; failureCount++ {
-		err := runPass(ctx)
+		err := p.prefetchUpgrades(ctx)
 		if err == nil || ctx.Err() != nil {
 			return
 		}
 		if failureCount == 1 {
 			p.logger.Warn("prefetch is incomplete and will be repeated", "error", err)
 		}
-		select {
-		case <-time.After(computeRetryDelay(failureCount)):
-		case <-ctx.Done():
+		if !notify.WaitForDelay(ctx, retries.ComputeDelay(failureCount)) {
 			return
 		}
 	}
@@ -114,5 +99,7 @@ func (p *peer) prefetchUpgrades(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return content.FetchEach(ctx, entries, p.fetchUnlessWithdrawn)
+	return content.FetchEach(ctx, entries, func(ctx context.Context, entry index.Entry) error {
+		return store.IgnoreWithdrawn(p.fetcher.FetchEntry(ctx, entry))
+	})
 }

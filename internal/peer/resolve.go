@@ -4,23 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"pkgswarm/internal/format/debian"
-	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/gateway"
 	"pkgswarm/internal/storage/catalog"
 )
 
 const (
-	// A client that needs the newest generation repeats a failed switch, every
-	// switchAttemptDelay, unless it has waited for switchRetryTimeout.
-	switchRetryTimeout = 3 * time.Second
-	switchAttemptDelay = 500 * time.Millisecond
-	// unknownPathTimeout limits the wait of an unknown path for a pending generation.
-	unknownPathTimeout = 15 * time.Second
+	// An unknown path waits for the tracker's newest head, and then for the switch to it.
+	unknownPathTrackerTimeout = 5 * time.Second
+	unknownPathTimeout        = 15 * time.Second
 )
 
 var errNoGeneration = errors.New("the peer has no generation yet")
@@ -33,22 +28,29 @@ func (p *peer) checkRollout() error {
 	return fmt.Errorf("this machine is outside the swarm's rollout of %d%%", p.states.Roster().RolloutPercent)
 }
 
-// waitForNewestGeneration returns once the peer shows the newest generation that
-// its sources know, or the one on which it is held.
+// waitForConfirmedGeneration returns nil once the peer shows a generation that a tracker, the
+// origin or a mirror has confirmed as the newest during the call, or the one on which it is held.
+func (p *peer) waitForConfirmedGeneration(ctx context.Context) error {
+	if p.local.State().HeldHead == nil {
+		p.lanQueryRequests.NotifyAll()
+		if err := p.heads.Confirm(ctx); err != nil {
+			return err
+		}
+	}
+	return p.switcher.WaitForTarget(ctx)
+}
+
+// waitForNewestGeneration is like waitForConfirmedGeneration, but accepts an unconfirmed generation.
 func (p *peer) waitForNewestGeneration(ctx context.Context) error {
-	if p.local.getState().HeldHead == nil {
-		if err := p.refreshHead(ctx); err != nil {
-			return err
-		}
+	var headErr error
+	if p.local.State().HeldHead == nil {
+		p.lanQueryRequests.NotifyAll()
+		headErr = p.heads.Refresh(ctx)
 	}
-	target := p.selectTargetHead(p.states.State())
-	isReached := func() bool { return p.catalog.Generation() >= target.Generation && !p.catalog.IsCorrupt() }
-	for startTime := time.Now(); ; {
-		if err := p.waitForSwitch(ctx, isReached); err == nil || ctx.Err() != nil || time.Since(startTime) > switchRetryTimeout {
-			return err
-		}
-		p.changes.waitWithTimeout(ctx, switchAttemptDelay, isReached)
+	if err := p.switcher.WaitForTarget(ctx); err != nil || p.catalog.Generation() > 0 {
+		return err
 	}
+	return headErr
 }
 
 // resolvedPath is the answer to a path in one generation.
@@ -108,13 +110,10 @@ func (p *peer) resolvePath(ctx context.Context, path string) (resolvedPath, erro
 		if err := p.waitForNewestGeneration(ctx); err != nil {
 			return resolvedPath{}, err
 		}
-	} else if p.local.getState().HeldHead == nil {
-		_ = p.synchronizeTracker(ctx) // Without a tracker, the last known head decides.
-		p.changes.waitWithTimeout(ctx, unknownPathTimeout, func() bool {
-			return p.headQuery.isFirstQueryDone.Load() && (!p.needsSwitch() || p.switcher.lastFailure.Load() != nil)
-		})
+	} else if p.local.State().HeldHead == nil {
+		p.waitForPendingGeneration(ctx)
 	}
-	if err := p.loadSection(ctx, debian.InferSection(path)); err != nil {
+	if err := p.switcher.LoadSection(ctx, debian.InferSection(path)); err != nil {
 		return resolvedPath{}, err
 	}
 	if _, err := p.lookupPath(path); errors.Is(err, gateway.ErrNotFound) && debian.IsImmutablePath(path) {
@@ -127,17 +126,14 @@ func (p *peer) resolvePath(ctx context.Context, path string) (resolvedPath, erro
 	return p.lookupPath(path)
 }
 
-// loadSection adds the section name to the catalog, if the archive has it, and keeps following it.
-func (p *peer) loadSection(ctx context.Context, name string) error {
-	isLoaded := func() bool { return slices.Contains(p.catalog.LoadedSections(), name) }
-	head, _ := p.catalog.Head()
-	if isLoaded() || !slices.ContainsFunc(head.Sections, func(section index.Section) bool { return section.Name == name }) {
-		return nil
+func (p *peer) waitForPendingGeneration(ctx context.Context) {
+	trackerContext, cancel := context.WithTimeout(ctx, unknownPathTrackerTimeout)
+	defer cancel()
+	// Without a tracker, the last known head decides.
+	if !p.network.isTrackerDisconnected.Load() {
+		_ = p.tracker.Synchronize(trackerContext)
 	}
-	p.local.updateOrLog(func(state *localState) {
-		if !slices.Contains(state.RequestedSections, name) {
-			state.RequestedSections = append(state.RequestedSections, name)
-		}
-	})
-	return p.waitForSwitch(ctx, isLoaded)
+	switchContext, cancel := context.WithTimeout(ctx, unknownPathTimeout)
+	defer cancel()
+	p.switcher.WaitUntilIdle(switchContext)
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"sync/atomic"
 
+	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/peer/localstate"
 	"pkgswarm/internal/peer/uploadpolicy"
 )
 
@@ -55,7 +57,7 @@ func (p *peer) watchHostConditions(ctx context.Context) {
 			p.logger.Info("the pause of uploads and prefetch has ended", "reason", *previous)
 		}
 		p.applyPolicy()
-		p.changes.notifyAll()
+		p.changes.NotifyAll()
 	})
 }
 
@@ -66,15 +68,19 @@ func (p *peer) runUploadQuota(ctx context.Context) {
 			wasExhausted = !wasExhausted
 			p.logger.Info("monthly upload limit", "reached", wasExhausted, "month", usage.Month, "limit", p.config.MonthlyUploadLimit)
 			p.applyPolicy()
-			p.changes.notifyAll()
+			p.changes.NotifyAll()
 		}
-		p.local.updateOrLog(func(state *localState) { state.UploadUsage = usage })
+		p.local.UpdateOrLog(func(state *localstate.State) { state.UploadUsage = usage })
 	})
 }
 
 // addSession counts all that the peer sends on session against the monthly limit, unless it stays on the LAN.
 func (p *peer) addSession(session *transport.Conn) {
-	p.headQuery.addDialedContact(session)
+	// The exchange reports the contacts of inbound neighbors.
+	if session.Outbound() {
+		contact := discovery.Contact{ID: session.RemoteID(), Address: session.RemoteAddrPort(), Reachable: true}
+		p.heads.AddContact(contact)
+	}
 	if !session.IsOnLAN() {
 		session.Conn = p.restrictions.quota.CountWrites(session.Conn)
 	}

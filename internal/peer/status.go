@@ -12,10 +12,16 @@ import (
 type Status struct {
 	Role  string `json:"role"`
 	Swarm string `json:"swarm"`
-	// Generation is the generation that the peer shows, and LatestGeneration the newest that it knows.
-	Generation       uint64    `json:"generation"`
-	LatestGeneration uint64    `json:"latest_generation"`
-	HeadTime         time.Time `json:"head_time,omitzero"`
+	// Generation is the generation that the peer shows.
+	Generation uint64 `json:"generation"`
+	// LatestGeneration is the newest generation that the peer knows. Scripts take equal numbers to
+	// mean a complete export, so it is omitted while it equals Generation and the export is incomplete.
+	LatestGeneration *uint64 `json:"latest_generation,omitempty"`
+	// ExportedGeneration is omitted without an export directory, and zero while the export is incomplete.
+	ExportedGeneration *uint64 `json:"exported_generation,omitempty"`
+	// ReplicaError is the reason why a replica or its export lacks files of Generation.
+	ReplicaError string    `json:"replica_error,omitempty"`
+	HeadTime     time.Time `json:"head_time,omitzero"`
 	// SwitchError is the reason why the last generation switch failed.
 	SwitchError      string   `json:"switch_error,omitempty"`
 	OnHold           bool     `json:"on_hold"`
@@ -39,6 +45,10 @@ type Status struct {
 	DownloadCount  int   `json:"download_count"`
 	RemainingBytes int64 `json:"remaining_bytes"`
 	StoreBytes     int64 `json:"store_bytes"`
+	// StoreFull is set while the file that the store refused last would not fit.
+	StoreFull          bool   `json:"store_full"`
+	StoreFullReason    string `json:"store_full_reason,omitempty"`
+	StoreRefusalsTotal int64  `json:"store_refusals_total"`
 
 	BytesFromPeers   int64 `json:"bytes_from_peers"`
 	BytesFromMirrors int64 `json:"bytes_from_mirrors"`
@@ -55,9 +65,9 @@ func (p *peer) handleStatus(context.Context, control.Empty, control.ProgressFunc
 		Role:             "peer",
 		Swarm:            p.swarm.Name,
 		Generation:       head.Generation,
-		LatestGeneration: max(head.Generation, p.states.StateVersion().Generation),
+		LatestGeneration: new(max(head.Generation, p.states.StateVersion().Generation)),
 		HeadTime:         head.Time,
-		OnHold:           p.local.getState().HeldHead != nil,
+		OnHold:           p.local.State().HeldHead != nil,
 		InRollout:        p.isInRollout(),
 		TrackerConnected: connection.Connected,
 		TrackerAddress:   connection.TrackerAddress,
@@ -80,10 +90,32 @@ func (p *peer) handleStatus(context.Context, control.Empty, control.ProgressFunc
 	}
 	status.MappedPort = p.network.mappedPort.Load()
 	status.UploadPauseReason, status.MonthlyUploadBytes = p.restrictions.selectUploadPause(), p.restrictions.quota.Usage().Bytes
-	if failure := p.switcher.lastFailure.Load(); failure != nil && p.needsSwitch() {
-		status.SwitchError = failure.err.Error()
+	if err := p.switcher.LastError(); err != nil {
+		status.SwitchError = err.Error()
+	}
+	if err := p.store.CheckSpace(); err != nil {
+		status.StoreFull = true
+		status.StoreFullReason = err.Error()
+	}
+	status.StoreRefusalsTotal = p.store.RefusalCount()
+	if p.config.Prefetch == PrefetchAll && head.Generation > 0 {
+		p.addReplicaStatus(&status)
 	}
 	return status, nil
+}
+
+func (p *peer) addReplicaStatus(status *Status) {
+	completeGeneration, err := p.switcher.CheckReplica()
+	if err != nil {
+		status.ReplicaError = err.Error()
+	}
+	if p.exporter == nil {
+		return
+	}
+	status.ExportedGeneration = &completeGeneration
+	if err != nil && *status.LatestGeneration == status.Generation {
+		status.LatestGeneration = nil
+	}
 }
 
 func (p *peer) countDownloadedBytes() trackerclient.DownloadedBytes {

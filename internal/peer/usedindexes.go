@@ -1,11 +1,15 @@
 package peer
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/localstate"
+	"pkgswarm/internal/storage/catalog"
 )
 
 const (
@@ -18,17 +22,17 @@ const (
 
 // listUsedIndexes returns the mutable paths of the apt indexes that clients use.
 func (p *peer) listUsedIndexes() []string {
-	return slices.Sorted(maps.Keys(p.local.getState().UsedIndexes))
+	return slices.Sorted(maps.Keys(p.local.State().UsedIndexes))
 }
 
 // recordIndexUse remembers that a client requested indexPath, if it is an apt index.
 // It writes to disk at most once a day for each index.
 func (p *peer) recordIndexUse(indexPath string) {
 	today := time.Now().Unix() / secondsPerDay
-	if !debian.IsIndexPath(indexPath) || debian.IsImmutablePath(indexPath) || p.local.getState().UsedIndexes[indexPath] == today {
+	if !debian.IsIndexPath(indexPath) || debian.IsImmutablePath(indexPath) || p.local.State().UsedIndexes[indexPath] == today {
 		return
 	}
-	p.local.updateOrLog(func(state *localState) {
+	p.local.UpdateOrLog(func(state *localstate.State) {
 		maps.DeleteFunc(state.UsedIndexes, func(usedPath string, requestDay int64) bool {
 			// apt requests an index only when it has changed.
 			record, isFound, _ := p.catalog.Lookup(usedPath)
@@ -39,5 +43,30 @@ func (p *peer) recordIndexUse(indexPath string) {
 			state.UsedIndexes[indexPath] = today
 		}
 	})
-	p.changes.notifyAll()
+	p.changes.NotifyAll()
+}
+
+// listRequiredIndexes returns the apt indexes that clients or the prefetch use.
+func (p *peer) listRequiredIndexes(generation catalog.Reader) ([]index.Entry, error) {
+	entries, lookupErr := lookupLiveEntries(generation, p.listUsedIndexes())
+	suites, selectErr := p.selectPrefetchSuites(generation)
+	for _, suite := range suites {
+		entries = append(append(entries, suite.Release), suite.Packages...)
+	}
+	return entries, errors.Join(lookupErr, selectErr)
+}
+
+// lookupLiveEntries returns the entries at those paths that are part of generation.
+func lookupLiveEntries(generation catalog.Reader, paths []string) ([]index.Entry, error) {
+	var entries []index.Entry
+	for _, path := range paths {
+		record, isFound, err := generation.Lookup(path)
+		if err != nil {
+			return nil, err
+		}
+		if isFound && !record.Retired {
+			entries = append(entries, record.Entry)
+		}
+	}
+	return entries, nil
 }

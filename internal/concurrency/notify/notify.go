@@ -1,4 +1,4 @@
-// Package notify wakes a goroutine through a channel of capacity one.
+// Package notify wakes goroutines that wait for a change or a delay.
 package notify
 
 // SendSignal never blocks: a signal that is still pending in signals stands for this one too.

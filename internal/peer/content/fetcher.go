@@ -119,7 +119,7 @@ func (f *Fetcher) FetchObject(ctx context.Context, object index.Location) error 
 
 // OpenObject fetches an index object or patch, which stays stored until the reader is closed.
 func (f *Fetcher) OpenObject(ctx context.Context, object index.Location) (io.ReadCloser, error) {
-	file, err := f.Store.AcquireMetadata(object.Blob)
+	file, err := f.Store.AcquireRequired(object.Blob)
 	if err != nil {
 		return nil, err
 	}

@@ -40,6 +40,8 @@ type Generation struct {
 	State *index.SignedState
 	// Objects lists the snapshots, deltas and histories.
 	Objects []index.Location
+	// AllowsMissingFiles leaves out the live files that are not stored. Withdrawn ones are always left out.
+	AllowsMissingFiles bool
 }
 
 // Exporter owns one export directory. It is safe for concurrent use.
@@ -47,6 +49,7 @@ type Exporter struct {
 	directory      string
 	spareDirectory string
 	blobs          *store.Store
+	onRestore      func(index.Blob)
 
 	// mutex serializes updates and guards the fields below.
 	mutex sync.Mutex
@@ -57,8 +60,9 @@ type Exporter struct {
 
 // Open prepares directory, which must be missing, empty or an earlier export.
 // spareDirectory must be on the store's file system, and so must directory.
-func Open(directory, spareDirectory string, blobs *store.Store) (*Exporter, error) {
-	exporter := &Exporter{directory: directory, spareDirectory: spareDirectory, blobs: blobs}
+// onRestore receives each blob that [Exporter.RestoreStore] adds to blobs.
+func Open(directory, spareDirectory string, blobs *store.Store, onRestore func(index.Blob)) (*Exporter, error) {
+	exporter := &Exporter{directory: directory, spareDirectory: spareDirectory, blobs: blobs, onRestore: onRestore}
 	if err := exporter.prepareDirectories(); err != nil {
 		return nil, fmt.Errorf("export directory %s: %w", directory, err)
 	}
@@ -104,27 +108,16 @@ func (e *Exporter) probeExchange() error {
 	return nil
 }
 
-// ReadGeneration returns the number of the exported generation, or zero if there is none.
-func (e *Exporter) ReadGeneration() (generation uint64) {
-	marker, _ := os.ReadFile(filepath.Join(e.directory, markerPath))
-	_, _ = fmt.Sscanf(string(marker), markerFormat, &generation)
-	return generation
-}
-
 // ReadState returns the encoded signed state of the exported generation.
 func (e *Exporter) ReadState() ([]byte, error) {
 	return os.ReadFile(filepath.Join(e.directory, index.StatePath))
 }
 
-// ExportGeneration atomically and durably makes the directory show the stored
-// files of generation, including its retired packages and by-hash indexes. It
-// does nothing if the directory shows a later generation.
+// ExportGeneration atomically and durably makes the directory show generation, and its stored retired
+// packages and by-hash indexes. If a live file is not stored, the error wraps [store.ErrMissing].
 func (e *Exporter) ExportGeneration(ctx context.Context, generation Generation) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.ReadGeneration() > generation.Catalog.Generation() {
-		return nil
-	}
 	if err := e.replaceTrees(ctx, generation); err != nil {
 		return fmt.Errorf("export generation %d to %s: %w", generation.Catalog.Generation(), e.directory, err)
 	}

@@ -33,8 +33,9 @@ type comparedRecord struct {
 // treeUpdate changes only the paths that differ. It never writes into an existing
 // file, which may be a link into the store or open in the HTTP server.
 type treeUpdate struct {
-	directory string
-	blobs     *store.Store
+	directory          string
+	blobs              *store.Store
+	allowsMissingFiles bool
 	// expectedPaths holds the hashes of the relative paths to keep. The seed is
 	// new for each update.
 	expectedPaths map[uint64]struct{}
@@ -48,7 +49,7 @@ func updateTree(
 	ctx context.Context, directory string, blobs *store.Store, generation Generation,
 ) (map[string]bool, error) {
 	update := &treeUpdate{
-		directory: directory, blobs: blobs,
+		directory: directory, blobs: blobs, allowsMissingFiles: generation.AllowsMissingFiles,
 		expectedPaths: map[uint64]struct{}{}, seed: maphash.MakeSeed(), changes: map[string]bool{},
 	}
 	err := errors.Join(
@@ -139,6 +140,10 @@ func (u *treeUpdate) linkRecord(record catalog.Record) error {
 		return nil
 	}
 	err := u.linkBlob(record.Path, record.Blob)
+	isOptional := u.allowsMissingFiles || u.blobs.IsWithdrawn(record.SHA256)
+	if err == nil && !isOptional && !u.isExpected(record.Path) {
+		return fmt.Errorf("%s: %w", record.Path, store.ErrMissing)
+	}
 	for _, patch := range record.Patches {
 		err = errors.Join(err, u.linkObject(patch.Blob))
 	}

@@ -30,9 +30,20 @@ type revisionRecord struct {
 	// LoadedSections names the sections of the head whose entries are stored.
 	LoadedSections []string `json:"loaded_sections"`
 	// SnapshotSections names the loaded sections whose retired list is not yet applied.
-	SnapshotSections []string `json:"snapshot_sections"`
-	EncodedHead      []byte   `json:"head"`
+	SnapshotSections []string     `json:"snapshot_sections"`
+	EncodedHead      []byte       `json:"head"`
+	HistoryStart     HistoryStart `json:"history_start"`
 }
+
+// HistoryStart describes the first generation that a catalog showed. The catalog does not know
+// all entries of earlier ones. It is zero in a catalog that an earlier release created.
+type HistoryStart struct {
+	Generation      uint64 `json:"generation"`
+	NextPieceNumber uint64 `json:"next_piece_number"`
+}
+
+// HistoryStart returns the generation at which the catalog was created or rebuilt.
+func (r Reader) HistoryStart() HistoryStart { return r.getRevision().HistoryStart }
 
 // findLoadedSection returns the section called name if its entries are stored.
 func (r *revision) findLoadedSection(name string) (index.Section, bool) {

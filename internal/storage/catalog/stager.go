@@ -38,7 +38,10 @@ func newStager(ctx context.Context, base *revision, head index.Head) (*stager, e
 	if err := base.drainRows(ctx, retiredRows, restoreRow, nil); err != nil {
 		return nil, err
 	}
-	record := revisionRecord{Number: base.Number + 1, LastRowID: base.LastRowID}
+	record := revisionRecord{Number: base.Number + 1, LastRowID: base.LastRowID, HistoryStart: base.HistoryStart}
+	if base.head.Generation == 0 {
+		record.HistoryStart = HistoryStart{Generation: head.Generation, NextPieceNumber: head.NextPieceNumber}
+	}
 	return &stager{base: base, next: &revision{revisionRecord: record, database: base.database, head: head}}, nil
 }
 

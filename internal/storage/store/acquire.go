@@ -17,6 +17,7 @@ type acquireMode int
 const (
 	modeReserve      acquireMode = iota // reserve space for it
 	modeMetadata                        // reserve space for it, including the headroom
+	modeRequired                        // count its space without a check
 	modeRelay                           // reserve space for it, and mark it as relayed
 	modeCompleteOnly                    // fail with ErrMissing, unless it is acquired
 	modeStaged                          // count its space without a check, because it is already written
@@ -36,6 +37,16 @@ func (s *Store) Acquire(blob index.Blob) (*File, error) { return s.acquireBlob(b
 // blobs can still load the generation that retires them.
 func (s *Store) AcquireMetadata(blob index.Blob) (*File, error) {
 	return s.acquireBlob(blob, modeMetadata)
+}
+
+// AcquireRequired is [Store.AcquireMetadata] for a blob without which a peer cannot follow
+// generations. If eviction cannot make room for it, it exceeds the limits.
+func (s *Store) AcquireRequired(blob index.Blob) (*File, error) {
+	file, err := s.acquireBlob(blob, modeMetadata)
+	if errors.Is(err, ErrNoSpace) {
+		return s.acquireBlob(blob, modeRequired)
+	}
+	return file, err
 }
 
 // AcquireKey returns a File for the complete or currently acquired blob that has key.
@@ -72,7 +83,7 @@ func (s *Store) acquireBlob(blob index.Blob, mode acquireMode) (*File, error) {
 		file.Release()
 		return nil, acquired.wrapError(err)
 	}
-	if mode == modeReserve || mode == modeMetadata || mode == modeStaged {
+	if mode != modeRelay && mode != modeCompleteOnly && mode != modeAdopt {
 		s.unmarkRelayed(blob.SHA256)
 	}
 	isNewKey := s.bindKey(acquired, blob.Key)
@@ -150,7 +161,11 @@ func (s *Store) referenceEntry(blob index.Blob, mode acquireMode) (*entry, error
 			return loaded, err
 		}
 		// Eviction locks other hashes, so it runs without the lock of this one.
-		if err := s.evictFor(blob, s.computeLimits(mode)); err != nil {
+		err = s.evictFor(blob, s.computeLimits(mode))
+		if mode == modeReserve {
+			s.recordAdmission(blob, err)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -48,10 +48,14 @@ func (f *stagedFile) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+func (d *disk) createStagedPath() string {
+	return d.partialDirectory + "/" + rand.Text() + stagedSuffix
+}
+
 // stageContent hashes content, which must have exactly size bytes, while copying
 // it to a temporary file. The file is deleted unless use renames it.
 func (s *Store) stageContent(content io.Reader, size int64, use func(*stagedFile) error) (err error) {
-	staged := &stagedFile{disk: s.disk, path: s.disk.partialDirectory + "/" + rand.Text() + stagedSuffix}
+	staged := &stagedFile{disk: s.disk, path: s.disk.createStagedPath()}
 	defer func() { _ = s.disk.removeFile(staged.path) }() // Open removes a file that stays behind.
 	writer := writerPool.Get().(*bufio.Writer)
 	defer writerPool.Put(writer)

@@ -40,6 +40,33 @@ func (s *Store) Remove(hashes ...index.Hash) error {
 	return err
 }
 
+// RemoveUnprotected durably deletes those of the contents with hashes that are neither protected nor acquired.
+func (s *Store) RemoveUnprotected(hashes []index.Hash) error {
+	_, err := s.removeAndNotify(hashes, s.options.IsProtected)
+	return err
+}
+
+// WaitForRemovals returns once no removal relies on a result of Options.IsProtected from before the call.
+func (s *Store) WaitForRemovals() {
+	s.eviction.mutex.Lock()
+	defer s.eviction.mutex.Unlock()
+}
+
+// IsWithdrawn reports whether the last call of [Store.Withdraw] listed contentHash.
+func (s *Store) IsWithdrawn(contentHash index.Hash) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.withdrawn[contentHash]
+}
+
+// IgnoreWithdrawn returns err, or nil if that wraps [ErrWithdrawn].
+func IgnoreWithdrawn(err error) error {
+	if errors.Is(err, ErrWithdrawn) {
+		return nil
+	}
+	return err
+}
+
 // Withdraw durably deletes the contents that have hashes, even if they are protected
 // or acquired, and refuses them. Each call replaces the previous list, so calls must not overlap.
 // The caller repeats the list after each Open.
@@ -143,6 +170,9 @@ func (s *Store) removeIdle(hashes []index.Hash, isProtected func(index.Hash) boo
 		isStored := hasRecord || s.disk.readAccessTime(contentHash) != 0
 		isLost := hasRecord && !s.disk.hasCompleteFile(stored.blob)
 		if isLost || isStored && !isProtected(contentHash) {
+			if s.options.RemoveLinks != nil {
+				s.options.RemoveLinks(contentHash)
+			}
 			removed.records = append(removed.records, stored)
 			removed.RemovedCount++
 			removed.RemovedBytes += computeDiskUsage(stored.blob.Size)

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
@@ -88,7 +87,7 @@ func (s *Store) readDeficit(blob index.Blob, limits spaceLimits) (int64, error) 
 }
 
 // reserveSpace counts blob as reserved and unwritten, in place of its idle partial
-// file if it has one. Except in modeStaged it may return errNeedsEviction.
+// file if it has one. Except in modeStaged and modeRequired it may return errNeedsEviction.
 func (s *Store) reserveSpace(blob index.Blob, mode acquireMode) (hasPartialFile bool, err error) {
 	freeSpace, err := s.readFreeSpace()
 	if err != nil {
@@ -96,7 +95,7 @@ func (s *Store) reserveSpace(blob index.Blob, mode acquireMode) (hasPartialFile 
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if mode != modeStaged && s.computeDeficit(blob, freeSpace, s.computeLimits(mode)) > 0 {
+	if mode != modeStaged && mode != modeRequired && s.computeDeficit(blob, freeSpace, s.computeLimits(mode)) > 0 {
 		return false, errNeedsEviction
 	}
 	_, hasPartialFile = s.takeIdlePartial(blob.SHA256)
@@ -116,7 +115,7 @@ func (s *Store) Trim() error {
 func (s *Store) evictFor(blob index.Blob, limits spaceLimits) error {
 	diskUsage := computeDiskUsage(blob.Size)
 	if limits.maxSize > 0 && diskUsage > limits.maxSize {
-		return fmt.Errorf("%w: the size limit is %d bytes", ErrNoSpace, limits.maxSize)
+		return s.createLimitError(blob, limits)
 	}
 	s.eviction.waitingBytes.Add(diskUsage)
 	s.eviction.mutex.Lock()
@@ -139,8 +138,7 @@ func (s *Store) evictFor(blob index.Blob, limits spaceLimits) error {
 			hashes = s.selectPartials(deficit, func(contentHash index.Hash) bool { return contentHash != blob.SHA256 })
 		}
 		if len(hashes) == 0 {
-			return fmt.Errorf("%w: %d more bytes are needed with %d bytes used, a size limit of %d and a free space reserve of %d",
-				ErrNoSpace, deficit, s.UsedBytes(), limits.maxSize, limits.minFreeSpace)
+			return s.createLimitError(blob, limits)
 		}
 		removed, err := s.removeIdle(hashes, s.options.IsProtected)
 		// The caller of Acquire may hold a lock that OnRemove needs.
@@ -194,11 +192,11 @@ func (s *Store) scanCandidates() {
 		return
 	}
 	keepOldest := func() {
-		slices.SortFunc(state.candidates, func(left, right evictionCandidate) int { return cmp.Compare(left.accessTime, right.accessTime) })
+		slices.SortFunc(state.candidates, compareAccessTimes)
 		state.candidates = state.candidates[:min(len(state.candidates), maxCandidateCount)]
 	}
 	for blob := range s.iterateRemovable() {
-		state.candidates = append(state.candidates, evictionCandidate{blob.SHA256, computeDiskUsage(blob.Size), s.disk.readAccessTime(blob.SHA256)})
+		state.candidates = append(state.candidates, s.createCandidate(blob))
 		if len(state.candidates) == 2*maxCandidateCount {
 			keepOldest()
 		}

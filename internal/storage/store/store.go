@@ -40,7 +40,7 @@ var (
 // Options configures a store. The zero value sets no limit and evicts no complete blob.
 type Options struct {
 	// MaxSize limits the bytes of complete, partial and reserved blobs. Zero means no limit.
-	// Its last eighth is left to [Store.AcquireMetadata].
+	// Its last eighth is left to [Store.AcquireMetadata]. Only [Store.AcquireRequired] exceeds it.
 	MaxSize int64
 	// MinFreeSpace is the number of bytes that new blobs leave free on the file system.
 	MinFreeSpace int64
@@ -53,6 +53,9 @@ type Options struct {
 	OnRemove func(index.Blob)
 	// OnRemoveRelayed, if not nil, replaces OnRemove for the removal of an intact relayed blob.
 	OnRemoveRelayed func(index.Blob)
+	// RemoveLinks, if not nil, deletes the hard links that would keep the space of a blob that is
+	// about to be removed. It must not call the store.
+	RemoveLinks func(index.Hash)
 	// Logger defaults to [slog.Default].
 	Logger *slog.Logger
 
@@ -76,6 +79,7 @@ type Store struct {
 	unwrittenBytes atomic.Int64
 	writeBehind    writeBehind
 	eviction       evictionState
+	refusals       refusalState
 	rebuildMutex   sync.Mutex
 
 	// mutex guards the fields below. It is never held during I/O.

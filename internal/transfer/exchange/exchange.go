@@ -63,6 +63,10 @@ type Config struct {
 	OnContact func(discovery.Contact)
 	// Gossip may be nil.
 	Gossip Gossip
+	// IsStateCurrent, which may be nil, reports whether the node has caught up since its start.
+	// Until then, OnCurrentNeighbor receives the state version of each neighbor that has.
+	IsStateCurrent    func() bool
+	OnCurrentNeighbor func(index.StateVersion)
 }
 
 // UploadPolicy restricts uploads and relays.

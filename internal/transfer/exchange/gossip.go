@@ -10,6 +10,7 @@ import (
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/wire/sessionpb"
 	"pkgswarm/internal/network/transport"
 )
@@ -83,6 +84,7 @@ func (e *Exchange) attachGossip(s *session, message *sessionpb.Message) {
 		message.ListenPort = uint32(e.gossip.listenPort)
 		if e.config.Gossip != nil {
 			message.StateVersion = e.config.Gossip.Version()
+			message.IsStateCurrent = e.config.IsStateCurrent != nil && e.config.IsStateCurrent()
 		}
 	}
 }
@@ -131,6 +133,14 @@ func (e *Exchange) exchangeState(s *session, message *sessionpb.Message) error {
 		}
 	}
 	if len(message.StateVersion) > 0 {
+		if message.IsStateCurrent && e.config.IsStateCurrent != nil && !e.config.IsStateCurrent() {
+			if !mayBlock {
+				return errMustBlock
+			}
+			if version, err := index.DecodeStateVersion(message.StateVersion); err == nil {
+				e.config.OnCurrentNeighbor(version)
+			}
+		}
 		if state := e.config.Gossip.EncodeNewer(message.StateVersion); state != nil {
 			if err := s.gossip.stateReplies.Wait(e.ctx); err != nil {
 				return err
@@ -141,6 +151,18 @@ func (e *Exchange) exchangeState(s *session, message *sessionpb.Message) error {
 		}
 	}
 	return nil
+}
+
+// requestNewerState sends this node's version to a neighbor that has a newer part, which answers with that part.
+func (e *Exchange) requestNewerState(s *session, encodedVersion []byte) {
+	if e.config.Gossip == nil || len(encodedVersion) == 0 {
+		return
+	}
+	remote, remoteErr := index.DecodeStateVersion(encodedVersion)
+	local, localErr := index.DecodeStateVersion(e.config.Gossip.Version())
+	if remoteErr == nil && localErr == nil && remote.HasNewerPart(local) {
+		e.markSessionStale(s)
+	}
 }
 
 // exchangeContacts implements peer exchange, which replaces an unreachable tracker.

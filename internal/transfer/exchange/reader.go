@@ -61,6 +61,7 @@ func (e *Exchange) receiveMessage(s *session, body []byte) (func(), error) {
 	lookup := e.lookUpSubscriptions(message)
 	return func() {
 		e.exchangeContacts(s, message)
+		e.requestNewerState(s, message.StateVersion)
 		e.lookup = lookup
 		e.scheduler.HandleMessage(s.id, message)
 		e.lookup = nil

@@ -6,7 +6,6 @@ package trackerclient
 import (
 	"cmp"
 	"context"
-	"errors"
 	"iter"
 	"log/slog"
 	"net"
@@ -38,9 +37,6 @@ const (
 	// reportDelay lets a report share a packet with the next announce.
 	reportDelay = time.Second
 )
-
-// ErrDisconnected reports that no tracker answers.
-var ErrDisconnected = errors.New("no tracker is reachable")
 
 // Config configures a [Client]. Callbacks are required unless stated otherwise. The On
 // functions are called one at a time, and may call any method except Synchronize.
@@ -76,12 +72,16 @@ type Config struct {
 	// not call it, so that the loss of one tracker sends nobody to the mirrors.
 	OnDisconnect     func()
 	OnConnectRequest func(from discovery.Contact)
+	// OnPong reports whether the tracker has confirmed that its head is the newest. It may be nil.
+	OnPong func(isConfirmed bool)
 }
 
 // Status describes the tracker connection.
 type Status struct {
 	Connected      bool
 	TrackerAddress string
+	// MayBeBehind is set if the last pong did not confirm the tracker's head.
+	MayBeBehind bool
 	// Self is the peer's contact as the tracker observes it.
 	Self discovery.Contact
 }
@@ -109,8 +109,10 @@ type Client struct {
 	connectTargets []uint64
 	// isDisconnected is set from OnDisconnect until the next OnConnect.
 	isDisconnected bool
-	// answered is closed and replaced at every pong, OnConnect and OnDisconnect.
-	answered chan struct{}
+	// failureCount counts the rounds of dials that failed or exceeded disconnectTimeout.
+	failureCount uint64
+	// answers is notified at every pong, new connection and failure.
+	answers notify.Broadcast
 
 	reportedBytesMutex sync.Mutex
 	reportedBytes      DownloadedBytes
@@ -124,7 +126,7 @@ func New(config Config) *Client {
 	}
 	return &Client{
 		config: config, settings: settings{sharing: config.Sharing},
-		changed: make(chan struct{}, 1), demanded: make(chan struct{}, 1), answered: make(chan struct{}),
+		changed: make(chan struct{}, 1), demanded: make(chan struct{}, 1),
 	}
 }
 
@@ -225,35 +227,4 @@ func (c *Client) sendMessage(message *trackerpb.ClientMessage, maxDelay time.Dur
 
 func (c *Client) buildReport() *trackerpb.Report {
 	return &trackerpb.Report{StateVersion: c.config.StateVersion().Encode(), Generation: c.config.Generation()}
-}
-
-// Synchronize returns nil once a live tracker has answered and OnState has
-// received its state. That takes one round trip, or a failover if the tracker is
-// paused or unreachable. It returns [ErrDisconnected] if no tracker answers.
-func (c *Client) Synchronize(ctx context.Context) error {
-	c.mu.Lock()
-	answered, isDisconnected := c.answered, c.isDisconnected
-	c.demandResponseLocked()
-	c.mu.Unlock()
-	if isDisconnected {
-		return ErrDisconnected
-	}
-	c.sendMessage(&trackerpb.ClientMessage{Ping: true}, 0)
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-answered:
-	}
-	if !c.Status().Connected {
-		return ErrDisconnected
-	}
-	return nil
-}
-
-// releaseWaiters ends the pending calls of Synchronize.
-func (c *Client) releaseWaiters() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	close(c.answered)
-	c.answered = make(chan struct{})
 }

@@ -38,7 +38,10 @@ type connection struct {
 	// trackerPeerCount is the last reported one. It belongs to receiveMessages until that returns.
 	trackerPeerCount uint32
 
-	// backlog holds the sorted keys that remain to be announced. Client.mu guards it.
+	// Client.mu guards the fields below.
+	pingCount, pongCount uint64
+	mayBeBehind          bool
+	// backlog holds the sorted keys that remain to be announced.
 	backlog []index.BlobKey
 }
 
@@ -122,7 +125,10 @@ func (c *Client) maintainConnection(ctx context.Context, conn *connection) (repl
 		case <-c.changed:
 		case <-keepaliveTicks:
 			conn.stream.ExpectResponse()
-			conn.stream.Send(&trackerpb.ClientMessage{Ping: true, DownloadedBytes: c.takeUnreportedBytes()}, 0)
+			keepalive := &trackerpb.ClientMessage{DownloadedBytes: c.takeUnreportedBytes()}
+			c.mu.Lock()
+			conn.sendPing(keepalive)
+			c.mu.Unlock()
 		case <-conn.pongs:
 			if backlogTimer == nil {
 				backlogTimer = time.After(backlogInterval)
@@ -164,8 +170,11 @@ func (c *Client) sendBacklogChunk(conn *connection) {
 	if conn.backlog = nil; len(chunk) > trackerwire.MaxKeyCount {
 		chunk, conn.backlog = chunk[:trackerwire.MaxKeyCount], chunk[trackerwire.MaxKeyCount:]
 	}
-	if len(chunk) > 0 {
-		conn.stream.Send(&trackerpb.ClientMessage{CompletedKeys: discovery.EncodeKeys(chunk), Ping: conn.backlog != nil}, 0)
+	message := &trackerpb.ClientMessage{CompletedKeys: discovery.EncodeKeys(chunk)}
+	if conn.backlog != nil {
+		conn.sendPing(message)
+	} else if len(chunk) > 0 {
+		conn.stream.Send(message, 0)
 	}
 }
 
@@ -197,7 +206,7 @@ func (c *Client) handleMessage(conn *connection, message *trackerpb.ServerMessag
 		c.mu.Unlock()
 		c.config.Logger.Debug("connected to tracker", "tracker", conn.tracker.Address, "address", self.Address, "reachable", self.Reachable)
 		c.config.OnConnect(self)
-		c.releaseWaiters()
+		c.answers.NotifyAll()
 	}
 	if message.Files != nil || len(message.Contacts) > 0 {
 		reply, err := trackerwire.DecodeReply(message)
@@ -217,8 +226,7 @@ func (c *Client) handleMessage(conn *connection, message *trackerpb.ServerMessag
 		c.announceRefill(slices.Sorted(discovery.DecodeKeys(message.RefillKeys)))
 	}
 	if message.Pong {
-		notify.SendSignal(conn.pongs)
-		c.releaseWaiters()
+		c.handlePong(conn, message.MayBeBehind)
 	}
 	return nil
 }

@@ -154,6 +154,9 @@ func (c *Client) reportDisconnect(ctx context.Context, cause error) {
 	if !wasDisconnected {
 		c.config.Logger.Warn("no tracker is reachable", "error", cause)
 		c.config.OnDisconnect()
-		c.releaseWaiters()
 	}
+	c.mu.Lock()
+	c.failureCount++
+	c.mu.Unlock()
+	c.answers.NotifyAll()
 }

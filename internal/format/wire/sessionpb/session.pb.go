@@ -100,6 +100,9 @@ type Message struct {
 	Urgency uint32 `protobuf:"varint,9,opt,name=urgency,proto3" json:"urgency,omitempty"`
 	// The version of the sender's signed state.
 	StateVersion []byte `protobuf:"bytes,10,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	// With state_version: since its start, the sender has compared its state with that of a tracker,
+	// the origin, a mirror, or a neighbor that set this field.
+	IsStateCurrent bool `protobuf:"varint,40,opt,name=is_state_current,json=isStateCurrent,proto3" json:"is_state_current,omitempty"`
 	// A signed state newer than the receiver's last state_version.
 	State []byte `protobuf:"bytes,11,opt,name=state,proto3" json:"state,omitempty"`
 	// The port on which the sender accepts sessions, or zero if unchanged.
@@ -217,6 +220,13 @@ func (x *Message) GetStateVersion() []byte {
 		return x.StateVersion
 	}
 	return nil
+}
+
+func (x *Message) GetIsStateCurrent() bool {
+	if x != nil {
+		return x.IsStateCurrent
+	}
+	return false
 }
 
 func (x *Message) GetState() []byte {
@@ -790,7 +800,7 @@ var File_sessionpb_session_proto protoreflect.FileDescriptor
 
 const file_sessionpb_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\xff\x05\n" +
+	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\xa9\x06\n" +
 	"\aMessage\x12+\n" +
 	"\x11unsubscribed_keys\x18\x01 \x03(\x04R\x10unsubscribedKeys\x12'\n" +
 	"\x0fsubscribed_keys\x18\x02 \x03(\x04R\x0esubscribedKeys\x126\n" +
@@ -804,7 +814,8 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"uploadRate\x12\x18\n" +
 	"\aurgency\x18\t \x01(\rR\aurgency\x12#\n" +
 	"\rstate_version\x18\n" +
-	" \x01(\fR\fstateVersion\x12\x14\n" +
+	" \x01(\fR\fstateVersion\x12(\n" +
+	"\x10is_state_current\x18( \x01(\bR\x0eisStateCurrent\x12\x14\n" +
 	"\x05state\x18\v \x01(\fR\x05state\x12\x1f\n" +
 	"\vlisten_port\x18\f \x01(\rR\n" +
 	"listenPort\x12'\n" +

@@ -1,4 +1,5 @@
-package peer
+// Package localstate keeps the settings and the history of one peer in a small checksummed file.
+package localstate
 
 import (
 	"encoding/json"
@@ -21,10 +22,10 @@ import (
 	"pkgswarm/internal/peer/uploadpolicy"
 )
 
-const localStateVersion = 1
+const formatVersion = 1
 
-// localState is what a peer remembers besides its catalog, store and signed state.
-type localState struct {
+// State is what a peer remembers besides its catalog, store and signed state.
+type State struct {
 	SwarmID index.Hash `json:"swarm_id"`
 	// RolloutBucket is below 100. The peer uses the swarm if it is below the rollout percentage.
 	RolloutBucket int `json:"rollout_bucket"`
@@ -32,6 +33,8 @@ type localState struct {
 	HeldHead *index.Head `json:"held_head,omitempty"`
 	// ServedGeneration is the generation whose InRelease was last served.
 	ServedGeneration uint64 `json:"served_generation"`
+	// MaxStoreSize is the size limit that was last applied to the store, or zero.
+	MaxStoreSize int64 `json:"max_store_size,omitempty"`
 	// RequestedSections lists the index sections that clients have asked for.
 	RequestedSections []string `json:"requested_sections"`
 	// UsedIndexes maps the path of each apt index that clients use to the day of its last request.
@@ -42,34 +45,35 @@ type localState struct {
 	UploadUsage uploadpolicy.Usage `json:"upload_usage"`
 }
 
-// localStateEnvelope is the file format. Checksum is the CRC-32 of State.
-type localStateEnvelope struct {
+// fileEnvelope is the file format. Checksum is the CRC-32 of State.
+type fileEnvelope struct {
 	FormatVersion int             `json:"format_version"`
 	Checksum      uint32          `json:"checksum"`
 	State         json.RawMessage `json:"state"`
 }
 
-// localStateFile keeps a localState in memory and on disk. Readers never wait for a write.
-type localStateFile struct {
+// File keeps a State in memory and on disk. Readers never wait for a write.
+type File struct {
 	path    string
 	logger  *slog.Logger
-	current atomic.Pointer[localState]
+	current atomic.Pointer[State]
 	// mutex serializes updates.
 	mutex sync.Mutex
 }
 
-// openLocalState loads the file at path. It replaces a missing or damaged one with defaults.
-func openLocalState(path string, swarm *index.Swarm, logger *slog.Logger) (*localStateFile, error) {
-	state := &localState{RolloutBucket: rand.IntN(index.FullRollout), UsedIndexes: map[string]int64{}}
-	var envelope localStateEnvelope
+// Open loads the file at path. It replaces a missing or damaged one with defaults.
+func Open(path string, swarm *index.Swarm, logger *slog.Logger) (*File, error) {
+	state := &State{RolloutBucket: rand.IntN(index.FullRollout), UsedIndexes: map[string]int64{}}
+	var envelope fileEnvelope
 	switch encoded, err := os.ReadFile(path); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return nil, err
 	case json.Unmarshal(encoded, &envelope) != nil || crc32.ChecksumIEEE(envelope.State) != envelope.Checksum || envelope.FormatVersion == 0:
 		logger.Error("replacing damaged local state; repeat 'pkgswarm hold' if the peer was on hold", "path", path)
-	case envelope.FormatVersion != localStateVersion:
-		return nil, fmt.Errorf("%s: format version: expected %d, actual %d", path, localStateVersion, envelope.FormatVersion)
+	case envelope.FormatVersion != formatVersion:
+		return nil, fmt.Errorf("%s: format version: expected %d, actual %d",
+			path, formatVersion, envelope.FormatVersion)
 	default:
 		if err := json.Unmarshal(envelope.State, state); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
@@ -78,34 +82,34 @@ func openLocalState(path string, swarm *index.Swarm, logger *slog.Logger) (*loca
 			return nil, fmt.Errorf("%s belongs to another swarm than %q with root key %s; use a new state directory", path, swarm.Name, swarm.RootKey)
 		}
 	}
-	file := &localStateFile{path: path, logger: logger}
+	file := &File{path: path, logger: logger}
 	file.current.Store(state)
-	file.updateOrLog(func(state *localState) { state.SwarmID = swarm.ID() })
+	file.UpdateOrLog(func(state *State) { state.SwarmID = swarm.ID() })
 	return file, nil
 }
 
-// getState returns the current state, which the caller must not modify.
-func (f *localStateFile) getState() *localState { return f.current.Load() }
+// State returns the current state, which the caller must not modify.
+func (f *File) State() *State { return f.current.Load() }
 
-// updateState durably applies change. After an error the state is unchanged.
-func (f *localStateFile) updateState(change func(*localState)) error {
+// Update durably applies change. After an error the state is unchanged.
+func (f *File) Update(change func(*State)) error {
 	return f.applyChange(change, false)
 }
 
-// updateOrLog is like update, but change takes effect in memory even if the disk is full.
-func (f *localStateFile) updateOrLog(change func(*localState)) {
+// UpdateOrLog is like Update, but change takes effect in memory even if the disk is full.
+func (f *File) UpdateOrLog(change func(*State)) {
 	if err := f.applyChange(change, true); err != nil {
 		f.logger.Warn("cannot save local state", "error", err)
 	}
 }
 
-func (f *localStateFile) applyChange(change func(*localState), keepsUnsaved bool) error {
+func (f *File) applyChange(change func(*State), keepsUnsaved bool) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	next := *f.getState()
+	next := *f.State()
 	next.RequestedSections, next.UsedIndexes = slices.Clone(next.RequestedSections), maps.Clone(next.UsedIndexes)
 	change(&next)
-	if reflect.DeepEqual(&next, f.getState()) {
+	if reflect.DeepEqual(&next, f.State()) {
 		return nil
 	}
 	err := f.writeState(&next)
@@ -115,10 +119,10 @@ func (f *localStateFile) applyChange(change func(*localState), keepsUnsaved bool
 	return err
 }
 
-func (f *localStateFile) writeState(state *localState) error {
+func (f *File) writeState(state *State) error {
 	encoded, err := json.Marshal(state)
 	if err == nil {
-		encoded, err = json.Marshal(localStateEnvelope{localStateVersion, crc32.ChecksumIEEE(encoded), encoded})
+		encoded, err = json.Marshal(fileEnvelope{formatVersion, crc32.ChecksumIEEE(encoded), encoded})
 	}
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", f.path, err)

@@ -1,4 +1,4 @@
-package peer
+package localstate
 
 import (
 	"log/slog"
@@ -10,11 +10,11 @@ import (
 )
 
 func TestLocalStateIsReadExactlyOrNotAtAll(t *testing.T) {
-	swarm, path := indextest.NewSwarm(t, "127.0.0.1:1"), filepath.Join(t.TempDir(), localStateName)
+	swarm, path := indextest.NewSwarm(t, "127.0.0.1:1"), filepath.Join(t.TempDir(), "peer.json")
 	head := swarm.NewStateAt(7).Head.Head
-	file, err := openLocalState(path, swarm.Swarm, slog.New(slog.DiscardHandler))
+	file, err := Open(path, swarm.Swarm, slog.New(slog.DiscardHandler))
 	if err == nil {
-		err = file.updateState(func(state *localState) { state.HeldHead, state.ServedGeneration = &head, 5 })
+		err = file.Update(func(state *State) { state.HeldHead, state.ServedGeneration = &head, 5 })
 	}
 	encoded, readErr := os.ReadFile(path)
 	if err != nil || readErr != nil {
@@ -29,10 +29,10 @@ func TestLocalStateIsReadExactlyOrNotAtAll(t *testing.T) {
 		if err := os.WriteFile(path, damaged, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if file, err = openLocalState(path, swarm.Swarm, slog.New(slog.DiscardHandler)); err != nil {
+		if file, err = Open(path, swarm.Swarm, slog.New(slog.DiscardHandler)); err != nil {
 			t.Fatalf("damage at offset %d: %v", offset, err)
 		}
-		state := file.getState()
+		state := file.State()
 		isExact := state.HeldHead != nil && state.HeldHead.Hash() == head.Hash() && state.ServedGeneration == 5
 		if isDefault := state.HeldHead == nil && state.ServedGeneration == 0; isExact != (offset < 0) || isExact == isDefault {
 			t.Errorf("damage at offset %d: unexpected state %+v", offset, state)

@@ -1,0 +1,77 @@
+package generation
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/content"
+	"pkgswarm/internal/storage/catalog"
+)
+
+// replicateGeneration stores every file of generation, and those of its patches
+// and index objects that are available.
+func (s *Switcher) replicateGeneration(ctx context.Context, generation catalog.Reader) error {
+	// The store must not refuse a file whose withdrawal expired with the state of this generation.
+	s.config.ApplyWithdrawals()
+	if s.config.Exporter != nil {
+		if err := s.config.Exporter.RestoreStore(ctx, generation); err != nil {
+			return err
+		}
+	}
+	// Only keys are collected: an open catalog transaction must not wait for the network.
+	var fileKeys, patchKeys []index.BlobKey
+	// A lookup by key may find an index's by-hash alias, which has no patches.
+	patchedEntries := map[index.BlobKey]index.Entry{}
+	for entry, err := range generation.Entries("") {
+		if err == nil && entry.Size == 0 {
+			err = s.fetchUnlessWithdrawn(ctx, entry)
+		} else if err == nil && !s.config.Store.IsComplete(entry.SHA256) {
+			fileKeys = append(fileKeys, entry.Key)
+		}
+		if err != nil {
+			return err
+		}
+		for _, patch := range entry.Patches {
+			patchKeys, patchedEntries[entry.Key] = append(patchKeys, patch.Key), entry
+		}
+	}
+
+	// A client that misses a patch or delta has other ways to the same content, so a failure is only logged.
+	var optionalFetches sync.WaitGroup
+	defer optionalFetches.Wait()
+	logFailure := func(err error) {
+		if err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("the replica lacks an index object", "error", err)
+		}
+	}
+	optionalFetches.Go(func() {
+		head, _ := generation.Head()
+		objects, err := catalog.ListObjects(ctx, head, s.config.Fetcher.OpenObject)
+		logFailure(err)
+		for _, key := range sortUniqueKeys(patchKeys) {
+			if object, isFound, _ := generation.LocateKey(key); isFound {
+				objects = append(objects, object)
+			}
+		}
+		logFailure(content.FetchEach(ctx, objects, s.config.Fetcher.FetchObject))
+	})
+
+	// All replicas fetch in key order, so they exchange the same files at the same time.
+	return content.FetchEach(ctx, sortUniqueKeys(fileKeys), func(ctx context.Context, key index.BlobKey) error {
+		if entry, hasPatches := patchedEntries[key]; hasPatches {
+			return s.fetchUnlessWithdrawn(ctx, entry)
+		}
+		record, isFound, err := generation.LookupKey(key)
+		if err != nil || !isFound || record.Retired {
+			return err
+		}
+		return s.fetchUnlessWithdrawn(ctx, record.Entry)
+	})
+}
+
+func sortUniqueKeys(keys []index.BlobKey) []index.BlobKey {
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}

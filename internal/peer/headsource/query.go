@@ -1,0 +1,226 @@
+package headsource
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pkgswarm/internal/concurrency/backoff"
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/transfer/trackerclient"
+)
+
+const (
+	// confirmationTimeout limits a call of Confirm. It exceeds the duration of a tracker failover.
+	confirmationTimeout = 10 * time.Second
+	// serverQueryDelay is the time for which Confirm waits for the tracker alone.
+	serverQueryDelay = 300 * time.Millisecond
+	// trackerRetryInterval separates the requests of one call to a tracker that may be behind.
+	trackerRetryInterval = 500 * time.Millisecond
+	// serverTimeout limits the wait for the origin and the mirrors.
+	serverTimeout = 5 * time.Second
+	// remainingAnswersTimeout limits the wait for the other servers, which may have a newer head,
+	// once one has confirmed. It does not apply to the first query after a start.
+	remainingAnswersTimeout = time.Second
+	// minRoundInterval is the time within which calls of Confirm share a query round.
+	minRoundInterval = 100 * time.Millisecond
+	// neighborAnswerTimeout exceeds the 1 s after which an idle new session exchanges state versions.
+	neighborAnswerTimeout = 2 * time.Second
+	// polledServerCount is the number of random servers that a periodic poll asks.
+	polledServerCount = 3
+	// reliableTrackerPollFactor lengthens the poll interval while a tracker pushes heads.
+	reliableTrackerPollFactor = 20
+	// dialedContactCount is the number of remembered peers that one query dials.
+	dialedContactCount = 8
+)
+
+// ErrUnconfirmed reports that a newer head may exist.
+var ErrUnconfirmed = errors.New("no tracker, origin or mirror confirms that the peer's generation is the newest")
+
+// queryRound is one request to the origin and every mirror.
+type queryRound struct {
+	isConfirmed, isDone atomic.Bool
+}
+
+// Confirm returns nil if a tracker, the origin or a mirror has answered a request that was sent during
+// the call, with a head that is not older than the peer's. The signed state then includes that head.
+// Otherwise it returns [ErrUnconfirmed]. When ctx ends, it decides at once from the answers so far.
+func (s *Source) Confirm(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	var trackerQuery sync.WaitGroup
+	defer trackerQuery.Wait()
+	defer cancel()
+	var tracker queryRound
+	trackerQuery.Go(func() {
+		tracker.isConfirmed.Store(s.confirmAtTracker(ctx))
+		tracker.isDone.Store(true)
+		s.changes.NotifyAll()
+	})
+	s.changes.WaitWithTimeout(ctx, serverQueryDelay, func() bool {
+		return tracker.isDone.Load() || s.isTrackerUnreliable.Load()
+	})
+	if tracker.isConfirmed.Load() {
+		return nil
+	}
+	servers := s.requestRound()
+	_ = s.changes.WaitUntil(ctx, func() bool {
+		areServersDone := servers.isDone.Load() && s.isFirstQueryDone.Load()
+		isDecided := servers.isConfirmed.Load() || tracker.isDone.Load()
+		return tracker.isConfirmed.Load() || areServersDone && isDecided
+	})
+	if tracker.isConfirmed.Load() || servers.isConfirmed.Load() {
+		return nil
+	}
+	return ErrUnconfirmed
+}
+
+// confirmAtTracker repeats its request while the tracker may be behind, as it may just after its start.
+func (s *Source) confirmAtTracker(ctx context.Context) bool {
+	for {
+		err := s.config.SynchronizeTracker(ctx)
+		if !errors.Is(err, trackerclient.ErrMayBeBehind) || !notify.WaitForDelay(ctx, trackerRetryInterval) {
+			return err == nil
+		}
+	}
+}
+
+// Refresh is like Confirm, but before it returns [ErrUnconfirmed] it lets remembered peers send their state.
+func (s *Source) Refresh(ctx context.Context) error {
+	previous := s.config.States.State()
+	err := s.Confirm(ctx)
+	if err != nil && len(s.ListContacts()) > 0 {
+		s.waitForNeighborState(ctx, previous)
+	}
+	return err
+}
+
+func (s *Source) waitForNeighborState(ctx context.Context, previous *index.SignedState) {
+	s.changes.WaitWithTimeout(ctx, neighborAnswerTimeout, func() bool { return s.config.States.State() != previous })
+}
+
+func (s *Source) requestRound() *queryRound {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.nextRound == nil {
+		s.nextRound = &queryRound{}
+		s.changes.NotifyAll()
+	}
+	return s.nextRound
+}
+
+func (s *Source) isRoundRequested() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.nextRound != nil
+}
+
+func (s *Source) takeRequestedRound() *queryRound {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	round := s.nextRound
+	s.nextRound = nil
+	return round
+}
+
+// Run asks every source after the start and for Confirm, and a few periodically, until ctx is canceled.
+func (s *Source) Run(ctx context.Context) {
+	var queries sync.WaitGroup
+	defer queries.Wait()
+	queries.Go(func() {
+		s.runFirstQuery(ctx)
+		s.runPolls(ctx)
+	})
+	// Rounds overlap, so that a server that hangs in one does not delay the next.
+	for ctx.Err() == nil && s.changes.WaitUntil(ctx, s.isRoundRequested) == nil {
+		round := s.takeRequestedRound()
+		queries.Go(func() { s.queryAllServers(ctx, round, remainingAnswersTimeout) })
+		if s.isTrackerUnreliable.Load() {
+			s.connectNeighbors()
+		}
+		notify.WaitForDelay(ctx, minRoundInterval)
+	}
+}
+
+func (s *Source) runFirstQuery(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
+	defer cancel()
+	var serverQuery sync.WaitGroup
+	serverQuery.Go(func() { s.queryAllServers(ctx, &queryRound{}, serverTimeout) })
+	if s.config.SynchronizeTracker(ctx) != nil && s.connectNeighbors() {
+		s.waitForNeighborState(ctx, s.config.States.State())
+	}
+	serverQuery.Wait()
+	s.isFirstQueryDone.Store(true)
+	s.config.OnProgress()
+	s.changes.NotifyAll()
+}
+
+func (s *Source) connectNeighbors() bool {
+	return s.config.ConnectNeighbors(SampleItems(s.ListContacts(), dialedContactCount))
+}
+
+// queryAllServers completes round when every server has answered or failed, at most
+// timeoutAfterConfirmation after the first confirmation.
+func (s *Source) queryAllServers(ctx context.Context, round *queryRound, timeoutAfterConfirmation time.Duration) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	roster := s.config.States.Roster()
+	s.queryServers(ctx, append([]string{roster.OriginURL}, roster.Mirrors...), func() {
+		if !round.isConfirmed.Swap(true) {
+			time.AfterFunc(timeoutAfterConfirmation, cancel)
+		}
+	})
+	round.isDone.Store(true)
+	s.changes.NotifyAll()
+}
+
+// queryServers adopts the states at serverURLs, and calls onConfirmation for each that has the newest head.
+func (s *Source) queryServers(ctx context.Context, serverURLs []string, onConfirmation func()) {
+	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
+	defer cancel()
+	queryGroup := func(groupURLs []string) (hasAnswer bool) {
+		s.config.FetchStates(ctx, groupURLs, func(encodedState []byte) {
+			if s.Receive(encodedState) != nil {
+				return
+			}
+			hasAnswer = true
+			s.recordAnswer()
+			if s.config.States.State().HasHeadOf(encodedState) {
+				onConfirmation()
+			}
+		})
+		return hasAnswer
+	}
+	originURL := s.config.States.Roster().OriginURL
+	mirrorURLs := slices.DeleteFunc(slices.Clone(serverURLs), func(url string) bool { return url == originURL })
+	var originQuery sync.WaitGroup
+	defer originQuery.Wait()
+	if len(mirrorURLs) < len(serverURLs) {
+		originQuery.Go(func() { queryGroup([]string{originURL}) })
+	}
+	if len(mirrorURLs) > 0 {
+		s.areMirrorsUnreachable.Store(!queryGroup(mirrorURLs))
+	}
+}
+
+func (s *Source) runPolls(ctx context.Context) {
+	for tickCount := 1; notify.WaitForDelay(ctx, backoff.AddJitter(s.config.PollInterval)); tickCount++ {
+		isTrackerUnreliable := s.isTrackerUnreliable.Load()
+		if !isTrackerUnreliable && tickCount%reliableTrackerPollFactor != 0 {
+			continue
+		}
+		roster := s.config.States.Roster()
+		serverURLs := roster.Mirrors
+		if isTrackerUnreliable || len(serverURLs) < polledServerCount {
+			serverURLs = append([]string{roster.OriginURL}, serverURLs...)
+		}
+		if isTrackerUnreliable {
+			s.connectNeighbors()
+		}
+		s.queryServers(ctx, SampleItems(serverURLs, polledServerCount), func() {})
+	}
+}

@@ -1,0 +1,150 @@
+// Package headsource learns the swarm's newest signed state from trackers, the origin,
+// mirrors and neighbors, and decides whether the peer may call that state current.
+package headsource
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+)
+
+// maxContactCount limits the remembered peers.
+const maxContactCount = 32
+
+// Config holds the dependencies of a [Source]. All are required.
+type Config struct {
+	States *index.StateHolder
+	// Contacts lists the peers that an earlier process remembered.
+	Contacts []discovery.Contact
+	// PollInterval is the longest time between two polls while no tracker can be relied on.
+	PollInterval time.Duration
+	Logger       *slog.Logger
+
+	// SynchronizeTracker returns nil once a tracker has confirmed its state, and Receive has got that.
+	SynchronizeTracker func(context.Context) error
+	// FetchStates passes the state of each server that answers to onState, one call at a time.
+	FetchStates func(ctx context.Context, serverURLs []string, onState func(encodedState []byte))
+	// ConnectNeighbors dials contacts if the peer has no session. It reports whether it dialed any.
+	ConnectNeighbors func(contacts []discovery.Contact) bool
+	// OnStateChange is called after the signed state has changed.
+	OnStateChange func()
+	// OnProgress is called after the result of IsFirstQueryDone or IsCurrent may have changed.
+	OnProgress func()
+}
+
+// Source is the only writer of a peer's signed state. It is safe for concurrent use.
+type Source struct {
+	config Config
+	// changes is notified when the signed state or any field below changes.
+	changes notify.Broadcast
+
+	isFirstQueryDone      atomic.Bool
+	hasAnswer             atomic.Bool
+	isTrackerUnreliable   atomic.Bool
+	areMirrorsUnreachable atomic.Bool
+	// neighborVersion is the last version that a neighbor called current, or nil.
+	neighborVersion atomic.Pointer[index.StateVersion]
+
+	// mu guards the fields below.
+	mu sync.Mutex
+	// nextRound is requested and has not started, or is nil.
+	nextRound *queryRound
+	// contacts lists reachable past neighbors, newest last.
+	contacts []discovery.Contact
+}
+
+// New returns a source that has no answer yet.
+func New(config Config) *Source {
+	return &Source{config: config, contacts: slices.Clone(config.Contacts)}
+}
+
+// Receive verifies a signed state from any sender, and adopts its newer parts.
+func (s *Source) Receive(encodedState []byte) error {
+	_, replaced := s.config.States.Watch()
+	err := s.config.States.Receive(encodedState)
+	if errors.Is(err, index.ErrStateNotSaved) {
+		s.config.Logger.Warn("cannot save the signed state", "error", err)
+		err = nil
+	} else if err != nil {
+		s.config.Logger.Debug("ignoring an invalid signed state", "error", err)
+	}
+	select {
+	case <-replaced:
+		s.config.OnStateChange()
+		s.compareWithNeighbor()
+		s.changes.NotifyAll()
+	default:
+	}
+	return err
+}
+
+// IsFirstQueryDone reports whether every source has answered, failed or timed out since the start.
+func (s *Source) IsFirstQueryDone() bool { return s.isFirstQueryDone.Load() }
+
+// IsCurrent reports whether the peer has learned what it missed while it was stopped: a tracker,
+// the origin or a mirror has answered, or a neighbor that is current has the same state.
+func (s *Source) IsCurrent() bool { return s.isFirstQueryDone.Load() && s.hasAnswer.Load() }
+
+// AreMirrorsUnreachable reports whether no mirror answered the last query or poll that asked one.
+func (s *Source) AreMirrorsUnreachable() bool { return s.areMirrorsUnreachable.Load() }
+
+// HandleCurrentNeighbor records the state version of a neighbor for which IsCurrent holds.
+func (s *Source) HandleCurrentNeighbor(version index.StateVersion) {
+	s.neighborVersion.Store(&version)
+	s.compareWithNeighbor()
+}
+
+func (s *Source) compareWithNeighbor() {
+	if version := s.neighborVersion.Load(); version != nil && *version == s.config.States.StateVersion() {
+		s.recordAnswer()
+	}
+}
+
+// SetTrackerReliable records whether a tracker is connected that will push the next head.
+func (s *Source) SetTrackerReliable(isReliable bool) {
+	s.isTrackerUnreliable.Store(!isReliable)
+	if isReliable {
+		s.recordAnswer()
+	}
+	s.changes.NotifyAll()
+}
+
+func (s *Source) recordAnswer() {
+	if !s.hasAnswer.Swap(true) {
+		s.config.OnProgress()
+		s.changes.NotifyAll()
+	}
+}
+
+// ListContacts returns the remembered peers, newest last.
+func (s *Source) ListContacts() []discovery.Contact {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.contacts)
+}
+
+// AddContact remembers a reachable peer, for use while no tracker answers.
+func (s *Source) AddContact(contact discovery.Contact) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.contacts = slices.DeleteFunc(s.contacts, func(known discovery.Contact) bool {
+		return known.ID == contact.ID || known.Address == contact.Address
+	})
+	s.contacts = append(s.contacts[max(0, len(s.contacts)+1-maxContactCount):], contact)
+}
+
+// SampleItems returns up to count random items.
+func SampleItems[Item any](items []Item, count int) []Item {
+	items = slices.Clone(items)
+	rand.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+	return items[:min(count, len(items))]
+}

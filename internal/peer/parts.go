@@ -1,0 +1,151 @@
+package peer
+
+import (
+	"context"
+	"time"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/generation"
+	"pkgswarm/internal/peer/headsource"
+	"pkgswarm/internal/peer/retention"
+	"pkgswarm/internal/storage/catalog"
+	"pkgswarm/internal/transfer/mirror"
+)
+
+func (p *peer) createHeadSource() *headsource.Source {
+	return headsource.New(headsource.Config{
+		States: p.states, Contacts: p.local.State().Contacts, Logger: p.logger,
+		PollInterval:       time.Duration(p.config.PollInterval),
+		SynchronizeTracker: func(ctx context.Context) error { return p.tracker.Synchronize(ctx) },
+		FetchStates: func(ctx context.Context, serverURLs []string, onState func([]byte)) {
+			pool := p.newTemporaryPool(serverURLs)
+			defer pool.Close()
+			pool.FetchStates(ctx, onState)
+		},
+		ConnectNeighbors: p.connectNeighbors,
+		OnProgress:       p.handleHeadProgress,
+		OnStateChange: func() {
+			p.handleHeadProgress()
+			p.tracker.NotifyStateChanged()
+		},
+	})
+}
+
+func (p *peer) createSwitcher() *generation.Switcher {
+	return generation.New(generation.Config{
+		Swarm: p.swarm, States: p.states, Local: p.local, Catalog: p.catalog, Store: p.store,
+		Exporter: p.exporter, Fetcher: p.fetcher, Logger: p.logger,
+		IsReplica:        p.config.Prefetch == PrefetchAll,
+		Architectures:    p.config.Architectures,
+		MaxRetryDelay:    time.Duration(p.config.PollInterval),
+		IsInRollout:      p.isInRollout,
+		IsFirstQueryDone: p.heads.IsFirstQueryDone,
+		ApplyWithdrawals: p.applyPolicy,
+		ListRequiredFiles: func(incoming catalog.Reader) ([]index.Entry, error) {
+			entries, err := p.listRequiredIndexes(incoming)
+			p.retention.CollectEarlierVersions(entries)
+			return entries, err
+		},
+		ReadProgress: func() (int, int64) { return p.exchange.Stats().DownloadCount, p.exchange.ReceivedBytes() },
+		OnAbort:      func(staged catalog.Reader) { p.retention.HandleAbort(staged) },
+		OnSwitch:     p.handleSwitch,
+	})
+}
+
+func (p *peer) createRetentionPolicy() *retention.Policy {
+	config := retention.Config{
+		Local: p.local, Catalog: p.catalog, Store: p.store, Switcher: p.switcher, Logger: p.logger,
+		RetainedGenerations: p.config.RetainedGenerations, FetchEntry: p.fetcher.FetchEntry,
+	}
+	// The export must stay one complete generation, so no limit deletes its live files.
+	if p.exporter == nil {
+		config.MaxStoreSize = int64(p.config.MaxStoreSize)
+	}
+	return retention.New(config)
+}
+
+func (p *peer) createRegenerator() *retention.Regenerator {
+	return retention.NewRegenerator(retention.RegeneratorConfig{
+		Local: p.local, Catalog: p.catalog, Store: p.store, Logger: p.logger,
+		ListRequiredIndexes: p.listRequiredIndexes, StoreGenerated: p.fetcher.StoreGenerated,
+		Announce: p.tracker.Announce, Forget: p.exchange.Forget,
+	})
+}
+
+// newTemporaryPool returns a pool whose mirrors are serverURLs. The caller closes it.
+func (p *peer) newTemporaryPool(serverURLs []string) *mirror.Pool {
+	pool := mirror.NewPool(mirror.Options{Logger: p.logger})
+	pool.SetServers(serverURLs, "")
+	return pool
+}
+
+// connectNeighbors queries the LAN, and dials contacts if there is no session. It reports whether it dialed any.
+func (p *peer) connectNeighbors(contacts []discovery.Contact) bool {
+	p.lanQueryRequests.NotifyAll()
+	if len(contacts) == 0 || p.exchange.Stats().NeighborCount > 0 || !p.isInRollout() {
+		return false
+	}
+	for _, contact := range contacts {
+		p.endpoint.Connect(contact)
+	}
+	return true
+}
+
+func (p *peer) handleHeadProgress() {
+	p.applyPolicy()
+	p.switcher.NotifyChange()
+	p.changes.NotifyAll()
+	p.exchange.NotifyStateChanged()
+}
+
+func (p *peer) handleSwitch() {
+	p.changes.NotifyAll()
+	p.retention.HandleSwitch()
+	p.regenerator.StoreHeldSnapshots()
+	p.regenerator.OfferObjects()
+	p.tracker.NotifyStateChanged()
+}
+
+func (p *peer) handleTrackerConnect(self discovery.Contact) {
+	p.recordObservedAddress(self.Address.Addr(), p.network.isTrackerDisconnected.Swap(false))
+	p.endpoint.SetSelf(self)
+	p.exchange.SetSelf(self)
+	p.exchange.SetTrackerConnected(true)
+	p.heads.SetTrackerReliable(true)
+	p.switcher.RequestRetry()
+}
+
+func (p *peer) handleTrackerDisconnect() {
+	p.exchange.SetTrackerConnected(false)
+	p.network.isTrackerDisconnected.Store(true)
+	p.heads.SetTrackerReliable(false)
+}
+
+// isProtected is the store's callback. A rebuild of the store may call it before the parts exist.
+func (p *peer) isProtected(contentHash index.Hash) bool {
+	return !p.hasParts.Load() || p.retention.IsProtected(contentHash)
+}
+
+// removeExportedLinks is the store's callback for content that it is about to delete.
+func (p *peer) removeExportedLinks(contentHash index.Hash) {
+	if p.hasParts.Load() && p.exporter != nil {
+		p.exporter.RemoveLinks(p.catalog.Reader, contentHash)
+	}
+}
+
+// forgetBlob stops offering a blob that has left the store.
+func (p *peer) forgetBlob(blob index.Blob) {
+	if p.hasParts.Load() && blob.Key != 0 {
+		p.exchange.Forget(blob)
+	}
+}
+
+// handleRemoval is the store's callback for a blob that was evicted, withdrawn or corrupt.
+func (p *peer) handleRemoval(blob index.Blob) {
+	if p.hasParts.Load() {
+		p.forgetBlob(blob)
+		p.switcher.HandleRemoval(blob.SHA256)
+		p.retention.HandleRemoval(blob.SHA256)
+	}
+}

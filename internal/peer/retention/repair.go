@@ -1,0 +1,58 @@
+package retention
+
+import (
+	"context"
+	"time"
+
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/content"
+	"pkgswarm/internal/storage/store"
+)
+
+const (
+	// maxQueuedRepairCount limits the lost files that wait for a refetch. Others are fetched on request.
+	maxQueuedRepairCount = 4096
+	// repairDelay batches the removals of one verification.
+	repairDelay = time.Second
+)
+
+// HandleRemoval queues the refetch of content that has left the store, if that is live.
+func (p *Policy) HandleRemoval(contentHash index.Hash) {
+	if p.isShrinking.Load() || !p.config.Catalog.IsLive(contentHash) {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.lostHashes) < maxQueuedRepairCount {
+		p.lostHashes = append(p.lostHashes, contentHash)
+		p.changes.NotifyAll()
+	}
+}
+
+// runRepairs fetches corrupt files again.
+func (p *Policy) runRepairs(ctx context.Context) {
+	hasLostFiles := func() bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return len(p.lostHashes) > 0
+	}
+	for p.changes.WaitUntil(ctx, hasLostFiles) == nil && notify.WaitForDelay(ctx, repairDelay) {
+		p.mu.Lock()
+		lostHashes := p.lostHashes
+		p.lostHashes = nil
+		p.mu.Unlock()
+		if err := content.FetchEach(ctx, lostHashes, p.RestoreContent); err != nil && ctx.Err() == nil {
+			p.config.Logger.Warn("cannot fetch a corrupt file again", "error", err)
+		}
+	}
+}
+
+// RestoreContent fetches the file that has contentHash, if it is part of the current generation.
+func (p *Policy) RestoreContent(ctx context.Context, contentHash index.Hash) error {
+	record, isFound, err := p.config.Catalog.LookupHash(contentHash)
+	if err != nil || !isFound || record.Retired {
+		return err
+	}
+	return store.IgnoreWithdrawn(p.config.FetchEntry(ctx, record.Entry))
+}
