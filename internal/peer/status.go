@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/transfer/exchange"
+	"pkgswarm/internal/transfer/scheduler"
 	"pkgswarm/internal/transfer/trackerclient"
 )
 
@@ -22,17 +24,22 @@ type Status struct {
 	// ReplicaError is the reason why a replica or its export lacks files of Generation.
 	ReplicaError string    `json:"replica_error,omitempty"`
 	HeadTime     time.Time `json:"head_time,omitzero"`
+	// ConflictingGeneration, unless zero, is a number for which the origin has signed two heads.
+	ConflictingGeneration uint64 `json:"conflicting_generation"`
+	// IsStarting is set until the first head query after the start has ended.
+	IsStarting bool `json:"starting"`
 	// SwitchError is the reason why the last generation switch failed.
-	SwitchError      string   `json:"switch_error,omitempty"`
-	OnHold           bool     `json:"on_hold"`
-	InRollout        bool     `json:"in_rollout"`
-	TrackerConnected bool     `json:"tracker_connected"`
-	TrackerAddress   string   `json:"tracker_address,omitempty"`
-	Reachable        bool     `json:"reachable"`
-	ListenAddress    string   `json:"listen_address"`
-	GatewayAddress   string   `json:"gateway_address"`
-	Sharing          Sharing  `json:"sharing"`
-	Prefetch         Prefetch `json:"prefetch"`
+	SwitchError        string   `json:"switch_error,omitempty"`
+	OnHold             bool     `json:"on_hold"`
+	InRollout          bool     `json:"in_rollout"`
+	TrackerConnected   bool     `json:"tracker_connected"`
+	TrackerAddress     string   `json:"tracker_address,omitempty"`
+	TrackerMayBeBehind bool     `json:"tracker_may_be_behind"`
+	Reachable          bool     `json:"reachable"`
+	ListenAddress      string   `json:"listen_address"`
+	GatewayAddress     string   `json:"gateway_address"`
+	Sharing            Sharing  `json:"sharing"`
+	Prefetch           Prefetch `json:"prefetch"`
 
 	// MappedPort is the router's external port that forwards to this peer.
 	MappedPort        uint32      `json:"mapped_port,omitempty"`
@@ -56,6 +63,35 @@ type Status struct {
 	BytesUploaded    int64 `json:"bytes_uploaded"`
 	BytesRelayed     int64 `json:"bytes_relayed"`
 	BytesDuplicate   int64 `json:"bytes_duplicate"`
+	// BytesFromSpareMirrors is the part of BytesFromMirrors that only shortened a client's wait.
+	BytesFromSpareMirrors int64 `json:"bytes_from_spare_mirrors"`
+
+	StalledDownloadCount int                          `json:"stalled_download_count"`
+	StallsByCause        map[scheduler.StallCause]int `json:"stalls_by_cause,omitempty"`
+	LongestStall         *StallStatus                 `json:"longest_stall,omitempty"`
+	Resources            ResourceStatus               `json:"resources"`
+}
+
+// ResourceStatus counts what transfers hold. Every count is zero on an idle peer.
+type ResourceStatus struct {
+	ScheduledDownloadCount int   `json:"scheduled_download_count"`
+	DownloadSlotCount      int   `json:"download_slot_count"`
+	ServerRequestCount     int   `json:"server_request_count"`
+	ServerTransferCount    int   `json:"server_transfer_count"`
+	ReservationCount       int   `json:"reservation_count"`
+	ReservedBytes          int64 `json:"reserved_bytes"`
+	InboundBytes           int   `json:"inbound_bytes"`
+	UploadBytes            int   `json:"upload_bytes"`
+}
+
+// StallStatus describes a download that receives nothing.
+type StallStatus struct {
+	Path    string               `json:"path"`
+	Seconds int64                `json:"seconds"`
+	Cause   scheduler.StallCause `json:"cause"`
+	// Error describes the failure of the download's last server request.
+	Error string `json:"error,omitempty"`
+	Fix   string `json:"fix"`
 }
 
 func (p *peer) handleStatus(context.Context, control.Empty, control.ProgressFunc) (Status, error) {
@@ -88,6 +124,10 @@ func (p *peer) handleStatus(context.Context, control.Empty, control.ProgressFunc
 		BytesRelayed:     stats.BytesRelayed,
 		BytesDuplicate:   stats.BytesDuplicate,
 	}
+	status.IsStarting = !p.heads.IsFirstQueryDone()
+	status.ConflictingGeneration = p.states.ConflictingGeneration()
+	status.TrackerMayBeBehind = connection.MayBeBehind
+	status.addTransfers(stats)
 	status.MappedPort = p.network.mappedPort.Load()
 	status.UploadPauseReason, status.MonthlyUploadBytes = p.restrictions.selectUploadPause(), p.restrictions.quota.Usage().Bytes
 	if err := p.switcher.LastError(); err != nil {
@@ -102,6 +142,33 @@ func (p *peer) handleStatus(context.Context, control.Empty, control.ProgressFunc
 		p.addReplicaStatus(&status)
 	}
 	return status, nil
+}
+
+func (s *Status) addTransfers(stats exchange.Stats) {
+	s.BytesFromSpareMirrors = stats.BytesFromSpareMirrors
+	s.Resources = ResourceStatus{
+		ScheduledDownloadCount: stats.Resources.DownloadCount,
+		DownloadSlotCount:      stats.DownloadSlotCount,
+		ServerRequestCount:     stats.Resources.ServerRequestCount,
+		ServerTransferCount:    stats.ServerTransferCount,
+		ReservationCount:       stats.ReservationCount,
+		ReservedBytes:          stats.Resources.ReservedBytes,
+		InboundBytes:           stats.Resources.InboundBytes,
+		UploadBytes:            stats.Resources.UploadBytes,
+	}
+	s.StalledDownloadCount = len(stats.Stalls)
+	if len(stats.Stalls) == 0 {
+		return
+	}
+	s.StallsByCause = map[scheduler.StallCause]int{}
+	for _, stall := range stats.Stalls {
+		s.StallsByCause[stall.Cause]++
+	}
+	longest := stats.Stalls[0]
+	s.LongestStall = &StallStatus{
+		Path: longest.Path, Seconds: int64(longest.Duration.Seconds()),
+		Cause: longest.Cause, Error: longest.Error, Fix: longest.DescribeFix(),
+	}
 }
 
 func (p *peer) addReplicaStatus(status *Status) {

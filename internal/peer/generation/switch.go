@@ -14,6 +14,7 @@ import (
 	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/storage/store"
+	"pkgswarm/internal/transfer/demand"
 )
 
 // supersededStallTimeout is the time without a received byte after which a newer head ends an attempt.
@@ -93,7 +94,7 @@ func (s *Switcher) waitUntilSupersededAndStalled(ctx context.Context, head index
 // switchGeneration stages head, stores the files that must be present when it is
 // shown, and commits it. A crash at any step leaves the previous generation current.
 func (s *Switcher) switchGeneration(ctx context.Context, head index.Head, state *index.SignedState) error {
-	incoming, err := s.config.Catalog.CatchUp(ctx, head, s.usesSection, s.config.Fetcher.OpenObject)
+	incoming, err := s.config.Catalog.CatchUp(s.markIfAwaited(ctx), head, s.usesSection, s.config.Fetcher.OpenObject)
 	if err != nil {
 		s.config.OnAbort(s.config.Catalog.Reader)
 		return err
@@ -160,7 +161,7 @@ func (s *Switcher) fetchRequiredIndexes(ctx context.Context, generation catalog.
 	if err != nil {
 		return err
 	}
-	return content.FetchEach(ctx, entries, func(ctx context.Context, entry index.Entry) error {
+	return content.FetchEach(s.markIfAwaited(ctx), entries, func(ctx context.Context, entry index.Entry) error {
 		reservation, err := s.config.Store.AcquireRequired(entry.Blob)
 		if err != nil {
 			return store.IgnoreWithdrawn(fmt.Errorf("%s: %w", entry.Path, err))
@@ -172,4 +173,13 @@ func (s *Switcher) fetchRequiredIndexes(ctx context.Context, generation catalog.
 
 func (s *Switcher) fetchUnlessWithdrawn(ctx context.Context, entry index.Entry) error {
 	return store.IgnoreWithdrawn(s.config.Fetcher.FetchEntry(ctx, entry))
+}
+
+// markIfAwaited gives the fetches of ctx a client's priority if a client waits for the switch.
+// Without a generation, the next client will.
+func (s *Switcher) markIfAwaited(ctx context.Context) context.Context {
+	if s.waiterCount.Load() == 0 && s.config.Catalog.Generation() > 0 {
+		return ctx
+	}
+	return demand.WithClient(ctx, demand.NewClient(), 0)
 }

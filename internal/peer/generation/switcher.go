@@ -82,7 +82,9 @@ type Switcher struct {
 	// lastFailure is that of the last finished attempt, or nil. Each failure has its own pointer.
 	lastFailure      atomic.Pointer[failure]
 	isRetryRequested atomic.Bool
-	replica          replicaState
+	// waiterCount is the number of clients that wait for a switch.
+	waiterCount atomic.Int64
+	replica     replicaState
 
 	// commitMutex orders commits, exports and holds. It guards cancelAttempt.
 	commitMutex   sync.Mutex
@@ -172,6 +174,8 @@ func (s *Switcher) usesSection(name string) bool {
 // WaitForTarget returns nil once the peer shows the newest generation that it knew at the call, or
 // the one on which it is held. Otherwise it returns the error of the switch.
 func (s *Switcher) WaitForTarget(ctx context.Context) error {
+	s.waiterCount.Add(1)
+	defer s.waiterCount.Add(-1)
 	target := s.selectTarget(s.config.States.State())
 	isReached := func() bool {
 		return !s.IsPending() || s.config.Catalog.Generation() >= target.Generation && !s.config.Catalog.IsCorrupt()
@@ -231,6 +235,8 @@ func (s *Switcher) LoadSection(ctx context.Context, name string) error {
 // waitForAttempt waits until isReached holds or no switch is pending. It returns
 // the error of an attempt that fails meanwhile, unless its head was already superseded.
 func (s *Switcher) waitForAttempt(ctx context.Context, isReached func() bool) error {
+	s.waiterCount.Add(1)
+	defer s.waiterCount.Add(-1)
 	isDone := func() bool { return isReached() || !s.IsPending() }
 	if isDone() {
 		return nil

@@ -59,6 +59,20 @@ type Stall struct {
 	Error string
 }
 
+// DescribeFix returns the action that ends the stall.
+func (s Stall) DescribeFix() string {
+	switch s.Cause {
+	case StallDiskBlocked:
+		return "check the disk of the state directory, and read 'dmesg'"
+	case scheduler.StallServersFail:
+		return "check the network and the proxy settings; if the servers lack the file, run 'apt update'"
+	case scheduler.StallServersSilent:
+		return "check the network, and any firewall or proxy between this machine and the mirrors"
+	default:
+		return "check the network, and allow outbound connections to the mirrors in swarm.toml"
+	}
+}
+
 func (e *Exchange) publishStats() {
 	e.stats.NeighborCount = e.scheduler.NeighborCount()
 	e.stats.RemainingBytes = e.scheduler.RemainingBytes()
@@ -120,8 +134,8 @@ func (e *Exchange) checkStalls(now time.Duration) time.Duration {
 	e.stats.Stalls = stalls
 	if len(newStalls) > 0 {
 		first := newStalls[0]
-		e.config.Logger.Warn("a download is stalled; run 'pkgswarm doctor'",
-			"path", first.Path, "cause", first.Cause, "error", first.Error, "stalled_count", len(stalls))
+		e.config.Logger.Warn("a download is stalled", "stalled_count", len(stalls),
+			"path", first.Path, "cause", first.Cause, "error", first.Error, "fix", first.DescribeFix())
 	}
 	return e.stallCheckAt
 }
