@@ -22,6 +22,7 @@ func (b *Broadcast) Changed() <-chan struct{} {
 	return b.changed
 }
 
+// NotifyAll wakes every waiter. Call it after changing the state.
 func (b *Broadcast) NotifyAll() {
 	b.mu.Lock()
 	defer b.mu.Unlock()

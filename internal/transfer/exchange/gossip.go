@@ -134,9 +134,6 @@ func (e *Exchange) exchangeState(s *session, message *sessionpb.Message) error {
 	}
 	if len(message.StateVersion) > 0 {
 		if message.IsStateCurrent && e.config.IsStateCurrent != nil && !e.config.IsStateCurrent() {
-			if !mayBlock {
-				return errMustBlock
-			}
 			if version, err := index.DecodeStateVersion(message.StateVersion); err == nil {
 				e.config.OnCurrentNeighbor(version)
 			}
