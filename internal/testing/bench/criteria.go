@@ -27,7 +27,8 @@ func (r *Report) P99() float64 { return float64(r.Groups[0].Wait.P99) }
 // RequireAtMost adds the criterion that actual is at most a finite limit.
 func (r *Report) RequireAtMost(name string, actual, limit float64) {
 	r.Criteria = append(r.Criteria, Criterion{
-		Name: name, Detail: fmt.Sprintf("%.4g, limit %.4g", actual, limit), Passed: actual <= limit && !math.IsInf(limit, 0),
+		Name: name, Detail: fmt.Sprintf("%.4g, limit %.4g", actual, limit),
+		Passed: actual <= limit && !math.IsInf(limit, 0),
 	})
 }
 
@@ -75,7 +76,8 @@ func (r *Report) requireSmallPeers() {
 // it was discarded is not a duplicate, so it raises the ratio.
 func (r *Report) requireNoRefetch() {
 	all := r.Groups[0]
-	r.RequireAtMost("no piece fetched again: stored / needed bytes", computeRatio(all.Reported.sumReceived(), all.NeededBytes), 1.01)
+	r.RequireAtMost("no piece fetched again: stored / needed bytes",
+		computeRatio(all.Reported.sumReceived(), all.NeededBytes), 1.01)
 }
 
 // requireOneCopyPerLAN compares the router's traffic with the files that the LAN needs and does not store.
@@ -100,7 +102,8 @@ func requireStockAptSpeed(report, reference *Report) {
 }
 
 func requireSpeedFloor(report, reference *Report) {
-	report.RequireAtMost("p99 seconds within the speed floor", report.P99(), workload.ComputeSpeedFloor(reference.P99()))
+	report.RequireAtMost("p99 seconds within the speed floor",
+		report.P99(), workload.ComputeSpeedFloor(reference.P99()))
 }
 
 // requireSpeedFloorPerJob compares traces that have one upgrade for each machine.

@@ -45,7 +45,8 @@ func (e *environment) openResources(ctx context.Context) (err error) {
 		return err
 	}
 	e.cluster, err = testbed.NewCluster(testbed.Config{
-		Binary: e.options.Binary, Directory: e.directory, LogDirectory: e.options.LogDirectory, Network: e.network, UseNginx: true,
+		Binary: e.options.Binary, Directory: e.directory, LogDirectory: e.options.LogDirectory,
+		Network: e.network, UseNginx: true,
 		TrackerCount: e.trace.Servers.TrackerCount, MirrorCount: e.trace.Servers.MirrorCount,
 		OriginFlags: e.options.OriginFlags, TrackerFlags: e.options.TrackerFlags, PeerFlags: e.options.PeerFlags,
 	})
@@ -113,9 +114,10 @@ func (e *environment) shapeLinks(context.Context) error {
 
 // copyToMirrors makes every mirror's directory equal to sourceDirectory, without network traffic.
 func (e *environment) copyToMirrors(ctx context.Context, sourceDirectory string) error {
-	return parallel.ForEachLimited(ctx, parallel.Unlimited, e.cluster.Mirrors, func(_ context.Context, _ int, mirror *testbed.Mirror) error {
-		return testbed.SyncDirectory(sourceDirectory, mirror.Directory)
-	})
+	return parallel.ForEachLimited(ctx, parallel.Unlimited, e.cluster.Mirrors,
+		func(_ context.Context, _ int, mirror *testbed.Mirror) error {
+			return testbed.SyncDirectory(sourceDirectory, mirror.Directory)
+		})
 }
 
 func (e *environment) close() error {
@@ -127,7 +129,8 @@ func (e *environment) close() error {
 	}
 	// Removing the directories of 1,000 peers one at a time takes half a minute.
 	entries, _ := os.ReadDir(e.directory) // The final RemoveAll reports any error.
-	return errors.Join(parallel.ForEachLimited(context.Background(), setupConcurrency, entries, func(_ context.Context, _ int, entry os.DirEntry) error {
-		return os.RemoveAll(filepath.Join(e.directory, entry.Name()))
-	}), os.RemoveAll(e.directory))
+	return errors.Join(parallel.ForEachLimited(context.Background(), setupConcurrency, entries,
+		func(_ context.Context, _ int, entry os.DirEntry) error {
+			return os.RemoveAll(filepath.Join(e.directory, entry.Name()))
+		}), os.RemoveAll(e.directory))
 }

@@ -47,7 +47,8 @@ func (s *nginxSystem) prepareNodes(ctx context.Context) error {
 }
 
 func (s *nginxSystem) startServers(ctx context.Context) (addresses []string, err error) {
-	if err := errors.Join(s.publisher.WriteGeneration(s.computeFinalGeneration()), s.cluster.SyncMirrors(ctx)); err != nil {
+	err = errors.Join(s.publisher.WriteGeneration(s.computeFinalGeneration()), s.cluster.SyncMirrors(ctx))
+	if err != nil {
 		return nil, err
 	}
 	if origin := s.cluster.Origin; len(s.cluster.Mirrors) == 0 {
@@ -64,7 +65,8 @@ func (s *nginxSystem) startServers(ctx context.Context) (addresses []string, err
 func (s *nginxSystem) addAptRoot(ctx context.Context, machineIndex int) error {
 	client := s.clients[machineIndex]
 	directory := filepath.Join(s.cluster.Config.Directory, fmt.Sprintf("apt-%d", machineIndex))
-	root, err := testbed.NewStockAptRoot(client.Host, directory, client.Archive.ExportKeyring(), "http://"+client.Address+"/")
+	keyring := client.Archive.ExportKeyring()
+	root, err := testbed.NewStockAptRoot(client.Host, directory, keyring, "http://"+client.Address+"/")
 	if err == nil && s.hasCurrentLists(machineIndex) {
 		_, err = root.Refresh(ctx, client.Archive)
 	}

@@ -74,17 +74,20 @@ func listUnsimulatedScenarios() []Scenario {
 	return []Scenario{
 		{
 			Scenario: workload.Scenario{
-				Name: "faulty-storm", Description: "The storm with a tracker, the origin and 10% of the peers killed or paused",
+				Name:         "faulty-storm",
+				Description:  "The storm with a tracker, the origin and 10% of the peers killed or paused",
 				MachineCount: 250, GenerateTrace: workload.GenerateStorm,
 			},
 			Configure:          func(options *Options) { options.InjectFaults = true },
 			configureReference: func(_ *workload.Trace, options *Options) { options.InjectFaults = false },
 			compareReference: func(report, reference *Report) {
-				report.RequireAtMost("survivors' p99 seconds within 1.5 x fault-free + 5", report.P99(), 1.5*reference.P99()+5)
+				report.RequireAtMost("survivors' p99 seconds within 1.5 x fault-free + 5",
+					report.P99(), 1.5*reference.P99()+5)
 			},
 		},
 		{Scenario: workload.Scenario{
-			Name: "prefetch-waste", Description: "Bytes prefetched and never installed, with four publishes per upgrade",
+			Name:         "prefetch-waste",
+			Description:  "Bytes prefetched and never installed, with four publishes per upgrade",
 			MachineCount: 100,
 			GenerateTrace: func(config workload.StormConfig) *workload.Trace {
 				config.HistoryGenerationCount = 1
@@ -124,7 +127,8 @@ func newTransferScenario(name, files string, fileCount int, totalSize int64) Sce
 		},
 		compareReference: func(report, reference *Report) {
 			linkSeconds := float64(totalSize) / float64(10_000*workload.Mbit)
-			report.RequireAtMost("seconds within 2 x nginx at 10 Gbit/s", report.P99(), 2*max(reference.P99(), linkSeconds))
+			report.RequireAtMost("seconds within 2 x nginx at 10 Gbit/s",
+				report.P99(), 2*max(reference.P99(), linkSeconds))
 		},
 	}
 }

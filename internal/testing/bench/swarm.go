@@ -174,12 +174,13 @@ func (s *swarmSystem) runEarlierGeneration(ctx context.Context, generation int) 
 	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
 	defer cancel()
 	err := s.runWhileWriting(generation+1, func() error {
-		return parallel.ForEachLimited(ctx, parallel.Unlimited, s.peers, func(ctx context.Context, machineIndex int, peer *swarmPeer) error {
-			if err := s.upgradeToEarlierGeneration(ctx, machineIndex, generation); err != nil {
-				return peer.AttachLog(err)
-			}
-			return nil
-		})
+		return parallel.ForEachLimited(ctx, parallel.Unlimited, s.peers,
+			func(ctx context.Context, machineIndex int, peer *swarmPeer) error {
+				if err := s.upgradeToEarlierGeneration(ctx, machineIndex, generation); err != nil {
+					return peer.AttachLog(err)
+				}
+				return nil
+			})
 	})
 	s.options.Logger.Info("played generation", "generation", generation,
 		"publish", publishTime.Round(time.Millisecond), "upgrades", time.Since(start).Round(time.Millisecond))
@@ -306,7 +307,8 @@ func (s *swarmSystem) waitUntilStored(ctx context.Context, peer *swarmPeer, file
 		}
 		for _, file := range files {
 			path := s.trace.Archive.FormatPath(file)
-			if !slices.ContainsFunc(listing, func(listed testbed.ListedFile) bool { return listed.Complete && listed.Path == path }) {
+			isComplete := func(listed testbed.ListedFile) bool { return listed.Complete && listed.Path == path }
+			if !slices.ContainsFunc(listing, isComplete) {
 				return fmt.Errorf("%s is not complete", path)
 			}
 		}

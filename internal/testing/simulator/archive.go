@@ -69,7 +69,8 @@ func (s *simulation) resolveFiles(files []workload.File) (blobs []*blob) {
 		if b == nil {
 			b = s.addBlob(0, file.Size, file.Generation)
 			b.file = file
-			for generation := archive.GenerationCount(); archive.GetFile(file.PackageIndex, generation) != file; generation-- {
+			finalGeneration := archive.GenerationCount()
+			for generation := finalGeneration; archive.GetFile(file.PackageIndex, generation) != file; generation-- {
 				b.retiredGeneration = generation
 			}
 			s.files[file] = b

@@ -21,12 +21,12 @@ const (
 
 type event struct {
 	time time.Duration
-	// order breaks ties by the scheduling process and its counter, so it does not depend on the goroutines' interleaving.
+	// order breaks ties by the scheduling process and its counter, whatever the goroutines' interleaving.
 	order uint64
 	apply func()
 }
 
-// eventQueue implements [heap.Interface]. Its users append and read events themselves, which avoids an allocation for each.
+// eventQueue implements [heap.Interface]. Its users append and read events themselves, which avoids an allocation.
 type eventQueue []event
 
 func (q *eventQueue) Len() int      { return len(*q) }

@@ -76,7 +76,8 @@ func (h *host) computeDelay(other *host) time.Duration {
 		return lanDelay
 	}
 	roundTrips := h.network.roundTrips
-	hash := discovery.ComputeRendezvousScore(discovery.PeerID(min(h.index, other.index)), uint64(max(h.index, other.index)))
+	lowIndex, highIndex := min(h.index, other.index), max(h.index, other.index)
+	hash := discovery.ComputeRendezvousScore(discovery.PeerID(lowIndex), uint64(highIndex))
 	return h.delay + other.delay + roundTrips.Min/2 + time.Duration(hash%uint64((roundTrips.Max-roundTrips.Min)/2+1))
 }
 
@@ -125,7 +126,7 @@ type connection struct {
 	lastSentAt time.Duration
 }
 
-// applyCongestionWindow returns when the last of size bytes is sent, if the link alone would send them from start to end.
+// applyCongestionWindow returns when the last of size bytes is sent, if the link alone sends them from start to end.
 func (c *connection) applyCongestionWindow(start, end time.Duration, size int, roundTrip time.Duration) time.Duration {
 	idleTimeoutCount := max(start-c.lastSentAt, 0) / (minRetransmissionTimeout + roundTrip)
 	c.congestionWindow = max(c.congestionWindow>>idleTimeoutCount, initialCongestionWindow)

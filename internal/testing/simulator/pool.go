@@ -67,7 +67,9 @@ func (n *node) FetchFromServer(request *scheduler.ServerRequest) {
 	if request.FromOrigin {
 		candidates = slices.Clone(n.pool.servers[:1])
 	}
-	n.scheduler.Random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	n.scheduler.Random.Shuffle(len(candidates), func(i, j int) {
+		candidates[i], candidates[j] = candidates[j], candidates[i]
+	})
 	d := n.downloads[request.Key]
 	r := &serverRequest{ServerRequest: request, download: d, nextPiece: request.FirstPiece, candidates: candidates}
 	d.serverRequests = append(d.serverRequests, r)

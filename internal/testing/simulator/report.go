@@ -124,12 +124,14 @@ func (u UpgradeResult) formatLine(trace *workload.Trace, holderCount int) string
 	}
 	class := trace.Machines[u.MachineIndex].Class
 	// The origin has ID 1.
-	line := fmt.Sprintf("wait %.1f s (mirrors alone %.1f): node %d, %s %s, start %.1f s, refresh %.1f s, %d files, %.1f MB",
-		convertToSeconds(u.Wait), u.MirrorWait.Seconds(), u.MachineIndex+2, class.Name, class.FormatReachability(),
+	line := fmt.Sprintf("wait %.1f s (mirrors alone %.1f): node %d, %s %s, ",
+		convertToSeconds(u.Wait), u.MirrorWait.Seconds(), u.MachineIndex+2, class.Name, class.FormatReachability())
+	line += fmt.Sprintf("start %.1f s, refresh %.1f s, %d files, %.1f MB",
 		u.Start.Seconds(), convertToSeconds(u.Refresh), len(u.Files), float64(workload.SumSizes(u.Files))/megabyte)
 	if fileIndex := slices.Index(u.Files, u.LastFile); fileIndex >= 0 {
 		line += fmt.Sprintf("; last file: key %d, %.2f MB, generation %d, %d holders, %d requesters",
-			u.blobs[fileIndex].Key, float64(u.LastFile.Size)/megabyte, u.LastFile.Generation, holderCount, requesterCount)
+			u.blobs[fileIndex].Key, float64(u.LastFile.Size)/megabyte, u.LastFile.Generation,
+			holderCount, requesterCount)
 	}
 	return line + "\n"
 }

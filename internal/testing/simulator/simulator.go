@@ -109,7 +109,7 @@ type simulation struct {
 func Run(ctx context.Context, trace *workload.Trace, config Config) (*Result, error) {
 	s := newSimulation(trace, config)
 	if s.network.lookahead < time.Microsecond {
-		return nil, fmt.Errorf("the shortest delay between two hosts is %v, expected at least 1µs", s.network.lookahead)
+		return nil, fmt.Errorf("the shortest one-way delay is %v, expected at least 1µs", s.network.lookahead)
 	}
 	err := s.runTrace(ctx, config.Timeout)
 	return s.collectResult(), err

@@ -74,8 +74,11 @@ func TestUpgradesBeyondTimeoutHaveInfiniteWait(t *testing.T) {
 func TestSlowStartDelaysNewAndIdleConnections(t *testing.T) {
 	const roundTrip, size = 100 * time.Millisecond, 4 * initialCongestionWindow
 	var c connection
-	for _, step := range []struct{ start, expectedDelay time.Duration }{{0, 2 * roundTrip}, {3 * roundTrip, 0}, {time.Minute, 2 * roundTrip}} {
-		if delay := c.applyCongestionWindow(step.start, step.start, size, roundTrip) - step.start; delay != step.expectedDelay {
+	for _, step := range []struct{ start, expectedDelay time.Duration }{
+		{0, 2 * roundTrip}, {3 * roundTrip, 0}, {time.Minute, 2 * roundTrip},
+	} {
+		delay := c.applyCongestionWindow(step.start, step.start, size, roundTrip) - step.start
+		if delay != step.expectedDelay {
 			t.Errorf("message at %v: expected a delay of %v, actual %v", step.start, step.expectedDelay, delay)
 		}
 	}

@@ -34,7 +34,8 @@ func TestSchedulerIsNoSlowerAndUsesServersNoMore(t *testing.T) {
 				trace, targets := generateSmallTrace(t, test.scenario, seed, test.peerCount)
 				result := runTrace(t, trace, Config{Timeout: 10 * time.Minute})
 				if result.UnfinishedCount+result.FailureCount+result.BanCount > 0 {
-					t.Errorf("expected no unfinished upgrade, failure or ban, actual %s", result.FormatSummary(trace, targets))
+					t.Errorf("expected no unfinished upgrade, failure or ban, actual %s",
+						result.FormatSummary(trace, targets))
 				}
 				p50 += result.ComputeWait(50) / seedCount
 				p99 += result.ComputeWait(99) / seedCount

@@ -127,7 +127,8 @@ func (t *tracker) SendRefill(to discovery.PeerID, keys []index.BlobKey) {
 }
 
 func (n *node) computePublicAddress() netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18 + byte(n.index>>16), byte(n.index >> 8), byte(n.index)}), 1)
+	address := netip.AddrFrom4([4]byte{198, 18 + byte(n.index>>16), byte(n.index >> 8), byte(n.index)})
+	return netip.AddrPortFrom(address, 1)
 }
 
 func (t *tracker) addPeer(n *node) {

@@ -268,7 +268,9 @@ func (r *run) runUpgrades(ctx context.Context) error {
 				}
 				if r.WaitsForReplies {
 					// The result counts a peer that times out.
-					_ = testbed.WaitUntil(ctx, phaseTimeout, func(context.Context) error { return p.checkAnswered(peerIndex%2 == 0) })
+					_ = testbed.WaitUntil(ctx, phaseTimeout, func(context.Context) error {
+						return p.checkAnswered(peerIndex%2 == 0)
+					})
 				}
 				p.completeUpgrade()
 			}

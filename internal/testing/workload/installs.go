@@ -51,11 +51,13 @@ func generateInstall(seed uint64, fileCount int, totalSize int64, holderCount in
 	config.CommonPackageSize = totalSize / int64(fileCount)
 	archive := NewArchive(config)
 	files := archive.ListChangedFiles(archive.ListPackageIndexes(), 0, 1)
-	holder := Machine{Class: Class{Name: "holder", Uplink: 20 * Mbit, Downlink: 100 * Mbit}, Generation: 1, Stored: files}
+	servers := Servers{OriginUplink: 100 * Mbit, TrackerCount: 1, MirrorCount: 1, MirrorUplink: 1000 * Mbit}
+	holderClass := Class{Name: "holder", Uplink: 20 * Mbit, Downlink: 100 * Mbit}
+	holder := Machine{Class: holderClass, Generation: 1, Stored: files}
 	client := Machine{Class: clientClass, Generation: 1}
 	return &Trace{
 		Archive:                archive,
-		Servers:                Servers{OriginUplink: 100 * Mbit, TrackerCount: 1, MirrorCount: 1, MirrorUplink: 1000 * Mbit},
+		Servers:                servers,
 		RoundTrips:             RoundTripRange{Min: 20 * time.Millisecond, Max: 20 * time.Millisecond},
 		HistoryGenerationCount: 1,
 		Machines:               append([]Machine{client}, slices.Repeat([]Machine{holder}, holderCount)...),

@@ -167,8 +167,10 @@ func listInstallScenarios() []Scenario {
 			GenerateTrace: GenerateSlowHolders, setLimits: setSpeedFloor,
 		},
 		{
-			Name: "fast-holders", Description: "An install of 300 MB from 10 holders that can fill the client's downlink",
-			GenerateTrace: func(config StormConfig) *Trace { return generateInstall(config.Archive.Seed, 100, 300e6, 10) },
+			Name: "fast-holders", Description: "300 MB from 10 holders that can fill the client's downlink",
+			GenerateTrace: func(config StormConfig) *Trace {
+				return generateInstall(config.Archive.Seed, 100, 300e6, 10)
+			},
 			setLimits: func(t *Targets) {
 				t.HasSpeedFloor = true
 				t.limitServerBytes(0.1)

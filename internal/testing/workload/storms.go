@@ -226,11 +226,13 @@ func GenerateTransfer(seed uint64, fileCount int, totalSize int64) *Trace {
 	config.CommonPackageSize = totalSize / int64(fileCount)
 	archive := NewArchive(config)
 	files := archive.ListChangedFiles(archive.ListPackageIndexes(), 0, 1)
+	servers := Servers{OriginUplink: 10 * Mbit, TrackerCount: 1, MirrorCount: 1, MirrorUplink: 10 * Mbit}
+	holder := Machine{Class: Class{Name: "holder"}, Generation: 1, Stored: files}
 	return &Trace{
 		Archive:                archive,
-		Servers:                Servers{OriginUplink: 10 * Mbit, TrackerCount: 1, MirrorCount: 1, MirrorUplink: 10 * Mbit},
+		Servers:                servers,
 		HistoryGenerationCount: 1,
-		Machines:               []Machine{{Class: Class{Name: "holder"}, Generation: 1, Stored: files}, {Class: Class{Name: "requester"}, Generation: 1}},
+		Machines:               []Machine{holder, {Class: Class{Name: "requester"}, Generation: 1}},
 		Upgrades:               []Upgrade{{MachineIndex: 1, Generation: 1, Files: files}},
 	}
 }
