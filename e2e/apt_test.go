@@ -22,6 +22,7 @@ func (s *swarm) newMachine(peer *testbed.Node, fallbackMirrors ...*testbed.Mirro
 	s.t.Helper()
 	root, err := peer.NewAptRoot(s.archive.ExportKeyring(), fallbackMirrors...)
 	s.requireNoError(err)
+	s.requireNoError(root.ExtendPeerTimeout())
 	return machine{s, peer, root}
 }
 

@@ -11,6 +11,7 @@ import (
 var layers = []string{
 	"concurrency durable",
 	"aptconfig",
+	"aptmethod",
 	"daemon",
 	"format",
 	"delta",

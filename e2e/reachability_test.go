@@ -82,19 +82,21 @@ func TestPeersBehindNATTradeWithoutPortMapping(t *testing.T) {
 	}
 }
 
-func TestSwarmWorksWithoutIPv4(t *testing.T) {
+func moveServersToIPv6(cluster *testbed.Cluster) error {
 	moveToIPv6 := func(host *testbed.Host, address *string) error {
 		ipv6Address, err := host.EnableIPv6()
 		*address = netip.AddrPortFrom(ipv6Address, netip.MustParseAddrPort(*address).Port()).String()
 		return err
 	}
-	s := startSwarm(t, newNamespaceConfig(t), func(cluster *testbed.Cluster) error {
-		return errors.Join(
-			cluster.Router.SetSysctl("ipv4/ip_forward", "0"),
-			moveToIPv6(cluster.Origin.Host, &cluster.Origin.Address),
-			moveToIPv6(cluster.Trackers[0].Host, &cluster.Trackers[0].Address),
-			moveToIPv6(cluster.Mirrors[0].Host, &cluster.Mirrors[0].Address))
-	})
+	return errors.Join(
+		cluster.Router.SetSysctl("ipv4/ip_forward", "0"),
+		moveToIPv6(cluster.Origin.Host, &cluster.Origin.Address),
+		moveToIPv6(cluster.Trackers[0].Host, &cluster.Trackers[0].Address),
+		moveToIPv6(cluster.Mirrors[0].Host, &cluster.Mirrors[0].Address))
+}
+
+func TestSwarmWorksWithoutIPv4(t *testing.T) {
+	s := startSwarm(t, newNamespaceConfig(t), moveServersToIPv6)
 	s.publishSharedFile()
 	addHost := func() (*testbed.Host, error) {
 		host, err := s.Router.AddHost()

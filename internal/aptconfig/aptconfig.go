@@ -1,40 +1,150 @@
-// Package aptconfig generates the configuration that points unmodified apt at a
-// peer's gateway, and switches a system's sources to and from it.
+// Package aptconfig installs pkgswarm's apt method in a system's apt configuration, and queries that configuration.
 package aptconfig
 
 import (
-	"fmt"
+	"bytes"
+	"net/url"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
 	"strings"
+	"time"
 )
 
-// Settings is the content of the file in apt.conf.d. It registers apt's own
-// http method under a second name, so that the gateway has its own settings.
-const Settings = `// Settings for the pkgswarm gateway. "swarm+http" is apt's own http method.
-Dir::Bin::Methods::swarm+http "http";
-Acquire::swarm+http::Proxy "DIRECT";
-Acquire::swarm+http::Timeout "120";
-// A deep pipeline shows the gateway the whole download list.
-Acquire::swarm+http::Pipeline-Depth "1000";
-Acquire::Max-Pipeline-Depth "1000";
-// The peer rebuilds uncompressed indexes from small patches. Other repositories
-// answer 404 for an uncompressed index, and apt continues with the next type.
-Acquire::IndexTargets::deb::Packages::CompressionTypes "uncompressed xz bz2 lzma gz lz4 zst";
-Acquire::IndexTargets::deb::Translations::CompressionTypes "uncompressed xz bz2 lzma gz lz4 zst";
-`
+// Names of the method's settings in apt's configuration.
+const (
+	gatewayKey        = "Acquire::pkgswarm::Gateway"
+	archiveURLsKey    = "Acquire::pkgswarm::Archive-URLs"
+	stateDirectoryKey = "Acquire::pkgswarm::State-Directory"
+	timeoutKey        = "Acquire::pkgswarm::Timeout"
+)
 
-// FormatMirrorList returns a list for apt's mirror method: first the gateway at
-// gatewayAddress (HOST:PORT), then each of mirrorURLs in order.
-func FormatMirrorList(gatewayAddress string, mirrorURLs []string) string {
-	var list strings.Builder
-	for i, url := range append([]string{"swarm+http://" + gatewayAddress + "/"}, mirrorURLs...) {
-		fmt.Fprintf(&list, "%s\tpriority:%d\n", url, i+1)
+const (
+	defaultTimeout   = 4 * time.Second
+	mirrorListScheme = "mirror+file:"
+)
+
+// Configuration holds apt's settings, keyed by lowercase name.
+type Configuration map[string]string
+
+// ParseConfiguration parses items of the form NAME=VALUE, in which VALUE is percent-encoded.
+func ParseConfiguration(items []string) Configuration {
+	configuration := Configuration{}
+	for _, item := range items {
+		name, value, _ := strings.Cut(item, "=")
+		configuration[strings.ToLower(name)] = decodePercents(value)
 	}
-	return list.String()
+	return configuration
 }
 
-// FormatSourceLine returns a one-line source that uses the mirror list at
-// mirrorListPath and trusts the keyring at keyringPath. Both paths are absolute.
-func FormatSourceLine(mirrorListPath, keyringPath, suite string, components ...string) string {
-	return fmt.Sprintf("deb [signed-by=%s by-hash=force pdiffs=no] mirror+file:%s %s %s\n",
-		keyringPath, mirrorListPath, suite, strings.Join(components, " "))
+// Lookup returns the value of the setting name, or "".
+func (c Configuration) Lookup(name string) string { return c[strings.ToLower(name)] }
+
+// DownloadLimit returns the Dl-Limit of scheme in bytes per second, or 0 for no limit.
+func (c Configuration) DownloadLimit(scheme string) int64 {
+	for _, method := range []string{scheme, "http"} {
+		if kibibytes, err := strconv.ParseUint(c.Lookup("Acquire::"+method+"::Dl-Limit"), 0, 31); err == nil {
+			return int64(kibibytes) << 10
+		}
+	}
+	return 0
+}
+
+// PeerTimeout returns the time without a response after which the method stops using the peer.
+func (c Configuration) PeerTimeout() time.Duration {
+	if timeout, err := time.ParseDuration(c.Lookup(timeoutKey) + "s"); err == nil && timeout >= time.Second {
+		return timeout
+	}
+	return defaultTimeout
+}
+
+// Settings returns the settings that [System.Enable] wrote.
+func (c Configuration) Settings() Settings {
+	return Settings{
+		GatewayAddress: c.Lookup(gatewayKey),
+		ArchiveURLs:    strings.Fields(c.Lookup(archiveURLsKey)),
+		StateDirectory: c.Lookup(stateDirectoryKey),
+	}
+}
+
+// Settings tells the method which peer to use for which sources.
+type Settings struct {
+	// GatewayAddress is the peer's HOST:PORT.
+	GatewayAddress string
+	ArchiveURLs    ArchiveURLs
+	// StateDirectory is the peer's. The method reads the hold and the withdrawals there.
+	StateDirectory string
+}
+
+// ArchiveURLs lists locations of the swarm's archive. Comparisons ignore
+// credentials, final slashes and the difference between http and https.
+type ArchiveURLs []string
+
+// ContainsSource reports whether the source with repositoryURI is the archive. A
+// mirror list is the archive if one of its mirrors is.
+func (a ArchiveURLs) ContainsSource(repositoryURI string) bool {
+	locations := ListLocations(repositoryURI)
+	return slices.ContainsFunc(a, func(archiveURL string) bool {
+		expected := normalizeURI(archiveURL)
+		return slices.ContainsFunc(locations, func(uri string) bool { return normalizeURI(uri) == expected })
+	})
+}
+
+// FindPath returns the decoded archive path of uri, a file of the source with repositoryURI.
+func (a ArchiveURLs) FindPath(repositoryURI, uri string) (archivePath string, isFound bool) {
+	var baseURIs []string
+	if a.ContainsSource(repositoryURI) {
+		baseURIs = ListLocations(repositoryURI)
+	}
+	if repositoryURI == "" || strings.HasPrefix(repositoryURI, "mirror") {
+		// apt names no source for a source package, and a remote mirror list is known only by its redirects.
+		baseURIs = append(baseURIs, a...)
+	}
+	for _, baseURI := range baseURIs {
+		if archivePath, isFound = strings.CutPrefix(normalizeURI(uri), normalizeURI(baseURI)+"/"); isFound {
+			return archivePath, true
+		}
+	}
+	return "", false
+}
+
+// ListLocations returns repositoryURI and, if that is a readable local mirror list, its mirrors.
+func ListLocations(repositoryURI string) []string {
+	locations := []string{repositoryURI}
+	listPath, isMirrorList := strings.CutPrefix(normalizeURI(repositoryURI), mirrorListScheme)
+	if !isMirrorList {
+		return locations
+	}
+	content, _ := os.ReadFile(listPath) // apt reports an unreadable list.
+	for line := range bytes.Lines(content) {
+		if words := strings.Fields(string(line)); len(words) > 0 && !strings.HasPrefix(words[0], "#") {
+			locations = append(locations, words[0])
+		}
+	}
+	return locations
+}
+
+var credentialsPattern = regexp.MustCompile(`^([^/]*//)[^/]*@`)
+
+// RemoveCredentials returns uri without its user name and password.
+func RemoveCredentials(uri string) string { return credentialsPattern.ReplaceAllString(uri, "$1") }
+
+// normalizeURI returns the form of uri that [ArchiveURLs] compares.
+func normalizeURI(uri string) string {
+	uri = decodePercents(strings.TrimRight(RemoveCredentials(uri), "/"))
+	scheme, location, _ := strings.Cut(uri, "://")
+	if scheme != "http" && scheme != "https" {
+		return uri
+	}
+	host, _, _ := strings.Cut(location, "/")
+	return strings.ToLower(host) + location[len(host):]
+}
+
+// decodePercents returns text unchanged if it has an invalid escape sequence.
+func decodePercents(text string) string {
+	if decoded, err := url.PathUnescape(text); err == nil {
+		return decoded
+	}
+	return text
 }

@@ -1,213 +1,208 @@
 package aptconfig
 
 import (
-	"crypto/sha256"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/url"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
+	"time"
+
+	"pkgswarm/internal/durable"
 )
 
 // Paths relative to a system's root.
 const (
-	settingsPath        = "etc/apt/apt.conf.d/50pkgswarm"
-	mirrorListDirectory = "etc/apt/pkgswarm"
-	mainSourcesPath     = "etc/apt/sources.list"
-	sourcesDirectory    = "etc/apt/sources.list.d"
-	listsDirectory      = "var/lib/apt/lists"
+	// settingsPath sorts early, so that an administrator's own Dir::Bin::Methods settings override it.
+	settingsPath      = "etc/apt/apt.conf.d/00-pkgswarm"
+	launcherDirectory = "etc/apt/pkgswarm-methods"
+	listsDirectory    = "var/lib/apt/lists"
+	dpkgStatusPath    = "var/lib/dpkg/status"
 )
 
-const (
-	mirrorScheme = "mirror+file:"
-	// mirrorListHeader is followed by the options that were added to the source.
-	mirrorListHeader = `# "pkgswarm apt disable" restores the second URI and removes these options:`
-)
+// MaxPipelineDepth is the number of requests that apt passes to the method before it needs a response.
+const MaxPipelineDepth = 1000
+
+// schemes lists the methods that pkgswarm wraps.
+var schemes = []string{"http", "https"}
+
+// launcherFormat takes the path of pkgswarm and a scheme. apt starts its methods one at a time and
+// waits for the capabilities of each, so the script sends them before it loads the program.
+const launcherFormat = `#!/bin/sh
+# Written by "pkgswarm apt enable". Without pkgswarm, apt's own method runs.
+[ -x '%[1]s' ] || exec /usr/lib/apt/methods/%[2]s
+printf '100 Capabilities\nVersion: 1.2\nPipeline: true\nSend-Config: true\nSend-URI-Encoded: true\n\n'
+exec '%[1]s' apt method %[2]s
+`
 
 // System is the apt configuration under one root directory.
-//
-// A switched source refers to a mirror list, which records how to restore it.
 // The order of the writes keeps apt working after a crash at any point.
 type System struct {
 	// Root is the absolute value of apt's Dir setting, usually "/".
 	Root string
 }
 
-// sourcesChange is the pending result of editing the sources.
-type sourcesChange struct {
-	// contents maps the path of each changed sources file to its new content.
-	contents map[string]string
-	// newURIs maps each new URI to the URI that it replaces.
-	newURIs map[string]string
+// FindSystem returns the system whose dpkg status file is at statusPath.
+func FindSystem(statusPath string) (system System, isFound bool) {
+	absolutePath, _ := filepath.Abs(statusPath)
+	root, hasSuffix := strings.CutSuffix(absolutePath, "/"+dpkgStatusPath)
+	system = System{Root: cmp.Or(root, "/")}
+	_, err := os.Stat(system.resolvePath("etc/apt"))
+	return system, hasSuffix && err == nil
 }
 
-// Enable makes each binary source whose URI is one of archiveURLs use the
-// gateway at gatewayAddress, and its previous URI as the fallback. It is
-// idempotent, and returns the paths of the sources files that use the gateway.
-func (s System) Enable(gatewayAddress string, archiveURLs []string) ([]string, error) {
-	if parsed, err := url.Parse("//" + gatewayAddress); err != nil || parsed.Host != gatewayAddress || parsed.Hostname() == "" || parsed.Port() == "" {
-		return nil, fmt.Errorf("gateway address %q: expected HOST:PORT", gatewayAddress)
+// ReadChangeTime returns the time of the last change of apt's sources, preferences, settings or package lists.
+func (s System) ReadChangeTime() (changeTime time.Time) {
+	paths := []string{s.resolvePath("etc/apt"), s.resolvePath(listsDirectory)}
+	for _, name := range []string{"sources.list", "preferences", "apt.conf"} {
+		path := s.resolvePath("etc/apt", name)
+		paths = append(append(paths, path, path+".d"), listDirectory(path+".d")...)
 	}
-	mirrorLists := map[string]string{}
-	change, err := s.editSources(func(entry source) error {
-		if !entry.isActive() {
-			return nil
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil && info.ModTime().After(changeTime) {
+			changeTime = info.ModTime()
 		}
-		// Restoring first lets a repeated call change the gateway's address.
-		restoredURIs, err := s.restoreSource(entry)
-		if err == nil {
-			s.switchSource(entry, gatewayAddress, slices.Concat(archiveURLs, restoredURIs), mirrorLists)
-		}
-		return err
-	})
+	}
+	return changeTime
+}
+
+func (s System) resolvePath(elements ...string) string {
+	return filepath.Join(s.Root, filepath.Join(elements...))
+}
+
+// Enable makes apt start the pkgswarm binary at programPath as its http and https
+// method. It is idempotent, and returns the paths of the sources files that it restored.
+func (s System) Enable(programPath string, settings Settings) (restoredPaths []string, err error) {
+	content, err := s.formatSettings(programPath, settings)
 	if err != nil {
 		return nil, err
 	}
-	if len(mirrorLists) == 0 {
-		return nil, fmt.Errorf("no source under %s uses %s: name this machine's mirror with --archive-url",
-			s.resolvePath("etc/apt"), strings.Join(archiveURLs, " or "))
-	}
-	mirrorLists[s.resolvePath(settingsPath)] = Settings
-	if err := writeFiles(mirrorLists); err != nil {
-		return nil, err
-	}
-	if err := s.applyChange(change); err != nil {
-		return nil, err
-	}
-	state, err := s.ReadState()
-	return state.SourcesPaths, err
-}
-
-// Disable restores every switched source and removes the files that
-// [System.Enable] created. It is idempotent, and returns the paths of the changed sources files.
-func (s System) Disable() ([]string, error) {
-	change, err := s.editSources(func(entry source) error {
-		_, err := s.restoreSource(entry)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	if err := s.applyChange(change); err != nil {
-		return nil, err
-	}
-	err = errors.Join(os.RemoveAll(s.resolvePath(mirrorListDirectory)), os.RemoveAll(s.resolvePath(settingsPath)))
-	return slices.Sorted(maps.Keys(change.contents)), err
-}
-
-// State describes how a system uses the gateway.
-type State struct {
-	// SourcesPaths lists the files with an active switched source.
-	SourcesPaths []string
-	// GatewayAddress is the HOST:PORT that the switched sources use.
-	GatewayAddress string
-	// HasCurrentSettings reports whether apt.conf.d has this version's [Settings].
-	HasCurrentSettings bool
-}
-
-// ReadState returns the system's state. It changes nothing.
-func (s System) ReadState() (State, error) {
-	var state State
-	change, err := s.editSources(func(entry source) error {
-		for _, uri := range entry.listURIs() {
-			if entry.isActive() && s.isSwitchedURI(uri) {
-				list, err := readMirrorList(uri)
-				if err != nil {
-					return err
-				}
-				state.GatewayAddress = list.gatewayAddress
-				entry.replaceURI(uri, list.originalURI)
-			}
-		}
-		return nil
-	})
-	state.SourcesPaths = slices.Sorted(maps.Keys(change.contents))
-	settings, settingsError := os.ReadFile(s.resolvePath(settingsPath))
-	state.HasCurrentSettings = settingsError == nil && string(settings) == Settings
-	return state, err
-}
-
-func (s System) resolvePath(relativePath string) string { return filepath.Join(s.Root, relativePath) }
-
-func (s System) isSwitchedURI(uri string) bool {
-	return strings.HasPrefix(uri, mirrorScheme+s.resolvePath(mirrorListDirectory)+"/")
-}
-
-// switchSource edits entry, and adds the content of its mirror lists, keyed by path, to mirrorLists.
-func (s System) switchSource(entry source, gatewayAddress string, archiveURLs []string, mirrorLists map[string]string) {
-	archiveURIs := slices.DeleteFunc(entry.listURIs(), func(uri string) bool {
-		return !slices.ContainsFunc(archiveURLs, func(archiveURL string) bool { return isSameArchive(uri, archiveURL) })
-	})
-	if len(archiveURIs) == 0 {
-		return
-	}
-	header := mirrorListHeader
-	for _, option := range gatewayOptions {
-		// An option applies to every URI of a stanza, and an explicit value is the administrator's choice.
-		if len(archiveURIs) == len(entry.listURIs()) && !entry.hasOption(option) {
-			entry.addOption(option)
-			header += " " + option.String()
-		}
-	}
-	for _, uri := range archiveURIs {
-		path := s.resolvePath(fmt.Sprintf("%s/%.4x.list", mirrorListDirectory, sha256.Sum256([]byte(header+uri))))
-		mirrorLists[path] = header + "\n" + FormatMirrorList(gatewayAddress, []string{uri})
-		entry.replaceURI(uri, mirrorScheme+path)
-	}
-}
-
-// restoreSource reverts switchSource, and returns the restored URIs.
-func (s System) restoreSource(entry source) ([]string, error) {
-	var restoredURIs []string
-	for _, uri := range entry.listURIs() {
-		if !s.isSwitchedURI(uri) {
-			continue
-		}
-		list, err := readMirrorList(uri)
-		if err != nil {
+	for _, scheme := range schemes {
+		launcher := fmt.Sprintf(launcherFormat, programPath, scheme)
+		if err := writePublicFile(s.resolvePath(launcherDirectory, scheme), launcher, 0o755); err != nil {
 			return nil, err
 		}
-		entry.replaceURI(uri, list.originalURI)
-		restoredURIs = append(restoredURIs, list.originalURI)
-		for _, option := range gatewayOptions {
-			if slices.Contains(list.addedOptions, option.String()) {
-				entry.removeOption(option)
-			}
+	}
+	if err := writePublicFile(s.resolvePath(settingsPath), content, 0o644); err != nil {
+		return nil, err
+	}
+	return s.restoreLegacySources()
+}
+
+// Disable removes what [System.Enable] wrote. It is idempotent, and returns the
+// paths of the sources files that it restored.
+func (s System) Disable() (restoredPaths []string, err error) {
+	if err := removeInOrder(s.resolvePath(settingsPath), s.resolvePath(launcherDirectory)); err != nil {
+		return nil, err
+	}
+	return s.restoreLegacySources()
+}
+
+func (s System) formatSettings(programPath string, settings Settings) (string, error) {
+	address := settings.GatewayAddress
+	parsed, err := url.Parse("//" + address)
+	if err != nil || parsed.Host != address || parsed.Hostname() == "" || parsed.Port() == "" {
+		return "", fmt.Errorf("gateway address %q: expected HOST:PORT", address)
+	}
+	var archiveURLs []string
+	for _, archiveURL := range settings.ArchiveURLs {
+		archiveURLs = append(archiveURLs, RemoveCredentials(archiveURL)) // The file is world-readable.
+	}
+	slices.Sort(archiveURLs)
+	for _, value := range append([]string{s.Root, programPath, address, settings.StateDirectory}, archiveURLs...) {
+		if strings.ContainsAny(value, "'\"\n") {
+			return "", fmt.Errorf("%q: apt's configuration cannot hold a quote or a newline", value)
 		}
 	}
-	return restoredURIs, nil
-}
 
-// mirrorList is the content of a mirror list that switchSource wrote.
-type mirrorList struct {
-	gatewayAddress, originalURI string
-	addedOptions                []string
-}
-
-var mirrorListPattern = regexp.MustCompile(`^#.*:(.*)\nswarm\+http://(\S+)/\t.*\n(\S+)`)
-
-func readMirrorList(switchedURI string) (mirrorList, error) {
-	content, err := os.ReadFile(strings.TrimPrefix(switchedURI, mirrorScheme))
-	match := mirrorListPattern.FindStringSubmatch(string(content))
-	if err == nil && match == nil {
-		err = errors.New("unexpected content")
+	content := "// Written by \"pkgswarm apt enable\", and removed by \"pkgswarm apt disable\".\n"
+	addSetting := func(name string, value any) { content += fmt.Sprintf("%s \"%v\";\n", name, value) }
+	for _, scheme := range schemes {
+		addSetting(formatMethodKey(scheme), s.resolvePath(launcherDirectory, scheme))
 	}
+	addSetting("Acquire::Max-Pipeline-Depth", MaxPipelineDepth)
+	addSetting(gatewayKey, address)
+	addSetting(archiveURLsKey, strings.Join(slices.Compact(archiveURLs), " "))
+	addSetting(stateDirectoryKey, settings.StateDirectory)
+	return content, nil
+}
+
+func formatMethodKey(scheme string) string { return "Dir::Bin::Methods::" + scheme }
+
+// State describes how a system uses the peer.
+type State struct {
+	// Settings is zero unless pkgswarm is enabled.
+	Settings
+	// HasLegacySources reports whether Settings comes from the rewritten sources of release 0.1.0.
+	HasLegacySources bool
+	// BypassedSchemes lists the schemes for which apt does not start pkgswarm.
+	BypassedSchemes []string
+	// SourceURIs lists the URI of every source, without credentials.
+	SourceURIs []string
+}
+
+// ReadState asks apt for the system's state. It changes nothing.
+func (s System) ReadState(ctx context.Context) (State, error) {
+	configuration, err := s.ReadConfiguration(ctx)
 	if err != nil {
-		return mirrorList{}, fmt.Errorf("read the mirror list of %s: %w: replace this URI with a mirror's URL", switchedURI, err)
+		return State{}, err
 	}
-	return mirrorList{addedOptions: strings.Fields(match[1]), gatewayAddress: match[2], originalURI: match[3]}, nil
+	targets, err := s.ListIndexTargets(ctx)
+	if err != nil {
+		return State{}, err
+	}
+	state := State{Settings: configuration.Settings()}
+	for _, list := range s.readLegacyLists() {
+		state.HasLegacySources = true
+		state.GatewayAddress = cmp.Or(state.GatewayAddress, list.gatewayAddress)
+		state.ArchiveURLs = append(state.ArchiveURLs, list.originalURI)
+	}
+	for _, scheme := range schemes {
+		if configuration.Lookup(formatMethodKey(scheme)) != s.resolvePath(launcherDirectory, scheme) {
+			state.BypassedSchemes = append(state.BypassedSchemes, scheme)
+		}
+	}
+	for _, target := range targets {
+		if uri := RemoveCredentials(target.RepositoryURI); !slices.Contains(state.SourceURIs, uri) {
+			state.SourceURIs = append(state.SourceURIs, uri)
+		}
+	}
+	return state, nil
 }
 
-// isSameArchive reports whether sourceURI is an HTTP(S) URL with the host and path of archiveURL.
-func isSameArchive(sourceURI, archiveURL string) bool {
-	source, sourceError := url.Parse(strings.TrimRight(sourceURI, "/"))
-	archive, archiveError := url.Parse(strings.TrimRight(archiveURL, "/"))
-	// A mirror list is world-readable, so it must not receive a password.
-	return sourceError == nil && archiveError == nil && source.User == nil &&
-		(source.Scheme == "http" || source.Scheme == "https") &&
-		strings.EqualFold(source.Host, archive.Host) && source.Path == archive.Path
+// SelectSources returns those of s.SourceURIs that are one of archiveURLs.
+func (s State) SelectSources(archiveURLs ArchiveURLs) []string {
+	isOther := func(uri string) bool { return !archiveURLs.ContainsSource(uri) }
+	return slices.DeleteFunc(slices.Clone(s.SourceURIs), isOther)
+}
+
+// writePublicFile writes a file that every user can reach, whatever the umask.
+func writePublicFile(path, content string, mode os.FileMode) error {
+	directory := filepath.Dir(path)
+	if _, err := os.Stat(directory); err != nil {
+		if err := durable.MkdirAll(directory, 0o755); err != nil {
+			return err
+		}
+		if err := os.Chmod(directory, 0o755); err != nil {
+			return err
+		}
+	}
+	return durable.WriteFile(path, []byte(content), mode)
+}
+
+// removeInOrder makes the removal of each of paths durable before the next.
+func removeInOrder(paths ...string) error {
+	for _, path := range paths {
+		if err := os.RemoveAll(path); err != nil {
+			return err
+		}
+		if err := durable.SyncDirectory(filepath.Dir(path)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }

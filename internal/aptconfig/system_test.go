@@ -2,107 +2,152 @@ package aptconfig
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
-	"regexp"
+	"reflect"
 	"strings"
 	"testing"
+	"time"
+
+	"pkgswarm/internal/testing/testcheck"
 )
 
-const testGateway = "127.0.0.1:9977"
+const mirrorURL = "http://mirror.example/lanthorn"
 
-var testArchiveURLs = []string{"https://mirror.example/lanthorn/"}
+var testSettings = Settings{GatewayAddress: "[::1]:9977", ArchiveURLs: []string{mirrorURL}, StateDirectory: "/a b"}
 
-func createSystem(t *testing.T, sourcesName, content string) (system System, sourcesPath string) {
+func writeTestFile(t *testing.T, system System, relativePath, content string) {
 	t.Helper()
+	testcheck.RequireNoError(t, writePublicFile(system.resolvePath(relativePath), content, 0o644))
+}
+
+func expectContent(t *testing.T, path, expected string) {
+	t.Helper()
+	if actual, err := os.ReadFile(path); err != nil || string(actual) != expected {
+		t.Errorf("%s: expected %q, actual %q, error %v", path, expected, actual, err)
+	}
+}
+
+// createLegacySystem returns a system as release 0.1.0 left it, and the URI of its mirror list.
+func createLegacySystem(t *testing.T, addedOptions string) (system System, listURI string) {
+	t.Helper()
+	const listPath = legacyListDirectory + "/01234567.list"
 	system = System{Root: t.TempDir()}
-	sourcesPath = system.resolvePath(filepath.Join(sourcesDirectory, sourcesName))
-	if err := writeFiles(map[string]string{sourcesPath: content}); err != nil {
-		t.Fatal(err)
-	}
-	return system, sourcesPath
+	writeTestFile(t, system, legacySettingsPath, "")
+	writeTestFile(t, system, listPath, `# "pkgswarm apt disable" restores the second URI and removes these options:`+
+		addedOptions+"\nswarm+http://127.0.0.1:7000/\tpriority:1\n"+mirrorURL+"\tpriority:2\n")
+	return system, mirrorListScheme + system.resolvePath(listPath)
 }
 
-// expectContent compares the file at path with expected, in which each switched URI is "SWARM".
-func expectContent(t *testing.T, path, expected string, operationError error) {
-	t.Helper()
-	content, err := os.ReadFile(path)
-	actual := regexp.MustCompile(`mirror\+file:\S+/pkgswarm/\S+`).ReplaceAllString(string(content), "SWARM")
-	if operationError != nil || err != nil || actual != expected {
-		t.Fatalf("expected:\n%q\nactual:\n%q\nerrors: %v, %v", expected, actual, operationError, err)
-	}
-}
-
-func TestEnableAndDisableAreIdempotentAndRestoreEveryByte(t *testing.T) {
-	const uri = "http://mirror.example/lanthorn"
-	const otherLines = "deb-src " + uri + " s main\n# deb " + uri + " old main\ndeb []  " + uri + "-extra s main\ndeb http://u:p@mirror.example/lanthorn s main\n"
-	const otherStanzas = "Types: deb\nURIs: http://other.example\n\nEnabled: no\nTypes: deb\nURIs: " + uri + "\n\nTypes: deb-src\nURIs: " + uri + "\n\n"
-	for name, test := range map[string]struct{ original, expected string }{
-		"plain.list":   {otherLines + "deb " + uri + " s main # comment", otherLines + "deb [by-hash=force pdiffs=no] SWARM s main # comment"},
-		"options.list": {"deb\t[ arch=amd64 pdiffs=no ]  " + uri + "/ s main\r\n", "deb\t[ arch=amd64 pdiffs=no  by-hash=force]  SWARM s main\r\n"},
-		"plain.sources": {
-			otherStanzas + "Types: deb deb-src\n# URIs: " + uri + "\nuris: " + uri + "\nSigned-By:\n KEY\n .\n KEY\n",
-			otherStanzas + "Types: deb deb-src\n# URIs: " + uri + "\nuris: SWARM\nSigned-By:\n KEY\n .\n KEY\nBy-Hash: force\nPDiffs: no\n",
+func TestDisableRestoresEveryByteOfLegacySources(t *testing.T) {
+	const bothOptions = " by-hash=force pdiffs=no"
+	for name, test := range map[string]struct{ addedOptions, switched, expected string }{
+		"plain.list": {
+			bothOptions,
+			"deb [pdiffs=no] http://other.example s main\n# deb [by-hash=force pdiffs=no] @ s main # comment",
+			"deb [pdiffs=no] http://other.example s main\n# deb @ s main # comment",
 		},
-		"several-uris.sources": {"Types: deb\nURIs: http://other.example\n\t" + uri, "Types: deb\nURIs: http://other.example\n\tSWARM"},
+		"options.list": {
+			" by-hash=force", "deb\t[ arch=amd64 pdiffs=no  by-hash=force]  @ s\r\n", "deb\t[ arch=amd64 pdiffs=no ]  @ s\r\n",
+		},
+		"edited.list.bak": {bothOptions, "deb [by-hash=force pdiffs=no arch=i386] @ s", "deb [arch=i386] @ s"},
+		"plain.sources": {
+			bothOptions,
+			"URIs: http://other.example\nPDiffs: no\n\nuris: @\nSigned-By:\n KEY\n .\n KEY\nBy-Hash: force\nPDiffs: no\n",
+			"URIs: http://other.example\nPDiffs: no\n\nuris: @\nSigned-By:\n KEY\n .\n KEY\n",
+		},
+		"modernized.sources": {bothOptions, "Types: deb\nURIs: @/\n", "Types: deb\nURIs: @/\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			system, path := createSystem(t, name, test.original)
-			for _, gateway := range []string{"[::1]:1", testGateway} {
-				_, err := system.Enable(gateway, testArchiveURLs)
-				expectContent(t, path, test.expected, err)
-				if state, err := system.ReadState(); err != nil || state.GatewayAddress != gateway || !state.HasCurrentSettings || len(state.SourcesPaths) != 1 {
-					t.Errorf("expected one file that uses %s, actual state %+v, error %v", gateway, state, err)
-				}
-			}
+			system, listURI := createLegacySystem(t, test.addedOptions)
+			sourcesPath := "etc/apt/sources.list.d/" + name
+			writeTestFile(t, system, sourcesPath, strings.ReplaceAll(test.switched, "@", listURI))
+			writeTestFile(t, system, filepath.Join(listsDirectory, formatListPrefix(listURI)+"s_InRelease"), "list")
 			for range 2 {
 				_, err := system.Disable()
-				expectContent(t, path, test.original, err)
+				testcheck.RequireNoError(t, err)
 			}
-			for _, path := range []string{settingsPath, mirrorListDirectory} {
-				if _, err := os.Stat(system.resolvePath(path)); err == nil {
-					t.Errorf("%s exists after Disable", path)
-				}
+			expectContent(t, system.resolvePath(sourcesPath), strings.ReplaceAll(test.expected, "@", mirrorURL))
+			expectContent(t, system.resolvePath(listsDirectory, "mirror.example_lanthorn_dists_s_InRelease"), "list")
+			for _, path := range []string{legacySettingsPath, legacyListDirectory} {
+				_, err := os.Stat(system.resolvePath(path))
+				testcheck.RequireError(t, err, os.ErrNotExist)
 			}
 		})
 	}
 }
 
-func TestDisableKeepsLaterEdits(t *testing.T) {
-	system, path := createSystem(t, "a.list", "deb http://mirror.example/lanthorn s main\n")
-	if _, err := system.Enable(testGateway, testArchiveURLs); err != nil {
-		t.Fatal(err)
+func TestDisableKeepsLegacySettingsWhileASourceCannotBeRestored(t *testing.T) {
+	system, listURI := createLegacySystem(t, "")
+	writeTestFile(t, system, "etc/apt/sources.list", "deb "+listURI+" s main\n")
+	testcheck.RequireNoError(t, os.WriteFile(strings.TrimPrefix(listURI, mirrorListScheme), nil, 0o644))
+	if _, err := system.Disable(); err == nil || !strings.Contains(err.Error(), listURI) {
+		t.Errorf("expected an error that names %s, actual %v", listURI, err)
 	}
-	line, _ := os.ReadFile(path)
-	if err := writeFiles(map[string]string{path: "# " + string(line) + strings.Replace(string(line), "s main", "next main extra", 1)}); err != nil {
-		t.Fatal(err)
-	}
-	_, err := system.Disable()
-	expectContent(t, path, "# deb http://mirror.example/lanthorn s main\ndeb http://mirror.example/lanthorn next main extra\n", err)
+	expectContent(t, system.resolvePath(legacySettingsPath), "")
 }
 
-func TestEnableWithoutMatchingSourceChangesNothing(t *testing.T) {
-	system, _ := createSystem(t, "a.list", "deb http://other.example s main\n")
-	_, err := system.Enable(testGateway, testArchiveURLs)
-	if state, _ := system.ReadState(); err == nil || !strings.Contains(err.Error(), "--archive-url") || state.HasCurrentSettings {
-		t.Errorf("expected an error that names the fix, actual error %v, state %+v", err, state)
+func TestAptReadsTheSettingsThatEnableWrites(t *testing.T) {
+	if _, err := exec.LookPath("apt-get"); err != nil {
+		t.Skip(err)
 	}
-}
-
-func FuzzEditorsPreserveUneditedSources(f *testing.F) {
-	f.Add("deb [a=b] http://a s main\n# deb-src[] x\n")
-	f.Add("Types: deb\nURIs:\n http://a\n\n \n#\n:")
-	f.Fuzz(func(t *testing.T, content string) {
-		for _, editContent := range []func(string, func(source)) string{editOneLineSources, editDeb822Sources} {
-			actual := editContent(content, func(entry source) {
-				for _, uri := range entry.listURIs() {
-					if entry.isActive() {
-						entry.replaceURI(uri, uri)
-					}
-				}
-			})
-			if actual != content {
-				t.Errorf("expected %q, actual %q", content, actual)
-			}
+	system, listURI := createLegacySystem(t, "")
+	writeTestFile(t, system, "etc/apt/sources.list", "deb "+listURI+" s main\n")
+	expectState := func(expected State) {
+		t.Helper()
+		if actual, err := system.ReadState(t.Context()); err != nil || !reflect.DeepEqual(expected, actual) {
+			t.Errorf("expected state %+v, actual %+v, error %v", expected, actual, err)
 		}
+	}
+	expectState(State{
+		Settings:         Settings{GatewayAddress: "127.0.0.1:7000", ArchiveURLs: []string{mirrorURL}},
+		HasLegacySources: true, BypassedSchemes: schemes, SourceURIs: []string{listURI + "/"},
 	})
+	_, err := system.Enable("/usr/bin/pkgswarm", testSettings)
+	testcheck.RequireNoError(t, err)
+	expectState(State{Settings: testSettings, SourceURIs: []string{mirrorURL + "/"}})
+}
+
+func TestEnableRejectsValuesThatWouldBreakApt(t *testing.T) {
+	for _, settings := range []Settings{
+		{GatewayAddress: "localhost"},
+		{GatewayAddress: "localhost:1", ArchiveURLs: []string{`http://mirror.example/"`}},
+	} {
+		system := System{Root: t.TempDir()}
+		if _, err := system.Enable("/usr/bin/pkgswarm", settings); err == nil || listDirectory(system.Root) != nil {
+			t.Errorf("%+v: expected an error and no files, actual error %v", settings, err)
+		}
+	}
+}
+
+func TestFindPathAcceptsOnlyTheArchive(t *testing.T) {
+	system := System{Root: t.TempDir()}
+	writeTestFile(t, system, "list", "# comment\nhttp://second.example/\tpriority:1\n"+mirrorURL+"/\n")
+	listURI := mirrorListScheme + system.resolvePath("list") + "/"
+	for _, test := range []struct{ repositoryURI, uri, expected string }{
+		{mirrorURL + "/", mirrorURL + "/pool/a%2bb%253a.deb", "pool/a+b%3a.deb"},
+		{"https://u:p@Mirror.example/lanthorn/", "https://u:p@Mirror.example/lanthorn/a", "a"},
+		{mirrorURL + "/extra/", mirrorURL + "/extra/a", ""},
+		{mirrorURL + "/", "http://redirected.example/a", ""},
+		{"", mirrorURL + "/a.dsc", "a.dsc"},
+		{"", mirrorURL + "-security/a.dsc", ""},
+		{listURI, listURI + "a", "a"},
+		{listURI, "http://second.example/a", "a"},
+		{"mirror+http://list.example/", mirrorURL + "/a", "a"},
+		{"http://second.example/", "http://second.example/a", ""},
+	} {
+		if actual, _ := testSettings.ArchiveURLs.FindPath(test.repositoryURI, test.uri); actual != test.expected {
+			t.Errorf("%s of source %q: expected path %q, actual %q", test.uri, test.repositoryURI, test.expected, actual)
+		}
+	}
+}
+
+func TestConfigurationAppliesAptsDefaults(t *testing.T) {
+	configuration := ParseConfiguration([]string{"acquire::HTTP::Dl-Limit=100", timeoutKey + "=invalid"})
+	if actual := configuration.DownloadLimit("https"); actual != 102400 {
+		t.Errorf("limit of https: expected that of http, 102400, actual %d", actual)
+	}
+	if actual := configuration.PeerTimeout(); actual != 4*time.Second {
+		t.Errorf("timeout: expected 4s, actual %v", actual)
+	}
 }

@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/aptmethod"
 	"pkgswarm/internal/format/index"
 )
 
@@ -20,72 +23,135 @@ const (
 func newAptCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "apt",
-		Short: "Switch apt's sources to or from the peer",
+		Short: "Make apt use the peer, or stop using it",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newAptEnableCommand(), newAptDisableCommand())
+	command.AddCommand(newAptEnableCommand(), newAptDisableCommand(), newAptMethodCommand())
 	return command
 }
 
 func newAptEnableCommand() *cobra.Command {
+	const gatewayFlag = "gateway"
 	command := &cobra.Command{
 		Use:   "enable",
-		Short: "Make the distribution's apt sources use the peer",
-		Long: `Make the distribution's apt sources try the peer's gateway first, and their
-current mirror second. A source belongs to the distribution if its URI is the
-swarm's origin or one of its mirrors, or is given with --archive-url. Other
-sources do not change. Running the command again is safe.`,
+		Short: "Make apt download the distribution's files through the peer",
+		Long: `Make apt ask the peer for the distribution's files first, and its mirror second.
+A source belongs to the distribution if its URI, or an entry of its mirror list,
+is the swarm's origin or one of its mirrors, or is given with --archive-url.
+The sources do not change. Running the command again keeps the earlier URLs and
+the settings that are not given.`,
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
 	resolveSystem := addAptRootFlag(command)
 	swarmPath := flags.String("swarm", defaultSwarmPath, "swarm `FILE` that lists the distribution's servers")
-	archiveURLs := flags.StringArray("archive-url", nil, "switch the sources with this `URL` instead of those in --swarm; repeatable")
-	gatewayAddress := flags.String("gateway", defaultGatewayAddress, "`HOST:PORT` of the peer's gateway")
-	command.RunE = func(*cobra.Command, []string) error {
-		if len(*archiveURLs) == 0 {
-			swarm, err := index.LoadSwarm(*swarmPath)
-			if err != nil {
-				return err
-			}
-			*archiveURLs = slices.Concat(swarm.Roster.Mirrors, []string{swarm.Roster.OriginURL})
+	archiveURLs := flags.StringArray("archive-url", nil,
+		"use the peer for the sources with this `URL` instead of those in --swarm; repeatable")
+	gatewayAddress := flags.String(gatewayFlag, defaultGatewayAddress, "`HOST:PORT` of the peer's gateway")
+	stateDirectory := flags.String(stateDirectoryFlag, peerStateDirectory,
+		"state `DIR` of the peer, where apt finds withdrawals and the hold while the peer is stopped")
+	// selectValue returns the flag's value, unless that is a default and previous is set.
+	selectValue := func(flagName, value, previous string) string {
+		if flags.Changed(flagName) {
+			return value
 		}
+		return cmp.Or(previous, value)
+	}
+	command.RunE = func(*cobra.Command, []string) error {
 		system, err := resolveSystem()
 		if err != nil {
 			return err
 		}
-		paths, err := system.Enable(*gatewayAddress, *archiveURLs)
+		state, err := system.ReadState(command.Context())
 		if err != nil {
 			return err
 		}
-		for _, path := range paths {
-			fmt.Fprintf(command.OutOrStdout(), "%s uses the gateway at %s\n", path, *gatewayAddress)
+		settings := aptconfig.Settings{GatewayAddress: selectValue(gatewayFlag, *gatewayAddress, state.GatewayAddress)}
+		settings.StateDirectory, err = filepath.Abs(selectValue(stateDirectoryFlag, *stateDirectory, state.StateDirectory))
+		if err != nil {
+			return err
 		}
-		return nil
+		settings.ArchiveURLs, err = selectArchiveURLs(state, *archiveURLs, *swarmPath)
+		if err != nil {
+			return err
+		}
+		return enableApt(command, system, settings)
 	}
 	return command
 }
 
+// selectArchiveURLs adds archiveURLs, or else the servers in the file at swarmPath, to those of state.
+func selectArchiveURLs(state aptconfig.State, archiveURLs []string, swarmPath string) ([]string, error) {
+	isEnabled := len(state.ArchiveURLs) > 0
+	if len(archiveURLs) == 0 {
+		swarm, err := index.LoadSwarm(swarmPath)
+		if err == nil {
+			archiveURLs = slices.Concat(swarm.Roster.Mirrors, []string{swarm.Roster.OriginURL})
+		} else if !isEnabled {
+			return nil, err
+		}
+	}
+	if !isEnabled && len(state.SelectSources(archiveURLs)) == 0 {
+		return nil, fmt.Errorf("none of apt's sources %v is one of %v: name the distribution's source with --archive-url",
+			state.SourceURIs, archiveURLs)
+	}
+	return slices.Concat(state.ArchiveURLs, archiveURLs), nil
+}
+
+func enableApt(command *cobra.Command, system aptconfig.System, settings aptconfig.Settings) error {
+	programPath, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	restoredPaths, err := system.Enable(programPath, settings)
+	printRestoredPaths(command, restoredPaths)
+	if err != nil {
+		return err
+	}
+	state, err := system.ReadState(command.Context())
+	for _, uri := range state.SelectSources(state.ArchiveURLs) {
+		fmt.Fprintf(command.OutOrStdout(), "%s uses the gateway at %s\n", uri, state.GatewayAddress)
+	}
+	return err
+}
+
+func printRestoredPaths(command *cobra.Command, paths []string) {
+	for _, path := range paths {
+		fmt.Fprintf(command.OutOrStdout(), "restored %s, which pkgswarm 0.1.0 had changed\n", path)
+	}
+}
+
 func newAptDisableCommand() *cobra.Command {
-	command := &cobra.Command{Use: "disable", Short: "Restore the apt sources that 'apt enable' switched", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "disable", Short: "Remove what 'apt enable' added to apt", Args: cobra.NoArgs}
 	resolveSystem := addAptRootFlag(command)
 	command.RunE = func(*cobra.Command, []string) error {
 		system, err := resolveSystem()
 		if err != nil {
 			return err
 		}
-		paths, err := system.Disable()
+		restoredPaths, err := system.Disable()
+		printRestoredPaths(command, restoredPaths)
 		if err != nil {
 			return err
-		}
-		for _, path := range paths {
-			fmt.Fprintf(command.OutOrStdout(), "restored %s\n", path)
 		}
 		fmt.Fprintln(command.OutOrStdout(), "apt does not use pkgswarm")
 		return nil
 	}
 	return command
+}
+
+func newAptMethodCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:       "method http|https",
+		Short:     "Speak apt's method protocol on standard input and output",
+		Hidden:    true,
+		ValidArgs: []string{"http", "https"},
+		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return aptmethod.Run(command.Context(), arguments[0], command.InOrStdin(), command.OutOrStdout())
+		},
+	}
 }
 
 // addAptRootFlag adds --apt-root, and returns a function that resolves its value.

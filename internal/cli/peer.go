@@ -27,6 +27,7 @@ func newPeerCommand() *cobra.Command {
 	flags.StringSliceVar(&settings.Architectures, "architecture", settings.Architectures, "`NAME` of an architecture, or \"source\", to index before apt asks for it; repeatable")
 	flags.Var(config.NewEnum(&settings.Sharing, peer.SharingInternet, peer.SharingLAN, peer.SharingOff), "sharing", "the peers to upload to")
 	flags.Var(&settings.MaxUploadRate, "max-upload-rate", "upload `RATE` limit, such as 500kB/s or 2Mbit/s; 0 is no fixed limit")
+	flags.Var(&settings.MaxDownloadRate, "max-download-rate", "download `RATE` limit over all sources; 0 is no limit")
 	flags.Var(&settings.MonthlyUploadLimit, "monthly-upload-limit", "`SIZE` to upload outside the LAN in each calendar month; 0 is no limit")
 	flags.BoolVar(&settings.PauseWhenMetered, "pause-when-metered", settings.PauseWhenMetered, "stop uploads and prefetch while NetworkManager reports a metered connection")
 	flags.BoolVar(&settings.PauseOnBattery, "pause-on-battery", settings.PauseOnBattery, "stop uploads and prefetch while UPower reports battery power")

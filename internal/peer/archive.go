@@ -17,6 +17,7 @@ import (
 
 // Open implements [gateway.Archive].
 func (p *peer) Open(ctx context.Context, archivePath string) (gateway.File, error) {
+	p.addClientLimit(ctx, 0)
 	if debian.IsSuiteReleasePath(archivePath) {
 		file, err := p.openRelease(ctx, archivePath)
 		p.recordReleaseResult(archivePath, err)

@@ -59,6 +59,8 @@ type Config struct {
 	Sharing Sharing
 	// MaxUploadRate is zero for no fixed limit.
 	MaxUploadRate config.Rate
+	// MaxDownloadRate is zero for no limit.
+	MaxDownloadRate config.Rate
 	// MonthlyUploadLimit applies outside the LAN. It is zero for no limit.
 	MonthlyUploadLimit config.Size
 	// PauseWhenMetered and PauseOnBattery stop uploads and prefetch under those conditions.

@@ -81,6 +81,7 @@ type peer struct {
 	network      networkState
 	restrictions restrictionState
 	failover     failoverState
+	clientLimits clientLimitState
 }
 
 // Run runs a peer until ctx is canceled.
@@ -178,6 +179,7 @@ func (p *peer) createNetworkComponents() error {
 		IsStateCurrent:    p.heads.IsCurrent,
 		OnCurrentNeighbor: p.heads.HandleCurrentNeighbor,
 	})
+	p.exchange.SetMaxDownloadRate(int64(p.config.MaxDownloadRate))
 	p.tracker = trackerclient.New(trackerclient.Config{
 		Identity: identity, ListenPort: p.endpoint.Port(), DialContext: p.endpoint.DialContext,
 		Region: p.config.Region, Sharing: announcedSharing[p.selectSharing()], Logger: p.logger,
@@ -220,7 +222,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 	for _, runLoop := range []func(context.Context){
 		p.runPortMapping, p.runLANDiscovery, p.watchHostConditions, p.runUploadQuota,
 		p.heads.Run, p.switcher.Run, p.retention.Run, p.regenerator.Run, p.runContactSaving,
-		p.runPrefetch,
+		p.runPrefetch, p.runOverrideExport,
 	} {
 		loops.Go(func() { runLoop(ctx) })
 	}

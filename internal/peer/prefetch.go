@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/concurrency/backoff"
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
@@ -14,9 +15,10 @@ import (
 	"pkgswarm/internal/peer/prefetch"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/storage/store"
+	"pkgswarm/internal/transfer/mirror"
 )
 
-// dpkgPollInterval is the time between two checks of dpkg's status file.
+// dpkgPollInterval is the time between two checks of dpkg's status file and apt's configuration.
 const dpkgPollInterval = 5 * time.Second
 
 // prefetchInput summarizes everything that the result of a prefetch pass depends on.
@@ -25,6 +27,7 @@ type prefetchInput struct {
 	generation        uint64
 	usedIndexes       string
 	dpkgStatusModTime int64
+	aptModTime        int64
 }
 
 func (p *peer) readPrefetchInput() prefetchInput {
@@ -35,6 +38,9 @@ func (p *peer) readPrefetchInput() prefetchInput {
 	input.usedIndexes = strings.Join(p.listUsedIndexes(), "\n")
 	if info, err := os.Stat(p.config.DpkgStatusPath); err == nil {
 		input.dpkgStatusModTime = info.ModTime().UnixNano()
+	}
+	if system, isFound := aptconfig.FindSystem(p.config.DpkgStatusPath); isFound {
+		input.aptModTime = system.ReadChangeTime().UnixNano()
 	}
 	return input
 }
@@ -85,19 +91,23 @@ func (p *peer) selectPrefetchSuites(generation catalog.Reader) ([]prefetch.Suite
 	return prefetch.SelectSuites(generation, p.listUsedIndexes())
 }
 
-// prefetchUpgrades stores the newer versions of the installed packages.
+// prefetchUpgrades stores the packages of the next upgrade.
 func (p *peer) prefetchUpgrades(ctx context.Context) error {
-	suites, err := p.selectPrefetchSuites(p.catalog.Reader)
+	plan, err := p.planUpgrades(ctx)
 	if err != nil {
 		return err
 	}
-	paths, err := prefetch.ListUpgrades(ctx, p.config.DpkgStatusPath, suites, p.fetcher.ReadEntry)
+	entries, err := lookupLiveEntries(p.catalog.Reader, plan.Paths)
 	if err != nil {
 		return err
 	}
-	entries, err := lookupLiveEntries(p.catalog.Reader, paths)
-	if err != nil {
-		return err
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if plan.MaxRate > 0 {
+		p.addClientLimit(ctx, plan.MaxRate)
+	}
+	if plan.RequiresTLS {
+		ctx = mirror.RequireTLS(ctx)
 	}
 	return content.FetchEach(ctx, entries, func(ctx context.Context, entry index.Entry) error {
 		return store.IgnoreWithdrawn(p.fetcher.FetchEntry(ctx, entry))

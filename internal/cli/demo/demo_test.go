@@ -10,6 +10,7 @@ import (
 
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 func TestDemoUpgradesEveryMachineAndCleansUp(t *testing.T) {
@@ -51,4 +52,24 @@ func TestDemoUpgradesEveryMachineAndCleansUp(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDemoRunsOnAHostWithOnlyLoopback(t *testing.T) {
+	if _, err := exec.LookPath("apt-get"); err != nil {
+		t.Skip(err)
+	}
+	// The build may need the network, so it precedes the namespace.
+	const binaryVariable = "PKGSWARM_TEST_BINARY"
+	if os.Getenv(binaryVariable) == "" {
+		binary, err := testbed.BuildBinary(t.Context(), t.TempDir())
+		testcheck.RequireNoError(t, err)
+		t.Setenv(binaryVariable, binary)
+	}
+	testcheck.RunInNetworkNamespace(t, func(t *testing.T) {
+		testcheck.RequireNoError(t, Run(t.Context(), Config{
+			Binary: os.Getenv(binaryVariable), PeerCount: 2, PackageCount: 20, ArchiveSize: 1e6, GenerationCount: 2,
+			UseApt: true, Output: t.Output(),
+			ShowProgress: func(action func(control.ProgressFunc) error) error { return action(func(control.Progress) {}) },
+		}))
+	})
 }

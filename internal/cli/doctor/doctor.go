@@ -4,8 +4,6 @@ package doctor
 import (
 	"context"
 	"fmt"
-	"net/http"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -70,43 +68,6 @@ func RunChecks(ctx context.Context, stateDirectory string, system aptconfig.Syst
 		return append(findings, Finding{"daemon", Failure, fmt.Sprintf("the daemon of %s has the role %q", stateDirectory, status.Role), "pass a peer's --state-directory"})
 	}
 	return append(findings, checkGeneration(status), checkTrackers(status), checkReachability(status), checkClock(status, time.Now()), checkDisk(stateDirectory))
-}
-
-func checkApt(ctx context.Context, system aptconfig.System) Finding {
-	const enableFix = `run "pkgswarm apt enable"`
-	state, err := system.ReadState()
-	switch {
-	case err != nil:
-		return Finding{"apt", Failure, err.Error(), "correct that file, and " + enableFix}
-	case len(state.SourcesPaths) == 0:
-		return Finding{"apt", Failure, "no source uses the gateway", enableFix}
-	}
-	if err := probeGateway(ctx, state.GatewayAddress); err != nil {
-		return Finding{"apt", Failure, fmt.Sprintf("the gateway at %s does not answer: %v", state.GatewayAddress, err),
-			`start the peer, or run "pkgswarm apt enable --gateway HOST:PORT" with its address`}
-	}
-	if !state.HasCurrentSettings {
-		return Finding{"apt", Warning, "apt.conf.d/50pkgswarm is missing, modified or from another version", enableFix}
-	}
-	return Finding{"apt", OK, fmt.Sprintf("the gateway at %s serves %s", state.GatewayAddress, strings.Join(state.SourcesPaths, ", ")), ""}
-}
-
-func probeGateway(ctx context.Context, address string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/-/healthz", nil)
-	if err != nil {
-		return err
-	}
-	// Like apt, use no proxy.
-	client := http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
-	response, err := client.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("status %s", response.Status)
-	}
-	return nil
 }
 
 func checkGeneration(status peerStatus) Finding {

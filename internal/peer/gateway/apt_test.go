@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"io/fs"
 	"net"
 	"net/http"
@@ -17,6 +16,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/aptmethod"
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/testcheck"
 	"pkgswarm/internal/testing/workload"
@@ -24,14 +24,24 @@ import (
 
 const aptPackageCount = 40
 
-// aptFixture is the machine's real apt in a private root. Its source used a
-// mirror and was then switched to the gateway's address by [aptconfig.System.Enable].
+// runAptMethodIfRequested makes the test binary act as "pkgswarm apt method SCHEME".
+func runAptMethodIfRequested() {
+	if len(os.Args) == 4 && os.Args[1] == "apt" {
+		if err := aptmethod.Run(context.Background(), os.Args[3], os.Stdin, os.Stdout); err != nil {
+			panic(err)
+		}
+		os.Exit(0)
+	}
+}
+
+// aptFixture is the machine's real apt in a private root. Its source is a mirror, and its method asks the gateway.
 type aptFixture struct {
 	t                  *testing.T
 	workload           *workload.Archive
 	root               *testbed.AptRoot
 	archive            *fakeArchive
 	listener           *net.TCPListener
+	mirrorDirectory    string
 	mirrorRequestCount atomic.Int64
 }
 
@@ -44,6 +54,7 @@ func newAptFixture(t *testing.T) *aptFixture {
 	f := &aptFixture{t: t, archive: &fakeArchive{contents: map[string][]byte{}}, listener: listenLoopback(t)}
 	f.workload = workload.NewArchive(workload.NewArchiveConfig(1, aptPackageCount, 8<<20))
 	directory := t.TempDir()
+	f.mirrorDirectory = directory
 	testcheck.RequireNoError(t, workload.NewWriter(f.workload, directory).WriteGeneration(f.workload.AddGeneration(1)))
 	testcheck.RequireNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
@@ -56,16 +67,15 @@ func newAptFixture(t *testing.T) *aptFixture {
 		http.FileServer(http.Dir(directory)).ServeHTTP(writer, request)
 	}))
 	t.Cleanup(mirror.Close)
-	// After a refused connection, apt avoids that host name on every port.
-	mirrorURL := strings.Replace(mirror.URL, "127.0.0.1", "localhost", 1)
 
 	var err error
-	f.root, err = testbed.NewStockAptRoot(testbed.NewLoopbackHost(), t.TempDir(), f.workload.ExportKeyring(), mirrorURL)
+	f.root, err = testbed.NewStockAptRoot(testbed.NewLoopbackHost(), t.TempDir(), f.workload.ExportKeyring(), mirror.URL)
 	testcheck.RequireNoError(t, err)
-	sourceLine := fmt.Appendf(nil, "deb [signed-by=%s/etc/apt/archive.gpg] %s %s %s\n", f.root.Directory, mirrorURL, workload.Suite, workload.Component)
-	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(f.root.Directory, "etc/apt/sources.list"), sourceLine, 0o644))
-	testcheck.RequireNoError(t, f.root.SetInstalled(f.workload, f.workload.ListChangedFiles(f.workload.ListPackageIndexes(), 0, 1)))
-	_, err = aptconfig.System{Root: f.root.Directory}.Enable(f.listener.Addr().String(), []string{mirrorURL})
+	testcheck.RequireNoError(t, f.root.ExtendPeerTimeout())
+	programPath, err := os.Executable()
+	testcheck.RequireNoError(t, err)
+	settings := aptconfig.Settings{GatewayAddress: f.listener.Addr().String(), ArchiveURLs: []string{mirror.URL}}
+	_, err = aptconfig.System{Root: f.root.Directory}.Enable(programPath, settings)
 	testcheck.RequireNoError(t, err)
 	return f
 }
@@ -79,6 +89,8 @@ func (f *aptFixture) runUpdate() {
 // runUpgrade downloads and verifies every package.
 func (f *aptFixture) runUpgrade() {
 	f.t.Helper()
+	installed := f.workload.ListChangedFiles(f.workload.ListPackageIndexes(), 0, 1)
+	testcheck.RequireNoError(f.t, f.root.SetInstalled(f.workload, installed))
 	_, err := f.root.RunAptGet(f.t.Context(), "--download-only", "upgrade")
 	testcheck.RequireNoError(f.t, err)
 	testcheck.RequireNoError(f.t, f.root.VerifyDownloads(f.workload, f.workload.ListChangedFiles(f.workload.ListPackageIndexes(), 1, 2)))
@@ -92,7 +104,21 @@ func (f *aptFixture) expectMirrorRequestCount(expected int64) {
 }
 
 func TestAptRevealsItsWholeListBeforeAnyPackageArrives(t *testing.T) {
+	newAptFixture(t).expectWholeListFirst()
+}
+
+func TestAptOfAContainerRevealsItsWholeListBeforeAnyPackageArrives(t *testing.T) {
 	f := newAptFixture(t)
+	_, err := aptconfig.System{Root: f.root.Directory}.Disable()
+	testcheck.RequireNoError(t, err)
+	gatewayURL := "http://" + f.listener.Addr().String()
+	_, err = testbed.NewStockAptRoot(f.root.Host, f.root.Directory, f.workload.ExportKeyring(), gatewayURL)
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, f.root.AddContainerSettings())
+	f.expectWholeListFirst()
+}
+
+func (f *aptFixture) expectWholeListFirst() {
 	var openedPaths sync.Map
 	var packageCount atomic.Int64
 	allOpened := make(chan struct{})
@@ -105,14 +131,14 @@ func TestAptRevealsItsWholeListBeforeAnyPackageArrives(t *testing.T) {
 		}
 		return waitForSignal(ctx, allOpened)
 	}
-	serveArchive(t, f.listener, f.archive, Config{})
+	serveArchive(f.t, f.listener, f.archive, Config{})
 	f.runUpdate()
 	f.runUpgrade()
 	f.expectMirrorRequestCount(0)
 }
 
 func TestAptUsesTheMirrorWithoutRetriesWhenEveryPackageFails(t *testing.T) {
-	for name, failure := range map[string]error{"404": ErrNotFound, "503": errFetchFailed} {
+	for name, failure := range map[string]error{"404": ErrNotFound, "503": errFetchFailed, "504": ErrNoMirror} {
 		t.Run(name, func(t *testing.T) {
 			f := newAptFixture(t)
 			var failureCount atomic.Int64
@@ -132,6 +158,34 @@ func TestAptUsesTheMirrorWithoutRetriesWhenEveryPackageFails(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAptWaitsForOtherPeersIfNoMirrorHasThePackages(t *testing.T) {
+	f := newAptFixture(t)
+	testcheck.RequireNoError(t, os.RemoveAll(filepath.Join(f.mirrorDirectory, "pool")))
+	var refusedPaths sync.Map
+	f.archive.onOpen = func(_ context.Context, path string) error {
+		if _, isRepeated := refusedPaths.LoadOrStore(path, true); !isRepeated && strings.HasSuffix(path, ".deb") {
+			return ErrNoMirror
+		}
+		return nil
+	}
+	serveArchive(t, f.listener, f.archive, Config{})
+	f.runUpdate()
+	f.runUpgrade()
+	f.expectMirrorRequestCount(aptPackageCount)
+}
+
+func TestAptUsesTheMirrorWhenTheGatewaySendsWrongBytes(t *testing.T) {
+	f := newAptFixture(t)
+	for path, content := range f.archive.contents {
+		if strings.HasSuffix(path, ".deb") {
+			content[len(content)-1] ^= 1
+		}
+	}
+	serveArchive(t, f.listener, f.archive, Config{})
+	f.runUpdate()
+	f.runUpgrade()
 }
 
 func TestAptUsesTheMirrorWhenTheGatewayIsStopped(t *testing.T) {

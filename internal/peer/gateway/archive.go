@@ -10,6 +10,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"pkgswarm/internal/aptmethod"
 )
 
 // ErrNotFound reports that a path is unknown, or that no source has its
@@ -24,6 +26,8 @@ type Archive interface {
 	// valid until the file is closed. The gateway calls Open concurrently for
 	// every pipelined request as soon as it arrives.
 	Open(ctx context.Context, path string) (File, error)
+	// OpenForApt is like Open for a request of the apt method. It may return an [UncompressedFile].
+	OpenForApt(ctx context.Context, request aptmethod.Request) (File, error)
 }
 
 // File is immutable content that may still be arriving. One goroutine uses it

@@ -13,9 +13,14 @@ import (
 	"go.uber.org/goleak"
 
 	"pkgswarm/internal/format/index"
+
+	"pkgswarm/internal/aptmethod"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	runAptMethodIfRequested()
+	goleak.VerifyTestMain(m)
+}
 
 const testTimeout = 60 * time.Second
 
@@ -123,4 +128,8 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+func (a *fakeArchive) OpenForApt(ctx context.Context, request aptmethod.Request) (File, error) {
+	return a.Open(ctx, request.Path)
 }

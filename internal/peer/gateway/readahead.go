@@ -43,12 +43,12 @@ type fileOpening struct {
 	err  error
 }
 
-func (g *gateway) startOpening(ctx context.Context, path string) *fileOpening {
+func (g *gateway) startOpening(ctx context.Context, request *http.Request) *fileOpening {
 	ctx, cancel := context.WithCancel(ctx)
 	opening := &fileOpening{cancel: cancel, done: make(chan struct{})}
 	go func() {
 		defer close(opening.done)
-		opening.file, opening.err = g.Archive.Open(ctx, path)
+		opening.file, opening.err = g.openFile(ctx, request)
 	}()
 	return opening
 }
@@ -146,9 +146,9 @@ func (c *readAheadConn) readRequests(headers chan<- []byte) (isHalfClosed bool) 
 			queued.route = routeRequest(request, requestIndex)
 			if queued.route == routeRedirect {
 				// apt repeats this request only after its next response. Fetch the file meanwhile.
-				defer c.gateway.startOpening(ctx, getArchivePath(request)).close()
+				defer c.gateway.startOpening(ctx, request).close()
 			} else if queued.route == routeFile && c.gateway.readAheadSlots.TryAcquire(1) {
-				queued.opening = c.gateway.startOpening(ctx, getArchivePath(request))
+				queued.opening = c.gateway.startOpening(ctx, request)
 			}
 		}
 		select {

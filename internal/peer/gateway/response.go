@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"pkgswarm/internal/aptmethod"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/transfer/demand"
 )
@@ -24,7 +25,7 @@ var pieceBufferPool = sync.Pool{New: func() any { return new([index.MaxPieceSize
 func (g *gateway) serveFile(connection *readAheadConn, writer http.ResponseWriter, request *http.Request, opening *fileOpening) {
 	path := getArchivePath(request)
 	if opening == nil {
-		opening = g.startOpening(connection.ctx, path)
+		opening = g.startOpening(connection.ctx, request)
 		defer opening.close()
 	}
 	ctx, cancel := context.WithCancelCause(connection.ctx)
@@ -70,11 +71,7 @@ func (g *gateway) serveFile(connection *readAheadConn, writer http.ResponseWrite
 	// With a body, apt would retry for 7 s before it tries the next mirror.
 	extendDeadlines()
 	clear(writer.Header())
-	if errors.Is(err, ErrNotFound) {
-		writer.WriteHeader(http.StatusNotFound)
-	} else {
-		writer.WriteHeader(http.StatusServiceUnavailable)
-	}
+	sendError(writer, err)
 }
 
 // fileResponse is both the content and the response writer of one call of
@@ -118,6 +115,9 @@ func (r *fileResponse) sendFile(request *http.Request, opening *fileOpening) err
 		request.Header.Del("Range")
 	}
 	r.Header().Set("Content-Type", "application/octet-stream")
+	if _, isUncompressed := r.file.(UncompressedFile); isUncompressed {
+		r.Header().Set(aptmethod.UncompressedHeader, "true")
+	}
 	http.ServeContent(r, request, "", r.file.ModTime(), io.NewSectionReader(r, 0, r.file.Size()))
 	if r.err == nil && r.file.Size() == 0 {
 		r.err = r.file.WaitComplete(r.ctx)

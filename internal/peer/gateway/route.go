@@ -38,6 +38,8 @@ func routeRequest(request *http.Request, requestIndex int) route {
 	switch name := path.Base(archivePath); {
 	case request.Method != http.MethodGet && request.Method != http.MethodHead, request.ContentLength != 0:
 		return routeRefusal
+	case isFromAptMethod(request):
+		return routeFile
 	case archivePath == "", strings.HasPrefix(request.URL.Path, adminPrefix):
 		return routeAdmin
 	case name == "InRelease", name == "Release", name == "Release.gpg":
@@ -49,7 +51,9 @@ func routeRequest(request *http.Request, requestIndex int) route {
 	}
 }
 
-func isFromApt(request *http.Request) bool { return strings.Contains(request.UserAgent(), "APT-HTTP") }
+func isFromApt(request *http.Request) bool {
+	return isFromAptMethod(request) || strings.Contains(request.UserAgent(), "APT-HTTP")
+}
 
 // getArchivePath returns the request's path relative to the archive root. It never contains "..".
 func getArchivePath(request *http.Request) string {

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// DefaultStallTimeout is below the 120 s timeout in aptconfig.Settings, because
-	// apt repeats a request eight times after its own timeout before it fails over.
+	// DefaultStallTimeout is below the 120 s timeout that docs/guides/fleet.md gives to containers,
+	// because apt repeats a request eight times after its own timeout.
 	DefaultStallTimeout = 100 * time.Second
 
 	// maxConnectionCount limits client connections. Further ones are closed at once.

@@ -3,24 +3,27 @@ package testbed
 import (
 	"context"
 	"fmt"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 
-	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/testing/workload"
 )
 
-// aptConfigFormat confines apt and dpkg to the directory that is its only argument.
-const aptConfigFormat = `Dir "%[1]s/";
+// aptRootFormat confines apt to the directory that is its only argument.
+const aptRootFormat = `Dir "%[1]s/";
 Dir::State::status "%[1]s/var/lib/dpkg/status";
-APT::Architecture "` + workload.Architecture + `";
+`
+
+// aptSettingsFormat confines dpkg to that directory. With AddrConfig, apt
+// would not connect to 127.0.0.1 on a host that has no other IPv4 address.
+const aptSettingsFormat = `APT::Architecture "` + workload.Architecture + `";
 APT::Architectures { "` + workload.Architecture + `"; };
 APT::Sandbox::User "root";
-Acquire::ForceIPv4 "true";
+Acquire::Connect::AddrConfig "false";
 Acquire::EnableSrvRecords "false";
-DPkg::Options { "--root=%[1]s"; "--log=%[1]s/var/log/dpkg.log"; "--force-not-root"; "--force-script-chrootless"; "--force-architecture"; };
+DPkg::Options { "--root=%[1]s"; "--log=%[1]s/var/log/dpkg.log"; };
+DPkg::Options { "--force-not-root"; "--force-script-chrootless"; "--force-architecture"; };
 `
 
 // AptRoot is a private directory tree for the machine's real apt and dpkg. It needs no privileges.
@@ -30,35 +33,32 @@ type AptRoot struct {
 	Directory string
 }
 
-// NewAptRoot creates an apt root beside the peer's state directory, with the
-// shipped configuration: the peer's gateway first, then fallbackMirrors. Its
-// source is [workload.Suite], verified with the OpenPGP keys in keyring.
+// NewAptRoot creates an apt root beside the peer's state directory, and runs "pkgswarm apt enable" on it.
+// Its source is the first of fallbackMirrors, or else the peer's gateway as a plain mirror.
 func (n *Node) NewAptRoot(keyring []byte, fallbackMirrors ...*Mirror) (*AptRoot, error) {
-	var mirrorURLs []string
-	for _, mirror := range fallbackMirrors {
-		url := mirror.URL()
-		if address := netip.MustParseAddrPort(mirror.Address); address.Addr() == loopbackAddress {
-			// After a refused connection, apt avoids that host name on every port.
-			url = fmt.Sprintf("http://localhost:%d/", address.Port())
-		}
-		mirrorURLs = append(mirrorURLs, url)
+	sourceURL := "http://" + n.GatewayAddress + "/"
+	if len(fallbackMirrors) > 0 {
+		sourceURL = fallbackMirrors[0].URL()
 	}
-	return createAptRoot(n.Host, n.StateDirectory+"-apt", keyring, aptconfig.Settings, aptconfig.FormatMirrorList(n.GatewayAddress, mirrorURLs))
+	root, err := NewStockAptRoot(n.Host, n.StateDirectory+"-apt", keyring, sourceURL)
+	if err != nil {
+		return nil, err
+	}
+	_, err = n.Host.RunCommand(NewCommand(context.Background(), n.Binary, "apt", "enable",
+		"--apt-root", root.Directory, "--gateway", n.GatewayAddress, "--archive-url", sourceURL))
+	return root, err
 }
 
-// NewStockAptRoot creates an apt root that uses only serverURL, with apt's default settings.
+// NewStockAptRoot creates an apt root with apt's default settings. Its source
+// is [workload.Suite] at serverURL, verified with the OpenPGP keys in keyring.
 func NewStockAptRoot(host *Host, directory string, keyring []byte, serverURL string) (*AptRoot, error) {
-	return createAptRoot(host, directory, keyring, "", serverURL+"\n")
-}
-
-func createAptRoot(host *Host, directory string, keyring []byte, settings, mirrorList string) (*AptRoot, error) {
-	const keyringPath, mirrorListPath = "etc/apt/archive.gpg", "etc/apt/swarm.list"
-	sourceLine := aptconfig.FormatSourceLine(filepath.Join(directory, mirrorListPath), filepath.Join(directory, keyringPath), workload.Suite, workload.Component)
+	const keyringPath = "etc/apt/archive.gpg"
+	sourceLine := fmt.Sprintf("deb [signed-by=%s] %s %s %s\n",
+		filepath.Join(directory, keyringPath), serverURL, workload.Suite, workload.Component)
 	return &AptRoot{Host: host, Directory: directory}, writeFiles(directory, map[string]string{
-		"apt.conf":                        fmt.Sprintf(aptConfigFormat, directory),
+		"apt.conf":                        fmt.Sprintf(aptRootFormat, directory),
 		keyringPath:                       string(keyring),
-		mirrorListPath:                    mirrorList,
-		"etc/apt/apt.conf.d/50pkgswarm":   settings,
+		"etc/apt/apt.conf.d/10testbed":    fmt.Sprintf(aptSettingsFormat, directory),
 		"etc/apt/sources.list":            sourceLine,
 		"etc/apt/preferences.d/":          "",
 		"etc/apt/sources.list.d/":         "",
@@ -67,6 +67,20 @@ func createAptRoot(host *Host, directory string, keyring []byte, settings, mirro
 		"var/lib/dpkg/status":             "",
 		"var/log/apt/":                    "",
 	})
+}
+
+// ExtendPeerTimeout keeps apt from using its mirror only because the host is overloaded.
+func (r *AptRoot) ExtendPeerTimeout() error {
+	const setting = "Acquire::pkgswarm::Timeout \"600\";\n"
+	return writeFiles(r.Directory, map[string]string{"etc/apt/apt.conf.d/20timeout": setting})
+}
+
+// AddContainerSettings adds the settings of docs/guides/fleet.md for a source that is a gateway.
+func (r *AptRoot) AddContainerSettings() error {
+	const settings = `Acquire::http { Timeout "120"; Pipeline-Depth "1000"; };
+Acquire::Max-Pipeline-Depth "1000";
+`
+	return writeFiles(r.Directory, map[string]string{"etc/apt/apt.conf.d/30gateway": settings})
 }
 
 // writeFiles creates contents, keyed by relative path, under directory. A path with a final slash is a directory.

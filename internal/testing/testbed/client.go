@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// pipelineDepth is the value of Pipeline-Depth in aptconfig.Settings.
+	// pipelineDepth equals aptconfig.MaxPipelineDepth.
 	pipelineDepth     = 1000
 	maxInReleaseSize  = 1 << 20
 	compareBufferSize = 64 << 10
@@ -37,7 +37,7 @@ func (e StatusError) Error() string {
 	return fmt.Sprintf("expected status 200, actual %d", e.StatusCode)
 }
 
-// Client sends the requests that apt sends with aptconfig.Settings, and verifies
+// Client sends the requests that apt sends to a plain mirror, and verifies
 // every byte. Unlike apt, it neither retries nor fails over to a mirror.
 type Client struct {
 	Host *Host

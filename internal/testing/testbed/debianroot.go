@@ -58,6 +58,7 @@ func NewDebianRoot(ctx context.Context, suite, directory string, sharedDirectori
 		"etc/apt/preferences.d/":  "",
 		"etc/apt/sources.list.d/": "",
 		"var/lib/dpkg/status":     "",
+		"var/lib/dpkg/updates/":   "",
 	}
 	addMount := func(source, target string) {
 		contents["fstab"] += fmt.Sprintln(source, filepath.Join(image, target), "none rbind,X-mount.mkdir")

@@ -61,9 +61,12 @@ func TestClientSendsTheSameRequestsAsApt(t *testing.T) {
 		taken, requests = requests, nil
 		return taken
 	}
-	node := &Node{Host: mirror.Host, GatewayAddress: mirror.Address, StateDirectory: filepath.Join(t.TempDir(), "peer")}
-	root, err := node.NewAptRoot(archive.ExportKeyring())
+	node := &Node{Host: mirror.Host, GatewayAddress: mirror.Address}
+	root, err := NewStockAptRoot(mirror.Host, t.TempDir(), archive.ExportKeyring(), mirror.URL())
 	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, root.AddContainerSettings())
+	const useUncompressed = `Acquire::IndexTargets::deb::Packages::CompressionTypes "uncompressed";`
+	testcheck.RequireNoError(t, writeFiles(root.Directory, map[string]string{"etc/apt/apt.conf": useUncompressed}))
 	installed := archive.ListPackageIndexes()
 	changedFiles := archive.ListChangedFiles(installed, 1, 2)
 	testcheck.RequireNoError(t, root.SetInstalled(archive, archive.ListChangedFiles(installed, 0, 1)))

@@ -1,0 +1,239 @@
+package e2e
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
+)
+
+// mirrorUse is what the archive's mirrors must receive from the apt that uses pkgswarm.
+type mirrorUse int
+
+const (
+	noRequests mirrorUse = iota
+	stockRequests
+	anyRequests
+)
+
+// aptScenario is one configuration of apt and one state of the peer. Its strings are shell scripts.
+type aptScenario struct {
+	// setup runs before enable, and edit after the first update.
+	setup, edit string
+	// enable defaults to enableApt.
+	enable        string
+	extraCommands []string
+	// expectsFailure is set if some command fails with stock apt.
+	expectsFailure bool
+	isIPv6Only     bool
+	peerFlags      []string
+	// publish defaults to publishing generation 2, which is in the archive directory.
+	publish   func(*aptComparison)
+	mirrorUse mirrorUse
+}
+
+const (
+	enableApt          = "pkgswarm apt enable --swarm $SWARM --gateway $GATEWAY"
+	useDefaultTimeout  = "rm apt.conf.d/20timeout"
+	addOtherSuites     = "printf \"deb [$KEY] $MIRROR %s main\\n\" backports detached >>sources.list\n"
+	useTLSMirror       = `echo "deb [$KEY] $TLS_MIRROR stable main" >sources.list`
+	useFixedProxy      = `echo "Acquire::http::Proxy \"$PROXY\";" >apt.conf`
+	definePinFunction  = "add_pin() { printf 'Package: %s\\nPin: %s\\nPin-Priority: %s\\n\\n' \"$@\" >>preferences; }\n"
+	useLocalMirrorList = `printf '%s\tpriority:%d\n' $UNLISTED_MIRROR 1 $MIRROR 2 >mirrors.txt
+		echo "deb [$KEY] mirror+file:///etc/apt/mirrors.txt stable main" >sources.list`
+	useAuthConf = `echo "deb [$KEY] $PRIVATE_MIRROR stable main" >sources.list
+		echo "deb [$KEY] $VENDOR/private stable main" >sources.list.d/vendor.list
+		printf 'machine %s login user password secret\n' $PRIVATE_MIRROR $VENDOR >auth.conf; chmod 600 auth.conf`
+	useDetectedProxy = `printf '#!/bin/sh\necho %s\n' $PROXY >detect; chmod +x detect
+		echo 'Acquire::http::Proxy-Auto-Detect "/etc/apt/detect";' >apt.conf`
+)
+
+// comparedCommands run after generation 2 has reached the mirrors.
+var comparedCommands = []string{
+	"apt-get update --error-on=any",
+	"for path in /var/lib/apt/lists/*_*; do echo $path; /usr/lib/apt/apt-helper cat-file $path | sha256sum; done",
+	"apt-cache policy; apt-cache policy $(apt-cache pkgnames | sort); apt-get -s upgrade; apt-get -s dist-upgrade",
+	"apt-get --yes --allow-downgrades --download-only dist-upgrade",
+	"find /var/cache/apt/archives /var/lib/apt/lists/partial -type f -size +0 | sort | xargs sha256sum",
+	"apt-get update",
+}
+
+var aptScenarios = map[string]aptScenario{
+	"one-line source": {extraCommands: []string{"cd /tmp; apt-get -qq download held; sha256sum *.deb"}},
+	"deb822 source with several suites": {setup: `rm sources.list
+		printf '%s\n' 'Types: deb deb-src' "URIs: $MIRROR" 'Suites: stable backports detached' 'Components: main' \
+			'Signed-By: /etc/apt/key.gpg' >sources.list.d/lanthorn.sources`},
+	"one-line deb-src": {
+		setup:         `echo "deb-src [$KEY] $MIRROR stable main" >>sources.list`,
+		extraCommands: []string{"cd /tmp; apt-get -qq --download-only source tool; sha256sum tool_*"},
+	},
+	"mirror list": {setup: useLocalMirrorList},
+	"https": {
+		setup: useTLSMirror, enable: enableApt + " --archive-url $TLS_MIRROR", mirrorUse: anyRequests,
+	},
+	"credentials in the URI": {
+		setup:  `echo "deb [$KEY] http://user:secret@$PRIVATE_MIRROR_ADDRESS stable main" >sources.list`,
+		enable: enableApt + " --archive-url http://user:secret@$PRIVATE_MIRROR_ADDRESS; ! grep -r secret apt.conf.d",
+	},
+	"credentials in auth.conf": {setup: useAuthConf, enable: enableApt + " --archive-url $PRIVATE_MIRROR"},
+	"fixed proxy":              {setup: useFixedProxy},
+	"detected proxy":           {setup: useDetectedProxy},
+	"pins by origin":           {setup: definePinFunction + `add_pin '*' 'origin ""' 1001; add_pin '*' 'origin 127.0.0.1' 400`},
+	"pins by release and version": {setup: addOtherSuites + definePinFunction + `add_pin pinned 'version 1.*' 990
+		add_pin patched 'release o=Lanthorn,a=stable' 1001; add_pin '*' 'release l=Testing' -1
+		add_pin '/^to/' 'release n=backports-codename,c=main' 600`},
+	"Default-Release": {setup: addOtherSuites + `echo 'APT::Default-Release "stable";' >apt.conf`},
+	"several architectures": {
+		setup:         `echo 'APT::Architectures { "i386"; };' >apt.conf`,
+		extraCommands: []string{"apt-get -qq --download-only install library:i386; sha256sum /var/cache/apt/*/*.deb"},
+	},
+	"compressed lists":   {setup: `echo 'Acquire::GzipIndexes "true";' >apt.conf`},
+	"no by-hash":         {setup: `echo 'Acquire::By-Hash "no"; Acquire::PDiffs "false";' >apt.conf`},
+	"umask 077":          {enable: "umask 077; " + enableApt},
+	"IPv6 only":          {isIPv6Only: true},
+	"sources edited":     {edit: `echo "deb [$KEY] $MIRROR stable main" >sources.list;` + addOtherSuites},
+	"sources modernized": {edit: "grep ^12 ../debian_version || { apt -y modernize-sources; ls sources.list.bak; }"},
+	"suite that does not exist": {
+		edit: `echo "deb [$KEY] $MIRROR absent main" >>sources.list`, expectsFailure: true, mirrorUse: anyRequests,
+	},
+	"misbehaving third parties": {
+		edit:           `printf "deb [$KEY] $VENDOR/%s stable main\n" redirect unavailable portal absent >>sources.list`,
+		expectsFailure: true,
+	},
+	"http disabled by the administrator": {
+		edit: `echo 'Dir::Bin::Methods::http "false";' >apt.conf.d/01tor`, expectsFailure: true,
+	},
+	"unattended-upgrades": {
+		setup: addOtherSuites + `echo 'Unattended-Upgrade::Origins-Pattern { "site=127.0.0.1,a=stable"; };
+			Unattended-Upgrade { OnlyOnACPower "false"; Skip-Updates-On-Metered-Connections "false"; };' >apt.conf`,
+		extraCommands: []string{"apt-get clean; unattended-upgrade --download-only; sha256sum /var/cache/apt/*/*.deb"},
+	},
+
+	"disabled":       {edit: "pkgswarm apt disable", extraCommands: []string{"find . | sort"}, mirrorUse: stockRequests},
+	"binary deleted": {edit: "rm /usr/local/bin/pkgswarm", publish: stopPeerAndPublish, mirrorUse: stockRequests},
+	"stopped":        {publish: stopPeerAndPublish, mirrorUse: stockRequests},
+	"stopped, with credentials and a proxy": {
+		setup: useAuthConf + "\n" + useDetectedProxy, enable: enableApt + " --archive-url $PRIVATE_MIRROR",
+		publish: stopPeerAndPublish, mirrorUse: stockRequests,
+	},
+	"stopped, with https": {
+		setup: useTLSMirror, enable: enableApt + " --archive-url $TLS_MIRROR",
+		publish: stopPeerAndPublish, mirrorUse: stockRequests,
+	},
+	"hung": {setup: useLocalMirrorList, edit: useDefaultTimeout, mirrorUse: stockRequests, publish: func(c *aptComparison) {
+		c.peer.Pause()
+		c.publishDirectory()
+	}},
+	"cut off": {setup: useFixedProxy, edit: useDefaultTimeout, publish: cutOffPeer, mirrorUse: stockRequests},
+	"cut off, and the mirror is down": {
+		edit: useDefaultTimeout, expectsFailure: true, mirrorUse: stockRequests, publish: func(c *aptComparison) {
+			cutOffPeer(c)
+			c.Mirrors[0].SetMiddleware(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+				c.recordRequest("MIRROR", request)
+				writer.WriteHeader(http.StatusBadGateway)
+			})
+		},
+	},
+	"behind": {
+		peerFlags: []string{"--mirror-check-interval=100ms"}, mirrorUse: stockRequests, publish: func(c *aptComparison) {
+			c.requireNoError(c.SyncMirrors(c.ctx))
+			c.waitForStatusCode(c.peer, workload.InReleasePath, http.StatusServiceUnavailable)
+		},
+	},
+	"outside the rollout": {mirrorUse: stockRequests, publish: func(c *aptComparison) {
+		c.runCommand(c.Origin, "roster", "set-rollout", "0")
+		c.waitForStatusCode(c.peer, workload.InReleasePath, http.StatusServiceUnavailable)
+		c.publishDirectory()
+	}},
+	"full": {peerFlags: []string{"--max-store-size=300kB"}, mirrorUse: anyRequests},
+}
+
+func stopPeerAndPublish(c *aptComparison) {
+	c.requireNoError(c.peer.Stop())
+	c.publishDirectory()
+}
+
+// cutOffPeer updates the mirrors while no server answers the peer or closes its connections.
+func cutOffPeer(c *aptComparison) {
+	c.Origin.Pause()
+	c.Trackers[0].Pause()
+	c.mu.Lock()
+	c.blocksPeer = true
+	c.mu.Unlock()
+	c.requireNoError(c.SyncMirrors(c.ctx))
+}
+
+func TestAptBehavesAsWithoutPkgswarm(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range aptScenarios {
+		t.Run(name, scenario.compareMachines)
+	}
+}
+
+// compareMachines runs the same commands with and without pkgswarm, on each version of apt.
+func (scenario aptScenario) compareMachines(t *testing.T) {
+	c := startAptComparison(t, scenario.isIPv6Only)
+	c.peer.Flags = append(c.peer.Flags, scenario.peerFlags...)
+	c.requireNoError(c.peer.Start(c.ctx))
+	var pairs [][2]*aptMachine
+	for _, suite := range testbed.DebianSuites {
+		stock := c.newMachine("stock", suite, scenario.setup)
+		enabled := c.newMachine("pkgswarm", suite, scenario.setup+"\n"+cmp.Or(scenario.enable, enableApt))
+		for _, m := range []*aptMachine{stock, enabled} {
+			m.requireSuccess("apt-get update --error-on=any\n" + scenario.edit)
+			m.takeRequests()
+		}
+		pairs = append(pairs, [2]*aptMachine{stock, enabled})
+	}
+	c.copyGeneration("2")
+	if scenario.publish == nil {
+		c.publishDirectory()
+	} else {
+		scenario.publish(c)
+	}
+	var comparisons sync.WaitGroup
+	for _, pair := range pairs {
+		comparisons.Go(func() { scenario.comparePair(t, pair[0], pair[1]) })
+	}
+	comparisons.Wait()
+}
+
+func (scenario aptScenario) comparePair(t *testing.T, stock, enabled *aptMachine) {
+	expectEqual := func(name, expected, actual string) {
+		if expected != actual {
+			t.Errorf("%s: %s: expected\n%s\nactual\n%s", enabled.name, name, expected, actual)
+		}
+	}
+	commands := slices.Concat(comparedCommands, scenario.extraCommands)
+	expectedTranscript := stock.recordTranscript(commands)
+	for commandIndex, actual := range enabled.recordTranscript(commands) {
+		expectEqual("command", expectedTranscript[commandIndex], actual)
+	}
+	isFailure := func(entry string) bool {
+		return !strings.HasSuffix(entry, "exit code 0") || strings.Contains(entry, "unsandboxed")
+	}
+	if slices.ContainsFunc(expectedTranscript, isFailure) != scenario.expectsFailure {
+		t.Errorf("%s: expected failure: %t, actual\n%s",
+			stock.name, scenario.expectsFailure, strings.Join(expectedTranscript, "\n"))
+	}
+
+	expectedForArchive, expectedForOthers := stock.takeRequests()
+	actualForArchive, actualForOthers := enabled.takeRequests()
+	expectEqual("requests for other repositories", expectedForOthers, actualForOthers)
+	switch scenario.mirrorUse {
+	case noRequests:
+		for request := range strings.Lines(actualForArchive) {
+			// This suite has only Release and Release.gpg, and apt gets every error from its mirror.
+			if !strings.Contains(request, "/detached/InRelease") {
+				expectEqual("request for the archive", "none", request)
+			}
+		}
+	case stockRequests:
+		expectEqual("requests for the archive", expectedForArchive, actualForArchive)
+	}
+}

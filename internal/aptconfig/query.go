@@ -1,0 +1,95 @@
+package aptconfig
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// querySettings keeps apt from writing files, taking locks and running hooks.
+const querySettings = `Dir::Cache::pkgcache ""; Dir::Cache::srcpkgcache ""; Dir::Log "/dev/null";
+Debug::NoLocking "true";
+#clear AptCli::Hooks;
+`
+
+// IndexTarget is an index that "apt update" downloads if the repository has it.
+type IndexTarget struct {
+	// Identifier is the kind of the index, such as "Packages".
+	Identifier string
+	// RepositoryURI is the URI of the source, and URI that of the uncompressed index.
+	RepositoryURI, URI string
+	// MetaKey is the index's path relative to its Release file.
+	MetaKey string
+	// ListPath is where apt keeps the uncompressed index.
+	ListPath string
+}
+
+// ReadConfiguration returns apt's effective configuration.
+func (s System) ReadConfiguration(ctx context.Context) (Configuration, error) {
+	items, err := s.runQuery(ctx, "apt-config", "dump", "--no-empty", "--format=%F=%V%n")
+	return ParseConfiguration(items), err
+}
+
+// ListIndexTargets returns the indexes of every source.
+func (s System) ListIndexTargets(ctx context.Context) ([]IndexTarget, error) {
+	const format = "--format=$(IDENTIFIER)\t$(REPO_URI)\t$(URI)\t$(METAKEY)\t$(FILENAME)"
+	lines, err := s.runQuery(ctx, "apt-get", "indextargets", "--no-release-info", format)
+	var targets []IndexTarget
+	for _, line := range lines {
+		if fields := strings.Split(line, "\t"); len(fields) == 5 {
+			targets = append(targets, IndexTarget{fields[0], fields[1], fields[2], fields[3], fields[4]})
+		}
+	}
+	return targets, err
+}
+
+// ListUpgradeURIs returns what "apt full-upgrade" would download if its package lists were those in listsPath.
+func (s System) ListUpgradeURIs(ctx context.Context, listsPath string) ([]string, error) {
+	lines, err := s.runQuery(ctx, "apt-get", "dist-upgrade", "--print-uris", "-qq", "--allow-downgrades",
+		"--allow-remove-essential", "--allow-unauthenticated", "--option=Dir::State::lists="+listsPath)
+	var uris []string
+	for _, line := range lines {
+		if quoted, isURI := strings.CutPrefix(line, "'"); isURI {
+			uri, _, _ := strings.Cut(quoted, "' ")
+			uris = append(uris, uri)
+		}
+	}
+	return uris, err
+}
+
+// runQuery runs one of apt's programs on the system, and returns the lines of its output.
+func (s System) runQuery(ctx context.Context, program string, arguments ...string) ([]string, error) {
+	// apt reads APT_CONFIG before apt.conf.d, and --config-file after it.
+	command := exec.CommandContext(ctx, program, append(arguments, "--config-file=/proc/self/fd/3")...)
+	command.Env = os.Environ()
+	contents := []string{querySettings}
+	if s.Root != "/" {
+		command.Env = append(command.Env, "APT_CONFIG=/proc/self/fd/4")
+		const rootFormat = "Dir \"%s/\"; Dir::State::status \"%s\";\n"
+		contents = append(contents, fmt.Sprintf(rootFormat, s.Root, s.resolvePath(dpkgStatusPath)))
+	}
+	for _, content := range contents {
+		descriptor, err := unix.MemfdCreate("apt.conf", unix.MFD_CLOEXEC)
+		if err != nil {
+			return nil, fmt.Errorf("create the configuration of %s: %w", program, err)
+		}
+		file := os.NewFile(uintptr(descriptor), "apt.conf")
+		defer file.Close()
+		if _, err := file.WriteString(content); err != nil {
+			return nil, err
+		}
+		command.ExtraFiles = append(command.ExtraFiles, file)
+	}
+	var errorOutput bytes.Buffer
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	if err != nil {
+		return nil, fmt.Errorf("%s %s: %w: %s", program, arguments[0], err, bytes.TrimSpace(errorOutput.Bytes()))
+	}
+	return strings.Split(string(output), "\n"), nil
+}

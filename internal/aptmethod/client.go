@@ -1,0 +1,167 @@
+package aptmethod
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"pkgswarm/internal/aptconfig"
+)
+
+const (
+	// maxConnectionFailureCount lets a download survive one restart of the peer.
+	maxConnectionFailureCount = 2
+	// healthChecksPerTimeout is the number of health checks within the peer timeout.
+	healthChecksPerTimeout = 4
+)
+
+var errReleaseRefused = errors.New("the peer refused a release file")
+
+// gatewayClient pipelines downloads on one connection, so that the peer learns apt's whole list at once.
+type gatewayClient struct {
+	address string
+	// timeout limits the time in which the peer sends no data and passes no health check.
+	timeout   time.Duration
+	downloads chan *download
+	// handleResponse takes ownership of the download, unless it returns an error, which ends the connection.
+	handleResponse func(*download, *http.Response) error
+	// handleFailure receives each download that the peer will not deliver.
+	handleFailure func(*download)
+}
+
+// repeatDownload queues d without blocking.
+func (c *gatewayClient) repeatDownload(d *download) { go func() { c.downloads <- d }() }
+
+// runDownloads uses the peer until it is stopped, hung or not current. Every later download fails at once.
+func (c *gatewayClient) runDownloads(ctx context.Context) {
+	// apt runs one method for each host. An abstract socket tells the others not to wait for the peer again.
+	markerAddress := fmt.Sprint("@pkgswarm-unusable-", os.Getppid())
+	for {
+		first := <-c.downloads
+		if marker, err := net.Dial("unixgram", markerAddress); err == nil {
+			marker.Close()
+			c.handleFailure(first)
+			break
+		}
+		if isUsable := c.useConnection(ctx, first); !isUsable {
+			break
+		}
+	}
+	if marker, err := net.ListenPacket("unixgram", markerAddress); err == nil {
+		defer marker.Close()
+	}
+	for d := range c.downloads {
+		c.handleFailure(d)
+	}
+}
+
+// useConnection handles first and later downloads until the connection fails. It reports whether to reconnect.
+func (c *gatewayClient) useConnection(ctx context.Context, first *download) (isUsable bool) {
+	socket, err := net.DialTimeout("tcp", c.address, c.timeout)
+	if err != nil {
+		c.handleFailure(first)
+		return false
+	}
+	connection := idleTimeoutConn{socket, c.timeout}
+	ctx, cancel := context.WithCancel(ctx)
+	unanswered := make(chan *download, aptconfig.MaxPipelineDepth)
+	go c.sendRequests(ctx, connection, first, unanswered)
+	go c.runHealthChecks(ctx, connection)
+	failed, err := c.receiveResponses(connection, unanswered)
+	cancel()
+	connection.Close()
+
+	isUsable = !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, errReleaseRefused)
+	for ; failed != nil; failed = <-unanswered {
+		failed.connectionFailureCount++
+		if isUsable && failed.connectionFailureCount < maxConnectionFailureCount {
+			c.repeatDownload(failed)
+		} else {
+			c.handleFailure(failed)
+		}
+	}
+	return isUsable
+}
+
+// sendRequests requests next and the later downloads until ctx is canceled, and then closes unanswered.
+func (c *gatewayClient) sendRequests(ctx context.Context, output io.Writer, next *download, unanswered chan *download) {
+	defer close(unanswered)
+	for {
+		unanswered <- next
+		// If the write fails, so does the read of the response.
+		fmt.Fprintf(output, "GET %s HTTP/1.1\r\nHost: %s\r\n\r\n", next.formatTarget(), c.address)
+		select {
+		case <-ctx.Done():
+			return
+		case next = <-c.downloads:
+		}
+	}
+}
+
+// receiveResponses returns the first download whose response fails, or nil once unanswered is closed.
+func (c *gatewayClient) receiveResponses(input io.Reader, unanswered chan *download) (*download, error) {
+	reader := bufio.NewReader(input)
+	for d := range unanswered {
+		response, err := http.ReadResponse(reader, nil)
+		if err == nil {
+			err = c.handleResponse(d, response)
+		}
+		if err != nil {
+			return d, err
+		}
+		response.Body.Close()
+	}
+	return nil, net.ErrClosed
+}
+
+// runHealthChecks extends the deadline of connection while the peer is healthy, until ctx is canceled.
+func (c *gatewayClient) runHealthChecks(ctx context.Context, connection idleTimeoutConn) {
+	for ticks := time.Tick(c.timeout / healthChecksPerTimeout); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			if CheckHealth(ctx, c.address) == nil {
+				connection.extendDeadline()
+			}
+		}
+	}
+}
+
+// CheckHealth returns an error unless the peer with gatewayAddress answers its health check. It uses no proxy.
+func CheckHealth(ctx context.Context, gatewayAddress string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+gatewayAddress+"/-/healthz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("status %s", response.Status)
+	}
+	return nil
+}
+
+// idleTimeoutConn fails a read that blocks for timeout, unless extendDeadline is called meanwhile.
+type idleTimeoutConn struct {
+	net.Conn
+	timeout time.Duration
+}
+
+func (c idleTimeoutConn) Read(buffer []byte) (int, error) {
+	c.extendDeadline()
+	return c.Conn.Read(buffer)
+}
+
+func (c idleTimeoutConn) extendDeadline() {
+	_ = c.SetReadDeadline(time.Now().Add(c.timeout)) // On a closed socket the read fails too.
+}

@@ -1,0 +1,78 @@
+package aptmethod
+
+import (
+	"bufio"
+	"io"
+	"strings"
+	"sync"
+	"unicode"
+)
+
+// Status lines of apt's method protocol.
+const (
+	statusCapabilities  = "100 Capabilities"
+	statusWarning       = "104 Warning"
+	statusStart         = "200 URI Start"
+	statusDone          = "201 URI Done"
+	statusFailure       = "400 URI Failure"
+	statusAcquire       = "600 URI Acquire"
+	statusConfiguration = "601 Configuration"
+)
+
+// message is a status line and its header lines, each with a final newline.
+type message string
+
+func newMessage(status, uri string) message { return message(status + "\nURI: " + uri + "\n") }
+
+// readMessage returns the lines before the next empty line.
+func readMessage(reader *bufio.Reader) (message, error) {
+	var lines strings.Builder
+	for {
+		line, err := reader.ReadString('\n')
+		switch {
+		case err != nil:
+			return "", err
+		case line != "\n":
+			lines.WriteString(line)
+		case lines.Len() > 0:
+			return message(lines.String()), nil
+		}
+	}
+}
+
+func (m message) hasStatus(status string) bool { return strings.HasPrefix(string(m), status) }
+
+// listValues returns the value of each header with name.
+func (m message) listValues(name string) []string {
+	var values []string
+	for line := range strings.SplitSeq(string(m), "\n") {
+		if value, hasName := strings.CutPrefix(line, name+": "); hasName {
+			values = append(values, value)
+		}
+	}
+	return values
+}
+
+// lookupValue returns the value of the first header with name, or "".
+func (m message) lookupValue(name string) string { return append(m.listValues(name), "")[0] }
+
+// withHeader returns m with one more header. Control characters in value become spaces.
+func (m message) withHeader(name, value string) message {
+	return m + message(name+": "+replaceControlCharacters(value)+"\n")
+}
+
+func replaceControlCharacters(text string) string {
+	return strings.Join(strings.FieldsFunc(text, unicode.IsControl), " ")
+}
+
+// messageWriter is safe for concurrent use.
+type messageWriter struct {
+	mu     sync.Mutex
+	output io.Writer
+}
+
+func (w *messageWriter) writeMessage(m message) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	_, _ = io.WriteString(w.output, string(m)+"\n") // The receiver has exited, so its output ends too.
+}

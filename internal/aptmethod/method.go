@@ -1,0 +1,242 @@
+// Package aptmethod is the program that apt starts instead of its http and https methods.
+//
+// It runs apt's own method, the stock method, as a child process and relays every message, except
+// that it first asks the peer for the files of the swarm's archive. Whatever the peer does not
+// deliver goes to the stock method unchanged, with apt's mirror, proxy, credentials and limits.
+// docs/reference/apt.md describes the behavior.
+package aptmethod
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"os/user"
+	"path"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+
+	"pkgswarm/internal/aptconfig"
+)
+
+// sourceTimeoutDivisor derives [Request.SourceTimeout] from the peer timeout: 0.8 s from the default of 4 s.
+const sourceTimeoutDivisor = 5
+
+// method is the state of one process. Its goroutines end with the process.
+type method struct {
+	settings aptconfig.Settings
+	// requestTemplate has the fields that all requests share.
+	requestTemplate      Request
+	toApt, toStockMethod *messageWriter
+	gateway              *gatewayClient
+	readOverrides        func() Overrides
+
+	// retryableDownloads maps a URI to the *download that the peer gets again if the stock method fails.
+	retryableDownloads sync.Map
+	// servedReleasePaths holds the paths of the release files that the peer has delivered.
+	servedReleasePaths sync.Map
+}
+
+// download is a request of apt that goes to the peer. One goroutine owns it at a time.
+type download struct {
+	Request
+	acquire message
+	// connectionFailureCount counts the connections to the gateway that ended before the response.
+	connectionFailureCount int
+	// stockFailure is empty unless the stock method has failed.
+	stockFailure message
+}
+
+// Run is the method for scheme, until input ends or ctx is canceled. The capabilities have been
+// sent already. Run drops the process's privileges, and the process must exit when it returns.
+func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) error {
+	fromApt := bufio.NewReader(input)
+	firstMessage, err := readMessage(fromApt)
+	if errors.Is(err, io.EOF) {
+		return nil // apt starts each method once only to read its capabilities.
+	}
+	if err != nil || !firstMessage.hasStatus(statusConfiguration) {
+		return errors.Join(fmt.Errorf("first message: expected %q, actual %.40q", statusConfiguration, firstMessage), err)
+	}
+	configuration := aptconfig.ParseConfiguration(firstMessage.listValues("Config-Item"))
+
+	// The stock method starts with this process's privileges, to open auth.conf before it drops them.
+	stockMethod := exec.Command(filepath.Join(configuration.Lookup("Dir::Bin::Methods"), scheme))
+	stockInput, stockOutput, err := startWithPipes(stockMethod)
+	if err != nil {
+		return fmt.Errorf("start apt's %s method: %w", scheme, err)
+	}
+	defer func() {
+		// After SIGINT, the stock method dates its partial file, so that apt can resume it.
+		_ = stockMethod.Process.Signal(os.Interrupt)
+		stockInput.Close()
+		_ = stockMethod.Wait()
+	}()
+	if err := dropPrivileges(configuration.Lookup("APT::Sandbox::User")); err != nil {
+		return fmt.Errorf("drop privileges: %w", err)
+	}
+
+	m := newMethod(scheme, configuration, output, stockInput)
+	m.toStockMethod.writeMessage(firstMessage)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go m.gateway.runDownloads(ctx)
+	go handleMessages(fromApt, m.handleAptMessage, cancel)
+	go handleMessages(bufio.NewReader(stockOutput), m.handleStockMessage, cancel)
+	<-ctx.Done()
+	return nil
+}
+
+func newMethod(scheme string, configuration aptconfig.Configuration, toApt, toStockMethod io.Writer) *method {
+	settings := configuration.Settings()
+	m := &method{
+		settings: settings,
+		requestTemplate: Request{
+			RequiresTLS:   scheme == "https",
+			MaxRate:       configuration.DownloadLimit(scheme),
+			SourceTimeout: configuration.PeerTimeout() / sourceTimeoutDivisor,
+		},
+		toApt:         &messageWriter{output: toApt},
+		toStockMethod: &messageWriter{output: toStockMethod},
+		readOverrides: sync.OnceValue(func() Overrides { return ReadOverrides(settings.StateDirectory) }),
+	}
+	m.gateway = &gatewayClient{
+		address:        settings.GatewayAddress,
+		timeout:        configuration.PeerTimeout(),
+		downloads:      make(chan *download, aptconfig.MaxPipelineDepth),
+		handleResponse: m.handleResponse,
+		handleFailure:  m.handlePeerFailure,
+	}
+	return m
+}
+
+func startWithPipes(command *exec.Cmd) (input io.WriteCloser, output io.Reader, err error) {
+	command.Stderr = os.Stderr
+	if input, err = command.StdinPipe(); err != nil {
+		return nil, nil, err
+	}
+	if output, err = command.StdoutPipe(); err != nil {
+		return nil, nil, err
+	}
+	return input, output, command.Start()
+}
+
+// dropPrivileges switches a root process to userName, which apt leaves empty to disable its sandbox.
+func dropPrivileges(userName string) error {
+	if userName == "" || userName == "root" || os.Getuid() != 0 {
+		return nil
+	}
+	account, err := user.Lookup(userName)
+	if err != nil {
+		return err
+	}
+	userID, userError := strconv.Atoi(account.Uid)
+	groupID, groupError := strconv.Atoi(account.Gid)
+	if err := errors.Join(userError, groupError); err != nil {
+		return err
+	}
+	if err := syscall.Setgroups([]int{groupID}); err != nil {
+		return err
+	}
+	if err := syscall.Setgid(groupID); err != nil {
+		return err
+	}
+	return syscall.Setuid(userID)
+}
+
+// handleMessages calls handleMessage for each message of input, and then onEnd.
+func handleMessages(input *bufio.Reader, handleMessage func(message), onEnd func()) {
+	defer onEnd()
+	for {
+		received, err := readMessage(input)
+		if err != nil {
+			return
+		}
+		handleMessage(received)
+	}
+}
+
+func (m *method) handleAptMessage(received message) {
+	if !received.hasStatus(statusAcquire) {
+		m.toStockMethod.writeMessage(received)
+		return
+	}
+	d := &download{Request: m.requestTemplate, acquire: received}
+	d.SHA256 = strings.ToLower(received.lookupValue("Expected-SHA256"))
+	archivePath, isInArchive := m.settings.ArchiveURLs.FindPath(received.lookupValue("Target-Repo-URI"), d.uri())
+	d.Path = archivePath
+	if isInArchive && (d.SHA256 != "" || m.isReleaseFileOfPeer(d.Path)) {
+		m.gateway.downloads <- d
+	} else {
+		m.useStockMethod(d)
+	}
+}
+
+// isReleaseFileOfPeer reports whether to ask the peer for archivePath although apt expects no hash.
+func (m *method) isReleaseFileOfPeer(archivePath string) bool {
+	switch path.Base(archivePath) {
+	case "InRelease", "Release":
+		return true
+	case "Release.gpg":
+		// A detached signature must come from the same server as its Release file.
+		_, isServed := m.servedReleasePaths.Load(strings.TrimSuffix(archivePath, ".gpg"))
+		return isServed
+	default:
+		return false
+	}
+}
+
+func (m *method) handleStockMessage(received message) {
+	if received.hasStatus(statusCapabilities) {
+		return
+	}
+	if received.hasStatus(statusFailure) {
+		if value, isRetryable := m.retryableDownloads.LoadAndDelete(received.lookupValue("URI")); isRetryable {
+			d := value.(*download)
+			d.stockFailure = received
+			d.SourceTimeout = 0
+			m.gateway.repeatDownload(d)
+			return
+		}
+	}
+	m.toApt.writeMessage(received)
+}
+
+// handlePeerFailure handles a download for which the peer has no usable response.
+func (m *method) handlePeerFailure(d *download) {
+	hasRelease := d.SHA256 == "" && d.acquire.lookupValue("Last-Modified") != ""
+	if !hasRelease || !m.readOverrides().IsOnHold {
+		m.useStockMethod(d)
+		return
+	}
+	const warning = "not updated, because the pkgswarm peer is on hold and does not answer"
+	m.toApt.writeMessage(newMessage(statusWarning, d.uri()).withHeader("Message", warning))
+	done := newMessage(statusDone, d.uri()).withHeader("Filename", d.acquire.lookupValue("Filename"))
+	m.toApt.writeMessage(done.withHeader("IMS-Hit", "true"))
+}
+
+// useStockMethod gives apt the stock method's result for d, unless the file is withdrawn.
+// That applies to every repository, because apt asks each one that has the same package.
+func (m *method) useStockMethod(d *download) {
+	switch reason, isWithdrawn := m.readOverrides().Withdrawals[d.SHA256]; {
+	case isWithdrawn:
+		m.reportWithdrawal(d, reason)
+	case d.stockFailure != "":
+		m.toApt.writeMessage(d.stockFailure)
+	default:
+		m.toStockMethod.writeMessage(d.acquire)
+	}
+}
+
+func (m *method) reportWithdrawal(d *download, reason string) {
+	text := "pkgswarm: " + WithdrawnError{reason}.Error()
+	m.toApt.writeMessage(newMessage(statusFailure, d.uri()).withHeader("Message", text))
+}
+
+func (d *download) uri() string { return d.acquire.lookupValue("URI") }

@@ -1,0 +1,134 @@
+package aptmethod
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+// handleResponse acts on the peer's response to d.
+func (m *method) handleResponse(d *download, response *http.Response) error {
+	switch response.StatusCode {
+	case http.StatusOK:
+		return m.deliverFile(d, response)
+	case http.StatusFound:
+		// The patch of an index is still arriving.
+		m.gateway.repeatDownload(d)
+	case http.StatusConflict:
+		// apt ignores the failure of an index of patches, and requests the whole index.
+		m.toApt.writeMessage(newMessage(statusFailure, d.uri()).withHeader("Message", "pkgswarm patches this index"))
+	case http.StatusGone:
+		m.reportWithdrawal(d, response.Header.Get(ReasonHeader))
+	case http.StatusGatewayTimeout:
+		// The peer reaches no mirror. If apt reaches none either, other peers may still have the file.
+		m.retryableDownloads.Store(d.uri(), new(*d))
+		m.useStockMethod(d)
+	case http.StatusNotFound:
+		m.useStockMethod(d)
+	default:
+		if d.SHA256 == "" {
+			return errReleaseRefused
+		}
+		m.useStockMethod(d)
+	}
+	return nil
+}
+
+// deliverFile saves the body of response and reports it to apt.
+func (m *method) deliverFile(d *download, response *http.Response) error {
+	requestedPath := d.acquire.lookupValue("Filename")
+	outputPath := requestedPath
+	expectedHash := d.SHA256
+	isUncompressed := response.Header.Get(UncompressedHeader) != ""
+	if isUncompressed {
+		if !d.isCompressedIndex() {
+			return fmt.Errorf("%s is not a compressed index, but its response has %s", d.Path, UncompressedHeader)
+		}
+		outputPath = strings.TrimSuffix(requestedPath, filepath.Ext(requestedPath))
+		expectedHash = ""
+	}
+	size := strconv.FormatInt(response.ContentLength, 10)
+	m.toApt.writeMessage(newMessage(statusStart, d.uri()).withHeader("Size", size))
+	hash, err := saveBody(response, outputPath, expectedHash, d.maxSize(isUncompressed))
+	if err != nil {
+		os.Remove(outputPath)
+		return err
+	}
+
+	// Without hashes in the message, apt computes all that it expects from the file.
+	done := newMessage(statusDone, d.uri()).withHeader("Filename", outputPath).withHeader("Size", size)
+	if d.SHA256 == "" {
+		m.servedReleasePaths.Store(d.Path, true)
+		// apt recognizes an unchanged release file by its hash.
+		done = done.withHeader("SHA256-Hash", hash).withHeader("Checksum-FileSize-Hash", size)
+	} else if isUncompressed {
+		// apt checks an index twice: as downloaded, and after decompression against the signed hash of the
+		// uncompressed form. The message passes the first check, and apt applies the second to outputPath.
+		// Unless requestedPath exists, apt would link it to outputPath and try to decompress it.
+		if err := os.WriteFile(requestedPath, nil, 0o644); err != nil {
+			return err
+		}
+		done = done.withHeader("Alt-Filename", outputPath)
+		for _, algorithm := range []string{"MD5Sum", "SHA1", "SHA256", "SHA512"} {
+			for _, value := range d.acquire.listValues("Expected-" + algorithm) {
+				done = done.withHeader(algorithm+"-Hash", value)
+			}
+		}
+	}
+	m.toApt.writeMessage(done)
+	return nil
+}
+
+// isCompressedIndex reports whether apt will decompress the file and verify the result.
+func (d *download) isCompressedIndex() bool {
+	switch filepath.Ext(d.acquire.lookupValue("Filename")) {
+	case ".xz", ".gz", ".bz2", ".lzma", ".lz4", ".zst":
+		return d.acquire.lookupValue("Index-File") == "true" && !strings.Contains(d.Path, ".diff/")
+	default:
+		return false
+	}
+}
+
+// maxSize returns the size limit that apt sets for the file, or else maxUncompressedIndexSize.
+func (d *download) maxSize(isUncompressed bool) int64 {
+	const maxUncompressedIndexSize = 4 << 30
+	for _, name := range []string{"Expected-Checksum-FileSize", "Maximum-Size"} {
+		if size, err := strconv.ParseInt(d.acquire.lookupValue(name), 10, 64); err == nil && !isUncompressed {
+			return size
+		}
+	}
+	return maxUncompressedIndexSize
+}
+
+// saveBody writes the body of response to outputPath and returns its hash, which must be expectedHash if that is set.
+func saveBody(response *http.Response, outputPath, expectedHash string, maxSize int64) (string, error) {
+	if response.ContentLength < 0 || response.ContentLength > maxSize {
+		return "", fmt.Errorf("size of %s: expected at most %d, actual %d", outputPath, maxSize, response.ContentLength)
+	}
+	file, err := os.OpenFile(outputPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|syscall.O_NOFOLLOW, 0o666)
+	if err != nil {
+		return "", err
+	}
+	hasher := sha256.New()
+	_, err = io.Copy(io.MultiWriter(file, hasher), response.Body)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return "", err
+	}
+	hash := hex.EncodeToString(hasher.Sum(nil))
+	if expectedHash != "" && hash != expectedHash {
+		return "", fmt.Errorf("SHA-256 of %s: expected %s, actual %s", outputPath, expectedHash, hash)
+	}
+	// apt sends this time to its mirror in If-Modified-Since.
+	if modTime, err := http.ParseTime(response.Header.Get("Last-Modified")); err == nil {
+		return hash, os.Chtimes(outputPath, modTime, modTime)
+	}
+	return hash, nil
+}

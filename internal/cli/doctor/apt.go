@@ -1,0 +1,38 @@
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/aptmethod"
+)
+
+func checkApt(ctx context.Context, system aptconfig.System) Finding {
+	const enableFix = `run "pkgswarm apt enable"`
+	state, err := system.ReadState(ctx)
+	sources := strings.Join(state.SelectSources(state.ArchiveURLs), ", ")
+	switch {
+	case err != nil:
+		return Finding{"apt", Failure, err.Error(), "correct apt's configuration"}
+	case state.HasLegacySources:
+		return Finding{"apt", Warning, "the sources are still as pkgswarm 0.1.0 rewrote them", enableFix}
+	case state.GatewayAddress == "":
+		return Finding{"apt", Failure, "apt does not use pkgswarm", enableFix}
+	case sources == "":
+		return Finding{"apt", Failure, fmt.Sprintf("none of the sources %v is the swarm's archive", state.SourceURIs),
+			`run "pkgswarm apt enable --archive-url URL" with the distribution's source`}
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if err := aptmethod.CheckHealth(ctx, state.GatewayAddress); err != nil {
+		return Finding{"apt", Failure, fmt.Sprintf("the gateway at %s does not answer: %v", state.GatewayAddress, err),
+			`start the peer, or run "pkgswarm apt enable --gateway HOST:PORT" with its address`}
+	}
+	if schemes := strings.Join(state.BypassedSchemes, " and "); schemes != "" {
+		return Finding{"apt", Warning, "apt does not use pkgswarm for " + schemes,
+			"remove the other Dir::Bin::Methods settings from apt's configuration"}
+	}
+	return Finding{"apt", OK, fmt.Sprintf("the gateway at %s serves %s", state.GatewayAddress, sources), ""}
+}

@@ -1,0 +1,190 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"pkgswarm/internal/aptmethod"
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/gateway"
+	"pkgswarm/internal/transfer/mirror"
+)
+
+const (
+	// serverQueryDelayDivisor delays the query of checkSources, so that a file that is stored or arriving causes none.
+	serverQueryDelayDivisor = 8
+	// sourceRecheckFactor lengthens a request's source timeout after a source has answered.
+	// The download may then fill the link, which delays further answers.
+	sourceRecheckFactor = 10
+)
+
+var errCutOff = errors.New("no data arrives, and no tracker, origin or mirror answers")
+
+// clientLimitState records the download limits of the gateway's clients.
+type clientLimitState struct {
+	mu sync.Mutex
+	// clientCounts maps a download rate limit, or 0 for none, to the number of open requests with that limit.
+	clientCounts map[int64]int
+}
+
+// OpenForApt implements [gateway.Archive].
+func (p *peer) OpenForApt(ctx context.Context, request aptmethod.Request) (gateway.File, error) {
+	p.addClientLimit(ctx, request.MaxRate)
+	if request.RequiresTLS {
+		ctx = mirror.RequireTLS(ctx)
+	}
+	if request.SourceTimeout > 0 {
+		ctx = p.cancelWithoutSources(ctx, request.SourceTimeout)
+	}
+	if request.SHA256 == "" {
+		file, err := p.openRelease(ctx, request.Path)
+		return file, selectCause(ctx, err)
+	}
+	var expectedHash index.Hash
+	if err := expectedHash.UnmarshalText([]byte(request.SHA256)); err != nil {
+		return nil, fmt.Errorf("%w: %w", gateway.ErrNotFound, err)
+	}
+	if roster := p.states.Roster(); roster.IsWithdrawn(expectedHash) {
+		return nil, aptmethod.WithdrawnError{Reason: roster.WithdrawalReasons[expectedHash]}
+	}
+	if err := p.checkRollout(); err != nil {
+		return nil, err
+	}
+	resolved, err := p.resolveContent(ctx, request.Path, expectedHash)
+	if err != nil {
+		return nil, selectCause(ctx, err)
+	}
+	if indexPath, _, isPatchIndex := strings.Cut(resolved.canonicalPath, ".diff/Index"); isPatchIndex {
+		if _, hasPatches := p.lookupPatchedIndex(indexPath, resolved); hasPatches {
+			return nil, gateway.ErrPatchesUnneeded
+		}
+	}
+	uncompressed, hasPatches := p.lookupPatchedIndex(debian.TrimCompression(resolved.canonicalPath), resolved)
+	if !hasPatches || uncompressed.SHA256 == expectedHash {
+		return p.openResolved(ctx, resolved)
+	}
+	file, err := p.openResolved(ctx, uncompressed)
+	return gateway.UncompressedFile{File: file}, err
+}
+
+// addClientLimit applies a client's maxRate, which is 0 for no limit, until ctx ends.
+// Of several clients' limits the highest applies, so that none can slow down another.
+func (p *peer) addClientLimit(ctx context.Context, maxRate int64) {
+	p.updateDownloadRate(maxRate, +1)
+	context.AfterFunc(ctx, func() { p.updateDownloadRate(maxRate, -1) })
+}
+
+// updateDownloadRate adds countChange clients with the limit clientRate, and applies the resulting limit.
+func (p *peer) updateDownloadRate(clientRate int64, countChange int) {
+	state := &p.clientLimits
+	state.mu.Lock()
+	defer state.mu.Unlock()
+	if state.clientCounts == nil {
+		state.clientCounts = map[int64]int{}
+	}
+	state.clientCounts[clientRate] += countChange
+	if state.clientCounts[clientRate] == 0 {
+		delete(state.clientCounts, clientRate)
+	}
+	rate := int64(p.config.MaxDownloadRate)
+	if len(state.clientCounts) > 0 && state.clientCounts[0] == 0 {
+		highestRate := slices.Max(slices.Collect(maps.Keys(state.clientCounts)))
+		rate = min(cmp.Or(rate, highestRate), highestRate)
+	}
+	p.exchange.SetMaxDownloadRate(rate)
+}
+
+// selectCause replaces an error with the cause of the cancellation of ctx, if there is one.
+func selectCause(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// resolveContent is like resolvePath, but finds only the version with expectedHash.
+func (p *peer) resolveContent(ctx context.Context, archivePath string, expectedHash index.Hash) (resolvedPath, error) {
+	resolved, err := p.resolvePath(ctx, archivePath)
+	if err == nil && resolved.SHA256 != expectedHash {
+		// An index of an earlier generation remains at its by-hash path. Any other file has no such path.
+		return p.lookupPath(debian.FormatByHashPath(archivePath, expectedHash))
+	}
+	return resolved, err
+}
+
+// lookupPatchedIndex returns the uncompressed index at indexPath, if peers rebuild it
+// from patches and it belongs to the same Release file as sibling.
+func (p *peer) lookupPatchedIndex(indexPath string, sibling resolvedPath) (patched resolvedPath, isFound bool) {
+	liveSibling, siblingError := p.lookupPath(sibling.canonicalPath)
+	patched, err := p.lookupPath(indexPath)
+	if errors.Join(siblingError, err) != nil || liveSibling.SHA256 != sibling.SHA256 {
+		return resolvedPath{}, false
+	}
+	return patched, len(patched.Patches) > 0 && patched.shownGeneration == liveSibling.shownGeneration
+}
+
+// cancelWithoutSources returns a context that ends when checkSources fails, so that apt can use its own mirror.
+// Stored files remain readable.
+func (p *peer) cancelWithoutSources(ctx context.Context, initialTimeout time.Duration) context.Context {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for timeout := initialTimeout; ctx.Err() == nil; timeout = sourceRecheckFactor * initialTimeout {
+			if err := p.checkSources(ctx, timeout); err != nil {
+				cancel(err)
+			}
+		}
+	}()
+	return ctx
+}
+
+// checkSources returns after timeout. It fails if the peer has received no data
+// meanwhile, and either reaches no server or is known to reach no mirror.
+func (p *peer) checkSources(ctx context.Context, timeout time.Duration) error {
+	initialByteCount := p.exchange.ReceivedBytes()
+	hasReceivedData := func() bool { return p.exchange.ReceivedBytes() > initialByteCount }
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	isCutOff := false
+	if notify.WaitForDelay(ctx, timeout/serverQueryDelayDivisor) && !hasReceivedData() {
+		isCutOff = p.heads.Confirm(ctx) != nil
+	}
+	<-ctx.Done()
+	switch {
+	case hasReceivedData():
+		return nil
+	case isCutOff:
+		return errCutOff
+	case p.heads.AreMirrorsUnreachable():
+		return gateway.ErrNoMirror
+	default:
+		return nil
+	}
+}
+
+// runOverrideExport keeps the apt method's copy of the hold and the withdrawals current.
+func (p *peer) runOverrideExport(ctx context.Context) {
+	isOnHold := func() bool { return p.local.State().HeldHead != nil && p.isInRollout() }
+	for ctx.Err() == nil {
+		state := p.states.State()
+		roster := p.states.Roster()
+		overrides := aptmethod.Overrides{IsOnHold: isOnHold(), Withdrawals: map[string]string{}}
+		for _, contentHash := range roster.Withdrawn {
+			overrides.Withdrawals[contentHash.String()] = roster.WithdrawalReasons[contentHash]
+		}
+		if err := overrides.Save(p.config.StateDirectory); err != nil {
+			p.logger.Warn("cannot save the hold and the withdrawals for apt", "error", err)
+			notify.WaitForDelay(ctx, time.Duration(p.config.PollInterval))
+			continue
+		}
+		_ = p.changes.WaitUntil(ctx, func() bool { return p.states.State() != state || isOnHold() != overrides.IsOnHold })
+	}
+}

@@ -1,0 +1,143 @@
+package prefetch
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"pkgswarm/internal/aptconfig"
+)
+
+// ErrNoAptSource reports that apt cannot tell what to prefetch. [ListUpgrades] can.
+var ErrNoAptSource = errors.New("apt has no source for the archive")
+
+// Plan is what to prefetch, and under which of apt's restrictions.
+type Plan struct {
+	Paths []string
+	// RequiresTLS is set if one of the archive's sources uses https.
+	RequiresTLS bool
+	// MaxRate is apt's Dl-Limit in bytes per second, or 0.
+	MaxRate int64
+}
+
+// AptQuery asks a system's apt what "apt full-upgrade" would download after an update to the peer's generation.
+// It changes nothing in that system, and needs no privileges and no network.
+type AptQuery struct {
+	System aptconfig.System
+	// ArchiveURLs identifies the archive's sources, besides the URLs of "pkgswarm apt enable".
+	ArchiveURLs aptconfig.ArchiveURLs
+	// ListsDirectory is an absolute path that holds a private set of package lists during the query.
+	ListsDirectory string
+	// CopyFile writes a file of the generation to outputPath. It returns [fs.ErrNotExist] if there is none.
+	CopyFile func(ctx context.Context, archivePath, outputPath string) error
+}
+
+// Run returns the plan, or [ErrNoAptSource].
+func (q AptQuery) Run(ctx context.Context) (Plan, error) {
+	configuration, err := q.System.ReadConfiguration(ctx)
+	if errors.Is(err, exec.ErrNotFound) {
+		return Plan{}, ErrNoAptSource
+	} else if err != nil {
+		return Plan{}, err
+	}
+	q.ArchiveURLs = slices.Concat(q.ArchiveURLs, configuration.Settings().ArchiveURLs)
+	targets, err := q.System.ListIndexTargets(ctx)
+	if err != nil {
+		return Plan{}, err
+	}
+	targets = slices.DeleteFunc(targets, func(target aptconfig.IndexTarget) bool { return !q.needsTarget(target) })
+	if len(targets) == 0 {
+		return Plan{}, ErrNoAptSource
+	}
+	defer os.RemoveAll(q.ListsDirectory)
+	if err := q.createLists(ctx, targets); err != nil {
+		return Plan{}, err
+	}
+	uris, err := q.System.ListUpgradeURIs(ctx, q.ListsDirectory)
+	return q.buildPlan(configuration, targets, uris), err
+}
+
+// needsTarget reports whether target is a Packages index of the archive that apt downloads.
+func (q AptQuery) needsTarget(target aptconfig.IndexTarget) bool {
+	if strings.Contains(target.MetaKey, "/binary-all/") {
+		// Most archives repeat these packages in each architecture's index, and apt then skips this one.
+		if paths, _ := filepath.Glob(target.ListPath + "*"); len(paths) == 0 {
+			return false
+		}
+	}
+	return target.Identifier == "Packages" && q.ArchiveURLs.ContainsSource(target.RepositoryURI)
+}
+
+// createLists writes targets and their release files, and links the system's lists of all other suites.
+func (q AptQuery) createLists(ctx context.Context, targets []aptconfig.IndexTarget) error {
+	if err := os.RemoveAll(q.ListsDirectory); err != nil {
+		return err
+	}
+	if err := os.Mkdir(q.ListsDirectory, 0o700); err != nil {
+		return err
+	}
+	var suitePrefixes []string
+	for _, target := range targets {
+		suitePrefix, err := q.copyTarget(ctx, target)
+		if err == nil {
+			suitePrefixes = append(suitePrefixes, suitePrefix)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	systemListPaths, err := filepath.Glob(filepath.Join(filepath.Dir(targets[0].ListPath), "*_*"))
+	for _, listPath := range systemListPaths {
+		name := filepath.Base(listPath)
+		if !slices.ContainsFunc(suitePrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+			err = errors.Join(err, os.Symlink(listPath, filepath.Join(q.ListsDirectory, name)))
+		}
+	}
+	return err
+}
+
+// copyTarget writes target and its release file, and returns the start of the names of its suite's lists.
+func (q AptQuery) copyTarget(ctx context.Context, target aptconfig.IndexTarget) (suitePrefix string, err error) {
+	archivePath, _ := q.ArchiveURLs.FindPath(target.RepositoryURI, target.URI)
+	suiteDirectory := strings.TrimSuffix(archivePath, target.MetaKey)
+	suitePrefix = strings.TrimSuffix(filepath.Base(target.ListPath), aptconfig.FormatListName(target.MetaKey))
+	copySuiteFile := func(relativePath string) error {
+		outputPath := filepath.Join(q.ListsDirectory, suitePrefix+aptconfig.FormatListName(relativePath))
+		return q.CopyFile(ctx, suiteDirectory+relativePath, outputPath)
+	}
+	err = copySuiteFile("InRelease")
+	if errors.Is(err, fs.ErrNotExist) {
+		err = copySuiteFile("Release")
+	}
+	if err != nil {
+		return "", err
+	}
+	return suitePrefix, copySuiteFile(target.MetaKey)
+}
+
+func (q AptQuery) buildPlan(configuration aptconfig.Configuration, targets []aptconfig.IndexTarget, uris []string) Plan {
+	var plan Plan
+	scheme := "http"
+	isSameSource := func(a, b aptconfig.IndexTarget) bool { return a.RepositoryURI == b.RepositoryURI }
+	for _, target := range slices.CompactFunc(targets, isSameSource) {
+		for _, uri := range uris {
+			if archivePath, isFound := q.ArchiveURLs.FindPath(target.RepositoryURI, uri); isFound {
+				plan.Paths = append(plan.Paths, archivePath)
+			}
+		}
+		for _, location := range aptconfig.ListLocations(target.RepositoryURI) {
+			if strings.HasPrefix(location, "https:") {
+				scheme = "https"
+			}
+		}
+	}
+	slices.Sort(plan.Paths)
+	plan.Paths = slices.Compact(plan.Paths)
+	plan.RequiresTLS = scheme == "https"
+	plan.MaxRate = configuration.DownloadLimit(scheme)
+	return plan
+}
