@@ -136,7 +136,8 @@ func (s *swarm) publishDirectory() {
 // publishTree publishes exactly contents, keyed by path, as a plain tree.
 func (s *swarm) publishTree(contents map[string]string) {
 	s.t.Helper()
-	s.requireNoError(os.RemoveAll(s.ArchiveDirectory))
+	// An origin that has just started may be rewriting the metadata directory.
+	s.waitUntil("the archive is removed", func() bool { return os.RemoveAll(s.ArchiveDirectory) == nil })
 	for path, content := range contents {
 		s.writeFile(filepath.Join(s.ArchiveDirectory, path), content)
 	}

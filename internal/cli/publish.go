@@ -68,7 +68,7 @@ func formatPublishResult(result origin.PublishResult) string {
 
 func printWarnings(command *cobra.Command, warnings []string) {
 	for _, warning := range warnings {
-		command.PrintErrln("warning:", warning)
+		command.PrintErrln("warning:", escapeUnprintable(warning, ""))
 	}
 }
 

@@ -79,7 +79,7 @@ func Execute(root *cobra.Command) int {
 		root.PrintErrf("%s: interrupted\n", command.CommandPath())
 		return exitInterrupted
 	}
-	root.PrintErrf("%s: %v\n", command.CommandPath(), err)
+	root.PrintErrf("%s: %s\n", command.CommandPath(), escapeUnprintable(err.Error(), "\n\t"))
 	return exitFailure
 }
 

@@ -117,7 +117,7 @@ func formatStatus(status, previous statusSample) string {
 		fmt.Fprintf(table, "%s%s\t%s\n", strings.ToUpper(field.Name[:1]), strings.ReplaceAll(field.Name[1:], "_", " "), value)
 	}
 	table.Flush()
-	return text.String()
+	return escapeUnprintable(text.String(), "\n")
 }
 
 func parseByteCount(value any) (uint64, bool) {

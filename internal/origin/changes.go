@@ -2,6 +2,9 @@ package origin
 
 import (
 	"fmt"
+	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"pkgswarm/internal/format/debian"
@@ -70,7 +73,7 @@ func computeChanges(view catalog.Reader, source *archive.Archive, patches map[st
 	for _, blob := range displaced {
 		changes.summary.RetiredPieceCount += uint64(blob.PieceCount())
 	}
-	return changes, changes.applyHistory(view, len(source.Releases) > 0)
+	return changes, changes.applyHistory(view, source)
 }
 
 // createEntry describes file, whose path has the entry live or, if it is new, the zero entry.
@@ -88,14 +91,14 @@ func createEntry(file archive.File, live index.Entry, patches []index.Patch) ind
 }
 
 // applyHistory gives live or retained content its existing numbers, and counts the new content.
-func (c *changeSet) applyHistory(view catalog.Reader, isDebian bool) error {
+func (c *changeSet) applyHistory(view catalog.Reader, source *archive.Archive) error {
 	isCounted := map[index.Hash]bool{}
 	for entryIndex := range c.entries {
 		entry := &c.entries[entryIndex]
 		if entry.Generation != 0 {
 			continue
 		}
-		if err := checkReplacement(view, entry, isDebian); err != nil {
+		if err := checkReplacement(view, entry, source); err != nil {
 			return err
 		}
 		known, found, err := view.LookupHash(entry.SHA256)
@@ -114,21 +117,36 @@ func (c *changeSet) applyHistory(view catalog.Reader, isDebian bool) error {
 }
 
 // checkReplacement refuses new bytes under a package's path. Under any other path it
-// makes sure that they have a new ModTime, by which apt validates a resumed download.
-func checkReplacement(view catalog.Reader, entry *index.Entry, isDebian bool) error {
+// makes sure that they have a later ModTime, by which apt validates a resumed download.
+func checkReplacement(view catalog.Reader, entry *index.Entry, source *archive.Archive) error {
 	previous, found, err := view.Lookup(entry.Path)
 	if err != nil || !found || previous.SHA256 == entry.SHA256 {
 		return err
 	}
-	if isDebian && !debian.IsIndexPath(entry.Path) && debian.IsImmutablePath(entry.Path) {
+	if isPackage(previous.Entry, source) {
 		return fmt.Errorf("%s: the package was published with SHA256 hash %s and now has %s; apt with older lists would fail, so give it a new version",
 			entry.Path, previous.SHA256, entry.SHA256)
 	}
-	// The gateway never resumes a Release file.
-	if entry.ModTime.Equal(previous.ModTime) && !debian.IsSuiteReleasePath(entry.Path) {
-		entry.ModTime = entry.ModTime.Add(time.Second)
+	// No node resumes a Release file.
+	if !entry.ModTime.After(previous.ModTime) && !debian.IsSuiteReleasePath(entry.Path) {
+		entry.ModTime = previous.ModTime.Add(time.Second)
 	}
 	return nil
+}
+
+// isPackage reports whether an index of source, or an earlier one, may list the hash of published.
+func isPackage(published index.Entry, source *archive.Archive) bool {
+	if len(source.Releases) == 0 || debian.IsIndexPath(published.Path) {
+		return false
+	}
+	// Only a listed file gets a section.
+	if published.Section != "" || slices.Contains([]string{".deb", ".udeb", ".ddeb"}, path.Ext(published.Path)) {
+		return true
+	}
+	fileIndex, found := slices.BinarySearchFunc(source.Files, published.Path, func(file archive.File, target string) int {
+		return strings.Compare(file.Path, target)
+	})
+	return found && source.Files[fileIndex].IsListed
 }
 
 func (c *changeSet) isEmpty() bool { return len(c.entries)+len(c.removedPaths) == 0 }

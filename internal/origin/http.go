@@ -105,6 +105,10 @@ func (o *origin) serveFile(writer http.ResponseWriter, request *http.Request, re
 		// Two publishes within one second would look like one.
 		request.Header.Del("If-Modified-Since")
 	}
+	if debian.IsSuiteReleasePath(requestPath) && request.Header.Get("If-Range") != "" {
+		// Two versions can have the same Date, which is their modification time.
+		request.Header.Del("Range")
+	}
 	if file, found := o.store.AcquireHash(contentHash); found {
 		defer file.Release()
 		o.sendContent(writer, request, modTime, file.NewReader())

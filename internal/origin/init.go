@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"pkgswarm/internal/durable"
@@ -105,6 +106,27 @@ func Init(config InitConfig) (*index.Swarm, error) {
 	return swarm, durable.WriteFile(filepath.Join(directory, SwarmFileName), encodedSwarm, 0o644)
 }
 
+// copyDirectoryOwner gives the file at path to the owner of its directory if this process
+// runs as root. A service's user can then read what an administrator's command has written.
+func copyDirectoryOwner(path string) error {
+	if os.Geteuid() != 0 {
+		return nil
+	}
+	var directory syscall.Stat_t
+	if err := syscall.Stat(filepath.Dir(path), &directory); err != nil || directory.Uid == 0 {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := file.Chown(int(directory.Uid), int(directory.Gid)); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
 // installSigningKey writes a new signing key and a state, without a head, that certifies it.
 func installSigningKey(directory string, swarm *index.Swarm, rootKey ed25519.PrivateKey, template index.KeyCertificate, roster index.Roster) (*index.SignedState, error) {
 	key := index.GenerateKey()
@@ -118,6 +140,9 @@ func installSigningKey(directory string, swarm *index.Swarm, rootKey ed25519.Pri
 		return nil, err
 	}
 	if err := index.SaveKey(filepath.Join(directory, SigningKeyFileName), key); err != nil {
+		return nil, err
+	}
+	if err := copyDirectoryOwner(filepath.Join(directory, SigningKeyFileName)); err != nil {
 		return nil, err
 	}
 	return state, durable.WriteFile(filepath.Join(directory, stateFileName), state.Encode(), 0o644)

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -34,16 +35,30 @@ func (p *publication) omitWithdrawnFiles() {
 	})
 }
 
-func (p *publication) warnAboutDates(now time.Time) {
+// checkDates warns about the dates that apt ignores or rejects at the time now. With a keyring, it refuses the latter.
+func (p *publication) checkDates(now time.Time) error {
+	var rejections []error
 	for _, releasePath := range slices.Sorted(maps.Keys(p.source.Releases)) {
 		release := p.source.Releases[releasePath]
+		if release.DateError != nil {
+			p.addWarning("%s: apt ignores its Date with a warning: %v", releasePath, release.DateError)
+		}
 		if release.Date.Sub(now) > aptMaxFutureTime {
-			p.addWarning("%s: Date %s is in the future; apt rejects it until then", releasePath, release.Date.Format(time.RFC1123))
+			rejections = append(rejections, fmt.Errorf("%s: Date %s is in the future; apt rejects it until then",
+				releasePath, release.Date.Format(time.RFC1123)))
 		}
 		if !release.ValidUntil.IsZero() && release.ValidUntil.Before(now) {
-			p.addWarning("%s: Valid-Until %s has passed; apt rejects it", releasePath, release.ValidUntil.Format(time.RFC1123))
+			rejections = append(rejections, fmt.Errorf("%s: Valid-Until %s has passed; apt rejects it",
+				releasePath, release.ValidUntil.Format(time.RFC1123)))
 		}
 	}
+	if p.request.Keyring != "" {
+		return errors.Join(rejections...)
+	}
+	for _, rejection := range rejections {
+		p.addWarning("%v", rejection)
+	}
+	return nil
 }
 
 // checkDateOrder refuses a Release file that is older than the published one, because apt would silently ignore it.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
@@ -182,6 +183,8 @@ func (p *publication) readArchive(ctx context.Context) (err error) {
 		return err
 	}
 	p.omitWithdrawnFiles()
-	p.warnAboutDates(time.Now())
-	return nil
+	for _, missingPath := range slices.Sorted(slices.Values(p.source.MissingForms)) {
+		p.addWarning("%s is listed but missing; apt takes another compression", missingPath)
+	}
+	return p.checkDates(time.Now())
 }

@@ -18,6 +18,7 @@ const (
 )
 
 // drainOutbox encodes and queues the table's messages, in order and without server.mutex, until the outbox is closed.
+// It never waits for a receiver, so a full outbox only slows the table to the rate of encoding.
 func (s *server) drainOutbox() {
 	for sendMessage := range s.outbox {
 		sendMessage()

@@ -67,6 +67,10 @@ func (s *server) sendWithState(c *client, message *trackerpb.ServerMessage) {
 	if message != nil {
 		message.PeerCount = s.clientCount.Load()
 		message.StateVersion = state.Version().Encode()
+		if message.Self != nil && state.Version().Generation > 0 {
+			headHash := state.Head.Hash()
+			message.HeadHash = headHash[:]
+		}
 		c.stream.Send(message, 0)
 	}
 }

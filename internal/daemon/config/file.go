@@ -1,7 +1,6 @@
 package config
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -54,16 +53,15 @@ func ApplyFile(flags *pflag.FlagSet, path string) error {
 }
 
 func readSettings(path string) (map[string]any, error) {
-	content, err := os.ReadFile(path)
+	content, err := ReadTextFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read configuration file: %w", err)
 	}
-	content = bytes.TrimPrefix(content, []byte("\ufeff"))
 	var settings map[string]any
 	err = toml.Unmarshal(content, &settings)
 	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, column := decodeError.Position()
-		return nil, fmt.Errorf("%s:%d:%d: invalid TOML (the file must be UTF-8, with strings in quotes):\n%s", path, line, column, decodeError.String())
+		return nil, fmt.Errorf("%s:%d:%d: invalid TOML (strings need quotes):\n%s", path, line, column, decodeError.String())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

@@ -10,15 +10,17 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
+	"github.com/pierrec/lz4/v4"
 	"github.com/ulikunitz/xz"
+	"github.com/ulikunitz/xz/lzma"
 )
 
 // CompressionExtensions lists the extensions that [Decompress] supports, fastest to decompress first.
-var CompressionExtensions = []string{".zst", ".gz", ".xz", ".bz2"}
+var CompressionExtensions = []string{".lz4", ".zst", ".gz", ".xz", ".lzma", ".bz2"}
 
 // TrimCompression returns indexPath without its compression extension, if it has one that apt knows.
 func TrimCompression(indexPath string) string {
-	if extension := path.Ext(indexPath); slices.Contains(CompressionExtensions, extension) || extension == ".lz4" || extension == ".lzma" {
+	if extension := path.Ext(indexPath); slices.Contains(CompressionExtensions, extension) {
 		return strings.TrimSuffix(indexPath, extension)
 	}
 	return indexPath
@@ -40,6 +42,11 @@ func Decompress(indexPath string, content io.Reader) (io.ReadCloser, error) {
 	case ".xz":
 		decoder, err := xz.NewReader(bufio.NewReader(content))
 		return io.NopCloser(decoder), err
+	case ".lzma":
+		decoder, err := lzma.NewReader(bufio.NewReader(content))
+		return io.NopCloser(decoder), err
+	case ".lz4":
+		return io.NopCloser(lz4.NewReader(content)), nil
 	case ".bz2":
 		return io.NopCloser(bzip2.NewReader(content)), nil
 	}

@@ -33,7 +33,7 @@ func collectAll[Item any](read func(io.Reader, func(Item) error) error, text str
 
 func TestReadPackagesHandlesLongLinesAndRelativePaths(t *testing.T) {
 	expected := []Package{
-		{"a", "1:2", "all", File{"pool/a_1%3a2_all.deb", 7, [32]byte(bytes.Repeat([]byte{0xab}, 32))}},
+		{"a", "1:2", "all", File{Path: "pool/a_1%3a2_all.deb", Size: 7, SHA256: [32]byte(bytes.Repeat([]byte{0xab}, 32))}},
 		{Name: "b", File: File{Path: "pool/b.deb"}},
 	}
 	if actual, err := collectAll(ReadPackages, packagesText); err != nil || !slices.Equal(actual, expected) {

@@ -17,8 +17,9 @@ type File struct {
 	// Path is clean and stays inside the directory that it is relative to.
 	Path string
 	Size int64
-	// SHA256 is zero if a Packages paragraph has no SHA256 field.
+	// SHA256 is zero if it is not listed.
 	SHA256 index.Hash
+	OtherHashes
 }
 
 // Package is one paragraph of a Packages file. Its Path is relative to the archive's root.
@@ -36,12 +37,13 @@ type InstalledPackage struct {
 
 // ReadPackages calls visit for each paragraph of an uncompressed Packages file.
 func ReadPackages(content io.Reader, visit func(Package) error) error {
-	fieldNames := []string{"Package", "Version", "Architecture", "Filename", "Size", "SHA256"}
+	fieldNames := []string{"Package", "Version", "Architecture", "Filename", "Size", "SHA256", "SHA512", "SHA1", "MD5sum"}
 	return scanParagraphs(content, fieldNames, func(values [][]byte) error {
 		file, err := parseFile(string(values[3]), values[4], values[5])
 		if err != nil {
 			return err
 		}
+		file.OtherHashes = OtherHashes{SHA512: string(values[6]), SHA1: string(values[7]), MD5: string(values[8])}
 		return visit(Package{Name: string(values[0]), Version: string(values[1]), Architecture: string(values[2]), File: file})
 	})
 }

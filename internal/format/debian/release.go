@@ -2,11 +2,15 @@ package debian
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha512"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path"
+	"slices"
 	"strings"
 	"time"
 )
@@ -18,11 +22,11 @@ const MaxReleaseSize = 10_000_000
 type Release struct {
 	// Date and ValidUntil are zero if their fields are absent.
 	Date, ValidUntil time.Time
-	Architectures    []string
-	// Files lists the suite's index files, relative to the suite's directory.
+	// DateError is set if Date is malformed, which apt treats as absent.
+	DateError     error
+	Architectures []string
+	// Files lists the suite's index files that have a SHA-256 or SHA-512 hash, relative to the suite's directory.
 	Files []File
-	// SHA512 maps the path of a file to its hash in lowercase hexadecimal, if one is listed.
-	SHA512 map[string]string
 }
 
 // ReadRelease parses a Release or InRelease file. It does not verify the signature.
@@ -34,26 +38,23 @@ func ReadRelease(content io.Reader) (*Release, error) {
 	if len(text) > MaxReleaseSize {
 		return nil, fmt.Errorf("%w: size exceeds %d bytes", ErrMalformed, MaxReleaseSize)
 	}
-	if text, err = stripSignature(text); err != nil {
+	if text, _, err = SplitClearsigned(text); err != nil {
 		return nil, err
 	}
 	var release *Release
-	fieldNames := []string{"Date", "Valid-Until", "Architectures", "SHA256", "SHA512"}
+	fieldNames := []string{"Date", "Valid-Until", "Architectures", "SHA256", "SHA512", "SHA1", "MD5Sum"}
 	err = scanParagraphs(bytes.NewReader(text), fieldNames, func(values [][]byte) (err error) {
 		if release != nil {
-			return fmt.Errorf("%w: expected one paragraph", ErrMalformed)
+			return nil // apt reads only the first paragraph.
 		}
-		release = &Release{Architectures: strings.Fields(string(values[2])), SHA512: map[string]string{}}
-		if release.Date, err = parseDate(string(values[0])); err != nil {
-			return err
+		release = &Release{Architectures: strings.Fields(string(values[2]))}
+		release.Date, release.DateError = parseDate(string(values[0]))
+		release.ValidUntil, err = parseDate(string(values[1]))
+		if err != nil {
+			return fmt.Errorf("field Valid-Until: %w", err)
 		}
-		if release.ValidUntil, err = parseDate(string(values[1])); err != nil {
-			return err
-		}
-		if err := scanChecksums(values[3], release.addFile); err != nil {
-			return err
-		}
-		return scanChecksums(values[4], release.addSHA512)
+		release.Files, err = parseFileLists(values[3], values[4], values[5], values[6])
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -64,52 +65,64 @@ func ReadRelease(content io.Reader) (*Release, error) {
 	return release, nil
 }
 
-func (r *Release) addFile(hexHash, size []byte, name string) error {
-	file, err := parseFile(name, size, hexHash)
-	r.Files = append(r.Files, file)
-	return err
-}
-
-func (r *Release) addSHA512(hexHash, _ []byte, name string) error {
-	decoded, err := hex.AppendDecode(nil, hexHash)
-	if err != nil || len(decoded) != sha512.Size {
-		return fmt.Errorf("%w: %s has the invalid SHA-512 hash %.140q", ErrMalformed, name, hexHash)
+// parseFileLists joins the checksum fields of a Release file by path.
+func parseFileLists(sha256Field, sha512Field, sha1Field, md5Field []byte) ([]File, error) {
+	filesByPath := map[string]*File{}
+	sha256Err := scanChecksums(sha256Field, func(hexHash, size []byte, name string) error {
+		file, err := parseFile(name, size, hexHash)
+		filesByPath[file.Path] = &file
+		return err
+	})
+	sha512Err := scanChecksums(sha512Field, func(hexHash, size []byte, name string) error {
+		decoded, err := hex.AppendDecode(nil, hexHash)
+		if err != nil || len(decoded) != sha512.Size {
+			return fmt.Errorf("%w: %s has the invalid SHA-512 hash %.140q", ErrMalformed, name, hexHash)
+		}
+		file, err := parseFile(name, size, nil)
+		filesByPath[file.Path] = cmp.Or(filesByPath[file.Path], &file)
+		filesByPath[file.Path].SHA512 = hex.EncodeToString(decoded)
+		return err
+	})
+	sha1Err := scanChecksums(sha1Field, func(hexHash, _ []byte, name string) error {
+		cmp.Or(filesByPath[path.Clean(name)], &File{}).SHA1 = string(hexHash)
+		return nil
+	})
+	md5Err := scanChecksums(md5Field, func(hexHash, _ []byte, name string) error {
+		cmp.Or(filesByPath[path.Clean(name)], &File{}).MD5 = string(hexHash)
+		return nil
+	})
+	var files []File
+	for _, filePath := range slices.Sorted(maps.Keys(filesByPath)) {
+		files = append(files, *filesByPath[filePath])
 	}
-	r.SHA512[path.Clean(name)] = hex.EncodeToString(decoded)
-	return nil
+	return files, errors.Join(sha256Err, sha512Err, sha1Err, md5Err)
 }
 
 // ListByHashPaths returns the by-hash paths under which apt may request file, relative to the suite's directory.
-func (r *Release) ListByHashPaths(file File) []string {
+func (*Release) ListByHashPaths(file File) []string {
 	paths := []string{FormatByHashPath(file.Path, file.SHA256)}
-	if hexHash, found := r.SHA512[file.Path]; found {
-		paths = append(paths, path.Join(path.Dir(file.Path), "by-hash/SHA512", hexHash))
+	if file.SHA512 != "" {
+		paths = append(paths, path.Join(path.Dir(file.Path), "by-hash/SHA512", file.SHA512))
 	}
 	return paths
 }
 
-// stripSignature returns the message of a clearsigned file (RFC 9580, section 7), or text if it is unsigned.
-func stripSignature(text []byte) ([]byte, error) {
+// SplitClearsigned returns the signed message and the armored signature of a clearsigned
+// file (RFC 9580, section 7). For any other file it returns text and no signature.
+func SplitClearsigned(text []byte) (message, signature []byte, err error) {
+	const signatureStart = "-----BEGIN PGP SIGNATURE-----"
 	if !bytes.HasPrefix(text, []byte("-----BEGIN PGP SIGNED MESSAGE-----")) {
-		return text, nil
+		return text, nil, nil
 	}
-	_, body, _ := bytes.Cut(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\n\n"))
-	message, signature, _ := bytes.Cut(body, []byte("\n-----BEGIN PGP SIGNATURE-----"))
+	var trimmed []byte
+	for line := range bytes.Lines(text) {
+		trimmed = append(append(trimmed, bytes.TrimRight(line, " \t\r\n")...), '\n')
+	}
+	_, body, _ := bytes.Cut(trimmed, []byte("\n\n"))
+	message, signature, _ = bytes.Cut(body, []byte("\n"+signatureStart))
 	if !bytes.Contains(signature, []byte("-----END PGP SIGNATURE-----")) {
-		return nil, fmt.Errorf("%w: the signed message is truncated", ErrMalformed)
+		return nil, nil, fmt.Errorf("%w: the signed message is truncated", ErrMalformed)
 	}
-	return bytes.ReplaceAll(message, []byte("\n- "), []byte("\n")), nil
-}
-
-// parseDate accepts the forms that archive tools write: one or two digits for the day, and a named or numeric zone.
-func parseDate(text string) (time.Time, error) {
-	if text == "" {
-		return time.Time{}, nil
-	}
-	for _, layout := range []string{"Mon, 2 Jan 2006 15:04:05 -0700", "Mon, 2 Jan 2006 15:04:05 MST"} {
-		if date, err := time.Parse(layout, text); err == nil {
-			return date.UTC(), nil
-		}
-	}
-	return time.Time{}, fmt.Errorf("%w: date %.80q is not in RFC 1123 format", ErrMalformed, text)
+	message = bytes.ReplaceAll(bytes.TrimPrefix(message, []byte("- ")), []byte("\n- "), []byte("\n"))
+	return message, append([]byte(signatureStart), signature...), nil
 }

@@ -7,11 +7,11 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
-	"os"
 	"strings"
 
 	"golang.org/x/mod/sumdb/note"
 
+	"pkgswarm/internal/daemon/config"
 	"pkgswarm/internal/durable"
 )
 
@@ -58,7 +58,7 @@ func SaveKey(path string, privateKey ed25519.PrivateKey) error {
 
 // LoadKey reads a file that SaveKey wrote and verifies its checksum.
 func LoadKey(path string) (ed25519.PrivateKey, error) {
-	content, err := os.ReadFile(path)
+	content, err := config.ReadTextFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read key: %w", err)
 	}

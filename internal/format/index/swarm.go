@@ -5,9 +5,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"pkgswarm/internal/daemon/config"
 )
 
 // MaxNameLength is the length limit of a swarm, section or region name.
@@ -72,7 +73,7 @@ func ParseSwarm(content []byte) (*Swarm, error) {
 
 // LoadSwarm reads and validates the swarm file at path.
 func LoadSwarm(path string) (*Swarm, error) {
-	content, err := os.ReadFile(path)
+	content, err := config.ReadTextFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read swarm file: %w", err)
 	}

@@ -17,7 +17,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/dirscan"
@@ -25,6 +24,9 @@ import (
 
 // ErrInconsistent reports a Debian archive whose files and indexes disagree.
 var ErrInconsistent = errors.New("inconsistent archive")
+
+// spareFileCapacity lets the implied files join the others without a copy of all.
+const spareFileCapacity = 8192
 
 // repreproDirectories are the private directories of a reprepro base directory.
 var repreproDirectories = []string{"conf", "db", "lists", "logs"}
@@ -44,7 +46,8 @@ type Options struct {
 	Contents Contents
 	// Cache avoids reading unchanged files. Read updates it.
 	Cache *dirscan.HashCache
-	// Keyring is the absolute path of a binary OpenPGP keyring. One of its keys must have signed each suite.
+	// Keyring is the absolute path of an OpenPGP keyring. One of its keys must have
+	// signed each suite, and each file must have every listed hash, not only the SHA-256 one.
 	Keyring string
 	// OnIndex is called concurrently for each uncompressed apt index, once it is imported.
 	OnIndex func(indexPath string, blob index.Blob)
@@ -71,6 +74,8 @@ type Archive struct {
 	Files []File
 	// Releases maps the path of each suite's InRelease and Release file to its content. It is empty for a plain tree.
 	Releases map[string]*debian.Release
+	// MissingForms lists the listed paths that are absent, and for which apt takes another compression.
+	MissingForms []string
 }
 
 // reader holds the state of one [Read].
@@ -85,7 +90,8 @@ type reader struct {
 	mutex sync.Mutex
 	// impliedFiles holds the files that are not on disk.
 	impliedFiles map[string]*File
-	// poolReferences are checked once every file is hashed.
+	missingForms []string
+	// poolReferences is parallel to files. It is checked once every file is hashed.
 	poolReferences []poolReference
 }
 
@@ -99,7 +105,9 @@ func Read(ctx context.Context, directory string, options Options) (*Archive, err
 	if len(scanned.Files) == 0 {
 		return nil, fmt.Errorf("directory %s contains no files", directory)
 	}
-	r := &reader{Options: options, tree: scanned, files: make([]File, len(scanned.Files)), impliedFiles: map[string]*File{}}
+	r := &reader{Options: options, tree: scanned, impliedFiles: map[string]*File{}}
+	r.files = make([]File, len(scanned.Files), len(scanned.Files)+spareFileCapacity)
+	r.poolReferences = make([]poolReference, len(scanned.Files))
 	if err := r.readFiles(ctx); err != nil {
 		return nil, err
 	}
@@ -114,7 +122,7 @@ func Read(ctx context.Context, directory string, options Options) (*Archive, err
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return &Archive{Files: r.files, Releases: r.releases}, nil
+	return &Archive{Files: r.files, Releases: r.releases, MissingForms: r.missingForms}, nil
 }
 
 // readFiles processes the indexes while it imports the other files.
@@ -134,10 +142,7 @@ func (r *reader) readFiles(ctx context.Context) error {
 		return err
 	}
 	if r.Keyring != "" {
-		if len(suites) == 0 {
-			return fmt.Errorf("no InRelease or Release file exists to verify with keyring %s", r.Keyring)
-		}
-		if err := parallel.ForEach(ctx, suites, r.verifySignature); err != nil {
+		if err := r.verifySignatures(ctx, suites); err != nil {
 			return err
 		}
 	}

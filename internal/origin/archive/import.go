@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"pkgswarm/internal/concurrency/parallel"
+	"pkgswarm/internal/origin/dirscan"
 )
 
 // progressCounter counts the bytes that are read from the archive.
@@ -48,7 +49,7 @@ func (r *reader) importFiles(ctx context.Context, fileIndexes []int) error {
 }
 
 func (r *reader) resolveFromCache(fileIndex int) bool {
-	contentHash, found := r.Cache.Lookup(r.tree.Files[fileIndex])
+	contentHash, found := r.Cache.Lookup(r.tree.Files[fileIndex], dirscan.ContentRecord)
 	if found {
 		r.files[fileIndex].Blob, found = r.Contents.Lookup(contentHash)
 	}
@@ -62,7 +63,7 @@ func (r *reader) importFile(ctx context.Context, fileIndex int) error {
 		return err
 	})
 	if err == nil {
-		r.Cache.Add(source, r.files[fileIndex].SHA256)
+		r.Cache.Add(source, dirscan.ContentRecord, r.files[fileIndex].SHA256)
 	}
 	return err
 }

@@ -13,6 +13,13 @@ import (
 	"pkgswarm/internal/origin/dirscan"
 )
 
+// A compressed index may expand to maxCompressionRatio times its size, or to minExpansionLimit bytes.
+// The ratio of Debian's Packages.xz is 6.
+const (
+	maxCompressionRatio = 200
+	minExpansionLimit   = 32 << 20
+)
+
 // aptIndex is one index of a suite with all its listed compressions.
 type aptIndex struct {
 	suite suite
@@ -40,27 +47,22 @@ func (r *reader) checkSuites(ctx context.Context, suites []suite) error {
 }
 
 func (r *reader) checkIndex(ctx context.Context, current *aptIndex) error {
-	source, hasSource := r.selectSource(current)
+	source := r.selectSource(current)
 	// A damaged compressed form is reported as such before it is decompressed.
 	slices.SortFunc(current.forms, func(left, right debian.File) int { return strings.Compare(right.Path, left.Path) })
 	var uncompressed *File
 	for _, form := range current.forms {
 		listed := form
 		listed.Path = path.Join(current.suite.directory, form.Path)
-		var file *File
-		var err error
-		switch {
-		case listed.Path != current.path || !hasSource || source.Path == current.path:
-			file, err = r.checkListedFile(listed, current.suite.releasePath)
-		case isUsedUncompressed(current.path):
-			file, err = r.decompressIndex(ctx, source, listed, current.suite.releasePath)
-		default:
+		file, err := r.checkForm(ctx, current, listed, source)
+		if err != nil {
+			return err
+		}
+		if file == nil {
 			continue
 		}
-		if err == nil {
-			err = r.addListedPaths(*file, current.suite, form)
-		}
-		if err != nil {
+		form.SHA256 = file.SHA256
+		if err := r.addListedPaths(*file, current.suite, form); err != nil {
 			return err
 		}
 		if listed.Path == current.path {
@@ -73,10 +75,36 @@ func (r *reader) checkIndex(ctx context.Context, current *aptIndex) error {
 	if !isPoolIndex(current.path) {
 		return nil
 	}
-	if !hasSource {
-		return fmt.Errorf("%s: %w: no form is uncompressed or has one of the extensions %v", current.path, ErrInconsistent, debian.CompressionExtensions)
+	if uncompressed == nil {
+		return fmt.Errorf("%s: %w: apt ignores the index, because %s lists only its compressed forms",
+			current.path, ErrInconsistent, current.suite.releasePath)
 	}
 	return r.readPoolIndex(ctx, source, uncompressed)
+}
+
+// checkForm checks listed, a form of current whose path is relative to the
+// archive. source is the result of selectSource. A nil result omits the form.
+func (r *reader) checkForm(
+	ctx context.Context, current *aptIndex, listed debian.File, source dirscan.File,
+) (file *File, err error) {
+	fileIndex, isOnDisk := r.tree.Find(listed.Path)
+	switch {
+	case isOnDisk || source.Path == "":
+		file, err = r.checkListedFile(listed, current.suite.releasePath)
+	case listed.Path != current.path:
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.missingForms = append(r.missingForms, listed.Path)
+	case isUsedUncompressed(current.path):
+		file, err = r.decompressIndex(ctx, source, listed, current.suite.releasePath)
+	}
+	if file == nil || err != nil {
+		return nil, err
+	}
+	if isOnDisk {
+		source = r.tree.Files[fileIndex]
+	}
+	return file, r.checkOtherHashes(ctx, source, listed)
 }
 
 // isUsedUncompressed is false for the indexes that apt only requests in compressed form.
@@ -85,17 +113,17 @@ func isUsedUncompressed(indexPath string) bool {
 	return !strings.HasPrefix(name, "Contents-") && path.Ext(name) != ".tar" && !strings.Contains(indexPath, ".diff/")
 }
 
-// selectSource returns the listed form on disk that is fastest to read.
-func (r *reader) selectSource(current *aptIndex) (dirscan.File, bool) {
+// selectSource returns the listed form on disk that is fastest to read, or the zero value if there is none.
+func (r *reader) selectSource(current *aptIndex) dirscan.File {
 	for _, extension := range append([]string{""}, debian.CompressionExtensions...) {
 		isListed := slices.ContainsFunc(current.forms, func(form debian.File) bool {
 			return path.Join(current.suite.directory, form.Path) == current.path+extension
 		})
 		if fileIndex, found := r.tree.Find(current.path + extension); found && isListed {
-			return r.tree.Files[fileIndex], true
+			return r.tree.Files[fileIndex]
 		}
 	}
-	return dirscan.File{}, false
+	return dirscan.File{}
 }
 
 func (r *reader) checkListedFile(listed debian.File, releasePath string) (*File, error) {
@@ -109,13 +137,18 @@ func (r *reader) checkListedFile(listed debian.File, releasePath string) (*File,
 
 // decompressIndex imports the uncompressed index listed, which is on disk only as source.
 func (r *reader) decompressIndex(ctx context.Context, source dirscan.File, listed debian.File, releasePath string) (*File, error) {
+	if sizeLimit := max(minExpansionLimit, maxCompressionRatio*source.Size()); listed.Size > sizeLimit {
+		return nil, fmt.Errorf("%s: %s lists an uncompressed size of %d bytes, above the limit of %d",
+			source.Path, releasePath, listed.Size, sizeLimit)
+	}
 	file := &File{Path: listed.Path, ModTime: source.ModTime()}
-	var found bool
-	if file.Blob, found = r.Contents.Lookup(listed.SHA256); found && file.Size == listed.Size {
+	if blob, found := r.Contents.Lookup(listed.SHA256); found && blob.Size == listed.Size {
+		file.Blob = blob
 		return file, nil
 	}
 	err := r.readDecompressed(ctx, source, func(content io.Reader) (err error) {
-		if file.Blob, err = r.Contents.Import(content, listed.Size); err != nil {
+		file.Blob, err = r.Contents.Import(content, listed.Size)
+		if err != nil {
 			return fmt.Errorf("decompress to the %d bytes that %s lists: %w", listed.Size, releasePath, err)
 		}
 		return nil

@@ -1,19 +1,22 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"path"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/dirscan"
 )
 
-// poolReference is the hash that a Packages or Sources file lists for files[fileIndex].
+// poolReference is the hash that a Packages or Sources file lists for a file. It is zero if none does.
 type poolReference struct {
-	fileIndex    int
 	expectedHash index.Hash
 	listingPath  string
 }
@@ -24,54 +27,78 @@ func isPoolIndex(filePath string) bool {
 	return name == "Packages" || name == "Sources"
 }
 
-// readPoolIndex checks the files that source lists. It avoids decompression if uncompressed, which may be nil, is stored.
+// readPoolIndex checks the files that source lists. It avoids decompression if uncompressed is stored.
 func (r *reader) readPoolIndex(ctx context.Context, source dirscan.File, uncompressed *File) error {
-	if uncompressed != nil && uncompressed.Path != source.Path {
+	if uncompressed.Path != source.Path {
 		if content, found := r.Contents.Open(uncompressed.SHA256); found {
 			defer content.Close()
-			if err := r.checkPoolFiles(content, source.Path); err != nil {
+			if err := r.checkPoolFiles(ctx, content, source.Path); err != nil {
 				return fmt.Errorf("%s: %w", source.Path, err)
 			}
 			return nil
 		}
 	}
 	return r.readDecompressed(ctx, source, func(content io.Reader) error {
-		return r.checkPoolFiles(io.LimitReader(content, index.MaxBlobSize), source.Path)
+		return r.checkPoolFiles(ctx, io.LimitReader(content, uncompressed.Size), source.Path)
 	})
 }
 
-// checkPoolFiles checks the presence and size of each file in content, and records its section and expected hash.
-func (r *reader) checkPoolFiles(content io.Reader, listingPath string) error {
-	checkFile := func(listed debian.File, section string) error {
+// checkPoolFiles checks each file in content, except for its SHA-256 hash, and records its section and that hash.
+func (r *reader) checkPoolFiles(ctx context.Context, content io.Reader, listingPath string) error {
+	hashers, ctx := errgroup.WithContext(ctx)
+	hashers.SetLimit(runtime.GOMAXPROCS(0))
+	readErr := readPoolFiles(content, listingPath, func(listed debian.File, section string) error {
 		fileIndex, err := r.findListed(listed, "the index")
 		if err != nil {
 			return err
 		}
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.files[fileIndex].markListed(section)
-		if listed.SHA256 != (index.Hash{}) {
-			r.poolReferences = append(r.poolReferences, poolReference{fileIndex, listed.SHA256, listingPath})
+		if r.needsOtherHashes(listed) {
+			hashers.Go(func() error { return r.checkOtherHashes(ctx, r.tree.Files[fileIndex], listed) })
 		}
-		return nil
-	}
+		return cmp.Or(ctx.Err(), r.addPoolReference(fileIndex, section, poolReference{listed.SHA256, listingPath}))
+	})
+	return cmp.Or(hashers.Wait(), readErr)
+}
+
+// readPoolFiles calls visit for each file that a Packages or Sources file lists.
+func readPoolFiles(content io.Reader, listingPath string, visit func(listed debian.File, section string) error) error {
 	if path.Base(debian.TrimCompression(listingPath)) == "Sources" {
-		return debian.ReadSources(content, func(listed debian.File) error { return checkFile(listed, debian.SourceSection) })
+		return debian.ReadSources(content, func(listed debian.File) error { return visit(listed, debian.SourceSection) })
 	}
 	indexSection := debian.FindIndexSection(listingPath)
 	return debian.ReadPackages(content, func(listed debian.Package) error {
-		if listed.Architecture != indexSection {
-			return checkFile(listed.File, "")
+		switch {
+		case listed.Name == "":
+			return fmt.Errorf("%s: %w: apt requires a Package field", listed.Path, debian.ErrMalformed)
+		case listed.SHA256 == index.Hash{} && listed.SHA512 == "":
+			return fmt.Errorf("%s: %w: apt requires a SHA256 or SHA512 field", listed.Path, debian.ErrMalformed)
+		case listed.Architecture != indexSection:
+			return visit(listed.File, "")
 		}
-		return checkFile(listed.File, indexSection)
+		return visit(listed.File, indexSection)
 	})
 }
 
+func (r *reader) addPoolReference(fileIndex int, section string, reference poolReference) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.files[fileIndex].markListed(section)
+	previous := r.poolReferences[fileIndex]
+	if previous.expectedHash == (index.Hash{}) {
+		r.poolReferences[fileIndex] = reference
+	} else if reference.expectedHash != (index.Hash{}) && reference.expectedHash != previous.expectedHash {
+		return fmt.Errorf("%s: %w: the index lists the SHA256 hash %s, but %s lists %s", r.files[fileIndex].Path,
+			ErrInconsistent, reference.expectedHash, previous.listingPath, previous.expectedHash)
+	}
+	return nil
+}
+
 func (r *reader) checkPoolHashes() error {
-	for _, reference := range r.poolReferences {
-		if err := checkHash(&r.files[reference.fileIndex], reference.expectedHash, reference.listingPath); err != nil {
+	for fileIndex, reference := range r.poolReferences {
+		if err := checkHash(&r.files[fileIndex], reference.expectedHash, reference.listingPath); err != nil {
 			return err
 		}
 	}
+	r.poolReferences = nil
 	return nil
 }

@@ -3,27 +3,62 @@ package archive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
-	"os/exec"
+	"io"
 	"path"
-	"path/filepath"
+	"time"
+
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/origin/aptkeyring"
 )
 
-// verifySignature checks a suite's signature against r.Keyring with gpgv, the program that apt uses.
-func (r *reader) verifySignature(ctx context.Context, s suite) error {
-	releasePath := filepath.Join(r.tree.Root, s.releasePath)
-	arguments := []string{"--status-fd", "1", "--keyring", r.Keyring}
-	if path.Base(s.releasePath) == "Release" {
-		arguments = append(arguments, releasePath+".gpg")
+// verifySignatures checks the signature of each of suites against r.Keyring.
+func (r *reader) verifySignatures(ctx context.Context, suites []suite) error {
+	if len(suites) == 0 {
+		return fmt.Errorf("no InRelease or Release file exists to verify with keyring %s", r.Keyring)
 	}
-	command := exec.CommandContext(ctx, "gpgv", append(arguments, releasePath)...)
-	var diagnostics bytes.Buffer
-	command.Stderr = &diagnostics
-	// Like apt, accept one good signature beside those of unknown keys, for which gpgv exits with an error.
-	status, err := command.Output()
-	if bytes.Contains(status, []byte("\n[GNUPG:] GOODSIG ")) && !bytes.Contains(status, []byte("\n[GNUPG:] BADSIG ")) {
-		return nil
+	keyring, err := aptkeyring.Load(r.Keyring)
+	if err != nil {
+		return err
 	}
-	return fmt.Errorf("%s: no valid signature by a key of the binary keyring %s: %s", s.releasePath, r.Keyring,
-		bytes.TrimSpace(fmt.Appendf(diagnostics.Bytes(), "gpgv result: %v", err)))
+	for _, s := range suites {
+		message, signature, err := r.readSignedMessage(ctx, s.releasePath)
+		if err == nil {
+			err = keyring.Verify(message, signature, time.Now())
+		}
+		if err != nil {
+			return fmt.Errorf("%s: no valid signature by a key of the keyring %s: %w", s.releasePath, r.Keyring, err)
+		}
+	}
+	return nil
+}
+
+func (r *reader) readSignedMessage(ctx context.Context, releasePath string) (message, signature []byte, err error) {
+	message, err = r.readReleaseFile(ctx, releasePath)
+	if err != nil {
+		return nil, nil, err
+	}
+	if path.Base(releasePath) == "Release" {
+		signature, err = r.readReleaseFile(ctx, releasePath+".gpg")
+		return message, signature, err
+	}
+	message, signature, err = debian.SplitClearsigned(message)
+	if err == nil && signature == nil {
+		err = errors.New("the file is not a clearsigned message")
+	}
+	return message, signature, err
+}
+
+func (r *reader) readReleaseFile(ctx context.Context, filePath string) ([]byte, error) {
+	fileIndex, found := r.tree.Find(filePath)
+	if !found {
+		return nil, fmt.Errorf("%s is missing", filePath)
+	}
+	var buffer bytes.Buffer
+	err := r.tree.ReadFile(ctx, r.tree.Files[fileIndex], func(content io.Reader) error {
+		_, err := buffer.ReadFrom(io.LimitReader(content, debian.MaxReleaseSize))
+		return err
+	})
+	return buffer.Bytes(), err
 }

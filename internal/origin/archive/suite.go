@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"path"
@@ -10,6 +11,7 @@ import (
 
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/dirscan"
 )
 
 // suite is a directory under dists/ with a Release or InRelease file.
@@ -43,7 +45,7 @@ func (r *reader) readSuites(ctx context.Context, distsIndexes []int) ([]suite, e
 			continue // The Release file of a component lists nothing.
 		}
 		if file.Path == signedPath && len(next.Files) == 0 {
-			return nil, fmt.Errorf("%s: %w: it lists no file with a SHA256 hash", file.Path, ErrInconsistent)
+			return nil, fmt.Errorf("%s: %w: it lists no file with a SHA256 or SHA512 hash", file.Path, ErrInconsistent)
 		}
 		r.releases[file.Path] = next.Release
 		if signed := r.releases[signedPath]; signed == nil || signed == next.Release {
@@ -81,8 +83,36 @@ func (r *reader) findListed(listed debian.File, listingPath string) (int, error)
 	return fileIndex, nil
 }
 
+// checkOtherHashes verifies the hashes of listed besides SHA-256, if it has no
+// SHA-256 hash or r.Keyring is set. source is that file or a compressed form of it.
+func (r *reader) checkOtherHashes(ctx context.Context, source dirscan.File, listed debian.File) error {
+	if !r.needsOtherHashes(listed) {
+		return nil
+	}
+	kind, readContent := dirscan.VerifiedRecord, r.tree.ReadFile
+	if source.Path != listed.Path {
+		kind, readContent = dirscan.VerifiedDecompressedRecord, r.readDecompressed
+	}
+	digest := index.Hash(sha256.Sum256(fmt.Appendf(nil, "%q", listed.OtherHashes)))
+	if verified, _ := r.Cache.Lookup(source, kind); verified == digest {
+		return nil
+	}
+	err := readContent(ctx, source, func(content io.Reader) error {
+		return listed.Verify(io.LimitReader(content, listed.Size))
+	})
+	if err == nil {
+		r.Cache.Add(source, kind, digest)
+	}
+	return err
+}
+
+func (r *reader) needsOtherHashes(listed debian.File) bool {
+	return listed.OtherHashes != debian.OtherHashes{} && (r.Keyring != "" || listed.SHA256 == index.Hash{})
+}
+
+// checkHash accepts any file if expectedHash is zero.
 func checkHash(file *File, expectedHash index.Hash, listingPath string) error {
-	if file.SHA256 != expectedHash {
+	if file.SHA256 != expectedHash && expectedHash != (index.Hash{}) {
 		return fmt.Errorf("%s: %w: its SHA256 hash is %s, but %s lists %s", file.Path, ErrInconsistent, file.SHA256, listingPath, expectedHash)
 	}
 	return nil

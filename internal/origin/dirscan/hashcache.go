@@ -22,6 +22,19 @@ const (
 // cacheKey is a digest of a file's resolved path and fingerprint.
 type cacheKey [cacheKeySize]byte
 
+// RecordKind selects one of the hashes that a cache can hold for a file.
+type RecordKind uint8
+
+const (
+	// ContentRecord is the SHA-256 hash of the file.
+	ContentRecord RecordKind = iota
+	// VerifiedRecord is a digest of the other hashes that the file was verified to have.
+	VerifiedRecord
+	// VerifiedDecompressedRecord is the same for the decompressed content.
+	VerifiedDecompressedRecord
+	recordKindCount
+)
+
 // HashCache maps unchanged files to their content hashes. The zero value is an
 // empty cache. It is safe for concurrent use.
 type HashCache struct {
@@ -59,23 +72,24 @@ func (c *HashCache) Save(cachePath string) error {
 	return durable.WriteFile(cachePath, append(encoded, checksum[:]...), 0o600)
 }
 
-// Lookup returns the content hash of file if it is unchanged since [HashCache.Add].
-func (c *HashCache) Lookup(file File) (index.Hash, bool) {
-	key := computeCacheKey(file)
+// Lookup returns the hash of the given kind if file is unchanged since [HashCache.Add].
+func (c *HashCache) Lookup(file File, kind RecordKind) (index.Hash, bool) {
+	key := computeCacheKey(file).selectKind(kind)
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	contentHash, found := c.hashes[key]
-	return contentHash, found
+	hash, found := c.hashes[key]
+	return hash, found
 }
 
-// Add records the hash of the content that a successful [Tree.ReadFile] delivered.
-func (c *HashCache) Add(file File, contentHash index.Hash) {
+// Add records a hash for the content that a successful [Tree.ReadFile] delivered.
+func (c *HashCache) Add(file File, kind RecordKind, hash index.Hash) {
+	key := computeCacheKey(file).selectKind(kind)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.hashes == nil {
 		c.hashes = map[cacheKey]index.Hash{}
 	}
-	c.hashes[computeCacheKey(file)] = contentHash
+	c.hashes[key] = hash
 }
 
 // Retain removes every record except those of files.
@@ -84,12 +98,19 @@ func (c *HashCache) Retain(files []File) {
 	defer c.mutex.Unlock()
 	retained := make(map[cacheKey]index.Hash, len(files))
 	for _, file := range files {
-		key := computeCacheKey(file)
-		if contentHash, found := c.hashes[key]; found {
-			retained[key] = contentHash
+		fileKey := computeCacheKey(file)
+		for kind := range recordKindCount {
+			if hash, found := c.hashes[fileKey.selectKind(kind)]; found {
+				retained[fileKey.selectKind(kind)] = hash
+			}
 		}
 	}
 	c.hashes = retained
+}
+
+func (k cacheKey) selectKind(kind RecordKind) cacheKey {
+	k[0] ^= byte(kind)
+	return k
 }
 
 func computeCacheKey(file File) cacheKey {

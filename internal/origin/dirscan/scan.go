@@ -21,8 +21,15 @@ import (
 	"pkgswarm/internal/format/index"
 )
 
-// maxPathCount limits the files and directories of a tree, counting those reached through symbolic links.
-const maxPathCount = 20_000_000
+const (
+	// maxPathCount limits the files and directories of a tree, counting those reached through symbolic links.
+	maxPathCount = 20_000_000
+	// maxAliasCount limits the paths that lead to one directory through symbolic links.
+	maxAliasCount = 256
+	// maxAliasedSize limits the memory for all paths below such links. Each takes its length and pathOverhead.
+	maxAliasedSize = 256 << 20
+	pathOverhead   = 64
+)
 
 // ErrUnsupported reports a path that cannot be published.
 var ErrUnsupported = errors.New("unsupported path")
@@ -49,15 +56,34 @@ func Scan(ctx context.Context, root string, exclude ExcludeFunc) (*Tree, error) 
 	if exclude == nil {
 		exclude = func(string, bool) bool { return false }
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	s := &scanner{Tree: Tree{Root: root, exclude: exclude}, group: group}
-	group.Go(func() error { return s.scanDirectory(ctx, ".", []string{"."}) })
-	if err := group.Wait(); err != nil {
+	tree := &Tree{Root: root, exclude: exclude}
+	var mutex sync.Mutex
+	// Chunks avoid the copies of a growing slice.
+	var chunks [][]File
+	err = tree.visitFiles(ctx, func(files []File) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		chunks = append(chunks, files)
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(s.Files, func(left, right File) int { return strings.Compare(left.Path, right.Path) })
-	return &s.Tree, nil
+	slices.SortFunc(chunks, func(left, right []File) int { return comparePaths(left[0], right[0]) })
+	tree.Files = slices.Concat(chunks...)
+	slices.SortFunc(tree.Files, comparePaths)
+	return tree, nil
+}
+
+func comparePaths(left, right File) int { return strings.Compare(left.Path, right.Path) }
+
+// visitFiles calls visit concurrently with the sorted files of each directory on disk that has any.
+func (t *Tree) visitFiles(ctx context.Context, visit func([]File) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	s := &scanner{Tree: t, group: group, visit: visit, aliasCounts: map[string]int{}}
+	group.Go(func() error { return s.scanDirectory(ctx, ".", []string{"."}) })
+	return group.Wait()
 }
 
 // ResolveDirectory returns the absolute path of directory, without symbolic links.
@@ -76,31 +102,57 @@ func (t *Tree) Find(filePath string) (int, bool) {
 
 // CheckUnchanged scans again and returns an error wrapping [ErrChanged] if any file differs.
 func (t *Tree) CheckUnchanged(ctx context.Context) error {
-	current, err := Scan(ctx, t.Root, t.exclude)
-	if err != nil || slices.Equal(t.Files, current.Files) {
-		return err
-	}
-	for _, file := range current.Files {
-		if fileIndex, found := t.Find(file.Path); !found || t.Files[fileIndex] != file {
-			return fmt.Errorf("%s: %w: it was created or modified", file.Path, ErrChanged)
+	isPresent := make([]bool, len(t.Files))
+	err := t.visitFiles(ctx, func(files []File) error {
+		for _, file := range files {
+			fileIndex, found := t.Find(file.Path)
+			if !found || t.Files[fileIndex] != file {
+				return fmt.Errorf("%s: %w: it was created or modified", file.Path, ErrChanged)
+			}
+			isPresent[fileIndex] = true
 		}
-	}
-	removedIndex := slices.IndexFunc(t.Files, func(file File) bool {
-		_, found := current.Find(file.Path)
-		return !found
+		return nil
 	})
-	return fmt.Errorf("%s: %w: it was removed", t.Files[removedIndex].Path, ErrChanged)
+	if removedIndex := slices.Index(isPresent, false); err == nil && removedIndex >= 0 {
+		return fmt.Errorf("%s: %w: it was removed", t.Files[removedIndex].Path, ErrChanged)
+	}
+	return err
 }
 
 type scanner struct {
+	*Tree
 	group     *errgroup.Group
+	visit     func([]File) error
 	pathCount atomic.Int64
-	// mutex guards Files.
-	mutex sync.Mutex
-	Tree
+	// mutex guards aliasCounts, whose keys are resolved directories, and aliasedSize.
+	mutex       sync.Mutex
+	aliasCounts map[string]int
+	aliasedSize int
 }
 
-// scanDirectory adds the files under directoryPath. ancestors holds the resolved
+// countAlias applies the limits on symbolic links to a directory with the entries names.
+func (s *scanner) countAlias(directoryPath, resolvedDirectory string, names []string) error {
+	if directoryPath == resolvedDirectory {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.aliasCounts[resolvedDirectory]++
+	for _, name := range names {
+		s.aliasedSize += len(directoryPath) + len(name) + pathOverhead
+	}
+	if s.aliasCounts[resolvedDirectory] > maxAliasCount {
+		return fmt.Errorf("%s: %w: symlinks give the directory more than %d paths",
+			resolvedDirectory, ErrUnsupported, maxAliasCount)
+	}
+	if s.aliasedSize > maxAliasedSize {
+		return fmt.Errorf("%s: %w: the paths below symlinks need more than %d bytes",
+			directoryPath, ErrUnsupported, maxAliasedSize)
+	}
+	return nil
+}
+
+// scanDirectory visits the files under directoryPath. ancestors holds the resolved
 // paths of the directories from the root to this one.
 func (s *scanner) scanDirectory(ctx context.Context, directoryPath string, ancestors []string) error {
 	if err := ctx.Err(); err != nil {
@@ -119,23 +171,33 @@ func (s *scanner) scanDirectory(ctx context.Context, directoryPath string, ances
 	if s.pathCount.Add(int64(len(names))) > maxPathCount {
 		return fmt.Errorf("%s: %w: the tree has more than %d paths", directoryPath, ErrUnsupported, maxPathCount)
 	}
+	if err := s.countAlias(directoryPath, resolvedDirectory, names); err != nil {
+		return err
+	}
+	slices.Sort(names)
+	files := make([]File, 0, len(names))
 	for _, name := range names {
 		file := File{Path: path.Join(directoryPath, name)}
-		if file.resolvedPath = file.Path; resolvedDirectory != directoryPath {
+		file.resolvedPath = file.Path
+		if resolvedDirectory != directoryPath {
 			file.resolvedPath = path.Join(resolvedDirectory, name)
 		}
 		var status unix.Stat_t
 		if err := unix.Fstatat(int(directory.Fd()), name, &status, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 			return wrapAccessError(file.Path, err)
 		}
-		if err := s.addPath(ctx, file, &status, ancestors); err != nil {
+		if err := s.addPath(ctx, &files, file, &status, ancestors); err != nil {
 			return err
 		}
 	}
-	return nil
+	if len(files) == 0 {
+		return nil
+	}
+	return s.visit(files)
 }
 
-func (s *scanner) addPath(ctx context.Context, file File, status *unix.Stat_t, ancestors []string) (err error) {
+// addPath appends a regular file to files, and scans a directory.
+func (s *scanner) addPath(ctx context.Context, files *[]File, file File, status *unix.Stat_t, ancestors []string) error {
 	isSymlink := status.Mode&unix.S_IFMT == unix.S_IFLNK
 	if s.exclude(file.Path, isSymlink) {
 		return nil
@@ -144,16 +206,16 @@ func (s *scanner) addPath(ctx context.Context, file File, status *unix.Stat_t, a
 		return fmt.Errorf("%w: %w", ErrUnsupported, err)
 	}
 	if isSymlink {
-		if file.resolvedPath, err = s.resolveSymlink(file.resolvedPath, status); err != nil {
+		resolvedPath, err := s.resolveSymlink(file.resolvedPath, status)
+		if err != nil {
 			return fmt.Errorf("%s: %w: %w", file.Path, ErrUnsupported, err)
 		}
+		file.resolvedPath = resolvedPath
 	}
 	switch status.Mode & unix.S_IFMT {
 	case unix.S_IFREG:
 		file.fingerprint = newFingerprint(status)
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.Files = append(s.Files, file)
+		*files = append(*files, file)
 		return nil
 	case unix.S_IFDIR:
 		if slices.Contains(ancestors, file.resolvedPath) {

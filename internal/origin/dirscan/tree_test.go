@@ -91,7 +91,7 @@ func TestHashCacheSurvivesRestartButNotDamage(t *testing.T) {
 	files := []File{{resolvedPath: "retained"}, {resolvedPath: "removed"}}
 	var cache HashCache
 	for _, file := range files {
-		cache.Add(file, index.Hash{7})
+		cache.Add(file, ContentRecord, index.Hash{7})
 	}
 	cache.Retain(files[:1])
 	cachePath := filepath.Join(t.TempDir(), "cache")
@@ -99,7 +99,7 @@ func TestHashCacheSurvivesRestartButNotDamage(t *testing.T) {
 		t.Fatal(err)
 	}
 	loaded := LoadHashCache(cachePath)
-	if actual, _ := loaded.Lookup(files[0]); actual != (index.Hash{7}) || len(loaded.hashes) != 1 {
+	if actual, _ := loaded.Lookup(files[0], ContentRecord); actual != (index.Hash{7}) || len(loaded.hashes) != 1 {
 		t.Fatalf("expected only the retained record, actual %v", loaded.hashes)
 	}
 	encoded, _ := os.ReadFile(cachePath)

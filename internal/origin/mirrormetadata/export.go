@@ -129,7 +129,7 @@ func (e *Exporter) isIntact(ctx context.Context, existing *dirscan.Tree, objectH
 		return false
 	}
 	file := existing.Files[fileIndex]
-	actualHash, found := e.hashes.Lookup(file)
+	actualHash, found := e.hashes.Lookup(file, dirscan.ContentRecord)
 	if !found {
 		hasher := sha256.New()
 		err := existing.ReadFile(ctx, file, func(content io.Reader) error {
@@ -140,7 +140,7 @@ func (e *Exporter) isIntact(ctx context.Context, existing *dirscan.Tree, objectH
 			return false
 		}
 		hasher.Sum(actualHash[:0])
-		e.hashes.Add(file, actualHash)
+		e.hashes.Add(file, dirscan.ContentRecord, actualHash)
 	}
 	return actualHash == objectHash
 }

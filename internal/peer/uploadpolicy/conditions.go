@@ -13,8 +13,7 @@ import (
 )
 
 const (
-	busTimeout       = 3 * time.Second
-	busRetryInterval = time.Minute
+	busTimeout = 3 * time.Second
 
 	// The values of NMMetered that mean a metered connection.
 	meteredYes      = uint32(1)
@@ -32,11 +31,11 @@ var (
 	uPower         = busService{"org.freedesktop.UPower", "/org/freedesktop/UPower"}
 )
 
-// Conditions describes the host. A condition is false if its service does not run.
+// Conditions describes the host.
 type Conditions struct {
-	// IsMetered describes NetworkManager's primary connection.
+	// IsMetered describes NetworkManager's primary connection. It is false without that service.
 	IsMetered bool
-	// IsOnBattery comes from UPower.
+	// IsOnBattery comes from UPower or, without that service, from the kernel.
 	IsOnBattery bool
 }
 
@@ -51,10 +50,10 @@ func WatchConditions(ctx context.Context, logger *slog.Logger, onChange func(Con
 	}
 	for ctx.Err() == nil {
 		logger.Debug("no connection to the system bus", "error", watchBus(ctx, reportChange))
-		reportChange(Conditions{})
+		reportChange(Conditions{IsOnBattery: isHostOnBattery()})
 		select {
 		case <-ctx.Done():
-		case <-time.After(busRetryInterval):
+		case <-time.After(powerSupplyInterval):
 		}
 	}
 }
@@ -81,9 +80,19 @@ func watchBus(ctx context.Context, onRead func(Conditions)) error {
 		}
 	}
 	setupTimer.Stop()
-	for isOpen := true; isOpen; _, isOpen = <-signals {
+	for isOpen := true; isOpen; {
 		metered := networkManager.readProperty(ctx, bus, "Metered")
-		onRead(Conditions{IsMetered: metered == meteredYes || metered == meteredGuessYes, IsOnBattery: uPower.readProperty(ctx, bus, "OnBattery") == true})
+		isOnBattery, hasUPower := uPower.readProperty(ctx, bus, "OnBattery").(bool)
+		var nextRead <-chan time.Time
+		if !hasUPower {
+			isOnBattery = isHostOnBattery()
+			nextRead = time.After(powerSupplyInterval)
+		}
+		onRead(Conditions{IsMetered: metered == meteredYes || metered == meteredGuessYes, IsOnBattery: isOnBattery})
+		select {
+		case _, isOpen = <-signals:
+		case <-nextRead:
+		}
 	}
 	return dbus.ErrClosed
 }

@@ -224,6 +224,8 @@ func (c *Cluster) AddPeerOnHost(host *Host, flags ...string) (*Node, error) {
 		return nil, err
 	}
 	peer.Environment = []string{smallMachineEnvironment, "DBUS_SYSTEM_BUS_ADDRESS=" + c.SystemBusAddress()}
+	// The host's battery must not pause the uploads of a test.
+	peer.Environment = append(peer.Environment, "PKGSWARM_POWER_SUPPLY_DIRECTORY="+os.DevNull)
 	peer.GatewayAddress, err = c.ReserveAddress(loopbackAddress)
 	return peer, err
 }

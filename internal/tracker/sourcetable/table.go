@@ -25,7 +25,8 @@ const DefaultMaxFileCount = 1 << 21
 // TrackerID identifies a tracker. It is derived from the tracker's key.
 type TrackerID = discovery.PeerID
 
-// Effects sends a table's messages. Its methods must not block or call the table.
+// Effects sends a table's messages. Its methods must not call the table, or wait for I/O
+// or for a lock of the table's caller. They may wait for a queue whose consumer keeps these rules.
 type Effects interface {
 	// SendReply is called at least once, at once, for each announce that has requests. The reply may be empty.
 	SendReply(to discovery.PeerID, reply discovery.Reply)

@@ -195,7 +195,7 @@ func (c *Client) handleMessage(conn *connection, message *trackerpb.ServerMessag
 	if len(message.State) > 0 {
 		c.config.OnState(message.State)
 	}
-	c.sendMissingStates(conn, message.StateVersion)
+	c.sendMissingStates(conn, message)
 	if message.Self != nil {
 		self, err := trackerwire.DecodeContact(message.Self)
 		if err != nil {

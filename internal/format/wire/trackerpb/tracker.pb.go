@@ -509,6 +509,8 @@ type ServerMessage struct {
 	PeerCount uint32 `protobuf:"varint,8,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
 	// The version of the tracker's signed state. It accompanies peer_count.
 	StateVersion []byte `protobuf:"bytes,15,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	// The hash of the tracker's head, if any. It accompanies the first message.
+	HeadHash []byte `protobuf:"bytes,16,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
 	// Set in a pong unless a majority of the voters has just confirmed the tracker's state.
 	MayBeBehind   bool `protobuf:"varint,20,opt,name=may_be_behind,json=mayBeBehind,proto3" json:"may_be_behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -604,6 +606,13 @@ func (x *ServerMessage) GetPeerCount() uint32 {
 func (x *ServerMessage) GetStateVersion() []byte {
 	if x != nil {
 		return x.StateVersion
+	}
+	return nil
+}
+
+func (x *ServerMessage) GetHeadHash() []byte {
+	if x != nil {
+		return x.HeadHash
 	}
 	return nil
 }
@@ -1025,7 +1034,7 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x11downloader_counts\x18\x03 \x03(\rR\x10downloaderCounts\x12\x1f\n" +
 	"\vlease_bytes\x18\x04 \x03(\x04R\n" +
 	"leaseBytes\x12%\n" +
-	"\x0eblocked_counts\x18\x05 \x03(\rR\rblockedCounts\"\xd0\x02\n" +
+	"\x0eblocked_counts\x18\x05 \x03(\rR\rblockedCounts\"\xed\x02\n" +
 	"\rServerMessage\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x12\n" +
 	"\x04self\x18\x02 \x01(\fR\x04self\x12\x1a\n" +
@@ -1037,7 +1046,8 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x04pong\x18\a \x01(\bR\x04pong\x12\x1d\n" +
 	"\n" +
 	"peer_count\x18\b \x01(\rR\tpeerCount\x12#\n" +
-	"\rstate_version\x18\x0f \x01(\fR\fstateVersion\x12\"\n" +
+	"\rstate_version\x18\x0f \x01(\fR\fstateVersion\x12\x1b\n" +
+	"\thead_hash\x18\x10 \x01(\fR\bheadHash\x12\"\n" +
 	"\rmay_be_behind\x18\x14 \x01(\bR\vmayBeBehind\"\xc8\x03\n" +
 	"\vLinkMessage\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12C\n" +

@@ -1,0 +1,20 @@
+package cli
+
+import (
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+// escapeUnprintable replaces each character that could control a terminal with its Go escape, except those in kept.
+func escapeUnprintable(text, kept string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if unicode.IsGraphic(character) || strings.ContainsRune(kept, character) {
+			escaped.WriteRune(character)
+		} else {
+			escaped.WriteString(strings.Trim(strconv.QuoteRuneToASCII(character), "'"))
+		}
+	}
+	return escaped.String()
+}

@@ -1,0 +1,165 @@
+// Package aptkeyring verifies the OpenPGP signature of a Release file. It accepts
+// a signature only if both apt 2.6, with gpgv, and apt 3, with sqv, accept it.
+package aptkeyring
+
+import (
+	"bytes"
+	"crypto"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/ProtonMail/go-crypto/openpgp"
+	"github.com/ProtonMail/go-crypto/openpgp/armor"
+	pgperrors "github.com/ProtonMail/go-crypto/openpgp/errors"
+	"github.com/ProtonMail/go-crypto/openpgp/packet"
+
+	"pkgswarm/internal/daemon/config"
+)
+
+const (
+	armorStart     = "-----BEGIN PGP "
+	signatureStart = armorStart + "SIGNATURE-----"
+	signatureEnd   = "-----END PGP SIGNATURE-----"
+
+	// maxClockError is how far in the future sqv accepts a signature's creation time.
+	maxClockError = 30 * time.Minute
+	// minRSABitCount applies until rsa2048EndTime, and minLaterRSABitCount from then on.
+	minRSABitCount      = 2048
+	minLaterRSABitCount = 3072
+)
+
+// The policy of apt 3, in /usr/share/apt/default-sequoia.config, and the curves that Debian's sqv implements.
+var (
+	rsa2048EndTime = time.Date(2030, time.February, 1, 0, 0, 0, 0, time.UTC)
+	acceptedHashes = []crypto.Hash{crypto.SHA256, crypto.SHA384, crypto.SHA512}
+	acceptedCurves = []packet.Curve{packet.Curve25519, packet.CurveNistP256, packet.CurveNistP384, packet.CurveNistP521}
+)
+
+// Keyring holds the trusted public keys.
+type Keyring struct{ entities openpgp.EntityList }
+
+// Load reads a binary or ASCII-armored keyring.
+func Load(path string) (*Keyring, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read keyring: %w", err)
+	}
+	if text := config.DecodeText(content); bytes.Contains(text, []byte(armorStart)) {
+		blocks, err := decodeArmor(text)
+		if err != nil {
+			return nil, fmt.Errorf("keyring %s: %w", path, err)
+		}
+		content = slices.Concat(blocks...)
+	}
+	entities, err := openpgp.ReadKeyRing(bytes.NewReader(content))
+	if err != nil {
+		return nil, fmt.Errorf("keyring %s is not the output of 'gpg --export': %w", path, err)
+	}
+	return &Keyring{entities}, nil
+}
+
+// decodeArmor returns the content of each armored block of text.
+func decodeArmor(text []byte) ([][]byte, error) {
+	var blocks [][]byte
+	for _, suffix := range bytes.Split(text, []byte(armorStart))[1:] {
+		block, err := armor.Decode(bytes.NewReader(slices.Concat([]byte(armorStart), suffix)))
+		if err != nil {
+			return nil, fmt.Errorf("invalid ASCII armor: %w", err)
+		}
+		content, err := io.ReadAll(block.Body)
+		if err != nil {
+			return nil, fmt.Errorf("invalid ASCII armor: %w", err)
+		}
+		blocks = append(blocks, content)
+	}
+	return blocks, nil
+}
+
+// Verify returns nil if armored has an acceptable signature of message, and no false one by a key of k.
+func (k *Keyring) Verify(message, armored []byte, now time.Time) error {
+	trimmed := bytes.TrimRight(bytes.TrimSuffix(armored, []byte("\n")), " \t\r")
+	if !bytes.HasPrefix(trimmed, []byte(signatureStart)) || !bytes.HasSuffix(trimmed, []byte(signatureEnd)) {
+		return errors.New("apt requires an ASCII-armored signature with no line before or after it")
+	}
+	blocks, err := decodeArmor(armored)
+	if err != nil {
+		return err
+	}
+	isAccepted := false
+	causes := []error{errors.New("no signature in the first armored block is acceptable")}
+	for blockIndex, block := range blocks {
+		for packets := bytes.NewReader(block); packets.Len() > 0; {
+			start := len(block) - packets.Len()
+			if _, err := packet.NewOpaqueReader(packets).Next(); err != nil {
+				return fmt.Errorf("invalid signature packet: %w", err)
+			}
+			err := k.verifyPacket(message, block[start:len(block)-packets.Len()], now)
+			if _, isFalse := errors.AsType[pgperrors.SignatureError](err); isFalse {
+				return err
+			}
+			// sqv reads only the first block.
+			isAccepted = isAccepted || (err == nil && blockIndex == 0)
+			causes = append(causes, err)
+		}
+	}
+	if isAccepted {
+		return nil
+	}
+	return errors.Join(causes...)
+}
+
+func (k *Keyring) verifyPacket(message, encoded []byte, now time.Time) error {
+	parsed, err := packet.Read(bytes.NewReader(encoded))
+	signature, isSignature := parsed.(*packet.Signature)
+	if err != nil || !isSignature || signature.IssuerKeyId == nil {
+		return errors.Join(errors.New("unsupported signature packet"), err)
+	}
+	if signature.CreationTime.After(now) && signature.CreationTime.Sub(now) <= maxClockError {
+		now = signature.CreationTime
+	}
+	settings := &packet.Config{Time: func() time.Time { return now }}
+	signer, err := openpgp.CheckDetachedSignature(k.entities, bytes.NewReader(message), bytes.NewReader(encoded), settings)
+	if err == nil {
+		err = checkAlgorithms(signature, signer, now)
+	}
+	if err != nil {
+		return fmt.Errorf("signature of %s by key %016X: %w",
+			signature.CreationTime.UTC().Format(time.RFC3339), *signature.IssuerKeyId, err)
+	}
+	return nil
+}
+
+// checkAlgorithms checks signature, its key, and the signatures and keys that bind that key to signer.
+func checkAlgorithms(signature *packet.Signature, signer *openpgp.Entity, now time.Time) error {
+	if !slices.Contains(acceptedHashes, signature.Hash) {
+		return fmt.Errorf("apt rejects the digest %s; sign with --digest-algo SHA512", signature.Hash)
+	}
+	key := openpgp.EntityList{signer}.KeysById(*signature.IssuerKeyId)[0]
+	primarySignature, _ := signer.PrimarySelfSignature()
+	for _, binding := range []*packet.Signature{primarySignature, key.SelfSignature, key.SelfSignature.EmbeddedSignature} {
+		if binding != nil && !slices.Contains(acceptedHashes, binding.Hash) {
+			return fmt.Errorf("apt 3 rejects the key's self-signature, which has the digest %s", binding.Hash)
+		}
+	}
+	if !isKeyAccepted(signer.PrimaryKey, now) || !isKeyAccepted(key.PublicKey, now) {
+		return errors.New("apt 2.6 or apt 3 rejects the key's algorithm or size; use Ed25519 or RSA with 4096 bits")
+	}
+	return nil
+}
+
+func isKeyAccepted(key *packet.PublicKey, now time.Time) bool {
+	switch key.PubKeyAlgo {
+	case packet.PubKeyAlgoRSA, packet.PubKeyAlgoRSASignOnly:
+		bitCount, _ := key.BitLength()
+		return bitCount >= minLaterRSABitCount || (bitCount >= minRSABitCount && now.Before(rsa2048EndTime))
+	case packet.PubKeyAlgoECDSA, packet.PubKeyAlgoEdDSA:
+		curve, _ := key.Curve()
+		return slices.Contains(acceptedCurves, curve)
+	default:
+		return false
+	}
+}
