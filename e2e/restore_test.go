@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
 )
 
 // backUpNode copies the state directory of node, and returns a function that kills node and restores the copy.
@@ -25,11 +26,11 @@ func (s *swarm) removeMetadata(directory string) {
 	s.requireNoError(os.RemoveAll(filepath.Join(directory, ".pkgswarm")))
 }
 
-func (s *swarm) waitForStatusField(node *testbed.Node, name string, expected float64) {
+func (s *swarm) waitForStatusField(node *testbed.Node, name string, expected any) {
 	s.t.Helper()
 	s.waitUntil(fmt.Sprintf("%s of %s is %v", name, node.Name, expected), func() bool {
 		status, _ := testbed.RunJSONCommand[map[string]any](s.ctx, node, "status")
-		return status[name] == expected
+		return fmt.Sprint(status[name]) == fmt.Sprint(expected)
 	})
 }
 
@@ -37,6 +38,7 @@ func TestRosterChangeThatOnlyAnOutdatedTrackerSeesRevertsNothing(t *testing.T) {
 	s := startSwarm(t, testbed.Config{TrackerCount: 3})
 	s.publishTree(map[string]string{"kept": "kept", "first": "first", "second": "second"})
 	restoreOrigin := s.backUpNode(s.Origin)
+	s.waitUntilTrackersVote()
 	s.Trackers[0].Kill()
 	s.runCommand(s.Origin, "withdraw", "first")
 	s.runCommand(s.Origin, "roster", "set-rollout", "99")
@@ -208,4 +210,30 @@ func TestUndoneWithdrawalIsServedAgain(t *testing.T) {
 	s.requireNoError(peer.WaitForGeneration(s.ctx, 3))
 	s.waitForStatusCode(peer, "second", http.StatusOK)
 	requireEqual(t, "piece number", expected, s.listFiles(peer)["second"].FirstPieceNumber)
+}
+
+func TestTrackerWithoutAMajorityConfirmsNoOldHead(t *testing.T) {
+	s := startSwarm(t, testbed.Config{TrackerCount: 3})
+	s.publishGeneration()
+	peer := s.startPeer()
+	s.requireIndexes(peer, 1)
+	s.requireNoError(peer.Stop())
+	s.waitForStatusField(s.Trackers[0], "generation", 1)
+	s.waitUntilTrackersVote()
+	s.Trackers[0].Kill()
+	s.publishGeneration()
+	s.killOriginAndTrackers()
+
+	s.requireNoError(s.Trackers[0].Start(s.ctx))
+	s.requireNoError(peer.Start(s.ctx))
+	s.requireStatusCode(peer, workload.InReleasePath, http.StatusServiceUnavailable)
+	s.requireNoError(testbed.StartNodes(s.ctx, []*testbed.Node{s.Origin, s.Trackers[1], s.Trackers[2]}))
+	s.waitForStatusCode(peer, workload.InReleasePath, http.StatusOK)
+	s.requireIndexes(peer, 2)
+}
+
+func (s *swarm) waitUntilTrackersVote() {
+	for _, tracker := range s.Trackers {
+		s.waitForStatusField(tracker, "voting", true)
+	}
 }

@@ -54,7 +54,7 @@ func (o *origin) restoreFromPeers(ctx context.Context, missing []index.Location)
 	for _, run := range []func(context.Context) error{endpoint.Run, downloads.Run, trackers.Run} {
 		group.Go(func() error { return run(ctx) })
 	}
-	if err = trackers.Synchronize(ctx); err == nil {
+	if err = trackers.Synchronize(ctx); err == nil || errors.Is(err, trackerclient.ErrMayBeBehind) {
 		err = o.restoreEach(ctx, missing, func(location index.Location) error { return downloads.Fetch(ctx, location) })
 	}
 	cancel()

@@ -49,7 +49,7 @@ func (o *origin) inheritPreviousState(ctx context.Context) error {
 	return o.states.Merge(signed)
 }
 
-// fetchPreviousState waits for a tracker's answer and returns the newest state of an earlier
+// fetchPreviousState waits for a tracker majority and returns the newest state of an earlier
 // key. The result is nil if the swarm already has the certificate of this key or a later one.
 func (o *origin) fetchPreviousState(ctx context.Context) (_ *index.SignedState, err error) {
 	// o.states ignores everything under an earlier certificate.
@@ -57,13 +57,14 @@ func (o *origin) fetchPreviousState(ctx context.Context) (_ *index.SignedState, 
 	swarm := *o.swarm
 	swarm.Roster = o.states.Roster()
 	previous.states = index.NewStateHolder(&swarm)
-	const warning = "waiting for a tracker that has the withdrawals of the previous signing key; " +
+	const warning = "waiting for a tracker majority, which has the withdrawals of the previous signing key; " +
 		"--discard-missed-withdrawals skips this"
 	err = o.waitForServers(ctx, warning, func() bool {
 		ctx, cancel := context.WithTimeout(ctx, previousStateTimeout)
 		defer cancel()
-		_, hasTrackerAnswer := previous.fetchPublicState(ctx, o.Logger)
-		return hasTrackerAnswer
+		_, isConfirmed := previous.fetchPublicState(ctx, o.Logger)
+		// Trackers that have this key's certificate confirm nothing until the origin has signed their head again.
+		return isConfirmed || previous.states.StateVersion().CertificateSerial >= o.states.StateVersion().CertificateSerial
 	})
 	if state := previous.states.State(); state.Version().CertificateSerial < o.states.StateVersion().CertificateSerial {
 		return state, err

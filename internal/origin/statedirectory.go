@@ -57,8 +57,8 @@ func openStateDirectory(path string) (directory *stateDirectory, err error) {
 func (d *stateDirectory) joinPath(name string) string { return filepath.Join(d.path, name) }
 
 // fetchPublicState updates states from trackers and mirrors as a peer would, which
-// needs no key. It follows roster changes and reports whether any server, and any tracker, answered.
-func (d *stateDirectory) fetchPublicState(ctx context.Context, logger *slog.Logger) (hasServerAnswer, hasTrackerAnswer bool) {
+// needs no key. It follows roster changes. isConfirmed is set if a tracker majority confirmed the result.
+func (d *stateDirectory) fetchPublicState(ctx context.Context, logger *slog.Logger) (hasServerAnswer, isConfirmed bool) {
 	states := d.states
 	var hasAnswer atomic.Bool
 	receiveState := func(encoded []byte) {
@@ -80,12 +80,16 @@ func (d *stateDirectory) fetchPublicState(ctx context.Context, logger *slog.Logg
 		var requests, client sync.WaitGroup
 		client.Go(func() { _ = trackers.Run(roundContext) }) // Run always returns nil.
 		requests.Go(func() { mirrors.FetchStates(roundContext, receiveState) })
-		hasTrackerAnswer = trackers.Synchronize(roundContext) == nil || hasTrackerAnswer
+		err := trackers.Synchronize(roundContext)
+		isConfirmed = isConfirmed || err == nil
+		if errors.Is(err, trackerclient.ErrMayBeBehind) {
+			hasAnswer.Store(true)
+		}
 		requests.Wait()
 		cancel()
 		client.Wait()
 		if slices.Equal(roster.Trackers, states.Roster().Trackers) {
-			return hasAnswer.Load() || hasTrackerAnswer, hasTrackerAnswer
+			return hasAnswer.Load() || isConfirmed, isConfirmed
 		}
 	}
 }

@@ -2,6 +2,7 @@ package config
 
 import (
 	"os"
+	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -13,9 +14,9 @@ func ReadTextFile(path string) ([]byte, error) {
 	return DecodeText(content), err
 }
 
-// DecodeText returns content as UTF-8 without a byte order mark, which may select UTF-16.
-// Invalid bytes, as in a Latin-1 comment, become U+FFFD.
+// DecodeText removes a byte order mark, converts from UTF-16 if the mark selects that, and ends lines with LF.
+// It keeps invalid UTF-8, so that a parser reports it instead of using a changed value.
 func DecodeText(content []byte) []byte {
-	text, _, _ := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), content) // The decoders never fail.
-	return text
+	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), content) // The decoders never fail.
+	return []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)))
 }

@@ -59,6 +59,9 @@ func ParseSwarm(content []byte) (*Swarm, error) {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		return nil, fmt.Errorf("unknown key:\n%s", unknown.String())
 	}
+	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
+		return nil, fmt.Errorf("invalid TOML:\n%s", invalid.String())
+	}
 	if err != nil {
 		return nil, err
 	}
