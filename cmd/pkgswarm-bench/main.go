@@ -19,5 +19,6 @@ func main() {
 	root.AddCommand(newLongevityCommands()...)
 	root.AddCommand(newSimulateCommand())
 	root.AddCommand(newMultiHostCommand())
+	root.AddCommand(newPackageStormCommand(), cli.NewDeltaWorkerCommand())
 	os.Exit(cli.Execute(root))
 }

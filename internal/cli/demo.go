@@ -12,7 +12,7 @@ import (
 )
 
 func newDemoCommand() *cobra.Command {
-	configuration := demo.Config{ArchiveSize: 200_000_000}
+	configuration := demo.Config{ArchiveSize: 40_000_000}
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Run a whole swarm on loopback and upgrade its machines",
@@ -39,7 +39,7 @@ uses only 127.0.0.1, and removes its data from $TMPDIR when it ends.`,
 	_, aptError := exec.LookPath("apt-get")
 	flags := command.Flags()
 	flags.IntVar(&configuration.PeerCount, "peers", 20, "number of peers")
-	flags.IntVar(&configuration.PackageCount, "packages", 500, "number of packages in the archive")
+	flags.IntVar(&configuration.PackageCount, "packages", 200, "number of packages in the archive")
 	flags.Var(&configuration.ArchiveSize, "archive-size", "total size of the packages")
 	flags.IntVar(&configuration.GenerationCount, "generations", 4, "number of generations to publish")
 	flags.Uint64Var(&configuration.Seed, "seed", 1, "seed of the archive and of the installed sets")

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
+	"pkgswarm/internal/delta/deltaworker"
 	"pkgswarm/internal/origin"
 )
 
@@ -57,12 +59,20 @@ func newOriginCommand() *cobra.Command {
 	command.Flags().IntVar(&config.MaxTransfers, "max-transfers", origin.DefaultMaxTransfers, "answer 503 above `N` concurrent HTTP transfers")
 	command.Flags().DurationVar(&config.ScrubInterval, "scrub-interval", origin.DefaultScrubInterval, "`DURATION` between background verifications of every stored file")
 	command.Flags().BoolVar(&config.DiscardMissedWithdrawals, "discard-missed-withdrawals", false, "at the first start after rotate-key, do not ask the trackers for withdrawals of the previous key")
+	addDeltaFlags(command, &config)
 	configureDaemon(command, &config.StateDirectory, func(ctx context.Context, logger *slog.Logger) error {
 		if config.RetainedGenerations < 1 || config.MaxTransfers < 1 {
 			return fmt.Errorf("--retained-generations (%d) and --max-transfers (%d) must be at least 1", config.RetainedGenerations, config.MaxTransfers)
 		}
 		if config.ScrubInterval <= 0 {
 			return fmt.Errorf("--scrub-interval (%s) must be positive", config.ScrubInterval)
+		}
+		if config.DeltaThreadCount < 0 || config.DeltaTimeout < 0 {
+			return fmt.Errorf("--delta-threads (%d) and --delta-timeout (%s) must not be negative",
+				config.DeltaThreadCount, config.DeltaTimeout)
+		}
+		if !command.Flags().Changed(deltaThreadsFlag) {
+			config.DeltaThreadCount = deltaworker.LimitThreadCount(runtime.GOMAXPROCS(0), deltaworker.GenerationMemory)
 		}
 		config.Logger = logger
 		return origin.Run(ctx, config)

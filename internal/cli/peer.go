@@ -9,6 +9,7 @@ import (
 	"pkgswarm/internal/daemon/config"
 	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/peer"
+	"pkgswarm/internal/peer/rebuild"
 )
 
 func newPeerCommand() *cobra.Command {
@@ -34,7 +35,9 @@ func newPeerCommand() *cobra.Command {
 	flags.BoolVar(&settings.PortMapping, "port-mapping", settings.PortMapping, "ask a NAT router to forward the listening port, with NAT-PMP or UPnP")
 	flags.BoolVar(&settings.MDNS, "mdns", settings.MDNS, "find peers on the LAN with multicast DNS")
 	flags.Var(config.NewEnum(&settings.Prefetch, peer.PrefetchOff, peer.PrefetchInstalled, peer.PrefetchAll), "prefetch", "the files to fetch before apt asks for them")
-	flags.StringVar(&settings.DpkgStatusPath, "dpkg-status", settings.DpkgStatusPath, "dpkg's status `FILE`, for --prefetch installed")
+	flags.Var(config.NewEnum(&settings.Deltas, rebuild.ModeAuto, rebuild.ModeAlways, rebuild.ModeOff), "deltas",
+		"rebuild packages from deltas where that is faster, always, or never")
+	flags.StringVar(&settings.DpkgStatusPath, "dpkg-status", settings.DpkgStatusPath, "dpkg's status `FILE`, for deltas and --prefetch installed")
 	flags.StringVar(&settings.ExportDirectory, "export-directory", "", "`DIR` to keep as a plain mirror; requires --prefetch all")
 	flags.Var(&settings.MaxStoreSize, maxStoreSizeFlag, "`SIZE` limit of the store; 0, the default with --prefetch all, is no limit")
 	flags.Var(&settings.MinFreeSpace, "min-free-space", "`SIZE` to leave free on the file system; 0 selects 5% of its capacity, at most 2GB")

@@ -63,7 +63,7 @@ func formatPublishResult(result origin.PublishResult) string {
 	case result.DryRun:
 		return fmt.Sprintf("Dry run against generation %d: %s.", result.Generation, changes)
 	}
-	return fmt.Sprintf("Published generation %d: %s.", result.Generation, changes)
+	return fmt.Sprintf("Published generation %d: %s.", result.Generation, changes) + formatPublishedDeltas(result)
 }
 
 func printWarnings(command *cobra.Command, warnings []string) {

@@ -47,6 +47,7 @@ func NewRootCommand() *cobra.Command {
 		newInitCommand(),
 		newOriginCommand(),
 		newPublishCommand(),
+		newPrepareDeltasCommand(),
 		newGenerationsCommand(),
 		newRosterCommand(),
 		newWithdrawCommand(),
@@ -56,6 +57,7 @@ func NewRootCommand() *cobra.Command {
 	addCommandGroup(root, "Tracker commands:", newTrackerCommand())
 
 	addCommandGroup(root, "Demonstration:", newDemoCommand())
+	root.AddCommand(NewDeltaWorkerCommand())
 	return root
 }
 

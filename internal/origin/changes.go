@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/archive"
 	"pkgswarm/internal/storage/catalog"
@@ -29,6 +30,8 @@ type ChangeSummary struct {
 	AddedBytes        int64  `json:"added_bytes"`
 	AddedPieceCount   uint64 `json:"added_piece_count"`
 	RetiredPieceCount uint64 `json:"retired_piece_count"`
+	// Deltas count in AddedBytes and AddedPieceCount, but not as files.
+	DeltaSummary
 }
 
 // computeChanges compares source, whose indexes have patches, with the generation that view shows.
@@ -51,6 +54,9 @@ func computeChanges(view catalog.Reader, source *archive.Archive, patches map[st
 	for live, err := range view.Entries("") {
 		if err != nil {
 			return nil, err
+		}
+		if deltapath.IsDelta(live.Path) {
+			continue
 		}
 		for len(files) > 0 && files[0].Path < live.Path {
 			addNextFile(index.Entry{})

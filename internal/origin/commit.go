@@ -30,6 +30,15 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 	if p.request.DryRun || p.result.Unchanged {
 		return nil
 	}
+	if err := p.addDeltas(ctx, changes, p.DeltaTimeout); err != nil {
+		return err
+	}
+	return p.commitGeneration(ctx, changes)
+}
+
+// commitGeneration commits changes as a child of the catalog's generation.
+func (p *publication) commitGeneration(ctx context.Context, changes *changeSet) error {
+	p.result.ChangeSummary = changes.summary
 	p.startStage("building the index")
 	reservation, err := p.proposer.Reserve(ctx, p.catalog.Generation(), changes.summary.AddedPieceCount)
 	if err != nil {
@@ -47,6 +56,7 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 		notify.SendSignal(p.synchronizationRequests)
 		return err
 	}
+	p.finishDeltas(ctx)
 	return nil
 }
 

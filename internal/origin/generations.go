@@ -74,9 +74,9 @@ func (o *origin) listGenerations(ctx context.Context, _ control.Empty, _ control
 	return list, nil
 }
 
-// FetchHolderCounts returns, for each of keys that has a holder, the largest sample of holders
+// fetchHolderCounts returns, for each of keys that has a holder, the largest sample of holders
 // among the trackers that answer within holderQueryTimeout. A sample has at most 64 members.
-func (o *origin) FetchHolderCounts(ctx context.Context, keys []index.BlobKey) map[index.BlobKey]int {
+func (o *origin) fetchHolderCounts(ctx context.Context, keys []index.BlobKey) map[index.BlobKey]int {
 	holderCounts := map[index.BlobKey]int{}
 	identity, err := transport.NewIdentityFromKey(o.key)
 	if err != nil {

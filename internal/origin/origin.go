@@ -21,6 +21,7 @@ import (
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/deltabuild"
 	"pkgswarm/internal/origin/dirscan"
 	"pkgswarm/internal/origin/mirrormetadata"
 	"pkgswarm/internal/quorum"
@@ -48,6 +49,10 @@ type Config struct {
 	MaxTransfers int
 	// ScrubInterval separates two verifications of the whole store. Zero selects the default.
 	ScrubInterval time.Duration
+	// DeltaThreadCount limits the threads that build deltas. Zero disables deltas.
+	DeltaThreadCount int
+	// DeltaTimeout limits the time for which a publish waits for its deltas.
+	DeltaTimeout time.Duration
 	// DiscardMissedWithdrawals makes the first start after a key rotation ignore the previous key's newest roster.
 	DiscardMissedWithdrawals bool
 	Logger                   *slog.Logger
@@ -64,6 +69,7 @@ type origin struct {
 	mirrors  *mirror.Pool
 	seed     *exchange.Exchange
 	log      *publishLog
+	deltas   *deltabuild.Builder
 	// listenHost is the IP address of the HTTP listener.
 	listenHost string
 	// isNewSwarm is set in the first run after Init, when no node can have a head yet.
@@ -94,6 +100,7 @@ type origin struct {
 	synchronizationRequests chan struct{}
 	collectionRequests      chan struct{}
 	restoreRequests         chan struct{}
+	lateDeltaRequests       chan struct{}
 	statistics              statistics
 }
 
@@ -131,6 +138,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer o.store.Close()
 	o.seed = exchange.New(exchange.Config{ID: o.identity.ID(), Store: o.store, Logger: o.Logger, Seed: true, Gossip: o.states})
 	o.exporter.Store = o.store
+	if err := o.openDeltaBuilder(); err != nil {
+		return err
+	}
 	o.hashCache = dirscan.LoadHashCache(o.joinPath(hashCacheFileName))
 	o.log = loadPublishLog(o.joinPath(publishLogFileName))
 	o.mirrors = mirror.NewPool(mirror.Options{Logger: o.Logger})
@@ -154,6 +164,7 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	server := control.NewServer()
 	control.Handle(server, control.StatusMethod, o.buildStatus)
 	control.Handle(server, PublishMethod, o.publishArchive)
+	control.Handle(server, PrepareDeltasMethod, o.prepareDeltas)
 	control.Handle(server, RosterMethod, o.changeRoster)
 	control.Handle(server, GenerationsMethod, o.listGenerations)
 
@@ -164,7 +175,7 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return o.seed.Run(ctx) })
 	loops := []func(context.Context){
 		o.runStateLoop, o.runSynchronizationLoop, o.runRosterLoop,
-		o.runCollectionLoop, o.runRestoreLoop, o.runScrubLoop,
+		o.runCollectionLoop, o.runRestoreLoop, o.runScrubLoop, o.deltas.Run, o.runLateDeltaLoop,
 	}
 	for _, runLoop := range loops {
 		group.Go(func() error {

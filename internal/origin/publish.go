@@ -12,6 +12,7 @@ import (
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/archive"
+	"pkgswarm/internal/origin/deltabuild"
 	"pkgswarm/internal/origin/dirscan"
 	"pkgswarm/internal/quorum"
 )
@@ -39,9 +40,11 @@ type PublishResult struct {
 	Generation      uint64 `json:"generation"`
 	NextPieceNumber uint64 `json:"next_piece_number"`
 	ChangeSummary
-	Unchanged bool     `json:"unchanged"`
-	DryRun    bool     `json:"dry_run"`
-	Warnings  []string `json:"warnings,omitempty"`
+	// PendingDeltaCount is the number of deltas that were not built in time. A later generation adds them.
+	PendingDeltaCount int      `json:"pending_delta_count"`
+	Unchanged         bool     `json:"unchanged"`
+	DryRun            bool     `json:"dry_run"`
+	Warnings          []string `json:"warnings,omitempty"`
 }
 
 // publication is the state of one publish.
@@ -52,7 +55,9 @@ type publication struct {
 	importer       *importer
 	source         *archive.Archive
 	patches        map[string][]index.Patch
-	result         PublishResult
+	// importedPairs are those whose deltas the generation adds.
+	importedPairs []deltabuild.Pair
+	result        PublishResult
 	// archiveState is the state that the archive had before the publish. It may be nil.
 	archiveState *index.SignedState
 	// omittedPaths holds a path for each withdrawn hash that the archive has.
@@ -122,6 +127,9 @@ func (p *publication) runStages(ctx context.Context) error {
 		return nil
 	}
 	defer notify.SendSignal(p.collectionRequests)
+	if p.result.Unchanged {
+		notify.SendSignal(p.lateDeltaRequests)
+	}
 	generation := Generation{Generation: head.Generation, Time: head.Time, ChangeSummary: p.result.ChangeSummary}
 	if err := p.log.recordPublish(p.request.ArchiveDirectory, generation, p.omittedPaths); err != nil {
 		p.Logger.Warn("publish log not saved", "error", err)

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/concurrency/backoff"
+	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/patch"
 	"pkgswarm/internal/storage/store"
@@ -92,7 +93,9 @@ func (o *origin) findMissingBlobs(ctx context.Context) ([]index.Location, error)
 		if err != nil {
 			return nil, err
 		}
-		if isNewlyMissing(record.Blob) {
+		// Peers request only live deltas, and the next generation retires a lost one.
+		isNeeded := !record.Retired || !deltapath.IsDelta(record.Path)
+		if isNeeded && isNewlyMissing(record.Blob) {
 			missing = append(missing, index.Location{Blob: record.Blob, Paths: []string{record.Path}})
 			if lost.Count++; lost.Count <= maxListedLostFiles {
 				lost.Paths = append(lost.Paths, record.Path)

@@ -29,6 +29,10 @@ type Status struct {
 	FailedPublishTotal  int64 `json:"failed_publish_total"`
 	// ConflictingGeneration is not zero after two heads have contradicted each other.
 	ConflictingGeneration uint64 `json:"conflicting_generation"`
+	DeltaTotal            int64  `json:"delta_total"`
+	// BytesSavedWithDeltas sums [DeltaSummary.DeltaSavedBytes]: the saving of a peer that uses every delta once.
+	BytesSavedWithDeltas int64 `json:"bytes_saved_with_deltas"`
+	PendingDeltaCount    int   `json:"pending_delta_count"`
 	// Restoring reports that lost files are being fetched.
 	Restoring bool `json:"restoring"`
 	LostFiles
@@ -54,6 +58,8 @@ type statistics struct {
 	refusedRequestCount atomic.Int64
 	publishCount        atomic.Int64
 	failedPublishCount  atomic.Int64
+	deltaCount          atomic.Int64
+	deltaSavedBytes     atomic.Int64
 }
 
 func (s *statistics) LostFiles() LostFiles { return *cmp.Or(s.lostFiles.Load(), &LostFiles{}) }
@@ -74,6 +80,9 @@ func (o *origin) buildStatus(context.Context, control.Empty, control.ProgressFun
 		PublishTotal:          o.statistics.publishCount.Load(),
 		FailedPublishTotal:    o.statistics.failedPublishCount.Load(),
 		ConflictingGeneration: o.states.ConflictingGeneration(),
+		DeltaTotal:            o.statistics.deltaCount.Load(),
+		BytesSavedWithDeltas:  o.statistics.deltaSavedBytes.Load(),
+		PendingDeltaCount:     o.deltas.CountPending(),
 		Restoring:             o.statistics.isRestoring.Load(),
 		LostFiles:             o.statistics.LostFiles(),
 	}, nil

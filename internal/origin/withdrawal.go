@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"path"
+	"slices"
 
 	"pkgswarm/internal/format/index"
 )
@@ -21,7 +22,7 @@ func (o *origin) resolveTarget(target string) (index.Hash, error) {
 	return record.SHA256, err
 }
 
-// resolveWithdrawals sets result.Withdrawn to the hashes that targets name.
+// resolveWithdrawals sets result.Withdrawn to the hashes that targets name, and then those of their deltas.
 func (o *origin) resolveWithdrawals(targets []string, result *RosterResult) error {
 	for _, target := range targets {
 		contentHash, err := o.resolveTarget(target)
@@ -39,10 +40,12 @@ func (o *origin) resolveWithdrawals(targets []string, result *RosterResult) erro
 		}
 		result.Withdrawn = append(result.Withdrawn, contentHash)
 	}
-	return nil
+	deltaHashes, err := o.listDeltasOf(result.Withdrawn)
+	result.Withdrawn = appendMissing(result.Withdrawn, deltaHashes)
+	return err
 }
 
-// resolveUndoneWithdrawals sets result.Restored to the hashes that targets name.
+// resolveUndoneWithdrawals sets result.Restored to the hashes that targets name, and then those of their deltas.
 func (o *origin) resolveUndoneWithdrawals(targets []string, result *RosterResult) error {
 	for _, target := range targets {
 		contentHash, err := o.resolveTarget(target)
@@ -55,7 +58,10 @@ func (o *origin) resolveUndoneWithdrawals(targets []string, result *RosterResult
 		}
 		result.Restored = append(result.Restored, contentHash)
 	}
-	return nil
+	deltaHashes, err := o.listDeltasOf(result.Restored)
+	isServed := func(deltaHash index.Hash) bool { return !o.states.Roster().IsWithdrawn(deltaHash) }
+	result.Restored = appendMissing(result.Restored, slices.DeleteFunc(deltaHashes, isServed))
+	return err
 }
 
 // checkPastRetention refuses the expiry of a withdrawal that still has an effect at the origin.

@@ -10,6 +10,7 @@ import (
 	"pkgswarm/internal/daemon/config"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/peer/rebuild"
 )
 
 // minInterval is the lower limit of the configurable intervals.
@@ -68,6 +69,7 @@ type Config struct {
 	PortMapping, MDNS                bool
 
 	Prefetch       Prefetch
+	Deltas         rebuild.Mode
 	DpkgStatusPath string
 	// ExportDirectory, if set, requires PrefetchAll.
 	ExportDirectory string
@@ -98,6 +100,7 @@ func NewDefaultConfig() Config {
 		PortMapping:         true,
 		MDNS:                true,
 		Prefetch:            PrefetchOff,
+		Deltas:              rebuild.ModeAuto,
 		DpkgStatusPath:      "/var/lib/dpkg/status",
 		MaxStoreSize:        20e9,
 		RetainedGenerations: 32,

@@ -28,6 +28,7 @@ import (
 	"pkgswarm/internal/peer/generation"
 	"pkgswarm/internal/peer/headsource"
 	"pkgswarm/internal/peer/localstate"
+	"pkgswarm/internal/peer/rebuild"
 	"pkgswarm/internal/peer/retention"
 	"pkgswarm/internal/peer/uploadpolicy"
 	"pkgswarm/internal/storage/catalog"
@@ -60,11 +61,12 @@ type peer struct {
 	// exporter is nil without an export directory.
 	exporter *export.Exporter
 
-	servers  *mirror.Pool
-	endpoint *transport.Endpoint
-	tracker  *trackerclient.Client
-	exchange *exchange.Exchange
-	fetcher  *content.Fetcher
+	servers   *mirror.Pool
+	endpoint  *transport.Endpoint
+	tracker   *trackerclient.Client
+	exchange  *exchange.Exchange
+	fetcher   *content.Fetcher
+	rebuilder *rebuild.Rebuilder
 
 	heads       *headsource.Source
 	switcher    *generation.Switcher
@@ -195,8 +197,9 @@ func (p *peer) createNetworkComponents() error {
 		OnPong:           p.heads.SetTrackerReliable,
 		OnConnectRequest: p.endpoint.HandleConnectRequest,
 	})
+	p.rebuilder = p.newRebuilder()
 	p.fetcher = &content.Fetcher{
-		Store: p.store, Downloader: p.exchange, LocateKey: p.locateKey,
+		Store: p.store, Downloader: p.rebuilder, CountProgress: p.rebuilder.CountProgress, LocateKey: p.locateKey,
 		TemporaryDirectory: p.config.StateDirectory, Logger: p.logger,
 	}
 	return nil
@@ -222,7 +225,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 	for _, runLoop := range []func(context.Context){
 		p.runPortMapping, p.runLANDiscovery, p.watchHostConditions, p.runUploadQuota,
 		p.heads.Run, p.switcher.Run, p.retention.Run, p.regenerator.Run, p.runContactSaving,
-		p.runPrefetch, p.runOverrideExport,
+		p.rebuilder.Run, p.runPrefetch, p.runOverrideExport,
 	} {
 		loops.Go(func() { runLoop(ctx) })
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/peer/rebuild"
 	"pkgswarm/internal/transfer/exchange"
 	"pkgswarm/internal/transfer/scheduler"
 	"pkgswarm/internal/transfer/trackerclient"
@@ -65,6 +66,7 @@ type Status struct {
 	BytesDuplicate   int64 `json:"bytes_duplicate"`
 	// BytesFromSpareMirrors is the part of BytesFromMirrors that only shortened a client's wait.
 	BytesFromSpareMirrors int64 `json:"bytes_from_spare_mirrors"`
+	rebuild.Statistics
 
 	StalledDownloadCount int                          `json:"stalled_download_count"`
 	StallsByCause        map[scheduler.StallCause]int `json:"stalls_by_cause,omitempty"`
@@ -128,6 +130,7 @@ func (p *peer) handleStatus(context.Context, control.Empty, control.ProgressFunc
 	status.ConflictingGeneration = p.states.ConflictingGeneration()
 	status.TrackerMayBeBehind = connection.MayBeBehind
 	status.addTransfers(stats)
+	status.Statistics = p.rebuilder.Statistics()
 	status.MappedPort = p.network.mappedPort.Load()
 	status.UploadPauseReason, status.MonthlyUploadBytes = p.restrictions.selectUploadPause(), p.restrictions.quota.Usage().Bytes
 	if err := p.switcher.LastError(); err != nil {

@@ -60,10 +60,18 @@ func Run(ctx context.Context, configuration Config) (err error) {
 			d.PeerCount, d.PackageCount, d.ArchiveSize, d.GenerationCount)
 	}
 	archiveConfig := workload.NewArchiveConfig(d.Seed, d.PackageCount, int64(d.ArchiveSize))
-	archiveConfig.Content = workload.InstallableContent
+	archiveConfig.Content = workload.CompressedContent
 	d.archive = workload.NewArchive(archiveConfig)
 	for d.archive.GenerationCount() < d.GenerationCount {
 		d.archive.AddGeneration(changedFraction, workload.CommonPackage)
+	}
+
+	fmt.Fprintf(d.Output, "Generating and compressing %d packages\n", d.PackageCount)
+	if err := parallel.ForEach(ctx, d.archive.ListPackageIndexes(), func(_ context.Context, packageIndex int) error {
+		d.archive.GetFile(packageIndex, d.GenerationCount)
+		return nil
+	}); err != nil {
+		return err
 	}
 
 	directory, err := os.MkdirTemp("", "pkgswarm-demo-")
@@ -88,12 +96,14 @@ func Run(ctx context.Context, configuration Config) (err error) {
 }
 
 func (d *demo) runGenerations(ctx context.Context) error {
-	peers, err := d.cluster.StartPeers(ctx, d.PeerCount)
-	if err != nil {
-		return err
-	}
 	var currentMachines []*machine
-	for machineIndex, peer := range peers {
+	for machineIndex := range d.PeerCount {
+		peer, err := d.cluster.AddPeer()
+		if err != nil {
+			return err
+		}
+		// Loopback is faster than a rebuild, so by default a peer would download whole files.
+		peer.UseDeltas()
 		m := &machine{Machine: peer.NewMachine(d.archive, d.archive.GenerateInstalled(machineIndex)), archive: d.archive}
 		m.isLagging = (machineIndex+1)%laggingPeriod == 0
 		d.machines = append(d.machines, m)
@@ -188,11 +198,15 @@ func (d *demo) printResults(results []upgradeResult) {
 		total.peerBytes += result.peerBytes
 		total.mirrorBytes += result.mirrorBytes
 		total.originBytes += result.originBytes
+		total.packageBytes += result.packageBytes
+		total.savedBytes += result.savedBytes
 	}
 	fmt.Fprintf(d.Output, "  %d upgrades, %d files; wait: median %.2f s, p99 %.2f s, maximum %.2f s\n", len(results), total.fileCount,
 		workload.ComputePercentile(waits, 50), workload.ComputePercentile(waits, 99), workload.ComputePercentile(waits, 100))
 	fmt.Fprintf(d.Output, "  from peers %s (%d%%), from the mirror %s, from the origin %s\n", formatSize(total.peerBytes),
 		100*total.peerBytes/max(1, total.peerBytes+total.mirrorBytes+total.originBytes), formatSize(total.mirrorBytes), formatSize(total.originBytes))
+	fmt.Fprintf(d.Output, "  deltas saved %s of %s (%d%%)\n",
+		formatSize(total.savedBytes), formatSize(total.packageBytes), 100*total.savedBytes/max(1, total.packageBytes))
 }
 
 func (d *demo) printInstructions() {

@@ -47,6 +47,9 @@ func TestDemoUpgradesEveryMachineAndCleansUp(t *testing.T) {
 			if err == nil && !strings.Contains(output.String(), " 5 upgrades") {
 				t.Errorf("expected a total of 5 upgrades, actual output:\n%s", &output)
 			}
+			if strings.Contains(output.String(), "deltas saved 0 B") {
+				t.Errorf("expected that deltas save bytes in every generation, actual output:\n%s", &output)
+			}
 			if entries, err := os.ReadDir(directory); len(entries) > 0 || err != nil {
 				t.Errorf("expected an empty directory after the demo, actual %v, error %v", entries, err)
 			}

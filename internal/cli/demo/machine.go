@@ -2,6 +2,7 @@ package demo
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"pkgswarm/internal/testing/testbed"
@@ -14,19 +15,24 @@ type machine struct {
 	*testbed.Machine
 	archive   *workload.Archive
 	isLagging bool
-	// status is the peer's status after the last upgrade.
-	status testbed.Status
+	// status and savedBytes are the peer's after the last upgrade.
+	status     testbed.Status
+	savedBytes int64
 }
 
 type upgradeResult struct {
 	wait                                time.Duration
 	fileCount                           int
 	peerBytes, mirrorBytes, originBytes int64
+	packageBytes, savedBytes            int64
 }
 
 // joinSwarm gives the machine the state of a fresh installation of generation 1: indexes, but no package files.
 func (m *machine) joinSwarm(ctx context.Context, useApt bool) (err error) {
 	m.Generation = 1
+	if err := errors.Join(m.installPackages(), m.Start(ctx)); err != nil {
+		return err
+	}
 	if err := m.WaitForGeneration(ctx, 1); err != nil {
 		return err
 	}
@@ -49,6 +55,15 @@ func (m *machine) joinSwarm(ctx context.Context, useApt bool) (err error) {
 	return err
 }
 
+// installPackages unpacks generation 1 of those installed packages that a later generation replaces.
+func (m *machine) installPackages() error {
+	files := m.archive.ListChangedFiles(m.Installed, 1, m.archive.GenerationCount())
+	for fileIndex, file := range files {
+		files[fileIndex] = m.archive.GetFile(file.PackageIndex, 1)
+	}
+	return m.InstallFiles(m.archive, files)
+}
+
 // downloadUpgrade downloads and verifies the machine's changed packages of the
 // archive's generation, which the swarm published as swarmGeneration.
 func (m *machine) downloadUpgrade(ctx context.Context, generation int, swarmGeneration uint64) (upgradeResult, error) {
@@ -67,13 +82,15 @@ func (m *machine) downloadUpgrade(ctx context.Context, generation int, swarmGene
 	}
 	wait, previous := time.Since(start), m.status
 	status, err := m.FetchStatus(ctx)
-	m.Generation, m.status = generation, status
+	deltaStatus, deltaErr := m.FetchDeltaStatus(ctx)
+	savedBytes := deltaStatus.BytesSaved - m.savedBytes
+	m.Generation, m.status, m.savedBytes = generation, status, deltaStatus.BytesSaved
 	return upgradeResult{
-		wait: wait, fileCount: len(files),
+		wait: wait, fileCount: len(files), packageBytes: workload.SumSizes(files), savedBytes: savedBytes,
 		peerBytes:   status.BytesFromPeers - previous.BytesFromPeers,
 		mirrorBytes: status.BytesFromMirrors - previous.BytesFromMirrors,
 		originBytes: status.BytesFromOrigin - previous.BytesFromOrigin,
-	}, err
+	}, errors.Join(err, deltaErr)
 }
 
 func (m *machine) downloadFiles(ctx context.Context, files []workload.File) error {

@@ -5,6 +5,7 @@ package deltatest
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"encoding/binary"
 	"fmt"
@@ -33,6 +34,8 @@ type File struct {
 type Package struct {
 	Name, Version string
 	Files         []File
+	// Control, unless it is empty, replaces the generated control file.
+	Control string
 	// Conffiles lists paths of Files.
 	Conffiles []string
 	// BlockSize is the uncompressed size of the data member's xz blocks. Zero means dpkg's 24 MiB.
@@ -101,7 +104,7 @@ func (p Package) Build() []byte {
 	files := p.listStoredFiles()
 	control := fmt.Sprintf("Package: %s\nVersion: %s\nArchitecture: all\nMaintainer: Nobody <nobody@example.org>\n"+
 		"Description: generated test package\n", p.Name, p.Version)
-	controlFiles := []File{{"control", []byte(control)}, {"md5sums", formatChecksums(files)}}
+	controlFiles := []File{{"control", []byte(cmp.Or(p.Control, control))}, {"md5sums", formatChecksums(files)}}
 	if len(p.Conffiles) > 0 {
 		controlFiles = append(controlFiles, File{"conffiles", []byte("/" + strings.Join(p.Conffiles, "\n/") + "\n")})
 	}

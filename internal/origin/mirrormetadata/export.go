@@ -30,8 +30,8 @@ const objectsDirectory = index.MetadataDirectory + "/objects"
 // synced: an export verifies every file that this Exporter has not yet verified,
 // and repairs it. Calls must not overlap.
 type Exporter struct {
-	Store  *store.Store
-	hashes dirscan.HashCache
+	Store               *store.Store
+	hashes, deltaHashes dirscan.HashCache
 }
 
 // objectKind selects what an export does with an object.
@@ -76,6 +76,9 @@ func (e *Exporter) Export(ctx context.Context, archiveDirectory string, state *i
 		return err
 	}
 	e.hashes.Retain(existing.Files)
+	if err := e.exportDeltas(ctx, root, state, view); err != nil {
+		return err
+	}
 	if current, _ := root.ReadFile(index.StatePath); !bytes.Equal(current, state.Encode()) {
 		if err := replaceFile(root, index.StatePath, bytes.NewReader(state.Encode())); err != nil {
 			return err
@@ -124,12 +127,19 @@ func listObjects(state *index.SignedState, view catalog.Reader, indexObjects []i
 
 // isIntact reports whether existing holds the object with the right content.
 func (e *Exporter) isIntact(ctx context.Context, existing *dirscan.Tree, objectHash index.Hash) bool {
-	fileIndex, found := existing.Find(index.FormatObjectPath(objectHash)[len(objectsDirectory)+1:])
+	return hasContent(ctx, existing, &e.hashes, index.FormatObjectPath(objectHash)[len(objectsDirectory)+1:], objectHash)
+}
+
+// hasContent reports whether the file at filePath in existing has expectedHash.
+func hasContent(
+	ctx context.Context, existing *dirscan.Tree, hashes *dirscan.HashCache, filePath string, expectedHash index.Hash,
+) bool {
+	fileIndex, found := existing.Find(filePath)
 	if !found {
 		return false
 	}
 	file := existing.Files[fileIndex]
-	actualHash, found := e.hashes.Lookup(file, dirscan.ContentRecord)
+	actualHash, found := hashes.Lookup(file, dirscan.ContentRecord)
 	if !found {
 		hasher := sha256.New()
 		err := existing.ReadFile(ctx, file, func(content io.Reader) error {
@@ -140,9 +150,9 @@ func (e *Exporter) isIntact(ctx context.Context, existing *dirscan.Tree, objectH
 			return false
 		}
 		hasher.Sum(actualHash[:0])
-		e.hashes.Add(file, dirscan.ContentRecord, actualHash)
+		hashes.Add(file, dirscan.ContentRecord, actualHash)
 	}
-	return actualHash == objectHash
+	return actualHash == expectedHash
 }
 
 func (e *Exporter) writeObject(root *os.Root, objectHash index.Hash, kind objectKind) error {

@@ -38,6 +38,8 @@ type Downloader interface {
 type Fetcher struct {
 	Store      *store.Store
 	Downloader Downloader
+	// CountProgress, unless it is nil, returns a number that grows while Downloader works toward a content.
+	CountProgress func(index.Hash) int
 	// LocateKey returns every server path of a blob.
 	LocateKey func(index.BlobKey) (index.Location, bool)
 	// TemporaryDirectory receives the unnamed intermediate files of a patch chain.

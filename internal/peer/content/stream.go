@@ -98,10 +98,14 @@ func (s *Stream) Size() int64 { return s.entry.Size }
 // ModTime returns the published modification time.
 func (s *Stream) ModTime() time.Time { return s.entry.ModTime }
 
-// CountInputPieces returns the number of stored pieces of the content's patches, or zero if the content is complete.
+// CountInputPieces returns the number of stored pieces of the content's patches plus the progress of its
+// rebuild, or zero if the content is complete.
 func (s *Stream) CountInputPieces() (pieceCount int) {
 	if s.file.IsComplete() {
 		return 0
+	}
+	if s.fetcher.CountProgress != nil {
+		pieceCount = s.fetcher.CountProgress(s.entry.SHA256)
 	}
 	for _, step := range s.entry.Patches {
 		file, isFound := s.fetcher.Store.AcquireKey(step.Key)

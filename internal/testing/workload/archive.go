@@ -62,7 +62,7 @@ func (c *ArchiveConfig) setMaxFileSize(size int64) {
 	c.MaxFileSize = size
 }
 
-// Package is one binary package. Its size is the same in every generation.
+// Package is one binary package. Its size is the same in every generation, except with [CompressedContent].
 type Package struct {
 	Name            string
 	Architecture    string
@@ -90,7 +90,9 @@ type Archive struct {
 	// changeCounts[i] is the number of packages that generation i+2 replaced.
 	changeCounts         []int
 	installProbabilities []float64
-	getSigningKey        func() (*openpgp.Entity, *packet.Config)
+	// compressedPackages maps a File without its Size to a func() compressedPackage.
+	compressedPackages sync.Map
+	getSigningKey      func() (*openpgp.Entity, *packet.Config)
 }
 
 // NewArchive returns an archive with one generation. config.PackageCount must be positive.
@@ -146,7 +148,11 @@ func (a *Archive) CountChanges(fromGeneration, toGeneration int) (changeCount in
 func (a *Archive) GetFile(packageIndex, generation int) File {
 	history := a.Packages[packageIndex].generations
 	position, _ := slices.BinarySearch(history, int32(generation+1))
-	return File{PackageIndex: packageIndex, Generation: int(history[position-1]), Size: a.Packages[packageIndex].Size}
+	file := File{PackageIndex: packageIndex, Generation: int(history[position-1]), Size: a.Packages[packageIndex].Size}
+	if a.Config.Content == CompressedContent {
+		file.Size = int64(len(a.buildCompressed(packageIndex, file.Generation).content))
+	}
+	return file
 }
 
 // ListPackageIndexes returns the index of every package.

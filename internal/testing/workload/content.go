@@ -21,6 +21,8 @@ const (
 	InstallableContent
 	// SparseContent is a short unique prefix followed by zeros, which [Writer] stores as a hole.
 	SparseContent
+	// CompressedContent is a valid .deb with xz members, of which each version changes a few percent.
+	CompressedContent
 )
 
 const (
@@ -44,6 +46,8 @@ func (a *Archive) OpenContent(file File) io.Reader {
 	switch a.Config.Content {
 	case InstallableContent:
 		return bytes.NewReader(a.buildDeb(file))
+	case CompressedContent:
+		return bytes.NewReader(a.buildCompressed(file.PackageIndex, file.Generation).content)
 	case SparseContent:
 		return io.LimitReader(io.MultiReader(a.openKeyStream(file, sparsePrefixSize), zeroReader{}), file.Size)
 	default:

@@ -55,7 +55,7 @@ func (a *Archive) FormatControl(file File) string {
 	team := generateWord(random)
 	return fmt.Sprintf("Package: %s\nVersion: %s\nInstalled-Size: %d\n"+
 		"Maintainer: Lanthorn %s Maintainers <pkg-%s-maintainers@lists.lanthorn.invalid>\nArchitecture: %s\nDescription: %s\n",
-		pkg.Name, a.FormatVersion(file), file.Size/300+int64(file.Generation%16), team, team, pkg.Architecture,
+		pkg.Name, a.FormatVersion(file), pkg.Size/300+int64(file.Generation%16), team, team, pkg.Architecture,
 		generateList(4+random.IntN(7), " ", func() string { return generateWord(random) }))
 }
 

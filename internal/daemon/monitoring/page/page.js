@@ -105,6 +105,7 @@ function renderStatus(status) {
     summary.push(["Mirror bytes saved", formatBytes(status.bytes_from_peers)]);
     summary.push(["Share from peers", formatShare(status.bytes_from_peers, sumValues(sources))]);
   }
+  if (status.bytes_saved_with_deltas > 0) summary.push(["Saved with deltas", formatBytes(status.bytes_saved_with_deltas)]);
   if (isReported(uploadCounter)) summary.push(["Uploaded", formatBytes(status.bytes_uploaded)]);
   renderDefinitions("#summary", summary);
 

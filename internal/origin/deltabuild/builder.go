@@ -1,0 +1,301 @@
+package deltabuild
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"pkgswarm/internal/delta"
+	"pkgswarm/internal/delta/deltaworker"
+	"pkgswarm/internal/durable"
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/deltapath"
+	"pkgswarm/internal/format/index"
+)
+
+const (
+	// bytesPerThread is the compressed size of about two xz blocks, which the codec processes independently.
+	bytesPerThread = 12 << 20
+	// resultRetention is the time for which a result waits for the publish of its target.
+	resultRetention = 7 * 24 * time.Hour
+	// buildTimeout ends a worker that hangs.
+	buildTimeout = 2 * time.Hour
+)
+
+// Config configures a [Builder].
+type Config struct {
+	// Directory holds a file named TARGET_HASH-BASE_HASH for each verified delta that is not yet published.
+	// An empty file marks a pair whose delta saves too little.
+	Directory string
+	// ThreadCount limits the threads of all workers. It must be positive.
+	ThreadCount int
+	// FormatPath returns the path of a stored package, which may not exist.
+	FormatPath func(index.Hash) string
+	// OnIdle is called when the last queued build has ended.
+	OnIdle func()
+	Logger *slog.Logger
+}
+
+// Builder builds deltas in the background. Its methods are safe for concurrent use.
+type Builder struct {
+	config  Config
+	threads *semaphore.Weighted
+
+	// mutex guards the fields below. changed is closed and replaced when one of them changes.
+	mutex   sync.Mutex
+	changed chan struct{}
+	queue   []Pair
+	// running and failed are sets of result names. A failed pair is repeated only after a restart.
+	running, failed map[string]bool
+}
+
+// NewBuilder creates config.Directory, and deletes the temporary files that a crash left there.
+func NewBuilder(config Config) (*Builder, error) {
+	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	files, err := os.ReadDir(config.Directory)
+	for _, file := range files {
+		if strings.HasPrefix(file.Name(), ".") {
+			err = errors.Join(err, os.Remove(filepath.Join(config.Directory, file.Name())))
+		}
+	}
+	return &Builder{
+		config: config, threads: semaphore.NewWeighted(int64(config.ThreadCount)),
+		changed: make(chan struct{}), running: map[string]bool{}, failed: map[string]bool{},
+	}, err
+}
+
+func (p Pair) formatResultName() string {
+	return p.Target.SHA256.String() + "-" + p.Base.SHA256.String()
+}
+
+func (b *Builder) formatResultPath(pair Pair) string {
+	return filepath.Join(b.config.Directory, pair.formatResultName())
+}
+
+func (b *Builder) updateState(update func()) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	update()
+	close(b.changed)
+	b.changed = make(chan struct{})
+}
+
+// waitUntil calls isDone with mutex held after each change. It returns false if ctx ends first.
+func (b *Builder) waitUntil(ctx context.Context, isDone func() bool) bool {
+	for ctx.Err() == nil {
+		b.mutex.Lock()
+		changed, hasEnded := b.changed, isDone()
+		b.mutex.Unlock()
+		if hasEnded {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+// ListUnbuilt returns the pairs that have no result, have not failed, and have a target that the codec may support.
+func (b *Builder) ListUnbuilt(pairs []Pair) []Pair {
+	return slices.DeleteFunc(slices.Clone(pairs), func(pair Pair) bool {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		if _, err := os.Stat(b.formatResultPath(pair)); err == nil || b.failed[pair.formatResultName()] {
+			return true
+		}
+		// A file that is missing now may be restored later.
+		_, baseErr := os.Stat(b.config.FormatPath(pair.Base.SHA256))
+		target, targetErr := os.Open(b.config.FormatPath(pair.Target.SHA256))
+		if targetErr != nil {
+			return true
+		}
+		defer target.Close()
+		if delta.CheckPackage(io.NewSectionReader(target, 0, pair.Target.Size)) != nil {
+			b.failed[pair.formatResultName()] = true
+			return true
+		}
+		return baseErr != nil
+	})
+}
+
+// SetQueue replaces the pairs that wait for a build. The first is built first.
+func (b *Builder) SetQueue(pairs []Pair) {
+	b.updateState(func() {
+		b.queue = slices.DeleteFunc(slices.Clone(pairs), func(pair Pair) bool { return b.running[pair.formatResultName()] })
+	})
+}
+
+// CountPending returns the number of queued and running builds.
+func (b *Builder) CountPending() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.queue) + len(b.running)
+}
+
+// WaitUntilIdle returns when no build is pending or ctx ends. It passes each pending count to onProgress.
+func (b *Builder) WaitUntilIdle(ctx context.Context, onProgress func(pendingCount int)) {
+	for pendingCount := b.CountPending(); pendingCount > 0 && ctx.Err() == nil; pendingCount = b.CountPending() {
+		onProgress(pendingCount)
+		b.waitUntil(ctx, func() bool { return len(b.queue)+len(b.running) != pendingCount })
+	}
+}
+
+// Run builds the queued pairs until ctx ends.
+func (b *Builder) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	for range b.config.ThreadCount {
+		workers.Go(func() {
+			for b.buildNext(ctx) {
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// buildNext waits for a queued pair and builds it. It returns false if ctx has ended.
+func (b *Builder) buildNext(ctx context.Context) bool {
+	var pair Pair
+	takePair := func() bool {
+		if len(b.queue) == 0 {
+			return false
+		}
+		pair, b.queue = b.queue[0], b.queue[1:]
+		b.running[pair.formatResultName()] = true
+		return true
+	}
+	if !b.waitUntil(ctx, takePair) {
+		return false
+	}
+	target, err := os.Open(b.config.FormatPath(pair.Target.SHA256))
+	if err == nil {
+		_, err = b.Build(ctx, pair, target)
+		target.Close()
+	}
+	if err != nil && ctx.Err() == nil {
+		b.config.Logger.Warn("a package has no delta", "path", pair.Target.Path, "error", err)
+	}
+	b.updateState(func() {
+		delete(b.running, pair.formatResultName())
+		b.failed[pair.formatResultName()] = err != nil
+	})
+	if b.CountPending() == 0 {
+		b.config.OnIdle()
+	}
+	return true
+}
+
+// Build stores the result of pair, unless it exists. target has the content of pair.Target. Build returns the size
+// of the delta, or zero if the package is to be downloaded whole.
+func (b *Builder) Build(ctx context.Context, pair Pair, target *os.File) (int64, error) {
+	if info, err := os.Stat(b.formatResultPath(pair)); err == nil {
+		return info.Size(), nil
+	}
+	threadCount := min(1+pair.Target.Size/bytesPerThread, int64(b.config.ThreadCount))
+	if err := b.threads.Acquire(ctx, threadCount); err != nil {
+		return 0, err
+	}
+	defer b.threads.Release(threadCount)
+	base, err := os.Open(b.config.FormatPath(pair.Base.SHA256))
+	if err != nil {
+		return 0, err
+	}
+	defer base.Close()
+	output, err := durable.CreateUnlinked(b.config.Directory)
+	if err != nil {
+		return 0, err
+	}
+	defer output.Close()
+	ctx, cancel := context.WithTimeout(ctx, buildTimeout)
+	defer cancel()
+	result := deltaworker.Generation{
+		Base: base, Target: target, TargetHash: pair.Target.SHA256, Output: output,
+		ScratchDirectory: b.config.Directory, ThreadCount: int(threadCount),
+	}.Run(ctx)
+	if result.Error != "" && !result.IsUnsupported {
+		return 0, errors.New(result.Error)
+	}
+	size, err := output.Seek(0, io.SeekEnd)
+	if err != nil {
+		return 0, err
+	}
+	if result.IsUnsupported || !savesEnough(size, pair.Target.Size) {
+		size = 0
+	}
+	return size, durable.WriteStream(b.formatResultPath(pair), 0o644, func(file io.Writer) error {
+		_, err := io.Copy(file, io.NewSectionReader(output, 0, size))
+		return err
+	})
+}
+
+// ImportResult passes the delta of pair to importContent, and returns its entry without piece numbers.
+// The error wraps [os.ErrNotExist] if pair has no delta.
+func (b *Builder) ImportResult(
+	pair Pair, importContent func(content io.Reader, size int64) (index.Blob, error),
+) (index.Entry, error) {
+	result, err := os.Open(b.formatResultPath(pair))
+	if err != nil {
+		return index.Entry{}, err
+	}
+	defer result.Close()
+	info, err := result.Stat()
+	if err != nil || info.Size() == 0 {
+		return index.Entry{}, errors.Join(err, os.ErrNotExist)
+	}
+	baseFile, err := os.Open(b.config.FormatPath(pair.Base.SHA256))
+	if err != nil {
+		return index.Entry{}, err
+	}
+	defer baseFile.Close()
+	base, err := debian.ReadBinaryPackage(baseFile)
+	if err != nil {
+		return index.Entry{}, fmt.Errorf("%s: %w", pair.Base.Path, err)
+	}
+	name := deltapath.Name{
+		Target: deltapath.Shorten(pair.Target.SHA256), Base: pair.Base.SHA256,
+		Installed: deltapath.HashIdentity(base.Name, base.Version, base.Architecture),
+	}
+	blob, err := importContent(result, info.Size())
+	return index.Entry{Path: name.Path(), Blob: blob, ModTime: pair.Target.ModTime, Section: pair.Target.Section}, err
+}
+
+// RemoveResult deletes the result of a pair whose delta is published.
+func (b *Builder) RemoveResult(pair Pair) {
+	_ = os.Remove(b.formatResultPath(pair)) // RemoveExpired repeats the removal.
+}
+
+// RemoveExpired forgets the failures, and deletes the results older than resultRetention, of all but neededPairs.
+func (b *Builder) RemoveExpired(neededPairs []Pair) error {
+	needed := map[string]bool{}
+	b.updateState(func() {
+		failed := map[string]bool{}
+		for _, pair := range neededPairs {
+			name := pair.formatResultName()
+			needed[name], failed[name] = true, b.failed[name]
+		}
+		b.failed = failed
+	})
+	files, err := os.ReadDir(b.config.Directory)
+	for _, file := range files {
+		if needed[file.Name()] {
+			continue
+		}
+		if info, statErr := file.Info(); statErr == nil && time.Since(info.ModTime()) > resultRetention {
+			err = errors.Join(err, os.Remove(filepath.Join(b.config.Directory, file.Name())))
+		}
+	}
+	return err
+}

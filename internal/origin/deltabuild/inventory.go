@@ -1,0 +1,188 @@
+// Package deltabuild selects the deltas that a generation should have, and builds them in worker processes.
+//
+// The selection is a function of the catalog, and each result is a file in one directory. A crash therefore loses
+// only the builds in progress.
+package deltabuild
+
+import (
+	"path"
+	"regexp"
+	"strings"
+
+	"pault.ag/go/debian/version"
+
+	"pkgswarm/internal/format/deltapath"
+	"pkgswarm/internal/format/index"
+)
+
+const (
+	// A delta, or a chain of them, is kept if it has at most maxSizeRatio of its target's bytes and saves at least
+	// minSavedBytes, which is about the cost of its index entry and of a rebuild's process on a fast link.
+	maxSizeRatio  = 0.85
+	minSavedBytes = 8 << 10
+)
+
+var digitsPattern = regexp.MustCompile(`[0-9]+`)
+
+// savesEnough reports whether deltas of deltaSize bytes are worth publishing for a package of targetSize bytes.
+func savesEnough(deltaSize, targetSize int64) bool {
+	return float64(deltaSize) <= maxSizeRatio*float64(targetSize) && targetSize-deltaSize >= minSavedBytes
+}
+
+// Package is a .deb file that is live or retained.
+type Package struct {
+	// Generation is zero for content that is not yet published.
+	index.Entry
+	IsLive bool
+}
+
+// Pair names the two files of a delta.
+type Pair struct {
+	Base, Target index.Entry
+}
+
+// Inventory holds the packages and the deltas of the generation that is being built. It omits withdrawn packages.
+type Inventory struct {
+	// MinGeneration is the first generation whose packages and deltas are recent enough.
+	MinGeneration uint64
+	// Deltas are the live entries below [deltapath.Prefix]. The Generation of a new one is zero.
+	Deltas []index.Entry
+
+	// families groups the packages by architecture and by name without its numbers.
+	families map[string][]Package
+}
+
+// fileName holds the fields of NAME_VERSION_ARCHITECTURE.deb.
+type fileName struct {
+	name, version, architecture string
+}
+
+func parseFileName(archivePath string) (fileName, bool) {
+	stem, isPackage := strings.CutSuffix(path.Base(archivePath), ".deb")
+	fields := strings.Split(stem, "_")
+	if !isPackage || len(fields) != 3 {
+		return fileName{}, false
+	}
+	// An archive's file names omit the epoch. Those in apt's cache have it.
+	_, withoutEpoch, hasEpoch := strings.Cut(fields[1], "%3a")
+	if hasEpoch {
+		fields[1] = withoutEpoch
+	}
+	return fileName{fields[0], fields[1], fields[2]}, true
+}
+
+func (f fileName) formatFamily() string {
+	return digitsPattern.ReplaceAllLiteralString(f.name, "0") + "_" + f.architecture
+}
+
+// AddPackage ignores a file whose name is not that of a binary package.
+func (i *Inventory) AddPackage(pkg Package) {
+	name, isPackage := parseFileName(pkg.Path)
+	if !isPackage {
+		return
+	}
+	if i.families == nil {
+		i.families = map[string][]Package{}
+	}
+	family := name.formatFamily()
+	i.families[family] = append(i.families[family], pkg)
+}
+
+// SelectBase returns the highest lower version of target that was published before it. If there is none with the
+// same name, it accepts a name that differs only in numbers, as those of kernels and libraries do.
+func (i *Inventory) SelectBase(target index.Entry) (base index.Entry, isFound bool) {
+	targetName, isPackage := parseFileName(target.Path)
+	targetVersion, err := version.Parse(targetName.version)
+	if !isPackage || err != nil {
+		return base, false
+	}
+	var baseVersion version.Version
+	var hasSameName bool
+	for _, candidate := range i.families[targetName.formatFamily()] {
+		if candidate.Generation == 0 || target.Generation != 0 && candidate.Generation >= target.Generation {
+			continue
+		}
+		name, _ := parseFileName(candidate.Path)
+		candidateVersion, err := version.Parse(name.version)
+		if err != nil || version.Compare(candidateVersion, targetVersion) >= 0 {
+			continue
+		}
+		isSameName := name.name == targetName.name
+		isHigher := !isFound || version.Compare(candidateVersion, baseVersion) > 0
+		if isSameName && !hasSameName || isSameName == hasSameName && isHigher {
+			base, baseVersion, hasSameName, isFound = candidate.Entry, candidateVersion, isSameName, true
+		}
+	}
+	return base, isFound
+}
+
+// groupDeltas maps each target to its deltas.
+func (i *Inventory) groupDeltas() map[deltapath.ShortHash][]index.Entry {
+	deltas := map[deltapath.ShortHash][]index.Entry{}
+	for _, entry := range i.Deltas {
+		if name, isValid := deltapath.Parse(entry.Path); isValid {
+			deltas[name.Target] = append(deltas[name.Target], entry)
+		}
+	}
+	return deltas
+}
+
+func (i *Inventory) isRecent(entry index.Entry) bool {
+	return entry.Generation == 0 || entry.Generation >= i.MinGeneration
+}
+
+// iterateRecentPackages yields the live packages that should have deltas.
+func (i *Inventory) iterateRecentPackages(yield func(index.Entry) bool) {
+	for _, family := range i.families {
+		for _, pkg := range family {
+			if pkg.IsLive && i.isRecent(pkg.Entry) && savesEnough(0, pkg.Size) && !yield(pkg.Entry) {
+				return
+			}
+		}
+	}
+}
+
+// ListMissingPairs returns one pair for each recent content that has a base and no delta.
+func (i *Inventory) ListMissingPairs() (pairs []Pair) {
+	deltas := i.groupDeltas()
+	for target := range i.iterateRecentPackages {
+		shortHash := deltapath.Shorten(target.SHA256)
+		if _, isCovered := deltas[shortHash]; isCovered {
+			continue
+		}
+		if base, isFound := i.SelectBase(target); isFound && base.SHA256 != target.SHA256 {
+			pairs = append(pairs, Pair{Base: base, Target: target})
+			deltas[shortHash] = nil
+		}
+	}
+	return pairs
+}
+
+// ListObsoletePaths returns the published deltas that are older than MinGeneration, or in no chain that leads
+// to a live package and saves enough. The deltas of pendingPairs count as empty.
+func (i *Inventory) ListObsoletePaths(pendingPairs []Pair) (paths []string) {
+	deltas := i.groupDeltas()
+	isUsed := map[string]bool{}
+	var markChains func(target index.Hash, chainSize, packageSize int64)
+	markChains = func(target index.Hash, chainSize, packageSize int64) {
+		for _, entry := range deltas[deltapath.Shorten(target)] {
+			if i.isRecent(entry) && !isUsed[entry.Path] && savesEnough(chainSize+entry.Size, packageSize) {
+				isUsed[entry.Path] = true
+				name, _ := deltapath.Parse(entry.Path)
+				markChains(name.Base, chainSize+entry.Size, packageSize)
+			}
+		}
+	}
+	for target := range i.iterateRecentPackages {
+		markChains(target.SHA256, 0, target.Size)
+	}
+	for _, pair := range pendingPairs {
+		markChains(pair.Base.SHA256, 0, pair.Target.Size)
+	}
+	for _, entry := range i.Deltas {
+		if !isUsed[entry.Path] && entry.Generation != 0 {
+			paths = append(paths, entry.Path)
+		}
+	}
+	return paths
+}

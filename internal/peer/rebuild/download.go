@@ -1,0 +1,125 @@
+package rebuild
+
+import (
+	"context"
+	"iter"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/delta"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/store"
+)
+
+// partialDownload is a blob of which the network fetches only the requested ranges. One goroutine uses it.
+type partialDownload struct {
+	index.Location
+	rebuilder *Rebuilder
+	// file is nil until acquireFile.
+	file *store.File
+	// results receives the result of the fetch. It is nil unless a fetch is started and its result is unread.
+	results  chan error
+	cancel   context.CancelFunc
+	reserved *bitset.BitSet
+}
+
+func (d *partialDownload) acquireFile() (err error) {
+	if d.file == nil {
+		d.file, err = d.rebuilder.config.Store.Acquire(d.Blob)
+	}
+	return err
+}
+
+func (d *partialDownload) wholeRange() delta.Range { return delta.Range{Size: d.Size} }
+
+// iteratePieces yields the index of each piece that overlaps byteRange, and the size of the overlap.
+func (d *partialDownload) iteratePieces(byteRange delta.Range) iter.Seq2[int, int64] {
+	return func(yield func(int, int64) bool) {
+		pieceSize, end := int64(d.PieceSize()), min(byteRange.Offset+byteRange.Size, d.Size)
+		for offset := byteRange.Offset; offset < end; {
+			overlap := min(pieceSize-offset%pieceSize, end-offset)
+			if !yield(int(offset/pieceSize), overlap) {
+				return
+			}
+			offset += overlap
+		}
+	}
+}
+
+func (d *partialDownload) countMissingBytes(ranges ...delta.Range) (byteCount int64) {
+	for _, byteRange := range ranges {
+		for pieceIndex, overlap := range d.iteratePieces(byteRange) {
+			if d.file == nil || !d.file.HasPiece(pieceIndex) {
+				byteCount += overlap
+			}
+		}
+	}
+	return byteCount
+}
+
+// requestRanges replaces the ranges that the network fetches. The first call with a range starts the fetch, whose end
+// is signaled on ended.
+func (d *partialDownload) requestRanges(ctx context.Context, ranges []delta.Range, ended chan struct{}) error {
+	if d.results == nil && len(ranges) == 0 {
+		return nil
+	}
+	if err := d.acquireFile(); err != nil || d.file.IsComplete() {
+		return err
+	}
+	reserved := bitset.New(uint(d.PieceCount())).Complement()
+	for _, byteRange := range ranges {
+		for pieceIndex := range d.iteratePieces(byteRange) {
+			reserved.Clear(uint(pieceIndex))
+		}
+	}
+	if d.reserved == nil || !reserved.Equal(d.reserved) {
+		d.reserved = reserved
+		d.rebuilder.SetReservedPieces(d.Key, reserved)
+	}
+	if d.results == nil {
+		ctx, d.cancel = context.WithCancel(ctx)
+		d.results = make(chan error, 1)
+		go func(results chan<- error) {
+			results <- d.rebuilder.Network.Fetch(ctx, d.Location)
+			notify.SendSignal(ended)
+		}(d.results)
+	}
+	return nil
+}
+
+// pollError returns the error of a fetch that has ended, once.
+func (d *partialDownload) pollError() error {
+	if len(d.results) == 0 {
+		return nil
+	}
+	return d.stopFetch()
+}
+
+// stopFetch cancels the fetch, if there is one, and returns its result.
+func (d *partialDownload) stopFetch() error {
+	if d.results == nil {
+		return nil
+	}
+	d.cancel()
+	err := <-d.results
+	d.results, d.reserved = nil, nil
+	d.rebuilder.SetReservedPieces(d.Key, nil)
+	return err
+}
+
+// commitFile makes a blob that has all its pieces durable, and offers it to other peers.
+func (d *partialDownload) commitFile() error {
+	if err := d.file.Commit(); err != nil {
+		return err
+	}
+	d.rebuilder.AddComplete(d.Blob)
+	return nil
+}
+
+func (d *partialDownload) close() {
+	_ = d.stopFetch() // The caller no longer needs the blob.
+	if d.file != nil {
+		d.file.Release()
+	}
+}

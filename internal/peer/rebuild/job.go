@@ -1,0 +1,277 @@
+package rebuild
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/delta"
+	"pkgswarm/internal/delta/deltaworker"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/rebuild/planner"
+	"pkgswarm/internal/storage/store"
+)
+
+// The processor time of a part on the reference machine. The planner scales it by the measured speed.
+const (
+	costPerPart        = 5 * time.Millisecond
+	costPerPackageByte = 200 * time.Nanosecond
+	costPerPlainByte   = 30 * time.Nanosecond
+	// costPerPatchedByte applies to each intermediate version of a chain.
+	costPerPatchedByte = 10 * time.Nanosecond
+)
+
+const (
+	// Until the delta's header arrives, the package counts as parts of typicalPartSize with typicalCompressionRatio.
+	typicalPartSize         = 6 << 20
+	typicalCompressionRatio = 4
+	// After streamingDelay, a rebuild downloads the piece hash list, so that it can store each part as it ends.
+	// A shorter one is verified by the package's hash, and needs no source of the package.
+	streamingDelay = 20 * time.Second
+)
+
+// job fetches one package. The goroutine in run owns its fields, unless stated otherwise.
+type job struct {
+	rebuilder *Rebuilder
+	chain     chain
+	// cancel, done and planChanges are immutable.
+	cancel            context.CancelFunc
+	done, planChanges chan struct{}
+	// The Rebuilder's mutex guards plan and wasActive, which is set if the last plan had work for the job.
+	plan      planner.Package
+	wasActive bool
+
+	target *partialDownload
+	// lastDelta produces the target. earlierDeltas lead to its base, and are fetched whole.
+	lastDelta     *partialDownload
+	earlierDeltas []*partialDownload
+	// parts describes each of plan.Parts. It is an estimate while headerSize is zero.
+	parts      []delta.Part
+	headerSize int64
+	worker     worker
+	// targetError is the failure of the download of target, which is not repeated.
+	targetError error
+	hasFailure  bool
+	// rebuiltBytes and savedBytes are the job's share of the statistics.
+	rebuiltBytes, savedBytes int64
+}
+
+func newJob(r *Rebuilder, location index.Location, chain chain, cancel context.CancelFunc) *job {
+	j := &job{
+		rebuilder: r, chain: chain, cancel: cancel, done: make(chan struct{}), planChanges: make(chan struct{}, 1),
+		target: &partialDownload{Location: location, rebuilder: r},
+	}
+	j.plan.DeltaRatio = float64(chain.sumSizes()) / float64(location.Size)
+	j.plan.MinimizesBytes = r.config.Mode == ModeAlways
+	var deltas []*partialDownload
+	for _, entry := range chain.deltas {
+		location := index.Location{Blob: entry.Blob, Paths: []string{entry.Path}, Generation: entry.Generation}
+		deltas = append(deltas, &partialDownload{Location: location, rebuilder: r})
+	}
+	j.earlierDeltas, j.lastDelta = deltas[:len(deltas)-1], deltas[len(deltas)-1]
+	partCount := 1 + location.Size/typicalPartSize
+	divideRange := func(size, partIndex int64) delta.Range {
+		offset := size * partIndex / partCount
+		return delta.Range{Offset: offset, Size: size*(partIndex+1)/partCount - offset}
+	}
+	for partIndex := range partCount {
+		target := divideRange(location.Size, partIndex)
+		j.parts = append(j.parts, delta.Part{
+			Target: target, Patch: divideRange(j.lastDelta.Size, partIndex), PlainSize: typicalCompressionRatio * target.Size,
+		})
+	}
+	return j
+}
+
+func (j *job) listDeltas() []*partialDownload {
+	return append(slices.Clip(j.earlierDeltas), j.lastDelta)
+}
+
+// run returns nil when the package is complete. After an error the caller downloads the missing pieces.
+func (j *job) run(ctx context.Context) error {
+	defer j.worker.close()
+	for _, download := range append(j.listDeltas(), j.target) {
+		defer download.close()
+	}
+	if err := j.target.acquireFile(); err != nil {
+		return err
+	}
+	j.publishProgress(true)
+	for !j.target.file.IsComplete() {
+		var err error
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-j.planChanges:
+		case result, isRunning := <-j.worker.results:
+			err = j.handleResult(result, isRunning)
+		}
+		if err == nil {
+			err = j.advance(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// advance reports the progress to the planner, and carries out its last plan.
+func (j *job) advance(ctx context.Context) error {
+	for _, download := range j.listDeltas() {
+		if err := download.pollError(); err != nil {
+			return err
+		}
+	}
+	if err := j.target.pollError(); err != nil {
+		j.targetError = err
+		j.rebuilder.updateState(func() { j.plan.MinimizesBytes = true })
+	}
+	hasNewParts, err := j.readHeader()
+	if err := errors.Join(err, j.storeRebuiltPieces()); err != nil {
+		return err
+	}
+	parts := j.publishProgress(hasNewParts)
+	if !slices.ContainsFunc(parts, planner.Part.IsNeeded) {
+		return j.commitTarget()
+	}
+	if hasNewParts {
+		// The requests stay as they are until the new parts have a plan.
+		return nil
+	}
+	return errors.Join(j.updateRequests(ctx, parts), j.startParts(parts))
+}
+
+// readHeader replaces the estimated parts once the header of the last delta has arrived.
+func (j *job) readHeader() (hasNewParts bool, _ error) {
+	if j.headerSize > 0 || j.lastDelta.file == nil || !j.lastDelta.file.HasPiece(0) {
+		return false, nil
+	}
+	header, err := delta.Open(j.lastDelta.file.NewReader(), j.lastDelta.Size)
+	switch {
+	case errors.Is(err, store.ErrMissing):
+		return false, nil
+	case err != nil:
+		return false, err
+	case header.TargetSize != j.target.Size:
+		return false, fmt.Errorf("size of the delta's target: expected %d, actual %d", j.target.Size, header.TargetSize)
+	}
+	j.parts, j.headerSize = header.Parts, header.HeaderSize
+	return true, nil
+}
+
+// describeParts counts the missing bytes of each part. Every part waits for the header and the earlier deltas, and
+// is charged an equal share of the latter.
+func (j *job) describeParts() (parts []planner.Part) {
+	var sharedSize, sharedMissingBytes int64
+	for _, download := range j.earlierDeltas {
+		sharedSize += download.Size
+		sharedMissingBytes += download.countMissingBytes(download.wholeRange())
+	}
+	if j.headerSize == 0 {
+		sharedMissingBytes++
+	}
+	partCount := int64(len(j.parts))
+	missingShare := (sharedMissingBytes + partCount - 1) / partCount
+	plainCost := costPerPlainByte + time.Duration(len(j.earlierDeltas))*costPerPatchedByte
+	for _, part := range j.parts {
+		parts = append(parts, planner.Part{
+			Size:              part.Target.Size,
+			MissingBytes:      j.target.countMissingBytes(part.Target),
+			DeltaSize:         part.Patch.Size + part.Hints.Size + sharedSize/partCount,
+			MissingDeltaBytes: j.lastDelta.countMissingBytes(part.Patch, part.Hints) + missingShare,
+			Cost: costPerPart + time.Duration(part.Target.Size)*costPerPackageByte +
+				time.Duration(part.PlainSize)*plainCost,
+		})
+	}
+	return parts
+}
+
+// publishProgress passes the missing bytes to the planner, and returns a copy of the planned parts.
+func (j *job) publishProgress(hasNewParts bool) []planner.Part {
+	current := j.describeParts()
+	j.rebuilder.mutex.Lock()
+	defer j.rebuilder.mutex.Unlock()
+	needsPlan := hasNewParts
+	if hasNewParts {
+		j.plan.Parts = current
+	}
+	for partIndex, part := range current {
+		planned := &j.plan.Parts[partIndex]
+		if planned.MissingBytes == part.MissingBytes && planned.MissingDeltaBytes == part.MissingDeltaBytes {
+			continue
+		}
+		j.rebuilder.progressCount.Add(1)
+		needsPlan = needsPlan || part.MissingBytes == 0 || part.MissingDeltaBytes == 0 && planned.MissingDeltaBytes > 0
+		planned.MissingBytes, planned.MissingDeltaBytes = part.MissingBytes, part.MissingDeltaBytes
+	}
+	if needsPlan {
+		notify.SendSignal(j.rebuilder.planRequests)
+	}
+	return slices.Clone(j.plan.Parts)
+}
+
+func (j *job) updateRequests(ctx context.Context, parts []planner.Part) (err error) {
+	var deltaRanges, targetRanges []delta.Range
+	for partIndex, part := range j.parts {
+		switch parts[partIndex].Request {
+		case planner.RequestDelta:
+			deltaRanges = append(deltaRanges, part.Patch, part.Hints)
+		case planner.RequestPackage:
+			targetRanges = append(targetRanges, part.Target)
+		case planner.RequestNothing:
+		}
+		if parts[partIndex].State == planner.Failed && j.targetError != nil {
+			return j.targetError
+		}
+	}
+	firstByte := delta.Range{Size: 1}
+	if len(deltaRanges) > 0 {
+		deltaRanges = append(deltaRanges, firstByte)
+		for _, download := range j.earlierDeltas {
+			err = errors.Join(err, download.requestRanges(ctx, []delta.Range{download.wholeRange()}, j.planChanges))
+		}
+	}
+	err = errors.Join(err, j.lastDelta.requestRanges(ctx, deltaRanges, j.planChanges))
+	if j.worker.process != nil && time.Since(j.worker.startTime) > streamingDelay {
+		// The piece hash list arrives with any piece.
+		targetRanges = append(targetRanges, firstByte)
+	}
+	if len(targetRanges) == 0 || j.targetError != nil {
+		// The tracker must not count on this peer to fetch the package.
+		_ = j.target.stopFetch()
+		return err
+	}
+	return errors.Join(err, j.target.requestRanges(ctx, targetRanges, j.planChanges))
+}
+
+func (j *job) handleResult(result deltaworker.Result, isRunning bool) error {
+	if !isRunning {
+		return j.worker.process.Kill()
+	}
+	if result.Error != "" {
+		j.reportFailure(fmt.Errorf("part %d: %s", result.PartIndex, result.Error))
+		j.rebuilder.updateState(func() { j.plan.Parts[result.PartIndex].State = planner.Failed })
+		return nil
+	}
+	for pieceIndex, overlap := range j.target.iteratePieces(j.parts[result.PartIndex].Target) {
+		j.worker.unstoredBytes[pieceIndex] += overlap
+	}
+	j.rebuilder.progressCount.Add(1)
+	j.rebuilder.updateState(func() { j.rebuilder.planner.FinishPart(&j.plan, result.PartIndex, time.Now()) })
+	return nil
+}
+
+// reportFailure logs and counts the job's first failure.
+func (j *job) reportFailure(err error) {
+	if j.hasFailure {
+		return
+	}
+	j.hasFailure = true
+	j.rebuilder.config.Logger.Info("a delta is not usable, so the peer downloads instead",
+		"path", j.target.Paths[0], "error", err)
+	j.rebuilder.updateState(func() { j.rebuilder.statistics.FailureTotal++ })
+}

@@ -1,0 +1,343 @@
+// Package planner divides the parts of requested packages between the processor, which rebuilds a part from a
+// delta, and the network, which downloads it. It does no I/O and reads no clock.
+//
+// The packages form one queue, with the smallest ratio of delta size to package size first. The processor takes
+// parts from its start, and the network from its end, so that both finish together.
+// journal/delta-planning.md has the measurements behind the constants.
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// requestLatency is the assumed time from a request for a delta to its first byte.
+	requestLatency = 300 * time.Millisecond
+	// The incomplete requested parts total windowDuration at the network's rate, and at least minWindowSize bytes.
+	// Without a limit all deltas would complete together, and the processor would be idle until then.
+	minWindowSize  = 8 << 20
+	windowDuration = 4 * time.Second
+	// The network leaves the processor's backlog alone if that ends within shortUpgradeDuration of the upgrade's
+	// start, and within maxTimeShare of the time that a download without deltas would still take.
+	shortUpgradeDuration = 30 * time.Second
+	maxTimeShare         = 0.7
+	// unmeasuredLookahead is the cost, for each worker, of the deltas to request before any rebuild has ended.
+	unmeasuredLookahead = 2 * time.Second
+	// A running part is overdue after overdueFactor times its predicted duration.
+	overdueFactor = 1.5
+	// After these times without a received byte, the parts whose deltas were requested are downloaded instead.
+	// maxStallTimeout applies where bytes matter more than time. It is below the timeout of the gateway.
+	minStallTimeout = 15 * time.Second
+	maxStallTimeout = 75 * time.Second
+)
+
+// State is the progress of a part's rebuild.
+type State int
+
+// The values of State. [Planner.Update] starts a part by setting Running.
+const (
+	Pending State = iota
+	Running
+	Rebuilt
+	Failed
+)
+
+// Request is the data that the network must fetch now for a part.
+type Request int
+
+// The values of Request.
+const (
+	RequestNothing Request = iota
+	RequestDelta
+	RequestPackage
+)
+
+// Part is a range of a package that one worker rebuilds independently.
+type Part struct {
+	// Size and DeltaSize count the bytes of the package and of the deltas. The caller updates the missing bytes.
+	Size, MissingBytes           int64
+	DeltaSize, MissingDeltaBytes int64
+	// Cost is the processor time of the rebuild on the reference machine.
+	Cost    time.Duration
+	State   State
+	Request Request
+
+	startTime time.Time
+	// isAssigned is set if the processor is to supply the part.
+	isAssigned bool
+}
+
+// IsNeeded reports whether the part is neither stored nor rebuilt.
+func (p Part) IsNeeded() bool { return p.MissingBytes > 0 && p.State != Rebuilt }
+
+// Package is a requested package that has a delta and a base.
+type Package struct {
+	Parts []Part
+	// DeltaRatio is the size of the deltas divided by the size of the package.
+	DeltaRatio float64
+	// IsAwaited is set if a client waits. Other packages are rebuilt however long that takes.
+	IsAwaited bool
+	// MinimizesBytes assigns every part to the processor, even if the network is faster.
+	MinimizesBytes bool
+	// ProcessingTime is set by [Planner.Update]: the time to rebuild this package and all after it in the queue.
+	ProcessingTime time.Duration
+}
+
+// Planner holds the queue and the measured rates. It is not safe for concurrent use.
+type Planner struct {
+	// WorkerCount is the number of parts that may be Running. It must be positive.
+	WorkerCount int
+	Network     RateEstimator
+
+	queue     []*Package
+	processor speedEstimator
+	// slowdown is the wall time of a rebuild divided by its cost.
+	slowdown float64
+	// startTime is when queue last became non-empty. savedBytes counts the bytes that rebuilt parts saved since.
+	startTime  time.Time
+	savedBytes int64
+}
+
+// Add appends pkg to the queue.
+func (p *Planner) Add(pkg *Package, now time.Time) {
+	if len(p.queue) == 0 {
+		p.startTime, p.savedBytes = now, 0
+	}
+	p.queue = append(p.queue, pkg)
+}
+
+// Remove deletes pkg from the queue, which frees its workers.
+func (p *Planner) Remove(pkg *Package) {
+	p.queue = slices.DeleteFunc(p.queue, func(other *Package) bool { return other == pkg })
+}
+
+// FinishPart records the successful rebuild of the running part at partIndex.
+func (p *Planner) FinishPart(pkg *Package, partIndex int, now time.Time) {
+	part := &pkg.Parts[partIndex]
+	part.State = Rebuilt
+	p.savedBytes += part.Size - part.DeltaSize
+	// The duration at idle priority does not predict the duration for a client.
+	if pkg.IsAwaited {
+		p.processor.addSample(part.Cost, now.Sub(part.startTime))
+	}
+}
+
+// Update sets the Request of every part, and starts parts on idle workers. otherBytes is the remaining size of the
+// downloads outside the queue.
+func (p *Planner) Update(now time.Time, otherBytes int64) {
+	slices.SortStableFunc(p.queue, func(a, b *Package) int {
+		if a.IsAwaited == b.IsAwaited {
+			return cmp.Compare(a.DeltaRatio, b.DeltaRatio)
+		}
+		if a.IsAwaited {
+			return -1
+		}
+		return 1
+	})
+	p.estimateSlowdown(now)
+	p.failStalledParts(now)
+	p.assignParts(now, otherBytes)
+	p.selectRequests(now)
+	p.startParts(now)
+}
+
+// CountRequestedBytes returns the missing bytes of all requests.
+func (p *Planner) CountRequestedBytes() (byteCount int64) {
+	for _, part := range p.iterateParts {
+		switch part.Request {
+		case RequestDelta:
+			byteCount += part.MissingDeltaBytes
+		case RequestPackage:
+			byteCount += part.MissingBytes
+		case RequestNothing:
+		}
+	}
+	return byteCount
+}
+
+// Describe returns log attributes that explain the last plan.
+func (p *Planner) Describe(now time.Time) []any {
+	var runningCount int
+	var readyBytes, assignedBytes, unassignedBytes int64
+	for _, part := range p.iterateParts {
+		switch {
+		case part.State == Running:
+			runningCount++
+		case !part.IsNeeded():
+		case !part.isAssigned:
+			unassignedBytes += part.MissingBytes
+		case part.MissingDeltaBytes == 0:
+			readyBytes += part.MissingBytes
+		default:
+			assignedBytes += part.MissingBytes
+		}
+	}
+	return []any{
+		"network_rate", fmt.Sprintf("%.0f", p.Network.Rate(now)), "slowdown", fmt.Sprintf("%.2f", p.slowdown),
+		"running_count", runningCount, "ready_bytes", readyBytes, "assigned_bytes", assignedBytes,
+		"unassigned_bytes", unassignedBytes, "requested_bytes", p.CountRequestedBytes(),
+		"received_bytes", p.Network.receivedBytes,
+	}
+}
+
+// iterateParts yields the parts in the processor's order.
+func (p *Planner) iterateParts(yield func(*Package, *Part) bool) {
+	for _, pkg := range p.queue {
+		for partIndex := range pkg.Parts {
+			if !yield(pkg, &pkg.Parts[partIndex]) {
+				return
+			}
+		}
+	}
+}
+
+// estimateSlowdown counts an overdue part as half done, so that a slow processor is noticed before a part ends.
+func (p *Planner) estimateSlowdown(now time.Time) {
+	estimator := p.processor
+	for pkg, part := range p.iterateParts {
+		elapsed := now.Sub(part.startTime)
+		expectedSeconds := p.processor.computeSlowdown() * part.Cost.Seconds()
+		if pkg.IsAwaited && part.State == Running && elapsed.Seconds() > overdueFactor*expectedSeconds {
+			estimator.addSample(part.Cost/2, elapsed)
+		}
+	}
+	p.slowdown = estimator.computeSlowdown()
+}
+
+func (p *Planner) failStalledParts(now time.Time) {
+	stallDuration := p.Network.measureStall(now)
+	for pkg, part := range p.iterateParts {
+		minimizesTime := pkg.IsAwaited && !pkg.MinimizesBytes
+		isStalled := stallDuration > maxStallTimeout || minimizesTime && stallDuration > minStallTimeout
+		if isStalled && part.Request == RequestDelta && part.MissingDeltaBytes > 0 {
+			part.State = Failed
+		}
+	}
+}
+
+// predictSeconds returns the time that a worker still needs for part. For an overdue part it grows with the delay,
+// so the network takes over from a worker that hangs.
+func (p *Planner) predictSeconds(part *Part, now time.Time) float64 {
+	seconds := p.slowdown * part.Cost.Seconds()
+	if part.State == Running {
+		return math.Abs(seconds - now.Sub(part.startTime).Seconds())
+	}
+	return seconds
+}
+
+// assignParts gives a part to the processor if its rebuild ends before the network could have downloaded it and
+// all other unassigned parts. Times are seconds from now.
+func (p *Planner) assignParts(now time.Time, otherBytes int64) {
+	networkBytes, savedBytes := otherBytes, p.savedBytes
+	var idleTimes []float64
+	for pkg, part := range p.iterateParts {
+		if pkg.IsAwaited && part.IsNeeded() {
+			networkBytes += part.MissingBytes
+			savedBytes -= part.DeltaSize - part.MissingDeltaBytes
+		}
+		if pkg.IsAwaited && part.State == Running {
+			idleTimes = append(idleTimes, p.predictSeconds(part, now))
+		}
+	}
+	for len(idleTimes) < p.WorkerCount {
+		idleTimes = append(idleTimes, 0)
+	}
+	rate := p.Network.Rate(now)
+	toleratedTime := min(
+		(shortUpgradeDuration - now.Sub(p.startTime)).Seconds(),
+		maxTimeShare*float64(networkBytes+savedBytes)/rate)
+
+	var deltaBytes int64
+	for pkg, part := range p.iterateParts {
+		part.isAssigned = part.IsNeeded() && part.State != Failed
+		if !part.isAssigned || !pkg.IsAwaited || pkg.MinimizesBytes {
+			continue
+		}
+		workerIndex := slices.Index(idleTimes, slices.Min(idleTimes))
+		var startTime float64
+		if part.State == Pending {
+			startTime = idleTimes[workerIndex]
+		}
+		if part.MissingDeltaBytes > 0 {
+			startTime = max(startTime, requestLatency.Seconds()+float64(deltaBytes+part.MissingDeltaBytes)/rate)
+		}
+		endTime := startTime + p.predictSeconds(part, now)
+		part.isAssigned = endTime < max(float64(networkBytes)/rate, toleratedTime)
+		if !part.isAssigned {
+			continue
+		}
+		deltaBytes += part.MissingDeltaBytes
+		networkBytes -= part.MissingBytes - part.MissingDeltaBytes
+		if part.State == Pending {
+			idleTimes[workerIndex] = endTime
+		}
+	}
+}
+
+// selectRequests fills the window with the deltas of the assigned parts, and then with the other parts from the
+// end of the queue. Until the processor's speed is known, the other parts precede all but the first deltas.
+func (p *Planner) selectRequests(now time.Time) {
+	windowSize := max(minWindowSize, p.Network.Rate(now)*windowDuration.Seconds())
+	// Awaited and background parts have separate windows.
+	windows := map[bool]float64{true: windowSize, false: windowSize}
+	remainingCost := time.Duration(math.MaxInt64)
+	for _, part := range p.iterateParts {
+		if part.IsNeeded() && !part.isAssigned && part.State != Failed && !p.processor.isMeasured() {
+			remainingCost = time.Duration(p.WorkerCount) * unmeasuredLookahead
+		}
+	}
+	for pkg, part := range p.iterateParts {
+		part.Request = RequestNothing
+		if part.isAssigned && part.MissingDeltaBytes > 0 && windows[pkg.IsAwaited] > 0 && remainingCost > 0 {
+			part.Request = RequestDelta
+			windows[pkg.IsAwaited] -= float64(part.DeltaSize)
+		}
+		if part.isAssigned {
+			remainingCost -= part.Cost
+		}
+	}
+	var processorSeconds float64
+	for _, pkg := range slices.Backward(p.queue) {
+		for partIndex := range slices.Backward(pkg.Parts) {
+			switch part := &pkg.Parts[partIndex]; {
+			case part.isAssigned:
+				processorSeconds += p.predictSeconds(part, now)
+			case !part.IsNeeded():
+			case part.State == Failed:
+				part.Request = RequestPackage
+			case windows[pkg.IsAwaited] > 0:
+				part.Request = RequestPackage
+				windows[pkg.IsAwaited] -= float64(part.MissingBytes)
+			}
+		}
+		pkg.ProcessingTime = time.Duration(processorSeconds / float64(p.WorkerCount) * float64(time.Second))
+	}
+}
+
+// startParts also starts a part that is not assigned, if its delta has arrived: the prediction may be wrong.
+// An awaited part does not wait for a background part, which yields the processor to it.
+func (p *Planner) startParts(now time.Time) {
+	var awaitedCount, totalCount int
+	countRunning := func(pkg *Package) {
+		totalCount++
+		if pkg.IsAwaited {
+			awaitedCount++
+		}
+	}
+	for pkg, part := range p.iterateParts {
+		if part.State == Running {
+			countRunning(pkg)
+		}
+	}
+	for pkg, part := range p.iterateParts {
+		hasWorker := totalCount < p.WorkerCount || pkg.IsAwaited && awaitedCount < p.WorkerCount
+		if hasWorker && part.State == Pending && part.IsNeeded() && part.MissingDeltaBytes == 0 {
+			part.State, part.startTime = Running, now
+			countRunning(pkg)
+		}
+	}
+}

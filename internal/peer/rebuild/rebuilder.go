@@ -1,0 +1,270 @@
+// Package rebuild fetches a package by applying deltas to an older version that the machine has.
+//
+// A rebuild is one more source of a download. Its output enters the store only through the store's verification, and
+// whatever it fails to supply is downloaded. docs/internals/deltas.md describes the design.
+package rebuild
+
+import (
+	"context"
+	"iter"
+	"log/slog"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/delta/deltaworker"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/content"
+	"pkgswarm/internal/peer/rebuild/planner"
+	"pkgswarm/internal/storage/store"
+	"pkgswarm/internal/transfer/demand"
+)
+
+// Mode selects when a peer uses deltas.
+type Mode string
+
+// The values of Mode.
+const (
+	// ModeAuto minimizes the wait of a client, and the bytes of a prefetch.
+	ModeAuto Mode = "auto"
+	// ModeAlways minimizes the bytes.
+	ModeAlways Mode = "always"
+	ModeOff    Mode = "off"
+)
+
+const (
+	maxWorkerCount = 8
+	// planningInterval separates the samples of the network's rate, and the plans that no event causes.
+	planningInterval = 50 * time.Millisecond
+)
+
+// Network is the part of the piece exchange that a [Rebuilder] uses.
+type Network interface {
+	content.Downloader
+	// SetReservedPieces replaces the pieces of key that the network must not fetch.
+	SetReservedPieces(key index.BlobKey, pieces *bitset.BitSet)
+	// NotifyStored reports pieces that were stored without the network.
+	NotifyStored(key index.BlobKey, pieceIndexes ...int)
+	// ReceivedBytes returns the total of all downloads.
+	ReceivedBytes() int64
+}
+
+// Config configures a [Rebuilder].
+type Config struct {
+	Mode    Mode
+	Store   *store.Store
+	Network Network
+	// ListEntries returns the live entries whose path starts with prefix.
+	ListEntries    func(prefix string) iter.Seq2[index.Entry, error]
+	DpkgStatusPath string
+	// ScratchDirectory receives unnamed files.
+	ScratchDirectory string
+	Logger           *slog.Logger
+}
+
+// Statistics counts since the start of the process.
+type Statistics struct {
+	// BytesRebuilt is the size of the verified pieces that came from rebuilds.
+	BytesRebuilt int64 `json:"bytes_rebuilt"`
+	// BytesSaved is BytesRebuilt minus the bytes of the deltas that were downloaded for them.
+	BytesSaved int64 `json:"bytes_saved_with_deltas"`
+	// FailureTotal counts the packages of which a failure made the peer download any part.
+	FailureTotal int64 `json:"rebuild_failure_total"`
+}
+
+// Rebuilder is a [content.Downloader] that uses deltas. Its methods are safe for concurrent use.
+type Rebuilder struct {
+	Network
+	config    Config
+	installed installedPackages
+	// planRequests wakes Run.
+	planRequests chan struct{}
+	// progressCount grows while any job advances.
+	progressCount atomic.Int64
+
+	// mutex guards the fields below, and the packages in planner.
+	mutex   sync.Mutex
+	planner planner.Planner
+	jobs    map[index.Hash]*job
+	// plainCount counts the downloads without a job. plainBytes estimates the remainder of the awaited ones.
+	plainCount int
+	plainBytes int64
+	statistics Statistics
+	logTime    time.Time
+}
+
+// New returns a Rebuilder, which rebuilds only while [Rebuilder.Run] runs.
+func New(config Config) *Rebuilder {
+	workerCount := deltaworker.LimitThreadCount(min(runtime.GOMAXPROCS(0), maxWorkerCount), deltaworker.RebuildMemory)
+	return &Rebuilder{
+		Network: config.Network, config: config, installed: installedPackages{statusPath: config.DpkgStatusPath},
+		planRequests: make(chan struct{}, 1), planner: planner.Planner{WorkerCount: workerCount},
+		jobs: map[index.Hash]*job{},
+	}
+}
+
+// Statistics returns the current counters.
+func (r *Rebuilder) Statistics() Statistics {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.statistics
+}
+
+// CountProgress returns a number that grows while the queue that holds contentHash advances, or zero if that
+// content is not being rebuilt. A package has no pieces until its turn.
+func (r *Rebuilder) CountProgress(contentHash index.Hash) int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.jobs[contentHash] == nil {
+		return 0
+	}
+	return int(r.progressCount.Load())
+}
+
+// Prioritize ignores a package that has a job, whose plan selects the pieces to download.
+func (r *Rebuilder) Prioritize(key index.BlobKey, pieceIndex int) {
+	r.mutex.Lock()
+	hasJob := false
+	for _, j := range r.jobs {
+		hasJob = hasJob || j.target.Key == key
+	}
+	r.mutex.Unlock()
+	if !hasJob {
+		r.Network.Prioritize(key, pieceIndex)
+	}
+}
+
+// updateState calls update with mutex held, and requests a new plan.
+func (r *Rebuilder) updateState(update func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	update()
+	notify.SendSignal(r.planRequests)
+}
+
+// Fetch returns when the blob at location is complete and durable in the store.
+func (r *Rebuilder) Fetch(ctx context.Context, location index.Location) error {
+	if r.config.Mode == ModeOff {
+		return r.Network.Fetch(ctx, location)
+	}
+	for {
+		chain, isFound := r.findChain(location)
+		if !isFound {
+			break
+		}
+		if isFailed := r.runOrAwaitJob(ctx, location, chain); isFailed {
+			break
+		}
+		if r.config.Store.IsComplete(location.SHA256) {
+			return nil
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+	}
+	// A download that has not ended is half complete on average. One in the background does not delay a client.
+	var remainingBytes int64
+	if isAwaited(ctx) {
+		remainingBytes = location.Size / 2
+	}
+	r.countPlainDownload(1, remainingBytes)
+	defer r.countPlainDownload(-1, -remainingBytes)
+	return r.Network.Fetch(ctx, location)
+}
+
+func isAwaited(ctx context.Context) bool { return demand.FromContext(ctx).Client != 0 }
+
+func (r *Rebuilder) countPlainDownload(countChange int, byteChange int64) {
+	r.updateState(func() {
+		r.plainCount += countChange
+		r.plainBytes += byteChange
+	})
+}
+
+// runOrAwaitJob runs a job with the demand of ctx, or waits for the end of another caller's. A client replaces a
+// background job, whose worker cannot regain its priority.
+func (r *Rebuilder) runOrAwaitJob(ctx context.Context, location index.Location, chain chain) (isFailed bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	j := newJob(r, location, chain, cancel)
+	j.plan.IsAwaited = isAwaited(ctx)
+
+	r.mutex.Lock()
+	previous := r.jobs[location.SHA256]
+	isOwner := previous == nil || j.plan.IsAwaited && !previous.plan.IsAwaited
+	if isOwner {
+		r.jobs[location.SHA256] = j
+	}
+	r.mutex.Unlock()
+
+	if !isOwner {
+		select {
+		case <-previous.done:
+		case <-ctx.Done():
+		}
+		return false
+	}
+	if previous != nil {
+		previous.cancel()
+		<-previous.done
+	}
+	r.updateState(func() { r.planner.Add(&j.plan, time.Now()) })
+	err := j.run(ctx)
+	isFailed = err != nil && ctx.Err() == nil
+	if isFailed {
+		j.reportFailure(err)
+	}
+	r.updateState(func() {
+		r.planner.Remove(&j.plan)
+		if r.jobs[location.SHA256] == j {
+			delete(r.jobs, location.SHA256)
+		}
+	})
+	close(j.done)
+	return isFailed
+}
+
+// Run plans the jobs until ctx ends.
+func (r *Rebuilder) Run(ctx context.Context) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.planRequests:
+		case <-timer.C:
+		}
+		if isBusy := r.planJobs(time.Now()); isBusy {
+			timer.Reset(planningInterval)
+		}
+	}
+}
+
+// planJobs updates the plan and wakes the jobs that it concerns. It reports whether anything is being fetched.
+func (r *Rebuilder) planJobs(now time.Time) bool {
+	receivedBytes := r.ReceivedBytes()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.planner.Update(now, r.plainBytes)
+	r.planner.Network.AddSample(now, receivedBytes, r.plainCount > 0 || r.planner.CountRequestedBytes() > 0)
+	if len(r.jobs) > 0 && now.Sub(r.logTime) >= time.Second {
+		r.logTime = now
+		r.config.Logger.Debug("rebuilds planned", append(r.planner.Describe(now), "other_bytes", r.plainBytes)...)
+	}
+	for _, j := range r.jobs {
+		isActive := slices.ContainsFunc(j.plan.Parts, func(part planner.Part) bool {
+			return part.Request != planner.RequestNothing || part.State == planner.Running
+		})
+		if isActive || j.wasActive {
+			notify.SendSignal(j.planChanges)
+		}
+		j.wasActive = isActive
+	}
+	return len(r.jobs)+r.plainCount > 0
+}

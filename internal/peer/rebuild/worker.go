@@ -1,0 +1,176 @@
+package rebuild
+
+import (
+	"errors"
+	"io"
+	"os"
+	"time"
+
+	"pkgswarm/internal/delta"
+	"pkgswarm/internal/delta/deltaworker"
+	"pkgswarm/internal/durable"
+	"pkgswarm/internal/peer/rebuild/planner"
+)
+
+// worker is the process of a job and its files. The zero value has not started.
+type worker struct {
+	deltaworker.Rebuild
+	process   *deltaworker.Process
+	results   <-chan deltaworker.Result
+	startTime time.Time
+	// startedParts is the set of the indexes of the parts that process has received.
+	startedParts map[int]bool
+	// unstoredBytes maps the index of a piece that is not stored to the number of its bytes that Output holds.
+	unstoredBytes map[int]int64
+}
+
+func (w *worker) close() {
+	if w.process != nil {
+		_ = w.process.Kill() // The error describes this kill.
+	}
+	// Close accepts a nil file.
+	for _, file := range append(w.Deltas, w.Base, w.Output) {
+		file.Close()
+	}
+}
+
+// copyRanges copies verified bytes of source to the same offsets of destination.
+func copyRanges(destination *os.File, source *partialDownload, ranges ...delta.Range) error {
+	for _, byteRange := range ranges {
+		content := io.NewSectionReader(source.file.NewReader(), byteRange.Offset, byteRange.Size)
+		if _, err := io.Copy(io.NewOffsetWriter(destination, byteRange.Offset), content); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j *job) startWorker() (err error) {
+	config, w := j.rebuilder.config, &j.worker
+	w.startTime, w.startedParts, w.unstoredBytes = time.Now(), map[int]bool{}, map[int]int64{}
+	w.ScratchDirectory, w.MaxPartCount = config.ScratchDirectory, j.rebuilder.planner.WorkerCount
+	w.IsBackground = !j.plan.IsAwaited
+	if j.chain.isInstalled {
+		w.RootDirectory = j.rebuilder.installed.findRootDirectory()
+	}
+	// The descriptor outlasts an eviction. A corrupt base fails the verification of the result.
+	w.Base, err = os.Open(config.Store.FormatPath(j.chain.base))
+	if err != nil && !j.chain.isInstalled {
+		return err
+	}
+	for _, download := range j.listDeltas() {
+		file, err := durable.CreateUnlinked(config.ScratchDirectory)
+		if err != nil {
+			return err
+		}
+		w.Deltas = append(w.Deltas, file)
+		initialRange := download.wholeRange()
+		if download == j.lastDelta {
+			initialRange.Size = j.headerSize
+		}
+		if err := errors.Join(file.Truncate(download.Size), copyRanges(file, download, initialRange)); err != nil {
+			return err
+		}
+	}
+	w.Output, err = durable.CreateUnlinked(config.ScratchDirectory)
+	if err != nil {
+		return err
+	}
+	w.process, err = w.Start()
+	if err != nil {
+		return err
+	}
+	w.results = w.process.Results
+	return nil
+}
+
+// startParts passes the parts that the planner has started to the worker.
+func (j *job) startParts(parts []planner.Part) error {
+	w := &j.worker
+	for partIndex, part := range j.parts {
+		if parts[partIndex].State != planner.Running || w.startedParts[partIndex] {
+			continue
+		}
+		if w.process == nil {
+			if err := j.startWorker(); err != nil {
+				return err
+			}
+		}
+		if err := copyRanges(w.Deltas[len(w.Deltas)-1], j.lastDelta, part.Patch, part.Hints); err != nil {
+			return err
+		}
+		w.startedParts[partIndex] = true
+		w.process.StartPart(partIndex)
+	}
+	return nil
+}
+
+// storeRebuiltPieces verifies and stores the pieces that rebuilt parts cover, if their hashes are known.
+func (j *job) storeRebuiltPieces() error {
+	if len(j.worker.unstoredBytes) == 0 || j.target.file.PieceHashes() == nil {
+		return nil
+	}
+	var storedIndexes []int
+	var storedBytes int64
+	buffer := make([]byte, j.target.PieceSize())
+	for pieceIndex, rebuiltLength := range j.worker.unstoredBytes {
+		offset, length := j.target.PieceRange(pieceIndex)
+		if j.target.file.HasPiece(pieceIndex) {
+			delete(j.worker.unstoredBytes, pieceIndex)
+			continue
+		}
+		if rebuiltLength < int64(length) {
+			continue
+		}
+		if _, err := j.worker.Output.ReadAt(buffer[:length], offset); err != nil {
+			return err
+		}
+		if err := j.target.file.WritePiece(pieceIndex, buffer[:length]); err != nil {
+			return err
+		}
+		storedIndexes = append(storedIndexes, pieceIndex)
+		storedBytes += int64(length)
+	}
+	if storedBytes > 0 {
+		j.countRebuiltBytes(storedBytes)
+		j.rebuilder.NotifyStored(j.target.Key, storedIndexes...)
+	}
+	return nil
+}
+
+// commitTarget completes the package, each part of which is stored or rebuilt.
+func (j *job) commitTarget() error {
+	// The piece hash list may have arrived since the last call.
+	if err := j.storeRebuiltPieces(); err != nil {
+		return err
+	}
+	if missingBytes := j.target.countMissingBytes(j.target.wholeRange()); missingBytes > 0 {
+		if err := j.target.file.WriteAll(io.NewSectionReader(j.worker.Output, 0, j.target.Size)); err != nil {
+			return err
+		}
+		j.countRebuiltBytes(missingBytes)
+	}
+	// The package's commit ends the fetches, so the deltas are committed first.
+	for _, download := range j.listDeltas() {
+		if download.results != nil && download.countMissingBytes(download.wholeRange()) == 0 {
+			_ = download.commitFile() // After a failure, this peer does not share the delta.
+		}
+	}
+	return j.target.commitFile()
+}
+
+// countRebuiltBytes adds verified bytes to the statistics, before a client can see the package complete.
+func (j *job) countRebuiltBytes(byteCount int64) {
+	j.rebuiltBytes += byteCount
+	savedBytes := j.rebuiltBytes
+	for _, download := range j.listDeltas() {
+		savedBytes -= download.Size - download.countMissingBytes(download.wholeRange())
+	}
+	// A counter never decreases.
+	increase := max(savedBytes-j.savedBytes, 0)
+	j.savedBytes += increase
+	j.rebuilder.updateState(func() {
+		j.rebuilder.statistics.BytesRebuilt += byteCount
+		j.rebuilder.statistics.BytesSaved += increase
+	})
+}

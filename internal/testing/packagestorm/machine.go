@@ -1,0 +1,299 @@
+package packagestorm
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
+)
+
+// aptSettings give apt's own http method the pipelining and the index format that the package configures, for a
+// peer of any version.
+const aptSettings = `Acquire::http { Proxy "DIRECT"; Timeout "120"; Pipeline-Depth "1000"; };
+Acquire::Max-Pipeline-Depth "1000";
+Acquire::Languages "none";
+Acquire::IndexTargets::deb::Packages::CompressionTypes "uncompressed";
+`
+
+// unpackScript writes the files and the control files of the package $1, named $2, to the directory $3. It omits
+// /etc, whose files would configure apt.
+const unpackScript = `mkdir -p "$3.new/var/lib/dpkg/info" && dpkg-deb --raw-extract "$1" "$3.new" && cd "$3.new" &&
+name=$2$(sed -n 's/^Multi-Arch: same/:amd64/p' DEBIAN/control) && rm DEBIAN/control &&
+for file in $(ls DEBIAN); do mv "DEBIAN/$file" "var/lib/dpkg/info/$name.$file"; done && rm -rf DEBIAN etc &&
+mv "$3.new" "$3"`
+
+const samplingInterval = 250 * time.Millisecond
+
+// unpackMutex serializes the machines of one process, which share the unpacked packages.
+var unpackMutex sync.Mutex
+
+// upgrader is a machine with its peer and its apt.
+type upgrader struct {
+	*host
+	machineIndex int
+	peer         *testbed.Node
+	apt          *testbed.AptRoot
+}
+
+func (h *host) runMachine(ctx context.Context, machineIndex int) error {
+	u := &upgrader{host: h, machineIndex: machineIndex}
+	if err := errors.Join(h.shapeLink(ctx, h.Machines[machineIndex].Class), u.createMachine(ctx)); err != nil {
+		return err
+	}
+	defer u.peer.Kill()
+	var setup errgroup.Group
+	setup.Go(func() error { return u.installFiles(ctx) })
+	setup.Go(func() error { return u.replayHistory(ctx) })
+	if err := setup.Wait(); err != nil {
+		return err
+	}
+	// The setup's writes must not delay the syncs of the storm.
+	if _, err := h.runCommand(ctx, "sync", "--file-system", h.directory); err != nil {
+		return err
+	}
+	if err := h.putValue(ctx, fmt.Sprint("ready/", machineIndex), nil); err != nil {
+		return err
+	}
+	if _, err := h.waitForValue(ctx, fmt.Sprint("published/", h.timedGeneration())); err != nil {
+		return err
+	}
+	// The peer keeps uploading until the end. That request starts first, because the last result stops the server.
+	storm, ctx := errgroup.WithContext(ctx)
+	storm.Go(func() error {
+		_, err := h.waitForValue(ctx, "end")
+		return err
+	})
+	storm.Go(func() error {
+		encoded, err := json.Marshal(u.measureUpgrade(ctx))
+		return errors.Join(err, h.putValue(ctx, fmt.Sprint("result/", machineIndex), encoded))
+	})
+	return storm.Wait()
+}
+
+func (u *upgrader) createMachine(ctx context.Context) (err error) {
+	const gatewayURL = "http://" + gatewayAddress + "/"
+	u.apt, err = testbed.NewStockAptRoot(u.network, u.joinPath("root"), u.Archive.ExportKeyring(), gatewayURL)
+	if err != nil {
+		return err
+	}
+	swarmPath := u.joinPath("swarm.toml")
+	u.peer = u.newNode("peer", fmt.Sprint("peer-", u.machineIndex), servicePort,
+		"--swarm", swarmPath, "--dpkg-status", u.apt.StatusPath(), "--mdns=false", "--port-mapping=false")
+	if u.Prefetch {
+		u.peer.Flags = append(u.peer.Flags, "--prefetch=installed")
+	}
+	u.peer.Flags, u.peer.GatewayAddress = append(u.peer.Flags, u.PeerFlags...), gatewayAddress
+	u.peer.Environment = []string{
+		"DBUS_SYSTEM_BUS_ADDRESS=unix:path=" + u.joinPath("bus"), "APT_CONFIG=" + u.joinPath("root/apt.conf"),
+	}
+	var status []byte
+	for _, pairIndex := range u.Machines[u.machineIndex].Installed {
+		installed := u.selectVersion(pairIndex, u.Machines[u.machineIndex].Generation)
+		status = fmt.Appendf(status, "%sStatus: install ok installed\n\n", installed.formatIdentity())
+	}
+	swarm, err := u.waitForValue(ctx, "swarm")
+	return errors.Join(err, os.WriteFile(swarmPath, swarm, 0o644), os.WriteFile(u.apt.StatusPath(), status, 0o644),
+		os.WriteFile(u.joinPath("root/etc/apt/apt.conf.d/60storm"), []byte(aptSettings), 0o644))
+}
+
+// installFiles links the files of the packages that the upgrade replaces into the machine's root directory.
+func (u *upgrader) installFiles(ctx context.Context) error {
+	files := u.findUpgrade(u.machineIndex).Files
+	if !u.HasInstalledFiles || len(files) == 0 {
+		return nil
+	}
+	arguments := []string{"--archive", "--link", "--force", "--target-directory", u.apt.Directory}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	unpackMutex.Lock()
+	for _, file := range files {
+		old := u.pairs[file.PackageIndex].Old
+		directory := filepath.Join(u.WorkDirectory, "unpacked", old.SHA256.String())
+		arguments = append(arguments, directory+"/.")
+		if _, err := os.Stat(directory); err != nil {
+			group.Go(func() error {
+				packagePath := filepath.Join(u.PoolDirectory, old.Path)
+				_, err := u.runCommand(ctx, "sh", "-c", unpackScript, "sh", packagePath, old.Name, directory)
+				return err
+			})
+		}
+	}
+	err := group.Wait()
+	unpackMutex.Unlock()
+	if err == nil {
+		_, err = u.runCommand(ctx, "cp", arguments...)
+	}
+	if u.bases[u.machineIndex].isMinimal {
+		for _, name := range []string{"doc", "info", "locale", "man"} {
+			err = errors.Join(err, os.RemoveAll(u.joinPath("root/usr/share", name)))
+		}
+	}
+	return err
+}
+
+// replayHistory starts the peer in the machine's last generation, holds it there, and imports what the machine
+// would have stored by then.
+func (u *upgrader) replayHistory(ctx context.Context) error {
+	machine := u.Machines[u.machineIndex]
+	if _, err := u.waitForValue(ctx, fmt.Sprint("published/", machine.Generation)); err != nil {
+		return err
+	}
+	if err := u.peer.Start(ctx); err != nil {
+		return err
+	}
+	if err := u.refreshIndexes(ctx, machine.Generation); err != nil {
+		return err
+	}
+	if _, err := u.peer.RunCommand(ctx, "hold"); err != nil {
+		return err
+	}
+	var paths []string
+	for _, file := range machine.Stored {
+		paths = append(paths, u.pairs[file.PackageIndex].New.Path, u.pairs[file.PackageIndex].formatDeltaPath())
+	}
+	if u.HasStoredPackages && (u.bases[u.machineIndex].storesPackages || !u.HasInstalledFiles) {
+		for _, file := range u.findUpgrade(u.machineIndex).Files {
+			paths = append(paths, u.pairs[file.PackageIndex].Old.Path)
+		}
+	}
+	directory := u.joinPath("import")
+	err := u.putValue(ctx, fmt.Sprint("held/", u.machineIndex), nil)
+	if err := errors.Join(err, os.Mkdir(directory, 0o755), u.linkFromPool(directory, paths...)); err != nil {
+		return err
+	}
+	if _, err := u.peer.RunCommand(ctx, "import", directory); err != nil || machine.Generation < u.HistoryGenerationCount {
+		return err
+	}
+	_, err = u.peer.RunCommand(ctx, "unhold")
+	return err
+}
+
+func (u *upgrader) refreshIndexes(ctx context.Context, expectedGeneration int) error {
+	return testbed.WaitUntil(ctx, u.Timeout, func(ctx context.Context) error {
+		generation, err := u.apt.Refresh(ctx, u.Archive)
+		if err == nil && generation != expectedGeneration {
+			return fmt.Errorf("apt's lists: expected generation %d, actual %d", expectedGeneration, generation)
+		}
+		return err
+	})
+}
+
+// measureUpgrade is called at the acknowledgement of the timed publish.
+func (u *upgrader) measureUpgrade(ctx context.Context) MachineResult {
+	machine, upgrade := u.Machines[u.machineIndex], u.findUpgrade(u.machineIndex)
+	startTime := time.Now()
+	if !u.Prefetch {
+		startTime = startTime.Add(upgrade.Start)
+	}
+	result := MachineResult{
+		MachineIndex: u.machineIndex, Class: machine.Class.Name, Lag: u.HistoryGenerationCount - machine.Generation,
+		PackageBytes: workload.SumSizes(upgrade.Files),
+	}
+	before, beforeErr := u.peer.FetchStatus(ctx)
+	linkBefore, linkBeforeErr := u.link.ReadCounters()
+	initialSeconds, _ := readTreeUsage(u.peer.Process().PID())
+	finished := make(chan error)
+	go func() { finished <- u.runUpgrade(ctx, upgrade, startTime, &result) }()
+	var err error
+	for isRunning := true; isRunning; {
+		select {
+		case err = <-finished:
+			result.Wait, isRunning = time.Since(startTime), false
+		case <-time.After(samplingInterval):
+		}
+		seconds, residentBytes := readTreeUsage(u.peer.Process().PID())
+		result.CPUSeconds, result.PeakResidentBytes = seconds-initialSeconds, max(result.PeakResidentBytes, residentBytes)
+	}
+	after, afterErr := u.peer.FetchStatus(ctx)
+	linkAfter, linkAfterErr := u.link.ReadCounters()
+	result.PayloadBytes = sumReceivedBytes(after) - sumReceivedBytes(before)
+	result.LinkBytes = linkAfter.ReceivedBytes - linkBefore.ReceivedBytes
+	if err := errors.Join(err, beforeErr, afterErr, linkBeforeErr, linkAfterErr); err != nil {
+		result.Error = err.Error()
+	}
+	return result
+}
+
+func sumReceivedBytes(status testbed.Status) int64 {
+	return status.BytesFromPeers + status.BytesFromMirrors + status.BytesFromOrigin
+}
+
+// runUpgrade relies on apt to verify each file against the signed index. It sets result.AttemptCount.
+func (u *upgrader) runUpgrade(
+	ctx context.Context, upgrade workload.Upgrade, startTime time.Time, result *MachineResult,
+) error {
+	if _, err := u.peer.RunCommand(ctx, "unhold"); err != nil || len(upgrade.Files) == 0 {
+		return err
+	}
+	if u.Prefetch {
+		return u.waitForPrefetch(ctx, upgrade)
+	}
+	if err := errors.Join(testbed.SleepUntil(ctx, startTime), u.refreshIndexes(ctx, u.timedGeneration())); err != nil {
+		return err
+	}
+	arguments := []string{"--download-only", "install"}
+	for _, file := range upgrade.Files {
+		arguments = append(arguments, u.pairs[file.PackageIndex].New.Name)
+	}
+	return testbed.WaitUntil(ctx, u.Timeout, func(ctx context.Context) error {
+		result.AttemptCount++
+		_, err := u.apt.RunAptGet(ctx, arguments...)
+		return err
+	})
+}
+
+func (u *upgrader) waitForPrefetch(ctx context.Context, upgrade workload.Upgrade) error {
+	ctx, cancel := context.WithTimeout(ctx, u.Timeout)
+	defer cancel()
+	for files := slices.Clone(upgrade.Files); len(files) > 0; {
+		time.Sleep(2 * samplingInterval)
+		listed, err := u.peer.ListFiles(ctx)
+		if err != nil {
+			return fmt.Errorf("wait for the prefetch of %d files: %w", len(files), err)
+		}
+		files = slices.DeleteFunc(files, func(file workload.File) bool {
+			expectedHash := u.pairs[file.PackageIndex].New.SHA256.String()
+			return slices.ContainsFunc(listed, func(stored testbed.ListedFile) bool {
+				return stored.Complete && stored.SHA256 == expectedHash
+			})
+		})
+	}
+	return nil
+}
+
+// readTreeUsage sums the usage of a process and its descendants. It omits a process that ends meanwhile.
+func readTreeUsage(processID int) (cpuSeconds float64, residentBytes int64) {
+	const ticksPerSecond = 100
+	process, err := procfs.NewProc(processID)
+	if err != nil {
+		return 0, 0
+	}
+	if stat, err := process.Stat(); err == nil {
+		cpuSeconds = stat.CPUTime() + float64(stat.CUTime+stat.CSTime)/ticksPerSecond
+		residentBytes = int64(stat.ResidentMemory())
+	}
+	childLists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", processID))
+	for _, path := range childLists {
+		childList, _ := os.ReadFile(path)
+		for child := range strings.FieldsSeq(string(childList)) {
+			childID, _ := strconv.Atoi(child)
+			childSeconds, childBytes := readTreeUsage(childID)
+			cpuSeconds, residentBytes = cpuSeconds+childSeconds, residentBytes+childBytes
+		}
+	}
+	return cpuSeconds, residentBytes
+}
