@@ -18,7 +18,6 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,8 +57,6 @@ type DB struct {
 	bolt      *bbolt.DB
 	lock      *os.File
 	isDamaged atomic.Bool
-	// beginMutex is held for reading until bbolt has counted a new read transaction.
-	beginMutex sync.RWMutex
 	// hasFailedCommit is set until resolveFailedCommit succeeds.
 	hasFailedCommit atomic.Bool
 	// minFileSize is the size below which the file was truncated.
@@ -211,10 +208,6 @@ func (db *DB) Begin(isWritable bool) (tx *bbolt.Tx, err error) {
 		var status unix.Stat_t
 		if err := unix.Stat(db.config.Path, &status); errors.Is(err, fs.ErrNotExist) || err == nil && status.Size < minFileSize {
 			return fmt.Errorf("%w: expected at least %d bytes, actual %d", ErrDamaged, minFileSize, status.Size)
-		}
-		if !isWritable {
-			db.beginMutex.RLock()
-			defer db.beginMutex.RUnlock()
 		}
 		tx, err = db.bolt.Begin(isWritable)
 		return err

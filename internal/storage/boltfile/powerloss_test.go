@@ -22,7 +22,7 @@ import (
 // A process that maps a file of its own FUSE server can deadlock, so a child process writes the database.
 var writerPath = flag.String("writer-path", "", "database that TestWriteVersions writes")
 
-// versionKeyCounts is the size of each version. A small version leaves surplus pages, and a large one reuses the holes.
+// versionKeyCounts is the size of each version. A small version frees pages, and a large one reuses them.
 var versionKeyCounts = []int{1, 60, 2, 50, 3}
 
 var versionBucket = []byte("versions")
@@ -57,7 +57,6 @@ func TestWriteVersions(t *testing.T) {
 		if err == nil {
 			fmt.Println("acknowledged", version)
 		}
-		_ = db.DeallocateFreePages() // The injected fault may hit it.
 	}
 }
 
@@ -83,7 +82,7 @@ func readVersion(t *testing.T, path string) int {
 	return version
 }
 
-func TestDeallocationLosesNoCommitInAPowerLoss(t *testing.T) {
+func TestPowerLossLosesNoAcknowledgedCommit(t *testing.T) {
 	if err := crashfs.CheckSupport(); err != nil {
 		t.Skip(err)
 	}
@@ -91,16 +90,13 @@ func TestDeallocationLosesNoCommitInAPowerLoss(t *testing.T) {
 	disk, err := crashfs.Mount(directory)
 	testcheck.RequireNoError(t, err)
 	defer disk.Close()
-	holeCount := 0
-	// runWriter injects faults into the syncs and holes with those numbers, and returns how many it has seen.
+	// runWriter injects faults into the syncs with those numbers, and returns how many it has seen.
 	runWriter := func(faults map[int]crashfs.Fault, seed uint64) (stepCount int) {
 		path := filepath.Join(directory, "versions.db")
 		testcheck.RequireNoError(t, os.RemoveAll(path))
 		disk.SyncAll()
 		disk.SetInjector(func(step crashfs.Step) crashfs.Fault {
-			if step.Operation == crashfs.PunchHole {
-				holeCount++
-			} else if step.Operation != crashfs.SyncFile {
+			if step.Operation != crashfs.SyncFile {
 				return crashfs.None
 			}
 			stepCount++
@@ -121,8 +117,8 @@ func TestDeallocationLosesNoCommitInAPowerLoss(t *testing.T) {
 		return stepCount
 	}
 	stepCount := runWriter(nil, 0)
-	if holeCount == 0 {
-		t.Fatal("expected a hole, actual none")
+	if stepCount == 0 {
+		t.Fatal("expected a sync, actual none")
 	}
 	for stepNumber := 1; stepNumber <= stepCount; stepNumber++ {
 		runWriter(map[int]crashfs.Fault{stepNumber: crashfs.PowerLoss}, 1)

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"log/slog"
 	"maps"
 	"slices"
 
@@ -26,11 +25,6 @@ func (c *Catalog) PruneRetiredExcept(ctx context.Context, retainedGenerations, p
 	defer c.unlockWrites()
 	defer c.releasePages()
 	current := c.current.Load()
-	defer func() {
-		if err := current.database.DeallocateFreePages(); err != nil {
-			slog.Warn("the catalog's free pages stay allocated", "error", err)
-		}
-	}()
 	lastExpired, err := current.findLastExpiredGeneration(retainedGenerations)
 	if err != nil {
 		return err
