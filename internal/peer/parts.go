@@ -87,7 +87,7 @@ func (p *peer) connectNeighbors(contacts []discovery.Contact) bool {
 		return false
 	}
 	for _, contact := range contacts {
-		p.endpoint.Connect(contact)
+		p.endpoint.Reconnect(contact)
 	}
 	return true
 }

@@ -135,12 +135,15 @@ func (e *Endpoint) Connect(contact discovery.Contact) {
 	reachable := e.reachable
 	e.mu.Unlock()
 	if contact.Reachable || contact.Local || !reachable {
-		e.startAttempt(contact)
+		e.startAttempt(contact, true)
 	}
 	if !contact.Reachable && (!e.config.LANOnly || IsOnLocalNetwork(contact.Address.Addr())) {
 		e.config.SendConnectRequest(contact)
 	}
 }
+
+// Reconnect dials the address of a reachable past neighbor, which has another ID if it has restarted.
+func (e *Endpoint) Reconnect(contact discovery.Contact) { e.startAttempt(contact, false) }
 
 // HandleConnectRequest answers a request that the tracker relayed, with a
 // connect-back or with this end's half of a hole punch. It returns at once.
@@ -149,11 +152,11 @@ func (e *Endpoint) HandleConnectRequest(from discovery.Contact) {
 	isAnswered := time.Since(e.openTimes[from.ID]) < crossingRequestWindow
 	e.mu.Unlock()
 	if !isAnswered && e.requestLimiter.Allow() {
-		e.startAttempt(from)
+		e.startAttempt(from, true)
 	}
 }
 
-func (e *Endpoint) startAttempt(contact discovery.Contact) {
+func (e *Endpoint) startAttempt(contact discovery.Contact, verifiesID bool) {
 	key := attemptKey{id: contact.ID, isHolePunch: !contact.Reachable}
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -169,7 +172,7 @@ func (e *Endpoint) startAttempt(contact discovery.Contact) {
 	dialContext, cancelDial := context.WithTimeout(e.lifetime, dialTimeout)
 	e.attempts[key] = cancelDial
 	e.workers.Go(func() {
-		conn, err := e.openSession(dialContext, policy, contact)
+		conn, err := e.openSession(dialContext, policy, contact, verifiesID)
 		cancelDial()
 		e.mu.Lock()
 		delete(e.attempts, key)
@@ -184,7 +187,9 @@ func (e *Endpoint) startAttempt(contact discovery.Contact) {
 
 // openSession applies dialContext to the TCP connect only. A handshake that has
 // begun runs to its end, because the remote end may already use the session.
-func (e *Endpoint) openSession(dialContext context.Context, policy addressPolicy, contact discovery.Contact) (*Conn, error) {
+func (e *Endpoint) openSession(
+	dialContext context.Context, policy addressPolicy, contact discovery.Contact, verifiesID bool,
+) (*Conn, error) {
 	if err := policy.checkTarget(contact.Address); err != nil {
 		return nil, err
 	}
@@ -195,6 +200,9 @@ func (e *Endpoint) openSession(dialContext context.Context, policy addressPolicy
 	conn, err := openConnection(dialContext, contact)
 	if err != nil {
 		return nil, err
+	}
+	if !verifiesID && conn.remoteID != e.config.Identity.ID() {
+		return conn, nil
 	}
 	if err := conn.verifyRemoteID(contact.ID); err != nil {
 		conn.Close()
