@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"strings"
@@ -161,23 +160,7 @@ func TestPeerLearnsTheHeadFromARememberedPeerAlone(t *testing.T) {
 
 func TestPeerLoadsAnotherArchitectureWhenAClientAsksForIt(t *testing.T) {
 	s := startSwarm(t, testbed.Config{})
-	formatPoolPath := func(architecture string, version int) string {
-		return fmt.Sprintf("pool/tool_%d_%s.deb", version, architecture)
-	}
-	publishVersion := func(version int) {
-		contents := map[string]string{}
-		release := fmt.Sprintf("Date: Mon, 5 Jan 2026 10:00:0%d UTC\nArchitectures: arm64 s390x\nSHA256:\n", version)
-		for _, architecture := range []string{"arm64", "s390x"} {
-			poolPath, indexPath := formatPoolPath(architecture, version), "main/binary-"+architecture+"/Packages"
-			packages := fmt.Sprintf("Package: tool\nVersion: %d\nArchitecture: %s\nFilename: %s\nSize: %d\nSHA256: %x\n",
-				version, architecture, poolPath, len(poolPath), sha256.Sum256([]byte(poolPath)))
-			contents[poolPath], contents["dists/stable/"+indexPath] = poolPath, packages
-			release += fmt.Sprintf(" %x %d %s\n", sha256.Sum256([]byte(packages)), len(packages), indexPath)
-		}
-		contents["dists/stable/Release"] = release
-		s.publishTree(contents)
-	}
-	publishVersion(1)
+	s.publishTwoArchitectures(1)
 	peer := s.startPeer("--architecture", "arm64")
 	requireListed := func(path string, expected bool) {
 		t.Helper()
@@ -190,7 +173,7 @@ func TestPeerLoadsAnotherArchitectureWhenAClientAsksForIt(t *testing.T) {
 	s.requireContent(peer, formatPoolPath("s390x", 1), formatPoolPath("s390x", 1))
 
 	s.requireNoError(peer.Restart(s.ctx))
-	publishVersion(2)
+	s.publishTwoArchitectures(2)
 	s.requireNoError(peer.WaitForGeneration(s.ctx, 2))
 	requireListed(formatPoolPath("s390x", 2), true)
 }

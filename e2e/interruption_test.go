@@ -2,12 +2,14 @@ package e2e
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -31,6 +33,8 @@ const (
 		chain forward { type filter hook forward priority 0; tcp flags & (syn | ack) == syn ct mark set 1; ct mark 0 drop; }
 	}`
 )
+
+var checksRecoveryTime = flag.Bool("check-recovery-time", false, "enforce maxRecoveryTime, which needs an idle host")
 
 func (s *swarm) runOutage(router *testbed.Host) {
 	s.t.Helper()
@@ -87,12 +91,16 @@ func TestDownloadResumesAfterInterruptionWithoutBans(t *testing.T) {
 				})
 			}
 			waitForProgress()
+			countDetections := func() int { return strings.Count(s.readFile(node.LogPath), "reconnecting after") }
+			detectionCount := countDetections()
 			interrupt(s, node, lan.Router)
 			start := time.Now()
 			waitForProgress()
 			recoveryTime := time.Since(start)
 			t.Logf("recovery time: %s", recoveryTime)
-			if recoveryTime > maxRecoveryTime {
+			// Without this detection a download recovers only through the timeouts of its sessions.
+			s.waitUntil("the peer detects the interruption", func() bool { return countDetections() > detectionCount })
+			if *checksRecoveryTime && recoveryTime > maxRecoveryTime {
 				t.Errorf("recovery time: expected at most %s, actual %s", maxRecoveryTime, recoveryTime)
 			}
 			s.runCommand(node, "get", "mirrored")

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -26,6 +27,12 @@ const (
 var binaryPath string
 
 func TestMain(m *testing.M) {
+	flag.StringVar(&binaryPath, "binary", "", "absolute path of the pkgswarm to test; by default this tree is built")
+	flag.Parse()
+	if binaryPath != "" {
+		m.Run()
+		return
+	}
 	directory, err := os.MkdirTemp("", "pkgswarm-e2e-")
 	if err == nil {
 		defer os.RemoveAll(directory)

@@ -125,6 +125,7 @@ func (p *peer) resolvePaths(ctx context.Context, paths []string) ([]index.Entry,
 
 func (p *peer) handleHold(_ context.Context, request HoldRequest, _ control.ProgressFunc) (HoldResponse, error) {
 	heldGeneration, err := p.switcher.SetHold(request.OnHold)
+	p.changes.NotifyAll()
 	p.regenerator.StoreHeldSnapshots()
 	return HoldResponse{heldGeneration}, err
 }

@@ -50,6 +50,7 @@ func (p *peer) watchNetwork(ctx context.Context) error {
 // such as a captive portal or a new address of the router.
 func (p *peer) recordObservedAddress(address netip.Addr, wasDisconnected bool) {
 	if previous := p.network.observedAddress.Swap(&address); wasDisconnected || previous != nil && *previous != address {
+		p.logger.Info("reconnecting after an outage or a change of the public address", "address", address)
 		p.exchange.CloseSessions(func(session *transport.Conn) bool {
 			return session.MeasureSilence() >= maxSessionSilence && !transport.IsOnLocalNetwork(session.RemoteAddrPort().Addr())
 		})

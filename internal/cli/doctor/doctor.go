@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/aptconfig"
-	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/peer"
 )
 
 const (
@@ -42,62 +42,34 @@ type Finding struct {
 	Fix string `json:"fix,omitempty"`
 }
 
-// peerStatus holds the status fields that the checks use.
-type peerStatus struct {
-	Role             string    `json:"role"`
-	Generation       uint64    `json:"generation"`
-	HeadTime         time.Time `json:"head_time"`
-	SwitchError      string    `json:"switch_error"`
-	InRollout        bool      `json:"in_rollout"`
-	OnHold           bool      `json:"on_hold"`
-	TrackerConnected bool      `json:"tracker_connected"`
-	Reachable        bool      `json:"reachable"`
-	Sharing          string    `json:"sharing"`
-}
-
 // RunChecks examines the peer that uses stateDirectory, and the apt configuration of system.
 func RunChecks(ctx context.Context, stateDirectory string, system aptconfig.System) []Finding {
 	findings := []Finding{checkApt(ctx, system)}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	status, err := control.Call[peerStatus](ctx, stateDirectory, control.StatusMethod, control.Empty{}, nil)
+	status, err := fetchSettledStatus(ctx, stateDirectory)
 	switch {
 	case err != nil:
 		return append(findings, Finding{"daemon", Failure, err.Error(), `as root, run "systemctl restart pkgswarm-peer" and read "journalctl -u pkgswarm-peer"`})
 	case status.Role != "peer":
 		return append(findings, Finding{"daemon", Failure, fmt.Sprintf("the daemon of %s has the role %q", stateDirectory, status.Role), "pass a peer's --state-directory"})
 	}
-	return append(findings, checkGeneration(status), checkTrackers(status), checkReachability(status), checkClock(status, time.Now()), checkDisk(stateDirectory))
+	return append(findings, checkGeneration(status), checkTrackers(status), checkReachability(status),
+		checkClock(status, time.Now()), checkDownloads(status), checkStore(status), checkDisk(stateDirectory))
 }
 
-func checkGeneration(status peerStatus) Finding {
-	switch {
-	case status.SwitchError != "":
-		return Finding{"daemon", Failure, "the newest generation cannot be applied: " + status.SwitchError, "restore the network or free disk space; the peer retries by itself"}
-	case status.Generation == 0:
-		return Finding{"daemon", Failure, "the peer has no generation yet", "allow outbound connections to a tracker or mirror in swarm.toml, and check that the archive is published"}
-	case status.OnHold:
-		return Finding{"daemon", Warning, fmt.Sprintf("the peer is on hold at generation %d, so apt sees no updates", status.Generation), `run "pkgswarm unhold"`}
-	case !status.InRollout:
-		return Finding{"daemon", Warning, "this machine is outside the rollout, so apt uses its mirror", "wait until the archive's operator raises the rollout percentage"}
-	}
-	return Finding{"daemon", OK, fmt.Sprintf("the peer is on generation %d", status.Generation), ""}
-}
-
-func checkTrackers(status peerStatus) Finding {
+func checkTrackers(status peer.Status) Finding {
 	switch {
 	case status.TrackerConnected:
 		return Finding{"trackers", OK, "connected", ""}
 	case status.Sharing != "internet":
-		return Finding{"trackers", OK, "not needed with sharing = " + status.Sharing, ""}
+		return Finding{"trackers", OK, "not needed with sharing = " + string(status.Sharing), ""}
 	}
 	return Finding{"trackers", Warning, "no tracker answers, so more downloads use mirrors", "allow outbound TCP connections to the trackers in swarm.toml"}
 }
 
-func checkReachability(status peerStatus) Finding {
+func checkReachability(status peer.Status) Finding {
 	switch {
 	case status.Sharing != "internet":
-		return Finding{"reachability", OK, "not needed with sharing = " + status.Sharing, ""}
+		return Finding{"reachability", OK, "not needed with sharing = " + string(status.Sharing), ""}
 	case !status.TrackerConnected:
 		return Finding{"reachability", Warning, "unknown, because a tracker tests it", "restore the connection to a tracker"}
 	case !status.Reachable:
@@ -108,7 +80,7 @@ func checkReachability(status peerStatus) Finding {
 }
 
 // checkClock compares now with the signed time of the peer's generation.
-func checkClock(status peerStatus, now time.Time) Finding {
+func checkClock(status peer.Status, now time.Time) Finding {
 	const clockFix = `run "timedatectl set-ntp true"`
 	switch age := now.Sub(status.HeadTime); {
 	case status.Generation == 0:

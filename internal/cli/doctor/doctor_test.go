@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/peer"
 )
 
 func TestEveryProblemHasItsSeverityAndNamesAFix(t *testing.T) {
@@ -16,15 +17,20 @@ func TestEveryProblemHasItsSeverityAndNamesAFix(t *testing.T) {
 	}{
 		"apt not enabled":   {withoutInstallation[0], Failure},
 		"no daemon":         {withoutInstallation[1], Failure},
-		"no generation":     {checkGeneration(peerStatus{}), Failure},
-		"on hold":           {checkGeneration(peerStatus{Generation: 1, OnHold: true}), Warning},
-		"no tracker":        {checkTrackers(peerStatus{Sharing: "internet"}), Warning},
-		"LAN sharing":       {checkTrackers(peerStatus{Sharing: "lan"}), OK},
-		"behind NAT":        {checkReachability(peerStatus{Sharing: "internet", TrackerConnected: true}), Warning},
-		"reachable":         {checkReachability(peerStatus{Sharing: "internet", TrackerConnected: true, Reachable: true}), OK},
-		"clock behind":      {checkClock(peerStatus{Generation: 1, HeadTime: now.Add(time.Minute)}, now), Failure},
-		"clock ahead":       {checkClock(peerStatus{Generation: 1, HeadTime: now.AddDate(-1, 0, 0)}, now), Warning},
-		"clock correct":     {checkClock(peerStatus{Generation: 1, HeadTime: now.Add(-time.Hour)}, now), OK},
+		"no generation":     {checkGeneration(peer.Status{InRollout: true}), Failure},
+		"first generation":  {checkGeneration(peer.Status{InRollout: true, LatestGeneration: new(uint64(1))}), Warning},
+		"outside rollout":   {checkGeneration(peer.Status{}), Warning},
+		"two heads":         {checkGeneration(peer.Status{Generation: 1, ConflictingGeneration: 1}), Failure},
+		"stalled download":  {checkDownloads(peer.Status{LongestStall: &peer.StallStatus{Fix: "fix"}}), Failure},
+		"full store":        {checkStore(peer.Status{StoreFull: true}), Warning},
+		"on hold":           {checkGeneration(peer.Status{Generation: 1, OnHold: true}), Warning},
+		"no tracker":        {checkTrackers(peer.Status{Sharing: "internet"}), Warning},
+		"LAN sharing":       {checkTrackers(peer.Status{Sharing: "lan"}), OK},
+		"behind NAT":        {checkReachability(peer.Status{Sharing: "internet", TrackerConnected: true}), Warning},
+		"reachable":         {checkReachability(peer.Status{Sharing: "internet", TrackerConnected: true, Reachable: true}), OK},
+		"clock behind":      {checkClock(peer.Status{Generation: 1, HeadTime: now.Add(time.Minute)}, now), Failure},
+		"clock ahead":       {checkClock(peer.Status{Generation: 1, HeadTime: now.AddDate(-1, 0, 0)}, now), Warning},
+		"clock correct":     {checkClock(peer.Status{Generation: 1, HeadTime: now.Add(-time.Hour)}, now), OK},
 		"missing directory": {checkDisk(t.TempDir() + "/missing"), Failure},
 	} {
 		if test.actual.Severity != test.expected || (test.actual.Fix == "") != (test.expected == OK) {

@@ -3,10 +3,12 @@ package export
 import (
 	"flag"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/testing/peertest"
 	"pkgswarm/internal/testing/testcheck"
@@ -53,4 +55,20 @@ func BenchmarkExport(b *testing.B) {
 	measureExport("s/third")
 	openExporter()
 	measureExport("s/restart")
+}
+
+func TestGenerationWithAMissingLiveFileIsNotExported(t *testing.T) {
+	archive := peertest.NewArchive(t)
+	blobs := peertest.OpenStore(t, store.Options{})
+	exporter, err := Open(filepath.Join(t.TempDir(), "export"), t.TempDir(), blobs, nil)
+	testcheck.RequireNoError(t, err)
+	state := archive.Publish(map[string]string{"missing": "missing", "stored": "stored"})
+	testcheck.RequireNoError(t, archive.StoreBlob(blobs, archive.FindEntry("stored").Blob))
+	generation := Generation{Catalog: archive.Catalog.Reader, State: state}
+	testcheck.RequireError(t, exporter.ExportGeneration(t.Context(), generation), store.ErrMissing)
+	_, err = exporter.ReadState()
+	testcheck.RequireError(t, err, fs.ErrNotExist)
+
+	testcheck.RequireNoError(t, blobs.Withdraw([]index.Hash{archive.FindEntry("missing").SHA256}))
+	testcheck.RequireNoError(t, exporter.ExportGeneration(t.Context(), generation))
 }

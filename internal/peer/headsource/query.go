@@ -202,8 +202,12 @@ func (s *Source) queryServers(ctx context.Context, serverURLs []string, onConfir
 	if len(mirrorURLs) < len(serverURLs) {
 		originQuery.Go(func() { queryGroup([]string{originURL}) })
 	}
-	if len(mirrorURLs) > 0 {
-		s.areMirrorsUnreachable.Store(!queryGroup(mirrorURLs))
+	if len(mirrorURLs) == 0 {
+		return
+	}
+	// A query that the origin's confirmation has canceled says nothing about a slow mirror.
+	if hasAnswer := queryGroup(mirrorURLs); hasAnswer || !errors.Is(ctx.Err(), context.Canceled) {
+		s.areMirrorsUnreachable.Store(!hasAnswer)
 	}
 }
 

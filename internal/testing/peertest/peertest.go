@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/index/indextest"
+	"pkgswarm/internal/peer/localstate"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/testing/testcheck"
@@ -149,4 +151,28 @@ func (a *Archive) StoreFiles(blobs *store.Store) {
 		addedBlobs = append(addedBlobs, entry.Blob)
 	}
 	testcheck.RequireNoError(a.t, batch.Commit(addedBlobs...))
+}
+
+// StoreBlob stores one file in blobs, as a download does.
+func (a *Archive) StoreBlob(blobs *store.Store, blob index.Blob) error {
+	content, err := a.OpenObject(a.t.Context(), index.Location{Blob: blob})
+	if err != nil {
+		return err
+	}
+	file, err := blobs.Acquire(blob)
+	if err != nil {
+		return err
+	}
+	defer file.Release()
+	if err := file.WriteAll(content); err != nil {
+		return err
+	}
+	return file.Commit()
+}
+
+// OpenLocalState returns the local state of a new peer of the archive's swarm.
+func (a *Archive) OpenLocalState() *localstate.File {
+	file, err := localstate.Open(filepath.Join(a.t.TempDir(), "peer.json"), a.Swarm.Swarm, slog.Default())
+	testcheck.RequireNoError(a.t, err)
+	return file
 }

@@ -1,0 +1,191 @@
+package headsource
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/index/indextest"
+	"pkgswarm/internal/testing/testcheck"
+	"pkgswarm/internal/transfer/trackerclient"
+)
+
+const (
+	mirrorURL    = "http://127.0.0.1:2"
+	roundTrip    = 50 * time.Millisecond
+	pollInterval = 30 * time.Second
+	// As a server's generation, these make it refuse connections or never answer.
+	refusing = 0
+	hanging  = -1
+)
+
+var errHanging = errors.New("the tracker never answers")
+
+// network describes how the sources answer.
+type network struct {
+	trackerErr                         error
+	originGeneration, mirrorGeneration int
+}
+
+type fixture struct {
+	*Source
+	encodedStates map[int][]byte
+	network       atomic.Pointer[network]
+	requestCount  atomic.Int64
+}
+
+// startSource runs a source that has generation 2, and returns when its first query has ended.
+func startSource(t *testing.T, initial network) *fixture {
+	swarm := indextest.NewSwarm(t, "127.0.0.1:3")
+	swarm.Roster.Mirrors = []string{mirrorURL}
+	f := &fixture{encodedStates: map[int][]byte{}}
+	for generation := 1; generation <= 3; generation++ {
+		f.encodedStates[generation] = swarm.NewStateAt(uint64(generation)).Encode()
+	}
+	states, err := index.OpenStateHolder(swarm.Swarm, filepath.Join(t.TempDir(), "state"))
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, states.Receive(f.encodedStates[2]))
+	f.network.Store(&initial)
+	f.Source = New(Config{
+		States: states, PollInterval: pollInterval, Logger: slog.New(slog.DiscardHandler),
+		SynchronizeTracker: f.synchronizeTracker, FetchStates: f.fetchStates,
+		ConnectNeighbors: func([]discovery.Contact) bool { return false },
+		OnStateChange:    func() {}, OnProgress: func() {},
+	})
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { f.Run(t.Context()) })
+	testcheck.RequireNoError(t, f.changes.WaitUntil(t.Context(), f.IsFirstQueryDone))
+	f.requestCount.Store(0)
+	return f
+}
+
+func (f *fixture) synchronizeTracker(ctx context.Context) error {
+	err := f.network.Load().trackerErr
+	if errors.Is(err, errHanging) {
+		<-ctx.Done()
+	}
+	notify.WaitForDelay(ctx, roundTrip)
+	return err
+}
+
+// fetchStates makes the origin answer later than the mirror.
+func (f *fixture) fetchStates(ctx context.Context, serverURLs []string, onState func([]byte)) {
+	f.requestCount.Add(1)
+	generation, delay := f.network.Load().originGeneration, 2*roundTrip
+	if serverURLs[0] == mirrorURL {
+		generation, delay = f.network.Load().mirrorGeneration, roundTrip
+	}
+	if generation == hanging {
+		<-ctx.Done()
+	} else if notify.WaitForDelay(ctx, delay) && generation != refusing {
+		onState(f.encodedStates[generation])
+	}
+}
+
+func TestConfirmDecidesWithinItsCallersTimeout(t *testing.T) {
+	const timeout = time.Second
+	disconnected, behind := trackerclient.ErrDisconnected, trackerclient.ErrMayBeBehind
+	type result struct {
+		err        error
+		generation uint64
+		duration   time.Duration
+	}
+	for name, test := range map[string]struct {
+		network  network
+		expected result
+	}{
+		"hanging servers":      {network{nil, hanging, hanging}, result{nil, 2, roundTrip}},
+		"cut off a moment ago": {network{errHanging, hanging, hanging}, result{ErrUnconfirmed, 2, timeout}},
+		"every source refuses": {network{disconnected, refusing, refusing}, result{ErrUnconfirmed, 2, 3 * roundTrip}},
+		"only a stale mirror":  {network{disconnected, refusing, 1}, result{ErrUnconfirmed, 2, 3 * roundTrip}},
+		"origin ahead":         {network{disconnected, 3, 2}, result{nil, 3, 3 * roundTrip}},
+		"silent tracker":       {network{errHanging, 3, 3}, result{nil, 3, serverQueryDelay + 2*roundTrip}},
+		"only the mirror":      {network{errHanging, hanging, 2}, result{nil, 2, timeout}},
+		"tracker behind":       {network{behind, 3, refusing}, result{nil, 3, serverQueryDelay + 2*roundTrip}},
+		"isolated tracker":     {network{behind, refusing, refusing}, result{ErrUnconfirmed, 2, timeout}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := startSource(t, network{nil, 2, 2})
+				testcheck.RequireNoError(t, f.Confirm(t.Context()))
+				f.network.Store(&test.network)
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				startTime := time.Now()
+				actual := result{f.Confirm(ctx), f.config.States.StateVersion().Generation, time.Since(startTime)}
+				if actual != test.expected {
+					t.Errorf("expected %+v, actual %+v", test.expected, actual)
+				}
+			})
+		})
+	}
+}
+
+func TestConcurrentConfirmationsShareServerRequests(t *testing.T) {
+	for trackerErr, maxRequestCount := range map[error]int64{nil: 0, trackerclient.ErrDisconnected: 4} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startSource(t, network{trackerErr, 2, 2})
+			var calls sync.WaitGroup
+			for range 100 {
+				calls.Go(func() {
+					if err := f.Confirm(t.Context()); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			calls.Wait()
+			if actual := f.requestCount.Load(); actual > maxRequestCount {
+				t.Errorf("tracker error %v: expected at most %d requests, actual %d",
+					trackerErr, maxRequestCount, actual)
+			}
+		})
+	}
+}
+
+func TestServersArePolledSoonOnlyWithoutAReliableTracker(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startSource(t, network{nil, 2, 2})
+		f.network.Store(&network{nil, 3, 2})
+		time.Sleep(5 * pollInterval)
+		if actual := f.requestCount.Load(); actual != 0 {
+			t.Errorf("requests with a reliable tracker: expected 0, actual %d", actual)
+		}
+		f.SetTrackerReliable(false)
+		time.Sleep(pollInterval + time.Second)
+		if actual := f.config.States.StateVersion().Generation; actual != 3 {
+			t.Errorf("generation after one poll interval: expected 3, actual %d", actual)
+		}
+	})
+}
+
+func TestOnlyACurrentNeighborWithTheSameStateMakesThePeerCurrent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, isNeighborCurrent := range []bool{false, true} {
+			f := startSource(t, network{trackerclient.ErrDisconnected, refusing, refusing})
+			version := f.config.States.StateVersion()
+			f.HandleCurrentNeighbor(index.StateVersion{CertificateSerial: 1, RosterSequence: 1, Generation: 1})
+			if isNeighborCurrent {
+				version.Generation = 3
+				f.HandleCurrentNeighbor(version)
+			}
+			if f.IsCurrent() {
+				t.Error("the peer is current although no neighbor has its version")
+			}
+			testcheck.RequireNoError(t, f.Receive(f.encodedStates[3]))
+			if f.IsCurrent() != isNeighborCurrent {
+				t.Errorf("current after the neighbor's state: expected %t, actual %t", isNeighborCurrent, f.IsCurrent())
+			}
+			testcheck.RequireError(t, f.Confirm(t.Context()), ErrUnconfirmed)
+		}
+	})
+}
