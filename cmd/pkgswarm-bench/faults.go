@@ -16,11 +16,12 @@ func newFaultsCommand() *cobra.Command {
 	var buildFlags []string
 	command := &cobra.Command{
 		Use:   "faults",
-		Short: "Run seeded fault schedules and check the five promises (needs root)",
+		Short: "Run seeded fault schedules and check the promises and liveness (needs root)",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			// A garbage collection stalls every schedule until each child that is starting has called exec.
 			debug.SetGCPercent(2000)
+			debug.SetMemoryLimit(int64(campaign.ParallelCount) << 31)
 			return faults.RunCampaign(command.Context(), campaign, command.OutOrStdout())
 		},
 	}
@@ -36,6 +37,8 @@ func newFaultsCommand() *cobra.Command {
 	flags.Int64Var(&campaign.ArchiveSize, "archive-size", faults.DefaultArchiveSize, "`BYTES` in one generation of the archive; the largest packages have a tenth")
 	flags.IntVar(&campaign.SiteSize, "site-size", 0, "`COUNT` of the peers that share one LAN behind a NAT")
 	flags.BoolVar(&campaign.IsDense, "dense", false, "inject all faults without a recovery between rounds, and more of them into servers and disks")
+	flags.BoolVar(&campaign.EnforcesLimits, "limits", true,
+		"enforce the limits on times, rates and server bytes; disable this on a busy host")
 	flags.StringVar(&campaign.Directory, "directory", os.TempDir(), "`DIR` for state, which keeps the logs and history of failed schedules")
 	flags.BoolVar(&campaign.KeepsDirectories, "keep", false, "keep the state and logs of passed schedules too")
 	flags.StringArrayVar(&campaign.DaemonFlags, "daemon-flag", nil, "`FLAG` for every daemon, such as --log-level=debug; repeatable")

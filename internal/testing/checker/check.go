@@ -58,6 +58,7 @@ func Check(history History) []Violation {
 		views := a.listViews(events)
 		a.checkViewOrder(events, views)
 		a.checkDurability(events, views)
+		a.checkExports(events)
 	}
 	return a.violations
 }

@@ -13,6 +13,9 @@ func (a *analysis) checkDurability(events []*Event, views []view) {
 		if event.Kind == KindResponse || event.Kind == KindGet {
 			reportsByContent[event.Content] = append(reportsByContent[event.Content], event)
 		}
+		if event.Kind != KindList {
+			continue
+		}
 		for _, file := range event.Files {
 			if file.Complete {
 				reportsByContent[file.Content] = append(reportsByContent[file.Content], event)
@@ -24,13 +27,15 @@ func (a *analysis) checkDurability(events []*Event, views []view) {
 		}
 	}
 	damages, diskReplacements := selectEvents(events, KindStoreDamage), selectEvents(events, KindDiskReplacement)
+	removals := selectEvents(events, KindDiskReplacement, KindLowerSizeLimit)
 	for _, loss := range losses {
 		for _, report := range reportsByContent[loss.Content] {
 			// Only a response proves that the node has read the file since earlier damage.
 			isDamaged := slices.ContainsFunc(damages, func(damage *Event) bool {
 				return !loss.isBefore(damage) && (report.Kind != KindResponse || !damage.isBefore(report))
 			})
-			if report.isBefore(loss) && !isDamaged && !hasEventBetween(diskReplacements, report, loss) && a.isProtected(report, loss, views, diskReplacements) {
+			if report.isBefore(loss) && !isDamaged && !hasEventBetween(removals, report, loss) &&
+				a.isProtected(report, loss, views, diskReplacements) {
 				a.reportViolation(PromiseDurableFile, loss, "%s %v was reported complete by %s", loss.Path, loss.Content, report)
 				break
 			}

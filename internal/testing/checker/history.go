@@ -64,6 +64,11 @@ const (
 	KindUnfinishedUpgrade Kind = "unfinished-upgrade"
 	// KindStoreDamage is damage to the node's stored files. The node may then fetch them again.
 	KindStoreDamage Kind = "store-damage"
+	// KindExport is a scan of an export directory. ArchiveVersion is that of its InRelease, or zero, and Files holds
+	// its files at that version's paths. Generation, unless zero, is what an earlier status reported as exported.
+	KindExport Kind = "export"
+	// KindLowerSizeLimit is a period with a lowered store size limit, in which the node may evict live files.
+	KindLowerSizeLimit Kind = "lower-size-limit"
 	// KindDiskReplacement gives the node an old or an empty disk. It may then also show an older generation.
 	KindDiskReplacement Kind = "disk-replacement"
 )

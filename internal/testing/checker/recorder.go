@@ -38,6 +38,13 @@ func (r *Recorder) RecordArchive(version int, archive Archive) {
 	r.history.Archives[version] = archive
 }
 
+// Archive returns a recorded version, which the caller must not modify.
+func (r *Recorder) Archive(version int) Archive {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.history.Archives[version]
+}
+
 // RecordEvent adds an event that began at startTime and ends now. An event with a Path
 // and an ArchiveVersion gets its Content from that version, which must have been recorded.
 func (r *Recorder) RecordEvent(startTime time.Time, event Event) {

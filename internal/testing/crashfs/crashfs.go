@@ -77,6 +77,9 @@ func FailSyncs(step Step) Fault {
 type FileSystem struct {
 	mountPoint string
 
+	// hangLock is held exclusively while the file system hangs.
+	hangLock sync.RWMutex
+
 	// mutex guards the fields below and every inode.
 	mutex        sync.Mutex
 	tree         *tree
@@ -142,6 +145,13 @@ func (f *FileSystem) UsedBytes() (usedBytes int64) {
 
 // SyncAll makes every earlier step durable. The kernel forwards neither sync nor syncfs to FUSE.
 func (f *FileSystem) SyncAll() { f.runLocked(f.tree.syncAll) }
+
+// Hang blocks every request until resume is called, which may happen more than once. Reads from the
+// kernel's cache still succeed. A process that waits for a request cannot be killed.
+func (f *FileSystem) Hang() (resume func()) {
+	f.hangLock.Lock()
+	return sync.OnceFunc(f.hangLock.Unlock)
+}
 
 // CutPower makes every request fail with EIO until [FileSystem.Reboot].
 func (f *FileSystem) CutPower() { f.runLocked(func() { f.isPoweredOff = true }) }

@@ -26,6 +26,8 @@ type node struct {
 
 // serveRequest runs handle under the lock, unless the power is off.
 func (n *node) serveRequest(handle func() syscall.Errno) (errno syscall.Errno) {
+	n.fileSystem.hangLock.RLock()
+	defer n.fileSystem.hangLock.RUnlock()
 	n.fileSystem.runLocked(func() {
 		if errno = syscall.EIO; !n.fileSystem.isPoweredOff && n.bootCount == n.fileSystem.bootCount {
 			errno = handle()

@@ -27,6 +27,20 @@ type Campaign struct {
 	KeepsDirectories bool
 }
 
+func (c Campaign) generateSchedule(seed uint64) Schedule {
+	shape, peerCount := drawShape(seed), c.PeerCount
+	if shape.hasLargeWorkload() {
+		peerCount = minPeerCount
+	}
+	schedule := GenerateSchedule(seed, peerCount, c.RoundCount)
+	if c.IsDense {
+		schedule = GenerateDenseSchedule(seed, peerCount, c.RoundCount)
+	}
+	schedule.Shape = shape
+	schedule.addOutageRound()
+	return schedule
+}
+
 // RunCampaign writes one line for each schedule and a summary to output. It returns an error if a schedule fails.
 func RunCampaign(ctx context.Context, campaign Campaign, output io.Writer) error {
 	if campaign.PeerCount < minPeerCount || campaign.ScheduleCount < 1 || campaign.ParallelCount < 1 {
@@ -36,13 +50,9 @@ func RunCampaign(ctx context.Context, campaign Campaign, output io.Writer) error
 	if err := errors.Join(CheckSupport(), os.MkdirAll(campaign.Directory, 0o755)); err != nil {
 		return err
 	}
-	generateSchedule := GenerateSchedule
-	if campaign.IsDense {
-		generateSchedule = GenerateDenseSchedule
-	}
 	schedules := make([]Schedule, campaign.ScheduleCount)
 	for i := range schedules {
-		schedules[i] = generateSchedule(campaign.FirstSeed+uint64(i), campaign.PeerCount, campaign.RoundCount)
+		schedules[i] = campaign.generateSchedule(campaign.FirstSeed + uint64(i))
 	}
 	var mutex sync.Mutex
 	var results []Result
@@ -57,11 +67,14 @@ func RunCampaign(ctx context.Context, campaign Campaign, output io.Writer) error
 		defer mutex.Unlock()
 		if err == nil {
 			results = append(results, result)
-			fmt.Fprintf(output, "seed %d passed: %d upgrades, recovery %.1f s, sustained %s %.1f s, %.0f%% from peers\n", schedule.Seed, result.UpgradeCount,
-				result.PhaseDurations[PhaseRecovery].Seconds(), schedule.SustainedFault.Name(), result.PhaseDurations[PhaseSustained].Seconds(), 100*result.PeerShare)
+			fmt.Fprintf(output, "seed %d passed (%s): %d upgrades, recovery %.1f s, server fetch %.1f s, upload ramp %.1f s, "+
+				"sustained %s %.1f s, %.0f%% from peers\n",
+				schedule.Seed, schedule.formatShape(), result.UpgradeCount, result.PhaseDurations[PhaseRecovery].Seconds(),
+				result.MaxServerFetchDuration.Seconds(), result.MaxUploadRampDuration.Seconds(),
+				schedule.SustainedFault.Name(), result.PhaseDurations[PhaseSustained].Seconds(), 100*result.PeerShare)
 		} else if ctx.Err() == nil {
 			failedSeeds = append(failedSeeds, schedule.Seed)
-			fmt.Fprintf(output, "seed %d FAILED, see %s: %v\n", schedule.Seed, options.Directory, err)
+			fmt.Fprintf(output, "seed %d FAILED (%s), see %s: %v\n", schedule.Seed, schedule.formatShape(), options.Directory, err)
 			return nil
 		}
 		if campaign.KeepsDirectories {

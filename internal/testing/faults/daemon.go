@@ -37,6 +37,26 @@ type status struct {
 	testbed.Status
 	TrackerConnected bool `json:"tracker_connected"`
 	Voting           bool `json:"voting"`
+
+	LatestGeneration uint64 `json:"latest_generation"`
+	// ExportedGeneration is nil in releases that lack the field.
+	ExportedGeneration    *uint64          `json:"exported_generation"`
+	NeighborCount         int              `json:"neighbor_count"`
+	DownloadCount         int              `json:"download_count"`
+	Resources             map[string]int64 `json:"resources"`
+	BytesFromSpareMirrors int64            `json:"bytes_from_spare_mirrors"`
+	SwitchError           string           `json:"switch_error"`
+}
+
+// selectExportedGeneration returns the generation whose export an exporting peer reports as complete, or zero.
+func (s status) selectExportedGeneration() uint64 {
+	switch {
+	case s.ExportedGeneration != nil:
+		return *s.ExportedGeneration
+	case s.Generation == s.LatestGeneration:
+		return s.Generation
+	}
+	return 0
 }
 
 func (d *daemon) node() *testbed.Node { return d.currentNode.Load() }

@@ -46,7 +46,7 @@ func (d *daemon) editDisk(kind checker.Kind, edit func() error) error {
 }
 
 func copyFiles(ctx context.Context, paths ...string) error {
-	_, err := testbed.NewLoopbackHost().RunCommand(testbed.NewCommand(ctx, "cp", append([]string{"--recursive"}, paths...)...))
+	_, err := testbed.NewLoopbackHost().RunCommand(testbed.NewCommand(ctx, "cp", append([]string{"--recursive", "--preserve=links"}, paths...)...))
 	return err
 }
 
@@ -102,6 +102,16 @@ func failSyncs(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFunc, e
 func fillDisk(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFunc, error) {
 	d.disk.SetCapacity(d.disk.UsedBytes())
 	return d.newDiskRepair(ctx), nil
+}
+
+func hangDisk(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFunc, error) {
+	resume := d.disk.Hang()
+	// A failed run reverts no fault, and could not kill a daemon that waits for its disk.
+	context.AfterFunc(ctx, resume)
+	return func() error {
+		resume()
+		return nil
+	}, nil
 }
 
 // restoreOldDisk takes a backup now, and restores it when the fault ends.
@@ -196,6 +206,8 @@ func damageMetadata(ctx context.Context, d *daemon, random *rand.Rand) (revertFa
 			switch {
 			case err != nil:
 			case entry.Name() == "blobs" || entry.Name() == "trackers":
+				return fs.SkipDir
+			case entry.IsDir() && strings.Contains(entry.Name(), exportName):
 				return fs.SkipDir
 			case entry.Type().IsRegular() && !slices.Contains(originBackupFiles, entry.Name()):
 				paths = append(paths, path)

@@ -103,6 +103,9 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 	}
 	startSchedule("dense", GenerateDenseSchedule(1, minPeerCount, 3), Options{})
 	startSchedule("site with larger packages", GenerateSchedule(1, minPeerCount, 1), Options{SiteSize: 8, ArchiveSize: 6_000_000})
+	shaped := GenerateSchedule(2, minPeerCount, 1)
+	shaped.Shape = Shape{Links: slowLinks, LacksReplica: true}
+	startSchedule("slow links without a replica", shaped, Options{})
 	t.Run("runner reports an unannounced loss of state", func(t *testing.T) {
 		plantedKind := faultKind{role: RolePeer, name: "planted", inject: injectOnEach(loseStateSilently)}
 		schedule := Schedule{PeerCount: minPeerCount, TrackerCount: 1}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"pkgswarm/internal/testing/faults/mockpeer"
@@ -59,6 +60,10 @@ func listKinds() []faultKind {
 	kinds := []faultKind{
 		{role: RolePeer, name: "hold", inject: injectOnEach(holdGeneration)},
 		{role: RolePeer, name: "no-sessions", inject: separatePeers, isSustainable: true},
+		{role: RolePeer, name: "no-servers", inject: separateFromServers},
+		{role: RolePeer, name: "canceled-clients", inject: cancelClients, minDuration: 2 * publishInterval},
+		{role: RolePeer, name: "enable-export", inject: enableExport, minDuration: publishInterval},
+		{role: RolePeer, name: "lower-store-limit", inject: injectOnEach(lowerStoreLimit), minDuration: publishInterval},
 		{role: RolePeer, name: "mixed-misbehavior", inject: startMockPeers(mockpeer.ListBehaviors()...), isSustainable: true},
 		{role: RoleTracker, name: "replacement", inject: replaceTracker, group: trackerDiskGroup},
 		{role: RoleOrigin, name: "concurrent-publishes", inject: publishConcurrently, minDuration: 2 * publishInterval},
@@ -80,6 +85,7 @@ func listKinds() []faultKind {
 			{role: role, name: "power-loss", inject: injectOnEach(cutPower), needsCrashFS: true},
 			{role: role, name: "fsync-errors", inject: injectOnEach(failSyncs), needsCrashFS: true},
 			{role: role, name: "full-disk", inject: injectOnEach(fillDisk), needsCrashFS: true},
+			{role: role, name: "hung-disk", inject: injectOnEach(hangDisk), needsCrashFS: true},
 			{role: role, name: "old-disk", inject: injectOnEach(restoreOldDisk), minDuration: 2 * publishInterval, group: diskGroup},
 			{role: role, name: "empty-disk", inject: injectOnEach(emptyDisk), group: diskGroup},
 			{role: role, name: "metadata-bit-rot", inject: injectOnEach(damageMetadata), group: diskGroup},
@@ -93,6 +99,11 @@ func listKinds() []faultKind {
 			}...)
 		}
 	}
+	for _, setting := range []string{
+		"sharing=off", "sharing=lan", "prefetch=all", "max-upload-rate=20kB/s", "retained-generations=1",
+	} {
+		kinds = append(kinds, faultKind{role: RolePeer, name: setting, inject: changeSettings("--" + setting), isVariant: true})
+	}
 	for _, behavior := range mockpeer.ListBehaviors() {
 		kinds = append(kinds, faultKind{role: RolePeer, name: string(behavior), inject: startMockPeers(behavior), isSustainable: true, isVariant: true})
 	}
@@ -100,6 +111,12 @@ func listKinds() []faultKind {
 		kinds = append(kinds, faultKind{role: RoleMirror, name: fault.Name, inject: setMirrorFault(fault.Apply), isSustainable: true, isVariant: true})
 	}
 	return kinds
+}
+
+// findKind returns the kind with the given [Fault.Name], which must exist.
+func findKind(name string) faultKind {
+	kinds := listKinds()
+	return kinds[slices.IndexFunc(kinds, func(kind faultKind) bool { return Fault{kind: kind}.Name() == name })]
 }
 
 // daemonFault starts a fault of one daemon. Its revertFaultFunc may be nil.

@@ -30,6 +30,13 @@ type machine struct {
 	user   *testbed.Machine
 	run    *run
 	random *rand.Rand
+	// dropsInbound is set if the peer's host drops inbound connections.
+	dropsInbound bool
+
+	// The other fields belong to the liveness probes.
+	probePath                               string
+	uploadRate, expectedUploadRate          workload.Rate
+	serverFetchDuration, uploadRampDuration time.Duration
 }
 
 // fetchPath records and returns a complete response of the gateway.

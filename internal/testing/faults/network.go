@@ -75,6 +75,19 @@ func separatePeers(ctx context.Context, r *run, fault Fault) (revertFaultFunc, e
 	return r.dropPackets(ctx, fmt.Sprintf("ip saddr %[1]s ip daddr %[1]s", r.formatTargetAddresses(fault)))
 }
 
+// separateFromServers leaves the targets only other peers.
+func separateFromServers(ctx context.Context, r *run, fault Fault) (revertFaultFunc, error) {
+	var servers []string
+	for _, d := range slices.Concat(r.daemons[RoleOrigin], r.daemons[RoleTracker]) {
+		servers = append(servers, d.node().Host.Address.String())
+	}
+	for _, mirror := range r.cluster.Mirrors {
+		servers = append(servers, mirror.Host.Address.String())
+	}
+	targetSet, serverSet := r.formatTargetAddresses(fault), "{ "+strings.Join(servers, ", ")+" }"
+	return r.dropPackets(ctx, "ip saddr "+targetSet+" ip daddr "+serverSet, "ip saddr "+serverSet+" ip daddr "+targetSet)
+}
+
 // setMirrorFault replaces any current fault of the targets with mirrorFault.
 func setMirrorFault(mirrorFault mirrortest.Fault) injectFunc {
 	return func(_ context.Context, r *run, fault Fault) (revertFaultFunc, error) {
@@ -93,6 +106,9 @@ func setMirrorFault(mirrorFault mirrortest.Fault) injectFunc {
 func (r *run) newMirrorMiddleware(mirrorIndex int) testbed.Middleware {
 	return func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		r.recordFetch(request)
+		if r.isHiddenProbe(request) {
+			next = http.NotFoundHandler()
+		}
 		if fault := r.mirrorFaults[mirrorIndex].Load(); fault != nil {
 			next = (*fault)(next)
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"pkgswarm/internal/concurrency/parallel"
@@ -12,12 +11,8 @@ import (
 	"pkgswarm/internal/testing/testbed"
 )
 
-const (
-	// recoveryTimeout limits every wait for progress. It equals apt's configured timeout.
-	recoveryTimeout = 2 * time.Minute
-	// minPeerShare is the share of bytes that must come from peers after all faults.
-	minPeerShare = 0.5
-)
+// recoveryTimeout limits every wait for progress. It equals apt's configured timeout.
+const recoveryTimeout = 2 * time.Minute
 
 // runPhases executes the schedule and adds its measurements to result.
 func (r *run) runPhases(ctx context.Context, result *Result) error {
@@ -27,8 +22,11 @@ func (r *run) runPhases(ctx context.Context, result *Result) error {
 	}{
 		{"start", r.startCluster},
 		{"installation", r.publishAndUpgrade},
+		{"upload-rates", r.measureUploadRates},
 		{"faults", r.runOverlappingFaults},
 		{PhaseRecovery, r.publishAndUpgrade},
+		{"liveness", r.checkLiveness},
+		{"neighbor-only", r.checkHeadCrossesSessions},
 		{PhaseSustained, r.runSustainedFault},
 		{"peer-share", func(ctx context.Context) error { return r.measurePeerShare(ctx, result) }},
 		{"audit", r.auditPeers},
@@ -39,6 +37,10 @@ func (r *run) runPhases(ctx context.Context, result *Result) error {
 			return fmt.Errorf("phase %s: %w", phase.name, err)
 		}
 		result.PhaseDurations[phase.name] = time.Since(startTime)
+	}
+	for _, m := range r.machines {
+		result.MaxServerFetchDuration = max(result.MaxServerFetchDuration, m.serverFetchDuration)
+		result.MaxUploadRampDuration = max(result.MaxUploadRampDuration, m.uploadRampDuration)
 	}
 	return nil
 }
@@ -126,35 +128,6 @@ func (r *run) runSustainedFault(ctx context.Context) error {
 	})
 }
 
-// sumDownloads returns the bytes that the running peers have received from peers and from all sources.
-func (r *run) sumDownloads(ctx context.Context) (bytesFromPeers, totalBytes int64, err error) {
-	var peerSum, totalSum atomic.Int64
-	err = r.runOnMachines(ctx, func(m *machine, ctx context.Context) error {
-		current, err := m.fetchStatus(ctx)
-		peerSum.Add(current.BytesFromPeers)
-		totalSum.Add(current.BytesFromPeers + current.BytesFromMirrors + current.BytesFromOrigin)
-		return err
-	})
-	return peerSum.Load(), totalSum.Load(), err
-}
-
-// measurePeerShare requires that the healed swarm supplies most of an upgrade again.
-func (r *run) measurePeerShare(ctx context.Context, result *Result) error {
-	if err := r.publishAndConverge(ctx); err != nil {
-		return err
-	}
-	peerBytesBefore, totalBytesBefore, beforeError := r.sumDownloads(ctx)
-	upgradeError := r.upgradeMachines(ctx)
-	peerBytes, totalBytes, afterError := r.sumDownloads(ctx)
-	if err := errors.Join(beforeError, upgradeError, afterError); err != nil {
-		return err
-	}
-	if result.PeerShare = float64(peerBytes-peerBytesBefore) / float64(max(1, totalBytes-totalBytesBefore)); result.PeerShare < minPeerShare {
-		return fmt.Errorf("share of bytes from peers: expected at least %.2f, actual %.2f", minPeerShare, result.PeerShare)
-	}
-	return nil
-}
-
 func (r *run) auditPeers(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
@@ -168,6 +141,11 @@ func (r *run) auditPeers(ctx context.Context) error {
 	}
 	if err := r.runOnMachines(ctx, (*machine).auditStore); err != nil {
 		return err
+	}
+	if !r.schedule.LacksReplica {
+		if err := errors.Join(r.stopExportWatch(), r.auditExport(ctx, r.machines[0].daemon)); err != nil {
+			return err
+		}
 	}
 	if _, err := r.dropPackets(ctx, "ip version 4"); err != nil {
 		return err

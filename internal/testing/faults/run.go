@@ -21,49 +21,33 @@ import (
 	"pkgswarm/internal/transfer/mirror/mirrortest"
 )
 
-const (
-	// DefaultArchiveSize is small, so that many schedules run at once.
-	DefaultArchiveSize = 2_000_000
-	packageCount       = 40
-	// The largest packages have 1/commonPackageRatio of the archive's size. One of them changes in every version.
-	commonPackageRatio = 10
-	changedFraction    = 0.1
-	// versionsPerFault bounds the archive versions that the publishers use.
-	versionsPerFault = 30
-)
-
 // run is the state of one schedule. Its plain fields are immutable after startCluster.
 type run struct {
-	schedule    Schedule
-	daemonFlags []string
-	logger      *slog.Logger
-	recorder    *checker.Recorder
-	archive     *workload.Archive
-	cluster     *testbed.Cluster
-	daemons     map[Role][]*daemon
-	machines    []*machine
-	publisher   *publisher
+	schedule       Schedule
+	daemonFlags    []string
+	enforcesLimits bool
+	logger         *slog.Logger
+	recorder       *checker.Recorder
+	archive        *workload.Archive
+	cluster        *testbed.Cluster
+	daemons        map[Role][]*daemon
+	machines       []*machine
+	publisher      *publisher
+	// stopExportWatch is nil without a replica.
+	stopExportWatch func() error
+	// probeGeneration has the current probe files. It changes only between probes.
+	probeGeneration uint64
 	// siteHosts are the hosts of the last peers, which share one LAN.
 	siteHosts []*testbed.Host
 
 	mirrorFaults                                                [mirrorCount]atomic.Pointer[mirrortest.Fault]
 	versionCount, acknowledgementCount, upgradeCount, nameCount atomic.Uint64
-	isRoundActive                                               atomic.Bool
+	isRoundActive, mirrorsLackProbes                            atomic.Bool
 	packageContents                                             sync.Map // path to checker.Content
 	banPatterns                                                 sync.Map // running *mockpeer.Peer to the *regexp.Regexp of its ban
 	disks                                                       sync.Map // set of *crashfs.FileSystem
 	versionMutex                                                sync.Mutex
 	backgroundTasks                                             sync.WaitGroup
-}
-
-func newArchive(schedule Schedule, archiveSize int64) *workload.Archive {
-	config := workload.NewArchiveConfig(schedule.Seed, packageCount, archiveSize)
-	config.CommonPackageSize = archiveSize / commonPackageRatio
-	archive := workload.NewArchive(config)
-	for range versionsPerFault * len(schedule.listFaults()) {
-		archive.AddGeneration(changedFraction, workload.CommonPackage)
-	}
-	return archive
 }
 
 func (r *run) newDaemon() *daemon {
@@ -91,13 +75,10 @@ func (r *run) addDaemon(role Role, node *testbed.Node) error {
 	}))
 }
 
-// addMachine adds a peer. The first is a full replica.
+// addMachine adds a peer. The first may be an exporting replica, and every third drops inbound connections.
 func (r *run) addMachine(peerIndex int) error {
 	random := workload.NewRandom(r.schedule.Seed, "machine", peerIndex)
 	flags := []string{"--retained-generations", drawItem(random, []string{"2", "32"})}
-	if peerIndex == 0 {
-		flags = append(flags, "--prefetch", "all")
-	}
 	var node *testbed.Node
 	var err error
 	if siteIndex := peerIndex - (r.schedule.PeerCount - len(r.siteHosts)); siteIndex >= 0 {
@@ -108,13 +89,21 @@ func (r *run) addMachine(peerIndex int) error {
 	if err != nil {
 		return err
 	}
+	if peerIndex == 0 && !r.schedule.LacksReplica {
+		node.Flags = append(node.Flags, listExportFlags(node)...)
+	}
 	err = r.addDaemon(RolePeer, node)
 	installedPackages := slices.DeleteFunc(r.archive.ListPackageIndexes(), func(packageIndex int) bool {
 		return packageIndex >= r.archive.Config.BasePackageCount && random.IntN(4) > 0
 	})
+	if peerIndex == fullInstallationIndex && r.schedule.hasLargeWorkload() {
+		installedPackages = r.archive.ListPackageIndexes()
+	}
 	user := node.NewMachine(r.archive, installedPackages)
 	user.OnEvent = r.recorder.RecordEvent
-	r.machines = append(r.machines, &machine{daemon: r.daemons[RolePeer][peerIndex], user: user, run: r, random: random})
+	r.machines = append(r.machines, &machine{
+		daemon: r.daemons[RolePeer][peerIndex], user: user, run: r, random: random, dropsInbound: peerIndex%3 == 2,
+	})
 	return err
 }
 
@@ -129,10 +118,13 @@ func (r *run) addDaemons() error {
 	return err
 }
 
-// startCluster starts every node. Every third peer drops inbound connections.
-func (r *run) startCluster(ctx context.Context) (err error) {
-	for peerIndex := 2; peerIndex < len(r.machines); peerIndex += 3 {
-		err = errors.Join(err, r.machines[peerIndex].node().Host.DropInboundConnections(ctx))
+// startCluster configures the network and starts every node.
+func (r *run) startCluster(ctx context.Context) error {
+	err := r.shapeLinks()
+	for _, m := range r.machines {
+		if m.dropsInbound {
+			err = errors.Join(err, m.node().Host.DropInboundConnections(ctx))
+		}
 	}
 	for mirrorIndex, mirror := range r.cluster.Mirrors {
 		mirror.SetMiddleware(r.newMirrorMiddleware(mirrorIndex))
@@ -142,6 +134,9 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		return err
 	}
 	r.publisher = r.newPublisher(r.daemons[RoleOrigin][0], r.cluster.ArchiveDirectory)
+	if !r.schedule.LacksReplica {
+		r.stopExportWatch = r.startBackgroundTask(ctx, r.watchReplicaExport)
+	}
 	return r.runOnDaemons(ctx, func(ctx context.Context, _ Role, d *daemon) error { return d.startProcess(ctx) })
 }
 
@@ -156,7 +151,11 @@ func (r *run) runOnDaemons(ctx context.Context, action func(context.Context, Rol
 }
 
 func (r *run) runOnMachines(ctx context.Context, action func(*machine, context.Context) error) error {
-	return parallel.ForEachLimited(ctx, parallel.Unlimited, r.machines, func(ctx context.Context, _ int, m *machine) error {
+	return runOnGroup(ctx, r.machines, action)
+}
+
+func runOnGroup(ctx context.Context, machines []*machine, action func(*machine, context.Context) error) error {
+	return parallel.ForEachLimited(ctx, parallel.Unlimited, machines, func(ctx context.Context, _ int, m *machine) error {
 		if err := action(m, ctx); err != nil {
 			return fmt.Errorf("%s: %w", m.node().Name, err)
 		}

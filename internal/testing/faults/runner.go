@@ -43,6 +43,8 @@ type Options struct {
 	ArchiveSize int64
 	// SiteSize peers share one LAN behind a NAT. The NAT hides which of them sent a request to a mirror.
 	SiteSize int
+	// EnforcesLimits adds the limits on times, rates and server bytes, which only a host with idle processors meets.
+	EnforcesLimits bool
 }
 
 // Result holds the measurements of one schedule.
@@ -53,6 +55,8 @@ type Result struct {
 	// PeerShare is the share of bytes from peers in the upgrade after all faults.
 	PeerShare      float64
 	PhaseDurations map[string]time.Duration
+	// These are the slowest results of the liveness probes.
+	MaxServerFetchDuration, MaxUploadRampDuration time.Duration
 }
 
 // CheckSupport returns the reason why this process cannot run schedules, or nil.
@@ -84,7 +88,8 @@ func RunSchedule(ctx context.Context, schedule Schedule, options Options) (Resul
 	}
 	defer log.Close()
 	r := &run{
-		schedule: schedule, daemonFlags: options.DaemonFlags, logger: slog.New(slog.NewTextHandler(log, nil)),
+		enforcesLimits: options.EnforcesLimits,
+		schedule:       schedule, daemonFlags: options.DaemonFlags, logger: slog.New(slog.NewTextHandler(log, nil)),
 		recorder: checker.NewRecorder(""), archive: newArchive(schedule, cmp.Or(options.ArchiveSize, DefaultArchiveSize)), cluster: cluster, daemons: make(map[Role][]*daemon),
 	}
 

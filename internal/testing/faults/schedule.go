@@ -5,6 +5,7 @@ package faults
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -21,6 +22,9 @@ const (
 	maxFaultDuration     = 3 * time.Second
 	maxLongFaultDuration = 12 * time.Second
 	longFaultRatio       = 8
+	// The outage in the last round of a campaign has a log-uniform duration.
+	minOutageDuration = time.Second
+	maxOutageDuration = time.Minute
 )
 
 // Role is a kind of fault target.
@@ -56,6 +60,7 @@ func (f Fault) newRandom() *rand.Rand { return workload.NewRandom(f.Seed, "fault
 
 // Schedule is the complete input of one run.
 type Schedule struct {
+	Shape
 	Seed                    uint64
 	PeerCount, TrackerCount int
 	// IsDense is set by [GenerateDenseSchedule].
@@ -134,6 +139,11 @@ func (s *Schedule) newSustainedFault(kind faultKind) Fault {
 }
 
 func drawItem[Item any](random *rand.Rand, items []Item) Item { return items[random.IntN(len(items))] }
+
+func drawLogUniformDuration(random *rand.Rand, minDuration, maxDuration time.Duration) time.Duration {
+	factor := math.Pow(float64(maxDuration)/float64(minDuration), random.Float64())
+	return time.Duration(float64(minDuration) * factor).Truncate(time.Millisecond)
+}
 
 func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 	return time.Duration(random.Int64N(int64(limit))).Truncate(time.Millisecond)

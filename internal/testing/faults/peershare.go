@@ -1,0 +1,106 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"pkgswarm/internal/testing/checker"
+)
+
+const (
+	// minPeerShare is the share of the bytes that peers could supply which they must supply after all faults.
+	minPeerShare = 0.5
+	// While neighbors can fill the downlinks, servers may send maxServerCopies
+	// of each required file, plus maxServerDemandShare of all received bytes.
+	maxServerCopies      = 2
+	maxServerDemandShare = 0.1
+)
+
+// byteCounts holds the bytes that peers have received.
+type byteCounts struct {
+	fromPeers, fromServers int64
+	// fromSpareMirrors is the part of fromServers that waiting clients took from idle mirrors.
+	fromSpareMirrors int64
+}
+
+func (c byteCounts) subtract(other byteCounts) byteCounts {
+	return byteCounts{
+		c.fromPeers - other.fromPeers, c.fromServers - other.fromServers, c.fromSpareMirrors - other.fromSpareMirrors,
+	}
+}
+
+func sumDownloads(ctx context.Context, machines []*machine) (counts byteCounts, err error) {
+	for _, m := range machines {
+		current, err := m.fetchStatus(ctx)
+		if err != nil {
+			return counts, err
+		}
+		counts.fromPeers += current.BytesFromPeers
+		counts.fromServers += current.BytesFromMirrors + current.BytesFromOrigin
+		counts.fromSpareMirrors += current.BytesFromSpareMirrors
+	}
+	return counts, nil
+}
+
+// sumRequiredBytes returns the sizes of the packages and of the indexes that the last version added and a peer needs.
+func (r *run) sumRequiredBytes() (packageBytes, indexBytes int64) {
+	version := r.publisher.Generation
+	isInstalled := make(map[string]bool)
+	for _, m := range r.machines {
+		for _, file := range r.archive.ListChangedFiles(m.user.Installed, version-1, version) {
+			isInstalled[r.archive.FormatPath(file)] = true
+		}
+	}
+	isCounted := make(map[checker.Content]bool)
+	for _, content := range r.recorder.Archive(version - 1) {
+		isCounted[content] = true
+	}
+	for path, content := range r.recorder.Archive(version) {
+		switch {
+		case isCounted[content]:
+		case !strings.HasPrefix(path, "pool/"):
+			indexBytes += content.Size
+		case isInstalled[path] || !r.schedule.LacksReplica:
+			packageBytes += content.Size
+		}
+		isCounted[content] = true
+	}
+	return packageBytes, indexBytes
+}
+
+// measurePeerShare requires that the healed swarm supplies most of an upgrade again.
+func (r *run) measurePeerShare(ctx context.Context, result *Result) error {
+	beforePublish, err := sumDownloads(ctx, r.machines)
+	if err := errors.Join(err, r.publishAndConverge(ctx)); err != nil {
+		return err
+	}
+	beforeUpgrade, beforeError := sumDownloads(ctx, r.machines)
+	upgradeError := r.upgradeMachines(ctx)
+	after, afterError := sumDownloads(ctx, r.machines)
+	if err := errors.Join(beforeError, upgradeError, afterError); err != nil {
+		return err
+	}
+	upgrade, total := after.subtract(beforeUpgrade), after.subtract(beforePublish)
+	// Shaped uplinks cannot fill a downlink, so P7 requires the use of idle mirrors.
+	if r.schedule.Links != (Links{}) {
+		upgrade.fromServers -= upgrade.fromSpareMirrors
+		total.fromServers -= total.fromSpareMirrors
+	}
+	packageBytes, indexBytes := r.sumRequiredBytes()
+	if r.schedule.LacksReplica {
+		upgrade.fromServers = max(0, upgrade.fromServers-packageBytes)
+	}
+	result.PeerShare = 1 - float64(upgrade.fromServers)/float64(max(1, upgrade.fromPeers+upgrade.fromServers))
+	r.logger.Info("peer share", "upgrade", upgrade, "total", total, "required", packageBytes+indexBytes)
+	if result.PeerShare < minPeerShare {
+		return fmt.Errorf("share of bytes from peers: expected at least %.2f, actual %.2f", minPeerShare, result.PeerShare)
+	}
+	demand := float64(total.fromPeers + total.fromServers)
+	limit := maxServerCopies*(packageBytes+indexBytes) + int64(maxServerDemandShare*demand)
+	if r.enforcesLimits && total.fromServers > limit {
+		return fmt.Errorf("bytes from servers: expected at most %d, actual %d", limit, total.fromServers)
+	}
+	return r.runOnMachines(ctx, (*machine).waitUntilIdle)
+}
