@@ -3,6 +3,7 @@ package e2e
 import (
 	"flag"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -11,12 +12,13 @@ import (
 	"pkgswarm/internal/testing/workload"
 )
 
-var releasedBinary = flag.String("released-binary", "", "absolute path of the previous release's pkgswarm, for the compatibility tests")
+var releasedBinary = flag.String("released-binary", os.Getenv(testbed.ReleasedBinaryVariable),
+	"absolute path of the previous release's pkgswarm, for the compatibility tests")
 
 // startReleasedSwarm starts a swarm whose nodes, including later peers, run the previous release.
 func startReleasedSwarm(t *testing.T) *swarm {
 	if *releasedBinary == "" {
-		t.Skip("-released-binary is not set")
+		t.Skip(testbed.ReleasedBinaryVariable, "is not set")
 	}
 	return startSwarm(t, testbed.Config{TrackerCount: 3}, func(cluster *testbed.Cluster) error {
 		cluster.Config.Binary = *releasedBinary

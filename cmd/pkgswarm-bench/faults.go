@@ -11,6 +11,9 @@ import (
 	"pkgswarm/internal/testing/faults"
 )
 
+// campaignGCPercent is high because a collection stalls every run until each child that is starting has called exec.
+const campaignGCPercent = 2000
+
 func newFaultsCommand() *cobra.Command {
 	var campaign faults.Campaign
 	var buildFlags []string
@@ -19,8 +22,7 @@ func newFaultsCommand() *cobra.Command {
 		Short: "Run seeded fault schedules and check the promises and liveness (needs root)",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			// A garbage collection stalls every schedule until each child that is starting has called exec.
-			debug.SetGCPercent(2000)
+			debug.SetGCPercent(campaignGCPercent)
 			debug.SetMemoryLimit(int64(campaign.ParallelCount) << 31)
 			return faults.RunCampaign(command.Context(), campaign, command.OutOrStdout())
 		},

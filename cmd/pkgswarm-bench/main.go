@@ -15,7 +15,7 @@ func main() {
 	root.AddCommand(newBufferbloatCommand())
 	root.AddCommand(newTrackerCommand())
 	root.AddCommand(newDownloadPairsCommand())
-	root.AddCommand(newFaultsCommand())
+	root.AddCommand(newFaultsCommand(), newLiesCommand(), newRollingUpgradeCommand())
 	root.AddCommand(newLongevityCommands()...)
 	root.AddCommand(newSimulateCommand())
 	root.AddCommand(newMultiHostCommand())

@@ -55,9 +55,23 @@ func BuildBinary(ctx context.Context, outputDirectory string, buildFlags ...stri
 		}
 		source = bytes.Replace(source, []byte(anchor), []byte(anchor+insertion), 1)
 	}
-	replacementPath, overlayPath := filepath.Join(outputDirectory, "time.go"), filepath.Join(outputDirectory, "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{originalPath: replacementPath}})
-	if err := errors.Join(err, os.WriteFile(replacementPath, append(source, clockSource...), 0o644), os.WriteFile(overlayPath, overlay, 0o644)); err != nil {
+	return buildWithOverlay(ctx, outputDirectory, map[string][]byte{originalPath: append(source, clockSource...)}, buildFlags...)
+}
+
+// buildWithOverlay compiles pkgswarm with sources, keyed by absolute path, in place of those files.
+func buildWithOverlay(
+	ctx context.Context, outputDirectory string, sources map[string][]byte, buildFlags ...string,
+) (string, error) {
+	replacementPaths := make(map[string]string)
+	for originalPath, source := range sources {
+		replacementPaths[originalPath] = filepath.Join(outputDirectory, fmt.Sprint("overlay-", len(replacementPaths)))
+		if err := os.WriteFile(replacementPaths[originalPath], source, 0o644); err != nil {
+			return "", err
+		}
+	}
+	overlayPath := filepath.Join(outputDirectory, "overlay.json")
+	overlay, err := json.Marshal(map[string]any{"Replace": replacementPaths})
+	if err := errors.Join(err, os.WriteFile(overlayPath, overlay, 0o644)); err != nil {
 		return "", err
 	}
 	return testbed.BuildBinary(ctx, outputDirectory, append(buildFlags, "-overlay", overlayPath)...)

@@ -116,6 +116,23 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 	})
 }
 
+func TestRollingUpgradeFromThePreviousReleaseKeepsThePromises(t *testing.T) {
+	releasedBinary := os.Getenv(testbed.ReleasedBinaryVariable)
+	if releasedBinary == "" {
+		t.Skip(testbed.ReleasedBinaryVariable, "is not set")
+	}
+	options := Options{Binary: buildTestBinary(t), Directory: t.TempDir()}
+	if _, err := RunRollingUpgrade(t.Context(), 1, 4, releasedBinary, options); err != nil {
+		t.Fatalf("%v\nend of runner.log:\n%s", err, testbed.ReadLogTail(filepath.Join(options.Directory, "runner.log")))
+	}
+}
+
+func TestLiarSourcesMatchTheProduct(t *testing.T) {
+	if _, err := generateLiarSources(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // loseStateSilently acts like a peer that loses its files in a crash. It first checks that clock jumps take effect.
 func loseStateSilently(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFunc, error) {
 	const offset = 48 * time.Hour

@@ -63,9 +63,9 @@ func (m *machine) fetchPath(ctx context.Context, path string) ([]byte, error) {
 	return body.Bytes(), nil
 }
 
-// upgradeToVersion repeats the upgrade until version is installed.
-func (m *machine) upgradeToVersion(ctx context.Context, version int) error {
-	return m.user.UpgradeWithRetries(ctx, version, recoveryTimeout, func(err error) {
+// upgradeToLastVersion repeats the upgrade until the last published version is installed.
+func (m *machine) upgradeToLastVersion(ctx context.Context) error {
+	return m.user.UpgradeWithRetries(ctx, m.run.publisher.Generation, recoveryTimeout, func(err error) {
 		m.run.logger.Info("repeating an upgrade", "node", m.user.Name, "error", err)
 	})
 }

@@ -14,12 +14,14 @@ import (
 // recoveryTimeout limits every wait for progress. It equals apt's configured timeout.
 const recoveryTimeout = 2 * time.Minute
 
-// runPhases executes the schedule and adds its measurements to result.
-func (r *run) runPhases(ctx context.Context, result *Result) error {
-	for _, phase := range []struct {
-		name string
-		run  func(context.Context) error
-	}{
+type phase struct {
+	name string
+	run  func(context.Context) error
+}
+
+// runSchedule executes the schedule and adds its measurements to result.
+func (r *run) runSchedule(ctx context.Context, result *Result) error {
+	return r.runPhases(ctx, result, []phase{
 		{"start", r.startCluster},
 		{"installation", r.publishAndUpgrade},
 		{"upload-rates", r.measureUploadRates},
@@ -30,7 +32,11 @@ func (r *run) runPhases(ctx context.Context, result *Result) error {
 		{PhaseSustained, r.runSustainedFault},
 		{"peer-share", func(ctx context.Context) error { return r.measurePeerShare(ctx, result) }},
 		{"audit", r.auditPeers},
-	} {
+	})
+}
+
+func (r *run) runPhases(ctx context.Context, result *Result, phases []phase) error {
+	for _, phase := range phases {
 		r.logger.Info("starting phase", "phase", phase.name)
 		startTime := time.Now()
 		if err := phase.run(ctx); err != nil {
@@ -65,7 +71,7 @@ func (r *run) publishAndConverge(ctx context.Context) error {
 }
 
 func (r *run) upgradeMachines(ctx context.Context) error {
-	return r.runOnMachines(ctx, func(m *machine, ctx context.Context) error { return m.upgradeToVersion(ctx, r.publisher.Generation) })
+	return r.runOnMachines(ctx, (*machine).upgradeToLastVersion)
 }
 
 func (r *run) publishAndUpgrade(ctx context.Context) error {

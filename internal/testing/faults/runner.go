@@ -68,6 +68,13 @@ func CheckSupport() error {
 // RunSchedule runs schedule. It returns an error for a violated promise, a crashed
 // daemon, or a publish or an upgrade that does not finish when it must.
 func RunSchedule(ctx context.Context, schedule Schedule, options Options) (Result, error) {
+	return runAndCheck(ctx, schedule, options, (*run).runSchedule)
+}
+
+// runAndCheck creates the stopped nodes of schedule, calls scenario, and checks the logs and the history.
+func runAndCheck(
+	ctx context.Context, schedule Schedule, options Options, scenario func(*run, context.Context, *Result) error,
+) (Result, error) {
 	result := Result{PhaseDurations: make(map[string]time.Duration)}
 	network, err := testbed.NewNetwork()
 	if err != nil {
@@ -98,7 +105,7 @@ func RunSchedule(ctx context.Context, schedule Schedule, options Options) (Resul
 		err = r.addDaemons()
 	}
 	if err == nil {
-		err = errors.Join(r.runPhases(ctx, &result), cluster.CheckNoCrashes())
+		err = errors.Join(scenario(r, ctx, &result), cluster.CheckNoCrashes())
 	}
 	cancel()
 	err = errors.Join(err, r.stopCluster())

@@ -15,7 +15,8 @@ const (
 	// The largest packages have 1/commonPackageRatio of the archive's size. One of them changes in every version.
 	commonPackageRatio = 10
 	changedFraction    = 0.1
-	// versionsPerFault bounds the archive versions that the publishers use.
+	// These bound the archive versions that the publishers use.
+	baseVersionCount = 300
 	versionsPerFault = 30
 
 	// An archive with many files has manyPackageCount packages, and replaces all in each rebuildInterval versions.
@@ -101,7 +102,7 @@ func newArchive(schedule Schedule, archiveSize int64) *workload.Archive {
 	if schedule.LargeFileSize > 0 {
 		archive.Packages[config.PackageCount-1].Size = schedule.LargeFileSize
 	}
-	for range versionsPerFault * len(schedule.listFaults()) {
+	for range baseVersionCount + versionsPerFault*len(schedule.listFaults()) {
 		fraction := changedFraction
 		if schedule.HasManyFiles && archive.GenerationCount()%rebuildInterval == 0 {
 			fraction = 1

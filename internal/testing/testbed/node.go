@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -31,8 +32,9 @@ type Node struct {
 	// Environment holds additional NAME=VALUE entries.
 	Environment []string
 
-	role    string
-	process atomic.Pointer[Process]
+	role           string
+	process        atomic.Pointer[Process]
+	binaryOverride atomic.Pointer[string]
 }
 
 // Status holds the fields of "pkgswarm status --json" that every version has.
@@ -54,6 +56,11 @@ type ListedFile struct {
 	Complete         bool   `json:"complete"`
 }
 
+// ReplaceBinary overrides Binary for later starts and commands. It is safe to call while commands run.
+func (n *Node) ReplaceBinary(binary string) { n.binaryOverride.Store(&binary) }
+
+func (n *Node) selectBinary() string { return *cmp.Or(n.binaryOverride.Load(), &n.Binary) }
+
 // Launch starts the daemon without waiting for it.
 func (n *Node) Launch() error {
 	if process := n.Process(); process != nil && process.CheckRunning() == nil {
@@ -63,7 +70,7 @@ func (n *Node) Launch() error {
 	if n.GatewayAddress != "" {
 		arguments = append(arguments, "--http-listen", n.GatewayAddress)
 	}
-	command := NewCommand(context.Background(), n.Binary, append(arguments, n.Flags...)...)
+	command := NewCommand(context.Background(), n.selectBinary(), append(arguments, n.Flags...)...)
 	command.Env = append(command.Env, n.Environment...)
 	process, err := n.Host.StartProcess(command, n.LogPath)
 	n.process.Store(process)
@@ -148,7 +155,7 @@ func (n *Node) sendSignal(signal syscall.Signal) {
 
 // RunCommand runs "pkgswarm ARGUMENTS --state-directory DIR" and returns its standard output.
 func (n *Node) RunCommand(ctx context.Context, arguments ...string) ([]byte, error) {
-	command := NewCommand(ctx, n.Binary, slices.Concat(arguments, []string{"--state-directory", n.StateDirectory})...)
+	command := NewCommand(ctx, n.selectBinary(), slices.Concat(arguments, []string{"--state-directory", n.StateDirectory})...)
 	command.Env = append(command.Env, smallMachineEnvironment)
 	return n.Host.RunCommand(command)
 }

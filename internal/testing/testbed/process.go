@@ -20,6 +20,10 @@ const (
 	logTailSize = 2000
 )
 
+// ReleasedBinaryVariable names the environment variable with the absolute path of the previous release's
+// pkgswarm. The compatibility tests are skipped without it. .ci/build-released builds that binary.
+const ReleasedBinaryVariable = "PKGSWARM_RELEASED_BINARY"
+
 // NewCommand returns a command that is killed when ctx is canceled or this
 // process ends. It inherits no environment, and so no proxy.
 func NewCommand(ctx context.Context, program string, arguments ...string) *exec.Cmd {
