@@ -66,6 +66,9 @@ func TestCheckReportsExactlyThePlantedViolation(t *testing.T) {
 	type events = []*Event
 	serve := func(version int, path string) *Event { return newFileEvent(KindResponse, version, path) }
 	fetch := func(path string) *Event { return newFileEvent(KindFetch, 1, path) }
+	export := func(version int, generation uint64) *Event {
+		return &Event{Kind: KindExport, ArchiveVersion: version, Generation: generation, Files: newListing(version).Files}
+	}
 	for _, test := range []struct {
 		name            string
 		expectedPromise Promise
@@ -87,6 +90,13 @@ func TestCheckReportsExactlyThePlantedViolation(t *testing.T) {
 		{"decrease on another disk", "", events{newStatus(3), {Kind: KindDiskReplacement}, newStatus(1)}},
 		{"mixed listing", "P2", events{newListing(2, func(file *ListedFile) { *file = newListing(1).Files[0] })}},
 		{"partial listing", "P2", events{{Kind: KindList, Files: newListing(2).Files[1:]}}},
+		{"correct exports", "", events{export(0, 0), export(1, 1), export(2, 1), export(2, 3)}},
+		{"empty export reported as complete", "P2", events{export(0, 1)}},
+		{"export older than status", "P2", events{export(1, 3)}},
+		{"decreasing export", "P2", events{export(2, 0), export(1, 0)}},
+		{"partial export", "P2", events{{Kind: KindExport, ArchiveVersion: 2, Files: newListing(2).Files[:2]}}},
+		{"fetch after a lower limit", "", events{serve(1, stablePath), {Kind: KindLowerSizeLimit}, fetch(stablePath)}},
+		{"fetch after the limit's end", "P3", events{{Kind: KindLowerSizeLimit}, serve(1, stablePath), fetch(stablePath)}},
 		{"fetch after response", "P3", events{serve(1, stablePath), fetch(stablePath)}},
 		{"fetch after get", "P3", events{newFileEvent(KindGet, 1, stablePath), fetch(stablePath)}},
 		{"loss after listing", "P3", events{newListing(1), newFileEvent(KindOfflineMiss, 1, oldPath), newStatus(1)}},
