@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"pkgswarm/internal/testing/checker"
+	"pkgswarm/internal/testing/testbed"
 )
 
 const (
@@ -71,36 +72,58 @@ func (r *run) sumRequiredBytes() (packageBytes, indexBytes int64) {
 }
 
 // measurePeerShare requires that the healed swarm supplies most of an upgrade again.
+//
+// P7 lets waiting clients use idle mirrors, so the first upgrade limits only the other server bytes. If
+// it used idle mirrors, a second upgrade follows with the lowest signed mirror rates, and all server bytes count.
 func (r *run) measurePeerShare(ctx context.Context, result *Result) error {
+	spareBytes, err := r.checkServerBytes(ctx, result, false)
+	if err == nil && spareBytes > 0 {
+		for _, mirror := range r.cluster.Mirrors {
+			if err := testbed.WaitUntil(ctx, recoveryTimeout, func(ctx context.Context) error {
+				_, err := r.publisher.origin.node().RunCommand(ctx, "roster", "set-mirror-rate", mirror.URL(), "1")
+				return err
+			}); err != nil {
+				return err
+			}
+		}
+		_, err = r.checkServerBytes(ctx, result, true)
+	}
+	if err != nil {
+		return err
+	}
+	return r.runOnMachines(ctx, (*machine).waitUntilIdle)
+}
+
+// checkServerBytes publishes and upgrades once, and returns the bytes that came from idle mirrors.
+func (r *run) checkServerBytes(ctx context.Context, result *Result, countsSpareBytes bool) (int64, error) {
 	beforePublish, err := sumDownloads(ctx, r.machines)
 	if err := errors.Join(err, r.publishAndConverge(ctx)); err != nil {
-		return err
+		return 0, err
 	}
 	beforeUpgrade, beforeError := sumDownloads(ctx, r.machines)
 	upgradeError := r.upgradeMachines(ctx)
 	after, afterError := sumDownloads(ctx, r.machines)
 	if err := errors.Join(beforeError, upgradeError, afterError); err != nil {
-		return err
+		return 0, err
 	}
 	upgrade, total := after.subtract(beforeUpgrade), after.subtract(beforePublish)
-	// Shaped uplinks cannot fill a downlink, so P7 requires the use of idle mirrors.
-	if r.schedule.Links != (Links{}) {
-		upgrade.fromServers -= upgrade.fromSpareMirrors
+	packageBytes, indexBytes := r.sumRequiredBytes()
+	r.logger.Info("received bytes", "upgrade", upgrade, "total", total, "required", packageBytes+indexBytes)
+	if r.schedule.LacksReplica {
+		upgrade.fromServers -= min(upgrade.fromServers, packageBytes) // No peer can supply the first copy.
+	}
+	upgradeBytes, totalBytes := upgrade.fromPeers+upgrade.fromServers, total.fromPeers+total.fromServers
+	if !countsSpareBytes {
+		upgrade.fromServers -= min(upgrade.fromServers, upgrade.fromSpareMirrors)
 		total.fromServers -= total.fromSpareMirrors
 	}
-	packageBytes, indexBytes := r.sumRequiredBytes()
-	if r.schedule.LacksReplica {
-		upgrade.fromServers = max(0, upgrade.fromServers-packageBytes)
-	}
-	result.PeerShare = 1 - float64(upgrade.fromServers)/float64(max(1, upgrade.fromPeers+upgrade.fromServers))
-	r.logger.Info("peer share", "upgrade", upgrade, "total", total, "required", packageBytes+indexBytes)
+	result.PeerShare = 1 - float64(upgrade.fromServers)/float64(max(1, upgradeBytes))
 	if result.PeerShare < minPeerShare {
-		return fmt.Errorf("share of bytes from peers: expected at least %.2f, actual %.2f", minPeerShare, result.PeerShare)
+		return 0, fmt.Errorf("share of bytes from peers: expected at least %.2f, actual %.2f", minPeerShare, result.PeerShare)
 	}
-	demand := float64(total.fromPeers + total.fromServers)
-	limit := maxServerCopies*(packageBytes+indexBytes) + int64(maxServerDemandShare*demand)
+	limit := maxServerCopies*(packageBytes+indexBytes) + int64(maxServerDemandShare*float64(totalBytes))
 	if r.enforcesLimits && total.fromServers > limit {
-		return fmt.Errorf("bytes from servers: expected at most %d, actual %d", limit, total.fromServers)
+		return 0, fmt.Errorf("bytes from servers: expected at most %d, actual %d", limit, total.fromServers)
 	}
-	return r.runOnMachines(ctx, (*machine).waitUntilIdle)
+	return total.fromSpareMirrors, nil
 }
