@@ -30,10 +30,14 @@ const MaxPipelineDepth = 1000
 // schemes lists the methods that pkgswarm wraps.
 var schemes = []string{"http", "https"}
 
-const (
-	detectorKey    = "Acquire::http::Proxy-Auto-Detect"
-	detectorFormat = "#!/bin/sh\n'%s' apt detect \"$1\" %s %s 2>/dev/null || exec '%s' \"$1\"\n"
-)
+// launcherFormat takes the path of pkgswarm and a scheme. apt starts its methods one at a time and
+// waits for the capabilities of each, so the script sends them before it loads the program.
+const launcherFormat = `#!/bin/sh
+# Written by "pkgswarm apt enable". Without pkgswarm, apt's own method runs.
+[ -x '%[1]s' ] || exec /usr/lib/apt/methods/%[2]s
+printf '100 Capabilities\nVersion: 1.2\nPipeline: true\nSend-Config: true\nSend-URI-Encoded: true\n\n'
+exec '%[1]s' apt method %[2]s
+`
 
 // System is the apt configuration under one root directory.
 // The order of the writes keeps apt working after a crash at any point.
@@ -77,18 +81,11 @@ func (s System) Enable(programPath string, settings Settings) (restoredPaths []s
 	if err != nil {
 		return nil, err
 	}
-	configuration, err := s.ReadConfiguration(context.Background())
-	if err != nil {
-		return nil, err
-	}
-	for urlIndex, archiveURL := range settings.ArchiveURLs {
-		settings.ArchiveURLs[urlIndex] = RemoveCredentials(archiveURL)
-	}
-	previousDetector := cmp.Or(configuration.Lookup(detectorKey), "true")
-	detector := fmt.Sprintf(detectorFormat,
-		programPath, settings.GatewayAddress, strings.Join(settings.ArchiveURLs, " "), previousDetector)
-	if err := writePublicFile(s.resolvePath(launcherDirectory, "detect"), detector, 0o755); err != nil {
-		return nil, err
+	for _, scheme := range schemes {
+		launcher := fmt.Sprintf(launcherFormat, programPath, scheme)
+		if err := writePublicFile(s.resolvePath(launcherDirectory, scheme), launcher, 0o755); err != nil {
+			return nil, err
+		}
 	}
 	if err := writePublicFile(s.resolvePath(settingsPath), content, 0o644); err != nil {
 		return nil, err
@@ -124,11 +121,9 @@ func (s System) formatSettings(programPath string, settings Settings) (string, e
 
 	content := "// Written by \"pkgswarm apt enable\", and removed by \"pkgswarm apt disable\".\n"
 	addSetting := func(name string, value any) { content += fmt.Sprintf("%s \"%v\";\n", name, value) }
-	// A Binary:: scope overrides a detector in any other file.
-	for _, program := range []string{"apt", "apt-get"} {
-		addSetting("Binary::"+program+"::"+detectorKey, s.resolvePath(launcherDirectory, "detect"))
+	for _, scheme := range schemes {
+		addSetting(formatMethodKey(scheme), s.resolvePath(launcherDirectory, scheme))
 	}
-	addSetting(detectorKey, s.resolvePath(launcherDirectory, "detect"))
 	addSetting("Acquire::Max-Pipeline-Depth", MaxPipelineDepth)
 	addSetting(gatewayKey, address)
 	addSetting(archiveURLsKey, strings.Join(slices.Compact(archiveURLs), " "))

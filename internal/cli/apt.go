@@ -2,12 +2,10 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -29,7 +27,7 @@ func newAptCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newAptEnableCommand(), newAptDisableCommand(), newAptMethodCommand(), newAptDetectCommand())
+	command.AddCommand(newAptEnableCommand(), newAptDisableCommand(), newAptMethodCommand())
 	return command
 }
 
@@ -162,23 +160,5 @@ func addAptRootFlag(command *cobra.Command) func() (aptconfig.System, error) {
 	return func() (aptconfig.System, error) {
 		absoluteRoot, err := filepath.Abs(*root)
 		return aptconfig.System{Root: absoluteRoot}, err
-	}
-}
-
-func newAptDetectCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "detect URI GATEWAY ARCHIVE_URL...", Hidden: true, Args: cobra.MinimumNArgs(3),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			if _, isInArchive := aptconfig.ArchiveURLs(arguments[2:]).FindPath("", arguments[0]); !isInArchive {
-				return fmt.Errorf("%s is not in the archive", arguments[0])
-			}
-			ctx, cancel := context.WithTimeout(command.Context(), 4*time.Second)
-			defer cancel()
-			err := aptmethod.CheckHealth(ctx, arguments[1])
-			if err == nil {
-				fmt.Fprintln(command.OutOrStdout(), "http://"+arguments[1])
-			}
-			return err
-		},
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httputil"
 	"strconv"
 	"strings"
 	"sync"
@@ -72,13 +71,6 @@ func (g *gateway) serveFile(connection *readAheadConn, writer http.ResponseWrite
 	// With a body, apt would retry for 7 s before it tries the next mirror.
 	extendDeadlines()
 	clear(writer.Header())
-	if request.URL.IsAbs() {
-		// apt has no fall-over behind a proxy, so the gateway must ask the mirror.
-		transport := &http.Transport{DisableCompression: true}
-		defer transport.CloseIdleConnections()
-		(&httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, Transport: transport}).ServeHTTP(writer, request)
-		return
-	}
 	sendError(writer, err)
 }
 
