@@ -139,6 +139,14 @@ var aptScenarios = map[string]aptScenario{
 			})
 		},
 	},
+	"reaches only a tracker": {
+		setup: useFixedProxy, edit: useDefaultTimeout, mirrorUse: anyRequests, publish: func(c *aptComparison) {
+			stopPeerAndPublish(c)
+			cutOffPeer(c)
+			c.Trackers[0].Resume()
+			c.requireNoError(c.peer.Start(c.ctx))
+		},
+	},
 	"behind": {
 		peerFlags: []string{"--mirror-check-interval=100ms"}, mirrorUse: stockRequests, publish: func(c *aptComparison) {
 			c.requireNoError(c.SyncMirrors(c.ctx))

@@ -69,12 +69,12 @@ func TestAptStaysOnTheHeldGeneration(t *testing.T) {
 		const showPolicy = "apt-get -qq update; apt-cache policy tool"
 		expected := m.requireSuccess(showPolicy)
 		c.runCommand(c.peer, "hold")
+		c.waitUntil("the hold is saved", func() bool { return aptmethod.ReadOverrides(c.peer.StateDirectory).IsOnHold })
 		c.copyGeneration("2")
 		c.publishDirectory()
 		requireEqual(c.t, "policy on hold", expected, m.requireSuccess(showPolicy))
 		m.requireSuccess("apt-get --yes --download-only dist-upgrade")
 
-		c.waitUntil("the hold is saved", func() bool { return aptmethod.ReadOverrides(c.peer.StateDirectory).IsOnHold })
 		c.requireNoError(c.peer.Stop())
 		output := m.requireSuccess(showPolicy)
 		c.requireSubstring(output, expected)

@@ -155,7 +155,7 @@ func (p *peer) checkSources(ctx context.Context, timeout time.Duration) error {
 	defer cancel()
 	isCutOff := false
 	if notify.WaitForDelay(ctx, timeout/serverQueryDelayDivisor) && !hasReceivedData() {
-		isCutOff = p.heads.Confirm(ctx) != nil
+		isCutOff = p.queryServers(ctx, timeout) != nil
 	}
 	<-ctx.Done()
 	switch {
@@ -168,6 +168,18 @@ func (p *peer) checkSources(ctx context.Context, timeout time.Duration) error {
 	default:
 		return nil
 	}
+}
+
+// queryServers returns nil if a server answers before the deadline of ctx. Concurrent calls
+// with the same timeout share one query, because apt requests up to 1,000 files at once.
+func (p *peer) queryServers(ctx context.Context, timeout time.Duration) error {
+	_, err, _ := p.serverQueries.Do(timeout.String(), func() (any, error) {
+		deadline, _ := ctx.Deadline()
+		sharedContext, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
+		defer cancel()
+		return nil, p.heads.Confirm(sharedContext)
+	})
+	return err
 }
 
 // runOverrideExport keeps the apt method's copy of the hold and the withdrawals current.

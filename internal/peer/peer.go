@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/daemon/monitoring"
@@ -84,6 +85,8 @@ type peer struct {
 	restrictions restrictionState
 	failover     failoverState
 	clientLimits clientLimitState
+	// serverQueries merges the calls of queryServers.
+	serverQueries singleflight.Group
 }
 
 // Run runs a peer until ctx is canceled.
