@@ -14,7 +14,7 @@ func main() {
 	root.AddCommand(newScenarioCommands()...)
 	root.AddCommand(newBufferbloatCommand())
 	root.AddCommand(newTrackerCommand())
-	root.AddCommand(newDownloadPairsCommand())
+	root.AddCommand(newDownloadPairsCommand(), newDeltaCodecCommand())
 	root.AddCommand(newFaultsCommand(), newLiesCommand(), newRollingUpgradeCommand())
 	root.AddCommand(newLongevityCommands()...)
 	root.AddCommand(newSimulateCommand())

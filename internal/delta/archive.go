@@ -82,7 +82,7 @@ func openModule(reader *io.SectionReader) (*archive, error) {
 	if err := a.addStream(Range{Size: reader.Size()}); err != nil {
 		return nil, err
 	}
-	if a.plainSize == 0 || a.plainSize > maxModuleSize {
+	if a.plainSize == 0 || max(a.plainSize, reader.Size()) > maxModuleSize {
 		return nil, fmt.Errorf("%w: module of %d uncompressed bytes", xz.ErrInvalid, a.plainSize)
 	}
 	return a, nil
@@ -107,7 +107,9 @@ func (a *archive) addStream(stream Range) error {
 }
 
 // decodeBlocks fills plain with whole blocks from firstIndex on. Unless tokens is nil, it appends their tokens.
-func (a *archive) decodeBlocks(ctx context.Context, plain []byte, firstIndex int, tokens []xz.Token) ([]xz.Token, error) {
+func (a *archive) decodeBlocks(ctx context.Context, plain []byte, firstIndex int, tokens []xz.Token) (
+	[]xz.Token, error,
+) {
 	var memory arena.Arena
 	defer memory.Free()
 	var decoder xz.Decoder

@@ -112,7 +112,9 @@ func (f baseFile) formatTarHeader(modificationTime int) (header [tarRecordSize]b
 		mode = 0o755
 	}
 	copy(header[:100], "./"+f.path)
-	copy(header[100:], fmt.Sprintf("%07o\x000000000\x000000000\x00%011o\x00%011o\x00        0", mode, f.Size, modificationTime))
+	// The fields are the mode, owner, group, size, time, a blank checksum and the type.
+	const format = "%07o\x000000000\x000000000\x00%011o\x00%011o\x00        0"
+	copy(header[100:], fmt.Sprintf(format, mode, f.Size, modificationTime))
 	copy(header[257:], "ustar  \x00root")
 	copy(header[297:], "root")
 	sum := 0
@@ -213,7 +215,8 @@ func readModule(ctx context.Context, plain []byte, base Base, file baseFile) err
 		return classifyError(err, ErrBaseMismatch)
 	}
 	if compressed.plainSize != int64(len(plain)) {
-		return fmt.Errorf("%w: expected %d uncompressed bytes, actual %d", ErrBaseMismatch, len(plain), compressed.plainSize)
+		return fmt.Errorf("%w: expected %d uncompressed bytes, actual %d",
+			ErrBaseMismatch, len(plain), compressed.plainSize)
 	}
 	_, err = compressed.decodeBlocks(ctx, plain, 0, nil)
 	return classifyError(err, ErrBaseMismatch)

@@ -192,7 +192,8 @@ func TestChainNeedsNoHintsOfIntermediateVersions(t *testing.T) {
 	first := newKernelPackage(10_000)
 	second := first.Upgrade("2.0", 2)
 	// The first delta carries a new module compressed, and the second one uses it uncompressed.
-	second.Files = append(second.Files, deltatest.File{Path: "usr/lib/new.ko.xz", Content: deltatest.NewContent(9, 9000)})
+	newModule := deltatest.File{Path: "usr/lib/new.ko.xz", Content: deltatest.NewContent(9, 9000)}
+	second.Files = append(second.Files, newModule)
 	third := second.Upgrade("3.0", 3)
 	debs := [][]byte{first.Build(), second.Build(), third.Build(), third.Upgrade("4.0", 4).Build()}
 	_, installed := installPackage(t, first)
@@ -260,7 +261,7 @@ func TestConffilesAndMinorDocumentationAreNotNeeded(t *testing.T) {
 	t.Parallel()
 	old := deltatest.NewPackage("library", 1, 80_000)
 	old.Conffiles = append(old.Conffiles, "opt/settings")
-	for index, path := range []string{"opt/settings", "usr/share/doc/library/manual", "usr/share/locale/de/library.mo"} {
+	for index, path := range []string{"opt/settings", "usr/share/doc/manual", "usr/share/locale/de/library.mo"} {
 		old.Files = append(old.Files, deltatest.File{Path: path, Content: deltatest.NewContent(uint64(index), 3000)})
 	}
 	newDeb := old.Upgrade("2.0", 2).Build()
@@ -306,7 +307,8 @@ func TestArbitraryPairsAreRebuiltExactly(t *testing.T) {
 		// Both versions consist of the same fragments, which therefore move, repeat, appear and disappear.
 		fragments := rapid.SliceOfN(fragmentGenerator, 1, 6).Draw(t, "fragments")
 		drawPackage := func() deltatest.Package {
-			p := deltatest.Package{Name: "any", Version: "1.0", BlockSize: rapid.IntRange(5000, 20_000).Draw(t, "blockSize")}
+			p := deltatest.Package{Name: "any", Version: "1.0"}
+			p.BlockSize = rapid.IntRange(5000, 20_000).Draw(t, "blockSize")
 			for _, path := range []string{"usr/bin/any", "usr/lib/any.ko.xz", "usr/share/doc/any"} {
 				if content := rapid.SliceOfN(rapid.SampledFrom(fragments), 0, 5).Draw(t, path); len(content) > 0 {
 					p.Files = append(p.Files, deltatest.File{Path: path, Content: slices.Concat(content...)})

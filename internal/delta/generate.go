@@ -110,7 +110,8 @@ func (e *partEncoder) encodePart(ctx context.Context, index int) (patchSection, 
 	if index < len(blocks)-1 {
 		end = blocks[index].Offset + blocks[index].Size
 	}
-	e.part = Part{Target: Range{start, end - start}, block: e.target.plainRanges[index], PlainSize: int64(blocks[index].PlainSize)}
+	e.part = Part{Target: Range{start, end - start}, block: e.target.plainRanges[index]}
+	e.part.PlainSize = e.part.block.Size
 	block, err := e.target.readTarget(ctx, &e.memory, e.part.Target, index, index+1)
 	if err != nil {
 		return nil, nil, err
@@ -217,7 +218,10 @@ func (e *partEncoder) encodeRemainder(block plainTarget) ([]patch.Run, error) {
 // extractRanges concatenates the given ranges of block, which have size bytes in total. A match becomes literals
 // unless both its bytes and its source lie within one range each.
 func extractRanges(memory *arena.Arena, block plainTarget, ranges []Range, size int) plainTarget {
-	result := plainTarget{plain: arena.Allocate[byte](memory, size)[:0], tokens: arena.Allocate[xz.Token](memory, size)[:0]}
+	result := plainTarget{
+		plain:  arena.Allocate[byte](memory, size)[:0],
+		tokens: arena.Allocate[xz.Token](memory, size)[:0],
+	}
 	// removedSizes holds the number of bytes that are removed before each range.
 	var removedSizes []int64
 	for _, piece := range ranges {

@@ -94,7 +94,8 @@ func (c *compressor) codeFraming(framing []byte, last *[]byte) []byte {
 
 func (c *compressor) codeBlockHeader(block xz.Block, maxPlainSize int) xz.Block {
 	const dictionaryUnit = 2048
-	block.DictionarySize = dictionaryUnit * (1 + c.codeNumber(numberDictionarySize, block.DictionarySize/dictionaryUnit-1, 1<<19))
+	unitCount := c.codeNumber(numberDictionarySize, block.DictionarySize/dictionaryUnit, 1<<30/dictionaryUnit)
+	block.DictionarySize = unitCount * dictionaryUnit
 	block.Chunks = resize(block.Chunks, c.codeNumber(numberCount, len(block.Chunks), maxChunkCount))
 	block.PlainSize = 0
 	for index := 0; index < len(block.Chunks) && c.err == nil; index++ {

@@ -13,7 +13,7 @@ const (
 	maxPathLength    = 4096
 	maxTotalPathSize = 8 << 20
 	maxBaseSize      = 768 << 20
-	// maxModuleSize bounds the uncompressed size of one kernel module.
+	// maxModuleSize bounds both sizes of one kernel module.
 	maxModuleSize = 40 << 20
 )
 
@@ -96,9 +96,9 @@ func (c *fieldCoder) codeNumber(kind, value, limit int) int {
 }
 
 // codeChange codes a value from 0 to limit as its difference from reference.
-func (c *fieldCoder) codeChange(kind int, value, reference, limit int64) int64 {
+func (c *fieldCoder) codeChange(kind, value, reference, limit int) int {
 	c.selectKind(kind)
-	value = reference + int64(c.CodeSigned(int32(value-reference)))
+	value = reference + int(c.CodeSigned(int32(value-reference)))
 	c.require(value >= 0 && value <= limit, "number of kind %d is %d, limit %d", kind, value, limit)
 	if c.err != nil {
 		return 0
@@ -133,8 +133,8 @@ func (c *fieldCoder) codeBytes(data []byte, start int, similar []byte) {
 // codeRange codes the range of a file in a tar archive, which usually follows previous after one header.
 func (c *fieldCoder) codeRange(current, previous Range) Range {
 	expectedOffset := previous.Offset + padToRecord(previous.Size) + tarRecordSize
-	offset := c.codeChange(numberGap, current.Offset, expectedOffset, maxBaseSize)
-	return Range{offset, int64(c.codeNumber(numberSize, int(current.Size), maxBaseSize))}
+	offset := c.codeChange(numberGap, int(current.Offset), int(expectedOffset), maxBaseSize)
+	return Range{int64(offset), int64(c.codeNumber(numberSize, int(current.Size), maxBaseSize))}
 }
 
 // resize returns elements with count elements. In an encoder it has that length already.
@@ -163,7 +163,8 @@ func (m *manifest) codeFiles(c *fieldCoder) {
 		file := &m.files[index]
 		path := []byte(file.path)
 		prefixLength := xz.CountCommonPrefix(path, []byte(previous.path))
-		prefixLength = len(previous.path) - c.codeNumber(numberPrefixLength, len(previous.path)-prefixLength, len(previous.path))
+		removedLength := c.codeNumber(numberPrefixLength, len(previous.path)-prefixLength, len(previous.path))
+		prefixLength = len(previous.path) - removedLength
 		path = resize(path, prefixLength+c.codeNumber(numberSuffixLength, len(path)-prefixLength, maxPathLength))
 		copy(path, previous.path[:prefixLength])
 		c.codeBytes(path, prefixLength, nil)
@@ -183,12 +184,12 @@ func (m *manifest) codeModules(c *fieldCoder, part *Part) {
 	for index := 0; index < len(m.modules) && c.err == nil; index++ {
 		current := &m.modules[index]
 		current.Range = c.codeRange(current.Range, previous.Range)
-		isInBlock := current.intersect(part.block).Size > 0
-		c.require(isInBlock && current.Offset >= previous.End(), "module at %+v", current.Range)
+		isInBlock := current.intersect(part.block).Size > 0 && current.Offset >= previous.End()
+		c.require(isInBlock && current.Size <= maxModuleSize, "module at %+v", current.Range)
 		current.plainSize = c.codeNumber(numberSize, current.plainSize, maxModuleSize)
 		current.checksum = c.codeChecksum(current.checksum)
-		current.fileIndex = int(c.codeChange(numberFileIndex, int64(current.fileIndex), int64(previous.fileIndex), int64(len(m.files)-1)))
-		current.basePlainSize = int(c.codeChange(numberSizeChange, int64(current.basePlainSize), int64(current.plainSize), maxModuleSize))
+		current.fileIndex = c.codeChange(numberFileIndex, current.fileIndex, previous.fileIndex, len(m.files)-1)
+		current.basePlainSize = c.codeChange(numberSizeChange, current.basePlainSize, current.plainSize, maxModuleSize)
 		plainSize += int64(current.plainSize)
 		basePlainSize += int64(current.basePlainSize)
 		previous = *current

@@ -24,7 +24,8 @@ var errInvalidField = errors.New("invalid field")
 // classified already. I/O errors and nil pass unchanged.
 func classifyError(err, sentinel error) error {
 	isCause := func(cause error) bool { return errors.Is(err, cause) }
-	isMalformed := slices.ContainsFunc([]error{xz.ErrInvalid, patch.ErrInvalid, hints.ErrInvalid, errInvalidField}, isCause)
+	causes := []error{xz.ErrInvalid, patch.ErrInvalid, hints.ErrInvalid, errInvalidField}
+	isMalformed := slices.ContainsFunc(causes, isCause)
 	if isMalformed && !slices.ContainsFunc([]error{ErrUnsupported, ErrCorrupt, ErrBaseMismatch}, isCause) {
 		return fmt.Errorf("%w: %w", sentinel, err)
 	}

@@ -206,5 +206,6 @@ func (b *scratchBase) openFile(file baseFile) (openedFile, error) {
 	if !isDecompressed {
 		stored = file.Range
 	}
-	return openedFile{SectionReader: io.NewSectionReader(b.file, stored.Offset, stored.Size), isDecompressed: isDecompressed}, nil
+	content := io.NewSectionReader(b.file, stored.Offset, stored.Size)
+	return openedFile{SectionReader: content, isDecompressed: isDecompressed}, nil
 }

@@ -138,7 +138,8 @@ func (s *source) findCopies(target plainTarget, isControl bool) []patch.Copy {
 		return copies
 	}
 	copies, savedSize := selectWithin(len(s.image))
-	if !slices.ContainsFunc(copies, func(next patch.Copy) bool { return int(next.Source+next.Length) > s.requiredSize }) {
+	isOptional := func(next patch.Copy) bool { return int(next.Source+next.Length) > s.requiredSize }
+	if !slices.ContainsFunc(copies, isOptional) {
 		return copies
 	}
 	requiredCopies, requiredSavedSize := selectWithin(s.requiredSize)

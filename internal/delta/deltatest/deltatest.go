@@ -49,7 +49,8 @@ func NewPackage(name string, seed uint64, size int) Package {
 	p := Package{Name: name, Version: "1.0", Conffiles: []string{conffile}}
 	p.Files = append(p.Files, File{conffile, []byte("# Configuration of " + name + "\nenabled = true\n")})
 	for index := range uint64(4) {
-		p.Files = append(p.Files, File{fmt.Sprintf("usr/lib/%s/lib%d.so", name, index), NewContent(seed*4+index, size/4)})
+		libraryPath := fmt.Sprintf("usr/lib/%s/lib%d.so", name, index)
+		p.Files = append(p.Files, File{libraryPath, NewContent(seed*4+index, size/4)})
 	}
 	p.Files = append(p.Files, File{"usr/share/doc/" + name + "/copyright", []byte(name + " is generated test data.\n")})
 	return p
@@ -114,7 +115,8 @@ func (p Package) Build() []byte {
 		{"control.tar.xz", compress(buildTar(controlFiles), 0)},
 		{"data.tar.xz", compress(buildTar(files), p.BlockSize)},
 	} {
-		deb = fmt.Appendf(deb, "%-16s%-12d0     0     100644  %-10d`\n", member.Path, modificationTime, len(member.Content))
+		deb = fmt.Appendf(deb, "%-16s%-12d0     0     100644  %-10d`\n",
+			member.Path, modificationTime, len(member.Content))
 		deb = append(deb, member.Content...)
 		if len(deb)%2 == 1 {
 			deb = append(deb, '\n')

@@ -18,10 +18,13 @@ const (
 	// NodeCount is the number of binary decisions that one selection of contexts distinguishes.
 	NodeCount = 256
 
-	// A weight is a logit in units of 1/2048. The table of probabilities has a step of 1/128.
-	logitShift = 4
-	logitCount = 4096
+	// The table of probabilities has logits in steps of 1/32.
+	logitShift = 6
+	logitCount = 1024
 )
+
+// Weight is the contribution of one context to a logit, in units of 1/2048.
+type Weight int16
 
 // Coder predicts each bit by online logistic regression: the logit is the sum of one weight for each of six contexts.
 type Coder struct {
@@ -33,12 +36,12 @@ type Coder struct {
 
 	learningRate int32
 	offsets      [6]uint32
-	weights      [1<<weightIndexBits + NodeCount]int16
+	weights      [1<<weightIndexBits + NodeCount]Weight
 }
 
 // probabilities maps a logit to the probability of a one, in units of 1/65536.
 var probabilities = func() (table [logitCount]uint16) {
-	const one, decay = 1 << 31, 2130771798 // decay is one * exp(-1/128).
+	const one, decay = 1 << 31, 2081412522 // decay is one * exp(-1/32).
 	odds := uint64(one)
 	for step := range logitCount / 2 {
 		probability := min(one<<16/(one+odds), math.MaxUint16-1)
@@ -119,9 +122,15 @@ func (c *Coder) SelectContexts(field Field, c0, c1, c2, c3, c4, c5 int) {
 // CodeBit codes a 0 or a 1 as the decision node of the selected contexts.
 func (c *Coder) CodeBit(node uint8, bit int) int {
 	const mask = 1<<weightIndexBits - 1
-	weights := (*[mask + 1]int16)(c.weights[node:])
-	w0, w1, w2 := &weights[c.offsets[0]&mask], &weights[c.offsets[1]&mask], &weights[c.offsets[2]&mask]
-	w3, w4, w5 := &weights[c.offsets[3]&mask], &weights[c.offsets[4]&mask], &weights[c.offsets[5]&mask]
+	weights := (*[mask + 1]Weight)(c.weights[node:])
+	return c.CodeWeighted(c.learningRate, bit, &weights[c.offsets[0]&mask], &weights[c.offsets[1]&mask],
+		&weights[c.offsets[2]&mask], &weights[c.offsets[3]&mask], &weights[c.offsets[4]&mask],
+		&weights[c.offsets[5]&mask])
+}
+
+// CodeWeighted codes a 0 or a 1 with the caller's weights. For frequent decisions, small dense arrays of weights stay
+// in the cache, whereas each hashed context occupies a cache line.
+func (c *Coder) CodeWeighted(learningRate int32, bit int, w0, w1, w2, w3, w4, w5 *Weight) int {
 	logit := (int(*w0) + int(*w1) + int(*w2) + (int(*w3) + int(*w4) + int(*w5))) >> logitShift
 	probability := probabilities[min(max(logit+logitCount/2, 0), logitCount-1)]
 
@@ -132,7 +141,7 @@ func (c *Coder) CodeBit(node uint8, bit int) int {
 	} else {
 		c.raiseLowerBound(bound & uint64(bit-1))
 	}
-	step := int16(((int32(bit)<<16-int32(probability))*c.learningRate + 1<<15) >> 16)
+	step := Weight(((int32(bit)<<16-int32(probability))*c.learningRate + 1<<15) >> 16)
 	*w0 += step
 	*w1 += step
 	*w2 += step
@@ -171,8 +180,11 @@ func (c *Coder) CodeUniform(value, bitCount int) int {
 	return value & mask
 }
 
-// FirstNumberNode is the lowest node that CodeNumber and CodeSmallNumber use.
-const FirstNumberNode = 4
+// CodeNumber and CodeSmallNumber use the nodes from FirstNumberNode up to EndNumberNode.
+const (
+	FirstNumberNode = 4
+	EndNumberNode   = 228
+)
 
 // CodeNumber codes a value from 0 to 1<<31 - 1. Its bit length and the two bits after its leading one are modeled.
 func (c *Coder) CodeNumber(value int) int {

@@ -1,7 +1,9 @@
 package hints
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"pkgswarm/internal/delta/entropy"
@@ -9,14 +11,19 @@ import (
 )
 
 var (
-	isLiteralField  = entropy.Field{ID: 23, LearningRate: 60}
-	candidateField  = entropy.Field{ID: 24, LearningRate: 60}
 	truncationField = entropy.Field{ID: 25, LearningRate: 80}
 	overlapField    = entropy.Field{ID: 26, LearningRate: 80}
 	lengthField     = entropy.Field{ID: 27, LearningRate: 80}
 	distanceField   = entropy.Field{ID: 28, LearningRate: 80}
+)
+
+const (
 	// bytePrice is the assumed price of each byte that a candidate leaves to later tokens.
-	bytePrice = 64
+	bytePrice          = 4 * xz.PricePerBit
+	choiceLearningRate = 50
+	maxPricedOverlap   = 16
+	pairHashBits       = 10
+	classCount         = 32
 )
 
 // candidate is a match of maximal length that xz may have chosen.
@@ -58,7 +65,9 @@ func (c *Coder) measureResumedRepeat(position int, distance uint32) int {
 	if position+8 > len(c.plain) {
 		return 0
 	}
-	return min(xz.CountCommonPrefix(c.plain[position-int(distance):], c.plain[position:position+8]), 7)
+	source := position - int(distance)
+	difference := binary.LittleEndian.Uint64(c.plain[source:source+8]) ^ binary.LittleEndian.Uint64(c.plain[position:])
+	return bits.TrailingZeros64(difference|1<<63) / 8
 }
 
 // codeChoice codes the next token, which ends by end.
@@ -85,7 +94,7 @@ func (c *Coder) codeChoice(end int) error {
 		c.choices <<= 3
 		return nil
 	}
-	token, isListed := c.codeCandidate(actual, candidates, longest)
+	token, isListed := c.codeCandidate(actual, candidates)
 	if !isListed {
 		var err error
 		if token, err = c.codeUnlistedMatch(actual, end, longest); err != nil {
@@ -114,7 +123,8 @@ func (c *Coder) peekExtendedToken(end int) (token xz.Token, overlap int) {
 	if token.Length == 1 || tokenEnd == end {
 		return token, 0
 	}
-	overlap = xz.CountCommonPrefix(c.plain[tokenEnd-int(token.Distance):], c.plain[tokenEnd:min(end, tokenEnd+maxOverlap)])
+	following := c.plain[tokenEnd:min(end, tokenEnd+maxOverlap)]
+	overlap = xz.CountCommonPrefix(c.plain[tokenEnd-int(token.Distance):], following)
 	next := c.tokens[1]
 	if overlap == 0 || int(next.Length)-overlap < xz.MinMatchLength {
 		return token, 0
@@ -130,116 +140,141 @@ func (c *Coder) peekExtendedToken(end int) (token xz.Token, overlap int) {
 	return token, overlap
 }
 
-func (c *Coder) loadBytePair(position int) int {
-	if position < 1 || position >= len(c.plain) {
+// hashBytePair returns a context for the bytes before and at position.
+func (c *Coder) hashBytePair(position int) int {
+	if position >= len(c.plain) {
 		return 0
 	}
-	return int(c.plain[position-1])<<8 | int(c.plain[position])
+	return int((uint16(c.plain[position-1]) | uint16(c.plain[position])<<8) * 40503 >> (16 - pairHashBits))
 }
 
+// choiceWeights has an array for each context of the three frequent decisions. The functions that use them name the
+// indexes.
+type choiceWeights struct {
+	unmatched [4][8]entropy.Weight
+
+	literalByPrice   [8][40]entropy.Weight
+	literalByRepeats [4][8][classCount]entropy.Weight
+	literalByNext    [11][13][classCount]entropy.Weight
+	literalByBytes   [4][1 << pairHashBits]entropy.Weight
+	literalByChoices [64][classCount]entropy.Weight
+	literalByEnding  [16][4][classCount]entropy.Weight
+
+	candidateByMargin  [3][16][42]entropy.Weight
+	candidateByRepeats [16][2][8][8]entropy.Weight
+	candidateByEnding  [3][2][16][classCount]entropy.Weight
+	candidateByRival   [16][8][4][8]entropy.Weight
+	candidateByBytes   [4][1 << pairHashBits]entropy.Weight
+	candidateByChoices [3][8][33]entropy.Weight
+
+	truncationByLength  [xz.MaxMatchLength + 1]entropy.Weight
+	truncationByEnding  [16][classCount]entropy.Weight
+	truncationByRepeat  [8][16]entropy.Weight
+	truncationByBytes   [2][1 << pairHashBits]entropy.Weight
+	truncationByChoices [512]entropy.Weight
+}
+
+// classify returns a context below classCount for the candidate's length and for whether it is a repeat.
+func (c candidate) classify() int {
+	return quantizeLength(int(c.Length))<<1 | entropy.ToBit(c.Kind == xz.KindMatch)
+}
+
+// codeIsLiteral codes whether the token has one byte. xz prefers that if the best candidate saves little, or if a
+// better match or a repeat starts at the next byte.
 func (c *Coder) codeIsLiteral(isLiteral bool, candidates []candidate) bool {
-	position := c.position
-	here, next := c.finder.classify(position), c.finder.classify(position+1)
+	position, weights := c.position, &c.weights
 	if len(candidates) == 0 {
-		c.coder.SelectContexts(isLiteralField, -1, -1, -1, -1, -1-here, -1-c.choices&7)
-		return c.coder.CodeFlag(0, isLiteral)
+		w := &weights.unmatched[c.finder.classify(position)][c.choices&7]
+		return c.coder.CodeWeighted(choiceLearningRate, entropy.ToBit(isLiteral), w, w, w, w, w, w) == 1
 	}
 	best := candidates[0]
-	length := int(best.Length)
-	class := quantizeLength(length)<<1 | entropy.ToBit(best.Kind == xz.KindMatch)
-	literalPrice := c.encoder.PriceLiteral(position, &c.history)
-	saving := best.gain + literalPrice - bytePrice
-	if length <= literalPriceCount {
-		for offset := 1; offset < length; offset++ {
-			saving += c.encoder.PriceLiteral(position+offset, &xz.History{}) - bytePrice
-		}
-	}
+	length, class := int(best.Length), best.classify()
+	price := min((length*bytePrice-best.gain)/xz.PricePerBit, 39)
 	resumed := c.measureResumedRepeat(position+1, c.history.Distances[0])
-	otherResumed := 0
-	for _, distance := range c.history.Distances[1:] {
-		otherResumed = max(otherResumed, c.measureResumedRepeat(position+1, distance))
-	}
-	after := c.measureResumedRepeat(position+length+1, best.Distance)
-	ahead, aheadBits := c.peekNextMatch(position+1, length)
-	c.coder.SelectContexts(isLiteralField,
-		clamp(saving>>3, 40)<<3|min(length, 7),
-		((class<<3|resumed)<<3|otherResumed)<<2|min(after, 3),
-		(clamp(ahead-length, 5)<<5|clamp((aheadBits-entropy.CountBits(int(best.Distance)))>>1, 6)&31)<<5|class,
-		c.loadBytePair(position+1)<<3|min(length, 7),
-		(c.choices&0o77<<5|class)<<2|next,
-		(clamp(ahead-length, 3)<<5|min(literalPrice>>4, 15))<<5|min((length*bytePrice-best.gain)>>5, 31))
-	return c.coder.CodeFlag(0, isLiteral)
+	bestResumed := c.measureResumedRepeat(position+length+1, best.Distance)
+	nextLength, nextDistance := c.finder.probeMatch(position+1, length)
+	extraDistanceBits := entropy.CountBits(nextDistance) - entropy.CountBits(int(best.Distance))
+	return c.coder.CodeWeighted(choiceLearningRate, entropy.ToBit(isLiteral),
+		&weights.literalByPrice[min(length, 7)][price],
+		&weights.literalByRepeats[min(bestResumed, 3)][resumed][class],
+		&weights.literalByNext[toIndex(nextLength-length, 5)][toIndex(extraDistanceBits>>1, 6)][class],
+		&weights.literalByBytes[min(length>>1-1, 3)][c.hashBytePair(position+1)],
+		&weights.literalByChoices[c.choices&0o77][class],
+		&weights.literalByEnding[c.describeEnd(position+length)][c.finder.classify(position+2)][class]) == 1
 }
 
-var literalPriceCount = 4
-
-// peekNextMatch returns the length and the distance's bit count of one match at position that may have length bytes.
-func (c *Coder) peekNextMatch(position, length int) (int, int) {
-	f := &c.finder
-	table, offset := 1, max(length-longKeySize, 0)
-	if f.loadLink(1, position+offset)&tagMask != 0 {
-		table, offset = 0, max(length-shortKeySize, 0)
-		if length >= longKeySize || f.loadLink(0, position+offset)&tagMask != 0 {
-			return 0, 0
-		}
-	}
-	source := min(f.followLink(table, position), f.followLink(table, position+offset)-offset)
-	if source < max(position-f.maxDistance, 0) {
-		return 0, 0
-	}
-	return xz.CountCommonPrefix(c.plain[source:], c.plain[position:min(position+length+8, len(c.plain))]), entropy.CountBits(position - source)
-}
+// toIndex limits value to the range from -limit to limit, and shifts that range to start at zero.
+func toIndex(value, limit int) int { return max(min(value, limit), -limit) + limit }
 
 // describeEnd returns a context below 16 for the keys that span the end of a match or follow it.
 func (c *Coder) describeEnd(end int) int {
 	f := &c.finder
-	return f.classify(max(end-3, 0))&1 | f.classify(max(end-7, 0))&2 | f.classify(end-1)<<2
+	return f.isRepeated(shortTable, max(end-3, 0)) | f.isRepeated(longTable, max(end-7, 0))<<1 | f.classify(end-1)<<2
 }
 
-func (c *Coder) codeCandidate(actual xz.Token, candidates []candidate, longest int) (token xz.Token, isListed bool) {
+// codeCandidate codes for each candidate in turn whether it has the token's distance, and then the token's length.
+func (c *Coder) codeCandidate(actual xz.Token, candidates []candidate) (token xz.Token, isListed bool) {
+	weights := &c.weights
 	for index, current := range candidates {
-		length := int(current.Length)
+		length, class, rank := int(current.Length), current.classify(), min(index, 2)
 		end := c.position + length
-		class := quantizeLength(length)<<1 | entropy.ToBit(current.Kind == xz.KindMatch)
-		after := c.measureResumedRepeat(end+1, current.Distance)
-		ending := c.describeEnd(end)
-		rank := min(index, 2)
-		margin, lengthDifference, rivalAfter, rivalClass := 63, 7, 0, 0
+		resumed := c.measureResumedRepeat(end+1, current.Distance)
+		ending, bytePair := c.describeEnd(end), c.hashBytePair(end)
+		// These values, which no rival has, describe the last candidate.
+		margin, extraLength, rivalResumed, rivalClass, comparison := 41, 13, 0, 0, 3
 		if index+1 < len(candidates) {
 			rival := candidates[index+1]
+			rivalEnd := c.position + int(rival.Length)
 			margin = min((current.gain-rival.gain)>>3, 40)
-			lengthDifference = clamp(length-int(rival.Length), 6)
-			rivalAfter = c.measureResumedRepeat(c.position+int(rival.Length)+1, rival.Distance)
-			rivalClass = c.finder.classify(c.position+int(rival.Length))<<1 | entropy.ToBit(rival.Kind == xz.KindMatch)
+			extraLength, comparison = toIndex(end-rivalEnd, 6), toIndex(end-rivalEnd, 1)
+			rivalResumed = c.measureResumedRepeat(rivalEnd+1, rival.Distance)
+			rivalClass = c.finder.classify(rivalEnd)<<1 | entropy.ToBit(rival.Kind == xz.KindMatch)
 		}
-		c.coder.SelectContexts(candidateField,
-			(lengthDifference<<6|margin)<<2|rank,
-			((lengthDifference<<3|after)<<3|rivalAfter)<<1|class&1,
-			((ending<<5|class)<<2|rank)<<1|entropy.ToBit(margin == 63),
-			((lengthDifference<<3|rivalClass)<<2|c.finder.classify(end))<<3|int(current.Kind),
-			c.loadBytePair(end)<<4|lengthDifference&15,
-			(c.choices&0o77<<5|entropy.CountBits(int(current.Distance)))<<2|rank)
-		if !c.coder.CodeFlag(0, actual.Kind == current.Kind && actual.Distance == current.Distance) {
+		isChosen := c.coder.CodeWeighted(choiceLearningRate,
+			entropy.ToBit(actual.Kind == current.Kind && actual.Distance == current.Distance),
+			&weights.candidateByMargin[rank][extraLength][margin],
+			&weights.candidateByRepeats[extraLength][class&1][resumed][rivalResumed],
+			&weights.candidateByEnding[rank][comparison/3][ending][class],
+			&weights.candidateByRival[extraLength][rivalClass][c.finder.classify(end)][current.Kind],
+			&weights.candidateByBytes[comparison][bytePair],
+			&weights.candidateByChoices[rank][c.choices&7][entropy.CountBits(int(current.Distance))])
+		if isChosen == 0 {
 			continue
 		}
-		c.choices = c.choices<<3 | (1 + min(index, 1)<<1 + class&1)
-		if length > xz.MinMatchLength {
-			c.coder.SelectContexts(truncationField, length, ending<<5|class, c.loadBytePair(end), c.choices&0o777, after<<4|ending, c.loadBytePair(end-1))
-			if c.coder.CodeFlag(0, actual.Length != current.Length) {
-				current.Length -= 1 + uint16(min(c.coder.CodeSmallNumber(length-int(actual.Length)-1), length-1-xz.MinMatchLength))
-				c.choices = c.choices&^7 | 5
-			}
+		c.choices = c.choices<<3 | (choiceCandidate + min(index, 1)<<1 + class&1)
+		if length > xz.MinMatchLength && c.coder.CodeWeighted(choiceLearningRate,
+			entropy.ToBit(actual.Length != current.Length),
+			&weights.truncationByLength[length],
+			&weights.truncationByEnding[ending][class],
+			&weights.truncationByRepeat[resumed][ending],
+			&weights.truncationByBytes[0][bytePair],
+			&weights.truncationByBytes[1][c.hashBytePair(end-1)],
+			&weights.truncationByChoices[c.choices&0o777]) == 1 {
+			c.coder.SelectContexts(truncationField, 0, min(length, 64), ending, c.choices&0o77, resumed,
+				int(c.plain[end-2]))
+			excess := 1 + c.coder.CodeSmallNumber(length-int(actual.Length)-1)
+			current.Length -= uint16(min(excess, length-xz.MinMatchLength))
+			c.choices = c.choices&^7 | choiceTruncated
 		}
 		return current.Token, true
 	}
-	c.choices = c.choices<<3 | 6
+	c.choices = c.choices<<3 | choiceUnlisted
 	return token, false
 }
+
+// The values in Coder.choices. A literal is 0, and a candidate has one of four values from choiceCandidate on.
+const (
+	choiceCandidate  = 1
+	choiceTruncated  = 5
+	choiceUnlisted   = 6
+	choiceSpelledOut = 7
+)
 
 // codeUnlistedMatch codes a match's length, and its distance unless a deep search for that length finds it.
 func (c *Coder) codeUnlistedMatch(actual xz.Token, end, longest int) (xz.Token, error) {
 	position := c.position
-	c.coder.SelectContexts(lengthField, 0, longest, c.describeEnd(position+longest), c.loadBytePair(position+longest), c.choices&0o777, (position+longest)&7)
+	c.coder.SelectContexts(lengthField, 0, longest, c.describeEnd(position+longest), int(c.plain[position+longest-1]),
+		c.choices&0o77, (position+longest)&7)
 	length := int(actual.Length)
 	if c.coder.CodeFlag(0, length > longest) {
 		length = longest + 1 + c.coder.CodeSmallNumber(length-longest-1)
@@ -251,10 +286,12 @@ func (c *Coder) codeUnlistedMatch(actual xz.Token, end, longest int) (xz.Token, 
 		return actual, fmt.Errorf("%w: match of length %d at %d", ErrInvalid, length, position)
 	}
 	distance := c.finder.findNearest(position, length)
-	c.coder.SelectContexts(distanceField, 0, quantizeLength(length), entropy.CountBits(int(distance)), clamp(length-longest, 4), c.choices&0o77, 0)
+	c.coder.SelectContexts(distanceField, 0, quantizeLength(length), entropy.CountBits(int(distance)),
+		toIndex(length-longest, 4), c.choices&0o77, 0)
 	if distance == 0 || !c.coder.CodeFlag(0, distance == actual.Distance) {
-		distance = uint32(c.coder.CodeNumber(int(actual.Distance>>3))<<3 | c.coder.CodeTree(240, int(actual.Distance), 3))
-		c.choices |= 7
+		high := c.coder.CodeNumber(int(actual.Distance >> 3))
+		distance = uint32(high<<3 | c.coder.CodeTree(entropy.EndNumberNode, int(actual.Distance), 3))
+		c.choices |= choiceSpelledOut
 	}
 	if distance-1 >= uint32(position) {
 		return actual, fmt.Errorf("%w: match of distance %d at %d", ErrInvalid, distance, position)
@@ -276,8 +313,9 @@ func (c *Coder) codeOverlap(token xz.Token) int {
 	}
 	first := c.pending
 	best, bestPrice, secondPrice := 0, 1<<20, 1<<20
-	for overlap := range min(maxOverlap, overlapLimit) + 1 {
-		price := c.encoder.PriceMatch(first, position-int(c.pending.Length), c.pendingState) + c.encoder.PriceMatch(token, position-overlap, c.history.State)
+	for overlap := range min(maxOverlap, maxPricedOverlap) + 1 {
+		price := c.encoder.PriceMatch(first, position-int(c.pending.Length), c.pendingState)
+		price += c.encoder.PriceMatch(token, position-overlap, c.history.State)
 		if price <= bestPrice {
 			best, bestPrice, secondPrice = overlap, price, bestPrice
 		} else {
@@ -288,11 +326,10 @@ func (c *Coder) codeOverlap(token xz.Token) int {
 	}
 	margin := min((secondPrice-bestPrice)>>1, 20)
 	isNice := entropy.ToBit(c.pending.Length >= niceLength)
-	c.coder.SelectContexts(overlapField, margin<<1|isNice, (min(maxOverlap, 17)<<5|best)<<1|isNice, int(c.pending.Length), c.choices&0o77<<1|min(best, 1), quantizeLength(int(token.Length))<<1|min(best, 1), c.loadBytePair(position)<<1|min(best, 1))
+	c.coder.SelectContexts(overlapField, margin<<1|isNice, (min(maxOverlap, 17)<<5|best)<<1|isNice,
+		int(c.pending.Length), c.choices&0o77<<1|min(best, 1), quantizeLength(int(token.Length))<<1|min(best, 1), position&3)
 	if c.coder.CodeFlag(0, c.overlap == best) {
 		return best
 	}
 	return min(c.coder.CodeSmallNumber(c.overlap), maxOverlap)
 }
-
-var overlapLimit = 16

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math/bits"
+	"unsafe"
 
 	"pkgswarm/internal/delta/arena"
 	"pkgswarm/internal/delta/entropy"
@@ -13,54 +14,62 @@ import (
 const (
 	maxWindowBits = 23
 	minWindowBits = 12
-	// The finder inserts batchSize positions at once, so that their cache misses overlap. It is never more than
-	// lookaheadSize ahead of a search.
-	batchSize     = 256
-	lookaheadSize = 2048
+	// The finder inserts batchSize positions at once. It is never more than lookaheadSize ahead of a search.
+	batchSize     = 32
+	lookaheadSize = 1024
 
 	// A link is (position+1)<<tagBits of the previous key with the same hash. Its low bits are zero if further bits
 	// of the two hashes agree, which almost always means that the keys are equal.
 	tagBits = 6
 	tagMask = 1<<tagBits - 1
 
-	shortKeySize = 4
-	longKeySize  = 8
 	// niceLength is the length at which xz's default preset takes a match without looking further.
 	niceLength = 64
+	// maxSearchDepth bounds the links that findNearest follows.
+	maxSearchDepth = 64
 )
 
-var (
-	maxHeadBits  = 21
-	shortDepth   = 2
-	longDepth    = 4
-	nearestDepth = 64
+// The two hash tables with chains, and the sizes of their keys.
+const (
+	shortTable, shortKeySize = 0, 4
+	longTable, longKeySize   = 1, 8
 )
 
-// finder approximates the results of xz's binary tree match finder with hash chains of 4-byte and 8-byte keys.
-// Its results depend only on the block and the arguments, not on earlier searches.
+// finder approximates the results of xz's binary tree match finder with hash chains. Its results depend only on the
+// block and the arguments, not on earlier searches.
 type finder struct {
 	plain         []byte
 	maxDistance   int
 	insertedCount int
 
-	// The tables of 2-byte and 3-byte keys use xz's hash functions, and so have the same collisions.
-	heads2    [1 << 10]uint32
-	heads3    [1 << 16]uint32
-	nearLinks [lookaheadSize][2]uint32
-	// Index 0 of heads and of a link pair is for short keys, and index 1 for long keys.
+	// Matches of 2 and 3 bytes pay only at short distances. Their tables use xz's hash functions and hold positions
+	// modulo 65536.
+	heads2    [1 << 10]uint16
+	heads3    [1 << 16]uint16
+	nearLinks [lookaheadSize][2]uint16
+
 	heads [2][]uint32
+	// links is a ring buffer with one link per position and table.
 	links [][2]uint32
+
+	// hashes and nearHashes belong to the next batch, whose heads are being prefetched.
+	hashes     [2][batchSize]uint32
+	nearHashes [batchSize]uint16
+	addresses  [3 * batchSize]uintptr
 }
 
 func countWindowBits(size int) int {
 	return min(max(bits.Len(uint(size-1)), minWindowBits), maxWindowBits)
 }
 
+// countHeads returns the size of a table. Data has fewer distinct short keys than long ones.
+func countHeads(table, windowBits int) int { return 1 << (windowBits - 3 + 2*table) }
+
 func (f *finder) allocate(memory *arena.Arena, maxBlockSize int) {
 	windowBits := countWindowBits(maxBlockSize)
 	f.links = arena.Allocate[[2]uint32](memory, 1<<windowBits)
-	for index := range f.heads {
-		f.heads[index] = arena.Allocate[uint32](memory, 1<<min(windowBits, maxHeadBits))
+	for table := range f.heads {
+		f.heads[table] = arena.Allocate[uint32](memory, countHeads(table, windowBits))
 	}
 }
 
@@ -74,48 +83,75 @@ func (f *finder) startBlock(plain []byte, dictionarySize int) {
 	}
 	clear(f.heads2[:])
 	clear(f.heads3[:])
-	for index := range f.heads {
-		f.heads[index] = f.heads[index][:1<<min(windowBits, maxHeadBits)]
-		clear(f.heads[index])
+	for table := range f.heads {
+		f.heads[table] = f.heads[table][:countHeads(table, windowBits)]
+		clear(f.heads[table])
 	}
+	f.hashBatch(0)
 }
 
-// insertBatch links the next positions to their predecessors.
+// loadKeys returns the bytes of the keys of the batch at start. Zeros follow the end of the block.
+func (f *finder) loadKeys(start int) *[batchSize + longKeySize]byte {
+	if start+batchSize+longKeySize <= len(f.plain) {
+		return (*[batchSize + longKeySize]byte)(f.plain[start:])
+	}
+	var padded [batchSize + longKeySize]byte
+	copy(padded[:], f.plain[min(start, len(f.plain)):])
+	return &padded
+}
+
+func locateElement[Element any](elements []Element, index uint32) uintptr {
+	return uintptr(unsafe.Pointer(unsafe.SliceData(elements))) + uintptr(index)*unsafe.Sizeof(elements[0])
+}
+
+// hashBatch computes the hashes of the batch at start, and prefetches their heads.
+func (f *finder) hashBatch(start int) {
+	keys, crcTable := f.loadKeys(start), crc32.IEEETable
+	shortHeads, longHeads := f.heads[shortTable], f.heads[longTable]
+	shortMask, longMask := uint32(len(shortHeads)<<tagBits-1), uint32(len(longHeads)<<tagBits-1)
+	for index := range batchSize {
+		key := binary.LittleEndian.Uint64(keys[index:])
+		shortHash := uint32(uint64(uint32(key))*0x9e3779b185ebca87>>36) & shortMask
+		longHash := uint32((key^key>>32)*0x9e3779b185ebca87>>36) & longMask
+		nearHash := uint16(crcTable[byte(key)]) ^ uint16(key>>8)
+		f.hashes[shortTable][index], f.hashes[longTable][index], f.nearHashes[index] = shortHash, longHash, nearHash
+		f.addresses[index] = locateElement(longHeads, longHash>>tagBits)
+		f.addresses[batchSize+index] = locateElement(shortHeads, shortHash>>tagBits)
+		f.addresses[2*batchSize+index] = locateElement(f.heads3[:], uint32(nearHash))
+	}
+	prefetchMemory(f.addresses[:])
+}
+
+// insertBatch links the next positions to their predecessors, and prefetches the bytes that a search compares there.
 func (f *finder) insertBatch() {
 	start := f.insertedCount
 	f.insertedCount += batchSize
-	links := f.links[start&(len(f.links)-1):][:batchSize]
-	nearLinks := f.nearLinks[start%lookaheadSize:][:batchSize]
-	count := max(min(batchSize, len(f.plain)-longKeySize+1-start), 0)
-	clear(links[count:])
-	clear(nearLinks[count:])
-	plain := f.plain[start:]
-	crcTable := crc32.IEEETable
-	for index := range nearLinks[:count] {
-		key := binary.LittleEndian.Uint32(plain[index : index+4])
-		hash := crcTable[byte(key)] ^ key>>8
-		head2, head3 := &f.heads2[hash&0x3ff], &f.heads3[hash&0xffff]
+	nearLinks := (*[batchSize][2]uint16)(f.nearLinks[start%lookaheadSize:])
+	for index, hash := range &f.nearHashes {
+		head2, head3 := &f.heads2[hash&0x3ff], &f.heads3[hash]
 		nearLinks[index][0], nearLinks[index][1] = *head2, *head3
-		*head2, *head3 = uint32(start+index+1), uint32(start+index+1)
+		*head2, *head3 = uint16(start+index), uint16(start+index)
 	}
-	insertKeys(links[:count], 0, f.heads[0], plain, start, 0x9e3779b1<<32)
-	insertKeys(links[:count], 1, f.heads[1], plain, start, 0x9e3779b185ebca87)
-}
-
-func insertKeys(links [][2]uint32, table int, heads []uint32, plain []byte, start int, multiplier uint64) {
-	shift := 64 - tagBits - bits.TrailingZeros(uint(len(heads)))
-	entry := uint32(start) << tagBits
-	for index := range links {
-		hash := binary.LittleEndian.Uint64(plain[index:index+8]) * multiplier >> (shift & 63)
-		head, tag := &heads[hash>>tagBits], uint32(hash&tagMask)
-		entry += 1 << tagBits
-		links[index][table&1] = *head ^ tag
-		*head = entry | tag
+	plain, links := f.plain, (*[batchSize][2]uint32)(f.links[start&(len(f.links)-1):])
+	for table, heads := range &f.heads {
+		entry := uint32(start) << tagBits
+		for index, hash := range &f.hashes[table] {
+			head, tag := &heads[hash>>tagBits], hash&tagMask
+			link := *head ^ tag
+			entry += 1 << tagBits
+			links[index][table], *head = link, entry|tag
+			if link&tagMask != 0 {
+				link = entry // No search reads the source of a collision.
+			}
+			f.addresses[index] = locateElement(plain, link>>tagBits)
+		}
+		prefetchMemory(f.addresses[:batchSize])
 	}
+	f.hashBatch(f.insertedCount)
 }
 
 func (f *finder) insertAhead(position int) {
-	for f.insertedCount < min(position+2*xz.MaxMatchLength, len(f.plain)) {
+	for f.insertedCount < min(position+xz.MaxMatchLength+2, len(f.plain)) {
 		f.insertBatch()
 	}
 }
@@ -129,14 +165,15 @@ func (f *finder) followLink(table, position int) int {
 	return int(f.loadLink(table, position)>>tagBits) - 1
 }
 
-// appendMatches appends matches at position of increasing length, up to limit, each the nearest that was found.
+// appendMatches appends matches at position that are longer than bestLength, in increasing length up to limit. It
+// follows only the first link of each key, whose source has been prefetched.
 func (f *finder) appendMatches(matches []candidate, position, limit, bestLength int) []candidate {
 	plain := f.plain
 	data := plain[position : position+limit]
 	lowest := max(position-f.maxDistance, 0)
 	enough := min(limit, niceLength)
 	try := func(source int) bool {
-		if plain[source+bestLength] != data[bestLength] {
+		if source < lowest || plain[source+bestLength] != data[bestLength] {
 			return false
 		}
 		length := xz.CountCommonPrefix(plain[source:], data)
@@ -144,36 +181,25 @@ func (f *finder) appendMatches(matches []candidate, position, limit, bestLength 
 			return false
 		}
 		bestLength = length
-		matches = append(matches, candidate{Token: xz.Token{Kind: xz.KindMatch, Length: uint16(length), Distance: uint32(position - source)}})
+		token := xz.Token{Kind: xz.KindMatch, Length: uint16(length), Distance: uint32(position - source)}
+		matches = append(matches, candidate{Token: token})
 		return true
 	}
 	for index, link := range f.nearLinks[position%lookaheadSize] {
-		if int(link) > lowest && bestLength < min(enough, index+2) {
-			try(int(link) - 1)
+		if bestLength < min(enough, index+2) {
+			try(position - 1 - int(uint16(position-1)-link))
 		}
 	}
-	source := position
-	for depth := 0; depth < shortDepth && bestLength < min(enough, longKeySize-1); depth++ {
-		// A longer match also contains the key that ends one byte after the best match. Either chain may skip ahead.
-		offset := max(bestLength+1-shortKeySize, 0)
-		source = min(f.followLink(0, source), f.followLink(0, position+offset)-offset)
-		if source < lowest {
-			return matches
+	for table, keySize := range [2]int{shortKeySize, longKeySize} {
+		first := f.followLink(table, position)
+		for bestLength < enough && (table == longTable || bestLength < longKeySize-1) {
+			// A longer match also contains the key that ends one byte after the best match.
+			offset := max(bestLength+1-keySize, 0)
+			link := f.loadLink(table, position+offset)
+			if link&tagMask != 0 || !try(min(first, int(link>>tagBits)-1-offset)) {
+				break
+			}
 		}
-		try(source)
-	}
-	source = position
-	offset := 0
-	for depth := 0; depth < longDepth && bestLength < enough; depth++ {
-		source = f.followLink(1, source+offset) - offset
-		lastOffset := max(bestLength+1-longKeySize, 0)
-		if other := f.followLink(1, position+lastOffset) - lastOffset; other < source {
-			source, offset = other, lastOffset
-		}
-		if source < lowest {
-			break
-		}
-		try(source)
 	}
 	return matches
 }
@@ -181,9 +207,9 @@ func (f *finder) appendMatches(matches []candidate, position, limit, bestLength 
 // findNearest returns the distance of the nearest match of length bytes at position, or zero. It follows the chain of
 // the key within the match whose previous occurrence is farthest, because that key is probably the rarest.
 func (f *finder) findNearest(position, length int) uint32 {
-	table, keySize := 0, shortKeySize
+	table, keySize := shortTable, shortKeySize
 	if length >= longKeySize {
-		table, keySize = 1, longKeySize
+		table, keySize = longTable, longKeySize
 	}
 	source, offset := f.followLink(table, position), 0
 	for keyOffset := 1; keyOffset+keySize <= length; keyOffset++ {
@@ -192,7 +218,7 @@ func (f *finder) findNearest(position, length int) uint32 {
 		}
 	}
 	data := f.plain[position : position+length]
-	for depth := 0; depth < nearestDepth && source >= max(position-f.maxDistance, 0); depth++ {
+	for depth := 0; depth < maxSearchDepth && source >= max(position-f.maxDistance, 0); depth++ {
 		if xz.CountCommonPrefix(f.plain[source:], data) == length {
 			return uint32(position - source)
 		}
@@ -201,11 +227,30 @@ func (f *finder) findNearest(position, length int) uint32 {
 	return 0
 }
 
-// classify returns 2 if the long key at position has occurred before, 1 if only the short one has, and otherwise 0.
-// It reads only links, which are in the cache.
+// isRepeated returns 1 if the table's key at position has occurred before, and otherwise 0.
+func (f *finder) isRepeated(table, position int) int {
+	return entropy.ToBit(f.loadLink(table, position)&tagMask == 0)
+}
+
+// classify returns a context below 4 for the keys at position. It reads only links, which are in the cache.
 func (f *finder) classify(position int) int {
-	if position >= len(f.plain) {
-		return 0
+	position = min(position, len(f.plain)-1)
+	return f.isRepeated(longTable, position)<<1 | f.isRepeated(shortTable, position)
+}
+
+// probeMatch returns the length and the distance of one match at position that may have minLength bytes, or zeros.
+func (f *finder) probeMatch(position, minLength int) (length, distance int) {
+	table, offset := longTable, max(minLength-longKeySize, 0)
+	if f.isRepeated(table, position+offset) == 0 {
+		table, offset = shortTable, max(minLength-shortKeySize, 0)
+		if minLength >= longKeySize || f.isRepeated(table, position+offset) == 0 {
+			return 0, 0
+		}
 	}
-	return entropy.ToBit(f.loadLink(0, position)&tagMask == 0) + 2*entropy.ToBit(f.loadLink(1, position)&tagMask == 0)
+	source := min(f.followLink(table, position), f.followLink(table, position+offset)-offset)
+	if source < max(position-f.maxDistance, 0) {
+		return 0, 0
+	}
+	data := f.plain[position:min(position+minLength+8, len(f.plain))]
+	return xz.CountCommonPrefix(f.plain[source:], data), position - source
 }

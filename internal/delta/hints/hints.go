@@ -1,4 +1,4 @@
-// Package hints codes the LZMA tokens of an xz block given its uncompressed content, and compresses the block with them.
+// Package hints codes the LZMA tokens of an xz block given its uncompressed content, and compresses the block.
 //
 // Most of xz's time goes into finding matches and choosing among them. Here a shallow search lists the likely tokens
 // at each position, and the hints say which one xz chose, or spell out a token that the search missed. The hints do
@@ -52,6 +52,7 @@ type Coder struct {
 	// choices holds the last choices among candidates, three bits each.
 	choices    int
 	candidates [16]candidate
+	weights    choiceWeights
 }
 
 // NewCoder returns a coder for blocks of up to maxBlockSize bytes, which encodes if coder does. It is valid until
@@ -128,7 +129,8 @@ func (c *Coder) codeChunk(chunk xz.Chunk) error {
 		case length < xz.MinMatchLength || distance > uint32(c.position):
 			err = fmt.Errorf("%w: match of length %d and distance %d at %d", ErrInvalid, length, distance, c.position)
 		default:
-			c.appendMatch(xz.Token{Kind: c.codeKind(c.takeToken().Kind, distance), Length: uint16(length), Distance: distance})
+			kind := c.codeKind(c.takeToken().Kind, distance)
+			c.appendMatch(xz.Token{Kind: kind, Length: uint16(length), Distance: distance})
 			c.flushPending()
 		}
 		if err != nil {
@@ -158,7 +160,8 @@ func (c *Coder) codeUnknownTokens(end int, isSparse bool) error {
 				count++
 			}
 			c.finder.insertAhead(c.position)
-			c.coder.SelectContexts(chunkField, 0, countBits&31, countBits&1023, c.finder.classify(c.position), int(c.plain[c.position]), c.finder.classify(c.position+1))
+			c.coder.SelectContexts(chunkField, 0, countBits&31, countBits&1023, c.finder.classify(c.position),
+				int(c.plain[c.position]), c.finder.classify(c.position+1))
 			count = min(c.coder.CodeNumber(count), end-c.position)
 			countBits = countBits<<5 | entropy.CountBits(count)
 			c.codeLiterals(count)
@@ -184,10 +187,12 @@ func (c *Coder) codeLiterals(count int) {
 		if value := c.plain[c.position]; c.position > 0 && value == c.plain[c.position-int(distance)] {
 			shortRepeat := xz.Token{Kind: xz.KindShortRepeat, Length: 1, Distance: distance}
 			state := int(c.history.State)
-			saving := c.encoder.PriceLiteral(c.position, &c.history) - c.encoder.PriceMatch(shortRepeat, c.position, c.history.State)
+			saving := c.encoder.PriceLiteral(c.position, &c.history)
+			saving -= c.encoder.PriceMatch(shortRepeat, c.position, c.history.State)
 			resumed := c.measureResumedRepeat(c.position+1, distance)
-			c.coder.SelectContexts(shortRepeatField, clamp(saving>>2, 24), clamp(saving>>3, 12)<<4|state, resumed<<4|state,
-				c.choices&0o777, int(value), clamp(saving>>4, 6)<<4|resumed)
+			c.coder.SelectContexts(shortRepeatField, toIndex(saving>>2, 24), toIndex(saving>>3, 12)<<4|state,
+				resumed<<4|state,
+				c.choices&0o777, int(value), toIndex(saving>>4, 6)<<4|resumed)
 			if c.coder.CodeFlag(0, actual.Kind == xz.KindShortRepeat) {
 				token = shortRepeat
 			}
@@ -226,6 +231,3 @@ func (c *Coder) flushPending() {
 		c.pending.Length = 0
 	}
 }
-
-// clamp limits value to the range from -limit to limit.
-func clamp(value, limit int) int { return max(min(value, limit), -limit) }

@@ -12,11 +12,10 @@ import (
 
 var (
 	skipField       = entropy.Field{ID: 12, LearningRate: 50}
-	isEditedField   = entropy.Field{ID: 13, LearningRate: 150}
-	predictionField = entropy.Field{ID: 14, LearningRate: 150}
+	isEditedField   = entropy.Field{ID: 13, LearningRate: 220}
+	predictionField = entropy.Field{ID: 14, LearningRate: 200}
 	residualField   = entropy.Field{ID: 15, LearningRate: 100}
 	editedByteField = entropy.Field{ID: 16, LearningRate: 250}
-	scoreStep       = 24
 )
 
 const (
@@ -26,7 +25,10 @@ const (
 	mappedRegionBits = 7
 	coarseRegionBits = 13
 
-	predictionCount = 6
+	// A pattern remains a candidate while at least one in scoreStep of its occurrences is edited.
+	scoreStep = 8
+	// maxResidualBits separates a moved address from bytes that were replaced.
+	maxResidualBits = 26
 )
 
 // displacement tells how far the addresses of one region have moved.
@@ -43,7 +45,8 @@ type editModel struct {
 	scores *[1 << 16]uint8
 	// skip counts copied bytes: in the encoder those since the last unexpected edit, negated, and in the decoder those
 	// before the next one.
-	skip     int
+	skip int
+	// skipBits holds the bit lengths of the last skips, five bits each.
 	skipBits int
 
 	// displacements is a direct-mapped cache. salt separates the keys of different targets.
@@ -62,7 +65,9 @@ func newEditModel(memory *arena.Arena, totalTargetSize int) editModel {
 	return editModel{scores: new([1 << 16]uint8), displacements: arena.Allocate[displacement](memory, count)}
 }
 
-// The key spaces of displacements.
+// The key spaces of displacements. The first three are regions of the base to which a relative address points: fine
+// and coarse ones learned from edits, and mapped ones known from the copies. The last two are keyed by the word itself,
+// and by the word without its lowest byte.
 const (
 	fineSpace = iota
 	mappedSpace
@@ -100,7 +105,8 @@ func (m *editModel) startTarget(copies []Copy) {
 
 func (c *Coder) codeSkip() {
 	model := &c.edits
-	c.skips.SelectContexts(skipField, 0, 0, model.skipBits&31, model.skipBits&0x3de, model.skipBits>>5&31, model.skipBits&0x739c)
+	c.skips.SelectContexts(skipField, 0, 0, model.skipBits&31, model.skipBits&0x3de, model.skipBits>>5&31,
+		model.skipBits&0x739c)
 	model.skip = c.skips.CodeNumber(-model.skip)
 	model.skipBits = model.skipBits<<5 | entropy.CountBits(model.skip)
 	if !c.skips.IsDecoder() {
@@ -176,7 +182,7 @@ func (c *Coder) codeCandidate(current Copy, position int) int {
 
 	fine := model.findSlot(fineSpace, address>>fineRegionBits)
 	mapped := model.findSlot(mappedSpace, (address+1<<(mappedRegionBits-1))>>mappedRegionBits)
-	predictions := [predictionCount + 1]int32{
+	predictions := [...]int32{
 		fine.predictChange(shift), value.predictChange(0), mapped.predictChange(shift), coarse.predictChange(shift),
 		absolute.predictChange(0), model.recentChanges[0], model.recentChanges[1],
 	}
@@ -229,11 +235,13 @@ func (c *Coder) codeChange(position, end int, predictions []int32, pattern, hits
 		}
 		reference := findNearest(predictions, change)
 		residual := change - predictions[reference]
-		isWord := (word^(word+uint32(change))) > 0xff && (countMagnitudeBits(residual) <= wordBits || c.output[position-1]&0xfe == 0xe8)
+		isWord := (word^(word+uint32(change))) > 0xff && countMagnitudeBits(residual) <= maxResidualBits
 		if c.main.CodeFlag(7, isWord) {
 			reference = min(c.main.CodeTree(8, reference, 3), len(predictions)-1)
-			c.main.SelectContexts(residualField, 0, reference, pattern, outcomes&0xff, hits, countMagnitudeBits(predictions[reference]))
-			residual = c.main.CodeSigned(residual>>4)<<4 | int32(c.main.CodeTree(240, int(residual), 4))
+			c.main.SelectContexts(residualField, 0, reference, pattern, outcomes&0xff, hits,
+				countMagnitudeBits(predictions[reference]))
+			high := c.main.CodeSigned(residual >> 4)
+			residual = high<<4 | int32(c.main.CodeTree(entropy.EndNumberNode, int(residual), 4))
 			binary.LittleEndian.PutUint32(c.output[position:], word+uint32(predictions[reference]+residual))
 			model.outcomes |= 1
 			return wordSize
@@ -249,5 +257,3 @@ func (c *Coder) codeChange(position, end int, predictions []int32, pattern, hits
 	c.output[position] += bits.RotateLeft8(uint8(prefix), 4)
 	return 1
 }
-
-var wordBits = 20

@@ -9,11 +9,11 @@ import (
 )
 
 var (
-	tokenKindField   = entropy.Field{ID: 6, LearningRate: 60}
-	literalField     = entropy.Field{ID: 7, LearningRate: 150}
-	matchLengthField = entropy.Field{ID: 8, LearningRate: 60}
-	distanceField    = entropy.Field{ID: 9, LearningRate: 40}
-	alignmentField   = entropy.Field{ID: 10, LearningRate: 40}
+	tokenKindField   = entropy.Field{ID: 6, LearningRate: 100}
+	literalField     = entropy.Field{ID: 7, LearningRate: 180}
+	matchLengthField = entropy.Field{ID: 8, LearningRate: 100}
+	distanceField    = entropy.Field{ID: 9, LearningRate: 60}
+	alignmentField   = entropy.Field{ID: 10, LearningRate: 60}
 )
 
 const (
@@ -35,7 +35,10 @@ type gapModel struct {
 func (c *Coder) peekToken(remaining int) xz.Token {
 	token := c.tokens[0]
 	if token.Length > 1 {
-		token.Kind = xz.KindRepeat + xz.Kind(slices.Index(c.gaps.history.Distances[:], token.Distance))
+		token.Kind = xz.KindMatch
+		if index := slices.Index(c.gaps.history.Distances[:], token.Distance); index >= 0 {
+			token.Kind = xz.KindRepeat + xz.Kind(index)
+		}
 		return token
 	}
 	count, cost := 0, 0
@@ -86,8 +89,10 @@ func (c *Coder) codeGap(position, end int) error {
 		default:
 			token.Kind = kind
 			length, distance = c.codeMatch(token, position, end, previous)
-			if length < xz.MinMatchLength || length > min(end-position, xz.MaxMatchLength) || distance-1 >= uint32(position) {
-				return fmt.Errorf("%w: match of length %d and distance %d at %d", ErrInvalid, length, distance, position)
+			maxLength := min(end-position, xz.MaxMatchLength)
+			if length < xz.MinMatchLength || length > maxLength || distance-1 >= uint32(position) {
+				return fmt.Errorf("%w: match of length %d and distance %d at %d",
+					ErrInvalid, length, distance, position)
 			}
 			for source, target := position-int(distance), position; target < position+length; {
 				target += copy(c.output[target:position+length], c.output[source:target])

@@ -14,12 +14,9 @@ const (
 	longKeySize  = 32
 	// maxSampleCount bounds each hash table at 384 MiB. A larger base is sampled at a larger stride.
 	maxSampleCount = 1<<26 - 1
-)
-
-var (
-	searchDepth = 6
+	searchDepth    = 6
 	// A new alignment must match minGain more bytes than the current one, up to lookaheadSize after the exact match.
-	minGain       = 8
+	minGain       = 10
 	lookaheadSize = 48
 )
 

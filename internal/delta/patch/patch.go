@@ -148,7 +148,8 @@ func (c *Coder) codeCopies(copies []Copy) error {
 	for copyIndex, next := range copies {
 		shift := next.Source - next.Position
 		index := findNearest(recentShifts[:], shift)
-		c.main.SelectContexts(shiftIndexField, 0, indexes&7, indexes&0o777, lengthBits, changeBits<<3|indexes&7, gapBits)
+		c.main.SelectContexts(shiftIndexField, 0, indexes&7, indexes&0o777, lengthBits, changeBits<<3|indexes&7,
+			gapBits)
 		index = c.main.CodeTree(0, index, 3)
 		indexes = indexes<<3&0o7770 | index
 
@@ -167,10 +168,12 @@ func (c *Coder) codeCopies(copies []Copy) error {
 		copy(recentShifts[1:], recentShifts[:index])
 		recentShifts[0] = shift
 
-		c.main.SelectContexts(gapLengthField, 0, gapBits, lengthBits, changeBits<<3|indexes&7, indexes&0o777, changeBits)
+		c.main.SelectContexts(gapLengthField, 0, gapBits, lengthBits, changeBits<<3|indexes&7, indexes&0o777,
+			changeBits)
 		gap := c.main.CodeNumber(int(next.Position) - position)
 		gapBits = entropy.CountBits(gap)
-		c.main.SelectContexts(copyLengthField, 0, gapBits, lengthBits, changeBits<<3|indexes&7, indexes&0o777, changeBits)
+		c.main.SelectContexts(copyLengthField, 0, gapBits, lengthBits, changeBits<<3|indexes&7, indexes&0o777,
+			changeBits)
 		length := c.main.CodeNumber(int(next.Length))
 		lengthBits = entropy.CountBits(length)
 

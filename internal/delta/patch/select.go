@@ -1,6 +1,7 @@
 package patch
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -9,16 +10,22 @@ import (
 )
 
 // Estimated sizes, in the unit of [xz.Token.Cost].
-var (
-	copyStartCost   = 30 * xz.CostPerBit
-	gapStartCost    = 10 * xz.CostPerBit
-	editCost        = 6 * xz.CostPerBit
-	editedByteCost  = 3 * xz.CostPerBit
-	matchHintCost   = 2 * xz.CostPerBit
-	repeatExtraCost = 3 * xz.CostPerBit // The patch may not have the distance in its own history.
+const (
+	copyStartCost = 42 * xz.CostPerBit
+	gapStartCost  = 8 * xz.CostPerBit
+	// An edit is predictable if it changes a word by the same amount as a recent one.
+	predictableEditCost = 4 * xz.CostPerBit
+	editCost            = 11 * xz.CostPerBit
+	editedByteCost      = 6 * xz.CostPerBit
+	matchHintCost       = 2 * xz.CostPerBit
+	// distanceBitCost applies to a repeat whose distance has not occurred within the gap.
+	distanceBitCost = 4
 )
 
-const infiniteCost = math.MaxInt64 / 2
+const (
+	infiniteCost     = math.MaxInt64 / 2
+	recentChangeBits = 12
+)
 
 // The states of the search. Alignment i has state i%gapState, while it is the current one or next to it.
 const (
@@ -36,6 +43,7 @@ func SelectCopies(base, target []byte, tokens []xz.Token, alignments []Copy) (co
 	// Bit s of a step tells that state s was entered from the best state, which the upper bits hold.
 	steps := make([]uint8, len(tokens))
 	costs := [stateCount]int64{infiniteCost, infiniteCost, infiniteCost, 0}
+	estimator := costEstimator{base: base, target: target, recentChanges: make([]uint32, 1<<recentChangeBits)}
 	var totalCost int64
 	position, current, bestState := 0, 0, gapState
 	for tokenIndex, token := range tokens {
@@ -52,36 +60,77 @@ func SelectCopies(base, target []byte, tokens []xz.Token, alignments []Copy) (co
 			}
 			costs[state] += tokenCost
 		}
-		gapCost := int64(int(token.Cost) + repeatExtraCost*entropy.ToBit(token.Kind >= xz.KindRepeat))
-		totalCost += gapCost
-		advance(gapState, gapStartCost, gapCost)
+		totalCost += int64(token.Cost)
+		advance(gapState, gapStartCost, int64(token.Cost))
+		costs[gapState] += estimator.estimateRepeatCost(token, step&(1<<gapState) != 0)
 		for index := max(current-1, 0); index < min(current+2, len(alignments)); index++ {
-			advance(index%gapState, copyStartCost, estimateCopyCost(base, target, position, token, alignments[index]))
+			state := index % gapState
+			advance(state, copyStartCost, estimator.estimateCopyCost(position, token, alignments[index], state))
 		}
 		steps[tokenIndex] = step
 		bestState = slices.Index(costs[:], slices.Min(costs[:]))
 		position += int(token.Length)
 	}
-	return traceCopies(tokens, alignments, steps, bestState, position), int((totalCost - costs[bestState]) / (8 * xz.CostPerBit))
+	savedSize = int((totalCost - costs[bestState]) / (8 * xz.CostPerBit))
+	return traceCopies(tokens, alignments, steps, bestState, position), savedSize
 }
 
-func estimateCopyCost(base, target []byte, position int, token xz.Token, alignment Copy) int64 {
-	source, length := position+alignment.shift(), int(token.Length)
-	if source < 0 || source+length > len(base) || position < copyMargin || position+length > len(target)-copyMargin {
+// costEstimator approximates the patch's models.
+type costEstimator struct {
+	base, target []byte
+	gapHistory   xz.History
+	// recentChanges is a hash set of the amounts by which edits change words, absolute and relative to the alignment.
+	recentChanges []uint32
+	// editEnds holds the end of the last edited word in each state.
+	editEnds [gapState]int
+}
+
+// estimateRepeatCost returns what token costs in a gap in addition to its cost in the xz stream.
+func (e *costEstimator) estimateRepeatCost(token xz.Token, startsGap bool) int64 {
+	if startsGap {
+		e.gapHistory = xz.History{}
+	}
+	if token.Length == 1 || slices.Contains(e.gapHistory.Distances[:], token.Distance) {
+		return 0
+	}
+	e.gapHistory.Update(xz.KindMatch, token.Distance)
+	return int64(entropy.ToBit(token.Kind != xz.KindMatch) * distanceBitCost * entropy.CountBits(int(token.Distance)))
+}
+
+// recordChange adds change to the recent ones, and reports whether it was among them.
+func (e *costEstimator) recordChange(change uint32) bool {
+	entry := &e.recentChanges[change*0x9e3779b1>>(32-recentChangeBits)]
+	isRecent := *entry == change
+	*entry = change
+	return isRecent
+}
+
+func (e *costEstimator) estimateCopyCost(position int, token xz.Token, alignment Copy, state int) int64 {
+	shift, end := alignment.shift(), position+int(token.Length)
+	if position+shift < 0 || end+shift > len(e.base) || position < copyMargin || end > len(e.target)-copyMargin {
 		return infiniteCost
 	}
-	cost := matchHintCost * entropy.ToBit(length > 1)
-	base, target = base[source:][:length], target[position:][:length]
-	editEnd := 0
-	for offset := xz.CountCommonPrefix(base, target); offset < length; offset++ {
-		if base[offset] == target[offset] {
-			continue
+	cost := matchHintCost * entropy.ToBit(token.Length > 1)
+	// Beyond this cost, it is cheaper to interrupt the copy for the token.
+	maxCost := 2 * (copyStartCost + gapStartCost + int(token.Cost))
+	for position = max(position, e.editEnds[state]); position < end && cost < maxCost; position += wordSize {
+		position += xz.CountCommonPrefix(e.base[position+shift:], e.target[position:end])
+		if position == end {
+			break
 		}
-		cost += editedByteCost
-		if offset >= editEnd {
+		var padded [wordSize]byte
+		copy(padded[:], e.base[position+shift:])
+		oldWord, newWord := binary.LittleEndian.Uint32(padded[:]), binary.LittleEndian.Uint32(e.target[position:])
+		isAbsolute, isRelative := e.recordChange(newWord-oldWord), e.recordChange(^(newWord - oldWord - uint32(shift)))
+		if isAbsolute || isRelative {
+			cost += predictableEditCost
+		} else {
 			cost += editCost
-			editEnd = offset + wordSize
+			for difference := oldWord ^ newWord; difference != 0; difference >>= 8 {
+				cost += editedByteCost * entropy.ToBit(byte(difference) != 0)
+			}
 		}
+		e.editEnds[state] = position + wordSize
 	}
 	return int64(cost)
 }

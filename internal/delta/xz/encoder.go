@@ -23,6 +23,9 @@ type Encoder struct {
 	position int
 	chunk    Chunk
 
+	prices     priceTables
+	matchCount uint
+
 	// A queue entry is probability<<1 | bit. The probability of a direct bit is zero.
 	queue       [queueSize]uint16
 	queueLength uint
@@ -45,6 +48,7 @@ func (e *Encoder) StartBlock(plain []byte) {
 func (e *Encoder) StartChunk(chunk Chunk) {
 	e.startChunk(chunk)
 	e.chunk = chunk
+	e.updatePrices()
 	e.low, e.width, e.queueLength = 0, math.MaxUint32, 0
 	e.digits[0], e.digitCount = 0, 1
 }
@@ -94,6 +98,10 @@ func (e *Encoder) Encode(token Token) {
 		e.queueBit(&e.isRep[state], 0)
 		e.queueMatchLength(&e.matchLength, token.Length, positionState)
 		e.queueDistance(token)
+		e.matchCount++
+		if e.matchCount%priceInterval == 0 {
+			e.updatePrices()
+		}
 	case KindShortRepeat:
 		e.queueBit(&e.isMatch[state][positionState], 1)
 		e.queueBit(&e.isRep[state], 1)
@@ -206,10 +214,11 @@ func (e *Encoder) drainQueue() {
 		}
 		// The digit is stored in every iteration, and kept only if the range is too narrow.
 		e.digits[uint16(digitCount)] = uint16(low >> 24)
-		narrowMask := uint64((int64(width) - minRange) >> 63)
-		digitCount -= int(narrowMask)
-		low = low &^ (narrowMask << 24) << (narrowMask & 8)
-		width <<= narrowMask & 8
+		shiftedLow, shiftedWidth := uint64(uint32(low)<<8), width<<8
+		digitCount += int((uint64(width) - minRange) >> 63)
+		if width < minRange {
+			low, width = shiftedLow, shiftedWidth
+		}
 	}
 	e.low, e.width, e.digitCount, e.queueLength = low, width, digitCount, 0
 }

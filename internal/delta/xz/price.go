@@ -46,22 +46,55 @@ func (e *Encoder) PriceLiteral(position int, history *History) int {
 	return price
 }
 
+// priceInterval is the number of matches after which the encoder recomputes its priceTables.
+const priceInterval = 256
+
+// priceTables caches the prices of the frequent symbols.
+type priceTables struct {
+	// lengths is indexed by 1 for a repeat or 0, the position state and the length.
+	lengths [2][16][16]uint16
+	slots   [4][64]uint16
+	// align is indexed by the reversed bits.
+	align [1 << alignBits]uint16
+}
+
+func fillTreePrices(prices []uint16, tree []probability, basePrice int) {
+	var nodePrices [128]uint16
+	nodePrices[1] = uint16(basePrice)
+	for node := 1; node < len(tree); node++ {
+		nodePrices[2*node] = nodePrices[node] + uint16(tree[node].price(0))
+		nodePrices[2*node+1] = nodePrices[node] + uint16(tree[node].price(1))
+	}
+	copy(prices, nodePrices[len(tree):])
+}
+
+func (e *Encoder) updatePrices() {
+	for index, lengths := range []*lengthModel{&e.matchLength, &e.repeatLength} {
+		for positionState := range e.positionMask + 1 {
+			prices := &e.prices.lengths[index][positionState]
+			fillTreePrices(prices[:8], lengths.low[positionState][:], lengths.isMiddle.price(0))
+			middlePrice := lengths.isMiddle.price(1) + lengths.isHigh.price(0)
+			fillTreePrices(prices[8:], lengths.middle[positionState][:], middlePrice)
+		}
+	}
+	for index := range e.slots {
+		fillTreePrices(e.prices.slots[index][:], e.slots[index][:], 0)
+	}
+	fillTreePrices(e.prices.align[:], e.align[:], 0)
+}
+
 // PriceMatch returns the price of token, which is not a literal, at position and in state.
 func (e *Encoder) PriceMatch(token Token, position int, state uint32) int {
 	state &= 15
 	positionState := position & e.positionMask & 15
 	price := e.isMatch[state][positionState].price(1)
-	lengths := &e.repeatLength
 	switch token.Kind {
 	case KindMatch:
-		lengths = &e.matchLength
 		slot, footer, footerBits := splitDistance(token.Distance)
-		price += e.isRep[state].price(0) + priceTree(e.slots[min(token.Length-MinMatchLength, 3)][:], slot)
-		reversed := uint32(bits.Reverse8(uint8(footer)))
-		if slot < firstDirectSlot {
-			price += priceTree(e.footers[slot][:1<<footerBits], reversed>>(8-footerBits))
-		} else {
-			price += (footerBits-alignBits)*PricePerBit + priceTree(e.align[:], reversed>>(8-alignBits))
+		price += e.isRep[state].price(0) + int(e.prices.slots[min(token.Length-MinMatchLength, 3)][slot&63])
+		price += footerBits * PricePerBit
+		if slot >= firstDirectSlot {
+			price += int(e.prices.align[bits.Reverse8(uint8(footer))>>(8-alignBits)]) - alignBits*PricePerBit
 		}
 	case KindShortRepeat:
 		return price + e.isRep[state].price(1) + e.isRepG0[state].price(0) + e.isRep0Long[state][positionState].price(0)
@@ -73,13 +106,13 @@ func (e *Encoder) PriceMatch(token Token, position int, state uint32) int {
 		price += e.isRep[state].price(1) + e.isRepG0[state].price(1) + e.isRepG1[state].price(1)
 		price += e.isRepG2[state].price(uint32(token.Kind-KindRepeat) & 1)
 	}
-	switch value := uint32(token.Length - MinMatchLength); {
-	case value < 8:
-		return price + lengths.isMiddle.price(0) + priceTree(lengths.low[positionState][:], value)
-	case value < 16:
-		price += lengths.isHigh.price(0) + priceTree(lengths.middle[positionState][:], value-8)
-	default:
-		price += lengths.isHigh.price(1) + priceTree(lengths.high[:], value-16)
+	value := uint32(token.Length - MinMatchLength)
+	if value < 16 {
+		return price + int(e.prices.lengths[min(token.Kind-KindMatch, 1)][positionState][value])
 	}
-	return price + lengths.isMiddle.price(1)
+	lengths := &e.repeatLength
+	if token.Kind == KindMatch {
+		lengths = &e.matchLength
+	}
+	return price + lengths.isMiddle.price(1) + lengths.isHigh.price(1) + priceTree(lengths.high[:], value-16)
 }

@@ -52,7 +52,8 @@ func (c Chunk) ResetsState() bool { return c.Control >= controlResetState }
 func (c Chunk) Validate() error {
 	isValid := c.Control&0x1f == 0 && c.PlainSize <= maxChunkPlainSize
 	if c.IsStored() {
-		isValid = (c.Control == controlStoredReset || c.Control == controlStored) && c.PlainSize <= maxChunkCompressedSize
+		isValid = (c.Control == controlStoredReset || c.Control == controlStored) &&
+			c.PlainSize <= maxChunkCompressedSize
 	}
 	if !isValid || c.PlainSize < 1 || c.Properties >= 9*5*5 || c.Properties%9+c.Properties/9%5 > 4 {
 		return fmt.Errorf("%w: chunk header %+v", ErrInvalid, c)
