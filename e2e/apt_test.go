@@ -63,7 +63,7 @@ func (m machine) runAndVerify(expectedGeneration int, arguments ...string) {
 }
 
 func TestAptUpgradesOverThreeGenerationsAndPeersTradeAcrossThem(t *testing.T) {
-	s := startSwarm(t, testbed.Config{TrackerCount: 3, MirrorCount: 1, UseNginx: true})
+	s := startSwarm(t, testbed.Config{TrackerCount: 3, MirrorCount: 1, HasBusyMirrors: true, UseNginx: true})
 	s.publishGeneration()
 	upgrading := []machine{s.newMachine(s.startPeer(), s.Mirrors...), s.newMachine(s.startPeer(), s.Mirrors...)}
 	for _, m := range upgrading {

@@ -62,7 +62,7 @@ func TestContentIsPublishedAgainAfterItsWithdrawalHasExpired(t *testing.T) {
 }
 
 func TestSharingOffDownloadsFromPeersAndUploadsNothing(t *testing.T) {
-	s := startSwarm(t, testbed.Config{MirrorCount: 1})
+	s := startSwarm(t, testbed.Config{MirrorCount: 1, HasBusyMirrors: true})
 	s.publishGeneration()
 	private, sharing := s.startPeer("--sharing", "off"), s.startPeer("--max-upload-rate", "20MB/s")
 	files := s.listChangedFiles(0)

@@ -173,7 +173,8 @@ func (s *server) handleClientMessage(ctx context.Context, c *client, message *tr
 	if err != nil {
 		return err
 	}
-	if len(announce.Requests)+len(announce.Completed)+len(announce.Removed)+len(message.ConnectTargets) > 0 {
+	if len(announce.Requests)+len(announce.Completed)+len(announce.Removed)+len(message.ConnectTargets) > 0 ||
+		announce.Wait != nil {
 		job := tableJob{client: c, announce: announce, connectTargets: message.ConnectTargets, done: make(chan struct{})}
 		if err := s.submitJob(ctx, job); err != nil {
 			return err

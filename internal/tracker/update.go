@@ -30,7 +30,7 @@ func encodeUpdate(update sourcetable.Update) []*trackerpb.LinkMessage {
 	}
 	last := messages[len(messages)-1]
 	last.ConnectTarget, last.Departed = uint64(update.ConnectTarget), update.Departed
-	last.SupplementBytes, last.SupplementKey = update.BudgetChange.Bytes, uint64(update.BudgetChange.GrantedKey)
+	last.SupplementBytes, last.SpareBytes = update.BudgetChange.Bytes, uint64(update.BudgetChange.SpareBytes)
 	return messages
 }
 
@@ -44,7 +44,7 @@ func takeChunk[Item any](items *[]Item) []Item {
 func decodeUpdate(message *trackerpb.LinkMessage) (sourcetable.Update, error) {
 	update := sourcetable.Update{
 		Peer: discovery.PeerID(message.PeerId), ConnectTarget: discovery.PeerID(message.ConnectTarget), Departed: message.Departed,
-		BudgetChange: sourcetable.BudgetChange{Bytes: message.SupplementBytes, GrantedKey: index.BlobKey(message.SupplementKey)},
+		BudgetChange: sourcetable.BudgetChange{Bytes: message.SupplementBytes, SpareBytes: int64(message.SpareBytes)},
 	}
 	if d := message.Description; d != nil {
 		update.Description = &sourcetable.Description{

@@ -80,7 +80,10 @@ func Run(ctx context.Context, configuration Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	fmt.Fprintf(d.Output, "Starting an origin, %d trackers, a mirror and %d peers on 127.0.0.1, in %s\n", trackerCount, d.PeerCount, directory)
-	if d.cluster, err = testbed.StartCluster(ctx, testbed.Config{Binary: d.Binary, Directory: directory, TrackerCount: trackerCount, MirrorCount: 1}); err != nil {
+	d.cluster, err = testbed.StartCluster(ctx, testbed.Config{
+		Binary: d.Binary, Directory: directory, TrackerCount: trackerCount, MirrorCount: 1, HasBusyMirrors: true,
+	})
+	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer d.cluster.Close()

@@ -50,7 +50,22 @@ type Announce struct {
 	Neighbors []PeerID
 	// UploadRate is the sender's measured uplink in bytes per second, or zero if unknown.
 	UploadRate int64
+	Punches    PunchOutcome
+	// AwaitedBytes is the size of the downloads that clients have started since the last announce.
+	AwaitedBytes int64
+	// Wait is nil if the sender has nothing new to report.
+	Wait *WaitReport
 }
+
+// PunchOutcome is what a peer has observed of its hole punches. The values are part of the tracker protocol.
+type PunchOutcome uint8
+
+// The values of [PunchOutcome].
+const (
+	PunchesUnknown PunchOutcome = iota
+	PunchesSucceed
+	PunchesFail
+)
 
 // FileReply is the tracker's view of one requested blob.
 type FileReply struct {
@@ -71,4 +86,6 @@ type FileReply struct {
 type Reply struct {
 	Contacts []Contact
 	Files    []FileReply
+	// Spare is nil if the permission to use spare mirror capacity is unchanged.
+	Spare *SpareGrant
 }

@@ -193,6 +193,7 @@ func DecodeFileReplies(encoded *trackerpb.FileReplies) ([]discovery.FileReply, e
 // EncodeReply returns the message that carries reply.
 func EncodeReply(reply discovery.Reply) *trackerpb.ServerMessage {
 	message := &trackerpb.ServerMessage{Files: EncodeFileReplies(reply.Files), Contacts: make([][]byte, len(reply.Contacts))}
+	message.SpareGrant = encodeSpareGrant(reply.Spare)
 	for contactIndex, contact := range reply.Contacts {
 		message.Contacts[contactIndex] = EncodeContact(contact)
 	}
@@ -213,7 +214,7 @@ func DecodeReply(message *trackerpb.ServerMessage) (discovery.Reply, error) {
 		contacts = append(contacts, contact)
 	}
 	files, err := DecodeFileReplies(message.Files)
-	return discovery.Reply{Contacts: contacts, Files: files}, err
+	return discovery.Reply{Contacts: contacts, Files: files, Spare: decodeSpareGrant(message.SpareGrant)}, err
 }
 
 // EncodeAnnounce splits announce into messages that are within the limits.
@@ -232,8 +233,15 @@ func EncodeAnnounce(announce discovery.Announce) []*trackerpb.ClientMessage {
 	for requests := range slices.Chunk(announce.Requests, MaxKeyCount) {
 		messages = append(messages, &trackerpb.ClientMessage{Requests: EncodeRequests(requests), Neighbors: neighbors})
 	}
+	if len(messages) == 0 && announce.Wait != nil {
+		messages = append(messages, &trackerpb.ClientMessage{})
+	}
 	if len(messages) > 0 {
 		messages[0].UploadRate = uint64(max(announce.UploadRate, 0))
+		messages[0].PunchOutcome = uint32(announce.Punches)
+		last := messages[len(messages)-1]
+		last.AwaitedBytes = uint64(announce.AwaitedBytes)
+		last.WaitReport = encodeWaitReport(announce.Wait)
 	}
 	return messages
 }
@@ -248,10 +256,13 @@ func DecodeAnnounce(message *trackerpb.ClientMessage) (discovery.Announce, error
 	}
 	requests, err := DecodeRequests(message.Requests)
 	announce := discovery.Announce{
-		Requests:   requests,
-		Completed:  slices.Collect(discovery.DecodeKeys(message.CompletedKeys)),
-		Removed:    slices.Collect(discovery.DecodeKeys(message.RemovedKeys)),
-		UploadRate: max(int64(message.UploadRate), 0),
+		Requests:     requests,
+		Completed:    slices.Collect(discovery.DecodeKeys(message.CompletedKeys)),
+		Removed:      slices.Collect(discovery.DecodeKeys(message.RemovedKeys)),
+		UploadRate:   max(int64(message.UploadRate), 0),
+		Punches:      discovery.PunchOutcome(min(message.PunchOutcome, uint32(discovery.PunchesFail))),
+		AwaitedBytes: decodeByteCount(message.AwaitedBytes),
+		Wait:         decodeWaitReport(message.WaitReport),
 	}
 	for _, neighbor := range message.Neighbors {
 		announce.Neighbors = append(announce.Neighbors, discovery.PeerID(neighbor))

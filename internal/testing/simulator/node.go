@@ -62,7 +62,7 @@ func (s *simulation) addNode(h *host, machine workload.Machine) *node {
 		stored: map[index.BlobKey]bool{}, downloads: map[index.BlobKey]*download{},
 	}
 	n.scheduler = scheduler.New(scheduler.Config{
-		ID: n.id, Effects: n, Seed: len(s.nodes) == 0,
+		ID: n.id, Effects: n, IsOrigin: len(s.nodes) == 0,
 		Random: workload.NewRandom(s.trace.Archive.Config.Seed, "scheduler", len(s.nodes)),
 	})
 	s.nodes = append(s.nodes, n)

@@ -35,6 +35,8 @@ type Config struct {
 	// TrackerCount defaults to 1.
 	TrackerCount int
 	MirrorCount  int
+	// HasBusyMirrors signs the lowest rate for every mirror, so that waiting clients take from peers what these have.
+	HasBusyMirrors bool
 	// Network gives each node its own namespace. If it is nil, all nodes use loopback.
 	Network *Network
 	// UseNginx serves the mirrors with nginx instead of an in-process server.
@@ -142,6 +144,9 @@ func (c *Cluster) InitializeSwarm(ctx context.Context) error {
 	}
 	for _, mirror := range c.Mirrors {
 		arguments = append(arguments, "--mirror", mirror.URL())
+		if c.Config.HasBusyMirrors {
+			arguments = append(arguments, "--mirror-rate", mirror.URL()+"=1")
+		}
 	}
 	if _, err := c.Origin.RunCommand(ctx, append(arguments, c.Config.InitFlags...)...); err != nil {
 		return err

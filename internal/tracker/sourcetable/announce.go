@@ -42,7 +42,12 @@ func (t *Table) AnnounceBatch(announces []PeerAnnounce) {
 
 func (t *Table) applyAnnounce(p *peer, announce discovery.Announce) *outputBatch {
 	t.updateUploadRate(p, announce.UploadRate)
+	t.updatePunchOutcome(p, announce.Punches)
+	t.creditBudget(p, announce.AwaitedBytes, awaitedShare)
 	batch := outputBatch{peer: p}
+	if announce.Wait != nil {
+		batch.spareGrant = t.applyWaitReport(p, *announce.Wait)
+	}
 	for _, key := range announce.Removed {
 		if f := t.findFile(key); f != nil {
 			t.setLocalMembership(&batch, f, 0)
@@ -58,7 +63,6 @@ func (t *Table) applyAnnounce(p *peer, announce discovery.Announce) *outputBatch
 	}
 	if len(announce.Requests) > 0 {
 		t.statistics.AnnouncesTotal++
-		t.chargeAnnounce()
 		t.statistics.RequestsTotal += uint64(len(announce.Requests))
 		batch.requests, batch.files = announce.Requests, make([]discovery.FileReply, 0, len(announce.Requests))
 		for _, request := range announce.Requests {
@@ -130,6 +134,7 @@ func (t *Table) setLocalMembership(batch *outputBatch, f *file, flags Flags) Fla
 
 func (t *Table) handleRequest(batch *outputBatch, request discovery.FileRequest) {
 	p := batch.peer
+	request.Slow = request.Slow && t.isPlausible(request) && t.mayAskForSupplement(p)
 	f := t.admitFile(p, request.Key)
 	if f == nil {
 		batch.files = append(batch.files, t.answerNonMember(p, request))
@@ -166,10 +171,15 @@ func (t *Table) applyDecision(batch *outputBatch, f *file, request discovery.Fil
 	reply.OriginAccess = (flags|current)&OriginAccess != 0
 	switch {
 	case flags&Lease != 0:
+		if !f.isCredited && t.isPlausible(request) {
+			f.isCredited = true
+			t.creditBudget(batch.peer, request.Size, firstLeaseShare)
+		}
 		t.setLease(f, batch.peer)
 		reply.LeaseBytes = request.Size
 	case flags&Supplement != 0:
-		reply.LeaseBytes = min(request.Size, supplementSize)
+		reply.LeaseBytes = computeSupplementSize(request)
+		batch.peer.local.supplementBytes += reply.LeaseBytes
 	}
 	batch.files = append(batch.files, reply)
 }
@@ -198,7 +208,8 @@ func (t *Table) answerNonMember(p *peer, request discovery.FileRequest) discover
 	case !isSupplied:
 		reply.LeaseBytes = request.Size
 	case t.takeSupplement(request):
-		reply.LeaseBytes = min(request.Size, supplementSize)
+		reply.LeaseBytes = computeSupplementSize(request)
+		p.local.supplementBytes += reply.LeaseBytes
 	}
 	return reply
 }

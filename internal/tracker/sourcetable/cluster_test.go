@@ -34,7 +34,11 @@ type clusterEffects struct {
 }
 
 func (e clusterEffects) SendReply(to discovery.PeerID, reply discovery.Reply) {
-	e.replies[to] = discovery.Reply{Contacts: append(e.replies[to].Contacts, reply.Contacts...), Files: append(e.replies[to].Files, reply.Files...)}
+	e.replies[to] = discovery.Reply{
+		Contacts: append(e.replies[to].Contacts, reply.Contacts...),
+		Files:    append(e.replies[to].Files, reply.Files...),
+		Spare:    reply.Spare,
+	}
 }
 
 func (e clusterEffects) SendConnectRequest(to discovery.PeerID, from discovery.Contact) {

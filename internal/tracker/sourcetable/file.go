@@ -118,14 +118,13 @@ type file struct {
 	leaseHolder    *peer
 	// leaseExpiresAt is zero until the first lease.
 	leaseExpiresAt time.Duration
-	// supplementBytes sums the recent supplementary leases, of which the last was at supplementedAt.
-	supplementBytes float32
-	supplementedAt  time.Duration
 	// nextQueryAt limits the rate of optional queries to the owner.
 	nextQueryAt time.Duration
 	// hasUnsampledHolders is set if a connected holder may be missing from the sample.
 	hasUnsampledHolders bool
 	isReferenced        bool
+	// isCredited is set once a lease of this tracker has added to the supplement budget.
+	isCredited bool
 	// isLarge is set once a peer of this tracker has requested at least minOverflowFileSize.
 	isLarge bool
 	// originAccessLimit is zero until this tracker decides on a request.

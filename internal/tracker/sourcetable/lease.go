@@ -16,6 +16,8 @@ const (
 	// Within that limit, a numbered file gets minOriginAccessCount and one more for each bytesPerOriginAccess.
 	minOriginAccessCount = 2
 	bytesPerOriginAccess = 64 << 10
+	// minOriginDemand is the number of downloaders from which the origin helps with a first copy without a mirror miss.
+	minOriginDemand = 4
 
 	// optionalQueryInterval is the minimum time between two decisions on a file for
 	// slow requests or for requesters beyond the replicated sample. The others are answered locally.
@@ -69,9 +71,6 @@ func (t *Table) decideRequest(f *file, p *peer, request discovery.FileRequest) F
 	f.originAccessLimit = computeOriginAccessLimit(request)
 	switch {
 	case t.isLeasable(f):
-		if f.leaseExpiresAt == 0 {
-			t.creditFirstLease(request.Size)
-		}
 		t.statistics.LeasesTotal++
 		fallthrough
 	case t.isLeased(f) && f.leaseHolder.id == p.id:
@@ -84,9 +83,14 @@ func (t *Table) decideRequest(f *file, p *peer, request discovery.FileRequest) F
 }
 
 // distributeOriginAccess fills the origin access slots of a file without holders
-// that the mirrors lack. It notifies every new grantee except requester, whose grant it returns.
+// that the mirrors lack or that minOriginDemand peers download.
+// It notifies every new grantee except requester, whose grant it returns.
 func (t *Table) distributeOriginAccess(f *file, requester *peer, isMirrorMiss bool) (requesterFlags Flags) {
-	if len(f.holders) > 0 || (!isMirrorMiss && (f.downloaders.countMembers(OriginAccess) == 0 || t.selectOwner(f.key) != nil)) {
+	if len(f.holders) > 0 {
+		return 0
+	}
+	isStarted := len(f.downloaders) >= minOriginDemand || f.downloaders.countMembers(OriginAccess) > 0
+	if !isMirrorMiss && (!isStarted || t.selectOwner(f.key) != nil || t.isRecovering(f.key)) {
 		return 0
 	}
 	for _, role := range []Flags{0, Relay} {

@@ -36,8 +36,11 @@ func TestConcurrentRequestersGetOneLeaseAndFindEachOther(t *testing.T) {
 			isolatedCount := 0
 			for id := range peerCount {
 				reply := c.takeReply(id + 1)
-				expectEqual(t, "file replies", 1, len(reply.Files))
-				leaseBytes += reply.Files[0].LeaseBytes
+				isGrantedLater := len(reply.Files) == 2 && reply.Files[1].OriginAccess
+				expectEqual(t, "one reply, besides a grant of origin access", true, len(reply.Files) == 1 || isGrantedLater)
+				for _, file := range reply.Files {
+					leaseBytes += file.LeaseBytes
+				}
 				if len(reply.Contacts) == 0 {
 					isolatedCount++
 				}
@@ -99,43 +102,18 @@ func TestPeerThatDoesNotUploadIsNoSourceAndBlocksNoLease(t *testing.T) {
 
 func TestMirrorMissGivesOriginAccessToLimitedDownloadersAndRelays(t *testing.T) {
 	runOnClusters(t, func(t *testing.T, c *cluster, key index.BlobKey) {
-		for id := range discovery.PeerID(5) {
+		for id := range discovery.PeerID(3) {
 			expectEqual(t, "access before the miss", false, c.requestFiles(id+1, newRequest(key)).Files[0].OriginAccess)
 		}
 		c.sendAnnounce(1, discovery.Announce{Requests: []discovery.FileRequest{{Key: key, Size: testFileSize, MirrorMiss: true}}})
 		for id := discovery.PeerID(1); id <= 120; id++ {
 			isRelay := id > 100
-			if id > 5 {
+			if id > 3 {
 				c.sendAnnounce(id, discovery.Announce{Requests: []discovery.FileRequest{{Key: key, Size: testFileSize, Relay: isRelay}}})
 			}
 			files := c.takeReply(id).Files
 			expected := id <= MaxOriginAccessCount || (isRelay && id <= 100+MaxOriginAccessCount)
 			expectEqual(t, fmt.Sprintf("access of peer %d", id), expected, files[len(files)-1].OriginAccess)
-		}
-	})
-}
-
-func TestSupplementaryLeasesFollowFirstLeasesAndExpire(t *testing.T) {
-	runOnClusters(t, func(t *testing.T, c *cluster, key index.BlobKey) {
-		request := discovery.FileRequest{Key: key, Size: 101 << 20}
-		sumSupplements := func(requestCount int) (total int64) {
-			for range requestCount {
-				c.now += optionalQueryInterval
-				total += c.requestFiles(2, request).Files[0].LeaseBytes
-			}
-			return total
-		}
-		c.requestFiles(1, request)
-		c.completeFiles(1, key)
-		request.Slow = true
-		if key%2 == 0 {
-			c.now += 15 * time.Minute
-			expectEqual(t, "bytes after the credit has expired", 1<<20, sumSupplements(50))
-		} else {
-			expectEqual(t, "bytes, two thirds of the credit", 42<<20, sumSupplements(50))
-			request.Key++
-			c.completeFiles(1, request.Key)
-			expectEqual(t, "bytes of a second file, whichever tracker owns it", 14<<20, sumSupplements(50))
 		}
 	})
 }
@@ -183,48 +161,4 @@ func TestSmallFileGetsFewOriginAccesses(t *testing.T) {
 			expectEqual(t, fmt.Sprintf("origin accesses for key %d", key), expected, accessCount)
 		}
 	})
-}
-
-func TestNewGenerationKeepsTheBudgetOnlyWhileASupplementedFileDownloads(t *testing.T) {
-	runOnClusters(t, func(t *testing.T, c *cluster, key index.BlobKey) {
-		expectBudget := func(description string, expected bool) {
-			for _, table := range c.tables {
-				table.StartGeneration()
-				expectEqual(t, description, expected, table.supplements.readBytes(c.now) > 0)
-			}
-		}
-		c.requestLease(1, key)
-		c.completeFiles(1, key)
-		c.requestFiles(2, discovery.FileRequest{Key: key, Size: 1000, Slow: true})
-		c.requestFiles(3, discovery.FileRequest{Key: key, Size: 1000, Relay: true})
-		expectBudget("budget during the download", true)
-		c.completeFiles(2, key)
-		expectBudget("budget after the download", false)
-	})
-}
-
-func TestPartitionedTrackersDivideTheBudget(t *testing.T) {
-	c := newCluster(3, 0)
-	c.requestLease(1, 7)
-	budget := c.tables[0].supplements.readBytes(c.now)
-	c.unlinkTables(c.tables[0], c.tables[1])
-	c.unlinkTables(c.tables[0], c.tables[2])
-	for trackerIndex, expected := range []int{33, 66, 66} {
-		expectEqual(t, "percent of the budget", expected, int(100*c.tables[trackerIndex].supplements.readBytes(c.now)/budget))
-	}
-}
-
-func TestFirstLeasesRepayTheCostOfAGeneration(t *testing.T) {
-	c := newCluster(1, 0)
-	const peerCount = 1500
-	for id := range discovery.PeerID(peerCount) {
-		c.connectPeer(0, id+1, newProfile(id+1))
-	}
-	c.tables[0].StartGeneration()
-	size := float64(testFileSize)
-	credit := int64(supplementShare * size)
-	for key, expected := range []int64{credit / 2, 2*credit - peerCount*generationCost, 3*credit - peerCount*generationCost} {
-		c.requestLease(1, index.BlobKey(key+1))
-		expectEqual(t, "budget in KiB", expected>>10, int64(c.tables[0].supplements.readBytes(c.now))>>10)
-	}
 }

@@ -36,6 +36,9 @@ func (t *Table) Maintain() {
 	if len(t.peerList) > len(t.peers)+len(t.peers)/8 {
 		t.peerList = slices.DeleteFunc(t.peerList, func(p *peer) bool { return p.departed })
 	}
+	t.shareBudgetChange(BudgetChange{Bytes: t.supplements.unsharedCredit})
+	t.supplements.unsharedCredit = 0
+	t.maintainSpareGrants()
 	t.sweepFiles()
 	t.refillHolders()
 }

@@ -27,6 +27,7 @@ type Description struct {
 	Address   netip.AddrPort
 	Reachable bool
 	// IsPortTranslated is set if the peer's NAT changed its source port, as every symmetric NAT does.
+	// The outcome of the peer's hole punches replaces that prediction.
 	IsPortTranslated bool
 	// HasIPv6 is set if a peer with an IPv4 Address can also dial IPv6.
 	HasIPv6 bool
@@ -68,6 +69,11 @@ type localPeer struct {
 	sharing    discovery.Sharing
 	// isDescribed is set once the other trackers have the peer's description.
 	isDescribed bool
+	// isWaiting repeats the last wait report, and votedAt is the time of the last counted vote.
+	isWaiting bool
+	votedAt   time.Duration
+	// The peer has added creditedBytes to the supplement budget in this generation, and taken supplementBytes.
+	creditedBytes, supplementBytes int64
 	// createdFileCount is the number of files that entered the table through this connection.
 	createdFileCount int
 	// overflowCount is the number of overflows that hold the peer, including those of evicted files.
@@ -165,6 +171,7 @@ func (t *Table) RemovePeer(id discovery.PeerID) {
 		return
 	}
 	delete(t.peers, id)
+	t.setWaiting(p, false)
 	t.markDeparted(p)
 	if site := p.getSite(); p.hasLANAddress {
 		if t.sites[site] = slices.DeleteFunc(t.sites[site], func(other *peer) bool { return other == p }); len(t.sites[site]) == 0 {
@@ -212,6 +219,14 @@ func (t *Table) updateUploadRate(p *peer, uploadRate int64) {
 	if uploadRate > 0 && max(uploadRate-p.UploadRate, p.UploadRate-uploadRate) > p.UploadRate/4 {
 		description := p.Description
 		description.UploadRate = uploadRate
+		t.changeDescription(p, description)
+	}
+}
+
+func (t *Table) updatePunchOutcome(p *peer, outcome discovery.PunchOutcome) {
+	description := p.Description
+	description.IsPortTranslated = outcome == discovery.PunchesFail
+	if outcome != discovery.PunchesUnknown && description != p.Description {
 		t.changeDescription(p, description)
 	}
 }

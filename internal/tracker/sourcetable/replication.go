@@ -107,7 +107,7 @@ func (t *Table) ApplyUpdate(from TrackerID, update Update) {
 		return
 	}
 	t.now = t.config.Now()
-	t.supplements.applyChange(t.now, update.BudgetChange)
+	t.applyBudgetChange(update.BudgetChange)
 	sender := t.trackers[trackerIndex]
 	p := sender.peers[update.Peer]
 	switch {

@@ -20,6 +20,7 @@ type outputBatch struct {
 	// requests lists the files for which the reply selects contacts.
 	requests    []discovery.FileRequest
 	files       []discovery.FileReply
+	spareGrant  *discovery.SpareGrant
 	memberships []Membership
 	queries     map[*tracker][]discovery.FileRequest
 
@@ -33,7 +34,7 @@ func (t *Table) sendBatches(batches ...*outputBatch) {
 	var replies []*outputBatch
 	for _, batch := range batches {
 		t.sendUpdates(batch)
-		if len(batch.requests) > 0 || len(batch.files) > 0 {
+		if len(batch.requests) > 0 || len(batch.files) > 0 || batch.spareGrant != nil {
 			t.prepareCover(batch)
 			replies = append(replies, batch)
 		}
@@ -114,7 +115,7 @@ func (t *Table) sendReply(batch *outputBatch) {
 	if local.knownPeers = knownPeers[max(len(knownPeers)-2*MaxContactCount, 0):]; len(local.queries) == 0 {
 		local.queries, local.knownPeers = nil, nil
 	}
-	t.config.Effects.SendReply(p.id, discovery.Reply{Contacts: contacts, Files: batch.files})
+	t.config.Effects.SendReply(p.id, discovery.Reply{Contacts: contacts, Files: batch.files, Spare: batch.spareGrant})
 }
 
 // findLANSources returns the peers on p's LAN that probably hold or download a requested file.

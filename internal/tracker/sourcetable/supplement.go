@@ -2,7 +2,6 @@ package sourcetable
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"pkgswarm/internal/format/discovery"
@@ -10,120 +9,108 @@ import (
 )
 
 const (
-	supplementSize = 1 << 20
-	// The budget is credited with supplementShare of each file's first lease, and at supplementRate, in bytes per second.
-	supplementShare     = 0.62
-	supplementRate      = 16 << 10
-	maxSupplementTotal  = 2 << 30
-	supplementLifetime  = 90 * time.Second
-	idleSupplementBytes = supplementRate * float64(supplementLifetime/time.Second)
-	// announceCost is what a tracker sends for one announce, headers included. It counts as server bytes too.
-	announceCost = 2 << 10
-	// generationCost is the same for the head and the index update of one peer. They precede any credit, so first leases repay them.
-	generationCost = 3 << 10
-	// For reserveTime after the last first lease, a file must leave reserveShare of what it has taken.
-	reserveTime  = 20 * time.Second
-	reserveShare = 0.5
-	// maxGrantedKeyCount is the number of supplementary leases whose files tell whether a storm still lasts.
-	maxGrantedKeyCount = 16
+	// A supplementary lease covers a supplementDivisor-th of its file, and at least minSupplementSize.
+	minSupplementSize = 1 << 20
+	supplementDivisor = 32
+	// The budget is credited with firstLeaseShare of each file's first lease,
+	// and with awaitedShare of the bytes that clients wait for.
+	firstLeaseShare = 0.5
+	awaitedShare    = 0.02
+	// The budget decays toward idleBudget with the time constant budgetLifetime.
+	idleBudget     = 2 * minSupplementSize
+	budgetLifetime = 10 * time.Minute
+	maxBudget      = 1 << 36
+	// maxPeerCredit limits what one connection's claims add to the budget in one generation.
+	maxPeerCredit = 256 << 20
 )
 
 // supplementBudget is the decaying token bucket of supplementary leases. Trackers send
 // each other their changes, so it overdraws by at most the leases of one link delay.
 type supplementBudget struct {
-	bytes                            float64
-	updatedAt, creditedAt, grantedAt time.Duration
-	// debt is the unpaid generationCost of this tracker's peers.
-	debt int64
-	// grantedKeys lists the files of the last supplementary leases, the latest last.
-	grantedKeys []index.BlobKey
+	bytes     float64
+	updatedAt time.Duration
+	// unsharedCredit is applied and sent by the next Maintain.
+	unsharedCredit int64
 }
 
-// BudgetChange is a change of the budget for supplementary leases.
+// BudgetChange is a change of the token buckets that all trackers share.
 type BudgetChange struct {
+	// Bytes is added to the budget for supplementary leases.
 	Bytes int64
-	// GrantedKey, unless zero, is the file for whose supplementary lease the change pays.
-	GrantedKey index.BlobKey
+	// SpareBytes were granted from the mirrors' signed rates.
+	SpareBytes int64
 }
 
-func (b *supplementBudget) applyChange(now time.Duration, change BudgetChange) {
-	if change.Bytes == 0 {
-		return
-	}
-	b.bytes, b.updatedAt = min(max(b.readBytes(now)+float64(change.Bytes), -maxSupplementTotal), maxSupplementTotal), now
-	if change.Bytes > 0 {
-		b.creditedAt = now
-	}
-	if change.GrantedKey != 0 {
-		b.grantedKeys = append(b.grantedKeys[max(len(b.grantedKeys)+1-maxGrantedKeyCount, 0):], change.GrantedKey)
-		b.grantedAt = now
-	}
+func (b *supplementBudget) addBytes(now time.Duration, byteCount int64) {
+	b.bytes = min(max(b.readBytes(now)+float64(byteCount), -maxBudget), maxBudget)
+	b.updatedAt = now
 }
 
 // removeShare gives up the share of one of trackerCount trackers, which may go on spending it behind a partition.
 func (b *supplementBudget) removeShare(now time.Duration, trackerCount int) {
-	b.applyChange(now, BudgetChange{Bytes: -int64(max(b.readBytes(now), 0)) / int64(trackerCount)})
+	b.addBytes(now, -int64(max(b.readBytes(now), 0))/int64(trackerCount))
 }
 
 func (b *supplementBudget) readBytes(now time.Duration) float64 {
-	return idleSupplementBytes + (b.bytes-idleSupplementBytes)*math.Exp(-(now-b.updatedAt).Seconds()/supplementLifetime.Seconds())
+	return idleBudget + (b.bytes-idleBudget)*math.Exp(-(now-b.updatedAt).Seconds()/budgetLifetime.Seconds())
 }
 
-// StartGeneration drops the supplement credit that earlier generations have left, unless
-// a file that has just had a supplementary lease is still being downloaded.
+// StartGeneration drops the credit that earlier generations have left, unless clients still wait.
 func (t *Table) StartGeneration() {
-	t.supplements.debt = generationCost * int64(len(t.peers))
-	isDownloading := func(key index.BlobKey) bool {
-		f := t.findFile(key)
-		return f != nil && len(f.downloaders) > f.downloaders.countMembers(Relay)
+	for _, p := range t.peerList {
+		p.local.creditedBytes, p.local.supplementBytes = 0, 0
 	}
-	if b := &t.supplements; t.config.Now()-b.grantedAt > LeaseDuration/2 || !slices.ContainsFunc(b.grantedKeys, isDownloading) {
-		b.bytes, b.updatedAt = 0, t.config.Now()
+	if t.spare.waitingCount == 0 {
+		t.supplements = supplementBudget{bytes: idleBudget, updatedAt: t.config.Now()}
 	}
 }
 
-func (t *Table) changeSupplementBudget(change BudgetChange) {
-	t.supplements.applyChange(t.now, change)
-	t.broadcastUpdate(Update{BudgetChange: change})
-}
-
-// creditFirstLease credits the budget for a file of size bytes. Up to half of the credit repays the debt.
-func (t *Table) creditFirstLease(size int64) {
-	credit := int64(supplementShare * float64(size))
-	repayment := min(credit/2, t.supplements.debt)
-	t.supplements.debt -= repayment
-	t.changeSupplementBudget(BudgetChange{Bytes: credit - repayment})
-}
-
-// chargeAnnounce debits announces, in batches, from the credit of first leases.
-func (t *Table) chargeAnnounce() {
-	const batchSize = 32
-	if t.statistics.AnnouncesTotal%batchSize == 0 && t.supplements.readBytes(t.now) > idleSupplementBytes {
-		t.changeSupplementBudget(BudgetChange{Bytes: -batchSize * announceCost})
+func (t *Table) applyBudgetChange(change BudgetChange) {
+	if change != (BudgetChange{}) {
+		t.supplements.addBytes(t.now, change.Bytes)
+		t.spare.tokens = t.readSpareTokens() - float64(max(change.SpareBytes, 0))
+		t.spare.updatedAt = t.now
 	}
 }
+
+func (t *Table) shareBudgetChange(change BudgetChange) {
+	if change != (BudgetChange{}) {
+		t.applyBudgetChange(change)
+		t.broadcastUpdate(Update{BudgetChange: change})
+	}
+}
+
+// creditBudget adds share of the byteCount that p claims.
+func (t *Table) creditBudget(p *peer, byteCount int64, share float64) {
+	credit := min(int64(share*float64(byteCount)), maxPeerCredit-p.local.creditedBytes)
+	p.local.creditedBytes += credit
+	t.supplements.unsharedCredit += credit
+}
+
+func computeSupplementSize(request discovery.FileRequest) int64 {
+	return min(request.Size, max(minSupplementSize, request.Size/supplementDivisor))
+}
+
+// mayAskForSupplement keeps one peer from taking more than two thirds of the budget.
+func (t *Table) mayAskForSupplement(p *peer) bool {
+	return float64(p.local.supplementBytes) <= peerSupplementRatio*t.supplements.readBytes(t.now)
+}
+
+const peerSupplementRatio = 2.0
 
 func (t *Table) takeSupplement(request discovery.FileRequest) bool {
-	if !request.Slow || t.isRecovering(request.Key) {
+	size := computeSupplementSize(request)
+	if !request.Slow || t.isRecovering(request.Key) || t.supplements.readBytes(t.now) < float64(size) {
 		return false
 	}
-	size := min(request.Size, supplementSize)
-	var takenBytes, reserve float64
-	f := t.findFile(request.Key)
-	if f != nil && t.now < f.supplementedAt+supplementLifetime {
-		takenBytes = float64(f.supplementBytes)
-	}
-	// The reserve keeps one huge file from starving the others while a storm lasts.
-	if t.now-t.supplements.creditedAt < reserveTime {
-		reserve = reserveShare * takenBytes
-	}
-	if t.supplements.readBytes(t.now) < max(float64(size), reserve) {
-		return false
-	}
-	if f != nil {
-		f.supplementBytes, f.supplementedAt = float32(takenBytes+float64(size)), t.now
-	}
-	t.changeSupplementBudget(BudgetChange{Bytes: -size, GrantedKey: request.Key})
+	t.shareBudgetChange(BudgetChange{Bytes: -size})
 	t.statistics.SupplementaryLeasesTotal++
 	return true
+}
+
+// isPlausible reports whether the requested pieces have published numbers. Other requests never change the budget.
+func (t *Table) isPlausible(request discovery.FileRequest) bool {
+	pieceCount := index.Blob{Size: request.Size}.PieceCount()
+	limit := t.published.NextPieceNumber
+	return request.Key.IsNumbered() && (limit == 0 || request.Key+index.BlobKey(pieceCount) <= limit)
 }

@@ -12,6 +12,7 @@
 package sourcetable
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -89,6 +90,7 @@ type Table struct {
 
 	leases      leaseState
 	supplements supplementBudget
+	spare       spareState
 	sweep       sweepState
 	refill      refillState
 	// covers holds the working memory of each worker.
@@ -107,7 +109,8 @@ func New(config Config) *Table {
 		peers:       map[discovery.PeerID]*peer{},
 		sites:       map[discovery.Site][]*peer{},
 		files:       fileSet{byKey: map[index.BlobKey]*file{}, limit: config.MaxFileCount},
-		supplements: supplementBudget{updatedAt: config.Now()},
+		supplements: supplementBudget{bytes: idleBudget, updatedAt: config.Now()},
+		spare:       spareState{clientLimit: math.Inf(1)},
 		secret:      config.Random.Uint64(),
 	}
 }

@@ -137,7 +137,7 @@ func New(config Config) *Exchange {
 	e.uploadFiles = newFileCache(config.Store, &e.workers)
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.scheduler = scheduler.New(scheduler.Config{
-		ID: config.ID, Effects: effects{e}, Seed: config.Seed,
+		ID: config.ID, Effects: effects{e}, IsOrigin: config.Seed,
 		InboundLimit: e.downloadLimit.CountAvailableBytes,
 		Random:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
@@ -171,8 +171,8 @@ func (e *Exchange) Forget(blob index.Blob) {
 }
 
 // Prioritize makes the download of key fetch the piece at pieceIndex next, for a reader that waits for it.
-func (e *Exchange) Prioritize(key index.BlobKey, _ int) {
-	e.postEvent(func() { e.scheduler.Prioritize(key) })
+func (e *Exchange) Prioritize(key index.BlobKey, pieceIndex int) {
+	e.postEvent(func() { e.scheduler.Prioritize(key, pieceIndex) })
 }
 
 // SetUploadPolicy replaces the upload policy.

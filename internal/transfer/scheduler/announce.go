@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -16,32 +15,21 @@ const (
 	// stream of small files would otherwise be limited by the tracker's message rate.
 	announceInterval = 20 * time.Millisecond
 	announceBurst    = 200
-	// leaseRenewalInterval is well below the tracker's lease duration.
-	leaseRenewalInterval = 4 * time.Second
-	// Repeated requests back off from minRequestInterval to maxRequestInterval.
+	// Repeated requests back off from minRequestInterval to maxRequestInterval, which also renews a lease.
 	minRequestInterval = time.Second
 	maxRequestInterval = 4 * time.Second
 	// A download asks for minSourceCount sources and one more for each bytesPerSource.
 	minSourceCount = 3
 	maxSourceCount = 32
 	bytesPerSource = 450_000
-
-	// A download asks for a supplementary lease after slowStallTime without any progress, or if it
-	// has at most maxSlowSourceCount sources and would end later than slowUpgradeTime into its upgrade.
-	slowStallTime      = 2500 * time.Millisecond
-	slowUpgradeTime    = 15 * time.Second
-	maxSlowSourceCount = 8
-
-	// minLateSourceSize is the size from which a slow download asks for the sources that started after it.
-	minLateSourceSize = 20_000_000
-
-	popularDownloaderCount = 24
 )
 
 // trackerState is the next announce.
 type trackerState struct {
 	connected bool
 	requests  []discovery.FileRequest
+	// awaitedBytes is the size of the downloads that clients have started.
+	awaitedBytes int64
 	// holdings maps each changed key to whether the blob is now stored.
 	holdings   orderedMap[index.BlobKey, bool]
 	announceAt time.Duration
@@ -62,6 +50,15 @@ type requestState struct {
 	blockedCount    int
 }
 
+func (r *requestState) countConnectableSources() int {
+	return max(r.holderCount+r.downloaderCount-r.blockedCount, 0)
+}
+
+// computeConnectableShare returns the share of the sources with which a session is possible.
+func (r *requestState) computeConnectableShare() float64 {
+	return max(1-float64(r.blockedCount)/float64(max(r.holderCount+r.downloaderCount, 1)), 0)
+}
+
 // SetTrackerConnected reports the state of the tracker connection. A new
 // connection has no state, so every request is repeated.
 func (s *Scheduler) SetTrackerConnected(connected bool) {
@@ -70,6 +67,11 @@ func (s *Scheduler) SetTrackerConnected(connected bool) {
 		s.tracker = trackerState{}
 	}
 	s.tracker.allowedAt = s.now - announceBurst*announceInterval
+	s.spare.isWaiting = false
+	s.repeatRequests()
+}
+
+func (s *Scheduler) repeatRequests() {
 	for _, d := range s.downloads.values {
 		if d.started && !d.ended {
 			s.requestSources(d, countInitialSources(d), false)
@@ -90,65 +92,30 @@ func (s *Scheduler) requestSources(d *download, sourceCount int, slow bool) {
 		// The reply lists the sources on the LAN regardless.
 		sourceCount, slow = 0, false
 	}
-	slow = slow && !d.isLeftToHolders()
+	slow = slow && !d.isRetiredWithHolders()
 	d.request.sentAt, d.request.isSlow = s.now, slow
 	d.request.interval = min(max(2*d.request.interval, minRequestInterval), maxRequestInterval)
 	s.tracker.holdings.remove(d.Key)
 	s.tracker.requests = append(s.tracker.requests, discovery.FileRequest{
 		Key: d.Key, Size: d.Size, SourceCount: sourceCount,
-		MirrorMiss: s.now < d.fallback.mirrorRetryAt || d.fallback.isIndexUpdate, Slow: slow, Relay: d.relay.active,
+		MirrorMiss: s.now < d.servers.mirrorRetryAt || d.servers.isIndexUpdate, Slow: slow,
+		Relay: d.relay.active,
 	})
 }
 
-// maintainRequest asks for more sources and a supplementary lease for a slow download.
-// It also renews a lease, and the source counts of a stalled download that has few sources.
+// maintainRequest asks the tracker for what the level of d permits. It also renews a lease.
 func (s *Scheduler) maintainRequest(d *download) {
+	hasServerWork := d.lease.supplementBytes > 0 || (d.lease.hasPieces() && !s.isForwardingLimited(d))
+	sourceCount := min(2*countInitialSources(d), 2*maxSourceCount)
 	switch sinceRequest := s.now - d.request.sentAt; {
-	case d.relay.active:
-	case sinceRequest >= d.request.interval && (!d.lease.hasPieces() || s.isForwardingLimited(d)) && d.lease.supplementBytes <= 0 && s.isSlow(d):
-		// More sources cure a popular blob that is already spreading, so it leaves the supplements to scarce ones.
-		s.requestSources(d, min(2*countInitialSources(d), maxSourceCount), !s.isPopular(d) || d.Size < largeBlobSize)
-	case sinceRequest >= maxRequestInterval && s.needsLateSources(d):
-		s.requestSources(d, 2*maxSourceCount, false)
-	case sinceRequest >= leaseRenewalInterval && (d.lease.isHolder || (d.request.countConnectableSources() < minSourceCount && s.now-d.progressAt > starvedTime)):
+	case d.level >= supplementLevel && !hasServerWork && sinceRequest >= d.request.interval:
+		s.requestSources(d, min(sourceCount, maxSourceCount), true)
+	case sinceRequest < maxRequestInterval:
+	case d.level >= extendedLevel && len(s.neighbors.values) < maxNeighbors*3/4:
+		s.requestSources(d, sourceCount, false)
+	case d.lease.isHolder:
 		s.requestSources(d, 0, false)
 	}
-}
-
-// isSlow reports whether a lack of sources, rather than this node's downlink or
-// the load of the whole swarm, delays d.
-func (s *Scheduler) isSlow(d *download) bool {
-	if int(d.excluded.Count()) == d.pieceCount {
-		return false
-	}
-	if s.now-s.downlink.progressAt > slowStallTime || s.isStalledByNAT(d) {
-		return true
-	}
-	sourceCount := d.request.holderCount
-	if sourceCount == 0 && !d.fallback.hasOriginAccess && len(d.subscriptions) > 0 {
-		// The downloaders take one copy from the mirrors and exchange their parts.
-		sourceCount = 1 + len(d.subscriptions)
-	}
-	sourceCount = int(math.Ceil(float64(sourceCount) * max(d.request.computeConnectableShare(), 1.0/commonSourceCount)))
-	if sourceCount == 0 || sourceCount > maxSlowSourceCount || s.isPopular(d) || d.remainingBytes < minRequestSize || s.now-s.downlink.busyAt < time.Second {
-		return false
-	}
-	// The elapsed time counts, so that a late download gets help for a small remainder too.
-	return s.now-s.downlink.upgradeStartedAt+s.predictRemainingTime(d, sourceCount) > slowUpgradeTime
-}
-
-// needsLateSources reports whether the large download d is slow and has room for the
-// downloaders and relays that have started since its last request.
-func (s *Scheduler) needsLateSources(d *download) bool {
-	return d.Size >= minLateSourceSize && len(d.subscriptions) > 0 && len(s.neighbors.values) < maxNeighbors*3/4 &&
-		s.now-s.downlink.busyAt > time.Second && s.predictRemainingTime(d, 1) > slowUpgradeTime
-}
-
-// isPopular reports whether so many peers download d that the swarm's total
-// uplink, not the number of sources, limits its rate.
-func (s *Scheduler) isPopular(d *download) bool {
-	return d.request.downloaderCount >= 2*popularDownloaderCount ||
-		d.subscriberTotal >= max(popularDownloaderCount, 2*len(s.neighbors.values)/3)
 }
 
 func (s *Scheduler) announceHolding(key index.BlobKey, isStored bool) {
@@ -167,13 +134,21 @@ func (s *Scheduler) announceHolding(key index.BlobKey, isStored bool) {
 
 func (s *Scheduler) flushAnnounce() {
 	t := &s.tracker
-	if len(t.requests) == 0 && (!t.hasPending() || (s.now < t.announceAt && len(s.downloads.values) > s.relayCount)) {
+	if !t.connected || s.now < t.allowedAt || len(s.startQueue) > 0 {
 		return
 	}
-	if s.now < t.allowedAt {
+	report := s.buildWaitReport()
+	areHoldingsDue := t.hasPending() && (s.now >= t.announceAt || len(s.downloads.values) == s.relayCount)
+	if len(t.requests) == 0 && !areHoldingsDue && report == nil {
 		return
 	}
-	announce := discovery.Announce{Requests: t.requests, UploadRate: int64(s.uplinks[wideAreaLink].peakRate)}
+	announce := discovery.Announce{
+		Requests:     t.requests,
+		UploadRate:   int64(s.uplinks[wideAreaLink].PeakRate()),
+		Punches:      s.punches.outcome,
+		AwaitedBytes: t.awaitedBytes,
+		Wait:         report,
+	}
 	for i, key := range t.holdings.keys {
 		if t.holdings.values[i] {
 			announce.Completed = append(announce.Completed, key)
@@ -196,6 +171,10 @@ func (s *Scheduler) HandleReply(reply discovery.Reply) {
 		if d == nil || d.ended {
 			continue
 		}
+		if !d.request.answered && file.HolderCount > 0 {
+			// A delegation that arrived before this reply was false.
+			d.lease.pieces.ClearAll()
+		}
 		d.request.answered = true
 		d.request.holderCount, d.request.downloaderCount, d.request.blockedCount = file.HolderCount, file.DownloaderCount, file.BlockedCount
 		if d.relay.active && file.HolderCount > 0 {
@@ -209,15 +188,10 @@ func (s *Scheduler) HandleReply(reply discovery.Reply) {
 			s.grantOriginAccess(d)
 		}
 		s.maintainLocality(d)
-		s.maintainFallback(d)
+		s.maintainOriginSession(d)
 	}
-}
-
-// AddContacts opens sessions with the contacts that are not neighbors yet.
-func (s *Scheduler) AddContacts(contacts []discovery.Contact) {
-	for _, contact := range contacts[:min(len(contacts), maxNeighbors)] {
-		if contact.ID != s.ID && s.neighbors.get(contact.ID) == nil && (contact.Local || len(s.downloads.values) > 0) && s.admitContact(contact) {
-			s.Effects.Connect(contact)
-		}
+	if reply.Spare != nil {
+		s.applySpareGrant(*reply.Spare)
 	}
+	s.fillServerRequests()
 }

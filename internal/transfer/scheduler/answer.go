@@ -6,6 +6,7 @@ import (
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/wire/sessionpb"
+	"pkgswarm/internal/transfer/pacer"
 )
 
 // smallPieceHashesSize is the size up to which fetching a piece hash list twice is cheaper than waiting for it.
@@ -13,21 +14,17 @@ const smallPieceHashesSize = 1 << 10
 
 // answerOffer accepts the most useful pieces of offer.
 func (s *Scheduler) answerOffer(n *neighbor, offer *sessionpb.Offer) {
-	answer := &sessionpb.Answer{OneWayDelay: (encodeTimestamp(s.now) - offer.Timestamp) % timestampModulus}
+	answer := &sessionpb.Answer{OneWayDelay: pacer.ComputeOneWayDelay(s.now, offer.Timestamp)}
 	message := s.prepareMessage(n)
 	message.Answers = append(message.Answers, answer)
-	budget := acceptBudget{bytes: int(min(offer.Credit, maxCredit>>10)) << 10, pieces: maxAcceptedPieces}
-	freeBytes := s.downlink.countFreeBytes(s.now)
-	if s.InboundLimit != nil {
-		freeBytes = min(freeBytes, s.InboundLimit()-s.downlink.inboundBytes)
-	}
-	if freeBytes < budget.bytes {
-		budget.bytes, answer.Busy, s.downlink.busyAt = freeBytes, true, s.now
+	budget := acceptBudget{bytes: int(offer.Credit) << 10, pieces: maxAcceptedPieces}
+	if freeBytes := s.countFreeInboundBytes(); freeBytes < budget.bytes {
+		budget.bytes, answer.Busy = freeBytes, true
 	}
 	if len(n.inbound) > 0 && n.inbound[0].expired {
 		budget.bytes, answer.Busy = 0, true
 	}
-	for _, offered := range offer.Blobs[:min(len(offer.Blobs), maxOfferedBlobs)] {
+	for _, offered := range offer.Blobs {
 		d := s.downloads.get(index.BlobKey(offered.Key))
 		if d == nil || !d.isSubscribedAt(n) {
 			continue
@@ -59,10 +56,10 @@ func (b *acceptBudget) isAvailable() bool { return b.bytes > 0 && b.pieces > 0 }
 // sequential, so that the client can read the file while it arrives.
 func (s *Scheduler) rankPieces(n *neighbor, d *download, offered *sessionpb.PieceSet) []int {
 	candidates := s.candidateBuffer[:0]
+	firstIndex, blocksReader := d.findFirstNeededPiece()
 	if offered != nil {
 		candidates = slices.AppendSeq(candidates, decodePieceSet(offered, d.pieceCount))
 	} else {
-		firstIndex := findFirstClear(&d.excluded)
 		for pieceIndex := firstIndex; pieceIndex < min(d.pieceCount, firstIndex&^7+windowPieceCount); pieceIndex++ {
 			candidates = append(candidates, pieceIndex)
 		}
@@ -72,7 +69,10 @@ func (s *Scheduler) rankPieces(n *neighbor, d *download, offered *sessionpb.Piec
 	if n.kind == RemoteNeighbor {
 		candidates = s.removeLocalPieces(d, candidates)
 	}
-	if len(candidates) == 0 || candidates[0] < d.awaitedEndIndex || (len(d.subscriptions) == 0 && d.request.downloaderCount == 0) {
+	if position, found := slices.BinarySearch(candidates, firstIndex); found && blocksReader {
+		return candidates[position:]
+	}
+	if len(candidates) == 0 || (len(d.subscriptions) == 0 && d.request.downloaderCount == 0) {
 		return candidates
 	}
 	// A random rotation breaks ties and leaves long runs of missing pieces for range requests.
@@ -120,7 +120,7 @@ func (s *Scheduler) acceptPieces(n *neighbor, d *download, candidates []int, bud
 		if !budget.isAvailable() || (n.kind == OriginNeighbor && !s.admitOriginPiece(d, pieceIndex)) {
 			break
 		}
-		if d.relay.active && n.kind != OriginNeighbor && (!d.isWorthRelaying(pieceIndex) || !s.admitFirstCopy(d, pieceIndex)) {
+		if d.relay.active && n.kind != OriginNeighbor && (!d.shouldRelayPiece(pieceIndex) || !s.admitFirstCopy(d, pieceIndex)) {
 			break
 		}
 		d.excluded.Set(uint(pieceIndex))

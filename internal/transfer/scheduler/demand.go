@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"pkgswarm/internal/format/index"
 )
@@ -13,14 +14,25 @@ type Demand struct {
 	Client uint64
 	// Position orders the downloads of one client. The client reads the lowest first.
 	Position uint64
+	// ProcessingTime is the local work that must follow the blob's arrival. It raises the blob's priority.
+	ProcessingTime time.Duration
 }
 
 // SetDemand replaces the demand of the download of key, if there is one.
 func (s *Scheduler) SetDemand(key index.BlobKey, demand Demand) {
 	if d := s.downloads.get(key); d != nil && d.demand != demand {
+		s.countDownload(d, -1)
 		d.demand = demand
+		s.countDownload(d, 1)
 		s.demandOrder = nil
 	}
+}
+
+func (d *download) hasClient() bool { return d.demand.Client != 0 }
+
+// isOutranked reports whether d is a background download while a client waits for another one.
+func (s *Scheduler) isOutranked(d *download) bool {
+	return s.downlink.awaitedBytes > 0 && !d.hasClient() && !d.isIndex
 }
 
 // listByDemand returns the downloads in the order in which they get server requests: indexes,

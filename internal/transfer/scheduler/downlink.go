@@ -6,6 +6,7 @@ import (
 
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/transfer/pacer"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	// Accepted bytes are limited to baseInboundLimit plus inboundLimitTime at the measured rate.
 	baseInboundLimit = 512 << 10
 	inboundLimitTime = 1500 * time.Millisecond
+	// fastTimeConstant is the averaging time of the rates from which windows grow.
+	fastTimeConstant = 300 * time.Millisecond
 	// upgradeGap is the idle time that separates two upgrades.
 	upgradeGap = 300 * time.Millisecond
 	// minProgressRate is the rate, in bytes per second, below which sessions count as stalled.
@@ -25,16 +28,17 @@ const (
 // downlink holds the totals over all downloads.
 type downlink struct {
 	remainingBytes int64
-	receivedBytes  int64 // of the current upgrade
-	// sizeRankBonus is the part of the urgency that a short upgrade gets.
-	sizeRankBonus time.Duration
-	inboundBytes  int // accepted and not yet received
-	rate          rateMeter
-	peakRate      float64 // of the current upgrade
+	// awaitedBytes is the part of remainingBytes that clients wait for. It was last positive at awaitedAt.
+	awaitedBytes  int64
+	awaitedAt     time.Duration
+	receivedBytes int64 // of the current upgrade
+	inboundBytes  int   // accepted and not yet received
+	rate          pacer.Meter
+	totalRate     pacer.Meter // of sessions and servers together
+	peakRate      float64     // of totalRate in the current upgrade
 	// pieceLatency is the average time from accepting a piece to receiving it.
 	pieceLatency     time.Duration
 	upgradeStartedAt time.Duration
-	activeAt         time.Duration
 	busyAt           time.Duration
 	lastPieceAt      time.Duration // from any source
 	// progressAt advances with the bytes received, by at most the time that they take at minProgressRate.
@@ -44,7 +48,7 @@ type downlink struct {
 func (l *downlink) recordStart(now time.Duration) {
 	if l.remainingBytes == 0 {
 		l.progressAt = now
-		if now-l.activeAt > upgradeGap {
+		if now-l.lastPieceAt > upgradeGap {
 			l.upgradeStartedAt, l.peakRate, l.receivedBytes = now, 0, 0
 		}
 	}
@@ -62,18 +66,22 @@ func (l *downlink) computeTimeout() time.Duration {
 	timeout := max(minInboundTimeout, 3*l.pieceLatency)
 	if l.remainingBytes <= int64(l.inboundBytes) {
 		// Only overdue pieces delay the end, unless the downlink itself is slow.
-		return min(timeout, finalInboundTimeout+computeTransferTime(2*int64(l.inboundBytes), max(l.peakRate, minProgressRate)))
+		return min(timeout, finalInboundTimeout+pacer.ComputeTransferTime(2*int64(l.inboundBytes), max(l.peakRate, minProgressRate)))
 	}
 	return timeout
 }
 
-func (l *downlink) countFreeBytes(now time.Duration) int {
-	return baseInboundLimit + int(l.rate.read(now)*inboundLimitTime.Seconds()) - l.inboundBytes
+func (s *Scheduler) countFreeInboundBytes() int {
+	limit := baseInboundLimit + int(s.downlink.rate.Read(s.now)*inboundLimitTime.Seconds())
+	if s.InboundLimit != nil {
+		limit = min(limit, s.InboundLimit())
+	}
+	return limit - s.downlink.inboundBytes
 }
 
 // advanceProgress returns progressAt extended by the time that size bytes earn.
 func advanceProgress(progressAt, now time.Duration, size int) time.Duration {
-	return min(now, max(progressAt, now-maxFallbackDelay)+computeTransferTime(int64(size), minProgressRate))
+	return min(now, max(progressAt, now-maxFallbackDelay)+pacer.ComputeTransferTime(int64(size), minProgressRate))
 }
 
 // HandlePiece reports the arrival or the rejection of a piece. If stored is set,
@@ -81,6 +89,9 @@ func advanceProgress(progressAt, now time.Duration, size int) time.Duration {
 func (s *Scheduler) HandlePiece(id discovery.PeerID, key index.BlobKey, pieceIndex int, stored bool) bool {
 	d := s.downloads.get(key)
 	n := s.neighbors.get(id)
+	if stored && s.countFreeInboundBytes() <= 0 {
+		s.downlink.busyAt = s.now
+	}
 	if n != nil {
 		s.completeInbound(n, key, pieceIndex, stored)
 	}
@@ -91,14 +102,14 @@ func (s *Scheduler) HandlePiece(id discovery.PeerID, key index.BlobKey, pieceInd
 	if size := s.recordPiece(d, pieceIndex); size > 0 {
 		isNew = true
 		if n != nil && n.kind == OriginNeighbor {
-			d.markScarce(pieceIndex, s.now)
+			d.markScarce(pieceIndex)
 		}
-		d.rate.add(s.now, size)
+		d.rate.Add(s.now, size)
 		d.progressAt = advanceProgress(d.progressAt, s.now, size)
-		s.downlink.rate.add(s.now, size)
-		s.downlink.peakRate = max(s.downlink.peakRate, s.downlink.rate.rate)
+		s.downlink.rate.Add(s.now, size)
+		s.recordNetworkBytes(size)
+		s.spare.neighborBytes += int64(size)
 		if !d.relay.active {
-			s.downlink.activeAt = s.now
 			s.downlink.progressAt = advanceProgress(s.downlink.progressAt, s.now, size)
 		}
 	}
@@ -134,7 +145,7 @@ func (s *Scheduler) completeInbound(n *neighbor, key index.BlobKey, pieceIndex i
 	// Deliveries earn credit, because an honest uploader that finds a file corrupt rejects its whole queue.
 	n.rejectionCount = max(n.rejectionCount-rejectionsPerDelivery, -2*maxAcceptedPieces)
 	latency := min(s.now-inbound.startedAt, 2*s.downlink.computeTimeout())
-	s.downlink.pieceLatency = smoothDuration(s.downlink.pieceLatency, latency)
+	s.downlink.pieceLatency = pacer.SmoothDuration(s.downlink.pieceLatency, latency)
 	if !inbound.expired {
 		s.downlink.inboundBytes -= inbound.size
 	}
@@ -158,4 +169,12 @@ func (s *Scheduler) expireInbound(n *neighbor, cutoff time.Duration) {
 			s.abandonInbound(&n.inbound[i])
 		}
 	}
+}
+
+// recordNetworkBytes counts a new piece from a session or a server.
+func (s *Scheduler) recordNetworkBytes(size int) {
+	l := &s.downlink
+	l.totalRate.Add(s.now, size)
+	l.peakRate = max(l.peakRate, l.totalRate.Read(s.now)-float64(size)/fastTimeConstant.Seconds())
+	s.spare.receivedBytes += int64(size)
 }

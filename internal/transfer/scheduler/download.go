@@ -8,6 +8,7 @@ import (
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/wire/sessionpb"
+	"pkgswarm/internal/transfer/pacer"
 )
 
 const (
@@ -17,11 +18,10 @@ const (
 	unsubscribeDelay = 10 * time.Second
 	// indexMirrorDelay keeps the lease holder of an index update from waiting for a hanging mirror while the origin delivers.
 	indexMirrorDelay = 2 * time.Second
+	// runSize is the size of a short run of pieces, such as a blocked reader needs.
+	runSize = 256 << 10
 	// largeBlobSize is the size from which a blob can determine an upgrade's wait by itself.
 	largeBlobSize = 1 << 20
-	// Rates assumed where none is measured, in bytes per second.
-	initialDownloadRate = 1_000_000
-	slowUplinkRate      = 200_000
 )
 
 // Download describes a download to start.
@@ -68,24 +68,25 @@ type download struct {
 	// needsReset is set if sources exclude a piece that is no longer in flight.
 	needsReset bool
 	// rate and progressAt describe the pieces received through sessions.
-	rate       rateMeter
+	rate       pacer.Meter
 	progressAt time.Duration
-	// A reader has waited since awaitedAt for pieces before awaitedEndIndex.
-	awaitedEndIndex int
-	awaitedAt       time.Duration
+	// A reader has waited since blockedAt for the pieces from blockedIndex up to blockedEndIndex.
+	blockedIndex, blockedEndIndex int
+	blockedAt                     time.Duration
 
-	request     requestState
-	lease       lease
-	fallback    fallbackState
-	relay       relayState
-	locality    localityState
-	recruitment recruitment
+	request       requestState
+	lease         lease
+	servers       serverUse
+	relay         relayState
+	locality      localityState
+	relayRequests relayRequests
+	level         sourceLevel
 }
 
 // StartDownload starts fetching a blob of at least one piece. For a blob that is
 // being relayed, it turns the relay into an ordinary download.
 func (s *Scheduler) StartDownload(description Download) {
-	b := s.getOrAddBlob(description.Blob.Key)
+	b := s.ensureBlob(description.Blob.Key)
 	d := b.download
 	if d == nil {
 		b.describe(description.Blob)
@@ -108,8 +109,7 @@ func (s *Scheduler) StartDownload(description Download) {
 func (s *Scheduler) queueStart(d *download) {
 	d.started = false
 	d.startedAt, d.progressAt = s.now, s.now
-	d.rate = rateMeter{rate: initialDownloadRate, updatedAt: s.now}
-	d.fallback.jitter = s.Random.Float64()
+	d.servers.jitter = s.Random.Float64()
 	if len(s.startQueue) == 0 {
 		s.startTime = s.now + startBatchDelay
 	}
@@ -139,12 +139,14 @@ func (s *Scheduler) countDownload(d *download, sign int) {
 	} else {
 		s.downlink.remainingBytes += int64(sign) * d.countNetworkBytes()
 	}
+	if d.hasClient() {
+		s.downlink.awaitedBytes += int64(sign) * d.countNetworkBytes()
+	}
 }
 
 func (s *Scheduler) processStartQueue() {
 	s.maintainSite()
-	hasIndexObject := slices.ContainsFunc(s.startQueue, func(d *download) bool { return !d.Key.IsNumbered() })
-	s.updateSizeRank()
+	s.measureSwarm()
 	for _, d := range s.startQueue {
 		if d.ended || d.started {
 			continue
@@ -157,15 +159,19 @@ func (s *Scheduler) processStartQueue() {
 			continue
 		}
 		s.startLocality(d)
-		d.started, d.fallback.isIndexUpdate = true, hasIndexObject && d.Size <= maxIndexUpdateSize
-		if d.fallback.isIndexUpdate && s.tracker.connected {
-			d.fallback.mirrorRetryAt = s.now + indexMirrorDelay
+		d.started, d.servers.isIndexUpdate = true, d.isIndex && d.Size <= maxIndexUpdateSize
+		if d.servers.isIndexUpdate && s.tracker.connected {
+			d.servers.mirrorRetryAt = s.now + indexMirrorDelay
+		}
+		if d.hasClient() {
+			s.tracker.awaitedBytes += d.countNetworkBytes()
 		}
 		s.subscribeAtNeighbors(d)
 		s.requestSources(d, countInitialSources(d), false)
-		s.maintainFallback(d)
+		d.level = s.computeLevel(d)
 	}
 	s.startQueue = nil
+	s.fillServerRequests()
 }
 
 // StopDownload ends a download and releases its server requests and reservations.
@@ -203,22 +209,34 @@ func (s *Scheduler) StopDownload(key index.BlobKey, complete bool) {
 func (s *Scheduler) DescribeDownload(key index.BlobKey) []any {
 	d, u := s.downloads.get(key), &s.uplinks[wideAreaLink]
 	return []any{
-		"size", d.Size, "duration", s.now - d.startedAt, "holders", d.request.holderCount, "downloaders", d.request.downloaderCount,
-		"subscribers", d.subscriberTotal, "sources", len(d.sources), "neighbors", len(s.neighbors.values),
-		"piece_latency", s.downlink.pieceLatency, "pacing_rate", int(u.pacingRate), "upload_rate", int(u.rate.read(s.now)), "receipt_time", u.receiptTime, "answer_time", u.answerTime,
-		"in_flight", u.inFlightBytes, "queued", u.queuedBytes, "acceptance", int(100 * u.acceptance),
+		"size", d.Size, "duration", s.now - d.startedAt,
+		"holders", d.request.holderCount, "downloaders", d.request.downloaderCount,
+		"subscribers", d.peakSubscriberCount, "sources", len(d.sources), "neighbors", len(s.neighbors.values),
+		"piece_latency", s.downlink.pieceLatency, "upload_rate", int(u.PeakRate()), "level", d.level,
 	}
 }
 
-// Prioritize makes a download fetch its first missing pieces next, for a reader that would otherwise time out.
-// The rest stays rarest-first, because downloaders that all go in order have little to trade.
-func (s *Scheduler) Prioritize(key index.BlobKey) {
-	if d := s.downloads.get(key); d != nil && !d.isAwaited() {
-		d.awaitedEndIndex, d.awaitedAt = findFirstClear(&d.stored)+1+minRequestSize/d.PieceSize(), s.now
+// Prioritize makes a download fetch a short run from pieceIndex next, for a reader that is blocked there.
+// The rest stays rarest-first, because downloaders that all go in order have little to exchange.
+func (s *Scheduler) Prioritize(key index.BlobKey, pieceIndex int) {
+	if d := s.downloads.get(key); d != nil && !d.blocksReader() {
+		d.blockedIndex, d.blockedAt = pieceIndex, s.now
+		d.blockedEndIndex = min(pieceIndex+1+runSize/d.PieceSize(), d.pieceCount)
 	}
 }
 
-func (d *download) isAwaited() bool { return findFirstClear(&d.stored) < d.awaitedEndIndex }
+func (d *download) blocksReader() bool {
+	return findNextClear(&d.stored, d.blockedIndex) < d.blockedEndIndex
+}
+
+// findFirstNeededPiece returns the first piece that is not excluded, and whether a blocked reader needs it.
+// If one does, earlier pieces are skipped.
+func (d *download) findFirstNeededPiece() (pieceIndex int, blocksReader bool) {
+	if pieceIndex := findNextClear(&d.excluded, d.blockedIndex); pieceIndex < d.blockedEndIndex {
+		return pieceIndex, true
+	}
+	return findFirstClear(&d.excluded), false
+}
 
 func (s *Scheduler) endDownload(d *download, err error) {
 	if !d.ended {
@@ -229,7 +247,7 @@ func (s *Scheduler) endDownload(d *download, err error) {
 
 func (d *download) isSubscribedAt(n *neighbor) bool {
 	if n.kind == OriginNeighbor {
-		return d.fallback.hasOriginAccess
+		return d.servers.hasOriginAccess
 	}
 	return d.started && d.locality.permitsSource(n) && (!d.relay.active || d.relay.sources > originSource)
 }
@@ -247,22 +265,23 @@ func (s *Scheduler) subscribe(n *neighbor, d *download) {
 	}
 	n.pendingSubscriptions = append(n.pendingSubscriptions, d.Key)
 	s.prepareMessage(n)
-	if d.excluded.Any() || d.Size >= largeBlobSize || n.kind == OriginNeighbor || d.relay.active || d.isIsolated() || s.getLocalRole(n, d) != followerRole {
+	hasPriority := d.Size >= largeBlobSize || d.isIndex || d.relay.active || d.isNATBlocked() || d.demand.ProcessingTime > 0
+	if hasPriority || d.excluded.Any() || n.kind == OriginNeighbor || s.selectLocalRole(n, d) != followerRole {
 		s.reportProgress(n, d)
 	}
 }
 
 // reportProgress adds the exclusions and the scarcity of d to the next message to n.
 func (s *Scheduler) reportProgress(n *neighbor, d *download) {
-	progress := &sessionpb.Progress{Key: uint64(d.Key), Relay: d.relay.active, Isolated: d.isIsolated(), LocalRole: s.getLocalRole(n, d)}
-	if scarcity := s.computeScarcity(d); scarcity > 0 {
-		progress.Scarcity = encodeUrgency(scarcity)
+	progress := &sessionpb.Progress{Key: uint64(d.Key), Relay: d.relay.active, Isolated: d.isNATBlocked(), LocalRole: s.selectLocalRole(n, d)}
+	if scarcity := s.computeDownloadPriority(d); scarcity > 0 {
+		progress.Scarcity = encodePriority(scarcity)
 	}
 	if n.kind == OriginNeighbor || d.relay.active {
-		progress.SubscriberCount = uint32(d.subscriberTotal)
+		progress.SubscriberCount = uint32(d.peakSubscriberCount)
 	}
 	if n.kind == OriginNeighbor {
-		progress.Resend, d.fallback.reportedSubscriberCount = d.fallback.asksForResend, d.subscriberTotal
+		progress.Resend, d.servers.reportedSubscriberCount = d.servers.asksForResend, d.peakSubscriberCount
 	}
 	if excluded := d.listExcludedPieces(n); excluded.Any() {
 		progress.Excluded = encodePieceSet(excluded, uint(findFirstClear(excluded)))
@@ -277,11 +296,8 @@ func (s *Scheduler) reportProgress(n *neighbor, d *download) {
 	message.Progress = append(message.Progress, progress)
 }
 
-// predictRemainingTime extrapolates the rate at which sessions deliver d. A
-// download that has not had its turn yet counts on sourceCount slow uplinks.
-func (s *Scheduler) predictRemainingTime(d *download, sourceCount int) time.Duration {
-	return computeTransferTime(d.remainingBytes, max(d.rate.read(s.now), float64(sourceCount*slowUplinkRate)))
-}
+// lacksPieces reports whether a piece of d is neither stored, in flight nor reserved.
+func (d *download) lacksPieces() bool { return findFirstClear(&d.excluded) < d.pieceCount }
 
 // markStored records a piece and returns its size, or zero if it was already stored.
 func (d *download) markStored(pieceIndex int) int {
@@ -334,16 +350,21 @@ func (d *download) releasePiece(pieceIndex int) {
 
 func (s *Scheduler) maintainDownloads() {
 	s.demandOrder = nil
-	s.updateSizeRank()
-	s.reportStarvation()
-	s.updateRelayUrgency()
-	s.hedgeServerRequests()
-	s.fillServerRequests()
+	if len(s.downloads.values) == 0 {
+		return
+	}
+	s.measureSwarm()
+	s.updateRelayUpgradePriority()
+	s.expireServerRequests()
+	s.maintainSpareUse()
+	defer s.fillServerRequests()
 	for _, d := range s.downloads.values {
 		if d.ended || !d.started {
 			continue
 		}
+		d.level = s.computeLevel(d)
 		s.maintainLocality(d)
+		s.maintainOriginSession(d)
 		if d.needsReset {
 			d.needsReset = false
 			for _, n := range d.sources {
@@ -354,9 +375,9 @@ func (s *Scheduler) maintainDownloads() {
 		if d.relay.active {
 			s.maintainRelay(d)
 		} else if d.locality.isFetcher {
-			s.recruitRelays(d)
+			s.requestRelay(d)
 		}
-		d.reclaimDelegations()
+		s.reclaimDelegations(d)
 		s.delegateLease(d)
 	}
 }

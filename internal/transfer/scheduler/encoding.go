@@ -16,11 +16,7 @@ const (
 	maxBitmapSize    = 256
 	windowPieceCount = 8 * maxBitmapSize
 
-	urgencyUnit = 100 * time.Millisecond
-	// maxUrgency limits the advantage that a neighbor gains by overstating its urgency.
-	maxUrgency = 20 * time.Minute
-
-	timestampModulus = 1 << 14
+	priorityUnit = 100 * time.Millisecond
 )
 
 // encodePieceSet returns the window of pieces that starts at the byte containing firstIndex.
@@ -50,20 +46,10 @@ func decodePieceSet(set *sessionpb.PieceSet, pieceCount int) iter.Seq[int] {
 	}
 }
 
-func encodeUrgency(urgency time.Duration) uint32 {
-	return uint32(max(min(urgency, maxUrgency)/urgencyUnit, 1))
+func encodePriority(priority time.Duration) uint32 {
+	return uint32(max(min(priority, maxPriority)/priorityUnit, 1))
 }
 
-func decodeUrgency(encoded uint32) time.Duration {
-	return min(time.Duration(encoded)*urgencyUnit, maxUrgency)
-}
-
-func encodeTimestamp(now time.Duration) uint32 {
-	return uint32(now.Milliseconds() % timestampModulus)
-}
-
-// subtractTimestamps returns the signed difference of two modular timestamps.
-func subtractTimestamps(later, earlier uint32) time.Duration {
-	const half = timestampModulus / 2
-	return (time.Duration((later-earlier+half)%timestampModulus) - half) * time.Millisecond
+func decodePriority(encoded uint32) time.Duration {
+	return time.Duration(encoded) * priorityUnit
 }

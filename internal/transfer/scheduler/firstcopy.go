@@ -12,8 +12,6 @@ const (
 	minFirstCopyBacklog = 96 << 10
 	// firstCopyBacklogTime, at the measured upload rate, adds to that backlog.
 	firstCopyBacklogTime = 500 * time.Millisecond
-	// subscriberWaitTime is the age from which a download without subscribers counts as the only one.
-	subscriberWaitTime = 500 * time.Millisecond
 	// Subscribers also supply each other, so copiesPerUpload missing copies count as one piece of backlog.
 	copiesPerUpload = 4
 )
@@ -39,9 +37,7 @@ func (c firstCopy) countUnsentCopies() int {
 // what its uplink can forward promptly.
 func (s *Scheduler) admitFirstCopy(d *download, pieceIndex int) bool {
 	if len(d.subscriptions) == 0 {
-		// The first requester in a storm would otherwise take much of a popular blob before others subscribe.
-		mayBeFirst := s.now-d.startedAt < subscriberWaitTime && int(d.excluded.Count())*d.PieceSize() >= minFirstCopyBacklog
-		return !d.relay.active && !mayBeFirst && !d.wouldStrandFirstCopy()
+		return !d.relay.active
 	}
 	backlog := 0
 	s.firstCopies = slices.DeleteFunc(s.firstCopies, func(c firstCopy) bool {
@@ -55,7 +51,7 @@ func (s *Scheduler) admitFirstCopy(d *download, pieceIndex int) bool {
 		}
 		return unsentCount == 0
 	})
-	if float64(backlog) >= minFirstCopyBacklog+s.uplinks[d.subscriptions[0].neighbor.linkClass()].rate.read(s.now)*firstCopyBacklogTime.Seconds() {
+	if float64(backlog) >= minFirstCopyBacklog+s.uplinks[d.subscriptions[0].neighbor.linkClass()].Rate(s.now)*firstCopyBacklogTime.Seconds() {
 		return false
 	}
 	s.firstCopies = append(s.firstCopies, firstCopy{d, pieceIndex, s.now})

@@ -9,13 +9,12 @@ import (
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/wire/sessionpb"
+	"pkgswarm/internal/transfer/pacer"
 )
 
 const (
 	// maxForwardingBacklog is the upload time of leased pieces beyond which a node requests no more of them.
 	maxForwardingBacklog = 500 * time.Millisecond
-	// congestionTimeout is the time after which a lease that waits for congested mirrors uses the origin too.
-	congestionTimeout = time.Second
 	// minLeaseHoldTime limits how often a lease moves while every uplink is busy.
 	minLeaseHoldTime = 200 * time.Millisecond
 )
@@ -38,6 +37,7 @@ type lease struct {
 type delegation struct {
 	delegate             *subscription
 	firstIndex, endIndex int
+	sentAt               time.Duration
 }
 
 func (l *lease) hasPieces() bool { return l.pieces.Any() }
@@ -73,16 +73,20 @@ func (s *Scheduler) applyLease(d *download, file discovery.FileReply) {
 		d.lease.addPieces(0, d.pieceCount)
 	case d.request.isSlow:
 		// The tracker gives a holder no supplement, so this renewal stands for one.
-		d.lease.supplementBytes = minRequestSize
+		d.lease.supplementBytes = runSize
 	}
 }
 
-func (s *Scheduler) applyDelegation(message *sessionpb.Delegation) {
+// applyDelegation accepts a range from a fellow downloader. A blob with holders has no lease to delegate.
+func (s *Scheduler) applyDelegation(n *neighbor, message *sessionpb.Delegation) {
 	d := s.downloads.get(index.BlobKey(message.Key))
-	if d != nil && d.started && message.FirstIndex < message.EndIndex && int64(message.EndIndex) <= int64(d.pieceCount) {
+	if d == nil || !d.started || d.request.holderCount > 0 || n.subscriptions.get(d.Key) == nil {
+		return
+	}
+	if message.FirstIndex < message.EndIndex && int64(message.EndIndex) <= int64(d.pieceCount) {
 		d.lease.addPieces(int(message.FirstIndex), int(message.EndIndex))
 		d.lease.receivedAt = s.now
-		s.maintainFallback(d)
+		s.sendServerRequests(d, false)
 	}
 }
 
@@ -91,25 +95,16 @@ func (s *Scheduler) isForwardingLimited(d *download) bool {
 	return len(d.subscriptions) > 0 && s.uploadLimit.Enabled && s.servers.forwardedAt > s.now+maxForwardingBacklog
 }
 
-// areServersCongested reports whether this node's server requests are so slow that another would only delay them.
-func (s *Scheduler) areServersCongested() bool {
-	return len(s.neighbors.values) > idleNeighborCount && len(s.servers.requests) > int(s.servers.rate.read(s.now)/minProgressRate)
-}
-
 // takeLeasedPieces moves up to limit pieces from the lease to request, and reports whether there were any.
 func (s *Scheduler) takeLeasedPieces(d *download, limit int, request *ServerRequest) bool {
 	l := &d.lease
-	if !l.hasPieces() || s.isForwardingLimited(d) {
+	if !l.hasPieces() || !d.request.answered || s.isForwardingLimited(d) {
 		return false
 	}
-	if s.areServersCongested() {
-		if s.now-d.startedAt > congestionTimeout {
-			s.grantOriginAccess(d)
-		}
-		return false
-	}
+	// A neighbor's claim to have a piece counts only while sessions deliver the blob.
+	isSpreading := d.rate.Read(s.now) > 0 && s.now-d.progressAt < maxFallbackDelay
 	for pieceIndex := range l.pieces.Clone().EachSet() {
-		if d.excluded.Test(pieceIndex) || d.availability[pieceIndex] > 0 {
+		if d.excluded.Test(pieceIndex) || (isSpreading && d.availability[pieceIndex] > 0) {
 			l.pieces.Clear(pieceIndex)
 		}
 	}
@@ -117,12 +112,12 @@ func (s *Scheduler) takeLeasedPieces(d *download, limit int, request *ServerRequ
 		return false
 	}
 	// The origin sends a blob from its start, so a mirror supplies it from its end.
-	firstIndex, endIndex := l.takeRun(limit, d.fallback.hasOriginAccess && !request.FromOrigin)
+	firstIndex, endIndex := l.takeRun(limit, d.servers.hasOriginAccess && !request.FromOrigin)
 	request.FirstPiece, request.PieceCount = firstIndex, endIndex-firstIndex
 	var forwardingTime time.Duration
 	if len(d.subscriptions) > 0 {
 		size := min(int64(request.PieceCount*d.PieceSize()), d.Size)
-		forwardingTime = computeTransferTime(size, s.uplinks[d.subscriptions[0].neighbor.linkClass()].predictRate(s.now))
+		forwardingTime = pacer.ComputeTransferTime(size, s.uplinks[d.subscriptions[0].neighbor.linkClass()].PredictRate(s.now))
 		s.servers.forwardedAt = max(s.servers.forwardedAt, s.now) + forwardingTime
 	}
 	request.refund = func() {
@@ -132,15 +127,20 @@ func (s *Scheduler) takeLeasedPieces(d *download, limit int, request *ServerRequ
 	return true
 }
 
-// delegateLease passes the pieces that this node cannot request now to a subscriber: half of a long range, or all of a short one.
+// delegateLease passes the pieces that this node cannot request now to a
+// subscriber: half of a long range, or all of a short one.
 func (s *Scheduler) delegateLease(d *download) {
 	l := &d.lease
-	if !l.hasPieces() || len(d.subscriptions) == 0 || s.now < d.fallback.mirrorRetryAt || s.now-l.receivedAt < minLeaseHoldTime ||
-		(!s.isForwardingLimited(d) && len(s.servers.requests) < maxServerRequests && !s.areServersCongested()) {
+	if !l.hasPieces() || s.now < max(d.servers.mirrorRetryAt, l.receivedAt+minLeaseHoldTime) {
+		return
+	}
+	if !s.isForwardingLimited(d) && s.hasServerCapacity() {
 		return
 	}
 	// A relay never uses the mirrors, so pieces that were delegated to one would be lost.
-	downloaders := slices.DeleteFunc(slices.Clone(d.subscriptions), func(sub *subscription) bool { return sub.isRelay })
+	downloaders := slices.DeleteFunc(slices.Clone(d.subscriptions), func(sub *subscription) bool {
+		return sub.isRelay || !sub.neighbor.isResponsive()
+	})
 	if len(downloaders) == 0 {
 		return
 	}
@@ -148,19 +148,18 @@ func (s *Scheduler) delegateLease(d *download) {
 	if other := downloaders[s.Random.IntN(len(downloaders))]; other.neighbor.uploadRate > delegate.neighbor.uploadRate {
 		delegate = other
 	}
-	if !delegate.neighbor.isResponsive() {
-		return
-	}
-	firstIndex, endIndex := l.takeRun(max(int(l.pieces.Count())/2, 2*minRequestSize/d.PieceSize()), true)
-	l.delegations = append(l.delegations, delegation{delegate, firstIndex, endIndex})
+	firstIndex, endIndex := l.takeRun(max(int(l.pieces.Count())/2, 2*runSize/d.PieceSize()), true)
+	l.delegations = append(l.delegations, delegation{delegate, firstIndex, endIndex, s.now})
 	message := s.prepareMessage(delegate.neighbor)
-	message.Delegations = append(message.Delegations, &sessionpb.Delegation{Key: uint64(d.Key), FirstIndex: uint32(firstIndex), EndIndex: uint32(endIndex)})
+	message.Delegations = append(message.Delegations,
+		&sessionpb.Delegation{Key: uint64(d.Key), FirstIndex: uint32(firstIndex), EndIndex: uint32(endIndex)})
 }
 
-// reclaimDelegations returns to the lease the missing pieces of the delegates that have left or canceled their download.
-func (d *download) reclaimDelegations() {
+// reclaimDelegations returns to the lease the missing pieces of
+// the delegates that have left, and of all delegates once d stalls.
+func (s *Scheduler) reclaimDelegations(d *download) {
 	d.lease.delegations = slices.DeleteFunc(d.lease.delegations, func(delegated delegation) bool {
-		if !delegated.delegate.removed {
+		if !delegated.delegate.removed && s.now-max(delegated.sentAt, d.lastPieceAt) < maxFallbackDelay {
 			return false
 		}
 		for pieceIndex := delegated.firstIndex; pieceIndex < delegated.endIndex; pieceIndex++ {

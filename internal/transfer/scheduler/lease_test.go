@@ -24,6 +24,8 @@ func TestRangeOfADelegateThatLeavesIsFetchedBeforeTheFallbackDeadline(t *testing
 		r.StartDownload(Download{Blob: blob})
 		r.receive(&sessionpb.Message{SubscribedKeys: keys})
 		r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: blob.Key, LeaseBytes: blob.Size, DownloaderCount: 1}}})
+		r.advanceBy(10 * time.Millisecond)
+		r.deliverRequest()
 		r.advanceBy(time.Second)
 		if l := &r.downloads.get(blob.Key).lease; len(l.delegations) == 0 || l.pieces.Test(199) {
 			t.Fatalf("%s: expected a delegation of the last piece, actual %+v", name, l.delegations)

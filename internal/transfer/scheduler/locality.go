@@ -51,8 +51,8 @@ func (l *localityState) permitsSource(n *neighbor) bool {
 // isPassive reports whether the LAN cannot rely on this node to fetch for it.
 func (s *Scheduler) isPassive() bool { return !s.uploadLimit.Enabled || s.uploadLimit.LANOnly }
 
-// getLocalRole returns the role in d that n is told.
-func (s *Scheduler) getLocalRole(n *neighbor, d *download) sessionpb.LocalRole {
+// selectLocalRole returns the role in d that n is told.
+func (s *Scheduler) selectLocalRole(n *neighbor, d *download) sessionpb.LocalRole {
 	switch {
 	case n.kind != LocalNeighbor:
 	case s.isPassive():
@@ -105,14 +105,14 @@ func (s *Scheduler) shouldFetch(d *download) bool {
 	}
 	precedingCount := 0
 	for _, sub := range d.listLocalDownloaders() {
-		if sub.localRole == fetcherRole || s.isPassive() || s.isOutranked(sub.neighbor, uint64(d.Key)) {
+		if sub.localRole == fetcherRole || s.isPassive() || s.hasHigherRendezvousScore(sub.neighbor, uint64(d.Key)) {
 			precedingCount++
 		}
 	}
 	return precedingCount <= s.countLocalStalls()
 }
 
-func (s *Scheduler) isOutranked(n *neighbor, subject uint64) bool {
+func (s *Scheduler) hasHigherRendezvousScore(n *neighbor, subject uint64) bool {
 	return discovery.ComputeRendezvousScore(n.id, subject) > discovery.ComputeRendezvousScore(s.ID, subject)
 }
 
@@ -130,7 +130,7 @@ func (s *Scheduler) removeLocalPieces(d *download, candidates []int) []int {
 	return slices.DeleteFunc(candidates, func(pieceIndex int) bool {
 		preferredCount := 0
 		isDeferred := slices.ContainsFunc(downloaders, func(sub *subscription) bool {
-			isAssigned := sub.localRole == fetcherRole && !d.locality.ignoresAssignments && s.isOutranked(sub.neighbor, uint64(d.Key)+uint64(pieceIndex))
+			isAssigned := sub.localRole == fetcherRole && !d.locality.ignoresAssignments && s.hasHigherRendezvousScore(sub.neighbor, uint64(d.Key)+uint64(pieceIndex))
 			if isAssigned || sub.excluded.Test(uint(pieceIndex)) {
 				preferredCount++
 			}
@@ -166,7 +166,7 @@ func (s *Scheduler) expectsLocalHolder(d *download) bool {
 	}
 	hasHolder := d.locality.holderAt != 0 && s.now-d.locality.holderAt < localStallTimeout
 	if s.now-d.startedAt >= localStallTimeout {
-		return hasHolder && s.downlink.rate.read(s.now) >= minLocalRate
+		return hasHolder && s.downlink.rate.Read(s.now) >= minLocalRate
 	}
 	if hasHolder || (d.request.answered && d.request.holderCount == 0) {
 		return hasHolder

@@ -89,7 +89,7 @@ func TestOnlyAFastLANHolderExcludesRemoteSources(t *testing.T) {
 		r.SetTime(r.now + localStallTimeout)
 		d := r.downloads.get(missingBlob.Key)
 		d.locality.holderAt, r.downlink.progressAt = r.now, r.now
-		r.downlink.rate = rateMeter{rate: float64(rate), updatedAt: r.now}
+		r.downlink.rate.Add(r.now, rate)
 		if actual := len(r.removeLocalPieces(d, []int{0})); actual != expected {
 			t.Errorf("rate %d: expected %d remote candidates, actual %d", rate, expected, actual)
 		}

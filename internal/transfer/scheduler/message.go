@@ -9,7 +9,7 @@ import (
 	"pkgswarm/internal/format/wire/sessionpb"
 )
 
-// HandleMessage applies the scheduling fields of message. Its piece is reported
+// HandleMessage validates and applies the scheduling fields of message. Its piece is reported
 // separately, through HandlePiece.
 func (s *Scheduler) HandleMessage(id discovery.PeerID, message *sessionpb.Message) {
 	if n := s.neighbors.get(id); n != nil {
@@ -21,8 +21,8 @@ func (s *Scheduler) HandleMessage(id discovery.PeerID, message *sessionpb.Messag
 }
 
 func (s *Scheduler) applyMessage(n *neighbor, message *sessionpb.Message) error {
-	if len(message.Offers) > maxOffersPerNeighbor {
-		return fmt.Errorf("%d offers exceed the limit of %d", len(message.Offers), maxOffersPerNeighbor)
+	if err := validateMessage(message); err != nil {
+		return err
 	}
 	s.applySiteMembership(n, message)
 	for key := range discovery.DecodeKeys(message.UnsubscribedKeys) {
@@ -51,26 +51,26 @@ func (s *Scheduler) applyMessage(n *neighbor, message *sessionpb.Message) error 
 	for _, offer := range message.Offers {
 		s.answerOffer(n, offer)
 	}
-	for _, key := range message.RelayKeys[:min(len(message.RelayKeys), maxRelays)] {
-		s.considerRelay(n, index.BlobKey(key))
+	for _, key := range message.RelayKeys {
+		s.handleRelayRequest(n, index.BlobKey(key))
 	}
 	for _, key := range message.MissingKeys {
 		if d := s.downloads.get(index.BlobKey(key)); d != nil && n.kind == OriginNeighbor {
-			d.fallback.isMissingAtOrigin = true
+			d.servers.isMissingAtOrigin = true
 		}
 	}
 	for _, delegation := range message.Delegations {
-		s.applyDelegation(delegation)
+		s.applyDelegation(n, delegation)
 	}
 	if message.UploadRate != 0 {
-		n.uploadRate = int64(message.UploadRate) << 10
+		n.uploadRate = float64(message.UploadRate << 10)
 	}
 	if message.UpgradeSize != 0 {
 		n.upgradeSize = reportedSize{message.UpgradeSize, s.now}
 	}
 	n.isReachable = n.isReachable || message.ListenPort != 0
 	if message.Urgency != 0 {
-		n.urgency = reportedUrgency{decodeUrgency(message.Urgency), s.now}
+		n.upgradePriority = reportedPriority{decodePriority(message.Urgency), s.now}
 	}
 	return nil
 }
@@ -87,7 +87,7 @@ func (s *Scheduler) prepareMessage(n *neighbor) *sessionpb.Message {
 // flushMessages sends the prepared messages, adding the updates that are not
 // worth a packet of their own.
 func (s *Scheduler) flushMessages() {
-	uploadRate := uint32(s.uplinks[wideAreaLink].peakRate / 1024)
+	uploadRate := uint32(s.uplinks[wideAreaLink].PeakRate() / 1024)
 	for _, n := range s.flushQueue {
 		message := n.message
 		n.message = nil
@@ -101,9 +101,9 @@ func (s *Scheduler) flushMessages() {
 		}))
 		n.pendingUnsubscriptions, n.pendingSubscriptions = nil, nil
 		if s.downlink.remainingBytes > 0 {
-			message.Urgency, message.UpgradeSize = encodeUrgency(s.computeUrgency()), s.reportUpgradeSize(n)
+			message.Urgency, message.UpgradeSize = encodePriority(s.computeUpgradePriority()), s.reportUpgradeSize(n)
 		} else if s.relayCount > 0 {
-			message.Urgency = encodeUrgency(s.relayUrgency.read(s.now))
+			message.Urgency = encodePriority(s.relayUpgradePriority.read(s.now))
 		}
 		if uploadRate > n.advertisedUploadRate+n.advertisedUploadRate/4 || uploadRate < n.advertisedUploadRate/2 {
 			message.UploadRate, n.advertisedUploadRate = uploadRate, uploadRate

@@ -7,13 +7,14 @@ import (
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/wire/sessionpb"
+	"pkgswarm/internal/transfer/pacer"
 )
 
 const (
-	// maxNeighbors and maxSeedNeighbors are the session limits of a peer and of the origin. The transport
+	// maxNeighbors and maxOriginNeighbors are the session limits of a peer and of the origin. The transport
 	// accepts somewhat more connections, so that a new session can replace an idle one.
-	maxNeighbors     = 160
-	maxSeedNeighbors = 3840
+	maxNeighbors       = 160
+	maxOriginNeighbors = 3840
 	// idleNeighborCount sessions stay open between upgrades, so that the next
 	// generation's index spreads without connection set-up.
 	idleNeighborCount = 24
@@ -77,21 +78,19 @@ type neighbor struct {
 	queuedBytes     int           // accepted and not yet confirmed by a receipt
 	servedAt        time.Duration // the last receipt, or the time from which queuedBytes is positive
 	sent            []transfer    // awaiting a receipt
-	urgency         reportedUrgency
+	upgradePriority reportedPriority
 	upgradeSize     reportedSize
-	excessDelay     delaySample // the part of the last delay that is not in the uplink
 	maxBlobPriority cachedPriority
 	nextOfferAt     time.Duration
 	declineCount    int
 	// creditLimit, unless zero, bounds offers after the neighbor has left credit unused.
-	creditLimit   int
-	delayBase     delayBase
-	minAnswerTime time.Duration
+	creditLimit int
+	path        pacer.Path
 
 	// Downloads from the neighbor.
 	inbound     []transfer
 	lastPieceAt time.Duration
-	uploadRate  int64
+	uploadRate  float64 // as reported, in bytes per second
 	// rejectionCount rises with each rejected piece and falls with each delivered one.
 	rejectionCount int
 }
@@ -112,14 +111,15 @@ func (n *neighbor) linkClass() linkClass {
 func (s *Scheduler) AddNeighbor(id discovery.PeerID, kind NeighborKind) bool {
 	s.RemoveNeighbor(id)
 	limit := maxNeighbors
-	if s.Seed {
-		limit = maxSeedNeighbors
+	if s.IsOrigin {
+		limit = maxOriginNeighbors
 	}
 	if len(s.neighbors.values) >= limit && !s.evictNeighbor(evictionIdleTime) && kind != OriginNeighbor {
 		return false
 	}
 	n := &neighbor{id: id, kind: kind, lastMessageAt: s.now, lastTransferAt: s.now}
 	s.neighbors.add(id, n)
+	s.punches.recordSession(id)
 	if kind == OriginNeighbor {
 		s.origin = originState{neighbor: n}
 	}
@@ -141,8 +141,8 @@ func (s *Scheduler) RemoveNeighbor(id discovery.PeerID) {
 	s.expireUploads(n, s.now)
 	for _, sub := range slices.Clone(n.subscriptions.values) {
 		s.removeSubscription(sub)
-		if s.Seed {
-			s.forgetSeededPieces(sub)
+		if s.IsOrigin {
+			s.forgetOriginUploads(sub)
 		}
 	}
 	if n == s.origin.neighbor {
@@ -173,9 +173,13 @@ func (s *Scheduler) evictNeighbor(minIdleTime time.Duration) bool {
 // maintainNeighbors applies the timeouts of every session.
 func (s *Scheduler) maintainNeighbors() {
 	inboundCutoff := s.now - s.downlink.computeTimeout()
+	s.peakPriority = 0
 	for _, n := range slices.Backward(s.neighbors.values) {
+		if len(n.subscriptions.values) > 0 {
+			s.peakPriority = max(s.peakPriority, n.upgradePriority.read(s.now))
+		}
 		s.expireInbound(n, inboundCutoff)
-		s.expireUploads(n, s.now-s.uplinks[n.linkClass()].computeTimeout())
+		s.expireUploads(n, s.now-s.uplinks[n.linkClass()].Timeout())
 		if (len(n.pendingUnsubscriptions) > 0 && s.now >= n.unsubscribeAt) || (n.receiptCount > 0 && s.now-n.lastPieceAt >= activeMaintenanceInterval) {
 			s.prepareMessage(n)
 		}
@@ -183,7 +187,7 @@ func (s *Scheduler) maintainNeighbors() {
 			s.disconnect(n, reason)
 		}
 	}
-	for len(s.downloads.values) == 0 && !s.Seed && len(s.neighbors.values) > idleNeighborCount {
+	for len(s.downloads.values) == 0 && !s.IsOrigin && len(s.neighbors.values) > idleNeighborCount {
 		if !s.evictNeighbor(neighborIdleTimeout) {
 			break
 		}
@@ -198,12 +202,12 @@ func (s *Scheduler) findDisconnectReason(n *neighbor) error {
 			return ErrWithheld
 		}
 		return ErrStalled
-	case len(n.offers) > 0 && n.offers[0].sentAt < cutoff, len(n.sent) > 0 && n.sent[0].startedAt < cutoff:
+	case len(n.offers) > 0 && n.offers[0].SentAt < cutoff, len(n.sent) > 0 && n.sent[0].startedAt < cutoff:
 		return ErrStalled
 	case n.queuedBytes > 0 && len(n.sent) == 0 && s.now-n.servedAt > uploadQueueTimeout:
 		return ErrOverloaded
 	case n.kind == OriginNeighbor && len(s.downloads.values) == 0 && s.now-n.lastTransferAt > originIdleTimeout,
-		s.Seed && len(n.subscriptions.values) == 0 && s.now-n.lastTransferAt > neighborIdleTimeout:
+		s.IsOrigin && len(n.subscriptions.values) == 0 && s.now-n.lastTransferAt > neighborIdleTimeout:
 		return ErrSurplus
 	}
 	return nil

@@ -24,8 +24,8 @@ func (s *Scheduler) HandleOriginFailure() {
 }
 
 func (s *Scheduler) grantOriginAccess(d *download) {
-	if !d.fallback.hasOriginAccess && s.uploadLimit.Enabled {
-		d.fallback.hasOriginAccess = true
+	if !d.servers.hasOriginAccess && s.uploadLimit.Enabled {
+		d.servers.hasOriginAccess = true
 		if s.origin.neighbor != nil {
 			s.subscribe(s.origin.neighbor, d)
 		}
@@ -34,9 +34,13 @@ func (s *Scheduler) grantOriginAccess(d *download) {
 
 // maintainOriginSession opens the session that d needs, and tells the origin what has changed.
 func (s *Scheduler) maintainOriginSession(d *download) {
-	f := &d.fallback
-	asksForResend := !d.relay.active && (f.isIndexUpdate || d.lease.supplementBytes > 0 || (d.lease.isHolder && d.subscriberTotal == 0) || s.isOverdue(d) || s.lacksFirstCopies(d))
-	hasChanged := asksForResend != f.asksForResend || d.subscriberTotal > 2*f.reportedSubscriberCount
+	f := &d.servers
+	if !f.hasOriginAccess || d.ended {
+		return
+	}
+	isOnlyDownloader := d.lease.isHolder && d.peakSubscriberCount == 0
+	asksForResend := !d.relay.active && (d.needsOriginResend() || d.lease.supplementBytes > 0 || isOnlyDownloader)
+	hasChanged := asksForResend != f.asksForResend || d.peakSubscriberCount > 2*f.reportedSubscriberCount
 	f.asksForResend = asksForResend
 	if n := s.origin.neighbor; n != nil && hasChanged {
 		s.reportProgress(n, d)
@@ -55,13 +59,20 @@ func (s *Scheduler) admitOriginPiece(d *download, pieceIndex int) bool {
 	if s.leavesFirstCopies(d) {
 		return false
 	}
-	return d.fallback.isIndexUpdate || d.takesSecondCopies() || s.admitFirstCopy(d, pieceIndex)
+	return d.needsOriginResend() || s.admitFirstCopy(d, pieceIndex)
+}
+
+// needsOriginResend reports whether d takes every piece from the origin, even without a lease.
+// That includes a late download that NATs separate from the receivers of the first copy.
+func (d *download) needsOriginResend() bool {
+	isSeparated := d.request.blockedCount > 0 && d.peakSubscriberCount < minSourceCount && d.level >= supplementLevel
+	return d.servers.isIndexUpdate || d.level == fallbackLevel || isSeparated
 }
 
 // usesOriginSession reports whether d leaves the origin's HTTP interface alone. In a
 // session the origin orders the requests of all peers, so HTTP is only its fallback.
 func (s *Scheduler) usesOriginSession(d *download) bool {
 	isSilent := s.origin.neighbor != nil && s.now-s.origin.neighbor.lastMessageAt > maxFallbackDelay
-	return d.fallback.hasOriginAccess && !s.origin.failed && !isSilent && !d.fallback.isMissingAtOrigin &&
+	return d.servers.hasOriginAccess && !s.origin.failed && !isSilent && !d.servers.isMissingAtOrigin &&
 		s.now-d.progressAt < starvationTimeout
 }

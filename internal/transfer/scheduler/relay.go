@@ -14,8 +14,6 @@ const (
 	relayIdleTimeout = 30 * time.Second
 	// minRelayFanOut is the number of subscribers from which a relay is worth an upload of a downloader.
 	minRelayFanOut = 7
-	// relayBonus ranks a relay ahead of its subscribers, because each piece that it takes reaches several of them.
-	relayBonus = 10 * time.Second
 )
 
 // relayState concerns a blob that this node fetches only to forward it. A relay
@@ -41,8 +39,8 @@ func (s *Scheduler) extendRelaySources(d *download, sources relaySources) {
 	}
 }
 
-// considerRelay handles a neighbor's request to relay the blob with key.
-func (s *Scheduler) considerRelay(n *neighbor, key index.BlobKey) {
+// handleRelayRequest handles a neighbor's request to relay the blob with key.
+func (s *Scheduler) handleRelayRequest(n *neighbor, key index.BlobKey) {
 	sub := n.subscriptions.get(key)
 	if sub != nil && sub.blob.pieceCount == 0 && s.CanRelay() {
 		s.Effects.StartRelay(key)
@@ -63,39 +61,45 @@ func (s *Scheduler) maintainRelay(d *download) {
 	}
 	if len(d.subscriptions) == 0 || s.uploadLimit.isRestricted() || s.now-d.progressAt > relayIdleTimeout {
 		s.endDownload(d, ErrRelayIdle)
-	} else if len(d.subscriptions) >= minRelayFanOut || d.isIsolated() {
+	} else if len(d.subscriptions) >= minRelayFanOut || d.isNATBlocked() {
 		s.extendRelaySources(d, downloaderSources)
 	}
 }
 
-// updateRelayUrgency records the urgency that this node reports while it only relays.
+// updateRelayUpgradePriority records the urgency that this node reports while it only relays.
 // Neighbors extrapolate it, so a relay's priority keeps up with that of its subscribers.
-func (s *Scheduler) updateRelayUrgency() {
-	s.relayUrgency = reportedUrgency{reportedAt: s.now}
+func (s *Scheduler) updateRelayUpgradePriority() {
+	s.relayUpgradePriority = reportedPriority{reportedAt: s.now}
 	for _, d := range s.downloads.values {
 		if d.relay.active {
 			for _, sub := range d.subscriptions {
-				s.relayUrgency.value = max(s.relayUrgency.value, sub.neighbor.urgency.read(s.now))
+				s.relayUpgradePriority.value = max(s.relayUpgradePriority.value, sub.neighbor.upgradePriority.read(s.now))
 			}
 		}
 	}
 }
 
-// computeRelayScarcity returns the scarcity that ranks the relay d just ahead of its most urgent subscriber.
-func (s *Scheduler) computeRelayScarcity(d *download) time.Duration {
+// computeRelayPriority returns the scarcity that ranks the relay d like its first subscriber.
+func (s *Scheduler) computeRelayPriority(d *download) time.Duration {
 	var priority time.Duration
 	for _, sub := range d.subscriptions {
-		priority = max(priority, sub.neighbor.urgency.read(s.now)+sub.scarcity)
+		priority = max(priority, sub.neighbor.upgradePriority.read(s.now)+sub.priority)
 	}
-	urgency := s.relayUrgency.read(s.now)
+	urgency := s.relayUpgradePriority.read(s.now)
 	if s.downlink.remainingBytes > 0 {
-		urgency = s.computeUrgency()
+		urgency = s.computeUpgradePriority()
 	}
-	return priority + relayBonus - urgency
+	return priority - urgency
 }
 
-// isWorthRelaying reports whether so many subscribers lack the piece that the relay d multiplies a source's uplink with it.
-func (d *download) isWorthRelaying(pieceIndex int) bool {
+// shouldRelayPiece reports whether so many subscribers lack the piece that the relay d multiplies a source's uplink with it.
+func (d *download) shouldRelayPiece(pieceIndex int) bool {
 	copyCount := int(d.availability[pieceIndex])
-	return copyCount <= len(d.subscriptions)/minRelayFanOut || len(d.subscriptions)-copyCount >= minRelayFanOut || d.isBridgedPiece(pieceIndex)
+	if copyCount <= len(d.subscriptions)/minRelayFanOut || len(d.subscriptions)-copyCount >= minRelayFanOut {
+		return true
+	}
+	// A blocked subscriber may have no session with the subscribers that have the piece.
+	return slices.ContainsFunc(d.subscriptions, func(sub *subscription) bool {
+		return sub.isNATBlocked && !sub.excluded.Test(uint(pieceIndex))
+	})
 }

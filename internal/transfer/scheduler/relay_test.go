@@ -55,6 +55,8 @@ func TestLeaseIsDelegatedToDownloadersButNotToRelays(t *testing.T) {
 		progress := &sessionpb.Progress{Key: uint64(blob.Key), Relay: isRelay, SubscriberCount: minRelayFanOut}
 		r.receive(&sessionpb.Message{SubscribedKeys: []uint64{progress.Key}, Progress: []*sessionpb.Progress{progress}})
 		r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: blob.Key, LeaseBytes: blob.Size}}})
+		r.advanceBy(10 * time.Millisecond)
+		r.deliverRequest()
 		r.advanceBy(time.Second)
 		if actual := slices.ContainsFunc(r.messages, func(message *sessionpb.Message) bool { return len(message.Delegations) > 0 }); actual == isRelay {
 			t.Errorf("isRelay %v: expected delegation %v, actual %v", isRelay, !isRelay, actual)
@@ -67,35 +69,35 @@ func (r *recorder) startRelay(subscriberCount, holderCount int) *download {
 	r.StartDownload(Download{Blob: missingBlob, Relay: true})
 	for subscriberIndex := range subscriberCount {
 		id, key := neighborID+discovery.PeerID(subscriberIndex), uint64(missingBlob.Key)
-		progress := &sessionpb.Progress{Key: key, Scarcity: encodeUrgency(time.Minute)}
+		progress := &sessionpb.Progress{Key: key, Scarcity: encodePriority(time.Minute)}
 		if subscriberIndex < holderCount {
 			progress.Excluded = &sessionpb.PieceSet{Bitmap: []byte{1}}
 		}
 		r.AddNeighbor(id, RemoteNeighbor)
-		r.HandleMessage(id, &sessionpb.Message{SubscribedKeys: []uint64{key}, Progress: []*sessionpb.Progress{progress}, Urgency: encodeUrgency(time.Minute)})
+		r.HandleMessage(id, &sessionpb.Message{SubscribedKeys: []uint64{key}, Progress: []*sessionpb.Progress{progress}, Urgency: encodePriority(time.Minute)})
 	}
 	return r.downloads.get(missingBlob.Key)
 }
 
 func TestRelayTakesAPieceThatEnoughSubscribersLack(t *testing.T) {
 	for lackingCount, expected := range map[int]bool{minRelayFanOut - 1: false, minRelayFanOut: true} {
-		if actual := newRecorder().startRelay(30, 30-lackingCount).isWorthRelaying(0); actual != expected {
+		if actual := newRecorder().startRelay(30, 30-lackingCount).shouldRelayPiece(0); actual != expected {
 			t.Errorf("%d of 30 subscribers lack the piece: expected %v, actual %v", lackingCount, expected, actual)
 		}
 	}
 }
 
-func TestRelayStaysAheadOfItsSubscribersWithoutANewProgressReport(t *testing.T) {
+func TestRelayKeepsThePriorityOfItsSubscribersWithoutANewProgressReport(t *testing.T) {
 	r := newRecorder()
 	d := r.startRelay(minRelayFanOut, 0)
 	r.advanceBy(time.Second)
-	scarcity := r.computeScarcity(d)
+	scarcity := r.computeDownloadPriority(d)
 	r.advanceBy(relayIdleTimeout / 2)
 	r.receive(&sessionpb.Message{Offers: []*sessionpb.Offer{{}}})
 	sub := d.subscriptions[0]
-	priority, subscriberPriority := decodeUrgency(r.messages[len(r.messages)-1].Urgency)+scarcity, sub.neighbor.urgency.read(r.now)+sub.scarcity
-	if priority <= subscriberPriority {
-		t.Errorf("priority: expected more than %v, actual %v", subscriberPriority, priority)
+	priority, subscriberPriority := decodePriority(r.messages[len(r.messages)-1].Urgency)+scarcity, sub.neighbor.upgradePriority.read(r.now)+sub.priority
+	if priority < subscriberPriority {
+		t.Errorf("priority: expected at least %v, actual %v", subscriberPriority, priority)
 	}
 }
 
@@ -122,20 +124,7 @@ func TestRelayForgetsThePiecesOfSubscribersThatFinish(t *testing.T) {
 	for id := range discovery.PeerID(2 * minRelayFanOut) {
 		r.HandleMessage(neighborID+id, &sessionpb.Message{UnsubscribedKeys: []uint64{uint64(missingBlob.Key)}})
 	}
-	if !d.isWorthRelaying(0) {
+	if !d.shouldRelayPiece(0) {
 		t.Errorf("expected to relay a piece that all %d subscribers lack, actual availability %d", len(d.subscriptions), d.availability[0])
-	}
-}
-
-func TestLargeFileWithManyHoldersGetsRelaysOnlyIfItIsPopular(t *testing.T) {
-	blob := index.Blob{Key: 500, Size: 100_000_000}
-	for downloaderCount, expected := range map[int]bool{1: false, 2 * popularDownloaderCount: true} {
-		r := newRecorder()
-		r.StartDownload(Download{Blob: blob})
-		r.receive(&sessionpb.Message{SubscribedKeys: []uint64{uint64(blob.Key)}})
-		r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: blob.Key, HolderCount: 64, DownloaderCount: downloaderCount}}})
-		if actual := r.needsFastRelay(r.downloads.get(blob.Key)); actual != expected {
-			t.Errorf("%d downloaders: expected relays %v, actual %v", downloaderCount, expected, actual)
-		}
 	}
 }

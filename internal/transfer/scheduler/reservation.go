@@ -34,6 +34,7 @@ func (s *Scheduler) setReserved(key index.BlobKey, firstIndex, endIndex int, isR
 			d.reservedBytes += int64(d.pieceLength(pieceIndex))
 		} else {
 			d.releasePiece(pieceIndex)
+			d.lease.pieces.SetTo(uint(pieceIndex), d.lease.isHolder)
 			d.reservedBytes -= int64(d.pieceLength(pieceIndex))
 		}
 	}

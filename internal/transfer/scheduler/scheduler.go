@@ -17,6 +17,7 @@ import (
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/wire/sessionpb"
+	"pkgswarm/internal/transfer/pacer"
 )
 
 const (
@@ -72,8 +73,8 @@ type Config struct {
 	Random  *rand.Rand
 	// InboundLimit, if not nil, returns the most bytes that may be accepted and not yet received. It limits the rate.
 	InboundLimit func() int
-	// Seed selects the origin's policy, which sends each piece into the swarm once.
-	Seed bool
+	// IsOrigin selects the origin's policy, which sends each piece into the swarm once.
+	IsOrigin bool
 }
 
 // Scheduler is the trading state of one node. It is not safe for concurrent use.
@@ -82,41 +83,43 @@ type Scheduler struct {
 	Config
 	now time.Duration
 
-	neighbors     orderedMap[discovery.PeerID, *neighbor]
-	blobs         map[index.BlobKey]*blobState
-	downloads     orderedMap[index.BlobKey, *download]
-	origin        originState
-	tracker       trackerState
-	servers       serverState
-	site          siteState
-	downlink      downlink
-	uplinks       [2]uplink // indexed by linkClass
-	uploadLimit   uploadLimit
-	relayCount    int
-	relayUrgency  reportedUrgency
-	demandOrder   []*download // cache of listByDemand
-	flushQueue    []*neighbor
-	startQueue    []*download
-	startTime     time.Duration // when startQueue is processed
-	maintenanceAt time.Duration
+	neighbors            orderedMap[discovery.PeerID, *neighbor]
+	blobs                map[index.BlobKey]*blobState
+	downloads            orderedMap[index.BlobKey, *download]
+	origin               originState
+	tracker              trackerState
+	servers              serverState
+	spare                spareState
+	scale                swarmScale
+	punches              punchState
+	site                 siteState
+	downlink             downlink
+	uplinks              [2]uplink // indexed by linkClass
+	uploadLimit          uploadLimit
+	relayCount           int
+	relayUpgradePriority reportedPriority
+	demandOrder          []*download // cache of listByDemand
+	flushQueue           []*neighbor
+	startQueue           []*download
+	startTime            time.Duration // when startQueue is processed
+	maintenanceAt        time.Duration
 
-	peakUrgency     time.Duration // the highest among the origin's subscribers
-	seedTotals      map[index.BlobKey]seedTotal
+	peakPriority    time.Duration // the highest upgrade priority among the subscribers
+	sentRecords     map[index.BlobKey]*sentRecord
 	firstCopies     []firstCopy
 	candidateBuffer []int // reused by rankPieces
 }
 
 // New returns a scheduler with no neighbors, no tracker and uploads enabled.
 func New(config Config) *Scheduler {
-	limits := peerUplinkLimits
-	if config.Seed {
-		limits = seedUplinkLimits
-	}
 	return &Scheduler{
+		servers:     serverState{rate: pacer.Meter{TimeConstant: fastTimeConstant}},
 		Config:      config,
+		scale:       swarmScale{medianUplink: defaultUploadRate, meanUplink: defaultUploadRate},
+		downlink:    downlink{awaitedAt: -upgradeGap, totalRate: pacer.Meter{TimeConstant: fastTimeConstant}},
 		blobs:       make(map[index.BlobKey]*blobState),
-		seedTotals:  make(map[index.BlobKey]seedTotal),
-		uplinks:     [2]uplink{newUplink(limits), newUplink(limits)},
+		sentRecords: make(map[index.BlobKey]*sentRecord),
+		uplinks:     [2]uplink{newUplink(config.IsOrigin), newUplink(config.IsOrigin)},
 		uploadLimit: uploadLimit{UploadPolicy: UploadPolicy{Enabled: true}},
 	}
 }
@@ -133,9 +136,15 @@ func (s *Scheduler) Advance() time.Duration {
 	if s.now >= s.maintenanceAt {
 		s.maintainNeighbors()
 		s.maintainSite()
+		s.maintainPunches()
 		s.maintainDownloads()
-		s.maintainSeeds()
+		if s.IsOrigin {
+			s.maintainOriginUploads()
+		}
 		s.maintenanceAt = s.now + idleMaintenanceInterval
+	}
+	if s.downlink.awaitedBytes > 0 {
+		s.downlink.awaitedAt = s.now
 	}
 	s.scheduleUploads(wideAreaLink)
 	s.scheduleUploads(localLink)
@@ -154,10 +163,10 @@ func (s *Scheduler) Advance() time.Duration {
 	}
 	for class := range s.uplinks {
 		u := &s.uplinks[class]
-		if u.burstEndsAt > s.now && u.burstEndsAt-u.probedAt >= delaySampleInterval {
-			wakeTime = min(wakeTime, u.burstEndsAt)
+		if probeTime := u.DeferredProbeTime(); probeTime > s.now {
+			wakeTime = min(wakeTime, probeTime)
 		}
-		if sendTime := max(u.nextSendTime, s.uploadLimit.nextSendTime); len(u.queue) > 0 && sendTime > s.now {
+		if sendTime := max(u.NextSendTime(), s.uploadLimit.nextSendTime); len(u.queue) > 0 && sendTime > s.now {
 			wakeTime = min(wakeTime, sendTime)
 		}
 	}
@@ -166,7 +175,7 @@ func (s *Scheduler) Advance() time.Duration {
 
 // isActive reports whether any timer shorter than idleMaintenanceInterval is running.
 func (s *Scheduler) isActive() bool {
-	if len(s.downloads.values) > 0 || s.tracker.hasPending() || (s.Seed && len(s.blobs) > 0) {
+	if len(s.downloads.values) > 0 || s.tracker.hasPending() || s.spare.isWaiting || (s.IsOrigin && len(s.blobs) > 0) {
 		return true
 	}
 	for _, n := range s.neighbors.values {

@@ -118,7 +118,7 @@ func (s *Scheduler) maintainSiteUse(d *download) {
 	l := &d.locality
 	if stalledTime := s.now - s.downlink.progressAt; stalledTime > siteStallTimeout && !l.dependsOnSites {
 		// A blob with many sources is more likely to wait for its turn than for a site.
-		l.dependsOnSites = (d.request.holderCount <= maxSlowSourceCount && d.countOutsideSubscribers() < maxRareSourceCount) || stalledTime > 2*siteStallTimeout
+		l.dependsOnSites = (d.request.holderCount <= minSiteSize && d.countOutsideSubscribers() < maxRareSourceCount) || stalledTime > 2*siteStallTimeout
 	}
 	if l.usesSites == s.needsSites(d) {
 		return
@@ -175,7 +175,7 @@ func (s *Scheduler) needsSites(d *download) bool {
 		return false
 	}
 	// A site may have taken all of a small blob before others asked for it.
-	return d.Size <= minFirstCopyBacklog || d.fallback.isIndexUpdate || d.countOutsideSubscribers() < maxRareSourceCount
+	return d.Size <= minFirstCopyBacklog || d.servers.isIndexUpdate || d.countOutsideSubscribers() < maxRareSourceCount
 }
 
 // countOutsideSubscribers returns the number of subscribers that are neither on this node's LAN nor at a site.
@@ -193,9 +193,9 @@ func (s *Scheduler) leavesFirstCopies(d *download) bool {
 	switch {
 	case !s.site.isMember || s.now-d.progressAt > localStallTimeout:
 		return false
-	case d.Size <= minFirstCopyBacklog || d.fallback.isIndexUpdate:
+	case d.Size <= minFirstCopyBacklog || d.servers.isIndexUpdate:
 		return !d.locality.isFetcher && s.now-d.startedAt < siteWaitTime
-	case d.fallback.asksForResend:
+	case d.servers.asksForResend:
 		return false
 	}
 	return s.now-d.startedAt < 2*siteWaitTime || d.countOutsideSubscribers() > 0 || d.request.downloaderCount > len(d.listLocalDownloaders())+maxRareSourceCount

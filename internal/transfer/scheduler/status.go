@@ -29,7 +29,7 @@ func (s *Scheduler) CountResources() Resources {
 		resources.ReservedBytes += d.reservedBytes
 	}
 	for class := range s.uplinks {
-		resources.UploadBytes += s.uplinks[class].inFlightBytes + s.uplinks[class].queuedBytes
+		resources.UploadBytes += s.uplinks[class].InFlightBytes() + s.uplinks[class].queuedBytes
 	}
 	return resources
 }
@@ -62,7 +62,7 @@ func (s *Scheduler) ListStalls(minDuration time.Duration) (stalls []Stall) {
 		switch {
 		case d.relay.active || d.ended || d.countNetworkBytes() == 0 || stall.Duration < minDuration:
 			continue
-		case d.fallback.failingSince != 0:
+		case d.servers.failingSince != 0:
 			stall.Cause = StallServersFail
 		case s.now-s.downlink.lastPieceAt < minDuration:
 			continue

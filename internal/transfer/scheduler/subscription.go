@@ -13,9 +13,6 @@ import (
 	"pkgswarm/internal/format/wire/sessionpb"
 )
 
-// maxSubscriptions limits the blobs to which one neighbor subscribes.
-const maxSubscriptions = MaxDownloads + 2*maxRelays
-
 // A piece from a server goes before other uploads until minScarceCopyCount
 // subscribers have it, or one in subscribersPerScarceCopy.
 const (
@@ -30,16 +27,15 @@ type blobState struct {
 	// download is nil unless the blob is downloading.
 	download      *download
 	subscriptions []*subscription
-	// subscriberTotal counts past subscribers too. It measures popularity.
-	subscriberTotal int
+	// peakSubscriberCount is the highest number of simultaneous subscribers, without relays.
+	peakSubscriberCount int
+	subscriberCount     int
 	// rarityBonus stands in for the scarcity of subscribers that have reported none.
 	rarityBonus time.Duration
 	// scarce holds the pieces from servers that too few subscribers have.
 	scarce      bitset.BitSet
 	scarceCount int
-	// scarceSince is when scarce last became non-empty.
-	scarceSince time.Duration
-	seed        seedState
+	origin      originBlobState
 }
 
 func (b *blobState) describe(blob index.Blob) {
@@ -47,6 +43,11 @@ func (b *blobState) describe(blob index.Blob) {
 	if b.pieceCount == 0 {
 		b.scarce, b.scarceCount = bitset.BitSet{}, 0
 	}
+}
+
+func (b *blobState) countSubscriber(change int) {
+	b.subscriberCount += change
+	b.peakSubscriberCount = max(b.peakSubscriberCount, b.subscriberCount)
 }
 
 // pieceLength returns the length of a piece or of the piece hash list.
@@ -64,20 +65,20 @@ type subscription struct {
 	blob     *blobState
 	// excluded holds the pieces that the neighbor is known to have stored or in flight.
 	excluded bitset.BitSet
-	// scarcity is the subscriber's last report of computeScarcity, or zero.
-	scarcity time.Duration
+	// priority is the subscriber's last report of computeDownloadPriority, or zero.
+	priority time.Duration
 	// offeredBytes is the part of unanswered offers' credit that counts on this blob.
 	offeredBytes int
 	offerRank    float64 // sort key of offerPieces
 	isOfferable  bool    // listed in neighbor.offerable
 	removed      bool
-	// isRelay, isIsolated and localRole repeat the subscriber's last progress report.
-	isRelay, isIsolated bool
-	localRole           sessionpb.LocalRole
+	// isRelay, isNATBlocked and localRole repeat the subscriber's last progress report.
+	isRelay, isNATBlocked bool
+	localRole             sessionpb.LocalRole
 	// asksForResend is set at the origin if no peer supplies the subscriber.
 	asksForResend bool
-	// seededCount is the subscriber's part of the origin's seedTotal.
-	seededCount int
+	// originCopyCount is the subscriber's part of the origin's sentRecord.
+	originCopyCount int
 }
 
 func (sub *subscription) markOfferable() {
@@ -126,10 +127,7 @@ func (b *blobState) isScarce(pieceIndex int) bool {
 }
 
 // markScarce records that a new piece came from a server.
-func (b *blobState) markScarce(pieceIndex int, now time.Duration) {
-	if b.scarceCount == 0 {
-		b.scarceSince = now
-	}
+func (b *blobState) markScarce(pieceIndex int) {
 	if b.isScarce(pieceIndex) && !b.scarce.Test(uint(pieceIndex)) {
 		b.scarce.Set(uint(pieceIndex))
 		b.scarceCount++
@@ -143,7 +141,7 @@ func (sub *subscription) lacksScarcePiece() bool {
 	return sub.blob.scarceCount > 0 && int(sub.blob.scarce.DifferenceCardinality(&sub.excluded))*sub.blob.PieceSize() > sub.offeredBytes
 }
 
-func (s *Scheduler) getOrAddBlob(key index.BlobKey) *blobState {
+func (s *Scheduler) ensureBlob(key index.BlobKey) *blobState {
 	b := s.blobs[key]
 	if b == nil {
 		b = &blobState{Blob: index.Blob{Key: key}}
@@ -164,27 +162,27 @@ func (s *Scheduler) addSubscription(n *neighbor, key index.BlobKey) error {
 		if len(n.subscriptions.values) >= maxSubscriptions {
 			return fmt.Errorf("subscriptions exceed the limit of %d", maxSubscriptions)
 		}
-		sub = &subscription{neighbor: n, blob: s.getOrAddBlob(key)}
+		sub = &subscription{neighbor: n, blob: s.ensureBlob(key)}
 		n.subscriptions.add(key, sub)
 		sub.blob.subscriptions = append(sub.blob.subscriptions, sub)
-		sub.blob.subscriberTotal++
+		sub.blob.countSubscriber(1)
 	}
 	if sub.blob.pieceCount == 0 {
 		if blob, found := s.Effects.LookupComplete(key); found {
 			blob.Key = key
 			sub.blob.describe(blob)
 			s.limitFirstCopies(sub.blob)
-		} else if s.Seed {
+		} else if s.IsOrigin {
 			message := s.prepareMessage(n)
 			message.MissingKeys = append(message.MissingKeys, uint64(key))
 		}
 	}
-	sub.blob.rarityBonus = computeRarityBonus(sub.blob.subscriberTotal)
+	sub.blob.rarityBonus = computeRarityBonus(sub.blob.peakSubscriberCount)
 	if sub.excluded.Any() {
 		sub.subtractAvailability()
 		sub.excluded.ClearAll()
 		// The next maintenance offers again what no subscriber has.
-		sub.blob.seed.isStale = true
+		sub.blob.origin.isStale = true
 	}
 	sub.markOfferable()
 	return nil
@@ -192,6 +190,9 @@ func (s *Scheduler) addSubscription(n *neighbor, key index.BlobKey) error {
 
 func (s *Scheduler) removeSubscription(sub *subscription) {
 	sub.removed = true
+	if !sub.isRelay {
+		sub.blob.countSubscriber(-1)
+	}
 	// A neighbor that has finished still supplies a downloader, but a relay counts only those that it supplies.
 	if d := sub.blob.download; d != nil && (d.relay.active || sub.neighbor.removed) {
 		sub.subtractAvailability()
@@ -214,16 +215,17 @@ func deleteSubscription(subscriptions []*subscription, sub *subscription) []*sub
 
 func (s *Scheduler) applyProgress(sub *subscription, progress *sessionpb.Progress) {
 	if progress.Relay && !sub.isRelay {
-		sub.blob.subscriberTotal--
+		sub.blob.countSubscriber(-1)
+		sub.blob.peakSubscriberCount = max(sub.blob.peakSubscriberCount-1, sub.blob.subscriberCount)
 	} else if !progress.Relay && sub.isRelay {
-		sub.blob.subscriberTotal++
+		sub.blob.countSubscriber(1)
 	}
-	sub.isRelay, sub.isIsolated, sub.localRole = progress.Relay, progress.Isolated, progress.LocalRole
-	if d := sub.blob.download; sub.isRelay && d != nil && (d.relay.active || (int(progress.SubscriberCount) < minRelayFanOut && !sub.isIsolated)) {
+	sub.isRelay, sub.isNATBlocked, sub.localRole = progress.Relay, progress.Isolated, progress.LocalRole
+	if d := sub.blob.download; sub.isRelay && d != nil && (d.relay.active || (int(progress.SubscriberCount) < minRelayFanOut && !sub.isNATBlocked)) {
 		s.removeSubscription(sub)
 		return
 	}
-	sub.scarcity, sub.neighbor.maxBlobPriority = decodeUrgency(progress.Scarcity), cachedPriority{}
+	sub.priority, sub.neighbor.maxBlobPriority = decodePriority(progress.Scarcity), cachedPriority{}
 	prefixLength := min(8*int64(progress.Excluded.GetByteOffset()), int64(sub.blob.pieceCount))
 	for pieceIndex := findFirstClear(&sub.excluded); int64(pieceIndex) < prefixLength; pieceIndex++ {
 		sub.exclude(pieceIndex)
@@ -231,20 +233,21 @@ func (s *Scheduler) applyProgress(sub *subscription, progress *sessionpb.Progres
 	for pieceIndex := range decodePieceSet(progress.Excluded, sub.blob.pieceCount) {
 		sub.exclude(pieceIndex)
 	}
-	if s.Seed {
-		sub.blob.seed.pieces.InPlaceUnion(&sub.excluded)
-		sub.blob.subscriberTotal = max(sub.blob.subscriberTotal, int(min(progress.SubscriberCount, maxNeighbors))+1)
+	if s.IsOrigin {
+		sub.blob.peakSubscriberCount = max(sub.blob.peakSubscriberCount, int(progress.SubscriberCount)+1)
 		sub.asksForResend = progress.Resend
 		sub.markOfferable()
 	}
 }
 
 // findFirstClear returns the lowest index that is absent from pieces.
-func findFirstClear(pieces *bitset.BitSet) int {
-	if pieceIndex, found := pieces.NextClear(0); found {
+func findFirstClear(pieces *bitset.BitSet) int { return findNextClear(pieces, 0) }
+
+func findNextClear(pieces *bitset.BitSet, firstIndex int) int {
+	if pieceIndex, found := pieces.NextClear(uint(firstIndex)); found {
 		return int(pieceIndex)
 	}
-	return int(pieces.Len())
+	return max(int(pieces.Len()), firstIndex)
 }
 
 // AddComplete reports a blob that is now stored completely and durably.

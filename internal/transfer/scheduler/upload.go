@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -18,18 +17,14 @@ const (
 // scheduleUploads sends the queued pieces that fit the window and refills the queue with offers.
 func (s *Scheduler) scheduleUploads(class linkClass) {
 	u := &s.uplinks[class]
-	if u.inFlightBytes == 0 {
-		u.limitCapacity(s.now, false)
-		if u.isDraining && len(u.queue) > 0 {
-			// The probe must leave before the next piece.
-			s.sendProbe(u.queue[0].neighbor)
-			u.isDraining, u.nextSendTime = false, max(u.nextSendTime, s.now+time.Millisecond)
-		}
+	u.DecayIfIdle(s.now)
+	if len(u.queue) > 0 && u.FinishDraining(s.now) {
+		s.sendProbe(u.queue[0].neighbor)
 	}
 	for len(u.queue) > 0 && s.now >= s.uploadLimit.nextSendTime {
 		piece := u.queue[0]
-		if !u.hasRoom(s.now, piece.size) || s.now < u.nextSendTime {
-			u.limitedAt = s.now
+		if !u.CanSend(s.now, piece.size) {
+			u.RecordLimited(s.now)
 			break
 		}
 		u.queue = u.queue[1:]
@@ -37,7 +32,7 @@ func (s *Scheduler) scheduleUploads(class linkClass) {
 		if n := piece.neighbor; !n.removed {
 			piece.startedAt = s.now
 			n.sent = append(n.sent, piece.transfer)
-			u.recordSend(s.now, piece.size)
+			u.RecordSend(s.now, piece.size)
 			s.uploadLimit.charge(s.now, piece.size)
 			s.Effects.SendPiece(n.id, piece.key, piece.pieceIndex, piece.size)
 		}
@@ -49,10 +44,10 @@ func (s *Scheduler) scheduleUploads(class linkClass) {
 		}
 		s.offerPieces(n)
 		if !u.needsOffer(s.now) && s.uploadLimit.nextSendTime <= s.now {
-			u.limitedAt = s.now
+			u.RecordLimited(s.now)
 		}
 	}
-	if u.inFlightBytes+u.queuedBytes > 0 && s.now-u.probedAt >= delaySampleInterval && s.now >= u.burstEndsAt {
+	if u.InFlightBytes()+u.queuedBytes > 0 && u.IsProbeDue(s.now) {
 		s.probeDelay(class)
 	}
 }
@@ -60,18 +55,17 @@ func (s *Scheduler) scheduleUploads(class linkClass) {
 // probeDelay sends an empty offer to a neighbor whose answer yields a delay sample.
 func (s *Scheduler) probeDelay(class linkClass) {
 	u := &s.uplinks[class]
-	u.probedAt = s.now
 	var target *neighbor
 	neighbors := s.neighbors.values
 	offset := s.Random.IntN(len(neighbors) + 1)
 	for i := range neighbors {
 		n := neighbors[(i+offset)%len(neighbors)]
-		if n.linkClass() == class && n.delayBase.isValid(s.now) && n.isResponsive() &&
+		if n.linkClass() == class && n.path.HasBase(s.now) && n.isResponsive() &&
 			(target == nil || n.queuedBytes < target.queuedBytes) {
 			target = n
 		}
 	}
-	u.isDraining = target == nil
+	u.RecordProbeAttempt(s.now, target != nil)
 	if target != nil {
 		s.sendProbe(target)
 	}
@@ -96,13 +90,7 @@ func (s *Scheduler) applyAnswer(n *neighbor, answer *sessionpb.Answer) error {
 	n.offers = n.offers[1:]
 	s.releaseOffer(n, &offer)
 	u := &s.uplinks[n.linkClass()]
-	u.answerTime = smoothDuration(u.answerTime, min(s.now-offer.sentAt, u.computeTimeout()))
-	n.minAnswerTime = min(cmp.Or(n.minAnswerTime, maxRoundTrip), s.now-offer.sentAt)
-	u.roundTrip = smoothDuration(u.roundTrip, n.minAnswerTime)
-	if delay, valid := n.delayBase.measure(s.now, answer.OneWayDelay, offer.wasIdle || offer.startsBase); valid && !offer.followsBurst && !offer.startsBase {
-		u.isDraining = false
-		u.recordDelay(n, s.now, delay)
-	}
+	u.RecordAnswer(s.now, &n.path, offer.Probe, answer.OneWayDelay)
 	acceptedBytes, err := s.queueAccepted(n, answer.Accepted, offer.credit)
 	if err != nil || offer.credit == 0 {
 		return err
@@ -120,7 +108,7 @@ func (s *Scheduler) applyAnswer(n *neighbor, answer *sessionpb.Answer) error {
 		n.declineCount++
 	}
 	if answer.Busy {
-		backoff = max(backoff, u.receiptTime)
+		backoff = max(backoff, u.DeliveryTime())
 	}
 	n.nextOfferAt = s.now + backoff
 	return nil
@@ -168,8 +156,8 @@ func (s *Scheduler) recordAccepted(sub *subscription, pieceIndex int) (int, erro
 			return 0, nil
 		}
 		sub.exclude(pieceIndex)
-		if s.Seed {
-			s.recordSeededPiece(sub, pieceIndex)
+		if s.IsOrigin {
+			s.recordOriginUpload(sub, pieceIndex)
 		}
 	}
 	return sub.blob.pieceLength(pieceIndex), nil
@@ -179,8 +167,12 @@ func (s *Scheduler) applyReceipts(n *neighbor, receiptCount int) error {
 	if receiptCount < 0 || receiptCount > len(n.sent) {
 		return fmt.Errorf("%d receipts for %d sent pieces", receiptCount, len(n.sent))
 	}
+	u := &s.uplinks[n.linkClass()]
 	for _, sent := range n.sent[:receiptCount] {
-		s.uplinks[n.linkClass()].recordReceipt(s.now, sent)
+		if !sent.expired {
+			u.Release(sent.size)
+		}
+		u.RecordDelivery(s.now, sent.startedAt, sent.size, len(u.queue) > 0)
 		n.queuedBytes -= sent.size
 		// A receiver that was busy has room again.
 		n.nextOfferAt, n.servedAt = 0, s.now
@@ -192,14 +184,14 @@ func (s *Scheduler) applyReceipts(n *neighbor, receiptCount int) error {
 // expireUploads frees the window of the offers and pieces sent to n no later than cutoff.
 func (s *Scheduler) expireUploads(n *neighbor, cutoff time.Duration) {
 	for i := range n.offers {
-		if n.offers[i].sentAt <= cutoff {
+		if n.offers[i].SentAt <= cutoff {
 			s.releaseOffer(n, &n.offers[i])
 		}
 	}
 	for i := range n.sent {
 		if sent := &n.sent[i]; !sent.expired && sent.startedAt <= cutoff {
 			sent.expired = true
-			s.uplinks[n.linkClass()].inFlightBytes -= sent.size
+			s.uplinks[n.linkClass()].Release(sent.size)
 		}
 	}
 }

@@ -208,7 +208,7 @@ func (c *Client) handleMessage(conn *connection, message *trackerpb.ServerMessag
 		c.config.OnConnect(self)
 		c.answers.NotifyAll()
 	}
-	if message.Files != nil || len(message.Contacts) > 0 {
+	if message.Files != nil || len(message.Contacts) > 0 || message.SpareGrant != nil {
 		reply, err := trackerwire.DecodeReply(message)
 		if err != nil {
 			return err

@@ -41,7 +41,12 @@ type ClientMessage struct {
 	Ping            bool             `protobuf:"varint,9,opt,name=ping,proto3" json:"ping,omitempty"`
 	DownloadedBytes *DownloadedBytes `protobuf:"bytes,10,opt,name=downloaded_bytes,json=downloadedBytes,proto3" json:"downloaded_bytes,omitempty"`
 	// Parts of a signed state that the tracker lacks.
-	State         []byte `protobuf:"bytes,15,opt,name=state,proto3" json:"state,omitempty"`
+	State []byte `protobuf:"bytes,15,opt,name=state,proto3" json:"state,omitempty"`
+	// The sender's hole punches. 0: unknown, 1: some succeed, 2: all fail.
+	PunchOutcome uint32 `protobuf:"varint,13,opt,name=punch_outcome,json=punchOutcome,proto3" json:"punch_outcome,omitempty"`
+	// The size of the downloads that clients have started since the last announce.
+	AwaitedBytes  uint64      `protobuf:"varint,14,opt,name=awaited_bytes,json=awaitedBytes,proto3" json:"awaited_bytes,omitempty"`
+	WaitReport    *WaitReport `protobuf:"bytes,12,opt,name=wait_report,json=waitReport,proto3" json:"wait_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +158,145 @@ func (x *ClientMessage) GetState() []byte {
 	return nil
 }
 
+func (x *ClientMessage) GetPunchOutcome() uint32 {
+	if x != nil {
+		return x.PunchOutcome
+	}
+	return 0
+}
+
+func (x *ClientMessage) GetAwaitedBytes() uint64 {
+	if x != nil {
+		return x.AwaitedBytes
+	}
+	return 0
+}
+
+func (x *ClientMessage) GetWaitReport() *WaitReport {
+	if x != nil {
+		return x.WaitReport
+	}
+	return nil
+}
+
+// WaitReport states whether a client waits for the sender's downloads.
+type WaitReport struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	IsWaiting bool                   `protobuf:"varint,1,opt,name=is_waiting,json=isWaiting,proto3" json:"is_waiting,omitempty"`
+	// The grant that the sender expects to use before its next report.
+	NeededBytes uint64 `protobuf:"varint,2,opt,name=needed_bytes,json=neededBytes,proto3" json:"needed_bytes,omitempty"`
+	// The mirrors since the last report. 0: not measured, 1: fast, 2: much slower than the neighbors.
+	Vote          uint32 `protobuf:"varint,3,opt,name=vote,proto3" json:"vote,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitReport) Reset() {
+	*x = WaitReport{}
+	mi := &file_trackerpb_tracker_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitReport) ProtoMessage() {}
+
+func (x *WaitReport) ProtoReflect() protoreflect.Message {
+	mi := &file_trackerpb_tracker_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitReport.ProtoReflect.Descriptor instead.
+func (*WaitReport) Descriptor() ([]byte, []int) {
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WaitReport) GetIsWaiting() bool {
+	if x != nil {
+		return x.IsWaiting
+	}
+	return false
+}
+
+func (x *WaitReport) GetNeededBytes() uint64 {
+	if x != nil {
+		return x.NeededBytes
+	}
+	return 0
+}
+
+func (x *WaitReport) GetVote() uint32 {
+	if x != nil {
+		return x.Vote
+	}
+	return 0
+}
+
+// SpareGrant permits awaited downloads to request from mirrors what peers could also deliver. It lasts 3 s.
+type SpareGrant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Adds to the unused part of earlier grants.
+	Bytes uint64 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Cancels earlier grants.
+	IsRefused     bool `protobuf:"varint,2,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpareGrant) Reset() {
+	*x = SpareGrant{}
+	mi := &file_trackerpb_tracker_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpareGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpareGrant) ProtoMessage() {}
+
+func (x *SpareGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_trackerpb_tracker_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpareGrant.ProtoReflect.Descriptor instead.
+func (*SpareGrant) Descriptor() ([]byte, []int) {
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SpareGrant) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *SpareGrant) GetIsRefused() bool {
+	if x != nil {
+		return x.IsRefused
+	}
+	return false
+}
+
 // DownloadedBytes counts what the peer has received since it last sent this message to any tracker.
 type DownloadedBytes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -165,7 +309,7 @@ type DownloadedBytes struct {
 
 func (x *DownloadedBytes) Reset() {
 	*x = DownloadedBytes{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[1]
+	mi := &file_trackerpb_tracker_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -177,7 +321,7 @@ func (x *DownloadedBytes) String() string {
 func (*DownloadedBytes) ProtoMessage() {}
 
 func (x *DownloadedBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[1]
+	mi := &file_trackerpb_tracker_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -190,7 +334,7 @@ func (x *DownloadedBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadedBytes.ProtoReflect.Descriptor instead.
 func (*DownloadedBytes) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{1}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DownloadedBytes) GetFromPeers() uint64 {
@@ -232,7 +376,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[2]
+	mi := &file_trackerpb_tracker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +388,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[2]
+	mi := &file_trackerpb_tracker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +401,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{2}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Profile) GetListenPort() uint32 {
@@ -306,7 +450,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[3]
+	mi := &file_trackerpb_tracker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +462,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[3]
+	mi := &file_trackerpb_tracker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +475,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{3}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Report) GetStateVersion() []byte {
@@ -361,7 +505,7 @@ type Requests struct {
 
 func (x *Requests) Reset() {
 	*x = Requests{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[4]
+	mi := &file_trackerpb_tracker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +517,7 @@ func (x *Requests) String() string {
 func (*Requests) ProtoMessage() {}
 
 func (x *Requests) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[4]
+	mi := &file_trackerpb_tracker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +530,7 @@ func (x *Requests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requests.ProtoReflect.Descriptor instead.
 func (*Requests) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{4}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Requests) GetKeys() []uint64 {
@@ -427,7 +571,7 @@ type FileReplies struct {
 
 func (x *FileReplies) Reset() {
 	*x = FileReplies{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[5]
+	mi := &file_trackerpb_tracker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +583,7 @@ func (x *FileReplies) String() string {
 func (*FileReplies) ProtoMessage() {}
 
 func (x *FileReplies) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[5]
+	mi := &file_trackerpb_tracker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +596,7 @@ func (x *FileReplies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReplies.ProtoReflect.Descriptor instead.
 func (*FileReplies) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{5}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FileReplies) GetKeys() []uint64 {
@@ -512,14 +656,15 @@ type ServerMessage struct {
 	// The hash of the tracker's head, if any. It accompanies the first message.
 	HeadHash []byte `protobuf:"bytes,16,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
 	// Set in a pong unless a majority of the voters has just confirmed the tracker's state.
-	MayBeBehind   bool `protobuf:"varint,20,opt,name=may_be_behind,json=mayBeBehind,proto3" json:"may_be_behind,omitempty"`
+	MayBeBehind   bool        `protobuf:"varint,20,opt,name=may_be_behind,json=mayBeBehind,proto3" json:"may_be_behind,omitempty"`
+	SpareGrant    *SpareGrant `protobuf:"bytes,14,opt,name=spare_grant,json=spareGrant,proto3" json:"spare_grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerMessage) Reset() {
 	*x = ServerMessage{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[6]
+	mi := &file_trackerpb_tracker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +676,7 @@ func (x *ServerMessage) String() string {
 func (*ServerMessage) ProtoMessage() {}
 
 func (x *ServerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[6]
+	mi := &file_trackerpb_tracker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +689,7 @@ func (x *ServerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerMessage.ProtoReflect.Descriptor instead.
 func (*ServerMessage) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{6}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ServerMessage) GetState() []byte {
@@ -624,6 +769,13 @@ func (x *ServerMessage) GetMayBeBehind() bool {
 	return false
 }
 
+func (x *ServerMessage) GetSpareGrant() *SpareGrant {
+	if x != nil {
+		return x.SpareGrant
+	}
+	return nil
+}
+
 // LinkMessage is a frame between two trackers.
 type LinkMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -642,15 +794,15 @@ type LinkMessage struct {
 	Ping bool `protobuf:"varint,8,opt,name=ping,proto3" json:"ping,omitempty"`
 	// The sender's change of the budget for supplementary leases, which all trackers share.
 	SupplementBytes int64 `protobuf:"zigzag64,9,opt,name=supplement_bytes,json=supplementBytes,proto3" json:"supplement_bytes,omitempty"`
-	// Unless zero, the file for whose supplementary lease supplement_bytes pays.
-	SupplementKey uint64 `protobuf:"varint,10,opt,name=supplement_key,json=supplementKey,proto3" json:"supplement_key,omitempty"`
+	// The bytes that the sender has granted from the mirrors' signed rates.
+	SpareBytes    uint64 `protobuf:"varint,15,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkMessage) Reset() {
 	*x = LinkMessage{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[7]
+	mi := &file_trackerpb_tracker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +814,7 @@ func (x *LinkMessage) String() string {
 func (*LinkMessage) ProtoMessage() {}
 
 func (x *LinkMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[7]
+	mi := &file_trackerpb_tracker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +827,7 @@ func (x *LinkMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkMessage.ProtoReflect.Descriptor instead.
 func (*LinkMessage) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{7}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LinkMessage) GetPeerId() uint64 {
@@ -741,9 +893,9 @@ func (x *LinkMessage) GetSupplementBytes() int64 {
 	return 0
 }
 
-func (x *LinkMessage) GetSupplementKey() uint64 {
+func (x *LinkMessage) GetSpareBytes() uint64 {
 	if x != nil {
-		return x.SupplementKey
+		return x.SpareBytes
 	}
 	return 0
 }
@@ -755,7 +907,7 @@ type PeerDescription struct {
 	HasIpv6   bool                   `protobuf:"varint,3,opt,name=has_ipv6,json=hasIpv6,proto3" json:"has_ipv6,omitempty"`
 	// Present only if the tracker has verified it.
 	Ipv6Address []byte `protobuf:"bytes,4,opt,name=ipv6_address,json=ipv6Address,proto3" json:"ipv6_address,omitempty"`
-	// The peer's NAT changed its source port.
+	// Hole punches of the peer fail or, until it has tried some, its NAT changed its source port.
 	IsPortTranslated bool   `protobuf:"varint,6,opt,name=is_port_translated,json=isPortTranslated,proto3" json:"is_port_translated,omitempty"`
 	UploadRate       uint64 `protobuf:"varint,5,opt,name=upload_rate,json=uploadRate,proto3" json:"upload_rate,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -764,7 +916,7 @@ type PeerDescription struct {
 
 func (x *PeerDescription) Reset() {
 	*x = PeerDescription{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[8]
+	mi := &file_trackerpb_tracker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +928,7 @@ func (x *PeerDescription) String() string {
 func (*PeerDescription) ProtoMessage() {}
 
 func (x *PeerDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[8]
+	mi := &file_trackerpb_tracker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +941,7 @@ func (x *PeerDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerDescription.ProtoReflect.Descriptor instead.
 func (*PeerDescription) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{8}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerDescription) GetAddress() []byte {
@@ -847,7 +999,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[9]
+	mi := &file_trackerpb_tracker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1011,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[9]
+	mi := &file_trackerpb_tracker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1024,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{9}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Memberships) GetKeys() []uint64 {
@@ -901,7 +1053,7 @@ type Statistics struct {
 
 func (x *Statistics) Reset() {
 	*x = Statistics{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[10]
+	mi := &file_trackerpb_tracker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1065,7 @@ func (x *Statistics) String() string {
 func (*Statistics) ProtoMessage() {}
 
 func (x *Statistics) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[10]
+	mi := &file_trackerpb_tracker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1078,7 @@ func (x *Statistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statistics.ProtoReflect.Descriptor instead.
 func (*Statistics) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{10}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Statistics) GetPeersByGeneration() map[uint64]uint32 {
@@ -952,7 +1104,7 @@ type HolderQuery struct {
 
 func (x *HolderQuery) Reset() {
 	*x = HolderQuery{}
-	mi := &file_trackerpb_tracker_proto_msgTypes[11]
+	mi := &file_trackerpb_tracker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1116,7 @@ func (x *HolderQuery) String() string {
 func (*HolderQuery) ProtoMessage() {}
 
 func (x *HolderQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_trackerpb_tracker_proto_msgTypes[11]
+	mi := &file_trackerpb_tracker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1129,7 @@ func (x *HolderQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderQuery.ProtoReflect.Descriptor instead.
 func (*HolderQuery) Descriptor() ([]byte, []int) {
-	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{11}
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HolderQuery) GetKeys() []uint64 {
@@ -991,7 +1143,7 @@ var File_trackerpb_tracker_proto protoreflect.FileDescriptor
 
 const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\n" +
-	"\x17trackerpb/tracker.proto\x12\x10pkgswarm.tracker\"\xd8\x03\n" +
+	"\x17trackerpb/tracker.proto\x12\x10pkgswarm.tracker\"\xe1\x04\n" +
 	"\rClientMessage\x123\n" +
 	"\aprofile\x18\x01 \x01(\v2\x19.pkgswarm.tracker.ProfileR\aprofile\x120\n" +
 	"\x06report\x18\x02 \x01(\v2\x18.pkgswarm.tracker.ReportR\x06report\x12!\n" +
@@ -1005,7 +1157,22 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x04ping\x18\t \x01(\bR\x04ping\x12L\n" +
 	"\x10downloaded_bytes\x18\n" +
 	" \x01(\v2!.pkgswarm.tracker.DownloadedBytesR\x0fdownloadedBytes\x12\x14\n" +
-	"\x05state\x18\x0f \x01(\fR\x05state\"t\n" +
+	"\x05state\x18\x0f \x01(\fR\x05state\x12#\n" +
+	"\rpunch_outcome\x18\r \x01(\rR\fpunchOutcome\x12#\n" +
+	"\rawaited_bytes\x18\x0e \x01(\x04R\fawaitedBytes\x12=\n" +
+	"\vwait_report\x18\f \x01(\v2\x1c.pkgswarm.tracker.WaitReportR\n" +
+	"waitReport\"b\n" +
+	"\n" +
+	"WaitReport\x12\x1d\n" +
+	"\n" +
+	"is_waiting\x18\x01 \x01(\bR\tisWaiting\x12!\n" +
+	"\fneeded_bytes\x18\x02 \x01(\x04R\vneededBytes\x12\x12\n" +
+	"\x04vote\x18\x03 \x01(\rR\x04vote\"A\n" +
+	"\n" +
+	"SpareGrant\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\x02 \x01(\bR\tisRefused\"t\n" +
 	"\x0fDownloadedBytes\x12\x1d\n" +
 	"\n" +
 	"from_peers\x18\x01 \x01(\x04R\tfromPeers\x12!\n" +
@@ -1034,7 +1201,7 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x11downloader_counts\x18\x03 \x03(\rR\x10downloaderCounts\x12\x1f\n" +
 	"\vlease_bytes\x18\x04 \x03(\x04R\n" +
 	"leaseBytes\x12%\n" +
-	"\x0eblocked_counts\x18\x05 \x03(\rR\rblockedCounts\"\xed\x02\n" +
+	"\x0eblocked_counts\x18\x05 \x03(\rR\rblockedCounts\"\xac\x03\n" +
 	"\rServerMessage\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x12\n" +
 	"\x04self\x18\x02 \x01(\fR\x04self\x12\x1a\n" +
@@ -1048,7 +1215,9 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"peer_count\x18\b \x01(\rR\tpeerCount\x12#\n" +
 	"\rstate_version\x18\x0f \x01(\fR\fstateVersion\x12\x1b\n" +
 	"\thead_hash\x18\x10 \x01(\fR\bheadHash\x12\"\n" +
-	"\rmay_be_behind\x18\x14 \x01(\bR\vmayBeBehind\"\xc8\x03\n" +
+	"\rmay_be_behind\x18\x14 \x01(\bR\vmayBeBehind\x12=\n" +
+	"\vspare_grant\x18\x0e \x01(\v2\x1c.pkgswarm.tracker.SpareGrantR\n" +
+	"spareGrant\"\xc8\x03\n" +
 	"\vLinkMessage\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12C\n" +
 	"\vdescription\x18\x02 \x01(\v2!.pkgswarm.tracker.PeerDescriptionR\vdescription\x12?\n" +
@@ -1058,9 +1227,10 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\tdecisions\x18\x06 \x01(\v2\x1d.pkgswarm.tracker.MembershipsR\tdecisions\x12%\n" +
 	"\x0econnect_target\x18\a \x01(\x06R\rconnectTarget\x12\x12\n" +
 	"\x04ping\x18\b \x01(\bR\x04ping\x12)\n" +
-	"\x10supplement_bytes\x18\t \x01(\x12R\x0fsupplementBytes\x12%\n" +
-	"\x0esupplement_key\x18\n" +
-	" \x01(\x04R\rsupplementKey\"\xd6\x01\n" +
+	"\x10supplement_bytes\x18\t \x01(\x12R\x0fsupplementBytes\x12\x1f\n" +
+	"\vspare_bytes\x18\x0f \x01(\x04R\n" +
+	"spareBytesJ\x04\b\n" +
+	"\x10\v\"\xd6\x01\n" +
 	"\x0fPeerDescription\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x19\n" +
@@ -1097,40 +1267,44 @@ func file_trackerpb_tracker_proto_rawDescGZIP() []byte {
 	return file_trackerpb_tracker_proto_rawDescData
 }
 
-var file_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_trackerpb_tracker_proto_goTypes = []any{
 	(*ClientMessage)(nil),   // 0: pkgswarm.tracker.ClientMessage
-	(*DownloadedBytes)(nil), // 1: pkgswarm.tracker.DownloadedBytes
-	(*Profile)(nil),         // 2: pkgswarm.tracker.Profile
-	(*Report)(nil),          // 3: pkgswarm.tracker.Report
-	(*Requests)(nil),        // 4: pkgswarm.tracker.Requests
-	(*FileReplies)(nil),     // 5: pkgswarm.tracker.FileReplies
-	(*ServerMessage)(nil),   // 6: pkgswarm.tracker.ServerMessage
-	(*LinkMessage)(nil),     // 7: pkgswarm.tracker.LinkMessage
-	(*PeerDescription)(nil), // 8: pkgswarm.tracker.PeerDescription
-	(*Memberships)(nil),     // 9: pkgswarm.tracker.Memberships
-	(*Statistics)(nil),      // 10: pkgswarm.tracker.Statistics
-	(*HolderQuery)(nil),     // 11: pkgswarm.tracker.HolderQuery
-	nil,                     // 12: pkgswarm.tracker.Statistics.PeersByGenerationEntry
-	nil,                     // 13: pkgswarm.tracker.Statistics.HoldersByKeyEntry
+	(*WaitReport)(nil),      // 1: pkgswarm.tracker.WaitReport
+	(*SpareGrant)(nil),      // 2: pkgswarm.tracker.SpareGrant
+	(*DownloadedBytes)(nil), // 3: pkgswarm.tracker.DownloadedBytes
+	(*Profile)(nil),         // 4: pkgswarm.tracker.Profile
+	(*Report)(nil),          // 5: pkgswarm.tracker.Report
+	(*Requests)(nil),        // 6: pkgswarm.tracker.Requests
+	(*FileReplies)(nil),     // 7: pkgswarm.tracker.FileReplies
+	(*ServerMessage)(nil),   // 8: pkgswarm.tracker.ServerMessage
+	(*LinkMessage)(nil),     // 9: pkgswarm.tracker.LinkMessage
+	(*PeerDescription)(nil), // 10: pkgswarm.tracker.PeerDescription
+	(*Memberships)(nil),     // 11: pkgswarm.tracker.Memberships
+	(*Statistics)(nil),      // 12: pkgswarm.tracker.Statistics
+	(*HolderQuery)(nil),     // 13: pkgswarm.tracker.HolderQuery
+	nil,                     // 14: pkgswarm.tracker.Statistics.PeersByGenerationEntry
+	nil,                     // 15: pkgswarm.tracker.Statistics.HoldersByKeyEntry
 }
 var file_trackerpb_tracker_proto_depIdxs = []int32{
-	2,  // 0: pkgswarm.tracker.ClientMessage.profile:type_name -> pkgswarm.tracker.Profile
-	3,  // 1: pkgswarm.tracker.ClientMessage.report:type_name -> pkgswarm.tracker.Report
-	4,  // 2: pkgswarm.tracker.ClientMessage.requests:type_name -> pkgswarm.tracker.Requests
-	1,  // 3: pkgswarm.tracker.ClientMessage.downloaded_bytes:type_name -> pkgswarm.tracker.DownloadedBytes
-	5,  // 4: pkgswarm.tracker.ServerMessage.files:type_name -> pkgswarm.tracker.FileReplies
-	8,  // 5: pkgswarm.tracker.LinkMessage.description:type_name -> pkgswarm.tracker.PeerDescription
-	9,  // 6: pkgswarm.tracker.LinkMessage.memberships:type_name -> pkgswarm.tracker.Memberships
-	4,  // 7: pkgswarm.tracker.LinkMessage.queries:type_name -> pkgswarm.tracker.Requests
-	9,  // 8: pkgswarm.tracker.LinkMessage.decisions:type_name -> pkgswarm.tracker.Memberships
-	12, // 9: pkgswarm.tracker.Statistics.peers_by_generation:type_name -> pkgswarm.tracker.Statistics.PeersByGenerationEntry
-	13, // 10: pkgswarm.tracker.Statistics.holders_by_key:type_name -> pkgswarm.tracker.Statistics.HoldersByKeyEntry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 0: pkgswarm.tracker.ClientMessage.profile:type_name -> pkgswarm.tracker.Profile
+	5,  // 1: pkgswarm.tracker.ClientMessage.report:type_name -> pkgswarm.tracker.Report
+	6,  // 2: pkgswarm.tracker.ClientMessage.requests:type_name -> pkgswarm.tracker.Requests
+	3,  // 3: pkgswarm.tracker.ClientMessage.downloaded_bytes:type_name -> pkgswarm.tracker.DownloadedBytes
+	1,  // 4: pkgswarm.tracker.ClientMessage.wait_report:type_name -> pkgswarm.tracker.WaitReport
+	7,  // 5: pkgswarm.tracker.ServerMessage.files:type_name -> pkgswarm.tracker.FileReplies
+	2,  // 6: pkgswarm.tracker.ServerMessage.spare_grant:type_name -> pkgswarm.tracker.SpareGrant
+	10, // 7: pkgswarm.tracker.LinkMessage.description:type_name -> pkgswarm.tracker.PeerDescription
+	11, // 8: pkgswarm.tracker.LinkMessage.memberships:type_name -> pkgswarm.tracker.Memberships
+	6,  // 9: pkgswarm.tracker.LinkMessage.queries:type_name -> pkgswarm.tracker.Requests
+	11, // 10: pkgswarm.tracker.LinkMessage.decisions:type_name -> pkgswarm.tracker.Memberships
+	14, // 11: pkgswarm.tracker.Statistics.peers_by_generation:type_name -> pkgswarm.tracker.Statistics.PeersByGenerationEntry
+	15, // 12: pkgswarm.tracker.Statistics.holders_by_key:type_name -> pkgswarm.tracker.Statistics.HoldersByKeyEntry
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_trackerpb_tracker_proto_init() }
@@ -1144,7 +1318,7 @@ func file_trackerpb_tracker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_trackerpb_tracker_proto_rawDesc), len(file_trackerpb_tracker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

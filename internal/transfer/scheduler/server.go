@@ -1,17 +1,14 @@
 package scheduler
 
 import (
-	"math"
+	"slices"
 	"time"
 
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/transfer/pacer"
 )
 
 const (
-	// maxFallbackDelay is the longest time without progress from any session before servers are used without a lease.
-	maxFallbackDelay = 10 * time.Second
-	// starvationTimeout is the same for one download while others progress.
-	starvationTimeout = 45 * time.Second
 	// mirrorRetryInterval is the time for which a download avoids the mirrors after a miss.
 	mirrorRetryInterval = 10 * time.Second
 	// serverRetryInterval is the pause after both the mirrors and the origin have failed.
@@ -19,13 +16,10 @@ const (
 	// unreachableTimeout is the time for which a download retries servers that do not answer.
 	unreachableTimeout = 20 * time.Second
 
-	// Limits of the concurrent server requests of a node, of those without a lease, and of one download.
-	maxServerRequests      = 16
-	maxUnleasedRequests    = 4
-	maxRequestsPerDownload = 4
-	// A request covers requestTime at the measured server rate, and at least minRequestSize.
-	minRequestSize = 256 << 10
-	requestTime    = 500 * time.Millisecond
+	maxServerRequests = 16
+	// Outstanding requests cover minServerWindow plus serverWindowTime at the measured server rate.
+	minServerWindow  = 128 << 10
+	serverWindowTime = time.Second
 )
 
 // ServerRequest is an HTTP request for consecutive pieces.
@@ -38,8 +32,9 @@ type ServerRequest struct {
 	FirstPiece        int
 	PieceCount        int
 
-	download *download
-	sentAt   time.Duration
+	download         *download
+	sentAt           time.Duration
+	outstandingBytes int
 	// isHedged is set once sessions may deliver the same pieces.
 	isHedged bool
 	// refund returns the request's part of the lease.
@@ -61,14 +56,15 @@ const (
 
 // serverState holds the totals of all server requests.
 type serverState struct {
-	requests []*ServerRequest
-	rate     rateMeter
+	requests    []*ServerRequest
+	rate        pacer.Meter
+	deliveredAt time.Duration
 	// forwardedAt is when the uplink will have forwarded the leased pieces requested so far.
 	forwardedAt time.Duration
 }
 
-// fallbackState is one download's use of servers.
-type fallbackState struct {
+// serverUse is one download's use of servers.
+type serverUse struct {
 	hasOriginAccess bool
 	// isIndexUpdate is set for a small blob that starts with an index object. Every upgrade
 	// waits for it and no mirror has it yet, so all peers with origin access take a whole copy.
@@ -83,55 +79,30 @@ type fallbackState struct {
 	// jitter, from 0 to 1, spreads the deadlines of the peers that wait for the same blob.
 	jitter        float64
 	mirrorRetryAt time.Duration
+	spareRetryAt  time.Duration
 	retryAt       time.Duration
 	// failingSince is the time of the first of the consecutive failures at the origin, or zero.
 	failingSince time.Duration
 }
 
-// isLeftToHolders reports whether d uses the origin only if its holders deliver nothing.
-func (d *download) isLeftToHolders() bool { return d.isRetired && d.request.holderCount > 0 }
+// isRetiredWithHolders reports whether d uses the origin only if its holders deliver nothing.
+func (d *download) isRetiredWithHolders() bool { return d.isRetired && d.request.holderCount > 0 }
 
-// isOverdue reports whether d has waited for sessions so long that it may use
-// servers without a lease. Only verified bytes extend the wait, so no tracker
-// or peer can block the fallback.
-func (s *Scheduler) isOverdue(d *download) bool {
-	low, high := 4*time.Second, maxFallbackDelay
-	switch {
-	case !s.tracker.connected && len(s.neighbors.values) == 0:
-		return true
-	case !s.tracker.connected && d.subscriberTotal == 0:
-		low, high = 500*time.Millisecond, 2*time.Second
-	case !s.tracker.connected:
-		low, high = 500*time.Millisecond, 5*time.Second
-	case d.isLeftToHolders():
-		low = maxFallbackDelay - time.Second
-	case d.request.answered && d.request.downloaderCount == 0 && d.subscriberTotal == 0:
-		low, high = 3*time.Second, 4*time.Second
-	}
-	// The square root makes early deadlines rare: the first peer to fetch a blob supplies the others.
-	delay := low + time.Duration(math.Sqrt(d.fallback.jitter)*float64(high-low))
-	return s.now-max(s.downlink.progressAt, d.startedAt) >= delay ||
-		(s.now-d.awaitedAt >= starvationTimeout && d.isAwaited()) ||
-		s.now-max(d.progressAt, s.downlink.busyAt) >= starvationTimeout+delay
-}
-
-// maintainFallback makes the use of servers that d is entitled to.
-func (s *Scheduler) maintainFallback(d *download) {
-	f := &d.fallback
-	if f.hasOriginAccess && !d.ended {
-		s.maintainOriginSession(d)
-	}
-	for !d.relay.active && !d.ended && s.now >= f.retryAt && f.requestCount < maxRequestsPerDownload && len(s.servers.requests) < maxServerRequests {
+// sendServerRequests makes the use of servers that d is entitled to.
+func (s *Scheduler) sendServerRequests(d *download, includesSpare bool) {
+	f := &d.servers
+	for d.started && !d.relay.active && !d.ended && s.now >= f.retryAt && s.hasServerCapacity() {
 		// The first request also fetches the piece hash list and shows whether the server has the blob.
 		if (f.requestCount > 0 && !f.isDelivering) || (s.now < f.mirrorRetryAt && s.usesOriginSession(d)) {
 			return
 		}
-		request := s.planServerRequest(d)
+		request := s.planServerRequest(d, includesSpare)
 		if request.PieceCount == 0 {
 			return
 		}
 		for pieceIndex := request.FirstPiece; pieceIndex < request.FirstPiece+request.PieceCount; pieceIndex++ {
 			d.excluded.Set(uint(pieceIndex))
+			request.outstandingBytes += d.pieceLength(pieceIndex)
 		}
 		f.requestCount++
 		request.sentAt, s.servers.requests = s.now, append(s.servers.requests, &request)
@@ -139,10 +110,26 @@ func (s *Scheduler) maintainFallback(d *download) {
 	}
 }
 
+// computeServerWindow returns the limit of the requested bytes that have not arrived. One request takes half.
+func (s *Scheduler) computeServerWindow() int {
+	return minServerWindow + int(s.servers.rate.Read(s.now)*serverWindowTime.Seconds())
+}
+
+// hasServerCapacity reports whether the node may send another server request.
+func (s *Scheduler) hasServerCapacity() bool {
+	outstandingBytes := 0
+	for _, request := range s.servers.requests {
+		if !request.isHedged {
+			outstandingBytes += request.outstandingBytes
+		}
+	}
+	return len(s.servers.requests) < maxServerRequests && outstandingBytes < s.computeServerWindow()
+}
+
 // planServerRequest returns the next request that d is entitled to. It has no pieces if there is none.
-func (s *Scheduler) planServerRequest(d *download) ServerRequest {
-	request := ServerRequest{Key: d.Key, FromOrigin: s.now < d.fallback.mirrorRetryAt, download: d, refund: func() {}}
-	limit := (minRequestSize + int(s.servers.rate.read(s.now)*requestTime.Seconds())) / d.PieceSize()
+func (s *Scheduler) planServerRequest(d *download, includesSpare bool) ServerRequest {
+	request := ServerRequest{Key: d.Key, FromOrigin: s.now < d.servers.mirrorRetryAt, download: d, refund: func() {}}
+	limit := max(s.computeServerWindow()/2/d.PieceSize(), 1)
 	switch {
 	case s.takeLeasedPieces(d, limit, &request):
 	case d.lease.supplementBytes > 0:
@@ -150,8 +137,10 @@ func (s *Scheduler) planServerRequest(d *download) ServerRequest {
 		size := int64(request.PieceCount * d.PieceSize())
 		d.lease.supplementBytes -= size
 		request.refund = func() { d.lease.supplementBytes += size }
-	case (d.subscriberTotal == 0 || len(s.servers.requests) < maxUnleasedRequests) && s.isOverdue(d):
+	case d.level == fallbackLevel:
 		request.FirstPiece, request.PieceCount = d.findMissingRun(limit)
+	case includesSpare && s.mayUseSpareCapacity(d):
+		s.planSpareRequest(limit, &request)
 	}
 	return request
 }
@@ -160,7 +149,8 @@ func (s *Scheduler) planServerRequest(d *download) ServerRequest {
 // most pieces unknown among the neighbors, and then the most pieces.
 func (d *download) findMissingRun(limit int) (firstPiece, pieceCount int) {
 	bestScore := 0
-	for start := findFirstClear(&d.excluded); start < d.pieceCount && bestScore < 4*limit; {
+	start, blocksReader := d.findFirstNeededPiece()
+	for start < d.pieceCount && bestScore < 4*limit {
 		end, score := start, 0
 		for ; end < min(d.pieceCount, start+limit) && !d.excluded.Test(uint(end)); end++ {
 			score++
@@ -168,7 +158,7 @@ func (d *download) findMissingRun(limit int) (firstPiece, pieceCount int) {
 				score += 3
 			}
 		}
-		if score > 0 && start < d.awaitedEndIndex {
+		if blocksReader {
 			return start, end - start
 		}
 		if score > bestScore {
@@ -182,20 +172,28 @@ func (d *download) findMissingRun(limit int) (firstPiece, pieceCount int) {
 // HandleServerPiece reports a verified and stored piece of request.
 func (s *Scheduler) HandleServerPiece(request *ServerRequest, pieceIndex int) {
 	if d := request.download; !d.ended {
-		d.fallback.failingSince, d.fallback.isDelivering = 0, true
+		d.servers.failingSince, d.servers.isDelivering = 0, true
 		if size := s.recordPiece(d, pieceIndex); size > 0 {
-			s.servers.rate.add(s.now, size)
-			d.markScarce(pieceIndex, s.now)
+			s.servers.rate.Add(s.now, size)
+			s.servers.deliveredAt = s.now
+			s.recordNetworkBytes(size)
+			if !request.FromOrigin {
+				s.spare.mirrorBytes += int64(size)
+			}
+			if !request.UsesSpareCapacity {
+				d.markScarce(pieceIndex)
+			}
 		}
+		request.outstandingBytes -= d.pieceLength(pieceIndex)
 	}
 }
 
 // HandleServerResult reports the end of request.
 func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResult) {
 	d := request.download
-	f := &d.fallback
+	f := &d.servers
 	f.requestCount--
-	s.servers.removeRequest(request)
+	s.servers.requests = slices.DeleteFunc(s.servers.requests, func(r *ServerRequest) bool { return r == request })
 	defer s.fillServerRequests()
 	for pieceIndex := request.FirstPiece; pieceIndex < request.FirstPiece+request.PieceCount && !d.ended; pieceIndex++ {
 		if result == ServerDelivered {
@@ -210,32 +208,37 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 	if result != ServerDelivered {
 		request.refund()
 		f.isDelivering = false
-		if request.FromOrigin {
+		switch {
+		case request.UsesSpareCapacity:
+			s.handleSpareFailure(d, result)
+		case request.FromOrigin:
 			s.handleOriginMiss(d, result)
-		} else if result == ServerBusy && s.now-max(d.startedAt, s.downlink.lastPieceAt) < maxFallbackDelay {
+		case result == ServerBusy && s.now-max(d.startedAt, s.downlink.lastPieceAt) < maxFallbackDelay:
 			f.retryAt = s.now + s.drawDuration(serverRetryInterval/2, serverRetryInterval)
-		} else {
+		default:
 			s.handleMirrorMiss(d)
 		}
 	}
+	s.maintainOriginSession(d)
 	s.maintainRequest(d)
 }
 
-// fillServerRequests gives free request slots to the waiting downloads, in the order of demand.
+// fillServerRequests fills the server window in the order of demand. Indexes and the first download of each
+// client come first. Of the others, those that depend on servers precede those that neighbors could deliver.
 func (s *Scheduler) fillServerRequests() {
-	for _, d := range s.listByDemand() {
-		if len(s.servers.requests) >= maxServerRequests {
-			return
-		}
-		if d.started {
-			s.maintainFallback(d)
+	for _, includesSpare := range []bool{false, true} {
+		for _, d := range s.listByDemand() {
+			if !s.hasServerCapacity() || (includesSpare && s.now >= s.spare.expiresAt) {
+				return
+			}
+			s.sendServerRequests(d, includesSpare || d.demandRank <= 1)
 		}
 	}
 }
 
 func (s *Scheduler) handleMirrorMiss(d *download) {
-	d.fallback.mirrorRetryAt = s.now + mirrorRetryInterval
-	if d.lease.hasPieces() && !d.fallback.hasOriginAccess {
+	d.servers.mirrorRetryAt = s.now + mirrorRetryInterval
+	if d.lease.hasPieces() && !d.servers.hasOriginAccess {
 		s.requestSources(d, 0, false)
 	}
 	s.grantOriginAccess(d)
@@ -243,7 +246,7 @@ func (s *Scheduler) handleMirrorMiss(d *download) {
 
 // handleOriginMiss schedules another round of servers, or ends a download that nobody serves.
 func (s *Scheduler) handleOriginMiss(d *download, result ServerResult) {
-	f := &d.fallback
+	f := &d.servers
 	f.mirrorRetryAt, f.retryAt = 0, s.now+s.drawDuration(serverRetryInterval/2, serverRetryInterval)
 	if f.failingSince == 0 {
 		f.failingSince = s.now
@@ -255,7 +258,36 @@ func (s *Scheduler) handleOriginMiss(d *download, result ServerResult) {
 			timeout = serverRetryInterval
 		}
 	}
-	if s.now-max(f.failingSince, d.rate.updatedAt) >= timeout {
+	if s.now-max(f.failingSince, d.lastPieceAt) >= timeout {
 		s.endDownload(d, ErrUnavailable)
+	}
+}
+
+// expireServerRequests lets neighbors deliver what silent servers withhold. The origin's
+// session may deliver a lease then. A request continues until its own timeout.
+func (s *Scheduler) expireServerRequests() {
+	isSilent := false
+	for _, request := range s.servers.requests {
+		d := request.download
+		timeout := stallThreshold + pacer.ComputeTransferTime(int64(d.PieceSize()), minProgressRate)
+		if d.ended || s.now-max(request.sentAt, s.servers.deliveredAt) < timeout {
+			continue
+		}
+		isSilent = true
+		if request.isHedged {
+			continue
+		}
+		request.isHedged, d.servers.isDelivering = true, false
+		for pieceIndex := request.FirstPiece; pieceIndex < request.FirstPiece+request.PieceCount; pieceIndex++ {
+			d.releasePiece(pieceIndex)
+		}
+		if !request.UsesSpareCapacity {
+			s.grantOriginAccess(d)
+		}
+	}
+	for _, d := range s.downloads.values {
+		if isSilent && d.lease.hasPieces() {
+			s.grantOriginAccess(d)
+		}
 	}
 }

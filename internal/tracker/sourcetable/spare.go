@@ -1,0 +1,116 @@
+package sourcetable
+
+import (
+	"math"
+	"time"
+
+	"pkgswarm/internal/format/discovery"
+)
+
+// Waiting clients may take from mirrors what peers could also deliver, unless there are so many that
+// each gets little. A client then gets more from peers than stock apt would from the mirrors.
+
+const (
+	// minVoteCount votes decide on the limit, and the limit is never below it.
+	minVoteCount = 8
+	// A majority of congestion votes sets the limit to the waiting clients divided by limitDivisor.
+	limitDivisor = 4
+	// limitDoublingTime is the time in which the limit doubles, so that the mirrors are measured again.
+	limitDoublingTime = time.Minute
+	// spareBurstTime is the capacity of the token bucket of the signed mirror rates.
+	spareBurstTime = 500 * time.Millisecond
+)
+
+// spareState is the admission control of this tracker's waiting clients.
+type spareState struct {
+	waitingCount int
+	// Grants are refused while waitingCount exceeds clientLimit.
+	clientLimit float64
+	isRefusing  bool
+	// votes counts the reports since the last decision, by value.
+	votes [discovery.MirrorsCongested + 1]int
+	// tokens is the content of the bucket at updatedAt, in bytes.
+	tokens    float64
+	updatedAt time.Duration
+}
+
+// sumMirrorRates returns the total of the signed rates in bytes per second, or zero if a mirror has no limit.
+func (t *Table) sumMirrorRates() (total int64) {
+	for _, rate := range t.published.MirrorRates {
+		if rate == 0 {
+			return 0
+		}
+		total += rate
+	}
+	return total
+}
+
+// readSpareTokens returns the bytes that the signed mirror rates permit now.
+func (t *Table) readSpareTokens() float64 {
+	rate := float64(t.sumMirrorRates())
+	return min(t.spare.tokens+rate*(t.now-t.spare.updatedAt).Seconds(), rate*spareBurstTime.Seconds())
+}
+
+func (t *Table) setWaiting(p *peer, isWaiting bool) {
+	if p.local.isWaiting {
+		t.spare.waitingCount--
+	}
+	if isWaiting {
+		t.spare.waitingCount++
+	}
+	p.local.isWaiting = isWaiting
+}
+
+// applyWaitReport returns the answer to report, or nil if it needs none.
+func (t *Table) applyWaitReport(p *peer, report discovery.WaitReport) *discovery.SpareGrant {
+	s := &t.spare
+	t.setWaiting(p, report.IsWaiting)
+	if report.Vote != discovery.MirrorsUnmeasured && !s.isRefusing && t.now-p.local.votedAt >= MaintenanceInterval {
+		p.local.votedAt = t.now
+		s.countVote(report.Vote)
+	}
+	s.isRefusing = s.isRefusing || float64(s.waitingCount) > s.clientLimit
+	if !report.IsWaiting {
+		return nil
+	}
+	return t.grantSpareBytes(report.NeededBytes)
+}
+
+func (s *spareState) countVote(vote discovery.MirrorVote) {
+	s.votes[vote]++
+	fastCount, congestedCount := s.votes[discovery.MirrorsFast], s.votes[discovery.MirrorsCongested]
+	if fastCount+congestedCount < minVoteCount {
+		return
+	}
+	if congestedCount > fastCount {
+		s.clientLimit = max(float64(s.waitingCount)/limitDivisor, minVoteCount)
+	}
+	clear(s.votes[:])
+}
+
+func (t *Table) grantSpareBytes(neededBytes int64) *discovery.SpareGrant {
+	switch {
+	case t.spare.isRefusing:
+		return &discovery.SpareGrant{IsRefused: true}
+	case t.sumMirrorRates() == 0:
+		return &discovery.SpareGrant{Bytes: discovery.UnlimitedBytes}
+	}
+	byteCount := max(min(neededBytes, int64(t.readSpareTokens())), 0)
+	t.shareBudgetChange(BudgetChange{SpareBytes: byteCount})
+	return &discovery.SpareGrant{Bytes: byteCount}
+}
+
+// maintainSpareGrants raises the limit, and resumes the grants once the waiting clients are within it.
+func (t *Table) maintainSpareGrants() {
+	s := &t.spare
+	s.clientLimit *= math.Exp2(float64(MaintenanceInterval) / float64(limitDoublingTime))
+	if !s.isRefusing || float64(s.waitingCount) > s.clientLimit {
+		return
+	}
+	s.isRefusing = false
+	for _, p := range t.peerList {
+		if p.local.isWaiting {
+			t.config.Effects.SendReply(p.id, discovery.Reply{Spare: t.grantSpareBytes(0)})
+		}
+	}
+}

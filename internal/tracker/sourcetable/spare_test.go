@@ -1,0 +1,53 @@
+package sourcetable
+
+import (
+	"testing"
+	"time"
+
+	"pkgswarm/internal/format/discovery"
+)
+
+func (c *cluster) reportWait(id discovery.PeerID, vote discovery.MirrorVote) discovery.SpareGrant {
+	c.sendAnnounce(id, discovery.Announce{Wait: &discovery.WaitReport{IsWaiting: true, NeededBytes: 1 << 20, Vote: vote}})
+	return *c.takeReply(id).Spare
+}
+
+func TestOnlyAMajorityOfCongestionVotesEndsSpareGrants(t *testing.T) {
+	for congestedPerFive, expected := range map[discovery.PeerID]bool{1: false, 4: true} {
+		c := newCluster(1, 0)
+		for id := range discovery.PeerID(100) {
+			c.reportWait(id+1, discovery.MirrorsUnmeasured)
+		}
+		c.advanceTime(time.Second)
+		for id := range discovery.PeerID(100) {
+			if id%5 < congestedPerFive {
+				for range 20 {
+					c.reportWait(id+1, discovery.MirrorsCongested)
+				}
+			} else {
+				c.reportWait(id+1, discovery.MirrorsFast)
+			}
+		}
+		expectEqual(t, "refusal", expected, c.reportWait(1, discovery.MirrorsUnmeasured).IsRefused)
+		for id := range discovery.PeerID(99) {
+			c.tables[0].RemovePeer(id + 2)
+		}
+		c.advanceTime(time.Minute)
+		expectEqual(t, "unprompted grant after the others have left", expected, c.takeReply(1).Spare != nil)
+	}
+}
+
+func TestAllTrackersTogetherGrantTheSignedMirrorRates(t *testing.T) {
+	c := newCluster(3, 0)
+	for _, table := range c.tables {
+		table.SetPublished(Published{MirrorRates: []int64{1e6, 3e6}})
+	}
+	var total int64
+	for range time.Minute / MaintenanceInterval {
+		c.advanceTime(MaintenanceInterval)
+		for id := range discovery.PeerID(9) {
+			total += c.reportWait(id+1, discovery.MirrorsFast).Bytes
+		}
+	}
+	expectBetween(t, "MB in a minute at 4 MB/s", 236, 244, total/1e6)
+}

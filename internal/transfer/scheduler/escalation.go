@@ -1,0 +1,131 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+
+	"pkgswarm/internal/transfer/pacer"
+)
+
+const (
+	// stallThreshold is the time without progress after which a node looks for other sources.
+	stallThreshold = 2500 * time.Millisecond
+	minStallTime   = 700 * time.Millisecond
+	// maxFallbackDelay is the longest time without progress from any session before servers are used without a lease.
+	maxFallbackDelay = 10 * time.Second
+	// starvationTimeout is the same for one download while others progress.
+	starvationTimeout = 45 * time.Second
+	// A download reaches extendedLevel and supplementLevel when its predicted end
+	// exceeds these multiples of the swarm's upgrade time.
+	extendedLateness   = 0.6
+	supplementLateness = 1.0
+	supplyDecay        = 1.0
+)
+
+// sourceLevel is the set of sources that a download may use. Each level includes the lower ones.
+type sourceLevel int
+
+const (
+	// neighborLevel has the neighbors, and the servers as far as a lease permits.
+	neighborLevel sourceLevel = iota
+	// extendedLevel adds more contacts, and relays.
+	extendedLevel
+	// supplementLevel adds the server bytes that the tracker grants.
+	supplementLevel
+	// fallbackLevel adds servers without a lease.
+	fallbackLevel
+)
+
+// computeLevel is the one rule by which a download gets more sources. It
+// rises with the predicted end of d, and with the time without progress.
+func (s *Scheduler) computeLevel(d *download) sourceLevel {
+	l := &s.downlink
+	switch {
+	case d.relay.active || !d.lacksPieces():
+		return neighborLevel
+	case s.isOverdue(d):
+		return fallbackLevel
+	case s.now-max(l.progressAt, d.startedAt) > s.computeStallTime(l.remainingBytes):
+		return supplementLevel
+	case !d.request.answered || s.now-l.busyAt < time.Second || s.isOutranked(d):
+		return neighborLevel
+	case d.hasFewSources() && s.now-d.progressAt > rareStallFactor*s.computeStallTime(d.countNetworkBytes()):
+		return supplementLevel
+	}
+	age := s.now - l.upgradeStartedAt
+	deadline := float64(stallThreshold + s.scale.upgradeTime)
+	// A download that has not had its turn counts on its sources, but less so as the upgrade ages.
+	expectedRate := s.estimateSupplyRate(d) * math.Exp(-supplyDecay*float64(s.now-d.startedAt)/deadline)
+	end := age + pacer.ComputeTransferTime(d.countNetworkBytes(), max(d.rate.Read(s.now), expectedRate))
+	switch lateness := float64(end) / deadline; {
+	case lateness > supplementLateness && s.isSupplyLimited(d):
+		return supplementLevel
+	case lateness > extendedLateness && end-age > stallThreshold:
+		return extendedLevel
+	}
+	return neighborLevel
+}
+
+// computeStallTime returns the time without progress after which the node asks for
+// server bytes. It is short for a small remainder, which costs the servers little.
+func (s *Scheduler) computeStallTime(remainingBytes int64) time.Duration {
+	return min(minStallTime+pacer.ComputeTransferTime(remainingBytes, s.scale.meanUplink), stallThreshold)
+}
+
+// isSupplyLimited reports whether the sources of d, rather than the load of the whole swarm, limit its rate.
+func (s *Scheduler) isSupplyLimited(d *download) bool {
+	return pacer.ComputeTransferTime(d.countNetworkBytes(), s.estimateSupplyRate(d)) > scaleDuration(stallThreshold+s.scale.upgradeTime, minSupplyShare)
+}
+
+const minSupplyShare = 0.1
+
+// competitionExponent sets the share of the sources that one of n+1 downloaders gets to (n+1)^-competitionExponent.
+const competitionExponent = 0.35
+
+// countSources estimates the holders and the other downloaders of d with which a session is possible.
+func (d *download) countSources() (holderCount, downloaderCount float64) {
+	share := d.request.computeConnectableShare()
+	downloaderCount = max(float64(d.peakSubscriberCount), share*float64(d.request.downloaderCount)*2/3)
+	return share * float64(d.request.holderCount), downloaderCount
+}
+
+const rareStallFactor = 2
+const fewSourceCount = 6
+
+// hasFewSources reports whether d depends on peers so few that they may all be absent or unconnectable.
+func (d *download) hasFewSources() bool {
+	r := &d.request
+	return r.holderCount+r.blockedCount > 0 && r.countConnectableSources() < fewSourceCount
+}
+
+// estimateSupplyRate returns the bytes per second that the sources of d deliver while it has their priority.
+func (s *Scheduler) estimateSupplyRate(d *download) float64 {
+	holderCount, downloaderCount := d.countSources()
+	sourceCount := min(holderCount, maxSourceCount) + downloaderCount
+	return s.scale.medianUplink * sourceCount / math.Pow(1+downloaderCount, competitionExponent)
+}
+
+// isOverdue reports whether d has waited for sessions so long that it may use
+// servers without a lease. Only verified bytes extend the wait, so no tracker
+// or peer can block the fallback.
+func (s *Scheduler) isOverdue(d *download) bool {
+	limit := maxFallbackDelay
+	isOnlyDownloader := d.peakSubscriberCount == 0 && d.request.downloaderCount == 0
+	switch {
+	case !s.tracker.connected && len(s.neighbors.values) == 0:
+		return true
+	case !s.tracker.connected && d.peakSubscriberCount == 0:
+		limit /= 5
+	case !s.tracker.connected, d.request.answered && isOnlyDownloader && !d.isRetiredWithHolders():
+		limit = limit * 2 / 5
+	}
+	// The square root makes early deadlines rare: the first peer to fetch a blob supplies the others.
+	delay := scaleDuration(limit, (1+math.Sqrt(d.servers.jitter))/2)
+	return s.now-max(s.downlink.progressAt, d.startedAt) >= delay ||
+		(s.now-d.blockedAt >= starvationTimeout && d.blocksReader()) ||
+		s.now-max(d.progressAt, s.downlink.busyAt) >= starvationTimeout+delay
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}

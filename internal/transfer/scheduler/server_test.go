@@ -1,0 +1,163 @@
+package scheduler
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+)
+
+// startLeased starts blobCount leased downloads of one piece each, with keys from firstKey.
+func (r *recorder) startLeased(firstKey index.BlobKey, blobCount int, client uint64) {
+	for offset := range index.BlobKey(blobCount) {
+		blob := index.Blob{Key: firstKey + offset, Size: 1000}
+		r.start(Download{Blob: blob, Demand: Demand{Client: client, Position: uint64(offset)}}, discovery.FileReply{LeaseBytes: 1000})
+	}
+}
+
+// deliverRequest completes the oldest recorded server request and returns it.
+func (r *recorder) deliverRequest() *ServerRequest {
+	request := r.requests[0]
+	r.requests = r.requests[1:]
+	for offset := range request.PieceCount {
+		r.HandleServerPiece(request, request.FirstPiece+offset)
+	}
+	r.HandleServerResult(request, ServerDelivered)
+	return request
+}
+
+func TestStoppedDownloadsLeaveNoResources(t *testing.T) {
+	r := newRecorder()
+	r.startLeased(500, 40, 1)
+	for offset := range index.BlobKey(40) {
+		r.ReservePieces(500+offset, 0, int(offset%2))
+		r.StopDownload(500+offset, false)
+	}
+	if actual := r.CountResources(); actual != (Resources{}) || r.RemainingBytes() != 0 {
+		t.Errorf("expected no resources, actual %+v and %d remaining bytes", actual, r.RemainingBytes())
+	}
+}
+
+func TestServerRequestsFollowEachClientsOrderAndAlternateBetweenClients(t *testing.T) {
+	r := newRecorder()
+	r.startLeased(1000, 30, 0)
+	r.startLeased(2000, 30, 1)
+	r.startLeased(3000, 1, 2)
+	var actual []index.BlobKey
+	for range 4 {
+		r.deliverRequest()
+		actual = append(actual, r.requests[len(r.requests)-1].Key)
+	}
+	if expected := []index.BlobKey{2000, 3000, 2001, 2002}; !slices.Equal(actual, expected) {
+		t.Errorf("expected requests for %v, actual %v", expected, actual)
+	}
+}
+
+func TestOriginSessionCompetesOnlyWithASilentServer(t *testing.T) {
+	for _, isSilent := range []bool{false, true} {
+		r := newRecorder()
+		r.start(Download{Blob: missingBlob}, discovery.FileReply{LeaseBytes: missingBlob.Size})
+		for pieceIndex := range 2 {
+			r.advanceBy(2 * time.Second)
+			if !isSilent {
+				r.HandleServerPiece(r.requests[0], pieceIndex)
+			}
+		}
+		if actual := r.originDialCount > 0; actual != isSilent {
+			t.Errorf("isSilent %v: actual origin connection %v", isSilent, actual)
+		}
+	}
+}
+
+func TestOnlyASmallIndexSkipsTheMirrors(t *testing.T) {
+	r := newRecorder()
+	r.StartDownload(Download{Blob: index.Blob{Key: 500, Size: 1}, IsIndex: true})
+	r.StartDownload(Download{Blob: index.Blob{Key: 501, Size: 1}})
+	r.StartDownload(Download{Blob: index.Blob{Key: 502, Size: 8e6}, IsIndex: true})
+	r.advanceBy(10 * time.Millisecond)
+	for _, request := range r.announces[0].Requests {
+		if expected := request.Key == 500; request.MirrorMiss != expected {
+			t.Errorf("key %d: expected mirror miss %v, actual %v", request.Key, expected, request.MirrorMiss)
+		}
+	}
+}
+
+func TestSpareCapacityNeedsAClientAndAGrant(t *testing.T) {
+	for _, test := range []struct {
+		client        uint64
+		grant         discovery.SpareGrant
+		expectedCount int
+	}{
+		{1, discovery.SpareGrant{Bytes: discovery.UnlimitedBytes}, missingBlob.PieceCount()},
+		{1, discovery.SpareGrant{Bytes: 10*index.MinPieceSize - 1}, 10},
+		{1, discovery.SpareGrant{IsRefused: true}, 0},
+		{0, discovery.SpareGrant{Bytes: discovery.UnlimitedBytes}, 0},
+	} {
+		r := newRecorder()
+		r.start(Download{Blob: missingBlob, Demand: Demand{Client: test.client}}, discovery.FileReply{HolderCount: 1})
+		r.HandleReply(discovery.Reply{Spare: &test.grant})
+		actual := 0
+		for len(r.requests) > 0 {
+			actual += r.deliverRequest().PieceCount
+		}
+		if actual != test.expectedCount {
+			t.Errorf("%+v: actual piece count %d", test, actual)
+		}
+	}
+}
+
+func TestFailureOfASpareRequestDoesNotLeadToTheOrigin(t *testing.T) {
+	for _, result := range []ServerResult{ServerBusy, ServerFailed, ServerNotFound} {
+		r := newRecorder()
+		r.start(Download{Blob: missingBlob, Demand: Demand{Client: 1}}, discovery.FileReply{HolderCount: 1})
+		r.HandleReply(discovery.Reply{Spare: &discovery.SpareGrant{Bytes: discovery.UnlimitedBytes}})
+		r.HandleServerResult(r.requests[0], result)
+		r.advanceBy(1500 * time.Millisecond)
+		if r.originDialCount > 0 || r.requests[len(r.requests)-1].FromOrigin {
+			t.Errorf("result %d: expected no use of the origin", result)
+		}
+	}
+}
+
+func TestReservedPiecesAreRequestedOnlyAfterTheirRelease(t *testing.T) {
+	r := newRecorder()
+	r.StartDownload(Download{Blob: missingBlob})
+	r.ReservePieces(missingBlob.Key, 0, missingBlob.PieceCount())
+	r.advanceBy(2 * time.Minute)
+	if len(r.requests)+len(r.announces)+len(r.messages) > 0 {
+		t.Fatalf("expected no effect of a reserved download, actual %v, %v and %v", r.requests, r.announces, r.messages)
+	}
+	for _, endIndex := range []int{10, 20} {
+		r.ReleasePieces(missingBlob.Key, 0, endIndex)
+		r.advanceBy(10 * time.Millisecond)
+		r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: missingBlob.Key, LeaseBytes: missingBlob.Size}}})
+		actual := 0
+		for len(r.requests) > 0 {
+			actual += r.deliverRequest().PieceCount
+		}
+		if actual != 10 {
+			t.Errorf("release up to piece %d: expected 10 requested pieces, actual %d", endIndex, actual)
+		}
+	}
+	r.HandleLocalPiece(missingBlob.Key, 20)
+	if !slices.Equal(r.endErrors, []error{nil}) {
+		t.Errorf("expected one successful end, actual %v", r.endErrors)
+	}
+}
+
+func TestFailedHolePunchesAreReportedToTheTracker(t *testing.T) {
+	for hasSuccess, expected := range map[bool]discovery.PunchOutcome{true: discovery.PunchesSucceed, false: discovery.PunchesFail} {
+		r := newRecorder()
+		r.start(Download{Blob: missingBlob}, discovery.FileReply{HolderCount: 5})
+		r.AddContacts([]discovery.Contact{{ID: 10}, {ID: 11}, {ID: 12}, {ID: 13}, {ID: 14}})
+		if hasSuccess {
+			r.AddNeighbor(12, RemoteNeighbor)
+		}
+		r.advanceBy(4 * time.Second)
+		if actual := r.announces[len(r.announces)-1].Punches; actual != expected {
+			t.Errorf("hasSuccess %v: expected outcome %d, actual %d", hasSuccess, expected, actual)
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package scheduler
+
+import (
+	"cmp"
+	"time"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/transfer/pacer"
+)
+
+// A client that waits takes what neighbors deliver, and the rest of its downlink from mirrors
+// with spare capacity. The tracker grants that use, from the votes of all waiting clients.
+
+const (
+	// waitReportInterval is the time between two reports while the node uses a grant.
+	waitReportInterval = time.Second
+	// grantLifetime ends a grant that the tracker has not renewed.
+	grantLifetime = 3 * waitReportInterval
+	// Mirrors count as congested if they deliver less than minMirrorShare of what neighbors do.
+	minMirrorShare   = 0.5
+	spareUplinkShare = 0.5
+	// A wait may exceed the time of its bytes at the downlink's peak rate by baseSlack plus slackShare of its length.
+	// The mirrors pause while slack remains, because neighbors yield to their queue and could not take over otherwise.
+	baseSlack  = 600 * time.Millisecond
+	slackShare = 0.12
+	// downlinkProbeTime is the first period of mirror requests in a wait. It measures the peak rate.
+	downlinkProbeTime = time.Second
+	headStart         = 600 * time.Millisecond
+	headStartHolders  = 16
+)
+
+// spareState is the node's use of spare mirror capacity during one wait of its clients.
+type spareState struct {
+	// isWaiting repeats the last report to the tracker.
+	isWaiting     bool
+	startedAt     time.Duration
+	receivedBytes int64
+	// grantedBytes may be requested until expiresAt, which is zero after a refusal.
+	grantedBytes int64
+	expiresAt    time.Duration
+	// retryAt follows a failed request, and probeEndsAt the first request.
+	retryAt, probeEndsAt time.Duration
+	// isCatchingUp is set from when the slack is used up until baseSlack is regained.
+	isCatchingUp bool
+	reportPeriod
+}
+
+// reportPeriod holds the measurements since the last wait report.
+type reportPeriod struct {
+	reportedAt                                 time.Duration
+	requestedBytes, mirrorBytes, neighborBytes int64
+	// wereMirrorsIdle is set if the node has been without a server request.
+	wereMirrorsIdle bool
+}
+
+// buildWaitReport returns the report that is due, or nil.
+func (s *Scheduler) buildWaitReport() *discovery.WaitReport {
+	spare := &s.spare
+	interval := waitReportInterval
+	if spare.grantedBytes <= 0 {
+		interval /= 4
+	}
+	report := &discovery.WaitReport{IsWaiting: s.now-s.downlink.awaitedAt < upgradeGap}
+	neighborBytes := max(float64(spare.neighborBytes), spareUplinkShare*s.scale.medianUplink)
+	switch {
+	case report.IsWaiting != spare.isWaiting:
+		*spare = spareState{isWaiting: report.IsWaiting, startedAt: s.now}
+	case spare.expiresAt == 0 || s.now-spare.reportedAt < interval || s.now < spare.retryAt:
+		return nil
+	case float64(spare.mirrorBytes) >= minMirrorShare*neighborBytes:
+		report.Vote = discovery.MirrorsFast
+	case !spare.wereMirrorsIdle:
+		report.Vote = discovery.MirrorsCongested
+	}
+	report.NeededBytes = max(3*spare.requestedBytes, runSize) - max(spare.grantedBytes, 0)
+	spare.reportPeriod = reportPeriod{reportedAt: s.now}
+	return report
+}
+
+func (s *Scheduler) applySpareGrant(grant discovery.SpareGrant) {
+	if grant.IsRefused || !s.spare.isWaiting {
+		s.spare.grantedBytes, s.spare.expiresAt = 0, 0
+		return
+	}
+	if s.now >= s.spare.expiresAt {
+		s.spare.reportPeriod = reportPeriod{reportedAt: s.now}
+	}
+	s.spare.grantedBytes = min(s.spare.grantedBytes+grant.Bytes, discovery.UnlimitedBytes)
+	s.spare.expiresAt = s.now + grantLifetime
+}
+
+// maintainSpareUse starts and ends the periods in which mirrors make up for slow neighbors.
+func (s *Scheduler) maintainSpareUse() {
+	spare := &s.spare
+	spare.wereMirrorsIdle = spare.wereMirrorsIdle || len(s.servers.requests) == 0
+	transferTime := pacer.ComputeTransferTime(spare.receivedBytes, s.downlink.peakRate)
+	slack := baseSlack + transferTime - scaleDuration(s.now-spare.startedAt, 1-slackShare)
+	spare.isCatchingUp = slack < 0 || (spare.isCatchingUp && slack < baseSlack)
+}
+
+// mayUseSpareCapacity reports whether d may request from mirrors what neighbors could also deliver.
+func (s *Scheduler) mayUseSpareCapacity(d *download) bool {
+	spare := &s.spare
+	holderCount, _ := d.countSources()
+	switch {
+	case !d.hasClient() || !d.locality.isFetcher || (!d.request.answered && !d.isIndex):
+		return false
+	case s.now >= spare.expiresAt || spare.grantedBytes <= 0:
+		return false
+	case s.now < max(spare.retryAt, d.servers.mirrorRetryAt, d.servers.spareRetryAt) || d.isRetired:
+		return false
+	case holderCount >= headStartHolders && !d.isIndex && s.now-spare.startedAt < headStart:
+		return false
+	}
+	return spare.probeEndsAt == 0 || s.now < spare.probeEndsAt || spare.isCatchingUp
+}
+
+// planSpareRequest fills request with up to pieceLimit pieces from the grant.
+func (s *Scheduler) planSpareRequest(pieceLimit int, request *ServerRequest) {
+	d, spare := request.download, &s.spare
+	pieceLimit = int(min(int64(pieceLimit), spare.grantedBytes/int64(d.PieceSize())+1))
+	request.FirstPiece, request.PieceCount = d.findMissingRun(pieceLimit)
+	request.UsesSpareCapacity = true
+	size := min(int64(request.PieceCount*d.PieceSize()), d.Size)
+	spare.grantedBytes -= size
+	spare.requestedBytes += size
+	spare.probeEndsAt = cmp.Or(spare.probeEndsAt, s.now+downlinkProbeTime)
+	request.refund = func() { spare.grantedBytes += size }
+}
+
+// handleSpareFailure pauses the use of spare capacity. If the mirrors lack
+// one package of an upgrade, they alone could not complete it either.
+func (s *Scheduler) handleSpareFailure(d *download, result ServerResult) {
+	interval := serverRetryInterval
+	if result == ServerNotFound {
+		interval = mirrorRetryInterval
+	}
+	d.servers.spareRetryAt = s.now + s.drawDuration(interval/2, interval)
+	if !d.isIndex {
+		s.spare.retryAt = d.servers.spareRetryAt
+	}
+}
