@@ -2,6 +2,7 @@ package sourcetable
 
 import (
 	"testing"
+	"time"
 
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
