@@ -29,6 +29,6 @@ type WaitReport struct {
 type SpareGrant struct {
 	// Bytes adds to the unused part of earlier grants. It may be zero.
 	Bytes int64
-	// IsRefused cancels earlier grants. The tracker sends a new one unprompted.
+	// IsRefused cancels earlier grants.
 	IsRefused bool
 }

@@ -38,7 +38,7 @@ func (t *Table) Maintain() {
 	}
 	t.shareBudgetChange(BudgetChange{Bytes: t.supplements.unsharedCredit})
 	t.supplements.unsharedCredit = 0
-	t.maintainSpareGrants()
+	t.spare.raiseClientLimit()
 	t.sweepFiles()
 	t.refillHolders()
 }

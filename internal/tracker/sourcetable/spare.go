@@ -12,7 +12,7 @@ import (
 
 const (
 	// minVoteCount votes decide on the limit, and the limit is never below it.
-	minVoteCount = 8
+	minVoteCount = 4
 	// A majority of congestion votes sets the limit to the waiting clients divided by limitDivisor.
 	limitDivisor = 4
 	// limitDoublingTime is the time in which the limit doubles, so that the mirrors are measured again.
@@ -26,7 +26,6 @@ type spareState struct {
 	waitingCount int
 	// Grants are refused while waitingCount exceeds clientLimit.
 	clientLimit float64
-	isRefusing  bool
 	// votes counts the reports since the last decision, by value.
 	votes [discovery.MirrorsCongested + 1]int
 	// tokens is the content of the bucket at updatedAt, in bytes.
@@ -65,11 +64,10 @@ func (t *Table) setWaiting(p *peer, isWaiting bool) {
 func (t *Table) applyWaitReport(p *peer, report discovery.WaitReport) *discovery.SpareGrant {
 	s := &t.spare
 	t.setWaiting(p, report.IsWaiting)
-	if report.Vote != discovery.MirrorsUnmeasured && !s.isRefusing && t.now-p.local.votedAt >= MaintenanceInterval {
+	if report.Vote != discovery.MirrorsUnmeasured && !s.isRefusing() && t.now-p.local.votedAt >= MaintenanceInterval {
 		p.local.votedAt = t.now
 		s.countVote(report.Vote)
 	}
-	s.isRefusing = s.isRefusing || float64(s.waitingCount) > s.clientLimit
 	if !report.IsWaiting {
 		return nil
 	}
@@ -90,7 +88,7 @@ func (s *spareState) countVote(vote discovery.MirrorVote) {
 
 func (t *Table) grantSpareBytes(neededBytes int64) *discovery.SpareGrant {
 	switch {
-	case t.spare.isRefusing:
+	case t.spare.isRefusing():
 		return &discovery.SpareGrant{IsRefused: true}
 	case t.sumMirrorRates() == 0:
 		return &discovery.SpareGrant{Bytes: discovery.UnlimitedBytes}
@@ -100,17 +98,9 @@ func (t *Table) grantSpareBytes(neededBytes int64) *discovery.SpareGrant {
 	return &discovery.SpareGrant{Bytes: byteCount}
 }
 
-// maintainSpareGrants raises the limit, and resumes the grants once the waiting clients are within it.
-func (t *Table) maintainSpareGrants() {
-	s := &t.spare
+// raiseClientLimit applies the growth of one MaintenanceInterval.
+func (s *spareState) raiseClientLimit() {
 	s.clientLimit *= math.Exp2(float64(MaintenanceInterval) / float64(limitDoublingTime))
-	if !s.isRefusing || float64(s.waitingCount) > s.clientLimit {
-		return
-	}
-	s.isRefusing = false
-	for _, p := range t.peerList {
-		if p.local.isWaiting {
-			t.config.Effects.SendReply(p.id, discovery.Reply{Spare: t.grantSpareBytes(0)})
-		}
-	}
 }
+
+func (s *spareState) isRefusing() bool { return float64(s.waitingCount) > s.clientLimit }

@@ -32,8 +32,7 @@ func TestOnlyAMajorityOfCongestionVotesEndsSpareGrants(t *testing.T) {
 		for id := range discovery.PeerID(99) {
 			c.tables[0].RemovePeer(id + 2)
 		}
-		c.advanceTime(time.Minute)
-		expectEqual(t, "unprompted grant after the others have left", expected, c.takeReply(1).Spare != nil)
+		expectEqual(t, "refusal after the others have left", false, c.reportWait(1, discovery.MirrorsUnmeasured).IsRefused)
 	}
 }
 

@@ -19,9 +19,10 @@ const (
 	minRequestInterval = time.Second
 	maxRequestInterval = 4 * time.Second
 	// A download asks for minSourceCount sources and one more for each bytesPerSource.
-	minSourceCount = 3
-	maxSourceCount = 32
-	bytesPerSource = 450_000
+	minSourceCount     = 3
+	maxSourceCount     = 32
+	bytesPerSource     = 450_000
+	upgradeSourceCount = 16
 )
 
 // trackerState is the next announce.
@@ -74,14 +75,17 @@ func (s *Scheduler) SetTrackerConnected(connected bool) {
 func (s *Scheduler) repeatRequests() {
 	for _, d := range s.downloads.values {
 		if d.started && !d.ended {
-			s.requestSources(d, countInitialSources(d), false)
+			s.requestSources(d, s.countInitialSources(d), false)
 		}
 	}
 }
 
-// countInitialSources returns the number of sources that d asks for, which grows with its size.
-func countInitialSources(d *download) int {
-	return int(min(minSourceCount+d.remainingBytes/bytesPerSource, maxSourceCount))
+// countInitialSources returns the number of sources that d asks for. It grows with the size of d,
+// and with its share of the upgrade, because the sources of other downloads are otherwise too few.
+func (s *Scheduler) countInitialSources(d *download) int {
+	size := d.countNetworkBytes()
+	shareCount := min(upgradeSourceCount*size/max(s.downlink.remainingBytes, size, 1), size/minCredit)
+	return int(min(minSourceCount+max(size/bytesPerSource, shareCount), maxSourceCount))
 }
 
 func (s *Scheduler) requestSources(d *download, sourceCount int, slow bool) {
@@ -106,7 +110,7 @@ func (s *Scheduler) requestSources(d *download, sourceCount int, slow bool) {
 // maintainRequest asks the tracker for what the level of d permits. It also renews a lease.
 func (s *Scheduler) maintainRequest(d *download) {
 	hasServerWork := d.lease.supplementBytes > 0 || (d.lease.hasPieces() && !s.isForwardingLimited(d))
-	sourceCount := min(2*countInitialSources(d), 2*maxSourceCount)
+	sourceCount := min(2*s.countInitialSources(d), 2*maxSourceCount)
 	switch sinceRequest := s.now - d.request.sentAt; {
 	case d.level >= supplementLevel && !hasServerWork && sinceRequest >= d.request.interval:
 		s.requestSources(d, min(sourceCount, maxSourceCount), true)

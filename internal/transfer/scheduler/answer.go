@@ -21,7 +21,7 @@ func (s *Scheduler) answerOffer(n *neighbor, offer *sessionpb.Offer) {
 	if freeBytes := s.countFreeInboundBytes(); freeBytes < budget.bytes {
 		budget.bytes, answer.Busy = freeBytes, true
 	}
-	if len(n.inbound) > 0 && n.inbound[0].expired {
+	if (len(n.inbound) > 0 && n.inbound[0].expired) || (n.kind == RemoteNeighbor && s.areMirrorsFinishing()) {
 		budget.bytes, answer.Busy = 0, true
 	}
 	for _, offered := range offer.Blobs {

@@ -15,8 +15,9 @@ const (
 	// finalInboundTimeout replaces it once every remaining piece is in flight.
 	finalInboundTimeout = 1200 * time.Millisecond
 	// Accepted bytes are limited to baseInboundLimit plus inboundLimitTime at the measured rate.
-	baseInboundLimit = 512 << 10
-	inboundLimitTime = 1500 * time.Millisecond
+	baseInboundLimit   = 512 << 10
+	inboundLimitTime   = 1500 * time.Millisecond
+	inboundQueuePieces = 4
 	// fastTimeConstant is the averaging time of the rates from which windows grow.
 	fastTimeConstant = 300 * time.Millisecond
 	// upgradeGap is the idle time that separates two upgrades.
@@ -36,6 +37,7 @@ type downlink struct {
 	rate          pacer.Meter
 	totalRate     pacer.Meter // of sessions and servers together
 	peakRate      float64     // of totalRate in the current upgrade
+	pieceSize     int         // of the last received piece
 	// pieceLatency is the average time from accepting a piece to receiving it.
 	pieceLatency     time.Duration
 	upgradeStartedAt time.Duration
@@ -72,7 +74,10 @@ func (l *downlink) computeTimeout() time.Duration {
 }
 
 func (s *Scheduler) countFreeInboundBytes() int {
-	limit := baseInboundLimit + int(s.downlink.rate.Read(s.now)*inboundLimitTime.Seconds())
+	// A large piece occupies a slow uplink for seconds, and may wait there behind others.
+	queueSize := inboundQueuePieces * s.downlink.pieceSize
+	limitTime := inboundLimitTime + pacer.ComputeTransferTime(int64(queueSize), s.scale.medianUplink)
+	limit := baseInboundLimit + queueSize + int(s.downlink.rate.Read(s.now)*limitTime.Seconds())
 	if s.InboundLimit != nil {
 		limit = min(limit, s.InboundLimit())
 	}
@@ -174,6 +179,7 @@ func (s *Scheduler) expireInbound(n *neighbor, cutoff time.Duration) {
 // recordNetworkBytes counts a new piece from a session or a server.
 func (s *Scheduler) recordNetworkBytes(size int) {
 	l := &s.downlink
+	l.pieceSize = size
 	l.totalRate.Add(s.now, size)
 	l.peakRate = max(l.peakRate, l.totalRate.Read(s.now)-float64(size)/fastTimeConstant.Seconds())
 	s.spare.receivedBytes += int64(size)

@@ -167,7 +167,7 @@ func (s *Scheduler) processStartQueue() {
 			s.tracker.awaitedBytes += d.countNetworkBytes()
 		}
 		s.subscribeAtNeighbors(d)
-		s.requestSources(d, countInitialSources(d), false)
+		s.requestSources(d, s.countInitialSources(d), false)
 		d.level = s.computeLevel(d)
 	}
 	s.startQueue = nil

@@ -14,7 +14,7 @@ const (
 	// A download asks for initialRelayCount relays, and one more in each stallThreshold.
 	initialRelayCount = 2
 	// A relay that adds an uplink has at least minRelayRateRatio times the median uplink.
-	minRelayRateRatio = 3
+	minRelayRateRatio = 0
 	relayTimeShare    = 0.7
 	bridgeTimeShare   = 0.25
 )

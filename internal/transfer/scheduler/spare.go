@@ -19,6 +19,8 @@ const (
 	// Mirrors count as congested if they deliver less than minMirrorShare of what neighbors do.
 	minMirrorShare   = 0.5
 	spareUplinkShare = 0.5
+	// After that result, the mirrors pause for congestionBackoff times the length of the wait so far.
+	congestionBackoff = 4
 	// A wait may exceed the time of its bytes at the downlink's peak rate by baseSlack plus slackShare of its length.
 	// The mirrors pause while slack remains, because neighbors yield to their queue and could not take over otherwise.
 	baseSlack  = 600 * time.Millisecond
@@ -35,7 +37,7 @@ type spareState struct {
 	isWaiting     bool
 	startedAt     time.Duration
 	receivedBytes int64
-	// grantedBytes may be requested until expiresAt, which is zero after a refusal.
+	// grantedBytes may be requested until expiresAt, which is zero until the tracker answers.
 	grantedBytes int64
 	expiresAt    time.Duration
 	// retryAt follows a failed request, and probeEndsAt the first request.
@@ -71,6 +73,10 @@ func (s *Scheduler) buildWaitReport() *discovery.WaitReport {
 		report.Vote = discovery.MirrorsFast
 	case !spare.wereMirrorsIdle:
 		report.Vote = discovery.MirrorsCongested
+		if spare.mirrorBytes < spare.neighborBytes {
+			// The mirrors alone would be slower than the neighbors alone.
+			spare.retryAt = s.now + congestionBackoff*(s.now-spare.startedAt)
+		}
 	}
 	report.NeededBytes = max(3*spare.requestedBytes, runSize) - max(spare.grantedBytes, 0)
 	spare.reportPeriod = reportPeriod{reportedAt: s.now}
@@ -79,7 +85,9 @@ func (s *Scheduler) buildWaitReport() *discovery.WaitReport {
 
 func (s *Scheduler) applySpareGrant(grant discovery.SpareGrant) {
 	if grant.IsRefused || !s.spare.isWaiting {
-		s.spare.grantedBytes, s.spare.expiresAt = 0, 0
+		s.spare.grantedBytes = 0
+		s.spare.retryAt = s.now + maxFallbackDelay + congestionBackoff*(s.now-s.spare.startedAt)
+		s.spare.expiresAt = s.now
 		return
 	}
 	if s.now >= s.spare.expiresAt {
@@ -139,4 +147,14 @@ func (s *Scheduler) handleSpareFailure(d *download, result ServerResult) {
 	if !d.isIndex {
 		s.spare.retryAt = d.servers.spareRetryAt
 	}
+}
+
+// areMirrorsFinishing reports whether spare capacity will deliver the rest before a neighbor's queue would.
+func (s *Scheduler) areMirrorsFinishing() bool {
+	if len(s.servers.requests) == 0 || s.servers.rate.Read(s.now) < s.downlink.rate.Read(s.now) {
+		return false
+	}
+	oldest := s.servers.requests[0]
+	isResponsive := oldest.UsesSpareCapacity && s.now-oldest.sentAt < serverWindowTime
+	return isResponsive && s.downlink.remainingBytes < int64(largeBlobSize+s.computeServerWindow())
 }

@@ -39,7 +39,8 @@ func (l *downlink) computeUpgradeKibibytes() uint64 {
 func (s *Scheduler) measureSwarm() {
 	ownSize := float64(s.downlink.computeUpgradeKibibytes())
 	rates := append(make([]float64, 0, maxNeighbors+2), defaultUploadRate)
-	sizes := append(make([]float64, 0, maxNeighbors+2), ownSize)
+	// This node counts as an empty upgrade, so that its own size never extends its deadline.
+	sizes := append(make([]float64, 0, maxNeighbors+2), 0)
 	for _, n := range s.neighbors.values {
 		if n.uploadRate > 0 && n.kind == RemoteNeighbor {
 			rates = append(rates, n.uploadRate)
@@ -52,7 +53,7 @@ func (s *Scheduler) measureSwarm() {
 	_, meanSize := summarizeReports(sizes)
 	s.scale.upgradeTime = pacer.ComputeTransferTime(int64(meanSize)<<10, s.scale.meanUplink)
 	smallerCount, _ := slices.BinarySearch(sizes, ownSize)
-	s.scale.sizeRank = (float64(smallerCount) + 0.5) / float64(len(sizes))
+	s.scale.sizeRank = (float64(smallerCount) - 0.5) / float64(len(sizes))
 }
 
 // summarizeReports sorts values, and returns their median and their winsorized mean.
