@@ -82,7 +82,7 @@ func (s *Scheduler) maintainLocality(d *download) {
 				s.subscribe(n, d)
 			}
 		}
-		s.requestSources(d, countInitialSources(d), false)
+		s.requestSources(d, s.countInitialSources(d), false)
 	}
 	// Remote neighbors may offer again the pieces that the LAN has failed to deliver.
 	if s.now-max(d.progressAt, l.reclaimedAt) >= localStallTimeout && l.deferred.Any() {
