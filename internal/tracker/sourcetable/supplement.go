@@ -14,7 +14,7 @@ const (
 	supplementDivisor = 32
 	// The budget is credited with firstLeaseShare of each file's first lease,
 	// and with awaitedShare of the bytes that clients wait for.
-	firstLeaseShare = 0.55
+	firstLeaseShare = 0.5
 	awaitedShare    = 0.02
 	// The budget decays toward idleBudget with the time constant budgetLifetime.
 	idleBudget     = 2 * minSupplementSize
