@@ -202,18 +202,24 @@ func TestMonthlyUploadLimitExemptsTheLANAndSurvivesACrash(t *testing.T) {
 	s.publishSharedFile()
 	lan := s.addLAN(testbed.PortPreservingNAT)
 	holder := s.startPeerOnNewHost(lan.AddHost, "--monthly-upload-limit=500kB", "--max-upload-rate=1MB/s")
-	s.runCommand(holder, "get", sharedPath)
-	for _, step := range []struct {
-		addHost  func() (*testbed.Host, error)
-		expected peer.PauseReason
-	}{{lan.AddHost, ""}, {s.Router.AddHost, peer.PauseMonthlyLimit}} {
-		requester := s.startPeerOnNewHost(step.addHost)
-		s.runCommand(requester, "get", sharedPath)
-		isFromHolder := s.fetchStatus(requester).BytesFromPeers >= sharedFileSize
-		requireEqual(t, "whether the holder sent the whole file", step.expected == "", isFromHolder)
-		s.requireNoError(requester.Stop())
-		s.waitForPauseReason(holder, step.expected)
-	}
+	insider := s.startPeerOnNewHost(lan.AddHost)
+	s.makeOnlySource(holder)
+	s.runCommand(insider, "get", sharedPath)
+	requireEqual(t, "whether the LAN got the whole file", true, s.fetchStatus(insider).BytesFromPeers >= sharedFileSize)
+	s.requireNoError(insider.Stop())
+	s.waitForPauseReason(holder, "")
+
+	outsider := s.startPeerOnNewHost(s.Router.AddHost)
+	getResult := make(chan error, 1)
+	go func() {
+		_, err := outsider.RunCommand(s.ctx, "get", sharedPath)
+		getResult <- err
+	}()
+	s.waitForPauseReason(holder, peer.PauseMonthlyLimit)
+	s.requireNoError(s.Origin.Start(s.ctx))
+	s.requireNoError(<-getResult)
+	requireEqual(t, "whether the outsider got the whole file", false, s.fetchStatus(outsider).BytesFromPeers >= sharedFileSize)
+	s.requireNoError(outsider.Stop())
 	s.requireNoError(holder.Restart(s.ctx))
 	s.waitForPauseReason(holder, peer.PauseMonthlyLimit)
 	s.requireNoUpload(holder)
