@@ -124,6 +124,25 @@ func TestPeerLearnsTheHeadFromAPastNeighborThatHasRestarted(t *testing.T) {
 	s.waitUntil("the peer knows generation 2", func() bool { return *s.fetchPeerStatus(behind).LatestGeneration == 2 })
 }
 
+func TestPeerOfATrackerWithAHungDiskServesTheNewRelease(t *testing.T) {
+	requireCrashDisk(t)
+	s := startSwarm(t, testbed.Config{TrackerCount: 3})
+	s.publishGeneration()
+	disk := s.moveToCrashDisk(s.Trackers[0])
+	s.publishGeneration()
+	for _, tracker := range s.Trackers[1:] {
+		s.requireNoError(tracker.Stop())
+	}
+	peer := s.startPeer()
+	s.waitUntil("the peer is connected", func() bool { return s.fetchPeerStatus(peer).TrackerConnected })
+	s.requireNoError(testbed.StartNodes(s.ctx, s.Trackers[1:]))
+	s.requireIndexes(peer, 2)
+
+	defer disk.Hang()()
+	s.publishGeneration()
+	s.requireIndexes(peer, 3)
+}
+
 func TestInReleaseDoesNotWaitForAnotherAttemptOfAFailedSwitch(t *testing.T) {
 	// Each attempt takes 20 s or more to fail, so requests that waited for one would exceed conditionTimeout.
 	const requestCount = 5

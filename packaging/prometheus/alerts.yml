@@ -56,6 +56,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot apply the newest generation. Run pkgswarm doctor there."
 
+      - alert: PkgswarmPeerStalled
+        expr: pkgswarm_peer_stalled_download_count > 0 or pkgswarm_peer_store_full == 1 or pkgswarm_peer_exported_generation == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a stalled download, a full store or an incomplete export. Run pkgswarm doctor there."
+
       - alert: PkgswarmLowPeerShare
         expr: >
           sum(increase(pkgswarm_peer_bytes_from_mirrors_total[1d])) + sum(increase(pkgswarm_peer_bytes_from_origin_total[1d]))

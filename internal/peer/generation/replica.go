@@ -15,7 +15,8 @@ import (
 func (s *Switcher) replicateGeneration(ctx context.Context, generation catalog.Reader) error {
 	// The store must not refuse a file whose withdrawal expired with the state of this generation.
 	s.config.ApplyWithdrawals()
-	if s.config.Exporter != nil {
+	// The export of a complete replica has nothing that the store lacks.
+	if _, err := s.CheckReplica(); err != nil && s.readExportedState() != nil {
 		if err := s.config.Exporter.RestoreStore(ctx, generation); err != nil {
 			return err
 		}
