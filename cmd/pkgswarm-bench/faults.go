@@ -39,6 +39,8 @@ func newFaultsCommand() *cobra.Command {
 	flags.Int64Var(&campaign.ArchiveSize, "archive-size", faults.DefaultArchiveSize, "`BYTES` in one generation of the archive; the largest packages have a tenth")
 	flags.IntVar(&campaign.SiteSize, "site-size", 0, "`COUNT` of the peers that share one LAN behind a NAT")
 	flags.BoolVar(&campaign.IsDense, "dense", false, "inject all faults without a recovery between rounds, and more of them into servers and disks")
+	flags.BoolVar(&campaign.HasDeltas, "deltas", false, "publish packages that have deltas, and add the faults of deltas")
+	command.MarkFlagsMutuallyExclusive("dense", "deltas")
 	flags.BoolVar(&campaign.EnforcesLimits, "limits", true,
 		"enforce the limits on times, rates and server bytes; disable this on a busy host")
 	flags.StringVar(&campaign.Directory, "directory", os.TempDir(), "`DIR` for state, which keeps the logs and history of failed schedules")

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"pkgswarm/internal/format/deltapath"
 )
 
 // Promise names one of the five promises.
@@ -111,7 +113,7 @@ func (a *analysis) checkContents() {
 			}
 		case KindList:
 			for _, file := range event.Files {
-				if a.versionsByContent[file.Content] == nil {
+				if a.versionsByContent[file.Content] == nil && !deltapath.IsDelta(file.Path) {
 					a.reportViolation(PromiseIntegrity, event, "%s is listed with the unpublished content %v", file.Path, file.Content)
 				}
 			}

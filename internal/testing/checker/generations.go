@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"pkgswarm/internal/format/deltapath"
 )
 
 // view bounds the archive version that a peer showed during an event. Version 0 is no generation.
@@ -60,13 +62,14 @@ func (a *analysis) convertStatus(status *Event) view {
 }
 
 // matchesListing reports whether files are exactly the archive version, apart
-// from the by-hash aliases of its contents that a publish may add.
+// from the deltas and the by-hash aliases of its contents that a publish may add.
 func (a *analysis) matchesListing(version int, files []ListedFile) bool {
 	archive, matchedPaths := a.Archives[version], make(map[string]bool)
 	for _, file := range files {
 		switch content, exists := archive[file.Path]; {
 		case exists && content == file.Content && !matchedPaths[file.Path]:
 			matchedPaths[file.Path] = true
+		case deltapath.IsDelta(file.Path):
 		case exists || !isByHashPath(file.Path) || !slices.Contains(a.versionsByContent[file.Content], version):
 			return false
 		}

@@ -23,12 +23,19 @@ type Campaign struct {
 	ScheduleCount, PeerCount, RoundCount, ParallelCount int
 	// IsDense selects [GenerateDenseSchedule].
 	IsDense bool
+	// HasDeltas selects [GenerateDeltaSchedule].
+	HasDeltas bool
 	// KeepsDirectories keeps the subdirectories of passed schedules too.
 	KeepsDirectories bool
 }
 
 func (c Campaign) generateSchedule(seed uint64) Schedule {
 	shape, peerCount := drawShape(seed), c.PeerCount
+	if c.HasDeltas {
+		schedule := GenerateDeltaSchedule(seed, peerCount, c.RoundCount)
+		schedule.Links, schedule.LacksReplica = shape.Links, shape.LacksReplica
+		return schedule
+	}
 	if shape.hasLargeWorkload() {
 		peerCount = minPeerCount
 	}

@@ -68,6 +68,9 @@ func CheckSupport() error {
 // RunSchedule runs schedule. It returns an error for a violated promise, a crashed
 // daemon, or a publish or an upgrade that does not finish when it must.
 func RunSchedule(ctx context.Context, schedule Schedule, options Options) (Result, error) {
+	if schedule.HasDeltas {
+		return runAndCheck(ctx, schedule, options, (*run).runDeltaSchedule)
+	}
 	return runAndCheck(ctx, schedule, options, (*run).runSchedule)
 }
 

@@ -50,6 +50,8 @@ type Shape struct {
 	LargeFileSize int64
 	// LacksReplica makes the first peer an ordinary one instead of an exporting replica, so rare files come from servers.
 	LacksReplica bool
+	// HasDeltas is set by [GenerateDeltaSchedule].
+	HasDeltas bool
 }
 
 func (s Shape) formatShape() string {
@@ -98,6 +100,10 @@ func newArchive(schedule Schedule, archiveSize int64) *workload.Archive {
 		config = workload.NewArchiveConfig(schedule.Seed, manyPackageCount, 2*archiveSize)
 	}
 	config.CommonPackageSize = archiveSize / commonPackageRatio
+	if schedule.HasDeltas {
+		config = workload.NewArchiveConfig(schedule.Seed, packageCount, deltaArchiveSize)
+		config.Content, config.CommonPackageSize = workload.CompressedContent, deltaArchiveSize/commonPackageRatio
+	}
 	archive := workload.NewArchive(config)
 	if schedule.LargeFileSize > 0 {
 		archive.Packages[config.PackageCount-1].Size = schedule.LargeFileSize

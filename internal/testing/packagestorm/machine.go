@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -286,14 +284,9 @@ func readTreeUsage(processID int) (cpuSeconds float64, residentBytes int64) {
 		cpuSeconds = stat.CPUTime() + float64(stat.CUTime+stat.CSTime)/ticksPerSecond
 		residentBytes = int64(stat.ResidentMemory())
 	}
-	childLists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", processID))
-	for _, path := range childLists {
-		childList, _ := os.ReadFile(path)
-		for child := range strings.FieldsSeq(string(childList)) {
-			childID, _ := strconv.Atoi(child)
-			childSeconds, childBytes := readTreeUsage(childID)
-			cpuSeconds, residentBytes = cpuSeconds+childSeconds, residentBytes+childBytes
-		}
+	for _, childID := range testbed.ListChildren(processID) {
+		childSeconds, childBytes := readTreeUsage(childID)
+		cpuSeconds, residentBytes = cpuSeconds+childSeconds, residentBytes+childBytes
 	}
 	return cpuSeconds, residentBytes
 }

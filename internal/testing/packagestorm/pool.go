@@ -56,7 +56,10 @@ func PreparePool(ctx context.Context, pairsDirectory, class, poolDirectory strin
 	if err != nil {
 		return err
 	}
-	downloaded = slices.DeleteFunc(downloaded, func(pair deltabench.Pair) bool { return pair.Class != class })
+	downloaded = slices.DeleteFunc(downloaded, func(pair deltabench.Pair) bool {
+		isInstalled := slices.Contains(pair.Profiles, "desktop") || slices.Contains(pair.Profiles, "server")
+		return pair.Class != class || !isInstalled
+	})
 	var basePaths sync.Map
 	builder, err := deltabuild.NewBuilder(deltabuild.Config{
 		Directory: filepath.Join(poolDirectory, "deltas"), ThreadCount: threadCount,

@@ -3,8 +3,13 @@ package testbed
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
 
 	"pkgswarm/internal/testing/workload"
 )
@@ -38,4 +43,30 @@ func (n *Node) InstallFiles(archive *workload.Archive, files []workload.File) er
 	root := AptRoot{Directory: n.RootDirectory()}
 	return errors.Join(os.MkdirAll(filepath.Dir(root.StatusPath()), 0o755),
 		archive.InstallFiles(root.Directory, files), root.SetInstalled(archive, files))
+}
+
+// ListChildren returns the IDs of the child processes of processID.
+func ListChildren(processID int) (childIDs []int) {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", processID))
+	for _, path := range paths {
+		list, _ := os.ReadFile(path) // The thread may have ended.
+		for field := range strings.FieldsSeq(string(list)) {
+			if childID, err := strconv.Atoi(field); err == nil {
+				childIDs = append(childIDs, childID)
+			}
+		}
+	}
+	return childIDs
+}
+
+// SignalChildren sends signal to the children of the process.
+func (p *Process) SignalChildren(signal syscall.Signal) {
+	for _, childID := range ListChildren(p.PID()) {
+		// The handle refers to one process even if its ID is reused. The second listing shows that it is the child.
+		child, _ := os.FindProcess(childID)
+		if slices.Contains(ListChildren(p.PID()), childID) && p.CheckRunning() == nil {
+			_ = child.Signal(signal) // The child may have ended.
+		}
+		_ = child.Release()
+	}
 }
