@@ -88,7 +88,8 @@ func (r *run) selectSystem() error {
 	if r.options.System == Libtorrent && r.trace.Upgrades[0].Generation == 0 {
 		return errors.New("system libtorrent supports only upgrades that refresh their indexes")
 	}
-	r.options.Timeout = cmp.Or(r.options.Timeout, time.Minute+time.Duration(boundsPerTimeout*float64(r.bound.HolderAwareWait())))
+	r.options.Timeout = cmp.Or(r.options.Timeout,
+		2*time.Minute+time.Duration(boundsPerTimeout*float64(r.bound.HolderAwareWait())))
 	return nil
 }
 

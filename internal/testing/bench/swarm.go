@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -47,6 +48,10 @@ type swarmPeer struct {
 	// finalCounters is set when the peer is killed or paused.
 	finalCounters atomic.Pointer[ByteCounters]
 }
+
+// formatStatusLinkPath returns a hard link to dpkg's status file outside the apt root. With it, the peer selects
+// its upgrades without running apt, which hundreds of peers on one host cannot do at once.
+func (p *swarmPeer) formatStatusLinkPath() string { return p.StateDirectory + "-dpkg-status" }
 
 // ByteCounters holds the fields of a peer's status whose names start with "bytes_".
 // Relayed and duplicate bytes are not part of the bytes from any source.
@@ -133,7 +138,10 @@ func (s *swarmSystem) addPeers() (nodes []*testbed.Node, err error) {
 			}
 		}
 		if s.trace.IsPrefetch {
-			node.Flags = append(node.Flags, "--prefetch", "installed", "--dpkg-status", peer.aptRoot.StatusPath())
+			node.Flags = append(node.Flags, "--prefetch", "installed", "--dpkg-status", peer.formatStatusLinkPath())
+			if err := os.Link(peer.aptRoot.StatusPath(), peer.formatStatusLinkPath()); err != nil {
+				return nil, err
+			}
 		}
 		if s.options.DisableMDNS {
 			node.Flags = append(node.Flags, "--mdns=false")
