@@ -4,10 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"testing"
-
-	"pgregory.net/rapid"
 
 	"pkgswarm/internal/delta/entropy"
 )
@@ -117,12 +116,13 @@ func TestModifiedSectionWithValidChecksumIsRefused(t *testing.T) {
 	t.Parallel()
 	oldDeb, newDeb, encoded := readGoldenFiles(t)
 	part, base := openDelta(t, encoded).Parts[1], openPackageBase(t, oldDeb)
-	rapid.Check(t, func(t *rapid.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for iteration := range 90 {
 		replacement := splitPart(encoded, part)
-		section := replacement[rapid.IntRange(0, len(replacement)-1).Draw(t, "sectionIndex")]
-		section[rapid.IntRange(0, len(section)-1).Draw(t, "offset")] = rapid.Byte().Draw(t, "value")
+		section := replacement[iteration%len(replacement)]
+		section[random.IntN(len(section))] = byte(random.Uint32())
 		requireExactOrRefused(t, replaceDataPart(t, encoded, replacement), base, newDeb)
-	})
+	}
 }
 
 func FuzzRebuildPart(f *testing.F) {

@@ -59,7 +59,7 @@ type finder struct {
 }
 
 func countWindowBits(size int) int {
-	return min(max(bits.Len(uint(size-1)), minWindowBits), maxWindowBits)
+	return min(bits.Len(uint(max(size, 1<<minWindowBits)-1)), maxWindowBits)
 }
 
 // countHeads returns the size of a table. Data has fewer distinct short keys than long ones.
