@@ -106,7 +106,9 @@ func completeHandshake(ctx context.Context, tlsConn *tls.Conn, outbound bool) (c
 	if !isEd25519 {
 		return nil, fmt.Errorf("certificate key algorithm is %v, expected Ed25519", certificate.PublicKeyAlgorithm)
 	}
+	sendBuffer := tlsConn.NetConn().(*recordSocket).bufferedSocket
 	if state.NegotiatedProtocol == SessionProtocol {
+		sendBuffer.Conn = newRawSocket(sendBuffer.Conn)
 		if err := controlSocket(tlsConn, disablePacing); err != nil {
 			return nil, err
 		}
@@ -114,7 +116,7 @@ func completeHandshake(ctx context.Context, tlsConn *tls.Conn, outbound bool) (c
 	return &Conn{
 		Conn:       tlsConn,
 		socket:     tlsConn.NetConn(),
-		sendBuffer: tlsConn.NetConn().(*recordSocket).bufferedSocket,
+		sendBuffer: sendBuffer,
 		remoteKey:  remoteKey,
 		remoteID:   DeriveID(remoteKey),
 		protocol:   state.NegotiatedProtocol,
