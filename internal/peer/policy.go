@@ -34,6 +34,7 @@ func (p *peer) applyPolicy() {
 		p.policy.appliedRoster = version
 		p.policy.appliedWithdrawn = roster.Withdrawn
 		p.servers.SetServers(roster.Mirrors, roster.OriginURL)
+		p.servers.SetMirrorRates(roster.MirrorRates)
 		p.tracker.SetTrackers(roster.Trackers)
 		if err := p.store.Withdraw(roster.Withdrawn); err != nil {
 			p.logger.Error("cannot delete withdrawn files", "error", err)

@@ -16,6 +16,9 @@ func (e effects) FetchFromServer(request *scheduler.ServerRequest) {
 	if len(d.waiters) > 0 && !slices.ContainsFunc(d.waiters, func(w *waiter) bool { return !w.requiresTLS }) {
 		ctx = mirror.RequireTLS(ctx)
 	}
+	if request.UsesSpareCapacity {
+		ctx = mirror.UseSpareCapacity(ctx)
+	}
 	e.stats.ServerTransferCount++
 	e.workers.Go(func() {
 		err := d.useFile(func() error { return e.fetchFromServer(ctx, d, request) })
@@ -52,6 +55,8 @@ func (e *Exchange) finishServerRequest(d *download, request *scheduler.ServerReq
 		e.scheduler.HandleServerResult(request, scheduler.ServerDelivered)
 	case errors.Is(err, mirror.ErrNotFound):
 		e.scheduler.HandleServerResult(request, scheduler.ServerNotFound)
+	case errors.Is(err, mirror.ErrBusy) && !request.FromOrigin:
+		e.scheduler.HandleServerResult(request, scheduler.ServerBusy)
 	case errors.Is(err, mirror.ErrUnavailable):
 		e.scheduler.HandleServerResult(request, scheduler.ServerFailed)
 	default:

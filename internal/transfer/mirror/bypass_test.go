@@ -25,20 +25,21 @@ func TestHangingMirrorsCostAnUpgradeLessThanTwoTimeouts(t *testing.T) {
 		for _, mirrorCount := range []int{1, 3, 12} {
 			cases.Go(func() {
 				t.Run(fmt.Sprint(name, mirrorCount), func(t *testing.T) {
-					f := newFixture(t, Options{StallTimeout: stallTimeout})
-					f.startMirrors(f.startServer(f).url, slices.Repeat([]http.Handler{fault(f)}, mirrorCount)...)
-					var mirrorTime time.Duration
-					for range stageCount {
-						blob, startTime := f.publishBlob(largeSize), time.Now()
-						checkError(t, blob.fetchAll(Mirrors), ErrUnavailable)
-						mirrorTime += time.Since(startTime)
-						checkError(t, blob.fetchAll(Origin), nil)
-						time.Sleep(minBackoff * 2)
-					}
-					t.Logf("time spent on mirrors: %v", mirrorTime)
-					if mirrorTime >= 2*stallTimeout {
-						t.Errorf("time spent on mirrors: expected less than %v, actual %v", 2*stallTimeout, mirrorTime)
-					}
+					runInVirtualTime(t, Options{StallTimeout: stallTimeout}, func(t *testing.T, f *fixture) {
+						f.startMirrors(f.startServer(f).url, slices.Repeat([]http.Handler{fault(f)}, mirrorCount)...)
+						var mirrorTime time.Duration
+						for range stageCount {
+							blob, startTime := f.publishBlob(largeSize), time.Now()
+							checkError(t, blob.fetchAll(Mirrors), ErrUnavailable)
+							mirrorTime += time.Since(startTime)
+							checkError(t, blob.fetchAll(Origin), nil)
+							time.Sleep(minBackoff * 2)
+						}
+						t.Logf("time spent on mirrors: %v", mirrorTime)
+						if mirrorTime >= 2*stallTimeout {
+							t.Errorf("time spent on mirrors: expected less than %v, actual %v", 2*stallTimeout, mirrorTime)
+						}
+					})
 				})
 			})
 		}
@@ -47,25 +48,27 @@ func TestHangingMirrorsCostAnUpgradeLessThanTwoTimeouts(t *testing.T) {
 
 func TestStalledMirrorsHideNoMirrorThatDelivers(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, Options{})
-	working := f.startMirrors(f.startServer(f).url, f, f, f)[0]
-	f.rankFirst(working)
-	checkError(t, f.publishBlob(largeSize).fetchAll(Mirrors), nil)
-	for _, mirror := range f.pool.listServers(Mirrors) {
-		if mirror.configuredURL != working.url {
-			f.pool.recordStall(mirror)
+	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+		working := f.startMirrors(f.startServer(f).url, f, f, f)[0]
+		f.rankFirst(working)
+		checkError(t, f.publishBlob(largeSize).fetchAll(Mirrors), nil)
+		for _, mirror := range f.pool.listServers(Mirrors) {
+			if mirror.configuredURL != working.url {
+				f.pool.recordStall(mirror)
+			}
 		}
-	}
-	checkError(t, f.publishBlob(largeSize).fetchAll(Mirrors), nil)
+		checkError(t, f.publishBlob(largeSize).fetchAll(Mirrors), nil)
+	})
 }
 
 func TestStalledMirrorIsAskedAgainOnceTheOriginFails(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, Options{})
-	f.startMirrors(f.startServer(http.NotFoundHandler()).url, f)
-	f.pool.recordStall(f.pool.listServers(Mirrors)[0])
-	blob := f.publishBlob(largeSize)
-	checkError(t, blob.fetchAll(Mirrors), ErrUnavailable)
-	checkError(t, blob.fetchAll(Origin), ErrNotFound)
-	checkError(t, blob.fetchAll(Mirrors), nil)
+	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+		f.startMirrors(f.startServer(http.NotFoundHandler()).url, f)
+		f.pool.recordStall(f.pool.listServers(Mirrors)[0])
+		blob := f.publishBlob(largeSize)
+		checkError(t, blob.fetchAll(Mirrors), ErrUnavailable)
+		checkError(t, blob.fetchAll(Origin), ErrNotFound)
+		checkError(t, blob.fetchAll(Mirrors), nil)
+	})
 }

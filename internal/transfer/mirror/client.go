@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pkgswarm/internal/network/transport"
@@ -27,6 +29,8 @@ const (
 var (
 	errWrongContent = errors.New("different content")
 	errStalled      = errors.New("transfer stalled")
+	// errSlowShare ends a transfer for which another server may be faster, although the local link may be the cause.
+	errSlowShare = fmt.Errorf("%w below the preferred rate, beside other transfers", errStalled)
 )
 
 // statusError is a response status that neither delivers nor denies the content.
@@ -37,6 +41,14 @@ type statusError struct {
 
 func (e *statusError) Error() string { return fmt.Sprintf("HTTP status %d", e.statusCode) }
 
+// readRetryAfter returns the delay that the response behind err requested, or zero.
+func readRetryAfter(err error) time.Duration {
+	if status, isStatus := errors.AsType[*statusError](err); isStatus {
+		return status.retryAfter
+	}
+	return 0
+}
+
 // client sends requests with stall timeouts and the redirect policy.
 type client struct {
 	stallTimeout time.Duration
@@ -44,6 +56,8 @@ type client struct {
 	selectProxy  func(*http.Request) (*url.URL, error)
 	// transports[scope] connects only to addresses of that scope or a wider one.
 	transports [transport.ScopePublic + 1]*http.Transport
+
+	link linkMeter
 
 	// mutex guards connected, which resetConnections cancels and replaces.
 	mutex      sync.Mutex
@@ -54,14 +68,15 @@ type client struct {
 func newClient(stallTimeout time.Duration, classify func(netip.Addr) transport.Scope, selectProxy func(*http.Request) (*url.URL, error)) *client {
 	c := &client{stallTimeout: stallTimeout, classify: classify, selectProxy: selectProxy}
 	c.connected, c.disconnect = context.WithCancel(context.Background())
+	c.link.periods = make(map[*response]linkSample)
 	for scope := range transport.ScopePublic + 1 {
 		c.transports[scope] = &http.Transport{
 			Proxy:                  selectProxy,
 			DialContext:            c.newDialer(scope).DialContext,
 			TLSHandshakeTimeout:    stallTimeout,
 			DisableCompression:     true,
-			MaxIdleConns:           4 * maxTransferCount,
-			MaxIdleConnsPerHost:    2 * maxTransferCount,
+			MaxIdleConns:           2 * maxTransferCount,
+			MaxIdleConnsPerHost:    2 * maxServerTransferCount,
 			IdleConnTimeout:        idleTimeout,
 			MaxResponseHeaderBytes: maxHeaderSize,
 		}
@@ -102,7 +117,8 @@ type response struct {
 	stallTimeout   time.Duration
 	stallTimer     *time.Timer
 	cancel         context.CancelCauseFunc
-	progressTarget int
+	link           *linkMeter
+	progressTarget atomic.Int64
 	progressBytes  int
 	waitDuration   time.Duration
 	onRead         func(byteCount int) // optional
@@ -114,17 +130,17 @@ type response struct {
 // *statusError or a transport error.
 func (c *client) sendRequest(ctx context.Context, method, fileURL string, header http.Header, stallTimeout time.Duration) (*response, error) {
 	ctx, cancel := c.newRequestContext(ctx)
-	r := &response{stallTimeout: stallTimeout, cancel: cancel, progressTarget: minProgressBytes}
+	r := c.newResponse(stallTimeout, cancel)
 	request, err := http.NewRequestWithContext(ctx, method, fileURL, nil)
 	if err == nil {
 		request.Header = header
 		header.Set("User-Agent", "pkgswarm")
-		r.stallTimer = time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
+		r.stallTimer.Reset(stallTimeout)
 		r.Response, err = (&http.Client{Transport: &redirectChain{client: c}}).Do(request)
 		r.stallTimer.Stop()
 	}
 	if err != nil {
-		cancel(nil)
+		r.release()
 		return nil, err
 	}
 	switch r.StatusCode {
@@ -143,6 +159,30 @@ func (c *client) sendRequest(ctx context.Context, method, fileURL string, header
 	return nil, err
 }
 
+// newResponse returns a response whose stall timer is stopped.
+func (c *client) newResponse(stallTimeout time.Duration, cancel context.CancelCauseFunc) *response {
+	r := &response{stallTimeout: stallTimeout, cancel: cancel, link: &c.link}
+	r.progressTarget.Store(minProgressBytes)
+	r.link.recordBytes(r, 0, true)
+	r.stallTimer = time.AfterFunc(math.MaxInt64, func() {
+		switch {
+		case !r.link.isSharingSlowLink(r, stallTimeout):
+			cancel(errStalled)
+		case r.progressTarget.Load() > minProgressBytes:
+			cancel(errSlowShare)
+		default:
+			r.stallTimer.Reset(stallTimeout / 4)
+		}
+	})
+	r.stallTimer.Stop()
+	return r
+}
+
+func (r *response) release() {
+	r.link.removeResponse(r)
+	r.cancel(nil)
+}
+
 func (r *response) Read(buffer []byte) (int, error) {
 	startTime := time.Now()
 	r.stallTimer.Reset(r.stallTimeout - r.waitDuration)
@@ -150,7 +190,10 @@ func (r *response) Read(buffer []byte) (int, error) {
 	r.stallTimer.Stop()
 	r.readDuration = time.Since(startTime)
 	r.waitDuration += r.readDuration
-	if r.progressBytes += byteCount; r.progressBytes >= r.progressTarget {
+	r.progressBytes += byteCount
+	hasProgressed := int64(r.progressBytes) >= r.progressTarget.Load()
+	r.link.recordBytes(r, byteCount, hasProgressed)
+	if hasProgressed {
 		r.progressBytes, r.waitDuration = 0, 0
 	}
 	r.readErr = err
@@ -164,7 +207,7 @@ func (r *response) Read(buffer []byte) (int, error) {
 func (r *response) isSilent() bool { return r.readDuration > r.stallTimeout/2 }
 
 func (r *response) Close() error {
-	defer r.cancel(nil)
+	defer r.release()
 	return r.Body.Close()
 }
 
@@ -179,11 +222,18 @@ func parseRetryAfter(value string) time.Duration {
 	return 0
 }
 
-// parseContentRange returns the offset of the first byte and the size of the whole file.
+// parseContentRange returns the offset of the first byte, and the size of the whole file or -1 if that is unknown.
 func parseContentRange(value string) (offset, size int64, err error) {
 	var lastOffset int64
-	if _, err := fmt.Sscanf(value, "bytes %d-%d/%d", &offset, &lastOffset, &size); err != nil || offset < 0 || offset > lastOffset || lastOffset >= size {
-		return 0, 0, fmt.Errorf("invalid Content-Range %.64q", value)
+	var sizeText string
+	_, err = fmt.Sscanf(value, "bytes %d-%d/%s", &offset, &lastOffset, &sizeText)
+	if err == nil && offset >= 0 && offset <= lastOffset {
+		if sizeText == "*" {
+			return offset, -1, nil
+		}
+		if size, err := strconv.ParseInt(sizeText, 10, 64); err == nil && lastOffset < size {
+			return offset, size, nil
+		}
 	}
-	return offset, size, nil
+	return 0, 0, fmt.Errorf("invalid Content-Range %.64q", value)
 }

@@ -22,18 +22,19 @@ func TestEveryFaultEndsInRightBytesOrRefusal(t *testing.T) {
 		for _, request := range requests {
 			cases.Go(func() {
 				t.Run(fmt.Sprint(fault.Name, request), func(t *testing.T) {
-					f := newFixture(t, Options{StallTimeout: testStallTimeout})
-					fetchNewBlob := func() error {
-						return f.publishBlob(request.size).fetchRange(t.Context(), Mirrors, request.firstPiece, request.pieceCount)
-					}
-					f.startMirrors("", fault.Apply(f))
-					if fault.DeliversContent {
+					runInVirtualTime(t, Options{StallTimeout: testStallTimeout}, func(t *testing.T, f *fixture) {
+						fetchNewBlob := func() error {
+							return f.publishBlob(request.size).fetchRange(t.Context(), Mirrors, request.firstPiece, request.pieceCount)
+						}
+						f.startMirrors("", fault.Apply(f))
+						if fault.DeliversContent {
+							checkError(t, fetchNewBlob(), nil)
+						} else {
+							checkError(t, fetchNewBlob(), ErrUnavailable)
+						}
+						f.rankFirst(f.startMirrors("", fault.Apply(f), f)[0])
 						checkError(t, fetchNewBlob(), nil)
-					} else {
-						checkError(t, fetchNewBlob(), ErrUnavailable)
-					}
-					f.rankFirst(f.startMirrors("", fault.Apply(f), f)[0])
-					checkError(t, fetchNewBlob(), nil)
+					})
 				})
 			})
 		}
@@ -48,26 +49,27 @@ func TestNoFaultCostsATimeoutOnEachMirrorWhileTheOriginWorks(t *testing.T) {
 		for _, size := range []int{5000, largeSize} {
 			cases.Go(func() {
 				t.Run(fmt.Sprint(fault.Name, size), func(t *testing.T) {
-					f := newFixture(t, Options{StallTimeout: testStallTimeout})
-					var timeoutCount atomic.Int64
-					var faulty http.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-						if request.Method == http.MethodGet && strings.HasPrefix(request.URL.Path, "/pool/") {
-							defer time.AfterFunc(testStallTimeout*3/4, func() { timeoutCount.Add(1) }).Stop()
+					runInVirtualTime(t, Options{StallTimeout: testStallTimeout}, func(t *testing.T, f *fixture) {
+						var timeoutCount atomic.Int64
+						var faulty http.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+							if request.Method == http.MethodGet && strings.HasPrefix(request.URL.Path, "/pool/") {
+								defer time.AfterFunc(testStallTimeout*3/4, func() { timeoutCount.Add(1) }).Stop()
+							}
+							fault.Apply(f).ServeHTTP(writer, request)
+						})
+						f.startMirrors(f.startServer(f).url, slices.Repeat([]http.Handler{faulty}, mirrorCount)...)
+						for range bypassStallCount + 1 {
+							if blob := f.publishBlob(size); blob.fetchAll(Mirrors) != nil {
+								checkError(t, blob.fetchAll(Origin), nil)
+							}
+							for _, mirror := range f.pool.listServers(Mirrors) {
+								f.pool.updateServers(func() { mirror.retryTime = time.Time{} })
+							}
 						}
-						fault.Apply(f).ServeHTTP(writer, request)
+						if actual := timeoutCount.Load(); actual > bypassStallCount {
+							t.Errorf("expected at most %d timeouts, actual %d", bypassStallCount, actual)
+						}
 					})
-					f.startMirrors(f.startServer(f).url, slices.Repeat([]http.Handler{faulty}, mirrorCount)...)
-					for range bypassStallCount + 1 {
-						if blob := f.publishBlob(size); blob.fetchAll(Mirrors) != nil {
-							checkError(t, blob.fetchAll(Origin), nil)
-						}
-						for _, mirror := range f.pool.listServers(Mirrors) {
-							f.pool.updateServers(func() { mirror.retryTime = time.Time{} })
-						}
-					}
-					if actual := timeoutCount.Load(); actual > bypassStallCount {
-						t.Errorf("expected at most %d timeouts, actual %d", bypassStallCount, actual)
-					}
 				})
 			})
 		}

@@ -35,6 +35,7 @@ type fetch struct {
 	hasStalled          bool      // a transfer stalled
 	failures            []string
 	hasTransientFailure bool
+	hasBusyServer       bool
 }
 
 // FetchPieces stores pieceCount pieces, from firstPiece, in file. It first gets the
@@ -111,7 +112,7 @@ func (f *fetch) lockGeneration(ctx context.Context) {
 // asks those that have the file, fastest answer first. Last it resumes interrupted transfers.
 func (f *fetch) tryServers(ctx context.Context) error {
 	var candidates []*server
-	for _, target := range f.pool.rankServers(f.source, f.location.Generation) {
+	for _, target := range f.pool.selectServers(ctx, f.pool.rankServers(f.source, f.location.Generation)) {
 		if err := f.pool.checkUsable(ctx, target, f.location.Generation); err != nil {
 			f.addFailure(target, err)
 		} else {
@@ -153,6 +154,8 @@ func (f *fetch) tryServers(ctx context.Context) error {
 	err := ErrUnavailable
 	if !f.hasTransientFailure {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, ErrNotFound)
+	} else if f.hasBusyServer {
+		err = fmt.Errorf("%w: %w", ErrUnavailable, ErrBusy)
 	}
 	return fmt.Errorf("%s: %w [%s]", f.location.Paths[0], err, strings.Join(f.failures, "; "))
 }
@@ -160,6 +163,7 @@ func (f *fetch) tryServers(ctx context.Context) error {
 func (f *fetch) addFailure(target *server, err error) {
 	f.failures = append(f.failures, fmt.Sprintf("%s: %v", target, err))
 	f.hasTransientFailure = f.hasTransientFailure || !isAbsence(err)
+	f.hasBusyServer = f.hasBusyServer || isBusyStatus(err) || errors.Is(err, ErrBusy)
 }
 
 // tryServer transfers the rest of the range from target. If isDone is false, another server should be tried.
@@ -167,19 +171,13 @@ func (f *fetch) tryServer(ctx context.Context, target *server, hasAlternative bo
 	if f.reportPieces() {
 		return true, nil
 	}
-	p, current := f.pool, &transfer{fetch: f, target: target, hasAlternative: hasAlternative}
-	var isBypassed bool
-	p.updateServers(func() {
-		target.transferCount++
-		isBypassed, current.stallTimeout = p.isBypassed(target), p.computeStallTimeout(target)
-	})
-	defer p.updateServers(func() { target.transferCount-- })
-	if isBypassed {
-		f.addFailure(target, errBypassed)
-		return false, nil
+	p := f.pool
+	var current *transfer
+	for current == nil || current.isRefused {
+		isRetry := current != nil
+		current = &transfer{fetch: f, target: target, hasAlternative: hasAlternative}
+		err = current.runInWindow(ctx, isRetry)
 	}
-	startTime := time.Now()
-	err = f.tryPaths(func(path string) error { return current.transferPath(ctx, path) })
 	switch {
 	case f.reportPieces():
 		p.updateServers(func() {
@@ -193,15 +191,25 @@ func (f *fetch) tryServer(ctx context.Context, target *server, hasAlternative bo
 		return true, context.Cause(ctx)
 	case current.storeErr != nil:
 		return true, current.storeErr
+	case current.startTime.IsZero():
+		f.addFailure(target, err)
+		return false, nil
 	}
 	p.options.Logger.Debug("transfer failed", "server", target, "path", f.location.Paths[0], "error", err)
 	// ResetConnections ends a transfer early, through no fault of target.
-	if errors.Is(err, errStalled) && time.Since(startTime) >= current.stallTimeout && (current.storedCount == 0 || current.isSilent) {
+	hasTimedOut := errors.Is(err, errStalled) && time.Since(current.startTime) >= current.stallTimeout
+	hasStopped := (current.storedCount == 0 || current.isSilent) && !errors.Is(err, errSlowShare)
+	if hasTimedOut && hasStopped {
 		f.hasStalled = true
 		p.recordStall(target)
 	}
 	if err == nil || !isAbsence(err) && current.storedCount > 0 || errors.Is(err, errStalled) && current.hasRateTarget {
-		p.updateServers(func() { target.recordProgress(true) })
+		p.updateServers(func() {
+			target.recordProgress(true)
+			if hasTimedOut && !hasStopped {
+				target.slowAt = time.Now()
+			}
+		})
 		f.resumable = append(f.resumable, target)
 	} else {
 		p.recordFailure(target, f.location.Generation, err)

@@ -35,6 +35,8 @@ type fixture struct {
 	store   *store.Store
 	files   sync.Map // URL path to content
 	lastKey atomic.Uint64
+	// network is nil unless the test runs in virtual time.
+	network *pipeNetwork
 }
 
 func newFixture(t testing.TB, options Options) *fixture {
@@ -65,6 +67,9 @@ type testServer struct {
 }
 
 func (f *fixture) startServer(handler http.Handler) *testServer {
+	if f.network != nil {
+		return f.serveListener(f.network.addListener(), handler)
+	}
 	return f.startServerAt("127.0.0.1", handler)
 }
 
@@ -73,6 +78,10 @@ func (f *fixture) startServerAt(loopbackHost string, handler http.Handler) *test
 	if err != nil {
 		f.t.Fatal(err)
 	}
+	return f.serveListener(listener, handler)
+}
+
+func (f *fixture) serveListener(listener net.Listener, handler http.Handler) *testServer {
 	started := &testServer{}
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		started.requestCount.Add(1)

@@ -27,8 +27,9 @@ import (
 
 const (
 	defaultStallTimeout = 10 * time.Second
-	// maxTransferCount limits the concurrent transfers from each source.
-	maxTransferCount = 16
+	// maxTransferCount limits the concurrent transfers from each source, and maxServerTransferCount from each server.
+	maxTransferCount       = 48
+	maxServerTransferCount = 16
 )
 
 var (
@@ -37,6 +38,8 @@ var (
 	// ErrNotFound accompanies ErrUnavailable if every server lacks the content.
 	// Without it a server failed or was in backoff, so a prompt retry may succeed.
 	ErrNotFound = errors.New("not found")
+	// ErrBusy accompanies ErrUnavailable if a server answers 429 or 503, and fewer connections do not help.
+	ErrBusy = errors.New("server is busy")
 )
 
 // Source selects a group of servers.
@@ -74,8 +77,9 @@ type Pool struct {
 	wholeFileLocks   keyedLock[index.Hash] // held while reading from a server that ignores Range
 
 	// mutex guards the fields below and the mutable fields of every server.
-	mutex   sync.Mutex
-	servers [sourceCount][]*server
+	mutex       sync.Mutex
+	servers     [sourceCount][]*server
+	mirrorRates map[string]int64
 }
 
 // NewPool returns a pool without servers. It uses the proxy named by the environment.

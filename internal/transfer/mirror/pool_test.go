@@ -26,65 +26,69 @@ func (f *fixture) fetchConcurrently(blobCount, size int, expectedErr error) {
 
 func TestStaleMirrorsCostOneRequestEach(t *testing.T) {
 	const mirrorCount = 12
-	f := newFixture(t, Options{StallTimeout: time.Minute})
-	// No probe is answered before all have arrived, so they share one round trip.
-	var probes sync.WaitGroup
-	probes.Add(mirrorCount - 1)
-	var stale http.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodHead {
-			probes.Done()
-			probes.Wait()
+	runInVirtualTime(t, Options{StallTimeout: time.Minute}, func(t *testing.T, f *fixture) {
+		// No probe is answered before all have arrived, so they share one round trip.
+		var probes sync.WaitGroup
+		probes.Add(mirrorCount - 1)
+		var stale http.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodHead {
+				probes.Done()
+				probes.Wait()
+			}
+			http.NotFound(writer, request)
+		})
+		mirrors := f.startMirrors(f.startServer(f).url, slices.Repeat([]http.Handler{stale}, mirrorCount)...)
+		f.fetchConcurrently(100, 1000, ErrNotFound)
+		for _, mirror := range mirrors {
+			checkCount(t, "requests to a stale mirror", mirror.requestCount.Load(), 1)
 		}
-		http.NotFound(writer, request)
 	})
-	mirrors := f.startMirrors(f.startServer(f).url, slices.Repeat([]http.Handler{stale}, mirrorCount)...)
-	f.fetchConcurrently(100, 1000, ErrNotFound)
-	for _, mirror := range mirrors {
-		checkCount(t, "requests to a stale mirror", mirror.requestCount.Load(), 1)
-	}
 }
 
 func TestMissingFileHidesNoOtherFileOnceTheOriginFails(t *testing.T) {
-	f := newFixture(t, Options{})
-	f.startMirrors(f.startServer(mirrortest.CloseConnection(f)).url, f)
-	retired, live, older := f.publishBlob(100), f.publishBlob(100), f.publishBlob(100)
-	older.location.Generation--
-	f.files.Delete(retired.location.Paths[0])
-	checkError(t, retired.fetchAll(Mirrors), ErrNotFound)
-	checkError(t, older.fetchAll(Mirrors), nil)
-	if err := live.fetchAll(Origin); !errors.Is(err, ErrUnavailable) || errors.Is(err, ErrNotFound) {
-		t.Errorf("failing origin: expected a transient error, actual %v", err)
-	}
-	checkError(t, retired.fetchAll(Mirrors), ErrNotFound)
-	checkError(t, live.fetchAll(Mirrors), nil)
+	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+		f.startMirrors(f.startServer(mirrortest.CloseConnection(f)).url, f)
+		retired, live, older := f.publishBlob(100), f.publishBlob(100), f.publishBlob(100)
+		older.location.Generation--
+		f.files.Delete(retired.location.Paths[0])
+		checkError(t, retired.fetchAll(Mirrors), ErrNotFound)
+		checkError(t, older.fetchAll(Mirrors), nil)
+		if err := live.fetchAll(Origin); !errors.Is(err, ErrUnavailable) || errors.Is(err, ErrNotFound) {
+			t.Errorf("failing origin: expected a transient error, actual %v", err)
+		}
+		checkError(t, retired.fetchAll(Mirrors), ErrNotFound)
+		checkError(t, live.fetchAll(Mirrors), nil)
+	})
 }
 
 func TestOneCorrectMirrorIsFoundAmongEveryFault(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, Options{StallTimeout: testStallTimeout})
-	handlers := []http.Handler{f}
-	for _, fault := range mirrortest.ListFaults() {
-		if !fault.DeliversContent {
-			handlers = append(handlers, fault.Apply(f))
+	runInVirtualTime(t, Options{StallTimeout: testStallTimeout}, func(t *testing.T, f *fixture) {
+		handlers := []http.Handler{f}
+		for _, fault := range mirrortest.ListFaults() {
+			if !fault.DeliversContent {
+				handlers = append(handlers, fault.Apply(f))
+			}
 		}
-	}
-	f.rankFirst(f.startMirrors("", handlers...)[1])
-	f.fetchConcurrently(5, largeSize, nil)
+		f.rankFirst(f.startMirrors("", handlers...)[1])
+		f.fetchConcurrently(5, largeSize, nil)
+	})
 }
 
 func TestSlowMirrorIsFoundWithoutAnOrigin(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, Options{})
-	slow := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		time.Sleep(defaultStallTimeout/probeTimeoutDivisor + 100*time.Millisecond)
-		f.ServeHTTP(writer, request)
+	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+		slow := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			time.Sleep(defaultStallTimeout/probeTimeoutDivisor + 100*time.Millisecond)
+			f.ServeHTTP(writer, request)
+		})
+		f.rankFirst(f.startMirrors("", http.NotFoundHandler(), http.NotFoundHandler(), slow)[0])
+		checkError(t, f.publishBlob(100).fetchAll(Mirrors), nil)
 	})
-	f.rankFirst(f.startMirrors("", http.NotFoundHandler(), http.NotFoundHandler(), slow)[0])
-	checkError(t, f.publishBlob(100).fetchAll(Mirrors), nil)
 }
 
 func TestPoolsSpreadOverMirrors(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixture(t, Options{StallTimeout: 5 * time.Minute})
 	mirrors := f.startMirrors("", f, f, f)
 	for range 60 {
 		f.pool.SetServers(nil, "")
@@ -99,7 +103,7 @@ func TestPoolsSpreadOverMirrors(t *testing.T) {
 }
 
 func TestInvalidServerURLsAreSkipped(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixture(t, Options{StallTimeout: 5 * time.Minute})
 	f.pool.SetServers([]string{"file:///archive", ":", ""}, "http://")
 	checkError(t, f.publishBlob(100).fetchAll(Mirrors), ErrNotFound)
 	checkError(t, f.publishBlob(100).fetchAll(Origin), ErrNotFound)
@@ -110,7 +114,7 @@ func TestConcurrentRangesReceiveEachByteOnce(t *testing.T) {
 		if !fault.DeliversContent {
 			continue
 		}
-		f := newFixture(t, Options{})
+		f := newFixture(t, Options{StallTimeout: 5 * time.Minute})
 		f.startMirrors("", fault.Apply(f))
 		blob := f.publishBlob(40 * index.MinPieceSize)
 		var fetches sync.WaitGroup
@@ -131,47 +135,50 @@ func TestTransferThatProgressesIsNeverAbandoned(t *testing.T) {
 	}
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, Options{StallTimeout: testStallTimeout})
-			f.rankFirst(f.startMirrors("", fault(f), http.NotFoundHandler())[0])
-			checkError(t, f.publishBlob(24*index.MinPieceSize).fetchAll(Mirrors), nil)
+			runInVirtualTime(t, Options{StallTimeout: testStallTimeout}, func(t *testing.T, f *fixture) {
+				f.rankFirst(f.startMirrors("", fault(f), http.NotFoundHandler())[0])
+				checkError(t, f.publishBlob(24*index.MinPieceSize).fetchAll(Mirrors), nil)
+			})
 		})
 	}
 }
 
 func TestEveryPathIsTriedAndTheOriginIsAskedByHash(t *testing.T) {
-	f := newFixture(t, Options{})
-	f.startMirrors(f.startServer(mirrortest.HideArchiveFiles(f)).url, mirrortest.HideMetadata(f))
-	blob, other := f.publishBlob(largeSize), f.publishBlob(100)
-	blob.location.Paths = []string{"missing", other.location.Paths[0], blob.location.Paths[0]}
-	checkError(t, blob.fetchRange(t.Context(), Mirrors, 0, 2), nil)
-	checkError(t, blob.fetchAll(Origin), nil)
-	checkCount(t, "bytes from mirrors", f.pool.BytesReceived(Mirrors), 2*index.MinPieceSize)
-	checkCount(t, "bytes from the origin", f.pool.BytesReceived(Origin), largeSize-2*index.MinPieceSize)
+	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+		f.startMirrors(f.startServer(mirrortest.HideArchiveFiles(f)).url, mirrortest.HideMetadata(f))
+		blob, other := f.publishBlob(largeSize), f.publishBlob(100)
+		blob.location.Paths = []string{"missing", other.location.Paths[0], blob.location.Paths[0]}
+		checkError(t, blob.fetchRange(t.Context(), Mirrors, 0, 2), nil)
+		checkError(t, blob.fetchAll(Origin), nil)
+		checkCount(t, "bytes from mirrors", f.pool.BytesReceived(Mirrors), 2*index.MinPieceSize)
+		checkCount(t, "bytes from the origin", f.pool.BytesReceived(Origin), largeSize-2*index.MinPieceSize)
+	})
 }
 
 func TestRetryAfterIsHonoredAndIsNoBan(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, Options{})
-	var hasRefused atomic.Bool
-	f.startMirrors("", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if hasRefused.Swap(true) {
-			f.ServeHTTP(writer, request)
-		} else {
-			mirrortest.RespondWithStatus(http.StatusTooManyRequests)(f).ServeHTTP(writer, request)
+	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+		var hasRefused atomic.Bool
+		f.startMirrors("", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if hasRefused.Swap(true) {
+				f.ServeHTTP(writer, request)
+			} else {
+				mirrortest.RespondWithStatus(http.StatusTooManyRequests)(f).ServeHTTP(writer, request)
+			}
+		}))
+		startTime, blob := time.Now(), f.publishBlob(100)
+		for blob.fetchAll(Mirrors) != nil && time.Since(startTime) < time.Minute {
+			time.Sleep(10 * time.Millisecond)
 		}
-	}))
-	startTime, blob := time.Now(), f.publishBlob(100)
-	for blob.fetchAll(Mirrors) != nil && time.Since(startTime) < time.Minute {
-		time.Sleep(10 * time.Millisecond)
-	}
-	if elapsed := time.Since(startTime); elapsed < time.Second {
-		t.Errorf("expected no request within the Retry-After of 1s, actual one after %v", elapsed)
-	}
-	checkError(t, blob.file.Commit(), nil)
+		if elapsed := time.Since(startTime); elapsed < time.Second {
+			t.Errorf("expected no request within the Retry-After of 1s, actual one after %v", elapsed)
+		}
+		checkError(t, blob.file.Commit(), nil)
+	})
 }
 
 func TestLocalErrorsDoNotCountAgainstTheMirror(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixture(t, Options{StallTimeout: 5 * time.Minute})
 	f.startMirrors("", f)
 	for _, size := range []int{100, maxUnlistedSize, largeSize} {
 		blob := f.publishBlob(size)
@@ -190,19 +197,21 @@ func TestLocalErrorsDoNotCountAgainstTheMirror(t *testing.T) {
 
 func TestFetchStatesDeliversEveryStateWithinTheSizeLimit(t *testing.T) {
 	t.Parallel()
-	f, oversized := newFixture(t, Options{StallTimeout: testStallTimeout}), &fixture{}
-	f.files.Store(index.StatePath, []byte("state"))
-	oversized.files.Store(index.StatePath, make([]byte, index.MaxStateSize+1))
-	f.startMirrors(f.startServer(f).url, f, oversized, mirrortest.HangBeforeHeaders(f), http.NotFoundHandler())
-	var states []string
-	f.pool.FetchStates(t.Context(), func(encoded []byte) { states = append(states, string(encoded)) })
-	if expected := []string{"state", "state"}; !slices.Equal(states, expected) {
-		t.Errorf("expected states %q, actual %.20q", expected, states)
-	}
+	runInVirtualTime(t, Options{StallTimeout: testStallTimeout}, func(t *testing.T, f *fixture) {
+		oversized := &fixture{}
+		f.files.Store(index.StatePath, []byte("state"))
+		oversized.files.Store(index.StatePath, make([]byte, index.MaxStateSize+1))
+		f.startMirrors(f.startServer(f).url, f, oversized, mirrortest.HangBeforeHeaders(f), http.NotFoundHandler())
+		var states []string
+		f.pool.FetchStates(t.Context(), func(encoded []byte) { states = append(states, string(encoded)) })
+		if expected := []string{"state", "state"}; !slices.Equal(states, expected) {
+			t.Errorf("expected states %q, actual %.20q", expected, states)
+		}
+	})
 }
 
 func TestFetchPrefixTruncatesWithAndWithoutRangeSupport(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixture(t, Options{StallTimeout: 5 * time.Minute})
 	f.files.Store("InRelease", []byte("Date: today"))
 	f.startMirrors("", f, mirrortest.IgnoreRange(f))
 	var prefixes string
@@ -217,7 +226,7 @@ func FuzzParseHeaders(f *testing.F) {
 		f.Add(value)
 	}
 	f.Fuzz(func(t *testing.T, value string) {
-		if offset, size, err := parseContentRange(value); err == nil && (offset < 0 || offset >= size) {
+		if offset, size, err := parseContentRange(value); err == nil && (offset < 0 || size != -1 && offset >= size) {
 			t.Errorf("Content-Range %q: offset %d is outside size %d", value, offset, size)
 		}
 		if delay := parseRetryAfter(value); delay < 0 {

@@ -8,6 +8,7 @@ import (
 	"net/http/httptrace"
 	"net/netip"
 	"regexp"
+	"strings"
 	"syscall"
 
 	"pkgswarm/internal/network/transport"
@@ -59,6 +60,15 @@ type redirectChain struct {
 }
 
 func (r *redirectChain) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := r.sendInScope(request)
+	if err == nil && strings.Contains(response.Header.Get("Location"), " ") {
+		// apt accepts a literal space, which net/http would copy into the next request line.
+		response.Header.Set("Location", strings.ReplaceAll(response.Header.Get("Location"), " ", "%20"))
+	}
+	return response, err
+}
+
+func (r *redirectChain) sendInScope(request *http.Request) (*http.Response, error) {
 	if err := checkScheme(request.Context(), request.URL); err != nil {
 		return nil, err
 	}

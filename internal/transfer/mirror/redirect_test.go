@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/transfer/mirror/mirrortest"
@@ -24,7 +25,7 @@ func TestRedirectNeverReachesNarrowerScope(t *testing.T) {
 		for mirrorScope, mirrorHost := range hosts {
 			for targetScope, targetHost := range hosts {
 				t.Run(fmt.Sprintf("scope %d to %d, proxy %t", mirrorScope, targetScope, usesProxy), func(t *testing.T) {
-					f := newFixture(t, Options{})
+					f := newFixture(t, Options{StallTimeout: 5 * time.Minute})
 					target := f.startServerAt(targetHost, f)
 					mirror := f.startServerAt(mirrorHost, mirrortest.RedirectTo(strings.Replace(target.url, "127.0.0.1", "localhost", 1))(f))
 					var proxyURL *url.URL

@@ -37,7 +37,9 @@ type server struct {
 	baseURL       *url.URL
 
 	// Guarded by Pool.mutex.
-	transferCount       int
+	window              transferWindow
+	isBusy              bool      // the last failure was a busy status
+	slowAt              time.Time // when it last missed the preferred rate
 	failureCount        int
 	retryTime           time.Time // no transfer starts before it
 	penaltyEnd          time.Time
@@ -53,7 +55,8 @@ func newServer(source Source, serverURL string) (*server, error) {
 	if err != nil || baseURL.Host == "" || baseURL.Scheme != "http" && baseURL.Scheme != "https" {
 		return nil, fmt.Errorf("server URL %q is not an absolute http or https URL", serverURL)
 	}
-	return &server{source: source, configuredURL: serverURL, baseURL: baseURL}, nil
+	window := transferWindow{limit: maxServerTransferCount}
+	return &server{source: source, configuredURL: serverURL, baseURL: baseURL, window: window}, nil
 }
 
 // String returns the base URL without a password.
@@ -80,12 +83,12 @@ func (p *Pool) rankServers(source Source, generation uint64) []*server {
 	servers, now := p.listServers(source), time.Now()
 	rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
 	computeCost := func(s *server) int {
-		cost := s.transferCount
+		cost := s.window.computeLoad()
 		if s.confirmedGeneration < generation {
-			cost += maxTransferCount / 4
+			cost += maxServerTransferCount / 4
 		}
 		if now.Before(s.penaltyEnd) {
-			cost += 2 * maxTransferCount
+			cost += 2 * maxTransferCount * maxServerTransferCount
 		}
 		return cost
 	}
@@ -105,6 +108,8 @@ func (p *Pool) checkUsable(ctx context.Context, target *server, generation uint6
 	switch now := time.Now(); {
 	case generation == target.staleGeneration && generation > target.confirmedGeneration && now.Before(target.staleEnd):
 		return fmt.Errorf("generation %d: %w", generation, ErrNotFound)
+	case now.Before(target.retryTime) && target.isBusy:
+		return ErrBusy
 	case now.Before(target.retryTime):
 		return errBackoff
 	case p.isBypassed(target):
@@ -167,11 +172,9 @@ func (p *Pool) recordFailure(target *server, generation uint64, err error) {
 		return
 	}
 	target.failureCount++
+	target.isBusy = isBusyStatus(err)
 	delay := backoff.Policy{Initial: minBackoff, Max: maxBackoff[target.source]}.ComputeDelay(target.failureCount)
-	if status, isStatus := errors.AsType[*statusError](err); isStatus {
-		delay = max(delay, min(status.retryAfter, maxRetryAfter))
-	}
-	target.retryTime = now.Add(delay)
+	target.retryTime = now.Add(max(delay, min(readRetryAfter(err), maxRetryAfter)))
 }
 
 // isAbsence reports whether err shows a working server that lacks the content.

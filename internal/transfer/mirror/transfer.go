@@ -31,14 +31,57 @@ type transfer struct {
 	*fetch
 	target         *server
 	hasAlternative bool
-	stallTimeout   time.Duration
 
+	startTime     time.Time // zero if no request was sent
+	stallTimeout  time.Duration
+	startLimit    int   // of the server's window
+	isConcurrent  bool  // it overlapped with another request to the server
+	isRefused     bool  // it should be repeated under the lowered limit
 	storedCount   int   // pieces that this transfer added to the file
 	hasRateTarget bool  // preferredProgressBytes applied
 	isSilent      bool  // the body stopped, as opposed to being slow
 	ignoresRange  bool  // the server answered a range request with the whole file
 	isListMissing bool  // no server delivered the piece hash list
 	storeErr      error // a local failure, which no other server can remedy
+}
+
+// runInWindow waits until the server's window has room, transfers the range, and adjusts the window.
+func (t *transfer) runInWindow(ctx context.Context, isRetry bool) error {
+	p, window := t.pool, &t.target.window
+	wasQueued, err := p.startTransfer(ctx, t.target)
+	if err != nil {
+		return err
+	}
+	defer p.endTransfer(t.target)
+	if wasQueued || isRetry {
+		err = p.checkUsable(ctx, t.target, t.location.Generation)
+	}
+	p.updateServers(func() {
+		t.stallTimeout = p.computeStallTimeout(t.target)
+		t.startLimit = window.limit
+		t.isConcurrent = window.activeCount > 1
+		if p.isBypassed(t.target) {
+			err = errBypassed
+		}
+	})
+	if err != nil || t.reportPieces() {
+		return err
+	}
+	t.startTime = time.Now()
+	err = t.tryPaths(func(path string) error { return t.transferPath(ctx, path) })
+	p.updateServers(func() {
+		if err == nil {
+			window.raiseLimit()
+		} else if isRefusal(err) && (t.isConcurrent || window.activeCount > 1) {
+			window.lowerLimit(t.startLimit)
+			t.isRefused = t.startLimit > 1 && readRetryAfter(err) == 0
+		}
+	})
+	if isRefusal(err) && !t.isRefused {
+		// The queued transfers must see the backoff when they start.
+		p.recordFailure(t.target, t.location.Generation, err)
+	}
+	return err
 }
 
 // transferPath requests the rest of the range at path and stores it.
@@ -51,7 +94,11 @@ func (t *transfer) transferPath(ctx context.Context, path string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var listErr error
-	if needsList {
+	isListConcurrent := needsList && t.startLimit == maxServerTransferCount
+	if needsList && !isListConcurrent {
+		listErr = t.fetchPieceHashes(ctx, t.target)
+	} else if needsList {
+		t.isConcurrent = true
 		listRequest.Go(func() { listErr = t.fetchPieceHashes(ctx, t.target) })
 	}
 
@@ -61,6 +108,10 @@ func (t *transfer) transferPath(ctx context.Context, path string) error {
 		header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, lastOffset+int64(lastLength)-1))
 	}
 	body, err := t.pool.client.sendRequest(ctx, http.MethodGet, t.target.formatURL(path), header, t.stallTimeout)
+	if isRefusal(err) {
+		// The server would count a canceled list request against the next attempt.
+		listRequest.Wait()
+	}
 	if err != nil {
 		return err
 	}
@@ -81,6 +132,9 @@ func (t *transfer) transferPath(ctx context.Context, path string) error {
 		// The body would most likely cost a second timeout.
 		return fmt.Errorf("piece hash list: %w", listErr)
 	}
+	if isListConcurrent && isRefusal(listErr) {
+		return fmt.Errorf("piece hash list: %w", listErr)
+	}
 	if needsList && t.lacksPieceHashes() {
 		t.fetchPieceHashesFromOthers(ctx)
 	}
@@ -94,8 +148,9 @@ func (t *transfer) transferPath(ctx context.Context, path string) error {
 		return t.handleWriteResult(body, t.file.WriteAll(io.LimitReader(body, blob.Size)))
 	}
 	t.unlockPieceHashes()
-	if t.hasAlternative && t.stallTimeout == t.pool.options.StallTimeout {
-		t.hasRateTarget, body.progressTarget = true, preferredProgressBytes
+	if t.hasAlternative && t.stallTimeout == t.pool.options.StallTimeout && !t.pool.isLinkSlow() {
+		t.hasRateTarget = true
+		body.progressTarget.Store(preferredProgressBytes)
 	}
 	if t.ignoresRange {
 		return t.storeWholeResponse(ctx, body)

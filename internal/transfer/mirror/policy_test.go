@@ -1,0 +1,79 @@
+package mirror
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"pkgswarm/internal/transfer/mirror/mirrortest"
+)
+
+func TestMirrorThatRefusesEveryRequestIsBusyAlsoDuringItsBackoff(t *testing.T) {
+	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+		mirror := f.startMirrors(f.startServer(f).url, mirrortest.RespondWithStatus(http.StatusServiceUnavailable)(f))[0]
+		f.fetchConcurrently(20, 100, ErrBusy)
+		checkCount(t, "requests", mirror.requestCount.Load(), 1)
+	})
+}
+
+func TestDownloadLimitCoversAllTransfersAndCausesNoStall(t *testing.T) {
+	const blobCount, bytesPerSecond = 20, 10_000
+	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+		f.startMirrors("", f, f)
+		f.pool.DownloadLimit().SetRate(bytesPerSecond)
+		startTime := time.Now()
+		f.fetchConcurrently(blobCount, 200_000, nil)
+		if elapsed := time.Since(startTime); elapsed < 399*time.Second || elapsed > 401*time.Second {
+			t.Errorf("4 MB at %d bytes per second: expected 400s, actual %v", bytesPerSecond, elapsed)
+		}
+	})
+}
+
+func TestSpareCapacityFollowsTheMirrorRates(t *testing.T) {
+	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+		mirrors := f.startMirrors("", f, f, f)
+		ctx := UseSpareCapacity(t.Context())
+		f.pool.SetMirrorRates(map[string]int64{mirrors[0].url: 0, mirrors[1].url: 1000})
+		for range 10 {
+			checkError(t, f.publishBlob(100).fetchRange(ctx, Mirrors, 0, 1), nil)
+		}
+		checkCount(t, "requests to the mirror without a rate", mirrors[2].requestCount.Load(), 10)
+
+		rates := map[string]int64{mirrors[0].url: 0, mirrors[1].url: 2000, mirrors[2].url: 8000}
+		f.pool.SetMirrorRates(rates)
+		selectionCounts := map[string]int64{}
+		for range 10_000 {
+			for _, selected := range f.pool.selectServers(ctx, f.pool.listServers(Mirrors)) {
+				selectionCounts[selected.configuredURL]++
+			}
+		}
+		for mirrorURL, expected := range rates {
+			// The smallest tolerance is 10 standard deviations.
+			if actual := selectionCounts[mirrorURL]; actual < expected*4/5 || actual > expected*6/5 {
+				t.Errorf("expected about %d selections, actual %d", expected, actual)
+			}
+		}
+	})
+}
+
+func TestFetchThatRequiresTLSSendsNoPlainRequest(t *testing.T) {
+	f := newFixture(t, Options{StallTimeout: time.Minute})
+	plain := f.startServer(f)
+	mux := http.NewServeMux()
+	mux.Handle("/direct/", http.StripPrefix("/direct", f))
+	mux.Handle("/redirect/", http.StripPrefix("/redirect", mirrortest.RedirectTo(plain.url)(f)))
+	secure := httptest.NewTLSServer(mux)
+	defer secure.Close()
+	for _, scoped := range f.pool.client.transports {
+		scoped.TLSClientConfig = secure.Client().Transport.(*http.Transport).TLSClientConfig
+	}
+	ctx := RequireTLS(t.Context())
+	blob := f.publishBlob(largeSize)
+	f.pool.SetServers([]string{plain.url, secure.URL + "/redirect"}, plain.url)
+	checkError(t, blob.fetchRange(ctx, Mirrors, 0, 1), ErrNotFound)
+	checkError(t, blob.fetchRange(ctx, Origin, 0, 1), ErrNotFound)
+	f.pool.SetServers([]string{plain.url, secure.URL + "/direct"}, plain.url)
+	checkError(t, blob.fetchRange(ctx, Mirrors, 0, 1), nil)
+	checkCount(t, "plain requests", plain.requestCount.Load(), 0)
+}
