@@ -34,6 +34,9 @@ func newRawSocket(socket net.Conn) net.Conn {
 	return socket
 }
 
+// NetConn returns the wrapped connection.
+func (s *rawSocket) NetConn() net.Conn { return s.TCPConn }
+
 func (s *rawSocket) Read(buffer []byte) (int, error) {
 	byteCount, err := transferBytes(s.rawConn.Read, unix.SYS_READ, "read", buffer)
 	if byteCount == 0 && err == nil && len(buffer) > 0 {
