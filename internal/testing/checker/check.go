@@ -9,7 +9,7 @@ import (
 	"pkgswarm/internal/format/deltapath"
 )
 
-// Promise names one of the five promises.
+// Promise names a promise of docs/reference/guarantees.md.
 type Promise string
 
 const (
@@ -18,6 +18,7 @@ const (
 	PromiseDurableFile     Promise = "P3"
 	PromiseDurablePublish  Promise = "P4"
 	PromiseCorrectFallback Promise = "P5"
+	PromiseUnchangedApt    Promise = "P6"
 )
 
 // Violation is an event that contradicts a promise.
@@ -107,6 +108,10 @@ func (a *analysis) checkContents() {
 			}
 		case KindWrongBytes, KindUnfinishedUpgrade:
 			a.reportViolation(PromiseCorrectFallback, event, "%s", event.Error)
+		case KindOfflineRelease:
+			a.reportViolation(PromiseUnchangedApt, event, "InRelease was served although no source could confirm it")
+		case KindHeadConflict:
+			a.reportViolation(PromiseIntegrity, event, "two heads were signed for generation %d", event.Generation)
 		case KindStoredFile:
 			if event.Path != event.Content.SHA256 {
 				a.reportViolation(PromiseIntegrity, event, "corrupt data is kept: expected SHA-256 %s, actual %s", event.Path, event.Content.SHA256)

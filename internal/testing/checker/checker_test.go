@@ -110,6 +110,8 @@ func TestCheckReportsExactlyThePlantedViolation(t *testing.T) {
 		{"lagging node", "P4", events{{Kind: KindFinalStatus, Generation: 2}}},
 		{"content of another path", "P5", events{{Kind: KindResponse, Path: oldPath, Content: describeText("new")}}},
 		{"wrong prefix", "P5", events{{Kind: KindWrongBytes}}},
+		{"two heads with one number", "P1", events{{Kind: KindHeadConflict, Generation: 3}}},
+		{"unconfirmed InRelease", "P6", events{{Kind: KindOfflineRelease}}},
 		{"unfinished upgrade", "P5", events{{Kind: KindUnfinishedUpgrade}}},
 	} {
 		violations := Check(newSequentialHistory("", test.events...))

@@ -1,5 +1,5 @@
 // Package checker checks a history of what publishers and clients observed against
-// the promises P1 to P5 of docs/reference/guarantees.md. It imports no product package, so a
+// the promises P1 to P6 of docs/reference/guarantees.md. It imports no product package, so a
 // defect in the product cannot hide the same defect here.
 //
 // The reference data is a list of archive versions, which publishers submit in
@@ -58,6 +58,10 @@ const (
 	KindFetch Kind = "fetch"
 	// KindOfflineMiss is a running peer's failure to serve Content while it had no network.
 	KindOfflineMiss Kind = "offline-miss"
+	// KindOfflineRelease is an InRelease that a peer served while it had no network and was not on hold.
+	KindOfflineRelease Kind = "offline-release"
+	// KindHeadConflict is a node's report of two heads with the number Generation.
+	KindHeadConflict Kind = "head-conflict"
 	// KindStoredFile is the file "blobs/Path" with Content in the node's store after "pkgswarm verify".
 	KindStoredFile Kind = "stored-file"
 	// KindUnfinishedUpgrade is an upgrade that failed with Error although a correct server was reachable.

@@ -26,10 +26,12 @@ type daemon struct {
 	currentNode atomic.Pointer[testbed.Node]
 	launchTime  atomic.Pointer[time.Time]
 
-	// faultLock is held during a fault of the process or its disk. It guards disk.
+	// faultLock is held during a fault of the process or its disk. It guards the fields below.
 	faultLock *semaphore.Weighted
 	// disk is nil unless the schedule needs it.
 	disk *crashfs.FileSystem
+	// runsPreviousRelease is set in a rolling upgrade until the binary is replaced.
+	runsPreviousRelease bool
 }
 
 // status holds the fields of all roles that the runner reads.
@@ -38,7 +40,8 @@ type status struct {
 	TrackerConnected bool `json:"tracker_connected"`
 	Voting           bool `json:"voting"`
 
-	LatestGeneration uint64 `json:"latest_generation"`
+	LatestGeneration      uint64 `json:"latest_generation"`
+	ConflictingGeneration uint64 `json:"conflicting_generation"`
 	// ExportedGeneration is nil in releases that lack the field.
 	ExportedGeneration    *uint64          `json:"exported_generation"`
 	NeighborCount         int              `json:"neighbor_count"`
@@ -73,7 +76,12 @@ func (d *daemon) callMethod(ctx context.Context, method string, request any) err
 }
 
 func (d *daemon) fetchStatus(ctx context.Context) (status, error) {
-	return control.Call[status](ctx, d.node().StateDirectory, control.StatusMethod, control.Empty{}, nil)
+	startTime := time.Now()
+	current, err := control.Call[status](ctx, d.node().StateDirectory, control.StatusMethod, control.Empty{}, nil)
+	if current.ConflictingGeneration != 0 {
+		d.recordEvent(startTime, checker.Event{Kind: checker.KindHeadConflict, Generation: current.ConflictingGeneration})
+	}
+	return current, err
 }
 
 // waitForStatus returns the first status that isReached accepts, or else the last one.

@@ -126,6 +126,22 @@ func (m *machine) auditStore(ctx context.Context) error {
 	return nil
 }
 
+// auditOfflineRefresh requires that the peer, which has no network, refuses InRelease.
+func (m *machine) auditOfflineRefresh(ctx context.Context) error {
+	if m.runsPreviousRelease {
+		return nil // That release did not promise P6.
+	}
+	startTime := time.Now()
+	_, err := m.fetchPath(ctx, workload.InReleasePath)
+	if err == nil {
+		m.recordEvent(startTime, checker.Event{Kind: checker.KindOfflineRelease})
+	}
+	if testbed.IsPeerBehind(err) {
+		return nil
+	}
+	return err
+}
+
 // auditDurability crashes the peer, which has no network, and reads every package that it listed as complete.
 func (m *machine) auditDurability(ctx context.Context) error {
 	files, err := m.user.RecordState(ctx, checker.KindStatus)

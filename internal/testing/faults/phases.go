@@ -156,5 +156,8 @@ func (r *run) auditPeers(ctx context.Context) error {
 	if _, err := r.dropPackets(ctx, "ip version 4"); err != nil {
 		return err
 	}
+	if err := r.runOnMachines(ctx, (*machine).auditOfflineRefresh); err != nil {
+		return err
+	}
 	return r.runOnMachines(ctx, (*machine).auditDurability)
 }

@@ -34,6 +34,9 @@ func RunRollingUpgrade(
 		schedule.Links = slowLinks
 	}
 	return runAndCheck(ctx, schedule, options, func(r *run, ctx context.Context, result *Result) error {
+		for _, m := range r.machines {
+			m.runsPreviousRelease = true
+		}
 		return r.runPhases(ctx, result, []phase{
 			{"start", r.startCluster},
 			{"installation", r.publishAndUpgrade},
@@ -86,6 +89,7 @@ func (d *daemon) replaceBinary(ctx context.Context, binary string) error {
 		return err
 	}
 	d.node().ReplaceBinary(binary)
+	d.runsPreviousRelease = false
 	return d.startProcess(ctx)
 }
 
