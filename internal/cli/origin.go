@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/delta/deltaworker"
 	"pkgswarm/internal/origin"
 )
@@ -75,6 +76,7 @@ func newOriginCommand() *cobra.Command {
 			config.DeltaThreadCount = deltaworker.LimitThreadCount(runtime.GOMAXPROCS(0), deltaworker.GenerationMemory)
 		}
 		config.Logger = logger
+		service.LimitHeapGrowth()
 		return origin.Run(ctx, config)
 	})
 	requireFlags(command, "listen")

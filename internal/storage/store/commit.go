@@ -11,8 +11,13 @@ import (
 	"pkgswarm/internal/durable"
 )
 
-// maxGroupLength limits the blobs of one group commit, and so the memory of its transaction.
-const maxGroupLength = 4096
+const (
+	// maxGroupLength limits the blobs that one transaction removes, and so its memory.
+	maxGroupLength = 4096
+	// maxCommitGroupLength is the same for a group commit. Keys and piece roots are in random order,
+	// so each group rewrites up to one page of their buckets for each blob.
+	maxCommitGroupLength = 32768
+)
 
 // errReplaced reports that a data file was deleted or replaced during its commit.
 var errReplaced = errors.New("data file changed during the commit")
@@ -103,7 +108,7 @@ func (s *Store) drainCommitQueue() {
 		if len(requests) == 0 {
 			return
 		}
-		for group := range slices.Chunk(requests, maxGroupLength) {
+		for group := range slices.Chunk(requests, maxCommitGroupLength) {
 			s.commitGroup(group)
 			for _, request := range group {
 				s.releaseEntry(request.entry, false)

@@ -200,7 +200,7 @@ func (b *Batch) Commit(keyedBlobs ...index.Blob) error {
 	}
 	// In hash order each transaction changes few pages.
 	slices.SortFunc(entries, func(left, right *entry) int { return slices.Compare(left.blob.SHA256[:], right.blob.SHA256[:]) })
-	for group := range slices.Chunk(entries, maxGroupLength) {
+	for group := range slices.Chunk(entries, maxCommitGroupLength) {
 		if err := b.store.commitEntries(group); err != nil {
 			return err
 		}
