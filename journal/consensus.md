@@ -4,6 +4,10 @@
 
 Piece numbers must never be reused and heads must never fork, although the origin and the trackers may return with old or empty disks. The starting design (reserve, sign, commit, release, with a catch-up at every tracker start) was reasoned but not checked. The protocol decisions were therefore written as comparable values without I/O, so that the model check explores the production code. A separate Promela model was not built, because it could diverge from the code.
 
+## Why not Raft
+
+No Raft library was tried; this is an argument, not a measurement. Raft assumes that a server keeps its term, its vote and its log. A tracker here may return with an empty or old disk under its old key, without an operator. In Raft that server could vote twice in a term, or help elect a leader that lacks a committed entry, so it must be removed and added again by a membership change. Here a catch-up at every start covers it. Raft's log, leader and snapshots would also go unused: the state is one register that changes four times a day, the only writer is the origin, which is not a voter, and the value is an index of up to 45 MB that would have to travel outside the log. The cost is about 2,000 lines of our own. In return the model check runs on the production state machines.
+
 ## Changes from the starting design
 
 | Starting design | Now | Reason |

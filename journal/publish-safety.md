@@ -23,7 +23,7 @@ one that came from the cache. So the whole tree is scanned a second time, for 0.
 
 `pault.ag/go/debian` builds a map for each paragraph, has no line length limit, and links an
 OpenPGP implementation into every peer. A field selector of about 70 lines replaced it (the two
-were not timed against each other). `--keyring` runs `gpgv`, as apt 2 does.
+were not timed against each other). `--keyring` ran `gpgv`; [suite-acceptance.md](suite-acceptance.md) supersedes that.
 
 Real tools needed three exceptions. `apt-ftparchive release D >D/Release` lists its own partial
 output. aptly keeps absolute symlinks in `by-hash/`, which leave the tree once it is copied.

@@ -193,6 +193,9 @@ func (o *origin) recoverIndex(ctx context.Context, recovery quorum.Recovery) err
 	if err == nil {
 		err = incoming.Commit()
 	}
+	if errors.Is(err, store.ErrMissing) && !recovery.IsReplicated {
+		err = fmt.Errorf("%w; if no mirror or peer that has it will return, %s", err, index.ForkRemedy)
+	}
 	if err != nil {
 		return fmt.Errorf("recover the index of generation %d: %w", head.Generation, err)
 	}

@@ -42,6 +42,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot catch up. Check its connections to the other trackers."
 
+      - alert: PkgswarmConflictingHeads
+        expr: '{__name__=~"pkgswarm_.+_conflicting_generation"} > 0'
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} saw generation {{ $value }} used twice. Run pkgswarm rotate-key --stolen, and publish."
+
       - alert: PkgswarmTrackerBehind
         expr: pkgswarm_tracker_generation < scalar(max(pkgswarm_tracker_generation))
         for: 5m
