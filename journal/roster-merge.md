@@ -48,7 +48,7 @@ A storm that is timed from the acknowledgement starts up to 0.5 s earlier than i
 
 ## Tests against b9e6a2a
 
-The test files were copied into a checkout of b9e6a2a, with only import paths changed.
+The test files were copied into a checkout of b9e6a2a, with only import paths and one constant changed.
 
 | Test | Result on b9e6a2a |
 |---|---|
@@ -62,6 +62,8 @@ The test files were copied into a checkout of b9e6a2a, with only import paths ch
 | `ArchiveThatExpandsWithoutLimitIsRefused` | None of the three is refused for its size. They are scaled down to 64 MB and 8,191 paths. |
 | `ListEscapesControlCharacters` | The raw bytes are printed |
 | `FileThatNoIndexListsMayChange` | The publish is refused |
+| `EditedFilesGiveOneResultHoweverTheyWereSaved` | A byte order mark or UTF-16 is refused |
+| `BatteryIsDetectedWithoutUPower` | No battery is detected |
 
 The tracker's outbox blocks under the table's lock, although the table's contract forbade blocking. Its consumer waits for
 neither that lock nor a receiver, so this is backpressure, and an unbounded queue would only exchange it for memory. The
