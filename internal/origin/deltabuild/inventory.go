@@ -20,6 +20,8 @@ const (
 	// minSavedBytes, which is about the cost of its index entry and of a rebuild's process on a fast link.
 	maxSizeRatio  = 0.85
 	minSavedBytes = 8 << 10
+	// maxFamilySize bounds the search for a base with another name. A larger family is not one package.
+	maxFamilySize = 256
 )
 
 var digitsPattern = regexp.MustCompile(`[0-9]+`)
@@ -48,8 +50,10 @@ type Inventory struct {
 	// Deltas are the live entries below [deltapath.Prefix]. The Generation of a new one is zero.
 	Deltas []index.Entry
 
-	// families groups the packages by architecture and by name without its numbers.
-	families map[string][]Package
+	// versions groups the packages by name and architecture. Its keys have no version.
+	versions map[fileName][]Package
+	// families groups those keys by architecture and by name without its numbers.
+	families map[string][]fileName
 }
 
 // fileName holds the fields of NAME_VERSION_ARCHITECTURE.deb.
@@ -82,10 +86,28 @@ func (i *Inventory) AddPackage(pkg Package) {
 		return
 	}
 	if i.families == nil {
-		i.families = map[string][]Package{}
+		i.versions = map[fileName][]Package{}
+		i.families = map[string][]fileName{}
 	}
-	family := name.formatFamily()
-	i.families[family] = append(i.families[family], pkg)
+	name.version = ""
+	if i.versions[name] == nil {
+		family := name.formatFamily()
+		i.families[family] = append(i.families[family], name)
+	}
+	i.versions[name] = append(i.versions[name], pkg)
+}
+
+// listCandidates returns the packages of the family of name, or only those called name if the family is too large.
+func (i *Inventory) listCandidates(name fileName) (candidates []Package) {
+	family := i.families[name.formatFamily()]
+	if len(family) > maxFamilySize {
+		name.version = ""
+		return i.versions[name]
+	}
+	for _, member := range family {
+		candidates = append(candidates, i.versions[member]...)
+	}
+	return candidates
 }
 
 // SelectBase returns the highest lower version of target that was published before it. If there is none with the
@@ -98,7 +120,7 @@ func (i *Inventory) SelectBase(target index.Entry) (base index.Entry, isFound bo
 	}
 	var baseVersion version.Version
 	var hasSameName bool
-	for _, candidate := range i.families[targetName.formatFamily()] {
+	for _, candidate := range i.listCandidates(targetName) {
 		if candidate.Generation == 0 || target.Generation != 0 && candidate.Generation >= target.Generation {
 			continue
 		}
@@ -133,8 +155,8 @@ func (i *Inventory) isRecent(entry index.Entry) bool {
 
 // iterateRecentPackages yields the live packages that should have deltas.
 func (i *Inventory) iterateRecentPackages(yield func(index.Entry) bool) {
-	for _, family := range i.families {
-		for _, pkg := range family {
+	for _, packages := range i.versions {
+		for _, pkg := range packages {
 			if pkg.IsLive && i.isRecent(pkg.Entry) && savesEnough(0, pkg.Size) && !yield(pkg.Entry) {
 				return
 			}
