@@ -34,7 +34,12 @@ func TestResumedDownloadNeverJoinsTwoVersions(t *testing.T) {
 		}
 		for _, validator := range validators {
 			for _, address := range []string{peer.GatewayAddress, s.Origin.Address} {
-				requireEqual(t, "status for If-Range "+validator, http.StatusOK, requestRange(address, validator).StatusCode)
+				requireEqual(
+					t,
+					"status for If-Range "+validator,
+					http.StatusOK,
+					requestRange(address, validator).StatusCode,
+				)
 			}
 		}
 		validators = append(validators, requestRange(peer.GatewayAddress, "").Header.Get("Last-Modified"))

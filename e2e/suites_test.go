@@ -174,9 +174,21 @@ func TestPublishAcceptsExactlyTheSuitesThatBothAptVersionsAccept(t *testing.T) {
 		_, apt3Err := s.Router.RunCommand(roots[1].NewShellCommand(ctx, script))
 		archiveDirectory := filepath.Join(directory, name, "archive")
 		_, publishErr := s.Origin.RunCommand(ctx, "publish", "--dry-run", "--keyring", keyrings[0], archiveDirectory)
-		t.Logf("%s: accepted by apt 2.6 %t, apt 3 %t, publish %t", name, apt2Err == nil, apt3Err == nil, publishErr == nil)
+		t.Logf(
+			"%s: accepted by apt 2.6 %t, apt 3 %t, publish %t",
+			name,
+			apt2Err == nil,
+			apt3Err == nil,
+			publishErr == nil,
+		)
 		if (publishErr == nil) != (apt2Err == nil && apt3Err == nil) {
-			t.Errorf("%s: unexpected decisions\napt 2.6: %v\napt 3: %v\npublish: %v", name, apt2Err, apt3Err, publishErr)
+			t.Errorf(
+				"%s: unexpected decisions\napt 2.6: %v\napt 3: %v\npublish: %v",
+				name,
+				apt2Err,
+				apt3Err,
+				publishErr,
+			)
 		}
 		return nil
 	}

@@ -133,7 +133,8 @@ func printFileTable(ctx context.Context, stateDirectory string, output *bufio.Wr
 		if file.Complete {
 			state = "complete"
 		}
-		_, err := fmt.Fprintf(output, rowFormat, state, humanize.Bytes(uint64(file.Size)), escapeUnprintable(file.Path, ""))
+		escapedPath := escapeUnprintable(file.Path, "")
+		_, err := fmt.Fprintf(output, rowFormat, state, humanize.Bytes(uint64(file.Size)), escapedPath)
 		return err
 	})
 }

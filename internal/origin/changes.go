@@ -35,7 +35,11 @@ type ChangeSummary struct {
 }
 
 // computeChanges compares source, whose indexes have patches, with the generation that view shows.
-func computeChanges(view catalog.Reader, source *archive.Archive, patches map[string][]index.Patch) (*changeSet, error) {
+func computeChanges(
+	view catalog.Reader,
+	source *archive.Archive,
+	patches map[string][]index.Patch,
+) (*changeSet, error) {
 	changes := &changeSet{}
 	displaced := map[index.Hash]index.Blob{}
 	files := source.Files
@@ -72,7 +76,11 @@ func computeChanges(view catalog.Reader, source *archive.Archive, patches map[st
 		addNextFile(index.Entry{})
 	}
 
-	changes.summary = ChangeSummary{FileCount: len(source.Files), ChangedFileCount: len(changes.entries), RemovedFileCount: len(changes.removedPaths)}
+	changes.summary = ChangeSummary{
+		FileCount:        len(source.Files),
+		ChangedFileCount: len(changes.entries),
+		RemovedFileCount: len(changes.removedPaths),
+	}
 	for _, file := range source.Files {
 		delete(displaced, file.SHA256)
 	}
@@ -130,8 +138,12 @@ func checkReplacement(view catalog.Reader, entry *index.Entry, source *archive.A
 		return err
 	}
 	if isPackage(previous.Entry, source) {
-		return fmt.Errorf("%s: the package was published with SHA256 hash %s and now has %s; apt with older lists would fail, so give it a new version",
-			entry.Path, previous.SHA256, entry.SHA256)
+		return fmt.Errorf(
+			"%s: the package was published with SHA256 hash %s and now has %s; apt with older lists would fail, so give it a new version",
+			entry.Path,
+			previous.SHA256,
+			entry.SHA256,
+		)
 	}
 	// No node resumes a Release file.
 	if !entry.ModTime.After(previous.ModTime) && !debian.IsSuiteReleasePath(entry.Path) {
@@ -149,9 +161,13 @@ func isPackage(published index.Entry, source *archive.Archive) bool {
 	if published.Section != "" || slices.Contains([]string{".deb", ".udeb", ".ddeb"}, path.Ext(published.Path)) {
 		return true
 	}
-	fileIndex, found := slices.BinarySearchFunc(source.Files, published.Path, func(file archive.File, target string) int {
-		return strings.Compare(file.Path, target)
-	})
+	fileIndex, found := slices.BinarySearchFunc(
+		source.Files,
+		published.Path,
+		func(file archive.File, target string) int {
+			return strings.Compare(file.Path, target)
+		},
+	)
 	return found && source.Files[fileIndex].IsListed
 }
 

@@ -44,7 +44,10 @@ type publishLogContent struct {
 // loadPublishLog returns an empty log if the file at path is missing or damaged.
 func loadPublishLog(path string) *publishLog {
 	log, content := &publishLog{path: path}, &publishLogContent{}
-	if encoded, err := os.ReadFile(path); err != nil || json.Unmarshal(encoded, content) != nil || content.Version != publishLogVersion {
+	if encoded, err := os.ReadFile(
+		path,
+	); err != nil || json.Unmarshal(encoded, content) != nil ||
+		content.Version != publishLogVersion {
 		content = &publishLogContent{}
 	}
 	log.content.Store(content)
@@ -54,10 +57,17 @@ func loadPublishLog(path string) *publishLog {
 func (l *publishLog) Content() *publishLogContent { return l.content.Load() }
 
 // recordPublish adds generation unless it is already the newest. Calls must not overlap.
-func (l *publishLog) recordPublish(archiveDirectory string, generation Generation, omitted map[index.Hash]string) error {
+func (l *publishLog) recordPublish(
+	archiveDirectory string,
+	generation Generation,
+	omitted map[index.Hash]string,
+) error {
 	generations := l.Content().Generations
 	if len(generations) == 0 || generations[0].Generation != generation.Generation {
-		generations = slices.Concat([]Generation{generation}, generations[:min(len(generations), maxLoggedGenerations-1)])
+		generations = slices.Concat(
+			[]Generation{generation},
+			generations[:min(len(generations), maxLoggedGenerations-1)],
+		)
 	}
 	content := &publishLogContent{
 		Version: publishLogVersion, ArchiveDirectory: archiveDirectory, Generations: generations, OmittedPaths: omitted,

@@ -64,7 +64,8 @@ func (o *origin) fetchPreviousState(ctx context.Context) (_ *index.SignedState, 
 		defer cancel()
 		_, isConfirmed := previous.fetchPublicState(ctx, o.Logger)
 		// Trackers that have this key's certificate confirm nothing until the origin has signed their head again.
-		return isConfirmed || previous.states.StateVersion().CertificateSerial >= o.states.StateVersion().CertificateSerial
+		return isConfirmed ||
+			previous.states.StateVersion().CertificateSerial >= o.states.StateVersion().CertificateSerial
 	})
 	if state := previous.states.State(); state.Version().CertificateSerial < o.states.StateVersion().CertificateSerial {
 		return state, err

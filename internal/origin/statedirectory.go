@@ -58,7 +58,10 @@ func (d *stateDirectory) joinPath(name string) string { return filepath.Join(d.p
 
 // fetchPublicState updates states from trackers and mirrors as a peer would, which
 // needs no key. It follows roster changes. isConfirmed is set if a tracker majority confirmed the result.
-func (d *stateDirectory) fetchPublicState(ctx context.Context, logger *slog.Logger) (hasServerAnswer, isConfirmed bool) {
+func (d *stateDirectory) fetchPublicState(
+	ctx context.Context,
+	logger *slog.Logger,
+) (hasServerAnswer, isConfirmed bool) {
 	states := d.states
 	var hasAnswer atomic.Bool
 	receiveState := func(encoded []byte) {
@@ -95,7 +98,11 @@ func (d *stateDirectory) fetchPublicState(ctx context.Context, logger *slog.Logg
 }
 
 // newTrackerConfig configures a tracker client that only receives states.
-func newTrackerConfig(identity *transport.Identity, states *index.StateHolder, logger *slog.Logger) trackerclient.Config {
+func newTrackerConfig(
+	identity *transport.Identity,
+	states *index.StateHolder,
+	logger *slog.Logger,
+) trackerclient.Config {
 	return trackerclient.Config{
 		Identity: identity, Sharing: discovery.SharingOff, Logger: logger,
 		StateVersion: states.StateVersion,

@@ -16,7 +16,10 @@ func TestEffectsOutlastAFullOutboxAndAPeerThatNeverReads(t *testing.T) {
 		conn, _ := net.Pipe()
 		stream := trackerwire.NewStream(conn, maxClientQueueSize)
 		defer stream.Close()
-		s := &server{outbox: make(chan func(), outboxLength), clients: map[discovery.PeerID]*client{1: {stream: stream}}}
+		s := &server{
+			outbox:  make(chan func(), outboxLength),
+			clients: map[discovery.PeerID]*client{1: {stream: stream}},
+		}
 		go s.drainOutbox()
 		defer close(s.outbox)
 		s.mutex.Lock()

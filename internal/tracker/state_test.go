@@ -34,7 +34,12 @@ func TestOnlyTheSigningKeyGetsHolderCounts(t *testing.T) {
 		counts, _ := trackerclient.FetchHolderCounts(t.Context(), identity, swarm.Roster.Trackers[0], keys)
 		return len(counts) == 1 && counts[7] == 1
 	})
-	if _, err := trackerclient.FetchHolderCounts(t.Context(), newIdentity(t), swarm.Roster.Trackers[0], keys); err == nil {
+	if _, err := trackerclient.FetchHolderCounts(
+		t.Context(),
+		newIdentity(t),
+		swarm.Roster.Trackers[0],
+		keys,
+	); err == nil {
 		t.Error("expected an error for an unknown key")
 	}
 }

@@ -61,7 +61,13 @@ func readSettings(path string) (map[string]any, error) {
 	err = toml.Unmarshal(content, &settings)
 	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, column := decodeError.Position()
-		return nil, fmt.Errorf("%s:%d:%d: invalid TOML (the file must be UTF-8 or UTF-16, with strings in quotes):\n%s", path, line, column, decodeError.String())
+		return nil, fmt.Errorf(
+			"%s:%d:%d: invalid TOML (the file must be UTF-8 or UTF-16, with strings in quotes):\n%s",
+			path,
+			line,
+			column,
+			decodeError.String(),
+		)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

@@ -37,7 +37,9 @@ type InstalledPackage struct {
 
 // ReadPackages calls visit for each paragraph of an uncompressed Packages file.
 func ReadPackages(content io.Reader, visit func(Package) error) error {
-	fieldNames := []string{"Package", "Version", "Architecture", "Filename", "Size", "SHA256", "SHA512", "SHA1", "MD5sum"}
+	fieldNames := []string{
+		"Package", "Version", "Architecture", "Filename", "Size", "SHA256", "SHA512", "SHA1", "MD5sum",
+	}
 	return scanParagraphs(content, fieldNames, func(values [][]byte) error {
 		file, err := parseFile(string(values[3]), values[4], values[5])
 		if err != nil {

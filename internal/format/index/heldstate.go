@@ -28,7 +28,12 @@ func (h *heldState) mergeState(other *SignedState) *heldState {
 	if state == h.state && (other == nil || bytes.Equal(other.Roster.document, state.Roster.document)) {
 		return h
 	}
-	next := &heldState{revision: h.revision + 1, state: state, roster: state.Roster.Roster, replaced: make(chan struct{})}
+	next := &heldState{
+		revision: h.revision + 1,
+		state:    state,
+		roster:   state.Roster.Roster,
+		replaced: make(chan struct{}),
+	}
 	unmergedSize := 0
 	for _, candidate := range slices.Concat(h.unmerged, []*SignedState{h.state, other}) {
 		if candidate == nil || candidate.Certificate.KeyCertificate != state.Certificate.KeyCertificate {

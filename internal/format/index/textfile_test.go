@@ -34,7 +34,10 @@ func TestEditedFilesGiveOneResultHoweverTheyWereSaved(t *testing.T) {
 			testcheck.RequireNoError(t, os.WriteFile(path, []byte(converted), 0o600))
 			return path
 		}
-		if actual, err := index.LoadSwarm(writeText(encodeSwarm(t, swarm.Swarm))); err != nil || actual.ID() != swarm.ID() {
+		if actual, err := index.LoadSwarm(
+			writeText(encodeSwarm(t, swarm.Swarm)),
+		); err != nil ||
+			actual.ID() != swarm.ID() {
 			t.Errorf("%s: expected swarm %+v, actual %+v, error %v", name, swarm.Swarm, actual, err)
 		}
 		if actual, err := index.LoadKey(writeText(keyText)); !swarm.SigningKey.Equal(actual) {

@@ -122,7 +122,12 @@ func (k *Keyring) verifyPacket(message, encoded []byte, now time.Time) error {
 		now = signature.CreationTime
 	}
 	settings := &packet.Config{Time: func() time.Time { return now }}
-	signer, err := openpgp.CheckDetachedSignature(k.entities, bytes.NewReader(message), bytes.NewReader(encoded), settings)
+	signer, err := openpgp.CheckDetachedSignature(
+		k.entities,
+		bytes.NewReader(message),
+		bytes.NewReader(encoded),
+		settings,
+	)
 	if err == nil {
 		err = checkAlgorithms(signature, signer, now)
 	}

@@ -63,7 +63,10 @@ func (r *reader) checkPoolFiles(ctx context.Context, content io.Reader, listingP
 // readPoolFiles calls visit for each file that a Packages or Sources file lists.
 func readPoolFiles(content io.Reader, listingPath string, visit func(listed debian.File, section string) error) error {
 	if path.Base(debian.TrimCompression(listingPath)) == "Sources" {
-		return debian.ReadSources(content, func(listed debian.File) error { return visit(listed, debian.SourceSection) })
+		return debian.ReadSources(
+			content,
+			func(listed debian.File) error { return visit(listed, debian.SourceSection) },
+		)
 	}
 	indexSection := debian.FindIndexSection(listingPath)
 	return debian.ReadPackages(content, func(listed debian.Package) error {

@@ -97,7 +97,11 @@ func ResolveDirectory(directory string) (string, error) {
 
 // Find returns the index in Files of the file at filePath.
 func (t *Tree) Find(filePath string) (int, bool) {
-	return slices.BinarySearchFunc(t.Files, filePath, func(file File, target string) int { return strings.Compare(file.Path, target) })
+	return slices.BinarySearchFunc(
+		t.Files,
+		filePath,
+		func(file File, target string) int { return strings.Compare(file.Path, target) },
+	)
 }
 
 // CheckUnchanged scans again and returns an error wrapping [ErrChanged] if any file differs.
@@ -159,7 +163,11 @@ func (s *scanner) scanDirectory(ctx context.Context, directoryPath string, ances
 		return err
 	}
 	resolvedDirectory := ancestors[len(ancestors)-1]
-	directory, err := os.OpenFile(filepath.Join(s.Root, resolvedDirectory), os.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	directory, err := os.OpenFile(
+		filepath.Join(s.Root, resolvedDirectory),
+		os.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_NONBLOCK,
+		0,
+	)
 	if err != nil {
 		return err
 	}
@@ -197,7 +205,13 @@ func (s *scanner) scanDirectory(ctx context.Context, directoryPath string, ances
 }
 
 // addPath appends a regular file to files, and scans a directory.
-func (s *scanner) addPath(ctx context.Context, files *[]File, file File, status *unix.Stat_t, ancestors []string) error {
+func (s *scanner) addPath(
+	ctx context.Context,
+	files *[]File,
+	file File,
+	status *unix.Stat_t,
+	ancestors []string,
+) error {
 	isSymlink := status.Mode&unix.S_IFMT == unix.S_IFLNK
 	if s.exclude(file.Path, isSymlink) {
 		return nil
@@ -219,7 +233,12 @@ func (s *scanner) addPath(ctx context.Context, files *[]File, file File, status 
 		return nil
 	case unix.S_IFDIR:
 		if slices.Contains(ancestors, file.resolvedPath) {
-			return fmt.Errorf("%s: %w: the symlink forms a cycle through directory %q", file.Path, ErrUnsupported, file.resolvedPath)
+			return fmt.Errorf(
+				"%s: %w: the symlink forms a cycle through directory %q",
+				file.Path,
+				ErrUnsupported,
+				file.resolvedPath,
+			)
 		}
 		directoryPath, chain := file.Path, append(slices.Clip(ancestors), file.resolvedPath)
 		if scan := func() error { return s.scanDirectory(ctx, directoryPath, chain) }; !s.group.TryGo(scan) {
