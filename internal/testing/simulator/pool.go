@@ -11,8 +11,11 @@ import (
 
 // These values are those of the mirror pool.
 const (
-	maxTransferCount = 16
-	stallTimeout     = 10 * time.Second
+	maxTransferCount       = 48
+	maxServerTransferCount = 16
+	// maxSharedTimeouts is the number of stall timeouts that a transfer gets while others progress.
+	maxSharedTimeouts = 6
+	stallTimeout      = 10 * time.Second
 	// staleDuration is how long a mirror is assumed to lack a generation.
 	staleDuration = 8 * time.Second
 	// bypassDuration is how long a mirror is skipped after a stall.
@@ -24,7 +27,8 @@ type pool struct {
 	// servers is indexed like simulation.servers. It is nil before the first request.
 	servers []*serverHistory
 	// queue holds the requests that wait for a transfer to end.
-	queue []*serverRequest
+	queue      []*serverRequest
+	progressAt time.Duration
 }
 
 // serverHistory is what a pool knows about one server.
@@ -110,7 +114,7 @@ func (n *node) removeUnusableServers(r *serverRequest) {
 func (n *node) selectServer(r *serverRequest) *serverHistory {
 	var best *serverHistory
 	var bestCost, totalCount int
-	limit := maxTransferCount
+	limit := maxServerTransferCount
 	if !r.FromOrigin {
 		limit = cmp.Or(n.trace.Servers.MirrorConnectionLimit, limit)
 	}
@@ -118,7 +122,7 @@ func (n *node) selectServer(r *serverRequest) *serverHistory {
 		totalCount += h.transferCount
 		cost := h.transferCount
 		if h.confirmedGeneration < r.download.generation {
-			cost += maxTransferCount / 4
+			cost += maxServerTransferCount / 4
 		}
 		if h.transferCount < limit && (best == nil || cost < bestCost) {
 			best, bestCost = h, cost
@@ -198,19 +202,14 @@ func (n *node) handleNotFound(r *serverRequest, t *transfer) {
 	})
 }
 
-// watchTransfer queues r for its next server once t has received nothing for stallTimeout.
+// watchTransfer queues r for its next server once t has stalled.
 func (n *node) watchTransfer(r *serverRequest, t *transfer) {
 	if r.transfer != t {
 		return
 	}
-	if deadline := t.progressAt + stallTimeout; n.now < deadline {
+	deadline := min(max(t.progressAt, n.pool.progressAt)+stallTimeout, t.progressAt+maxSharedTimeouts*stallTimeout)
+	if n.now < deadline {
 		n.scheduleAt(deadline, func() { n.watchTransfer(r, t) })
-		return
-	}
-	if !n.isSeparatedFrom(t.target.server.host) {
-		// The parts of a chunk arrive meanwhile, and count as progress.
-		t.progressAt = n.now
-		n.watchTransfer(r, t)
 		return
 	}
 	if !r.FromOrigin {
@@ -227,14 +226,14 @@ func (n *node) handleChunk(r *serverRequest, t *transfer, size int) {
 	n.counters.HTTPBytes += int64(payloadSize)
 	n.countPayload(d, payloadSize)
 	t.bufferedSize += size
-	t.progressAt = n.now
+	t.progressAt, n.pool.progressAt = n.now, n.now
 	for r.transfer == t {
 		_, pieceSize := d.PieceRange(r.nextPiece)
 		if t.bufferedSize < pieceSize {
 			return
 		}
 		t.bufferedSize -= pieceSize
-		d.hasPieceHashes = true
+		d.hasPieceHashes, t.target.bypassEnd = true, 0
 		t.target.confirmedGeneration = max(t.target.confirmedGeneration, d.generation)
 		n.applyEvent(func() { n.scheduler.HandleServerPiece(r.ServerRequest, r.nextPiece) })
 		r.nextPiece++
