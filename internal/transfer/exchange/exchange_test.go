@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,13 +36,21 @@ type testNode struct {
 	completedKeys *sync.Map
 	// diskLock blocks every mutation of the store while it is locked.
 	diskLock *sync.RWMutex
+	// beforeMutation, if set, can delay or fail a mutation of the store.
+	beforeMutation *atomic.Pointer[func(kind store.Operation, path string) error]
 }
 
 func startNode(t *testing.T, isSeed bool, originURL string, blobs ...storetest.Blob) *testNode {
 	t.Helper()
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
 	diskLock := new(sync.RWMutex)
-	blobStore, err := store.Open(t.TempDir(), store.Options{Logger: logger, InterceptOperation: func(_ store.Operation, _ string, perform func() error) error {
+	beforeMutation := new(atomic.Pointer[func(store.Operation, string) error])
+	blobStore, err := store.Open(t.TempDir(), store.Options{Logger: logger, InterceptOperation: func(kind store.Operation, path string, perform func() error) error {
+		if hook := beforeMutation.Load(); hook != nil {
+			if err := (*hook)(kind, path); err != nil {
+				return err
+			}
+		}
 		diskLock.RLock()
 		defer diskLock.RUnlock()
 		return perform()
@@ -55,7 +64,7 @@ func startNode(t *testing.T, isSeed bool, originURL string, blobs ...storetest.B
 	}
 	identity, err := transport.NewIdentity()
 	testcheck.RequireNoError(t, err)
-	servers := mirror.NewPool(mirror.Options{Logger: logger})
+	servers := mirror.NewPool(mirror.Options{Logger: logger, StallTimeout: 5 * time.Minute})
 	completedKeys := new(sync.Map)
 	recordAnnounce := func(announce discovery.Announce) {
 		for _, key := range announce.Completed {
@@ -69,6 +78,7 @@ func startNode(t *testing.T, isSeed bool, originURL string, blobs ...storetest.B
 			return transport.DialUpgrade(ctx, identity, originURL)
 		},
 	})}
+	node.beforeMutation = beforeMutation
 	node.SetTrackerConnected(!isSeed)
 	server := httptest.NewServer(transport.UpgradeHandler(identity, node.AddSession))
 	node.url = server.URL

@@ -13,7 +13,8 @@ import (
 )
 
 func TestCanceledFetchesReleaseTheirServerRequests(t *testing.T) {
-	const canceledCount = 40
+	const canceledCount = 60
+	t.Parallel()
 	laterBlob := storetest.GenerateBlob(9000, 1000)
 	var blockedCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

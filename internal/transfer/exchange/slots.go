@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// sharedSlotCount slots are open to every download. The others are kept for
-	// indexes and for the first leadingDownloadCount downloads of each client.
-	sharedSlotCount      = scheduler.MaxDownloads * 7 / 8
+	// keptSlotCount slots are only for indexes and for the first leadingDownloadCount downloads of each client.
+	keptSlotCount        = scheduler.MaxDownloads / 8
+	sharedSlotCount      = scheduler.MaxDownloads - keptSlotCount
 	leadingDownloadCount = 8
 )
 
@@ -87,8 +87,11 @@ func (t *slotTable) rankDownload(d *download) int {
 // requestSlot gives d a slot and returns true, or else leaves d in the queue.
 func (t *slotTable) requestSlot(d *download) bool {
 	limit := sharedSlotCount
-	if t.rankDownload(d) < leadingDownloadCount {
+	if d.isIndex() {
 		limit = scheduler.MaxDownloads
+	} else if selected := t.selectDemand(d); t.rankDemand(selected) < leadingDownloadCount {
+		// The requests of one large upgrade may arrive in descending order, and must not take every slot.
+		limit = scheduler.MaxDownloads - min(len(t.positions[selected.Client]), keptSlotCount/2)
 	}
 	t.dequeueDownload(d)
 	if t.usedCount >= limit {

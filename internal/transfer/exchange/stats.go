@@ -143,7 +143,7 @@ func (e *Exchange) checkStalls(now time.Duration) time.Duration {
 // findStalls attributes every stall to the disk while that is blocked, because the scheduler sees only silent sources.
 func (e *Exchange) findStalls() (stalls []scheduler.Stall) {
 	blockedTime := e.config.Store.MeasureBlockedTime()
-	if blockedTime < minStallDuration {
+	if blockedTime < minStallDuration-2*stallCheckInterval {
 		return e.scheduler.ListStalls(minStallDuration)
 	}
 	for key, d := range e.downloads {
