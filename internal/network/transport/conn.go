@@ -32,6 +32,8 @@ type Conn struct {
 	remoteID   discovery.PeerID
 	protocol   string
 	outbound   bool
+	// polled is nil unless a [Poller] watches the connection.
+	polled *polledSocket
 	// isPunched marks a simultaneous open, whose first round-trip sample can be near zero on any path.
 	isPunched bool
 	// closeHooks are idempotent, and are set before the connection is handed out.
@@ -56,7 +58,7 @@ func (c *Conn) Protocol() string { return c.protocol }
 func (c *Conn) Outbound() bool { return c.outbound }
 
 // NetConn returns the connection beneath TLS, for socket options. It is a
-// *net.TCPConn for every connection that this package dials or accepts.
+// *net.TCPConn for every connection that this package dials or accepts, until [Poller.Add].
 func (c *Conn) NetConn() net.Conn { return unwrapSocket(c.socket) }
 
 func unwrapSocket(socket net.Conn) net.Conn {
@@ -106,9 +108,7 @@ func completeHandshake(ctx context.Context, tlsConn *tls.Conn, outbound bool) (c
 	if !isEd25519 {
 		return nil, fmt.Errorf("certificate key algorithm is %v, expected Ed25519", certificate.PublicKeyAlgorithm)
 	}
-	sendBuffer := tlsConn.NetConn().(*recordSocket).bufferedSocket
 	if state.NegotiatedProtocol == SessionProtocol {
-		sendBuffer.Conn = newRawSocket(sendBuffer.Conn)
 		if err := controlSocket(tlsConn, disablePacing); err != nil {
 			return nil, err
 		}
@@ -116,7 +116,7 @@ func completeHandshake(ctx context.Context, tlsConn *tls.Conn, outbound bool) (c
 	return &Conn{
 		Conn:       tlsConn,
 		socket:     tlsConn.NetConn(),
-		sendBuffer: sendBuffer,
+		sendBuffer: tlsConn.NetConn().(*recordSocket).bufferedSocket,
 		remoteKey:  remoteKey,
 		remoteID:   DeriveID(remoteKey),
 		protocol:   state.NegotiatedProtocol,

@@ -13,6 +13,9 @@ import (
 
 // controlSocket calls control with the descriptor beneath conn, if there is one.
 func controlSocket(conn net.Conn, control func(descriptor int) error) error {
+	if polled, isPolled := unwrapSocket(conn).(*polledSocket); isPolled {
+		return polled.useDescriptor(control)
+	}
 	socket, isSocket := unwrapSocket(conn).(syscall.Conn)
 	if !isSocket {
 		return nil

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
+	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/transfer/demand"
@@ -127,7 +129,7 @@ func (s *Stream) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, 
 	pieceSize := int64(s.entry.PieceSize())
 	pieceIndex := int(offset / pieceSize)
 	for {
-		pieces, err := s.file.ReadPieces(pieceIndex, len(buffer)/int(pieceSize), buffer)
+		pieces, err := s.readPieces(ctx, pieceIndex, buffer)
 		if err == nil {
 			return copy(buffer, pieces[offset%pieceSize:]), nil
 		}
@@ -138,6 +140,27 @@ func (s *Stream) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, 
 			return 0, err
 		}
 	}
+}
+
+// readPieces reads the stored pieces from firstIndex on that fit buffer. It verifies the largest pieces in parallel.
+func (s *Stream) readPieces(ctx context.Context, firstIndex int, buffer []byte) ([]byte, error) {
+	pieceSize := s.entry.PieceSize()
+	var parts [][]byte
+	for part := range slices.Chunk(buffer, pieceSize) {
+		if len(part) < index.MaxPieceSize || !s.file.HasPiece(firstIndex+len(parts)) {
+			break
+		}
+		parts = append(parts, part)
+	}
+	if len(parts) < 2 {
+		return s.file.ReadPieces(firstIndex, len(buffer)/pieceSize, buffer)
+	}
+	err := parallel.ForEachLimited(ctx, len(parts), parts, func(_ context.Context, partIndex int, part []byte) error {
+		_, err := s.file.ReadPiece(firstIndex+partIndex, part)
+		return err
+	})
+	offset, _ := s.entry.PieceRange(firstIndex)
+	return buffer[:min(int64(len(parts)*pieceSize), s.entry.Size-offset)], err
 }
 
 // waitForPiece repeats its call of Prioritize, which has no effect before the download has started.

@@ -19,6 +19,12 @@ import (
 // stalledTimeoutDivisor shortens the timeout of the response that follows a stalled one.
 const stalledTimeoutDivisor = 100
 
+// A file of at least largeFileSize bytes gets a buffer for several pieces, which are verified in parallel.
+const (
+	largeFileSize   = 64 << 20
+	largeBufferSize = 4 * index.MaxPieceSize
+)
+
 var pieceBufferPool = sync.Pool{New: func() any { return new([index.MaxPieceSize]byte) }}
 
 // serveFile answers a request for a file. opening is nil unless the file was opened ahead.
@@ -86,7 +92,7 @@ type fileResponse struct {
 	// initialInputPieceCount is the result of file.CountInputPieces at the start of the response.
 	initialInputPieceCount int
 
-	pieceBuffer *[index.MaxPieceSize]byte
+	pieceBuffer []byte
 
 	statusCode    int
 	remainingSize int64
@@ -105,8 +111,12 @@ func (r *fileResponse) sendFile(request *http.Request, opening *fileOpening) err
 		}
 	}
 	r.file, r.initialInputPieceCount = opening.file, opening.file.CountInputPieces()
-	r.pieceBuffer = pieceBufferPool.Get().(*[index.MaxPieceSize]byte)
-	defer pieceBufferPool.Put(r.pieceBuffer)
+	pooled := pieceBufferPool.Get().(*[index.MaxPieceSize]byte)
+	defer pieceBufferPool.Put(pooled)
+	r.pieceBuffer = pooled[:]
+	if r.file.Size() >= largeFileSize {
+		r.pieceBuffer = make([]byte, largeBufferSize)
+	}
 
 	// Dates have a resolution of one second, so a 304 could hide a publish.
 	request.Header.Del("If-Modified-Since")
@@ -130,13 +140,13 @@ func (r *fileResponse) sendFile(request *http.Request, opening *fileOpening) err
 
 // ReadFrom makes pieceBuffer the copy buffer, so that a run of pieces takes one write.
 func (r *fileResponse) ReadFrom(content io.Reader) (int64, error) {
-	return io.CopyBuffer(struct{ io.Writer }{r}, content, r.pieceBuffer[:])
+	return io.CopyBuffer(struct{ io.Writer }{r}, content, r.pieceBuffer)
 }
 
 // ReadAt needs room for whole pieces, whereas data ends with the requested range.
 func (r *fileResponse) ReadAt(data []byte, offset int64) (int, error) {
 	var byteCount int
-	if byteCount, r.err = r.file.ReadAt(r.ctx, r.pieceBuffer[:], offset); r.err != nil {
+	if byteCount, r.err = r.file.ReadAt(r.ctx, r.pieceBuffer, offset); r.err != nil {
 		return 0, r.err
 	}
 	// io.SectionReader passes a short count on as a short read.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
@@ -82,7 +83,9 @@ type Exchange struct {
 	wake, frameArrived chan struct{}
 	downloadLimit      *ratelimit.Bucket
 	uploadFiles        *fileCache
-	bans               *banList
+	// verifierSlots limits the received pieces that workers verify.
+	verifierSlots *semaphore.Weighted
+	bans          *banList
 	// ctx ends with Run. It bounds the goroutines in workers.
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -100,6 +103,7 @@ type Exchange struct {
 	now         time.Duration
 	spareEvents []event
 	wakeLimiter wakeLimiter
+	poller      *transport.Poller
 	// sessionsWithOutput holds the sessions whose writer the current iteration must wake.
 	sessionsWithOutput []*session
 	scheduler          *scheduler.Scheduler
@@ -126,6 +130,7 @@ func New(config Config) *Exchange {
 		slots:          slotTable{positions: make(map[uint64][]uint64)},
 		reservations:   make(map[index.BlobKey]*bitset.BitSet),
 		startingRelays: make(map[index.BlobKey]bool),
+		verifierSlots:  semaphore.NewWeighted(maxParallelPieces),
 		bans:           newBanList(),
 		downloads:      make(map[index.BlobKey]*download),
 		sessions:       make(map[discovery.PeerID]*session),

@@ -108,6 +108,13 @@ func (r *frameReader) readFrame() (inboundFrame, error) {
 	return frame, err
 }
 
+// takeBody keeps the last frame's body, of at most [index.MaxPieceSize] bytes, valid until [releaseBuffer].
+func (r *frameReader) takeBody() *[]byte {
+	body := r.body
+	r.body = nil
+	return body
+}
+
 func (r *frameReader) readHeader() (frame inboundFrame, size int, err error) {
 	var fields [3]uint64
 	for fieldIndex := 0; fieldIndex < len(fields) && !frame.isMessage; fieldIndex++ {

@@ -1,10 +1,13 @@
 package exchange
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/network/transport"
 )
 
 // minTimerDelay lets one expiry send several pieces on a fast link.
@@ -12,51 +15,64 @@ const minTimerDelay = 500 * time.Microsecond
 
 // event is a call that the event loop makes.
 type event struct {
-	postedAt time.Duration
+	occurredAt time.Duration
 	// session is set for a received frame, which is dropped if the session has ended.
 	session *session
 	apply   func()
 }
 
 // Run is the event loop. It applies events until ctx is canceled, and then closes every session and returns nil.
-func (e *Exchange) Run(ctx context.Context) error {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for ctx.Err() == nil {
-		advanceAt := e.runIteration()
-		allowedAt := e.wakeLimiter.recordWake(e.now, e.bytesUploaded.Load()+e.bytesFromSessions.Load())
-		if !e.waitUntil(ctx, timer, allowedAt, nil) {
-			e.waitUntil(ctx, timer, advanceAt, e.frameArrived)
+func (e *Exchange) Run(ctx context.Context) (err error) {
+	e.poller, err = transport.NewPoller()
+	if err != nil {
+		e.shutDown()
+		return err
+	}
+	defer e.poller.Close()
+	var advanceAt time.Duration
+	for isPaused := false; ctx.Err() == nil; {
+		eventCount := e.applyPostedEvents()
+		e.setTime(time.Since(e.startTime))
+		hasWork := eventCount > 0 || e.now >= advanceAt
+		if hasWork {
+			advanceAt = e.advanceState()
+		}
+		if !isPaused {
+			isPaused = e.setTimer(advanceAt, hasWork)
+		}
+		frameArrived := e.frameArrived
+		if isPaused {
+			frameArrived = nil
+		}
+		select {
+		case <-ctx.Done():
+		case <-e.wake:
+		case <-frameArrived:
+		case <-e.poller.Polled:
+			isPaused = false
 		}
 	}
 	e.shutDown()
 	return nil
 }
 
-// waitUntil waits until deadline, and reports whether a signal or the end of ctx interrupted it.
-func (e *Exchange) waitUntil(
-	ctx context.Context, timer *time.Timer, deadline time.Duration, frameArrived <-chan struct{},
-) (isInterrupted bool) {
-	delay := deadline - time.Since(e.startTime)
-	if delay <= 0 {
-		return false
+// setTimer sets the timer to advanceAt, or pauses input and timers for as long as the wakeLimiter requires.
+func (e *Exchange) setTimer(advanceAt time.Duration, hasWorked bool) (isPaused bool) {
+	var allowedAt time.Duration
+	if hasWorked {
+		allowedAt = e.wakeLimiter.recordWake(e.now, e.bytesUploaded.Load()+e.bytesFromSessions.Load())
 	}
-	timer.Reset(delay)
-	select {
-	case <-timer.C:
-		return false
-	case <-ctx.Done():
-	case <-e.wake:
-	case <-frameArrived:
+	now := time.Since(e.startTime)
+	if allowedAt > now {
+		e.poller.SetTimer(allowedAt-now, true)
+		return true
 	}
-	return true
+	e.poller.SetTimer(advanceAt-now, false)
+	return false
 }
 
-// runIteration applies the posted events, advances the scheduler and wakes the
-// writers. It returns the time at which it must run again without an event.
-func (e *Exchange) runIteration() time.Duration {
-	e.applyPostedEvents()
-	e.setTime(time.Since(e.startTime))
+// advanceState advances the scheduler and wakes the writers. It returns the time at which it must run again.
+func (e *Exchange) advanceState() time.Duration {
 	advanceAt := min(e.scheduler.Advance(), e.advanceGossip(e.now), e.uploadFiles.releaseIdle(e.now), e.checkStalls(e.now))
 	e.publishStats()
 	for _, s := range e.sessionsWithOutput {
@@ -67,15 +83,16 @@ func (e *Exchange) runIteration() time.Duration {
 	return max(advanceAt, e.now+minTimerDelay)
 }
 
-// applyPostedEvents applies each event at the time of its posting, so
+// applyPostedEvents applies each frame at the time at which the kernel received it, so
 // that the scheduler does not mistake the wait for the loop for network delay.
-func (e *Exchange) applyPostedEvents() {
+func (e *Exchange) applyPostedEvents() (eventCount int) {
 	e.mutex.Lock()
 	events := e.events
 	e.events = e.spareEvents
 	e.mutex.Unlock()
+	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.occurredAt, b.occurredAt) })
 	for _, posted := range events {
-		e.setTime(posted.postedAt)
+		e.setTime(posted.occurredAt)
 		if s := posted.session; s == nil {
 			posted.apply()
 		} else if e.sessions[s.id] == s {
@@ -85,6 +102,7 @@ func (e *Exchange) applyPostedEvents() {
 	}
 	clear(events)
 	e.spareEvents = events[:0]
+	return len(events)
 }
 
 func (e *Exchange) setTime(now time.Duration) {
@@ -120,7 +138,9 @@ func (e *Exchange) queueEvent(posted event, signal chan<- struct{}) bool {
 	if e.ctx.Err() != nil {
 		return false
 	}
-	posted.postedAt = time.Since(e.startTime)
+	if posted.session == nil {
+		posted.occurredAt = time.Since(e.startTime)
+	}
 	e.events = append(e.events, posted)
 	notify.SendSignal(signal)
 	return true

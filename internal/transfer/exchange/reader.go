@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"time"
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/store"
@@ -19,32 +20,88 @@ const (
 	eventSize       = 32
 )
 
-// readSession passes the frames of s to the event loop until the connection fails.
+// sessionReader passes the frames of one session to the event loop, in order.
+type sessionReader struct {
+	*Exchange
+	session   *session
+	input     *frameReader
+	arrivedAt time.Duration
+	// lastPosted is closed when the last frame that was given to a worker is posted.
+	lastPosted chan struct{}
+}
+
+// readSession reads s until its connection fails.
 func (e *Exchange) readSession(s *session) error {
-	input := newFrameReader(s.conn, e.lookUpPieceHashesSize)
-	for pendingInput := 0; ; {
-		frame, err := input.readFrame()
+	r := sessionReader{Exchange: e, session: s, input: newFrameReader(s.conn, e.lookUpPieceHashesSize)}
+	r.lastPosted = make(chan struct{})
+	close(r.lastPosted)
+	// A corrupt piece must ban its sender before the end of the connection removes the session.
+	defer r.waitForWorkers()
+	for pendingInput := 0; ; pendingInput += eventSize {
+		frame, err := r.input.readFrame()
 		if err != nil {
 			return err
 		}
-		var apply func()
+		r.arrivedAt = max(r.arrivedAt, time.Since(e.startTime)-s.conn.MeasureInputAge())
 		if frame.isMessage {
 			pendingInput += len(frame.body)
-			apply, err = e.receiveMessage(s, frame.body)
-		} else {
-			apply, err = e.receivePiece(s, frame.piece, frame.body)
 		}
-		if err != nil {
+		if err := r.receiveFrame(frame); err != nil {
 			return err
 		}
-		e.queueEvent(event{session: s, apply: apply}, e.frameArrived)
-		pendingInput += eventSize
 		if pendingInput >= maxPendingInput {
 			pendingInput = 0
+			r.waitForWorkers()
 			e.runOnLoop(func() {})
 		}
 	}
 }
+
+func (r *sessionReader) receiveFrame(frame inboundFrame) (err error) {
+	var apply func()
+	switch {
+	case frame.isMessage:
+		apply, err = r.receiveMessage(r.session, frame.body)
+	case len(frame.body) == index.MaxPieceSize && frame.piece.index >= 0 && r.verifierSlots.TryAcquire(1):
+		body := r.input.takeBody()
+		r.postInOrder(func() (func(), error) {
+			defer r.verifierSlots.Release(1)
+			defer releaseBuffer(body)
+			return r.receivePiece(r.session, frame.piece, frame.body)
+		})
+		return nil
+	default:
+		apply, err = r.receivePiece(r.session, frame.piece, frame.body)
+	}
+	if err != nil {
+		return err
+	}
+	select {
+	case <-r.lastPosted:
+		r.queueEvent(event{r.arrivedAt, r.session, apply}, r.frameArrived)
+	default:
+		r.postInOrder(func() (func(), error) { return apply, nil })
+	}
+	return nil
+}
+
+// postInOrder calls receive on a worker, and posts its result after those of all earlier frames.
+func (r *sessionReader) postInOrder(receive func() (apply func(), err error)) {
+	previous, arrivedAt := r.lastPosted, r.arrivedAt
+	posted := make(chan struct{})
+	r.lastPosted = posted
+	r.workers.Go(func() {
+		defer close(posted)
+		apply, err := receive()
+		<-previous
+		if err == nil {
+			r.queueEvent(event{arrivedAt, r.session, apply}, r.frameArrived)
+		}
+		r.closeOnError(r.session, err)
+	})
+}
+
+func (r *sessionReader) waitForWorkers() { <-r.lastPosted }
 
 // receiveMessage decodes a message and returns the event that applies it.
 func (e *Exchange) receiveMessage(s *session, body []byte) (func(), error) {

@@ -104,6 +104,7 @@ func (e *Exchange) addSession(s *session) {
 	}
 	e.sessions[s.id] = s
 	e.startGossip(s)
+	e.poller.Add(s.conn)
 	e.workers.Go(func() { e.closeOnError(s, e.readSession(s)) })
 	e.workers.Go(func() { e.closeOnError(s, e.writeSession(s)) })
 }

@@ -17,6 +17,8 @@ import (
 const (
 	// writeBatchSize is the size from which buffered frames are written.
 	writeBatchSize = 64 << 10
+	// maxParallelPieces is the number of one session's pieces that are hashed at once. One core is too slow for 10 Gbit/s.
+	maxParallelPieces = 6
 
 	fileCacheSize        = 32
 	fileCacheIdleTimeout = 2 * time.Second
@@ -41,8 +43,42 @@ func (e *Exchange) writeSession(s *session) (err error) {
 		case <-s.outputQueued:
 		}
 		for frames := s.dequeueFrames(); len(frames) > 0 && err == nil; {
-			frames, err = e.writeBatch(s, frames)
+			if runLength := countLargePieces(frames); runLength > 1 {
+				err = e.writeLargePieces(s, frames[:runLength])
+				frames = frames[runLength:]
+			} else {
+				frames, err = e.writeBatch(s, frames)
+			}
 		}
+	}
+	return err
+}
+
+// countLargePieces returns the number of leading frames, up to maxParallelPieces, that are pieces of the largest size.
+func countLargePieces(frames []outboundFrame) (pieceCount int) {
+	for pieceCount < min(len(frames), maxParallelPieces) && frames[pieceCount].pieceSize == index.MaxPieceSize {
+		pieceCount++
+	}
+	return pieceCount
+}
+
+// writeLargePieces reads and verifies the pieces of frames in parallel, and sends them in order.
+func (e *Exchange) writeLargePieces(s *session, frames []outboundFrame) (err error) {
+	results := make([]chan *[]byte, len(frames))
+	for frameIndex, frame := range frames {
+		results[frameIndex] = make(chan *[]byte, 1)
+		e.workers.Go(func() {
+			buffer := batchPool.Get().(*[]byte)
+			*buffer = e.appendStoredPiece((*buffer)[:0], frame.piece)
+			results[frameIndex] <- buffer
+		})
+	}
+	for _, result := range results {
+		buffer := <-result
+		if err == nil {
+			err = s.conn.WriteBatch(*buffer)
+		}
+		batchPool.Put(buffer)
 	}
 	return err
 }
