@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-
-	"pkgswarm/internal/format/deltapath"
 )
 
 // Promise names a promise of docs/reference/guarantees.md.
@@ -118,7 +116,7 @@ func (a *analysis) checkContents() {
 			}
 		case KindList:
 			for _, file := range event.Files {
-				if a.versionsByContent[file.Content] == nil && !deltapath.IsDelta(file.Path) {
+				if a.versionsByContent[file.Content] == nil && !isDeltaPath(file.Path) {
 					a.reportViolation(PromiseIntegrity, event, "%s is listed with the unpublished content %v", file.Path, file.Content)
 				}
 			}

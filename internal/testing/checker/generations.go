@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-
-	"pkgswarm/internal/format/deltapath"
 )
 
 // view bounds the archive version that a peer showed during an event. Version 0 is no generation.
@@ -15,6 +13,8 @@ type view struct {
 }
 
 func isByHashPath(path string) bool { return strings.Contains(path, "/by-hash/") }
+
+func isDeltaPath(path string) bool { return strings.HasPrefix(path, metadataDirectory+"/deltas/") }
 
 // isMutablePath reports whether a peer must answer path from its current generation.
 func isMutablePath(path string) bool { return strings.HasPrefix(path, "dists/") && !isByHashPath(path) }
@@ -69,7 +69,7 @@ func (a *analysis) matchesListing(version int, files []ListedFile) bool {
 		switch content, exists := archive[file.Path]; {
 		case exists && content == file.Content && !matchedPaths[file.Path]:
 			matchedPaths[file.Path] = true
-		case deltapath.IsDelta(file.Path):
+		case isDeltaPath(file.Path):
 		case exists || !isByHashPath(file.Path) || !slices.Contains(a.versionsByContent[file.Content], version):
 			return false
 		}
