@@ -52,11 +52,7 @@ func (s Service) selectGroup() netip.AddrPort {
 
 // AnswerQueries answers the queries from the link's subnet. It returns nil when ctx is canceled.
 func (s Service) AnswerQueries(ctx context.Context) error {
-	network := "udp6"
-	if s.Link.Subnet.Addr().Is4() {
-		network = "udp4"
-	}
-	socket, err := net.ListenMulticastUDP(network, &net.Interface{Index: s.Link.Index}, net.UDPAddrFromAddrPort(s.selectGroup()))
+	socket, err := listenGroup(s.selectGroup(), s.Link.Index)
 	if err != nil {
 		return err
 	}

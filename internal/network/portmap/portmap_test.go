@@ -83,7 +83,7 @@ func TestDescriptionIsLimitedToTheGatewayAndInSize(t *testing.T) {
 	defer server.Close()
 	fetchDescription := func(gateway, path string) error {
 		location := &url.URL{Scheme: "http", Host: server.Listener.Addr().String(), Path: path}
-		_, err := fetchConnectionService(t.Context(), newGatewayClient(netip.MustParseAddr(gateway)), location)
+		_, err := fetchConnectionServices(t.Context(), newGatewayClient(netip.MustParseAddr(gateway)), location)
 		return err
 	}
 	if err := fetchDescription("127.0.0.1", "/"); err != nil {
@@ -97,12 +97,14 @@ func TestDescriptionIsLimitedToTheGatewayAndInSize(t *testing.T) {
 	}
 }
 
-func FuzzParseConnectionService(f *testing.F) {
+func FuzzParseConnectionServices(f *testing.F) {
 	f.Add(validDescription)
 	f.Fuzz(func(t *testing.T, description string) {
-		service, err := parseConnectionService(strings.NewReader(description), &url.URL{Scheme: "http", Host: "192.168.1.1"})
-		if err == nil && !strings.HasPrefix(service.ServiceType, serviceTypePrefix+"WAN") {
-			t.Errorf("selected service %q", service.ServiceType)
+		services, _ := parseConnectionServices(strings.NewReader(description), &url.URL{Scheme: "http", Host: "192.168.1.1"})
+		for _, service := range services {
+			if !strings.HasPrefix(service.ServiceType, serviceTypePrefix+"WAN") {
+				t.Errorf("selected service %q", service.ServiceType)
+			}
 		}
 	})
 }

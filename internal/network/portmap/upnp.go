@@ -51,10 +51,39 @@ func (c Config) addUPnPMapping(ctx context.Context, externalPort uint16) (mappin
 		return mapping{}, err
 	}
 	httpClient := newGatewayClient(c.Gateway)
-	service, err := fetchConnectionService(ctx, httpClient, location)
+	services, err := fetchConnectionServices(ctx, httpClient, location)
 	if err != nil {
 		return mapping{}, fmt.Errorf("device description %s: %w", location, err)
 	}
+	for _, service := range selectConnectedServices(ctx, httpClient, services) {
+		var added mapping
+		if added, err = c.addServiceMapping(ctx, httpClient, service, externalPort); err == nil {
+			return added, nil
+		}
+	}
+	return mapping{}, err
+}
+
+// selectConnectedServices returns the first service that reports a connection, or all if none does.
+// A router lists a service for each kind of uplink, and an unused one may accept mappings too.
+func selectConnectedServices(ctx context.Context, client *http.Client, services []*goupnp.Service) []*goupnp.Service {
+	if len(services) == 1 {
+		return services
+	}
+	for _, service := range services {
+		var status struct{ NewConnectionStatus string }
+		soapClient := &soap.SOAPClient{EndpointURL: service.ControlURL.URL, HTTPClient: *client}
+		err := soapClient.PerformActionCtx(ctx, service.ServiceType, "GetStatusInfo", nil, &status)
+		if err == nil && status.NewConnectionStatus == "Connected" {
+			return []*goupnp.Service{service}
+		}
+	}
+	return services
+}
+
+func (c Config) addServiceMapping(
+	ctx context.Context, httpClient *http.Client, service *goupnp.Service, externalPort uint16,
+) (_ mapping, err error) {
 	client := &soap.SOAPClient{EndpointURL: service.ControlURL.URL, HTTPClient: *httpClient}
 	for range portAttemptCount {
 		err = client.PerformActionCtx(ctx, service.ServiceType, "AddPortMapping", &addArguments{
@@ -93,7 +122,7 @@ func (c Config) searchGateway(ctx context.Context) (*url.URL, error) {
 	return nil, errors.Join(err, fmt.Errorf("gateway %s does not answer the search", c.Gateway))
 }
 
-func fetchConnectionService(ctx context.Context, client *http.Client, location *url.URL) (*goupnp.Service, error) {
+func fetchConnectionServices(ctx context.Context, client *http.Client, location *url.URL) ([]*goupnp.Service, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, location.String(), nil)
 	if err != nil {
 		return nil, err
@@ -103,10 +132,10 @@ func fetchConnectionService(ctx context.Context, client *http.Client, location *
 		return nil, err
 	}
 	defer response.Body.Close()
-	return parseConnectionService(response.Body, location)
+	return parseConnectionServices(response.Body, location)
 }
 
-func parseConnectionService(description io.Reader, location *url.URL) (*goupnp.Service, error) {
+func parseConnectionServices(description io.Reader, location *url.URL) ([]*goupnp.Service, error) {
 	var root goupnp.RootDevice
 	if err := xml.NewDecoder(description).Decode(&root); err != nil {
 		return nil, err
@@ -121,7 +150,7 @@ func parseConnectionService(description io.Reader, location *url.URL) (*goupnp.S
 	if len(services) == 0 {
 		return nil, errors.New("no WAN connection service")
 	}
-	return services[0], nil
+	return services, nil
 }
 
 // newGatewayClient returns a client that connects only to gateway, whatever URL
