@@ -1,0 +1,84 @@
+package aptmethod
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pkgswarm/internal/testing/testcheck"
+)
+
+func TestRequestSurvivesEncoding(t *testing.T) {
+	expected := Request{Path: "pool/a b+%3a?#\r\n.deb", SHA256: "00", RequiresTLS: true, MaxRate: 1, SourceTimeout: 1e9}
+	target, err := url.ParseRequestURI(expected.formatTarget())
+	testcheck.RequireNoError(t, err)
+	if actual := ParseRequest(target); actual != expected {
+		t.Errorf("expected %+v, actual %+v", expected, actual)
+	}
+}
+
+// deadlineConn calls onDeadline instead of setting a read deadline.
+type deadlineConn struct {
+	net.Conn
+	onDeadline func()
+}
+
+func (c deadlineConn) SetReadDeadline(time.Time) error {
+	c.onDeadline()
+	return nil
+}
+
+func TestOnlyAPassedHealthCheckExtendsTheWaitForASlowPeer(t *testing.T) {
+	const firstPassedCheck = 3
+	var checkCount atomic.Int64
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if checkCount.Add(1) < firstPassedCheck {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	defer gateway.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	client := gatewayClient{address: gateway.Listener.Addr().String(), timeout: time.Millisecond}
+	client.runHealthChecks(ctx, idleTimeoutConn{Conn: deadlineConn{onDeadline: cancel}})
+	if actual := checkCount.Load(); actual != firstPassedCheck {
+		t.Errorf("checks before the first extension: expected %d, actual %d", firstPassedCheck, actual)
+	}
+}
+
+func TestInvalidResponseIsNeitherKeptNorReportedAsDone(t *testing.T) {
+	for name, test := range map[string]struct {
+		expectedHash string
+		header       http.Header
+		body         string
+	}{
+		"wrong hash":             {"00", nil, "a"},
+		"oversized release file": {"", nil, "ab"},
+		// apt verifies only an index a second time.
+		"uncompressed source archive": {"00", http.Header{UncompressedHeader: {"true"}}, "a"},
+	} {
+		var toApt strings.Builder
+		directory := t.TempDir()
+		acquire := newMessage(statusAcquire, "http://mirror.example/a.tar.xz").withHeader("Maximum-Size", "1").
+			withHeader("Filename", filepath.Join(directory, "a.tar.xz"))
+		response := &http.Response{
+			StatusCode: http.StatusOK, Header: test.header,
+			ContentLength: int64(len(test.body)), Body: io.NopCloser(strings.NewReader(test.body)),
+		}
+		d := &download{Request: Request{SHA256: test.expectedHash}, acquire: acquire}
+		err := newMethod("http", nil, &toApt, io.Discard).handleResponse(d, response)
+		entries, _ := os.ReadDir(directory)
+		if err == nil || len(entries) > 0 || strings.Contains(toApt.String(), statusDone) {
+			t.Errorf("%s: expected only an error, actual error %v, files %v, messages %q", name, err, entries, &toApt)
+		}
+	}
+}
