@@ -86,6 +86,7 @@ func TestMeasureAptUpdateSize(t *testing.T) {
 
 func TestMeasureAptAddedTime(t *testing.T) {
 	m := startAptMeasurement(t, workload.NewArchiveConfig(1, 200, 20e6))
+	time.Sleep(time.Second) // If-Modified-Since has a resolution of 1 s.
 	m.requireNoError(m.publisher.WriteGeneration(m.archive.AddGeneration(1)))
 	m.publishDirectory()
 	files := m.archive.ListChangedFiles(m.archive.ListPackageIndexes(), 1, 2)

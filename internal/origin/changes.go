@@ -46,7 +46,7 @@ func computeChanges(
 	addNextFile := func(live index.Entry) {
 		entry := createEntry(files[0], live, patches[files[0].Path])
 		// checkDateOrder reads a Release file's Date from its ModTime.
-		if release, isRelease := source.Releases[entry.Path]; isRelease {
+		if release, isRelease := source.Releases[entry.Path]; isRelease && !keepsFileModTime(entry, source) {
 			entry.ModTime = time.Unix(max(1, release.Date.Unix()), 0)
 		}
 		if !entry.Equal(live) {
@@ -89,6 +89,21 @@ func computeChanges(
 	}
 	return changes, changes.applyHistory(view, source)
 }
+
+// keepsFileModTime reports whether entry is an InRelease file with a plausible ModTime, whose Date the Release
+// file beside it records. apt sends that ModTime to its mirror, which answers 304 only if it is the file's.
+func keepsFileModTime(entry index.Entry, source *archive.Archive) bool {
+	const maxSigningDelay = 24 * time.Hour
+	release, hasRelease := source.Releases[formatReleasePath(entry.Path)]
+	if !hasRelease || entry.Path == formatReleasePath(entry.Path) {
+		return false
+	}
+	signingDelay := entry.ModTime.Sub(release.Date)
+	return signingDelay >= 0 && signingDelay < maxSigningDelay
+}
+
+// formatReleasePath returns the path of the Release file in the directory of filePath.
+func formatReleasePath(filePath string) string { return path.Join(path.Dir(filePath), "Release") }
 
 // createEntry describes file, whose path has the entry live or, if it is new, the zero entry.
 func createEntry(file archive.File, live index.Entry, patches []index.Patch) index.Entry {

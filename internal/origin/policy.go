@@ -79,5 +79,9 @@ func (p *publication) checkDateOrder() error {
 // the index, because a restored or second origin lacks the published content.
 func (o *origin) readPublishedDate(releasePath string) time.Time {
 	record, _, _ := o.catalog.Lookup(releasePath)
+	sibling, hasSibling, _ := o.catalog.Lookup(formatReleasePath(releasePath))
+	if hasSibling && sibling.Retired == record.Retired {
+		return sibling.ModTime
+	}
 	return record.ModTime
 }
