@@ -1,6 +1,6 @@
 // Package faults runs seeded schedules of faults against real pkgswarm processes in
 // network namespaces, under continuous publishes and upgrades, and passes what the
-// clients observed to package checker. docs/reference/guarantees.md describes the method.
+// clients observed to package checker. docs/internals/fault-testing.md describes the method.
 package faults
 
 import (
