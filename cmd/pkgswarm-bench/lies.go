@@ -50,7 +50,7 @@ func newLiesCommand() *cobra.Command {
 	flags.StringVar(&campaign.LiarBinary, "liar-binary", "", "`FILE` of the lying peers (default: build one)")
 	flags.Uint64Var(&campaign.Seed, "seed", 1, "`SEED` of the workload")
 	flags.IntVar(&campaign.PeerCount, "peers", 25, "`COUNT` of peers, liars included")
-	flags.IntVar(&campaign.ParallelCount, "parallel", max(1, runtime.NumCPU()/2), "`COUNT` of storms that run at once")
+	flags.IntVar(&campaign.ParallelCount, "parallel", max(1, runtime.NumCPU()/3), "`COUNT` of storms that run at once")
 	flags.StringVar(&campaign.Directory, "directory", os.TempDir(), "`DIR` for state, which keeps failed storms' logs")
 	flags.StringArrayVar(&campaign.DaemonFlags, "daemon-flag", nil, "`FLAG` for every daemon; repeatable")
 	return command

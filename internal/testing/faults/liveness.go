@@ -174,19 +174,19 @@ func (r *run) isHiddenProbe(request *http.Request) bool {
 	return r.mirrorsLackProbes.Load() && strings.HasPrefix(request.URL.Path, "/"+probeDirectory+"/")
 }
 
-// selectReceiver returns the next ordinary peer with which m can have a direct session.
+// selectReceiver returns the next ordinary peer that can open a session with m.
 func (m *machine) selectReceiver() *machine {
 	machines := m.run.machines
 	candidates := slices.Concat(machines[slices.Index(machines, m)+1:], machines[1:])
-	return candidates[slices.IndexFunc(candidates, func(other *machine) bool {
-		return other != m && (m.acceptsConnectionFrom(other) || other.acceptsConnectionFrom(m))
-	})]
+	return candidates[max(0, slices.IndexFunc(candidates, func(other *machine) bool {
+		canDial := !m.dropsInbound && (!m.isInSite() || other.isInSite())
+		// No connect-back is requested from a peer on the same LAN.
+		canRequestConnectBack := !other.dropsInbound && !other.isInSite()
+		return other != m && (canDial || canRequestConnectBack)
+	}))]
 }
 
-func (m *machine) acceptsConnectionFrom(other *machine) bool {
-	isInSite := func(m *machine) bool { return slices.Contains(m.run.siteHosts, m.node().Host) }
-	return !m.dropsInbound && (!isInSite(m) || isInSite(other))
-}
+func (m *machine) isInSite() bool { return slices.Contains(m.run.siteHosts, m.node().Host) }
 
 // probeUpload sets m.uploadRate to the highest rate of its interface in any uploadRateWindow while a receiver
 // downloads its probe file. It returns as soon as that reaches a nonzero m.expectedUploadRate.
