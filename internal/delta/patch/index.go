@@ -16,8 +16,8 @@ const (
 	maxSampleCount = 1<<26 - 1
 	searchDepth    = 6
 	// A new alignment must match minGain more bytes than the current one, up to lookaheadSize after the exact match.
-	minGain       = 10
-	lookaheadSize = 48
+	minGain       = 14
+	lookaheadSize = 64
 )
 
 // Copy states that Length bytes of the target at Position resemble those of the base at Source.

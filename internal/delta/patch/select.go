@@ -11,11 +11,11 @@ import (
 
 // Estimated sizes, in the unit of [xz.Token.Cost].
 const (
-	copyStartCost = 42 * xz.CostPerBit
+	copyStartCost = 48 * xz.CostPerBit
 	gapStartCost  = 8 * xz.CostPerBit
 	// An edit is predictable if it changes a word by the same amount as a recent one.
 	predictableEditCost = 4 * xz.CostPerBit
-	editCost            = 11 * xz.CostPerBit
+	editCost            = 13 * xz.CostPerBit
 	editedByteCost      = 6 * xz.CostPerBit
 	matchHintCost       = 2 * xz.CostPerBit
 	// distanceBitCost applies to a repeat whose distance has not occurred within the gap.
@@ -27,10 +27,11 @@ const (
 	recentChangeBits = 12
 )
 
-// The states of the search. Alignment i has state i%gapState, while it is the current one or next to it.
+// The states of the search. Alignment i has state i%gapState, while it is the current one or near it.
 const (
-	gapState   = 3
-	stateCount = 4
+	behindCount, aheadCount = 2, 2
+	gapState                = behindCount + 1 + aheadCount
+	stateCount              = gapState + 1
 )
 
 // SelectCopies decides for each of target's tokens whether the patch spells it out or copies its bytes along one of the
@@ -41,18 +42,18 @@ func SelectCopies(base, target []byte, tokens []xz.Token, alignments []Copy) (co
 		return nil, 0
 	}
 	// Bit s of a step tells that state s was entered from the best state, which the upper bits hold.
-	steps := make([]uint8, len(tokens))
-	costs := [stateCount]int64{infiniteCost, infiniteCost, infiniteCost, 0}
-	estimator := costEstimator{base: base, target: target, recentChanges: make([]uint32, 1<<recentChangeBits)}
+	steps := make([]uint16, len(tokens))
+	costs := append(slices.Repeat([]int64{infiniteCost}, gapState), 0)
+	estimator := costEstimator{base: base, target: target}
 	var totalCost int64
 	position, current, bestState := 0, 0, gapState
 	for tokenIndex, token := range tokens {
 		bestCost := costs[bestState]
 		for current+1 < len(alignments) && int(alignments[current+1].Position) <= position {
 			current++
-			costs[(current+1)%gapState] = infiniteCost
+			costs[(current+aheadCount)%gapState] = infiniteCost
 		}
-		step := uint8(bestState << stateCount)
+		step := uint16(bestState << stateCount)
 		advance := func(state, startCost int, tokenCost int64) {
 			if cost := bestCost + int64(startCost); cost < costs[state] {
 				costs[state] = cost
@@ -63,12 +64,12 @@ func SelectCopies(base, target []byte, tokens []xz.Token, alignments []Copy) (co
 		totalCost += int64(token.Cost)
 		advance(gapState, gapStartCost, int64(token.Cost))
 		costs[gapState] += estimator.estimateRepeatCost(token, step&(1<<gapState) != 0)
-		for index := max(current-1, 0); index < min(current+2, len(alignments)); index++ {
+		for index := max(current-behindCount, 0); index < min(current+1+aheadCount, len(alignments)); index++ {
 			state := index % gapState
 			advance(state, copyStartCost, estimator.estimateCopyCost(position, token, alignments[index], state))
 		}
 		steps[tokenIndex] = step
-		bestState = slices.Index(costs[:], slices.Min(costs[:]))
+		bestState = slices.Index(costs, slices.Min(costs))
 		position += int(token.Length)
 	}
 	savedSize = int((totalCost - costs[bestState]) / (8 * xz.CostPerBit))
@@ -80,7 +81,7 @@ type costEstimator struct {
 	base, target []byte
 	gapHistory   xz.History
 	// recentChanges is a hash set of the amounts by which edits change words, absolute and relative to the alignment.
-	recentChanges []uint32
+	recentChanges [1 << recentChangeBits]struct{ change, position uint32 }
 	// editEnds holds the end of the last edited word in each state.
 	editEnds [gapState]int
 }
@@ -97,12 +98,13 @@ func (e *costEstimator) estimateRepeatCost(token xz.Token, startsGap bool) int64
 	return int64(entropy.ToBit(token.Kind != xz.KindMatch) * distanceBitCost * entropy.CountBits(int(token.Distance)))
 }
 
-// recordChange adds change to the recent ones, and reports whether it was among them.
-func (e *costEstimator) recordChange(change uint32) bool {
+// recordChange adds change to the recent ones, and reports whether it has occurred at another position.
+func (e *costEstimator) recordChange(change uint32, position int) bool {
 	entry := &e.recentChanges[change*0x9e3779b1>>(32-recentChangeBits)]
-	isRecent := *entry == change
-	*entry = change
-	return isRecent
+	if entry.change != change {
+		entry.change, entry.position = change, uint32(position)
+	}
+	return entry.position != uint32(position)
 }
 
 func (e *costEstimator) estimateCopyCost(position int, token xz.Token, alignment Copy, state int) int64 {
@@ -121,7 +123,8 @@ func (e *costEstimator) estimateCopyCost(position int, token xz.Token, alignment
 		var padded [wordSize]byte
 		copy(padded[:], e.base[position+shift:])
 		oldWord, newWord := binary.LittleEndian.Uint32(padded[:]), binary.LittleEndian.Uint32(e.target[position:])
-		isAbsolute, isRelative := e.recordChange(newWord-oldWord), e.recordChange(^(newWord - oldWord - uint32(shift)))
+		isAbsolute := e.recordChange(newWord-oldWord, position)
+		isRelative := e.recordChange(^(newWord - oldWord - uint32(shift)), position)
 		if isAbsolute || isRelative {
 			cost += predictableEditCost
 		} else {
@@ -136,7 +139,7 @@ func (e *costEstimator) estimateCopyCost(position int, token xz.Token, alignment
 }
 
 // traceCopies follows steps backward from state at the end of the target.
-func traceCopies(tokens []xz.Token, alignments []Copy, steps []uint8, state, targetSize int) []Copy {
+func traceCopies(tokens []xz.Token, alignments []Copy, steps []uint16, state, targetSize int) []Copy {
 	var copies []Copy
 	position, end, current := targetSize, targetSize, len(alignments)-1
 	for tokenIndex, step := range slices.Backward(steps) {
@@ -148,7 +151,7 @@ func traceCopies(tokens []xz.Token, alignments []Copy, steps []uint8, state, tar
 			current--
 		}
 		if state != gapState && len(copies) < maxCopyCount {
-			alignment := alignments[current+1-(current+1+gapState-state)%gapState]
+			alignment := alignments[current+aheadCount-(current+aheadCount+gapState-state)%gapState]
 			copies = append(copies, Copy{int32(position), int32(position + alignment.shift()), int32(end - position)})
 		}
 		state, end = int(step>>stateCount), position
