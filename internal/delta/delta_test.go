@@ -320,3 +320,15 @@ func TestArbitraryPairsAreRebuiltExactly(t *testing.T) {
 		requireExactRebuild(t, openDelta(t, generateDelta(t, oldDeb, newDeb)), openPackageBase(t, oldDeb), newDeb)
 	})
 }
+
+func TestDataMemberDoesNotNeedControlFiles(t *testing.T) {
+	t.Parallel()
+	old := deltatest.NewPackage("library", 1, 4000)
+	root, base := installPackage(t, old)
+	checksumsPath := filepath.Join(root, dpkgInfoDirectory, "library.md5sums")
+	checksums, err := os.ReadFile(checksumsPath)
+	requireNoError(t, errors.Join(err, os.Remove(checksumsPath)))
+	upgraded := old.Upgrade("2.0", 2)
+	upgraded.Files = append(upgraded.Files, deltatest.File{Path: "usr/lib/checksums", Content: checksums})
+	requireNoError(t, openDelta(t, generateDelta(t, old.Build(), upgraded.Build())).CheckPart(1, base))
+}

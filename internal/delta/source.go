@@ -127,22 +127,33 @@ func listInstalledFiles(plain []byte, dataOffset int64) []baseFile {
 }
 
 // findCopies returns the copies from the image for target, a block of the control member or of the data member.
+// Each member copies only from its own older version.
 func (s *source) findCopies(target plainTarget, isControl bool) []patch.Copy {
 	alignments := s.index.FindAlignments(target.plain)
-	selectWithin := func(imageSize int) ([]patch.Copy, int) {
-		alignments = slices.DeleteFunc(alignments, func(next patch.Copy) bool { return int(next.Source) >= imageSize })
-		return patch.SelectCopies(s.image[:imageSize], target.plain, target.tokens, alignments)
+	selectWithin := func(start, end int) ([]patch.Copy, int) {
+		var within []patch.Copy
+		for _, alignment := range alignments {
+			if int(alignment.Source+alignment.Length) > start && int(alignment.Source) < end {
+				alignment.Source -= int32(start)
+				within = append(within, alignment)
+			}
+		}
+		copies, savedSize := patch.SelectCopies(s.image[start:end], target.plain, target.tokens, within)
+		for index := range copies {
+			copies[index].Source += int32(start)
+		}
+		return copies, savedSize
 	}
 	if isControl {
-		copies, _ := selectWithin(s.controlSize)
+		copies, _ := selectWithin(0, s.controlSize)
 		return copies
 	}
-	copies, savedSize := selectWithin(len(s.image))
+	copies, savedSize := selectWithin(s.controlSize, len(s.image))
 	isOptional := func(next patch.Copy) bool { return int(next.Source+next.Length) > s.requiredSize }
 	if !slices.ContainsFunc(copies, isOptional) {
 		return copies
 	}
-	requiredCopies, requiredSavedSize := selectWithin(s.requiredSize)
+	requiredCopies, requiredSavedSize := selectWithin(s.controlSize, s.requiredSize)
 	if savedSize-requiredSavedSize > max(requiredSavedSize/optionalGainDivisor, minOptionalGain) {
 		return copies
 	}

@@ -17,7 +17,7 @@ const (
 	searchDepth    = 6
 	// A new alignment must match minGain more bytes than the current one, up to lookaheadSize after the exact match.
 	minGain       = 14
-	lookaheadSize = 64
+	lookaheadSize = 48
 )
 
 // Copy states that Length bytes of the target at Position resemble those of the base at Source.

@@ -11,11 +11,11 @@ import (
 
 // Estimated sizes, in the unit of [xz.Token.Cost].
 const (
-	copyStartCost = 48 * xz.CostPerBit
+	copyStartCost = 45 * xz.CostPerBit
 	gapStartCost  = 8 * xz.CostPerBit
 	// An edit is predictable if it changes a word by the same amount as a recent one.
 	predictableEditCost = 4 * xz.CostPerBit
-	editCost            = 13 * xz.CostPerBit
+	editCost            = 11 * xz.CostPerBit
 	editedByteCost      = 6 * xz.CostPerBit
 	matchHintCost       = 2 * xz.CostPerBit
 	// distanceBitCost applies to a repeat whose distance has not occurred within the gap.
@@ -29,7 +29,7 @@ const (
 
 // The states of the search. Alignment i has state i%gapState, while it is the current one or near it.
 const (
-	behindCount, aheadCount = 2, 2
+	behindCount, aheadCount = 3, 3
 	gapState                = behindCount + 1 + aheadCount
 	stateCount              = gapState + 1
 )
