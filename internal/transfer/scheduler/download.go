@@ -281,7 +281,8 @@ func (s *Scheduler) reportProgress(n *neighbor, d *download) {
 		progress.SubscriberCount = uint32(d.peakSubscriberCount)
 	}
 	if n.kind == OriginNeighbor {
-		progress.Resend, d.servers.reportedSubscriberCount = d.servers.asksForResend, d.peakSubscriberCount
+		progress.Resend, progress.MirrorMiss = d.servers.asksForResend, s.now < d.servers.mirrorRetryAt
+		d.servers.reportedSubscriberCount = d.peakSubscriberCount
 	}
 	if excluded := d.listExcludedPieces(n); excluded.Any() {
 		progress.Excluded = encodePieceSet(excluded, uint(findFirstClear(excluded)))

@@ -19,6 +19,8 @@ const (
 	// originAgeWeight applies to the upgrade priority above minOriginPriority. Early in a storm only popularity counts.
 	minOriginPriority = clientBonus + time.Minute
 	originAgeWeight   = 0.4
+	// mirrorMissBonus ranks a blob that only the origin has above one that mirrors can also send.
+	mirrorMissBonus = 100
 	// resendPenalty exceeds every other difference in priority.
 	resendPenalty = 1000
 	// fullCreditNeighborCount is the number of sessions up to which the origin offers whole credits.
@@ -91,6 +93,9 @@ func (s *Scheduler) computeOriginPriority(sub *subscription) float64 {
 	b := sub.blob
 	priority := originPopularityWeight*math.Log2(float64(max(b.peakSubscriberCount, 1))) -
 		math.Log2(float64(b.pieceCount+4))
+	if b.isMirrorMiss {
+		priority += mirrorMissBonus
+	}
 	if isResending(sub) {
 		priority -= resendPenalty
 	}

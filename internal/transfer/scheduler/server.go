@@ -242,6 +242,9 @@ func (s *Scheduler) handleMirrorMiss(d *download) {
 		s.requestSources(d, 0, false)
 	}
 	s.grantOriginAccess(d)
+	if n := s.origin.neighbor; n != nil && d.servers.hasOriginAccess {
+		s.reportProgress(n, d)
+	}
 }
 
 // handleOriginMiss schedules another round of servers, or ends a download that nobody serves.

@@ -27,6 +27,7 @@ const (
 	slackShare = 0.12
 	// downlinkProbeTime is the first period of mirror requests in a wait. It measures the peak rate.
 	downlinkProbeTime = time.Second
+	spareLateLevel    = supplementLevel
 	headStart         = 600 * time.Millisecond
 	headStartHolders  = 16
 )
@@ -42,6 +43,8 @@ type spareState struct {
 	expiresAt    time.Duration
 	// retryAt follows a failed request, and probeEndsAt the first request.
 	retryAt, probeEndsAt time.Duration
+	// Until pausedUntil, the mirrors alone would be slower than the swarm, and only late downloads use them.
+	pausedUntil time.Duration
 	// isCatchingUp is set from when the slack is used up until baseSlack is regained.
 	isCatchingUp bool
 	reportPeriod
@@ -75,7 +78,7 @@ func (s *Scheduler) buildWaitReport() *discovery.WaitReport {
 		report.Vote = discovery.MirrorsCongested
 		if spare.mirrorBytes < spare.neighborBytes {
 			// The mirrors alone would be slower than the neighbors alone.
-			spare.retryAt = s.now + congestionBackoff*(s.now-spare.startedAt)
+			spare.pausedUntil = s.now + congestionBackoff*(s.now-spare.startedAt)
 		}
 	}
 	report.NeededBytes = max(3*spare.requestedBytes, runSize) - max(spare.grantedBytes, 0)
@@ -86,7 +89,8 @@ func (s *Scheduler) buildWaitReport() *discovery.WaitReport {
 func (s *Scheduler) applySpareGrant(grant discovery.SpareGrant) {
 	if grant.IsRefused || !s.spare.isWaiting {
 		s.spare.grantedBytes = 0
-		s.spare.retryAt = s.now + maxFallbackDelay + congestionBackoff*(s.now-s.spare.startedAt)
+		s.spare.retryAt = s.now + maxRequestInterval
+		s.spare.pausedUntil = s.now + maxFallbackDelay + congestionBackoff*(s.now-s.spare.startedAt)
 		s.spare.expiresAt = s.now
 		return
 	}
@@ -117,6 +121,8 @@ func (s *Scheduler) mayUseSpareCapacity(d *download) bool {
 		return false
 	case s.now < max(spare.retryAt, d.servers.mirrorRetryAt, d.servers.spareRetryAt) || d.isRetired:
 		return false
+	case s.now < spare.pausedUntil:
+		return d.level >= spareLateLevel
 	case holderCount >= headStartHolders && !d.isIndex && s.now-spare.startedAt < headStart:
 		return false
 	}
@@ -144,8 +150,10 @@ func (s *Scheduler) handleSpareFailure(d *download, result ServerResult) {
 		interval = mirrorRetryInterval
 	}
 	d.servers.spareRetryAt = s.now + s.drawDuration(interval/2, interval)
-	if !d.isIndex {
+	if result != ServerNotFound {
 		s.spare.retryAt = d.servers.spareRetryAt
+	} else if !d.isIndex {
+		s.spare.pausedUntil = max(s.spare.pausedUntil, d.servers.spareRetryAt)
 	}
 }
 

@@ -35,7 +35,9 @@ type blobState struct {
 	// scarce holds the pieces from servers that too few subscribers have.
 	scarce      bitset.BitSet
 	scarceCount int
-	origin      originBlobState
+	// isMirrorMiss is set at the origin once a subscriber has not found the blob at the mirrors.
+	isMirrorMiss bool
+	origin       originBlobState
 }
 
 func (b *blobState) describe(blob index.Blob) {
@@ -236,6 +238,7 @@ func (s *Scheduler) applyProgress(sub *subscription, progress *sessionpb.Progres
 	if s.IsOrigin {
 		sub.blob.peakSubscriberCount = max(sub.blob.peakSubscriberCount, int(progress.SubscriberCount)+1)
 		sub.asksForResend = progress.Resend
+		sub.blob.isMirrorMiss = sub.blob.isMirrorMiss || progress.MirrorMiss
 		sub.markOfferable()
 	}
 }

@@ -96,7 +96,7 @@ type Message struct {
 	RelayKeys []uint64 `protobuf:"varint,7,rep,packed,name=relay_keys,json=relayKeys,proto3" json:"relay_keys,omitempty"`
 	// The sender's measured uplink in KiB per second, or zero if unchanged.
 	UploadRate uint32 `protobuf:"varint,8,opt,name=upload_rate,json=uploadRate,proto3" json:"upload_rate,omitempty"`
-	// The sender's predicted total wait for all its downloads, in units of 100 ms, or zero if unchanged.
+	// The priority that the sender claims for all its downloads, in units of 100 ms, or zero if unchanged.
 	Urgency uint32 `protobuf:"varint,9,opt,name=urgency,proto3" json:"urgency,omitempty"`
 	// The version of the sender's signed state.
 	StateVersion []byte `protobuf:"bytes,10,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
@@ -418,6 +418,8 @@ type Progress struct {
 	Scarcity uint32 `protobuf:"varint,7,opt,name=scarcity,proto3" json:"scarcity,omitempty"`
 	// NATs separate the sender, or a subscriber for which it relays, from most sources of the blob.
 	Isolated bool `protobuf:"varint,8,opt,name=isolated,proto3" json:"isolated,omitempty"`
+	// For the origin: no mirror delivered the blob to the sender.
+	MirrorMiss bool `protobuf:"varint,9,opt,name=mirror_miss,json=mirrorMiss,proto3" json:"mirror_miss,omitempty"`
 	// For a neighbor on the LAN.
 	LocalRole     LocalRole `protobuf:"varint,14,opt,name=local_role,json=localRole,proto3,enum=pkgswarm.session.LocalRole" json:"local_role,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -499,6 +501,13 @@ func (x *Progress) GetScarcity() uint32 {
 func (x *Progress) GetIsolated() bool {
 	if x != nil {
 		return x.Isolated
+	}
+	return false
+}
+
+func (x *Progress) GetMirrorMiss() bool {
+	if x != nil {
+		return x.MirrorMiss
 	}
 	return false
 }
@@ -836,7 +845,7 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\bPieceSet\x12\x1f\n" +
 	"\vbyte_offset\x18\x01 \x01(\rR\n" +
 	"byteOffset\x12\x16\n" +
-	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xa7\x02\n" +
+	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xc8\x02\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x126\n" +
 	"\bexcluded\x18\x02 \x01(\v2\x1a.pkgswarm.session.PieceSetR\bexcluded\x12)\n" +
@@ -844,7 +853,9 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\x06resend\x18\x05 \x01(\bR\x06resend\x12\x14\n" +
 	"\x05relay\x18\x06 \x01(\bR\x05relay\x12\x1a\n" +
 	"\bscarcity\x18\a \x01(\rR\bscarcity\x12\x1a\n" +
-	"\bisolated\x18\b \x01(\bR\bisolated\x12:\n" +
+	"\bisolated\x18\b \x01(\bR\bisolated\x12\x1f\n" +
+	"\vmirror_miss\x18\t \x01(\bR\n" +
+	"mirrorMiss\x12:\n" +
 	"\n" +
 	"local_role\x18\x0e \x01(\x0e2\x1b.pkgswarm.session.LocalRoleR\tlocalRoleJ\x04\b\x03\x10\x04\"r\n" +
 	"\x05Offer\x12\x16\n" +
