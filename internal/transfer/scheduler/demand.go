@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -37,6 +38,7 @@ func (s *Scheduler) isOutranked(d *download) bool {
 
 // listByDemand returns the downloads in the order in which they get server requests: indexes,
 // then each client's first download, each client's second and so on, and then background downloads.
+// A client's first download is the one that it reads. Its late ones follow, by priority.
 // The list may contain downloads that have ended.
 func (s *Scheduler) listByDemand() []*download {
 	if s.demandOrder != nil {
@@ -44,6 +46,20 @@ func (s *Scheduler) listByDemand() []*download {
 	}
 	order := slices.Clone(s.downloads.values)
 	slices.SortStableFunc(order, func(a, b *download) int { return cmp.Compare(a.demand.Position, b.demand.Position) })
+	hasFirstDownload := map[uint64]bool{}
+	for _, d := range order {
+		switch {
+		case !hasFirstDownload[d.demand.Client]:
+			d.demandRank = math.MinInt32
+		case d.level >= supplementLevel:
+			d.demandRank = -int(s.computeDownloadPriority(d) / time.Second)
+		default:
+			d.demandRank = 0
+		}
+		hasFirstDownload[d.demand.Client] = true
+	}
+	compareRanks := func(a, b *download) int { return cmp.Compare(a.demandRank, b.demandRank) }
+	slices.SortStableFunc(order, compareRanks)
 	downloadCounts := map[uint64]int{0: MaxDownloads}
 	for _, d := range order {
 		downloadCounts[d.demand.Client]++
@@ -52,7 +68,7 @@ func (s *Scheduler) listByDemand() []*download {
 			d.demandRank = 0
 		}
 	}
-	slices.SortStableFunc(order, func(a, b *download) int { return a.demandRank - b.demandRank })
+	slices.SortStableFunc(order, compareRanks)
 	s.demandOrder = order
 	return order
 }

@@ -53,7 +53,7 @@ func (s *Scheduler) computeLevel(d *download) sourceLevel {
 		return supplementLevel
 	}
 	age := s.now - l.upgradeStartedAt
-	deadline := float64(stallThreshold + s.scale.upgradeTime)
+	deadline := float64(stallThreshold + s.scale.loadTime)
 	// A download that has not had its turn counts on its sources, but less so as the upgrade ages.
 	expectedRate := s.estimateSupplyRate(d) * math.Exp(-supplyDecay*float64(s.now-d.startedAt)/deadline)
 	end := age + pacer.ComputeTransferTime(d.countNetworkBytes(), max(d.rate.Read(s.now), expectedRate))
@@ -74,7 +74,7 @@ func (s *Scheduler) computeStallTime(remainingBytes int64) time.Duration {
 
 // isSupplyLimited reports whether the sources of d, rather than the load of the whole swarm, limit its rate.
 func (s *Scheduler) isSupplyLimited(d *download) bool {
-	return pacer.ComputeTransferTime(d.countNetworkBytes(), s.estimateSupplyRate(d)) > scaleDuration(stallThreshold+s.scale.upgradeTime, minSupplyShare)
+	return pacer.ComputeTransferTime(d.countNetworkBytes(), s.estimateSupplyRate(d)) > scaleDuration(stallThreshold+s.scale.loadTime, minSupplyShare)
 }
 
 const minSupplyShare = 0.1

@@ -104,7 +104,7 @@ const holderRelayUplinks = 2.5
 
 func (s *Scheduler) countDownloadingNeighbors() (neighborCount int) {
 	for _, n := range s.neighbors.values {
-		if len(n.subscriptions.values) > 0 {
+		if slices.ContainsFunc(n.subscriptions.values, func(sub *subscription) bool { return !sub.isRelay }) {
 			neighborCount++
 		}
 	}

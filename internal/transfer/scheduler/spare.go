@@ -16,9 +16,8 @@ const (
 	waitReportInterval = time.Second
 	// grantLifetime ends a grant that the tracker has not renewed.
 	grantLifetime = 3 * waitReportInterval
-	// Mirrors count as congested if they deliver less than minMirrorShare of what neighbors do.
-	minMirrorShare   = 0.5
-	spareUplinkShare = 0.5
+	// Mirrors count as congested if they deliver less than minMirrorShare of the median uplink.
+	minMirrorShare = 0.5
 	// After that result, the mirrors pause for congestionBackoff times the length of the wait so far.
 	congestionBackoff = 4
 	// A wait may exceed the time of its bytes at the downlink's peak rate by baseSlack plus slackShare of its length.
@@ -66,20 +65,18 @@ func (s *Scheduler) buildWaitReport() *discovery.WaitReport {
 		interval /= 4
 	}
 	report := &discovery.WaitReport{IsWaiting: s.now-s.downlink.awaitedAt < upgradeGap}
-	neighborBytes := max(float64(spare.neighborBytes), spareUplinkShare*s.scale.medianUplink)
 	switch {
 	case report.IsWaiting != spare.isWaiting:
 		*spare = spareState{isWaiting: report.IsWaiting, startedAt: s.now}
 	case spare.expiresAt == 0 || s.now-spare.reportedAt < interval || s.now < spare.retryAt:
 		return nil
-	case float64(spare.mirrorBytes) >= minMirrorShare*neighborBytes:
+	case float64(spare.mirrorBytes) >= minMirrorShare*s.scale.medianUplink*(s.now-spare.reportedAt).Seconds():
 		report.Vote = discovery.MirrorsFast
 	case !spare.wereMirrorsIdle:
 		report.Vote = discovery.MirrorsCongested
-		if spare.mirrorBytes < spare.neighborBytes {
-			// The mirrors alone would be slower than the neighbors alone.
-			spare.pausedUntil = s.now + congestionBackoff*(s.now-spare.startedAt)
-		}
+	}
+	if !spare.wereMirrorsIdle && float64(spare.mirrorBytes) < minMirrorShare*float64(spare.neighborBytes) {
+		spare.pausedUntil = s.now + congestionBackoff*(s.now-spare.startedAt)
 	}
 	report.NeededBytes = max(3*spare.requestedBytes, runSize) - max(spare.grantedBytes, 0)
 	spare.reportPeriod = reportPeriod{reportedAt: s.now}

@@ -10,8 +10,8 @@ import (
 const (
 	// defaultUploadRate, in bytes per second, counts as one more report of an uplink.
 	defaultUploadRate = 250_000
-	// maxReportRatio limits a report's part in a mean to this multiple of the median, because reports may be false.
-	maxReportRatio = 10
+	// maxReportRatio limits a report's part in a mean to this multiple of the upper quartile. Reports may be false.
+	maxReportRatio = 5
 	// upgradeSizeLifetime is the time for which a neighbor's upgrade counts as a part of the same storm.
 	upgradeSizeLifetime = 2 * time.Minute
 )
@@ -22,6 +22,8 @@ type swarmScale struct {
 	medianUplink, meanUplink float64
 	// upgradeTime is the time of the mean upgrade at meanUplink. It is the length of a storm that fills every uplink.
 	upgradeTime time.Duration
+	// loadTime is upgradeTime multiplied by the share of the neighbors that download.
+	loadTime time.Duration
 	// sizeRank is the share of the upgrades that are smaller than this node's.
 	sizeRank float64
 }
@@ -52,6 +54,8 @@ func (s *Scheduler) measureSwarm() {
 	s.scale.medianUplink, s.scale.meanUplink = summarizeReports(rates)
 	_, meanSize := summarizeReports(sizes)
 	s.scale.upgradeTime = pacer.ComputeTransferTime(int64(meanSize)<<10, s.scale.meanUplink)
+	downloadingShare := float64(s.countDownloadingNeighbors()) / float64(max(len(s.neighbors.values), 1))
+	s.scale.loadTime = scaleDuration(s.scale.upgradeTime, min(loadFactor*downloadingShare, 1))
 	smallerCount, _ := slices.BinarySearch(sizes, ownSize)
 	s.scale.sizeRank = (float64(smallerCount) - 0.5) / float64(len(sizes))
 }
@@ -61,7 +65,7 @@ func summarizeReports(values []float64) (median, mean float64) {
 	slices.Sort(values)
 	median = values[len(values)/2]
 	for _, value := range values {
-		mean += min(value, maxReportRatio*median) / float64(len(values))
+		mean += min(value, maxReportRatio*values[len(values)*3/4]) / float64(len(values))
 	}
 	return median, mean
 }
@@ -77,3 +81,5 @@ func (s *Scheduler) reportUpgradeSize(n *neighbor) uint64 {
 	n.advertisedSize = reportedSize{size, s.now}
 	return size
 }
+
+const loadFactor = 1.3
