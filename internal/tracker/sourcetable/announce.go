@@ -186,8 +186,9 @@ func (t *Table) applyDecision(batch *outputBatch, f *file, request discovery.Fil
 
 func buildFileReply(f *file, receiver *peer) discovery.FileReply {
 	return discovery.FileReply{
-		Key: f.key, HolderCount: f.holders.countOthers(receiver), DownloaderCount: f.downloaders.countOthers(receiver),
-		BlockedCount: f.countBlockedSources(receiver),
+		Key: f.key, HolderCount: f.holders.countOthers(receiver),
+		DownloaderCount: max(f.downloaders.countOthers(receiver)-f.downloaders.countMembers(Relay), 0),
+		BlockedCount:    f.countBlockedSources(receiver),
 	}
 }
 

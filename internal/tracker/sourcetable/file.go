@@ -139,7 +139,7 @@ func (f *file) countBlockedSources(receiver *peer) (blockedCount int) {
 	}
 	for _, members := range []sample{f.holders, f.downloaders} {
 		for _, m := range members {
-			if m.peer != receiver && m.peer.isBlockedFrom(receiver) {
+			if m.peer != receiver && m.flags&Relay == 0 && m.peer.isBlockedFrom(receiver) {
 				blockedCount++
 			}
 		}

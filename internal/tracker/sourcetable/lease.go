@@ -17,7 +17,7 @@ const (
 	minOriginAccessCount = 2
 	bytesPerOriginAccess = 64 << 10
 	// minOriginDemand is the number of downloaders from which the origin helps with a first copy without a mirror miss.
-	minOriginDemand = 4
+	minOriginDemand = 2
 
 	// optionalQueryInterval is the minimum time between two decisions on a file for
 	// slow requests or for requesters beyond the replicated sample. The others are answered locally.

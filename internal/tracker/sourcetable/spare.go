@@ -16,7 +16,7 @@ const (
 	// A majority of congestion votes sets the limit to the waiting clients divided by limitDivisor.
 	limitDivisor = 4
 	// limitDoublingTime is the time in which the limit doubles, so that the mirrors are measured again.
-	limitDoublingTime = time.Minute
+	limitDoublingTime = 10 * time.Second
 	// spareBurstTime is the capacity of the token bucket of the signed mirror rates.
 	spareBurstTime = 500 * time.Millisecond
 )

@@ -18,7 +18,7 @@ const (
 	// A download reaches extendedLevel and supplementLevel when its predicted end
 	// exceeds these multiples of the swarm's upgrade time.
 	extendedLateness   = 0.6
-	supplementLateness = 1.0
+	supplementLateness = 1.2
 	supplyDecay        = 1.0
 )
 
@@ -49,8 +49,6 @@ func (s *Scheduler) computeLevel(d *download) sourceLevel {
 		return supplementLevel
 	case !d.request.answered || s.now-l.busyAt < time.Second || s.isOutranked(d):
 		return neighborLevel
-	case d.hasFewSources() && s.now-d.progressAt > rareStallFactor*s.computeStallTime(d.countNetworkBytes()):
-		return supplementLevel
 	}
 	age := s.now - l.upgradeStartedAt
 	deadline := float64(stallThreshold + s.scale.loadTime)
@@ -77,7 +75,7 @@ func (s *Scheduler) isSupplyLimited(d *download) bool {
 	return pacer.ComputeTransferTime(d.countNetworkBytes(), s.estimateSupplyRate(d)) > scaleDuration(stallThreshold+s.scale.loadTime, minSupplyShare)
 }
 
-const minSupplyShare = 0.1
+const minSupplyShare = 0.4
 
 // competitionExponent sets the share of the sources that one of n+1 downloaders gets to (n+1)^-competitionExponent.
 const competitionExponent = 0.35
@@ -87,15 +85,6 @@ func (d *download) countSources() (holderCount, downloaderCount float64) {
 	share := d.request.computeConnectableShare()
 	downloaderCount = max(float64(d.peakSubscriberCount), share*float64(d.request.downloaderCount)*2/3)
 	return share * float64(d.request.holderCount), downloaderCount
-}
-
-const rareStallFactor = 2
-const fewSourceCount = 6
-
-// hasFewSources reports whether d depends on peers so few that they may all be absent or unconnectable.
-func (d *download) hasFewSources() bool {
-	r := &d.request
-	return r.holderCount+r.blockedCount > 0 && r.countConnectableSources() < fewSourceCount
 }
 
 // estimateSupplyRate returns the bytes per second that the sources of d deliver while it has their priority.

@@ -96,7 +96,7 @@ func (s *Scheduler) needsFastRelay(d *download, uplinkCount float64) bool {
 		return !isCommon && (d.servers.hasOriginAccess || len(d.subscriptions) >= minRelayFanOut)
 	}
 	// The downloaders forward what a single holder sends without help.
-	return d.request.holderCount > 1 && d.level >= extendedLevel && uplinkCount > holderRelayUplinks
+	return d.request.holderCount > 1 && d.subscriberCount >= minHolderRelayFanOut && d.level >= extendedLevel && uplinkCount > holderRelayUplinks
 }
 
 const commonRelayUplinks = 4.0
@@ -118,3 +118,5 @@ func (d *download) isNATBlocked() bool {
 	}
 	return d.request.blockedCount > 0 && len(d.relayRequests.neighbors) > 0
 }
+
+const minHolderRelayFanOut = 5

@@ -72,7 +72,8 @@ func (s *Scheduler) buildWaitReport() *discovery.WaitReport {
 		return nil
 	case float64(spare.mirrorBytes) >= minMirrorShare*s.scale.medianUplink*(s.now-spare.reportedAt).Seconds():
 		report.Vote = discovery.MirrorsFast
-	case !spare.wereMirrorsIdle:
+	case !spare.wereMirrorsIdle && float64(spare.neighborBytes) < voteRateRatio*s.scale.medianUplink:
+		// Faster neighbors may fill the downlink, and so slow down mirrors that have capacity.
 		report.Vote = discovery.MirrorsCongested
 	}
 	if !spare.wereMirrorsIdle && float64(spare.mirrorBytes) < minMirrorShare*float64(spare.neighborBytes) {
@@ -163,3 +164,5 @@ func (s *Scheduler) areMirrorsFinishing() bool {
 	isResponsive := oldest.UsesSpareCapacity && s.now-oldest.sentAt < serverWindowTime
 	return isResponsive && s.downlink.remainingBytes < int64(largeBlobSize+s.computeServerWindow())
 }
+
+const voteRateRatio = 4.0
