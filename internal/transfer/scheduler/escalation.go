@@ -19,7 +19,6 @@ const (
 	// exceeds these multiples of the swarm's upgrade time.
 	extendedLateness   = 0.6
 	supplementLateness = 1.2
-	supplyDecay        = 1.0
 )
 
 // sourceLevel is the set of sources that a download may use. Each level includes the lower ones.
@@ -52,8 +51,8 @@ func (s *Scheduler) computeLevel(d *download) sourceLevel {
 	}
 	age := s.now - l.upgradeStartedAt
 	deadline := float64(stallThreshold + s.scale.loadTime)
-	// A download that has not had its turn counts on its sources, but less so as the upgrade ages.
-	expectedRate := s.estimateSupplyRate(d) * math.Exp(-supplyDecay*float64(s.now-d.startedAt)/deadline)
+	// A download that has not had its turn counts on its sources, but less so as it ages.
+	expectedRate := s.estimateSupplyRate(d) * math.Exp(-float64(s.now-d.startedAt)/deadline)
 	end := age + pacer.ComputeTransferTime(d.countNetworkBytes(), max(d.rate.Read(s.now), expectedRate))
 	switch lateness := float64(end) / deadline; {
 	case lateness > supplementLateness && s.isSupplyLimited(d):
@@ -94,18 +93,21 @@ func (s *Scheduler) estimateSupplyRate(d *download) float64 {
 	return s.scale.medianUplink * sourceCount / math.Pow(1+downloaderCount, competitionExponent)
 }
 
+func (d *download) isOnlyDownloader() bool {
+	return d.peakSubscriberCount == 0 && d.request.downloaderCount == 0
+}
+
 // isOverdue reports whether d has waited for sessions so long that it may use
 // servers without a lease. Only verified bytes extend the wait, so no tracker
 // or peer can block the fallback.
 func (s *Scheduler) isOverdue(d *download) bool {
 	limit := maxFallbackDelay
-	isOnlyDownloader := d.peakSubscriberCount == 0 && d.request.downloaderCount == 0
 	switch {
 	case !s.tracker.connected && len(s.neighbors.values) == 0:
 		return true
 	case !s.tracker.connected && d.peakSubscriberCount == 0:
 		limit /= 5
-	case !s.tracker.connected, d.request.answered && isOnlyDownloader && !d.isRetiredWithHolders():
+	case !s.tracker.connected, d.request.answered && d.isOnlyDownloader() && !d.isRetiredWithHolders():
 		limit = limit * 2 / 5
 	}
 	// The square root makes early deadlines rare: the first peer to fetch a blob supplies the others.

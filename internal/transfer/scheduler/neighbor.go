@@ -173,11 +173,7 @@ func (s *Scheduler) evictNeighbor(minIdleTime time.Duration) bool {
 // maintainNeighbors applies the timeouts of every session.
 func (s *Scheduler) maintainNeighbors() {
 	inboundCutoff := s.now - s.downlink.computeTimeout()
-	s.peakPriority = 0
 	for _, n := range slices.Backward(s.neighbors.values) {
-		if len(n.subscriptions.values) > 0 {
-			s.peakPriority = max(s.peakPriority, n.upgradePriority.read(s.now))
-		}
 		s.expireInbound(n, inboundCutoff)
 		s.expireUploads(n, s.now-s.uplinks[n.linkClass()].Timeout())
 		if (len(n.pendingUnsubscriptions) > 0 && s.now >= n.unsubscribeAt) || (n.receiptCount > 0 && s.now-n.lastPieceAt >= activeMaintenanceInterval) {

@@ -69,10 +69,16 @@ func (d *download) needsOriginResend() bool {
 	return d.servers.isIndexUpdate || d.level == fallbackLevel || isSeparated
 }
 
-// usesOriginSession reports whether d leaves the origin's HTTP interface alone. In a
-// session the origin orders the requests of all peers, so HTTP is only its fallback.
+// usesOriginSession reports whether d leaves the origin's HTTP interface alone. In a session the origin
+// orders the requests of all peers, so HTTP serves only an otherwise idle swarm, and as a fallback.
 func (s *Scheduler) usesOriginSession(d *download) bool {
-	isSilent := s.origin.neighbor != nil && s.now-s.origin.neighbor.lastMessageAt > maxFallbackDelay
-	return d.servers.hasOriginAccess && !s.origin.failed && !isSilent && !d.servers.isMissingAtOrigin &&
-		s.now-d.progressAt < starvationTimeout
+	switch n := s.origin.neighbor; {
+	case !d.servers.hasOriginAccess || s.origin.failed || d.servers.isMissingAtOrigin:
+		return false
+	case n != nil && s.now-n.lastMessageAt > maxFallbackDelay:
+		return false
+	case d.lease.isHolder && d.isOnlyDownloader() && s.scale.loadTime == 0:
+		return false
+	}
+	return s.now-max(d.startedAt, s.downlink.lastPieceAt) < starvationTimeout
 }

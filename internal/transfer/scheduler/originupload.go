@@ -16,9 +16,6 @@ const (
 	sentRecordLifetime = time.Minute
 	// originPopularityWeight doublings of a blob's size offset one doubling of its subscribers.
 	originPopularityWeight = 3
-	// originAgeWeight applies to the upgrade priority above minOriginPriority. Early in a storm only popularity counts.
-	minOriginPriority = clientBonus + time.Minute
-	originAgeWeight   = 0.4
 	// mirrorMissBonus ranks a blob that only the origin has above one that mirrors can also send.
 	mirrorMissBonus = 100
 	// resendPenalty exceeds every other difference in priority.
@@ -88,7 +85,7 @@ func (sub *subscription) countUncoveredPieces() int {
 func isResending(sub *subscription) bool { return sub.asksForResend && sub.countUncoveredPieces() == 0 }
 
 // computeOriginPriority ranks index updates first. Popular blobs follow, because they need the
-// most forwarding, and then small ones, unless an upgrade has waited long. Second copies come last.
+// most forwarding, and then small ones. Second copies come last.
 func (s *Scheduler) computeOriginPriority(sub *subscription) float64 {
 	b := sub.blob
 	priority := originPopularityWeight*math.Log2(float64(max(b.peakSubscriberCount, 1))) -
@@ -102,7 +99,7 @@ func (s *Scheduler) computeOriginPriority(sub *subscription) float64 {
 	if sub.priority == maxPriority && b.Size <= maxIndexUpdateSize {
 		priority += 2 * resendPenalty
 	}
-	return priority + originAgeWeight*max(sub.neighbor.upgradePriority.read(s.now)-minOriginPriority, 0).Seconds()
+	return priority
 }
 
 // shareOriginCredit returns the part of credit that a subscriber gets until its answers show what it takes.

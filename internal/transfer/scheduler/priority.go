@@ -16,19 +16,15 @@ import (
 const (
 	// ageWeight lets upgrades finish in the order of their starts.
 	ageWeight = 4
-	// priorityOffset keeps priorities positive.
-	priorityOffset = 5 * time.Second
 	// clientBonus ranks an upgrade that a client awaits above background ones.
 	clientBonus = time.Minute
 	// stallWeight applies to the time without progress.
 	stallWeight = 16
 	// The bonus of a short upgrade falls from the swarm's upgrade time to zero between these size ranks.
-	shortSizeRank      = 0.45
-	longSizeRank       = 0.62
-	sizeRankWeight     = 1.0
-	remainingWeight    = 0.4
-	ownRemainingWeight = 0.0
-	inboundWeight      = 1.0
+	shortSizeRank = 0.45
+	longSizeRank  = 0.62
+	// remainingWeight applies to the time of the remaining bytes at the mean uplink.
+	remainingWeight = 0.4
 )
 
 // Terms of the download priority.
@@ -38,8 +34,6 @@ const (
 	commonSourceCount = 64
 	// supplyTimeWeight applies to the time that the blob's sources need to send it.
 	supplyTimeWeight = 2.5
-	// blockedSourceBonus applies to the share of the sources that NATs block.
-	blockedSourceBonus = 25 * time.Second
 	// maxPackagePriority keeps every package below the indexes.
 	maxPackagePriority = maxPriority / 2
 )
@@ -49,7 +43,6 @@ const (
 	// A scarce piece gets scarcePieceBonus, and forwarderRateWeight for each doubling of the receiver's uplink.
 	scarcePieceBonus    = 80 * time.Second
 	forwarderRateWeight = 7 * time.Second
-	scarceDiscount      = 0.5
 	priorityNoise       = 2
 	loadPenalty         = 1.5
 )
@@ -71,20 +64,18 @@ func (p reportedPriority) read(now time.Duration) time.Duration {
 // computeUpgradePriority ranks the current upgrade among those of other nodes.
 func (s *Scheduler) computeUpgradePriority() time.Duration {
 	l := &s.downlink
-	priority := priorityOffset + ageWeight*(s.now-l.upgradeStartedAt)
+	priority := ageWeight * (s.now - l.upgradeStartedAt)
 	if l.awaitedBytes > 0 {
 		priority += clientBonus
 	}
 	priority += scaleDuration(pacer.ComputeTransferTime(l.remainingBytes, s.scale.meanUplink), remainingWeight)
-	priority += scaleDuration(pacer.ComputeTransferTime(l.remainingBytes, max(l.peakRate, s.scale.medianUplink)), ownRemainingWeight)
 	shortness := min(max((longSizeRank-s.scale.sizeRank)/(longSizeRank-shortSizeRank), 0), 1)
-	priority += scaleDuration(s.scale.upgradeTime, sizeRankWeight*shortness)
+	priority += scaleDuration(s.scale.upgradeTime, shortness)
 	// The bonus grows until some uploader responds, well before the node turns to servers.
 	if stalledTime := s.now - l.progressAt; stalledTime > time.Second {
 		priority += stallWeight * min(stalledTime, stallThreshold)
 	}
-	// Accepted pieces lower the priority, so that uploaders do not all fill one downlink.
-	return priority - scaleDuration(pacer.ComputeTransferTime(int64(l.inboundBytes), s.scale.medianUplink), inboundWeight)
+	return priority
 }
 
 // computeRarityBonus returns the priority of a blob that only sourceCount neighbors can supply.
@@ -110,7 +101,6 @@ func (s *Scheduler) computeDownloadPriority(d *download) time.Duration {
 	size := (d.Size - d.reservedBytes + d.countNetworkBytes()) / 2
 	supplyTime := pacer.ComputeTransferTime(size, max(s.estimateSupplyRate(d), s.scale.medianUplink))
 	priority += scaleDuration(supplyTime, supplyTimeWeight)
-	priority += scaleDuration(blockedSourceBonus, 1-d.request.computeConnectableShare())
 	return min(priority+s.computeLocalDemandBonus(d), maxPackagePriority)
 }
 
@@ -121,8 +111,7 @@ func (s *Scheduler) computeBlobPriority(sub *subscription) float64 {
 	}
 	priority := cmp.Or(sub.priority, sub.blob.rarityBonus)
 	if n := sub.neighbor; sub.lacksScarcePiece() {
-		// The piece should reach a fast uplink soon, so only a part of the receiver's own priority counts.
-		priority += scarcePieceBonus + scaleDuration(s.peakPriority-n.upgradePriority.read(s.now), scarceDiscount)
+		priority += scarcePieceBonus
 		priority += scaleDuration(forwarderRateWeight, math.Log2(1+n.uploadRate/s.scale.medianUplink))
 	}
 	return priority.Seconds()

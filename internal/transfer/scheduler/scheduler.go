@@ -104,7 +104,6 @@ type Scheduler struct {
 	startTime            time.Duration // when startQueue is processed
 	maintenanceAt        time.Duration
 
-	peakPriority    time.Duration // the highest upgrade priority among the subscribers
 	sentRecords     map[index.BlobKey]*sentRecord
 	firstCopies     []firstCopy
 	candidateBuffer []int // reused by rankPieces

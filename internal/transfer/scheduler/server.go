@@ -115,15 +115,16 @@ func (s *Scheduler) computeServerWindow() int {
 	return minServerWindow + int(s.servers.rate.Read(s.now)*serverWindowTime.Seconds())
 }
 
+func (s *Scheduler) countOutstandingBytes() (byteCount int) {
+	for _, request := range s.servers.requests {
+		byteCount += request.outstandingBytes
+	}
+	return byteCount
+}
+
 // hasServerCapacity reports whether the node may send another server request.
 func (s *Scheduler) hasServerCapacity() bool {
-	outstandingBytes := 0
-	for _, request := range s.servers.requests {
-		if !request.isHedged {
-			outstandingBytes += request.outstandingBytes
-		}
-	}
-	return len(s.servers.requests) < maxServerRequests && outstandingBytes < s.computeServerWindow()
+	return len(s.servers.requests) < maxServerRequests && s.countOutstandingBytes() < s.computeServerWindow()
 }
 
 // planServerRequest returns the next request that d is entitled to. It has no pieces if there is none.
@@ -137,6 +138,12 @@ func (s *Scheduler) planServerRequest(d *download, includesSpare bool) ServerReq
 		size := int64(request.PieceCount * d.PieceSize())
 		d.lease.supplementBytes -= size
 		request.refund = func() { d.lease.supplementBytes += size }
+	case d.level == fallbackLevel && (s.tracker.connected || !d.isOnlyDownloader()):
+		// Overloaded servers stall all peers at once, so each starts with one piece and grows with its rate.
+		freeBytes := s.computeServerWindow() - minServerWindow - s.countOutstandingBytes()
+		if freeBytes >= 0 {
+			request.FirstPiece, request.PieceCount = d.findMissingRun(min(limit, 1+freeBytes/d.PieceSize()))
+		}
 	case d.level == fallbackLevel:
 		request.FirstPiece, request.PieceCount = d.findMissingRun(limit)
 	case includesSpare && s.mayUseSpareCapacity(d):
@@ -254,14 +261,18 @@ func (s *Scheduler) handleOriginMiss(d *download, result ServerResult) {
 	if f.failingSince == 0 {
 		f.failingSince = s.now
 	}
-	timeout := unreachableTimeout
+	// Servers that fail while other data arrives are probably overloaded rather than unreachable.
+	timeout, progressAt := unreachableTimeout, s.downlink.lastPieceAt
+	if !d.isOnlyDownloader() {
+		timeout = 2 * starvationTimeout
+	}
 	if result == ServerNotFound {
-		timeout = maxFallbackDelay
+		timeout, progressAt = maxFallbackDelay, d.lastPieceAt
 		if d.request.holderCount == 0 && len(d.sources) == 0 {
 			timeout = serverRetryInterval
 		}
 	}
-	if s.now-max(f.failingSince, d.lastPieceAt) >= timeout {
+	if s.now-max(f.failingSince, progressAt) >= timeout {
 		s.endDownload(d, ErrUnavailable)
 	}
 }

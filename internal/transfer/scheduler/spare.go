@@ -119,7 +119,7 @@ func (s *Scheduler) mayUseSpareCapacity(d *download) bool {
 		return false
 	case s.now < max(spare.retryAt, d.servers.mirrorRetryAt, d.servers.spareRetryAt) || d.isRetired:
 		return false
-	case s.now < spare.pausedUntil:
+	case s.now < spare.pausedUntil, d.request.holderCount == 0 && d.request.downloaderCount >= minRelayFanOut:
 		return d.level >= spareLateLevel
 	case holderCount >= headStartHolders && !d.isIndex && s.now-spare.startedAt < headStart:
 		return false
