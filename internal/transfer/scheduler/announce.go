@@ -15,9 +15,11 @@ const (
 	// stream of small files would otherwise be limited by the tracker's message rate.
 	announceInterval = 20 * time.Millisecond
 	announceBurst    = 200
-	// Repeated requests back off from minRequestInterval to maxRequestInterval, which also renews a lease.
+	// leaseRenewalInterval is well below the tracker's lease duration.
+	leaseRenewalInterval = 4 * time.Second
+	// Refused requests for a supplement back off from minRequestInterval to maxRequestInterval.
 	minRequestInterval = time.Second
-	maxRequestInterval = 4 * time.Second
+	maxRequestInterval = 16 * time.Second
 	// A download asks for minSourceCount sources and one more for each bytesPerSource.
 	minSourceCount     = 3
 	maxSourceCount     = 32
@@ -44,6 +46,7 @@ func (t *trackerState) hasPending() bool { return len(t.holdings.keys) > 0 }
 type requestState struct {
 	sentAt          time.Duration
 	interval        time.Duration
+	extendedAt      time.Duration // the last request for contacts
 	isSlow          bool
 	answered        bool
 	holderCount     int
@@ -92,13 +95,18 @@ func (s *Scheduler) requestSources(d *download, sourceCount int, slow bool) {
 	if !s.tracker.connected {
 		return
 	}
+	if sourceCount > 0 {
+		d.request.extendedAt = s.now
+	}
+	if slow || !d.request.answered {
+		d.request.interval = min(max(2*d.request.interval, minRequestInterval), maxRequestInterval)
+	}
 	if !d.locality.isFetcher {
 		// The reply lists the sources on the LAN regardless.
 		sourceCount, slow = 0, false
 	}
 	slow = slow && !d.isRetiredWithHolders()
 	d.request.sentAt, d.request.isSlow = s.now, slow
-	d.request.interval = min(max(2*d.request.interval, minRequestInterval), maxRequestInterval)
 	s.tracker.holdings.remove(d.Key)
 	s.tracker.requests = append(s.tracker.requests, discovery.FileRequest{
 		Key: d.Key, Size: d.Size, SourceCount: sourceCount,
@@ -109,16 +117,19 @@ func (s *Scheduler) requestSources(d *download, sourceCount int, slow bool) {
 
 // maintainRequest asks the tracker for what the level of d permits. It also renews a lease.
 func (s *Scheduler) maintainRequest(d *download) {
+	r := &d.request
 	hasServerWork := d.lease.supplementBytes > 0 || (d.lease.hasPieces() && !s.isForwardingLimited(d))
-	sourceCount := min(2*s.countInitialSources(d), 2*maxSourceCount)
-	switch sinceRequest := s.now - d.request.sentAt; {
-	case d.level >= supplementLevel && !hasServerWork && sinceRequest >= d.request.interval:
-		s.requestSources(d, min(sourceCount, maxSourceCount), true)
-	case sinceRequest < maxRequestInterval:
-	case d.level >= extendedLevel && len(s.neighbors.values) < maxNeighbors*3/4:
-		s.requestSources(d, sourceCount, false)
-	case d.lease.isHolder:
-		s.requestSources(d, 0, false)
+	needsSupplement := d.level >= supplementLevel && !hasServerWork && s.now-r.sentAt >= r.interval
+	sourceCount := 0
+	// The interval between two requests for more contacts doubles, because those rarely help again.
+	hasRoom := len(s.neighbors.values) < maxNeighbors*3/4
+	if d.level >= extendedLevel && hasRoom && s.now-r.extendedAt >= max(r.extendedAt-d.startedAt, minRequestInterval) {
+		sourceCount = 2 * s.countInitialSources(d)
+	}
+	// All leases are renewed in one announce.
+	needsRenewal := d.lease.isHolder && s.now/leaseRenewalInterval > r.sentAt/leaseRenewalInterval
+	if needsSupplement || sourceCount > 0 || needsRenewal {
+		s.requestSources(d, sourceCount, needsSupplement)
 	}
 }
 
@@ -186,7 +197,6 @@ func (s *Scheduler) HandleReply(reply discovery.Reply) {
 		}
 		if file.LeaseBytes > 0 {
 			s.applyLease(d, file)
-			d.request.interval = 0
 		}
 		if file.OriginAccess {
 			s.grantOriginAccess(d)

@@ -68,12 +68,14 @@ func (s *Scheduler) applyLease(d *download, file discovery.FileReply) {
 	switch {
 	case file.HolderCount > 0 || file.LeaseBytes < d.Size:
 		d.lease.supplementBytes = file.LeaseBytes
+		d.request.interval = 0
 	case !d.lease.isHolder:
 		d.lease.isHolder = true
 		d.lease.addPieces(0, d.pieceCount)
 	case d.request.isSlow:
 		// The tracker gives a holder no supplement, so this renewal stands for one.
 		d.lease.supplementBytes = runSize
+		d.request.interval = 0
 	}
 }
 

@@ -146,7 +146,7 @@ func (s *Scheduler) planServerRequest(d *download, includesSpare bool) ServerReq
 		}
 	case d.level == fallbackLevel:
 		request.FirstPiece, request.PieceCount = d.findMissingRun(limit)
-	case includesSpare && s.mayUseSpareCapacity(d):
+	case includesSpare && s.hasSpareGrant() && s.needsSpareCapacity(d):
 		s.planSpareRequest(limit, &request)
 	}
 	return request
@@ -235,7 +235,7 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 func (s *Scheduler) fillServerRequests() {
 	for _, includesSpare := range []bool{false, true} {
 		for _, d := range s.listByDemand() {
-			if !s.hasServerCapacity() || (includesSpare && s.now >= s.spare.expiresAt) {
+			if !s.hasServerCapacity() || (includesSpare && !s.hasSpareGrant()) {
 				return
 			}
 			s.sendServerRequests(d, includesSpare || d.demandRank <= 1)

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"pkgswarm/internal/format/discovery"
@@ -26,9 +27,10 @@ const (
 	slackShare = 0.12
 	// downlinkProbeTime is the first period of mirror requests in a wait. It measures the peak rate.
 	downlinkProbeTime = time.Second
-	spareLateLevel    = supplementLevel
-	headStart         = 600 * time.Millisecond
-	headStartHolders  = 16
+	// A package with headStartHolderCount holders is left to them for baseSlack.
+	headStartHolderCount = 16
+	// A node whose neighbors deliver maxVoterRateRatio times the median uplink casts no congestion vote.
+	maxVoterRateRatio = 4
 )
 
 // spareState is the node's use of spare mirror capacity during one wait of its clients.
@@ -55,6 +57,8 @@ type reportPeriod struct {
 	requestedBytes, mirrorBytes, neighborBytes int64
 	// wereMirrorsIdle is set if the node has been without a server request.
 	wereMirrorsIdle bool
+	// isNeeded is set if a download has used a grant or would use one.
+	isNeeded bool
 }
 
 // buildWaitReport returns the report that is due, or nil.
@@ -68,11 +72,11 @@ func (s *Scheduler) buildWaitReport() *discovery.WaitReport {
 	switch {
 	case report.IsWaiting != spare.isWaiting:
 		*spare = spareState{isWaiting: report.IsWaiting, startedAt: s.now}
-	case spare.expiresAt == 0 || s.now-spare.reportedAt < interval || s.now < spare.retryAt:
+	case spare.expiresAt == 0 || !spare.isNeeded || s.now-spare.reportedAt < interval:
 		return nil
 	case float64(spare.mirrorBytes) >= minMirrorShare*s.scale.medianUplink*(s.now-spare.reportedAt).Seconds():
 		report.Vote = discovery.MirrorsFast
-	case !spare.wereMirrorsIdle && float64(spare.neighborBytes) < voteRateRatio*s.scale.medianUplink:
+	case !spare.wereMirrorsIdle && float64(spare.neighborBytes) < maxVoterRateRatio*s.scale.medianUplink:
 		// Faster neighbors may fill the downlink, and so slow down mirrors that have capacity.
 		report.Vote = discovery.MirrorsCongested
 	}
@@ -87,7 +91,7 @@ func (s *Scheduler) buildWaitReport() *discovery.WaitReport {
 func (s *Scheduler) applySpareGrant(grant discovery.SpareGrant) {
 	if grant.IsRefused || !s.spare.isWaiting {
 		s.spare.grantedBytes = 0
-		s.spare.retryAt = s.now + maxRequestInterval
+		s.spare.retryAt = s.now + grantLifetime + (s.now-s.spare.startedAt)/8
 		s.spare.pausedUntil = s.now + maxFallbackDelay + congestionBackoff*(s.now-s.spare.startedAt)
 		s.spare.expiresAt = s.now
 		return
@@ -103,28 +107,33 @@ func (s *Scheduler) applySpareGrant(grant discovery.SpareGrant) {
 func (s *Scheduler) maintainSpareUse() {
 	spare := &s.spare
 	spare.wereMirrorsIdle = spare.wereMirrorsIdle || len(s.servers.requests) == 0
+	spare.isNeeded = spare.isNeeded || spare.requestedBytes > 0 || slices.ContainsFunc(s.downloads.values, s.needsSpareCapacity)
 	transferTime := pacer.ComputeTransferTime(spare.receivedBytes, s.downlink.peakRate)
 	slack := baseSlack + transferTime - scaleDuration(s.now-spare.startedAt, 1-slackShare)
 	spare.isCatchingUp = slack < 0 || (spare.isCatchingUp && slack < baseSlack)
 }
 
-// mayUseSpareCapacity reports whether d may request from mirrors what neighbors could also deliver.
-func (s *Scheduler) mayUseSpareCapacity(d *download) bool {
+// needsSpareCapacity reports whether d should request from mirrors what neighbors could also deliver.
+func (s *Scheduler) needsSpareCapacity(d *download) bool {
 	spare := &s.spare
 	holderCount, _ := d.countSources()
 	switch {
-	case !d.hasClient() || !d.locality.isFetcher || (!d.request.answered && !d.isIndex):
+	case !d.hasClient() || !d.locality.isFetcher || d.isRetired:
 		return false
-	case s.now >= spare.expiresAt || spare.grantedBytes <= 0:
+	case !d.request.answered && !d.isIndex:
 		return false
-	case s.now < max(spare.retryAt, d.servers.mirrorRetryAt, d.servers.spareRetryAt) || d.isRetired:
+	case s.now < max(spare.retryAt, d.servers.mirrorRetryAt, d.servers.spareRetryAt):
 		return false
 	case s.now < spare.pausedUntil, d.request.holderCount == 0 && d.request.downloaderCount >= minRelayFanOut:
-		return d.level >= spareLateLevel
-	case holderCount >= headStartHolders && !d.isIndex && s.now-spare.startedAt < headStart:
+		return d.level >= supplementLevel
+	case holderCount >= headStartHolderCount && !d.isIndex && s.now-spare.startedAt < baseSlack:
 		return false
 	}
 	return spare.probeEndsAt == 0 || s.now < spare.probeEndsAt || spare.isCatchingUp
+}
+
+func (s *Scheduler) hasSpareGrant() bool {
+	return s.now < s.spare.expiresAt && s.spare.grantedBytes > 0
 }
 
 // planSpareRequest fills request with up to pieceLimit pieces from the grant.
@@ -164,5 +173,3 @@ func (s *Scheduler) areMirrorsFinishing() bool {
 	isResponsive := oldest.UsesSpareCapacity && s.now-oldest.sentAt < serverWindowTime
 	return isResponsive && s.downlink.remainingBytes < int64(largeBlobSize+s.computeServerWindow())
 }
-
-const voteRateRatio = 4.0
