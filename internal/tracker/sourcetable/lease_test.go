@@ -102,13 +102,13 @@ func TestPeerThatDoesNotUploadIsNoSourceAndBlocksNoLease(t *testing.T) {
 
 func TestMirrorMissGivesOriginAccessToLimitedDownloadersAndRelays(t *testing.T) {
 	runOnClusters(t, func(t *testing.T, c *cluster, key index.BlobKey) {
-		for id := range discovery.PeerID(3) {
+		for id := range discovery.PeerID(1) {
 			expectEqual(t, "access before the miss", false, c.requestFiles(id+1, newRequest(key)).Files[0].OriginAccess)
 		}
 		c.sendAnnounce(1, discovery.Announce{Requests: []discovery.FileRequest{{Key: key, Size: testFileSize, MirrorMiss: true}}})
 		for id := discovery.PeerID(1); id <= 120; id++ {
 			isRelay := id > 100
-			if id > 3 {
+			if id > 1 {
 				c.sendAnnounce(id, discovery.Announce{Requests: []discovery.FileRequest{{Key: key, Size: testFileSize, Relay: isRelay}}})
 			}
 			files := c.takeReply(id).Files

@@ -134,7 +134,7 @@ func (s *Scheduler) planServerRequest(d *download, includesSpare bool) ServerReq
 	switch {
 	case s.takeLeasedPieces(d, limit, &request):
 	case d.lease.supplementBytes > 0:
-		request.FirstPiece, request.PieceCount = d.findMissingRun(min(limit, int(d.lease.supplementBytes-1)/d.PieceSize()+1))
+		request.FirstPiece, request.PieceCount = s.findMissingRun(d, min(limit, int(d.lease.supplementBytes-1)/d.PieceSize()+1))
 		size := int64(request.PieceCount * d.PieceSize())
 		d.lease.supplementBytes -= size
 		request.refund = func() { d.lease.supplementBytes += size }
@@ -142,27 +142,33 @@ func (s *Scheduler) planServerRequest(d *download, includesSpare bool) ServerReq
 		// Overloaded servers stall all peers at once, so each starts with one piece and grows with its rate.
 		freeBytes := s.computeServerWindow() - minServerWindow - s.countOutstandingBytes()
 		if freeBytes >= 0 {
-			request.FirstPiece, request.PieceCount = d.findMissingRun(min(limit, 1+freeBytes/d.PieceSize()))
+			request.FirstPiece, request.PieceCount = s.findMissingRun(d, min(limit, 1+freeBytes/d.PieceSize()))
 		}
 	case d.level == fallbackLevel:
-		request.FirstPiece, request.PieceCount = d.findMissingRun(limit)
+		request.FirstPiece, request.PieceCount = s.findMissingRun(d, limit)
 	case includesSpare && s.hasSpareGrant() && s.needsSpareCapacity(d):
 		s.planSpareRequest(limit, &request)
 	}
 	return request
 }
 
-// findMissingRun returns the run of at most limit needed pieces that has the
-// most pieces unknown among the neighbors, and then the most pieces.
-func (d *download) findMissingRun(limit int) (firstPiece, pieceCount int) {
-	bestScore := 0
+// findMissingRun returns the run of at most limit needed pieces that has the most pieces unknown among the
+// neighbors, and then the most pieces. Downloaders start at random pieces, so that they can exchange their runs.
+func (s *Scheduler) findMissingRun(d *download, limit int) (firstPiece, pieceCount int) {
+	const unknownPieceScore = 4
 	start, blocksReader := d.findFirstNeededPiece()
-	for start < d.pieceCount && bestScore < 4*limit {
+	if !blocksReader && !d.isOnlyDownloader() {
+		start += s.Random.IntN(max(min(d.pieceCount-start, windowPieceCount)-limit, 0) + 1)
+	}
+	bestScore := 0
+	for scannedCount := 0; scannedCount < d.pieceCount && bestScore < unknownPieceScore*limit; {
+		start %= d.pieceCount
 		end, score := start, 0
 		for ; end < min(d.pieceCount, start+limit) && !d.excluded.Test(uint(end)); end++ {
-			score++
 			if d.availability[end] == 0 {
-				score += 3
+				score += unknownPieceScore
+			} else {
+				score++
 			}
 		}
 		if blocksReader {
@@ -171,6 +177,7 @@ func (d *download) findMissingRun(limit int) (firstPiece, pieceCount int) {
 		if score > bestScore {
 			firstPiece, pieceCount, bestScore = start, end-start, score
 		}
+		scannedCount += max(end-start, 1)
 		start = max(end, start+1)
 	}
 	return firstPiece, pieceCount
@@ -214,6 +221,7 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 	}
 	if result != ServerDelivered {
 		request.refund()
+		s.spare.wereMirrorsIdle = s.spare.wereMirrorsIdle || result == ServerNotFound
 		f.isDelivering = false
 		switch {
 		case request.UsesSpareCapacity:

@@ -55,7 +55,7 @@ type spareState struct {
 type reportPeriod struct {
 	reportedAt                                 time.Duration
 	requestedBytes, mirrorBytes, neighborBytes int64
-	// wereMirrorsIdle is set if the node has been without a server request.
+	// wereMirrorsIdle is set if the node has had no server request, or one for an absent blob.
 	wereMirrorsIdle bool
 	// isNeeded is set if a download has used a grant or would use one.
 	isNeeded bool
@@ -140,7 +140,7 @@ func (s *Scheduler) hasSpareGrant() bool {
 func (s *Scheduler) planSpareRequest(pieceLimit int, request *ServerRequest) {
 	d, spare := request.download, &s.spare
 	pieceLimit = int(min(int64(pieceLimit), spare.grantedBytes/int64(d.PieceSize())+1))
-	request.FirstPiece, request.PieceCount = d.findMissingRun(pieceLimit)
+	request.FirstPiece, request.PieceCount = s.findMissingRun(d, pieceLimit)
 	request.UsesSpareCapacity = true
 	size := min(int64(request.PieceCount*d.PieceSize()), d.Size)
 	spare.grantedBytes -= size
