@@ -51,8 +51,6 @@ type Announce struct {
 	// UploadRate is the sender's measured uplink in bytes per second, or zero if unknown.
 	UploadRate int64
 	Punches    PunchOutcome
-	// AwaitedBytes is the size of the downloads that clients have started since the last announce.
-	AwaitedBytes int64
 	// Wait is nil if the sender has nothing new to report.
 	Wait *WaitReport
 }

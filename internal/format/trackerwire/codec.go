@@ -239,9 +239,7 @@ func EncodeAnnounce(announce discovery.Announce) []*trackerpb.ClientMessage {
 	if len(messages) > 0 {
 		messages[0].UploadRate = uint64(max(announce.UploadRate, 0))
 		messages[0].PunchOutcome = uint32(announce.Punches)
-		last := messages[len(messages)-1]
-		last.AwaitedBytes = uint64(announce.AwaitedBytes)
-		last.WaitReport = encodeWaitReport(announce.Wait)
+		messages[len(messages)-1].WaitReport = encodeWaitReport(announce.Wait)
 	}
 	return messages
 }
@@ -256,13 +254,12 @@ func DecodeAnnounce(message *trackerpb.ClientMessage) (discovery.Announce, error
 	}
 	requests, err := DecodeRequests(message.Requests)
 	announce := discovery.Announce{
-		Requests:     requests,
-		Completed:    slices.Collect(discovery.DecodeKeys(message.CompletedKeys)),
-		Removed:      slices.Collect(discovery.DecodeKeys(message.RemovedKeys)),
-		UploadRate:   max(int64(message.UploadRate), 0),
-		Punches:      discovery.PunchOutcome(min(message.PunchOutcome, uint32(discovery.PunchesFail))),
-		AwaitedBytes: decodeByteCount(message.AwaitedBytes),
-		Wait:         decodeWaitReport(message.WaitReport),
+		Requests:   requests,
+		Completed:  slices.Collect(discovery.DecodeKeys(message.CompletedKeys)),
+		Removed:    slices.Collect(discovery.DecodeKeys(message.RemovedKeys)),
+		UploadRate: max(int64(message.UploadRate), 0),
+		Punches:    discovery.PunchOutcome(min(message.PunchOutcome, uint32(discovery.PunchesFail))),
+		Wait:       decodeWaitReport(message.WaitReport),
 	}
 	for _, neighbor := range message.Neighbors {
 		announce.Neighbors = append(announce.Neighbors, discovery.PeerID(neighbor))

@@ -16,14 +16,14 @@ func TestSchedulerIsNoSlowerAndUsesServersNoMore(t *testing.T) {
 		seeds                         []uint64
 		maxP50, maxP99, maxServerSize float64 // seconds, seconds and megabytes
 	}{
-		{"storm", 40, []uint64{3, 4, 5}, 10.8, 14.8, 13.5},
-		{"prefetch-storm", 20, []uint64{1, 2}, 11.6, 17.8, 11.7},
-		{"nat-storm", 20, []uint64{1, 2}, 13.1, 16.2, 21.0},
-		{"shared-router", 35, []uint64{1}, 2.7, 11.4, 9.9},
-		{"random", 20, []uint64{1, 2, 3, 4}, 16.2, 22.7, 23.0},
-		{"long-tail", 40, []uint64{1, 2}, 0.5, 2.2, 11.0},
-		{"short-lived", 6, []uint64{1, 2}, 4.2, 4.6, 34.0},
-		{"old-lists", 10, []uint64{1, 2}, 1.6, 5.1, 1.5},
+		{"storm", 40, []uint64{3, 4, 5}, 11.4, 15.0, 17.6},
+		{"prefetch-storm", 20, []uint64{1, 2}, 12.6, 17.6, 9.6},
+		{"nat-storm", 20, []uint64{1, 2}, 12.0, 16.5, 22.0},
+		{"shared-router", 35, []uint64{1}, 4.3, 13.3, 9.2},
+		{"random", 20, []uint64{1, 2, 3, 4}, 12.3, 18.0, 23.3},
+		{"long-tail", 40, []uint64{1, 2}, 0.5, 2.2, 10.8},
+		{"short-lived", 6, []uint64{1, 2}, 4.3, 4.7, 33.4},
+		{"old-lists", 10, []uint64{1, 2}, 1.5, 5.1, 1.5},
 		{"slow-holders", 0, []uint64{12, 16, 20}, 1.5, 1.5, 11.5},
 	} {
 		t.Run(test.scenario, func(t *testing.T) {

@@ -43,7 +43,6 @@ func (t *Table) AnnounceBatch(announces []PeerAnnounce) {
 func (t *Table) applyAnnounce(p *peer, announce discovery.Announce) *outputBatch {
 	t.updateUploadRate(p, announce.UploadRate)
 	t.updatePunchOutcome(p, announce.Punches)
-	t.creditBudget(p, announce.AwaitedBytes, awaitedShare)
 	batch := outputBatch{peer: p}
 	if announce.Wait != nil {
 		batch.spareGrant = t.applyWaitReport(p, *announce.Wait)
@@ -173,7 +172,7 @@ func (t *Table) applyDecision(batch *outputBatch, f *file, request discovery.Fil
 	case flags&Lease != 0:
 		if !f.isCredited && t.isPlausible(request) {
 			f.isCredited = true
-			t.creditBudget(batch.peer, request.Size, firstLeaseShare)
+			t.creditFirstLease(batch.peer, request.Size)
 		}
 		t.setLease(f, batch.peer)
 		reply.LeaseBytes = request.Size

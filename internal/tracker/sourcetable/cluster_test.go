@@ -138,6 +138,7 @@ func (c *cluster) requestFiles(id discovery.PeerID, requests ...discovery.FileRe
 }
 
 func (c *cluster) requestLease(id discovery.PeerID, key index.BlobKey) int64 {
+	c.takeReply(id)
 	return c.requestFiles(id, newRequest(key)).Files[0].LeaseBytes
 }
 

@@ -16,6 +16,7 @@ func TestCoverMatchesModelAfterChurnAndLinkFailures(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := newCluster(3, 0)
 		members := map[discovery.PeerID]map[index.BlobKey]bool{}
+		isRelay := map[[2]uint64]bool{}
 		drawID, drawKey := rapid.Uint64Range(1, 20), rapid.Uint64Range(1, 6)
 		for range rapid.IntRange(0, 150).Draw(t, "stepCount") {
 			id, key := discovery.PeerID(drawID.Draw(t, "id")), index.BlobKey(drawKey.Draw(t, "key"))
@@ -25,12 +26,14 @@ func TestCoverMatchesModelAfterChurnAndLinkFailures(t *testing.T) {
 			}
 			switch rapid.IntRange(0, 9).Draw(t, "action") {
 			case 0, 1, 2:
+				isRelay[[2]uint64{uint64(id), uint64(key)}] = false
 				c.sendAnnounce(id, discovery.Announce{Completed: []index.BlobKey{key}})
 				members[id][key] = true
 			case 3, 4, 5:
 				options := rapid.IntRange(0, 7).Draw(t, "options")
 				request := discovery.FileRequest{Key: key, Size: 1, SourceCount: 2, MirrorMiss: options&1 != 0, Slow: options&2 != 0, Relay: options&4 != 0}
 				c.sendAnnounce(id, discovery.Announce{Requests: []discovery.FileRequest{request, request}})
+				isRelay[[2]uint64{uint64(id), uint64(key)}] = request.Relay
 				members[id][key] = true
 			case 6:
 				c.sendAnnounce(id, discovery.Announce{Removed: []index.BlobKey{key}})
@@ -68,16 +71,22 @@ func TestCoverMatchesModelAfterChurnAndLinkFailures(t *testing.T) {
 			t.Fatalf("reply %v lacks a file, or has a neighbor or a departed peer", reply)
 		}
 		for _, file := range reply.Files {
-			availableCount, coveredCount := 0, 0
+			availableCount, coveredCount, relayCount := 0, 0, 0
 			for id, keys := range members {
 				if keys[file.Key] {
 					availableCount++
+					if isRelay[[2]uint64{uint64(id), uint64(file.Key)}] {
+						relayCount++
+					}
 					if slices.Contains(contacts, id) || slices.Contains(announce.Neighbors, id) {
 						coveredCount++
 					}
 				}
 			}
-			if file.HolderCount+file.DownloaderCount != availableCount || coveredCount < min(availableCount, announce.Requests[file.Key-1].SourceCount) {
+			// A relay counts as a downloader if the decision on its earlier request as one arrives later.
+			uncounted := availableCount - file.HolderCount - file.DownloaderCount
+			neededCount := min(availableCount, announce.Requests[file.Key-1].SourceCount)
+			if uncounted < 0 || uncounted > relayCount || coveredCount < neededCount {
 				t.Fatalf("%+v: %d sources are available, %d are covered", file, availableCount, coveredCount)
 			}
 		}

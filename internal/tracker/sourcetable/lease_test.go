@@ -36,7 +36,7 @@ func TestConcurrentRequestersGetOneLeaseAndFindEachOther(t *testing.T) {
 			isolatedCount := 0
 			for id := range peerCount {
 				reply := c.takeReply(id + 1)
-				isGrantedLater := len(reply.Files) == 2 && reply.Files[1].OriginAccess
+				isGrantedLater := len(reply.Files) > 1 && (reply.Files[0].OriginAccess || reply.Files[1].OriginAccess)
 				expectEqual(t, "one reply, besides a grant of origin access", true, len(reply.Files) == 1 || isGrantedLater)
 				for _, file := range reply.Files {
 					leaseBytes += file.LeaseBytes

@@ -12,10 +12,8 @@ const (
 	// A supplementary lease covers a supplementDivisor-th of its file, and at least minSupplementSize.
 	minSupplementSize = 1 << 20
 	supplementDivisor = 32
-	// The budget is credited with firstLeaseShare of each file's first lease,
-	// and with awaitedShare of the bytes that clients wait for.
+	// The budget is credited with firstLeaseShare of each file's first lease.
 	firstLeaseShare = 0.5
-	awaitedShare    = 0.02
 	// The budget decays toward idleBudget with the time constant budgetLifetime.
 	idleBudget     = 2 * minSupplementSize
 	budgetLifetime = 10 * time.Minute
@@ -80,9 +78,9 @@ func (t *Table) shareBudgetChange(change BudgetChange) {
 	}
 }
 
-// creditBudget adds share of the byteCount that p claims.
-func (t *Table) creditBudget(p *peer, byteCount int64, share float64) {
-	credit := min(int64(share*float64(byteCount)), maxPeerCredit-p.local.creditedBytes)
+// creditFirstLease credits the budget for a file of the size that p claims.
+func (t *Table) creditFirstLease(p *peer, size int64) {
+	credit := min(int64(firstLeaseShare*float64(size)), maxPeerCredit-p.local.creditedBytes)
 	p.local.creditedBytes += credit
 	t.supplements.unsharedCredit += credit
 }
@@ -93,10 +91,8 @@ func computeSupplementSize(request discovery.FileRequest) int64 {
 
 // mayAskForSupplement keeps one peer from taking more than two thirds of the budget.
 func (t *Table) mayAskForSupplement(p *peer) bool {
-	return float64(p.local.supplementBytes) <= peerSupplementRatio*t.supplements.readBytes(t.now)
+	return float64(p.local.supplementBytes) <= 2*t.supplements.readBytes(t.now)
 }
-
-const peerSupplementRatio = 2.0
 
 func (t *Table) takeSupplement(request discovery.FileRequest) bool {
 	size := computeSupplementSize(request)

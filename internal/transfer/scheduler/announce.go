@@ -31,8 +31,6 @@ const (
 type trackerState struct {
 	connected bool
 	requests  []discovery.FileRequest
-	// awaitedBytes is the size of the downloads that clients have started.
-	awaitedBytes int64
 	// holdings maps each changed key to whether the blob is now stored.
 	holdings   orderedMap[index.BlobKey, bool]
 	announceAt time.Duration
@@ -158,11 +156,10 @@ func (s *Scheduler) flushAnnounce() {
 		return
 	}
 	announce := discovery.Announce{
-		Requests:     t.requests,
-		UploadRate:   int64(s.uplinks[wideAreaLink].PeakRate()),
-		Punches:      s.punches.outcome,
-		AwaitedBytes: t.awaitedBytes,
-		Wait:         report,
+		Requests:   t.requests,
+		UploadRate: int64(s.uplinks[wideAreaLink].PeakRate()),
+		Punches:    s.punches.outcome,
+		Wait:       report,
 	}
 	for i, key := range t.holdings.keys {
 		if t.holdings.values[i] {

@@ -163,9 +163,6 @@ func (s *Scheduler) processStartQueue() {
 		if d.servers.isIndexUpdate && s.tracker.connected {
 			d.servers.mirrorRetryAt = s.now + indexMirrorDelay
 		}
-		if d.hasClient() {
-			s.tracker.awaitedBytes += d.countNetworkBytes()
-		}
 		s.subscribeAtNeighbors(d)
 		s.requestSources(d, s.countInitialSources(d), false)
 		d.level = s.computeLevel(d)

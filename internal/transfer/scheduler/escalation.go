@@ -10,15 +10,18 @@ import (
 const (
 	// stallThreshold is the time without progress after which a node looks for other sources.
 	stallThreshold = 2500 * time.Millisecond
-	minStallTime   = 700 * time.Millisecond
+	// minStallTime replaces stallThreshold for the last bytes of an upgrade.
+	minStallTime = 700 * time.Millisecond
 	// maxFallbackDelay is the longest time without progress from any session before servers are used without a lease.
 	maxFallbackDelay = 10 * time.Second
 	// starvationTimeout is the same for one download while others progress.
 	starvationTimeout = 45 * time.Second
 	// A download reaches extendedLevel and supplementLevel when its predicted end
-	// exceeds these multiples of the swarm's upgrade time.
+	// exceeds these multiples of stallThreshold plus the swarm's load time.
 	extendedLateness   = 0.6
 	supplementLateness = 1.2
+	// If its sources could send it within minSupplyShare of that time, a download only waits for its turn.
+	minSupplyShare = 0.4
 )
 
 // sourceLevel is the set of sources that a download may use. Each level includes the lower ones.
@@ -54,8 +57,9 @@ func (s *Scheduler) computeLevel(d *download) sourceLevel {
 	// A download that has not had its turn counts on its sources, but less so as it ages.
 	expectedRate := s.estimateSupplyRate(d) * math.Exp(-float64(s.now-d.startedAt)/deadline)
 	end := age + pacer.ComputeTransferTime(d.countNetworkBytes(), max(d.rate.Read(s.now), expectedRate))
+	supplyTime := pacer.ComputeTransferTime(d.countNetworkBytes(), s.estimateSupplyRate(d))
 	switch lateness := float64(end) / deadline; {
-	case lateness > supplementLateness && s.isSupplyLimited(d):
+	case lateness > supplementLateness && float64(supplyTime) > minSupplyShare*deadline:
 		return supplementLevel
 	case lateness > extendedLateness && end-age > stallThreshold:
 		return extendedLevel
@@ -68,13 +72,6 @@ func (s *Scheduler) computeLevel(d *download) sourceLevel {
 func (s *Scheduler) computeStallTime(remainingBytes int64) time.Duration {
 	return min(minStallTime+pacer.ComputeTransferTime(remainingBytes, s.scale.meanUplink), stallThreshold)
 }
-
-// isSupplyLimited reports whether the sources of d, rather than the load of the whole swarm, limit its rate.
-func (s *Scheduler) isSupplyLimited(d *download) bool {
-	return pacer.ComputeTransferTime(d.countNetworkBytes(), s.estimateSupplyRate(d)) > scaleDuration(stallThreshold+s.scale.loadTime, minSupplyShare)
-}
-
-const minSupplyShare = 0.4
 
 // competitionExponent sets the share of the sources that one of n+1 downloaders gets to (n+1)^-competitionExponent.
 const competitionExponent = 0.35

@@ -13,10 +13,11 @@ const (
 	relayAnswerTimeout = time.Second
 	// A download asks for initialRelayCount relays, and one more in each stallThreshold.
 	initialRelayCount = 2
-	// A relay that adds an uplink has at least minRelayRateRatio times the median uplink.
-	minRelayRateRatio = 0
-	relayTimeShare    = 0.7
-	bridgeTimeShare   = 0.25
+	// A download asks for one relay for each uplinksPerFastRelay or uplinksPerNATRelay median uplinks that it needs.
+	uplinksPerFastRelay = 0.7
+	uplinksPerNATRelay  = 0.25
+	// From largeUplinkCount needed uplinks, a blob gets relays even if it has holders or most neighbors download it.
+	largeUplinkCount = 3
 )
 
 // relayRequests lists the neighbors that a download has asked to relay its blob.
@@ -45,7 +46,7 @@ func (s *Scheduler) requestRelay(d *download) {
 		if n.kind != RemoteNeighbor || n.site.isMember || n.subscriptions.get(d.Key) != nil || slices.Contains(r.neighbors, n) {
 			continue
 		}
-		score := n.uploadRate - minRelayRateRatio*s.scale.medianUplink
+		score := n.uploadRate
 		switch {
 		case isBlocked && n.isReachable:
 			score = (n.uploadRate + s.scale.medianUplink) * s.Random.Float64()
@@ -81,26 +82,24 @@ func (s *Scheduler) needsNATRelay(d *download, uplinkCount float64) bool {
 		}
 	}
 	stallCount := int((s.now - d.progressAt) / (2 * stallThreshold))
-	neededCount := 1 + min(int(uplinkCount/bridgeTimeShare), d.request.blockedCount) + stallCount
+	neededCount := 1 + min(int(uplinkCount/uplinksPerNATRelay), d.request.blockedCount) + stallCount
 	return sourceCount < min(neededCount, maxRelays)
 }
 
 func (s *Scheduler) needsFastRelay(d *download, uplinkCount float64) bool {
-	limit := min(initialRelayCount+int((s.now-d.startedAt)/stallThreshold), int(uplinkCount/relayTimeShare), maxSourceCount)
+	limit := min(initialRelayCount+int((s.now-d.startedAt)/stallThreshold), int(uplinkCount/uplinksPerFastRelay), maxSourceCount)
 	if len(d.subscriptions) == 0 || len(d.relayRequests.neighbors) >= limit {
 		return false
 	}
 	if d.request.holderCount == 0 {
 		// Relays add nothing to a blob that most neighbors download anyway.
-		isCommon := 3*d.peakSubscriberCount > 2*s.countDownloadingNeighbors() && uplinkCount < commonRelayUplinks
+		isCommon := 3*d.peakSubscriberCount > 2*s.countDownloadingNeighbors() && uplinkCount < largeUplinkCount
 		return !isCommon && (d.servers.hasOriginAccess || len(d.subscriptions) >= minRelayFanOut)
 	}
 	// The downloaders forward what a single holder sends without help.
-	return d.request.holderCount > 1 && d.subscriberCount >= minHolderRelayFanOut && d.level >= extendedLevel && uplinkCount > holderRelayUplinks
+	return d.request.holderCount > 1 && d.subscriberCount >= minRelayFanOut &&
+		d.level >= extendedLevel && uplinkCount > largeUplinkCount
 }
-
-const commonRelayUplinks = 4.0
-const holderRelayUplinks = 2.5
 
 func (s *Scheduler) countDownloadingNeighbors() (neighborCount int) {
 	for _, n := range s.neighbors.values {

@@ -12,6 +12,8 @@ const (
 	defaultUploadRate = 250_000
 	// maxReportRatio limits a report's part in a mean to this multiple of the upper quartile. Reports may be false.
 	maxReportRatio = 5
+	// fullLoadShare is the share of downloading neighbors from which every uplink counts as full.
+	fullLoadShare = 0.75
 	// upgradeSizeLifetime is the time for which a neighbor's upgrade counts as a part of the same storm.
 	upgradeSizeLifetime = 2 * time.Minute
 )
@@ -22,7 +24,7 @@ type swarmScale struct {
 	medianUplink, meanUplink float64
 	// upgradeTime is the time of the mean upgrade at meanUplink. It is the length of a storm that fills every uplink.
 	upgradeTime time.Duration
-	// loadTime is upgradeTime multiplied by the share of the neighbors that download.
+	// loadTime is upgradeTime, reduced in proportion if fewer than fullLoadShare of the neighbors download.
 	loadTime time.Duration
 	// sizeRank is the share of the upgrades that are smaller than this node's.
 	sizeRank float64
@@ -55,7 +57,7 @@ func (s *Scheduler) measureSwarm() {
 	_, meanSize := summarizeReports(sizes)
 	s.scale.upgradeTime = pacer.ComputeTransferTime(int64(meanSize)<<10, s.scale.meanUplink)
 	downloadingShare := float64(s.countDownloadingNeighbors()) / float64(max(len(s.neighbors.values), 1))
-	s.scale.loadTime = scaleDuration(s.scale.upgradeTime, min(loadFactor*downloadingShare, 1))
+	s.scale.loadTime = scaleDuration(s.scale.upgradeTime, min(downloadingShare/fullLoadShare, 1))
 	smallerCount, _ := slices.BinarySearch(sizes, ownSize)
 	s.scale.sizeRank = (float64(smallerCount) - 0.5) / float64(len(sizes))
 }
@@ -81,5 +83,3 @@ func (s *Scheduler) reportUpgradeSize(n *neighbor) uint64 {
 	n.advertisedSize = reportedSize{size, s.now}
 	return size
 }
-
-const loadFactor = 1.3

@@ -43,9 +43,7 @@ type ClientMessage struct {
 	// Parts of a signed state that the tracker lacks.
 	State []byte `protobuf:"bytes,15,opt,name=state,proto3" json:"state,omitempty"`
 	// The sender's hole punches. 0: unknown, 1: some succeed, 2: all fail.
-	PunchOutcome uint32 `protobuf:"varint,13,opt,name=punch_outcome,json=punchOutcome,proto3" json:"punch_outcome,omitempty"`
-	// The size of the downloads that clients have started since the last announce.
-	AwaitedBytes  uint64      `protobuf:"varint,14,opt,name=awaited_bytes,json=awaitedBytes,proto3" json:"awaited_bytes,omitempty"`
+	PunchOutcome  uint32      `protobuf:"varint,13,opt,name=punch_outcome,json=punchOutcome,proto3" json:"punch_outcome,omitempty"`
 	WaitReport    *WaitReport `protobuf:"bytes,12,opt,name=wait_report,json=waitReport,proto3" json:"wait_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -161,13 +159,6 @@ func (x *ClientMessage) GetState() []byte {
 func (x *ClientMessage) GetPunchOutcome() uint32 {
 	if x != nil {
 		return x.PunchOutcome
-	}
-	return 0
-}
-
-func (x *ClientMessage) GetAwaitedBytes() uint64 {
-	if x != nil {
-		return x.AwaitedBytes
 	}
 	return 0
 }
@@ -1143,7 +1134,7 @@ var File_trackerpb_tracker_proto protoreflect.FileDescriptor
 
 const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\n" +
-	"\x17trackerpb/tracker.proto\x12\x10pkgswarm.tracker\"\xe1\x04\n" +
+	"\x17trackerpb/tracker.proto\x12\x10pkgswarm.tracker\"\xbc\x04\n" +
 	"\rClientMessage\x123\n" +
 	"\aprofile\x18\x01 \x01(\v2\x19.pkgswarm.tracker.ProfileR\aprofile\x120\n" +
 	"\x06report\x18\x02 \x01(\v2\x18.pkgswarm.tracker.ReportR\x06report\x12!\n" +
@@ -1158,8 +1149,7 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x10downloaded_bytes\x18\n" +
 	" \x01(\v2!.pkgswarm.tracker.DownloadedBytesR\x0fdownloadedBytes\x12\x14\n" +
 	"\x05state\x18\x0f \x01(\fR\x05state\x12#\n" +
-	"\rpunch_outcome\x18\r \x01(\rR\fpunchOutcome\x12#\n" +
-	"\rawaited_bytes\x18\x0e \x01(\x04R\fawaitedBytes\x12=\n" +
+	"\rpunch_outcome\x18\r \x01(\rR\fpunchOutcome\x12=\n" +
 	"\vwait_report\x18\f \x01(\v2\x1c.pkgswarm.tracker.WaitReportR\n" +
 	"waitReport\"b\n" +
 	"\n" +

@@ -1,0 +1,43 @@
+package scheduler
+
+import (
+	"testing"
+
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire/sessionpb"
+)
+
+// newOriginRecorder returns an origin with a subscription to blob, and that subscription.
+func newOriginRecorder(blob index.Blob) (*recorder, *subscription) {
+	r := newRecorder()
+	r.IsOrigin = true
+	r.receive(&sessionpb.Message{SubscribedKeys: []uint64{uint64(blob.Key)}})
+	return r, r.blobs[blob.Key].subscriptions[0]
+}
+
+func TestEndedSessionLeavesNoSentRecordForAnUnknownKey(t *testing.T) {
+	r, _ := newOriginRecorder(missingBlob)
+	r.RemoveNeighbor(neighborID)
+	if len(r.sentRecords) != 0 {
+		t.Errorf("sent records: expected none, actual %v", r.sentRecords)
+	}
+}
+
+func TestRepeatedPiecesDoNotKeepTheOriginFromSendingTheOthers(t *testing.T) {
+	r, sub := newOriginRecorder(storedBlob)
+	for range 2 * storedBlob.PieceCount() {
+		r.recordOriginUpload(sub, 0)
+	}
+	if lastIndex := uint(storedBlob.PieceCount() - 1); sub.blob.origin.covered.Test(lastIndex) {
+		t.Errorf("piece %d after repetitions of piece 0: expected unsent, actual sent", lastIndex)
+	}
+}
+
+func TestRecomputationKeepsThePiecesOfUnansweredOffersReserved(t *testing.T) {
+	r, sub := newOriginRecorder(storedBlob)
+	expected := sub.blob.origin.covered.Count()
+	r.recomputeCoveredPieces(sub.blob)
+	if actual := sub.blob.origin.covered.Count(); expected == 0 || actual != expected {
+		t.Errorf("reserved pieces: expected %d and more than 0, actual %d", expected, actual)
+	}
+}
