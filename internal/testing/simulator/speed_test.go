@@ -16,11 +16,11 @@ func TestSchedulerIsNoSlowerAndUsesServersNoMore(t *testing.T) {
 		seeds                         []uint64
 		maxP50, maxP99, maxServerSize float64 // seconds, seconds and megabytes
 	}{
-		{"storm", 40, []uint64{3, 4, 5}, 11.4, 15.0, 17.6},
-		{"prefetch-storm", 20, []uint64{1, 2}, 12.6, 17.6, 9.6},
-		{"nat-storm", 20, []uint64{1, 2}, 12.0, 16.5, 22.0},
-		{"shared-router", 35, []uint64{1}, 4.3, 13.3, 9.2},
-		{"random", 20, []uint64{1, 2, 3, 4}, 12.3, 18.0, 23.3},
+		{"storm", 40, []uint64{3, 4, 5}, 11.5, 14.6, 18.4},
+		{"prefetch-storm", 20, []uint64{1, 2}, 12.6, 17.6, 8.9},
+		{"nat-storm", 20, []uint64{1, 2}, 11.8, 15.7, 28.0},
+		{"shared-router", 35, []uint64{1}, 4.2, 12.8, 9.1},
+		{"random", 20, []uint64{1, 2, 3, 4}, 12.2, 18.1, 22.6},
 		{"long-tail", 40, []uint64{1, 2}, 0.5, 2.2, 10.8},
 		{"short-lived", 6, []uint64{1, 2}, 4.3, 4.7, 33.4},
 		{"old-lists", 10, []uint64{1, 2}, 1.5, 5.1, 1.5},

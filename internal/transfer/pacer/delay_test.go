@@ -8,8 +8,9 @@ import (
 
 func TestQueuesAtHalfOfTheReceiversNeverLookLikeAQueueAtTheOrigin(t *testing.T) {
 	p, random := New(Limits{MaxDelaySamples: 64}), rand.New(rand.NewPCG(1, 2))
-	for sampleIndex := range time.Duration(10_000) {
-		sample := delaySample{&Path{}, time.Duration(random.IntN(2)) * time.Second, sampleIndex * time.Millisecond}
+	for sampleIndex := range 10_000 {
+		now := time.Duration(sampleIndex) * time.Millisecond
+		sample := delaySample{&Path{}, time.Duration(random.IntN(2)) * time.Second, now}
 		if delay := p.filterDelay(sample); sampleIndex >= 64 && delay > 0 {
 			t.Fatalf("sample %d: expected no delay, actual %v", sampleIndex, delay)
 		}

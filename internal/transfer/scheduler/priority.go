@@ -40,11 +40,10 @@ const (
 
 // Terms that an uploader adds. Those without a unit are seconds.
 const (
-	// A scarce piece gets scarcePieceBonus, and forwarderRateWeight for each doubling of the receiver's uplink.
-	scarcePieceBonus    = 80 * time.Second
-	forwarderRateWeight = 7 * time.Second
-	priorityNoise       = 2
-	loadPenalty         = 1.5
+	// scarcePieceBonus applies to a piece from a server that few subscribers have.
+	scarcePieceBonus = 80 * time.Second
+	priorityNoise    = 2
+	loadPenalty      = 1.5
 )
 
 // reportedPriority is a neighbor's last report of computeUpgradePriority.
@@ -110,9 +109,8 @@ func (s *Scheduler) computeBlobPriority(sub *subscription) float64 {
 		return s.computeOriginPriority(sub)
 	}
 	priority := cmp.Or(sub.priority, sub.blob.rarityBonus)
-	if n := sub.neighbor; sub.lacksScarcePiece() {
+	if sub.lacksScarcePiece() {
 		priority += scarcePieceBonus
-		priority += scaleDuration(forwarderRateWeight, math.Log2(1+n.uploadRate/s.scale.medianUplink))
 	}
 	return priority.Seconds()
 }

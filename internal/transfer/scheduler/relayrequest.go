@@ -117,5 +117,3 @@ func (d *download) isNATBlocked() bool {
 	}
 	return d.request.blockedCount > 0 && len(d.relayRequests.neighbors) > 0
 }
-
-const minHolderRelayFanOut = 5
