@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -33,8 +32,6 @@ const (
 		chain forward { type filter hook forward priority 0; tcp flags & (syn | ack) == syn ct mark set 1; ct mark 0 drop; }
 	}`
 )
-
-var checksRecoveryTime = flag.Bool("check-recovery-time", false, "enforce maxRecoveryTime, which needs an idle host")
 
 func (s *swarm) runOutage(router *testbed.Host) {
 	s.t.Helper()
@@ -100,7 +97,7 @@ func TestDownloadResumesAfterInterruptionWithoutBans(t *testing.T) {
 			t.Logf("recovery time: %s", recoveryTime)
 			// Without this detection a download recovers only through the timeouts of its sessions.
 			s.waitUntil("the peer detects the interruption", func() bool { return countDetections() > detectionCount })
-			if *checksRecoveryTime && recoveryTime > maxRecoveryTime {
+			if *isHostIdle && recoveryTime > maxRecoveryTime {
 				t.Errorf("recovery time: expected at most %s, actual %s", maxRecoveryTime, recoveryTime)
 			}
 			s.runCommand(node, "get", "mirrored")

@@ -68,10 +68,11 @@ func TestSharingOffDownloadsFromPeersAndUploadsNothing(t *testing.T) {
 	files := s.listChangedFiles(0)
 	s.downloadFiles(private, files[:packageCount/2]...)
 	s.downloadFiles(sharing, files...)
+	s.stopOriginAndMirrors()
 	s.downloadFiles(private, files...)
 	status := s.fetchStatus(private)
 	requireEqual(t, "bytes_uploaded", 0, status.BytesUploaded)
-	if expected := workload.SumSizes(files[packageCount/2:]) / 2; status.BytesFromPeers < expected {
+	if expected := workload.SumSizes(files[packageCount/2:]); status.BytesFromPeers < expected {
 		t.Errorf("bytes_from_peers: expected at least %d, actual %d", expected, status.BytesFromPeers)
 	}
 }

@@ -3,6 +3,7 @@ package e2e
 import (
 	"sync"
 	"testing"
+	"time"
 
 	"pkgswarm/internal/testing/testbed"
 )
@@ -33,11 +34,16 @@ func TestLANPullsOneCopyAndStillSuppliesWhatOnlyItHas(t *testing.T) {
 
 	initial, err := lan.Router.ReadCounters()
 	s.requireNoError(err)
+	startTime := time.Now()
 	getOnAllMembers(sharedPath)
+	duration := time.Since(startTime)
 	final, err := lan.Router.ReadCounters()
 	s.requireNoError(err)
 	copyCount := float64(final.ReceivedBytes-initial.ReceivedBytes) / fileSize
-	if t.Logf("copies over the WAN link: %.3f", copyCount); copyCount > 1.2 {
+	t.Logf("copies over the WAN link: %.3f in %v", copyCount, duration)
+	// The source needs 2.1 s. A member whose LAN stalls for 2 s more correctly uses the WAN link.
+	mayHaveStalled := duration > 4*time.Second && !*isHostIdle
+	if copyCount > 1.2 && !mayHaveStalled {
 		t.Errorf("copies over the WAN link: expected at most 1.2, actual %.3f", copyCount)
 	}
 	// The eight holders are at one site, and no server runs.

@@ -26,20 +26,25 @@ const (
 
 var binaryPath string
 
+var isHostIdle = flag.Bool("idle-host", false, "also enforce the limits that starved daemons exceed")
+
 func TestMain(m *testing.M) {
-	flag.StringVar(&binaryPath, "binary", "", "absolute path of the pkgswarm to test; by default this tree is built")
+	givenBinary := flag.String("binary", "", "absolute path of the pkgswarm to test; by default this tree is built")
 	flag.Parse()
-	if binaryPath != "" {
-		m.Run()
-		return
-	}
 	directory, err := os.MkdirTemp("", "pkgswarm-e2e-")
-	if err == nil {
-		defer os.RemoveAll(directory)
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(directory)
+	if *givenBinary != "" {
+		// Tests keep shared files beside the binary.
+		binaryPath = filepath.Join(directory, "pkgswarm")
+		err = testbed.NewCommand(context.Background(), "cp", *givenBinary, binaryPath).Run()
+	} else {
 		// The daemons run under the race detector whenever the tests do.
 		buildInfo, _ := debug.ReadBuildInfo()
 		usesRaceDetector := slices.Contains(buildInfo.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-		binaryPath, err = testbed.BuildBinary(context.Background(), directory, fmt.Sprintf("-race=%t", usesRaceDetector))
+		binaryPath, err = testbed.BuildBinary(context.Background(), directory, fmt.Sprint("-race=", usesRaceDetector))
 	}
 	if err != nil {
 		panic(err)
