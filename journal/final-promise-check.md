@@ -205,6 +205,8 @@ reason. The origin tests' fixture now waits for running child processes after it
 
 ## Remaining weaknesses
 
+This list describes b9e6a2a. [peer-ownership.md](peer-ownership.md) covers the lost generation and the restore from the export.
+
 Observed:
 
 - If a generation's files are lost with its origin, peers try its patches and indexes for about 30 s before they take the next generation.

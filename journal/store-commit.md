@@ -17,3 +17,23 @@ The noise is too large to rank 16 against 128. 128 stays because `syncfs` also w
 The first runs of the chosen option took 0.5 to 3.9 s. That benchmark deleted its files between runs, and a trace showed much of the writer's time in `openat`. The probable cause is ext4 skipping recently freed inodes, so a download right after a large eviction may be as slow.
 
 **2 GiB.** With the disk as the limit the store took 11.1 to 11.7 s against 10.0 to 10.2 s. In an earlier series the disk was mostly faster: 3.6, 6.0 and 3.8 s against 10.3, 2.4 and 1.8 s. One goroutine hashes and writes each piece there; `WritePiece` may be called concurrently.
+
+## `syncfs` was removed
+
+This supersedes the choice above. `syncfs` waits for every other process's dirty data and cannot be canceled. In an
+earlier, discarded implementation's parallel test runs, an exporting replica took over 20 s to stop, probably in that call.
+Since c0a1763 the store and the export run 32 `fsync` calls at once. The export syncs only the directories and files that it
+changed, except for its first export after a start, which syncs every directory.
+
+Three alternating runs on an idle 32-core virtual machine with ext4 (`BenchmarkWrite`; `BenchmarkExport -file-count 20000`):
+
+| | `syncfs` | `fsync` |
+|---|---|---|
+| 2,000 files of 20 kB, median and range of nine | 511 ms (337 to 1,352) | 780 ms (582 to 1,495) |
+| First export of 20,000 files in 10,000 directories | 3.5, 4.7, 3.2 s | 3.9, 4.2, 3.8 s |
+| Second export, which also syncs the other tree | 0.39, 0.43, 0.33 s | 0.80, 0.73, 0.73 s |
+| Later export with 2% new files | 0.36, 0.42, 0.37 s | 0.65, 0.42, 0.37 s |
+| Export after a restart | 0.34, 0.39, 0.37 s | 1.43, 0.65, 0.62 s |
+
+So a quiet disk pays about 0.3 s for 2,000 files. Starting the writeback of all files before the first `fsync` gave
+993 ms (488 to 1,375) and was not kept. That series always ran second, where `syncfs` also took 984 ms, so a small gain may be hidden.
