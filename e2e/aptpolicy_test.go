@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net/http"
 	"path"
 	"path/filepath"
 	"slices"
@@ -151,6 +152,23 @@ func TestDownloadLimitsApplyToThePeersLink(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCutOffPeerRefusesAPartlyStoredFileWithAStatusCode(t *testing.T) {
+	const fileSize = 8 << 20
+	s := startSwarm(t, testbed.Config{})
+	s.publishTree(map[string]string{sharedPath: generateRandomContent(fileSize)})
+	peer := s.startPeer("--max-download-rate=50kB/s")
+	s.requireNoError(peer.WaitForGeneration(s.ctx, 1))
+	url := "http://" + peer.GatewayAddress + "/" + sharedPath
+	_, err := peer.Host.RunCommand(testbed.NewCommand(s.ctx, "curl", "--fail", "--range", "0-999", url))
+	s.requireNoError(err)
+	s.killOriginAndTrackers()
+	// After a restart, no data remains in a socket's buffer.
+	s.requireNoError(peer.Stop())
+	s.requireNoError(peer.Start(s.ctx))
+	query := "?timeout=100ms&sha256=" + s.listFiles(peer)[sharedPath].SHA256
+	s.requireStatusCode(peer, aptmethod.PathPrefix[1:]+sharedPath+query, http.StatusServiceUnavailable)
 }
 
 func TestPrefetchStoresWhatAptWouldDownload(t *testing.T) {

@@ -23,7 +23,8 @@ const (
 	ReasonHeader = "Pkgswarm-Withdrawal-Reason"
 
 	minSourceTimeout = 100 * time.Millisecond
-	maxSourceTimeout = time.Hour
+	// maxSourceTimeout is below the gateway's stall timeout.
+	maxSourceTimeout = time.Minute
 	// overridesName is a file in the peer's state directory.
 	overridesName = "apt-overrides.json"
 )

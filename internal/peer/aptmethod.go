@@ -42,12 +42,25 @@ func (p *peer) OpenForApt(ctx context.Context, request aptmethod.Request) (gatew
 	if request.RequiresTLS {
 		ctx = mirror.RequireTLS(ctx)
 	}
-	if request.SourceTimeout > 0 {
-		ctx = p.cancelWithoutSources(ctx, request.SourceTimeout)
+	if request.SourceTimeout == 0 {
+		return p.openRequestedFile(ctx, request)
 	}
+	ctx, firstCheck := p.cancelWithoutSources(ctx, request.SourceTimeout)
+	file, err := p.openRequestedFile(ctx, request)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	// A partly stored file waits for the first check, because a response that has begun can only be aborted.
+	if file.WaitComplete(firstCheck) != nil && ctx.Err() != nil {
+		file.Close()
+		return nil, context.Cause(ctx)
+	}
+	return file, nil
+}
+
+func (p *peer) openRequestedFile(ctx context.Context, request aptmethod.Request) (gateway.File, error) {
 	if request.SHA256 == "" {
-		file, err := p.openRelease(ctx, request.Path)
-		return file, selectCause(ctx, err)
+		return p.openRelease(ctx, request.Path)
 	}
 	var expectedHash index.Hash
 	if err := expectedHash.UnmarshalText([]byte(request.SHA256)); err != nil {
@@ -61,7 +74,7 @@ func (p *peer) OpenForApt(ctx context.Context, request aptmethod.Request) (gatew
 	}
 	resolved, err := p.resolveContent(ctx, request.Path, expectedHash)
 	if err != nil {
-		return nil, selectCause(ctx, err)
+		return nil, err
 	}
 	if indexPath, _, isPatchIndex := strings.Cut(resolved.canonicalPath, ".diff/Index"); isPatchIndex {
 		if _, hasPatches := p.lookupPatchedIndex(indexPath, resolved); hasPatches {
@@ -103,14 +116,6 @@ func (p *peer) updateDownloadRate(clientRate int64, countChange int) {
 	p.exchange.SetMaxDownloadRate(rate)
 }
 
-// selectCause replaces an error with the cause of the cancellation of ctx, if there is one.
-func selectCause(ctx context.Context, err error) error {
-	if err != nil && ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return err
-}
-
 // resolveContent is like resolvePath, but finds only the version with expectedHash.
 func (p *peer) resolveContent(ctx context.Context, archivePath string, expectedHash index.Hash) (resolvedPath, error) {
 	resolved, err := p.resolvePath(ctx, archivePath)
@@ -132,42 +137,46 @@ func (p *peer) lookupPatchedIndex(indexPath string, sibling resolvedPath) (patch
 	return patched, len(patched.Patches) > 0 && patched.shownGeneration == liveSibling.shownGeneration
 }
 
-// cancelWithoutSources returns a context that ends when checkSources fails, so that apt can use its own mirror.
-// Stored files remain readable.
-func (p *peer) cancelWithoutSources(ctx context.Context, initialTimeout time.Duration) context.Context {
-	ctx, cancel := context.WithCancelCause(ctx)
+// cancelWithoutSources returns a context that ends when checkSources fails, so that apt can use its
+// own mirror, and one that also ends when the first check passes. Stored files remain readable.
+func (p *peer) cancelWithoutSources(parent context.Context, timeout time.Duration) (ctx, firstCheck context.Context) {
+	ctx, cancel := context.WithCancelCause(parent)
+	firstCheck, endFirstCheck := context.WithCancel(ctx)
 	go func() {
-		for timeout := initialTimeout; ctx.Err() == nil; timeout = sourceRecheckFactor * initialTimeout {
-			if err := p.checkSources(ctx, timeout); err != nil {
+		defer endFirstCheck()
+		for interval := timeout; ctx.Err() == nil; interval = sourceRecheckFactor * timeout {
+			nextCheckTime := time.Now().Add(interval)
+			if err := p.checkSources(ctx, interval); err != nil {
 				cancel(err)
 			}
+			endFirstCheck()
+			notify.WaitForDelay(ctx, time.Until(nextCheckTime))
 		}
 	}()
-	return ctx
+	return ctx, firstCheck
 }
 
-// checkSources returns after timeout. It fails if the peer has received no data
-// meanwhile, and either reaches no server or is known to reach no mirror.
-func (p *peer) checkSources(ctx context.Context, timeout time.Duration) error {
+// checkSources fails if the peer receives no data for timeout, and either
+// reaches no server or is known to reach no mirror.
+func (p *peer) checkSources(requestContext context.Context, timeout time.Duration) error {
 	initialByteCount := p.exchange.ReceivedBytes()
 	hasReceivedData := func() bool { return p.exchange.ReceivedBytes() > initialByteCount }
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(requestContext, timeout)
 	defer cancel()
-	isCutOff := false
-	if notify.WaitForDelay(ctx, timeout/serverQueryDelayDivisor) && !hasReceivedData() {
-		isCutOff = p.queryServers(ctx, timeout) != nil
+	if !notify.WaitForDelay(requestContext, timeout/serverQueryDelayDivisor) || hasReceivedData() {
+		return nil
+	}
+	failure := gateway.ErrNoMirror
+	if p.queryServers(ctx, timeout) != nil {
+		failure = errCutOff
+	} else if !p.heads.AreMirrorsUnreachable() {
+		return nil
 	}
 	<-ctx.Done()
-	switch {
-	case hasReceivedData():
-		return nil
-	case isCutOff:
-		return errCutOff
-	case p.heads.AreMirrorsUnreachable():
-		return gateway.ErrNoMirror
-	default:
+	if hasReceivedData() {
 		return nil
 	}
+	return failure
 }
 
 // queryServers returns nil if a server answers before the deadline of ctx. Concurrent calls
