@@ -32,6 +32,7 @@ type simulateCommand struct {
 	archiveSize                          config.Size
 	roundTrips                           []time.Duration
 	timeout, mirrorSyncDelay             time.Duration
+	deltasPath                           string
 	isBrief                              bool
 }
 
@@ -56,6 +57,7 @@ func newSimulateCommand() *cobra.Command {
 		"`COUNT` of mirrors that share the reference storm's mirror capacity, or 0 for 10 Mbit/s each")
 	flags.DurationVar(&s.mirrorSyncDelay, "mirror-sync-delay", 30*time.Second,
 		"time until the mirrors of a storm have the new generation")
+	flags.StringVar(&s.deltasPath, "deltas", "", "output `FILE` of delta-codec, whose sizes and times give packages deltas")
 	flags.BoolVar(&s.isBrief, "brief", false, "print one line of KEY=VALUE pairs per run")
 	return command
 }
@@ -112,9 +114,14 @@ func (s *simulateCommand) runSimulation(
 ) (string, error) {
 	trace := s.generateTrace(scenario, seed)
 	targets := scenario.ComputeTargets(trace)
+	deltaSamples, err := readDeltaSamples(s.deltasPath)
+	if err != nil {
+		return "", err
+	}
 	runConfig := simulator.Config{
-		Timeout:    cmp.Or(s.timeout, 2*time.Minute+time.Duration(10*targets.Bound)*time.Second),
-		IsParallel: isOnlyRun && len(trace.Machines) >= minParallelPeerCount,
+		DeltaSamples: deltaSamples,
+		Timeout:      cmp.Or(s.timeout, 2*time.Minute+time.Duration(10*targets.Bound)*time.Second),
+		IsParallel:   isOnlyRun && len(trace.Machines) >= minParallelPeerCount,
 	}
 	if isOnlyRun {
 		runConfig.Logger = slog.Default()

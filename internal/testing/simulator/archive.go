@@ -21,6 +21,8 @@ type blob struct {
 	generation int
 	// retiredGeneration is the first generation without the blob, or zero.
 	retiredGeneration int
+	// rebuildTime is positive if the blob is the delta of file.
+	rebuildTime time.Duration
 }
 
 func (b *blob) isRetiredIn(generation int) bool {
@@ -67,8 +69,9 @@ func (s *simulation) resolveFiles(files []workload.File) (blobs []*blob) {
 	for _, file := range files {
 		b := s.files[file]
 		if b == nil {
-			b = s.addBlob(0, file.Size, file.Generation)
-			b.file = file
+			size, rebuildTime := s.drawDelta(file)
+			b = s.addBlob(0, size, file.Generation)
+			b.file, b.rebuildTime = file, rebuildTime
 			finalGeneration := archive.GenerationCount()
 			for generation := finalGeneration; archive.GetFile(file.PackageIndex, generation) != file; generation-- {
 				b.retiredGeneration = generation

@@ -167,7 +167,7 @@ func (n *node) runUpgrades(upgrades []*UpgradeResult) {
 	startTime := epoch + upgrade.Start
 	downloadFiles := func() {
 		upgrade.Refresh = n.now - startTime
-		n.fetchBlobs(upgrade.blobs, !n.trace.IsPrefetch, func(last *blob) {
+		n.fetchPackages(upgrade.blobs, !n.trace.IsPrefetch, func(last *blob) {
 			upgrade.Wait = n.now - startTime
 			if last != nil {
 				upgrade.LastFile = last.file

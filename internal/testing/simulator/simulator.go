@@ -29,6 +29,8 @@ type Config struct {
 	Timeout time.Duration
 	// IsParallel spreads the run over all cores. That saves time from about 1,000 peers.
 	IsParallel bool
+	// DeltaSamples, unless it is empty, makes every peer download deltas like these, for which it has every base.
+	DeltaSamples []DeltaSample
 	// Logger receives the progress of a long run. It may be nil.
 	Logger *slog.Logger
 }
@@ -99,6 +101,8 @@ type simulation struct {
 	files   map[workload.File]*blob
 	indexes []indexObjects // indexed by generation
 	nextKey index.BlobKey
+	// deltaSamples is ordered by package size.
+	deltaSamples []DeltaSample
 
 	result Result
 	// finishedCount counts the elements of result.Upgrades that are final.
@@ -121,6 +125,7 @@ func newSimulation(trace *workload.Trace, config Config) *simulation {
 		trace:   trace, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		nextKey: 1, blobs: map[index.BlobKey]*blob{}, files: map[workload.File]*blob{},
 	}
+	s.deltaSamples = slices.SortedStableFunc(slices.Values(config.DeltaSamples), compareSampleSizes)
 	minDelay := trace.Servers.Delay
 	for _, machine := range trace.Machines {
 		minDelay = min(minDelay, machine.Delay)

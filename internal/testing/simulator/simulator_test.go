@@ -90,3 +90,16 @@ func BenchmarkReferenceStorm(b *testing.B) {
 		runTrace(b, trace, Config{Timeout: time.Hour})
 	}
 }
+
+func TestDeltasReplaceBytesWithProcessorTime(t *testing.T) {
+	t.Parallel()
+	trace, _ := generateSmallTrace(t, "storm", 1, 10)
+	samples := []DeltaSample{{PackageSize: 1e6, DeltaSize: 0.25e6, RebuildTime: time.Minute}}
+	whole := runTrace(t, trace, Config{Timeout: time.Hour})
+	rebuilt := runTrace(t, trace, Config{Timeout: time.Hour, DeltaSamples: samples})
+	shortestWait := rebuilt.Upgrades[len(rebuilt.Upgrades)-1].Wait
+	if rebuilt.UnfinishedCount > 0 || 3*rebuilt.NeededBytes > whole.NeededBytes || shortestWait < time.Minute {
+		t.Errorf("expected a third of %d bytes and waits above a minute, actual %d bytes, %v and %d unfinished upgrades",
+			whole.NeededBytes, rebuilt.NeededBytes, shortestWait, rebuilt.UnfinishedCount)
+	}
+}
