@@ -16,6 +16,7 @@ import (
 
 	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/storage/store"
@@ -140,7 +141,7 @@ func (u *treeUpdate) linkRecord(record catalog.Record) error {
 		return nil
 	}
 	err := u.linkBlob(record.Path, record.Blob)
-	isOptional := u.allowsMissingFiles || u.blobs.IsWithdrawn(record.SHA256)
+	isOptional := u.allowsMissingFiles || u.blobs.IsWithdrawn(record.SHA256) || deltapath.IsDelta(record.Path)
 	if err == nil && !isOptional && !u.isExpected(record.Path) {
 		return fmt.Errorf("%s: %w", record.Path, store.ErrMissing)
 	}

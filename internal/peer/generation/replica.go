@@ -5,12 +5,13 @@ import (
 	"slices"
 	"sync"
 
+	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/storage/catalog"
 )
 
-// replicateGeneration stores every file of generation, and those of its patches
+// replicateGeneration stores every file of generation, and those of its patches, package deltas
 // and index objects that are available.
 func (s *Switcher) replicateGeneration(ctx context.Context, generation catalog.Reader) error {
 	// The store must not refuse a file whose withdrawal expired with the state of this generation.
@@ -44,7 +45,7 @@ func (s *Switcher) replicateGeneration(ctx context.Context, generation catalog.R
 	defer optionalFetches.Wait()
 	logFailure := func(err error) {
 		if err != nil && ctx.Err() == nil {
-			s.config.Logger.Warn("the replica lacks an index object", "error", err)
+			s.config.Logger.Warn("the replica lacks an index object or a delta", "error", err)
 		}
 	}
 	optionalFetches.Go(func() {
@@ -68,7 +69,12 @@ func (s *Switcher) replicateGeneration(ctx context.Context, generation catalog.R
 		if err != nil || !isFound || record.Retired {
 			return err
 		}
-		return s.fetchUnlessWithdrawn(ctx, record.Entry)
+		err = s.fetchUnlessWithdrawn(ctx, record.Entry)
+		if deltapath.IsDelta(record.Path) {
+			logFailure(err)
+			return ctx.Err()
+		}
+		return err
 	})
 }
 
