@@ -301,3 +301,21 @@ func TestWithdrawalAndRetentionCoverDeltas(t *testing.T) {
 	s.runCommand(s.Origin, "publish", s.ArchiveDirectory)
 	requireEqual(t, "deltas of a removed package", 0, len(s.listExportedDeltas()))
 }
+
+func TestPeersOfThePreviousReleaseWorkInASwarmWithDeltas(t *testing.T) {
+	if *releasedBinary == "" {
+		t.Skip(testbed.ReleasedBinaryVariable, "is not set")
+	}
+	s := startDeltaSwarm(t)
+	current := s.startMachine()
+	s.Config.Binary = *releasedBinary
+	released := s.startPeer()
+	replica := s.startPeer("--prefetch=all", "--export-directory", filepath.Join(s.Config.Directory, "export"))
+	s.publishVersion(1)
+	s.requireVersion(released, 1)
+	s.requireNoError(replica.WaitForGeneration(s.ctx, 2))
+	s.requireNoError(current.WaitForGeneration(s.ctx, 2))
+	// Only the released replica has the delta.
+	s.stopOriginAndMirrors()
+	s.requireRebuild(current, 1)
+}

@@ -53,6 +53,7 @@ func newRunPackageStormCommand() *cobra.Command {
 		"store the installed packages on half of the machines, or on all without --installed-files")
 	flags.BoolVar(&options.BuildsDeltas, "build-deltas", false, "build the deltas during the timed publish")
 	flags.StringArrayVar(&options.PeerFlags, "peer-flag", nil, "`FLAG` for every peer; repeatable")
+	flags.DurationVar(&options.SettleTime, "settle-time", options.SettleTime, "pause before the timed publish")
 	flags.DurationVar(&options.Timeout, "timeout", options.Timeout, "limit of each upgrade")
 	minRoundTrip := flags.Duration("min-round-trip", 40*time.Millisecond, "shortest round trip between namespaces")
 	maxRoundTrip := flags.Duration("max-round-trip", 150*time.Millisecond, "longest round trip between namespaces")

@@ -84,7 +84,7 @@ func (o *origin) readInventory(changes *changeSet) (inventory *deltabuild.Invent
 		case err != nil:
 			return nil, nil, err
 		case !deltapath.IsDelta(record.Path):
-			if !roster.IsWithdrawn(record.SHA256) {
+			if o.DeltaThreadCount > 0 && !roster.IsWithdrawn(record.SHA256) {
 				isLive := !record.Retired && !isDisplaced[record.Path]
 				inventory.AddPackage(deltabuild.Package{Entry: record.Entry, IsLive: isLive})
 			}
@@ -164,9 +164,10 @@ func (p *publication) addDeltas(ctx context.Context, changes *changeSet, timeout
 		return err
 	}
 	changes.entries = append(changes.entries, added.entries...)
-	slices.SortFunc(changes.entries, func(a, b index.Entry) int { return cmp.Compare(a.Path, b.Path) })
+	comparePaths := func(a, b index.Entry) int { return cmp.Compare(a.Path, b.Path) }
+	slices.SortFunc(changes.entries, comparePaths)
 	for _, removedPath := range append(unusablePaths, inventory.ListObsoletePaths(pendingPairs)...) {
-		if !slices.ContainsFunc(added.entries, func(entry index.Entry) bool { return entry.Path == removedPath }) {
+		if _, isAdded := slices.BinarySearchFunc(changes.entries, index.Entry{Path: removedPath}, comparePaths); !isAdded {
 			changes.removedPaths = append(changes.removedPaths, removedPath)
 		}
 	}

@@ -111,6 +111,12 @@ func (p *Process) Kill() error {
 	return p.exitError
 }
 
+// Close ends the process without waiting for it: at idle priority, even an exit can take seconds.
+func (p *Process) Close() {
+	_ = p.command.Process.Kill() // Fails only if the process has ended.
+	go func() { _ = p.Kill() }() // The error describes this kill.
+}
+
 // Rebuild describes the rebuild of one package. At least one of RootDirectory and Base is set.
 type Rebuild struct {
 	// Deltas is a chain, oldest first. The last one needs only its header and the bytes of the started parts.

@@ -13,6 +13,7 @@ import (
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/rebuild/planner"
 	"pkgswarm/internal/storage/store"
+	"pkgswarm/internal/transfer/demand"
 )
 
 // The processor time of a part on the reference machine. The planner scales it by the measured speed.
@@ -31,6 +32,9 @@ const (
 	// After streamingDelay, a rebuild downloads the piece hash list, so that it can store each part as it ends.
 	// A shorter one is verified by the package's hash, and needs no source of the package.
 	streamingDelay = 20 * time.Second
+	// processingTimeDivisor scales the priority that a delta gains from the rebuilds that follow it. At full weight,
+	// long upgrades delay the short ones by more than they gain.
+	processingTimeDivisor = 4
 )
 
 // job fetches one package. The goroutine in run owns its fields, unless stated otherwise.
@@ -228,14 +232,17 @@ func (j *job) updateRequests(ctx context.Context, parts []planner.Part) (err err
 			return j.targetError
 		}
 	}
+	j.rebuilder.mutex.Lock()
+	deltaContext := demand.WithProcessingTime(ctx, j.plan.ProcessingTime/processingTimeDivisor)
+	j.rebuilder.mutex.Unlock()
 	firstByte := delta.Range{Size: 1}
 	if len(deltaRanges) > 0 {
 		deltaRanges = append(deltaRanges, firstByte)
 		for _, download := range j.earlierDeltas {
-			err = errors.Join(err, download.requestRanges(ctx, []delta.Range{download.wholeRange()}, j.planChanges))
+			err = errors.Join(err, download.requestRanges(deltaContext, []delta.Range{download.wholeRange()}, j.planChanges))
 		}
 	}
-	err = errors.Join(err, j.lastDelta.requestRanges(ctx, deltaRanges, j.planChanges))
+	err = errors.Join(err, j.lastDelta.requestRanges(deltaContext, deltaRanges, j.planChanges))
 	if j.worker.process != nil && time.Since(j.worker.startTime) > streamingDelay {
 		// The piece hash list arrives with any piece.
 		targetRanges = append(targetRanges, firstByte)

@@ -40,7 +40,7 @@ const (
 const (
 	maxWorkerCount = 8
 	// planningInterval separates the samples of the network's rate, and the plans that no event causes.
-	planningInterval = 50 * time.Millisecond
+	planningInterval = 25 * time.Millisecond
 )
 
 // Network is the part of the piece exchange that a [Rebuilder] uses.

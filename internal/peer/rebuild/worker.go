@@ -26,7 +26,7 @@ type worker struct {
 
 func (w *worker) close() {
 	if w.process != nil {
-		_ = w.process.Kill() // The error describes this kill.
+		w.process.Close()
 	}
 	// Close accepts a nil file.
 	for _, file := range append(w.Deltas, w.Base, w.Output) {

@@ -5,6 +5,7 @@ package demand
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"pkgswarm/internal/transfer/scheduler"
 )
@@ -23,6 +24,13 @@ func NewClient() uint64 { return clientCount.Add(1) }
 // WithClient marks the fetches of ctx as awaited by client, which reads its lowest position first.
 func WithClient(ctx context.Context, client, position uint64) context.Context {
 	return context.WithValue(ctx, clientKey{}, scheduler.Demand{Client: client, Position: position})
+}
+
+// WithProcessingTime states how much local work must follow the fetches of ctx.
+func WithProcessingTime(ctx context.Context, processingTime time.Duration) context.Context {
+	demand := FromContext(ctx)
+	demand.ProcessingTime = processingTime
+	return context.WithValue(ctx, clientKey{}, demand)
 }
 
 // FromContext returns the arguments of [WithClient], or the zero value for a background fetch.

@@ -27,6 +27,11 @@ const (
 	maxTimeShare         = 0.7
 	// unmeasuredLookahead is the cost, for each worker, of the deltas to request before any rebuild has ended.
 	unmeasuredLookahead = 2 * time.Second
+	// packageLookahead is the cost, for each worker, of one package's deltas to request at once. The pieces of a
+	// blob arrive in any order, so its parts would otherwise all complete together.
+	packageLookahead = 3 * time.Second
+	// Until the network is measured or exceeds fastRate, the plan assumes probeRate. Both are bytes per second.
+	probeRate, fastRate = 0.5e6, 5e6
 	// A running part is overdue after overdueFactor times its predicted duration.
 	overdueFactor = 1.5
 	// After these times without a received byte, the parts whose deltas were requested are downloaded instead.
@@ -195,6 +200,21 @@ func (p *Planner) iterateParts(yield func(*Package, *Part) bool) {
 	}
 }
 
+// estimateRate returns the network's rate. Without a measurement, deltas are the first transfer, because a request
+// for a whole package makes the origin send it. Whole packages follow as soon as that transfer is fast or has ended.
+func (p *Planner) estimateRate(now time.Time) float64 {
+	rate := p.Network.Rate(now)
+	if !math.IsInf(rate, 1) || p.Network.transferRate > fastRate {
+		return rate
+	}
+	for pkg, part := range p.iterateParts {
+		if pkg.IsAwaited && part.IsNeeded() && part.State == Pending && part.MissingDeltaBytes > 0 {
+			return probeRate
+		}
+	}
+	return rate
+}
+
 // estimateSlowdown counts an overdue part as half done, so that a slow processor is noticed before a part ends.
 func (p *Planner) estimateSlowdown(now time.Time) {
 	estimator := p.processor
@@ -246,7 +266,7 @@ func (p *Planner) assignParts(now time.Time, otherBytes int64) {
 	for len(idleTimes) < p.WorkerCount {
 		idleTimes = append(idleTimes, 0)
 	}
-	rate := p.Network.Rate(now)
+	rate := p.estimateRate(now)
 	toleratedTime := min(
 		(shortUpgradeDuration - now.Sub(p.startTime)).Seconds(),
 		maxTimeShare*float64(networkBytes+savedBytes)/rate)
@@ -281,19 +301,27 @@ func (p *Planner) assignParts(now time.Time, otherBytes int64) {
 // selectRequests fills the window with the deltas of the assigned parts, and then with the other parts from the
 // end of the queue. Until the processor's speed is known, the other parts precede all but the first deltas.
 func (p *Planner) selectRequests(now time.Time) {
-	windowSize := max(minWindowSize, p.Network.Rate(now)*windowDuration.Seconds())
+	windowSize := max(minWindowSize, p.estimateRate(now)*windowDuration.Seconds())
 	// Awaited and background parts have separate windows.
 	windows := map[bool]float64{true: windowSize, false: windowSize}
-	remainingCost := time.Duration(math.MaxInt64)
+	var unassignedBytes int64
 	for _, part := range p.iterateParts {
-		if part.IsNeeded() && !part.isAssigned && part.State != Failed && !p.processor.isMeasured() {
-			remainingCost = time.Duration(p.WorkerCount) * unmeasuredLookahead
+		if part.IsNeeded() && !part.isAssigned {
+			unassignedBytes += part.MissingBytes
 		}
 	}
+	remainingCost := time.Duration(math.MaxInt64)
+	if unassignedBytes >= minWindowSize/8 && !p.processor.isMeasured() {
+		remainingCost = time.Duration(p.WorkerCount) * unmeasuredLookahead
+	}
+	requestedCosts := map[*Package]time.Duration{}
 	for pkg, part := range p.iterateParts {
 		part.Request = RequestNothing
-		if part.isAssigned && part.MissingDeltaBytes > 0 && windows[pkg.IsAwaited] > 0 && remainingCost > 0 {
+		isInWindow := windows[pkg.IsAwaited] > 0 && remainingCost > 0 &&
+			requestedCosts[pkg] < time.Duration(p.WorkerCount)*packageLookahead
+		if part.isAssigned && part.MissingDeltaBytes > 0 && isInWindow {
 			part.Request = RequestDelta
+			requestedCosts[pkg] += part.Cost
 			windows[pkg.IsAwaited] -= float64(part.DeltaSize)
 		}
 		if part.isAssigned {

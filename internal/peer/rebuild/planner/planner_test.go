@@ -72,9 +72,9 @@ func TestPlanMeetsItsLimitsOfTimeAndBytes(t *testing.T) {
 		"slow network: only deltas":              {model{packageCount: 3, networkRate: 0.5e6, slowdown: 1}, 26, 0.28},
 		"short upgrade: no extra bytes":          {model{packageCount: 3, networkRate: 1.5e6, slowdown: 1}, 13.5, 0.30},
 		"long upgrade: both are busy":            {model{packageCount: 40, networkRate: 4e6, slowdown: 1}, 62, 0.55},
-		"fast network: not slower":               {model{packageCount: 10, networkRate: 120e6, slowdown: 1}, 1.03, 1.01},
+		"fast network: not slower":               {model{packageCount: 10, networkRate: 120e6, slowdown: 1}, 1.03, 1.03},
 		"fast network, long upgrade: not slower": {model{packageCount: 100, networkRate: 120e6, slowdown: 1}, 10.1, 1.01},
-		"slow processor: not slower":             {model{packageCount: 10, networkRate: 4e6, slowdown: 20}, 32, 1.06},
+		"very slow processor: few deltas":        {model{packageCount: 10, networkRate: 4e6, slowdown: 20}, 32.5, 1.08},
 		"hung workers":                           {model{packageCount: 3, networkRate: 1e6, slowdown: 1e9}, 75, 1.26},
 		"unavailable deltas":                     {model{packageCount: 3, networkRate: 1e6, lacksDeltas: true}, 55, 1},
 		"background: only deltas": {
