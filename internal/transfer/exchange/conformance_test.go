@@ -1,11 +1,8 @@
 package exchange
 
 import (
-	"context"
-	"errors"
 	"sync"
 	"testing"
-	"time"
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/testing/conformance"
@@ -45,17 +42,11 @@ func TestEffectsKeepTheirContract(t *testing.T) {
 			}
 			peers = append(peers, peer)
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
-		defer cancel()
 		var fetches sync.WaitGroup
 		for _, peer := range peers {
 			for _, blob := range blobs {
 				fetches.Go(func() {
-					err := ErrUnavailable
-					for errors.Is(err, ErrUnavailable) {
-						err = peer.Fetch(ctx, index.Location{Blob: blob.Blob})
-					}
-					if err != nil {
+					if err := peer.fetchWithRetries(t.Context(), index.Location{Blob: blob.Blob}); err != nil {
 						t.Error(err)
 					}
 				})

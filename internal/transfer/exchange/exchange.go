@@ -105,15 +105,16 @@ type Exchange struct {
 	wakeLimiter wakeLimiter
 	poller      *transport.Poller
 	// sessionsWithOutput holds the sessions whose writer the current iteration must wake.
-	sessionsWithOutput []*session
-	scheduler          *scheduler.Scheduler
-	sessions           map[discovery.PeerID]*session
-	stats              Stats
-	gossip             gossipState
-	slots              slotTable
-	reservations       map[index.BlobKey]*bitset.BitSet
-	startingRelays     map[index.BlobKey]bool
-	stallCheckAt       time.Duration
+	sessionsWithOutput  []*session
+	scheduler           *scheduler.Scheduler
+	sessions            map[discovery.PeerID]*session
+	stats               Stats
+	gossip              gossipState
+	slots               slotTable
+	reservations        map[index.BlobKey]*bitset.BitSet
+	startingRelays      map[index.BlobKey]bool
+	reportedServerBytes int64
+	stallCheckAt        time.Duration
 	// lookup belongs to the message that the scheduler is handling.
 	lookup      *storeLookup
 	completions *lru.Cache[index.BlobKey, completion]

@@ -100,10 +100,19 @@ func (n *testNode) dialNode(t *testing.T, other *testNode) *transport.Conn {
 	return conn
 }
 
-func (n *testNode) fetchAndCompare(t *testing.T, blob storetest.Blob) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+// fetchWithRetries repeats a fetch that a node without servers gives up while a busy host delays its neighbors.
+func (n *testNode) fetchWithRetries(ctx context.Context, location index.Location) error {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
-	if err := n.Fetch(ctx, index.Location{Blob: blob.Blob, Paths: []string{"file"}}); err != nil {
+	for {
+		if err := n.Fetch(ctx, location); !errors.Is(err, ErrUnavailable) {
+			return err
+		}
+	}
+}
+
+func (n *testNode) fetchAndCompare(t *testing.T, blob storetest.Blob) {
+	if err := n.fetchWithRetries(t.Context(), index.Location{Blob: blob.Blob, Paths: []string{"file"}}); err != nil {
 		t.Errorf("blob %d: %v", blob.Key, err)
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/transfer/mirror"
 	"pkgswarm/internal/transfer/scheduler"
 )
@@ -63,4 +64,20 @@ func (e *Exchange) finishServerRequest(d *download, request *scheduler.ServerReq
 		// The store failed, or d has ended. StopDownload releases the request.
 		e.finishDownload(d, err)
 	}
+}
+
+// reportServerBytes tells the scheduler about data that does not form a piece yet.
+func (e *Exchange) reportServerBytes() {
+	byteCount := e.countServerBytes()
+	if byteCount-e.reportedServerBytes >= index.MinPieceSize/2 {
+		e.reportedServerBytes = byteCount
+		e.scheduler.HandleServerBytes()
+	}
+}
+
+func (e *Exchange) countServerBytes() int64 {
+	if servers := e.config.Servers; servers != nil {
+		return servers.BytesReceived(mirror.Mirrors) + servers.BytesReceived(mirror.Origin)
+	}
+	return 0
 }

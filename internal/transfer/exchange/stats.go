@@ -100,13 +100,7 @@ func (e *Exchange) Stats() Stats {
 }
 
 // ReceivedBytes returns the content bytes from all sessions and servers, without the event loop's delay.
-func (e *Exchange) ReceivedBytes() int64 {
-	byteCount := e.bytesFromSessions.Load()
-	if servers := e.config.Servers; servers != nil {
-		byteCount += servers.BytesReceived(mirror.Mirrors) + servers.BytesReceived(mirror.Origin)
-	}
-	return byteCount
-}
+func (e *Exchange) ReceivedBytes() int64 { return e.bytesFromSessions.Load() + e.countServerBytes() }
 
 // checkStalls updates and logs the stalls, and returns the time of its next call.
 func (e *Exchange) checkStalls(now time.Duration) time.Duration {
