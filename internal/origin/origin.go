@@ -136,7 +136,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer o.store.Close()
-	o.seed = exchange.New(exchange.Config{ID: o.identity.ID(), Store: o.store, Logger: o.Logger, Seed: true, Gossip: o.states})
+	o.seed = exchange.New(exchange.Config{ID: o.identity.ID(), Store: o.store, Logger: o.Logger, IsOrigin: true, Gossip: o.states})
 	o.exporter.Store = o.store
 	if err := o.openDeltaBuilder(); err != nil {
 		return err

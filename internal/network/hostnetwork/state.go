@@ -42,7 +42,8 @@ func ReadState() State {
 	addresses, _ := netlink.AddrList(nil, netlink.FAMILY_ALL) // The kernel lists IPv4 first.
 	for _, networkInterface := range interfaces {
 		addressIndex := slices.IndexFunc(addresses, func(address netlink.Addr) bool {
-			return address.LinkIndex == networkInterface.Index && address.IP.IsGlobalUnicast() && !convertSubnet(address.IPNet).IsSingleIP()
+			return address.LinkIndex == networkInterface.Index && address.IP.IsGlobalUnicast() &&
+				!convertSubnet(address.IPNet).IsSingleIP()
 		})
 		if addressIndex >= 0 && networkInterface.Flags&(requiredFlags|net.FlagPointToPoint) == requiredFlags {
 			state.Links = append(state.Links, Link{networkInterface.Index, convertSubnet(addresses[addressIndex].IPNet)})

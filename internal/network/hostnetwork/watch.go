@@ -45,7 +45,8 @@ func Watch(ctx context.Context, onChange func(state State, isInterrupted bool)) 
 			return nil
 		}
 		heartbeatTime = readBootClock()
-		isInterrupted := heartbeatTime-previousHeartbeatTime >= minSuspension || state.IPv4 != previous.IPv4 || state.IPv6 != previous.IPv6
+		isInterrupted := heartbeatTime-previousHeartbeatTime >= minSuspension || state.IPv4 != previous.IPv4 ||
+			state.IPv6 != previous.IPv6
 		if isInterrupted || !slices.Equal(state.Links, previous.Links) {
 			onChange(state, isInterrupted)
 		}

@@ -98,7 +98,11 @@ func (s Service) QueryPeers(ctx context.Context, onContact func(discovery.Contac
 }
 
 // receivePackets passes the packets from the link's subnet to onPacket, until ctx is done.
-func (s Service) receivePackets(ctx context.Context, socket *net.UDPConn, onPacket func(packet []byte, source netip.AddrPort)) error {
+func (s Service) receivePackets(
+	ctx context.Context,
+	socket *net.UDPConn,
+	onPacket func(packet []byte, source netip.AddrPort),
+) error {
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	buffer := make([]byte, maxPacketSize)
 	for {

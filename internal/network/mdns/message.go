@@ -26,7 +26,11 @@ func formatInstanceSuffix(swarmID index.Hash) string {
 }
 
 func newQuery() dnsmessage.Message {
-	return dnsmessage.Message{Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName(serviceName), Type: dnsmessage.TypePTR, Class: dnsmessage.ClassINET}}}
+	return dnsmessage.Message{
+		Questions: []dnsmessage.Question{
+			{Name: dnsmessage.MustNewName(serviceName), Type: dnsmessage.TypePTR, Class: dnsmessage.ClassINET},
+		},
+	}
 }
 
 // parseQuery returns the transaction ID of a query whose first question is for serviceName.
@@ -37,7 +41,8 @@ func parseQuery(packet []byte) (transactionID uint16, isQuery bool) {
 		return 0, false
 	}
 	question, err := parser.Question()
-	return header.ID, err == nil && question.Type == dnsmessage.TypePTR && strings.EqualFold(question.Name.String(), serviceName)
+	return header.ID, err == nil && question.Type == dnsmessage.TypePTR &&
+		strings.EqualFold(question.Name.String(), serviceName)
 }
 
 // encodeResponse returns the DNS-SD records of self.
@@ -45,7 +50,10 @@ func encodeResponse(transactionID uint16, swarmID index.Hash, self discovery.Con
 	instance := dnsmessage.MustNewName(fmt.Sprintf("%016x%s", uint64(self.ID), formatInstanceSuffix(swarmID)))
 	host := dnsmessage.MustNewName(fmt.Sprintf("%016x.local.", uint64(self.ID)))
 	newResource := func(name dnsmessage.Name, body dnsmessage.ResourceBody) dnsmessage.Resource {
-		return dnsmessage.Resource{Header: dnsmessage.ResourceHeader{Name: name, Class: dnsmessage.ClassINET, TTL: recordLifetimeSeconds}, Body: body}
+		return dnsmessage.Resource{
+			Header: dnsmessage.ResourceHeader{Name: name, Class: dnsmessage.ClassINET, TTL: recordLifetimeSeconds},
+			Body:   body,
+		}
 	}
 	var address dnsmessage.ResourceBody = &dnsmessage.AAAAResource{AAAA: self.Address.Addr().As16()}
 	if self.Address.Addr().Is4() {
@@ -53,7 +61,9 @@ func encodeResponse(transactionID uint16, swarmID index.Hash, self discovery.Con
 	}
 	response := newQuery()
 	response.Header = dnsmessage.Header{ID: transactionID, Response: true, Authoritative: true}
-	response.Answers = []dnsmessage.Resource{newResource(response.Questions[0].Name, &dnsmessage.PTRResource{PTR: instance})}
+	response.Answers = []dnsmessage.Resource{
+		newResource(response.Questions[0].Name, &dnsmessage.PTRResource{PTR: instance}),
+	}
 	response.Additionals = []dnsmessage.Resource{
 		newResource(instance, &dnsmessage.SRVResource{Port: self.Address.Port(), Target: host}),
 		newResource(instance, &dnsmessage.TXTResource{TXT: []string{""}}),

@@ -10,7 +10,12 @@ import (
 
 func encodeTestResponse(t testing.TB, address string) (discovery.Contact, []byte) {
 	t.Helper()
-	contact := discovery.Contact{ID: 0xfedcba9876543210, Address: netip.MustParseAddrPort(address), Reachable: true, Local: true}
+	contact := discovery.Contact{
+		ID:        0xfedcba9876543210,
+		Address:   netip.MustParseAddrPort(address),
+		Reachable: true,
+		Local:     true,
+	}
 	packet, err := encodeResponse(7, index.Hash{1}, contact)
 	if err != nil {
 		t.Fatal(err)
@@ -52,7 +57,8 @@ func FuzzParsePacket(f *testing.F) {
 	subnet := netip.MustParsePrefix("192.168.1.2/24")
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		_, isQuery := parseQuery(packet)
-		if contact, isValid := parseResponse(packet, index.Hash{1}, subnet); isValid && (isQuery || !subnet.Contains(contact.Address.Addr())) {
+		if contact, isValid := parseResponse(packet, index.Hash{1}, subnet); isValid &&
+			(isQuery || !subnet.Contains(contact.Address.Addr())) {
 			t.Errorf("accepted contact %+v from packet %x", contact, packet)
 		}
 	})

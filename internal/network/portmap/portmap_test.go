@@ -56,11 +56,19 @@ func checkRenewalAndRemoval(t *testing.T) {
 		}
 	}()
 	var reportedPorts, actualRequests []uint16
-	MaintainMapping(ctx, Config{Gateway: gateway, Internal: netip.MustParseAddrPort("127.0.0.1:9978"), Logger: slog.New(slog.DiscardHandler), OnChange: func(port uint16) {
-		if reportedPorts = append(reportedPorts, port); port == 20002 {
-			cancel()
-		}
-	}})
+	MaintainMapping(
+		ctx,
+		Config{
+			Gateway:  gateway,
+			Internal: netip.MustParseAddrPort("127.0.0.1:9978"),
+			Logger:   slog.New(slog.DiscardHandler),
+			OnChange: func(port uint16) {
+				if reportedPorts = append(reportedPorts, port); port == 20002 {
+					cancel()
+				}
+			},
+		},
+	)
 	router.Close()
 	for port := range requestedPorts {
 		actualRequests = slices.Compact(append(actualRequests, port))

@@ -93,7 +93,13 @@ func (c Config) addServiceMapping(
 		}, nil)
 		if err == nil {
 			return mapping{externalPort: externalPort, lifetime: requestedLifetime, remove: func(ctx context.Context) error {
-				return client.PerformActionCtx(ctx, service.ServiceType, "DeletePortMapping", &deleteArguments{NewExternalPort: fmt.Sprint(externalPort), NewProtocol: "TCP"}, nil)
+				return client.PerformActionCtx(
+					ctx,
+					service.ServiceType,
+					"DeletePortMapping",
+					&deleteArguments{NewExternalPort: fmt.Sprint(externalPort), NewProtocol: "TCP"},
+					nil,
+				)
 			}}, nil
 		}
 		if _, isRefusal := errors.AsType[*soap.SOAPFaultError](err); !isRefusal {
@@ -113,7 +119,12 @@ func (c Config) searchGateway(ctx context.Context) (*url.URL, error) {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
-	responses, err := ssdp.RawSearch(ctx, client, gatewayDeviceType, searchSendCount) //nolint:bodyclose // The responses are parsed datagrams.
+	responses, err := ssdp.RawSearch(
+		ctx,
+		client,
+		gatewayDeviceType,
+		searchSendCount,
+	) //nolint:bodyclose // The responses are parsed datagrams.
 	for _, response := range responses {
 		if location, err := response.Location(); err == nil && location.Hostname() == c.Gateway.String() {
 			return location, nil
@@ -145,8 +156,13 @@ func parseConnectionServices(description io.Reader, location *url.URL) ([]*goupn
 		return nil, err
 	}
 	root.SetURLBase(baseURL)
-	services := slices.Concat(root.Device.FindService(serviceTypePrefix+"WANIPConnection:2"),
-		root.Device.FindService(serviceTypePrefix+"WANIPConnection:1"), root.Device.FindService(serviceTypePrefix+"WANPPPConnection:1"))
+	services := slices.Concat(
+		root.Device.FindService(serviceTypePrefix+"WANIPConnection:2"),
+		root.Device.FindService(
+			serviceTypePrefix+"WANIPConnection:1",
+		),
+		root.Device.FindService(serviceTypePrefix+"WANPPPConnection:1"),
+	)
 	if len(services) == 0 {
 		return nil, errors.New("no WAN connection service")
 	}
@@ -166,7 +182,10 @@ func newGatewayClient(gateway netip.Addr) *http.Client {
 		}
 		return limitedConn{conn, io.LimitReader(conn, maxResponseSize)}, nil
 	}
-	return &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DialContext: dialGateway, DisableKeepAlives: true, DisableCompression: true}}
+	return &http.Client{
+		Timeout:   requestTimeout,
+		Transport: &http.Transport{DialContext: dialGateway, DisableKeepAlives: true, DisableCompression: true},
+	}
 }
 
 type limitedConn struct {

@@ -19,7 +19,12 @@ func answerSearches(t *testing.T, location string) {
 	socket, err := net.ListenMulticastUDP("udp4", &net.Interface{Index: 1}, group)
 	testcheck.RequireNoError(t, err)
 	t.Cleanup(func() { socket.Close() })
-	response := fmt.Appendf(nil, "HTTP/1.1 200 OK\r\nST: %s\r\nUSN: uuid:1\r\nLocation: %s\r\n\r\n", gatewayDeviceType, location)
+	response := fmt.Appendf(
+		nil,
+		"HTTP/1.1 200 OK\r\nST: %s\r\nUSN: uuid:1\r\nLocation: %s\r\n\r\n",
+		gatewayDeviceType,
+		location,
+	)
 	go func() {
 		for {
 			_, client, err := socket.ReadFrom(make([]byte, 1500))

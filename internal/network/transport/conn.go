@@ -82,7 +82,13 @@ func (c *Conn) Close() error {
 
 func (c *Conn) verifyRemoteID(expectedID discovery.PeerID) error {
 	if c.remoteID != expectedID {
-		return fmt.Errorf("%s: %w: expected peer %016x, actual %016x", c.RemoteAddr(), ErrUnexpectedIdentity, uint64(expectedID), uint64(c.remoteID))
+		return fmt.Errorf(
+			"%s: %w: expected peer %016x, actual %016x",
+			c.RemoteAddr(),
+			ErrUnexpectedIdentity,
+			uint64(expectedID),
+			uint64(c.remoteID),
+		)
 	}
 	return nil
 }

@@ -91,7 +91,9 @@ func startServer(t *testing.T, config ServerConfig) testServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testcheck.RequireNoError(t, err)
 	server := testServer{newTestIdentity(t), listener.Addr().String(), make(chan *Conn, 16)}
-	config.Identity, config.Protocols, config.Handle = server.Identity, []string{SessionProtocol}, func(conn *Conn) { server.conns <- conn }
+	config.Identity, config.Protocols, config.Handle = server.Identity, []string{
+		SessionProtocol,
+	}, func(conn *Conn) { server.conns <- conn }
 	runUntilCleanup(t, func(ctx context.Context) error { return Serve(ctx, listener, config) })
 	return server
 }
@@ -110,10 +112,21 @@ func TestHandshakeAuthenticatesBothEnds(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	inbound := receiveConn(t, server.conns)
 	requireConnectedPair(t, outbound, inbound)
-	if outbound.RemoteID() != server.ID() || inbound.RemoteID() != client.ID() || inbound.RemoteAddrPort().String() != outbound.LocalAddr().String() {
-		t.Errorf("expected peers %x and %x, actual %x and %x at %s", server.ID(), client.ID(), outbound.RemoteID(), inbound.RemoteID(), inbound.RemoteAddrPort())
+	if outbound.RemoteID() != server.ID() || inbound.RemoteID() != client.ID() ||
+		inbound.RemoteAddrPort().String() != outbound.LocalAddr().String() {
+		t.Errorf(
+			"expected peers %x and %x, actual %x and %x at %s",
+			server.ID(),
+			client.ID(),
+			outbound.RemoteID(),
+			inbound.RemoteID(),
+			inbound.RemoteAddrPort(),
+		)
 	}
-	if _, err := client.Dial(t.Context(), server.address, SessionProtocol, client.PublicKey()); !errors.Is(err, ErrUnexpectedIdentity) {
+	if _, err := client.Dial(t.Context(), server.address, SessionProtocol, client.PublicKey()); !errors.Is(
+		err,
+		ErrUnexpectedIdentity,
+	) {
 		t.Errorf("wrong server key: expected %v, actual %v", ErrUnexpectedIdentity, err)
 	}
 }
@@ -210,7 +223,8 @@ func TestUpgradeOpensSessionThatOutlivesItsContext(t *testing.T) {
 	defer outbound.Close()
 	requireConnectedPair(t, outbound, receiveConn(t, conns))
 
-	if _, err := DialUpgrade(t.Context(), newTestIdentity(t), server.URL); err == nil || !strings.Contains(err.Error(), "404") {
+	if _, err := DialUpgrade(t.Context(), newTestIdentity(t), server.URL); err == nil ||
+		!strings.Contains(err.Error(), "404") {
 		t.Errorf("wrong URL: expected status 404, actual error %v", err)
 	}
 	response, err := server.Client().Get(server.URL + sessionPath)

@@ -54,7 +54,7 @@ type Endpoint struct {
 	cancelLifetime context.CancelFunc
 	workers        sync.WaitGroup
 
-	mu           sync.Mutex
+	mutex        sync.Mutex
 	reachable    bool
 	trackerScope Scope
 	attempts     map[attemptKey]context.CancelFunc
@@ -114,26 +114,26 @@ func (e *Endpoint) Run(ctx context.Context) error {
 
 // Close stops listening and ends pending attempts. Delivered sessions stay open.
 func (e *Endpoint) Close() {
-	e.mu.Lock()
+	e.mutex.Lock()
 	e.cancelLifetime()
-	e.mu.Unlock()
+	e.mutex.Unlock()
 	e.listener.Close()
 	e.workers.Wait()
 }
 
 // SetSelf records this peer's contact as the tracker observed it.
 func (e *Endpoint) SetSelf(self discovery.Contact) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	e.reachable = self.Reachable
 }
 
 // Connect starts to open a session with contact and returns at once. A success
 // arrives through OnSession; a failure is only logged.
 func (e *Endpoint) Connect(contact discovery.Contact) {
-	e.mu.Lock()
+	e.mutex.Lock()
 	reachable := e.reachable
-	e.mu.Unlock()
+	e.mutex.Unlock()
 	if contact.Reachable || contact.Local || !reachable {
 		e.startAttempt(contact, true)
 	}
@@ -148,9 +148,9 @@ func (e *Endpoint) Reconnect(contact discovery.Contact) { e.startAttempt(contact
 // HandleConnectRequest answers a request that the tracker relayed, with a
 // connect-back or with this end's half of a hole punch. It returns at once.
 func (e *Endpoint) HandleConnectRequest(from discovery.Contact) {
-	e.mu.Lock()
+	e.mutex.Lock()
 	isAnswered := time.Since(e.openTimes[from.ID]) < crossingRequestWindow
-	e.mu.Unlock()
+	e.mutex.Unlock()
 	if !isAnswered && e.requestLimiter.Allow() {
 		e.startAttempt(from, true)
 	}
@@ -158,9 +158,10 @@ func (e *Endpoint) HandleConnectRequest(from discovery.Contact) {
 
 func (e *Endpoint) startAttempt(contact discovery.Contact, verifiesID bool) {
 	key := attemptKey{id: contact.ID, isHolePunch: !contact.Reachable}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.lifetime.Err() != nil || e.attempts[key] != nil || len(e.attempts) >= maxPendingAttempts || contact.ID == e.config.Identity.ID() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.lifetime.Err() != nil || e.attempts[key] != nil || len(e.attempts) >= maxPendingAttempts ||
+		contact.ID == e.config.Identity.ID() {
 		return
 	}
 	policy := addressPolicy{
@@ -174,11 +175,19 @@ func (e *Endpoint) startAttempt(contact discovery.Contact, verifiesID bool) {
 	e.workers.Go(func() {
 		conn, err := e.openSession(dialContext, policy, contact, verifiesID)
 		cancelDial()
-		e.mu.Lock()
+		e.mutex.Lock()
 		delete(e.attempts, key)
-		e.mu.Unlock()
+		e.mutex.Unlock()
 		if err != nil {
-			e.config.Logger.Debug("session attempt failed", "address", contact.Address, "hole_punch", key.isHolePunch, "error", err)
+			e.config.Logger.Debug(
+				"session attempt failed",
+				"address",
+				contact.Address,
+				"hole_punch",
+				key.isHolePunch,
+				"error",
+				err,
+			)
 			return
 		}
 		e.deliverSession(conn)
@@ -226,17 +235,17 @@ func (e *Endpoint) deliverSession(conn *Conn) {
 		return
 	}
 	openTime := time.Now()
-	e.mu.Lock()
+	e.mutex.Lock()
 	e.openTimes[conn.remoteID] = openTime
 	for _, isHolePunch := range []bool{false, true} {
 		if cancelDial := e.attempts[attemptKey{conn.remoteID, isHolePunch}]; cancelDial != nil {
 			cancelDial()
 		}
 	}
-	e.mu.Unlock()
+	e.mutex.Unlock()
 	conn.closeHooks = append(conn.closeHooks, func() {
-		e.mu.Lock()
-		defer e.mu.Unlock()
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
 		if e.openTimes[conn.remoteID].Equal(openTime) {
 			delete(e.openTimes, conn.remoteID)
 		}

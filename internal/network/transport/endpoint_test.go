@@ -115,7 +115,10 @@ func TestPeerOnTheInternetDoesNotDialLoopback(t *testing.T) {
 func TestProbeChecksTheIDAndOpensNoSession(t *testing.T) {
 	prober, target := newTestIdentity(t), startEndpoint(t, true)
 	testcheck.RequireNoError(t, prober.ProbeEndpoint(t.Context(), target.Address(), target.contact.ID))
-	if err := prober.ProbeEndpoint(t.Context(), target.Address(), target.contact.ID+1); !errors.Is(err, ErrUnexpectedIdentity) {
+	if err := prober.ProbeEndpoint(t.Context(), target.Address(), target.contact.ID+1); !errors.Is(
+		err,
+		ErrUnexpectedIdentity,
+	) {
 		t.Errorf("expected %v, actual %v", ErrUnexpectedIdentity, err)
 	}
 	initiator := startEndpoint(t, true)

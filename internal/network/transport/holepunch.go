@@ -49,7 +49,11 @@ func (e *Endpoint) punchHole(dialContext context.Context, contact discovery.Cont
 	}
 }
 
-func (i *Identity) authenticatePunchedSocket(ctx context.Context, socket net.Conn, remoteID discovery.PeerID) (*Conn, error) {
+func (i *Identity) authenticatePunchedSocket(
+	ctx context.Context,
+	socket net.Conn,
+	remoteID discovery.PeerID,
+) (*Conn, error) {
 	if i.id < remoteID {
 		return i.Client(ctx, &markedSocket{Conn: socket}, SessionProtocol)
 	}
@@ -61,7 +65,11 @@ func (i *Identity) authenticatePunchedSocket(ctx context.Context, socket net.Con
 }
 
 // authenticateAcceptedSocket is [Identity.Server] for a listener that hole punches can reach.
-func (i *Identity) authenticateAcceptedSocket(ctx context.Context, socket net.Conn, protocols ...string) (*Conn, error) {
+func (i *Identity) authenticateAcceptedSocket(
+	ctx context.Context,
+	socket net.Conn,
+	protocols ...string,
+) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	marked := &markedSocket{Conn: socket}

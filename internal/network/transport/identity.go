@@ -102,7 +102,13 @@ func (i *Identity) Dial(ctx context.Context, address, protocol string, expectedK
 	}
 	if !expectedKey.Equal(conn.remoteKey) {
 		conn.Close()
-		return nil, fmt.Errorf("%s: %w: expected key %x, actual %x", address, ErrUnexpectedIdentity, expectedKey, conn.remoteKey)
+		return nil, fmt.Errorf(
+			"%s: %w: expected key %x, actual %x",
+			address,
+			ErrUnexpectedIdentity,
+			expectedKey,
+			conn.remoteKey,
+		)
 	}
 	return conn, nil
 }

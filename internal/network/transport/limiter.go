@@ -17,7 +17,7 @@ type SourceLimiter struct {
 	totalLimit  int
 	sourceLimit int
 
-	mu           sync.Mutex
+	mutex        sync.Mutex
 	totalCount   int
 	sourceCounts map[netip.Prefix]int
 }
@@ -31,8 +31,8 @@ func NewSourceLimiter(totalLimit, sourceLimit int) *SourceLimiter {
 // Loopback sources are subject to the total limit only.
 func (l *SourceLimiter) AcquireSlot(source netip.Addr) (release func(), err error) {
 	network, _ := source.Prefix(min(source.BitLen(), ipv6NetworkBits))
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if l.totalCount >= l.totalLimit {
 		return nil, fmt.Errorf("%w: %d in total", errConnectionLimit, l.totalLimit)
 	}
@@ -42,8 +42,8 @@ func (l *SourceLimiter) AcquireSlot(source netip.Addr) (release func(), err erro
 	l.totalCount++
 	l.sourceCounts[network]++
 	return sync.OnceFunc(func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
 		l.totalCount--
 		if l.sourceCounts[network]--; l.sourceCounts[network] == 0 {
 			delete(l.sourceCounts, network)

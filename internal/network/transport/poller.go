@@ -112,7 +112,15 @@ func (p *Poller) SetTimer(delay time.Duration, pausesInput bool) {
 func (p *Poller) armTimer(delay time.Duration) {
 	// With valid arguments the call cannot fail. A value of zero would disarm the timer.
 	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(delay, 1)))}
-	_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	_, _, _ = syscall.RawSyscall6(
+		unix.SYS_TIMERFD_SETTIME,
+		uintptr(p.timer),
+		0,
+		uintptr(unsafe.Pointer(&setting)),
+		0,
+		0,
+		0,
+	)
 }
 
 // dispatchEvents wakes the goroutines of the ready connections.

@@ -39,7 +39,10 @@ func enablePortSharing(descriptor int) error {
 // prepareSharedPortDial also makes closing abortive. An orderly close over a failed
 // path would block the next connection between the same two ports for minutes.
 func prepareSharedPortDial(descriptor int) error {
-	return errors.Join(enablePortSharing(descriptor), unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}))
+	return errors.Join(
+		enablePortSharing(descriptor),
+		unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}),
+	)
 }
 
 // newBoundDialer returns a dialer whose source is the listening IP address and
@@ -75,13 +78,14 @@ func (e *Endpoint) DialContext(ctx context.Context, network, address string) (ne
 	if err != nil {
 		return nil, err
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	e.trackerScope = ClassifyAddress(convertAddress(socket.RemoteAddr()).Addr())
 	return socket, nil
 }
 
 func isSourceError(err error) bool {
 	_, isFamilyMismatch := errors.AsType[*net.AddrError](err)
-	return isFamilyMismatch || errors.Is(err, unix.EADDRNOTAVAIL) || errors.Is(err, unix.EADDRINUSE) || errors.Is(err, unix.EINVAL)
+	return isFamilyMismatch || errors.Is(err, unix.EADDRNOTAVAIL) || errors.Is(err, unix.EADDRINUSE) ||
+		errors.Is(err, unix.EINVAL)
 }

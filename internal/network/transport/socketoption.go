@@ -39,7 +39,15 @@ func controlRawConn(rawConn syscall.RawConn, control func(descriptor int) error)
 // setRawOption sets an integer socket option with a raw system call, which cannot block
 // and does not wake the runtime's monitor thread.
 func setRawOption(descriptor int, level, option uintptr, value int32) error {
-	_, _, errno := syscall.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), level, option, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+	_, _, errno := syscall.RawSyscall6(
+		unix.SYS_SETSOCKOPT,
+		uintptr(descriptor),
+		level,
+		option,
+		uintptr(unsafe.Pointer(&value)),
+		unsafe.Sizeof(value),
+		0,
+	)
 	if errno != 0 {
 		return os.NewSyscallError("setsockopt", errno)
 	}

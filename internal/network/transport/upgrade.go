@@ -50,7 +50,10 @@ func requestUpgrade(ctx context.Context, originURL string) (net.Conn, error) {
 		return nil, err
 	}
 	var socket net.Conn
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { socket = info.Conn }})
+	ctx = httptrace.WithClientTrace(
+		ctx,
+		&httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { socket = info.Conn }},
+	)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, sessionURL, nil)
 	if err != nil {
 		return nil, err

@@ -65,7 +65,15 @@ func newFixture(t *testing.T) *fixture {
 		if err := patch.Encode(&encoded, openVersion(base), openVersion(target), 1); err != nil {
 			t.Fatal(err)
 		}
-		patches = append(patches, index.Patch{Base: base.SHA256, Target: target.SHA256, TargetSize: target.Size, Blob: addBlob(name, encoded.Bytes()).Blob})
+		patches = append(
+			patches,
+			index.Patch{
+				Base:       base.SHA256,
+				Target:     target.SHA256,
+				TargetSize: target.Size,
+				Blob:       addBlob(name, encoded.Bytes()).Blob,
+			},
+		)
 	}
 	for version := range lastVersion + 1 {
 		// Each version is shorter than its base, so a reused intermediate file has a stale tail.
@@ -124,7 +132,8 @@ func TestFetchEntryUsesTheCheapestAvailableRoute(t *testing.T) {
 				delete(f.contents, name)
 			}
 			f.downloaded = nil
-			if err := f.FetchEntry(t.Context(), f.versions[lastVersion]); err != nil || !f.Store.IsComplete(f.versions[lastVersion].SHA256) {
+			if err := f.FetchEntry(t.Context(), f.versions[lastVersion]); err != nil ||
+				!f.Store.IsComplete(f.versions[lastVersion].SHA256) {
 				t.Fatalf("expected a complete file, actual error %v", err)
 			}
 			if slices.Sort(f.downloaded); !slices.Equal(f.downloaded, test.expected) {
@@ -178,7 +187,10 @@ func TestStreamSurvivesTheCancellationOfAStreamThatSharesItsRebuild(t *testing.T
 func TestStreamReturnsTheErrorOfItsFetch(t *testing.T) {
 	f := newFixture(t)
 	delete(f.contents, "v0")
-	if err := f.ReadEntry(t.Context(), f.versions[0], func(io.Reader) error { return nil }); !errors.Is(err, errUnavailable) {
+	if err := f.ReadEntry(t.Context(), f.versions[0], func(io.Reader) error { return nil }); !errors.Is(
+		err,
+		errUnavailable,
+	) {
 		t.Errorf("expected error %v, actual %v", errUnavailable, err)
 	}
 }

@@ -82,7 +82,11 @@ func planChain(entry index.Entry, isStored func(index.Hash) bool) []index.Patch 
 
 // applyChain fetches all patches of chain in one round, and stores their result.
 // With an error it returns the patch to avoid.
-func (f *Fetcher) applyChain(ctx context.Context, entry index.Entry, chain []index.Patch) (failedPatch index.Patch, err error) {
+func (f *Fetcher) applyChain(
+	ctx context.Context,
+	entry index.Entry,
+	chain []index.Patch,
+) (failedPatch index.Patch, err error) {
 	base := io.NewSectionReader(nil, 0, 0)
 	if chain[0].Base != (index.Hash{}) {
 		baseFile, isStored := f.Store.AcquireHash(chain[0].Base)
@@ -119,7 +123,10 @@ func (f *Fetcher) applyChain(ctx context.Context, entry index.Entry, chain []ind
 		return failedPatch, err
 	}
 
-	intermediate := patch.NewChain(base, func() (patch.ScratchFile, error) { return durable.CreateUnlinked(f.TemporaryDirectory) })
+	intermediate := patch.NewChain(
+		base,
+		func() (patch.ScratchFile, error) { return durable.CreateUnlinked(f.TemporaryDirectory) },
+	)
 	defer intermediate.Close()
 	lastIndex := len(chain) - 1
 	for patchIndex, step := range chain[:lastIndex] {

@@ -100,8 +100,8 @@ func (s *Stream) Size() int64 { return s.entry.Size }
 // ModTime returns the published modification time.
 func (s *Stream) ModTime() time.Time { return s.entry.ModTime }
 
-// CountInputPieces returns the number of stored pieces of the content's patches plus the progress of its
-// rebuild, or zero if the content is complete.
+// CountInputPieces returns the number of stored pieces of the content and its patches plus the progress
+// of its rebuild, or zero if the content is complete.
 func (s *Stream) CountInputPieces() (pieceCount int) {
 	if s.file.IsComplete() {
 		return 0
@@ -114,12 +114,17 @@ func (s *Stream) CountInputPieces() (pieceCount int) {
 		if !isFound {
 			continue
 		}
-		for pieceIndex := range step.PieceCount() {
-			if file.HasPiece(pieceIndex) {
-				pieceCount++
-			}
-		}
+		pieceCount += countStoredPieces(file)
 		file.Release()
+	}
+	return pieceCount + countStoredPieces(s.file)
+}
+
+func countStoredPieces(file *store.File) (pieceCount int) {
+	for pieceIndex := range file.Blob().PieceCount() {
+		if file.HasPiece(pieceIndex) {
+			pieceCount++
+		}
 	}
 	return pieceCount
 }

@@ -56,12 +56,15 @@ func newAptFixture(t *testing.T) *aptFixture {
 	directory := t.TempDir()
 	f.mirrorDirectory = directory
 	testcheck.RequireNoError(t, workload.NewWriter(f.workload, directory).WriteGeneration(f.workload.AddGeneration(1)))
-	testcheck.RequireNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
-			f.archive.contents[path], err = os.ReadFile(filepath.Join(directory, path))
-		}
-		return err
-	}))
+	testcheck.RequireNoError(
+		t,
+		fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				f.archive.contents[path], err = os.ReadFile(filepath.Join(directory, path))
+			}
+			return err
+		}),
+	)
 	mirror := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		f.mirrorRequestCount.Add(1)
 		http.FileServer(http.Dir(directory)).ServeHTTP(writer, request)
@@ -93,7 +96,10 @@ func (f *aptFixture) runUpgrade() {
 	testcheck.RequireNoError(f.t, f.root.SetInstalled(f.workload, installed))
 	_, err := f.root.RunAptGet(f.t.Context(), "--download-only", "upgrade")
 	testcheck.RequireNoError(f.t, err)
-	testcheck.RequireNoError(f.t, f.root.VerifyDownloads(f.workload, f.workload.ListChangedFiles(f.workload.ListPackageIndexes(), 1, 2)))
+	testcheck.RequireNoError(
+		f.t,
+		f.root.VerifyDownloads(f.workload, f.workload.ListChangedFiles(f.workload.ListPackageIndexes(), 1, 2)),
+	)
 }
 
 func (f *aptFixture) expectMirrorRequestCount(expected int64) {

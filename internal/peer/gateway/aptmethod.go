@@ -27,7 +27,7 @@ func (g *gateway) openFile(ctx context.Context, request *http.Request) (File, er
 	if isFromAptMethod(request) {
 		return g.Archive.OpenForApt(ctx, aptmethod.ParseRequest(request.URL))
 	}
-	return g.Archive.Open(ctx, getArchivePath(request))
+	return g.Archive.Open(ctx, parseArchivePath(request))
 }
 
 // sendError answers with the status code of err, and no body.

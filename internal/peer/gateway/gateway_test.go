@@ -132,7 +132,11 @@ func TestPipelinedRequestsAreOpenedConcurrentlyAndAnsweredInOrder(t *testing.T) 
 	for i := range requestCount {
 		client.sendRequest(fmt.Sprint("GET /", i))
 	}
-	testcheck.WaitUntil(t, "a full read-ahead queue", func() bool { return archive.openFileCount.Load() >= maxQueuedRequestCount })
+	testcheck.WaitUntil(
+		t,
+		"a full read-ahead queue",
+		func() bool { return archive.openFileCount.Load() >= maxQueuedRequestCount },
+	)
 	if count := archive.openFileCount.Load(); count > maxQueuedRequestCount+2 {
 		t.Errorf("open files: expected at most %d, actual %d", maxQueuedRequestCount+2, count)
 	}
@@ -158,7 +162,11 @@ func TestDisconnectCancelsEveryPipelinedRequest(t *testing.T) {
 	}
 	testcheck.WaitUntil(t, "50 open files", func() bool { return archive.openFileCount.Load() == 50 })
 	client.Close()
-	testcheck.WaitUntil(t, "50 canceled and closed files", func() bool { return canceledCount.Load() == 50 && archive.openFileCount.Load() == 0 })
+	testcheck.WaitUntil(
+		t,
+		"50 canceled and closed files",
+		func() bool { return canceledCount.Load() == 50 && archive.openFileCount.Load() == 0 },
+	)
 }
 
 func TestBodyStreamsAndItsLastByteWaitsForDurability(t *testing.T) {
@@ -184,7 +192,8 @@ func TestBodyStreamsAndItsLastByteWaitsForDurability(t *testing.T) {
 		}
 		close(durable)
 		client.setTimeout(testTimeout)
-		if _, err := io.ReadFull(client.reader, body[100_000+byteCount:]); err != nil || !bytes.Equal(body, content[offset:]) {
+		if _, err := io.ReadFull(client.reader, body[100_000+byteCount:]); err != nil ||
+			!bytes.Equal(body, content[offset:]) {
 			t.Fatalf("size %d: body differs, error %v", size, err)
 		}
 	}

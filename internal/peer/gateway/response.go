@@ -28,8 +28,13 @@ const (
 var pieceBufferPool = sync.Pool{New: func() any { return new([index.MaxPieceSize]byte) }}
 
 // serveFile answers a request for a file. opening is nil unless the file was opened ahead.
-func (g *gateway) serveFile(connection *readAheadConn, writer http.ResponseWriter, request *http.Request, opening *fileOpening) {
-	path := getArchivePath(request)
+func (g *gateway) serveFile(
+	connection *readAheadConn,
+	writer http.ResponseWriter,
+	request *http.Request,
+	opening *fileOpening,
+) {
+	path := parseArchivePath(request)
 	if opening == nil {
 		opening = g.startOpening(connection.ctx, request)
 		defer opening.close()

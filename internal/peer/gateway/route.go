@@ -34,7 +34,7 @@ const (
 
 // routeRequest classifies the request at requestIndex of its connection.
 func routeRequest(request *http.Request, requestIndex int) route {
-	archivePath := getArchivePath(request)
+	archivePath := parseArchivePath(request)
 	switch name := path.Base(archivePath); {
 	case request.Method != http.MethodGet && request.Method != http.MethodHead, request.ContentLength != 0:
 		return routeRefusal
@@ -55,8 +55,8 @@ func isFromApt(request *http.Request) bool {
 	return isFromAptMethod(request) || strings.Contains(request.UserAgent(), "APT-HTTP")
 }
 
-// getArchivePath returns the request's path relative to the archive root. It never contains "..".
-func getArchivePath(request *http.Request) string {
+// parseArchivePath returns the request's path relative to the archive root. It never contains "..".
+func parseArchivePath(request *http.Request) string {
 	return path.Clean("/" + request.URL.Path)[1:]
 }
 
@@ -86,7 +86,7 @@ func (g *gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 func redirectToSamePath(writer http.ResponseWriter, request *http.Request, query string) {
-	location := url.URL{Path: "/" + getArchivePath(request), RawQuery: query}
+	location := url.URL{Path: "/" + parseArchivePath(request), RawQuery: query}
 	writer.Header().Set("Location", location.String())
 	writer.WriteHeader(http.StatusFound)
 }

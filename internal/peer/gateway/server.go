@@ -74,7 +74,11 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 			return context.WithValue(ctx, connectionContextKey{}, connection)
 		},
 	}
-	return service.ServeHTTP(ctx, server, &clientListener{Listener: listener, ctx: ctx, gateway: g, refusalLog: rate.Sometimes{Interval: time.Minute}})
+	return service.ServeHTTP(
+		ctx,
+		server,
+		&clientListener{Listener: listener, ctx: ctx, gateway: g, refusalLog: rate.Sometimes{Interval: time.Minute}},
+	)
 }
 
 // clientListener applies the allow list and the connection limit.

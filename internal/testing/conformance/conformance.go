@@ -26,8 +26,14 @@ var scenarios = map[string]Scenario{
 	"origin":                {PeerCount: 1, FileCount: 20, MeanFileSize: 100_000},
 	"several peers":         {PeerCount: 4, FileCount: 3, MeanFileSize: 100_000},
 	"more files than slots": {PeerCount: 1, FileCount: scheduler.MaxDownloads + 50, MeanFileSize: 2000, HasMirror: true},
-	"interrupted requests":  {PeerCount: 1, FileCount: 100, MeanFileSize: 20_000, HasMirror: true, interruptsDownloads: true},
-	"interrupted sessions":  {PeerCount: 3, FileCount: 3, MeanFileSize: 100_000, interruptsDownloads: true},
+	"interrupted requests": {
+		PeerCount:           1,
+		FileCount:           100,
+		MeanFileSize:        20_000,
+		HasMirror:           true,
+		interruptsDownloads: true,
+	},
+	"interrupted sessions": {PeerCount: 3, FileCount: 3, MeanFileSize: 100_000, interruptsDownloads: true},
 }
 
 // Driver plays scenario. It passes each peer's scheduler to attach before its first fetch, repeats each

@@ -39,20 +39,23 @@ func (l *banList) addBan(id discovery.PeerID, address netip.Addr) {
 
 // countBanned removes the expired bans and counts the others.
 func (l *banList) countBanned() int {
-	for id, oldest, found := l.bans.GetOldest(); found && time.Now().After(oldest.expiresAt); id, oldest, found = l.bans.GetOldest() {
+	for {
+		id, oldest, isFound := l.bans.GetOldest()
+		if !isFound || time.Now().Before(oldest.expiresAt) {
+			return l.bans.Len()
+		}
 		l.bans.Remove(id)
 	}
-	return l.bans.Len()
 }
 
 func (l *banList) isBanned(id discovery.PeerID, address netip.Addr) bool {
-	offenderCount := 0
+	bannedPeerCount := 0
 	if l.countBanned() >= addressBanThreshold && address.IsGlobalUnicast() && !address.IsPrivate() {
 		for _, entry := range l.bans.Values() {
 			if entry.address == address {
-				offenderCount++
+				bannedPeerCount++
 			}
 		}
 	}
-	return offenderCount >= addressBanThreshold || l.bans.Contains(id)
+	return bannedPeerCount >= addressBanThreshold || l.bans.Contains(id)
 }

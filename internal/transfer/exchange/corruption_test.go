@@ -13,7 +13,16 @@ import (
 func TestHolderOfOneCorruptFileIsNotBanned(t *testing.T) {
 	for _, size := range []int{2 << 20, 32 << 20} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			warmup, damaged, intact := storetest.GenerateBlob(1, 32<<20), storetest.GenerateBlob(10_000, size), storetest.GenerateBlob(20_000, 100)
+			warmup, damaged, intact := storetest.GenerateBlob(
+				1,
+				32<<20,
+			), storetest.GenerateBlob(
+				10_000,
+				size,
+			), storetest.GenerateBlob(
+				20_000,
+				100,
+			)
 			holder, receiver := startNode(t, false, "", warmup, damaged, intact), startNode(t, false, "")
 			// High rates allow long queues, and the holder has earned no credit at the receiver.
 			intermediate := startNode(t, false, "")
@@ -32,7 +41,11 @@ func TestHolderOfOneCorruptFileIsNotBanned(t *testing.T) {
 			receiver.AddSession(receiver.dialNode(t, holder))
 			var fetch sync.WaitGroup
 			fetch.Go(func() { receiver.fetchAndCompare(t, damaged) })
-			testcheck.WaitUntil(t, "the holder deletes the corrupt file", func() bool { return !holder.config.Store.IsComplete(damaged.SHA256) })
+			testcheck.WaitUntil(
+				t,
+				"the holder deletes the corrupt file",
+				func() bool { return !holder.config.Store.IsComplete(damaged.SHA256) },
+			)
 			receiver.AddSession(receiver.dialNode(t, startNode(t, false, "", damaged)))
 			fetch.Wait()
 			if receiver.bans.countBanned() > 0 {

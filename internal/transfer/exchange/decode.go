@@ -24,7 +24,12 @@ func decodeMessage(body []byte) (*sessionpb.Message, error) {
 	message := &sessionpb.Message{}
 	if len(body) >= maxDecodedSize/decodedMessageSize {
 		if size := estimateDecodedSize(body, message.ProtoReflect().Descriptor()); size > maxDecodedSize {
-			return nil, fmt.Errorf("%w: decoded message of %d bytes exceeds the limit of %d", scheduler.ErrProtocol, size, maxDecodedSize)
+			return nil, fmt.Errorf(
+				"%w: decoded message of %d bytes exceeds the limit of %d",
+				scheduler.ErrProtocol,
+				size,
+				maxDecodedSize,
+			)
 		}
 	}
 	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(body, message); err != nil {

@@ -63,6 +63,11 @@ func TestBlockedRenameAndReadStopNoOtherSession(t *testing.T) {
 	otherNeighbor := startNode(t, false, "")
 	otherNeighbor.AddSession(otherNeighbor.dialNode(t, node))
 	otherNeighbor.fetchAndCompare(t, otherBlob)
+
+	testcheck.WaitUntil(t, "the blocked session ends", func() bool { return blockedNeighbor.Stats().NeighborCount == 0 })
+	if blockedNeighbor.Stats().BannedCount > 0 {
+		t.Error("expected no ban of the node whose disk is blocked")
+	}
 }
 
 // uploadObserver records that the scheduler has sent a piece.

@@ -3,6 +3,7 @@
 // waits for the disk or the network. Each session has a reader, which verifies and
 // stores pieces, and a writer, which reads them from the store. Workers make server
 // requests, commit files and release them. All of them report to the loop with events.
+// On a busy node the loop pauses all input between iterations, to save wake-ups.
 package exchange
 
 import (
@@ -44,14 +45,14 @@ type Gossip interface {
 	Receive(encodedState []byte) error
 }
 
-// Config holds an exchange's dependencies. A seed needs only ID, Store and Logger.
+// Config holds an exchange's dependencies. The origin needs only ID, Store and Logger.
 type Config struct {
 	ID     discovery.PeerID
 	Store  *store.Store
 	Logger *slog.Logger
-	// Seed selects the origin's policy, which sends each piece into the swarm once.
-	Seed    bool
-	Servers *mirror.Pool
+	// IsOrigin selects the origin's policy, which sends each piece into the swarm once.
+	IsOrigin bool
+	Servers  *mirror.Pool
 	// Announce and Connect must not block.
 	Announce   func(discovery.Announce)
 	Connect    func(discovery.Contact)
@@ -114,6 +115,7 @@ type Exchange struct {
 	reservations        map[index.BlobKey]*bitset.BitSet
 	startingRelays      map[index.BlobKey]bool
 	reportedServerBytes int64
+	diskCheckAt         time.Duration
 	stallCheckAt        time.Duration
 	// lookup belongs to the message that the scheduler is handling.
 	lookup      *storeLookup
@@ -143,7 +145,7 @@ func New(config Config) *Exchange {
 	e.uploadFiles = newFileCache(config.Store, &e.workers)
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.scheduler = scheduler.New(scheduler.Config{
-		ID: config.ID, Effects: effects{e}, IsOrigin: config.Seed,
+		ID: config.ID, Effects: effects{e}, IsOrigin: config.IsOrigin,
 		InboundLimit: e.downloadLimit.CountAvailableBytes,
 		Random:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})

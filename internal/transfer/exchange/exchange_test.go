@@ -40,21 +40,27 @@ type testNode struct {
 	beforeMutation *atomic.Pointer[func(kind store.Operation, path string) error]
 }
 
-func startNode(t *testing.T, isSeed bool, originURL string, blobs ...storetest.Blob) *testNode {
+func startNode(t *testing.T, isOrigin bool, originURL string, blobs ...storetest.Blob) *testNode {
 	t.Helper()
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
 	diskLock := new(sync.RWMutex)
 	beforeMutation := new(atomic.Pointer[func(store.Operation, string) error])
-	blobStore, err := store.Open(t.TempDir(), store.Options{Logger: logger, InterceptOperation: func(kind store.Operation, path string, perform func() error) error {
-		if hook := beforeMutation.Load(); hook != nil {
-			if err := (*hook)(kind, path); err != nil {
-				return err
-			}
-		}
-		diskLock.RLock()
-		defer diskLock.RUnlock()
-		return perform()
-	}})
+	blobStore, err := store.Open(
+		t.TempDir(),
+		store.Options{
+			Logger: logger,
+			InterceptOperation: func(kind store.Operation, path string, perform func() error) error {
+				if hook := beforeMutation.Load(); hook != nil {
+					if err := (*hook)(kind, path); err != nil {
+						return err
+					}
+				}
+				diskLock.RLock()
+				defer diskLock.RUnlock()
+				return perform()
+			},
+		},
+	)
 	testcheck.RequireNoError(t, err)
 	for _, blob := range blobs {
 		file, err := blobStore.Acquire(blob.Blob)
@@ -72,14 +78,14 @@ func startNode(t *testing.T, isSeed bool, originURL string, blobs ...storetest.B
 		}
 	}
 	node := &testNode{identity: identity, completedKeys: completedKeys, diskLock: diskLock, Exchange: New(Config{
-		ID: identity.ID(), Store: blobStore, Logger: logger, Seed: isSeed, Servers: servers,
+		ID: identity.ID(), Store: blobStore, Logger: logger, IsOrigin: isOrigin, Servers: servers,
 		Announce: recordAnnounce, Connect: func(discovery.Contact) {},
 		DialOrigin: func(ctx context.Context) (*transport.Conn, error) {
 			return transport.DialUpgrade(ctx, identity, originURL)
 		},
 	})}
 	node.beforeMutation = beforeMutation
-	node.SetTrackerConnected(!isSeed)
+	node.SetTrackerConnected(!isOrigin)
 	server := httptest.NewServer(transport.UpgradeHandler(identity, node.AddSession))
 	node.url = server.URL
 	var running sync.WaitGroup
@@ -149,13 +155,13 @@ func TestBothEndsOfOneSessionUpload(t *testing.T) {
 	}
 }
 
-func TestDownloadersShareWhatTheSeedSends(t *testing.T) {
+func TestDownloadersShareWhatTheOriginSends(t *testing.T) {
 	blob := storetest.GenerateBlob(1, 2<<20)
-	seed := startNode(t, true, "", blob)
+	origin := startNode(t, true, "", blob)
 	var nodes []*testNode
 	var fetches sync.WaitGroup
 	for range 4 {
-		node := startNode(t, false, seed.url)
+		node := startNode(t, false, origin.url)
 		for _, other := range nodes {
 			// Both ends dial, so that one of the two sessions must be dropped.
 			node.AddSession(node.dialNode(t, other))
@@ -168,18 +174,22 @@ func TestDownloadersShareWhatTheSeedSends(t *testing.T) {
 		testcheck.WaitUntil(t, "the download starts", func() bool { return node.Stats().DownloadCount == 1 })
 	}
 	for _, node := range nodes {
-		node.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: blob.Key, DownloaderCount: 3, OriginAccess: true}}})
+		node.HandleReply(
+			discovery.Reply{Files: []discovery.FileReply{{Key: blob.Key, DownloaderCount: 3, OriginAccess: true}}},
+		)
 	}
 	fetches.Wait()
-	if actual := seed.Stats().BytesUploaded; actual < blob.Size || actual > 2*blob.Size {
-		t.Errorf("seed uploads: expected one to two copies of %d bytes, actual %d", blob.Size, actual)
+	if actual := origin.Stats().BytesUploaded; actual < blob.Size || actual > 2*blob.Size {
+		t.Errorf("origin uploads: expected one to two copies of %d bytes, actual %d", blob.Size, actual)
 	}
 }
 
 func TestCorruptPieceBansItsSenderAndTheMirrorDelivers(t *testing.T) {
 	blob := storetest.GenerateBlob(1, 1000)
 	node := startNode(t, false, "")
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(blob.Content) }))
+	server := httptest.NewServer(
+		http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(blob.Content) }),
+	)
 	defer server.Close()
 	conn := startNode(t, false, "").dialNode(t, node)
 	defer conn.Close()
@@ -199,7 +209,10 @@ func TestCanceledFetchEndsItsDownload(t *testing.T) {
 	node := startNode(t, false, "")
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	if err := node.Fetch(ctx, index.Location{Blob: storetest.GenerateBlob(1, 1000).Blob}); !errors.Is(err, context.DeadlineExceeded) {
+	if err := node.Fetch(ctx, index.Location{Blob: storetest.GenerateBlob(1, 1000).Blob}); !errors.Is(
+		err,
+		context.DeadlineExceeded,
+	) {
 		t.Errorf("expected %v, actual %v", context.DeadlineExceeded, err)
 	}
 	testcheck.WaitUntil(t, "the download ends", func() bool { return node.Stats().DownloadCount == 0 })

@@ -167,10 +167,12 @@ func (e *Exchange) exchangeContacts(s *session, message *sessionpb.Message) {
 	if message.ListenPort != 0 {
 		s.gossip.listenPort = uint16(message.ListenPort)
 		if e.config.OnContact != nil {
-			e.config.OnContact(discovery.Contact{ID: s.id, Address: netip.AddrPortFrom(s.address, s.gossip.listenPort), Reachable: true})
+			e.config.OnContact(
+				discovery.Contact{ID: s.id, Address: netip.AddrPortFrom(s.address, s.gossip.listenPort), Reachable: true},
+			)
 		}
 	}
-	if message.ContactRequest && !e.config.Seed {
+	if message.ContactRequest && !e.config.IsOrigin {
 		reply := &sessionpb.Message{}
 		for _, other := range e.sessions {
 			// A private address means something only to a peer that has one too.

@@ -18,7 +18,11 @@ import (
 
 func TestDecodedSizeOfEveryKindOfListIsLimited(t *testing.T) {
 	const elementCount = 200_000
-	largestProgress := &sessionpb.Progress{Key: 1 << 63, Scarcity: 600, Excluded: &sessionpb.PieceSet{ByteOffset: 1, Bitmap: make([]byte, 256)}}
+	largestProgress := &sessionpb.Progress{
+		Key:      1 << 63,
+		Scarcity: 600,
+		Excluded: &sessionpb.PieceSet{ByteOffset: 1, Bitmap: make([]byte, 256)},
+	}
 	for name, test := range map[string]struct {
 		message       *sessionpb.Message
 		expectedError error
@@ -57,7 +61,8 @@ func TestFramesSurviveASplitAtEveryByte(t *testing.T) {
 	stream, err := appendMessageFrame(appendPieceFrame(nil, piece, data), &sessionpb.Message{})
 	testcheck.RequireNoError(t, err)
 	frames, err := readAllFrames(iotest.OneByteReader(bytes.NewReader(stream)), 0)
-	if !errors.Is(err, io.EOF) || len(frames) != 2 || frames[0].piece != piece || !bytes.Equal(frames[0].body, data) || !frames[1].isMessage {
+	if !errors.Is(err, io.EOF) || len(frames) != 2 || frames[0].piece != piece || !bytes.Equal(frames[0].body, data) ||
+		!frames[1].isMessage {
 		t.Errorf("expected piece %v and an empty message, actual %v and error %v", piece, frames, err)
 	}
 }
@@ -71,7 +76,12 @@ func TestLargePieceHashListIsBufferedOnlyForItsDownload(t *testing.T) {
 			t.Fatalf("expected 2 frames, actual %d and error %v", len(frames), err)
 		}
 		if len(frames[0].body) != expectedSize || string(frames[1].body) != "data" {
-			t.Errorf("expected %d buffered bytes and then a piece, actual %d and %q", expectedSize, len(frames[0].body), frames[1].body)
+			t.Errorf(
+				"expected %d buffered bytes and then a piece, actual %d and %q",
+				expectedSize,
+				len(frames[0].body),
+				frames[1].body,
+			)
 		}
 	}
 }

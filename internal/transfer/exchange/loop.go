@@ -74,6 +74,7 @@ func (e *Exchange) setTimer(advanceAt time.Duration, hasWorked bool) (isPaused b
 // advanceState advances the scheduler and wakes the writers. It returns the time at which it must run again.
 func (e *Exchange) advanceState() time.Duration {
 	e.reportServerBytes()
+	e.closeBlockedSessions()
 	advanceAt := min(e.scheduler.Advance(), e.advanceGossip(e.now))
 	advanceAt = min(advanceAt, e.uploadFiles.releaseIdle(e.now), e.checkStalls(e.now))
 	e.publishStats()

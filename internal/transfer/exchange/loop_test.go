@@ -40,7 +40,21 @@ func TestNeighborThatDoesNotReadBlocksNoOtherSession(t *testing.T) {
 func TestBlockedDiskWriteStopsNoOtherSession(t *testing.T) {
 	// The incoming blob exceeds the store's write buffer.
 	storedBlob, incomingBlob := storetest.GenerateBlob(1, 1<<20), storetest.GenerateBlob(1000, 8<<20)
-	node, source, downloader := startNode(t, false, "", storedBlob), startNode(t, false, "", incomingBlob), startNode(t, false, "")
+	node, source, downloader := startNode(
+		t,
+		false,
+		"",
+		storedBlob,
+	), startNode(
+		t,
+		false,
+		"",
+		incomingBlob,
+	), startNode(
+		t,
+		false,
+		"",
+	)
 	var fetch sync.WaitGroup
 	defer fetch.Wait()
 	node.diskLock.Lock()
@@ -59,14 +73,21 @@ func TestCorruptionFoundByAnUploadEndsTheDownload(t *testing.T) {
 	blob, node := storetest.GenerateBlob(1, 100_000), startNode(t, false, "")
 	file, err := node.config.Store.Acquire(blob.Blob)
 	testcheck.RequireNoError(t, err)
-	testcheck.RequireNoError(t, errors.Join(file.WriteAll(bytes.NewReader(blob.Content)), file.Commit(), os.Truncate(file.Path(), 1)))
+	testcheck.RequireNoError(
+		t,
+		errors.Join(file.WriteAll(bytes.NewReader(blob.Content)), file.Commit(), os.Truncate(file.Path(), 1)),
+	)
 	var d *download
 	node.runOnLoop(func() {
 		d, _ = node.addDownload(index.Location{Blob: blob.Blob}, file)
 		node.scheduler.StartDownload(scheduler.Download{Blob: blob.Blob})
 	})
 	node.appendStoredPiece(nil, pieceID{blob.Key, 0})
-	testcheck.WaitUntil(t, "the download ends as corrupt", func() bool { return errors.Is(context.Cause(d.ctx), store.ErrCorrupt) })
+	testcheck.WaitUntil(
+		t,
+		"the download ends as corrupt",
+		func() bool { return errors.Is(context.Cause(d.ctx), store.ErrCorrupt) },
+	)
 }
 
 func TestShutdownEndsAFetchWithErrStopped(t *testing.T) {

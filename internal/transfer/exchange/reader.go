@@ -138,7 +138,8 @@ func (e *Exchange) receivePiece(s *session, piece pieceID, data []byte) (func(),
 	isNeeded := d != nil && size > 0
 	var storeErr error
 	if isNeeded {
-		if piece.index >= d.location.PieceCount() || (piece.index == scheduler.PieceHashesIndex && !d.location.NeedsPieceHashes()) {
+		if piece.index >= d.location.PieceCount() ||
+			(piece.index == scheduler.PieceHashesIndex && !d.location.NeedsPieceHashes()) {
 			return nil, fmt.Errorf("%w: blob %d has no piece index %d", scheduler.ErrProtocol, piece.key, piece.index)
 		}
 		storeErr = d.useFile(func() error {

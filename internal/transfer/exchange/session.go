@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -38,6 +39,9 @@ type session struct {
 	// Guarded by mutex.
 	mutex sync.Mutex
 	queue []outboundFrame
+
+	// diskReadStart is the time at which the writer began to read pieces, or zero while it does not.
+	diskReadStart atomic.Int64
 
 	// messageLimiter is owned by the reader.
 	messageLimiter *rate.Limiter
@@ -122,7 +126,8 @@ func (e *Exchange) admitSession(s *session) bool {
 	if existing := e.sessions[s.id]; existing != nil {
 		// When two peers dial each other, both keep the connection that the lower ID dialed.
 		// An older session may be dead, because its peer was suspended or changed its address.
-		if s.openedAt.Sub(existing.openedAt) < simultaneousDialTime && s.conn.Outbound() != existing.conn.Outbound() && s.conn.Outbound() != (e.config.ID < s.id) {
+		if s.openedAt.Sub(existing.openedAt) < simultaneousDialTime && s.conn.Outbound() != existing.conn.Outbound() &&
+			s.conn.Outbound() != (e.config.ID < s.id) {
 			return false
 		}
 		e.removeSession(existing, errReplaced)
@@ -130,7 +135,7 @@ func (e *Exchange) admitSession(s *session) bool {
 	kind := scheduler.RemoteNeighbor
 	if s.isOrigin {
 		kind = scheduler.OriginNeighbor
-	} else if !e.config.Seed && s.isLocal {
+	} else if !e.config.IsOrigin && s.isLocal {
 		kind = scheduler.LocalNeighbor
 	}
 	return e.scheduler.AddNeighbor(s.id, kind)

@@ -16,7 +16,8 @@ func TestWakeRateGrowsWithTheTrafficRate(t *testing.T) {
 				t.Fatalf("wake-up %d of the burst is delayed until %v", wakeCount, now)
 			}
 		}
-		if actualRate := float64(wakeCount-wakeBurst) / duration.Seconds(); actualRate < 0.95*expectedRate || actualRate > 1.05*expectedRate {
+		if actualRate := float64(wakeCount-wakeBurst) / duration.Seconds(); actualRate < 0.95*expectedRate ||
+			actualRate > 1.05*expectedRate {
 			t.Errorf("%g bytes per second: expected %g wake-ups per second, actual %g", trafficRate, expectedRate, actualRate)
 		}
 	}

@@ -20,9 +20,14 @@ const (
 	// maxParallelPieces is the number of one session's pieces that are hashed at once. One core is too slow for 10 Gbit/s.
 	maxParallelPieces = 6
 
+	// maxDiskReadTime is below the time after which a neighbor bans an uploader for withheld pieces.
+	maxDiskReadTime = 10 * time.Second
+
 	fileCacheSize        = 32
 	fileCacheIdleTimeout = 2 * time.Second
 )
+
+var errDiskBlocked = errors.New("a disk read does not return")
 
 var batchPool = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -43,6 +48,7 @@ func (e *Exchange) writeSession(s *session) (err error) {
 		case <-s.outputQueued:
 		}
 		for frames := s.dequeueFrames(); len(frames) > 0 && err == nil; {
+			s.diskReadStart.Store(int64(time.Since(e.startTime)))
 			if runLength := countLargePieces(frames); runLength > 1 {
 				err = e.writeLargePieces(s, frames[:runLength])
 				frames = frames[runLength:]
@@ -52,6 +58,19 @@ func (e *Exchange) writeSession(s *session) (err error) {
 		}
 	}
 	return err
+}
+
+// closeBlockedSessions ends the sessions whose writer waits for the disk, so that their neighbors use other sources.
+func (e *Exchange) closeBlockedSessions() {
+	if e.now < e.diskCheckAt {
+		return
+	}
+	e.diskCheckAt = e.now + stallCheckInterval
+	for _, s := range e.sessions {
+		if start := time.Duration(s.diskReadStart.Load()); start > 0 && e.now-start > maxDiskReadTime {
+			e.removeSession(s, errDiskBlocked)
+		}
+	}
 }
 
 // countLargePieces returns the number of leading frames, up to maxParallelPieces, that are pieces of the largest size.
@@ -74,7 +93,9 @@ func (e *Exchange) writeLargePieces(s *session, frames []outboundFrame) (err err
 		})
 	}
 	for _, result := range results {
+		s.diskReadStart.Store(int64(time.Since(e.startTime)))
 		buffer := <-result
+		s.diskReadStart.Store(0)
 		if err == nil {
 			err = s.conn.WriteBatch(*buffer)
 		}
@@ -101,6 +122,7 @@ func (e *Exchange) writeBatch(s *session, frames []outboundFrame) (remaining []o
 		}
 	}
 	*pooled = buffer
+	s.diskReadStart.Store(0)
 	return frames, s.conn.WriteBatch(buffer)
 }
 

@@ -65,7 +65,11 @@ type client struct {
 	disconnect context.CancelFunc
 }
 
-func newClient(stallTimeout time.Duration, classify func(netip.Addr) transport.Scope, selectProxy func(*http.Request) (*url.URL, error)) *client {
+func newClient(
+	stallTimeout time.Duration,
+	classify func(netip.Addr) transport.Scope,
+	selectProxy func(*http.Request) (*url.URL, error),
+) *client {
 	c := &client{stallTimeout: stallTimeout, classify: classify, selectProxy: selectProxy}
 	c.connected, c.disconnect = context.WithCancel(context.Background())
 	c.link.periods = make(map[*response]linkSample)
@@ -128,7 +132,12 @@ type response struct {
 
 // sendRequest returns a response with status 200 or 206, or else ErrNotFound, a
 // *statusError or a transport error.
-func (c *client) sendRequest(ctx context.Context, method, fileURL string, header http.Header, stallTimeout time.Duration) (*response, error) {
+func (c *client) sendRequest(
+	ctx context.Context,
+	method, fileURL string,
+	header http.Header,
+	stallTimeout time.Duration,
+) (*response, error) {
 	ctx, cancel := c.newRequestContext(ctx)
 	r := c.newResponse(stallTimeout, cancel)
 	request, err := http.NewRequestWithContext(ctx, method, fileURL, nil)

@@ -14,7 +14,12 @@ import (
 )
 
 func TestEveryFaultEndsInRightBytesOrRefusal(t *testing.T) {
-	requests := []struct{ size, firstPiece, pieceCount int }{{5000, 0, 1}, {maxUnlistedSize, 0, 8}, {largeSize, 0, 41}, {largeSize, 30, 4}}
+	requests := []struct{ size, firstPiece, pieceCount int }{
+		{5000, 0, 1},
+		{maxUnlistedSize, 0, 8},
+		{largeSize, 0, 41},
+		{largeSize, 30, 4},
+	}
 	// The cases mostly wait for timeouts, so all run at once whatever the core count.
 	var cases sync.WaitGroup
 	defer cases.Wait()

@@ -48,9 +48,22 @@ type fetch struct {
 //
 // If no server delivers, the error wraps [ErrUnavailable], and possibly
 // [ErrNotFound]. Errors of the store and of ctx are returned as they are.
-func (p *Pool) FetchPieces(ctx context.Context, source Source, location index.Location, file *store.File, firstPiece, pieceCount int, onPiece func(pieceIndex int)) (err error) {
+func (p *Pool) FetchPieces(
+	ctx context.Context,
+	source Source,
+	location index.Location,
+	file *store.File,
+	firstPiece, pieceCount int,
+	onPiece func(pieceIndex int),
+) (err error) {
 	if firstPiece < 0 || pieceCount < 0 || pieceCount > location.PieceCount()-firstPiece {
-		return fmt.Errorf("blob %s: firstPiece %d and pieceCount %d exceed its %d pieces", location.SHA256, firstPiece, pieceCount, location.PieceCount())
+		return fmt.Errorf(
+			"blob %s: firstPiece %d and pieceCount %d exceed its %d pieces",
+			location.SHA256,
+			firstPiece,
+			pieceCount,
+			location.PieceCount(),
+		)
 	}
 	if source == Origin || len(location.Paths) == 0 {
 		location.Paths = []string{index.FormatObjectPath(location.SHA256)}
@@ -254,8 +267,15 @@ func (f *fetch) startProbes(ctx context.Context, targets []*server) (results cha
 }
 
 func (f *fetch) probePath(ctx context.Context, target *server, path string) error {
-	response, err := f.pool.client.sendRequest(ctx, http.MethodHead, target.formatURL(path), http.Header{}, f.pool.options.StallTimeout)
-	if status, isStatus := errors.AsType[*statusError](err); isStatus && (status.statusCode == http.StatusMethodNotAllowed || status.statusCode == http.StatusNotImplemented) {
+	response, err := f.pool.client.sendRequest(
+		ctx,
+		http.MethodHead,
+		target.formatURL(path),
+		http.Header{},
+		f.pool.options.StallTimeout,
+	)
+	if status, isStatus := errors.AsType[*statusError](err); isStatus &&
+		(status.statusCode == http.StatusMethodNotAllowed || status.statusCode == http.StatusNotImplemented) {
 		return nil
 	}
 	if err != nil {

@@ -138,7 +138,8 @@ func (f *fixture) publishBlob(size int) download {
 func (d download) fetchRange(ctx context.Context, source Source, firstPiece, pieceCount int) error {
 	t, expectedIndex := d.fixture.t, firstPiece
 	err := d.fixture.pool.FetchPieces(ctx, source, d.location, d.file, firstPiece, pieceCount, func(pieceIndex int) {
-		if piece, err := d.file.ReadPiece(pieceIndex, nil); pieceIndex != expectedIndex || !bytes.Equal(piece, d.blob.Piece(pieceIndex)) {
+		if piece, err := d.file.ReadPiece(pieceIndex, nil); pieceIndex != expectedIndex ||
+			!bytes.Equal(piece, d.blob.Piece(pieceIndex)) {
 			t.Errorf("expected valid piece %d, actual piece %d with read error %v", expectedIndex, pieceIndex, err)
 		}
 		expectedIndex++

@@ -87,7 +87,11 @@ func NewPool(options Options) *Pool {
 	return newPool(options, transport.ClassifyAddress, http.ProxyFromEnvironment)
 }
 
-func newPool(options Options, classify func(netip.Addr) transport.Scope, selectProxy func(*http.Request) (*url.URL, error)) *Pool {
+func newPool(
+	options Options,
+	classify func(netip.Addr) transport.Scope,
+	selectProxy func(*http.Request) (*url.URL, error),
+) *Pool {
 	options.StallTimeout = cmp.Or(options.StallTimeout, defaultStallTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	pool := &Pool{options: options, client: newClient(options.StallTimeout, classify, selectProxy)}
@@ -134,15 +138,32 @@ func (p *Pool) BytesReceived(source Source) int64 { return p.receivedBytes[sourc
 // passes each unverified answer to onState as it arrives, one call at a time. It
 // returns when every server has answered or failed, or ctx is done.
 func (p *Pool) FetchStates(ctx context.Context, onState func(encoded []byte)) {
-	p.fetchFromEach(append(p.listServers(Mirrors), p.listServers(Origin)...), onState, func(target *server) ([]byte, error) {
-		return p.fetchContent(ctx, target, index.StatePath, index.MaxStateSize, p.options.StallTimeout)
-	})
+	p.fetchFromEach(
+		append(p.listServers(Mirrors), p.listServers(Origin)...),
+		onState,
+		func(target *server) ([]byte, error) {
+			return p.fetchContent(ctx, target, index.StatePath, index.MaxStateSize, p.options.StallTimeout)
+		},
+	)
 }
 
 // FetchPrefix is like [Pool.FetchStates] for the first length bytes of path on every server of source.
-func (p *Pool) FetchPrefix(ctx context.Context, source Source, path string, length int64, onContent func(prefix []byte)) {
+func (p *Pool) FetchPrefix(
+	ctx context.Context,
+	source Source,
+	path string,
+	length int64,
+	onContent func(prefix []byte),
+) {
 	p.fetchFromEach(p.listServers(source), onContent, func(target *server) ([]byte, error) {
-		return p.fetchBody(ctx, target, path, http.Header{"Range": {fmt.Sprintf("bytes=0-%d", length-1)}}, length, p.options.StallTimeout)
+		return p.fetchBody(
+			ctx,
+			target,
+			path,
+			http.Header{"Range": {fmt.Sprintf("bytes=0-%d", length-1)}},
+			length,
+			p.options.StallTimeout,
+		)
 	})
 }
 
@@ -165,7 +186,13 @@ func (p *Pool) fetchFromEach(servers []*server, onContent func([]byte), fetchFro
 }
 
 // fetchContent returns a whole body of at most sizeLimit bytes.
-func (p *Pool) fetchContent(ctx context.Context, target *server, path string, sizeLimit int64, stallTimeout time.Duration) ([]byte, error) {
+func (p *Pool) fetchContent(
+	ctx context.Context,
+	target *server,
+	path string,
+	sizeLimit int64,
+	stallTimeout time.Duration,
+) ([]byte, error) {
 	content, err := p.fetchBody(ctx, target, path, http.Header{}, sizeLimit+1, stallTimeout)
 	if int64(len(content)) > sizeLimit {
 		return nil, fmt.Errorf("%s exceeds the size limit of %d bytes", path, sizeLimit)
@@ -174,7 +201,14 @@ func (p *Pool) fetchContent(ctx context.Context, target *server, path string, si
 }
 
 // fetchBody returns the first length bytes of a response that caches must revalidate.
-func (p *Pool) fetchBody(ctx context.Context, target *server, path string, header http.Header, length int64, stallTimeout time.Duration) ([]byte, error) {
+func (p *Pool) fetchBody(
+	ctx context.Context,
+	target *server,
+	path string,
+	header http.Header,
+	length int64,
+	stallTimeout time.Duration,
+) ([]byte, error) {
 	header.Set("Cache-Control", "max-age=0")
 	response, err := p.client.sendRequest(ctx, http.MethodGet, target.formatURL(path), header, stallTimeout)
 	if err != nil {

@@ -27,7 +27,10 @@ func TestRedirectNeverReachesNarrowerScope(t *testing.T) {
 				t.Run(fmt.Sprintf("scope %d to %d, proxy %t", mirrorScope, targetScope, usesProxy), func(t *testing.T) {
 					f := newFixture(t, Options{StallTimeout: 5 * time.Minute})
 					target := f.startServerAt(targetHost, f)
-					mirror := f.startServerAt(mirrorHost, mirrortest.RedirectTo(strings.Replace(target.url, "127.0.0.1", "localhost", 1))(f))
+					mirror := f.startServerAt(
+						mirrorHost,
+						mirrortest.RedirectTo(strings.Replace(target.url, "127.0.0.1", "localhost", 1))(f),
+					)
 					var proxyURL *url.URL
 					if usesProxy {
 						proxyURL, _ = url.Parse(f.startServer(&httputil.ReverseProxy{

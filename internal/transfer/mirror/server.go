@@ -94,7 +94,10 @@ func (p *Pool) rankServers(source Source, generation uint64) []*server {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	slices.SortStableFunc(servers, func(left, right *server) int { return cmp.Compare(computeCost(left), computeCost(right)) })
+	slices.SortStableFunc(
+		servers,
+		func(left, right *server) int { return cmp.Compare(computeCost(left), computeCost(right)) },
+	)
 	return servers
 }
 

@@ -201,7 +201,9 @@ func (t *transfer) handleWriteResult(body *response, err error) error {
 	switch {
 	case err == nil:
 		if t.storedCount++; t.storedCount == 1 {
-			t.pool.updateServers(func() { t.target.confirmedGeneration = max(t.target.confirmedGeneration, t.location.Generation) })
+			t.pool.updateServers(
+				func() { t.target.confirmedGeneration = max(t.target.confirmedGeneration, t.location.Generation) },
+			)
 			t.unlockGeneration()
 		}
 	case errors.Is(err, index.ErrHashMismatch):
