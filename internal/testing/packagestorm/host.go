@@ -29,7 +29,7 @@ const (
 
 	queueDelay = 100 * time.Millisecond
 	// setupTimeout limits the wait for the machines of one generation. The storm runs without the late ones.
-	setupTimeout = 2 * time.Minute
+	setupTimeout = time.Minute
 )
 
 // Options describes a run. All hosts need the same values, except for paths.

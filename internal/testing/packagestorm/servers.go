@@ -165,7 +165,11 @@ func (h *host) publishGeneration(ctx context.Context, origin *testbed.Node, gene
 	if generation < h.HistoryGenerationCount {
 		return duration, putErr
 	}
-	metadata, tarErr := h.runCommand(ctx, "tar", "--create", "--directory", archiveDirectory, index.MetadataDirectory)
+	arguments := []string{"--create", "--directory", archiveDirectory}
+	if generation == h.timedGeneration() {
+		arguments = append(arguments, fmt.Sprint("--newer-mtime=@", startTime.Unix()-1))
+	}
+	metadata, tarErr := h.runCommand(ctx, "tar", append(arguments, index.MetadataDirectory)...)
 	return duration, errors.Join(putErr, tarErr, h.putValue(ctx, fmt.Sprint("metadata/", generation), metadata))
 }
 

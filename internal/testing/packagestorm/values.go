@@ -48,7 +48,7 @@ func (s *valueServer) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 // requestValue repeats the request until it succeeds, because the server may start later.
 func (h *host) requestValue(ctx context.Context, method, name string, body []byte) (content []byte, _ error) {
 	url := fmt.Sprintf("http://%s/%s/%s", h.formatServerAddress(0, valuePort), h.RunName, name)
-	err := testbed.WaitUntil(ctx, h.Timeout+setupTimeout, func(ctx context.Context) error {
+	err := testbed.WaitUntil(ctx, h.Timeout+10*setupTimeout, func(ctx context.Context) error {
 		request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 		if err != nil {
 			return err
