@@ -13,6 +13,9 @@ import (
 // separately, through HandlePiece.
 func (s *Scheduler) HandleMessage(id discovery.PeerID, message *sessionpb.Message) {
 	if n := s.neighbors.get(id); n != nil {
+		if s.now-n.lastMessageAt > stallTimeout/2 {
+			n.resumedAt = s.now
+		}
 		n.lastMessageAt = s.now
 		if err := s.applyMessage(n, message); err != nil {
 			s.disconnect(n, fmt.Errorf("%w: %w", ErrProtocol, err))

@@ -59,6 +59,7 @@ type neighbor struct {
 	removed        bool
 	isReachable    bool // accepts inbound connections
 	lastMessageAt  time.Duration
+	resumedAt      time.Duration // the first message after a long silence, such as a network outage
 	lastTransferAt time.Duration
 	site           neighborSiteState
 
@@ -194,7 +195,7 @@ func (s *Scheduler) findDisconnectReason(n *neighbor) error {
 	cutoff := s.now - stallTimeout
 	switch {
 	case len(n.inbound) > 0 && max(n.inbound[0].startedAt, n.lastPieceAt) < cutoff:
-		if s.now-n.lastMessageAt < stallTimeout/4 {
+		if s.now-n.lastMessageAt < stallTimeout/4 && s.now-n.resumedAt > stallTimeout/2 {
 			return ErrWithheld
 		}
 		return ErrStalled

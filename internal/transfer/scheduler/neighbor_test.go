@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/wire/sessionpb"
 )
 
@@ -30,5 +31,17 @@ func TestOverloadedUploaderClosesTheSessionBeforeItIsBanned(t *testing.T) {
 		if !errors.Is(r.disconnectReason, expected) {
 			t.Errorf("maxRate %d: expected disconnect reason %v, actual %v", maxRate, expected, r.disconnectReason)
 		}
+	}
+}
+
+func TestNeighborIsNotBannedForAnOutageThatEndsJustBeforeTheTimeout(t *testing.T) {
+	r := newRecorder()
+	r.start(Download{Blob: missingBlob}, discovery.FileReply{HolderCount: 1})
+	r.receive(newCompleteOffer(missingBlob, 32))
+	r.advanceBy(stallTimeout - time.Second)
+	r.receive(&sessionpb.Message{})
+	r.advanceBy(2 * time.Second)
+	if !errors.Is(r.disconnectReason, ErrStalled) {
+		t.Errorf("expected disconnect reason %v, actual %v", ErrStalled, r.disconnectReason)
 	}
 }
