@@ -18,8 +18,6 @@ const (
 	// After minUncongestedTime without a queue, the rate grows by startupGain in each answer time.
 	minUncongestedTime = 500 * time.Millisecond
 	startupGain        = 0.35
-	// slowStartGain replaces startupGain until the first queue.
-	slowStartGain = 0.35
 	// For postOvershootTime after a delay above overshootDelay, postOvershootGain replaces startupGain.
 	overshootDelay    = 150 * time.Millisecond
 	postOvershootTime = 4 * time.Second
@@ -53,8 +51,6 @@ func (p *Pacer) adjustRate(now, delay time.Duration) {
 		gain := startupGain
 		if now < p.overshootEndsAt {
 			gain = postOvershootGain
-		} else if p.congestedAt == 0 {
-			gain = slowStartGain
 		}
 		p.capacity *= 1 + gain*min(float64(interval)/float64(p.answerTime+time.Millisecond), 1)
 	case isLimited || delayError < 0:

@@ -70,14 +70,14 @@ func (d *download) needsOriginResend() bool {
 }
 
 // usesOriginSession reports whether d leaves the origin's HTTP interface alone. In a session the origin
-// orders the requests of all peers, so HTTP serves only an otherwise idle swarm, and as a fallback.
+// orders the requests of all peers, so HTTP serves only small blobs in an idle swarm, and as a fallback.
 func (s *Scheduler) usesOriginSession(d *download) bool {
 	switch n := s.origin.neighbor; {
 	case !d.servers.hasOriginAccess || s.origin.failed || d.servers.isMissingAtOrigin:
 		return false
 	case n != nil && s.now-n.lastMessageAt > maxFallbackDelay:
 		return false
-	case d.lease.isHolder && d.isOnlyDownloader() && s.scale.loadTime == 0:
+	case d.Size < largeBlobSize && d.lease.isHolder && d.isOnlyDownloader() && s.scale.loadTime == 0:
 		return false
 	}
 	return s.now-max(d.startedAt, s.downlink.lastPieceAt) < starvationTimeout

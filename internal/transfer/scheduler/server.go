@@ -16,7 +16,7 @@ const (
 	// unreachableTimeout is the time for which a download retries servers that do not answer.
 	unreachableTimeout = 20 * time.Second
 
-	maxServerRequests = 16
+	maxServerRequests = 48
 	// Outstanding requests cover minServerWindow plus serverWindowTime at the measured server rate.
 	minServerWindow  = 128 << 10
 	serverWindowTime = time.Second
@@ -59,6 +59,8 @@ type serverState struct {
 	requests    []*ServerRequest
 	rate        pacer.Meter
 	deliveredAt time.Duration
+	// isSlow is set if the last request took over serverWindowTime, at less than minProgressRate.
+	isSlow bool
 	// forwardedAt is when the uplink will have forwarded the leased pieces requested so far.
 	forwardedAt time.Duration
 }
@@ -112,7 +114,17 @@ func (s *Scheduler) sendServerRequests(d *download, includesSpare bool) {
 
 // computeServerWindow returns the limit of the requested bytes that have not arrived. One request takes half.
 func (s *Scheduler) computeServerWindow() int {
-	return minServerWindow + int(s.servers.rate.Read(s.now)*serverWindowTime.Seconds())
+	if s.servers.isSlow {
+		// Parallel connections would only cause losses.
+		return minServerWindow/4 + s.computeMeasuredWindow()
+	}
+	return minServerWindow + s.computeMeasuredWindow()
+}
+
+func (s *Scheduler) computeMeasuredWindow() int {
+	// The meter's last piece is no evidence of a rate.
+	rate := s.servers.rate.Read(s.now) - index.MinPieceSize/fastTimeConstant.Seconds()
+	return int(max(rate, 0) * serverWindowTime.Seconds())
 }
 
 func (s *Scheduler) countOutstandingBytes() (byteCount int) {
@@ -139,10 +151,10 @@ func (s *Scheduler) planServerRequest(d *download, includesSpare bool) ServerReq
 		d.lease.supplementBytes -= size
 		request.refund = func() { d.lease.supplementBytes += size }
 	case d.level == fallbackLevel && (s.tracker.connected || !d.isOnlyDownloader()):
-		// Overloaded servers stall all peers at once, so each starts with one piece and grows with its rate.
-		freeBytes := s.computeServerWindow() - minServerWindow - s.countOutstandingBytes()
+		// Overloaded servers stall all peers at once, so each starts with two pieces and grows with its rate.
+		freeBytes := s.computeMeasuredWindow() - s.countOutstandingBytes()
 		if freeBytes >= 0 {
-			request.FirstPiece, request.PieceCount = s.findMissingRun(d, min(limit, 1+freeBytes/d.PieceSize()))
+			request.FirstPiece, request.PieceCount = s.findMissingRun(d, min(limit, 2+freeBytes/d.PieceSize()))
 		}
 	case d.level == fallbackLevel:
 		request.FirstPiece, request.PieceCount = s.findMissingRun(d, limit)
@@ -207,6 +219,8 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 	d := request.download
 	f := &d.servers
 	f.requestCount--
+	slowTime := pacer.ComputeTransferTime(int64(request.PieceCount*d.PieceSize()), minProgressRate)
+	s.servers.isSlow = result == ServerDelivered && s.now-request.sentAt > max(slowTime, serverWindowTime)
 	s.servers.requests = slices.DeleteFunc(s.servers.requests, func(r *ServerRequest) bool { return r == request })
 	defer s.fillServerRequests()
 	for pieceIndex := request.FirstPiece; pieceIndex < request.FirstPiece+request.PieceCount && !d.ended; pieceIndex++ {
@@ -292,11 +306,9 @@ func (s *Scheduler) expireServerRequests() {
 	for _, request := range s.servers.requests {
 		d := request.download
 		timeout := stallThreshold + pacer.ComputeTransferTime(int64(d.PieceSize()), minProgressRate)
-		if d.ended || s.now-max(request.sentAt, s.servers.deliveredAt) < timeout {
-			continue
-		}
-		isSilent = true
-		if request.isHedged {
+		isOverdue := s.now-max(request.sentAt, s.servers.deliveredAt) >= timeout
+		isSilent = isSilent || isOverdue
+		if d.ended || request.isHedged || (!isOverdue && !s.haveNeighborsOvertaken(request)) {
 			continue
 		}
 		request.isHedged, d.servers.isDelivering = true, false

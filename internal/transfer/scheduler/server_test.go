@@ -30,8 +30,8 @@ func (r *recorder) deliverRequest() *ServerRequest {
 
 func TestStoppedDownloadsLeaveNoResources(t *testing.T) {
 	r := newRecorder()
-	r.startLeased(500, 40, 1)
-	for offset := range index.BlobKey(40) {
+	r.startLeased(500, 60, 1)
+	for offset := range index.BlobKey(60) {
 		r.ReservePieces(500+offset, 0, int(offset%2))
 		r.StopDownload(500+offset, false)
 	}
@@ -42,7 +42,7 @@ func TestStoppedDownloadsLeaveNoResources(t *testing.T) {
 
 func TestServerRequestsFollowEachClientsOrderAndAlternateBetweenClients(t *testing.T) {
 	r := newRecorder()
-	r.startLeased(1000, 30, 0)
+	r.startLeased(1000, 60, 0)
 	r.startLeased(2000, 30, 1)
 	r.startLeased(3000, 1, 2)
 	var actual []index.BlobKey
