@@ -19,9 +19,9 @@ const (
 	// A download reaches extendedLevel and supplementLevel when its predicted end
 	// exceeds these multiples of stallThreshold plus the swarm's load time.
 	extendedLateness   = 0.6
-	supplementLateness = 1.2
+	supplementLateness = 0.9
 	// If its sources could send it within minSupplyShare of that time, a download only waits for its turn.
-	minSupplyShare = 0.4
+	minSupplyShare = 0.2
 )
 
 // sourceLevel is the set of sources that a download may use. Each level includes the lower ones.

@@ -97,7 +97,7 @@ func (s *Scheduler) needsFastRelay(d *download, uplinkCount float64) bool {
 		return !isCommon && (d.servers.hasOriginAccess || len(d.subscriptions) >= minRelayFanOut)
 	}
 	// The downloaders forward what a single holder sends without help.
-	return d.request.holderCount > 1 && d.subscriberCount >= minRelayFanOut &&
+	return d.request.holderCount > 1 && d.subscriberCount > 1 &&
 		d.level >= extendedLevel && uplinkCount > largeUplinkCount
 }
 
