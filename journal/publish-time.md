@@ -52,6 +52,29 @@ every entry, the set of imported hashes outlived its use, and every file had its
 at once. Without those the peak is 1,731 to 1,893 MB. The three were not measured separately. A 2% publish of that
 archive still needs 1.4 to 1.6 GB; it was not profiled.
 
+## 600,000 files, profiled
+
+The archive had sparse packages of 3 and 20 kB and a 133 MB `Packages`. The origin had `GOMAXPROCS=4`, on a host with a load average of 40 to 300.
+
+On the shared disk, one first publish took 514 s: 114 s to import, 85 s to sync, 281 s to build the index and 32 s to write `.pkgswarm`.
+The third step used 78 CPU seconds, most of them in the store: keys are random in hash order, so each transaction of 4,096 blobs
+rewrote up to 4,096 pages. The live heap was 833 MB, of which the store's batch held 367 MB.
+
+The other runs were on tmpfs, which hides the cost of writes. **No quiet or on-disk comparison was made.**
+
+| Version | Runs | First: s | CPU s | Peak MB | Written GB | Unchanged: s | Peak MB |
+|---|---|---|---|---|---|---|---|
+| b9e6a2a | 3 | 134 to 135 | 300 to 302 | 2,010 to 2,109 | 9.7 | 14 to 15 | 1,240 to 1,352 |
+| The second scan streams; deltas added | 1 | 148 | 307 | 2,045 | 9.7 | 12 | 1,188 |
+| And commit groups of 32,768 | 1 | 105 | 251 | 2,084 | 6.4 | 14 | 1,130 |
+| **And the peer's limit on heap growth** | 3 | 139 to 145 | 399 to 401 | 1,505 to 1,586 | 6.4 to 6.5 | 13 to 15 | 795 to 834 |
+
+The first and last rows alternated. Memory fell by 25% and 37%; **the time did not fall**, because on four cores the collector uses up what
+the larger groups gain. The limit stays: the first publish happens once, and the unchanged one, which resembles the daily ones,
+costs the same CPU time with it. `GOGC=100` in the environment turns it off. Most of the remaining time is the kernel's: a creation, two renames and an fsync for each file.
+
+This archive's names differ only in digits, which exposed a quadratic search for the bases of deltas: it had not finished after 7 minutes.
+
 ## What remains proportional to the archive
 
 Two scans, one store look-up for each file, the snapshots, and the listing of `.pkgswarm`. The

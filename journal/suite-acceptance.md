@@ -45,6 +45,9 @@ listed. It now keeps one record for each file, and refuses a listed size above 2
 before it decompresses. A limit on all paths could not stop symlinks that fan out without also refusing real archives, so only
 paths below symlinks are limited.
 
+Just below the limit, with 1.39 MB that expand to 242 MB, a publish took 3 s and 65 MB for repeated paragraphs, and 100 s and 68 MB for
+newlines (one run each, load average 150). Symlinks with 2^31 paths were refused in 25 ms.
+
 ## Files that users edit
 
 Configuration, swarm and key files and armored keyrings go through `config.DecodeText`. Of 62 generated variants of the first three, one
