@@ -7,7 +7,6 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"pkgswarm/internal/format/index"
-	"pkgswarm/internal/format/wire/sessionpb"
 	"pkgswarm/internal/transfer/pacer"
 )
 
@@ -202,17 +201,6 @@ func (s *Scheduler) StopDownload(key index.BlobKey, complete bool) {
 	s.releaseBlob(d.blobState)
 }
 
-// DescribeDownload returns log attributes that explain the speed of the download of key.
-func (s *Scheduler) DescribeDownload(key index.BlobKey) []any {
-	d, u := s.downloads.get(key), &s.uplinks[wideAreaLink]
-	return []any{
-		"size", d.Size, "duration", s.now - d.startedAt,
-		"holders", d.request.holderCount, "downloaders", d.request.downloaderCount,
-		"subscribers", d.peakSubscriberCount, "sources", len(d.sources), "neighbors", len(s.neighbors.values),
-		"piece_latency", s.downlink.pieceLatency, "upload_rate", int(u.PeakRate()), "level", d.level,
-	}
-}
-
 // Prioritize makes a download fetch a short run from pieceIndex next, for a reader that is blocked there.
 // The rest stays rarest-first, because downloaders that all go in order have little to exchange.
 func (s *Scheduler) Prioritize(key index.BlobKey, pieceIndex int) {
@@ -240,58 +228,6 @@ func (s *Scheduler) endDownload(d *download, err error) {
 		d.ended = true
 		s.Effects.EndDownload(d.Key, err)
 	}
-}
-
-func (d *download) isSubscribedAt(n *neighbor) bool {
-	if n.kind == OriginNeighbor {
-		return d.servers.hasOriginAccess
-	}
-	return d.started && d.locality.permitsSource(n) && (!d.relay.active || d.relay.sources > originSource)
-}
-
-func (s *Scheduler) subscribeAtNeighbors(d *download) {
-	for _, n := range s.neighbors.values {
-		s.subscribe(n, d)
-	}
-}
-
-// subscribe asks n for offers of d, if n is a permitted source.
-func (s *Scheduler) subscribe(n *neighbor, d *download) {
-	if d.ended || n.removed || !d.isSubscribedAt(n) {
-		return
-	}
-	n.pendingSubscriptions = append(n.pendingSubscriptions, d.Key)
-	s.prepareMessage(n)
-	hasPriority := d.Size >= largeBlobSize || d.isIndex || d.relay.active || d.isNATBlocked() || d.demand.ProcessingTime > 0
-	if hasPriority || d.excluded.Any() || n.kind == OriginNeighbor || s.selectLocalRole(n, d) != followerRole {
-		s.reportProgress(n, d)
-	}
-}
-
-// reportProgress adds the exclusions and the scarcity of d to the next message to n.
-func (s *Scheduler) reportProgress(n *neighbor, d *download) {
-	progress := &sessionpb.Progress{Key: uint64(d.Key), Relay: d.relay.active, Isolated: d.isNATBlocked(), LocalRole: s.selectLocalRole(n, d)}
-	if scarcity := s.computeDownloadPriority(d); scarcity > 0 {
-		progress.Scarcity = encodePriority(scarcity)
-	}
-	if n.kind == OriginNeighbor || d.relay.active {
-		progress.SubscriberCount = uint32(d.peakSubscriberCount)
-	}
-	if n.kind == OriginNeighbor {
-		progress.Resend, progress.MirrorMiss = d.servers.asksForResend, s.now < d.servers.mirrorRetryAt
-		d.servers.reportedSubscriberCount = d.peakSubscriberCount
-	}
-	if excluded := d.listExcludedPieces(n); excluded.Any() {
-		progress.Excluded = encodePieceSet(excluded, uint(findFirstClear(excluded)))
-		if !slices.Contains(d.sources, n) {
-			d.sources = append(slices.DeleteFunc(d.sources, func(source *neighbor) bool { return source.removed }), n)
-		}
-	}
-	message := s.prepareMessage(n)
-	if last := len(message.Progress) - 1; last >= 0 && message.Progress[last].Key == progress.Key {
-		message.Progress = message.Progress[:last]
-	}
-	message.Progress = append(message.Progress, progress)
 }
 
 // lacksPieces reports whether a piece of d is neither stored, in flight nor reserved.

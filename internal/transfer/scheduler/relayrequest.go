@@ -101,15 +101,6 @@ func (s *Scheduler) needsFastRelay(d *download, uplinkCount float64) bool {
 		d.level >= extendedLevel && uplinkCount > largeUplinkCount
 }
 
-func (s *Scheduler) countDownloadingNeighbors() (neighborCount int) {
-	for _, n := range s.neighbors.values {
-		if slices.ContainsFunc(n.subscriptions.values, func(sub *subscription) bool { return !sub.isRelay }) {
-			neighborCount++
-		}
-	}
-	return neighborCount
-}
-
 // isNATBlocked reports whether NATs leave too few sources to d or, for a relay, to one of its subscribers.
 func (d *download) isNATBlocked() bool {
 	if d.relay.active {

@@ -73,3 +73,14 @@ func (s *Scheduler) ListStalls(minDuration time.Duration) (stalls []Stall) {
 	}
 	return stalls
 }
+
+// DescribeDownload returns log attributes that explain the speed of the download of key.
+func (s *Scheduler) DescribeDownload(key index.BlobKey) []any {
+	d, u := s.downloads.get(key), &s.uplinks[wideAreaLink]
+	return []any{
+		"size", d.Size, "duration", s.now - d.startedAt,
+		"holders", d.request.holderCount, "downloaders", d.request.downloaderCount,
+		"subscribers", d.peakSubscriberCount, "sources", len(d.sources), "neighbors", len(s.neighbors.values),
+		"piece_latency", s.downlink.pieceLatency, "upload_rate", int(u.PeakRate()), "level", d.level,
+	}
+}

@@ -83,3 +83,12 @@ func (s *Scheduler) reportUpgradeSize(n *neighbor) uint64 {
 	n.advertisedSize = reportedSize{size, s.now}
 	return size
 }
+
+func (s *Scheduler) countDownloadingNeighbors() (neighborCount int) {
+	for _, n := range s.neighbors.values {
+		if slices.ContainsFunc(n.subscriptions.values, func(sub *subscription) bool { return !sub.isRelay }) {
+			neighborCount++
+		}
+	}
+	return neighborCount
+}

@@ -1,0 +1,59 @@
+package scheduler
+
+import (
+	"slices"
+
+	"pkgswarm/internal/format/wire/sessionpb"
+)
+
+func (d *download) isSubscribedAt(n *neighbor) bool {
+	if n.kind == OriginNeighbor {
+		return d.servers.hasOriginAccess
+	}
+	return d.started && d.locality.permitsSource(n) && (!d.relay.active || d.relay.sources > originSource)
+}
+
+func (s *Scheduler) subscribeAtNeighbors(d *download) {
+	for _, n := range s.neighbors.values {
+		s.subscribe(n, d)
+	}
+}
+
+// subscribe asks n for offers of d, if n is a permitted source.
+func (s *Scheduler) subscribe(n *neighbor, d *download) {
+	if d.ended || n.removed || !d.isSubscribedAt(n) {
+		return
+	}
+	n.pendingSubscriptions = append(n.pendingSubscriptions, d.Key)
+	s.prepareMessage(n)
+	hasPriority := d.Size >= largeBlobSize || d.isIndex || d.relay.active || d.isNATBlocked() || d.demand.ProcessingTime > 0
+	if hasPriority || d.excluded.Any() || n.kind == OriginNeighbor || s.selectLocalRole(n, d) != followerRole {
+		s.reportProgress(n, d)
+	}
+}
+
+// reportProgress adds the exclusions and the scarcity of d to the next message to n.
+func (s *Scheduler) reportProgress(n *neighbor, d *download) {
+	progress := &sessionpb.Progress{Key: uint64(d.Key), Relay: d.relay.active, Isolated: d.isNATBlocked(), LocalRole: s.selectLocalRole(n, d)}
+	if scarcity := s.computeDownloadPriority(d); scarcity > 0 {
+		progress.Scarcity = encodePriority(scarcity)
+	}
+	if n.kind == OriginNeighbor || d.relay.active {
+		progress.SubscriberCount = uint32(d.peakSubscriberCount)
+	}
+	if n.kind == OriginNeighbor {
+		progress.Resend, progress.MirrorMiss = d.servers.asksForResend, s.now < d.servers.mirrorRetryAt
+		d.servers.reportedSubscriberCount = d.peakSubscriberCount
+	}
+	if excluded := d.listExcludedPieces(n); excluded.Any() {
+		progress.Excluded = encodePieceSet(excluded, uint(findFirstClear(excluded)))
+		if !slices.Contains(d.sources, n) {
+			d.sources = append(slices.DeleteFunc(d.sources, func(source *neighbor) bool { return source.removed }), n)
+		}
+	}
+	message := s.prepareMessage(n)
+	if last := len(message.Progress) - 1; last >= 0 && message.Progress[last].Key == progress.Key {
+		message.Progress = message.Progress[:last]
+	}
+	message.Progress = append(message.Progress, progress)
+}
