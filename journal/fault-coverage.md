@@ -23,8 +23,8 @@ As a control, the same seeds ran on b9e6a2a with only the one line that releases
 
 | Failure | b9e6a2a | With the one-line fix |
 |---|---|---|
-| A: no new file from a server within 5 s | 10 | 0 |
-| B: a neighbor-only peer stays behind | 9, all that reached the phase | 18, all that reached it |
+| A: no new file from a server within 5 s | 11 | 0 |
+| B: a neighbor-only peer stays behind | 8, all that reached the phase | 18, all that reached it |
 | C: an empty export is reported as complete (in addition to another failure) | 2 | 2 |
 | Uploads stay at 20 kB/s, as the wrapping delay timestamps would cause | 0 | 1 |
 | Other, both with 1,200 files | 1: no publish finished for 2 minutes after the origin lost its disk | 1: the replica's first switch did not finish; not diagnosed |

@@ -78,8 +78,14 @@ func newAnalysis(history History) *analysis {
 			a.versionsByContent[content] = append(a.versionsByContent[content], version)
 		}
 	}
-	a.acknowledgements = slices.DeleteFunc(selectEvents(a.Events, KindPublish), func(event *Event) bool { return event.Error != "" })
-	slices.SortStableFunc(a.acknowledgements, func(first, second *Event) int { return cmp.Compare(first.Generation, second.Generation) })
+	a.acknowledgements = slices.DeleteFunc(
+		selectEvents(a.Events, KindPublish),
+		func(event *Event) bool { return event.Error != "" },
+	)
+	slices.SortStableFunc(
+		a.acknowledgements,
+		func(first, second *Event) int { return cmp.Compare(first.Generation, second.Generation) },
+	)
 	return a
 }
 
@@ -89,7 +95,10 @@ func selectEvents(events []*Event, kinds ...Kind) []*Event {
 
 // hasEventBetween reports whether one of events may have taken effect between first and second.
 func hasEventBetween(events []*Event, first, second *Event) bool {
-	return slices.ContainsFunc(events, func(event *Event) bool { return !event.isBefore(first) && !second.isBefore(event) })
+	return slices.ContainsFunc(
+		events,
+		func(event *Event) bool { return !event.isBefore(first) && !second.isBefore(event) },
+	)
 }
 
 func (a *analysis) reportViolation(promise Promise, event *Event, format string, arguments ...any) {
@@ -112,7 +121,13 @@ func (a *analysis) checkContents() {
 			a.reportViolation(PromiseIntegrity, event, "two heads were signed for generation %d", event.Generation)
 		case KindStoredFile:
 			if event.Path != event.Content.SHA256 {
-				a.reportViolation(PromiseIntegrity, event, "corrupt data is kept: expected SHA-256 %s, actual %s", event.Path, event.Content.SHA256)
+				a.reportViolation(
+					PromiseIntegrity,
+					event,
+					"corrupt data is kept: expected SHA-256 %s, actual %s",
+					event.Path,
+					event.Content.SHA256,
+				)
 			}
 		case KindList:
 			for _, file := range event.Files {
@@ -140,10 +155,20 @@ func (a *analysis) checkPieceNumbers() {
 			}
 		}
 	}
-	ranges := slices.SortedFunc(maps.Keys(listings), func(first, second pieceRange) int { return cmp.Compare(first.First, second.First) })
+	ranges := slices.SortedFunc(
+		maps.Keys(listings),
+		func(first, second pieceRange) int { return cmp.Compare(first.First, second.First) },
+	)
 	for i := 1; i < len(ranges); i++ {
 		if previous, current := ranges[i-1], ranges[i]; current.First < previous.End {
-			a.reportViolation(PromiseIntegrity, listings[current], "piece range %+v overlaps %+v of %s", current, previous, listings[previous])
+			a.reportViolation(
+				PromiseIntegrity,
+				listings[current],
+				"piece range %+v overlaps %+v of %s",
+				current,
+				previous,
+				listings[previous],
+			)
 		}
 	}
 }
@@ -156,12 +181,30 @@ func (a *analysis) checkAcknowledgements() {
 			switch {
 			case lower.Generation == current.Generation:
 				if lower.ArchiveVersion != current.ArchiveVersion || lower.NextPieceNumber != current.NextPieceNumber {
-					a.reportViolation(PromiseDurablePublish, current, "generation %d was acknowledged with other content by %s", current.Generation, lower)
+					a.reportViolation(
+						PromiseDurablePublish,
+						current,
+						"generation %d was acknowledged with other content by %s",
+						current.Generation,
+						lower,
+					)
 				}
 			case current.isBefore(lower):
-				a.reportViolation(PromiseDurablePublish, lower, "generation %d was acknowledged after generation %d", lower.Generation, current.Generation)
+				a.reportViolation(
+					PromiseDurablePublish,
+					lower,
+					"generation %d was acknowledged after generation %d",
+					lower.Generation,
+					current.Generation,
+				)
 			case current.NextPieceNumber < lower.NextPieceNumber:
-				a.reportViolation(PromiseIntegrity, current, "next_piece_number fell from %d to %d", lower.NextPieceNumber, current.NextPieceNumber)
+				a.reportViolation(
+					PromiseIntegrity,
+					current,
+					"next_piece_number fell from %d to %d",
+					lower.NextPieceNumber,
+					current.NextPieceNumber,
+				)
 			}
 		}
 	}
@@ -171,7 +214,13 @@ func (a *analysis) checkAcknowledgements() {
 	latest := a.acknowledgements[len(a.acknowledgements)-1]
 	for _, status := range finalStatuses {
 		if status.Generation < latest.Generation {
-			a.reportViolation(PromiseDurablePublish, status, "expected at least the acknowledged generation %d, actual %d", latest.Generation, status.Generation)
+			a.reportViolation(
+				PromiseDurablePublish,
+				status,
+				"expected at least the acknowledged generation %d, actual %d",
+				latest.Generation,
+				status.Generation,
+			)
 		}
 	}
 }

@@ -34,7 +34,13 @@ func newFileEvent(kind Kind, version int, path string) *Event {
 }
 
 func newPublish(version int, generation, nextPieceNumber uint64) *Event {
-	return &Event{Kind: KindPublish, Node: "origin", ArchiveVersion: version, Generation: generation, NextPieceNumber: nextPieceNumber}
+	return &Event{
+		Kind:            KindPublish,
+		Node:            "origin",
+		ArchiveVersion:  version,
+		Generation:      generation,
+		NextPieceNumber: nextPieceNumber,
+	}
 }
 
 func newStatus(generation uint64) *Event { return &Event{Kind: KindStatus, Generation: generation} }
@@ -44,7 +50,10 @@ func newListing(version int, edits ...func(*ListedFile)) *Event {
 	event := &Event{Kind: KindList}
 	for _, path := range slices.Sorted(maps.Keys(testArchives[version])) {
 		content := testArchives[version][path]
-		pieceNumber := 1 + slices.IndexFunc([]string{"release 1", "stable", "old", "release 2", "new"}, func(text string) bool { return describeText(text) == content })
+		pieceNumber := 1 + slices.IndexFunc(
+			[]string{"release 1", "stable", "old", "release 2", "new"},
+			func(text string) bool { return describeText(text) == content },
+		)
 		event.Files = append(event.Files, ListedFile{path, content, uint64(pieceNumber), 1, true})
 	}
 	for _, edit := range edits {

@@ -32,7 +32,10 @@ func (a *analysis) listViews(events []*Event) []view {
 		case event.Kind == KindList && len(event.Files) == 0:
 			versions = []int{0}
 		case event.Kind == KindList:
-			versions = slices.DeleteFunc(slices.Clone(a.versions), func(version int) bool { return !a.matchesListing(version, event.Files) })
+			versions = slices.DeleteFunc(
+				slices.Clone(a.versions),
+				func(version int) bool { return !a.matchesListing(version, event.Files) },
+			)
 			if len(versions) == 0 {
 				a.reportViolation(PromiseOneGeneration, event, "the %d listed files equal no archive version", len(event.Files))
 			}
@@ -82,14 +85,24 @@ func (a *analysis) matchesListing(version int, files []ListedFile) bool {
 func (a *analysis) checkViewOrder(events []*Event, views []view) {
 	damages, diskReplacements := selectEvents(events, KindStoreDamage), selectEvents(events, KindDiskReplacement)
 	for _, later := range views {
-		if later.maxVersion == 0 && slices.ContainsFunc(damages, func(damage *Event) bool { return !later.isBefore(damage) }) {
+		if later.maxVersion == 0 &&
+			slices.ContainsFunc(damages, func(damage *Event) bool { return !later.isBefore(damage) }) {
 			continue
 		}
 		for _, earlier := range views {
-			decreased := later.maxVersion < earlier.minVersion || (later.Kind == KindStatus && later.Generation < earlier.Generation)
+			decreased := later.maxVersion < earlier.minVersion ||
+				(later.Kind == KindStatus && later.Generation < earlier.Generation)
 			if decreased && earlier.isBefore(later.Event) && !hasEventBetween(diskReplacements, earlier.Event, later.Event) {
-				a.reportViolation(PromiseOneGeneration, later.Event, "archive version %d (generation %d) is shown after version %d (generation %d) of %s",
-					later.maxVersion, later.Generation, earlier.minVersion, earlier.Generation, earlier.Event)
+				a.reportViolation(
+					PromiseOneGeneration,
+					later.Event,
+					"archive version %d (generation %d) is shown after version %d (generation %d) of %s",
+					later.maxVersion,
+					later.Generation,
+					earlier.minVersion,
+					earlier.Generation,
+					earlier.Event,
+				)
 				break
 			}
 		}

@@ -117,8 +117,16 @@ func (f *FileSystem) startServer() error {
 	// Every change passes through the kernel, so its caches stay valid until the next boot.
 	cacheTimeout := time.Hour
 	_, err := fs.Mount(f.mountPoint, &node{fileSystem: f, inode: f.tree.root, bootCount: f.bootCount}, &fs.Options{
-		EntryTimeout: &cacheTimeout, AttrTimeout: &cacheTimeout, NegativeTimeout: &cacheTimeout, NullPermissions: true,
-		MountOptions: fuse.MountOptions{Name: "crashfs", DirectMountStrict: true, DisableXAttrs: true, DisableReadDirPlus: true},
+		EntryTimeout:    &cacheTimeout,
+		AttrTimeout:     &cacheTimeout,
+		NegativeTimeout: &cacheTimeout,
+		NullPermissions: true,
+		MountOptions: fuse.MountOptions{
+			Name:               "crashfs",
+			DirectMountStrict:  true,
+			DisableXAttrs:      true,
+			DisableReadDirPlus: true,
+		},
 	})
 	if err != nil {
 		return fmt.Errorf("mount %s: %w", f.mountPoint, err)

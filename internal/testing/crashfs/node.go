@@ -53,7 +53,8 @@ func (n *node) serveStep(operation Operation, name string, handle func(*tree) sy
 		if fault == None {
 			return handle(n.fileSystem.tree)
 		}
-		if n.fileSystem.isPoweredOff = fault == PowerLoss; operation == SyncFile && fault != PowerLoss {
+		n.fileSystem.isPoweredOff = fault == PowerLoss
+		if operation == SyncFile && fault != PowerLoss {
 			clear(n.inode.dirtyPages)
 		}
 		return faultErrors[fault]
@@ -70,13 +71,22 @@ func (i *inode) fillAttributes(attributes *fuse.Attr) {
 
 func (n *node) wrapChild(ctx context.Context, child *inode, out *fuse.EntryOut) *fs.Inode {
 	child.fillAttributes(&out.Attr)
-	return n.NewInode(ctx, &node{fileSystem: n.fileSystem, inode: child, bootCount: n.bootCount}, fs.StableAttr{Mode: child.mode, Ino: child.number})
+	return n.NewInode(
+		ctx,
+		&node{fileSystem: n.fileSystem, inode: child, bootCount: n.bootCount},
+		fs.StableAttr{Mode: child.mode, Ino: child.number},
+	)
 }
 
-// addEntry gives name to the inode that getTarget returns.
-func (n *node) addEntry(ctx context.Context, name string, out *fuse.EntryOut, getTarget func(*tree) *inode) (child *fs.Inode, errno syscall.Errno) {
+// addEntry gives name to the inode that resolveTarget returns.
+func (n *node) addEntry(
+	ctx context.Context,
+	name string,
+	out *fuse.EntryOut,
+	resolveTarget func(*tree) *inode,
+) (child *fs.Inode, errno syscall.Errno) {
 	errno = n.serveStep(Create, name, func(t *tree) syscall.Errno {
-		target := getTarget(t)
+		target := resolveTarget(t)
 		t.applyChange(change{{n.inode, name}: target})
 		child = n.wrapChild(ctx, target, out)
 		return 0
@@ -144,7 +154,14 @@ func (n *node) Statfs(_ context.Context, out *fuse.StatfsOut) syscall.Errno {
 	return n.serveRequest(func() syscall.Errno {
 		capacity := n.fileSystem.capacity
 		freeCount := uint64(max(0, capacity-n.fileSystem.tree.usedBytes) / pageSize)
-		*out = fuse.StatfsOut{Blocks: uint64(capacity / pageSize), Bfree: freeCount, Bavail: freeCount, Bsize: pageSize, Frsize: pageSize, NameLen: maxNameLength}
+		*out = fuse.StatfsOut{
+			Blocks:  uint64(capacity / pageSize),
+			Bfree:   freeCount,
+			Bavail:  freeCount,
+			Bsize:   pageSize,
+			Frsize:  pageSize,
+			NameLen: maxNameLength,
+		}
 		return 0
 	})
 }
@@ -157,12 +174,22 @@ func (n *node) Mkdir(ctx context.Context, name string, mode uint32, out *fuse.En
 	return n.Mknod(ctx, name, mode|syscall.S_IFDIR, 0, out)
 }
 
-func (n *node) Create(ctx context.Context, name string, _, mode uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
+func (n *node) Create(
+	ctx context.Context,
+	name string,
+	_, mode uint32,
+	out *fuse.EntryOut,
+) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
 	child, errno := n.Mknod(ctx, name, mode|syscall.S_IFREG, 0, out)
 	return child, nil, fuse.FOPEN_KEEP_CACHE, errno
 }
 
-func (n *node) Link(ctx context.Context, target fs.InodeEmbedder, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+func (n *node) Link(
+	ctx context.Context,
+	target fs.InodeEmbedder,
+	name string,
+	out *fuse.EntryOut,
+) (*fs.Inode, syscall.Errno) {
 	return n.addEntry(ctx, name, out, func(*tree) *inode { return target.(*node).inode })
 }
 
@@ -195,7 +222,13 @@ func (n *node) hasGrandchildren(name string) bool {
 
 func (n *node) Rmdir(ctx context.Context, name string) syscall.Errno { return n.Unlink(ctx, name) }
 
-func (n *node) Rename(_ context.Context, name string, newParent fs.InodeEmbedder, newName string, flags uint32) syscall.Errno {
+func (n *node) Rename(
+	_ context.Context,
+	name string,
+	newParent fs.InodeEmbedder,
+	newName string,
+	flags uint32,
+) syscall.Errno {
 	destination := newParent.(*node)
 	return destination.serveStep(Rename, newName, func(t *tree) syscall.Errno {
 		var exchanged *inode
@@ -232,7 +265,12 @@ func (n *node) Read(_ context.Context, _ fs.FileHandle, buffer []byte, offset in
 	return fuse.ReadResultData(buffer), errno
 }
 
-func (n *node) Write(_ context.Context, _ fs.FileHandle, data []byte, offset int64) (writtenCount uint32, errno syscall.Errno) {
+func (n *node) Write(
+	_ context.Context,
+	_ fs.FileHandle,
+	data []byte,
+	offset int64,
+) (writtenCount uint32, errno syscall.Errno) {
 	errno = n.serveStep(Write, "", func(t *tree) syscall.Errno {
 		if writtenCount = uint32(t.writeData(n.inode, data, offset, n.fileSystem.capacity)); writtenCount == 0 {
 			return syscall.ENOSPC

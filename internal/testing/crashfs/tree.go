@@ -113,7 +113,10 @@ func (t *tree) writeData(file *inode, data []byte, offset, capacity int64) (writ
 		length := copy(written[offset%pageSize:], data[writtenCount:])
 		writtenCount, offset = writtenCount+length, offset+int64(length)
 		t.updateInode(file, func() { file.visible.pages[pageIndex] = written })
-		file.dirtyPages[pageIndex], file.visible.size, file.modificationTime = true, max(file.visible.size, offset), time.Now()
+		file.dirtyPages[pageIndex], file.visible.size, file.modificationTime = true, max(
+			file.visible.size,
+			offset,
+		), time.Now()
 	}
 	return writtenCount
 }
@@ -196,7 +199,11 @@ func (t *tree) discardUnsynced(survives func() bool) {
 	visitInodes(t.root, func(visited *inode) {
 		if !isRestored[visited] {
 			visited.writeBack(survives)
-			visited.visible = content{visited.durable.size, maps.Clone(visited.durable.pages), maps.Clone(visited.durable.entries)}
+			visited.visible = content{
+				visited.durable.size,
+				maps.Clone(visited.durable.pages),
+				maps.Clone(visited.durable.entries),
+			}
 			isRestored[visited], visited.linkCount = true, 0
 		}
 		t.updateInode(visited, func() { visited.linkCount++ })

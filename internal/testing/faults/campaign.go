@@ -64,31 +64,44 @@ func RunCampaign(ctx context.Context, campaign Campaign, output io.Writer) error
 	var mutex sync.Mutex
 	var results []Result
 	var failedSeeds []uint64
-	if err := parallel.ForEachLimited(ctx, campaign.ParallelCount, schedules, func(ctx context.Context, _ int, schedule Schedule) (err error) {
-		options := campaign.Options
-		if options.Directory, err = os.MkdirTemp(campaign.Directory, fmt.Sprintf("faults-%d-", schedule.Seed)); err != nil {
-			return err
-		}
-		result, err := RunSchedule(ctx, schedule, options)
-		mutex.Lock()
-		defer mutex.Unlock()
-		if err == nil {
-			results = append(results, result)
-			fmt.Fprintf(output, "seed %d passed (%s): %d upgrades, recovery %.1f s, server fetch %.1f s, upload ramp %.1f s, "+
-				"sustained %s %.1f s, %.0f%% from peers\n",
-				schedule.Seed, schedule.formatShape(), result.UpgradeCount, result.PhaseDurations[PhaseRecovery].Seconds(),
-				result.MaxServerFetchDuration.Seconds(), result.MaxUploadRampDuration.Seconds(),
-				schedule.SustainedFault.Name(), result.PhaseDurations[PhaseSustained].Seconds(), 100*result.PeerShare)
-		} else if ctx.Err() == nil {
-			failedSeeds = append(failedSeeds, schedule.Seed)
-			fmt.Fprintf(output, "seed %d FAILED (%s), see %s: %v\n", schedule.Seed, schedule.formatShape(), options.Directory, err)
-			return nil
-		}
-		if campaign.KeepsDirectories {
-			return context.Cause(ctx)
-		}
-		return errors.Join(context.Cause(ctx), os.RemoveAll(options.Directory))
-	}); err != nil {
+	if err := parallel.ForEachLimited(
+		ctx,
+		campaign.ParallelCount,
+		schedules,
+		func(ctx context.Context, _ int, schedule Schedule) (err error) {
+			options := campaign.Options
+			options.Directory, err = os.MkdirTemp(campaign.Directory, fmt.Sprintf("faults-%d-", schedule.Seed))
+			if err != nil {
+				return err
+			}
+			result, err := RunSchedule(ctx, schedule, options)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
+				results = append(results, result)
+				fmt.Fprintf(output, "seed %d passed (%s): %d upgrades, recovery %.1f s, server fetch %.1f s, upload ramp %.1f s, "+
+					"sustained %s %.1f s, %.0f%% from peers\n",
+					schedule.Seed, schedule.formatShape(), result.UpgradeCount, result.PhaseDurations[PhaseRecovery].Seconds(),
+					result.MaxServerFetchDuration.Seconds(), result.MaxUploadRampDuration.Seconds(),
+					schedule.SustainedFault.Name(), result.PhaseDurations[PhaseSustained].Seconds(), 100*result.PeerShare)
+			} else if ctx.Err() == nil {
+				failedSeeds = append(failedSeeds, schedule.Seed)
+				fmt.Fprintf(
+					output,
+					"seed %d FAILED (%s), see %s: %v\n",
+					schedule.Seed,
+					schedule.formatShape(),
+					options.Directory,
+					err,
+				)
+				return nil
+			}
+			if campaign.KeepsDirectories {
+				return context.Cause(ctx)
+			}
+			return errors.Join(context.Cause(ctx), os.RemoveAll(options.Directory))
+		},
+	); err != nil {
 		return err
 	}
 	if len(results) > 0 {
@@ -111,13 +124,25 @@ func writeSummary(output io.Writer, schedules []Schedule, results []Result) {
 	var recoverySeconds, peerShares []float64
 	for _, result := range results {
 		eventCount, upgradeCount = eventCount+result.EventCount, upgradeCount+result.UpgradeCount
-		recoverySeconds, peerShares = append(recoverySeconds, result.PhaseDurations[PhaseRecovery].Seconds()), append(peerShares, 100*result.PeerShare)
+		recoverySeconds, peerShares = append(
+			recoverySeconds,
+			result.PhaseDurations[PhaseRecovery].Seconds(),
+		), append(
+			peerShares,
+			100*result.PeerShare,
+		)
 	}
 	slices.Sort(faultNames)
 	slices.Sort(recoverySeconds)
 	slices.Sort(peerShares)
 	fmt.Fprintf(output, "%d schedules passed: %d faults of %d kinds, %d upgrades during faults, %d checked events\n",
 		len(results), len(faultNames), len(slices.Compact(faultNames)), upgradeCount, eventCount)
-	fmt.Fprintf(output, "recovery: median %.1f s, maximum %.1f s; bytes from peers afterward: median %.0f%%, minimum %.0f%%\n",
-		recoverySeconds[len(results)/2], slices.Max(recoverySeconds), peerShares[len(results)/2], peerShares[0])
+	fmt.Fprintf(
+		output,
+		"recovery: median %.1f s, maximum %.1f s; bytes from peers afterward: median %.0f%%, minimum %.0f%%\n",
+		recoverySeconds[len(results)/2],
+		slices.Max(recoverySeconds),
+		peerShares[len(results)/2],
+		peerShares[0],
+	)
 }

@@ -55,7 +55,11 @@ func BuildBinary(ctx context.Context, outputDirectory string, buildFlags ...stri
 		}
 		source = bytes.Replace(source, []byte(anchor), []byte(anchor+insertion), 1)
 	}
-	return buildWithOverlay(ctx, outputDirectory, map[string][]byte{originalPath: append(source, clockSource...)}, buildFlags...)
+	return buildWithOverlay(
+		ctx,
+		outputDirectory,
+		map[string][]byte{originalPath: append(source, clockSource...)},
+		buildFlags...)
 }
 
 // buildWithOverlay compiles pkgswarm with sources, keyed by absolute path, in place of those files.

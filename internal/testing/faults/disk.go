@@ -46,7 +46,8 @@ func (d *daemon) editDisk(kind checker.Kind, edit func() error) error {
 }
 
 func copyFiles(ctx context.Context, paths ...string) error {
-	_, err := testbed.NewLoopbackHost().RunCommand(testbed.NewCommand(ctx, "cp", append([]string{"--recursive", "--preserve=links"}, paths...)...))
+	_, err := testbed.NewLoopbackHost().
+		RunCommand(testbed.NewCommand(ctx, "cp", append([]string{"--recursive", "--preserve=links"}, paths...)...))
 	return err
 }
 
@@ -119,12 +120,16 @@ func restoreOldDisk(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFu
 	stateDirectory := d.node().StateDirectory
 	backupDirectory := stateDirectory + ".backup"
 	restoreBackup := func() error {
-		return errors.Join(d.removeState(), copyFiles(ctx, backupDirectory+"/.", stateDirectory), os.RemoveAll(backupDirectory))
+		return errors.Join(
+			d.removeState(),
+			copyFiles(ctx, backupDirectory+"/.", stateDirectory),
+			os.RemoveAll(backupDirectory),
+		)
 	}
-	heal := func() error {
+	revert := func() error {
 		return errors.Join(d.killProcess(), d.editDisk(checker.KindDiskReplacement, restoreBackup), d.startProcess(ctx))
 	}
-	return heal, errors.Join(d.killProcess(), copyFiles(ctx, stateDirectory, backupDirectory), d.startProcess(ctx))
+	return revert, errors.Join(d.killProcess(), copyFiles(ctx, stateDirectory, backupDirectory), d.startProcess(ctx))
 }
 
 func emptyDisk(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFunc, error) {

@@ -39,16 +39,26 @@ func TestSchedulesAreReproducibleAndCoverEveryKind(t *testing.T) {
 
 // listCoveringSchedules deals every kind of fault to one of a few small schedules.
 func listCoveringSchedules() []Schedule {
-	sustainedNames := []string{"peer/mixed-misbehavior", "peer/no-sessions", "tracker/kill", "origin/pause", "mirror/hanging-body"}
+	sustainedNames := []string{
+		"peer/mixed-misbehavior",
+		"peer/no-sessions",
+		"tracker/kill",
+		"origin/pause",
+		"mirror/hanging-body",
+	}
 	var schedules []Schedule
 	for _, kind := range listKinds() {
 		schedule := Schedule{Seed: uint64(len(schedules)), PeerCount: minPeerCount, TrackerCount: 3}
-		if schedule.SustainedFault = schedule.newSustainedFault(kind); slices.Contains(sustainedNames, schedule.SustainedFault.Name()) {
+		schedule.SustainedFault = schedule.newSustainedFault(kind)
+		if slices.Contains(sustainedNames, schedule.SustainedFault.Name()) {
 			schedules = append(schedules, schedule)
 		}
 	}
 	// The kinds of one exclusion group become adjacent, and so go to different schedules.
-	kinds := slices.SortedStableFunc(slices.Values(listKinds()), func(first, second faultKind) int { return int(first.group - second.group) })
+	kinds := slices.SortedStableFunc(
+		slices.Values(listKinds()),
+		func(first, second faultKind) int { return int(first.group - second.group) },
+	)
 	random := workload.NewRandom(1, "covering schedules")
 	for scheduleIndex := range schedules {
 		var faults []Fault
@@ -88,11 +98,17 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 		runs.Go(func() {
 			t.Run(name, func(t *testing.T) {
 				directory, err := os.MkdirTemp("", "faults-")
-				if options.Binary, options.Directory = binary, directory; err == nil {
+				options.Binary, options.Directory = binary, directory
+				if err == nil {
 					_, err = RunSchedule(t.Context(), schedule, options)
 				}
 				if err != nil {
-					t.Fatalf("%v\nend of %s/runner.log:\n%s", err, directory, testbed.ReadLogTail(filepath.Join(directory, "runner.log")))
+					t.Fatalf(
+						"%v\nend of %s/runner.log:\n%s",
+						err,
+						directory,
+						testbed.ReadLogTail(filepath.Join(directory, "runner.log")),
+					)
 				}
 				os.RemoveAll(directory)
 			})
@@ -102,7 +118,11 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 		startSchedule(schedule.SustainedFault.Name(), schedule, Options{})
 	}
 	startSchedule("dense", GenerateDenseSchedule(1, minPeerCount, 3), Options{})
-	startSchedule("site with larger packages", GenerateSchedule(1, minPeerCount, 1), Options{SiteSize: 8, ArchiveSize: 6_000_000})
+	startSchedule(
+		"site with larger packages",
+		GenerateSchedule(1, minPeerCount, 1),
+		Options{SiteSize: 8, ArchiveSize: 6_000_000},
+	)
 	shaped := GenerateSchedule(2, minPeerCount, 1)
 	shaped.Shape = Shape{Links: slowLinks, LacksReplica: true}
 	startSchedule("slow links without a replica", shaped, Options{})
@@ -110,7 +130,12 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 		plantedKind := faultKind{role: RolePeer, name: "planted", inject: injectOnEach(loseStateSilently)}
 		schedule := Schedule{PeerCount: minPeerCount, TrackerCount: 1}
 		schedule.SustainedFault = schedule.newSustainedFault(plantedKind)
-		if _, err := RunSchedule(t.Context(), schedule, Options{Binary: binary, Directory: t.TempDir()}); err == nil || !strings.Contains(err.Error(), "P3: ") {
+		if _, err := RunSchedule(
+			t.Context(),
+			schedule,
+			Options{Binary: binary, Directory: t.TempDir()},
+		); err == nil ||
+			!strings.Contains(err.Error(), "P3: ") {
 			t.Errorf("expected a violation of P3, actual %v", err)
 		}
 	})

@@ -67,7 +67,13 @@ func listKinds() []faultKind {
 		{role: RolePeer, name: "mixed-misbehavior", inject: startMockPeers(mockpeer.ListBehaviors()...), isSustainable: true},
 		{role: RoleTracker, name: "replacement", inject: replaceTracker, group: trackerDiskGroup},
 		{role: RoleOrigin, name: "concurrent-publishes", inject: publishConcurrently, minDuration: 2 * publishInterval},
-		{role: RoleOrigin, name: "second-origin", inject: startSecondOrigin, minDuration: 2 * publishInterval, group: signingKeyGroup},
+		{
+			role:        RoleOrigin,
+			name:        "second-origin",
+			inject:      startSecondOrigin,
+			minDuration: 2 * publishInterval,
+			group:       signingKeyGroup,
+		},
 		{role: RoleOrigin, name: "rebuild-with-new-key", inject: rebuildOrigin, group: signingKeyGroup},
 	}
 	for _, role := range []Role{RolePeer, RoleTracker, RoleOrigin} {
@@ -86,7 +92,13 @@ func listKinds() []faultKind {
 			{role: role, name: "fsync-errors", inject: injectOnEach(failSyncs), needsCrashFS: true},
 			{role: role, name: "full-disk", inject: injectOnEach(fillDisk), needsCrashFS: true},
 			{role: role, name: "hung-disk", inject: injectOnEach(hangDisk), needsCrashFS: true},
-			{role: role, name: "old-disk", inject: injectOnEach(restoreOldDisk), minDuration: 2 * publishInterval, group: diskGroup},
+			{
+				role:        role,
+				name:        "old-disk",
+				inject:      injectOnEach(restoreOldDisk),
+				minDuration: 2 * publishInterval,
+				group:       diskGroup,
+			},
 			{role: role, name: "empty-disk", inject: injectOnEach(emptyDisk), group: diskGroup},
 			{role: role, name: "metadata-bit-rot", inject: injectOnEach(damageMetadata), group: diskGroup},
 		}...)
@@ -102,13 +114,34 @@ func listKinds() []faultKind {
 	for _, setting := range []string{
 		"sharing=off", "sharing=lan", "prefetch=all", "max-upload-rate=20kB/s", "retained-generations=1",
 	} {
-		kinds = append(kinds, faultKind{role: RolePeer, name: setting, inject: changeSettings("--" + setting), isVariant: true})
+		kinds = append(
+			kinds,
+			faultKind{role: RolePeer, name: setting, inject: changeSettings("--" + setting), isVariant: true},
+		)
 	}
 	for _, behavior := range mockpeer.ListBehaviors() {
-		kinds = append(kinds, faultKind{role: RolePeer, name: string(behavior), inject: startMockPeers(behavior), isSustainable: true, isVariant: true})
+		kinds = append(
+			kinds,
+			faultKind{
+				role:          RolePeer,
+				name:          string(behavior),
+				inject:        startMockPeers(behavior),
+				isSustainable: true,
+				isVariant:     true,
+			},
+		)
 	}
 	for _, fault := range mirrortest.ListFaults() {
-		kinds = append(kinds, faultKind{role: RoleMirror, name: fault.Name, inject: setMirrorFault(fault.Apply), isSustainable: true, isVariant: true})
+		kinds = append(
+			kinds,
+			faultKind{
+				role:          RoleMirror,
+				name:          fault.Name,
+				inject:        setMirrorFault(fault.Apply),
+				isSustainable: true,
+				isVariant:     true,
+			},
+		)
 	}
 	return kinds
 }
@@ -127,7 +160,7 @@ type daemonFault func(ctx context.Context, d *daemon, random *rand.Rand) (revert
 // holds one of them may need the others running in order to heal.
 func injectOnEach(inject daemonFault) injectFunc {
 	return func(ctx context.Context, r *run, fault Fault) (revertFaultFunc, error) {
-		var heals []revertFaultFunc
+		var reverts []revertFaultFunc
 		random := fault.newRandom()
 		for _, target := range fault.Targets {
 			if err := r.daemons[fault.kind.role][target].faultLock.Acquire(ctx, 1); err != nil {
@@ -137,27 +170,27 @@ func injectOnEach(inject daemonFault) injectFunc {
 		for _, target := range fault.Targets {
 			d := r.daemons[fault.kind.role][target]
 			r.logger.Info("injecting", "fault", fault.Name(), "node", d.node().Name)
-			heal, err := inject(ctx, d, random)
+			revert, err := inject(ctx, d, random)
 			if err != nil {
 				return nil, err
 			}
-			if heal == nil {
+			if revert == nil {
 				d.faultLock.Release(1)
 				continue
 			}
-			heals = append(heals, func() error {
+			reverts = append(reverts, func() error {
 				defer d.faultLock.Release(1)
-				return heal()
+				return revert()
 			})
 		}
-		return combineHeals(heals), nil
+		return combineReverts(reverts), nil
 	}
 }
 
-func combineHeals(heals []revertFaultFunc) revertFaultFunc {
+func combineReverts(reverts []revertFaultFunc) revertFaultFunc {
 	return func() (err error) {
-		for _, heal := range heals {
-			err = errors.Join(err, heal())
+		for _, revert := range reverts {
+			err = errors.Join(err, revert())
 		}
 		return err
 	}
@@ -165,14 +198,14 @@ func combineHeals(heals []revertFaultFunc) revertFaultFunc {
 
 // applyFault calls action while fault is active.
 func (r *run) applyFault(ctx context.Context, fault Fault, action func() error) error {
-	heal, err := fault.kind.inject(ctx, r, fault)
+	revert, err := fault.kind.inject(ctx, r, fault)
 	if err == nil {
 		r.logger.Info("fault is active", "fault", fault)
 		err = action()
 	}
 	if err == nil {
 		r.logger.Info("healing", "fault", fault)
-		err = heal()
+		err = revert()
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", fault, err)

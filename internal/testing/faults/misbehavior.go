@@ -20,7 +20,7 @@ func startMockPeers(behaviors ...mockpeer.Behavior) injectFunc {
 		if err != nil {
 			return nil, err
 		}
-		var heals []revertFaultFunc
+		var reverts []revertFaultFunc
 		for mockIndex := range max(len(behaviors), (r.schedule.PeerCount+3)/4) {
 			host, err := r.cluster.Router.AddHost()
 			if err != nil {
@@ -37,21 +37,27 @@ func startMockPeers(behaviors ...mockpeer.Behavior) injectFunc {
 				return nil, err
 			}
 			r.banPatterns.Store(mock, regexp.MustCompile(`banned a peer.*address=`+regexp.QuoteMeta(host.Address.String())+`:`))
-			heals = append(heals, func() error {
+			reverts = append(reverts, func() error {
 				mock.Stop()
 				r.banPatterns.Delete(mock)
 				return nil
 			})
 		}
-		return combineHeals(heals), nil
+		return combineReverts(reverts), nil
 	}
 }
 
 // checkOffendersAreBanned returns an error if no honest peer has banned a running repeat offender.
 func (r *run) checkOffendersAreBanned(context.Context) error {
 	for key, pattern := range r.banPatterns.Range {
-		if mock := key.(*mockpeer.Peer); mock.OffenseCount() >= minBannedOffenseCount && r.searchLogs(pattern.(*regexp.Regexp)) == "" {
-			return fmt.Errorf("no peer has banned %s (%s) after %d offenses", mock.Listener.Addr(), mock.Behavior, mock.OffenseCount())
+		if mock := key.(*mockpeer.Peer); mock.OffenseCount() >= minBannedOffenseCount &&
+			r.searchLogs(pattern.(*regexp.Regexp)) == "" {
+			return fmt.Errorf(
+				"no peer has banned %s (%s) after %d offenses",
+				mock.Listener.Addr(),
+				mock.Behavior,
+				mock.OffenseCount(),
+			)
 		}
 	}
 	return nil

@@ -21,7 +21,10 @@ func (r *run) addSiteHosts(ctx context.Context, hostCount int) error {
 	if hostCount <= 0 {
 		return nil
 	}
-	natKind := drawItem(workload.NewRandom(r.schedule.Seed, "site"), []testbed.NATKind{testbed.PortPreservingNAT, testbed.SymmetricNAT})
+	natKind := drawItem(
+		workload.NewRandom(r.schedule.Seed, "site"),
+		[]testbed.NATKind{testbed.PortPreservingNAT, testbed.SymmetricNAT},
+	)
 	lan, err := r.cluster.Router.AddLANBehindNAT(ctx, netip.MustParsePrefix("192.168.0.0/22"), natKind)
 	for err == nil && len(r.siteHosts) < hostCount {
 		var host *testbed.Host
@@ -45,11 +48,24 @@ func (r *run) formatTargetAddresses(fault Fault) string {
 func (r *run) dropPackets(ctx context.Context, expressions ...string) (revertFaultFunc, error) {
 	table := fmt.Sprintf("table inet partition%d", r.nameCount.Add(1))
 	applyScripts := func(routerScript, hostScript string) error {
-		return errors.Join(r.cluster.Router.ApplyFirewall(ctx, routerScript), r.cluster.ServerRouter.ApplyFirewall(ctx, routerScript),
-			parallel.ForEachLimited(ctx, parallel.Unlimited, r.siteHosts, func(ctx context.Context, _ int, host *testbed.Host) error { return host.ApplyFirewall(ctx, hostScript) }))
+		return errors.Join(
+			r.cluster.Router.ApplyFirewall(ctx, routerScript),
+			r.cluster.ServerRouter.ApplyFirewall(ctx, routerScript),
+			parallel.ForEachLimited(
+				ctx,
+				parallel.Unlimited,
+				r.siteHosts,
+				func(ctx context.Context, _ int, host *testbed.Host) error { return host.ApplyFirewall(ctx, hostScript) },
+			),
+		)
 	}
 	formatChain := func(hook, exemption string) string {
-		return fmt.Sprintf("chain %[1]s { type filter hook %[1]s priority 0; %s%s drop; }\n", hook, exemption, strings.Join(expressions, " drop; "))
+		return fmt.Sprintf(
+			"chain %[1]s { type filter hook %[1]s priority 0; %s%s drop; }\n",
+			hook,
+			exemption,
+			strings.Join(expressions, " drop; "),
+		)
 	}
 	return func() error { return applyScripts("delete "+table, "delete "+table) }, applyScripts(
 		table+" {\n"+formatChain("forward", "")+"}",
@@ -123,6 +139,9 @@ func (r *run) recordFetch(request *http.Request) {
 	peers := r.daemons[RolePeer]
 	peerIndex := slices.IndexFunc(peers, func(d *daemon) bool { return d.node().Host.Address == clientAddress })
 	if content, exists := r.lookupPackage(path); exists && peerIndex >= 0 && request.Method == http.MethodGet {
-		peers[peerIndex].recordEvent(*peers[peerIndex].launchTime.Load(), checker.Event{Kind: checker.KindFetch, Path: path, Content: content})
+		peers[peerIndex].recordEvent(
+			*peers[peerIndex].launchTime.Load(),
+			checker.Event{Kind: checker.KindFetch, Path: path, Content: content},
+		)
 	}
 }

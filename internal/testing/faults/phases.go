@@ -88,8 +88,16 @@ func (r *run) runOverlappingFaults(ctx context.Context) error {
 	stopPublishes := r.startBackgroundTask(ctx, func(ctx context.Context) error {
 		return r.publisher.publishContinuously(ctx, func() error { return r.syncMirrorsPartially(random) })
 	})
-	stopUpgrades := r.startBackgroundTask(ctx, func(ctx context.Context) error { return r.runOnMachines(ctx, (*machine).upgradeContinuously) })
-	err := parallel.ForEachLimited(ctx, 1, r.schedule.Rounds, func(ctx context.Context, _ int, round []Fault) error { return r.runRound(ctx, round) })
+	stopUpgrades := r.startBackgroundTask(
+		ctx,
+		func(ctx context.Context) error { return r.runOnMachines(ctx, (*machine).upgradeContinuously) },
+	)
+	err := parallel.ForEachLimited(
+		ctx,
+		1,
+		r.schedule.Rounds,
+		func(ctx context.Context, _ int, round []Fault) error { return r.runRound(ctx, round) },
+	)
 	return errors.Join(err, stopPublishes(), stopUpgrades())
 }
 

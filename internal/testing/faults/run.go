@@ -59,7 +59,8 @@ func (r *run) attachNode(d *daemon, node *testbed.Node, needsCrashFS bool) (err 
 	node.Environment = []string{"GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0", clockVariable + "=" + formatClockPath(node)}
 	d.currentNode.Store(node)
 	if needsCrashFS {
-		if d.disk, err = crashfs.Mount(node.StateDirectory); err != nil {
+		d.disk, err = crashfs.Mount(node.StateDirectory)
+		if err != nil {
 			return err
 		}
 		r.disks.Store(d.disk, true)
@@ -143,7 +144,12 @@ func (r *run) startCluster(ctx context.Context) error {
 // runOnDaemons calls action for the trackers, the origin and the peers, concurrently within each role.
 func (r *run) runOnDaemons(ctx context.Context, action func(context.Context, Role, *daemon) error) error {
 	for _, role := range []Role{RoleTracker, RoleOrigin, RolePeer} {
-		if err := parallel.ForEachLimited(ctx, parallel.Unlimited, r.daemons[role], func(ctx context.Context, _ int, d *daemon) error { return action(ctx, role, d) }); err != nil {
+		if err := parallel.ForEachLimited(
+			ctx,
+			parallel.Unlimited,
+			r.daemons[role],
+			func(ctx context.Context, _ int, d *daemon) error { return action(ctx, role, d) },
+		); err != nil {
 			return err
 		}
 	}

@@ -85,8 +85,16 @@ func runAndCheck(
 	}
 	defer network.Close()
 	cluster, err := testbed.NewCluster(testbed.Config{
-		Binary: options.Binary, Directory: options.Directory, TrackerCount: schedule.TrackerCount, MirrorCount: mirrorCount, Network: network,
-		OriginFlags: append([]string{"--retained-generations", "4"}, options.DaemonFlags...), TrackerFlags: options.DaemonFlags, PeerFlags: options.DaemonFlags,
+		Binary:       options.Binary,
+		Directory:    options.Directory,
+		TrackerCount: schedule.TrackerCount,
+		MirrorCount:  mirrorCount,
+		Network:      network,
+		OriginFlags: append(
+			[]string{"--retained-generations", "4"},
+			options.DaemonFlags...),
+		TrackerFlags: options.DaemonFlags,
+		PeerFlags:    options.DaemonFlags,
 	})
 	if err != nil {
 		return result, err
@@ -99,8 +107,15 @@ func runAndCheck(
 	defer log.Close()
 	r := &run{
 		enforcesLimits: options.EnforcesLimits,
-		schedule:       schedule, daemonFlags: options.DaemonFlags, logger: slog.New(slog.NewTextHandler(log, nil)),
-		recorder: checker.NewRecorder(""), archive: newArchive(schedule, cmp.Or(options.ArchiveSize, DefaultArchiveSize)), cluster: cluster, daemons: make(map[Role][]*daemon),
+		schedule:       schedule,
+		daemonFlags:    options.DaemonFlags,
+		logger:         slog.New(slog.NewTextHandler(log, nil)),
+		recorder: checker.NewRecorder(
+			"",
+		),
+		archive: newArchive(schedule, cmp.Or(options.ArchiveSize, DefaultArchiveSize)),
+		cluster: cluster,
+		daemons: make(map[Role][]*daemon),
 	}
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -119,11 +134,18 @@ func runAndCheck(
 	history := r.recorder.History()
 	result.EventCount, result.UpgradeCount = len(history.Events), int(r.upgradeCount.Load())
 	if violations := checker.Check(history); len(violations) > 0 {
-		err = errors.Join(fmt.Errorf("%d violations: %v", len(violations), violations[:min(len(violations), maxReportedViolations)]), err)
+		err = errors.Join(
+			fmt.Errorf("%d violations: %v", len(violations), violations[:min(len(violations), maxReportedViolations)]),
+			err,
+		)
 	}
 	if err != nil {
 		encodedHistory, encodeError := json.Marshal(history)
-		err = errors.Join(err, encodeError, os.WriteFile(filepath.Join(options.Directory, "history.json"), encodedHistory, 0o644))
+		err = errors.Join(
+			err,
+			encodeError,
+			os.WriteFile(filepath.Join(options.Directory, "history.json"), encodedHistory, 0o644),
+		)
 	}
 	return result, err
 }

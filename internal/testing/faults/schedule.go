@@ -79,7 +79,11 @@ func GenerateSchedule(seed uint64, peerCount, roundCount int) Schedule {
 }
 
 // drawRounds sets the tracker count, the rounds and the sustained fault.
-func (s *Schedule) drawRounds(roundCount, roundSize int, computeWeight func(faultKind) float64, drawFault func(*rand.Rand, faultKind) Fault) {
+func (s *Schedule) drawRounds(
+	roundCount, roundSize int,
+	computeWeight func(faultKind) float64,
+	drawFault func(*rand.Rand, faultKind) Fault,
+) {
 	random := workload.NewRandom(s.Seed, "schedule")
 	s.TrackerCount = drawItem(random, []int{1, 3, 3, 5})
 	usedGroups := map[exclusionGroup]bool{trackerDiskGroup: s.TrackerCount == 1}
@@ -126,7 +130,13 @@ func (s *Schedule) drawFault(random *rand.Rand, kind faultKind) Fault {
 	if random.IntN(longFaultRatio) == 0 {
 		maxDuration = maxLongFaultDuration
 	}
-	return Fault{kind, targets, drawDuration(random, maxFaultStart), kind.minDuration + drawDuration(random, maxDuration), random.Uint64()}
+	return Fault{
+		kind,
+		targets,
+		drawDuration(random, maxFaultStart),
+		kind.minDuration + drawDuration(random, maxDuration),
+		random.Uint64(),
+	}
 }
 
 // newSustainedFault returns a fault of every node of the kind's role.

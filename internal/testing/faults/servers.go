@@ -27,7 +27,7 @@ func startSecondOrigin(ctx context.Context, r *run, _ Fault) (revertFaultFunc, e
 		copyFiles(ctx, r.formatInitPath("")+"/.", node.StateDirectory), d.startProcess(ctx)); err != nil {
 		return nil, err
 	}
-	return combineHeals([]revertFaultFunc{r.startPublisher(ctx, d), d.killProcess}), nil
+	return combineReverts([]revertFaultFunc{r.startPublisher(ctx, d), d.killProcess}), nil
 }
 
 // replaceMachine kills d for good, and gives it a stopped node with a new address and an empty disk.
@@ -47,12 +47,19 @@ func rebuildOrigin(ctx context.Context, r *run, fault Fault) (revertFaultFunc, e
 	return injectOnEach(func(ctx context.Context, d *daemon, random *rand.Rand) (revertFaultFunc, error) {
 		stolenFlag := drawItem(random, []string{"--stolen=false", "--stolen"})
 		rotateKey := func(ctx context.Context) error {
-			_, err := d.node().RunCommand(ctx, "rotate-key", stolenFlag, "--root-key", r.formatInitPath("root.key"), "--origin", "http://"+d.node().Address)
+			_, err := d.node().
+				RunCommand(ctx, "rotate-key", stolenFlag, "--root-key", r.formatInitPath("root.key"), "--origin", "http://"+d.node().Address)
 			return err
 		}
 		return func() error {
-			return errors.Join(d.editDisk(checker.KindDiskReplacement, func() error { return copyFiles(ctx, r.cluster.SwarmPath, d.node().StateDirectory) }),
-				testbed.WaitUntil(ctx, recoveryTimeout, rotateKey), d.startProcess(ctx))
+			return errors.Join(
+				d.editDisk(
+					checker.KindDiskReplacement,
+					func() error { return copyFiles(ctx, r.cluster.SwarmPath, d.node().StateDirectory) },
+				),
+				testbed.WaitUntil(ctx, recoveryTimeout, rotateKey),
+				d.startProcess(ctx),
+			)
 		}, r.replaceMachine(d, RoleOrigin)
 	})(ctx, r, fault)
 }

@@ -21,12 +21,17 @@ const (
 // cancelClients makes clients of each target request all packages and disconnect early, repeatedly.
 func cancelClients(ctx context.Context, r *run, fault Fault) (revertFaultFunc, error) {
 	return r.startBackgroundTask(ctx, func(ctx context.Context) error {
-		return parallel.ForEachLimited(ctx, parallel.Unlimited, fault.Targets, func(ctx context.Context, _, target int) error {
-			for random := fault.newRandom(); ctx.Err() == nil; {
-				r.runCanceledClient(ctx, r.daemons[RolePeer][target], random)
-			}
-			return nil
-		})
+		return parallel.ForEachLimited(
+			ctx,
+			parallel.Unlimited,
+			fault.Targets,
+			func(ctx context.Context, _, target int) error {
+				for random := fault.newRandom(); ctx.Err() == nil; {
+					r.runCanceledClient(ctx, r.daemons[RolePeer][target], random)
+				}
+				return nil
+			},
+		)
 	}), nil
 }
 
@@ -94,6 +99,6 @@ func enableExport(ctx context.Context, r *run, fault Fault) (revertFaultFunc, er
 				}
 			}
 		})
-		return combineHeals([]revertFaultFunc{stopRecording, restoreFlags}), err
+		return combineReverts([]revertFaultFunc{stopRecording, restoreFlags}), err
 	})(ctx, r, fault)
 }

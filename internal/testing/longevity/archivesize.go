@@ -88,11 +88,22 @@ func MeasureArchiveSize(ctx context.Context, config Config, size ArchiveSizeConf
 func (m Measurements) raiseTo(name string, value float64) { m[name] = max(m[name], value) }
 
 // addReceivedBytes records the most bytes that peer has received during an action of this name.
-func (m Measurements) addReceivedBytes(ctx context.Context, name string, peer *testbed.Node, action func() error) error {
+func (m Measurements) addReceivedBytes(
+	ctx context.Context,
+	name string,
+	peer *testbed.Node,
+	action func() error,
+) error {
 	readTotals := func() (Measurements, error) {
 		payloadBytes, statusErr := fetchPayloadBytes(ctx, peer)
 		counters, err := peer.Host.ReadCounters()
-		return Measurements{"_payload_bytes": payloadBytes, "_interface_bytes": float64(counters.ReceivedBytes)}, errors.Join(statusErr, err)
+		return Measurements{
+				"_payload_bytes":   payloadBytes,
+				"_interface_bytes": float64(counters.ReceivedBytes),
+			}, errors.Join(
+				statusErr,
+				err,
+			)
 	}
 	before, err := readTotals()
 	err = errors.Join(err, action())

@@ -21,7 +21,9 @@ func (s *soak) measureRoles(ctx context.Context) (Measurements, error) {
 			nodesByRole["peer"] = append(nodesByRole["peer"], machine.Node)
 		}
 	}
-	values := Measurements{"peer_index_bytes": measureDiskUsage(filepath.Join(nodesByRole["peer"][0].StateDirectory, "catalog.db"))}
+	values := Measurements{
+		"peer_index_bytes": measureDiskUsage(filepath.Join(nodesByRole["peer"][0].StateDirectory, "catalog.db")),
+	}
 	for role, nodes := range nodesByRole {
 		resources, err := measureResources(ctx, nodes...)
 		if err != nil {

@@ -15,11 +15,23 @@ import (
 
 // MeasureCommands measures the wall time of each command, and what a publish costs
 // the origin and replicaCount exporting replicas. Values are maxima over the updates.
-func MeasureCommands(ctx context.Context, config Config, size ArchiveSizeConfig, replicaCount int) (Measurements, error) {
+func MeasureCommands(
+	ctx context.Context,
+	config Config,
+	size ArchiveSizeConfig,
+	replicaCount int,
+) (Measurements, error) {
 	if size.PackageCount < 1 || size.UpdateCount < 1 || replicaCount < 1 {
-		return nil, fmt.Errorf("package count %d, update count %d and replica count %d must be positive", size.PackageCount, size.UpdateCount, replicaCount)
+		return nil, fmt.Errorf(
+			"package count %d, update count %d and replica count %d must be positive",
+			size.PackageCount,
+			size.UpdateCount,
+			replicaCount,
+		)
 	}
-	archive, result := workload.NewArchive(workload.NewArchiveConfig(config.Seed, size.PackageCount, size.TotalSize)), Measurements{}
+	archive, result := workload.NewArchive(
+		workload.NewArchiveConfig(config.Seed, size.PackageCount, size.TotalSize),
+	), Measurements{}
 	for range size.UpdateCount {
 		archive.AddGeneration(changedFraction)
 	}
@@ -96,22 +108,40 @@ func (m Measurements) addReplicaCosts(ctx context.Context, s *swarm, replicaCoun
 
 // addReplication records the time from the return of start until every replica shows generation,
 // and the bytes that leave the origin's interface as a multiple of the new packages and Packages.gz.
-func (m Measurements) addReplication(ctx context.Context, name string, s *swarm, replicas []*testbed.Node, generation int, start func() error) error {
+func (m Measurements) addReplication(
+	ctx context.Context,
+	name string,
+	s *swarm,
+	replicas []*testbed.Node,
+	generation int,
+	start func() error,
+) error {
 	before, err := s.Origin.Host.ReadCounters()
 	if err := errors.Join(err, start()); err != nil {
 		return err
 	}
 	startTime := time.Now()
-	err = parallel.ForEachLimited(ctx, parallel.Unlimited, replicas, func(ctx context.Context, _ int, replica *testbed.Node) error {
-		return testbed.WaitUntil(ctx, joinTimeout, func(ctx context.Context) error { return replica.WaitForGeneration(ctx, uint64(generation)) })
-	})
+	err = parallel.ForEachLimited(
+		ctx,
+		parallel.Unlimited,
+		replicas,
+		func(ctx context.Context, _ int, replica *testbed.Node) error {
+			return testbed.WaitUntil(
+				ctx,
+				joinTimeout,
+				func(ctx context.Context) error { return replica.WaitForGeneration(ctx, uint64(generation)) },
+			)
+		},
+	)
 	m.raiseTo(name+"_seconds", time.Since(startTime).Seconds())
 	after, afterErr := s.Origin.Host.ReadCounters()
 	compressedIndex, statErr := os.Stat(filepath.Join(s.ArchiveDirectory, workload.PackagesPath+".gz"))
 	if err := errors.Join(err, afterErr, statErr); err != nil {
 		return err
 	}
-	newBytes := compressedIndex.Size() + workload.SumSizes(s.archive.ListChangedFiles(s.archive.ListPackageIndexes(), generation-1, generation))
+	newBytes := compressedIndex.Size() + workload.SumSizes(
+		s.archive.ListChangedFiles(s.archive.ListPackageIndexes(), generation-1, generation),
+	)
 	m.raiseTo(name+"_origin_copy_count", float64(after.SentBytes-before.SentBytes)/float64(newBytes))
 	return nil
 }

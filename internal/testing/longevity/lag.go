@@ -59,7 +59,10 @@ func (s *soak) measureCatchUp(ctx context.Context, peer stoppedPeer) (Measuremen
 	}
 	costs := Measurements{"catch_up_bytes": traffic["payload_bytes"]}
 	for _, file := range files {
-		if !slices.ContainsFunc(peer.files, func(stored checker.ListedFile) bool { return stored.Complete && stored.SHA256 == file.SHA256 }) {
+		if !slices.ContainsFunc(
+			peer.files,
+			func(stored checker.ListedFile) bool { return stored.Complete && stored.SHA256 == file.SHA256 },
+		) {
 			continue
 		}
 		if !file.Complete {

@@ -16,7 +16,15 @@ const legendMargin = 1.5
 
 // RenderSVG plots four resources of each role against the generation.
 func (r SoakReport) RenderSVG() ([]byte, error) {
-	canvas, tiles := vgsvg.New(24*vg.Centimeter, 16*vg.Centimeter), draw.Tiles{Rows: 2, Cols: 2, PadX: vg.Centimeter, PadRight: vg.Centimeter}
+	canvas, tiles := vgsvg.New(
+		24*vg.Centimeter,
+		16*vg.Centimeter,
+	), draw.Tiles{
+		Rows:     2,
+		Cols:     2,
+		PadX:     vg.Centimeter,
+		PadRight: vg.Centimeter,
+	}
 	for chartIndex, chart := range []struct {
 		name, label string
 		unit        float64
@@ -30,7 +38,10 @@ func (r SoakReport) RenderSVG() ([]byte, error) {
 		for _, role := range []string{"origin", "tracker", "peer"} {
 			var points plotter.XYs
 			for _, sample := range r.Samples {
-				points = append(points, plotter.XY{X: float64(sample.PublishCount), Y: sample.Values[role+"_"+chart.name] / chart.unit})
+				points = append(
+					points,
+					plotter.XY{X: float64(sample.PublishCount), Y: sample.Values[role+"_"+chart.name] / chart.unit},
+				)
 			}
 			lines = append(lines, role, points)
 		}

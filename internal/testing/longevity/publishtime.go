@@ -24,7 +24,11 @@ const (
 
 // MeasurePublishTime times the publish command for each generation, with three trackers and a mirror
 // in the roster. After the first it also times a reference that copies, hashes and syncs the new files on all cores.
-func MeasurePublishTime(ctx context.Context, config Config, size ArchiveSizeConfig) (results []Measurements, err error) {
+func MeasurePublishTime(
+	ctx context.Context,
+	config Config,
+	size ArchiveSizeConfig,
+) (results []Measurements, err error) {
 	archive, err := size.createSparseArchive(config.Seed)
 	if err != nil {
 		return nil, err
@@ -58,7 +62,9 @@ func (s *swarm) measurePublish(ctx context.Context, generation int) (Measurement
 		}
 	}
 	after, usageErr := s.Origin.Process().ReadUsage()
-	result["origin_cpu_seconds"], result["origin_peak_resident_bytes"] = (after.CPUTime - before.CPUTime).Seconds(), float64(after.PeakResidentBytes)
+	result["origin_cpu_seconds"], result["origin_peak_resident_bytes"] = (after.CPUTime - before.CPUTime).Seconds(), float64(
+		after.PeakResidentBytes,
+	)
 	return result, errors.Join(err, usageErr)
 }
 
@@ -68,7 +74,13 @@ func resetPeakMemory(node *testbed.Node) error {
 }
 
 func (m Measurements) addReferenceCopy(ctx context.Context, s *swarm, generation int) error {
-	newPaths, files := []string{workload.PackagesPath}, s.archive.ListChangedFiles(s.archive.ListPackageIndexes(), generation-1, generation)
+	newPaths, files := []string{
+		workload.PackagesPath,
+	}, s.archive.ListChangedFiles(
+		s.archive.ListPackageIndexes(),
+		generation-1,
+		generation,
+	)
 	for _, file := range files {
 		newPaths = append(newPaths, s.archive.FormatPath(file))
 	}
@@ -79,7 +91,10 @@ func (m Measurements) addReferenceCopy(ctx context.Context, s *swarm, generation
 	defer os.RemoveAll(outputDirectory)
 	startTime := time.Now()
 	err = parallel.ForEach(ctx, newPaths, func(_ context.Context, newPath string) error {
-		return copyHashAndSync(filepath.Join(s.ArchiveDirectory, newPath), filepath.Join(outputDirectory, filepath.Base(newPath)))
+		return copyHashAndSync(
+			filepath.Join(s.ArchiveDirectory, newPath),
+			filepath.Join(outputDirectory, filepath.Base(newPath)),
+		)
 	})
 	duration := time.Since(startTime)
 	m["reference_seconds"], m["limit_seconds"] = duration.Seconds(), (publishCostFactor*duration + publishOverhead).Seconds()

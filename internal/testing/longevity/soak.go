@@ -88,11 +88,20 @@ type soak struct {
 // RunSoak publishes generations as fast as the peers upgrade, and samples the resources of every role.
 func RunSoak(ctx context.Context, config Config, soakConfig SoakConfig) (SoakReport, error) {
 	s := &soak{SoakConfig: soakConfig, config: config, recorder: checker.NewRecorder("soak")}
-	if s.GenerationCount < BaselineGeneration || s.GenerationCount%sampleInterval != 0 || s.PeerCount < int(behaviorCount) {
-		return s.report, fmt.Errorf("generation count %d must be a multiple of %d and at least %d, and peer count %d at least %d",
-			s.GenerationCount, sampleInterval, BaselineGeneration, s.PeerCount, behaviorCount)
+	if s.GenerationCount < BaselineGeneration || s.GenerationCount%sampleInterval != 0 ||
+		s.PeerCount < int(behaviorCount) {
+		return s.report, fmt.Errorf(
+			"generation count %d must be a multiple of %d and at least %d, and peer count %d at least %d",
+			s.GenerationCount,
+			sampleInterval,
+			BaselineGeneration,
+			s.PeerCount,
+			behaviorCount,
+		)
 	}
-	archive, publishCount := workload.NewArchive(workload.NewArchiveConfig(config.Seed, soakPackageCount, soakArchiveSize)), s.GenerationCount
+	archive, publishCount := workload.NewArchive(
+		workload.NewArchiveConfig(config.Seed, soakPackageCount, soakArchiveSize),
+	), s.GenerationCount
 	if s.EnterNextEpoch {
 		publishCount += BaselineGeneration
 	}
@@ -158,20 +167,38 @@ func (s *soak) publishWithFillers(ctx context.Context, generation int) (err erro
 // writeFiller replaces a sparse file with one whose content is unique to name and generation.
 func (s *soak) writeFiller(name string, generation int) error {
 	path := filepath.Join(s.ArchiveDirectory, name)
-	return errors.Join(os.RemoveAll(path), os.WriteFile(path, fmt.Appendln(nil, generation, name), 0o644), os.Truncate(path, fillerSize))
+	return errors.Join(
+		os.RemoveAll(path),
+		os.WriteFile(path, fmt.Appendln(nil, generation, name), 0o644),
+		os.Truncate(path, fillerSize),
+	)
 }
 
 func (s *soak) rotateKey(ctx context.Context) error {
 	stopErr := s.Origin.Stop()
-	_, err := s.Origin.RunCommand(ctx, "rotate-key", "--stolen", "--root-key", filepath.Join(filepath.Dir(s.SwarmPath), "root.key"))
+	_, err := s.Origin.RunCommand(
+		ctx,
+		"rotate-key",
+		"--stolen",
+		"--root-key",
+		filepath.Join(filepath.Dir(s.SwarmPath), "root.key"),
+	)
 	return errors.Join(stopErr, err, s.Origin.Start(ctx))
 }
 
 // checkHistory brings every machine to the last generation, and checks all recorded events.
 func (s *soak) checkHistory(ctx context.Context) error {
-	err := parallel.ForEachLimited(ctx, parallel.Unlimited, s.machines, func(ctx context.Context, _ int, machine *machine) error {
-		return errors.Join(machine.upgradePackages(ctx, s.archive.GenerationCount()), machine.recordState(ctx, checker.KindFinalStatus))
-	})
+	err := parallel.ForEachLimited(
+		ctx,
+		parallel.Unlimited,
+		s.machines,
+		func(ctx context.Context, _ int, machine *machine) error {
+			return errors.Join(
+				machine.upgradePackages(ctx, s.archive.GenerationCount()),
+				machine.recordState(ctx, checker.KindFinalStatus),
+			)
+		},
+	)
 	history := s.recorder.History()
 	s.report.EventCount, s.report.Violations = len(history.Events), checker.Check(history)
 	if violations := s.report.Violations; len(violations) > 0 {

@@ -44,8 +44,14 @@ type swarm struct {
 }
 
 // runSwarm runs measure on a new swarm, and fails if a daemon has crashed meanwhile.
-func (c Config) runSwarm(ctx context.Context, archive *workload.Archive, cluster testbed.Config, measure func(*swarm) error) (err error) {
-	if cluster.Network, err = testbed.NewNetwork(); err != nil {
+func (c Config) runSwarm(
+	ctx context.Context,
+	archive *workload.Archive,
+	cluster testbed.Config,
+	measure func(*swarm) error,
+) (err error) {
+	cluster.Network, err = testbed.NewNetwork()
+	if err != nil {
 		return err
 	}
 	defer cluster.Network.Close()

@@ -50,7 +50,16 @@ const (
 
 // ListBehaviors returns every behavior in a fixed order.
 func ListBehaviors() []Behavior {
-	return []Behavior{CorruptPieces, RejectPieces, WithholdPieces, TricklePieces, StallLeases, ReplayHeads, ForgeHeads, ForeignHeads}
+	return []Behavior{
+		CorruptPieces,
+		RejectPieces,
+		WithholdPieces,
+		TricklePieces,
+		StallLeases,
+		ReplayHeads,
+		ForgeHeads,
+		ForeignHeads,
+	}
 }
 
 // Config describes a peer.
@@ -84,7 +93,10 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	p := &Peer{Config: config, identity: identity, cancel: cancel}
 	logger := slog.New(slog.DiscardHandler)
 	p.tracker = trackerclient.New(trackerclient.Config{
-		Identity: identity, ListenPort: uint16(config.Listener.Addr().(*net.TCPAddr).Port), DialContext: config.DialContext, Logger: logger,
+		Identity:         identity,
+		ListenPort:       uint16(config.Listener.Addr().(*net.TCPAddr).Port),
+		DialContext:      config.DialContext,
+		Logger:           logger,
 		StateVersion:     func() index.StateVersion { return p.state.Load().Version() },
 		Generation:       func() uint64 { return p.state.Load().Version().Generation },
 		HeldKeys:         func() iter.Seq[index.BlobKey] { return slices.Values([]index.BlobKey(nil)) },

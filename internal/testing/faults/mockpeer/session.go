@@ -52,7 +52,10 @@ func (p *Peer) runSession(ctx context.Context, connection *transport.Conn) {
 			return
 		}
 		var message sessionpb.Message
-		if body, err := io.ReadAll(io.LimitReader(reader, int64(header/2))); err != nil || proto.Unmarshal(body, &message) != nil {
+		if body, err := io.ReadAll(
+			io.LimitReader(reader, int64(header/2)),
+		); err != nil ||
+			proto.Unmarshal(body, &message) != nil {
 			return
 		}
 		startUpdates()
@@ -145,7 +148,14 @@ func encodeForeignState(swarm index.Swarm, state *index.SignedState) []byte {
 	key, head := index.GenerateKey(), state.Head.Head
 	swarm.RootKey = index.DerivePublicKey(key)
 	head.Generation += 1000
-	certificate, err := swarm.SignCertificate(key, index.KeyCertificate{Serial: state.Certificate.Serial + 1000, SigningKey: swarm.RootKey, Epoch: state.Certificate.Epoch})
+	certificate, err := swarm.SignCertificate(
+		key,
+		index.KeyCertificate{
+			Serial:     state.Certificate.Serial + 1000,
+			SigningKey: swarm.RootKey,
+			Epoch:      state.Certificate.Epoch,
+		},
+	)
 	if err == nil {
 		state, err = swarm.SignState(key, certificate, state.Roster.Roster, &head)
 	}
