@@ -36,6 +36,8 @@ type ServerRequest struct {
 	outstandingBytes int
 	// isHedged is set once sessions may deliver the same pieces.
 	isHedged bool
+	// remainingAtStart is the download's remainingBytes when the request was sent, or zero once it is overtaken.
+	remainingAtStart int64
 	// refund returns the request's part of the lease.
 	refund func()
 }
@@ -107,6 +109,7 @@ func (s *Scheduler) sendServerRequests(d *download, includesSpare bool) {
 		}
 		f.requestCount++
 		request.sentAt, s.servers.requests = s.now, append(s.servers.requests, &request)
+		request.remainingAtStart = d.remainingBytes
 		s.Effects.FetchFromServer(&request)
 	}
 }

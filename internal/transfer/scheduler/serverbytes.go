@@ -3,3 +3,20 @@ package scheduler
 // HandleServerBytes reports that half a piece of the smallest size has arrived from all servers together. On a
 // slow link, concurrent requests complete no piece for seconds, and more requests would only cause packet loss.
 func (s *Scheduler) HandleServerBytes() { s.servers.deliveredAt = s.now }
+
+// A server request is overtaken once its download has received overtakingFactor times its size.
+const overtakingFactor = 16
+
+// releaseIfOvertaken lets faster sources deliver the pieces of a slow request,
+// which would stop the client's reading and the hashing of the whole file.
+func (r *ServerRequest) releaseIfOvertaken() {
+	d := r.download
+	progress := r.remainingAtStart - d.remainingBytes
+	if d.ended || r.isHedged || progress < overtakingFactor*int64(max(r.PieceCount*d.PieceSize(), largeBlobSize)) {
+		return
+	}
+	r.remainingAtStart = 0
+	for pieceIndex := r.FirstPiece; pieceIndex < r.FirstPiece+r.PieceCount; pieceIndex++ {
+		d.releasePiece(pieceIndex)
+	}
+}

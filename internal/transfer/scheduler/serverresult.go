@@ -102,6 +102,7 @@ func (s *Scheduler) handleOriginMiss(d *download, result ServerResult) {
 func (s *Scheduler) expireServerRequests() {
 	isSilent := false
 	for _, request := range s.servers.requests {
+		request.releaseIfOvertaken()
 		d := request.download
 		timeout := stallThreshold + pacer.ComputeTransferTime(int64(d.PieceSize()), minProgressRate)
 		isOverdue := s.now-max(request.sentAt, s.servers.deliveredAt) >= timeout
