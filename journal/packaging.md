@@ -1,5 +1,7 @@
 # The Debian package and apt's sources
 
+The two sections on apt's sources are superseded by [apt-integration.md](apt-integration.md).
+
 ## Problem
 
 A distribution can enable pkgswarm by default only if apt keeps working whatever
