@@ -50,7 +50,7 @@ Every available machine had a hard limit of 20,000 file descriptors per process,
 | Transport | Result |
 |---|---|
 | Trackers inside the generator, over `net.Pipe` | 100,000 peers: p99 732 ms; 1.87 GB live, of which 0.79 GB were stacks. With 200,000 the shared heap took 4 to 12 s to collect, and the run did not finish. Rejected: it measures the generator. |
-| Tracker processes, yamux streams over 32 Unix sockets | Chosen. [capacity.md](../docs/capacity.md) has the figures. |
+| Tracker processes, yamux streams over 32 Unix sockets | Chosen. [capacity.md](../docs/guides/capacity.md) has the figures. |
 
 The profiles led to these changes. Their gains were not measured separately.
 

@@ -26,8 +26,7 @@ contents:
   - {src: "packaging/systemd/pkgswarm-*", dst: /lib/systemd/system/}
   - {src: packaging/systemd/common.conf, dst: /lib/systemd/system/pkgswarm-.service.d/10-common.conf}
   - {src: "${STAGING_DIRECTORY}/man/*", dst: /usr/share/man/man1/, expand: true}
-  - {src: "${STAGING_DIRECTORY}/doc/*", dst: /usr/share/doc/pkgswarm/, expand: true}
-  - {src: "docs/*/*.md", dst: /usr/share/doc/pkgswarm/}
+  - {src: "${STAGING_DIRECTORY}/doc", dst: /usr/share/doc/pkgswarm, type: tree, expand: true}
   - {src: packaging/prometheus/alerts.yml, dst: /usr/share/doc/pkgswarm/examples/alerts.yml}
   - {src: "${STAGING_DIRECTORY}/completion.bash", dst: /usr/share/bash-completion/completions/pkgswarm, expand: true}
   - {src: "${STAGING_DIRECTORY}/completion.zsh", dst: /usr/share/zsh/vendor-completions/_pkgswarm, expand: true}

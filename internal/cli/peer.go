@@ -17,7 +17,7 @@ func newPeerCommand() *cobra.Command {
 	settings := peer.NewDefaultConfig()
 	command := &cobra.Command{
 		Use:   "peer",
-		Short: "Run the daemon that serves the archive to apt and trades with other peers",
+		Short: "Run the daemon that serves the archive to apt and exchanges files with other peers",
 	}
 	flags := command.Flags()
 	flags.StringVar(&settings.SwarmPath, "swarm", "", "the swarm.toml `FILE` that 'pkgswarm init' wrote")
@@ -31,7 +31,7 @@ func newPeerCommand() *cobra.Command {
 	flags.Var(&settings.MaxDownloadRate, "max-download-rate", "download `RATE` limit over all sources; 0 is no limit")
 	flags.Var(&settings.MonthlyUploadLimit, "monthly-upload-limit", "`SIZE` to upload outside the LAN in each calendar month; 0 is no limit")
 	flags.BoolVar(&settings.PauseWhenMetered, "pause-when-metered", settings.PauseWhenMetered, "stop uploads and prefetch while NetworkManager reports a metered connection")
-	flags.BoolVar(&settings.PauseOnBattery, "pause-on-battery", settings.PauseOnBattery, "stop uploads and prefetch while UPower reports battery power")
+	flags.BoolVar(&settings.PauseOnBattery, "pause-on-battery", settings.PauseOnBattery, "stop uploads and prefetch on battery power")
 	flags.BoolVar(&settings.PortMapping, "port-mapping", settings.PortMapping, "ask a NAT router to forward the listening port, with NAT-PMP or UPnP")
 	flags.BoolVar(&settings.MDNS, "mdns", settings.MDNS, "find peers on the LAN with multicast DNS")
 	flags.Var(config.NewEnum(&settings.Prefetch, peer.PrefetchOff, peer.PrefetchInstalled, peer.PrefetchAll), "prefetch", "the files to fetch before apt asks for them")

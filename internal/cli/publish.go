@@ -27,7 +27,8 @@ func newPublishCommand() *cobra.Command {
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "check the archive and count the changes, but publish nothing")
 	command.Flags().BoolVar(&request.Verify, "verify", false, "first read every file in the origin's store, and replace the corrupt ones")
 	command.MarkFlagsMutuallyExclusive("dry-run", "verify")
-	command.Flags().StringVar(&request.Keyring, "keyring", "", "refuse a suite that no key in this binary OpenPGP keyring `FILE` has signed")
+	command.Flags().StringVar(&request.Keyring, "keyring", "",
+		"refuse a suite that apt would reject with this OpenPGP keyring `FILE`")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if arguments[0] == "" {
 			return errors.New("ARCHIVE_DIRECTORY is empty")

@@ -1,0 +1,97 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, and what failed.
+An entry describes the code at its time; the [manual](../README.md#documentation) describes the present.
+The last column names what a later entry replaces.
+
+## Scheduling
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [distribution-design](distribution-design.md) | Offers against pull, push and trees | |
+| [offer-protocol](offer-protocol.md) | Offers instead of have messages; lease delegation | |
+| [piece-size](piece-size.md) | The minimum piece size | |
+| [neighbor-selection](neighbor-selection.md) | Neighbor count, choice by uplink, and idle sessions | |
+| [upload-rate-control](upload-rate-control.md) | Pacing an uplink of unknown rate | |
+| [large-file-start](large-file-start.md) | The pacer at the start of one large transfer | |
+| [lan-locality](lan-locality.md) | One copy for each LAN | |
+| [trade-offs-on-real-processes](trade-offs-on-real-processes.md) | The simulator's choices, repeated with real daemons | |
+| [production-size-storm](production-size-storm.md) | Defects that appeared with 50,000 peers | |
+| [relays](relays.md) | Relaying files that a peer does not need | |
+| [supplementary-leases](supplementary-leases.md) | When a slow download may use servers | |
+| [upload-priority](upload-priority.md) | The first order of uploads | |
+| [scarcity-priority](scarcity-priority.md) | Ranking uploads by each file's supply | |
+| [short-upgrades-first](short-upgrades-first.md) | Lowering the median wait | |
+
+## Deltas and patches
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [delta-patch](delta-patch.md) | Coding a package's content as a difference | |
+| [delta-rebuild-speed](delta-rebuild-speed.md) | Reproducing xz output quickly | |
+| [apt-index-patches](apt-index-patches.md) | Rebuilding apt's indexes from patches | |
+
+## apt and the peer
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [apt-integration](apt-integration.md) | A wrapper method instead of rewritten sources | |
+| [packaging](packaging.md) | The Debian package and its units | Rewriting of sources: [apt-integration](apt-integration.md) |
+| [apt-pipelining](apt-pipelining.md) | Learning apt's download list early | |
+| [frozen-swarm](frozen-swarm.md) | Detecting a swarm that is behind its mirrors | |
+| [peer-ownership](peer-ownership.md) | One owner for each of the peer's decisions | |
+| [generation-switch](generation-switch.md) | What a generation switch waits for | Protection of files: [peer-ownership](peer-ownership.md) |
+| [export-tree](export-tree.md) | Exporting a plain tree atomically | |
+| [mirror-selection](mirror-selection.md) | Finding a mirror that has a new generation | |
+
+## Network, CPU and memory
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [connection-setup](connection-setup.md) | Small TLS handshakes | |
+| [nat-traversal](nat-traversal.md) | TCP hole punching against QUIC and libp2p | |
+| [network-interruptions](network-interruptions.md) | Recovery from suspension, new addresses and captive portals | |
+| [session-polling](session-polling.md) | Reading all sessions from one goroutine | |
+| [write-behind](write-behind.md) | Writing pieces outside the event loop | |
+| [peer-cpu](peer-cpu.md) | CPU and memory on the data path | |
+| [fresh-install-overhead](fresh-install-overhead.md) | Which bytes a fresh install receives | |
+| [heap-growth](heap-growth.md) | Limiting the peer's heap | |
+
+## Storage and formats
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [index-format](index-format.md) | The encoding of the index | |
+| [catalog-staging](catalog-staging.md) | Committing a generation in small transactions | |
+| [retired-entries-and-epochs](retired-entries-and-epochs.md) | Retired entries after a snapshot; recovery from a stolen key | |
+| [store-commit](store-commit.md) | How a blob becomes durable | |
+| [store-database-damage](store-database-damage.md) | Surviving a damaged bbolt file | |
+| [aging](aging.md) | Costs that seemed to grow with age | |
+| [soak-findings](soak-findings.md) | What the soak and the size benchmarks found | |
+
+## Origin and trackers
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [consensus](consensus.md) | Paxos with generations as ballots, and why not Raft | |
+| [roster-merge](roster-merge.md) | Ordering rosters, and catching up after a restore | |
+| [publish-safety](publish-safety.md) | Detecting changes and surviving a crash in a publish | |
+| [publish-time](publish-time.md) | The time to acknowledge a publish | |
+| [suite-acceptance](suite-acceptance.md) | Accepting the suites that apt accepts | |
+| [tracker-replication](tracker-replication.md) | How trackers share their source tables | |
+| [tracker-throughput](tracker-throughput.md) | Answering 5,000 announces per second | |
+
+## Tests and benchmarks
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [fault-testing](fault-testing.md) | The design of the fault schedules | |
+| [fault-coverage](fault-coverage.md) | Why the fault schedules missed real faults | |
+| [final-promise-check](final-promise-check.md) | Three checks of the promises before 0.2.0 | Remaining weaknesses: [fault-coverage](fault-coverage.md), [peer-ownership](peer-ownership.md), [roster-merge](roster-merge.md) |
+| [power-loss-testing](power-loss-testing.md) | Power loss under real daemons | |
+| [benchmark-testbed](benchmark-testbed.md) | Namespaces, shaped links and an emulated apt | |
+| [benchmark-baselines](benchmark-baselines.md) | nginx and libtorrent on the same trace | |
+| [baseline](baseline.md) | The first commit that benchmarks compare with | |
+| [random-workloads](random-workloads.md) | Workloads whose shape the seed draws | |
+| [parallel-simulator](parallel-simulator.md) | Simulating 50,000 peers | |
+| [multi-host](multi-host.md) | Storms on separate machines | |
