@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -84,6 +85,8 @@ type Exchange struct {
 	wake, frameArrived chan struct{}
 	downloadLimit      *ratelimit.Bucket
 	uploadFiles        *fileCache
+	// hasherCount is the number of large pieces that are hashed in parallel, in each direction.
+	hasherCount int
 	// verifierSlots limits the received pieces that workers verify.
 	verifierSlots *semaphore.Weighted
 	bans          *banList
@@ -124,6 +127,8 @@ type Exchange struct {
 
 // New returns an exchange with uploads enabled and no tracker connection.
 func New(config Config) *Exchange {
+	// Sockets, TLS and the gateway occupy two cores.
+	hasherCount := min(maxParallelPieces, max(runtime.GOMAXPROCS(0)-2, 0))
 	e := &Exchange{
 		config:         config,
 		startTime:      time.Now(),
@@ -133,7 +138,8 @@ func New(config Config) *Exchange {
 		slots:          slotTable{positions: make(map[uint64][]uint64)},
 		reservations:   make(map[index.BlobKey]*bitset.BitSet),
 		startingRelays: make(map[index.BlobKey]bool),
-		verifierSlots:  semaphore.NewWeighted(maxParallelPieces),
+		hasherCount:    hasherCount,
+		verifierSlots:  semaphore.NewWeighted(int64(hasherCount)),
 		bans:           newBanList(),
 		downloads:      make(map[index.BlobKey]*download),
 		sessions:       make(map[discovery.PeerID]*session),

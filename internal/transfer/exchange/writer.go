@@ -49,7 +49,7 @@ func (e *Exchange) writeSession(s *session) (err error) {
 		}
 		for frames := s.dequeueFrames(); len(frames) > 0 && err == nil; {
 			s.diskReadStart.Store(int64(time.Since(e.startTime)))
-			if runLength := countLargePieces(frames); runLength > 1 {
+			if runLength := countLargePieces(frames, e.hasherCount); runLength > 1 {
 				err = e.writeLargePieces(s, frames[:runLength])
 				frames = frames[runLength:]
 			} else {
@@ -73,9 +73,9 @@ func (e *Exchange) closeBlockedSessions() {
 	}
 }
 
-// countLargePieces returns the number of leading frames, up to maxParallelPieces, that are pieces of the largest size.
-func countLargePieces(frames []outboundFrame) (pieceCount int) {
-	for pieceCount < min(len(frames), maxParallelPieces) && frames[pieceCount].pieceSize == index.MaxPieceSize {
+// countLargePieces returns the number of leading frames, up to limit, that are pieces of the largest size.
+func countLargePieces(frames []outboundFrame, limit int) (pieceCount int) {
+	for pieceCount < min(len(frames), limit) && frames[pieceCount].pieceSize == index.MaxPieceSize {
 		pieceCount++
 	}
 	return pieceCount
