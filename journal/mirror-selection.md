@@ -40,3 +40,23 @@ The pool's fixes alone gained little in a swarm, because each peer still learned
 2.5 s was rejected on paper: congested mirrors are silent that long, and a storm would then move to the origin for a minute.
 The competition changed no figure in 12 simulated storms. In three simulated fresh installs, which congest the mirrors, p99 fell by 0 to 9%
 and server bytes rose from 1.63 to 1.71 times the compulsory ones.
+
+## Connection limits and slow links
+
+A mirror that allowed 4 connections was put into backoff by its own refusals, and the origin sent nearly everything. Each
+server now has a window. A refusal lowers it to the number of other active transfers, and successes raise it after a pause
+that doubles. Below the full window, the piece hash list precedes the data; a limit on single requests could deadlock there,
+with every response waiting for its list. The first version failed at a limit of one, because the server still counted a
+canceled list request. `limited-mirror` takes 6.5 s against 6.1 s with stock apt, and the origin sends nothing.
+
+On slow links, parallel transfers each missed 16 KiB in 10 s and were restarted. A response now gets up to six timeouts while others
+deliver at a low total rate. The scheduler also took seconds without a whole piece for silence and added requests, so partial pieces now count.
+Single runs of `slow-link` (1 MB) on a busy host:
+
+| Link | Stock apt | With the longer timeout | + partial pieces |
+|---|---|---|---|
+| 256 kbit/s | 32.9 s, 1.05 x received | 33.9 s, 1.09 x | 35.1 s, 1.07 x (another seed) |
+| 128 kbit/s | 65.7 s, 1.05 x | 82.8 s, 1.32 x | 75.7 s, 1.09 x; 76.9 s, 1.18 x (another seed) |
+
+The servers still send about twice the needed bytes, against 1.2 times with stock apt. The likely cause is that
+three or four connections overflow the link's queue.

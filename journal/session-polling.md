@@ -1,5 +1,7 @@
 # Polling all sessions from one goroutine
 
+Superseded in part by [session-goroutines.md](session-goroutines.md).
+
 ## Problem
 
 After the changes in [peer-cpu.md](peer-cpu.md), a peer used 0.92 CPU seconds in a storm.

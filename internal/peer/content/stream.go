@@ -149,16 +149,21 @@ func (s *Stream) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, 
 
 // readPieces reads the stored pieces from firstIndex on that fit buffer. It verifies the largest pieces in parallel.
 func (s *Stream) readPieces(ctx context.Context, firstIndex int, buffer []byte) ([]byte, error) {
+	maxCount := len(buffer) / s.entry.PieceSize()
+	if s.entry.PieceSize() == index.MaxPieceSize && maxCount > 1 {
+		return s.readPiecesInParallel(ctx, firstIndex, buffer)
+	}
+	return s.file.ReadPieces(firstIndex, maxCount, buffer)
+}
+
+func (s *Stream) readPiecesInParallel(ctx context.Context, firstIndex int, buffer []byte) ([]byte, error) {
 	pieceSize := s.entry.PieceSize()
-	var parts [][]byte
-	for part := range slices.Chunk(buffer, pieceSize) {
-		if len(part) < index.MaxPieceSize || !s.file.HasPiece(firstIndex+len(parts)) {
+	parts := [][]byte{buffer[:pieceSize]}
+	for part := range slices.Chunk(buffer[pieceSize:], pieceSize) {
+		if len(part) < pieceSize || !s.file.HasPiece(firstIndex+len(parts)) {
 			break
 		}
 		parts = append(parts, part)
-	}
-	if len(parts) < 2 {
-		return s.file.ReadPieces(firstIndex, len(buffer)/pieceSize, buffer)
 	}
 	err := parallel.ForEachLimited(ctx, len(parts), parts, func(_ context.Context, partIndex int, part []byte) error {
 		_, err := s.file.ReadPiece(firstIndex+partIndex, part)

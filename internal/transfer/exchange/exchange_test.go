@@ -185,6 +185,13 @@ func TestDownloadersShareWhatTheOriginSends(t *testing.T) {
 }
 
 func TestCorruptPieceBansItsSenderAndTheMirrorDelivers(t *testing.T) {
+	// A worker verifies a piece of the largest size.
+	for _, pieceSize := range []int{1000, index.MaxPieceSize} {
+		checkCorruptPiece(t, pieceSize)
+	}
+}
+
+func checkCorruptPiece(t *testing.T, pieceSize int) {
 	blob := storetest.GenerateBlob(1, 1000)
 	node := startNode(t, false, "")
 	server := httptest.NewServer(
@@ -198,7 +205,7 @@ func TestCorruptPieceBansItsSenderAndTheMirrorDelivers(t *testing.T) {
 	fetch.Go(func() { node.fetchAndCompare(t, blob) })
 	testcheck.WaitUntil(t, "the download starts", func() bool { return node.Stats().DownloadCount == 1 })
 
-	_, err := conn.Write(appendPieceFrame(nil, pieceID{blob.Key, 0}, make([]byte, blob.Size)))
+	_, err := conn.Write(appendPieceFrame(nil, pieceID{blob.Key, 0}, make([]byte, pieceSize)))
 	testcheck.RequireNoError(t, err)
 	testcheck.WaitUntil(t, "the sender is banned", func() bool { return node.Stats().BannedCount == 1 })
 	node.config.Servers.SetServers([]string{server.URL}, "")
