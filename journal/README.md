@@ -95,3 +95,4 @@ The last column names what a later entry replaces.
 | [random-workloads](random-workloads.md) | Workloads whose shape the seed draws | |
 | [parallel-simulator](parallel-simulator.md) | Simulating 50,000 peers | |
 | [multi-host](multi-host.md) | Storms on separate machines | |
+| [early-measurements](early-measurements.md) | Capacity, longevity and storage figures of version 0.1 | |

@@ -1,6 +1,6 @@
 # Final promise check
 
-The checker and the tests could share a blind spot with the code. A reviewer who wrote neither listed
+The checker and the tests could share a blind spot with the code. A model that wrote neither listed
 the promises from the design and the user documents, compared the list with the checks, and probed
 the gaps with real processes.
 

@@ -6,7 +6,7 @@ is current, whether a generation is complete, and whether a file is protected. I
 
 **Choice.** The packages `headsource`, `generation` and `retention` each own one question, and take their I/O as
 functions, so their tests run under `testing/synctest`. Path resolution and the mirrors' `Date` check stayed in `peer`,
-although the review proposed moving them: they only read the three parts. A part has up to three goroutines, not one,
+because they only read the three parts. A part has up to three goroutines, not one,
 because a withdrawal must leave the export while a switch is stalled for hours.
 
 ## Faults and their tests
