@@ -67,9 +67,9 @@ func (o *origin) isReferenced(contentHash index.Hash) bool {
 
 // handleRemoval restores a blob that the store dropped as corrupt.
 func (o *origin) handleRemoval(blob index.Blob) {
-	// A rebuild of the store removes blobs without a key, possibly before o.seed exists.
+	// A rebuild of the store removes blobs without a key, possibly before o.exchange exists.
 	if blob.Key != 0 {
-		o.seed.Forget(blob)
+		o.exchange.Forget(blob)
 	}
 	if o.isReferenced(blob.SHA256) {
 		notify.SendSignal(o.restoreRequests)

@@ -29,7 +29,7 @@ const (
 )
 
 func (o *origin) serveHTTP(ctx context.Context, listener net.Listener) error {
-	sessions := transport.UpgradeHandler(o.identity, o.seed.AddSession)
+	sessions := transport.UpgradeHandler(o.identity, o.exchange.AddSession)
 	transfers := transport.NewSourceLimiter(o.MaxTransfers, maxTransfersPerSource)
 	handler := func(writer http.ResponseWriter, request *http.Request) {
 		requestPath := strings.TrimPrefix(path.Clean("/"+request.URL.Path), "/")

@@ -1,6 +1,6 @@
 // Package origin implements the publishing role. It turns an archive into a
 // generation, commits it on the trackers, and serves its content over HTTP and
-// as a seed. docs/guides/publishing.md describes its operation.
+// in sessions. docs/guides/publishing.md describes its operation.
 package origin
 
 import (
@@ -67,7 +67,7 @@ type origin struct {
 	store    *store.Store
 	proposer *quorum.Proposer
 	mirrors  *mirror.Pool
-	seed     *exchange.Exchange
+	exchange *exchange.Exchange
 	log      *publishLog
 	deltas   *deltabuild.Builder
 	// listenHost is the IP address of the HTTP listener.
@@ -136,7 +136,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer o.store.Close()
-	o.seed = exchange.New(exchange.Config{ID: o.identity.ID(), Store: o.store, Logger: o.Logger, IsOrigin: true, Gossip: o.states})
+	o.exchange = exchange.New(exchange.Config{ID: o.identity.ID(), Store: o.store, Logger: o.Logger, IsOrigin: true, Gossip: o.states})
 	o.exporter.Store = o.store
 	if err := o.openDeltaBuilder(); err != nil {
 		return err
@@ -172,7 +172,7 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, o.StateDirectory) })
 	group.Go(func() error { return o.serveHTTP(ctx, listener) })
-	group.Go(func() error { return o.seed.Run(ctx) })
+	group.Go(func() error { return o.exchange.Run(ctx) })
 	loops := []func(context.Context){
 		o.runStateLoop, o.runSynchronizationLoop, o.runRosterLoop,
 		o.runCollectionLoop, o.runRestoreLoop, o.runScrubLoop, o.deltas.Run, o.runLateDeltaLoop,

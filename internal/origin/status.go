@@ -66,7 +66,7 @@ func (s *statistics) LostFiles() LostFiles { return *cmp.Or(s.lostFiles.Load(), 
 
 func (o *origin) buildStatus(context.Context, control.Empty, control.ProgressFunc) (Status, error) {
 	head, _ := o.catalog.Head()
-	roster, seed := o.states.Roster(), o.seed.Stats()
+	roster, exchangeStats := o.states.Roster(), o.exchange.Stats()
 	return Status{
 		Role: "origin", Swarm: o.swarm.Name,
 		Generation: head.Generation, NextPieceNumber: head.NextPieceNumber, HeadTime: head.Time,
@@ -74,8 +74,8 @@ func (o *origin) buildStatus(context.Context, control.Empty, control.ProgressFun
 		RolloutPercent:        roster.RolloutPercent,
 		WithdrawnCount:        len(roster.Withdrawn),
 		StoreBytes:            o.store.UsedBytes(),
-		BytesUploaded:         seed.BytesUploaded + o.statistics.httpBytes.Load(),
-		NeighborCount:         seed.NeighborCount,
+		BytesUploaded:         exchangeStats.BytesUploaded + o.statistics.httpBytes.Load(),
+		NeighborCount:         exchangeStats.NeighborCount,
 		RefusedRequestTotal:   o.statistics.refusedRequestCount.Load(),
 		PublishTotal:          o.statistics.publishCount.Load(),
 		FailedPublishTotal:    o.statistics.failedPublishCount.Load(),

@@ -78,7 +78,7 @@ func (o *origin) adoptState(state *index.SignedState) error {
 	defer o.adoptionMutex.Unlock()
 	roster := o.states.Roster()
 	o.mirrors.SetServers(roster.Mirrors, "")
-	o.seed.NotifyStateChanged()
+	o.exchange.NotifyStateChanged()
 	return errors.Join(err, o.store.Withdraw(roster.Withdrawn))
 }
 

@@ -1,5 +1,5 @@
 // Package peer is the daemon on each machine. It follows the swarm's signed
-// state, shows one generation of the archive to apt, and connects the catalog,
+// state, serves one generation of the archive to apt, and connects the catalog,
 // the store and the piece exchange. docs/internals/peer.md describes its behavior.
 package peer
 

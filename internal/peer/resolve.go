@@ -28,7 +28,7 @@ func (p *peer) checkRollout() error {
 	return fmt.Errorf("this machine is outside the swarm's rollout of %d%%", p.states.Roster().RolloutPercent)
 }
 
-// waitForConfirmedGeneration returns nil once the peer shows a generation that a tracker, the
+// waitForConfirmedGeneration returns nil once the peer serves a generation that a tracker, the
 // origin or a mirror has confirmed as the newest during the call, or the one on which it is held.
 func (p *peer) waitForConfirmedGeneration(ctx context.Context) error {
 	if p.local.State().HeldHead == nil {

@@ -15,7 +15,7 @@ import (
 type Status struct {
 	Role  string `json:"role"`
 	Swarm string `json:"swarm"`
-	// Generation is the generation that the peer shows.
+	// Generation is the generation that the peer serves.
 	Generation uint64 `json:"generation"`
 	// LatestGeneration is the newest generation that the peer knows. Scripts take equal numbers to
 	// mean a complete export, so it is omitted while it equals Generation and the export is incomplete.

@@ -19,7 +19,7 @@ const (
 	startupPollInterval = 200 * time.Millisecond
 )
 
-// fetchSettledStatus returns the status once a peer that has just started shows a generation or has failed to.
+// fetchSettledStatus returns the status once a peer that has just started serves a generation or has failed to.
 func fetchSettledStatus(ctx context.Context, stateDirectory string) (peer.Status, error) {
 	deadline := time.Now().Add(startupTimeout)
 	for {

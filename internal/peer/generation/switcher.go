@@ -171,7 +171,7 @@ func (s *Switcher) usesSection(name string) bool {
 		slices.Contains(s.config.Local.State().RequestedSections, name)
 }
 
-// WaitForTarget returns nil once the peer shows the newest generation that it knew at the call, or
+// WaitForTarget returns nil once the peer serves the newest generation that it knew at the call, or
 // the one on which it is held. Otherwise it returns the error of the switch.
 func (s *Switcher) WaitForTarget(ctx context.Context) error {
 	s.waiterCount.Add(1)

@@ -103,8 +103,8 @@ func (s *Source) waitForNeighborState(ctx context.Context, previous *index.Signe
 }
 
 func (s *Source) requestRound() *queryRound {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.nextRound == nil {
 		s.nextRound = &queryRound{}
 		s.changes.NotifyAll()
@@ -113,14 +113,14 @@ func (s *Source) requestRound() *queryRound {
 }
 
 func (s *Source) isRoundRequested() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	return s.nextRound != nil
 }
 
 func (s *Source) takeRequestedRound() *queryRound {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	round := s.nextRound
 	s.nextRound = nil
 	return round

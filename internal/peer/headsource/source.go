@@ -54,8 +54,8 @@ type Source struct {
 	// neighborVersion is the last version that a neighbor called current, or nil.
 	neighborVersion atomic.Pointer[index.StateVersion]
 
-	// mu guards the fields below.
-	mu sync.Mutex
+	// mutex guards the fields below.
+	mutex sync.Mutex
 	// nextRound is requested and has not started, or is nil.
 	nextRound *queryRound
 	// contacts lists reachable past neighbors, newest last.
@@ -127,15 +127,15 @@ func (s *Source) recordAnswer() {
 
 // ListContacts returns the remembered peers, newest last.
 func (s *Source) ListContacts() []discovery.Contact {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	return slices.Clone(s.contacts)
 }
 
 // AddContact remembers a reachable peer, for use while no tracker answers.
 func (s *Source) AddContact(contact discovery.Contact) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.contacts = slices.DeleteFunc(s.contacts, func(known discovery.Contact) bool {
 		return known.ID == contact.ID || known.Address == contact.Address
 	})

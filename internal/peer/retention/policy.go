@@ -51,8 +51,8 @@ type Policy struct {
 	// isShrinking is set while a lowered size limit deletes live files.
 	isShrinking atomic.Bool
 
-	// mu guards lostHashes, the live contents that wait for a refetch.
-	mu         sync.Mutex
+	// mutex guards lostHashes, the live contents that wait for a refetch.
+	mutex      sync.Mutex
 	lostHashes []index.Hash
 }
 

@@ -45,8 +45,8 @@ type Regenerator struct {
 	config  RegeneratorConfig
 	changes notify.Broadcast
 
-	// mu guards the fields below.
-	mu        sync.Mutex
+	// mutex guards the fields below.
+	mutex     sync.Mutex
 	offered   map[index.BlobKey]derivedObject
 	requested []derivedObject
 }
@@ -56,8 +56,8 @@ func NewRegenerator(config RegeneratorConfig) *Regenerator { return &Regenerator
 
 // ListOfferedKeys returns the keys of the offered objects that no neighbor has requested yet.
 func (r *Regenerator) ListOfferedKeys() []index.BlobKey {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	return slices.Collect(maps.Keys(r.offered))
 }
 
@@ -112,9 +112,9 @@ func (r *Regenerator) OfferObjects() {
 			return isStored || offered[key].Key == key
 		}),
 	}
-	r.mu.Lock()
+	r.mutex.Lock()
 	r.offered = offered
-	r.mu.Unlock()
+	r.mutex.Unlock()
 	if len(announce.Completed)+len(announce.Removed) > 0 {
 		r.config.Announce(announce)
 	}
@@ -140,8 +140,8 @@ func (r *Regenerator) StoreHeldSnapshots() {
 
 // RequestObject is the exchange's callback for a blob that a neighbor needs and the store lacks.
 func (r *Regenerator) RequestObject(key index.BlobKey) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if object, isOffered := r.offered[key]; isOffered {
 		delete(r.offered, key)
 		r.requested = append(r.requested, object)
@@ -154,8 +154,8 @@ func (r *Regenerator) Run(ctx context.Context) {
 	r.StoreHeldSnapshots()
 	var requested []derivedObject
 	takeRequested := func() bool {
-		r.mu.Lock()
-		defer r.mu.Unlock()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
 		requested, r.requested = r.requested, nil
 		return len(requested) > 0
 	}

@@ -22,8 +22,8 @@ func (p *Policy) HandleRemoval(contentHash index.Hash) {
 	if p.isShrinking.Load() || !p.config.Catalog.IsLive(contentHash) {
 		return
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	if len(p.lostHashes) < maxQueuedRepairCount {
 		p.lostHashes = append(p.lostHashes, contentHash)
 		p.changes.NotifyAll()
@@ -33,15 +33,15 @@ func (p *Policy) HandleRemoval(contentHash index.Hash) {
 // runRepairs fetches corrupt files again.
 func (p *Policy) runRepairs(ctx context.Context) {
 	hasLostFiles := func() bool {
-		p.mu.Lock()
-		defer p.mu.Unlock()
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
 		return len(p.lostHashes) > 0
 	}
 	for p.changes.WaitUntil(ctx, hasLostFiles) == nil && notify.WaitForDelay(ctx, repairDelay) {
-		p.mu.Lock()
+		p.mutex.Lock()
 		lostHashes := p.lostHashes
 		p.lostHashes = nil
-		p.mu.Unlock()
+		p.mutex.Unlock()
 		if err := content.FetchEach(ctx, lostHashes, p.RestoreContent); err != nil && ctx.Err() == nil {
 			p.config.Logger.Warn("cannot fetch a corrupt file again", "error", err)
 		}

@@ -1,6 +1,6 @@
 // Package catalog stores a swarm's index on disk, for the origin and for peers.
 //
-// A catalog shows exactly one generation. [Catalog.CatchUp] (from a signed head)
+// A catalog holds exactly one generation. [Catalog.CatchUp] (from a signed head)
 // and [Catalog.Build] (from a set of changes) stage the next one as an
 // [Incoming], which can be queried before [Incoming.Commit] makes it current in
 // one durable write. Entries that a generation removes or replaces stay

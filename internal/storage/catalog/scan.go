@@ -105,7 +105,7 @@ func (s *pathScan) readBatch(viewed *revision, tx transaction) error {
 		if parseRowID(key) > viewed.LastRowID || !s.isSectionIncluded(section) {
 			continue
 		}
-		stored, err := tx.getRow(parseRowID(key))
+		stored, err := tx.readRow(parseRowID(key))
 		if err != nil {
 			return err
 		}

@@ -95,7 +95,7 @@ func (tx transaction) openBucket(name string) *bbolt.Bucket {
 	return bucket
 }
 
-func (tx transaction) getRow(rowID uint64) (row, error) {
+func (tx transaction) readRow(rowID uint64) (row, error) {
 	value := boltfile.Get(tx.openBucket(rowBucket), formatInteger(rowID))
 	if value == nil {
 		return row{}, fmt.Errorf("%w: row %d is missing", ErrCorrupt, rowID)
@@ -154,7 +154,7 @@ func (tx transaction) visitRows(bucketName string, prefix []byte, lastRowID uint
 		key, _ = cursor.Prev()
 	}
 	for ; bytes.HasPrefix(key, prefix); key, _ = cursor.Prev() {
-		stored, err := tx.getRow(parseRowID(key))
+		stored, err := tx.readRow(parseRowID(key))
 		if err != nil || !visit(stored) {
 			return err
 		}
@@ -175,7 +175,7 @@ func (tx transaction) listRows(selection rowRange) ([]row, error) {
 	var rows []row
 	cursor := tx.openBucket(selection.bucketName).Cursor()
 	for key, _ := cursor.Seek(formatInteger(selection.start)); key != nil && len(rows) < rowBatchSize; key, _ = cursor.Next() {
-		stored, err := tx.getRow(parseRowID(key))
+		stored, err := tx.readRow(parseRowID(key))
 		if err == nil && selection.bucketName == retiredBucket && !bytes.Equal(key, stored.formatRetiredKey()) {
 			err = fmt.Errorf("%w: key %x in bucket %s does not match its row", ErrCorrupt, key, selection.bucketName)
 		}

@@ -18,8 +18,8 @@ type keyCache struct {
 	version uint64
 }
 
-// getOrLoad returns the blob that has key, or a zero value if no record has it.
-func (c *keyCache) getOrLoad(key index.BlobKey, load func() index.Blob) index.Blob {
+// findOrLoad returns the blob that has key, or a zero value if no record has it.
+func (c *keyCache) findOrLoad(key index.BlobKey, load func() index.Blob) index.Blob {
 	c.mutex.Lock()
 	blob, isCached := c.blobs[key]
 	isCached = isCached || c.absentKeys[key]

@@ -32,7 +32,7 @@ func (s *Store) LinkFiles(ctx context.Context, sources []LinkSource, onComplete 
 func (s *Store) linkGroup(ctx context.Context, sources []LinkSource, onComplete func(index.Blob)) error {
 	batch := s.NewBatch()
 	defer batch.Release()
-	var mu sync.Mutex
+	var mutex sync.Mutex
 	var linkedBlobs []index.Blob
 	err := parallel.ForEach(ctx, sources, func(_ context.Context, source LinkSource) error {
 		info, err := os.Lstat(source.Path)
@@ -43,8 +43,8 @@ func (s *Store) linkGroup(ctx context.Context, sources []LinkSource, onComplete 
 		if isDataLoss(err) || errors.Is(err, ErrWithdrawn) || errors.Is(err, fs.ErrPermission) {
 			return nil
 		}
-		mu.Lock()
-		defer mu.Unlock()
+		mutex.Lock()
+		defer mutex.Unlock()
 		linkedBlobs = append(linkedBlobs, source.Blob)
 		return err
 	})

@@ -17,7 +17,7 @@ const maxRehashSize = 512 << 10
 // call for a complete blob reads the disk, and may find the blob corrupt.
 func (f *File) PieceHashes() []byte {
 	e := f.entry
-	pieceHashes := e.getCachedPieceHashes()
+	pieceHashes := e.readCachedPieceHashes()
 	if pieceHashes == nil && e.blob.NeedsPieceHashes() && e.hasPiece(0) {
 		// After an error the list is unknown.
 		_ = f.accessData(func(path string) (err error) {
@@ -29,7 +29,7 @@ func (f *File) PieceHashes() []byte {
 }
 
 // HasPieceHashes reports whether the piece hash list is in memory. It never waits for the disk.
-func (f *File) HasPieceHashes() bool { return f.entry.getCachedPieceHashes() != nil }
+func (f *File) HasPieceHashes() bool { return f.entry.readCachedPieceHashes() != nil }
 
 // SetPieceHashes stores a copy of the piece hash list, or returns an error
 // wrapping [index.ErrHashMismatch]. Pieces of a resumed file may become present.
@@ -55,7 +55,7 @@ func (f *File) SetPieceHashes(pieceHashes []byte) error {
 	}))
 }
 
-func (e *entry) getCachedPieceHashes() []byte {
+func (e *entry) readCachedPieceHashes() []byte {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return e.pieceHashes

@@ -144,7 +144,7 @@ func (d *database) lookupHash(contentHash index.Hash) (record, bool) {
 
 // lookupKey returns the recorded blob that has key, with key zero.
 func (d *database) lookupKey(key index.BlobKey) (index.Blob, bool) {
-	blob := d.keyCache.getOrLoad(key, func() index.Blob {
+	blob := d.keyCache.findOrLoad(key, func() index.Blob {
 		stored, isFound := d.lookupRecord(func(tx *bbolt.Tx) []byte { return boltfile.Get(tx.Bucket(keyBucket), encodeKey(key)) })
 		// The secondary index entry has no checksum, so the record must confirm it.
 		if !isFound || !slices.Contains(stored.keys, key) {

@@ -55,7 +55,7 @@ type Config struct {
 	StateVersion func() index.StateVersion
 	// States, if not nil, supplies the signed states that a tracker lacks.
 	States *index.StateHolder
-	// Generation returns the generation that the peer shows, for the tracker's statistics.
+	// Generation returns the generation that the peer serves, for the tracker's statistics.
 	Generation func() uint64
 	// DownloadedBytes returns counters that never decrease, for the tracker's statistics. It may be nil.
 	DownloadedBytes func() DownloadedBytes
@@ -99,7 +99,7 @@ type Client struct {
 	// changed signals a change of trackers or settings; demanded signals that a caller needs a connection now.
 	changed, demanded chan struct{}
 
-	mu       sync.Mutex
+	mutex    sync.Mutex
 	trackers []index.Tracker
 	settings settings
 	// current is nil while no connection is established.
@@ -132,8 +132,8 @@ func New(config Config) *Client {
 
 // SetTrackers replaces the list of trackers.
 func (c *Client) SetTrackers(trackers []index.Tracker) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if !slices.Equal(c.trackers, trackers) {
 		c.trackers = slices.Clone(trackers)
 		notify.SendSignal(c.changed)
@@ -142,39 +142,39 @@ func (c *Client) SetTrackers(trackers []index.Tracker) {
 
 // SetSharing changes to whom the tracker gives this peer as a source.
 func (c *Client) SetSharing(sharing Sharing) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.settings.sharing = sharing
 	notify.SendSignal(c.changed)
 }
 
 // SetMappedPort reports the router's external port that forwards to ListenPort, or zero if there is none.
 func (c *Client) SetMappedPort(externalPort uint16) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.settings.mappedPort = externalPort
 	notify.SendSignal(c.changed)
 }
 
 // Reconnect replaces the connection at once, without waiting for it to time out.
 func (c *Client) Reconnect() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.settings.reconnectCount++
 	notify.SendSignal(c.changed)
 }
 
 // Status returns the state of the connection.
 func (c *Client) Status() Status {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	return c.status
 }
 
 // Announce sends announce, or drops it while no connection is established.
 func (c *Client) Announce(announce discovery.Announce) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if len(announce.Requests) > 0 {
 		c.demandResponseLocked()
 	}
@@ -195,18 +195,18 @@ func (c *Client) demandResponseLocked() {
 
 // SendConnectRequest asks target, through the trackers, for a connect-back or a hole punch.
 func (c *Client) SendConnectRequest(target discovery.Contact) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.connectTargets = append(c.connectTargets, uint64(target.ID)); len(c.connectTargets) == 1 {
 		time.AfterFunc(connectRequestDelay, c.flushConnectRequests)
 	}
 }
 
 func (c *Client) flushConnectRequests() {
-	c.mu.Lock()
+	c.mutex.Lock()
 	targets := c.connectTargets
 	c.connectTargets = nil
-	c.mu.Unlock()
+	c.mutex.Unlock()
 	for chunk := range slices.Chunk(targets, trackerwire.MaxPeerCount) {
 		c.sendMessage(&trackerpb.ClientMessage{ConnectTargets: chunk}, 0)
 	}
@@ -218,8 +218,8 @@ func (c *Client) NotifyStateChanged() {
 }
 
 func (c *Client) sendMessage(message *trackerpb.ClientMessage, maxDelay time.Duration) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.current != nil {
 		c.current.stream.Send(message, maxDelay)
 	}

@@ -38,7 +38,7 @@ type connection struct {
 	// trackerPeerCount is the last reported one. It belongs to receiveMessages until that returns.
 	trackerPeerCount uint32
 
-	// Client.mu guards the fields below.
+	// Client.mutex guards the fields below.
 	pingCount, pongCount uint64
 	mayBeBehind          bool
 	// backlog holds the sorted keys that remain to be announced.
@@ -63,16 +63,16 @@ func containsKey(sortedKeys []index.BlobKey, key index.BlobKey) bool {
 // serveConnection makes conn the current connection until it fails or is
 // replaced. It returns the replacement, if any.
 func (c *Client) serveConnection(ctx context.Context, conn *connection) *connection {
-	c.mu.Lock()
+	c.mutex.Lock()
 	c.current = conn
-	c.mu.Unlock()
+	c.mutex.Unlock()
 	if !proto.Equal(conn.report, c.buildReport()) {
 		c.NotifyStateChanged()
 	}
 	backlog := slices.Sorted(c.config.HeldKeys())
-	c.mu.Lock()
+	c.mutex.Lock()
 	conn.backlog = backlog
-	c.mu.Unlock()
+	c.mutex.Unlock()
 	c.sendBacklogChunk(conn)
 
 	connectionContext, cancel := context.WithCancel(ctx)
@@ -87,8 +87,8 @@ func (c *Client) serveConnection(ctx context.Context, conn *connection) *connect
 	if err := <-receiveResult; replacement == nil && ctx.Err() == nil {
 		c.config.Logger.Info("tracker connection ended", "tracker", conn.tracker.Address, "error", err)
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.current = replacement; replacement == nil {
 		c.status = Status{}
 	}
@@ -126,9 +126,9 @@ func (c *Client) maintainConnection(ctx context.Context, conn *connection) (repl
 		case <-keepaliveTicks:
 			conn.stream.ExpectResponse()
 			keepalive := &trackerpb.ClientMessage{DownloadedBytes: c.takeUnreportedBytes()}
-			c.mu.Lock()
+			c.mutex.Lock()
 			conn.sendPing(keepalive)
-			c.mu.Unlock()
+			c.mutex.Unlock()
 		case <-conn.pongs:
 			if backlogTimer == nil {
 				backlogTimer = time.After(backlogInterval)
@@ -150,8 +150,8 @@ func (c *Client) maintainConnection(ctx context.Context, conn *connection) (repl
 }
 
 func (c *Client) isObsolete(conn *connection) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if conn.settings == c.settings && slices.ContainsFunc(c.trackers, func(tracker index.Tracker) bool { return tracker.PublicKey == conn.tracker.PublicKey }) {
 		return false
 	}
@@ -164,8 +164,8 @@ func (c *Client) isObsolete(conn *connection) bool {
 // sendBacklogChunk announces held keys. Each chunk waits for the pong of the
 // previous one, so that a request never queues behind more than one chunk.
 func (c *Client) sendBacklogChunk(conn *connection) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	chunk := conn.backlog
 	if conn.backlog = nil; len(chunk) > trackerwire.MaxKeyCount {
 		chunk, conn.backlog = chunk[:trackerwire.MaxKeyCount], chunk[trackerwire.MaxKeyCount:]
@@ -201,9 +201,9 @@ func (c *Client) handleMessage(conn *connection, message *trackerpb.ServerMessag
 		if err != nil {
 			return err
 		}
-		c.mu.Lock()
+		c.mutex.Lock()
 		c.status, c.isDisconnected = Status{Connected: true, TrackerAddress: conn.tracker.Address, Self: self}, false
-		c.mu.Unlock()
+		c.mutex.Unlock()
 		c.config.Logger.Debug("connected to tracker", "tracker", conn.tracker.Address, "address", self.Address, "reachable", self.Reachable)
 		c.config.OnConnect(self)
 		c.answers.NotifyAll()

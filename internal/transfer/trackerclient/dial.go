@@ -42,12 +42,12 @@ func (c *Client) openConnection(ctx context.Context, tracker index.Tracker) (*co
 	if err != nil {
 		return nil, err
 	}
-	c.mu.Lock()
+	c.mutex.Lock()
 	conn := &connection{
 		tracker: tracker, settings: c.settings, selector: uint64(c.config.Identity.ID()),
 		stream: trackerwire.NewStream(socket, maxQueueSize), pongs: make(chan struct{}, 1),
 	}
-	c.mu.Unlock()
+	c.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, conn.stream.Close)()

@@ -82,8 +82,8 @@ func computeIdleFailoverJitter(trackerPeerCount uint32) time.Duration {
 }
 
 func (c *Client) isActive() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	return time.Since(c.lastRequestAt) < activityTimeout
 }
 
@@ -104,8 +104,8 @@ func (c *Client) rankTrackers(selector uint64) []index.Tracker {
 		}
 		return rank
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	return slices.SortedFunc(slices.Values(c.trackers), func(a, b index.Tracker) int { return cmp.Compare(computeRank(b), computeRank(a)) })
 }
 
@@ -147,16 +147,16 @@ func (c *Client) reportDisconnect(ctx context.Context, cause error) {
 	if ctx.Err() != nil {
 		return
 	}
-	c.mu.Lock()
+	c.mutex.Lock()
 	wasDisconnected := c.isDisconnected
 	c.isDisconnected = true
-	c.mu.Unlock()
+	c.mutex.Unlock()
 	if !wasDisconnected {
 		c.config.Logger.Warn("no tracker is reachable", "error", cause)
 		c.config.OnDisconnect()
 	}
-	c.mu.Lock()
+	c.mutex.Lock()
 	c.failureCount++
-	c.mu.Unlock()
+	c.mutex.Unlock()
 	c.answers.NotifyAll()
 }

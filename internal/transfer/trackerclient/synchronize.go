@@ -19,19 +19,19 @@ var (
 // has received its state. That takes one round trip, or a failover if the tracker is paused or
 // unreachable. Otherwise it returns [ErrMayBeBehind], or [ErrDisconnected] after a round of failed dials.
 func (c *Client) Synchronize(ctx context.Context) error {
-	c.mu.Lock()
+	c.mutex.Lock()
 	failureCount := c.failureCount
 	c.demandResponseLocked()
 	if c.isDisconnected {
 		notify.SendSignal(c.changed) // This ends the pause between two rounds.
 	}
-	c.mu.Unlock()
+	c.mutex.Unlock()
 
 	var pinged *connection
 	var pingNumber uint64
 	for {
 		answered := c.answers.Changed()
-		c.mu.Lock()
+		c.mutex.Lock()
 		isAnswered := pinged != nil && pinged.pongCount >= pingNumber
 		mayBeBehind := isAnswered && pinged.mayBeBehind
 		hasFailed := c.failureCount != failureCount && c.current == nil
@@ -40,7 +40,7 @@ func (c *Client) Synchronize(ctx context.Context) error {
 			pinged.stream.ExpectResponse()
 			pingNumber = pinged.sendPing(&trackerpb.ClientMessage{})
 		}
-		c.mu.Unlock()
+		c.mutex.Unlock()
 		switch {
 		case mayBeBehind:
 			return ErrMayBeBehind
@@ -57,7 +57,7 @@ func (c *Client) Synchronize(ctx context.Context) error {
 	}
 }
 
-// sendPing sends message with a ping, and returns the number of its pong. The caller holds Client.mu.
+// sendPing sends message with a ping, and returns the number of its pong. The caller holds Client.mutex.
 func (conn *connection) sendPing(message *trackerpb.ClientMessage) uint64 {
 	message.Ping = true
 	conn.stream.Send(message, 0)
@@ -69,12 +69,12 @@ func (c *Client) handlePong(conn *connection, mayBeBehind bool) {
 	if c.config.OnPong != nil {
 		c.config.OnPong(!mayBeBehind)
 	}
-	c.mu.Lock()
+	c.mutex.Lock()
 	isNewlyBehind := mayBeBehind && !conn.mayBeBehind
 	conn.pongCount++
 	conn.mayBeBehind = mayBeBehind
 	c.status.MayBeBehind = mayBeBehind
-	c.mu.Unlock()
+	c.mutex.Unlock()
 	if isNewlyBehind {
 		c.config.Logger.Warn("the tracker may be behind; asking the origin and mirrors for the head",
 			"tracker", conn.tracker.Address)
