@@ -58,8 +58,9 @@ func (s *Scheduler) computeLevel(d *download) sourceLevel {
 	expectedRate := s.estimateSupplyRate(d) * math.Exp(-float64(s.now-d.startedAt)/deadline)
 	end := age + pacer.ComputeTransferTime(d.countNetworkBytes(), max(d.rate.Read(s.now), expectedRate))
 	supplyTime := pacer.ComputeTransferTime(d.countNetworkBytes(), s.estimateSupplyRate(d))
+	isSupplyLimited := float64(supplyTime) > minSupplyShare*deadline || float64(age) > deadline
 	switch lateness := float64(end) / deadline; {
-	case lateness > supplementLateness && float64(supplyTime) > minSupplyShare*deadline:
+	case lateness > supplementLateness && isSupplyLimited:
 		return supplementLevel
 	case lateness > extendedLateness && end-age > stallThreshold:
 		return extendedLevel
@@ -110,8 +111,13 @@ func (s *Scheduler) isOverdue(d *download) bool {
 	// The square root makes early deadlines rare: the first peer to fetch a blob supplies the others.
 	delay := scaleDuration(limit, (1+math.Sqrt(d.servers.jitter))/2)
 	return s.now-max(s.downlink.progressAt, d.startedAt) >= delay ||
-		(s.now-d.blockedAt >= starvationTimeout && d.blocksReader()) ||
+		s.isReaderStarved(d) ||
 		s.now-max(d.progressAt, s.downlink.busyAt) >= starvationTimeout+delay
+}
+
+// isReaderStarved reports whether a client is close to its timeout for a piece of d.
+func (s *Scheduler) isReaderStarved(d *download) bool {
+	return s.now-d.blockedAt >= starvationTimeout && d.blocksReader()
 }
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {

@@ -73,7 +73,7 @@ func (d *download) needsOriginResend() bool {
 // orders the requests of all peers, so HTTP serves only small blobs in an idle swarm, and as a fallback.
 func (s *Scheduler) usesOriginSession(d *download) bool {
 	switch n := s.origin.neighbor; {
-	case !d.servers.hasOriginAccess || s.origin.failed || d.servers.isMissingAtOrigin:
+	case !d.servers.hasOriginAccess || s.origin.failed || d.servers.isMissingAtOrigin || s.isReaderStarved(d):
 		return false
 	case n != nil && s.now-n.lastMessageAt > maxFallbackDelay:
 		return false

@@ -19,6 +19,8 @@ const (
 	// Outstanding requests cover minServerWindow plus serverWindowTime at the measured server rate.
 	minServerWindow  = 128 << 10
 	serverWindowTime = time.Second
+	// A large window is divided into requestsPerWindow requests, which spread over the mirrors.
+	requestsPerWindow = 8
 )
 
 // ServerRequest is an HTTP request for consecutive pieces.
@@ -114,7 +116,7 @@ func (s *Scheduler) sendServerRequests(d *download, includesSpare bool) {
 	}
 }
 
-// computeServerWindow returns the limit of the requested bytes that have not arrived. One request takes half.
+// computeServerWindow returns the limit of the requested bytes that have not arrived.
 func (s *Scheduler) computeServerWindow() int {
 	if s.servers.isSlow {
 		// Parallel connections would only cause losses.
@@ -144,8 +146,11 @@ func (s *Scheduler) hasServerCapacity() bool {
 // planServerRequest returns the next request that d is entitled to. It has no pieces if there is none.
 func (s *Scheduler) planServerRequest(d *download, includesSpare bool) ServerRequest {
 	request := ServerRequest{Key: d.Key, FromOrigin: s.now < d.servers.mirrorRetryAt, download: d, refund: func() {}}
-	limit := max(s.computeServerWindow()/2/d.PieceSize(), 1)
+	window := s.computeServerWindow()
+	limit := max(min(window, minServerWindow)/2, window/requestsPerWindow, d.PieceSize()) / d.PieceSize()
 	switch {
+	case s.isReaderStarved(d):
+		request.FirstPiece, request.PieceCount = s.findMissingRun(d, limit)
 	case s.takeLeasedPieces(d, limit, &request):
 	case d.lease.supplementBytes > 0:
 		request.FirstPiece, request.PieceCount = s.findMissingRun(d, min(limit, int(d.lease.supplementBytes-1)/d.PieceSize()+1))

@@ -161,3 +161,22 @@ func TestFailedHolePunchesAreReportedToTheTracker(t *testing.T) {
 		}
 	}
 }
+
+func TestStarvedReaderUsesHTTPAlthoughTheOriginSessionDeliversOtherBlobs(t *testing.T) {
+	other := index.Blob{Key: 500, Size: 2000 * index.MinPieceSize}
+	r := newRecorder()
+	r.AddNeighbor(neighborID, OriginNeighbor)
+	for _, blob := range []index.Blob{missingBlob, other} {
+		r.start(Download{Blob: blob, HasPieceHashes: true}, discovery.FileReply{DownloaderCount: 3, OriginAccess: true})
+	}
+	r.Prioritize(missingBlob.Key, 0)
+	for range 47 {
+		r.receive(newCompleteOffer(other, 128))
+		r.deliverAccepted()
+		r.advanceBy(time.Second)
+	}
+	r.HandleServerResult(r.requests[0], ServerNotFound)
+	if last := r.requests[len(r.requests)-1]; !last.FromOrigin || last.Key != missingBlob.Key || last.FirstPiece != 0 {
+		t.Errorf("expected a request to the origin for the reader's piece, actual %+v", last)
+	}
+}
