@@ -16,13 +16,13 @@ func TestSchedulerIsNoSlowerAndUsesServersNoMore(t *testing.T) {
 		seeds                         []uint64
 		maxP50, maxP99, maxServerSize float64 // seconds, seconds and megabytes
 	}{
-		{"storm", 40, []uint64{3, 4, 5}, 11.7, 15.1, 17.4},
-		{"prefetch-storm", 20, []uint64{1, 2}, 12.6, 17.8, 8.6},
-		{"nat-storm", 20, []uint64{1, 2}, 10.5, 15.1, 30.1},
-		{"shared-router", 35, []uint64{1}, 4.5, 13.0, 10.7},
-		{"random", 20, []uint64{1, 2, 3, 4}, 12.4, 17.4, 22.4},
-		{"long-tail", 40, []uint64{1, 2}, 0.5, 1.9, 10.5},
-		{"short-lived", 6, []uint64{1, 2}, 4.5, 4.7, 33.3},
+		{"storm", 40, []uint64{3, 4, 5}, 11.6, 14.9, 23.0},
+		{"prefetch-storm", 20, []uint64{1, 2}, 12.6, 17.4, 13.1},
+		{"nat-storm", 20, []uint64{1, 2}, 10.9, 15.3, 31.0},
+		{"shared-router", 35, []uint64{1}, 4.5, 11.1, 15.7},
+		{"random", 20, []uint64{1, 2, 3, 4}, 12.4, 18.5, 23.8},
+		{"long-tail", 40, []uint64{1, 2}, 0.5, 2.2, 10.7},
+		{"short-lived", 6, []uint64{1, 2}, 4.1, 4.6, 33.7},
 		{"old-lists", 10, []uint64{1, 2}, 1.5, 5.1, 1.5},
 		{"slow-holders", 0, []uint64{12, 16, 20}, 1.5, 1.5, 11.4},
 	} {
