@@ -38,15 +38,14 @@ func (r *run) scanExport(ctx context.Context, d *daemon) (checker.Event, error) 
 	event.Generation = current.selectExportedGeneration()
 	inReleasePath := d.formatPath(exportName + "/" + workload.InReleasePath)
 	inRelease, err := os.ReadFile(inReleasePath)
-	if err != nil {
-		return event, ignoreNotExist(err)
+	if ignoreNotExist(err) != nil {
+		return event, err
 	}
-	release, err := r.archive.VerifyRelease(inRelease)
-	if err != nil {
-		return event, nil // An invalid InRelease is archive version 0.
+	// A missing or invalid InRelease is archive version 0, which has no files.
+	if release, err := r.archive.VerifyRelease(inRelease); err == nil {
+		event.ArchiveVersion = release.Generation
 	}
-	event.ArchiveVersion = release.Generation
-	for path := range r.recorder.Archive(release.Generation) {
+	for path := range r.recorder.Archive(event.ArchiveVersion) {
 		content, err := checker.HashFile(d.formatPath(exportName + "/" + path))
 		if err == nil {
 			event.Files = append(event.Files, checker.ListedFile{Path: path, Content: content})
