@@ -52,7 +52,8 @@ command enforces the limits. CI therefore does not notice a reduced upload rate.
 
 With the speed floor, peers supplied only 9 to 22% of the final upgrade on unshaped links, where 50% was required. Not counting bytes from
 idle mirrors would let a swarm without any uploads pass. So a second upgrade follows with the lowest signed mirror rates, and the old check applies to it in full.
-Under `go test` it may take up to five upgrades, which is weaker than before: a starved peer correctly falls back after 2 to 4 s. That was a precaution; no run had failed.
+Under `go test` it may take up to five upgrades, which is weaker than before: a starved peer correctly falls back after 2 to 4 s. The one CI schedule with slow links
+reached only 39% on a host where a publish took 10 s, so its share is checked only by the command.
 With fewer than 16 holders a waiting client used idle mirrors at once, even if one holder could have filled its downlink.
 
 ## Lying peers

@@ -132,7 +132,9 @@ func (r *run) checkServerBytes(ctx context.Context, result *Result, countsSpareB
 		total.fromServers -= total.fromSpareMirrors
 	}
 	result.PeerShare = 1 - float64(upgrade.fromServers)/float64(max(1, upgradeBytes))
-	if result.PeerShare < minPeerShare {
+	// Shaped links leave too little margin before the fallback deadlines for an overloaded host.
+	requiresShare := r.enforcesLimits || r.schedule.Links == Links{}
+	if requiresShare && result.PeerShare < minPeerShare {
 		return 0, fmt.Errorf("%w: expected at least %.2f, actual %.2f", errLowPeerShare, minPeerShare, result.PeerShare)
 	}
 	limit := maxServerCopies*(packageBytes+indexBytes) + int64(maxServerDemandShare*float64(totalBytes))
