@@ -41,6 +41,8 @@ func (p *peer) openRelease(ctx context.Context, releasePath string) (gateway.Fil
 	if err := p.checkRollout(); err != nil {
 		return nil, err
 	}
+	p.awaitedReleases.Store(&releasePath, nil)
+	defer p.awaitedReleases.Delete(&releasePath)
 	var mirrorDate time.Time
 	var mirrorCheck sync.WaitGroup
 	if p.local.State().HeldHead == nil {
@@ -77,6 +79,9 @@ func (p *peer) openRelease(ctx context.Context, releasePath string) (gateway.Fil
 }
 
 func (p *peer) openResolved(ctx context.Context, resolved resolvedPath) (gateway.File, error) {
+	if uncompressedPath := debian.TrimCompression(resolved.canonicalPath); uncompressedPath != resolved.canonicalPath {
+		p.switcher.CancelEarlyFetch(uncompressedPath)
+	}
 	stream, err := p.fetcher.OpenEntry(ctx, resolved.Entry)
 	if err != nil {
 		return nil, p.translateFetchError(err)

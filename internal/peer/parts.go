@@ -36,12 +36,13 @@ func (p *peer) createSwitcher() *generation.Switcher {
 	return generation.New(generation.Config{
 		Swarm: p.swarm, States: p.states, Local: p.local, Catalog: p.catalog, Store: p.store,
 		Exporter: p.exporter, Fetcher: p.fetcher, Logger: p.logger,
-		IsReplica:        p.config.Prefetch == PrefetchAll,
-		Architectures:    p.config.Architectures,
-		MaxRetryDelay:    time.Duration(p.config.PollInterval),
-		IsInRollout:      p.isInRollout,
-		IsFirstQueryDone: p.heads.IsFirstQueryDone,
-		ApplyWithdrawals: p.applyPolicy,
+		IsReplica:           p.config.Prefetch == PrefetchAll,
+		Architectures:       p.config.Architectures,
+		MaxRetryDelay:       time.Duration(p.config.PollInterval),
+		IsInRollout:         p.isInRollout,
+		IsFirstQueryDone:    p.heads.IsFirstQueryDone,
+		ApplyWithdrawals:    p.applyPolicy,
+		ListExpectedIndexes: p.listExpectedIndexes,
 		ListRequiredFiles: func(incoming catalog.Reader) ([]index.Entry, error) {
 			entries, err := p.listRequiredIndexes(incoming)
 			p.retention.CollectEarlierVersions(entries)

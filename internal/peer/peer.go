@@ -85,6 +85,8 @@ type peer struct {
 	restrictions restrictionState
 	failover     failoverState
 	clientLimits clientLimitState
+	// awaitedReleases has one key, a *string with its path, for each request of a Release file that is in progress.
+	awaitedReleases sync.Map
 	// serverQueries merges the calls of queryServers.
 	serverQueries singleflight.Group
 }

@@ -3,6 +3,7 @@ package peer
 import (
 	"errors"
 	"maps"
+	"path"
 	"slices"
 	"time"
 
@@ -18,11 +19,31 @@ const (
 	// usedIndexExpiryDays is the time without a request after which an index is no longer fetched in advance.
 	usedIndexExpiryDays = 30
 	secondsPerDay       = 24 * 60 * 60
+	// defaultComponent is the component that nearly every apt source enables.
+	defaultComponent = "main"
 )
 
 // listUsedIndexes returns the mutable paths of the apt indexes that clients use.
 func (p *peer) listUsedIndexes() []string {
 	return slices.Sorted(maps.Keys(p.local.State().UsedIndexes))
+}
+
+// listExpectedIndexes returns the used indexes. If there are none yet, it returns the Release
+// files that clients await, and the Packages indexes of their suites' default component.
+func (p *peer) listExpectedIndexes() []string {
+	indexPaths := p.listUsedIndexes()
+	if len(indexPaths) > 0 {
+		return indexPaths
+	}
+	for key := range p.awaitedReleases.Range {
+		releasePath := *key.(*string)
+		indexPaths = append(indexPaths, releasePath)
+		componentDirectory := path.Join(path.Dir(releasePath), defaultComponent)
+		for _, architecture := range p.config.Architectures {
+			indexPaths = append(indexPaths, path.Join(componentDirectory, "binary-"+architecture, "Packages"))
+		}
+	}
+	return indexPaths
 }
 
 // recordIndexUse remembers that a client requested indexPath, if it is an apt index.

@@ -176,7 +176,8 @@ func (f *Fetcher) completeFile(ctx context.Context, entry index.Entry, file *sto
 	}
 	location, isFound := f.LocateKey(entry.Key)
 	if !isFound {
-		location = index.Location{Blob: entry.Blob, Paths: []string{entry.Path}, Generation: entry.Generation}
+		paths := []string{entry.Path, index.FormatObjectPath(entry.SHA256)}
+		location = index.Location{Blob: entry.Blob, Paths: paths, Generation: entry.Generation}
 	}
 	if err := f.Downloader.Fetch(ctx, location); err != nil {
 		return fmt.Errorf("%s: %w", entry.Path, err)

@@ -24,6 +24,7 @@ const supersededStallTimeout = 3 * time.Second
 var errTargetChanged = errors.New("a hold or a newer head has replaced the target of the switch")
 
 func (s *Switcher) runSwitches(ctx context.Context) {
+	defer s.stopEarlyFetches()
 	failureCount := 0
 	for ctx.Err() == nil && s.changes.WaitUntil(ctx, s.IsPending) == nil {
 		startTime := time.Now()
@@ -70,6 +71,7 @@ func (s *Switcher) attemptSwitch(ctx context.Context, head index.Head, state *in
 		cancel(errTargetChanged)
 	})
 	if err := s.switchGeneration(ctx, head, state); err != nil {
+		s.stopEarlyFetches()
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	return nil
@@ -94,7 +96,7 @@ func (s *Switcher) waitUntilSupersededAndStalled(ctx context.Context, head index
 // switchGeneration stages head, stores the files that must be present when it is
 // shown, and commits it. A crash at any step leaves the previous generation current.
 func (s *Switcher) switchGeneration(ctx context.Context, head index.Head, state *index.SignedState) error {
-	incoming, err := s.config.Catalog.CatchUp(s.markIfAwaited(ctx), head, s.usesSection, s.config.Fetcher.OpenObject)
+	incoming, err := s.config.Catalog.CatchUp(s.markIfAwaited(ctx), head, s.usesSection, s.startEarlyFetches(ctx, head))
 	if err != nil {
 		s.config.OnAbort(s.config.Catalog.Reader)
 		return err

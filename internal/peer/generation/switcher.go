@@ -61,6 +61,8 @@ type Config struct {
 	IsFirstQueryDone func() bool
 	// ListRequiredFiles returns the files without which a peer that is no replica does not show a generation.
 	ListRequiredFiles func(catalog.Reader) ([]index.Entry, error)
+	// ListExpectedIndexes returns the paths of the apt indexes that clients will probably request.
+	ListExpectedIndexes func() []string
 	// ApplyWithdrawals returns once Store has the withdrawals of the newest roster.
 	ApplyWithdrawals func()
 	// ReadProgress returns the number of running downloads, and the bytes received since the start.
@@ -83,8 +85,9 @@ type Switcher struct {
 	lastFailure      atomic.Pointer[failure]
 	isRetryRequested atomic.Bool
 	// waiterCount is the number of clients that wait for a switch.
-	waiterCount atomic.Int64
-	replica     replicaState
+	waiterCount  atomic.Int64
+	replica      replicaState
+	earlyFetches earlyFetchState
 
 	// commitMutex orders commits, exports and holds. It guards cancelAttempt.
 	commitMutex   sync.Mutex

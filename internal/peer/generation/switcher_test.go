@@ -23,6 +23,8 @@ import (
 
 const (
 	indexPath = "dists/stable/Packages"
+	// releasePath is expected, but not required.
+	releasePath = "dists/stable/InRelease"
 	// failureDelay is the time after which the fetch of an unavailable file fails.
 	failureDelay = 30 * time.Second
 )
@@ -52,6 +54,7 @@ func startSwitcher(t *testing.T, isReplica bool, options store.Options) *fixture
 		IsReplica: isReplica, MaxRetryDelay: time.Second, ReadProgress: f.readProgress,
 		IsInRollout: func() bool { return true }, IsFirstQueryDone: func() bool { return true },
 		ApplyWithdrawals: func() {}, OnAbort: func(catalog.Reader) {}, OnSwitch: func() {},
+		ListExpectedIndexes: func() []string { return []string{releasePath} },
 		ListRequiredFiles: func(generation catalog.Reader) ([]index.Entry, error) {
 			record, _, err := generation.Lookup(indexPath)
 			return []index.Entry{record.Entry}, err
@@ -76,6 +79,10 @@ func (f *fixture) readProgress() (downloadCount int, receivedBytes int64) {
 }
 
 func (f *fixture) OpenObject(ctx context.Context, object index.Location) (io.ReadCloser, error) {
+	if _, isUnavailable := f.unavailableHashes.Load(object.SHA256); isUnavailable {
+		notify.WaitForDelay(ctx, failureDelay)
+		return nil, peertest.ErrUnavailable
+	}
 	return f.archive.OpenObject(ctx, object)
 }
 

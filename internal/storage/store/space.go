@@ -86,6 +86,12 @@ func (s *Store) readDeficit(blob index.Blob, limits spaceLimits) (int64, error) 
 	return s.computeDeficit(blob, freeSpace, limits), err
 }
 
+// HasRoom reports whether [Store.Acquire] could now reserve size bytes without an eviction.
+func (s *Store) HasRoom(size int64) bool {
+	deficit, err := s.readDeficit(index.Blob{Size: size}, s.computeLimits(modeReserve))
+	return err == nil && deficit <= 0
+}
+
 // reserveSpace counts blob as reserved and unwritten, in place of its idle partial
 // file if it has one. Except in modeStaged and modeRequired it may return errNeedsEviction.
 func (s *Store) reserveSpace(blob index.Blob, mode acquireMode) (hasPartialFile bool, err error) {

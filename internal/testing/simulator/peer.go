@@ -105,35 +105,47 @@ func (n *node) handleHead(generation int) {
 		return
 	}
 	c.isSwitching = true
-	n.fetchIndexRounds(c.headGeneration, n.planIndexRounds(c.generation, c.headGeneration))
+	n.switchGeneration(c.generation, c.headGeneration)
 }
 
-// planIndexRounds returns the sequential rounds of downloads that a switch makes. The last holds apt's indexes.
-func (n *node) planIndexRounds(fromGeneration, toGeneration int) [][]*blob {
+// switchPlan holds the downloads of a switch. headObjects name the other two lists, which are then fetched together.
+type switchPlan struct {
+	headObjects, earlierDeltas, aptIndexes []*blob
+}
+
+func (n *node) planSwitch(fromGeneration, toGeneration int) switchPlan {
 	target := n.indexes[toGeneration]
-	switch fromGeneration {
-	case 0:
-		return [][]*blob{{target.snapshot}, {target.release}, {target.packages}}
-	case toGeneration - 1:
-		return [][]*blob{{target.delta}, {target.release, target.patch}}
+	if fromGeneration == 0 {
+		return switchPlan{headObjects: []*blob{target.snapshot}, aptIndexes: []*blob{target.release, target.packages}}
 	}
-	var earlierDeltas []*blob
-	aptIndexes := []*blob{target.release, target.patch}
+	plan := switchPlan{headObjects: []*blob{target.delta}, aptIndexes: []*blob{target.release, target.patch}}
 	for _, objects := range n.indexes[fromGeneration+1 : toGeneration] {
-		earlierDeltas, aptIndexes = append(earlierDeltas, objects.delta), append(aptIndexes, objects.patch)
+		plan.earlierDeltas = append(plan.earlierDeltas, objects.delta)
+		plan.aptIndexes = append(plan.aptIndexes, objects.patch)
 	}
-	return [][]*blob{{target.delta, target.history}, earlierDeltas, aptIndexes}
+	if len(plan.earlierDeltas) > 0 {
+		plan.headObjects = append(plan.headObjects, target.history)
+	}
+	return plan
 }
 
-func (n *node) fetchIndexRounds(generation int, rounds [][]*blob) {
-	if len(rounds) == 0 {
-		n.commitGeneration(generation)
-		return
+func (n *node) switchGeneration(fromGeneration, toGeneration int) {
+	plan := n.planSwitch(fromGeneration, toGeneration)
+	remainingListCount := 2
+	finishList := func(*blob) {
+		remainingListCount--
+		if remainingListCount == 0 {
+			n.commitGeneration(toGeneration)
+		}
 	}
-	if len(rounds) == 1 {
-		n.catalog.stagedGeneration = generation
-	}
-	n.fetchBlobs(rounds[0], n.catalog.onSwitch != nil, func(*blob) { n.fetchIndexRounds(generation, rounds[1:]) })
+	n.fetchBlobs(plan.headObjects, n.catalog.onSwitch != nil, func(*blob) {
+		isAwaited := n.catalog.onSwitch != nil
+		n.fetchBlobs(plan.earlierDeltas, isAwaited, func(last *blob) {
+			n.catalog.stagedGeneration = toGeneration
+			finishList(last)
+		})
+		n.fetchBlobs(plan.aptIndexes, isAwaited, finishList)
+	})
 }
 
 func (n *node) commitGeneration(generation int) {
