@@ -142,3 +142,11 @@ func BenchmarkArchiveAge(b *testing.B) {
 		}
 	}
 }
+
+func BenchmarkFirstStaging(b *testing.B) {
+	archive := newBenchmarkArchive(b, 60_000)
+	b.ReportAllocs()
+	for b.Loop() {
+		archive.updatePeer(createCatalog(b), nil)
+	}
+}

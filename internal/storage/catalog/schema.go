@@ -27,6 +27,8 @@ const (
 
 	revisionKey = "revision"
 	integerSize = 8
+	// typicalRowOverhead is the size of a row without its path, if it has no patches.
+	typicalRowOverhead = 112
 	// randomInsertFill is the fill ratio of split pages in buckets that are not append-only.
 	randomInsertFill = 0.75
 )
@@ -49,7 +51,12 @@ func formatPairKey(first, rowID uint64) (key pairKey) {
 
 func formatInteger(value uint64) []byte { return binary.BigEndian.AppendUint64(nil, value) }
 
-func formatPathPrefix(path string) []byte { return []byte(path + "\x00") }
+// formatPathPrefix leaves capacity for a row ID.
+func formatPathPrefix(path string) []byte {
+	prefix := make([]byte, len(path)+1, len(path)+1+integerSize)
+	copy(prefix, path)
+	return prefix
+}
 
 // parseRowID returns the row ID with which the keys of all buckets except metaBucket end.
 func parseRowID(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-integerSize:]) }
@@ -111,7 +118,9 @@ func (tx transaction) readRow(rowID uint64) (row, error) {
 
 func (tx transaction) putRow(stored row) error {
 	key := formatInteger(stored.id)
-	value := binary.BigEndian.AppendUint64(formatInteger(stored.retiredRevision), stored.retiredGeneration)
+	value := make([]byte, 0, len(stored.entry.Path)+typicalRowOverhead)
+	value = binary.BigEndian.AppendUint64(value, stored.retiredRevision)
+	value = binary.BigEndian.AppendUint64(value, stored.retiredGeneration)
 	return boltfile.Put(tx.openBucket(rowBucket), key, index.AppendEntry(value, stored.entry))
 }
 
