@@ -87,6 +87,9 @@ func (f *Fetcher) applyChain(
 	entry index.Entry,
 	chain []index.Patch,
 ) (failedPatch index.Patch, err error) {
+	if len(chain) == 1 && chain[0].Base == (index.Hash{}) {
+		return chain[0], f.decompressCopy(ctx, entry, chain[0].Blob)
+	}
 	base := io.NewSectionReader(nil, 0, 0)
 	if chain[0].Base != (index.Hash{}) {
 		baseFile, isStored := f.Store.AcquireHash(chain[0].Base)
@@ -137,4 +140,51 @@ func (f *Fetcher) applyChain(
 	return chain[lastIndex], f.StoreGenerated(entry.Blob, func(output io.Writer) error {
 		return patch.Apply(output, intermediate.Content(), readers[lastIndex], entry.Size)
 	})
+}
+
+// decompressCopy fetches the compressed copy of entry, and decompresses each piece as it arrives.
+func (f *Fetcher) decompressCopy(ctx context.Context, entry index.Entry, compressed index.Blob) error {
+	file, err := f.Store.AcquireRequired(compressed)
+	if err != nil {
+		return err
+	}
+	defer file.Release()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return f.FetchObject(ctx, index.LocateObject(compressed, entry.Generation)) })
+	group.Go(func() error {
+		input := &pieceReader{ctx: ctx, file: file, buffer: make([]byte, compressed.PieceSize())}
+		return f.StoreGenerated(entry.Blob, func(output io.Writer) error {
+			return patch.Apply(output, io.NewSectionReader(nil, 0, 0), input, entry.Size)
+		})
+	})
+	return group.Wait()
+}
+
+// pieceReader reads a file in order, and waits for each piece until ctx ends.
+type pieceReader struct {
+	ctx            context.Context
+	file           *store.File
+	nextPieceIndex int
+	// unread is a suffix of the piece in buffer.
+	buffer, unread []byte
+}
+
+// Read implements io.Reader.
+func (r *pieceReader) Read(output []byte) (byteCount int, err error) {
+	if len(r.unread) == 0 {
+		if r.nextPieceIndex == r.file.Blob().PieceCount() {
+			return 0, io.EOF
+		}
+		if err := r.file.WaitPiece(r.ctx, r.nextPieceIndex); err != nil {
+			return 0, err
+		}
+		r.unread, err = r.file.ReadPiece(r.nextPieceIndex, r.buffer)
+		if err != nil {
+			return 0, err
+		}
+		r.nextPieceIndex++
+	}
+	byteCount = copy(output, r.unread)
+	r.unread = r.unread[byteCount:]
+	return byteCount, nil
 }
