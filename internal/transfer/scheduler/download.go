@@ -159,7 +159,8 @@ func (s *Scheduler) processStartQueue() {
 		}
 		s.startLocality(d)
 		d.started, d.servers.isIndexUpdate = true, d.isIndex && d.Size <= maxIndexUpdateSize
-		if d.servers.isIndexUpdate && s.tracker.connected {
+		isExpectedOnMirrors := d.hasClient() && s.haveMirrorsDeliveredInWait()
+		if d.servers.isIndexUpdate && s.tracker.connected && !isExpectedOnMirrors {
 			d.servers.mirrorRetryAt = s.now + indexMirrorDelay
 		}
 		s.subscribeAtNeighbors(d)

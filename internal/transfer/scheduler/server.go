@@ -21,6 +21,10 @@ const (
 	serverWindowTime = time.Second
 	// A large window is divided into requestsPerWindow requests, which spread over the mirrors.
 	requestsPerWindow = 8
+	// An awaited index does not wait for that window to grow. It requests spareIndexRequestSize at
+	// once, and its first request ignores the window while fewer than spareIndexRequestCount are open.
+	spareIndexRequestSize  = 4 * runSize
+	spareIndexRequestCount = maxServerRequests / 8
 )
 
 // ServerRequest is an HTTP request for consecutive pieces.
@@ -96,7 +100,7 @@ func (d *download) isRetiredWithHolders() bool { return d.isRetired && d.request
 // sendServerRequests makes the use of servers that d is entitled to.
 func (s *Scheduler) sendServerRequests(d *download, includesSpare bool) {
 	f := &d.servers
-	for d.started && !d.relay.active && !d.ended && s.now >= f.retryAt && s.hasServerCapacity() {
+	for d.started && !d.relay.active && !d.ended && s.now >= f.retryAt && s.canSendServerRequest(d) {
 		// The first request also fetches the piece hash list and shows whether the server has the blob.
 		if (f.requestCount > 0 && !f.isDelivering) || (s.now < f.mirrorRetryAt && s.usesOriginSession(d)) {
 			return
@@ -143,6 +147,15 @@ func (s *Scheduler) hasServerCapacity() bool {
 	return len(s.servers.requests) < maxServerRequests && s.countOutstandingBytes() < s.computeServerWindow()
 }
 
+// canSendServerRequest is hasServerCapacity with the exception for awaited indexes.
+func (s *Scheduler) canSendServerRequest(d *download) bool {
+	if s.hasServerCapacity() {
+		return true
+	}
+	ignoresWindow := d.isIndex && d.servers.requestCount == 0 && len(s.servers.requests) < spareIndexRequestCount
+	return ignoresWindow && !s.servers.isSlow && s.hasSpareGrant() && s.needsSpareCapacity(d)
+}
+
 // planServerRequest returns the next request that d is entitled to. It has no pieces if there is none.
 func (s *Scheduler) planServerRequest(d *download, includesSpare bool) ServerRequest {
 	request := ServerRequest{Key: d.Key, FromOrigin: s.now < d.servers.mirrorRetryAt, download: d, refund: func() {}}
@@ -166,6 +179,9 @@ func (s *Scheduler) planServerRequest(d *download, includesSpare bool) ServerReq
 	case d.level == fallbackLevel:
 		request.FirstPiece, request.PieceCount = s.findMissingRun(d, limit)
 	case includesSpare && s.hasSpareGrant() && s.needsSpareCapacity(d):
+		if d.isIndex {
+			limit = max(limit, spareIndexRequestSize/d.PieceSize())
+		}
 		s.planSpareRequest(limit, &request)
 	}
 	return request
@@ -207,7 +223,7 @@ func (s *Scheduler) findMissingRun(d *download, limit int) (firstPiece, pieceCou
 func (s *Scheduler) fillServerRequests() {
 	for _, includesSpare := range []bool{false, true} {
 		for _, d := range s.listByDemand() {
-			if !s.hasServerCapacity() || (includesSpare && !s.hasSpareGrant()) {
+			if (!s.hasServerCapacity() && !d.isIndex) || (includesSpare && !s.hasSpareGrant()) {
 				return
 			}
 			s.sendServerRequests(d, includesSpare || d.demandRank <= 1)

@@ -180,3 +180,26 @@ func TestStarvedReaderUsesHTTPAlthoughTheOriginSessionDeliversOtherBlobs(t *test
 		t.Errorf("expected a request to the origin for the reader's piece, actual %+v", last)
 	}
 }
+
+func TestNewPeerRequestsEachAwaitedIndexAtOnceAndWhole(t *testing.T) {
+	r := newRecorder()
+	snapshot := index.Blob{Key: 100, Size: 400e3}
+	packages := index.Blob{Key: 500, Size: 1e6}
+	release := index.Blob{Key: 900, Size: 600}
+	for _, blob := range []index.Blob{snapshot, packages, release} {
+		r.start(Download{Blob: blob, IsIndex: true, Demand: Demand{Client: 1}}, discovery.FileReply{HolderCount: 1})
+		r.HandleReply(discovery.Reply{Spare: &discovery.SpareGrant{Bytes: discovery.UnlimitedBytes}})
+		var pieceCounts []int
+		for _, request := range r.requests {
+			if request.Key == blob.Key && request.UsesSpareCapacity {
+				pieceCounts = append(pieceCounts, request.PieceCount)
+			}
+		}
+		if len(pieceCounts) != 1 || pieceCounts[0] != blob.PieceCount() {
+			t.Fatalf("key %d: expected one request of %d pieces, actual %v", blob.Key, blob.PieceCount(), pieceCounts)
+		}
+		if blob == snapshot {
+			r.deliverRequest()
+		}
+	}
+}

@@ -138,6 +138,12 @@ func (s *Scheduler) hasSpareGrant() bool {
 	return s.now < s.spare.expiresAt && s.spare.grantedBytes > 0
 }
 
+// haveMirrorsDeliveredInWait reports whether the current wait uses spare capacity and has received
+// pieces from servers. The mirrors then probably have the generation that the client awaits.
+func (s *Scheduler) haveMirrorsDeliveredInWait() bool {
+	return s.hasSpareGrant() && s.spare.probeEndsAt != 0 && s.servers.deliveredAt >= s.spare.startedAt
+}
+
 // planSpareRequest fills request with up to pieceLimit pieces from the grant.
 func (s *Scheduler) planSpareRequest(pieceLimit int, request *ServerRequest) {
 	d, spare := request.download, &s.spare
