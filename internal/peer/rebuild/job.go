@@ -18,11 +18,12 @@ import (
 
 // The processor time of a part on the reference machine. The planner scales it by the measured speed.
 const (
-	costPerPart        = 5 * time.Millisecond
-	costPerPackageByte = 200 * time.Nanosecond
-	costPerPlainByte   = 30 * time.Nanosecond
+	costPerPart        = 10 * time.Millisecond
+	costPerPackageByte = 120 * time.Nanosecond
+	costPerPlainByte   = 65 * time.Nanosecond
+	costPerDeltaByte   = 250 * time.Nanosecond
 	// costPerPatchedByte applies to each intermediate version of a chain.
-	costPerPatchedByte = 10 * time.Nanosecond
+	costPerPatchedByte = 15 * time.Nanosecond
 )
 
 const (
@@ -182,13 +183,14 @@ func (j *job) describeParts() (parts []planner.Part) {
 	missingShare := (sharedMissingBytes + partCount - 1) / partCount
 	plainCost := costPerPlainByte + time.Duration(len(j.earlierDeltas))*costPerPatchedByte
 	for _, part := range j.parts {
+		deltaSize := part.Patch.Size + part.Hints.Size + sharedSize/partCount
 		parts = append(parts, planner.Part{
 			Size:              part.Target.Size,
 			MissingBytes:      j.target.countMissingBytes(part.Target),
-			DeltaSize:         part.Patch.Size + part.Hints.Size + sharedSize/partCount,
+			DeltaSize:         deltaSize,
 			MissingDeltaBytes: j.lastDelta.countMissingBytes(part.Patch, part.Hints) + missingShare,
 			Cost: costPerPart + time.Duration(part.Target.Size)*costPerPackageByte +
-				time.Duration(part.PlainSize)*plainCost,
+				time.Duration(part.PlainSize)*plainCost + time.Duration(deltaSize)*costPerDeltaByte,
 		})
 	}
 	return parts
