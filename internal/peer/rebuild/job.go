@@ -18,12 +18,11 @@ import (
 
 // The processor time of a part on the reference machine. The planner scales it by the measured speed.
 const (
-	costPerPart        = 10 * time.Millisecond
-	costPerPackageByte = 120 * time.Nanosecond
-	costPerPlainByte   = 65 * time.Nanosecond
-	costPerDeltaByte   = 250 * time.Nanosecond
+	costPerPart        = 5 * time.Millisecond
+	costPerPackageByte = 200 * time.Nanosecond
+	costPerPlainByte   = 30 * time.Nanosecond
 	// costPerPatchedByte applies to each intermediate version of a chain.
-	costPerPatchedByte = 15 * time.Nanosecond
+	costPerPatchedByte = 10 * time.Nanosecond
 )
 
 const (
@@ -183,14 +182,13 @@ func (j *job) describeParts() (parts []planner.Part) {
 	missingShare := (sharedMissingBytes + partCount - 1) / partCount
 	plainCost := costPerPlainByte + time.Duration(len(j.earlierDeltas))*costPerPatchedByte
 	for _, part := range j.parts {
-		deltaSize := part.Patch.Size + part.Hints.Size + sharedSize/partCount
 		parts = append(parts, planner.Part{
 			Size:              part.Target.Size,
 			MissingBytes:      j.target.countMissingBytes(part.Target),
-			DeltaSize:         deltaSize,
+			DeltaSize:         part.Patch.Size + part.Hints.Size + sharedSize/partCount,
 			MissingDeltaBytes: j.lastDelta.countMissingBytes(part.Patch, part.Hints) + missingShare,
 			Cost: costPerPart + time.Duration(part.Target.Size)*costPerPackageByte +
-				time.Duration(part.PlainSize)*plainCost + time.Duration(deltaSize)*costPerDeltaByte,
+				time.Duration(part.PlainSize)*plainCost,
 		})
 	}
 	return parts

@@ -200,17 +200,6 @@ func (p *Planner) iterateParts(yield func(*Package, *Part) bool) {
 	}
 }
 
-// iterateRunningFirst is like iterateParts, but yields the running parts first.
-func (p *Planner) iterateRunningFirst(yield func(*Package, *Part) bool) {
-	for _, isRunning := range []bool{true, false} {
-		for pkg, part := range p.iterateParts {
-			if (part.State == Running) == isRunning && !yield(pkg, part) {
-				return
-			}
-		}
-	}
-}
-
 // estimateRate returns the network's rate. Without a measurement, deltas are the first transfer, because a request
 // for a whole package makes the origin send it. Whole packages follow as soon as that transfer is fast or has ended.
 func (p *Planner) estimateRate(now time.Time) float64 {
@@ -283,7 +272,7 @@ func (p *Planner) assignParts(now time.Time, otherBytes int64) {
 		maxTimeShare*float64(networkBytes+savedBytes)/rate)
 
 	var deltaBytes int64
-	for pkg, part := range p.iterateRunningFirst {
+	for pkg, part := range p.iterateParts {
 		part.isAssigned = part.IsNeeded() && part.State != Failed
 		if !part.isAssigned || !pkg.IsAwaited || pkg.MinimizesBytes {
 			continue
@@ -333,8 +322,7 @@ func (p *Planner) selectRequests(now time.Time) {
 		if part.isAssigned && part.MissingDeltaBytes > 0 && isInWindow {
 			part.Request = RequestDelta
 			requestedCosts[pkg] += part.Cost
-			// Only the second half of a part makes room, so that later parts do not delay its completion for long.
-			windows[pkg.IsAwaited] -= float64(min(part.DeltaSize, 2*part.MissingDeltaBytes))
+			windows[pkg.IsAwaited] -= float64(part.DeltaSize)
 		}
 		if part.isAssigned {
 			remainingCost -= part.Cost
@@ -346,7 +334,7 @@ func (p *Planner) selectRequests(now time.Time) {
 			switch part := &pkg.Parts[partIndex]; {
 			case part.isAssigned:
 				processorSeconds += p.predictSeconds(part, now)
-			case !part.IsNeeded() || part.State == Running:
+			case !part.IsNeeded():
 			case part.State == Failed:
 				part.Request = RequestPackage
 			case windows[pkg.IsAwaited] > 0:
@@ -356,55 +344,28 @@ func (p *Planner) selectRequests(now time.Time) {
 		}
 		pkg.ProcessingTime = time.Duration(processorSeconds / float64(p.WorkerCount) * float64(time.Second))
 	}
-	// A running part is the last choice, because its rebuild may still end first.
-	for pkg, part := range p.iterateParts {
-		if part.State == Running && part.IsNeeded() && !part.isAssigned && windows[pkg.IsAwaited] > 0 {
-			part.Request = RequestPackage
-			windows[pkg.IsAwaited] -= float64(part.MissingBytes)
-		}
-	}
 }
 
-// startParts fills the idle workers. An awaited part does not wait for a background part, which yields the
-// processor to it.
+// startParts also starts a part that is not assigned, if its delta has arrived: the prediction may be wrong.
+// An awaited part does not wait for a background part, which yields the processor to it.
 func (p *Planner) startParts(now time.Time) {
-	runningCounts := map[bool]int{}
+	var awaitedCount, totalCount int
+	countRunning := func(pkg *Package) {
+		totalCount++
+		if pkg.IsAwaited {
+			awaitedCount++
+		}
+	}
 	for pkg, part := range p.iterateParts {
 		if part.State == Running {
-			runningCounts[pkg.IsAwaited]++
+			countRunning(pkg)
 		}
 	}
-	idleCount := p.WorkerCount
-	for _, isAwaited := range []bool{true, false} {
-		for idleCount -= runningCounts[isAwaited]; idleCount > 0; idleCount-- {
-			part := p.selectNextPart(isAwaited)
-			if part == nil {
-				break
-			}
-			part.State, part.startTime = Running, now
-		}
-	}
-}
-
-// selectNextPart selects among the parts whose delta has arrived. A started package comes first, so that its
-// process ends. Next is the costliest assigned part, so that small ones remain to balance the end. Last is the
-// cheapest unassigned part, because the prediction may be wrong.
-func (p *Planner) selectNextPart(isAwaited bool) (best *Part) {
-	var bestRank time.Duration
 	for pkg, part := range p.iterateParts {
-		isReady := pkg.IsAwaited == isAwaited && part.State == Pending && part.IsNeeded() && part.MissingDeltaBytes == 0
-		if !isReady {
-			continue
-		}
-		rank := part.Cost
-		if !part.isAssigned {
-			rank = -rank
-		} else if slices.ContainsFunc(pkg.Parts, func(other Part) bool { return other.State != Pending }) {
-			rank += time.Hour
-		}
-		if best == nil || rank > bestRank {
-			best, bestRank = part, rank
+		hasWorker := totalCount < p.WorkerCount || pkg.IsAwaited && awaitedCount < p.WorkerCount
+		if hasWorker && part.State == Pending && part.IsNeeded() && part.MissingDeltaBytes == 0 {
+			part.State, part.startTime = Running, now
+			countRunning(pkg)
 		}
 	}
-	return best
 }
