@@ -107,7 +107,7 @@ func (s *Scheduler) expireServerRequests() {
 		timeout := stallThreshold + pacer.ComputeTransferTime(int64(d.PieceSize()), minProgressRate)
 		isOverdue := s.now-max(request.sentAt, s.servers.deliveredAt) >= timeout
 		isSilent = isSilent || isOverdue
-		if d.ended || request.isHedged || (!isOverdue && !s.haveNeighborsOvertaken(request)) {
+		if d.ended || request.isHedged || !isOverdue {
 			continue
 		}
 		request.isHedged, d.servers.isDelivering = true, false

@@ -27,8 +27,6 @@ const (
 	slackShare = 0.12
 	// downlinkProbeTime is the first period of mirror requests in a wait. It measures the peak rate.
 	downlinkProbeTime = time.Second
-	// overtakingRateRatio limits the bytes that haveNeighborsOvertaken duplicates to a twentieth.
-	overtakingRateRatio = 20
 	// A package with headStartHolderCount holders is left to them for baseSlack.
 	headStartHolderCount = 16
 	// A node whose neighbors deliver maxVoterRateRatio times the median uplink casts no congestion vote.
@@ -180,12 +178,4 @@ func (s *Scheduler) areMirrorsFinishing() bool {
 	oldest := s.servers.requests[0]
 	isResponsive := oldest.UsesSpareCapacity && s.now-oldest.sentAt < serverWindowTime
 	return isResponsive && s.downlink.remainingBytes < int64(largeBlobSize+s.computeServerWindow())
-}
-
-// haveNeighborsOvertaken reports whether neighbors are so much faster than a spare request that it only delays the reader.
-func (s *Scheduler) haveNeighborsOvertaken(request *ServerRequest) bool {
-	neighborRate := s.downlink.rate.Read(s.now)
-	isCheap := pacer.ComputeTransferTime(int64(request.outstandingBytes), neighborRate) < creditTime
-	return request.UsesSpareCapacity && isCheap && neighborRate > overtakingRateRatio*s.servers.rate.Read(s.now) &&
-		s.now-request.sentAt > fastTimeConstant
 }
