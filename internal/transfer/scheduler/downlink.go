@@ -12,6 +12,8 @@ import (
 const (
 	// minInboundTimeout is the least time before an accepted piece is accepted from a second source.
 	minInboundTimeout = 1500 * time.Millisecond
+	// finalInboundTimeout replaces it once every remaining piece is in flight.
+	finalInboundTimeout = 1200 * time.Millisecond
 	// Accepted bytes are limited to baseInboundLimit plus inboundLimitTime at the measured rate.
 	baseInboundLimit = 512 << 10
 	inboundLimitTime = 1500 * time.Millisecond
@@ -63,7 +65,15 @@ func (l *downlink) recordResume(now time.Duration) {
 }
 
 // computeTimeout returns the time after which an accepted piece is accepted from a second source too.
-func (l *downlink) computeTimeout() time.Duration { return max(minInboundTimeout, 3*l.pieceLatency) }
+func (l *downlink) computeTimeout() time.Duration {
+	timeout := max(minInboundTimeout, 3*l.pieceLatency)
+	if l.remainingBytes <= int64(l.inboundBytes) {
+		// Only overdue pieces delay the end, unless the downlink itself is slow.
+		downlinkTime := pacer.ComputeTransferTime(2*int64(l.inboundBytes), max(l.peakRate, minProgressRate))
+		return min(timeout, finalInboundTimeout+downlinkTime)
+	}
+	return timeout
+}
 
 func (s *Scheduler) countFreeInboundBytes() int {
 	// A large piece occupies a slow uplink for seconds, and may wait there behind others.
