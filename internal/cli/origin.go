@@ -76,7 +76,7 @@ func newOriginCommand() *cobra.Command {
 			config.DeltaThreadCount = deltaworker.LimitThreadCount(runtime.GOMAXPROCS(0), deltaworker.GenerationMemory)
 		}
 		config.Logger = logger
-		service.LimitHeapGrowth()
+		service.LimitHeapGrowth(service.OriginHeapGrowth)
 		return origin.Run(ctx, config)
 	})
 	requireFlags(command, "listen")

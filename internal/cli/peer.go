@@ -49,7 +49,7 @@ func newPeerCommand() *cobra.Command {
 		if settings.Prefetch == peer.PrefetchAll && !flags.Changed(maxStoreSizeFlag) {
 			settings.MaxStoreSize = 0
 		}
-		service.LimitHeapGrowth()
+		service.LimitHeapGrowth(service.PeerHeapGrowth)
 		return peer.Run(ctx, settings, logger)
 	})
 	return command

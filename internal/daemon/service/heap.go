@@ -8,32 +8,35 @@ import (
 )
 
 const (
-	// Between two collections the heap grows by maxHeapGrowth, or by minGCPercent of a large live heap.
-	maxHeapGrowth    = 6 << 20
+	// PeerHeapGrowth keeps a peer under 64 MB of resident memory.
+	PeerHeapGrowth = 6 << 20
+	// OriginHeapGrowth exceeds the live heap of a publish of 60,000 files, which a lower limit slows down.
+	OriginHeapGrowth = 192 << 20
+
 	minGCPercent     = 25
 	defaultGCPercent = 100
 )
 
-// LimitHeapGrowth keeps the garbage collector from doubling a large heap, for the
-// rest of the process's life. It does nothing if the environment sets GOGC.
-func LimitHeapGrowth() {
+// LimitHeapGrowth lets the heap grow between two collections by at most maxGrowth bytes, or by minGCPercent
+// of a large live heap, for the rest of the process's life. It does nothing if the environment sets GOGC.
+func LimitHeapGrowth(maxGrowth uint64) {
 	if os.Getenv("GOGC") == "" {
-		adjustGCPercent(defaultGCPercent)
+		adjustGCPercent(maxGrowth, defaultGCPercent)
 	}
 }
 
 // adjustGCPercent runs again after the next collection.
-func adjustGCPercent(previousPercent int) {
+func adjustGCPercent(maxGrowth uint64, previousPercent int) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
-	percent := computeGCPercent(samples[0].Value.Uint64())
+	percent := computeGCPercent(maxGrowth, samples[0].Value.Uint64())
 	if percent != previousPercent {
 		debug.SetGCPercent(percent)
 	}
 	// An object with a pointer never shares its allocation, so the next collection frees it.
-	runtime.AddCleanup(new(*byte), adjustGCPercent, percent)
+	runtime.AddCleanup(new(*byte), func(percent int) { adjustGCPercent(maxGrowth, percent) }, percent)
 }
 
-func computeGCPercent(liveBytes uint64) int {
-	return int(max(defaultGCPercent*maxHeapGrowth/max(liveBytes, maxHeapGrowth), minGCPercent))
+func computeGCPercent(maxGrowth, liveBytes uint64) int {
+	return int(max(defaultGCPercent*maxGrowth/max(liveBytes, maxGrowth), minGCPercent))
 }

@@ -10,7 +10,7 @@ import (
 
 func TestGCPercentFollowsTheLiveHeap(t *testing.T) {
 	t.Setenv("GOGC", "")
-	LimitHeapGrowth()
+	LimitHeapGrowth(PeerHeapGrowth)
 	waitForPercent := func(description string, expectedPercent uint64) {
 		testcheck.WaitUntil(t, description, func() bool {
 			runtime.GC()
@@ -19,7 +19,7 @@ func TestGCPercentFollowsTheLiveHeap(t *testing.T) {
 			return samples[0].Value.Uint64() == expectedPercent
 		})
 	}
-	liveData := make([]byte, 10*maxHeapGrowth)
+	liveData := make([]byte, 10*PeerHeapGrowth)
 	waitForPercent("a large heap has the minimum percentage", minGCPercent)
 	runtime.KeepAlive(liveData)
 	waitForPercent("a small heap has the default percentage", defaultGCPercent)
