@@ -92,12 +92,14 @@ var aptScenarios = map[string]aptScenario{
 		setup:         `echo 'APT::Architectures { "i386"; };' >apt.conf`,
 		extraCommands: []string{"apt-get -qq --download-only install library:i386; sha256sum /var/cache/apt/*/*.deb"},
 	},
-	"compressed lists":   {setup: `echo 'Acquire::GzipIndexes "true";' >apt.conf`},
-	"no by-hash":         {setup: `echo 'Acquire::By-Hash "no"; Acquire::PDiffs "false";' >apt.conf`},
-	"umask 077":          {enable: "umask 077; " + enableApt},
-	"IPv6 only":          {isIPv6Only: true},
-	"sources edited":     {edit: `echo "deb [$KEY] $MIRROR stable main" >sources.list;` + addOtherSuites},
-	"sources modernized": {edit: "grep ^12 ../debian_version || { apt -y modernize-sources; ls sources.list.bak; }"},
+	"compressed lists": {setup: `echo 'Acquire::GzipIndexes "true";' >apt.conf`},
+	"no by-hash":       {setup: `echo 'Acquire::By-Hash "no"; Acquire::PDiffs "false";' >apt.conf`},
+	"umask 077":        {enable: "umask 077; " + enableApt},
+	"IPv6 only":        {isIPv6Only: true},
+	"sources edited":   {edit: `echo "deb [$KEY] $MIRROR stable main" >sources.list;` + addOtherSuites},
+	"sources modernized": {
+		edit: "grep ^12 ../debian_version || { apt -y modernize-sources; ls sources.list.bak; }",
+	},
 	"suite that does not exist": {
 		edit: `echo "deb [$KEY] $MIRROR absent main" >>sources.list`, expectsFailure: true, mirrorUse: anyRequests,
 	},
@@ -125,10 +127,12 @@ var aptScenarios = map[string]aptScenario{
 		setup: useTLSMirror, enable: enableApt + " --archive-url $TLS_MIRROR",
 		publish: stopPeerAndPublish, mirrorUse: stockRequests,
 	},
-	"hung": {setup: useLocalMirrorList, edit: useDefaultTimeout, mirrorUse: stockRequests, publish: func(c *aptComparison) {
-		c.peer.Pause()
-		c.publishDirectory()
-	}},
+	"hung": {
+		setup: useLocalMirrorList, edit: useDefaultTimeout, mirrorUse: stockRequests, publish: func(c *aptComparison) {
+			c.peer.Pause()
+			c.publishDirectory()
+		},
+	},
 	"cut off": {setup: useFixedProxy, edit: useDefaultTimeout, publish: cutOffPeer, mirrorUse: stockRequests},
 	"cut off, and the mirror is down": {
 		edit: useDefaultTimeout, expectsFailure: true, mirrorUse: stockRequests, publish: func(c *aptComparison) {

@@ -119,7 +119,9 @@ func (q AptQuery) copyTarget(ctx context.Context, target aptconfig.IndexTarget) 
 	return suitePrefix, copySuiteFile(target.MetaKey)
 }
 
-func (q AptQuery) buildPlan(configuration aptconfig.Configuration, targets []aptconfig.IndexTarget, uris []string) Plan {
+func (q AptQuery) buildPlan(
+	configuration aptconfig.Configuration, targets []aptconfig.IndexTarget, uris []string,
+) Plan {
 	var plan Plan
 	scheme := "http"
 	isSameSource := func(a, b aptconfig.IndexTarget) bool { return a.RepositoryURI == b.RepositoryURI }
