@@ -8,6 +8,9 @@ The last column names what a later entry replaces.
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [scheduler-redesign](scheduler-redesign.md) | One escalation rule, one priority function, and thresholds from measured rates | |
+| [scheduler-ablation](scheduler-ablation.md) | What each scheduling rule gains by itself | |
+| [speed-floor](speed-floor.md) | Using idle mirrors while a client waits | |
 | [distribution-design](distribution-design.md) | Offers against pull, push and trees | |
 | [offer-protocol](offer-protocol.md) | Offers instead of have messages; lease delegation | |
 | [piece-size](piece-size.md) | The minimum piece size | |
@@ -15,13 +18,13 @@ The last column names what a later entry replaces.
 | [upload-rate-control](upload-rate-control.md) | Pacing an uplink of unknown rate | |
 | [large-file-start](large-file-start.md) | The pacer at the start of one large transfer | |
 | [lan-locality](lan-locality.md) | One copy for each LAN | |
-| [trade-offs-on-real-processes](trade-offs-on-real-processes.md) | The simulator's choices, repeated with real daemons | |
-| [production-size-storm](production-size-storm.md) | Defects that appeared with 50,000 peers | |
-| [relays](relays.md) | Relaying files that a peer does not need | |
-| [supplementary-leases](supplementary-leases.md) | When a slow download may use servers | |
-| [upload-priority](upload-priority.md) | The first order of uploads | |
-| [scarcity-priority](scarcity-priority.md) | Ranking uploads by each file's supply | |
-| [short-upgrades-first](short-upgrades-first.md) | Lowering the median wait | |
+| [trade-offs-on-real-processes](trade-offs-on-real-processes.md) | The simulator's choices, repeated with real daemons | Priority, relay and supplement constants: [scheduler-ablation](scheduler-ablation.md) |
+| [production-size-storm](production-size-storm.md) | Defects that appeared with 50,000 peers | Relay and supplement rules: [scheduler-redesign](scheduler-redesign.md) |
+| [relays](relays.md) | Relaying files that a peer does not need | Thresholds: [scheduler-redesign](scheduler-redesign.md) |
+| [supplementary-leases](supplementary-leases.md) | When a slow download may use servers | Trigger and budget: [scheduler-redesign](scheduler-redesign.md), [speed-floor](speed-floor.md) |
+| [upload-priority](upload-priority.md) | The first order of uploads | **Whole entry**: [scheduler-redesign](scheduler-redesign.md) |
+| [scarcity-priority](scarcity-priority.md) | Ranking uploads by each file's supply | **Whole entry**: [scheduler-redesign](scheduler-redesign.md) |
+| [short-upgrades-first](short-upgrades-first.md) | Lowering the median wait | **Whole entry**: [scheduler-redesign](scheduler-redesign.md) |
 
 ## Deltas and patches
 
@@ -51,9 +54,11 @@ The last column names what a later entry replaces.
 | [connection-setup](connection-setup.md) | Small TLS handshakes | |
 | [nat-traversal](nat-traversal.md) | TCP hole punching against QUIC and libp2p | |
 | [network-interruptions](network-interruptions.md) | Recovery from suspension, new addresses and captive portals | |
-| [session-polling](session-polling.md) | Reading all sessions from one goroutine | |
-| [write-behind](write-behind.md) | Writing pieces outside the event loop | |
-| [peer-cpu](peer-cpu.md) | CPU and memory on the data path | |
+| [download-ownership](download-ownership.md) | What a download owns, and which download goes first | |
+| [session-goroutines](session-goroutines.md) | Goroutines for each session against one polling loop | |
+| [session-polling](session-polling.md) | Reading all sessions from one goroutine | **Whole entry**: [session-goroutines](session-goroutines.md) |
+| [write-behind](write-behind.md) | Writing pieces outside the event loop | Blocking reads: [session-goroutines](session-goroutines.md) |
+| [peer-cpu](peer-cpu.md) | CPU and memory on the data path | Raw disk calls: [session-goroutines](session-goroutines.md) |
 | [fresh-install-overhead](fresh-install-overhead.md) | Which bytes a fresh install receives | |
 | [heap-growth](heap-growth.md) | Limiting the peer's heap | |
 
@@ -66,7 +71,7 @@ The last column names what a later entry replaces.
 | [retired-entries-and-epochs](retired-entries-and-epochs.md) | Retired entries after a snapshot; recovery from a stolen key | |
 | [store-commit](store-commit.md) | How a blob becomes durable | |
 | [store-database-damage](store-database-damage.md) | Surviving a damaged bbolt file | |
-| [aging](aging.md) | Costs that seemed to grow with age | |
+| [aging](aging.md) | Costs that seemed to grow with age | Key blocks: [session-goroutines](session-goroutines.md) |
 | [soak-findings](soak-findings.md) | What the soak and the size benchmarks found | |
 
 ## Origin and trackers

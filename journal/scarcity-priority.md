@@ -1,5 +1,7 @@
 # Ranking uploads by each blob's supply
 
+**Superseded** by [scheduler-redesign](scheduler-redesign.md).
+
 **Problem.** Large files with few holders set the p99, in real runs 3 to 4 s later than in the
 simulator. A trace of every upload showed that their holders spent 25 to 50% of their uplinks on the
 4 MB file that anybody could send. [upload-priority.md](upload-priority.md) has the earlier scheme.

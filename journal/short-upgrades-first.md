@@ -1,5 +1,7 @@
 # Short upgrades first
 
+**Superseded** by [scheduler-redesign](scheduler-redesign.md).
+
 **Problem.** The median wait was 0.5 to 0.65 of libtorrent's, and the target is 0.5. A machine that needed
 6 MB waited as long as one that needed 25 MB. [scarcity-priority.md](scarcity-priority.md) blamed first
 copies that stall at the earliest starters. That was only a part of it.

@@ -1,5 +1,7 @@
 # Whom an uploader serves first
 
+**Superseded** by [scheduler-redesign](scheduler-redesign.md).
+
 Once uplinks were full, the p99 depended on the order of uploads. Figures are simulated
 (250 peers, geometric mean of p99 over the bound; noise is about 0.05). Rows of one table
 share seeds and base.

@@ -4,9 +4,9 @@ package discovery
 type Sharing uint8
 
 const (
-	// SharingInternet trades with every peer.
+	// SharingInternet exchanges pieces with every peer.
 	SharingInternet Sharing = iota
-	// SharingLAN trades only with peers on the same LAN.
+	// SharingLAN exchanges pieces only with peers on the same LAN.
 	SharingLAN
 	// SharingOff uploads to nobody.
 	SharingOff

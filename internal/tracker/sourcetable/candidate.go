@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// MaxVisibleHolderCount limits the holders in a file's sample that one site can
+	// MaxVisibleHolderCount limits the holders in a file's sample that one address group can
 	// enumerate. One more is visible if none of these is connectable.
 	MaxVisibleHolderCount = 32
 
@@ -88,8 +88,8 @@ func (c *cover) ensureCandidate(source *peer, tag uint16) int32 {
 		}
 	}
 	if source.hasLANAddress {
-		// The peers of a site share one uplink.
-		added.weight /= float32(len(c.table.sites[source.getSite()]))
+		// The peers of an address group share one uplink.
+		added.weight /= float32(len(c.table.addressGroups[source.addressGroup()]))
 	}
 	if source.network == c.requester.network {
 		added.weight *= sameNetworkFactor
@@ -127,12 +127,12 @@ func (w window) iterateFrom(startOffset int) iter.Seq[*member] {
 }
 
 // selectVisibleHolders returns the holders that the requester may see. The window's
-// position depends on its site, so neither repeating a request nor a new ID moves it.
+// position depends on its address group, so neither repeating a request nor a new ID moves it.
 func (c *cover) selectVisibleHolders(f *file) window {
 	if len(f.holders) <= MaxVisibleHolderCount {
 		return window{f.holders, 0, len(f.holders)}
 	}
-	client := discovery.PeerID(c.requester.getSite())
+	client := discovery.PeerID(c.requester.addressGroup())
 	if transport.Scope(c.requester.scope) == transport.ScopeLoopback {
 		client = c.requester.id
 	}

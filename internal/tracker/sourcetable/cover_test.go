@@ -161,7 +161,7 @@ func TestUnreachableRequesterGetsTheOnlyReachableHolder(t *testing.T) {
 	}
 }
 
-func TestOneSiteEnumeratesLimitedHolders(t *testing.T) {
+func TestOneAddressGroupEnumeratesLimitedHolders(t *testing.T) {
 	c := newCluster(1, 0)
 	for id := range discovery.PeerID(500) {
 		c.completeFiles(id+1, 7)
@@ -176,14 +176,14 @@ func TestOneSiteEnumeratesLimitedHolders(t *testing.T) {
 	expectEqual(t, "enumerated holders", MaxVisibleHolderCount, len(seen))
 }
 
-func TestLANAddressGoesFirstAndOnlyToTheSameSite(t *testing.T) {
+func TestLANAddressGoesFirstAndOnlyToTheSameAddressGroup(t *testing.T) {
 	c := newCluster(1, 0)
 	lanAddress := netip.MustParseAddrPort("192.168.1.5:7000")
-	for id, site := range []discovery.PeerID{1, 1, 1, 4} {
-		c.connectPeer(0, discovery.PeerID(id+1), Profile{Description: newProfile(site).Description, LANAddress: lanAddress})
+	for id, group := range []discovery.PeerID{1, 1, 1, 4} {
+		c.connectPeer(0, discovery.PeerID(id+1), Profile{Description: newProfile(group).Description, LANAddress: lanAddress})
 	}
 	c.completeFiles(1, 7)
-	expectEqual(t, "contact for another site", discovery.Contact{ID: 1, Address: newProfile(1).Address, Reachable: true}, c.requestFiles(4, newRequest(7)).Contacts[0])
+	expectEqual(t, "contact for another address group", discovery.Contact{ID: 1, Address: newProfile(1).Address, Reachable: true}, c.requestFiles(4, newRequest(7)).Contacts[0])
 	for id := range discovery.PeerID(2000) {
 		c.completeFiles(id+10, 7)
 	}

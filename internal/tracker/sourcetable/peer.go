@@ -39,7 +39,7 @@ type Description struct {
 // Profile describes a peer that is connected to this tracker.
 type Profile struct {
 	Description
-	// LANAddress is given only to peers at the same site. It is invalid for a peer without one.
+	// LANAddress is given only to peers in the same address group. It is invalid for a peer without one.
 	LANAddress netip.AddrPort
 	Sharing    discovery.Sharing
 	Region     string
@@ -96,8 +96,8 @@ func (p *peer) setDescription(description Description) {
 	address := description.Address.Addr()
 	p.scope = uint8(transport.ClassifyAddress(address))
 	// A network is an IPv4 /16 or an IPv6 /32.
-	if p.network = uint32(p.getSite() >> 32); address.Is4() {
-		p.network = uint32(p.getSite() >> 16)
+	if p.network = uint32(p.addressGroup() >> 32); address.Is4() {
+		p.network = uint32(p.addressGroup() >> 16)
 	}
 	uploadRate := int64(defaultUploadRate)
 	if description.UploadRate > 0 {
@@ -107,12 +107,15 @@ func (p *peer) setDescription(description Description) {
 	p.capacity = float32(math.Sqrt(float64(uploadRate)))
 }
 
-func (p *peer) getSite() discovery.Site { return discovery.DeriveSite(p.Address.Addr()) }
+func (p *peer) addressGroup() discovery.AddressGroup {
+	return discovery.DeriveAddressGroup(p.Address.Addr())
+}
 
 func (p *peer) canDialIPv6() bool { return p.HasIPv6 || p.Address.Addr().Is6() }
 
 func (p *peer) sharesLAN(other *peer) bool {
-	return p.hasLANAddress && other.hasLANAddress && p.network == other.network && p.getSite() == other.getSite()
+	return p.hasLANAddress && other.hasLANAddress && p.network == other.network &&
+		p.addressGroup() == other.addressGroup()
 }
 
 // buildContact returns p's contact for receiver. It returns false if they have no
@@ -157,7 +160,7 @@ func (t *Table) AddPeer(id discovery.PeerID, profile Profile) {
 	p.local = &localPeer{lanAddress: profile.LANAddress, sharing: profile.Sharing}
 	t.peers[id], t.peerList = p, append(t.peerList, p)
 	if p.hasLANAddress = profile.LANAddress.IsValid(); p.hasLANAddress {
-		t.sites[p.getSite()] = append(t.sites[p.getSite()], p)
+		t.addressGroups[p.addressGroup()] = append(t.addressGroups[p.addressGroup()], p)
 	}
 	if p.Reachable {
 		t.statistics.ReachablePeerCount++
@@ -173,9 +176,10 @@ func (t *Table) RemovePeer(id discovery.PeerID) {
 	delete(t.peers, id)
 	t.setWaiting(p, false)
 	t.markDeparted(p)
-	if site := p.getSite(); p.hasLANAddress {
-		if t.sites[site] = slices.DeleteFunc(t.sites[site], func(other *peer) bool { return other == p }); len(t.sites[site]) == 0 {
-			delete(t.sites, site)
+	if group := p.addressGroup(); p.hasLANAddress {
+		t.addressGroups[group] = slices.DeleteFunc(t.addressGroups[group], func(other *peer) bool { return other == p })
+		if len(t.addressGroups[group]) == 0 {
+			delete(t.addressGroups, group)
 		}
 	}
 	if p.Reachable {

@@ -120,14 +120,14 @@ func (t *Table) sendReply(batch *outputBatch) {
 
 // findLANSources returns the peers on p's LAN that probably hold or download a requested file.
 func (t *Table) findLANSources(p *peer, requests []discovery.FileRequest) []*peer {
-	site := t.sites[p.getSite()]
-	if !p.hasLANAddress || len(site) < 2 {
+	group := t.addressGroups[p.addressGroup()]
+	if !p.hasLANAddress || len(group) < 2 {
 		return nil
 	}
 	var sources []*peer
-	firstIndex := t.config.Random.IntN(len(site))
-	for offset := 0; offset < min(len(site), maxLANScanCount) && len(sources) < maxLANContactCount; offset++ {
-		other := site[(firstIndex+offset)%len(site)]
+	firstIndex := t.config.Random.IntN(len(group))
+	for offset := 0; offset < min(len(group), maxLANScanCount) && len(sources) < maxLANContactCount; offset++ {
+		other := group[(firstIndex+offset)%len(group)]
 		hasFile := func(request discovery.FileRequest) bool { return other.local.keys.mayContain(newKeyProbe(request.Key)) }
 		if other != p && other.local.sharing != discovery.SharingOff && slices.ContainsFunc(requests, hasFile) {
 			sources = append(sources, other)

@@ -76,8 +76,8 @@ type Table struct {
 	peers map[discovery.PeerID]*peer
 	// peerList has the values of peers in a deterministic order, and departed peers until the next Maintain.
 	peerList []*peer
-	// sites lists the peers that have a LAN address.
-	sites map[discovery.Site][]*peer
+	// addressGroups lists the peers that have a LAN address.
+	addressGroups map[discovery.AddressGroup][]*peer
 
 	// trackers lists the other live trackers; lostTrackers those whose peers are still in the samples.
 	trackers, lostTrackers []*tracker
@@ -95,7 +95,7 @@ type Table struct {
 	refill      refillState
 	// covers holds the working memory of each worker.
 	covers []*cover
-	// secret keys the hash that positions each site's window of holders.
+	// secret keys the hash that positions each address group's window of holders.
 	secret uint64
 }
 
@@ -105,13 +105,13 @@ func New(config Config) *Table {
 		config.MaxFileCount = DefaultMaxFileCount
 	}
 	return &Table{
-		config:      config,
-		peers:       map[discovery.PeerID]*peer{},
-		sites:       map[discovery.Site][]*peer{},
-		files:       fileSet{byKey: map[index.BlobKey]*file{}, limit: config.MaxFileCount},
-		supplements: supplementBudget{bytes: idleBudget, updatedAt: config.Now()},
-		spare:       spareState{clientLimit: math.Inf(1)},
-		secret:      config.Random.Uint64(),
+		config:        config,
+		peers:         map[discovery.PeerID]*peer{},
+		addressGroups: map[discovery.AddressGroup][]*peer{},
+		files:         fileSet{byKey: map[index.BlobKey]*file{}, limit: config.MaxFileCount},
+		supplements:   supplementBudget{bytes: idleBudget, updatedAt: config.Now()},
+		spare:         spareState{clientLimit: math.Inf(1)},
+		secret:        config.Random.Uint64(),
 	}
 }
 

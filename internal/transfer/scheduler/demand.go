@@ -31,8 +31,8 @@ func (s *Scheduler) SetDemand(key index.BlobKey, demand Demand) {
 
 func (d *download) hasClient() bool { return d.demand.Client != 0 }
 
-// isOutranked reports whether d is a background download while a client waits for another one.
-func (s *Scheduler) isOutranked(d *download) bool {
+// isDeprioritized reports whether d is a background download while a client waits for another one.
+func (s *Scheduler) isDeprioritized(d *download) bool {
 	return s.downlink.awaitedBytes > 0 && !d.hasClient() && !d.isIndex
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxBitmapSize limits a PieceSet. Trading in a larger blob moves through it in a window.
+	// maxBitmapSize limits a PieceSet. A larger blob is exchanged through a moving window.
 	maxBitmapSize    = 256
 	windowPieceCount = 8 * maxBitmapSize
 

@@ -49,7 +49,7 @@ func (s *Scheduler) computeLevel(d *download) sourceLevel {
 		return fallbackLevel
 	case s.now-max(l.progressAt, d.startedAt) > s.computeStallTime(l.remainingBytes):
 		return supplementLevel
-	case !d.request.answered || s.now-l.busyAt < time.Second || s.isOutranked(d):
+	case !d.request.answered || s.now-l.busyAt < time.Second || s.isDeprioritized(d):
 		return neighborLevel
 	}
 	age := s.now - l.upgradeStartedAt

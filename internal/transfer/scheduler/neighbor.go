@@ -167,7 +167,7 @@ func (s *Scheduler) evictNeighbor(minIdleTime time.Duration) bool {
 	if oldest == nil || s.now-oldest.lastTransferAt < minIdleTime {
 		return false
 	}
-	s.disconnect(oldest, ErrSurplus)
+	s.disconnect(oldest, ErrSessionLimit)
 	return true
 }
 
@@ -205,7 +205,7 @@ func (s *Scheduler) findDisconnectReason(n *neighbor) error {
 		return ErrOverloaded
 	case n.kind == OriginNeighbor && len(s.downloads.values) == 0 && s.now-n.lastTransferAt > originIdleTimeout,
 		s.IsOrigin && len(n.subscriptions.values) == 0 && s.now-n.lastTransferAt > neighborIdleTimeout:
-		return ErrSurplus
+		return ErrSessionLimit
 	}
 	return nil
 }

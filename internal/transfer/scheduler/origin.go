@@ -56,7 +56,7 @@ func (s *Scheduler) admitOriginPiece(d *download, pieceIndex int) bool {
 		d.lease.supplementBytes -= int64(d.PieceSize())
 		return true
 	}
-	if s.leavesFirstCopies(d) {
+	if s.shouldDeclineFirstCopies(d) {
 		return false
 	}
 	return d.needsOriginResend() || s.admitFirstCopy(d, pieceIndex)

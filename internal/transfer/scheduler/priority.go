@@ -89,7 +89,7 @@ func (s *Scheduler) computeDownloadPriority(d *download) time.Duration {
 		return maxPriority
 	case d.relay.active:
 		return s.computeRelayPriority(d)
-	case s.isOutranked(d):
+	case s.isDeprioritized(d):
 		return priorityUnit
 	case !d.request.answered:
 		return 0

@@ -10,7 +10,7 @@ import (
 	"pkgswarm/internal/format/wire/sessionpb"
 )
 
-func TestDownloadWithOnlyBlockedSourcesRecruitsAReachableRelay(t *testing.T) {
+func TestDownloadWithOnlyBlockedSourcesRequestsAReachableRelay(t *testing.T) {
 	for _, test := range []struct {
 		blockedCount int
 		listenPort   uint32

@@ -2,7 +2,7 @@
 // state machine without I/O: the caller reports events with the current time,
 // calls [Scheduler.Advance] after them, and carries out the requested [Effects].
 //
-// Trading is offer-driven. A downloader subscribes to blobs at its neighbors. An
+// The exchange is offer-driven. A downloader subscribes to blobs at its neighbors. An
 // uploader with spare uplink offers credit to the most urgent subscriber, which
 // accepts the rarest offered pieces that it has neither stored nor in flight.
 // Piece bitmaps travel only inside offers and answers, so control traffic is
@@ -32,13 +32,13 @@ const (
 
 // Reasons passed to [Effects.Disconnect] and [Effects.EndDownload].
 var (
-	ErrProtocol    = errors.New("protocol violation")
-	ErrWithheld    = errors.New("neighbor withholds accepted pieces")
-	ErrStalled     = errors.New("neighbor does not respond")
-	ErrOverloaded  = errors.New("uplink is too busy for the accepted pieces")
-	ErrSurplus     = errors.New("session limit reached")
-	ErrUnavailable = errors.New("no peer, mirror or origin delivers the file")
-	ErrRelayIdle   = errors.New("no neighbor needs the relayed file")
+	ErrProtocol     = errors.New("protocol violation")
+	ErrWithheld     = errors.New("neighbor withholds accepted pieces")
+	ErrStalled      = errors.New("neighbor does not respond")
+	ErrOverloaded   = errors.New("uplink is too busy for the accepted pieces")
+	ErrSessionLimit = errors.New("session limit reached")
+	ErrUnavailable  = errors.New("no peer, mirror or origin delivers the file")
+	ErrRelayIdle    = errors.New("no neighbor needs the relayed file")
 )
 
 // Effects is the scheduler's only output. No method may block or call the scheduler.
@@ -77,7 +77,7 @@ type Config struct {
 	IsOrigin bool
 }
 
-// Scheduler is the trading state of one node. It is not safe for concurrent use.
+// Scheduler is the transfer state of one node. It is not safe for concurrent use.
 // All times are durations since an arbitrary instant of a monotonic clock.
 type Scheduler struct {
 	Config

@@ -18,9 +18,9 @@ const (
 	// An idle member keeps memberIdleSessionCount remote sessions, and closes the others after memberIdleTimeout.
 	memberIdleSessionCount = 4
 	memberIdleTimeout      = 2 * time.Second
-	// maxDialedCount limits the contacts whose sites are remembered.
+	// maxDialedCount limits the contacts whose address groups are remembered.
 	maxDialedCount = 4 * maxNeighbors
-	// maxRareSourceCount is the number of sources up to which all of them may well be at one site.
+	// maxRareSourceCount is the largest number of holders for which a download also subscribes at site members.
 	maxRareSourceCount = 3
 	// siteStallTimeout is the time without progress after which a node turns to sites. It is below the earliest fallback to servers.
 	siteStallTimeout = 3500 * time.Millisecond
@@ -33,9 +33,9 @@ type siteState struct {
 	isMember bool
 	// areCommon is set if too many remote neighbors are at sites to do without their uplinks.
 	areCommon bool
-	// dialed holds the sites of this upgrade's contacts, and known those among them that have a member.
-	dialed map[discovery.PeerID]discovery.Site
-	known  []discovery.Site
+	// dialed holds the address groups of this upgrade's contacts, and known those among them that have a member.
+	dialed map[discovery.PeerID]discovery.AddressGroup
+	known  []discovery.AddressGroup
 }
 
 // neighborSiteState is what one session has said about sites.
@@ -77,7 +77,7 @@ func (s *Scheduler) maintainSite() {
 func (s *Scheduler) closeIdleRemoteSessions(surplusCount int) {
 	for _, n := range slices.Backward(s.neighbors.values) {
 		if surplusCount > 0 && n.kind == RemoteNeighbor && !n.hasTransfers() && len(n.subscriptions.values) == 0 && s.now-n.lastTransferAt > memberIdleTimeout {
-			s.disconnect(n, ErrSurplus)
+			s.disconnect(n, ErrSessionLimit)
 			surplusCount--
 		}
 	}
@@ -131,7 +131,7 @@ func (s *Scheduler) maintainSiteUse(d *download) {
 	}
 }
 
-// avoidsSites reports whether this node subscribes at sites only when it must. Sites trade freely with each other.
+// avoidsSites reports whether this node subscribes at sites only when it must. Site members always subscribe.
 func (s *Scheduler) avoidsSites() bool {
 	return !s.site.isMember && !s.site.areCommon && s.tracker.connected
 }
@@ -149,7 +149,7 @@ func (s *Scheduler) listSourceNeighbors() (ids []discovery.PeerID) {
 // admitContact reports whether to dial contact, and records its site if so. A tracker that is asked for
 // ever more sources ends up giving every member of a site, which helps only a download that uses sites.
 func (s *Scheduler) admitContact(contact discovery.Contact) bool {
-	site := discovery.DeriveSite(contact.Address.Addr())
+	site := discovery.DeriveAddressGroup(contact.Address.Addr())
 	mayNeedContact := func(d *download) bool {
 		return !d.request.answered || (d.locality.usesSites && s.now-d.request.sentAt < minRequestInterval)
 	}
@@ -157,7 +157,7 @@ func (s *Scheduler) admitContact(contact discovery.Contact) bool {
 		return false
 	}
 	if s.site.dialed == nil {
-		s.site.dialed = map[discovery.PeerID]discovery.Site{}
+		s.site.dialed = map[discovery.PeerID]discovery.AddressGroup{}
 	}
 	s.site.dialed[contact.ID] = site
 	return true
@@ -188,8 +188,9 @@ func (d *download) countOutsideSubscribers() (subscriberCount int) {
 	return subscriberCount
 }
 
-// leavesFirstCopies reports whether peers outside this node's site should take the first copies of d. They would not ask the site for them.
-func (s *Scheduler) leavesFirstCopies(d *download) bool {
+// shouldDeclineFirstCopies reports whether peers outside this node's site should take the first copies of d.
+// They would not ask the site for them.
+func (s *Scheduler) shouldDeclineFirstCopies(d *download) bool {
 	switch {
 	case !s.site.isMember || s.now-d.progressAt > localStallTimeout:
 		return false

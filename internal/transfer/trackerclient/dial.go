@@ -74,7 +74,7 @@ func (c *Client) openConnection(ctx context.Context, tracker index.Tracker) (*co
 	}
 	// The peers of one LAN must meet at one tracker, which alone knows their private addresses.
 	if observedAddress := self.Address.Addr(); observedAddress != localAddress || (observedAddress.Is6() && !observedAddress.IsLoopback()) {
-		conn.selector = uint64(discovery.DeriveSite(observedAddress))
+		conn.selector = uint64(discovery.DeriveAddressGroup(observedAddress))
 	}
 	return conn, nil
 }
