@@ -39,5 +39,5 @@ mirrors' capacity from peak rates was rejected on paper: slow clients would make
 
 ## What remains
 
-With spread starts and idle mirrors, the floor takes 15 to 40% of the bytes from them, and 5 of 40 new random seeds exceed the
+With spread starts and idle mirrors, the floor took 6 to 37% of the bytes from them on the seeds that were traced, and 5 of 40 new random seeds exceed the
 server limit. A short job ends before its neighbors have shown their rate. An operator who wants fewer bytes signs a rate.

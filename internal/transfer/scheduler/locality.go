@@ -186,3 +186,8 @@ func (s *Scheduler) computeLocalDemandBonus(d *download) time.Duration {
 func (s *Scheduler) sharesLink() bool {
 	return slices.ContainsFunc(s.neighbors.values, func(n *neighbor) bool { return n.kind == LocalNeighbor })
 }
+
+// isLocalHolderSlow reports whether d is late although it is the only download of its blob on the LAN.
+func (s *Scheduler) isLocalHolderSlow(d *download) bool {
+	return d.level >= supplementLevel && s.now-d.startedAt > baseSlack && len(d.listLocalDownloaders()) == 0
+}

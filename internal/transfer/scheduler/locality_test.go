@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/wire/sessionpb"
 )
 
@@ -117,5 +118,21 @@ func TestPiecesLeftToTheLANAreExcludedUntilItStalls(t *testing.T) {
 		return len(message.SubscribedKeys) == 1 && len(message.Progress) == 0
 	}) {
 		t.Errorf("expected a new subscription without exclusions, actual %v", r.messages)
+	}
+}
+
+func TestSlowLANHolderDoesNotKeepAClientFromIdleMirrors(t *testing.T) {
+	blob := index.Blob{Key: 500, Size: 2000 * index.MinPieceSize}
+	r := newRecorder()
+	r.AddNeighbor(neighborID, LocalNeighbor)
+	r.start(Download{Blob: blob, HasPieceHashes: true, Demand: Demand{Client: 1}}, discovery.FileReply{HolderCount: 1})
+	r.HandleReply(discovery.Reply{Spare: &discovery.SpareGrant{Bytes: discovery.UnlimitedBytes}})
+	for range 10 {
+		r.receive(newCompleteOffer(blob, 200))
+		r.deliverAccepted()
+		r.advanceBy(100 * time.Millisecond)
+	}
+	if len(r.requests) == 0 {
+		t.Error("expected a mirror request within 1 s at 2 MB/s, actual none")
 	}
 }

@@ -179,7 +179,8 @@ func (s *Scheduler) planServerRequest(d *download, includesSpare bool) ServerReq
 	case d.level == fallbackLevel:
 		request.FirstPiece, request.PieceCount = s.findMissingRun(d, limit)
 	case includesSpare && s.hasSpareGrant() && s.needsSpareCapacity(d):
-		if d.isIndex {
+		// Many new peers at once would fill the mirrors with copies of one index.
+		if d.isIndex && d.isOnlyDownloader() {
 			limit = max(limit, spareIndexRequestSize/d.PieceSize())
 		}
 		s.planSpareRequest(limit, &request)

@@ -118,7 +118,9 @@ func (s *Scheduler) needsSpareCapacity(d *download) bool {
 	spare := &s.spare
 	holderCount, _ := d.countSources()
 	switch {
-	case !d.hasClient() || !d.locality.isFetcher || d.isRetired:
+	case !d.hasClient() || d.isRetired:
+		return false
+	case !d.locality.isFetcher && !s.isLocalHolderSlow(d):
 		return false
 	case !d.request.answered && !d.isIndex:
 		return false
