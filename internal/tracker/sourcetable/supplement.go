@@ -99,7 +99,11 @@ func (t *Table) takeSupplement(request discovery.FileRequest) bool {
 	if !request.Slow || t.isRecovering(request.Key) || t.supplements.readBytes(t.now) < float64(size) {
 		return false
 	}
-	t.shareBudgetChange(BudgetChange{Bytes: -size})
+	change := BudgetChange{Bytes: -size}
+	if t.sumMirrorRates() > 0 {
+		change.SpareBytes = size
+	}
+	t.shareBudgetChange(change)
 	t.statistics.SupplementaryLeasesTotal++
 	return true
 }
