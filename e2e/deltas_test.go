@@ -246,7 +246,9 @@ func TestPackageArrivesIfItsDeltaDoesNotFitOrIsUnavailable(t *testing.T) {
 
 	deltaHash := fmt.Sprintf("%x", sha256.Sum256([]byte(s.readFile(s.listExportedDeltas()[0]))))
 	s.requireNoError(s.Origin.Stop())
-	for _, path := range append(s.listExportedDeltas(), s.findStoredFiles(s.Origin, deltaHash)...) {
+	// Without the base, the origin cannot build the delta again.
+	basePaths := s.findStoredFiles(s.Origin, s.formatHash(0))
+	for _, path := range slices.Concat(s.listExportedDeltas(), s.findStoredFiles(s.Origin, deltaHash), basePaths) {
 		s.requireNoError(os.Remove(path))
 	}
 	s.requireNoError(s.SyncMirrors(s.ctx))
@@ -275,8 +277,8 @@ func TestPreparedDeltaIsInTheAcknowledgedGeneration(t *testing.T) {
 	s := startDeltaSwarm(t, "--delta-timeout=0s")
 	path := filepath.Join(s.ArchiveDirectory, formatVersionPath(1))
 	s.writeFile(path, s.buildVersion(1))
-	s.requireSubstring(s.runCommand(s.Origin, "prepare-deltas", path), "Deltas for 1 packages")
-	s.requireSubstring(s.runCommand(s.Origin, "publish", s.ArchiveDirectory), "Deltas for 1 packages")
+	s.requireSubstring(s.runCommand(s.Origin, "prepare-deltas", path), "Deltas for 1 package:")
+	s.requireSubstring(s.runCommand(s.Origin, "publish", s.ArchiveDirectory), "Deltas for 1 package:")
 	s.requireRebuild(s.startMachine(), 1)
 }
 
@@ -300,6 +302,21 @@ func TestWithdrawalAndRetentionCoverDeltas(t *testing.T) {
 	s.requireNoError(os.Rename(filepath.Join(s.ArchiveDirectory, formatVersionPath(4)), s.ArchiveDirectory+"/other"))
 	s.runCommand(s.Origin, "publish", s.ArchiveDirectory)
 	requireEqual(t, "deltas of a removed package", 0, len(s.listExportedDeltas()))
+}
+
+func TestUndoneWithdrawalRestoresThePackageAndItsDelta(t *testing.T) {
+	s := startDeltaSwarm(t)
+	s.publishVersion(1)
+	path := formatVersionPath(1)
+	s.requireSubstring(s.runCommand(s.Origin, "withdraw", path), s.formatHash(1)+" "+path)
+	s.waitForExportedDeltas(0)
+	s.runCommand(s.Origin, "withdraw", "--undo", path)
+	requireEqual(t, "stored copies of the package", 1, len(s.findStoredFiles(s.Origin, s.formatHash(1))))
+	s.waitForExportedDeltas(1)
+	s.waitUntil("the origin has no lost file", func() bool {
+		return strings.Contains(s.runCommand(s.Origin, "status", "--json"), `"lost_file_count": 0`)
+	})
+	s.requireRebuild(s.startMachine(), 1)
 }
 
 func TestPeersOfThePreviousReleaseWorkInASwarmWithDeltas(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"pkgswarm/internal/daemon/control"
@@ -63,8 +64,8 @@ func newPrepareDeltasCommand() *cobra.Command {
 }
 
 func formatDeltaSummary(summary origin.DeltaSummary) string {
-	return fmt.Sprintf("Deltas for %d packages: %s, which saves %s.",
-		summary.DeltaCount, humanize.Bytes(uint64(summary.DeltaBytes)), humanize.Bytes(uint64(summary.DeltaSavedBytes)))
+	return fmt.Sprintf("Deltas for %s: %s, which saves %s.", english.Plural(summary.DeltaCount, "package", ""),
+		humanize.Bytes(uint64(summary.DeltaBytes)), humanize.Bytes(uint64(summary.DeltaSavedBytes)))
 }
 
 // formatPublishedDeltas returns lines to append to the result of a publish.
@@ -73,7 +74,8 @@ func formatPublishedDeltas(result origin.PublishResult) (lines string) {
 		lines += "\n" + formatDeltaSummary(result.DeltaSummary)
 	}
 	if result.PendingDeltaCount > 0 {
-		lines += fmt.Sprintf("\nThe deltas of %d packages will follow in another generation.", result.PendingDeltaCount)
+		lines += fmt.Sprintf("\nThe deltas of %s will follow in another generation.",
+			english.Plural(result.PendingDeltaCount, "package", ""))
 	}
 	return lines
 }

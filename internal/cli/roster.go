@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -197,11 +198,13 @@ func newWithdrawCommand() *cobra.Command {
 			change = origin.RosterChange{UndoWithdrawals: arguments}
 		}
 		result, err := changeRoster(command, *stateDirectory, change)
-		for _, contentHash := range result.Restored {
-			fmt.Fprintln(command.OutOrStdout(), "Restored", contentHash)
+		verb := "Withdrew"
+		if *isUndo {
+			verb = "Restored"
 		}
-		for _, contentHash := range result.Withdrawn {
-			fmt.Fprintln(command.OutOrStdout(), "Withdrew", contentHash)
+		for _, contentHash := range slices.Concat(result.Restored, result.Withdrawn) {
+			line := fmt.Sprintln(verb, contentHash, escapeUnprintable(result.Paths[contentHash], ""))
+			fmt.Fprintln(command.OutOrStdout(), strings.TrimSpace(line))
 		}
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/concurrency/backoff"
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/patch"
@@ -59,7 +60,8 @@ type restoreFunc func(ctx context.Context, missing []index.Location) error
 // restoreContents tries each source in turn, the cheapest first.
 func (o *origin) restoreContents(ctx context.Context) error {
 	sources := []restoreFunc{
-		o.restoreFromTrackers, o.restoreFromArchive, o.restoreFromMirrors, o.restoreFromFullCopies, o.restoreFromPeers,
+		o.restoreFromTrackers, o.restoreFromArchive, o.restoreFromMirrors, o.restoreFromFullCopies,
+		o.rebuildDeltasIfNothingElseIsMissing, o.restoreFromPeers, o.rebuildDeltas,
 	}
 	for sourceIndex := 0; ; sourceIndex++ {
 		missing, err := o.findMissingBlobs(ctx)
@@ -69,6 +71,20 @@ func (o *origin) restoreContents(ctx context.Context) error {
 		if err := errors.Join(sources[sourceIndex](ctx, missing), ctx.Err()); err != nil {
 			return err
 		}
+	}
+}
+
+// restoreAfterUndo copies the files with the given hashes from the archive, without a wait for the restore loop,
+// which may be busy with a slow source. It leaves the other sources to that loop.
+func (o *origin) restoreAfterUndo(ctx context.Context, hashes []index.Hash) {
+	defer notify.SendSignal(o.restoreRequests)
+	missing, err := o.findMissingBlobs(ctx)
+	if err == nil {
+		isUnrelated := func(location index.Location) bool { return !slices.Contains(hashes, location.SHA256) }
+		err = o.restoreFromArchive(ctx, slices.DeleteFunc(missing, isUnrelated))
+	}
+	if err != nil {
+		o.Logger.Debug("files not restored from the archive", "error", err)
 	}
 }
 

@@ -46,6 +46,8 @@ type RosterResult struct {
 	Withdrawn []index.Hash `json:"withdrawn,omitempty"`
 	// Restored holds the hash of each element of [RosterChange.UndoWithdrawals].
 	Restored []index.Hash `json:"restored,omitempty"`
+	// Paths has a path for each hash of Withdrawn and Restored that a live or retained file has.
+	Paths map[index.Hash]string `json:"paths,omitempty"`
 	// Unconfirmed is set if no tracker majority confirmed the edited roster and stored the result.
 	Unconfirmed bool     `json:"unconfirmed,omitempty"`
 	Warnings    []string `json:"warnings,omitempty"`
@@ -63,6 +65,7 @@ func (o *origin) changeRoster(ctx context.Context, change RosterChange, _ contro
 	if err != nil {
 		return RosterResult{}, err
 	}
+	result.Paths = o.lookupPaths(slices.Concat(result.Withdrawn, result.Restored))
 	err = o.releaseRoster(ctx, &result, exchange.HasMajority)
 	return result, err
 }

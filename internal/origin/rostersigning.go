@@ -6,9 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"pkgswarm/internal/concurrency/notify"
-	"pkgswarm/internal/format/index"
 )
 
 const (
@@ -50,9 +47,8 @@ func (o *origin) releaseRoster(ctx context.Context, result *RosterResult, isConf
 		return err
 	}
 	o.Logger.Info("roster changed", "sequence", result.Roster.Sequence)
-	isRestored := func(contentHash index.Hash) bool { return !result.Roster.IsWithdrawn(contentHash) }
-	if slices.ContainsFunc(previous.Roster.Withdrawn, isRestored) {
-		notify.SendSignal(o.restoreRequests)
+	if undone := slices.DeleteFunc(slices.Clone(previous.Roster.Withdrawn), result.Roster.IsWithdrawn); len(undone) > 0 {
+		o.restoreAfterUndo(ctx, undone)
 	}
 	exchange, err := o.exchangeStates(ctx)
 	if err != nil {

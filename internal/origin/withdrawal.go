@@ -22,6 +22,17 @@ func (o *origin) resolveTarget(target string) (index.Hash, error) {
 	return record.SHA256, err
 }
 
+// lookupPaths returns a path for each of hashes that a live or retained file has.
+func (o *origin) lookupPaths(hashes []index.Hash) map[index.Hash]string {
+	paths := map[index.Hash]string{}
+	for _, contentHash := range hashes {
+		if record, found, _ := o.catalog.LookupHash(contentHash); found {
+			paths[contentHash] = record.Path
+		}
+	}
+	return paths
+}
+
 // resolveWithdrawals sets result.Withdrawn to the hashes that targets name, and then those of their deltas.
 func (o *origin) resolveWithdrawals(targets []string, result *RosterResult) error {
 	for _, target := range targets {

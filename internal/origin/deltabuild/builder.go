@@ -241,6 +241,26 @@ func (b *Builder) Build(ctx context.Context, pair Pair, target *os.File) (int64,
 	})
 }
 
+// RebuildResult builds the published delta of pair again, and passes it to storeContent.
+func (b *Builder) RebuildResult(
+	ctx context.Context, pair Pair, target *os.File, storeContent func(io.Reader) error,
+) error {
+	if _, err := b.Build(ctx, pair, target); err != nil {
+		return err
+	}
+	result, err := os.Open(b.formatResultPath(pair))
+	if err != nil {
+		return err
+	}
+	defer result.Close()
+	// Another version of the codec may give other bytes. These stay, and the next generation publishes them.
+	if err := storeContent(result); err != nil {
+		return err
+	}
+	b.RemoveResult(pair)
+	return nil
+}
+
 // ImportResult passes the delta of pair to importContent, and returns its entry without piece numbers.
 // The error wraps [os.ErrNotExist] if pair has no delta.
 func (b *Builder) ImportResult(
