@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"text/tabwriter"
 	"time"
@@ -37,8 +38,9 @@ func newPublishCommand() *cobra.Command {
 			return err
 		}
 		if command.Flags().Changed("keyring") {
-			if request.Keyring, err = filepath.Abs(request.Keyring); err != nil {
-				return err
+			request.KeyringContent, err = os.ReadFile(request.Keyring)
+			if err != nil {
+				return fmt.Errorf("read keyring: %w", err)
 			}
 		}
 		result, err := callWithProgress[origin.PublishResult](command, *stateDirectory, origin.PublishMethod, request)

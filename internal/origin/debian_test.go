@@ -71,7 +71,8 @@ func TestArchivesOfRealToolsArePublished(t *testing.T) {
 			var packages []byte
 			for version := 1; version <= 3; version++ {
 				s.buildArchive(tool, toolDirectory, version)
-				request := PublishRequest{ArchiveDirectory: s.archiveDirectory, Keyring: filepath.Join(toolDirectory, "keyring.gpg"), DryRun: true}
+				request := newKeyringRequest(t, s.archiveDirectory, filepath.Join(toolDirectory, "keyring.gpg"))
+				request.DryRun = true
 				planned, err := s.requestPublish(request)
 				testcheck.RequireNoError(t, err)
 				if actual := s.publishDirectory(s.archiveDirectory); actual.ChangeSummary != planned.ChangeSummary || !s.publishDirectory(s.archiveDirectory).Unchanged {
@@ -154,6 +155,14 @@ func TestInconsistentArchiveIsRefusedWithPathAndCause(t *testing.T) {
 	}
 }
 
+// newKeyringRequest names the keyring by a path that the origin cannot open.
+func newKeyringRequest(t *testing.T, archiveDirectory, keyringPath string) PublishRequest {
+	t.Helper()
+	content, err := os.ReadFile(keyringPath)
+	testcheck.RequireNoError(t, err)
+	return PublishRequest{ArchiveDirectory: archiveDirectory, Keyring: "unreadable.gpg", KeyringContent: content}
+}
+
 func TestKeyringRefusesUnknownModifiedAndUnsignedSuites(t *testing.T) {
 	t.Parallel()
 	s, toolDirectory := startSwarm(t), t.TempDir()
@@ -165,7 +174,7 @@ func TestKeyringRefusesUnknownModifiedAndUnsignedSuites(t *testing.T) {
 		{"rm dists/s/InRelease", "keyring.gpg"},
 	} {
 		runScript(t, s.archiveDirectory, step.script)
-		_, err := s.requestPublish(PublishRequest{ArchiveDirectory: s.archiveDirectory, Keyring: filepath.Join(toolDirectory, step.keyring)})
+		_, err := s.requestPublish(newKeyringRequest(t, s.archiveDirectory, filepath.Join(toolDirectory, step.keyring)))
 		requireErrorText(t, err, "Release: no valid signature")
 	}
 }

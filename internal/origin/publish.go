@@ -30,8 +30,10 @@ type PublishRequest struct {
 	DryRun bool `json:"dry_run,omitempty"`
 	// Verify reads every stored file first, and replaces the corrupt ones.
 	Verify bool `json:"verify,omitempty"`
-	// Keyring, if not empty, is the OpenPGP keyring against which every suite's signature is verified.
+	// Keyring, if not empty, names the OpenPGP keyring against which every suite's signature is verified.
 	Keyring string `json:"keyring,omitempty"`
+	// KeyringContent is sent because the daemon's user may be unable to read the file.
+	KeyringContent []byte `json:"keyring_content,omitempty"`
 }
 
 // PublishResult is the acknowledgement of a publish.
@@ -175,7 +177,7 @@ func (p *publication) readArchive(ctx context.Context) (err error) {
 	p.startStage("scanning")
 	encoder := p.newPatchEncoder(p.request.DryRun)
 	p.source, err = archive.Read(ctx, p.request.ArchiveDirectory, archive.Options{
-		Contents: p.importer, Cache: p.hashCache, Keyring: p.request.Keyring,
+		Contents: p.importer, Cache: p.hashCache, Keyring: p.request.Keyring, KeyringContent: p.request.KeyringContent,
 		OnIndex: encoder.startIndex,
 		// The slow sync precedes the reservation, which another origin can invalidate.
 		OnImported: func() error {

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"time"
 
@@ -42,12 +41,8 @@ var (
 // Keyring holds the trusted public keys.
 type Keyring struct{ entities openpgp.EntityList }
 
-// Load reads a binary or ASCII-armored keyring.
-func Load(path string) (*Keyring, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read keyring: %w", err)
-	}
+// Parse decodes a binary or ASCII-armored keyring. path names it in errors.
+func Parse(path string, content []byte) (*Keyring, error) {
 	if text := config.DecodeText(content); bytes.Contains(text, []byte(armorStart)) {
 		blocks, err := decodeArmor(text)
 		if err != nil {

@@ -41,14 +41,15 @@ type Contents interface {
 	Open(contentHash index.Hash) (io.ReadCloser, bool)
 }
 
-// Options configures [Read]. Every field except Keyring is required.
+// Options configures [Read]. Every field except Keyring and KeyringContent is required.
 type Options struct {
 	Contents Contents
 	// Cache avoids reading unchanged files. Read updates it.
 	Cache *dirscan.HashCache
-	// Keyring is the absolute path of an OpenPGP keyring. One of its keys must have
+	// Keyring names the OpenPGP keyring in KeyringContent. One of its keys must have
 	// signed each suite, and each file must have every listed hash, not only the SHA-256 one.
-	Keyring string
+	Keyring        string
+	KeyringContent []byte
 	// OnIndex is called concurrently for each uncompressed apt index, once it is imported.
 	OnIndex func(indexPath string, blob index.Blob)
 	// OnImported is called after the last import, while Read checks the directory for changes.

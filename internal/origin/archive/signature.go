@@ -18,7 +18,7 @@ func (r *reader) verifySignatures(ctx context.Context, suites []suite) error {
 	if len(suites) == 0 {
 		return fmt.Errorf("no InRelease or Release file exists to verify with keyring %s", r.Keyring)
 	}
-	keyring, err := aptkeyring.Load(r.Keyring)
+	keyring, err := aptkeyring.Parse(r.Keyring, r.KeyringContent)
 	if err != nil {
 		return err
 	}
