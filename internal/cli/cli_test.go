@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/daemon/config"
+	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/daemon/monitoring"
 )
 
@@ -50,5 +52,21 @@ Peers by age    9: 2, 10: 1
 `
 	if actual != expected {
 		t.Errorf("expected:\n%sactual:\n%s", expected, actual)
+	}
+}
+
+func TestStatusSelectsTheDaemonThatRuns(t *testing.T) {
+	stopped, running := t.TempDir(), t.TempDir()
+	if actual := selectStateDirectory(stopped, running); actual != stopped {
+		t.Errorf("without a daemon: expected %s, actual %s", stopped, actual)
+	}
+	t.Chdir(running) // A socket's path has at most 108 bytes.
+	listener, err := net.Listen("unix", control.SocketName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	if actual := selectStateDirectory(stopped, running); actual != running {
+		t.Errorf("expected %s, actual %s", running, actual)
 	}
 }

@@ -10,8 +10,9 @@ const (
 	stateDirectoryFlag = "state-directory"
 
 	// State directories of the Debian package's services.
-	peerStateDirectory   = "/var/lib/pkgswarm-peer"
-	originStateDirectory = "/var/lib/pkgswarm-origin"
+	peerStateDirectory    = "/var/lib/pkgswarm-peer"
+	originStateDirectory  = "/var/lib/pkgswarm-origin"
+	trackerStateDirectory = "/var/lib/pkgswarm-tracker"
 )
 
 // addStateDirectoryFlag adds --state-directory to a command that calls a daemon.

@@ -15,6 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/daemon/monitoring"
 )
 
@@ -28,9 +29,13 @@ const (
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "Show the state of a running peer, origin or tracker", Args: cobra.NoArgs}
 	stateDirectory := addStateDirectoryFlag(command, peerStateDirectory)
+	command.Flags().Lookup(stateDirectoryFlag).Usage += "; without a packaged peer, that of the origin or tracker"
 	asJSON := addJSONFlag(command)
 	watch := command.Flags().BoolP("watch", "w", false, "refresh every second, with transfer rates; with --json, print one line per second")
 	command.RunE = func(*cobra.Command, []string) error {
+		if !command.Flags().Changed(stateDirectoryFlag) {
+			*stateDirectory = selectStateDirectory(peerStateDirectory, originStateDirectory, trackerStateDirectory)
+		}
 		if *watch {
 			return watchStatus(command, *stateDirectory, *asJSON)
 		}
@@ -45,6 +50,11 @@ func newStatusCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+// selectStateDirectory returns the first of candidates that has a running daemon, or else the first.
+func selectStateDirectory(candidates ...string) string {
+	return candidates[max(slices.IndexFunc(candidates, control.IsListening), 0)]
 }
 
 // statusSample is a daemon's status at one time.

@@ -75,6 +75,15 @@ func callMethod[Item any](ctx context.Context, stateDirectory, method string, re
 	}
 }
 
+// IsListening reports whether the caller can connect to a daemon that uses stateDirectory.
+func IsListening(stateDirectory string) bool {
+	connection, err := dialDaemon(stateDirectory)
+	if err == nil {
+		connection.Close()
+	}
+	return err == nil
+}
+
 func dialDaemon(stateDirectory string) (net.Conn, error) {
 	directory, err := os.Open(stateDirectory)
 	if err != nil {
