@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,5 +70,19 @@ func TestStatusSelectsTheDaemonThatRuns(t *testing.T) {
 	defer listener.Close()
 	if actual := selectStateDirectory(stopped, running); actual != running {
 		t.Errorf("expected %s, actual %s", running, actual)
+	}
+}
+
+func TestInvalidConfigurationFileGivesTheExitCodeThatPreventsRestarts(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "peer.toml")
+	if err := os.WriteFile(path, []byte(`sharing = "all"`), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	root := NewRootCommand()
+	root.SetArgs([]string{"peer", "--config", path})
+	root.SetErr(t.Output())
+	expected := fmt.Sprintf("\nRestartPreventExitStatus=%d\n", Execute(root))
+	if unit, err := os.ReadFile("../../packaging/systemd/common.conf"); !strings.Contains(string(unit), expected) {
+		t.Errorf("expected %q in the units' settings; read error: %v", expected, err)
 	}
 }

@@ -39,7 +39,10 @@ func configureDaemon(command *cobra.Command, stateDirectory *string, run func(co
 		if configPath == "" {
 			return nil
 		}
-		return config.ApplyFile(flags, configPath)
+		if err := config.ApplyFile(flags, configPath); err != nil {
+			return configurationError{err}
+		}
+		return nil
 	}
 	command.RunE = func(*cobra.Command, []string) error {
 		if withProfiles && metricsAddress == "" {

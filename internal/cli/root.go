@@ -15,10 +15,15 @@ import (
 
 // Exit codes.
 const (
-	exitSuccess     = 0
-	exitFailure     = 1
-	exitInterrupted = 130
+	exitSuccess = 0
+	exitFailure = 1
+	// exitInvalidConfiguration is EX_CONFIG of sysexits.h. The packaged services do not restart after it.
+	exitInvalidConfiguration = 78
+	exitInterrupted          = 130
 )
+
+// configurationError is an error in a daemon's configuration file.
+type configurationError struct{ error }
 
 // version is set by packaging/build through the linker.
 var version = "development"
@@ -82,6 +87,9 @@ func Execute(root *cobra.Command) int {
 		return exitInterrupted
 	}
 	root.PrintErrf("%s: %s\n", command.CommandPath(), escapeUnprintable(err.Error(), "\n\t"))
+	if errors.As(err, &configurationError{}) {
+		return exitInvalidConfiguration
+	}
 	return exitFailure
 }
 
