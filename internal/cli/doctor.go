@@ -10,6 +10,9 @@ import (
 	"pkgswarm/internal/cli/doctor"
 )
 
+// packagedSwarmPath is the swarm file of the Debian package's peer.
+const packagedSwarmPath = "/etc/pkgswarm/swarm.toml"
+
 func newDoctorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "doctor",
@@ -25,7 +28,11 @@ func newDoctorCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		findings := doctor.RunChecks(command.Context(), *stateDirectory, system)
+		var swarmPath string
+		if *stateDirectory == peerStateDirectory {
+			swarmPath = packagedSwarmPath
+		}
+		findings := doctor.RunChecks(command.Context(), *stateDirectory, swarmPath, system)
 		if slices.ContainsFunc(findings, func(finding doctor.Finding) bool { return finding.Severity == doctor.Failure }) {
 			err = errors.New("at least one check failed")
 		}

@@ -7,9 +7,10 @@ import (
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod"
+	"pkgswarm/internal/peer"
 )
 
-func checkApt(ctx context.Context, system aptconfig.System) Finding {
+func checkApt(ctx context.Context, system aptconfig.System, status peer.Status) Finding {
 	const enableFix = `run "pkgswarm apt enable"`
 	state, err := system.ReadState(ctx)
 	sources := strings.Join(state.SelectSources(state.ArchiveURLs), ", ")
@@ -18,6 +19,8 @@ func checkApt(ctx context.Context, system aptconfig.System) Finding {
 		return Finding{"apt", Failure, err.Error(), "correct apt's configuration"}
 	case state.HasLegacySources:
 		return Finding{"apt", Warning, "the sources are still as pkgswarm 0.1.0 rewrote them", enableFix}
+	case state.GatewayAddress == "" && status.Prefetch == peer.PrefetchAll:
+		return Finding{"apt", OK, "not enabled, which a full replica does not need", ""}
 	case state.GatewayAddress == "":
 		return Finding{"apt", Failure, "apt does not use pkgswarm", enableFix}
 	case sources == "":

@@ -3,6 +3,7 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer"
 )
 
@@ -43,17 +46,32 @@ type Finding struct {
 }
 
 // RunChecks examines the peer that uses stateDirectory, and the apt configuration of system.
-func RunChecks(ctx context.Context, stateDirectory string, system aptconfig.System) []Finding {
-	findings := []Finding{checkApt(ctx, system)}
+// swarmPath is the peer's swarm file, or empty if that is unknown.
+func RunChecks(ctx context.Context, stateDirectory, swarmPath string, system aptconfig.System) []Finding {
 	status, err := fetchSettledStatus(ctx, stateDirectory)
+	findings := []Finding{checkApt(ctx, system, status)}
 	switch {
 	case err != nil:
-		return append(findings, Finding{"daemon", Failure, err.Error(), `as root, run "systemctl restart pkgswarm-peer" and read "journalctl -u pkgswarm-peer"`})
+		return append(findings, diagnoseStatusError(err, swarmPath))
 	case status.Role != "peer":
 		return append(findings, Finding{"daemon", Failure, fmt.Sprintf("the daemon of %s has the role %q", stateDirectory, status.Role), "pass a peer's --state-directory"})
 	}
 	return append(findings, checkGeneration(status), checkTrackers(status), checkReachability(status),
 		checkClock(status, time.Now()), checkDownloads(status), checkStore(status), checkDisk(stateDirectory))
+}
+
+// diagnoseStatusError returns the finding for a peer that does not answer.
+func diagnoseStatusError(statusErr error, swarmPath string) Finding {
+	// Without reset-failed, systemd refuses the restart of a unit that has reached its start limit.
+	const restartFix = `run "systemctl reset-failed pkgswarm-peer; systemctl restart pkgswarm-peer"`
+	if swarmPath != "" && errors.Is(statusErr, control.ErrNotRunning) {
+		if _, err := index.LoadSwarm(swarmPath); err != nil {
+			fix := fmt.Sprintf("as root, copy the distribution's swarm.toml to %s and %s", swarmPath, restartFix)
+			return Finding{"daemon", Failure, err.Error(), fix}
+		}
+	}
+	fix := fmt.Sprintf(`as root, %s and read "journalctl -u pkgswarm-peer"`, restartFix)
+	return Finding{"daemon", Failure, statusErr.Error(), fix}
 }
 
 func checkTrackers(status peer.Status) Finding {

@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -10,12 +11,14 @@ import (
 
 func TestEveryProblemHasItsSeverityAndNamesAFix(t *testing.T) {
 	now := time.Now()
-	withoutInstallation := RunChecks(t.Context(), t.TempDir(), aptconfig.System{Root: t.TempDir()})
+	system := aptconfig.System{Root: t.TempDir()}
+	withoutInstallation := RunChecks(t.Context(), t.TempDir(), "", system)
 	for name, test := range map[string]struct {
 		actual   Finding
 		expected Severity
 	}{
 		"apt not enabled":   {withoutInstallation[0], Failure},
+		"replica's apt":     {checkApt(t.Context(), system, peer.Status{Prefetch: peer.PrefetchAll}), OK},
 		"no daemon":         {withoutInstallation[1], Failure},
 		"no generation":     {checkGeneration(peer.Status{InRollout: true}), Failure},
 		"first generation":  {checkGeneration(peer.Status{InRollout: true, LatestGeneration: new(uint64(1))}), Warning},
@@ -36,5 +39,13 @@ func TestEveryProblemHasItsSeverityAndNamesAFix(t *testing.T) {
 		if test.actual.Severity != test.expected || (test.actual.Fix == "") != (test.expected == OK) {
 			t.Errorf("%s: expected severity %s, and a fix for a problem, actual %+v", name, test.expected, test.actual)
 		}
+	}
+}
+
+func TestMissingSwarmFileIsNamed(t *testing.T) {
+	swarmPath := t.TempDir() + "/swarm.toml"
+	actual := RunChecks(t.Context(), t.TempDir(), swarmPath, aptconfig.System{Root: t.TempDir()})[1]
+	if !strings.Contains(actual.Message, swarmPath) || !strings.Contains(actual.Fix, swarmPath) {
+		t.Errorf("expected a message and a fix that name %s, actual %+v", swarmPath, actual)
 	}
 }
