@@ -100,6 +100,9 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	if p.swarm, err = index.LoadSwarm(config.SwarmPath); err != nil {
 		return err
 	}
+	if err := index.CheckNameForm(p.swarm.Name); err != nil {
+		p.logger.Warn("the swarm file may differ from the origin's", "path", config.SwarmPath, "error", err)
+	}
 	if err := durable.MkdirAll(config.StateDirectory, 0o755); err != nil {
 		return fmt.Errorf("create state directory: %w", err)
 	}

@@ -128,6 +128,10 @@ func newServer(config Config) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
+	logger := cmp.Or(config.Logger, slog.Default())
+	if err := index.CheckNameForm(swarm.Name); err != nil {
+		logger.Warn("the swarm file may differ from the origin's", "path", config.SwarmPath, "error", err)
+	}
 	key, err := index.LoadKey(config.KeyPath)
 	if err != nil {
 		return nil, err
@@ -137,7 +141,7 @@ func newServer(config Config) (*server, error) {
 		return nil, err
 	}
 	s := &server{
-		logger: cmp.Or(config.Logger, slog.Default()), identity: identity, swarm: swarm, startedAt: time.Now(),
+		logger: logger, identity: identity, swarm: swarm, startedAt: time.Now(),
 		probeSlots: make(chan struct{}, maxProbeCount), rosterChanged: make(chan struct{}, 1),
 		jobs: make(chan tableJob, jobQueueLength), outbox: make(chan func(), outboxLength),
 		clients: map[discovery.PeerID]*client{}, links: map[sourcetable.TrackerID]*trackerwire.Stream{},

@@ -49,3 +49,12 @@ func TestMissingSwarmFileIsNamed(t *testing.T) {
 		t.Errorf("expected a message and a fix that name %s, actual %+v", swarmPath, actual)
 	}
 }
+
+func TestDecomposedSwarmNameIsNamedOnlyWithoutAGeneration(t *testing.T) {
+	for generation, expected := range []bool{true, false} {
+		actual := checkGeneration(peer.Status{Swarm: "cafe\u0301", InRollout: true, Generation: uint64(generation)})
+		if strings.Contains(actual.Message, "decomposed") != expected {
+			t.Errorf("generation %d: expected a mention of the name: %t, actual %+v", generation, expected, actual)
+		}
+	}
+}

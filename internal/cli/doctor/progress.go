@@ -10,6 +10,7 @@ import (
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer"
 )
 
@@ -44,6 +45,11 @@ func isLoadingFirstGeneration(status peer.Status) bool {
 }
 
 func checkGeneration(status peer.Status) Finding {
+	nameErr := index.CheckNameForm(status.Swarm)
+	if nameErr != nil && status.Generation == 0 && !isLoadingFirstGeneration(status) {
+		return Finding{"daemon", Failure, "the peer has no generation, and " + nameErr.Error(),
+			"copy the distribution's swarm.toml again without a conversion, and restart the peer"}
+	}
 	switch {
 	case status.ConflictingGeneration > 0:
 		message := fmt.Sprintf("the origin has signed two heads of generation %d", status.ConflictingGeneration)

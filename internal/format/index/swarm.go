@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/unicode/norm"
 
 	"pkgswarm/internal/daemon/config"
 )
@@ -49,7 +50,36 @@ func (s *Swarm) Encode() ([]byte, error) {
 	if err := s.Validate(); err != nil {
 		return nil, err
 	}
-	return toml.Marshal(swarmFile{FormatVersion, *s})
+	content, err := toml.Marshal(swarmFile{FormatVersion, *s})
+	if err != nil || norm.NFC.IsNormalString(s.Name) && norm.NFD.IsNormalString(s.Name) {
+		return content, err
+	}
+	// The ID depends on the name's bytes. Escapes protect them from a tool that normalizes the file's text.
+	nameLine, err := toml.Marshal(map[string]string{"name": s.Name})
+	return bytes.Replace(content, nameLine, []byte("name = "+quoteAsASCII(s.Name)+"\n"), 1), err
+}
+
+// quoteAsASCII returns text as a TOML string of printable ASCII characters.
+func quoteAsASCII(text string) string {
+	quoted := []byte{'"'}
+	for _, character := range text {
+		if character < ' ' || character > '~' || character == '"' || character == '\\' {
+			quoted = fmt.Appendf(quoted, `\U%08X`, character)
+		} else {
+			quoted = append(quoted, byte(character))
+		}
+	}
+	return string(quoted) + `"`
+}
+
+// CheckNameForm returns an error if a swarm's name is not in Unicode form NFC. Such a name is valid, but it more
+// often results from a conversion of the swarm file, after which no signature verifies.
+func CheckNameForm(name string) error {
+	if norm.NFC.IsNormalString(name) {
+		return nil
+	}
+	return fmt.Errorf("swarm name %+q has decomposed Unicode characters, so it gives another swarm ID than %+q",
+		name, norm.NFC.String(name))
 }
 
 // ParseSwarm is the inverse of [Swarm.Encode]. An unknown key is an error.

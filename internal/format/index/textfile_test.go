@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/pflag"
 	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/unicode/norm"
 
 	"pkgswarm/internal/daemon/config"
 	"pkgswarm/internal/format/index"
@@ -47,6 +48,20 @@ func TestEditedFilesGiveOneResultHoweverTheyWereSaved(t *testing.T) {
 		region := flags.String("region", "", "")
 		if err := config.ApplyFile(flags, writeText([]byte("region = 'Zürich'\n"))); *region != swarm.Name {
 			t.Errorf("%s: expected region %q, actual %q, error %v", name, swarm.Name, *region, err)
+		}
+	}
+}
+
+func TestUnicodeNormalizationOfTheSwarmFileKeepsTheID(t *testing.T) {
+	swarm := indextest.NewSwarm(t, "localhost:1")
+	for _, name := range []string{"Z\u00fcrich", "Zu\u0308rich \"'\\\n"} {
+		swarm.Name = name
+		for _, form := range []norm.Form{norm.NFC, norm.NFD} {
+			actual, err := index.ParseSwarm(form.Bytes(encodeSwarm(t, swarm.Swarm)))
+			testcheck.RequireNoError(t, err)
+			if actual.ID() != swarm.ID() {
+				t.Errorf("expected the ID of name %+q, actual name %+q", name, actual.Name)
+			}
 		}
 	}
 }
