@@ -86,3 +86,14 @@ func TestInvalidConfigurationFileGivesTheExitCodeThatPreventsRestarts(t *testing
 		t.Errorf("expected %q in the units' settings; read error: %v", expected, err)
 	}
 }
+
+func TestMirrorURLMayDifferInItsFinalSlash(t *testing.T) {
+	mirrors := []string{"http://a", "http://b/", "http://c", "http://c/"}
+	for argument, expected := range map[string]string{
+		"http://a/": "http://a", "http://b": "http://b/", "http://c/": "http://c/", "http://d/": "http://d/",
+	} {
+		if actual := resolveMirrorURL(mirrors, argument); actual != expected {
+			t.Errorf("%s: expected %s, actual %s", argument, expected, actual)
+		}
+	}
+}

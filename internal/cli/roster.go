@@ -62,6 +62,9 @@ func newRosterSubcommand(use, short string, edit rosterEditor) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if strings.Contains(command.Name(), "mirror") {
+			arguments[0] = resolveMirrorURL(current.Roster.Mirrors, arguments[0])
+		}
 		change, err := edit(current.Roster, arguments)
 		if err != nil {
 			return err
@@ -73,6 +76,17 @@ func newRosterSubcommand(use, short string, edit rosterEditor) *cobra.Command {
 		return printRoster(command, result.Roster)
 	}
 	return command
+}
+
+// resolveMirrorURL returns the element of mirrors that differs from mirrorURL at most in a final slash,
+// or else mirrorURL.
+func resolveMirrorURL(mirrors []string, mirrorURL string) string {
+	for _, spelling := range []string{mirrorURL, mirrorURL + "/", strings.TrimSuffix(mirrorURL, "/")} {
+		if slices.Contains(mirrors, spelling) {
+			return spelling
+		}
+	}
+	return mirrorURL
 }
 
 func editRollout(_ index.Roster, arguments []string) (origin.RosterChange, error) {
