@@ -18,4 +18,4 @@
 the CPU. No one value suits an idle desktop, a replica and a rebuild from a delta, and a unit file does not reach a peer in a container.
 
 **Removed instead:** the holes that the catalog punched into its free pages. They depended on bbolt's private rule for
-reusing pages, and the one recorded case was a catalog that stayed at 1.62 MB instead of 1.38 ([aging.md](aging.md)). The aging run was not repeated.
+reusing pages, and the one recorded case was a catalog that stayed at 1.62 MB instead of 1.38 ([aging.md](aging.md)). Without them, the catalog of an aging run had 1.70 MB at generations 300, 3,500 and 3,800; with them it had 1.18 to 1.30 MB.

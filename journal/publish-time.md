@@ -75,6 +75,21 @@ costs the same CPU time with it. `GOGC=100` in the environment turns it off. Mos
 
 This archive's names differ only in digits, which exposed a quadratic search for the bases of deltas: it had not finished after 7 minutes.
 
+## The heap limit with 60,000 files
+
+The guess that daily publishes cost the same with the peer's limit was wrong for this size. `publish-time --size 2GB --updates 3` on
+tmpfs and 32 cores, at a load average of 110 to 260; each limit alternated with b9e6a2a:
+
+| Heap growth between collections | 2% publishes | Seconds | CPU seconds, with an unchanged publish | Peak MB |
+|---|---|---|---|---|
+| b9e6a2a: unlimited | 15 | 2.0 to 4.0 | 14.2 to 17.4 | 293 to 336 |
+| 6 MiB or 25% | 6 | 2.8 to 5.6 | 19.9 to 21.9 | 211 to 236 |
+| **192 MiB or 25%** | 12 | 3.2 to 5.0 | 14.6 to 17.7 | 300 to 347 |
+
+Memory matters only for the large archive, whose live heap of 833 MB still gets 25%. That size was not measured again.
+**The median publish remains 0.7 s slower than b9e6a2a's** (3.9 against 3.2 s). Package deltas explain about 0.4 s: at a higher
+load, six publishes with `--delta-threads 0` took 3.3 to 4.0 s, and three between them with deltas 3.8 to 4.5 s.
+
 ## What remains proportional to the archive
 
 Two scans, one store look-up for each file, the snapshots, and the listing of `.pkgswarm`. The
