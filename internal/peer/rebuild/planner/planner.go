@@ -30,8 +30,10 @@ const (
 	// packageLookahead is the cost, for each worker, of one package's deltas to request at once. The pieces of a
 	// blob arrive in any order, so its parts would otherwise all complete together.
 	packageLookahead = 3 * time.Second
-	// Until the network is measured or exceeds fastRate, the plan assumes probeRate. Both are bytes per second.
-	probeRate, fastRate = 0.5e6, 5e6
+	// No delta is requested for a client while the network delivers over minFastRate bytes per second, and over
+	// fastRateFactor times the rate of all workers.
+	minFastRate    = 8e6
+	fastRateFactor = 1.5
 	// A running part is overdue after overdueFactor times its predicted duration.
 	overdueFactor = 1.5
 	// After these times without a received byte, the parts whose deltas were requested are downloaded instead.
@@ -200,19 +202,16 @@ func (p *Planner) iterateParts(yield func(*Package, *Part) bool) {
 	}
 }
 
-// estimateRate returns the network's rate. Without a measurement, deltas are the first transfer, because a request
-// for a whole package makes the origin send it. Whole packages follow as soon as that transfer is fast or has ended.
-func (p *Planner) estimateRate(now time.Time) float64 {
-	rate := p.Network.Rate(now)
-	if !math.IsInf(rate, 1) || p.Network.transferRate > fastRate {
-		return rate
+// isNetworkFast reports whether rate is so high that rebuilds would gain less than wrong predictions cost.
+func (p *Planner) isNetworkFast(rate float64) bool {
+	var size int64
+	var cost time.Duration
+	for _, part := range p.iterateParts {
+		size += part.Size
+		cost += part.Cost
 	}
-	for pkg, part := range p.iterateParts {
-		if pkg.IsAwaited && part.IsNeeded() && part.State == Pending && part.MissingDeltaBytes > 0 {
-			return probeRate
-		}
-	}
-	return rate
+	processorRate := float64(p.WorkerCount) * float64(size) / (p.slowdown * cost.Seconds())
+	return rate > max(minFastRate, fastRateFactor*processorRate)
 }
 
 // estimateSlowdown counts an overdue part as half done, so that a slow processor is noticed before a part ends.
@@ -266,11 +265,12 @@ func (p *Planner) assignParts(now time.Time, otherBytes int64) {
 	for len(idleTimes) < p.WorkerCount {
 		idleTimes = append(idleTimes, 0)
 	}
-	rate := p.estimateRate(now)
+	rate := p.Network.Rate(now)
 	toleratedTime := min(
 		(shortUpgradeDuration - now.Sub(p.startTime)).Seconds(),
 		maxTimeShare*float64(networkBytes+savedBytes)/rate)
 
+	isNetworkFast := p.isNetworkFast(rate)
 	var deltaBytes int64
 	for pkg, part := range p.iterateParts {
 		part.isAssigned = part.IsNeeded() && part.State != Failed
@@ -287,7 +287,8 @@ func (p *Planner) assignParts(now time.Time, otherBytes int64) {
 		}
 		endTime := startTime + p.predictSeconds(part, now)
 		part.isAssigned = endTime < max(float64(networkBytes)/rate, toleratedTime)
-		if !part.isAssigned {
+		if !part.isAssigned || isNetworkFast && part.MissingDeltaBytes > 0 {
+			part.isAssigned = false
 			continue
 		}
 		deltaBytes += part.MissingDeltaBytes
@@ -301,7 +302,7 @@ func (p *Planner) assignParts(now time.Time, otherBytes int64) {
 // selectRequests fills the window with the deltas of the assigned parts, and then with the other parts from the
 // end of the queue. Until the processor's speed is known, the other parts precede all but the first deltas.
 func (p *Planner) selectRequests(now time.Time) {
-	windowSize := max(minWindowSize, p.estimateRate(now)*windowDuration.Seconds())
+	windowSize := max(minWindowSize, p.Network.Rate(now)*windowDuration.Seconds())
 	// Awaited and background parts have separate windows.
 	windows := map[bool]float64{true: windowSize, false: windowSize}
 	var unassignedBytes int64

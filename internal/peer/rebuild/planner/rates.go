@@ -54,7 +54,8 @@ func (e *RateEstimator) AddSample(now time.Time, receivedBytes int64, isDownload
 	}
 }
 
-// Rate returns a positive rate in bytes per second. It is infinite without a recent measurement.
+// Rate returns a positive rate in bytes per second. It is infinite without a recent measurement, so that a peer
+// starts as it would without deltas.
 func (e *RateEstimator) Rate(now time.Time) float64 {
 	if e.measurementTime.IsZero() || now.Sub(e.measurementTime) > measurementLifetime {
 		return math.Inf(1)
