@@ -32,6 +32,8 @@ The last column names what a later entry replaces.
 |---|---|---|
 | [delta-patch](delta-patch.md) | Coding a package's content as a difference | |
 | [delta-rebuild-speed](delta-rebuild-speed.md) | Reproducing xz output quickly | |
+| [delta-bases](delta-bases.md) | Publishing deltas, and rebuilding from installed files or a stored package | |
+| [delta-planning](delta-planning.md) | Choosing between a rebuild and a download | |
 | [apt-index-patches](apt-index-patches.md) | Rebuilding apt's indexes from patches | |
 
 ## apt and the peer
@@ -41,6 +43,7 @@ The last column names what a later entry replaces.
 | [apt-integration](apt-integration.md) | A wrapper method instead of rewritten sources | |
 | [packaging](packaging.md) | The Debian package and its units | Rewriting of sources: [apt-integration](apt-integration.md) |
 | [apt-pipelining](apt-pipelining.md) | Learning apt's download list early | |
+| [first-update](first-update.md) | Shortening a new machine's first `apt update` | |
 | [frozen-swarm](frozen-swarm.md) | Detecting a swarm that is behind its mirrors | |
 | [peer-ownership](peer-ownership.md) | One owner for each of the peer's decisions | |
 | [generation-switch](generation-switch.md) | What a generation switch waits for | Protection of files: [peer-ownership](peer-ownership.md) |
