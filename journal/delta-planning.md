@@ -61,3 +61,12 @@ Not tried:
   and each package now starts a process and touches fresh memory.
 - Smaller parts for kernel modules. A part yields no output until all its modules are compressed.
 - Checking dpkg's file list before requesting a delta, for machines whose installed files are missing.
+
+## A delta after an undone withdrawal
+
+A withdrawal deletes every copy of a package's delta, so after `withdraw --undo` the index listed a file that nobody had.
+In a walk through the guides, the origin reported a lost file, and two downloads waited 3 and 6 s for it.
+The origin now builds a lost delta again and stores it under its old numbers. Peers still wait during that build.
+
+Two designs were rejected without a trial. If the delta stays withdrawn, every chain through that version breaks, because a new
+build has the same hash. A generation that retires the delta needs a tracker majority, and after a restart an operator's publish.
