@@ -121,7 +121,8 @@ func (l legacyList) restoreEntry(entry string) string {
 		}
 	}
 	// "apt modernize-sources" adds a final slash.
-	return strings.NewReplacer(l.uri+"/", strings.TrimRight(l.originalURI, "/")+"/", l.uri, l.originalURI).Replace(entry)
+	return strings.NewReplacer(l.uri+"/", strings.TrimRight(l.originalURI, "/")+"/", l.uri, l.originalURI).Replace(
+		entry)
 }
 
 // linkPackageLists gives apt's package lists the names of the original URI, so that

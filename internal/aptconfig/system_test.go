@@ -48,12 +48,14 @@ func TestDisableRestoresEveryByteOfLegacySources(t *testing.T) {
 			"deb [pdiffs=no] http://other.example s main\n# deb @ s main # comment",
 		},
 		"options.list": {
-			" by-hash=force", "deb\t[ arch=amd64 pdiffs=no  by-hash=force]  @ s\r\n", "deb\t[ arch=amd64 pdiffs=no ]  @ s\r\n",
+			" by-hash=force", "deb\t[ arch=amd64 pdiffs=no  by-hash=force]  @ s\r\n",
+			"deb\t[ arch=amd64 pdiffs=no ]  @ s\r\n",
 		},
 		"edited.list.bak": {bothOptions, "deb [by-hash=force pdiffs=no arch=i386] @ s", "deb [arch=i386] @ s"},
 		"plain.sources": {
 			bothOptions,
-			"URIs: http://other.example\nPDiffs: no\n\nuris: @\nSigned-By:\n KEY\n .\n KEY\nBy-Hash: force\nPDiffs: no\n",
+			"URIs: http://other.example\nPDiffs: no\n\nuris: @\nSigned-By:\n KEY\n .\n KEY\nBy-Hash: force\n" +
+				"PDiffs: no\n",
 			"URIs: http://other.example\nPDiffs: no\n\nuris: @\nSigned-By:\n KEY\n .\n KEY\n",
 		},
 		"modernized.sources": {bothOptions, "Types: deb\nURIs: @/\n", "Types: deb\nURIs: @/\n"},
@@ -137,7 +139,8 @@ func TestFindPathAcceptsOnlyTheArchive(t *testing.T) {
 		{"http://second.example/", "http://second.example/a", ""},
 	} {
 		if actual, _ := testSettings.ArchiveURLs.FindPath(test.repositoryURI, test.uri); actual != test.expected {
-			t.Errorf("%s of source %q: expected path %q, actual %q", test.uri, test.repositoryURI, test.expected, actual)
+			t.Errorf("%s of source %q: expected path %q, actual %q",
+				test.uri, test.repositoryURI, test.expected, actual)
 		}
 	}
 }

@@ -62,7 +62,8 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 		return nil // apt starts each method once only to read its capabilities.
 	}
 	if err != nil || !firstMessage.hasStatus(statusConfiguration) {
-		return errors.Join(fmt.Errorf("first message: expected %q, actual %.40q", statusConfiguration, firstMessage), err)
+		return errors.Join(fmt.Errorf("first message: expected %q, actual %.40q", statusConfiguration, firstMessage),
+			err)
 	}
 	configuration := aptconfig.ParseConfiguration(firstMessage.listValues("Config-Item"))
 

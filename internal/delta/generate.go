@@ -45,7 +45,8 @@ func Generate(ctx context.Context, output io.Writer, oldDeb, newDeb *io.SectionR
 	err = forEachPart(ctx, partCount, workerCount, func(ctx context.Context, index int) (err error) {
 		encoder := partEncoder{generator: g}
 		defer encoder.memory.Free()
-		if patches[index], hintSections[index], err = encoder.encodePart(ctx, index); err != nil {
+		patches[index], hintSections[index], err = encoder.encodePart(ctx, index)
+		if err != nil {
 			return fmt.Errorf("generate part %d: %w", index, classifyError(err, ErrUnsupported))
 		}
 		parts[index] = encoder.part
@@ -76,11 +77,13 @@ func newGenerator(ctx context.Context, memory *arena.Arena, oldDeb, newDeb *io.S
 		return nil, fmt.Errorf("open old package: %w", err)
 	}
 	g := &generator{target: target, modificationTime: target.readModificationTime()}
-	if g.source, err = loadSource(ctx, memory, old, g.modificationTime); err != nil {
+	g.source, err = loadSource(ctx, memory, old, g.modificationTime)
+	if err != nil {
 		return nil, fmt.Errorf("read old package: %w", err)
 	}
 	if len(g.source.modules) > 0 {
-		if g.plain, err = target.decodePrefix(ctx, memory, maxModuleSearchSize); err != nil {
+		g.plain, err = target.decodePrefix(ctx, memory, maxModuleSearchSize)
+		if err != nil {
 			return nil, fmt.Errorf("read new package: %w", err)
 		}
 		g.moduleFiles = slices.DeleteFunc(listFiles(g.plain, target.dataOffset), func(file baseFile) bool {
@@ -121,7 +124,8 @@ func (e *partEncoder) encodePart(ctx context.Context, index int) (patchSection, 
 	}
 	e.patch = patch.NewEncoder(&e.memory, int(e.part.PlainSize))
 	e.compressor.Coder = entropy.NewEncoder()
-	if block.runs, err = e.encodeRemainder(block); err != nil {
+	block.runs, err = e.encodeRemainder(block)
+	if err != nil {
 		return nil, nil, err
 	}
 	if err := e.encodeModules(ctx); err != nil {

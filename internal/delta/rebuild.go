@@ -87,7 +87,8 @@ func (d *Delta) rebuildPart(ctx context.Context, partIndex int, base Base, outpu
 	if len(patcher.modules) == 0 {
 		block.runs = allocateRuns(&memory, len(block.plain))
 	}
-	if block.runs, err = patcher.decodeRemainder(block.runs, block.plain); err != nil {
+	block.runs, err = patcher.decodeRemainder(block.runs, block.plain)
+	if err != nil {
 		return err
 	}
 	encodedHints, err := d.readSection(arena.Allocate[byte](&memory, int(part.Hints.Size)), part.Hints.Offset)

@@ -35,7 +35,8 @@ func WriteFile(path string, data []byte, mode fs.FileMode) error {
 // unbuffered writer. If writeContent fails, the file at path is unchanged.
 func WriteStream(path string, mode fs.FileMode, writeContent func(io.Writer) error) error {
 	directory := filepath.Dir(path)
-	pendingFile, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithStaticPermissions(mode))
+	pendingFile, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory),
+		renameio.WithStaticPermissions(mode))
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}

@@ -11,7 +11,8 @@ import (
 func TestFailedWriteKeepsPreviousContent(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "parent", "child")
 	path := filepath.Join(directory, "key")
-	if err := errors.Join(MkdirAll(directory, 0o700), WriteFile(path, []byte("first"), 0o600), SyncDirectory(directory)); err != nil {
+	if err := errors.Join(MkdirAll(directory, 0o700), WriteFile(path, []byte("first"), 0o600),
+		SyncDirectory(directory)); err != nil {
 		t.Fatal(err)
 	}
 	err := WriteStream(path, 0o644, func(writer io.Writer) error {

@@ -39,7 +39,8 @@ func (c *catchUp) handleResponse(sent message, response response, _ highWaterMar
 	if c.isFinished() || len(c.startMachine()) > 0 {
 		return nil
 	}
-	if c.hasStableRound = c.currentRound == c.previousRound; c.hasStableRound {
+	c.hasStableRound = c.currentRound == c.previousRound
+	if c.hasStableRound {
 		return nil
 	}
 	c.previousRound, c.currentRound = c.currentRound, emptyDisks{}
@@ -47,5 +48,6 @@ func (c *catchUp) handleResponse(sent message, response response, _ highWaterMar
 }
 
 func (c *catchUp) isFinished() bool {
-	return c.voterCount == 1 || c.hasStableRound || c.initialized.countVoters() > c.voterCount-computeMajority(c.voterCount)
+	return c.voterCount == 1 || c.hasStableRound ||
+		c.initialized.countVoters() > c.voterCount-computeMajority(c.voterCount)
 }

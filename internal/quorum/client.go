@@ -112,7 +112,9 @@ func (c *client) ensurePool(tracker index.Tracker) *streamPool {
 
 // useStream calls runExchange with an idle or new stream to tracker. waitContext bounds
 // the wait for a free slot and ctx the rest. A failure closes the tracker's idle streams too.
-func (c *client) useStream(ctx, waitContext context.Context, tracker index.Tracker, runExchange func(*stream) error) error {
+func (c *client) useStream(
+	ctx, waitContext context.Context, tracker index.Tracker, runExchange func(*stream) error,
+) error {
 	pool := c.ensurePool(tracker)
 	select {
 	case pool.activeSlots <- struct{}{}:
@@ -186,12 +188,15 @@ func (c *client) readResponse(active *stream) (*quorumpb.Response, error) {
 type writeObjectFunc func(ctx context.Context, object index.Blob, destination io.Writer) error
 
 // requestVote sends request, followed by the objects of content that the voter lacks.
-func (c *client) requestVote(active *stream, request request, content payload, writeObject writeObjectFunc) (response, payload, error) {
+func (c *client) requestVote(
+	active *stream, request request, content payload, writeObject writeObjectFunc,
+) (response, payload, error) {
 	encoded, err := c.exchangeMessages(active, encodeRequest(request, content))
 	if err == nil && len(encoded.MissingObjects) > 0 {
 		for _, objectIndex := range encoded.MissingObjects {
 			if uint64(objectIndex) >= uint64(len(content.objects)) {
-				return response{}, payload{}, fmt.Errorf("voter requested object %d of %d", objectIndex, len(content.objects))
+				return response{}, payload{}, fmt.Errorf("voter requested object %d of %d",
+					objectIndex, len(content.objects))
 			}
 			if err := writeObject(c.lifetime, content.objects[objectIndex], active.socket); err != nil {
 				return response{}, payload{}, err

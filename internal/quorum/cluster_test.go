@@ -66,16 +66,21 @@ func startCluster(t testing.TB, voterCount int) *testCluster {
 
 // addTracker appends a tracker to the roster. It gets its own loopback address, so no other test takes its port.
 func (c *testCluster) addTracker(voting bool) *testTracker {
-	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)))
+	listener, err := net.Listen("tcp",
+		fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)))
 	testcheck.RequireNoError(c.t, err)
 	defer listener.Close()
 	tracker := &testTracker{
 		address: listener.Addr().String(),
-		config:  VoterConfig{Directory: c.t.TempDir(), Swarm: &c.initialSwarm, Key: index.GenerateKey(), Logger: discardLogger},
+		config: VoterConfig{
+			Directory: c.t.TempDir(), Swarm: &c.initialSwarm, Key: index.GenerateKey(), Logger: discardLogger,
+		},
 	}
 	c.trackers = append(c.trackers, tracker)
 	c.Roster.Sequence++
-	c.Roster.Trackers = append(c.Roster.Trackers, index.Tracker{Address: tracker.address, PublicKey: index.DerivePublicKey(tracker.config.Key), Voting: voting})
+	c.Roster.Trackers = append(c.Roster.Trackers, index.Tracker{
+		Address: tracker.address, PublicKey: index.DerivePublicKey(tracker.config.Key), Voting: voting,
+	})
 	return tracker
 }
 
@@ -92,7 +97,8 @@ func (c *testCluster) startTrackers(trackers ...*testTracker) {
 		tasks.Go(func() error { return voter.Run(ctx) })
 		tasks.Go(func() error {
 			return transport.Serve(ctx, listener, transport.ServerConfig{
-				Identity: identity, Protocols: []string{Protocol}, Handle: func(conn *transport.Conn) { voter.ServeConn(ctx, conn) },
+				Identity: identity, Protocols: []string{Protocol},
+				Handle: func(conn *transport.Conn) { voter.ServeConn(ctx, conn) },
 			})
 		})
 		tracker.Voter, tracker.stopTracker = voter, sync.OnceFunc(func() {
@@ -136,7 +142,10 @@ func (c *testCluster) waitForRelease(expected *index.SignedState, trackers ...*t
 
 // newOrigin returns the proposer of an origin with an empty disk.
 func (c *testCluster) newOrigin() testOrigin {
-	proposer, err := NewProposer(ProposerConfig{Swarm: &c.initialSwarm, Key: c.SigningKey, State: c.NewState(nil), MajorityTimeout: time.Minute, Logger: discardLogger})
+	proposer, err := NewProposer(ProposerConfig{
+		Swarm: &c.initialSwarm, Key: c.SigningKey, State: c.NewState(nil), MajorityTimeout: time.Minute,
+		Logger: discardLogger,
+	})
 	testcheck.RequireNoError(c.t, err)
 	c.t.Cleanup(proposer.Close)
 	return testOrigin{proposer, c.t}
@@ -201,7 +210,8 @@ func (o testOrigin) requireRecovery(expected *index.SignedState) {
 	recovery, err := o.Recover(o.t.Context())
 	testcheck.RequireNoError(o.t, err)
 	if !recovery.IsReplicated || recovery.State.Head.Hash() != expected.Head.Hash() {
-		o.t.Fatalf("expected replicated generation %d, actual %d with IsReplicated %t", expected.Head.Generation, recovery.State.Version().Generation, recovery.IsReplicated)
+		o.t.Fatalf("expected replicated generation %d, actual %d with IsReplicated %t",
+			expected.Head.Generation, recovery.State.Version().Generation, recovery.IsReplicated)
 	}
 	var content strings.Builder
 	testcheck.RequireNoError(o.t, o.FetchObject(o.t.Context(), recovery.Objects[0], &content))

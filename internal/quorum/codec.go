@@ -46,13 +46,16 @@ func checkObjectLimits(objects []index.Blob) error {
 		totalSize += object.Size
 	}
 	if len(objects) > MaxObjectCount || totalSize > MaxObjectsSize {
-		return fmt.Errorf("%d index objects of %d bytes exceed the limit of %d objects and %d bytes", len(objects), totalSize, MaxObjectCount, int64(MaxObjectsSize))
+		return fmt.Errorf("%d index objects of %d bytes exceed the limit of %d objects and %d bytes",
+			len(objects), totalSize, MaxObjectCount, int64(MaxObjectsSize))
 	}
 	return nil
 }
 
 func encodeObject(object index.Blob) *quorumpb.Object {
-	return &quorumpb.Object{Key: uint64(object.Key), Size: object.Size, Sha256: object.SHA256[:], PieceRoot: object.PieceRoot[:]}
+	return &quorumpb.Object{
+		Key: uint64(object.Key), Size: object.Size, Sha256: object.SHA256[:], PieceRoot: object.PieceRoot[:],
+	}
 }
 
 func decodeObject(encoded *quorumpb.Object) (index.Blob, error) {
@@ -61,7 +64,8 @@ func decodeObject(encoded *quorumpb.Object) (index.Blob, error) {
 		return object, fmt.Errorf("object size %d is outside the range 0 to %d", object.Size, int64(MaxObjectsSize))
 	}
 	if len(encoded.GetSha256()) != len(object.SHA256) || len(encoded.GetPieceRoot()) != len(object.PieceRoot) {
-		return object, fmt.Errorf("object hashes have %d and %d bytes, expected %d", len(encoded.GetSha256()), len(encoded.GetPieceRoot()), len(object.SHA256))
+		return object, fmt.Errorf("object hashes have %d and %d bytes, expected %d",
+			len(encoded.GetSha256()), len(encoded.GetPieceRoot()), len(object.SHA256))
 	}
 	object.SHA256, object.PieceRoot = index.Hash(encoded.Sha256), index.Hash(encoded.PieceRoot)
 	return object, nil
@@ -87,7 +91,8 @@ func decodeProposal(swarm *index.Swarm, encoded *quorumpb.Proposal) (proposal, p
 		return proposal{}, payload{}, errors.New("proposal has no head")
 	}
 	if encoded.Ballot < state.Head.Generation || encoded.Ballot > maxCounter {
-		return proposal{}, payload{}, fmt.Errorf("ballot %d is invalid for generation %d", encoded.Ballot, state.Head.Generation)
+		return proposal{}, payload{}, fmt.Errorf("ballot %d is invalid for generation %d",
+			encoded.Ballot, state.Head.Generation)
 	}
 	content := payload{state: state}
 	for _, encodedObject := range encoded.Objects {
@@ -126,7 +131,9 @@ func encodeRequest(request request, content payload) *quorumpb.Request {
 			ParentBallot:     request.parentBallot,
 		}}}
 	case acceptRequest:
-		return &quorumpb.Request{Action: &quorumpb.Request_Accept{Accept: encodeProposal(request.proposal.ballot, content)}}
+		return &quorumpb.Request{
+			Action: &quorumpb.Request_Accept{Accept: encodeProposal(request.proposal.ballot, content)},
+		}
 	default:
 		return &quorumpb.Request{Action: &quorumpb.Request_Read{Read: &quorumpb.Read{}}}
 	}
@@ -135,9 +142,14 @@ func encodeRequest(request request, content payload) *quorumpb.Request {
 func decodeRequest(swarm *index.Swarm, encoded *quorumpb.Request) (decoded request, content payload, err error) {
 	switch action := encoded.Action.(type) {
 	case *quorumpb.Request_Reserve:
-		reservation := Reservation{action.Reserve.GetBallot(), action.Reserve.GetFirstPieceNumber(), action.Reserve.GetNextPieceNumber()}
-		decoded = request{kind: reserveRequest, reservation: reservation, parentBallot: action.Reserve.GetParentBallot()}
-		if max(reservation.Generation, reservation.NextPieceNumber) > maxCounter || reservation.FirstPieceNumber > reservation.NextPieceNumber {
+		reservation := Reservation{
+			action.Reserve.GetBallot(), action.Reserve.GetFirstPieceNumber(), action.Reserve.GetNextPieceNumber(),
+		}
+		decoded = request{
+			kind: reserveRequest, reservation: reservation, parentBallot: action.Reserve.GetParentBallot(),
+		}
+		if max(reservation.Generation, reservation.NextPieceNumber) > maxCounter ||
+			reservation.FirstPieceNumber > reservation.NextPieceNumber {
 			err = fmt.Errorf("reservation %+v is out of range", reservation)
 		}
 	case *quorumpb.Request_Accept:

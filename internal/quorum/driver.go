@@ -49,7 +49,9 @@ type driver struct {
 }
 
 func (c *client) newDriver(retryTimeout time.Duration) *driver {
-	return &driver{client: c, retryTimeout: retryTimeout, writeObject: c.fetchObject, payloads: make(map[uint64]payload)}
+	return &driver{
+		client: c, retryTimeout: retryTimeout, writeObject: c.fetchObject, payloads: make(map[uint64]payload),
+	}
 }
 
 type delivery struct {
@@ -109,7 +111,8 @@ func (d *driver) runMachine(ctx context.Context, voters []index.Tracker, running
 			})
 		}
 		if messages = nil; pendingCount == 0 {
-			return errors.Join(fmt.Errorf("%w among %d voting trackers", ErrNoMajority, len(voters)), errors.Join(failures...))
+			return errors.Join(fmt.Errorf("%w among %d voting trackers", ErrNoMajority, len(voters)),
+				errors.Join(failures...))
 		}
 
 		var result *delivery
@@ -126,7 +129,8 @@ func (d *driver) runMachine(ctx context.Context, voters []index.Tracker, running
 			continue
 		}
 		pendingCount--
-		if failures[result.sent.voterIndex] = result.err; result.err == nil {
+		failures[result.sent.voterIndex] = result.err
+		if result.err == nil {
 			d.payloads[result.response.accepted.generation] = result.content
 			messages = running.handleResponse(result.sent, result.response, describeRelease(d.states.State()))
 		}

@@ -27,7 +27,9 @@ func (c *client) fetchObject(ctx context.Context, object index.Blob, destination
 	var isClaimed atomic.Bool
 	var copyErr error
 	requestObject := func(active *stream) error {
-		response, err := c.exchangeMessages(active, &quorumpb.Request{Action: &quorumpb.Request_Fetch{Fetch: encodeObject(object)}})
+		response, err := c.exchangeMessages(active, &quorumpb.Request{
+			Action: &quorumpb.Request_Fetch{Fetch: encodeObject(object)},
+		})
 		if err != nil || len(response.MissingObjects) > 0 {
 			return err
 		}

@@ -28,7 +28,9 @@ func newFuzzSwarm(f *testing.F) (*indextest.Swarm, votes, payload) {
 	var err error
 	swarm.Certificate, err = swarm.SignCertificate(key, index.KeyCertificate{Serial: 1, SigningKey: swarm.RootKey})
 	testcheck.RequireNoError(f, err)
-	content := payload{state: swarm.NewStateAt(2), objects: []index.Blob{indextest.NewEntry(f, "index", 1, []byte("index")).Blob}}
+	content := payload{
+		state: swarm.NewStateAt(2), objects: []index.Blob{indextest.NewEntry(f, "index", 1, []byte("index")).Blob},
+	}
 	return swarm, votes{highWaterMark{3, 1}, content.describeProposal(3)}, content
 }
 
@@ -49,7 +51,9 @@ func FuzzServeStream(f *testing.F) {
 	}
 	initialState := swarm.NewState(nil)
 	f.Fuzz(func(t *testing.T, input []byte, isAuthorized bool) {
-		config := VoterConfig{Directory: t.TempDir(), Swarm: swarm.Swarm, Key: index.GenerateKey(), Logger: discardLogger}
+		config := VoterConfig{
+			Directory: t.TempDir(), Swarm: swarm.Swarm, Key: index.GenerateKey(), Logger: discardLogger,
+		}
 		voter, err := OpenVoter(config)
 		testcheck.RequireNoError(t, err)
 		testcheck.RequireNoError(t, voter.states.Merge(initialState))
@@ -86,7 +90,8 @@ func FuzzDecodeResponse(f *testing.F) {
 			return
 		}
 		if expected, content, err := decodeResponse(swarm.Swarm, &encoded); err == nil {
-			if actual, _, err := decodeResponse(swarm.Swarm, encodeResponse(expected, content)); err != nil || actual != expected {
+			actual, _, err := decodeResponse(swarm.Swarm, encodeResponse(expected, content))
+			if err != nil || actual != expected {
 				t.Errorf("round trip: expected %+v, actual %+v and error %v", expected, actual, err)
 			}
 		}
@@ -100,7 +105,8 @@ func FuzzDecodeVoteFile(f *testing.F) {
 	f.Add(seed[:len(seed)-sha256.Size], uint(0))
 	f.Fuzz(func(t *testing.T, body []byte, corruptOffset uint) {
 		data := appendChecksum(body)
-		if decoded, content, err := decodeVoteFile(swarm.Swarm, data); err == nil && decoded.accepted.generation != content.state.Version().Generation {
+		decoded, content, err := decodeVoteFile(swarm.Swarm, data)
+		if err == nil && decoded.accepted.generation != content.state.Version().Generation {
 			t.Errorf("votes %+v do not match the stored state %+v", decoded, content.state.Version())
 		}
 		data[corruptOffset%uint(len(data))] ^= 1

@@ -49,10 +49,12 @@ func CheckVoterChange(currentTrackers, nextTrackers []index.Tracker) error {
 		}
 	}
 	if removedCount > 0 && len(next) != len(current) {
-		return fmt.Errorf("removing a voting tracker would change their number from %d to %d: replace it with another instead", len(current), len(next))
+		return fmt.Errorf("removing a voting tracker would change their number from %d to %d: "+
+			"replace it with another instead", len(current), len(next))
 	}
 	if limit := max(1, len(current)-computeMajority(len(current))); removedCount > limit {
-		return fmt.Errorf("cannot replace %d of %d voting trackers at once: the limit is %d", removedCount, len(current), limit)
+		return fmt.Errorf("cannot replace %d of %d voting trackers at once: the limit is %d",
+			removedCount, len(current), limit)
 	}
 	return nil
 }

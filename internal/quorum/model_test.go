@@ -101,7 +101,8 @@ type step struct {
 }
 
 func (s step) String() string {
-	return fmt.Sprintf("%s: actor %d, voter %d, disk %d, %v\n", s.kind, s.actorIndex, s.message.voterIndex, s.disk, s.message.request)
+	return fmt.Sprintf("%s: actor %d, voter %d, disk %d, %v\n",
+		s.kind, s.actorIndex, s.message.voterIndex, s.disk, s.message.request)
 }
 
 func (m model) newInitialState() modelState {
@@ -146,7 +147,9 @@ func (m model) listSteps(state *modelState) []step {
 		for _, sent := range sentRequests {
 			scratch := voter.acceptor
 			if m.bug.handleRequest(&scratch, sent); scratch != voter.acceptor {
-				steps = append(steps, step{kind: duplicateStep, message: message{request: sent, voterIndex: voterIndex}})
+				steps = append(steps, step{
+					kind: duplicateStep, message: message{request: sent, voterIndex: voterIndex},
+				})
 			}
 		}
 		for _, disk := range []diskState{intactDisk, emptyDisk, restoredDisk} {
@@ -165,12 +168,17 @@ func (m model) listSentRequests(state *modelState) []request {
 	var requests []request
 	for ballot := range m.maxBallot + 1 {
 		if generation := state.sentAccepts[ballot]; generation != 0 {
-			requests = append(requests, request{kind: acceptRequest, proposal: proposal{ballot, uint64(generation), uint64(state.signedHeads[generation].nextPieceNumber)}})
+			requests = append(requests, request{
+				kind:     acceptRequest,
+				proposal: proposal{ballot, uint64(generation), uint64(state.signedHeads[generation].nextPieceNumber)},
+			})
 		}
 		for proposerIndex := range m.publishCounts {
 			if sent := state.proposers[proposerIndex].sentReserves[ballot]; sent != (sentReserve{}) {
 				reservation := Reservation{ballot, uint64(sent.firstPieceNumber), uint64(sent.nextPieceNumber)}
-				requests = append(requests, request{kind: reserveRequest, reservation: reservation, parentBallot: uint64(sent.parentBallot)})
+				requests = append(requests, request{
+					kind: reserveRequest, reservation: reservation, parentBallot: uint64(sent.parentBallot),
+				})
 			}
 		}
 	}
@@ -201,13 +209,13 @@ func (m model) applyStep(state *modelState, next step) {
 		proposer := &state.proposers[next.actorIndex]
 		proposer.attemptCount++
 		proposer.isOrigin = m.publishCounts[next.actorIndex] > 0
-		proposer.isRunning, proposer.minimumGeneration = true, state.getNewestRelease().ballot
+		proposer.isRunning, proposer.minimumGeneration = true, state.newestRelease().ballot
 		m.startOperation(state, proposer, operation{goal: recoverGoal})
 	case deliverStep:
 		proposer := &state.proposers[next.actorIndex]
 		proposer.pending[next.message.confirmedGrantCount] &^= selectVoter(next.message.voterIndex)
 		if m.sharesReleases {
-			proposer.released = state.getNewestRelease()
+			proposer.released = state.newestRelease()
 		}
 		response := m.bug.handleRequest(recipient, next.message.request)
 		if m.bug == releaseOnFirstGrant && next.message.kind == acceptRequest && response.granted {
@@ -223,8 +231,10 @@ func (m model) applyStep(state *modelState, next step) {
 		m.restartVoter(state, next.actorIndex, next.disk)
 	case catchUpStep:
 		voter := &state.voters[next.actorIndex]
-		voter.catchUp.handleResponse(next.message, m.bug.handleRequest(recipient, next.message.request), highWaterMark{})
-		if voter.catchUp.isFinished() || m.bug == catchUpFromOneVoter || m.bug == readEmptyDisksOnce && voter.catchUp.previousRound.voters != 0 {
+		voter.catchUp.handleResponse(next.message, m.bug.handleRequest(recipient, next.message.request),
+			highWaterMark{})
+		if voter.catchUp.isFinished() || m.bug == catchUpFromOneVoter ||
+			m.bug == readEmptyDisksOnce && voter.catchUp.previousRound.voters != 0 {
 			voter.startVoting()
 		}
 	}
@@ -235,7 +245,8 @@ func (m model) applyStep(state *modelState, next step) {
 func (m model) checkDurability(state *modelState) {
 	outdatedCount := 0
 	for voterIndex := range m.voterCount {
-		if voter := &state.voters[voterIndex].acceptor; voter.voting && voter.accepted.generation < state.getNewestRelease().ballot {
+		voter := &state.voters[voterIndex].acceptor
+		if voter.voting && voter.accepted.generation < state.newestRelease().ballot {
 			outdatedCount++
 		}
 	}
@@ -284,7 +295,9 @@ func (m model) sendMessages(state *modelState, proposer *modelProposer, messages
 			proposer.stopProposer()
 			return
 		case sent.kind == reserveRequest:
-			proposer.sentReserves[reservation.Generation] = sentReserve{uint8(reservation.FirstPieceNumber), uint8(reservation.NextPieceNumber), uint8(sent.parentBallot)}
+			proposer.sentReserves[reservation.Generation] = sentReserve{
+				uint8(reservation.FirstPieceNumber), uint8(reservation.NextPieceNumber), uint8(sent.parentBallot),
+			}
 		case sent.kind == acceptRequest:
 			generation := &state.sentAccepts[sent.proposal.ballot]
 			if *generation != 0 && *generation != uint8(sent.proposal.generation) {
@@ -308,7 +321,10 @@ func (m model) finishOperation(state *modelState, proposer *modelProposer) {
 	case finished.goal == reserveGoal:
 		reservation := finished.phase.request.reservation
 		state.signHead(reservation, finished.parentGeneration)
-		m.startOperation(state, proposer, operation{goal: commitGoal, proposal: proposal{reservation.Generation, reservation.Generation, reservation.NextPieceNumber}})
+		m.startOperation(state, proposer, operation{
+			goal:     commitGoal,
+			proposal: proposal{reservation.Generation, reservation.Generation, reservation.NextPieceNumber},
+		})
 	default:
 		generation := max(finished.proposal.generation, finished.released.ballot)
 		if generation < proposer.minimumGeneration {
@@ -344,7 +360,8 @@ func (s *modelState) releaseHead(proposer *modelProposer, generation uint64) {
 	proposer.released = highWaterMark{generation, uint64(s.signedHeads[generation].nextPieceNumber)}
 	s.releasedGenerations |= 1 << generation
 	outsideChain := s.releasedGenerations
-	for ancestor := uint8(s.getNewestRelease().ballot); ancestor != 0; ancestor = s.signedHeads[ancestor].parentGeneration {
+	newestBallot := uint8(s.newestRelease().ballot)
+	for ancestor := newestBallot; ancestor != 0; ancestor = s.signedHeads[ancestor].parentGeneration {
 		outsideChain &^= 1 << ancestor
 	}
 	if outsideChain != 0 {
@@ -352,7 +369,7 @@ func (s *modelState) releaseHead(proposer *modelProposer, generation uint64) {
 	}
 }
 
-func (s *modelState) getNewestRelease() highWaterMark {
+func (s *modelState) newestRelease() highWaterMark {
 	generation := max(0, bits.Len8(s.releasedGenerations)-1)
 	return highWaterMark{uint64(generation), uint64(s.signedHeads[generation].nextPieceNumber)}
 }

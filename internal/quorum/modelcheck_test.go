@@ -131,7 +131,8 @@ func checkExploration(t *testing.T, result exploration, expectedReleaseCount int
 		t.Fatalf("%s after:\n%v", result.violation, result.trace)
 	}
 	if result.maxReleaseCount != expectedReleaseCount {
-		t.Errorf("expected an execution with %d released heads, actual maximum %d", expectedReleaseCount, result.maxReleaseCount)
+		t.Errorf("expected an execution with %d released heads, actual maximum %d",
+			expectedReleaseCount, result.maxReleaseCount)
 	}
 }
 
@@ -144,12 +145,31 @@ func TestNoReachableStateViolatesAnInvariant(t *testing.T) {
 	}{
 		{"one voter", model{voterCount: 1, publishCounts: []int{2, 1}, maxBallot: 3, restartCount: 1}, 3, false},
 		{"two origins", model{voterCount: 3, publishCounts: []int{1, 1}, maxBallot: 2}, 2, false},
-		{"two publishes and a disk loss", model{voterCount: 3, publishCounts: []int{2}, maxBallot: 3, diskLossCount: 1}, 2, false},
-		{"voter completes a commit", model{voterCount: 3, publishCounts: []int{1, 0}, maxBallot: 2, diskLossCount: 1, sharesReleases: true}, 1, true},
-		{"all voters restart", model{voterCount: 3, publishCounts: []int{2}, maxBallot: 2, diskLossCount: 1, restartCount: 2}, 2, true},
-		{"successive disk losses", model{voterCount: 3, publishCounts: []int{2}, maxBallot: 3, diskLossCount: 3}, 2, true},
-		{"two origins and a disk loss", model{voterCount: 3, publishCounts: []int{1, 1}, maxBallot: 2, diskLossCount: 1}, 2, true},
-		{"two origins preempt each other", model{voterCount: 3, publishCounts: []int{1, 1}, maxBallot: 3, sharesReleases: true}, 2, true},
+		{
+			"two publishes and a disk loss",
+			model{voterCount: 3, publishCounts: []int{2}, maxBallot: 3, diskLossCount: 1}, 2, false,
+		},
+		{
+			"voter completes a commit",
+			model{voterCount: 3, publishCounts: []int{1, 0}, maxBallot: 2, diskLossCount: 1, sharesReleases: true}, 1,
+			true,
+		},
+		{
+			"all voters restart",
+			model{voterCount: 3, publishCounts: []int{2}, maxBallot: 2, diskLossCount: 1, restartCount: 2}, 2, true,
+		},
+		{
+			"successive disk losses", model{voterCount: 3, publishCounts: []int{2}, maxBallot: 3, diskLossCount: 3}, 2,
+			true,
+		},
+		{
+			"two origins and a disk loss",
+			model{voterCount: 3, publishCounts: []int{1, 1}, maxBallot: 2, diskLossCount: 1}, 2, true,
+		},
+		{
+			"two origins preempt each other",
+			model{voterCount: 3, publishCounts: []int{1, 1}, maxBallot: 3, sharesReleases: true}, 2, true,
+		},
 		{"five voters catch up", model{voterCount: 5, maxBallot: 1, diskLossCount: 3, startsCommitted: true}, 1, false},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -164,7 +184,10 @@ func TestNoReachableStateViolatesAnInvariant(t *testing.T) {
 
 func TestRandomExecutionsOfLargerModelsKeepTheInvariants(t *testing.T) {
 	for voterCount := 2; voterCount <= MaxVoterCount; voterCount++ {
-		large := model{voterCount: voterCount, publishCounts: []int{2, 1, 0}, maxBallot: modelBallotLimit, diskLossCount: 3, restartCount: 2}
+		large := model{
+			voterCount: voterCount, publishCounts: []int{2, 1, 0}, maxBallot: modelBallotLimit, diskLossCount: 3,
+			restartCount: 2,
+		}
 		checkExploration(t, large.exploreRandomly(1000), 3)
 	}
 }

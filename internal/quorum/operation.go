@@ -103,7 +103,9 @@ func (o *operation) handleResponse(sent message, response response, released hig
 		o.phase.granted |= selectVoter(sent.voterIndex)
 		o.phase.bootIDs[sent.voterIndex] = response.bootID
 		if o.isMajority(o.phase.granted) {
-			return addressMessages(message{phaseIndex: o.phaseIndex, confirmedGrantCount: o.phase.granted.countVoters()}, o.phase.granted)
+			return addressMessages(message{
+				phaseIndex: o.phaseIndex, confirmedGrantCount: o.phase.granted.countVoters(),
+			}, o.phase.granted)
 		}
 	}
 	if o.isMajority(o.phase.answered) && !o.isMajority(o.phase.granted) {

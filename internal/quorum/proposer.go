@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	// The random delay after a conflict starts below initialConflictDelay, and its limit doubles until a commit succeeds.
+	// The random delay after a conflict starts below initialConflictDelay, and its limit doubles until a commit
+	// succeeds.
 	initialConflictDelay = 100 * time.Millisecond
 	maxConflictDelay     = 3200 * time.Millisecond
 )
@@ -80,7 +81,9 @@ func NewProposer(config ProposerConfig) (*Proposer, error) {
 	config.MajorityTimeout = cmp.Or(config.MajorityTimeout, DefaultMajorityTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	states := &memoryState{swarm: config.Swarm, onState: config.OnState, state: config.State}
-	return &Proposer{config: config, states: states, client: newClient(config.Swarm, states, newDialFunc(identity))}, nil
+	return &Proposer{
+		config: config, states: states, client: newClient(config.Swarm, states, newDialFunc(identity)),
+	}, nil
 }
 
 // Close ends all requests and closes all connections.
@@ -136,9 +139,12 @@ func (p *Proposer) FetchObject(ctx context.Context, object index.Blob, destinati
 		return nil
 	}
 	recovery, recoverErr := p.Recover(ctx)
-	isListed := slices.ContainsFunc(recovery.Objects, func(listed index.Blob) bool { return listed.SHA256 == object.SHA256 })
+	isListed := slices.ContainsFunc(recovery.Objects, func(listed index.Blob) bool {
+		return listed.SHA256 == object.SHA256
+	})
 	if recoverErr == nil && recovery.IsReplicated && !isListed {
-		return fmt.Errorf("%w: generation %d does not use index object %s", ErrConflict, recovery.State.Head.Generation, object.SHA256)
+		return fmt.Errorf("%w: generation %d does not use index object %s",
+			ErrConflict, recovery.State.Head.Generation, object.SHA256)
 	}
 	return errors.Join(err, recoverErr)
 }
@@ -165,10 +171,15 @@ func (p *Proposer) Reserve(ctx context.Context, parentGeneration, pieceCount uin
 //
 // objects lists everything needed to rebuild the index. openObject is called
 // concurrently and, for slow voters, also after Commit has returned.
-func (p *Proposer) Commit(ctx context.Context, head *index.SignedHead, objects []index.Blob, openObject func(index.Blob) (io.ReadCloser, error)) (*index.SignedState, error) {
+func (p *Proposer) Commit(
+	ctx context.Context, head *index.SignedHead, objects []index.Blob,
+	openObject func(index.Blob) (io.ReadCloser, error),
+) (*index.SignedState, error) {
 	reservation := p.unusedReservation.Swap(nil)
-	if reservation == nil || head.Generation != reservation.Generation || head.NextPieceNumber != reservation.NextPieceNumber {
-		return nil, fmt.Errorf("generation %d with next piece number %d does not match the unused reservation %+v", head.Generation, head.NextPieceNumber, reservation)
+	if reservation == nil || head.Generation != reservation.Generation ||
+		head.NextPieceNumber != reservation.NextPieceNumber {
+		return nil, fmt.Errorf("generation %d with next piece number %d does not match the unused reservation %+v",
+			head.Generation, head.NextPieceNumber, reservation)
 	}
 	if err := checkObjectLimits(objects); err != nil {
 		return nil, err
@@ -188,7 +199,9 @@ func (p *Proposer) Commit(ctx context.Context, head *index.SignedHead, objects [
 		defer source.Close()
 		return copyObject(destination, source, object)
 	}
-	if _, err := p.runContendedOperation(ctx, driver, operation{goal: commitGoal, proposal: content.describeProposal(head.Generation)}); err != nil {
+	if _, err := p.runContendedOperation(ctx, driver, operation{
+		goal: commitGoal, proposal: content.describeProposal(head.Generation),
+	}); err != nil {
 		return nil, fmt.Errorf("commit generation %d: %w", head.Generation, err)
 	}
 	if released := p.State().Head; released != nil && released.Generation == head.Generation {

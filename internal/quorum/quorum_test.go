@@ -27,7 +27,8 @@ func TestFaultFreePublishesHaveConsecutiveNumbers(t *testing.T) {
 			var state *index.SignedState
 			for generation := uint64(1); generation <= 5; generation++ {
 				state = origin.publishHead()
-				if expected := (highWaterMark{generation, 1 + generation*testPieceCount}); describeRelease(state) != expected {
+				expected := highWaterMark{generation, 1 + generation*testPieceCount}
+				if describeRelease(state) != expected {
 					t.Fatalf("expected numbers %v, actual %v", expected, describeRelease(state))
 				}
 			}
@@ -124,7 +125,9 @@ func TestFetchOfAReplacedIndexIsAConflict(t *testing.T) {
 	recovery, err := slowOrigin.Recover(t.Context())
 	testcheck.RequireNoError(t, err)
 	origin.publishHead()
-	testcheck.WaitUntil(t, "the old index is removed", func() bool { return !cluster.trackers[0].objects.hasObject(recovery.Objects[0]) })
+	testcheck.WaitUntil(t, "the old index is removed", func() bool {
+		return !cluster.trackers[0].objects.hasObject(recovery.Objects[0])
+	})
 	if err := slowOrigin.FetchObject(t.Context(), recovery.Objects[0], io.Discard); !errors.Is(err, ErrConflict) {
 		t.Errorf("expected %v, actual %v", ErrConflict, err)
 	}
@@ -137,9 +140,10 @@ func TestCommitRefusesAnIndexThatDiffersFromItsHash(t *testing.T) {
 	head, err := origin.reserveHead()
 	testcheck.RequireNoError(t, err)
 	origin.config.MajorityTimeout = failureTimeout
-	_, err = origin.Commit(t.Context(), cluster.NewState(&head).Head, []index.Blob{{Size: 7}}, func(index.Blob) (io.ReadCloser, error) {
-		return io.NopCloser(strings.NewReader("corrupt")), nil
-	})
+	_, err = origin.Commit(t.Context(), cluster.NewState(&head).Head, []index.Blob{{Size: 7}},
+		func(index.Blob) (io.ReadCloser, error) {
+			return io.NopCloser(strings.NewReader("corrupt")), nil
+		})
 	if !errors.Is(err, index.ErrHashMismatch) {
 		t.Errorf("expected %v, actual %v", index.ErrHashMismatch, err)
 	}
@@ -152,7 +156,9 @@ func TestVoterWithDamagedDiskCatchesUpBeforeVoting(t *testing.T) {
 		"restored": func(directory, backupDirectory string) error {
 			return errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(backupDirectory)))
 		},
-		"truncated votes": func(directory, _ string) error { return os.Truncate(filepath.Join(directory, voteFileName), 50) },
+		"truncated votes": func(directory, _ string) error {
+			return os.Truncate(filepath.Join(directory, voteFileName), 50)
+		},
 		"truncated index": func(directory, _ string) error {
 			paths, err := filepath.Glob(filepath.Join(directory, objectDirectoryName, "*"))
 			return errors.Join(err, os.Truncate(paths[0], 50))
@@ -253,9 +259,13 @@ func TestNonVotingTrackerFollowsReleases(t *testing.T) {
 	origin.publishHead()
 	origin.Close()
 	cluster.startTrackers(follower)
-	testcheck.WaitUntil(t, "the follower reports the missed generation", func() bool { return releasedGeneration.Load() == 1 })
+	testcheck.WaitUntil(t, "the follower reports the missed generation", func() bool {
+		return releasedGeneration.Load() == 1
+	})
 	cluster.newOrigin().publishHead()
-	testcheck.WaitUntil(t, "the follower reports the next generation", func() bool { return releasedGeneration.Load() == 2 })
+	testcheck.WaitUntil(t, "the follower reports the next generation", func() bool {
+		return releasedGeneration.Load() == 2
+	})
 	if status := follower.Status(); status != (VoterStatus{}) {
 		t.Errorf("expected no votes, actual %+v", status)
 	}
@@ -283,7 +293,9 @@ func TestKeyRotationKeepsTheHeadAndRevokesTheOldKey(t *testing.T) {
 func TestOnlyCertifiedAndVotingKeysMayPropose(t *testing.T) {
 	cluster := startCluster(t, 1)
 	for _, key := range [][]byte{index.GenerateKey(), cluster.addTracker(false).config.Key} {
-		proposer, err := NewProposer(ProposerConfig{Swarm: &cluster.initialSwarm, Key: key, State: cluster.NewState(nil)})
+		proposer, err := NewProposer(ProposerConfig{
+			Swarm: &cluster.initialSwarm, Key: key, State: cluster.NewState(nil),
+		})
 		testcheck.RequireNoError(t, err)
 		t.Cleanup(proposer.Close)
 		testOrigin{proposer, t}.requireNoMajority("neither the certified signing key")
@@ -326,7 +338,9 @@ func TestTwoOriginsNeverForkWhileVotersLoseDisks(t *testing.T) {
 		tracker, commitCount := cluster.trackers[random.IntN(3)], len(committed)
 		cluster.eraseTrackers(tracker)
 		cluster.startTrackers(tracker)
-		testcheck.WaitUntil(t, "another head is committed", func() bool { return len(committed) >= min(commitCount+1, cap(committed)) || t.Failed() })
+		testcheck.WaitUntil(t, "another head is committed", func() bool {
+			return len(committed) >= min(commitCount+1, cap(committed)) || t.Failed()
+		})
 	}
 	origins.Wait()
 
@@ -338,7 +352,8 @@ func TestTwoOriginsNeverForkWhileVotersLoseDisks(t *testing.T) {
 	hasChild := make(map[index.Hash]bool)
 	previous := index.Head{NextPieceNumber: 1}
 	for _, head := range heads {
-		if head.Generation == previous.Generation || head.NextPieceNumber < previous.NextPieceNumber+testPieceCount || hasChild[head.Parent] {
+		if head.Generation == previous.Generation || head.NextPieceNumber < previous.NextPieceNumber+testPieceCount ||
+			hasChild[head.Parent] {
 			t.Fatalf("head %+v reuses a number or a parent; the previous head is %+v", head, previous)
 		}
 		hasChild[head.Parent], previous = true, head
@@ -355,8 +370,11 @@ func TestCheckVoterChange(t *testing.T) {
 		return trackers
 	}
 	for change, expectedValid := range map[string]bool{
-		"abc cbaX": true, "abc abd": true, "abcD Abcd": true, "a b": true, "a abc": true, "abc abcde": true, "abcde abcfg": true,
-		"abc ade": false, "abcde abfgh": false, "abcde abc": false, "abc abC": false, "abc abdef": false, "a A": false, "abcde abcdefg": false,
+		"abc cbaX": true, "abc abd": true, "abcD Abcd": true, "a b": true, "a abc": true, "abc abcde": true,
+		"abcde abcfg": true,
+		"abc ade":     false, "abcde abfgh": false, "abcde abc": false, "abc abC": false,
+		"abc abdef": false, "a A": false,
+		"abcde abcdefg": false,
 	} {
 		current, next, _ := strings.Cut(change, " ")
 		if err := CheckVoterChange(parseTrackers(current), parseTrackers(next)); (err == nil) != expectedValid {

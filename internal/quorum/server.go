@@ -59,7 +59,8 @@ func (v *Voter) isKnownClient(key index.PublicKey) bool {
 }
 
 func (v *Voter) authorizeAction(key index.PublicKey) error {
-	if state := v.State(); state != nil && state.Certificate.SigningKey == key || findTracker(v.states.Roster().Voters(), key) >= 0 {
+	state := v.State()
+	if state != nil && state.Certificate.SigningKey == key || findTracker(v.states.Roster().Voters(), key) >= 0 {
 		return nil
 	}
 	return fmt.Errorf("key %s is neither the certified signing key nor the key of a voting tracker", key)
@@ -154,7 +155,10 @@ func (v *Voter) receiveObjects(active *stream, objects []index.Blob) error {
 	}
 	for _, objectIndex := range missingIndexes {
 		object := objects[objectIndex]
-		if err := v.objects.storeObject(object, func(file io.Writer) error { return copyObject(file, active.reader, object) }); err != nil {
+		err := v.objects.storeObject(object, func(file io.Writer) error {
+			return copyObject(file, active.reader, object)
+		})
+		if err != nil {
 			v.config.Logger.Warn("cannot store index object", "error", err)
 			return err
 		}

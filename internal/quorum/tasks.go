@@ -61,8 +61,10 @@ func (v *Voter) maintainMembership(ctx context.Context) {
 		v.mutex.Unlock()
 		if !needsCatchUp {
 			waitForSignal(ctx, replaced)
-		} else if err := v.runCatchUp(ctx, voters, selfIndex); err != nil && !errors.Is(err, errVotersChanged) && notify.WaitForDelay(ctx, catchUpRetryDelay) {
-			v.config.Logger.Warn("tracker does not vote until it has caught up from the other voting trackers", "error", err)
+		} else if err := v.runCatchUp(ctx, voters, selfIndex); err != nil && !errors.Is(err, errVotersChanged) &&
+			notify.WaitForDelay(ctx, catchUpRetryDelay) {
+			v.config.Logger.Warn("tracker does not vote until it has caught up from the other voting trackers",
+				"error", err)
 		}
 	}
 }
@@ -94,7 +96,9 @@ func (v *Voter) fetchMissingObjects(ctx context.Context, objects []index.Blob) e
 		if v.objects.hasObject(object) {
 			continue
 		}
-		err := v.objects.storeObject(object, func(file io.Writer) error { return v.client.fetchObject(ctx, object, file) })
+		err := v.objects.storeObject(object, func(file io.Writer) error {
+			return v.client.fetchObject(ctx, object, file)
+		})
 		if errors.Is(err, errObjectLost) {
 			v.config.Logger.Warn("index object is lost until the next publish", "sha256", object.SHA256)
 		} else if err != nil {
@@ -112,7 +116,8 @@ func (v *Voter) completeAbandonedCommits(ctx context.Context) {
 		current, content := v.readAcceptor()
 		accepted, released := content.state.Version(), v.State().Version()
 		// Only the origin can release a head whose signing key has been replaced.
-		isUnreleased := accepted.Generation > released.Generation && accepted.CertificateSerial >= released.CertificateSerial
+		isUnreleased := accepted.Generation > released.Generation &&
+			accepted.CertificateSerial >= released.CertificateSerial
 		switch {
 		case !isUnreleased:
 			waitForSignal(ctx, v.acceptedSignal)
@@ -123,7 +128,8 @@ func (v *Voter) completeAbandonedCommits(ctx context.Context) {
 			if err := v.recoverHead(ctx); err == nil {
 				waitForSignal(ctx, v.acceptedSignal)
 			} else if notify.WaitForDelay(ctx, releaseTimeout) {
-				v.config.Logger.Warn("cannot decide unreleased head", "generation", current.accepted.generation, "error", err)
+				v.config.Logger.Warn("cannot decide unreleased head",
+					"generation", current.accepted.generation, "error", err)
 			}
 		}
 	}

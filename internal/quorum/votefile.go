@@ -18,7 +18,9 @@ var errVoteFileChecksum = errors.New("checksum mismatch")
 
 func encodeVoteFile(swarm *index.Swarm, votes votes, content payload) ([]byte, error) {
 	swarmID := swarm.ID()
-	body, err := proto.Marshal(&quorumpb.VoteFile{FormatVersion: voteFileVersion, SwarmId: swarmID[:], Votes: encodeVotes(votes, content)})
+	body, err := proto.Marshal(&quorumpb.VoteFile{
+		FormatVersion: voteFileVersion, SwarmId: swarmID[:], Votes: encodeVotes(votes, content),
+	})
 	return appendChecksum(body), err
 }
 
@@ -37,10 +39,12 @@ func decodeVoteFile(swarm *index.Swarm, data []byte) (votes, payload, error) {
 		return votes{}, payload{}, err
 	}
 	if file.FormatVersion != voteFileVersion {
-		return votes{}, payload{}, fmt.Errorf("format version %d is not supported, expected %d", file.FormatVersion, voteFileVersion)
+		return votes{}, payload{}, fmt.Errorf("format version %d is not supported, expected %d",
+			file.FormatVersion, voteFileVersion)
 	}
 	if swarmID := swarm.ID(); !bytes.Equal(file.SwarmId, swarmID[:]) {
-		return votes{}, payload{}, fmt.Errorf("belongs to swarm %x, expected %s: use an empty state directory", file.SwarmId, swarmID)
+		return votes{}, payload{}, fmt.Errorf("belongs to swarm %x, expected %s: use an empty state directory",
+			file.SwarmId, swarmID)
 	}
 	return decodeVotes(swarm, file.Votes)
 }

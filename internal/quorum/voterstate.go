@@ -31,7 +31,9 @@ func (q *voterStateQuery) isFinished() bool {
 // the current voters stays in nextTrackers and answers with its stored votes. Voters
 // that are catching up count: after a restart they wait for a lost voter, so only
 // its replacement lets them vote again. The only voter may always be replaced.
-func (p *Proposer) CheckVotesSurvive(ctx context.Context, current *index.SignedState, nextTrackers []index.Tracker) error {
+func (p *Proposer) CheckVotesSurvive(
+	ctx context.Context, current *index.SignedState, nextTrackers []index.Tracker,
+) error {
 	voters, nextVoters := p.states.mergeState(current).Roster.Voters(), index.Roster{Trackers: nextTrackers}.Voters()
 	query := voterStateQuery{voterCount: len(voters)}
 	for voterIndex, voter := range voters {

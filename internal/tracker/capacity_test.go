@@ -53,9 +53,11 @@ func runMultiplexedLoad(t testing.TB, config trackerload.Config) trackerload.Res
 
 func TestEveryMultiplexedAnnounceIsAnsweredAfterTrackerIsKilled(t *testing.T) {
 	result := runMultiplexedLoad(t, trackerload.Config{
-		Cluster: testbed.Config{TrackerCount: 3}, PeerCount: 60, AnnounceCount: 60, Window: time.Second, Fault: trackerload.FaultKill, Seed: 1,
+		Cluster: testbed.Config{TrackerCount: 3}, PeerCount: 60, AnnounceCount: 60, Window: time.Second,
+		Fault: trackerload.FaultKill, Seed: 1,
 	})
-	if result.UnansweredCount > 0 || result.ReachablePeerCount != 30 || result.PeerBytesPerAnnounce == 0 || result.LinkBytesPerAnnounce == 0 {
+	if result.UnansweredCount > 0 || result.ReachablePeerCount != 30 || result.PeerBytesPerAnnounce == 0 ||
+		result.LinkBytesPerAnnounce == 0 {
 		t.Errorf("expected every answer, 30 reachable peers and counted traffic, actual %+v", result)
 	}
 }
@@ -75,7 +77,8 @@ func BenchmarkCapacity(b *testing.B) {
 			for b.Loop() {
 				encoded, err := json.Marshal(runMultiplexedLoad(b, trackerload.Config{
 					Cluster: testbed.Config{TrackerCount: load.trackerCount}, TrackerCoreCount: load.coreCount,
-					PeerCount: load.peerCount, AnnounceCount: 50_000, Window: 10 * time.Second, Fault: load.fault, Seed: *loadSeed,
+					PeerCount: load.peerCount, AnnounceCount: 50_000, Window: 10 * time.Second, Fault: load.fault,
+					Seed: *loadSeed,
 				}))
 				testcheck.RequireNoError(b, err)
 				b.Log(string(encoded))

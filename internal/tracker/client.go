@@ -175,7 +175,9 @@ func (s *server) handleClientMessage(ctx context.Context, c *client, message *tr
 	}
 	if len(announce.Requests)+len(announce.Completed)+len(announce.Removed)+len(message.ConnectTargets) > 0 ||
 		announce.Wait != nil {
-		job := tableJob{client: c, announce: announce, connectTargets: message.ConnectTargets, done: make(chan struct{})}
+		job := tableJob{
+			client: c, announce: announce, connectTargets: message.ConnectTargets, done: make(chan struct{}),
+		}
 		if err := s.submitJob(ctx, job); err != nil {
 			return err
 		}

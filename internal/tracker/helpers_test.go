@@ -123,7 +123,9 @@ func (tracker *testTracker) startServer(t *testing.T) {
 	s, err := newServer(tracker.config)
 	testcheck.RequireNoError(t, err)
 	tracker.server = s
-	tracker.stop = startTask(t, func(ctx context.Context) error { return s.serveListener(ctx, tracker.listener, tracker.config) })
+	tracker.stop = startTask(t, func(ctx context.Context) error {
+		return s.serveListener(ctx, tracker.listener, tracker.config)
+	})
 }
 
 // startTrackers returns linked trackers in the order of their IDs, so the last one dials no link.
@@ -131,7 +133,9 @@ func startTrackers(t *testing.T, trackerCount int) (*indextest.Swarm, []*testTra
 	var trackers []*testTracker
 	var addresses []string
 	for range trackerCount {
-		tracker := &testTracker{config: Config{StateDirectory: t.TempDir(), Listen: "127.0.0.2:0", Logger: slog.New(slog.DiscardHandler)}}
+		tracker := &testTracker{
+			config: Config{StateDirectory: t.TempDir(), Listen: "127.0.0.2:0", Logger: slog.New(slog.DiscardHandler)},
+		}
 		tracker.openListener(t)
 		trackers, addresses = append(trackers, tracker), append(addresses, tracker.config.Listen)
 	}
@@ -149,7 +153,9 @@ func startTrackers(t *testing.T, trackerCount int) (*indextest.Swarm, []*testTra
 func waitForLinks(t *testing.T, trackers []*testTracker) {
 	t.Helper()
 	for _, tracker := range trackers {
-		waitForStatus(t, tracker.buildStatus, func(status Status) bool { return status.LinkedTrackerCount == len(trackers)-1 })
+		waitForStatus(t, tracker.buildStatus, func(status Status) bool {
+			return status.LinkedTrackerCount == len(trackers)-1
+		})
 	}
 }
 
@@ -182,12 +188,15 @@ func startPeer(t *testing.T, tracker *testTracker, config trackerclient.Config, 
 	return startPeerWithTrackers(t, []*testTracker{tracker}, config, heldKeys...)
 }
 
-func startPeerWithTrackers(t *testing.T, trackers []*testTracker, config trackerclient.Config, heldKeys ...index.BlobKey) *testPeer {
+func startPeerWithTrackers(
+	t *testing.T, trackers []*testTracker, config trackerclient.Config, heldKeys ...index.BlobKey,
+) *testPeer {
 	const capacity = 100
 	config.Identity = cmp.Or(config.Identity, newIdentity(t))
 	p := &testPeer{
-		id: config.Identity.ID(), states: make(chan []byte, capacity), replies: make(chan discovery.Reply, capacity), disconnects: make(chan struct{}, capacity),
-		connects: make(chan discovery.Contact, capacity), connectRequests: make(chan discovery.Contact, capacity),
+		id: config.Identity.ID(), states: make(chan []byte, capacity), replies: make(chan discovery.Reply, capacity),
+		disconnects: make(chan struct{}, capacity),
+		connects:    make(chan discovery.Contact, capacity), connectRequests: make(chan discovery.Contact, capacity),
 	}
 	config.Logger = trackers[0].logger
 	config.StateVersion = func() index.StateVersion { return index.StateVersion{} }
@@ -205,7 +214,8 @@ func startPeerWithTrackers(t *testing.T, trackers []*testTracker, config tracker
 	return p
 }
 
-// requestFiles requests the files 1 to fileCount, again on each new connection, and returns the lease count and the contacts.
+// requestFiles requests the files 1 to fileCount, again on each new connection, and returns the lease count and the
+// contacts.
 func (p *testPeer) requestFiles(t *testing.T, fileCount int) (leaseCount int, contacts []discovery.Contact) {
 	t.Helper()
 	var announce discovery.Announce

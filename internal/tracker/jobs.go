@@ -27,7 +27,9 @@ type tableJob struct {
 // submitJob waits until job is applied, so each connection has at most one in the queue.
 func (s *server) submitJob(ctx context.Context, job tableJob) error {
 	// A peer that took a busy tracker for a failed one would add a handshake and all its keys to the load.
-	acknowledgement := time.AfterFunc(trackerwire.ResponseTimeout/4, func() { job.client.stream.Send(&trackerpb.ServerMessage{}, 0) })
+	acknowledgement := time.AfterFunc(trackerwire.ResponseTimeout/4, func() {
+		job.client.stream.Send(&trackerpb.ServerMessage{}, 0)
+	})
 	defer acknowledgement.Stop()
 	select {
 	case <-ctx.Done():

@@ -134,7 +134,9 @@ func (s *server) receiveUpdates(conn *transport.Conn, stream *trackerwire.Stream
 }
 
 // applyUpdates takes s.mutex once for all queued updates, so that batches of announces cannot starve a link.
-func (s *server) applyUpdates(from sourcetable.TrackerID, stream *trackerwire.Stream, updates <-chan sourcetable.Update) {
+func (s *server) applyUpdates(
+	from sourcetable.TrackerID, stream *trackerwire.Stream, updates <-chan sourcetable.Update,
+) {
 	for update := range updates {
 		s.mutex.Lock()
 		if s.links[from] == stream {

@@ -29,7 +29,8 @@ const (
 
 // decodeProfile returns the profile of a peer that connected from observed, and the addresses to test for reachability.
 func decodeProfile(encoded *trackerpb.Profile, observed netip.AddrPort) (sourcetable.Profile, []netip.AddrPort, error) {
-	if encoded.ListenPort > math.MaxUint16 || encoded.Sharing > uint32(discovery.SharingOff) || len(encoded.Region) > trackerwire.MaxRegionLength {
+	if encoded.ListenPort > math.MaxUint16 || encoded.Sharing > uint32(discovery.SharingOff) ||
+		len(encoded.Region) > trackerwire.MaxRegionLength {
 		return sourcetable.Profile{}, nil, fmt.Errorf("%w: profile with port %d, sharing %d and a region of %d bytes",
 			trackerwire.ErrMalformed, encoded.ListenPort, encoded.Sharing, len(encoded.Region))
 	}
@@ -38,13 +39,15 @@ func decodeProfile(encoded *trackerpb.Profile, observed netip.AddrPort) (sourcet
 	probeTargets := []netip.AddrPort{netip.AddrPortFrom(observed.Addr(), uint16(encoded.ListenPort))}
 	if !observed.Addr().IsLoopback() {
 		local := trackerwire.DecodeAddress(encoded.LocalAddress)
-		isBehindNAT := local.Addr() != observed.Addr() && transport.ClassifyAddress(local.Addr()) == transport.ScopePrivate
+		isBehindNAT := local.Addr() != observed.Addr() &&
+			transport.ClassifyAddress(local.Addr()) == transport.ScopePrivate
 		profile.IsPortTranslated = isBehindNAT && local.Port() != observed.Port()
 		if isBehindNAT || (local.Addr() == observed.Addr() && local.Addr().Is6()) {
 			profile.LANAddress = local
 		}
 		second := trackerwire.DecodeAddress(encoded.Ipv6Address)
-		if observed.Addr().Is4() && second.Addr().Is6() && transport.ClassifyAddress(second.Addr()) == transport.ScopePublic {
+		if observed.Addr().Is4() && second.Addr().Is6() &&
+			transport.ClassifyAddress(second.Addr()) == transport.ScopePublic {
 			profile.HasIPv6, probeTargets = true, append(probeTargets, second)
 		}
 	}

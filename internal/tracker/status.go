@@ -43,7 +43,8 @@ func (s *server) buildStatus() Status {
 	status := Status{
 		Role: "tracker", Generation: state.Version().Generation, TrackerCount: len(s.listTrackers()),
 		PeersByGeneration: map[uint64]int{}, VoterStatus: s.voter.Status(),
-		BytesFromPeers: s.downloads.fromPeers.Load(), BytesFromMirrors: s.downloads.fromMirrors.Load(), BytesFromOrigin: s.downloads.fromOrigin.Load(),
+		BytesFromPeers: s.downloads.fromPeers.Load(), BytesFromMirrors: s.downloads.fromMirrors.Load(),
+		BytesFromOrigin: s.downloads.fromOrigin.Load(),
 	}
 	if status.Generation > 0 {
 		status.HeadTime = state.Head.Time

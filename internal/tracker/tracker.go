@@ -105,9 +105,10 @@ func Run(ctx context.Context, config Config) error {
 
 func (s *server) serveListener(ctx context.Context, listener net.Listener, config Config) error {
 	controlServer := control.NewServer()
-	control.Handle(controlServer, control.StatusMethod, func(context.Context, control.Empty, control.ProgressFunc) (Status, error) {
-		return s.buildStatus(), nil
-	})
+	control.Handle(controlServer, control.StatusMethod,
+		func(context.Context, control.Empty, control.ProgressFunc) (Status, error) {
+			return s.buildStatus(), nil
+		})
 	var sender sync.WaitGroup
 	sender.Go(s.drainOutbox)
 	defer sender.Wait()
@@ -159,7 +160,8 @@ func newServer(config Config) (*server, error) {
 	}
 	s.adoptState()
 	if _, isListed := s.findTracker(identity.PublicKey()); !isListed {
-		s.logger.Warn("the roster does not list this tracker's key; no peer connects until it does", "key", config.KeyPath)
+		s.logger.Warn("the roster does not list this tracker's key; no peer connects until it does",
+			"key", config.KeyPath)
 	}
 	return s, nil
 }
@@ -167,8 +169,10 @@ func newServer(config Config) (*server, error) {
 func (s *server) acceptConnections(ctx context.Context, listener net.Listener, config Config) error {
 	defer s.clientTasks.Wait()
 	return transport.Serve(ctx, listener, transport.ServerConfig{
-		Identity:                s.identity,
-		Protocols:               []string{trackerwire.ClientProtocol, trackerwire.LinkProtocol, trackerwire.StatisticsProtocol, quorum.Protocol},
+		Identity: s.identity,
+		Protocols: []string{
+			trackerwire.ClientProtocol, trackerwire.LinkProtocol, trackerwire.StatisticsProtocol, quorum.Protocol,
+		},
 		MaxConnections:          int(cmp.Or(config.MaxConnections, DefaultMaxConnections)),
 		MaxConnectionsPerSource: int(cmp.Or(config.MaxConnectionsPerAddress, DefaultMaxConnectionsPerAddress)),
 		MaxHandshakes:           maxHandshakes,

@@ -31,10 +31,13 @@ func TestPeerReceivesOnlyTheStatePartsThatItLacks(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	second := swarm.NewStateAt(2)
 	testcheck.RequireNoError(t, trackers[0].voter.MergeState(second.Encode()))
-	if expected, actual := second.EncodeNewer(first.Version()), receiveValue(t, p.states); string(actual) != string(expected) {
+	expected, actual := second.EncodeNewer(first.Version()), receiveValue(t, p.states)
+	if string(actual) != string(expected) {
 		t.Errorf("pushed state: expected %x, actual %x", expected, actual)
 	}
-	waitForStatus(t, trackers[1].buildStatus, func(status Status) bool { return status.Generation == 2 && status.PeersByGeneration[1] == 1 })
+	waitForStatus(t, trackers[1].buildStatus, func(status Status) bool {
+		return status.Generation == 2 && status.PeersByGeneration[1] == 1
+	})
 }
 
 func TestRunAnswersStatusAndLocksItsDirectory(t *testing.T) {
@@ -45,7 +48,8 @@ func TestRunAnswersStatusAndLocksItsDirectory(t *testing.T) {
 	config.Listen = "127.0.0.1:0"
 	startTask(t, func(ctx context.Context) error { return Run(ctx, config) })
 	fetchStatus := func() Status {
-		status, _ := control.Call[Status](t.Context(), config.StateDirectory, control.StatusMethod, control.Empty{}, nil)
+		status, _ := control.Call[Status](t.Context(), config.StateDirectory, control.StatusMethod,
+			control.Empty{}, nil)
 		return status
 	}
 	waitForStatus(t, fetchStatus, func(status Status) bool { return status.Role == "tracker" })
@@ -62,10 +66,13 @@ func TestPeerIsReachableOnlyIfItsOwnKeyAnswers(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	startTask(t, endpoint.Run)
 	other := startPeer(t, trackers[0], trackerclient.Config{ListenPort: endpoint.Port()})
-	p := startPeer(t, trackers[0], trackerclient.Config{Identity: identity, ListenPort: endpoint.Port(), DialContext: endpoint.DialContext})
+	p := startPeer(t, trackers[0], trackerclient.Config{
+		Identity: identity, ListenPort: endpoint.Port(), DialContext: endpoint.DialContext,
+	})
 	// A change of sharing reconnects from the same port.
 	for _, sharing := range []discovery.Sharing{discovery.SharingOff, discovery.SharingInternet} {
-		if self := receiveValue(t, p.connects); !self.Reachable || self.Address.Port() != endpoint.Port() || other.Status().Self.Reachable {
+		self := receiveValue(t, p.connects)
+		if !self.Reachable || self.Address.Port() != endpoint.Port() || other.Status().Self.Reachable {
 			t.Errorf("expected only the first to be reachable: %v, %v", self, other.Status().Self)
 		}
 		p.SetSharing(sharing)
@@ -87,7 +94,8 @@ func TestSourcesLeasesAndConnectRequestsCrossTrackers(t *testing.T) {
 	if leaseCount != 100 || len(contacts) == 0 || contacts[0].ID != holder.id {
 		t.Fatalf("expected 100 leases and contact %d, actual %d and %v", holder.id, leaseCount, contacts)
 	}
-	if leaseCount, _ := startPeer(t, trackers[2], trackerclient.Config{}).requestFiles(t, len(heldKeys)+100); leaseCount != 0 {
+	if leaseCount, _ := startPeer(t, trackers[2], trackerclient.Config{}).requestFiles(t,
+		len(heldKeys)+100); leaseCount != 0 {
 		t.Errorf("leases of the second requester: expected 0, actual %d", leaseCount)
 	}
 	requester.SendConnectRequest(contacts[0])
@@ -99,7 +107,8 @@ func TestSourcesLeasesAndConnectRequestsCrossTrackers(t *testing.T) {
 func TestPeersAndTrackersFailOverFromPartitionedTracker(t *testing.T) {
 	t.Parallel()
 	_, trackers := startTrackers(t, 3)
-	active, idle := startPeer(t, trackers[2], trackerclient.Config{}), startPeer(t, trackers[2], trackerclient.Config{}, 1)
+	active := startPeer(t, trackers[2], trackerclient.Config{})
+	idle := startPeer(t, trackers[2], trackerclient.Config{}, 1)
 	active.SetTrackers(describeTrackers(trackers...))
 	idle.SetTrackers(describeTrackers(trackers...))
 	for _, tracker := range trackers {
@@ -110,7 +119,8 @@ func TestPeersAndTrackersFailOverFromPartitionedTracker(t *testing.T) {
 		t.Errorf("leases of 50 files, of which one has a holder: expected 49, actual %d", leaseCount)
 	}
 	testcheck.RequireNoError(t, idle.Synchronize(t.Context()))
-	if address := idle.Status().TrackerAddress; address == trackers[2].config.Listen || len(active.disconnects)+len(idle.disconnects) > 0 {
+	address := idle.Status().TrackerAddress
+	if address == trackers[2].config.Listen || len(active.disconnects)+len(idle.disconnects) > 0 {
 		t.Errorf("expected a failover without OnDisconnect, actual tracker %s", address)
 	}
 	trackers[2].listener.isPartitioned.Store(false)
@@ -135,7 +145,9 @@ func TestRestartedTrackerDefersLeasesWhileHoldersAnnounceAgain(t *testing.T) {
 	if leaseCount, _ := startPeer(t, tracker, trackerclient.Config{}).requestFiles(t, 3); leaseCount != 1 {
 		t.Errorf("leases of two old files and a new one: expected 1, actual %d", leaseCount)
 	}
-	waitForStatus(t, tracker.buildStatus, func(status Status) bool { return status.PeerCount == 2 && status.FileCount == 4 })
+	waitForStatus(t, tracker.buildStatus, func(status Status) bool {
+		return status.PeerCount == 2 && status.FileCount == 4
+	})
 }
 
 func TestRemovedTrackerLosesItsLinksAndPeers(t *testing.T) {
@@ -146,7 +158,9 @@ func TestRemovedTrackerLosesItsLinksAndPeers(t *testing.T) {
 	swarm.Roster.Sequence++
 	testcheck.RequireNoError(t, trackers[2].voter.MergeState(swarm.NewState(nil).Encode()))
 	p.SetTrackers(swarm.Roster.Trackers)
-	waitForStatus(t, trackers[2].buildStatus, func(status Status) bool { return status.PeerCount == 1 && status.LinkedTrackerCount == 0 })
+	waitForStatus(t, trackers[2].buildStatus, func(status Status) bool {
+		return status.PeerCount == 1 && status.LinkedTrackerCount == 0
+	})
 }
 
 func TestOnlyTheSigningKeyGetsGenerationCounts(t *testing.T) {
@@ -156,10 +170,12 @@ func TestOnlyTheSigningKeyGetsGenerationCounts(t *testing.T) {
 	receiveValue(t, startPeer(t, trackers[0], trackerclient.Config{}).states)
 	origin, err := transport.NewIdentityFromKey(swarm.SigningKey)
 	testcheck.RequireNoError(t, err)
-	if counts, err := trackerclient.FetchGenerationCounts(t.Context(), origin, swarm.Roster.Trackers[0]); counts[1] != 1 {
+	if counts, err := trackerclient.FetchGenerationCounts(t.Context(), origin,
+		swarm.Roster.Trackers[0]); counts[1] != 1 {
 		t.Errorf("expected one peer on generation 1, actual %v, error %v", counts, err)
 	}
-	if counts, err := trackerclient.FetchGenerationCounts(t.Context(), newIdentity(t), swarm.Roster.Trackers[0]); err == nil {
+	if counts, err := trackerclient.FetchGenerationCounts(t.Context(), newIdentity(t),
+		swarm.Roster.Trackers[0]); err == nil {
 		t.Errorf("another key received %v", counts)
 	}
 }
@@ -172,7 +188,9 @@ func TestReachabilityTestIsRepeatedAfterTimeout(t *testing.T) {
 	defer listener.Close()
 	testcheck.RequireNoError(t, listener.SetDeadline(time.Now().Add(testTimeout)))
 	identity := newIdentity(t)
-	p := startPeer(t, trackers[0], trackerclient.Config{Identity: identity, ListenPort: listener.Addr().(*net.TCPAddr).AddrPort().Port()})
+	p := startPeer(t, trackers[0], trackerclient.Config{
+		Identity: identity, ListenPort: listener.Addr().(*net.TCPAddr).AddrPort().Port(),
+	})
 	unanswered, err := listener.Accept()
 	testcheck.RequireNoError(t, err)
 	defer unanswered.Close()

@@ -15,7 +15,9 @@ import (
 func encodeUpdate(update sourcetable.Update) []*trackerpb.LinkMessage {
 	var messages []*trackerpb.LinkMessage
 	for len(messages) == 0 || len(update.Memberships)+len(update.Queries)+len(update.Decisions) > 0 {
-		message := &trackerpb.LinkMessage{PeerId: uint64(update.Peer), Memberships: encodeMemberships(takeChunk(&update.Memberships))}
+		message := &trackerpb.LinkMessage{
+			PeerId: uint64(update.Peer), Memberships: encodeMemberships(takeChunk(&update.Memberships)),
+		}
 		if len(update.Memberships) == 0 {
 			message.Queries = trackerwire.EncodeRequests(takeChunk(&update.Queries))
 			message.Decisions = encodeMemberships(takeChunk(&update.Decisions))
@@ -24,8 +26,10 @@ func encodeUpdate(update sourcetable.Update) []*trackerpb.LinkMessage {
 	}
 	if d := update.Description; d != nil {
 		messages[0].Description = &trackerpb.PeerDescription{
-			Address: trackerwire.AppendAddress(nil, d.Address), Reachable: d.Reachable, UploadRate: uint64(d.UploadRate),
-			IsPortTranslated: d.IsPortTranslated, HasIpv6: d.HasIPv6, Ipv6Address: trackerwire.AppendAddress(nil, d.IPv6Address),
+			Address: trackerwire.AppendAddress(nil, d.Address), Reachable: d.Reachable,
+			UploadRate:       uint64(d.UploadRate),
+			IsPortTranslated: d.IsPortTranslated, HasIpv6: d.HasIPv6,
+			Ipv6Address: trackerwire.AppendAddress(nil, d.IPv6Address),
 		}
 	}
 	last := messages[len(messages)-1]
@@ -43,13 +47,15 @@ func takeChunk[Item any](items *[]Item) []Item {
 
 func decodeUpdate(message *trackerpb.LinkMessage) (sourcetable.Update, error) {
 	update := sourcetable.Update{
-		Peer: discovery.PeerID(message.PeerId), ConnectTarget: discovery.PeerID(message.ConnectTarget), Departed: message.Departed,
+		Peer: discovery.PeerID(message.PeerId), ConnectTarget: discovery.PeerID(message.ConnectTarget),
+		Departed:     message.Departed,
 		BudgetChange: sourcetable.BudgetChange{Bytes: message.SupplementBytes, SpareBytes: int64(message.SpareBytes)},
 	}
 	if d := message.Description; d != nil {
 		update.Description = &sourcetable.Description{
 			Address: trackerwire.DecodeAddress(d.Address), Reachable: d.Reachable, UploadRate: int64(d.UploadRate),
-			IsPortTranslated: d.IsPortTranslated, HasIPv6: d.HasIpv6, IPv6Address: trackerwire.DecodeAddress(d.Ipv6Address),
+			IsPortTranslated: d.IsPortTranslated, HasIPv6: d.HasIpv6,
+			IPv6Address: trackerwire.DecodeAddress(d.Ipv6Address),
 		}
 		if !update.Description.Address.IsValid() {
 			return update, fmt.Errorf("%w: peer address of %d bytes", trackerwire.ErrMalformed, len(d.Address))
@@ -66,7 +72,9 @@ func encodeMemberships(memberships []sourcetable.Membership) *trackerpb.Membersh
 	if len(memberships) == 0 {
 		return nil
 	}
-	memberships, keys := trackerwire.SortByKey(memberships, func(membership sourcetable.Membership) index.BlobKey { return membership.Key })
+	memberships, keys := trackerwire.SortByKey(memberships, func(membership sourcetable.Membership) index.BlobKey {
+		return membership.Key
+	})
 	encoded := &trackerpb.Memberships{Keys: keys, Flags: make([]byte, len(keys))}
 	for membershipIndex, membership := range memberships {
 		encoded.Flags[membershipIndex] = byte(membership.Flags)
@@ -75,12 +83,15 @@ func encodeMemberships(memberships []sourcetable.Membership) *trackerpb.Membersh
 }
 
 func decodeMemberships(encoded *trackerpb.Memberships) ([]sourcetable.Membership, error) {
-	if err := trackerwire.CheckListLengths("membership list", len(encoded.GetKeys()), len(encoded.GetFlags())); err != nil {
+	err := trackerwire.CheckListLengths("membership list", len(encoded.GetKeys()), len(encoded.GetFlags()))
+	if err != nil {
 		return nil, err
 	}
 	var memberships []sourcetable.Membership
 	for key := range discovery.DecodeKeys(encoded.GetKeys()) {
-		memberships = append(memberships, sourcetable.Membership{Key: key, Flags: sourcetable.Flags(encoded.Flags[len(memberships)])})
+		memberships = append(memberships, sourcetable.Membership{
+			Key: key, Flags: sourcetable.Flags(encoded.Flags[len(memberships)]),
+		})
 	}
 	return memberships, nil
 }

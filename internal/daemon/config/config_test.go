@@ -29,7 +29,13 @@ func TestValuesAcceptTheUsualSpellings(t *testing.T) {
 	}{
 		{"size", "1500MB", []string{"1500000000", "1.5GB", "1.5 gb", " 1500M "}},
 		{"size", "2GiB", []string{"2GiB", "2Gi", "2048 mib"}},
-		{"rate", "2500kB/s", []string{"2500000", "2.5M", "2.5MB", "2.5 MB/s", "2.5MBps", "20Mbit", "20 Mbit/s", "20Mbps", "20mbps", "20Mb/s", "20 Mbits/sec"}},
+		{
+			"rate", "2500kB/s",
+			[]string{
+				"2500000", "2.5M", "2.5MB", "2.5 MB/s", "2.5MBps", "20Mbit", "20 Mbit/s", "20Mbps", "20mbps", "20Mb/s",
+				"20 Mbits/sec",
+			},
+		},
 		{"rate", "1MiB/s", []string{"1MiB/s", "8Mibit/s"}},
 		{"rate", "1B/s", []string{"1bit/s"}},
 		{"duration", "1h30m", []string{"90m", "1h30m", "1.5h", "90 min", "1 hour 30 minutes", "5400 Seconds"}},
@@ -71,7 +77,8 @@ func FuzzValuesRoundTrip(f *testing.F) {
 			}
 			formatted := value.String()
 			if err := value.Set(formatted); err != nil || value.String() != formatted {
-				t.Errorf("%s %q: expected %s after a round trip, actual %s, error %v", value.Type(), text, formatted, value, err)
+				t.Errorf("%s %q: expected %s after a round trip, actual %s, error %v",
+					value.Type(), text, formatted, value, err)
 			}
 		}
 	})
@@ -92,16 +99,19 @@ func writeConfiguration(t *testing.T, content string, dropIns map[string]string)
 }
 
 func TestFlagsOverrideDropInsWhichOverrideTheMainFile(t *testing.T) {
-	path := writeConfiguration(t, "\ufeffcount = 1\r\nsize = 1e9\r\nrate = '1MB'\r\nallow = ['10.0.0.0/8']\r\n", map[string]string{
-		"10-first.toml":          "rate = '2MB'\nallow = ['192.0.2.1', '2001:db8::/32']",
-		"20-second.toml":         "rate = '3MB'\ncount = 2",
-		"30-third.toml.dpkg-old": "rate = '4MB'",
-	})
+	path := writeConfiguration(t, "\ufeffcount = 1\r\nsize = 1e9\r\nrate = '1MB'\r\nallow = ['10.0.0.0/8']\r\n",
+		map[string]string{
+			"10-first.toml":          "rate = '2MB'\nallow = ['192.0.2.1', '2001:db8::/32']",
+			"20-second.toml":         "rate = '3MB'\ncount = 2",
+			"30-third.toml.dpkg-old": "rate = '4MB'",
+		})
 	flags := newTestFlags()
 	if err := errors.Join(flags.Parse([]string{"--count=3"}), ApplyFile(flags, path)); err != nil {
 		t.Fatal(err)
 	}
-	for name, expected := range map[string]string{"count": "3", "size": "1GB", "rate": "3MB/s", "allow": "192.0.2.1/32,2001:db8::/32", "sharing": "off"} {
+	for name, expected := range map[string]string{
+		"count": "3", "size": "1GB", "rate": "3MB/s", "allow": "192.0.2.1/32,2001:db8::/32", "sharing": "off",
+	} {
 		if actual := flags.Lookup(name).Value.String(); actual != expected {
 			t.Errorf("%s: expected %s, actual %s", name, expected, actual)
 		}
@@ -122,7 +132,8 @@ func TestErrorsNameTheFileKeyAndValue(t *testing.T) {
 		"count = 1\ncount = 2": `count`,
 	} {
 		path := writeConfiguration(t, content, nil)
-		if err := ApplyFile(newTestFlags(), path); err == nil || !strings.Contains(err.Error(), expected) || !strings.Contains(err.Error(), path) {
+		err := ApplyFile(newTestFlags(), path)
+		if err == nil || !strings.Contains(err.Error(), expected) || !strings.Contains(err.Error(), path) {
 			t.Errorf("content %q: expected an error with the path and %q, actual %v", content, expected, err)
 		}
 	}

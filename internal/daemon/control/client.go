@@ -15,7 +15,9 @@ import (
 
 // Call invokes a method that was registered with [Handle] on the daemon that
 // uses stateDirectory. onProgress may be nil.
-func Call[Response any](ctx context.Context, stateDirectory, method string, request any, onProgress ProgressFunc) (Response, error) {
+func Call[Response any](
+	ctx context.Context, stateDirectory, method string, request any, onProgress ProgressFunc,
+) (Response, error) {
 	var response Response
 	err := callMethod(ctx, stateDirectory, method, request, onProgress, func(item Response) error {
 		response = item
@@ -26,16 +28,21 @@ func Call[Response any](ctx context.Context, stateDirectory, method string, requ
 
 // CallStream invokes a method that was registered with [HandleStream], and
 // passes each item to onItem. It returns nil only if the sequence is complete.
-func CallStream[Item any](ctx context.Context, stateDirectory, method string, request any, onItem func(Item) error) error {
+func CallStream[Item any](
+	ctx context.Context, stateDirectory, method string, request any, onItem func(Item) error,
+) error {
 	return callMethod(ctx, stateDirectory, method, request, nil, onItem)
 }
 
-func callMethod[Item any](ctx context.Context, stateDirectory, method string, request any, onProgress ProgressFunc, onItem func(Item) error) error {
+func callMethod[Item any](
+	ctx context.Context, stateDirectory, method string, request any, onProgress ProgressFunc, onItem func(Item) error,
+) error {
 	body, err := json.Marshal(request)
 	if err != nil {
 		return fmt.Errorf("encode %s request: %w", method, err)
 	}
-	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost"+methodPrefix+method, bytes.NewReader(body))
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost"+methodPrefix+method,
+		bytes.NewReader(body))
 	if err != nil {
 		return fmt.Errorf("create %s request: %w", method, err)
 	}
@@ -49,7 +56,8 @@ func callMethod[Item any](ctx context.Context, stateDirectory, method string, re
 		DialContext:       func(context.Context, string, string) (net.Conn, error) { return connection, nil },
 	}
 	describeInterruption := func(err error) error {
-		return fmt.Errorf("the connection to the daemon of %s ended before %s finished: %w", stateDirectory, method, err)
+		return fmt.Errorf("the connection to the daemon of %s ended before %s finished: %w",
+			stateDirectory, method, err)
 	}
 	response, err := transport.RoundTrip(httpRequest)
 	if err != nil {
@@ -96,9 +104,11 @@ func dialDaemon(stateDirectory string) (net.Conn, error) {
 func describeDialError(stateDirectory string, err error) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.ECONNREFUSED):
-		return fmt.Errorf("%w in state directory %s: start it, or pass its --state-directory", ErrNotRunning, stateDirectory)
+		return fmt.Errorf("%w in state directory %s: start it, or pass its --state-directory",
+			ErrNotRunning, stateDirectory)
 	case errors.Is(err, fs.ErrPermission):
-		return fmt.Errorf("connect to the daemon of %s: %w: run this command as root or as the daemon's user", stateDirectory, fs.ErrPermission)
+		return fmt.Errorf("connect to the daemon of %s: %w: run this command as root or as the daemon's user",
+			stateDirectory, fs.ErrPermission)
 	default:
 		return fmt.Errorf("connect to the daemon of %s: %w", stateDirectory, err)
 	}

@@ -18,7 +18,8 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 func startServer(t *testing.T, server *Server) string {
 	t.Helper()
 	directory := filepath.Join(t.TempDir(), strings.Repeat("d", 150))
-	if err := errors.Join(os.Mkdir(directory, 0o755), os.WriteFile(filepath.Join(directory, SocketName), nil, 0o666)); err != nil {
+	err := errors.Join(os.Mkdir(directory, 0o755), os.WriteFile(filepath.Join(directory, SocketName), nil, 0o666))
+	if err != nil {
 		t.Fatal(err)
 	}
 	result := make(chan error)
@@ -42,7 +43,9 @@ func TestCallDeliversProgressBeforeTheResponse(t *testing.T) {
 		report(Progress{Stage: "adding", Completed: 2})
 		return number + (<-received).Completed, nil
 	})
-	actual, err := Call[int64](t.Context(), startServer(t, server), "add", 40, func(progress Progress) { received <- progress })
+	actual, err := Call[int64](t.Context(), startServer(t, server), "add", 40, func(progress Progress) {
+		received <- progress
+	})
 	if actual != 42 || err != nil {
 		t.Errorf("expected 42, actual %d, error %v", actual, err)
 	}
@@ -54,7 +57,10 @@ func TestStreamDeliversItemsAndThenTheError(t *testing.T) {
 		return errors.Join(sendItem(0), sendItem(1), errors.New("disk failed"))
 	})
 	itemCount := 0
-	err := CallStream(t.Context(), startServer(t, server), "count", Empty{}, func(int) error { itemCount++; return nil })
+	err := CallStream(t.Context(), startServer(t, server), "count", Empty{}, func(int) error {
+		itemCount++
+		return nil
+	})
 	if itemCount != 2 || err == nil || err.Error() != "disk failed" {
 		t.Errorf("expected 2 items and the handler's error, actual %d items, error %v", itemCount, err)
 	}
@@ -70,7 +76,8 @@ func TestCanceledCallCancelsItsHandler(t *testing.T) {
 		return Empty{}, ctx.Err()
 	})
 	_, err := Call[Empty](ctx, startServer(t, server), "block", Empty{}, nil)
-	if handlerError := <-handlerResult; !errors.Is(err, context.Canceled) || !errors.Is(handlerError, context.Canceled) {
+	handlerError := <-handlerResult
+	if !errors.Is(err, context.Canceled) || !errors.Is(handlerError, context.Canceled) {
 		t.Errorf("expected both sides to be canceled, actual errors %v and %v", err, handlerError)
 	}
 }
@@ -80,7 +87,8 @@ func TestSocketIsPrivateAndErrorsNameTheCause(t *testing.T) {
 	if info, err := os.Stat(filepath.Join(directory, SocketName)); err != nil || info.Mode().Perm() != 0o600 {
 		t.Errorf("expected a socket with mode 0600, actual %v, error %v", info, err)
 	}
-	if _, err := Call[Empty](t.Context(), directory, "publish", Empty{}, nil); err == nil || !strings.Contains(err.Error(), `"publish"`) {
+	_, err := Call[Empty](t.Context(), directory, "publish", Empty{}, nil)
+	if err == nil || !strings.Contains(err.Error(), `"publish"`) {
 		t.Errorf("unknown method: expected an error that names it, actual %v", err)
 	}
 	if _, err := Call[Empty](t.Context(), t.TempDir(), StatusMethod, Empty{}, nil); !errors.Is(err, ErrNotRunning) {

@@ -32,7 +32,8 @@ func NewServer() *Server {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		method := strings.TrimPrefix(request.URL.Path, methodPrefix)
-		newFrameWriter[Empty](writer).writeEnd(fmt.Errorf("this daemon has another role or version and does not support %q", method))
+		newFrameWriter[Empty](writer).writeEnd(
+			fmt.Errorf("this daemon has another role or version and does not support %q", method))
 	})
 	return &Server{mux: mux}
 }
@@ -73,7 +74,9 @@ func listenUnix(socketPath string) (net.Listener, error) {
 
 // Handle registers a method with one response. The handler's context is
 // canceled when the caller disconnects or the server stops.
-func Handle[Request, Response any](server *Server, method string, handler func(context.Context, Request, ProgressFunc) (Response, error)) {
+func Handle[Request, Response any](
+	server *Server, method string, handler func(context.Context, Request, ProgressFunc) (Response, error),
+) {
 	registerMethod(server, method, func(ctx context.Context, request Request, frames *frameWriter[Response]) error {
 		reportProgress, stopProgress := frames.startProgress()
 		defer stopProgress()
@@ -87,13 +90,17 @@ func Handle[Request, Response any](server *Server, method string, handler func(c
 
 // HandleStream registers a method whose response is a sequence of items, so
 // that neither side holds them all in memory.
-func HandleStream[Request, Item any](server *Server, method string, handler func(ctx context.Context, request Request, sendItem func(Item) error) error) {
+func HandleStream[Request, Item any](
+	server *Server, method string, handler func(ctx context.Context, request Request, sendItem func(Item) error) error,
+) {
 	registerMethod(server, method, func(ctx context.Context, request Request, frames *frameWriter[Item]) error {
 		return handler(ctx, request, frames.writeItem)
 	})
 }
 
-func registerMethod[Request, Item any](server *Server, method string, handler func(context.Context, Request, *frameWriter[Item]) error) {
+func registerMethod[Request, Item any](
+	server *Server, method string, handler func(context.Context, Request, *frameWriter[Item]) error,
+) {
 	server.mux.HandleFunc("POST "+methodPrefix+method, func(writer http.ResponseWriter, httpRequest *http.Request) {
 		frames := newFrameWriter[Item](writer)
 		var request Request

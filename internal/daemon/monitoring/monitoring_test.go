@@ -17,20 +17,23 @@ import (
 const (
 	peerStatus = `{"role":"peer","generation":7,"head_time":"2026-05-01T12:00:00Z","on_hold":true,
 		"bytes_from_peers":3000000,"bytes_from_mirrors":1000000,"bytes_from_origin":0,"store":{"file_count":5}}`
-	trackerStatus = `{"role":"tracker","generation":10,"peer_count":2000,"peers_by_generation":{"9":500,"10":1500},"announce_total":4}`
+	trackerStatus = `{"role":"tracker","generation":10,"peer_count":2000,` +
+		`"peers_by_generation":{"9":500,"10":1500},"announce_total":4}`
 )
 
 // startHandler returns the handler of a daemon with a constant status.
 func startHandler(t *testing.T, status string) http.Handler {
 	t.Helper()
 	directory, server, result := t.TempDir(), control.NewServer(), make(chan error)
-	control.Handle(server, control.StatusMethod, func(context.Context, control.Empty, control.ProgressFunc) (json.RawMessage, error) {
-		return json.RawMessage(status), nil
-	})
+	control.Handle(server, control.StatusMethod,
+		func(context.Context, control.Empty, control.ProgressFunc) (json.RawMessage, error) {
+			return json.RawMessage(status), nil
+		})
 	go func() { result <- server.Serve(t.Context(), directory) }()
 	t.Cleanup(func() { <-result })
 	handler := NewHandler(directory)
-	for deadline := time.Now().Add(time.Minute); sendGet(handler, "/-/healthz").Code != http.StatusOK; time.Sleep(time.Millisecond) {
+	deadline := time.Now().Add(time.Minute)
+	for ; sendGet(handler, "/-/healthz").Code != http.StatusOK; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("/-/healthz did not return 200")
 		}
@@ -56,8 +59,10 @@ func expectSubstrings(t *testing.T, actual string, expectedSubstrings []string) 
 func TestMetricsFollowTheStatusFields(t *testing.T) {
 	for status, expected := range map[string][]string{
 		peerStatus: {
-			"pkgswarm_peer_generation 7\n", "pkgswarm_peer_bytes_from_peers_total counter\n", "pkgswarm_peer_bytes_from_peers_total 3e+06\n",
-			"pkgswarm_peer_head_timestamp_seconds 1.7776368e+09\n", "pkgswarm_peer_on_hold 1\n", "pkgswarm_peer_store_file_count 5\n",
+			"pkgswarm_peer_generation 7\n", "pkgswarm_peer_bytes_from_peers_total counter\n",
+			"pkgswarm_peer_bytes_from_peers_total 3e+06\n",
+			"pkgswarm_peer_head_timestamp_seconds 1.7776368e+09\n", "pkgswarm_peer_on_hold 1\n",
+			"pkgswarm_peer_store_file_count 5\n",
 			"go_goroutines ", "process_resident_memory_bytes ",
 		},
 		trackerStatus: {`pkgswarm_tracker_peers{generation="9"} 500`, "pkgswarm_tracker_announce_total 4\n"},
@@ -79,12 +84,15 @@ func TestPageRendersChartsInChromium(t *testing.T) {
 		t.Skip(err)
 	}
 	for status, expected := range map[string][]string{
-		peerStatus:    {"<dt>Mirror bytes saved</dt><dd>3 MB</dd>", "--share: 75%", "--share: 25%", "<dt>On hold</dt><dd>yes</dd>"},
+		peerStatus: {
+			"<dt>Mirror bytes saved</dt><dd>3 MB</dd>", "--share: 75%", "--share: 25%", "<dt>On hold</dt><dd>yes</dd>",
+		},
 		trackerStatus: {"<dd>2,000</dd>", `<div class="bars"><span>10</span>`, "<span>1,500</span>"},
 	} {
 		server := httptest.NewServer(startHandler(t, status))
 		t.Cleanup(server.Close)
-		command := exec.CommandContext(t.Context(), "chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
+		command := exec.CommandContext(t.Context(), "chromium", "--headless", "--disable-gpu", "--disable-quic",
+			"--no-first-run",
 			"--disable-background-networking", "--disable-component-update", "--disable-sync", "--no-proxy-server",
 			"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir="+t.TempDir(),
 			"--virtual-time-budget=5000", "--dump-dom", server.URL)

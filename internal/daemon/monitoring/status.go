@@ -35,7 +35,8 @@ func (f Field) IsCounter() bool {
 
 // IsByteAmount reports whether the value's unit is the byte.
 func (f Field) IsByteAmount() bool {
-	return strings.HasPrefix(f.Name, "bytes_") || strings.HasSuffix(f.Name, "_bytes") || strings.HasSuffix(f.Name, "_size")
+	return strings.HasPrefix(f.Name, "bytes_") || strings.HasSuffix(f.Name, "_bytes") ||
+		strings.HasSuffix(f.Name, "_size")
 }
 
 // ParseFields returns the fields of a status object in their original order. The

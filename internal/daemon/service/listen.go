@@ -20,7 +20,8 @@ func Listen(address string) (net.Listener, error) {
 		return nil, fmt.Errorf("listen on %q: %w", address, err)
 	}
 	if len(listeners) != 1 || listeners[0] == nil {
-		return nil, fmt.Errorf("listen on %q: expected 1 stream socket from the socket unit, received %d sockets", address, len(listeners))
+		return nil, fmt.Errorf("listen on %q: expected 1 stream socket from the socket unit, received %d sockets",
+			address, len(listeners))
 	}
 	return listeners[0], nil
 }

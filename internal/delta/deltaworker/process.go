@@ -82,7 +82,8 @@ func startProcess(work task, output, base *os.File, inputs []*os.File) (*Process
 		forwardResults(responses, results)
 		_ = command.Process.Kill() // The process has usually exited.
 		_ = command.Wait()         // ProcessState describes the exit.
-		process.exitError = fmt.Errorf("%s ended (%s): %.300q", CommandName, command.ProcessState, standardError.Bytes())
+		process.exitError = fmt.Errorf("%s ended (%s): %.300q",
+			CommandName, command.ProcessState, standardError.Bytes())
 	}()
 	_ = process.requests.Encode(work) // If the child has ended, Results is closed.
 	return process, nil

@@ -327,7 +327,8 @@ func (c *Coder) codeOverlap(token xz.Token) int {
 	margin := min((secondPrice-bestPrice)>>1, 20)
 	isNice := entropy.ToBit(c.pending.Length >= niceLength)
 	c.coder.SelectContexts(overlapField, margin<<1|isNice, (min(maxOverlap, 17)<<5|best)<<1|isNice,
-		int(c.pending.Length), c.choices&0o77<<1|min(best, 1), quantizeLength(int(token.Length))<<1|min(best, 1), position&3)
+		int(c.pending.Length), c.choices&0o77<<1|min(best, 1), quantizeLength(int(token.Length))<<1|min(best, 1),
+		position&3)
 	if c.coder.CodeFlag(0, c.overlap == best) {
 		return best
 	}

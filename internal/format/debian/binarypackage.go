@@ -78,9 +78,10 @@ func (p *BinaryPackage) readControl(memberName string, member io.Reader) error {
 			break
 		}
 	}
-	return scanParagraphs(files, []string{"Package", "Version", "Architecture", "Essential"}, func(values [][]byte) error {
-		p.Name, p.Version, p.Architecture = string(values[0]), string(values[1]), string(values[2])
-		p.IsEssential = string(values[3]) == "yes"
-		return nil
-	})
+	return scanParagraphs(files, []string{"Package", "Version", "Architecture", "Essential"},
+		func(values [][]byte) error {
+			p.Name, p.Version, p.Architecture = string(values[0]), string(values[1]), string(values[2])
+			p.IsEssential = string(values[3]) == "yes"
+			return nil
+		})
 }

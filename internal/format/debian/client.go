@@ -21,7 +21,9 @@ var (
 
 // GetHostArchitecture returns Debian's name for the architecture of this program.
 func GetHostArchitecture() string {
-	differentNames := map[string]string{"386": "i386", "arm": "armhf", "ppc64le": "ppc64el", "mipsle": "mipsel", "mips64le": "mips64el"}
+	differentNames := map[string]string{
+		"386": "i386", "arm": "armhf", "ppc64le": "ppc64el", "mipsle": "mipsel", "mips64le": "mips64el",
+	}
 	if name, isDifferent := differentNames[runtime.GOARCH]; isDifferent {
 		return name
 	}
@@ -45,7 +47,8 @@ func InferSection(archivePath string) string {
 // IsImmutablePath reports whether archivePath names the same bytes in every
 // version of an archive: it is a package or a by-hash index.
 func IsImmutablePath(archivePath string) bool {
-	return IsByHashPath(archivePath) || poolPattern.MatchString(archivePath) || sourcePackagePattern.MatchString(archivePath)
+	return IsByHashPath(archivePath) || poolPattern.MatchString(archivePath) ||
+		sourcePackagePattern.MatchString(archivePath)
 }
 
 // IsSuiteReleasePath reports whether archivePath is a suite's InRelease or Release

@@ -22,7 +22,8 @@ func TestPathConventions(t *testing.T) {
 		"dists/stable/main/binary-i386/by-hash/SHA256/abc": {"i386", true, false},
 		"README": {"", false, false},
 	} {
-		if actual := (properties{InferSection(path), IsImmutablePath(path), IsSuiteReleasePath(path)}); actual != expected {
+		actual := properties{InferSection(path), IsImmutablePath(path), IsSuiteReleasePath(path)}
+		if actual != expected {
 			t.Errorf("%s: expected %+v, actual %+v", path, expected, actual)
 		}
 	}
@@ -31,7 +32,8 @@ func TestPathConventions(t *testing.T) {
 func FuzzReleaseHeaderIgnoresATruncatedLine(f *testing.F) {
 	f.Add("Date: Tue, 6 Jan 2026 10:00:00 UTC")
 	f.Fuzz(func(t *testing.T, text string) {
-		const header = "-----BEGIN PGP SIGNED MESSAGE-----\nHash: SHA512\n\nDate: Mon, 5 Jan 2026 10:00:00 +0000\r\nNotAutomatic: yes\n"
+		const header = "-----BEGIN PGP SIGNED MESSAGE-----\nHash: SHA512\n\nDate: Mon, 5 Jan 2026 10:00:00 +0000\r\n" +
+			"NotAutomatic: yes\n"
 		actual, err := ReadReleaseHeader(strings.NewReader(header + text))
 		expected := ReleaseHeader{Date: time.Date(2026, 1, 5, 10, 0, 0, 0, time.UTC), NotAutomatic: true}
 		if err != nil || !strings.Contains(text, "\n") && actual != expected {

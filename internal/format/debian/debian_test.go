@@ -33,7 +33,10 @@ func collectAll[Item any](read func(io.Reader, func(Item) error) error, text str
 
 func TestReadPackagesHandlesLongLinesAndRelativePaths(t *testing.T) {
 	expected := []Package{
-		{"a", "1:2", "all", File{Path: "pool/a_1%3a2_all.deb", Size: 7, SHA256: [32]byte(bytes.Repeat([]byte{0xab}, 32))}},
+		{
+			"a", "1:2", "all",
+			File{Path: "pool/a_1%3a2_all.deb", Size: 7, SHA256: [32]byte(bytes.Repeat([]byte{0xab}, 32))},
+		},
 		{Name: "b", File: File{Path: "pool/b.deb"}},
 	}
 	if actual, err := collectAll(ReadPackages, packagesText); err != nil || !slices.Equal(actual, expected) {
@@ -44,7 +47,8 @@ func TestReadPackagesHandlesLongLinesAndRelativePaths(t *testing.T) {
 func TestReadPackagesRejectsMalformedParagraphs(t *testing.T) {
 	for _, text := range []string{
 		"Filename: ../a.deb\nSize: 1", "Filename: /a.deb\nSize: 1", "Package: a\nSize: 1", "Filename: a\nSize: -1",
-		"Filename: a", "Filename: a\nSize: 1\nSHA256: abcd", "Filename: a\nSize: 1\nSHA256: " + hexHash + "00", "<html>",
+		"Filename: a", "Filename: a\nSize: 1\nSHA256: abcd", "Filename: a\nSize: 1\nSHA256: " + hexHash + "00",
+		"<html>",
 	} {
 		if _, err := collectAll(ReadPackages, text); !errors.Is(err, ErrMalformed) {
 			t.Errorf("input %q: expected error %v, actual %v", text, ErrMalformed, err)
@@ -53,14 +57,16 @@ func TestReadPackagesRejectsMalformedParagraphs(t *testing.T) {
 }
 
 func TestReadSourcesJoinsDirectoryAndName(t *testing.T) {
-	files, err := collectAll(ReadSources, "Checksums-Sha256:\n "+hexHash+" 3 a.dsc\n "+hexHash+" 4 a.tar.xz\nDirectory: pool/a\n")
+	files, err := collectAll(ReadSources,
+		"Checksums-Sha256:\n "+hexHash+" 3 a.dsc\n "+hexHash+" 4 a.tar.xz\nDirectory: pool/a\n")
 	if err != nil || len(files) != 2 || files[1].Path != "pool/a/a.tar.xz" || files[1].Size != 4 {
 		t.Errorf("expected 2 files under pool/a, actual %v with error %v", files, err)
 	}
 }
 
 func TestReadInstalledOmitsRemovedPackages(t *testing.T) {
-	text := "Package: a\nStatus: install ok installed\nVersion: 1\n\nPackage: b\nStatus: deinstall ok config-files\n\nPackage: c\nStatus: hold ok installed\n"
+	text := "Package: a\nStatus: install ok installed\nVersion: 1\n\nPackage: b\nStatus: deinstall ok config-files\n" +
+		"\nPackage: c\nStatus: hold ok installed\n"
 	expected := []InstalledPackage{{Name: "a", Version: "1"}, {Name: "c", Held: true}}
 	if actual, err := collectAll(ReadInstalled, text); err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("expected %v, actual %v with error %v", expected, actual, err)
@@ -69,13 +75,16 @@ func TestReadInstalledOmitsRemovedPackages(t *testing.T) {
 
 func TestReadReleaseParsesSignedAndUnsignedFiles(t *testing.T) {
 	expectedDate := time.Date(2027, 1, 8, 3, 0, 0, 0, time.UTC)
-	expectedPaths := []string{"main/binary-amd64/by-hash/SHA256/" + hexHash, "main/binary-amd64/by-hash/SHA512/" + hexHash + hexHash}
+	expectedPaths := []string{
+		"main/binary-amd64/by-hash/SHA256/" + hexHash, "main/binary-amd64/by-hash/SHA512/" + hexHash + hexHash,
+	}
 	for _, text := range []string{releaseText, inReleaseText} {
 		release, err := ReadRelease(strings.NewReader(text))
 		if err != nil {
 			t.Fatal(err)
 		}
-		if !release.Date.Equal(expectedDate) || release.ValidUntil.Sub(expectedDate) != 24*time.Hour || !slices.Equal(release.ListByHashPaths(release.Files[0]), expectedPaths) {
+		if !release.Date.Equal(expectedDate) || release.ValidUntil.Sub(expectedDate) != 24*time.Hour ||
+			!slices.Equal(release.ListByHashPaths(release.Files[0]), expectedPaths) {
 			t.Errorf("input %q: expected date %v and paths %v, actual %+v", text, expectedDate, expectedPaths, release)
 		}
 	}
@@ -91,10 +100,12 @@ func TestReadReleaseRejectsEveryTruncationOfInRelease(t *testing.T) {
 
 func TestFindIndexSection(t *testing.T) {
 	for relativePath, expected := range map[string]string{
-		"InRelease": "", "main/binary-all/Packages": "", "main/i18n/Translation-en.xz": "", "main/dep11/icons-64x64.tar.gz": "",
+		"InRelease": "", "main/binary-all/Packages": "", "main/i18n/Translation-en.xz": "",
+		"main/dep11/icons-64x64.tar.gz": "",
 		"main/binary-amd64/Packages.xz": "amd64", "main/binary-hurd-i386/by-hash/SHA256/ab": "hurd-i386",
 		"main/Contents-udeb-arm64.gz": "arm64", "Contents-i386": "i386", "main/dep11/Components-arm64.yml.gz": "arm64",
-		"main/installer-s390x/current/images/MANIFEST": "s390x", "main/source/Sources.gz": "source", "main/Contents-source.gz": "source",
+		"main/installer-s390x/current/images/MANIFEST": "s390x", "main/source/Sources.gz": "source",
+		"main/Contents-source.gz": "source",
 	} {
 		if actual := FindIndexSection("dists/stable/" + relativePath); actual != expected {
 			t.Errorf("%s: expected section %q, actual %q", relativePath, expected, actual)
@@ -103,7 +114,9 @@ func TestFindIndexSection(t *testing.T) {
 }
 
 func TestDecompressReadsTheOutputOfEachCompressor(t *testing.T) {
-	for extension, program := range map[string]string{"": "cat", ".gz": "gzip", ".xz": "xz", ".bz2": "bzip2", ".zst": "zstd"} {
+	for extension, program := range map[string]string{
+		"": "cat", ".gz": "gzip", ".xz": "xz", ".bz2": "bzip2", ".zst": "zstd",
+	} {
 		t.Run(program, func(t *testing.T) {
 			command := exec.CommandContext(t.Context(), program)
 			command.Stdin = strings.NewReader(packagesText)
@@ -124,7 +137,10 @@ func TestDecompressReadsTheOutputOfEachCompressor(t *testing.T) {
 }
 
 func FuzzReadersReturnOnlyLocalPaths(f *testing.F) {
-	for _, seed := range []string{packagesText[80_022:], releaseText, inReleaseText, "Directory: a\nChecksums-Sha256:\n " + hexHash + " 1 b", "Status: a b c"} {
+	for _, seed := range []string{
+		packagesText[80_022:], releaseText, inReleaseText, "Directory: a\nChecksums-Sha256:\n " + hexHash + " 1 b",
+		"Status: a b c",
+	} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {

@@ -46,7 +46,9 @@ func ReadPackages(content io.Reader, visit func(Package) error) error {
 			return err
 		}
 		file.OtherHashes = OtherHashes{SHA512: string(values[6]), SHA1: string(values[7]), MD5: string(values[8])}
-		return visit(Package{Name: string(values[0]), Version: string(values[1]), Architecture: string(values[2]), File: file})
+		return visit(Package{
+			Name: string(values[0]), Version: string(values[1]), Architecture: string(values[2]), File: file,
+		})
 	})
 }
 
@@ -65,16 +67,17 @@ func ReadSources(content io.Reader, visit func(File) error) error {
 
 // ReadInstalled calls visit for each installed package in dpkg's status file.
 func ReadInstalled(content io.Reader, visit func(InstalledPackage) error) error {
-	return scanParagraphs(content, []string{"Package", "Version", "Architecture", "Status"}, func(values [][]byte) error {
-		status := bytes.Fields(values[3]) // selection, error flag, state
-		if len(status) != 3 || string(status[2]) == "not-installed" || string(status[2]) == "config-files" {
-			return nil
-		}
-		return visit(InstalledPackage{
-			Name: string(values[0]), Version: string(values[1]), Architecture: string(values[2]),
-			Held: string(status[0]) == "hold",
+	return scanParagraphs(content, []string{"Package", "Version", "Architecture", "Status"},
+		func(values [][]byte) error {
+			status := bytes.Fields(values[3]) // selection, error flag, state
+			if len(status) != 3 || string(status[2]) == "not-installed" || string(status[2]) == "config-files" {
+				return nil
+			}
+			return visit(InstalledPackage{
+				Name: string(values[0]), Version: string(values[1]), Architecture: string(values[2]),
+				Held: string(status[0]) == "hold",
+			})
 		})
-	})
 }
 
 // scanChecksums calls visit for each "HASH SIZE NAME" line of a checksum field.
@@ -100,7 +103,8 @@ func parseFile(name string, size, hexHash []byte) (File, error) {
 	}
 	file := File{Path: path.Clean(name)}
 	var err error
-	if file.Size, err = strconv.ParseInt(string(size), 10, 64); err != nil || file.Size < 0 {
+	file.Size, err = strconv.ParseInt(string(size), 10, 64)
+	if err != nil || file.Size < 0 {
 		return File{}, fmt.Errorf("%w: %s has the invalid size %.40q", ErrMalformed, file.Path, size)
 	}
 	if len(hexHash) > 0 {

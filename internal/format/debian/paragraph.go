@@ -52,7 +52,8 @@ func scanParagraphs(content io.Reader, fieldNames []string, visit func(values []
 			}
 			values[fieldIndex] = append(append(values[fieldIndex], '\n'), bytes.TrimSpace(line)...)
 			if len(values[fieldIndex]) > maxFieldSize {
-				return fmt.Errorf("%w: field %s exceeds %d bytes at line %d", ErrMalformed, fieldNames[fieldIndex], maxFieldSize, lineNumber)
+				return fmt.Errorf("%w: field %s exceeds %d bytes at line %d",
+					ErrMalformed, fieldNames[fieldIndex], maxFieldSize, lineNumber)
 			}
 		default:
 			name, value, found := bytes.Cut(line, []byte{':'})

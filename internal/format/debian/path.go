@@ -16,7 +16,8 @@ const (
 )
 
 // architecturePattern finds the architecture in a path under dists/.
-var architecturePattern = regexp.MustCompile(`/(?:binary|installer)-([a-z0-9-]+)/|/(?:Contents(?:-udeb)?|Components|Commands)-([a-z0-9-]+)(?:\.|$)`)
+var architecturePattern = regexp.MustCompile(
+	`/(?:binary|installer)-([a-z0-9-]+)/|/(?:Contents(?:-udeb)?|Components|Commands)-([a-z0-9-]+)(?:\.|$)`)
 
 // IsIndexPath reports whether archivePath is under dists/.
 func IsIndexPath(archivePath string) bool { return strings.HasPrefix(archivePath, DistsDirectory+"/") }

@@ -13,7 +13,8 @@ func TestPiecesCoverBlobExactly(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		blob := Blob{Size: rapid.Int64Range(1, MaxBlobSize).Draw(t, "size")}
 		offset, length := blob.PieceRange(blob.PieceCount() - 1)
-		if offset+int64(length) != blob.Size || length < 1 || length > MaxPieceSize || blob.PieceCount()*sha256.Size > MaxPieceHashesSize {
+		if offset+int64(length) != blob.Size || length < 1 || length > MaxPieceSize ||
+			blob.PieceCount()*sha256.Size > MaxPieceHashesSize {
 			t.Fatalf("last of %d pieces has offset %d and length %d", blob.PieceCount(), offset, length)
 		}
 	})
@@ -31,7 +32,8 @@ func TestHashBlobCommitsToContentAndPieces(t *testing.T) {
 			}
 			expected.PieceRoot = sha256.Sum256(expectedHashes)
 		}
-		if blob, pieceHashes, err := HashBlob(bytes.NewReader(content), int64(size)); blob != expected || !bytes.Equal(pieceHashes, expectedHashes) {
+		blob, pieceHashes, err := HashBlob(bytes.NewReader(content), int64(size))
+		if blob != expected || !bytes.Equal(pieceHashes, expectedHashes) {
 			t.Errorf("expected %+v, actual %+v, error %v", expected, blob, err)
 		}
 	}

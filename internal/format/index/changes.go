@@ -31,7 +31,8 @@ const (
 
 // loadCompressor returns the shared compressor, whose tables are too large to allocate for each delta.
 var loadCompressor = sync.OnceValues(func() (*zstd.Encoder, error) {
-	return zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(maxBlockSize), zstd.WithEncoderCRC(false))
+	return zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(maxBlockSize),
+		zstd.WithEncoderCRC(false))
 })
 
 // Change is one element of a delta, snapshot or retired list: an entry that is added or
@@ -210,7 +211,8 @@ func (r *blockReader) readBlock(decompressor *zstd.Decoder) (bool, error) {
 	block := decoder{data: r.buffer}
 	for _, column := range []*decoder{&r.paths, &r.numbers} {
 		var err error
-		if column.data, err = decompressor.DecodeAll(block.readBytes("column size", maxBlockSize), nil); err != nil {
+		column.data, err = decompressor.DecodeAll(block.readBytes("column size", maxBlockSize), nil)
+		if err != nil {
 			block.setError("decompress column: %v", err)
 		}
 	}

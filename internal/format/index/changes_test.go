@@ -14,7 +14,9 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-var sampleChanges = []Change{{Entry: sampleEntry}, {Entry: Entry{Path: "pool/a.deb2", Section: sampleEntry.Section}, Removed: true}}
+var sampleChanges = []Change{
+	{Entry: sampleEntry}, {Entry: Entry{Path: "pool/a.deb2", Section: sampleEntry.Section}, Removed: true},
+}
 
 func encodeChanges(changes []Change) ([]byte, error) {
 	var output bytes.Buffer
@@ -41,7 +43,9 @@ func requireRoundTrip(t testing.TB, changes []Change) []byte {
 	testcheck.RequireNoError(t, err)
 	decoded, err := decodeChanges(encoded)
 	testcheck.RequireNoError(t, err)
-	if !slices.EqualFunc(decoded, changes, func(a, b Change) bool { return a.Removed == b.Removed && a.Equal(b.Entry) }) {
+	if !slices.EqualFunc(decoded, changes, func(a, b Change) bool {
+		return a.Removed == b.Removed && a.Equal(b.Entry)
+	}) {
 		t.Fatalf("expected %d changes, actual %d, or their fields differ", len(changes), len(decoded))
 	}
 	return encoded
@@ -62,7 +66,9 @@ func TestChangesRoundTripDeterministicallyAcrossBlocks(t *testing.T) {
 }
 
 func TestWriteChangesRefusesInvalidPaths(t *testing.T) {
-	for _, path := range []string{"", "a", sampleEntry.Path, "z/../x", "z//x", "z/", "z\x00", "z\xff", strings.Repeat("z", MaxPathLength+1)} {
+	for _, path := range []string{
+		"", "a", sampleEntry.Path, "z/../x", "z//x", "z/", "z\x00", "z\xff", strings.Repeat("z", MaxPathLength+1),
+	} {
 		if _, err := encodeChanges([]Change{{Entry: sampleEntry}, {Entry: Entry{Path: path}}}); err == nil {
 			t.Errorf("path %q: expected an error", path)
 		}
@@ -81,9 +87,11 @@ func TestReadChangesRejectsTruncatedAndOversizedInput(t *testing.T) {
 	for expectedMessage, input := range map[string][]byte{
 		"data follows": append(encoded, 0),
 		"block size":   binary.BigEndian.AppendUint32([]byte(changeListMagic), maxBlockSize+1),
-		"decompress":   append(binary.BigEndian.AppendUint32([]byte(changeListMagic), uint32(len(block.data))), block.data...),
+		"decompress": append(binary.BigEndian.AppendUint32([]byte(changeListMagic), uint32(len(block.data))),
+			block.data...),
 	} {
-		if _, err := decodeChanges(input); !errors.Is(err, ErrMalformed) || !strings.Contains(err.Error(), expectedMessage) {
+		_, err := decodeChanges(input)
+		if !errors.Is(err, ErrMalformed) || !strings.Contains(err.Error(), expectedMessage) {
 			t.Errorf("expected %v with %q, actual %v", ErrMalformed, expectedMessage, err)
 		}
 	}

@@ -14,7 +14,8 @@ var (
 	sampleObject = Blob{Key: DeriveUnnumberedKey(Hash{1}), Size: MaxBlobSize, SHA256: Hash{1}, PieceRoot: Hash{2}}
 	sampleDelta  = Delta{Base: 3, BaseGeneration: math.MaxInt64, Blob: sampleObject}
 	sampleEntry  = Entry{
-		Path: "pool/a.deb", Blob: Blob{Key: 1 << 40, Size: 5, SHA256: Hash{3}}, Generation: 4, ModTime: time.Unix(1e9, 0),
+		Path: "pool/a.deb", Blob: Blob{Key: 1 << 40, Size: 5, SHA256: Hash{3}}, Generation: 4,
+		ModTime: time.Unix(1e9, 0),
 		Section: "amd64", Patches: []Patch{{Base: Hash{4}, Target: Hash{3}, TargetSize: 5, Blob: sampleObject}},
 	}
 )
@@ -32,13 +33,18 @@ func fuzzCanonicalCodec[T any](f *testing.F, sample T, encode func(T) []byte, de
 }
 
 func FuzzDecodeHead(f *testing.F) {
-	sections := []Section{{Snapshot: sampleObject}, {Name: "amd64", Snapshot: sampleObject, Delta: sampleDelta, History: sampleObject}}
+	sections := []Section{
+		{Snapshot: sampleObject}, {Name: "amd64", Snapshot: sampleObject, Delta: sampleDelta, History: sampleObject},
+	}
 	fuzzCanonicalCodec(f, Head{Generation: 9, Time: sampleEntry.ModTime, Sections: sections}, EncodeHead, DecodeHead)
 }
 
 func FuzzDecodeRoster(f *testing.F) {
 	trackers := []Tracker{{Address: "localhost:1", PublicKey: PublicKey{1}}}
-	roster := Roster{OriginURL: "http://localhost", Mirrors: []string{"https://localhost"}, Withdrawn: []Hash{{1}}, Trackers: trackers}
+	roster := Roster{
+		OriginURL: "http://localhost", Mirrors: []string{"https://localhost"}, Withdrawn: []Hash{{1}},
+		Trackers: trackers,
+	}
 	fuzzCanonicalCodec(f, roster, Roster.encode, decodeRoster)
 }
 

@@ -8,9 +8,14 @@ import (
 func TestKeySignsHeadsOnlyUpToItsEpoch(t *testing.T) {
 	key := GenerateKey()
 	swarm := &Swarm{Name: "test", RootKey: DerivePublicKey(key)}
-	roster := Roster{Sequence: 1, OriginURL: "http://127.0.0.1:1", Trackers: []Tracker{{Address: "127.0.0.1:2", PublicKey: swarm.RootKey, Voting: true}}}
+	roster := Roster{
+		Sequence: 1, OriginURL: "http://127.0.0.1:1",
+		Trackers: []Tracker{{Address: "127.0.0.1:2", PublicKey: swarm.RootKey, Voting: true}},
+	}
 	for _, epoch := range []Epoch{0, 1, maxEpoch} {
-		certificate, err := swarm.SignCertificate(key, KeyCertificate{Serial: 1, SigningKey: swarm.RootKey, Epoch: epoch})
+		certificate, err := swarm.SignCertificate(key, KeyCertificate{
+			Serial: 1, SigningKey: swarm.RootKey, Epoch: epoch,
+		})
 		if err != nil {
 			t.Fatal(err)
 		}

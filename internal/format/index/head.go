@@ -131,18 +131,21 @@ func DecodeHead(payload []byte) (Head, error) {
 			Snapshot:   readContent(&input, &input),
 		}
 		if input.readBool("delta flag") {
-			if section.Delta = readDelta(&input); section.Delta.Size == 0 {
+			section.Delta = readDelta(&input)
+			if section.Delta.Size == 0 {
 				input.setError("delta of section %q is empty", section.Name)
 			}
 		}
 		if input.readBool("history flag") {
-			if section.History = readContent(&input, &input); section.History.Size == 0 {
+			section.History = readContent(&input, &input)
+			if section.History.Size == 0 {
 				input.setError("history of section %q is empty", section.Name)
 			}
 			section.HistoryGeneration = input.readCounter("history generation")
 		}
 		if input.readBool("retired list flag") {
-			if section.Retired = readContent(&input, &input); section.Retired.Size == 0 {
+			section.Retired = readContent(&input, &input)
+			if section.Retired.Size == 0 {
 				input.setError("retired list of section %q is empty", section.Name)
 			}
 		}

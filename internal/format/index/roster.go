@@ -143,7 +143,8 @@ func (r Roster) validateServers() error {
 		}
 		for _, other := range r.Trackers[:trackerIndex] {
 			if other.Address == tracker.Address || other.PublicKey == tracker.PublicKey {
-				return fmt.Errorf("trackers %s and %s have the same address or public key", other.Address, tracker.Address)
+				return fmt.Errorf("trackers %s and %s have the same address or public key",
+					other.Address, tracker.Address)
 			}
 		}
 	}

@@ -84,7 +84,8 @@ func decodeCertificate(payload []byte) (KeyCertificate, error) {
 // a signed note (golang.org/x/mod/sumdb/note). Only payload and the signature
 // are transmitted, because the receiver knows the rest.
 func (s *Swarm) formatNoteText(kind string, payload []byte) []byte {
-	return fmt.Appendf(nil, "pkgswarm %s v%d\n%s\n%s\n", kind, FormatVersion, s.ID(), base64.StdEncoding.EncodeToString(payload))
+	return fmt.Appendf(nil, "pkgswarm %s v%d\n%s\n%s\n",
+		kind, FormatVersion, s.ID(), base64.StdEncoding.EncodeToString(payload))
 }
 
 // signDocument returns payload followed by its signature.
@@ -93,10 +94,13 @@ func (s *Swarm) signDocument(kind string, key ed25519.PrivateKey, payload []byte
 }
 
 // openDocument verifies the signature of document and then decodes its payload.
-func openDocument[T any](swarm *Swarm, kind string, key PublicKey, document []byte, decode func([]byte) (T, error)) (T, error) {
+func openDocument[T any](
+	swarm *Swarm, kind string, key PublicKey, document []byte, decode func([]byte) (T, error),
+) (T, error) {
 	var zero T
 	payloadSize := len(document) - ed25519.SignatureSize
-	if payloadSize < 0 || !ed25519.Verify(key[:], swarm.formatNoteText(kind, document[:payloadSize]), document[payloadSize:]) {
+	if payloadSize < 0 ||
+		!ed25519.Verify(key[:], swarm.formatNoteText(kind, document[:payloadSize]), document[payloadSize:]) {
 		return zero, fmt.Errorf("%w: %s is not signed by key %s for swarm %q", ErrBadSignature, kind, key, swarm.Name)
 	}
 	value, err := decode(document[:payloadSize])

@@ -122,9 +122,12 @@ func MergeStates(current, other *SignedState) *SignedState {
 // SignState signs roster and head, which may be nil, with signingKey, the key that
 // certificate names. Signing is deterministic. To change one part of a state, or
 // to rotate the key, call it with the other parts unchanged.
-func (s *Swarm) SignState(signingKey ed25519.PrivateKey, certificate *SignedCertificate, roster Roster, head *Head) (*SignedState, error) {
+func (s *Swarm) SignState(
+	signingKey ed25519.PrivateKey, certificate *SignedCertificate, roster Roster, head *Head,
+) (*SignedState, error) {
 	if publicKey := DerivePublicKey(signingKey); publicKey != certificate.SigningKey {
-		return nil, fmt.Errorf("signing key %s differs from key %s in certificate %d", publicKey, certificate.SigningKey, certificate.Serial)
+		return nil, fmt.Errorf("signing key %s differs from key %s in certificate %d",
+			publicKey, certificate.SigningKey, certificate.Serial)
 	}
 	if err := roster.Validate(); err != nil {
 		return nil, err
@@ -170,7 +173,8 @@ func (s *Swarm) completeUpdate(current *SignedState, encoded []byte) (*SignedSta
 		update = *current
 	}
 	// A document that equals the current one is not verified again: every neighbor sends each head.
-	if len(parts.certificate) > 0 && (update.Certificate == nil || !bytes.Equal(parts.certificate, update.Certificate.document)) {
+	if len(parts.certificate) > 0 &&
+		(update.Certificate == nil || !bytes.Equal(parts.certificate, update.Certificate.document)) {
 		certificate, err := s.VerifyCertificate(parts.certificate)
 		if err != nil {
 			return nil, err

@@ -56,7 +56,8 @@ func TestRotationSupersedesEverythingThatOldKeySigned(t *testing.T) {
 	for _, order := range [][2]*index.SignedState{{revoked, rotated}, {rotated, revoked}, {nil, rotated}} {
 		merged, err := swarm.VerifyUpdate(order[0], order[1].Encode())
 		if err != nil || !bytes.Equal(merged.Encode(), rotated.Encode()) || merged.Head.Hash() != original.Head.Hash() {
-			t.Errorf("%+v then %+v: expected %+v, actual %+v, error %v", order[0].Version(), order[1].Version(), rotated.Version(), merged.Version(), err)
+			t.Errorf("%+v then %+v: expected %+v, actual %+v, error %v",
+				order[0].Version(), order[1].Version(), rotated.Version(), merged.Version(), err)
 		}
 	}
 }
@@ -66,7 +67,8 @@ func TestPartialUpdatesConvergeInOneExchange(t *testing.T) {
 	states := []*index.SignedState{nil}
 	for range 2 {
 		for swarm.Roster.Sequence = range uint64(2) {
-			states = append(states, swarm.NewState(nil), swarm.NewState(&index.Head{Generation: 1}), swarm.NewState(&index.Head{Generation: 9}))
+			states = append(states, swarm.NewState(nil), swarm.NewState(&index.Head{Generation: 1}),
+				swarm.NewState(&index.Head{Generation: 9}))
 		}
 		swarm.RotateKey()
 	}
@@ -79,7 +81,8 @@ func TestPartialUpdatesConvergeInOneExchange(t *testing.T) {
 				t.Fatalf("expected a newer state, actual error %v", err)
 			}
 		}
-		if expected := index.MergeStates(remote, local); !bytes.Equal(merged.Encode(), expected.Encode()) || remote.EncodeNewer(merged.Version()) != nil {
+		expected := index.MergeStates(remote, local)
+		if !bytes.Equal(merged.Encode(), expected.Encode()) || remote.EncodeNewer(merged.Version()) != nil {
 			t.Fatalf("expected version %+v, actual %+v", expected.Version(), merged.Version())
 		}
 	})
@@ -91,7 +94,8 @@ func createHead(sectionCount, nameLength int) index.Head {
 	for sectionIndex := range sectionCount {
 		head.Sections = append(head.Sections, index.Section{
 			Name: fmt.Sprintf("%0*d", nameLength, sectionIndex), Generation: head.Generation, Snapshot: blob,
-			Delta: index.Delta{Blob: blob, BaseGeneration: head.Generation}, History: blob, HistoryGeneration: head.Generation,
+			Delta: index.Delta{Blob: blob, BaseGeneration: head.Generation}, History: blob,
+			HistoryGeneration: head.Generation,
 		})
 	}
 	return head
@@ -124,7 +128,8 @@ func FuzzVerifyUpdate(f *testing.F) {
 	f.Add(next.Encode())
 	f.Add(next.EncodeNewer(current.Version()))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if merged, err := swarm.VerifyUpdate(current, encoded); err == nil && merged != current && !bytes.Equal(merged.Encode(), next.Encode()) {
+		merged, err := swarm.VerifyUpdate(current, encoded)
+		if err == nil && merged != current && !bytes.Equal(merged.Encode(), next.Encode()) {
 			t.Errorf("accepted unsigned state %x", encoded)
 		}
 	})

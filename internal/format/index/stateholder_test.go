@@ -39,7 +39,8 @@ func TestHolderKeepsNewestStateAndNotifies(t *testing.T) {
 			}
 		})
 	}
-	for state, replaced := holder.Watch(); state.Version().Generation < lastGeneration; state, replaced = holder.Watch() {
+	state, replaced := holder.Watch()
+	for ; state.Version().Generation < lastGeneration; state, replaced = holder.Watch() {
 		<-replaced
 	}
 	senders.Wait()

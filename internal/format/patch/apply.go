@@ -83,9 +83,12 @@ func visitInstructions(base *io.SectionReader, patch io.Reader, targetSize int64
 		}
 		length := int64(header >> 1)
 		if length == 0 || length > targetSize-targetOffset {
-			return fmt.Errorf("%w: length %d at offset %d of a %d-byte target", ErrMalformed, length, targetOffset, targetSize)
+			return fmt.Errorf("%w: length %d at offset %d of a %d-byte target",
+				ErrMalformed, length, targetOffset, targetSize)
 		}
-		current := instruction{targetOffset: targetOffset, length: length, isCopy: header&copyFlag != 0, content: instructions}
+		current := instruction{
+			targetOffset: targetOffset, length: length, isCopy: header&copyFlag != 0, content: instructions,
+		}
 		if current.isCopy {
 			distance, err := binary.ReadVarint(instructions)
 			if err != nil {

@@ -51,13 +51,15 @@ func (c *Chain) AddPatch(patch io.Reader, targetSize int64) error {
 	err = visitInstructions(c.content, patch, targetSize, func(current instruction) error {
 		targetEnd := current.targetOffset + current.length
 		if current.isCopy && !isFullCopy && (len(target) < extentBudget || current.length >= targetSize/extentBudget) {
-			target, isLastWritten = append(target, extent{targetEnd, c.content, current.baseOffset - current.targetOffset}), false
+			target = append(target, extent{targetEnd, c.content, current.baseOffset - current.targetOffset})
+			isLastWritten = false
 			return nil
 		}
 		if isLastWritten {
 			target[len(target)-1].targetEnd = targetEnd
 		} else {
-			target, isLastWritten = append(target, extent{targetEnd, scratchFile, writtenSize - current.targetOffset}), true
+			target = append(target, extent{targetEnd, scratchFile, writtenSize - current.targetOffset})
+			isLastWritten = true
 		}
 		writtenSize += current.length
 		_, err := io.CopyN(output, current.content, current.length)

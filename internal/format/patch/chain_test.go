@@ -28,11 +28,13 @@ func followVersions(t rapid.TB, versions [][]byte) (peakScratchSize int) {
 	})
 	defer chain.Close()
 	for baseIndex, target := range versions[1:] {
-		if err := chain.AddPatch(bytes.NewReader(encodeAndVerify(t, versions[baseIndex], target)), int64(len(target))); err != nil {
+		err := chain.AddPatch(bytes.NewReader(encodeAndVerify(t, versions[baseIndex], target)), int64(len(target)))
+		if err != nil {
 			t.Fatal(err)
 		}
 		if actual, err := io.ReadAll(chain.Content()); err != nil || !bytes.Equal(actual, target) {
-			t.Fatalf("version %d: the %d bytes read differ from the %d-byte target, error %v", baseIndex+1, len(actual), len(target), err)
+			t.Fatalf("version %d: the %d bytes read differ from the %d-byte target, error %v",
+				baseIndex+1, len(actual), len(target), err)
 		}
 		scratchSize := 0
 		for _, file := range files {

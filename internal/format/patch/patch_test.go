@@ -54,7 +54,8 @@ func TestApplyRebuildsAnyTarget(t *testing.T) {
 		fragments := rapid.SliceOfN(rapid.SliceOfN(rapid.Byte(), 0, 40), 1, 20).Draw(t, "fragments")
 		fragments = append(fragments, bytes.Repeat([]byte("long"), maxLineLength))
 		lines := rapid.SliceOfN(rapid.SampledFrom(fragments), 0, 40)
-		encodeAndVerify(t, bytes.Join(lines.Draw(t, "base"), []byte("\n")), bytes.Join(lines.Draw(t, "target"), []byte("\n")))
+		encodeAndVerify(t, bytes.Join(lines.Draw(t, "base"), []byte("\n")),
+			bytes.Join(lines.Draw(t, "target"), []byte("\n")))
 	})
 }
 
@@ -114,7 +115,9 @@ func BenchmarkTwoPercentOf60000Packages(b *testing.B) {
 	encoded := encodeAndVerify(b, base, target)
 	for name, operation := range map[string]func() error{
 		"encode": func() error { return Encode(io.Discard, newSection(base), newSection(target), 1) },
-		"apply":  func() error { return Apply(io.Discard, newSection(base), bytes.NewReader(encoded), int64(len(target))) },
+		"apply": func() error {
+			return Apply(io.Discard, newSection(base), bytes.NewReader(encoded), int64(len(target)))
+		},
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(int64(len(target)))

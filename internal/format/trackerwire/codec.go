@@ -85,7 +85,8 @@ func DecodeContact(encoded []byte) (discovery.Contact, error) {
 	}
 	flags := encoded[contactHeaderSize-1]
 	return discovery.Contact{
-		ID: discovery.PeerID(binary.LittleEndian.Uint64(encoded)), Address: address, Reachable: flags&1 != 0, Local: flags&2 != 0,
+		ID: discovery.PeerID(binary.LittleEndian.Uint64(encoded)), Address: address, Reachable: flags&1 != 0,
+		Local: flags&2 != 0,
 	}, nil
 }
 
@@ -105,7 +106,8 @@ func SortByKey[Item any](items []Item, getKey func(Item) index.BlobKey) (sorted 
 // CheckListLengths returns an error unless keyCount is within the limit and equals each of otherCounts.
 func CheckListLengths(name string, keyCount int, otherCounts ...int) error {
 	if keyCount > MaxKeyCount || slices.ContainsFunc(otherCounts, func(count int) bool { return count != keyCount }) {
-		return fmt.Errorf("%w: %s has %d keys (limit %d) and lists of lengths %v", ErrMalformed, name, keyCount, MaxKeyCount, otherCounts)
+		return fmt.Errorf("%w: %s has %d keys (limit %d) and lists of lengths %v",
+			ErrMalformed, name, keyCount, MaxKeyCount, otherCounts)
 	}
 	return nil
 }
@@ -119,21 +121,24 @@ func EncodeRequests(requests []discovery.FileRequest) *trackerpb.Requests {
 	encoded := &trackerpb.Requests{Keys: keys}
 	for _, request := range requests {
 		encoded.Sizes = append(encoded.Sizes, uint64(request.Size))
-		encoded.Options = append(encoded.Options, uint32(request.SourceCount)<<3|packBits(request.MirrorMiss, request.Slow, request.Relay))
+		encoded.Options = append(encoded.Options,
+			uint32(request.SourceCount)<<3|packBits(request.MirrorMiss, request.Slow, request.Relay))
 	}
 	return encoded
 }
 
 // DecodeRequests is the inverse of [EncodeRequests].
 func DecodeRequests(encoded *trackerpb.Requests) ([]discovery.FileRequest, error) {
-	if err := CheckListLengths("request list", len(encoded.GetKeys()), len(encoded.GetSizes()), len(encoded.GetOptions())); err != nil {
+	err := CheckListLengths("request list", len(encoded.GetKeys()), len(encoded.GetSizes()), len(encoded.GetOptions()))
+	if err != nil {
 		return nil, err
 	}
 	requests := slices.Grow([]discovery.FileRequest(nil), len(encoded.GetKeys()))
 	for key := range discovery.DecodeKeys(encoded.GetKeys()) {
 		size, options := encoded.Sizes[len(requests)], encoded.Options[len(requests)]
 		if size > index.MaxBlobSize {
-			return nil, fmt.Errorf("%w: blob %d has size %d, above the limit %d", ErrMalformed, key, size, int64(index.MaxBlobSize))
+			return nil, fmt.Errorf("%w: blob %d has size %d, above the limit %d",
+				ErrMalformed, key, size, int64(index.MaxBlobSize))
 		}
 		requests = append(requests, discovery.FileRequest{
 			Key: key, Size: int64(size), SourceCount: int(options >> 3),
@@ -149,7 +154,9 @@ func EncodeFileReplies(replies []discovery.FileReply) *trackerpb.FileReplies {
 		return nil
 	}
 	replies, keys := SortByKey(replies, func(reply discovery.FileReply) index.BlobKey { return reply.Key })
-	encoded := &trackerpb.FileReplies{Keys: keys, Options: make([]uint32, len(keys)), DownloaderCounts: make([]uint32, len(keys))}
+	encoded := &trackerpb.FileReplies{
+		Keys: keys, Options: make([]uint32, len(keys)), DownloaderCounts: make([]uint32, len(keys)),
+	}
 	for replyIndex, reply := range replies {
 		encoded.Options[replyIndex] = uint32(reply.HolderCount)<<2 | packBits(reply.OriginAccess, reply.LeaseBytes > 0)
 		encoded.DownloaderCounts[replyIndex] = uint32(reply.DownloaderCount)
@@ -166,7 +173,9 @@ func EncodeFileReplies(replies []discovery.FileReply) *trackerpb.FileReplies {
 
 // DecodeFileReplies is the inverse of [EncodeFileReplies].
 func DecodeFileReplies(encoded *trackerpb.FileReplies) ([]discovery.FileReply, error) {
-	if err := CheckListLengths("reply list", len(encoded.GetKeys()), len(encoded.GetOptions()), len(encoded.GetDownloaderCounts())); err != nil {
+	err := CheckListLengths("reply list", len(encoded.GetKeys()), len(encoded.GetOptions()),
+		len(encoded.GetDownloaderCounts()))
+	if err != nil {
 		return nil, err
 	}
 	replies := slices.Grow([]discovery.FileReply(nil), len(encoded.GetKeys()))
@@ -174,7 +183,8 @@ func DecodeFileReplies(encoded *trackerpb.FileReplies) ([]discovery.FileReply, e
 	for key := range discovery.DecodeKeys(encoded.GetKeys()) {
 		options := encoded.Options[len(replies)]
 		reply := discovery.FileReply{
-			Key: key, HolderCount: int(options >> 2), DownloaderCount: int(encoded.DownloaderCounts[len(replies)]), OriginAccess: options&1 != 0,
+			Key: key, HolderCount: int(options >> 2), DownloaderCount: int(encoded.DownloaderCounts[len(replies)]),
+			OriginAccess: options&1 != 0,
 		}
 		if len(replies) < len(encoded.BlockedCounts) {
 			reply.BlockedCount = int(encoded.BlockedCounts[len(replies)])
@@ -192,7 +202,9 @@ func DecodeFileReplies(encoded *trackerpb.FileReplies) ([]discovery.FileReply, e
 
 // EncodeReply returns the message that carries reply.
 func EncodeReply(reply discovery.Reply) *trackerpb.ServerMessage {
-	message := &trackerpb.ServerMessage{Files: EncodeFileReplies(reply.Files), Contacts: make([][]byte, len(reply.Contacts))}
+	message := &trackerpb.ServerMessage{
+		Files: EncodeFileReplies(reply.Files), Contacts: make([][]byte, len(reply.Contacts)),
+	}
 	message.SpareGrant = encodeSpareGrant(reply.Spare)
 	for contactIndex, contact := range reply.Contacts {
 		message.Contacts[contactIndex] = EncodeContact(contact)
@@ -203,7 +215,8 @@ func EncodeReply(reply discovery.Reply) *trackerpb.ServerMessage {
 // DecodeReply is the inverse of [EncodeReply].
 func DecodeReply(message *trackerpb.ServerMessage) (discovery.Reply, error) {
 	if len(message.Contacts) > MaxPeerCount {
-		return discovery.Reply{}, fmt.Errorf("%w: %d contacts exceed the limit %d", ErrMalformed, len(message.Contacts), MaxPeerCount)
+		return discovery.Reply{}, fmt.Errorf("%w: %d contacts exceed the limit %d",
+			ErrMalformed, len(message.Contacts), MaxPeerCount)
 	}
 	contacts := slices.Grow([]discovery.Contact(nil), len(message.Contacts))
 	for _, encoded := range message.Contacts {
@@ -250,7 +263,8 @@ func DecodeAnnounce(message *trackerpb.ClientMessage) (discovery.Announce, error
 		return discovery.Announce{}, err
 	}
 	if peerCount := max(len(message.Neighbors), len(message.ConnectTargets)); peerCount > MaxPeerCount {
-		return discovery.Announce{}, fmt.Errorf("%w: %d peers exceed the limit %d", ErrMalformed, peerCount, MaxPeerCount)
+		return discovery.Announce{}, fmt.Errorf("%w: %d peers exceed the limit %d",
+			ErrMalformed, peerCount, MaxPeerCount)
 	}
 	requests, err := DecodeRequests(message.Requests)
 	announce := discovery.Announce{

@@ -28,7 +28,8 @@ func TestLargestAnnounceIsSplitWithinTheLimits(t *testing.T) {
 		key := keyIndex << 50
 		expected.Completed, expected.Removed = append(expected.Completed, key+1), append(expected.Removed, key+2)
 		expected.Requests = append(expected.Requests, discovery.FileRequest{
-			Key: key, Size: index.MaxBlobSize, SourceCount: 32, MirrorMiss: keyIndex&1 != 0, Slow: keyIndex&2 != 0, Relay: keyIndex&4 != 0,
+			Key: key, Size: index.MaxBlobSize, SourceCount: 32, MirrorMiss: keyIndex&1 != 0, Slow: keyIndex&2 != 0,
+			Relay: keyIndex&4 != 0,
 		})
 	}
 	var actual discovery.Announce
@@ -39,7 +40,8 @@ func TestLargestAnnounceIsSplitWithinTheLimits(t *testing.T) {
 		}
 		actual = discovery.Announce{
 			Requests: append(actual.Requests, part.Requests...), Completed: append(actual.Completed, part.Completed...),
-			Removed: append(actual.Removed, part.Removed...), Neighbors: part.Neighbors, UploadRate: actual.UploadRate + part.UploadRate,
+			Removed: append(actual.Removed, part.Removed...), Neighbors: part.Neighbors,
+			UploadRate: actual.UploadRate + part.UploadRate,
 		}
 	}
 	if !reflect.DeepEqual(expected, actual) {
@@ -62,7 +64,10 @@ func TestMalformedAnnouncesAreRefused(t *testing.T) {
 }
 
 func FuzzDecodeAnnounce(f *testing.F) {
-	f.Add(marshalMessage(f, EncodeAnnounce(discovery.Announce{Requests: []discovery.FileRequest{{Key: 5, Size: 9}}, Neighbors: []discovery.PeerID{1}})[0]))
+	f.Add(marshalMessage(f,
+		EncodeAnnounce(discovery.Announce{
+			Requests: []discovery.FileRequest{{Key: 5, Size: 9}}, Neighbors: []discovery.PeerID{1},
+		})[0]))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var message trackerpb.ClientMessage
 		if proto.Unmarshal(encoded, &message) != nil {
@@ -82,7 +87,10 @@ var sampleReply = discovery.Reply{
 		{ID: 1, Address: netip.MustParseAddrPort("192.0.2.1:7000"), Reachable: true},
 		{ID: 1 << 63, Address: netip.MustParseAddrPort("[2001:db8::1]:7001"), Local: true},
 	},
-	Files: []discovery.FileReply{{Key: 3, HolderCount: 64, DownloaderCount: 2, OriginAccess: true}, {Key: 1 << 63, LeaseBytes: 99, BlockedCount: 5}},
+	Files: []discovery.FileReply{
+		{Key: 3, HolderCount: 64, DownloaderCount: 2, OriginAccess: true},
+		{Key: 1 << 63, LeaseBytes: 99, BlockedCount: 5},
+	},
 }
 
 func TestReplySurvivesEncoding(t *testing.T) {
@@ -100,7 +108,8 @@ func FuzzDecodeReply(f *testing.F) {
 		}
 		if reply, err := DecodeReply(&message); err == nil {
 			again, err := DecodeReply(EncodeReply(reply))
-			if err != nil || !reflect.DeepEqual(reply.Contacts, again.Contacts) || len(reply.Files) != len(again.Files) {
+			if err != nil || !reflect.DeepEqual(reply.Contacts, again.Contacts) ||
+				len(reply.Files) != len(again.Files) {
 				t.Errorf("expected %v, actual %v, error %v", reply, again, err)
 			}
 		}

@@ -59,7 +59,8 @@ func (s *Stream) Send(message proto.Message, maxDelay time.Duration) {
 		return
 	}
 	var err error
-	if s.queue, err = wire.AppendMessage(s.queue, message); err != nil {
+	s.queue, err = wire.AppendMessage(s.queue, message)
+	if err != nil {
 		s.closeLocked(fmt.Errorf("encode message: %w", err))
 		return
 	}

@@ -45,7 +45,8 @@ func TestReceiveTimesOutSoonOnlyWhileResponseIsExpected(t *testing.T) {
 		time.AfterFunc(time.Minute, func() { stream.ExpectResponse() })
 		time.AfterFunc(time.Minute+ResponseTimeout/2, func() { stream.ExpectResponse() })
 		err := stream.Receive(&trackerpb.ServerMessage{}, 100)
-		if expected := time.Minute + ResponseTimeout; !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(start) != expected {
+		expected := time.Minute + ResponseTimeout
+		if !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(start) != expected {
 			t.Errorf("expected a timeout after %v, actual %v after %v", expected, err, time.Since(start))
 		}
 	})
@@ -56,7 +57,8 @@ func TestStreamFailsWhenRemoteEndDoesNotRead(t *testing.T) {
 		for range 1000 {
 			stream.Send(&trackerpb.ServerMessage{Pong: true}, 0)
 		}
-		if err := stream.Receive(&trackerpb.ServerMessage{}, 100); err == nil || !strings.Contains(err.Error(), "send queue") {
+		err := stream.Receive(&trackerpb.ServerMessage{}, 100)
+		if err == nil || !strings.Contains(err.Error(), "send queue") {
 			t.Errorf("expected a send queue error, actual %v", err)
 		}
 	})

@@ -46,7 +46,9 @@ func ReadState() State {
 				!convertSubnet(address.IPNet).IsSingleIP()
 		})
 		if addressIndex >= 0 && networkInterface.Flags&(requiredFlags|net.FlagPointToPoint) == requiredFlags {
-			state.Links = append(state.Links, Link{networkInterface.Index, convertSubnet(addresses[addressIndex].IPNet)})
+			state.Links = append(state.Links, Link{
+				networkInterface.Index, convertSubnet(addresses[addressIndex].IPNet),
+			})
 		}
 	}
 	return state

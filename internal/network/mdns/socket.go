@@ -42,7 +42,9 @@ func joinGroup(descriptor int, group netip.AddrPort, interfaceIndex int) (err er
 		membership := &unix.IPMreqn{Multiaddr: group.Addr().As4(), Ifindex: int32(interfaceIndex)}
 		err = unix.SetsockoptIPMreqn(descriptor, unix.IPPROTO_IP, unix.IP_ADD_MEMBERSHIP, membership)
 	} else {
-		address = &unix.SockaddrInet6{Addr: group.Addr().As16(), Port: int(group.Port()), ZoneId: uint32(interfaceIndex)}
+		address = &unix.SockaddrInet6{
+			Addr: group.Addr().As16(), Port: int(group.Port()), ZoneId: uint32(interfaceIndex),
+		}
 		membership := &unix.IPv6Mreq{Multiaddr: group.Addr().As16(), Interface: uint32(interfaceIndex)}
 		err = unix.SetsockoptIPv6Mreq(descriptor, unix.IPPROTO_IPV6, unix.IPV6_JOIN_GROUP, membership)
 	}

@@ -95,7 +95,8 @@ func (c Config) addMapping(ctx context.Context, previousPort uint16) (mapping, e
 
 func (c Config) addNATPMPMapping(preferredPort uint16) (mapping, error) {
 	client := natpmp.NewClientWithLocalAndTimeout(c.Gateway.AsSlice(), c.Internal.Addr().AsSlice(), natPMPTimeout)
-	result, err := client.AddPortMappingWithDuration("tcp", int(c.Internal.Port()), int(preferredPort), requestedLifetime)
+	result, err := client.AddPortMappingWithDuration("tcp", int(c.Internal.Port()), int(preferredPort),
+		requestedLifetime)
 	if err != nil {
 		return mapping{}, err
 	}

@@ -108,7 +108,8 @@ func TestDescriptionIsLimitedToTheGatewayAndInSize(t *testing.T) {
 func FuzzParseConnectionServices(f *testing.F) {
 	f.Add(validDescription)
 	f.Fuzz(func(t *testing.T, description string) {
-		services, _ := parseConnectionServices(strings.NewReader(description), &url.URL{Scheme: "http", Host: "192.168.1.1"})
+		services, _ := parseConnectionServices(strings.NewReader(description),
+			&url.URL{Scheme: "http", Host: "192.168.1.1"})
 		for _, service := range services {
 			if !strings.HasPrefix(service.ServiceType, serviceTypePrefix+"WAN") {
 				t.Errorf("selected service %q", service.ServiceType)

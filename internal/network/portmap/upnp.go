@@ -89,18 +89,21 @@ func (c Config) addServiceMapping(
 		err = client.PerformActionCtx(ctx, service.ServiceType, "AddPortMapping", &addArguments{
 			NewExternalPort: fmt.Sprint(externalPort), NewProtocol: "TCP",
 			NewInternalPort: fmt.Sprint(c.Internal.Port()), NewInternalClient: c.Internal.Addr().String(),
-			NewEnabled: "1", NewPortMappingDescription: "pkgswarm", NewLeaseDuration: fmt.Sprint(requestedLifetime.Seconds()),
+			NewEnabled: "1", NewPortMappingDescription: "pkgswarm",
+			NewLeaseDuration: fmt.Sprint(requestedLifetime.Seconds()),
 		}, nil)
 		if err == nil {
-			return mapping{externalPort: externalPort, lifetime: requestedLifetime, remove: func(ctx context.Context) error {
-				return client.PerformActionCtx(
-					ctx,
-					service.ServiceType,
-					"DeletePortMapping",
-					&deleteArguments{NewExternalPort: fmt.Sprint(externalPort), NewProtocol: "TCP"},
-					nil,
-				)
-			}}, nil
+			return mapping{
+				externalPort: externalPort, lifetime: requestedLifetime, remove: func(ctx context.Context) error {
+					return client.PerformActionCtx(
+						ctx,
+						service.ServiceType,
+						"DeletePortMapping",
+						&deleteArguments{NewExternalPort: fmt.Sprint(externalPort), NewProtocol: "TCP"},
+						nil,
+					)
+				},
+			}, nil
 		}
 		if _, isRefusal := errors.AsType[*soap.SOAPFaultError](err); !isRefusal {
 			break // The router may have added the mapping, so the next attempt repeats the request.

@@ -39,7 +39,8 @@ func answerSearches(t *testing.T, location string) {
 func TestMappingIsAddedToTheConnectedWANService(t *testing.T) {
 	t.Parallel()
 	const (
-		service  = "<service><serviceType>" + serviceTypePrefix + "%s</serviceType><controlURL>%s</controlURL></service>"
+		service = "<service><serviceType>" + serviceTypePrefix +
+			"%s</serviceType><controlURL>%s</controlURL></service>"
 		envelope = `<s:Envelope xmlns:s="http://schemas.xmlsoap.org/soap/envelope/"><s:Body><Response>` +
 			`<NewConnectionStatus>%s</NewConnectionStatus></Response></s:Body></s:Envelope>`
 	)

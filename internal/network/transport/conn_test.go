@@ -139,14 +139,18 @@ func TestServerRefusesInvalidClients(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	server := startServer(t, ServerConfig{})
 	for name, modifyConfig := range map[string]func(*tls.Config){
-		"no certificate":     func(config *tls.Config) { config.Certificates = nil },
-		"copied certificate": func(config *tls.Config) { config.Certificates[0].Certificate = server.certificate.Certificate },
+		"no certificate": func(config *tls.Config) { config.Certificates = nil },
+		"copied certificate": func(config *tls.Config) {
+			config.Certificates[0].Certificate = server.certificate.Certificate
+		},
 		"ECDSA certificate": func(config *tls.Config) {
 			config.Certificates[0] = tls.Certificate{Certificate: [][]byte{ecdsaCertificate}, PrivateKey: ecdsaKey}
 		},
 		"no protocol":      func(config *tls.Config) { config.NextProtos = nil },
 		"unknown protocol": func(config *tls.Config) { config.NextProtos = []string{"pkgswarm/0"} },
-		"TLS 1.2":          func(config *tls.Config) { config.MinVersion, config.MaxVersion = tls.VersionTLS12, tls.VersionTLS12 },
+		"TLS 1.2": func(config *tls.Config) {
+			config.MinVersion, config.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
+		},
 	} {
 		config := newTestIdentity(t).newTLSConfig(SessionProtocol)
 		modifyConfig(config)
@@ -255,7 +259,8 @@ func FuzzAcceptedSocket(f *testing.F) {
 		if expected := bytes.TrimPrefix(input, []byte{serverRoleMarker}); err != nil || !bytes.Equal(actual, expected) {
 			t.Errorf("expected stream %x, actual %x and error %v", expected, actual, err)
 		}
-		if _, err := identity.authenticateAcceptedSocket(t.Context(), scriptedSocket{pipeEnd, bytes.NewReader(input)}, SessionProtocol); err == nil {
+		if _, err := identity.authenticateAcceptedSocket(t.Context(), scriptedSocket{pipeEnd, bytes.NewReader(input)},
+			SessionProtocol); err == nil {
 			t.Error("fixed input completed a handshake")
 		}
 	})

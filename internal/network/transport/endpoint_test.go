@@ -38,7 +38,8 @@ func requireSession(t *testing.T, client, server testEndpoint) {
 	t.Helper()
 	clientConn, serverConn := receiveConn(t, client.sessions), receiveConn(t, server.sessions)
 	requireConnectedPair(t, clientConn, serverConn)
-	if !clientConn.Outbound() || clientConn.RemoteID() != server.contact.ID || serverConn.RemoteID() != client.contact.ID {
+	if !clientConn.Outbound() || clientConn.RemoteID() != server.contact.ID ||
+		serverConn.RemoteID() != client.contact.ID {
 		t.Errorf("expected TLS client %x and server %x, actual %x and %x with Outbound %t",
 			client.contact.ID, server.contact.ID, serverConn.RemoteID(), clientConn.RemoteID(), clientConn.Outbound())
 	}
@@ -46,7 +47,8 @@ func requireSession(t *testing.T, client, server testEndpoint) {
 	serverConn.Close()
 	client.workers.Wait()
 	server.workers.Wait()
-	if entryCount := len(client.attempts) + len(client.openTimes) + len(server.attempts) + len(server.openTimes); entryCount != 0 {
+	entryCount := len(client.attempts) + len(client.openTimes) + len(server.attempts) + len(server.openTimes)
+	if entryCount != 0 {
 		t.Errorf("%d table entries remain after the session closed", entryCount)
 	}
 }

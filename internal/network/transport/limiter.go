@@ -45,7 +45,8 @@ func (l *SourceLimiter) AcquireSlot(source netip.Addr) (release func(), err erro
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		l.totalCount--
-		if l.sourceCounts[network]--; l.sourceCounts[network] == 0 {
+		l.sourceCounts[network]--
+		if l.sourceCounts[network] == 0 {
 			delete(l.sourceCounts, network)
 		}
 	}), nil

@@ -113,8 +113,10 @@ func TestHolePunchConnectsTwoHostsThatDropInboundConnections(t *testing.T) {
 				startTime := time.Now()
 				testcheck.RequireNoError(t, second.input.Encode(first.contact))
 				var remoteIDs [2]discovery.PeerID
-				testcheck.RequireNoError(t, errors.Join(first.output.Decode(&remoteIDs[0]), second.output.Decode(&remoteIDs[1])))
-				t.Logf("both ends have the session %s after the second dial", time.Since(startTime).Round(time.Millisecond))
+				testcheck.RequireNoError(t,
+					errors.Join(first.output.Decode(&remoteIDs[0]), second.output.Decode(&remoteIDs[1])))
+				t.Logf("both ends have the session %s after the second dial",
+					time.Since(startTime).Round(time.Millisecond))
 				if expected := [2]discovery.PeerID{second.contact.ID, first.contact.ID}; remoteIDs != expected {
 					t.Errorf("expected remote peers %x, actual %x", expected, remoteIDs)
 				}

@@ -36,7 +36,8 @@ func (s *recordSocket) Read(buffer []byte) (int, error) {
 		s.missingBytes -= consumedCount
 		if consumedCount == 0 {
 			consumedCount = copy(s.header[s.headerLength:], data)
-			if s.headerLength += consumedCount; s.headerLength == recordHeaderSize {
+			s.headerLength += consumedCount
+			if s.headerLength == recordHeaderSize {
 				s.headerLength, s.missingBytes = 0, int(binary.BigEndian.Uint16(s.header[3:]))
 			}
 		}

@@ -21,7 +21,8 @@ const (
 	maxUpgradedConnectionsPerSource = 256
 )
 
-const upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + SessionProtocol + "\r\n\r\n"
+const upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " +
+	SessionProtocol + "\r\n\r\n"
 
 // upgradeTransport uses HTTP/1.1 only, which a custom DialContext implies.
 var upgradeTransport = &http.Transport{

@@ -142,7 +142,8 @@ func (db *DB) mapFile() error {
 	db.bolt.AllocSize = fileGrowthSize
 	// bbolt's lock lasts as long as the mapping, which can outlive a killed process
 	// by seconds. It is replaced with a lock on a descriptor that is not mapped.
-	if db.lock, err = os.OpenFile(db.config.Path, os.O_RDWR, 0); err == nil {
+	db.lock, err = os.OpenFile(db.config.Path, os.O_RDWR, 0)
+	if err == nil {
 		err = errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_UN), durable.LockFile(db.lock))
 	}
 	if err != nil {
@@ -206,7 +207,8 @@ func (db *DB) Begin(isWritable bool) (tx *bbolt.Tx, err error) {
 		// A fault on a meta page would leave bbolt's locks held, so truncation is checked first.
 		minFileSize := db.minFileSize.Load()
 		var status unix.Stat_t
-		if err := unix.Stat(db.config.Path, &status); errors.Is(err, fs.ErrNotExist) || err == nil && status.Size < minFileSize {
+		if err := unix.Stat(db.config.Path, &status); errors.Is(err, fs.ErrNotExist) ||
+			err == nil && status.Size < minFileSize {
 			return fmt.Errorf("%w: expected at least %d bytes, actual %d", ErrDamaged, minFileSize, status.Size)
 		}
 		tx, err = db.bolt.Begin(isWritable)

@@ -25,7 +25,8 @@ func writeElements(tx *bbolt.Tx) error {
 	err := Put(tx.Bucket([]byte("inline")), []byte("key"), nil)
 	for keyIndex := range 30 {
 		size := 200 + 5000*(keyIndex/29) // The last value needs an overflow page.
-		err = errors.Join(err, Put(tx.Bucket([]byte("tree")), fmt.Append(nil, keyIndex), bytes.Repeat([]byte{'v'}, size)))
+		err = errors.Join(err,
+			Put(tx.Bucket([]byte("tree")), fmt.Append(nil, keyIndex), bytes.Repeat([]byte{'v'}, size)))
 	}
 	return err
 }

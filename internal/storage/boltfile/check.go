@@ -19,8 +19,9 @@ const (
 	branchType, leafType, metaType, freelistType                            = 0x01, 0x02, 0x04, 0x10
 
 	// Offsets within a meta page.
-	pageSizeOffset, rootOffset, freelistOffset, pageCountOffset, transactionOffset, metaChecksumOffset = 24, 32, 48, 56, 64, 72
-	metaPageCount, metaSize                                                                            = 2, 80
+	pageSizeOffset, rootOffset, freelistOffset             = 24, 32, 48
+	pageCountOffset, transactionOffset, metaChecksumOffset = 56, 64, 72
+	metaPageCount, metaSize                                = 2, 80
 
 	// A branch element has the key's relative offset (4), the key's size (4) and the child's page ID (8).
 	// A leaf element has flags (4), the key's relative offset (4), the key's size (4) and the value's size (4).
@@ -67,7 +68,8 @@ func checkFile(file *os.File) (err error) {
 		c.claimPages(pageID, 1)
 	}
 	c.checkNode(c.readPage(readUint64(meta, rootOffset), 0), 0, true, new([]byte))
-	requireValid(uint64(c.claimedPages.Count()) == c.pageCount, "count of referenced pages", uint64(c.claimedPages.Count()))
+	requireValid(uint64(c.claimedPages.Count()) == c.pageCount, "count of referenced pages",
+		uint64(c.claimedPages.Count()))
 	return nil
 }
 
@@ -100,7 +102,8 @@ func (c *fileChecker) readCurrentMeta() []byte {
 func (c *fileChecker) readMeta(pageID uint64) []byte {
 	meta, hasher := c.fillBuffer(make([]byte, metaSize), pageID), fnv.New64a()
 	hasher.Write(meta[pageHeaderSize:metaChecksumOffset])
-	requireValid(hasher.Sum64() == readUint64(meta, metaChecksumOffset) && readUint16(meta, pageTypeOffset) == metaType, "meta page", pageID)
+	requireValid(hasher.Sum64() == readUint64(meta, metaChecksumOffset) && readUint16(meta, pageTypeOffset) == metaType,
+		"meta page", pageID)
 	return meta
 }
 
@@ -129,7 +132,9 @@ func (c *fileChecker) readPage(pageID uint64, depth int) []byte {
 // readFreelist returns the IDs of the free pages, which bbolt stores in ascending order.
 func (c *fileChecker) readFreelist(meta []byte) (freeIDs []uint64) {
 	page := c.readPage(readUint64(meta, freelistOffset), 0)
-	pageType, count, pageIDs := readUint16(page, pageTypeOffset), readUint16(page, elementCountOffset), page[pageHeaderSize:]
+	pageType := readUint16(page, pageTypeOffset)
+	count := readUint16(page, elementCountOffset)
+	pageIDs := page[pageHeaderSize:]
 	requireValid(pageType == freelistType, "freelist page type", pageType)
 	if count == math.MaxUint16 {
 		count, pageIDs = readUint64(pageIDs, 0), pageIDs[pageIDSize:]
@@ -143,7 +148,9 @@ func (c *fileChecker) readFreelist(meta []byte) (freeIDs []uint64) {
 // checkNode checks a subtree whose keys must exceed previousKey, which it advances, and returns its first key.
 // The leaves of the root bucket hold buckets, and all others hold values.
 func (c *fileChecker) checkNode(page []byte, depth int, isRootBucket bool, previousKey *[]byte) (firstKey []byte) {
-	pageID, pageType, count := readUint64(page, 0), readUint16(page, pageTypeOffset), readUint16(page, elementCountOffset)
+	pageID := readUint64(page, 0)
+	pageType := readUint16(page, pageTypeOffset)
+	count := readUint16(page, elementCountOffset)
 	requireValid(pageType == leafType || pageType == branchType, "page type", pageType)
 	// Only an inline bucket, which is then a bare header, and the root of a new file can be empty.
 	requireValid(count > 0 || len(page) == pageHeaderSize || depth == 0, "element count in page", pageID)

@@ -124,7 +124,8 @@ func TestPowerLossLosesNoAcknowledgedCommit(t *testing.T) {
 		runWriter(map[int]crashfs.Fault{stepNumber: crashfs.PowerLoss}, 1)
 		// After a failed sync, the cached and the stored meta page disagree about the free pages.
 		for distance := 1; distance <= 3; distance++ {
-			runWriter(map[int]crashfs.Fault{stepNumber: crashfs.IOError, stepNumber + distance: crashfs.PowerLoss}, uint64(distance))
+			runWriter(map[int]crashfs.Fault{stepNumber: crashfs.IOError, stepNumber + distance: crashfs.PowerLoss},
+				uint64(distance))
 		}
 	}
 }

@@ -38,7 +38,9 @@ func (tx transaction) isFull(stepCount int) bool {
 
 // drainRows applies update, which must take a row out of selection, in batches until
 // selection is empty. It calls onBatch, which may be nil, after each batch is durable.
-func (r *revision) drainRows(ctx context.Context, selection rowRange, update func(transaction, row) error, onBatch func([]row)) error {
+func (r *revision) drainRows(
+	ctx context.Context, selection rowRange, update func(transaction, row) error, onBatch func([]row),
+) error {
 	for ctx.Err() == nil {
 		var rows []row
 		err := r.database.read(func(tx transaction) (err error) {

@@ -33,7 +33,8 @@ func newBenchmarkArchive(b *testing.B, fileCount int) *benchmarkArchive {
 	}
 	var entries []index.Entry
 	for fileIndex := range fileCount {
-		path := fmt.Sprintf("pool/main/%[1]x/%[1]x_1.0-1_%s.deb", archive.random.Uint64(), []string{"all", "amd64"}[fileIndex%2])
+		path := fmt.Sprintf("pool/main/%[1]x/%[1]x_1.0-1_%s.deb",
+			archive.random.Uint64(), []string{"all", "amd64"}[fileIndex%2])
 		if len(listedPaths) > 0 {
 			path = fmt.Sprint(fileIndex/len(listedPaths), "/", listedPaths[fileIndex%len(listedPaths)])
 		}
@@ -111,8 +112,11 @@ func BenchmarkArchiveSize(b *testing.B) {
 			for b.Loop() {
 				timedPeer, profiledPeer := createCatalog(b), createCatalog(b)
 				measureUpdate := func(name string) {
-					b.ReportMetric(measureMilliseconds(func() { b.ReportMetric(float64(archive.updatePeer(timedPeer, nil))/1e3, name+"-kB") }), name+"-ms")
-					b.ReportMetric(measureHeapMegabytes(func() { archive.updatePeer(profiledPeer, nil) }), name+"-heap-MB")
+					b.ReportMetric(measureMilliseconds(func() {
+						b.ReportMetric(float64(archive.updatePeer(timedPeer, nil))/1e3, name+"-kB")
+					}), name+"-ms")
+					b.ReportMetric(measureHeapMegabytes(func() { archive.updatePeer(profiledPeer, nil) }),
+						name+"-heap-MB")
 				}
 				measureUpdate("join")
 				b.ReportMetric(measureMilliseconds(archive.publishUpgrades), "publish-ms")
@@ -130,7 +134,8 @@ func BenchmarkArchiveAge(b *testing.B) {
 		archive, peer, laggingPeer := newBenchmarkArchive(b, 2_000), createCatalog(b), createCatalog(b)
 		for _, generation := range []uint64{300, 10_000, 15_000, 15_300} {
 			for archive.Generation() < generation {
-				archive.nextPieceNumber = max(archive.nextPieceNumber, archive.Generation()*8000+1, archive.Generation()/15_000<<32)
+				archive.nextPieceNumber = max(archive.nextPieceNumber, archive.Generation()*8000+1,
+					archive.Generation()/15_000<<32)
 				archive.publishUpgrades()
 				archive.updatePeer(peer, nil)
 				testcheck.RequireNoError(b, archive.PruneRetired(b.Context(), 28, nil))

@@ -83,7 +83,8 @@ func (b *builder) stageGeneration(ctx context.Context) (*revision, error) {
 			return nil, fmt.Errorf("build section %q of generation %d: %w", name, b.Generation, err)
 		}
 		if section.Snapshot.Size > 0 {
-			next.head.Sections, next.LoadedSections = append(next.head.Sections, section), append(next.LoadedSections, name)
+			next.head.Sections = append(next.head.Sections, section)
+			next.LoadedSections = append(next.LoadedSections, name)
 		}
 	}
 	// Decoding checks the head's limits and gives Time the precision that peers see.
@@ -104,7 +105,8 @@ func (b *builder) createHead() (index.Head, error) {
 	case head.Generation <= parent.Generation:
 		return head, fmt.Errorf("%w: generation %d is not above %d", ErrStaleHead, head.Generation, parent.Generation)
 	case head.NextPieceNumber < parent.NextPieceNumber:
-		return head, fmt.Errorf("next piece number %d is below the current %d", head.NextPieceNumber, parent.NextPieceNumber)
+		return head, fmt.Errorf("next piece number %d is below the current %d",
+			head.NextPieceNumber, parent.NextPieceNumber)
 	case len(b.base.LoadedSections) < len(parent.Sections):
 		return head, fmt.Errorf("catalog has only sections %q of %d", b.base.LoadedSections, len(parent.Sections))
 	}
@@ -129,7 +131,8 @@ func (b *builder) groupChanges() (map[string][]changeReference, error) {
 			}
 			isLive := isFound && !stored.Retired
 			if isLive && (change.Removed || stored.Section != change.Section) {
-				changesBySection[stored.Section] = append(changesBySection[stored.Section], changeReference{Entry: new(stored.Entry), Removed: true})
+				changesBySection[stored.Section] = append(changesBySection[stored.Section],
+					changeReference{Entry: new(stored.Entry), Removed: true})
 			}
 			if !change.Removed && (!isLive || !stored.Equal(*change.Entry)) {
 				changesBySection[change.Section] = append(changesBySection[change.Section], change)
@@ -161,7 +164,9 @@ func (b *builder) sortChanges() ([]changeReference, error) {
 }
 
 // buildSection writes the objects of one section. It returns the zero section if it has no live entry in next.
-func (b *builder) buildSection(ctx context.Context, name string, changes []changeReference, next Reader) (index.Section, error) {
+func (b *builder) buildSection(
+	ctx context.Context, name string, changes []changeReference, next Reader,
+) (index.Section, error) {
 	previous, hasPrevious := b.base.head.FindSection(name)
 	if len(changes) == 0 {
 		return previous, nil
@@ -172,14 +177,20 @@ func (b *builder) buildSection(ctx context.Context, name string, changes []chang
 	}
 	section := index.Section{Name: name, Generation: b.Generation}
 	var err error
-	section.Snapshot, err = b.putObject(index.MaxBlobSize, func(output io.Writer) error { return index.WriteChanges(output, snapshot) })
+	section.Snapshot, err = b.putObject(index.MaxBlobSize, func(output io.Writer) error {
+		return index.WriteChanges(output, snapshot)
+	})
 	if err == nil && !isEmpty(retired) {
-		section.Retired, err = b.putObject(index.MaxBlobSize, func(output io.Writer) error { return index.WriteChanges(output, retired) })
+		section.Retired, err = b.putObject(index.MaxBlobSize, func(output io.Writer) error {
+			return index.WriteChanges(output, retired)
+		})
 	}
 	if err != nil || !hasPrevious {
 		return section, err
 	}
-	delta, err := b.putObject(section.Snapshot.Size-1, func(output io.Writer) error { return index.WriteChanges(output, iterateChanges(changes)) })
+	delta, err := b.putObject(section.Snapshot.Size-1, func(output io.Writer) error {
+		return index.WriteChanges(output, iterateChanges(changes))
+	})
 	if err != nil || delta.Size == 0 {
 		return section, err
 	}
@@ -211,7 +222,8 @@ func (b *builder) extendHistory(ctx context.Context, previous index.Section, siz
 	for _, delta := range history {
 		deltaSize += delta.Size
 	}
-	for len(history) > index.MaxHistoryLength || (len(history) > 0 && deltaSize+int64(len(index.EncodeHistory(history))) > sizeLimit) {
+	for len(history) > index.MaxHistoryLength ||
+		(len(history) > 0 && deltaSize+int64(len(index.EncodeHistory(history))) > sizeLimit) {
 		deltaSize -= history[0].Size
 		history = history[1:]
 	}

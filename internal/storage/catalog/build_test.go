@@ -24,7 +24,9 @@ func TestBuildRefusesInvalidRequests(t *testing.T) {
 		},
 		"section count": func(r *BuildRequest) {
 			for sectionIndex := range index.MaxSectionCount {
-				r.Entries = append(r.Entries, index.Entry{Path: fmt.Sprint(sectionIndex), Section: fmt.Sprint(sectionIndex)})
+				r.Entries = append(r.Entries, index.Entry{
+					Path: fmt.Sprint(sectionIndex), Section: fmt.Sprint(sectionIndex),
+				})
 			}
 		},
 	} {

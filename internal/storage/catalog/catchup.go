@@ -42,7 +42,9 @@ func (c *Catalog) NeedsCatchUp(head index.Head, filter SectionFilter) bool {
 // is smaller or any delta is unavailable. Fetches are concurrent and take one round,
 // or two if a section needs several deltas. head may be the current head, to change
 // the loaded sections; the entries of a section that is no longer selected retire.
-func (c *Catalog) CatchUp(ctx context.Context, head index.Head, filter SectionFilter, fetch FetchFunc) (*Incoming, error) {
+func (c *Catalog) CatchUp(
+	ctx context.Context, head index.Head, filter SectionFilter, fetch FetchFunc,
+) (*Incoming, error) {
 	return c.stageIncoming(ctx, func() (*revision, error) {
 		if current, _ := c.Head(); head.Generation <= current.Generation && head.Hash() != current.Hash() {
 			return nil, fmt.Errorf("%w: head %s has generation %d, current head %s has %d",
@@ -56,7 +58,9 @@ func (c *Catalog) CatchUp(ctx context.Context, head index.Head, filter SectionFi
 	})
 }
 
-func (c *Catalog) stageHead(ctx context.Context, head index.Head, filter SectionFilter, fetch FetchFunc) (*revision, error) {
+func (c *Catalog) stageHead(
+	ctx context.Context, head index.Head, filter SectionFilter, fetch FetchFunc,
+) (*revision, error) {
 	if err := c.resetIfCorrupt(); err != nil {
 		return nil, err
 	}
@@ -122,11 +126,13 @@ func (u *sectionUpdate) fetchObjects(ctx context.Context, base *revision, isTrus
 	isInHistory := u.section.History.Size > 0 && stored.Generation >= u.section.HistoryGeneration
 	var deltaErr, err error
 	if isLoaded && (isOneBehind || isInHistory) {
-		if u.deltas, deltaErr = u.fetchDeltas(ctx, stored.Snapshot.Key); deltaErr == nil || ctx.Err() != nil {
+		u.deltas, deltaErr = u.fetchDeltas(ctx, stored.Snapshot.Key)
+		if deltaErr == nil || ctx.Err() != nil {
 			return deltaErr
 		}
 	}
-	if u.snapshot, err = fetchObject(ctx, index.LocateObject(u.section.Snapshot, u.section.Generation), u.fetch); err != nil {
+	u.snapshot, err = fetchObject(ctx, index.LocateObject(u.section.Snapshot, u.section.Generation), u.fetch)
+	if err != nil {
 		return errors.Join(deltaErr, err)
 	}
 	return nil

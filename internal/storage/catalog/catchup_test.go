@@ -28,11 +28,14 @@ func createLaggingPeer(t *testing.T, lag int) (*publisher, *Catalog, index.Head)
 func TestCatchUpCostsAtMostAsMuchAsJoining(t *testing.T) {
 	t.Parallel()
 	// With lag 28 only section "" has deltas that are smaller than its snapshot.
-	for lag, expectedFetchCount := range map[int]int{0: 0, 1: 2, 7: 2 * (7 + 1), 28: 28 + 1 + 1, index.MaxHistoryLength + 2: 2} {
+	for lag, expectedFetchCount := range map[int]int{
+		0: 0, 1: 2, 7: 2 * (7 + 1), 28: 28 + 1 + 1, index.MaxHistoryLength + 2: 2,
+	} {
 		origin, peer, _ := createLaggingPeer(t, lag)
 		joinCost := origin.updatePeer(createCatalog(t), nil)
 		if cost := origin.updatePeer(peer, nil); cost > joinCost || len(origin.fetched) != expectedFetchCount {
-			t.Errorf("lag %d: expected %d objects of at most %d bytes, actual %d of %d", lag, expectedFetchCount, joinCost, len(origin.fetched), cost)
+			t.Errorf("lag %d: expected %d objects of at most %d bytes, actual %d of %d",
+				lag, expectedFetchCount, joinCost, len(origin.fetched), cost)
 		}
 		requireEntries(t, peer.Reader, listEntries(t, origin.Reader))
 	}
@@ -44,13 +47,16 @@ func TestCatchUpFetchesAllDeltasConcurrently(t *testing.T) {
 	origin, peer, head := createLaggingPeer(t, lag)
 	var barrier sync.WaitGroup
 	barrier.Add(lag * len(head.Sections))
-	incoming, err := peer.CatchUp(t.Context(), head, nil, func(ctx context.Context, object index.Location) (io.ReadCloser, error) {
-		if !slices.ContainsFunc(head.Sections, func(section index.Section) bool { return section.History == object.Blob }) {
-			barrier.Done()
-			barrier.Wait()
-		}
-		return origin.fetchObject(ctx, object)
-	})
+	incoming, err := peer.CatchUp(t.Context(), head, nil,
+		func(ctx context.Context, object index.Location) (io.ReadCloser, error) {
+			if !slices.ContainsFunc(head.Sections, func(section index.Section) bool {
+				return section.History == object.Blob
+			}) {
+				barrier.Done()
+				barrier.Wait()
+			}
+			return origin.fetchObject(ctx, object)
+		})
 	testcheck.RequireNoError(t, err)
 	requireEntries(t, incoming.Reader, listEntries(t, origin.Reader))
 }

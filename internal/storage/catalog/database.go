@@ -15,7 +15,8 @@ type database struct{ *boltfile.DB }
 // openDatabase opens or creates the file at path and returns its committed revision.
 func openDatabase(path string) (*revision, error) {
 	file, err := boltfile.Open(boltfile.Config{
-		Path: path, BucketNames: []string{metaBucket, rowBucket, pathBucket, blobBucket, retiredBucket}, Logger: slog.Default(),
+		Path: path, BucketNames: []string{metaBucket, rowBucket, pathBucket, blobBucket, retiredBucket},
+		Logger:     slog.Default(),
 		Initialize: func(tx *bbolt.Tx) error { return transaction{tx}.saveRevision(&revision{}) },
 	})
 	if err != nil {

@@ -65,7 +65,8 @@ func listEntries(t reporter, reader Reader) []index.Entry {
 func requireEntries(t reporter, reader Reader, expected []index.Entry) {
 	t.Helper()
 	if actual := listEntries(t, reader); !slices.EqualFunc(actual, expected, index.Entry.Equal) {
-		t.Fatalf("generation %d: expected %d entries, actual %d, or their fields differ", reader.Generation(), len(expected), len(actual))
+		t.Fatalf("generation %d: expected %d entries, actual %d, or their fields differ",
+			reader.Generation(), len(expected), len(actual))
 	}
 }
 
@@ -83,7 +84,10 @@ type publisher struct {
 }
 
 func newPublisher(t reporter, catalog *Catalog) *publisher {
-	p := &publisher{Catalog: catalog, t: t, nextPieceNumber: 1, random: rand.New(rand.NewPCG(1, 2)), objects: map[index.Hash][]byte{}}
+	p := &publisher{
+		Catalog: catalog, t: t, nextPieceNumber: 1, random: rand.New(rand.NewPCG(1, 2)),
+		objects: map[index.Hash][]byte{},
+	}
 	t.Cleanup(func() {
 		if count := p.openCount.Load(); count != 0 {
 			t.Fatalf("expected 0 open objects, actual %d", count)
@@ -97,7 +101,8 @@ func (p *publisher) createEntry(path, section string) index.Entry {
 	generation := p.Generation() + 1
 	entry := index.Entry{Path: path, Section: section, Generation: generation}
 	entry.ModTime = time.Unix(1_800_000_000+int64(generation)*21600+p.random.Int64N(21600), 0)
-	entry.Key, entry.Size = index.BlobKey(p.nextPieceNumber), 1+min(int64(59e3*math.Exp(2.5*p.random.NormFloat64())), 2<<30)
+	entry.Key = index.BlobKey(p.nextPieceNumber)
+	entry.Size = 1 + min(int64(59e3*math.Exp(2.5*p.random.NormFloat64())), 2<<30)
 	entry.SHA256 = sha256.Sum256(formatInteger(p.nextPieceNumber))
 	if entry.NeedsPieceHashes() {
 		entry.PieceRoot = sha256.Sum256(entry.SHA256[:])

@@ -85,9 +85,10 @@ func (m *model) updatePeer(t *rapid.T) {
 }
 
 func (m *model) prunePeer(t *rapid.T) {
-	testcheck.RequireNoError(t, m.peer.PruneRetired(t.Context(), rapid.Uint64Range(0, 3).Draw(t, "retention"), func(blob index.Blob) {
-		delete(m.shownEntries, blob.Key)
-	}))
+	testcheck.RequireNoError(t,
+		m.peer.PruneRetired(t.Context(), rapid.Uint64Range(0, 3).Draw(t, "retention"), func(blob index.Blob) {
+			delete(m.shownEntries, blob.Key)
+		}))
 }
 
 func (m *model) checkCatalogs(t *rapid.T) {
@@ -96,7 +97,8 @@ func (m *model) checkCatalogs(t *rapid.T) {
 	for _, entry := range m.shownEntries {
 		isLive := slices.ContainsFunc(m.peerEntries, entry.Equal)
 		record, isFound, err := m.peer.LookupKey(entry.Key)
-		if err != nil || !isFound || !record.Equal(entry) || record.Retired == isLive || m.peer.IsLive(entry.SHA256) != isLive {
+		if err != nil || !isFound || !record.Equal(entry) || record.Retired == isLive ||
+			m.peer.IsLive(entry.SHA256) != isLive {
 			t.Fatalf("key %d: expected %+v with live %t, actual %+v, error %v", entry.Key, entry, isLive, record, err)
 		}
 		if record, isFound, _ = m.peer.Lookup(entry.Path); !isFound || (isLive && !record.Equal(entry)) {
@@ -119,6 +121,8 @@ func TestCatalogMatchesModelUnderAbortsRestartsAndPruning(t *testing.T) {
 			m.originEntries[entry.Path] = entry
 		}
 		m.origin.publishChanges(constantEntries)
-		t.Repeat(map[string]func(*rapid.T){"build": m.buildGeneration, "update": m.updatePeer, "prune": m.prunePeer, "": m.checkCatalogs})
+		t.Repeat(map[string]func(*rapid.T){
+			"build": m.buildGeneration, "update": m.updatePeer, "prune": m.prunePeer, "": m.checkCatalogs,
+		})
 	})
 }

@@ -84,7 +84,8 @@ func (r *objectReader) Read(buffer []byte) (int, error) {
 		return length, err
 	}
 	if actualHash := index.Hash(r.hasher.Sum(nil)); actualHash != r.expectedHash {
-		return length, fmt.Errorf("index object: %w: expected %s, actual %s", index.ErrHashMismatch, r.expectedHash, actualHash)
+		return length, fmt.Errorf("index object: %w: expected %s, actual %s",
+			index.ErrHashMismatch, r.expectedHash, actualHash)
 	}
 	return length, io.EOF
 }

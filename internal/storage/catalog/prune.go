@@ -18,7 +18,9 @@ func (c *Catalog) PruneRetired(ctx context.Context, retainedGenerations uint64, 
 }
 
 // PruneRetiredExcept is like PruneRetired but keeps the entries of pinnedGeneration, however old.
-func (c *Catalog) PruneRetiredExcept(ctx context.Context, retainedGenerations, pinnedGeneration uint64, onUnreferenced func(index.Blob)) error {
+func (c *Catalog) PruneRetiredExcept(
+	ctx context.Context, retainedGenerations, pinnedGeneration uint64, onUnreferenced func(index.Blob),
+) error {
 	if err := c.lockWrites(ctx); err != nil {
 		return err
 	}

@@ -91,7 +91,9 @@ func (r Reader) read(operation func(*revision, transaction) error) error {
 // visitRecords applies transaction.visitRows to the reader's generation.
 func (r Reader) visitRecords(bucketName string, prefix []byte, visit func(Record) bool) error {
 	return r.read(func(viewed *revision, tx transaction) error {
-		return tx.visitRows(bucketName, prefix, viewed.LastRowID, func(stored row) bool { return visit(viewed.resolveRow(stored)) })
+		return tx.visitRows(bucketName, prefix, viewed.LastRowID, func(stored row) bool {
+			return visit(viewed.resolveRow(stored))
+		})
 	})
 }
 
@@ -120,7 +122,9 @@ func (r Reader) LookupKey(key index.BlobKey) (Record, bool, error) {
 
 // LookupHash returns a live entry whose content has contentHash, or else the one retired last.
 func (r Reader) LookupHash(contentHash index.Hash) (Record, bool, error) {
-	return r.findRecord(blobBucket, formatHashPrefix(contentHash), func(record Record) bool { return record.SHA256 == contentHash })
+	return r.findRecord(blobBucket, formatHashPrefix(contentHash), func(record Record) bool {
+		return record.SHA256 == contentHash
+	})
 }
 
 func formatHashPrefix(contentHash index.Hash) []byte {
@@ -146,12 +150,16 @@ func (r Reader) IsReferenced(contentHash index.Hash) bool {
 
 func (r Reader) hasReference(contentHash index.Hash, isIncluded func(Record) bool) bool {
 	if slices.ContainsFunc(r.getRevision().head.Sections, func(section index.Section) bool {
-		return slices.Contains([]index.Hash{section.Snapshot.SHA256, section.Delta.SHA256, section.History.SHA256, section.Retired.SHA256}, contentHash)
+		return slices.Contains([]index.Hash{
+			section.Snapshot.SHA256, section.Delta.SHA256, section.History.SHA256, section.Retired.SHA256,
+		}, contentHash)
 	}) {
 		return true
 	}
 	_, isFound, err := r.findRecord(blobBucket, formatHashPrefix(contentHash), func(record Record) bool {
-		return isIncluded(record) && slices.ContainsFunc(listBlobs(record.Entry), func(blob index.Blob) bool { return blob.SHA256 == contentHash })
+		return isIncluded(record) && slices.ContainsFunc(listBlobs(record.Entry), func(blob index.Blob) bool {
+			return blob.SHA256 == contentHash
+		})
 	})
 	return err != nil || isFound
 }
@@ -179,7 +187,10 @@ func (r Reader) LocateKey(key index.BlobKey) (index.Location, bool, error) {
 			if strings.HasSuffix(record.Path, record.SHA256.String()) {
 				position = 0
 			}
-			location = index.Location{Blob: record.Blob, Paths: slices.Insert(location.Paths, position, record.Path), Generation: record.Generation}
+			location = index.Location{
+				Blob: record.Blob, Paths: slices.Insert(location.Paths, position, record.Path),
+				Generation: record.Generation,
+			}
 		}
 		return len(location.Paths) < maxLocationPathCount
 	})

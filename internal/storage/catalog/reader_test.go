@@ -43,9 +43,12 @@ func TestRepublishRollbackRenameAndEmptyFile(t *testing.T) {
 		expected  []index.Blob
 	}{{3, nil}, {2, []index.Blob{second.Blob}}, {0, nil}} {
 		var unreferenced []index.Blob
-		testcheck.RequireNoError(t, peer.PruneRetired(t.Context(), step.retention, func(blob index.Blob) { unreferenced = append(unreferenced, blob) }))
+		testcheck.RequireNoError(t, peer.PruneRetired(t.Context(), step.retention, func(blob index.Blob) {
+			unreferenced = append(unreferenced, blob)
+		}))
 		if !slices.Equal(unreferenced, step.expected) {
-			t.Errorf("retention %d: expected unreferenced blobs %v, actual %v", step.retention, step.expected, unreferenced)
+			t.Errorf("retention %d: expected unreferenced blobs %v, actual %v",
+				step.retention, step.expected, unreferenced)
 		}
 	}
 	if _, isFound, err := peer.Lookup("a"); isFound || err != nil {
@@ -60,10 +63,13 @@ func TestLocateKeyFindsFilesPatchesAndIndexObjects(t *testing.T) {
 	alias.Path, patch.Key = "dists/by-hash/"+entry.SHA256.String(), index.DeriveUnnumberedKey(patch.SHA256)
 	entry.Patches = []index.Patch{{Target: entry.SHA256, TargetSize: entry.Size, Blob: patch}}
 	head := origin.publishChanges([]index.Entry{entry, alias})
-	for blob, paths := range map[index.Blob][]string{entry.Blob: {alias.Path, entry.Path}, patch: nil, head.Sections[0].Snapshot: nil} {
+	for blob, paths := range map[index.Blob][]string{
+		entry.Blob: {alias.Path, entry.Path}, patch: nil, head.Sections[0].Snapshot: nil,
+	} {
 		paths = append(paths, index.FormatObjectPath(blob.SHA256))
 		location, isFound, err := origin.LocateKey(blob.Key)
-		if !isFound || location.Blob != blob || location.Generation != 1 || !slices.Equal(location.Paths, paths) || !origin.IsLive(blob.SHA256) {
+		if !isFound || location.Blob != blob || location.Generation != 1 || !slices.Equal(location.Paths, paths) ||
+			!origin.IsLive(blob.SHA256) {
 			t.Errorf("expected live %+v at %q, actual %+v, error %v", blob, paths, location, err)
 		}
 	}
@@ -123,7 +129,8 @@ func TestPruningKeepsExactlyThePinnedGeneration(t *testing.T) {
 	for _, entry := range versions {
 		isPinned := entry.Generation == pinnedGeneration
 		expected := [2]bool{isPinned, isPinned || entry.Generation == lastGeneration}
-		if actual := [2]bool{origin.IsLiveIn(entry.SHA256, pinnedGeneration), origin.IsReferenced(entry.SHA256)}; actual != expected {
+		actual := [2]bool{origin.IsLiveIn(entry.SHA256, pinnedGeneration), origin.IsReferenced(entry.SHA256)}
+		if actual != expected {
 			t.Errorf("generation %d: expected pinned and referenced %v, actual %v", entry.Generation, expected, actual)
 		}
 	}

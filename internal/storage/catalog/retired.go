@@ -63,7 +63,8 @@ func (r Reader) scanRetired(name string) iter.Seq2[index.Change, error] {
 	return func(yield func(index.Change, error) bool) {
 		var newest Record
 		yieldNewest := func() bool {
-			return !newest.Retired || yield(index.Change{Entry: newest.Entry, RetiredGeneration: newest.RetiredGeneration}, nil)
+			return !newest.Retired ||
+				yield(index.Change{Entry: newest.Entry, RetiredGeneration: newest.RetiredGeneration}, nil)
 		}
 		for record, err := range r.scanRecords("", func(section []byte) bool { return string(section) == name }) {
 			switch {

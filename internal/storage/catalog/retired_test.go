@@ -23,8 +23,10 @@ func TestEveryPeerAnswersTheRetiredPathsThatTheOriginRetains(t *testing.T) {
 			expected, isRetained, _ := origin.Lookup(entry.Path)
 			actual, _, err := peer.Lookup(entry.Path)
 			// A lagging peer retires its own entries later.
-			if (isRetained || peer != lagging) && (err != nil || !actual.Equal(expected.Entry) || actual.Retired != expected.Retired) {
-				t.Fatalf("%s in generation %d: expected %+v, actual %+v, error %v", entry.Path, peer.Generation(), expected, actual, err)
+			if (isRetained || peer != lagging) &&
+				(err != nil || !actual.Equal(expected.Entry) || actual.Retired != expected.Retired) {
+				t.Fatalf("%s in generation %d: expected %+v, actual %+v, error %v",
+					entry.Path, peer.Generation(), expected, actual, err)
 			}
 		}
 	}
@@ -54,7 +56,8 @@ func TestNewEpochReplacesAForgedIndex(t *testing.T) {
 	for _, path := range []string{"forged-1", "forged-2"} {
 		forged := thief.publishChanges([]index.Entry{thief.createEntry(path, "")})
 		if path == "forged-2" {
-			forged.Generation, forged.Sections[0].Snapshot = index.Epoch(1).FirstGeneration()-1, genuine.Sections[0].Snapshot
+			forged.Generation = index.Epoch(1).FirstGeneration() - 1
+			forged.Sections[0].Snapshot = genuine.Sections[0].Snapshot
 			understated := forged
 			understated.NextPieceNumber--
 			_, err := follower.CatchUp(t.Context(), understated, nil, thief.fetchObject)
@@ -93,7 +96,8 @@ func TestNewEpochNeitherShortensNorExtendsRetention(t *testing.T) {
 			}
 		}
 		if expected := min(publishCount, retainedCount); retiredCount != expected {
-			t.Errorf("generation %d: expected %d retired entries, actual %d", request.Generation, expected, retiredCount)
+			t.Errorf("generation %d: expected %d retired entries, actual %d",
+				request.Generation, expected, retiredCount)
 		}
 	}
 }

@@ -76,7 +76,8 @@ func (tx transaction) saveRevision(saved *revision) error {
 
 // loadRevision reads the committed revision into r.
 func (r *revision) loadRevision(tx transaction) (err error) {
-	if err := json.Unmarshal(boltfile.Get(tx.openBucket(metaBucket), []byte(revisionKey)), &r.revisionRecord); err != nil {
+	if err := json.Unmarshal(boltfile.Get(tx.openBucket(metaBucket), []byte(revisionKey)),
+		&r.revisionRecord); err != nil {
 		return fmt.Errorf("decode revision: %w", err)
 	}
 	if r.SchemaVersion != schemaVersion {

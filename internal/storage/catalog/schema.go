@@ -183,7 +183,8 @@ type rowRange struct {
 func (tx transaction) listRows(selection rowRange) ([]row, error) {
 	var rows []row
 	cursor := tx.openBucket(selection.bucketName).Cursor()
-	for key, _ := cursor.Seek(formatInteger(selection.start)); key != nil && len(rows) < rowBatchSize; key, _ = cursor.Next() {
+	startKey := formatInteger(selection.start)
+	for key, _ := cursor.Seek(startKey); key != nil && len(rows) < rowBatchSize; key, _ = cursor.Next() {
 		stored, err := tx.readRow(parseRowID(key))
 		if err == nil && selection.bucketName == retiredBucket && !bytes.Equal(key, stored.formatRetiredKey()) {
 			err = fmt.Errorf("%w: key %x in bucket %s does not match its row", ErrCorrupt, key, selection.bucketName)

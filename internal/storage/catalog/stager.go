@@ -126,12 +126,14 @@ func (s *stager) flushChanges(ctx context.Context, minimumKeyCount int) error {
 // sections that are applied in either order.
 func (s *stager) writeChange(tx transaction, change index.Change) error {
 	if end := uint64(change.Key) + uint64(change.PieceCount()); !change.Removed && end > s.next.head.NextPieceNumber {
-		return fmt.Errorf("%w: %s: piece number %d is not below the next piece number %d", index.ErrMalformed, change.Path, end-1, s.next.head.NextPieceNumber)
+		return fmt.Errorf("%w: %s: piece number %d is not below the next piece number %d",
+			index.ErrMalformed, change.Path, end-1, s.next.head.NextPieceNumber)
 	}
 	isRetired := change.RetiredGeneration > 0
 	var existing row
 	err := tx.visitRows(pathBucket, formatPathPrefix(change.Path), s.next.LastRowID, func(stored row) bool {
-		if isRetired && stored.entry.Blob == change.Blob || !isRetired && stored.retiredRevision == 0 && stored.entry.Section == change.Section {
+		if isRetired && stored.entry.Blob == change.Blob ||
+			!isRetired && stored.retiredRevision == 0 && stored.entry.Section == change.Section {
 			existing = stored
 		}
 		return existing.id == 0

@@ -96,7 +96,8 @@ func (s *Store) acquireBlob(blob index.Blob, mode acquireMode) (*File, error) {
 // compareBlobs checks two descriptions of one content hash.
 func compareBlobs(stored, requested index.Blob) error {
 	if stored.Size != requested.Size || stored.PieceRoot != requested.PieceRoot {
-		return fmt.Errorf("size %d and piece root %s conflict with the stored size %d and piece root %s", requested.Size, requested.PieceRoot, stored.Size, stored.PieceRoot)
+		return fmt.Errorf("size %d and piece root %s conflict with the stored size %d and piece root %s",
+			requested.Size, requested.PieceRoot, stored.Size, stored.PieceRoot)
 	}
 	return nil
 }

@@ -23,18 +23,26 @@ var largeStoreBlobCount = flag.Int("blob-count", 60_000, "number of blobs in Ben
 func BenchmarkWrite(b *testing.B) {
 	// Nothing is deleted between runs: ext4 creates files slowly after many deletions.
 	directory := b.TempDir()
-	for _, load := range []struct{ directoryCount, blobCount, size int }{{1, 1, 20_000}, {1, 2000, 20_000}, {100, 30, 200_000}, {1, 1, 2 << 30}} {
+	for _, load := range []struct{ directoryCount, blobCount, size int }{
+		{1, 1, 20_000}, {1, 2000, 20_000}, {100, 30, 200_000}, {1, 1, 2 << 30},
+	} {
 		b.Run(fmt.Sprintf("%dx%dx%d", load.directoryCount, load.blobCount, load.size), func(b *testing.B) {
 			blobs := generateBlobs(load.blobCount, load.size)
 			for range 3 {
-				b.Run("plain", func(b *testing.B) { measureWrites(b, directory, load.directoryCount, blobs, writePlainFiles) })
-				b.Run("store", func(b *testing.B) { measureWrites(b, directory, load.directoryCount, blobs, writeAndCommit) })
+				b.Run("plain", func(b *testing.B) {
+					measureWrites(b, directory, load.directoryCount, blobs, writePlainFiles)
+				})
+				b.Run("store", func(b *testing.B) {
+					measureWrites(b, directory, load.directoryCount, blobs, writeAndCommit)
+				})
 			}
 		})
 	}
 }
 
-func measureWrites(b *testing.B, directory string, directoryCount int, blobs []testBlob, write func(*Store, []testBlob) error) {
+func measureWrites(
+	b *testing.B, directory string, directoryCount int, blobs []testBlob, write func(*Store, []testBlob) error,
+) {
 	for range b.N {
 		b.StopTimer()
 		root, err := os.MkdirTemp(directory, "")

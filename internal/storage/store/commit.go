@@ -148,7 +148,8 @@ func (s *Store) commitGroup(group []*commitRequest) {
 	s.completeFiles(dataRequests)
 	for requestIndex, request := range group {
 		// Acquire does not record a key that it binds during a commit.
-		if request.entry.isComplete.Load() && !slices.Equal(records[requestIndex].keys, request.entry.buildRecord().keys) {
+		if request.entry.isComplete.Load() &&
+			!slices.Equal(records[requestIndex].keys, request.entry.buildRecord().keys) {
 			s.enqueueCommits(newRecordRequest(request.entry))
 		}
 	}
@@ -171,7 +172,8 @@ func (s *Store) syncPartialFiles(requests []*commitRequest) {
 }
 
 func (r *commitRequest) discardOnError(err error) {
-	if r.err = err; err != nil && !errors.Is(err, errReplaced) {
+	r.err = err
+	if err != nil && !errors.Is(err, errReplaced) {
 		r.err = errors.Join(err, r.entry.checkWithdrawn(), r.entry.discardData(r.epoch))
 	}
 }

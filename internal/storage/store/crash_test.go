@@ -105,7 +105,9 @@ func (r *powerLossRecorder) recordImages(step string) {
 
 // runLifecycle downloads, imports, evicts and removes blobs. It calls change for
 // each step, with the state that the step reports if it succeeds.
-func runLifecycle(t *testing.T, s *Store, blobs []testBlob, change func(key index.BlobKey, isCompleted bool, apply func() error)) {
+func runLifecycle(
+	t *testing.T, s *Store, blobs []testBlob, change func(key index.BlobKey, isCompleted bool, apply func() error),
+) {
 	for blobIndex, blob := range blobs {
 		writeBlob := []func(*Store, testBlob) error{downloadBlob, importBlob}[blobIndex%2]
 		change(blob.Key, true, func() error { return writeBlob(s, blob) })
@@ -121,7 +123,10 @@ func runLifecycle(t *testing.T, s *Store, blobs []testBlob, change func(key inde
 }
 
 func generateLifecycleBlobs() []testBlob {
-	return []testBlob{generateBlob(1, 100), generateBlob(2, 40_000), generateBlob(3, 20_000), generateBlob(4, maxRehashSize+1), generateBlob(5, 0)}
+	return []testBlob{
+		generateBlob(1, 100), generateBlob(2, 40_000), generateBlob(3, 20_000), generateBlob(4, maxRehashSize+1),
+		generateBlob(5, 0),
+	}
 }
 
 // requireReportsHold checks P1 and P3, and then that the store still works and leaks nothing.
@@ -146,7 +151,8 @@ func requireReportsHold(t *testing.T, directory string, blobs []testBlob, isComp
 func TestPowerLossAfterEveryWriteKeepsEveryReport(t *testing.T) {
 	blobs := generateLifecycleBlobs()
 	r := &powerLossRecorder{directory: t.TempDir(), random: rand.New(rand.NewPCG(1, 2)),
-		cachedNames: map[string]*simulatedFile{}, syncedNames: map[string]*simulatedFile{}, isCompleted: map[index.BlobKey]bool{}}
+		cachedNames: map[string]*simulatedFile{}, syncedNames: map[string]*simulatedFile{},
+		isCompleted: map[index.BlobKey]bool{}}
 	s := openStore(t, r.directory, Options{InterceptOperation: r.interceptOperation})
 	runLifecycle(t, s, blobs, func(key index.BlobKey, isCompleted bool, apply func() error) {
 		r.mutex.Lock()
@@ -165,7 +171,8 @@ func TestPowerLossAfterEveryWriteKeepsEveryReport(t *testing.T) {
 			directory := t.TempDir()
 			for name, content := range image.files {
 				path := filepath.Join(directory, name)
-				testcheck.RequireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), directoryMode), os.WriteFile(path, content, fileMode)))
+				testcheck.RequireNoError(t,
+					errors.Join(os.MkdirAll(filepath.Dir(path), directoryMode), os.WriteFile(path, content, fileMode)))
 			}
 			requireReportsHold(t, directory, blobs, image.isCompleted)
 		})
@@ -181,18 +188,21 @@ func TestErrorAtEveryWriteIsReportedAndKeepsEveryReport(t *testing.T) {
 				var remainingCount atomic.Int64
 				var isErrorExpected atomic.Bool
 				directory, isCompleted := t.TempDir(), map[index.BlobKey]bool{}
-				s := openStore(t, directory, Options{InterceptOperation: func(kind Operation, path string, perform func() error) error {
-					if remainingCount.Add(-1) != 0 {
-						return perform()
-					}
-					isErrorExpected.Store(kind != operationRemove && !strings.HasSuffix(path, pieceHashesSuffix))
-					return errno
-				}})
+				s := openStore(t, directory, Options{
+					InterceptOperation: func(kind Operation, path string, perform func() error) error {
+						if remainingCount.Add(-1) != 0 {
+							return perform()
+						}
+						isErrorExpected.Store(kind != operationRemove && !strings.HasSuffix(path, pieceHashesSuffix))
+						return errno
+					},
+				})
 				s.waitGroup.Wait()
 				remainingCount.Store(failingStep)
 				runLifecycle(t, s, blobs, func(key index.BlobKey, isComplete bool, apply func() error) {
 					err := apply()
-					if isErrorExpected.Swap(false) && (err == nil || expectedErr != nil && !errors.Is(err, expectedErr)) {
+					if isErrorExpected.Swap(false) &&
+						(err == nil || expectedErr != nil && !errors.Is(err, expectedErr)) {
 						t.Fatalf("step %d: expected an error for %v, actual %v", failingStep, errno, err)
 					}
 					if err != nil {
@@ -212,12 +222,14 @@ func TestFailedSyncIsNeverRetriedOnTheSameData(t *testing.T) {
 	for _, blobCount := range []int{1, 128} {
 		var isFailing atomic.Bool
 		isFailing.Store(true)
-		s := openStore(t, t.TempDir(), Options{InterceptOperation: func(kind Operation, _ string, perform func() error) error {
-			if isFailing.Load() && kind == operationSyncFile {
-				return unix.EIO
-			}
-			return perform()
-		}})
+		s := openStore(t, t.TempDir(), Options{
+			InterceptOperation: func(kind Operation, _ string, perform func() error) error {
+				if isFailing.Load() && kind == operationSyncFile {
+					return unix.EIO
+				}
+				return perform()
+			},
+		})
 		batch := s.NewBatch()
 		for _, blob := range generateBlobs(blobCount, 100) {
 			_, err := batch.Import(strings.NewReader(string(blob.Content)), blob.Size)

@@ -112,7 +112,9 @@ func TestLostDatabaseIsRebuiltFromFiles(t *testing.T) {
 				s = openStore(t, directory, Options{})
 			}
 			requireRecovery(t, s, blobs[:5])
-			testcheck.WaitUntil(t, "every file has a record", func() bool { return len(slices.Collect(s.Blobs())) == len(blobs) && s.UsedBytes() == expectedBytes })
+			testcheck.WaitUntil(t, "every file has a record", func() bool {
+				return len(slices.Collect(s.Blobs())) == len(blobs) && s.UsedBytes() == expectedBytes
+			})
 			requireRecovery(t, s, blobs)
 		}
 	}
@@ -138,7 +140,8 @@ func TestBitRotInDatabaseLosesNoBlob(t *testing.T) {
 	for _, offset := range offsets {
 		damaged := bytes.Clone(intact)
 		damaged[offset] ^= 1 << random.IntN(8)
-		testcheck.RequireNoError(t, errors.Join(os.Remove(s.database.path), os.WriteFile(s.database.path, damaged, 0o600)))
+		testcheck.RequireNoError(t,
+			errors.Join(os.Remove(s.database.path), os.WriteFile(s.database.path, damaged, 0o600)))
 		s = openStore(t, directory, Options{})
 		requireRecovery(t, s, blobs)
 		s.waitGroup.Wait() // A rebuild keeps its blobs acquired.
@@ -160,7 +163,9 @@ func TestStoreWorksAfterItsDirectoryIsDeleted(t *testing.T) {
 func TestOpenRefusesAnotherFormatVersion(t *testing.T) {
 	directory := t.TempDir()
 	s := openStore(t, directory, Options{})
-	testcheck.RequireNoError(t, s.database.runWriteTransaction(func(tx *bbolt.Tx) error { return writeCounter(tx, versionCounter, formatVersion+1) }))
+	testcheck.RequireNoError(t, s.database.runWriteTransaction(func(tx *bbolt.Tx) error {
+		return writeCounter(tx, versionCounter, formatVersion+1)
+	}))
 	testcheck.RequireNoError(t, s.Close())
 	_, err := Open(directory, Options{})
 	testcheck.RequireError(t, err, errUnsupportedVersion)

@@ -48,7 +48,10 @@ type database struct {
 // openFile opens the database and reports whether files may lack their records.
 func (d *database) openFile(logger *slog.Logger) (needsRebuild bool, err error) {
 	bucketNames := []string{string(recordBucket), string(keyBucket), string(pieceRootBucket), string(counterBucket)}
-	if d.file, err = boltfile.Open(boltfile.Config{Path: d.path, BucketNames: bucketNames, Initialize: initializeCounters, Logger: logger}); err != nil {
+	d.file, err = boltfile.Open(boltfile.Config{
+		Path: d.path, BucketNames: bucketNames, Initialize: initializeCounters, Logger: logger,
+	})
+	if err != nil {
 		return false, err
 	}
 	err = d.file.View(func(tx *bbolt.Tx) error {
@@ -65,7 +68,8 @@ func (d *database) openFile(logger *slog.Logger) (needsRebuild bool, err error) 
 }
 
 func initializeCounters(tx *bbolt.Tx) error {
-	return errors.Join(writeCounter(tx, versionCounter, formatVersion), writeCounter(tx, recordedBytesCounter, 0), writeCounter(tx, needsRebuildCounter, 1))
+	return errors.Join(writeCounter(tx, versionCounter, formatVersion), writeCounter(tx, recordedBytesCounter, 0),
+		writeCounter(tx, needsRebuildCounter, 1))
 }
 
 func (d *database) loadRecordedBytes(tx *bbolt.Tx) error {
@@ -88,7 +92,9 @@ func (d *database) runReadTransaction(read func(*bbolt.Tx) error) error {
 func (d *database) runWriteTransaction(write func(*bbolt.Tx) error) error {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
-	return d.useFile(func(file *boltfile.DB) error { return errors.Join(file.Update(write), file.View(d.loadRecordedBytes)) })
+	return d.useFile(func(file *boltfile.DB) error {
+		return errors.Join(file.Update(write), file.View(d.loadRecordedBytes))
+	})
 }
 
 // useFile runs use, and resets the database if that reveals damage.

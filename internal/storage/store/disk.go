@@ -22,7 +22,8 @@ const (
 	// fileMode lets a web server read a hard link to a blob.
 	fileMode      = 0o644
 	directoryMode = 0o700
-	// maxOpenFiles limits the descriptors for reading, and separately those for writing, so that blocked writes stop no read.
+	// maxOpenFiles limits the descriptors for reading, and separately those for writing, so that blocked writes stop no
+	// read.
 	maxOpenFiles = 64
 	// blockSize is the unit in which disk usage is counted.
 	blockSize = 4096
@@ -69,7 +70,8 @@ func newDisk(directory string, interceptOperation Interceptor) *disk {
 }
 
 func (d *disk) createDirectories() error {
-	return errors.Join(durable.MkdirAll(d.blobDirectory, directoryMode), durable.MkdirAll(d.partialDirectory, directoryMode))
+	return errors.Join(durable.MkdirAll(d.blobDirectory, directoryMode),
+		durable.MkdirAll(d.partialDirectory, directoryMode))
 }
 
 func (d *disk) formatBlobPath(contentHash index.Hash) string {
@@ -139,7 +141,9 @@ func (d *disk) removeContent(path string) error {
 }
 
 func (d *disk) syncBlobDirectory() error {
-	return d.runMutation(operationSyncDirectory, d.blobDirectory, func() error { return durable.SyncDirectory(d.blobDirectory) })
+	return d.runMutation(operationSyncDirectory, d.blobDirectory, func() error {
+		return durable.SyncDirectory(d.blobDirectory)
+	})
 }
 
 func (d *disk) hasCompleteFile(blob index.Blob) bool {
@@ -208,7 +212,9 @@ func compareHashes(subject string, expectedHash, actualHash index.Hash) error {
 
 // isDataLoss distinguishes lost or damaged data from a transient error such as EMFILE.
 func isDataLoss(err error) bool {
-	for _, target := range []error{index.ErrHashMismatch, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, unix.EIO, unix.EBADMSG, unix.EUCLEAN} {
+	for _, target := range []error{
+		index.ErrHashMismatch, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, unix.EIO, unix.EBADMSG, unix.EUCLEAN,
+	} {
 		if errors.Is(err, target) {
 			return true
 		}

@@ -75,7 +75,8 @@ func requireStored(t testing.TB, s *Store, blob testBlob) {
 	actualBlob, isComplete := s.LookupComplete(blob.Key)
 	file, isAcquired := s.AcquireKey(blob.Key)
 	if !isComplete || !isAcquired || actualBlob != blob.Blob || !s.IsComplete(blob.SHA256) {
-		t.Fatalf("key %d: expected complete blob %v, actual %v, complete %t, acquired %t", blob.Key, blob.Blob, actualBlob, isComplete, isAcquired)
+		t.Fatalf("key %d: expected complete blob %v, actual %v, complete %t, acquired %t",
+			blob.Key, blob.Blob, actualBlob, isComplete, isAcquired)
 	}
 	defer file.Release()
 	content, err := io.ReadAll(file.NewReader())
@@ -110,7 +111,8 @@ func listFiles(t testing.TB, directory string) []string {
 
 func requireEmpty(t testing.TB, s *Store) {
 	t.Helper()
-	requireEqual(t, "files", fmt.Sprint(listFiles(t, s.disk.blobDirectory), listFiles(t, s.disk.partialDirectory)), "[] []")
+	requireEqual(t, "files", fmt.Sprint(listFiles(t, s.disk.blobDirectory), listFiles(t, s.disk.partialDirectory)),
+		"[] []")
 	requireEqual(t, "used bytes", s.UsedBytes(), 0)
 	requireEqual(t, "unwritten bytes", s.unwrittenBytes.Load(), 0)
 }

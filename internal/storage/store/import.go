@@ -60,7 +60,8 @@ func (s *Store) stageContent(content io.Reader, size int64, use func(*stagedFile
 	writer := writerPool.Get().(*bufio.Writer)
 	defer writerPool.Put(writer)
 	writer.Reset(staged)
-	if staged.blob, staged.pieceHashes, err = index.HashBlob(io.TeeReader(content, writer), size); err != nil {
+	staged.blob, staged.pieceHashes, err = index.HashBlob(io.TeeReader(content, writer), size)
+	if err != nil {
 		return err
 	}
 	if _, err := io.ReadFull(content, make([]byte, 1)); err == nil {
@@ -142,7 +143,8 @@ func (b *Batch) Import(content io.Reader, size int64) (blob index.Blob, err erro
 	if err := checkBlobSize(size); err != nil {
 		return blob, err
 	}
-	for _, err = s.reserveSpace(unhashed, modeReserve); errors.Is(err, errNeedsEviction); _, err = s.reserveSpace(unhashed, modeReserve) {
+	_, err = s.reserveSpace(unhashed, modeReserve)
+	for ; errors.Is(err, errNeedsEviction); _, err = s.reserveSpace(unhashed, modeReserve) {
 		if err := s.evictFor(unhashed, s.computeLimits(modeReserve)); err != nil {
 			return blob, err
 		}
@@ -199,7 +201,9 @@ func (b *Batch) Commit(keyedBlobs ...index.Blob) error {
 		entries = append(entries, file.entry)
 	}
 	// In hash order each transaction changes few pages.
-	slices.SortFunc(entries, func(left, right *entry) int { return slices.Compare(left.blob.SHA256[:], right.blob.SHA256[:]) })
+	slices.SortFunc(entries, func(left, right *entry) int {
+		return slices.Compare(left.blob.SHA256[:], right.blob.SHA256[:])
+	})
 	for group := range slices.Chunk(entries, maxCommitGroupLength) {
 		if err := b.store.commitEntries(group); err != nil {
 			return err

@@ -89,7 +89,8 @@ func (e *entry) loadPieceHashes(path string) ([]byte, error) {
 // readPieceHashesFile returns the list stored beside dataPath, or nil if it is missing or damaged.
 func (e *entry) readPieceHashesFile(dataPath string) []byte {
 	pieceHashes := make([]byte, e.blob.PieceCount()*sha256.Size)
-	if e.store.disk.readAt(dataPath+pieceHashesSuffix, pieceHashes, 0) != nil || e.verifyPieceHashes(pieceHashes) != nil {
+	if e.store.disk.readAt(dataPath+pieceHashesSuffix, pieceHashes, 0) != nil ||
+		e.verifyPieceHashes(pieceHashes) != nil {
 		return nil
 	}
 	return pieceHashes
@@ -108,7 +109,8 @@ func (e *entry) writePieceHashesFile(dataPath string, pieceHashes []byte) {
 
 func (e *entry) verifyPieceHashes(pieceHashes []byte) error {
 	if expectedLength := e.blob.PieceCount() * sha256.Size; len(pieceHashes) != expectedLength {
-		return fmt.Errorf("piece hash list: %w: expected %d bytes, actual %d", index.ErrHashMismatch, expectedLength, len(pieceHashes))
+		return fmt.Errorf("piece hash list: %w: expected %d bytes, actual %d",
+			index.ErrHashMismatch, expectedLength, len(pieceHashes))
 	}
 	return compareHashes("piece hash list", e.blob.PieceRoot, sha256.Sum256(pieceHashes))
 }

@@ -64,7 +64,8 @@ func (e *entry) hashNextChunk(path string) (hasAdvanced bool, err error) {
 		prefix.hasher, prefix.epoch, prefix.hashedSize, prefix.writebackOffset = sha256.New(), e.epoch, 0, 0
 	}
 	pieceSize := int64(e.blob.PieceSize())
-	pieceCount := e.countWrittenPieces(int((prefix.hashedSize+pieceSize-1)/pieceSize), int(index.MaxPieceSize/pieceSize))
+	pieceCount := e.countWrittenPieces(int((prefix.hashedSize+pieceSize-1)/pieceSize),
+		int(index.MaxPieceSize/pieceSize))
 	end := min(prefix.hashedSize+int64(pieceCount)*pieceSize, e.blob.Size)
 	if end == prefix.hashedSize {
 		return false, nil

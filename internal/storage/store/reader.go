@@ -52,7 +52,8 @@ func (r *pieceReader) readWithinPiece(buffer []byte, offset int64) (int, error) 
 			maxCount = readAheadSize / blob.PieceSize()
 		}
 		var err error
-		if r.cachedPieces, err = r.file.ReadPieces(pieceIndex, maxCount, r.cachedPieces); err != nil {
+		r.cachedPieces, err = r.file.ReadPieces(pieceIndex, maxCount, r.cachedPieces)
+		if err != nil {
 			return 0, err
 		}
 		r.cachedOffset = pieceOffset

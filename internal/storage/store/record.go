@@ -48,7 +48,12 @@ func (r record) encode() []byte {
 
 // decodeRecord is the inverse of encode, for a value whose checksum is verified.
 func decodeRecord(contentHash, value []byte) record {
-	decoded := record{blob: index.Blob{Size: int64(binary.BigEndian.Uint64(value)), SHA256: index.Hash(contentHash), PieceRoot: index.Hash(value[8:])}}
+	decoded := record{
+		blob: index.Blob{
+			Size: int64(binary.BigEndian.Uint64(value)), SHA256: index.Hash(contentHash),
+			PieceRoot: index.Hash(value[8:]),
+		},
+	}
 	for encodedKey := range slices.Chunk(value[8+len(index.Hash{}):], 8) {
 		decoded.keys = append(decoded.keys, index.BlobKey(binary.BigEndian.Uint64(encodedKey)))
 	}
@@ -97,7 +102,8 @@ func deleteRecord(tx *bbolt.Tx, deleted record) error {
 	if !isFound {
 		return nil
 	}
-	err := errors.Join(tx.Bucket(recordBucket).Delete(contentHash), tx.Bucket(pieceRootBucket).Delete(stored.blob.PieceRoot[:]))
+	err := errors.Join(tx.Bucket(recordBucket).Delete(contentHash),
+		tx.Bucket(pieceRootBucket).Delete(stored.blob.PieceRoot[:]))
 	for _, key := range stored.keys {
 		if keys := tx.Bucket(keyBucket); bytes.Equal(boltfile.Get(keys, encodeKey(key)), contentHash) {
 			err = errors.Join(err, keys.Delete(encodeKey(key)))
@@ -145,7 +151,9 @@ func (d *database) lookupHash(contentHash index.Hash) (record, bool) {
 // lookupKey returns the recorded blob that has key, with key zero.
 func (d *database) lookupKey(key index.BlobKey) (index.Blob, bool) {
 	blob := d.keyCache.findOrLoad(key, func() index.Blob {
-		stored, isFound := d.lookupRecord(func(tx *bbolt.Tx) []byte { return boltfile.Get(tx.Bucket(keyBucket), encodeKey(key)) })
+		stored, isFound := d.lookupRecord(func(tx *bbolt.Tx) []byte {
+			return boltfile.Get(tx.Bucket(keyBucket), encodeKey(key))
+		})
 		// The secondary index entry has no checksum, so the record must confirm it.
 		if !isFound || !slices.Contains(stored.keys, key) {
 			return index.Blob{}
@@ -156,7 +164,9 @@ func (d *database) lookupKey(key index.BlobKey) (index.Blob, bool) {
 }
 
 func (d *database) lookupPieceRoot(pieceRoot index.Hash) (record, bool) {
-	stored, isFound := d.lookupRecord(func(tx *bbolt.Tx) []byte { return boltfile.Get(tx.Bucket(pieceRootBucket), pieceRoot[:]) })
+	stored, isFound := d.lookupRecord(func(tx *bbolt.Tx) []byte {
+		return boltfile.Get(tx.Bucket(pieceRootBucket), pieceRoot[:])
+	})
 	return stored, isFound && stored.blob.PieceRoot == pieceRoot
 }
 
@@ -168,7 +178,8 @@ func (d *database) iterateRecords() iter.Seq[record] {
 			var page []record
 			err := d.runReadTransaction(func(tx *bbolt.Tx) error {
 				cursor := tx.Bucket(recordBucket).Cursor()
-				for name, value := cursor.Seek(start); name != nil && len(page) < pageLength; name, value = cursor.Next() {
+				name, value := cursor.Seek(start)
+				for ; name != nil && len(page) < pageLength; name, value = cursor.Next() {
 					if bytes.Compare(name, start) < 0 {
 						return fmt.Errorf("%w: record %.32x is out of order", boltfile.ErrDamaged, name)
 					}

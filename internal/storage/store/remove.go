@@ -94,7 +94,9 @@ func (s *Store) Withdraw(hashes []index.Hash) error {
 // nor acquired, whatever the limits. [Store.Trim] only enforces the limits.
 func (s *Store) Collect(ctx context.Context) (CollectResult, error) {
 	var result CollectResult
-	hashes := s.selectPartials(math.MaxInt64, func(contentHash index.Hash) bool { return !s.options.IsProtected(contentHash) })
+	hashes := s.selectPartials(math.MaxInt64, func(contentHash index.Hash) bool {
+		return !s.options.IsProtected(contentHash)
+	})
 	removeSelected := func() error {
 		removed, err := s.removeAndNotify(hashes, s.options.IsProtected)
 		result.RemovedCount += removed.RemovedCount

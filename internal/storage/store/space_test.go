@@ -18,9 +18,11 @@ func TestEvictionMatchesLeastRecentlyUsedModel(t *testing.T) {
 	blobs := generateBlobs(6, blockSize)
 	var protectedMask uint8
 	isProtected := func(blobIndex int) bool { return protectedMask>>blobIndex&1 == 1 }
-	s := openStore(t, t.TempDir(), Options{MaxSize: capacity * blockSize, IsProtected: func(contentHash index.Hash) bool {
-		return isProtected(slices.IndexFunc(blobs, func(blob testBlob) bool { return blob.SHA256 == contentHash }))
-	}})
+	s := openStore(t, t.TempDir(), Options{
+		MaxSize: capacity * blockSize, IsProtected: func(contentHash index.Hash) bool {
+			return isProtected(slices.IndexFunc(blobs, func(blob testBlob) bool { return blob.SHA256 == contentHash }))
+		},
+	})
 	rapid.Check(t, func(r *rapid.T) {
 		protectedMask = 0
 		_, err := s.Collect(t.Context())
@@ -50,7 +52,10 @@ func TestEvictionMatchesLeastRecentlyUsedModel(t *testing.T) {
 func TestEvictionTakesPartialFilesFirstAndNeverAnAcquiredBlob(t *testing.T) {
 	blobs := generateBlobs(5, 2*index.MinPieceSize)
 	removedBlobs := make(chan index.Blob, len(blobs))
-	s := openStore(t, t.TempDir(), Options{MaxSize: 2 * blobs[0].Size, IsProtected: protectNothing, OnRemove: func(blob index.Blob) { removedBlobs <- blob }})
+	s := openStore(t, t.TempDir(), Options{
+		MaxSize: 2 * blobs[0].Size, IsProtected: protectNothing,
+		OnRemove: func(blob index.Blob) { removedBlobs <- blob },
+	})
 	testcheck.RequireNoError(t, downloadBlob(s, blobs[0]))
 	partial := acquireFile(t, s, blobs[1])
 	testcheck.RequireNoError(t, writePieces(partial, blobs[1], 1))
@@ -77,7 +82,9 @@ func TestFreeSpaceReserveRefusesNewBlobsAndKeepsProtectedOnes(t *testing.T) {
 	testcheck.RequireNoError(t, downloadBlob(s, blobs[0]))
 	testcheck.RequireNoError(t, downloadBlob(s, blobs[1]))
 	testcheck.RequireNoError(t, s.Close())
-	s = openStore(t, directory, Options{MinFreeSpace: 1 << 60, IsProtected: func(contentHash index.Hash) bool { return contentHash == blobs[0].SHA256 }})
+	s = openStore(t, directory, Options{
+		MinFreeSpace: 1 << 60, IsProtected: func(contentHash index.Hash) bool { return contentHash == blobs[0].SHA256 },
+	})
 	testcheck.RequireError(t, s.Trim(), ErrNoSpace)
 	requireEqual(t, "unprotected blob is complete", s.IsComplete(blobs[1].SHA256), false)
 	testcheck.RequireError(t, downloadBlob(s, blobs[2]), ErrNoSpace)

@@ -98,7 +98,8 @@ type Store struct {
 // Open opens or creates the store in directory. It reads the database once, and no complete blob.
 func Open(directory string, options Options) (*Store, error) {
 	if options.MaxSize < 0 || options.MinFreeSpace < 0 {
-		return nil, fmt.Errorf("open store %s: MaxSize %d and MinFreeSpace %d must not be negative", directory, options.MaxSize, options.MinFreeSpace)
+		return nil, fmt.Errorf("open store %s: MaxSize %d and MinFreeSpace %d must not be negative",
+			directory, options.MaxSize, options.MinFreeSpace)
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.IsProtected == nil {

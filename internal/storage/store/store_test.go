@@ -16,7 +16,9 @@ import (
 	"pkgswarm/internal/testing/testcheck"
 )
 
-var boundarySizes = []int{0, 1, index.MinPieceSize, index.MinPieceSize + 1, maxRehashSize, maxRehashSize + 1, 2*writebackInterval + 5}
+var boundarySizes = []int{
+	0, 1, index.MinPieceSize, index.MinPieceSize + 1, maxRehashSize, maxRehashSize + 1, 2*writebackInterval + 5,
+}
 
 func TestEveryWriteMethodSurvivesRestart(t *testing.T) {
 	methods := map[string]func(*Store, testBlob) error{
@@ -75,7 +77,8 @@ func TestBadInputIsRefusedAndLosesNothing(t *testing.T) {
 		requireEqual(t, "write out of range fails", file.WritePiece(pieceIndex, nil) != nil, true)
 	}
 	testcheck.RequireError(t, file.WriteAll(bytes.NewReader(other.Content)), index.ErrHashMismatch)
-	testcheck.RequireError(t, file.WriteAll(bytes.NewReader(slices.Concat(blob.Content, []byte{0}))), index.ErrHashMismatch)
+	testcheck.RequireError(t, file.WriteAll(bytes.NewReader(slices.Concat(blob.Content, []byte{0}))),
+		index.ErrHashMismatch)
 	testcheck.RequireError(t, file.WriteAll(bytes.NewReader(blob.Content[1:])), io.ErrUnexpectedEOF)
 	testcheck.RequireError(t, file.Commit(), ErrMissing)
 	for _, size := range []int64{-1, blob.Size + 1, index.MaxBlobSize + 1} {
@@ -110,7 +113,8 @@ func TestResumeKeepsExactlyTheValidPieces(t *testing.T) {
 			requireEqual(t, "list is known", file.PieceHashes() != nil, isReleased || size > maxRehashSize)
 			testcheck.RequireNoError(t, file.SetPieceHashes(blob.PieceHashes))
 			for pieceIndex := range blob.PieceCount() {
-				requireEqual(t, fmt.Sprint("piece ", pieceIndex), file.HasPiece(pieceIndex), slices.Contains([]int{0, 2, 9}, pieceIndex))
+				requireEqual(t, fmt.Sprint("piece ", pieceIndex), file.HasPiece(pieceIndex),
+					slices.Contains([]int{0, 2, 9}, pieceIndex))
 			}
 			testcheck.RequireNoError(t, downloadBlob(s, blob))
 			requireStored(t, s, blob)
@@ -145,7 +149,9 @@ func TestReaderConformsToIOContracts(t *testing.T) {
 
 func TestWithdrawDeletesAndRefusesContentInEveryState(t *testing.T) {
 	var removedKeys []index.BlobKey
-	s := openStore(t, t.TempDir(), Options{OnRemove: func(blob index.Blob) { removedKeys = append(removedKeys, blob.Key) }})
+	s := openStore(t, t.TempDir(), Options{OnRemove: func(blob index.Blob) {
+		removedKeys = append(removedKeys, blob.Key)
+	}})
 	blobs := generateBlobs(5, 2*maxRehashSize)
 	testcheck.RequireNoError(t, errors.Join(downloadBlob(s, blobs[0]), downloadBlob(s, blobs[1])))
 	complete, partial, idle := acquireFile(t, s, blobs[0]), acquireFile(t, s, blobs[2]), acquireFile(t, s, blobs[3])

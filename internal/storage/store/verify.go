@@ -93,7 +93,9 @@ func (s *Store) startRebuild() {
 		err := s.adoptUnrecordedFiles(s.lifetime)
 		if err == nil {
 			err = s.disk.runMutation(operationUpdateDatabase, s.database.path, func() error {
-				return s.database.runWriteTransaction(func(tx *bbolt.Tx) error { return writeCounter(tx, needsRebuildCounter, 0) })
+				return s.database.runWriteTransaction(func(tx *bbolt.Tx) error {
+					return writeCounter(tx, needsRebuildCounter, 0)
+				})
 			})
 		}
 		if err != nil && s.lifetime.Err() == nil {

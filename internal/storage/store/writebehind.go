@@ -159,7 +159,8 @@ func (e *entry) readBufferedPiece(pieceIndex int, buffer []byte) (_ []byte, isBu
 	return append(buffer[:0], piece...), isBuffered
 }
 
-// countWrittenPieces returns the number of consecutive pieces from firstIndex, up to maxCount, that are in the data file.
+// countWrittenPieces returns the number of consecutive pieces from firstIndex, up to maxCount, that are in the data
+// file.
 func (e *entry) countWrittenPieces(firstIndex, maxCount int) (pieceCount int) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -167,7 +168,8 @@ func (e *entry) countWrittenPieces(firstIndex, maxCount int) (pieceCount int) {
 	if e.isComplete.Load() {
 		return maxCount
 	}
-	for pieceCount < maxCount && e.pieces.Test(uint(firstIndex+pieceCount)) && e.buffered[firstIndex+pieceCount] == nil {
+	for pieceCount < maxCount && e.pieces.Test(uint(firstIndex+pieceCount)) &&
+		e.buffered[firstIndex+pieceCount] == nil {
 		pieceCount++
 	}
 	return pieceCount

@@ -27,13 +27,15 @@ func TestBufferedPiecesAreVerifiedReadableAndCommitted(t *testing.T) {
 	file := acquireFile(t, s, blob)
 	defer file.Release()
 	testcheck.RequireNoError(t, file.SetPieceHashes(blob.PieceHashes))
-	requireEqual(t, "a wrong piece is refused", errors.Is(file.BufferPiece(0, blob.Piece(1)), index.ErrHashMismatch), true)
+	requireEqual(t, "a wrong piece is refused", errors.Is(file.BufferPiece(0, blob.Piece(1)), index.ErrHashMismatch),
+		true)
 	_, err := bufferPieces(file, blob)
 	testcheck.RequireNoError(t, err)
 	for pieceIndex := range blob.PieceCount() {
 		pieces, err := file.ReadPieces(pieceIndex, 4, nil)
 		testcheck.RequireNoError(t, err)
-		requireEqual(t, "pieces match", len(pieces) > 0 && bytes.HasPrefix(blob.Content[pieceIndex*blob.PieceSize():], pieces), true)
+		requireEqual(t, "pieces match",
+			len(pieces) > 0 && bytes.HasPrefix(blob.Content[pieceIndex*blob.PieceSize():], pieces), true)
 	}
 	testcheck.RequireNoError(t, file.Commit())
 	requireEqual(t, "buffered bytes", s.writeBehind.byteCount.Load(), 0)
@@ -55,12 +57,14 @@ func TestLastReleaseWritesBufferedPieces(t *testing.T) {
 
 func TestFailedFlushFailsTheCommitAndLimitsTheBuffer(t *testing.T) {
 	var isFull atomic.Bool
-	s := openStore(t, t.TempDir(), Options{InterceptOperation: func(kind Operation, _ string, perform func() error) error {
-		if kind == operationWrite && isFull.Load() {
-			return unix.ENOSPC
-		}
-		return perform()
-	}})
+	s := openStore(t, t.TempDir(), Options{
+		InterceptOperation: func(kind Operation, _ string, perform func() error) error {
+			if kind == operationWrite && isFull.Load() {
+				return unix.ENOSPC
+			}
+			return perform()
+		},
+	})
 	isFull.Store(true)
 	smallBlob, largeBlob := generateBlob(1, 100_000), generateBlob(100, 2*maxBufferedBytes)
 	smallFile, largeFile := acquireFile(t, s, smallBlob), acquireFile(t, s, largeBlob)
@@ -70,7 +74,8 @@ func TestFailedFlushFailsTheCommitAndLimitsTheBuffer(t *testing.T) {
 	requireEqual(t, "the commit reports the full disk", errors.Is(smallFile.Commit(), ErrNoSpace), true)
 	pieceCount, err := bufferPieces(largeFile, largeBlob)
 	requireEqual(t, "the buffer is full", errors.Is(err, ErrBufferFull), true)
-	requireEqual(t, "a write reports the full disk", errors.Is(largeFile.WritePiece(pieceCount, largeBlob.Piece(pieceCount)), ErrNoSpace), true)
+	requireEqual(t, "a write reports the full disk",
+		errors.Is(largeFile.WritePiece(pieceCount, largeBlob.Piece(pieceCount)), ErrNoSpace), true)
 	largeFile.Release()
 
 	isFull.Store(false)
@@ -81,12 +86,14 @@ func TestFailedFlushFailsTheCommitAndLimitsTheBuffer(t *testing.T) {
 
 func TestFlushThatLosesPiecesFailsTheNextBufferPiece(t *testing.T) {
 	var isFailing atomic.Bool
-	s := openStore(t, t.TempDir(), Options{InterceptOperation: func(kind Operation, _ string, perform func() error) error {
-		if kind == operationWrite && isFailing.Load() {
-			return unix.EIO
-		}
-		return perform()
-	}})
+	s := openStore(t, t.TempDir(), Options{
+		InterceptOperation: func(kind Operation, _ string, perform func() error) error {
+			if kind == operationWrite && isFailing.Load() {
+				return unix.EIO
+			}
+			return perform()
+		},
+	})
 	blob := generateBlob(1, flushThreshold+index.MinPieceSize)
 	file, lastIndex := acquireFile(t, s, blob), blob.PieceCount()-1
 	defer file.Release()
@@ -97,7 +104,8 @@ func TestFlushThatLosesPiecesFailsTheNextBufferPiece(t *testing.T) {
 	}
 	s.waitGroup.Wait()
 	requireEqual(t, "the first piece is stored", file.HasPiece(0), false)
-	requireEqual(t, "the loss is reported", errors.Is(file.BufferPiece(lastIndex, blob.Piece(lastIndex)), ErrCorrupt), true)
+	requireEqual(t, "the loss is reported", errors.Is(file.BufferPiece(lastIndex, blob.Piece(lastIndex)), ErrCorrupt),
+		true)
 
 	isFailing.Store(false)
 	nextFile := acquireFile(t, s, blob)

@@ -25,7 +25,8 @@ func (t *Table) appendBridge(batch *outputBatch) {
 	firstIndex := t.config.Random.IntN(len(t.peerList))
 	for offset := range min(len(t.peerList), maxBridgeScanCount) {
 		other := t.peerList[(firstIndex+offset)%len(t.peerList)]
-		if other.departed || !other.Reachable || other.local.sharing != discovery.SharingInternet || slices.Contains(requester.local.knownPeers, other.id) {
+		if other.departed || !other.Reachable || other.local.sharing != discovery.SharingInternet ||
+			slices.Contains(requester.local.knownPeers, other.id) {
 			continue
 		}
 		if contact, isUsable := other.buildContact(requester); isUsable && !contact.Local {

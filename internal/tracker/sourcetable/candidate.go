@@ -149,7 +149,8 @@ func (c *cover) appendSources(w window, quota int, excluded Flags) (count int, h
 	}
 	overloadedCount, knownCount := 0, int32(len(c.candidates))
 	appendSource := func(m *member, candidateIndex int32) {
-		c.sources, hasConnectable = append(c.sources, candidateIndex), hasConnectable || c.candidates[candidateIndex].isConnectable
+		c.sources = append(c.sources, candidateIndex)
+		hasConnectable = hasConnectable || c.candidates[candidateIndex].isConnectable
 		if source := &c.candidates[candidateIndex]; source.isOverloaded && !source.isSelected {
 			overloadedCount++
 		} else if m.flags&pinned == 0 || len(w.members) < SampleSize {
@@ -160,7 +161,9 @@ func (c *cover) appendSources(w window, quota int, excluded Flags) (count int, h
 	startOffset := c.random.IntN(w.length)
 	for m := range w.iterateFrom(startOffset) {
 		candidateIndex := c.findCandidate(m.peer, m.tag)
-		if known := &c.candidates[candidateIndex]; known.isUsable && m.flags&excluded == 0 && (count < 2*quota || known.isSelected || (known.isConnectable && !hasConnectable)) {
+		known := &c.candidates[candidateIndex]
+		if known.isUsable && m.flags&excluded == 0 &&
+			(count < 2*quota || known.isSelected || (known.isConnectable && !hasConnectable)) {
 			appendSource(m, candidateIndex)
 		}
 	}
@@ -172,7 +175,8 @@ func (c *cover) appendSources(w window, quota int, excluded Flags) (count int, h
 		if m.flags&excluded != 0 || m.peer.departed {
 			continue
 		}
-		if candidateIndex := c.ensureCandidate(m.peer, m.tag); candidateIndex >= knownCount && c.candidates[candidateIndex].isUsable {
+		candidateIndex := c.ensureCandidate(m.peer, m.tag)
+		if candidateIndex >= knownCount && c.candidates[candidateIndex].isUsable {
 			appendSource(m, candidateIndex)
 		}
 	}

@@ -31,7 +31,10 @@ func TestCoverMatchesModelAfterChurnAndLinkFailures(t *testing.T) {
 				members[id][key] = true
 			case 3, 4, 5:
 				options := rapid.IntRange(0, 7).Draw(t, "options")
-				request := discovery.FileRequest{Key: key, Size: 1, SourceCount: 2, MirrorMiss: options&1 != 0, Slow: options&2 != 0, Relay: options&4 != 0}
+				request := discovery.FileRequest{
+					Key: key, Size: 1, SourceCount: 2, MirrorMiss: options&1 != 0, Slow: options&2 != 0,
+					Relay: options&4 != 0,
+				}
 				c.sendAnnounce(id, discovery.Announce{Requests: []discovery.FileRequest{request, request}})
 				isRelay[[2]uint64{uint64(id), uint64(key)}] = request.Relay
 				members[id][key] = true
@@ -60,7 +63,9 @@ func TestCoverMatchesModelAfterChurnAndLinkFailures(t *testing.T) {
 			announce.Neighbors = append(announce.Neighbors, discovery.PeerID(id))
 		}
 		for key := range index.BlobKey(6) {
-			announce.Requests = append(announce.Requests, discovery.FileRequest{Key: key + 1, SourceCount: rapid.IntRange(0, 8).Draw(t, "sourceCount")})
+			announce.Requests = append(announce.Requests, discovery.FileRequest{
+				Key: key + 1, SourceCount: rapid.IntRange(0, 8).Draw(t, "sourceCount"),
+			})
 		}
 		c.sendAnnounce(100, announce)
 		reply := c.takeReply(100)
@@ -126,7 +131,8 @@ func TestEarlyAnnouncersAreNotGivenToEverybody(t *testing.T) {
 	referralCounts := map[discovery.PeerID]int{}
 	for id := range discovery.PeerID(3000) {
 		for _, contact := range c.requestFiles(id+2, discovery.FileRequest{Key: 7, SourceCount: 16}).Contacts {
-			if referralCounts[contact.ID]++; referralCounts[contact.ID] > 250 {
+			referralCounts[contact.ID]++
+			if referralCounts[contact.ID] > 250 {
 				t.Fatalf("peer %d was given to over 250 of the first %d requesters", contact.ID, id+1)
 			}
 		}
@@ -155,7 +161,8 @@ func TestUnreachableRequesterGetsTheOnlyReachableHolder(t *testing.T) {
 		c.connectPeer(0, id, profile)
 		if id <= 500 {
 			c.completeFiles(id, 7)
-		} else if contacts := listContactIDs(c.requestFiles(id, newRequest(7))); !slices.Contains(contacts, 1) || len(contacts) != 4 {
+		} else if contacts := listContactIDs(c.requestFiles(id, newRequest(7))); !slices.Contains(contacts, 1) ||
+			len(contacts) != 4 {
 			t.Errorf("requester %d: expected 4 contacts including 1, actual %v", id, contacts)
 		}
 	}
@@ -169,7 +176,9 @@ func TestOneAddressGroupEnumeratesLimitedHolders(t *testing.T) {
 	var seen []discovery.PeerID
 	for id := discovery.PeerID(1000); id < 1100; id++ {
 		c.connectPeer(0, id, newProfile(1000))
-		c.sendAnnounce(id, discovery.Announce{Requests: []discovery.FileRequest{{Key: 7, SourceCount: 1000}}, Neighbors: seen})
+		c.sendAnnounce(id, discovery.Announce{
+			Requests: []discovery.FileRequest{{Key: 7, SourceCount: 1000}}, Neighbors: seen,
+		})
 		seen = append(seen, listContactIDs(c.takeReply(id))...)
 		c.tables[0].RemovePeer(id)
 	}
@@ -180,20 +189,26 @@ func TestLANAddressGoesFirstAndOnlyToTheSameAddressGroup(t *testing.T) {
 	c := newCluster(1, 0)
 	lanAddress := netip.MustParseAddrPort("192.168.1.5:7000")
 	for id, group := range []discovery.PeerID{1, 1, 1, 4} {
-		c.connectPeer(0, discovery.PeerID(id+1), Profile{Description: newProfile(group).Description, LANAddress: lanAddress})
+		c.connectPeer(0, discovery.PeerID(id+1), Profile{
+			Description: newProfile(group).Description, LANAddress: lanAddress,
+		})
 	}
 	c.completeFiles(1, 7)
-	expectEqual(t, "contact for another address group", discovery.Contact{ID: 1, Address: newProfile(1).Address, Reachable: true}, c.requestFiles(4, newRequest(7)).Contacts[0])
+	expectEqual(t, "contact for another address group", discovery.Contact{
+		ID: 1, Address: newProfile(1).Address, Reachable: true,
+	}, c.requestFiles(4, newRequest(7)).Contacts[0])
 	for id := range discovery.PeerID(2000) {
 		c.completeFiles(id+10, 7)
 	}
 	contacts := c.requestFiles(2, newRequest(7)).Contacts
-	expectEqual(t, "first contact", discovery.Contact{ID: 1, Address: lanAddress, Reachable: true, Local: true}, contacts[0])
+	expectEqual(t, "first contact", discovery.Contact{ID: 1, Address: lanAddress, Reachable: true, Local: true},
+		contacts[0])
 	expectEqual(t, "contacts, without the LAN peer that lacks the file", 5, len(contacts))
 }
 
 func TestContactsRespectAddressFamilyAndScope(t *testing.T) {
-	const ipv4, ipv6, otherIPv4, otherIPv6 = "198.18.0.1:7000", "[2001:db8:1::1]:7000", "198.19.0.1:7000", "[2001:db8:2::1]:7000"
+	const ipv4, ipv6 = "198.18.0.1:7000", "[2001:db8:1::1]:7000"
+	const otherIPv4, otherIPv6 = "198.19.0.1:7000", "[2001:db8:2::1]:7000"
 	for _, test := range []struct {
 		holder, holderIPv6, requester, expected string
 		requesterHasIPv6                        bool
@@ -211,7 +226,9 @@ func TestContactsRespectAddressFamilyAndScope(t *testing.T) {
 	} {
 		c := newCluster(2, 0)
 		c.connectPeer(0, 1, Profile{Description: Description{Address: netip.MustParseAddrPort(test.holder)}})
-		c.connectPeer(1, 2, Profile{Description: Description{Address: netip.MustParseAddrPort(test.requester), HasIPv6: test.requesterHasIPv6}})
+		c.connectPeer(1, 2, Profile{
+			Description: Description{Address: netip.MustParseAddrPort(test.requester), HasIPv6: test.requesterHasIPv6},
+		})
 		c.completeFiles(1, 7)
 		if test.holderIPv6 != "" {
 			c.tables[0].SetReachable(1, netip.MustParseAddrPort(test.holderIPv6))
@@ -237,7 +254,8 @@ func TestCoverAvoidsHolePunchesThroughTranslatedPorts(t *testing.T) {
 			c.completeFiles(id, 1)
 		}
 	}
-	expectEqual(t, "blocked sources", 2, c.requestFiles(requesterID, discovery.FileRequest{Key: 1}).Files[0].BlockedCount)
+	expectEqual(t, "blocked sources", 2,
+		c.requestFiles(requesterID, discovery.FileRequest{Key: 1}).Files[0].BlockedCount)
 	for range 10 {
 		contacts := listContactIDs(c.requestFiles(requesterID, discovery.FileRequest{Key: 1, SourceCount: 1}))
 		if !slices.Equal(contacts, []discovery.PeerID{punchableID}) {

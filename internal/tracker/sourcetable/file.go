@@ -102,7 +102,8 @@ func (s *sample) removeMember(p *peer) Flags {
 	}
 	flags, lastIndex := m.flags, len(*s)-1
 	*m = (*s)[lastIndex]
-	if *s = slices.Delete(*s, lastIndex, lastIndex+1); lastIndex == 0 {
+	*s = slices.Delete(*s, lastIndex, lastIndex+1)
+	if lastIndex == 0 {
 		*s = nil
 	}
 	return flags
@@ -257,7 +258,8 @@ func (t *Table) setMembership(f *file, p *peer, flags Flags) (m *member, previou
 func (t *Table) selectVictim(s sample) *member {
 	reachableIndex := s.findReachable()
 	for range SampleSize {
-		if victimIndex := t.config.Random.IntN(len(s)); s[victimIndex].flags&pinned == 0 && victimIndex != reachableIndex {
+		victimIndex := t.config.Random.IntN(len(s))
+		if s[victimIndex].flags&pinned == 0 && victimIndex != reachableIndex {
 			return &s[victimIndex]
 		}
 	}

@@ -52,7 +52,8 @@ func (t *Table) setLease(f *file, p *peer) {
 
 // needsDecision reports whether the owner might grant something to a requester with flags.
 func (t *Table) needsDecision(f *file, request discovery.FileRequest, flags Flags) bool {
-	needsServer := t.isLeasable(f) || (request.MirrorMiss && len(f.holders) == 0 && f.downloaders.countMembers(OriginAccess) == 0)
+	needsServer := t.isLeasable(f) ||
+		(request.MirrorMiss && len(f.holders) == 0 && f.downloaders.countMembers(OriginAccess) == 0)
 	switch {
 	case request.Relay, !needsServer && (!request.Slow || flags&Lease != 0):
 		return false

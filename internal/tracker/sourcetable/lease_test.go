@@ -13,7 +13,9 @@ import (
 func runOnClusters(t *testing.T, test func(t *testing.T, c *cluster, key index.BlobKey)) {
 	for _, trackerCount := range []int{1, 3} {
 		for key := range index.BlobKey(trackerCount * trackerCount) {
-			t.Run(fmt.Sprintf("trackers=%d/key=%d", trackerCount, key+1), func(t *testing.T) { test(t, newCluster(trackerCount, 0), key+1) })
+			t.Run(fmt.Sprintf("trackers=%d/key=%d", trackerCount, key+1), func(t *testing.T) {
+				test(t, newCluster(trackerCount, 0), key+1)
+			})
 		}
 	}
 }
@@ -37,7 +39,8 @@ func TestConcurrentRequestersGetOneLeaseAndFindEachOther(t *testing.T) {
 			for id := range peerCount {
 				reply := c.takeReply(id + 1)
 				isGrantedLater := len(reply.Files) > 1 && (reply.Files[0].OriginAccess || reply.Files[1].OriginAccess)
-				expectEqual(t, "one reply, besides a grant of origin access", true, len(reply.Files) == 1 || isGrantedLater)
+				expectEqual(t, "one reply, besides a grant of origin access", true,
+					len(reply.Files) == 1 || isGrantedLater)
 				for _, file := range reply.Files {
 					leaseBytes += file.LeaseBytes
 				}
@@ -79,7 +82,8 @@ func TestFileWithHolderGetsNoLease(t *testing.T) {
 		c.requestLease(1, key)
 		c.completeFiles(1, key)
 		c.advanceTime(2 * LeaseDuration)
-		expectEqual(t, "reply", discovery.FileReply{Key: key, HolderCount: 1}, c.requestFiles(2, newRequest(key)).Files[0])
+		expectEqual(t, "reply", discovery.FileReply{Key: key, HolderCount: 1},
+			c.requestFiles(2, newRequest(key)).Files[0])
 		c.sendAnnounce(2, discovery.Announce{Removed: []index.BlobKey{key}})
 		expectEqual(t, "lease of the holder that has lost its copy", testFileSize, c.requestLease(1, key))
 	})
@@ -87,7 +91,9 @@ func TestFileWithHolderGetsNoLease(t *testing.T) {
 
 func TestPeerThatDoesNotUploadIsNoSourceAndBlocksNoLease(t *testing.T) {
 	runOnClusters(t, func(t *testing.T, c *cluster, key index.BlobKey) {
-		for id, sharing := range map[discovery.PeerID]discovery.Sharing{1: discovery.SharingOff, 2: discovery.SharingLAN} {
+		for id, sharing := range map[discovery.PeerID]discovery.Sharing{
+			1: discovery.SharingOff, 2: discovery.SharingLAN,
+		} {
 			c.connectPeer(0, id, Profile{Description: newProfile(id).Description, Sharing: sharing})
 			expectEqual(t, "lease without uploads", testFileSize, c.requestLease(id, key))
 			c.completeFiles(id, key)
@@ -105,11 +111,15 @@ func TestMirrorMissGivesOriginAccessToLimitedDownloadersAndRelays(t *testing.T) 
 		for id := range discovery.PeerID(1) {
 			expectEqual(t, "access before the miss", false, c.requestFiles(id+1, newRequest(key)).Files[0].OriginAccess)
 		}
-		c.sendAnnounce(1, discovery.Announce{Requests: []discovery.FileRequest{{Key: key, Size: testFileSize, MirrorMiss: true}}})
+		c.sendAnnounce(1, discovery.Announce{
+			Requests: []discovery.FileRequest{{Key: key, Size: testFileSize, MirrorMiss: true}},
+		})
 		for id := discovery.PeerID(1); id <= 120; id++ {
 			isRelay := id > 100
 			if id > 1 {
-				c.sendAnnounce(id, discovery.Announce{Requests: []discovery.FileRequest{{Key: key, Size: testFileSize, Relay: isRelay}}})
+				c.sendAnnounce(id, discovery.Announce{
+					Requests: []discovery.FileRequest{{Key: key, Size: testFileSize, Relay: isRelay}},
+				})
 			}
 			files := c.takeReply(id).Files
 			expected := id <= MaxOriginAccessCount || (isRelay && id <= 100+MaxOriginAccessCount)
@@ -137,7 +147,8 @@ func TestTrackerLossCausesNoSecondLease(t *testing.T) {
 		c.unlinkTables(c.tables[0], c.tables[1])
 		c.unlinkTables(c.tables[0], c.tables[2])
 		expectEqual(t, "lease of the interrupted query", testFileSize, c.takeReply(1).Files[0].LeaseBytes)
-		expectEqual(t, "leases during the failover", 0, c.requestLease(2, leasedKey)+c.requestLease(2, heldKey)+c.requestLease(2, newKey))
+		expectEqual(t, "leases during the failover", 0,
+			c.requestLease(2, leasedKey)+c.requestLease(2, heldKey)+c.requestLease(2, newKey))
 
 		c.advanceTime(3 * time.Second)
 		c.connectPeer(1, 3, newProfile(3))
@@ -150,10 +161,14 @@ func TestTrackerLossCausesNoSecondLease(t *testing.T) {
 
 func TestSmallFileGetsFewOriginAccesses(t *testing.T) {
 	runOnClusters(t, func(t *testing.T, c *cluster, key index.BlobKey) {
-		for key, expected := range map[index.BlobKey]int{key: minOriginAccessCount + 1, key | index.DeriveUnnumberedKey(index.Hash{}): MaxOriginAccessCount} {
+		for key, expected := range map[index.BlobKey]int{
+			key: minOriginAccessCount + 1, key | index.DeriveUnnumberedKey(index.Hash{}): MaxOriginAccessCount,
+		} {
 			accessCount := 0
 			for id := range discovery.PeerID(2 * MaxOriginAccessCount) {
-				files := c.requestFiles(id+1, discovery.FileRequest{Key: key, Size: bytesPerOriginAccess, MirrorMiss: true}).Files
+				files := c.requestFiles(id+1, discovery.FileRequest{
+					Key: key, Size: bytesPerOriginAccess, MirrorMiss: true,
+				}).Files
 				if files[len(files)-1].OriginAccess {
 					accessCount++
 				}

@@ -59,7 +59,8 @@ func (t *Table) sweepFiles() {
 		if f.hasUnsampledHolders && len(f.holders) < refillThreshold && len(t.refill.nextKeys) < maxRefillKeyCount {
 			f.hasUnsampledHolders, t.refill.nextKeys = false, append(t.refill.nextKeys, f.key)
 		}
-		if len(f.holders) == 0 && len(f.downloaders) == 0 && f.overflow == nil && !f.hasUnsampledHolders && !t.isLeased(f) {
+		if len(f.holders) == 0 && len(f.downloaders) == 0 && f.overflow == nil && !f.hasUnsampledHolders &&
+			!t.isLeased(f) {
 			t.files.removeFile(t.sweep.fileIndex)
 		} else {
 			t.sweep.fileIndex++
@@ -80,7 +81,8 @@ func (t *Table) refillHolders() {
 		return true
 	})
 	if len(r.keys) == 0 || len(r.remainingPeers) == 0 {
-		if *r = (refillState{keys: r.nextKeys}); len(r.keys) == 0 {
+		*r = refillState{keys: r.nextKeys}
+		if len(r.keys) == 0 {
 			return
 		}
 		r.remainingPeers = slices.Clone(t.peerList)

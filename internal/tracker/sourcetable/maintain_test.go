@@ -57,7 +57,8 @@ func TestTableIsBoundedAndKeepsRequestedFiles(t *testing.T) {
 	}
 	c.advanceTime(time.Second)
 	for _, table := range c.tables {
-		expectEqual(t, "entries after every peer has left", 0, len(table.files.byKey)+len(table.peerList)+len(table.trackers[0].peers))
+		expectEqual(t, "entries after every peer has left", 0,
+			len(table.files.byKey)+len(table.peerList)+len(table.trackers[0].peers))
 	}
 }
 

@@ -10,7 +10,8 @@ const (
 	maxOverflowCount = 4096
 	// minOverflowFileSize is the size below which a file needs so few sources that its sample suffices.
 	minOverflowFileSize = 1 << 20
-	// maxOverflowsPerPeer is a peer's limit of concurrent downloads. It keeps the memory of all overflows proportional to the connections.
+	// maxOverflowsPerPeer is a peer's limit of concurrent downloads. It keeps the memory of all overflows proportional
+	// to the connections.
 	maxOverflowsPerPeer = 1024
 )
 

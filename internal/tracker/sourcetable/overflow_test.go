@@ -26,11 +26,14 @@ func TestLateRelaysShareAllCurrentDownloaders(t *testing.T) {
 	c.deliverUpdates()
 	referralCounts := map[discovery.PeerID]int{}
 	for id := range discovery.PeerID(relayCount) {
-		contacts := listContactIDs(c.requestFiles(downloaderCount+1+id, discovery.FileRequest{Key: 7, Size: testFileSize, SourceCount: sourceCount, Relay: true}))
+		contacts := listContactIDs(c.requestFiles(downloaderCount+1+id,
+			discovery.FileRequest{Key: 7, Size: testFileSize, SourceCount: sourceCount, Relay: true}))
 		expectEqual(t, "contacts", sourceCount, len(contacts))
 		for _, contact := range contacts {
-			if referralCounts[contact]++; contact > downloaderCount || hasLeft(contact) || referralCounts[contact] > relayCount/8 {
-				t.Fatalf("peer %d is a relay, has left, or was given to too many relays (%d)", contact, referralCounts[contact])
+			referralCounts[contact]++
+			if contact > downloaderCount || hasLeft(contact) || referralCounts[contact] > relayCount/8 {
+				t.Fatalf("peer %d is a relay, has left, or was given to too many relays (%d)",
+					contact, referralCounts[contact])
 			}
 		}
 	}
@@ -40,10 +43,12 @@ func TestOverflowIsCappedAndEndsWithItsDownloads(t *testing.T) {
 	c := newCluster(1, 0)
 	const peerCount = maxOverflowCount + 2*SampleSize
 	for id := range discovery.PeerID(peerCount) {
-		c.requestFiles(id+1, discovery.FileRequest{Key: 7, Size: testFileSize}, discovery.FileRequest{Key: 7, Size: testFileSize})
+		c.requestFiles(id+1, discovery.FileRequest{Key: 7, Size: testFileSize},
+			discovery.FileRequest{Key: 7, Size: testFileSize})
 	}
 	f := c.tables[0].findFile(7)
-	expectEqual(t, "members and indexes", [2]int{maxOverflowCount, maxOverflowCount}, [2]int{len(f.overflow.members), len(f.overflow.indexes)})
+	expectEqual(t, "members and indexes", [2]int{maxOverflowCount, maxOverflowCount},
+		[2]int{len(f.overflow.members), len(f.overflow.indexes)})
 	for id := range discovery.PeerID(peerCount) {
 		if id%2 == 0 {
 			c.completeFiles(id+1, 7)
@@ -79,7 +84,9 @@ func TestRelaysLeaveTheReplicatedSampleToDownloaders(t *testing.T) {
 	for id := range discovery.PeerID(replicatedSampleSize) {
 		c.requestFiles(id+1000, discovery.FileRequest{Key: 7, Size: testFileSize})
 	}
-	contacts := c.requestFiles(2000, discovery.FileRequest{Key: 7, Size: testFileSize, SourceCount: replicatedSampleSize, Relay: true}).Contacts
+	contacts := c.requestFiles(2000, discovery.FileRequest{
+		Key: 7, Size: testFileSize, SourceCount: replicatedSampleSize, Relay: true,
+	}).Contacts
 	expectEqual(t, "contacts", replicatedSampleSize, len(contacts))
 }
 

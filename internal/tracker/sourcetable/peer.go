@@ -96,7 +96,8 @@ func (p *peer) setDescription(description Description) {
 	address := description.Address.Addr()
 	p.scope = uint8(transport.ClassifyAddress(address))
 	// A network is an IPv4 /16 or an IPv6 /32.
-	if p.network = uint32(p.addressGroup() >> 32); address.Is4() {
+	p.network = uint32(p.addressGroup() >> 32)
+	if address.Is4() {
 		p.network = uint32(p.addressGroup() >> 16)
 	}
 	uploadRate := int64(defaultUploadRate)
@@ -159,7 +160,8 @@ func (t *Table) AddPeer(id discovery.PeerID, profile Profile) {
 	p := newPeer(id, profile.Description, profile.Region)
 	p.local = &localPeer{lanAddress: profile.LANAddress, sharing: profile.Sharing}
 	t.peers[id], t.peerList = p, append(t.peerList, p)
-	if p.hasLANAddress = profile.LANAddress.IsValid(); p.hasLANAddress {
+	p.hasLANAddress = profile.LANAddress.IsValid()
+	if p.hasLANAddress {
 		t.addressGroups[p.addressGroup()] = append(t.addressGroups[p.addressGroup()], p)
 	}
 	if p.Reachable {
@@ -262,7 +264,8 @@ func (t *Table) deliverConnectRequest(from *peer, targetID discovery.PeerID) boo
 	if target == nil {
 		return false
 	}
-	if contact, isUsable := from.buildContact(target); isUsable && (contact.Local || target.local.sharing != discovery.SharingLAN) {
+	contact, isUsable := from.buildContact(target)
+	if isUsable && (contact.Local || target.local.sharing != discovery.SharingLAN) {
 		t.config.Effects.SendConnectRequest(targetID, contact)
 	}
 	return true

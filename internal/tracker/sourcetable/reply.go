@@ -49,7 +49,9 @@ func (t *Table) sendUpdates(batch *outputBatch) {
 	for _, other := range t.trackers {
 		if queries := batch.queries[other]; len(queries) > 0 || len(batch.memberships) > 0 {
 			t.ensureDescribed(batch.peer)
-			t.config.Effects.SendUpdate(other.id, Update{Peer: batch.peer.id, Memberships: batch.memberships, Queries: queries})
+			t.config.Effects.SendUpdate(other.id, Update{
+				Peer: batch.peer.id, Memberships: batch.memberships, Queries: queries,
+			})
 		}
 	}
 }
@@ -68,7 +70,9 @@ func (t *Table) prepareCover(batch *outputBatch) {
 			if !request.Relay {
 				sourceCount = max(sourceCount-t.estimateDownloadingNeighbors(f, batch.peer), 1)
 			}
-			batch.demands = append(batch.demands, demand{file: f, isRelay: request.Relay, size: request.Size, sourceCount: sourceCount})
+			batch.demands = append(batch.demands, demand{
+				file: f, isRelay: request.Relay, size: request.Size, sourceCount: sourceCount,
+			})
 		}
 	}
 }
@@ -112,7 +116,8 @@ func (t *Table) sendReply(batch *outputBatch) {
 	}
 	p.addReferrals(t.now, len(contacts))
 	t.statistics.ContactsTotal += uint64(len(contacts))
-	if local.knownPeers = knownPeers[max(len(knownPeers)-2*MaxContactCount, 0):]; len(local.queries) == 0 {
+	local.knownPeers = knownPeers[max(len(knownPeers)-2*MaxContactCount, 0):]
+	if len(local.queries) == 0 {
 		local.queries, local.knownPeers = nil, nil
 	}
 	t.config.Effects.SendReply(p.id, discovery.Reply{Contacts: contacts, Files: batch.files, Spare: batch.spareGrant})
@@ -128,7 +133,9 @@ func (t *Table) findLANSources(p *peer, requests []discovery.FileRequest) []*pee
 	firstIndex := t.config.Random.IntN(len(group))
 	for offset := 0; offset < min(len(group), maxLANScanCount) && len(sources) < maxLANContactCount; offset++ {
 		other := group[(firstIndex+offset)%len(group)]
-		hasFile := func(request discovery.FileRequest) bool { return other.local.keys.mayContain(newKeyProbe(request.Key)) }
+		hasFile := func(request discovery.FileRequest) bool {
+			return other.local.keys.mayContain(newKeyProbe(request.Key))
+		}
 		if other != p && other.local.sharing != discovery.SharingOff && slices.ContainsFunc(requests, hasFile) {
 			sources = append(sources, other)
 		}

@@ -8,7 +8,9 @@ import (
 )
 
 func (c *cluster) reportWait(id discovery.PeerID, vote discovery.MirrorVote) discovery.SpareGrant {
-	c.sendAnnounce(id, discovery.Announce{Wait: &discovery.WaitReport{IsWaiting: true, NeededBytes: 1 << 20, Vote: vote}})
+	c.sendAnnounce(id, discovery.Announce{
+		Wait: &discovery.WaitReport{IsWaiting: true, NeededBytes: 1 << 20, Vote: vote},
+	})
 	return *c.takeReply(id).Spare
 }
 
@@ -32,7 +34,8 @@ func TestOnlyAMajorityOfCongestionVotesEndsSpareGrants(t *testing.T) {
 		for id := range discovery.PeerID(99) {
 			c.tables[0].RemovePeer(id + 2)
 		}
-		expectEqual(t, "refusal after the others have left", false, c.reportWait(1, discovery.MirrorsUnmeasured).IsRefused)
+		expectEqual(t, "refusal after the others have left", false,
+			c.reportWait(1, discovery.MirrorsUnmeasured).IsRefused)
 	}
 }
 

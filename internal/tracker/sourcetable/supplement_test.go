@@ -65,7 +65,8 @@ func TestPartitionedTrackersDivideTheBudget(t *testing.T) {
 	c.unlinkTables(c.tables[0], c.tables[1])
 	c.unlinkTables(c.tables[0], c.tables[2])
 	for trackerIndex, expected := range []int{33, 66, 66} {
-		expectEqual(t, "percent of the budget", expected, int(100*c.tables[trackerIndex].supplements.readBytes(c.now)/budget))
+		expectEqual(t, "percent of the budget", expected,
+			int(100*c.tables[trackerIndex].supplements.readBytes(c.now)/budget))
 	}
 }
 

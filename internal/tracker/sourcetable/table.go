@@ -85,7 +85,8 @@ type Table struct {
 	files fileSet
 	// departureCount tells whether a file may have departed members, which are removed lazily.
 	departureCount uint64
-	// lastDepartures holds the departureCount of the last departure by peer tag. It saves a cache miss for most members.
+	// lastDepartures holds the departureCount of the last departure by peer tag. It saves a cache miss for most
+	// members.
 	lastDepartures [1 << 12]uint64
 
 	leases      leaseState
@@ -118,6 +119,8 @@ func New(config Config) *Table {
 // Statistics returns the current aggregates.
 func (t *Table) Statistics() Statistics {
 	statistics := t.statistics
-	statistics.PeerCount, statistics.FileCount, statistics.LinkedTrackerCount = len(t.peers), len(t.files.list), len(t.trackers)
+	statistics.PeerCount = len(t.peers)
+	statistics.FileCount = len(t.files.list)
+	statistics.LinkedTrackerCount = len(t.trackers)
 	return statistics
 }

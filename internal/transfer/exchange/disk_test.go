@@ -64,7 +64,9 @@ func TestBlockedRenameAndReadStopNoOtherSession(t *testing.T) {
 	otherNeighbor.AddSession(otherNeighbor.dialNode(t, node))
 	otherNeighbor.fetchAndCompare(t, otherBlob)
 
-	testcheck.WaitUntil(t, "the blocked session ends", func() bool { return blockedNeighbor.Stats().NeighborCount == 0 })
+	testcheck.WaitUntil(t, "the blocked session ends", func() bool {
+		return blockedNeighbor.Stats().NeighborCount == 0
+	})
 	if blockedNeighbor.Stats().BannedCount > 0 {
 		t.Error("expected no ban of the node whose disk is blocked")
 	}

@@ -42,12 +42,15 @@ func TestFirstFileOfAClientAndIndexesGetASlotDuringALargeUpgrade(t *testing.T) {
 		node.SetReservedPieces(blob.Key, bitset.New(1).Set(0))
 		node.startFetch(demand.WithClient(upgrade, client, uint64(1+blobIndex)), blob)
 		if blobIndex == leadingDownloadCount {
-			testcheck.WaitUntil(t, "the leading downloads", func() bool { return node.Stats().DownloadCount > blobIndex })
+			testcheck.WaitUntil(t, "the leading downloads", func() bool {
+				return node.Stats().DownloadCount > blobIndex
+			})
 		}
 	}
 	testcheck.WaitUntil(t, "the upgrade's downloads", func() bool { return node.Stats().DownloadCount == upgradeCount })
 	for blobIndex, ctx := range [urgentCount]context.Context{
-		demand.WithClient(upgrade, client, 0), demand.WithClient(upgrade, demand.NewClient(), 5000), demand.WithIndex(upgrade),
+		demand.WithClient(upgrade, client, 0), demand.WithClient(upgrade, demand.NewClient(), 5000),
+		demand.WithIndex(upgrade),
 	} {
 		testcheck.RequireNoError(t, node.startFetch(ctx, blobs[blobIndex])())
 	}

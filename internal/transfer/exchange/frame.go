@@ -77,7 +77,9 @@ type frameReader struct {
 }
 
 func newFrameReader(source io.Reader, lookUpPieceHashesSize func(index.BlobKey) int) *frameReader {
-	return &frameReader{source: bufio.NewReaderSize(source, readBufferSize), lookUpPieceHashesSize: lookUpPieceHashesSize}
+	return &frameReader{
+		source: bufio.NewReaderSize(source, readBufferSize), lookUpPieceHashesSize: lookUpPieceHashesSize,
+	}
 }
 
 // readFrame returns the next frame. The error wraps [scheduler.ErrProtocol] if that is malformed.
@@ -137,7 +139,8 @@ func (r *frameReader) readHeader() (frame inboundFrame, size int, err error) {
 		limit = index.MaxPieceHashesSize
 	}
 	if length > limit {
-		return frame, 0, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", scheduler.ErrProtocol, length, limit)
+		return frame, 0, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d",
+			scheduler.ErrProtocol, length, limit)
 	}
 	return frame, int(length), nil
 }

@@ -168,7 +168,9 @@ func (e *Exchange) exchangeContacts(s *session, message *sessionpb.Message) {
 		s.gossip.listenPort = uint16(message.ListenPort)
 		if e.config.OnContact != nil {
 			e.config.OnContact(
-				discovery.Contact{ID: s.id, Address: netip.AddrPortFrom(s.address, s.gossip.listenPort), Reachable: true},
+				discovery.Contact{
+					ID: s.id, Address: netip.AddrPortFrom(s.address, s.gossip.listenPort), Reachable: true,
+				},
 			)
 		}
 	}

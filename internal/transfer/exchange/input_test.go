@@ -27,9 +27,14 @@ func TestDecodedSizeOfEveryKindOfListIsLimited(t *testing.T) {
 		message       *sessionpb.Message
 		expectedError error
 	}{
-		"messages":        {&sessionpb.Message{Progress: make([]*sessionpb.Progress, elementCount)}, scheduler.ErrProtocol},
-		"nested messages": {&sessionpb.Message{Offers: []*sessionpb.Offer{{Blobs: make([]*sessionpb.OfferedBlob, elementCount)}}}, scheduler.ErrProtocol},
-		"numbers":         {&sessionpb.Message{RelayKeys: make([]uint64, elementCount)}, scheduler.ErrProtocol},
+		"messages": {
+			&sessionpb.Message{Progress: make([]*sessionpb.Progress, elementCount)}, scheduler.ErrProtocol,
+		},
+		"nested messages": {
+			&sessionpb.Message{Offers: []*sessionpb.Offer{{Blobs: make([]*sessionpb.OfferedBlob, elementCount)}}},
+			scheduler.ErrProtocol,
+		},
+		"numbers": {&sessionpb.Message{RelayKeys: make([]uint64, elementCount)}, scheduler.ErrProtocol},
 		"every download": {&sessionpb.Message{
 			SubscribedKeys: slices.Repeat([]uint64{1 << 50}, scheduler.MaxDownloads),
 			Progress:       slices.Repeat([]*sessionpb.Progress{largestProgress}, scheduler.MaxDownloads),

@@ -131,7 +131,8 @@ func TestSessionContinuesAfterABurstThatExceedsThePendingInputLimit(t *testing.T
 	testcheck.RequireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
 	reader := newFrameReader(conn, nil)
 	for _, emptyMessageCount := range []int{16 * maxPendingInput / eventSize, 0} {
-		input, err := appendMessageFrame(make([]byte, emptyMessageCount), &sessionpb.Message{Offers: []*sessionpb.Offer{{}}})
+		input, err := appendMessageFrame(make([]byte, emptyMessageCount),
+			&sessionpb.Message{Offers: []*sessionpb.Offer{{}}})
 		testcheck.RequireNoError(t, err)
 		_, err = conn.Write(input)
 		for reply := (&sessionpb.Message{}); err == nil && len(reply.Answers) == 0; {

@@ -45,7 +45,8 @@ func (e *Exchange) fetchFromServer(ctx context.Context, d *download, request *sc
 			e.scheduler.HandleServerPiece(request, pieceIndex)
 		})
 	}
-	return e.config.Servers.FetchPieces(ctx, source, d.location, d.file, request.FirstPiece, request.PieceCount, onPiece)
+	return e.config.Servers.FetchPieces(ctx, source, d.location, d.file, request.FirstPiece,
+		request.PieceCount, onPiece)
 }
 
 func (e *Exchange) finishServerRequest(d *download, request *scheduler.ServerRequest, err error) {

@@ -119,7 +119,9 @@ func (t *slotTable) releaseDownload(d *download) *download {
 	if len(t.queue) == 0 {
 		return nil
 	}
-	next := slices.MinFunc(t.queue, func(a, b *download) int { return cmp.Compare(t.rankDownload(a), t.rankDownload(b)) })
+	next := slices.MinFunc(t.queue, func(a, b *download) int {
+		return cmp.Compare(t.rankDownload(a), t.rankDownload(b))
+	})
 	if !t.requestSlot(next) {
 		return nil
 	}

@@ -37,7 +37,8 @@ func (l *wakeLimiter) recordInput(now time.Duration, s *session) {
 	}
 	if s.activePeriodEnd != l.periodEnd {
 		s.activePeriodEnd = l.periodEnd
-		if l.activeCount++; l.activeCount >= minActiveSessions {
+		l.activeCount++
+		if l.activeCount >= minActiveSessions {
 			l.limitedUntil = l.periodEnd + activityPeriod
 		}
 	}

@@ -7,7 +7,9 @@ import (
 
 func TestWakeRateGrowsWithTheTrafficRate(t *testing.T) {
 	const duration = 10 * time.Second
-	for trafficRate, expectedRate := range map[float64]float64{0: minWakeRate, 1e6: minWakeRate, 1e8: 1e8 / bytesPerWake} {
+	for trafficRate, expectedRate := range map[float64]float64{
+		0: minWakeRate, 1e6: minWakeRate, 1e8: 1e8 / bytesPerWake,
+	} {
 		limiter := wakeLimiter{limitedUntil: duration}
 		wakeCount := 0
 		for now := time.Duration(0); now < duration; wakeCount++ {
@@ -18,7 +20,8 @@ func TestWakeRateGrowsWithTheTrafficRate(t *testing.T) {
 		}
 		if actualRate := float64(wakeCount-wakeBurst) / duration.Seconds(); actualRate < 0.95*expectedRate ||
 			actualRate > 1.05*expectedRate {
-			t.Errorf("%g bytes per second: expected %g wake-ups per second, actual %g", trafficRate, expectedRate, actualRate)
+			t.Errorf("%g bytes per second: expected %g wake-ups per second, actual %g",
+				trafficRate, expectedRate, actualRate)
 		}
 	}
 }
@@ -32,7 +35,8 @@ func TestWakeLimitAppliesOnlyWhileManySessionsAreActive(t *testing.T) {
 			limiter.recordInput(now, &sessions[wakeIndex%activeCount])
 			limiter.recordWake(now, 0)
 		}
-		if isDelayed, expected := limiter.recordWake(now, 0) > now, activeCount == minActiveSessions; isDelayed != expected {
+		isDelayed, expected := limiter.recordWake(now, 0) > now, activeCount == minActiveSessions
+		if isDelayed != expected {
 			t.Errorf("%d active sessions: expected a delay %t, actual %t", activeCount, expected, isDelayed)
 		}
 	}

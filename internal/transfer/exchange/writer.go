@@ -17,7 +17,8 @@ import (
 const (
 	// writeBatchSize is the size from which buffered frames are written.
 	writeBatchSize = 64 << 10
-	// maxParallelPieces is the number of one session's pieces that are hashed at once. One core is too slow for 10 Gbit/s.
+	// maxParallelPieces is the number of one session's pieces that are hashed at once. One core is too slow for 10
+	// Gbit/s.
 	maxParallelPieces = 6
 
 	// maxDiskReadTime is below the time after which a neighbor bans an uploader for withheld pieces.

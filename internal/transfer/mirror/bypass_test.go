@@ -37,7 +37,8 @@ func TestHangingMirrorsCostAnUpgradeLessThanTwoTimeouts(t *testing.T) {
 						}
 						t.Logf("time spent on mirrors: %v", mirrorTime)
 						if mirrorTime >= 2*stallTimeout {
-							t.Errorf("time spent on mirrors: expected less than %v, actual %v", 2*stallTimeout, mirrorTime)
+							t.Errorf("time spent on mirrors: expected less than %v, actual %v",
+								2*stallTimeout, mirrorTime)
 						}
 					})
 				})

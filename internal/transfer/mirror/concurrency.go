@@ -92,7 +92,8 @@ func (p *Pool) endTransfer(target *server) {
 // isBusyStatus reports whether err is a status with which a server refuses excess requests.
 func isBusyStatus(err error) bool {
 	status, isStatus := errors.AsType[*statusError](err)
-	return isStatus && slices.Contains([]int{http.StatusTooManyRequests, http.StatusServiceUnavailable}, status.statusCode)
+	return isStatus &&
+		slices.Contains([]int{http.StatusTooManyRequests, http.StatusServiceUnavailable}, status.statusCode)
 }
 
 // isRefusal reports whether err may come from a connection limit: a

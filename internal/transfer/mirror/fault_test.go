@@ -29,7 +29,8 @@ func TestEveryFaultEndsInRightBytesOrRefusal(t *testing.T) {
 				t.Run(fmt.Sprint(fault.Name, request), func(t *testing.T) {
 					runInVirtualTime(t, Options{StallTimeout: testStallTimeout}, func(t *testing.T, f *fixture) {
 						fetchNewBlob := func() error {
-							return f.publishBlob(request.size).fetchRange(t.Context(), Mirrors, request.firstPiece, request.pieceCount)
+							return f.publishBlob(request.size).fetchRange(t.Context(), Mirrors, request.firstPiece,
+								request.pieceCount)
 						}
 						f.startMirrors("", fault.Apply(f))
 						if fault.DeliversContent {
@@ -56,12 +57,13 @@ func TestNoFaultCostsATimeoutOnEachMirrorWhileTheOriginWorks(t *testing.T) {
 				t.Run(fmt.Sprint(fault.Name, size), func(t *testing.T) {
 					runInVirtualTime(t, Options{StallTimeout: testStallTimeout}, func(t *testing.T, f *fixture) {
 						var timeoutCount atomic.Int64
-						var faulty http.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-							if request.Method == http.MethodGet && strings.HasPrefix(request.URL.Path, "/pool/") {
-								defer time.AfterFunc(testStallTimeout*3/4, func() { timeoutCount.Add(1) }).Stop()
-							}
-							fault.Apply(f).ServeHTTP(writer, request)
-						})
+						var faulty http.Handler = http.HandlerFunc(
+							func(writer http.ResponseWriter, request *http.Request) {
+								if request.Method == http.MethodGet && strings.HasPrefix(request.URL.Path, "/pool/") {
+									defer time.AfterFunc(testStallTimeout*3/4, func() { timeoutCount.Add(1) }).Stop()
+								}
+								fault.Apply(f).ServeHTTP(writer, request)
+							})
 						f.startMirrors(f.startServer(f).url, slices.Repeat([]http.Handler{faulty}, mirrorCount)...)
 						for range bypassStallCount + 1 {
 							if blob := f.publishBlob(size); blob.fetchAll(Mirrors) != nil {

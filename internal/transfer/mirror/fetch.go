@@ -69,12 +69,14 @@ func (p *Pool) FetchPieces(
 		location.Paths = []string{index.FormatObjectPath(location.SHA256)}
 	}
 	f := &fetch{pool: p, source: source, location: location, file: file, onPiece: onPiece,
-		nextPiece: firstPiece, endPiece: firstPiece + pieceCount, unlockGeneration: func() {}, unlockPieceHashes: func() {}}
+		nextPiece: firstPiece, endPiece: firstPiece +
+			pieceCount, unlockGeneration: func() {}, unlockPieceHashes: func() {}}
 	if f.reportPieces() {
 		return nil
 	}
 	if f.lacksPieceHashes() {
-		if f.unlockPieceHashes, err = p.pieceHashesLocks.lockKey(ctx, location.SHA256, nil); err != nil {
+		f.unlockPieceHashes, err = p.pieceHashesLocks.lockKey(ctx, location.SHA256, nil)
+		if err != nil {
 			return err
 		}
 		defer f.unlockPieceHashes()

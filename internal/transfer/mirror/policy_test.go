@@ -11,7 +11,8 @@ import (
 
 func TestMirrorThatRefusesEveryRequestIsBusyAlsoDuringItsBackoff(t *testing.T) {
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
-		mirror := f.startMirrors(f.startServer(f).url, mirrortest.RespondWithStatus(http.StatusServiceUnavailable)(f))[0]
+		mirror := f.startMirrors(f.startServer(f).url,
+			mirrortest.RespondWithStatus(http.StatusServiceUnavailable)(f))[0]
 		f.fetchConcurrently(20, 100, ErrBusy)
 		checkCount(t, "requests", mirror.requestCount.Load(), 1)
 	})

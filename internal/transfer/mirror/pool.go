@@ -118,7 +118,10 @@ func (p *Pool) SetServers(mirrorURLs []string, originURL string) {
 	for source, serverURLs := range [sourceCount][]string{Mirrors: mirrorURLs, Origin: {originURL}} {
 		var servers []*server
 		for _, serverURL := range slices.Compact(slices.Sorted(slices.Values(serverURLs))) {
-			if serverIndex := slices.IndexFunc(p.servers[source], func(s *server) bool { return s.configuredURL == serverURL }); serverIndex >= 0 {
+			serverIndex := slices.IndexFunc(p.servers[source], func(s *server) bool {
+				return s.configuredURL == serverURL
+			})
+			if serverIndex >= 0 {
 				servers = append(servers, p.servers[source][serverIndex])
 			} else if added, err := newServer(Source(source), serverURL); err == nil {
 				servers = append(servers, added)

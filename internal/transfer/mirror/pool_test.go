@@ -222,7 +222,9 @@ func TestFetchPrefixTruncatesWithAndWithoutRangeSupport(t *testing.T) {
 }
 
 func FuzzParseHeaders(f *testing.F) {
-	for _, value := range []string{"bytes 0-9/10", "bytes 5-4/10", "bytes -1-4/*", "99999999999", "Fri, 31 Dec 1999 23:59:59 GMT"} {
+	for _, value := range []string{
+		"bytes 0-9/10", "bytes 5-4/10", "bytes -1-4/*", "99999999999", "Fri, 31 Dec 1999 23:59:59 GMT",
+	} {
 		f.Add(value)
 	}
 	f.Fuzz(func(t *testing.T, value string) {

@@ -23,13 +23,15 @@ var (
 
 // newDialer checks each address after name resolution, so that a DNS name cannot hide it.
 func (c *client) newDialer(minScope transport.Scope) *net.Dialer {
-	return &net.Dialer{Timeout: c.stallTimeout, KeepAlive: -1, Control: func(_, address string, _ syscall.RawConn) error {
-		addressPort, err := netip.ParseAddrPort(address)
-		if err == nil && c.classify(addressPort.Addr()) < minScope {
-			return errForbiddenRedirect
-		}
-		return err
-	}}
+	return &net.Dialer{
+		Timeout: c.stallTimeout, KeepAlive: -1, Control: func(_, address string, _ syscall.RawConn) error {
+			addressPort, err := netip.ParseAddrPort(address)
+			if err == nil && c.classify(addressPort.Addr()) < minScope {
+				return errForbiddenRedirect
+			}
+			return err
+		},
+	}
 }
 
 // resolveScopes returns the widest and the narrowest scope of the host of a proxied
@@ -87,7 +89,8 @@ func (r *redirectChain) sendInScope(request *http.Request) (*http.Response, erro
 		trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 			r.minScope = c.classify(info.Conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
 		}}
-		return c.transports[r.minScope].RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+		return c.transports[r.minScope].RoundTrip(
+			request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
 	}
 	if isRedirect {
 		if _, scope := c.resolveScopes(request); scope < r.minScope {

@@ -10,7 +10,8 @@ const (
 	maxSharedTimeouts = 6
 	// A link is slow if it gives the average response less than slowShareBytes in each stall timeout.
 	slowShareBytes = 8 * minProgressBytes
-	// Once slowMirrorCount mirrors have missed the preferred rate within slowDuration, the local link is the likely cause.
+	// Once slowMirrorCount mirrors have missed the preferred rate within slowDuration, the local link is the likely
+	// cause.
 	slowMirrorCount = 2
 	slowDuration    = 10 * time.Minute
 )

@@ -200,7 +200,8 @@ func (t *transfer) storePieces(body *response, firstPiece, endPiece int) error {
 func (t *transfer) handleWriteResult(body *response, err error) error {
 	switch {
 	case err == nil:
-		if t.storedCount++; t.storedCount == 1 {
+		t.storedCount++
+		if t.storedCount == 1 {
 			t.pool.updateServers(
 				func() { t.target.confirmedGeneration = max(t.target.confirmedGeneration, t.location.Generation) },
 			)
@@ -219,7 +220,8 @@ func (t *transfer) handleWriteResult(body *response, err error) error {
 // fetchPieceHashes sets the piece hash list of the file from target.
 func (t *transfer) fetchPieceHashes(ctx context.Context, target *server) error {
 	path := index.FormatObjectPath(t.location.PieceRoot)
-	pieceHashes, err := t.pool.fetchContent(ctx, target, path, int64(t.location.PieceCount())*sha256.Size, t.stallTimeout)
+	pieceHashes, err := t.pool.fetchContent(ctx, target, path, int64(t.location.PieceCount())*sha256.Size,
+		t.stallTimeout)
 	if err == nil {
 		err = t.file.SetPieceHashes(pieceHashes)
 	}

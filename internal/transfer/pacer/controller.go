@@ -12,7 +12,8 @@ const (
 	// controllerGain is the relative change of the rate for each second of delay error: at once
 	// in the proportional term, and in each second in the integral term.
 	controllerGain = 2
-	// A queue that stays above the target for maxOwnQueueTime belongs to other traffic, and competingTrafficGain applies.
+	// A queue that stays above the target for maxOwnQueueTime belongs to other traffic, and competingTrafficGain
+	// applies.
 	maxOwnQueueTime      = 1500 * time.Millisecond
 	competingTrafficGain = 10
 	// After minUncongestedTime without a queue, the rate grows by startupGain in each answer time.

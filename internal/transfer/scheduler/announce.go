@@ -139,7 +139,9 @@ func (s *Scheduler) announceHolding(key index.BlobKey, isStored bool) {
 		s.tracker.announceAt = s.now + holdingAnnounceDelay
 	}
 	if d := s.downloads.get(key); d == nil || d.ended {
-		s.tracker.requests = slices.DeleteFunc(s.tracker.requests, func(request discovery.FileRequest) bool { return request.Key == key })
+		s.tracker.requests = slices.DeleteFunc(s.tracker.requests, func(request discovery.FileRequest) bool {
+			return request.Key == key
+		})
 	}
 	s.tracker.holdings.remove(key)
 	s.tracker.holdings.add(key, isStored)
@@ -171,7 +173,9 @@ func (s *Scheduler) flushAnnounce() {
 	if len(t.requests) > 0 {
 		announce.Neighbors = s.listSourceNeighbors()
 	}
-	*t = trackerState{connected: true, allowedAt: max(t.allowedAt, s.now-announceBurst*announceInterval) + announceInterval}
+	*t = trackerState{
+		connected: true, allowedAt: max(t.allowedAt, s.now-announceBurst*announceInterval) + announceInterval,
+	}
 	s.Effects.Announce(announce)
 }
 
@@ -188,7 +192,9 @@ func (s *Scheduler) HandleReply(reply discovery.Reply) {
 			d.lease.pieces.ClearAll()
 		}
 		d.request.answered = true
-		d.request.holderCount, d.request.downloaderCount, d.request.blockedCount = file.HolderCount, file.DownloaderCount, file.BlockedCount
+		d.request.holderCount = file.HolderCount
+		d.request.downloaderCount = file.DownloaderCount
+		d.request.blockedCount = file.BlockedCount
 		if d.relay.active && file.HolderCount > 0 {
 			s.extendRelaySources(d, holderSources)
 		}

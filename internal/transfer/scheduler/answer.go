@@ -120,7 +120,8 @@ func (s *Scheduler) acceptPieces(n *neighbor, d *download, candidates []int, bud
 		if !budget.isAvailable() || (n.kind == OriginNeighbor && !s.admitOriginPiece(d, pieceIndex)) {
 			break
 		}
-		if d.relay.active && n.kind != OriginNeighbor && (!d.shouldRelayPiece(pieceIndex) || !s.admitFirstCopy(d, pieceIndex)) {
+		if d.relay.active && n.kind != OriginNeighbor &&
+			(!d.shouldRelayPiece(pieceIndex) || !s.admitFirstCopy(d, pieceIndex)) {
 			break
 		}
 		d.excluded.Set(uint(pieceIndex))

@@ -92,7 +92,9 @@ func TestClaimOfAWholeBlobDoesNotEraseALease(t *testing.T) {
 
 func TestDelegationIsIgnoredForABlobWithHolders(t *testing.T) {
 	key := uint64(missingBlob.Key)
-	message := &sessionpb.Message{SubscribedKeys: []uint64{key}, Delegations: []*sessionpb.Delegation{{Key: key, EndIndex: 8}}}
+	message := &sessionpb.Message{
+		SubscribedKeys: []uint64{key}, Delegations: []*sessionpb.Delegation{{Key: key, EndIndex: 8}},
+	}
 	for holderCount, expected := range map[int]bool{0: true, 60: false} {
 		r := newRecorder()
 		r.StartDownload(Download{Blob: missingBlob})

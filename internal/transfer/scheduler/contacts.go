@@ -45,7 +45,8 @@ func (p *punchState) recordSession(id discovery.PeerID) {
 // maintainPunches asks for sources again once hole punches turn out to fail, because the tracker then selects others.
 func (s *Scheduler) maintainPunches() {
 	p := &s.punches
-	if p.outcome == discovery.PunchesUnknown && len(p.pending) >= minFailedPunchCount && s.now-p.filledAt > stallThreshold {
+	if p.outcome == discovery.PunchesUnknown && len(p.pending) >= minFailedPunchCount &&
+		s.now-p.filledAt > stallThreshold {
 		p.outcome = discovery.PunchesFail
 		s.repeatRequests()
 	}

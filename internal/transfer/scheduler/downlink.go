@@ -134,16 +134,19 @@ func (s *Scheduler) completeInbound(n *neighbor, key index.BlobKey, pieceIndex i
 	n.inbound = slices.Delete(n.inbound, position, position+1)
 	n.lastMessageAt, n.lastPieceAt, n.lastTransferAt = s.now, s.now, s.now
 	// One receipt confirms two pieces of the same offer.
-	if n.receiptCount++; n.receiptCount > 1 || len(n.inbound) == 0 || n.inbound[0].startedAt != inbound.startedAt {
+	n.receiptCount++
+	if n.receiptCount > 1 || len(n.inbound) == 0 || n.inbound[0].startedAt != inbound.startedAt {
 		s.prepareMessage(n)
 	}
 	if !stored {
 		s.abandonInbound(&inbound)
 		// The pieces of one blob in one answer count once, because one corrupt file causes the rejection of all.
-		continuesRun := position == 0 && len(n.inbound) > 0 && n.inbound[0].key == key && n.inbound[0].startedAt == inbound.startedAt
+		continuesRun := position == 0 && len(n.inbound) > 0 && n.inbound[0].key == key &&
+			n.inbound[0].startedAt == inbound.startedAt
 		// A piece of a canceled download is discarded through no fault of n.
 		if s.downloads.get(key) != nil && !continuesRun {
-			if n.rejectionCount++; n.rejectionCount > maxRejections {
+			n.rejectionCount++
+			if n.rejectionCount > maxRejections {
 				s.disconnect(n, ErrWithheld)
 			}
 		}

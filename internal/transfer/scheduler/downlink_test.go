@@ -12,7 +12,9 @@ import (
 func TestRejectionsCountOnceForEachAnswer(t *testing.T) {
 	r := newRecorder()
 	r.StartDownload(Download{Blob: missingBlob, HasPieceHashes: true})
-	r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: missingBlob.Key, HolderCount: 9, DownloaderCount: 9}}})
+	r.HandleReply(discovery.Reply{
+		Files: []discovery.FileReply{{Key: missingBlob.Key, HolderCount: 9, DownloaderCount: 9}},
+	})
 	r.advanceBy(time.Second)
 	n := r.neighbors.get(neighborID)
 	for answerCount := range maxRejections + 1 {

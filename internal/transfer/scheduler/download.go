@@ -15,7 +15,8 @@ const (
 	startBatchDelay = 3 * time.Millisecond
 	// unsubscribeDelay is the longest time that an unsubscription waits for another message to carry it.
 	unsubscribeDelay = 10 * time.Second
-	// indexMirrorDelay keeps the lease holder of an index update from waiting for a hanging mirror while the origin delivers.
+	// indexMirrorDelay keeps the lease holder of an index update from waiting for a hanging mirror while the origin
+	// delivers.
 	indexMirrorDelay = 2 * time.Second
 	// runSize is the size of a short run of pieces, such as a blocked reader needs.
 	runSize = 256 << 10

@@ -51,7 +51,8 @@ func (s *Scheduler) admitFirstCopy(d *download, pieceIndex int) bool {
 		}
 		return unsentCount == 0
 	})
-	if float64(backlog) >= minFirstCopyBacklog+s.uplinks[d.subscriptions[0].neighbor.linkClass()].Rate(s.now)*firstCopyBacklogTime.Seconds() {
+	if float64(backlog) >= minFirstCopyBacklog+
+		s.uplinks[d.subscriptions[0].neighbor.linkClass()].Rate(s.now)*firstCopyBacklogTime.Seconds() {
 		return false
 	}
 	s.firstCopies = append(s.firstCopies, firstCopy{d, pieceIndex, s.now})

@@ -119,7 +119,8 @@ func (s *Scheduler) takeLeasedPieces(d *download, limit int, request *ServerRequ
 	var forwardingTime time.Duration
 	if len(d.subscriptions) > 0 {
 		size := min(int64(request.PieceCount*d.PieceSize()), d.Size)
-		forwardingTime = pacer.ComputeTransferTime(size, s.uplinks[d.subscriptions[0].neighbor.linkClass()].PredictRate(s.now))
+		forwardingTime = pacer.ComputeTransferTime(size,
+			s.uplinks[d.subscriptions[0].neighbor.linkClass()].PredictRate(s.now))
 		s.servers.forwardedAt = max(s.servers.forwardedAt, s.now) + forwardingTime
 	}
 	request.refund = func() {

@@ -16,14 +16,20 @@ func TestRangeOfADelegateThatLeavesIsFetchedBeforeTheFallbackDeadline(t *testing
 		"disconnect": func(r *recorder) { r.RemoveNeighbor(neighborID) },
 		"cancel":     func(r *recorder) { r.receive(&sessionpb.Message{UnsubscribedKeys: keys}) },
 		"disconnect with the range in flight": func(r *recorder) {
-			r.receive(&sessionpb.Message{Progress: []*sessionpb.Progress{{Key: keys[0], Excluded: &sessionpb.PieceSet{ByteOffset: 24, Bitmap: []byte{0xff}}}}})
+			r.receive(&sessionpb.Message{
+				Progress: []*sessionpb.Progress{
+					{Key: keys[0], Excluded: &sessionpb.PieceSet{ByteOffset: 24, Bitmap: []byte{0xff}}},
+				},
+			})
 			r.RemoveNeighbor(neighborID)
 		},
 	} {
 		r := newRecorder()
 		r.StartDownload(Download{Blob: blob})
 		r.receive(&sessionpb.Message{SubscribedKeys: keys})
-		r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: blob.Key, LeaseBytes: blob.Size, DownloaderCount: 1}}})
+		r.HandleReply(discovery.Reply{
+			Files: []discovery.FileReply{{Key: blob.Key, LeaseBytes: blob.Size, DownloaderCount: 1}},
+		})
 		r.advanceBy(10 * time.Millisecond)
 		r.deliverRequest()
 		r.advanceBy(time.Second)

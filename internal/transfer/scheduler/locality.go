@@ -18,7 +18,8 @@ const (
 	localOfferTime = 150 * time.Millisecond
 	// minLocalRate is the download rate, in bytes per second, below which remote sources join a holder on the LAN.
 	minLocalRate = 1 << 20
-	// Each doubling of the downloaders on the LAN, which all get one received piece, adds localDemandWeight to the scarcity.
+	// Each doubling of the downloaders on the LAN, which all get one received piece, adds localDemandWeight to the
+	// scarcity.
 	localDemandWeight = 5 * time.Second
 )
 
@@ -130,7 +131,8 @@ func (s *Scheduler) removeLocalPieces(d *download, candidates []int) []int {
 	return slices.DeleteFunc(candidates, func(pieceIndex int) bool {
 		preferredCount := 0
 		isDeferred := slices.ContainsFunc(downloaders, func(sub *subscription) bool {
-			isAssigned := sub.localRole == fetcherRole && !d.locality.ignoresAssignments && s.hasHigherRendezvousScore(sub.neighbor, uint64(d.Key)+uint64(pieceIndex))
+			isAssigned := sub.localRole == fetcherRole && !d.locality.ignoresAssignments &&
+				s.hasHigherRendezvousScore(sub.neighbor, uint64(d.Key)+uint64(pieceIndex))
 			if isAssigned || sub.excluded.Test(uint(pieceIndex)) {
 				preferredCount++
 			}

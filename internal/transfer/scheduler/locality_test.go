@@ -14,11 +14,15 @@ import (
 func (r *recorder) addLocalDownloader(id discovery.PeerID, role sessionpb.LocalRole) {
 	key := uint64(missingBlob.Key)
 	r.AddNeighbor(id, LocalNeighbor)
-	r.HandleMessage(id, &sessionpb.Message{SubscribedKeys: []uint64{key}, Progress: []*sessionpb.Progress{{Key: key, LocalRole: role}}})
+	r.HandleMessage(id, &sessionpb.Message{
+		SubscribedKeys: []uint64{key}, Progress: []*sessionpb.Progress{{Key: key, LocalRole: role}},
+	})
 }
 
 // startWithLAN returns the download of each of memberIDs after elapsed, when the others have reported role.
-func startWithLAN(memberIDs []discovery.PeerID, role sessionpb.LocalRole, elapsed time.Duration) map[*recorder]*download {
+func startWithLAN(
+	memberIDs []discovery.PeerID, role sessionpb.LocalRole, elapsed time.Duration,
+) map[*recorder]*download {
 	downloads := map[*recorder]*download{}
 	for _, id := range memberIDs {
 		r := newRecorder()
@@ -41,10 +45,12 @@ func TestOneLANMemberFetchesABlobAndEachStallAddsAnother(t *testing.T) {
 		role                 sessionpb.LocalRole
 		stallCount, expected int
 	}{
-		{followerRole, 0, 1}, {followerRole, 1, 2}, {followerRole, 3, 4}, {fetcherRole, 0, 0}, {fetcherRole, 3, 4}, {passiveRole, 0, 4},
+		{followerRole, 0, 1}, {followerRole, 1, 2}, {followerRole, 3, 4}, {fetcherRole, 0, 0}, {fetcherRole, 3, 4},
+		{passiveRole, 0, 4},
 	} {
 		actual := 0
-		for r, d := range startWithLAN(memberIDs, test.role, 3*localOfferTime+time.Duration(test.stallCount)*localStallTimeout) {
+		for r, d := range startWithLAN(memberIDs, test.role,
+			3*localOfferTime+time.Duration(test.stallCount)*localStallTimeout) {
 			if d.isSubscribedAt(r.neighbors.get(neighborID)) {
 				actual++
 			}
@@ -105,11 +111,14 @@ func TestPiecesLeftToTheLANAreExcludedUntilItStalls(t *testing.T) {
 	r.AddNeighbor(localID, LocalNeighbor)
 	r.HandleMessage(localID, &sessionpb.Message{
 		SubscribedKeys: []uint64{uint64(missingBlob.Key)},
-		Progress:       []*sessionpb.Progress{{Key: uint64(missingBlob.Key), Excluded: &sessionpb.PieceSet{ByteOffset: 3}}},
+		Progress: []*sessionpb.Progress{
+			{Key: uint64(missingBlob.Key), Excluded: &sessionpb.PieceSet{ByteOffset: 3}},
+		},
 	})
 	r.advanceBy(localOfferTime)
 	r.receive(newCompleteOffer(missingBlob, 32))
-	if answer := r.messages[len(r.messages)-1]; len(answer.Answers[0].Accepted) > 0 || answer.Progress[0].Excluded.GetByteOffset() != 2 {
+	answer := r.messages[len(r.messages)-1]
+	if len(answer.Answers[0].Accepted) > 0 || answer.Progress[0].Excluded.GetByteOffset() != 2 {
 		t.Errorf("expected an answer that excludes every piece, actual %v", answer)
 	}
 	r.messages = nil

@@ -99,9 +99,10 @@ func (s *Scheduler) flushMessages() {
 		}
 		message.ReceiptCount, n.receiptCount = uint32(n.receiptCount), 0
 		message.UnsubscribedKeys = discovery.EncodeKeys(n.pendingUnsubscriptions)
-		message.SubscribedKeys = discovery.EncodeKeys(slices.DeleteFunc(n.pendingSubscriptions, func(key index.BlobKey) bool {
-			return s.downloads.get(key) == nil
-		}))
+		message.SubscribedKeys = discovery.EncodeKeys(slices.DeleteFunc(n.pendingSubscriptions,
+			func(key index.BlobKey) bool {
+				return s.downloads.get(key) == nil
+			}))
 		n.pendingUnsubscriptions, n.pendingSubscriptions = nil, nil
 		if s.downlink.remainingBytes > 0 {
 			message.Urgency, message.UpgradeSize = encodePriority(s.computeUpgradePriority()), s.reportUpgradeSize(n)

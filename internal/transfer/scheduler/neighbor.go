@@ -160,7 +160,8 @@ func (s *Scheduler) disconnect(n *neighbor, reason error) {
 func (s *Scheduler) evictNeighbor(minIdleTime time.Duration) bool {
 	var oldest *neighbor
 	for _, n := range s.neighbors.values {
-		if !n.hasTransfers() && n.kind != OriginNeighbor && (oldest == nil || n.lastTransferAt < oldest.lastTransferAt) {
+		if !n.hasTransfers() && n.kind != OriginNeighbor &&
+			(oldest == nil || n.lastTransferAt < oldest.lastTransferAt) {
 			oldest = n
 		}
 	}
@@ -177,7 +178,8 @@ func (s *Scheduler) maintainNeighbors() {
 	for _, n := range slices.Backward(s.neighbors.values) {
 		s.expireInbound(n, inboundCutoff)
 		s.expireUploads(n, s.now-s.uplinks[n.linkClass()].Timeout())
-		if (len(n.pendingUnsubscriptions) > 0 && s.now >= n.unsubscribeAt) || (n.receiptCount > 0 && s.now-n.lastPieceAt >= activeMaintenanceInterval) {
+		if (len(n.pendingUnsubscriptions) > 0 && s.now >= n.unsubscribeAt) ||
+			(n.receiptCount > 0 && s.now-n.lastPieceAt >= activeMaintenanceInterval) {
 			s.prepareMessage(n)
 		}
 		if reason := s.findDisconnectReason(n); reason != nil {

@@ -15,13 +15,16 @@ func TestOverloadedUploaderClosesTheSessionBeforeItIsBanned(t *testing.T) {
 		r := newRecorder()
 		r.SetUploadPolicy(UploadPolicy{Enabled: true, MaxRate: maxRate})
 		r.receive(&sessionpb.Message{SubscribedKeys: []uint64{uint64(storedBlob.Key)}})
-		for pieceIndex, end := int32(0), r.now+stallTimeout*2/3; r.now < end && r.disconnectReason == nil; r.advanceBy(100 * time.Millisecond) {
+		end := r.now + stallTimeout*2/3
+		for pieceIndex := int32(0); r.now < end && r.disconnectReason == nil; r.advanceBy(100 * time.Millisecond) {
 			n := r.neighbors.get(neighborID)
 			message := &sessionpb.Message{ReceiptCount: uint32(len(n.sent))}
 			for _, offer := range n.offers {
 				answer := &sessionpb.Answer{}
 				if offer.credit > 0 {
-					answer.Accepted = []*sessionpb.PieceList{{Key: uint64(storedBlob.Key), Indexes: []int32{pieceIndex}}}
+					answer.Accepted = []*sessionpb.PieceList{
+						{Key: uint64(storedBlob.Key), Indexes: []int32{pieceIndex}},
+					}
 					pieceIndex++
 				}
 				message.Answers = append(message.Answers, answer)

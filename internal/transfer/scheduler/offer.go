@@ -66,7 +66,8 @@ func (s *Scheduler) offerPieces(n *neighbor) {
 			continue
 		}
 		share := offerShare{subscription: sub, size: min(size, creditLimit-offer.credit)}
-		if len(blobs) == maxOfferedBlobs || len(blobs) == len(offer.shares)+extraBlobCount || (s.IsOrigin && share.size == 0) {
+		if len(blobs) == maxOfferedBlobs || len(blobs) == len(offer.shares)+extraBlobCount ||
+			(s.IsOrigin && share.size == 0) {
 			break
 		}
 		var pieces *bitset.BitSet
@@ -103,7 +104,9 @@ func (s *Scheduler) sendOffer(n *neighbor, offer pendingOffer, blobs []*sessionp
 	u.offeredBytes += offer.credit
 	n.offers = append(n.offers, offer)
 	message := s.prepareMessage(n)
-	message.Offers = append(message.Offers, &sessionpb.Offer{Credit: uint32(creditKiB), Blobs: blobs, Timestamp: pacer.EncodeTimestamp(s.now)})
+	message.Offers = append(message.Offers, &sessionpb.Offer{
+		Credit: uint32(creditKiB), Blobs: blobs, Timestamp: pacer.EncodeTimestamp(s.now),
+	})
 }
 
 // releaseOffer returns the credit and the reserved pieces of an answered or overdue offer.

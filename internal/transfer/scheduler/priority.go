@@ -79,7 +79,8 @@ func (s *Scheduler) computeUpgradePriority() time.Duration {
 
 // computeRarityBonus returns the priority of a blob that only sourceCount neighbors can supply.
 func computeRarityBonus(sourceCount int) time.Duration {
-	return scaleDuration(rarityWeight, math.Log2(commonSourceCount/float64(min(max(sourceCount, 1), commonSourceCount))))
+	return scaleDuration(rarityWeight,
+		math.Log2(commonSourceCount/float64(min(max(sourceCount, 1), commonSourceCount))))
 }
 
 // computeDownloadPriority returns how far ahead of the rest of its upgrade d must be served.
@@ -146,7 +147,10 @@ func (s *Scheduler) selectReceiver(class linkClass) *neighbor {
 		if s.now < n.maxBlobPriority.expiresAt && n.maxBlobPriority.value+adjustment <= bestPriority {
 			continue
 		}
-		n.maxBlobPriority = cachedPriority{math.Inf(-1), s.now + max(priorityCacheLifetime, cacheLifetimePerSubscription*time.Duration(len(n.offerable)))}
+		n.maxBlobPriority = cachedPriority{
+			math.Inf(-1),
+			s.now + max(priorityCacheLifetime, cacheLifetimePerSubscription*time.Duration(len(n.offerable))),
+		}
 		n.offerable = slices.DeleteFunc(n.offerable, func(sub *subscription) bool {
 			blobPriority := s.computeBlobPriority(sub)
 			n.maxBlobPriority.value = max(n.maxBlobPriority.value, blobPriority)
@@ -154,7 +158,8 @@ func (s *Scheduler) selectReceiver(class linkClass) *neighbor {
 			if priority <= bestPriority {
 				return false
 			}
-			if sub.isOfferable = s.countOfferableBytes(sub) > 0; sub.isOfferable {
+			sub.isOfferable = s.countOfferableBytes(sub) > 0
+			if sub.isOfferable {
 				best, bestPriority = n, priority
 			}
 			return !sub.isOfferable

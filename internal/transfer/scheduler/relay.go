@@ -73,7 +73,8 @@ func (s *Scheduler) updateRelayUpgradePriority() {
 	for _, d := range s.downloads.values {
 		if d.relay.active {
 			for _, sub := range d.subscriptions {
-				s.relayUpgradePriority.value = max(s.relayUpgradePriority.value, sub.neighbor.upgradePriority.read(s.now))
+				s.relayUpgradePriority.value = max(s.relayUpgradePriority.value,
+					sub.neighbor.upgradePriority.read(s.now))
 			}
 		}
 	}
@@ -92,7 +93,8 @@ func (s *Scheduler) computeRelayPriority(d *download) time.Duration {
 	return priority - urgency
 }
 
-// shouldRelayPiece reports whether so many subscribers lack the piece that the relay d multiplies a source's uplink with it.
+// shouldRelayPiece reports whether so many subscribers lack the piece that the relay d multiplies a source's uplink
+// with it.
 func (d *download) shouldRelayPiece(pieceIndex int) bool {
 	copyCount := int(d.availability[pieceIndex])
 	if copyCount <= len(d.subscriptions)/minRelayFanOut || len(d.subscriptions)-copyCount >= minRelayFanOut {

@@ -19,7 +19,9 @@ func TestDownloadWithOnlyBlockedSourcesRequestsAReachableRelay(t *testing.T) {
 		r := newRecorder()
 		r.receive(&sessionpb.Message{ListenPort: test.listenPort})
 		r.StartDownload(Download{Blob: missingBlob})
-		r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: missingBlob.Key, HolderCount: 1, BlockedCount: test.blockedCount}}})
+		r.HandleReply(discovery.Reply{
+			Files: []discovery.FileReply{{Key: missingBlob.Key, HolderCount: 1, BlockedCount: test.blockedCount}},
+		})
 		r.advanceBy(time.Second)
 		actual := slices.ContainsFunc(r.messages, func(message *sessionpb.Message) bool {
 			return len(message.RelayKeys) == 1 && message.Progress[0].Isolated
@@ -58,7 +60,10 @@ func TestLeaseIsDelegatedToDownloadersButNotToRelays(t *testing.T) {
 		r.advanceBy(10 * time.Millisecond)
 		r.deliverRequest()
 		r.advanceBy(time.Second)
-		if actual := slices.ContainsFunc(r.messages, func(message *sessionpb.Message) bool { return len(message.Delegations) > 0 }); actual == isRelay {
+		actual := slices.ContainsFunc(r.messages, func(message *sessionpb.Message) bool {
+			return len(message.Delegations) > 0
+		})
+		if actual == isRelay {
 			t.Errorf("isRelay %v: expected delegation %v, actual %v", isRelay, !isRelay, actual)
 		}
 	}
@@ -74,7 +79,10 @@ func (r *recorder) startRelay(subscriberCount, holderCount int) *download {
 			progress.Excluded = &sessionpb.PieceSet{Bitmap: []byte{1}}
 		}
 		r.AddNeighbor(id, RemoteNeighbor)
-		r.HandleMessage(id, &sessionpb.Message{SubscribedKeys: []uint64{key}, Progress: []*sessionpb.Progress{progress}, Urgency: encodePriority(time.Minute)})
+		r.HandleMessage(id, &sessionpb.Message{
+			SubscribedKeys: []uint64{key}, Progress: []*sessionpb.Progress{progress},
+			Urgency: encodePriority(time.Minute),
+		})
 	}
 	return r.downloads.get(missingBlob.Key)
 }
@@ -95,7 +103,8 @@ func TestRelayKeepsThePriorityOfItsSubscribersWithoutANewProgressReport(t *testi
 	r.advanceBy(relayIdleTimeout / 2)
 	r.receive(&sessionpb.Message{Offers: []*sessionpb.Offer{{}}})
 	sub := d.subscriptions[0]
-	priority, subscriberPriority := decodePriority(r.messages[len(r.messages)-1].Urgency)+scarcity, sub.neighbor.upgradePriority.read(r.now)+sub.priority
+	priority := decodePriority(r.messages[len(r.messages)-1].Urgency) + scarcity
+	subscriberPriority := sub.neighbor.upgradePriority.read(r.now) + sub.priority
 	if priority < subscriberPriority {
 		t.Errorf("priority: expected at least %v, actual %v", subscriberPriority, priority)
 	}
@@ -113,7 +122,8 @@ func TestRestrictedUploadPolicyEndsAndRefusesRelays(t *testing.T) {
 		r.SetUploadPolicy(policy)
 		r.advanceBy(activeMaintenanceInterval)
 		if r.CanRelay() || !slices.Equal(r.endErrors, []error{ErrRelayIdle}) {
-			t.Errorf("after %+v: expected no CanRelay and %v, actual %v and %v", policy, ErrRelayIdle, r.CanRelay(), r.endErrors)
+			t.Errorf("after %+v: expected no CanRelay and %v, actual %v and %v",
+				policy, ErrRelayIdle, r.CanRelay(), r.endErrors)
 		}
 	}
 }
@@ -125,6 +135,7 @@ func TestRelayForgetsThePiecesOfSubscribersThatFinish(t *testing.T) {
 		r.HandleMessage(neighborID+id, &sessionpb.Message{UnsubscribedKeys: []uint64{uint64(missingBlob.Key)}})
 	}
 	if !d.shouldRelayPiece(0) {
-		t.Errorf("expected to relay a piece that all %d subscribers lack, actual availability %d", len(d.subscriptions), d.availability[0])
+		t.Errorf("expected to relay a piece that all %d subscribers lack, actual availability %d",
+			len(d.subscriptions), d.availability[0])
 	}
 }

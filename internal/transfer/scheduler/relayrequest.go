@@ -43,7 +43,8 @@ func (s *Scheduler) requestRelay(d *download) {
 	var best *neighbor
 	var bestScore float64
 	for _, n := range s.neighbors.values {
-		if n.kind != RemoteNeighbor || n.site.isMember || n.subscriptions.get(d.Key) != nil || slices.Contains(r.neighbors, n) {
+		if n.kind != RemoteNeighbor || n.site.isMember || n.subscriptions.get(d.Key) != nil ||
+			slices.Contains(r.neighbors, n) {
 			continue
 		}
 		score := n.uploadRate
@@ -87,7 +88,8 @@ func (s *Scheduler) needsNATRelay(d *download, uplinkCount float64) bool {
 }
 
 func (s *Scheduler) needsFastRelay(d *download, uplinkCount float64) bool {
-	limit := min(initialRelayCount+int((s.now-d.startedAt)/stallThreshold), int(uplinkCount/uplinksPerFastRelay), maxSourceCount)
+	limit := min(initialRelayCount+int((s.now-d.startedAt)/stallThreshold), int(uplinkCount/uplinksPerFastRelay),
+		maxSourceCount)
 	if len(d.subscriptions) == 0 || len(d.relayRequests.neighbors) >= limit {
 		return false
 	}

@@ -17,7 +17,9 @@ func TestNeighborThatDeclinesToBridgeIsReplaced(t *testing.T) {
 			r.HandleMessage(n.id, &sessionpb.Message{ListenPort: 9977})
 		}
 		r.StartDownload(Download{Blob: index.Blob{Key: missingBlob.Key, Size: 1000}})
-		r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: missingBlob.Key, HolderCount: 1, BlockedCount: 1}}})
+		r.HandleReply(discovery.Reply{
+			Files: []discovery.FileReply{{Key: missingBlob.Key, HolderCount: 1, BlockedCount: 1}},
+		})
 		r.advanceBy(relayRequestInterval)
 		d, key := r.downloads.get(missingBlob.Key), uint64(missingBlob.Key)
 		if accepts {

@@ -54,10 +54,16 @@ func (r *recorder) SendPiece(_ discovery.PeerID, _ index.BlobKey, _, size int) {
 func (r *recorder) Disconnect(_ discovery.PeerID, reason error)                { r.disconnectReason = reason }
 func (r *recorder) Connect(discovery.Contact)                                  {}
 func (r *recorder) ConnectOrigin()                                             { r.originDialCount++ }
-func (r *recorder) Announce(announce discovery.Announce)                       { r.announces = append(r.announces, announce) }
-func (r *recorder) FetchFromServer(request *ServerRequest)                     { r.requests = append(r.requests, request) }
-func (r *recorder) StartRelay(index.BlobKey)                                   {}
-func (r *recorder) EndDownload(_ index.BlobKey, err error)                     { r.endErrors = append(r.endErrors, err) }
+func (r *recorder) Announce(announce discovery.Announce) {
+	r.announces = append(r.announces, announce)
+}
+func (r *recorder) FetchFromServer(request *ServerRequest) {
+	r.requests = append(r.requests, request)
+}
+func (r *recorder) StartRelay(index.BlobKey) {}
+func (r *recorder) EndDownload(_ index.BlobKey, err error) {
+	r.endErrors = append(r.endErrors, err)
+}
 func (r *recorder) LookupComplete(key index.BlobKey) (index.Blob, bool) {
 	return storedBlob, key == storedBlob.Key
 }
@@ -76,13 +82,17 @@ func (r *recorder) receive(message *sessionpb.Message) {
 }
 
 func newCompleteOffer(blob index.Blob, creditKiB uint32) *sessionpb.Message {
-	return &sessionpb.Message{Offers: []*sessionpb.Offer{{Credit: creditKiB, Blobs: []*sessionpb.OfferedBlob{{Key: uint64(blob.Key)}}}}}
+	return &sessionpb.Message{
+		Offers: []*sessionpb.Offer{{Credit: creditKiB, Blobs: []*sessionpb.OfferedBlob{{Key: uint64(blob.Key)}}}},
+	}
 }
 
 func TestNeighborThatWithholdsPiecesCannotBlockFallback(t *testing.T) {
 	r := newRecorder()
 	r.StartDownload(Download{Blob: missingBlob})
-	r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: missingBlob.Key, HolderCount: 9, DownloaderCount: 9}}})
+	r.HandleReply(discovery.Reply{
+		Files: []discovery.FileReply{{Key: missingBlob.Key, HolderCount: 9, DownloaderCount: 9}},
+	})
 	for elapsed := time.Second; elapsed <= stallTimeout+2*time.Second; elapsed += time.Second {
 		r.advanceBy(time.Second)
 		r.receive(newCompleteOffer(missingBlob, 1024))
@@ -116,7 +126,9 @@ func TestBlobThatNoServerHasEndsAsUnavailable(t *testing.T) {
 }
 
 func TestMessagesBeyondLimitsEndTheSession(t *testing.T) {
-	excessiveAnswer := &sessionpb.Answer{Accepted: []*sessionpb.PieceList{{Key: uint64(storedBlob.Key), Indexes: make([]int32, 50)}}}
+	excessiveAnswer := &sessionpb.Answer{
+		Accepted: []*sessionpb.PieceList{{Key: uint64(storedBlob.Key), Indexes: make([]int32, 50)}},
+	}
 	for name, message := range map[string]*sessionpb.Message{
 		"subscriptions": {SubscribedKeys: slices.Repeat([]uint64{1}, maxSubscriptions+1)},
 		"offers":        {Offers: slices.Repeat([]*sessionpb.Offer{{}}, maxOffersPerNeighbor+1)},
@@ -128,7 +140,8 @@ func TestMessagesBeyondLimitsEndTheSession(t *testing.T) {
 		r.receive(&sessionpb.Message{SubscribedKeys: []uint64{uint64(storedBlob.Key)}})
 		r.receive(message)
 		if !errors.Is(r.disconnectReason, ErrProtocol) || r.sentBytes != 0 {
-			t.Errorf("%s: expected %v and no upload, actual %v and %d bytes", name, ErrProtocol, r.disconnectReason, r.sentBytes)
+			t.Errorf("%s: expected %v and no upload, actual %v and %d bytes",
+				name, ErrProtocol, r.disconnectReason, r.sentBytes)
 		}
 	}
 }
@@ -155,7 +168,8 @@ func TestPieceSetsRoundTrip(t *testing.T) {
 			}
 		}
 		slices.Sort(expected)
-		if actual := slices.Collect(decodePieceSet(encodePieceSet(&pieces, uint(start)), 5000)); !slices.Equal(actual, expected) {
+		actual := slices.Collect(decodePieceSet(encodePieceSet(&pieces, uint(start)), 5000))
+		if !slices.Equal(actual, expected) {
 			t.Fatalf("expected pieces %v, actual %v", expected, actual)
 		}
 	})
@@ -165,7 +179,12 @@ func TestPieceSetsRoundTrip(t *testing.T) {
 func FuzzHandleMessage(f *testing.F) {
 	var seeds [][]byte
 	for _, message := range []*sessionpb.Message{
-		{SubscribedKeys: []uint64{1, 100}, Progress: []*sessionpb.Progress{{Key: 101, Excluded: &sessionpb.PieceSet{ByteOffset: 1, Bitmap: []byte{5}}}}},
+		{
+			SubscribedKeys: []uint64{1, 100},
+			Progress: []*sessionpb.Progress{
+				{Key: 101, Excluded: &sessionpb.PieceSet{ByteOffset: 1, Bitmap: []byte{5}}},
+			},
+		},
 		{Answers: []*sessionpb.Answer{{Accepted: []*sessionpb.PieceList{{Key: 1, Indexes: []int32{-1, 3}}}}}},
 		newCompleteOffer(missingBlob, 32),
 	} {
@@ -189,7 +208,8 @@ func FuzzHandleMessage(f *testing.F) {
 		r.StopDownload(missingBlob.Key, false)
 		r.Advance()
 		u := r.uplinks[wideAreaLink]
-		if actual := [...]int{u.InFlightBytes(), u.queuedBytes, u.offeredBytes, r.downlink.inboundBytes, len(r.blobs)}; actual != [5]int{} {
+		actual := [...]int{u.InFlightBytes(), u.queuedBytes, u.offeredBytes, r.downlink.inboundBytes, len(r.blobs)}
+		if actual != [5]int{} {
 			t.Errorf("expected no in-flight, queued, offered or inbound bytes and no blobs, actual %v", actual)
 		}
 	})
@@ -212,7 +232,8 @@ func TestBlockedReaderGetsItsPiecesFirstWhileOthersProgress(t *testing.T) {
 		}
 	}
 	if r.disconnectReason != nil || len(r.requests) == 0 || r.requests[0].FirstPiece != 0 {
-		t.Errorf("expected one server request from piece 0, actual %d requests and disconnect reason %v", len(r.requests), r.disconnectReason)
+		t.Errorf("expected one server request from piece 0, actual %d requests and disconnect reason %v",
+			len(r.requests), r.disconnectReason)
 	}
 }
 

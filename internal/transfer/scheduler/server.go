@@ -166,7 +166,8 @@ func (s *Scheduler) planServerRequest(d *download, includesSpare bool) ServerReq
 		request.FirstPiece, request.PieceCount = s.findMissingRun(d, limit)
 	case s.takeLeasedPieces(d, limit, &request):
 	case d.lease.supplementBytes > 0:
-		request.FirstPiece, request.PieceCount = s.findMissingRun(d, min(limit, int(d.lease.supplementBytes-1)/d.PieceSize()+1))
+		request.FirstPiece, request.PieceCount = s.findMissingRun(d,
+			min(limit, int(d.lease.supplementBytes-1)/d.PieceSize()+1))
 		size := int64(request.PieceCount * d.PieceSize())
 		d.lease.supplementBytes -= size
 		request.refund = func() { d.lease.supplementBytes += size }

@@ -13,7 +13,8 @@ import (
 func (r *recorder) startLeased(firstKey index.BlobKey, blobCount int, client uint64) {
 	for offset := range index.BlobKey(blobCount) {
 		blob := index.Blob{Key: firstKey + offset, Size: 1000}
-		r.start(Download{Blob: blob, Demand: Demand{Client: client, Position: uint64(offset)}}, discovery.FileReply{LeaseBytes: 1000})
+		r.start(Download{Blob: blob, Demand: Demand{Client: client, Position: uint64(offset)}},
+			discovery.FileReply{LeaseBytes: 1000})
 	}
 }
 
@@ -132,7 +133,9 @@ func TestReservedPiecesAreRequestedOnlyAfterTheirRelease(t *testing.T) {
 	for _, endIndex := range []int{10, 20} {
 		r.ReleasePieces(missingBlob.Key, 0, endIndex)
 		r.advanceBy(10 * time.Millisecond)
-		r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: missingBlob.Key, LeaseBytes: missingBlob.Size}}})
+		r.HandleReply(discovery.Reply{
+			Files: []discovery.FileReply{{Key: missingBlob.Key, LeaseBytes: missingBlob.Size}},
+		})
 		actual := 0
 		for len(r.requests) > 0 {
 			actual += r.deliverRequest().PieceCount
@@ -148,7 +151,9 @@ func TestReservedPiecesAreRequestedOnlyAfterTheirRelease(t *testing.T) {
 }
 
 func TestFailedHolePunchesAreReportedToTheTracker(t *testing.T) {
-	for hasSuccess, expected := range map[bool]discovery.PunchOutcome{true: discovery.PunchesSucceed, false: discovery.PunchesFail} {
+	for hasSuccess, expected := range map[bool]discovery.PunchOutcome{
+		true: discovery.PunchesSucceed, false: discovery.PunchesFail,
+	} {
 		r := newRecorder()
 		r.start(Download{Blob: missingBlob}, discovery.FileReply{HolderCount: 5})
 		r.AddContacts([]discovery.Contact{{ID: 10}, {ID: 11}, {ID: 12}, {ID: 13}, {ID: 14}})

@@ -22,7 +22,8 @@ const (
 	maxDialedCount = 4 * maxNeighbors
 	// maxRareSourceCount is the largest number of holders for which a download also subscribes at site members.
 	maxRareSourceCount = 3
-	// siteStallTimeout is the time without progress after which a node turns to sites. It is below the earliest fallback to servers.
+	// siteStallTimeout is the time without progress after which a node turns to sites. It is below the earliest
+	// fallback to servers.
 	siteStallTimeout = 3500 * time.Millisecond
 	// siteWaitTime is the time in which the other downloaders of a new blob subscribe.
 	siteWaitTime = 300 * time.Millisecond
@@ -73,10 +74,12 @@ func (s *Scheduler) maintainSite() {
 	}
 }
 
-// closeIdleRemoteSessions closes up to surplusCount of them. Each would bring its neighbor's subscriptions across the shared link.
+// closeIdleRemoteSessions closes up to surplusCount of them. Each would bring its neighbor's subscriptions across the
+// shared link.
 func (s *Scheduler) closeIdleRemoteSessions(surplusCount int) {
 	for _, n := range slices.Backward(s.neighbors.values) {
-		if surplusCount > 0 && n.kind == RemoteNeighbor && !n.hasTransfers() && len(n.subscriptions.values) == 0 && s.now-n.lastTransferAt > memberIdleTimeout {
+		if surplusCount > 0 && n.kind == RemoteNeighbor && !n.hasTransfers() && len(n.subscriptions.values) == 0 &&
+			s.now-n.lastTransferAt > memberIdleTimeout {
 			s.disconnect(n, ErrSessionLimit)
 			surplusCount--
 		}
@@ -106,7 +109,9 @@ func (s *Scheduler) updateSubscription(n *neighbor, d *download) {
 	if d.isSubscribedAt(n) {
 		s.subscribe(n, d)
 	} else if d.started && d.locality.isFetcher {
-		n.pendingSubscriptions = slices.DeleteFunc(n.pendingSubscriptions, func(key index.BlobKey) bool { return key == d.Key })
+		n.pendingSubscriptions = slices.DeleteFunc(n.pendingSubscriptions, func(key index.BlobKey) bool {
+			return key == d.Key
+		})
 		n.pendingUnsubscriptions = append(n.pendingUnsubscriptions, d.Key)
 		// Otherwise the next answer carries it.
 		n.unsubscribeAt = s.now + unsubscribeDelay
@@ -118,7 +123,8 @@ func (s *Scheduler) maintainSiteUse(d *download) {
 	l := &d.locality
 	if stalledTime := s.now - s.downlink.progressAt; stalledTime > siteStallTimeout && !l.dependsOnSites {
 		// A blob with many sources is more likely to wait for its turn than for a site.
-		l.dependsOnSites = (d.request.holderCount <= minSiteSize && d.countOutsideSubscribers() < maxRareSourceCount) || stalledTime > 2*siteStallTimeout
+		l.dependsOnSites = (d.request.holderCount <= minSiteSize && d.countOutsideSubscribers() < maxRareSourceCount) ||
+			stalledTime > 2*siteStallTimeout
 	}
 	if l.usesSites == s.needsSites(d) {
 		return
@@ -153,7 +159,8 @@ func (s *Scheduler) admitContact(contact discovery.Contact) bool {
 	mayNeedContact := func(d *download) bool {
 		return !d.request.answered || (d.locality.usesSites && s.now-d.request.sentAt < minRequestInterval)
 	}
-	if s.avoidsSites() && slices.Contains(s.site.known, site) && !slices.ContainsFunc(s.downloads.values, mayNeedContact) {
+	if s.avoidsSites() && slices.Contains(s.site.known, site) &&
+		!slices.ContainsFunc(s.downloads.values, mayNeedContact) {
 		return false
 	}
 	if s.site.dialed == nil {
@@ -199,5 +206,6 @@ func (s *Scheduler) shouldDeclineFirstCopies(d *download) bool {
 	case d.servers.asksForResend:
 		return false
 	}
-	return s.now-d.startedAt < 2*siteWaitTime || d.countOutsideSubscribers() > 0 || d.request.downloaderCount > len(d.listLocalDownloaders())+maxRareSourceCount
+	return s.now-d.startedAt < 2*siteWaitTime || d.countOutsideSubscribers() > 0 ||
+		d.request.downloaderCount > len(d.listLocalDownloaders())+maxRareSourceCount
 }

@@ -10,7 +10,8 @@ import (
 	"pkgswarm/internal/format/wire/sessionpb"
 )
 
-// startWithSiteNeighbor starts a download whose neighborID is at a site, and whose outsideCount other neighbors download it too.
+// startWithSiteNeighbor starts a download whose neighborID is at a site, and whose outsideCount other neighbors
+// download it too.
 func startWithSiteNeighbor(holderCount, outsideCount int) (*recorder, *download) {
 	r := newRecorder()
 	r.receive(&sessionpb.Message{SiteMember: new(true)})
@@ -21,7 +22,9 @@ func startWithSiteNeighbor(holderCount, outsideCount int) (*recorder, *download)
 	}
 	r.StartDownload(Download{Blob: missingBlob})
 	r.advanceBy(startBatchDelay)
-	r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: missingBlob.Key, HolderCount: holderCount, DownloaderCount: outsideCount}}})
+	r.HandleReply(discovery.Reply{
+		Files: []discovery.FileReply{{Key: missingBlob.Key, HolderCount: holderCount, DownloaderCount: outsideCount}},
+	})
 	return r, r.downloads.get(missingBlob.Key)
 }
 
@@ -60,7 +63,9 @@ func TestSiteIsAskedWithoutATrackerOrWithoutOtherNeighbors(t *testing.T) {
 		r.messages = nil
 		change(r)
 		r.advanceBy(2 * activeMaintenanceInterval)
-		if !slices.ContainsFunc(r.messages, func(message *sessionpb.Message) bool { return len(message.SubscribedKeys) == 1 }) {
+		if !slices.ContainsFunc(r.messages, func(message *sessionpb.Message) bool {
+			return len(message.SubscribedKeys) == 1
+		}) {
 			t.Errorf("%s: expected a subscription, actual %v", name, r.messages)
 		}
 	}
@@ -95,7 +100,8 @@ func TestIdleMemberKeepsFewRemoteSessions(t *testing.T) {
 	}
 	r.receive(&sessionpb.Message{SubscribedKeys: []uint64{uint64(missingBlob.Key)}})
 	r.advanceBy(2 * idleMaintenanceInterval)
-	if actual, expected := r.NeighborCount(), minSiteSize+memberIdleSessionCount; actual != expected || r.neighbors.get(neighborID) == nil {
+	actual, expected := r.NeighborCount(), minSiteSize+memberIdleSessionCount
+	if actual != expected || r.neighbors.get(neighborID) == nil {
 		t.Errorf("expected %d neighbors with the subscriber among them, actual %v", expected, r.neighbors.keys)
 	}
 }
@@ -106,8 +112,10 @@ func TestFurtherMembersOfASiteAreDialedOnlyForADownloadThatUsesSites(t *testing.
 		r, _ := startWithSiteNeighbor(holderCount, 0)
 		r.admitContact(discovery.Contact{ID: neighborID, Address: member})
 		r.advanceBy(2 * activeMaintenanceInterval)
-		if actual := r.admitContact(discovery.Contact{ID: 50, Address: member}); actual != expected || !r.admitContact(discovery.Contact{ID: 51, Address: other}) {
-			t.Errorf("%d holders: expected %v for the member and true for another peer, actual %v for the member", holderCount, expected, actual)
+		actual := r.admitContact(discovery.Contact{ID: 50, Address: member})
+		if actual != expected || !r.admitContact(discovery.Contact{ID: 51, Address: other}) {
+			t.Errorf("%d holders: expected %v for the member and true for another peer, actual %v for the member",
+				holderCount, expected, actual)
 		}
 	}
 }

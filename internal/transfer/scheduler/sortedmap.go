@@ -28,7 +28,8 @@ func (m *sortedMap[K, V]) add(key K, value V) {
 
 func (m *sortedMap[K, V]) remove(key K) {
 	if valueIndex, found := slices.BinarySearch(m.keys, key); found {
-		m.keys, m.values = slices.Delete(m.keys, valueIndex, valueIndex+1), slices.Delete(m.values, valueIndex, valueIndex+1)
+		m.keys = slices.Delete(m.keys, valueIndex, valueIndex+1)
+		m.values = slices.Delete(m.values, valueIndex, valueIndex+1)
 	}
 	if len(m.keys) == 0 {
 		*m = sortedMap[K, V]{}

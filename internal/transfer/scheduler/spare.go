@@ -107,7 +107,8 @@ func (s *Scheduler) applySpareGrant(grant discovery.SpareGrant) {
 func (s *Scheduler) maintainSpareUse() {
 	spare := &s.spare
 	spare.wereMirrorsIdle = spare.wereMirrorsIdle || len(s.servers.requests) == 0
-	spare.isNeeded = spare.isNeeded || spare.requestedBytes > 0 || slices.ContainsFunc(s.downloads.values, s.needsSpareCapacity)
+	spare.isNeeded = spare.isNeeded || spare.requestedBytes > 0 ||
+		slices.ContainsFunc(s.downloads.values, s.needsSpareCapacity)
 	transferTime := pacer.ComputeTransferTime(spare.receivedBytes, s.downlink.peakRate)
 	slack := baseSlack + transferTime - scaleDuration(s.now-spare.startedAt, 1-slackShare)
 	spare.isCatchingUp = slack < 0 || (spare.isCatchingUp && slack < baseSlack)

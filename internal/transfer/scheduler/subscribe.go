@@ -26,7 +26,8 @@ func (s *Scheduler) subscribe(n *neighbor, d *download) {
 	}
 	n.pendingSubscriptions = append(n.pendingSubscriptions, d.Key)
 	s.prepareMessage(n)
-	hasPriority := d.Size >= largeBlobSize || d.isIndex || d.relay.active || d.isNATBlocked() || d.demand.ProcessingTime > 0
+	hasPriority := d.Size >= largeBlobSize || d.isIndex || d.relay.active || d.isNATBlocked() ||
+		d.demand.ProcessingTime > 0
 	if hasPriority || d.excluded.Any() || n.kind == OriginNeighbor || s.selectLocalRole(n, d) != followerRole {
 		s.reportProgress(n, d)
 	}
@@ -34,7 +35,9 @@ func (s *Scheduler) subscribe(n *neighbor, d *download) {
 
 // reportProgress adds the exclusions and the scarcity of d to the next message to n.
 func (s *Scheduler) reportProgress(n *neighbor, d *download) {
-	progress := &sessionpb.Progress{Key: uint64(d.Key), Relay: d.relay.active, Isolated: d.isNATBlocked(), LocalRole: s.selectLocalRole(n, d)}
+	progress := &sessionpb.Progress{
+		Key: uint64(d.Key), Relay: d.relay.active, Isolated: d.isNATBlocked(), LocalRole: s.selectLocalRole(n, d),
+	}
 	if scarcity := s.computeDownloadPriority(d); scarcity > 0 {
 		progress.Scarcity = encodePriority(scarcity)
 	}

@@ -140,7 +140,8 @@ func (b *blobState) markScarce(pieceIndex int) {
 }
 
 func (sub *subscription) lacksScarcePiece() bool {
-	return sub.blob.scarceCount > 0 && int(sub.blob.scarce.DifferenceCardinality(&sub.excluded))*sub.blob.PieceSize() > sub.offeredBytes
+	return sub.blob.scarceCount > 0 &&
+		int(sub.blob.scarce.DifferenceCardinality(&sub.excluded))*sub.blob.PieceSize() > sub.offeredBytes
 }
 
 func (s *Scheduler) ensureBlob(key index.BlobKey) *blobState {
@@ -223,7 +224,9 @@ func (s *Scheduler) applyProgress(sub *subscription, progress *sessionpb.Progres
 		sub.blob.countSubscriber(1)
 	}
 	sub.isRelay, sub.isNATBlocked, sub.localRole = progress.Relay, progress.Isolated, progress.LocalRole
-	if d := sub.blob.download; sub.isRelay && d != nil && (d.relay.active || (int(progress.SubscriberCount) < minRelayFanOut && !sub.isNATBlocked)) {
+	d := sub.blob.download
+	if sub.isRelay && d != nil &&
+		(d.relay.active || (int(progress.SubscriberCount) < minRelayFanOut && !sub.isNATBlocked)) {
 		s.removeSubscription(sub)
 		return
 	}

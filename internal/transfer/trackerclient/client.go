@@ -197,7 +197,8 @@ func (c *Client) demandResponseLocked() {
 func (c *Client) SendConnectRequest(target discovery.Contact) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.connectTargets = append(c.connectTargets, uint64(target.ID)); len(c.connectTargets) == 1 {
+	c.connectTargets = append(c.connectTargets, uint64(target.ID))
+	if len(c.connectTargets) == 1 {
 		time.AfterFunc(connectRequestDelay, c.flushConnectRequests)
 	}
 }
@@ -214,7 +215,8 @@ func (c *Client) flushConnectRequests() {
 
 // NotifyStateChanged reports the current results of StateVersion, Generation and DownloadedBytes to the tracker.
 func (c *Client) NotifyStateChanged() {
-	c.sendMessage(&trackerpb.ClientMessage{Report: c.buildReport(), DownloadedBytes: c.takeUnreportedBytes()}, reportDelay)
+	c.sendMessage(&trackerpb.ClientMessage{Report: c.buildReport(), DownloadedBytes: c.takeUnreportedBytes()},
+		reportDelay)
 }
 
 func (c *Client) sendMessage(message *trackerpb.ClientMessage, maxDelay time.Duration) {

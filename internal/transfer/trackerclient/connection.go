@@ -48,7 +48,9 @@ type connection struct {
 func (conn *connection) sendAnnounce(announce discovery.Announce) {
 	if len(conn.backlog) > 0 && len(announce.Removed) > 0 {
 		removedKeys := slices.Sorted(slices.Values(announce.Removed))
-		conn.backlog = slices.DeleteFunc(conn.backlog, func(key index.BlobKey) bool { return containsKey(removedKeys, key) })
+		conn.backlog = slices.DeleteFunc(conn.backlog, func(key index.BlobKey) bool {
+			return containsKey(removedKeys, key)
+		})
 	}
 	for _, message := range trackerwire.EncodeAnnounce(announce) {
 		conn.stream.Send(message, 0)
@@ -89,7 +91,8 @@ func (c *Client) serveConnection(ctx context.Context, conn *connection) *connect
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.current = replacement; replacement == nil {
+	c.current = replacement
+	if replacement == nil {
 		c.status = Status{}
 	}
 	return replacement
@@ -107,7 +110,8 @@ func (c *Client) maintainConnection(ctx context.Context, conn *connection) (repl
 		}
 	}()
 	startMigration := func() {
-		if trackers := c.rankTrackers(conn.selector); migration == nil && len(trackers) > 0 && trackers[0] != conn.tracker {
+		trackers := c.rankTrackers(conn.selector)
+		if migration == nil && len(trackers) > 0 && trackers[0] != conn.tracker {
 			migration = make(chan dialResult)
 			go c.sendDialResult(dialContext, trackers[0], migration)
 		}
@@ -152,7 +156,9 @@ func (c *Client) maintainConnection(ctx context.Context, conn *connection) (repl
 func (c *Client) isObsolete(conn *connection) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if conn.settings == c.settings && slices.ContainsFunc(c.trackers, func(tracker index.Tracker) bool { return tracker.PublicKey == conn.tracker.PublicKey }) {
+	if conn.settings == c.settings && slices.ContainsFunc(c.trackers, func(tracker index.Tracker) bool {
+		return tracker.PublicKey == conn.tracker.PublicKey
+	}) {
 		return false
 	}
 	if conn.settings != c.settings {
@@ -167,7 +173,8 @@ func (c *Client) sendBacklogChunk(conn *connection) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	chunk := conn.backlog
-	if conn.backlog = nil; len(chunk) > trackerwire.MaxKeyCount {
+	conn.backlog = nil
+	if len(chunk) > trackerwire.MaxKeyCount {
 		chunk, conn.backlog = chunk[:trackerwire.MaxKeyCount], chunk[trackerwire.MaxKeyCount:]
 	}
 	message := &trackerpb.ClientMessage{CompletedKeys: discovery.EncodeKeys(chunk)}
@@ -204,7 +211,8 @@ func (c *Client) handleMessage(conn *connection, message *trackerpb.ServerMessag
 		c.mutex.Lock()
 		c.status, c.isDisconnected = Status{Connected: true, TrackerAddress: conn.tracker.Address, Self: self}, false
 		c.mutex.Unlock()
-		c.config.Logger.Debug("connected to tracker", "tracker", conn.tracker.Address, "address", self.Address, "reachable", self.Reachable)
+		c.config.Logger.Debug("connected to tracker", "tracker", conn.tracker.Address, "address", self.Address,
+			"reachable", self.Reachable)
 		c.config.OnConnect(self)
 		c.answers.NotifyAll()
 	}

@@ -60,7 +60,8 @@ func (c *Client) openConnection(ctx context.Context, tracker index.Tracker) (*co
 		LocalAddress: trackerwire.AppendAddress(nil, netip.AddrPortFrom(localAddress, c.config.ListenPort)),
 	}
 	if localAddress.Is4() && !localAddress.IsLoopback() {
-		profile.Ipv6Address = trackerwire.AppendAddress(nil, netip.AddrPortFrom(findPublicIPv6Address(), c.config.ListenPort))
+		profile.Ipv6Address = trackerwire.AppendAddress(nil,
+			netip.AddrPortFrom(findPublicIPv6Address(), c.config.ListenPort))
 	}
 	conn.report = c.buildReport()
 	conn.stream.Send(&trackerpb.ClientMessage{Profile: profile, Report: conn.report}, 0)
@@ -73,7 +74,8 @@ func (c *Client) openConnection(ctx context.Context, tracker index.Tracker) (*co
 		return nil, err
 	}
 	// The peers of one LAN must meet at one tracker, which alone knows their private addresses.
-	if observedAddress := self.Address.Addr(); observedAddress != localAddress || (observedAddress.Is6() && !observedAddress.IsLoopback()) {
+	observedAddress := self.Address.Addr()
+	if observedAddress != localAddress || (observedAddress.Is6() && !observedAddress.IsLoopback()) {
 		conn.selector = uint64(discovery.DeriveAddressGroup(observedAddress))
 	}
 	return conn, nil
@@ -100,7 +102,9 @@ func (c *Client) dialTracker(ctx context.Context, tracker index.Tracker) (*trans
 	return nil, fmt.Errorf("connect: %w", err)
 }
 
-func (c *Client) dialAddress(ctx context.Context, address string, expectedKey ed25519.PublicKey) (*transport.Conn, error) {
+func (c *Client) dialAddress(
+	ctx context.Context, address string, expectedKey ed25519.PublicKey,
+) (*transport.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	socket, err := c.config.DialContext(ctx, "tcp", address)
@@ -110,7 +114,8 @@ func (c *Client) dialAddress(ctx context.Context, address string, expectedKey ed
 	conn, err := c.config.Identity.Client(ctx, socket, trackerwire.ClientProtocol)
 	if err == nil && !expectedKey.Equal(conn.RemoteKey()) {
 		conn.Close()
-		return nil, fmt.Errorf("%w: expected key %x, actual %x", transport.ErrUnexpectedIdentity, expectedKey, conn.RemoteKey())
+		return nil, fmt.Errorf("%w: expected key %x, actual %x",
+			transport.ErrUnexpectedIdentity, expectedKey, conn.RemoteKey())
 	}
 	return conn, err
 }

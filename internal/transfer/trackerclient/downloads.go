@@ -15,7 +15,8 @@ func (c *Client) takeUnreportedBytes() *trackerpb.DownloadedBytes {
 	c.reportedBytesMutex.Lock()
 	defer c.reportedBytesMutex.Unlock()
 	previous, current := c.reportedBytes, c.config.DownloadedBytes()
-	if c.reportedBytes = current; current == previous {
+	c.reportedBytes = current
+	if current == previous {
 		return nil
 	}
 	return &trackerpb.DownloadedBytes{

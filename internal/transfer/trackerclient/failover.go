@@ -78,7 +78,8 @@ func (c *Client) waitForFailover(ctx context.Context, trackerPeerCount uint32) {
 }
 
 func computeIdleFailoverJitter(trackerPeerCount uint32) time.Duration {
-	return min(max(time.Duration(trackerPeerCount)*time.Second/idleFailoverRate, minIdleFailoverJitter), maxIdleFailoverJitter)
+	return min(max(time.Duration(trackerPeerCount)*time.Second/idleFailoverRate, minIdleFailoverJitter),
+		maxIdleFailoverJitter)
 }
 
 func (c *Client) isActive() bool {
@@ -106,7 +107,9 @@ func (c *Client) rankTrackers(selector uint64) []index.Tracker {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return slices.SortedFunc(slices.Values(c.trackers), func(a, b index.Tracker) int { return cmp.Compare(computeRank(b), computeRank(a)) })
+	return slices.SortedFunc(slices.Values(c.trackers), func(a, b index.Tracker) int {
+		return cmp.Compare(computeRank(b), computeRank(a))
+	})
 }
 
 // connectToFirst dials trackers in order, with overlap, and returns the first connection that is established.

@@ -53,7 +53,8 @@ func (s *Swarm) RotateKey() {
 		certificate.Serial += s.Certificate.Serial
 	}
 	var err error
-	if s.Certificate, err = s.SignCertificate(s.RootPrivateKey, certificate); err != nil {
+	s.Certificate, err = s.SignCertificate(s.RootPrivateKey, certificate)
+	if err != nil {
 		s.t.Fatal(err)
 	}
 }

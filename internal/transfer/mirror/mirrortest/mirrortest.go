@@ -90,7 +90,9 @@ func (f *bodyFilter) Write(data []byte) (int, error) {
 func filterBody(filter func(writer http.ResponseWriter, request *http.Request, data []byte, offset int)) Fault {
 	return func(correct http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			correct.ServeHTTP(&bodyFilter{ResponseWriter: writer, filter: func(data []byte, offset int) { filter(writer, request, data, offset) }}, request)
+			correct.ServeHTTP(&bodyFilter{
+				ResponseWriter: writer, filter: func(data []byte, offset int) { filter(writer, request, data, offset) },
+			}, request)
 		})
 	}
 }
@@ -194,6 +196,7 @@ func RespondWithStatus(statusCode int) Fault {
 // ServeLoginPage answers every request with an HTML page and status 200, like a captive portal.
 func ServeLoginPage(http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		_, _ = io.WriteString(writer, "<!DOCTYPE html><title>Sign in</title><form method=post><input name=password></form>\n")
+		_, _ = io.WriteString(writer,
+			"<!DOCTYPE html><title>Sign in</title><form method=post><input name=password></form>\n")
 	})
 }
