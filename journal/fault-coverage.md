@@ -68,12 +68,24 @@ With fewer than 16 holders a waiting client used idle mirrors at once, even if o
 |---|---|---|---|---|
 | 8037070 | 6, with a load average above 100 | 249 | 6 | 28 |
 | 0be9919 | 3 | 245 | 1 | 6 |
+| 6723680 | 3 | 245 | 0 | 4 |
 
 The first row is invalid: lies that changed no message took 11 to 14 s as well, against 9 to 11 s for the honest storms, which ran only three at once.
 I had attributed its worst results to subscribers that decline offers; after a scheduler revision and without saturation those lies passed. The two causes were not separated.
 
 All seven misses of the second row are lies for which the tracker closes the connection. The liars then have no neighbors, and download from
-servers that have 14 Mbit/s in total, in competition with the first copies.
+servers that have 14 Mbit/s in total, in competition with the first copies. Three misses of the third row are of that kind, and the other inflates `upload_rate`.
+These storms lie near both limits, so the difference between the two rows is probably noise.
+
+## Campaigns
+
+| Commit | Passed | Failures |
+|---|---|---|
+| 8037070 | 43 of 45 | Seed 21046, above. Seed 21017: a replica's switch took 4.9 s, and missed the 5 s; the cause was not found. Alone on a machine at 6723680, it took 1.3 s. |
+| 0be9919 | 40 of 40 | |
+| 6723680 | 100 of 100 | |
+
+No campaign violated a promise. The records cover P1 to P5 and P8. Of P6 they cover only that an offline peer refuses `InRelease`, and they do not cover P7 or withdrawals.
 
 ## Review of the fault tests that others changed
 
@@ -85,5 +97,5 @@ servers that have 14 Mbit/s in total, in competition with the first copies.
 | Disconnect cancels pipelined requests | Only for apt; a new test covers other clients | As strict together |
 | Last byte waits for durability | Only for ranges that include the file's last byte | P3 is narrower, on purpose, and the manual says so |
 | Three tests of the origin's first copies | Deleted with the old scheduler | Weaker; ported on request |
-| Recovery time after an interruption; 1.5 copies for twelve replicas; 1.2 copies for a LAN; the multi-host restart | The old limit applies only with `-idle-host` or `-plan` | **Weaker in CI**, unchanged with the flag. A correct product exceeds these limits on a starved host. |
+| Recovery time after an interruption; 1.5 copies for twelve replicas; 1.2 copies for a LAN; the multi-host restart | The old limit applies only with `-idle-host` or `-plan` | **Weaker in CI**, unchanged with the flag. A correct product exceeds these limits on a starved host. With the flags, the first three passed three times, and the last once. |
 | Poller, key blocks, raw disk calls, hole punching in databases | Deleted with their code | Nothing to replace |
