@@ -196,7 +196,8 @@ func (p *publication) finishDeltas(ctx context.Context) {
 		}
 	}
 	if _, err := p.changeRoster(ctx, change, nil); err != nil {
-		p.Logger.Error("deltas of withdrawn files are published; withdraw them again", "hashes", change.Withdraw, "error", err)
+		p.Logger.Error("deltas of withdrawn files are published; withdraw them again",
+			"hashes", change.Withdraw, "error", err)
 	}
 }
 

@@ -76,7 +76,8 @@ func (r *Report) FormatTable() string {
 		fmt.Fprintf(table, "%s\t%s\n", name, formatGroup(groups[name]))
 	}
 	table.Flush()
-	fmt.Fprintf(&text, "whole files: bound %.1f s, compulsory %.1f MB\n", r.Bound.Seconds(), float64(r.CompulsoryBytes)/1e6)
+	fmt.Fprintf(&text, "whole files: bound %.1f s, compulsory %.1f MB\n",
+		r.Bound.Seconds(), float64(r.CompulsoryBytes)/1e6)
 	fmt.Fprintf(&text, "origin and trackers sent %.1f MB, mirrors %.1f MB; publish %.1f s; %d machines absent\n",
 		float64(r.OriginBytes)/1e6, float64(r.MirrorBytes)/1e6, r.PublishDuration.Seconds(), r.AbsentCount)
 	return text.String()
