@@ -16,14 +16,22 @@ import (
 )
 
 // rebuildOnce runs rebuildEntry, or waits for a concurrent run for the same content.
+// A run that it starts never outlives the call.
 func (f *Fetcher) rebuildOnce(ctx context.Context, entry index.Entry) error {
+	var ownRun sync.Mutex
 	select {
 	case result := <-f.rebuilds.DoChan(entry.SHA256.String(), func() (any, error) {
-		f.rebuildEntry(ctx, entry)
+		ownRun.Lock()
+		defer ownRun.Unlock()
+		if ctx.Err() == nil {
+			f.rebuildEntry(ctx, entry)
+		}
 		return nil, ctx.Err()
 	}):
 		return result.Err
 	case <-ctx.Done():
+		ownRun.Lock()
+		defer ownRun.Unlock()
 		return ctx.Err()
 	}
 }
