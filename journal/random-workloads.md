@@ -77,3 +77,11 @@ Real processes, one run each on the same machines.
 | `limited-mirror` | 6.1 s | 7.0 s, with all of the bytes from the origin |
 | `slow-link`, 128 kbit/s | 65.7 s, 1.2 MB sent | 99.6 s, 3.9 MB sent |
 | `fast-link` | 0.74 s | 3.5 s |
+
+## What only real processes showed of the new scheduler
+
+| Commit | Finding | The simulator |
+|---|---|---|
+| 6c77457 | Without the poller, 100 peers used 138 CPU seconds instead of 77, and the p99 rose from 23.0 to 27.2 s. | Has no CPU time |
+| 7fdbc7a | On seed 310, 13 upgrades failed. The origin emitted 87 MB into a link that could carry 45. At af49d0e one failed with 120 peers, and at eedc49d none. | Showed a longer p99 (175 s) but no failure, also after it gained the pool's stall timeouts |
+| eedc49d | `fast-holders` took 154 MB from the mirror, against 18 MB at 7fdbc7a. The cause was not traced. | Shows 17 MB |
