@@ -83,7 +83,8 @@ func generateBufferbloatTrace(seed uint64, requesterCount int) *workload.Trace {
 func RunBufferbloat(ctx context.Context, seed uint64, requesterCount int, options Options) (_ *BufferbloatReport, err error) {
 	r := &bufferbloatRun{swarmSystem: &swarmSystem{environment: &environment{options: options, trace: generateBufferbloatTrace(seed, requesterCount)}}}
 	defer func() { err = errors.Join(err, r.environment.close()) }()
-	for _, step := range []func(context.Context) error{r.openResources, r.applyCongestionControl, r.prepareNodes} {
+	steps := []func(context.Context) error{r.openResources, r.applyCongestionControl, r.prepareNodes, r.shapeLinks}
+	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
