@@ -61,6 +61,16 @@ func (s sample) findReachable() int {
 	return slices.IndexFunc(s, func(m member) bool { return m.peer.Reachable })
 }
 
+// countMatches returns the number of members whose flags within mask equal expected.
+func (s sample) countMatches(mask, expected Flags) (count int) {
+	for _, m := range s {
+		if m.flags&mask == expected {
+			count++
+		}
+	}
+	return count
+}
+
 // countMembers returns the number of members that have any of flags.
 func (s sample) countMembers(flags Flags) int {
 	count := 0

@@ -95,20 +95,23 @@ func (t *Table) distributeOriginAccess(f *file, requester *peer, isMirrorMiss bo
 		return 0
 	}
 	for _, role := range []Flags{0, Relay} {
-		freeCount := int(cmp.Or(f.originAccessLimit, MaxOriginAccessCount))
+		// Every request gets here, so the usual case must not allocate.
+		grantedCount := f.downloaders.countMatches(Relay|OriginAccess, role|OriginAccess)
+		freeCount := int(cmp.Or(f.originAccessLimit, MaxOriginAccessCount)) - grantedCount
+		if freeCount <= 0 {
+			continue
+		}
 		var waiting []*member
 		for memberIndex := range f.downloaders {
 			switch m := &f.downloaders[memberIndex]; {
-			case m.flags&Relay != role:
-			case m.flags&OriginAccess != 0:
-				freeCount--
+			case m.flags&(Relay|OriginAccess) != role:
 			case m.peer == requester:
 				waiting = append([]*member{m}, waiting...)
 			default:
 				waiting = append(waiting, m)
 			}
 		}
-		for _, m := range waiting[:min(max(freeCount, 0), len(waiting))] {
+		for _, m := range waiting[:min(freeCount, len(waiting))] {
 			if m.peer == requester {
 				requesterFlags = OriginAccess
 			} else {
