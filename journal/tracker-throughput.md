@@ -81,3 +81,17 @@ roster would miss a partitioned tracker, so every tracker now exchanges states e
 
 The same kill at 200,000 peers, with seed 23 and no other work on the machine, answered every announce
 (p99 3.4 s) and leased 1.00 copies. So the miss above probably came from the saturated host.
+
+## Origin access for every request
+
+Once origin access no longer needed a mirror miss, every request for a file without holders built a list of its waiting
+downloaders. That took 2.6 to 3.4 s of the table's goroutine, which b9e6a2a already keeps busy for 9.4 to 10.3 s of a 12 s profile.
+The list is now built only if a slot is free. `BenchmarkCapacity/peers=100000` on an idle 32-core machine, seeds 23, 24 and 25:
+
+| Version | p50, ms | p99, ms |
+|---|---|---|
+| b9e6a2a | 2.2, 8.4, 2.4 | 130, 373, 106 |
+| d5c14c6 | 72, 850, 87 | 286, 1,266, 322 |
+| **2f79a22** | 32, 3.0, 2.8 | 410, 183, 128 |
+
+The first two rows alternated, with the profiler on. The last ran later, without it. Three more runs before the fix had a p99 of 1.0 to 1.9 s.
