@@ -197,14 +197,12 @@ func TestStreamReturnsTheErrorOfItsFetch(t *testing.T) {
 
 func TestStreamCountsThePiecesOfAPatchThatIsArriving(t *testing.T) {
 	f := newFixture(t)
-	f.beforeFetch = func(ctx context.Context) error {
-		<-ctx.Done()
-		return ctx.Err()
-	}
 	entry := f.versions[lastVersion]
-	stream, err := f.OpenEntry(t.Context(), entry)
+	target, err := f.acquireEntry(entry)
 	testcheck.RequireNoError(t, err)
-	defer stream.Close()
+	defer target.Release()
+	// The stream has no running fetch, which would add the pieces that it decodes from the patch.
+	stream := &Stream{fetcher: f.Fetcher, entry: entry, file: target}
 	initialCount, fullCopy := stream.CountInputPieces(), entry.Patches[lastVersion].Blob
 	file, err := f.Store.Acquire(fullCopy)
 	testcheck.RequireNoError(t, err)

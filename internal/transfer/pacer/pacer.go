@@ -157,7 +157,12 @@ func AdvanceSendTime(sendTime, now time.Duration, size int, rate float64) time.D
 func (p *Pacer) RecordSend(now time.Duration, size int) {
 	p.inFlightBytes += size
 	p.nextSendTime = AdvanceSendTime(p.nextSendTime, now, size, p.pacingRate)
-	p.burstEndsAt = p.nextSendTime - min(ComputeTransferTime(burstAllowance, p.pacingRate), 2*targetDelay)
+	allowance := ComputeTransferTime(burstAllowance, p.pacingRate)
+	if now-p.congestedAt < minUncongestedTime {
+		// At the link's rate, a longer wait behind a piece would pass for a queue.
+		allowance = min(allowance, 2*targetDelay)
+	}
+	p.burstEndsAt = p.nextSendTime - allowance
 }
 
 // Release removes size bytes, which are acknowledged or overdue, from those in flight.

@@ -120,3 +120,15 @@ func TestPacerYieldsToAStandingQueue(t *testing.T) {
 		t.Errorf("expected utilization below 0.25, actual %.2f", utilization)
 	}
 }
+
+func TestRateRecoversAfterCompetingTrafficEnds(t *testing.T) {
+	l := newLink(500e3)
+	l.measureUtilization(5 * time.Second)
+	l.competingDelay = 300 * time.Millisecond
+	l.measureUtilization(10 * time.Second)
+	l.competingDelay = 0
+	l.measureUtilization(8 * time.Second)
+	if utilization := l.measureUtilization(2 * time.Second); utilization < 0.85 {
+		t.Errorf("8 s after the competing traffic: expected utilization 0.85, actual %.2f", utilization)
+	}
+}

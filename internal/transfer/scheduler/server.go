@@ -66,6 +66,8 @@ type serverState struct {
 	requests    []*ServerRequest
 	rate        pacer.Meter
 	deliveredAt time.Duration
+	// mirrorPieceAt is when a mirror last delivered a piece. Only that shows that busy mirrors still work.
+	mirrorPieceAt time.Duration
 	// isSlow is set if the last request took over serverWindowTime, at less than minProgressRate.
 	isSlow bool
 	// forwardedAt is when the uplink will have forwarded the leased pieces requested so far.

@@ -208,3 +208,22 @@ func TestNewPeerRequestsEachAwaitedIndexAtOnceAndWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestOtherDeliveriesDoNotPostponeTheFallbackFromBusyMirrors(t *testing.T) {
+	other := index.Blob{Key: 500, Size: 2000 * index.MinPieceSize}
+	r := newRecorder()
+	r.start(Download{Blob: other, HasPieceHashes: true}, discovery.FileReply{HolderCount: 1})
+	r.start(Download{Blob: missingBlob}, discovery.FileReply{LeaseBytes: missingBlob.Size})
+	for range 12 {
+		r.receive(newCompleteOffer(other, 128))
+		r.deliverAccepted()
+		r.advanceBy(time.Second)
+		if request := r.requests[len(r.requests)-1]; !request.FromOrigin {
+			r.HandleServerResult(request, ServerBusy)
+		}
+		r.advanceBy(activeMaintenanceInterval)
+	}
+	if !slices.ContainsFunc(r.requests, func(request *ServerRequest) bool { return request.FromOrigin }) {
+		t.Error("expected a request to the origin within 14 s, actual none")
+	}
+}

@@ -16,6 +16,7 @@ func (s *Scheduler) HandleServerPiece(request *ServerRequest, pieceIndex int) {
 			s.recordNetworkBytes(size)
 			if !request.FromOrigin {
 				s.spare.mirrorBytes += int64(size)
+				s.servers.mirrorPieceAt = s.now
 			}
 			if !request.UsesSpareCapacity {
 				d.markScarce(pieceIndex)
@@ -53,7 +54,7 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 			s.handleSpareFailure(d, result)
 		case request.FromOrigin:
 			s.handleOriginMiss(d, result)
-		case result == ServerBusy && s.now-max(d.startedAt, s.downlink.lastPieceAt) < maxFallbackDelay:
+		case result == ServerBusy && s.now-max(d.startedAt, s.servers.mirrorPieceAt) < maxFallbackDelay:
 			f.retryAt = s.now + s.drawDuration(serverRetryInterval/2, serverRetryInterval)
 		default:
 			s.handleMirrorMiss(d)

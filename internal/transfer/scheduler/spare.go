@@ -128,7 +128,9 @@ func (s *Scheduler) needsSpareCapacity(d *download) bool {
 	case s.now < max(spare.retryAt, d.servers.mirrorRetryAt, d.servers.spareRetryAt):
 		return false
 	case s.now < spare.pausedUntil, d.request.holderCount == 0 && d.request.downloaderCount >= minRelayFanOut:
-		return d.level >= supplementLevel
+		if d.level < supplementLevel {
+			return false
+		}
 	case holderCount >= headStartHolderCount && !d.isIndex && s.now-spare.startedAt < baseSlack:
 		return false
 	}
