@@ -11,6 +11,7 @@ linters:
     - durationcheck
     - errorlint
     - intrange
+    - lll
     - misspell
     - nilnesserr
     - nosprintfhostport
@@ -19,6 +20,9 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    lll:
+      line-length: 120
+      tab-width: 4
     misspell:
       locale: US
     revive:

@@ -55,7 +55,7 @@ func (m machine) runAndVerify(expectedGeneration int, arguments ...string) {
 	m.requireNoError(err)
 	for packageIndex := range m.archive.Packages {
 		payloadPath := m.archive.FormatPayloadPath(packageIndex)
-		expected := m.archive.GeneratePayload(m.archive.GetFile(packageIndex, expectedGeneration))
+		expected := m.archive.GeneratePayload(m.archive.FileAt(packageIndex, expectedGeneration))
 		if m.readFile(m.apt.Directory, payloadPath) != string(expected) {
 			m.t.Fatalf("%s differs from its content in generation %d", payloadPath, expectedGeneration)
 		}
@@ -90,13 +90,14 @@ func TestAptUpgradesOverThreeGenerationsAndPeersTradeAcrossThem(t *testing.T) {
 	if accessLog := s.readFile(s.Mirrors[0].Directory+"-nginx", "access.log"); strings.Contains(accessLog, "APT-HTTP") {
 		t.Errorf("apt sent requests to the mirror:\n%s", accessLog)
 	}
-	if status := s.fetchStatus(upgrading[1].peer); status.BytesFromPeers < 9*(status.BytesFromMirrors+status.BytesFromOrigin) {
+	status := s.fetchStatus(upgrading[1].peer)
+	if status.BytesFromPeers < 9*(status.BytesFromMirrors+status.BytesFromOrigin) {
 		t.Errorf("expected at least 90%% of the second machine's bytes from the first, actual %+v", status)
 	}
 
 	var unchanged workload.File
 	for packageIndex := range s.archive.Packages {
-		if file := s.archive.GetFile(packageIndex, 3); file.Generation == 1 && file.Size > unchanged.Size {
+		if file := s.archive.FileAt(packageIndex, 3); file.Generation == 1 && file.Size > unchanged.Size {
 			unchanged = file
 		}
 	}
@@ -105,7 +106,7 @@ func TestAptUpgradesOverThreeGenerationsAndPeersTradeAcrossThem(t *testing.T) {
 	s.stopOriginAndMirrors()
 
 	// Only peers that have moved on hold the retired file. Then only the held peer holds the unchanged one.
-	s.downloadFiles(held, s.getCommonFile(1))
+	s.downloadFiles(held, s.commonFile(1))
 	for _, m := range upgrading {
 		s.requireNoError(m.peer.Stop())
 	}
@@ -141,7 +142,8 @@ func TestPeerThatReachesOnlyAStaticMirrorFollowsGenerations(t *testing.T) {
 	m.peer.Resume()
 	s.requireNoError(m.peer.WaitForGeneration(s.ctx, 3))
 	m.upgradeAll(3)
-	requireEqual(t, "bytes from sources other than the mirror", 0, s.countReceivedBytes(m.peer)-s.fetchStatus(m.peer).BytesFromMirrors)
+	requireEqual(t, "bytes from sources other than the mirror", 0,
+		s.countReceivedBytes(m.peer)-s.fetchStatus(m.peer).BytesFromMirrors)
 }
 
 func TestNewPeerInstallsFromOtherPeersAlone(t *testing.T) {
@@ -245,7 +247,7 @@ func TestPrefetchStoresExactlyTheUpgradesOfInstalledPackages(t *testing.T) {
 	s.requireNoError(err)
 	m := s.newMachine(peer)
 	peer.Flags = append(peer.Flags, "--prefetch", "installed", "--dpkg-status", m.apt.StatusPath())
-	installed := []workload.File{s.getCommonFile(1)}
+	installed := []workload.File{s.commonFile(1)}
 	s.requireNoError(m.apt.SetInstalled(s.archive, installed))
 	s.requireNoError(peer.Start(s.ctx))
 	s.publishGeneration()
@@ -253,13 +255,13 @@ func TestPrefetchStoresExactlyTheUpgradesOfInstalledPackages(t *testing.T) {
 		path := s.archive.FormatPath(file)
 		s.waitUntil(path+" is prefetched", func() bool { return s.listFiles(peer)[path].Complete })
 	}
-	upgrades := []workload.File{s.getCommonFile(2)}
+	upgrades := []workload.File{s.commonFile(2)}
 	waitUntilComplete(upgrades[0])
 
 	// The peer also follows a change of dpkg's status within one generation.
 	for _, file := range s.listChangedFiles(1) {
 		if file.PackageIndex != workload.CommonPackage && len(upgrades) == 1 {
-			installed, upgrades = append(installed, s.archive.GetFile(file.PackageIndex, 1)), append(upgrades, file)
+			installed, upgrades = append(installed, s.archive.FileAt(file.PackageIndex, 1)), append(upgrades, file)
 		}
 	}
 	s.requireNoError(m.apt.SetInstalled(s.archive, installed))

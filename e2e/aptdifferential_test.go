@@ -83,7 +83,9 @@ var aptScenarios = map[string]aptScenario{
 	"credentials in auth.conf": {setup: useAuthConf, enable: enableApt + " --archive-url $PRIVATE_MIRROR"},
 	"fixed proxy":              {setup: useFixedProxy},
 	"detected proxy":           {setup: useDetectedProxy},
-	"pins by origin":           {setup: definePinFunction + `add_pin '*' 'origin ""' 1001; add_pin '*' 'origin 127.0.0.1' 400`},
+	"pins by origin": {
+		setup: definePinFunction + `add_pin '*' 'origin ""' 1001; add_pin '*' 'origin 127.0.0.1' 400`,
+	},
 	"pins by release and version": {setup: addOtherSuites + definePinFunction + `add_pin pinned 'version 1.*' 990
 		add_pin patched 'release o=Lanthorn,a=stable' 1001; add_pin '*' 'release l=Testing' -1
 		add_pin '/^to/' 'release n=backports-codename,c=main' 600`},
@@ -104,7 +106,8 @@ var aptScenarios = map[string]aptScenario{
 		edit: `echo "deb [$KEY] $MIRROR absent main" >>sources.list`, expectsFailure: true, mirrorUse: anyRequests,
 	},
 	"misbehaving third parties": {
-		edit:           `printf "deb [$KEY] $VENDOR/%s stable main\n" redirect unavailable portal absent >>sources.list`,
+		edit: `printf "deb [$KEY] $VENDOR/%s stable main\n" ` +
+			`redirect unavailable portal absent >>sources.list`,
 		expectsFailure: true,
 	},
 	"http disabled by the administrator": {
@@ -116,7 +119,9 @@ var aptScenarios = map[string]aptScenario{
 		extraCommands: []string{"apt-get clean; unattended-upgrade --download-only; sha256sum /var/cache/apt/*/*.deb"},
 	},
 
-	"disabled":       {edit: "pkgswarm apt disable", extraCommands: []string{"find . | sort"}, mirrorUse: stockRequests},
+	"disabled": {
+		edit: "pkgswarm apt disable", extraCommands: []string{"find . | sort"}, mirrorUse: stockRequests,
+	},
 	"binary deleted": {edit: "rm /usr/local/bin/pkgswarm", publish: stopPeerAndPublish, mirrorUse: stockRequests},
 	"stopped":        {publish: stopPeerAndPublish, mirrorUse: stockRequests},
 	"stopped, with credentials and a proxy": {
@@ -152,7 +157,8 @@ var aptScenarios = map[string]aptScenario{
 		},
 	},
 	"behind": {
-		peerFlags: []string{"--mirror-check-interval=100ms"}, mirrorUse: stockRequests, publish: func(c *aptComparison) {
+		peerFlags: []string{"--mirror-check-interval=100ms"}, mirrorUse: stockRequests,
+		publish: func(c *aptComparison) {
 			c.requireNoError(c.SyncMirrors(c.ctx))
 			c.waitForStatusCode(c.peer, workload.InReleasePath, http.StatusServiceUnavailable)
 		},

@@ -33,7 +33,8 @@ func TestAptRefusesAWithdrawnPackageThatItsMirrorsHave(t *testing.T) {
 	runWithEachApt(t, func(c *aptComparison, suite string) {
 		c.startReadablePeer()
 		withGatewayOnly := c.newMachine("pkgswarm", suite, useLocalMirrorList+"\n"+enableApt+"; apt-get update")
-		withSecondSource := c.newMachine("pkgswarm", suite, `echo "deb [$KEY] $UNLISTED_MIRROR stable main" >>sources.list
+		withSecondSource := c.newMachine("pkgswarm", suite,
+			`echo "deb [$KEY] $UNLISTED_MIRROR stable main" >>sources.list
 			`+enableApt+" --state-directory $STATE; apt-get update")
 		requireRefusal := func(m *aptMachine) {
 			c.t.Helper()

@@ -53,7 +53,8 @@ func TestArchiveThatExpandsWithoutLimitIsRefused(t *testing.T) {
 		xz -0 -k Packages; apt-ftparchive --no-md5 --no-sha1 --no-sha512 release . >Release; rm Packages`
 	for name, test := range map[string]struct{ script, expectedCause string }{
 		"paragraphs": {
-			`touch p.deb; paragraph=$(printf 'Package: p\nFilename: p.deb\nSize: 0\nSHA256: %.64s\nSection: admin/xy\n\r' \
+			`touch p.deb; ` +
+				`paragraph=$(printf 'Package: p\nFilename: p.deb\nSize: 0\nSHA256: %.64s\nSection: admin/xy\n\r' \
 				"$(sha256sum p.deb)")` + writeSuite,
 			"above the limit",
 		},

@@ -156,8 +156,8 @@ func TestAptUpgradesThroughDeltas(t *testing.T) {
 	s.requireNoError(peer.Start(s.ctx))
 	s.publishGeneration()
 	runApt("upgrade")
-	s.requireSubstring(s.readFile(root.StatusPath()), "Version: "+s.archive.FormatVersion(s.getCommonFile(2)))
-	s.requireRebuiltBytes(peer, s.getCommonFile(2).Size)
+	s.requireSubstring(s.readFile(root.StatusPath()), "Version: "+s.archive.FormatVersion(s.commonFile(2)))
+	s.requireRebuiltBytes(peer, s.commonFile(2).Size)
 }
 
 func TestRebuiltPackageAndItsDeltaAreShared(t *testing.T) {
@@ -199,7 +199,8 @@ func TestDamagedBaseCostsOnlyADownload(t *testing.T) {
 	s.requireNoError(os.Remove(formatPath(withBoth)))
 	s.requireVersion(corrupt, 0)
 	middle := len(s.contents[0]) / 2
-	s.writeFile(s.findStoredFiles(corrupt, s.formatHash(0))[0], s.contents[0][:middle]+"corrupt"+s.contents[0][middle+7:])
+	s.writeFile(s.findStoredFiles(corrupt, s.formatHash(0))[0],
+		s.contents[0][:middle]+"corrupt"+s.contents[0][middle+7:])
 
 	s.publishVersion(1)
 	for _, peer := range []*testbed.Node{edited, missing, replaced, corrupt} {

@@ -40,11 +40,11 @@ func TestExportedTreeServesStockAptAndMirrorOnlyPeers(t *testing.T) {
 	}
 
 	// The export links the new copy of a corrupt file.
-	path := s.archive.FormatPath(s.getCommonFile(3))
+	path := s.archive.FormatPath(s.commonFile(3))
 	s.corruptStoredFile(replica, path)
 	s.runCommand(replica, "verify")
 	s.waitUntil("the export is repaired", func() bool {
-		return testbed.VerifyFile(s.archive, s.getCommonFile(3), filepath.Join(mirror.Directory, path)) == nil
+		return testbed.VerifyFile(s.archive, s.commonFile(3), filepath.Join(mirror.Directory, path)) == nil
 	})
 
 	s.requireNoError(replica.Stop())
@@ -62,7 +62,9 @@ func TestExportShowsOneGenerationAtATime(t *testing.T) {
 	publishNumbered := func(generation int) {
 		number := fmt.Sprintf("%02d", generation)
 		// "shape" alternates between a file and a directory.
-		s.publishTree(map[string]string{"a/first": number + "a", "z/last": number + "z", []string{"shape", "shape/file"}[generation%2]: number})
+		s.publishTree(map[string]string{
+			"a/first": number + "a", "z/last": number + "z", []string{"shape", "shape/file"}[generation%2]: number,
+		})
 		s.requireNoError(replica.WaitForGeneration(s.ctx, uint64(generation)))
 	}
 	publishNumbered(1)
@@ -103,7 +105,8 @@ func TestReplicaCompletesItsFirstGenerationThroughImport(t *testing.T) {
 	s.runCommand(replica, "import", s.ArchiveDirectory)
 	s.requireNoError(replica.WaitForGeneration(s.ctx, 1))
 	for _, file := range s.listChangedFiles(0) {
-		s.requireNoError(testbed.VerifyFile(s.archive, file, filepath.Join(exportDirectory, s.archive.FormatPath(file))))
+		s.requireNoError(testbed.VerifyFile(s.archive, file,
+			filepath.Join(exportDirectory, s.archive.FormatPath(file))))
 	}
 }
 
@@ -111,7 +114,8 @@ func TestTwelveReplicasShareOneCopyFromTheOrigin(t *testing.T) {
 	s := startSwarm(t, testbed.Config{TrackerCount: 3})
 	replicas := make([]*testbed.Node, 12)
 	for replicaIndex := range replicas {
-		replicas[replicaIndex] = s.startPeer("--prefetch", "all", "--export-directory", filepath.Join(s.Config.Directory, fmt.Sprint("export", replicaIndex)))
+		replicas[replicaIndex] = s.startPeer("--prefetch", "all", "--export-directory",
+			filepath.Join(s.Config.Directory, fmt.Sprint("export", replicaIndex)))
 	}
 	s.publishGeneration()
 	var originBytes, receivedBytes int64
@@ -153,9 +157,11 @@ func TestExportOutlivesTheLossOfTheStore(t *testing.T) {
 				return err != nil
 			})
 			for _, file := range files[1:] {
-				s.requireNoError(testbed.VerifyFile(s.archive, file, filepath.Join(exportDirectory, s.archive.FormatPath(file))))
+				s.requireNoError(testbed.VerifyFile(s.archive, file,
+					filepath.Join(exportDirectory, s.archive.FormatPath(file))))
 			}
-			requireEqual(t, "exported InRelease", s.readFile(s.ArchiveDirectory, workload.InReleasePath), s.readFile(exportDirectory, workload.InReleasePath))
+			requireEqual(t, "exported InRelease", s.readFile(s.ArchiveDirectory, workload.InReleasePath),
+				s.readFile(exportDirectory, workload.InReleasePath))
 			s.downloadFiles(replica, files[1:]...)
 		})
 	}

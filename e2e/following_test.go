@@ -182,7 +182,7 @@ func TestLoweredStoreLimitEvictsLiveFilesAndThePeerStillFollows(t *testing.T) {
 	s.requireNoError(peer.Restart(s.ctx))
 	s.publishGeneration()
 	s.requireIndexes(peer, 3)
-	s.requireStatusCode(peer, s.archive.FormatPath(s.getCommonFile(3)), http.StatusServiceUnavailable)
+	s.requireStatusCode(peer, s.archive.FormatPath(s.commonFile(3)), http.StatusServiceUnavailable)
 	const fix = "raise max-store-size"
 	s.requireSubstring(s.readFile(peer.LogPath), fix)
 	s.requireSubstring(s.fetchPeerStatus(peer).StoreFullReason, fix)

@@ -12,7 +12,9 @@ import (
 
 func TestPathsFollowRepublishRollbackRenameAndEmptyFiles(t *testing.T) {
 	s := startSwarm(t, testbed.Config{MirrorCount: 1})
-	first, second, moved := strings.Repeat("first ", 9000), strings.Repeat("second ", 9000), strings.Repeat("moved ", 9000)
+	first := strings.Repeat("first ", 9000)
+	second := strings.Repeat("second ", 9000)
+	moved := strings.Repeat("moved ", 9000)
 	s.publishTree(map[string]string{"mutable": first, "old/name": moved, "empty": ""})
 	peer, held := s.startPeer(), s.startPeer()
 	s.requireContent(peer, "mutable", first)
@@ -28,7 +30,8 @@ func TestPathsFollowRepublishRollbackRenameAndEmptyFiles(t *testing.T) {
 	files := s.listFiles(peer)
 	requireEqual(t, "the renamed file is complete", true, files["new/name"].Complete)
 	requireEqual(t, "the empty file is complete", true, files["empty"].Complete)
-	requireEqual(t, "first piece number after a rename", original["old/name"].FirstPieceNumber, files["new/name"].FirstPieceNumber)
+	requireEqual(t, "first piece number after a rename", original["old/name"].FirstPieceNumber,
+		files["new/name"].FirstPieceNumber)
 	if files["mutable"].FirstPieceNumber <= original["old/name"].FirstPieceNumber {
 		t.Errorf("new bytes reuse piece number %d", files["mutable"].FirstPieceNumber)
 	}
@@ -69,7 +72,8 @@ func TestLaggingPeerCatchesUpAtNoMoreThanTheCostOfANewPeer(t *testing.T) {
 		files := s.listFiles(peer)
 		for _, file := range s.listChangedFiles(0) {
 			path := s.archive.FormatPath(file)
-			requireEqual(t, fmt.Sprintf("%s is complete at lag %d", path, lag), file.Generation <= lastGeneration-lag, files[path].Complete)
+			requireEqual(t, fmt.Sprintf("%s is complete at lag %d", path, lag), file.Generation <= lastGeneration-lag,
+				files[path].Complete)
 		}
 	}
 }
@@ -110,7 +114,7 @@ func TestHoldSurvivesACrashAndUnholdCatchesUp(t *testing.T) {
 	s.requireNoError(peer.Restart(s.ctx))
 	s.publishGeneration()
 	s.requireIndexes(peer, 1)
-	s.requireStatusCode(peer, s.archive.FormatPath(s.getCommonFile(3)), http.StatusNotFound)
+	s.requireStatusCode(peer, s.archive.FormatPath(s.commonFile(3)), http.StatusNotFound)
 	s.runCommand(peer, "unhold")
 	s.requireIndexes(peer, 3)
 }
@@ -141,17 +145,17 @@ func TestPeerLearnsTheHeadFromARememberedPeerAlone(t *testing.T) {
 	online, returning := s.startPeer(), s.startPeer()
 	for _, peer := range []*testbed.Node{online, returning} {
 		s.requireIndexes(peer, 1)
-		s.downloadFiles(peer, s.getCommonFile(1))
+		s.downloadFiles(peer, s.commonFile(1))
 	}
 	s.requireNoError(returning.Stop())
 	s.publishGeneration()
 	s.requireIndexes(online, 2)
-	s.downloadFiles(online, s.getCommonFile(2))
+	s.downloadFiles(online, s.commonFile(2))
 	s.killOriginAndTrackers()
 
 	s.requireNoError(returning.Start(s.ctx))
 	s.requireNoError(returning.WaitForGeneration(s.ctx, 2))
-	s.downloadFiles(returning, s.getCommonFile(2))
+	s.downloadFiles(returning, s.commonFile(2))
 	// A neighbor cannot confirm that no newer head exists.
 	s.requireStatusCode(returning, workload.InReleasePath, http.StatusServiceUnavailable)
 	s.runCommand(returning, "hold")

@@ -51,7 +51,8 @@ func TestPackagesImportOnlyTheirOwnDirectoryAndLowerLayers(t *testing.T) {
 			t.Fatalf("package %s is in no layer", importer)
 		}
 		for imported := range strings.FieldsSeq(imports) {
-			if !strings.HasPrefix(imported, internalPrefix) || parseTopDirectory(imported) == parseTopDirectory(importer) {
+			if !strings.HasPrefix(imported, internalPrefix) ||
+				parseTopDirectory(imported) == parseTopDirectory(importer) {
 				continue
 			}
 			isDemoTestbed := importer == internalPrefix+"cli/demo" && parseTopDirectory(imported) == "testing"

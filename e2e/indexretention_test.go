@@ -17,9 +17,11 @@ func TestPublishesInQuickSuccessionLeaveNoExpiredVersionOfPackages(t *testing.T)
 	for generation := 1; generation <= 7; generation++ {
 		s.publishGeneration()
 		s.requireIndexes(peer, generation)
-		hexHashes = append(hexHashes, fmt.Sprintf("%x", sha256.Sum256([]byte(s.readFile(s.ArchiveDirectory, workload.PackagesPath)))))
+		hexHashes = append(hexHashes,
+			fmt.Sprintf("%x", sha256.Sum256([]byte(s.readFile(s.ArchiveDirectory, workload.PackagesPath)))))
 	}
 	for versionIndex, hexHash := range hexHashes {
-		requireEqual(t, fmt.Sprintf("version %d is stored", versionIndex+1), versionIndex > 0, len(s.findStoredFiles(peer, hexHash)) > 0)
+		requireEqual(t, fmt.Sprintf("version %d is stored", versionIndex+1), versionIndex > 0,
+			len(s.findStoredFiles(peer, hexHash)) > 0)
 	}
 }

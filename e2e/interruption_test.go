@@ -29,7 +29,8 @@ const (
 	// restorationRules end outageRules. The router then silently drops the packets of earlier connections.
 	restorationRules = `delete table inet outage
 	table inet restored {
-		chain forward { type filter hook forward priority 0; tcp flags & (syn | ack) == syn ct mark set 1; ct mark 0 drop; }
+		chain forward { type filter hook forward priority 0; ` +
+		`tcp flags & (syn | ack) == syn ct mark set 1; ct mark 0 drop; }
 	}`
 )
 
@@ -49,14 +50,18 @@ func TestDownloadResumesAfterInterruptionWithoutBans(t *testing.T) {
 			s.runOutage(router)
 		},
 		"new address of the host": func(s *swarm, node *testbed.Node, _ *testbed.Host) {
-			s.runOnHost(node.Host, "ip -4 address flush eth0; ip address add 192.168.1.99/24 dev eth0; ip route replace default via 192.168.1.1")
+			s.runOnHost(node.Host, "ip -4 address flush eth0; ip address add 192.168.1.99/24 dev eth0; "+
+				"ip route replace default via 192.168.1.1")
 		},
 		"new address of the router": func(s *swarm, _ *testbed.Node, router *testbed.Host) {
 			s.requireNoError(router.AddAddress(netip.MustParseAddr("198.19.200.200")))
-			s.runOnHost(router, fmt.Sprintf("ip route add blackhole %[1]s; ip address delete %[1]s/32 dev eth0", router.Address))
+			s.runOnHost(router, fmt.Sprintf("ip route add blackhole %[1]s; ip address delete %[1]s/32 dev eth0",
+				router.Address))
 		},
 		"captive portal": func(s *swarm, _ *testbed.Node, router *testbed.Host) {
-			s.serveHTTP(router, ":8080", func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "<h1>Log in</h1>") })
+			s.serveHTTP(router, ":8080", func(writer http.ResponseWriter, _ *http.Request) {
+				_, _ = io.WriteString(writer, "<h1>Log in</h1>")
+			})
 			s.runOutage(router)
 		},
 	} {
@@ -64,7 +69,8 @@ func TestDownloadResumesAfterInterruptionWithoutBans(t *testing.T) {
 			s := startSwarm(t, newNamespaceConfig(t))
 			s.publishTree(map[string]string{sharedPath: generateRandomContent(16 << 20), "mirrored": "content"})
 			lan := s.addLAN(testbed.PortPreservingNAT)
-			holder, node := s.startPeerOnNewHost(s.Router.AddHost, "--max-upload-rate=400kB/s"), s.startPeerOnNewHost(lan.AddHost)
+			holder := s.startPeerOnNewHost(s.Router.AddHost, "--max-upload-rate=400kB/s")
+			node := s.startPeerOnNewHost(lan.AddHost)
 			s.runCommand(holder, "get", sharedPath)
 			s.requireNoError(s.Origin.Stop())
 			s.requireNoError(os.Remove(filepath.Join(s.Mirrors[0].Directory, sharedPath)))
@@ -84,7 +90,8 @@ func TestDownloadResumesAfterInterruptionWithoutBans(t *testing.T) {
 				receivedBytes := s.fetchStatus(node).BytesFromPeers
 				s.waitUntil("the download progresses", func() bool {
 					status := s.fetchPeerStatus(node)
-					return status.TrackerConnected && status.BytesFromPeers >= receivedBytes+128<<10 && s.fetchStatus(holder).BytesUploaded >= expectedBytes
+					return status.TrackerConnected && status.BytesFromPeers >= receivedBytes+128<<10 &&
+						s.fetchStatus(holder).BytesUploaded >= expectedBytes
 				})
 			}
 			waitForProgress()

@@ -20,7 +20,7 @@ func TestNewPeerAnswersAPathThatRetiredBeforeItJoined(t *testing.T) {
 	for range 3 {
 		s.publishGeneration()
 	}
-	s.downloadFiles(s.startPeer(), s.getCommonFile(1), s.getCommonFile(2))
+	s.downloadFiles(s.startPeer(), s.commonFile(1), s.commonFile(2))
 }
 
 func TestRecoveredOriginRefusesNewBytesUnderARetiredPath(t *testing.T) {
@@ -29,11 +29,11 @@ func TestRecoveredOriginRefusesNewBytesUnderARetiredPath(t *testing.T) {
 	s.publishGeneration()
 	s.replaceDisk(s.Origin, filepath.Dir(s.SwarmPath))
 	s.requireNoError(s.Origin.Start(s.ctx))
-	s.archive.Packages[s.getCommonFile(1).PackageIndex].Size += 1024
+	s.archive.Packages[s.commonFile(1).PackageIndex].Size += 1024
 	s.requireNoError(s.publisher.WriteGeneration(1))
 	_, err := s.Publish(s.ctx)
 	requireEqual(t, "the publish failed", true, err != nil)
-	s.requireSubstring(err.Error(), s.archive.FormatPath(s.getCommonFile(1))+": the package was published with")
+	s.requireSubstring(err.Error(), s.archive.FormatPath(s.commonFile(1))+": the package was published with")
 }
 
 func TestPeerThatFollowedAStolenKeyMovesForwardToTheGenuineArchive(t *testing.T) {
@@ -48,12 +48,14 @@ func TestPeerThatFollowedAStolenKeyMovesForwardToTheGenuineArchive(t *testing.T)
 	// The genuine origin and tracker know nothing of those generations.
 	s.replaceDisk(s.Origin, initDirectory)
 	s.replaceDisk(s.Trackers[0], t.TempDir())
-	s.runCommand(s.Origin, "rotate-key", "--stolen", "--offline", "--root-key", filepath.Join(initDirectory, "root.key"))
+	s.runCommand(s.Origin, "rotate-key", "--stolen", "--offline", "--root-key",
+		filepath.Join(initDirectory, "root.key"))
 	s.requireNoError(s.StartServers(s.ctx))
 	s.publishTree(map[string]string{"file": "genuine"})
 	s.requireNoError(peer.WaitForGeneration(s.ctx, 4))
 	s.requireContent(peer, "file", "genuine")
-	requireEqual(t, "the piece number is new", true, s.listFiles(peer)["file"].FirstPieceNumber > forged.FirstPieceNumber)
+	requireEqual(t, "the piece number is new", true,
+		s.listFiles(peer)["file"].FirstPieceNumber > forged.FirstPieceNumber)
 }
 
 func TestUpgradesContinueOnANearlyFullDisk(t *testing.T) {
@@ -68,7 +70,8 @@ func TestUpgradesContinueOnANearlyFullDisk(t *testing.T) {
 		s.requireIndexes(peer, s.generation)
 		s.downloadFiles(peer, s.listChangedFiles(s.generation-1)...)
 		if freeSpace := capacity - disk.UsedBytes(); freeSpace < minFreeSpace/2 {
-			t.Fatalf("generation %d: expected at least %d free bytes, actual %d", s.generation, minFreeSpace/2, freeSpace)
+			t.Fatalf("generation %d: expected at least %d free bytes, actual %d",
+				s.generation, minFreeSpace/2, freeSpace)
 		}
 	}
 }

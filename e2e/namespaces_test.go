@@ -121,7 +121,8 @@ func (s *swarm) serveHTTP(host *testbed.Host, address string, handler http.Handl
 func (s *swarm) startCapture(host *testbed.Host) (stopCapture func() map[string]int) {
 	s.t.Helper()
 	logPath := filepath.Join(s.t.TempDir(), "capture")
-	command := testbed.NewCommand(s.ctx, "tcpdump", "-nqlp", "--immediate-mode", "-s", "128", "-Z", "root", "-Q", "out", "-i", testbed.InterfaceName)
+	command := testbed.NewCommand(s.ctx, "tcpdump", "-nqlp", "--immediate-mode", "-s", "128", "-Z", "root", "-Q", "out",
+		"-i", testbed.InterfaceName)
 	process, err := host.StartProcess(command, logPath)
 	s.requireNoError(err)
 	s.waitUntil("tcpdump listens", func() bool { return strings.Contains(s.readFile(logPath), "listening on") })

@@ -20,7 +20,7 @@ func TestWithdrawalReachesHeldAndReturningPeers(t *testing.T) {
 	exportDirectory := filepath.Join(s.Config.Directory, "export")
 	replica := s.startPeer("--prefetch", "all", "--export-directory", exportDirectory)
 	held, returning := s.startPeer(), s.startPeer()
-	peers, file := []*testbed.Node{replica, held, returning}, s.getCommonFile(1)
+	peers, file := []*testbed.Node{replica, held, returning}, s.commonFile(1)
 	for _, peer := range peers {
 		s.downloadFiles(peer, file)
 	}
@@ -88,9 +88,11 @@ func TestPeerRefusesUnsafeConfigurations(t *testing.T) {
 
 	for expectedError, flags := range map[string][]string{
 		"in use by another process": {"--state-directory", running.StateDirectory},
-		"belongs to another swarm":  {"--state-directory", stopped.StateDirectory, "--swarm", filepath.Join(otherOrigin, "swarm.toml")},
-		`requires prefetch "all"`:   {"--export-directory", occupied},
-		"it contains user-data":     {"--export-directory", occupied, "--prefetch", "all"},
+		"belongs to another swarm": {
+			"--state-directory", stopped.StateDirectory, "--swarm", filepath.Join(otherOrigin, "swarm.toml"),
+		},
+		`requires prefetch "all"`: {"--export-directory", occupied},
+		"it contains user-data":   {"--export-directory", occupied, "--prefetch", "all"},
 	} {
 		peer, err := s.AddPeer(flags...)
 		s.requireNoError(err)
@@ -113,7 +115,8 @@ func TestMaxUploadRateSlowsTheOnlySource(t *testing.T) {
 	startTime := time.Now()
 	s.downloadFiles(downloader, files...)
 	// The limit permits a burst of up to one second.
-	if expected, actual := float64(workload.SumSizes(files))/bytesPerSecond-1, time.Since(startTime).Seconds(); actual < expected {
+	expected, actual := float64(workload.SumSizes(files))/bytesPerSecond-1, time.Since(startTime).Seconds()
+	if actual < expected {
 		t.Errorf("download time: expected at least %.1f s, actual %.1f s", expected, actual)
 	}
 }

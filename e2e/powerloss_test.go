@@ -24,7 +24,8 @@ const (
 	quiescenceInterval = 50 * time.Millisecond
 )
 
-var everyWriteStep = flag.Bool("every-write-step", false, "inject each disk fault at every write step instead of a fixed subset")
+var everyWriteStep = flag.Bool("every-write-step", false,
+	"inject each disk fault at every write step instead of a fixed subset")
 
 // diskScenario is an action of one daemon that a disk fault interrupts.
 type diskScenario struct {
@@ -42,7 +43,9 @@ type diskScenario struct {
 func forEachDiskFault(t *testing.T, create func(s *swarm, mountDisk func(*testbed.Node)) diskScenario) {
 	requireCrashDisk(t)
 	t.Parallel()
-	for variantIndex, fault := range []crashfs.Fault{crashfs.PowerLoss, crashfs.PowerLoss, crashfs.IOError, crashfs.NoSpace} {
+	for variantIndex, fault := range []crashfs.Fault{
+		crashfs.PowerLoss, crashfs.PowerLoss, crashfs.IOError, crashfs.NoSpace,
+	} {
 		var random *rand.Rand
 		if variantIndex%2 == 1 {
 			random = rand.New(rand.NewPCG(1, uint64(variantIndex)))
@@ -101,7 +104,9 @@ func (s *swarm) moveToCrashDisk(node *testbed.Node) *crashfs.FileSystem {
 
 // performWithFault injects fault at one step, and returns the number of steps up to the end of
 // the first attempt. After a failed step that leaves the power on, a repetition must succeed.
-func (s *swarm) performWithFault(scenario diskScenario, disk *crashfs.FileSystem, fault crashfs.Fault, stepNumber int64) int64 {
+func (s *swarm) performWithFault(
+	scenario diskScenario, disk *crashfs.FileSystem, fault crashfs.Fault, stepNumber int64,
+) int64 {
 	ctx, cancel := context.WithTimeout(s.ctx, conditionTimeout)
 	defer cancel()
 	var stepCounter atomic.Int64
@@ -134,14 +139,16 @@ func (s *swarm) performWithFault(scenario diskScenario, disk *crashfs.FileSystem
 	return stepCount
 }
 
-// createPublishAction returns an action that publishes and updates acknowledged. It fails the test if a number is reused.
+// createPublishAction returns an action that publishes and updates acknowledged. It fails the test if a number is
+// reused.
 func (s *swarm) createPublishAction(acknowledged *testbed.PublishResult) func(context.Context) error {
 	return func(ctx context.Context) error {
 		result, err := s.Publish(ctx)
 		if err != nil {
 			return err
 		}
-		if result.Generation < acknowledged.Generation+min(result.AddedPieceCount, 1) || result.NextPieceNumber-result.AddedPieceCount < acknowledged.NextPieceNumber {
+		if result.Generation < acknowledged.Generation+min(result.AddedPieceCount, 1) ||
+			result.NextPieceNumber-result.AddedPieceCount < acknowledged.NextPieceNumber {
 			s.t.Fatalf("%+v was acknowledged after %+v", result, acknowledged)
 		}
 		*acknowledged = result
@@ -163,7 +170,8 @@ func TestDiskFaultInPublishOrCollectionLosesNoFileAtTheOrigin(t *testing.T) {
 			client := testbed.Client{Host: s.Router, Address: s.Origin.Address, Archive: s.archive}
 			generation, err := client.Refresh(s.ctx)
 			s.requireNoError(err)
-			s.requireNoError(client.Download(s.ctx, s.archive.ListChangedFiles(s.archive.ListPackageIndexes(), 0, generation), nil))
+			s.requireNoError(client.Download(s.ctx,
+				s.archive.ListChangedFiles(s.archive.ListPackageIndexes(), 0, generation), nil))
 			s.requireNoError(os.Rename(s.ArchiveDirectory+".hidden", s.ArchiveDirectory))
 		}}
 	})
@@ -205,7 +213,9 @@ func createUpgradeScenario(s *swarm, mountDisk func(*testbed.Node), isFirstStart
 		client, files := peer.NewClient(s.archive), s.listChangedFiles(s.generation-1)
 		generation, err := client.Refresh(ctx)
 		if shownGeneration = max(shownGeneration, generation); err == nil {
-			err = client.Download(ctx, files, func(file workload.File) { isDelivered[s.archive.FormatPath(file)] = true })
+			err = client.Download(ctx, files, func(file workload.File) {
+				isDelivered[s.archive.FormatPath(file)] = true
+			})
 		}
 		if err == nil {
 			_, err = peer.RunCommand(ctx, "clean")
@@ -265,7 +275,8 @@ func TestDiskFaultInExportLeavesOneCompleteGeneration(t *testing.T) {
 				s.t.Fatalf("expected at least generation %d, actual %d", shownGeneration, release.Generation)
 			}
 			for _, file := range s.archive.ListChangedFiles(s.archive.ListPackageIndexes(), 0, release.Generation) {
-				s.requireNoError(testbed.VerifyFile(s.archive, file, filepath.Join(exportDirectory, s.archive.FormatPath(file))))
+				s.requireNoError(testbed.VerifyFile(s.archive, file,
+					filepath.Join(exportDirectory, s.archive.FormatPath(file))))
 			}
 			s.requireNoError(replica.Start(s.ctx))
 		}}

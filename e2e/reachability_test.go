@@ -121,9 +121,12 @@ func TestPeerUpgradesThroughProxyThatAllowsOnlyOneMirror(t *testing.T) {
 			tlsMirror := httptest.NewTLSServer(http.FileServer(http.Dir(s.Mirrors[0].Directory)))
 			t.Cleanup(tlsMirror.Close)
 			certificatePath := filepath.Join(t.TempDir(), "mirror.pem")
-			s.writeFile(certificatePath, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: tlsMirror.Certificate().Raw})))
+			s.writeFile(certificatePath,
+				string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: tlsMirror.Certificate().Raw})))
 
-			forwarder := &httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, Transport: s.Router.NewHTTPClient().Transport}
+			forwarder := &httputil.ReverseProxy{
+				Rewrite: func(*httputil.ProxyRequest) {}, Transport: s.Router.NewHTTPClient().Transport,
+			}
 			proxyAddress := netip.AddrPortFrom(s.Router.Address, proxyPort).String()
 			s.serveHTTP(s.Router, proxyAddress, func(writer http.ResponseWriter, request *http.Request) {
 				switch {
@@ -136,9 +139,11 @@ func TestPeerUpgradesThroughProxyThatAllowsOnlyOneMirror(t *testing.T) {
 				}
 			})
 			node := s.addPeerOnNewHost(s.Router.AddHost, "--poll-interval=500ms")
-			node.Environment = append(node.Environment, "http_proxy=http://"+proxyAddress, "https_proxy=http://"+proxyAddress, "SSL_CERT_FILE="+certificatePath)
+			node.Environment = append(node.Environment, "http_proxy=http://"+proxyAddress,
+				"https_proxy=http://"+proxyAddress, "SSL_CERT_FILE="+certificatePath)
 			s.requireNoError(node.Host.ApplyFirewall(s.ctx, fmt.Sprintf(`table inet proxy_only {
-				chain output { type filter hook output priority 0; policy drop; oifname "lo" accept; tcp dport %d accept; }
+				chain output { type filter hook output priority 0; policy drop; `+
+				`oifname "lo" accept; tcp dport %d accept; }
 			}`, proxyPort)))
 			s.publishGeneration()
 			s.requireNoError(node.Start(s.ctx))

@@ -74,7 +74,8 @@ func TestMirrorSuppliesEscapedPathsAndBoundarySizes(t *testing.T) {
 	s := startSwarm(t, testbed.Config{MirrorCount: 1})
 	contents := map[string]string{}
 	for path, size := range map[string]int{
-		"a b": 1, "a+b~c": 16 << 10, "1%3a2": 16<<10 + 1, "1:2": 128 << 10, "a?b": 128<<10 + 1, "a#b": 512 << 10, "ü/100%": 512<<10 + 1,
+		"a b": 1, "a+b~c": 16 << 10, "1%3a2": 16<<10 + 1, "1:2": 128 << 10, "a?b": 128<<10 + 1, "a#b": 512 << 10,
+		"ü/100%": 512<<10 + 1,
 	} {
 		contents[path] = strings.Repeat(path, size)[:size]
 	}
@@ -108,7 +109,7 @@ func TestHeldPeerRebuildsALostCatalogWithoutAnySource(t *testing.T) {
 	s.requireIndexes(peer, 1)
 	s.publishGeneration()
 	s.requireIndexes(peer, 2) // This switch uses a delta.
-	s.downloadFiles(peer, s.getCommonFile(2))
+	s.downloadFiles(peer, s.commonFile(2))
 	s.runCommand(peer, "hold")
 	s.publishGeneration()
 	peer.Kill()
@@ -117,7 +118,7 @@ func TestHeldPeerRebuildsALostCatalogWithoutAnySource(t *testing.T) {
 
 	s.requireNoError(peer.Start(s.ctx))
 	s.requireIndexes(peer, 2)
-	s.downloadFiles(peer, s.getCommonFile(2))
+	s.downloadFiles(peer, s.commonFile(2))
 }
 
 func TestGenerationThatOnlyTrackersHoldReachesPeersThroughARebuiltOrigin(t *testing.T) {
@@ -125,14 +126,14 @@ func TestGenerationThatOnlyTrackersHoldReachesPeersThroughARebuiltOrigin(t *test
 	s.publishGeneration()
 	peer := s.startPeer()
 	s.requireIndexes(peer, 1)
-	s.downloadFiles(peer, s.getCommonFile(1))
+	s.downloadFiles(peer, s.commonFile(1))
 	peer.Kill()
 	s.publishGeneration()
 	s.replaceDisk(s.Origin, filepath.Dir(s.SwarmPath))
 
 	s.requireNoError(peer.Start(s.ctx))
 	s.requireStatusCode(peer, workload.InReleasePath, http.StatusServiceUnavailable)
-	s.downloadFiles(peer, s.getCommonFile(1))
+	s.downloadFiles(peer, s.commonFile(1))
 
 	s.requireNoError(s.Origin.Start(s.ctx))
 	result, err := s.Publish(s.ctx)

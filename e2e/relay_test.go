@@ -8,7 +8,9 @@ import (
 
 // startSeparatedPeers returns a reachable peer with relayFlags, and two peers that cannot connect to each other.
 func (s *swarm) startSeparatedPeers(relayFlags ...string) (relay, holder, requester *testbed.Node) {
-	s.publishTree(map[string]string{sharedPath: generateRandomContent(sharedFileSize), "other": generateRandomContent(sharedFileSize / 8)})
+	s.publishTree(map[string]string{
+		sharedPath: generateRandomContent(sharedFileSize), "other": generateRandomContent(sharedFileSize / 8),
+	})
 	relay = s.startPeerOnNewHost(s.Router.AddHost, relayFlags...)
 	holder = s.startPeerOnNewHost(s.addLAN(testbed.SymmetricNAT).AddHost)
 	requester = s.startPeerOnNewHost(s.addLAN(testbed.SymmetricNAT).AddHost)
@@ -40,7 +42,8 @@ func TestRelayedFileIsEvictableUntilItIsReportedComplete(t *testing.T) {
 				s.requireNoError(relay.Restart(s.ctx))
 			}
 			s.runCommand(relay, "clean")
-			requireEqual(t, "the file is stored after clean", isRequested, len(s.findStoredFiles(relay, listed.SHA256)) > 0)
+			requireEqual(t, "the file is stored after clean", isRequested,
+				len(s.findStoredFiles(relay, listed.SHA256)) > 0)
 		})
 	}
 }
@@ -61,7 +64,8 @@ func TestRestrictedPeerRelaysNothingAndTheRequesterFallsBack(t *testing.T) {
 func TestSymmetricNATsTradeThroughAnIntroducedPeerAndNeverThroughAServer(t *testing.T) {
 	s := startSwarm(t, newNamespaceConfig(t, "tcpdump"))
 	s.publishSharedFile()
-	holder, requester := s.startPeerOnNewHost(s.addLAN(testbed.SymmetricNAT).AddHost), s.startPeerOnNewHost(s.addLAN(testbed.SymmetricNAT).AddHost)
+	holder := s.startPeerOnNewHost(s.addLAN(testbed.SymmetricNAT).AddHost)
+	requester := s.startPeerOnNewHost(s.addLAN(testbed.SymmetricNAT).AddHost)
 	// The requester is stopped meanwhile, so it has no session with the relay.
 	relay := s.addPeerOnNewHost(s.Router.AddHost)
 	s.requireNoError(requester.Stop())

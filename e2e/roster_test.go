@@ -13,7 +13,9 @@ func TestPeersUseAnAddedTrackerUntilItIsRemoved(t *testing.T) {
 	peers := []*testbed.Node{s.startPeer(), s.startPeer()}
 	waitForTracker := func(tracker *testbed.Node) {
 		for _, peer := range peers {
-			s.waitUntil(peer.Name+" uses "+tracker.Name, func() bool { return s.fetchPeerStatus(peer).TrackerAddress == tracker.Address })
+			s.waitUntil(peer.Name+" uses "+tracker.Name, func() bool {
+				return s.fetchPeerStatus(peer).TrackerAddress == tracker.Address
+			})
 		}
 	}
 	keyPath := filepath.Join(t.TempDir(), "added.key")

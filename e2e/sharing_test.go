@@ -21,7 +21,10 @@ func TestPeersOnOneLANFindEachOtherWithoutAnyServer(t *testing.T) {
 	t.Parallel()
 	for family, scripts := range map[string][2]string{
 		"IPv4": {},
-		"IPv6": {"ip -4 address flush eth0; ip address add fd00::2/64 dev eth0 nodad", "ip -4 address flush eth0; ip address add fd00::3/64 dev eth0 nodad"},
+		"IPv6": {
+			"ip -4 address flush eth0; ip address add fd00::2/64 dev eth0 nodad",
+			"ip -4 address flush eth0; ip address add fd00::3/64 dev eth0 nodad",
+		},
 	} {
 		t.Run(family, func(t *testing.T) {
 			s := startSwarm(t, newNamespaceConfig(t))
@@ -41,7 +44,9 @@ func TestPeersOnOneLANFindEachOtherWithoutAnyServer(t *testing.T) {
 
 func TestPeerOnLoopbackOrWithDiscoveryOffSendsOnlyToServers(t *testing.T) {
 	t.Parallel()
-	for name, flags := range map[string][]string{"loopback": {"--listen=127.0.0.1:9978"}, "off": {"--mdns=false", "--port-mapping=false"}} {
+	for name, flags := range map[string][]string{
+		"loopback": {"--listen=127.0.0.1:9978"}, "off": {"--mdns=false", "--port-mapping=false"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := startSwarm(t, newNamespaceConfig(t, "tcpdump"))
 			s.publishSharedFile()
@@ -77,7 +82,9 @@ func (s *swarm) requireControlTraffic(destination string, sentBytes int) {
 
 func TestSharingLANSendsNoPacketToOutsidePeers(t *testing.T) {
 	s := startSwarm(t, newNamespaceConfig(t, "tcpdump"))
-	s.publishTree(map[string]string{sharedPath: generateRandomContent(sharedFileSize), "outside": generateRandomContent(sharedFileSize / 2)})
+	s.publishTree(map[string]string{
+		sharedPath: generateRandomContent(sharedFileSize), "outside": generateRandomContent(sharedFileSize / 2),
+	})
 	lan := s.addLAN(testbed.PortPreservingNAT)
 	outsider, insider := s.startPeerOnNewHost(s.Router.AddHost), s.startPeerOnNewHost(lan.AddHost, "--sharing=lan")
 	s.runCommand(outsider, "get", "outside")
@@ -97,7 +104,9 @@ func TestSharingLANSendsNoPacketToOutsidePeers(t *testing.T) {
 
 func TestSharingOffDownloadsFromPeersAndSendsNoPiece(t *testing.T) {
 	s := startSwarm(t, newNamespaceConfig(t, "tcpdump"))
-	s.publishTree(map[string]string{sharedPath: generateRandomContent(sharedFileSize), "unshared": generateRandomContent(sharedFileSize / 2)})
+	s.publishTree(map[string]string{
+		sharedPath: generateRandomContent(sharedFileSize), "unshared": generateRandomContent(sharedFileSize / 2),
+	})
 	lan := s.addLAN(testbed.PortPreservingNAT)
 	outsider, insider := s.startPeerOnNewHost(s.Router.AddHost), s.startPeerOnNewHost(lan.AddHost)
 	node := s.addPeerOnNewHost(lan.AddHost, "--sharing=off")
@@ -164,7 +173,7 @@ func TestHostConditionPausesUploadsAndPrefetch(t *testing.T) {
 			s.publishGeneration()
 			s.writeFile(filepath.Join(s.ArchiveDirectory, sharedPath), generateRandomContent(sharedFileSize))
 			s.publishGeneration()
-			upgradePath := s.archive.FormatPath(s.getCommonFile(2))
+			upgradePath := s.archive.FormatPath(s.commonFile(2))
 			bus, name := s.startSystemBus(), "org.freedesktop."+condition.service
 			properties, err := prop.Export(bus, dbus.ObjectPath("/org/freedesktop/"+condition.service),
 				prop.Map{name: {condition.property: {Value: condition.active, Emit: prop.EmitTrue}}})
@@ -174,8 +183,9 @@ func TestHostConditionPausesUploadsAndPrefetch(t *testing.T) {
 
 			aptRoot, err := testbed.NewStockAptRoot(s.Router, t.TempDir(), nil, s.Mirrors[0].URL())
 			s.requireNoError(err)
-			s.requireNoError(aptRoot.SetInstalled(s.archive, []workload.File{s.getCommonFile(1)}))
-			holder := s.startPeerOnNewHost(s.Router.AddHost, "--prefetch=installed", "--dpkg-status", aptRoot.StatusPath())
+			s.requireNoError(aptRoot.SetInstalled(s.archive, []workload.File{s.commonFile(1)}))
+			holder := s.startPeerOnNewHost(s.Router.AddHost, "--prefetch=installed", "--dpkg-status",
+				aptRoot.StatusPath())
 			s.requireIndexes(holder, 2)
 			s.waitForPauseReason(holder, condition.reason)
 			s.runCommand(holder, "get", sharedPath)
@@ -184,7 +194,8 @@ func TestHostConditionPausesUploadsAndPrefetch(t *testing.T) {
 
 			properties.SetMust(name, condition.property, condition.inactive)
 			s.waitUntil("the file is prefetched", func() bool { return s.listFiles(holder)[upgradePath].Complete })
-			requester := s.startPeerOnNewHost(s.Router.AddHost, "--pause-when-metered=false", "--pause-on-battery=false")
+			requester := s.startPeerOnNewHost(s.Router.AddHost, "--pause-when-metered=false",
+				"--pause-on-battery=false")
 			s.makeOnlySource(holder)
 			s.runCommand(requester, "get", sharedPath)
 
@@ -218,7 +229,8 @@ func TestMonthlyUploadLimitExemptsTheLANAndSurvivesACrash(t *testing.T) {
 	s.waitForPauseReason(holder, peer.PauseMonthlyLimit)
 	s.requireNoError(s.Origin.Start(s.ctx))
 	s.requireNoError(<-getResult)
-	requireEqual(t, "whether the outsider got the whole file", false, s.fetchStatus(outsider).BytesFromPeers >= sharedFileSize)
+	requireEqual(t, "whether the outsider got the whole file", false,
+		s.fetchStatus(outsider).BytesFromPeers >= sharedFileSize)
 	s.requireNoError(outsider.Stop())
 	s.requireNoError(holder.Restart(s.ctx))
 	s.waitForPauseReason(holder, peer.PauseMonthlyLimit)

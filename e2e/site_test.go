@@ -11,8 +11,11 @@ import (
 func TestLANPullsOneCopyAndStillSuppliesWhatOnlyItHas(t *testing.T) {
 	const memberCount, fileSize = 8, 4 * sharedFileSize
 	s := startSwarm(t, newNamespaceConfig(t))
-	s.publishTree(map[string]string{sharedPath: generateRandomContent(fileSize), "rare": generateRandomContent(sharedFileSize)})
-	lan, outsider := s.addLAN(testbed.PortPreservingNAT), s.startPeerOnNewHost(s.Router.AddHost, "--max-upload-rate=4MB/s")
+	s.publishTree(map[string]string{
+		sharedPath: generateRandomContent(fileSize), "rare": generateRandomContent(sharedFileSize),
+	})
+	lan := s.addLAN(testbed.PortPreservingNAT)
+	outsider := s.startPeerOnNewHost(s.Router.AddHost, "--max-upload-rate=4MB/s")
 	var members []*testbed.Node
 	for range memberCount {
 		members = append(members, s.startPeerOnNewHost(lan.AddHost))

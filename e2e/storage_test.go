@@ -23,7 +23,7 @@ func (s *swarm) corruptStoredFile(peer *testbed.Node, path string) {
 func TestCorruptFilesAreFetchedAgain(t *testing.T) {
 	s := startSwarm(t, testbed.Config{})
 	s.publishGeneration()
-	peer, file := s.startPeer(), s.getCommonFile(1)
+	peer, file := s.startPeer(), s.commonFile(1)
 	path := s.archive.FormatPath(file)
 	s.requireIndexes(peer, 1)
 	s.downloadFiles(peer, file)
@@ -48,7 +48,7 @@ func TestPeerRecoversFromTheLossOfEachPartOfItsState(t *testing.T) {
 	peer := s.startPeer()
 	for _, name := range []string{"catalog.db", "state", "peer.json", "store"} {
 		s.requireIndexes(peer, 1)
-		s.downloadFiles(peer, s.getCommonFile(1))
+		s.downloadFiles(peer, s.commonFile(1))
 		peer.Kill()
 		s.requireNoError(os.RemoveAll(filepath.Join(peer.StateDirectory, name)))
 		if name != "store" {
@@ -56,7 +56,8 @@ func TestPeerRecoversFromTheLossOfEachPartOfItsState(t *testing.T) {
 		}
 		s.requireNoError(peer.Start(s.ctx))
 		s.requireIndexes(peer, 1)
-		requireEqual(t, "the package is complete after the loss of "+name, name != "store", s.listFiles(peer)[s.archive.FormatPath(s.getCommonFile(1))].Complete)
+		requireEqual(t, "the package is complete after the loss of "+name, name != "store",
+			s.listFiles(peer)[s.archive.FormatPath(s.commonFile(1))].Complete)
 	}
 }
 
@@ -70,7 +71,7 @@ func TestCleanKeepsTheCurrentGenerationAndTheOneLastServed(t *testing.T) {
 		if generation > 1 {
 			s.publishGeneration()
 		}
-		path := s.archive.FormatPath(s.getCommonFile(generation))
+		path := s.archive.FormatPath(s.commonFile(generation))
 		s.runCommand(peer, "get", path)
 		hashes = append(hashes, s.listFiles(peer)[path].SHA256)
 	}
@@ -78,7 +79,8 @@ func TestCleanKeepsTheCurrentGenerationAndTheOneLastServed(t *testing.T) {
 		t.Helper()
 		s.runCommand(peer, "clean")
 		for hashIndex, hash := range hashes {
-			requireEqual(t, fmt.Sprintf("the file of generation %d is stored", hashIndex+1), expected[hashIndex], len(s.findStoredFiles(peer, hash)) > 0)
+			requireEqual(t, fmt.Sprintf("the file of generation %d is stored", hashIndex+1), expected[hashIndex],
+				len(s.findStoredFiles(peer, hash)) > 0)
 		}
 	}
 	s.requireNoError(peer.Restart(s.ctx))
@@ -97,7 +99,9 @@ func TestCollectionDeletesFilesAfterTheirRetention(t *testing.T) {
 		s.runCommand(peer, "get", path)
 		hashes = append(hashes, s.listFiles(peer)[path].SHA256)
 	}
-	s.waitUntil("the first generation's file is deleted", func() bool { return len(s.findStoredFiles(peer, hashes[0])) == 0 })
+	s.waitUntil("the first generation's file is deleted", func() bool {
+		return len(s.findStoredFiles(peer, hashes[0])) == 0
+	})
 	for _, hash := range hashes[len(hashes)-4:] {
 		requireEqual(t, "stored copies of a live or retained file", 1, len(s.findStoredFiles(peer, hash)))
 	}
@@ -108,9 +112,11 @@ func TestImportAdoptsMatchingFilesByContent(t *testing.T) {
 	s.publishGeneration()
 	directory, files := t.TempDir(), s.listChangedFiles(0)[:3]
 	for fileIndex, file := range files {
-		s.writeFile(filepath.Join(directory, "cache", fmt.Sprint(fileIndex)), s.readFile(s.ArchiveDirectory, s.archive.FormatPath(file)))
+		s.writeFile(filepath.Join(directory, "cache", fmt.Sprint(fileIndex)),
+			s.readFile(s.ArchiveDirectory, s.archive.FormatPath(file)))
 	}
-	s.writeFile(filepath.Join(directory, filepath.Base(s.archive.FormatPath(s.listChangedFiles(0)[3]))), "wrong content")
+	s.writeFile(filepath.Join(directory, filepath.Base(s.archive.FormatPath(s.listChangedFiles(0)[3]))),
+		"wrong content")
 	importer, other := s.startPeer(), s.startPeer()
 	s.requireSubstring(s.runCommand(importer, "import", directory), "Imported 3 files")
 	s.requireSubstring(s.runCommand(importer, "import", directory), "3 already stored, 1 not in the archive")

@@ -96,7 +96,8 @@ var suiteEdits = map[string]string{
 	"signature-future":      "sign_release ed25519 --faked-system-time 20370101T000000",
 	"signature-and-unknown": "sign_release other --local-user '<ed25519@test>'; export_keys ed25519",
 	"signature-and-weak":    "sign_release rsa1024 --local-user '<ed25519@test>'; export_keys rsa1024 ed25519",
-	"signature-and-expired": "sign_release expired --local-user '<ed25519@test>' --faked-system-time 20200601T000000; " +
+	"signature-and-expired": "sign_release expired --local-user '<ed25519@test>' --faked-system-time " +
+		"20200601T000000; " +
 		"export_keys expired ed25519",
 	"signature-and-bad": detachedSign + "--armor Release; export_keys ed25519 other; " +
 		"run_gpg --local-user '<other@test>' --armor --detach-sign <$packages >>Release.gpg",

@@ -63,7 +63,8 @@ type swarm struct {
 	generation int
 }
 
-// startSwarm starts the servers of config, after passing the stopped cluster to each of adjustments. Nothing is published yet.
+// startSwarm starts the servers of config, after passing the stopped cluster to each of adjustments. Nothing is
+// published yet.
 func startSwarm(t *testing.T, config testbed.Config, adjustments ...func(*testbed.Cluster) error) *swarm {
 	t.Helper()
 	t.Parallel()
@@ -87,15 +88,16 @@ func startSwarm(t *testing.T, config testbed.Config, adjustments ...func(*testbe
 // stopNodes fails the test unless every running daemon exits cleanly, which excludes data races.
 func (s *swarm) stopNodes() {
 	defer s.Close()
-	_ = parallel.ForEachLimited(context.Background(), parallel.Unlimited, s.Nodes(), func(_ context.Context, _ int, node *testbed.Node) error {
-		if err := node.Stop(); err != nil {
-			s.t.Errorf("stop %s: %v", node.Name, err)
-		}
-		if s.t.Failed() {
-			s.t.Logf("log of %s:\n%s", node.Name, testbed.ReadLogTail(node.LogPath))
-		}
-		return nil
-	})
+	_ = parallel.ForEachLimited(context.Background(), parallel.Unlimited, s.Nodes(),
+		func(_ context.Context, _ int, node *testbed.Node) error {
+			if err := node.Stop(); err != nil {
+				s.t.Errorf("stop %s: %v", node.Name, err)
+			}
+			if s.t.Failed() {
+				s.t.Logf("log of %s:\n%s", node.Name, testbed.ReadLogTail(node.LogPath))
+			}
+			return nil
+		})
 }
 
 func (s *swarm) requireNoError(err error) {
@@ -125,7 +127,8 @@ func (s *swarm) waitUntil(description string, condition func() bool) {
 // writeGeneration writes the archive's next generation, which replaces a tenth of the packages and the common one.
 func (s *swarm) writeGeneration() {
 	s.t.Helper()
-	if s.generation++; s.generation > 1 {
+	s.generation++
+	if s.generation > 1 {
 		s.archive.AddGeneration(0.1, workload.CommonPackage)
 	}
 	s.requireNoError(s.publisher.WriteGeneration(s.generation))
@@ -261,9 +264,9 @@ func (s *swarm) requireSubstring(text, expected string) {
 	}
 }
 
-// getCommonFile returns the package that every generation replaces.
-func (s *swarm) getCommonFile(generation int) workload.File {
-	return s.archive.GetFile(workload.CommonPackage, generation)
+// commonFile returns the package that every generation replaces.
+func (s *swarm) commonFile(generation int) workload.File {
+	return s.archive.FileAt(workload.CommonPackage, generation)
 }
 
 // listChangedFiles returns the files that an upgrade of every package from fromGeneration to the last one downloads.

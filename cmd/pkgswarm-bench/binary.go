@@ -15,7 +15,9 @@ func addBinaryFlag(command *cobra.Command, binary *string) {
 	addCustomBinaryFlag(command, binary, testbed.BuildBinary)
 }
 
-func addCustomBinaryFlag(command *cobra.Command, binary *string, buildBinary func(context.Context, string, ...string) (string, error)) {
+func addCustomBinaryFlag(
+	command *cobra.Command, binary *string, buildBinary func(context.Context, string, ...string) (string, error),
+) {
 	command.Flags().StringVar(binary, "binary", "", "pkgswarm `FILE` to measure (default: build the current module)")
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -25,7 +27,8 @@ func addCustomBinaryFlag(command *cobra.Command, binary *string, buildBinary fun
 				return err
 			}
 			defer os.RemoveAll(directory)
-			if *binary, err = buildBinary(command.Context(), directory); err != nil {
+			*binary, err = buildBinary(command.Context(), directory)
+			if err != nil {
 				return err
 			}
 		}

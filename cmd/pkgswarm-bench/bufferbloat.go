@@ -14,7 +14,8 @@ func newBufferbloatCommand() *cobra.Command {
 	var seed uint64
 	var requesterCount int
 	command := &cobra.Command{
-		Use: "bufferbloat", Short: "Ping time and a competing upload on a 5 Mbit/s uplink with a 500 ms buffer", Args: cobra.NoArgs,
+		Use: "bufferbloat", Short: "Ping time and a competing upload on a 5 Mbit/s uplink with a 500 ms buffer",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if requesterCount < 1 {
 				return fmt.Errorf("--requesters is %d, expected at least 1", requesterCount)
@@ -35,8 +36,11 @@ func newBufferbloatCommand() *cobra.Command {
 	flags.IntVar(&requesterCount, "requesters", 4, "number of machines that download from the measured one")
 	flags.StringVar(&options.LogDirectory, "log-directory", "", "`DIR` in which to keep the daemons' logs")
 	flags.StringArrayVar(&options.Environment, "environment", nil, "`NAME=VALUE` for the environment of every daemon")
-	flags.StringVar(&options.CongestionControl, "congestion-control", options.CongestionControl, "TCP `ALGORITHM` of all hosts")
-	flags.DurationVar(&options.RoundTrips.Min, "min-round-trip", options.RoundTrips.Min, "shortest added round-trip time")
-	flags.DurationVar(&options.RoundTrips.Max, "max-round-trip", options.RoundTrips.Max, "longest added round-trip time")
+	flags.StringVar(&options.CongestionControl, "congestion-control", options.CongestionControl,
+		"TCP `ALGORITHM` of all hosts")
+	flags.DurationVar(&options.RoundTrips.Min, "min-round-trip", options.RoundTrips.Min,
+		"shortest added round-trip time")
+	flags.DurationVar(&options.RoundTrips.Max, "max-round-trip", options.RoundTrips.Max,
+		"longest added round-trip time")
 	return command
 }

@@ -38,7 +38,8 @@ func newFaultsCommand() *cobra.Command {
 	flags.Uint64Var(&campaign.FirstSeed, "seed", 1, "first `SEED`")
 	flags.IntVar(&campaign.ScheduleCount, "schedules", 200, "`COUNT` of schedules, with consecutive seeds")
 	flags.IntVar(&campaign.PeerCount, "peers", 30, "`COUNT` of honest peers in each schedule")
-	flags.IntVar(&campaign.ParallelCount, "parallel", max(1, runtime.NumCPU()/2), "`COUNT` of schedules that run at once")
+	flags.IntVar(&campaign.ParallelCount, "parallel", max(1, runtime.NumCPU()/2),
+		"`COUNT` of schedules that run at once")
 	flags.IntVar(&campaign.RoundCount, "rounds", 3, "`COUNT` of rounds of five overlapping faults in each schedule")
 	flags.Int64Var(
 		&campaign.ArchiveSize,
@@ -53,7 +54,8 @@ func newFaultsCommand() *cobra.Command {
 		false,
 		"inject all faults without a recovery between rounds, and more of them into servers and disks",
 	)
-	flags.BoolVar(&campaign.HasDeltas, "deltas", false, "publish packages that have deltas, and add the faults of deltas")
+	flags.BoolVar(&campaign.HasDeltas, "deltas", false,
+		"publish packages that have deltas, and add the faults of deltas")
 	command.MarkFlagsMutuallyExclusive("dense", "deltas")
 	flags.BoolVar(&campaign.EnforcesLimits, "limits", true,
 		"enforce the limits on times, rates and server bytes; disable this on a busy host")

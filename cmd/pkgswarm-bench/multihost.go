@@ -33,7 +33,8 @@ func newPrepareCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if plan.Hosts, err = multihost.ParseHosts(string(text)); err != nil {
+			plan.Hosts, err = multihost.ParseHosts(string(text))
+			if err != nil {
 				return fmt.Errorf("%s: %w", arguments[0], err)
 			}
 			if err := plan.Prepare(command.Context(), binary, arguments[1]); err != nil {
@@ -49,24 +50,32 @@ func newPrepareCommand() *cobra.Command {
 	flags.IntVar(&plan.PackageCount, "packages", plan.PackageCount, "`COUNT` of packages")
 	flags.Var((*config.Size)(&plan.ArchiveSize), "archive-size", "`SIZE` of one generation")
 	flags.IntVar(&plan.AptCount, "apt-count", 0, "`COUNT` of peers that run real apt")
-	flags.DurationVar(&plan.SetupTime, "setup-time", plan.SetupTime, "`DURATION` for starting the daemons and publishing generation 1")
+	flags.DurationVar(&plan.SetupTime, "setup-time", plan.SetupTime,
+		"`DURATION` for starting the daemons and publishing generation 1")
 	flags.IntVar(&plan.HistoryCount, "history", plan.HistoryCount, "`COUNT` of untimed generations")
-	flags.DurationVar(&plan.HistoryInterval, "history-interval", plan.HistoryInterval, "`DURATION` between untimed publishes")
-	flags.DurationVar(&plan.SettleTime, "settle-time", plan.SettleTime, "`DURATION` between the last untimed publish and the first storm")
+	flags.DurationVar(&plan.HistoryInterval, "history-interval", plan.HistoryInterval,
+		"`DURATION` between untimed publishes")
+	flags.DurationVar(&plan.SettleTime, "settle-time", plan.SettleTime,
+		"`DURATION` between the last untimed publish and the first storm")
 	flags.IntVar(&plan.StormCount, "storms", plan.StormCount, "`COUNT` of timed generations")
 	flags.DurationVar(&plan.Interval, "interval", plan.Interval, "`DURATION` between timed publishes")
-	flags.DurationVar(&plan.PublishTime, "publish-time", plan.PublishTime, "expected `DURATION` of a publish, after which upgrades start")
-	flags.DurationVar(&plan.MirrorSyncDelay, "mirror-sync-delay", plan.MirrorSyncDelay, "`DURATION` until the mirrors have a timed generation")
-	flags.IntVar(&plan.PowerLossStorm, "power-loss-storm", 0, "`NUMBER`, from 1, of the storm in which you cut power; the origin is suspended at its acknowledgement")
-	flags.IntVar(&plan.PartitionStorm, "partition-storm", 0, "`NUMBER`, from 1, of the storm in which you partition the network")
+	flags.DurationVar(&plan.PublishTime, "publish-time", plan.PublishTime,
+		"expected `DURATION` of a publish, after which upgrades start")
+	flags.DurationVar(&plan.MirrorSyncDelay, "mirror-sync-delay", plan.MirrorSyncDelay,
+		"`DURATION` until the mirrors have a timed generation")
+	flags.IntVar(&plan.PowerLossStorm, "power-loss-storm", 0,
+		"`NUMBER`, from 1, of the storm in which you cut power; the origin is suspended at its acknowledgement")
+	flags.IntVar(&plan.PartitionStorm, "partition-storm", 0,
+		"`NUMBER`, from 1, of the storm in which you partition the network")
 	return command
 }
 
 func newCreateNamespacesCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "create-namespaces PLAN_DIRECTORY MACHINE",
-		Short: `Create a network namespace for each host of this machine, and print "INDEX NAMESPACE" lines (needs root)`,
-		Args:  cobra.ExactArgs(2),
+		Use: "create-namespaces PLAN_DIRECTORY MACHINE",
+		Short: `Create a network namespace for each host of this machine, ` +
+			`and print "INDEX NAMESPACE" lines (needs root)`,
+		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			plan, planError := multihost.LoadPlan(arguments[0])
 			address, addressError := netip.ParseAddr(arguments[1])
@@ -75,7 +84,8 @@ func newCreateNamespacesCommand() *cobra.Command {
 			}
 			hostIndexes, err := plan.CreateNamespaces(command.Context(), &testbed.Host{Address: address})
 			for _, hostIndex := range hostIndexes {
-				fmt.Fprintln(command.OutOrStdout(), hostIndex, multihost.FormatNamespaceName(plan.Hosts[hostIndex].Address))
+				fmt.Fprintln(command.OutOrStdout(), hostIndex,
+					multihost.FormatNamespaceName(plan.Hosts[hostIndex].Address))
 			}
 			return err
 		},
@@ -101,9 +111,12 @@ func newHostRunCommand() *cobra.Command {
 		options.StartTime = time.Unix(seconds, 0)
 		return err
 	})
-	flags.StringVar(&options.Interface, "interface", "", "`NAME` of the interface to shape and count; its queueing disciplines are replaced")
-	flags.StringVar(&options.StateDirectory, "state-directory", "", "the daemon's state `DIR`, which must not exist before the run")
-	flags.StringVar(&options.WorkDirectory, "work-directory", "", "`DIR` for the journal, the log and the archive, on another file system")
+	flags.StringVar(&options.Interface, "interface", "",
+		"`NAME` of the interface to shape and count; its queueing disciplines are replaced")
+	flags.StringVar(&options.StateDirectory, "state-directory", "",
+		"the daemon's state `DIR`, which must not exist before the run")
+	flags.StringVar(&options.WorkDirectory, "work-directory", "",
+		"`DIR` for the journal, the log and the archive, on another file system")
 	flags.StringVar(&options.OutputDirectory, "output-directory", ".", "`DIR` that receives the result file")
 	flags.StringArrayVar(&options.DaemonFlags, "daemon-flag", nil, "extra `ARGUMENT` of the daemon, whatever its role")
 	flags.StringArrayVar(&options.PeerFlags, "peer-flag", nil, "extra `ARGUMENT` of a peer")
@@ -138,6 +151,7 @@ func newMergeCommand() *cobra.Command {
 			return err
 		},
 	}
-	command.Flags().StringVar(&outputDirectory, "output-directory", "", "`DIR` that receives the summary and each storm's JSON, tables and SVG plot")
+	command.Flags().StringVar(&outputDirectory, "output-directory", "",
+		"`DIR` that receives the summary and each storm's JSON, tables and SVG plot")
 	return command
 }

@@ -24,13 +24,15 @@ func newPackageStormCommand() *cobra.Command {
 
 func newPreparePoolCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "prepare PAIRS_DIRECTORY POOL_DIRECTORY", Short: "Link downloaded pairs into a pool, and build their deltas",
-		Args: cobra.ExactArgs(2),
+		Use:   "prepare PAIRS_DIRECTORY POOL_DIRECTORY",
+		Short: "Link downloaded pairs into a pool, and build their deltas",
+		Args:  cobra.ExactArgs(2),
 	}
 	class := command.Flags().String("class", "security", "`NAME` of the class of pairs")
 	threadCount := command.Flags().Uint("threads", uint(runtime.GOMAXPROCS(0)), "number of threads that build deltas")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return packagestorm.PreparePool(command.Context(), arguments[0], *class, arguments[1], max(1, int(*threadCount)))
+		return packagestorm.PreparePool(command.Context(), arguments[0], *class, arguments[1],
+			max(1, int(*threadCount)))
 	}
 	return command
 }
@@ -38,8 +40,9 @@ func newPreparePoolCommand() *cobra.Command {
 func newRunPackageStormCommand() *cobra.Command {
 	options := packagestorm.NewOptions()
 	command := &cobra.Command{
-		Use: "run POOL_DIRECTORY WORK_DIRECTORY", Short: "Run all hosts in network namespaces, or one host with --server",
-		Args: cobra.ExactArgs(2),
+		Use:   "run POOL_DIRECTORY WORK_DIRECTORY",
+		Short: "Run all hosts in network namespaces, or one host with --server",
+		Args:  cobra.ExactArgs(2),
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.RunName, "name", options.RunName, "`NAME` of the run, which starts its file names")
@@ -59,12 +62,14 @@ func newRunPackageStormCommand() *cobra.Command {
 	maxRoundTrip := flags.Duration("max-round-trip", 150*time.Millisecond, "longest round trip between namespaces")
 	servers := flags.IPSlice("server", nil, "`ADDRESSES` of hosts 0 (origin and trackers), 1 and 2 (mirrors)")
 	hostIndex := flags.Int("index", 0, "index of this host; machines start at 3")
-	interfaceName := flags.String("interface", "", "`NAME` of the interface whose queueing disciplines the run replaces")
+	interfaceName := flags.String("interface", "",
+		"`NAME` of the interface whose queueing disciplines the run replaces")
 	command.MarkFlagsRequiredTogether("server", "index", "interface")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		options.PoolDirectory, options.WorkDirectory = arguments[0], arguments[1]
 		for _, path := range []*string{&options.PoolDirectory, &options.WorkDirectory, &options.Binary} {
-			if *path, err = filepath.Abs(*path); err != nil {
+			*path, err = filepath.Abs(*path)
+			if err != nil {
 				return err
 			}
 		}
@@ -76,7 +81,8 @@ func newRunPackageStormCommand() *cobra.Command {
 		if ctx := command.Context(); len(addresses) == 0 {
 			report, err = packagestorm.RunLocally(ctx, options, *minRoundTrip, *maxRoundTrip)
 		} else {
-			report, err = packagestorm.RunHost(ctx, options, testbed.NewLoopbackHost(), *interfaceName, addresses, *hostIndex)
+			report, err = packagestorm.RunHost(ctx, options, testbed.NewLoopbackHost(), *interfaceName,
+				addresses, *hostIndex)
 		}
 		if report == nil {
 			return err

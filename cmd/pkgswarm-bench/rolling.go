@@ -14,9 +14,10 @@ func newRollingUpgradeCommand() *cobra.Command {
 	var seed uint64
 	var peerCount int
 	command := &cobra.Command{
-		Use:   "rolling-upgrade RELEASED_BINARY",
-		Short: "Replace an earlier release's daemons during publishes and upgrades, and check the promises (needs root)",
-		Args:  cobra.ExactArgs(1),
+		Use: "rolling-upgrade RELEASED_BINARY",
+		Short: "Replace an earlier release's daemons during publishes and upgrades, " +
+			"and check the promises (needs root)",
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			options.Directory, err = os.MkdirTemp("", "rolling-upgrade-")
 			if err != nil {
@@ -26,7 +27,8 @@ func newRollingUpgradeCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("see %s: %w", options.Directory, err)
 			}
-			fmt.Fprintf(command.OutOrStdout(), "seed %d passed: %d upgrades during the replacement, %d checked events\n",
+			fmt.Fprintf(command.OutOrStdout(),
+				"seed %d passed: %d upgrades during the replacement, %d checked events\n",
 				seed, result.UpgradeCount, result.EventCount)
 			return os.RemoveAll(options.Directory)
 		},

@@ -32,7 +32,9 @@ func newScenarioCommands() (commands []*cobra.Command) {
 		if scenario.Configure != nil {
 			scenario.Configure(&s.options)
 		}
-		command := &cobra.Command{Use: scenario.Name, Short: scenario.Description, Args: cobra.NoArgs, RunE: s.runScenario}
+		command := &cobra.Command{
+			Use: scenario.Name, Short: scenario.Description, Args: cobra.NoArgs, RunE: s.runScenario,
+		}
 		addBinaryFlag(command, &s.options.Binary)
 		s.addFlags(command.Flags())
 		commands = append(commands, command)
@@ -44,25 +46,34 @@ func (s *scenarioCommand) addFlags(flags *pflag.FlagSet) {
 	options := &s.options
 	flags.IntVar(&s.machineCount, "peers", 0, "`COUNT` of machines, unless the scenario fixes it")
 	flags.UintSliceVar(&s.seeds, "seed", []uint{1}, "seeds of the traces, one run each")
-	flags.Var(config.NewEnum(&options.System, bench.Pkgswarm, bench.Nginx, bench.Libtorrent), "system", "system to measure")
-	flags.StringVar(&s.outputDirectory, "output-directory", "", "`DIR` that receives each run's JSON, tables and SVG plot")
+	flags.Var(config.NewEnum(&options.System, bench.Pkgswarm, bench.Nginx, bench.Libtorrent), "system",
+		"system to measure")
+	flags.StringVar(&s.outputDirectory, "output-directory", "",
+		"`DIR` that receives each run's JSON, tables and SVG plot")
 	flags.BoolVar(&s.isBrief, "brief", false, "print one line per run")
 	flags.StringVar(&options.Directory, "directory", options.Directory, "`DIR` for temporary data")
 	flags.StringVar(&options.LogDirectory, "log-directory", "", "`DIR` in which to keep the daemons' logs")
-	flags.StringArrayVar(&options.PeerFlags, "peer-flag", nil, "extra `ARGUMENT` of each peer, as in --peer-flag=--log-level=debug")
+	flags.StringArrayVar(&options.PeerFlags, "peer-flag", nil,
+		"extra `ARGUMENT` of each peer, as in --peer-flag=--log-level=debug")
 	flags.StringArrayVar(&options.TrackerFlags, "tracker-flag", nil, "extra `ARGUMENT` of each tracker")
 	flags.StringArrayVar(&options.OriginFlags, "origin-flag", nil, "extra `ARGUMENT` of the origin")
 	flags.StringArrayVar(&options.Environment, "environment", nil, "`NAME=VALUE` for the environment of every daemon")
 	flags.DurationVar(&options.QueueDelay, "queue-delay", options.QueueDelay, "queue length of each shaped link")
-	flags.BoolVar(&options.UseAccessRouters, "access-routers", false, "shape each uplink in a router, where the machine's kernel does not see the queue")
+	flags.BoolVar(&options.UseAccessRouters, "access-routers", false,
+		"shape each uplink in a router, where the machine's kernel does not see the queue")
 	flags.DurationSliceVar(&s.roundTrips, "round-trip", nil,
 		"added round-trip time, or its range as `MIN,MAX` (default: the scenario's)")
-	flags.BoolVar(&options.SkipReference, "no-reference", false, "omit the reference run, and the criteria that need it")
-	flags.StringVar(&options.CongestionControl, "congestion-control", options.CongestionControl, "TCP `ALGORITHM` of all hosts; empty for the kernel's default")
-	flags.IntVar(&options.ShapedHistoryCount, "shaped-history", options.ShapedHistoryCount, "number of generations before the timed run that use shaped links")
-	flags.BoolVar(&options.RestartPeers, "restart-peers", false, "restart all peers before the timed run, which closes their sessions")
+	flags.BoolVar(&options.SkipReference, "no-reference", false,
+		"omit the reference run, and the criteria that need it")
+	flags.StringVar(&options.CongestionControl, "congestion-control", options.CongestionControl,
+		"TCP `ALGORITHM` of all hosts; empty for the kernel's default")
+	flags.IntVar(&options.ShapedHistoryCount, "shaped-history", options.ShapedHistoryCount,
+		"number of generations before the timed run that use shaped links")
+	flags.BoolVar(&options.RestartPeers, "restart-peers", false,
+		"restart all peers before the timed run, which closes their sessions")
 	flags.DurationVar(&options.IdleTime, "idle-time", options.IdleTime, "pause before the timed run")
-	flags.DurationVar(&options.Timeout, "timeout", 0, "wait after which an upgrade fails (default: derived from the bound)")
+	flags.DurationVar(&options.Timeout, "timeout", 0,
+		"wait after which an upgrade fails (default: derived from the bound)")
 	flags.IntVar(&options.AptCount, "apt-count", options.AptCount, "number of machines that run real apt")
 }
 
@@ -90,7 +101,9 @@ func (s *scenarioCommand) runScenario(command *cobra.Command, _ []string) error 
 		return report.WriteFiles(s.outputDirectory)
 	}
 	for _, seed := range s.seeds {
-		if err := s.scenario.Run(command.Context(), workload.NewStormConfig(uint64(seed), s.machineCount), s.options, printReport); err != nil {
+		err := s.scenario.Run(command.Context(), workload.NewStormConfig(uint64(seed), s.machineCount),
+			s.options, printReport)
+		if err != nil {
 			return err
 		}
 	}

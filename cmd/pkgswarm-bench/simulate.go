@@ -57,7 +57,8 @@ func newSimulateCommand() *cobra.Command {
 		"`COUNT` of mirrors that share the reference storm's mirror capacity, or 0 for 10 Mbit/s each")
 	flags.DurationVar(&s.mirrorSyncDelay, "mirror-sync-delay", 30*time.Second,
 		"time until the mirrors of a storm have the new generation")
-	flags.StringVar(&s.deltasPath, "deltas", "", "output `FILE` of delta-codec, whose sizes and times give packages deltas")
+	flags.StringVar(&s.deltasPath, "deltas", "",
+		"output `FILE` of delta-codec, whose sizes and times give packages deltas")
 	flags.BoolVar(&s.isBrief, "brief", false, "print one line of KEY=VALUE pairs per run")
 	return command
 }

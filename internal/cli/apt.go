@@ -68,7 +68,8 @@ the settings that are not given.`,
 			return err
 		}
 		settings := aptconfig.Settings{GatewayAddress: selectValue(gatewayFlag, *gatewayAddress, state.GatewayAddress)}
-		settings.StateDirectory, err = filepath.Abs(selectValue(stateDirectoryFlag, *stateDirectory, state.StateDirectory))
+		settings.StateDirectory, err = filepath.Abs(selectValue(stateDirectoryFlag, *stateDirectory,
+			state.StateDirectory))
 		if err != nil {
 			return err
 		}
@@ -93,8 +94,9 @@ func selectArchiveURLs(state aptconfig.State, archiveURLs []string, swarmPath st
 		}
 	}
 	if !isEnabled && len(state.SelectSources(archiveURLs)) == 0 {
-		return nil, fmt.Errorf("none of apt's sources %v is one of %v: name the distribution's source with --archive-url",
-			state.SourceURIs, archiveURLs)
+		return nil,
+			fmt.Errorf("none of apt's sources %v is one of %v: name the distribution's source with --archive-url",
+				state.SourceURIs, archiveURLs)
 	}
 	return slices.Concat(state.ArchiveURLs, archiveURLs), nil
 }

@@ -22,7 +22,8 @@ func TestPackagedConfigurationAndItsExamplesAreValid(t *testing.T) {
 			t.Fatal(err)
 		}
 		path := filepath.Join(t.TempDir(), role+".toml")
-		if err := os.WriteFile(path, regexp.MustCompile(`(?m)^#(\w)`).ReplaceAll(content, []byte("$1")), 0o644); err != nil {
+		if err := os.WriteFile(path, regexp.MustCompile(`(?m)^#(\w)`).ReplaceAll(content, []byte("$1")),
+			0o644); err != nil {
 			t.Fatal(err)
 		}
 		command, _, err := NewRootCommand().Find([]string{role})
@@ -44,7 +45,8 @@ func TestStatusTableKeepsOrderAndShowsUnitsAndRates(t *testing.T) {
 		return statusSample{fields: fields, time: time.Unix(seconds, 0)}
 	}
 	actual := formatStatus(
-		parseSample(`{"role":"peer","number":18446744073709551615,"on_hold":false,"error":"","bytes_uploaded":5000000,"peers_by_age":{"10":1,"9":2}}`, 2),
+		parseSample(`{"role":"peer","number":18446744073709551615,"on_hold":false,"error":"",`+
+			`"bytes_uploaded":5000000,"peers_by_age":{"10":1,"9":2}}`, 2),
 		parseSample(`{"bytes_uploaded":1000000}`, 0))
 	const expected = `Role            peer
 Number          18446744073709551615

@@ -26,10 +26,12 @@ func configureDaemon(command *cobra.Command, stateDirectory *string, run func(co
 	logFormat := "text"
 	flags := command.Flags()
 	flags.StringVar(stateDirectory, stateDirectoryFlag, "", "`DIR` that holds the daemon's data and control socket")
-	flags.StringVar(&configPath, config.FileFlag, "", "TOML `FILE` whose keys are flag names; FILE.d/*.toml and then flags override it")
+	flags.StringVar(&configPath, config.FileFlag, "",
+		"TOML `FILE` whose keys are flag names; FILE.d/*.toml and then flags override it")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
 	flags.Var(config.NewEnum(&logFormat, "text", "json"), "log-format", "format of the log on standard error")
-	flags.StringVar(&metricsAddress, "metrics-listen", "", "`HOST:PORT` for the status page, /-/metrics and /-/healthz, without authentication")
+	flags.StringVar(&metricsAddress, "metrics-listen", "",
+		"`HOST:PORT` for the status page, /-/metrics and /-/healthz, without authentication")
 	flags.BoolVar(&withProfiles, "pprof", false, "serve Go profiles under /debug/pprof/ on --metrics-listen")
 	requireFlags(command, stateDirectoryFlag)
 

@@ -50,7 +50,8 @@ func newPrepareDeltasCommand() *cobra.Command {
 			request.Paths = append(request.Paths, path)
 		}
 		ctx := command.Context()
-		summary, err := control.Call[origin.DeltaSummary](ctx, *stateDirectory, origin.PrepareDeltasMethod, request, nil)
+		summary, err := control.Call[origin.DeltaSummary](ctx, *stateDirectory, origin.PrepareDeltasMethod, request,
+			nil)
 		if err != nil {
 			return err
 		}

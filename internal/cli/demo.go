@@ -21,7 +21,8 @@ several generations, and upgrade each peer's private apt root. It needs no privi
 uses only 127.0.0.1, and removes its data from $TMPDIR when it ends.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if configuration.Binary, err = os.Executable(); err != nil {
+			configuration.Binary, err = os.Executable()
+			if err != nil {
 				return err
 			}
 			configuration.Output = command.OutOrStdout()
@@ -43,7 +44,8 @@ uses only 127.0.0.1, and removes its data from $TMPDIR when it ends.`,
 	flags.Var(&configuration.ArchiveSize, "archive-size", "total size of the packages")
 	flags.IntVar(&configuration.GenerationCount, "generations", 4, "number of generations to publish")
 	flags.Uint64Var(&configuration.Seed, "seed", 1, "seed of the archive and of the installed sets")
-	flags.BoolVar(&configuration.UseApt, "apt", aptError == nil, `upgrade with apt and dpkg, if installed, instead of "pkgswarm get"`)
+	flags.BoolVar(&configuration.UseApt, "apt", aptError == nil,
+		`upgrade with apt and dpkg, if installed, instead of "pkgswarm get"`)
 	flags.BoolVar(&configuration.KeepRunning, "keep-running", false, "leave the swarm running until Ctrl-C")
 	return command
 }

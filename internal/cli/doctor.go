@@ -33,7 +33,9 @@ func newDoctorCommand() *cobra.Command {
 			swarmPath = packagedSwarmPath
 		}
 		findings := doctor.RunChecks(command.Context(), *stateDirectory, swarmPath, system)
-		if slices.ContainsFunc(findings, func(finding doctor.Finding) bool { return finding.Severity == doctor.Failure }) {
+		if slices.ContainsFunc(findings, func(finding doctor.Finding) bool {
+			return finding.Severity == doctor.Failure
+		}) {
 			err = errors.New("at least one check failed")
 		}
 		if *asJSON {

@@ -31,12 +31,16 @@ func newInitCommand() *cobra.Command {
 			}
 			output, directory := command.OutOrStdout(), config.StateDirectory
 			fmt.Fprintf(output, "Created swarm %q.\n", config.Name)
-			fmt.Fprintf(output, "%s is public: give it to every tracker and peer.\n", filepath.Join(directory, origin.SwarmFileName))
+			fmt.Fprintf(output, "%s is public: give it to every tracker and peer.\n",
+				filepath.Join(directory, origin.SwarmFileName))
 			for trackerIndex, address := range config.Trackers {
-				fmt.Fprintf(output, "%s is the key of tracker %s.\n", origin.FormatTrackerKeyPath(directory, trackerIndex), address)
+				fmt.Fprintf(output, "%s is the key of tracker %s.\n",
+					origin.FormatTrackerKeyPath(directory, trackerIndex), address)
 			}
-			fmt.Fprintf(output, "%s signs generations: keep it here and back it up.\n", filepath.Join(directory, origin.SigningKeyFileName))
-			fmt.Fprintf(output, "%s replaces a lost or stolen signing key: move it offline now.\n", filepath.Join(directory, origin.RootKeyFileName))
+			fmt.Fprintf(output, "%s signs generations: keep it here and back it up.\n",
+				filepath.Join(directory, origin.SigningKeyFileName))
+			fmt.Fprintf(output, "%s replaces a lost or stolen signing key: move it offline now.\n",
+				filepath.Join(directory, origin.RootKeyFileName))
 			return nil
 		},
 	}
@@ -54,16 +58,23 @@ func newInitCommand() *cobra.Command {
 
 func newOriginCommand() *cobra.Command {
 	var config origin.Config
-	command := &cobra.Command{Use: "origin", Short: "Run the daemon that publishes generations and supplies their first copy"}
+	command := &cobra.Command{
+		Use: "origin", Short: "Run the daemon that publishes generations and supplies their first copy",
+	}
 	command.Flags().StringVar(&config.Listen, "listen", "", "`HOST:PORT` of the HTTP server")
-	command.Flags().Uint64Var(&config.RetainedGenerations, "retained-generations", origin.DefaultRetainedGenerations, "keep a retired file for `N` generations")
-	command.Flags().IntVar(&config.MaxTransfers, "max-transfers", origin.DefaultMaxTransfers, "answer 503 above `N` concurrent HTTP transfers")
-	command.Flags().DurationVar(&config.ScrubInterval, "scrub-interval", origin.DefaultScrubInterval, "`DURATION` between background verifications of every stored file")
-	command.Flags().BoolVar(&config.DiscardMissedWithdrawals, "discard-missed-withdrawals", false, "at the first start after rotate-key, do not ask the trackers for withdrawals of the previous key")
+	command.Flags().Uint64Var(&config.RetainedGenerations, "retained-generations", origin.DefaultRetainedGenerations,
+		"keep a retired file for `N` generations")
+	command.Flags().IntVar(&config.MaxTransfers, "max-transfers", origin.DefaultMaxTransfers,
+		"answer 503 above `N` concurrent HTTP transfers")
+	command.Flags().DurationVar(&config.ScrubInterval, "scrub-interval", origin.DefaultScrubInterval,
+		"`DURATION` between background verifications of every stored file")
+	command.Flags().BoolVar(&config.DiscardMissedWithdrawals, "discard-missed-withdrawals", false,
+		"at the first start after rotate-key, do not ask the trackers for withdrawals of the previous key")
 	addDeltaFlags(command, &config)
 	configureDaemon(command, &config.StateDirectory, func(ctx context.Context, logger *slog.Logger) error {
 		if config.RetainedGenerations < 1 || config.MaxTransfers < 1 {
-			return fmt.Errorf("--retained-generations (%d) and --max-transfers (%d) must be at least 1", config.RetainedGenerations, config.MaxTransfers)
+			return fmt.Errorf("--retained-generations (%d) and --max-transfers (%d) must be at least 1",
+				config.RetainedGenerations, config.MaxTransfers)
 		}
 		if config.ScrubInterval <= 0 {
 			return fmt.Errorf("--scrub-interval (%s) must be positive", config.ScrubInterval)
@@ -96,7 +107,8 @@ func newRotateKeyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Wrote a new signing key with certificate %d. Check this roster, then start the origin, which revokes the previous key.\n", state.Certificate.Serial)
+			fmt.Fprintf(command.OutOrStdout(), "Wrote a new signing key with certificate %d. Check this roster, "+
+				"then start the origin, which revokes the previous key.\n", state.Certificate.Serial)
 			return printRoster(command, state.Roster.Roster)
 		},
 	}
@@ -104,8 +116,10 @@ func newRotateKeyCommand() *cobra.Command {
 	flags.StringVar(&config.StateDirectory, stateDirectoryFlag, originStateDirectory, "the origin's state `DIR`")
 	flags.StringVar(&config.RootKeyPath, "root-key", "", "the root key `FILE` that init wrote")
 	flags.StringVar(&config.OriginURL, "origin", "", "new `URL` of the origin")
-	flags.BoolVar(&config.Offline, "offline", false, "keep the state directory's roster instead of fetching the newest one")
-	flags.BoolVar(&config.Stolen, "stolen", false, "continue above every generation and piece number that the previous key can sign; publish afterwards")
+	flags.BoolVar(&config.Offline, "offline", false,
+		"keep the state directory's roster instead of fetching the newest one")
+	flags.BoolVar(&config.Stolen, "stolen", false,
+		"continue above every generation and piece number that the previous key can sign; publish afterwards")
 	requireFlags(command, "root-key")
 	return command
 }

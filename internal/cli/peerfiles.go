@@ -46,7 +46,8 @@ func (c peerCall[Response]) configureCommand(command *cobra.Command) *cobra.Comm
 }
 
 func formatFileTotals(totals peer.FileTotals) string {
-	return fmt.Sprintf("%s (%s)", english.Plural(totals.FileCount, "file", ""), humanize.Bytes(uint64(totals.TotalSize)))
+	return fmt.Sprintf("%s (%s)",
+		english.Plural(totals.FileCount, "file", ""), humanize.Bytes(uint64(totals.TotalSize)))
 }
 
 func newGetCommand() *cobra.Command {
@@ -54,12 +55,17 @@ func newGetCommand() *cobra.Command {
 		method:         peer.GetMethod,
 		buildRequest:   func(paths []string) (any, error) { return peer.GetRequest{Paths: paths}, nil },
 		formatResponse: func(totals peer.FileTotals) string { return "Complete: " + formatFileTotals(totals) + "." },
-	}.configureCommand(&cobra.Command{Use: "get PATH...", Short: "Store files of the archive, and wait until all are complete", Args: cobra.MinimumNArgs(1)})
+	}.configureCommand(&cobra.Command{
+		Use: "get PATH...", Short: "Store files of the archive, and wait until all are complete",
+		Args: cobra.MinimumNArgs(1),
+	})
 }
 
 func newHoldCommand() *cobra.Command {
 	return newHoldCall(true, "On hold at generation %d.").
-		configureCommand(&cobra.Command{Use: "hold", Short: "Stay on the current generation, also after a restart", Args: cobra.NoArgs})
+		configureCommand(&cobra.Command{
+			Use: "hold", Short: "Stay on the current generation, also after a restart", Args: cobra.NoArgs,
+		})
 }
 
 func newUnholdCommand() *cobra.Command {
@@ -69,9 +75,11 @@ func newUnholdCommand() *cobra.Command {
 
 func newHoldCall(onHold bool, responseFormat string) peerCall[peer.HoldResponse] {
 	return peerCall[peer.HoldResponse]{
-		method:         peer.HoldMethod,
-		buildRequest:   func([]string) (any, error) { return peer.HoldRequest{OnHold: onHold}, nil },
-		formatResponse: func(response peer.HoldResponse) string { return fmt.Sprintf(responseFormat, response.Generation) },
+		method:       peer.HoldMethod,
+		buildRequest: func([]string) (any, error) { return peer.HoldRequest{OnHold: onHold}, nil },
+		formatResponse: func(response peer.HoldResponse) string {
+			return fmt.Sprintf(responseFormat, response.Generation)
+		},
 	}
 }
 
@@ -82,16 +90,22 @@ func newVerifyCommand() *cobra.Command {
 			if response.CorruptCount == 0 {
 				return "Verified " + formatFileTotals(response.FileTotals) + "."
 			}
-			return fmt.Sprintf("Checked %s. Deleted %d corrupt, and fetched those of the current generation again.", formatFileTotals(response.FileTotals), response.CorruptCount)
+			return fmt.Sprintf("Checked %s. Deleted %d corrupt, and fetched those of the current generation again.",
+				formatFileTotals(response.FileTotals), response.CorruptCount)
 		},
-	}.configureCommand(&cobra.Command{Use: "verify", Short: "Hash every stored file, and replace the corrupt ones", Args: cobra.NoArgs})
+	}.configureCommand(&cobra.Command{
+		Use: "verify", Short: "Hash every stored file, and replace the corrupt ones", Args: cobra.NoArgs,
+	})
 }
 
 func newCleanCommand() *cobra.Command {
 	return peerCall[peer.FileTotals]{
 		method:         peer.CleanMethod,
 		formatResponse: func(totals peer.FileTotals) string { return "Removed " + formatFileTotals(totals) + "." },
-	}.configureCommand(&cobra.Command{Use: "clean", Short: "Delete the stored files that neither the current generation nor apt's lists name", Args: cobra.NoArgs})
+	}.configureCommand(&cobra.Command{
+		Use: "clean", Short: "Delete the stored files that neither the current generation nor apt's lists name",
+		Args: cobra.NoArgs,
+	})
 }
 
 func newImportCommand() *cobra.Command {
@@ -103,9 +117,13 @@ func newImportCommand() *cobra.Command {
 		},
 		formatResponse: func(response peer.ImportResponse) string {
 			return fmt.Sprintf("Imported %s. Skipped %d already stored, %d not in the archive and %d unreadable.",
-				formatFileTotals(response.FileTotals), response.StoredCount, response.UnmatchedCount, response.UnreadableCount)
+				formatFileTotals(response.FileTotals), response.StoredCount, response.UnmatchedCount,
+				response.UnreadableCount)
 		},
-	}.configureCommand(&cobra.Command{Use: "import DIRECTORY", Short: "Copy matching files from apt's cache or a mirror into the store", Args: cobra.ExactArgs(1)})
+	}.configureCommand(&cobra.Command{
+		Use: "import DIRECTORY", Short: "Copy matching files from apt's cache or a mirror into the store",
+		Args: cobra.ExactArgs(1),
+	})
 }
 
 func newListCommand() *cobra.Command {

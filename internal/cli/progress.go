@@ -13,7 +13,9 @@ import (
 
 // callWithProgress calls a daemon's method. If standard error is a terminal, it
 // shows one progress bar there for each stage that the daemon reports.
-func callWithProgress[Response any](command *cobra.Command, stateDirectory, method string, request any) (Response, error) {
+func callWithProgress[Response any](
+	command *cobra.Command, stateDirectory, method string, request any,
+) (Response, error) {
 	var onProgress control.ProgressFunc
 	if output := command.ErrOrStderr(); isTerminal(output) {
 		bars := &progressBars{container: mpb.New(mpb.WithOutput(output))}

@@ -25,8 +25,10 @@ func newPublishCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	stateDirectory, asJSON := addStateDirectoryFlag(command, originStateDirectory), addJSONFlag(command)
-	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "check the archive and count the changes, but publish nothing")
-	command.Flags().BoolVar(&request.Verify, "verify", false, "first read every file in the origin's store, and replace the corrupt ones")
+	command.Flags().BoolVar(&request.DryRun, "dry-run", false,
+		"check the archive and count the changes, but publish nothing")
+	command.Flags().BoolVar(&request.Verify, "verify", false,
+		"first read every file in the origin's store, and replace the corrupt ones")
 	command.MarkFlagsMutuallyExclusive("dry-run", "verify")
 	command.Flags().StringVar(&request.Keyring, "keyring", "",
 		"refuse a suite that apt would reject with this OpenPGP keyring `FILE`")
@@ -34,7 +36,8 @@ func newPublishCommand() *cobra.Command {
 		if arguments[0] == "" {
 			return errors.New("ARCHIVE_DIRECTORY is empty")
 		}
-		if request.ArchiveDirectory, err = filepath.Abs(arguments[0]); err != nil {
+		request.ArchiveDirectory, err = filepath.Abs(arguments[0])
+		if err != nil {
 			return err
 		}
 		if command.Flags().Changed("keyring") {
@@ -59,7 +62,8 @@ func newPublishCommand() *cobra.Command {
 
 func formatPublishResult(result origin.PublishResult) string {
 	changes := fmt.Sprintf("%d files, %d new or changed, %d removed; %s added in %d pieces, %d pieces retired",
-		result.FileCount, result.ChangedFileCount, result.RemovedFileCount, humanize.Bytes(uint64(result.AddedBytes)), result.AddedPieceCount, result.RetiredPieceCount)
+		result.FileCount, result.ChangedFileCount, result.RemovedFileCount, humanize.Bytes(uint64(result.AddedBytes)),
+		result.AddedPieceCount, result.RetiredPieceCount)
 	switch {
 	case result.Unchanged:
 		return fmt.Sprintf("The archive is unchanged: generation %d is current.", result.Generation)
@@ -76,10 +80,13 @@ func printWarnings(command *cobra.Command, warnings []string) {
 }
 
 func newGenerationsCommand() *cobra.Command {
-	command := &cobra.Command{Use: "generations", Short: "List recent generations and how many peers are on each", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "generations", Short: "List recent generations and how many peers are on each", Args: cobra.NoArgs,
+	}
 	stateDirectory, asJSON := addStateDirectoryFlag(command, originStateDirectory), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		list, err := control.Call[origin.GenerationList](command.Context(), *stateDirectory, origin.GenerationsMethod, control.Empty{}, nil)
+		list, err := control.Call[origin.GenerationList](command.Context(), *stateDirectory, origin.GenerationsMethod,
+			control.Empty{}, nil)
 		if err != nil {
 			return err
 		}
@@ -95,7 +102,8 @@ func newGenerationsCommand() *cobra.Command {
 				published = usage.Time.UTC().Format(time.DateTime)
 			}
 			if usage.FileCount > 0 {
-				changes = fmt.Sprintf("%d\t%d\t%d\t%s", usage.FileCount, usage.ChangedFileCount, usage.RemovedFileCount, humanize.Bytes(uint64(usage.AddedBytes)))
+				changes = fmt.Sprintf("%d\t%d\t%d\t%s", usage.FileCount, usage.ChangedFileCount, usage.RemovedFileCount,
+					humanize.Bytes(uint64(usage.AddedBytes)))
 			}
 			fmt.Fprintf(table, "%d\t%d\t%s\t%s\n", usage.Generation.Generation, usage.PeerCount, published, changes)
 		}

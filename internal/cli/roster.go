@@ -36,24 +36,29 @@ func newRosterCommand() *cobra.Command {
 		newRosterSubcommand("set-mirror-rate URL RATE",
 			"Limit what all peers together take from a mirror to speed up downloads; 0 removes the limit",
 			editMirrorRate),
-		newRosterSubcommand("remove-mirror URL", "Remove a mirror", func(_ index.Roster, arguments []string) (origin.RosterChange, error) {
-			return origin.RosterChange{RemoveMirrors: arguments}, nil
-		}),
+		newRosterSubcommand("remove-mirror URL", "Remove a mirror",
+			func(_ index.Roster, arguments []string) (origin.RosterChange, error) {
+				return origin.RosterChange{RemoveMirrors: arguments}, nil
+			}),
 		newRosterSubcommand("replace-mirror OLD_URL NEW_URL", "Replace a mirror, keeping its rate", editMirrorURL),
-		newRosterSubcommand("set-origin URL", "Change the origin's URL", func(_ index.Roster, arguments []string) (origin.RosterChange, error) {
-			return origin.RosterChange{OriginURL: arguments[0]}, nil
-		}),
-		newRosterSubcommand("set-rollout PERCENT", "Set the share of peers that use the swarm; at 0 all use mirrors", editRollout),
-		newRosterSubcommand("remove-tracker HOST:PORT", "Remove a tracker", func(_ index.Roster, arguments []string) (origin.RosterChange, error) {
-			return origin.RosterChange{RemoveTrackers: arguments}, nil
-		}),
+		newRosterSubcommand("set-origin URL", "Change the origin's URL",
+			func(_ index.Roster, arguments []string) (origin.RosterChange, error) {
+				return origin.RosterChange{OriginURL: arguments[0]}, nil
+			}),
+		newRosterSubcommand("set-rollout PERCENT", "Set the share of peers that use the swarm; at 0 all use mirrors",
+			editRollout),
+		newRosterSubcommand("remove-tracker HOST:PORT", "Remove a tracker",
+			func(_ index.Roster, arguments []string) (origin.RosterChange, error) {
+				return origin.RosterChange{RemoveTrackers: arguments}, nil
+			}),
 		newAddTrackerCommand(),
 		newReplaceTrackerCommand(),
 	)
 	return command
 }
 
-// newRosterSubcommand returns a command that takes the arguments named in use, applies edit's change and prints the roster.
+// newRosterSubcommand returns a command that takes the arguments named in use, applies edit's change and prints the
+// roster.
 func newRosterSubcommand(use, short string, edit rosterEditor) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(strings.Count(use, " "))}
 	stateDirectory := addStateDirectoryFlag(command, originStateDirectory)
@@ -144,11 +149,12 @@ func editMirrorURL(current index.Roster, arguments []string) (origin.RosterChang
 func newAddTrackerCommand() *cobra.Command {
 	var tracker index.Tracker
 	var keyPath string
-	command := newRosterSubcommand("add-tracker HOST:PORT", "Add a tracker", func(_ index.Roster, arguments []string) (_ origin.RosterChange, err error) {
-		tracker.Address = arguments[0]
-		tracker.PublicKey, err = loadOrCreateKey(keyPath)
-		return origin.RosterChange{AddTrackers: []index.Tracker{tracker}}, err
-	})
+	command := newRosterSubcommand("add-tracker HOST:PORT", "Add a tracker",
+		func(_ index.Roster, arguments []string) (_ origin.RosterChange, err error) {
+			tracker.Address = arguments[0]
+			tracker.PublicKey, err = loadOrCreateKey(keyPath)
+			return origin.RosterChange{AddTrackers: []index.Tracker{tracker}}, err
+		})
 	addTrackerKeyFlag(command, &keyPath)
 	command.Flags().BoolVar(&tracker.Voting, "voting", false, "let the tracker vote on publishes")
 	command.Flags().StringVar(&tracker.Region, "region", "", "`NAME` of the region whose peers prefer the tracker")
@@ -157,7 +163,8 @@ func newAddTrackerCommand() *cobra.Command {
 
 func newReplaceTrackerCommand() *cobra.Command {
 	var keyPath, region string
-	command := newRosterSubcommand("replace-tracker OLD_HOST:PORT NEW_HOST:PORT", "Replace a tracker's address, key or region, keeping its vote",
+	command := newRosterSubcommand("replace-tracker OLD_HOST:PORT NEW_HOST:PORT",
+		"Replace a tracker's address, key or region, keeping its vote",
 		func(current index.Roster, arguments []string) (origin.RosterChange, error) {
 			trackerIndex, err := origin.FindTracker(current, arguments[0])
 			if err != nil {
@@ -195,11 +202,13 @@ func newWithdrawCommand() *cobra.Command {
 		Use:   "withdraw PATH|SHA256...",
 		Short: "Make every node delete and refuse a file",
 		Long: "Sign a revocation of a file's content. Every node deletes and refuses it, under any path.\n" +
-			"It has no time limit and needs no tracker majority. Static mirrors keep the file until it leaves the archive.",
+			"It has no time limit and needs no tracker majority. Static mirrors keep the file until it leaves the " +
+			"archive.",
 		Args: cobra.MinimumNArgs(1),
 	}
 	stateDirectory := addStateDirectoryFlag(command, originStateDirectory)
-	isExpiry := command.Flags().Bool("expire", false, "remove these hashes, whose files are past retention, from the list of withdrawals")
+	isExpiry := command.Flags().Bool("expire", false,
+		"remove these hashes, whose files are past retention, from the list of withdrawals")
 	isUndo := command.Flags().Bool("undo", false, "end the withdrawal of these files, so that nodes serve them again")
 	reason := command.Flags().String("reason", "", "one line of `TEXT` that apt shows when it refuses the file")
 	command.MarkFlagsMutuallyExclusive("expire", "undo", "reason")
@@ -228,19 +237,24 @@ func newWithdrawCommand() *cobra.Command {
 func expireWithdrawals(command *cobra.Command, stateDirectory string, arguments []string) (err error) {
 	hashes := make([]index.Hash, len(arguments))
 	for argumentIndex, argument := range arguments {
-		if hashes[argumentIndex], err = index.ParseHash(argument); err != nil {
+		hashes[argumentIndex], err = index.ParseHash(argument)
+		if err != nil {
 			return err
 		}
 	}
 	result, err := changeRoster(command, stateDirectory, origin.RosterChange{ExpireWithdrawals: hashes})
 	if err == nil {
-		fmt.Fprintf(command.OutOrStdout(), "The roster lists %d of at most %d withdrawals\n", len(result.Roster.Withdrawn), index.MaxWithdrawnCount)
+		fmt.Fprintf(command.OutOrStdout(), "The roster lists %d of at most %d withdrawals\n",
+			len(result.Roster.Withdrawn), index.MaxWithdrawnCount)
 	}
 	return err
 }
 
-func changeRoster(command *cobra.Command, stateDirectory string, change origin.RosterChange) (origin.RosterResult, error) {
-	result, err := control.Call[origin.RosterResult](command.Context(), stateDirectory, origin.RosterMethod, change, nil)
+func changeRoster(
+	command *cobra.Command, stateDirectory string, change origin.RosterChange,
+) (origin.RosterResult, error) {
+	result, err := control.Call[origin.RosterResult](command.Context(), stateDirectory,
+		origin.RosterMethod, change, nil)
 	if result.Unconfirmed {
 		result.Warnings = append(result.Warnings, "no tracker majority confirmed the roster; "+
 			"if the origin has missed a newer one, the two are merged and that one's trackers stay")

@@ -27,11 +27,14 @@ const (
 )
 
 func newStatusCommand() *cobra.Command {
-	command := &cobra.Command{Use: "status", Short: "Show the state of a running peer, origin or tracker", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "status", Short: "Show the state of a running peer, origin or tracker", Args: cobra.NoArgs,
+	}
 	stateDirectory := addStateDirectoryFlag(command, peerStateDirectory)
 	command.Flags().Lookup(stateDirectoryFlag).Usage += "; without a packaged peer, that of the origin or tracker"
 	asJSON := addJSONFlag(command)
-	watch := command.Flags().BoolP("watch", "w", false, "refresh every second, with transfer rates; with --json, print one line per second")
+	watch := command.Flags().BoolP("watch", "w", false,
+		"refresh every second, with transfer rates; with --json, print one line per second")
 	command.RunE = func(*cobra.Command, []string) error {
 		if !command.Flags().Changed(stateDirectoryFlag) {
 			*stateDirectory = selectStateDirectory(peerStateDirectory, originStateDirectory, trackerStateDirectory)
@@ -120,11 +123,13 @@ func formatStatus(status, previous statusSample) string {
 		}
 		value := formatField(field)
 		byteCount, _ := parseByteCount(field.Value)
-		if previousCount, ok := parseByteCount(previousValues[field.Name]); ok && field.IsCounter() && field.IsByteAmount() && byteCount > previousCount {
+		previousCount, ok := parseByteCount(previousValues[field.Name])
+		if ok && field.IsCounter() && field.IsByteAmount() && byteCount > previousCount {
 			rate := float64(byteCount-previousCount) / status.time.Sub(previous.time).Seconds()
 			value += " (" + humanize.Bytes(uint64(rate)) + "/s)"
 		}
-		fmt.Fprintf(table, "%s%s\t%s\n", strings.ToUpper(field.Name[:1]), strings.ReplaceAll(field.Name[1:], "_", " "), value)
+		fmt.Fprintf(table, "%s%s\t%s\n",
+			strings.ToUpper(field.Name[:1]), strings.ReplaceAll(field.Name[1:], "_", " "), value)
 	}
 	table.Flush()
 	return escapeUnprintable(text.String(), "\n")
@@ -160,7 +165,8 @@ func formatField(field monitoring.Field) string {
 		// Ordering by length first sorts numeric keys by value.
 		compareKeys := func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) }
 		for _, key := range slices.SortedFunc(maps.Keys(value), compareKeys) {
-			parts = append(parts, strings.ReplaceAll(key, "_", " ")+": "+formatField(monitoring.Field{Name: key, Value: value[key]}))
+			parts = append(parts,
+				strings.ReplaceAll(key, "_", " ")+": "+formatField(monitoring.Field{Name: key, Value: value[key]}))
 		}
 		return cmp.Or(strings.Join(parts, ", "), "none")
 	}

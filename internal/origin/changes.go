@@ -154,7 +154,8 @@ func checkReplacement(view catalog.Reader, entry *index.Entry, source *archive.A
 	}
 	if isPackage(previous.Entry, source) {
 		return fmt.Errorf(
-			"%s: the package was published with SHA256 hash %s and now has %s; apt with older lists would fail, so give it a new version",
+			"%s: the package was published with SHA256 hash %s and now has %s; apt with older lists would fail, "+
+				"so give it a new version",
 			entry.Path,
 			previous.SHA256,
 			entry.SHA256,

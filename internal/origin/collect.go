@@ -44,9 +44,11 @@ func (o *origin) listIndexObjects(ctx context.Context) (current []index.Location
 	defer objects.mutex.Unlock()
 	head, _ := o.catalog.Head()
 	if head.Generation != objects.generation {
-		objects.generation, objects.superseded = head.Generation, append(objects.superseded, supersededHead{objects.current, time.Now()})
+		objects.generation = head.Generation
+		objects.superseded = append(objects.superseded, supersededHead{objects.current, time.Now()})
 	}
-	for len(objects.superseded) > maxSupersededHeadCount || len(objects.superseded) > 1 && time.Since(objects.superseded[0].endTime) > supersededHeadRetention {
+	for len(objects.superseded) > maxSupersededHeadCount ||
+		len(objects.superseded) > 1 && time.Since(objects.superseded[0].endTime) > supersededHeadRetention {
 		objects.superseded = objects.superseded[1:]
 	}
 	// Without a lost history the list omits that history's deltas, which no peer can find either.
@@ -84,7 +86,8 @@ func (o *origin) runCollectionLoop(ctx context.Context) {
 			return
 		case <-o.collectionRequests:
 		}
-		if err := o.withGenerationLock(ctx, func() error { return o.collectGarbage(ctx) }); err != nil && ctx.Err() == nil {
+		err := o.withGenerationLock(ctx, func() error { return o.collectGarbage(ctx) })
+		if err != nil && ctx.Err() == nil {
 			o.Logger.Error("garbage collection failed", "error", err)
 		}
 		// A publish needs several times the memory of serving.
@@ -142,7 +145,8 @@ func (o *origin) exportMetadata(ctx context.Context, archiveDirectory string) er
 	return nil
 }
 
-// refreshMetadata repeats the export of the last publish, if that is still the current generation and its directory exists.
+// refreshMetadata repeats the export of the last publish, if that is still the current generation and its directory
+// exists.
 func (o *origin) refreshMetadata(ctx context.Context) error {
 	published := o.log.Content()
 	if len(published.Generations) == 0 || published.Generations[0].Generation != o.catalog.Generation() {

@@ -77,7 +77,9 @@ func (p *publication) commitImports() error {
 }
 
 // buildGeneration stages the reserved generation, and stores its keys and index objects durably.
-func (p *publication) buildGeneration(ctx context.Context, reservation quorum.Reservation, changes *changeSet) (*catalog.Incoming, error) {
+func (p *publication) buildGeneration(
+	ctx context.Context, reservation quorum.Reservation, changes *changeSet,
+) (*catalog.Incoming, error) {
 	changes.assignNumbers(reservation.Generation, reservation.FirstPieceNumber)
 	var keyedBlobs []index.Blob
 	for _, entry := range changes.entries {

@@ -36,7 +36,8 @@ func (s *testSwarm) applyExportedPatch(base []byte, step index.Patch) []byte {
 	encoded, err := os.ReadFile(filepath.Join(s.archiveDirectory, index.FormatObjectPath(step.SHA256)))
 	testcheck.RequireNoError(s, err)
 	var target bytes.Buffer
-	testcheck.RequireNoError(s, patch.Apply(&target, io.NewSectionReader(bytes.NewReader(base), 0, int64(len(base))), bytes.NewReader(encoded), step.TargetSize))
+	testcheck.RequireNoError(s, patch.Apply(&target, io.NewSectionReader(bytes.NewReader(base), 0, int64(len(base))),
+		bytes.NewReader(encoded), step.TargetSize))
 	if actual := sha256.Sum256(target.Bytes()); actual != step.Target {
 		s.Fatalf("patch from %s: expected hash %s, actual %x", step.Base, step.Target, actual)
 	}
@@ -56,7 +57,8 @@ func (s *testSwarm) checkMirrorCompleteness(entries map[string]index.Entry) {
 		}
 	}
 	for _, entry := range entries {
-		if _, body := s.fetchPath(entry.Path); !isAvailable[entry.SHA256] || !isAvailable[entry.PieceRoot] || sha256.Sum256(body) != entry.SHA256 {
+		_, body := s.fetchPath(entry.Path)
+		if !isAvailable[entry.SHA256] || !isAvailable[entry.PieceRoot] || sha256.Sum256(body) != entry.SHA256 {
 			s.Errorf("%s: expected a mirror and the origin to supply content %s", entry.Path, entry.SHA256)
 		}
 	}
@@ -75,14 +77,16 @@ func TestArchivesOfRealToolsArePublished(t *testing.T) {
 				request.DryRun = true
 				planned, err := s.requestPublish(request)
 				testcheck.RequireNoError(t, err)
-				if actual := s.publishDirectory(s.archiveDirectory); actual.ChangeSummary != planned.ChangeSummary || !s.publishDirectory(s.archiveDirectory).Unchanged {
+				actual := s.publishDirectory(s.archiveDirectory)
+				if actual.ChangeSummary != planned.ChangeSummary || !s.publishDirectory(s.archiveDirectory).Unchanged {
 					t.Errorf("version %d: expected changes %+v and then none, actual %+v", version, planned, actual)
 				}
 				entries := s.readExportedEntries()
 				s.checkMirrorCompleteness(entries)
 				checkSections(t, entries)
 				entry := entries[packagesPath]
-				if len(entry.Patches) != version || entries[debian.FormatByHashPath(packagesPath, entry.SHA256)].Key != entry.Key {
+				if len(entry.Patches) != version ||
+					entries[debian.FormatByHashPath(packagesPath, entry.SHA256)].Key != entry.Key {
 					t.Fatalf("version %d: expected %[1]d patches and a by-hash path, actual entry %+v", version, entry)
 				}
 				packages = s.applyExportedPatch(packages, entry.Patches[max(version-2, 0)])
@@ -96,7 +100,8 @@ func TestArchivesOfRealToolsArePublished(t *testing.T) {
 			isLive := func(path string) bool { return live[path].Path != "" }
 			s.waitForStatus("only retired files, which the mirror lacks, are lost", func(status Status) bool {
 				_, body := s.fetchPath(packagesPath)
-				return bytes.Equal(body, packages) && status.Count > 0 && !slices.ContainsFunc(status.Paths, isLive) && !status.Restoring
+				return bytes.Equal(body, packages) && status.Count > 0 && !slices.ContainsFunc(status.Paths, isLive) &&
+					!status.Restoring
 			})
 			if result := s.publishDirectory(s.archiveDirectory); !result.Unchanged {
 				t.Errorf("expected an unchanged archive after the recovery, actual %+v", result)
@@ -107,7 +112,9 @@ func TestArchivesOfRealToolsArePublished(t *testing.T) {
 
 func checkSections(t *testing.T, entries map[string]index.Entry) {
 	for _, entry := range entries {
-		for suffix, expected := range map[string]string{"_all.deb": "", "_amd64.deb": "amd64", "_arm64.deb": "arm64", "InRelease": "", "arm64/Packages": "arm64"} {
+		for suffix, expected := range map[string]string{
+			"_all.deb": "", "_amd64.deb": "amd64", "_arm64.deb": "arm64", "InRelease": "", "arm64/Packages": "arm64",
+		} {
 			if strings.HasSuffix(entry.Path, suffix) && entry.Section != expected {
 				t.Errorf("%s: expected section %q, actual %q", entry.Path, expected, entry.Section)
 			}
@@ -140,8 +147,14 @@ func TestInconsistentArchiveIsRefusedWithPathAndCause(t *testing.T) {
 		{"sed -i '2,$d' dists/s/Release", "dists/s/InRelease", "differs"},
 		{"sed -i 's/^Date:.*/Date: Mon, 01 Jan 2024 00:00:00 UTC/' dists/s/*Release", "dists/s/InRelease", "older"},
 		{"ln -s ../.. pool/outside", "pool/outside", "leaves the tree"},
-		{relistPool + "; sed -i 's|^Filename: |&../|' " + packagesPath + writeRelease, "../pool/", "leaves the archive"},
-		{"cp pool/foreign_1_arm64.deb pool/stable_1_all.deb; " + relistPool + writeRelease, "pool/stable_1_all.deb", "new version"},
+		{
+			relistPool + "; sed -i 's|^Filename: |&../|' " + packagesPath + writeRelease, "../pool/",
+			"leaves the archive",
+		},
+		{
+			"cp pool/foreign_1_arm64.deb pool/stable_1_all.deb; " + relistPool + writeRelease, "pool/stable_1_all.deb",
+			"new version",
+		},
 	} {
 		directory := t.TempDir()
 		runScript(t, directory, "cp -a "+s.archiveDirectory+"/. .; "+damage.script)
@@ -194,7 +207,8 @@ func TestPatchChainIsBoundedAndAcyclic(t *testing.T) {
 		for patchIndex := range testCase.patchCount {
 			chain = append(chain, index.Patch{Base: index.Hash{byte(patchIndex + 1)}, Blob: index.Blob{Size: 10}})
 		}
-		if actual := trimPatchChain(chain, testCase.fullCopy); !slices.Equal(actual, chain[len(chain)-testCase.expectedCount:]) {
+		actual := trimPatchChain(chain, testCase.fullCopy)
+		if !slices.Equal(actual, chain[len(chain)-testCase.expectedCount:]) {
 			t.Errorf("%+v: actual length %d", testCase, len(actual))
 		}
 	}

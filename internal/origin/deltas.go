@@ -60,8 +60,9 @@ type PrepareDeltasRequest struct {
 func (o *origin) openDeltaBuilder() (err error) {
 	o.lateDeltaRequests = make(chan struct{}, 1)
 	o.deltas, err = deltabuild.NewBuilder(deltabuild.Config{
-		Directory: o.joinPath(DeltaDirectoryName), ThreadCount: max(o.DeltaThreadCount, 1), FormatPath: o.store.FormatPath,
-		OnIdle: func() { notify.SendSignal(o.lateDeltaRequests) }, Logger: o.Logger,
+		Directory: o.joinPath(DeltaDirectoryName), ThreadCount: max(o.DeltaThreadCount, 1),
+		FormatPath: o.store.FormatPath,
+		OnIdle:     func() { notify.SendSignal(o.lateDeltaRequests) }, Logger: o.Logger,
 	})
 	return err
 }
@@ -167,7 +168,8 @@ func (p *publication) addDeltas(ctx context.Context, changes *changeSet, timeout
 	comparePaths := func(a, b index.Entry) int { return cmp.Compare(a.Path, b.Path) }
 	slices.SortFunc(changes.entries, comparePaths)
 	for _, removedPath := range append(unusablePaths, inventory.ListObsoletePaths(pendingPairs)...) {
-		if _, isAdded := slices.BinarySearchFunc(changes.entries, index.Entry{Path: removedPath}, comparePaths); !isAdded {
+		_, isAdded := slices.BinarySearchFunc(changes.entries, index.Entry{Path: removedPath}, comparePaths)
+		if !isAdded {
 			changes.removedPaths = append(changes.removedPaths, removedPath)
 		}
 	}

@@ -58,7 +58,8 @@ func allocateAddress(t testing.TB) string {
 	// No child may inherit the listener.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprintf("127.77.%d.%d:0", rand.N(256), 1+rand.N(254)))
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp",
+		fmt.Sprintf("127.77.%d.%d:0", rand.N(256), 1+rand.N(254)))
 	testcheck.RequireNoError(t, err)
 	defer listener.Close()
 	return listener.Addr().String()
@@ -103,7 +104,9 @@ type testOrigin struct {
 
 func startSwarm(t testing.TB) *testSwarm {
 	s := &testSwarm{archiveDirectory: t.TempDir(), mirrorDirectory: t.TempDir(), trackersDirectory: t.TempDir()}
-	s.testOrigin = &testOrigin{TB: t, config: Config{StateDirectory: t.TempDir(), Listen: allocateAddress(t), RetainedGenerations: 3}}
+	s.testOrigin = &testOrigin{
+		TB: t, config: Config{StateDirectory: t.TempDir(), Listen: allocateAddress(t), RetainedGenerations: 3},
+	}
 	mirror := httptest.NewServer(http.FileServer(http.Dir(s.mirrorDirectory)))
 	t.Cleanup(mirror.Close)
 	config := InitConfig{
@@ -115,7 +118,8 @@ func startSwarm(t testing.TB) *testSwarm {
 	testcheck.RequireNoError(t, err)
 	var trackerDirectories []string
 	for trackerIndex, address := range config.Trackers {
-		trackerDirectories = append(trackerDirectories, s.startTracker(address, FormatTrackerKeyPath(config.StateDirectory, trackerIndex)))
+		trackerDirectories = append(trackerDirectories,
+			s.startTracker(address, FormatTrackerKeyPath(config.StateDirectory, trackerIndex)))
 	}
 	s.startOrigin()
 	for _, directory := range trackerDirectories {
@@ -125,7 +129,10 @@ func startSwarm(t testing.TB) *testSwarm {
 }
 
 func (s *testSwarm) startTracker(address, keyPath string) (stateDirectory string) {
-	config := tracker.Config{StateDirectory: filepath.Join(s.trackersDirectory, address), SwarmPath: filepath.Join(s.config.StateDirectory, SwarmFileName), KeyPath: keyPath, Listen: address}
+	config := tracker.Config{
+		StateDirectory: filepath.Join(s.trackersDirectory, address),
+		SwarmPath:      filepath.Join(s.config.StateDirectory, SwarmFileName), KeyPath: keyPath, Listen: address,
+	}
 	s.stopTrackers = append(s.stopTrackers, startDaemon(s, func(ctx context.Context, logger *slog.Logger) error {
 		config.Logger = logger
 		return tracker.Run(ctx, config)
@@ -135,7 +142,8 @@ func (s *testSwarm) startTracker(address, keyPath string) (stateDirectory string
 
 func (s *testSwarm) waitUntilVoting(stateDirectory string) {
 	testcheck.WaitUntil(s, "the tracker votes", func() bool {
-		status, err := control.Call[tracker.Status](s.Context(), stateDirectory, control.StatusMethod, control.Empty{}, nil)
+		status, err := control.Call[tracker.Status](s.Context(), stateDirectory, control.StatusMethod,
+			control.Empty{}, nil)
 		return err == nil && status.Voting && !status.CatchingUp
 	})
 }
@@ -151,7 +159,9 @@ func (o *testOrigin) startOrigin() {
 
 // copyOrigin returns a stopped origin at a new address, with a copy of the files that the shell words in names select.
 func (o *testOrigin) copyOrigin(names string) *testOrigin {
-	duplicate := &testOrigin{TB: o.TB, swarm: o.swarm, config: Config{StateDirectory: o.TempDir(), Listen: allocateAddress(o)}}
+	duplicate := &testOrigin{
+		TB: o.TB, swarm: o.swarm, config: Config{StateDirectory: o.TempDir(), Listen: allocateAddress(o)},
+	}
 	runScript(o, o.config.StateDirectory, "cp -a "+names+" "+duplicate.config.StateDirectory)
 	return duplicate
 }
@@ -160,7 +170,8 @@ func (o *testOrigin) waitForStatus(description string, isSatisfied func(Status) 
 	o.Helper()
 	testcheck.WaitUntil(o, description, func() bool {
 		var err error
-		status, err = control.Call[Status](o.Context(), o.config.StateDirectory, control.StatusMethod, control.Empty{}, nil)
+		status, err = control.Call[Status](o.Context(), o.config.StateDirectory, control.StatusMethod,
+			control.Empty{}, nil)
 		return err == nil && isSatisfied(status)
 	})
 	return status
@@ -231,9 +242,10 @@ func (s *testSwarm) readExportedEntries() map[string]index.Entry {
 	loaded, err := catalog.Open(filepath.Join(s.TempDir(), catalogFileName))
 	testcheck.RequireNoError(s, err)
 	defer loaded.Close()
-	incoming, err := loaded.CatchUp(s.Context(), s.readExportedState().Head.Head, nil, func(_ context.Context, object index.Location) (io.ReadCloser, error) {
-		return os.Open(filepath.Join(s.archiveDirectory, object.Paths[0]))
-	})
+	incoming, err := loaded.CatchUp(s.Context(), s.readExportedState().Head.Head, nil,
+		func(_ context.Context, object index.Location) (io.ReadCloser, error) {
+			return os.Open(filepath.Join(s.archiveDirectory, object.Paths[0]))
+		})
 	testcheck.RequireNoError(s, err)
 	defer incoming.Abort()
 	entries := map[string]index.Entry{}

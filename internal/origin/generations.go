@@ -57,7 +57,8 @@ func (o *origin) listGenerations(ctx context.Context, _ control.Empty, _ control
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
-				list.Warnings = append(list.Warnings, fmt.Sprintf("the peers of tracker %s are not counted: %v", tracker.Address, err))
+				list.Warnings = append(list.Warnings,
+					fmt.Sprintf("the peers of tracker %s are not counted: %v", tracker.Address, err))
 			}
 			for generation, peerCount := range peerCounts {
 				usage := usages[generation]

@@ -54,7 +54,8 @@ func (o *origin) serveHTTP(ctx context.Context, listener net.Listener) error {
 			o.serveFile(writer, request, requestPath)
 		}
 	}
-	return service.ServeHTTP(ctx, &http.Server{Handler: http.HandlerFunc(handler), ConnState: newConnectionLimit()}, listener)
+	return service.ServeHTTP(ctx, &http.Server{Handler: http.HandlerFunc(handler), ConnState: newConnectionLimit()},
+		listener)
 }
 
 // newConnectionLimit returns a hook that closes a connection above the limits at
@@ -119,7 +120,9 @@ func (o *origin) serveFile(writer http.ResponseWriter, request *http.Request, re
 	}
 }
 
-func (o *origin) sendContent(writer http.ResponseWriter, request *http.Request, modTime time.Time, content io.ReadSeeker) {
+func (o *origin) sendContent(
+	writer http.ResponseWriter, request *http.Request, modTime time.Time, content io.ReadSeeker,
+) {
 	// Each of thousands of ranges would cost the verification of a piece.
 	if strings.Contains(request.Header.Get("Range"), ",") {
 		request.Header.Del("Range")
@@ -135,7 +138,8 @@ type transferWriter struct {
 }
 
 func (w transferWriter) Write(data []byte) (int, error) {
-	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeStallTimeout)); err != nil {
+	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(
+		time.Now().Add(writeStallTimeout)); err != nil {
 		return 0, err
 	}
 	length, err := w.ResponseWriter.Write(data)

@@ -53,7 +53,8 @@ func FormatTrackerKeyPath(stateDirectory string, trackerIndex int) string {
 // Init creates a swarm: its keys, its first signed state and its swarm file. It never replaces a key.
 func Init(config InitConfig) (*index.Swarm, error) {
 	if len(config.Trackers) == 0 || len(config.Trackers) > quorum.MaxVoterCount {
-		return nil, fmt.Errorf("tracker count %d is outside the range 1 to %d; add further trackers with 'pkgswarm roster add-tracker'", len(config.Trackers), quorum.MaxVoterCount)
+		return nil, fmt.Errorf("tracker count %d is outside the range 1 to %d; add further trackers with 'pkgswarm "+
+			"roster add-tracker'", len(config.Trackers), quorum.MaxVoterCount)
 	}
 	directory := config.StateDirectory
 	rootKey := index.GenerateKey()
@@ -64,7 +65,8 @@ func Init(config InitConfig) (*index.Swarm, error) {
 	for trackerIndex, address := range config.Trackers {
 		key := index.GenerateKey()
 		keys[FormatTrackerKeyPath(directory, trackerIndex)] = key
-		swarm.Roster.Trackers = append(swarm.Roster.Trackers, index.Tracker{Address: address, PublicKey: index.DerivePublicKey(key), Voting: true})
+		swarm.Roster.Trackers = append(swarm.Roster.Trackers,
+			index.Tracker{Address: address, PublicKey: index.DerivePublicKey(key), Voting: true})
 	}
 	encodedSwarm, err := swarm.Encode()
 	if err != nil {
@@ -128,7 +130,10 @@ func copyDirectoryOwner(path string) error {
 }
 
 // installSigningKey writes a new signing key and a state, without a head, that certifies it.
-func installSigningKey(directory string, swarm *index.Swarm, rootKey ed25519.PrivateKey, template index.KeyCertificate, roster index.Roster) (*index.SignedState, error) {
+func installSigningKey(
+	directory string, swarm *index.Swarm, rootKey ed25519.PrivateKey, template index.KeyCertificate,
+	roster index.Roster,
+) (*index.SignedState, error) {
 	key := index.GenerateKey()
 	template.SigningKey = index.DerivePublicKey(key)
 	certificate, err := swarm.SignCertificate(rootKey, template)
@@ -175,7 +180,8 @@ func RotateKey(ctx context.Context, config RotateConfig) (*index.SignedState, er
 	defer directory.lock.Close()
 	if !config.Offline {
 		if hasAnswer, _ := directory.fetchPublicState(ctx, slog.New(slog.DiscardHandler)); !hasAnswer {
-			return nil, errors.New("no tracker or mirror sent the current roster; use --offline to keep the state directory's roster")
+			return nil, errors.New(
+				"no tracker or mirror sent the current roster; use --offline to keep the state directory's roster")
 		}
 	}
 	roster := directory.states.Roster().Clone()

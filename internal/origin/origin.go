@@ -93,7 +93,8 @@ type origin struct {
 	exporter    mirrormetadata.Exporter
 
 	indexObjects indexObjects
-	// collectionRoots holds the index objects to keep during a collection. Otherwise it is nil, which protects every blob.
+	// collectionRoots holds the index objects to keep during a collection. Otherwise it is nil, which protects every
+	// blob.
 	collectionRoots atomic.Pointer[map[index.Hash]bool]
 
 	// These channels wake the background loops.
@@ -112,13 +113,16 @@ func Run(ctx context.Context, config Config) (err error) {
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, DefaultScrubInterval)
 	o := &origin{
 		Config: config, generationLock: semaphore.NewWeighted(1),
-		synchronizationRequests: make(chan struct{}, 1), collectionRequests: make(chan struct{}, 1), restoreRequests: make(chan struct{}, 1),
+		synchronizationRequests: make(chan struct{}, 1), collectionRequests: make(chan struct{}, 1),
+		restoreRequests: make(chan struct{}, 1),
 	}
-	if o.stateDirectory, err = openStateDirectory(config.StateDirectory); err != nil {
+	o.stateDirectory, err = openStateDirectory(config.StateDirectory)
+	if err != nil {
 		return err
 	}
 	defer o.lock.Close()
-	if o.key, err = index.LoadKey(o.joinPath(SigningKeyFileName)); err != nil {
+	o.key, err = index.LoadKey(o.joinPath(SigningKeyFileName))
+	if err != nil {
 		return fmt.Errorf("%w: restore the key from a backup, or replace it with 'pkgswarm rotate-key'", err)
 	}
 	listener, err := service.Listen(config.Listen)
@@ -127,16 +131,20 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer listener.Close()
 	o.listenHost, _, _ = net.SplitHostPort(listener.Addr().String())
-	if o.catalog, err = catalog.Open(o.joinPath(catalogFileName)); err != nil {
+	o.catalog, err = catalog.Open(o.joinPath(catalogFileName))
+	if err != nil {
 		return err
 	}
 	defer o.catalog.Close()
 	storeOptions := store.Options{IsProtected: o.isReferenced, OnRemove: o.handleRemoval, Logger: o.Logger}
-	if o.store, err = store.Open(o.joinPath(storeDirectoryName), storeOptions); err != nil {
+	o.store, err = store.Open(o.joinPath(storeDirectoryName), storeOptions)
+	if err != nil {
 		return err
 	}
 	defer o.store.Close()
-	o.exchange = exchange.New(exchange.Config{ID: o.identity.ID(), Store: o.store, Logger: o.Logger, IsOrigin: true, Gossip: o.states})
+	o.exchange = exchange.New(exchange.Config{
+		ID: o.identity.ID(), Store: o.store, Logger: o.Logger, IsOrigin: true, Gossip: o.states,
+	})
 	o.exporter.Store = o.store
 	if err := o.openDeltaBuilder(); err != nil {
 		return err
@@ -168,7 +176,8 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	control.Handle(server, RosterMethod, o.changeRoster)
 	control.Handle(server, GenerationsMethod, o.listGenerations)
 
-	o.Logger.Info("origin started", "swarm", o.swarm.Name, "listen", listener.Addr().String(), "generation", o.catalog.Generation())
+	o.Logger.Info("origin started", "swarm", o.swarm.Name, "listen", listener.Addr().String(),
+		"generation", o.catalog.Generation())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, o.StateDirectory) })
 	group.Go(func() error { return o.serveHTTP(ctx, listener) })

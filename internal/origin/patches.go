@@ -97,7 +97,8 @@ func (e *patchEncoder) buildPatches(indexPath string, target index.Blob) ([]inde
 // restoreFullCopy encodes a lost full copy again, because mirrors may have target in no other form.
 func (e *patchEncoder) restoreFullCopy(patches []index.Patch, target index.Blob) error {
 	copyIndex := slices.IndexFunc(patches, isFullCopy)
-	if e.isDryRun || copyIndex < 0 || e.withdrawn[target.SHA256] || e.origin.store.IsComplete(patches[copyIndex].SHA256) {
+	if e.isDryRun || copyIndex < 0 || e.withdrawn[target.SHA256] ||
+		e.origin.store.IsComplete(patches[copyIndex].SHA256) {
 		return nil
 	}
 	_, err := e.encodePatch(index.Hash{}, newEmptyBase(), target)
@@ -124,7 +125,9 @@ func trimPatchChain(chain []index.Patch, fullCopy index.Patch) []index.Patch {
 }
 
 // encodePatch imports the patch that turns base into target.
-func (e *patchEncoder) encodePatch(baseHash index.Hash, base *io.SectionReader, target index.Blob) (index.Patch, error) {
+func (e *patchEncoder) encodePatch(
+	baseHash index.Hash, base *io.SectionReader, target index.Blob,
+) (index.Patch, error) {
 	result := index.Patch{Base: baseHash, Target: target.SHA256, TargetSize: target.Size}
 	startTime := time.Now()
 	targetFile, err := e.origin.store.Acquire(target)
@@ -143,7 +146,8 @@ func (e *patchEncoder) encodePatch(baseHash index.Hash, base *io.SectionReader, 
 	if err != nil {
 		return result, err
 	}
-	e.origin.Logger.Debug("patch encoded", "base_size", base.Size(), "target_size", target.Size, "patch_size", result.Size, "duration", time.Since(startTime))
+	e.origin.Logger.Debug("patch encoded", "base_size", base.Size(), "target_size", target.Size,
+		"patch_size", result.Size, "duration", time.Since(startTime))
 	result.Key = index.DeriveUnnumberedKey(result.SHA256)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

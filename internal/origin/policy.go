@@ -29,7 +29,8 @@ func (p *publication) omitWithdrawnFiles() {
 		isWithdrawn := p.importer.withdrawn[file.SHA256]
 		if isWithdrawn {
 			p.omittedPaths[file.SHA256] = file.Path
-			p.addWarning("%s is withdrawn and was omitted; remove it from the archive, or mirrors keep serving it", file.Path)
+			p.addWarning("%s is withdrawn and was omitted; remove it from the archive, or mirrors keep serving it",
+				file.Path)
 		}
 		return isWithdrawn
 	})
@@ -66,9 +67,11 @@ func (p *publication) checkDateOrder() error {
 	for _, releasePath := range slices.Sorted(maps.Keys(p.source.Releases)) {
 		date, publishedDate := p.source.Releases[releasePath].Date, p.readPublishedDate(releasePath)
 		// If both dates are far ahead, this machine's clock may be the wrong one.
-		correctsFutureDate := time.Until(publishedDate) >= maxPlausibleClockError && time.Until(date) < maxPlausibleClockError
+		correctsFutureDate := time.Until(publishedDate) >= maxPlausibleClockError &&
+			time.Until(date) < maxPlausibleClockError
 		if !date.IsZero() && date.Before(publishedDate) && !correctsFutureDate {
-			return fmt.Errorf("%s: Date %s is older than the published %s, so apt would ignore it; sign the suite again with a new date",
+			return fmt.Errorf("%s: Date %s is older than the published %s, so apt would ignore it; "+
+				"sign the suite again with a new date",
 				releasePath, date.Format(time.RFC1123), publishedDate.Format(time.RFC1123))
 		}
 	}

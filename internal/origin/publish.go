@@ -66,8 +66,12 @@ type publication struct {
 	omittedPaths map[index.Hash]string
 }
 
-func (o *origin) publishArchive(ctx context.Context, request PublishRequest, reportProgress control.ProgressFunc) (PublishResult, error) {
-	p := &publication{origin: o, request: request, reportProgress: reportProgress, result: PublishResult{DryRun: request.DryRun}}
+func (o *origin) publishArchive(
+	ctx context.Context, request PublishRequest, reportProgress control.ProgressFunc,
+) (PublishResult, error) {
+	p := &publication{
+		origin: o, request: request, reportProgress: reportProgress, result: PublishResult{DryRun: request.DryRun},
+	}
 	startTime := time.Now()
 	err := o.checkArchiveDirectory(request.ArchiveDirectory)
 	if err == nil && request.Verify {
@@ -86,8 +90,10 @@ func (o *origin) publishArchive(ctx context.Context, request PublishRequest, rep
 		return PublishResult{}, err
 	}
 	o.statistics.publishCount.Add(1)
-	o.Logger.Info("publish acknowledged", "generation", p.result.Generation, "changed_file_count", p.result.ChangedFileCount,
-		"removed_file_count", p.result.RemovedFileCount, "added_bytes", p.result.AddedBytes, "duration", time.Since(startTime))
+	o.Logger.Info("publish acknowledged",
+		"generation", p.result.Generation, "changed_file_count", p.result.ChangedFileCount,
+		"removed_file_count", p.result.RemovedFileCount, "added_bytes", p.result.AddedBytes,
+		"duration", time.Since(startTime))
 	return p.result, nil
 }
 
@@ -101,8 +107,10 @@ func (o *origin) checkArchiveDirectory(archiveDirectory string) error {
 	if err := errors.Join(archiveErr, stateErr); err != nil {
 		return err
 	}
-	if relativePath, err := filepath.Rel(archiveRoot, FormatTrackerKeyPath(stateRoot, 0)); err == nil && filepath.IsLocal(relativePath) {
-		return fmt.Errorf("archive directory %s contains private keys of the state directory %s", archiveDirectory, o.StateDirectory)
+	relativePath, err := filepath.Rel(archiveRoot, FormatTrackerKeyPath(stateRoot, 0))
+	if err == nil && filepath.IsLocal(relativePath) {
+		return fmt.Errorf("archive directory %s contains private keys of the state directory %s",
+			archiveDirectory, o.StateDirectory)
 	}
 	return nil
 }
@@ -138,7 +146,8 @@ func (p *publication) runStages(ctx context.Context) error {
 	}
 	p.startStage("writing " + index.MetadataDirectory)
 	if err := p.exportMetadata(ctx, p.request.ArchiveDirectory); err != nil {
-		return fmt.Errorf("generation %d is published, but mirrors cannot serve it until a repeated publish succeeds: %w", head.Generation, err)
+		return fmt.Errorf("generation %d is published, but mirrors cannot serve it until a repeated publish "+
+			"succeeds: %w", head.Generation, err)
 	}
 	return nil
 }
@@ -185,7 +194,9 @@ func (p *publication) readArchive(ctx context.Context) (err error) {
 			return p.commitImports()
 		},
 		OnProgress: func(completedBytes, totalBytes int64) {
-			p.reportProgress(control.Progress{Stage: "hashing new files", Completed: completedBytes, Total: totalBytes, Unit: control.UnitBytes})
+			p.reportProgress(control.Progress{
+				Stage: "hashing new files", Completed: completedBytes, Total: totalBytes, Unit: control.UnitBytes,
+			})
 		},
 	})
 	p.patches = encoder.patches

@@ -17,7 +17,10 @@ import (
 )
 
 func TestInitWritesPrivateKeysAndNeverReplacesThem(t *testing.T) {
-	config := InitConfig{StateDirectory: filepath.Join(t.TempDir(), "new"), Name: "test", OriginURL: "not a URL", Trackers: []string{"127.0.0.1:1"}}
+	config := InitConfig{
+		StateDirectory: filepath.Join(t.TempDir(), "new"), Name: "test", OriginURL: "not a URL",
+		Trackers: []string{"127.0.0.1:1"},
+	}
 	_, err := Init(config)
 	requireErrorText(t, err, "not a URL")
 	config.OriginURL = "http://127.0.0.1:2"
@@ -46,13 +49,16 @@ func TestPieceNumbersFollowContent(t *testing.T) {
 		{map[string]string{"renamed": "x", "b": "z"}, 3, 3, 3},
 		{map[string]string{"renamed": "x", "b": "y"}, 4, 0, 3},
 	} {
-		if actual := s.publishFiles(step.seeds); actual.Generation != step.generation || actual.AddedPieceCount != step.addedPieces || actual.RetiredPieceCount != step.retiredPieces {
+		actual := s.publishFiles(step.seeds)
+		if actual.Generation != step.generation || actual.AddedPieceCount != step.addedPieces ||
+			actual.RetiredPieceCount != step.retiredPieces {
 			t.Fatalf("step %d: expected %+v, actual %+v", stepIndex, step, actual)
 		}
 		entries := s.readExportedEntries()
 		for name, seed := range step.seeds {
 			if entries[name].Key != keys[seed] || !s.isServing(name, seed) || len(entries) != len(step.seeds) {
-				t.Errorf("step %d, path %s: expected key %d and its content, actual entries %v", stepIndex, name, keys[seed], entries)
+				t.Errorf("step %d, path %s: expected key %d and its content, actual entries %v",
+					stepIndex, name, keys[seed], entries)
 			}
 		}
 	}
@@ -67,7 +73,8 @@ func TestRewriteWithSameSizeAndModTimeIsPublishedAfterRestart(t *testing.T) {
 		previous := s.readExportedEntries()["file"]
 		runScript(t, s.archiveDirectory, "printf "+expected+" >file; touch -d @1000 file")
 		s.publishDirectory(s.archiveDirectory)
-		if _, actual := s.fetchPath("file"); string(actual) != expected || s.readExportedEntries()["file"].ModTime.Equal(previous.ModTime) {
+		_, actual := s.fetchPath("file")
+		if string(actual) != expected || s.readExportedEntries()["file"].ModTime.Equal(previous.ModTime) {
 			t.Errorf("expected content %q with a new ModTime, actual content %q", expected, actual)
 		}
 		s.stop()
@@ -92,8 +99,11 @@ func TestDryRunAndRefusalsPublishNothing(t *testing.T) {
 	planned, err := s.requestPublish(PublishRequest{ArchiveDirectory: s.archiveDirectory, DryRun: true})
 	testcheck.RequireNoError(t, err)
 	runScript(t, s.archiveDirectory, "test ! -e "+index.MetadataDirectory)
-	s.waitForStatus("nothing is stored", func(status Status) bool { return status.Generation == 0 && status.StoreBytes == 0 })
-	if actual := s.publishDirectory(s.archiveDirectory); actual.Generation != 1 || actual.ChangeSummary != planned.ChangeSummary {
+	s.waitForStatus("nothing is stored", func(status Status) bool {
+		return status.Generation == 0 && status.StoreBytes == 0
+	})
+	actual := s.publishDirectory(s.archiveDirectory)
+	if actual.Generation != 1 || actual.ChangeSummary != planned.ChangeSummary {
 		t.Errorf("expected generation 1 with changes %+v, actual %+v", planned.ChangeSummary, actual)
 	}
 }
@@ -111,7 +121,8 @@ func TestConcurrentPublishesOnTwoOriginsNeverShareNumbers(t *testing.T) {
 		runScript(t, directory, "head -c 50000 /dev/urandom >file")
 		publishes.Go(func() {
 			var err error
-			if results[resultIndex], err = publisher.requestPublish(PublishRequest{ArchiveDirectory: directory}); err != nil {
+			results[resultIndex], err = publisher.requestPublish(PublishRequest{ArchiveDirectory: directory})
+			if err != nil {
 				t.Error(err)
 			}
 		})
@@ -119,7 +130,8 @@ func TestConcurrentPublishesOnTwoOriginsNeverShareNumbers(t *testing.T) {
 	publishes.Wait()
 	for leftIndex, left := range results {
 		for _, right := range results[:leftIndex] {
-			if left.Generation == right.Generation || max(left.NextPieceNumber, right.NextPieceNumber)-min(left.NextPieceNumber, right.NextPieceNumber) < left.AddedPieceCount {
+			if left.Generation == right.Generation || max(left.NextPieceNumber, right.NextPieceNumber)-
+				min(left.NextPieceNumber, right.NextPieceNumber) < left.AddedPieceCount {
 				t.Errorf("expected disjoint numbers, actual %+v and %+v", left, right)
 			}
 		}
@@ -142,7 +154,8 @@ func TestStoreAndMetadataStopGrowingOnceRetentionIsFull(t *testing.T) {
 	for generation := 1; generation <= 12; generation++ {
 		seed, isRetained := strconv.Itoa(generation), generation > 8
 		testcheck.WaitUntil(t, fmt.Sprintf("the presence of file%s is %t", seed, isRetained), func() bool {
-			return s.isServing("file"+seed, seed) == isRetained && s.isServing(index.FormatObjectPath(sha256.Sum256(generateContent(seed))), seed) == isRetained
+			return s.isServing("file"+seed, seed) == isRetained &&
+				s.isServing(index.FormatObjectPath(sha256.Sum256(generateContent(seed))), seed) == isRetained
 		})
 	}
 }
@@ -169,14 +182,18 @@ func TestHTTPServesRangesAndPieceHashesButNothingElse(t *testing.T) {
 	s := startSwarm(t)
 	s.publishFiles(map[string]string{"a+1%3a~.deb": "x"})
 	runScript(t, s.archiveDirectory, "rm a*")
-	if statusCode, body := s.fetchPath("./a%2b1%253a%7e.deb", "Range", "bytes=16000-17000"); statusCode != http.StatusPartialContent || !bytes.Equal(body, generateContent("x")[16000:17001]) {
+	statusCode, body := s.fetchPath("./a%2b1%253a%7e.deb", "Range", "bytes=16000-17000")
+	if statusCode != http.StatusPartialContent || !bytes.Equal(body, generateContent("x")[16000:17001]) {
 		t.Errorf("expected status 206 with the range, actual %d with %d bytes", statusCode, len(body))
 	}
 	pieceRoot := s.readExportedEntries()["a+1%3a~.deb"].PieceRoot
 	if _, body := s.fetchPath(index.FormatObjectPath(pieceRoot)); sha256.Sum256(body) != pieceRoot {
 		t.Errorf("expected the piece hash list %s, actual %x", pieceRoot, body)
 	}
-	for _, path := range []string{"", "signing.key", "../signing.key", ".pkgswarm/objects/%2e%2e/%2e%2e/signing.key", index.FormatObjectPath(index.Hash{})} {
+	for _, path := range []string{
+		"", "signing.key", "../signing.key", ".pkgswarm/objects/%2e%2e/%2e%2e/signing.key",
+		index.FormatObjectPath(index.Hash{}),
+	} {
 		if statusCode, _ := s.fetchPath(path); statusCode != http.StatusNotFound {
 			t.Errorf("path %q: expected status 404, actual %d", path, statusCode)
 		}

@@ -26,23 +26,30 @@ func TestOriginRecoversFromAnOldOrEmptyDisk(t *testing.T) {
 			restored := s.copyOrigin(backupFiles)
 			s.startOrigin()
 			s.publishFiles(map[string]string{"kept": "w", "mirrored": "x"})
-			acknowledged := s.publishFiles(map[string]string{"kept": "w", "mirrored": "x", "archived": "y", "lost": "z"})
-			runScript(t, s.mirrorDirectory, "cp -a "+s.archiveDirectory+"/. .; rm archived lost; rm -r "+s.archiveDirectory+"/*")
+			acknowledged := s.publishFiles(map[string]string{
+				"kept": "w", "mirrored": "x", "archived": "y", "lost": "z",
+			})
+			runScript(t, s.mirrorDirectory,
+				"cp -a "+s.archiveDirectory+"/. .; rm archived lost; rm -r "+s.archiveDirectory+"/*")
 			s.stop()
 
 			s.testOrigin = restored
 			s.startOrigin()
 			s.waitForStatus("only the files that no source has are lost", func(status Status) bool {
-				return status.Generation == acknowledged.Generation && slices.Equal(status.Paths, []string{"archived", "lost"})
+				return status.Generation == acknowledged.Generation &&
+					slices.Equal(status.Paths, []string{"archived", "lost"})
 			})
 			if !s.isServing("kept", "w") || !s.isServing("mirrored", "x") {
 				t.Error("expected the origin to serve the files that the mirror has")
 			}
 			next := s.publishFiles(map[string]string{"kept": "w", "archived": "y", "new": "v"})
-			if next.Generation <= acknowledged.Generation || next.AddedPieceCount != 3 || uint64(s.readExportedEntries()["new"].Key) < acknowledged.NextPieceNumber {
+			if next.Generation <= acknowledged.Generation || next.AddedPieceCount != 3 ||
+				uint64(s.readExportedEntries()["new"].Key) < acknowledged.NextPieceNumber {
 				t.Errorf("expected 3 new numbers after %+v, actual %+v", acknowledged, next)
 			}
-			s.waitForStatus("the publish has restored its files", func(status Status) bool { return slices.Equal(status.Paths, []string{"lost"}) })
+			s.waitForStatus("the publish has restored its files", func(status Status) bool {
+				return slices.Equal(status.Paths, []string{"lost"})
+			})
 		})
 	}
 }
@@ -51,7 +58,8 @@ func TestCorruptContentIsRestoredFromTheArchive(t *testing.T) {
 	t.Parallel()
 	s := startSwarm(t)
 	s.publishFiles(map[string]string{"a": "x"})
-	runScript(t, s.config.StateDirectory, "printf damage 1<>$(find store -name "+s.readExportedEntries()["a"].SHA256.String()+")")
+	runScript(t, s.config.StateDirectory,
+		"printf damage 1<>$(find store -name "+s.readExportedEntries()["a"].SHA256.String()+")")
 	if _, body := s.fetchPath("a"); len(body) > 0 {
 		t.Errorf("expected no byte of the corrupt piece, actual %d bytes", len(body))
 	}
@@ -77,8 +85,10 @@ func TestFirstSwarmFileVerifiesAfterTwoRebuildsFromTheRootKey(t *testing.T) {
 		s.startOrigin()
 		next := s.publishFiles(map[string]string{"a": "x", "b": seed})
 		roster := s.readExportedState().Roster
-		if next.Generation <= previous.Generation || next.NextPieceNumber != previous.NextPieceNumber+3 || roster.OriginURL != config.OriginURL || roster.RolloutPercent != 40 {
-			t.Fatalf("expected the successor of %+v at %s, actual %+v with roster %+v", previous, config.OriginURL, next, roster.Roster)
+		if next.Generation <= previous.Generation || next.NextPieceNumber != previous.NextPieceNumber+3 ||
+			roster.OriginURL != config.OriginURL || roster.RolloutPercent != 40 {
+			t.Fatalf("expected the successor of %+v at %s, actual %+v with roster %+v",
+				previous, config.OriginURL, next, roster.Roster)
 		}
 		previous = next
 	}
@@ -94,7 +104,9 @@ func TestReplacedTrackerVotes(t *testing.T) {
 	key, keyPath := index.GenerateKey(), filepath.Join(t.TempDir(), "key")
 	testcheck.RequireNoError(t, index.SaveKey(keyPath, key))
 	replacement := index.Tracker{Address: allocateAddress(t), PublicKey: index.DerivePublicKey(key), Voting: true}
-	_, err := s.changeRoster(RosterChange{RemoveTrackers: []string{s.swarm.Roster.Trackers[0].Address}, AddTrackers: []index.Tracker{replacement}})
+	_, err := s.changeRoster(RosterChange{
+		RemoveTrackers: []string{s.swarm.Roster.Trackers[0].Address}, AddTrackers: []index.Tracker{replacement},
+	})
 	testcheck.RequireNoError(t, err)
 	stateDirectory := s.startTracker(replacement.Address, keyPath)
 	s.waitUntilVoting(stateDirectory)
@@ -102,8 +114,10 @@ func TestReplacedTrackerVotes(t *testing.T) {
 	if result := s.publishFiles(map[string]string{"a": "y"}); result.NextPieceNumber != 7 {
 		t.Errorf("expected next piece number 7, actual %+v", result)
 	}
-	list, err := control.Call[GenerationList](t.Context(), s.config.StateDirectory, GenerationsMethod, control.Empty{}, nil)
-	if err != nil || len(list.Generations) != 2 || list.Generations[0].RetiredPieceCount != 3 || len(list.Warnings) != 1 {
+	list, err := control.Call[GenerationList](t.Context(), s.config.StateDirectory, GenerationsMethod,
+		control.Empty{}, nil)
+	if err != nil || len(list.Generations) != 2 || list.Generations[0].RetiredPieceCount != 3 ||
+		len(list.Warnings) != 1 {
 		t.Errorf("expected 2 generations and a warning about the stopped tracker, actual %+v with error %v", list, err)
 	}
 }
@@ -116,7 +130,9 @@ func TestRolloutAndWithdrawalNeedNoMajorityButPublishDoes(t *testing.T) {
 	s.stopTrackers[1]()
 	result, err := s.changeRoster(RosterChange{RolloutPercent: new(0), Withdraw: []string{"bad"}})
 	testcheck.RequireNoError(t, err)
-	if roster := s.readExportedState().Roster; roster.RolloutPercent != 0 || !roster.IsWithdrawn(sha256.Sum256(generateContent("y"))) || len(result.Warnings) > 0 {
+	roster := s.readExportedState().Roster
+	if roster.RolloutPercent != 0 || !roster.IsWithdrawn(sha256.Sum256(generateContent("y"))) ||
+		len(result.Warnings) > 0 {
 		t.Errorf("expected rollout 0 and one withdrawal, actual %+v with warnings %q", roster.Roster, result.Warnings)
 	}
 	_, err = s.requestPublish(PublishRequest{ArchiveDirectory: s.archiveDirectory})
@@ -134,7 +150,10 @@ func TestWithdrawnContentIsOmittedUnderEveryPath(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	s.stop()
 	s.startOrigin()
-	for _, result := range []PublishResult{s.publishFiles(map[string]string{"good": "x", "bad": "y", "renamed": "y"}), s.publishDirectory(s.archiveDirectory)} {
+	for _, result := range []PublishResult{
+		s.publishFiles(map[string]string{"good": "x", "bad": "y", "renamed": "y"}),
+		s.publishDirectory(s.archiveDirectory),
+	} {
 		if result.Generation != 2 || result.FileCount != 1 || len(result.Warnings) != 2 || s.isServing("bad", "y") {
 			t.Errorf("expected generation 2 with 1 file and 2 warnings, actual %+v", result)
 		}
@@ -181,7 +200,9 @@ func TestFileThatOnlyAPeerHasIsRestored(t *testing.T) {
 
 	s.testOrigin = s.copyOrigin("swarm.toml signing.key")
 	s.startOrigin()
-	s.waitForStatus("only the other file is lost", func(status Status) bool { return slices.Equal(status.Paths, []string{"lost"}) })
+	s.waitForStatus("only the other file is lost", func(status Status) bool {
+		return slices.Equal(status.Paths, []string{"lost"})
+	})
 	if !s.isServing("held", "x") {
 		t.Error("expected the origin to serve the peer's file")
 	}

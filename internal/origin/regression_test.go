@@ -58,9 +58,13 @@ func TestLostTrackerIsReplacedWhileTheOthersWaitForIt(t *testing.T) {
 	key, keyPath := index.GenerateKey(), filepath.Join(t.TempDir(), "key")
 	testcheck.RequireNoError(t, index.SaveKey(keyPath, key))
 	replacement := index.Tracker{Address: allocateAddress(t), PublicKey: index.DerivePublicKey(key), Voting: true}
-	_, err := s.changeRoster(RosterChange{RemoveTrackers: []string{trackers[1].Address}, AddTrackers: []index.Tracker{replacement}})
+	_, err := s.changeRoster(RosterChange{
+		RemoveTrackers: []string{trackers[1].Address}, AddTrackers: []index.Tracker{replacement},
+	})
 	requireErrorText(t, err, "majority")
-	_, err = s.changeRoster(RosterChange{RemoveTrackers: []string{trackers[0].Address}, AddTrackers: []index.Tracker{replacement}})
+	_, err = s.changeRoster(RosterChange{
+		RemoveTrackers: []string{trackers[0].Address}, AddTrackers: []index.Tracker{replacement},
+	})
 	testcheck.RequireNoError(t, err)
 	s.waitUntilVoting(s.startTracker(replacement.Address, keyPath))
 	// A voter that catches up during a reservation can refuse it, which leaves a gap in the numbers.
@@ -106,6 +110,7 @@ func TestOneAddressCannotOccupyEveryConnection(t *testing.T) {
 	excess, other := openConnection(1), openConnection(2)
 	setState(last, http.StateClosed)
 	if next := openConnection(1); last.isClosed || !excess.isClosed || other.isClosed || next.isClosed {
-		t.Errorf("expected only the excess connection to be closed, actual %+v, %+v, %+v, %+v", last, excess, other, next)
+		t.Errorf("expected only the excess connection to be closed, actual %+v, %+v, %+v, %+v",
+			last, excess, other, next)
 	}
 }

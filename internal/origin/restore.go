@@ -45,7 +45,8 @@ func (o *origin) runRestoreLoop(ctx context.Context) {
 		o.statistics.isRestoring.Store(false)
 		if lostCount := o.statistics.LostFiles().Count; (lostCount > 0 || err != nil) && ctx.Err() == nil {
 			delay := retryPolicy.ComputeDelay(failureCount)
-			o.Logger.Warn("restore is incomplete; see 'pkgswarm status'", "lost_file_count", lostCount, "retry_delay", delay, "error", err)
+			o.Logger.Warn("restore is incomplete; see 'pkgswarm status'",
+				"lost_file_count", lostCount, "retry_delay", delay, "error", err)
 			retry = time.After(delay)
 		} else {
 			retry = nil
@@ -96,14 +97,17 @@ func (o *origin) findMissingBlobs(ctx context.Context) ([]index.Location, error)
 	isListed := map[index.BlobKey]bool{}
 	isNewlyMissing := func(blob index.Blob) bool {
 		_, isComplete := o.store.LookupComplete(blob.Key)
-		if (isComplete || blob.Size == 0) && o.store.IsComplete(blob.SHA256) || isListed[blob.Key] || roster.IsWithdrawn(blob.SHA256) {
+		if (isComplete || blob.Size == 0) && o.store.IsComplete(blob.SHA256) || isListed[blob.Key] ||
+			roster.IsWithdrawn(blob.SHA256) {
 			return false
 		}
 		isListed[blob.Key] = true
 		return true
 	}
 	objects, _ := o.listIndexObjects(ctx)
-	missing := slices.DeleteFunc(slices.Clone(objects), func(object index.Location) bool { return !isNewlyMissing(object.Blob) })
+	missing := slices.DeleteFunc(slices.Clone(objects), func(object index.Location) bool {
+		return !isNewlyMissing(object.Blob)
+	})
 	var lost LostFiles
 	for record, err := range o.catalog.Records("") {
 		if err != nil {
@@ -113,7 +117,8 @@ func (o *origin) findMissingBlobs(ctx context.Context) ([]index.Location, error)
 		isNeeded := !record.Retired || !deltapath.IsDelta(record.Path)
 		if isNeeded && isNewlyMissing(record.Blob) {
 			missing = append(missing, index.Location{Blob: record.Blob, Paths: []string{record.Path}})
-			if lost.Count++; lost.Count <= maxListedLostFiles {
+			lost.Count++
+			if lost.Count <= maxListedLostFiles {
 				lost.Paths = append(lost.Paths, record.Path)
 			}
 		}
@@ -133,7 +138,9 @@ func (o *origin) findMissingBlobs(ctx context.Context) ([]index.Location, error)
 }
 
 // restoreEach calls restore concurrently for each location. A failure leaves the blob to the next source.
-func (o *origin) restoreEach(ctx context.Context, locations []index.Location, restore func(index.Location) error) error {
+func (o *origin) restoreEach(
+	ctx context.Context, locations []index.Location, restore func(index.Location) error,
+) error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentRestores)
 	for _, location := range locations {
@@ -202,8 +209,11 @@ func (o *origin) restoreFromFullCopies(ctx context.Context, missing []index.Loca
 			if err != nil {
 				return err
 			}
-			if copyIndex := slices.IndexFunc(record.Patches, isFullCopy); copyIndex >= 0 && record.SHA256 == location.SHA256 {
-				return o.restoreBlob(location.Blob, func(file *store.File) error { return o.expandFullCopy(record.Patches[copyIndex], file) })
+			copyIndex := slices.IndexFunc(record.Patches, isFullCopy)
+			if copyIndex >= 0 && record.SHA256 == location.SHA256 {
+				return o.restoreBlob(location.Blob, func(file *store.File) error {
+					return o.expandFullCopy(record.Patches[copyIndex], file)
+				})
 			}
 		}
 		return nil

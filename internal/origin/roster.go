@@ -108,7 +108,8 @@ func (o *origin) checkVoterChange(ctx context.Context, current *index.SignedStat
 		return err
 	}
 	if err := o.proposer.CheckVotesSurvive(ctx, current, next.Trackers); err != nil {
-		return fmt.Errorf("a majority of the voting trackers must stay in the roster, run and have their votes: %w", err)
+		return fmt.Errorf("a majority of the voting trackers must stay in the roster, run and have their votes: %w",
+			err)
 	}
 	return nil
 }
@@ -186,7 +187,9 @@ func validateRoster(roster index.Roster) error {
 
 // FindTracker returns the index in roster.Trackers of the tracker at address.
 func FindTracker(roster index.Roster, address string) (int, error) {
-	trackerIndex := slices.IndexFunc(roster.Trackers, func(tracker index.Tracker) bool { return tracker.Address == address })
+	trackerIndex := slices.IndexFunc(roster.Trackers, func(tracker index.Tracker) bool {
+		return tracker.Address == address
+	})
 	if trackerIndex < 0 {
 		return 0, fmt.Errorf("the roster has no tracker %q; see 'pkgswarm roster show'", address)
 	}

@@ -47,7 +47,8 @@ func (o *origin) releaseRoster(ctx context.Context, result *RosterResult, isConf
 		return err
 	}
 	o.Logger.Info("roster changed", "sequence", result.Roster.Sequence)
-	if undone := slices.DeleteFunc(slices.Clone(previous.Roster.Withdrawn), result.Roster.IsWithdrawn); len(undone) > 0 {
+	undone := slices.DeleteFunc(slices.Clone(previous.Roster.Withdrawn), result.Roster.IsWithdrawn)
+	if len(undone) > 0 {
 		o.restoreAfterUndo(ctx, undone)
 	}
 	exchange, err := o.exchangeStates(ctx)

@@ -27,13 +27,17 @@ func TestOfflineRotationFromABackupKeepsLaterWithdrawalsOnly(t *testing.T) {
 			s.stop()
 
 			s.testOrigin = backup
-			_, err = RotateKey(t.Context(), RotateConfig{StateDirectory: s.config.StateDirectory, RootKeyPath: rootKeyPath, Offline: true, Stolen: variant.isStolen})
+			_, err = RotateKey(t.Context(), RotateConfig{
+				StateDirectory: s.config.StateDirectory, RootKeyPath: rootKeyPath, Offline: true,
+				Stolen: variant.isStolen,
+			})
 			testcheck.RequireNoError(t, err)
 			s.config.DiscardMissedWithdrawals = variant.discards
 			s.startOrigin()
 			s.publishFiles(files)
 			roster := s.readExportedState().Roster
-			if roster.IsWithdrawn(sha256.Sum256(generateContent("y"))) == variant.discards || roster.RolloutPercent != 100 {
+			if roster.IsWithdrawn(sha256.Sum256(generateContent("y"))) == variant.discards ||
+				roster.RolloutPercent != 100 {
 				t.Errorf("expected the backup's rollout and withdrawn=%t, actual %+v", !variant.discards, roster.Roster)
 			}
 			if isServed := s.isServing("bad", "y"); isServed != variant.discards {

@@ -33,7 +33,8 @@ func (o *origin) runScrubLoop(ctx context.Context) {
 	for ; notify.WaitForDelay(ctx, delay); delay = o.ScrubInterval {
 		startTime := time.Now()
 		err := o.verifyStore(ctx, func(progress store.VerifyResult) {
-			notify.WaitForDelay(ctx, time.Duration(float64(progress.CheckedBytes)/scrubRate*float64(time.Second))-time.Since(startTime))
+			notify.WaitForDelay(ctx,
+				time.Duration(float64(progress.CheckedBytes)/scrubRate*float64(time.Second))-time.Since(startTime))
 		})
 		if err == nil {
 			recordTime()
@@ -56,6 +57,9 @@ func (o *origin) verifyStore(ctx context.Context, onProgress func(store.VerifyRe
 func (p *publication) verifyBeforePublish(ctx context.Context) error {
 	usedBytes := p.store.UsedBytes()
 	return p.verifyStore(ctx, func(progress store.VerifyResult) {
-		p.reportProgress(control.Progress{Stage: "verifying stored files", Completed: progress.CheckedBytes, Total: usedBytes, Unit: control.UnitBytes})
+		p.reportProgress(control.Progress{
+			Stage: "verifying stored files", Completed: progress.CheckedBytes, Total: usedBytes,
+			Unit: control.UnitBytes,
+		})
 	})
 }

@@ -16,7 +16,8 @@ func startSwarmWithBitRot(t *testing.T) (s *testSwarm, isRepaired func() bool) {
 	t.Parallel()
 	s = startSwarm(t)
 	s.publishFiles(map[string]string{"a": "x"})
-	path := filepath.Join(s.config.StateDirectory, storeDirectoryName, "blobs", fmt.Sprintf("%x", sha256.Sum256(generateContent("x"))))
+	path := filepath.Join(s.config.StateDirectory, storeDirectoryName, "blobs",
+		fmt.Sprintf("%x", sha256.Sum256(generateContent("x"))))
 	runScript(t, s.config.StateDirectory, "printf damage 1<>"+path)
 	return s, func() bool {
 		content, _ := os.ReadFile(path)

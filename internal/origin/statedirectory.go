@@ -37,18 +37,22 @@ type stateDirectory struct {
 
 func openStateDirectory(path string) (directory *stateDirectory, err error) {
 	directory = &stateDirectory{path: path}
-	if directory.swarm, err = index.LoadSwarm(directory.joinPath(SwarmFileName)); errors.Is(err, os.ErrNotExist) {
+	directory.swarm, err = index.LoadSwarm(directory.joinPath(SwarmFileName))
+	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%w: copy the swarm's file there, or create a swarm with 'pkgswarm init'", err)
 	} else if err != nil {
 		return nil, err
 	}
-	if directory.identity, err = transport.NewIdentity(); err != nil {
+	directory.identity, err = transport.NewIdentity()
+	if err != nil {
 		return nil, err
 	}
-	if directory.lock, err = durable.LockDirectory(path); err != nil {
+	directory.lock, err = durable.LockDirectory(path)
+	if err != nil {
 		return nil, err
 	}
-	if directory.states, err = index.OpenStateHolder(directory.swarm, directory.joinPath(stateFileName)); err != nil {
+	directory.states, err = index.OpenStateHolder(directory.swarm, directory.joinPath(stateFileName))
+	if err != nil {
 		return nil, errors.Join(err, directory.lock.Close())
 	}
 	return directory, nil

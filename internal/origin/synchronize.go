@@ -65,7 +65,8 @@ func (o *origin) waitForServers(ctx context.Context, warning string, query func(
 // checkSigningKey returns an error unless the newest certificate names this origin's key.
 func (o *origin) checkSigningKey() error {
 	if state := o.states.State(); state == nil || state.Certificate.SigningKey != index.DerivePublicKey(o.key) {
-		return fmt.Errorf("signing key %s is revoked: certificate %d names another key; restore that key or run 'pkgswarm rotate-key'",
+		return fmt.Errorf("signing key %s is revoked: certificate %d names another key; "+
+			"restore that key or run 'pkgswarm rotate-key'",
 			o.joinPath(SigningKeyFileName), state.Version().CertificateSerial)
 	}
 	return nil

@@ -206,6 +206,8 @@ func (p *peer) runOverrideExport(ctx context.Context) {
 			notify.WaitForDelay(ctx, time.Duration(p.config.PollInterval))
 			continue
 		}
-		_ = p.changes.WaitUntil(ctx, func() bool { return p.states.State() != state || isOnHold() != overrides.IsOnHold })
+		_ = p.changes.WaitUntil(ctx, func() bool {
+			return p.states.State() != state || isOnHold() != overrides.IsOnHold
+		})
 	}
 }

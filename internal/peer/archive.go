@@ -28,7 +28,8 @@ func (p *peer) Open(ctx context.Context, archivePath string) (gateway.File, erro
 	}
 	resolved, err := p.resolvePath(ctx, archivePath)
 	if errors.Is(err, gateway.ErrNotFound) && !debian.IsIndexPath(archivePath) && debian.IsImmutablePath(archivePath) {
-		p.logger.Warn("a requested package is unknown; run 'apt update'", "path", archivePath, "generation", resolved.shownGeneration)
+		p.logger.Warn("a requested package is unknown; run 'apt update'",
+			"path", archivePath, "generation", resolved.shownGeneration)
 	}
 	if err != nil {
 		return nil, err

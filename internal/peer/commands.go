@@ -67,7 +67,9 @@ func (p *peer) newControlServer() *control.Server {
 	return server
 }
 
-func (p *peer) handleGet(ctx context.Context, request GetRequest, reportProgress control.ProgressFunc) (FileTotals, error) {
+func (p *peer) handleGet(
+	ctx context.Context, request GetRequest, reportProgress control.ProgressFunc,
+) (FileTotals, error) {
 	ctx = demand.WithClient(ctx, demand.NewClient(), 0)
 	entries, err := p.resolvePaths(ctx, request.Paths)
 	if err != nil {
@@ -93,7 +95,9 @@ func (p *peer) handleGet(ctx context.Context, request GetRequest, reportProgress
 		case <-time.After(progressInterval):
 			// RemainingBytes includes the downloads of other clients, so this is a lower bound.
 			receivedSize := max(completedSize.Load(), startedSize.Load()-p.exchange.Stats().RemainingBytes)
-			reportProgress(control.Progress{Stage: "downloading", Completed: receivedSize, Total: totals.TotalSize, Unit: control.UnitBytes})
+			reportProgress(control.Progress{
+				Stage: "downloading", Completed: receivedSize, Total: totals.TotalSize, Unit: control.UnitBytes,
+			})
 		}
 	}
 }
@@ -130,10 +134,14 @@ func (p *peer) handleHold(_ context.Context, request HoldRequest, _ control.Prog
 	return HoldResponse{heldGeneration}, err
 }
 
-func (p *peer) handleVerify(ctx context.Context, _ control.Empty, reportProgress control.ProgressFunc) (VerifyResponse, error) {
+func (p *peer) handleVerify(
+	ctx context.Context, _ control.Empty, reportProgress control.ProgressFunc,
+) (VerifyResponse, error) {
 	usedBytes := p.store.UsedBytes()
 	result, err := p.store.Verify(ctx, func(progress store.VerifyResult) {
-		reportProgress(control.Progress{Stage: "verifying", Completed: progress.CheckedBytes, Total: usedBytes, Unit: control.UnitBytes})
+		reportProgress(control.Progress{
+			Stage: "verifying", Completed: progress.CheckedBytes, Total: usedBytes, Unit: control.UnitBytes,
+		})
 	})
 	if err != nil {
 		return VerifyResponse{}, err
@@ -142,7 +150,8 @@ func (p *peer) handleVerify(ctx context.Context, _ control.Empty, reportProgress
 		return p.retention.RestoreContent(ctx, blob.SHA256)
 	})
 	if err != nil {
-		return VerifyResponse{}, fmt.Errorf("deleted %d corrupt files, but cannot fetch all of them again: %w", len(result.Corrupt), err)
+		return VerifyResponse{}, fmt.Errorf("deleted %d corrupt files, but cannot fetch all of them again: %w",
+			len(result.Corrupt), err)
 	}
 	return VerifyResponse{FileTotals{result.CheckedCount, result.CheckedBytes}, len(result.Corrupt)}, nil
 }

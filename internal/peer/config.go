@@ -92,7 +92,7 @@ func NewDefaultConfig() Config {
 	return Config{
 		Listen:              ":9978",
 		HTTPListen:          "127.0.0.1:9977",
-		Architectures:       []string{debian.GetHostArchitecture()},
+		Architectures:       []string{debian.HostArchitecture()},
 		Sharing:             SharingInternet,
 		MonthlyUploadLimit:  20e9,
 		PauseWhenMetered:    true,
@@ -112,9 +112,11 @@ func NewDefaultConfig() Config {
 func (c *Config) validate() error {
 	switch {
 	case c.ExportDirectory != "" && c.Prefetch != PrefetchAll:
-		return fmt.Errorf("export-directory %s requires prefetch %q, actual %q", c.ExportDirectory, PrefetchAll, c.Prefetch)
+		return fmt.Errorf("export-directory %s requires prefetch %q, actual %q",
+			c.ExportDirectory, PrefetchAll, c.Prefetch)
 	case min(c.PollInterval, c.MirrorCheckInterval) < minInterval:
-		return fmt.Errorf("poll-interval %s and mirror-check-interval %s must be at least %s", c.PollInterval, c.MirrorCheckInterval, minInterval)
+		return fmt.Errorf("poll-interval %s and mirror-check-interval %s must be at least %s",
+			c.PollInterval, c.MirrorCheckInterval, minInterval)
 	case c.RetainedGenerations == 0:
 		return errors.New("retained-generations must be at least 1")
 	}

@@ -69,7 +69,8 @@ func (p *peer) checkSuiteNotRefused(archivePath string) error {
 		refusalTime, _ := p.failover.refusalTimes.Peek(directory)
 		isInSuite := directory == "." || strings.HasPrefix(archivePath, directory+"/")
 		if isInSuite && time.Since(refusalTime) < suiteRefusalDuration && !debian.IsImmutablePath(archivePath) {
-			return fmt.Errorf("the Release file of %s was refused, so its indexes must come from the same mirror", directory)
+			return fmt.Errorf("the Release file of %s was refused, so its indexes must come from the same mirror",
+				directory)
 		}
 	}
 	return nil
@@ -118,7 +119,9 @@ func (p *peer) fetchMirrorDate(ctx context.Context, releasePath string) time.Tim
 }
 
 // fetchNewestDate returns the newest plausible Date that mirrorURLs send within timeout, or zero.
-func (p *peer) fetchNewestDate(ctx context.Context, mirrorURLs []string, releasePath string, timeout time.Duration) (newestDate time.Time) {
+func (p *peer) fetchNewestDate(
+	ctx context.Context, mirrorURLs []string, releasePath string, timeout time.Duration,
+) (newestDate time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	pool := p.newTemporaryPool(mirrorURLs)

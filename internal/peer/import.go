@@ -53,7 +53,9 @@ type importRun struct {
 }
 
 // handleImport copies the files whose content the index lists into the store, whatever their names.
-func (p *peer) handleImport(ctx context.Context, request ImportRequest, reportProgress control.ProgressFunc) (ImportResponse, error) {
+func (p *peer) handleImport(
+	ctx context.Context, request ImportRequest, reportProgress control.ProgressFunc,
+) (ImportResponse, error) {
 	root, err := os.OpenRoot(request.Directory)
 	if err != nil {
 		return ImportResponse{}, err
@@ -96,7 +98,8 @@ func (r *importRun) countFile(update func(*ImportResponse)) {
 	r.reportProgress(control.Progress{Stage: "importing", Completed: r.visitedCount, Unit: control.UnitFiles})
 }
 
-// skipUnreadable counts a permission error, which apt's cache has for its lock and its partial files. It returns any other.
+// skipUnreadable counts a permission error, which apt's cache has for its lock and its partial files. It returns any
+// other.
 func (r *importRun) skipUnreadable(err error) error {
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
 		r.countFile(func(response *ImportResponse) { response.UnreadableCount++ })
@@ -152,7 +155,8 @@ func (r *importRun) importFile(ctx context.Context, path string) error {
 	case r.peer.store.IsComplete(record.SHA256):
 		r.countFile(func(response *ImportResponse) { response.StoredCount++ })
 	default:
-		if err := r.readFile(path, func(source io.Reader) error { return r.peer.fetcher.StoreEntry(record.Entry, source) }); err != nil {
+		err := r.readFile(path, func(source io.Reader) error { return r.peer.fetcher.StoreEntry(record.Entry, source) })
+		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		r.countFile(func(response *ImportResponse) {

@@ -53,7 +53,10 @@ func (p *peer) runLANDiscovery(ctx context.Context) {
 func (p *peer) runLANQueries(ctx context.Context, service mdns.Service) {
 	for ctx.Err() == nil {
 		requested := p.lanQueryRequests.Changed()
-		if err := service.QueryPeers(ctx, func(contact discovery.Contact) { p.exchange.AddContacts([]discovery.Contact{contact}) }); err != nil {
+		err := service.QueryPeers(ctx, func(contact discovery.Contact) {
+			p.exchange.AddContacts([]discovery.Contact{contact})
+		})
+		if err != nil {
 			p.logger.Debug("cannot query the LAN", "subnet", service.Link.Subnet, "error", err)
 		}
 		select {

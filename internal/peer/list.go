@@ -55,7 +55,8 @@ func (p *peer) writeListing(output io.Writer) error {
 		}
 		if err := encoder.Encode(ListedFile{
 			Path: entry.Path, Size: entry.Size, SHA256: entry.SHA256,
-			FirstPieceNumber: uint64(entry.Key), PieceCount: entry.PieceCount(), Complete: p.store.IsComplete(entry.SHA256),
+			FirstPieceNumber: uint64(entry.Key), PieceCount: entry.PieceCount(),
+			Complete: p.store.IsComplete(entry.SHA256),
 		}); err != nil {
 			return err
 		}

@@ -36,7 +36,8 @@ func (p *peer) watchNetwork(ctx context.Context) error {
 	return hostnetwork.Watch(ctx, func(state hostnetwork.State, isInterrupted bool) {
 		p.network.host.Store(&state)
 		if isInterrupted {
-			p.logger.Info("reconnecting after a suspension or a route change", "ipv4_source", state.IPv4.Source, "ipv6_source", state.IPv6.Source)
+			p.logger.Info("reconnecting after a suspension or a route change",
+				"ipv4_source", state.IPv4.Source, "ipv6_source", state.IPv6.Source)
 			p.network.interruptionCount.Add(1)
 			p.exchange.CloseSessions(func(*transport.Conn) bool { return true })
 			p.servers.ResetConnections()
@@ -49,10 +50,12 @@ func (p *peer) watchNetwork(ctx context.Context) error {
 // recordObservedAddress detects the interruptions that the host does not see,
 // such as a captive portal or a new address of the router.
 func (p *peer) recordObservedAddress(address netip.Addr, wasDisconnected bool) {
-	if previous := p.network.observedAddress.Swap(&address); wasDisconnected || previous != nil && *previous != address {
+	previous := p.network.observedAddress.Swap(&address)
+	if wasDisconnected || previous != nil && *previous != address {
 		p.logger.Info("reconnecting after an outage or a change of the public address", "address", address)
 		p.exchange.CloseSessions(func(session *transport.Conn) bool {
-			return session.MeasureSilence() >= maxSessionSilence && !transport.IsOnLocalNetwork(session.RemoteAddrPort().Addr())
+			return session.MeasureSilence() >= maxSessionSilence &&
+				!transport.IsOnLocalNetwork(session.RemoteAddrPort().Addr())
 		})
 	}
 	p.changes.NotifyAll()
@@ -76,7 +79,8 @@ func (p *peer) runPortMapping(ctx context.Context) {
 			return mappingInput{}
 		}
 		source := host.IPv4.Source
-		isBehindNAT := observed.Is4() && transport.ClassifyAddress(*observed) == transport.ScopePublic && transport.ClassifyAddress(source) == transport.ScopePrivate
+		isBehindNAT := observed.Is4() && transport.ClassifyAddress(*observed) == transport.ScopePublic &&
+			transport.ClassifyAddress(source) == transport.ScopePrivate
 		if !isBehindNAT || !host.IPv4.Gateway.Is4() || !p.isListeningOn(source) {
 			return mappingInput{}
 		}
@@ -84,7 +88,8 @@ func (p *peer) runPortMapping(ctx context.Context) {
 	}
 	notify.RunForEachInput(ctx, &p.changes, readInput, func(ctx context.Context, input mappingInput) {
 		portmap.MaintainMapping(ctx, portmap.Config{
-			Gateway: input.route.Gateway, Internal: netip.AddrPortFrom(input.route.Source, p.endpoint.Port()), Logger: p.logger,
+			Gateway: input.route.Gateway, Internal: netip.AddrPortFrom(input.route.Source, p.endpoint.Port()),
+			Logger: p.logger,
 			OnChange: func(externalPort uint16) {
 				p.network.mappedPort.Store(uint32(externalPort))
 				p.tracker.SetMappedPort(externalPort)

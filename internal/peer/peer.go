@@ -97,7 +97,8 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		return err
 	}
 	p := &peer{config: config, logger: logger, failover: newFailoverState()}
-	if p.swarm, err = index.LoadSwarm(config.SwarmPath); err != nil {
+	p.swarm, err = index.LoadSwarm(config.SwarmPath)
+	if err != nil {
 		return err
 	}
 	if err := index.CheckNameForm(p.swarm.Name); err != nil {
@@ -112,14 +113,17 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	}
 	defer lock.Close()
 
-	if p.local, err = localstate.Open(p.formatStatePath(localStateName), p.swarm, logger); err != nil {
+	p.local, err = localstate.Open(p.formatStatePath(localStateName), p.swarm, logger)
+	if err != nil {
 		return err
 	}
 	p.restrictions.quota = uploadpolicy.NewQuota(int64(config.MonthlyUploadLimit), p.local.State().UploadUsage)
-	if p.states, err = index.OpenStateHolder(p.swarm, p.formatStatePath(signedStateName)); err != nil {
+	p.states, err = index.OpenStateHolder(p.swarm, p.formatStatePath(signedStateName))
+	if err != nil {
 		return err
 	}
-	if p.catalog, err = catalog.Open(p.formatStatePath(catalogName)); err != nil {
+	p.catalog, err = catalog.Open(p.formatStatePath(catalogName))
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.catalog.Close()) }()
@@ -222,7 +226,8 @@ func (p *peer) runComponents(ctx context.Context) error {
 	p.adoptExportedState()
 	p.applyPolicy()
 	p.regenerator.OfferObjects()
-	p.logger.Info("peer started", "swarm", p.swarm.Name, "generation", p.catalog.Generation(), "listen", p.endpoint.Address(), "gateway", p.gatewayAddress)
+	p.logger.Info("peer started", "swarm", p.swarm.Name, "generation", p.catalog.Generation(),
+		"listen", p.endpoint.Address(), "gateway", p.gatewayAddress)
 
 	group, ctx := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{p.exchange.Run, p.endpoint.Run, p.tracker.Run, p.watchNetwork} {
@@ -239,7 +244,8 @@ func (p *peer) runComponents(ctx context.Context) error {
 	}
 	group.Go(func() error {
 		return gateway.Serve(ctx, listener, gateway.Config{
-			Archive: p, Admin: monitoring.NewHandler(p.config.StateDirectory), AllowedNetworks: p.config.HTTPAllow, Logger: p.logger,
+			Archive: p, Admin: monitoring.NewHandler(p.config.StateDirectory), AllowedNetworks: p.config.HTTPAllow,
+			Logger: p.logger,
 		})
 	})
 	group.Go(func() error { return p.newControlServer().Serve(ctx, p.config.StateDirectory) })

@@ -43,7 +43,9 @@ func (p *peer) applyPolicy() {
 	sharing := p.selectSharing()
 	p.tracker.SetSharing(announcedSharing[sharing])
 	isUploading := isStateCurrent && sharing != SharingOff && p.restrictions.allowsBackgroundTraffic()
-	p.exchange.SetUploadPolicy(exchange.UploadPolicy{Enabled: isUploading, MaxRate: int64(p.config.MaxUploadRate), LANOnly: sharing == SharingLAN})
+	p.exchange.SetUploadPolicy(exchange.UploadPolicy{
+		Enabled: isUploading, MaxRate: int64(p.config.MaxUploadRate), LANOnly: sharing == SharingLAN,
+	})
 }
 
 // selectSharing returns the sharing mode that is in effect.

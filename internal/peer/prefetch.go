@@ -60,7 +60,9 @@ func (p *peer) runPrefetch(ctx context.Context) {
 			pass.Go(func() { p.prefetchWithRetries(passContext) })
 		}
 		for isChanged := false; !isChanged && ctx.Err() == nil; {
-			isChanged = p.changes.WaitWithTimeout(ctx, dpkgPollInterval, func() bool { return p.readPrefetchInput() != input })
+			isChanged = p.changes.WaitWithTimeout(ctx, dpkgPollInterval, func() bool {
+				return p.readPrefetchInput() != input
+			})
 		}
 		cancel()
 		pass.Wait()

@@ -66,7 +66,8 @@ func (p *peer) runUploadQuota(ctx context.Context) {
 	p.restrictions.quota.Run(ctx, func(usage uploadpolicy.Usage) {
 		if p.restrictions.quota.IsExhausted() != wasExhausted {
 			wasExhausted = !wasExhausted
-			p.logger.Info("monthly upload limit", "reached", wasExhausted, "month", usage.Month, "limit", p.config.MonthlyUploadLimit)
+			p.logger.Info("monthly upload limit", "reached", wasExhausted, "month", usage.Month,
+				"limit", p.config.MonthlyUploadLimit)
 			p.applyPolicy()
 			p.changes.NotifyAll()
 		}

@@ -132,7 +132,8 @@ func (p *peer) handleStatus(context.Context, control.Empty, control.ProgressFunc
 	status.addTransfers(stats)
 	status.Statistics = p.rebuilder.Statistics()
 	status.MappedPort = p.network.mappedPort.Load()
-	status.UploadPauseReason, status.MonthlyUploadBytes = p.restrictions.selectUploadPause(), p.restrictions.quota.Usage().Bytes
+	status.UploadPauseReason = p.restrictions.selectUploadPause()
+	status.MonthlyUploadBytes = p.restrictions.quota.Usage().Bytes
 	if err := p.switcher.LastError(); err != nil {
 		status.SwitchError = err.Error()
 	}
@@ -190,5 +191,7 @@ func (p *peer) addReplicaStatus(status *Status) {
 
 func (p *peer) countDownloadedBytes() trackerclient.DownloadedBytes {
 	stats := p.exchange.Stats()
-	return trackerclient.DownloadedBytes{FromPeers: stats.BytesFromPeers, FromMirrors: stats.BytesFromMirrors, FromOrigin: stats.BytesFromOrigin}
+	return trackerclient.DownloadedBytes{
+		FromPeers: stats.BytesFromPeers, FromMirrors: stats.BytesFromMirrors, FromOrigin: stats.BytesFromOrigin,
+	}
 }

@@ -50,7 +50,8 @@ func (p *peer) listExpectedIndexes() []string {
 // It writes to disk at most once a day for each index.
 func (p *peer) recordIndexUse(indexPath string) {
 	today := time.Now().Unix() / secondsPerDay
-	if !debian.IsIndexPath(indexPath) || debian.IsImmutablePath(indexPath) || p.local.State().UsedIndexes[indexPath] == today {
+	if !debian.IsIndexPath(indexPath) || debian.IsImmutablePath(indexPath) ||
+		p.local.State().UsedIndexes[indexPath] == today {
 		return
 	}
 	p.local.UpdateOrLog(func(state *localstate.State) {

@@ -68,7 +68,7 @@ func Run(ctx context.Context, configuration Config) (err error) {
 
 	fmt.Fprintf(d.Output, "Generating and compressing %d packages\n", d.PackageCount)
 	if err := parallel.ForEach(ctx, d.archive.ListPackageIndexes(), func(_ context.Context, packageIndex int) error {
-		d.archive.GetFile(packageIndex, d.GenerationCount)
+		d.archive.FileAt(packageIndex, d.GenerationCount)
 		return nil
 	}); err != nil {
 		return err
@@ -79,7 +79,8 @@ func Run(ctx context.Context, configuration Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	fmt.Fprintf(d.Output, "Starting an origin, %d trackers, a mirror and %d peers on 127.0.0.1, in %s\n", trackerCount, d.PeerCount, directory)
+	fmt.Fprintf(d.Output, "Starting an origin, %d trackers, a mirror and %d peers on 127.0.0.1, in %s\n",
+		trackerCount, d.PeerCount, directory)
 	d.cluster, err = testbed.StartCluster(ctx, testbed.Config{
 		Binary: d.Binary, Directory: directory, TrackerCount: trackerCount, MirrorCount: 1, HasBusyMirrors: true,
 	})
@@ -107,7 +108,9 @@ func (d *demo) runGenerations(ctx context.Context) error {
 		}
 		// Loopback is faster than a rebuild, so by default a peer would download whole files.
 		peer.UseDeltas()
-		m := &machine{Machine: peer.NewMachine(d.archive, d.archive.GenerateInstalled(machineIndex)), archive: d.archive}
+		m := &machine{
+			Machine: peer.NewMachine(d.archive, d.archive.GenerateInstalled(machineIndex)), archive: d.archive,
+		}
 		m.isLagging = (machineIndex+1)%laggingPeriod == 0
 		d.machines = append(d.machines, m)
 		if !m.isLagging {
@@ -117,10 +120,14 @@ func (d *demo) runGenerations(ctx context.Context) error {
 	if _, err := d.publishGeneration(ctx, 1); err != nil {
 		return err
 	}
-	if err := d.runOnMachines(ctx, "joining", d.machines, func(ctx context.Context, _ int, m *machine) error { return m.joinSwarm(ctx, d.UseApt) }); err != nil {
+	err := d.runOnMachines(ctx, "joining", d.machines, func(ctx context.Context, _ int, m *machine) error {
+		return m.joinSwarm(ctx, d.UseApt)
+	})
+	if err != nil {
 		return err
 	}
-	fmt.Fprintf(d.Output, "  installed on %d machines, %d of them held there until generation %d\n", len(d.machines), len(d.machines)-len(currentMachines), d.GenerationCount)
+	fmt.Fprintf(d.Output, "  installed on %d machines, %d of them held there until generation %d\n",
+		len(d.machines), len(d.machines)-len(currentMachines), d.GenerationCount)
 
 	var allResults []upgradeResult
 	for generation := 2; generation <= d.GenerationCount; generation++ {
@@ -145,7 +152,8 @@ func (d *demo) runGenerations(ctx context.Context) error {
 
 func (d *demo) publishGeneration(ctx context.Context, generation int) (published testbed.PublishResult, err error) {
 	files := d.archive.ListChangedFiles(d.archive.ListPackageIndexes(), generation-1, generation)
-	fmt.Fprintf(d.Output, "\nGeneration %d: %d new packages, %s\n", generation, len(files), formatSize(workload.SumSizes(files)))
+	fmt.Fprintf(d.Output, "\nGeneration %d: %d new packages, %s\n",
+		generation, len(files), formatSize(workload.SumSizes(files)))
 	published, duration, err := d.publisher.PublishGeneration(ctx, generation)
 	if err != nil {
 		return published, d.cluster.Origin.AttachLog(err)
@@ -160,10 +168,11 @@ func (d *demo) runGeneration(ctx context.Context, generation int, machines []*ma
 		return nil, err
 	}
 	results := make([]upgradeResult, len(machines))
-	err = d.runOnMachines(ctx, "downloading", machines, func(ctx context.Context, machineIndex int, m *machine) (err error) {
-		results[machineIndex], err = m.downloadUpgrade(ctx, generation, published.Generation)
-		return err
-	})
+	err = d.runOnMachines(ctx, "downloading", machines,
+		func(ctx context.Context, machineIndex int, m *machine) (err error) {
+			results[machineIndex], err = m.downloadUpgrade(ctx, generation, published.Generation)
+			return err
+		})
 	if err != nil || !d.UseApt {
 		return results, err
 	}
@@ -174,21 +183,24 @@ func (d *demo) runGeneration(ctx context.Context, generation int, machines []*ma
 }
 
 // runOnMachines calls action on all machines at once, and shows how many have finished.
-func (d *demo) runOnMachines(ctx context.Context, stage string, machines []*machine, action func(context.Context, int, *machine) error) error {
+func (d *demo) runOnMachines(
+	ctx context.Context, stage string, machines []*machine, action func(context.Context, int, *machine) error,
+) error {
 	return d.ShowProgress(func(onProgress control.ProgressFunc) error {
 		var mutex sync.Mutex
 		progress := control.Progress{Stage: "  " + stage, Total: int64(len(machines)), Unit: "machines"}
 		onProgress(progress)
-		return parallel.ForEachLimited(ctx, parallel.Unlimited, machines, func(ctx context.Context, machineIndex int, m *machine) error {
-			if err := action(ctx, machineIndex, m); err != nil {
-				return m.AttachLog(err)
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			progress.Completed++
-			onProgress(progress)
-			return nil
-		})
+		return parallel.ForEachLimited(ctx, parallel.Unlimited, machines,
+			func(ctx context.Context, machineIndex int, m *machine) error {
+				if err := action(ctx, machineIndex, m); err != nil {
+					return m.AttachLog(err)
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				progress.Completed++
+				onProgress(progress)
+				return nil
+			})
 	})
 }
 
@@ -204,20 +216,27 @@ func (d *demo) printResults(results []upgradeResult) {
 		total.packageBytes += result.packageBytes
 		total.savedBytes += result.savedBytes
 	}
-	fmt.Fprintf(d.Output, "  %d upgrades, %d files; wait: median %.2f s, p99 %.2f s, maximum %.2f s\n", len(results), total.fileCount,
-		workload.ComputePercentile(waits, 50), workload.ComputePercentile(waits, 99), workload.ComputePercentile(waits, 100))
-	fmt.Fprintf(d.Output, "  from peers %s (%d%%), from the mirror %s, from the origin %s\n", formatSize(total.peerBytes),
-		100*total.peerBytes/max(1, total.peerBytes+total.mirrorBytes+total.originBytes), formatSize(total.mirrorBytes), formatSize(total.originBytes))
+	fmt.Fprintf(d.Output, "  %d upgrades, %d files; wait: median %.2f s, p99 %.2f s, maximum %.2f s\n",
+		len(results), total.fileCount,
+		workload.ComputePercentile(waits, 50), workload.ComputePercentile(waits, 99),
+		workload.ComputePercentile(waits, 100))
+	fmt.Fprintf(d.Output, "  from peers %s (%d%%), from the mirror %s, from the origin %s\n",
+		formatSize(total.peerBytes),
+		100*total.peerBytes/max(1, total.peerBytes+total.mirrorBytes+total.originBytes), formatSize(total.mirrorBytes),
+		formatSize(total.originBytes))
 	fmt.Fprintf(d.Output, "  deltas saved %s of %s (%d%%)\n",
 		formatSize(total.savedBytes), formatSize(total.packageBytes), 100*total.savedBytes/max(1, total.packageBytes))
 }
 
 func (d *demo) printInstructions() {
 	first := d.machines[0]
-	fmt.Fprintf(d.Output, "\nThe swarm runs until you press Ctrl-C. Its logs are in %s. Try:\n", d.cluster.Config.LogDirectory)
-	fmt.Fprintf(d.Output, "  http://%s/-/\n  %s status --state-directory %s\n", first.GatewayAddress, d.Binary, first.StateDirectory)
+	fmt.Fprintf(d.Output, "\nThe swarm runs until you press Ctrl-C. Its logs are in %s. Try:\n",
+		d.cluster.Config.LogDirectory)
+	fmt.Fprintf(d.Output, "  http://%s/-/\n  %s status --state-directory %s\n",
+		first.GatewayAddress, d.Binary, first.StateDirectory)
 	if d.UseApt {
-		fmt.Fprintf(d.Output, "  PATH=$PATH:/usr/sbin:/sbin APT_CONFIG=%s/apt.conf apt-get install %s\n", first.AptRoot.Directory, d.archive.Packages[d.PackageCount-1].Name)
+		fmt.Fprintf(d.Output, "  PATH=$PATH:/usr/sbin:/sbin APT_CONFIG=%s/apt.conf apt-get install %s\n",
+			first.AptRoot.Directory, d.archive.Packages[d.PackageCount-1].Name)
 	}
 }
 

@@ -32,7 +32,8 @@ func TestDemoUpgradesEveryMachineAndCleansUp(t *testing.T) {
 			defer cancel()
 			var output strings.Builder
 			err := Run(ctx, Config{
-				Binary: binary, PeerCount: 3, PackageCount: 50, ArchiveSize: 2e6, GenerationCount: 3, UseApt: test.useApt, Output: &output,
+				Binary: binary, PeerCount: 3, PackageCount: 50, ArchiveSize: 2e6, GenerationCount: 3,
+				UseApt: test.useApt, Output: &output,
 				ShowProgress: func(action func(control.ProgressFunc) error) error {
 					if test.expectedError != nil {
 						cancel()
@@ -72,7 +73,9 @@ func TestDemoRunsOnAHostWithOnlyLoopback(t *testing.T) {
 		testcheck.RequireNoError(t, Run(t.Context(), Config{
 			Binary: os.Getenv(binaryVariable), PeerCount: 2, PackageCount: 20, ArchiveSize: 1e6, GenerationCount: 2,
 			UseApt: true, Output: t.Output(),
-			ShowProgress: func(action func(control.ProgressFunc) error) error { return action(func(control.Progress) {}) },
+			ShowProgress: func(action func(control.ProgressFunc) error) error {
+				return action(func(control.Progress) {})
+			},
 		}))
 	})
 }

@@ -59,7 +59,7 @@ func (m *machine) joinSwarm(ctx context.Context, useApt bool) (err error) {
 func (m *machine) installPackages() error {
 	files := m.archive.ListChangedFiles(m.Installed, 1, m.archive.GenerationCount())
 	for fileIndex, file := range files {
-		files[fileIndex] = m.archive.GetFile(file.PackageIndex, 1)
+		files[fileIndex] = m.archive.FileAt(file.PackageIndex, 1)
 	}
 	return m.InstallFiles(m.archive, files)
 }

@@ -54,7 +54,10 @@ func RunChecks(ctx context.Context, stateDirectory, swarmPath string, system apt
 	case err != nil:
 		return append(findings, diagnoseStatusError(err, swarmPath))
 	case status.Role != "peer":
-		return append(findings, Finding{"daemon", Failure, fmt.Sprintf("the daemon of %s has the role %q", stateDirectory, status.Role), "pass a peer's --state-directory"})
+		return append(findings, Finding{
+			"daemon", Failure, fmt.Sprintf("the daemon of %s has the role %q", stateDirectory, status.Role),
+			"pass a peer's --state-directory",
+		})
 	}
 	return append(findings, checkGeneration(status), checkTrackers(status), checkReachability(status),
 		checkClock(status, time.Now()), checkDownloads(status), checkStore(status), checkDisk(stateDirectory))
@@ -81,7 +84,10 @@ func checkTrackers(status peer.Status) Finding {
 	case status.Sharing != "internet":
 		return Finding{"trackers", OK, "not needed with sharing = " + string(status.Sharing), ""}
 	}
-	return Finding{"trackers", Warning, "no tracker answers, so more downloads use mirrors", "allow outbound TCP connections to the trackers in swarm.toml"}
+	return Finding{
+		"trackers", Warning, "no tracker answers, so more downloads use mirrors",
+		"allow outbound TCP connections to the trackers in swarm.toml",
+	}
 }
 
 func checkReachability(status peer.Status) Finding {
@@ -89,7 +95,9 @@ func checkReachability(status peer.Status) Finding {
 	case status.Sharing != "internet":
 		return Finding{"reachability", OK, "not needed with sharing = " + string(status.Sharing), ""}
 	case !status.TrackerConnected:
-		return Finding{"reachability", Warning, "unknown, because a tracker tests it", "restore the connection to a tracker"}
+		return Finding{
+			"reachability", Warning, "unknown, because a tracker tests it", "restore the connection to a tracker",
+		}
 	case !status.Reachable:
 		return Finding{"reachability", Warning, "inbound connections do not arrive, so fewer peers can connect",
 			`allow or forward the TCP port of the "listen" setting, or enable UPnP or NAT-PMP on the router`}
@@ -104,9 +112,16 @@ func checkClock(status peer.Status, now time.Time) Finding {
 	case status.Generation == 0:
 		return Finding{"clock", Warning, "no publish time to compare with", `if "date" is wrong, ` + clockFix}
 	case age < -maxClockLag:
-		return Finding{"clock", Failure, fmt.Sprintf("the clock is %v behind the last publish, so apt rejects the archive", -age.Round(time.Second)), clockFix}
+		return Finding{
+			"clock", Failure,
+			fmt.Sprintf("the clock is %v behind the last publish, so apt rejects the archive", -age.Round(time.Second)),
+			clockFix,
+		}
 	case age > maxHeadAge && !status.OnHold:
-		return Finding{"clock", Warning, fmt.Sprintf("the last publish seems %d days old", age/(24*time.Hour)), `if "date" is wrong, ` + clockFix + "; otherwise tell the archive's operator"}
+		return Finding{
+			"clock", Warning, fmt.Sprintf("the last publish seems %d days old", age/(24*time.Hour)),
+			`if "date" is wrong, ` + clockFix + "; otherwise tell the archive's operator",
+		}
 	}
 	return Finding{"clock", OK, "consistent with the last publish", ""}
 }
@@ -114,12 +129,16 @@ func checkClock(status peer.Status, now time.Time) Finding {
 func checkDisk(stateDirectory string) Finding {
 	var fileSystem unix.Statfs_t
 	if err := unix.Statfs(stateDirectory, &fileSystem); err != nil {
-		return Finding{"disk", Failure, fmt.Sprintf("read the free space of %s: %v", stateDirectory, err), "check the file system"}
+		return Finding{
+			"disk", Failure, fmt.Sprintf("read the free space of %s: %v", stateDirectory, err), "check the file system",
+		}
 	}
 	freeSpace := fileSystem.Bavail * uint64(fileSystem.Bsize)
 	message := fmt.Sprintf("%s free in %s", humanize.Bytes(freeSpace), stateDirectory)
 	if freeSpace < minFreeSpace {
-		return Finding{"disk", Warning, message, `free disk space, for example with "pkgswarm clean" and "apt-get clean"`}
+		return Finding{
+			"disk", Warning, message, `free disk space, for example with "pkgswarm clean" and "apt-get clean"`,
+		}
 	}
 	return Finding{"disk", OK, message, ""}
 }

@@ -19,8 +19,8 @@ var (
 	poolPattern          = regexp.MustCompile(`(?:^|/)pool/|\.[ud]?deb$`)
 )
 
-// GetHostArchitecture returns Debian's name for the architecture of this program.
-func GetHostArchitecture() string {
+// HostArchitecture returns Debian's name for the architecture of this program.
+func HostArchitecture() string {
 	differentNames := map[string]string{
 		"386": "i386", "arm": "armhf", "ppc64le": "ppc64el", "mipsle": "mipsel", "mips64le": "mips64el",
 	}

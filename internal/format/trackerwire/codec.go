@@ -91,14 +91,14 @@ func DecodeContact(encoded []byte) (discovery.Contact, error) {
 }
 
 // SortByKey returns a copy of items in stable key order, and the successive differences of their keys.
-func SortByKey[Item any](items []Item, getKey func(Item) index.BlobKey) (sorted []Item, differences []uint64) {
+func SortByKey[Item any](items []Item, extractKey func(Item) index.BlobKey) (sorted []Item, differences []uint64) {
 	sorted = slices.Clone(items)
-	slices.SortStableFunc(sorted, func(a, b Item) int { return cmp.Compare(getKey(a), getKey(b)) })
+	slices.SortStableFunc(sorted, func(a, b Item) int { return cmp.Compare(extractKey(a), extractKey(b)) })
 	differences = make([]uint64, len(sorted))
 	var previous index.BlobKey
 	for itemIndex, item := range sorted {
-		differences[itemIndex] = uint64(getKey(item) - previous)
-		previous = getKey(item)
+		differences[itemIndex] = uint64(extractKey(item) - previous)
+		previous = extractKey(item)
 	}
 	return sorted, differences
 }

@@ -140,7 +140,9 @@ func checkAlgorithms(signature *packet.Signature, signer *openpgp.Entity, now ti
 	}
 	key := openpgp.EntityList{signer}.KeysById(*signature.IssuerKeyId)[0]
 	primarySignature, _ := signer.PrimarySelfSignature()
-	for _, binding := range []*packet.Signature{primarySignature, key.SelfSignature, key.SelfSignature.EmbeddedSignature} {
+	for _, binding := range []*packet.Signature{
+		primarySignature, key.SelfSignature, key.SelfSignature.EmbeddedSignature,
+	} {
 		if binding != nil && !slices.Contains(acceptedHashes, binding.Hash) {
 			return fmt.Errorf("apt 3 rejects the key's self-signature, which has the digest %s", binding.Hash)
 		}

@@ -38,13 +38,18 @@ func (c *countingContents) Import(content io.Reader, size int64) (index.Blob, er
 func (*countingContents) Open(index.Hash) (io.ReadCloser, bool) { return nil, false }
 
 func newOptions(contents Contents) Options {
-	return Options{Contents: contents, Cache: &dirscan.HashCache{}, OnImported: func() error { return nil }, OnProgress: func(int64, int64) {}}
+	return Options{
+		Contents: contents, Cache: &dirscan.HashCache{}, OnImported: func() error { return nil },
+		OnProgress: func(int64, int64) {},
+	}
 }
 
 // writeFile gives every file the same modification time.
 func writeFile(t *testing.T, directory, name, content string) {
 	filePath := filepath.Join(directory, name)
-	if err := errors.Join(os.WriteFile(filePath, []byte(content), 0o600), os.Chtimes(filePath, time.Time{}, time.Unix(1000, 0))); err != nil {
+	err := errors.Join(os.WriteFile(filePath, []byte(content), 0o600),
+		os.Chtimes(filePath, time.Time{}, time.Unix(1000, 0)))
+	if err != nil {
 		t.Error(err)
 	}
 }
@@ -64,7 +69,8 @@ func TestOnlyChangedOrLostFilesAreRead(t *testing.T) {
 		step.prepare()
 		_, err := Read(t.Context(), directory, options)
 		if actual := contents.importCount.Swap(0); err != nil || actual != step.expectedImportCount {
-			t.Errorf("step %d: expected %d imports, actual %d with error %v", stepIndex, step.expectedImportCount, actual, err)
+			t.Errorf("step %d: expected %d imports, actual %d with error %v",
+				stepIndex, step.expectedImportCount, actual, err)
 		}
 	}
 }

@@ -136,7 +136,9 @@ func (r *reader) checkListedFile(listed debian.File, releasePath string) (*File,
 }
 
 // decompressIndex imports the uncompressed index listed, which is on disk only as source.
-func (r *reader) decompressIndex(ctx context.Context, source dirscan.File, listed debian.File, releasePath string) (*File, error) {
+func (r *reader) decompressIndex(
+	ctx context.Context, source dirscan.File, listed debian.File, releasePath string,
+) (*File, error) {
 	if sizeLimit := max(minExpansionLimit, maxCompressionRatio*source.Size()); listed.Size > sizeLimit {
 		return nil, fmt.Errorf("%s: %s lists an uncompressed size of %d bytes, above the limit of %d",
 			source.Path, releasePath, listed.Size, sizeLimit)

@@ -39,7 +39,9 @@ func (r *reader) readSuites(ctx context.Context, distsIndexes []int) ([]suite, e
 			return nil, err
 		}
 		// "apt-ftparchive release . > Release" lists its own incomplete output.
-		next.Files = slices.DeleteFunc(next.Files, func(listed debian.File) bool { return listed.Path == "Release" || listed.Path == "InRelease" })
+		next.Files = slices.DeleteFunc(next.Files, func(listed debian.File) bool {
+			return listed.Path == "Release" || listed.Path == "InRelease"
+		})
 		signedPath := next.directory + "/InRelease"
 		if _, isSigned := r.tree.Find(signedPath); !isSigned && len(next.Files) == 0 {
 			continue // The Release file of a component lists nothing.
@@ -51,7 +53,8 @@ func (r *reader) readSuites(ctx context.Context, distsIndexes []int) ([]suite, e
 		if signed := r.releases[signedPath]; signed == nil || signed == next.Release {
 			suites = append(suites, next)
 		} else if !signed.Date.Equal(next.Date) || !slices.Equal(signed.Files, next.Files) {
-			return nil, fmt.Errorf("%s: %w: its date or file list differs from %s; sign the suite again", signedPath, ErrInconsistent, file.Path)
+			return nil, fmt.Errorf("%s: %w: its date or file list differs from %s; sign the suite again",
+				signedPath, ErrInconsistent, file.Path)
 		}
 	}
 	return suites, r.checkSuiteCoverage(suites, distsIndexes)
@@ -65,7 +68,8 @@ func (r *reader) checkSuiteCoverage(suites []suite, distsIndexes []int) error {
 			continue
 		}
 		if !slices.ContainsFunc(suites, func(s suite) bool { return strings.HasPrefix(filePath, s.directory+"/") }) {
-			return fmt.Errorf("%s: %w: its suite has no InRelease or Release file with SHA256 hashes", filePath, ErrInconsistent)
+			return fmt.Errorf("%s: %w: its suite has no InRelease or Release file with SHA256 hashes",
+				filePath, ErrInconsistent)
 		}
 	}
 	return nil
@@ -78,7 +82,8 @@ func (r *reader) findListed(listed debian.File, listingPath string) (int, error)
 		return 0, fmt.Errorf("%s: %w: the file is missing, but %s lists it", listed.Path, ErrInconsistent, listingPath)
 	}
 	if size := r.tree.Files[fileIndex].Size(); size != listed.Size {
-		return 0, fmt.Errorf("%s: %w: its size is %d, but %s lists %d", listed.Path, ErrInconsistent, size, listingPath, listed.Size)
+		return 0, fmt.Errorf("%s: %w: its size is %d, but %s lists %d",
+			listed.Path, ErrInconsistent, size, listingPath, listed.Size)
 	}
 	return fileIndex, nil
 }
@@ -113,7 +118,8 @@ func (r *reader) needsOtherHashes(listed debian.File) bool {
 // checkHash accepts any file if expectedHash is zero.
 func checkHash(file *File, expectedHash index.Hash, listingPath string) error {
 	if file.SHA256 != expectedHash && expectedHash != (index.Hash{}) {
-		return fmt.Errorf("%s: %w: its SHA256 hash is %s, but %s lists %s", file.Path, ErrInconsistent, file.SHA256, listingPath, expectedHash)
+		return fmt.Errorf("%s: %w: its SHA256 hash is %s, but %s lists %s",
+			file.Path, ErrInconsistent, file.SHA256, listingPath, expectedHash)
 	}
 	return nil
 }

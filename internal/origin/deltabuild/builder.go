@@ -135,7 +135,9 @@ func (b *Builder) ListUnbuilt(pairs []Pair) []Pair {
 // SetQueue replaces the pairs that wait for a build. The first is built first.
 func (b *Builder) SetQueue(pairs []Pair) {
 	b.updateState(func() {
-		b.queue = slices.DeleteFunc(slices.Clone(pairs), func(pair Pair) bool { return b.running[pair.formatResultName()] })
+		b.queue = slices.DeleteFunc(slices.Clone(pairs), func(pair Pair) bool {
+			return b.running[pair.formatResultName()]
+		})
 	})
 }
 

@@ -36,7 +36,9 @@ type fingerprint struct {
 }
 
 func newFingerprint(status *unix.Stat_t) fingerprint {
-	return fingerprint{inode: status.Ino, size: status.Size, modTime: status.Mtim.Nano(), changeTime: status.Ctim.Nano()}
+	return fingerprint{
+		inode: status.Ino, size: status.Size, modTime: status.Mtim.Nano(), changeTime: status.Ctim.Nano(),
+	}
 }
 
 // Size returns the file's size in bytes.

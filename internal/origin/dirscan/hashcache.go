@@ -46,7 +46,8 @@ type HashCache struct {
 func LoadHashCache(cachePath string) *HashCache {
 	encoded, err := os.ReadFile(cachePath)
 	checksumOffset := len(encoded) - sha256.Size
-	if err != nil || checksumOffset < 0 || sha256.Sum256(encoded[:checksumOffset]) != [sha256.Size]byte(encoded[checksumOffset:]) {
+	if err != nil || checksumOffset < 0 ||
+		sha256.Sum256(encoded[:checksumOffset]) != [sha256.Size]byte(encoded[checksumOffset:]) {
 		return &HashCache{}
 	}
 	records, found := bytes.CutPrefix(encoded[:checksumOffset], []byte(cacheHeader))

@@ -45,7 +45,8 @@ func TestScanExpandsSymlinksInsideTheTree(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if expected := []string{"absolute=1\n", "alias/file=1\n", "chained=1\n", "d/file=1\n"}; !slices.Equal(actual, expected) {
+	expected := []string{"absolute=1\n", "alias/file=1\n", "chained=1\n", "d/file=1\n"}
+	if !slices.Equal(actual, expected) {
 		t.Errorf("expected %q, actual %q", expected, actual)
 	}
 }
@@ -55,10 +56,12 @@ func TestScanRefusesUnsupportedPathsByName(t *testing.T) {
 		"ln -s .. bad": "leaves the tree", "ln -s " + t.TempDir() + " bad": "leaves the tree",
 		"ln -s missing bad": "does not resolve", "ln -s bad bad": "does not resolve",
 		"ln -s . bad": "cycle", "mkdir e; ln -s ../e d/bad; ln -s ../d e/bad": "cycle",
-		"ln -s private/key bad": "not published", "mkfifo bad": "not a regular file", `touch "$(printf 'bad\377')"`: "UTF-8",
+		"ln -s private/key bad": "not published", "mkfifo bad": "not a regular file",
+		`touch "$(printf 'bad\377')"`: "UTF-8",
 	} {
 		_, err := scanNewTree(t, script)
-		if !errors.Is(err, ErrUnsupported) || !strings.Contains(err.Error(), "bad") || !strings.Contains(err.Error(), cause) {
+		if !errors.Is(err, ErrUnsupported) || !strings.Contains(err.Error(), "bad") ||
+			!strings.Contains(err.Error(), cause) {
 			t.Errorf("script %q: expected the path and %q, actual error %v", script, cause, err)
 		}
 	}
@@ -66,7 +69,9 @@ func TestScanRefusesUnsupportedPathsByName(t *testing.T) {
 
 func TestEveryKindOfChangeIsDetected(t *testing.T) {
 	const rewriteInPlace = "touch -r d/file private/time; echo 3 >d/file; touch -r private/time d/file"
-	for _, script := range []string{rewriteInPlace, "echo 3 >>d/file", "rm d/file", "cp -p d/file private/new; mv private/new d/file"} {
+	for _, script := range []string{
+		rewriteInPlace, "echo 3 >>d/file", "rm d/file", "cp -p d/file private/new; mv private/new d/file",
+	} {
 		scanned, err := scanNewTree(t, "true")
 		if err != nil {
 			t.Fatal(err)

@@ -47,7 +47,10 @@ const (
 // Export writes the objects of view under archiveDirectory, then state, and then
 // deletes unused objects. view must show the head of state. indexObjects lists
 // the snapshots, deltas and histories to keep. Objects that the store lacks are omitted.
-func (e *Exporter) Export(ctx context.Context, archiveDirectory string, state *index.SignedState, view catalog.Reader, indexObjects []index.Blob) error {
+func (e *Exporter) Export(
+	ctx context.Context, archiveDirectory string, state *index.SignedState, view catalog.Reader,
+	indexObjects []index.Blob,
+) error {
 	root, err := os.OpenRoot(archiveDirectory)
 	if err != nil {
 		return err
@@ -66,12 +69,13 @@ func (e *Exporter) Export(ctx context.Context, archiveDirectory string, state *i
 	if err := errors.Join(err, scan.Wait()); err != nil {
 		return err
 	}
-	err = parallel.ForEach(ctx, slices.Collect(maps.Keys(objects)), func(ctx context.Context, objectHash index.Hash) error {
-		if objects[objectHash] == retiredObject || e.isIntact(ctx, existing, objectHash) {
-			return nil
-		}
-		return e.writeObject(root, objectHash, objects[objectHash])
-	})
+	err = parallel.ForEach(ctx, slices.Collect(maps.Keys(objects)),
+		func(ctx context.Context, objectHash index.Hash) error {
+			if objects[objectHash] == retiredObject || e.isIntact(ctx, existing, objectHash) {
+				return nil
+			}
+			return e.writeObject(root, objectHash, objects[objectHash])
+		})
 	if err != nil {
 		return err
 	}
@@ -93,7 +97,9 @@ func (e *Exporter) Export(ctx context.Context, archiveDirectory string, state *i
 	})
 }
 
-func listObjects(state *index.SignedState, view catalog.Reader, indexObjects []index.Blob) (map[index.Hash]objectKind, error) {
+func listObjects(
+	state *index.SignedState, view catalog.Reader, indexObjects []index.Blob,
+) (map[index.Hash]objectKind, error) {
 	objects := map[index.Hash]objectKind{}
 	addBlob := func(blob index.Blob, isRetired bool) {
 		blobKind, listKind := storedBlob, pieceHashList
@@ -127,7 +133,8 @@ func listObjects(state *index.SignedState, view catalog.Reader, indexObjects []i
 
 // isIntact reports whether existing holds the object with the right content.
 func (e *Exporter) isIntact(ctx context.Context, existing *dirscan.Tree, objectHash index.Hash) bool {
-	return hasContent(ctx, existing, &e.hashes, index.FormatObjectPath(objectHash)[len(objectsDirectory)+1:], objectHash)
+	return hasContent(ctx, existing, &e.hashes, index.FormatObjectPath(objectHash)[len(objectsDirectory)+1:],
+		objectHash)
 }
 
 // hasContent reports whether the file at filePath in existing has expectedHash.

@@ -147,7 +147,8 @@ func TestPatchWithAWrongResultIsReplacedByTheFullCopy(t *testing.T) {
 	f := newFixture(t)
 	entry := f.versions[lastVersion]
 	entry.Patches[lastVersion-1].Blob = entry.Patches[lastVersion-2].Blob
-	if err := errors.Join(f.FetchEntry(t.Context(), f.versions[lastVersion-1]), f.FetchEntry(t.Context(), entry)); err != nil {
+	err := errors.Join(f.FetchEntry(t.Context(), f.versions[lastVersion-1]), f.FetchEntry(t.Context(), entry))
+	if err != nil {
 		t.Fatal(err)
 	}
 	if expected := []string{"v3", "patch3", "full"}; !slices.Equal(f.downloaded, expected) {
@@ -169,7 +170,8 @@ func TestStreamSurvivesTheCancellationOfAStreamThatSharesItsRebuild(t *testing.T
 	var streams [2]*Stream
 	for streamIndex := range streams {
 		var err error
-		if streams[streamIndex], err = f.OpenEntry(t.Context(), f.versions[lastVersion]); err != nil {
+		streams[streamIndex], err = f.OpenEntry(t.Context(), f.versions[lastVersion])
+		if err != nil {
 			t.Fatal(err)
 		}
 		<-started
@@ -180,7 +182,8 @@ func TestStreamSurvivesTheCancellationOfAStreamThatSharesItsRebuild(t *testing.T
 	buffer := make([]byte, index.MaxPieceSize)
 	byteCount, err := streams[1].ReadAt(t.Context(), buffer, offset)
 	if expected := f.contents["v4"][offset:]; err != nil || !bytes.Equal(buffer[:byteCount], expected) {
-		t.Errorf("expected the %d bytes at offset %d, actual %d bytes with error %v", len(expected), offset, byteCount, err)
+		t.Errorf("expected the %d bytes at offset %d, actual %d bytes with error %v",
+			len(expected), offset, byteCount, err)
 	}
 }
 
@@ -209,6 +212,7 @@ func TestStreamCountsThePiecesOfAPatchThatIsArriving(t *testing.T) {
 	defer file.Release()
 	testcheck.RequireNoError(t, file.WriteAll(bytes.NewReader(f.contents["full"])))
 	if actual := stream.CountInputPieces(); initialCount != 0 || actual != fullCopy.PieceCount() {
-		t.Errorf("input pieces: expected 0 and then %d, actual %d and then %d", fullCopy.PieceCount(), initialCount, actual)
+		t.Errorf("input pieces: expected 0 and then %d, actual %d and then %d",
+			fullCopy.PieceCount(), initialCount, actual)
 	}
 }

@@ -49,8 +49,11 @@ func (f *Fetcher) rebuildEntry(ctx context.Context, entry index.Entry) {
 		if err == nil || ctx.Err() != nil {
 			return
 		}
-		f.Logger.Info("cannot rebuild a file from a patch", "path", entry.Path, "patch", failedPatch.SHA256, "error", err)
-		entry.Patches = slices.DeleteFunc(entry.Patches, func(candidate index.Patch) bool { return candidate == failedPatch })
+		f.Logger.Info("cannot rebuild a file from a patch",
+			"path", entry.Path, "patch", failedPatch.SHA256, "error", err)
+		entry.Patches = slices.DeleteFunc(entry.Patches, func(candidate index.Patch) bool {
+			return candidate == failedPatch
+		})
 	}
 }
 
@@ -124,7 +127,8 @@ func (f *Fetcher) applyChain(
 			if step.Target == entry.SHA256 {
 				object.Generation = entry.Generation
 			}
-			if readers[patchIndex], err = f.OpenObject(groupContext, object); err != nil {
+			readers[patchIndex], err = f.OpenObject(groupContext, object)
+			if err != nil {
 				firstFailure.Do(func() { failedPatch = step })
 			}
 			return err

@@ -22,10 +22,13 @@ func TestParallelReadEndsAtAMissingPieceTheBufferOrTheFile(t *testing.T) {
 	}
 	stream := &Stream{entry: index.Entry{Blob: blob.Blob}, file: file}
 	buffer := make([]byte, 4*pieceSize)
-	for firstIndex, endOffset := range map[int]int{0: 4 * pieceSize, 3: missingIndex * pieceSize, 6: len(blob.Content)} {
+	for firstIndex, endOffset := range map[int]int{
+		0: 4 * pieceSize, 3: missingIndex * pieceSize, 6: len(blob.Content),
+	} {
 		actual, err := stream.readPiecesInParallel(t.Context(), firstIndex, buffer)
 		if expected := blob.Content[firstIndex*pieceSize : endOffset]; err != nil || !bytes.Equal(actual, expected) {
-			t.Errorf("from piece %d: expected %d equal bytes, actual %d and error %v", firstIndex, len(expected), len(actual), err)
+			t.Errorf("from piece %d: expected %d equal bytes, actual %d and error %v",
+				firstIndex, len(expected), len(actual), err)
 		}
 	}
 	_, err = stream.readPiecesInParallel(t.Context(), missingIndex, buffer)

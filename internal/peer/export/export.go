@@ -70,13 +70,16 @@ func Open(directory, spareDirectory string, blobs *store.Store, onRestore func(i
 }
 
 func (e *Exporter) prepareDirectories() (err error) {
-	if err := errors.Join(durable.MkdirAll(e.directory, directoryMode), durable.MkdirAll(e.spareDirectory, directoryMode)); err != nil {
+	if err := errors.Join(durable.MkdirAll(e.directory, directoryMode),
+		durable.MkdirAll(e.spareDirectory, directoryMode)); err != nil {
 		return err
 	}
-	if e.directory, err = filepath.Abs(e.directory); err != nil {
+	e.directory, err = filepath.Abs(e.directory)
+	if err != nil {
 		return err
 	}
-	if e.directory, err = filepath.EvalSymlinks(e.directory); err != nil {
+	e.directory, err = filepath.EvalSymlinks(e.directory)
+	if err != nil {
 		return err
 	}
 	names, err := os.ReadDir(e.directory)
@@ -84,7 +87,8 @@ func (e *Exporter) prepareDirectories() (err error) {
 		return err
 	}
 	if _, err := os.Stat(filepath.Join(e.directory, markerPath)); err != nil && len(names) > 0 {
-		return fmt.Errorf("it contains %s, which an export would delete; use an empty directory, and adopt existing files with 'pkgswarm import'", names[0].Name())
+		return fmt.Errorf("it contains %s, which an export would delete; use an empty directory, "+
+			"and adopt existing files with 'pkgswarm import'", names[0].Name())
 	}
 	return e.probeExchange()
 }

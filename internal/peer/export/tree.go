@@ -182,12 +182,17 @@ func (u *treeUpdate) writeFile(relativePath string, content []byte) error {
 		existing, err := os.ReadFile(fullPath)
 		return err == nil && bytes.Equal(existing, content)
 	}
-	return u.ensurePath(relativePath, hasContent, func(fullPath string) error { return os.WriteFile(fullPath, content, fileMode) }, fileMode)
+	return u.ensurePath(relativePath, hasContent, func(fullPath string) error {
+		return os.WriteFile(fullPath, content, fileMode)
+	}, fileMode)
 }
 
 // ensurePath marks relativePath as expected, and replaces it through create unless
 // isCurrent accepts it. It does nothing for a path that is already expected.
-func (u *treeUpdate) ensurePath(relativePath string, isCurrent func(fullPath string, info fs.FileInfo) bool, create func(fullPath string) error, mode fs.FileMode) error {
+func (u *treeUpdate) ensurePath(
+	relativePath string, isCurrent func(fullPath string, info fs.FileInfo) bool, create func(fullPath string) error,
+	mode fs.FileMode,
+) error {
 	if u.isExpected(relativePath) {
 		return nil
 	}

@@ -72,7 +72,8 @@ func newAptFixture(t *testing.T) *aptFixture {
 	t.Cleanup(mirror.Close)
 
 	var err error
-	f.root, err = testbed.NewStockAptRoot(testbed.NewLoopbackHost(), t.TempDir(), f.workload.ExportKeyring(), mirror.URL)
+	f.root, err = testbed.NewStockAptRoot(testbed.NewLoopbackHost(), t.TempDir(),
+		f.workload.ExportKeyring(), mirror.URL)
 	testcheck.RequireNoError(t, err)
 	testcheck.RequireNoError(t, f.root.ExtendPeerTimeout())
 	programPath, err := os.Executable()

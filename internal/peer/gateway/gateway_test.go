@@ -99,11 +99,20 @@ func TestResponsesFollowAptsRequirements(t *testing.T) {
 		{"path cannot leave the archive", "GET /../%2e%2e/file", nil, 200, content},
 		{"unknown path", "GET /missing", nil, 404, nil},
 		{"resume", "GET /file", []string{"Range: bytes=20001-", "If-Range: " + date}, 206, content[20001:]},
-		{"resume of other content", "GET /file", []string{"Range: bytes=5-", "If-Range: Thu, 01 Jan 2026 00:00:00 GMT"}, 200, content},
+		{
+			"resume of other content", "GET /file",
+			[]string{"Range: bytes=5-", "If-Range: Thu, 01 Jan 2026 00:00:00 GMT"}, 200, content,
+		},
 		{"resume at the end", "GET /file", []string{"Range: bytes=100000-"}, 416, nil},
 		{"several ranges", "GET /file", []string{"Range: bytes=0-1,5-6"}, 200, content},
-		{"InRelease ignores its date", "GET /dists/s/InRelease", []string{"If-Modified-Since: " + date}, 200, content[:99]},
-		{"InRelease is not resumed", "GET /dists/s/InRelease", []string{"Range: bytes=5-", "If-Range: " + date}, 200, content[:99]},
+		{
+			"InRelease ignores its date", "GET /dists/s/InRelease", []string{"If-Modified-Since: " + date},
+			200, content[:99],
+		},
+		{
+			"InRelease is not resumed", "GET /dists/s/InRelease", []string{"Range: bytes=5-", "If-Range: " + date},
+			200, content[:99],
+		},
 		{"admin path", "GET /-/healthz", nil, 200, []byte("admin")},
 		{"other method", "DELETE /file", nil, 405, nil},
 		{"request with a body", "GET /file", []string{"Content-Length: 10"}, 405, nil},
@@ -111,7 +120,8 @@ func TestResponsesFollowAptsRequirements(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			client := dialGateway(t, address)
 			client.sendRequest(test.request, test.headers...)
-			if response := client.expectResponse(test.expectedStatus, test.expectedBody); response.Close != (test.expectedStatus == 405) {
+			response := client.expectResponse(test.expectedStatus, test.expectedBody)
+			if response.Close != (test.expectedStatus == 405) {
 				t.Errorf("unexpected Connection: close = %v", response.Close)
 			}
 		})
@@ -201,10 +211,12 @@ func TestBodyStreamsAndItsLastByteWaitsForDurability(t *testing.T) {
 
 func TestFailureBeforeTheBodyGivesEmpty503AndKeepsTheConnection(t *testing.T) {
 	for name, archive := range map[string]*fakeArchive{
-		"open fails":    {onOpen: func(context.Context, string) error { return errFetchFailed }},
-		"open stalls":   {onOpen: func(ctx context.Context, _ string) error { return waitForSignal(ctx, nil) }},
-		"read fails":    {onRead: func(context.Context, string, int64) error { return errFetchFailed }},
-		"read stalls":   {onRead: func(ctx context.Context, _ string, _ int64) error { return waitForSignal(ctx, nil) }},
+		"open fails":  {onOpen: func(context.Context, string) error { return errFetchFailed }},
+		"open stalls": {onOpen: func(ctx context.Context, _ string) error { return waitForSignal(ctx, nil) }},
+		"read fails":  {onRead: func(context.Context, string, int64) error { return errFetchFailed }},
+		"read stalls": {onRead: func(ctx context.Context, _ string, _ int64) error {
+			return waitForSignal(ctx, nil)
+		}},
 		"commit fails":  {onWaitComplete: func(context.Context) error { return errFetchFailed }},
 		"commit stalls": {onWaitComplete: func(ctx context.Context) error { return waitForSignal(ctx, nil) }},
 	} {
@@ -259,7 +271,8 @@ func TestOnlyLoopbackAndListedNetworksAreAllowed(t *testing.T) {
 		"127.0.0.1:1": true, "[::1]:1": true, "192.0.2.7:1": true, "[::ffff:192.0.2.7]:1": true,
 		"192.0.2.200:1": false, "[2001:db8::1]:1": false,
 	} {
-		if actual := isClientAllowed(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(client)), allowedNetworks); actual != expected {
+		actual := isClientAllowed(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(client)), allowedNetworks)
+		if actual != expected {
 			t.Errorf("client %s: expected allowed = %v, actual %v", client, expected, actual)
 		}
 	}
@@ -271,12 +284,14 @@ func FuzzRequestStream(f *testing.F) {
 	f.Add("POST /file HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\nGET /file HTTP/1.0\r\n\r\n")
 	f.Add("\r\n\r\nGET /../file HTTP/1.1\r\n")
 	f.Fuzz(func(t *testing.T, input string) {
-		archive := &fakeArchive{contents: map[string][]byte{"file": {1}}, onOpen: func(_ context.Context, path string) error {
-			if strings.Contains("/"+path+"/", "/../") || strings.HasPrefix(path, "/") {
-				t.Errorf("path %q leaves the archive", path)
-			}
-			return nil
-		}}
+		archive := &fakeArchive{
+			contents: map[string][]byte{"file": {1}}, onOpen: func(_ context.Context, path string) error {
+				if strings.Contains("/"+path+"/", "/../") || strings.HasPrefix(path, "/") {
+					t.Errorf("path %q leaves the archive", path)
+				}
+				return nil
+			},
+		}
 		client := dialGateway(t, startGateway(t, archive, Config{}))
 		_, _ = io.WriteString(client, input)
 		_ = client.Conn.(*net.TCPConn).CloseWrite()

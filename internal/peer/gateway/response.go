@@ -151,7 +151,8 @@ func (r *fileResponse) ReadFrom(content io.Reader) (int64, error) {
 // ReadAt needs room for whole pieces, whereas data ends with the requested range.
 func (r *fileResponse) ReadAt(data []byte, offset int64) (int, error) {
 	var byteCount int
-	if byteCount, r.err = r.file.ReadAt(r.ctx, r.pieceBuffer, offset); r.err != nil {
+	byteCount, r.err = r.file.ReadAt(r.ctx, r.pieceBuffer, offset)
+	if r.err != nil {
 		return 0, r.err
 	}
 	// io.SectionReader passes a short count on as a short read.
@@ -165,7 +166,8 @@ func (r *fileResponse) WriteHeader(statusCode int) {
 	// Only responses without content have no length.
 	r.remainingSize, _ = strconv.ParseInt(r.Header().Get("Content-Length"), 10, 64)
 	finalRangeSuffix := fmt.Sprintf("-%d/%d", r.file.Size()-1, r.file.Size())
-	if statusCode == http.StatusPartialContent && !strings.HasSuffix(r.Header().Get("Content-Range"), finalRangeSuffix) {
+	if statusCode == http.StatusPartialContent &&
+		!strings.HasSuffix(r.Header().Get("Content-Range"), finalRangeSuffix) {
 		r.ctx = demand.WithPartialRead(r.ctx)
 	}
 }
@@ -176,7 +178,8 @@ func (r *fileResponse) Write(data []byte) (int, error) {
 	}
 	r.remainingSize -= int64(len(data))
 	if r.remainingSize <= 0 && !demand.IsPartialRead(r.ctx) {
-		if r.err = r.file.WaitComplete(r.ctx); r.err != nil {
+		r.err = r.file.WaitComplete(r.ctx)
+		if r.err != nil {
 			return 0, r.err
 		}
 	}

@@ -69,7 +69,8 @@ func Open(path string, swarm *index.Swarm, logger *slog.Logger) (*File, error) {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return nil, err
-	case json.Unmarshal(encoded, &envelope) != nil || crc32.ChecksumIEEE(envelope.State) != envelope.Checksum || envelope.FormatVersion == 0:
+	case json.Unmarshal(encoded, &envelope) != nil || crc32.ChecksumIEEE(envelope.State) != envelope.Checksum ||
+		envelope.FormatVersion == 0:
 		logger.Error("replacing damaged local state; repeat 'pkgswarm hold' if the peer was on hold", "path", path)
 	case envelope.FormatVersion != formatVersion:
 		return nil, fmt.Errorf("%s: format version: expected %d, actual %d",
@@ -79,7 +80,8 @@ func Open(path string, swarm *index.Swarm, logger *slog.Logger) (*File, error) {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		if state.SwarmID != swarm.ID() {
-			return nil, fmt.Errorf("%s belongs to another swarm than %q with root key %s; use a new state directory", path, swarm.Name, swarm.RootKey)
+			return nil, fmt.Errorf("%s belongs to another swarm than %q with root key %s; use a new state directory",
+				path, swarm.Name, swarm.RootKey)
 		}
 	}
 	file := &File{path: path, logger: logger}

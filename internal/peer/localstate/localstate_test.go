@@ -34,7 +34,8 @@ func TestLocalStateIsReadExactlyOrNotAtAll(t *testing.T) {
 		}
 		state := file.State()
 		isExact := state.HeldHead != nil && state.HeldHead.Hash() == head.Hash() && state.ServedGeneration == 5
-		if isDefault := state.HeldHead == nil && state.ServedGeneration == 0; isExact != (offset < 0) || isExact == isDefault {
+		isDefault := state.HeldHead == nil && state.ServedGeneration == 0
+		if isExact != (offset < 0) || isExact == isDefault {
 			t.Errorf("damage at offset %d: unexpected state %+v", offset, state)
 		}
 	}

@@ -106,7 +106,10 @@ func ListUpgrades(ctx context.Context, statusPath string, suites []Suite, readEn
 			continue
 		}
 		for _, entry := range suite.Packages {
-			if err := readEntry(ctx, entry, func(content io.Reader) error { return updateCandidates(candidates, entry.Path, content) }); err != nil {
+			err := readEntry(ctx, entry, func(content io.Reader) error {
+				return updateCandidates(candidates, entry.Path, content)
+			})
+			if err != nil {
 				return nil, fmt.Errorf("read %s: %w", entry.Path, err)
 			}
 		}
@@ -131,7 +134,8 @@ func readInstalled(statusPath string) (map[string][]*candidate, error) {
 	candidates := map[string][]*candidate{}
 	return candidates, debian.ReadInstalled(status, func(installed debian.InstalledPackage) error {
 		if installedVersion, err := version.Parse(installed.Version); err == nil && !installed.Held {
-			candidates[installed.Name] = append(candidates[installed.Name], &candidate{architecture: installed.Architecture, version: installedVersion})
+			candidates[installed.Name] = append(candidates[installed.Name],
+				&candidate{architecture: installed.Architecture, version: installedVersion})
 		}
 		return nil
 	})
@@ -146,10 +150,12 @@ func updateCandidates(candidates map[string][]*candidate, indexPath string, cont
 	return debian.ReadPackages(packages, func(available debian.Package) error {
 		for _, current := range candidates[available.Name] {
 			// A package may change between "all" and a native architecture.
-			if available.Architecture != current.architecture && available.Architecture != "all" && current.architecture != "all" {
+			if available.Architecture != current.architecture && available.Architecture != "all" &&
+				current.architecture != "all" {
 				continue
 			}
-			if availableVersion, err := version.Parse(available.Version); err == nil && version.Compare(availableVersion, current.version) > 0 {
+			availableVersion, err := version.Parse(available.Version)
+			if err == nil && version.Compare(availableVersion, current.version) > 0 {
 				current.version, current.path = availableVersion, available.Path
 			}
 		}

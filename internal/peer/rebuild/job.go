@@ -84,7 +84,8 @@ func newJob(r *Rebuilder, location index.Location, chain chain, cancel context.C
 	for partIndex := range partCount {
 		target := divideRange(location.Size, partIndex)
 		j.parts = append(j.parts, delta.Part{
-			Target: target, Patch: divideRange(j.lastDelta.Size, partIndex), PlainSize: typicalCompressionRatio * target.Size,
+			Target: target, Patch: divideRange(j.lastDelta.Size, partIndex),
+			PlainSize: typicalCompressionRatio * target.Size,
 		})
 	}
 	return j
@@ -239,7 +240,8 @@ func (j *job) updateRequests(ctx context.Context, parts []planner.Part) (err err
 	if len(deltaRanges) > 0 {
 		deltaRanges = append(deltaRanges, firstByte)
 		for _, download := range j.earlierDeltas {
-			err = errors.Join(err, download.requestRanges(deltaContext, []delta.Range{download.wholeRange()}, j.planChanges))
+			err = errors.Join(err,
+				download.requestRanges(deltaContext, []delta.Range{download.wholeRange()}, j.planChanges))
 		}
 	}
 	err = errors.Join(err, j.lastDelta.requestRanges(deltaContext, deltaRanges, j.planChanges))

@@ -105,7 +105,8 @@ func startRebuilder(t *testing.T) (_ *Rebuilder, target index.Location) {
 	second.Files = append(second.Files, deltatest.File{Path: "usr/new", Content: deltatest.NewContent(99, 200e3)})
 	baseContent, targetContent := first.Build(), second.Build()
 	var encoded bytes.Buffer
-	testcheck.RequireNoError(t, delta.Generate(t.Context(), &encoded, newReader(baseContent), newReader(targetContent), 1))
+	testcheck.RequireNoError(t,
+		delta.Generate(t.Context(), &encoded, newReader(baseContent), newReader(targetContent), 1))
 
 	blobs, err := store.Open(t.TempDir(), store.Options{})
 	testcheck.RequireNoError(t, err)
@@ -145,7 +146,9 @@ func TestClientsTakeOverABackgroundRebuildAndShareOneJob(t *testing.T) {
 		return false
 	})
 	for range 3 {
-		fetches.Go(func() error { return rebuilder.Fetch(demand.WithClient(t.Context(), demand.NewClient(), 0), target) })
+		fetches.Go(func() error {
+			return rebuilder.Fetch(demand.WithClient(t.Context(), demand.NewClient(), 0), target)
+		})
 	}
 	testcheck.RequireNoError(t, fetches.Wait())
 	if statistics := rebuilder.Statistics(); statistics.BytesRebuilt != target.Size || statistics.FailureTotal != 0 {

@@ -73,8 +73,10 @@ func watchBus(ctx context.Context, onRead func(Conditions)) error {
 	bus.Signal(signals)
 	for _, service := range []busService{networkManager, uPower} {
 		if err := errors.Join(
-			bus.AddMatchSignal(dbus.WithMatchSender(service.name), dbus.WithMatchObjectPath(service.path), dbus.WithMatchMember("PropertiesChanged")),
-			bus.AddMatchSignal(dbus.WithMatchSender("org.freedesktop.DBus"), dbus.WithMatchMember("NameOwnerChanged"), dbus.WithMatchArg(0, service.name)),
+			bus.AddMatchSignal(dbus.WithMatchSender(service.name), dbus.WithMatchObjectPath(service.path),
+				dbus.WithMatchMember("PropertiesChanged")),
+			bus.AddMatchSignal(dbus.WithMatchSender("org.freedesktop.DBus"), dbus.WithMatchMember("NameOwnerChanged"),
+				dbus.WithMatchArg(0, service.name)),
 		); err != nil {
 			return fmt.Errorf("subscribe to %s: %w", service.name, err)
 		}
@@ -102,7 +104,8 @@ func (s busService) readProperty(ctx context.Context, bus *dbus.Conn, property s
 	ctx, cancel := context.WithTimeout(ctx, busTimeout)
 	defer cancel()
 	var value dbus.Variant
-	if bus.Object(s.name, s.path).CallWithContext(ctx, "org.freedesktop.DBus.Properties.Get", dbus.FlagNoAutoStart, s.name, property).Store(&value) != nil {
+	if bus.Object(s.name, s.path).CallWithContext(ctx, "org.freedesktop.DBus.Properties.Get", dbus.FlagNoAutoStart,
+		s.name, property).Store(&value) != nil {
 		return nil
 	}
 	return value.Value()

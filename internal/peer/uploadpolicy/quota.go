@@ -54,7 +54,8 @@ func (q *Quota) addBytes(byteCount int64) Usage {
 	}
 	reachesLimit := q.usage.Bytes < q.limit && q.usage.Bytes+byteCount >= q.limit
 	q.usage.Bytes += byteCount
-	if q.unsavedBytes += byteCount; reachesLimit || q.unsavedBytes >= maxUnsavedBytes {
+	q.unsavedBytes += byteCount
+	if reachesLimit || q.unsavedBytes >= maxUnsavedBytes {
 		q.unsavedBytes = 0
 		notify.SendSignal(q.wake)
 	}

@@ -32,7 +32,8 @@ func TestQuotaIsSavedAtEachStepAndRestartsEachMonth(t *testing.T) {
 			step.action()
 			synctest.Wait()
 			if actual := saved.Load(); actual != step.expected || quota.IsExhausted() != step.isExhausted {
-				t.Fatalf("%s: expected saved usage %v and exhaustion %t, actual %v and %t", step.name, step.expected, step.isExhausted, actual, quota.IsExhausted())
+				t.Fatalf("%s: expected saved usage %v and exhaustion %t, actual %v and %t",
+					step.name, step.expected, step.isExhausted, actual, quota.IsExhausted())
 			}
 		}
 	})

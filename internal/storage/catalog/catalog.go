@@ -34,7 +34,7 @@ type Catalog struct {
 // missing file and replaces a corrupt one with an empty catalog.
 func Open(path string) (*Catalog, error) {
 	catalog := &Catalog{path: path, writeLock: make(chan struct{}, 1)}
-	catalog.Reader = Reader{getRevision: catalog.current.Load}
+	catalog.Reader = Reader{loadRevision: catalog.current.Load}
 	current, err := openDatabase(path)
 	if err != nil {
 		return nil, err

@@ -24,7 +24,7 @@ func (c *Catalog) stageIncoming(ctx context.Context, stage func() (*revision, er
 		return nil, err
 	}
 	incoming := &Incoming{catalog: c}
-	incoming.Reader = Reader{getRevision: incoming.selectRevision}
+	incoming.Reader = Reader{loadRevision: incoming.selectRevision}
 	staged, err := stage()
 	if err != nil {
 		incoming.Abort()

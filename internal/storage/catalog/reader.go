@@ -28,7 +28,7 @@ func (r Record) isLiveIn(generation uint64) bool {
 
 // Reader queries a generation. Each call sees one consistent state.
 type Reader struct {
-	getRevision func() *revision
+	loadRevision func() *revision
 	// pinned is the transaction of the enclosing View, if any.
 	pinned *transaction
 }
@@ -36,15 +36,15 @@ type Reader struct {
 // Head returns the generation's head, which the caller must not modify. For an
 // empty catalog it returns the zero head and false.
 func (r Reader) Head() (index.Head, bool) {
-	head := r.getRevision().head
+	head := r.loadRevision().head
 	return head, head.Generation > 0
 }
 
 // Generation returns the generation's number, or zero for an empty catalog.
-func (r Reader) Generation() uint64 { return r.getRevision().head.Generation }
+func (r Reader) Generation() uint64 { return r.loadRevision().head.Generation }
 
 // LoadedSections returns the names of the head's sections whose entries are stored.
-func (r Reader) LoadedSections() []string { return slices.Clone(r.getRevision().LoadedSections) }
+func (r Reader) LoadedSections() []string { return slices.Clone(r.loadRevision().LoadedSections) }
 
 // View calls use with a reader that stays on one generation, whatever is committed
 // meanwhile. That reader is valid on the calling goroutine until use returns. An
@@ -62,16 +62,16 @@ func (r Reader) View(use func(Reader) error) (err error) {
 			err = errors.Join(err, rollbackErr)
 		}
 	}()
-	return use(Reader{getRevision: func() *revision { return viewed }, pinned: &tx})
+	return use(Reader{loadRevision: func() *revision { return viewed }, pinned: &tx})
 }
 
 // beginTransaction returns a read transaction that holds every row of the returned revision.
 func (r Reader) beginTransaction() (*revision, transaction, error) {
 	for {
-		viewed := r.getRevision()
+		viewed := r.loadRevision()
 		begun, err := viewed.database.Begin(false)
 		tx := transaction{begun}
-		if err != nil || viewed == r.getRevision() {
+		if err != nil || viewed == r.loadRevision() {
 			return viewed, tx, err
 		}
 		// A commit intervened, so rows of viewed may have been pruned before tx began.
@@ -83,7 +83,7 @@ func (r Reader) beginTransaction() (*revision, transaction, error) {
 
 func (r Reader) read(operation func(*revision, transaction) error) error {
 	return r.View(func(view Reader) error {
-		viewed := view.getRevision()
+		viewed := view.loadRevision()
 		return viewed.database.RunGuarded(func() error { return operation(viewed, *view.pinned) })
 	})
 }
@@ -149,7 +149,7 @@ func (r Reader) IsReferenced(contentHash index.Hash) bool {
 }
 
 func (r Reader) hasReference(contentHash index.Hash, isIncluded func(Record) bool) bool {
-	if slices.ContainsFunc(r.getRevision().head.Sections, func(section index.Section) bool {
+	if slices.ContainsFunc(r.loadRevision().head.Sections, func(section index.Section) bool {
 		return slices.Contains([]index.Hash{
 			section.Snapshot.SHA256, section.Delta.SHA256, section.History.SHA256, section.Retired.SHA256,
 		}, contentHash)
@@ -202,7 +202,7 @@ func (r Reader) LocateKey(key index.BlobKey) (index.Location, bool, error) {
 		location.Paths = append(location.Paths, index.FormatObjectPath(location.SHA256))
 		return location, true, nil
 	}
-	for _, object := range r.getRevision().head.Objects() {
+	for _, object := range r.loadRevision().head.Objects() {
 		if object.Key == key {
 			return object, true, nil
 		}

@@ -43,7 +43,7 @@ type HistoryStart struct {
 }
 
 // HistoryStart returns the generation at which the catalog was created or rebuilt.
-func (r Reader) HistoryStart() HistoryStart { return r.getRevision().HistoryStart }
+func (r Reader) HistoryStart() HistoryStart { return r.loadRevision().HistoryStart }
 
 // findLoadedSection returns the section called name if its entries are stored.
 func (r *revision) findLoadedSection(name string) (index.Section, bool) {
@@ -89,4 +89,4 @@ func (r *revision) loadRevision(tx transaction) (err error) {
 	return err
 }
 
-func (r *revision) newReader() Reader { return Reader{getRevision: func() *revision { return r }} }
+func (r *revision) newReader() Reader { return Reader{loadRevision: func() *revision { return r }} }

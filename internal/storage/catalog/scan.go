@@ -43,7 +43,7 @@ func (r Reader) Records(prefix string) iter.Seq2[Record, error] {
 // caller verifies them against the head.
 func (r Reader) WriteSnapshot(sectionName string, output io.Writer) error {
 	return r.View(func(view Reader) error {
-		if _, isLoaded := view.getRevision().findLoadedSection(sectionName); !isLoaded {
+		if _, isLoaded := view.loadRevision().findLoadedSection(sectionName); !isLoaded {
 			return fmt.Errorf("section %q of generation %d is not loaded", sectionName, view.Generation())
 		}
 		return index.WriteChanges(output, view.scanSection(sectionName))

@@ -27,9 +27,12 @@ func TestEveryScenarioHasAPlayableTrace(t *testing.T) {
 		for _, upgrade := range trace.Upgrades {
 			machine := trace.Machines[upgrade.MachineIndex]
 			if upgrade.Start < max(machine.JoinTime, publishTimes[upgrade.Generation]) {
-				t.Errorf("%s: machine %d starts at %s, before it joins or its generation is published", scenario.Name, upgrade.MachineIndex, upgrade.Start)
+				t.Errorf("%s: machine %d starts at %s, before it joins or its generation is published",
+					scenario.Name, upgrade.MachineIndex, upgrade.Start)
 			}
-			if slices.ContainsFunc(upgrade.Files, func(file workload.File) bool { return slices.Contains(machine.Stored, file) }) {
+			if slices.ContainsFunc(upgrade.Files, func(file workload.File) bool {
+				return slices.Contains(machine.Stored, file)
+			}) {
 				t.Errorf("%s: machine %d requests a file that it stores", scenario.Name, upgrade.MachineIndex)
 			}
 		}
@@ -40,11 +43,14 @@ func runSmallTrace(t *testing.T, options Options) (*workload.Trace, *Report) {
 	t.Helper()
 	_, nftError := exec.LookPath("nft")
 	_, nginxError := exec.LookPath("nginx")
-	if err := errors.Join(testbed.CheckNamespaceSupport(), nftError, nginxError, exec.Command(pythonPath, "-c", "import libtorrent").Run()); err != nil {
+	if err := errors.Join(testbed.CheckNamespaceSupport(), nftError, nginxError,
+		exec.Command(pythonPath, "-c", "import libtorrent").Run()); err != nil {
 		t.Skip(err)
 	}
 	config := workload.NewStormConfig(1, 6)
-	config.Archive, config.HistoryGenerationCount, config.StartWindow = workload.NewArchiveConfig(1, 100, 5e6), 3, time.Second
+	config.Archive = workload.NewArchiveConfig(1, 100, 5e6)
+	config.HistoryGenerationCount = 3
+	config.StartWindow = time.Second
 	config.Servers.MirrorSyncDelay, config.RoundTrips = time.Second, workload.RoundTripRange{}
 	trace := workload.GenerateStorm(config)
 	if options.System == Pkgswarm {
@@ -52,7 +58,7 @@ func runSmallTrace(t *testing.T, options Options) (*workload.Trace, *Report) {
 		// Real apt downloads the newest version, so its files must not depend on when the second publish ends.
 		aptUpgrade := &trace.Upgrades[0]
 		aptUpgrade.Files = slices.DeleteFunc(aptUpgrade.Files, func(file workload.File) bool {
-			return file != trace.Archive.GetFile(file.PackageIndex, trace.Archive.GenerationCount())
+			return file != trace.Archive.FileAt(file.PackageIndex, trace.Archive.GenerationCount())
 		})
 	}
 	options.Directory, options.IdleTime, options.Logger = t.TempDir(), 0, slog.New(slog.DiscardHandler)
@@ -82,8 +88,10 @@ func TestEverySystemDeliversATraceAndIsCounted(t *testing.T) {
 			options.Timeout = 5 * time.Minute
 			trace, report := runSmallTrace(t, options)
 			all := report.Groups[0]
-			if all.UpgradeCount != len(trace.Upgrades) || all.FailureCount > 0 || all.ReceivedBytes < report.DemandBytes || report.ServerBytes.Total < report.CompulsoryBytes {
-				t.Errorf("expected %d successful upgrades with all of their bytes counted, actual:\n%s", len(trace.Upgrades), report.FormatTables())
+			if all.UpgradeCount != len(trace.Upgrades) || all.FailureCount > 0 ||
+				all.ReceivedBytes < report.DemandBytes || report.ServerBytes.Total < report.CompulsoryBytes {
+				t.Errorf("expected %d successful upgrades with all of their bytes counted, actual:\n%s",
+					len(trace.Upgrades), report.FormatTables())
 			}
 		})
 	}

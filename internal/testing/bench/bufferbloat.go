@@ -65,14 +65,22 @@ func generateBufferbloatTrace(seed uint64, requesterCount int) *workload.Trace {
 	config := workload.NewArchiveConfig(seed, 1, bufferbloatFileSize)
 	config.CommonPackageSize = bufferbloatFileSize
 	trace := &workload.Trace{
-		Archive: workload.NewArchive(config), Servers: workload.Servers{TrackerCount: 1, MirrorCount: 1}, HistoryGenerationCount: requesterCount,
-		Machines: []workload.Machine{{Class: workload.Class{Uplink: bufferbloatUplink, Downlink: 10 * bufferbloatUplink}, Generation: requesterCount}},
+		Archive: workload.NewArchive(config), Servers: workload.Servers{TrackerCount: 1, MirrorCount: 1},
+		HistoryGenerationCount: requesterCount,
+		Machines: []workload.Machine{
+			{
+				Class:      workload.Class{Uplink: bufferbloatUplink, Downlink: 10 * bufferbloatUplink},
+				Generation: requesterCount,
+			},
+		},
 	}
 	for generation := 1; generation <= requesterCount; generation++ {
-		file := trace.Archive.GetFile(workload.CommonPackage, generation)
+		file := trace.Archive.FileAt(workload.CommonPackage, generation)
 		trace.Machines[0].Stored = append(trace.Machines[0].Stored, file)
 		trace.Machines = append(trace.Machines, workload.Machine{Generation: requesterCount})
-		trace.Upgrades = append(trace.Upgrades, workload.Upgrade{MachineIndex: generation, Files: []workload.File{file}})
+		trace.Upgrades = append(trace.Upgrades, workload.Upgrade{
+			MachineIndex: generation, Files: []workload.File{file},
+		})
 		trace.Archive.AddGeneration(0, workload.CommonPackage)
 	}
 	return trace
@@ -80,8 +88,14 @@ func generateBufferbloatTrace(seed uint64, requesterCount int) *workload.Trace {
 
 // RunBufferbloat measures the ping time and a competing TCP upload of a machine
 // whose peer is the only source for requesterCount others. It requires root.
-func RunBufferbloat(ctx context.Context, seed uint64, requesterCount int, options Options) (_ *BufferbloatReport, err error) {
-	r := &bufferbloatRun{swarmSystem: &swarmSystem{environment: &environment{options: options, trace: generateBufferbloatTrace(seed, requesterCount)}}}
+func RunBufferbloat(
+	ctx context.Context, seed uint64, requesterCount int, options Options,
+) (_ *BufferbloatReport, err error) {
+	r := &bufferbloatRun{
+		swarmSystem: &swarmSystem{
+			environment: &environment{options: options, trace: generateBufferbloatTrace(seed, requesterCount)},
+		},
+	}
 	defer func() { err = errors.Join(err, r.environment.close()) }()
 	steps := []func(context.Context) error{r.openResources, r.applyCongestionControl, r.prepareNodes, r.shapeLinks}
 	for _, step := range steps {
@@ -113,7 +127,10 @@ func RunBufferbloat(ctx context.Context, seed uint64, requesterCount int, option
 		start    func()
 	}{
 		{"idle", time.Second, func() {}},
-		{"competing upload alone", 4 * time.Second, func() { stopCompetingUpload = startWorker(r.sendCompetingUpload) }},
+		{
+			"competing upload alone", 4 * time.Second,
+			func() { stopCompetingUpload = startWorker(r.sendCompetingUpload) },
+		},
 		{"peer joins competing upload", 8 * time.Second, func() { startWorker(r.downloadFromHolder) }},
 		{"peer alone", 8 * time.Second, func() { stopCompetingUpload() }},
 		{"competing upload joins peer", 8 * time.Second, func() { startWorker(r.sendCompetingUpload) }},
@@ -127,12 +144,16 @@ func RunBufferbloat(ctx context.Context, seed uint64, requesterCount int, option
 	}
 	idle, peerJoins, peerAlone, competingJoins := report.Phases[0], report.Phases[2], report.Phases[3], report.Phases[4]
 	report.RequireAtMost("ms added to the median ping", 1000*float64(peerAlone.Ping.P50-idle.Ping.P50), 50)
-	report.RequireAtMost("% of the link that the peer alone leaves unused", 100*float64(1-peerAlone.PeerRate/bufferbloatUplink), 50)
-	report.RequireAtMost("% of the link that a competing upload loses", 100*float64(1-min(peerJoins.CompetingRate, competingJoins.CompetingRate)/bufferbloatUplink), 20)
+	report.RequireAtMost("% of the link that the peer alone leaves unused",
+		100*float64(1-peerAlone.PeerRate/bufferbloatUplink), 50)
+	report.RequireAtMost("% of the link that a competing upload loses",
+		100*float64(1-min(peerJoins.CompetingRate, competingJoins.CompetingRate)/bufferbloatUplink), 20)
 	return report, nil
 }
 
-func (r *bufferbloatRun) measurePhase(ctx context.Context, name string, duration time.Duration) (BufferbloatPhase, error) {
+func (r *bufferbloatRun) measurePhase(
+	ctx context.Context, name string, duration time.Duration,
+) (BufferbloatPhase, error) {
 	if err := testbed.SleepUntil(ctx, time.Now().Add(settlingTime)); err != nil {
 		return BufferbloatPhase{}, err
 	}
@@ -141,7 +162,8 @@ func (r *bufferbloatRun) measurePhase(ctx context.Context, name string, duration
 	}
 	start := time.Now()
 	initialPeerBytes, initialCompetingBytes := readBytes()
-	output, err := r.hosts[0].RunCommand(testbed.NewCommand(ctx, "ping", "-n", "-i", "0.05", "-w", fmt.Sprint(duration.Seconds()), r.hosts[1].Address.String()))
+	output, err := r.hosts[0].RunCommand(testbed.NewCommand(ctx, "ping", "-n", "-i", "0.05", "-w",
+		fmt.Sprint(duration.Seconds()), r.hosts[1].Address.String()))
 	peerBytes, competingBytes := readBytes()
 	elapsed := workload.Rate(time.Since(start).Seconds())
 	var pingTimes []Seconds
@@ -151,20 +173,23 @@ func (r *bufferbloatRun) measurePhase(ctx context.Context, name string, duration
 	}
 	return BufferbloatPhase{
 		Name: name, Ping: ComputeDistribution(pingTimes),
-		PeerRate: workload.Rate(peerBytes-initialPeerBytes) / elapsed, CompetingRate: workload.Rate(competingBytes-initialCompetingBytes) / elapsed,
+		PeerRate:      workload.Rate(peerBytes-initialPeerBytes) / elapsed,
+		CompetingRate: workload.Rate(competingBytes-initialCompetingBytes) / elapsed,
 	}, err
 }
 
 func (r *bufferbloatRun) downloadFromHolder(ctx context.Context) error {
-	return parallel.ForEachLimited(ctx, parallel.Unlimited, r.trace.Upgrades, func(ctx context.Context, _ int, upgrade workload.Upgrade) error {
-		for {
-			// Without servers, a gateway answers 404 when its only source yields for long.
-			err := r.peers[upgrade.MachineIndex].Client.Download(ctx, upgrade.Files, nil)
-			if !errors.Is(err, testbed.StatusError{StatusCode: http.StatusNotFound}) && !errors.Is(err, io.ErrUnexpectedEOF) {
-				return err
+	return parallel.ForEachLimited(ctx, parallel.Unlimited, r.trace.Upgrades,
+		func(ctx context.Context, _ int, upgrade workload.Upgrade) error {
+			for {
+				// Without servers, a gateway answers 404 when its only source yields for long.
+				err := r.peers[upgrade.MachineIndex].Client.Download(ctx, upgrade.Files, nil)
+				if !errors.Is(err, testbed.StatusError{StatusCode: http.StatusNotFound}) &&
+					!errors.Is(err, io.ErrUnexpectedEOF) {
+					return err
+				}
 			}
-		}
-	})
+		})
 }
 
 // sendCompetingUpload sends one TCP stream from the holder's host until ctx is canceled.
@@ -198,7 +223,8 @@ func (r *bufferbloatRun) sendCompetingUpload(ctx context.Context) error {
 // FormatTable returns the phases and the criteria as text.
 func (r *BufferbloatReport) FormatTable() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%-28s %12s %12s %12s %17s\n", "phase", "ping p50 ms", "ping p90 ms", "peer Mbit/s", "competing Mbit/s")
+	fmt.Fprintf(&text, "%-28s %12s %12s %12s %17s\n",
+		"phase", "ping p50 ms", "ping p90 ms", "peer Mbit/s", "competing Mbit/s")
 	for _, phase := range r.Phases {
 		fmt.Fprintf(&text, "%-28s %12.1f %12.1f %12.2f %17.2f\n", phase.Name, 1000*phase.Ping.P50, 1000*phase.Ping.P90,
 			phase.PeerRate/workload.Mbit, phase.CompetingRate/workload.Mbit)

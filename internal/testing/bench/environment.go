@@ -32,7 +32,8 @@ type environment struct {
 
 // openResources creates the directory and the unshaped network. The caller calls close even after an error.
 func (e *environment) openResources(ctx context.Context) (err error) {
-	if e.network, err = testbed.NewNetwork(); err != nil {
+	e.network, err = testbed.NewNetwork()
+	if err != nil {
 		return err
 	}
 	// The delay precedes every connection, because TCP remembers its lowest round-trip time.
@@ -41,7 +42,8 @@ func (e *environment) openResources(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if e.directory, err = os.MkdirTemp(e.options.Directory, "pkgswarm-bench-"); err != nil {
+	e.directory, err = os.MkdirTemp(e.options.Directory, "pkgswarm-bench-")
+	if err != nil {
 		return err
 	}
 	e.cluster, err = testbed.NewCluster(testbed.Config{

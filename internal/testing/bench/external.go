@@ -89,7 +89,9 @@ func (e *ExternalRun) BuildReport() *Report {
 	report := r.buildReport(e.buildSnapshot(0), e.buildSnapshot(len(e.Origin.Samples)-1), samples)
 	report.Name, report.LinkNames[len(report.LinkNames)-2] = e.Name, "origin"
 	for _, site := range slices.Sorted(maps.Keys(sites)) {
-		report.addGroup("site "+site, func(upgrade UpgradeResult, _ MachineResult) bool { return e.Peers[upgrade.MachineIndex].Site == site })
+		report.addGroup("site "+site, func(upgrade UpgradeResult, _ MachineResult) bool {
+			return e.Peers[upgrade.MachineIndex].Site == site
+		})
 	}
 	report.RequireAtMost("failed upgrades", float64(report.Groups[0].FailureCount), 0)
 	if !e.HasFaults {
@@ -123,7 +125,9 @@ func (e *ExternalRun) buildSnapshot(sampleIndex int) (current snapshot) {
 		return hostSample
 	}
 	origin := addHost(e.Origin)
-	current.originBytes, current.originLinkBytes, current.originUsage = origin.Link.SentBytes, origin.Link.SentBytes, origin.Usage
+	current.originBytes = origin.Link.SentBytes
+	current.originLinkBytes = origin.Link.SentBytes
+	current.originUsage = origin.Usage
 	for _, host := range e.Trackers {
 		tracker := addHost(host)
 		current.trackerBytes += tracker.Link.SentBytes

@@ -33,10 +33,12 @@ func (r *run) injectFaults(ctx context.Context, cancelUpgrades []context.CancelC
 	}
 	peers := r.swarm.peers
 	serverBytes := make([]int64, len(peers))
-	if err := parallel.ForEachLimited(ctx, setupConcurrency, peers, func(ctx context.Context, machineIndex int, peer *swarmPeer) error {
-		serverBytes[machineIndex] = peer.fetchCounters(ctx).sumFromServers() - peer.initialCounters.sumFromServers()
-		return nil
-	}); err != nil {
+	err := parallel.ForEachLimited(ctx, setupConcurrency, peers,
+		func(ctx context.Context, machineIndex int, peer *swarmPeer) error {
+			serverBytes[machineIndex] = peer.fetchCounters(ctx).sumFromServers() - peer.initialCounters.sumFromServers()
+			return nil
+		})
+	if err != nil {
 		return err
 	}
 	var trackerBytes []int64
@@ -56,7 +58,8 @@ func (r *run) injectFaults(ctx context.Context, cancelUpgrades []context.CancelC
 	random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	for position, machineIndex := range machineIndexes[:faultyCount] {
 		cancelUpgrades[machineIndex](errPeerDisabled)
-		r.swarm.disablePeer(ctx, machineIndex, []func(*testbed.Node){(*testbed.Node).Kill, (*testbed.Node).Pause}[position%2])
+		r.swarm.disablePeer(ctx, machineIndex,
+			[]func(*testbed.Node){(*testbed.Node).Kill, (*testbed.Node).Pause}[position%2])
 	}
 	tracker := r.cluster.Trackers[slices.Index(trackerBytes, slices.Max(trackerBytes))]
 	tracker.Kill()

@@ -24,7 +24,9 @@ func (r *Report) RenderSVG() ([]byte, error) {
 		var points plotter.XYs
 		for rank, wait := range slices.Sorted(slices.Values(group.waits)) {
 			if !math.IsInf(float64(wait), 0) {
-				points = append(points, plotter.XY{X: float64(wait), Y: 100 * float64(rank) / float64(len(group.waits))},
+				points = append(points, plotter.XY{
+					X: float64(wait), Y: 100 * float64(rank) / float64(len(group.waits)),
+				},
 					plotter.XY{X: float64(wait), Y: 100 * float64(rank+1) / float64(len(group.waits))})
 			}
 		}

@@ -192,7 +192,8 @@ func (u *UpgradeResult) recordFile(file workload.File) {
 }
 
 func (u *UpgradeResult) recordEnd(err error) {
-	if u.Wait, u.err = u.measureElapsed(), err; err != nil {
+	u.Wait, u.err = u.measureElapsed(), err
+	if err != nil {
 		u.Wait, u.Error = Seconds(math.Inf(1)), err.Error()
 	}
 }

@@ -49,7 +49,10 @@ type run struct {
 // Run plays trace and returns the measurements. A failed upgrade is part of the
 // report, not an error. It requires root, and removes everything that it creates.
 func Run(ctx context.Context, trace *workload.Trace, options Options) (report *Report, err error) {
-	r := &run{environment: &environment{options: options, trace: trace}, bound: trace.ComputeBound(), results: make([]UpgradeResult, len(trace.Upgrades))}
+	r := &run{
+		environment: &environment{options: options, trace: trace}, bound: trace.ComputeBound(),
+		results: make([]UpgradeResult, len(trace.Upgrades)),
+	}
 	if err := r.selectSystem(); err != nil {
 		return nil, err
 	}
@@ -57,8 +60,11 @@ func Run(ctx context.Context, trace *workload.Trace, options Options) (report *R
 		r.system.close()
 		err = errors.Join(err, r.close())
 	}()
-	options.Logger.Info("preparing", "system", options.System, "machines", len(trace.Machines), "seed", trace.Archive.Config.Seed, "bound", r.bound.Wait())
-	for _, step := range []func(context.Context) error{r.openResources, r.applyCongestionControl, r.system.prepareNodes, r.shapeLinks} {
+	options.Logger.Info("preparing", "system", options.System, "machines", len(trace.Machines),
+		"seed", trace.Archive.Config.Seed, "bound", r.bound.Wait())
+	for _, step := range []func(context.Context) error{
+		r.openResources, r.applyCongestionControl, r.system.prepareNodes, r.shapeLinks,
+	} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
@@ -99,7 +105,8 @@ func (r *run) measureTrace(ctx context.Context) (*Report, error) {
 			return nil, err
 		}
 	}
-	if err := errors.Join(flushFileSystem(r.directory), testbed.SleepUntil(ctx, time.Now().Add(r.options.IdleTime))); err != nil {
+	if err := errors.Join(flushFileSystem(r.directory),
+		testbed.SleepUntil(ctx, time.Now().Add(r.options.IdleTime))); err != nil {
 		return nil, err
 	}
 	initial, err := r.takeSnapshot(ctx)
@@ -167,7 +174,8 @@ func (r *run) runTrace(ctx context.Context) (samples []sample, err error) {
 func (r *run) runPublishes(ctx context.Context, group *errgroup.Group) error {
 	for publishIndex, publish := range r.trace.Publishes {
 		if publishIndex > 0 {
-			if err := errors.Join(r.publisher.WriteGeneration(publish.Generation), r.sleepUntil(ctx, publish.Time)); err != nil {
+			err := errors.Join(r.publisher.WriteGeneration(publish.Generation), r.sleepUntil(ctx, publish.Time))
+			if err != nil {
 				return err
 			}
 			if err := r.system.publishGeneration(ctx); err != nil {

@@ -58,31 +58,36 @@ func (r *run) takeSample() (sample, error) {
 
 // collectSamples appends a sample every sampleInterval, and one when ctx is canceled.
 func (r *run) collectSamples(ctx context.Context, samples *[]sample) error {
-	for isLast := false; ; isLast = r.sleepUntil(ctx, time.Since(r.epoch).Truncate(sampleInterval)+sampleInterval) != nil {
+	isLast := false
+	for {
 		current, err := r.takeSample()
 		*samples = append(*samples, current)
 		if err != nil || isLast {
 			return err
 		}
+		isLast = r.sleepUntil(ctx, time.Since(r.epoch).Truncate(sampleInterval)+sampleInterval) != nil
 	}
 }
 
 func (r *run) takeSnapshot(ctx context.Context) (current snapshot, err error) {
-	if current.sample, err = r.takeSample(); err != nil {
+	current.sample, err = r.takeSample()
+	if err != nil {
 		return current, err
 	}
 	current.originUsage = readUsage(r.cluster.Origin.Process())
 	for _, tracker := range r.cluster.Trackers {
 		current.trackerUsages = append(current.trackerUsages, readUsage(tracker.Process()))
 	}
-	current.machineUsages, current.peerCounters = make([]testbed.Usage, len(r.hosts)), make([]ByteCounters, len(r.hosts))
-	return current, parallel.ForEachLimited(ctx, setupConcurrency, r.hosts, func(ctx context.Context, machineIndex int, _ *testbed.Host) error {
-		current.machineUsages[machineIndex] = readUsage(r.system.findProcess(machineIndex))
-		if r.swarm != nil {
-			current.peerCounters[machineIndex] = r.swarm.peers[machineIndex].fetchCounters(ctx)
-		}
-		return nil
-	})
+	current.machineUsages = make([]testbed.Usage, len(r.hosts))
+	current.peerCounters = make([]ByteCounters, len(r.hosts))
+	return current, parallel.ForEachLimited(ctx, setupConcurrency, r.hosts,
+		func(ctx context.Context, machineIndex int, _ *testbed.Host) error {
+			current.machineUsages[machineIndex] = readUsage(r.system.findProcess(machineIndex))
+			if r.swarm != nil {
+				current.peerCounters[machineIndex] = r.swarm.peers[machineIndex].fetchCounters(ctx)
+			}
+			return nil
+		})
 }
 
 // readUsage returns zero for a process that is not running.

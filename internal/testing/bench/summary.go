@@ -18,11 +18,14 @@ func (r *run) buildReport(initial, final snapshot, samples []sample) *Report {
 		Epoch: r.epoch, DurationSeconds: final.time.Sub(r.epoch).Seconds(),
 		DemandBytes: r.trace.ComputeDemand(), CompulsoryBytes: r.trace.ComputeCompulsoryBytes(),
 		Bound: BoundSeconds{
-			Wait: r.bound.Wait().Seconds(), HolderAware: r.bound.HolderAwareWait().Seconds(), Downlink: r.bound.Downlink.Seconds(),
-			Uplinks: r.bound.Uplinks.Seconds(), Reachability: r.bound.Reachability.Seconds(), Servers: r.bound.Servers.Seconds(),
+			Wait: r.bound.Wait().Seconds(), HolderAware: r.bound.HolderAwareWait().Seconds(),
+			Downlink: r.bound.Downlink.Seconds(),
+			Uplinks:  r.bound.Uplinks.Seconds(), Reachability: r.bound.Reachability.Seconds(),
+			Servers: r.bound.Servers.Seconds(),
 		},
 		ServerBytes: ServerBytes{
-			Origin: final.originBytes - initial.originBytes, Trackers: final.trackerBytes - initial.trackerBytes, Mirrors: final.mirrorBytes - initial.mirrorBytes,
+			Origin: final.originBytes - initial.originBytes, Trackers: final.trackerBytes - initial.trackerBytes,
+			Mirrors: final.mirrorBytes - initial.mirrorBytes,
 		},
 		Roles: []RoleUsage{
 			summarizeUsage("peer", initial.machineUsages, final.machineUsages),
@@ -42,7 +45,9 @@ func (r *run) buildReport(initial, final snapshot, samples []sample) *Report {
 	classNames := r.listClassNames()
 	report.addGroup("all", func(UpgradeResult, MachineResult) bool { return true })
 	for _, className := range classNames {
-		report.addGroup(className, func(_ UpgradeResult, machine MachineResult) bool { return machine.Class == className })
+		report.addGroup(className, func(_ UpgradeResult, machine MachineResult) bool {
+			return machine.Class == className
+		})
 	}
 	report.addGroup("lagging", func(_ UpgradeResult, machine MachineResult) bool { return machine.Lag > 0 })
 	report.addGroup("real apt", func(upgrade UpgradeResult, _ MachineResult) bool { return upgrade.UsesApt })
@@ -82,10 +87,13 @@ func (r *run) describeUpgrades() []UpgradeResult {
 		result.Bytes, result.FileCount = workload.SumSizes(upgrade.Files), len(upgrade.Files)
 		files := make([]FileResult, len(upgrade.Files))
 		previousTime := result.Refresh
-		undeliveredFiles := slices.DeleteFunc(slices.Clone(upgrade.Files), func(file workload.File) bool { return slices.Contains(result.deliveredFiles, file) })
+		undeliveredFiles := slices.DeleteFunc(slices.Clone(upgrade.Files), func(file workload.File) bool {
+			return slices.Contains(result.deliveredFiles, file)
+		})
 		for position, file := range slices.Concat(result.deliveredFiles, undeliveredFiles) {
 			files[position] = FileResult{
-				Path: r.trace.Archive.FormatPath(file), Size: file.Size, Generation: file.Generation, Position: position,
+				Path: r.trace.Archive.FormatPath(file), Size: file.Size, Generation: file.Generation,
+				Position:    position,
 				HolderCount: len(holders[file]), RequesterCount: requesterCounts[file],
 			}
 			for _, machineIndex := range holders[file] {
@@ -95,7 +103,8 @@ func (r *run) describeUpgrades() []UpgradeResult {
 				result.CompulsoryBytes += file.Size
 			}
 			if position < len(result.deliveryTimes) {
-				files[position].Delay, previousTime = result.deliveryTimes[position]-previousTime, result.deliveryTimes[position]
+				files[position].Delay = result.deliveryTimes[position] - previousTime
+				previousTime = result.deliveryTimes[position]
 			}
 		}
 		if len(files) == 0 {
@@ -103,7 +112,8 @@ func (r *run) describeUpgrades() []UpgradeResult {
 		}
 		slices.SortFunc(files, func(a, b FileResult) int { return cmp.Compare(b.Size, a.Size) })
 		result.NotableFiles = slices.Clone(files[:min(len(files), largestFileCount)])
-		if slowest := slices.MaxFunc(files, func(a, b FileResult) int { return cmp.Compare(a.Delay, b.Delay) }); !slices.Contains(result.NotableFiles, slowest) {
+		slowest := slices.MaxFunc(files, func(a, b FileResult) int { return cmp.Compare(a.Delay, b.Delay) })
+		if !slices.Contains(result.NotableFiles, slowest) {
 			result.NotableFiles = append(result.NotableFiles, slowest)
 		}
 	}
@@ -119,11 +129,13 @@ func (r *run) describeMachines(initial, final snapshot, upgrades []UpgradeResult
 			reported[name] = value - initial.peerCounters[machineIndex][name]
 		}
 		machines[machineIndex] = MachineResult{
-			Address: r.linkHosts[machineIndex].Address.String(), Class: machine.Class.Name, Lag: r.trace.HistoryGenerationCount - machine.Generation,
+			Address: r.linkHosts[machineIndex].Address.String(), Class: machine.Class.Name,
+			Lag: r.trace.HistoryGenerationCount - machine.Generation,
 			Traffic: Traffic{
-				SentBytes:     final.machines[machineIndex].SentBytes - initial.machines[machineIndex].SentBytes,
-				ReceivedBytes: final.machines[machineIndex].ReceivedBytes - initial.machines[machineIndex].ReceivedBytes,
-				Reported:      reported,
+				SentBytes: final.machines[machineIndex].SentBytes - initial.machines[machineIndex].SentBytes,
+				ReceivedBytes: final.machines[machineIndex].ReceivedBytes -
+					initial.machines[machineIndex].ReceivedBytes,
+				Reported: reported,
 			},
 		}
 	}
@@ -164,16 +176,22 @@ func (r *Report) addGroup(name string, isMember func(UpgradeResult, MachineResul
 		}
 	}
 	group.UpgradeCount, group.waits = len(waits), waits
-	group.Wait, group.Refresh, group.FirstFile = ComputeDistribution(waits), ComputeDistribution(refreshTimes), ComputeDistribution(firstFileTimes)
+	group.Wait = ComputeDistribution(waits)
+	group.Refresh = ComputeDistribution(refreshTimes)
+	group.FirstFile = ComputeDistribution(firstFileTimes)
 	if group.UpgradeCount > 0 || len(r.Groups) == 0 {
 		r.Groups = append(r.Groups, group)
 	}
 }
 
 func (r *run) describeInterval(start, end sample, classNames []string, upgrades []UpgradeResult) Interval {
-	interval := Interval{EndSeconds: end.time.Sub(r.epoch).Seconds(), TrackerBytes: end.trackerBytes - start.trackerBytes, HostCPU: computeHostCPU(start, end)}
+	interval := Interval{
+		EndSeconds: end.time.Sub(r.epoch).Seconds(), TrackerBytes: end.trackerBytes - start.trackerBytes,
+		HostCPU: computeHostCPU(start, end),
+	}
 	addUtilization := func(sentBytes int64, uplink workload.Rate) {
-		interval.UplinkUtilizations = append(interval.UplinkUtilizations, computeRatio(float64(sentBytes), float64(uplink)*end.time.Sub(start.time).Seconds()))
+		interval.UplinkUtilizations = append(interval.UplinkUtilizations,
+			computeRatio(float64(sentBytes), float64(uplink)*end.time.Sub(start.time).Seconds()))
 	}
 	for _, className := range classNames {
 		var sentBytes int64
@@ -190,7 +208,8 @@ func (r *run) describeInterval(start, end sample, classNames []string, upgrades 
 	addUtilization(end.originLinkBytes-start.originLinkBytes, servers.OriginUplink)
 	addUtilization(end.mirrorBytes-start.mirrorBytes, servers.MirrorUplink*workload.Rate(servers.MirrorCount))
 	for _, upgrade := range upgrades {
-		if upgrade.StartSeconds <= interval.EndSeconds && interval.EndSeconds < upgrade.StartSeconds+float64(upgrade.Wait) {
+		if upgrade.StartSeconds <= interval.EndSeconds &&
+			interval.EndSeconds < upgrade.StartSeconds+float64(upgrade.Wait) {
 			interval.ActiveUpgradeCount++
 		}
 	}
@@ -204,7 +223,8 @@ func summarizeUsage(role string, initial, final []testbed.Usage) RoleUsage {
 		summary.CPUSeconds += max(0, usage.CPUTime-initial[processIndex].CPUTime).Seconds()
 		peaks = append(peaks, usage.PeakResidentBytes)
 	}
-	summary.MedianPeakResidentBytes, summary.MaxPeakResidentBytes = workload.ComputePercentile(peaks, 50), workload.ComputePercentile(peaks, 100)
+	summary.MedianPeakResidentBytes = workload.ComputePercentile(peaks, 50)
+	summary.MaxPeakResidentBytes = workload.ComputePercentile(peaks, 100)
 	return summary
 }
 

@@ -133,7 +133,8 @@ func (s *swarmSystem) addPeers() (nodes []*testbed.Node, err error) {
 		}
 		peer := &swarmPeer{Machine: node.NewMachine(s.trace.Archive, nil)}
 		if machineIndex < s.options.AptCount || s.trace.IsPrefetch {
-			if peer.aptRoot, err = node.NewAptRoot(s.trace.Archive.ExportKeyring(), s.cluster.Mirrors...); err != nil {
+			peer.aptRoot, err = node.NewAptRoot(s.trace.Archive.ExportKeyring(), s.cluster.Mirrors...)
+			if err != nil {
 				return nil, err
 			}
 		}

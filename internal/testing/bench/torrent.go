@@ -51,7 +51,9 @@ func (s *torrentSystem) prepareNodes(ctx context.Context) error {
 	archive := s.trace.Archive
 	var unreachableAddresses []netip.Addr
 	for machineIndex, machine := range s.trace.Machines {
-		s.nodes = append(s.nodes, &torrentNode{name: fmt.Sprintf("peer-%d", machineIndex), host: s.hosts[machineIndex], storedFiles: machine.Stored})
+		s.nodes = append(s.nodes, &torrentNode{
+			name: fmt.Sprintf("peer-%d", machineIndex), host: s.hosts[machineIndex], storedFiles: machine.Stored,
+		})
 		if machine.Class.Unreachable {
 			unreachableAddresses = append(unreachableAddresses, s.hosts[machineIndex].Address)
 		}
@@ -59,7 +61,10 @@ func (s *torrentSystem) prepareNodes(ctx context.Context) error {
 	for _, upgrade := range s.trace.Upgrades {
 		s.nodes[upgrade.MachineIndex].requestedFiles = upgrade.Files
 	}
-	origin := &torrentNode{name: "origin", host: s.cluster.Origin.Host, storedFiles: archive.ListChangedFiles(archive.ListPackageIndexes(), 0, s.computeFinalGeneration())}
+	origin := &torrentNode{
+		name: "origin", host: s.cluster.Origin.Host,
+		storedFiles: archive.ListChangedFiles(archive.ListPackageIndexes(), 0, s.computeFinalGeneration()),
+	}
 	s.nodes = append(s.nodes, origin)
 	mirroredFiles := archive.ListChangedFiles(archive.ListPackageIndexes(), 0, s.trace.HistoryGenerationCount)
 	for _, mirror := range s.cluster.Mirrors {
@@ -76,7 +81,8 @@ func (s *torrentSystem) prepareNodes(ctx context.Context) error {
 
 	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
 	defer cancel()
-	if err := errors.Join(s.publisher.WriteGeneration(s.computeFinalGeneration()), parallel.ForEachLimited(ctx, setupConcurrency, s.nodes, s.startNode)); err != nil {
+	if err := errors.Join(s.publisher.WriteGeneration(s.computeFinalGeneration()),
+		parallel.ForEachLimited(ctx, setupConcurrency, s.nodes, s.startNode)); err != nil {
 		return err
 	}
 	if err := origin.callMethod(ctx, map[string]any{
@@ -85,12 +91,13 @@ func (s *torrentSystem) prepareNodes(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	return parallel.ForEachLimited(ctx, setupConcurrency, s.nodes, func(ctx context.Context, nodeIndex int, node *torrentNode) error {
-		if err := s.loadTorrent(ctx, node); err != nil || nodeIndex < len(s.hosts) && len(node.requestedFiles) > 0 {
-			return err
-		}
-		return node.joinSwarm(ctx)
-	})
+	return parallel.ForEachLimited(ctx, setupConcurrency, s.nodes,
+		func(ctx context.Context, nodeIndex int, node *torrentNode) error {
+			if err := s.loadTorrent(ctx, node); err != nil || nodeIndex < len(s.hosts) && len(node.requestedFiles) > 0 {
+				return err
+			}
+			return node.joinSwarm(ctx)
+		})
 }
 
 func (s *torrentSystem) formatTorrentPath() string {
@@ -98,13 +105,15 @@ func (s *torrentSystem) formatTorrentPath() string {
 }
 
 func (s *torrentSystem) startNode(_ context.Context, _ int, node *torrentNode) error {
-	command := testbed.NewCommand(context.Background(), pythonPath, "-c", torrentNodeScript, netip.AddrPortFrom(node.host.Address, torrentPort).String())
+	command := testbed.NewCommand(context.Background(), pythonPath, "-c", torrentNodeScript,
+		netip.AddrPortFrom(node.host.Address, torrentPort).String())
 	input, inputError := command.StdinPipe()
 	output, outputError := command.StdoutPipe()
 	err := errors.Join(inputError, outputError)
 	if err == nil {
 		node.requests, node.replies = json.NewEncoder(input), bufio.NewReader(output)
-		node.process, err = node.host.StartProcess(command, filepath.Join(s.cluster.Config.LogDirectory, node.name+".log"))
+		node.process, err = node.host.StartProcess(command,
+			filepath.Join(s.cluster.Config.LogDirectory, node.name+".log"))
 	}
 	return err
 }
@@ -114,12 +123,13 @@ func (s *torrentSystem) loadTorrent(ctx context.Context, node *torrentNode) erro
 	archive, directory := s.trace.Archive, filepath.Join(s.directory, node.name)
 	storedPaths, requestedPaths := []string{}, []string{}
 	for _, file := range node.storedFiles {
-		if file != archive.GetFile(file.PackageIndex, s.computeFinalGeneration()) {
+		if file != archive.FileAt(file.PackageIndex, s.computeFinalGeneration()) {
 			continue
 		}
 		path := archive.FormatPath(file)
 		storedPaths = append(storedPaths, path)
-		if err := testbed.LinkFile(filepath.Join(s.cluster.ArchiveDirectory, path), filepath.Join(directory, path)); err != nil {
+		err := testbed.LinkFile(filepath.Join(s.cluster.ArchiveDirectory, path), filepath.Join(directory, path))
+		if err != nil {
 			return err
 		}
 	}
@@ -141,7 +151,8 @@ func (n *torrentNode) callMethod(ctx context.Context, request map[string]any) er
 	}
 	if err != nil {
 		n.process.Kill()
-		return fmt.Errorf("%s on %s: %w", request["method"], n.name, cmp.Or(context.Cause(ctx), n.process.CheckRunning()))
+		return fmt.Errorf("%s on %s: %w",
+			request["method"], n.name, cmp.Or(context.Cause(ctx), n.process.CheckRunning()))
 	}
 	return nil
 }
@@ -150,18 +161,20 @@ func (n *torrentNode) joinSwarm(ctx context.Context) error {
 	return n.callMethod(ctx, map[string]any{"method": "join_swarm"})
 }
 
-// publishGeneration does nothing: a machine joins the torrent when its upgrade starts. See journal/benchmark-baselines.md.
+// publishGeneration does nothing: a machine joins the torrent when its upgrade starts. See
+// journal/benchmark-baselines.md.
 func (*torrentSystem) publishGeneration(context.Context) error { return nil }
 
 func (s *torrentSystem) syncMirrors(ctx context.Context, _ string) error {
 	origin, mirrors := s.nodes[len(s.hosts)], s.nodes[len(s.hosts)+1:]
-	return parallel.ForEachLimited(ctx, parallel.Unlimited, mirrors, func(ctx context.Context, _ int, mirror *torrentNode) error {
-		mirror.storedFiles = origin.storedFiles
-		if err := s.loadTorrent(ctx, mirror); err != nil {
-			return err
-		}
-		return mirror.joinSwarm(ctx)
-	})
+	return parallel.ForEachLimited(ctx, parallel.Unlimited, mirrors,
+		func(ctx context.Context, _ int, mirror *torrentNode) error {
+			mirror.storedFiles = origin.storedFiles
+			if err := s.loadTorrent(ctx, mirror); err != nil {
+				return err
+			}
+			return mirror.joinSwarm(ctx)
+		})
 }
 
 func (s *torrentSystem) runUpgrade(ctx context.Context, upgrade workload.Upgrade, _ *UpgradeResult) error {
@@ -172,7 +185,8 @@ func (s *torrentSystem) runUpgrade(ctx context.Context, upgrade workload.Upgrade
 	// libtorrent reports completion when the last piece is hashed, which may precede its write.
 	return testbed.WaitUntil(ctx, time.Second, func(context.Context) (err error) {
 		for _, file := range upgrade.Files {
-			err = cmp.Or(err, testbed.VerifyFile(s.trace.Archive, file, filepath.Join(s.directory, node.name, s.trace.Archive.FormatPath(file))))
+			err = cmp.Or(err, testbed.VerifyFile(s.trace.Archive, file,
+				filepath.Join(s.directory, node.name, s.trace.Archive.FormatPath(file))))
 		}
 		return err
 	})

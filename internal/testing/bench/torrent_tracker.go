@@ -36,5 +36,6 @@ func (t *torrentTracker) ServeHTTP(writer http.ResponseWriter, request *http.Req
 	for _, peerIndex := range rand.Perm(len(others))[:min(len(others), torrentReplyPeerCount)] {
 		compactPeers = binary.BigEndian.AppendUint16(append(compactPeers, others[peerIndex].AsSlice()...), torrentPort)
 	}
-	fmt.Fprintf(writer, "d8:intervali%[1]de12:min intervali%[1]de5:peers%d:%se", torrentAnnounceSeconds, len(compactPeers), compactPeers)
+	fmt.Fprintf(writer, "d8:intervali%[1]de12:min intervali%[1]de5:peers%d:%se",
+		torrentAnnounceSeconds, len(compactPeers), compactPeers)
 }

@@ -90,7 +90,9 @@ func newAnalysis(history History) *analysis {
 }
 
 func selectEvents(events []*Event, kinds ...Kind) []*Event {
-	return slices.DeleteFunc(slices.Clone(events), func(event *Event) bool { return !slices.Contains(kinds, event.Kind) })
+	return slices.DeleteFunc(slices.Clone(events), func(event *Event) bool {
+		return !slices.Contains(kinds, event.Kind)
+	})
 }
 
 // hasEventBetween reports whether one of events may have taken effect between first and second.
@@ -111,7 +113,8 @@ func (a *analysis) checkContents() {
 		switch event.Kind {
 		case KindResponse:
 			if a.versionsByFile[publishedFile{event.Path, event.Content}] == nil {
-				a.reportViolation(PromiseCorrectFallback, event, "%s never had the served content %v", event.Path, event.Content)
+				a.reportViolation(PromiseCorrectFallback, event, "%s never had the served content %v",
+					event.Path, event.Content)
 			}
 		case KindWrongBytes, KindUnfinishedUpgrade:
 			a.reportViolation(PromiseCorrectFallback, event, "%s", event.Error)
@@ -132,7 +135,8 @@ func (a *analysis) checkContents() {
 		case KindList:
 			for _, file := range event.Files {
 				if a.versionsByContent[file.Content] == nil && !isDeltaPath(file.Path) {
-					a.reportViolation(PromiseIntegrity, event, "%s is listed with the unpublished content %v", file.Path, file.Content)
+					a.reportViolation(PromiseIntegrity, event, "%s is listed with the unpublished content %v",
+						file.Path, file.Content)
 				}
 			}
 		}
@@ -149,9 +153,12 @@ func (a *analysis) checkPieceNumbers() {
 	for _, event := range selectEvents(a.Events, KindList) {
 		for _, file := range event.Files {
 			if (file.PieceCount == 0) != (file.Size == 0) {
-				a.reportViolation(PromiseIntegrity, event, "%s has %d bytes and %d pieces", file.Path, file.Size, file.PieceCount)
+				a.reportViolation(PromiseIntegrity, event, "%s has %d bytes and %d pieces",
+					file.Path, file.Size, file.PieceCount)
 			} else if file.PieceCount > 0 {
-				listings[pieceRange{file.FirstPieceNumber, file.FirstPieceNumber + file.PieceCount, file.Content}] = event
+				listings[pieceRange{
+					file.FirstPieceNumber, file.FirstPieceNumber + file.PieceCount, file.Content,
+				}] = event
 			}
 		}
 	}

@@ -76,19 +76,33 @@ func TestCheckReportsExactlyThePlantedViolation(t *testing.T) {
 	serve := func(version int, path string) *Event { return newFileEvent(KindResponse, version, path) }
 	fetch := func(path string) *Event { return newFileEvent(KindFetch, 1, path) }
 	export := func(version int, generation uint64) *Event {
-		return &Event{Kind: KindExport, ArchiveVersion: version, Generation: generation, Files: newListing(version).Files}
+		return &Event{
+			Kind: KindExport, ArchiveVersion: version, Generation: generation, Files: newListing(version).Files,
+		}
 	}
 	for _, test := range []struct {
 		name            string
 		expectedPromise Promise
 		events          events
 	}{
-		{"correct upgrade", "", events{newStatus(0), newListing(1), serve(1, releasePath), newStatus(2), serve(2, releasePath), newListing(2), serve(1, oldPath), {Kind: KindFinalStatus, Generation: 3}}},
-		{"reused piece number", "P1", events{newListing(1), newListing(2, func(file *ListedFile) { file.FirstPieceNumber = 1 })}},
+		{
+			"correct upgrade", "",
+			events{
+				newStatus(0), newListing(1), serve(1, releasePath), newStatus(2), serve(2, releasePath), newListing(2),
+				serve(1, oldPath), {Kind: KindFinalStatus, Generation: 3},
+			},
+		},
+		{
+			"reused piece number", "P1",
+			events{newListing(1), newListing(2, func(file *ListedFile) { file.FirstPieceNumber = 1 })},
+		},
 		{"overlapping ranges", "P1", events{newListing(1, func(file *ListedFile) { file.PieceCount = 2 })}},
 		{"file without pieces", "P1", events{newListing(1, func(file *ListedFile) { file.PieceCount = 0 })}},
 		{"decreasing next piece number", "P1", events{newPublish(2, 4, 5)}},
-		{"corrupt stored file", "P1", events{{Kind: KindStoredFile, Path: describeText("old").SHA256, Content: describeText("olt")}}},
+		{
+			"corrupt stored file", "P1",
+			events{{Kind: KindStoredFile, Path: describeText("old").SHA256, Content: describeText("olt")}},
+		},
 		{"decreasing status", "P2", events{newStatus(3), newStatus(2)}},
 		{"InRelease older than status", "P2", events{newStatus(3), serve(1, releasePath)}},
 		{"status older than InRelease", "P2", events{serve(2, releasePath), newStatus(1)}},
@@ -105,14 +119,25 @@ func TestCheckReportsExactlyThePlantedViolation(t *testing.T) {
 		{"decreasing export", "P2", events{export(2, 0), export(1, 0)}},
 		{"partial export", "P2", events{{Kind: KindExport, ArchiveVersion: 2, Files: newListing(2).Files[:2]}}},
 		{"fetch after a lower limit", "", events{serve(1, stablePath), {Kind: KindLowerSizeLimit}, fetch(stablePath)}},
-		{"fetch after the limit's end", "P3", events{{Kind: KindLowerSizeLimit}, serve(1, stablePath), fetch(stablePath)}},
+		{
+			"fetch after the limit's end", "P3",
+			events{{Kind: KindLowerSizeLimit}, serve(1, stablePath), fetch(stablePath)},
+		},
 		{"fetch after response", "P3", events{serve(1, stablePath), fetch(stablePath)}},
 		{"fetch after get", "P3", events{newFileEvent(KindGet, 1, stablePath), fetch(stablePath)}},
 		{"loss after listing", "P3", events{newListing(1), newFileEvent(KindOfflineMiss, 1, oldPath), newStatus(1)}},
-		{"incomplete after response", "P3", events{serve(2, releasePath), newListing(2), newListing(2, func(file *ListedFile) { file.Complete = false })}},
+		{
+			"incomplete after response", "P3",
+			events{
+				serve(2, releasePath), newListing(2), newListing(2, func(file *ListedFile) { file.Complete = false }),
+			},
+		},
 		{"fetch after repair", "P3", events{{Kind: KindStoreDamage}, serve(1, stablePath), fetch(stablePath)}},
 		{"fetch before report", "", events{fetch(stablePath), serve(1, stablePath)}},
-		{"fetch after damage", "", events{serve(1, stablePath), {Kind: KindStoreDamage}, newListing(1), fetch(stablePath)}},
+		{
+			"fetch after damage", "",
+			events{serve(1, stablePath), {Kind: KindStoreDamage}, newListing(1), fetch(stablePath)},
+		},
 		{"fetch of a retired file", "", events{newListing(1), newStatus(3), fetch(oldPath), newStatus(3)}},
 		{"redefined generation", "P4", events{newPublish(1, 3, 6)}},
 		{"lost generation", "P4", events{newPublish(2, 2, 6)}},

@@ -36,7 +36,8 @@ func (a *analysis) checkDurability(events []*Event, views []view) {
 			})
 			if report.isBefore(loss) && !isDamaged && !hasEventBetween(removals, report, loss) &&
 				a.isProtected(report, loss, views, diskReplacements) {
-				a.reportViolation(PromiseDurableFile, loss, "%s %v was reported complete by %s", loss.Path, loss.Content, report)
+				a.reportViolation(PromiseDurableFile, loss, "%s %v was reported complete by %s",
+					loss.Path, loss.Content, report)
 				break
 			}
 		}
@@ -56,6 +57,7 @@ func (a *analysis) isProtected(report, loss *Event, views []view, diskReplacemen
 		}
 	}
 	return !slices.ContainsFunc(a.versions, func(version int) bool {
-		return minVersion <= version && version <= maxVersion && !slices.Contains(a.versionsByContent[loss.Content], version)
+		return minVersion <= version && version <= maxVersion &&
+			!slices.Contains(a.versionsByContent[loss.Content], version)
 	})
 }

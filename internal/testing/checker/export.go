@@ -14,13 +14,16 @@ func (a *analysis) checkExports(events []*Event) {
 		version := export.ArchiveVersion
 		if export.Generation > 0 && version < max(1, a.convertStatus(export).minVersion) {
 			a.reportViolation(PromiseOneGeneration, export,
-				"the status reports a complete export of generation %d, which has archive version %d", export.Generation, version)
+				"the status reports a complete export of generation %d, which has archive version %d",
+				export.Generation, version)
 		}
 		if version > 0 && !a.matchesListing(version, export.Files) {
-			a.reportViolation(PromiseOneGeneration, export, "the %d exported files differ from the %d of archive version %d",
+			a.reportViolation(PromiseOneGeneration, export,
+				"the %d exported files differ from the %d of archive version %d",
 				len(export.Files), len(a.Archives[version]), version)
 		}
-		if previous != nil && version < previous.ArchiveVersion && !hasEventBetween(diskReplacements, previous, export) {
+		if previous != nil && version < previous.ArchiveVersion &&
+			!hasEventBetween(diskReplacements, previous, export) {
 			a.reportViolation(PromiseOneGeneration, export,
 				"archive version %d is exported after version %d", version, previous.ArchiveVersion)
 		}

@@ -37,7 +37,8 @@ func (a *analysis) listViews(events []*Event) []view {
 				func(version int) bool { return !a.matchesListing(version, event.Files) },
 			)
 			if len(versions) == 0 {
-				a.reportViolation(PromiseOneGeneration, event, "the %d listed files equal no archive version", len(event.Files))
+				a.reportViolation(PromiseOneGeneration, event, "the %d listed files equal no archive version",
+					len(event.Files))
 			}
 		}
 		if len(versions) > 0 {
@@ -92,7 +93,8 @@ func (a *analysis) checkViewOrder(events []*Event, views []view) {
 		for _, earlier := range views {
 			decreased := later.maxVersion < earlier.minVersion ||
 				(later.Kind == KindStatus && later.Generation < earlier.Generation)
-			if decreased && earlier.isBefore(later.Event) && !hasEventBetween(diskReplacements, earlier.Event, later.Event) {
+			if decreased && earlier.isBefore(later.Event) &&
+				!hasEventBetween(diskReplacements, earlier.Event, later.Event) {
 				a.reportViolation(
 					PromiseOneGeneration,
 					later.Event,

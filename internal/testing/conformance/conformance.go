@@ -22,10 +22,12 @@ type Scenario struct {
 }
 
 var scenarios = map[string]Scenario{
-	"mirror":                {PeerCount: 1, FileCount: 20, MeanFileSize: 100_000, HasMirror: true},
-	"origin":                {PeerCount: 1, FileCount: 20, MeanFileSize: 100_000},
-	"several peers":         {PeerCount: 4, FileCount: 3, MeanFileSize: 100_000},
-	"more files than slots": {PeerCount: 1, FileCount: scheduler.MaxDownloads + 50, MeanFileSize: 2000, HasMirror: true},
+	"mirror":        {PeerCount: 1, FileCount: 20, MeanFileSize: 100_000, HasMirror: true},
+	"origin":        {PeerCount: 1, FileCount: 20, MeanFileSize: 100_000},
+	"several peers": {PeerCount: 4, FileCount: 3, MeanFileSize: 100_000},
+	"more files than slots": {
+		PeerCount: 1, FileCount: scheduler.MaxDownloads + 50, MeanFileSize: 2000, HasMirror: true,
+	},
 	"interrupted requests": {
 		PeerCount:           1,
 		FileCount:           100,

@@ -19,7 +19,8 @@ func mountForShell(t *testing.T) (*FileSystem, func(script string) string) {
 	}
 	t.Cleanup(func() { fileSystem.Close() })
 	return fileSystem, func(script string) string {
-		output, _ := exec.CommandContext(t.Context(), "env", "LC_ALL=C", "sh", "-c", `cd "$0" || exit; `+script, directory).
+		output, _ := exec.CommandContext(t.Context(), "env", "LC_ALL=C", "sh", "-c",
+			`cd "$0" || exit; `+script, directory).
 			CombinedOutput()
 		return strings.Join(strings.Fields(string(output)), " ")
 	}

@@ -95,7 +95,9 @@ func (t *tree) createInode(mode uint32) *inode {
 
 // updateInode runs update and accounts for the pages that it allocates or frees.
 func (t *tree) updateInode(updated *inode, update func()) {
-	countBytes := func() int64 { return int64(min(updated.linkCount, 1)) * int64(len(updated.visible.pages)) * pageSize }
+	countBytes := func() int64 {
+		return int64(min(updated.linkCount, 1)) * int64(len(updated.visible.pages)) * pageSize
+	}
 	t.usedBytes -= countBytes()
 	update()
 	t.usedBytes += countBytes()
@@ -134,7 +136,8 @@ func (t *tree) punchHole(file *inode, firstIndex, endIndex int64) {
 }
 
 func setEntry(entries map[string]*inode, name string, target *inode) {
-	if entries[name] = target; target == nil {
+	entries[name] = target
+	if target == nil {
 		delete(entries, name)
 	}
 }
@@ -191,7 +194,8 @@ func (t *tree) syncAll() {
 	visitInodes(t.root, func(visited *inode) { visited.writeBack(selectAll) })
 }
 
-// discardUnsynced makes the durable state visible, after it has added each unsynced part for which survives returns true.
+// discardUnsynced makes the durable state visible, after it has added each unsynced part for which survives returns
+// true.
 func (t *tree) discardUnsynced(survives func() bool) {
 	t.persistChanges(func(entryName) bool { return survives() })
 	t.pendingChanges, t.usedBytes = nil, 0

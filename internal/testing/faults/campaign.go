@@ -79,11 +79,14 @@ func RunCampaign(ctx context.Context, campaign Campaign, output io.Writer) error
 			defer mutex.Unlock()
 			if err == nil {
 				results = append(results, result)
-				fmt.Fprintf(output, "seed %d passed (%s): %d upgrades, recovery %.1f s, server fetch %.1f s, upload ramp %.1f s, "+
-					"sustained %s %.1f s, %.0f%% from peers\n",
-					schedule.Seed, schedule.formatShape(), result.UpgradeCount, result.PhaseDurations[PhaseRecovery].Seconds(),
+				fmt.Fprintf(output,
+					"seed %d passed (%s): %d upgrades, recovery %.1f s, server fetch %.1f s, upload ramp %.1f s, "+
+						"sustained %s %.1f s, %.0f%% from peers\n",
+					schedule.Seed, schedule.formatShape(), result.UpgradeCount,
+					result.PhaseDurations[PhaseRecovery].Seconds(),
 					result.MaxServerFetchDuration.Seconds(), result.MaxUploadRampDuration.Seconds(),
-					schedule.SustainedFault.Name(), result.PhaseDurations[PhaseSustained].Seconds(), 100*result.PeerShare)
+					schedule.SustainedFault.Name(), result.PhaseDurations[PhaseSustained].Seconds(),
+					100*result.PeerShare)
 			} else if ctx.Err() == nil {
 				failedSeeds = append(failedSeeds, schedule.Seed)
 				fmt.Fprintf(

@@ -79,7 +79,9 @@ func (d *daemon) fetchStatus(ctx context.Context) (status, error) {
 	startTime := time.Now()
 	current, err := control.Call[status](ctx, d.node().StateDirectory, control.StatusMethod, control.Empty{}, nil)
 	if current.ConflictingGeneration != 0 {
-		d.recordEvent(startTime, checker.Event{Kind: checker.KindHeadConflict, Generation: current.ConflictingGeneration})
+		d.recordEvent(startTime, checker.Event{
+			Kind: checker.KindHeadConflict, Generation: current.ConflictingGeneration,
+		})
 	}
 	return current, err
 }

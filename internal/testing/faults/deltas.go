@@ -124,7 +124,7 @@ func damageInstalledFiles(damage func(path string) error) injectFunc {
 		install := func(isDamaged bool) (err error) {
 			r.versionMutex.Lock()
 			defer r.versionMutex.Unlock()
-			file := r.archive.GetFile(workload.CommonPackage, int(r.versionCount.Load()))
+			file := r.archive.FileAt(workload.CommonPackage, int(r.versionCount.Load()))
 			libraryPath := "usr/lib/" + r.archive.Packages[file.PackageIndex].Name + "/lib0.so"
 			for _, target := range fault.Targets {
 				node := r.machines[target].node()
@@ -166,7 +166,7 @@ func plantWrongDelta(ctx context.Context, r *run, _ Fault) (revertFaultFunc, err
 	r.versionMutex.Lock()
 	defer r.versionMutex.Unlock()
 	readVersion := func(version uint64) []byte {
-		content, _ := io.ReadAll(r.archive.OpenContent(r.archive.GetFile(workload.CommonPackage, int(version))))
+		content, _ := io.ReadAll(r.archive.OpenContent(r.archive.FileAt(workload.CommonPackage, int(version))))
 		return content
 	}
 	newReader := func(content []byte) *io.SectionReader {

@@ -87,7 +87,8 @@ func (r *run) auditExport(ctx context.Context, d *daemon) error {
 		}
 		for path, content := range r.recorder.Archive(r.publisher.Generation) {
 			if !slices.Contains(event.Files, checker.ListedFile{Path: path, Content: content}) {
-				return fmt.Errorf("the export of %s lacks %s of archive version %d", d.node().Name, path, r.publisher.Generation)
+				return fmt.Errorf("the export of %s lacks %s of archive version %d",
+					d.node().Name, path, r.publisher.Generation)
 			}
 		}
 		return nil

@@ -77,7 +77,8 @@ func buildTestBinary(t *testing.T) string {
 		t.Skip("skipped with -short, or without root:", err)
 	}
 	var buildFlags []string
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	info, _ := debug.ReadBuildInfo()
+	if slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		buildFlags = []string{"-race"}
 	}
 	binary, err := BuildBinary(t.Context(), t.TempDir(), buildFlags...)

@@ -63,8 +63,14 @@ func listKinds() []faultKind {
 		{role: RolePeer, name: "no-servers", inject: separateFromServers},
 		{role: RolePeer, name: "canceled-clients", inject: cancelClients, minDuration: 2 * publishInterval},
 		{role: RolePeer, name: "enable-export", inject: enableExport, minDuration: publishInterval},
-		{role: RolePeer, name: "lower-store-limit", inject: injectOnEach(lowerStoreLimit), minDuration: publishInterval},
-		{role: RolePeer, name: "mixed-misbehavior", inject: startMockPeers(mockpeer.ListBehaviors()...), isSustainable: true},
+		{
+			role: RolePeer, name: "lower-store-limit", inject: injectOnEach(lowerStoreLimit),
+			minDuration: publishInterval,
+		},
+		{
+			role: RolePeer, name: "mixed-misbehavior", inject: startMockPeers(mockpeer.ListBehaviors()...),
+			isSustainable: true,
+		},
 		{role: RoleTracker, name: "replacement", inject: replaceTracker, group: trackerDiskGroup},
 		{role: RoleOrigin, name: "concurrent-publishes", inject: publishConcurrently, minDuration: 2 * publishInterval},
 		{

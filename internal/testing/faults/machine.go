@@ -81,7 +81,7 @@ func (m *machine) runRandomCommand(ctx context.Context) (err error) {
 	case 2:
 		_, err = m.fetchPath(ctx, workload.PackagesPath)
 	case 3:
-		file := archive.GetFile(m.random.IntN(len(archive.Packages)), version)
+		file := archive.FileAt(m.random.IntN(len(archive.Packages)), version)
 		path := archive.FormatPath(file)
 		if err = m.callMethod(ctx, peer.GetMethod, peer.GetRequest{Paths: []string{path}}); err == nil {
 			m.recordEvent(startTime, checker.Event{Kind: checker.KindGet, Path: path, ArchiveVersion: file.Generation})
@@ -120,7 +120,9 @@ func (m *machine) auditStore(ctx context.Context) error {
 	}
 	for _, path := range paths {
 		if content, err := checker.HashFile(path); err == nil {
-			m.recordEvent(startTime, checker.Event{Kind: checker.KindStoredFile, Path: filepath.Base(path), Content: content})
+			m.recordEvent(startTime, checker.Event{
+				Kind: checker.KindStoredFile, Path: filepath.Base(path), Content: content,
+			})
 		}
 	}
 	return nil
@@ -154,7 +156,9 @@ func (m *machine) auditDurability(ctx context.Context) error {
 	for _, file := range files {
 		if startTime := time.Now(); file.Complete && filepath.Ext(file.Path) == ".deb" {
 			if _, err := m.fetchPath(ctx, file.Path); err != nil {
-				m.recordEvent(startTime, checker.Event{Kind: checker.KindOfflineMiss, Path: file.Path, Content: file.Content})
+				m.recordEvent(startTime, checker.Event{
+					Kind: checker.KindOfflineMiss, Path: file.Path, Content: file.Content,
+				})
 				return err
 			}
 		}

@@ -31,12 +31,14 @@ func startMockPeers(behaviors ...mockpeer.Behavior) injectFunc {
 				return nil, err
 			}
 			mock, err := mockpeer.Start(ctx, mockpeer.Config{
-				Behavior: behaviors[mockIndex%len(behaviors)], Swarm: swarm, Listener: listener, DialContext: host.DialContext,
+				Behavior: behaviors[mockIndex%len(behaviors)], Swarm: swarm, Listener: listener,
+				DialContext: host.DialContext,
 			})
 			if err != nil {
 				return nil, err
 			}
-			r.banPatterns.Store(mock, regexp.MustCompile(`banned a peer.*address=`+regexp.QuoteMeta(host.Address.String())+`:`))
+			r.banPatterns.Store(mock,
+				regexp.MustCompile(`banned a peer.*address=`+regexp.QuoteMeta(host.Address.String())+`:`))
 			reverts = append(reverts, func() error {
 				mock.Stop()
 				r.banPatterns.Delete(mock)

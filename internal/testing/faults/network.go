@@ -55,7 +55,9 @@ func (r *run) dropPackets(ctx context.Context, expressions ...string) (revertFau
 				ctx,
 				parallel.Unlimited,
 				r.siteHosts,
-				func(ctx context.Context, _ int, host *testbed.Host) error { return host.ApplyFirewall(ctx, hostScript) },
+				func(ctx context.Context, _ int, host *testbed.Host) error {
+					return host.ApplyFirewall(ctx, hostScript)
+				},
 			),
 		)
 	}
@@ -77,10 +79,12 @@ func partitionTargets(dropsInbound, dropsOutbound bool) injectFunc {
 	return func(ctx context.Context, r *run, fault Fault) (revertFaultFunc, error) {
 		var expressions []string
 		if dropsInbound {
-			expressions = append(expressions, fmt.Sprintf("ip saddr != %[1]s ip daddr %[1]s", r.formatTargetAddresses(fault)))
+			expressions = append(expressions,
+				fmt.Sprintf("ip saddr != %[1]s ip daddr %[1]s", r.formatTargetAddresses(fault)))
 		}
 		if dropsOutbound {
-			expressions = append(expressions, fmt.Sprintf("ip saddr %[1]s ip daddr != %[1]s", r.formatTargetAddresses(fault)))
+			expressions = append(expressions,
+				fmt.Sprintf("ip saddr %[1]s ip daddr != %[1]s", r.formatTargetAddresses(fault)))
 		}
 		return r.dropPackets(ctx, expressions...)
 	}
@@ -101,7 +105,8 @@ func separateFromServers(ctx context.Context, r *run, fault Fault) (revertFaultF
 		servers = append(servers, mirror.Host.Address.String())
 	}
 	targetSet, serverSet := r.formatTargetAddresses(fault), "{ "+strings.Join(servers, ", ")+" }"
-	return r.dropPackets(ctx, "ip saddr "+targetSet+" ip daddr "+serverSet, "ip saddr "+serverSet+" ip daddr "+targetSet)
+	return r.dropPackets(ctx, "ip saddr "+targetSet+" ip daddr "+serverSet,
+		"ip saddr "+serverSet+" ip daddr "+targetSet)
 }
 
 // setMirrorFault replaces any current fault of the targets with mirrorFault.

@@ -61,7 +61,8 @@ func (r *run) publishAndConverge(ctx context.Context) error {
 	return r.runOnDaemons(ctx, func(ctx context.Context, role Role, d *daemon) error {
 		startTime := time.Now()
 		last, err := d.waitForStatus(ctx, func(current status) bool {
-			return current.Generation >= generation && (role == RoleOrigin || current.Voting || current.TrackerConnected)
+			return current.Generation >= generation &&
+				(role == RoleOrigin || current.Voting || current.TrackerConnected)
 		})
 		if err != nil && ctx.Err() == nil {
 			d.recordEvent(startTime, checker.Event{Kind: checker.KindFinalStatus, Generation: last.Generation})

@@ -113,7 +113,8 @@ func (p *publisher) publishContinuously(ctx context.Context, afterPublish func()
 	return nil
 }
 
-// syncMirrorsPartially leaves each mirror current, half-synchronized or stale. After a failed publish, current means ahead.
+// syncMirrorsPartially leaves each mirror current, half-synchronized or stale. After a failed publish, current means
+// ahead.
 func (r *run) syncMirrorsPartially(random *rand.Rand) (err error) {
 	for _, mirror := range r.cluster.Mirrors {
 		fraction, seed := drawItem(random, []float64{0, 0.5, 1, 1}), random.Uint64()

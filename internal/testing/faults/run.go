@@ -40,14 +40,15 @@ type run struct {
 	// siteHosts are the hosts of the last peers, which share one LAN.
 	siteHosts []*testbed.Host
 
-	mirrorFaults                                                [mirrorCount]atomic.Pointer[mirrortest.Fault]
-	versionCount, acknowledgementCount, upgradeCount, nameCount atomic.Uint64
-	isRoundActive, mirrorsLackProbes                            atomic.Bool
-	packageContents                                             sync.Map // path to checker.Content
-	banPatterns                                                 sync.Map // running *mockpeer.Peer to the *regexp.Regexp of its ban
-	disks                                                       sync.Map // set of *crashfs.FileSystem
-	versionMutex                                                sync.Mutex
-	backgroundTasks                                             sync.WaitGroup
+	mirrorFaults                       [mirrorCount]atomic.Pointer[mirrortest.Fault]
+	versionCount, acknowledgementCount atomic.Uint64
+	upgradeCount, nameCount            atomic.Uint64
+	isRoundActive, mirrorsLackProbes   atomic.Bool
+	packageContents                    sync.Map // path to checker.Content
+	banPatterns                        sync.Map // running *mockpeer.Peer to the *regexp.Regexp of its ban
+	disks                              sync.Map // set of *crashfs.FileSystem
+	versionMutex                       sync.Mutex
+	backgroundTasks                    sync.WaitGroup
 }
 
 func (r *run) newDaemon() *daemon {
@@ -161,12 +162,13 @@ func (r *run) runOnMachines(ctx context.Context, action func(*machine, context.C
 }
 
 func runOnGroup(ctx context.Context, machines []*machine, action func(*machine, context.Context) error) error {
-	return parallel.ForEachLimited(ctx, parallel.Unlimited, machines, func(ctx context.Context, _ int, m *machine) error {
-		if err := action(m, ctx); err != nil {
-			return fmt.Errorf("%s: %w", m.node().Name, err)
-		}
-		return nil
-	})
+	return parallel.ForEachLimited(ctx, parallel.Unlimited, machines,
+		func(ctx context.Context, _ int, m *machine) error {
+			if err := action(m, ctx); err != nil {
+				return fmt.Errorf("%s: %w", m.node().Name, err)
+			}
+			return nil
+		})
 }
 
 // startBackgroundTask runs task until the result is called, which returns the task's error.

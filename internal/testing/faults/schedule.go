@@ -90,7 +90,8 @@ func (s *Schedule) drawRounds(
 	for range roundCount {
 		var round []Fault
 		for len(round) < roundSize {
-			if kind := drawItem(random, listKinds()); !usedGroups[kind.group] && random.Float64() < computeWeight(kind) {
+			kind := drawItem(random, listKinds())
+			if !usedGroups[kind.group] && random.Float64() < computeWeight(kind) {
 				usedGroups[kind.group] = kind.group != noGroup
 				round = append(round, drawFault(random, kind))
 			}
@@ -99,14 +100,18 @@ func (s *Schedule) drawRounds(
 	}
 
 	role := drawItem(random, []Role{RolePeer, RolePeer, RoleTracker, RoleOrigin, RoleMirror})
-	kinds := slices.DeleteFunc(listKinds(), func(kind faultKind) bool { return kind.role != role || !kind.isSustainable })
+	kinds := slices.DeleteFunc(listKinds(), func(kind faultKind) bool {
+		return kind.role != role || !kind.isSustainable
+	})
 	s.SustainedFault = s.newSustainedFault(drawItem(random, kinds))
 }
 
 func (s *Schedule) listFaults() []Fault { return append(slices.Concat(s.Rounds...), s.SustainedFault) }
 
 func (s *Schedule) countNodes(role Role) int {
-	return map[Role]int{RolePeer: s.PeerCount, RoleTracker: s.TrackerCount, RoleOrigin: 1, RoleMirror: mirrorCount}[role]
+	return map[Role]int{
+		RolePeer: s.PeerCount, RoleTracker: s.TrackerCount, RoleOrigin: 1, RoleMirror: mirrorCount,
+	}[role]
 }
 
 func (s *Schedule) drawTargets(random *rand.Rand, kind faultKind) []int {

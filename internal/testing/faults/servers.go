@@ -48,7 +48,8 @@ func rebuildOrigin(ctx context.Context, r *run, fault Fault) (revertFaultFunc, e
 		stolenFlag := drawItem(random, []string{"--stolen=false", "--stolen"})
 		rotateKey := func(ctx context.Context) error {
 			_, err := d.node().
-				RunCommand(ctx, "rotate-key", stolenFlag, "--root-key", r.formatInitPath("root.key"), "--origin", "http://"+d.node().Address)
+				RunCommand(ctx, "rotate-key", stolenFlag, "--root-key", r.formatInitPath("root.key"), "--origin",
+					"http://"+d.node().Address)
 			return err
 		}
 		return func() error {
@@ -73,7 +74,8 @@ func replaceTracker(ctx context.Context, r *run, fault Fault) (revertFaultFunc, 
 			// An earlier attempt may have taken effect although it failed.
 			roster, err := origin.RunCommand(ctx, "roster", "show")
 			if err == nil && !strings.Contains(string(roster), d.node().Address) {
-				_, err = origin.RunCommand(ctx, "roster", "replace-tracker", "--key", keyPath, lostAddress, d.node().Address)
+				_, err = origin.RunCommand(ctx, "roster", "replace-tracker", "--key", keyPath, lostAddress,
+					d.node().Address)
 			}
 			return err
 		}

@@ -48,7 +48,8 @@ type Shape struct {
 	HasManyFiles bool
 	// LargeFileSize, unless it is zero, is the size of the last package.
 	LargeFileSize int64
-	// LacksReplica makes the first peer an ordinary one instead of an exporting replica, so rare files come from servers.
+	// LacksReplica makes the first peer an ordinary one instead of an exporting replica, so rare files come from
+	// servers.
 	LacksReplica bool
 	// HasDeltas is set by [GenerateDeltaSchedule].
 	HasDeltas bool
@@ -83,7 +84,8 @@ func drawShape(seed uint64) (s Shape) {
 func (s *Schedule) addOutageRound() {
 	random := workload.NewRandom(s.Seed, "outage")
 	outage := s.drawFault(random, findKind(drawItem(random, []string{
-		"peer/partition", "peer/partition", "peer/no-sessions", "peer/no-servers", "tracker/partition", "origin/partition",
+		"peer/partition", "peer/partition", "peer/no-sessions", "peer/no-servers", "tracker/partition",
+		"origin/partition",
 	})))
 	outage.Duration = drawLogUniformDuration(random, minOutageDuration, maxOutageDuration)
 	if outage.Name() == "peer/no-sessions" {

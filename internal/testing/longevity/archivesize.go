@@ -27,7 +27,8 @@ type ArchiveSizeConfig struct {
 
 func (size ArchiveSizeConfig) createSparseArchive(seed uint64) (*workload.Archive, error) {
 	if size.PackageCount < 1 || size.UpdateCount < 1 {
-		return nil, fmt.Errorf("package count %d and update count %d must be positive", size.PackageCount, size.UpdateCount)
+		return nil, fmt.Errorf("package count %d and update count %d must be positive",
+			size.PackageCount, size.UpdateCount)
 	}
 	archiveConfig := workload.NewArchiveConfig(seed, size.PackageCount, size.TotalSize)
 	archiveConfig.Content = workload.SparseContent
@@ -59,7 +60,9 @@ func MeasureArchiveSize(ctx context.Context, config Config, size ArchiveSizeConf
 			if _, err := s.publishGeneration(ctx, 1); err != nil {
 				return err
 			}
-			return testbed.WaitUntil(ctx, joinTimeout, func(ctx context.Context) error { return peer.WaitForGeneration(ctx, 1) })
+			return testbed.WaitUntil(ctx, joinTimeout, func(ctx context.Context) error {
+				return peer.WaitForGeneration(ctx, 1)
+			})
 		})
 		if err == nil {
 			err = result.addReceivedBytes(ctx, "join_apt_indexes", peer, refreshIndexes)

@@ -59,7 +59,9 @@ func (s *soak) prepareCheckpoint(ctx context.Context, generation int) error {
 			return err
 		}
 	}
-	isInWindow := func(checkpoint int) bool { return generation <= checkpoint && generation > checkpoint-checkpointWindow }
+	isInWindow := func(checkpoint int) bool {
+		return generation <= checkpoint && generation > checkpoint-checkpointWindow
+	}
 	if !slices.ContainsFunc(s.listCheckpointGenerations(), isInWindow) {
 		return nil
 	}

@@ -91,11 +91,14 @@ func (m Measurements) addReplicaCosts(ctx context.Context, s *swarm, replicaCoun
 	replicas := make([]*testbed.Node, replicaCount)
 	for replicaIndex := range replicas {
 		exportDirectory := filepath.Join(s.Config.Directory, fmt.Sprint("export-", replicaIndex))
-		if replicas[replicaIndex], err = s.AddPeer("--prefetch", "all", "--export-directory", exportDirectory); err != nil {
+		replicas[replicaIndex], err = s.AddPeer("--prefetch", "all", "--export-directory", exportDirectory)
+		if err != nil {
 			return err
 		}
 	}
-	err = m.addReplication(ctx, "replica_join", s, replicas, 1, func() error { return testbed.StartNodes(ctx, replicas) })
+	err = m.addReplication(ctx, "replica_join", s, replicas, 1, func() error {
+		return testbed.StartNodes(ctx, replicas)
+	})
 	for generation := 2; err == nil && generation <= s.archive.GenerationCount(); generation++ {
 		err = m.addReplication(ctx, "replica_update", s, replicas, generation, func() error {
 			duration, err := s.publishGeneration(ctx, generation)

@@ -33,7 +33,7 @@ func MeasureLargeFile(ctx context.Context, config Config, size int64, linkRate w
 				return err
 			}
 			startTime := time.Now()
-			if err := peer.NewClient(archive).Download(ctx, []workload.File{archive.GetFile(0, 1)}, nil); err != nil {
+			if err := peer.NewClient(archive).Download(ctx, []workload.File{archive.FileAt(0, 1)}, nil); err != nil {
 				return peer.AttachLog(fmt.Errorf("download from the %s: %w", source, err))
 			}
 			result["from_"+source+"_seconds"] = time.Since(startTime).Seconds()

@@ -15,7 +15,8 @@ import (
 
 const (
 	upgradeTimeout = 2 * time.Minute
-	// A restarting peer is killed in one of restartDivisor rounds, and loses its disk in one of diskLossDivisor restarts.
+	// A restarting peer is killed in one of restartDivisor rounds, and loses its disk in one of diskLossDivisor
+	// restarts.
 	restartDivisor, diskLossDivisor = 20, 4
 	// maxLag is the limit on the generations that a lagging peer skips. It exceeds every retention.
 	maxLag = 80
@@ -53,7 +54,8 @@ func (s *soak) addMachines() error {
 		}
 		m := &machine{
 			Machine: peer.NewMachine(s.archive, s.archive.GenerateInstalled(machineIndex)), soak: s,
-			behavior: behavior(machineIndex) % behaviorCount, random: workload.NewRandom(s.config.Seed, "soak", machineIndex),
+			behavior: behavior(machineIndex) % behaviorCount,
+			random:   workload.NewRandom(s.config.Seed, "soak", machineIndex),
 		}
 		if s.CheckHistory {
 			m.OnEvent = s.recorder.RecordEvent
@@ -106,7 +108,8 @@ func (m *machine) upgradePackages(ctx context.Context, minGeneration int) (err e
 	m.soak.upgradeCount.Add(1)
 	if firstFailure != nil {
 		m.soak.retriedCount.Add(1)
-		m.soak.config.Logger.Warn("upgrade was retried", "peer", m.Name, "generation", minGeneration, "error", firstFailure)
+		m.soak.config.Logger.Warn("upgrade was retried",
+			"peer", m.Name, "generation", minGeneration, "error", firstFailure)
 	}
 	if err == nil && isReturning {
 		err = m.recordState(ctx, checker.KindStatus)

@@ -62,9 +62,10 @@ func (s *swarm) measurePublish(ctx context.Context, generation int) (Measurement
 		}
 	}
 	after, usageErr := s.Origin.Process().ReadUsage()
-	result["origin_cpu_seconds"], result["origin_peak_resident_bytes"] = (after.CPUTime - before.CPUTime).Seconds(), float64(
-		after.PeakResidentBytes,
-	)
+	result["origin_cpu_seconds"], result["origin_peak_resident_bytes"] = (after.CPUTime - before.CPUTime).Seconds(),
+		float64(
+			after.PeakResidentBytes,
+		)
 	return result, errors.Join(err, usageErr)
 }
 
@@ -97,7 +98,8 @@ func (m Measurements) addReferenceCopy(ctx context.Context, s *swarm, generation
 		)
 	})
 	duration := time.Since(startTime)
-	m["reference_seconds"], m["limit_seconds"] = duration.Seconds(), (publishCostFactor*duration + publishOverhead).Seconds()
+	m["reference_seconds"] = duration.Seconds()
+	m["limit_seconds"] = (publishCostFactor*duration + publishOverhead).Seconds()
 	m["new_package_bytes"] = float64(workload.SumSizes(files))
 	return err
 }

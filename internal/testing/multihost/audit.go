@@ -46,14 +46,17 @@ func (d *driver) recordFinalStatus(ctx context.Context) error {
 // others. Nothing damages a disk in these runs, so every complete file must be intact.
 func (d *driver) hashStore() map[string]bool {
 	start, intactHashes := d.measureElapsed(), make(map[string]bool)
-	paths, _ := filepath.Glob(filepath.Join(d.StateDirectory, "store/blobs", strings.Repeat("?", 64))) // Without a match, every file counts as lost.
+	// Without a match, every file counts as lost.
+	paths, _ := filepath.Glob(filepath.Join(d.StateDirectory, "store/blobs", strings.Repeat("?", 64)))
 	for _, path := range paths {
 		switch content, err := checker.HashFile(path); {
 		case err != nil:
 		case content.SHA256 == filepath.Base(path):
 			intactHashes[content.SHA256] = true
 		default:
-			d.recordEvent(start, checker.Event{Kind: checker.KindStoredFile, Path: filepath.Base(path), Content: content})
+			d.recordEvent(start, checker.Event{
+				Kind: checker.KindStoredFile, Path: filepath.Base(path), Content: content,
+			})
 		}
 	}
 	return intactHashes
@@ -66,11 +69,13 @@ func (d *driver) recordListing(ctx context.Context, intactHashes map[string]bool
 	}
 	start := d.measureElapsed()
 	var files []checker.ListedFile
-	if err := control.CallStream(ctx, d.StateDirectory, peer.ListMethod, control.Empty{}, func(file checker.ListedFile) error {
-		file.Complete = file.Complete && intactHashes[file.SHA256]
-		files = append(files, file)
-		return nil
-	}); err != nil {
+	err := control.CallStream(ctx, d.StateDirectory, peer.ListMethod, control.Empty{},
+		func(file checker.ListedFile) error {
+			file.Complete = file.Complete && intactHashes[file.SHA256]
+			files = append(files, file)
+			return nil
+		})
+	if err != nil {
 		return err
 	}
 	d.appendRecord(record{Listing: compressListing(start, files)})

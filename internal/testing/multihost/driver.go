@@ -63,7 +63,10 @@ func RunHost(ctx context.Context, options HostOptions) error {
 	if options.HostIndex < 0 || options.HostIndex >= len(plan.Hosts) {
 		return fmt.Errorf("host index %d is outside the range 0 to %d", options.HostIndex, len(plan.Hosts)-1)
 	}
-	d := &driver{HostOptions: options, plan: plan, spec: plan.Hosts[options.HostIndex], name: plan.formatHostName(options.HostIndex), storms: plan.generateStorms()}
+	d := &driver{
+		HostOptions: options, plan: plan, spec: plan.Hosts[options.HostIndex],
+		name: plan.formatHostName(options.HostIndex), storms: plan.generateStorms(),
+	}
 	d.archive = d.storms[0].Archive
 	for _, directory := range []*string{&d.WorkDirectory, &d.OutputDirectory} {
 		*directory, err = filepath.Abs(*directory)
@@ -73,7 +76,8 @@ func RunHost(ctx context.Context, options HostOptions) error {
 	}
 	// The name keeps a run from resuming the journal of another one.
 	journalPath := filepath.Join(d.WorkDirectory, fmt.Sprintf("%s-%d.jsonl", d.name, d.StartTime.Unix()))
-	if d.journal, d.earlierRecords, err = openJournal(journalPath); err != nil {
+	d.journal, d.earlierRecords, err = openJournal(journalPath)
+	if err != nil {
 		return err
 	}
 	d.appendRecord(record{StartTime: d.StartTime})
@@ -125,7 +129,10 @@ func (d *driver) runPlan(ctx context.Context) error {
 }
 
 func (d *driver) newAccessLink() *testbed.AccessLink {
-	link := &testbed.AccessLink{Host: d.Host, Interface: d.Interface, QueueDelay: bench.NewOptions().QueueDelay, FilteredPort: servicePort, ExemptPort: metadataPort}
+	link := &testbed.AccessLink{
+		Host: d.Host, Interface: d.Interface, QueueDelay: bench.NewOptions().QueueDelay, FilteredPort: servicePort,
+		ExemptPort: metadataPort,
+	}
 	switch trace := d.storms[0]; d.spec.Role {
 	case RolePeer:
 		link.Class, link.ExemptPort = trace.Machines[d.plan.findRoleIndex(d.HostIndex)].Class, 0
@@ -145,7 +152,9 @@ func (d *driver) newNode() *testbed.Node {
 	swarmFlag := "--swarm=" + filepath.Join(initDirectory, "swarm.toml")
 	switch d.spec.Role {
 	case RoleTracker:
-		node.Flags = []string{swarmFlag, fmt.Sprintf("--key=%s/trackers/%d.key", initDirectory, d.plan.findRoleIndex(d.HostIndex))}
+		node.Flags = []string{
+			swarmFlag, fmt.Sprintf("--key=%s/trackers/%d.key", initDirectory, d.plan.findRoleIndex(d.HostIndex)),
+		}
 	case RolePeer:
 		node.Flags, node.GatewayAddress = append([]string{swarmFlag}, d.PeerFlags...), gatewayAddress
 		// Without the machine's system bus, its battery and metered connections do not affect the peer.
@@ -157,7 +166,9 @@ func (d *driver) newNode() *testbed.Node {
 }
 
 func (d *driver) startDaemon(ctx context.Context) error {
-	if slices.ContainsFunc(d.earlierRecords, func(earlier record) bool { return earlier.Error == "" && !earlier.isStart() }) {
+	if slices.ContainsFunc(d.earlierRecords, func(earlier record) bool {
+		return earlier.Error == "" && !earlier.isStart()
+	}) {
 		return d.restartDaemon(ctx)
 	}
 	if _, err := os.Lstat(d.StateDirectory); err == nil {

@@ -51,7 +51,9 @@ func buildReference(archive *workload.Archive) (*reference, error) {
 }
 
 // checkHistory completes the events of all hosts, and returns their number and their violations.
-func (r *reference) checkHistory(plan *Plan, recordsByHost [][]record) (eventCount int, violations []checker.Violation) {
+func (r *reference) checkHistory(
+	plan *Plan, recordsByHost [][]record,
+) (eventCount int, violations []checker.Violation) {
 	history := checker.History{Archives: r.archives}
 	for hostIndex, records := range recordsByHost {
 		name := plan.formatHostName(hostIndex)
@@ -62,7 +64,8 @@ func (r *reference) checkHistory(plan *Plan, recordsByHost [][]record) (eventCou
 				if !isKnown {
 					violations = append(violations, checker.Violation{
 						Promise: checker.PromiseOneGeneration,
-						Message: fmt.Sprintf("list on %s at %s: the %d listed packages equal no archive version", name, listing.Start, len(listing.PieceCounts)),
+						Message: fmt.Sprintf("list on %s at %s: the %d listed packages equal no archive version",
+							name, listing.Start, len(listing.PieceCounts)),
 					})
 					continue
 				}

@@ -95,7 +95,8 @@ func (j *journal) appendRecord(current record) {
 // writeResult closes the journal and writes a compressed copy to resultPath.
 func (j *journal) writeResult(resultPath string) error {
 	content, readError := os.ReadFile(j.file.Name())
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithEncoderConcurrency(1))
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression),
+		zstd.WithEncoderConcurrency(1))
 	if err := errors.Join(j.writeError, j.file.Close(), readError, err); err != nil {
 		return err
 	}

@@ -72,7 +72,8 @@ func (l *compactListing) expandFiles(packagesByDigest map[string][]checker.Liste
 	var previousEnd uint64
 	for packageIndex := range packages {
 		file := &files[packageIndex]
-		file.FirstPieceNumber, file.PieceCount = previousEnd+uint64(l.PieceGaps[packageIndex]), l.PieceCounts[packageIndex]
+		file.FirstPieceNumber = previousEnd + uint64(l.PieceGaps[packageIndex])
+		file.PieceCount = l.PieceCounts[packageIndex]
 		_, file.Complete = slices.BinarySearch(l.CompleteIndexes, packageIndex)
 		previousEnd = file.FirstPieceNumber + file.PieceCount
 	}

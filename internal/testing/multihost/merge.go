@@ -27,7 +27,8 @@ func Merge(plan *Plan, resultDirectory string) (*Summary, error) {
 	m := &merger{plan: plan}
 	summary := &Summary{HostCount: len(plan.Hosts)}
 	var err error
-	if summary.HostErrors, err = m.readResults(resultDirectory); err != nil {
+	summary.HostErrors, err = m.readResults(resultDirectory)
+	if err != nil {
 		return nil, err
 	}
 	storms := plan.generateStorms()
@@ -69,16 +70,19 @@ func (m *merger) readResults(resultDirectory string) (hostErrors []string, err e
 			}
 			if current.isStart() {
 				if !m.startTime.IsZero() && !m.startTime.Equal(current.StartTime) {
-					return nil, fmt.Errorf("%s: expected the start time %s, actual %s", pathsByName[name], m.startTime, current.StartTime)
+					return nil, fmt.Errorf("%s: expected the start time %s, actual %s",
+						pathsByName[name], m.startTime, current.StartTime)
 				}
 				m.startTime = current.StartTime
 			}
 		}
 		if !slices.ContainsFunc(records, func(current record) bool { return current.Finished }) {
-			hostErrors = append(hostErrors, fmt.Sprintf("host %d (%s) did not finish; it has %d records", hostIndex, name, len(records)))
+			hostErrors = append(hostErrors,
+				fmt.Sprintf("host %d (%s) did not finish; it has %d records", hostIndex, name, len(records)))
 		}
 		m.records = append(m.records, records)
-		m.series = append(m.series, buildSeries(records, m.plan.computePublishStart(m.plan.HistoryCount+1), m.plan.computeAuditStart()))
+		m.series = append(m.series,
+			buildSeries(records, m.plan.computePublishStart(m.plan.HistoryCount+1), m.plan.computeAuditStart()))
 	}
 	return hostErrors, nil
 }
@@ -86,7 +90,9 @@ func (m *merger) readResults(resultDirectory string) (hostErrors []string, err e
 func (m *merger) summarizeStorm(trace *workload.Trace) *StormSummary {
 	plan, generation := m.plan, trace.Publishes[0].Generation
 	publishStart := plan.computePublishStart(generation)
-	storm := &StormSummary{Generation: generation, Faults: plan.describeFaults(generation), RestartCounts: make(map[Role]int)}
+	storm := &StormSummary{
+		Generation: generation, Faults: plan.describeFaults(generation), RestartCounts: make(map[Role]int),
+	}
 	hostsByRole := make(map[Role][]bench.HostMeasurements)
 	var restartedWaits []bench.Seconds
 	for hostIndex, spec := range plan.Hosts {
@@ -102,7 +108,8 @@ func (m *merger) summarizeStorm(trace *workload.Trace) *StormSummary {
 	run := bench.ExternalRun{
 		Name: fmt.Sprintf("generation-%d", generation), Trace: trace, HasFaults: storm.Faults != "",
 		Epoch: m.startTime.Add(publishStart + plan.PublishTime), FirstSampleTime: m.startTime.Add(publishStart),
-		Origin: hostsByRole[RoleOrigin][0], Trackers: hostsByRole[RoleTracker], Mirrors: hostsByRole[RoleMirror], Peers: hostsByRole[RolePeer],
+		Origin: hostsByRole[RoleOrigin][0], Trackers: hostsByRole[RoleTracker], Mirrors: hostsByRole[RoleMirror],
+		Peers: hostsByRole[RolePeer],
 	}
 	storm.Report, storm.RestartedWait = run.BuildReport(), bench.ComputeDistribution(restartedWaits)
 
@@ -126,7 +133,9 @@ func computeUpgraderBound(trace workload.Trace) time.Duration {
 	const idleUplink workload.Rate = 1 // Zero would be unlimited.
 	trace.Machines = slices.Clone(trace.Machines)
 	for machineIndex := range trace.Machines {
-		if !slices.ContainsFunc(trace.Upgrades, func(upgrade workload.Upgrade) bool { return upgrade.MachineIndex == machineIndex }) {
+		if !slices.ContainsFunc(trace.Upgrades, func(upgrade workload.Upgrade) bool {
+			return upgrade.MachineIndex == machineIndex
+		}) {
 			trace.Machines[machineIndex].Class.Uplink = idleUplink
 		}
 	}
@@ -146,16 +155,20 @@ func (m *merger) collectMeasurements(hostIndex int, storm *StormSummary) bench.H
 	plan, spec := m.plan, m.plan.Hosts[hostIndex]
 	sampleCount := int(plan.Interval / time.Second)
 	firstIndex := (storm.Generation - plan.HistoryCount - 1) * sampleCount
-	host := bench.HostMeasurements{Address: spec.Address, Site: spec.Site, Samples: m.series[hostIndex][firstIndex : firstIndex+sampleCount+1]}
+	host := bench.HostMeasurements{
+		Address: spec.Address, Site: spec.Site, Samples: m.series[hostIndex][firstIndex : firstIndex+sampleCount+1],
+	}
 	for _, current := range m.records[hostIndex] {
-		if offset := current.Time - plan.computePublishStart(storm.Generation); current.isStart() && 0 <= offset && offset < plan.Interval {
+		offset := current.Time - plan.computePublishStart(storm.Generation)
+		if current.isStart() && 0 <= offset && offset < plan.Interval {
 			host.HasRestarted = true
 		}
 		if current.Generation == storm.Generation && current.Upgrade != nil {
 			host.Upgrade = current.Upgrade
 		}
 		if current.Generation == storm.Generation && current.RetriedError != "" {
-			storm.RetriedErrors = append(storm.RetriedErrors, fmt.Sprintf("%s at %s: %s", plan.formatHostName(hostIndex), current.Time.Round(time.Millisecond), current.RetriedError))
+			storm.RetriedErrors = append(storm.RetriedErrors, fmt.Sprintf("%s at %s: %s",
+				plan.formatHostName(hostIndex), current.Time.Round(time.Millisecond), current.RetriedError))
 		}
 	}
 	return host
@@ -166,7 +179,8 @@ func (s *StormSummary) addFaultCriteria(hasPowerLoss bool) {
 	if hasPowerLoss {
 		for _, role := range []Role{RoleOrigin, RoleTracker, RolePeer} {
 			s.Report.Criteria = append(s.Report.Criteria, bench.Criterion{
-				Name: fmt.Sprintf("%s restarts", role), Detail: fmt.Sprintf("%d, at least 1", s.RestartCounts[role]), Passed: s.RestartCounts[role] > 0,
+				Name: fmt.Sprintf("%s restarts", role), Detail: fmt.Sprintf("%d, at least 1", s.RestartCounts[role]),
+				Passed: s.RestartCounts[role] > 0,
 			})
 		}
 	} else {

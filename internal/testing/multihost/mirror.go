@@ -72,7 +72,9 @@ func readMetadata(archive fs.FS, since int64) (metadataUpdate, error) {
 	if err := errors.Join(statError, readError); err != nil {
 		return metadataUpdate{}, err
 	}
-	update := metadataUpdate{Contents: map[string][]byte{index.StatePath: state}, StateTime: stateInfo.ModTime().UnixNano()}
+	update := metadataUpdate{
+		Contents: map[string][]byte{index.StatePath: state}, StateTime: stateInfo.ModTime().UnixNano(),
+	}
 	if update.StateTime == since {
 		return update, nil
 	}
@@ -132,7 +134,8 @@ func (d *driver) runMirror(ctx context.Context) error {
 func (d *driver) fetchMetadata(ctx context.Context, since int64) (update metadataUpdate, err error) {
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%s/%d", d.plan.findOrigin().formatAddress(metadataPort), since), nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet,
+		fmt.Sprintf("http://%s/%d", d.plan.findOrigin().formatAddress(metadataPort), since), nil)
 	if err != nil {
 		return update, err
 	}
@@ -150,13 +153,17 @@ func (d *driver) fetchMetadata(ctx context.Context, since int64) (update metadat
 
 // writeFiles adds the update to archiveDirectory, the state last.
 func (u metadataUpdate) writeFiles(archiveDirectory string) error {
-	paths := slices.DeleteFunc(slices.Collect(maps.Keys(u.Contents)), func(path string) bool { return path == index.StatePath })
+	paths := slices.DeleteFunc(slices.Collect(maps.Keys(u.Contents)), func(path string) bool {
+		return path == index.StatePath
+	})
 	for _, relativePath := range append(paths, index.StatePath) {
 		if !filepath.IsLocal(relativePath) {
 			return fmt.Errorf("the metadata path %q is outside the archive", relativePath)
 		}
 		path := filepath.Join(archiveDirectory, relativePath)
-		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), renameio.WriteFile(path, u.Contents[relativePath], 0o644)); err != nil {
+		err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755),
+			renameio.WriteFile(path, u.Contents[relativePath], 0o644))
+		if err != nil {
 			return err
 		}
 	}

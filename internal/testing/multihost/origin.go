@@ -15,7 +15,8 @@ func (d *driver) formatArchiveDirectory() string { return filepath.Join(d.WorkDi
 
 // copyOriginState durably copies the output of "pkgswarm init", with its file modes, to the state directory.
 func (d *driver) copyOriginState(ctx context.Context) error {
-	_, err := d.Host.RunCommand(testbed.NewCommand(ctx, "sh", "-c", `mkdir -p "$2" && cp -a "$1/." "$2" && sync --file-system "$2"`,
+	_, err := d.Host.RunCommand(testbed.NewCommand(ctx, "sh", "-c",
+		`mkdir -p "$2" && cp -a "$1/." "$2" && sync --file-system "$2"`,
 		"sh", filepath.Join(d.PlanDirectory, initDirectoryName), d.StateDirectory))
 	return err
 }
@@ -77,7 +78,10 @@ func (d *driver) publishGeneration(ctx context.Context, publisher *testbed.Publi
 		return fmt.Errorf("publish generation %d: %w", generation, err)
 	}
 	if result.Generation != uint64(generation) {
-		d.appendRecord(record{Error: fmt.Sprintf("archive generation %d was acknowledged as %d, so head delays and mirror times are invalid", generation, result.Generation)})
+		d.appendRecord(record{
+			Error: fmt.Sprintf("archive generation %d was acknowledged as %d, so head delays and mirror times "+
+				"are invalid", generation, result.Generation),
+		})
 	}
 	if suspendsOrigin {
 		if err := d.sleepUntil(ctx, d.measureElapsed()+d.plan.Interval/2); err != nil {

@@ -33,8 +33,10 @@ func (p *Plan) CreateNamespaces(ctx context.Context, machine *testbed.Host) (hos
 	var routerCommands strings.Builder
 	for hostIndex, host := range p.Hosts {
 		if host.Machine != machine.Address {
-			fmt.Fprintf(&routerCommands, "neighbor replace %s lladdr %s dev overlay\n", host.Machine, deriveHardwareAddress(host.Machine))
-			fmt.Fprintf(&routerCommands, "route add %s encap ip id 1 dst %[2]s via %[2]s dev overlay onlink\n", host.Address, host.Machine)
+			fmt.Fprintf(&routerCommands, "neighbor replace %s lladdr %s dev overlay\n",
+				host.Machine, deriveHardwareAddress(host.Machine))
+			fmt.Fprintf(&routerCommands, "route add %s encap ip id 1 dst %[2]s via %[2]s dev overlay onlink\n",
+				host.Address, host.Machine)
 			continue
 		}
 		hostIndexes = append(hostIndexes, hostIndex)
@@ -47,13 +49,15 @@ func (p *Plan) CreateNamespaces(ctx context.Context, machine *testbed.Host) (hos
 			ip -netns $host address add %s dev $interface
 			ip -netns $host route add default dev $interface
 		`, FormatNamespaceName(host.Address), hostIndex, deriveHardwareAddress(host.Address), host.Address)
-		fmt.Fprintf(&routerCommands, "link set veth%d arp off addrgenmode none up\nroute add %s dev veth%[1]d\n", hostIndex, host.Address)
+		fmt.Fprintf(&routerCommands, "link set veth%d arp off addrgenmode none up\nroute add %s dev veth%[1]d\n",
+			hostIndex, host.Address)
 	}
 	if len(hostIndexes) == 0 {
 		return nil, fmt.Errorf("no host of the plan has the machine address %s", machine.Address)
 	}
 	command := testbed.NewCommand(ctx, "sh", "-e")
-	command.Stdin = strings.NewReader(script.String() + "ip -netns $router -batch - <<END\n" + routerCommands.String() + "END\n")
+	command.Stdin = strings.NewReader(script.String() + "ip -netns $router -batch - <<END\n" +
+		routerCommands.String() + "END\n")
 	if _, err := machine.RunCommand(command); err != nil {
 		return nil, fmt.Errorf("create the namespaces of machine %s: %w", machine.Address, err)
 	}

@@ -45,21 +45,24 @@ func createSmallOverlay(t *testing.T) (plan Plan, router *testbed.Host) {
 	// Namespace names are global, so concurrent runs of this test need different addresses.
 	prefix := fmt.Sprintf("10.%d.%d.", rand.IntN(256), rand.IntN(256))
 	if _, err := network.Router.RunCommand(testbed.NewCommand(t.Context(), "sh", "-ec",
-		`ip link add probe type vxlan external; ip netns add "$0"; ip netns delete "$0"`, "probe-"+prefix)); err != nil {
+		`ip link add probe type vxlan external; ip netns add "$0"; ip netns delete "$0"`,
+		"probe-"+prefix)); err != nil {
 		t.Skip(err)
 	}
 	var hostsText string
 	for hostIndex := range 4 {
 		hostsText += fmt.Sprintf("%s%d peer only %[1]s%[3]d\n", prefix, 10+hostIndex, 1+hostIndex%2)
 	}
-	if plan.Hosts, err = ParseHosts(hostsText); err != nil {
+	plan.Hosts, err = ParseHosts(hostsText)
+	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
 		for _, host := range plan.Hosts {
 			for _, address := range []netip.Addr{host.Address, host.Machine} {
 				// A machine's namespace is already absent for its second host.
-				_, _ = network.Router.RunCommand(testbed.NewCommand(context.Background(), "ip", "netns", "delete", FormatNamespaceName(address)))
+				_, _ = network.Router.RunCommand(testbed.NewCommand(context.Background(), "ip", "netns", "delete",
+					FormatNamespaceName(address)))
 			}
 		}
 	})
@@ -96,7 +99,8 @@ func TestOverlayConnectsAllHostsAndPreservesSourceAddresses(t *testing.T) {
 					return errors.Join(err, outbound.Close())
 				}
 				if actual := netip.MustParseAddrPort(inbound.RemoteAddr().String()).Addr(); actual != client.Address {
-					t.Errorf("connection to %s: expected the source %s, actual %s", server.Address, client.Address, actual)
+					t.Errorf("connection to %s: expected the source %s, actual %s",
+						server.Address, client.Address, actual)
 				}
 				return errors.Join(inbound.Close(), outbound.Close())
 			})

@@ -35,8 +35,11 @@ func (d *driver) runPeer(ctx context.Context) (err error) {
 	m.user.OnEvent = d.recordObservation
 	if workload.NewRandom(d.plan.Seed, "apt").Perm(len(d.storms[0].Machines))[m.machineIndex] < d.plan.AptCount {
 		// apt's files belong on the work directory's file system, not beside the daemon's.
-		owner := testbed.Node{Host: d.Host, GatewayAddress: gatewayAddress, StateDirectory: filepath.Join(d.WorkDirectory, d.name)}
-		if m.aptRoot, err = owner.NewAptRoot(d.archive.ExportKeyring()); err != nil {
+		owner := testbed.Node{
+			Host: d.Host, GatewayAddress: gatewayAddress, StateDirectory: filepath.Join(d.WorkDirectory, d.name),
+		}
+		m.aptRoot, err = owner.NewAptRoot(d.archive.ExportKeyring())
+		if err != nil {
 			return err
 		}
 	}
@@ -62,9 +65,11 @@ func (m *machine) findUpgrade(generation int) (workload.Upgrade, bool) {
 	epoch := m.plan.computePublishStart(generation) + m.plan.PublishTime
 	if generation <= m.plan.HistoryCount {
 		initial := m.storms[0].Machines[m.machineIndex]
-		offset := time.Duration(workload.NewRandom(m.plan.Seed, "history", generation, m.machineIndex).Float64() * float64(m.plan.StartWindow))
+		offset := time.Duration(workload.NewRandom(m.plan.Seed, "history", generation, m.machineIndex).Float64() *
+			float64(m.plan.StartWindow))
 		files := m.archive.ListChangedFiles(initial.Installed, max(1, generation-1), generation)
-		return workload.Upgrade{Start: epoch + offset, Generation: generation, Files: files}, generation <= initial.Generation
+		return workload.Upgrade{Start: epoch + offset, Generation: generation, Files: files},
+			generation <= initial.Generation
 	}
 	for _, upgrade := range m.storms[generation-m.plan.HistoryCount-1].Upgrades {
 		if upgrade.MachineIndex == m.machineIndex {
@@ -134,7 +139,8 @@ func (m *machine) runUpgrade(ctx context.Context, upgrade workload.Upgrade) *ben
 		}
 		return err
 	})
-	if result.Wait = m.measureElapsed() - upgrade.Start; err != nil {
+	result.Wait = m.measureElapsed() - upgrade.Start
+	if err != nil {
 		result.Error = err.Error()
 	}
 	return result
@@ -152,7 +158,8 @@ func (m *machine) downloadFiles(ctx context.Context, upgrade workload.Upgrade, r
 func (d *driver) watchHeads(ctx context.Context) error {
 	var knownHead uint64
 	for generation := d.plan.HistoryCount + 1; generation <= d.plan.computeFinalGeneration(); generation++ {
-		for pollTime := d.plan.computePublishStart(generation); knownHead < uint64(generation) && pollTime < d.plan.computeAuditStart(); pollTime = d.measureElapsed() + headPollInterval {
+		pollTime := d.plan.computePublishStart(generation)
+		for knownHead < uint64(generation) && pollTime < d.plan.computeAuditStart() {
 			if err := d.sleepUntil(ctx, pollTime); err != nil {
 				return err
 			}
@@ -164,6 +171,7 @@ func (d *driver) watchHeads(ctx context.Context) error {
 				knownHead = status.LatestGeneration
 				d.appendRecord(record{KnownHead: knownHead})
 			}
+			pollTime = d.measureElapsed() + headPollInterval
 		}
 	}
 	return nil

@@ -86,10 +86,13 @@ type Plan struct {
 func NewPlan() Plan {
 	reference := workload.NewStormConfig(1, 1)
 	return Plan{
-		FormatVersion: formatVersion, Seed: 1, PackageCount: reference.Archive.PackageCount, ArchiveSize: reference.Archive.TotalSize,
-		SetupTime: time.Minute, HistoryCount: reference.HistoryGenerationCount, HistoryInterval: 15 * time.Second, SettleTime: 50 * time.Second,
+		FormatVersion: formatVersion, Seed: 1, PackageCount: reference.Archive.PackageCount,
+		ArchiveSize: reference.Archive.TotalSize,
+		SetupTime:   time.Minute, HistoryCount: reference.HistoryGenerationCount, HistoryInterval: 15 * time.Second,
+		SettleTime: 50 * time.Second,
 		StormCount: 5, Interval: 2 * time.Minute, AuditTime: 10 * time.Second,
-		PublishTime: 2 * time.Second, StartWindow: reference.StartWindow, MirrorSyncDelay: reference.Servers.MirrorSyncDelay,
+		PublishTime: 2 * time.Second, StartWindow: reference.StartWindow,
+		MirrorSyncDelay: reference.Servers.MirrorSyncDelay,
 	}
 }
 
@@ -101,7 +104,8 @@ func ParseHosts(text string) (hosts []HostSpec, err error) {
 			return nil, fmt.Errorf("line %d: expected ADDRESS ROLE SITE [MACHINE], actual %q", len(hosts)+1, line)
 		}
 		host := HostSpec{Role: Role(fields[1]), Site: fields[2]}
-		if host.Address, err = netip.ParseAddr(fields[0]); err == nil && len(fields) == 4 {
+		host.Address, err = netip.ParseAddr(fields[0])
+		if err == nil && len(fields) == 4 {
 			host.Machine, err = netip.ParseAddr(fields[3])
 		}
 		if err != nil {
@@ -117,11 +121,14 @@ func (p *Plan) validate() error {
 		if !slices.Contains([]Role{RoleOrigin, RoleTracker, RoleMirror, RolePeer}, host.Role) {
 			return fmt.Errorf("host %d has the unknown role %q", hostIndex, host.Role)
 		}
-		if !host.Address.Is4() || slices.ContainsFunc(p.Hosts[:hostIndex], func(other HostSpec) bool { return other.Address == host.Address }) {
+		if !host.Address.Is4() || slices.ContainsFunc(p.Hosts[:hostIndex], func(other HostSpec) bool {
+			return other.Address == host.Address
+		}) {
 			return fmt.Errorf("host %d: expected a unique IPv4 address, actual %s", hostIndex, host.Address)
 		}
 		if host.Machine.Is6() || host.Machine.IsValid() != p.Hosts[0].Machine.IsValid() {
-			return fmt.Errorf("host %d: expected an IPv4 machine address for all hosts or for none, actual %s", hostIndex, host.Machine)
+			return fmt.Errorf("host %d: expected an IPv4 machine address for all hosts or for none, actual %s",
+				hostIndex, host.Machine)
 		}
 	}
 	// Samples are one second apart, and one must coincide with each timed publish.
@@ -136,9 +143,11 @@ func (p *Plan) validate() error {
 	case originCount != 1 || peerCount == 0:
 		return fmt.Errorf("expected 1 origin and at least 1 peer, actual %d and %d", originCount, peerCount)
 	case min(p.PackageCount, p.HistoryCount, p.StormCount) < 1 || p.ArchiveSize < 1:
-		return fmt.Errorf("expected positive values, actual %d packages, %d bytes, %d earlier generations and %d storms", p.PackageCount, p.ArchiveSize, p.HistoryCount, p.StormCount)
+		return fmt.Errorf("expected positive values, actual %d packages, %d bytes, "+
+			"%d earlier generations and %d storms", p.PackageCount, p.ArchiveSize, p.HistoryCount, p.StormCount)
 	case min(p.PowerLossStorm, p.PartitionStorm) < 0 || max(p.PowerLossStorm, p.PartitionStorm) > p.StormCount:
-		return fmt.Errorf("the power loss storm %d and the partition storm %d must be between 0 and %d", p.PowerLossStorm, p.PartitionStorm, p.StormCount)
+		return fmt.Errorf("the power loss storm %d and the partition storm %d must be between 0 and %d",
+			p.PowerLossStorm, p.PartitionStorm, p.StormCount)
 	}
 	return nil
 }
@@ -166,8 +175,11 @@ func (p *Plan) formatHostName(hostIndex int) string {
 func (p *Plan) generateStorms() []*workload.Trace {
 	config := workload.NewStormConfig(p.Seed, len(p.listHosts(RolePeer)))
 	config.Archive = workload.NewArchiveConfig(p.Seed, p.PackageCount, p.ArchiveSize)
-	config.HistoryGenerationCount, config.StartWindow, config.Servers.MirrorSyncDelay = p.HistoryCount, p.StartWindow, p.MirrorSyncDelay
-	config.Servers.TrackerCount, config.Servers.MirrorCount = len(p.listHosts(RoleTracker)), len(p.listHosts(RoleMirror))
+	config.HistoryGenerationCount = p.HistoryCount
+	config.StartWindow = p.StartWindow
+	config.Servers.MirrorSyncDelay = p.MirrorSyncDelay
+	config.Servers.TrackerCount = len(p.listHosts(RoleTracker))
+	config.Servers.MirrorCount = len(p.listHosts(RoleMirror))
 	return workload.GenerateStormSeries(config, p.StormCount, p.PowerLossStorm, p.PartitionStorm)
 }
 
@@ -181,7 +193,8 @@ func (p *Plan) computePublishStart(generation int) time.Duration {
 	case generation <= p.HistoryCount:
 		return p.SetupTime + time.Duration(generation-2)*p.HistoryInterval
 	default:
-		return max(p.SetupTime, p.computePublishStart(p.HistoryCount)) + p.SettleTime + time.Duration(generation-p.HistoryCount-1)*p.Interval
+		return max(p.SetupTime, p.computePublishStart(p.HistoryCount)) + p.SettleTime +
+			time.Duration(generation-p.HistoryCount-1)*p.Interval
 	}
 }
 
@@ -210,8 +223,10 @@ func (p *Plan) FormatSchedule() string {
 	var text strings.Builder
 	for stormIndex, trace := range p.generateStorms() {
 		generation, bound := trace.Publishes[0].Generation, trace.ComputeBound()
-		fmt.Fprintf(&text, "second %.0f: storm %d, generation %d, %d upgrades, bound %.1f s (holder-aware %.1f s) %s\n", p.computePublishStart(generation).Seconds(),
-			stormIndex+1, generation, len(trace.Upgrades), bound.Wait().Seconds(), bound.HolderAwareWait().Seconds(), p.describeFaults(generation))
+		fmt.Fprintf(&text, "second %.0f: storm %d, generation %d, %d upgrades, bound %.1f s (holder-aware %.1f s) %s\n",
+			p.computePublishStart(generation).Seconds(),
+			stormIndex+1, generation, len(trace.Upgrades), bound.Wait().Seconds(), bound.HolderAwareWait().Seconds(),
+			p.describeFaults(generation))
 	}
 	return text.String() + fmt.Sprintf("second %.0f: end\n", (p.computeAuditStart()+p.AuditTime).Seconds())
 }
@@ -221,7 +236,9 @@ func (p *Plan) Prepare(ctx context.Context, binary, planDirectory string) error 
 	if err := p.validate(); err != nil {
 		return err
 	}
-	arguments := []string{"init", "--name", "multi-host", "--state-directory", filepath.Join(planDirectory, initDirectoryName)}
+	arguments := []string{
+		"init", "--name", "multi-host", "--state-directory", filepath.Join(planDirectory, initDirectoryName),
+	}
 	for _, host := range p.Hosts {
 		switch host.Role {
 		case RoleOrigin, RoleMirror:

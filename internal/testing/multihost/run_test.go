@@ -37,12 +37,17 @@ func runSmallPlan(t *testing.T) (plan Plan, resultDirectory string) {
 		t.Fatal(err)
 	}
 	defer network.Close()
-	if _, err := network.Router.RunCommand(testbed.NewCommand(t.Context(), "ip", "link", "add", "probe", "type", "ifb")); err != nil {
+	_, err := network.Router.RunCommand(testbed.NewCommand(t.Context(), "ip", "link", "add", "probe", "type", "ifb"))
+	if err != nil {
 		t.Skip(err)
 	}
 	plan = NewPlan()
 	plan.PackageCount, plan.ArchiveSize, plan.HistoryCount, plan.StormCount, plan.PowerLossStorm = 200, 5e6, 3, 2, 2
-	plan.SetupTime, plan.HistoryInterval, plan.SettleTime, plan.Interval, plan.AuditTime = 6*time.Second, 3*time.Second, 4*time.Second, 20*time.Second, time.Second
+	plan.SetupTime = 6 * time.Second
+	plan.HistoryInterval = 3 * time.Second
+	plan.SettleTime = 4 * time.Second
+	plan.Interval = 20 * time.Second
+	plan.AuditTime = time.Second
 	plan.PublishTime, plan.StartWindow, plan.MirrorSyncDelay = time.Second, time.Second, 4*time.Second
 	var hosts []*testbed.Host
 	for _, role := range []Role{RoleOrigin, RoleTracker, RoleMirror, RolePeer, RolePeer, RolePeer, RolePeer} {
@@ -50,33 +55,39 @@ func runSmallPlan(t *testing.T) (plan Plan, resultDirectory string) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		hosts, plan.Hosts = append(hosts, host), append(plan.Hosts, HostSpec{Address: host.Address, Role: role, Site: "only"})
+		hosts = append(hosts, host)
+		plan.Hosts = append(plan.Hosts, HostSpec{Address: host.Address, Role: role, Site: "only"})
 	}
 	planDirectory, resultDirectory, directory := t.TempDir(), t.TempDir(), t.TempDir()
 	if err := plan.Prepare(t.Context(), binary, planDirectory); err != nil {
 		t.Fatal(err)
 	}
 	startTime := time.Now().Add(2 * time.Second)
-	if err := parallel.ForEachLimited(t.Context(), parallel.Unlimited, hosts, func(ctx context.Context, hostIndex int, host *testbed.Host) error {
-		workDirectory := filepath.Join(directory, strconv.Itoa(hostIndex))
-		options := HostOptions{
-			Host: host, Binary: binary, PlanDirectory: planDirectory, HostIndex: hostIndex, StartTime: startTime, Interface: testbed.InterfaceName,
-			StateDirectory: filepath.Join(workDirectory, "state"), WorkDirectory: workDirectory, OutputDirectory: resultDirectory,
-		}
-		if plan.Hosts[hostIndex].Role != RoleMirror {
-			firstContext, cancel := context.WithDeadline(ctx, startTime.Add(plan.computePublishStart(plan.computeFinalGeneration())+4*time.Second))
-			defer cancel()
-			if err := RunHost(firstContext, options); firstContext.Err() == nil {
-				return errors.Join(errors.New("the driver ended before it was stopped"), err)
+	err = parallel.ForEachLimited(t.Context(), parallel.Unlimited, hosts,
+		func(ctx context.Context, hostIndex int, host *testbed.Host) error {
+			workDirectory := filepath.Join(directory, strconv.Itoa(hostIndex))
+			options := HostOptions{
+				Host: host, Binary: binary, PlanDirectory: planDirectory, HostIndex: hostIndex, StartTime: startTime,
+				Interface:      testbed.InterfaceName,
+				StateDirectory: filepath.Join(workDirectory, "state"), WorkDirectory: workDirectory,
+				OutputDirectory: resultDirectory,
 			}
-		}
-		if hostIndex == len(hosts)-1 {
-			if err := removeReportedPackages(options, plan.formatHostName(hostIndex)); err != nil {
-				return err
+			if plan.Hosts[hostIndex].Role != RoleMirror {
+				firstContext, cancel := context.WithDeadline(ctx,
+					startTime.Add(plan.computePublishStart(plan.computeFinalGeneration())+4*time.Second))
+				defer cancel()
+				if err := RunHost(firstContext, options); firstContext.Err() == nil {
+					return errors.Join(errors.New("the driver ended before it was stopped"), err)
+				}
 			}
-		}
-		return RunHost(ctx, options)
-	}); err != nil {
+			if hostIndex == len(hosts)-1 {
+				if err := removeReportedPackages(options, plan.formatHostName(hostIndex)); err != nil {
+					return err
+				}
+			}
+			return RunHost(ctx, options)
+		})
+	if err != nil {
 		t.Fatal(err)
 	}
 	return plan, resultDirectory
@@ -95,7 +106,8 @@ func removeReportedPackages(options HostOptions, hostName string) error {
 	}
 	for _, current := range records {
 		if event := current.Event; event != nil && filepath.Ext(event.Path) == ".deb" {
-			err = errors.Join(err, os.Remove(filepath.Join(options.StateDirectory, "store/blobs", reference.archives[event.ArchiveVersion][event.Path].SHA256)))
+			err = errors.Join(err, os.Remove(filepath.Join(options.StateDirectory, "store/blobs",
+				reference.archives[event.ArchiveVersion][event.Path].SHA256)))
 		}
 	}
 	return err
@@ -115,24 +127,29 @@ func TestRunResumesAfterARestartAndReportsOnlyTheLostFiles(t *testing.T) {
 		t.Errorf("expected no errors, actual %v and %v", err, summary.HostErrors)
 	}
 	if len(summary.Violations) == 0 || slices.ContainsFunc(summary.Violations, func(violation checker.Violation) bool {
-		return violation.Promise != checker.PromiseDurableFile || !strings.HasPrefix(violation.Message, "list on peer-3 ")
+		return violation.Promise != checker.PromiseDurableFile ||
+			!strings.HasPrefix(violation.Message, "list on peer-3 ")
 	}) {
 		t.Errorf("expected only violations of P3 on peer-3, actual %v", summary.Violations)
 	}
 	for _, storm := range summary.Storms {
 		report := storm.Report
 		if report.Groups[0].FailureCount > 0 || report.ServerBytes.Total < report.CompulsoryBytes {
-			t.Errorf("generation %d: expected no failure and at least %d server bytes, actual %s", storm.Generation, report.CompulsoryBytes, report.FormatSummary())
+			t.Errorf("generation %d: expected no failure and at least %d server bytes, actual %s",
+				storm.Generation, report.CompulsoryBytes, report.FormatSummary())
 		}
 	}
-	if expected, actual := map[Role]int{RoleOrigin: 1, RoleTracker: 1, RolePeer: 4}, summary.Storms[1].RestartCounts; !maps.Equal(expected, actual) {
+	expected, actual := map[Role]int{RoleOrigin: 1, RoleTracker: 1, RolePeer: 4}, summary.Storms[1].RestartCounts
+	if !maps.Equal(expected, actual) {
 		t.Errorf("expected the restarts %v, actual %v", expected, actual)
 	}
 
 	if err := os.Remove(filepath.Join(resultDirectory, "peer-0"+resultSuffix)); err != nil {
 		t.Fatal(err)
 	}
-	if summary, err = Merge(&plan, resultDirectory); err != nil || len(summary.HostErrors) != 1 || summary.Storms[1].Report.Groups[0].FailureCount != 1 {
-		t.Errorf("without a result file: expected 1 host error and 1 failed upgrade, actual %+v, error %v", summary, err)
+	summary, err = Merge(&plan, resultDirectory)
+	if err != nil || len(summary.HostErrors) != 1 || summary.Storms[1].Report.Groups[0].FailureCount != 1 {
+		t.Errorf("without a result file: expected 1 host error and 1 failed upgrade, actual %+v, error %v",
+			summary, err)
 	}
 }

@@ -20,13 +20,15 @@ func (d *driver) collectSamples(ctx context.Context) error {
 		return err
 	}
 	firstTime := d.plan.computePublishStart(d.plan.HistoryCount + 1)
-	for sampleTime := max(firstTime, d.measureElapsed().Truncate(time.Second)+time.Second); sampleTime <= d.plan.computeAuditStart(); sampleTime += time.Second {
+	resumeTime := max(firstTime, d.measureElapsed().Truncate(time.Second)+time.Second)
+	for sampleTime := resumeTime; sampleTime <= d.plan.computeAuditStart(); sampleTime += time.Second {
 		if err := d.sleepUntil(ctx, sampleTime); err != nil {
 			return err
 		}
 		sample, err := d.readKernelCounters()
 		if err == nil && d.node != nil && (sampleTime-firstTime)%d.plan.Interval%daemonSampleInterval == 0 {
-			if sample.Usage, err = d.node.Process().ReadUsage(); d.spec.Role == RolePeer {
+			sample.Usage, err = d.node.Process().ReadUsage()
+			if d.spec.Role == RolePeer {
 				sample.Reported = bench.FetchByteCounters(ctx, d.node)
 			}
 		}

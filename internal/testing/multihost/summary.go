@@ -47,7 +47,9 @@ type StormSummary struct {
 
 // HasPassed reports whether every host finished, every promise held and every storm met its criteria.
 func (s *Summary) HasPassed() bool {
-	return len(s.Violations)+len(s.HostErrors) == 0 && !slices.ContainsFunc(s.Storms, func(storm *StormSummary) bool { return !storm.Report.HasPassed() })
+	return len(s.Violations)+len(s.HostErrors) == 0 && !slices.ContainsFunc(s.Storms, func(storm *StormSummary) bool {
+		return !storm.Report.HasPassed()
+	})
 }
 
 // FormatTables returns the summary as text.
@@ -64,7 +66,8 @@ func (s *Summary) FormatTables() string {
 				storm.Generation, storm.RestartCounts, storm.RestartedWait.P50, storm.RestartedWait.Max)
 		}
 		if len(storm.RetriedErrors) > 0 {
-			writeList(&text, fmt.Sprintf("generation %d: requests that failed and were repeated", storm.Generation), storm.RetriedErrors)
+			writeList(&text, fmt.Sprintf("generation %d: requests that failed and were repeated", storm.Generation),
+				storm.RetriedErrors)
 		}
 		for _, criterion := range storm.Report.Criteria {
 			if !criterion.Passed {
@@ -78,18 +81,23 @@ func (s *Summary) FormatTables() string {
 }
 
 func (s *Summary) writeWaits(table io.Writer) {
-	fmt.Fprintln(table, "generation\tfaults\tupgrades\tfailed\tp50 s\tp99 s\tmax s\tbound s\tupgrader bound s\tserver MB\t/ compulsory\tpublish s\thead p99 s")
+	fmt.Fprintln(table,
+		"generation\tfaults\tupgrades\tfailed\tp50 s\tp99 s\tmax s\tbound s\tupgrader bound s\tserver MB\t/ "+
+			"compulsory\tpublish s\thead p99 s")
 	for _, storm := range s.Storms {
 		report, all := storm.Report, storm.Report.Groups[0]
 		serverBytes := float64(report.ServerBytes.Total)
-		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%.2f\t%.2f\t%.2f\n", storm.Generation, cmp.Or(storm.Faults, "none"),
-			all.UpgradeCount, all.FailureCount, all.Wait.P50, all.Wait.P99, all.Wait.Max, report.Bound.Wait, storm.UpgraderBound,
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%.2f\t%.2f\t%.2f\n",
+			storm.Generation, cmp.Or(storm.Faults, "none"),
+			all.UpgradeCount, all.FailureCount, all.Wait.P50, all.Wait.P99, all.Wait.Max, report.Bound.Wait,
+			storm.UpgraderBound,
 			serverBytes/1e6, serverBytes/float64(report.CompulsoryBytes), report.PublishSeconds, storm.HeadDelay.P99)
 	}
 }
 
 func (s *Summary) writeUsage(table io.Writer) {
-	fmt.Fprint(table, "\nCPU seconds of all processes of a role, and the median and maximum of their peak resident MB\ngeneration")
+	fmt.Fprint(table,
+		"\nCPU seconds of all processes of a role, and the median and maximum of their peak resident MB\ngeneration")
 	for _, role := range s.Storms[0].Report.Roles {
 		fmt.Fprintf(table, "\t%s CPU\tmedian MB\tmax MB", role.Name)
 	}
@@ -97,7 +105,8 @@ func (s *Summary) writeUsage(table io.Writer) {
 	for _, storm := range s.Storms {
 		fmt.Fprint(table, storm.Generation)
 		for _, role := range storm.Report.Roles {
-			fmt.Fprintf(table, "\t%.1f\t%.0f\t%.0f", role.CPUSeconds, float64(role.MedianPeakResidentBytes)/1e6, float64(role.MaxPeakResidentBytes)/1e6)
+			fmt.Fprintf(table, "\t%.1f\t%.0f\t%.0f",
+				role.CPUSeconds, float64(role.MedianPeakResidentBytes)/1e6, float64(role.MaxPeakResidentBytes)/1e6)
 		}
 		fmt.Fprintf(table, "\t%.0f%%\n", 100*storm.Report.PeakHostCPU)
 	}
@@ -117,5 +126,6 @@ func (s *Summary) WriteFiles(outputDirectory string) error {
 		err = errors.Join(err, storm.Report.WriteFiles(outputDirectory))
 	}
 	prefix := filepath.Join(outputDirectory, "summary")
-	return errors.Join(err, os.WriteFile(prefix+".json", encoded, 0o644), os.WriteFile(prefix+".txt", []byte(s.FormatTables()), 0o644))
+	return errors.Join(err, os.WriteFile(prefix+".json", encoded, 0o644),
+		os.WriteFile(prefix+".txt", []byte(s.FormatTables()), 0o644))
 }

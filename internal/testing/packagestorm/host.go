@@ -79,7 +79,8 @@ type host struct {
 // RunHost runs the part of the host at hostIndex, and shapes the interface named interfaceName meanwhile. servers
 // holds the addresses of the first three hosts. Only host 0 returns a report.
 func RunHost(
-	ctx context.Context, options Options, network *testbed.Host, interfaceName string, servers []netip.Addr, hostIndex int,
+	ctx context.Context, options Options, network *testbed.Host, interfaceName string, servers []netip.Addr,
+	hostIndex int,
 ) (*Report, error) {
 	if len(servers) != firstMachineIndex || hostIndex < 0 || hostIndex >= firstMachineIndex+options.MachineCount {
 		return nil, fmt.Errorf("expected %d server addresses and a host index below %d, actual %d and %d",

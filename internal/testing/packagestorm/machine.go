@@ -173,7 +173,8 @@ func (u *upgrader) replayHistory(ctx context.Context) error {
 	if err := errors.Join(err, os.Mkdir(directory, 0o755), u.linkFromPool(directory, paths...)); err != nil {
 		return err
 	}
-	if _, err := u.peer.RunCommand(ctx, "import", directory); err != nil || machine.Generation < u.HistoryGenerationCount {
+	if _, err := u.peer.RunCommand(ctx, "import", directory); err != nil ||
+		machine.Generation < u.HistoryGenerationCount {
 		return err
 	}
 	_, err = u.peer.RunCommand(ctx, "unhold")
@@ -214,7 +215,8 @@ func (u *upgrader) measureUpgrade(ctx context.Context) MachineResult {
 		case <-time.After(samplingInterval):
 		}
 		seconds, residentBytes := readTreeUsage(u.peer.Process().PID())
-		result.CPUSeconds, result.PeakResidentBytes = seconds-initialSeconds, max(result.PeakResidentBytes, residentBytes)
+		result.CPUSeconds = seconds - initialSeconds
+		result.PeakResidentBytes = max(result.PeakResidentBytes, residentBytes)
 	}
 	after, afterErr := u.peer.FetchStatus(ctx)
 	linkAfter, linkAfterErr := u.link.ReadCounters()

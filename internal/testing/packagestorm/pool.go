@@ -83,7 +83,9 @@ func PreparePool(ctx context.Context, pairsDirectory, class, poolDirectory strin
 				return err
 			}
 			defer target.Close()
-			pairs[pairIndex] = packagePair{Source: source.New.Source, Profiles: source.Profiles, Old: oldFile, New: newFile}
+			pairs[pairIndex] = packagePair{
+				Source: source.New.Source, Profiles: source.Profiles, Old: oldFile, New: newFile,
+			}
 			basePaths.Store(oldFile.SHA256, oldFile.Path)
 			var pair deltabuild.Pair
 			pair.Base.SHA256, pair.Target.SHA256, pair.Target.Size = oldFile.SHA256, newFile.SHA256, newFile.Size

@@ -184,7 +184,8 @@ func (h *host) writeArchive(generation int) (err error) {
 	for pairIndex, pair := range h.pairs {
 		live := h.selectVersion(pairIndex, generation)
 		stanzas = append(stanzas,
-			fmt.Sprintf("%sFilename: %s\nSize: %d\nSHA256: %s\n\n", live.formatIdentity(), live.Path, live.Size, live.SHA256))
+			fmt.Sprintf("%sFilename: %s\nSize: %d\nSHA256: %s\n\n",
+				live.formatIdentity(), live.Path, live.Size, live.SHA256))
 		if live != pair.Old {
 			err = errors.Join(err, os.RemoveAll(h.joinPath("archive", pair.Old.Path)))
 		}

@@ -73,7 +73,7 @@ func (s *simulation) resolveFiles(files []workload.File) (blobs []*blob) {
 			b = s.addBlob(0, size, file.Generation)
 			b.file, b.rebuildTime = file, rebuildTime
 			finalGeneration := archive.GenerationCount()
-			for generation := finalGeneration; archive.GetFile(file.PackageIndex, generation) != file; generation-- {
+			for generation := finalGeneration; archive.FileAt(file.PackageIndex, generation) != file; generation-- {
 				b.retiredGeneration = generation
 			}
 			s.files[file] = b

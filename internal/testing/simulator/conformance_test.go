@@ -14,7 +14,8 @@ func TestEffectsKeepTheirContract(t *testing.T) {
 	t.Parallel()
 	conformance.RunSuite(t, func(t *testing.T, scenario conformance.Scenario, attach func(*scheduler.Scheduler)) {
 		storm := workload.NewStormConfig(1, scenario.PeerCount)
-		storm.Archive = workload.NewArchiveConfig(1, scenario.FileCount, int64(scenario.FileCount*scenario.MeanFileSize))
+		storm.Archive = workload.NewArchiveConfig(1, scenario.FileCount,
+			int64(scenario.FileCount*scenario.MeanFileSize))
 		if !scenario.HasMirror {
 			storm.Servers.MirrorCount = 0
 		}

@@ -91,7 +91,8 @@ func (p *process) scheduleOn(target *process, at time.Duration, apply func()) {
 func (p *process) takeEventBefore(end time.Duration) (next event, exists bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if next.time = never; len(p.events) > 0 {
+	next.time = never
+	if len(p.events) > 0 {
 		next = p.events[0]
 	}
 	if next.time >= end {

@@ -105,7 +105,8 @@ func TestDeltasReplaceBytesWithProcessorTime(t *testing.T) {
 	rebuilt := runTrace(t, trace, Config{Timeout: time.Hour, DeltaSamples: samples})
 	shortestWait := rebuilt.Upgrades[len(rebuilt.Upgrades)-1].Wait
 	if rebuilt.UnfinishedCount > 0 || 3*rebuilt.NeededBytes > whole.NeededBytes || shortestWait < time.Minute {
-		t.Errorf("expected a third of %d bytes and waits above a minute, actual %d bytes, %v and %d unfinished upgrades",
+		t.Errorf(
+			"expected a third of %d bytes and waits above a minute, actual %d bytes, %v and %d unfinished upgrades",
 			whole.NeededBytes, rebuilt.NeededBytes, shortestWait, rebuilt.UnfinishedCount)
 	}
 }

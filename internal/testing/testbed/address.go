@@ -14,7 +14,9 @@ func (h *Host) AddAddress(address netip.Addr) error {
 	if h.gateway == nil {
 		return errNoNamespace
 	}
-	errs := []error{h.netlink.AddrAdd(h.link, &netlink.Addr{IPNet: netlink.NewIPNet(address.AsSlice()), Flags: unix.IFA_F_NODAD})}
+	errs := []error{
+		h.netlink.AddrAdd(h.link, &netlink.Addr{IPNet: netlink.NewIPNet(address.AsSlice()), Flags: unix.IFA_F_NODAD}),
+	}
 	for hop := h; hop.gateway != nil; hop = hop.gateway {
 		errs = append(errs, hop.addRouteFromGateway(address))
 	}

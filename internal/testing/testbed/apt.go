@@ -155,7 +155,9 @@ func (r *AptRoot) Download(ctx context.Context, archive *workload.Archive, files
 // VerifyDownloads returns an error unless apt's cache has the right content for each of files.
 func (r *AptRoot) VerifyDownloads(archive *workload.Archive, files []workload.File) error {
 	for _, file := range files {
-		if err := VerifyFile(archive, file, filepath.Join(r.Directory, "var/cache/apt/archives", filepath.Base(archive.FormatPath(file)))); err != nil {
+		err := VerifyFile(archive, file,
+			filepath.Join(r.Directory, "var/cache/apt/archives", filepath.Base(archive.FormatPath(file))))
+		if err != nil {
 			return err
 		}
 	}

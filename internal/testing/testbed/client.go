@@ -192,7 +192,9 @@ func (c *clientConnection) fetchPaths(paths []string, readBody func(pathIndex in
 		for batch := range batches {
 			var encoded []byte
 			for _, request := range batch {
-				encoded = fmt.Appendf(encoded, "GET %s HTTP/1.1\r\nHost: %s\r\nUser-Agent: Debian APT-HTTP/1.3 (2.6.1)\r\n\r\n", request.target, c.address)
+				encoded = fmt.Appendf(encoded,
+					"GET %s HTTP/1.1\r\nHost: %s\r\nUser-Agent: Debian APT-HTTP/1.3 (2.6.1)\r\n\r\n",
+					request.target, c.address)
 			}
 			if _, err := c.Write(encoded); err != nil {
 				return // The reader reports the failed connection.

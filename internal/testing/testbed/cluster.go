@@ -90,7 +90,8 @@ func StartCluster(ctx context.Context, config Config) (*Cluster, error) {
 
 // NewCluster assigns hosts, addresses and directories to the servers. It runs nothing.
 func NewCluster(config Config) (_ *Cluster, err error) {
-	if config.Directory, err = filepath.Abs(config.Directory); err != nil {
+	config.Directory, err = filepath.Abs(config.Directory)
+	if err != nil {
 		return nil, err
 	}
 	config.LogDirectory = cmp.Or(config.LogDirectory, filepath.Join(config.Directory, "logs"))
@@ -104,7 +105,8 @@ func NewCluster(config Config) (_ *Cluster, err error) {
 	if config.Network != nil {
 		cluster.Router = config.Network.Router
 	}
-	if err := errors.Join(os.MkdirAll(config.LogDirectory, 0o755), os.MkdirAll(cluster.ArchiveDirectory, 0o755), cluster.addServers()); err != nil {
+	if err := errors.Join(os.MkdirAll(config.LogDirectory, 0o755), os.MkdirAll(cluster.ArchiveDirectory, 0o755),
+		cluster.addServers()); err != nil {
 		cluster.Close()
 		return nil, err
 	}
@@ -112,15 +114,18 @@ func NewCluster(config Config) (_ *Cluster, err error) {
 }
 
 func (c *Cluster) addServers() (err error) {
-	if c.ServerRouter, err = c.Router.AddHost(); err != nil {
+	c.ServerRouter, err = c.Router.AddHost()
+	if err != nil {
 		return err
 	}
-	if c.Origin, err = c.AddServer("origin", c.Config.OriginFlags...); err != nil {
+	c.Origin, err = c.AddServer("origin", c.Config.OriginFlags...)
+	if err != nil {
 		return err
 	}
 	for trackerIndex := range max(c.Config.TrackerCount, 1) {
 		keyPath := filepath.Join(filepath.Dir(c.SwarmPath), "trackers", fmt.Sprintf("%d.key", trackerIndex))
-		tracker, err := c.AddServer("tracker", append([]string{"--swarm", c.SwarmPath, "--key", keyPath}, c.Config.TrackerFlags...)...)
+		tracker, err := c.AddServer("tracker",
+			append([]string{"--swarm", c.SwarmPath, "--key", keyPath}, c.Config.TrackerFlags...)...)
 		if err != nil {
 			return err
 		}
@@ -171,7 +176,8 @@ func (c *Cluster) StartServers(ctx context.Context) error {
 
 // StartNodes starts nodes concurrently and waits until all are ready.
 func StartNodes(ctx context.Context, nodes []*Node) error {
-	return parallel.ForEachLimited(ctx, max(8, runtime.GOMAXPROCS(0)), nodes, func(ctx context.Context, _ int, node *Node) error { return node.Start(ctx) })
+	return parallel.ForEachLimited(ctx, max(8, runtime.GOMAXPROCS(0)), nodes,
+		func(ctx context.Context, _ int, node *Node) error { return node.Start(ctx) })
 }
 
 // ReserveAddress returns address with a port that is reserved until [Cluster.Close].
@@ -245,7 +251,8 @@ func (c *Cluster) SystemBusAddress() string {
 func (c *Cluster) StartPeers(ctx context.Context, peerCount int, flags ...string) (peers []*Node, err error) {
 	peers = make([]*Node, peerCount)
 	for peerIndex := range peers {
-		if peers[peerIndex], err = c.AddPeer(flags...); err != nil {
+		peers[peerIndex], err = c.AddPeer(flags...)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -266,7 +273,8 @@ func (c *Cluster) Publish(ctx context.Context, flags ...string) (PublishResult, 
 
 // SyncMirrors synchronizes every mirror with ArchiveDirectory.
 func (c *Cluster) SyncMirrors(ctx context.Context) error {
-	return parallel.ForEachLimited(ctx, parallel.Unlimited, c.Mirrors, func(_ context.Context, _ int, mirror *Mirror) error { return mirror.Sync() })
+	return parallel.ForEachLimited(ctx, parallel.Unlimited, c.Mirrors,
+		func(_ context.Context, _ int, mirror *Mirror) error { return mirror.Sync() })
 }
 
 // CheckNoCrashes returns an error for each daemon that has ended by itself.

@@ -71,7 +71,8 @@ func (t *delayTable) computeDelay(packet []byte) time.Duration {
 	// Fibonacci hashing of a sum gives both directions of a pair the same step.
 	stepIndex := (source + destination) * 0x9e3779b1 >> (32 - delayStepBits)
 	pairDelay := t.minDelay + (t.maxDelay-t.minDelay)*time.Duration(stepIndex)/(delayStepCount-1)
-	return pairDelay + time.Duration(t.findHostEntry(source).Load()+t.findHostEntry(destination).Load())*time.Microsecond
+	return pairDelay +
+		time.Duration(t.findHostEntry(source).Load()+t.findHostEntry(destination).Load())*time.Microsecond
 }
 
 // SetDelay adds delay to every packet from or to the host's public address. It must follow [Network.AddDelay].
@@ -154,7 +155,9 @@ func delayPackets(ctx context.Context, queue *os.File, delays *delayTable) error
 			if now := time.Now(); now.After(arrivalTime) {
 				arrivalTime = now
 			}
-			packets = append(packets, delayedPacket{bytes.Clone(buffer[:length]), arrivalTime.Add(delays.computeDelay(buffer))})
+			packets = append(packets, delayedPacket{
+				bytes.Clone(buffer[:length]), arrivalTime.Add(delays.computeDelay(buffer)),
+			})
 			heap.Push(&packets, nil)
 		}
 		now := time.Now()
@@ -167,7 +170,8 @@ func delayPackets(ctx context.Context, queue *os.File, delays *delayTable) error
 			wakeTime = packets[0].dueTime
 		}
 		timeout := unix.NsecToTimespec(max(0, time.Until(wakeTime).Nanoseconds()))
-		_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, &timeout, nil) // EINTR is an early wake-up.
+		// EINTR is an early wake-up.
+		_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, &timeout, nil)
 	}
 	return unix.SchedSetAttr(0, attributes, 0)
 }

@@ -112,7 +112,9 @@ func (h *Host) Listen(address string) (listener net.Listener, err error) {
 
 // NewHTTPClient returns a client that connects from the host, without a proxy or idle connections.
 func (h *Host) NewHTTPClient() *http.Client {
-	return &http.Client{Transport: &http.Transport{DialContext: h.DialContext, DisableKeepAlives: true, DisableCompression: true}}
+	return &http.Client{
+		Transport: &http.Transport{DialContext: h.DialContext, DisableKeepAlives: true, DisableCompression: true},
+	}
 }
 
 // reservePort returns a free TCP port and a lock that keeps every testbed on

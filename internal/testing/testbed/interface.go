@@ -46,21 +46,28 @@ func (l *AccessLink) runScript(ctx context.Context, script, program string, argu
 // Apply replaces the interface's queueing disciplines. It may be repeated.
 func (l *AccessLink) Apply(ctx context.Context) error {
 	l.Remove(ctx)
-	if err := l.runScript(ctx, fmt.Sprintf("link add %s up type ifb\nlink add %s up type ifb\n", ingressDevice, egressDevice), "ip", "-batch"); err != nil {
+	err := l.runScript(ctx,
+		fmt.Sprintf("link add %s up type ifb\nlink add %s up type ifb\n", ingressDevice, egressDevice), "ip", "-batch")
+	if err != nil {
 		return err
 	}
-	const redirectFormat = "filter add dev %s %s protocol ip prio 2 u32 match u32 0 0 action mirred egress redirect dev %s\n"
-	script := "qdisc add dev " + l.Interface + " clsact\n" + fmt.Sprintf(redirectFormat, l.Interface, "ingress", ingressDevice)
+	const redirectFormat = "filter add dev %s %s protocol ip prio 2 u32 match u32 0 0 action mirred egress redirect " +
+		"dev %s\n"
+	script := "qdisc add dev " + l.Interface + " clsact\n" +
+		fmt.Sprintf(redirectFormat, l.Interface, "ingress", ingressDevice)
 	if l.ExemptPort != 0 {
 		for _, field := range []string{"sport", "dport"} {
-			script += fmt.Sprintf("filter add dev %s egress protocol ip prio 1 u32 match ip %s %d 0xffff flowid 1:1\n", l.Interface, field, l.ExemptPort)
+			script += fmt.Sprintf("filter add dev %s egress protocol ip prio 1 u32 match ip %s %d 0xffff flowid 1:1\n",
+				l.Interface, field, l.ExemptPort)
 		}
 		script += fmt.Sprintf(redirectFormat, l.Interface, "egress", egressDevice)
 	}
 	if err := l.runScript(ctx, script, "tc", "-batch"); err != nil {
 		return err
 	}
-	for device, rate := range map[string]workload.Rate{l.getUplinkDevice(): l.Class.Uplink, ingressDevice: l.Class.Downlink} {
+	for device, rate := range map[string]workload.Rate{
+		l.uplinkDevice(): l.Class.Uplink, ingressDevice: l.Class.Downlink,
+	} {
 		if err := l.useDevice(device, func(handle *netlink.Handle, link netlink.Link) error {
 			return shapeLink(handle, link, rate, l.QueueDelay)
 		}); err != nil {
@@ -77,12 +84,14 @@ func (l *AccessLink) Apply(ctx context.Context) error {
 
 // Remove deletes the queueing disciplines, devices and rules of [AccessLink.Apply]. Any of them may be absent.
 func (l *AccessLink) Remove(ctx context.Context) {
-	_ = l.runScript(ctx, fmt.Sprintf("qdisc del dev %[1]s clsact\nqdisc del dev %[1]s root\n", l.Interface), "tc", "-force", "-batch")
-	_ = l.runScript(ctx, fmt.Sprintf("link del %s\nlink del %s\n", ingressDevice, egressDevice), "ip", "-force", "-batch")
+	_ = l.runScript(ctx, fmt.Sprintf("qdisc del dev %[1]s clsact\nqdisc del dev %[1]s root\n", l.Interface), "tc",
+		"-force", "-batch")
+	_ = l.runScript(ctx, fmt.Sprintf("link del %s\nlink del %s\n", ingressDevice, egressDevice), "ip",
+		"-force", "-batch")
 	_ = l.runScript(ctx, "delete table inet pkgswarm-bench", "nft", "--file")
 }
 
-func (l *AccessLink) getUplinkDevice() string {
+func (l *AccessLink) uplinkDevice() string {
 	if l.ExemptPort != 0 {
 		return egressDevice
 	}
@@ -109,7 +118,9 @@ func (l *AccessLink) useDevice(name string, action func(*netlink.Handle, netlink
 
 // ReadCounters returns the bytes that have left each direction's queue.
 func (l *AccessLink) ReadCounters() (counters Counters, err error) {
-	for device, counter := range map[string]*int64{l.getUplinkDevice(): &counters.SentBytes, ingressDevice: &counters.ReceivedBytes} {
+	for device, counter := range map[string]*int64{
+		l.uplinkDevice(): &counters.SentBytes, ingressDevice: &counters.ReceivedBytes,
+	} {
 		if err := l.useDevice(device, func(_ *netlink.Handle, link netlink.Link) error {
 			*counter = int64(link.Attrs().Statistics.TxBytes)
 			return nil

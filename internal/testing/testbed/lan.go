@@ -69,7 +69,9 @@ func (l *LAN) AddHost() (*Host, error) {
 // addMember uses permanent neighbor entries, because all namespaces share the kernel's limit on learned ones.
 func (l *LAN) addMember(added lanMember) error {
 	address := &net.IPNet{IP: added.address.AsSlice(), Mask: net.CIDRMask(l.subnet.Bits(), added.address.BitLen())}
-	errs := []error{added.host.netlink.LinkSetUp(added.link), added.host.netlink.AddrAdd(added.link, &netlink.Addr{IPNet: address})}
+	errs := []error{
+		added.host.netlink.LinkSetUp(added.link), added.host.netlink.AddrAdd(added.link, &netlink.Addr{IPNet: address}),
+	}
 	for _, member := range l.members {
 		errs = append(errs, member.addNeighbor(added.address), added.addNeighbor(member.address))
 	}
@@ -79,7 +81,8 @@ func (l *LAN) addMember(added lanMember) error {
 
 func (m lanMember) addNeighbor(address netip.Addr) error {
 	return m.host.netlink.NeighSet(&netlink.Neigh{
-		LinkIndex: m.link.Attrs().Index, State: netlink.NUD_PERMANENT, IP: address.AsSlice(), HardwareAddr: deriveHardwareAddress(address),
+		LinkIndex: m.link.Attrs().Index, State: netlink.NUD_PERMANENT, IP: address.AsSlice(),
+		HardwareAddr: deriveHardwareAddress(address),
 	})
 }
 

@@ -79,7 +79,9 @@ func (m *Machine) Refresh(ctx context.Context, minGeneration int) (generation in
 func (m *Machine) Download(ctx context.Context, files []workload.File, onFile func(workload.File)) (err error) {
 	startTime, archive := time.Now(), m.Client.Archive
 	recordFile := func(file workload.File) {
-		event := checker.Event{Kind: checker.KindResponse, Path: archive.FormatPath(file), ArchiveVersion: file.Generation}
+		event := checker.Event{
+			Kind: checker.KindResponse, Path: archive.FormatPath(file), ArchiveVersion: file.Generation,
+		}
 		m.RecordEvent(startTime, event)
 		if onFile != nil {
 			onFile(file)
@@ -102,7 +104,8 @@ func (m *Machine) Upgrade(ctx context.Context, minGeneration int) error {
 	if err != nil || generation <= m.Generation {
 		return err
 	}
-	if err := m.Download(ctx, m.Client.Archive.ListChangedFiles(m.Installed, m.Generation, generation), nil); err != nil {
+	if err := m.Download(ctx, m.Client.Archive.ListChangedFiles(m.Installed, m.Generation, generation),
+		nil); err != nil {
 		return err
 	}
 	m.Generation = generation

@@ -60,13 +60,16 @@ type Mirror struct {
 
 func (c *Cluster) newMirror(name string) (_ *Mirror, err error) {
 	mirror := &Mirror{Name: name, Directory: filepath.Join(c.Config.Directory, name), cluster: c}
-	if mirror.Router, err = c.Router.AddHost(); err != nil {
+	mirror.Router, err = c.Router.AddHost()
+	if err != nil {
 		return nil, err
 	}
-	if mirror.Host, err = mirror.Router.AddHost(); err != nil {
+	mirror.Host, err = mirror.Router.AddHost()
+	if err != nil {
 		return nil, err
 	}
-	if mirror.Address, err = c.ReserveAddress(mirror.Host.Address); err != nil {
+	mirror.Address, err = c.ReserveAddress(mirror.Host.Address)
+	if err != nil {
 		return nil, err
 	}
 	return mirror, os.MkdirAll(mirror.Directory, 0o755)
@@ -83,7 +86,8 @@ func (m *Mirror) Start(ctx context.Context) error {
 	if m.cluster.Config.UseNginx {
 		var directives string
 		if m.ConnectionLimit > 0 {
-			directives = fmt.Sprintf("limit_conn_zone $remote_addr zone=clients:1m; limit_conn clients %d;", m.ConnectionLimit)
+			directives = fmt.Sprintf("limit_conn_zone $remote_addr zone=clients:1m; limit_conn clients %d;",
+				m.ConnectionLimit)
 		}
 		process, err := m.Host.StartNginx(ctx, m.Address, m.Directory, m.Directory+"-nginx", directives)
 		if err == nil {
@@ -128,12 +132,15 @@ func (h *Host) StartNginx(
 	if err := writeFiles(workDirectory, map[string]string{"nginx.conf": config}); err != nil {
 		return nil, err
 	}
-	command := NewCommand(context.Background(), "/usr/sbin/nginx", "-p", workDirectory, "-c", "nginx.conf", "-e", "stderr")
+	command := NewCommand(context.Background(), "/usr/sbin/nginx", "-p", workDirectory, "-c", "nginx.conf",
+		"-e", "stderr")
 	process, err := h.StartProcess(command, filepath.Join(workDirectory, "error.log"))
 	if err != nil {
 		return nil, err
 	}
-	if err := WaitUntil(ctx, readyTimeout, func(ctx context.Context) error { return h.checkListening(ctx, address) }); err != nil {
+	if err := WaitUntil(ctx, readyTimeout, func(ctx context.Context) error {
+		return h.checkListening(ctx, address)
+	}); err != nil {
 		defer process.Kill()
 		return nil, errors.Join(err, process.CheckRunning())
 	}
@@ -173,9 +180,12 @@ func syncPaths(sourceDirectory, targetDirectory string, isIncluded func(relative
 		}
 		delete(targetFiles, relativePath)
 	}
-	slices.SortFunc(changedPaths, func(a, b string) int { return cmp.Compare(getSyncStage(a), getSyncStage(b)) })
+	slices.SortFunc(changedPaths, func(a, b string) int {
+		return cmp.Compare(computeSyncStage(a), computeSyncStage(b))
+	})
 	for _, relativePath := range changedPaths {
-		if err := LinkFile(filepath.Join(sourceDirectory, relativePath), filepath.Join(targetDirectory, relativePath)); err != nil {
+		err := LinkFile(filepath.Join(sourceDirectory, relativePath), filepath.Join(targetDirectory, relativePath))
+		if err != nil {
 			return err
 		}
 	}
@@ -198,7 +208,7 @@ func LinkFile(sourcePath, targetPath string) error {
 	return os.Rename(targetPath+".link", targetPath)
 }
 
-func getSyncStage(relativePath string) int {
+func computeSyncStage(relativePath string) int {
 	switch {
 	case relativePath == index.StatePath:
 		return 3

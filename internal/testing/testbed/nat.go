@@ -100,5 +100,6 @@ func (l *LAN) StartPortMapper(useUPnP bool, workDirectory string) (*Process, err
 	if err := os.WriteFile(prefix+".conf", config, 0o644); err != nil {
 		return nil, err
 	}
-	return l.Router.StartProcess(NewCommand(context.Background(), "/usr/sbin/miniupnpd", "-d", "-f", prefix+".conf", "-P", prefix+".pid"), prefix+".log")
+	return l.Router.StartProcess(NewCommand(context.Background(), "/usr/sbin/miniupnpd", "-d", "-f", prefix+".conf",
+		"-P", prefix+".pid"), prefix+".log")
 }

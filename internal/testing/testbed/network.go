@@ -55,8 +55,10 @@ func NewNetwork() (*Network, error) {
 	}
 	network := &Network{}
 	var err error
-	if network.Router, err = network.createHost(routerAddress); err == nil {
-		err = network.Router.netlink.AddrAdd(newLoopbackLink(), &netlink.Addr{IPNet: netlink.NewIPNet(routerAddress.AsSlice())})
+	network.Router, err = network.createHost(routerAddress)
+	if err == nil {
+		err = network.Router.netlink.AddrAdd(newLoopbackLink(),
+			&netlink.Addr{IPNet: netlink.NewIPNet(routerAddress.AsSlice())})
 	}
 	if err != nil {
 		network.Close()
@@ -101,7 +103,9 @@ func (h *Host) AddHost() (*Host, error) {
 		return h, nil
 	}
 	number := h.network.addressCount.Add(1) - 1
-	host, err := h.AddPrivateHost(netip.AddrFrom4([4]byte{198, 18 + byte(number>>8&1), byte(number), 1 + byte(number>>9)}))
+	host, err := h.AddPrivateHost(netip.AddrFrom4([4]byte{
+		198, 18 + byte(number>>8&1), byte(number), 1 + byte(number>>9),
+	}))
 	for hop := h; err == nil && hop.gateway != nil; hop = hop.gateway {
 		err = hop.addRouteFromGateway(host.Address)
 	}
@@ -133,10 +137,12 @@ func (n *Network) createHost(address netip.Addr) (*Host, error) {
 	// This write waits busily while any process configures a link, so only gateways make it.
 	host.enableForwarding = sync.OnceValue(func() error { return host.SetSysctl("ipv4/ip_forward", "1") })
 	err := runOnLockedThread(true, func() (err error) {
-		if host.namespace, err = netns.New(); err != nil {
+		host.namespace, err = netns.New()
+		if err != nil {
 			return err
 		}
-		if host.netlink, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
+		host.netlink, err = netlink.NewHandle(unix.NETLINK_ROUTE)
+		if err != nil {
 			host.namespace.Close()
 		}
 		return err
@@ -160,17 +166,21 @@ func (h *Host) createLink(gateway *Host, nextHop netip.Addr) (err error) {
 	attributes.HardwareAddr = linkHardwareAddress
 	attributes.NumTxQueues, attributes.NumRxQueues = 1, 1
 	pair := netlink.NewVeth(attributes)
-	pair.PeerName, pair.PeerHardwareAddr, pair.PeerNamespace = InterfaceName, linkHardwareAddress, netlink.NsFd(h.namespace)
+	pair.PeerName = InterfaceName
+	pair.PeerHardwareAddr = linkHardwareAddress
+	pair.PeerNamespace = netlink.NsFd(h.namespace)
 	if err := gateway.netlink.LinkAdd(pair); err != nil {
 		return err
 	}
 	h.gateway, h.gatewayLink, h.nextHop = gateway, pair, nextHop
-	if h.link, err = h.netlink.LinkByName(InterfaceName); err != nil {
+	h.link, err = h.netlink.LinkByName(InterfaceName)
+	if err != nil {
 		return err
 	}
 	const noLinkLocalAddress = 1 // IN6_ADDR_GEN_MODE_NONE, which avoids the traffic of such an address.
 	return errors.Join(gateway.enableForwarding(),
-		gateway.netlink.LinkSetIP6AddrGenMode(pair, noLinkLocalAddress), h.netlink.LinkSetIP6AddrGenMode(h.link, noLinkLocalAddress))
+		gateway.netlink.LinkSetIP6AddrGenMode(pair, noLinkLocalAddress),
+		h.netlink.LinkSetIP6AddrGenMode(h.link, noLinkLocalAddress))
 }
 
 func (h *Host) connectToGateway(gateway *Host) error {

@@ -155,7 +155,8 @@ func (n *Node) sendSignal(signal syscall.Signal) {
 
 // RunCommand runs "pkgswarm ARGUMENTS --state-directory DIR" and returns its standard output.
 func (n *Node) RunCommand(ctx context.Context, arguments ...string) ([]byte, error) {
-	command := NewCommand(ctx, n.selectBinary(), slices.Concat(arguments, []string{"--state-directory", n.StateDirectory})...)
+	command := NewCommand(ctx, n.selectBinary(),
+		slices.Concat(arguments, []string{"--state-directory", n.StateDirectory})...)
 	command.Env = append(command.Env, smallMachineEnvironment)
 	return n.Host.RunCommand(command)
 }

@@ -45,7 +45,8 @@ func (h *Host) RunCommand(command *exec.Cmd) ([]byte, error) {
 		err = command.Wait()
 	}
 	if err != nil {
-		err = fmt.Errorf("%.300s: %w: %s", command.String(), err, getTail(append(bytes.Clone(output.Bytes()), errorOutput.Bytes()...)))
+		err = fmt.Errorf("%.300s: %w: %s",
+			command.String(), err, formatLogTail(append(bytes.Clone(output.Bytes()), errorOutput.Bytes()...)))
 	}
 	return output.Bytes(), err
 }
@@ -54,7 +55,8 @@ func (h *Host) RunCommand(command *exec.Cmd) ([]byte, error) {
 // working directory must be inside the module.
 func BuildBinary(ctx context.Context, outputDirectory string, buildFlags ...string) (string, error) {
 	binary := filepath.Join(outputDirectory, "pkgswarm")
-	command := NewCommand(ctx, "go", append(append([]string{"build", "-o", binary}, buildFlags...), "pkgswarm/cmd/pkgswarm")...)
+	command := NewCommand(ctx, "go",
+		append(append([]string{"build", "-o", binary}, buildFlags...), "pkgswarm/cmd/pkgswarm")...)
 	command.Env = os.Environ()
 	_, err := NewLoopbackHost().RunCommand(command)
 	return binary, err
@@ -102,7 +104,8 @@ func (p *Process) Exited() <-chan struct{} { return p.exited }
 func (p *Process) CheckRunning() error {
 	select {
 	case <-p.exited:
-		return fmt.Errorf("process ended (%s); end of %s:\n%s", p.command.ProcessState, p.logPath, ReadLogTail(p.logPath))
+		return fmt.Errorf("process ended (%s); end of %s:\n%s",
+			p.command.ProcessState, p.logPath, ReadLogTail(p.logPath))
 	default:
 		return nil
 	}
@@ -160,9 +163,9 @@ func ReadLogTail(logPath string) string {
 	if err != nil {
 		return err.Error()
 	}
-	return getTail(content)
+	return formatLogTail(content)
 }
 
-func getTail(output []byte) string {
+func formatLogTail(output []byte) string {
 	return string(bytes.TrimSpace(output[max(0, len(output)-logTailSize):]))
 }

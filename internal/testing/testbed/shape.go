@@ -26,7 +26,8 @@ func (h *Host) Shape(uplink, downlink workload.Rate, queueDelay time.Duration) e
 	if h.gateway == nil {
 		return errNoNamespace
 	}
-	err := errors.Join(shapeLink(h.netlink, h.link, uplink, queueDelay), shapeLink(h.gateway.netlink, h.gatewayLink, downlink, queueDelay))
+	err := errors.Join(shapeLink(h.netlink, h.link, uplink, queueDelay),
+		shapeLink(h.gateway.netlink, h.gatewayLink, downlink, queueDelay))
 	if err == nil && uplink != 0 {
 		err = h.groupFrames(computeBurstSize(uplink) / frameSize)
 	}
@@ -49,10 +50,12 @@ func shapeLink(handle *netlink.Handle, link netlink.Link, rate workload.Rate, qu
 		// Without segmentation offload, the counters include the headers of every frame.
 		handle.LinkSetGSOMaxSegs(link, 1),
 		handle.QdiscReplace(&netlink.Tbf{
-			QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT},
-			Rate:       uint64(rate),
-			Buffer:     netlink.Xmittime(uint64(rate), burstSize),
-			Limit:      burstSize + uint32(float64(rate)*queueDelay.Seconds()),
+			QdiscAttrs: netlink.QdiscAttrs{
+				LinkIndex: link.Attrs().Index, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT,
+			},
+			Rate:   uint64(rate),
+			Buffer: netlink.Xmittime(uint64(rate), burstSize),
+			Limit:  burstSize + uint32(float64(rate)*queueDelay.Seconds()),
 		}))
 }
 
@@ -81,7 +84,8 @@ func disableSegmentationOffload(interfaceName string) error {
 		_       [24]byte // the rest of struct ifreq
 	}{setting: &ethtoolValue{command: unix.ETHTOOL_STSO, isEnabled: 0}}
 	copy(request.name[:], interfaceName)
-	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(socket), unix.SIOCETHTOOL, uintptr(unsafe.Pointer(&request))); errno != 0 {
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(socket), unix.SIOCETHTOOL, uintptr(unsafe.Pointer(&request)))
+	if errno != 0 {
 		return os.NewSyscallError("disable TCP segmentation offload", errno)
 	}
 	return nil

@@ -92,12 +92,14 @@ func TestClientSendsTheSameRequestsAsApt(t *testing.T) {
 
 func TestVerifyContentRejectsEveryDifference(t *testing.T) {
 	archive := workload.NewArchive(workload.NewArchiveConfig(1, 10, 1e7))
-	file := archive.GetFile(workload.CommonPackage, 1)
+	file := archive.FileAt(workload.CommonPackage, 1)
 	content, err := io.ReadAll(archive.OpenContent(file))
 	testcheck.RequireNoError(t, err)
 	flipped := bytes.Clone(content)
 	flipped[len(flipped)-1] ^= 1
-	for name, wrongContent := range map[string][]byte{"flipped": flipped, "short": content[:len(content)-1], "long": append(bytes.Clone(content), 0)} {
+	for name, wrongContent := range map[string][]byte{
+		"flipped": flipped, "short": content[:len(content)-1], "long": append(bytes.Clone(content), 0),
+	} {
 		if err := VerifyContent(archive, file, bytes.NewReader(wrongContent)); !errors.Is(err, ErrWrongContent) {
 			t.Errorf("%s content: expected error %v, actual %v", name, ErrWrongContent, err)
 		}
@@ -127,7 +129,8 @@ func TestNetworkShapesCountsDelaysAndFiltersTraffic(t *testing.T) {
 		t.Errorf("expected at most %.0f bytes per second, actual %.0f", rate, actualRate)
 	}
 	// A frame has at least 54 bytes of Ethernet, IP and TCP headers.
-	if counters, err := mirror.Host.ReadCounters(); counters.SentBytes < size*frameSize/(frameSize-54) || counters.ReceivedBytes > size/2 {
+	if counters, err := mirror.Host.ReadCounters(); counters.SentBytes < size*frameSize/(frameSize-54) ||
+		counters.ReceivedBytes > size/2 {
 		t.Errorf("after sending %d bytes: counters %+v, error %v", size, counters, err)
 	}
 

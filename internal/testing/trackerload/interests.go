@@ -44,7 +44,9 @@ func newInterests(seed uint64, generationCount int) *interests {
 		files := make([]discovery.FileRequest, changedFileCount)
 		for _, fileIndex := range random.Perm(changedFileCount) {
 			size := 1 + int64(min(medianFileSize*math.Exp(fileSizeSigma*random.NormFloat64()), maxFileSize))
-			files[fileIndex] = discovery.FileRequest{Key: nextKey, Size: size, SourceCount: int(min(minSourceCount+size/bytesPerSource, maxSourceCount))}
+			files[fileIndex] = discovery.FileRequest{
+				Key: nextKey, Size: size, SourceCount: int(min(minSourceCount+size/bytesPerSource, maxSourceCount)),
+			}
 			nextKey += index.BlobKey(index.Blob{Size: size}.PieceCount())
 		}
 		i.generations = append(i.generations, files)

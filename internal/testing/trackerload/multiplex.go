@@ -199,7 +199,9 @@ func (l *multiplexedListener) serveStream(stream *yamux.Stream) {
 	var header [4]byte
 	_, err := io.ReadFull(stream, header[:])
 	if source := netip.AddrFrom4(header); err == nil && source != trafficQueryAddress {
-		l.backlog <- &streamConn{Stream: stream, local: l.Addr().(*net.TCPAddr).AddrPort(), remote: netip.AddrPortFrom(source, 1)}
+		l.backlog <- &streamConn{
+			Stream: stream, local: l.Addr().(*net.TCPAddr).AddrPort(), remote: netip.AddrPortFrom(source, 1),
+		}
 		return
 	}
 	defer stream.Close()

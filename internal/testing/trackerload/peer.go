@@ -139,7 +139,8 @@ func (p *peer) handleReply(reply discovery.Reply) {
 			p.leases[file.Key] = file.LeaseBytes
 		}
 		if keyIndex := slices.Index(p.unansweredKeys, file.Key); keyIndex >= 0 {
-			if p.unansweredKeys = slices.Delete(p.unansweredKeys, keyIndex, keyIndex+1); len(p.unansweredKeys) == 0 {
+			p.unansweredKeys = slices.Delete(p.unansweredKeys, keyIndex, keyIndex+1)
+			if len(p.unansweredKeys) == 0 {
 				p.latencies = append(p.latencies, time.Since(p.announcedAt))
 			}
 		}

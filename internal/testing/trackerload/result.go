@@ -84,5 +84,7 @@ func (r *Result) addPeerMeasurements(peers []*peer, compulsoryBytes int64, upgra
 	computeMilliseconds := func(percent int) float64 {
 		return float64(workload.ComputePercentile(latencies, percent).Microseconds()) / 1e3
 	}
-	r.LatencyP50Milliseconds, r.LatencyP99Milliseconds, r.LatencyMaxMilliseconds = computeMilliseconds(50), computeMilliseconds(99), computeMilliseconds(100)
+	r.LatencyP50Milliseconds = computeMilliseconds(50)
+	r.LatencyP99Milliseconds = computeMilliseconds(99)
+	r.LatencyMaxMilliseconds = computeMilliseconds(100)
 }

@@ -78,7 +78,8 @@ func (c Config) validate() error {
 		return err
 	}
 	if required := uint64(c.PeerCount + spareDescriptorCount); limit.Max < required {
-		return fmt.Errorf("%d peers need %d file descriptors, but the limit (ulimit -Hn) is %d", c.PeerCount, required, limit.Max)
+		return fmt.Errorf("%d peers need %d file descriptors, but the limit (ulimit -Hn) is %d",
+			c.PeerCount, required, limit.Max)
 	}
 	return nil
 }
@@ -118,9 +119,13 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := &run{Config: config, cluster: cluster, result: Result{PeerCount: config.PeerCount, AnnounceCount: config.AnnounceCount}}
+	r := &run{
+		Config: config, cluster: cluster,
+		result: Result{PeerCount: config.PeerCount, AnnounceCount: config.AnnounceCount},
+	}
 	r.interests = newInterests(config.Seed, heldGenerationCount+r.countRounds())
-	if r.trackers, err = startTrackers(ctx, cluster.Trackers, config); err != nil {
+	r.trackers, err = startTrackers(ctx, cluster.Trackers, config)
+	if err != nil {
 		return Result{}, err
 	}
 	if err := cluster.Origin.Start(ctx); err != nil {
@@ -151,10 +156,12 @@ func (r *run) connectPeers(ctx context.Context, tasks *sync.WaitGroup) error {
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
 	r.peers = make([]*peer, r.PeerCount)
-	if err := parallel.ForEachLimited(ctx, runtime.NumCPU(), r.peers, func(_ context.Context, peerIndex int, _ *peer) (err error) {
-		r.peers[peerIndex], err = newPeer(peerIndex, listener.Addr().(*net.TCPAddr).AddrPort().Port(), r.interests.listHeldKeys(peerIndex), r.dialTracker)
-		return err
-	}); err != nil {
+	if err := parallel.ForEachLimited(ctx, runtime.NumCPU(), r.peers,
+		func(_ context.Context, peerIndex int, _ *peer) (err error) {
+			r.peers[peerIndex], err = newPeer(peerIndex, listener.Addr().(*net.TCPAddr).AddrPort().Port(),
+				r.interests.listHeldKeys(peerIndex), r.dialTracker)
+			return err
+		}); err != nil {
 		return err
 	}
 	tasks.Go(func() { answerProbes(ctx, listener, r.peers) })
@@ -230,7 +237,9 @@ func (r *run) scheduleUpgrades() (upgrades []upgrade, upgradeDuration time.Durat
 	slices.Sort(starts)
 	upgradeDuration = maxUpgradeDuration
 	for upgradeIndex, start := range starts {
-		upgrades = append(upgrades, upgrade{start, r.interests.listUpgrade(upgradeIndex%r.PeerCount, upgradeIndex/r.PeerCount)})
+		upgrades = append(upgrades, upgrade{
+			start, r.interests.listUpgrade(upgradeIndex%r.PeerCount, upgradeIndex/r.PeerCount),
+		})
 		r.result.FilesPerAnnounce += float64(len(upgrades[upgradeIndex].requests))
 		if upgradeIndex >= r.PeerCount {
 			upgradeDuration = min(upgradeDuration, start-starts[upgradeIndex-r.PeerCount])
@@ -283,7 +292,8 @@ func (r *run) runUpgrades(ctx context.Context) error {
 	finalUsage, err := r.trackers.readUsage()
 	r.result.TrackerPeakResidentBytes = r.trackers.peakResidentBytes
 	announceCount := float64(r.AnnounceCount)
-	r.result.TrackerMicrosecondsPerAnnounce = float64((finalUsage.cpuTime - initialUsage.cpuTime).Microseconds()) / announceCount
+	r.result.TrackerMicrosecondsPerAnnounce = float64((finalUsage.cpuTime - initialUsage.cpuTime).Microseconds()) /
+		announceCount
 	r.result.LinkBytesPerAnnounce = float64(finalUsage.linkBytes-initialUsage.linkBytes) / announceCount
 	r.result.PeerBytesPerAnnounce = float64(r.peerTraffic.readBytes.Load()) / announceCount
 	r.result.PeerReadsPerAnnounce = float64(r.peerTraffic.readCount.Load()) / announceCount

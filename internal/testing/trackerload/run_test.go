@@ -23,7 +23,8 @@ func TestEveryAnnounceIsAnsweredAfterTrackerIsKilled(t *testing.T) {
 		PeerCount: 60, AnnounceCount: 60, Window: time.Second, Fault: FaultKill, WaitsForReplies: true,
 		Seed: 1, Logger: slog.New(slog.DiscardHandler),
 	})
-	if err != nil || result.UnansweredCount > 0 || result.LeaseRatio < 1 || result.ContactsPerAnnounce < 1 || result.ReachablePeerCount != 30 {
+	if err != nil || result.UnansweredCount > 0 || result.LeaseRatio < 1 || result.ContactsPerAnnounce < 1 ||
+		result.ReachablePeerCount != 30 {
 		t.Errorf("unexpected result %+v, error %v", result, err)
 	}
 }
@@ -37,10 +38,14 @@ func (replyDiscarder) SendReply(discovery.PeerID, discovery.Reply) {}
 func BenchmarkTableAnnounce(b *testing.B) {
 	const peerCount, activeCount, announceInterval = 100_000, 25_000, 200 * time.Microsecond
 	var now time.Duration
-	table := sourcetable.New(sourcetable.Config{Now: func() time.Duration { return now }, Random: workload.NewRandom(1, "table"), Effects: replyDiscarder{}})
+	table := sourcetable.New(sourcetable.Config{
+		Now: func() time.Duration { return now }, Random: workload.NewRandom(1, "table"), Effects: replyDiscarder{},
+	})
 	interests := newInterests(1, heldGenerationCount+1)
 	for peerIndex := range peerCount {
-		description := sourcetable.Description{Address: netip.AddrPortFrom(derivePeerAddress(peerIndex), 7000), Reachable: peerIndex%2 == 0}
+		description := sourcetable.Description{
+			Address: netip.AddrPortFrom(derivePeerAddress(peerIndex), 7000), Reachable: peerIndex%2 == 0,
+		}
 		table.AddPeer(discovery.PeerID(peerIndex), sourcetable.Profile{Description: description})
 		table.Announce(discovery.PeerID(peerIndex), discovery.Announce{Completed: interests.listHeldKeys(peerIndex)})
 	}
@@ -56,7 +61,9 @@ func BenchmarkTableAnnounce(b *testing.B) {
 		peerIndex := announceIndex % peerCount
 		table.Announce(discovery.PeerID(peerIndex), discovery.Announce{Requests: upgrades[peerIndex]})
 		if peerIndex = (announceIndex - activeCount) % peerCount; peerIndex >= 0 {
-			table.Announce(discovery.PeerID(peerIndex), discovery.Announce{Completed: appendKeys(nil, upgrades[peerIndex])})
+			table.Announce(discovery.PeerID(peerIndex), discovery.Announce{
+				Completed: appendKeys(nil, upgrades[peerIndex]),
+			})
 		}
 	}
 	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "table-MB")

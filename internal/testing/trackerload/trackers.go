@@ -116,7 +116,8 @@ func (s *trackerSet) readUsage() (total trackerUsage, err error) {
 			if err != nil {
 				return trackerUsage{}, err
 			}
-			usage.cpuTime, s.peakResidentBytes = resources.CPUTime, max(s.peakResidentBytes, resources.PeakResidentBytes)
+			usage.cpuTime = resources.CPUTime
+			s.peakResidentBytes = max(s.peakResidentBytes, resources.PeakResidentBytes)
 		}
 		total.cpuTime, total.linkBytes = total.cpuTime+usage.cpuTime, total.linkBytes+usage.linkBytes
 	}

@@ -92,13 +92,13 @@ type Archive struct {
 	installProbabilities []float64
 	// compressedPackages maps a File without its Size to a func() compressedPackage.
 	compressedPackages sync.Map
-	getSigningKey      func() (*openpgp.Entity, *packet.Config)
+	signingKey         func() (*openpgp.Entity, *packet.Config)
 }
 
 // NewArchive returns an archive with one generation. config.PackageCount must be positive.
 func NewArchive(config ArchiveConfig) *Archive {
 	archive := &Archive{Config: config, generationCount: 1, installProbabilities: computeInstallProbabilities(config)}
-	archive.getSigningKey = sync.OnceValues(archive.deriveSigningKey)
+	archive.signingKey = sync.OnceValues(archive.deriveSigningKey)
 	random := NewRandom(config.Seed, "packages")
 	for packageIndex, size := range generateSizes(config) {
 		architecture := Architecture
@@ -144,8 +144,8 @@ func (a *Archive) CountChanges(fromGeneration, toGeneration int) (changeCount in
 	return changeCount
 }
 
-// GetFile returns the version of the package at packageIndex that is live in generation.
-func (a *Archive) GetFile(packageIndex, generation int) File {
+// FileAt returns the version of the package at packageIndex that is live in generation.
+func (a *Archive) FileAt(packageIndex, generation int) File {
 	history := a.Packages[packageIndex].generations
 	position, _ := slices.BinarySearch(history, int32(generation+1))
 	file := File{PackageIndex: packageIndex, Generation: int(history[position-1]), Size: a.Packages[packageIndex].Size}
@@ -170,7 +170,7 @@ func (a *Archive) ListPackageIndexes() []int {
 func (a *Archive) ListChangedFiles(packageIndexes []int, fromGeneration, toGeneration int) []File {
 	var files []File
 	for _, packageIndex := range packageIndexes {
-		if file := a.GetFile(packageIndex, toGeneration); file.Generation > fromGeneration {
+		if file := a.FileAt(packageIndex, toGeneration); file.Generation > fromGeneration {
 			files = append(files, file)
 		}
 	}
@@ -188,7 +188,8 @@ func (a *Archive) FormatVersion(file File) string {
 // FormatPath returns the path of file relative to the archive's root.
 func (a *Archive) FormatPath(file File) string {
 	pkg := &a.Packages[file.PackageIndex]
-	return fmt.Sprintf("pool/%s/%c/%s/%s_%s_%s.deb", Component, pkg.Name[0], pkg.Name, pkg.Name, a.FormatVersion(file), pkg.Architecture)
+	return fmt.Sprintf("pool/%s/%c/%s/%s_%s_%s.deb",
+		Component, pkg.Name[0], pkg.Name, pkg.Name, a.FormatVersion(file), pkg.Architecture)
 }
 
 // SumSizes returns the total size of files.
@@ -218,7 +219,9 @@ var debianSizeQuantiles = []struct{ fraction, size float64 }{
 
 // interpolateSize returns the Debian file size at a fraction in (0, 1].
 func interpolateSize(fraction float64) float64 {
-	upperIndex := sort.Search(len(debianSizeQuantiles), func(i int) bool { return debianSizeQuantiles[i].fraction >= fraction })
+	upperIndex := sort.Search(len(debianSizeQuantiles), func(i int) bool {
+		return debianSizeQuantiles[i].fraction >= fraction
+	})
 	lower, upper := debianSizeQuantiles[upperIndex-1], debianSizeQuantiles[upperIndex]
 	return lower.size * math.Pow(upper.size/lower.size, (fraction-lower.fraction)/(upper.fraction-lower.fraction))
 }

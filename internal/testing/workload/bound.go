@@ -198,7 +198,8 @@ func (t *Trace) FindMirrorSyncTime(generation int) time.Duration {
 func (t *Trace) computeServerCapacity(mirrorSyncTime, start, end time.Duration) float64 {
 	capacity := t.Servers.OriginUplink.computeCapacity(end - start)
 	if t.Servers.MirrorCount > 0 {
-		capacity += float64(t.Servers.MirrorCount) * t.Servers.MirrorUplink.computeCapacity(end-max(start, mirrorSyncTime))
+		capacity += float64(t.Servers.MirrorCount) *
+			t.Servers.MirrorUplink.computeCapacity(end-max(start, mirrorSyncTime))
 	}
 	return capacity
 }

@@ -74,7 +74,8 @@ func (a *Archive) openKeyStream(file File, size int64) io.Reader {
 func (a *Archive) buildDeb(file File) []byte {
 	deb := append(make([]byte, 0, file.Size), "!<arch>\n"...)
 	appendMember := func(name string, content []byte) {
-		deb = fmt.Appendf(deb, "%-16s%-12d%-6d%-6d%-8o%-10d`\n", name, archiveEpoch.Unix(), 0, 0, 0o100644, len(content))
+		deb = fmt.Appendf(deb, "%-16s%-12d%-6d%-6d%-8o%-10d`\n",
+			name, archiveEpoch.Unix(), 0, 0, 0o100644, len(content))
 		deb = append(deb, content...)
 	}
 	payloadPath := a.FormatPayloadPath(file.PackageIndex)
@@ -88,9 +89,13 @@ func buildTar(filePath string, content []byte, directories ...string) []byte {
 	var buffer bytes.Buffer
 	writer := tar.NewWriter(&buffer)
 	for _, directory := range directories {
-		must(0, writer.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: "./" + directory + "/", Mode: 0o755, ModTime: archiveEpoch}))
+		must(0, writer.WriteHeader(&tar.Header{
+			Typeflag: tar.TypeDir, Name: "./" + directory + "/", Mode: 0o755, ModTime: archiveEpoch,
+		}))
 	}
-	must(0, writer.WriteHeader(&tar.Header{Name: "./" + filePath, Mode: 0o644, Size: int64(len(content)), ModTime: archiveEpoch}))
+	must(0, writer.WriteHeader(&tar.Header{
+		Name: "./" + filePath, Mode: 0o644, Size: int64(len(content)), ModTime: archiveEpoch,
+	}))
 	must(writer.Write(content))
 	must(0, writer.Close())
 	return buffer.Bytes()

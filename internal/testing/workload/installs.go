@@ -104,7 +104,7 @@ func GenerateSequentialInstalls(config StormConfig) *Trace {
 	for packageIndex := range fileCount {
 		trace.Archive.Packages[packageIndex].Size = fileSize
 		trace.Upgrades = append(trace.Upgrades, Upgrade{
-			Start: time.Duration(packageIndex) * time.Second, Files: []File{trace.Archive.GetFile(packageIndex, 1)},
+			Start: time.Duration(packageIndex) * time.Second, Files: []File{trace.Archive.FileAt(packageIndex, 1)},
 		})
 	}
 	return trace
@@ -124,7 +124,7 @@ func GenerateLongTail(config StormConfig) *Trace {
 		install.Generation, install.Files = s.IntN(2)*trace.HistoryGenerationCount, nil
 		minHolderCount := s.IntN(2)
 		for _, packageIndex := range s.Perm(len(archive.Packages)) {
-			file := archive.GetFile(packageIndex, trace.HistoryGenerationCount)
+			file := archive.FileAt(packageIndex, trace.HistoryGenerationCount)
 			isListed := file.Generation <= max(install.Generation, machine.Generation)
 			if !isListed || len(holders[file]) > 3 || slices.Contains(machine.Installed, packageIndex) {
 				continue

@@ -144,7 +144,7 @@ func (s sampler) drawJobs(trace *Trace) {
 		machine, upgrade := &trace.Machines[machineIndex], &trace.Upgrades[machineIndex]
 		switch kind := s.Float64(); {
 		case kind < singleFraction:
-			upgrade.Files = []File{archive.GetFile(s.drawMissingPackage(trace, machine), upgrade.Generation)}
+			upgrade.Files = []File{archive.FileAt(s.drawMissingPackage(trace, machine), upgrade.Generation)}
 		case kind >= 1-freshFraction:
 			machine.Generation, machine.Installed, machine.Stored = 0, nil, nil
 			upgrade.Files = archive.listSmallFiles(baseIndexes, upgrade.Generation)

@@ -24,7 +24,8 @@ const (
 	suiteDirectory = "dists/" + Suite
 	indexDirectory = Component + "/binary-" + Architecture
 	// releaseFormat is the part of a Release file before its date, for both printing and scanning.
-	releaseFormat = "Origin: Lanthorn\nLabel: Lanthorn\nSuite: " + Suite + "\nCodename: " + Suite + "\nX-Generation: %d\n" +
+	releaseFormat = "Origin: Lanthorn\nLabel: Lanthorn\nSuite: " + Suite + "\nCodename: " + Suite +
+		"\nX-Generation: %d\n" +
 		"Acquire-By-Hash: yes\nArchitectures: " + Architecture + "\nComponents: " + Component + "\nSHA256:\n" +
 		" %x %d " + indexDirectory + "/Packages\n %x %d " + indexDirectory + "/Packages.gz\n"
 )
@@ -70,7 +71,7 @@ func (a *Archive) deriveSigningKey() (*openpgp.Entity, *packet.Config) {
 
 // ExportKeyring returns the public key that verifies InRelease, in the format of apt's signed-by option.
 func (a *Archive) ExportKeyring() []byte {
-	key, _ := a.getSigningKey()
+	key, _ := a.signingKey()
 	var keyring bytes.Buffer
 	must(0, key.Serialize(&keyring))
 	return keyring.Bytes()
@@ -79,9 +80,10 @@ func (a *Archive) ExportKeyring() []byte {
 // signRelease returns the contents of Release and InRelease.
 func (a *Archive) signRelease(release Release) (plain, signed []byte) {
 	plain = fmt.Appendf(nil, releaseFormat+"Date: %s\n", release.Generation,
-		release.Packages.SHA256, release.Packages.Size, release.CompressedPackages.SHA256, release.CompressedPackages.Size,
+		release.Packages.SHA256, release.Packages.Size, release.CompressedPackages.SHA256,
+		release.CompressedPackages.Size,
 		archiveEpoch.Add(time.Duration(release.Generation)*time.Minute).Format(time.RFC1123))
-	key, config := a.getSigningKey()
+	key, config := a.signingKey()
 	// clearsign.Encode omits the armor checksum, without which gpgv 2.2 rejects some signatures.
 	inRelease := bytes.NewBufferString("-----BEGIN PGP SIGNED MESSAGE-----\nHash: SHA256\n\n" + string(plain))
 	must(0, openpgp.ArmoredDetachSignText(inRelease, key, bytes.NewReader(bytes.TrimSpace(plain)), config))
@@ -94,13 +96,14 @@ func (a *Archive) VerifyRelease(inRelease []byte) (Release, error) {
 	if block == nil {
 		return Release{}, errors.New("InRelease is not a clearsigned message")
 	}
-	key, _ := a.getSigningKey()
+	key, _ := a.signingKey()
 	if _, err := block.VerifySignature(openpgp.EntityList{key}, nil); err != nil {
 		return Release{}, fmt.Errorf("verify InRelease: %w", err)
 	}
 	var release Release
 	if _, err := fmt.Sscanf(string(block.Plaintext), releaseFormat, &release.Generation,
-		&release.Packages.SHA256, &release.Packages.Size, &release.CompressedPackages.SHA256, &release.CompressedPackages.Size); err != nil {
+		&release.Packages.SHA256, &release.Packages.Size, &release.CompressedPackages.SHA256,
+		&release.CompressedPackages.Size); err != nil {
 		return Release{}, fmt.Errorf("parse InRelease: %w", err)
 	}
 	return release, nil

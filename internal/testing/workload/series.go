@@ -25,12 +25,14 @@ func GenerateStormSeries(config StormConfig, stormCount int, partialStorms ...in
 		}
 		var skippedIndexes []int
 		if stormIndex+1 < stormCount && slices.Contains(partialStorms, stormIndex+1) {
-			skippedIndexes = trace.selectSkippedMachines(int(math.Round(config.LaggingFraction*float64(len(machines)))), config.MaxLag)
+			skippedIndexes = trace.selectSkippedMachines(int(math.Round(config.LaggingFraction*float64(len(machines)))),
+				config.MaxLag)
 		}
 		random := NewRandom(config.Archive.Seed, "starts", generation)
 		for machineIndex, machine := range machines {
 			if !slices.Contains(skippedIndexes, machineIndex) {
-				trace.AddUpgrade(machineIndex, scaleDuration(config.StartWindow, random.Float64()), machine.Generation, generation)
+				trace.AddUpgrade(machineIndex, scaleDuration(config.StartWindow, random.Float64()),
+					machine.Generation, generation)
 			}
 		}
 		for _, upgrade := range trace.Upgrades {
@@ -45,7 +47,8 @@ func GenerateStormSeries(config StormConfig, stormCount int, partialStorms ...in
 // selectSkippedMachines returns the indexes of the machines that lag after the trace's storm.
 func (t *Trace) selectSkippedMachines(laggingCount, maxLag int) []int {
 	var laggingIndexes, currentIndexes []int
-	for _, machineIndex := range NewRandom(t.Archive.Config.Seed, "skipped", t.HistoryGenerationCount).Perm(len(t.Machines)) {
+	for _, machineIndex := range NewRandom(t.Archive.Config.Seed, "skipped", t.HistoryGenerationCount).Perm(
+		len(t.Machines)) {
 		machine := t.Machines[machineIndex]
 		lag := t.HistoryGenerationCount - machine.Generation
 		if lag == 0 && machine.Class.MayLag {

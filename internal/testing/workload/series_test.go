@@ -13,7 +13,8 @@ func TestStormSeriesKeepsAThirdLaggingAndCarriesStateForward(t *testing.T) {
 		for machineIndex, machine := range trace.Machines {
 			lag := trace.HistoryGenerationCount - machine.Generation
 			if laggingCount += min(lag, 1); lag > config.MaxLag || (lag > 0 && !machine.Class.MayLag) {
-				t.Errorf("storm %d: machine %d of class %s lags by %d", stormIndex, machineIndex, machine.Class.Name, lag)
+				t.Errorf("storm %d: machine %d of class %s lags by %d",
+					stormIndex, machineIndex, machine.Class.Name, lag)
 			}
 		}
 		if laggingCount != 33 {
@@ -24,7 +25,8 @@ func TestStormSeriesKeepsAThirdLaggingAndCarriesStateForward(t *testing.T) {
 				if slices.Contains(trace.Machines[upgrade.MachineIndex].Stored, file) {
 					t.Errorf("storm %d: machine %d requests the stored file %v", stormIndex, upgrade.MachineIndex, file)
 				}
-				if stormIndex+1 < len(traces) && !slices.Contains(traces[stormIndex+1].Machines[upgrade.MachineIndex].Stored, file) {
+				if stormIndex+1 < len(traces) &&
+					!slices.Contains(traces[stormIndex+1].Machines[upgrade.MachineIndex].Stored, file) {
 					t.Errorf("storm %d: machine %d does not keep %v", stormIndex, upgrade.MachineIndex, file)
 				}
 			}

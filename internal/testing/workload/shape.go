@@ -45,7 +45,8 @@ func (t *Trace) FormatShape() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "machines: up/down Mbit/s %v, %v, %v\n", links, reachabilities, states)
 	fmt.Fprintf(&text, "servers: origin %.1f Mbit/s, %d mirrors of %.1f Mbit/s in sync after %.0f s\n",
-		t.Servers.OriginUplink/Mbit, t.Servers.MirrorCount, t.Servers.MirrorUplink/Mbit, t.Servers.MirrorSyncDelay.Seconds())
+		t.Servers.OriginUplink/Mbit, t.Servers.MirrorCount, t.Servers.MirrorUplink/Mbit,
+		t.Servers.MirrorSyncDelay.Seconds())
 	fmt.Fprintf(&text, "%d earlier generations; starts within %.0f s; bound %+v\n",
 		t.HistoryGenerationCount, lastStart.Seconds(), t.ComputeBound())
 	return strings.ReplaceAll(text.String(), "map[", "[")

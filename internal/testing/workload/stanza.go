@@ -54,7 +54,8 @@ func (a *Archive) FormatControl(file File) string {
 	random := NewRandom(a.Config.Seed, "control", file.PackageIndex)
 	team := generateWord(random)
 	return fmt.Sprintf("Package: %s\nVersion: %s\nInstalled-Size: %d\n"+
-		"Maintainer: Lanthorn %s Maintainers <pkg-%s-maintainers@lists.lanthorn.invalid>\nArchitecture: %s\nDescription: %s\n",
+		"Maintainer: Lanthorn %s Maintainers <pkg-%s-maintainers@lists.lanthorn.invalid>\nArchitecture: %s\n"+
+		"Description: %s\n",
 		pkg.Name, a.FormatVersion(file), pkg.Size/300+int64(file.Generation%16), team, team, pkg.Architecture,
 		generateList(4+random.IntN(7), " ", func() string { return generateWord(random) }))
 }
@@ -72,7 +73,8 @@ func (a *Archive) formatStanza(file File, md5Sum, sha256Sum []byte) string {
 			"implemented-in::c", "interface::commandline", "interface::graphical", "scope::utility")
 	})
 	return a.FormatControl(file) + fmt.Sprintf("Suggests: %s\nHomepage: https://code.lanthorn.invalid/projects/%s\n"+
-		"Description-md5: %016x%016x\nTag: %s\nSection: %s\nPriority: optional\nFilename: %s\nSize: %d\nMD5sum: %x\nSHA256: %x\n\n",
+		"Description-md5: %016x%016x\nTag: %s\nSection: %s\nPriority: optional\nFilename: %s\nSize: %d\nMD5sum: %x\n"+
+		"SHA256: %x\n\n",
 		relations, a.Packages[file.PackageIndex].Name, random.Uint64(), random.Uint64(), tags,
 		chooseString(random, "libs", "libdevel", "devel", "doc", "python", "utils", "net", "admin"),
 		a.FormatPath(file), file.Size, md5Sum, sha256Sum)

@@ -79,8 +79,8 @@ const (
 	SymmetricRouter RouterKind = "symmetric"
 )
 
-// GetRouterKind returns the router of a machine in [GenerateNATStorm].
-func GetRouterKind(machineIndex int) RouterKind {
+// SelectRouterKind returns the router of a machine in [GenerateNATStorm].
+func SelectRouterKind(machineIndex int) RouterKind {
 	kinds := []RouterKind{PublicRouter, SymmetricRouter, PunchableRouter, PunchableRouter, PunchableRouter}
 	return kinds[machineIndex%len(kinds)]
 }
@@ -89,7 +89,7 @@ func GetRouterKind(machineIndex int) RouterKind {
 func GenerateNATStorm(config StormConfig) *Trace {
 	trace := GenerateStorm(config)
 	for machineIndex := range trace.Machines {
-		class, router := &trace.Machines[machineIndex].Class, GetRouterKind(machineIndex)
+		class, router := &trace.Machines[machineIndex].Class, SelectRouterKind(machineIndex)
 		class.Name = fmt.Sprintf("%s-%g", router, class.Uplink/Mbit)
 		class.Unreachable, class.HasSymmetricNAT = router != PublicRouter, router == SymmetricRouter
 	}
@@ -186,14 +186,16 @@ func GenerateOldListInstalls(config StormConfig, maxAge int) *Trace {
 	trace.Publishes, trace.Upgrades = nil, nil
 	for machineIndex, machine := range trace.Machines {
 		install := Upgrade{MachineIndex: machineIndex, Start: upgrades[machineIndex].Start}
-		for _, packageIndex := range NewRandom(config.Archive.Seed, "old install", machineIndex).Perm(len(archive.Packages)) {
-			file := archive.GetFile(packageIndex, machine.Generation)
+		for _, packageIndex := range NewRandom(config.Archive.Seed, "old install", machineIndex).Perm(
+			len(archive.Packages)) {
+			file := archive.FileAt(packageIndex, machine.Generation)
 			isEligible := len(holders[file]) == 0
 			if machineIndex%2 == 0 {
 				isEligible = len(holders[file]) == 1 && !trace.Machines[holders[file][0]].Class.Unreachable
 			}
-			isRetired := file != archive.GetFile(packageIndex, trace.HistoryGenerationCount)
-			if isEligible && isRetired && len(install.Files) < oldInstallFileCount && !slices.Contains(machine.Installed, packageIndex) {
+			isRetired := file != archive.FileAt(packageIndex, trace.HistoryGenerationCount)
+			if isEligible && isRetired && len(install.Files) < oldInstallFileCount &&
+				!slices.Contains(machine.Installed, packageIndex) {
 				install.Files = append(install.Files, file)
 			}
 		}

@@ -157,7 +157,10 @@ func NewStormConfig(seed uint64, machineCount int) StormConfig {
 		Classes: []Class{
 			{Name: "fast", Fraction: 0.1, Uplink: 20 * Mbit, Downlink: 100 * Mbit},
 			{Name: "medium", Fraction: 0.4, Uplink: 4 * Mbit, Downlink: 40 * Mbit, MayLag: true},
-			{Name: "unreachable", Fraction: 0.5, Uplink: 2 * Mbit, Downlink: 30 * Mbit, Unreachable: true, MayLag: true},
+			{
+				Name: "unreachable", Fraction: 0.5, Uplink: 2 * Mbit, Downlink: 30 * Mbit,
+				Unreachable: true, MayLag: true,
+			},
 		},
 		MachineCount:           machineCount,
 		HistoryGenerationCount: 8,
@@ -190,15 +193,19 @@ func GenerateStorm(config StormConfig) *Trace {
 	trace.Publishes = []Publish{{Generation: timedGeneration}}
 	random := NewRandom(config.Archive.Seed, "starts")
 	for machineIndex, machine := range trace.Machines {
-		trace.AddUpgrade(machineIndex, scaleDuration(config.StartWindow, random.Float64()), machine.Generation, timedGeneration)
+		trace.AddUpgrade(machineIndex, scaleDuration(config.StartWindow, random.Float64()), machine.Generation,
+			timedGeneration)
 	}
 	return trace
 }
 
 // AddUpgrade appends an upgrade of a machine's installed packages, unless it is empty.
 func (t *Trace) AddUpgrade(machineIndex int, start time.Duration, fromGeneration, toGeneration int) {
-	if files := t.Archive.ListChangedFiles(t.Machines[machineIndex].Installed, fromGeneration, toGeneration); len(files) > 0 {
-		t.Upgrades = append(t.Upgrades, Upgrade{MachineIndex: machineIndex, Start: start, Generation: toGeneration, Files: files})
+	files := t.Archive.ListChangedFiles(t.Machines[machineIndex].Installed, fromGeneration, toGeneration)
+	if len(files) > 0 {
+		t.Upgrades = append(t.Upgrades, Upgrade{
+			MachineIndex: machineIndex, Start: start, Generation: toGeneration, Files: files,
+		})
 	}
 }
 
@@ -253,7 +260,8 @@ func generateMachines(config StormConfig, archive *Archive) []Machine {
 		machine := &machines[machineIndex]
 		machine.Installed = archive.GenerateInstalled(machineIndex)
 		for generation := 2; generation <= machine.Generation; generation++ {
-			machine.Stored = append(machine.Stored, archive.ListChangedFiles(machine.Installed, generation-1, generation)...)
+			machine.Stored = append(machine.Stored,
+				archive.ListChangedFiles(machine.Installed, generation-1, generation)...)
 		}
 		return nil
 	})

@@ -34,17 +34,20 @@ func TestReferenceStormMatchesItsDefinition(t *testing.T) {
 			if machine.Generation < 8 {
 				counts["lagging"]++
 			}
-			if expected := (File{CommonPackage, 9, 4e6}); !slices.Contains(trace.Upgrades[machineIndex].Files, expected) {
+			expected := File{CommonPackage, 9, 4e6}
+			if !slices.Contains(trace.Upgrades[machineIndex].Files, expected) {
 				t.Errorf("seed %d, machine %d: the upgrade lacks file %v", seed, machineIndex, expected)
 			}
 		}
-		if expected := map[string]int{"fast": 25, "medium": 100, "unreachable": 125, "lagging": 83}; !reflect.DeepEqual(counts, expected) {
+		expected := map[string]int{"fast": 25, "medium": 100, "unreachable": 125, "lagging": 83}
+		if !reflect.DeepEqual(counts, expected) {
 			t.Errorf("seed %d: expected machine counts %v, actual %v", seed, expected, counts)
 		}
 		if !reflect.DeepEqual(trace.Upgrades, GenerateStorm(NewStormConfig(seed, 250)).Upgrades) {
 			t.Errorf("seed %d: two traces differ", seed)
 		}
-		t.Logf("seed %d: demand %d, compulsory %d, bound %+v", seed, trace.ComputeDemand(), trace.ComputeCompulsoryBytes(), trace.ComputeBound())
+		t.Logf("seed %d: demand %d, compulsory %d, bound %+v",
+			seed, trace.ComputeDemand(), trace.ComputeCompulsoryBytes(), trace.ComputeBound())
 	}
 }
 
@@ -62,7 +65,10 @@ func TestBoundMatchesManualCalculation(t *testing.T) {
 			{MachineIndex: 1, Start: 2 * time.Second, Files: []File{oldFile, newFile}},
 		},
 	}
-	expected := Bound{Downlink: 3500 * time.Millisecond, Uplinks: 6 * time.Second, Reachability: 12 * time.Second, Servers: 6 * time.Second, Holders: 12 * time.Second}
+	expected := Bound{
+		Downlink: 3500 * time.Millisecond, Uplinks: 6 * time.Second, Reachability: 12 * time.Second,
+		Servers: 6 * time.Second, Holders: 12 * time.Second,
+	}
 	if actual := trace.ComputeBound(); actual != expected {
 		t.Errorf("expected bound %+v, actual %+v", expected, actual)
 	}
@@ -84,13 +90,16 @@ func TestWriterProducesConsistentGenerations(t *testing.T) {
 			}
 			release, err := NewArchive(config).VerifyRelease(readFile(InReleasePath))
 			if err != nil || release.Generation != generation {
-				t.Fatalf("kind %d: expected generation %d, actual %d, error %v", kind, generation, release.Generation, err)
+				t.Fatalf("kind %d: expected generation %d, actual %d, error %v",
+					kind, generation, release.Generation, err)
 			}
 			packages := readFile(release.Packages.FormatByHashPath())
 			for _, file := range archive.ListChangedFiles(archive.ListPackageIndexes(), 0, generation) {
 				content := readFile(archive.FormatPath(file))
-				if int64(len(content)) != file.Size || !bytes.Equal(content, must(io.ReadAll(archive.OpenContent(file)))) {
-					t.Fatalf("kind %d: file %v of %d bytes differs from its generated content", kind, file, len(content))
+				if int64(len(content)) != file.Size ||
+					!bytes.Equal(content, must(io.ReadAll(archive.OpenContent(file)))) {
+					t.Fatalf("kind %d: file %v of %d bytes differs from its generated content",
+						kind, file, len(content))
 				}
 				if !bytes.Contains(packages, fmt.Appendf(nil, "SHA256: %x\n", sha256.Sum256(content))) {
 					t.Fatalf("kind %d: Packages lacks the hash of file %v", kind, file)

@@ -35,7 +35,10 @@ type Writer struct {
 // NewWriter returns a writer of archive to directory, which it creates when needed.
 func NewWriter(archive *Archive, directory string) *Writer {
 	packageCount := len(archive.Packages)
-	return &Writer{archive: archive, directory: directory, files: make([]File, packageCount), stanzas: make([]string, packageCount)}
+	return &Writer{
+		archive: archive, directory: directory, files: make([]File, packageCount),
+		stanzas: make([]string, packageCount),
+	}
 }
 
 // WriteGeneration writes the packages that differ between the directory and
@@ -47,7 +50,7 @@ func (w *Writer) WriteGeneration(generation int) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for packageIndex := range w.files {
-		if file := w.archive.GetFile(packageIndex, generation); file != w.files[packageIndex] {
+		if file := w.archive.FileAt(packageIndex, generation); file != w.files[packageIndex] {
 			group.Go(func() error { return w.replacePackage(file) })
 		}
 	}
@@ -83,7 +86,10 @@ func (w *Writer) writeIndexes(generation int) error {
 	compressor := gzip.NewWriter(&compressed)
 	must(compressor.Write(packages))
 	must(0, compressor.Close())
-	release := Release{Generation: generation, Packages: describeIndex(packages), CompressedPackages: describeIndex(compressed.Bytes())}
+	release := Release{
+		Generation: generation, Packages: describeIndex(packages),
+		CompressedPackages: describeIndex(compressed.Bytes()),
+	}
 	plainRelease, inRelease := w.archive.signRelease(release)
 	for _, file := range []struct {
 		path    string
@@ -100,7 +106,8 @@ func (w *Writer) writeIndexes(generation int) error {
 			return err
 		}
 	}
-	w.byHashPaths = append(w.byHashPaths, release.Packages.FormatByHashPath(), release.CompressedPackages.FormatByHashPath())
+	w.byHashPaths = append(w.byHashPaths, release.Packages.FormatByHashPath(),
+		release.CompressedPackages.FormatByHashPath())
 	for ; len(w.byHashPaths) > retainedByHashCount; w.byHashPaths = w.byHashPaths[1:] {
 		if slices.Contains(w.byHashPaths[1:], w.byHashPaths[0]) {
 			continue

@@ -218,7 +218,9 @@ func (r *rewriter) falsifyValue(
 		randomNumber = r.recentKeys[rand.IntN(len(r.recentKeys))]
 	}
 	falsifyNumber := func(number, maximum uint64) uint64 {
-		return map[Method]uint64{Inflate: (number + 1) * inflationFactor, Maximize: maximum, Randomize: randomNumber}[r.Method]
+		return map[Method]uint64{
+			Inflate: (number + 1) * inflationFactor, Maximize: maximum, Randomize: randomNumber,
+		}[r.Method]
 	}
 	switch value := value.Interface().(type) {
 	case bool:

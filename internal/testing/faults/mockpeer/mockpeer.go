@@ -167,7 +167,9 @@ func (p *Peer) announceClaims() {
 	if p.Behavior == StallLeases {
 		announce.Completed = nil
 		for _, key := range keys {
-			announce.Requests = append(announce.Requests, discovery.FileRequest{Key: key, Size: claimedSize, SourceCount: 4})
+			announce.Requests = append(announce.Requests, discovery.FileRequest{
+				Key: key, Size: claimedSize, SourceCount: 4,
+			})
 		}
 	}
 	p.tracker.Announce(announce)

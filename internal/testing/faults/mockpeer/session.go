@@ -44,7 +44,9 @@ func (p *Peer) runSession(ctx context.Context, connection *transport.Conn) {
 		recordOffense: sync.OnceFunc(func() { p.offenseCount.Add(1) }),
 	}
 	// Only an honest peer sends the first message, so two mock peers commit no offense against each other.
-	startUpdates := sync.OnceFunc(func() { writer.Go(func() { repeatUntilCanceled(ctx, repeatInterval, s.sendUpdate) }) })
+	startUpdates := sync.OnceFunc(func() {
+		writer.Go(func() { repeatUntilCanceled(ctx, repeatInterval, s.sendUpdate) })
+	})
 	for reader := bufio.NewReader(connection); ; {
 		// The peer accepts no offer, so every frame is a message.
 		header, err := binary.ReadUvarint(reader)
@@ -128,7 +130,8 @@ func (s *session) sendUpdate() {
 	case s.Behavior == ForgeHeads:
 		forgedHead := state.Head.Head
 		forgedHead.Generation++
-		message.State = bytes.Replace(state.Encode(), index.EncodeHead(state.Head.Head), index.EncodeHead(forgedHead), 1)
+		message.State = bytes.Replace(state.Encode(), index.EncodeHead(state.Head.Head),
+			index.EncodeHead(forgedHead), 1)
 		s.recordOffense()
 	case s.Behavior == ForeignHeads:
 		message.State = encodeForeignState(*s.Swarm, state)
