@@ -63,3 +63,5 @@ Averaged scans showed almost nothing. Each of these came from a trace of one dow
 - A 354 MB file for 11 peers still takes 2.5 times the bound (3.4 before). Larger inbound windows and more relays gave 12% and nothing.
 - The ramp got only HTTP for a lone small download and earlier origin access. Index objects in the pushed head and
   sessions opened during the commit were not built.
+- The pacer's 50 ms allowance left a throttled uplink one delay sample in 2 s. After a competing upload, it used 2 to 28% of its link
+  instead of 64 to 74%. The allowance now applies only shortly after a queue: 45 to 67%.

@@ -41,3 +41,12 @@ mirrors' capacity from peak rates was rejected on paper: slow clients would make
 
 With spread starts and idle mirrors, the floor took 6 to 37% of the bytes from them on the seeds that were traced, and 5 of 40 new random seeds exceed the
 server limit. A short job ends before its neighbors have shown their rate. An operator who wants fewer bytes signs a rate.
+
+## Found with real processes
+
+Beside holders that can fill the downlink, the mirror sent 108 to 276 MB of 300, where the simulator showed 17. A trace showed
+that the download was "late" and spent the supplement budget, although its downlink was full. In an idle swarm it now asks for none.
+The trace also showed a peak rate 12% above the link's, from its initial burst, so the slack is now 16%. Six runs then took 14 to 18 MB,
+except one with 130 MB, which was not traced. A single slow holder now costs 10.4 s against a floor of 11.9 s.
+
+A slow holder on the LAN kept a client from the mirror altogether: 13 s against 0.24 s. Late files now use it; only a unit test checks that.

@@ -117,7 +117,9 @@ func (s *Scheduler) requestSources(d *download, sourceCount int, slow bool) {
 func (s *Scheduler) maintainRequest(d *download) {
 	r := &d.request
 	hasServerWork := d.lease.supplementBytes > 0 || (d.lease.hasPieces() && !s.isForwardingLimited(d))
-	needsSupplement := d.level >= supplementLevel && !hasServerWork && s.now-r.sentAt >= r.interval
+	// In an idle swarm, spare capacity already keeps the downlink full.
+	usesSpare := d.hasClient() && s.scale.loadTime == 0 && s.spare.probeEndsAt != 0 && d.servers.spareRetryAt == 0
+	needsSupplement := d.level >= supplementLevel && !hasServerWork && !usesSpare && s.now-r.sentAt >= r.interval
 	sourceCount := 0
 	// The interval between two requests for more contacts doubles, because those rarely help again.
 	hasRoom := len(s.neighbors.values) < maxNeighbors*3/4

@@ -24,7 +24,7 @@ const (
 	// A wait may exceed the time of its bytes at the downlink's peak rate by baseSlack plus slackShare of its length.
 	// The mirrors pause while slack remains, because neighbors yield to their queue and could not take over otherwise.
 	baseSlack  = 600 * time.Millisecond
-	slackShare = 0.12
+	slackShare = 0.16
 	// downlinkProbeTime is the first period of mirror requests in a wait. It measures the peak rate.
 	downlinkProbeTime = time.Second
 	// A package with headStartHolderCount holders is left to them for baseSlack.
