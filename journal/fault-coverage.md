@@ -89,7 +89,7 @@ No campaign violated a promise. The records cover P1 to P5 and P8. Of P6 they co
 
 One passing schedule showed a defect. In seed 30036 every mirror answered 503, and the sustained phase took 99 s, and 90 s in a second run.
 A download left busy mirrors for the origin only after 10 s without any piece, so each file from the origin delayed all others by 10 s.
-A build that counted only the mirrors' pieces took 13 s. The 2-minute timeout nearly hid this: read the slowest passing schedules too.
+A build that counted only the mirrors' pieces took 13 s, and that is the rule now. The 2-minute timeout nearly hid this: read the slowest passing schedules too.
 
 ## Review of the fault tests that others changed
 

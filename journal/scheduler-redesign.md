@@ -65,3 +65,8 @@ Averaged scans showed almost nothing. Each of these came from a trace of one dow
   sessions opened during the commit were not built.
 - The pacer's 50 ms allowance left a throttled uplink one delay sample in 2 s. After a competing upload, it used 2 to 28% of its link
   instead of 64 to 74%. The allowance now applies only shortly after a queue: 45 to 67%.
+
+## Regression tests
+
+The six tests of `claims_test.go`, `TestOnlyASmallIndexSkipsTheMirrors` and `TestRequestsForUnpublishedKeysDoNotChangeTheBudget` all fail on
+b9e6a2a, with only names and new fields adapted. The pacer's outage test needs the new package, so it was not run there.
