@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -92,7 +93,14 @@ func buildTestBinary(t *testing.T) string {
 
 func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 	binary := buildTestBinary(t)
-	// Schedules mostly wait, so all run at once whatever the core count.
+	// Each schedule runs more than 10 daemons under continuous load. With too few cores, they exceed recoveryTimeout.
+	const coresPerSchedule = 2
+	scheduleSlots := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerSchedule))
+	runSchedule := func(ctx context.Context, schedule Schedule, options Options) (Result, error) {
+		scheduleSlots <- struct{}{}
+		defer func() { <-scheduleSlots }()
+		return RunSchedule(ctx, schedule, options)
+	}
 	var runs sync.WaitGroup
 	defer runs.Wait()
 	startSchedule := func(name string, schedule Schedule, options Options) {
@@ -101,7 +109,7 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 				directory, err := os.MkdirTemp("", "faults-")
 				options.Binary, options.Directory = binary, directory
 				if err == nil {
-					_, err = RunSchedule(t.Context(), schedule, options)
+					_, err = runSchedule(t.Context(), schedule, options)
 				}
 				if err != nil {
 					t.Fatalf(
@@ -131,7 +139,7 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 		plantedKind := faultKind{role: RolePeer, name: "planted", inject: injectOnEach(loseStateSilently)}
 		schedule := Schedule{PeerCount: minPeerCount, TrackerCount: 1}
 		schedule.SustainedFault = schedule.newSustainedFault(plantedKind)
-		if _, err := RunSchedule(
+		if _, err := runSchedule(
 			t.Context(),
 			schedule,
 			Options{Binary: binary, Directory: t.TempDir()},
