@@ -87,6 +87,10 @@ func (e *entry) scanPieces(path string, pieceHashes []byte) {
 	buffer := make([]byte, e.blob.PieceSize())
 	// An error ends the scan, and the remaining pieces are fetched again.
 	_ = e.store.disk.useFile(path, os.O_RDONLY, func(file *os.File) error {
+		// After a failed write or sync, the page cache can hold clean pages that are not on the disk.
+		if err := unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
+			return err
+		}
 		for pieceIndex := range e.blob.PieceCount() {
 			offset, length := e.blob.PieceRange(pieceIndex)
 			dataOffset, err := file.Seek(offset, unix.SEEK_DATA)
