@@ -61,6 +61,7 @@ The last column names what a later entry replaces.
 | [session-goroutines](session-goroutines.md) | Goroutines for each session against one polling loop | |
 | [session-polling](session-polling.md) | Reading all sessions from one goroutine | **Whole entry**: [session-goroutines](session-goroutines.md) |
 | [write-behind](write-behind.md) | Writing pieces outside the event loop | Blocking reads: [session-goroutines](session-goroutines.md) |
+| [resume-reads-the-disk](resume-reads-the-disk.md) | Resuming a partial file after a failed write | |
 | [peer-cpu](peer-cpu.md) | CPU and memory on the data path | Raw disk calls: [session-goroutines](session-goroutines.md) |
 | [fresh-install-overhead](fresh-install-overhead.md) | Which bytes a fresh install receives | |
 | [heap-growth](heap-growth.md) | Limiting the peer's heap | |
