@@ -1,0 +1,37 @@
+#!/usr/bin/env python3
+"""C1, O1, O2: an acknowledged index is at a tracker majority, and a backup restores an origin that can publish.
+
+Trigger: one bit of each index object of the only voter flips. `publish --verify` then acknowledges the unchanged
+archive. The origin is restored on an empty disk, while the archive and a mirror have every index object.
+Expected: the next publish succeeds. With --control no bit flips.
+"""
+
+from lib import IS_CONTROL
+
+from lib.cluster import generate_content
+from lib.publish import start_server_cluster
+from lib.transfer import Mirror, run_check
+
+
+def check_promise():
+    mirror = Mirror()
+    with start_server_cluster([mirror.url], voter_count=1) as cluster:
+        mirror.root_directory = cluster.archive_directory
+        cluster.write_file("pool/first_1_all.deb", generate_content("first", 10_000))
+        cluster.publish_archive()
+        object_paths = list(cluster.trackers[0].state_directory.rglob("index-objects/*"))
+        assert object_paths
+        for path in [] if IS_CONTROL else object_paths:
+            content = path.read_bytes()
+            path.write_bytes(bytes([content[0] ^ 1]) + content[1:])
+        cluster.publish_once("--verify")
+
+        cluster.restore_origin(cluster.back_up_origin())
+        cluster.write_file("pool/second_1_all.deb", generate_content("second", 10_000))
+        for _ in range(3):
+            if (result := cluster.attempt_publish()).returncode == 0:
+                return True, "the restored origin published"
+        return False, f"3 publishes failed, with {len(object_paths)} corrupt objects: {' '.join(result.stderr.split())}"
+
+
+run_check(check_promise)

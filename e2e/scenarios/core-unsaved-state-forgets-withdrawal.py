@@ -1,0 +1,51 @@
+#!/usr/bin/env python3
+"""R7: a node refuses withdrawn content indefinitely.
+
+Trigger: the peer's disk is full for a moment while a withdrawal arrives. The peer refuses the file. With free space
+again it is restarted with SIGTERM, and then reaches only a static mirror that has not been synchronized since.
+Expected: it still refuses the file. With --control the disk is never full.
+"""
+
+from lib import IS_CONTROL
+
+import contextlib
+import shutil
+import time
+
+from lib.cluster import generate_content, wait_until
+from lib.publish import fetch_response, move_to_small_disk, start_server_cluster
+from lib.store import stop_process
+from lib.transfer import Mirror, run_check
+
+PATH = "pool/main/example_1_amd64.deb"
+
+
+def check_promise():
+    mirror = Mirror()
+    with start_server_cluster([mirror.url]) as cluster:
+        content = cluster.write_file(PATH, generate_content(PATH, 10_000))
+        generation = cluster.publish_archive()
+        mirror.root_directory = shutil.copytree(cluster.archive_directory, cluster.directory / "mirror")
+        peer = cluster.start_peer()
+        peer.wait_for_generation(generation)
+        move_to_small_disk(peer, 64 << 20)
+        assert peer.fetch_file(PATH) == content
+        wait_until(lambda: not peer.get_status()["starting"], "the first head query has ended")
+
+        with contextlib.suppress(OSError):
+            (peer.state_directory / "filler").write_bytes(bytes(0 if IS_CONTROL else 65 << 20))
+        cluster.origin.run_command("withdraw", PATH)
+        wait_until(lambda: fetch_response(peer, PATH)[0] == 404, "the running peer refuses the file")
+        for server in cluster.origin, *cluster.trackers:
+            server.kill_process()
+        (peer.state_directory / "filler").unlink()
+        time.sleep(5)
+
+        stop_process(peer)
+        peer.start_process()
+        peer.wait_for_generation(generation)
+        status_code, body = fetch_response(peer, PATH)
+        return body != content, f"after the restart, the withdrawn file got status {status_code} with {len(body)} bytes"
+
+
+run_check(check_promise)
