@@ -29,6 +29,8 @@ func ServeHTTP(ctx context.Context, server *http.Server, listener net.Listener) 
 	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	server.MaxHeaderBytes = MaxHeaderSize
 	server.ReadHeaderTimeout = readHeaderTimeout
+	// This also limits the wait for a request body. net/http clears the deadline at the body's end and in Hijack.
+	server.ReadTimeout = readHeaderTimeout
 	server.IdleTimeout = idleTimeout
 	defer server.Close()
 
