@@ -1,6 +1,11 @@
 package peer
 
-import "pkgswarm/internal/peer/rebuild"
+import (
+	"iter"
+
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/rebuild"
+)
 
 func (p *peer) newRebuilder() *rebuild.Rebuilder {
 	mode := p.config.Deltas
@@ -8,8 +13,13 @@ func (p *peer) newRebuilder() *rebuild.Rebuilder {
 		// A replica shows a generation only once it has every file, and rebuilds would take longer than downloads.
 		mode = rebuild.ModeOff
 	}
+	listEntries := p.catalog.Entries
+	if p.config.Prefetch == PrefetchAll {
+		// A replica fetches the files of a generation while that is staged.
+		listEntries = func(prefix string) iter.Seq2[index.Entry, error] { return p.switcher.Newest().Entries(prefix) }
+	}
 	return rebuild.New(rebuild.Config{
-		Mode: mode, Store: p.store, Network: p.exchange, ListEntries: p.catalog.Entries,
+		Mode: mode, Store: p.store, Network: p.exchange, ListEntries: listEntries,
 		DpkgStatusPath: p.config.DpkgStatusPath, ScratchDirectory: p.config.StateDirectory, Logger: p.logger,
 	})
 }

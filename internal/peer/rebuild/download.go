@@ -88,6 +88,16 @@ func (d *partialDownload) requestRanges(ctx context.Context, ranges []delta.Rang
 	return nil
 }
 
+// prioritizeRequest tells the network that a reader waits for the first requested piece that is missing.
+func (d *partialDownload) prioritizeRequest() {
+	for pieceIndex := 0; d.results != nil && pieceIndex < d.PieceCount(); pieceIndex++ {
+		if !d.reserved.Test(uint(pieceIndex)) && !d.file.HasPiece(pieceIndex) {
+			d.rebuilder.Network.Prioritize(d.Key, pieceIndex)
+			return
+		}
+	}
+}
+
 // pollError returns the error of a fetch that has ended, once.
 func (d *partialDownload) pollError() error {
 	if len(d.results) == 0 {

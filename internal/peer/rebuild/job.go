@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
@@ -47,6 +48,8 @@ type job struct {
 	// The Rebuilder's mutex guards plan and wasActive, which is set if the last plan had work for the job.
 	plan      planner.Package
 	wasActive bool
+	// needsPriority is set by each [Rebuilder.Prioritize] for the package.
+	needsPriority atomic.Bool
 
 	target *partialDownload
 	// lastDelta produces the target. earlierDeltas lead to its base, and are fetched whole.
@@ -97,7 +100,7 @@ func (j *job) listDeltas() []*partialDownload {
 
 // run returns nil when the package is complete. After an error the caller downloads the missing pieces.
 func (j *job) run(ctx context.Context) error {
-	defer j.worker.close()
+	defer j.closeWorker()
 	for _, download := range append(j.listDeltas(), j.target) {
 		defer download.close()
 	}
@@ -105,6 +108,8 @@ func (j *job) run(ctx context.Context) error {
 		return err
 	}
 	j.publishProgress(true)
+	// No plan concerns a package that has all its pieces and lacks only its commit.
+	notify.SendSignal(j.planChanges)
 	for !j.target.file.IsComplete() {
 		var err error
 		select {
@@ -147,7 +152,13 @@ func (j *job) advance(ctx context.Context) error {
 		// The requests stay as they are until the new parts have a plan.
 		return nil
 	}
-	return errors.Join(j.updateRequests(ctx, parts), j.startParts(parts))
+	err = errors.Join(j.updateRequests(ctx, parts), j.updateWorker(parts))
+	if j.needsPriority.Swap(false) {
+		for _, download := range append(j.listDeltas(), j.target) {
+			download.prioritizeRequest()
+		}
+	}
+	return err
 }
 
 // readHeader replaces the estimated parts once the header of the last delta has arrived.
@@ -245,7 +256,7 @@ func (j *job) updateRequests(ctx context.Context, parts []planner.Part) (err err
 		}
 	}
 	err = errors.Join(err, j.lastDelta.requestRanges(deltaContext, deltaRanges, j.planChanges))
-	if j.worker.process != nil && time.Since(j.worker.startTime) > streamingDelay {
+	if j.worker.Output != nil && time.Since(j.worker.startTime) > streamingDelay {
 		// The piece hash list arrives with any piece.
 		targetRanges = append(targetRanges, firstByte)
 	}
@@ -261,6 +272,7 @@ func (j *job) handleResult(result deltaworker.Result, isRunning bool) error {
 	if !isRunning {
 		return j.worker.process.Kill()
 	}
+	j.worker.progressTime = time.Now()
 	if result.Error != "" {
 		j.reportFailure(fmt.Errorf("part %d: %s", result.PartIndex, result.Error))
 		j.rebuilder.updateState(func() { j.plan.Parts[result.PartIndex].State = planner.Failed })

@@ -94,8 +94,10 @@ type Rebuilder struct {
 	// plainCount counts the downloads without a job. plainBytes estimates the remainder of the awaited ones.
 	plainCount int
 	plainBytes int64
-	statistics Statistics
-	logTime    time.Time
+	// scratchBytes is the sum of the scratchBytes of all workers.
+	scratchBytes int64
+	statistics   Statistics
+	logTime      time.Time
 }
 
 // New returns a Rebuilder, which rebuilds only while [Rebuilder.Run] runs.
@@ -126,12 +128,15 @@ func (r *Rebuilder) CountProgress(contentHash index.Hash) int {
 	return int(r.progressCount.Load())
 }
 
-// Prioritize ignores a package that has a job, whose plan selects the pieces to download.
+// Prioritize reports that a reader waits for a piece. For a package that has a job, the plan selects the pieces.
 func (r *Rebuilder) Prioritize(key index.BlobKey, pieceIndex int) {
 	r.mutex.Lock()
 	hasJob := false
 	for _, j := range r.jobs {
-		hasJob = hasJob || j.target.Key == key
+		if j.target.Key == key {
+			hasJob, j.plan.BlocksReader = true, true
+			j.needsPriority.Store(true)
+		}
 	}
 	r.mutex.Unlock()
 	if !hasJob {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 	"golang.org/x/sync/errgroup"
@@ -96,14 +97,18 @@ func describeContent(t *testing.T, content []byte, key index.BlobKey) (index.Blo
 	return blob, hashes
 }
 
-// startRebuilder returns a rebuilder that stores the base of the package at target. Only its delta is available.
-func startRebuilder(t *testing.T) (_ *Rebuilder, target index.Location) {
+func buildPackages() (baseContent, targetContent []byte) {
 	first := deltatest.NewPackage("app", 1, 300e3)
 	second := first.Upgrade("2", 2)
 	second.BlockSize = 100e3
 	// The new file fills the middle of the delta, which the first parts do not need.
 	second.Files = append(second.Files, deltatest.File{Path: "usr/new", Content: deltatest.NewContent(99, 200e3)})
-	baseContent, targetContent := first.Build(), second.Build()
+	return first.Build(), second.Build()
+}
+
+// startRebuilder returns a rebuilder that stores the base of the package at target. Only its delta is available.
+func startRebuilder(t *testing.T) (_ *Rebuilder, target index.Location) {
+	baseContent, targetContent := buildPackages()
 	var encoded bytes.Buffer
 	testcheck.RequireNoError(t,
 		delta.Generate(t.Context(), &encoded, newReader(baseContent), newReader(targetContent), 1))
@@ -153,5 +158,25 @@ func TestClientsTakeOverABackgroundRebuildAndShareOneJob(t *testing.T) {
 	testcheck.RequireNoError(t, fetches.Wait())
 	if statistics := rebuilder.Statistics(); statistics.BytesRebuilt != target.Size || statistics.FailureTotal != 0 {
 		t.Errorf("expected one rebuild of %d bytes, actual %+v", target.Size, statistics)
+	}
+}
+
+func TestFetchCommitsAPackageThatHasAllItsPieces(t *testing.T) {
+	rebuilder, target := startRebuilder(t)
+	_, content := buildPackages()
+	_, hashes := describeContent(t, content, target.Key)
+	file, err := rebuilder.config.Store.Acquire(target.Blob)
+	testcheck.RequireNoError(t, err)
+	defer file.Release()
+	testcheck.RequireNoError(t, file.SetPieceHashes(hashes))
+	for pieceIndex := range target.PieceCount() {
+		offset, length := target.PieceRange(pieceIndex)
+		testcheck.RequireNoError(t, file.WritePiece(pieceIndex, content[offset:][:length]))
+	}
+	ctx, cancel := context.WithTimeout(demand.WithClient(t.Context(), demand.NewClient(), 0), time.Minute)
+	defer cancel()
+	testcheck.RequireNoError(t, rebuilder.Fetch(ctx, target))
+	if !file.IsComplete() {
+		t.Error("expected a complete package after Fetch")
 	}
 }

@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"time"
@@ -12,26 +13,71 @@ import (
 	"pkgswarm/internal/peer/rebuild/planner"
 )
 
+// A process hangs if it reports no part for minWorkerTimeout, and for workerTimeoutFactor times the cost of each
+// running part. minWorkerTimeout is below the timeout of the gateway.
+const (
+	minWorkerTimeout    = 75 * time.Second
+	workerTimeoutFactor = 20
+)
+
 // worker is the process of a job and its files. The zero value has not started.
 type worker struct {
 	deltaworker.Rebuild
-	process   *deltaworker.Process
-	results   <-chan deltaworker.Result
-	startTime time.Time
+	process *deltaworker.Process
+	results <-chan deltaworker.Result
+	// startTime is when the first process started. progressTime is when a part last started or ended.
+	startTime, progressTime time.Time
+	// scratchBytes is the disk space that is reserved for process.
+	scratchBytes int64
 	// startedParts is the set of the indexes of the parts that process has received.
 	startedParts map[int]bool
 	// unstoredBytes maps the index of a piece that is not stored to the number of its bytes that Output holds.
 	unstoredBytes map[int]int64
 }
 
-func (w *worker) close() {
+// stopProcess ends the process and closes its inputs. Output remains, and a later part starts another process.
+func (j *job) stopProcess() {
+	w := &j.worker
 	if w.process != nil {
 		w.process.Close()
 	}
 	// Close accepts a nil file.
-	for _, file := range append(w.Deltas, w.Base, w.Output) {
+	for _, file := range append(w.Deltas, w.Base) {
 		file.Close()
 	}
+	j.rebuilder.updateState(func() { j.rebuilder.scratchBytes -= w.scratchBytes })
+	w.process, w.results, w.Deltas, w.Base, w.scratchBytes = nil, nil, nil, nil, 0
+}
+
+func (j *job) closeWorker() {
+	j.stopProcess()
+	j.worker.Output.Close()
+}
+
+// reserveScratchSpace fails unless the temporary files of all workers fit the disk. The size of the target stands for
+// that of the other versions, which is not known in advance.
+func (j *job) reserveScratchSpace() error {
+	r := j.rebuilder
+	uncompressedCount := int64(len(j.earlierDeltas))
+	if j.worker.Base != nil {
+		uncompressedCount++
+	}
+	size := j.chain.sumSizes() + j.target.Size
+	for _, part := range j.parts {
+		size += uncompressedCount * part.PlainSize
+	}
+	capacity, err := r.config.Store.ReadScratchCapacity()
+	if err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if available := max(capacity-r.scratchBytes, 0); size > available {
+		return fmt.Errorf("the rebuild needs %d bytes of scratch space, and %d are available", size, available)
+	}
+	r.scratchBytes += size
+	j.worker.scratchBytes = size
+	return nil
 }
 
 // copyRanges copies verified bytes of source to the same offsets of destination.
@@ -47,7 +93,12 @@ func copyRanges(destination *os.File, source *partialDownload, ranges ...delta.R
 
 func (j *job) startWorker() (err error) {
 	config, w := j.rebuilder.config, &j.worker
-	w.startTime, w.startedParts, w.unstoredBytes = time.Now(), map[int]bool{}, map[int]int64{}
+	if w.Output == nil {
+		w.startTime, w.startedParts, w.unstoredBytes = time.Now(), map[int]bool{}, map[int]int64{}
+		if w.Output, err = durable.CreateUnlinked(config.ScratchDirectory); err != nil {
+			return err
+		}
+	}
 	w.ScratchDirectory, w.MaxPartCount = config.ScratchDirectory, j.rebuilder.planner.WorkerCount
 	w.IsBackground = !j.plan.IsAwaited
 	if j.chain.isInstalled {
@@ -56,6 +107,9 @@ func (j *job) startWorker() (err error) {
 	// The descriptor outlasts an eviction. A corrupt base fails the verification of the result.
 	w.Base, err = os.Open(config.Store.FormatPath(j.chain.base))
 	if err != nil && !j.chain.isInstalled {
+		return err
+	}
+	if err := j.reserveScratchSpace(); err != nil {
 		return err
 	}
 	for _, download := range j.listDeltas() {
@@ -72,15 +126,35 @@ func (j *job) startWorker() (err error) {
 			return err
 		}
 	}
-	w.Output, err = durable.CreateUnlinked(config.ScratchDirectory)
-	if err != nil {
-		return err
-	}
 	w.process, err = w.Start()
 	if err != nil {
 		return err
 	}
 	w.results = w.process.Results
+	return nil
+}
+
+// updateWorker starts the planned parts. It stops a process for which the plan has no further part, and fails if the
+// process hangs.
+func (j *job) updateWorker(parts []planner.Part) error {
+	if err := j.startParts(parts); err != nil || j.worker.process == nil {
+		return err
+	}
+	var timeout time.Duration
+	hasNextPart := false
+	for _, part := range parts {
+		if part.State == planner.Running {
+			timeout = max(timeout, minWorkerTimeout, workerTimeoutFactor*part.Cost)
+		} else if part.State == planner.Pending && part.IsNeeded() {
+			hasNextPart = hasNextPart || part.Request == planner.RequestDelta || part.MissingDeltaBytes == 0
+		}
+	}
+	if timeout == 0 && !hasNextPart {
+		j.stopProcess()
+	}
+	if timeout > 0 && time.Since(j.worker.progressTime) > timeout {
+		return fmt.Errorf("%s finished no part within %v", deltaworker.CommandName, timeout)
+	}
 	return nil
 }
 
@@ -99,7 +173,7 @@ func (j *job) startParts(parts []planner.Part) error {
 		if err := copyRanges(w.Deltas[len(w.Deltas)-1], j.lastDelta, part.Patch, part.Hints); err != nil {
 			return err
 		}
-		w.startedParts[partIndex] = true
+		w.startedParts[partIndex], w.progressTime = true, time.Now()
 		w.process.StartPart(partIndex)
 	}
 	return nil

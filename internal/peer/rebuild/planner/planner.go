@@ -92,6 +92,27 @@ type Package struct {
 	MinimizesBytes bool
 	// ProcessingTime is set by [Planner.Update]: the time to rebuild this package and all after it in the queue.
 	ProcessingTime time.Duration
+	// BlocksReader is set once a client waits for this package before any other. Its requests then need no room in
+	// the window, and only its own bytes count as progress.
+	BlocksReader bool
+
+	// missingBytes is the sum over the parts and their deltas. It has not changed since progressTime.
+	missingBytes int64
+	progressTime time.Time
+}
+
+// measureStall returns the time for which pkg has blocked a reader and received none of its requested deltas.
+func (pkg *Package) measureStall(now time.Time) time.Duration {
+	var missingBytes int64
+	var requestsDelta bool
+	for _, part := range pkg.Parts {
+		missingBytes += part.MissingBytes + part.MissingDeltaBytes
+		requestsDelta = requestsDelta || part.Request == RequestDelta
+	}
+	if missingBytes != pkg.missingBytes || !requestsDelta || !pkg.BlocksReader {
+		pkg.missingBytes, pkg.progressTime = missingBytes, now
+	}
+	return now.Sub(pkg.progressTime)
 }
 
 // Planner holds the queue and the measured rates. It is not safe for concurrent use.
@@ -228,12 +249,17 @@ func (p *Planner) estimateSlowdown(now time.Time) {
 }
 
 func (p *Planner) failStalledParts(now time.Time) {
-	stallDuration := p.Network.measureStall(now)
-	for pkg, part := range p.iterateParts {
-		minimizesTime := pkg.IsAwaited && !pkg.MinimizesBytes
-		isStalled := stallDuration > maxStallTimeout || minimizesTime && stallDuration > minStallTimeout
-		if isStalled && part.Request == RequestDelta && part.MissingDeltaBytes > 0 {
-			part.State = Failed
+	for _, pkg := range p.queue {
+		timeout := maxStallTimeout
+		if pkg.IsAwaited && !pkg.MinimizesBytes {
+			timeout = minStallTimeout
+		}
+		isPackageStalled, isNetworkStalled := pkg.measureStall(now) > timeout, p.Network.measureStall(now) > timeout
+		for partIndex := range pkg.Parts {
+			part := &pkg.Parts[partIndex]
+			if part.MissingDeltaBytes > 0 && (isPackageStalled || isNetworkStalled && part.Request == RequestDelta) {
+				part.State = Failed
+			}
 		}
 	}
 }
@@ -318,7 +344,7 @@ func (p *Planner) selectRequests(now time.Time) {
 	requestedCosts := map[*Package]time.Duration{}
 	for pkg, part := range p.iterateParts {
 		part.Request = RequestNothing
-		isInWindow := windows[pkg.IsAwaited] > 0 && remainingCost > 0 &&
+		isInWindow := (pkg.BlocksReader || windows[pkg.IsAwaited] > 0 && remainingCost > 0) &&
 			requestedCosts[pkg] < time.Duration(p.WorkerCount)*packageLookahead
 		if part.isAssigned && part.MissingDeltaBytes > 0 && isInWindow {
 			part.Request = RequestDelta
@@ -331,6 +357,7 @@ func (p *Planner) selectRequests(now time.Time) {
 	}
 	var processorSeconds float64
 	for _, pkg := range slices.Backward(p.queue) {
+		hasRequest := false
 		for partIndex := range slices.Backward(pkg.Parts) {
 			switch part := &pkg.Parts[partIndex]; {
 			case part.isAssigned:
@@ -338,7 +365,8 @@ func (p *Planner) selectRequests(now time.Time) {
 			case !part.IsNeeded():
 			case part.State == Failed:
 				part.Request = RequestPackage
-			case windows[pkg.IsAwaited] > 0:
+			case pkg.BlocksReader && !hasRequest, windows[pkg.IsAwaited] > 0:
+				hasRequest = true
 				part.Request = RequestPackage
 				windows[pkg.IsAwaited] -= float64(part.MissingBytes)
 			}

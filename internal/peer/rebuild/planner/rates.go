@@ -8,6 +8,8 @@ import (
 const (
 	// minMeasurementDuration is the shortest transfer that measures a rate. Round trips dominate a shorter one.
 	minMeasurementDuration = time.Second
+	// minPauseDuration is the shortest time without a byte that can dominate a measurement.
+	minPauseDuration = minMeasurementDuration / 2
 	// measurementLifetime is short because the rate depends on the swarm's load.
 	measurementLifetime = time.Minute
 	// The time constant of the rate's moving average is a quarter of the transfer's duration, which follows TCP's
@@ -25,7 +27,14 @@ type RateEstimator struct {
 	sampleTime    time.Time
 	// transferStart is zero while no download is outstanding. progressTime is when the last byte arrived.
 	transferStart, progressTime time.Time
-	transferRate                float64
+	rateAverages
+	// beforePause holds the averages at progressTime. pauseTime is when a pause was last discarded.
+	beforePause rateAverages
+	pauseTime   time.Time
+}
+
+type rateAverages struct {
+	transferRate float64
 	// measuredRate was the rate of a sufficiently long transfer at measurementTime.
 	measuredRate    float64
 	measurementTime time.Time
@@ -33,6 +42,11 @@ type RateEstimator struct {
 
 // AddSample records the total of the received bytes, and whether a download is outstanding from now on.
 func (e *RateEstimator) AddSample(now time.Time, receivedBytes int64, isDownloading bool) {
+	// One pause of a source says nothing about the link. Repeated ones do.
+	pause := e.measureStall(e.sampleTime)
+	if receivedBytes > e.receivedBytes && pause >= minPauseDuration && now.Sub(e.pauseTime) > measurementLifetime {
+		e.rateAverages, e.transferStart, e.pauseTime = e.beforePause, e.transferStart.Add(pause), now
+	}
 	if interval := now.Sub(e.sampleTime).Seconds(); !e.transferStart.IsZero() && interval > 0 {
 		duration := now.Sub(e.transferStart)
 		weight := 1 - math.Exp(-interval/min(duration.Seconds()/4, maxAveragingTime.Seconds()))
@@ -51,6 +65,9 @@ func (e *RateEstimator) AddSample(now time.Time, receivedBytes int64, isDownload
 		e.transferStart = time.Time{}
 	} else if e.transferStart.IsZero() {
 		e.transferStart, e.progressTime, e.transferRate = now, now, 0
+	}
+	if e.progressTime.Equal(now) {
+		e.beforePause = e.rateAverages
 	}
 }
 
