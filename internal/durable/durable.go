@@ -83,6 +83,11 @@ func syncPath(path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
+// DropCachedPages makes the next reads of file use the disk, except for pages that are dirty or mapped.
+func DropCachedPages(file *os.File) error {
+	return os.NewSyscallError("fadvise", unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+}
+
 // SyncPaths makes paths, which are relative to root, durable, and skips those that do not exist.
 // Unlike syncfs, it does not wait for the unsynced writes of other processes, and ctx can end it.
 func SyncPaths(ctx context.Context, root string, paths iter.Seq[string]) error {

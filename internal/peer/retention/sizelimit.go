@@ -1,7 +1,9 @@
 package retention
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"pkgswarm/internal/concurrency/backoff"
@@ -14,13 +16,15 @@ import (
 // applySizeLimit evicts live files if the owner has lowered MaxStoreSize since it was last applied.
 // Required indexes may exceed an unchanged limit, and that never costs a live file.
 func (p *Policy) applySizeLimit(ctx context.Context) {
-	limit := p.config.MaxStoreSize
+	limit := cmp.Or(p.config.MaxStoreSize, math.MaxInt64)
 	appliedLimit := p.config.Local.State().MaxStoreSize
-	isLowered := limit > 0 && (appliedLimit == 0 || limit < appliedLimit)
-	if isLowered && p.config.Store.UsedBytes() > limit {
+	mayBeLowered := appliedLimit == 0 || limit < appliedLimit
+	if mayBeLowered && p.config.Store.WaitForRebuild(ctx) == nil && p.config.Store.UsedBytes() > limit {
 		_ = p.changes.WaitUntil(ctx, func() bool { return p.config.Catalog.Generation() > 0 })
+		// A zero appliedLimit is unknown. Packages exceed a limit only if they were stored under a higher one.
+		isLowered := appliedLimit > 0 || p.config.Store.SumDiskUsage(p.isPackage) > limit
 		retries := backoff.Policy{Initial: time.Second, Max: trimInterval}
-		for failureCount := 1; ctx.Err() == nil && p.shrinkStore() != nil; failureCount++ {
+		for failureCount := 1; isLowered && ctx.Err() == nil && p.shrinkStore() != nil; failureCount++ {
 			notify.WaitForDelay(ctx, retries.ComputeDelay(failureCount))
 		}
 	}
@@ -29,10 +33,22 @@ func (p *Policy) applySizeLimit(ctx context.Context) {
 	}
 }
 
+// isPackage reports whether the catalog lists content as a file that is no apt index.
+func (p *Policy) isPackage(contentHash index.Hash) bool {
+	record, isFile, _ := p.config.Catalog.LookupHash(contentHash)
+	return isFile && !debian.IsIndexPath(record.Path)
+}
+
+// isKnownLive is [Policy.IsProtected] without the content that a generation that is not yet staged may contain.
+func (p *Policy) isKnownLive(contentHash index.Hash) bool {
+	staged, isStaged := p.config.Switcher.Staged()
+	return isStaged && staged.IsLive(contentHash) || p.config.Catalog.IsLive(contentHash) || p.mayBeServed(contentHash)
+}
+
 func (p *Policy) shrinkStore() error {
 	p.isShrinking.Store(true)
 	defer p.isShrinking.Store(false)
-	result, err := p.config.Store.Shrink(p.isLiveIndex)
+	result, err := p.config.Store.Shrink(p.isKnownLive, p.isLiveIndex)
 	if err != nil {
 		p.config.Logger.Warn("cannot apply the lower max-store-size yet", "error", err)
 	} else {

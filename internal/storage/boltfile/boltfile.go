@@ -104,8 +104,7 @@ func openFile(config Config) (*DB, error) {
 	} else if err == nil && !slices.Equal(actualNames, expectedNames) {
 		err = fmt.Errorf("%w: expected buckets %q, actual %q", ErrDamaged, expectedNames, actualNames)
 	}
-	// A killed process may have left a commit that is visible but not yet durable.
-	if err := errors.Join(err, db.bolt.Sync(), durable.SyncDirectory(filepath.Dir(config.Path))); err != nil {
+	if err := errors.Join(err, durable.SyncDirectory(filepath.Dir(config.Path))); err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", config.Path, err), db.Close())
 	}
 	return db, nil
@@ -127,6 +126,9 @@ func (db *DB) mapFile() error {
 		return err
 	}
 	if err = durable.LockFile(file); err == nil {
+		err = resolveEarlierCommit(file)
+	}
+	if err == nil {
 		err = checkFile(file)
 	}
 	if err != nil {
@@ -241,6 +243,9 @@ func (db *DB) Update(write func(*bbolt.Tx) error) error {
 		db.hasFailedCommit.Store(false)
 	}
 	return db.runTransaction(true, func(tx *bbolt.Tx) error {
+		if err := checkLastPages(tx); err != nil {
+			return err
+		}
 		if err := write(tx); err != nil {
 			return err
 		}
@@ -256,14 +261,7 @@ func (db *DB) Update(write func(*bbolt.Tx) error) error {
 // the outcome of a commit. After a failed write or sync of the meta page, the cached
 // page can differ from the stored one until the kernel reads it again.
 func (db *DB) resolveFailedCommit() error {
-	metaPages := make([]byte, metaPageCount*db.bolt.Info().PageSize)
-	if _, err := db.lock.ReadAt(metaPages, 0); errors.Is(err, io.EOF) {
-		return ErrDamaged
-	} else if err != nil {
-		return err
-	}
-	_, err := db.lock.WriteAt(metaPages, 0)
-	if err := errors.Join(err, db.lock.Sync()); err != nil {
+	if err := rewriteMetaPages(db.lock, db.bolt.Info().PageSize); err != nil {
 		return err
 	}
 	// bbolt reloads its free list only when an update fails to commit or panics.
@@ -274,6 +272,32 @@ func (db *DB) resolveFailedCommit() error {
 		}
 	}()
 	return db.bolt.Update(func(*bbolt.Tx) error { panic(reloadRequest{}) })
+}
+
+// resolveEarlierCommit makes the disk and the page cache agree on the last commit of an
+// earlier process, which may have been killed before its sync, or whose sync may have failed.
+func resolveEarlierCommit(file *os.File) error {
+	if info, err := file.Stat(); err != nil || info.Size() < int64(metaPageCount*os.Getpagesize()) {
+		return err
+	}
+	err := rewriteMetaPages(file, os.Getpagesize())
+	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+		// A full copy-on-write file system refuses the write. The stored pages then decide.
+		return errors.Join(file.Sync(), durable.DropCachedPages(file))
+	}
+	return err
+}
+
+// rewriteMetaPages makes the cached meta pages durable. A sync alone skips a page whose write has failed.
+func rewriteMetaPages(file *os.File, pageSize int) error {
+	metaPages := make([]byte, metaPageCount*pageSize)
+	if _, err := file.ReadAt(metaPages, 0); errors.Is(err, io.EOF) {
+		return ErrDamaged
+	} else if err != nil {
+		return err
+	}
+	_, err := file.WriteAt(metaPages, 0)
+	return errors.Join(err, file.Sync())
 }
 
 // ReleasePages removes a large file from the resident set, to which a scan adds

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/bits-and-blooms/bitset"
+	"go.etcd.io/bbolt"
 )
 
 // Version 2 of bbolt's file format, in the machine's byte order.
@@ -197,4 +198,32 @@ func (c *fileChecker) checkBucket(value []byte, depth int) {
 		root = c.readPage(rootID, depth)
 	}
 	c.checkNode(root, depth, false, new([]byte))
+}
+
+// checkLastPages verifies the overflow counts of the pages that follow the last free page. A commit frees the
+// overflow pages of each page that it replaces, one by one, and only a page that is already free ends that loop.
+func checkLastPages(tx *bbolt.Tx) error {
+	pageCount := int(tx.Size() / int64(tx.DB().Info().PageSize))
+	pageID := pageCount
+	for ; pageID > metaPageCount; pageID-- {
+		page, err := tx.Page(pageID - 1)
+		if err != nil {
+			return err
+		}
+		if page.Type == "free" {
+			break
+		}
+	}
+	for pageID < pageCount {
+		page, err := tx.Page(pageID)
+		if err != nil {
+			return err
+		}
+		if page.OverflowCount < 0 || page.OverflowCount >= pageCount-pageID {
+			return fmt.Errorf("%w: page %d of %d has %d overflow pages",
+				ErrDamaged, pageID, pageCount, page.OverflowCount)
+		}
+		pageID += 1 + page.OverflowCount
+	}
+	return nil
 }

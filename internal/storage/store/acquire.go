@@ -4,9 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
-	"time"
 
 	"pkgswarm/internal/format/index"
 )
@@ -207,7 +205,7 @@ func (s *Store) loadEntry(loaded *entry, mode acquireMode) error {
 	}
 	loaded.pieceHashes = nil
 	if hasRecord || !errors.Is(err, fs.ErrNotExist) {
-		if err := s.deleteBlobs([]record{{blob: blob}}); err != nil {
+		if err := s.discardDamagedBlob(record{blob: blob, keys: slices.Clone(loaded.keys)}, err); err != nil {
 			return err
 		}
 	}
@@ -223,23 +221,19 @@ func (s *Store) loadEntry(loaded *entry, mode acquireMode) error {
 	return nil
 }
 
-// bindKey associates key with an entry and reports whether the association is new.
-func (s *Store) bindKey(acquired *entry, key index.BlobKey) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if key == 0 || slices.Contains(acquired.keys, key) {
-		return false
+// discardDamagedBlob removes a blob whose check failed with cause. The caller holds the lock of its hash.
+func (s *Store) discardDamagedBlob(damaged record, cause error) error {
+	if isReadFailure(cause) {
+		if err := s.quarantineFile(damaged, cause); err != nil {
+			return err
+		}
 	}
-	if len(acquired.keys) == maxKeyCount {
-		delete(s.entriesByKey, acquired.keys[0])
-		acquired.keys = acquired.keys[1:]
-	}
-	acquired.keys = append(acquired.keys, key)
-	s.entriesByKey[key] = acquired
-	return true
+	// The caller of Acquire may hold a lock that OnRemove needs.
+	defer s.startTask(func() { s.notifyRemoved(damaged) })
+	return s.deleteBlobs([]record{damaged})
 }
 
-// releaseEntry drops one reference, and unloads the entry after the last one. Only that one writes to the disk.
+// releaseEntry drops one reference, and unloads the entry after the last one.
 func (s *Store) releaseEntry(released *entry, isUse bool) {
 	contentHash := released.blob.SHA256
 	s.mutex.Lock()
@@ -251,13 +245,12 @@ func (s *Store) releaseEntry(released *entry, isUse bool) {
 	}
 	delete(s.entries, contentHash)
 	for _, key := range released.keys {
-		delete(s.entriesByKey, key)
+		s.unindexKey(released, key)
 	}
 	if released.isComplete.Load() || s.isClosed {
 		s.mutex.Unlock()
 		if released.isUsed {
-			// A failure affects only the eviction order.
-			_ = os.Chtimes(s.disk.formatBlobPath(contentHash), time.Now(), time.Time{})
+			s.recordUse(contentHash)
 		}
 		return
 	}

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"os"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +16,9 @@ const (
 	// maxCommitGroupLength is the same for a group commit. Keys and piece roots are in random order,
 	// so each group rewrites up to one page of their buckets for each blob.
 	maxCommitGroupLength = 32768
+	// maxGroupedFileSize is the size above which a file is synced and hashed before it joins a group,
+	// so that it does not delay the other commits.
+	maxGroupedFileSize = 16 << 20
 )
 
 // errReplaced reports that a data file was deleted or replaced during its commit.
@@ -25,11 +27,12 @@ var errReplaced = errors.New("data file changed during the commit")
 // commitRequest asks for the record of an entry to be written and, if hasData is
 // set, for its verified partial file to become complete.
 type commitRequest struct {
-	entry   *entry
-	hasData bool
-	epoch   int // of the verified file
-	err     error
-	done    chan struct{}
+	entry    *entry
+	hasData  bool
+	isSynced bool // syncAndVerify has run
+	epoch    int  // of the verified file
+	err      error
+	done     chan struct{}
 }
 
 func newRecordRequest(recorded *entry) *commitRequest {
@@ -50,22 +53,25 @@ func (f *File) Commit() error {
 // commitEntries makes referenced entries and their keys durable, and returns the first error.
 func (s *Store) commitEntries(entries []*entry) error {
 	requests := make([]*commitRequest, len(entries))
+	var largeRequests []*commitRequest
 	for entryIndex, e := range entries {
 		request := newRecordRequest(e)
-		e.prefix.mutex.Lock()
 		err := e.accessData(func(path string) error {
 			request.hasData, request.epoch = !e.isComplete.Load(), e.epoch
 			if e.isRenamed {
 				return nil
 			}
-			return e.verifyContent(path)
+			return e.flushContent(path)
 		})
-		e.prefix.mutex.Unlock()
 		if err != nil {
 			return e.wrapError(err)
 		}
 		requests[entryIndex] = request
+		if request.hasData && e.blob.Size > maxGroupedFileSize {
+			largeRequests = append(largeRequests, request)
+		}
 	}
+	s.syncPartialFiles(largeRequests)
 	s.enqueueCommits(requests...)
 	var firstErr error
 	for _, request := range requests {
@@ -155,18 +161,17 @@ func (s *Store) commitGroup(group []*commitRequest) {
 	}
 }
 
-// syncPartialFiles makes the data of requests durable. A file whose sync fails is
-// deleted: the kernel has marked its pages clean, so a retry would falsely succeed.
+// syncPartialFiles runs syncAndVerify once for each of requests.
 func (s *Store) syncPartialFiles(requests []*commitRequest) {
 	var workers errgroup.Group
 	workers.SetLimit(durable.MaxConcurrentSyncs)
 	for _, request := range requests {
-		workers.Go(func() error {
-			path := s.disk.formatPartialPath(request.entry.blob.SHA256)
-			syncFile := func() error { return s.disk.useFile(path, os.O_WRONLY, (*os.File).Sync) }
-			request.discardOnError(s.disk.runMutation(operationSyncFile, path, syncFile))
-			return nil
-		})
+		if !request.isSynced {
+			workers.Go(func() error {
+				request.syncAndVerify()
+				return nil
+			})
+		}
 	}
 	_ = workers.Wait() // Errors are in the requests.
 }
@@ -174,7 +179,7 @@ func (s *Store) syncPartialFiles(requests []*commitRequest) {
 func (r *commitRequest) discardOnError(err error) {
 	r.err = err
 	if err != nil && !errors.Is(err, errReplaced) {
-		r.err = errors.Join(err, r.entry.checkWithdrawn(), r.entry.discardData(r.epoch))
+		r.err = errors.Join(err, r.entry.checkWithdrawn(), r.entry.discardData(r.epoch, err))
 	}
 }
 

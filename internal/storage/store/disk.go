@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -54,6 +55,7 @@ type disk struct {
 	writeSlots         chan struct{}
 	readSlots          chan struct{}
 	mutations          mutationList
+	accessTimes        accessTimeQueue
 }
 
 func newDisk(directory string, interceptOperation Interceptor) *disk {
@@ -151,13 +153,11 @@ func (d *disk) hasCompleteFile(blob index.Blob) bool {
 	return unix.Stat(d.formatBlobPath(blob.SHA256), &status) == nil && status.Size == blob.Size
 }
 
-// readAccessTime returns the last use of a blob in Unix nanoseconds, or zero if its file is missing.
-func (d *disk) readAccessTime(contentHash index.Hash) int64 {
+// hasLostFile reports whether the file of blob is known to be missing or to have another size.
+func (d *disk) hasLostFile(blob index.Blob) bool {
 	var status unix.Stat_t
-	if unix.Stat(d.formatBlobPath(contentHash), &status) != nil {
-		return 0
-	}
-	return status.Atim.Nano()
+	err := unix.Stat(d.formatBlobPath(blob.SHA256), &status)
+	return errors.Is(err, fs.ErrNotExist) || err == nil && status.Size != blob.Size
 }
 
 // hashFile returns the description and the piece hash list of the file at path,
@@ -210,16 +210,16 @@ func compareHashes(subject string, expectedHash, actualHash index.Hash) error {
 	return nil
 }
 
-// isDataLoss distinguishes lost or damaged data from a transient error such as EMFILE.
+// isDataLoss distinguishes lost, damaged or unreadable data from an error such as EMFILE.
 func isDataLoss(err error) bool {
-	for _, target := range []error{
-		index.ErrHashMismatch, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, unix.EIO, unix.EBADMSG, unix.EUCLEAN,
-	} {
-		if errors.Is(err, target) {
-			return true
-		}
-	}
-	return false
+	return isReadFailure(err) || matchesAny(err, index.ErrHashMismatch, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist)
+}
+
+// isReadFailure reports an error of the device or the file system, after which the data may be intact.
+func isReadFailure(err error) bool { return matchesAny(err, unix.EIO, unix.EBADMSG, unix.EUCLEAN) }
+
+func matchesAny(err error, targets ...error) bool {
+	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 }
 
 // computeDiskUsage returns the bytes that a blob of size occupies with its piece hash list.

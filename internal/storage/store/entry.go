@@ -17,7 +17,7 @@ import (
 const noPiece = -1
 
 // entry is the state that all Files of one content share.
-// The lock order is prefix.mutex, pathMutex, flushMutex, Store.mutex, mutex.
+// The lock order is syncMutex, pathMutex, flushMutex, Store.mutex, mutex.
 type entry struct {
 	// Immutable.
 	store *Store
@@ -28,7 +28,9 @@ type entry struct {
 	keys           []index.BlobKey
 	isUsed         bool // the last release sets the access time
 
-	prefix prefixHasher
+	writeback writebackState
+	// syncMutex is held from a sync of the data file until its failure has deleted that file.
+	syncMutex sync.Mutex
 
 	// pathMutex is held for reading during I/O on the data file, and for writing
 	// to rename, replace or delete it.
@@ -132,7 +134,7 @@ func (e *entry) writeExtents(path string, extents ...extent) error {
 	defer e.mutex.Unlock()
 	for _, written := range extents {
 		e.writtenEnd = max(e.writtenEnd, written.offset+int64(len(written.data)))
-		e.prefix.pendingBytes.Add(int64(len(written.data)))
+		e.writeback.pendingBytes.Add(int64(len(written.data)))
 	}
 	return nil
 }
@@ -196,7 +198,7 @@ func (e *entry) setUnwrittenBytes(byteCount int64) {
 func (e *entry) releaseReservation() { e.store.reservedBytes.Add(-e.reservedBytes.Swap(0)) }
 
 // accessData runs access on the data file. If access reports lost or damaged
-// data, accessData deletes the file and returns an error wrapping ErrCorrupt.
+// data, accessData discards the file and returns an error wrapping ErrCorrupt.
 func (e *entry) accessData(access func(path string) error) error {
 	e.pathMutex.RLock()
 	epoch := e.epoch
@@ -211,21 +213,36 @@ func (e *entry) accessData(access func(path string) error) error {
 	if err == nil || !isDataLoss(err) {
 		return err
 	}
-	e.store.options.Logger.Warn("deleting corrupt data", "sha256", e.blob.SHA256, "cause", err)
-	// The cause is not wrapped: index.ErrHashMismatch would blame the sender of a piece.
-	return errors.Join(fmt.Errorf("%w: %s", ErrCorrupt, err.Error()), e.discardData(epoch))
+	return errors.Join(e.reportCorruption(err), e.discardData(epoch, err))
 }
 
-// discardData deletes all pieces, unless the data file of epoch is already gone.
+// reportCorruption logs cause, and returns an error wrapping ErrCorrupt.
+func (e *entry) reportCorruption(cause error) error {
+	if !isReadFailure(cause) {
+		e.store.options.Logger.Warn("deleting corrupt data", "sha256", e.blob.SHA256, "cause", cause)
+	}
+	// The cause is not wrapped: index.ErrHashMismatch would blame the sender of a piece.
+	return fmt.Errorf("%w: %s", ErrCorrupt, cause.Error())
+}
+
+// discardData drops all pieces because of cause, unless the data file of epoch is already gone.
 // A record stays until the last release, and keeps the space reserved.
-func (e *entry) discardData(epoch int) error {
+func (e *entry) discardData(epoch int, cause error) error {
 	e.pathMutex.Lock()
 	if e.epoch != epoch {
 		e.pathMutex.Unlock()
 		return nil
 	}
-	err := e.store.disk.removeContent(e.formatPath())
 	wasComplete := e.isComplete.Load()
+	if wasComplete && isReadFailure(cause) {
+		if err := e.store.quarantineFile(e.buildRecord(), cause); err != nil {
+			e.pathMutex.Unlock()
+			return err
+		}
+	} else if wasComplete {
+		e.store.options.RemoveLinks(e.blob.SHA256)
+	}
+	err := e.store.disk.removeContent(e.formatPath())
 	e.epoch++
 	e.isRenamed = false
 	e.changeState(func() {
@@ -243,11 +260,16 @@ func (e *entry) discardData(epoch int) error {
 	return err
 }
 
+// setWithdrawn makes every later operation fail, or succeed again.
+func (e *entry) setWithdrawn(isWithdrawn bool) {
+	e.changeState(func() { e.isWithdrawn = isWithdrawn })
+}
+
 // withdrawContent deletes the data and fails every later operation.
 func (e *entry) withdrawContent() error {
 	e.pathMutex.Lock()
-	e.changeState(func() { e.isWithdrawn = true })
+	e.setWithdrawn(true)
 	epoch := e.epoch
 	e.pathMutex.Unlock()
-	return e.discardData(epoch)
+	return e.discardData(epoch, ErrWithdrawn)
 }

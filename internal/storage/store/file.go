@@ -44,7 +44,7 @@ func (f *File) WritePiece(pieceIndex int, data []byte) error {
 			e.mutex.Lock()
 			e.markPiece(pieceIndex)
 			e.mutex.Unlock()
-			e.schedulePrefixHash()
+			e.scheduleWriteback()
 		}
 		return err
 	})

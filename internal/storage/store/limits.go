@@ -30,6 +30,10 @@ func (s *Store) createLimitError(blob index.Blob, limits spaceLimits) error {
 		return fmt.Errorf("%w: %d bytes are in use, and packages may use 7/8 of %d; raise max-store-size",
 			ErrNoSpace, usedBytes, s.options.MaxSize)
 	}
+	if capacity, err := s.readFreeSpace(); err == nil && capacity.countMissingInodes(limits) > 0 {
+		return fmt.Errorf("%w: the file system has only %d free inodes; delete other files", ErrNoSpace,
+			capacity.freeInodeCount)
+	}
 	return fmt.Errorf("%w: the file system must keep %d bytes free; free disk space or lower min-free-space",
 		ErrNoSpace, limits.minFreeSpace)
 }
@@ -65,13 +69,34 @@ func (s *Store) CheckSpace() error {
 	return last.err
 }
 
-// Shrink enforces Options.MaxSize against protected blobs too. If they exceed it, Shrink deletes
-// those for which isKept is false, least recently used first, until the headroom is free again.
-func (s *Store) Shrink(isKept func(index.Hash) bool) (CollectResult, error) {
+// Shrink enforces Options.MaxSize against protected blobs too. It first deletes those for which isLive is false.
+// If the others exceed the limit, it deletes those for which isKept is false, until the headroom is free again.
+func (s *Store) Shrink(isLive, isKept func(index.Hash) bool) (CollectResult, error) {
 	err := s.evictFor(index.Blob{}, spaceLimits{maxSize: s.options.MaxSize, minFreeSpace: math.MinInt64 / 2})
 	if !errors.Is(err, ErrNoSpace) {
 		return CollectResult{}, err
 	}
+	targetSize := s.computeLimits(modeReserve).maxSize
+	retired, err := s.shrinkToSize(targetSize, isLive)
+	if err != nil || s.SumDiskUsage(isLive) <= s.options.MaxSize {
+		return retired, err
+	}
+	live, err := s.shrinkToSize(targetSize, isKept)
+	return CollectResult{retired.RemovedCount + live.RemovedCount, retired.RemovedBytes + live.RemovedBytes}, err
+}
+
+// SumDiskUsage returns the part of [Store.UsedBytes] that the recorded blobs for which isIncluded is true occupy.
+func (s *Store) SumDiskUsage(isIncluded func(index.Hash) bool) (byteCount int64) {
+	for stored := range s.database.iterateRecords() {
+		if isIncluded(stored.blob.SHA256) {
+			byteCount += computeDiskUsage(stored.blob.Size)
+		}
+	}
+	return byteCount
+}
+
+// shrinkToSize deletes blobs for which isKept is false, least recently used first, down to maxSize used bytes.
+func (s *Store) shrinkToSize(maxSize int64, isKept func(index.Hash) bool) (CollectResult, error) {
 	var candidates []evictionCandidate
 	for stored := range s.database.iterateRecords() {
 		if !isKept(stored.blob.SHA256) {
@@ -80,7 +105,7 @@ func (s *Store) Shrink(isKept func(index.Hash) bool) (CollectResult, error) {
 	}
 	slices.SortFunc(candidates, compareAccessTimes)
 	var hashes []index.Hash
-	excessBytes := s.UsedBytes() - s.computeLimits(modeReserve).maxSize
+	excessBytes := s.UsedBytes() - maxSize
 	for _, candidate := range candidates {
 		if excessBytes > 0 {
 			hashes = append(hashes, candidate.contentHash)

@@ -72,7 +72,7 @@ func (b *Batch) linkFile(source LinkSource) (err error) {
 	if err != nil {
 		return err
 	}
-	added, err := b.addBlob(source.Blob, modeStaged)
+	added, err := b.addBlob(replaceKey(staged.blob, source.Blob.Key), modeStaged)
 	if err != nil {
 		return err
 	}

@@ -1,11 +1,14 @@
 package store
 
 import (
+	"maps"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
+	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
 )
 
@@ -24,6 +27,8 @@ func (s *Store) loadIdlePartials() error {
 		for _, name := range names {
 			if contentHash, isHash := parseFileName(name); isHash {
 				s.addIdlePartial(contentHash)
+			} else if blob, isQuarantined := parseQuarantineName(name); isQuarantined {
+				s.startTask(func() { s.retryQuarantinedFile(blob) })
 			} else if err := s.removeOrphan(s.disk.partialDirectory + "/" + name); err != nil {
 				return err
 			}
@@ -42,6 +47,13 @@ func (s *Store) removeOrphan(path string) error {
 		return nil
 	}
 	return s.disk.removeFile(path)
+}
+
+// ListPartialFiles returns the hashes of the partial files that are not acquired.
+func (s *Store) ListPartialFiles() []index.Hash {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.idlePartials))
 }
 
 // addIdlePartial counts the partial file of contentHash and reports whether it exists.
@@ -88,7 +100,7 @@ func (e *entry) scanPieces(path string, pieceHashes []byte) {
 	// An error ends the scan, and the remaining pieces are fetched again.
 	_ = e.store.disk.useFile(path, os.O_RDONLY, func(file *os.File) error {
 		// After a failed write or sync, the page cache can hold clean pages that are not on the disk.
-		if err := unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
+		if err := durable.DropCachedPages(file); err != nil {
 			return err
 		}
 		for pieceIndex := range e.blob.PieceCount() {

@@ -69,12 +69,15 @@ func IgnoreWithdrawn(err error) error {
 
 // Withdraw durably deletes the contents that have hashes, even if they are protected
 // or acquired, and refuses them. Each call replaces the previous list, so calls must not overlap.
-// The caller repeats the list after each Open.
+// The caller repeats the list after each Open. The refusal begins before the first disk operation.
 func (s *Store) Withdraw(hashes []index.Hash) error {
 	s.mutex.Lock()
 	clear(s.withdrawn)
 	for _, contentHash := range hashes {
 		s.withdrawn[contentHash] = true
+	}
+	for contentHash, acquired := range s.entries {
+		acquired.setWithdrawn(s.withdrawn[contentHash])
 	}
 	s.mutex.Unlock()
 	var err error
@@ -122,7 +125,7 @@ func (s *Store) iterateRemovable() iter.Seq[index.Blob] {
 			s.mutex.Lock()
 			isAcquired := s.entries[stored.blob.SHA256] != nil
 			s.mutex.Unlock()
-			if isAcquired || s.options.IsProtected(stored.blob.SHA256) && s.disk.hasCompleteFile(stored.blob) {
+			if isAcquired || s.options.IsProtected(stored.blob.SHA256) && !s.disk.hasLostFile(stored.blob) {
 				continue
 			}
 			if !yield(stored.blob) {
@@ -170,11 +173,8 @@ func (s *Store) removeIdle(hashes []index.Hash, isProtected func(index.Hash) boo
 		stored, hasRecord := s.database.lookupHash(contentHash)
 		stored.blob.SHA256, stored.wasRelayed = contentHash, s.isRelayed(contentHash)
 		isStored := hasRecord || s.disk.readAccessTime(contentHash) != 0
-		isLost := hasRecord && !s.disk.hasCompleteFile(stored.blob)
+		isLost := hasRecord && s.disk.hasLostFile(stored.blob)
 		if isLost || isStored && !isProtected(contentHash) {
-			if s.options.RemoveLinks != nil {
-				s.options.RemoveLinks(contentHash)
-			}
 			removed.records = append(removed.records, stored)
 			removed.RemovedCount++
 			removed.RemovedBytes += computeDiskUsage(stored.blob.Size)
@@ -188,6 +188,7 @@ func (s *Store) removeIdle(hashes []index.Hash, isProtected func(index.Hash) boo
 func (s *Store) deleteBlobs(records []record) error {
 	for group := range slices.Chunk(records, maxGroupLength) {
 		for _, deleted := range group {
+			s.options.RemoveLinks(deleted.blob.SHA256)
 			if err := s.disk.removeContent(s.disk.formatBlobPath(deleted.blob.SHA256)); err != nil {
 				return err
 			}

@@ -24,6 +24,8 @@ const (
 	scanBackoffFactor = 10
 	// headroomDivisor sets the part of MaxSize that only AcquireMetadata uses.
 	headroomDivisor = 8
+	// reservedInodeCount is the number of inodes that new blobs leave free on the file system.
+	reservedInodeCount = 1024
 )
 
 // errNeedsEviction reports that a reservation exceeds a limit.
@@ -44,32 +46,52 @@ type evictionCandidate struct {
 	accessTime  int64
 }
 
-type spaceLimits struct{ maxSize, minFreeSpace int64 }
+type spaceLimits struct {
+	maxSize, minFreeSpace int64
+	// minFreeInodes applies to a large file system. See countMissingInodes.
+	minFreeInodes int64
+}
 
 func (s *Store) computeLimits(mode acquireMode) spaceLimits {
 	if mode == modeMetadata {
-		return spaceLimits{s.options.MaxSize, s.options.MinFreeSpace / 2}
+		return spaceLimits{s.options.MaxSize, s.options.MinFreeSpace / 2, reservedInodeCount / 2}
 	}
-	return spaceLimits{s.options.MaxSize - s.options.MaxSize/headroomDivisor, s.options.MinFreeSpace}
+	maxSize := s.options.MaxSize - s.options.MaxSize/headroomDivisor
+	return spaceLimits{maxSize, s.options.MinFreeSpace, reservedInodeCount}
 }
 
-// readFreeSpace returns the bytes that an unprivileged process can still write.
-func (s *Store) readFreeSpace() (int64, error) {
+// freeCapacity is what an unprivileged process can still allocate on a file system.
+type freeCapacity struct {
+	byteCount int64
+	// totalInodeCount is zero if the file system has no fixed number of inodes.
+	freeInodeCount, totalInodeCount uint64
+}
+
+// countMissingInodes scales limits.minFreeInodes down to at most a twentieth of a small file system.
+func (c freeCapacity) countMissingInodes(limits spaceLimits) int64 {
+	requiredCount := int64(min(c.totalInodeCount/20, reservedInodeCount)) * limits.minFreeInodes / reservedInodeCount
+	return requiredCount - int64(min(c.freeInodeCount, reservedInodeCount))
+}
+
+func (s *Store) readFreeSpace() (freeCapacity, error) {
 	var status unix.Statfs_t
 	err := unix.Statfs(s.disk.partialDirectory, &status)
 	if errors.Is(err, fs.ErrNotExist) && s.disk.createDirectories() == nil {
 		err = unix.Statfs(s.disk.partialDirectory, &status)
 	}
 	if err != nil {
-		return 0, &fs.PathError{Op: "statfs", Path: s.disk.partialDirectory, Err: err}
+		return freeCapacity{}, &fs.PathError{Op: "statfs", Path: s.disk.partialDirectory, Err: err}
 	}
-	return int64(status.Bavail * uint64(status.Bsize)), nil
+	return freeCapacity{int64(status.Bavail * uint64(status.Bsize)), status.Ffree, status.Files}, nil
 }
 
 // computeDeficit returns the bytes to evict before blob fits. The caller holds s.mutex.
-func (s *Store) computeDeficit(blob index.Blob, freeSpace int64, limits spaceLimits) int64 {
+func (s *Store) computeDeficit(blob index.Blob, freeSpace freeCapacity, limits spaceLimits) int64 {
 	addedBytes := computeDiskUsage(blob.Size) - s.idlePartials[blob.SHA256].diskUsage
-	deficit := addedBytes + s.unwrittenBytes.Load() - freeSpace + limits.minFreeSpace
+	deficit := addedBytes + s.unwrittenBytes.Load() - freeSpace.byteCount + limits.minFreeSpace
+	if missingCount := freeSpace.countMissingInodes(limits); missingCount > 0 {
+		deficit = max(deficit, missingCount*blockSize)
+	}
 	if limits.maxSize > 0 {
 		deficit = max(deficit, s.UsedBytes()+addedBytes-limits.maxSize)
 	}
@@ -113,7 +135,7 @@ func (s *Store) reserveSpace(blob index.Blob, mode acquireMode) (hasPartialFile 
 // Trim evicts until the store is within its limits, which other programs may have
 // violated by filling the disk. The error wraps [ErrNoSpace] if that is impossible.
 func (s *Store) Trim() error {
-	return s.evictFor(index.Blob{}, spaceLimits{s.options.MaxSize, s.options.MinFreeSpace})
+	return s.evictFor(index.Blob{}, spaceLimits{s.options.MaxSize, s.options.MinFreeSpace, reservedInodeCount})
 }
 
 // evictFor removes data until blob fits: unprotected partial files, then

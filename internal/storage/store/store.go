@@ -19,6 +19,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
 )
 
@@ -54,13 +55,42 @@ type Options struct {
 	// OnRemoveRelayed, if not nil, replaces OnRemove for the removal of an intact relayed blob.
 	OnRemoveRelayed func(index.Blob)
 	// RemoveLinks, if not nil, deletes the hard links that would keep the space of a blob that is
-	// about to be removed. It must not call the store.
+	// about to be removed. It must not acquire or remove a blob.
 	RemoveLinks func(index.Hash)
+	// OnRestore, if not nil, receives a blob that OnRemove reported after a read error, and that is readable again.
+	OnRestore func(index.Blob)
+	// OnRebuild, if not nil, is called after the database was rebuilt. Its records then lack their keys.
+	OnRebuild func()
+	// HasKeyConflict, if not nil, reports whether the key of a blob belongs to other content, as it can after
+	// a fork. Such a key is not associated with the blob. The rules of IsProtected apply.
+	HasKeyConflict func(index.Blob) bool
 	// Logger defaults to [slog.Default].
 	Logger *slog.Logger
 
 	// InterceptOperation wraps every disk mutation, for fault injection.
 	InterceptOperation Interceptor
+}
+
+func (o *Options) setDefaults() {
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	if o.IsProtected == nil {
+		o.IsProtected = protectEverything
+	}
+	if o.OnRemove == nil {
+		o.OnRemove = func(index.Blob) {}
+	}
+	if o.RemoveLinks == nil {
+		o.RemoveLinks = func(index.Hash) {}
+	}
+	if o.OnRestore == nil {
+		o.OnRestore = func(index.Blob) {}
+	}
+	if o.OnRebuild == nil {
+		o.OnRebuild = func() {}
+	}
+	if o.HasKeyConflict == nil {
+		o.HasKeyConflict = func(index.Blob) bool { return false }
+	}
 }
 
 // Store is a content-addressed blob store in one directory.
@@ -81,6 +111,11 @@ type Store struct {
 	eviction       evictionState
 	refusals       refusalState
 	rebuildMutex   sync.Mutex
+	// rebuildCount is the number of unfinished rebuilds. rebuildChanges is notified when one ends.
+	rebuildCount   atomic.Int64
+	rebuildChanges notify.Broadcast
+	// quarantineMutex serializes the reads of quarantined files, which may be on a failing disk.
+	quarantineMutex sync.Mutex
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex        sync.Mutex
@@ -101,13 +136,7 @@ func Open(directory string, options Options) (*Store, error) {
 		return nil, fmt.Errorf("open store %s: MaxSize %d and MinFreeSpace %d must not be negative",
 			directory, options.MaxSize, options.MinFreeSpace)
 	}
-	options.Logger = cmp.Or(options.Logger, slog.Default())
-	if options.IsProtected == nil {
-		options.IsProtected = protectEverything
-	}
-	if options.OnRemove == nil {
-		options.OnRemove = func(index.Blob) {}
-	}
+	options.setDefaults()
 	s := &Store{
 		options:      options,
 		disk:         newDisk(directory, options.InterceptOperation),

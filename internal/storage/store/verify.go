@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"iter"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -12,6 +14,7 @@ import (
 	"go.etcd.io/bbolt"
 	"golang.org/x/sync/errgroup"
 
+	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
 )
 
@@ -62,6 +65,29 @@ func (s *Store) Verify(ctx context.Context, onProgress func(VerifyResult)) (Veri
 	return result, s.adoptUnrecordedFiles(ctx)
 }
 
+// VerifyContent is [Store.Verify] for the content that has contentHash. Missing or damaged content is no error.
+func (s *Store) VerifyContent(contentHash index.Hash) error {
+	stored, isFound := s.database.lookupHash(contentHash)
+	if !isFound {
+		return nil
+	}
+	if err := s.verifyBlob(stored.blob); !errors.Is(err, ErrCorrupt) {
+		return IgnoreWithdrawn(err)
+	}
+	return nil
+}
+
+// RecordedHashes iterates in order over the hashes of the recorded blobs, including those that have lost their file.
+func (s *Store) RecordedHashes() iter.Seq[index.Hash] {
+	return func(yield func(index.Hash) bool) {
+		for stored := range s.database.iterateRecords() {
+			if !yield(stored.blob.SHA256) {
+				return
+			}
+		}
+	}
+}
+
 func (s *Store) verifyBlob(blob index.Blob) error {
 	checked, err := s.referenceEntry(blob, modeCompleteOnly)
 	if errors.Is(err, ErrMissing) {
@@ -76,18 +102,25 @@ func (s *Store) verifyBlob(blob index.Blob) error {
 		return err
 	}
 	defer s.releaseEntry(checked, false)
-	return checked.accessData(func(path string) (err error) {
-		if checked.isRenamed {
-			_, _, err = s.disk.hashFile(path, blob.SHA256)
+	return checked.accessData(func(path string) error {
+		if !checked.isRenamed {
+			return nil
 		}
-		return err
+		if err := s.disk.useFile(path, os.O_RDONLY, durable.DropCachedPages); err != nil {
+			return err
+		}
+		return s.disk.checkFileHash(path, blob.SHA256)
 	})
 }
 
 // startRebuild fills a new database from the blob directory in the background.
 // If it is interrupted, the next Open continues it.
 func (s *Store) startRebuild() {
+	s.rebuildCount.Add(1)
 	s.startTask(func() {
+		defer s.options.OnRebuild()
+		defer s.rebuildChanges.NotifyAll()
+		defer s.rebuildCount.Add(-1)
 		s.rebuildMutex.Lock()
 		defer s.rebuildMutex.Unlock()
 		err := s.adoptUnrecordedFiles(s.lifetime)
@@ -102,6 +135,11 @@ func (s *Store) startRebuild() {
 			s.options.Logger.Warn("cannot rebuild the store database", "path", s.database.path, "error", err)
 		}
 	})
+}
+
+// WaitForRebuild returns nil once no rebuild of the database is running.
+func (s *Store) WaitForRebuild(ctx context.Context) error {
+	return s.rebuildChanges.WaitUntil(ctx, func() bool { return s.rebuildCount.Load() == 0 })
 }
 
 // adoptUnrecordedFiles records the valid files of the blob directory that have no
@@ -132,6 +170,9 @@ func (s *Store) adoptFile(batch *Batch, name string) error {
 		return nil
 	}
 	blob, _, err := s.disk.hashFile(path, contentHash)
+	if isReadFailure(err) {
+		return s.quarantineUnlessAcquired(contentHash, err)
+	}
 	if err == nil {
 		_, err = batch.addBlob(blob, modeAdopt)
 	}

@@ -93,7 +93,7 @@ func (s *Store) scheduleFlush() {
 			if errors.Is(e.accessData(e.flushPieces), ErrCorrupt) {
 				e.flushLossCount.Add(1)
 			}
-			e.schedulePrefixHash()
+			e.scheduleWriteback()
 			s.releaseEntry(e, false)
 		}
 	})
