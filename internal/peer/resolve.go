@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -103,6 +104,13 @@ func (r *resolvedPath) resolveAlias(generation catalog.Reader) error {
 // generation, for the index section of its architecture, and for the retired entries.
 func (p *peer) resolvePath(ctx context.Context, path string) (resolvedPath, error) {
 	resolved, err := p.lookupPath(path)
+	if err == nil && resolved.Retired && !slices.Contains(p.catalog.LoadedSections(), resolved.Section) {
+		// Unloading a section retires its entries, and only a live entry is protected from deletion.
+		if err := p.switcher.LoadSection(ctx, resolved.Section); err != nil && !p.store.IsComplete(resolved.SHA256) {
+			return resolvedPath{}, err
+		}
+		return p.lookupPath(path)
+	}
 	if err == nil {
 		return resolved, nil
 	}

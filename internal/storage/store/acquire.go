@@ -76,7 +76,10 @@ func (s *Store) acquireBlob(blob index.Blob, mode acquireMode) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("acquire blob %s of %d bytes: %w", blob.SHA256, blob.Size, err)
 	}
-	file := &File{entry: acquired, key: blob.Key, flushLossCount: acquired.flushLossCount.Load()}
+	file := &File{
+		entry: acquired, key: blob.Key,
+		flushLossCount: acquired.flushLossCount.Load(), withdrawalCount: acquired.withdrawalCount.Load(),
+	}
 	if err := errors.Join(compareBlobs(acquired.blob, blob), acquired.checkWithdrawn()); err != nil {
 		file.Release()
 		return nil, acquired.wrapError(err)

@@ -42,6 +42,8 @@ type entry struct {
 	flushMutex sync.Mutex
 	// flushLossCount counts the background flushes that failed and so deleted all pieces.
 	flushLossCount atomic.Int64
+	// withdrawalCount counts the withdrawals. Each ends the Files that exist, even if it is undone.
+	withdrawalCount atomic.Int64
 
 	isComplete    atomic.Bool
 	hasRecord     atomic.Bool
@@ -148,7 +150,8 @@ func (e *entry) wakeWaiters() {
 }
 
 // waitUntil blocks until isSatisfied, which depends on no piece but the one at pieceIndex, returns true.
-func (e *entry) waitUntil(ctx context.Context, pieceIndex int, isSatisfied func() bool) error {
+func (f *File) waitUntil(ctx context.Context, pieceIndex int, isSatisfied func() bool) error {
+	e := f.entry
 	for !isSatisfied() {
 		e.mutex.Lock()
 		if !slices.Contains(e.awaitedPieces, pieceIndex) {
@@ -159,7 +162,7 @@ func (e *entry) waitUntil(ctx context.Context, pieceIndex int, isSatisfied func(
 		}
 		changed := e.changed
 		e.mutex.Unlock()
-		if err := e.checkWithdrawn(); err != nil || isSatisfied() {
+		if err := f.checkWithdrawn(); err != nil || isSatisfied() {
 			return e.wrapError(err)
 		}
 		select {
@@ -260,9 +263,13 @@ func (e *entry) discardData(epoch int, cause error) error {
 	return err
 }
 
-// setWithdrawn makes every later operation fail, or succeed again.
+// setWithdrawn makes every later operation fail, or lets new Files use the entry again.
 func (e *entry) setWithdrawn(isWithdrawn bool) {
-	e.changeState(func() { e.isWithdrawn = isWithdrawn })
+	e.changeState(func() {
+		if e.isWithdrawn = isWithdrawn; isWithdrawn {
+			e.withdrawalCount.Add(1)
+		}
+	})
 }
 
 // withdrawContent deletes the data and fails every later operation.

@@ -16,8 +16,8 @@ type File struct {
 	entry      *entry
 	key        index.BlobKey
 	isReleased atomic.Bool
-	// flushLossCount is that of entry when the File was acquired.
-	flushLossCount int64
+	// flushLossCount and withdrawalCount are those of entry when the File was acquired.
+	flushLossCount, withdrawalCount int64
 }
 
 // Blob returns the description with which the File was acquired.
@@ -115,12 +115,12 @@ func (f *File) WaitPiece(ctx context.Context, pieceIndex int) error {
 	if err := f.entry.checkPieceIndex(pieceIndex); err != nil {
 		return f.entry.wrapError(err)
 	}
-	return f.entry.waitUntil(ctx, pieceIndex, func() bool { return f.HasPiece(pieceIndex) })
+	return f.waitUntil(ctx, pieceIndex, func() bool { return f.HasPiece(pieceIndex) })
 }
 
 // WaitComplete blocks until a commit succeeds, the blob is withdrawn or ctx is done.
 func (f *File) WaitComplete(ctx context.Context) error {
-	return f.entry.waitUntil(ctx, noPiece, f.IsComplete)
+	return f.waitUntil(ctx, noPiece, f.IsComplete)
 }
 
 // Release drops the reference. Reads, writes and commits in progress finish, and
@@ -143,7 +143,17 @@ func (f *File) useEntry(use func() error) error {
 	f.entry.referenceCount++
 	s.mutex.Unlock()
 	defer s.releaseEntry(f.entry, false)
+	if err := f.checkWithdrawn(); err != nil {
+		return err
+	}
 	return use()
+}
+
+func (f *File) checkWithdrawn() error {
+	if f.entry.withdrawalCount.Load() != f.withdrawalCount {
+		return ErrWithdrawn
+	}
+	return nil
 }
 
 func (f *File) accessData(access func(path string) error) error {
