@@ -4,5 +4,5 @@ package store
 // that neither a download nor Options.MinFreeSpace claims, so that later downloads still fit.
 func (s *Store) ReadScratchCapacity() (int64, error) {
 	freeSpace, err := s.readFreeSpace()
-	return (freeSpace - s.unwrittenBytes.Load() - s.options.MinFreeSpace) / 2, err
+	return (freeSpace.byteCount - s.unwrittenBytes.Load() - s.options.MinFreeSpace) / 2, err
 }
