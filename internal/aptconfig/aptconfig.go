@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"net/url"
 	"os"
+	"path"
 	"regexp"
 	"slices"
 	"strconv"
@@ -41,10 +42,14 @@ func ParseConfiguration(items []string) Configuration {
 // Lookup returns the value of the setting name, or "".
 func (c Configuration) Lookup(name string) string { return c[strings.ToLower(name)] }
 
+// integerPattern matches the part of a value that apt reads with strtol.
+var integerPattern = regexp.MustCompile(`^(0[xX][[:xdigit:]]+|0[0-7]*|[0-9]+)`)
+
 // DownloadLimit returns the Dl-Limit of scheme in bytes per second, or 0 for no limit.
 func (c Configuration) DownloadLimit(scheme string) int64 {
 	for _, method := range []string{scheme, "http"} {
-		if kibibytes, err := strconv.ParseUint(c.Lookup("Acquire::"+method+"::Dl-Limit"), 0, 31); err == nil {
+		number := integerPattern.FindString(strings.TrimLeft(c.Lookup("Acquire::"+method+"::Dl-Limit"), " \t+"))
+		if kibibytes, err := strconv.ParseUint(number, 0, 31); err == nil {
 			return int64(kibibytes) << 10
 		}
 	}
@@ -78,7 +83,7 @@ type Settings struct {
 }
 
 // ArchiveURLs lists locations of the swarm's archive. Comparisons ignore
-// credentials, final slashes and the difference between http and https.
+// credentials, default ports, redundant slashes and the difference between http and https.
 type ArchiveURLs []string
 
 // ContainsSource reports whether the source with repositoryURI is the archive. A
@@ -138,7 +143,8 @@ func normalizeURI(uri string) string {
 		return uri
 	}
 	host, _, _ := strings.Cut(location, "/")
-	return strings.ToLower(host) + location[len(host):]
+	defaultPort := map[string]string{"http": ":80", "https": ":443"}[scheme]
+	return path.Clean(strings.TrimSuffix(strings.ToLower(host), defaultPort) + location[len(host):])
 }
 
 // decodePercents returns text unchanged if it has an invalid escape sequence.

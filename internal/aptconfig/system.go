@@ -20,6 +20,8 @@ const (
 	// settingsPath sorts early, so that an administrator's own Dir::Bin::Methods settings override it.
 	settingsPath      = "etc/apt/apt.conf.d/00-pkgswarm"
 	launcherDirectory = "etc/apt/pkgswarm-methods"
+	hookPath          = launcherDirectory + "/check-withdrawals"
+	cacheDirectory    = "var/cache/apt"
 	listsDirectory    = "var/lib/apt/lists"
 	dpkgStatusPath    = "var/lib/dpkg/status"
 )
@@ -29,15 +31,6 @@ const MaxPipelineDepth = 1000
 
 // schemes lists the methods that pkgswarm wraps.
 var schemes = []string{"http", "https"}
-
-// launcherFormat takes the path of pkgswarm and a scheme. apt starts its methods one at a time and
-// waits for the capabilities of each, so the script sends them before it loads the program.
-const launcherFormat = `#!/bin/sh
-# Written by "pkgswarm apt enable". Without pkgswarm, apt's own method runs.
-[ -x '%[1]s' ] || exec /usr/lib/apt/methods/%[2]s
-printf '100 Capabilities\nVersion: 1.2\nPipeline: true\nSend-Config: true\nSend-URI-Encoded: true\n\n'
-exec '%[1]s' apt method %[2]s
-`
 
 // System is the apt configuration under one root directory.
 // The order of the writes keeps apt working after a crash at any point.
@@ -81,8 +74,13 @@ func (s System) Enable(programPath string, settings Settings) (restoredPaths []s
 	if err != nil {
 		return nil, err
 	}
+	overridesPath := filepath.Join(settings.StateDirectory, OverridesName)
+	hook := fmt.Sprintf(hookFormat, programPath, overridesPath)
+	if err := writePublicFile(s.resolvePath(hookPath), hook, 0o755); err != nil {
+		return nil, err
+	}
 	for _, scheme := range schemes {
-		launcher := fmt.Sprintf(launcherFormat, programPath, scheme)
+		launcher := fmt.Sprintf(launcherFormat, programPath, overridesPath, scheme)
 		if err := writePublicFile(s.resolvePath(launcherDirectory, scheme), launcher, 0o755); err != nil {
 			return nil, err
 		}
@@ -90,7 +88,7 @@ func (s System) Enable(programPath string, settings Settings) (restoredPaths []s
 	if err := writePublicFile(s.resolvePath(settingsPath), content, 0o644); err != nil {
 		return nil, err
 	}
-	return s.restoreLegacySources()
+	return s.repairEarlierChanges()
 }
 
 // Disable removes what [System.Enable] wrote. It is idempotent, and returns the
@@ -99,7 +97,13 @@ func (s System) Disable() (restoredPaths []string, err error) {
 	if err := removeInOrder(s.resolvePath(settingsPath), s.resolvePath(launcherDirectory)); err != nil {
 		return nil, err
 	}
-	return s.restoreLegacySources()
+	return s.repairEarlierChanges()
+}
+
+// repairEarlierChanges undoes what earlier releases did to apt's lists and sources.
+func (s System) repairEarlierChanges() (restoredPaths []string, err error) {
+	restoredPaths, err = s.restoreLegacySources()
+	return restoredPaths, errors.Join(err, repairLists(s.resolvePath(listsDirectory), s.resolvePath(cacheDirectory)))
 }
 
 func (s System) formatSettings(programPath string, settings Settings) (string, error) {
@@ -124,6 +128,7 @@ func (s System) formatSettings(programPath string, settings Settings) (string, e
 	for _, scheme := range schemes {
 		addSetting(formatMethodKey(scheme), s.resolvePath(launcherDirectory, scheme))
 	}
+	addSetting("DPkg::Pre-Install-Pkgs::", fmt.Sprintf("[ ! -x '%[1]s' ] || '%[1]s'", s.resolvePath(hookPath)))
 	addSetting("Acquire::Max-Pipeline-Depth", MaxPipelineDepth)
 	addSetting(gatewayKey, address)
 	addSetting(archiveURLsKey, strings.Join(slices.Compact(archiveURLs), " "))

@@ -130,6 +130,7 @@ func TestFindPathAcceptsOnlyTheArchive(t *testing.T) {
 		{mirrorURL + "/", mirrorURL + "/pool/a%2bb%253a.deb", "pool/a+b%3a.deb"},
 		{"https://u:p@Mirror.example/lanthorn/", "https://u:p@Mirror.example/lanthorn/a", "a"},
 		{mirrorURL + "/extra/", mirrorURL + "/extra/a", ""},
+		{"http://mirror.example:80/./lanthorn/", "http://mirror.example:80/./lanthorn/a", "a"},
 		{mirrorURL + "/", "http://redirected.example/a", ""},
 		{"", mirrorURL + "/a.dsc", "a.dsc"},
 		{"", mirrorURL + "-security/a.dsc", ""},

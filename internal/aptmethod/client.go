@@ -3,12 +3,15 @@ package aptmethod
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"pkgswarm/internal/aptconfig"
@@ -19,6 +22,8 @@ const (
 	maxConnectionFailureCount = 2
 	// healthChecksPerTimeout is the number of health checks within the peer timeout.
 	healthChecksPerTimeout = 4
+	// requestBatchInterval is the time without a new request after which apt has sent its whole list.
+	requestBatchInterval = 5 * time.Millisecond
 )
 
 var errReleaseRefused = errors.New("the peer refused a release file")
@@ -33,6 +38,14 @@ type gatewayClient struct {
 	handleResponse func(*download, *http.Response) error
 	// handleFailure receives each download that the peer will not deliver.
 	handleFailure func(*download)
+	readOverrides func() Overrides
+	// isDisabled makes every download fail without a connection.
+	isDisabled bool
+
+	// packageBytes is the total size of the packages that apt has requested, from any repository.
+	packageBytes atomic.Int64
+	// isPeerOnHold is set if the last response had [HoldHeader].
+	isPeerOnHold atomic.Bool
 }
 
 // repeatDownload queues d without blocking.
@@ -40,12 +53,9 @@ func (c *gatewayClient) repeatDownload(d *download) { go func() { c.downloads <-
 
 // runDownloads uses the peer until it is stopped, hung or not current. Every later download fails at once.
 func (c *gatewayClient) runDownloads(ctx context.Context) {
-	// apt runs one method for each host. An abstract socket tells the others not to wait for the peer again.
-	markerAddress := fmt.Sprint("@pkgswarm-unusable-", os.Getppid())
-	for {
+	for !c.isDisabled {
 		first := <-c.downloads
-		if marker, err := net.Dial("unixgram", markerAddress); err == nil {
-			marker.Close()
+		if hasUnusableMarker() {
 			c.handleFailure(first)
 			break
 		}
@@ -53,7 +63,7 @@ func (c *gatewayClient) runDownloads(ctx context.Context) {
 			break
 		}
 	}
-	if marker, err := net.ListenPacket("unixgram", markerAddress); err == nil {
+	if marker, err := createUnusableMarker(); err == nil {
 		defer marker.Close()
 	}
 	for d := range c.downloads {
@@ -71,13 +81,15 @@ func (c *gatewayClient) useConnection(ctx context.Context, first *download) (isU
 	connection := idleTimeoutConn{socket, c.timeout}
 	ctx, cancel := context.WithCancel(ctx)
 	unanswered := make(chan *download, aptconfig.MaxPipelineDepth)
-	go c.sendRequests(ctx, connection, first, unanswered)
+	challenge := rand.Text()
+	go c.sendRequests(ctx, connection, challenge, first, unanswered)
 	go c.runHealthChecks(ctx, connection)
-	failed, err := c.receiveResponses(connection, unanswered)
+	failed, err := c.receiveResponses(connection, challenge, unanswered)
 	cancel()
 	connection.Close()
 
-	isUsable = !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, errReleaseRefused)
+	isUsable = !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, errReleaseRefused) &&
+		!errors.Is(err, errNotThePeer)
 	for ; failed != nil; failed = <-unanswered {
 		failed.connectionFailureCount++
 		if isUsable && failed.connectionFailureCount < maxConnectionFailureCount {
@@ -90,12 +102,27 @@ func (c *gatewayClient) useConnection(ctx context.Context, first *download) (isU
 }
 
 // sendRequests requests next and the later downloads until ctx is canceled, and then closes unanswered.
-func (c *gatewayClient) sendRequests(ctx context.Context, output io.Writer, next *download, unanswered chan *download) {
+func (c *gatewayClient) sendRequests(
+	ctx context.Context, output io.Writer, challenge string, next *download, unanswered chan *download,
+) {
 	defer close(unanswered)
-	for {
+	var packageBytes int64
+	for extraHeader := ChallengeHeader + ": " + challenge + "\r\n"; ; extraHeader = "" {
+		for packageBytes != c.packageBytes.Load() {
+			packageBytes = c.packageBytes.Load()
+			time.Sleep(requestBatchInterval)
+		}
+		request := next.Request
+		if !next.isIndex() && next.stockFailure == "" {
+			request.RequiredSpace = InstallationSpaceFactor * packageBytes
+		}
+		target := request.formatTarget()
+		if next.usesPlainPath {
+			target = (&url.URL{Path: "/" + next.Path}).RequestURI()
+		}
 		unanswered <- next
 		// If the write fails, so does the read of the response.
-		fmt.Fprintf(output, "GET %s HTTP/1.1\r\nHost: %s\r\n\r\n", next.formatTarget(), c.address)
+		fmt.Fprintf(output, "GET %s HTTP/1.1\r\nHost: %s\r\n%s\r\n", target, c.address, extraHeader)
 		select {
 		case <-ctx.Done():
 			return
@@ -105,10 +132,18 @@ func (c *gatewayClient) sendRequests(ctx context.Context, output io.Writer, next
 }
 
 // receiveResponses returns the first download whose response fails, or nil once unanswered is closed.
-func (c *gatewayClient) receiveResponses(input io.Reader, unanswered chan *download) (*download, error) {
-	reader := bufio.NewReader(input)
+func (c *gatewayClient) receiveResponses(
+	connection net.Conn, challenge string, unanswered chan *download,
+) (*download, error) {
+	reader := bufio.NewReader(connection)
+	// The state directory says nothing about the peer of another host.
+	needsSignature := connection.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()
 	for d := range unanswered {
 		response, err := http.ReadResponse(reader, nil)
+		if err == nil && needsSignature {
+			needsSignature = false
+			err = verifyChallenge(c.readOverrides().GatewayKey, challenge, response.Header.Get(SignatureHeader))
+		}
 		if err == nil {
 			err = c.handleResponse(d, response)
 		}

@@ -11,6 +11,7 @@ import (
 // Status lines of apt's method protocol.
 const (
 	statusCapabilities  = "100 Capabilities"
+	statusRedirect      = "103 Redirect"
 	statusWarning       = "104 Warning"
 	statusStart         = "200 URI Start"
 	statusDone          = "201 URI Done"
@@ -59,6 +60,24 @@ func (m message) lookupValue(name string) string { return append(m.listValues(na
 // withHeader returns m with one more header. Control characters in value become spaces.
 func (m message) withHeader(name, value string) message {
 	return m + message(name+": "+replaceControlCharacters(value)+"\n")
+}
+
+// replaceHeader returns m with value in its only header with name, or without that header if value is empty.
+func (m message) replaceHeader(name, value string) (result message) {
+	for line := range strings.Lines(string(m)) {
+		if !strings.HasPrefix(line, name+": ") {
+			result += message(line)
+		}
+	}
+	if value == "" {
+		return result
+	}
+	return result.withHeader(name, value)
+}
+
+// isResult reports whether m is a method's last message about a request.
+func (m message) isResult() bool {
+	return m.hasStatus(statusDone) || m.hasStatus(statusFailure) || m.hasStatus(statusRedirect)
 }
 
 func replaceControlCharacters(text string) string {

@@ -32,13 +32,12 @@ const sourceTimeoutDivisor = 5
 type method struct {
 	settings aptconfig.Settings
 	// requestTemplate has the fields that all requests share.
-	requestTemplate      Request
-	toApt, toStockMethod *messageWriter
-	gateway              *gatewayClient
-	readOverrides        func() Overrides
+	requestTemplate Request
+	toApt           *messageWriter
+	stock           *stockClient
+	gateway         *gatewayClient
+	readOverrides   func() Overrides
 
-	// retryableDownloads maps a URI to the *download that the peer gets again if the stock method fails.
-	retryableDownloads sync.Map
 	// servedReleasePaths holds the paths of the release files that the peer has delivered.
 	servedReleasePaths sync.Map
 }
@@ -51,6 +50,12 @@ type download struct {
 	connectionFailureCount int
 	// stockFailure is empty unless the stock method has failed.
 	stockFailure message
+	// isRetryable is set if the peer gets the download again after a failure of the stock method.
+	isRetryable bool
+	// isAbsentFromSwarm is set if the peer has answered that the swarm lacks the file.
+	isAbsentFromSwarm bool
+	// usesPlainPath is set for a peer of release 0.1, which serves the archive only as an ordinary mirror.
+	usesPlainPath bool
 }
 
 // Run is the method for scheme, until input ends or ctx is canceled. The capabilities have been
@@ -79,12 +84,13 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 		stockInput.Close()
 		_ = stockMethod.Wait()
 	}()
-	if err := dropPrivileges(configuration.Lookup("APT::Sandbox::User")); err != nil {
-		return fmt.Errorf("drop privileges: %w", err)
+	if err := configuration.RepairLists(); err != nil {
+		fmt.Fprintln(os.Stderr, "pkgswarm:", err)
 	}
-
 	m := newMethod(scheme, configuration, output, stockInput)
-	m.toStockMethod.writeMessage(firstMessage)
+	// fakeroot lets only the stock method change its user. Outside the sandbox, this process reads no network data.
+	m.gateway.isDisabled = dropPrivileges(configuration.Lookup("APT::Sandbox::User")) != nil
+	m.stock.writeMessage(firstMessage)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go m.gateway.runDownloads(ctx)
@@ -102,17 +108,19 @@ func newMethod(scheme string, configuration aptconfig.Configuration, toApt, toSt
 			RequiresTLS:   scheme == "https",
 			MaxRate:       configuration.DownloadLimit(scheme),
 			SourceTimeout: configuration.PeerTimeout() / sourceTimeoutDivisor,
+			CanCompare:    true,
 		},
 		toApt:         &messageWriter{output: toApt},
-		toStockMethod: &messageWriter{output: toStockMethod},
-		readOverrides: sync.OnceValue(func() Overrides { return ReadOverrides(settings.StateDirectory) }),
+		stock:         newStockClient(toStockMethod),
+		readOverrides: newOverridesReader(settings.StateDirectory),
 	}
 	m.gateway = &gatewayClient{
 		address:        settings.GatewayAddress,
 		timeout:        configuration.PeerTimeout(),
 		downloads:      make(chan *download, aptconfig.MaxPipelineDepth),
 		handleResponse: m.handleResponse,
-		handleFailure:  m.handlePeerFailure,
+		handleFailure:  m.useStockMethod,
+		readOverrides:  m.readOverrides,
 	}
 	return m
 }
@@ -165,13 +173,14 @@ func handleMessages(input *bufio.Reader, handleMessage func(message), onEnd func
 
 func (m *method) handleAptMessage(received message) {
 	if !received.hasStatus(statusAcquire) {
-		m.toStockMethod.writeMessage(received)
+		m.stock.writeMessage(received)
 		return
 	}
 	d := &download{Request: m.requestTemplate, acquire: received}
 	d.SHA256 = strings.ToLower(received.lookupValue("Expected-SHA256"))
 	archivePath, isInArchive := m.settings.ArchiveURLs.FindPath(received.lookupValue("Target-Repo-URI"), d.uri())
 	d.Path = archivePath
+	m.gateway.packageBytes.Add(d.packageSize())
 	if isInArchive && (d.SHA256 != "" || m.isReleaseFileOfPeer(d.Path)) {
 		m.gateway.downloads <- d
 	} else {
@@ -194,45 +203,24 @@ func (m *method) isReleaseFileOfPeer(archivePath string) bool {
 }
 
 func (m *method) handleStockMessage(received message) {
-	if received.hasStatus(statusCapabilities) {
-		return
+	if !received.hasStatus(statusCapabilities) && !m.stock.dispatchMessage(received) {
+		m.toApt.writeMessage(received)
 	}
-	if received.hasStatus(statusFailure) {
-		if value, isRetryable := m.retryableDownloads.LoadAndDelete(received.lookupValue("URI")); isRetryable {
-			d := value.(*download)
-			d.stockFailure = received
-			d.SourceTimeout = 0
-			m.gateway.repeatDownload(d)
-			return
-		}
-	}
-	m.toApt.writeMessage(received)
 }
 
-// handlePeerFailure handles a download for which the peer has no usable response.
-func (m *method) handlePeerFailure(d *download) {
-	hasRelease := d.SHA256 == "" && d.acquire.lookupValue("Last-Modified") != ""
-	if !hasRelease || !m.readOverrides().IsOnHold {
-		m.useStockMethod(d)
-		return
+// reportDone passes done to apt, unless the file is withdrawn by now.
+func (m *method) reportDone(d *download, done message) {
+	withdrawals, hash := m.readOverrides().Withdrawals, d.SHA256
+	outputPath := done.lookupValue("Filename")
+	if hash == "" && len(withdrawals) > 0 && !d.isIndex() {
+		hash = hashFile(outputPath)
 	}
-	const warning = "not updated, because the pkgswarm peer is on hold and does not answer"
-	m.toApt.writeMessage(newMessage(statusWarning, d.uri()).withHeader("Message", warning))
-	done := newMessage(statusDone, d.uri()).withHeader("Filename", d.acquire.lookupValue("Filename"))
-	m.toApt.writeMessage(done.withHeader("IMS-Hit", "true"))
-}
-
-// useStockMethod gives apt the stock method's result for d, unless the file is withdrawn.
-// That applies to every repository, because apt asks each one that has the same package.
-func (m *method) useStockMethod(d *download) {
-	switch reason, isWithdrawn := m.readOverrides().Withdrawals[d.SHA256]; {
-	case isWithdrawn:
+	if reason, isWithdrawn := withdrawals[hash]; isWithdrawn {
+		os.Remove(outputPath)
 		m.reportWithdrawal(d, reason)
-	case d.stockFailure != "":
-		m.toApt.writeMessage(d.stockFailure)
-	default:
-		m.toStockMethod.writeMessage(d.acquire)
+		return
 	}
+	m.toApt.writeMessage(done)
 }
 
 func (m *method) reportWithdrawal(d *download, reason string) {
@@ -241,3 +229,17 @@ func (m *method) reportWithdrawal(d *download, reason string) {
 }
 
 func (d *download) uri() string { return d.acquire.lookupValue("URI") }
+
+// isIndex reports whether the file is a release file, its signature or an index.
+func (d *download) isIndex() bool {
+	return d.acquire.lookupValue("Index-File") == "true" || path.Base(d.Path) == "Release.gpg"
+}
+
+// packageSize returns the size that apt expects, or 0 for an index.
+func (d *download) packageSize() int64 {
+	if d.isIndex() {
+		return 0
+	}
+	size, _ := strconv.ParseInt(d.acquire.lookupValue("Expected-Checksum-FileSize"), 10, 64)
+	return size
+}

@@ -1,17 +1,11 @@
 package aptmethod
 
 import (
-	"encoding/json"
-	"maps"
 	"net/url"
-	"os"
 	"path"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
-
-	"pkgswarm/internal/durable"
 )
 
 const (
@@ -21,12 +15,18 @@ const (
 	UncompressedHeader = "Pkgswarm-Uncompressed"
 	// ReasonHeader holds the publisher's reason in a response with status 410.
 	ReasonHeader = "Pkgswarm-Withdrawal-Reason"
+	// HoldHeader marks a response of a peer that is on hold.
+	HoldHeader = "Pkgswarm-On-Hold"
+	// CompareHeader marks a release file that is valid only if apt's mirror has none with a later Date.
+	CompareHeader = "Pkgswarm-Compare"
+
+	// InstallationSpaceFactor is the disk space that an installation is assumed to need for each downloaded
+	// byte: one for the peer's copy, one for apt's, and the rest for the unpacked files.
+	InstallationSpaceFactor = 8
 
 	minSourceTimeout = 100 * time.Millisecond
 	// maxSourceTimeout is below the gateway's stall timeout.
 	maxSourceTimeout = time.Minute
-	// overridesName is a file in the peer's state directory.
-	overridesName = "apt-overrides.json"
 )
 
 // Request is what the method asks of the peer. docs/reference/gateway.md lists the responses.
@@ -41,6 +41,10 @@ type Request struct {
 	MaxRate int64
 	// SourceTimeout is the time within which a peer without sources refuses the file, or 0 for no limit.
 	SourceTimeout time.Duration
+	// RequiredSpace is the free disk space in bytes without which the peer must not store the file.
+	RequiredSpace int64
+	// CanCompare is set if the method acts on [CompareHeader].
+	CanCompare bool
 }
 
 // formatTarget returns the target of the HTTP request.
@@ -50,6 +54,8 @@ func (r Request) formatTarget() string {
 		"tls":     {strconv.FormatBool(r.RequiresTLS)},
 		"rate":    {strconv.FormatInt(r.MaxRate, 10)},
 		"timeout": {r.SourceTimeout.String()},
+		"space":   {strconv.FormatInt(r.RequiredSpace, 10)},
+		"compare": {strconv.FormatBool(r.CanCompare)},
 	}
 	return (&url.URL{Path: PathPrefix + r.Path, RawQuery: query.Encode()}).RequestURI()
 }
@@ -61,7 +67,9 @@ func ParseRequest(target *url.URL) Request {
 		Path:        path.Clean("/" + strings.TrimPrefix(target.Path, PathPrefix))[1:],
 		SHA256:      query.Get("sha256"),
 		RequiresTLS: query.Get("tls") == "true",
+		CanCompare:  query.Get("compare") == "true",
 	}
+	request.RequiredSpace, _ = strconv.ParseInt(query.Get("space"), 10, 64)
 	if rate, err := strconv.ParseInt(query.Get("rate"), 10, 64); err == nil && rate > 0 {
 		request.MaxRate = rate
 	}
@@ -79,34 +87,4 @@ type WithdrawnError struct {
 
 func (e WithdrawnError) Error() string {
 	return strings.TrimSuffix("the publisher has withdrawn this file: "+e.Reason, ": ")
-}
-
-// Overrides holds the cases in which apt must not do what it would without pkgswarm.
-// The peer keeps a copy on disk, so that they also apply while it does not answer.
-type Overrides struct {
-	IsOnHold bool `json:"on_hold,omitempty"`
-	// Withdrawals maps the hexadecimal SHA-256 hash of each withdrawn file to the publisher's reason.
-	Withdrawals map[string]string `json:"withdrawals,omitempty"`
-}
-
-// ReadOverrides returns the overrides saved in stateDirectory, or none if they are unreadable.
-func ReadOverrides(stateDirectory string) (overrides Overrides) {
-	content, err := os.ReadFile(filepath.Join(stateDirectory, overridesName))
-	if err != nil || json.Unmarshal(content, &overrides) != nil {
-		return Overrides{}
-	}
-	return overrides
-}
-
-// Save durably replaces the overrides in stateDirectory, unless they equal o.
-func (o Overrides) Save(stateDirectory string) error {
-	saved := ReadOverrides(stateDirectory)
-	if saved.IsOnHold == o.IsOnHold && maps.Equal(saved.Withdrawals, o.Withdrawals) {
-		return nil
-	}
-	content, err := json.Marshal(o)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(filepath.Join(stateDirectory, overridesName), content, 0o644)
 }

@@ -16,6 +16,8 @@ import (
 
 // handleResponse acts on the peer's response to d.
 func (m *method) handleResponse(d *download, response *http.Response) error {
+	isOnHold := response.Header.Get(HoldHeader) != ""
+	m.gateway.isPeerOnHold.Store(isOnHold)
 	switch response.StatusCode {
 	case http.StatusOK:
 		return m.deliverFile(d, response)
@@ -27,14 +29,21 @@ func (m *method) handleResponse(d *download, response *http.Response) error {
 		m.toApt.writeMessage(newMessage(statusFailure, d.uri()).withHeader("Message", "pkgswarm patches this index"))
 	case http.StatusGone:
 		m.reportWithdrawal(d, response.Header.Get(ReasonHeader))
-	case http.StatusGatewayTimeout:
-		// The peer reaches no mirror. If apt reaches none either, other peers may still have the file.
-		m.retryableDownloads.Store(d.uri(), new(*d))
+	case http.StatusGatewayTimeout, http.StatusInsufficientStorage:
+		// The mirror is the better source. If it fails, the peer may still deliver the file.
+		d.isRetryable = true
 		m.useStockMethod(d)
 	case http.StatusNotFound:
+		// Only release 0.1 sends a body, because it has no PathPrefix. It cannot apply RequiresTLS.
+		if response.ContentLength != 0 && !d.usesPlainPath && (d.isIndex() || !d.RequiresTLS) {
+			d.usesPlainPath = true
+			m.gateway.repeatDownload(d)
+			break
+		}
+		d.isAbsentFromSwarm = true
 		m.useStockMethod(d)
 	default:
-		if d.SHA256 == "" {
+		if d.SHA256 == "" && !isOnHold {
 			return errReleaseRefused
 		}
 		m.useStockMethod(d)
@@ -52,7 +61,8 @@ func (m *method) deliverFile(d *download, response *http.Response) error {
 		if !d.isCompressedIndex() {
 			return fmt.Errorf("%s is not a compressed index, but its response has %s", d.Path, UncompressedHeader)
 		}
-		outputPath = strings.TrimSuffix(requestedPath, filepath.Ext(requestedPath))
+		// apt copies the file to the list's own name. It sets the owner and the mode only of such a copy.
+		outputPath = requestedPath + ".uncompressed"
 		expectedHash = ""
 	}
 	size := strconv.FormatInt(response.ContentLength, 10)
@@ -66,24 +76,25 @@ func (m *method) deliverFile(d *download, response *http.Response) error {
 	// Without hashes in the message, apt computes all that it expects from the file.
 	done := newMessage(statusDone, d.uri()).withHeader("Filename", outputPath).withHeader("Size", size)
 	if d.SHA256 == "" {
-		m.servedReleasePaths.Store(d.Path, true)
 		// apt recognizes an unchanged release file by its hash.
 		done = done.withHeader("SHA256-Hash", hash).withHeader("Checksum-FileSize-Hash", size)
-	} else if isUncompressed {
+		m.reportRelease(d, done, response.Header)
+		return nil
+	}
+	if isUncompressed {
 		// apt checks an index twice: as downloaded, and after decompression against the signed hash of the
 		// uncompressed form. The message passes the first check, and apt applies the second to outputPath.
 		// Unless requestedPath exists, apt would link it to outputPath and try to decompress it.
 		if err := os.WriteFile(requestedPath, nil, 0o644); err != nil {
 			return err
 		}
-		done = done.withHeader("Alt-Filename", outputPath)
 		for _, algorithm := range []string{"MD5Sum", "SHA1", "SHA256", "SHA512"} {
 			for _, value := range d.acquire.listValues("Expected-" + algorithm) {
 				done = done.withHeader(algorithm+"-Hash", value)
 			}
 		}
 	}
-	m.toApt.writeMessage(done)
+	m.reportDone(d, done)
 	return nil
 }
 
@@ -91,7 +102,7 @@ func (m *method) deliverFile(d *download, response *http.Response) error {
 func (d *download) isCompressedIndex() bool {
 	switch filepath.Ext(d.acquire.lookupValue("Filename")) {
 	case ".xz", ".gz", ".bz2", ".lzma", ".lz4", ".zst":
-		return d.acquire.lookupValue("Index-File") == "true" && !strings.Contains(d.Path, ".diff/")
+		return d.isIndex() && !strings.Contains(d.Path, ".diff/")
 	default:
 		return false
 	}
@@ -131,4 +142,18 @@ func saveBody(response *http.Response, outputPath, expectedHash string, maxSize 
 		return hash, os.Chtimes(outputPath, modTime, modTime)
 	}
 	return hash, nil
+}
+
+// hashFile returns the hexadecimal SHA-256 hash of the file at path, or "" if it is unreadable.
+func hashFile(path string) string {
+	file, err := os.Open(path)
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	hasher := sha256.New()
+	if _, err := io.Copy(hasher, file); err != nil {
+		return ""
+	}
+	return hex.EncodeToString(hasher.Sum(nil))
 }

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"pkgswarm/internal/aptmethod"
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/debian"
@@ -25,6 +27,8 @@ const (
 	// sourceRecheckFactor lengthens a request's source timeout after a source has answered.
 	// The download may then fill the link, which delays further answers.
 	sourceRecheckFactor = 10
+	// switchTimeoutFactor derives the limit of limitSwitchWait from a request's source timeout.
+	switchTimeoutFactor = 4
 )
 
 var errCutOff = errors.New("no data arrives, and no tracker, origin or mirror answers")
@@ -45,7 +49,7 @@ func (p *peer) OpenForApt(ctx context.Context, request aptmethod.Request) (gatew
 	if request.SourceTimeout == 0 {
 		return p.openRequestedFile(ctx, request)
 	}
-	ctx, firstCheck := p.cancelWithoutSources(ctx, request.SourceTimeout)
+	ctx, firstCheck := p.cancelWithoutSources(ctx, request)
 	file, err := p.openRequestedFile(ctx, request)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
@@ -60,19 +64,23 @@ func (p *peer) OpenForApt(ctx context.Context, request aptmethod.Request) (gatew
 
 func (p *peer) openRequestedFile(ctx context.Context, request aptmethod.Request) (gateway.File, error) {
 	if request.SHA256 == "" {
-		return p.openRelease(ctx, request.Path)
+		return p.openRelease(ctx, request)
 	}
 	var expectedHash index.Hash
 	if err := expectedHash.UnmarshalText([]byte(request.SHA256)); err != nil {
 		return nil, fmt.Errorf("%w: %w", gateway.ErrNotFound, err)
 	}
-	if roster := p.states.Roster(); roster.IsWithdrawn(expectedHash) {
-		return nil, aptmethod.WithdrawnError{Reason: roster.WithdrawalReasons[expectedHash]}
+	p.heads.WaitForFirstAnswer(ctx)
+	if err := p.checkWithdrawal(expectedHash); err != nil {
+		return nil, err
 	}
 	if err := p.checkRollout(); err != nil {
 		return nil, err
 	}
-	resolved, err := p.resolveContent(ctx, request.Path, expectedHash)
+	resolved, err := p.resolveContent(ctx, request, expectedHash)
+	if err == nil && !p.store.IsComplete(expectedHash) {
+		err = p.checkFreeSpace(request.RequiredSpace)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -117,13 +125,52 @@ func (p *peer) updateDownloadRate(clientRate int64, countChange int) {
 }
 
 // resolveContent is like resolvePath, but finds only the version with expectedHash.
-func (p *peer) resolveContent(ctx context.Context, archivePath string, expectedHash index.Hash) (resolvedPath, error) {
-	resolved, err := p.resolvePath(ctx, archivePath)
-	if err == nil && resolved.SHA256 != expectedHash {
-		// An index of an earlier generation remains at its by-hash path. Any other file has no such path.
-		return p.lookupPath(debian.FormatByHashPath(archivePath, expectedHash))
+func (p *peer) resolveContent(
+	ctx context.Context, request aptmethod.Request, expectedHash index.Hash,
+) (resolvedPath, error) {
+	ctx, cancel := p.limitSwitchWait(ctx, request.SourceTimeout)
+	defer cancel()
+	resolved, err := p.resolvePath(ctx, request.Path)
+	if err != nil {
+		return resolved, cmp.Or(context.Cause(ctx), err)
 	}
-	return resolved, err
+	if resolved.SHA256 != expectedHash {
+		// An index of an earlier generation remains at its by-hash path. Any other file has no such path.
+		return p.lookupPath(debian.FormatByHashPath(request.Path, expectedHash))
+	}
+	return resolved, nil
+}
+
+// limitSwitchWait returns a context that ends with [gateway.ErrSlowSwitch] if the peer's downloads receive
+// nothing for a multiple of sourceTimeout, or if the peer is a replica, whose switch may take hours.
+// A sourceTimeout of 0 sets no limit.
+func (p *peer) limitSwitchWait(parent context.Context, sourceTimeout time.Duration) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	go func() {
+		for sourceTimeout > 0 {
+			initialByteCount := p.exchange.ReceivedBytes()
+			if !notify.WaitForDelay(ctx, switchTimeoutFactor*sourceTimeout) {
+				return
+			}
+			isSlow := p.config.Prefetch == PrefetchAll || p.exchange.ReceivedBytes() == initialByteCount
+			if isSlow && p.exchange.Stats().DownloadCount > 0 {
+				cancel(gateway.ErrSlowSwitch)
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+// checkFreeSpace returns [gateway.ErrSpaceRequired] unless requiredSpace bytes are free for the state directory.
+func (p *peer) checkFreeSpace(requiredSpace int64) error {
+	var fileSystem unix.Statfs_t
+	if err := unix.Statfs(p.config.StateDirectory, &fileSystem); err != nil {
+		return fmt.Errorf("statfs %s: %w", p.config.StateDirectory, err)
+	}
+	if freeSpace := int64(fileSystem.Bavail * uint64(fileSystem.Bsize)); freeSpace < requiredSpace {
+		return fmt.Errorf("%w: expected %d free bytes, actual %d", gateway.ErrSpaceRequired, requiredSpace, freeSpace)
+	}
+	return nil
 }
 
 // lookupPatchedIndex returns the uncompressed index at indexPath, if peers rebuild it
@@ -139,14 +186,22 @@ func (p *peer) lookupPatchedIndex(indexPath string, sibling resolvedPath) (patch
 
 // cancelWithoutSources returns a context that ends when checkSources fails, so that apt can use its
 // own mirror, and one that also ends when the first check passes. Stored files remain readable.
-func (p *peer) cancelWithoutSources(parent context.Context, timeout time.Duration) (ctx, firstCheck context.Context) {
+func (p *peer) cancelWithoutSources(
+	parent context.Context, request aptmethod.Request,
+) (ctx, firstCheck context.Context) {
+	timeout := request.SourceTimeout
+	var contentHash index.Hash
+	_ = contentHash.UnmarshalText([]byte(request.SHA256)) // A file without a valid hash has no rebuild.
 	ctx, cancel := context.WithCancelCause(parent)
 	firstCheck, endFirstCheck := context.WithCancel(ctx)
 	go func() {
 		defer endFirstCheck()
 		for interval := timeout; ctx.Err() == nil; interval = sourceRecheckFactor * timeout {
 			nextCheckTime := time.Now().Add(interval)
-			if err := p.checkSources(ctx, interval); err != nil {
+			initialProgress := p.rebuilder.CountProgress(contentHash)
+			// A rebuild that has its delta advances without data.
+			err := p.checkSources(ctx, interval)
+			if err != nil && p.rebuilder.CountProgress(contentHash) <= initialProgress {
 				cancel(err)
 			}
 			endFirstCheck()
@@ -189,25 +244,4 @@ func (p *peer) queryServers(ctx context.Context, timeout time.Duration) error {
 		return nil, p.heads.Confirm(sharedContext)
 	})
 	return err
-}
-
-// runOverrideExport keeps the apt method's copy of the hold and the withdrawals current.
-func (p *peer) runOverrideExport(ctx context.Context) {
-	isOnHold := func() bool { return p.local.State().HeldHead != nil && p.isInRollout() }
-	for ctx.Err() == nil {
-		state := p.states.State()
-		roster := p.states.Roster()
-		overrides := aptmethod.Overrides{IsOnHold: isOnHold(), Withdrawals: map[string]string{}}
-		for _, contentHash := range roster.Withdrawn {
-			overrides.Withdrawals[contentHash.String()] = roster.WithdrawalReasons[contentHash]
-		}
-		if err := overrides.Save(p.config.StateDirectory); err != nil {
-			p.logger.Warn("cannot save the hold and the withdrawals for apt", "error", err)
-			notify.WaitForDelay(ctx, time.Duration(p.config.PollInterval))
-			continue
-		}
-		_ = p.changes.WaitUntil(ctx, func() bool {
-			return p.states.State() != state || isOnHold() != overrides.IsOnHold
-		})
-	}
 }

@@ -1,13 +1,16 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"time"
 
+	"pkgswarm/internal/aptmethod"
 	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/peer/gateway"
 	"pkgswarm/internal/peer/localstate"
@@ -19,14 +22,20 @@ import (
 func (p *peer) Open(ctx context.Context, archivePath string) (gateway.File, error) {
 	p.addClientLimit(ctx, 0)
 	if debian.IsSuiteReleasePath(archivePath) {
-		file, err := p.openRelease(ctx, archivePath)
-		p.recordReleaseResult(archivePath, err)
+		file, err := p.openRelease(ctx, aptmethod.Request{Path: archivePath})
+		// A client that has disconnected gets no refusal.
+		if !errors.Is(context.Cause(ctx), context.Canceled) {
+			p.recordReleaseResult(archivePath, err)
+		}
 		return file, err
 	}
 	if err := errors.Join(p.checkRollout(), p.checkSuiteNotRefused(archivePath)); err != nil {
 		return nil, err
 	}
-	resolved, err := p.resolvePath(ctx, archivePath)
+	if err := p.waitForMissedState(ctx, archivePath); err != nil {
+		return nil, err
+	}
+	resolved, err := p.resolveInAnySection(ctx, archivePath)
 	if errors.Is(err, gateway.ErrNotFound) && !debian.IsIndexPath(archivePath) && debian.IsImmutablePath(archivePath) {
 		p.logger.Warn("a requested package is unknown; run 'apt update'",
 			"path", archivePath, "generation", resolved.shownGeneration)
@@ -38,7 +47,8 @@ func (p *peer) Open(ctx context.Context, archivePath string) (gateway.File, erro
 }
 
 // openRelease answers a suite's root file only from the newest generation, because it determines what apt installs.
-func (p *peer) openRelease(ctx context.Context, releasePath string) (gateway.File, error) {
+func (p *peer) openRelease(ctx context.Context, request aptmethod.Request) (gateway.File, error) {
+	releasePath := request.Path
 	if err := p.checkRollout(); err != nil {
 		return nil, err
 	}
@@ -46,13 +56,15 @@ func (p *peer) openRelease(ctx context.Context, releasePath string) (gateway.Fil
 	defer p.awaitedReleases.Delete(&releasePath)
 	var mirrorDate time.Time
 	var mirrorCheck sync.WaitGroup
-	if p.local.State().HeldHead == nil {
-		mirrorCheck.Go(func() { mirrorDate = p.fetchMirrorDate(ctx, releasePath) })
+	if !p.isOnHold() {
+		mirrorCheck.Go(func() { mirrorDate = p.fetchMirrorDate(ctx, request) })
 	}
-	err := p.waitForConfirmedGeneration(ctx)
+	switchContext, cancel := p.limitSwitchWait(ctx, request.SourceTimeout)
+	defer cancel()
+	err := p.waitForConfirmedGeneration(switchContext)
 	mirrorCheck.Wait()
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(context.Cause(switchContext), err)
 	}
 	resolved, err := p.lookupPath(releasePath)
 	if err != nil {
@@ -76,34 +88,59 @@ func (p *peer) openRelease(ctx context.Context, releasePath string) (gateway.Fil
 			return nil, err
 		}
 	}
-	return p.openResolved(ctx, resolved)
+	file, err := p.openResolved(ctx, resolved)
+	if err == nil && !p.isOnHold() && !p.isHeadRecent() {
+		file = gateway.ComparedFile{File: file}
+	}
+	return file, err
 }
 
 func (p *peer) openResolved(ctx context.Context, resolved resolvedPath) (gateway.File, error) {
+	if err := p.checkWithdrawal(resolved.SHA256); err != nil {
+		return nil, err
+	}
 	if uncompressedPath := debian.TrimCompression(resolved.canonicalPath); uncompressedPath != resolved.canonicalPath {
 		p.switcher.CancelEarlyFetch(uncompressedPath)
 	}
 	stream, err := p.fetcher.OpenEntry(ctx, resolved.Entry)
 	if err != nil {
-		return nil, p.translateFetchError(err)
+		return nil, p.translateFileError(resolved.SHA256, err)
 	}
 	p.recordIndexUse(resolved.canonicalPath)
-	return gatewayFile{stream, p}, nil
+	return gatewayFile{stream, p, resolved.SHA256}, nil
 }
 
 // gatewayFile is a stream whose errors select the gateway's status code.
 type gatewayFile struct {
 	*content.Stream
-	peer *peer
+	peer        *peer
+	contentHash index.Hash
 }
 
 func (f gatewayFile) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
 	byteCount, err := f.Stream.ReadAt(ctx, buffer, offset)
-	return byteCount, f.peer.translateFetchError(err)
+	return byteCount, f.peer.translateFileError(f.contentHash, err)
 }
 
 func (f gatewayFile) WaitComplete(ctx context.Context) error {
-	return f.peer.translateFetchError(f.Stream.WaitComplete(ctx))
+	return f.peer.translateFileError(f.contentHash, f.Stream.WaitComplete(ctx))
+}
+
+// translateFileError is like translateFetchError, but a withdrawal of contentHash replaces any result.
+func (p *peer) translateFileError(contentHash index.Hash, err error) error {
+	if err := p.checkWithdrawal(contentHash); err != nil {
+		return err
+	}
+	return p.translateFetchError(err)
+}
+
+// checkWithdrawal returns an error if the newest roster withdraws contentHash. It does not use the disk.
+func (p *peer) checkWithdrawal(contentHash index.Hash) error {
+	if roster := p.states.Roster(); roster.IsWithdrawn(contentHash) {
+		withdrawal := aptmethod.WithdrawnError{Reason: roster.WithdrawalReasons[contentHash]}
+		return fmt.Errorf("%w: %w", gateway.ErrNotFound, withdrawal)
+	}
+	return nil
 }
 
 // translateFetchError turns the errors of content that no longer exists into a 404.

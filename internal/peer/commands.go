@@ -118,7 +118,7 @@ func (p *peer) resolvePaths(ctx context.Context, paths []string) ([]index.Entry,
 	}
 	entries := make([]index.Entry, len(paths))
 	for pathIndex, archivePath := range paths {
-		resolved, err := p.resolvePath(ctx, path.Clean("/" + archivePath)[1:])
+		resolved, err := p.resolveInAnySection(ctx, path.Clean("/" + archivePath)[1:])
 		if err != nil {
 			return nil, err
 		}
@@ -129,6 +129,9 @@ func (p *peer) resolvePaths(ctx context.Context, paths []string) ([]index.Entry,
 
 func (p *peer) handleHold(_ context.Context, request HoldRequest, _ control.ProgressFunc) (HoldResponse, error) {
 	heldGeneration, err := p.switcher.SetHold(request.OnHold)
+	if err == nil {
+		err = p.saveOverrides()
+	}
 	p.changes.NotifyAll()
 	p.regenerator.StoreHeldSnapshots()
 	return HoldResponse{heldGeneration}, err

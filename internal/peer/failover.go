@@ -12,6 +12,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"pkgswarm/internal/aptmethod"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/gateway"
@@ -25,8 +26,6 @@ const (
 	randomMirrorTimeout = 2 * time.Second
 	// randomMirrorCount is the number of mirrors that a check asks besides the first, which is apt's fail-over.
 	randomMirrorCount = 2
-	// maxFutureDate bounds a mirror's Date. apt would reject a later one.
-	maxFutureDate = time.Hour
 	// suiteRefusalDuration covers the index requests of one "apt update".
 	suiteRefusalDuration = 10 * time.Minute
 	maxSuiteCount        = 256
@@ -89,30 +88,42 @@ func (p *peer) checkReleaseDate(ctx context.Context, release index.Entry, mirror
 	})
 }
 
-// fetchMirrorDate returns the newest Date at releasePath on a few mirrors. It
+func (p *peer) isRecent(eventTime time.Time) bool {
+	return time.Since(eventTime).Abs() < time.Duration(p.config.MirrorCheckInterval)
+}
+
+func (p *peer) isHeadRecent() bool {
+	state := p.states.State()
+	return state != nil && state.Head != nil && p.isRecent(state.Head.Time)
+}
+
+// fetchMirrorDate returns the newest Date of the requested release file on a few mirrors. It
 // returns zero without a request if the head is recent, so a publish storm sends none.
-func (p *peer) fetchMirrorDate(ctx context.Context, releasePath string) time.Time {
-	isRecent := func(eventTime time.Time) bool {
-		return time.Since(eventTime).Abs() < time.Duration(p.config.MirrorCheckInterval)
-	}
-	state, mirrorURLs := p.states.State(), p.states.Roster().Mirrors
-	if len(mirrorURLs) == 0 || state != nil && state.Head != nil && isRecent(state.Head.Time) {
+func (p *peer) fetchMirrorDate(ctx context.Context, request aptmethod.Request) time.Time {
+	releasePath, mirrorURLs := request.Path, p.states.Roster().Mirrors
+	if len(mirrorURLs) == 0 || p.isHeadRecent() {
 		return time.Time{}
 	}
-	if result, isCached := p.failover.mirrorChecks.Get(releasePath); isCached && isRecent(result.checkTime) {
+	if result, isCached := p.failover.mirrorChecks.Get(releasePath); isCached && p.isRecent(result.checkTime) {
 		return result.newestDate
+	}
+	maxTimeout := firstMirrorTimeout
+	if request.CanCompare && request.SourceTimeout > 0 {
+		// The method waits for the only mirror that apt would use.
+		maxTimeout = min(maxTimeout, request.SourceTimeout/2)
 	}
 	result := mirrorCheckResult{checkTime: time.Now().Round(0)}
 	randomDate := make(chan time.Time)
 	go func() {
 		randomURLs := headsource.SampleItems(mirrorURLs[1:], randomMirrorCount)
-		randomDate <- p.fetchNewestDate(ctx, randomURLs, releasePath, randomMirrorTimeout)
+		randomDate <- p.fetchNewestDate(ctx, randomURLs, releasePath, min(randomMirrorTimeout, maxTimeout))
 	}()
-	result.newestDate = p.fetchNewestDate(ctx, mirrorURLs[:1], releasePath, firstMirrorTimeout)
+	result.newestDate = p.fetchNewestDate(ctx, mirrorURLs[:1], releasePath, maxTimeout)
 	if date := <-randomDate; date.After(result.newestDate) {
 		result.newestDate = date
 	}
-	if ctx.Err() == nil && !result.newestDate.IsZero() {
+	isShortened := maxTimeout < firstMirrorTimeout && time.Since(result.checkTime) >= maxTimeout
+	if ctx.Err() == nil && !isShortened && !result.newestDate.IsZero() {
 		p.failover.mirrorChecks.Add(releasePath, result)
 	}
 	return result.newestDate
@@ -128,7 +139,7 @@ func (p *peer) fetchNewestDate(
 	defer pool.Close()
 	pool.FetchPrefix(ctx, mirror.Mirrors, releasePath, debian.ReleaseHeaderSize, func(prefix []byte) {
 		header, _ := debian.ReadReleaseHeader(bytes.NewReader(prefix))
-		if header.Date.After(newestDate) && time.Until(header.Date) < maxFutureDate {
+		if header.Date.After(newestDate) && time.Until(header.Date) < aptmethod.MaxFutureDate {
 			newestDate = header.Date
 		}
 	})

@@ -87,6 +87,10 @@ type peer struct {
 	clientLimits clientLimitState
 	// awaitedReleases has one key, a *string with its path, for each request of a Release file that is in progress.
 	awaitedReleases sync.Map
+	// hasCaughtUp is set once the peer has served the newest generation since its start.
+	hasCaughtUp atomic.Bool
+	// overridesMutex serializes saveOverrides.
+	overridesMutex sync.Mutex
 	// serverQueries merges the calls of queryServers.
 	serverQueries singleflight.Group
 }
@@ -225,6 +229,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 	p.gatewayAddress = listener.Addr().String()
 	p.adoptExportedState()
 	p.applyPolicy()
+	_ = p.saveOverrides() // runOverrideExport reports a failure, and tries again.
 	p.regenerator.OfferObjects()
 	p.logger.Info("peer started", "swarm", p.swarm.Name, "generation", p.catalog.Generation(),
 		"listen", p.endpoint.Address(), "gateway", p.gatewayAddress)
@@ -245,7 +250,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 	group.Go(func() error {
 		return gateway.Serve(ctx, listener, gateway.Config{
 			Archive: p, Admin: monitoring.NewHandler(p.config.StateDirectory), AllowedNetworks: p.config.HTTPAllow,
-			Logger: p.logger,
+			Key: p.local.State().GatewayKey, IsOnHold: p.isOnHold, Logger: p.logger,
 		})
 	})
 	group.Go(func() error { return p.newControlServer().Serve(ctx, p.config.StateDirectory) })

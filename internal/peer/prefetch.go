@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/aptmethod"
 	"pkgswarm/internal/concurrency/backoff"
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
@@ -102,6 +103,18 @@ func (p *peer) prefetchUpgrades(ctx context.Context) error {
 	entries, err := lookupLiveEntries(p.catalog.Reader, plan.Paths)
 	if err != nil {
 		return err
+	}
+	var totalSize, missingSize int64
+	for _, entry := range entries {
+		totalSize += entry.Size
+		if !p.store.IsComplete(entry.SHA256) {
+			missingSize += entry.Size
+		}
+	}
+	if missingSize > 0 {
+		if err := p.checkFreeSpace((aptmethod.InstallationSpaceFactor-1)*totalSize + missingSize); err != nil {
+			return err
+		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,13 +33,36 @@ func (p *peer) checkRollout() error {
 // waitForConfirmedGeneration returns nil once the peer serves a generation that a tracker, the
 // origin or a mirror has confirmed as the newest during the call, or the one on which it is held.
 func (p *peer) waitForConfirmedGeneration(ctx context.Context) error {
-	if p.local.State().HeldHead == nil {
+	if !p.isOnHold() {
 		p.lanQueryRequests.NotifyAll()
 		if err := p.heads.Confirm(ctx); err != nil {
 			return err
 		}
 	}
-	return p.switcher.WaitForTarget(ctx)
+	confirmed := p.states.StateVersion().Generation
+	if err := p.switcher.WaitForTarget(ctx); err != nil {
+		return err
+	}
+	// The switcher has no target outside the rollout, which may have changed meanwhile.
+	if current := p.catalog.Generation(); current < confirmed && !p.isOnHold() {
+		return fmt.Errorf("the peer has not switched from generation %d to %d", current, confirmed)
+	}
+	return p.checkRollout()
+}
+
+// waitForMissedState delays an answer after a start until the peer knows the withdrawals that it missed.
+// A mutable archivePath also waits for the switch, because a restored state directory has an earlier
+// generation than clients have seen.
+func (p *peer) waitForMissedState(ctx context.Context, archivePath string) error {
+	p.heads.WaitForFirstAnswer(ctx)
+	if debian.IsImmutablePath(archivePath) || p.hasCaughtUp.Load() {
+		return nil
+	}
+	if err := cmp.Or(p.switcher.WaitForTarget(ctx), ctx.Err()); err != nil {
+		return err
+	}
+	p.hasCaughtUp.Store(p.heads.IsCurrent())
+	return nil
 }
 
 // waitForNewestGeneration is like waitForConfirmedGeneration, but accepts an unconfirmed generation.
@@ -132,6 +156,26 @@ func (p *peer) resolvePath(ctx context.Context, path string) (resolvedPath, erro
 		}
 	}
 	return p.lookupPath(path)
+}
+
+// resolveInAnySection is like resolvePath. If the name of an unknown package or by-hash path
+// does not tell its section, it loads one section after another until one has the path.
+func (p *peer) resolveInAnySection(ctx context.Context, path string) (resolvedPath, error) {
+	resolved, err := p.resolvePath(ctx, path)
+	if !errors.Is(err, gateway.ErrNotFound) || debian.InferSection(path) != "" || !debian.IsImmutablePath(path) ||
+		strings.HasSuffix(path, "_all.deb") || strings.Contains(path, "/i18n/") {
+		return resolved, err
+	}
+	head, _ := p.catalog.Head()
+	for _, section := range head.Sections {
+		if err := p.switcher.LoadSection(ctx, section.Name); err != nil {
+			return resolvedPath{}, err
+		}
+		if resolved, err = p.lookupPath(path); !errors.Is(err, gateway.ErrNotFound) {
+			break
+		}
+	}
+	return resolved, err
 }
 
 func (p *peer) waitForPendingGeneration(ctx context.Context) {

@@ -13,11 +13,23 @@ import (
 // ErrNoMirror reports that no data arrives and no mirror is reachable. The gateway answers it with 504.
 var ErrNoMirror = errors.New("no data arrives, and no mirror is reachable")
 
+// ErrSlowSwitch ends the apt method's wait for a generation. The gateway answers it with 504.
+var ErrSlowSwitch = errors.New("the generation switch receives no data, or must first copy the whole archive")
+
+// ErrSpaceRequired refuses a file whose copy would take space that apt may need. The gateway answers it with 507.
+var ErrSpaceRequired = errors.New("the installation may need the free disk space")
+
+// ErrStalled is the cause with which the context of a request ends after the stall timeout.
+var ErrStalled = errors.New("no data arrived")
+
 // ErrPatchesUnneeded refuses apt's own patches of an index that the peer patches. The gateway answers it with 409.
 var ErrPatchesUnneeded = fmt.Errorf("the peer patches the index: %w", ErrNotFound)
 
 // UncompressedFile is the uncompressed form of the index that the apt method requested.
 type UncompressedFile struct{ File }
+
+// ComparedFile is a release file that the apt method must compare with that of apt's mirror.
+type ComparedFile struct{ File }
 
 func isFromAptMethod(request *http.Request) bool {
 	return strings.HasPrefix(request.URL.Path, aptmethod.PathPrefix)
@@ -30,19 +42,32 @@ func (g *gateway) openFile(ctx context.Context, request *http.Request) (File, er
 	return g.Archive.Open(ctx, parseArchivePath(request))
 }
 
-// sendError answers with the status code of err, and no body.
-func sendError(writer http.ResponseWriter, err error) {
+// resetHeader leaves only the fields that every response to request has.
+func (g *gateway) resetHeader(header http.Header, request *http.Request) {
+	clear(header)
+	if challenge := request.Header.Get(aptmethod.ChallengeHeader); challenge != "" && g.Key != nil {
+		header.Set(aptmethod.SignatureHeader, aptmethod.SignChallenge(g.Key, challenge))
+	}
+	if isFromAptMethod(request) && g.IsOnHold != nil && g.IsOnHold() {
+		header.Set(aptmethod.HoldHeader, "true")
+	}
+}
+
+// sendError answers request with the status code of err, and no body.
+func sendError(writer http.ResponseWriter, request *http.Request, err error) {
 	var withdrawal aptmethod.WithdrawnError
 	switch {
-	case errors.As(err, &withdrawal):
+	case errors.As(err, &withdrawal) && isFromAptMethod(request):
 		writer.Header().Set(aptmethod.ReasonHeader, withdrawal.Reason)
 		writer.WriteHeader(http.StatusGone)
 	case errors.Is(err, ErrPatchesUnneeded):
 		writer.WriteHeader(http.StatusConflict)
 	case errors.Is(err, ErrNotFound):
 		writer.WriteHeader(http.StatusNotFound)
-	case errors.Is(err, ErrNoMirror):
+	case errors.Is(err, ErrNoMirror), errors.Is(err, ErrSlowSwitch):
 		writer.WriteHeader(http.StatusGatewayTimeout)
+	case errors.Is(err, ErrSpaceRequired):
+		writer.WriteHeader(http.StatusInsufficientStorage)
 	default:
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	}

@@ -36,7 +36,7 @@ type queuedRequest struct {
 
 // fileOpening is an asynchronous call of [Archive.Open].
 type fileOpening struct {
-	cancel context.CancelFunc
+	cancel context.CancelCauseFunc
 	// done is closed when file and err are set.
 	done chan struct{}
 	file File
@@ -44,7 +44,7 @@ type fileOpening struct {
 }
 
 func (g *gateway) startOpening(ctx context.Context, request *http.Request) *fileOpening {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
 	opening := &fileOpening{cancel: cancel, done: make(chan struct{})}
 	go func() {
 		defer close(opening.done)
@@ -55,7 +55,7 @@ func (g *gateway) startOpening(ctx context.Context, request *http.Request) *file
 
 // close cancels the call and closes its file.
 func (o *fileOpening) close() {
-	o.cancel()
+	o.cancel(nil)
 	<-o.done
 	if o.err == nil {
 		o.file.Close()
@@ -79,8 +79,8 @@ type readAheadConn struct {
 	queuedSize *semaphore.Weighted
 	// handlerMutex is held while a handler runs.
 	handlerMutex sync.Mutex
-	// isStalled reports whether the previous response timed out. handlerMutex guards it.
-	isStalled bool
+	// stallCount is the number of consecutive responses that timed out. handlerMutex guards it.
+	stallCount int
 	// writeMutex is held during a write. It guards hasWritten, which waitForResponses clears.
 	writeMutex sync.Mutex
 	hasWritten bool

@@ -17,7 +17,11 @@ import (
 )
 
 // stalledTimeoutDivisor shortens the timeout of the response that follows a stalled one.
-const stalledTimeoutDivisor = 100
+// The number of consecutive stalls, up to maxStallCount, divides it further.
+const (
+	stalledTimeoutDivisor = 100
+	maxStallCount         = 100
+)
 
 // A file of at least largeFileSize bytes gets a buffer for several pieces, which are verified in parallel.
 const (
@@ -42,35 +46,40 @@ func (g *gateway) serveFile(
 	ctx, cancel := context.WithCancelCause(connection.ctx)
 	defer cancel(nil)
 	timeout := g.StallTimeout
-	if connection.isStalled {
-		// This file was fetched during that stall too. Do not repeat the wait for each file.
-		timeout /= stalledTimeoutDivisor
+	if connection.stallCount > 0 {
+		// This file was fetched during those stalls too. Do not repeat the wait for each file.
+		timeout /= stalledTimeoutDivisor * time.Duration(min(connection.stallCount, maxStallCount))
 	}
-	stallTimer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no data arrived for %v", g.StallTimeout)) })
+	stallTimer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("%w for %v", ErrStalled, g.StallTimeout)) })
 	defer stallTimer.Stop()
 	extendDeadlines := func() {
 		stallTimer.Reset(g.StallTimeout)
 		_ = connection.SetWriteDeadline(time.Now().Add(g.StallTimeout)) // On a closed socket the write fails too.
 	}
 
+	g.resetHeader(writer.Header(), request)
 	response := &fileResponse{ctx: ctx, writer: writer, onProgress: extendDeadlines}
 	err := response.sendFile(request, opening)
-	connection.isStalled = err != nil && ctx.Err() != nil
+	isStalled := err != nil && ctx.Err() != nil
+	if connection.stallCount++; !isStalled {
+		connection.stallCount = 0
+	}
 	if err == nil {
 		return
 	}
-	if connection.isStalled && connection.ctx.Err() == nil && !response.isHeaderSent && response.file != nil {
+	if isStalled && connection.ctx.Err() == nil && !response.isHeaderSent && response.file != nil {
 		// A redirect restarts apt's timeout. apt follows it only to a URL that it has not requested yet.
 		if pieceCount := response.file.CountInputPieces(); pieceCount > response.initialInputPieceCount {
-			connection.isStalled = false
+			connection.stallCount = 0
 			extendDeadlines()
-			clear(writer.Header())
+			g.resetHeader(writer.Header(), request)
 			redirectToSamePath(writer, request, fmt.Sprint("pieces=", pieceCount))
 			return
 		}
 	}
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
+		opening.cancel(err)
 	}
 	if connection.ctx.Err() == nil && !errors.Is(err, ErrNotFound) {
 		g.Logger.Warn("gateway request failed", "path", path, "error", err)
@@ -81,8 +90,8 @@ func (g *gateway) serveFile(
 	}
 	// With a body, apt would retry for 7 s before it tries the next mirror.
 	extendDeadlines()
-	clear(writer.Header())
-	sendError(writer, err)
+	g.resetHeader(writer.Header(), request)
+	sendError(writer, request, err)
 }
 
 // fileResponse is both the content and the response writer of one call of
@@ -130,8 +139,11 @@ func (r *fileResponse) sendFile(request *http.Request, opening *fileOpening) err
 		request.Header.Del("Range")
 	}
 	r.Header().Set("Content-Type", "application/octet-stream")
-	if _, isUncompressed := r.file.(UncompressedFile); isUncompressed {
+	switch r.file.(type) {
+	case UncompressedFile:
 		r.Header().Set(aptmethod.UncompressedHeader, "true")
+	case ComparedFile:
+		r.Header().Set(aptmethod.CompareHeader, "true")
 	}
 	http.ServeContent(r, request, "", r.file.ModTime(), io.NewSectionReader(r, 0, r.file.Size()))
 	if r.err == nil && r.file.Size() == 0 {

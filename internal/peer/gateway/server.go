@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"log/slog"
 	"net"
 	"net/http"
@@ -31,6 +32,9 @@ const (
 // Config configures a gateway.
 type Config struct {
 	Archive Archive
+	// Key signs the apt method's challenges, and IsOnHold selects its hold header. Both may be nil.
+	Key      ed25519.PrivateKey
+	IsOnHold func() bool
 	// Admin serves the paths under /-/. It may be nil.
 	Admin http.Handler
 	// AllowedNetworks lists the clients that may connect besides loopback ones.

@@ -150,7 +150,10 @@ func (s *Source) runFirstQuery(ctx context.Context) {
 	defer cancel()
 	var serverQuery sync.WaitGroup
 	serverQuery.Go(func() { s.queryAllServers(ctx, &queryRound{}, serverTimeout) })
-	if s.config.SynchronizeTracker(ctx) != nil && s.connectNeighbors() {
+	if s.config.SynchronizeTracker(ctx) == nil {
+		s.hasTrackerAnswer.Store(true)
+		s.changes.NotifyAll()
+	} else if s.connectNeighbors() {
 		s.waitForNeighborState(ctx, s.config.States.State())
 	}
 	serverQuery.Wait()

@@ -48,6 +48,7 @@ type Source struct {
 	changes notify.Broadcast
 
 	isFirstQueryDone      atomic.Bool
+	hasTrackerAnswer      atomic.Bool
 	hasAnswer             atomic.Bool
 	isTrackerUnreliable   atomic.Bool
 	areMirrorsUnreachable atomic.Bool
@@ -93,6 +94,12 @@ func (s *Source) IsFirstQueryDone() bool { return s.isFirstQueryDone.Load() }
 // IsCurrent reports whether the peer has learned what it missed while it was stopped: a tracker,
 // the origin or a mirror has answered, or a neighbor that is current has the same state.
 func (s *Source) IsCurrent() bool { return s.isFirstQueryDone.Load() && s.hasAnswer.Load() }
+
+// WaitForFirstAnswer returns once a tracker has confirmed its state since the start,
+// the first query is done, or ctx ends.
+func (s *Source) WaitForFirstAnswer(ctx context.Context) {
+	_ = s.changes.WaitUntil(ctx, func() bool { return s.hasTrackerAnswer.Load() || s.IsFirstQueryDone() })
+}
 
 // AreMirrorsUnreachable reports whether no mirror answered the last query or poll that asked one.
 func (s *Source) AreMirrorsUnreachable() bool { return s.areMirrorsUnreachable.Load() }

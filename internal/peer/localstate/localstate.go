@@ -2,6 +2,7 @@
 package localstate
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,7 +23,12 @@ import (
 	"pkgswarm/internal/peer/uploadpolicy"
 )
 
-const formatVersion = 1
+const (
+	formatVersion = 1
+	// backupSuffix names a second copy, which is read if the first is damaged. Only its hold and
+	// served generation are always current.
+	backupSuffix = ".backup"
+)
 
 // State is what a peer remembers besides its catalog, store and signed state.
 type State struct {
@@ -43,6 +49,8 @@ type State struct {
 	Contacts []discovery.Contact `json:"contacts"`
 	// UploadUsage counts against the monthly upload limit.
 	UploadUsage uploadpolicy.Usage `json:"upload_usage"`
+	// GatewayKey signs the challenges of the apt method.
+	GatewayKey ed25519.PrivateKey `json:"gateway_key"`
 }
 
 // fileEnvelope is the file format. Checksum is the CRC-32 of State.
@@ -59,19 +67,37 @@ type File struct {
 	current atomic.Pointer[State]
 	// mutex serializes updates.
 	mutex sync.Mutex
+	// backup is the state that this process has last written to the backup, or nil. mutex guards it.
+	backup *State
 }
 
-// Open loads the file at path. It replaces a missing or damaged one with defaults.
+var errDamaged = errors.New("the file is damaged")
+
+func readEnvelope(path string) (envelope fileEnvelope, err error) {
+	encoded, err := os.ReadFile(path)
+	if err == nil && (json.Unmarshal(encoded, &envelope) != nil ||
+		crc32.ChecksumIEEE(envelope.State) != envelope.Checksum || envelope.FormatVersion == 0) {
+		err = errDamaged
+	}
+	return envelope, err
+}
+
+// Open loads the file at path, or its backup if it is damaged. Without either, it uses defaults.
 func Open(path string, swarm *index.Swarm, logger *slog.Logger) (*File, error) {
 	state := &State{RolloutBucket: rand.IntN(index.FullRollout), UsedIndexes: map[string]int64{}}
-	var envelope fileEnvelope
-	switch encoded, err := os.ReadFile(path); {
+	envelope, err := readEnvelope(path)
+	if errors.Is(err, errDamaged) {
+		if backup, backupErr := readEnvelope(path + backupSuffix); backupErr == nil {
+			logger.Error("restoring damaged local state from its backup", "path", path)
+			envelope, err = backup, nil
+		}
+	}
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, errDamaged):
+		logger.Error("replacing damaged local state; repeat 'pkgswarm hold' if the peer was on hold", "path", path)
 	case err != nil:
 		return nil, err
-	case json.Unmarshal(encoded, &envelope) != nil || crc32.ChecksumIEEE(envelope.State) != envelope.Checksum ||
-		envelope.FormatVersion == 0:
-		logger.Error("replacing damaged local state; repeat 'pkgswarm hold' if the peer was on hold", "path", path)
 	case envelope.FormatVersion != formatVersion:
 		return nil, fmt.Errorf("%s: format version: expected %d, actual %d",
 			path, formatVersion, envelope.FormatVersion)
@@ -85,8 +111,14 @@ func Open(path string, swarm *index.Swarm, logger *slog.Logger) (*File, error) {
 		}
 	}
 	file := &File{path: path, logger: logger}
-	file.current.Store(state)
-	file.UpdateOrLog(func(state *State) { state.SwarmID = swarm.ID() })
+	state.SwarmID = swarm.ID()
+	if len(state.GatewayKey) != ed25519.PrivateKeySize {
+		if _, state.GatewayKey, err = ed25519.GenerateKey(nil); err != nil {
+			return nil, err
+		}
+	}
+	file.current.Store(&State{})
+	file.UpdateOrLog(func(empty *State) { *empty = *state })
 	return file, nil
 }
 
@@ -128,6 +160,13 @@ func (f *File) writeState(state *State) error {
 	}
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", f.path, err)
+	}
+	if f.backup == nil || f.backup.HeldHead != state.HeldHead || f.backup.ServedGeneration != state.ServedGeneration {
+		f.backup = nil
+		if err := durable.WriteFile(f.path+backupSuffix, encoded, 0o600); err != nil {
+			return err
+		}
+		f.backup = state
 	}
 	return durable.WriteFile(f.path, encoded, 0o600)
 }

@@ -9,7 +9,7 @@ import (
 	"pkgswarm/internal/format/index/indextest"
 )
 
-func TestLocalStateIsReadExactlyOrNotAtAll(t *testing.T) {
+func TestLocalStateIsReadExactlyAfterDamage(t *testing.T) {
 	swarm, path := indextest.NewSwarm(t, "127.0.0.1:1"), filepath.Join(t.TempDir(), "peer.json")
 	head := swarm.NewStateAt(7).Head.Head
 	file, err := Open(path, swarm.Swarm, slog.New(slog.DiscardHandler))
@@ -34,9 +34,19 @@ func TestLocalStateIsReadExactlyOrNotAtAll(t *testing.T) {
 		}
 		state := file.State()
 		isExact := state.HeldHead != nil && state.HeldHead.Hash() == head.Hash() && state.ServedGeneration == 5
-		isDefault := state.HeldHead == nil && state.ServedGeneration == 0
-		if isExact != (offset < 0) || isExact == isDefault {
+		if !isExact {
 			t.Errorf("damage at offset %d: unexpected state %+v", offset, state)
+		}
+		// Without its backup, a damaged file is not read at all.
+		onlyPath := filepath.Join(t.TempDir(), "peer.json")
+		if err := os.WriteFile(onlyPath, damaged, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if file, err = Open(onlyPath, swarm.Swarm, slog.New(slog.DiscardHandler)); err != nil {
+			t.Fatalf("damage at offset %d: %v", offset, err)
+		}
+		if state = file.State(); (state.HeldHead == nil && state.ServedGeneration == 0) != (offset >= 0) {
+			t.Errorf("damage at offset %d without a backup: unexpected state %+v", offset, state)
 		}
 	}
 }

@@ -37,7 +37,7 @@ type AptQuery struct {
 	CopyFile func(ctx context.Context, archivePath, outputPath string) error
 }
 
-// Run returns the plan, or [ErrNoAptSource].
+// Run returns the plan. With [ErrNoAptSource], that has only the restrictions.
 func (q AptQuery) Run(ctx context.Context) (Plan, error) {
 	configuration, err := q.System.ReadConfiguration(ctx)
 	if errors.Is(err, exec.ErrNotFound) {
@@ -52,7 +52,11 @@ func (q AptQuery) Run(ctx context.Context) (Plan, error) {
 	}
 	targets = slices.DeleteFunc(targets, func(target aptconfig.IndexTarget) bool { return !q.needsTarget(target) })
 	if len(targets) == 0 {
-		return Plan{}, ErrNoAptSource
+		// The sources may be unreadable, so the URLs of "pkgswarm apt enable" decide the restrictions.
+		for _, archiveURL := range configuration.Settings().ArchiveURLs {
+			targets = append(targets, aptconfig.IndexTarget{RepositoryURI: archiveURL})
+		}
+		return q.buildPlan(configuration, targets, nil), ErrNoAptSource
 	}
 	defer os.RemoveAll(q.ListsDirectory)
 	if err := q.createLists(ctx, targets); err != nil {
@@ -132,7 +136,9 @@ func (q AptQuery) buildPlan(
 			}
 		}
 		for _, location := range aptconfig.ListLocations(target.RepositoryURI) {
-			if strings.HasPrefix(location, "https:") {
+			// The mirrors of a remote list are unknown, and may use https.
+			isRemoteList := strings.HasPrefix(location, "mirror") && !strings.HasPrefix(location, "mirror+file:")
+			if isRemoteList || strings.Contains(location, "https:") {
 				scheme = "https"
 			}
 		}

@@ -1,0 +1,34 @@
+package aptconfig
+
+// OverridesName is the file in the peer's state directory that has the hold and the withdrawals, as compact JSON.
+const OverridesName = "apt-overrides.json"
+
+// launcherFormat takes the paths of pkgswarm and of the overrides, and a scheme. apt starts its methods one at
+// a time and waits for the capabilities of each, so the script sends them before it loads the program.
+const launcherFormat = `#!/bin/sh
+# Written by "pkgswarm apt enable". Without pkgswarm, apt's own method runs.
+[ -x '%[1]s' ] || exec /usr/lib/apt/methods/%[3]s
+# It also runs if pkgswarm cannot reserve 2 GiB of address space, unless it would end a hold.
+limit=$(ulimit -v)
+if [ "$limit" != unlimited ] && [ "$limit" -lt 2097152 ]; then
+	grep -qs '"on_hold":true' '%[2]s' || exec /usr/lib/apt/methods/%[3]s
+	echo "pkgswarm: the peer is on hold, which needs 'ulimit -v' of 2097152, actual $limit" >&2
+fi
+printf '100 Capabilities\nVersion: 1.2\nPipeline: true\nSend-Config: true\nSend-URI-Encoded: true\n\n'
+exec '%[1]s' apt method %[3]s
+`
+
+// hookFormat takes the paths of pkgswarm and of the overrides. The script also sees the packages that no method
+// of pkgswarm has handled: those in apt's cache or in a file: source, and all under an address space limit.
+const hookFormat = `#!/bin/sh
+# Written by "pkgswarm apt enable". Fails if one of the packages that apt is about to install is withdrawn.
+[ -x '%[1]s' ] && grep -qs '"withdrawals":' '%[2]s' || exec cat >/dev/null
+status=0
+while IFS= read -r path; do
+	hash=$(sha256sum <"$path") || continue
+	entry=$(grep -oE "\"${hash%%%% *}\":"'"([^"\]|\\.)*"' '%[2]s') || continue
+	printf 'pkgswarm: %%s: the publisher has withdrawn this file: %%s\n' "$path" "${entry#*:}" >&2
+	status=1
+done
+exit $status
+`

@@ -1,0 +1,72 @@
+package aptmethod
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/durable"
+)
+
+// overridesFormatVersion is absent from the files of release 0.2.0, which have the same format.
+const overridesFormatVersion = 1
+
+// Overrides holds the cases in which apt must not do what it would without pkgswarm.
+// The peer keeps a copy on disk, so that they also apply while it does not answer.
+// The scripts of package aptconfig read that file too.
+type Overrides struct {
+	FormatVersion int  `json:"format_version"`
+	IsOnHold      bool `json:"on_hold,omitempty"`
+	// Withdrawals maps the hexadecimal SHA-256 hash of each withdrawn file to the publisher's reason.
+	Withdrawals map[string]string `json:"withdrawals,omitempty"`
+	// OriginURL has the files that the peer's lists name before apt's mirror does.
+	OriginURL string `json:"origin_url,omitempty"`
+	// GatewayKey verifies [SignatureHeader].
+	GatewayKey ed25519.PublicKey `json:"gateway_key,omitempty"`
+}
+
+// ReadOverrides returns the overrides saved in stateDirectory, or none if they are unreadable.
+func ReadOverrides(stateDirectory string) (overrides Overrides) {
+	content, err := os.ReadFile(filepath.Join(stateDirectory, aptconfig.OverridesName))
+	if err != nil || json.Unmarshal(content, &overrides) != nil || overrides.FormatVersion > overridesFormatVersion {
+		return Overrides{}
+	}
+	return overrides
+}
+
+// newOverridesReader returns a function that is like [ReadOverrides], but parses each version of the file once.
+func newOverridesReader(stateDirectory string) func() Overrides {
+	var mutex sync.Mutex
+	var overrides Overrides
+	var parsed os.FileInfo
+	return func() Overrides {
+		mutex.Lock()
+		defer mutex.Unlock()
+		info, err := os.Stat(filepath.Join(stateDirectory, aptconfig.OverridesName))
+		if err != nil || stateDirectory == "" {
+			return Overrides{}
+		}
+		if !os.SameFile(info, parsed) || !info.ModTime().Equal(parsed.ModTime()) || info.Size() != parsed.Size() {
+			overrides, parsed = ReadOverrides(stateDirectory), info
+		}
+		return overrides
+	}
+}
+
+// Save durably replaces the overrides in stateDirectory, unless they equal o.
+func (o Overrides) Save(stateDirectory string) error {
+	o.FormatVersion = overridesFormatVersion
+	content, err := json.Marshal(o)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(stateDirectory, aptconfig.OverridesName)
+	if saved, err := os.ReadFile(path); err == nil && bytes.Equal(saved, content) {
+		return nil
+	}
+	return durable.WriteFile(path, content, 0o644)
+}

@@ -1,0 +1,54 @@
+package peer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"time"
+
+	"pkgswarm/internal/aptmethod"
+	"pkgswarm/internal/concurrency/notify"
+)
+
+const overridesRetryInterval = time.Second
+
+func (p *peer) isOnHold() bool { return p.local.State().HeldHead != nil }
+
+// saveOverrides durably updates the apt method's copy of the hold and the withdrawals.
+func (p *peer) saveOverrides() error {
+	p.overridesMutex.Lock()
+	defer p.overridesMutex.Unlock()
+	hasState, roster := p.states.State() != nil, p.states.Roster()
+	overrides := aptmethod.Overrides{
+		IsOnHold: p.isOnHold(), Withdrawals: map[string]string{}, OriginURL: roster.OriginURL,
+		GatewayKey: p.local.State().GatewayKey.Public().(ed25519.PublicKey),
+	}
+	for _, contentHash := range roster.Withdrawn {
+		overrides.Withdrawals[contentHash.String()] = roster.WithdrawalReasons[contentHash]
+	}
+	if !hasState {
+		// The loss of the signed state ends no withdrawal.
+		overrides.Withdrawals = aptmethod.ReadOverrides(p.config.StateDirectory).Withdrawals
+	}
+	if err := overrides.Save(p.config.StateDirectory); err != nil {
+		return fmt.Errorf("save the hold and the withdrawals for apt: %w", err)
+	}
+	return nil
+}
+
+// runOverrideExport calls saveOverrides after each change, and a last time when ctx is canceled.
+func (p *peer) runOverrideExport(ctx context.Context) {
+	for isStopping, hasFailed := false, false; !isStopping; {
+		isStopping = ctx.Err() != nil
+		state, isOnHold := p.states.State(), p.isOnHold()
+		err := p.saveOverrides()
+		if err != nil && !hasFailed {
+			p.logger.Warn("apt may miss a change while the peer is stopped", "error", err)
+		}
+		if hasFailed = err != nil; hasFailed {
+			notify.WaitForDelay(ctx, overridesRetryInterval)
+			continue
+		}
+		_ = p.changes.WaitUntil(ctx, func() bool { return p.states.State() != state || p.isOnHold() != isOnHold })
+	}
+}
