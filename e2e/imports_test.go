@@ -11,9 +11,9 @@ import (
 var layers = []string{
 	"concurrency durable",
 	"aptconfig",
-	"aptmethod",
 	"daemon",
 	"format",
+	"aptmethod",
 	"delta",
 	"storage",
 	"network",

@@ -44,7 +44,8 @@ func repairLists(listsPath, cachePath string) error {
 		}
 		err = removeInOrder(filepath.Join(cachePath, "srcpkgcache.bin"), filepath.Join(cachePath, "pkgcache.bin"))
 		// Another method of the same apt may be repairing the list too.
-		if err := errors.Join(err, repairList(listPath, info, releases)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		err = errors.Join(err, repairList(listPath, info, releases))
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return fmt.Errorf("repair the owner of %s: %w", listPath, err)
 		}
 	}

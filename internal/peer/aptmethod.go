@@ -27,8 +27,8 @@ const (
 	// sourceRecheckFactor lengthens a request's source timeout after a source has answered.
 	// The download may then fill the link, which delays further answers.
 	sourceRecheckFactor = 10
-	// switchTimeoutFactor derives the limit of limitSwitchWait from a request's source timeout.
-	switchTimeoutFactor = 4
+	// switchTimeoutFactor lengthens the source timeout of a release file that waits for a switch.
+	switchTimeoutFactor = 3
 )
 
 var errCutOff = errors.New("no data arrives, and no tracker, origin or mirror answers")
@@ -142,14 +142,14 @@ func (p *peer) resolveContent(
 }
 
 // limitSwitchWait returns a context that ends with [gateway.ErrSlowSwitch] if the peer's downloads receive
-// nothing for a multiple of sourceTimeout, or if the peer is a replica, whose switch may take hours.
+// nothing for sourceTimeout, or if the peer is a replica, whose switch may take hours.
 // A sourceTimeout of 0 sets no limit.
 func (p *peer) limitSwitchWait(parent context.Context, sourceTimeout time.Duration) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(parent)
 	go func() {
 		for sourceTimeout > 0 {
 			initialByteCount := p.exchange.ReceivedBytes()
-			if !notify.WaitForDelay(ctx, switchTimeoutFactor*sourceTimeout) {
+			if !notify.WaitForDelay(ctx, sourceTimeout) {
 				return
 			}
 			isSlow := p.config.Prefetch == PrefetchAll || p.exchange.ReceivedBytes() == initialByteCount

@@ -59,7 +59,7 @@ func (p *peer) openRelease(ctx context.Context, request aptmethod.Request) (gate
 	if !p.isOnHold() {
 		mirrorCheck.Go(func() { mirrorDate = p.fetchMirrorDate(ctx, request) })
 	}
-	switchContext, cancel := p.limitSwitchWait(ctx, request.SourceTimeout)
+	switchContext, cancel := p.limitSwitchWait(ctx, switchTimeoutFactor*request.SourceTimeout)
 	defer cancel()
 	err := p.waitForConfirmedGeneration(switchContext)
 	mirrorCheck.Wait()

@@ -151,7 +151,9 @@ func (p *peer) resolvePath(ctx context.Context, path string) (resolvedPath, erro
 	if _, err := p.lookupPath(path); errors.Is(err, gateway.ErrNotFound) && debian.IsImmutablePath(path) {
 		ctx, cancel := context.WithTimeout(ctx, unknownPathTimeout)
 		defer cancel()
-		if err := p.catalog.LoadRetired(ctx, p.fetcher.OpenObject); err != nil {
+		if err := p.catalog.LoadRetired(ctx, p.fetcher.OpenObject); err != nil && ctx.Err() != nil {
+			return resolvedPath{}, fmt.Errorf("load the retired paths: %w", err)
+		} else if err != nil {
 			p.logger.Info("retired paths are unavailable", "error", err)
 		}
 	}

@@ -23,6 +23,8 @@ const (
 	trackerRetryInterval = 500 * time.Millisecond
 	// serverTimeout limits the wait for the origin and the mirrors.
 	serverTimeout = 5 * time.Second
+	// maxPollTimeout lets polledServerCount states of the largest size share a link of 20 kbit/s.
+	maxPollTimeout = 64 * serverTimeout
 	// remainingAnswersTimeout limits the wait for the other servers, which may have a newer head,
 	// once one has confirmed. It does not apply to the first query after a start.
 	remainingAnswersTimeout = time.Second
@@ -169,7 +171,7 @@ func (s *Source) connectNeighbors() bool {
 // queryAllServers completes round when every server has answered or failed, at most
 // timeoutAfterConfirmation after the first confirmation.
 func (s *Source) queryAllServers(ctx context.Context, round *queryRound, timeoutAfterConfirmation time.Duration) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
 	defer cancel()
 	roster := s.config.States.Roster()
 	s.queryServers(ctx, append([]string{roster.OriginURL}, roster.Mirrors...), func() {
@@ -183,8 +185,6 @@ func (s *Source) queryAllServers(ctx context.Context, round *queryRound, timeout
 
 // queryServers adopts the states at serverURLs, and calls onConfirmation for each that has the newest head.
 func (s *Source) queryServers(ctx context.Context, serverURLs []string, onConfirmation func()) {
-	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
-	defer cancel()
 	queryGroup := func(groupURLs []string) (hasAnswer bool) {
 		s.config.FetchStates(ctx, groupURLs, func(encodedState []byte) {
 			if s.Receive(encodedState) != nil {
@@ -215,6 +215,7 @@ func (s *Source) queryServers(ctx context.Context, serverURLs []string, onConfir
 }
 
 func (s *Source) runPolls(ctx context.Context) {
+	pollTimeout := serverTimeout
 	for tickCount := 1; notify.WaitForDelay(ctx, backoff.AddJitter(s.config.PollInterval)); tickCount++ {
 		isTrackerUnreliable := s.isTrackerUnreliable.Load()
 		if !isTrackerUnreliable && tickCount%reliableTrackerPollFactor != 0 {
@@ -228,6 +229,12 @@ func (s *Source) runPolls(ctx context.Context) {
 		if isTrackerUnreliable {
 			s.connectNeighbors()
 		}
-		s.queryServers(ctx, SampleItems(serverURLs, polledServerCount), func() {})
+		pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
+		s.queryServers(pollContext, SampleItems(serverURLs, polledServerCount), func() {})
+		if pollContext.Err() != nil {
+			// A large state may have been arriving on a slow link. FetchStates itself ends a stalled response.
+			pollTimeout = min(4*pollTimeout, maxPollTimeout)
+		}
+		cancel()
 	}
 }
