@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"pault.ag/go/debian/version"
 
 	"pkgswarm/internal/delta"
 	"pkgswarm/internal/delta/deltaworker"
@@ -28,6 +29,8 @@ const (
 	bytesPerThread = 12 << 20
 	// resultRetention is the time for which a result waits for the publish of its target.
 	resultRetention = 7 * 24 * time.Hour
+	// maxAttemptCount limits the builds of one pair until a restart. The OOM killer may end every one of them.
+	maxAttemptCount = 3
 	// buildTimeout ends a worker that hangs.
 	buildTimeout = 2 * time.Hour
 )
@@ -55,8 +58,9 @@ type Builder struct {
 	mutex   sync.Mutex
 	changed chan struct{}
 	queue   []Pair
-	// running and failed are sets of result names. A failed pair is repeated only after a restart.
-	running, failed map[string]bool
+	// The keys of running and failureCounts are result names.
+	running       map[string]bool
+	failureCounts map[string]int
 }
 
 // NewBuilder creates config.Directory, and deletes the temporary files that a crash left there.
@@ -72,7 +76,7 @@ func NewBuilder(config Config) (*Builder, error) {
 	}
 	return &Builder{
 		config: config, threads: semaphore.NewWeighted(int64(config.ThreadCount)),
-		changed: make(chan struct{}), running: map[string]bool{}, failed: map[string]bool{},
+		changed: make(chan struct{}), running: map[string]bool{}, failureCounts: map[string]int{},
 	}, err
 }
 
@@ -109,12 +113,13 @@ func (b *Builder) waitUntil(ctx context.Context, isDone func() bool) bool {
 	return false
 }
 
-// ListUnbuilt returns the pairs that have no result, have not failed, and have a target that the codec may support.
+// ListUnbuilt returns the pairs that have no result, an attempt left, and a target that the codec may support.
 func (b *Builder) ListUnbuilt(pairs []Pair) []Pair {
 	return slices.DeleteFunc(slices.Clone(pairs), func(pair Pair) bool {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		if _, err := os.Stat(b.formatResultPath(pair)); err == nil || b.failed[pair.formatResultName()] {
+		_, err := os.Stat(b.formatResultPath(pair))
+		if err == nil || b.failureCounts[pair.formatResultName()] >= maxAttemptCount {
 			return true
 		}
 		// A file that is missing now may be restored later.
@@ -125,7 +130,7 @@ func (b *Builder) ListUnbuilt(pairs []Pair) []Pair {
 		}
 		defer target.Close()
 		if delta.CheckPackage(io.NewSectionReader(target, 0, pair.Target.Size)) != nil {
-			b.failed[pair.formatResultName()] = true
+			b.failureCounts[pair.formatResultName()] = maxAttemptCount
 			return true
 		}
 		return baseErr != nil
@@ -191,8 +196,11 @@ func (b *Builder) buildNext(ctx context.Context) bool {
 		b.config.Logger.Warn("a package has no delta", "path", pair.Target.Path, "error", err)
 	}
 	b.updateState(func() {
-		delete(b.running, pair.formatResultName())
-		b.failed[pair.formatResultName()] = err != nil
+		name := pair.formatResultName()
+		delete(b.running, name)
+		if err != nil {
+			b.failureCounts[name]++
+		}
 	})
 	if b.CountPending() == 0 {
 		b.config.OnIdle()
@@ -216,6 +224,10 @@ func (b *Builder) Build(ctx context.Context, pair Pair, target *os.File) (int64,
 		return 0, err
 	}
 	defer base.Close()
+	// The worker verifies the delta against the bytes that it read, so it would not notice a corrupt base.
+	if err := verifyBase(base, pair.Base); err != nil {
+		return 0, err
+	}
 	output, err := durable.CreateUnlinked(b.config.Directory)
 	if err != nil {
 		return 0, err
@@ -241,6 +253,14 @@ func (b *Builder) Build(ctx context.Context, pair Pair, target *os.File) (int64,
 		_, err := io.Copy(file, io.NewSectionReader(output, 0, size))
 		return err
 	})
+}
+
+func verifyBase(content io.ReaderAt, base index.Entry) error {
+	actual, _, err := index.HashBlob(io.NewSectionReader(content, 0, base.Size), base.Size)
+	if err == nil && actual.SHA256 != base.SHA256 {
+		return fmt.Errorf("hash of the base %s: expected %s, actual %s", base.Path, base.SHA256, actual.SHA256)
+	}
+	return err
 }
 
 // RebuildResult builds the published delta of pair again, and passes it to storeContent.
@@ -277,12 +297,7 @@ func (b *Builder) ImportResult(
 	if err != nil || info.Size() == 0 {
 		return index.Entry{}, errors.Join(err, os.ErrNotExist)
 	}
-	baseFile, err := os.Open(b.config.FormatPath(pair.Base.SHA256))
-	if err != nil {
-		return index.Entry{}, err
-	}
-	defer baseFile.Close()
-	base, err := debian.ReadBinaryPackage(baseFile)
+	base, err := b.readPackage(pair.Base)
 	if err != nil {
 		return index.Entry{}, fmt.Errorf("%s: %w", pair.Base.Path, err)
 	}
@@ -294,6 +309,25 @@ func (b *Builder) ImportResult(
 	return index.Entry{Path: name.Path(), Blob: blob, ModTime: pair.Target.ModTime, Section: pair.Target.Section}, err
 }
 
+// ReadEpoch returns the epoch in the control file of a stored package, or zero if it cannot be read.
+func (b *Builder) ReadEpoch(entry index.Entry) uint {
+	pkg, err := b.readPackage(entry)
+	if err != nil {
+		return 0
+	}
+	parsed, _ := version.Parse(pkg.Version)
+	return parsed.Epoch
+}
+
+func (b *Builder) readPackage(entry index.Entry) (debian.BinaryPackage, error) {
+	file, err := os.Open(b.config.FormatPath(entry.SHA256))
+	if err != nil {
+		return debian.BinaryPackage{}, err
+	}
+	defer file.Close()
+	return debian.ReadBinaryPackage(file)
+}
+
 // RemoveResult deletes the result of a pair whose delta is published.
 func (b *Builder) RemoveResult(pair Pair) {
 	_ = os.Remove(b.formatResultPath(pair)) // RemoveExpired repeats the removal.
@@ -303,12 +337,12 @@ func (b *Builder) RemoveResult(pair Pair) {
 func (b *Builder) RemoveExpired(neededPairs []Pair) error {
 	needed := map[string]bool{}
 	b.updateState(func() {
-		failed := map[string]bool{}
+		failureCounts := map[string]int{}
 		for _, pair := range neededPairs {
 			name := pair.formatResultName()
-			needed[name], failed[name] = true, b.failed[name]
+			needed[name], failureCounts[name] = true, b.failureCounts[name]
 		}
-		b.failed = failed
+		b.failureCounts = failureCounts
 	})
 	files, err := os.ReadDir(b.config.Directory)
 	for _, file := range files {

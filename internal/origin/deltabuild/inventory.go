@@ -49,6 +49,8 @@ type Inventory struct {
 	MinGeneration uint64
 	// Deltas are the live entries below [deltapath.Prefix]. The Generation of a new one is zero.
 	Deltas []index.Entry
+	// ReadEpoch, unless nil, returns the epoch of a package's version, which its file name omits.
+	ReadEpoch func(index.Entry) uint
 
 	// versions groups the packages by name and architecture. Its keys have no version.
 	versions map[fileName][]Package
@@ -110,8 +112,17 @@ func (i *Inventory) listCandidates(name fileName) (candidates []Package) {
 	return candidates
 }
 
-// SelectBase returns the highest lower version of target that was published before it. If there is none with the
-// same name, it accepts a name that differs only in numbers, as those of kernels and libraries do.
+// The ranks of a candidate for a base, from the worst to the best.
+const (
+	rankUnusable = iota
+	// rankLowerEpoch is a version that only its epoch makes lower than the target's.
+	rankLowerEpoch
+	// rankSimilarName is a lower version whose name differs only in numbers, as those of kernels and libraries do.
+	rankSimilarName
+	rankSameName
+)
+
+// SelectBase returns the highest version of the best rank among those that were published before target.
 func (i *Inventory) SelectBase(target index.Entry) (base index.Entry, isFound bool) {
 	targetName, isPackage := parseFileName(target.Path)
 	targetVersion, err := version.Parse(targetName.version)
@@ -119,23 +130,33 @@ func (i *Inventory) SelectBase(target index.Entry) (base index.Entry, isFound bo
 		return base, false
 	}
 	var baseVersion version.Version
-	var hasSameName bool
+	baseRank := rankUnusable
 	for _, candidate := range i.listCandidates(targetName) {
 		if candidate.Generation == 0 || target.Generation != 0 && candidate.Generation >= target.Generation {
 			continue
 		}
 		name, _ := parseFileName(candidate.Path)
 		candidateVersion, err := version.Parse(name.version)
-		if err != nil || version.Compare(candidateVersion, targetVersion) >= 0 {
+		if err != nil {
 			continue
 		}
-		isSameName := name.name == targetName.name
-		isHigher := !isFound || version.Compare(candidateVersion, baseVersion) > 0
-		if isSameName && !hasSameName || isSameName == hasSameName && isHigher {
-			base, baseVersion, hasSameName, isFound = candidate.Entry, candidateVersion, isSameName, true
+		var rank int
+		isLower, isSameName := version.Compare(candidateVersion, targetVersion) < 0, name.name == targetName.name
+		switch {
+		case isLower && isSameName:
+			rank = rankSameName
+		case isLower:
+			rank = rankSimilarName
+		case isSameName && i.ReadEpoch != nil && i.ReadEpoch(candidate.Entry) < i.ReadEpoch(target):
+			rank = rankLowerEpoch
+		default:
+			continue
+		}
+		if rank > baseRank || rank == baseRank && version.Compare(candidateVersion, baseVersion) > 0 {
+			base, baseVersion, baseRank = candidate.Entry, candidateVersion, rank
 		}
 	}
-	return base, isFound
+	return base, baseRank != rankUnusable
 }
 
 // groupDeltas maps each target to its deltas.
