@@ -3,11 +3,14 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"runtime"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/daemon/config"
@@ -46,9 +49,12 @@ func configureDaemon(command *cobra.Command, stateDirectory *string, run func(co
 		}
 		return nil
 	}
-	command.RunE = func(*cobra.Command, []string) error {
+	runDaemon := func() error {
 		if withProfiles && metricsAddress == "" {
-			return errors.New("--pprof requires --metrics-listen")
+			return config.ValueError{Key: "pprof", Value: withProfiles, Reason: "requires metrics-listen"}
+		}
+		if err := checkListenAddresses(flags); err != nil {
+			return err
 		}
 		if !withProfiles {
 			// The heap profile never frees the record of a sampled stack and size, so it grows with uptime.
@@ -77,6 +83,32 @@ func configureDaemon(command *cobra.Command, stateDirectory *string, run func(co
 		}
 		return nil
 	}
+	command.RunE = func(*cobra.Command, []string) error {
+		err := runDaemon()
+		if invalid, isInvalid := errors.AsType[config.ValueError](err); isInvalid {
+			if path, isFound := config.FindSource(flags, invalid.Key); isFound {
+				return configurationError{fmt.Errorf("%s: %w", path, invalid)}
+			}
+		}
+		return err
+	}
+}
+
+func checkListenAddresses(flags *pflag.FlagSet) error {
+	for _, key := range []string{"listen", "http-listen", "metrics-listen"} {
+		address, _ := flags.GetString(key) // Not every daemon has each flag.
+		if address == "" || address == "systemd" {
+			continue
+		}
+		_, port, err := net.SplitHostPort(address)
+		if err == nil {
+			_, err = net.LookupPort("tcp", port)
+		}
+		if err != nil {
+			return config.ValueError{Key: key, Value: address, Reason: "expected HOST:PORT"}
+		}
+	}
+	return nil
 }
 
 func newLogger(output io.Writer, format string, level slog.Level) *slog.Logger {

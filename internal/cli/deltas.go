@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"pkgswarm/internal/daemon/config"
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/delta/deltaworker"
 	"pkgswarm/internal/origin"
@@ -15,10 +16,11 @@ import (
 
 const deltaThreadsFlag = "delta-threads"
 
-func addDeltaFlags(command *cobra.Command, config *origin.Config) {
-	command.Flags().IntVar(&config.DeltaThreadCount, deltaThreadsFlag, 0,
+func addDeltaFlags(command *cobra.Command, settings *origin.Config) {
+	settings.DeltaTimeout = origin.DefaultDeltaTimeout
+	command.Flags().IntVar(&settings.DeltaThreadCount, deltaThreadsFlag, 0,
 		"build deltas with `N` threads; 0 disables deltas (default: one for each core and 8GB of memory)")
-	command.Flags().DurationVar(&config.DeltaTimeout, "delta-timeout", origin.DefaultDeltaTimeout,
+	command.Flags().Var((*config.Duration)(&settings.DeltaTimeout), "delta-timeout",
 		"longest `DURATION` for which a publish waits for its deltas")
 }
 

@@ -30,7 +30,7 @@ func newPeerCommand() *cobra.Command {
 	flags.StringSliceVar(&settings.Architectures, "architecture", settings.Architectures,
 		"`NAME` of an architecture, or \"source\", to index before apt asks for it; repeatable")
 	flags.Var(config.NewEnum(&settings.Sharing, peer.SharingInternet, peer.SharingLAN, peer.SharingOff), "sharing",
-		"the peers to upload to")
+		"exchange files with all peers, with those on the LAN, or only download")
 	flags.Var(&settings.MaxUploadRate, "max-upload-rate",
 		"upload `RATE` limit, such as 500kB/s or 2Mbit/s; 0 is no fixed limit")
 	flags.Var(&settings.MaxDownloadRate, "max-download-rate", "download `RATE` limit over all sources; 0 is no limit")

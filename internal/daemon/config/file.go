@@ -47,6 +47,9 @@ func ApplyFile(flags *pflag.FlagSet, path string) error {
 			if err := applySetting(flags, key, settings[key]); err != nil {
 				return fmt.Errorf("%s: %s = %s: %w", path, key, formatValue(settings[key]), err)
 			}
+			if err := flags.SetAnnotation(key, sourceAnnotation, []string{path}); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
