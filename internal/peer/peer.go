@@ -217,6 +217,7 @@ func (p *peer) createNetworkComponents() error {
 	p.fetcher = &content.Fetcher{
 		Store: p.store, Downloader: p.rebuilder, CountProgress: p.rebuilder.CountProgress, LocateKey: p.locateKey,
 		TemporaryDirectory: p.config.StateDirectory, Logger: p.logger,
+		CountUnverifiedPieces: p.exchange.CountUnverifiedPieces,
 	}
 	return nil
 }

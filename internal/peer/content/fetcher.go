@@ -40,6 +40,8 @@ type Fetcher struct {
 	Downloader Downloader
 	// CountProgress, unless it is nil, returns a number that grows while Downloader works toward a content.
 	CountProgress func(index.Hash) int
+	// CountUnverifiedPieces, unless it is nil, does the same for a server transfer that stores no piece yet.
+	CountUnverifiedPieces func(index.Hash) int
 	// LocateKey returns every server path of a blob.
 	LocateKey func(index.BlobKey) (index.Location, bool)
 	// TemporaryDirectory receives the unnamed intermediate files of a patch chain.
@@ -175,7 +177,7 @@ func (f *Fetcher) completeFile(ctx context.Context, entry index.Entry, file *sto
 		return context.Cause(ctx)
 	}
 	location, isFound := f.LocateKey(entry.Key)
-	if !isFound {
+	if !isFound || location.SHA256 != entry.SHA256 {
 		paths := []string{entry.Path, index.FormatObjectPath(entry.SHA256)}
 		location = index.Location{Blob: entry.Blob, Paths: paths, Generation: entry.Generation}
 	}

@@ -109,6 +109,9 @@ func (s *Stream) CountInputPieces() (pieceCount int) {
 	if s.fetcher.CountProgress != nil {
 		pieceCount = s.fetcher.CountProgress(s.entry.SHA256)
 	}
+	if s.fetcher.CountUnverifiedPieces != nil {
+		pieceCount += s.fetcher.CountUnverifiedPieces(s.entry.SHA256)
+	}
 	for _, step := range s.entry.Patches {
 		file, isFound := s.fetcher.Store.AcquireKey(step.Key)
 		if !isFound {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -19,6 +20,9 @@ const (
 	maxFetchAttempts = 3
 	// maxStartingRelays limits the relays that wait for the disk before they start.
 	maxStartingRelays = 16
+	// A long transfer that cannot be resumed outlives a canceled Fetch by rejoinTimeout,
+	// because the gateway makes its client repeat a request that has had no data for long.
+	rejoinTimeout = 15 * time.Second
 )
 
 // download is one blob in transfer, shared by all Fetch calls for it. It owns a store file, a
@@ -36,6 +40,8 @@ type download struct {
 	// The remaining fields are owned by the event loop. A relay has no waiters and no slot.
 	waiters []*waiter
 	hasSlot bool
+	// isScheduled is set once the scheduler has the download. A relay stays scheduled while it waits for a slot.
+	isScheduled bool
 	// serverErr is the result of the last server request.
 	serverErr error
 	// loggedCause is the cause of the last stall that was logged.
@@ -59,7 +65,7 @@ func (d *download) useFile(use func() error) error {
 }
 
 // Fetch returns when the blob at location is complete and durable in the store. It returns an
-// error wrapping [ErrUnavailable] if nobody delivers the blob. The values that package demand
+// error wrapping [ErrUnavailable] or [ErrUnreachable] if nobody delivers the blob. The values that package demand
 // stores in ctx set the download's priority, and mirror.RequireTLS restricts its servers.
 func (e *Exchange) Fetch(ctx context.Context, location index.Location) error {
 	for attempt := 1; ; attempt++ {
@@ -91,25 +97,42 @@ func (e *Exchange) fetchOnce(ctx context.Context, location index.Location) error
 		file.Release()
 		return ErrStopped
 	}
-	d := <-joined
+	d, joinTime := <-joined, time.Now()
+	if d == nil {
+		return fmt.Errorf("key %d is in use for the download of another blob", location.Key)
+	}
 	select {
 	case <-ctx.Done():
-		e.postEvent(func() { e.leaveDownload(d, w) })
+		leave := func() { e.postEvent(func() { e.leaveDownload(d, w) }) }
+		if time.Since(joinTime) > 2*rejoinTimeout && e.CountUnverifiedPieces(location.SHA256) > 0 {
+			time.AfterFunc(rejoinTimeout, leave)
+		} else {
+			leave()
+		}
 		return context.Cause(ctx)
 	case <-d.ctx.Done():
 	}
 	if err := context.Cause(d.ctx); !errors.Is(err, errComplete) {
 		return err
 	}
-	if d.location.SHA256 != location.SHA256 {
-		return fmt.Errorf("key %d was in use for blob %s: %w", location.Key, d.location.SHA256, store.ErrMissing)
-	}
 	return nil
 }
 
+// CountUnverifiedPieces is [mirror.Pool.CountUnverifiedPieces] for the exchange's servers.
+func (e *Exchange) CountUnverifiedPieces(content index.Hash) int {
+	if e.config.Servers == nil {
+		return 0
+	}
+	return e.config.Servers.CountUnverifiedPieces(content)
+}
+
 // joinDownload adds w to the download of location. It takes ownership of file.
+// It returns nil if the key's download has other content.
 func (e *Exchange) joinDownload(location index.Location, file *store.File, w *waiter) *download {
 	d, _ := e.addDownload(location, file)
+	if d.location.SHA256 != location.SHA256 {
+		return nil
+	}
 	d.waiters = append(d.waiters, w)
 	e.slots.addWaiter(w)
 	if d.hasSlot {
@@ -185,6 +208,7 @@ func (e *Exchange) addDownload(location index.Location, file *store.File) (d *do
 }
 
 func (e *Exchange) scheduleDownload(d *download) {
+	d.isScheduled = true
 	var stored bitset.BitSet
 	for pieceIndex := range d.location.PieceCount() {
 		if d.file.HasPiece(pieceIndex) {
@@ -214,7 +238,7 @@ func (e *Exchange) finishDownload(d *download, err error) {
 	e.mutex.Lock()
 	delete(e.downloads, key)
 	e.mutex.Unlock()
-	if !slices.Contains(e.slots.queue, d) {
+	if d.isScheduled {
 		e.config.Logger.Debug("download ended", append(e.scheduler.DescribeDownload(key), "key", key, "error", err)...)
 		e.scheduler.StopDownload(key, err == nil)
 	} else if err == nil {

@@ -30,8 +30,10 @@ import (
 )
 
 var (
-	// ErrUnavailable reports a blob that no peer, mirror or origin delivers.
+	// ErrUnavailable reports a blob that the mirrors and the origin lack, and that has no known holder.
 	ErrUnavailable = scheduler.ErrUnavailable
+	// ErrUnreachable reports a blob that does not arrive, although a server or a peer may have it.
+	ErrUnreachable = scheduler.ErrUnreachable
 	// ErrStopped reports a call that was interrupted by the end of Run.
 	ErrStopped = errors.New("exchange stopped")
 )

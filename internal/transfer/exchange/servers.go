@@ -12,7 +12,7 @@ import (
 
 func (e effects) FetchFromServer(request *scheduler.ServerRequest) {
 	d := e.downloads[request.Key]
-	ctx := d.ctx
+	ctx := mirror.AllowInterruption(d.ctx)
 	// A waiter that permits plain HTTP would reveal the file's name by its own download.
 	if len(d.waiters) > 0 && !slices.ContainsFunc(d.waiters, func(w *waiter) bool { return !w.requiresTLS }) {
 		ctx = mirror.RequireTLS(ctx)
@@ -45,8 +45,12 @@ func (e *Exchange) fetchFromServer(ctx context.Context, d *download, request *sc
 			e.scheduler.HandleServerPiece(request, pieceIndex)
 		})
 	}
-	return e.config.Servers.FetchPieces(ctx, source, d.location, d.file, request.FirstPiece,
-		request.PieceCount, onPiece)
+	location := d.location
+	if request.IsRetry {
+		// Without a generation, the pool asks the mirrors that it assumes to be stale too.
+		location.Generation = 0
+	}
+	return e.config.Servers.FetchPieces(ctx, source, location, d.file, request.FirstPiece, request.PieceCount, onPiece)
 }
 
 func (e *Exchange) finishServerRequest(d *download, request *scheduler.ServerRequest, err error) {
@@ -55,9 +59,11 @@ func (e *Exchange) finishServerRequest(d *download, request *scheduler.ServerReq
 	switch {
 	case err == nil:
 		e.scheduler.HandleServerResult(request, scheduler.ServerDelivered)
+	case errors.Is(err, mirror.ErrInterrupted):
+		e.scheduler.HandleServerResult(request, scheduler.ServerInterrupted)
 	case errors.Is(err, mirror.ErrNotFound):
 		e.scheduler.HandleServerResult(request, scheduler.ServerNotFound)
-	case errors.Is(err, mirror.ErrBusy) && !request.FromOrigin:
+	case errors.Is(err, mirror.ErrBusy):
 		e.scheduler.HandleServerResult(request, scheduler.ServerBusy)
 	case errors.Is(err, mirror.ErrUnavailable):
 		e.scheduler.HandleServerResult(request, scheduler.ServerFailed)

@@ -15,8 +15,11 @@ import (
 	"pkgswarm/internal/transfer/scheduler"
 )
 
-// maxQueuedMessages limits the messages queued for a neighbor that does not read them.
-const maxQueuedMessages = 8192
+// Limits of the queue for a neighbor that does not read. Pieces occupy no memory there.
+const (
+	maxQueuedMessages = 8192
+	maxQueuedBytes    = 1 << 20
+)
 
 // simultaneousDialTime is the time within which two sessions with one peer count as simultaneous.
 const simultaneousDialTime = 5 * time.Second
@@ -37,8 +40,9 @@ type session struct {
 	closed, outputQueued chan struct{}
 
 	// Guarded by mutex.
-	mutex sync.Mutex
-	queue []outboundFrame
+	mutex       sync.Mutex
+	queue       []outboundFrame
+	queuedBytes int
 
 	// diskReadStart is the time at which the writer began to read pieces, or zero while it does not.
 	diskReadStart atomic.Int64
@@ -70,13 +74,19 @@ func newSession(conn *transport.Conn, isOrigin bool) *session {
 
 // enqueueFrame queues frame. If it returns true, the caller must signal outputQueued.
 func (s *session) enqueueFrame(frame outboundFrame) bool {
+	var err error
+	if frame.message != nil {
+		frame.encoded, err = appendMessageFrame(nil, frame.message)
+		frame.message = nil
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.queue) == maxQueuedMessages {
+	if err != nil || len(s.queue) == maxQueuedMessages || s.queuedBytes > maxQueuedBytes {
 		s.close()
 		return false
 	}
 	s.queue = append(s.queue, frame)
+	s.queuedBytes += len(frame.encoded)
 	return len(s.queue) == 1
 }
 
@@ -84,7 +94,7 @@ func (s *session) dequeueFrames() []outboundFrame {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	frames := s.queue
-	s.queue = nil
+	s.queue, s.queuedBytes = nil, 0
 	return frames
 }
 

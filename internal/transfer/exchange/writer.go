@@ -35,6 +35,8 @@ var batchPool = sync.Pool{New: func() any { return new([]byte) }}
 // outboundFrame is a message or, if that is nil, a piece whose data is read when it is written.
 type outboundFrame struct {
 	message *sessionpb.Message
+	// encoded replaces message in the queue, because a decoded message can be many times larger.
+	encoded []byte
 	piece   pieceID
 	// pieceSize is zero for a rejection.
 	pieceSize int
@@ -112,10 +114,8 @@ func (e *Exchange) writeBatch(s *session, frames []outboundFrame) (remaining []o
 	buffer := (*pooled)[:0]
 	for ; len(frames) > 0 && len(buffer) < writeBatchSize; frames = frames[1:] {
 		switch frame := frames[0]; {
-		case frame.message != nil:
-			if buffer, err = appendMessageFrame(buffer, frame.message); err != nil {
-				return nil, err
-			}
+		case frame.encoded != nil:
+			buffer = append(buffer, frame.encoded...)
 		case frame.pieceSize == 0:
 			buffer = appendPieceFrame(buffer, frame.piece, nil)
 		default:

@@ -28,6 +28,7 @@ const (
 
 var (
 	errWrongContent = errors.New("different content")
+	errForbidden    = fmt.Errorf("%w (HTTP status 403)", ErrNotFound)
 	errStalled      = errors.New("transfer stalled")
 	// errSlowShare ends a transfer for which another server may be faster, although the local link may be the cause.
 	errSlowShare = fmt.Errorf("%w below the preferred rate, beside other transfers", errStalled)
@@ -155,8 +156,10 @@ func (c *client) sendRequest(
 	switch r.StatusCode {
 	case http.StatusOK, http.StatusPartialContent:
 		return r, nil
-	case http.StatusNotFound, http.StatusGone, http.StatusForbidden, http.StatusRequestedRangeNotSatisfiable:
-		err = ErrNotFound // Object stores answer 403 for a missing key.
+	case http.StatusNotFound, http.StatusGone, http.StatusRequestedRangeNotSatisfiable:
+		err = ErrNotFound
+	case http.StatusForbidden:
+		err = errForbidden // Object stores answer 403 for a missing key.
 	default:
 		err = &statusError{statusCode: r.StatusCode, retryAfter: parseRetryAfter(r.Header.Get("Retry-After"))}
 	}

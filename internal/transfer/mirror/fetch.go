@@ -24,6 +24,8 @@ type fetch struct {
 	location index.Location
 	file     *store.File
 	onPiece  func(pieceIndex int)
+	// isInterruptible is set by [AllowInterruption].
+	isInterruptible bool
 
 	nextPiece int // first piece of the range that was not passed to onPiece
 	endPiece  int
@@ -71,6 +73,7 @@ func (p *Pool) FetchPieces(
 	f := &fetch{pool: p, source: source, location: location, file: file, onPiece: onPiece,
 		nextPiece: firstPiece, endPiece: firstPiece +
 			pieceCount, unlockGeneration: func() {}, unlockPieceHashes: func() {}}
+	f.isInterruptible = ctx.Value(interruptionKey{}) != nil
 	if f.reportPieces() {
 		return nil
 	}
@@ -177,7 +180,9 @@ func (f *fetch) tryServers(ctx context.Context) error {
 
 func (f *fetch) addFailure(target *server, err error) {
 	f.failures = append(f.failures, fmt.Sprintf("%s: %v", target, err))
-	f.hasTransientFailure = f.hasTransientFailure || !isAbsence(err)
+	// The origin never answers 403, so that status comes from a proxy.
+	isBlocked := f.source == Origin && errors.Is(err, errForbidden)
+	f.hasTransientFailure = f.hasTransientFailure || !isAbsence(err) || isBlocked
 	f.hasBusyServer = f.hasBusyServer || isBusyStatus(err) || errors.Is(err, ErrBusy)
 }
 
@@ -199,6 +204,7 @@ func (f *fetch) tryServer(ctx context.Context, target *server, hasAlternative bo
 			target.recordProgress(current.ignoresRange)
 			if current.storedCount > 0 {
 				target.stalledAt, target.deliveredAt = time.Time{}, time.Now()
+				target.wasSlow = current.isSlow()
 			}
 		})
 		return true, nil
@@ -206,6 +212,9 @@ func (f *fetch) tryServer(ctx context.Context, target *server, hasAlternative bo
 		return true, context.Cause(ctx)
 	case current.storeErr != nil:
 		return true, current.storeErr
+	case errors.Is(err, ErrInterrupted):
+		p.updateServers(func() { target.recordProgress(true) })
+		return true, err
 	case current.startTime.IsZero():
 		f.addFailure(target, err)
 		return false, nil

@@ -75,6 +75,7 @@ type Pool struct {
 	generationLocks  keyedLock[uint64]     // held while probing the mirrors for a generation
 	pieceHashesLocks keyedLock[index.Hash] // held while fetching the piece hash list of a blob
 	wholeFileLocks   keyedLock[index.Hash] // held while reading from a server that ignores Range
+	unverifiedBytes  sync.Map              // index.Hash to *byteCounter
 
 	// mutex guards the fields below and the mutable fields of every server.
 	mutex       sync.Mutex

@@ -40,6 +40,7 @@ type server struct {
 	window              transferWindow
 	isBusy              bool      // the last failure was a busy status
 	slowAt              time.Time // when it last missed the preferred rate
+	wasSlow             bool      // in its last complete transfer
 	failureCount        int
 	retryTime           time.Time // no transfer starts before it
 	penaltyEnd          time.Time
@@ -77,14 +78,14 @@ func (p *Pool) listServers(source Source) []*server {
 }
 
 // rankServers orders the servers of source: those without a recent failure first,
-// then by load, with a preference for those that have generation. Ties are
+// then by load, with a preference for fast ones that have generation. Ties are
 // random, which spreads the peers of a swarm over the mirrors.
 func (p *Pool) rankServers(source Source, generation uint64) []*server {
 	servers, now := p.listServers(source), time.Now()
 	rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
 	computeCost := func(s *server) int {
 		cost := s.window.computeLoad()
-		if s.confirmedGeneration < generation {
+		if s.confirmedGeneration < generation || s.wasSlow {
 			cost += maxServerTransferCount / 4
 		}
 		if now.Before(s.penaltyEnd) {

@@ -145,7 +145,9 @@ func (t *transfer) transferPath(ctx context.Context, path string) error {
 		return t.transferPath(ctx, path)
 	}
 	if t.lacksPieceHashes() {
-		return t.handleWriteResult(body, t.file.WriteAll(io.LimitReader(body, blob.Size)))
+		counter, stopCounting := t.pool.startUnverifiedCounter(blob.SHA256)
+		defer stopCounting()
+		return t.handleWriteResult(body, t.file.WriteAll(io.TeeReader(io.LimitReader(body, blob.Size), counter)))
 	}
 	t.unlockPieceHashes()
 	if t.hasAlternative && t.stallTimeout == t.pool.options.StallTimeout && !t.pool.isLinkSlow() {
@@ -173,7 +175,24 @@ func (t *transfer) storeWholeResponse(ctx context.Context, body *response) error
 	if hasWaited || t.reportPieces() {
 		return nil
 	}
-	return t.storePieces(body, 0, t.location.PieceCount())
+	firstPiece, err := t.skipStoredPrefix(body)
+	if err != nil {
+		t.isSilent = body.isSilent()
+		return fmt.Errorf("read up to piece %d: %w", firstPiece, err)
+	}
+	return t.storePieces(body, firstPiece, t.location.PieceCount())
+}
+
+// skipStoredPrefix reads a whole-file response up to the first missing piece, whose index it returns.
+func (t *transfer) skipStoredPrefix(body *response) (pieceIndex int, err error) {
+	for pieceIndex < t.nextPiece && t.file.HasPiece(pieceIndex) {
+		pieceIndex++
+	}
+	counter, stopCounting := t.pool.startUnverifiedCounter(t.location.SHA256)
+	defer stopCounting()
+	offset, _ := t.location.PieceRange(pieceIndex)
+	_, err = io.CopyN(counter, body, offset)
+	return pieceIndex, err
 }
 
 // storePieces reads the pieces from firstPiece up to endPiece from body.
@@ -191,7 +210,9 @@ func (t *transfer) storePieces(body *response, firstPiece, endPiece int) error {
 				return err
 			}
 		}
-		t.reportPieces()
+		if !t.reportPieces() && t.shouldInterrupt(pieceIndex+1-firstPiece, endPiece-pieceIndex-1) {
+			return ErrInterrupted
+		}
 	}
 	return nil
 }

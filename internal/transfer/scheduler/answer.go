@@ -17,6 +17,9 @@ func (s *Scheduler) answerOffer(n *neighbor, offer *sessionpb.Offer) {
 	answer := &sessionpb.Answer{OneWayDelay: pacer.ComputeOneWayDelay(s.now, offer.Timestamp)}
 	message := s.prepareMessage(n)
 	message.Answers = append(message.Answers, answer)
+	if len(n.inbound) > 0 {
+		n.unservedOffers.recordOffer(s.now)
+	}
 	budget := acceptBudget{bytes: int(offer.Credit) << 10, pieces: maxAcceptedPieces}
 	if freeBytes := s.countFreeInboundBytes(); freeBytes < budget.bytes {
 		budget.bytes, answer.Busy = freeBytes, true
@@ -99,10 +102,16 @@ func (s *Scheduler) rankPieces(n *neighbor, d *download, offered *sessionpb.Piec
 
 // acceptPieces accepts a prefix of candidates, after the piece hash list if d needs it.
 func (s *Scheduler) acceptPieces(n *neighbor, d *download, candidates []int, budget *acceptBudget) []int32 {
+	if len(candidates) > 0 && s.needsProbe(n, d) {
+		return s.acceptProbe(n, d, candidates[0], budget)
+	}
+	isFallback := n.kind == OriginNeighbor && d.servers.asksForResend && d.level >= supplementLevel
 	var indexes []int32
 	accept := func(pieceIndex int) {
 		size := d.pieceLength(pieceIndex)
-		n.inbound = append(n.inbound, transfer{key: d.Key, pieceIndex: pieceIndex, size: size, startedAt: s.now})
+		n.inbound = append(n.inbound, transfer{
+			key: d.Key, pieceIndex: pieceIndex, size: size, startedAt: s.now, isFallback: isFallback,
+		})
 		s.downlink.inboundBytes += size
 		budget.bytes -= size
 		budget.pieces--
@@ -127,5 +136,32 @@ func (s *Scheduler) acceptPieces(n *neighbor, d *download, candidates []int, bud
 		d.excluded.Set(uint(pieceIndex))
 		accept(pieceIndex)
 	}
+	return indexes
+}
+
+// needsProbe reports whether n must deliver a piece before it may keep pieces of d from other sources.
+func (s *Scheduler) needsProbe(n *neighbor, d *download) bool {
+	isReliable := n.hasDelivered && (n.rejectedAt == 0 || s.now-n.rejectedAt > maxFallbackDelay)
+	return d.hasLostInbound && !isReliable && n.kind != OriginNeighbor && !d.relay.active && s.isOverdue(d)
+}
+
+// acceptProbe accepts one piece as an expired transfer, which other sources may deliver too. It ends the answer.
+func (s *Scheduler) acceptProbe(n *neighbor, d *download, pieceIndex int, budget *acceptBudget) []int32 {
+	indexes := []int32{PieceHashesIndex, int32(pieceIndex)}
+	if d.hasPieceHashes {
+		indexes = indexes[1:]
+	}
+	for position, accepted := range indexes {
+		if !budget.isAvailable() {
+			return indexes[:position]
+		}
+		size := d.pieceLength(int(accepted))
+		n.inbound = append(n.inbound, transfer{
+			key: d.Key, pieceIndex: int(accepted), size: size, startedAt: s.now, expired: true,
+		})
+		budget.bytes -= size
+		budget.pieces--
+	}
+	budget.pieces = 0
 	return indexes
 }

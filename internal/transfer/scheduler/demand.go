@@ -39,7 +39,7 @@ func (s *Scheduler) isDeprioritized(d *download) bool {
 // listByDemand returns the downloads in the order in which they get server requests: indexes,
 // then each client's first download, each client's second and so on, and then background downloads.
 // A client's first download is the one that it reads. Its late ones follow, by priority.
-// The list may contain downloads that have ended.
+// Downloads of equal rank take turns. The list may contain downloads that have ended.
 func (s *Scheduler) listByDemand() []*download {
 	if s.demandOrder != nil {
 		return s.demandOrder
@@ -49,6 +49,10 @@ func (s *Scheduler) listByDemand() []*download {
 	hasFirstDownload := map[uint64]bool{}
 	for _, d := range order {
 		switch {
+		case d.countNetworkBytes() == 0:
+			// It waits for a rebuild or a commit, and must not use up its client's turn.
+			d.demandRank = math.MaxInt32
+			continue
 		case !hasFirstDownload[d.demand.Client]:
 			d.demandRank = math.MinInt32
 		case d.level >= supplementLevel:
@@ -68,7 +72,9 @@ func (s *Scheduler) listByDemand() []*download {
 			d.demandRank = 0
 		}
 	}
-	slices.SortStableFunc(order, compareRanks)
+	slices.SortStableFunc(order, func(a, b *download) int {
+		return cmp.Or(compareRanks(a, b), cmp.Compare(a.servers.requestedAt, b.servers.requestedAt))
+	})
 	s.demandOrder = order
 	return order
 }

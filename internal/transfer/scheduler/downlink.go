@@ -44,6 +44,7 @@ type downlink struct {
 	upgradeStartedAt time.Duration
 	busyAt           time.Duration
 	lastPieceAt      time.Duration // from any source
+	peerPieceAt      time.Duration // from a neighbor other than the origin
 	// progressAt advances with the bytes received, by at most the time that they take at minProgressRate.
 	progressAt time.Duration
 }
@@ -99,8 +100,9 @@ func (s *Scheduler) HandlePiece(id discovery.PeerID, key index.BlobKey, pieceInd
 	if stored && s.countFreeInboundBytes() <= 0 {
 		s.downlink.busyAt = s.now
 	}
+	var inbound transfer
 	if n != nil {
-		s.completeInbound(n, key, pieceIndex, stored)
+		inbound = s.completeInbound(n, key, pieceIndex, stored)
 	}
 	if d == nil || !stored {
 		return false
@@ -110,12 +112,18 @@ func (s *Scheduler) HandlePiece(id discovery.PeerID, key index.BlobKey, pieceInd
 		isNew = true
 		if n != nil && n.kind == OriginNeighbor {
 			d.markScarce(pieceIndex)
+			s.servers.originPieceAt = s.now
+		} else if !d.relay.active {
+			s.downlink.peerPieceAt = s.now
 		}
 		d.rate.Add(s.now, size)
-		d.progressAt = advanceProgress(d.progressAt, s.now, size)
 		s.downlink.rate.Add(s.now, size)
 		s.recordNetworkBytes(size)
 		s.spare.neighborBytes += int64(size)
+		if inbound.isFallback {
+			return true
+		}
+		d.progressAt = advanceProgress(d.progressAt, s.now, size)
 		if !d.relay.active {
 			s.downlink.progressAt = advanceProgress(s.downlink.progressAt, s.now, size)
 		}
@@ -123,16 +131,17 @@ func (s *Scheduler) HandlePiece(id discovery.PeerID, key index.BlobKey, pieceInd
 	return isNew
 }
 
-// completeInbound removes a piece from the pieces expected from n and confirms it.
-func (s *Scheduler) completeInbound(n *neighbor, key index.BlobKey, pieceIndex int, stored bool) {
+// completeInbound removes a piece from the pieces expected from n, confirms it and returns it.
+func (s *Scheduler) completeInbound(n *neighbor, key index.BlobKey, pieceIndex int, stored bool) transfer {
 	position := slices.IndexFunc(n.inbound, func(t transfer) bool { return t.key == key && t.pieceIndex == pieceIndex })
 	if position < 0 {
 		s.disconnect(n, ErrProtocol)
-		return
+		return transfer{}
 	}
 	inbound := n.inbound[position]
 	n.inbound = slices.Delete(n.inbound, position, position+1)
 	n.lastMessageAt, n.lastPieceAt, n.lastTransferAt = s.now, s.now, s.now
+	n.unservedOffers = unservedOffers{}
 	// One receipt confirms two pieces of the same offer.
 	n.receiptCount++
 	if n.receiptCount > 1 || len(n.inbound) == 0 || n.inbound[0].startedAt != inbound.startedAt {
@@ -140,6 +149,10 @@ func (s *Scheduler) completeInbound(n *neighbor, key index.BlobKey, pieceIndex i
 	}
 	if !stored {
 		s.abandonInbound(&inbound)
+		n.rejectedAt = s.now
+		if d := s.downloads.get(key); d != nil {
+			d.needsReset = true
+		}
 		// The pieces of one blob in one answer count once, because one corrupt file causes the rejection of all.
 		continuesRun := position == 0 && len(n.inbound) > 0 && n.inbound[0].key == key &&
 			n.inbound[0].startedAt == inbound.startedAt
@@ -150,8 +163,9 @@ func (s *Scheduler) completeInbound(n *neighbor, key index.BlobKey, pieceIndex i
 				s.disconnect(n, ErrWithheld)
 			}
 		}
-		return
+		return inbound
 	}
+	n.hasDelivered = true
 	// Deliveries earn credit, because an honest uploader that finds a file corrupt rejects its whole queue.
 	n.rejectionCount = max(n.rejectionCount-rejectionsPerDelivery, -2*maxAcceptedPieces)
 	latency := min(s.now-inbound.startedAt, 2*s.downlink.computeTimeout())
@@ -159,6 +173,7 @@ func (s *Scheduler) completeInbound(n *neighbor, key index.BlobKey, pieceIndex i
 	if !inbound.expired {
 		s.downlink.inboundBytes -= inbound.size
 	}
+	return inbound
 }
 
 func (s *Scheduler) abandonInbound(inbound *transfer) {
@@ -169,6 +184,7 @@ func (s *Scheduler) abandonInbound(inbound *transfer) {
 	s.downlink.inboundBytes -= inbound.size
 	if d := s.downloads.get(inbound.key); d != nil {
 		d.releasePiece(inbound.pieceIndex)
+		d.hasLostInbound = true
 	}
 }
 
@@ -185,6 +201,7 @@ func (s *Scheduler) expireInbound(n *neighbor, cutoff time.Duration) {
 func (s *Scheduler) recordNetworkBytes(size int) {
 	l := &s.downlink
 	l.pieceSize = size
+	s.servers.bypass.progressAt = advanceProgress(s.servers.bypass.progressAt, s.now, size)
 	l.totalRate.Add(s.now, size)
 	l.peakRate = max(l.peakRate, l.totalRate.Read(s.now)-float64(size)/fastTimeConstant.Seconds())
 	s.spare.receivedBytes += int64(size)

@@ -67,6 +67,8 @@ type download struct {
 	sources []*neighbor
 	// needsReset is set if sources exclude a piece that is no longer in flight.
 	needsReset bool
+	// hasLostInbound is set once a piece that was accepted from a neighbor has not arrived.
+	hasLostInbound bool
 	// rate and progressAt describe the pieces received through sessions.
 	rate       pacer.Meter
 	progressAt time.Duration
@@ -91,6 +93,9 @@ func (s *Scheduler) StartDownload(description Download) {
 	if d == nil {
 		b.describe(description.Blob)
 		d = newDownload(b, description)
+		if len(s.downloads.values) == 0 && s.now-s.downlink.lastPieceAt > upgradeGap {
+			s.servers.bypass.progressAt = s.now
+		}
 		s.downloads.add(b.Key, d)
 	} else {
 		s.countDownload(d, -1)
@@ -292,6 +297,7 @@ func (s *Scheduler) maintainDownloads() {
 	s.measureSwarm()
 	s.updateRelayUpgradePriority()
 	s.expireServerRequests()
+	s.maintainMirrorBypass()
 	s.maintainSpareUse()
 	defer s.fillServerRequests()
 	for _, d := range s.downloads.values {

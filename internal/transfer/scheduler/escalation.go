@@ -107,6 +107,9 @@ func (s *Scheduler) isOverdue(d *download) bool {
 		limit /= 5
 	case !s.tracker.connected, d.request.answered && d.isOnlyDownloader() && !d.isRetiredWithHolders():
 		limit = limit * 2 / 5
+	case d.request.answered && d.request.holderCount == 0 && d.lastPieceAt == 0:
+		// Two rounds of server requests fit in maxFallbackDelay, in case nobody has the blob.
+		limit -= 2 * serverRetryInterval
 	}
 	// The square root makes early deadlines rare: the first peer to fetch a blob supplies the others.
 	delay := scaleDuration(limit, (1+math.Sqrt(d.servers.jitter))/2)

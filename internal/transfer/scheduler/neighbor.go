@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -50,6 +51,27 @@ type transfer struct {
 	startedAt  time.Duration
 	// expired transfers may still finish, but no longer occupy a window.
 	expired bool
+	// isFallback is set for a late download's resend from the origin. Like HTTP, it is no progress of the swarm.
+	isFallback bool
+}
+
+// unservedOffers describes the offers that a neighbor has made since its last piece, while it owed pieces.
+type unservedOffers struct {
+	count int
+	// answerReadAt is when count exceeded the limit of unanswered offers, which shows that the neighbor has
+	// read the answer. lastOfferAt is the time of the last offer from then on.
+	answerReadAt, lastOfferAt time.Duration
+}
+
+func (o *unservedOffers) recordOffer(now time.Duration) {
+	if o.count++; o.count > maxOffersPerNeighbor {
+		o.answerReadAt, o.lastOfferAt = cmp.Or(o.answerReadAt, now), now
+	}
+}
+
+// provesWithholding reports whether the neighbor kept offering after an honest uploader would have closed the session.
+func (o *unservedOffers) provesWithholding() bool {
+	return o.lastOfferAt-o.answerReadAt > uploadQueueTimeout+stallThreshold
 }
 
 // neighbor is the state of one session.
@@ -94,6 +116,9 @@ type neighbor struct {
 	uploadRate  float64 // as reported, in bytes per second
 	// rejectionCount rises with each rejected piece and falls with each delivered one.
 	rejectionCount int
+	rejectedAt     time.Duration
+	hasDelivered   bool
+	unservedOffers unservedOffers
 }
 
 func (n *neighbor) hasTransfers() bool {
@@ -197,7 +222,7 @@ func (s *Scheduler) findDisconnectReason(n *neighbor) error {
 	cutoff := s.now - stallTimeout
 	switch {
 	case len(n.inbound) > 0 && max(n.inbound[0].startedAt, n.lastPieceAt) < cutoff:
-		if s.now-n.lastMessageAt < stallTimeout/4 && s.now-n.resumedAt > stallTimeout/2 {
+		if n.unservedOffers.provesWithholding() && s.now-n.resumedAt > stallTimeout/2 {
 			return ErrWithheld
 		}
 		return ErrStalled

@@ -24,7 +24,7 @@ func (s *Scheduler) HandleOriginFailure() {
 }
 
 func (s *Scheduler) grantOriginAccess(d *download) {
-	if !d.servers.hasOriginAccess && s.uploadLimit.Enabled {
+	if !d.servers.hasOriginAccess && !s.isPassive() {
 		d.servers.hasOriginAccess = true
 		if s.origin.neighbor != nil {
 			s.subscribe(s.origin.neighbor, d)
@@ -44,7 +44,7 @@ func (s *Scheduler) maintainOriginSession(d *download) {
 	f.asksForResend = asksForResend
 	if n := s.origin.neighbor; n != nil && hasChanged {
 		s.reportProgress(n, d)
-	} else if n == nil && !s.origin.connecting && s.now >= s.origin.retryAt {
+	} else if n == nil && !s.origin.connecting && !s.isPassive() && s.now >= s.origin.retryAt {
 		s.origin.connecting = true
 		s.Effects.ConnectOrigin()
 	}
@@ -75,7 +75,7 @@ func (s *Scheduler) usesOriginSession(d *download) bool {
 	switch n := s.origin.neighbor; {
 	case !d.servers.hasOriginAccess || s.origin.failed || d.servers.isMissingAtOrigin || s.isReaderStarved(d):
 		return false
-	case n != nil && s.now-n.lastMessageAt > maxFallbackDelay:
+	case n == nil && s.isPassive(), n != nil && s.now-n.lastMessageAt > maxFallbackDelay:
 		return false
 	case d.Size < largeBlobSize && d.lease.isHolder && d.isOnlyDownloader() && s.scale.loadTime == 0:
 		return false

@@ -38,6 +38,7 @@ var (
 	ErrOverloaded   = errors.New("uplink is too busy for the accepted pieces")
 	ErrSessionLimit = errors.New("session limit reached")
 	ErrUnavailable  = errors.New("no peer, mirror or origin delivers the file")
+	ErrUnreachable  = errors.New("the peers or servers that may have the file do not deliver it")
 	ErrRelayIdle    = errors.New("no neighbor needs the relayed file")
 )
 

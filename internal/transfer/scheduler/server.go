@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"pkgswarm/internal/format/index"
@@ -34,12 +35,21 @@ type ServerRequest struct {
 	FromOrigin bool
 	// UsesSpareCapacity is set if the request only shortens a client's wait. Its failure does not lead to the origin.
 	UsesSpareCapacity bool
-	FirstPiece        int
-	PieceCount        int
+	// IsRetry is set after a failure at the origin. Every server must then be asked.
+	IsRetry    bool
+	FirstPiece int
+	PieceCount int
 
 	download         *download
 	sentAt           time.Duration
 	outstandingBytes int
+	// progressAt advances with the request's verified bytes. isOverdue is set once it has fallen too far behind.
+	progressAt time.Duration
+	isOverdue  bool
+	// followsOverdue is set if an overdue request was open when this one was sent.
+	followsOverdue bool
+	// bypassesMirrors is set if the request goes to the origin only because the mirrors are slow.
+	bypassesMirrors bool
 	// isHedged is set once sessions may deliver the same pieces.
 	isHedged bool
 	// remainingAtStart is the download's remainingBytes when the request was sent, or zero once it is overtaken.
@@ -57,8 +67,10 @@ const (
 	// ServerNotFound means that the server answered that it lacks the blob.
 	ServerNotFound
 	ServerFailed
-	// ServerBusy means that the mirrors work but refuse more requests at present.
+	// ServerBusy means that the servers work but refuse more requests at present.
 	ServerBusy
+	// ServerInterrupted means that a server delivered some pieces, but too slowly for the size of the request.
+	ServerInterrupted
 )
 
 // serverState holds the totals of all server requests.
@@ -68,6 +80,11 @@ type serverState struct {
 	deliveredAt time.Duration
 	// mirrorPieceAt is when a mirror last delivered a piece. Only that shows that busy mirrors still work.
 	mirrorPieceAt time.Duration
+	// originPieceAt is when the origin last delivered a piece, through HTTP or its session.
+	originPieceAt time.Duration
+	bypass        mirrorBypass
+	// excessRequestAt is when a request last exceeded the window.
+	excessRequestAt time.Duration
 	// isSlow is set if the last request took over serverWindowTime, at less than minProgressRate.
 	isSlow bool
 	// forwardedAt is when the uplink will have forwarded the leased pieces requested so far.
@@ -85,6 +102,11 @@ type serverUse struct {
 	reportedSubscriberCount int
 	isMissingAtOrigin       bool
 	requestCount            int
+	// overdueMirrorCount is the part of requestCount that is overdue at mirrors.
+	overdueMirrorCount int
+	requestedAt        time.Duration
+	// isMissingAtMirrors is set if every mirror has answered the last request that it lacks the blob.
+	isMissingAtMirrors bool
 	// isDelivering is set if a server has sent a piece since the last failure.
 	isDelivering bool
 	// jitter, from 0 to 1, spreads the deadlines of the peers that wait for the same blob.
@@ -103,8 +125,12 @@ func (d *download) isRetiredWithHolders() bool { return d.isRetired && d.request
 func (s *Scheduler) sendServerRequests(d *download, includesSpare bool) {
 	f := &d.servers
 	for d.started && !d.relay.active && !d.ended && s.now >= f.retryAt && s.canSendServerRequest(d) {
+		openCount := f.requestCount
+		if s.shouldBypassMirrors(d) {
+			openCount -= f.overdueMirrorCount
+		}
 		// The first request also fetches the piece hash list and shows whether the server has the blob.
-		if (f.requestCount > 0 && !f.isDelivering) || (s.now < f.mirrorRetryAt && s.usesOriginSession(d)) {
+		if (openCount > 0 && !f.isDelivering) || (s.now < f.mirrorRetryAt && s.usesOriginSession(d)) {
 			return
 		}
 		request := s.planServerRequest(d, includesSpare)
@@ -115,7 +141,14 @@ func (s *Scheduler) sendServerRequests(d *download, includesSpare bool) {
 			d.excluded.Set(uint(pieceIndex))
 			request.outstandingBytes += d.pieceLength(pieceIndex)
 		}
+		if !s.hasServerCapacity() {
+			s.servers.excessRequestAt = s.now
+		}
 		f.requestCount++
+		f.requestedAt, request.progressAt = s.now, s.now
+		request.followsOverdue = slices.ContainsFunc(s.servers.requests, func(r *ServerRequest) bool {
+			return r.isOverdue
+		})
 		request.sentAt, s.servers.requests = s.now, append(s.servers.requests, &request)
 		request.remainingAtStart = d.remainingBytes
 		s.Effects.FetchFromServer(&request)
@@ -137,9 +170,13 @@ func (s *Scheduler) computeMeasuredWindow() int {
 	return int(max(rate, 0) * serverWindowTime.Seconds())
 }
 
+// countOutstandingBytes omits overdue requests, so that other servers can be tried. If those
+// attempts become overdue too, the downlink is the likely cause, and they keep occupying the window.
 func (s *Scheduler) countOutstandingBytes() (byteCount int) {
 	for _, request := range s.servers.requests {
-		byteCount += request.outstandingBytes
+		if !request.isOverdue || request.followsOverdue {
+			byteCount += request.outstandingBytes
+		}
 	}
 	return byteCount
 }
@@ -149,9 +186,9 @@ func (s *Scheduler) hasServerCapacity() bool {
 	return len(s.servers.requests) < maxServerRequests && s.countOutstandingBytes() < s.computeServerWindow()
 }
 
-// canSendServerRequest is hasServerCapacity with the exception for awaited indexes.
+// canSendServerRequest is hasServerCapacity with the exceptions for awaited indexes and starved clients.
 func (s *Scheduler) canSendServerRequest(d *download) bool {
-	if s.hasServerCapacity() {
+	if s.hasServerCapacity() || s.isStarvedByWindow(d) {
 		return true
 	}
 	ignoresWindow := d.isIndex && d.servers.requestCount == 0 && len(s.servers.requests) < spareIndexRequestCount
@@ -161,6 +198,10 @@ func (s *Scheduler) canSendServerRequest(d *download) bool {
 // planServerRequest returns the next request that d is entitled to. It has no pieces if there is none.
 func (s *Scheduler) planServerRequest(d *download, includesSpare bool) ServerRequest {
 	request := ServerRequest{Key: d.Key, FromOrigin: s.now < d.servers.mirrorRetryAt, download: d, refund: func() {}}
+	request.IsRetry = d.servers.failingSince != 0
+	if !request.FromOrigin && s.shouldBypassMirrors(d) {
+		request.FromOrigin, request.bypassesMirrors = true, true
+	}
 	window := s.computeServerWindow()
 	limit := max(min(window, minServerWindow)/2, window/requestsPerWindow, d.PieceSize()) / d.PieceSize()
 	switch {
@@ -227,7 +268,7 @@ func (s *Scheduler) findMissingRun(d *download, limit int) (firstPiece, pieceCou
 func (s *Scheduler) fillServerRequests() {
 	for _, includesSpare := range []bool{false, true} {
 		for _, d := range s.listByDemand() {
-			if (!s.hasServerCapacity() && !d.isIndex) || (includesSpare && !s.hasSpareGrant()) {
+			if (!s.hasServerCapacity() && d.demandRank > 1) || (includesSpare && !s.hasSpareGrant()) {
 				return
 			}
 			s.sendServerRequests(d, includesSpare || d.demandRank <= 1)

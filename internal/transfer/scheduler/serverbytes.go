@@ -5,6 +5,7 @@ package scheduler
 func (s *Scheduler) HandleServerBytes() { s.servers.deliveredAt = s.now }
 
 // A server request is overtaken once its download has received overtakingFactor times its size.
+// For an overdue request, twice its size or all other pieces suffice.
 const overtakingFactor = 16
 
 // releaseIfOvertaken lets faster sources deliver the pieces of a slow request,
@@ -12,7 +13,10 @@ const overtakingFactor = 16
 func (r *ServerRequest) releaseIfOvertaken() {
 	d := r.download
 	progress := r.remainingAtStart - d.remainingBytes
-	if d.ended || r.isHedged || progress < overtakingFactor*int64(max(r.PieceCount*d.PieceSize(), largeBlobSize)) {
+	size := int64(r.PieceCount * d.PieceSize())
+	isOvertaken := progress >= overtakingFactor*max(size, largeBlobSize) ||
+		(r.isOverdue && (progress >= 2*size || !d.lacksPieces()))
+	if d.ended || r.isHedged || r.remainingAtStart == 0 || !isOvertaken {
 		return
 	}
 	r.remainingAtStart = 0

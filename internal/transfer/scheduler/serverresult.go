@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"slices"
+	"time"
 
 	"pkgswarm/internal/transfer/pacer"
 )
@@ -14,7 +15,9 @@ func (s *Scheduler) HandleServerPiece(request *ServerRequest, pieceIndex int) {
 			s.servers.rate.Add(s.now, size)
 			s.servers.deliveredAt = s.now
 			s.recordNetworkBytes(size)
-			if !request.FromOrigin {
+			if request.FromOrigin {
+				s.servers.originPieceAt = s.now
+			} else {
 				s.spare.mirrorBytes += int64(size)
 				s.servers.mirrorPieceAt = s.now
 			}
@@ -23,6 +26,8 @@ func (s *Scheduler) HandleServerPiece(request *ServerRequest, pieceIndex int) {
 			}
 		}
 		request.outstandingBytes -= d.pieceLength(pieceIndex)
+		earnedTime := pacer.ComputeTransferTime(int64(d.pieceLength(pieceIndex)), minProgressRate)
+		request.progressAt = min(request.progressAt+earnedTime, s.now)
 	}
 }
 
@@ -31,6 +36,9 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 	d := request.download
 	f := &d.servers
 	f.requestCount--
+	if request.isOverdue && !request.FromOrigin {
+		f.overdueMirrorCount--
+	}
 	slowTime := pacer.ComputeTransferTime(int64(request.PieceCount*d.PieceSize()), minProgressRate)
 	s.servers.isSlow = result == ServerDelivered && s.now-request.sentAt > max(slowTime, serverWindowTime)
 	s.servers.requests = slices.DeleteFunc(s.servers.requests, func(r *ServerRequest) bool { return r == request })
@@ -45,18 +53,25 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 	if d.ended {
 		return
 	}
-	if result != ServerDelivered {
+	if result == ServerInterrupted {
+		if !request.UsesSpareCapacity {
+			request.refund()
+		}
+	} else if result != ServerDelivered {
 		request.refund()
 		s.spare.wereMirrorsIdle = s.spare.wereMirrorsIdle || result == ServerNotFound
 		f.isDelivering = false
 		switch {
 		case request.UsesSpareCapacity:
 			s.handleSpareFailure(d, result)
+		case request.bypassesMirrors:
+			s.servers.bypass.suspendBypass(s.now)
 		case request.FromOrigin:
 			s.handleOriginMiss(d, result)
 		case result == ServerBusy && s.now-max(d.startedAt, s.servers.mirrorPieceAt) < maxFallbackDelay:
 			f.retryAt = s.now + s.drawDuration(serverRetryInterval/2, serverRetryInterval)
 		default:
+			f.isMissingAtMirrors = result == ServerNotFound
 			s.handleMirrorMiss(d)
 		}
 	}
@@ -82,20 +97,39 @@ func (s *Scheduler) handleOriginMiss(d *download, result ServerResult) {
 	if f.failingSince == 0 {
 		f.failingSince = s.now
 	}
-	// Servers that fail while other data arrives are probably overloaded rather than unreachable.
-	timeout, progressAt := unreachableTimeout, s.downlink.lastPieceAt
-	if !d.isOnlyDownloader() {
-		timeout = 2 * starvationTimeout
+	if deadline, err := s.computeFailureDeadline(d, result); s.now >= deadline && f.requestCount == 0 {
+		s.endDownload(d, err)
 	}
-	if result == ServerNotFound {
-		timeout, progressAt = maxFallbackDelay, d.lastPieceAt
-		if d.request.holderCount == 0 && len(d.sources) == 0 {
-			timeout = serverRetryInterval
+}
+
+// computeFailureDeadline returns the time from which originResult ends d, and the error. Pieces of
+// other downloads extend it only if they come from a source at which d may be waiting for its turn.
+func (s *Scheduler) computeFailureDeadline(d *download, originResult ServerResult) (time.Duration, error) {
+	f := &d.servers
+	isMissingAtOrigin := originResult == ServerNotFound
+	mayHaveHolder := d.request.holderCount > 0 || !d.request.answered
+	progressAt := max(d.startedAt, d.lastPieceAt)
+	if !d.isIndex && (mayHaveHolder || len(d.sources) > 0 || (!isMissingAtOrigin && !d.isOnlyDownloader())) {
+		progressAt = max(progressAt, s.downlink.peerPieceAt)
+	}
+	if isMissingAtOrigin && f.isMissingAtMirrors && d.request.holderCount == 0 {
+		deadline := f.failingSince + serverRetryInterval
+		if progressAt > d.startedAt || len(d.sources) > 0 {
+			deadline = max(deadline, progressAt+maxFallbackDelay-serverRetryInterval)
+		}
+		return deadline, ErrUnavailable
+	}
+	timeout := unreachableTimeout
+	if !isMissingAtOrigin {
+		progressAt = max(progressAt, s.servers.originPieceAt)
+		if !d.isOnlyDownloader() {
+			timeout = 2 * starvationTimeout
 		}
 	}
-	if s.now-max(f.failingSince, progressAt) >= timeout {
-		s.endDownload(d, ErrUnavailable)
+	if originResult == ServerBusy {
+		progressAt = max(progressAt, s.downlink.lastPieceAt)
 	}
+	return max(f.failingSince, progressAt) + timeout, ErrUnreachable
 }
 
 // expireServerRequests lets neighbors deliver what silent servers withhold. The origin's
@@ -103,6 +137,7 @@ func (s *Scheduler) handleOriginMiss(d *download, result ServerResult) {
 func (s *Scheduler) expireServerRequests() {
 	isSilent := false
 	for _, request := range s.servers.requests {
+		s.checkDeadline(request)
 		request.releaseIfOvertaken()
 		d := request.download
 		timeout := stallThreshold + pacer.ComputeTransferTime(int64(d.PieceSize()), minProgressRate)

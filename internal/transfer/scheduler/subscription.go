@@ -176,8 +176,7 @@ func (s *Scheduler) addSubscription(n *neighbor, key index.BlobKey) error {
 			sub.blob.describe(blob)
 			s.limitFirstCopies(sub.blob)
 		} else if s.IsOrigin {
-			message := s.prepareMessage(n)
-			message.MissingKeys = append(message.MissingKeys, uint64(key))
+			s.reportMissingKey(n, key)
 		}
 	}
 	sub.blob.rarityBonus = computeRarityBonus(sub.blob.peakSubscriberCount)
@@ -189,6 +188,15 @@ func (s *Scheduler) addSubscription(n *neighbor, key index.BlobKey) error {
 	}
 	sub.markOfferable()
 	return nil
+}
+
+// reportMissingKey adds key to the next message to n, whose size does not depend on how often n repeats keys.
+func (s *Scheduler) reportMissingKey(n *neighbor, key index.BlobKey) {
+	message := s.prepareMessage(n)
+	keyCount := len(message.MissingKeys)
+	if keyCount == 0 || (keyCount < maxSubscriptions && message.MissingKeys[keyCount-1] != uint64(key)) {
+		message.MissingKeys = append(message.MissingKeys, uint64(key))
+	}
 }
 
 func (s *Scheduler) removeSubscription(sub *subscription) {

@@ -1,0 +1,31 @@
+package mirror
+
+import (
+	"sync/atomic"
+
+	"pkgswarm/internal/format/index"
+)
+
+// byteCounter is a writer that only counts.
+type byteCounter struct{ atomic.Int64 }
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	c.Add(int64(len(data)))
+	return len(data), nil
+}
+
+// startUnverifiedCounter returns the counter that [Pool.CountUnverifiedPieces] reads until stop is called.
+func (p *Pool) startUnverifiedCounter(content index.Hash) (counter *byteCounter, stop func()) {
+	counter = new(byteCounter)
+	p.unverifiedBytes.Store(content, counter)
+	return counter, func() { p.unverifiedBytes.CompareAndDelete(content, counter) }
+}
+
+// CountUnverifiedPieces returns the progress, in pieces of the smallest size, that a cancellation of the running
+// transfer of content would lose. Such a transfer lacks the piece hash list, or its server ignores Range.
+func (p *Pool) CountUnverifiedPieces(content index.Hash) int {
+	if counter, isFound := p.unverifiedBytes.Load(content); isFound {
+		return int(counter.(*byteCounter).Load() / index.MinPieceSize)
+	}
+	return 0
+}
