@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -35,14 +36,15 @@ type ImportResponse struct {
 	StoredCount int `json:"stored_count"`
 	// UnmatchedCount files have content that the index does not list, or that is withdrawn.
 	UnmatchedCount int `json:"unmatched_count"`
-	// UnreadableCount files and directories were skipped because the daemon may not read them.
+	// UnreadableCount files and directories were skipped because the daemon may not read them, or because a
+	// symbolic link leads out of the directory.
 	UnreadableCount int `json:"unreadable_count"`
 }
 
 // importRun is the state of one import.
 type importRun struct {
 	peer             *peer
-	directory        fs.FS
+	directory        *os.Root
 	reportProgress   control.ProgressFunc
 	hasStagingFailed atomic.Bool
 
@@ -64,14 +66,11 @@ func (p *peer) handleImport(
 	if err := p.waitForImportIndex(ctx); err != nil {
 		return ImportResponse{}, err
 	}
-	run := &importRun{peer: p, directory: root.FS(), reportProgress: reportProgress}
+	run := &importRun{peer: p, directory: root, reportProgress: reportProgress}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(importConcurrency)
-	walkErr := fs.WalkDir(run.directory, ".", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			group.Go(func() error { return run.importFile(groupContext, path) })
-		}
-		return errors.Join(run.skipUnreadable(err), groupContext.Err())
+	walkErr := run.visitFiles(groupContext, ".", func(path string) {
+		group.Go(func() error { return run.importFile(groupContext, path) })
 	})
 	if err := cmp.Or(group.Wait(), walkErr); err != nil {
 		return ImportResponse{}, fmt.Errorf("import %s: %w", request.Directory, err)
@@ -79,11 +78,44 @@ func (p *peer) handleImport(
 	return run.response, nil
 }
 
-// waitForImportIndex waits for an index to match against. A staged one suffices,
-// because a replica commits its first generation only when it has every file.
+// visitFiles passes the regular files below directoryPath to visit. [fs.WalkDir] refuses names that are not UTF-8.
+func (r *importRun) visitFiles(ctx context.Context, directoryPath string, visit func(path string)) error {
+	directory, err := r.directory.Open(directoryPath)
+	if err != nil {
+		return r.skipUnreadable(err)
+	}
+	entries, err := directory.ReadDir(-1)
+	directory.Close()
+	for _, entry := range entries {
+		switch path := filepath.Join(directoryPath, entry.Name()); {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case entry.Type().IsRegular():
+			visit(path)
+		case entry.IsDir():
+			if err := r.visitFiles(ctx, path, visit); err != nil {
+				return err
+			}
+		case entry.Type() == fs.ModeSymlink:
+			// A target within the directory is visited under its own name.
+			if _, err := r.directory.Stat(path); err != nil {
+				r.peer.logger.Warn("import skips a symbolic link", "path", path, "error", err)
+				r.countFile(func(response *ImportResponse) { response.UnreadableCount++ })
+			}
+		}
+	}
+	return r.skipUnreadable(err)
+}
+
+// waitForImportIndex waits for an index to match against. A replica uses the staged one, because it commits
+// a generation only when it has every file. Other peers can load further sections only after the commit.
 func (p *peer) waitForImportIndex(ctx context.Context) error {
 	headErr := p.heads.Refresh(ctx)
-	err := p.switcher.WaitUntilStaged(ctx)
+	waitForIndex := p.switcher.WaitForTarget
+	if p.config.Prefetch == PrefetchAll {
+		waitForIndex = p.switcher.WaitUntilStaged
+	}
+	err := waitForIndex(ctx)
 	if p.switcher.Newest().Generation() > 0 {
 		return nil
 	}
@@ -117,7 +149,19 @@ func (r *importRun) readFile(path string, read func(io.Reader) error) error {
 	return read(source)
 }
 
-// lookupContent finds contentHash in the loaded sections, or in the one that path implies.
+// inferSection returns the section that the control file of a binary package implies, or else the name of the file.
+func (r *importRun) inferSection(path string) string {
+	section := debian.InferSection(path)
+	if file, err := r.directory.Open(path); err == nil {
+		defer file.Close()
+		if pkg, err := debian.ReadBinaryPackage(file); err == nil {
+			section = debian.FindArchitectureSection(pkg.Architecture)
+		}
+	}
+	return section
+}
+
+// lookupContent finds contentHash in the loaded sections, or in the one that the file at path implies.
 func (r *importRun) lookupContent(
 	ctx context.Context, path string, contentHash index.Hash,
 ) (catalog.Record, bool, error) {
@@ -130,7 +174,7 @@ func (r *importRun) lookupContent(
 		r.hasStagingFailed.Store(true)
 	}
 	if r.peer.config.Prefetch != PrefetchAll {
-		if err := switcher.LoadSection(ctx, debian.InferSection(path)); err != nil {
+		if err := switcher.LoadSection(ctx, r.inferSection(path)); err != nil {
 			return catalog.Record{}, false, fmt.Errorf("load the index for %s: %w", path, err)
 		}
 	}
