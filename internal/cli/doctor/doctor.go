@@ -24,6 +24,8 @@ const (
 	maxHeadAge = 7 * 24 * time.Hour
 	// minFreeSpace is the free space below which a large upgrade may not fit.
 	minFreeSpace = 2 * humanize.GByte
+	// minFreeInodeCount is the number of files of a large upgrade.
+	minFreeInodeCount = 1000
 )
 
 // Severity classifies a finding.
@@ -78,11 +80,8 @@ func diagnoseStatusError(statusErr error, swarmPath string) Finding {
 }
 
 func checkTrackers(status peer.Status) Finding {
-	switch {
-	case status.TrackerConnected:
+	if status.TrackerConnected {
 		return Finding{"trackers", OK, "connected", ""}
-	case status.Sharing != "internet":
-		return Finding{"trackers", OK, "not needed with sharing = " + string(status.Sharing), ""}
 	}
 	return Finding{
 		"trackers", Warning, "no tracker answers, so more downloads use mirrors",
@@ -135,6 +134,10 @@ func checkDisk(stateDirectory string) Finding {
 	}
 	freeSpace := fileSystem.Bavail * uint64(fileSystem.Bsize)
 	message := fmt.Sprintf("%s free in %s", humanize.Bytes(freeSpace), stateDirectory)
+	if fileSystem.Files > 0 && fileSystem.Ffree < minFreeInodeCount {
+		message = fmt.Sprintf("%d free inodes in %s", fileSystem.Ffree, stateDirectory)
+		return Finding{"disk", Warning, message, "delete files on that file system"}
+	}
 	if freeSpace < minFreeSpace {
 		return Finding{
 			"disk", Warning, message, `free disk space, for example with "pkgswarm clean" and "apt-get clean"`,

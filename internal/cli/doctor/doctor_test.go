@@ -28,7 +28,7 @@ func TestEveryProblemHasItsSeverityAndNamesAFix(t *testing.T) {
 		"full store":       {checkStore(peer.Status{StoreFull: true}), Warning},
 		"on hold":          {checkGeneration(peer.Status{Generation: 1, OnHold: true}), Warning},
 		"no tracker":       {checkTrackers(peer.Status{Sharing: "internet"}), Warning},
-		"LAN sharing":      {checkTrackers(peer.Status{Sharing: "lan"}), OK},
+		"LAN sharing":      {checkTrackers(peer.Status{Sharing: "lan"}), Warning},
 		"behind NAT":       {checkReachability(peer.Status{Sharing: "internet", TrackerConnected: true}), Warning},
 		"reachable": {
 			checkReachability(peer.Status{Sharing: "internet", TrackerConnected: true, Reachable: true}), OK,

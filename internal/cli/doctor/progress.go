@@ -69,6 +69,10 @@ func checkGeneration(status peer.Status) Finding {
 	case status.Generation == 0:
 		return Finding{"daemon", Failure, "the peer has no generation yet",
 			"allow outbound connections to a tracker or mirror in swarm.toml, and check that the archive is published"}
+	case status.LatestGeneration != nil && *status.LatestGeneration > status.Generation:
+		message := fmt.Sprintf("the peer is on generation %d, and is still downloading generation %d",
+			status.Generation, *status.LatestGeneration)
+		return Finding{"daemon", Warning, message, `wait; "pkgswarm status --watch" shows the progress`}
 	case status.ReplicaError != "":
 		return Finding{"daemon", Warning, "the replica is incomplete: " + status.ReplicaError,
 			`remove any cause that the message names, and follow "pkgswarm status --watch"`}
