@@ -74,7 +74,9 @@ func (b *builder) stageGeneration(ctx context.Context) (*revision, error) {
 			return nil, err
 		}
 	}
-	if err := stager.flushChanges(ctx, 0); err != nil {
+	// A build skips no generation, so only its head is new.
+	clear(stager.learnedGenerations)
+	if err := stager.finishRevision(ctx); err != nil {
 		return nil, err
 	}
 	for _, name := range names {
@@ -163,17 +165,18 @@ func (b *builder) sortChanges() ([]changeReference, error) {
 	return changes, nil
 }
 
-// buildSection writes the objects of one section. It returns the zero section if it has no live entry in next.
+// buildSection writes the objects of one section. It returns the zero section if next has neither a live nor a
+// retired entry in it.
 func (b *builder) buildSection(
 	ctx context.Context, name string, changes []changeReference, next Reader,
 ) (index.Section, error) {
 	previous, hasPrevious := b.base.head.FindSection(name)
+	snapshot, retired := next.scanSection(name), next.scanRetired(name)
+	if isEmpty(snapshot) && isEmpty(retired) {
+		return index.Section{}, nil
+	}
 	if len(changes) == 0 {
 		return previous, nil
-	}
-	snapshot, retired := next.scanSection(name), next.scanRetired(name)
-	if isEmpty(snapshot) {
-		return index.Section{}, nil
 	}
 	section := index.Section{Name: name, Generation: b.Generation}
 	var err error

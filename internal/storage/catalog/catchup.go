@@ -103,7 +103,7 @@ func (c *Catalog) stageHead(
 			}
 		}
 	}
-	return stager.next, stager.flushChanges(ctx, 0)
+	return stager.next, stager.finishRevision(ctx)
 }
 
 // sectionUpdate holds the objects that bring one section up to date: a snapshot,
@@ -113,12 +113,16 @@ type sectionUpdate struct {
 	fetch    FetchFunc
 	snapshot *objectReader
 	deltas   []*objectReader
+	// isGapless is set if the update omits no generation that changed the section. A rollback
+	// repeats a snapshot, so equal snapshots do not imply that.
+	isGapless bool
 }
 
 func (u *sectionUpdate) fetchObjects(ctx context.Context, base *revision, isTrusted bool) error {
 	stored, isLoaded := base.findLoadedSection(u.section.Name)
 	isLoaded = isLoaded && isTrusted
 	if isLoaded && stored.Snapshot == u.section.Snapshot {
+		u.isGapless = stored.Generation == u.section.Generation
 		return nil
 	}
 	// The publisher lists deltas only as far back as they are smaller than the snapshot.
@@ -126,7 +130,7 @@ func (u *sectionUpdate) fetchObjects(ctx context.Context, base *revision, isTrus
 	isInHistory := u.section.History.Size > 0 && stored.Generation >= u.section.HistoryGeneration
 	var deltaErr, err error
 	if isLoaded && (isOneBehind || isInHistory) {
-		u.deltas, deltaErr = u.fetchDeltas(ctx, stored.Snapshot.Key)
+		u.deltas, deltaErr = u.fetchDeltas(ctx, stored)
 		if deltaErr == nil || ctx.Err() != nil {
 			return deltaErr
 		}
@@ -138,8 +142,9 @@ func (u *sectionUpdate) fetchObjects(ctx context.Context, base *revision, isTrus
 	return nil
 }
 
-// fetchDeltas returns the deltas that follow the snapshot with baseKey.
-func (u *sectionUpdate) fetchDeltas(ctx context.Context, baseKey index.BlobKey) ([]*objectReader, error) {
+// fetchDeltas returns the deltas that follow the snapshot of stored.
+func (u *sectionUpdate) fetchDeltas(ctx context.Context, stored index.Section) ([]*objectReader, error) {
+	baseKey, baseGeneration := stored.Snapshot.Key, u.section.Delta.BaseGeneration
 	group, ctx := errgroup.WithContext(ctx)
 	startFetch := func(result **objectReader, location index.Location) {
 		group.Go(func() (err error) {
@@ -160,6 +165,7 @@ func (u *sectionUpdate) fetchDeltas(ctx context.Context, baseKey index.BlobKey) 
 			if firstIndex < 0 {
 				return fmt.Errorf("history of section %q has no delta for snapshot key %d", u.section.Name, baseKey)
 			}
+			baseGeneration = history[firstIndex].BaseGeneration
 			earlier = make([]*objectReader, len(history)-firstIndex)
 			for deltaIndex, location := range locateHistory(u.section, history[firstIndex:]) {
 				startFetch(&earlier[deltaIndex], location)
@@ -173,6 +179,7 @@ func (u *sectionUpdate) fetchDeltas(ctx context.Context, baseKey index.BlobKey) 
 		closeObjects(deltas...)
 		return nil, err
 	}
+	u.isGapless = baseGeneration <= stored.Generation
 	return deltas, nil
 }
 

@@ -23,7 +23,10 @@ func openDatabase(path string) (*revision, error) {
 		return nil, err
 	}
 	committed := &revision{database: database{file}}
-	if err := committed.database.read(committed.loadRevision); err != nil {
+	if err = committed.database.read(committed.loadRevision); err == nil {
+		err = committed.deriveGenerations()
+	}
+	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return committed, nil

@@ -2,14 +2,12 @@ package catalog
 
 import (
 	"context"
-	"maps"
-	"slices"
 
 	"pkgswarm/internal/format/index"
 )
 
-// PruneRetired deletes the entries whose RetiredGeneration is at least
-// retainedGenerations below the current generation. It calls onUnreferenced, which
+// PruneRetired deletes the entries whose RetiredGeneration is followed by at least
+// retainedGenerations released generations. It calls onUnreferenced, which
 // may be nil, for each file and patch to which the catalog no longer refers. It
 // waits for a staged generation to be committed or aborted, and no generation is
 // staged while onUnreferenced runs.
@@ -26,15 +24,15 @@ func (c *Catalog) PruneRetiredExcept(
 	}
 	defer c.unlockWrites()
 	defer c.releasePages()
-	current := c.current.Load()
-	lastExpired, err := current.findLastExpiredGeneration(retainedGenerations)
-	if err != nil {
-		return err
-	}
+	lastExpired := c.FindLastExpiredGeneration(retainedGenerations)
+	current := c.current.Load().trimGenerations(lastExpired, pinnedGeneration)
+	c.current.Store(current)
+	lastPinnedRowID := current.findLastRowID(pinnedGeneration)
 	// LoadRetired adds rows out of generation order, so the range is the whole bucket.
 	expiredRows := rowRange{bucketName: retiredBucket, isSkipped: func(stored row) bool {
 		record := current.resolveRow(stored)
-		return !record.Retired || record.isLiveIn(pinnedGeneration) || record.RetiredGeneration > lastExpired
+		isPinned := stored.id <= lastPinnedRowID && record.isLiveIn(pinnedGeneration)
+		return !record.Retired || isPinned || record.RetiredGeneration > lastExpired
 	}}
 	return current.drainRows(ctx, expiredRows, transaction.deleteRow, func(deleted []row) {
 		if onUnreferenced == nil {
@@ -50,31 +48,4 @@ func (c *Catalog) PruneRetiredExcept(
 			}
 		}
 	})
-}
-
-// findLastExpiredGeneration returns the generation that is retainedGenerations older than
-// the current one, or zero. The numbers that a new epoch skips do not count as generations.
-func (r *revision) findLastExpiredGeneration(retainedGenerations uint64) (uint64, error) {
-	epochStart := index.ComputeEpoch(r.head.Generation).FirstGeneration() - 1
-	epochAge := r.head.Generation - epochStart
-	if epochAge >= retainedGenerations {
-		return r.head.Generation - retainedGenerations, nil
-	}
-	if epochStart == 0 {
-		return 0, nil
-	}
-	earlierGenerations := map[uint64]bool{}
-	for record, err := range r.newReader().Records("") {
-		if err != nil {
-			return 0, err
-		}
-		if record.Retired && record.RetiredGeneration <= epochStart {
-			earlierGenerations[record.RetiredGeneration] = true
-		}
-	}
-	sorted, retainedCount := slices.Sorted(maps.Keys(earlierGenerations)), retainedGenerations-epochAge
-	if uint64(len(sorted)) <= retainedCount {
-		return 0, nil
-	}
-	return sorted[uint64(len(sorted))-retainedCount-1], nil
 }

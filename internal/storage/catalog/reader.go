@@ -164,41 +164,40 @@ func (r Reader) hasReference(contentHash index.Hash, isIncluded func(Record) boo
 	return err != nil || isFound
 }
 
-// LocateKey returns the location of the file (live or retired), patch, or object
-// of the head that has key. For a file, the paths are those that end with its
-// hash, then its other paths, newest first, and last the object path.
+// LocateKey returns the location of the file (live or retired), patch, or object of the head that has key.
+// For a file, the paths are its live ones, then its retired ones, and last the object path.
 func (r Reader) LocateKey(key index.BlobKey) (index.Location, bool, error) {
-	var location index.Location
-	isLive := false
+	var live, retired index.Location
 	err := r.visitRecords(blobBucket, formatInteger(uint64(key)), func(record Record) bool {
 		for _, patch := range record.Patches {
 			if patch.Key == key {
 				// Later entries repeat a patch, so the generation that published it is unknown.
-				location.Blob = patch.Blob
+				live.Blob = patch.Blob
 				if patch.Target == record.SHA256 {
-					location.Generation = record.Generation
+					live.Generation = record.Generation
 				}
 				return false
 			}
 		}
-		isLive = isLive || (record.Key == key && !record.Retired)
-		if record.Key == key && !slices.Contains(location.Paths, record.Path) {
-			position := len(location.Paths)
-			if strings.HasSuffix(record.Path, record.SHA256.String()) {
-				position = 0
-			}
-			location = index.Location{
-				Blob: record.Blob, Paths: slices.Insert(location.Paths, position, record.Path),
-				Generation: record.Generation,
-			}
+		if record.Key == key && record.Retired {
+			addLocationPath(&retired, record)
+		} else if record.Key == key {
+			addLocationPath(&live, record)
 		}
-		return len(location.Paths) < maxLocationPathCount
+		return len(live.Paths) < maxLocationPathCount
 	})
 	if err != nil {
 		return index.Location{}, false, err
 	}
+	location := live
+	if live.Key == 0 {
+		location = retired
+	} else if retired.Blob == live.Blob {
+		isListed := func(path string) bool { return slices.Contains(live.Paths, path) }
+		paths := slices.Concat(live.Paths, slices.DeleteFunc(retired.Paths, isListed))
+		location.Paths = paths[:min(len(paths), maxLocationPathCount)]
+	}
 	if location.Key != 0 {
-		location.IsRetired = len(location.Paths) > 0 && !isLive
 		location.Paths = append(location.Paths, index.FormatObjectPath(location.SHA256))
 		return location, true, nil
 	}
@@ -208,4 +207,21 @@ func (r Reader) LocateKey(key index.BlobKey) (index.Location, bool, error) {
 		}
 	}
 	return index.Location{}, false, nil
+}
+
+// addLocationPath adds the path of record unless location is full or describes other content. A path that ends with
+// the hash comes first.
+func addLocationPath(location *index.Location, record Record) {
+	if location.Key == 0 {
+		*location = index.Location{Blob: record.Blob, Generation: record.Generation, IsRetired: record.Retired}
+	}
+	if location.Blob != record.Blob || len(location.Paths) == maxLocationPathCount ||
+		slices.Contains(location.Paths, record.Path) {
+		return
+	}
+	position := len(location.Paths)
+	if strings.HasSuffix(record.Path, record.SHA256.String()) {
+		position = 0
+	}
+	location.Paths = slices.Insert(location.Paths, position, record.Path)
 }

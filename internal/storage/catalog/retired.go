@@ -10,8 +10,7 @@ import (
 )
 
 // LoadRetired adds the retired entries that the publisher retains and this catalog
-// lacks because it skipped generations by a snapshot. It fetches nothing if no
-// section was loaded from a snapshot since the last call.
+// lacks because it skipped generations. It fetches nothing unless [Reader.LacksRetired] is true.
 func (c *Catalog) LoadRetired(ctx context.Context, fetch FetchFunc) error {
 	for {
 		base := c.current.Load()
@@ -23,6 +22,9 @@ func (c *Catalog) LoadRetired(ctx context.Context, fetch FetchFunc) error {
 		}
 	}
 }
+
+// LacksRetired reports whether a loaded section has a retired list that [Catalog.LoadRetired] has yet to apply.
+func (r Reader) LacksRetired() bool { return len(r.loadRevision().SnapshotSections) > 0 }
 
 // loadRetiredList completes the first of base.SnapshotSections, unless base is no longer current.
 func (c *Catalog) loadRetiredList(ctx context.Context, base *revision, fetch FetchFunc) error {
@@ -45,7 +47,7 @@ func (c *Catalog) loadRetiredList(ctx context.Context, base *revision, fetch Fet
 		if err := stager.addDelta(ctx, index.ReadChanges(list, section.Name)); err != nil {
 			return nil, err
 		}
-		return stager.next, stager.flushChanges(ctx, 0)
+		return stager.next, stager.finishRevision(ctx)
 	})
 	if err != nil {
 		return err
@@ -55,7 +57,7 @@ func (c *Catalog) loadRetiredList(ctx context.Context, base *revision, fetch Fet
 
 // lacksRetired reports whether the catalog may lack retired entries of the section after the update of base.
 func (u *sectionUpdate) lacksRetired(base *revision) bool {
-	return u.section.Retired.Size > 0 && (u.snapshot != nil || slices.Contains(base.SnapshotSections, u.section.Name))
+	return u.section.Retired.Size > 0 && (!u.isGapless || slices.Contains(base.SnapshotSections, u.section.Name))
 }
 
 // scanRetired returns a section's retired list: the entry retired last at each path without a live entry.

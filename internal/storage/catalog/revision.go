@@ -33,6 +33,8 @@ type revisionRecord struct {
 	SnapshotSections []string     `json:"snapshot_sections"`
 	EncodedHead      []byte       `json:"head"`
 	HistoryStart     HistoryStart `json:"history_start"`
+	// ReleasedGenerations is in ascending order and ends with the head's generation.
+	ReleasedGenerations []releasedGeneration `json:"released_generations"`
 }
 
 // HistoryStart describes the first generation that a catalog showed. The catalog does not know

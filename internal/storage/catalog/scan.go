@@ -7,7 +7,6 @@ import (
 	"iter"
 
 	"pkgswarm/internal/format/index"
-	"pkgswarm/internal/storage/boltfile"
 )
 
 // scanBatchSize is the number of rows that a scan reads at a time.
@@ -94,14 +93,13 @@ type pathScan struct {
 
 func (s *pathScan) readBatch(viewed *revision, tx transaction) error {
 	cursor := tx.openBucket(pathBucket).Cursor()
-	key, value := cursor.Seek(s.nextKey)
+	key, section := seekVerified(cursor, s.nextKey)
 	s.batch, s.nextKey = s.batch[:0], nil
-	for ; key != nil && bytes.HasPrefix(key, s.prefix); key, value = cursor.Next() {
+	for ; key != nil && bytes.HasPrefix(key, s.prefix); key, section = verifyElement(cursor.Next()) {
 		if len(s.batch) == scanBatchSize {
 			s.nextKey = bytes.Clone(key)
 			break
 		}
-		section := boltfile.StripChecksum(key, value)
 		if parseRowID(key) > viewed.LastRowID || !s.isSectionIncluded(section) {
 			continue
 		}

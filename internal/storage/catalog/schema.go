@@ -156,13 +156,8 @@ func (tx transaction) deleteRow(stored row) error {
 // up to lastRowID whose key in the named bucket is prefix followed by a row ID.
 func (tx transaction) visitRows(bucketName string, prefix []byte, lastRowID uint64, visit func(row) bool) error {
 	cursor := tx.openBucket(bucketName).Cursor()
-	key, _ := cursor.Seek(binary.BigEndian.AppendUint64(prefix, lastRowID+1))
-	if key == nil {
-		key, _ = cursor.Last()
-	} else {
-		key, _ = cursor.Prev()
-	}
-	for ; bytes.HasPrefix(key, prefix); key, _ = cursor.Prev() {
+	key := seekBefore(cursor, binary.BigEndian.AppendUint64(prefix, lastRowID+1))
+	for ; bytes.HasPrefix(key, prefix); key, _ = verifyElement(cursor.Prev()) {
 		stored, err := tx.readRow(parseRowID(key))
 		if err != nil || !visit(stored) {
 			return err
@@ -183,8 +178,8 @@ type rowRange struct {
 func (tx transaction) listRows(selection rowRange) ([]row, error) {
 	var rows []row
 	cursor := tx.openBucket(selection.bucketName).Cursor()
-	startKey := formatInteger(selection.start)
-	for key, _ := cursor.Seek(startKey); key != nil && len(rows) < rowBatchSize; key, _ = cursor.Next() {
+	key, _ := seekVerified(cursor, formatInteger(selection.start))
+	for ; key != nil && len(rows) < rowBatchSize; key, _ = verifyElement(cursor.Next()) {
 		stored, err := tx.readRow(parseRowID(key))
 		if err == nil && selection.bucketName == retiredBucket && !bytes.Equal(key, stored.formatRetiredKey()) {
 			err = fmt.Errorf("%w: key %x in bucket %s does not match its row", ErrCorrupt, key, selection.bucketName)

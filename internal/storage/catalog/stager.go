@@ -25,6 +25,8 @@ type stager struct {
 	base, next *revision
 	changes    []index.Change
 	blobKeys   []pairKey
+	// learnedGenerations is the set of generations that the staged changes name.
+	learnedGenerations map[uint64]bool
 }
 
 // newStager deletes the rows of any earlier, uncommitted revision. The caller holds the write lock.
@@ -42,11 +44,34 @@ func newStager(ctx context.Context, base *revision, head index.Head) (*stager, e
 	if base.head.Generation == 0 {
 		record.HistoryStart = HistoryStart{Generation: head.Generation, NextPieceNumber: head.NextPieceNumber}
 	}
-	return &stager{base: base, next: &revision{revisionRecord: record, database: base.database, head: head}}, nil
+	next := &revision{revisionRecord: record, database: base.database, head: head}
+	return &stager{base: base, next: next, learnedGenerations: map[uint64]bool{}}, nil
+}
+
+// finishRevision writes the remaining changes and records the released generations.
+func (s *stager) finishRevision(ctx context.Context) error {
+	if err := s.flushChanges(ctx, 0); err != nil {
+		return err
+	}
+	// The rows of a newly loaded section may have been live in any earlier generation.
+	hasNewSection := slices.ContainsFunc(s.next.LoadedSections, func(name string) bool {
+		return !slices.Contains(s.base.LoadedSections, name)
+	})
+	for _, released := range s.base.ReleasedGenerations {
+		if hasNewSection {
+			released.LastRowID = s.next.LastRowID
+		}
+		s.next.ReleasedGenerations = append(s.next.ReleasedGenerations, released)
+	}
+	s.next.recordGenerations(s.learnedGenerations)
+	return nil
 }
 
 func (s *stager) addChange(ctx context.Context, change index.Change) error {
 	s.changes = append(s.changes, change)
+	if !change.Removed {
+		s.learnedGenerations[change.Generation], s.learnedGenerations[change.RetiredGeneration] = true, true
+	}
 	if len(s.changes) < rowBatchSize {
 		return nil
 	}
