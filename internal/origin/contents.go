@@ -99,7 +99,19 @@ func (i *importer) Lookup(contentHash index.Hash) (index.Blob, bool) {
 	}
 	blob, found := i.origin.store.LookupHash(contentHash)
 	blob.Key = 0
-	return blob, found
+	// The hash cache describes the archive's file, and says nothing about the stored copy that a publish adds again.
+	return blob, found && (i.isDryRun || i.origin.catalog.IsLive(contentHash) || i.origin.isIntact(blob))
+}
+
+// isIntact reads the stored copy of blob. The store deletes a corrupt one.
+func (o *origin) isIntact(blob index.Blob) bool {
+	content, err := o.openBlob(blob)
+	if err != nil {
+		return false
+	}
+	defer content.Close()
+	_, err = io.Copy(io.Discard, content)
+	return err == nil
 }
 
 func (i *importer) Import(content io.Reader, size int64) (index.Blob, error) {

@@ -33,10 +33,16 @@ func (o *origin) serveHTTP(ctx context.Context, listener net.Listener) error {
 	transfers := transport.NewSourceLimiter(o.MaxTransfers, maxTransfersPerSource)
 	handler := func(writer http.ResponseWriter, request *http.Request) {
 		requestPath := strings.TrimPrefix(path.Clean("/"+request.URL.Path), "/")
+		// A response without content does not pass a transferWriter. An upgrade to a session clears the deadline.
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeStallTimeout))
 		switch {
 		case request.Method != http.MethodGet && request.Method != http.MethodHead:
 			writer.Header().Set("Allow", "GET, HEAD")
 			writer.WriteHeader(http.StatusMethodNotAllowed)
+		case request.ContentLength != 0:
+			// net/http would wait for the body before it sends the response, while the request holds a slot.
+			writer.Header().Set("Connection", "close")
+			writer.WriteHeader(http.StatusBadRequest)
 		case requestPath == index.SessionPath:
 			sessions.ServeHTTP(writer, request)
 		case requestPath == index.StatePath:

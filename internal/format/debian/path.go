@@ -19,8 +19,13 @@ const (
 var architecturePattern = regexp.MustCompile(
 	`/(?:binary|installer)-([a-z0-9-]+)/|/(?:Contents(?:-udeb)?|Components|Commands)-([a-z0-9-]+)(?:\.|$)`)
 
-// IsIndexPath reports whether archivePath is under dists/.
-func IsIndexPath(archivePath string) bool { return strings.HasPrefix(archivePath, DistsDirectory+"/") }
+// packageNamePattern matches the file name of a binary package, or of a part of a source package with its version.
+var packageNamePattern = regexp.MustCompile(`\.[ud]?deb$|_[0-9][^/]*\.(?:dsc|diff\.gz|tar\.[a-z0-9]+(?:\.asc)?)$`)
+
+// IsIndexPath reports whether archivePath is under dists/ and is not a package, which some archives keep there.
+func IsIndexPath(archivePath string) bool {
+	return strings.HasPrefix(archivePath, DistsDirectory+"/") && !packageNamePattern.MatchString(path.Base(archivePath))
+}
 
 // IsByHashPath reports whether archivePath is inside a by-hash directory of a suite.
 func IsByHashPath(archivePath string) bool {
