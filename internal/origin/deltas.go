@@ -72,6 +72,7 @@ func (o *origin) openDeltaBuilder() (err error) {
 func (o *origin) readInventory(changes *changeSet) (inventory *deltabuild.Inventory, unusablePaths []string, _ error) {
 	roster, generation := o.states.Roster(), o.catalog.Generation()
 	inventory = &deltabuild.Inventory{MinGeneration: generation + 2 - min(o.RetainedGenerations, generation+1)}
+	inventory.ReadEpoch = o.deltas.ReadEpoch
 	isDisplaced := map[string]bool{}
 	for _, removedPath := range changes.removedPaths {
 		isDisplaced[removedPath] = true

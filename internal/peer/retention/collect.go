@@ -81,8 +81,8 @@ func (p *Policy) collectExpired(ctx context.Context) error {
 
 // isExpiredIndex reports whether the retention of an unprotected apt index has ended.
 func (p *Policy) isExpiredIndex(record catalog.Record) bool {
-	expiryGeneration := record.RetiredGeneration + retainedIndexGenerations
-	return debian.IsIndexPath(record.Path) && expiryGeneration <= p.config.Catalog.Generation()
+	lastExpired := p.config.Catalog.FindLastExpiredGeneration(retainedIndexGenerations)
+	return debian.IsIndexPath(record.Path) && record.Retired && record.RetiredGeneration <= lastExpired
 }
 
 // CollectEarlierVersions deletes the expired earlier versions of apt indexes. Call it before entries,
