@@ -1,0 +1,42 @@
+#!/usr/bin/env python3
+"""R7, E5: every node deletes withdrawn content, and it leaves the export without a publish.
+
+Trigger: the replica's blob directory is read-only for a moment while the withdrawal arrives.
+Expected: both copies are deleted within 20 s after that, which is 20 poll intervals. With --control it stays writable.
+"""
+
+from lib import IS_CONTROL
+
+import contextlib
+import time
+
+from lib.cluster import generate_content, run_command, wait_until
+from lib.publish import fetch_response, run_check, start_server_cluster
+from lib.store import becomes_true, format_blob_path, start_replica, wait_for_export
+
+PATH = "pool/main/example_1_amd64.deb"
+
+
+def check_promise():
+    with start_server_cluster() as cluster:
+        content = cluster.write_file(PATH, generate_content(PATH, 10_000))
+        cluster.write_file("pool/main/other_1_amd64.deb", generate_content("other", 10_000))
+        replica = start_replica(cluster, "replica", "--poll-interval", "1s")
+        wait_for_export(replica, cluster.publish_archive())
+        copy_paths = {"store": format_blob_path(replica, content), "export": replica.export_directory / PATH}
+
+        with contextlib.ExitStack() as mounts:
+            for path in [] if IS_CONTROL else [copy_paths["store"]]:
+                run_command("mount", "--bind", "-o", "ro", path.parent, path.parent)
+                mounts.callback(run_command, "umount", "--lazy", path.parent)
+            cluster.origin.run_command("withdraw", PATH)
+            wait_until(lambda: fetch_response(replica, PATH)[0] == 404, "the replica refuses the file")
+            time.sleep(1)
+
+        def list_copies():
+            return [name for name, path in copy_paths.items() if path.exists()]
+
+        return becomes_true(lambda: not list_copies(), 20), f"remaining copies of the withdrawn file: {list_copies()}"
+
+
+run_check(check_promise)
