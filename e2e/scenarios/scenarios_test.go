@@ -132,7 +132,8 @@ func TestKnownIssuesAndExpectedFailuresNameTheSameScripts(t *testing.T) {
 	scenarios := listScenarios(t)
 	var expected, actual []string
 	for name, failure := range readExpectedFailures(t) {
-		if failure.Observation == "" || !slices.ContainsFunc(scenarios, func(s scenario) bool { return s.name == name }) {
+		hasScript := slices.ContainsFunc(scenarios, func(s scenario) bool { return s.name == name })
+		if failure.Observation == "" || !hasScript {
 			t.Errorf("the expected failure %q needs an observation and a script", name)
 		}
 		expected = append(expected, strings.Fields(name)[0])
