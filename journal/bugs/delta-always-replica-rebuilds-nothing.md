@@ -1,0 +1,7 @@
+# A replica with `--deltas always` rebuilt nothing
+
+- **Found by:** the model tester `delta`.
+- **Symptom:** It downloaded every package whole.
+- **Cause:** It searched the current generation for deltas while it fetched the staged one.
+- **Fix:** A replica searches the newest generation.
+- **Test:** `e2e/scenarios/delta-always-replica-rebuilds-nothing.py`
