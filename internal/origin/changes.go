@@ -152,7 +152,7 @@ func checkReplacement(view catalog.Reader, entry *index.Entry, source *archive.A
 	if err != nil || !found || previous.SHA256 == entry.SHA256 {
 		return err
 	}
-	if isPackage(previous.Entry, source) {
+	if isPackage(previous.Entry, source) && !source.ReplacesPackages {
 		return fmt.Errorf(
 			"%s: the package was published with SHA256 hash %s and now has %s; apt with older lists would fail, "+
 				"so give it a new version",

@@ -13,6 +13,7 @@ import (
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/mirrormetadata"
 	"pkgswarm/internal/storage/catalog"
 )
 
@@ -99,7 +100,8 @@ func (o *origin) runCollectionLoop(ctx context.Context) {
 // the imports of failed publishes. The caller holds generationLock.
 func (o *origin) collectGarbage(ctx context.Context) error {
 	saveErr := o.hashCache.Save(o.joinPath(hashCacheFileName))
-	if !o.statistics.isSynchronized.Load() {
+	// Without its retired lists, the catalog does not refer to all retained files.
+	if !o.statistics.isSynchronized.Load() || o.catalog.LacksRetired() {
 		return saveErr
 	}
 	if err := o.catalog.PruneRetired(ctx, o.RetainedGenerations, nil); err != nil {
@@ -145,19 +147,34 @@ func (o *origin) exportMetadata(ctx context.Context, archiveDirectory string) er
 	return nil
 }
 
-// refreshMetadata repeats the export of the last publish, if that is still the current generation and its directory
-// exists.
+// errUnknownArchive reports that the origin's disk has no record of a publish.
+var errUnknownArchive = errors.New("this origin does not know the archive directory; publish the unchanged archive")
+
+// refreshMetadata gives the archive of the last publish the current roster, if its directory exists. It repeats the
+// whole export if that publish is still the current generation.
 func (o *origin) refreshMetadata(ctx context.Context) error {
 	published := o.log.Content()
-	if len(published.Generations) == 0 || published.Generations[0].Generation != o.catalog.Generation() {
+	if len(o.states.Roster().Mirrors) == 0 || o.states.StateVersion().Generation == 0 {
 		return nil
+	}
+	if len(published.Generations) == 0 {
+		return errUnknownArchive
 	}
 	if _, err := os.Stat(published.ArchiveDirectory); errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
-	// A restored origin must not replace the newer metadata that it has yet to recover.
-	if o.mergeArchiveState().Version().Generation > o.catalog.Generation() {
-		return nil
+	generation := o.catalog.Generation()
+	if published.Generations[0].Generation == generation && o.mergeArchiveState().Version().Generation <= generation {
+		return o.exportMetadata(ctx, published.ArchiveDirectory)
 	}
-	return o.exportMetadata(ctx, published.ArchiveDirectory)
+	// The archive may hold another generation than the catalog, so it keeps its head and objects.
+	o.exportMutex.Lock()
+	defer o.exportMutex.Unlock()
+	archived := o.mergeArchiveState()
+	current := o.states.State()
+	if archived == nil || archived.Certificate.KeyCertificate != current.Certificate.KeyCertificate {
+		return fmt.Errorf("%s has no state of the current signing key", published.ArchiveDirectory)
+	}
+	return mirrormetadata.WriteState(published.ArchiveDirectory,
+		&index.SignedState{Certificate: current.Certificate, Roster: current.Roster, Head: archived.Head})
 }

@@ -121,6 +121,9 @@ func (o *origin) serveFile(writer http.ResponseWriter, request *http.Request, re
 		o.sendContent(writer, request, modTime, file.NewReader())
 	} else if pieceHashes, found := o.store.LookupPieceHashes(contentHash); found {
 		o.sendContent(writer, request, modTime, bytes.NewReader(pieceHashes))
+	} else if o.reportMissing(contentHash) {
+		writer.Header().Set("Retry-After", "1")
+		writer.WriteHeader(http.StatusServiceUnavailable)
 	} else {
 		writer.WriteHeader(http.StatusNotFound)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"time"
 
@@ -36,6 +37,22 @@ func (p *publication) omitWithdrawnFiles() {
 	})
 }
 
+// hasOmittedRestoredFile reports whether the withdrawal of an omitted file was undone during the publish.
+func (p *publication) hasOmittedRestoredFile() bool {
+	if len(p.omittedPaths) == 0 {
+		return false
+	}
+	// An undo that began before the commit ends first. A later one finds the omission and warns.
+	p.rosterMutex.Lock()
+	defer p.rosterMutex.Unlock()
+	return len(slices.DeleteFunc(slices.Collect(maps.Keys(p.omittedPaths)), p.states.Roster().IsWithdrawn)) > 0
+}
+
+// startsEpoch reports whether a stolen key may have signed the catalog's generation, which then restricts no publish.
+func (o *origin) startsEpoch() bool {
+	return index.ComputeEpoch(o.catalog.Generation()) < o.states.State().Certificate.Epoch
+}
+
 // checkDates warns about the dates that apt ignores or rejects at the time now. With a keyring, it refuses the latter.
 func (p *publication) checkDates(now time.Time) error {
 	var rejections []error
@@ -64,6 +81,9 @@ func (p *publication) checkDates(now time.Time) error {
 
 // checkDateOrder refuses a Release file that is older than the published one, because apt would silently ignore it.
 func (p *publication) checkDateOrder() error {
+	if p.startsEpoch() {
+		return nil
+	}
 	for _, releasePath := range slices.Sorted(maps.Keys(p.source.Releases)) {
 		date, publishedDate := p.source.Releases[releasePath].Date, p.readPublishedDate(releasePath)
 		// If both dates are far ahead, this machine's clock may be the wrong one.
@@ -81,10 +101,19 @@ func (p *publication) checkDateOrder() error {
 // readPublishedDate returns the zero time if the file was not published. It uses only
 // the index, because a restored or second origin lacks the published content.
 func (o *origin) readPublishedDate(releasePath string) time.Time {
-	record, _, _ := o.catalog.Lookup(releasePath)
+	record, isFound, _ := o.catalog.Lookup(releasePath)
 	sibling, hasSibling, _ := o.catalog.Lookup(formatReleasePath(releasePath))
 	if hasSibling && sibling.Retired == record.Retired {
 		return sibling.ModTime
+	}
+	// The published suite may have had only the other one of its two Release files.
+	signed, hasSigned, _ := o.catalog.Lookup(path.Join(path.Dir(releasePath), "InRelease"))
+	switch {
+	case isFound && !record.Retired:
+	case hasSibling && !sibling.Retired:
+		return sibling.ModTime
+	case hasSigned && !signed.Retired:
+		return signed.ModTime
 	}
 	return record.ModTime
 }

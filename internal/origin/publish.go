@@ -85,6 +85,8 @@ func (o *origin) publishArchive(
 		return p.result, err
 	}
 	if err != nil {
+		// The imports of this publish could otherwise leave no space for the next one.
+		notify.SendSignal(o.collectionRequests)
 		o.statistics.failedPublishCount.Add(1)
 		o.Logger.Error("publish failed", "archive_directory", request.ArchiveDirectory, "error", err)
 		return PublishResult{}, err
@@ -125,7 +127,13 @@ func (p *publication) runStages(ctx context.Context) error {
 	p.importer = p.newImporter(p.request.DryRun)
 	defer p.importer.batch.Release()
 	err := p.attemptPublish(ctx)
-	for attempt := 1; errors.Is(err, quorum.ErrConflict) && attempt < maxCommitAttempts; attempt++ {
+	for attempt := 1; attempt < maxCommitAttempts; attempt++ {
+		if err == nil && p.hasOmittedRestoredFile() {
+			p.source, p.result.Warnings = nil, nil
+			clear(p.importer.withdrawn)
+		} else if !errors.Is(err, quorum.ErrConflict) {
+			break
+		}
 		err = p.attemptPublish(ctx)
 	}
 	if err != nil {
@@ -164,10 +172,11 @@ func (p *publication) attemptPublish(ctx context.Context) error {
 	if p.source == nil {
 		p.importer.loadWithdrawals()
 		if err := p.readArchive(ctx); err != nil {
-			// Keeping the imports spares the next publish from reading them again.
+			// The collection after the failure deletes only committed imports.
 			return errors.Join(p.wrapRefusal(err), p.commitImports())
 		}
 	}
+	p.source.ReplacesPackages = p.startsEpoch()
 	return p.commitChanges(ctx, recovery.IsReplicated)
 }
 

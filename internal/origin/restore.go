@@ -32,16 +32,33 @@ const (
 func (o *origin) runRestoreLoop(ctx context.Context) {
 	var retry <-chan time.Time
 	retryPolicy := backoff.Policy{Initial: minRestoreDelay, Max: maxRestoreDelay}
+	// The archive and the mirrors need no tracker majority.
+	notify.SendSignal(o.restoreRequests)
+	_, stateChanged := o.states.Watch()
+	withdrawn := o.states.Roster().Withdrawn
 	for failureCount := 1; ; {
 		select {
 		case <-ctx.Done():
 			return
+		case <-stateChanged:
+			// A withdrawal also ends through another origin, or through a command that fails afterward.
+			_, stateChanged = o.states.Watch()
+			roster := o.states.Roster()
+			undone := slices.DeleteFunc(slices.Clone(withdrawn), roster.IsWithdrawn)
+			if withdrawn = roster.Withdrawn; len(undone) == 0 {
+				continue
+			}
 		case <-o.restoreRequests:
 		case <-retry:
 			failureCount++
 		}
 		o.statistics.isRestoring.Store(true)
-		err := errors.Join(o.restoreContents(ctx), o.refreshMetadata(ctx))
+		err := o.restoreContents(ctx)
+		if o.statistics.isSynchronized.Load() {
+			if exportErr := o.refreshMetadata(ctx); !errors.Is(exportErr, errUnknownArchive) {
+				err = errors.Join(err, exportErr)
+			}
+		}
 		o.statistics.isRestoring.Store(false)
 		if lostCount := o.statistics.LostFiles().Count; (lostCount > 0 || err != nil) && ctx.Err() == nil {
 			delay := retryPolicy.ComputeDelay(failureCount)
@@ -53,6 +70,20 @@ func (o *origin) runRestoreLoop(ctx context.Context) {
 			failureCount = 1
 		}
 	}
+}
+
+// reportMissing starts the restore of a file that a request did not find in the store. It reports whether
+// the loss was unknown. Requests for a known one do not shorten the delay between attempts.
+func (o *origin) reportMissing(contentHash index.Hash) bool {
+	if known := o.statistics.missingHashes.Load(); known != nil && (*known)[contentHash] {
+		return false
+	}
+	record, isFile, _ := o.catalog.LookupHash(contentHash)
+	if !isFile || record.Retired && deltapath.IsDelta(record.Path) || o.states.Roster().IsWithdrawn(contentHash) {
+		return false
+	}
+	notify.SendSignal(o.restoreRequests)
+	return true
 }
 
 // restoreFunc stores those of the missing blobs that one source has.
@@ -129,6 +160,11 @@ func (o *origin) findMissingBlobs(ctx context.Context) ([]index.Location, error)
 		}
 	}
 	o.statistics.lostFiles.Store(&lost)
+	missingHashes := map[index.Hash]bool{}
+	for _, blob := range missing {
+		missingHashes[blob.SHA256] = true
+	}
+	o.statistics.missingHashes.Store(&missingHashes)
 	for missingIndex, blob := range missing {
 		if location, found, _ := o.catalog.LocateKey(blob.Key); found {
 			missing[missingIndex] = location

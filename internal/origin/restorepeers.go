@@ -23,7 +23,7 @@ func (o *origin) restoreFromPeers(ctx context.Context, missing []index.Location)
 	var trackers *trackerclient.Client
 	var downloads *exchange.Exchange
 	endpoint, err := transport.Listen(transport.EndpointConfig{
-		Identity: identity, Address: net.JoinHostPort(o.listenHost, "0"), Logger: o.Logger,
+		Identity: identity, Address: net.JoinHostPort(o.selectRestoreHost(), "0"), Logger: o.Logger,
 		OnSession:          func(conn *transport.Conn) { downloads.AddSession(conn) },
 		SendConnectRequest: func(target discovery.Contact) { trackers.SendConnectRequest(target) },
 	})
@@ -61,4 +61,16 @@ func (o *origin) restoreFromPeers(ctx context.Context, missing []index.Location)
 	}
 	cancel()
 	return errors.Join(err, group.Wait())
+}
+
+// selectRestoreHost returns the host on which restoreFromPeers listens. A loopback endpoint dials only loopback, so an
+// origin behind a reverse proxy uses the wildcard address unless every tracker is on loopback too.
+func (o *origin) selectRestoreHost() string {
+	isLoopback := func(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+	for _, tracker := range o.states.Roster().Trackers {
+		if host, _, _ := net.SplitHostPort(tracker.Address); isLoopback(o.listenHost) && !isLoopback(host) {
+			return ""
+		}
+	}
+	return o.listenHost
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/format/index"
 )
 
 // Status is the origin's response to [control.StatusMethod].
@@ -54,6 +55,7 @@ type statistics struct {
 	synchronizationTime atomic.Pointer[time.Time]
 	isRestoring         atomic.Bool
 	lostFiles           atomic.Pointer[LostFiles]
+	missingHashes       atomic.Pointer[map[index.Hash]bool]
 	httpBytes           atomic.Int64
 	refusedRequestCount atomic.Int64
 	publishCount        atomic.Int64

@@ -52,9 +52,20 @@ func ReadPackages(content io.Reader, visit func(Package) error) error {
 	})
 }
 
-// ReadSources calls visit for each file that an uncompressed Sources file lists with a SHA-256 hash.
+// ReadSources calls visit for each file that an uncompressed Sources file lists with a SHA-256 or SHA-512 hash.
 func ReadSources(content io.Reader, visit func(File) error) error {
-	return scanParagraphs(content, []string{"Directory", "Checksums-Sha256"}, func(values [][]byte) error {
+	fieldNames := []string{"Directory", "Checksums-Sha256", "Checksums-Sha512"}
+	return scanParagraphs(content, fieldNames, func(values [][]byte) error {
+		if len(values[1]) == 0 {
+			return scanChecksums(values[2], func(hexHash, size []byte, name string) error {
+				file, err := parseFile(path.Join(string(values[0]), name), size, nil)
+				if err != nil {
+					return err
+				}
+				file.SHA512 = string(hexHash)
+				return visit(file)
+			})
+		}
 		return scanChecksums(values[1], func(hexHash, size []byte, name string) error {
 			file, err := parseFile(path.Join(string(values[0]), name), size, hexHash)
 			if err != nil {

@@ -77,6 +77,8 @@ type Archive struct {
 	Releases map[string]*debian.Release
 	// MissingForms lists the listed paths that are absent, and for which apt takes another compression.
 	MissingForms []string
+	// ReplacesPackages allows new bytes under a published package's path. The caller of [Read] sets it.
+	ReplacesPackages bool
 }
 
 // reader holds the state of one [Read].
@@ -161,13 +163,13 @@ func (r *reader) readFiles(ctx context.Context) error {
 	return r.checkPoolHashes()
 }
 
-// newExcludeFunc omits the swarm's metadata, reprepro's private directories, and
+// newExcludeFunc omits the swarm's metadata, a file system's lost+found, reprepro's private directories, and
 // the absolute symbolic links, named like indexes, that aptly keeps in by-hash directories.
 func newExcludeFunc(directory string) dirscan.ExcludeFunc {
 	_, err := os.Stat(filepath.Join(directory, "conf/distributions"))
 	isRepreproBase := err == nil
 	return func(filePath string, isSymlink bool) bool {
-		return filePath == index.MetadataDirectory ||
+		return filePath == index.MetadataDirectory || filePath == "lost+found" ||
 			isRepreproBase && slices.Contains(repreproDirectories, filePath) ||
 			isSymlink && debian.IsByHashPath(filePath) && strings.Trim(path.Base(filePath), "0123456789abcdef") != ""
 	}

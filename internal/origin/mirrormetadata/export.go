@@ -83,10 +83,8 @@ func (e *Exporter) Export(
 	if err := e.exportDeltas(ctx, root, state, view); err != nil {
 		return err
 	}
-	if current, _ := root.ReadFile(index.StatePath); !bytes.Equal(current, state.Encode()) {
-		if err := replaceFile(root, index.StatePath, bytes.NewReader(state.Encode())); err != nil {
-			return err
-		}
+	if err := WriteState(archiveDirectory, state); err != nil {
+		return err
 	}
 	return parallel.ForEach(ctx, existing.Files, func(_ context.Context, file dirscan.File) error {
 		if objectHash, err := index.ParseHash(path.Base(file.Path)); err == nil && objects[objectHash] != 0 {
@@ -95,6 +93,19 @@ func (e *Exporter) Export(
 		// The temporary file of an interrupted export is gone if this export wrote its object.
 		return root.RemoveAll(path.Join(objectsDirectory, file.Path))
 	})
+}
+
+// WriteState replaces the signed state under archiveDirectory, unless it equals state.
+func WriteState(archiveDirectory string, state *index.SignedState) error {
+	root, err := os.OpenRoot(archiveDirectory)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	if current, _ := root.ReadFile(index.StatePath); bytes.Equal(current, state.Encode()) {
+		return nil
+	}
+	return replaceFile(root, index.StatePath, bytes.NewReader(state.Encode()))
 }
 
 func listObjects(

@@ -1,0 +1,7 @@
+# Packages below dists/ counted as apt indexes
+
+- **Found by:** the model testers `aging` and `publish`.
+- **Symptom:** They expired after two generations, and new bytes under their paths were accepted.
+- **Cause:** `IsIndexPath` tested only the prefix.
+- **Fix:** It excludes the file names of packages.
+- **Test:** `e2e/scenarios/aging-packages-under-dists-expire-early.py`, `e2e/scenarios/publish-changed-package-under-dists-accepted.py`.

@@ -1,0 +1,7 @@
+# A missing request body held a transfer slot
+
+- **Found by:** the model tester `publish`.
+- **Symptom:** 256 such requests gave all other clients 503 indefinitely.
+- **Cause:** net/http waits for the body before it responds, and had no deadline.
+- **Fix:** The origin answers 400 before it takes a slot, and every listener has a read timeout.
+- **Test:** `e2e/scenarios/publish-origin-transfer-stalls-on-request-body.py`.

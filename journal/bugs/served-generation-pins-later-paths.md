@@ -1,0 +1,7 @@
+# The served generation pinned later paths
+
+- **Found by:** the model tester `aging`.
+- **Symptom:** The catalog grew without bound.
+- **Cause:** The content's first generation was taken for the row's.
+- **Fix:** Each recorded generation has an upper bound of its row IDs.
+- **Test:** `e2e/scenarios/aging-served-generation-pins-later-paths.py`.
