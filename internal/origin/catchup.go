@@ -37,6 +37,21 @@ func (o *origin) exchangeStates(ctx context.Context) (quorum.Exchange, error) {
 	return o.proposer.ExchangeStates(ctx, o.states.State())
 }
 
+// notifyRemovedTrackers sends the roster to the trackers that it no longer lists.
+func (o *origin) notifyRemovedTrackers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, stateExchangeTimeout)
+	defer cancel()
+	o.proposer.MergeState(o.states.State())
+	o.proposer.NotifyRemovedTrackers(ctx)
+}
+
+// runRemovalLoop reaches the removed trackers that were down or cut off at their removal.
+func (o *origin) runRemovalLoop(ctx context.Context) {
+	for isRunning := true; isRunning; isRunning = notify.WaitForDelay(ctx, rosterPollInterval) {
+		o.notifyRemovedTrackers(ctx)
+	}
+}
+
 // mergeMirrorStates ignores invalid states, because mirrors are untrusted. o.states records a conflict.
 func (o *origin) mergeMirrorStates(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, stateExchangeTimeout)

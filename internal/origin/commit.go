@@ -27,13 +27,25 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 	}
 	isInEpoch := index.ComputeEpoch(p.catalog.Generation()) == p.states.State().Certificate.Epoch
 	p.result.ChangeSummary, p.result.Unchanged = changes.summary, changes.isEmpty() && isReplicated && isInEpoch
-	if p.request.DryRun || p.result.Unchanged {
+	if p.request.DryRun {
 		return nil
+	}
+	if p.result.Unchanged {
+		return p.confirmGeneration(ctx)
 	}
 	if err := p.addDeltas(ctx, changes, p.DeltaTimeout); err != nil {
 		return err
 	}
 	return p.commitGeneration(ctx, changes)
+}
+
+// confirmGeneration ensures that no earlier, failed publish replaces the catalog's generation.
+func (p *publication) confirmGeneration(ctx context.Context) error {
+	recovery, err := p.proposer.RecoverAndFence(ctx)
+	if generation := recovery.State.Version().Generation; err == nil && generation != p.catalog.Generation() {
+		return fmt.Errorf("%w: trackers hold generation %d", quorum.ErrConflict, generation)
+	}
+	return err
 }
 
 // commitGeneration commits changes as a child of the catalog's generation.

@@ -183,7 +183,7 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return o.serveHTTP(ctx, listener) })
 	group.Go(func() error { return o.exchange.Run(ctx) })
 	loops := []func(context.Context){
-		o.runStateLoop, o.runSynchronizationLoop, o.runRosterLoop,
+		o.runStateLoop, o.runSynchronizationLoop, o.runRosterLoop, o.runRemovalLoop,
 		o.runCollectionLoop, o.runRestoreLoop, o.runScrubLoop, o.deltas.Run, o.runLateDeltaLoop,
 	}
 	for _, runLoop := range loops {

@@ -56,6 +56,9 @@ func (o *origin) releaseRoster(ctx context.Context, result *RosterResult, isConf
 		result.Warnings = append(result.Warnings,
 			"no tracker has received the roster yet; the origin serves it and keeps sending it")
 	}
+	if !slices.Equal(previous.Roster.Trackers, result.Roster.Trackers) {
+		o.notifyRemovedTrackers(ctx)
+	}
 	result.Unconfirmed = !isConfirmed || !exchange.HasMajority
 	if err := o.refreshMetadata(ctx); err != nil {
 		result.Warnings = append(result.Warnings,

@@ -155,7 +155,12 @@ func (o *origin) synchronizeCatalog(ctx context.Context) (recovery quorum.Recove
 		return recovery, err
 	}
 	o.proposer.MergeState(o.states.State())
-	recovery, err = o.proposer.Recover(ctx)
+	if o.statistics.isSynchronized.Load() {
+		recovery, err = o.proposer.Recover(ctx)
+	} else {
+		// The files of a failed commit become garbage only once its head can no longer be released.
+		recovery, err = o.proposer.RecoverAndFence(ctx)
+	}
 	adoptErr := o.adoptState(o.proposer.State())
 	if err := errors.Join(o.checkSigningKey(), o.checkConflict(), err, adoptErr); err != nil {
 		return recovery, err

@@ -221,7 +221,7 @@ func (c *client) exchangeStates(ctx context.Context, tracker index.Tracker) (res
 		return nil, err
 	}
 	for _, encodedState := range response.UnmergedStates[:min(len(response.UnmergedStates), index.MaxUnmergedCount)] {
-		if err := c.states.Receive(encodedState); err != nil {
+		if err := c.states.Receive(encodedState); err != nil && !errors.Is(err, index.ErrConflictingHead) {
 			return nil, err
 		}
 	}

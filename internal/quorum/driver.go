@@ -61,6 +61,12 @@ type delivery struct {
 	err      error
 }
 
+// isRefusedAsDuplicate reports whether the voter refused a reservation because it has exactly these numbers reserved.
+func (d *delivery) isRefusedAsDuplicate() bool {
+	return d.err == nil && d.sent.kind == reserveRequest && !d.response.granted &&
+		d.response.reserved == highWaterMark{d.sent.reservation.Generation, d.sent.reservation.NextPieceNumber}
+}
+
 // runOperation runs initial to its outcome, from the start again whenever the voters change.
 func (d *driver) runOperation(ctx context.Context, initial operation) (operation, error) {
 	for {
@@ -92,6 +98,7 @@ func (d *driver) runMachine(ctx context.Context, voters []index.Tracker, running
 
 	deliveries := make(chan *delivery)
 	var phaseIndex, pendingCount int
+	var caughtUp voterSet
 	failures := make([]error, len(voters))
 	for messages := running.startMachine(); !running.isFinished(); {
 		var delay time.Duration
@@ -102,10 +109,17 @@ func (d *driver) runMachine(ctx context.Context, voters []index.Tracker, running
 		for _, sent := range messages {
 			pendingCount++
 			content := d.payloads[sent.proposal.generation]
+			mayCatchUp := caughtUp&selectVoter(sent.voterIndex) == 0
 			d.startWorker(func() {
 				notify.WaitForDelay(ctx, delay)
+				result := d.deliverMessage(ctx, voters[sent.voterIndex], sent, content)
+				if mayCatchUp && result.isRefusedAsDuplicate() {
+					// The voter's catch-up may have copied this very reservation. Its refusal would
+					// abandon the numbers, so the majority that answered the previous phase goes first.
+					notify.WaitForDelay(ctx, d.retryTimeout/2)
+				}
 				select {
-				case deliveries <- d.deliverMessage(ctx, voters[sent.voterIndex], sent, content):
+				case deliveries <- result:
 				case <-ctx.Done():
 				}
 			})
@@ -131,6 +145,9 @@ func (d *driver) runMachine(ctx context.Context, voters []index.Tracker, running
 		pendingCount--
 		failures[result.sent.voterIndex] = result.err
 		if result.err == nil {
+			if result.response.voting {
+				caughtUp |= selectVoter(result.sent.voterIndex)
+			}
 			d.payloads[result.response.accepted.generation] = result.content
 			messages = running.handleResponse(result.sent, result.response, describeRelease(d.states.State()))
 		}

@@ -31,6 +31,9 @@ const (
 	reserveGoal
 	// commitGoal commits the operation's initial proposal.
 	commitGoal
+	// fenceGoal is recoverGoal, but commits the released head again if a later ballot is reserved.
+	// A proposal of that ballot, which only voters that did not answer hold, can then never be released.
+	fenceGoal
 )
 
 type outcome uint8
@@ -51,7 +54,7 @@ type operation struct {
 	goal             goal
 	parentGeneration uint64
 	pieceCount       uint64
-	// floor is the end of the earlier epochs. A reservation lies above it.
+	// floor bounds the numbers that may be in use although no voter knows them. A reservation lies above it.
 	floor highWaterMark
 
 	outcome outcome
@@ -135,6 +138,8 @@ func (o *operation) handleConfirmation(sent message, response response) []messag
 func (o *operation) planPhase() []message {
 	accepted := o.observed.accepted
 	newestGeneration := max(accepted.generation, o.released.ballot)
+	needsFence := o.goal == fenceGoal && accepted != (proposal{}) && accepted.generation == o.released.ballot &&
+		o.observed.reserved.ballot > o.released.ballot
 	switch {
 	case o.phaseIndex >= maxPhaseCount,
 		o.goal == reserveGoal && newestGeneration != o.parentGeneration,
@@ -143,7 +148,7 @@ func (o *operation) planPhase() []message {
 		return nil
 	case o.goal == reserveGoal:
 		return o.startReservePhase()
-	case newestGeneration == o.released.ballot:
+	case newestGeneration == o.released.ballot && !needsFence:
 		o.outcome, o.proposal = successOutcome, proposal{}
 		return nil
 	case accepted.ballot == o.observed.reserved.ballot:

@@ -81,6 +81,7 @@ func NewProposer(config ProposerConfig) (*Proposer, error) {
 	config.MajorityTimeout = cmp.Or(config.MajorityTimeout, DefaultMajorityTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	states := &memoryState{swarm: config.Swarm, onState: config.OnState, state: config.State}
+	states.recordRemovals(config.Swarm.Roster.Trackers)
 	return &Proposer{
 		config: config, states: states, client: newClient(config.Swarm, states, newDialFunc(identity)),
 	}, nil
@@ -99,23 +100,34 @@ func (p *Proposer) MergeState(state *index.SignedState) { p.states.mergeState(st
 // commits and releases a head that an interrupted publish left on the trackers,
 // and signs a head of a previous signing key again.
 func (p *Proposer) Recover(ctx context.Context) (Recovery, error) {
+	return p.runRecovery(ctx, recoverGoal)
+}
+
+// RecoverAndFence is Recover, and also decides every failed commit: a head that the result
+// does not include is never released. It invalidates the reservation of a concurrent publish.
+func (p *Proposer) RecoverAndFence(ctx context.Context) (Recovery, error) {
+	return p.runRecovery(ctx, fenceGoal)
+}
+
+func (p *Proposer) runRecovery(ctx context.Context, goal goal) (Recovery, error) {
 	for {
 		// Votes prove the loss of a head only if they were read after its release.
 		knownGeneration := p.State().Version().Generation
-		recovery, err := p.attemptRecovery(ctx)
+		recovery, err := p.attemptRecovery(ctx, goal)
 		if err != nil || recovery.IsReplicated || recovery.State.Version().Generation == knownGeneration {
 			return recovery, err
 		}
 	}
 }
 
-func (p *Proposer) attemptRecovery(ctx context.Context) (Recovery, error) {
+func (p *Proposer) attemptRecovery(ctx context.Context, goal goal) (Recovery, error) {
+	knownGeneration := p.State().Version().Generation
 	driver := p.client.newDriver(p.config.MajorityTimeout)
-	result, err := driver.runOperation(ctx, operation{goal: recoverGoal})
+	result, err := driver.runOperation(ctx, operation{goal: goal})
 	if err != nil {
 		return Recovery{}, fmt.Errorf("recover head: %w", err)
 	}
-	if result.proposal != (proposal{}) {
+	if result.proposal.generation > knownGeneration {
 		p.config.Logger.Info("recovered unreleased head", "generation", result.proposal.generation)
 		state, err := p.signState(&driver.payloads[result.proposal.generation].state.Head.Head)
 		if err != nil {
@@ -167,7 +179,7 @@ func (p *Proposer) Reserve(ctx context.Context, parentGeneration, pieceCount uin
 
 // Commit makes head and objects durable on a majority, and returns the state to
 // release with PushState. head must match the last reservation, which the call
-// consumes. After an error the outcome is unknown until the next Recover.
+// consumes. After an error the outcome is unknown until the next RecoverAndFence.
 //
 // objects lists everything needed to rebuild the index. openObject is called
 // concurrently and, for slow voters, also after Commit has returned.

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/wire/quorumpb"
 )
@@ -25,7 +27,13 @@ type Exchange struct {
 
 // PushState releases state, whose head must be committed, as ExchangeStates does.
 func (p *Proposer) PushState(ctx context.Context, state *index.SignedState) error {
+	startTime := time.Now()
 	_, err := p.ExchangeStates(ctx, state)
+	// A removed tracker may hold a read lease until its next exchange tells it of the removal.
+	if _, removalTime := p.states.listRemovals(); err == nil && startTime.Sub(removalTime) < replicationInterval &&
+		!notify.WaitForDelay(ctx, readLeaseDuration-time.Since(startTime)) {
+		return context.Cause(ctx)
+	}
 	return err
 }
 
@@ -101,4 +109,22 @@ func (p *Proposer) askTracker(tracker index.Tracker) trackerAnswer {
 		return err
 	}))
 	return answer
+}
+
+// NotifyRemovedTrackers sends the state once to each tracker that has left the roster and has not received it
+// since. A replaced only voter has no other source, and would stay a majority of its own roster.
+func (p *Proposer) NotifyRemovedTrackers(ctx context.Context) {
+	removedTrackers, _ := p.states.listRemovals()
+	var requests sync.WaitGroup
+	for _, tracker := range removedTrackers {
+		requests.Go(func() {
+			for range fetchAttemptCount {
+				if _, err := p.client.exchangeStates(ctx, tracker); err == nil {
+					p.states.confirmRemoval(tracker)
+					return
+				}
+			}
+		})
+	}
+	requests.Wait()
 }

@@ -65,7 +65,7 @@ func (r *exchangeResults) recordExchange(
 }
 
 // replicateState exchanges states with each other tracker, at once and then repeatedly, until ctx ends.
-// Nobody pushes to a tracker that the roster has dropped, so only the repetition tells it, and through it its peers.
+// The repetition tells a removed tracker that the origin could not reach, and through it its peers.
 func (v *Voter) replicateState(ctx context.Context, _ *index.SignedState) {
 	trackers := v.states.Roster().Trackers
 	v.exchanges.mutex.Lock()
@@ -112,7 +112,10 @@ func (v *Voter) runExchangeLoop(ctx context.Context, tracker index.Tracker) {
 // describeExchange returns the answer to a request without an action. It never waits for the disk.
 func (v *Voter) describeExchange() *quorumpb.Response {
 	current := v.visibleAcceptor.Load()
-	response := &quorumpb.Response{CatchingUp: !current.voting, AcceptedGeneration: current.accepted.generation}
+	response := &quorumpb.Response{
+		CatchingUp:         !current.voting || !v.isCatchUpValid(v.states.Roster().Voters()),
+		AcceptedGeneration: current.accepted.generation,
+	}
 	if !v.hasAcceptedFromOrigin.Load() {
 		response.PeerWaitMilliseconds = uint32(max(0, peerReconnectDuration-time.Since(v.startTime)).Milliseconds())
 	}
@@ -148,14 +151,20 @@ func (v *Voter) IsStateConfirmed() bool {
 // checkLeases requests new exchanges and evaluates the past ones. exchanged is closed
 // after the next one. It is nil if too many of those since callTime have failed.
 func (v *Voter) checkLeases(callTime time.Time) (isConfirmed bool, exchanged <-chan struct{}) {
-	voters := v.states.Roster().Voters()
+	roster := v.states.Roster()
+	if findTracker(roster.Trackers, v.publicKey) < 0 {
+		// The origin does not wait for the lease of an unlisted tracker.
+		return false, nil
+	}
+	voters := roster.Voters()
 	releasedGeneration := v.State().Version().Generation
 	v.exchanges.mutex.Lock()
 	defer v.exchanges.mutex.Unlock()
 	var confirmedCount, failedCount int
 	for _, voter := range voters {
 		if voter.PublicKey == v.publicKey {
-			if own := v.visibleAcceptor.Load(); own.voting && own.accepted.generation <= releasedGeneration {
+			own := v.visibleAcceptor.Load()
+			if own.voting && v.isCatchUpValid(voters) && own.accepted.generation <= releasedGeneration {
 				confirmedCount++
 			}
 			continue
@@ -165,7 +174,7 @@ func (v *Voter) checkLeases(callTime time.Time) (isConfirmed bool, exchanged <-c
 		switch {
 		case result.response == nil && result.startTime.After(callTime):
 			failedCount++
-		case result.response == nil || callTime.Sub(result.startTime) >= readLeaseDuration:
+		case result.response == nil || isLeaseExpired(result.startTime, callTime):
 		case !result.response.CatchingUp && result.response.AcceptedGeneration <= releasedGeneration:
 			confirmedCount++
 		}
@@ -174,4 +183,9 @@ func (v *Voter) checkLeases(callTime time.Time) (isConfirmed bool, exchanged <-c
 		return false, nil
 	}
 	return confirmedCount >= computeMajority(len(voters)), v.exchanges.changed
+}
+
+// isLeaseExpired also compares the wall clock, because the monotonic clock stops while the host is suspended.
+func isLeaseExpired(startTime, now time.Time) bool {
+	return max(now.Sub(startTime), now.Round(0).Sub(startTime.Round(0))) >= readLeaseDuration
 }

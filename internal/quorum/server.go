@@ -95,6 +95,10 @@ func (v *Voter) serveAction(active *stream, clientKey index.PublicKey, encoded *
 	if encoded.Action == nil {
 		response := v.describeExchange()
 		response.UnmergedStates = v.states.EncodeUnmerged()
+		if forked := v.states.ConflictingState(); forked != nil && forked.Certificate.SigningKey == clientKey {
+			// The origin must see both heads to stop publishing.
+			response.UnmergedStates = append(response.UnmergedStates, forked.Encode())
+		}
 		return v.writeResponse(active, response)
 	}
 	if err := v.authorizeAction(clientKey); err != nil {
@@ -107,6 +111,7 @@ func (v *Voter) serveAction(active *stream, clientKey index.PublicKey, encoded *
 	if err != nil {
 		return err
 	}
+	v.applyRoster()
 	if request.kind == acceptRequest && index.AreHeadsForked(v.State(), content.state) {
 		// A peer or mirror has supplied a head that the restored voters had lost. Answer as to a read.
 		request.kind = readRequest

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -52,14 +54,9 @@ func (v *Voter) maintainMembership(ctx context.Context) {
 	}
 	for ctx.Err() == nil {
 		_, replaced := v.states.Watch()
-		voters := v.states.Roster().Voters()
+		voters, isVoting := v.applyRoster()
 		selfIndex := findTracker(voters, v.publicKey)
-		v.mutex.Lock()
-		v.acceptor.voting = v.acceptor.voting && selfIndex >= 0
-		needsCatchUp := !v.acceptor.voting && selfIndex >= 0
-		v.visibleAcceptor.Store(new(v.acceptor))
-		v.mutex.Unlock()
-		if !needsCatchUp {
+		if isVoting || selfIndex < 0 {
 			waitForSignal(ctx, replaced)
 		} else if err := v.runCatchUp(ctx, voters, selfIndex); err != nil && !errors.Is(err, errVotersChanged) &&
 			notify.WaitForDelay(ctx, catchUpRetryDelay) {
@@ -67,6 +64,31 @@ func (v *Voter) maintainMembership(ctx context.Context) {
 				"error", err)
 		}
 	}
+}
+
+// applyRoster ends the voting if the roster no longer lists this voter, or invalidates its catch-up.
+func (v *Voter) applyRoster() (voters []index.Tracker, isVoting bool) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	voters = v.states.Roster().Voters()
+	if v.acceptor.voting && !v.isCatchUpValid(voters) {
+		v.acceptor.voting = false
+		if v.hasCaughtUpAlone.Load() && v.acceptor.votes == (votes{}) {
+			// The other voters must count this disk as empty.
+			v.acceptor.initialized = false
+			if err := os.Remove(filepath.Join(v.config.Directory, voteFileName)); err != nil {
+				v.config.Logger.Warn("cannot remove the empty vote file", "error", err)
+			}
+		}
+		v.visibleAcceptor.Store(new(v.acceptor))
+	}
+	return voters, v.acceptor.voting
+}
+
+// isCatchUpValid reports whether the last catch-up permits a vote among voters. The only voter of a
+// roster asks nobody, so it cannot find out that its swarm file or restored roster is obsolete.
+func (v *Voter) isCatchUpValid(voters []index.Tracker) bool {
+	return findTracker(voters, v.publicKey) >= 0 && (len(voters) == 1 || !v.hasCaughtUpAlone.Load())
 }
 
 func (v *Voter) runCatchUp(ctx context.Context, voters []index.Tracker, selfIndex int) error {
@@ -83,6 +105,7 @@ func (v *Voter) runCatchUp(ctx context.Context, voters []index.Tracker, selfInde
 	if err := v.fetchMissingObjects(ctx, content.objects); err != nil {
 		return err
 	}
+	v.hasCaughtUpAlone.Store(len(voters) == 1)
 	if _, err := v.updateAcceptor(content, func(next *acceptor) { next.finishCatchUp(running.collected) }); err != nil {
 		return err
 	}

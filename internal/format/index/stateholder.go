@@ -107,11 +107,16 @@ func (h *StateHolder) EncodeUnmerged() [][]byte {
 // ConflictingGeneration returns the generation of the last received head that contradicted the held one.
 // It is zero if there was none since the start of the process and under the current certificate.
 func (h *StateHolder) ConflictingGeneration() uint64 {
-	conflicting := h.conflictingState.Load().Version()
-	if conflicting.CertificateSerial != h.StateVersion().CertificateSerial {
-		return 0
+	return h.ConflictingState().Version().Generation
+}
+
+// ConflictingState returns the state with the head of ConflictingGeneration, or nil.
+func (h *StateHolder) ConflictingState() *SignedState {
+	conflicting := h.conflictingState.Load()
+	if conflicting.Version().CertificateSerial != h.StateVersion().CertificateSerial {
+		return nil
 	}
-	return conflicting.Generation
+	return conflicting
 }
 
 // StateVersion returns the version of the newest state.
