@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/testing/testcheck"
 )
 
@@ -79,6 +80,28 @@ func TestInvalidResponseIsNeitherKeptNorReportedAsDone(t *testing.T) {
 		entries, _ := os.ReadDir(directory)
 		if err == nil || len(entries) > 0 || strings.Contains(toApt.String(), statusDone) {
 			t.Errorf("%s: expected only an error, actual error %v, files %v, messages %q", name, err, entries, &toApt)
+		}
+	}
+}
+
+func TestHoldKeepsEveryUnhashedIndexOfTheArchiveFromTheStockMethod(t *testing.T) {
+	const listURI = "mirror+http://list.example/"
+	for _, test := range []struct {
+		repositoryURI, uri string
+		isHeld             bool
+	}{
+		{"http://mirror.example/", "http://mirror.example/dists/s/main/binary-amd64/Packages.gz", true},
+		{listURI, "http://unlisted.example/dists/s/InRelease", true},
+		{"http://vendor.example/", "http://vendor.example/dists/s/InRelease", false},
+	} {
+		var toStockMethod strings.Builder
+		m := newMethod("http", nil, io.Discard, &toStockMethod)
+		m.settings.ArchiveURLs = aptconfig.ArchiveURLs{"http://mirror.example", listURI}
+		m.readOverrides = func() Overrides { return Overrides{IsOnHold: true} }
+		m.handleAptMessage(newMessage(statusAcquire, test.uri).withHeader("Index-File", "true").
+			withHeader("Target-Repo-URI", test.repositoryURI))
+		if isHeld := toStockMethod.Len() == 0; isHeld != test.isHeld {
+			t.Errorf("%s is held: expected %t, actual %t", test.uri, test.isHeld, isHeld)
 		}
 	}
 }

@@ -232,7 +232,7 @@ func (d *download) uri() string { return d.acquire.lookupValue("URI") }
 
 // isIndex reports whether the file is a release file, its signature or an index.
 func (d *download) isIndex() bool {
-	return d.acquire.lookupValue("Index-File") == "true" || path.Base(d.Path) == "Release.gpg"
+	return d.acquire.lookupValue("Index-File") == "true" || path.Base(d.uri()) == "Release.gpg"
 }
 
 // packageSize returns the size that apt expects, or 0 for an index.

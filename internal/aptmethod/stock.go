@@ -48,7 +48,8 @@ func (c *stockClient) dispatchMessage(received message) bool {
 func (m *method) useStockMethod(d *download) {
 	overrides := m.readOverrides()
 	// An index of the archive without an expected hash selects the generation.
-	selectsGeneration := d.Path != "" && d.isIndex() && d.SHA256 == "" && d.acquire.lookupValue("Expected-SHA512") == ""
+	selectsGeneration := d.isIndex() && d.SHA256 == "" && d.acquire.lookupValue("Expected-SHA512") == "" &&
+		(d.Path != "" || m.settings.ArchiveURLs.ContainsSource(d.acquire.lookupValue("Target-Repo-URI")))
 	switch reason, isWithdrawn := overrides.Withdrawals[d.SHA256]; {
 	case isWithdrawn:
 		m.reportWithdrawal(d, reason)

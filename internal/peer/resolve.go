@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,17 +50,22 @@ func (p *peer) waitForConfirmedGeneration(ctx context.Context) error {
 }
 
 // waitForMissedState delays an answer after a start until the peer knows the withdrawals that it missed.
-// A mutable archivePath also waits for the switch, because a restored state directory has an earlier
-// generation than clients have seen.
+// A mutable archivePath also needs an answer and the switch, because a restored state directory
+// has an earlier generation than clients have seen.
 func (p *peer) waitForMissedState(ctx context.Context, archivePath string) error {
 	p.heads.WaitForFirstAnswer(ctx)
 	if debian.IsImmutablePath(archivePath) || p.hasCaughtUp.Load() {
 		return nil
 	}
-	if err := cmp.Or(p.switcher.WaitForTarget(ctx), ctx.Err()); err != nil {
+	if !p.isOnHold() && !p.heads.IsCurrent() {
+		if err := p.heads.Confirm(ctx); err != nil {
+			return err
+		}
+	}
+	if err := p.switcher.WaitForTarget(ctx); err != nil {
 		return err
 	}
-	p.hasCaughtUp.Store(p.heads.IsCurrent())
+	p.hasCaughtUp.Store(true)
 	return nil
 }
 
