@@ -1,0 +1,9 @@
+# One client's cancellation gave others 503
+
+- **Found by:** the model testers `client`, `review`.
+- **Symptom:** A suite's indexes were refused for 10 minutes.
+- **Cause:** A canceled request for a release file counted as a refusal.
+- **Fix:** A disconnect records nothing. A stall still does.
+- **Cost:** None.
+- **Test:** `e2e/scenarios/client-canceled-request-refuses-suite.py`,
+  `e2e/scenarios/review-canceled-update-fails-another-client.py`.

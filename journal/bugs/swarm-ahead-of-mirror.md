@@ -1,0 +1,9 @@
+# Lists from the swarm named packages that apt's mirror lacked
+
+- **Found by:** the model tester `client`.
+- **Symptom:** With a full or stopped peer, the upgrade failed with 404 until the mirror had synchronized.
+- **Cause:** The only fall-back was the mirror, and apt does not return to an older release file.
+- **Fix:** After the mirror's 404, the method requests the file from the origin. An https source with an http origin,
+  and a container without the state directory, still fail.
+- **Cost:** The origin serves these files.
+- **Test:** `e2e/scenarios/client-swarm-ahead-of-mirror.py`.

@@ -1,0 +1,9 @@
+# Live files of an unloaded section got 404
+
+- **Found by:** the model testers `client`, `aging`.
+- **Symptom:** By-hash paths of `Contents-ARCH` and unusual source files were unknown.
+- **Cause:** The peer inferred the section from the name alone.
+- **Fix:** For such a name, the gateway and `get` load further sections until one has it. The apt method still uses its
+  mirror.
+- **Cost:** A request for an absent path of that form makes the peer follow every section.
+- **Test:** `e2e/scenarios/client-unloaded-section-404.py`, `e2e/scenarios/aging-by-hash-of-other-architecture.py`.

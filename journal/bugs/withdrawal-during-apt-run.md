@@ -1,0 +1,10 @@
+# A package withdrawn during an apt run was installed
+
+- **Found by:** the model testers `client`, `review`.
+- **Symptom:** apt took it from its mirror.
+- **Cause:** The gateway answered an open request with 404, and the method read the withdrawals once.
+- **Fix:** The gateway answers 410. The method reads each new version of the file, before a fall-back and after each
+  download.
+- **Cost:** One `stat` per check.
+- **Test:** `e2e/scenarios/client-withdrawal-during-upgrade.py`,
+  `e2e/scenarios/review-withdrawal-during-apt-download.py`.
