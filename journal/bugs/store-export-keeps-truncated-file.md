@@ -1,0 +1,8 @@
+# A truncated file stayed in the export
+
+- **Found by:** the model tester `store`.
+- **Symptom:** A request replaced the stored file, while the export kept the truncated one.
+- **Cause:** `Acquire` deleted the blob without the removal callbacks.
+- **Fix:** Every deletion of a complete blob runs them.
+- **Cost:** None.
+- **Test:** `e2e/scenarios/store-export-keeps-truncated-file.py`.
