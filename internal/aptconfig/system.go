@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -177,6 +179,19 @@ func (s System) ReadState(ctx context.Context) (State, error) {
 		}
 	}
 	return state, nil
+}
+
+var launcherProgramPattern = regexp.MustCompile(`(?m)^\[ -x '([^']+)' \]`)
+
+// FindMissingProgram returns the path of the pkgswarm binary that the launchers name, or "" if they can run it.
+func (s System) FindMissingProgram() (programPath string) {
+	launcher, _ := os.ReadFile(s.resolvePath(launcherDirectory, schemes[0])) // It is absent unless apt is enabled.
+	if match := launcherProgramPattern.FindSubmatch(launcher); match != nil {
+		if _, err := exec.LookPath(string(match[1])); err != nil {
+			return string(match[1])
+		}
+	}
+	return ""
 }
 
 // SelectSources returns those of s.SourceURIs that are one of archiveURLs.

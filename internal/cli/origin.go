@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pkgswarm/internal/daemon/config"
 	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/delta/deltaworker"
 	"pkgswarm/internal/origin"
@@ -57,41 +58,49 @@ func newInitCommand() *cobra.Command {
 }
 
 func newOriginCommand() *cobra.Command {
-	var config origin.Config
+	settings := origin.Config{ScrubInterval: origin.DefaultScrubInterval}
 	command := &cobra.Command{
 		Use: "origin", Short: "Run the daemon that publishes generations and supplies their first copy",
 	}
-	command.Flags().StringVar(&config.Listen, "listen", "", "`HOST:PORT` of the HTTP server")
-	command.Flags().Uint64Var(&config.RetainedGenerations, "retained-generations", origin.DefaultRetainedGenerations,
+	command.Flags().StringVar(&settings.Listen, "listen", "", "`HOST:PORT` of the HTTP server")
+	command.Flags().Uint64Var(&settings.RetainedGenerations, "retained-generations", origin.DefaultRetainedGenerations,
 		"keep a retired file for `N` generations")
-	command.Flags().IntVar(&config.MaxTransfers, "max-transfers", origin.DefaultMaxTransfers,
+	command.Flags().IntVar(&settings.MaxTransfers, "max-transfers", origin.DefaultMaxTransfers,
 		"answer 503 above `N` concurrent HTTP transfers")
-	command.Flags().DurationVar(&config.ScrubInterval, "scrub-interval", origin.DefaultScrubInterval,
+	command.Flags().Var((*config.Duration)(&settings.ScrubInterval), "scrub-interval",
 		"`DURATION` between background verifications of every stored file")
-	command.Flags().BoolVar(&config.DiscardMissedWithdrawals, "discard-missed-withdrawals", false,
+	command.Flags().BoolVar(&settings.DiscardMissedWithdrawals, "discard-missed-withdrawals", false,
 		"at the first start after rotate-key, do not ask the trackers for withdrawals of the previous key")
-	addDeltaFlags(command, &config)
-	configureDaemon(command, &config.StateDirectory, func(ctx context.Context, logger *slog.Logger) error {
-		if config.RetainedGenerations < 1 || config.MaxTransfers < 1 {
-			return fmt.Errorf("--retained-generations (%d) and --max-transfers (%d) must be at least 1",
-				config.RetainedGenerations, config.MaxTransfers)
-		}
-		if config.ScrubInterval <= 0 {
-			return fmt.Errorf("--scrub-interval (%s) must be positive", config.ScrubInterval)
-		}
-		if config.DeltaThreadCount < 0 || config.DeltaTimeout < 0 {
-			return fmt.Errorf("--delta-threads (%d) and --delta-timeout (%s) must not be negative",
-				config.DeltaThreadCount, config.DeltaTimeout)
+	addDeltaFlags(command, &settings)
+	configureDaemon(command, &settings.StateDirectory, func(ctx context.Context, logger *slog.Logger) error {
+		if err := checkOriginSettings(settings); err != nil {
+			return err
 		}
 		if !command.Flags().Changed(deltaThreadsFlag) {
-			config.DeltaThreadCount = deltaworker.LimitThreadCount(runtime.GOMAXPROCS(0), deltaworker.GenerationMemory)
+			coreCount := runtime.GOMAXPROCS(0)
+			settings.DeltaThreadCount = deltaworker.LimitThreadCount(coreCount, deltaworker.GenerationMemory)
 		}
-		config.Logger = logger
+		settings.Logger = logger
 		service.LimitHeapGrowth(service.OriginHeapGrowth)
-		return origin.Run(ctx, config)
+		return origin.Run(ctx, settings)
 	})
 	requireFlags(command, "listen")
 	return command
+}
+
+func checkOriginSettings(settings origin.Config) error {
+	const reason = "expected a positive value"
+	switch {
+	case settings.RetainedGenerations < 1:
+		return config.ValueError{Key: "retained-generations", Value: settings.RetainedGenerations, Reason: reason}
+	case settings.MaxTransfers < 1:
+		return config.ValueError{Key: "max-transfers", Value: settings.MaxTransfers, Reason: reason}
+	case settings.ScrubInterval <= 0:
+		return config.ValueError{Key: "scrub-interval", Value: settings.ScrubInterval, Reason: reason}
+	case settings.DeltaThreadCount < 0:
+		return config.ValueError{Key: deltaThreadsFlag, Value: settings.DeltaThreadCount, Reason: "expected 0 or more"}
+	}
+	return nil
 }
 
 func newRotateKeyCommand() *cobra.Command {

@@ -62,7 +62,7 @@ func NewRootCommand() *cobra.Command {
 	addCommandGroup(root, "Tracker commands:", newTrackerCommand())
 
 	addCommandGroup(root, "Demonstration:", newDemoCommand())
-	root.AddCommand(NewDeltaWorkerCommand())
+	root.AddCommand(NewDeltaWorkerCommand(), newDecodeTextCommand())
 	return root
 }
 

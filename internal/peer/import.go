@@ -149,19 +149,27 @@ func (r *importRun) readFile(path string, read func(io.Reader) error) error {
 	return read(source)
 }
 
-// inferSection returns the section that the control file of a binary package implies, or else the name of the file.
-func (r *importRun) inferSection(path string) string {
-	section := debian.InferSection(path)
+// listSections returns the section that the control file of a binary package implies. Any other content may be in any
+// section, of which the one that its name implies is first.
+func (r *importRun) listSections(path string) []string {
 	if file, err := r.directory.Open(path); err == nil {
 		defer file.Close()
 		if pkg, err := debian.ReadBinaryPackage(file); err == nil {
-			section = debian.FindArchitectureSection(pkg.Architecture)
+			return []string{debian.FindArchitectureSection(pkg.Architecture)}
+		}
+		if info, err := file.Stat(); err == nil && info.Size() == 0 {
+			return nil // apt's lock file
 		}
 	}
-	return section
+	sections := []string{debian.InferSection(path)}
+	head, _ := r.peer.catalog.Head()
+	for _, section := range head.Sections {
+		sections = append(sections, section.Name)
+	}
+	return sections
 }
 
-// lookupContent finds contentHash in the loaded sections, or in the one that the file at path implies.
+// lookupContent finds contentHash in the loaded sections, or in one that may have the file at path.
 func (r *importRun) lookupContent(
 	ctx context.Context, path string, contentHash index.Hash,
 ) (catalog.Record, bool, error) {
@@ -174,8 +182,13 @@ func (r *importRun) lookupContent(
 		r.hasStagingFailed.Store(true)
 	}
 	if r.peer.config.Prefetch != PrefetchAll {
-		if err := switcher.LoadSection(ctx, r.inferSection(path)); err != nil {
-			return catalog.Record{}, false, fmt.Errorf("load the index for %s: %w", path, err)
+		for _, section := range r.listSections(path) {
+			if err := switcher.LoadSection(ctx, section); err != nil {
+				return catalog.Record{}, false, fmt.Errorf("load the index for %s: %w", path, err)
+			}
+			if record, isFound, err := switcher.Newest().LookupHash(contentHash); isFound || err != nil {
+				return record, isFound, err
+			}
 		}
 	}
 	return switcher.Newest().LookupHash(contentHash)

@@ -14,6 +14,7 @@ func checkApt(ctx context.Context, system aptconfig.System, status peer.Status) 
 	const enableFix = `run "pkgswarm apt enable"`
 	state, err := system.ReadState(ctx)
 	sources := strings.Join(state.SelectSources(state.ArchiveURLs), ", ")
+	missingPath := system.FindMissingProgram()
 	switch {
 	case err != nil:
 		return Finding{"apt", Failure, err.Error(), "correct apt's configuration"}
@@ -23,6 +24,8 @@ func checkApt(ctx context.Context, system aptconfig.System, status peer.Status) 
 		return Finding{"apt", OK, "not enabled, which a full replica does not need", ""}
 	case state.GatewayAddress == "":
 		return Finding{"apt", Failure, "apt does not use pkgswarm", enableFix}
+	case missingPath != "":
+		return Finding{"apt", Failure, "apt cannot run " + missingPath + ", so it uses its mirror", enableFix}
 	case sources == "":
 		return Finding{"apt", Failure, fmt.Sprintf("none of the sources %v is the swarm's archive", state.SourceURIs),
 			`run "pkgswarm apt enable --archive-url URL" with the distribution's source`}
