@@ -22,7 +22,6 @@ func (s *swarm) newMachine(peer *testbed.Node, fallbackMirrors ...*testbed.Mirro
 	s.t.Helper()
 	root, err := peer.NewAptRoot(s.archive.ExportKeyring(), fallbackMirrors...)
 	s.requireNoError(err)
-	s.requireNoError(root.ExtendPeerTimeout())
 	return machine{s, peer, root}
 }
 
@@ -66,26 +65,19 @@ func TestAptUpgradesOverThreeGenerationsAndPeersTradeAcrossThem(t *testing.T) {
 	s := startSwarm(t, testbed.Config{TrackerCount: 3, MirrorCount: 1, HasBusyMirrors: true, UseNginx: true})
 	s.publishGeneration()
 	upgrading := []machine{s.newMachine(s.startPeer(), s.Mirrors...), s.newMachine(s.startPeer(), s.Mirrors...)}
-	// The second machine has no server, so that its sources do not depend on the first one's speed.
-	runOnBothMachines := func(run func(machine)) {
-		run(upgrading[0])
-		s.requireIndexes(upgrading[1].peer, s.generation)
-		s.stopOriginAndMirrors()
-		run(upgrading[1])
-		s.requireNoError(s.Origin.Start(s.ctx))
-		s.requireNoError(s.Mirrors[0].Start(s.ctx))
-	}
-	runOnBothMachines(func(m machine) {
+	for _, m := range upgrading {
 		m.updateLists(1)
 		m.installAll(1)
-	})
+	}
 	held, current := s.startPeer(), s.startPeer()
 	s.requireIndexes(held, 1)
 	s.runCommand(held, "hold")
 
 	for generation := 2; generation <= 3; generation++ {
 		s.publishGeneration()
-		runOnBothMachines(func(m machine) { m.upgradeAll(generation) })
+		for _, m := range upgrading {
+			m.upgradeAll(generation)
+		}
 	}
 	if accessLog := s.readFile(s.Mirrors[0].Directory+"-nginx", "access.log"); strings.Contains(accessLog, "APT-HTTP") {
 		t.Errorf("apt sent requests to the mirror:\n%s", accessLog)
@@ -276,6 +268,7 @@ func TestPrefetchStoresExactlyTheUpgradesOfInstalledPackages(t *testing.T) {
 
 	s.Origin.Kill() // The tracker confirms the head, and has no file.
 	m.updateLists(2)
+	s.killOriginAndTrackers()
 	s.requireNoError(m.apt.Download(s.ctx, s.archive, upgrades))
 }
 

@@ -27,7 +27,7 @@ var aptBinary = flag.String("apt-binary", "", "pkgswarm binary for the different
 // aptCommandTimeout ends a command that hangs.
 const aptCommandTimeout = 5 * time.Minute
 
-// baseAptSetup configures every machine. Its timeouts are long enough for an overloaded host.
+// baseAptSetup configures every machine.
 const baseAptSetup = `
 install -m 644 $ARCHIVES/key.gpg /etc/apt/key.gpg
 install -m 644 $ARCHIVES/status /var/lib/dpkg/status
@@ -35,9 +35,8 @@ echo "$CERTIFICATE" >/etc/apt/ca.pem
 cat >/etc/apt/apt.conf.d/10test <<END
 APT::Architecture "amd64"; APT::Architectures { "amd64"; };
 Acquire::EnableSrvRecords "false"; Acquire::Connect::AddrConfig "false"; Acquire::Retries::Delay "false";
-Acquire::http { User-Agent "$MACHINE"; Timeout "240"; }; Acquire::https::CaInfo "/etc/apt/ca.pem";
+Acquire::http { User-Agent "$MACHINE"; }; Acquire::https::CaInfo "/etc/apt/ca.pem";
 END
-echo 'Acquire::pkgswarm::Timeout "600";' >/etc/apt/apt.conf.d/20timeout
 echo "deb [$KEY] $MIRROR stable main" >/etc/apt/sources.list
 echo "deb [$KEY] $VENDOR stable main" >/etc/apt/sources.list.d/vendor.list
 `

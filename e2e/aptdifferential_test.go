@@ -39,7 +39,6 @@ type aptScenario struct {
 
 const (
 	enableApt          = "pkgswarm apt enable --swarm $SWARM --gateway $GATEWAY"
-	useDefaultTimeout  = "rm apt.conf.d/20timeout"
 	addOtherSuites     = "printf \"deb [$KEY] $MIRROR %s main\\n\" backports detached >>sources.list\n"
 	useTLSMirror       = `echo "deb [$KEY] $TLS_MIRROR stable main" >sources.list`
 	useFixedProxy      = `echo "Acquire::http::Proxy \"$PROXY\";" >apt.conf`
@@ -133,14 +132,14 @@ var aptScenarios = map[string]aptScenario{
 		publish: stopPeerAndPublish, mirrorUse: stockRequests,
 	},
 	"hung": {
-		setup: useLocalMirrorList, edit: useDefaultTimeout, mirrorUse: stockRequests, publish: func(c *aptComparison) {
+		setup: useLocalMirrorList, mirrorUse: stockRequests, publish: func(c *aptComparison) {
 			c.peer.Pause()
 			c.publishDirectory()
 		},
 	},
-	"cut off": {setup: useFixedProxy, edit: useDefaultTimeout, publish: cutOffPeer, mirrorUse: stockRequests},
+	"cut off": {setup: useFixedProxy, publish: cutOffPeer, mirrorUse: stockRequests},
 	"cut off, and the mirror is down": {
-		edit: useDefaultTimeout, expectsFailure: true, mirrorUse: stockRequests, publish: func(c *aptComparison) {
+		expectsFailure: true, mirrorUse: stockRequests, publish: func(c *aptComparison) {
 			cutOffPeer(c)
 			c.Mirrors[0].SetMiddleware(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
 				c.recordRequest("MIRROR", request)
@@ -149,7 +148,7 @@ var aptScenarios = map[string]aptScenario{
 		},
 	},
 	"reaches only a tracker": {
-		setup: useFixedProxy, edit: useDefaultTimeout, mirrorUse: anyRequests, publish: func(c *aptComparison) {
+		setup: useFixedProxy, mirrorUse: anyRequests, publish: func(c *aptComparison) {
 			stopPeerAndPublish(c)
 			cutOffPeer(c)
 			c.Trackers[0].Resume()

@@ -31,8 +31,12 @@ func TestHangingMirrorDelaysNoGenerationSwitch(t *testing.T) {
 		<-request.Context().Done()
 	})
 	s.publishGeneration()
+	startTime := time.Now()
 	for _, peer := range peers {
 		s.requireIndexes(peer, 2)
+	}
+	if elapsed := time.Since(startTime); elapsed >= mirrorTimeout {
+		t.Errorf("time until all peers have switched: expected less than %v, actual %v", mirrorTimeout, elapsed)
 	}
 	s.waitUntil("the mirror has no request", func() bool { return pendingCount.Load() == 0 })
 	requireEqual(t, "requests that a peer kept until the mirror's timeout", 0, timeoutCount.Load())

@@ -51,6 +51,10 @@ func TestDisableRestoresEveryByteOfLegacySources(t *testing.T) {
 			" by-hash=force", "deb\t[ arch=amd64 pdiffs=no  by-hash=force]  @ s\r\n",
 			"deb\t[ arch=amd64 pdiffs=no ]  @ s\r\n",
 		},
+		"edited.list": {
+			bothOptions, "# deb [by-hash=force pdiffs=no] @ s main\ndeb [by-hash=force pdiffs=no] @ next main extra\n",
+			"# deb @ s main\ndeb @ next main extra\n",
+		},
 		"edited.list.bak": {bothOptions, "deb [by-hash=force pdiffs=no arch=i386] @ s", "deb [arch=i386] @ s"},
 		"plain.sources": {
 			bothOptions,
@@ -77,6 +81,23 @@ func TestDisableRestoresEveryByteOfLegacySources(t *testing.T) {
 			}
 		})
 	}
+}
+
+func FuzzDisablePreservesUneditedSources(f *testing.F) {
+	f.Add("deb [a=b] http://a s main\n# deb-src[] x\n")
+	f.Add("Types: deb\nURIs:\n http://a\n\n \n#\n:")
+	f.Fuzz(func(t *testing.T, content string) {
+		system, _ := createLegacySystem(t, " by-hash=force pdiffs=no")
+		paths := []string{"etc/apt/sources.list.d/a.list", "etc/apt/sources.list.d/a.sources"}
+		for _, path := range paths {
+			writeTestFile(t, system, path, content)
+		}
+		_, err := system.Disable()
+		testcheck.RequireNoError(t, err)
+		for _, path := range paths {
+			expectContent(t, system.resolvePath(path), content)
+		}
+	})
 }
 
 func TestDisableKeepsLegacySettingsWhileASourceCannotBeRestored(t *testing.T) {

@@ -75,7 +75,6 @@ func newAptFixture(t *testing.T) *aptFixture {
 	f.root, err = testbed.NewStockAptRoot(testbed.NewLoopbackHost(), t.TempDir(),
 		f.workload.ExportKeyring(), mirror.URL)
 	testcheck.RequireNoError(t, err)
-	testcheck.RequireNoError(t, f.root.ExtendPeerTimeout())
 	programPath, err := os.Executable()
 	testcheck.RequireNoError(t, err)
 	settings := aptconfig.Settings{GatewayAddress: f.listener.Addr().String(), ArchiveURLs: []string{mirror.URL}}

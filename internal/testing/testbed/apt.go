@@ -69,12 +69,6 @@ func NewStockAptRoot(host *Host, directory string, keyring []byte, serverURL str
 	})
 }
 
-// ExtendPeerTimeout keeps apt from using its mirror only because the host is overloaded.
-func (r *AptRoot) ExtendPeerTimeout() error {
-	const setting = "Acquire::pkgswarm::Timeout \"600\";\n"
-	return writeFiles(r.Directory, map[string]string{"etc/apt/apt.conf.d/20timeout": setting})
-}
-
 // AddContainerSettings adds the settings of docs/guides/fleet.md for a source that is a gateway.
 func (r *AptRoot) AddContainerSettings() error {
 	const settings = `Acquire::http { Timeout "120"; Pipeline-Depth "1000"; };
