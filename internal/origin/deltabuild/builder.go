@@ -2,6 +2,7 @@ package deltabuild
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -255,12 +256,16 @@ func (b *Builder) Build(ctx context.Context, pair Pair, target *os.File) (int64,
 	})
 }
 
+// verifyBase uses only the hash of base, because the path of a published delta does not give its size.
 func verifyBase(content io.ReaderAt, base index.Entry) error {
-	actual, _, err := index.HashBlob(io.NewSectionReader(content, 0, base.Size), base.Size)
-	if err == nil && actual.SHA256 != base.SHA256 {
-		return fmt.Errorf("hash of the base %s: expected %s, actual %s", base.Path, base.SHA256, actual.SHA256)
+	hasher := sha256.New()
+	if _, err := io.Copy(hasher, io.NewSectionReader(content, 0, index.MaxBlobSize)); err != nil {
+		return err
 	}
-	return err
+	if actual := index.Hash(hasher.Sum(nil)); actual != base.SHA256 {
+		return fmt.Errorf("hash of the base %s: expected %s, actual %s", base.Path, base.SHA256, actual)
+	}
+	return nil
 }
 
 // RebuildResult builds the published delta of pair again, and passes it to storeContent.
