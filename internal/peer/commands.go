@@ -12,7 +12,6 @@ import (
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
-	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/transfer/demand"
 )
 
@@ -85,6 +84,9 @@ func (p *peer) handleGet(
 		result <- content.FetchEach(ctx, entries, func(ctx context.Context, entry index.Entry) error {
 			startedSize.Add(entry.Size)
 			defer completedSize.Add(entry.Size)
+			if err := p.store.VerifyContent(entry.SHA256); err != nil {
+				return fmt.Errorf("%s: %w", entry.Path, err)
+			}
 			return p.fetcher.FetchEntry(ctx, entry)
 		})
 	}()
@@ -135,28 +137,6 @@ func (p *peer) handleHold(_ context.Context, request HoldRequest, _ control.Prog
 	p.changes.NotifyAll()
 	p.regenerator.StoreHeldSnapshots()
 	return HoldResponse{heldGeneration}, err
-}
-
-func (p *peer) handleVerify(
-	ctx context.Context, _ control.Empty, reportProgress control.ProgressFunc,
-) (VerifyResponse, error) {
-	usedBytes := p.store.UsedBytes()
-	result, err := p.store.Verify(ctx, func(progress store.VerifyResult) {
-		reportProgress(control.Progress{
-			Stage: "verifying", Completed: progress.CheckedBytes, Total: usedBytes, Unit: control.UnitBytes,
-		})
-	})
-	if err != nil {
-		return VerifyResponse{}, err
-	}
-	err = content.FetchEach(ctx, result.Corrupt, func(ctx context.Context, blob index.Blob) error {
-		return p.retention.RestoreContent(ctx, blob.SHA256)
-	})
-	if err != nil {
-		return VerifyResponse{}, fmt.Errorf("deleted %d corrupt files, but cannot fetch all of them again: %w",
-			len(result.Corrupt), err)
-	}
-	return VerifyResponse{FileTotals{result.CheckedCount, result.CheckedBytes}, len(result.Corrupt)}, nil
 }
 
 func (p *peer) handleClean(ctx context.Context, _ control.Empty, _ control.ProgressFunc) (FileTotals, error) {

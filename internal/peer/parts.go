@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"os"
 	"time"
 
 	"pkgswarm/internal/format/discovery"
@@ -102,6 +103,7 @@ func (p *peer) handleHeadProgress() {
 
 func (p *peer) handleSwitch() {
 	p.changes.NotifyAll()
+	p.keyChanges.NotifyAll()
 	p.retention.HandleSwitch()
 	p.regenerator.StoreHeldSnapshots()
 	p.regenerator.OfferObjects()
@@ -132,6 +134,16 @@ func (p *peer) isProtected(contentHash index.Hash) bool {
 func (p *peer) removeExportedLinks(contentHash index.Hash) {
 	if p.hasParts.Load() && p.exporter != nil {
 		p.exporter.RemoveLinks(p.catalog.Reader, contentHash)
+	}
+}
+
+// removeUnusedSpareTree deletes the hard links with which a former export would keep evicted and withdrawn content.
+func (p *peer) removeUnusedSpareTree(context.Context) {
+	if p.exporter != nil {
+		return
+	}
+	if err := os.RemoveAll(p.formatStatePath(spareTreeName)); err != nil {
+		p.logger.Warn("cannot delete the spare tree of a former export", "error", err)
 	}
 }
 

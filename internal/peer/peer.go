@@ -59,6 +59,8 @@ type peer struct {
 	states  *index.StateHolder
 	catalog *catalog.Catalog
 	store   *store.Store
+	// isStoreNew is set if the store had no record at the start, so that this process has verified every blob.
+	isStoreNew bool
 	// exporter is nil without an export directory.
 	exporter *export.Exporter
 
@@ -76,6 +78,8 @@ type peer struct {
 	// hasParts is set once the pointers above are.
 	hasParts atomic.Bool
 
+	// keyChanges is notified when stored content may have other keys than the catalog gives it.
+	keyChanges notify.Broadcast
 	// lanQueryRequests is notified when neighbors on the LAN will be needed.
 	lanQueryRequests notify.Broadcast
 	// changes is notified when an input of the port mapping, the LAN discovery or the prefetch changes.
@@ -139,14 +143,15 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		MaxSize: int64(config.MaxStoreSize), MinFreeSpace: minFreeSpace,
 		IsProtected: p.isProtected, OnRemove: p.handleRemoval, OnRemoveRelayed: p.forgetBlob,
 		RemoveLinks: p.removeExportedLinks, Logger: logger,
+		OnRestore: p.offerBlob, OnRebuild: p.keyChanges.NotifyAll, HasKeyConflict: p.hasKeyConflict,
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.store.Close()) }()
+	p.isStoreNew = p.store.UsedBytes() == 0
 	if config.ExportDirectory != "" {
-		offerBlob := func(blob index.Blob) { p.exchange.AddComplete(blob) }
-		p.exporter, err = export.Open(config.ExportDirectory, p.formatStatePath(spareTreeName), p.store, offerBlob)
+		p.exporter, err = export.Open(config.ExportDirectory, p.formatStatePath(spareTreeName), p.store, p.offerBlob)
 		if err != nil {
 			return err
 		}
@@ -244,6 +249,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 	for _, runLoop := range []func(context.Context){
 		p.runPortMapping, p.runLANDiscovery, p.watchHostConditions, p.runUploadQuota,
 		p.heads.Run, p.switcher.Run, p.retention.Run, p.regenerator.Run, p.runContactSaving,
+		p.runScrubs, p.runKeyReconciliation, p.removeUnusedSpareTree,
 		p.rebuilder.Run, p.runPrefetch, p.runOverrideExport,
 	} {
 		loops.Go(func() { runLoop(ctx) })

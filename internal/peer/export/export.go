@@ -15,6 +15,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -26,12 +27,15 @@ import (
 )
 
 const (
-	// markerPath identifies a tree that this package may overwrite, and names its generation.
+	// markerPath identifies an exported tree or a copy of one, and names its generation.
 	markerPath    = index.MetadataDirectory + "/export"
 	markerFormat  = "pkgswarm export 1 generation %d\n"
 	directoryMode = 0o755
 	fileMode      = 0o644
 )
+
+// ErrCleanup reports that a generation was exported, but that the previous tree could not be updated.
+var ErrCleanup = errors.New("cannot update the spare tree")
 
 // Generation describes what to export.
 type Generation struct {
@@ -56,6 +60,8 @@ type Exporter struct {
 	// spareChanges holds the relative paths in the spare tree that are not durable. It is nil if
 	// any of them may not be, because an earlier process or a failed update has changed the tree.
 	spareChanges map[string]bool
+	// exportedIdentity is that of the tree that this Exporter last verified and exported, or nil.
+	exportedIdentity []byte
 }
 
 // Open prepares directory, which must be missing, empty or an earlier export.
@@ -82,13 +88,8 @@ func (e *Exporter) prepareDirectories() (err error) {
 	if err != nil {
 		return err
 	}
-	names, err := os.ReadDir(e.directory)
-	if err != nil {
+	if err := e.checkOwnership(); err != nil {
 		return err
-	}
-	if _, err := os.Stat(filepath.Join(e.directory, markerPath)); err != nil && len(names) > 0 {
-		return fmt.Errorf("it contains %s, which an export would delete; use an empty directory, "+
-			"and adopt existing files with 'pkgswarm import'", names[0].Name())
 	}
 	return e.probeExchange()
 }
@@ -103,6 +104,9 @@ func (e *Exporter) probeExchange() error {
 	if err == nil {
 		err = exchangeDirectories(sourcePath, probePath)
 	}
+	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+		return nil // The peer must run to free space. The first export reports an unsuitable location.
+	}
 	if errors.Is(err, unix.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
 		return fmt.Errorf("its file system must support RENAME_EXCHANGE, as ext4, XFS and Btrfs do: %w", err)
 	}
@@ -110,6 +114,12 @@ func (e *Exporter) probeExchange() error {
 		return fmt.Errorf("its parent must be writable and on the same mount as %s: %w", e.spareDirectory, err)
 	}
 	return nil
+}
+
+// IsPresent reports whether the directory holds an exported tree.
+func (e *Exporter) IsPresent() bool {
+	_, err := os.Stat(filepath.Join(e.directory, markerPath))
+	return err == nil
 }
 
 // ReadState returns the encoded signed state of the exported generation.
@@ -129,29 +139,59 @@ func (e *Exporter) ExportGeneration(ctx context.Context, generation Generation) 
 }
 
 func (e *Exporter) replaceTrees(ctx context.Context, generation Generation) error {
-	earlierChanges := e.spareChanges
-	e.spareChanges = nil
-	changes, err := updateTree(ctx, e.spareDirectory, e.blobs, generation)
+	if err := e.claimDirectory(); err != nil {
+		return err
+	}
+	err := e.prepareSpareTree(ctx, generation)
+	if errors.Is(err, store.ErrCorrupt) {
+		err = e.prepareSpareTree(ctx, generation)
+	}
 	if err != nil {
 		return err
 	}
-	if earlierChanges == nil {
-		if earlierChanges, err = listUnsharedPaths(ctx, e.spareDirectory); err != nil {
-			return err
-		}
-	}
-	maps.Copy(changes, earlierChanges)
-	if err := durable.SyncPaths(ctx, e.spareDirectory, maps.Keys(changes)); err != nil {
+	identity, err := readIdentity(e.spareDirectory)
+	if err != nil {
 		return err
 	}
 	if err := exchangeDirectories(e.spareDirectory, e.directory); err != nil {
 		return err
 	}
+	wasVerified := e.exportedIdentity != nil
+	e.exportedIdentity = identity
 	if err := durable.SyncDirectory(filepath.Dir(e.directory)); err != nil {
 		return err
 	}
-	// The previous tree, which was durable, must not keep evicted or withdrawn content alive.
-	e.spareChanges, err = updateTree(ctx, e.spareDirectory, e.blobs, generation)
+	// The previous tree must not keep evicted or withdrawn content alive.
+	update, err := e.updateSpareTree(ctx, generation)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrCleanup, err)
+	}
+	if wasVerified {
+		e.spareChanges = update.changes
+	}
+	return nil
+}
+
+// prepareSpareTree makes the spare tree durably show generation. A successful sync does not prove that an
+// earlier write reached the disk, so it reads the synced files. If it deletes one, the error wraps [store.ErrCorrupt].
+func (e *Exporter) prepareSpareTree(ctx context.Context, generation Generation) error {
+	changes := e.spareChanges
+	e.spareChanges = nil
+	update, err := e.updateSpareTree(ctx, generation)
+	if err == nil && changes == nil {
+		changes, err = listUnsharedPaths(ctx, e.spareDirectory)
+	}
+	if err != nil {
+		return err
+	}
+	maps.Copy(changes, update.changes)
+	if err := durable.SyncPaths(ctx, e.spareDirectory, maps.Keys(changes)); err != nil {
+		return err
+	}
+	removedCount, err := e.removeCorruptMetadata(ctx, e.spareDirectory, changes, update.fileHashes)
+	if err == nil && removedCount > 0 {
+		return fmt.Errorf("%d files in %s: %w", removedCount, index.MetadataDirectory, store.ErrCorrupt)
+	}
 	return err
 }
 
@@ -159,12 +199,21 @@ func (e *Exporter) replaceTrees(ctx context.Context, generation Generation) erro
 func listUnsharedPaths(ctx context.Context, root string) (map[string]bool, error) {
 	paths := map[string]bool{}
 	err := fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
+		if isForeignPathError(err) || strings.Contains(path, undeletablePrefix) {
+			delete(paths, path)
+			return nil
+		}
 		if err == nil && isUnshared(path, entry.IsDir()) {
 			paths[path] = true
 		}
 		return cmp.Or(err, context.Cause(ctx))
 	})
 	return paths, err
+}
+
+// isForeignPathError reports an error that a walk gets only for a path that no export has created.
+func isForeignPathError(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrInvalid)
 }
 
 func exchangeDirectories(first, second string) error {

@@ -2,13 +2,12 @@ package export
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
@@ -16,27 +15,70 @@ import (
 	"pkgswarm/internal/storage/store"
 )
 
-// RemoveLinks deletes the immutable paths of content that the store is about to delete, so that
-// the deletion frees disk space. It takes no lock. The next export deletes any path that it misses.
+// RemoveLinks deletes the paths of content that the store is about to delete, so that the deletion frees disk
+// space, and takes effect on a full disk. It takes no lock. The next export deletes any path that it misses.
 func (e *Exporter) RemoveLinks(generation catalog.Reader, contentHash index.Hash) {
-	storedInfo, err := os.Stat(e.blobs.FormatPath(contentHash))
-	if err != nil {
-		return
-	}
 	paths := []string{index.FormatObjectPath(contentHash)}
-	if record, isFound, _ := generation.LookupHash(contentHash); isFound {
-		location, _, _ := generation.LocateKey(record.Key)
-		isMutable := func(path string) bool { return !debian.IsImmutablePath(path) }
-		paths = append(paths, slices.DeleteFunc(location.Paths, isMutable)...)
+	records, _ := generation.ListRecordsByHash(contentHash)
+	for _, record := range records {
+		if !record.Retired || debian.IsImmutablePath(record.Path) {
+			paths = append(paths, record.Path)
+		}
 	}
 	for _, path := range paths {
 		for _, tree := range []string{e.directory, e.spareDirectory} {
-			fullPath := filepath.Join(tree, path)
-			if info, err := os.Lstat(fullPath); err == nil && os.SameFile(info, storedInfo) {
+			if fullPath := filepath.Join(tree, path); e.isStoreLink(fullPath, contentHash) {
 				_ = os.Remove(fullPath)
 			}
 		}
 	}
+}
+
+// fileID is equal for all hard links to a file.
+type fileID struct{ device, inode uint64 }
+
+func readFileID(info fs.FileInfo) fileID {
+	status := info.Sys().(*syscall.Stat_t)
+	return fileID{uint64(status.Dev), status.Ino} //nolint:unconvert // The type of Dev depends on the architecture.
+}
+
+// indexStoredFiles returns the complete blobs that satisfy isIncluded.
+func (e *Exporter) indexStoredFiles(isIncluded func(index.Blob) bool) map[fileID]index.Blob {
+	blobs := map[fileID]index.Blob{}
+	for blob := range e.blobs.Blobs() {
+		if !isIncluded(blob) {
+			continue
+		}
+		if info, err := os.Stat(e.blobs.FormatPath(blob.SHA256)); err == nil {
+			blobs[readFileID(info)] = blob
+		}
+	}
+	return blobs
+}
+
+// visitUnlistedFiles visits the exported retired files that a rebuilt catalog does not list. They stay
+// exported for as long as they are stored. The caller holds mutex.
+func (e *Exporter) visitUnlistedFiles(
+	ctx context.Context, generation catalog.Reader, visit func(relativePath string, blob index.Blob),
+) error {
+	if err := e.blobs.WaitForRebuild(ctx); err != nil {
+		return err
+	}
+	blobs := e.indexStoredFiles(generation.MayPredateHistory)
+	if len(blobs) == 0 {
+		return nil
+	}
+	return visitFiles(e.directory, func(relativePath string, info fs.FileInfo) error {
+		blob, isUnlisted := blobs[readFileID(info)]
+		if !isUnlisted || !debian.IsImmutablePath(relativePath) {
+			return nil
+		}
+		_, hasOtherContent, err := generation.Lookup(relativePath)
+		if err == nil && !hasOtherContent {
+			visit(relativePath, blob)
+		}
+		return err
+	})
 }
 
 // RestoreStore links the valid exported copies of generation's files into the store, if that lacks them.
@@ -63,8 +105,13 @@ func (e *Exporter) RestoreStore(ctx context.Context, generation catalog.Reader) 
 // RemoveContents deletes the exported files that have one of contentHashes. It reads
 // every file, and so works for a tree that no catalog describes.
 func (e *Exporter) RemoveContents(ctx context.Context, contentHashes []index.Hash) error {
+	return errors.Join(removeContents(ctx, e.directory, contentHashes),
+		removeContents(ctx, e.spareDirectory, contentHashes))
+}
+
+func removeContents(ctx context.Context, tree string, contentHashes []index.Hash) error {
 	// The root stays on this tree if an export exchanges the directories meanwhile.
-	root, err := os.OpenRoot(e.directory)
+	root, err := os.OpenRoot(tree)
 	if err != nil {
 		return err
 	}
@@ -73,7 +120,7 @@ func (e *Exporter) RemoveContents(ctx context.Context, contentHashes []index.Has
 		if err == nil && entry.Type().IsRegular() {
 			err = removeIfListed(root, path, contentHashes)
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !isForeignPathError(err) {
 			return err
 		}
 		return context.Cause(ctx)
@@ -86,12 +133,9 @@ func removeIfListed(root *os.Root, path string, contentHashes []index.Hash) erro
 		return err
 	}
 	defer file.Close()
-	hasher := sha256.New()
-	if _, err := io.Copy(hasher, file); err != nil {
-		return err
-	}
-	if slices.Contains(contentHashes, index.Hash(hasher.Sum(nil))) {
+	contentHash, err := hashContent(file)
+	if err == nil && slices.Contains(contentHashes, contentHash) {
 		return root.Remove(path)
 	}
-	return nil
+	return err
 }

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -14,7 +17,10 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"pkgswarm/internal/concurrency/parallel"
+	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
@@ -24,6 +30,9 @@ import (
 
 // batchLength is the number of records that are in memory at once.
 const batchLength = 2048
+
+// undeletablePrefix starts the name of a directory that the peer may not empty, and has renamed instead.
+const undeletablePrefix = ".pkgswarm-undeletable-"
 
 type comparedRecord struct {
 	catalog.Record
@@ -43,18 +52,24 @@ type treeUpdate struct {
 	seed          maphash.Seed
 	// changes holds the relative paths that need a sync.
 	changes map[string]bool
+	// fileHashes holds the hash of the content of each call of writeFile.
+	fileHashes map[string]index.Hash
+	// copyPaths holds the newest copy of each content whose stored file has reached the limit on hard links.
+	copyPaths map[index.Hash]string
 }
 
-// updateTree makes directory show generation, and returns the relative paths that then need a sync.
-func updateTree(
-	ctx context.Context, directory string, blobs *store.Store, generation Generation,
-) (map[string]bool, error) {
+// updateSpareTree makes the spare tree show generation, without a sync.
+func (e *Exporter) updateSpareTree(ctx context.Context, generation Generation) (*treeUpdate, error) {
 	update := &treeUpdate{
-		directory: directory, blobs: blobs, allowsMissingFiles: generation.AllowsMissingFiles,
+		directory: e.spareDirectory, blobs: e.blobs, allowsMissingFiles: generation.AllowsMissingFiles,
 		expectedPaths: map[uint64]struct{}{}, seed: maphash.MakeSeed(), changes: map[string]bool{},
+		fileHashes: map[string]index.Hash{}, copyPaths: map[index.Hash]string{},
 	}
-	err := errors.Join(
-		update.writeFile(index.StatePath, generation.State.Encode()),
+	if err := update.writeFile(index.StatePath, generation.State.Encode()); err != nil {
+		return nil, err
+	}
+	identity, err := readIdentity(update.directory)
+	err = errors.Join(err, update.writeFile(identityPath, identity),
 		update.writeFile(markerPath, fmt.Appendf(nil, markerFormat, generation.Catalog.Generation())))
 	for _, object := range generation.Objects {
 		err = errors.Join(err, update.linkObject(object.Blob))
@@ -68,16 +83,21 @@ func updateTree(
 			return nil, err
 		}
 	}
+	if err := e.visitUnlistedFiles(ctx, generation.Catalog, func(relativePath string, blob index.Blob) {
+		_ = update.linkBlob(relativePath, blob) // A retired file is optional.
+	}); err != nil {
+		return nil, err
+	}
 	if err := update.removeUnexpected(ctx); err != nil {
 		return nil, err
 	}
-	return update.changes, nil
+	return update, nil
 }
 
 // linkRecords adds either the live or the retired records of generation.
 func (u *treeUpdate) linkRecords(ctx context.Context, generation catalog.Reader, isRetired bool) error {
 	var batch []*comparedRecord
-	for record, err := range generation.Records("") {
+	for record, err := range generation.NewestRecords() {
 		if err == nil && record.Retired == isRetired {
 			if batch = append(batch, &comparedRecord{Record: record}); len(batch) == batchLength {
 				batch, err = nil, u.linkBatch(ctx, batch)
@@ -168,7 +188,7 @@ func (u *treeUpdate) linkBlob(relativePath string, blob index.Blob) error {
 	}
 	err = u.ensurePath(relativePath,
 		func(_ string, info fs.FileInfo) bool { return os.SameFile(info, storedInfo) },
-		func(fullPath string) error { return os.Link(file.Path(), fullPath) }, fileMode)
+		func(fullPath string) error { return u.linkOrCopy(file, fullPath) }, fileMode)
 	if err != nil || !blob.NeedsPieceHashes() {
 		return err
 	}
@@ -177,7 +197,40 @@ func (u *treeUpdate) linkBlob(relativePath string, blob index.Blob) error {
 		func(fullPath string) error { return os.WriteFile(fullPath, file.PieceHashes(), fileMode) }, fileMode)
 }
 
+// linkOrCopy creates a hard link to file at fullPath. At the file system's limit on links
+// it creates a durable copy instead, to which the next paths of that content are linked.
+func (u *treeUpdate) linkOrCopy(file *store.File, fullPath string) error {
+	contentHash := file.Blob().SHA256
+	if err := os.Link(cmp.Or(u.copyPaths[contentHash], file.Path()), fullPath); !errors.Is(err, unix.EMLINK) {
+		return err
+	}
+	u.copyPaths[contentHash] = fullPath
+	return durable.WriteStream(fullPath, fileMode, func(output io.Writer) error {
+		_, err := io.Copy(output, file.NewReader())
+		return err
+	})
+}
+
+// removePath deletes fullPath recursively. A directory of another user can only be renamed within its parent.
+func removePath(fullPath string) error {
+	err := os.RemoveAll(fullPath)
+	if !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	if strings.HasPrefix(filepath.Base(fullPath), undeletablePrefix) {
+		return nil
+	}
+	return os.Rename(fullPath, filepath.Join(filepath.Dir(fullPath), undeletablePrefix+rand.Text()))
+}
+
+// isUsableDirectory excludes a subdirectory that the peer may not change.
+func (u *treeUpdate) isUsableDirectory(fullPath string, info fs.FileInfo) bool {
+	return info.IsDir() && (fullPath == filepath.Clean(u.directory) ||
+		!errors.Is(unix.Access(fullPath, unix.R_OK|unix.W_OK|unix.X_OK), fs.ErrPermission))
+}
+
 func (u *treeUpdate) writeFile(relativePath string, content []byte) error {
+	u.fileHashes[relativePath] = sha256.Sum256(content)
 	hasContent := func(fullPath string, _ fs.FileInfo) bool {
 		existing, err := os.ReadFile(fullPath)
 		return err == nil && bytes.Equal(existing, content)
@@ -198,7 +251,7 @@ func (u *treeUpdate) ensurePath(
 	}
 	u.expectedPaths[maphash.String(u.seed, relativePath)] = struct{}{}
 	err := u.ensurePath(path.Dir(relativePath),
-		func(_ string, info fs.FileInfo) bool { return info.IsDir() },
+		u.isUsableDirectory,
 		func(fullPath string) error { return os.Mkdir(fullPath, directoryMode) }, directoryMode)
 	if err != nil {
 		return err
@@ -206,10 +259,11 @@ func (u *treeUpdate) ensurePath(
 	fullPath := filepath.Join(u.directory, relativePath)
 	info, err := os.Lstat(fullPath)
 	if err != nil || !isCurrent(fullPath, info) {
-		if err := os.RemoveAll(fullPath); err != nil {
+		if err := removePath(fullPath); err != nil {
 			return err
 		}
 		if err := create(fullPath); err != nil {
+			_ = os.Remove(fullPath) // It may be incomplete.
 			return err
 		}
 		if info, err = os.Lstat(fullPath); err != nil {
@@ -225,7 +279,11 @@ func (u *treeUpdate) ensurePath(
 	}
 	// The HTTP server runs as another user, so the daemon's umask must not apply.
 	u.changes[relativePath] = true
-	return os.Chmod(fullPath, mode)
+	err = os.Chmod(fullPath, mode)
+	if errors.Is(err, fs.ErrPermission) && info.Mode()&mode == mode {
+		return nil // Another user owns the path, and its mode suffices.
+	}
+	return err
 }
 
 // isUnshared reports whether relativePath may be anything but a link to a file that the store has synced.
@@ -272,7 +330,7 @@ func (u *treeUpdate) pruneDirectory(directory string) (subdirectories []string, 
 	entries, err := os.ReadDir(filepath.Join(u.directory, directory))
 	for _, entry := range entries {
 		if relativePath := path.Join(directory, entry.Name()); !u.isExpected(relativePath) {
-			err = cmp.Or(err, os.RemoveAll(filepath.Join(u.directory, relativePath)))
+			err = cmp.Or(err, removePath(filepath.Join(u.directory, relativePath)))
 			isChanged = true
 		} else if entry.IsDir() {
 			subdirectories = append(subdirectories, relativePath)

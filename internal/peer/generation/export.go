@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/peer/export"
@@ -46,14 +47,66 @@ func (s *Switcher) exportStoredFiles(ctx context.Context) error {
 	return s.exportGeneration(ctx, s.config.Catalog.Reader, nil, true)
 }
 
-// removeWithdrawnFromOtherExport applies the withdrawals to an export that the catalog does not describe.
-func (s *Switcher) removeWithdrawnFromOtherExport(ctx context.Context) {
-	withdrawn := s.config.States.Roster().Withdrawn
-	if s.config.Exporter == nil || len(withdrawn) == 0 || s.isCurrentGenerationExported() {
-		return
+// VerifyExport returns the number of stored files that are missing or wrong in the export, and starts their repair.
+func (s *Switcher) VerifyExport(ctx context.Context) (int, error) {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	s.detectDeletedExport()
+	if s.config.Exporter == nil || s.replica.complete.Load() == nil && !s.isCurrentGenerationExported() {
+		return 0, nil
 	}
-	if err := s.config.Exporter.RemoveContents(ctx, withdrawn); err != nil && ctx.Err() == nil {
+	damagedCount, err := 1, error(nil) // The state file is damaged, unless it names the current generation.
+	if s.isCurrentGenerationExported() {
+		damagedCount, err = s.config.Exporter.Verify(ctx, s.config.Catalog.Reader)
+	}
+	if damagedCount > 0 || err != nil {
+		s.replica.lossCount.Add(1)
+	}
+	s.replica.removalCount.Add(1) // The refresh also restores index objects, and deletes foreign files.
+	s.changes.NotifyAll()
+	return damagedCount, err
+}
+
+// RepairExport returns once the export of the current generation, if there is one, has every stored file.
+func (s *Switcher) RepairExport(ctx context.Context) error {
+	if !s.isCurrentGenerationExported() {
+		return nil
+	}
+	return s.exportStoredFiles(ctx)
+}
+
+// detectDeletedExport starts a refresh if an export that counts as complete has disappeared.
+func (s *Switcher) detectDeletedExport() {
+	complete := s.replica.complete.Load()
+	if complete != nil && s.config.Exporter != nil && !s.config.Exporter.IsPresent() &&
+		s.replica.complete.CompareAndSwap(complete, nil) {
+		s.changes.NotifyAll()
+	}
+}
+
+// readUnrefreshedRoster identifies the withdrawals that no refresh applies to the export. It returns zero
+// if there are none.
+func (s *Switcher) readUnrefreshedRoster() replicaTarget {
+	target := s.readReplicaInput(s.config.Catalog.Reader).replicaTarget
+	if target.withdrawnCount == 0 {
+		return replicaTarget{}
+	}
+	hasFailed := s.replica.lastFailure.Load() != nil && !s.isCurrentGenerationExported()
+	if s.readRefreshTarget() != (replicaTarget{}) && !hasFailed && !s.config.Catalog.IsCorrupt() {
+		return replicaTarget{}
+	}
+	return target
+}
+
+// removeWithdrawnFromOtherExport applies the withdrawals to an export that the catalog does not describe.
+func (s *Switcher) removeWithdrawnFromOtherExport(ctx context.Context, _ replicaTarget) {
+	for failureCount := 1; ; failureCount++ {
+		err := s.config.Exporter.RemoveContents(ctx, s.config.States.Roster().Withdrawn)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
 		s.config.Logger.Error("cannot delete withdrawn files from the export", "error", err)
+		notify.WaitForDelay(ctx, s.computeRetryDelay(failureCount))
 	}
 }
 

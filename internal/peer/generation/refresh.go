@@ -38,6 +38,8 @@ type replicaState struct {
 	complete atomic.Pointer[replicaInput]
 	// lastFailure is that of the last refresh, or nil.
 	lastFailure atomic.Pointer[failure]
+	// historyObjects maps a generation to the set of the index objects that its head or histories list.
+	historyObjects sync.Map
 }
 
 // HandleRemoval records that the content with contentHash has left the store.
@@ -52,6 +54,7 @@ func (s *Switcher) HandleRemoval(contentHash index.Hash) {
 // CheckReplica returns the generation whose files are all stored, and exported if there is an
 // export directory. If that is not true of the current generation, it returns the reason.
 func (s *Switcher) CheckReplica() (uint64, error) {
+	s.detectDeletedExport()
 	input := s.readReplicaInput(s.config.Catalog.Reader)
 	if complete := s.replica.complete.Load(); complete != nil {
 		// A switch completes the next generation just before it commits that.
@@ -121,8 +124,8 @@ func (s *Switcher) refreshWithRetries(ctx context.Context, target replicaTarget)
 		s.replica.lastFailure.Store(&failure{target.version.Generation, err})
 		if failureCount == 1 {
 			s.config.Logger.Warn("the replica is incomplete, and will try again", "error", err)
-			s.removeWithdrawnFromOtherExport(ctx)
 		}
+		s.changes.NotifyAll() // The refresh may have found the catalog corrupt.
 		s.changes.WaitWithTimeout(ctx, s.computeRetryDelay(failureCount), func() bool {
 			return s.replica.lossCount.Load() != lossCount
 		})

@@ -16,8 +16,7 @@ import (
 func (s *Switcher) replicateGeneration(ctx context.Context, generation catalog.Reader) error {
 	// The store must not refuse a file whose withdrawal expired with the state of this generation.
 	s.config.ApplyWithdrawals()
-	// The export of a complete replica has nothing that the store lacks.
-	if _, err := s.CheckReplica(); err != nil && s.readExportedState() != nil {
+	if s.readExportedState() != nil {
 		if err := s.config.Exporter.RestoreStore(ctx, generation); err != nil {
 			return err
 		}
@@ -52,6 +51,7 @@ func (s *Switcher) replicateGeneration(ctx context.Context, generation catalog.R
 		head, _ := generation.Head()
 		objects, err := catalog.ListObjects(ctx, head, s.config.Fetcher.OpenObject)
 		logFailure(err)
+		s.protectHistoryObjects(head.Generation, objects)
 		for _, key := range sortUniqueKeys(patchKeys) {
 			if object, isFound, _ := generation.LocateKey(key); isFound {
 				objects = append(objects, object)
@@ -76,6 +76,31 @@ func (s *Switcher) replicateGeneration(ctx context.Context, generation catalog.R
 		}
 		return err
 	})
+}
+
+// protectHistoryObjects records the index objects of generation, and forgets those of outdated generations.
+func (s *Switcher) protectHistoryObjects(generation uint64, objects []index.Location) {
+	hashes := map[index.Hash]bool{}
+	for _, object := range objects {
+		hashes[object.SHA256] = true
+	}
+	s.replica.historyObjects.Store(generation, hashes)
+	newest, current := s.Newest().Generation(), s.config.Catalog.Generation()
+	for recorded := range s.replica.historyObjects.Range {
+		if recorded != current && recorded.(uint64) < newest {
+			s.replica.historyObjects.Delete(recorded)
+		}
+	}
+}
+
+// IsReplicatedObject reports whether contentHash is an index object that a replica fetches again after its deletion.
+func (s *Switcher) IsReplicatedObject(contentHash index.Hash) bool {
+	for generation, hashes := range s.replica.historyObjects.Range {
+		if generation.(uint64) >= s.config.Catalog.Generation() && hashes.(map[index.Hash]bool)[contentHash] {
+			return true
+		}
+	}
+	return false
 }
 
 func sortUniqueKeys(keys []index.BlobKey) []index.BlobKey {

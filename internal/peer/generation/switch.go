@@ -12,6 +12,7 @@ import (
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
+	"pkgswarm/internal/peer/export"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/transfer/demand"
@@ -43,6 +44,7 @@ func (s *Switcher) runSwitches(ctx context.Context) {
 			failureCount++
 			err = fmt.Errorf("switch to generation %d: %w", head.Generation, err)
 			s.lastFailure.Store(&failure{head.Generation, err})
+			s.dropUnavailableSections()
 			s.changes.NotifyAll()
 			s.config.Logger.Warn("staying on the current generation",
 				"generation", s.config.Catalog.Generation(), "error", err)
@@ -151,7 +153,7 @@ func (s *Switcher) commitGeneration(
 	switch err := s.exportGeneration(ctx, incoming.Reader, state, false); {
 	case err == nil:
 		s.replica.complete.Store(&input)
-	case !errors.Is(err, errExportAhead): // The next refresh reports that error.
+	case !errors.Is(err, errExportAhead) && !errors.Is(err, export.ErrCleanup): // The next refresh reports those.
 		return err
 	}
 	return incoming.Commit()
@@ -159,6 +161,10 @@ func (s *Switcher) commitGeneration(
 
 // fetchRequiredIndexes fetches all required indexes in one round, whatever the store's limits.
 func (s *Switcher) fetchRequiredIndexes(ctx context.Context, generation catalog.Reader) error {
+	// The peer has already shown a held generation, and no other node may have its indexes any more.
+	if held := s.config.Local.State().HeldHead; held != nil && held.Generation == generation.Generation() {
+		return nil
+	}
 	entries, err := s.config.ListRequiredFiles(generation)
 	if err != nil {
 		return err

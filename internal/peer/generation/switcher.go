@@ -110,6 +110,11 @@ func (s *Switcher) Run(ctx context.Context) {
 	if s.config.IsReplica {
 		refreshes.Go(func() { s.runRefreshes(ctx) })
 	}
+	if s.config.Exporter != nil {
+		refreshes.Go(func() {
+			notify.RunForEachInput(ctx, &s.changes, s.readUnrefreshedRoster, s.removeWithdrawnFromOtherExport)
+		})
+	}
 	s.runSwitches(ctx)
 }
 
@@ -232,7 +237,25 @@ func (s *Switcher) LoadSection(ctx context.Context, name string) error {
 			state.RequestedSections = append(state.RequestedSections, name)
 		}
 	})
-	return s.waitForAttempt(ctx, isLoaded)
+	if err := s.waitForAttempt(ctx, isLoaded); err != nil || s.usesSection(name) {
+		return err
+	}
+	return fmt.Errorf("section %q of the held generation %d is unavailable", name, head.Generation)
+}
+
+// dropUnavailableSections ends the requests for those sections of a held head that are neither loaded nor
+// stored. No other node may have them any more, and they must not prevent a rebuild of the catalog.
+func (s *Switcher) dropUnavailableSections() {
+	s.config.Local.UpdateOrLog(func(state *localstate.State) {
+		if state.HeldHead == nil {
+			return
+		}
+		state.RequestedSections = slices.DeleteFunc(state.RequestedSections, func(name string) bool {
+			section, isFound := state.HeldHead.FindSection(name)
+			return isFound && !s.config.Store.IsComplete(section.Snapshot.SHA256) &&
+				!slices.Contains(s.config.Catalog.LoadedSections(), name)
+		})
+	})
 }
 
 // waitForAttempt waits until isReached holds or no switch is pending. It returns

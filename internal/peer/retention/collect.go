@@ -56,10 +56,15 @@ func (p *Policy) collectExpired(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var expiredHashes []index.Hash
+	// A file that a rebuilt catalog does not list was retired in its first generation, at the latest.
+	hasFullHistory := p.config.Catalog.HistoryStart().Generation <=
+		p.config.Catalog.FindLastExpiredGeneration(p.config.RetainedGenerations)
+	expiredHashes := slices.DeleteFunc(p.config.Store.ListPartialFiles(), func(contentHash index.Hash) bool {
+		return !hasFullHistory || p.IsProtected(contentHash) || p.config.Catalog.IsReferenced(contentHash)
+	})
 	var oldObjects []index.Blob
 	for blob := range p.config.Store.Blobs() {
-		if p.IsProtected(blob.SHA256) {
+		if p.IsProtected(blob.SHA256) || !hasFullHistory && p.config.Catalog.MayPredateHistory(blob) {
 			continue
 		}
 		record, isFile, err := p.config.Catalog.LookupHash(blob.SHA256)

@@ -22,6 +22,8 @@ type Switcher interface {
 	IsPending() bool
 	// Staged returns its index, if that is loaded.
 	Staged() (catalog.Reader, bool)
+	// IsReplicatedObject reports whether content is an index object that a replica must store.
+	IsReplicatedObject(index.Hash) bool
 }
 
 // Config holds the dependencies of a [Policy]. All are required.
@@ -72,7 +74,8 @@ func (p *Policy) Run(ctx context.Context) {
 // one, or the one whose InRelease was last served. Only a lowered size limit evicts it.
 func (p *Policy) IsProtected(contentHash index.Hash) bool {
 	// The incoming generation is read first, so that a concurrent commit cannot hide it.
-	return p.mayBeIncoming(contentHash) || p.config.Catalog.IsLive(contentHash) || p.mayBeServed(contentHash)
+	return p.mayBeIncoming(contentHash) || p.config.Catalog.IsLive(contentHash) || p.mayBeServed(contentHash) ||
+		p.config.Switcher.IsReplicatedObject(contentHash)
 }
 
 func (p *Policy) mayBeIncoming(contentHash index.Hash) bool {

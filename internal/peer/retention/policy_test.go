@@ -63,6 +63,8 @@ func (f *fixture) restartPeer(maxStoreSize int64) {
 
 func (f *fixture) IsPending() bool { return f.isPending }
 
+func (f *fixture) IsReplicatedObject(index.Hash) bool { return false }
+
 func (f *fixture) Staged() (catalog.Reader, bool) {
 	if f.incoming == nil {
 		return catalog.Reader{}, false

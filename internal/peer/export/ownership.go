@@ -1,0 +1,136 @@
+package export
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"pkgswarm/internal/durable"
+	"pkgswarm/internal/format/index"
+)
+
+// identityPath holds the result of readIdentity for the tree's root, which no copy of the tree has.
+// A tree of version 0.2 or earlier lacks it.
+const identityPath = index.MetadataDirectory + "/export-identity"
+
+// readIdentity describes the inode of directory.
+func readIdentity(directory string) ([]byte, error) {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, directory, 0, unix.STATX_INO|unix.STATX_BTIME, &status); err != nil {
+		return nil, &fs.PathError{Op: "statx", Path: directory, Err: err}
+	}
+	return fmt.Appendf(nil, "inode %d created %d.%09d\n", status.Ino, status.Btime.Sec, status.Btime.Nsec), nil
+}
+
+// checkIdentity reports whether the tree at directory has an identity file, and whether a peer wrote that there.
+func checkIdentity(directory string) (isPresent, isValid bool) {
+	recorded, readErr := os.ReadFile(filepath.Join(directory, identityPath))
+	actual, err := readIdentity(directory)
+	return !errors.Is(readErr, fs.ErrNotExist), err == nil && bytes.Equal(recorded, actual)
+}
+
+// claimDirectory creates or checks the export directory before an update replaces it. The caller holds mutex.
+func (e *Exporter) claimDirectory() error {
+	if identity, err := readIdentity(e.directory); err == nil && bytes.Equal(identity, e.exportedIdentity) {
+		return nil
+	}
+	e.exportedIdentity = nil
+	if err := cmp.Or(durable.MkdirAll(e.directory, directoryMode), e.checkOwnership()); err != nil {
+		return err
+	}
+	if _, isValid := checkIdentity(e.directory); isValid || !e.IsPresent() {
+		return nil
+	}
+	// The update of the spare tree destroys the evidence by which checkOwnership accepted the directory.
+	identity, err := readIdentity(e.directory)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(e.directory, identityPath), identity, fileMode)
+}
+
+// checkOwnership returns an error unless the export directory is empty, was created by a peer, or is a
+// tree of this state directory. The marker alone proves nothing, because every copy of an export has it.
+func (e *Exporter) checkOwnership() error {
+	hasIdentity, isValid := checkIdentity(e.directory)
+	entries, err := os.ReadDir(e.directory)
+	if isValid || len(entries) == 0 {
+		return err
+	}
+	foreignPath := entries[0].Name()
+	if e.IsPresent() {
+		unknownPaths, sharesFiles, err := e.compareWithState()
+		// Trees that were moved together keep their hard links. A copy of one tree may have them too.
+		if _, isSpareValid := checkIdentity(e.spareDirectory); err != nil || sharesFiles && !isSpareValid {
+			return err
+		}
+		if !hasIdentity {
+			dropIndexedPaths(e.directory, unknownPaths)
+		}
+		if len(unknownPaths) == 0 {
+			return nil
+		}
+		foreignPath = slices.Min(slices.Collect(maps.Keys(unknownPaths)))
+	}
+	return fmt.Errorf("it contains %s, which an export would delete; use an empty directory, "+
+		"and adopt existing files with 'pkgswarm import'", foreignPath)
+}
+
+// compareWithState returns the exported archive paths that the spare tree lacks, and
+// whether an exported file is a hard link into the spare tree or the store.
+func (e *Exporter) compareWithState() (unknownPaths map[string]bool, sharesFiles bool, err error) {
+	unknownPaths = map[string]bool{}
+	storedFiles := e.indexStoredFiles(func(index.Blob) bool { return true })
+	err = visitFiles(e.directory, func(relativePath string, info fs.FileInfo) error {
+		spareInfo, err := os.Lstat(filepath.Join(e.spareDirectory, relativePath))
+		if err != nil && !strings.HasPrefix(relativePath, index.MetadataDirectory+"/") {
+			unknownPaths[relativePath] = true
+		}
+		_, isStored := storedFiles[readFileID(info)]
+		sharesFiles = sharesFiles || isStored || err == nil && os.SameFile(info, spareInfo)
+		return nil
+	})
+	return unknownPaths, sharesFiles, err
+}
+
+// dropIndexedPaths deletes from paths those that an index object in the tree at directory lists.
+// After an error, paths keeps more elements.
+func dropIndexedPaths(directory string, paths map[string]bool) {
+	root := filepath.Join(directory, index.MetadataDirectory)
+	_ = visitFiles(root, func(relativePath string, info fs.FileInfo) error {
+		if !info.Mode().IsRegular() {
+			return nil
+		}
+		object, err := os.Open(filepath.Join(root, relativePath))
+		if err != nil {
+			return err
+		}
+		for change := range index.ReadChanges(object, "") {
+			delete(paths, change.Path)
+		}
+		return object.Close()
+	})
+}
+
+// visitFiles calls visit for everything below root but directories. It skips what is deleted meanwhile.
+func visitFiles(root string, visit func(relativePath string, info fs.FileInfo) error) error {
+	return filepath.Walk(root, func(fullPath string, info fs.FileInfo, err error) error {
+		switch {
+		case errors.Is(err, fs.ErrNotExist) || err == nil && info.IsDir():
+			return nil
+		case info == nil:
+			return err
+		}
+		// A directory that cannot be read counts as a file.
+		return visit(strings.TrimPrefix(fullPath, root+"/"), info)
+	})
+}
