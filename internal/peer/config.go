@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -110,15 +109,17 @@ func NewDefaultConfig() Config {
 }
 
 func (c *Config) validate() error {
+	tooShort := "must be at least " + minInterval.String()
 	switch {
 	case c.ExportDirectory != "" && c.Prefetch != PrefetchAll:
-		return fmt.Errorf("export-directory %s requires prefetch %q, actual %q",
-			c.ExportDirectory, PrefetchAll, c.Prefetch)
-	case min(c.PollInterval, c.MirrorCheckInterval) < minInterval:
-		return fmt.Errorf("poll-interval %s and mirror-check-interval %s must be at least %s",
-			c.PollInterval, c.MirrorCheckInterval, minInterval)
+		reason := fmt.Sprintf("requires prefetch %q, actual %q", PrefetchAll, c.Prefetch)
+		return config.ValueError{Key: "export-directory", Value: c.ExportDirectory, Reason: reason}
+	case c.PollInterval < minInterval:
+		return config.ValueError{Key: "poll-interval", Value: c.PollInterval, Reason: tooShort}
+	case c.MirrorCheckInterval < minInterval:
+		return config.ValueError{Key: "mirror-check-interval", Value: c.MirrorCheckInterval, Reason: tooShort}
 	case c.RetainedGenerations == 0:
-		return errors.New("retained-generations must be at least 1")
+		return config.ValueError{Key: "retained-generations", Value: 0, Reason: "must be at least 1"}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -137,7 +138,7 @@ func (p *peer) handleStatus(context.Context, control.Empty, control.ProgressFunc
 	if err := p.switcher.LastError(); err != nil {
 		status.SwitchError = err.Error()
 	}
-	if err := p.store.CheckSpace(); err != nil {
+	if err := cmp.Or(p.store.CheckWritable(), p.store.CheckSpace()); err != nil {
 		status.StoreFull = true
 		status.StoreFullReason = err.Error()
 	}

@@ -3,6 +3,7 @@ package generation
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
