@@ -12,8 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"pkgswarm/internal/format/index"
-	"pkgswarm/internal/format/index/indextest"
 	"pkgswarm/internal/testing/testbed"
 )
 
@@ -127,13 +125,23 @@ func TestExportOfAnEarlierSwarmIsReplaced(t *testing.T) {
 	replica, err := s.AddPeer()
 	s.requireNoError(err)
 	exportDirectory := enableExport(replica)
-	for path, content := range map[string]string{
-		"old":              "old",
-		".pkgswarm/export": "pkgswarm export 1 generation 99\n",
-		index.StatePath:    string(indextest.NewSwarm(t, "127.0.0.1:1").NewStateAt(99).Encode()),
-	} {
-		s.writeFile(filepath.Join(exportDirectory, path), content)
-	}
+	s.requireNoError(os.MkdirAll(filepath.Dir(exportDirectory), 0o755))
+	// The outer subtest waits for the inner one, which startSwarm makes parallel.
+	t.Run("setup", func(t *testing.T) {
+		t.Run("earlier swarm", func(t *testing.T) {
+			earlier := startSwarm(t, testbed.Config{})
+			earlier.publishTree(map[string]string{"old": "first"})
+			earlier.publishTree(map[string]string{"old": "second"})
+			exporter, err := earlier.AddPeer()
+			earlier.requireNoError(err)
+			earlierDirectory := enableExport(exporter)
+			earlier.requireNoError(exporter.Start(earlier.ctx))
+			earlier.requireNoError(exporter.WaitForGeneration(earlier.ctx, 2))
+			earlier.requireNoError(exporter.Stop())
+			earlier.requireNoError(os.Rename(earlierDirectory, exportDirectory))
+		})
+	})
+	requireEqual(t, "the earlier swarm's file", "second", s.readFile(exportDirectory, "old"))
 	s.requireNoError(replica.Start(s.ctx))
 	s.requireNoError(replica.WaitForGeneration(s.ctx, 1))
 	requireEqual(t, "the earlier swarm's file is exported", false, isFilePresent(exportDirectory, "old"))

@@ -114,7 +114,10 @@ func dropIndexedPaths(directory string, paths map[string]bool) {
 		if err != nil {
 			return err
 		}
-		for change := range index.ReadChanges(object, "") {
+		for change, err := range index.ReadChanges(object, "") {
+			if err != nil {
+				break // The object is no snapshot or delta.
+			}
 			delete(paths, change.Path)
 		}
 		return object.Close()

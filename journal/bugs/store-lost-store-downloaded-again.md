@@ -1,0 +1,7 @@
+# A replica downloaded what its export had
+
+- **Found by:** the model tester `store`.
+- **Symptom:** After `store/` was deleted under a running replica, it fetched the whole archive.
+- **Cause:** It relinked only while it knew that it was incomplete.
+- **Fix:** Every pass relinks missing files from the export first.
+- **Test:** `e2e/scenarios/store-lost-store-downloaded-again.py`
