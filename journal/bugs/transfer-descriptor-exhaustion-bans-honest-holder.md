@@ -1,7 +1,7 @@
-# A holder without file descriptors is banned (open)
+# A holder without file descriptors was banned
 
 - **Found by:** the model tester `transfer`.
 - **Symptom:** A ban for an hour.
-- **Cause:** Each failed read is sent as a rejection.
-- **Fix:** None yet. Closing the session after 16 failed reads passed the script in a trial.
+- **Cause:** Each failed read was sent as a rejection.
+- **Fix:** The holder closes the session once failed reads exceed successful ones by 16.
 - **Test:** `e2e/scenarios/transfer-descriptor-exhaustion-bans-honest-holder.py`.

@@ -1,7 +1,7 @@
-# A false size lowers origin access (open)
+# A false size lowered origin access
 
 - **Found by:** the model tester `transfer`.
-- **Symptom:** One of 12 requesters gets origin access.
-- **Cause:** One request's size sets `originAccessLimit`.
-- **Fix:** None yet. The maximum over all requests passed the script in a trial.
+- **Symptom:** One of 12 requesters got origin access.
+- **Cause:** One request's size set `originAccessLimit`.
+- **Fix:** The limit follows the largest size of all requests.
 - **Test:** `e2e/scenarios/transfer-false-size-lowers-origin-access.py`.

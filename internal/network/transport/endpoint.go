@@ -230,7 +230,7 @@ func (e *Endpoint) dialDirectly(dialContext context.Context, contact discovery.C
 
 // deliverSession ends the pending dials to the remote end of conn and passes conn to OnSession.
 func (e *Endpoint) deliverSession(conn *Conn) {
-	if conn.protocol != SessionProtocol {
+	if conn.protocol != SessionProtocol || controlSocket(conn.socket, limitRetransmission) != nil {
 		conn.Close()
 		return
 	}

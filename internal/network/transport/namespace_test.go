@@ -63,6 +63,7 @@ type endpointProcess struct {
 	contact discovery.Contact
 	input   *json.Encoder
 	output  *json.Decoder
+	kill    func()
 }
 
 // startEndpointProcess starts an endpoint behind a stateful firewall, which masquerades if usesNAT is set.
@@ -76,7 +77,7 @@ func startEndpointProcess(t *testing.T, network *testbed.Network, usesNAT bool) 
 		host, err = host.AddPrivateHost(netip.MustParseAddr("192.168.1.2"))
 		testcheck.RequireNoError(t, err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	ctx, cancel := context.WithCancel(t.Context())
 	command := testbed.NewCommand(ctx, os.Args[0])
 	command.Env = []string{endpointProcessVariable + "=1"}
 	input, inputErr := command.StdinPipe()
@@ -86,7 +87,7 @@ func startEndpointProcess(t *testing.T, network *testbed.Network, usesNAT bool) 
 		cancel()
 		_ = command.Wait() // The process always ends by a signal.
 	})
-	process := endpointProcess{contact, json.NewEncoder(input), json.NewDecoder(output)}
+	process := endpointProcess{contact, json.NewEncoder(input), json.NewDecoder(output), cancel}
 	testcheck.RequireNoError(t, process.output.Decode(&process.contact.ID))
 	return process
 }
@@ -107,6 +108,8 @@ func TestHolePunchConnectsTwoHostsThatDropInboundConnections(t *testing.T) {
 				t.Cleanup(network.Close)
 				testcheck.RequireNoError(t, network.AddDelay(roundTrip, roundTrip))
 				first, second := startEndpointProcess(t, network, usesNAT), startEndpointProcess(t, network, usesNAT)
+				// The timeout excludes the set-up, which waits for a lock that all namespaces share.
+				defer time.AfterFunc(30*time.Second, func() { first.kill(); second.kill() }).Stop()
 
 				testcheck.RequireNoError(t, first.input.Encode(second.contact))
 				time.Sleep(relayDelay)

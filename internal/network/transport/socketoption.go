@@ -91,3 +91,12 @@ func (c *Conn) IsOnLAN() bool {
 func disablePacing(descriptor int) error {
 	return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
 }
+
+// maxRetransmissionTime ends a session whose data stays unacknowledged. TCP's exponential backoff would
+// keep it silent for about as long again after an outage, and no second session to that peer is opened meanwhile.
+const maxRetransmissionTime = 15 * time.Second
+
+func limitRetransmission(descriptor int) error {
+	return setRawOption(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT,
+		int32(maxRetransmissionTime.Milliseconds()))
+}

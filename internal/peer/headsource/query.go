@@ -191,8 +191,8 @@ func (s *Source) queryServers(ctx context.Context, serverURLs []string, onConfir
 				return
 			}
 			hasAnswer = true
-			s.recordAnswer()
 			if s.config.States.State().HasHeadOf(encodedState) {
+				s.recordAnswer()
 				onConfirmation()
 			}
 		})

@@ -52,8 +52,6 @@ type Source struct {
 	hasAnswer             atomic.Bool
 	isTrackerUnreliable   atomic.Bool
 	areMirrorsUnreachable atomic.Bool
-	// neighborVersion is the last version that a neighbor called current, or nil.
-	neighborVersion atomic.Pointer[index.StateVersion]
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -81,7 +79,6 @@ func (s *Source) Receive(encodedState []byte) error {
 	select {
 	case <-replaced:
 		s.config.OnStateChange()
-		s.compareWithNeighbor()
 		s.changes.NotifyAll()
 	default:
 	}
@@ -92,7 +89,7 @@ func (s *Source) Receive(encodedState []byte) error {
 func (s *Source) IsFirstQueryDone() bool { return s.isFirstQueryDone.Load() }
 
 // IsCurrent reports whether the peer has learned what it missed while it was stopped: a tracker,
-// the origin or a mirror has answered, or a neighbor that is current has the same state.
+// the origin or a mirror has answered with the peer's newest head. A neighbor may have missed the same changes.
 func (s *Source) IsCurrent() bool { return s.isFirstQueryDone.Load() && s.hasAnswer.Load() }
 
 // WaitForFirstAnswer returns once a tracker has confirmed its state since the start,
@@ -103,18 +100,6 @@ func (s *Source) WaitForFirstAnswer(ctx context.Context) {
 
 // AreMirrorsUnreachable reports whether no mirror answered the last query or poll that asked one.
 func (s *Source) AreMirrorsUnreachable() bool { return s.areMirrorsUnreachable.Load() }
-
-// HandleCurrentNeighbor records the state version of a neighbor for which IsCurrent holds.
-func (s *Source) HandleCurrentNeighbor(version index.StateVersion) {
-	s.neighborVersion.Store(&version)
-	s.compareWithNeighbor()
-}
-
-func (s *Source) compareWithNeighbor() {
-	if version := s.neighborVersion.Load(); version != nil && *version == s.config.States.StateVersion() {
-		s.recordAnswer()
-	}
-}
 
 // SetTrackerReliable records whether a tracker is connected that will push the next head.
 func (s *Source) SetTrackerReliable(isReliable bool) {

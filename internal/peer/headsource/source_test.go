@@ -168,24 +168,19 @@ func TestServersArePolledSoonOnlyWithoutAReliableTracker(t *testing.T) {
 	})
 }
 
-func TestOnlyACurrentNeighborWithTheSameStateMakesThePeerCurrent(t *testing.T) {
+func TestNeitherANeighborNorAStaleMirrorMakesThePeerCurrent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for _, isNeighborCurrent := range []bool{false, true} {
-			f := startSource(t, network{trackerclient.ErrDisconnected, refusing, refusing})
-			version := f.config.States.StateVersion()
-			f.HandleCurrentNeighbor(index.StateVersion{CertificateSerial: 1, RosterSequence: 1, Generation: 1})
-			if isNeighborCurrent {
-				version.Generation = 3
-				f.HandleCurrentNeighbor(version)
-			}
-			if f.IsCurrent() {
-				t.Error("the peer is current although no neighbor has its version")
-			}
-			testcheck.RequireNoError(t, f.Receive(f.encodedStates[3]))
-			if f.IsCurrent() != isNeighborCurrent {
-				t.Errorf("current after the neighbor's state: expected %t, actual %t", isNeighborCurrent, f.IsCurrent())
-			}
-			testcheck.RequireError(t, f.Confirm(t.Context()), ErrUnconfirmed)
+		f := startSource(t, network{trackerclient.ErrDisconnected, refusing, 1})
+		f.SetTrackerReliable(false)
+		testcheck.RequireNoError(t, f.Receive(f.encodedStates[3]))
+		if f.IsCurrent() {
+			t.Error("the peer is current although no server has its head")
+		}
+		testcheck.RequireError(t, f.Confirm(t.Context()), ErrUnconfirmed)
+		f.network.Store(&network{trackerclient.ErrDisconnected, refusing, 3})
+		time.Sleep(pollInterval + time.Second)
+		if !f.IsCurrent() {
+			t.Error("the peer is not current after the mirror has answered with its head")
 		}
 	})
 }

@@ -21,6 +21,23 @@ const (
 type Usage struct {
 	Month string `json:"month"`
 	Bytes int64  `json:"bytes"`
+	// The previous count applies again if the clock was wrong and returns to its month.
+	PreviousMonth string `json:"previous_month,omitempty"`
+	PreviousBytes int64  `json:"previous_bytes,omitempty"`
+}
+
+// switchMonth returns the usage after the clock has moved to month.
+func (u Usage) switchMonth(month string) Usage {
+	next := Usage{Month: month}
+	if month == u.PreviousMonth {
+		next.Bytes = u.PreviousBytes
+	} else {
+		next.PreviousMonth, next.PreviousBytes = u.PreviousMonth, u.PreviousBytes
+	}
+	if u.Bytes > 0 {
+		next.PreviousMonth, next.PreviousBytes = u.Month, u.Bytes
+	}
+	return next
 }
 
 // Quota counts sent bytes against a monthly limit. It is safe for concurrent use.
@@ -50,7 +67,7 @@ func (q *Quota) addBytes(byteCount int64) Usage {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.usage.Month != month {
-		q.usage = Usage{Month: month}
+		q.usage = q.usage.switchMonth(month)
 	}
 	reachesLimit := q.usage.Bytes < q.limit && q.usage.Bytes+byteCount >= q.limit
 	q.usage.Bytes += byteCount

@@ -11,7 +11,7 @@ import (
 func TestQuotaIsSavedAtEachStepAndRestartsEachMonth(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // The clock starts on 2000-01-01.
 		const limit = 100 + maxUnsavedBytes + 10
-		quota := NewQuota(limit, Usage{"2000-01", 100})
+		quota := NewQuota(limit, Usage{"2000-01", 100, "", 0})
 		var saved atomic.Value
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
@@ -22,12 +22,15 @@ func TestQuotaIsSavedAtEachStepAndRestartsEachMonth(t *testing.T) {
 			expected    Usage
 			isExhausted bool
 		}{
-			{"large upload", func() { quota.addBytes(maxUnsavedBytes) }, Usage{"2000-01", limit - 10}, false},
-			{"small upload", func() { quota.addBytes(9) }, Usage{"2000-01", limit - 10}, false},
-			{"last byte", func() { quota.addBytes(1) }, Usage{"2000-01", limit}, true},
-			{"last day", func() { time.Sleep(30 * 24 * time.Hour) }, Usage{"2000-01", limit}, true},
-			{"next month", func() { time.Sleep(24*time.Hour + saveInterval) }, Usage{"2000-02", 0}, false},
-			{"stop", func() { quota.addBytes(5); cancel() }, Usage{"2000-02", 5}, false},
+			{"large upload", func() { quota.addBytes(maxUnsavedBytes) }, Usage{"2000-01", limit - 10, "", 0}, false},
+			{"small upload", func() { quota.addBytes(9) }, Usage{"2000-01", limit - 10, "", 0}, false},
+			{"last byte", func() { quota.addBytes(1) }, Usage{"2000-01", limit, "", 0}, true},
+			{"last day", func() { time.Sleep(30 * 24 * time.Hour) }, Usage{"2000-01", limit, "", 0}, true},
+			{
+				"next month", func() { time.Sleep(24*time.Hour + saveInterval) },
+				Usage{"2000-02", 0, "2000-01", limit}, false,
+			},
+			{"stop", func() { quota.addBytes(5); cancel() }, Usage{"2000-02", 5, "2000-01", limit}, false},
 		} {
 			step.action()
 			synctest.Wait()

@@ -12,6 +12,9 @@ import (
 	"pkgswarm/internal/transfer/scheduler"
 )
 
+// ErrInterrupted ends a download that the suite interrupts, at most once for each peer and blob.
+var ErrInterrupted = errors.New("interrupted by the conformance suite")
+
 // Scenario describes a swarm with a working origin, in which every peer fetches the same files.
 type Scenario struct {
 	PeerCount, FileCount, MeanFileSize int
@@ -39,7 +42,8 @@ var scenarios = map[string]Scenario{
 }
 
 // Driver plays scenario. It passes each peer's scheduler to attach before its first fetch, repeats each
-// fetch that fails, and fails t unless every peer gets every file. It returns when no peer has work left.
+// fetch that fails with [ErrInterrupted], and fails t unless every peer gets every file. It returns when
+// no peer has work left.
 type Driver func(t *testing.T, scenario Scenario, attach func(*scheduler.Scheduler))
 
 // RunSuite runs every scenario as a parallel subtest.
@@ -104,7 +108,7 @@ func (m *monitor) checkEffect(name string, apply func()) {
 func (m *monitor) interruptDownload(key index.BlobKey) {
 	if m.scenario.interruptsDownloads && !m.interruptedKeys[key] {
 		m.interruptedKeys[key] = true
-		m.EndDownload(key, scheduler.ErrUnavailable)
+		m.EndDownload(key, ErrInterrupted)
 	}
 }
 

@@ -30,7 +30,8 @@ func (p *Plan) CreateNamespaces(ctx context.Context, machine *testbed.Host) (hos
 		ip link add overlay netns $router address %s mtu 1500 type vxlan external dstport %d
 		ip -netns $router link set overlay addrgenmode none up
 	`, FormatNamespaceName(machine.Address), testbed.InterfaceName, deriveHardwareAddress(machine.Address), overlayPort)
-	var routerCommands strings.Builder
+	// A link drops packets until the kernel has handled its carrier event, which a query of the link forces.
+	var routerCommands, linkQueries strings.Builder
 	for hostIndex, host := range p.Hosts {
 		if host.Machine != machine.Address {
 			fmt.Fprintf(&routerCommands, "neighbor replace %s lladdr %s dev overlay\n",
@@ -51,13 +52,15 @@ func (p *Plan) CreateNamespaces(ctx context.Context, machine *testbed.Host) (hos
 		`, FormatNamespaceName(host.Address), hostIndex, deriveHardwareAddress(host.Address), host.Address)
 		fmt.Fprintf(&routerCommands, "link set veth%d arp off addrgenmode none up\nroute add %s dev veth%[1]d\n",
 			hostIndex, host.Address)
+		fmt.Fprintf(&linkQueries, "ip -netns $router link show dev veth%d\nip -netns %s link show dev $interface\n",
+			hostIndex, FormatNamespaceName(host.Address))
 	}
 	if len(hostIndexes) == 0 {
 		return nil, fmt.Errorf("no host of the plan has the machine address %s", machine.Address)
 	}
 	command := testbed.NewCommand(ctx, "sh", "-e")
 	command.Stdin = strings.NewReader(script.String() + "ip -netns $router -batch - <<END\n" +
-		routerCommands.String() + "END\n")
+		routerCommands.String() + "END\n" + linkQueries.String())
 	if _, err := machine.RunCommand(command); err != nil {
 		return nil, fmt.Errorf("create the namespaces of machine %s: %w", machine.Address, err)
 	}

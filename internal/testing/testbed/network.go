@@ -194,7 +194,16 @@ func (h *Host) connectToGateway(gateway *Host) error {
 		h.netlink.LinkSetUp(h.link),
 		h.netlink.AddrAdd(h.link, &netlink.Addr{IPNet: netlink.NewIPNet(h.Address.AsSlice())}),
 		h.netlink.RouteAdd(h.newDefaultRoute()),
-		h.addRouteFromGateway(h.Address))
+		h.addRouteFromGateway(h.Address),
+		gateway.synchronizeCarrier(h.gatewayLink),
+		h.synchronizeCarrier(h.link))
+}
+
+// synchronizeCarrier makes link ready to send. The kernel activates a link in a deferred
+// work item, and drops its packets until then. A query of the link runs that item at once.
+func (h *Host) synchronizeCarrier(link netlink.Link) error {
+	_, err := h.netlink.LinkByIndex(link.Attrs().Index)
+	return err
 }
 
 func (h *Host) newDefaultRoute() *netlink.Route {

@@ -140,6 +140,7 @@ func (t *Table) handleRequest(batch *outputBatch, request discovery.FileRequest)
 		return
 	}
 	f.isLarge = f.isLarge || request.Size >= minOverflowFileSize
+	f.originAccessLimit = max(f.originAccessLimit, computeOriginAccessLimit(request))
 	flags := Downloader
 	if request.Relay {
 		flags |= Relay

@@ -138,7 +138,7 @@ type file struct {
 	isCredited bool
 	// isLarge is set once a peer of this tracker has requested at least minOverflowFileSize.
 	isLarge bool
-	// originAccessLimit is zero until this tracker decides on a request.
+	// originAccessLimit follows the largest requested size, which no false request can lower. It starts at zero.
 	originAccessLimit uint8
 }
 

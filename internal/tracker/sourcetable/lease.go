@@ -69,7 +69,7 @@ func (t *Table) needsDecision(f *file, request discovery.FileRequest, flags Flag
 // decideRequest returns what the owner grants to p.
 func (t *Table) decideRequest(f *file, p *peer, request discovery.FileRequest) Flags {
 	flags := Answer
-	f.originAccessLimit = computeOriginAccessLimit(request)
+	f.originAccessLimit = max(f.originAccessLimit, computeOriginAccessLimit(request))
 	switch {
 	case t.isLeasable(f):
 		t.statistics.LeasesTotal++

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"errors"
 	"sync"
 	"testing"
 
@@ -46,7 +47,11 @@ func TestEffectsKeepTheirContract(t *testing.T) {
 		for _, peer := range peers {
 			for _, blob := range blobs {
 				fetches.Go(func() {
-					if err := peer.fetchWithRetries(t.Context(), index.Location{Blob: blob.Blob}); err != nil {
+					err := peer.fetchWithTimeout(t.Context(), index.Location{Blob: blob.Blob})
+					if errors.Is(err, conformance.ErrInterrupted) {
+						err = peer.fetchWithTimeout(t.Context(), index.Location{Blob: blob.Blob})
+					}
+					if err != nil {
 						t.Error(err)
 					}
 				})

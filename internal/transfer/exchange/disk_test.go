@@ -51,14 +51,14 @@ func TestBlockedRenameAndReadStopNoOtherSession(t *testing.T) {
 	var fetches sync.WaitGroup
 	t.Cleanup(fetches.Wait)
 	node.AddSession(node.dialNode(t, startNode(t, false, "", blockedBlob)))
-	fetches.Go(func() { _ = node.fetchWithRetries(t.Context(), index.Location{Blob: blockedBlob.Blob}) })
+	fetches.Go(func() { _ = node.fetchWithTimeout(t.Context(), index.Location{Blob: blockedBlob.Blob}) })
 	testcheck.WaitUntil(t, "the rename blocks", isBlocked.Load)
 
 	observer := &uploadObserver{Effects: effects{node.Exchange}}
 	node.postEvent(func() { node.scheduler.Effects = observer })
 	blockedNeighbor := startNode(t, false, "")
 	blockedNeighbor.AddSession(blockedNeighbor.dialNode(t, node))
-	fetches.Go(func() { _ = blockedNeighbor.fetchWithRetries(t.Context(), index.Location{Blob: blockedBlob.Blob}) })
+	fetches.Go(func() { _ = blockedNeighbor.fetchWithTimeout(t.Context(), index.Location{Blob: blockedBlob.Blob}) })
 	testcheck.WaitUntil(t, "the upload starts", observer.hasSent.Load)
 	otherNeighbor := startNode(t, false, "")
 	otherNeighbor.AddSession(otherNeighbor.dialNode(t, node))

@@ -69,9 +69,8 @@ type Config struct {
 	// Gossip may be nil.
 	Gossip Gossip
 	// IsStateCurrent, which may be nil, reports whether the node has caught up since its start.
-	// Until then, OnCurrentNeighbor receives the state version of each neighbor that has.
-	IsStateCurrent    func() bool
-	OnCurrentNeighbor func(index.StateVersion)
+	// Only neighbors of version 0.2 use that claim.
+	IsStateCurrent func() bool
 }
 
 // UploadPolicy restricts uploads and relays.
@@ -98,6 +97,8 @@ type Exchange struct {
 	workers sync.WaitGroup
 
 	bytesUploaded, bytesFromSessions atomic.Int64
+	// unreadableKeys holds the keys whose offers resume after readRetryDelay.
+	unreadableKeys sync.Map
 
 	// Guarded by mutex. Only the event loop modifies downloads.
 	mutex          sync.Mutex

@@ -70,7 +70,7 @@ func startNode(t *testing.T, isOrigin bool, originURL string, blobs ...storetest
 	}
 	identity, err := transport.NewIdentity()
 	testcheck.RequireNoError(t, err)
-	servers := mirror.NewPool(mirror.Options{Logger: logger, StallTimeout: 5 * time.Minute})
+	servers := mirror.NewPool(mirror.Options{Logger: logger})
 	completedKeys := new(sync.Map)
 	recordAnnounce := func(announce discovery.Announce) {
 		for _, key := range announce.Completed {
@@ -106,19 +106,14 @@ func (n *testNode) dialNode(t *testing.T, other *testNode) *transport.Conn {
 	return conn
 }
 
-// fetchWithRetries repeats a fetch that a node without servers gives up while a busy host delays its neighbors.
-func (n *testNode) fetchWithRetries(ctx context.Context, location index.Location) error {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
+func (n *testNode) fetchWithTimeout(ctx context.Context, location index.Location) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	for {
-		if err := n.Fetch(ctx, location); !errors.Is(err, ErrUnavailable) {
-			return err
-		}
-	}
+	return n.Fetch(ctx, location)
 }
 
 func (n *testNode) fetchAndCompare(t *testing.T, blob storetest.Blob) {
-	if err := n.fetchWithRetries(t.Context(), index.Location{Blob: blob.Blob, Paths: []string{"file"}}); err != nil {
+	if err := n.fetchWithTimeout(t.Context(), index.Location{Blob: blob.Blob, Paths: []string{"file"}}); err != nil {
 		t.Errorf("blob %d: %v", blob.Key, err)
 		return
 	}

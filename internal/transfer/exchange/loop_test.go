@@ -82,7 +82,7 @@ func TestCorruptionFoundByAnUploadEndsTheDownload(t *testing.T) {
 		d, _ = node.addDownload(index.Location{Blob: blob.Blob}, file)
 		node.scheduler.StartDownload(scheduler.Download{Blob: blob.Blob})
 	})
-	node.appendStoredPiece(nil, pieceID{blob.Key, 0})
+	node.appendStoredPiece(&session{}, nil, pieceID{blob.Key, 0})
 	testcheck.WaitUntil(
 		t,
 		"the download ends as corrupt",

@@ -46,6 +46,7 @@ func (e *Exchange) readSession(s *session) error {
 		if frame.isMessage {
 			pendingInput += len(frame.body)
 		}
+		s.input.startFrame(time.Since(e.startTime))
 		if err := r.receiveFrame(frame); err != nil {
 			return err
 		}
@@ -79,6 +80,7 @@ func (r *sessionReader) receiveFrame(frame inboundFrame) (err error) {
 	select {
 	case <-r.lastPosted:
 		r.queueEvent(event{r.arrivedAt, r.session, apply}, r.frameArrived)
+		r.session.input.finishFrame(time.Since(r.startTime))
 	default:
 		r.postInOrder(func() (func(), error) { return apply, nil })
 	}
@@ -92,6 +94,7 @@ func (r *sessionReader) postInOrder(receive func() (apply func(), err error)) {
 	r.lastPosted = posted
 	r.workers.Go(func() {
 		defer close(posted)
+		defer func() { r.session.input.finishFrame(time.Since(r.startTime)) }()
 		apply, err := receive()
 		<-previous
 		if err == nil {

@@ -46,6 +46,9 @@ type session struct {
 
 	// diskReadStart is the time at which the writer began to read pieces, or zero while it does not.
 	diskReadStart atomic.Int64
+	input         inputProgress
+	// readFailureCount rises with each failed read of a stored piece, and falls with each successful one.
+	readFailureCount atomic.Int32
 
 	// messageLimiter is owned by the reader.
 	messageLimiter *rate.Limiter

@@ -21,14 +21,9 @@ const (
 	// Gbit/s.
 	maxParallelPieces = 6
 
-	// maxDiskReadTime is below the time after which a neighbor bans an uploader for withheld pieces.
-	maxDiskReadTime = 10 * time.Second
-
 	fileCacheSize        = 32
 	fileCacheIdleTimeout = 2 * time.Second
 )
-
-var errDiskBlocked = errors.New("a disk read does not return")
 
 var batchPool = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -63,19 +58,6 @@ func (e *Exchange) writeSession(s *session) (err error) {
 	return err
 }
 
-// closeBlockedSessions ends the sessions whose writer waits for the disk, so that their neighbors use other sources.
-func (e *Exchange) closeBlockedSessions() {
-	if e.now < e.diskCheckAt {
-		return
-	}
-	e.diskCheckAt = e.now + stallCheckInterval
-	for _, s := range e.sessions {
-		if start := time.Duration(s.diskReadStart.Load()); start > 0 && e.now-start > maxDiskReadTime {
-			e.removeSession(s, errDiskBlocked)
-		}
-	}
-}
-
 // countLargePieces returns the number of leading frames, up to limit, that are pieces of the largest size.
 func countLargePieces(frames []outboundFrame, limit int) (pieceCount int) {
 	for pieceCount < min(len(frames), limit) && frames[pieceCount].pieceSize == index.MaxPieceSize {
@@ -91,7 +73,7 @@ func (e *Exchange) writeLargePieces(s *session, frames []outboundFrame) (err err
 		results[frameIndex] = make(chan *[]byte, 1)
 		e.workers.Go(func() {
 			buffer := batchPool.Get().(*[]byte)
-			*buffer = e.appendStoredPiece((*buffer)[:0], frame.piece)
+			*buffer = e.appendStoredPiece(s, (*buffer)[:0], frame.piece)
 			results[frameIndex] <- buffer
 		})
 	}
@@ -119,7 +101,7 @@ func (e *Exchange) writeBatch(s *session, frames []outboundFrame) (remaining []o
 		case frame.pieceSize == 0:
 			buffer = appendPieceFrame(buffer, frame.piece, nil)
 		default:
-			buffer = e.appendStoredPiece(buffer, frame.piece)
+			buffer = e.appendStoredPiece(s, buffer, frame.piece)
 		}
 	}
 	*pooled = buffer
@@ -128,15 +110,19 @@ func (e *Exchange) writeBatch(s *session, frames []outboundFrame) (remaining []o
 }
 
 // appendStoredPiece appends the frame of a verified piece, or a rejection if the store cannot supply it.
-func (e *Exchange) appendStoredPiece(buffer []byte, piece pieceID) []byte {
+func (e *Exchange) appendStoredPiece(s *session, buffer []byte, piece pieceID) []byte {
 	file, found := e.uploadFiles.acquireFile(piece.key)
 	if !found {
-		e.Forget(index.Blob{Key: piece.key})
+		e.handleReadFailure(s, piece.key)
 		return appendPieceFrame(buffer, piece, nil)
 	}
 	defer file.Release()
 	if piece.index == scheduler.PieceHashesIndex {
-		return appendPieceFrame(buffer, piece, file.PieceHashes())
+		pieceHashes := file.PieceHashes()
+		if pieceHashes == nil && file.Blob().NeedsPieceHashes() {
+			e.handleReadFailure(s, piece.key)
+		}
+		return appendPieceFrame(buffer, piece, pieceHashes)
 	}
 	pooled := acquireBuffer(file.Blob().PieceSize())
 	defer releaseBuffer(pooled)
@@ -149,8 +135,11 @@ func (e *Exchange) appendStoredPiece(buffer []byte, piece pieceID) []byte {
 				e.finishDownload(d, err)
 			}
 		})
-		e.Forget(index.Blob{Key: piece.key})
+		e.handleReadFailure(s, piece.key)
 		return appendPieceFrame(buffer, piece, nil)
+	}
+	if s.readFailureCount.Load() > 0 {
+		s.readFailureCount.Add(-1)
 	}
 	e.bytesUploaded.Add(int64(len(data)))
 	return appendPieceFrame(buffer, piece, data)

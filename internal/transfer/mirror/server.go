@@ -152,8 +152,8 @@ func (p *Pool) computeProbeTimeout() time.Duration {
 
 // recordFailure updates the history of target after a request for content of generation.
 func (p *Pool) recordFailure(target *server, generation uint64, err error) {
-	if errors.Is(err, errPlainHTTP) {
-		return // The server redirected to a URL that other clients may use.
+	if errors.Is(err, errPlainHTTP) || errors.Is(err, errExceedsGrant) {
+		return // Other fetches may use the same response.
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -2,9 +2,13 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 )
+
+// errExceedsGrant refuses a whole file from a mirror with a rate, because the tracker has granted only a range.
+var errExceedsGrant = errors.New("the whole file would exceed the mirror's rate")
 
 type spareCapacityKey struct{}
 
@@ -40,4 +44,12 @@ func (p *Pool) selectServers(ctx context.Context, ranked []*server) []*server {
 		return unrated
 	}
 	return drawn
+}
+
+// isRateLimited reports whether a fetch with ctx counts against a signed rate of target.
+func (p *Pool) isRateLimited(ctx context.Context, target *server) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_, hasRate := p.mirrorRates[target.configuredURL]
+	return hasRate && ctx.Value(spareCapacityKey{}) != nil
 }

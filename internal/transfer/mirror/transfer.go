@@ -138,6 +138,9 @@ func (t *transfer) transferPath(ctx context.Context, path string) error {
 	if needsList && t.lacksPieceHashes() {
 		t.fetchPieceHashesFromOthers(ctx)
 	}
+	if !isWholeFile && (t.ignoresRange || t.lacksPieceHashes()) && t.pool.isRateLimited(ctx, t.target) {
+		return errExceedsGrant
+	}
 	if t.lacksPieceHashes() && !isWholeFile && !t.ignoresRange {
 		// Only the whole file can be verified.
 		body.Close()

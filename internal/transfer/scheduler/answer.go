@@ -17,9 +17,6 @@ func (s *Scheduler) answerOffer(n *neighbor, offer *sessionpb.Offer) {
 	answer := &sessionpb.Answer{OneWayDelay: pacer.ComputeOneWayDelay(s.now, offer.Timestamp)}
 	message := s.prepareMessage(n)
 	message.Answers = append(message.Answers, answer)
-	if len(n.inbound) > 0 {
-		n.unservedOffers.recordOffer(s.now)
-	}
 	budget := acceptBudget{bytes: int(offer.Credit) << 10, pieces: maxAcceptedPieces}
 	if freeBytes := s.countFreeInboundBytes(); freeBytes < budget.bytes {
 		budget.bytes, answer.Busy = freeBytes, true

@@ -141,7 +141,7 @@ func (s *Scheduler) completeInbound(n *neighbor, key index.BlobKey, pieceIndex i
 	inbound := n.inbound[position]
 	n.inbound = slices.Delete(n.inbound, position, position+1)
 	n.lastMessageAt, n.lastPieceAt, n.lastTransferAt = s.now, s.now, s.now
-	n.unservedOffers = unservedOffers{}
+	n.withholding = withholdingEvidence{}
 	// One receipt confirms two pieces of the same offer.
 	n.receiptCount++
 	if n.receiptCount > 1 || len(n.inbound) == 0 || n.inbound[0].startedAt != inbound.startedAt {

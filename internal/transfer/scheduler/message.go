@@ -13,10 +13,7 @@ import (
 // separately, through HandlePiece.
 func (s *Scheduler) HandleMessage(id discovery.PeerID, message *sessionpb.Message) {
 	if n := s.neighbors.get(id); n != nil {
-		if s.now-n.lastMessageAt > stallTimeout/2 {
-			n.resumedAt = s.now
-		}
-		n.lastMessageAt = s.now
+		n.recordMessage(s.now, message)
 		if err := s.applyMessage(n, message); err != nil {
 			s.disconnect(n, fmt.Errorf("%w: %w", ErrProtocol, err))
 		}

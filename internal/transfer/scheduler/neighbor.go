@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -28,6 +27,10 @@ const (
 	// uploadQueueTimeout is the longest time for which a neighbor waits for its turn in the upload
 	// queue. Its session is then closed, well before it would ban this node for withholding pieces.
 	uploadQueueTimeout = stallTimeout / 2
+	// MaxDiskWaitTime is how long the caller may let a session wait for the disk before it closes that session.
+	MaxDiskWaitTime = 10 * time.Second
+	// An honest uploader has sent a piece or closed the session after maxActiveTimeWithoutPiece.
+	maxActiveTimeWithoutPiece = MaxDiskWaitTime + uploadQueueTimeout
 	// maxRejections is the rejectionCount above which a neighbor is taken to offer pieces that it lacks.
 	maxRejections         = 64
 	rejectionsPerDelivery = 4
@@ -55,23 +58,24 @@ type transfer struct {
 	isFallback bool
 }
 
-// unservedOffers describes the offers that a neighbor has made since its last piece, while it owed pieces.
-type unservedOffers struct {
-	count int
-	// answerReadAt is when count exceeded the limit of unanswered offers, which shows that the neighbor has
-	// read the answer. lastOfferAt is the time of the last offer from then on.
-	answerReadAt, lastOfferAt time.Duration
+// withholdingEvidence describes the messages of a neighbor since its last piece, while it owed pieces.
+type withholdingEvidence struct {
+	offerCount int
+	// activeTime is the time covered by its messages since the answer could reach it. A silence counts
+	// as at most stallThreshold, so that messages which an outage or a busy host has delayed prove nothing.
+	activeTime time.Duration
 }
 
-func (o *unservedOffers) recordOffer(now time.Duration) {
-	if o.count++; o.count > maxOffersPerNeighbor {
-		o.answerReadAt, o.lastOfferAt = cmp.Or(o.answerReadAt, now), now
+// recordMessage must precede the receipts and offers of message.
+func (n *neighbor) recordMessage(now time.Duration, message *sessionpb.Message) {
+	if evidence := &n.withholding; len(n.inbound) > 0 {
+		evidence.offerCount += len(message.Offers)
+		// The answer may wait behind pieces, unless more offers have followed than may be unanswered.
+		if len(n.sent) == 0 || evidence.offerCount > maxOffersPerNeighbor {
+			evidence.activeTime += min(now-max(n.lastMessageAt, n.inbound[0].startedAt), stallThreshold)
+		}
 	}
-}
-
-// provesWithholding reports whether the neighbor kept offering after an honest uploader would have closed the session.
-func (o *unservedOffers) provesWithholding() bool {
-	return o.lastOfferAt-o.answerReadAt > uploadQueueTimeout+stallThreshold
+	n.lastMessageAt = now
 }
 
 // neighbor is the state of one session.
@@ -81,7 +85,6 @@ type neighbor struct {
 	removed        bool
 	isReachable    bool // accepts inbound connections
 	lastMessageAt  time.Duration
-	resumedAt      time.Duration // the first message after a long silence, such as a network outage
 	lastTransferAt time.Duration
 	site           neighborSiteState
 
@@ -118,7 +121,7 @@ type neighbor struct {
 	rejectionCount int
 	rejectedAt     time.Duration
 	hasDelivered   bool
-	unservedOffers unservedOffers
+	withholding    withholdingEvidence
 }
 
 func (n *neighbor) hasTransfers() bool {
@@ -222,7 +225,7 @@ func (s *Scheduler) findDisconnectReason(n *neighbor) error {
 	cutoff := s.now - stallTimeout
 	switch {
 	case len(n.inbound) > 0 && max(n.inbound[0].startedAt, n.lastPieceAt) < cutoff:
-		if n.unservedOffers.provesWithholding() && s.now-n.resumedAt > stallTimeout/2 {
+		if n.withholding.activeTime > maxActiveTimeWithoutPiece {
 			return ErrWithheld
 		}
 		return ErrStalled

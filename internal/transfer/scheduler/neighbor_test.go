@@ -48,3 +48,33 @@ func TestNeighborIsNotBannedForAnOutageThatEndsJustBeforeTheTimeout(t *testing.T
 		t.Errorf("expected disconnect reason %v, actual %v", ErrStalled, r.disconnectReason)
 	}
 }
+
+func TestOnlyANeighborThatStaysActiveWithoutPiecesIsBanned(t *testing.T) {
+	for name, test := range map[string]struct {
+		messageInterval, activeTime time.Duration
+		hasPieceInFlight            bool
+		expected                    error
+	}{
+		"active until the timeout":    {time.Second / 2, 2 * stallTimeout, false, ErrWithheld},
+		"active for the upload queue": {time.Second / 2, uploadQueueTimeout, false, ErrStalled},
+		"delayed messages":            {7 * time.Second, 2 * stallTimeout, false, ErrStalled},
+		"answer behind a piece":       {time.Second / 2, 2 * stallTimeout, true, ErrStalled},
+	} {
+		r := newRecorder()
+		r.start(Download{Blob: missingBlob}, discovery.FileReply{HolderCount: 1})
+		r.receive(newCompleteOffer(missingBlob, 32))
+		// Other sources complete the download, so that the neighbor has nothing more to offer.
+		r.StopDownload(missingBlob.Key, false)
+		if test.hasPieceInFlight {
+			r.neighbors.get(neighborID).sent = []transfer{{startedAt: r.now + stallTimeout, expired: true}}
+		}
+		for startTime := r.now; r.disconnectReason == nil; r.advanceBy(test.messageInterval) {
+			if r.now-startTime < test.activeTime {
+				r.receive(&sessionpb.Message{})
+			}
+		}
+		if !errors.Is(r.disconnectReason, test.expected) {
+			t.Errorf("%s: expected disconnect reason %v, actual %v", name, test.expected, r.disconnectReason)
+		}
+	}
+}

@@ -42,6 +42,7 @@ type spareState struct {
 	// grantedBytes may be requested until expiresAt, which is zero until the tracker answers.
 	grantedBytes int64
 	expiresAt    time.Duration
+	isUnlimited  bool // describes the last grant
 	// retryAt follows a failed request, and probeEndsAt the first request.
 	retryAt, probeEndsAt time.Duration
 	// Until pausedUntil, the mirrors alone would be slower than the swarm, and only late downloads use them.
@@ -99,6 +100,11 @@ func (s *Scheduler) applySpareGrant(grant discovery.SpareGrant) {
 	if s.now >= s.spare.expiresAt {
 		s.spare.reportPeriod = reportPeriod{reportedAt: s.now}
 	}
+	if s.spare.isUnlimited {
+		// The operator may have set mirror rates since the last grant.
+		s.spare.grantedBytes = 0
+	}
+	s.spare.isUnlimited = grant.Bytes >= discovery.UnlimitedBytes
 	s.spare.grantedBytes = min(s.spare.grantedBytes+grant.Bytes, discovery.UnlimitedBytes)
 	s.spare.expiresAt = s.now + grantLifetime
 }
