@@ -63,14 +63,15 @@ func (p *peer) watchHostConditions(ctx context.Context) {
 
 func (p *peer) runUploadQuota(ctx context.Context) {
 	wasExhausted := p.restrictions.quota.IsExhausted()
-	p.restrictions.quota.Run(ctx, func(usage uploadpolicy.Usage) {
+	p.restrictions.quota.Run(ctx, func() {
 		if p.restrictions.quota.IsExhausted() != wasExhausted {
 			wasExhausted = !wasExhausted
-			p.logger.Info("monthly upload limit", "reached", wasExhausted, "month", usage.Month,
+			p.logger.Info("monthly upload limit", "reached", wasExhausted, "month", p.restrictions.quota.Usage().Month,
 				"limit", p.config.MonthlyUploadLimit)
 			p.applyPolicy()
 			p.changes.NotifyAll()
 		}
+	}, func(usage uploadpolicy.Usage) {
 		p.local.UpdateOrLog(func(state *localstate.State) { state.UploadUsage = usage })
 	})
 }

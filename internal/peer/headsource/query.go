@@ -10,21 +10,20 @@ import (
 
 	"pkgswarm/internal/concurrency/backoff"
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/concurrency/progress"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/transfer/trackerclient"
 )
 
 const (
-	// confirmationTimeout limits a call of Confirm. It exceeds the duration of a tracker failover.
+	// confirmationTimeout limits Confirm's wait for a tracker. It exceeds the duration of a tracker failover.
 	confirmationTimeout = 10 * time.Second
 	// serverQueryDelay is the time for which Confirm waits for the tracker alone.
 	serverQueryDelay = 300 * time.Millisecond
 	// trackerRetryInterval separates the requests of one call to a tracker that may be behind.
 	trackerRetryInterval = 500 * time.Millisecond
-	// serverTimeout limits the wait for the origin and the mirrors.
+	// serverTimeout limits the wait for the origin and the mirrors. Their bytes extend it, because a state may be large.
 	serverTimeout = 5 * time.Second
-	// maxPollTimeout lets polledServerCount states of the largest size share a link of 20 kbit/s.
-	maxPollTimeout = 64 * serverTimeout
 	// remainingAnswersTimeout limits the wait for the other servers, which may have a newer head,
 	// once one has confirmed. It does not apply to the first query after a start.
 	remainingAnswersTimeout = time.Second
@@ -46,19 +45,21 @@ var ErrUnconfirmed = errors.New("no tracker, origin or mirror confirms that the 
 // queryRound is one request to the origin and every mirror.
 type queryRound struct {
 	isConfirmed, isDone atomic.Bool
+	// waiterCount is the number of calls of Confirm that wait for the round.
+	waiterCount atomic.Int32
 }
 
 // Confirm returns nil if a tracker, the origin or a mirror has answered a request that was sent during
 // the call, with a head that is not older than the peer's. The signed state then includes that head.
 // Otherwise it returns [ErrUnconfirmed]. When ctx ends, it decides at once from the answers so far.
 func (s *Source) Confirm(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	trackerContext, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	var trackerQuery sync.WaitGroup
 	defer trackerQuery.Wait()
 	defer cancel()
 	var tracker queryRound
 	trackerQuery.Go(func() {
-		tracker.isConfirmed.Store(s.confirmAtTracker(ctx))
+		tracker.isConfirmed.Store(s.confirmAtTracker(trackerContext))
 		tracker.isDone.Store(true)
 		s.changes.NotifyAll()
 	})
@@ -69,6 +70,8 @@ func (s *Source) Confirm(ctx context.Context) error {
 		return nil
 	}
 	servers := s.requestRound()
+	defer s.changes.NotifyAll()
+	defer servers.waiterCount.Add(-1)
 	_ = s.changes.WaitUntil(ctx, func() bool {
 		areServersDone := servers.isDone.Load() && s.isFirstQueryDone.Load()
 		isDecided := servers.isConfirmed.Load() || tracker.isDone.Load()
@@ -111,6 +114,7 @@ func (s *Source) requestRound() *queryRound {
 		s.nextRound = &queryRound{}
 		s.changes.NotifyAll()
 	}
+	s.nextRound.waiterCount.Add(1)
 	return s.nextRound
 }
 
@@ -139,7 +143,7 @@ func (s *Source) Run(ctx context.Context) {
 	// Rounds overlap, so that a server that hangs in one does not delay the next.
 	for ctx.Err() == nil && s.changes.WaitUntil(ctx, s.isRoundRequested) == nil {
 		round := s.takeRequestedRound()
-		queries.Go(func() { s.queryAllServers(ctx, round, remainingAnswersTimeout) })
+		queries.Go(func() { s.runRound(ctx, round) })
 		if s.isTrackerUnreliable.Load() {
 			s.connectNeighbors()
 		}
@@ -147,16 +151,30 @@ func (s *Source) Run(ctx context.Context) {
 	}
 }
 
-func (s *Source) runFirstQuery(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
+// runRound ends round serverTimeout after its last waiter has left, so that abandoned rounds do not fill a slow link.
+func (s *Source) runRound(ctx context.Context, round *queryRound) {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	watcher.Go(func() {
+		_ = s.changes.WaitUntil(ctx, func() bool { return round.waiterCount.Load() == 0 })
+		notify.WaitForDelay(ctx, serverTimeout)
+		cancel()
+	})
+	s.queryAllServers(ctx, round, remainingAnswersTimeout)
+}
+
+func (s *Source) runFirstQuery(ctx context.Context) {
 	var serverQuery sync.WaitGroup
 	serverQuery.Go(func() { s.queryAllServers(ctx, &queryRound{}, serverTimeout) })
-	if s.config.SynchronizeTracker(ctx) == nil {
+	timeoutContext, cancel := context.WithTimeout(ctx, serverTimeout)
+	defer cancel()
+	if s.config.SynchronizeTracker(timeoutContext) == nil {
 		s.hasTrackerAnswer.Store(true)
 		s.changes.NotifyAll()
 	} else if s.connectNeighbors() {
-		s.waitForNeighborState(ctx, s.config.States.State())
+		s.waitForNeighborState(timeoutContext, s.config.States.State())
 	}
 	serverQuery.Wait()
 	s.isFirstQueryDone.Store(true)
@@ -168,10 +186,10 @@ func (s *Source) connectNeighbors() bool {
 	return s.config.ConnectNeighbors(SampleItems(s.ListContacts(), dialedContactCount))
 }
 
-// queryAllServers completes round when every server has answered or failed, at most
+// queryAllServers completes round when every server has answered, failed or timed out, at most
 // timeoutAfterConfirmation after the first confirmation.
 func (s *Source) queryAllServers(ctx context.Context, round *queryRound, timeoutAfterConfirmation time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
+	ctx, cancel := progress.WithTimeout(ctx, serverTimeout)
 	defer cancel()
 	roster := s.config.States.Roster()
 	s.queryServers(ctx, append([]string{roster.OriginURL}, roster.Mirrors...), func() {
@@ -209,13 +227,12 @@ func (s *Source) queryServers(ctx context.Context, serverURLs []string, onConfir
 		return
 	}
 	// A query that the origin's confirmation has canceled says nothing about a slow mirror.
-	if hasAnswer := queryGroup(mirrorURLs); hasAnswer || !errors.Is(ctx.Err(), context.Canceled) {
+	if hasAnswer := queryGroup(mirrorURLs); hasAnswer || !errors.Is(context.Cause(ctx), context.Canceled) {
 		s.areMirrorsUnreachable.Store(!hasAnswer)
 	}
 }
 
 func (s *Source) runPolls(ctx context.Context) {
-	pollTimeout := serverTimeout
 	for tickCount := 1; notify.WaitForDelay(ctx, backoff.AddJitter(s.config.PollInterval)); tickCount++ {
 		isTrackerUnreliable := s.isTrackerUnreliable.Load()
 		if !isTrackerUnreliable && tickCount%reliableTrackerPollFactor != 0 {
@@ -229,12 +246,8 @@ func (s *Source) runPolls(ctx context.Context) {
 		if isTrackerUnreliable {
 			s.connectNeighbors()
 		}
-		pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
+		pollContext, cancel := progress.WithTimeout(ctx, serverTimeout)
 		s.queryServers(pollContext, SampleItems(serverURLs, polledServerCount), func() {})
-		if pollContext.Err() != nil {
-			// A large state may have been arriving on a slow link. FetchStates itself ends a stalled response.
-			pollTimeout = min(4*pollTimeout, maxPollTimeout)
-		}
 		cancel()
 	}
 }

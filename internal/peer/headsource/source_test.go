@@ -1,8 +1,10 @@
 package headsource
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -12,6 +14,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/concurrency/progress"
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/index/indextest"
@@ -41,6 +44,9 @@ type fixture struct {
 	encodedStates map[int][]byte
 	network       atomic.Pointer[network]
 	requestCount  atomic.Int64
+	// Each state follows paddingSize bytes, which arrive at bytesPerSecond.
+	paddingSize, bytesPerSecond atomic.Int64
+	activeRequestCount          atomic.Int64
 }
 
 // startSource runs a source that has generation 2, and returns when its first query has ended.
@@ -81,6 +87,8 @@ func (f *fixture) synchronizeTracker(ctx context.Context) error {
 // fetchStates makes the origin answer later than the mirror.
 func (f *fixture) fetchStates(ctx context.Context, serverURLs []string, onState func([]byte)) {
 	f.requestCount.Add(1)
+	f.activeRequestCount.Add(1)
+	defer f.activeRequestCount.Add(-1)
 	generation, delay := f.network.Load().originGeneration, 2*roundTrip
 	if serverURLs[0] == mirrorURL {
 		generation, delay = f.network.Load().mirrorGeneration, roundTrip
@@ -88,6 +96,12 @@ func (f *fixture) fetchStates(ctx context.Context, serverURLs []string, onState 
 	if generation == hanging {
 		<-ctx.Done()
 	} else if notify.WaitForDelay(ctx, delay) && generation != refusing {
+		for remaining := f.paddingSize.Load(); remaining > 0; remaining -= f.bytesPerSecond.Load() {
+			if !notify.WaitForDelay(ctx, time.Second) {
+				return
+			}
+			_, _ = io.ReadAll(progress.NewReader(ctx, bytes.NewReader(make([]byte, f.bytesPerSecond.Load()))))
+		}
 		onState(f.encodedStates[generation])
 	}
 }
@@ -183,4 +197,27 @@ func TestNeitherANeighborNorAStaleMirrorMakesThePeerCurrent(t *testing.T) {
 			t.Error("the peer is not current after the mirror has answered with its head")
 		}
 	})
+}
+
+func TestConfirmWaitsForALargeStateButNotForATrickle(t *testing.T) {
+	for bytesPerSecond, expected := range map[int64]error{progress.MinRate: nil, 100: ErrUnconfirmed} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startSource(t, network{trackerclient.ErrDisconnected, refusing, 2})
+			f.paddingSize.Store(index.MaxStateSize)
+			f.bytesPerSecond.Store(bytesPerSecond)
+			startTime := time.Now()
+			err := f.Confirm(t.Context())
+			if elapsed := time.Since(startTime); !errors.Is(err, expected) || err != nil && elapsed > 2*serverTimeout {
+				t.Errorf("%d bytes per second: expected %v, actual %v after %v", bytesPerSecond, expected, err, elapsed)
+			}
+
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			testcheck.RequireError(t, f.Confirm(ctx), ErrUnconfirmed)
+			time.Sleep(serverTimeout + time.Second)
+			if actual := f.activeRequestCount.Load(); actual != 0 {
+				t.Errorf("requests of an abandoned round: expected 0, actual %d", actual)
+			}
+		})
+	}
 }

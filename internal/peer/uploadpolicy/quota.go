@@ -79,16 +79,26 @@ func (q *Quota) addBytes(byteCount int64) Usage {
 	return q.usage
 }
 
-// Run calls onUsage whenever the usage should be saved or IsExhausted may have
-// changed, and for the last time when ctx is canceled.
-func (q *Quota) Run(ctx context.Context, onUsage func(Usage)) {
-	for isLast := false; !isLast; onUsage(q.Usage()) {
+// Run calls onChange whenever IsExhausted may have changed, and save whenever the usage should be saved, for
+// the last time when ctx is canceled. A blocked call of save delays no call of onChange.
+func (q *Quota) Run(ctx context.Context, onChange func(), save func(Usage)) {
+	var saver sync.WaitGroup
+	defer saver.Wait()
+	saveRequests := make(chan struct{}, 1)
+	defer close(saveRequests)
+	saver.Go(func() {
+		for range saveRequests {
+			save(q.Usage())
+		}
+	})
+	for isLast := false; !isLast; notify.SendSignal(saveRequests) {
 		select {
 		case <-ctx.Done():
 			isLast = true
 		case <-q.wake:
 		case <-time.After(saveInterval):
 		}
+		onChange()
 	}
 }
 

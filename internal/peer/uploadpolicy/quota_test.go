@@ -15,7 +15,7 @@ func TestQuotaIsSavedAtEachStepAndRestartsEachMonth(t *testing.T) {
 		var saved atomic.Value
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		go quota.Run(ctx, func(usage Usage) { saved.Store(usage) })
+		go quota.Run(ctx, func() {}, func(usage Usage) { saved.Store(usage) })
 		for _, step := range []struct {
 			name        string
 			action      func()
@@ -47,4 +47,19 @@ func TestQuotaWithoutLimitIsNeverExhausted(t *testing.T) {
 	if usage := quota.addBytes(1 << 50); quota.IsExhausted() {
 		t.Errorf("exhausted at usage %v", usage)
 	}
+}
+
+func TestLimitTakesEffectWhileASaveIsBlocked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		quota := NewQuota(2*maxUnsavedBytes, Usage{})
+		var isPaused atomic.Bool
+		go quota.Run(t.Context(), func() { isPaused.Store(quota.IsExhausted()) }, func(Usage) { <-t.Context().Done() })
+		for _, expected := range []bool{false, true} {
+			quota.addBytes(maxUnsavedBytes)
+			synctest.Wait()
+			if actual := isPaused.Load(); actual != expected {
+				t.Errorf("pause after %d bytes: expected %t, actual %t", quota.Usage().Bytes, expected, actual)
+			}
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/transfer/mirror/mirrortest"
 )
 
@@ -77,4 +78,22 @@ func TestFetchThatRequiresTLSSendsNoPlainRequest(t *testing.T) {
 	f.pool.SetServers([]string{plain.url, secure.URL + "/direct"}, plain.url)
 	checkError(t, blob.fetchRange(ctx, Mirrors, 0, 1), nil)
 	checkCount(t, "plain requests", plain.requestCount.Load(), 0)
+}
+
+func TestMirrorWithARateSendsNoWholeFileForAGrantedRange(t *testing.T) {
+	for name, fault := range map[string]mirrortest.Fault{
+		"without Range": mirrortest.IgnoreRange, "without piece hash lists": mirrortest.HideMetadata,
+	} {
+		runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+			mirror := f.startMirrors("", fault(f))[0]
+			f.pool.SetMirrorRates(map[string]int64{mirror.url: 1000})
+			blob := f.publishBlob(largeSize)
+			checkError(t, blob.fetchRange(UseSpareCapacity(t.Context()), Mirrors, 1, 1), ErrUnavailable)
+			if actual := f.pool.receivedBytes[Mirrors].Load(); actual > index.MinPieceSize {
+				t.Errorf("%s: expected at most %d bytes, actual %d", name, index.MinPieceSize, actual)
+			}
+			// The rate does not limit the fallback.
+			checkError(t, blob.fetchRange(t.Context(), Mirrors, 1, 1), nil)
+		})
+	}
 }

@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"pkgswarm/internal/concurrency/progress"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/transfer/ratelimit"
@@ -219,5 +220,5 @@ func (p *Pool) fetchBody(
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	defer response.Close()
-	return io.ReadAll(io.LimitReader(response, length))
+	return io.ReadAll(io.LimitReader(progress.NewReader(ctx, response), length))
 }

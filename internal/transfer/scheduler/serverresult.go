@@ -54,9 +54,7 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 		return
 	}
 	if result == ServerInterrupted {
-		if !request.UsesSpareCapacity {
-			request.refund()
-		}
+		request.refund()
 	} else if result != ServerDelivered {
 		request.refund()
 		s.spare.wereMirrorsIdle = s.spare.wereMirrorsIdle || result == ServerNotFound

@@ -153,7 +153,8 @@ func (s *Scheduler) haveMirrorsDeliveredInWait() bool {
 	return s.hasSpareGrant() && s.spare.probeEndsAt != 0 && s.servers.deliveredAt >= s.spare.startedAt
 }
 
-// planSpareRequest fills request with up to pieceLimit pieces from the grant.
+// planSpareRequest fills request with up to pieceLimit pieces from the grant. A failure does not
+// refund them, because the share of a failing mirror would then raise the other mirrors above their rates.
 func (s *Scheduler) planSpareRequest(pieceLimit int, request *ServerRequest) {
 	d, spare := request.download, &s.spare
 	pieceLimit = int(min(int64(pieceLimit), spare.grantedBytes/int64(d.PieceSize())+1))
@@ -163,7 +164,6 @@ func (s *Scheduler) planSpareRequest(pieceLimit int, request *ServerRequest) {
 	spare.grantedBytes -= size
 	spare.requestedBytes += size
 	spare.probeEndsAt = cmp.Or(spare.probeEndsAt, s.now+downlinkProbeTime)
-	request.refund = func() { spare.grantedBytes += size }
 }
 
 // handleSpareFailure pauses the use of spare capacity. If the mirrors lack

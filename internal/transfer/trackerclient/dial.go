@@ -5,11 +5,13 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"slices"
 	"time"
 
+	"pkgswarm/internal/concurrency/progress"
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/trackerwire"
@@ -19,6 +21,7 @@ import (
 
 const (
 	// dialTimeout applies to the name look-up, to the handshake with each address, and to the first message.
+	// That may contain a large state, so its bytes extend the timeout.
 	dialTimeout  = 5 * time.Second
 	maxQueueSize = 8 << 20
 )
@@ -27,6 +30,14 @@ type dialResult struct {
 	conn *connection
 	err  error
 }
+
+// observedConn reads Conn through reader.
+type observedConn struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (c observedConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
 func (c *Client) sendDialResult(ctx context.Context, tracker index.Tracker, results chan<- dialResult) {
 	conn, err := c.openConnection(ctx, tracker)
@@ -42,14 +53,15 @@ func (c *Client) openConnection(ctx context.Context, tracker index.Tracker) (*co
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := progress.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	stream := trackerwire.NewStream(observedConn{socket, progress.NewReader(ctx, socket)}, maxQueueSize)
 	c.mutex.Lock()
 	conn := &connection{
 		tracker: tracker, settings: c.settings, selector: uint64(c.config.Identity.ID()),
-		stream: trackerwire.NewStream(socket, maxQueueSize), pongs: make(chan struct{}, 1),
+		stream: stream, pongs: make(chan struct{}, 1),
 	}
 	c.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
 	defer context.AfterFunc(ctx, conn.stream.Close)()
 
 	localAddress := socket.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()

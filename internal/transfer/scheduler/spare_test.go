@@ -1,0 +1,39 @@
+package scheduler
+
+import (
+	"testing"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+)
+
+func TestSpareRequestsStayWithinALimitedGrant(t *testing.T) {
+	const grantedBytes = 4 * index.MinPieceSize
+	for name, test := range map[string]struct {
+		earlierBytes int64
+		result       ServerResult
+	}{
+		"after an unlimited grant": {discovery.UnlimitedBytes, ServerDelivered},
+		"with a failing mirror":    {0, ServerFailed},
+	} {
+		r := newRecorder()
+		blob := index.Blob{Key: 500, Size: 200 * index.MinPieceSize}
+		r.start(Download{Blob: blob, HasPieceHashes: true, Demand: Demand{Client: 1}},
+			discovery.FileReply{HolderCount: 2})
+		for _, byteCount := range []int64{test.earlierBytes, grantedBytes} {
+			r.applySpareGrant(discovery.SpareGrant{Bytes: byteCount})
+		}
+		requestedBytes := 0
+		for end := r.now + 2*waitReportInterval; r.now < end; r.advanceBy(activeMaintenanceInterval) {
+			for ; len(r.requests) > 0; r.requests = r.requests[1:] {
+				if r.requests[0].UsesSpareCapacity {
+					requestedBytes += r.requests[0].PieceCount * index.MinPieceSize
+				}
+				r.HandleServerResult(r.requests[0], test.result)
+			}
+		}
+		if requestedBytes == 0 || requestedBytes > grantedBytes+index.MinPieceSize {
+			t.Errorf("%s: expected requests for %d bytes, actual %d", name, grantedBytes, requestedBytes)
+		}
+	}
+}
