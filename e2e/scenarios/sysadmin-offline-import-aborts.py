@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+"""S15: import copies matching files, and counts the others as unmatched.
+
+Trigger: no server is reachable, the archive has a second architecture, and the imported directory also has a README.
+Expected: import exits 0 and stores every package, as it does in 4d16dda. The control omits the README.
+"""
+from lib import IS_CONTROL
+import shutil
+from lib.apt import write_suite
+from lib.operations import format_output, run_scenario
+
+PACKAGE_COUNT = 200
+
+
+def check_promise(swarm):
+    swarm.start_servers(has_mirror=False, origin_arguments=("--delta-threads", "0"))
+    packages = [(f"package{index}", "1", 2000) for index in range(PACKAGE_COUNT)]
+    write_suite(swarm.archive_directory, packages, architectures=("amd64", "arm64"))
+    generation = swarm.publish_archive()
+    peer = swarm.start_peer("--architecture", "amd64")
+    peer.wait_for_status("generation", generation)
+    for server in [swarm.origin, *swarm.trackers]:
+        server.stop_process()
+    import_directory = shutil.copytree(swarm.archive_directory / "pool", swarm.directory / "medium")
+    if not IS_CONTROL:
+        (import_directory / "README").write_text("Packages for the offline site.\n")
+    result = peer.try_command("import", import_directory, timeout_s=200)
+    stored_count = sum(entry["complete"] for path, entry in peer.list_files().items() if path.startswith("pool/"))
+    return result.returncode == 0 and stored_count == PACKAGE_COUNT, (
+        f"import stored {stored_count} of {PACKAGE_COUNT} packages; {format_output(result)}")
+
+
+run_scenario(check_promise)
