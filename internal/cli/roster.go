@@ -63,7 +63,9 @@ func newRosterSubcommand(use, short string, edit rosterEditor) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(strings.Count(use, " "))}
 	stateDirectory := addStateDirectoryFlag(command, originStateDirectory)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		current, err := changeRoster(command, *stateDirectory, origin.RosterChange{})
+		// A replacement copies the rate, vote or region, which the origin may have missed a change of.
+		isReplacement := strings.HasPrefix(command.Name(), "replace-")
+		current, err := changeRoster(command, *stateDirectory, origin.RosterChange{Refresh: isReplacement})
 		if err != nil {
 			return err
 		}
@@ -257,7 +259,7 @@ func changeRoster(
 		origin.RosterMethod, change, nil)
 	if result.Unconfirmed {
 		result.Warnings = append(result.Warnings, "no tracker majority confirmed the roster; "+
-			"if the origin has missed a newer one, the two are merged and that one's trackers stay")
+			"if the origin has missed a newer one, the two are merged")
 	}
 	printWarnings(command, result.Warnings)
 	return result, err

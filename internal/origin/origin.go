@@ -121,6 +121,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer o.lock.Close()
+	defer o.states.Close()
 	o.key, err = index.LoadKey(o.joinPath(SigningKeyFileName))
 	if err != nil {
 		return fmt.Errorf("%w: restore the key from a backup, or replace it with 'pkgswarm rotate-key'", err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -37,6 +38,8 @@ type RosterChange struct {
 	UndoWithdrawals []string `json:"undo_withdrawals,omitempty"`
 	// ExpireWithdrawals holds withdrawn hashes that no live or retained file has.
 	ExpireWithdrawals []index.Hash `json:"expire_withdrawals,omitempty"`
+	// Refresh, as the only field, reads the roster after the states of the other servers were merged.
+	Refresh bool `json:"refresh,omitempty"`
 }
 
 // RosterResult is the roster after a change.
@@ -60,13 +63,18 @@ func (o *origin) changeRoster(ctx context.Context, change RosterChange, _ contro
 	}
 	o.rosterMutex.Lock()
 	defer o.rosterMutex.Unlock()
-	exchange, _ := o.mergeAllStates(ctx)
+	exchange, exchangeErr := o.mergeAllStates(ctx)
+	if reflect.DeepEqual(change, RosterChange{Refresh: true}) {
+		return RosterResult{Roster: o.states.Roster()}, nil
+	}
 	result, err := o.editRoster(ctx, change)
 	if err != nil {
 		return RosterResult{}, err
 	}
 	result.Paths = o.lookupPaths(slices.Concat(result.Withdrawn, result.Restored))
-	err = o.releaseRoster(ctx, &result, exchange.HasMajority)
+	// editRoster has read a majority for a change of the voters, possibly with voters that are catching up.
+	isConfirmed := exchange.HasMajority || !slices.Equal(listVoterKeys(o.states.Roster()), listVoterKeys(result.Roster))
+	err = o.releaseRoster(ctx, &result, isConfirmed, exchangeErr == nil)
 	return result, err
 }
 
@@ -81,7 +89,7 @@ func (o *origin) editRoster(ctx context.Context, change RosterChange) (result Ro
 	if err := o.resolveUndoneWithdrawals(change.UndoWithdrawals, &result); err != nil {
 		return result, err
 	}
-	if err := o.checkPastRetention(change.ExpireWithdrawals, &result); err != nil {
+	if err := o.checkPastRetention(change.ExpireWithdrawals); err != nil {
 		return result, err
 	}
 	current := o.states.Roster()
@@ -92,14 +100,37 @@ func (o *origin) editRoster(ctx context.Context, change RosterChange) (result Ro
 	if err := applyWithdrawalChanges(&result, change); err != nil {
 		return result, err
 	}
-	result.Roster.RecordChanges(current, time.Now())
-	if err := validateRoster(result.Roster); err != nil {
+	result.Roster.RecordChanges(current, time.Now(), listAssignedSettings(change, result)...)
+	if current.Validate() != nil {
+		dropExcessReasons(&result.Roster)
+	}
+	if err := validateRoster(result.Roster, len(current.Withdrawn)); err != nil {
 		return result, err
 	}
 	if slices.Equal(listVoterKeys(current), listVoterKeys(result.Roster)) {
 		return result, nil
 	}
 	return result, o.checkVoterChange(ctx, o.states.State(), result.Roster)
+}
+
+// listAssignedSettings returns the settings that change names. result holds the hashes of its withdrawals.
+func listAssignedSettings(change RosterChange, result RosterResult) (settings []index.Setting) {
+	if change.OriginURL != "" {
+		settings = append(settings, index.OriginSetting)
+	}
+	if change.RolloutPercent != nil {
+		settings = append(settings, index.RolloutSetting)
+	}
+	for _, tracker := range change.AddTrackers {
+		settings = append(settings, index.NewTrackerSetting(tracker.Address))
+	}
+	for _, mirrorURL := range slices.AppendSeq(slices.Clone(change.AddMirrors), maps.Keys(change.MirrorRates)) {
+		settings = append(settings, index.NewMirrorSetting(mirrorURL))
+	}
+	for _, contentHash := range slices.Concat(result.Withdrawn, result.Restored) {
+		settings = append(settings, index.NewWithdrawalSetting(contentHash))
+	}
+	return settings
 }
 
 // checkVoterChange also requires a surviving majority of the current voters, from which new ones catch up.
@@ -160,7 +191,12 @@ func checkMirrorListed(roster index.Roster, mirrorURL string) error {
 // applyWithdrawalChanges edits result.Roster. result holds the hashes that change names.
 func applyWithdrawalChanges(result *RosterResult, change RosterChange) error {
 	roster := &result.Roster
-	for _, contentHash := range slices.Concat(change.ExpireWithdrawals, result.Restored) {
+	for _, contentHash := range result.Restored {
+		if !roster.IsWithdrawn(contentHash) {
+			result.Warnings = append(result.Warnings, fmt.Sprintf("hash %s was not withdrawn", contentHash))
+		}
+	}
+	for _, contentHash := range change.ExpireWithdrawals {
 		if !roster.IsWithdrawn(contentHash) {
 			return fmt.Errorf("hash %s is not withdrawn; see 'pkgswarm roster show'", contentHash)
 		}
@@ -174,9 +210,23 @@ func applyWithdrawalChanges(result *RosterResult, change RosterChange) error {
 	return nil
 }
 
-func validateRoster(roster index.Roster) error {
+// dropExcessReasons removes the reasons of the earliest withdrawals until a merged roster is no longer full.
+func dropExcessReasons(roster *index.Roster) {
+	const batchSize = 32
+	for batch := range slices.Chunk(roster.Withdrawn, batchSize) {
+		if !errors.Is(roster.Validate(), index.ErrRosterFull) {
+			return
+		}
+		for _, contentHash := range batch {
+			delete(roster.WithdrawalReasons, contentHash)
+		}
+	}
+}
+
+// validateRoster accepts more than [index.MaxWithdrawnCount] withdrawals only up to previousCount, which a merge left.
+func validateRoster(roster index.Roster, previousCount int) error {
 	err := roster.Validate()
-	if count := len(roster.Withdrawn); count > index.MaxWithdrawnCount {
+	if count := len(roster.Withdrawn); count > max(index.MaxWithdrawnCount, previousCount) {
 		err = fmt.Errorf("%w: %d withdrawals exceed the limit %d", index.ErrRosterFull, count, index.MaxWithdrawnCount)
 	}
 	if errors.Is(err, index.ErrRosterFull) {

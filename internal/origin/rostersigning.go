@@ -2,10 +2,13 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"pkgswarm/internal/format/index"
 )
 
 const (
@@ -35,16 +38,24 @@ func computeRosterSequence(current uint64, isConfirmed bool, now time.Time) uint
 
 // releaseRoster signs result.Roster with a new sequence, sends it to the trackers and the archive, and
 // completes result. isConfirmed states that the roster is derived from the newest one of a tracker
-// majority. The caller holds rosterMutex.
-func (o *origin) releaseRoster(ctx context.Context, result *RosterResult, isConfirmed bool) error {
+// majority, and hasTracker that any tracker has just answered. The caller holds rosterMutex.
+func (o *origin) releaseRoster(ctx context.Context, result *RosterResult, isConfirmed, hasTracker bool) error {
 	previous := o.states.State()
 	result.Roster.Sequence = computeRosterSequence(result.Roster.Sequence, isConfirmed, time.Now())
 	signed, err := o.swarm.SignState(o.key, previous.Certificate, result.Roster, nil)
 	if err != nil {
 		return err
 	}
-	if err := o.adoptState(signed); err != nil {
-		return err
+	if !hasTracker {
+		// Only this disk can make the change durable.
+		if err := o.states.Save(signed); err != nil {
+			return fmt.Errorf("the roster is unchanged, and no tracker answers: %w", err)
+		}
+	}
+	// The roster is in effect from here on, so no local failure may end its distribution.
+	adoptErr := o.adoptState(signed)
+	if adoptErr != nil {
+		result.Warnings = append(result.Warnings, fmt.Sprintf("the origin has a storage error: %v", adoptErr))
 	}
 	o.Logger.Info("roster changed", "sequence", result.Roster.Sequence)
 	undone := slices.DeleteFunc(slices.Clone(previous.Roster.Withdrawn), result.Roster.IsWithdrawn)
@@ -52,7 +63,9 @@ func (o *origin) releaseRoster(ctx context.Context, result *RosterResult, isConf
 		o.restoreAfterUndo(ctx, undone)
 	}
 	exchange, err := o.exchangeStates(ctx)
-	if err != nil {
+	if err != nil && hasTracker && errors.Is(adoptErr, index.ErrStateNotSaved) {
+		return fmt.Errorf("the roster is changed, but not durable until the disk or a tracker returns: %w", adoptErr)
+	} else if err != nil {
 		result.Warnings = append(result.Warnings,
 			"no tracker has received the roster yet; the origin serves it and keeps sending it")
 	}
@@ -70,11 +83,25 @@ func (o *origin) releaseRoster(ctx context.Context, result *RosterResult, isConf
 // runRosterLoop delivers the state to the trackers, and signs the merge of
 // the rosters that a restored or second origin has signed independently.
 func (o *origin) runRosterLoop(ctx context.Context) {
+	var mirrorQueryTime time.Time
+	var checkedVersion index.StateVersion
 	for {
 		_, changed := o.states.Watch()
-		exchange, _ := o.exchangeStates(ctx)
-		if err := o.signMergedRoster(ctx, exchange.HasMajority); err != nil {
+		exchange, exchangeErr := o.exchangeStates(ctx)
+		if !exchange.HasMajority && time.Since(mirrorQueryTime) >= synchronizationInterval {
+			// A mirror may have withdrawals that a restored disk lacks.
+			mirrorQueryTime = time.Now()
+			o.mergeMirrorStates(ctx)
+		}
+		if err := o.signMergedRoster(ctx, exchange.HasMajority, exchangeErr == nil); err != nil {
 			o.Logger.Error("merged roster not released", "error", err)
+		}
+		if version := o.states.StateVersion(); exchange.HasMajority && version != checkedVersion &&
+			version.Generation == o.catalog.Generation() && o.statistics.isSynchronized.Load() {
+			checkedVersion = version
+			if err := o.withdrawRemainingDeltas(ctx); err != nil {
+				o.Logger.Error("deltas of withdrawn files not withdrawn", "error", err)
+			}
 		}
 		select {
 		case <-ctx.Done():
@@ -85,12 +112,38 @@ func (o *origin) runRosterLoop(ctx context.Context) {
 	}
 }
 
-func (o *origin) signMergedRoster(ctx context.Context, isConfirmed bool) error {
+func (o *origin) signMergedRoster(ctx context.Context, isConfirmed, hasTracker bool) error {
 	o.rosterMutex.Lock()
 	defer o.rosterMutex.Unlock()
 	if len(o.states.EncodeUnmerged()) == 0 || o.checkSigningKey() != nil {
 		return nil
 	}
+	merged := o.states.Roster().Clone()
+	dropExcessReasons(&merged)
+	if err := validateRoster(merged, len(merged.Withdrawn)); err != nil {
+		return err
+	}
 	o.Logger.Warn("merging two rosters that were signed independently; check 'pkgswarm roster show'")
-	return o.releaseRoster(ctx, &RosterResult{Roster: o.states.Roster()}, isConfirmed)
+	return o.releaseRoster(ctx, &RosterResult{Roster: merged}, isConfirmed, hasTracker)
+}
+
+// withdrawRemainingDeltas withdraws the deltas that the catalog lacked when their target was withdrawn.
+// A tracker majority has just answered.
+func (o *origin) withdrawRemainingDeltas(ctx context.Context) error {
+	o.rosterMutex.Lock()
+	defer o.rosterMutex.Unlock()
+	roster := o.states.Roster()
+	deltaHashes, err := o.listDeltasOf(roster.Withdrawn)
+	var change RosterChange
+	for _, deltaHash := range slices.DeleteFunc(deltaHashes, roster.IsWithdrawn) {
+		change.Withdraw = append(change.Withdraw, deltaHash.String())
+	}
+	if err != nil || len(change.Withdraw) == 0 {
+		return err
+	}
+	result, err := o.editRoster(ctx, change)
+	if err != nil {
+		return err
+	}
+	return o.releaseRoster(ctx, &result, true, true)
 }

@@ -3,6 +3,7 @@ package origin
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -76,16 +77,23 @@ func (o *origin) resolveUndoneWithdrawals(targets []string, result *RosterResult
 }
 
 // checkPastRetention refuses the expiry of a withdrawal that still has an effect at the origin.
-func (o *origin) checkPastRetention(hashes []index.Hash, result *RosterResult) error {
+func (o *origin) checkPastRetention(hashes []index.Hash) error {
+	published, generation := o.log.Content(), o.states.StateVersion().Generation
+	isLogCurrent := generation == 0 ||
+		len(published.Generations) > 0 && published.Generations[0].Generation >= generation
+	if len(hashes) > 0 && (!isLogCurrent || o.catalog.LacksRetired()) {
+		return errors.New("this origin does not know the archive's current and retained files; " +
+			"publish before a withdrawal expires")
+	}
 	for _, contentHash := range hashes {
 		if record, found, err := o.catalog.LookupHash(contentHash); err != nil || found {
 			return cmp.Or(err, fmt.Errorf(
 				"the withdrawal of %s cannot expire while %s is live or retained; --undo serves the file again",
 				contentHash, record.Path))
 		}
-		if omittedPath, found := o.log.Content().OmittedPaths[contentHash]; found {
-			result.Warnings = append(result.Warnings,
-				fmt.Sprintf("the next publish adds %s again unless you remove it from the archive", omittedPath))
+		if omittedPath, found := published.OmittedPaths[contentHash]; found {
+			return fmt.Errorf("the withdrawal of %s cannot expire while the archive has %s; "+
+				"remove it, publish and synchronize the mirrors", contentHash, omittedPath)
 		}
 	}
 	return nil

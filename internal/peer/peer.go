@@ -126,10 +126,11 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		return err
 	}
 	p.restrictions.quota = uploadpolicy.NewQuota(int64(config.MonthlyUploadLimit), p.local.State().UploadUsage)
-	p.states, err = index.OpenStateHolder(p.swarm, p.formatStatePath(signedStateName))
+	p.states, err = index.OpenRedundantStateHolder(p.swarm, p.formatStatePath(signedStateName))
 	if err != nil {
 		return err
 	}
+	defer p.states.Close()
 	p.catalog, err = catalog.Open(p.formatStatePath(catalogName))
 	if err != nil {
 		return err

@@ -128,6 +128,7 @@ func OpenVoter(config VoterConfig) (*Voter, error) {
 // Run catches up, exchanges released states with the other trackers and
 // completes abandoned commits, until ctx is canceled. It then returns nil.
 func (v *Voter) Run(ctx context.Context) error {
+	defer v.states.Close()
 	defer v.client.Close()
 	var tasks sync.WaitGroup
 	tasks.Go(func() { v.followStates(ctx, v.reportRelease) })

@@ -16,7 +16,7 @@ type heldState struct {
 	state    *SignedState
 	// unmerged holds states without a head whose rosters have changes that state.Roster lacks.
 	unmerged []*SignedState
-	// roster is state.Roster with these changes.
+	// roster is state.Roster with these changes. It may be too large to be signed.
 	roster Roster
 	// replaced is closed when a newer heldState becomes visible.
 	replaced chan struct{}
@@ -46,11 +46,10 @@ func (h *heldState) mergeState(other *SignedState) *heldState {
 			candidate = &SignedState{Certificate: candidate.Certificate, Roster: candidate.Roster}
 		}
 		unmergedSize += len(candidate.Encode())
-		merged := next.roster.mergeChanges(candidate.Roster.Roster)
-		if len(next.unmerged) == MaxUnmergedCount || unmergedSize > MaxStateSize || merged.Validate() != nil {
+		if len(next.unmerged) == MaxUnmergedCount || unmergedSize > MaxStateSize {
 			break
 		}
-		next.roster = merged
+		next.roster = next.roster.mergeChanges(candidate.Roster.Roster)
 		next.unmerged = append(next.unmerged, candidate)
 	}
 	if state == h.state && slices.Equal(next.unmerged, h.unmerged) {

@@ -33,6 +33,11 @@ type Tracker struct {
 	Region string `toml:"region,omitempty"`
 }
 
+// conflictsWith reports whether one roster cannot list both t and other.
+func (t Tracker) conflictsWith(other Tracker) bool {
+	return t.Address == other.Address || t.PublicKey == other.PublicKey
+}
+
 // Roster lists a swarm's servers and the policy that needs no tracker majority.
 type Roster struct {
 	// Sequence orders the rosters that are signed under one certificate.
@@ -67,6 +72,13 @@ func (r Roster) Clone() Roster {
 // Voters returns the voting trackers, in roster order.
 func (r Roster) Voters() []Tracker {
 	return slices.DeleteFunc(slices.Clone(r.Trackers), func(tracker Tracker) bool { return !tracker.Voting })
+}
+
+// SetVoters replaces the voting trackers, and removes any other tracker with the address or key of one.
+func (r *Roster) SetVoters(voters []Tracker) {
+	r.Trackers = slices.Concat(voters, slices.DeleteFunc(r.Trackers, func(tracker Tracker) bool {
+		return tracker.Voting || slices.ContainsFunc(voters, tracker.conflictsWith)
+	}))
 }
 
 // IsWithdrawn reports whether contentHash is in r.Withdrawn.
@@ -142,7 +154,7 @@ func (r Roster) validateServers() error {
 			return fmt.Errorf("tracker %s has no public key", tracker.Address)
 		}
 		for _, other := range r.Trackers[:trackerIndex] {
-			if other.Address == tracker.Address || other.PublicKey == tracker.PublicKey {
+			if tracker.conflictsWith(other) {
 				return fmt.Errorf("trackers %s and %s have the same address or public key",
 					other.Address, tracker.Address)
 			}

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -110,5 +111,67 @@ func TestOldRosterRestoresNoWithdrawalAfterItsRemovalLeftTheChangeTimes(t *testi
 	testcheck.RequireNoError(t, current.Validate())
 	if missing := current.listMissingChanges(old); len(missing) > 0 {
 		t.Errorf("expected no missing change, actual %v", missing)
+	}
+}
+
+func TestRosterOfVersion01IsDatedByItsSequence(t *testing.T) {
+	backup := Roster{Sequence: 100, OriginURL: "http://localhost", Mirrors: []string{"http://localhost/removed"}}
+	missed := Roster{
+		Sequence: 200, OriginURL: "http://localhost/missed", RolloutPercent: 40, Withdrawn: []Hash{{1}},
+		Trackers: []Tracker{{Address: "localhost:1", PublicKey: PublicKey{1}, Voting: true}},
+	}
+	restored := editRoster(backup, 300, func(roster *Roster) { roster.RolloutPercent = 50 })
+	expected := missed.Clone()
+	expected.RolloutPercent = 50
+	merged := restored.mergeChanges(missed)
+	if !reflect.DeepEqual(merged.listSettings(), expected.listSettings()) {
+		t.Errorf("expected %+v, actual %+v", expected, merged)
+	}
+	// Version 0.2.0 stores no horizon when it edits a legacy roster.
+	undated := editRoster(missed, 300, func(roster *Roster) { roster.RolloutPercent = 50 })
+	undated.changeTimes.horizon = 0
+	for _, current := range []Roster{merged, undated} {
+		for _, earlier := range []Roster{backup, missed, restored} {
+			if missing := current.listMissingChanges(earlier); len(missing) > 0 {
+				t.Errorf("%+v: expected no change of %+v to be missing, actual %v", current, earlier, missing)
+			}
+		}
+	}
+}
+
+func TestMergeKeepsMoreWithdrawalsThanARosterHasChangeTimes(t *testing.T) {
+	const addedCount = maxChangeTimeCount + 100
+	base := newExtendedRoster()
+	missed := editRoster(base, 3, func(roster *Roster) {
+		for hashIndex := range addedCount {
+			roster.SetWithdrawal(Hash{9, byte(hashIndex), byte(hashIndex >> 8)}, "")
+		}
+	})
+	for _, changeSecond := range []int{2, 4} {
+		merged := editRoster(base, changeSecond, func(roster *Roster) { roster.SetWithdrawal(Hash{3}, "") }).
+			mergeChanges(missed)
+		if expected := len(missed.Withdrawn) + 1; len(merged.Withdrawn) != expected {
+			t.Errorf("expected %d withdrawals, actual %d", expected, len(merged.Withdrawn))
+		}
+		if missing := merged.listMissingChanges(missed); len(missing) > 0 {
+			t.Errorf("expected no missing change, actual %d", len(missing))
+		}
+	}
+}
+
+func TestAddedTrackerRestoresNoReplacedVoter(t *testing.T) {
+	newTracker := func(id byte, isVoting bool) Tracker {
+		return Tracker{Address: fmt.Sprint("localhost:", id), PublicKey: PublicKey{id}, Voting: isVoting}
+	}
+	base := Roster{OriginURL: "http://localhost", Trackers: []Tracker{newTracker(1, true)}}
+	replaced := editRoster(base, 1, func(roster *Roster) { roster.Trackers[0] = newTracker(2, true) })
+	added := editRoster(base, 2, func(roster *Roster) {
+		roster.Trackers = append(roster.Trackers, newTracker(2, false), newTracker(3, false))
+	})
+	expected := []Tracker{newTracker(2, true), newTracker(3, false)}
+	for _, merged := range []Roster{replaced.mergeChanges(added), added.mergeChanges(replaced)} {
+		if !slices.Equal(merged.Trackers, expected) {
+			t.Errorf("expected %v, actual %v", expected, merged.Trackers)
+		}
 	}
 }

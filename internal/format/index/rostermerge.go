@@ -2,8 +2,6 @@ package index
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"maps"
 	"slices"
 	"time"
@@ -11,83 +9,13 @@ import (
 
 // A restored or second origin can sign a roster that lacks the changes of another one. Each roster
 // therefore records when its settings were last changed, and two rosters merge as last-writer-wins maps.
-// The trackers are not a setting: their changes are valid only in the order of the sequence.
 
-// maxChangeTimeCount limits the settings whose change time a roster records.
-const maxChangeTimeCount = 512
-
-// settingKey identifies the origin URL, the rollout percentage, one mirror or one withdrawal.
-type settingKey uint64
-
-func deriveSettingKey(name string) settingKey {
-	digest := sha256.Sum256([]byte(name))
-	return settingKey(binary.BigEndian.Uint64(digest[:]))
-}
-
-func deriveMirrorKey(mirrorURL string) settingKey { return deriveSettingKey("mirror " + mirrorURL) }
-
-func deriveWithdrawalKey(contentHash Hash) settingKey {
-	return deriveSettingKey("withdrawal " + contentHash.String())
-}
-
-func (e *encoder) writeSettingKey(key settingKey) {
-	e.data = binary.BigEndian.AppendUint64(e.data, uint64(key))
-}
-
-func (d *decoder) readSettingKey() settingKey {
-	var encoded [8]byte
-	d.readFixed("setting key", encoded[:])
-	return settingKey(binary.BigEndian.Uint64(encoded[:]))
-}
-
-// The values of settings.
-type (
-	originSetting  string
-	rolloutSetting int
-	mirrorSetting  struct {
-		url  string
-		rate int64
-	}
-	withdrawalSetting struct {
-		contentHash Hash
-		reason      string
-	}
+const (
+	// maxChangeTimeCount limits the settings whose change time a roster records.
+	maxChangeTimeCount = 512
+	// legacySequenceLimit is above the sequences of version 0.1, which are Unix seconds, and below all later ones.
+	legacySequenceLimit = 100_000_000_000
 )
-
-func (r Roster) listSettings() map[settingKey]any {
-	settings := map[settingKey]any{
-		deriveSettingKey("origin"):  originSetting(r.OriginURL),
-		deriveSettingKey("rollout"): rolloutSetting(r.RolloutPercent),
-	}
-	for _, mirrorURL := range r.Mirrors {
-		settings[deriveMirrorKey(mirrorURL)] = mirrorSetting{mirrorURL, r.MirrorRates[mirrorURL]}
-	}
-	for _, contentHash := range r.Withdrawn {
-		settings[deriveWithdrawalKey(contentHash)] = withdrawalSetting{contentHash, r.WithdrawalReasons[contentHash]}
-	}
-	return settings
-}
-
-// replaceSetting changes a setting from previous to next. A nil value is an absent mirror or withdrawal.
-func (r *Roster) replaceSetting(previous, next any) {
-	switch next := next.(type) {
-	case originSetting:
-		r.OriginURL = string(next)
-	case rolloutSetting:
-		r.RolloutPercent = int(next)
-	case mirrorSetting:
-		r.SetMirror(next.url, next.rate)
-	case withdrawalSetting:
-		r.SetWithdrawal(next.contentHash, next.reason)
-	case nil:
-		switch previous := previous.(type) {
-		case mirrorSetting:
-			r.RemoveMirror(previous.url)
-		case withdrawalSetting:
-			r.RemoveWithdrawal(previous.contentHash)
-		}
-	}
-}
 
 // changeTimes holds the Unix milliseconds of the latest change, or removal, of recently changed settings.
 type changeTimes struct {
@@ -127,30 +55,58 @@ func (d *decoder) readChangeTimes() changeTimes {
 	return times
 }
 
+// isLegacy reports whether r has the sequence of version 0.1, and no change times.
+func (r Roster) isLegacy() bool {
+	return r.Sequence < legacySequenceLimit && len(r.changeTimes.byKey) == 0
+}
+
+// computeChangeTimes dates every setting of a legacy roster by its sequence.
+func (r Roster) computeChangeTimes() changeTimes {
+	if r.isLegacy() {
+		return changeTimes{horizon: r.Sequence * uint64(time.Second/time.Millisecond)}
+	}
+	return r.changeTimes
+}
+
 // RecordChanges gives each setting in which r differs from previous the change time now,
-// or a later one if the clock is behind a time that r records.
-func (r *Roster) RecordChanges(previous Roster, now time.Time) {
+// or a later one if the clock is behind a time that r records. The assigned settings get it even if they
+// are equal, because they may differ in a roster that previous has missed.
+func (r *Roster) RecordChanges(previous Roster, now time.Time, assigned ...Setting) {
+	r.changeTimes.horizon = max(r.changeTimes.horizon, previous.computeChangeTimes().horizon)
 	changeTime := max(uint64(max(now.UnixMilli(), 0)), r.changeTimes.horizon+1)
 	for _, recorded := range r.changeTimes.byKey {
 		changeTime = max(changeTime, recorded+1)
 	}
-	before := previous.listSettings()
-	after := r.listSettings()
-	for _, settings := range []map[settingKey]any{before, after} {
-		for key := range settings {
-			if before[key] != after[key] {
-				setNonzero(&r.changeTimes.byKey, key, changeTime)
-			}
-		}
+	for _, key := range listDifferences(previous.listSettings(), r.listSettings()) {
+		setNonzero(&r.changeTimes.byKey, key, changeTime)
+	}
+	for _, setting := range assigned {
+		setNonzero(&r.changeTimes.byKey, setting.key, changeTime)
 	}
 	r.changeTimes.dropOldest()
 }
 
+// listDifferences returns the keys whose values differ between left and right.
+func listDifferences(left, right map[settingKey]any) (keys []settingKey) {
+	for key, value := range left {
+		if value != right[key] {
+			keys = append(keys, key)
+		}
+	}
+	for key := range right {
+		if left[key] == nil {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
 // listMissingChanges returns the sorted keys of the settings that other changed later than r did.
 func (r Roster) listMissingChanges(other Roster) []settingKey {
-	var keys []settingKey
+	times := r.computeChangeTimes()
+	keys := r.listUnrecordedChanges(other)
 	for key, changeTime := range other.changeTimes.byKey {
-		if changeTime > r.changeTimes.lookup(key) {
+		if changeTime > times.lookup(key) {
 			keys = append(keys, key)
 		}
 	}
@@ -158,14 +114,42 @@ func (r Roster) listMissingChanges(other Roster) []settingKey {
 	return keys
 }
 
+// listUnrecordedChanges returns the keys of the settings that other changed after r did and before its horizon.
+// A horizon is only an upper bound of a change time, so it ends no withdrawal and overrides no other recorded change.
+func (r Roster) listUnrecordedChanges(other Roster) []settingKey {
+	times, otherTimes := r.computeChangeTimes(), other.computeChangeTimes()
+	// Version 0.2.0 did not date the legacy roster that it edited, so r may descend from any of them.
+	isUndated := times.horizon == 0 && len(otherTimes.byKey) < maxChangeTimeCount
+	if isUndated || otherTimes.horizon <= times.horizon {
+		return nil
+	}
+	settings, otherSettings := r.listSettings(), other.listSettings()
+	return slices.DeleteFunc(listDifferences(settings, otherSettings), func(key settingKey) bool {
+		if otherTimes.byKey[key] != 0 || otherTimes.horizon <= times.lookup(key) {
+			return true
+		}
+		_, isWithdrawn := settings[key].(withdrawalSetting)
+		_, isWithdrawnInOther := otherSettings[key].(withdrawalSetting)
+		if isWithdrawn || isWithdrawnInOther {
+			return isWithdrawn
+		}
+		return times.byKey[key] != 0 || key == votersKey && !other.isLegacy()
+	})
+}
+
 // mergeChanges returns a copy of r with the later changes of other.
 func (r Roster) mergeChanges(other Roster) Roster {
 	merged := r.Clone()
-	settings := r.listSettings()
-	otherSettings := other.listSettings()
-	for _, key := range r.listMissingChanges(other) {
+	merged.changeTimes.horizon = r.computeChangeTimes().horizon
+	settings, otherSettings, otherTimes := r.listSettings(), other.listSettings(), other.computeChangeTimes()
+	keys := r.listMissingChanges(other)
+	// A tracker that has lost its vote can be added only after the voters have changed.
+	if keyIndex := slices.Index(keys, votersKey); keyIndex > 0 {
+		keys[0], keys[keyIndex] = keys[keyIndex], keys[0]
+	}
+	for _, key := range keys {
 		merged.replaceSetting(settings[key], otherSettings[key])
-		setNonzero(&merged.changeTimes.byKey, key, other.changeTimes.byKey[key])
+		setNonzero(&merged.changeTimes.byKey, key, otherTimes.lookup(key))
 	}
 	merged.changeTimes.dropOldest()
 	return merged

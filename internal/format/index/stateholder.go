@@ -29,6 +29,8 @@ const (
 	unmergedFileSuffix = "-unmerged"
 	// maxVisibilityDelay is how long a new state stays invisible while its write is blocked.
 	maxVisibilityDelay = 500 * time.Millisecond
+	// saveRetryDelay separates the attempts to write a state after a failure.
+	saveRetryDelay = time.Second
 )
 
 // StateHolder keeps a node's newest signed state in memory and on disk. It is
@@ -44,9 +46,13 @@ type StateHolder struct {
 	// mergeMutex guards newest and the writes of current. It is never held during disk I/O.
 	mergeMutex sync.Mutex
 	newest     *heldState
-	// writeMutex serializes disk writes and guards saved.
-	writeMutex sync.Mutex
-	saved      *heldState
+	// writeMutex serializes disk writes and guards the fields below.
+	writeMutex       sync.Mutex
+	saved            *heldState
+	isRetryScheduled bool
+	isClosed         bool
+	// rosterCopy is nil if the holder has none.
+	rosterCopy *rosterCopy
 }
 
 // NewStateHolder returns an empty holder that keeps its state only in memory.
@@ -79,6 +85,30 @@ func OpenStateHolder(swarm *Swarm, path string) (*StateHolder, error) {
 	holder.path = path
 	holder.saved = holder.newest
 	return holder, nil
+}
+
+// OpenRedundantStateHolder is OpenStateHolder with a second copy of the certificate and the roster,
+// so that neither a damaged file nor a full disk makes the node forget a withdrawal or a revocation.
+func OpenRedundantStateHolder(swarm *Swarm, path string) (*StateHolder, error) {
+	holder, err := OpenStateHolder(swarm, path)
+	if err != nil {
+		return nil, err
+	}
+	copied := &rosterCopy{path: path + copyFileSuffix}
+	holder.rosterCopy = copied
+	// Merge repeats a failed write.
+	_ = holder.Merge(copied.readState(swarm))
+	return holder, nil
+}
+
+// Close repeats a failed write once more, and ends the repetitions.
+func (h *StateHolder) Close() {
+	if err := h.saveNewest(); err != nil {
+		slog.Warn("cannot save the signed state", "error", err)
+	}
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
+	h.isClosed = true
 }
 
 // State returns the newest state, or nil if there is none.
@@ -148,7 +178,7 @@ func (h *StateHolder) Receive(encodedState []byte) error {
 // Merge adopts the newer parts of state and writes the result durably before it becomes
 // visible. If the write fails or exceeds maxVisibilityDelay, the result becomes visible
 // nevertheless, so that a full or hung disk cannot suppress a revocation or a head. After a
-// failure the error wraps [ErrStateNotSaved], and the next call repeats the write.
+// failure the error wraps [ErrStateNotSaved], and the write is repeated until it succeeds or Close.
 //
 // A second head of the held generation is refused with [ErrConflictingHead]. Its roster is merged.
 func (h *StateHolder) Merge(state *SignedState) error {
@@ -163,6 +193,16 @@ func (h *StateHolder) Merge(state *SignedState) error {
 	saveErr := h.saveNewest()
 	h.exposeState(merged)
 	return errors.Join(conflictErr, saveErr)
+}
+
+// Save writes what Merge would write, and adopts nothing. After a success the caller must merge state.
+func (h *StateHolder) Save(state *SignedState) error {
+	h.writeMutex.Lock()
+	defer h.writeMutex.Unlock()
+	h.mergeMutex.Lock()
+	merged := h.newest.mergeState(state)
+	h.mergeMutex.Unlock()
+	return h.writeFiles(merged)
 }
 
 // checkFork raises the alert if received contradicts held. A forked head of a later
@@ -198,14 +238,34 @@ func (h *StateHolder) saveNewest() error {
 	h.mergeMutex.Lock()
 	newest := h.newest
 	h.mergeMutex.Unlock()
-	if h.path == "" || newest == h.saved {
+	if h.path == "" || h.isClosed {
+		return nil
+	}
+	if h.rosterCopy != nil {
+		// The state file alone makes a state durable.
+		if err := h.rosterCopy.writeState(newest.state); err != nil {
+			slog.Debug("copy of the roster not saved", "error", err)
+		}
+	}
+	if newest == h.saved {
 		return nil
 	}
 	if err := h.writeFiles(newest); err != nil {
+		if !h.isRetryScheduled {
+			h.isRetryScheduled = true
+			time.AfterFunc(saveRetryDelay, h.retrySave)
+		}
 		return fmt.Errorf("%w: %w", ErrStateNotSaved, err)
 	}
 	h.saved = newest
 	return nil
+}
+
+func (h *StateHolder) retrySave() {
+	h.writeMutex.Lock()
+	h.isRetryScheduled = false
+	h.writeMutex.Unlock()
+	_ = h.saveNewest() // It schedules the next attempt.
 }
 
 // writeFiles writes the unmerged rosters first, because the state file may have the only copy of one.

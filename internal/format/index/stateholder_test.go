@@ -108,3 +108,30 @@ func TestHolderRefusesASecondHeadOfOneGenerationUntilTheKeyIsRotated(t *testing.
 		t.Errorf("expected no conflict under the new key, actual generation %d", generation)
 	}
 }
+
+func TestHolderSavesAgainWithoutAnotherState(t *testing.T) {
+	swarm, path := indextest.NewSwarm(t), filepath.Join(t.TempDir(), "missing", "state")
+	holder := openHolder(t, swarm, path, 0)
+	defer holder.Close()
+	testcheck.RequireError(t, holder.Merge(swarm.NewStateAt(3)), index.ErrStateNotSaved)
+	testcheck.RequireNoError(t, os.Mkdir(filepath.Dir(path), 0o700))
+	testcheck.WaitUntil(t, "the state is saved", func() bool {
+		_, err := os.Stat(path)
+		return err == nil
+	})
+}
+
+func TestRedundantHolderKeepsWithdrawalsIfEitherFileIsDamaged(t *testing.T) {
+	swarm, path := indextest.NewSwarm(t), filepath.Join(t.TempDir(), "state")
+	for roundIndex, damagedPath := range []string{path, path + "-copy", path, path} {
+		holder, err := index.OpenRedundantStateHolder(swarm.Swarm, path)
+		testcheck.RequireNoError(t, err)
+		if withdrawn := holder.Roster().Withdrawn; len(withdrawn) != roundIndex {
+			t.Fatalf("expected %d withdrawals, actual %v", roundIndex, withdrawn)
+		}
+		testcheck.RequireNoError(t,
+			holder.Receive(signWithdrawal(swarm, holder.Roster(), uint64(5+roundIndex), index.Hash{byte(roundIndex)})))
+		holder.Close()
+		testcheck.RequireNoError(t, os.Truncate(damagedPath, 100))
+	}
+}
