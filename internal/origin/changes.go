@@ -149,8 +149,15 @@ func (c *changeSet) applyHistory(view catalog.Reader, source *archive.Archive) e
 // makes sure that they have a later ModTime, by which apt validates a resumed download.
 func checkReplacement(view catalog.Reader, entry *index.Entry, source *archive.Archive) error {
 	previous, found, err := view.Lookup(entry.Path)
-	if err != nil || !found || previous.SHA256 == entry.SHA256 {
+	if err != nil || !found {
 		return err
+	}
+	if previous.SHA256 == entry.SHA256 {
+		// The file's own time may be that of an earlier version.
+		if entry.ModTime.Before(previous.ModTime) && !debian.IsSuiteReleasePath(entry.Path) {
+			entry.ModTime = previous.ModTime
+		}
+		return nil
 	}
 	if isPackage(previous.Entry, source) && !source.ReplacesPackages {
 		return fmt.Errorf(

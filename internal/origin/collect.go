@@ -100,12 +100,12 @@ func (o *origin) runCollectionLoop(ctx context.Context) {
 // the imports of failed publishes. The caller holds generationLock.
 func (o *origin) collectGarbage(ctx context.Context) error {
 	saveErr := o.hashCache.Save(o.joinPath(hashCacheFileName))
-	// Without its retired lists, the catalog does not refer to all retained files.
-	if !o.statistics.isSynchronized.Load() || o.catalog.LacksRetired() {
+	if !o.statistics.isSynchronized.Load() || o.catalog.Generation() < o.states.StateVersion().Generation {
 		return saveErr
 	}
-	if err := o.catalog.PruneRetired(ctx, o.RetainedGenerations, nil); err != nil {
-		return err
+	// Without its retired lists, the catalog does not refer to all retained files.
+	if err := o.catalog.PruneRetired(ctx, o.RetainedGenerations, nil); err != nil || o.catalog.LacksRetired() {
+		return errors.Join(saveErr, err)
 	}
 	_, kept := o.listIndexObjects(ctx)
 	roots := map[index.Hash]bool{}
@@ -115,6 +115,7 @@ func (o *origin) collectGarbage(ctx context.Context) error {
 	o.collectionRoots.Store(&roots)
 	defer o.collectionRoots.Store(nil)
 	result, err := o.store.Collect(ctx)
+	o.statistics.hasCollected.Store(true)
 	o.Logger.Debug("garbage collected", "removed_count", result.RemovedCount, "removed_bytes", result.RemovedBytes)
 	// The publish may have imported lost files, and pruning forgets others.
 	if err == nil && (o.statistics.isRestoring.Load() || o.statistics.LostFiles().Count > 0) {

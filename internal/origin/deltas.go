@@ -70,8 +70,8 @@ func (o *origin) openDeltaBuilder() (err error) {
 // readInventory describes the generation that changes would create. It also returns the paths of the live deltas
 // that cannot stay, because they are withdrawn or lost, or because deltas are disabled.
 func (o *origin) readInventory(changes *changeSet) (inventory *deltabuild.Inventory, unusablePaths []string, _ error) {
-	roster, generation := o.states.Roster(), o.catalog.Generation()
-	inventory = &deltabuild.Inventory{MinGeneration: generation + 2 - min(o.RetainedGenerations, generation+1)}
+	roster := o.states.Roster()
+	inventory = &deltabuild.Inventory{MinGeneration: o.catalog.FindLastExpiredGeneration(o.RetainedGenerations-1) + 1}
 	inventory.ReadEpoch = o.deltas.ReadEpoch
 	isDisplaced := map[string]bool{}
 	for _, removedPath := range changes.removedPaths {
@@ -206,7 +206,7 @@ func (p *publication) finishDeltas(ctx context.Context) {
 
 // runLateDeltaLoop resumes the builds after a start, and publishes the deltas that end after their publish.
 func (o *origin) runLateDeltaLoop(ctx context.Context) {
-	for o.DeltaThreadCount > 0 {
+	for {
 		var retry <-chan time.Time
 		if err := o.withGenerationLock(ctx, func() error { return o.publishLateDeltas(ctx) }); err != nil {
 			o.Logger.Debug("late deltas are not published", "error", err)
@@ -231,6 +231,9 @@ func (o *origin) publishLateDeltas(ctx context.Context) error {
 		index.ComputeEpoch(generation) != o.states.State().Certificate.Epoch {
 		return nil
 	}
+	if o.DeltaThreadCount == 0 && !o.hasLostDelta() {
+		return nil
+	}
 	changes := &changeSet{}
 	if !o.hasCaughtUp {
 		// The disk may be a backup. Only an operator's publish makes the first signature after a start.
@@ -242,7 +245,7 @@ func (o *origin) publishLateDeltas(ctx context.Context) error {
 	}
 	p := &publication{origin: o, reportProgress: func(control.Progress) {}, importer: o.newImporter(false)}
 	defer p.importer.batch.Release()
-	if err := p.addDeltas(ctx, changes, 0); err != nil || len(changes.entries) == 0 {
+	if err := p.addDeltas(ctx, changes, 0); err != nil || len(changes.entries) == 0 && !o.hasLostDelta() {
 		return err
 	}
 	if _, err := o.synchronizeCatalog(ctx); err != nil || o.catalog.Generation() != generation {

@@ -92,9 +92,20 @@ func parseSource(remoteAddress string) netip.Addr {
 
 // serveFile answers a request for an archive path or an object path.
 func (o *origin) serveFile(writer http.ResponseWriter, request *http.Request, requestPath string) {
+	// A recovery that ends during the lookups has still hidden the file from them.
+	wasRecovering := o.isRecovering()
+	sendAbsence := func(mayExist bool) {
+		if mayExist || wasRecovering || o.isRecovering() {
+			writer.Header().Set("Retry-After", "1")
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			writer.WriteHeader(http.StatusNotFound)
+		}
+	}
 	var modTime time.Time
 	contentHash, err := index.ParseHash(path.Base(requestPath))
 	if err != nil || requestPath != index.FormatObjectPath(contentHash) {
+		lackedRetired := o.catalog.LacksRetired()
 		record, found, err := o.catalog.Lookup(requestPath)
 		if err != nil {
 			o.Logger.Error("catalog lookup failed", "path", requestPath, "error", err)
@@ -103,7 +114,7 @@ func (o *origin) serveFile(writer http.ResponseWriter, request *http.Request, re
 		}
 		// A retired mutable path would mix generations.
 		if !found || record.Retired && debian.IsIndexPath(requestPath) && !debian.IsByHashPath(requestPath) {
-			writer.WriteHeader(http.StatusNotFound)
+			sendAbsence(debian.IsImmutablePath(requestPath) && lackedRetired)
 			return
 		}
 		contentHash, modTime = record.SHA256, record.ModTime
@@ -121,12 +132,20 @@ func (o *origin) serveFile(writer http.ResponseWriter, request *http.Request, re
 		o.sendContent(writer, request, modTime, file.NewReader())
 	} else if pieceHashes, found := o.store.LookupPieceHashes(contentHash); found {
 		o.sendContent(writer, request, modTime, bytes.NewReader(pieceHashes))
-	} else if o.reportMissing(contentHash) {
-		writer.Header().Set("Retry-After", "1")
-		writer.WriteHeader(http.StatusServiceUnavailable)
 	} else {
-		writer.WriteHeader(http.StatusNotFound)
+		sendAbsence(o.reportMissing(contentHash))
 	}
+}
+
+// isRecovering reports whether the catalog or the store's database may lack a file that the origin has.
+func (o *origin) isRecovering() bool {
+	generation := o.catalog.Generation()
+	if generation < o.states.StateVersion().Generation || generation == 0 && !o.statistics.isSynchronized.Load() {
+		return true
+	}
+	expired, cancel := context.WithTimeout(context.Background(), 0)
+	defer cancel()
+	return o.store.WaitForRebuild(expired) != nil
 }
 
 func (o *origin) sendContent(

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/format/index"
@@ -137,7 +138,11 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer o.catalog.Close()
-	storeOptions := store.Options{IsProtected: o.isReferenced, OnRemove: o.handleRemoval, Logger: o.Logger}
+	storeOptions := store.Options{
+		IsProtected: o.isReferenced, OnRemove: o.handleRemoval, Logger: o.Logger,
+		OnRestore: func(index.Blob) { notify.SendSignal(o.restoreRequests) },
+		OnRebuild: func() { notify.SendSignal(o.restoreRequests) },
+	}
 	o.store, err = store.Open(o.joinPath(storeDirectoryName), storeOptions)
 	if err != nil {
 		return err

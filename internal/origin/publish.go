@@ -56,7 +56,9 @@ type publication struct {
 	reportProgress control.ProgressFunc
 	importer       *importer
 	source         *archive.Archive
-	patches        map[string][]index.Patch
+	// sourceParent is the generation that was current before source was read.
+	sourceParent uint64
+	patches      map[string][]index.Patch
 	// importedPairs are those whose deltas the generation adds.
 	importedPairs []deltabuild.Pair
 	result        PublishResult
@@ -129,7 +131,7 @@ func (p *publication) runStages(ctx context.Context) error {
 	err := p.attemptPublish(ctx)
 	for attempt := 1; attempt < maxCommitAttempts; attempt++ {
 		if err == nil && p.hasOmittedRestoredFile() {
-			p.source, p.result.Warnings = nil, nil
+			p.source = nil
 			clear(p.importer.withdrawn)
 		} else if !errors.Is(err, quorum.ErrConflict) {
 			break
@@ -160,7 +162,7 @@ func (p *publication) runStages(ctx context.Context) error {
 	return nil
 }
 
-// attemptPublish commits the archive as a child of the newest head. Repeated attempts read the archive once.
+// attemptPublish commits the archive as a child of the newest head.
 func (p *publication) attemptPublish(ctx context.Context) error {
 	recovery, err := p.synchronizeCatalog(ctx)
 	if err != nil {
@@ -169,7 +171,15 @@ func (p *publication) attemptPublish(ctx context.Context) error {
 	if err := p.checkNumbersUnused(); err != nil {
 		return err
 	}
-	if p.source == nil {
+	if !p.request.DryRun && !p.statistics.hasCollected.Load() {
+		// The imports of a publish that a crash interrupted could leave no space for this one.
+		if err := p.collectGarbage(ctx); err != nil {
+			p.Logger.Warn("garbage collection failed", "error", err)
+		}
+	}
+	// Another origin's generation may have come from a later state of the same archive.
+	if p.source == nil || p.sourceParent != p.catalog.Generation() {
+		p.sourceParent, p.result.Warnings = p.catalog.Generation(), nil
 		p.importer.loadWithdrawals()
 		if err := p.readArchive(ctx); err != nil {
 			// The collection after the failure deletes only committed imports.

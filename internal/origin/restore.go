@@ -54,6 +54,13 @@ func (o *origin) runRestoreLoop(ctx context.Context) {
 		}
 		o.statistics.isRestoring.Store(true)
 		err := o.restoreContents(ctx)
+		if err == nil {
+			o.statistics.unrestoredHashes.Store(o.statistics.missingHashes.Load())
+			if o.hasLostDelta() {
+				notify.SendSignal(o.lateDeltaRequests)
+			}
+			err = o.loadRestoredRetiredLists(ctx)
+		}
 		if o.statistics.isSynchronized.Load() {
 			if exportErr := o.refreshMetadata(ctx); !errors.Is(exportErr, errUnknownArchive) {
 				err = errors.Join(err, exportErr)
@@ -72,6 +79,16 @@ func (o *origin) runRestoreLoop(ctx context.Context) {
 	}
 }
 
+// loadRestoredRetiredLists applies the retired lists that a synchronization did not find, and restores their files.
+func (o *origin) loadRestoredRetiredLists(ctx context.Context) error {
+	if !o.catalog.LacksRetired() {
+		return nil
+	}
+	err := o.withGenerationLock(ctx, func() error { return o.catalog.LoadRetired(ctx, o.openObject) })
+	notify.SendSignal(o.collectionRequests)
+	return errors.Join(err, o.restoreContents(ctx))
+}
+
 // reportMissing starts the restore of a file that a request did not find in the store. It reports whether
 // the loss was unknown. Requests for a known one do not shorten the delay between attempts.
 func (o *origin) reportMissing(contentHash index.Hash) bool {
@@ -79,7 +96,8 @@ func (o *origin) reportMissing(contentHash index.Hash) bool {
 		return false
 	}
 	record, isFile, _ := o.catalog.LookupHash(contentHash)
-	if !isFile || record.Retired && deltapath.IsDelta(record.Path) || o.states.Roster().IsWithdrawn(contentHash) {
+	if !isFile || record.Revoked || record.Retired && deltapath.IsDelta(record.Path) ||
+		o.states.Roster().IsWithdrawn(contentHash) {
 		return false
 	}
 	notify.SendSignal(o.restoreRequests)
@@ -136,7 +154,8 @@ func (o *origin) findMissingBlobs(ctx context.Context) ([]index.Location, error)
 		return true
 	}
 	objects, _ := o.listIndexObjects(ctx)
-	missing := slices.DeleteFunc(slices.Clone(objects), func(object index.Location) bool {
+	objects = slices.Concat(objects, o.catalog.ListUnappliedRetiredLists())
+	missing := slices.DeleteFunc(objects, func(object index.Location) bool {
 		return !isNewlyMissing(object.Blob)
 	})
 	var lost LostFiles

@@ -53,9 +53,12 @@ const maxListedLostFiles = 100
 type statistics struct {
 	isSynchronized      atomic.Bool
 	synchronizationTime atomic.Pointer[time.Time]
+	hasCollected        atomic.Bool
 	isRestoring         atomic.Bool
 	lostFiles           atomic.Pointer[LostFiles]
 	missingHashes       atomic.Pointer[map[index.Hash]bool]
+	// unrestoredHashes is the value of missingHashes after the last restore that tried every source.
+	unrestoredHashes    atomic.Pointer[map[index.Hash]bool]
 	httpBytes           atomic.Int64
 	refusedRequestCount atomic.Int64
 	publishCount        atomic.Int64

@@ -71,7 +71,7 @@ func (p *peer) createRegenerator() *retention.Regenerator {
 	return retention.NewRegenerator(retention.RegeneratorConfig{
 		Local: p.local, Catalog: p.catalog, Store: p.store, Logger: p.logger,
 		ListRequiredIndexes: p.listRequiredIndexes, StoreGenerated: p.fetcher.StoreGenerated,
-		Announce: p.tracker.Announce, Forget: p.exchange.Forget,
+		FetchObject: p.fetcher.FetchObject, Announce: p.tracker.Announce, Forget: p.exchange.Forget,
 	})
 }
 

@@ -18,7 +18,7 @@ import (
 	"pkgswarm/internal/storage/store"
 )
 
-// derivedObject is a snapshot, or the compressed copy of an apt index. A peer that
+// derivedObject is a snapshot, a retired list, or the compressed copy of an apt index. A peer that
 // follows by deltas and patches never downloads one, but can regenerate it for a new peer.
 type derivedObject struct {
 	index.Blob
@@ -35,7 +35,9 @@ type RegeneratorConfig struct {
 	ListRequiredIndexes func(catalog.Reader) ([]index.Entry, error)
 	// StoreGenerated verifies and stores the content that writeContent computes.
 	StoreGenerated func(blob index.Blob, writeContent func(io.Writer) error) error
-	Announce       func(discovery.Announce)
+	// FetchObject returns when an index object is complete and durable.
+	FetchObject func(context.Context, index.Location) error
+	Announce    func(discovery.Announce)
 	// Forget ends the offer of a blob.
 	Forget func(index.Blob)
 }
@@ -49,6 +51,11 @@ type Regenerator struct {
 	mutex     sync.Mutex
 	offered   map[index.BlobKey]derivedObject
 	requested []derivedObject
+	// retiredLists holds the retired lists that the catalog is known to give.
+	retiredLists []derivedObject
+
+	// offerMutex orders the announcements of OfferObjects.
+	offerMutex sync.Mutex
 }
 
 // NewRegenerator returns a regenerator that offers nothing yet.
@@ -75,7 +82,7 @@ func (r *Regenerator) listSnapshots() (objects []derivedObject) {
 
 // listDerivedObjects returns the objects that the current catalog and the stored apt indexes determine.
 func (r *Regenerator) listDerivedObjects() []derivedObject {
-	objects := r.listSnapshots()
+	objects := slices.Concat(r.listSnapshots(), r.listRetiredLists())
 	entries, _ := r.config.ListRequiredIndexes(r.config.Catalog.Reader)
 	for _, entry := range entries {
 		for _, fullCopy := range entry.Patches {
@@ -99,6 +106,9 @@ func (r *Regenerator) compressContent(contentHash index.Hash, output io.Writer) 
 
 // OfferObjects announces this peer as a holder of the current generation's derived objects.
 func (r *Regenerator) OfferObjects() {
+	r.offerMutex.Lock()
+	defer r.offerMutex.Unlock()
+	defer r.changes.NotifyAll()
 	offered := map[index.BlobKey]derivedObject{}
 	for _, object := range r.listDerivedObjects() {
 		if !r.config.Store.IsComplete(object.SHA256) {
@@ -126,6 +136,7 @@ func (r *Regenerator) StoreHeldSnapshots() {
 	if r.config.Local.State().HeldHead == nil {
 		return
 	}
+	r.changes.NotifyAll()
 	for _, snapshot := range r.listSnapshots() {
 		if r.config.Store.IsComplete(snapshot.SHA256) {
 			continue
@@ -151,6 +162,10 @@ func (r *Regenerator) RequestObject(key index.BlobKey) {
 
 // Run regenerates the requested objects until ctx is canceled.
 func (r *Regenerator) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { r.runRetiredListChecks(ctx) })
+	workers.Go(func() { r.runHeldIndexFetches(ctx) })
 	r.StoreHeldSnapshots()
 	var requested []derivedObject
 	takeRequested := func() bool {

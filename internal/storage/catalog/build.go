@@ -68,18 +68,33 @@ func (b *builder) stageGeneration(ctx context.Context) (*revision, error) {
 		return nil, err
 	}
 	next := stager.next
-	names := slices.Sorted(maps.Keys(changesBySection))
-	for _, name := range names {
+	for _, name := range slices.Sorted(maps.Keys(changesBySection)) {
 		if err := stager.addDelta(ctx, iterateChanges(changesBySection[name])); err != nil {
 			return nil, err
 		}
+	}
+	if b.base.precedesEpochOf(head) {
+		keptSections, err := stager.keepBuiltRecords(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for name := range keptSections {
+			if _, isListed := changesBySection[name]; !isListed {
+				changesBySection[name] = nil
+			}
+		}
+	} else {
+		// The new retired lists omit the entries of those that are not yet applied.
+		next.SupersededRetiredLists = b.base.listUnappliedLists()
 	}
 	// A build skips no generation, so only its head is new.
 	clear(stager.learnedGenerations)
 	if err := stager.finishRevision(ctx); err != nil {
 		return nil, err
 	}
-	for _, name := range names {
+	builtRows := rowIDRange{First: b.base.LastRowID + 1, Last: next.LastRowID}
+	next.ReleasedGenerations[len(next.ReleasedGenerations)-1].BuiltRows = builtRows
+	for _, name := range slices.Sorted(maps.Keys(changesBySection)) {
 		section, err := b.buildSection(ctx, name, changesBySection[name], next.newReader())
 		if err != nil {
 			return nil, fmt.Errorf("build section %q of generation %d: %w", name, b.Generation, err)
@@ -171,11 +186,14 @@ func (b *builder) buildSection(
 	ctx context.Context, name string, changes []changeReference, next Reader,
 ) (index.Section, error) {
 	previous, hasPrevious := b.base.head.FindSection(name)
+	// A new epoch continues no object of an earlier one.
+	nextHead, _ := next.Head()
+	hasPrevious = hasPrevious && !b.base.precedesEpochOf(nextHead)
 	snapshot, retired := next.scanSection(name), next.scanRetired(name)
 	if isEmpty(snapshot) && isEmpty(retired) {
 		return index.Section{}, nil
 	}
-	if len(changes) == 0 {
+	if len(changes) == 0 && hasPrevious {
 		return previous, nil
 	}
 	section := index.Section{Name: name, Generation: b.Generation}

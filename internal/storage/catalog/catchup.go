@@ -5,11 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/format/index"
 )
+
+// snapshotHedgeDelay is how long a catalog that needs several deltas of a section waits before it also fetches the
+// snapshot. Peers that follow every generation can regenerate that, but do not have the history.
+const snapshotHedgeDelay = 2 * time.Second
 
 // ErrStaleHead reports a generation that would move the catalog backward or give
 // its current generation another head.
@@ -68,7 +74,7 @@ func (c *Catalog) stageHead(
 	var updates []*sectionUpdate
 	defer func() {
 		for _, update := range updates {
-			closeObjects(append(update.deltas, update.snapshot)...)
+			closeObjects(append(update.deltas, update.snapshot, update.retired)...)
 		}
 	}()
 	// A stolen key may have signed the entries of an earlier epoch, so no delta is applied to them.
@@ -78,6 +84,14 @@ func (c *Catalog) stageHead(
 		update := &sectionUpdate{section: section, fetch: fetch}
 		updates = append(updates, update)
 		group.Go(func() error { return update.fetchObjects(fetchContext, base, isTrusted) })
+		if base.precedesEpochOf(head) && section.Retired.Size > 0 {
+			// The list replaces the revoked entries. After a failure, LoadRetired applies it.
+			group.Go(func() error {
+				location := index.LocateObject(section.Retired, section.Generation)
+				update.retired, _ = fetchObject(fetchContext, location, fetch)
+				return nil
+			})
+		}
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -113,6 +127,8 @@ type sectionUpdate struct {
 	fetch    FetchFunc
 	snapshot *objectReader
 	deltas   []*objectReader
+	// retired is nil unless the update begins an epoch.
+	retired *objectReader
 	// isGapless is set if the update omits no generation that changed the section. A rollback
 	// repeats a snapshot, so equal snapshots do not imply that.
 	isGapless bool
@@ -128,16 +144,51 @@ func (u *sectionUpdate) fetchObjects(ctx context.Context, base *revision, isTrus
 	// The publisher lists deltas only as far back as they are smaller than the snapshot.
 	isOneBehind := u.section.Delta.Size > 0 && u.section.Delta.Base == stored.Snapshot.Key
 	isInHistory := u.section.History.Size > 0 && stored.Generation >= u.section.HistoryGeneration
-	var deltaErr, err error
-	if isLoaded && (isOneBehind || isInHistory) {
-		u.deltas, deltaErr = u.fetchDeltas(ctx, stored)
-		if deltaErr == nil || ctx.Err() != nil {
-			return deltaErr
+	switch {
+	case isLoaded && isOneBehind:
+		return u.fetchDeltasOrSnapshot(ctx, stored, nil)
+	case isLoaded && isInHistory:
+		return u.fetchDeltasOrSnapshot(ctx, stored, time.After(snapshotHedgeDelay))
+	}
+	return u.fetchSnapshot(ctx)
+}
+
+func (u *sectionUpdate) fetchSnapshot(ctx context.Context) (err error) {
+	u.snapshot, err = fetchObject(ctx, index.LocateObject(u.section.Snapshot, u.section.Generation), u.fetch)
+	return err
+}
+
+// fetchDeltasOrSnapshot starts the snapshot's fetch when that of the deltas fails or hedge, which may be nil, delivers.
+// The first success cancels the other fetch.
+func (u *sectionUpdate) fetchDeltasOrSnapshot(ctx context.Context, stored index.Section, hedge <-chan time.Time) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var deltaErr, snapshotErr error
+	deltasFailed := make(chan struct{})
+	var deltaFetch sync.WaitGroup
+	deltaFetch.Go(func() {
+		if u.deltas, deltaErr = u.fetchDeltas(ctx, stored); deltaErr == nil {
+			cancel()
+		} else {
+			close(deltasFailed)
+		}
+	})
+	select {
+	case <-ctx.Done():
+	case <-deltasFailed:
+	case <-hedge:
+	}
+	if ctx.Err() == nil {
+		if snapshotErr = u.fetchSnapshot(ctx); snapshotErr == nil {
+			cancel()
 		}
 	}
-	u.snapshot, err = fetchObject(ctx, index.LocateObject(u.section.Snapshot, u.section.Generation), u.fetch)
-	if err != nil {
-		return errors.Join(deltaErr, err)
+	deltaFetch.Wait()
+	if deltaErr == nil {
+		closeObjects(u.snapshot)
+		u.snapshot = nil
+	} else if u.snapshot == nil {
+		return errors.Join(deltaErr, snapshotErr)
 	}
 	return nil
 }
@@ -185,9 +236,14 @@ func (u *sectionUpdate) fetchDeltas(ctx context.Context, stored index.Section) (
 
 func (u *sectionUpdate) stageObjects(ctx context.Context, stager *stager) error {
 	if u.snapshot != nil {
-		return stager.addSnapshot(ctx, u.section.Name, index.ReadChanges(u.snapshot, u.section.Name))
+		if err := stager.addSnapshot(ctx, u.section.Name, index.ReadChanges(u.snapshot, u.section.Name)); err != nil {
+			return err
+		}
 	}
-	for _, delta := range u.deltas {
+	for _, delta := range append(slices.Clip(u.deltas), u.retired) {
+		if delta == nil {
+			continue
+		}
 		if err := stager.addDelta(ctx, index.ReadChanges(delta, u.section.Name)); err != nil {
 			return err
 		}

@@ -16,6 +16,14 @@ type releasedGeneration struct {
 	Generation uint64 `json:"generation"`
 	// LastRowID is an upper bound of the IDs of the rows that were live in the generation.
 	LastRowID uint64 `json:"last_row_id"`
+	// BuiltRows is zero unless this catalog built the generation.
+	BuiltRows rowIDRange `json:"built_rows,omitzero"`
+}
+
+// rowIDRange holds the IDs of the rows that a revision added. First exceeds Last if there are none.
+type rowIDRange struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
 }
 
 // FindLastExpiredGeneration returns the newest generation that at least retainedGenerations released generations
@@ -53,7 +61,7 @@ func (r *revision) recordGenerations(learned map[uint64]bool) {
 		if releasedIndex, isFound := r.searchGeneration(generation); !isFound {
 			r.ReleasedGenerations = slices.Insert(r.ReleasedGenerations, releasedIndex, released)
 		} else if generation == r.head.Generation {
-			r.ReleasedGenerations[releasedIndex] = released
+			r.ReleasedGenerations[releasedIndex].LastRowID = r.LastRowID
 		}
 	}
 }
@@ -74,11 +82,13 @@ func (r *revision) deriveGenerations() error {
 	return nil
 }
 
-// trimGenerations returns a copy of r without the generations below lastExpired. It keeps the one that bounds the
-// rows of pinnedGeneration.
+// trimGenerations returns a copy of r without the generations below lastExpired, and without the retired lists whose
+// entries have all expired. It keeps the generation that bounds the rows of pinnedGeneration.
 func (r *revision) trimGenerations(lastExpired, pinnedGeneration uint64) *revision {
 	trimmed := *r
 	trimmed.ReleasedGenerations = nil
+	trimmed.SupersededRetiredLists = slices.DeleteFunc(slices.Clone(r.SupersededRetiredLists),
+		func(list retiredList) bool { return list.Generation <= lastExpired })
 	pinnedIndex, _ := r.searchGeneration(pinnedGeneration)
 	for releasedIndex, released := range r.ReleasedGenerations {
 		if released.Generation >= lastExpired || releasedIndex == pinnedIndex {

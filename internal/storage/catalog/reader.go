@@ -19,6 +19,10 @@ type Record struct {
 	Retired bool
 	// RetiredGeneration is the first generation that this catalog showed without the entry.
 	RetiredGeneration uint64
+	// Revoked is set if the entry was retired before or by the start of the current epoch, so that a stolen key may
+	// have signed it. It keeps its content referenced, but no query by path returns it.
+	Revoked bool
+	rowID   uint64
 }
 
 // isLiveIn reports whether generation lies between the content's first publish and the entry's retirement.
@@ -112,7 +116,9 @@ func (r Reader) findRecord(bucketName string, prefix []byte, isMatch func(Record
 
 // Lookup returns the live entry at path, or else the one retired last.
 func (r Reader) Lookup(path string) (Record, bool, error) {
-	return r.findRecord(pathBucket, formatPathPrefix(path), func(record Record) bool { return record.Path == path })
+	return r.findRecord(pathBucket, formatPathPrefix(path), func(record Record) bool {
+		return record.Path == path && !record.Revoked
+	})
 }
 
 // LookupKey returns a live entry whose first piece number is key, or else the one retired last.

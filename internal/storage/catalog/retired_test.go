@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"testing"
 
 	"pkgswarm/internal/format/index"
@@ -98,6 +99,49 @@ func TestNewEpochNeitherShortensNorExtendsRetention(t *testing.T) {
 		if expected := min(publishCount, retainedCount); retiredCount != expected {
 			t.Errorf("generation %d: expected %d retired entries, actual %d",
 				request.Generation, expected, retiredCount)
+		}
+	}
+}
+
+func TestBuildKeepsAnUnappliedRetiredListUntilItLoadsOrExpires(t *testing.T) {
+	origin := newPublisher(t, createCatalog(t))
+	entries := origin.createEntries("", 4)
+	origin.publishChanges(entries)
+	origin.publishChanges(nil, entries[0].Path)
+	for _, isAvailable := range []bool{true, false} {
+		restored := newPublisher(t, createCatalog(t))
+		restored.nextPieceNumber = origin.nextPieceNumber
+		origin.updatePeer(restored.Catalog, nil)
+		for _, entry := range entries[1:3] {
+			testcheck.RequireNoError(t, restored.PruneRetired(t.Context(), 2, nil))
+			restored.publishChanges(nil, entry.Path)
+			restored.Catalog = reopenCatalog(t, restored.Catalog)
+			testcheck.RequireError(t, restored.LoadRetired(t.Context(), restored.fetchObject), errUnavailable)
+		}
+		if isAvailable {
+			testcheck.RequireNoError(t, restored.LoadRetired(t.Context(), origin.fetchObject))
+		} else {
+			testcheck.RequireNoError(t, restored.PruneRetired(t.Context(), 2, nil))
+		}
+		requirePathAnswered(t, restored.Catalog, entries[0], isAvailable)
+		if restored.LacksRetired() {
+			t.Fatalf("list is available: %t: expected no unapplied list", isAvailable)
+		}
+	}
+}
+
+func TestFollowerWithALongerRetentionRegeneratesTheRetiredList(t *testing.T) {
+	origin, follower := newPublisher(t, createCatalog(t)), createCatalog(t)
+	entries := origin.createEntries("", 10)
+	origin.publishChanges(entries)
+	origin.updatePeer(follower, nil)
+	for _, entry := range entries[1:] {
+		head := origin.publishChanges(nil, entry.Path)
+		testcheck.RequireNoError(t, origin.PruneRetired(t.Context(), 3, nil))
+		origin.updatePeer(follower, nil)
+		actual, err := follower.RegenerateRetiredList("")
+		if expected := origin.objects[head.Sections[0].Retired.SHA256]; err != nil || !bytes.Equal(actual, expected) {
+			t.Fatalf("generation %d: expected %x, actual %x, error %v", head.Generation, expected, actual, err)
 		}
 	}
 }

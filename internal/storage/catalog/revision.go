@@ -35,6 +35,9 @@ type revisionRecord struct {
 	HistoryStart     HistoryStart `json:"history_start"`
 	// ReleasedGenerations is in ascending order and ends with the head's generation.
 	ReleasedGenerations []releasedGeneration `json:"released_generations"`
+	// SupersededRetiredLists were not yet applied when [Catalog.Build] replaced their head.
+	SupersededRetiredLists []retiredList `json:"superseded_retired_lists,omitempty"`
+	EpochStart             epochStart    `json:"epoch_start,omitzero"`
 }
 
 // HistoryStart describes the first generation that a catalog showed. The catalog does not know
@@ -58,9 +61,12 @@ func (r *revision) findLoadedSection(name string) (index.Section, bool) {
 // resolveRow returns stored, whose ID is at most LastRowID, as this revision sees it.
 func (r *revision) resolveRow(stored row) Record {
 	if stored.retiredRevision == 0 || stored.retiredRevision > r.Number {
-		return Record{Entry: stored.entry}
+		return Record{Entry: stored.entry, rowID: stored.id}
 	}
-	return Record{Entry: stored.entry, Retired: true, RetiredGeneration: stored.retiredGeneration}
+	return Record{
+		Entry: stored.entry, Retired: true, RetiredGeneration: stored.retiredGeneration,
+		Revoked: r.EpochStart.revokesRow(stored), rowID: stored.id,
+	}
 }
 
 func (tx transaction) saveRevision(saved *revision) error {

@@ -24,7 +24,7 @@ func (r Reader) Entries(prefix string) iter.Seq2[index.Entry, error] {
 	}
 }
 
-// Records is like Entries but includes retired entries, oldest first within a path.
+// Records is like Entries but includes the retired entries that are not revoked.
 func (r Reader) Records(prefix string) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		err := r.View(func(view Reader) error {
@@ -107,7 +107,9 @@ func (s *pathScan) readBatch(viewed *revision, tx transaction) error {
 		if err != nil {
 			return err
 		}
-		s.batch = append(s.batch, viewed.resolveRow(stored))
+		if record := viewed.resolveRow(stored); !record.Revoked {
+			s.batch = append(s.batch, record)
+		}
 	}
 	return nil
 }

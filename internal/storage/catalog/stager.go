@@ -40,7 +40,14 @@ func newStager(ctx context.Context, base *revision, head index.Head) (*stager, e
 	if err := base.drainRows(ctx, retiredRows, restoreRow, nil); err != nil {
 		return nil, err
 	}
-	record := revisionRecord{Number: base.Number + 1, LastRowID: base.LastRowID, HistoryStart: base.HistoryStart}
+	record := revisionRecord{
+		Number: base.Number + 1, LastRowID: base.LastRowID, HistoryStart: base.HistoryStart,
+		SupersededRetiredLists: base.SupersededRetiredLists, EpochStart: base.EpochStart,
+	}
+	if base.precedesEpochOf(head) {
+		record.SupersededRetiredLists = nil
+		record.EpochStart = epochStart{Number: record.Number, LastRowID: base.LastRowID}
+	}
 	if base.head.Generation == 0 {
 		record.HistoryStart = HistoryStart{Generation: head.Generation, NextPieceNumber: head.NextPieceNumber}
 	}
@@ -157,7 +164,7 @@ func (s *stager) writeChange(tx transaction, change index.Change) error {
 	isRetired := change.RetiredGeneration > 0
 	var existing row
 	err := tx.visitRows(pathBucket, formatPathPrefix(change.Path), s.next.LastRowID, func(stored row) bool {
-		if isRetired && stored.entry.Blob == change.Blob ||
+		if isRetired && stored.entry.Blob == change.Blob && !s.next.resolveRow(stored).Revoked ||
 			!isRetired && stored.retiredRevision == 0 && stored.entry.Section == change.Section {
 			existing = stored
 		}
