@@ -92,7 +92,8 @@ func (a ArchiveURLs) ContainsSource(repositoryURI string) bool {
 	locations := ListLocations(repositoryURI)
 	return slices.ContainsFunc(a, func(archiveURL string) bool {
 		expected := normalizeURI(archiveURL)
-		return slices.ContainsFunc(locations, func(uri string) bool { return normalizeURI(uri) == expected })
+		isExpected := func(uri string) bool { return normalizeURI(uri) == expected }
+		return expected != "" && slices.ContainsFunc(locations, isExpected)
 	})
 }
 

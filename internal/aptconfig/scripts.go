@@ -8,12 +8,16 @@ const OverridesName = "apt-overrides.json"
 const launcherFormat = `#!/bin/sh
 # Written by "pkgswarm apt enable". Without pkgswarm, apt's own method runs.
 [ -x '%[1]s' ] || exec /usr/lib/apt/methods/%[3]s
-# It also runs if pkgswarm cannot reserve 2 GiB of address space, unless it would end a hold.
-limit=$(ulimit -v)
-if [ "$limit" != unlimited ] && [ "$limit" -lt 2097152 ]; then
-	grep -qs '"on_hold":true' '%[2]s' || exec /usr/lib/apt/methods/%[3]s
-	echo "pkgswarm: the peer is on hold, which needs 'ulimit -v' of 2097152, actual $limit" >&2
-fi
+# It also runs if pkgswarm cannot reserve 2 GiB of address space and 256 MiB of data, unless it would end a hold.
+check_limit() {
+	limit=$(ulimit "$1")
+	if [ "$limit" != unlimited ] && [ "$limit" -lt "$2" ]; then
+		grep -qs '"on_hold":true' '%[2]s' || exec /usr/lib/apt/methods/%[3]s
+		echo "pkgswarm: the peer is on hold, which needs 'ulimit $1' of $2, actual $limit" >&2
+	fi
+}
+check_limit -v 2097152
+check_limit -d 262144
 printf '100 Capabilities\nVersion: 1.2\nPipeline: true\nSend-Config: true\nSend-URI-Encoded: true\n\n'
 exec '%[1]s' apt method %[3]s
 `

@@ -13,10 +13,9 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"os/user"
 	"path"
-	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -38,6 +37,9 @@ type method struct {
 	gateway         *gatewayClient
 	readOverrides   func() Overrides
 
+	// tlsStock is apt's https method, for [method.fetchWithStockMethod]. It is stock in a process for https.
+	tlsStock *stockClient
+
 	// servedReleasePaths holds the paths of the release files that the peer has delivered.
 	servedReleasePaths sync.Map
 }
@@ -48,7 +50,7 @@ type download struct {
 	acquire message
 	// connectionFailureCount counts the connections to the gateway that ended before the response.
 	connectionFailureCount int
-	// stockFailure is empty unless the stock method has failed.
+	// stockFailure is empty unless the stock method has failed, or has delivered other content.
 	stockFailure message
 	// isRetryable is set if the peer gets the download again after a failure of the stock method.
 	isRetryable bool
@@ -72,30 +74,34 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 	}
 	configuration := aptconfig.ParseConfiguration(firstMessage.listValues("Config-Item"))
 
-	// The stock method starts with this process's privileges, to open auth.conf before it drops them.
-	stockMethod := exec.Command(filepath.Join(configuration.Lookup("Dir::Bin::Methods"), scheme))
-	stockInput, stockOutput, err := startWithPipes(stockMethod)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The stock methods start with this process's privileges, to open auth.conf before they drop them.
+	stockMethod, err := startStockMethod(configuration, scheme)
 	if err != nil {
-		return fmt.Errorf("start apt's %s method: %w", scheme, err)
+		return err
 	}
-	defer func() {
-		// After SIGINT, the stock method dates its partial file, so that apt can resume it.
-		_ = stockMethod.Process.Signal(os.Interrupt)
-		stockInput.Close()
-		_ = stockMethod.Wait()
-	}()
+	defer stockMethod.stop()
+	m := newMethod(scheme, configuration, output, stockMethod.input)
+	if scheme != "https" {
+		tlsMethod, err := startStockMethod(configuration, "https")
+		if err != nil {
+			return err
+		}
+		defer tlsMethod.stop()
+		m.tlsStock = newStockClient(tlsMethod.input)
+		m.tlsStock.writeMessage(firstMessage)
+		go handleMessages(tlsMethod.output, func(received message) { m.tlsStock.dispatchMessage(received) }, cancel)
+	}
 	if err := configuration.RepairLists(); err != nil {
 		fmt.Fprintln(os.Stderr, "pkgswarm:", err)
 	}
-	m := newMethod(scheme, configuration, output, stockInput)
 	// fakeroot lets only the stock method change its user. Outside the sandbox, this process reads no network data.
 	m.gateway.isDisabled = dropPrivileges(configuration.Lookup("APT::Sandbox::User")) != nil
 	m.stock.writeMessage(firstMessage)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	go m.gateway.runDownloads(ctx)
 	go handleMessages(fromApt, m.handleAptMessage, cancel)
-	go handleMessages(bufio.NewReader(stockOutput), m.handleStockMessage, cancel)
+	go handleMessages(stockMethod.output, m.handleStockMessage, cancel)
 	<-ctx.Done()
 	return nil
 }
@@ -114,6 +120,7 @@ func newMethod(scheme string, configuration aptconfig.Configuration, toApt, toSt
 		stock:         newStockClient(toStockMethod),
 		readOverrides: newOverridesReader(settings.StateDirectory),
 	}
+	m.tlsStock = m.stock
 	m.gateway = &gatewayClient{
 		address:        settings.GatewayAddress,
 		timeout:        configuration.PeerTimeout(),
@@ -123,17 +130,6 @@ func newMethod(scheme string, configuration aptconfig.Configuration, toApt, toSt
 		readOverrides:  m.readOverrides,
 	}
 	return m
-}
-
-func startWithPipes(command *exec.Cmd) (input io.WriteCloser, output io.Reader, err error) {
-	command.Stderr = os.Stderr
-	if input, err = command.StdinPipe(); err != nil {
-		return nil, nil, err
-	}
-	if output, err = command.StdoutPipe(); err != nil {
-		return nil, nil, err
-	}
-	return input, output, command.Start()
 }
 
 // dropPrivileges switches a root process to userName, which apt leaves empty to disable its sandbox.
@@ -181,10 +177,14 @@ func (m *method) handleAptMessage(received message) {
 	archivePath, isInArchive := m.settings.ArchiveURLs.FindPath(received.lookupValue("Target-Repo-URI"), d.uri())
 	d.Path = archivePath
 	m.gateway.packageBytes.Add(d.packageSize())
-	if isInArchive && (d.SHA256 != "" || m.isReleaseFileOfPeer(d.Path)) {
-		m.gateway.downloads <- d
-	} else {
+	switch {
+	case !isInArchive || d.SHA256 == "" && !m.isReleaseFileOfPeer(d.Path):
 		m.useStockMethod(d)
+	case d.SHA256 == "" && path.Base(d.Path) != "Release.gpg" && m.mustFollowMirror(d):
+		d.isRetryable = true
+		m.useStockMethod(d)
+	default:
+		m.gateway.downloads <- d
 	}
 }
 
@@ -229,6 +229,25 @@ func (m *method) reportWithdrawal(d *download, reason string) {
 }
 
 func (d *download) uri() string { return d.acquire.lookupValue("URI") }
+
+// belongsTo reports whether the file or its source is at one of archiveURLs.
+func (d *download) belongsTo(archiveURLs aptconfig.ArchiveURLs) bool {
+	repositoryURI := d.acquire.lookupValue("Target-Repo-URI")
+	_, isFound := archiveURLs.FindPath(repositoryURI, d.uri())
+	return isFound || archiveURLs.ContainsSource(repositoryURI)
+}
+
+func (d *download) hasExpectedHash() bool {
+	return d.SHA256 != "" || d.acquire.lookupValue("Expected-SHA512") != ""
+}
+
+// isMismatch reports whether done, a message of the stock method, has another hash than apt expects.
+func (d *download) isMismatch(done message) bool {
+	return slices.ContainsFunc([]string{"SHA256", "SHA512"}, func(algorithm string) bool {
+		expected, actual := d.acquire.lookupValue("Expected-"+algorithm), done.lookupValue(algorithm+"-Hash")
+		return expected != "" && actual != "" && !strings.EqualFold(expected, actual)
+	})
+}
 
 // isIndex reports whether the file is a release file, its signature or an index.
 func (d *download) isIndex() bool {

@@ -25,6 +25,8 @@ type Overrides struct {
 	Withdrawals map[string]string `json:"withdrawals,omitempty"`
 	// OriginURL has the files that the peer's lists name before apt's mirror does.
 	OriginURL string `json:"origin_url,omitempty"`
+	// MirrorURLs lists the roster's mirrors, to which a hold applies even if apt's settings lack them.
+	MirrorURLs []string `json:"mirror_urls,omitempty"`
 	// GatewayKey verifies [SignatureHeader].
 	GatewayKey ed25519.PublicKey `json:"gateway_key,omitempty"`
 }

@@ -3,7 +3,6 @@ package aptmethod
 import (
 	"net/http"
 	"os"
-	"strings"
 	"time"
 
 	"pkgswarm/internal/format/debian"
@@ -14,7 +13,6 @@ const (
 	MaxFutureDate = time.Hour
 	// mirrorResponseTimeout limits the wait for the start of the mirror's response in a comparison.
 	mirrorResponseTimeout = 10 * time.Second
-	maxRedirectCount      = 10
 )
 
 // reportRelease passes done, which describes the peer's release file, to apt.
@@ -44,35 +42,9 @@ func (m *method) isMirrorAhead(d *download, lastModified string) bool {
 	os.Remove(mirrorPath)
 	defer os.Remove(mirrorPath)
 	acquire := d.acquire.replaceHeader("Filename", mirrorPath).replaceHeader("Last-Modified", lastModified)
-	for range maxRedirectCount {
-		result := m.waitForMirror(acquire)
-		uri := result.lookupValue("New-URI")
-		if !strings.HasPrefix(uri, "http:") && !strings.HasPrefix(uri, "https:") {
-			break
-		}
-		acquire = acquire.replaceHeader("URI", uri)
-	}
+	m.fetchWithStockMethod(acquire, mirrorResponseTimeout)
 	mirrorDate := readReleaseDate(mirrorPath)
 	return mirrorDate.After(peerDate) && time.Until(mirrorDate) < MaxFutureDate
-}
-
-// waitForMirror returns the stock method's result for acquire, or "" after mirrorResponseTimeout.
-func (m *method) waitForMirror(acquire message) message {
-	results := make(chan message, 1)
-	timer := time.NewTimer(mirrorResponseTimeout)
-	m.stock.sendRequest(acquire, func(received message) {
-		if received.isResult() {
-			results <- received
-		} else if received.hasStatus(statusStart) {
-			timer.Stop()
-		}
-	})
-	select {
-	case result := <-results:
-		return result
-	case <-timer.C:
-		return ""
-	}
 }
 
 // readReleaseDate returns the Date of the release file at path, or zero.

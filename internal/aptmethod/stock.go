@@ -2,10 +2,12 @@ package aptmethod
 
 import (
 	"io"
-	"net/url"
 	"strings"
 	"sync"
+	"time"
 )
+
+const maxRedirectCount = 10
 
 // stockClient sends requests to the stock method, and routes its answers. It is safe for concurrent use.
 type stockClient struct {
@@ -43,13 +45,55 @@ func (c *stockClient) dispatchMessage(received message) bool {
 	return len(handlers) > 0
 }
 
+// waitForResult returns the result for acquire, or "" if no response begins within a responseTimeout other than 0.
+func (c *stockClient) waitForResult(acquire message, responseTimeout time.Duration) message {
+	results := make(chan message, 1)
+	timer := time.NewTimer(responseTimeout)
+	if responseTimeout == 0 {
+		timer.Stop()
+	}
+	c.sendRequest(acquire, func(received message) {
+		if received.isResult() {
+			results <- received
+		} else if received.hasStatus(statusStart) {
+			timer.Stop()
+		}
+	})
+	select {
+	case result := <-results:
+		return result
+	case <-timer.C:
+		return ""
+	}
+}
+
+// fetchWithStockMethod makes a request of this process's own. Like apt, it follows redirects except from https
+// to http, and uses the method of each URI's scheme, which has that scheme's settings.
+func (m *method) fetchWithStockMethod(acquire message, responseTimeout time.Duration) (result message) {
+	for range maxRedirectCount {
+		stock, usesTLS := m.stock, strings.HasPrefix(acquire.lookupValue("URI"), "https:")
+		if usesTLS {
+			stock = m.tlsStock
+		}
+		result = stock.waitForResult(acquire, responseTimeout)
+		uri := result.lookupValue("New-URI")
+		if !strings.HasPrefix(uri, "https:") && (usesTLS || !strings.HasPrefix(uri, "http:")) {
+			break
+		}
+		acquire = acquire.replaceHeader("URI", uri)
+	}
+	return result
+}
+
 // useStockMethod gives apt the stock method's result for d. Every download that the peer does not deliver passes
 // here, so the hold and the withdrawals apply. The latter cover every repository that has the same package.
 func (m *method) useStockMethod(d *download) {
 	overrides := m.readOverrides()
-	// An index of the archive without an expected hash selects the generation.
-	selectsGeneration := d.isIndex() && d.SHA256 == "" && d.acquire.lookupValue("Expected-SHA512") == "" &&
-		(d.Path != "" || m.settings.ArchiveURLs.ContainsSource(d.acquire.lookupValue("Target-Repo-URI")))
+	rosterURLs := append([]string{overrides.OriginURL}, overrides.MirrorURLs...)
+	// An index of the archive without an expected hash selects the generation. The roster's mirrors count only here,
+	// because the roster must not make the peer supply another repository.
+	selectsGeneration := d.isIndex() && !d.hasExpectedHash() &&
+		(d.belongsTo(m.settings.ArchiveURLs) || d.belongsTo(rosterURLs))
 	switch reason, isWithdrawn := overrides.Withdrawals[d.SHA256]; {
 	case isWithdrawn:
 		m.reportWithdrawal(d, reason)
@@ -75,39 +119,18 @@ func (m *method) reportHold(d *download) {
 }
 
 func (m *method) handleMirrorMessage(d *download, received message) {
+	// A suite need not have every kind of release file.
+	isAbsentReleaseFile := !d.hasExpectedHash() && received.lookupValue("FailReason") == "HttpError404"
 	switch {
-	case received.hasStatus(statusDone):
+	case received.hasStatus(statusDone) && !d.isMismatch(received):
 		m.reportDone(d, received)
-	case !received.hasStatus(statusFailure):
+	case !received.hasStatus(statusFailure) && !received.hasStatus(statusDone), isAbsentReleaseFile:
 		m.toApt.writeMessage(received)
-	case d.isRetryable:
+	case d.isRetryable && received.hasStatus(statusFailure):
 		d.stockFailure, d.SourceTimeout = received, 0
 		m.gateway.repeatDownload(d)
 	default:
 		d.stockFailure = received
 		m.useOrigin(d)
 	}
-}
-
-// useOrigin asks the origin for a file that apt's mirror lacks, because lists from the peer can be ahead of
-// that mirror. In every other case, and if the origin fails too, apt gets the mirror's failure.
-func (m *method) useOrigin(d *download) {
-	origin, err := url.Parse(m.readOverrides().OriginURL)
-	isAllowed := err == nil && (origin.Scheme == "https" || origin.Scheme == "http" && !d.RequiresTLS)
-	isMissing := d.stockFailure.lookupValue("FailReason") == "HttpError404"
-	if !isAllowed || !isMissing || d.Path == "" || d.SHA256 == "" || d.isAbsentFromSwarm {
-		m.toApt.writeMessage(d.stockFailure)
-		return
-	}
-	origin.Path = strings.TrimSuffix(origin.Path, "/") + "/" + d.Path
-	go m.stock.sendRequest(d.acquire.replaceHeader("URI", origin.String()), func(received message) {
-		switch received = received.replaceHeader("URI", d.uri()); {
-		case received.hasStatus(statusDone):
-			m.reportDone(d, received)
-		case received.isResult():
-			m.toApt.writeMessage(d.stockFailure)
-		default:
-			m.toApt.writeMessage(received)
-		}
-	})
 }

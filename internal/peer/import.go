@@ -47,6 +47,7 @@ type importRun struct {
 	directory        *os.Root
 	reportProgress   control.ProgressFunc
 	hasStagingFailed atomic.Bool
+	sectionLoad      sync.Once
 
 	// mutex guards the fields below.
 	mutex        sync.Mutex
@@ -149,24 +150,30 @@ func (r *importRun) readFile(path string, read func(io.Reader) error) error {
 	return read(source)
 }
 
-// listSections returns the section that the control file of a binary package implies. Any other content may be in any
-// section, of which the one that its name implies is first.
-func (r *importRun) listSections(path string) []string {
-	if file, err := r.directory.Open(path); err == nil {
-		defer file.Close()
-		if pkg, err := debian.ReadBinaryPackage(file); err == nil {
-			return []string{debian.FindArchitectureSection(pkg.Architecture)}
-		}
-		if info, err := file.Stat(); err == nil && info.Size() == 0 {
-			return nil // apt's lock file
-		}
+// inferSection returns the section that the control file of a binary package implies, or else the name of the file.
+// isCertain is false if the content may be in any other section.
+func (r *importRun) inferSection(path string) (section string, isCertain bool) {
+	file, err := r.directory.Open(path)
+	if err != nil {
+		return debian.InferSection(path), false
 	}
-	sections := []string{debian.InferSection(path)}
+	defer file.Close()
+	if pkg, err := debian.ReadBinaryPackage(file); err == nil {
+		return debian.FindArchitectureSection(pkg.Architecture), true
+	}
+	info, err := file.Stat()
+	return debian.InferSection(path), err == nil && info.Size() == 0 // apt's lock file is empty.
+}
+
+// loadAllSections only logs a failure, because most files without a section, such as a README, are in none.
+func (r *importRun) loadAllSections(ctx context.Context) {
 	head, _ := r.peer.catalog.Head()
 	for _, section := range head.Sections {
-		sections = append(sections, section.Name)
+		if err := r.peer.switcher.LoadSection(ctx, section.Name); err != nil {
+			r.peer.logger.Warn("import cannot match files of a section", "section", section.Name, "error", err)
+			return
+		}
 	}
-	return sections
 }
 
 // lookupContent finds contentHash in the loaded sections, or in one that may have the file at path.
@@ -182,13 +189,12 @@ func (r *importRun) lookupContent(
 		r.hasStagingFailed.Store(true)
 	}
 	if r.peer.config.Prefetch != PrefetchAll {
-		for _, section := range r.listSections(path) {
-			if err := switcher.LoadSection(ctx, section); err != nil {
-				return catalog.Record{}, false, fmt.Errorf("load the index for %s: %w", path, err)
-			}
-			if record, isFound, err := switcher.Newest().LookupHash(contentHash); isFound || err != nil {
-				return record, isFound, err
-			}
+		section, isCertain := r.inferSection(path)
+		if err := switcher.LoadSection(ctx, section); err != nil {
+			return catalog.Record{}, false, fmt.Errorf("load the index for %s: %w", path, err)
+		}
+		if _, isFound, _ := switcher.Newest().LookupHash(contentHash); !isFound && !isCertain {
+			r.sectionLoad.Do(func() { r.loadAllSections(ctx) })
 		}
 	}
 	return switcher.Newest().LookupHash(contentHash)

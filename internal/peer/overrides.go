@@ -21,7 +21,7 @@ func (p *peer) saveOverrides() error {
 	hasState, roster := p.states.State() != nil, p.states.Roster()
 	overrides := aptmethod.Overrides{
 		IsOnHold: p.isOnHold(), Withdrawals: map[string]string{}, OriginURL: roster.OriginURL,
-		GatewayKey: p.local.State().GatewayKey.Public().(ed25519.PublicKey),
+		MirrorURLs: roster.Mirrors, GatewayKey: p.local.State().GatewayKey.Public().(ed25519.PublicKey),
 	}
 	for _, contentHash := range roster.Withdrawn {
 		overrides.Withdrawals[contentHash.String()] = roster.WithdrawalReasons[contentHash]
