@@ -80,6 +80,9 @@ func parseFileLists(sha256Field, sha512Field, sha1Field, md5Field []byte) ([]Fil
 		}
 		file, err := parseFile(name, size, nil)
 		filesByPath[file.Path] = cmp.Or(filesByPath[file.Path], &file)
+		if otherSize := filesByPath[file.Path].Size; err == nil && otherSize != file.Size {
+			return fmt.Errorf("%w: %s is listed with the sizes %d and %d", ErrMalformed, name, otherSize, file.Size)
+		}
 		filesByPath[file.Path].SHA512 = hex.EncodeToString(decoded)
 		return err
 	})

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"time"
 
@@ -37,6 +38,8 @@ var (
 	acceptedHashes = []crypto.Hash{crypto.SHA256, crypto.SHA384, crypto.SHA512}
 	acceptedCurves = []packet.Curve{packet.Curve25519, packet.CurveNistP256, packet.CurveNistP384, packet.CurveNistP521}
 )
+
+var armorChecksumPattern = regexp.MustCompile(`(?m)^=[A-Za-z0-9+/]{4}`)
 
 // Keyring holds the trusted public keys.
 type Keyring struct{ entities openpgp.EntityList }
@@ -69,9 +72,30 @@ func decodeArmor(text []byte) ([][]byte, error) {
 		if err != nil {
 			return nil, fmt.Errorf("invalid ASCII armor: %w", err)
 		}
+		if err := verifyArmorChecksum(suffix, content); err != nil {
+			return nil, err
+		}
 		blocks = append(blocks, content)
 	}
 	return blocks, nil
+}
+
+// verifyArmorChecksum checks the optional checksum line of a block, which gpgv enforces and the decoder ignores.
+func verifyArmorChecksum(block, content []byte) error {
+	actual := armorChecksumPattern.Find(block)
+	var encoded bytes.Buffer
+	encoder, err := armor.Encode(&encoded, "PGP SIGNATURE", nil)
+	if actual == nil || err != nil {
+		return err
+	}
+	_, err = encoder.Write(content)
+	if err := errors.Join(err, encoder.Close()); err != nil {
+		return err
+	}
+	if expected := armorChecksumPattern.Find(encoded.Bytes()); !bytes.Equal(actual, expected) {
+		return fmt.Errorf("checksum of the ASCII armor: expected %s, actual %s", expected, actual)
+	}
+	return nil
 }
 
 // Verify returns nil if armored has an acceptable signature of message, and no false one by a key of k.
@@ -125,6 +149,11 @@ func (k *Keyring) verifyPacket(message, encoded []byte, now time.Time) error {
 	)
 	if err == nil {
 		err = checkAlgorithms(signature, signer, now)
+	}
+	// sqv merges the copies of a key, so an earlier copy does not hide a revocation.
+	isRevoked := func(key openpgp.Key) bool { return key.Entity.Revoked(now) || key.Revoked(now) }
+	if err == nil && slices.ContainsFunc(k.entities.KeysById(*signature.IssuerKeyId), isRevoked) {
+		err = pgperrors.ErrKeyRevoked
 	}
 	if err != nil {
 		return fmt.Errorf("signature of %s by key %016X: %w",

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"io"
 	"slices"
 	"sync"
@@ -29,8 +30,8 @@ func (w progressWriter) Write(data []byte) (int, error) {
 func (r *reader) importFiles(ctx context.Context, fileIndexes []int) error {
 	var mutex sync.Mutex
 	var pendingIndexes []int
-	err := parallel.ForEach(ctx, fileIndexes, func(_ context.Context, fileIndex int) error {
-		if !r.resolveFromCache(fileIndex) {
+	err := parallel.ForEach(ctx, fileIndexes, func(ctx context.Context, fileIndex int) error {
+		if !r.resolveFromCache(ctx, fileIndex) {
 			r.progress.totalBytes.Add(r.tree.Files[fileIndex].Size())
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -48,8 +49,18 @@ func (r *reader) importFiles(ctx context.Context, fileIndexes []int) error {
 	return parallel.ForEach(ctx, pendingIndexes, r.importFile)
 }
 
-func (r *reader) resolveFromCache(fileIndex int) bool {
-	contentHash, found := r.Cache.Lookup(r.tree.Files[fileIndex], dirscan.ContentRecord)
+func (r *reader) resolveFromCache(ctx context.Context, fileIndex int) bool {
+	source := r.tree.Files[fileIndex]
+	contentHash, found := r.Cache.Lookup(source, dirscan.ContentRecord)
+	if source.IsInMemory {
+		// A hash costs less than an import, which reports any error.
+		found = r.tree.ReadFile(ctx, source, func(content io.Reader) error {
+			hasher := sha256.New()
+			_, err := io.Copy(hasher, content)
+			hasher.Sum(contentHash[:0])
+			return err
+		}) == nil
+	}
 	if found {
 		r.files[fileIndex].Blob, found = r.Contents.Lookup(contentHash)
 	}

@@ -69,6 +69,11 @@ func (r *reader) checkIndex(ctx context.Context, current *aptIndex) error {
 			uncompressed = file
 		}
 	}
+	if r.Keyring != "" {
+		if err := r.checkCompressedForms(ctx, current); err != nil {
+			return err
+		}
+	}
 	if uncompressed != nil && isUsedUncompressed(current.path) {
 		r.OnIndex(current.path, uncompressed.Blob)
 	}
@@ -78,6 +83,14 @@ func (r *reader) checkIndex(ctx context.Context, current *aptIndex) error {
 	if uncompressed == nil {
 		return fmt.Errorf("%s: %w: apt ignores the index, because %s lists only its compressed forms",
 			current.path, ErrInconsistent, current.suite.releasePath)
+	}
+	if r.Keyring != "" && path.Base(current.path) == "Packages" {
+		err := r.readDecompressed(ctx, source, func(content io.Reader) error {
+			return debian.CheckPackagesSyntax(io.LimitReader(content, uncompressed.Size))
+		})
+		if err != nil {
+			return err
+		}
 	}
 	return r.readPoolIndex(ctx, source, uncompressed)
 }

@@ -99,7 +99,7 @@ func (r *reader) checkOtherHashes(ctx context.Context, source dirscan.File, list
 		kind, readContent = dirscan.VerifiedDecompressedRecord, r.readDecompressed
 	}
 	digest := index.Hash(sha256.Sum256(fmt.Appendf(nil, "%q", listed.OtherHashes)))
-	if verified, _ := r.Cache.Lookup(source, kind); verified == digest {
+	if verified, isCached := r.Cache.Lookup(source, kind); isCached && verified == digest {
 		return nil
 	}
 	err := readContent(ctx, source, func(content io.Reader) error {

@@ -26,6 +26,8 @@ type File struct {
 	// resolvedPath is Path with its symbolic links resolved.
 	resolvedPath string
 	fingerprint  fingerprint
+	// IsInMemory is set on tmpfs, where a write through a mapping may leave the fingerprint unchanged.
+	IsInMemory bool
 }
 
 // fingerprint changes whenever a file's content does. Unlike the modification
@@ -59,6 +61,9 @@ func (t *Tree) ReadFile(ctx context.Context, file File, use func(io.Reader) erro
 	defer content.Close()
 	if err := checkFingerprint(content, file); err != nil {
 		return err
+	}
+	if err := cleanPages(content); err != nil {
+		return wrapAccessError(file.Path, err)
 	}
 	useErr := use(contextReader{ctx, content})
 	if err := checkFingerprint(content, file); err != nil {

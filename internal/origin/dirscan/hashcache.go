@@ -32,6 +32,8 @@ const (
 	VerifiedRecord
 	// VerifiedDecompressedRecord is the same for the decompressed content.
 	VerifiedDecompressedRecord
+	// EquivalentFormRecord is a digest of the uncompressed index to which the file was verified to expand.
+	EquivalentFormRecord
 	recordKindCount
 )
 
@@ -73,13 +75,13 @@ func (c *HashCache) Save(cachePath string) error {
 	return durable.WriteFile(cachePath, append(encoded, checksum[:]...), 0o600)
 }
 
-// Lookup returns the hash of the given kind if file is unchanged since [HashCache.Add].
+// Lookup returns the hash of the given kind if file is known to be unchanged since [HashCache.Add].
 func (c *HashCache) Lookup(file File, kind RecordKind) (index.Hash, bool) {
 	key := computeCacheKey(file).selectKind(kind)
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	hash, found := c.hashes[key]
-	return hash, found
+	return hash, found && !file.IsInMemory
 }
 
 // Add records a hash for the content that a successful [Tree.ReadFile] delivered.

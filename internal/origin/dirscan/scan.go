@@ -184,8 +184,9 @@ func (s *scanner) scanDirectory(ctx context.Context, directoryPath string, ances
 	}
 	slices.Sort(names)
 	files := make([]File, 0, len(names))
+	isInMemory := isMemoryFileSystem(directory)
 	for _, name := range names {
-		file := File{Path: path.Join(directoryPath, name)}
+		file := File{Path: path.Join(directoryPath, name), IsInMemory: isInMemory}
 		file.resolvedPath = file.Path
 		if resolvedDirectory != directoryPath {
 			file.resolvedPath = path.Join(resolvedDirectory, name)
