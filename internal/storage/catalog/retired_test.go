@@ -145,3 +145,18 @@ func TestFollowerWithALongerRetentionRegeneratesTheRetiredList(t *testing.T) {
 		}
 	}
 }
+
+func TestRetentionOfAFileThatReturnedCountsFromItsLastRetirement(t *testing.T) {
+	origin, lagging := newPublisher(t, createCatalog(t)), createCatalog(t)
+	entries := origin.createEntries("", 2)
+	origin.publishChanges(entries)
+	origin.updatePeer(lagging, nil)
+	origin.publishChanges(nil, entries[0].Path)
+	origin.updatePeer(lagging, nil)
+	origin.publishChanges(entries[:1])
+	origin.publishChanges(nil, entries[0].Path)
+	origin.updatePeer(lagging, nil)
+	testcheck.RequireNoError(t, lagging.LoadRetired(t.Context(), origin.fetchObject))
+	testcheck.RequireNoError(t, lagging.PruneRetired(t.Context(), 1, nil))
+	requirePathAnswered(t, lagging, entries[0], true)
+}

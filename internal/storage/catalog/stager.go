@@ -164,7 +164,7 @@ func (s *stager) writeChange(tx transaction, change index.Change) error {
 	isRetired := change.RetiredGeneration > 0
 	var existing row
 	err := tx.visitRows(pathBucket, formatPathPrefix(change.Path), s.next.LastRowID, func(stored row) bool {
-		if isRetired && stored.entry.Blob == change.Blob && !s.next.resolveRow(stored).Revoked ||
+		if isRetired && s.next.resolveRow(stored).coversRetirement(change) ||
 			!isRetired && stored.retiredRevision == 0 && stored.entry.Section == change.Section {
 			existing = stored
 		}
@@ -183,4 +183,9 @@ func (s *stager) writeChange(tx transaction, change index.Change) error {
 		return err
 	}
 	return tx.setRetirement(added, s.next.Number, min(change.RetiredGeneration, s.next.head.Generation))
+}
+
+// coversRetirement reports whether r answers the path of a retired list's entry for at least as long as that would.
+func (r Record) coversRetirement(change index.Change) bool {
+	return r.Blob == change.Blob && !r.Revoked && (!r.Retired || r.RetiredGeneration >= change.RetiredGeneration)
 }
