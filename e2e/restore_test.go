@@ -22,6 +22,20 @@ func (s *swarm) backUpNode(node *testbed.Node) (restoreNode func()) {
 	return func() { s.replaceDisk(node, backupDirectory) }
 }
 
+// snapshotOrigin is backUpNode for the origin, but its restore leaves the file of the signing key in place.
+func (s *swarm) snapshotOrigin() (restoreOrigin func()) {
+	const copyScript = `mkdir -p "$2"; find "$2" -mindepth 1 ! -name signing.key -delete; cp -a "$1"/* "$2"`
+	directory, backupDirectory := s.Origin.StateDirectory, filepath.Join(s.t.TempDir(), "backup")
+	s.requireNoError(s.Origin.Stop())
+	s.requireNoError(testbed.NewCommand(s.ctx, "sh", "-ec", copyScript, "sh", directory, backupDirectory).Run())
+	s.requireNoError(os.Remove(filepath.Join(backupDirectory, "signing.key")))
+	s.requireNoError(s.Origin.Start(s.ctx))
+	return func() {
+		s.Origin.Kill()
+		s.requireNoError(testbed.NewCommand(s.ctx, "sh", "-ec", copyScript, "sh", backupDirectory, directory).Run())
+	}
+}
+
 func (s *swarm) removeMetadata(directory string) {
 	s.requireNoError(os.RemoveAll(filepath.Join(directory, ".pkgswarm")))
 }
@@ -105,7 +119,8 @@ func TestRestoredOriginAndTrackerReuseNoNumberThatAnotherNodeHas(t *testing.T) {
 			restoreOrigin, restoreTracker := s.backUpNode(s.Origin), s.backUpNode(s.Trackers[0])
 			s.publishTree(map[string]string{"first": "1", "second": "2"})
 			peer := s.startPeer()
-			s.requireNoError(peer.WaitForGeneration(s.ctx, 2))
+			lostGeneration := s.fetchStatus(s.Origin).Generation
+			s.requireNoError(peer.WaitForGeneration(s.ctx, lostGeneration))
 			expected := s.listFiles(peer)["second"].FirstPieceNumber
 
 			restoreOrigin()
@@ -122,29 +137,30 @@ func TestRestoredOriginAndTrackerReuseNoNumberThatAnotherNodeHas(t *testing.T) {
 			startTime := time.Now()
 			s.startOriginAndTrackers()
 			if source == "peer" {
-				s.waitForStatusField(s.Trackers[0], "generation", 2)
+				s.waitForStatusField(s.Trackers[0], "generation", lostGeneration)
 			}
 			s.writeFile(filepath.Join(s.ArchiveDirectory, "added"), "3")
 			s.publishDirectory()
-			requireEqual(t, "generation", 3, s.fetchStatus(s.Origin).Generation)
+			generation := s.fetchStatus(s.Origin).Generation
+			requireEqual(t, "the generation is above the lost one", true, generation > lostGeneration)
 			// A disconnected peer dials at least every 5 s.
 			requireEqual(t, "the publish waited for peers", true, time.Since(startTime) > 5*time.Second)
 			newPeer := s.startPeer()
-			s.requireNoError(newPeer.WaitForGeneration(s.ctx, 3))
+			s.requireNoError(newPeer.WaitForGeneration(s.ctx, generation))
 			files := s.listFiles(newPeer)
 			requireEqual(t, "piece number of the kept file", expected, files["second"].FirstPieceNumber)
-			requireEqual(t, "piece number of the added file", expected+1, files["added"].FirstPieceNumber)
+			requireEqual(t, "the added file has a new number", true, files["added"].FirstPieceNumber > expected)
 		})
 	}
 }
 
 func TestSecondHeadOfOneGenerationRaisesAnAlertThatANewEpochEnds(t *testing.T) {
 	s := startSwarm(t, testbed.Config{MirrorCount: 1})
-	s.publishTree(map[string]string{"first": "1"})
-	restoreOrigin, restoreTracker := s.backUpNode(s.Origin), s.backUpNode(s.Trackers[0])
+	// Only a snapshot from before the first publish repeats a generation. Unlike a copy, it keeps the key's inode.
+	restoreOrigin, restoreTracker := s.snapshotOrigin(), s.backUpNode(s.Trackers[0])
 	s.publishTree(map[string]string{"first": "1", "second": "lost"})
 	peer := s.startPeer()
-	s.requireNoError(peer.WaitForGeneration(s.ctx, 2))
+	s.requireNoError(peer.WaitForGeneration(s.ctx, 1))
 	s.requireContent(peer, "second", "lost")
 	s.requireNoError(peer.Stop())
 	statePath := filepath.Join(s.ArchiveDirectory, ".pkgswarm/state")
@@ -159,11 +175,11 @@ func TestSecondHeadOfOneGenerationRaisesAnAlertThatANewEpochEnds(t *testing.T) {
 	s.requireNoError(s.Origin.Stop())
 	s.writeFile(statePath, lostState)
 	s.requireNoError(s.Origin.Start(s.ctx))
-	s.waitForStatusField(s.Origin, "conflicting_generation", 2)
+	s.waitForStatusField(s.Origin, "conflicting_generation", 1)
 	_, err := s.Publish(s.ctx)
 	s.requireSubstring(fmt.Sprint(err), "rotate-key --stolen")
 	s.requireNoError(peer.Start(s.ctx))
-	s.waitForStatusField(s.Trackers[0], "conflicting_generation", 2)
+	s.waitForStatusField(s.Trackers[0], "conflicting_generation", 1)
 
 	s.requireNoError(s.Origin.Stop())
 	s.runCommand(s.Origin, "rotate-key", "--stolen", "--root-key", filepath.Join(s.Origin.StateDirectory, "root.key"))

@@ -112,7 +112,7 @@ func (p *publication) catchUp(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(p.checkConflict(), err)
 	}
-	if exchange.PeerWait > 0 && !p.isNewSwarm {
+	if exchange.PeerWait > 0 && (!p.isNewSwarm || time.Since(p.swarm.CreationTime()) > maxNewSwarmAge) {
 		p.startStage("waiting for peers to connect to the restarted trackers")
 		notify.WaitForDelay(ctx, exchange.PeerWait)
 	}

@@ -51,8 +51,7 @@ func (p *publication) confirmGeneration(ctx context.Context) error {
 // commitGeneration commits changes as a child of the catalog's generation.
 func (p *publication) commitGeneration(ctx context.Context, changes *changeSet) error {
 	p.result.ChangeSummary = changes.summary
-	p.startStage("building the index")
-	reservation, err := p.proposer.Reserve(ctx, p.catalog.Generation(), changes.summary.AddedPieceCount)
+	reservation, err := p.reserveNumbers(ctx, changes.summary.AddedPieceCount)
 	if err != nil {
 		return err
 	}

@@ -235,7 +235,7 @@ func (o *origin) publishLateDeltas(ctx context.Context) error {
 		return nil
 	}
 	changes := &changeSet{}
-	if !o.hasCaughtUp {
+	if !o.hasPublished {
 		// The disk may be a backup. Only an operator's publish makes the first signature after a start.
 		inventory, _, err := o.readInventory(changes)
 		if err == nil {
@@ -251,9 +251,7 @@ func (o *origin) publishLateDeltas(ctx context.Context) error {
 	if _, err := o.synchronizeCatalog(ctx); err != nil || o.catalog.Generation() != generation {
 		return err
 	}
-	if err := p.checkNumbersUnused(); err != nil {
-		return err
-	}
+	p.archiveState = o.mergeArchiveState()
 	if err := p.commitGeneration(ctx, changes); err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ const (
 	storeDirectoryName = "store"
 	hashCacheFileName  = "hash-cache"
 	publishLogFileName = "publish-log.json"
-	// newSwarmFileName exists from Init until the origin first starts.
+	// newSwarmFileName exists from Init until the first reservation.
 	newSwarmFileName = "new-swarm"
 )
 
@@ -60,7 +60,8 @@ func Init(config InitConfig) (*index.Swarm, error) {
 	rootKey := index.GenerateKey()
 	keys := map[string]ed25519.PrivateKey{filepath.Join(directory, RootKeyFileName): rootKey}
 	swarm := &index.Swarm{Name: config.Name, RootKey: index.DerivePublicKey(rootKey), Roster: index.Roster{
-		Sequence: 1, OriginURL: config.OriginURL, Mirrors: config.Mirrors, RolloutPercent: index.FullRollout,
+		Sequence: index.ComputeCreationSequence(time.Now()), OriginURL: config.OriginURL,
+		Mirrors: config.Mirrors, RolloutPercent: index.FullRollout,
 	}}
 	for trackerIndex, address := range config.Trackers {
 		key := index.GenerateKey()
@@ -102,7 +103,7 @@ func Init(config InitConfig) (*index.Swarm, error) {
 	if _, err := installSigningKey(directory, swarm, rootKey, template, roster); err != nil {
 		return nil, err
 	}
-	if err := durable.WriteFile(filepath.Join(directory, newSwarmFileName), nil, 0o644); err != nil {
+	if err := writeNewSwarmMarker(directory); err != nil {
 		return nil, err
 	}
 	return swarm, durable.WriteFile(filepath.Join(directory, SwarmFileName), encodedSwarm, 0o644)

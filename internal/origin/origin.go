@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,14 +72,18 @@ type origin struct {
 	deltas   *deltabuild.Builder
 	// listenHost is the IP address of the HTTP listener.
 	listenHost string
-	// isNewSwarm is set in the first run after Init, when no node can have a head yet.
+	// isNewSwarm is set if no head had been signed when this process started.
 	isNewSwarm bool
 
-	// generationLock is held to change the catalog or to collect garbage. It guards hashCache and hasCaughtUp.
+	// generationLock is held to change the catalog or to collect garbage. It guards the next four fields.
 	generationLock *semaphore.Weighted
 	hashCache      *dirscan.HashCache
 	// hasCaughtUp is set once a publish of this process has consulted the mirrors and the trackers' peers.
 	hasCaughtUp bool
+	// hasPublished is set once this process has acknowledged a publish that was no dry run.
+	hasPublished bool
+	// mayBeRestored is that of the last [quorum.Recovery].
+	mayBeRestored bool
 	// publishingDirectory is the archive of the running publish, or nil.
 	publishingDirectory atomic.Pointer[string]
 	// rosterMutex serializes roster changes, which do not wait for a publish.
@@ -163,7 +166,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := o.loadState(ctx); err != nil {
 		return err
 	}
-	o.isNewSwarm = os.Remove(o.joinPath(newSwarmFileName)) == nil
+	o.isNewSwarm = o.hasNewSwarmMarker()
 	o.proposer, err = quorum.NewProposer(quorum.ProposerConfig{
 		Swarm: o.swarm, Key: o.key, State: o.states.State(), OnState: o.receiveState, Logger: o.Logger,
 	})

@@ -146,6 +146,7 @@ func (p *publication) runStages(ctx context.Context) error {
 	if p.request.DryRun {
 		return nil
 	}
+	p.hasPublished = true
 	defer notify.SendSignal(p.collectionRequests)
 	if p.result.Unchanged {
 		notify.SendSignal(p.lateDeltaRequests)

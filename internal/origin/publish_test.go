@@ -38,7 +38,8 @@ func TestInitWritesPrivateKeysAndNeverReplacesThem(t *testing.T) {
 func TestPieceNumbersFollowContent(t *testing.T) {
 	t.Parallel()
 	s := startSwarm(t)
-	keys := map[string]index.BlobKey{"x": 1, "y": 4, "z": 7}
+	offsets := map[string]index.BlobKey{"x": 0, "y": 3, "z": 6}
+	var firstKey index.BlobKey
 	for stepIndex, step := range []struct {
 		seeds                                  map[string]string
 		generation, addedPieces, retiredPieces uint64
@@ -54,11 +55,15 @@ func TestPieceNumbersFollowContent(t *testing.T) {
 			actual.RetiredPieceCount != step.retiredPieces {
 			t.Fatalf("step %d: expected %+v, actual %+v", stepIndex, step, actual)
 		}
+		if stepIndex == 0 {
+			firstKey = index.BlobKey(actual.NextPieceNumber - actual.AddedPieceCount)
+		}
 		entries := s.readExportedEntries()
 		for name, seed := range step.seeds {
-			if entries[name].Key != keys[seed] || !s.isServing(name, seed) || len(entries) != len(step.seeds) {
+			expectedKey := firstKey + offsets[seed]
+			if entries[name].Key != expectedKey || !s.isServing(name, seed) || len(entries) != len(step.seeds) {
 				t.Errorf("step %d, path %s: expected key %d and its content, actual entries %v",
-					stepIndex, name, keys[seed], entries)
+					stepIndex, name, expectedKey, entries)
 			}
 		}
 	}

@@ -99,7 +99,7 @@ func TestFirstSwarmFileVerifiesAfterTwoRebuildsFromTheRootKey(t *testing.T) {
 func TestReplacedTrackerVotes(t *testing.T) {
 	t.Parallel()
 	s := startSwarm(t)
-	s.publishFiles(map[string]string{"a": "x"})
+	expected := s.publishFiles(map[string]string{"a": "x"}).NextPieceNumber + 3
 	s.stopTrackers[0]()
 	key, keyPath := index.GenerateKey(), filepath.Join(t.TempDir(), "key")
 	testcheck.RequireNoError(t, index.SaveKey(keyPath, key))
@@ -111,8 +111,8 @@ func TestReplacedTrackerVotes(t *testing.T) {
 	stateDirectory := s.startTracker(replacement.Address, keyPath)
 	s.waitUntilVoting(stateDirectory)
 	s.stopTrackers[1]()
-	if result := s.publishFiles(map[string]string{"a": "y"}); result.NextPieceNumber != 7 {
-		t.Errorf("expected next piece number 7, actual %+v", result)
+	if result := s.publishFiles(map[string]string{"a": "y"}); result.NextPieceNumber != expected {
+		t.Errorf("expected next piece number %d, actual %+v", expected, result)
 	}
 	list, err := control.Call[GenerationList](t.Context(), s.config.StateDirectory, GenerationsMethod,
 		control.Empty{}, nil)

@@ -165,6 +165,7 @@ func (o *origin) synchronizeCatalog(ctx context.Context) (recovery quorum.Recove
 	if err := errors.Join(o.checkSigningKey(), o.checkConflict(), err, adoptErr); err != nil {
 		return recovery, err
 	}
+	o.mayBeRestored = recovery.MayBeRestored
 	head := recovery.State.Head
 	if head != nil && o.catalog.NeedsCatchUp(head.Head, nil) {
 		err = o.recoverIndex(ctx, recovery)

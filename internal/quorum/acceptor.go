@@ -54,6 +54,8 @@ type request struct {
 type response struct {
 	acceptor
 	granted bool
+	// mayBeRestored is set if the voter may have lost votes that its catch-up did not find.
+	mayBeRestored bool
 }
 
 // acceptor is the state machine of one voter.

@@ -26,6 +26,8 @@ type payload struct {
 	// state contains the proposed head.
 	state   *index.SignedState
 	objects []index.Blob
+	// isNew is set by the origin that has just signed the head.
+	isNew bool
 }
 
 func (p payload) describeProposal(ballot uint64) proposal {
@@ -132,7 +134,8 @@ func encodeRequest(request request, content payload) *quorumpb.Request {
 		}}}
 	case acceptRequest:
 		return &quorumpb.Request{
-			Action: &quorumpb.Request_Accept{Accept: encodeProposal(request.proposal.ballot, content)},
+			Action:     &quorumpb.Request_Accept{Accept: encodeProposal(request.proposal.ballot, content)},
+			HasNewHead: content.isNew,
 		}
 	default:
 		return &quorumpb.Request{Action: &quorumpb.Request_Read{Read: &quorumpb.Read{}}}
@@ -170,5 +173,5 @@ func encodeResponse(response response, content payload) *quorumpb.Response {
 func decodeResponse(swarm *index.Swarm, encoded *quorumpb.Response) (response, payload, error) {
 	votes, content, err := decodeVotes(swarm, encoded.Votes)
 	voter := acceptor{votes: votes, initialized: encoded.Votes != nil, voting: encoded.Voting, bootID: encoded.BootId}
-	return response{acceptor: voter, granted: encoded.Granted}, content, err
+	return response{acceptor: voter, granted: encoded.Granted, mayBeRestored: encoded.MayBeRestored}, content, err
 }

@@ -46,6 +46,8 @@ type driver struct {
 	writeObject  writeObjectFunc
 	// payloads holds the content of every proposal seen, by generation.
 	payloads map[uint64]payload
+	// restoredVoters and continuousVoters divide the voters that answered the last machine by mayBeRestored.
+	restoredVoters, continuousVoters voterSet
 }
 
 func (c *client) newDriver(retryTimeout time.Duration) *driver {
@@ -99,6 +101,7 @@ func (d *driver) runMachine(ctx context.Context, voters []index.Tracker, running
 	deliveries := make(chan *delivery)
 	var phaseIndex, pendingCount int
 	var caughtUp voterSet
+	d.restoredVoters, d.continuousVoters = 0, 0
 	failures := make([]error, len(voters))
 	for messages := running.startMachine(); !running.isFinished(); {
 		var delay time.Duration
@@ -148,7 +151,14 @@ func (d *driver) runMachine(ctx context.Context, voters []index.Tracker, running
 			if result.response.voting {
 				caughtUp |= selectVoter(result.sent.voterIndex)
 			}
-			d.payloads[result.response.accepted.generation] = result.content
+			if result.response.mayBeRestored {
+				d.restoredVoters |= selectVoter(result.sent.voterIndex)
+			} else if result.response.initialized {
+				d.continuousVoters |= selectVoter(result.sent.voterIndex)
+			}
+			if generation := result.response.accepted.generation; !d.payloads[generation].isNew {
+				d.payloads[generation] = result.content
+			}
 			messages = running.handleResponse(result.sent, result.response, describeRelease(d.states.State()))
 		}
 	}

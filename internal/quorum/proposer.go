@@ -56,6 +56,8 @@ type Recovery struct {
 	// IsReplicated is false if the trackers have lost the head's index, or no head
 	// exists. The origin must then commit a new head before it acknowledges a publish.
 	IsReplicated bool
+	// MayBeRestored is set if so many voters have started together that they may have lost a later head.
+	MayBeRestored bool
 }
 
 // Proposer is the origin's side of the protocol. Its methods are safe for
@@ -67,6 +69,7 @@ type Proposer struct {
 	// unusedReservation is nil after Commit has taken it.
 	unusedReservation atomic.Pointer[Reservation]
 	conflictCount     atomic.Uint32
+	continuity        continuity
 }
 
 // NewProposer returns a proposer without contacting a tracker. The caller must close it.
@@ -139,7 +142,10 @@ func (p *Proposer) attemptRecovery(ctx context.Context, goal goal) (Recovery, er
 	}
 	state := p.State()
 	content := driver.payloads[state.Version().Generation]
-	return Recovery{State: state, Objects: content.objects, IsReplicated: content.state != nil}, nil
+	return Recovery{
+		State: state, Objects: content.objects, IsReplicated: content.state != nil,
+		MayBeRestored: driver.restoredVoters != 0 && !p.hasContinuousMajority(ctx),
+	}, nil
 }
 
 // FetchObject writes a committed index object from any voter to destination.
@@ -165,9 +171,17 @@ func (p *Proposer) FetchObject(ctx context.Context, object index.Blob, destinati
 // of parentGeneration, which is zero for the first head. It returns an error
 // wrapping [ErrConflict] if that is not the newest head.
 func (p *Proposer) Reserve(ctx context.Context, parentGeneration, pieceCount uint64) (Reservation, error) {
+	return p.ReserveAbove(ctx, parentGeneration, pieceCount, index.Numbers{})
+}
+
+// ReserveAbove is Reserve with a generation above floor.Generation and piece numbers from floor.PieceNumber on.
+func (p *Proposer) ReserveAbove(
+	ctx context.Context, parentGeneration, pieceCount uint64, floor index.Numbers,
+) (Reservation, error) {
 	initial := operation{goal: reserveGoal, parentGeneration: parentGeneration, pieceCount: pieceCount}
 	epoch := p.State().Certificate.Epoch
 	initial.floor = highWaterMark{epoch.FirstGeneration() - 1, epoch.FirstPieceNumber()}
+	initial.floor.raiseTo(highWaterMark{floor.Generation, floor.PieceNumber})
 	result, err := p.runContendedOperation(ctx, p.client.newDriver(p.config.MajorityTimeout), initial)
 	if err != nil {
 		return Reservation{}, fmt.Errorf("reserve the successor of generation %d: %w", parentGeneration, err)
@@ -200,7 +214,7 @@ func (p *Proposer) Commit(
 	if err != nil {
 		return nil, err
 	}
-	content := payload{state: state, objects: slices.Clone(objects)}
+	content := payload{state: state, objects: slices.Clone(objects), isNew: true}
 	driver := p.client.newDriver(p.config.MajorityTimeout)
 	driver.payloads[head.Generation] = content
 	driver.writeObject = func(_ context.Context, object index.Blob, destination io.Writer) error {
@@ -222,6 +236,7 @@ func (p *Proposer) Commit(
 		}
 	}
 	p.conflictCount.Store(0)
+	p.continuity.confirmContinuity()
 	return state, nil
 }
 

@@ -23,6 +23,8 @@ type Exchange struct {
 	HasMajority bool
 	// PeerWait is the time until the first of the answering trackers has heard from its peers since its start.
 	PeerWait time.Duration
+	// continuousCount is the number of voters that answered without mayBeRestored.
+	continuousCount int
 }
 
 // PushState releases state, whose head must be committed, as ExchangeStates does.
@@ -86,6 +88,9 @@ func (p *Proposer) collectAnswers(ctx context.Context, roster index.Roster) (Exc
 		deadline = cmp.Or(deadline, time.After(pushGracePeriod))
 		if answer.tracker.Voting && !answer.response.CatchingUp {
 			missingCount--
+			if !answer.response.MayBeRestored {
+				exchange.continuousCount++
+			}
 		}
 		if missingCount <= 0 {
 			exchange.HasMajority = true

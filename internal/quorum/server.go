@@ -82,6 +82,7 @@ func (v *Voter) serveRequest(active *stream, clientKey index.PublicKey) error {
 
 // writeResponse attaches the state as of after the vote, so that the client sees every roster that preceded it.
 func (v *Voter) writeResponse(active *stream, response *quorumpb.Response) error {
+	response.MayBeRestored = !v.continuity.isContinuous()
 	response.StateVersion, response.State = active.encodeState(v.State())
 	return wire.WriteMessage(active.socket, response)
 }
@@ -117,6 +118,9 @@ func (v *Voter) serveAction(active *stream, clientKey index.PublicKey, encoded *
 		request.kind = readRequest
 	}
 	if request.kind == acceptRequest {
+		if encoded.HasNewHead {
+			v.continuity.confirmContinuity()
+		}
 		defer v.pinObjects()()
 		current, acceptedContent := v.readAcceptor()
 		if !current.canGrant(request) {

@@ -109,6 +109,9 @@ func (v *Voter) runCatchUp(ctx context.Context, voters []index.Tracker, selfInde
 	if _, err := v.updateAcceptor(content, func(next *acceptor) { next.finishCatchUp(running.collected) }); err != nil {
 		return err
 	}
+	if driver.continuousVoters.countVoters() > len(voters)-computeMajority(len(voters)) {
+		v.continuity.confirmContinuity()
+	}
 	v.config.Logger.Info("tracker caught up and votes", "accepted_generation", content.state.Version().Generation)
 	return nil
 }

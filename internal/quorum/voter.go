@@ -72,6 +72,7 @@ type Voter struct {
 	exchanges exchangeResults
 	// hasAcceptedFromOrigin is set once an origin, which catches up first, has sent an accepted proposal.
 	hasAcceptedFromOrigin atomic.Bool
+	continuity            continuity
 	// hasCaughtUpAlone is set if the roster of the last catch-up had no other voter.
 	hasCaughtUpAlone atomic.Bool
 	// visibleAcceptor is a copy of acceptor for the readers that must not wait for the disk.

@@ -36,7 +36,9 @@ type Request struct {
 	//	*Request_Reserve
 	//	*Request_Accept
 	//	*Request_Fetch
-	Action        isRequest_Action `protobuf_oneof:"action"`
+	Action isRequest_Action `protobuf_oneof:"action"`
+	// Set with the accept request of a head that the sender has just signed, above every head that may be lost.
+	HasNewHead    bool `protobuf:"varint,7,opt,name=has_new_head,json=hasNewHead,proto3" json:"has_new_head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +130,13 @@ func (x *Request) GetFetch() *Object {
 	return nil
 }
 
+func (x *Request) GetHasNewHead() bool {
+	if x != nil {
+		return x.HasNewHead
+	}
+	return false
+}
+
 type isRequest_Action interface {
 	isRequest_Action()
 }
@@ -171,6 +180,8 @@ type Response struct {
 	BootId  uint64 `protobuf:"fixed64,6,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	Voting  bool   `protobuf:"varint,7,opt,name=voting,proto3" json:"voting,omitempty"`
 	Granted bool   `protobuf:"varint,8,opt,name=granted,proto3" json:"granted,omitempty"`
+	// Set from a voter's start until it has received a new head, or has caught up from voters without this flag.
+	MayBeRestored bool `protobuf:"varint,13,opt,name=may_be_restored,json=mayBeRestored,proto3" json:"may_be_restored,omitempty"`
 	// The remaining fields answer a request without an action.
 	// Set unless the tracker votes.
 	CatchingUp         bool   `protobuf:"varint,9,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
@@ -265,6 +276,13 @@ func (x *Response) GetVoting() bool {
 func (x *Response) GetGranted() bool {
 	if x != nil {
 		return x.Granted
+	}
+	return false
+}
+
+func (x *Response) GetMayBeRestored() bool {
+	if x != nil {
+		return x.MayBeRestored
 	}
 	return false
 }
@@ -656,15 +674,17 @@ var File_quorumpb_quorum_proto protoreflect.FileDescriptor
 
 const file_quorumpb_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\x15quorumpb/quorum.proto\x12\x0fpkgswarm.quorum\"\x97\x02\n" +
+	"\x15quorumpb/quorum.proto\x12\x0fpkgswarm.quorum\"\xb9\x02\n" +
 	"\aRequest\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\fR\fstateVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12+\n" +
 	"\x04read\x18\x03 \x01(\v2\x15.pkgswarm.quorum.ReadH\x00R\x04read\x124\n" +
 	"\areserve\x18\x04 \x01(\v2\x18.pkgswarm.quorum.ReserveH\x00R\areserve\x123\n" +
 	"\x06accept\x18\x05 \x01(\v2\x19.pkgswarm.quorum.ProposalH\x00R\x06accept\x12/\n" +
-	"\x05fetch\x18\x06 \x01(\v2\x17.pkgswarm.quorum.ObjectH\x00R\x05fetchB\b\n" +
-	"\x06action\"\xae\x03\n" +
+	"\x05fetch\x18\x06 \x01(\v2\x17.pkgswarm.quorum.ObjectH\x00R\x05fetch\x12 \n" +
+	"\fhas_new_head\x18\a \x01(\bR\n" +
+	"hasNewHeadB\b\n" +
+	"\x06action\"\xd6\x03\n" +
 	"\bResponse\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\fR\fstateVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12\x14\n" +
@@ -673,7 +693,8 @@ const file_quorumpb_quorum_proto_rawDesc = "" +
 	"\x05votes\x18\x05 \x01(\v2\x16.pkgswarm.quorum.VotesR\x05votes\x12\x17\n" +
 	"\aboot_id\x18\x06 \x01(\x06R\x06bootId\x12\x16\n" +
 	"\x06voting\x18\a \x01(\bR\x06voting\x12\x18\n" +
-	"\agranted\x18\b \x01(\bR\agranted\x12\x1f\n" +
+	"\agranted\x18\b \x01(\bR\agranted\x12&\n" +
+	"\x0fmay_be_restored\x18\r \x01(\bR\rmayBeRestored\x12\x1f\n" +
 	"\vcatching_up\x18\t \x01(\bR\n" +
 	"catchingUp\x12/\n" +
 	"\x13accepted_generation\x18\n" +

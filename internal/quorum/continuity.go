@@ -1,0 +1,32 @@
+package quorum
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// maxClockStep is the largest step of the wall clock that keeps a continuity.
+const maxClockStep = 2 * time.Second
+
+// continuity records that a process has lost no vote or commit. A disk cannot show that, because it may be a backup.
+type continuity struct {
+	confirmationTime atomic.Pointer[time.Time]
+}
+
+func (c *continuity) confirmContinuity() { c.confirmationTime.Store(new(time.Now())) }
+
+// isContinuous is false again after a step of the wall clock, which follows the restore of a memory snapshot.
+func (c *continuity) isContinuous() bool {
+	startTime, now := c.confirmationTime.Load(), time.Now()
+	return startTime != nil && (now.Round(0).Sub(startTime.Round(0))-now.Sub(*startTime)).Abs() <= maxClockStep
+}
+
+// HasCommitted reports whether this process has committed a head, and so knows every head that it has signed.
+func (p *Proposer) HasCommitted() bool { return p.continuity.isContinuous() }
+
+// hasContinuousMajority reports whether a majority of the voters is known to have lost no vote.
+func (p *Proposer) hasContinuousMajority(ctx context.Context) bool {
+	exchange, err := p.collectAnswers(ctx, p.states.Roster())
+	return err == nil && exchange.continuousCount >= computeMajority(len(p.states.Roster().Voters()))
+}
