@@ -15,8 +15,11 @@ import (
 
 // RepairLists repairs the lists that release 0.2.0 left writable by apt's sandbox user.
 func (c Configuration) RepairLists() error {
-	return repairLists(c.resolveDirectory("Dir::State::lists"), c.resolveDirectory("Dir::Cache"))
+	return repairLists(c.ListsDirectory(), c.resolveDirectory("Dir::Cache"))
 }
+
+// ListsDirectory returns the directory of apt's package lists.
+func (c Configuration) ListsDirectory() string { return c.resolveDirectory("Dir::State::lists") }
 
 // resolveDirectory returns the value of name, which is relative to that of its parent setting.
 func (c Configuration) resolveDirectory(name string) string {

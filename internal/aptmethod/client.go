@@ -39,11 +39,10 @@ type gatewayClient struct {
 	// handleFailure receives each download that the peer will not deliver.
 	handleFailure func(*download)
 	readOverrides func() Overrides
+	installation  *installation
 	// isDisabled makes every download fail without a connection.
 	isDisabled bool
 
-	// packageBytes is the total size of the packages that apt has requested, from any repository.
-	packageBytes atomic.Int64
 	// isPeerOnHold is set if the last response had [HoldHeader].
 	isPeerOnHold atomic.Bool
 }
@@ -106,15 +105,15 @@ func (c *gatewayClient) sendRequests(
 	ctx context.Context, output io.Writer, challenge string, next *download, unanswered chan *download,
 ) {
 	defer close(unanswered)
-	var packageBytes int64
+	var packageCount int
 	for extraHeader := ChallengeHeader + ": " + challenge + "\r\n"; ; extraHeader = "" {
-		for packageBytes != c.packageBytes.Load() {
-			packageBytes = c.packageBytes.Load()
+		for packageCount != c.installation.countPackages() {
+			packageCount = c.installation.countPackages()
 			time.Sleep(requestBatchInterval)
 		}
 		request := next.Request
 		if !next.isIndex() && next.stockFailure == "" {
-			request.RequiredSpace = InstallationSpaceFactor * packageBytes
+			request.RequiredSpace = c.installation.estimateSpace()
 		}
 		target := request.formatTarget()
 		if next.usesPlainPath {

@@ -128,6 +128,7 @@ func newMethod(scheme string, configuration aptconfig.Configuration, toApt, toSt
 		handleResponse: m.handleResponse,
 		handleFailure:  m.useStockMethod,
 		readOverrides:  m.readOverrides,
+		installation:   newInstallation(settings.StateDirectory, configuration.ListsDirectory()),
 	}
 	return m
 }
@@ -176,7 +177,9 @@ func (m *method) handleAptMessage(received message) {
 	d.SHA256 = strings.ToLower(received.lookupValue("Expected-SHA256"))
 	archivePath, isInArchive := m.settings.ArchiveURLs.FindPath(received.lookupValue("Target-Repo-URI"), d.uri())
 	d.Path = archivePath
-	m.gateway.packageBytes.Add(d.packageSize())
+	if size := d.packageSize(); size > 0 {
+		m.gateway.installation.addPackage(d.uri(), size)
+	}
 	switch {
 	case !isInArchive || d.SHA256 == "" && !m.isReleaseFileOfPeer(d.Path):
 		m.useStockMethod(d)

@@ -20,10 +20,6 @@ const (
 	// CompareHeader marks a release file that is valid only if apt's mirror has none with a later Date.
 	CompareHeader = "Pkgswarm-Compare"
 
-	// InstallationSpaceFactor is the disk space that an installation is assumed to need for each downloaded
-	// byte: one for the peer's copy, one for apt's, and the rest for the unpacked files.
-	InstallationSpaceFactor = 8
-
 	minSourceTimeout = 100 * time.Millisecond
 	// maxSourceTimeout is below the gateway's stall timeout.
 	maxSourceTimeout = time.Minute

@@ -112,7 +112,8 @@ func (p *peer) prefetchUpgrades(ctx context.Context) error {
 		}
 	}
 	if missingSize > 0 {
-		if err := p.checkFreeSpace((aptmethod.InstallationSpaceFactor-1)*totalSize + missingSize); err != nil {
+		requiredSpace := aptmethod.EstimateInstallationSpace(totalSize, plan.InstalledSize)
+		if err := p.checkFreeSpace(requiredSpace - (totalSize - missingSize)); err != nil {
 			return err
 		}
 	}

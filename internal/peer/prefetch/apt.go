@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/aptmethod"
 )
 
 // ErrNoAptSource reports that apt cannot tell what to prefetch. [ListUpgrades] can.
@@ -19,6 +20,8 @@ var ErrNoAptSource = errors.New("apt has no source for the archive")
 // Plan is what to prefetch, and under which of apt's restrictions.
 type Plan struct {
 	Paths []string
+	// InstalledSize is the declared size of the unpacked packages, or 0 if it is unknown.
+	InstalledSize int64
 	// RequiresTLS is set if one of the archive's sources uses https.
 	RequiresTLS bool
 	// MaxRate is apt's Dl-Limit in bytes per second, or 0.
@@ -63,7 +66,11 @@ func (q AptQuery) Run(ctx context.Context) (Plan, error) {
 		return Plan{}, err
 	}
 	uris, err := q.System.ListUpgradeURIs(ctx, q.ListsDirectory)
-	return q.buildPlan(configuration, targets, uris), err
+	plan := q.buildPlan(configuration, targets, uris)
+	if len(plan.Paths) > 0 {
+		plan.InstalledSize = aptmethod.ReadInstalledSizes(q.ListsDirectory).SumSizes(uris)
+	}
+	return plan, err
 }
 
 // needsTarget reports whether target is a Packages index of the archive that apt downloads.
