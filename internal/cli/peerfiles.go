@@ -104,6 +104,8 @@ func newCleanCommand() *cobra.Command {
 		formatResponse: func(totals peer.FileTotals) string { return "Removed " + formatFileTotals(totals) + "." },
 	}.configureCommand(&cobra.Command{
 		Use: "clean", Short: "Delete the stored files that neither the current generation nor apt's lists name",
+		Long: "Delete the stored files that neither the current generation nor apt's lists name,\n" +
+			"the files that the peer only relayed, and the package deltas that it has used.",
 		Args: cobra.NoArgs,
 	})
 }

@@ -84,6 +84,7 @@ func (p *peer) openRequestedFile(ctx context.Context, request aptmethod.Request)
 	if err != nil {
 		return nil, err
 	}
+	p.recordTLSUse(ctx)
 	if indexPath, _, isPatchIndex := strings.Cut(resolved.canonicalPath, ".diff/Index"); isPatchIndex {
 		if _, hasPatches := p.lookupPatchedIndex(indexPath, resolved); hasPatches {
 			return nil, gateway.ErrPatchesUnneeded

@@ -84,10 +84,7 @@ func (p *peer) handleGet(
 		result <- content.FetchEach(ctx, entries, func(ctx context.Context, entry index.Entry) error {
 			startedSize.Add(entry.Size)
 			defer completedSize.Add(entry.Size)
-			if err := p.store.VerifyContent(entry.SHA256); err != nil {
-				return fmt.Errorf("%s: %w", entry.Path, err)
-			}
-			return p.fetcher.FetchEntry(ctx, entry)
+			return p.storeEntry(ctx, entry)
 		})
 	}()
 	for {
@@ -104,11 +101,34 @@ func (p *peer) handleGet(
 	}
 }
 
+// storeEntry returns nil once entry is stored, intact and not withdrawn.
+func (p *peer) storeEntry(ctx context.Context, entry index.Entry) error {
+	err := p.checkWithdrawal(entry.SHA256)
+	if err == nil {
+		err = p.store.VerifyContent(entry.SHA256)
+	}
+	if err == nil {
+		if err := p.fetcher.FetchEntry(ctx, entry); err != nil {
+			return err
+		}
+		err = p.checkWithdrawal(entry.SHA256)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", entry.Path, err)
+	}
+	return nil
+}
+
 // resolvePaths returns the entries at paths. Mutable paths come from the newest
 // generation if the peer can reach it, and otherwise from the current one.
 func (p *peer) resolvePaths(ctx context.Context, paths []string) ([]index.Entry, error) {
 	if err := p.checkRollout(); err != nil {
 		return nil, err
+	}
+	for _, archivePath := range paths {
+		if err := p.waitForMissedState(ctx, path.Clean("/" + archivePath)[1:]); err != nil {
+			return nil, err
+		}
 	}
 	if slices.ContainsFunc(paths, func(archivePath string) bool {
 		_, err := p.lookupPath(archivePath)

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"io"
@@ -25,15 +26,20 @@ type ListedFile struct {
 // handleList spools the listing to an unnamed file. A catalog transaction that
 // waited for a paused client, such as a pager, would block generation switches.
 func (p *peer) handleList(_ context.Context, _ control.Empty, sendItem func(json.RawMessage) error) error {
+	var listing io.Reader
 	spool, err := durable.CreateUnlinked(p.config.StateDirectory)
-	if err != nil {
-		return err
+	if err == nil {
+		defer spool.Close()
+		listing, err = io.NewSectionReader(spool, 0, math.MaxInt64), p.writeListing(spool)
 	}
-	defer spool.Close()
-	if err := p.writeListing(spool); err != nil {
-		return err
+	if err != nil { // The disk may be full or read-only.
+		var buffer bytes.Buffer
+		if err := p.writeListing(&buffer); err != nil {
+			return err
+		}
+		listing = &buffer
 	}
-	for decoder := json.NewDecoder(io.NewSectionReader(spool, 0, math.MaxInt64)); decoder.More(); {
+	for decoder := json.NewDecoder(listing); decoder.More(); {
 		var item json.RawMessage
 		if err := decoder.Decode(&item); err != nil {
 			return err

@@ -2,13 +2,17 @@ package peer
 
 import (
 	"context"
-	"os"
+	"io"
+	"slices"
 	"time"
 
+	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/export"
 	"pkgswarm/internal/peer/generation"
 	"pkgswarm/internal/peer/headsource"
+	"pkgswarm/internal/peer/localstate"
 	"pkgswarm/internal/peer/retention"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/transfer/mirror"
@@ -58,7 +62,7 @@ func (p *peer) createSwitcher() *generation.Switcher {
 func (p *peer) createRetentionPolicy() *retention.Policy {
 	config := retention.Config{
 		Local: p.local, Catalog: p.catalog, Store: p.store, Switcher: p.switcher, Logger: p.logger,
-		RetainedGenerations: p.config.RetainedGenerations, FetchEntry: p.fetcher.FetchEntry,
+		RetainedGenerations: p.config.RetainedGenerations, FetchEntry: p.refetchEntry,
 	}
 	// The export must stay one complete generation, so no limit deletes its live files.
 	if p.exporter == nil {
@@ -70,9 +74,37 @@ func (p *peer) createRetentionPolicy() *retention.Policy {
 func (p *peer) createRegenerator() *retention.Regenerator {
 	return retention.NewRegenerator(retention.RegeneratorConfig{
 		Local: p.local, Catalog: p.catalog, Store: p.store, Logger: p.logger,
-		ListRequiredIndexes: p.listRequiredIndexes, StoreGenerated: p.fetcher.StoreGenerated,
+		ListRequiredIndexes: p.listRequiredIndexes, StoreGenerated: p.storeGeneratedObject,
 		FetchObject: p.fetcher.FetchObject, Announce: p.tracker.Announce, Forget: p.exchange.Forget,
 	})
+}
+
+// storeGeneratedObject lets the snapshots of a held head exceed the store's limits, as those of a switch do.
+func (p *peer) storeGeneratedObject(object index.Blob, writeContent func(io.Writer) error) error {
+	isSnapshot := func(section index.Section) bool { return section.Snapshot == object }
+	if held := p.local.State().HeldHead; held != nil && slices.ContainsFunc(held.Sections, isSnapshot) {
+		reservation, err := p.store.AcquireRequired(object)
+		if err != nil {
+			return err
+		}
+		defer reservation.Release()
+	}
+	return p.fetcher.StoreGenerated(object, writeContent)
+}
+
+// recordTLSUse remembers that a client has an https source, if ctx says so.
+func (p *peer) recordTLSUse(ctx context.Context) {
+	if mirror.RequiresTLS(ctx) && !p.local.State().HasTLSSource {
+		p.local.UpdateOrLog(func(state *localstate.State) { state.HasTLSSource = true })
+	}
+}
+
+// refetchEntry fetches a lost file without a client. A replica fetches every file, and so reveals no selection.
+func (p *peer) refetchEntry(ctx context.Context, entry index.Entry) error {
+	if p.local.State().HasTLSSource && p.config.Prefetch != PrefetchAll && !debian.IsIndexPath(entry.Path) {
+		ctx = mirror.RequireTLS(ctx)
+	}
+	return p.fetcher.FetchEntry(ctx, entry)
 }
 
 // newTemporaryPool returns a pool whose mirrors are serverURLs. The caller closes it.
@@ -142,7 +174,7 @@ func (p *peer) removeUnusedSpareTree(context.Context) {
 	if p.exporter != nil {
 		return
 	}
-	if err := os.RemoveAll(p.formatStatePath(spareTreeName)); err != nil {
+	if err := export.RemoveSpareTrees(p.formatStatePath(spareTreeName)); err != nil {
 		p.logger.Warn("cannot delete the spare tree of a former export", "error", err)
 	}
 }

@@ -156,6 +156,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		if err != nil {
 			return err
 		}
+		defer p.exporter.Close()
 	}
 	p.heads = p.createHeadSource()
 	if err := p.createNetworkComponents(); err != nil {

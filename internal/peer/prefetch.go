@@ -124,6 +124,7 @@ func (p *peer) prefetchUpgrades(ctx context.Context) error {
 	}
 	if plan.RequiresTLS {
 		ctx = mirror.RequireTLS(ctx)
+		p.recordTLSUse(ctx)
 	}
 	return content.FetchEach(ctx, entries, func(ctx context.Context, entry index.Entry) error {
 		return store.IgnoreWithdrawn(p.fetcher.FetchEntry(ctx, entry))

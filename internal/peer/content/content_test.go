@@ -200,19 +200,23 @@ func TestStreamReturnsTheErrorOfItsFetch(t *testing.T) {
 
 func TestStreamCountsThePiecesOfAPatchThatIsArriving(t *testing.T) {
 	f := newFixture(t)
+	// With a stored base, the rebuild decodes nothing before the fetch of its patch has ended.
+	testcheck.RequireNoError(t, f.FetchEntry(t.Context(), f.versions[lastVersion-1]))
+	f.beforeFetch = func(ctx context.Context) error {
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	entry := f.versions[lastVersion]
-	target, err := f.acquireEntry(entry)
+	stream, err := f.OpenEntry(t.Context(), entry)
 	testcheck.RequireNoError(t, err)
-	defer target.Release()
-	// The stream has no running fetch, which would add the pieces that it decodes from the patch.
-	stream := &Stream{fetcher: f.Fetcher, entry: entry, file: target}
-	initialCount, fullCopy := stream.CountInputPieces(), entry.Patches[lastVersion].Blob
-	file, err := f.Store.Acquire(fullCopy)
+	defer stream.Close()
+	initialCount, lastPatch := stream.CountInputPieces(), entry.Patches[lastVersion-1].Blob
+	file, err := f.Store.Acquire(lastPatch)
 	testcheck.RequireNoError(t, err)
 	defer file.Release()
-	testcheck.RequireNoError(t, file.WriteAll(bytes.NewReader(f.contents["full"])))
-	if actual := stream.CountInputPieces(); initialCount != 0 || actual != fullCopy.PieceCount() {
+	testcheck.RequireNoError(t, file.WriteAll(bytes.NewReader(f.contents[f.names[lastPatch.SHA256]])))
+	if actual := stream.CountInputPieces(); initialCount != 0 || actual != lastPatch.PieceCount() {
 		t.Errorf("input pieces: expected 0 and then %d, actual %d and then %d",
-			fullCopy.PieceCount(), initialCount, actual)
+			lastPatch.PieceCount(), initialCount, actual)
 	}
 }

@@ -1,6 +1,7 @@
 package content
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,7 +72,7 @@ func (f *Fetcher) ReadEntry(ctx context.Context, entry index.Entry, read func(io
 		if err := stream.WaitComplete(ctx); err != nil {
 			return err
 		}
-		if err := read(stream.file.NewReader()); !isDataLoss(err) {
+		if err := read(stream.file.NewReader()); !isDataLoss(err) || ctx.Err() != nil {
 			return err
 		}
 	}
@@ -142,7 +143,7 @@ func (s *Stream) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, 
 			return copy(buffer, pieces[offset%pieceSize:]), nil
 		}
 		if isDataLoss(err) {
-			err = s.waitForPiece(ctx, pieceIndex)
+			err = cmp.Or(s.waitForPiece(ctx, pieceIndex), context.Cause(ctx))
 		}
 		if err != nil {
 			return 0, err

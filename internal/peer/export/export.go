@@ -3,7 +3,8 @@
 //
 // There are two trees: the exported one and a spare. An update changes the spare
 // and exchanges the two directories in one rename, so that a reader sees one
-// generation or the next, and never a mixture.
+// generation or the next, and never a mixture. A third tree keeps the previous
+// generation for the readers that have entered it.
 package export
 
 import (
@@ -34,7 +35,7 @@ const (
 	fileMode      = 0o644
 )
 
-// ErrCleanup reports that a generation was exported, but that the previous tree could not be updated.
+// ErrCleanup reports that a generation was exported, but that another tree could not be updated.
 var ErrCleanup = errors.New("cannot update the spare tree")
 
 // Generation describes what to export.
@@ -62,6 +63,10 @@ type Exporter struct {
 	spareChanges map[string]bool
 	// exportedIdentity is that of the tree that this Exporter last verified and exported, or nil.
 	exportedIdentity []byte
+	// isPreviousDurable is set if no path in the previous generation's tree needs a sync.
+	isPreviousDurable bool
+	// lock holds an exclusive flock on the exported tree.
+	lock *os.File
 }
 
 // Open prepares directory, which must be missing, empty or an earlier export.
@@ -91,7 +96,18 @@ func (e *Exporter) prepareDirectories() (err error) {
 	if err := e.checkOwnership(); err != nil {
 		return err
 	}
-	return e.probeExchange()
+	if err := e.probeExchange(); err != nil {
+		return err
+	}
+	e.lock, err = lockTree(e.directory)
+	return err
+}
+
+// Close lets another Exporter open the directory.
+func (e *Exporter) Close() error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.lock.Close()
 }
 
 // probeExchange exchanges two empty directories, so that an unsuitable location fails before any download.
@@ -104,7 +120,7 @@ func (e *Exporter) probeExchange() error {
 	if err == nil {
 		err = exchangeDirectories(sourcePath, probePath)
 	}
-	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+	if isDiskFull(err) {
 		return nil // The peer must run to free space. The first export reports an unsuitable location.
 	}
 	if errors.Is(err, unix.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
@@ -143,7 +159,7 @@ func (e *Exporter) replaceTrees(ctx context.Context, generation Generation) erro
 		return err
 	}
 	err := e.prepareSpareTree(ctx, generation)
-	if errors.Is(err, store.ErrCorrupt) {
+	if errors.Is(err, store.ErrCorrupt) || isDiskFull(err) && removePath(e.formatPreviousPath()) == nil {
 		err = e.prepareSpareTree(ctx, generation)
 	}
 	if err != nil {
@@ -153,20 +169,31 @@ func (e *Exporter) replaceTrees(ctx context.Context, generation Generation) erro
 	if err != nil {
 		return err
 	}
-	if err := exchangeDirectories(e.spareDirectory, e.directory); err != nil {
+	lock, err := lockTree(e.spareDirectory)
+	if err != nil {
 		return err
 	}
+	if err := exchangeDirectories(e.spareDirectory, e.directory); err != nil {
+		return errors.Join(err, lock.Close())
+	}
+	e.lock.Close()
+	e.lock = lock
 	wasVerified := e.exportedIdentity != nil
 	e.exportedIdentity = identity
 	if err := durable.SyncDirectory(filepath.Dir(e.directory)); err != nil {
 		return err
 	}
-	// The previous tree must not keep evicted or withdrawn content alive.
+	// The other trees must not keep evicted or withdrawn content alive.
+	isDurable, retainErr := e.retainPreviousTree(ctx, wasVerified)
 	update, err := e.updateSpareTree(ctx, generation)
-	if err != nil {
+	if isDiskFull(err) && removePath(e.formatPreviousPath()) == nil {
+		isDurable = false
+		update, err = e.updateSpareTree(ctx, generation)
+	}
+	if err := errors.Join(retainErr, err); err != nil {
 		return fmt.Errorf("%w: %w", ErrCleanup, err)
 	}
-	if wasVerified {
+	if isDurable {
 		e.spareChanges = update.changes
 	}
 	return nil
@@ -215,6 +242,8 @@ func listUnsharedPaths(ctx context.Context, root string) (map[string]bool, error
 func isForeignPathError(err error) bool {
 	return errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrInvalid)
 }
+
+func isDiskFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
 
 func exchangeDirectories(first, second string) error {
 	if err := unix.Renameat2(unix.AT_FDCWD, first, unix.AT_FDCWD, second, unix.RENAME_EXCHANGE); err != nil {

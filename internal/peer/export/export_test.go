@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -53,6 +54,7 @@ func BenchmarkExport(b *testing.B) {
 	measureExport("s/second")
 	publishVersion(3)
 	measureExport("s/third")
+	testcheck.RequireNoError(b, exporter.Close())
 	openExporter()
 	measureExport("s/restart")
 }
@@ -71,4 +73,41 @@ func TestGenerationWithAMissingLiveFileIsNotExported(t *testing.T) {
 
 	testcheck.RequireNoError(t, blobs.Withdraw([]index.Hash{archive.FindEntry("missing").SHA256}))
 	testcheck.RequireNoError(t, exporter.ExportGeneration(t.Context(), generation))
+}
+
+func TestReaderOfThePreviousTreeKeepsItsGenerationButNoWithdrawnFile(t *testing.T) {
+	archive, blobs := peertest.NewArchive(t), peertest.OpenStore(t, store.Options{})
+	directory := filepath.Join(t.TempDir(), "export")
+	exporter, err := Open(directory, t.TempDir(), blobs, nil)
+	testcheck.RequireNoError(t, err)
+	defer exporter.Close()
+	exportAgain := func() {
+		generation := Generation{Catalog: archive.Catalog.Reader, State: archive.State()}
+		testcheck.RequireNoError(t, exporter.ExportGeneration(t.Context(), generation))
+	}
+	exportVersion := func(version int) index.Hash {
+		archive.Publish(map[string]string{"version": fmt.Sprint(version)})
+		archive.StoreFiles(blobs)
+		exportAgain()
+		return archive.FindEntry("version").SHA256
+	}
+	contentHash := exportVersion(0)
+	for version := range 4 {
+		tree, err := os.OpenRoot(directory)
+		testcheck.RequireNoError(t, err)
+		nextHash := exportVersion(version + 1)
+		exportAgain()
+		if content, err := tree.ReadFile("version"); string(content) != fmt.Sprint(version) {
+			t.Fatalf("content in the previous tree: expected %d, actual %q, error %v", version, content, err)
+		}
+		testcheck.RequireNoError(t, blobs.Withdraw([]index.Hash{contentHash}))
+		exportAgain()
+		_, err = tree.Stat("version")
+		testcheck.RequireError(t, err, fs.ErrNotExist)
+		testcheck.RequireNoError(t, tree.Close())
+		contentHash = nextHash
+	}
+	if _, err := Open(directory, t.TempDir(), blobs, nil); err == nil {
+		t.Fatal("a second exporter has opened the directory")
+	}
 }

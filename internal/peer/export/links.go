@@ -9,6 +9,7 @@ import (
 	"slices"
 	"syscall"
 
+	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/catalog"
@@ -23,10 +24,13 @@ func (e *Exporter) RemoveLinks(generation catalog.Reader, contentHash index.Hash
 	for _, record := range records {
 		if !record.Retired || debian.IsImmutablePath(record.Path) {
 			paths = append(paths, record.Path)
+		} else if fullPath := filepath.Join(e.formatPreviousPath(), record.Path); e.isStoreLink(fullPath, contentHash) {
+			// The tree's next update would not sync this deletion of an outdated file.
+			_ = errors.Join(os.Remove(fullPath), durable.SyncDirectory(filepath.Dir(fullPath)))
 		}
 	}
 	for _, path := range paths {
-		for _, tree := range []string{e.directory, e.spareDirectory} {
+		for _, tree := range e.listTrees() {
 			if fullPath := filepath.Join(tree, path); e.isStoreLink(fullPath, contentHash) {
 				_ = os.Remove(fullPath)
 			}
@@ -104,9 +108,13 @@ func (e *Exporter) RestoreStore(ctx context.Context, generation catalog.Reader) 
 
 // RemoveContents deletes the exported files that have one of contentHashes. It reads
 // every file, and so works for a tree that no catalog describes.
-func (e *Exporter) RemoveContents(ctx context.Context, contentHashes []index.Hash) error {
-	return errors.Join(removeContents(ctx, e.directory, contentHashes),
-		removeContents(ctx, e.spareDirectory, contentHashes))
+func (e *Exporter) RemoveContents(ctx context.Context, contentHashes []index.Hash) (err error) {
+	for _, tree := range e.listTrees() {
+		if treeErr := removeContents(ctx, tree, contentHashes); !errors.Is(treeErr, fs.ErrNotExist) {
+			err = errors.Join(err, treeErr)
+		}
+	}
+	return err
 }
 
 func removeContents(ctx context.Context, tree string, contentHashes []index.Hash) error {

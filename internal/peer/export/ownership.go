@@ -38,6 +38,19 @@ func checkIdentity(directory string) (isPresent, isValid bool) {
 	return !errors.Is(readErr, fs.ErrNotExist), err == nil && bytes.Equal(recorded, actual)
 }
 
+// lockTree excludes other peers from the tree at directory, wherever that is moved, until the result is closed.
+func lockTree(directory string) (*os.File, error) {
+	lock, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	// Any other error means that the file system has no such locks.
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, errors.Join(errors.New("another running peer exports to it"), lock.Close())
+	}
+	return lock, nil
+}
+
 // claimDirectory creates or checks the export directory before an update replaces it. The caller holds mutex.
 func (e *Exporter) claimDirectory() error {
 	if identity, err := readIdentity(e.directory); err == nil && bytes.Equal(identity, e.exportedIdentity) {

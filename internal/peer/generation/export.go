@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
@@ -11,6 +12,9 @@ import (
 	"pkgswarm/internal/peer/export"
 	"pkgswarm/internal/storage/catalog"
 )
+
+// exportCheckInterval is the time between two checks that the export directory still exists.
+const exportCheckInterval = 5 * time.Second
 
 var errExportAhead = errors.New("the export never returns to an earlier generation")
 

@@ -39,6 +39,8 @@ type replicaState struct {
 	complete atomic.Pointer[replicaInput]
 	// lastFailure is that of the last refresh, or nil.
 	lastFailure atomic.Pointer[failure]
+	// lacksOptionalFiles is set when the fetch of an index object, a patch or a package delta has failed.
+	lacksOptionalFiles atomic.Bool
 	// historyObjects maps a generation to the set of the index objects that its head or histories list.
 	historyObjects sync.Map
 }

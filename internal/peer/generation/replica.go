@@ -4,12 +4,17 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
+	"pkgswarm/internal/concurrency/backoff"
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/storage/catalog"
 )
+
+var optionalFileRetries = backoff.Policy{Initial: 5 * time.Second, Max: 10 * time.Minute}
 
 // replicateGeneration stores every file of generation, and those of its patches, package deltas
 // and index objects that are available.
@@ -39,12 +44,14 @@ func (s *Switcher) replicateGeneration(ctx context.Context, generation catalog.R
 		}
 	}
 
-	// A client that misses a patch or delta has other ways to the same content, so a failure is only logged.
+	// A client that misses a patch or delta has other ways to the same content, so the pass succeeds without it.
 	var optionalFetches sync.WaitGroup
 	defer optionalFetches.Wait()
 	logFailure := func(err error) {
 		if err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("the replica lacks an index object or a delta", "error", err)
+			s.replica.lacksOptionalFiles.Store(true)
+			s.changes.NotifyAll()
 		}
 	}
 	optionalFetches.Go(func() {
@@ -76,6 +83,35 @@ func (s *Switcher) replicateGeneration(ctx context.Context, generation catalog.R
 		}
 		return err
 	})
+}
+
+// retryOptionalFiles fetches the files that a complete replica has left out, and adds them to the export.
+func (s *Switcher) retryOptionalFiles(ctx context.Context) {
+	for failureCount := 0; s.changes.WaitUntil(ctx, s.replica.lacksOptionalFiles.Load) == nil; {
+		if !notify.WaitForDelay(ctx, optionalFileRetries.ComputeDelay(failureCount+1)) {
+			return
+		}
+		if _, err := s.CheckReplica(); err != nil || s.IsPending() || !s.config.IsInRollout() {
+			continue
+		}
+		s.replica.lacksOptionalFiles.Store(false)
+		earlierCount := s.countStoredBlobs()
+		_ = s.replicateGeneration(ctx, s.config.Catalog.Reader) // A refresh handles the loss of a required file.
+		if failureCount++; !s.replica.lacksOptionalFiles.Load() {
+			failureCount = 0
+		}
+		if failureCount == 0 || s.countStoredBlobs() != earlierCount {
+			s.replica.removalCount.Add(1)
+			s.changes.NotifyAll()
+		}
+	}
+}
+
+func (s *Switcher) countStoredBlobs() (blobCount int) {
+	for range s.config.Store.RecordedHashes() {
+		blobCount++
+	}
+	return blobCount
 }
 
 // protectHistoryObjects records the index objects of generation, and forgets those of outdated generations.

@@ -110,10 +110,16 @@ func (s *Switcher) Run(ctx context.Context) {
 	defer refreshes.Wait()
 	if s.config.IsReplica {
 		refreshes.Go(func() { s.runRefreshes(ctx) })
+		refreshes.Go(func() { s.retryOptionalFiles(ctx) })
 	}
 	if s.config.Exporter != nil {
 		refreshes.Go(func() {
 			notify.RunForEachInput(ctx, &s.changes, s.readUnrefreshedRoster, s.removeWithdrawnFromOtherExport)
+		})
+		refreshes.Go(func() {
+			for notify.WaitForDelay(ctx, exportCheckInterval) {
+				s.detectDeletedExport()
+			}
 		})
 	}
 	s.runSwitches(ctx)
@@ -288,7 +294,10 @@ func (s *Switcher) waitForAttempt(ctx context.Context, isReached func() bool) er
 func (s *Switcher) SetHold(isOnHold bool) (uint64, error) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	head, _ := s.config.Catalog.Head()
+	head, hasHead := s.config.Catalog.Head()
+	if isOnHold && !hasHead && s.config.Local.State().HeldHead == nil {
+		return 0, errors.New("the peer has no generation to hold yet; check 'pkgswarm status'")
+	}
 	err := s.config.Local.Update(func(state *localstate.State) {
 		if !isOnHold {
 			state.HeldHead = nil

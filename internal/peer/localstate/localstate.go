@@ -49,6 +49,8 @@ type State struct {
 	Contacts []discovery.Contact `json:"contacts"`
 	// UploadUsage counts against the monthly upload limit.
 	UploadUsage uploadpolicy.Usage `json:"upload_usage"`
+	// HasTLSSource is set once a client with an https source has requested a file of the swarm.
+	HasTLSSource bool `json:"has_tls_source,omitempty"`
 	// GatewayKey signs the challenges of the apt method.
 	GatewayKey ed25519.PrivateKey `json:"gateway_key"`
 }
@@ -67,6 +69,8 @@ type File struct {
 	current atomic.Pointer[State]
 	// mutex serializes updates.
 	mutex sync.Mutex
+	// hasFailedWrite is set if the files may differ from current. mutex guards it.
+	hasFailedWrite bool
 	// backup is the state that this process has last written to the backup, or nil. mutex guards it.
 	backup *State
 }
@@ -143,10 +147,11 @@ func (f *File) applyChange(change func(*State), keepsUnsaved bool) error {
 	next := *f.State()
 	next.RequestedSections, next.UsedIndexes = slices.Clone(next.RequestedSections), maps.Clone(next.UsedIndexes)
 	change(&next)
-	if reflect.DeepEqual(&next, f.State()) {
+	if reflect.DeepEqual(&next, f.State()) && (keepsUnsaved || !f.hasFailedWrite) {
 		return nil
 	}
 	err := f.writeState(&next)
+	f.hasFailedWrite = err != nil
 	if err == nil || keepsUnsaved {
 		f.current.Store(&next)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"pkgswarm/internal/format/index/indextest"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 func TestLocalStateIsReadExactlyAfterDamage(t *testing.T) {
@@ -48,5 +49,22 @@ func TestLocalStateIsReadExactlyAfterDamage(t *testing.T) {
 		if state = file.State(); (state.HeldHead == nil && state.ServedGeneration == 0) != (offset >= 0) {
 			t.Errorf("damage at offset %d without a backup: unexpected state %+v", offset, state)
 		}
+	}
+}
+
+func TestUpdateSavesAChangeThatOnlyTookEffectInMemory(t *testing.T) {
+	swarm, directory := indextest.NewSwarm(t, "127.0.0.1:1"), t.TempDir()
+	path := filepath.Join(directory, "peer.json")
+	file, err := Open(path, swarm.Swarm, slog.New(slog.DiscardHandler))
+	testcheck.RequireNoError(t, err)
+	change := func(state *State) { state.ServedGeneration = 5 }
+	testcheck.RequireNoError(t, os.Rename(directory, directory+".moved"))
+	file.UpdateOrLog(change)
+	testcheck.RequireNoError(t, os.Rename(directory+".moved", directory))
+	testcheck.RequireNoError(t, file.Update(change))
+	file, err = Open(path, swarm.Swarm, slog.New(slog.DiscardHandler))
+	testcheck.RequireNoError(t, err)
+	if actual := file.State().ServedGeneration; actual != 5 {
+		t.Errorf("served generation: expected 5, actual %d", actual)
 	}
 }

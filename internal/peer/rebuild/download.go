@@ -10,12 +10,15 @@ import (
 	"pkgswarm/internal/delta"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/store"
+	"pkgswarm/internal/transfer/demand"
 )
 
 // partialDownload is a blob of which the network fetches only the requested ranges. One goroutine uses it.
 type partialDownload struct {
 	index.Location
 	rebuilder *Rebuilder
+	// isDelta stores the blob like a relayed one, so that packages can evict it after its use.
+	isDelta bool
 	// file is nil until acquireFile.
 	file *store.File
 	// results receives the result of the fetch. It is nil unless a fetch is started and its result is unread.
@@ -25,8 +28,12 @@ type partialDownload struct {
 }
 
 func (d *partialDownload) acquireFile() (err error) {
+	acquire := d.rebuilder.config.Store.Acquire
+	if d.isDelta {
+		acquire = d.rebuilder.config.Store.AcquireForRelay
+	}
 	if d.file == nil {
-		d.file, err = d.rebuilder.config.Store.Acquire(d.Blob)
+		d.file, err = acquire(d.Blob)
 	}
 	return err
 }
@@ -78,6 +85,9 @@ func (d *partialDownload) requestRanges(ctx context.Context, ranges []delta.Rang
 		d.rebuilder.SetReservedPieces(d.Key, reserved)
 	}
 	if d.results == nil {
+		if d.isDelta {
+			ctx = demand.WithIntermediate(ctx)
+		}
 		ctx, d.cancel = context.WithCancel(ctx)
 		d.results = make(chan error, 1)
 		go func(results chan<- error) {

@@ -76,7 +76,7 @@ func newJob(r *Rebuilder, location index.Location, chain chain, cancel context.C
 	var deltas []*partialDownload
 	for _, entry := range chain.deltas {
 		location := index.Location{Blob: entry.Blob, Paths: []string{entry.Path}, Generation: entry.Generation}
-		deltas = append(deltas, &partialDownload{Location: location, rebuilder: r})
+		deltas = append(deltas, &partialDownload{Location: location, rebuilder: r, isDelta: true})
 	}
 	j.earlierDeltas, j.lastDelta = deltas[:len(deltas)-1], deltas[len(deltas)-1]
 	partCount := 1 + location.Size/typicalPartSize

@@ -34,7 +34,10 @@ func (p *Policy) runCollections(ctx context.Context) {
 		if p.changes.WaitWithTimeout(ctx, backoff.AddJitter(trimInterval), hasSwitched) {
 			firstGeneration := p.config.Catalog.Generation()
 			p.changes.WaitWithTimeout(ctx, backoff.AddJitter(collectionDelay), func() bool {
-				return p.config.Catalog.Generation() >= firstGeneration+maxUncollectedGenerations
+				// The catalog also counts the generations of earlier processes that ended before their collection.
+				maxListedCount := p.config.RetainedGenerations + maxUncollectedGenerations + 1
+				return p.config.Catalog.Generation() >= firstGeneration+maxUncollectedGenerations ||
+					p.config.Catalog.FindLastExpiredGeneration(maxListedCount) > 0
 			})
 			collectedGeneration = p.config.Catalog.Generation()
 			err = p.collectExpired(ctx)

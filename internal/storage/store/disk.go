@@ -109,6 +109,9 @@ func (d *disk) useFile(path string, flags int, use func(*os.File) error) error {
 	defer func() { <-slots }()
 	// O_NONBLOCK has no effect on a regular file, and saves four fcntl calls in os.OpenFile.
 	file, err := os.OpenFile(path, flags|unix.O_NOATIME|unix.O_NONBLOCK, fileMode)
+	if errors.Is(err, unix.EPERM) { // Only the owner may use O_NOATIME.
+		file, err = os.OpenFile(path, flags|unix.O_NONBLOCK, fileMode)
+	}
 	if err != nil {
 		return err
 	}

@@ -202,6 +202,7 @@ func (e *entry) releaseReservation() { e.store.reservedBytes.Add(-e.reservedByte
 
 // accessData runs access on the data file. If access reports lost or damaged
 // data, accessData discards the file and returns an error wrapping ErrCorrupt.
+// An unreadable file that cannot be moved stays complete, and the error is then that of access.
 func (e *entry) accessData(access func(path string) error) error {
 	e.pathMutex.RLock()
 	epoch := e.epoch
@@ -216,7 +217,11 @@ func (e *entry) accessData(access func(path string) error) error {
 	if err == nil || !isDataLoss(err) {
 		return err
 	}
-	return errors.Join(e.reportCorruption(err), e.discardData(epoch, err))
+	corruptionErr, discardErr := e.reportCorruption(err), e.discardData(epoch, err)
+	if errors.Is(discardErr, errNotQuarantined) {
+		return errors.Join(err, discardErr)
+	}
+	return errors.Join(corruptionErr, discardErr)
 }
 
 // reportCorruption logs cause, and returns an error wrapping ErrCorrupt.

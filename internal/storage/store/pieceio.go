@@ -20,6 +20,9 @@ func (d *disk) useDataFile(operationName, path string, flags int, use func(dataF
 	var err error = unix.EINTR
 	for errors.Is(err, unix.EINTR) {
 		file.descriptor, err = unix.Open(path, flags|unix.O_NOATIME|unix.O_NONBLOCK|unix.O_CLOEXEC, fileMode)
+		if errors.Is(err, unix.EPERM) { // Only the owner may use O_NOATIME.
+			file.descriptor, err = unix.Open(path, flags|unix.O_NONBLOCK|unix.O_CLOEXEC, fileMode)
+		}
 		if err == nil {
 			err = errors.Join(use(file), unix.Close(file.descriptor))
 		}

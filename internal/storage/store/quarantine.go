@@ -21,6 +21,8 @@ const (
 	quarantineTimeout = 7 * 24 * time.Hour
 )
 
+var errNotQuarantined = errors.New("cannot move the unreadable file")
+
 var quarantineRetries = backoff.Policy{Initial: time.Second, Max: 5 * time.Minute}
 
 func (d *disk) formatQuarantinePath(blob index.Blob) string {
@@ -40,10 +42,10 @@ func parseQuarantineName(name string) (index.Blob, bool) {
 func (s *Store) quarantineFile(stored record, cause error) error {
 	blobs := stored.listBlobs()
 	blob := blobs[len(blobs)-1]
-	s.options.Logger.Warn("cannot read a stored file, and will try again", "sha256", blob.SHA256, "cause", cause)
 	if err := s.disk.renameFile(s.disk.formatBlobPath(blob.SHA256), s.disk.formatQuarantinePath(blob)); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errNotQuarantined, err)
 	}
+	s.options.Logger.Warn("cannot read a stored file, and will try again", "sha256", blob.SHA256, "cause", cause)
 	s.startTask(func() { s.retryQuarantinedFile(blob) })
 	if err := durable.SyncDirectory(s.disk.partialDirectory); err != nil {
 		s.options.Logger.Warn("an unreadable file may not survive a power loss", "sha256", blob.SHA256, "error", err)

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -76,4 +77,53 @@ func TestKeyMovesToOtherContentAndDoesNotReturn(t *testing.T) {
 	testcheck.RequireNoError(t, s.BindKeys([]index.Blob{later.Blob}))
 	defer acquireFile(t, s, earlier).Release()
 	requireStored(t, s, later)
+}
+
+func TestUnreadableFileThatCannotBeMovedIsNotReportedAsDeleted(t *testing.T) {
+	var hasFailed atomic.Bool
+	intercept := func(_ Operation, _ string, perform func() error) error {
+		if hasFailed.Load() {
+			return unix.EROFS
+		}
+		return perform()
+	}
+	s, blob := openStore(t, t.TempDir(), Options{InterceptOperation: intercept}), generateBlob(1, 100)
+	testcheck.RequireNoError(t, downloadBlob(s, blob))
+	file := acquireFile(t, s, blob)
+	defer file.Release()
+	hasFailed.Store(true)
+	err := file.accessData(func(string) error { return unix.EIO })
+	testcheck.RequireError(t, err, unix.EIO)
+	requireEqual(t, "error wraps ErrCorrupt", errors.Is(err, ErrCorrupt), false)
+}
+
+func TestFailedDeletionOfWithdrawnContentIsRepeated(t *testing.T) {
+	blobs := generateBlobs(2, 100)
+	var hasFailed atomic.Bool
+	intercept := func(_ Operation, path string, perform func() error) error {
+		if hasFailed.Load() && filepath.Base(path) == blobs[0].SHA256.String() {
+			return unix.EROFS
+		}
+		return perform()
+	}
+	s := openStore(t, t.TempDir(), Options{InterceptOperation: intercept})
+	testcheck.RequireNoError(t, s.WaitForRebuild(t.Context()))
+	testcheck.RequireNoError(t, errors.Join(downloadBlob(s, blobs[0]), downloadBlob(s, blobs[1])))
+	hasFailed.Store(true)
+	testcheck.RequireError(t, s.Withdraw([]index.Hash{blobs[0].SHA256, blobs[1].SHA256}), unix.EROFS)
+	requireEqual(t, "file count", len(listFiles(t, s.disk.blobDirectory)), 1)
+	requireEqual(t, "withdrawn blob is complete", s.IsComplete(blobs[0].SHA256), false)
+	hasFailed.Store(false)
+	testcheck.WaitUntil(t, "the store is empty", func() bool { return s.UsedBytes() == 0 })
+	requireEmpty(t, s)
+}
+
+func TestVerifyCountsACorruptFileWithoutARecord(t *testing.T) {
+	s, blob := openStore(t, t.TempDir(), Options{}), generateBlob(1, 100)
+	testcheck.RequireNoError(t, s.WaitForRebuild(t.Context()))
+	testcheck.RequireNoError(t, os.WriteFile(s.FormatPath(blob.SHA256), blob.Content[1:], fileMode))
+	result, err := s.Verify(t.Context(), nil)
+	testcheck.RequireNoError(t, err)
+	requireEqual(t, "corrupt count", len(result.Corrupt), 1)
+	requireEqual(t, "corrupt hash", result.Corrupt[0].SHA256, blob.SHA256)
 }

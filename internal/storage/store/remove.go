@@ -1,15 +1,22 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"math"
 	"slices"
+	"time"
 
+	"pkgswarm/internal/concurrency/backoff"
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
 )
+
+var withdrawalRetries = backoff.Policy{Initial: time.Second, Max: time.Minute}
 
 // CollectResult counts what [Store.Collect] removed.
 type CollectResult struct {
@@ -70,6 +77,7 @@ func IgnoreWithdrawn(err error) error {
 // Withdraw durably deletes the contents that have hashes, even if they are protected
 // or acquired, and refuses them. Each call replaces the previous list, so calls must not overlap.
 // The caller repeats the list after each Open. The refusal begins before the first disk operation.
+// After an error the deletion is repeated in the background.
 func (s *Store) Withdraw(hashes []index.Hash) error {
 	s.mutex.Lock()
 	clear(s.withdrawn)
@@ -90,7 +98,25 @@ func (s *Store) Withdraw(hashes []index.Hash) error {
 		}
 	}
 	_, removeErr := s.removeAndNotify(hashes, protectNothing)
-	return errors.Join(err, removeErr)
+	if err = errors.Join(err, removeErr); err != nil && s.withdrawalFailureCount.Add(1) == 1 {
+		s.startTask(s.retryWithdrawals)
+	}
+	return err
+}
+
+// retryWithdrawals runs until a deletion of all withdrawn content succeeds after the last failure of Withdraw.
+func (s *Store) retryWithdrawals() {
+	isProtected := func(contentHash index.Hash) bool { return !s.IsWithdrawn(contentHash) }
+	for attempt := 1; notify.WaitForDelay(s.lifetime, withdrawalRetries.ComputeDelay(attempt)); attempt++ {
+		failureCount := s.withdrawalFailureCount.Load()
+		s.mutex.Lock()
+		hashes := slices.Collect(maps.Keys(s.withdrawn))
+		s.mutex.Unlock()
+		removed, err := s.removeAndNotify(hashes, isProtected)
+		if err == nil && removed.acquiredCount == 0 && s.withdrawalFailureCount.CompareAndSwap(failureCount, 0) {
+			return
+		}
+	}
 }
 
 // Collect removes every complete blob and partial file that is neither protected
@@ -185,14 +211,19 @@ func (s *Store) removeIdle(hashes []index.Hash, isProtected func(index.Hash) boo
 
 // deleteBlobs durably deletes the files of records, and then the records, so that
 // a crash leaves no file without a record. The caller holds the locks of their hashes.
-func (s *Store) deleteBlobs(records []record) error {
+// A file that cannot be deleted keeps its record, and does not keep the others.
+func (s *Store) deleteBlobs(records []record) (firstErr error) {
 	for group := range slices.Chunk(records, maxGroupLength) {
-		for _, deleted := range group {
+		group = slices.DeleteFunc(slices.Clone(group), func(deleted record) bool {
 			s.options.RemoveLinks(deleted.blob.SHA256)
-			if err := s.disk.removeContent(s.disk.formatBlobPath(deleted.blob.SHA256)); err != nil {
-				return err
+			err := s.disk.removeContent(s.disk.formatBlobPath(deleted.blob.SHA256))
+			if firstErr = cmp.Or(firstErr, err); err == nil {
+				s.unmarkRelayed(deleted.blob.SHA256)
 			}
-			s.unmarkRelayed(deleted.blob.SHA256)
+			return err != nil
+		})
+		if len(group) == 0 {
+			continue
 		}
 		if err := s.disk.syncBlobDirectory(); err != nil {
 			return err
@@ -201,5 +232,5 @@ func (s *Store) deleteBlobs(records []record) error {
 			return err
 		}
 	}
-	return nil
+	return firstErr
 }

@@ -116,6 +116,10 @@ type Store struct {
 	rebuildChanges notify.Broadcast
 	// quarantineMutex serializes the reads of quarantined files, which may be on a failing disk.
 	quarantineMutex sync.Mutex
+	// withdrawalFailureCount is positive while retryWithdrawals runs.
+	withdrawalFailureCount atomic.Int64
+	// corruptionObservers has a *func(index.Blob) key for each running Verify, which adoptFile calls.
+	corruptionObservers sync.Map
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex        sync.Mutex
@@ -224,8 +228,11 @@ func (s *Store) lookupStored(contentHash index.Hash) (index.Blob, bool) {
 	isComplete := isFound && s.disk.hasCompleteFile(stored.blob)
 	// The entry is read last: during a commit the file is visible before it is durable.
 	s.mutex.Lock()
-	acquired := s.entries[contentHash]
+	acquired, isWithdrawn := s.entries[contentHash], s.withdrawn[contentHash]
 	s.mutex.Unlock()
+	if isWithdrawn { // Its deletion may be blocked, or may have failed.
+		return index.Blob{}, false
+	}
 	if acquired != nil && !isFound {
 		return acquired.blob, acquired.isComplete.Load() && s.disk.hasCompleteFile(acquired.blob)
 	}

@@ -35,6 +35,20 @@ type VerifyResult struct {
 func (s *Store) Verify(ctx context.Context, onProgress func(VerifyResult)) (VerifyResult, error) {
 	var result VerifyResult
 	var resultMutex sync.Mutex
+	recordCorruption := func(blob index.Blob) {
+		resultMutex.Lock()
+		defer resultMutex.Unlock()
+		if !slices.Contains(result.Corrupt, blob) { // A rebuild may have read the same file.
+			result.Corrupt = append(result.Corrupt, blob)
+			result.CheckedCount++
+			result.CheckedBytes += blob.Size
+		}
+	}
+	s.corruptionObservers.Store(&recordCorruption, nil)
+	defer s.corruptionObservers.Delete(&recordCorruption)
+	if err := s.WaitForRebuild(ctx); err != nil {
+		return VerifyResult{}, err
+	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxConcurrentVerifications))
 	for stored := range s.database.iterateRecords() {
@@ -58,11 +72,14 @@ func (s *Store) Verify(ctx context.Context, onProgress func(VerifyResult)) (Veri
 			return nil
 		})
 	}
-	if err := cmp.Or(group.Wait(), context.Cause(ctx)); err != nil {
-		return result, err
+	err := cmp.Or(group.Wait(), context.Cause(ctx))
+	if err == nil {
+		err = s.adoptUnrecordedFiles(ctx)
 	}
+	resultMutex.Lock()
+	defer resultMutex.Unlock()
 	slices.SortFunc(result.Corrupt, func(a, b index.Blob) int { return cmp.Compare(a.Key, b.Key) })
-	return result, s.adoptUnrecordedFiles(ctx)
+	return result, err
 }
 
 // VerifyContent is [Store.Verify] for the content that has contentHash. Missing or damaged content is no error.
@@ -170,6 +187,11 @@ func (s *Store) adoptFile(batch *Batch, name string) error {
 		return nil
 	}
 	blob, _, err := s.disk.hashFile(path, contentHash)
+	if isDataLoss(err) && !errors.Is(err, fs.ErrNotExist) {
+		for observer := range s.corruptionObservers.Range {
+			(*observer.(*func(index.Blob)))(index.Blob{SHA256: contentHash, Size: blob.Size})
+		}
+	}
 	if isReadFailure(err) {
 		return s.quarantineUnlessAcquired(contentHash, err)
 	}

@@ -11,9 +11,10 @@ import (
 )
 
 type (
-	clientKey      struct{}
-	indexKey       struct{}
-	partialReadKey struct{}
+	clientKey       struct{}
+	indexKey        struct{}
+	partialReadKey  struct{}
+	intermediateKey struct{}
 )
 
 var clientCount atomic.Uint64
@@ -52,3 +53,11 @@ func WithPartialRead(ctx context.Context) context.Context {
 
 // IsPartialRead reports whether ctx derives from [WithPartialRead].
 func IsPartialRead(ctx context.Context) bool { return ctx.Value(partialReadKey{}) != nil }
+
+// WithIntermediate marks the fetches of ctx as inputs of a rebuild, which are stored like relayed blobs.
+func WithIntermediate(ctx context.Context) context.Context {
+	return context.WithValue(ctx, intermediateKey{}, true)
+}
+
+// IsIntermediate reports whether ctx derives from [WithIntermediate].
+func IsIntermediate(ctx context.Context) bool { return ctx.Value(intermediateKey{}) != nil }

@@ -12,6 +12,7 @@ import (
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/store"
+	"pkgswarm/internal/transfer/demand"
 	"pkgswarm/internal/transfer/scheduler"
 )
 
@@ -83,7 +84,11 @@ func (e *Exchange) Fetch(ctx context.Context, location index.Location) error {
 }
 
 func (e *Exchange) fetchOnce(ctx context.Context, location index.Location) error {
-	file, err := e.config.Store.Acquire(location.Blob)
+	acquire := e.config.Store.Acquire
+	if demand.IsIntermediate(ctx) {
+		acquire = e.config.Store.AcquireForRelay
+	}
+	file, err := acquire(location.Blob)
 	if err != nil {
 		return err
 	}

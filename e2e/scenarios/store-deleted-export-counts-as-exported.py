@@ -1,0 +1,34 @@
+#!/usr/bin/env python3
+"""E2: a nonzero exported_generation means a complete export.
+
+Trigger: the export directory is deleted while the replica runs, once before a status request and once without one.
+Expected: the status never names a missing export, and the export returns. The control deletes nothing.
+"""
+
+from lib import IS_CONTROL
+
+import shutil
+import time
+
+from lib.cluster import start_cluster
+from lib.store import becomes_true, read_if_present, run_check, start_replica, wait_for_export
+
+
+def check_promise():
+    with start_cluster() as cluster:
+        content = cluster.write_file("pool/a_1_all.deb", b"a")
+        replica = start_replica(cluster, "replica")
+        generation, path = cluster.publish_archive(), replica.export_directory / "pool/a_1_all.deb"
+        for requests_status in (True, False):
+            wait_for_export(replica, generation)
+            time.sleep(2)
+            if not IS_CONTROL:
+                shutil.rmtree(replica.export_directory)
+            if requests_status and replica.get_status()["exported_generation"] and not path.exists():
+                return False, "the status names a deleted export"
+            if not becomes_true(lambda: read_if_present(path) == content, 30):
+                return False, "the export did not return"
+        return True, "the export returned twice"
+
+
+run_check(check_promise)

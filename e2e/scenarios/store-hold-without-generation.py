@@ -1,0 +1,27 @@
+#!/usr/bin/env python3
+"""S13, B9: `hold` never pins a peer to a generation that does not exist.
+
+Trigger: `hold` runs before the first publish. Expected: it fails, and the peer follows the first generation.
+The control omits `hold`.
+"""
+
+from lib import IS_CONTROL
+
+import subprocess
+
+from lib.cluster import start_cluster, wait_until
+from lib.store import becomes_true, run_check
+
+
+def check_promise():
+    with start_cluster() as cluster:
+        peer = cluster.start_peer()
+        wait_until(peer.get_status, "peer started")
+        if not IS_CONTROL:
+            subprocess.run([peer.binary_path, "hold", "--state-directory", peer.state_directory], check=False)
+        cluster.write_file("trace", b"1")
+        cluster.publish_archive()
+        return becomes_true(lambda: peer.get_status()["generation"] == 1, 15), f"generation {peer.get_status()['generation']}"
+
+
+run_check(check_promise)

@@ -1,0 +1,39 @@
+#!/usr/bin/env python3
+"""A7: for an https source, no package is requested in clear text.
+
+Trigger: apt installs a package from an https source through the peer, and the roster has an http mirror.
+After a restart `verify` finds the stored package corrupt. The control leaves it intact.
+"""
+
+from lib import IS_CONTROL
+
+import subprocess
+
+from lib.client import TlsMirror, run_check, start_site
+from lib.store import format_blob_path, stop_process
+
+
+def check_promise():
+    with start_site() as site:
+        generation = site.publish_suite([("hello", "1", 1000)])
+        tls_mirror = TlsMirror(site.mirror.directory, site.cluster.directory)
+        peer = site.start_peer("--sharing=off")
+        peer.wait_for_generation(generation)
+        path = next(path for path in peer.list_files() if path.endswith(".deb"))
+        blob_path = format_blob_path(peer, peer.fetch_file(path))
+        machine = site.create_machine("trixie")
+        machine.use_tls_source(tls_mirror, tls_mirror.url)
+        machine.enable_peer(peer, tls_mirror.url)
+        machine.require_success("apt-get update --error-on=any && apt-get --yes install hello")
+        stop_process(peer)
+        if not IS_CONTROL:
+            blob_path.write_bytes(bytes(blob_path.stat().st_size))
+        site.mirror.requests.clear()
+        peer.start_process()
+        peer.wait_for_generation(generation)
+        subprocess.run([peer.binary_path, "verify", "--state-directory", peer.state_directory], check=False)
+        paths = sorted({path for _, _, path in site.mirror.requests if path.endswith(".deb")})
+        return bool(paths), f"packages requested in clear text: {paths}"
+
+
+run_check(check_promise)

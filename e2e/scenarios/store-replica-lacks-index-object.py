@@ -1,0 +1,48 @@
+#!/usr/bin/env python3
+"""E2, N6: an export gets the index objects with which peers follow generations through it.
+
+Trigger: the replica's only source, a mirror, lacks one index object while the replica switches, and gets it 15 s later.
+The control's mirror has every object.
+"""
+
+from lib import IS_CONTROL
+
+import time
+
+from lib.transfer import Mirror
+from lib.cluster import start_cluster
+from lib.store import becomes_true, run_check, start_replica, stop_process, wait_for_export
+
+
+def check_promise():
+    mirror = Mirror()
+    with start_cluster([mirror.url]) as cluster:
+        for counter in range(200):
+            cluster.write_file(f"pool/p{counter}_1_all.deb", str(counter).encode())
+        for counter in range(3):
+            cluster.write_file("trace", str(counter).encode())
+            generation = cluster.publish_archive()
+        for server in (cluster.origin, *cluster.trackers):
+            server.kill_process()
+        mirror.root_directory = cluster.archive_directory
+
+        def list_paths(replica):
+            return {str(path.relative_to(replica.export_directory)) for path in replica.export_directory.glob(".pkgswarm/**/*")}
+
+        reference = start_replica(cluster, "reference", "--sharing", "off")
+        wait_for_export(reference, generation)
+        stop_process(reference)
+        expected_paths = list_paths(reference)
+        # A replica without a generation loads the snapshot first, and the objects that it does not need last.
+        missing_path = [path for _, method, path, _ in mirror.requests if method == "GET" and path in expected_paths - {".pkgswarm/state"}][-1]
+        mirror.intercept_request = lambda handler, path: not IS_CONTROL and path == missing_path and not handler.send_empty_response(404)
+        replica = start_replica(cluster, "replica")
+        wait_for_export(replica, generation)
+        assert (missing_path in list_paths(replica)) == IS_CONTROL
+        time.sleep(15)
+        mirror.intercept_request = lambda handler, path: False
+        is_complete = becomes_true(lambda: list_paths(replica) >= expected_paths, 90, 1)
+        return is_complete, f"the export lacks {expected_paths - list_paths(replica)}"
+
+
+run_check(check_promise)

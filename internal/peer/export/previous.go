@@ -1,0 +1,75 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"pkgswarm/internal/durable"
+	"pkgswarm/internal/format/index"
+)
+
+// previousSuffix follows the name of the spare directory in that of the previous generation's tree.
+const previousSuffix = ".previous"
+
+// RemoveSpareTrees deletes the trees that an [Exporter] with spareDirectory keeps beside the exported one.
+func RemoveSpareTrees(spareDirectory string) error {
+	return errors.Join(os.RemoveAll(spareDirectory), os.RemoveAll(spareDirectory+previousSuffix))
+}
+
+func (e *Exporter) formatPreviousPath() string { return e.spareDirectory + previousSuffix }
+
+func (e *Exporter) listTrees() []string {
+	return []string{e.directory, e.spareDirectory, e.formatPreviousPath()}
+}
+
+// retainPreviousTree exchanges the spare tree, which has just left the export directory, with the previous one if it
+// shows an earlier generation. A reader such as rsync may still have it as its working directory. isDurable describes
+// the spare tree before the call, and the result describes it afterward. The caller holds mutex.
+func (e *Exporter) retainPreviousTree(ctx context.Context, isDurable bool) (bool, error) {
+	spareMarker, spareErr := os.ReadFile(filepath.Join(e.spareDirectory, markerPath))
+	marker, err := os.ReadFile(filepath.Join(e.directory, markerPath))
+	if spareErr == nil && err == nil && string(spareMarker) != string(marker) {
+		// An empty tree has nothing to sync.
+		if os.Mkdir(e.formatPreviousPath(), directoryMode) == nil {
+			e.isPreviousDurable = true
+		}
+		// Without space for the directory the spare tree is updated, so that the export continues.
+		if exchangeDirectories(e.spareDirectory, e.formatPreviousPath()) == nil {
+			isDurable, e.isPreviousDurable = e.isPreviousDurable, isDurable
+			err = durable.SyncDirectory(filepath.Dir(e.spareDirectory))
+		}
+	}
+	if err = errors.Join(err, e.prunePreviousTree(ctx)); err != nil {
+		e.isPreviousDurable = false
+	}
+	return isDurable, err
+}
+
+// prunePreviousTree deletes the archive files of the previous tree that are no links into the store.
+func (e *Exporter) prunePreviousTree(ctx context.Context) error {
+	storedFiles := e.indexStoredFiles(func(index.Blob) bool { return true })
+	changedDirectories := map[string]bool{}
+	err := visitFiles(e.formatPreviousPath(), func(relativePath string, info fs.FileInfo) error {
+		_, isStored := storedFiles[readFileID(info)]
+		if isStored || strings.HasPrefix(relativePath, index.MetadataDirectory+"/") {
+			return context.Cause(ctx)
+		}
+		err := os.Remove(filepath.Join(e.formatPreviousPath(), relativePath))
+		if err == nil {
+			changedDirectories[path.Dir(relativePath)] = true
+		} else if info.IsDir() || isForeignPathError(err) || errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+	if err != nil || len(changedDirectories) == 0 {
+		return err
+	}
+	return durable.SyncPaths(ctx, e.formatPreviousPath(), maps.Keys(changedDirectories))
+}

@@ -1,0 +1,7 @@
+# Used deltas filled the store
+
+- **Found by:** the model tester `delta`.
+- **Symptom:** Packages that fit were refused.
+- **Cause:** Deltas are live files, and so were protected.
+- **Fix:** A delta that only a rebuild needs is stored like a relayed file: uploaded, never reported complete, and evictable. Like those, it becomes an ordinary file after a crash.
+- **Test:** `e2e/scenarios/delta-used-deltas-fill-store.py`
