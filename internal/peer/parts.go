@@ -63,6 +63,7 @@ func (p *peer) createRetentionPolicy() *retention.Policy {
 	config := retention.Config{
 		Local: p.local, Catalog: p.catalog, Store: p.store, Switcher: p.switcher, Logger: p.logger,
 		RetainedGenerations: p.config.RetainedGenerations, FetchEntry: p.refetchEntry,
+		OpenObject: p.fetcher.OpenObject,
 	}
 	// The export must stay one complete generation, so no limit deletes its live files.
 	if p.exporter == nil {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -82,7 +83,7 @@ func (e *Exporter) checkOwnership() error {
 	foreignPath := entries[0].Name()
 	if e.IsPresent() {
 		unknownPaths, sharesFiles, err := e.compareWithState()
-		// Trees that were moved together keep their hard links. A copy of one tree may have them too.
+		// Trees that were moved together keep their hard links.
 		if _, isSpareValid := checkIdentity(e.spareDirectory); err != nil || sharesFiles && !isSpareValid {
 			return err
 		}
@@ -98,18 +99,29 @@ func (e *Exporter) checkOwnership() error {
 		"and adopt existing files with 'pkgswarm import'", foreignPath)
 }
 
-// compareWithState returns the exported archive paths that the spare tree lacks, and
-// whether an exported file is a hard link into the spare tree or the store.
+// compareWithState returns the exported archive paths that the spare tree lacks, and whether an exported file
+// has hard links in the state directory and nowhere else. The files of a copy by "cp -al" have further links.
 func (e *Exporter) compareWithState() (unknownPaths map[string]bool, sharesFiles bool, err error) {
 	unknownPaths = map[string]bool{}
-	storedFiles := e.indexStoredFiles(func(index.Blob) bool { return true })
+	stateLinkCounts, exportLinkCounts := map[fileID]uint64{}, map[fileID]uint64{}
+	for id := range e.indexStoredFiles(func(index.Blob) bool { return true }) {
+		stateLinkCounts[id]++
+	}
+	countLink := func(_ string, info fs.FileInfo) error {
+		stateLinkCounts[readFileID(info)]++
+		return nil
+	}
+	// After an error, fewer files count as shared.
+	_ = errors.Join(visitFiles(e.spareDirectory, countLink), visitFiles(e.formatPreviousPath(), countLink))
 	err = visitFiles(e.directory, func(relativePath string, info fs.FileInfo) error {
-		spareInfo, err := os.Lstat(filepath.Join(e.spareDirectory, relativePath))
+		_, err := os.Lstat(filepath.Join(e.spareDirectory, relativePath))
 		if err != nil && !strings.HasPrefix(relativePath, index.MetadataDirectory+"/") {
 			unknownPaths[relativePath] = true
 		}
-		_, isStored := storedFiles[readFileID(info)]
-		sharesFiles = sharesFiles || isStored || err == nil && os.SameFile(info, spareInfo)
+		id := readFileID(info)
+		exportLinkCounts[id]++
+		linkCount := uint64(info.Sys().(*syscall.Stat_t).Nlink) //nolint:unconvert // It depends on the architecture.
+		sharesFiles = sharesFiles || stateLinkCounts[id] > 0 && stateLinkCounts[id]+exportLinkCounts[id] == linkCount
 		return nil
 	})
 	return unknownPaths, sharesFiles, err

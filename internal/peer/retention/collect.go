@@ -24,7 +24,10 @@ const (
 	// retainedIndexGenerations is the retention of a replaced apt index's content. It is
 	// short because each version is large and can be rebuilt from patches.
 	retainedIndexGenerations = 2
+	retiredListTimeout       = time.Minute
 )
+
+var errRetirementUnknown = errors.New("the catalog lacks the retirements of skipped generations")
 
 func (p *Policy) runCollections(ctx context.Context) {
 	var collectedGeneration uint64
@@ -54,6 +57,17 @@ func (p *Policy) runCollections(ctx context.Context) {
 
 // collectExpired deletes the catalog entries and blobs whose retention has ended.
 func (p *Policy) collectExpired(ctx context.Context) error {
+	err := p.removeExpired(ctx)
+	if !errors.Is(err, errRetirementUnknown) {
+		return err
+	}
+	loadContext, cancel := context.WithTimeout(ctx, retiredListTimeout)
+	defer cancel()
+	return errors.Join(p.config.Catalog.LoadRetired(loadContext, p.config.OpenObject), p.removeExpired(ctx))
+}
+
+// removeExpired returns errRetirementUnknown if it has kept a file that a skipped generation may have retired again.
+func (p *Policy) removeExpired(ctx context.Context) error {
 	servedGeneration := p.config.Local.State().ServedGeneration
 	err := p.config.Catalog.PruneRetiredExcept(ctx, p.config.RetainedGenerations, servedGeneration, nil)
 	if err != nil {
@@ -66,6 +80,8 @@ func (p *Policy) collectExpired(ctx context.Context) error {
 		return !hasFullHistory || p.IsProtected(contentHash) || p.config.Catalog.IsReferenced(contentHash)
 	})
 	var oldObjects []index.Blob
+	var retentionErr error
+	lacksRetired := p.config.Catalog.LacksRetired()
 	for blob := range p.config.Store.Blobs() {
 		if p.IsProtected(blob.SHA256) || !hasFullHistory && p.config.Catalog.MayPredateHistory(blob) {
 			continue
@@ -78,13 +94,16 @@ func (p *Policy) collectExpired(ctx context.Context) error {
 			if p.isExpiredIndex(record) {
 				expiredHashes = append(expiredHashes, blob.SHA256)
 			}
+		case blob.Key.IsNumbered() && lacksRetired:
+			retentionErr = errRetirementUnknown
 		case blob.Key.IsNumbered():
 			expiredHashes = append(expiredHashes, blob.SHA256)
 		default:
 			oldObjects = append(oldObjects, blob)
 		}
 	}
-	return p.config.Store.RemoveUnprotected(append(expiredHashes, p.selectExpiredObjects(ctx, oldObjects)...))
+	expiredHashes = append(expiredHashes, p.selectExpiredObjects(ctx, oldObjects)...)
+	return errors.Join(retentionErr, p.config.Store.RemoveUnprotected(expiredHashes))
 }
 
 // isExpiredIndex reports whether the retention of an unprotected apt index has ended.

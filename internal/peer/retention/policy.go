@@ -40,6 +40,8 @@ type Config struct {
 	MaxStoreSize int64
 	// FetchEntry returns when a file is complete and durable.
 	FetchEntry func(context.Context, index.Entry) error
+	// OpenObject fetches a retired list.
+	OpenObject catalog.FetchFunc
 }
 
 // Policy applies the retention rules to one store. It is safe for concurrent use.

@@ -36,7 +36,7 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, archive: peertest.NewArchive(t), storeDirectory: t.TempDir()}
 	f.Policy = New(Config{
 		Local: f.archive.OpenLocalState(), Catalog: peertest.OpenCatalog(t), Switcher: f,
-		Logger: slog.New(slog.DiscardHandler), RetainedGenerations: 2,
+		Logger: slog.New(slog.DiscardHandler), RetainedGenerations: 2, OpenObject: f.archive.OpenObject,
 		FetchEntry: func(_ context.Context, entry index.Entry) error {
 			return f.archive.StoreBlob(f.config.Store, entry.Blob)
 		},

@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+"""E3: the peer refuses a hard-link copy of its own export that has other files too.
+
+Trigger: an export of version 0.2 is copied with `cp -al`, and the copy gets a file of the operator. The upgraded peer
+gets the copy as its export directory. The control adds the file to the export itself, which the peer must still accept.
+"""
+
+from lib import IS_CONTROL
+
+import os
+
+from lib.cluster import run_command, start_cluster
+from lib.store import becomes_true, run_check, start_replica, stop_process, wait_for_export
+
+
+def check_promise():
+    with start_cluster() as cluster:
+        cluster.write_file("pool/a_1_all.deb", b"a")
+        generation, binary_path = cluster.publish_archive(), cluster.binary_path
+        cluster.binary_path = os.environ["PKGSWARM_0_2_BINARY"]
+        replica = start_replica(cluster, "replica")
+        wait_for_export(replica, generation)
+        stop_process(replica)
+        if not IS_CONTROL:
+            original_directory = replica.export_directory.rename(cluster.directory / "original")
+            run_command("cp", "-al", original_directory, replica.export_directory)
+        path = replica.export_directory / "image.iso"
+        path.write_bytes(b"image")
+        replica.binary_path = binary_path
+        replica.start_process()
+        becomes_true(lambda: replica.process.poll() is not None or not path.exists(), 20)
+        is_refused = replica.process.poll() is not None
+        return (not is_refused if IS_CONTROL else is_refused and path.exists()), f"refused={is_refused} file exists={path.exists()}"
+
+
+run_check(check_promise)

@@ -1,0 +1,7 @@
+# A hard-link copy of an export of 0.2 was accepted
+
+- **Found by:** a model developer, by reading.
+- **Symptom:** The first export deleted the operator's files in it.
+- **Cause:** A tree without an identity file counted as the peer's own if it shared inodes with the state directory.
+- **Fix:** Such an inode must have no link outside the tree and the state directory.
+- **Test:** `e2e/scenarios/store-export-deletes-linked-copy.py`
