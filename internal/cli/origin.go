@@ -70,7 +70,7 @@ func newOriginCommand() *cobra.Command {
 	command.Flags().Var((*config.Duration)(&settings.ScrubInterval), "scrub-interval",
 		"`DURATION` between background verifications of every stored file")
 	command.Flags().BoolVar(&settings.DiscardMissedWithdrawals, "discard-missed-withdrawals", false,
-		"at the first start after rotate-key, do not ask the trackers for withdrawals of the previous key")
+		"at the first start after rotate-key, take no roster change of the previous key, and need no majority")
 	addDeltaFlags(command, &settings)
 	configureDaemon(command, &settings.StateDirectory, func(ctx context.Context, logger *slog.Logger) error {
 		if err := checkOriginSettings(settings); err != nil {
@@ -126,7 +126,7 @@ func newRotateKeyCommand() *cobra.Command {
 	flags.StringVar(&config.RootKeyPath, "root-key", "", "the root key `FILE` that init wrote")
 	flags.StringVar(&config.OriginURL, "origin", "", "new `URL` of the origin")
 	flags.BoolVar(&config.Offline, "offline", false,
-		"keep the state directory's roster instead of fetching the newest one")
+		"start from the state directory's roster; with --stolen, take only withdrawals from later ones")
 	flags.BoolVar(&config.Stolen, "stolen", false,
 		"continue above every generation and piece number that the previous key can sign; publish afterwards")
 	requireFlags(command, "root-key")

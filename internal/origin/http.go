@@ -43,6 +43,8 @@ func (o *origin) serveHTTP(ctx context.Context, listener net.Listener) error {
 			// net/http would wait for the body before it sends the response, while the request holds a slot.
 			writer.Header().Set("Connection", "close")
 			writer.WriteHeader(http.StatusBadRequest)
+		case (requestPath == index.SessionPath || requestPath == index.StatePath) && !o.isStateReleased():
+			writer.WriteHeader(http.StatusServiceUnavailable)
 		case requestPath == index.SessionPath:
 			sessions.ServeHTTP(writer, request)
 		case requestPath == index.StatePath:

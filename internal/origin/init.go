@@ -1,11 +1,9 @@
 package origin
 
 import (
-	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -27,6 +25,8 @@ const (
 	storeDirectoryName = "store"
 	hashCacheFileName  = "hash-cache"
 	publishLogFileName = "publish-log.json"
+	// incompleteSwarmFileName is the name of the swarm file until Init has written every other file.
+	incompleteSwarmFileName = SwarmFileName + ".incomplete"
 	// newSwarmFileName exists from Init until the first reservation.
 	newSwarmFileName = "new-swarm"
 )
@@ -50,7 +50,8 @@ func FormatTrackerKeyPath(stateDirectory string, trackerIndex int) string {
 	return filepath.Join(stateDirectory, "trackers", fmt.Sprintf("%d.key", trackerIndex))
 }
 
-// Init creates a swarm: its keys, its first signed state and its swarm file. It never replaces a key.
+// Init creates a swarm: its keys, its first signed state and its swarm file. It never replaces a key
+// of a complete swarm.
 func Init(config InitConfig) (*index.Swarm, error) {
 	if len(config.Trackers) == 0 || len(config.Trackers) > quorum.MaxVoterCount {
 		return nil, fmt.Errorf("tracker count %d is outside the range 1 to %d; add further trackers with 'pkgswarm "+
@@ -86,10 +87,12 @@ func Init(config InitConfig) (*index.Swarm, error) {
 		return nil, err
 	}
 	defer lock.Close()
-	for _, name := range []string{SwarmFileName, SigningKeyFileName, RootKeyFileName, "trackers"} {
-		if _, err := os.Lstat(filepath.Join(directory, name)); !errors.Is(err, os.ErrNotExist) {
-			return nil, fmt.Errorf("state directory %s already holds a swarm: %s exists", directory, name)
-		}
+	if err := checkNoSwarm(directory); err != nil {
+		return nil, err
+	}
+	incompletePath := filepath.Join(directory, incompleteSwarmFileName)
+	if err := durable.WriteFile(incompletePath, encodedSwarm, 0o644); err != nil {
+		return nil, err
 	}
 	if err := durable.MkdirAll(filepath.Dir(FormatTrackerKeyPath(directory, 0)), 0o700); err != nil {
 		return nil, err
@@ -106,7 +109,24 @@ func Init(config InitConfig) (*index.Swarm, error) {
 	if err := writeNewSwarmMarker(directory); err != nil {
 		return nil, err
 	}
-	return swarm, durable.WriteFile(filepath.Join(directory, SwarmFileName), encodedSwarm, 0o644)
+	if err := os.Rename(incompletePath, filepath.Join(directory, SwarmFileName)); err != nil {
+		return nil, err
+	}
+	return swarm, durable.SyncDirectory(directory)
+}
+
+// checkNoSwarm returns an error if directory has a swarm file, or keys other than those of an interrupted Init.
+func checkNoSwarm(directory string) error {
+	names := []string{SwarmFileName}
+	if _, err := os.Lstat(filepath.Join(directory, incompleteSwarmFileName)); err != nil {
+		names = append(names, SigningKeyFileName, RootKeyFileName, "trackers")
+	}
+	for _, name := range names {
+		if _, err := os.Lstat(filepath.Join(directory, name)); !errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("state directory %s already holds a swarm: %s exists", directory, name)
+		}
+	}
+	return nil
 }
 
 // copyDirectoryOwner gives the file at path to the owner of its directory if this process
@@ -152,57 +172,4 @@ func installSigningKey(
 		return nil, err
 	}
 	return state, durable.WriteFile(filepath.Join(directory, stateFileName), state.Encode(), 0o644)
-}
-
-// RotateConfig configures [RotateKey].
-type RotateConfig struct {
-	// StateDirectory needs to hold only the swarm file. No origin may be running in it.
-	StateDirectory string
-	RootKeyPath    string
-	// OriginURL, if not empty, replaces the roster's.
-	OriginURL string
-	// Offline keeps the roster of StateDirectory instead of asking trackers and mirrors for a newer one.
-	Offline bool
-	// Stolen starts a new [index.Epoch], so that peers which followed a thief follow the swarm again.
-	Stolen bool
-}
-
-// RotateKey replaces the signing key. The previous key is revoked once an origin
-// starts with the new one. A crash leaves a directory in which RotateKey can run again.
-func RotateKey(ctx context.Context, config RotateConfig) (*index.SignedState, error) {
-	rootKey, err := index.LoadKey(config.RootKeyPath)
-	if err != nil {
-		return nil, err
-	}
-	directory, err := openStateDirectory(config.StateDirectory)
-	if err != nil {
-		return nil, err
-	}
-	defer directory.lock.Close()
-	if !config.Offline {
-		if hasAnswer, _ := directory.fetchPublicState(ctx, slog.New(slog.DiscardHandler)); !hasAnswer {
-			return nil, errors.New(
-				"no tracker or mirror sent the current roster; use --offline to keep the state directory's roster")
-		}
-	}
-	roster := directory.states.Roster().Clone()
-	if config.OriginURL != "" {
-		roster.OriginURL = config.OriginURL
-	}
-	// The new certificate starts a new order, so a sequence that a thief has exhausted does not carry over.
-	roster.Sequence = computeRosterSequence(0, false, time.Now())
-	template := index.KeyCertificate{Serial: computeNextSerial(directory.states.StateVersion().CertificateSerial)}
-	if state := directory.states.State(); state != nil {
-		template.Epoch = state.Certificate.Epoch
-	}
-	if config.Stolen {
-		template.Epoch++
-	}
-	return installSigningKey(config.StateDirectory, directory.swarm, rootKey, template, roster)
-}
-
-// computeNextSerial returns a number above current. Deriving it from the clock
-// keeps a state directory that missed a change from repeating that change's number.
-func computeNextSerial(current uint64) uint64 {
-	return max(current+1, uint64(max(time.Now().Unix(), 0)))
 }

@@ -101,6 +101,9 @@ type origin struct {
 	// blob.
 	collectionRoots atomic.Pointer[map[index.Hash]bool]
 
+	// stateReleased is closed once the signed state may leave this process. A key rotation delays that.
+	stateReleased chan struct{}
+
 	// These channels wake the background loops.
 	synchronizationRequests chan struct{}
 	collectionRequests      chan struct{}
@@ -118,7 +121,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	o := &origin{
 		Config: config, generationLock: semaphore.NewWeighted(1),
 		synchronizationRequests: make(chan struct{}, 1), collectionRequests: make(chan struct{}, 1),
-		restoreRequests: make(chan struct{}, 1),
+		restoreRequests: make(chan struct{}, 1), stateReleased: make(chan struct{}),
 	}
 	o.stateDirectory, err = openStateDirectory(config.StateDirectory)
 	if err != nil {
@@ -180,10 +183,10 @@ func Run(ctx context.Context, config Config) (err error) {
 func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	server := control.NewServer()
 	control.Handle(server, control.StatusMethod, o.buildStatus)
-	control.Handle(server, PublishMethod, o.publishArchive)
-	control.Handle(server, PrepareDeltasMethod, o.prepareDeltas)
+	control.Handle(server, PublishMethod, requireRelease(o, o.publishArchive))
+	control.Handle(server, PrepareDeltasMethod, requireRelease(o, o.prepareDeltas))
 	control.Handle(server, RosterMethod, o.changeRoster)
-	control.Handle(server, GenerationsMethod, o.listGenerations)
+	control.Handle(server, GenerationsMethod, requireRelease(o, o.listGenerations))
 
 	o.Logger.Info("origin started", "swarm", o.swarm.Name, "listen", listener.Addr().String(),
 		"generation", o.catalog.Generation())
@@ -195,9 +198,14 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 		o.runStateLoop, o.runSynchronizationLoop, o.runRosterLoop, o.runRemovalLoop,
 		o.runCollectionLoop, o.runRestoreLoop, o.runScrubLoop, o.deltas.Run, o.runLateDeltaLoop,
 	}
+	group.Go(func() error { return o.runReleaseAttempts(ctx) })
 	for _, runLoop := range loops {
 		group.Go(func() error {
-			runLoop(ctx)
+			select {
+			case <-o.stateReleased:
+				runLoop(ctx)
+			case <-ctx.Done():
+			}
 			return nil
 		})
 	}

@@ -61,6 +61,9 @@ func (o *origin) changeRoster(ctx context.Context, change RosterChange, _ contro
 	if reflect.ValueOf(change).IsZero() {
 		return RosterResult{Roster: o.states.Roster()}, nil
 	}
+	if err := o.waitForRelease(ctx); err != nil {
+		return RosterResult{}, err
+	}
 	o.rosterMutex.Lock()
 	defer o.rosterMutex.Unlock()
 	exchange, exchangeErr := o.mergeAllStates(ctx)

@@ -2,73 +2,218 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"time"
 
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/quorum"
 )
 
-// previousStateTimeout limits one search for the previous key's roster, which a thief's trackers could prolong.
-const previousStateTimeout = 4 * publicStateTimeout
+// The state of a new key replaces all earlier ones on every node that sees it. The origin therefore releases it only
+// after it has taken the previous key's head and missed roster changes from a tracker majority.
 
-// inheritPreviousState adds the withdrawals that the previous key signed, and the rotation missed, to the
-// roster of a new key, and signs the previous head again. It must precede the release of the new key's
-// state, which replaces all earlier ones.
-func (o *origin) inheritPreviousState(ctx context.Context) error {
-	state := o.states.State()
-	// A key has a head from its first recovery on.
-	if state.Head != nil || state.Certificate.Serial == initialCertificateSerial || o.DiscardMissedWithdrawals {
-		return nil
+var errRotationPending = errors.New("the new signing key is not in use until a majority of the voting trackers has " +
+	"sent the roster of the previous key; start them, or start the origin with --discard-missed-withdrawals")
+
+// isUnreleased reports whether state may come from a rotation that no origin has completed.
+func isUnreleased(state *index.SignedState) bool {
+	return state != nil && state.Head == nil && state.Certificate.Serial != initialCertificateSerial
+}
+
+// waitForCertificate returns once the state names the origin's key, or a tracker majority has another one.
+func (o *origin) waitForCertificate(ctx context.Context) error {
+	for isFirstAttempt := true; o.checkSigningKey() != nil; isFirstAttempt = false {
+		// The key may be newer than a restored state file.
+		public := o.fetchPublicState(ctx, o.Logger)
+		if err := o.states.Merge(public.states.State()); err != nil {
+			return err
+		}
+		if err := o.checkSigningKey(); err == nil || public.isConfirmed() && o.states.State() != nil {
+			return err
+		}
+		if isFirstAttempt {
+			o.Logger.Warn("waiting for a tracker or mirror that has the certificate of the signing key")
+		}
+		if !notify.WaitForDelay(ctx, synchronizationRetryDelay) {
+			return ctx.Err()
+		}
 	}
-	previous, err := o.fetchPreviousState(ctx)
-	if err != nil || previous == nil {
+	return nil
+}
+
+// attemptRelease completes a pending rotation if it can, applies the state, and closes o.stateReleased.
+// It returns errRotationPending if the caller must try again.
+func (o *origin) attemptRelease(ctx context.Context) error {
+	if isUnreleased(o.states.State()) {
+		if err := o.inheritPreviousState(ctx); err != nil {
+			return err
+		}
+	}
+	if err := o.adoptCatalogHead(); err != nil {
 		return err
 	}
-	roster := state.Roster.Clone()
-	for _, contentHash := range previous.Roster.Withdrawn {
-		roster.SetWithdrawal(contentHash, previous.Roster.WithdrawalReasons[contentHash])
+	if err := os.Remove(o.joinPath(missedChangesFileName)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		o.Logger.Warn("cannot remove an obsolete file", "error", err)
 	}
-	roster.RecordChanges(state.Roster.Roster, time.Now())
+	close(o.stateReleased)
+	return nil
+}
+
+// runReleaseAttempts calls attemptRelease until the state is released or ctx ends.
+func (o *origin) runReleaseAttempts(ctx context.Context) error {
+	if !o.isStateReleased() {
+		o.Logger.Warn("serving files only", "reason", errRotationPending)
+	}
+	for !o.isStateReleased() && notify.WaitForDelay(ctx, synchronizationRetryDelay) {
+		if err := o.attemptRelease(ctx); err != nil && !errors.Is(err, errRotationPending) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *origin) isStateReleased() bool {
+	select {
+	case <-o.stateReleased:
+		return true
+	default:
+		return false
+	}
+}
+
+// waitForRelease waits as long for a pending rotation as a publish does for a majority.
+func (o *origin) waitForRelease(ctx context.Context) error {
+	select {
+	case <-o.stateReleased:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(quorum.DefaultMajorityTimeout):
+		return errRotationPending
+	}
+}
+
+// requireRelease returns handler, preceded by waitForRelease.
+func requireRelease[Request, Response any](
+	o *origin, handler func(context.Context, Request, control.ProgressFunc) (Response, error),
+) func(context.Context, Request, control.ProgressFunc) (Response, error) {
+	return func(ctx context.Context, request Request, reportProgress control.ProgressFunc) (Response, error) {
+		if err := o.waitForRelease(ctx); err != nil {
+			return *new(Response), err
+		}
+		return handler(ctx, request, reportProgress)
+	}
+}
+
+// inheritPreviousState signs the new key's roster again, with the previous key's head and the changes that the
+// rotation missed.
+func (o *origin) inheritPreviousState(ctx context.Context) error {
+	state := o.states.State()
+	public := o.fetchPublicState(ctx, o.Logger)
+	previous := public.states.State()
+	switch serial := previous.Version().CertificateSerial; {
+	case ctx.Err() != nil:
+		return errRotationPending
+	case serial < state.Certificate.Serial:
+	case previous.Certificate.SigningKey == state.Certificate.SigningKey:
+		// The state is already released.
+		return o.states.Merge(previous)
+	default:
+		return o.refuseRotation(missedChanges{Serial: serial, Epoch: previous.Certificate.Epoch},
+			fmt.Sprintf("it is revoked by certificate %d of another key", serial))
+	}
+	if err := o.checkRotation(state, public); err != nil {
+		return err
+	}
+	roster := o.inheritRoster(state.Roster.Roster, public.states)
+	if !public.isConfirmed() && !o.DiscardMissedWithdrawals {
+		if err := o.store.Withdraw(roster.Withdrawn); err != nil {
+			o.Logger.Error("cannot delete withdrawn files", "error", err)
+		}
+		return errRotationPending
+	}
 	if err := roster.Validate(); err != nil {
-		return fmt.Errorf("keep the withdrawals of the previous signing key: %w; use --discard-missed-withdrawals", err)
+		return fmt.Errorf("keep the roster changes of the previous signing key: %w; use --discard-missed-withdrawals",
+			err)
 	}
-	if missed := roster.Withdrawn[len(state.Roster.Withdrawn):]; len(missed) > 0 {
+	if missed := slices.DeleteFunc(slices.Clone(roster.Withdrawn), state.Roster.IsWithdrawn); len(missed) > 0 {
 		o.Logger.Warn("keeping withdrawals that the key rotation missed; if a thief signed them, "+
-			"repeat the rotation from the backup and start with --discard-missed-withdrawals", "sha256", missed)
+			"end them with 'pkgswarm withdraw --undo'", "sha256", missed)
 	}
-	roster.Sequence = computeRosterSequence(roster.Sequence, false, time.Now())
-	// A mirror may have a head that restored trackers have lost. After a theft, it may be the thief's.
-	var head *index.Head
-	if previous.Head != nil && previous.Certificate.Epoch == state.Certificate.Epoch {
-		head = &previous.Head.Head
-	}
-	signed, err := o.swarm.SignState(o.key, state.Certificate, roster, head)
+	roster.Rotation = index.Rotation{}
+	roster.Sequence = computeRosterSequence(state.Roster.Sequence, false, time.Now())
+	signed, err := o.swarm.SignState(o.key, state.Certificate, roster, selectInheritedHead(state, roster, public))
 	if err != nil {
 		return err
 	}
 	return o.states.Merge(signed)
 }
 
-// fetchPreviousState waits for a tracker majority and returns the newest state of an earlier
-// key. The result is nil if the swarm already has the certificate of this key or a later one.
-func (o *origin) fetchPreviousState(ctx context.Context) (_ *index.SignedState, err error) {
-	// o.states ignores everything under an earlier certificate.
-	previous := *o.stateDirectory
-	swarm := *o.swarm
-	swarm.Roster = o.states.Roster()
-	previous.states = index.NewStateHolder(&swarm)
-	const warning = "waiting for a tracker majority, which has the withdrawals of the previous signing key; " +
-		"--discard-missed-withdrawals skips this"
-	err = o.waitForServers(ctx, warning, func() bool {
-		ctx, cancel := context.WithTimeout(ctx, previousStateTimeout)
-		defer cancel()
-		_, isConfirmed := previous.fetchPublicState(ctx, o.Logger)
-		// Trackers that have this key's certificate confirm nothing until the origin has signed their head again.
-		return isConfirmed ||
-			previous.states.StateVersion().CertificateSerial >= o.states.StateVersion().CertificateSerial
-	})
-	if state := previous.states.State(); state.Version().CertificateSerial < o.states.StateVersion().CertificateSerial {
-		return state, err
+// checkRotation refuses a certificate that would lower or repeat the epoch, and a roster of replaced voters.
+func (o *origin) checkRotation(state *index.SignedState, public *publicState) error {
+	previous := public.states.State()
+	if previous == nil {
+		return nil
 	}
-	return nil, err
+	missed := missedChanges{Serial: previous.Certificate.Serial, Epoch: previous.Certificate.Epoch}
+	if missed.Epoch > state.Certificate.Epoch ||
+		missed.Epoch == state.Certificate.Epoch && state.Roster.Rotation.StartsEpoch {
+		return o.refuseRotation(missed, fmt.Sprintf("the previous key has epoch %d, and the new one has epoch %d",
+			missed.Epoch, state.Certificate.Epoch))
+	}
+	if o.isPreviousKeyTrusted(state.Roster.Roster) || !public.isConfirmed() || public.hasMajority(state.Roster.Roster) {
+		return nil
+	}
+	missed.Voters = public.states.Roster().Voters()
+	var addresses []string
+	for _, voter := range missed.Voters {
+		addresses = append(addresses, voter.Address)
+	}
+	return o.refuseRotation(missed, fmt.Sprintf("no majority of its voters answers, and the previous key has "+
+		"replaced them with %q. If a thief did that, start your own voters and then the origin", addresses))
+}
+
+func (o *origin) isPreviousKeyTrusted(roster index.Roster) bool {
+	return roster.Rotation.TrustsPreviousKey && !o.DiscardMissedWithdrawals
+}
+
+// inheritRoster returns own with the changes of the previous key. Those of a stolen key can only add withdrawals.
+func (o *origin) inheritRoster(own index.Roster, previous *index.StateHolder) index.Roster {
+	roster := own.Clone()
+	switch {
+	case previous.State() == nil || o.DiscardMissedWithdrawals:
+		return roster
+	case o.isPreviousKeyTrusted(own):
+		roster = own.InheritChanges(previous.Roster())
+	default:
+		for _, contentHash := range slices.DeleteFunc(slices.Clone(previous.Roster().Withdrawn), own.IsWithdrawn) {
+			roster.SetWithdrawal(contentHash, previous.Roster().WithdrawalReasons[contentHash])
+		}
+		roster.RecordChanges(own, time.Now())
+	}
+	dropExcessReasons(&roster)
+	return roster
+}
+
+// selectInheritedHead returns the head that the first release of state has, or nil.
+func selectInheritedHead(state *index.SignedState, roster index.Roster, public *publicState) *index.Head {
+	previous := public.states.State()
+	if previous == nil || !public.isConfirmed() {
+		// Peers would take an outdated head for the newest.
+		return nil
+	}
+	// A mirror may have a head that restored trackers have lost. After a theft, it may be one without an index.
+	head := previous.Head
+	if previous.Certificate.Epoch != state.Certificate.Epoch {
+		head = public.findAcceptedHead(roster)
+	}
+	if head == nil {
+		return nil
+	}
+	return &head.Head
 }

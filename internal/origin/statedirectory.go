@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,21 +8,13 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
-	"pkgswarm/internal/transfer/mirror"
 	"pkgswarm/internal/transfer/trackerclient"
 )
-
-// publicStateTimeout limits one round of requests for the signed state.
-const publicStateTimeout = 5 * time.Second
 
 // stateDirectory is a locked state directory with its swarm file and signed state.
 type stateDirectory struct {
@@ -59,47 +50,6 @@ func openStateDirectory(path string) (directory *stateDirectory, err error) {
 }
 
 func (d *stateDirectory) joinPath(name string) string { return filepath.Join(d.path, name) }
-
-// fetchPublicState updates states from trackers and mirrors as a peer would, which
-// needs no key. It follows roster changes. isConfirmed is set if a tracker majority confirmed the result.
-func (d *stateDirectory) fetchPublicState(
-	ctx context.Context,
-	logger *slog.Logger,
-) (hasServerAnswer, isConfirmed bool) {
-	states := d.states
-	var hasAnswer atomic.Bool
-	receiveState := func(encoded []byte) {
-		if states.Receive(encoded) == nil {
-			hasAnswer.Store(true)
-		}
-	}
-	mirrors := mirror.NewPool(mirror.Options{Logger: logger})
-	defer mirrors.Close()
-	for {
-		roster := states.Roster()
-		config := newTrackerConfig(d.identity, states, logger)
-		config.OnState = receiveState
-		trackers := trackerclient.New(config)
-		trackers.SetTrackers(roster.Trackers)
-		mirrors.SetServers(roster.Mirrors, "")
-
-		roundContext, cancel := context.WithTimeout(ctx, publicStateTimeout)
-		var requests, client sync.WaitGroup
-		client.Go(func() { _ = trackers.Run(roundContext) }) // Run always returns nil.
-		requests.Go(func() { mirrors.FetchStates(roundContext, receiveState) })
-		err := trackers.Synchronize(roundContext)
-		isConfirmed = isConfirmed || err == nil
-		if errors.Is(err, trackerclient.ErrMayBeBehind) {
-			hasAnswer.Store(true)
-		}
-		requests.Wait()
-		cancel()
-		client.Wait()
-		if slices.Equal(roster.Trackers, states.Roster().Trackers) {
-			return hasAnswer.Load() || isConfirmed, isConfirmed
-		}
-	}
-}
 
 // newTrackerConfig configures a tracker client that only receives states.
 func newTrackerConfig(

@@ -23,21 +23,17 @@ const (
 
 // loadState completes the signed state after a loss of the disk or a key rotation.
 func (o *origin) loadState(ctx context.Context) error {
-	if o.checkSigningKey() != nil {
-		// The key may be newer than a restored state file.
-		if err := o.waitForServers(ctx, "waiting for a tracker or mirror that has the key certificate", func() bool {
-			o.fetchPublicState(ctx, o.Logger)
-			return o.states.State() != nil
-		}); err != nil {
-			return err
-		}
-	}
-	if err := o.checkSigningKey(); err != nil {
+	if err := o.waitForCertificate(ctx); err != nil {
 		return err
 	}
-	if err := o.inheritPreviousState(ctx); err != nil {
+	if err := o.attemptRelease(ctx); !errors.Is(err, errRotationPending) {
 		return err
 	}
+	return nil
+}
+
+// adoptCatalogHead applies the state, with the catalog's head if that is newer.
+func (o *origin) adoptCatalogHead() error {
 	state := o.states.State()
 	if head, found := o.catalog.Head(); found && head.Generation > state.Version().Generation {
 		signed, err := o.swarm.SignState(o.key, state.Certificate, state.Roster.Roster, &head)
@@ -47,19 +43,6 @@ func (o *origin) loadState(ctx context.Context) error {
 		state = signed
 	}
 	return o.adoptState(state)
-}
-
-// waitForServers repeats query until it succeeds, and logs warning after its first failure.
-func (o *origin) waitForServers(ctx context.Context, warning string, query func() bool) error {
-	for isFirstAttempt := true; !query(); isFirstAttempt = false {
-		if isFirstAttempt {
-			o.Logger.Warn(warning)
-		}
-		if !notify.WaitForDelay(ctx, synchronizationRetryDelay) {
-			return ctx.Err()
-		}
-	}
-	return nil
 }
 
 // checkSigningKey returns an error unless the newest certificate names this origin's key.

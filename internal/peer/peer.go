@@ -251,7 +251,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 		p.runPortMapping, p.runLANDiscovery, p.watchHostConditions, p.runUploadQuota,
 		p.heads.Run, p.switcher.Run, p.retention.Run, p.regenerator.Run, p.runContactSaving,
 		p.runScrubs, p.runKeyReconciliation, p.removeUnusedSpareTree,
-		p.rebuilder.Run, p.runPrefetch, p.runOverrideExport,
+		p.rebuilder.Run, p.runPrefetch, p.runOverrideExport, p.runSwarmServerPolls,
 	} {
 		loops.Go(func() { runLoop(ctx) })
 	}

@@ -3,6 +3,7 @@ package index
 import (
 	"fmt"
 	"math"
+	"time"
 )
 
 const (
@@ -13,11 +14,19 @@ const (
 
 // Epoch is a range of generations and piece numbers. A signing key may sign heads
 // only up to its certificate's epoch. After the theft of a key the swarm continues
-// in the next epoch, and so above everything that the thief could have signed.
+// in a later epoch, and so above everything that the thief could have signed.
 type Epoch uint64
 
 // ComputeEpoch returns the epoch that contains generation.
 func ComputeEpoch(generation uint64) Epoch { return Epoch(generation / generationsPerEpoch) }
+
+// ComputeNext returns the epoch after e, or the number of days from 2026 to now if that is higher. The clock keeps a
+// rotation that has missed another one from repeating its epoch. No clock can use more than half of all epochs.
+func (e Epoch) ComputeNext(now time.Time) Epoch {
+	const secondsPerDay = 24 * 60 * 60
+	dayCount := (now.Unix() - time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC).Unix()) / secondsPerDay
+	return max(e+1, Epoch(min(max(dayCount, 0), maxEpoch/2)))
+}
 
 // FirstGeneration returns the epoch's lowest generation.
 func (e Epoch) FirstGeneration() uint64 { return max(1, uint64(e)*generationsPerEpoch) }

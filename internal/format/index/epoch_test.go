@@ -3,6 +3,7 @@ package index
 import (
 	"math"
 	"testing"
+	"time"
 )
 
 func TestKeySignsHeadsOnlyUpToItsEpoch(t *testing.T) {
@@ -30,6 +31,15 @@ func TestKeySignsHeadsOnlyUpToItsEpoch(t *testing.T) {
 			if _, err := swarm.SignState(key, certificate, roster, head); (err == nil) != isValid {
 				t.Errorf("epoch %d, head %+v: expected validity %t, actual error %v", epoch, head, isValid, err)
 			}
+		}
+	}
+}
+
+func TestWrongClockNeitherLowersNorExhaustsTheEpoch(t *testing.T) {
+	const known = Epoch(5)
+	for year, expected := range map[int]Epoch{1: known + 1, 1970: known + 1, 2027: 365, 1_000_000: maxEpoch / 2} {
+		if actual := known.ComputeNext(time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC)); actual != expected {
+			t.Errorf("year %d: expected epoch %d, actual %d", year, expected, actual)
 		}
 	}
 }

@@ -54,8 +54,18 @@ type Roster struct {
 	MirrorRates map[string]int64 `toml:"mirror-rates,omitempty"`
 	// WithdrawalReasons holds the publisher's reason for those withdrawn hashes that have one.
 	WithdrawalReasons map[Hash]string `toml:"withdrawal-reasons,omitempty"`
+	// Rotation is zero except in the unreleased first roster of a new key.
+	Rotation Rotation `toml:"-" json:"-"`
 
 	changeTimes changeTimes
+}
+
+// Rotation tells the origin how to complete a key rotation.
+type Rotation struct {
+	// StartsEpoch is set if the certificate's epoch must exceed that of the previous key.
+	StartsEpoch bool
+	// TrustsPreviousKey is set if every later change in the previous key's roster applies.
+	TrustsPreviousKey bool
 }
 
 // Clone returns a copy that shares no memory with r.

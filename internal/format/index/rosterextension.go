@@ -52,7 +52,7 @@ func validateReason(reason string) error {
 
 // encodeExtension returns the blocks of the extension, or nil if r needs none.
 func (r Roster) encodeExtension() []Hash {
-	if len(r.MirrorRates)+len(r.WithdrawalReasons)+len(r.changeTimes.byKey) == 0 {
+	if len(r.MirrorRates)+len(r.WithdrawalReasons)+len(r.changeTimes.byKey) == 0 && r.Rotation == (Rotation{}) {
 		return nil
 	}
 	var content encoder
@@ -76,6 +76,10 @@ func (r Roster) encodeExtension() []Hash {
 		}
 	}
 	content.writeChangeTimes(r.changeTimes)
+	if r.Rotation != (Rotation{}) {
+		content.writeBool(r.Rotation.StartsEpoch)
+		content.writeBool(r.Rotation.TrustsPreviousKey)
+	}
 
 	var framed encoder
 	framed.writeBytes(content.data)
@@ -116,8 +120,12 @@ func (r *Roster) extractExtension() error {
 			reasons[content.readSettingKey()] = reason
 		}
 	}
-	// Any bytes after the change times are fields of a later release.
 	r.changeTimes = content.readChangeTimes()
+	// Any bytes after the rotation are fields of a later release.
+	if len(content.data) > 0 {
+		r.Rotation.StartsEpoch = content.readBool("new epoch flag")
+		r.Rotation.TrustsPreviousKey = content.readBool("trusted key flag")
+	}
 
 	// An origin that does not know the extension leaves the keys of what it removes. They are dropped here.
 	for _, mirrorURL := range r.Mirrors {

@@ -14,7 +14,7 @@ const (
 	// maxChangeTimeCount limits the settings whose change time a roster records.
 	maxChangeTimeCount = 512
 	// legacySequenceLimit is above the sequences of version 0.1, which are Unix seconds, and below all later ones.
-	legacySequenceLimit = 100_000_000_000
+	legacySequenceLimit = 4_000_000_000
 )
 
 // changeTimes holds the Unix milliseconds of the latest change, or removal, of recently changed settings.
@@ -152,5 +152,18 @@ func (r Roster) mergeChanges(other Roster) Roster {
 		setNonzero(&merged.changeTimes.byKey, key, otherTimes.lookup(key))
 	}
 	merged.changeTimes.dropOldest()
+	return merged
+}
+
+// InheritChanges returns the merge of r, which a key rotation starts from, and the swarm's newest roster.
+// Their sequences cannot be compared, so newest decides each setting of which r has no later change.
+func (r Roster) InheritChanges(newest Roster) Roster {
+	merged, newestTimes := newest.mergeChanges(r), newest.computeChangeTimes()
+	for _, contentHash := range r.Withdrawn {
+		// Restored trackers may lack a withdrawal that has no change time.
+		if !merged.IsWithdrawn(contentHash) && newestTimes.lookup(deriveWithdrawalKey(contentHash)) == 0 {
+			merged.SetWithdrawal(contentHash, r.WithdrawalReasons[contentHash])
+		}
+	}
 	return merged
 }

@@ -1,0 +1,50 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire"
+	"pkgswarm/internal/format/wire/quorumpb"
+	"pkgswarm/internal/network/transport"
+)
+
+// StateAnswer is a tracker's answer to [QueryState]. It is not verified.
+type StateAnswer struct {
+	// EncodedState holds the parts of the released state that are newer than the request's version.
+	EncodedState   []byte
+	UnmergedStates [][]byte
+	// HasVotes is set if the tracker votes, or is catching up with votes on its disk.
+	HasVotes           bool
+	AcceptedGeneration uint64
+}
+
+// QueryState asks tracker for the states that a node at version lacks. It sends no state, and needs no known key.
+func QueryState(
+	ctx context.Context, identity *transport.Identity, tracker index.Tracker, version index.StateVersion,
+) (StateAnswer, error) {
+	conn, err := newDialFunc(identity)(ctx, tracker)
+	if err != nil {
+		return StateAnswer{}, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	active := newStream(conn)
+	if err := wire.WriteMessage(active.socket, &quorumpb.Request{StateVersion: version.Encode()}); err != nil {
+		return StateAnswer{}, err
+	}
+	var response quorumpb.Response
+	if err := active.readMessage(&response); err != nil {
+		return StateAnswer{}, err
+	}
+	if response.Error != "" {
+		return StateAnswer{}, errors.New(response.Error)
+	}
+	return StateAnswer{
+		EncodedState:       response.State,
+		UnmergedStates:     response.UnmergedStates[:min(len(response.UnmergedStates), index.MaxUnmergedCount)],
+		HasVotes:           !response.CatchingUp || response.AcceptedGeneration > 0,
+		AcceptedGeneration: response.AcceptedGeneration,
+	}, nil
+}
