@@ -1,0 +1,47 @@
+#!/usr/bin/env python3
+"""O2: `lost_files` lists only the files that the origin lacks.
+
+Trigger: reads of the origin's only copy of a retired package fail with EIO until two restores have failed.
+Expected: the package leaves `lost_files` within 2 s after it is served again. The control injects no error.
+"""
+
+from lib import IS_CONTROL
+
+import subprocess
+import time
+
+from lib.aging import Archive, get_listen_address, publish_suite, request_url, run_check
+from lib.cluster import start_cluster, wait_until
+from lib.operations import is_reached
+
+
+def check_lost_files():
+    with start_cluster() as cluster:
+        archive, origin = Archive(cluster.archive_directory), cluster.origin
+        path = archive.add_package("hello", 1, size=100_000)
+        content_hash = archive.hashes[path]
+        publish_suite(cluster, archive)
+        archive.remove_package(path)
+        archive.add_package("hello", 2)
+        publish_suite(cluster, archive)
+        url, store_directory = f"http://{get_listen_address(origin)}/{path}", origin.state_directory / "store"
+        # The quarantined file's name ends with its first piece number.
+        faulty_paths = [f"blobs/{content_hash}", *(f"partial/{content_hash}.unreadable.{key}" for key in range(32))]
+        if not IS_CONTROL:
+            tracer = subprocess.Popen(
+                ["strace", "-f", "-o", "/dev/null", "-p", str(origin.process.pid), "-e", "trace=read,pread64,link,linkat",
+                 "-e", "inject=read,pread64,link,linkat:error=EIO", *(f"-P{store_directory / name}" for name in faulty_paths)],
+                stderr=subprocess.PIPE, text=True)
+            if "attached" not in (line := tracer.stderr.readline()):
+                raise RuntimeError(line)
+            time.sleep(1)
+            request_url(url)
+            wait_until(lambda: origin.log_path.read_text().count("restore is incomplete") >= 2, "two failed restores", 120)
+            tracer.terminate()
+            tracer.wait()
+        wait_until(lambda: request_url(url) == (200, content_hash), "the origin serves the package", 180)
+        is_updated = is_reached(lambda: not origin.get_status().get("lost_files"), 2)
+        return is_updated, f"the package is served; lost_files: {origin.get_status().get('lost_files')}"
+
+
+run_check(check_lost_files)
