@@ -1,0 +1,60 @@
+#!/usr/bin/env python3
+"""C9, B1: no generation is signed twice, even with two origins and after the loss of the newest head.
+
+Trigger: the first origin publishes, and is then paused. A second origin publishes the next generation, whose head a
+peer receives before it stops. The second origin and the trackers lose their disks. The first origin resumes and publishes.
+Expected: its generation is above the lost one, and the returning peer reports no conflict and follows it.
+With --control the first origin is restarted before that publish.
+"""
+
+from lib import IS_CONTROL
+
+import json
+import shutil
+import signal
+
+from lib.cluster import Node, allocate_address, generate_content, wait_until
+from lib.publish import restart_node, start_server_cluster, wait_until_voting
+from lib.store import becomes_true, run_check, stop_process
+
+
+def check_promise():
+    with start_server_cluster() as cluster:
+        cluster.write_file("pool/first", generate_content("first", 50_000))
+        generation = cluster.publish_archive()
+        peer = cluster.start_peer()
+        peer.wait_for_generation(generation)
+
+        second_archive = shutil.copytree(cluster.archive_directory, cluster.directory / "second-archive")
+        (second_archive / "pool/lost").write_bytes(generate_content("lost", 50_000))
+        (cluster.directory / "second-origin").mkdir()
+        for name in "swarm.toml", "signing.key", "state":
+            shutil.copy(cluster.origin.state_directory / name, cluster.directory / "second-origin")
+        cluster.origin.process.send_signal(signal.SIGSTOP)
+        second_origin = Node(cluster, "second-origin", "origin", "--listen", allocate_address())
+        lost_generation = wait_until(lambda: json.loads(second_origin.run_command("publish", "--json", second_archive)),
+                                     "the second origin publishes", 60)["generation"]
+        wait_until(lambda: peer.get_status()["latest_generation"] == lost_generation, "the peer has the head")
+        stop_process(peer)
+
+        for node in second_origin, *cluster.trackers:
+            node.kill_process()
+            shutil.rmtree(node.state_directory)
+        for tracker in cluster.trackers:
+            tracker.start_process()
+        for tracker in cluster.trackers:
+            wait_until_voting(tracker)
+        if IS_CONTROL:
+            restart_node(cluster.origin)
+        cluster.origin.process.send_signal(signal.SIGCONT)
+        cluster.write_file("pool/new", generate_content("new", 50_000))
+        generation = wait_until(cluster.publish_once, "the first origin publishes", 60)["generation"]
+
+        peer.start_process()
+        becomes_true(lambda: "pool/new" in peer.list_files() or peer.get_status()["conflicting_generation"], 20)
+        conflict = peer.get_status()["conflicting_generation"]
+        return generation > lost_generation and not conflict, (
+            f"the origins acknowledged generations {lost_generation} and {generation}; the peer's conflicting_generation is {conflict}")
+
+
+run_check(check_promise)
