@@ -22,15 +22,18 @@ printf '100 Capabilities\nVersion: 1.2\nPipeline: true\nSend-Config: true\nSend-
 exec '%[1]s' apt method %[3]s
 `
 
-// hookFormat takes the paths of pkgswarm and of the overrides. The script also sees the packages that no method
-// of pkgswarm has handled: those in apt's cache or in a file: source, and all under an address space limit.
+// hookFormat takes the paths of pkgswarm and of the overrides, and the gateway's address. The script also sees the
+// packages that no method of pkgswarm has handled: those in apt's cache or in a file: source, and all under a ulimit.
 const hookFormat = `#!/bin/sh
 # Written by "pkgswarm apt enable". Fails if one of the packages that apt is about to install is withdrawn.
-[ -x '%[1]s' ] && grep -qs '"withdrawals":' '%[2]s' || exec cat >/dev/null
+[ -x '%[1]s' ] || exec cat >/dev/null
+# A container has no state directory.
+overrides=$({ cat '%[2]s' || '%[1]s' apt print-overrides '%[3]s'; } </dev/null 2>/dev/null)
+case $overrides in *'"withdrawals":'*) ;; *) exec cat >/dev/null ;; esac
 status=0
 while IFS= read -r path; do
 	hash=$(sha256sum <"$path") || continue
-	entry=$(grep -oE "\"${hash%%%% *}\":"'"([^"\]|\\.)*"' '%[2]s') || continue
+	entry=$(printf '%%s' "$overrides" | grep -oE "\"${hash%%%% *}\":"'"([^"\]|\\.)*"') || continue
 	printf 'pkgswarm: %%s: the publisher has withdrawn this file: %%s\n' "$path" "${entry#*:}" >&2
 	status=1
 done

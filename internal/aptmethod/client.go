@@ -170,7 +170,18 @@ func (c *gatewayClient) runHealthChecks(ctx context.Context, connection idleTime
 
 // CheckHealth returns an error unless the peer with gatewayAddress answers its health check. It uses no proxy.
 func CheckHealth(ctx context.Context, gatewayAddress string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+gatewayAddress+"/-/healthz", nil)
+	return copyResource(ctx, io.Discard, "http://"+gatewayAddress+"/-/healthz")
+}
+
+// CopyOverrides writes the withdrawals of the peer with gatewayAddress to output, in the format of [Overrides].
+func CopyOverrides(ctx context.Context, output io.Writer, gatewayAddress string) error {
+	ctx, cancel := context.WithTimeout(ctx, aptconfig.Configuration{}.PeerTimeout())
+	defer cancel()
+	return copyResource(ctx, output, "http://"+gatewayAddress+OverridesPath)
+}
+
+func copyResource(ctx context.Context, output io.Writer, resourceURL string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, resourceURL, nil)
 	if err != nil {
 		return err
 	}
@@ -182,7 +193,8 @@ func CheckHealth(ctx context.Context, gatewayAddress string) error {
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("status %s", response.Status)
 	}
-	return nil
+	_, err = io.Copy(output, response.Body)
+	return err
 }
 
 // idleTimeoutConn fails a read that blocks for timeout, unless extendDeadline is called meanwhile.

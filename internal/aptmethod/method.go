@@ -40,8 +40,8 @@ type method struct {
 	// tlsStock is apt's https method, for [method.fetchWithStockMethod]. It is stock in a process for https.
 	tlsStock *stockClient
 
-	// servedReleasePaths holds the paths of the release files that the peer has delivered.
-	servedReleasePaths sync.Map
+	// servedReleases maps the path of each release file that the peer has delivered to its detached signature.
+	servedReleases sync.Map
 }
 
 // download is a request of apt that goes to the peer. One goroutine owns it at a time.
@@ -181,6 +181,7 @@ func (m *method) handleAptMessage(received message) {
 		m.gateway.installation.addPackage(d.uri(), size)
 	}
 	switch {
+	case m.deliverSignature(d):
 	case !isInArchive || d.SHA256 == "" && !m.isReleaseFileOfPeer(d.Path):
 		m.useStockMethod(d)
 	case d.SHA256 == "" && path.Base(d.Path) != "Release.gpg" && m.mustFollowMirror(d):
@@ -198,7 +199,7 @@ func (m *method) isReleaseFileOfPeer(archivePath string) bool {
 		return true
 	case "Release.gpg":
 		// A detached signature must come from the same server as its Release file.
-		_, isServed := m.servedReleasePaths.Load(strings.TrimSuffix(archivePath, ".gpg"))
+		_, isServed := m.servedReleases.Load(strings.TrimSuffix(archivePath, ".gpg"))
 		return isServed
 	default:
 		return false

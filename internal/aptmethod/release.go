@@ -1,8 +1,13 @@
 package aptmethod
 
 import (
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
 	"net/http"
 	"os"
+	"strconv"
+	"strings"
 	"time"
 
 	"pkgswarm/internal/format/debian"
@@ -25,9 +30,27 @@ func (m *method) reportRelease(d *download, done message, header http.Header) {
 			m.useStockMethod(d)
 			return
 		}
-		m.servedReleasePaths.Store(d.Path, true)
+		signature, _ := base64.StdEncoding.DecodeString(header.Get(DetachedSignatureHeader)) // apt verifies it.
+		m.servedReleases.Store(d.Path, signature)
 		m.toApt.writeMessage(done)
 	}()
+}
+
+// deliverSignature answers a request for Release.gpg with the signature that came with the peer's Release file.
+// A separate request could reach another generation or the mirror. It reports whether it has answered.
+func (m *method) deliverSignature(d *download) bool {
+	releasePath, isSignature := strings.CutSuffix(d.Path, ".gpg")
+	value, _ := m.servedReleases.Load(releasePath)
+	signature, _ := value.([]byte)
+	outputPath := d.acquire.lookupValue("Filename")
+	if !isSignature || len(signature) == 0 || os.WriteFile(outputPath, signature, 0o644) != nil {
+		return false
+	}
+	size, hash := strconv.Itoa(len(signature)), fmt.Sprintf("%x", sha256.Sum256(signature))
+	m.toApt.writeMessage(newMessage(statusStart, d.uri()).withHeader("Size", size))
+	done := newMessage(statusDone, d.uri()).withHeader("Filename", outputPath).withHeader("Size", size)
+	m.toApt.writeMessage(done.withHeader("SHA256-Hash", hash).withHeader("Checksum-FileSize-Hash", size))
+	return true
 }
 
 // isMirrorAhead reports whether apt's mirror has a later Date than the saved file of d, which has lastModified.

@@ -19,6 +19,10 @@ const (
 	HoldHeader = "Pkgswarm-On-Hold"
 	// CompareHeader marks a release file that is valid only if apt's mirror has none with a later Date.
 	CompareHeader = "Pkgswarm-Compare"
+	// DetachedSignatureHeader holds, in base64, the Release.gpg file that belongs to a Release file.
+	DetachedSignatureHeader = "Pkgswarm-Release-Signature"
+	// OverridesPath is where the gateway answers with its [Overrides].
+	OverridesPath = "/-/apt-overrides.json"
 
 	minSourceTimeout = 100 * time.Millisecond
 	// maxSourceTimeout is below the gateway's stall timeout.

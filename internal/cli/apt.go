@@ -27,7 +27,7 @@ func newAptCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newAptEnableCommand(), newAptDisableCommand(), newAptMethodCommand())
+	command.AddCommand(newAptEnableCommand(), newAptDisableCommand(), newAptMethodCommand(), newAptOverridesCommand())
 	return command
 }
 
@@ -152,6 +152,16 @@ func newAptMethodCommand() *cobra.Command {
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return aptmethod.Run(command.Context(), arguments[0], command.InOrStdin(), command.OutOrStdout())
+		},
+	}
+}
+
+func newAptOverridesCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "print-overrides HOST:PORT", Short: "Print the withdrawals of a peer for apt's hook", Hidden: true,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return aptmethod.CopyOverrides(command.Context(), command.OutOrStdout(), arguments[0])
 		},
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"path"
 	"sync"
 	"time"
 
@@ -17,6 +19,8 @@ import (
 	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/transfer/exchange"
 )
+
+const maxDetachedSignatureSize = 1 << 20
 
 // Open implements [gateway.Archive].
 func (p *peer) Open(ctx context.Context, archivePath string) (gateway.File, error) {
@@ -88,11 +92,37 @@ func (p *peer) openRelease(ctx context.Context, request aptmethod.Request) (gate
 			return nil, err
 		}
 	}
-	file, err := p.openResolved(ctx, resolved)
-	if err == nil && !p.isOnHold() && !p.isHeadRecent() {
-		file = gateway.ComparedFile{File: file}
+	release := gateway.ReleaseFile{NeedsComparison: !p.isOnHold() && !p.isHeadRecent()}
+	if request.CanCompare && path.Base(releasePath) == "Release" {
+		if release.DetachedSignature, err = p.readDetachedSignature(ctx, resolved); err != nil {
+			return nil, err
+		}
 	}
-	return file, err
+	if release.File, err = p.openResolved(ctx, resolved); err != nil {
+		return nil, err
+	}
+	return release, nil
+}
+
+// readDetachedSignature returns the content of the Release.gpg file that belongs to release, or nil if there is none.
+func (p *peer) readDetachedSignature(ctx context.Context, release resolvedPath) (signature []byte, err error) {
+	resolved, err := p.lookupPath(release.Path + ".gpg")
+	switch {
+	case resolved.shownGeneration != release.shownGeneration:
+		return nil, fmt.Errorf("generation %d has replaced %d", resolved.shownGeneration, release.shownGeneration)
+	case errors.Is(err, gateway.ErrNotFound):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	case resolved.Size > maxDetachedSignatureSize:
+		return nil, fmt.Errorf("size of %s: expected at most %d", resolved.Path, maxDetachedSignatureSize)
+	}
+	p.recordIndexUse(resolved.Path)
+	err = p.fetcher.ReadEntry(ctx, resolved.Entry, func(content io.Reader) (err error) {
+		signature, err = io.ReadAll(content)
+		return err
+	})
+	return signature, err
 }
 
 func (p *peer) openResolved(ctx context.Context, resolved resolvedPath) (gateway.File, error) {

@@ -3,21 +3,21 @@ package peer
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"time"
 
 	"pkgswarm/internal/aptmethod"
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/daemon/monitoring"
 )
 
 const overridesRetryInterval = time.Second
 
 func (p *peer) isOnHold() bool { return p.local.State().HeldHead != nil }
 
-// saveOverrides durably updates the apt method's copy of the hold and the withdrawals.
-func (p *peer) saveOverrides() error {
-	p.overridesMutex.Lock()
-	defer p.overridesMutex.Unlock()
+func (p *peer) buildOverrides() aptmethod.Overrides {
 	hasState, roster := p.states.State() != nil, p.states.Roster()
 	overrides := aptmethod.Overrides{
 		IsOnHold: p.isOnHold(), Withdrawals: map[string]string{}, OriginURL: roster.OriginURL,
@@ -30,7 +30,28 @@ func (p *peer) saveOverrides() error {
 		// The loss of the signed state ends no withdrawal.
 		overrides.Withdrawals = aptmethod.ReadOverrides(p.config.StateDirectory).Withdrawals
 	}
-	if err := overrides.Save(p.config.StateDirectory); err != nil {
+	return overrides
+}
+
+// newAdminHandler returns the handler of the gateway's paths below /-/.
+func (p *peer) newAdminHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", monitoring.NewHandler(p.config.StateDirectory))
+	mux.HandleFunc("GET "+aptmethod.OverridesPath, p.serveOverrides)
+	return mux
+}
+
+// serveOverrides answers an apt that cannot read the state directory, as in a container.
+func (p *peer) serveOverrides(writer http.ResponseWriter, _ *http.Request) {
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(aptmethod.Overrides{Withdrawals: p.buildOverrides().Withdrawals})
+}
+
+// saveOverrides durably updates the apt method's copy of the hold and the withdrawals.
+func (p *peer) saveOverrides() error {
+	p.overridesMutex.Lock()
+	defer p.overridesMutex.Unlock()
+	if err := p.buildOverrides().Save(p.config.StateDirectory); err != nil {
 		return fmt.Errorf("save the hold and the withdrawals for apt: %w", err)
 	}
 	return nil

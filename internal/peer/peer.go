@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"pkgswarm/internal/concurrency/notify"
-	"pkgswarm/internal/daemon/monitoring"
 	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/discovery"
@@ -257,7 +256,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 	}
 	group.Go(func() error {
 		return gateway.Serve(ctx, listener, gateway.Config{
-			Archive: p, Admin: monitoring.NewHandler(p.config.StateDirectory), AllowedNetworks: p.config.HTTPAllow,
+			Archive: p, Admin: p.newAdminHandler(), AllowedNetworks: p.config.HTTPAllow,
 			Key: p.local.State().GatewayKey, IsOnHold: p.isOnHold, Logger: p.logger,
 		})
 	})

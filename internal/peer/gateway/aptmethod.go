@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
@@ -28,8 +29,23 @@ var ErrPatchesUnneeded = fmt.Errorf("the peer patches the index: %w", ErrNotFoun
 // UncompressedFile is the uncompressed form of the index that the apt method requested.
 type UncompressedFile struct{ File }
 
-// ComparedFile is a release file that the apt method must compare with that of apt's mirror.
-type ComparedFile struct{ File }
+// ReleaseFile is a suite's InRelease or Release file.
+type ReleaseFile struct {
+	File
+	// NeedsComparison is set if the apt method must compare the file with that of apt's mirror.
+	NeedsComparison bool
+	// DetachedSignature is the Release.gpg file of the same generation, or nil.
+	DetachedSignature []byte
+}
+
+func (f ReleaseFile) setHeader(header http.Header) {
+	if f.NeedsComparison {
+		header.Set(aptmethod.CompareHeader, "true")
+	}
+	if f.DetachedSignature != nil {
+		header.Set(aptmethod.DetachedSignatureHeader, base64.StdEncoding.EncodeToString(f.DetachedSignature))
+	}
+}
 
 func isFromAptMethod(request *http.Request) bool {
 	return strings.HasPrefix(request.URL.Path, aptmethod.PathPrefix)

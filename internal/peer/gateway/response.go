@@ -139,11 +139,11 @@ func (r *fileResponse) sendFile(request *http.Request, opening *fileOpening) err
 		request.Header.Del("Range")
 	}
 	r.Header().Set("Content-Type", "application/octet-stream")
-	switch r.file.(type) {
+	switch file := r.file.(type) {
 	case UncompressedFile:
 		r.Header().Set(aptmethod.UncompressedHeader, "true")
-	case ComparedFile:
-		r.Header().Set(aptmethod.CompareHeader, "true")
+	case ReleaseFile:
+		file.setHeader(r.Header())
 	}
 	http.ServeContent(r, request, "", r.file.ModTime(), io.NewSectionReader(r, 0, r.file.Size()))
 	if r.err == nil && r.file.Size() == 0 {
