@@ -248,7 +248,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 	defer loops.Wait()
 	for _, runLoop := range []func(context.Context){
 		p.runPortMapping, p.runLANDiscovery, p.watchHostConditions, p.runUploadQuota,
-		p.heads.Run, p.switcher.Run, p.retention.Run, p.regenerator.Run, p.runContactSaving,
+		p.heads.Run, p.switcher.Run, p.retention.Run, p.regenerator.Run, p.runContactSaving, p.local.Run,
 		p.runScrubs, p.runKeyReconciliation, p.removeUnusedSpareTree,
 		p.rebuilder.Run, p.runPrefetch, p.runOverrideExport, p.runSwarmServerPolls,
 	} {

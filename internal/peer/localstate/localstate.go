@@ -2,6 +2,7 @@
 package localstate
 
 import (
+	"context"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
@@ -16,7 +17,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
@@ -27,7 +30,8 @@ const (
 	formatVersion = 1
 	// backupSuffix names a second copy, which is read if the first is damaged. Only its hold and
 	// served generation are always current.
-	backupSuffix = ".backup"
+	backupSuffix      = ".backup"
+	saveRetryInterval = time.Second
 )
 
 // State is what a peer remembers besides its catalog, store and signed state.
@@ -73,6 +77,8 @@ type File struct {
 	hasFailedWrite bool
 	// backup is the state that this process has last written to the backup, or nil. mutex guards it.
 	backup *State
+	// saveFailed is signaled after each failed write.
+	saveFailed chan struct{}
 }
 
 var errDamaged = errors.New("the file is damaged")
@@ -114,7 +120,7 @@ func Open(path string, swarm *index.Swarm, logger *slog.Logger) (*File, error) {
 				path, swarm.Name, swarm.RootKey)
 		}
 	}
-	file := &File{path: path, logger: logger}
+	file := &File{path: path, logger: logger, saveFailed: make(chan struct{}, 1)}
 	state.SwarmID = swarm.ID()
 	if len(state.GatewayKey) != ed25519.PrivateKeySize {
 		if _, state.GatewayKey, err = ed25519.GenerateKey(nil); err != nil {
@@ -135,9 +141,22 @@ func (f *File) Update(change func(*State)) error {
 }
 
 // UpdateOrLog is like Update, but change takes effect in memory even if the disk is full.
+// [File.Run] then saves it later.
 func (f *File) UpdateOrLog(change func(*State)) {
 	if err := f.applyChange(change, true); err != nil {
 		f.logger.Warn("cannot save local state", "error", err)
+	}
+}
+
+// Run repeats each failed write until it succeeds or ctx is canceled.
+func (f *File) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-f.saveFailed:
+			notify.WaitForDelay(ctx, saveRetryInterval)
+			_ = f.Update(func(*State) {}) // A failure signals saveFailed again.
+		}
 	}
 }
 
@@ -151,7 +170,9 @@ func (f *File) applyChange(change func(*State), keepsUnsaved bool) error {
 		return nil
 	}
 	err := f.writeState(&next)
-	f.hasFailedWrite = err != nil
+	if f.hasFailedWrite = err != nil; f.hasFailedWrite {
+		notify.SendSignal(f.saveFailed)
+	}
 	if err == nil || keepsUnsaved {
 		f.current.Store(&next)
 	}
