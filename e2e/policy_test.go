@@ -61,18 +61,27 @@ func TestContentIsPublishedAgainAfterItsWithdrawalHasExpired(t *testing.T) {
 	requireEqual(t, "exported file", "content", s.readFile(exportDirectory, "file"))
 }
 
-func TestSharingOffDownloadsFromPeersAndUploadsNothing(t *testing.T) {
+func TestSharingOffDownloadsFromPeersAndUploadsNothing(t *testing.T) { checkSharingOff(t, false) }
+
+func TestSharingOffNeedsNoServerForFilesThatPeersHave(t *testing.T) { checkSharingOff(t, true) }
+
+func checkSharingOff(t *testing.T, stopsServers bool) {
 	s := startSwarm(t, testbed.Config{MirrorCount: 1, HasBusyMirrors: true})
 	s.publishGeneration()
 	private, sharing := s.startPeer("--sharing", "off"), s.startPeer("--max-upload-rate", "20MB/s")
 	files := s.listChangedFiles(0)
 	s.downloadFiles(private, files[:packageCount/2]...)
 	s.downloadFiles(sharing, files...)
-	s.stopOriginAndMirrors()
+	expected := workload.SumSizes(files[packageCount/2:])
+	if stopsServers {
+		s.stopOriginAndMirrors()
+	} else {
+		expected /= 2
+	}
 	s.downloadFiles(private, files...)
 	status := s.fetchStatus(private)
 	requireEqual(t, "bytes_uploaded", 0, status.BytesUploaded)
-	if expected := workload.SumSizes(files[packageCount/2:]); status.BytesFromPeers < expected {
+	if status.BytesFromPeers < expected {
 		t.Errorf("bytes_from_peers: expected at least %d, actual %d", expected, status.BytesFromPeers)
 	}
 }

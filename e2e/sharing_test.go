@@ -208,6 +208,27 @@ func TestHostConditionPausesUploadsAndPrefetch(t *testing.T) {
 	}
 }
 
+func TestMonthlyUploadLimitExemptsTheLANWhileServersRun(t *testing.T) {
+	config := newNamespaceConfig(t)
+	config.HasBusyMirrors = true
+	s := startSwarm(t, config)
+	s.publishSharedFile()
+	lan := s.addLAN(testbed.PortPreservingNAT)
+	holder := s.startPeerOnNewHost(lan.AddHost, "--monthly-upload-limit=500kB", "--max-upload-rate=1MB/s")
+	s.runCommand(holder, "get", sharedPath)
+	for _, step := range []struct {
+		addHost  func() (*testbed.Host, error)
+		expected peer.PauseReason
+	}{{lan.AddHost, ""}, {s.Router.AddHost, peer.PauseMonthlyLimit}} {
+		requester := s.startPeerOnNewHost(step.addHost)
+		s.runCommand(requester, "get", sharedPath)
+		isFromHolder := s.fetchStatus(requester).BytesFromPeers >= sharedFileSize
+		requireEqual(t, "whether the holder sent the whole file", step.expected == "", isFromHolder)
+		s.requireNoError(requester.Stop())
+		s.waitForPauseReason(holder, step.expected)
+	}
+}
+
 func TestMonthlyUploadLimitExemptsTheLANAndSurvivesACrash(t *testing.T) {
 	s := startSwarm(t, newNamespaceConfig(t))
 	s.publishSharedFile()

@@ -60,10 +60,9 @@ func TestMappingIsAddedToTheConnectedWANService(t *testing.T) {
 		defer router.Close()
 		answerSearches(t, router.URL)
 		config := Config{Gateway: netip.MustParseAddr("127.0.0.1"), Internal: netip.MustParseAddrPort("127.0.0.1:9978")}
-		// One attempt may exceed its timeouts on a busy host.
-		testcheck.WaitUntil(t, "a mapping on the second service", func() bool {
-			_, err := config.addUPnPMapping(t.Context(), 9978)
-			return err == nil && mappedPath.Load() == "/Connected"
-		})
+		_, err := config.addUPnPMapping(t.Context(), 9978)
+		if actual := mappedPath.Load(); err != nil || actual != "/Connected" {
+			t.Errorf("expected a mapping on the second service, actual %v and error %v", actual, err)
+		}
 	})
 }

@@ -22,7 +22,7 @@ const (
 	serverQueryDelay = 300 * time.Millisecond
 	// trackerRetryInterval separates the requests of one call to a tracker that may be behind.
 	trackerRetryInterval = 500 * time.Millisecond
-	// serverTimeout limits the wait for the origin and the mirrors. Their bytes extend it, because a state may be large.
+	// serverTimeout limits the wait for the origin and the mirrors. Their bytes extend it, as a state may be large.
 	serverTimeout = 5 * time.Second
 	// remainingAnswersTimeout limits the wait for the other servers, which may have a newer head,
 	// once one has confirmed. It does not apply to the first query after a start.

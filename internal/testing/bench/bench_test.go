@@ -51,9 +51,10 @@ func runSmallTrace(t *testing.T, options Options) (*workload.Trace, *Report) {
 	config.Archive = workload.NewArchiveConfig(1, 100, 5e6)
 	config.HistoryGenerationCount = 3
 	config.StartWindow = time.Second
-	config.Servers.MirrorSyncDelay, config.RoundTrips = time.Second, workload.RoundTripRange{}
+	config.RoundTrips = workload.RoundTripRange{}
 	trace := workload.GenerateStorm(config)
 	if options.System == Pkgswarm {
+		config.Servers.MirrorSyncDelay = time.Second
 		trace = workload.GenerateOrdinaryDay(config, 2, 3*time.Second)
 		// Real apt downloads the newest version, so its files must not depend on when the second publish ends.
 		aptUpgrade := &trace.Upgrades[0]
@@ -85,7 +86,6 @@ func TestEverySystemDeliversATraceAndIsCounted(t *testing.T) {
 			t.Parallel()
 			options := NewOptions()
 			options.System, options.Binary, options.AptCount = system, binary, 1
-			options.Timeout = 5 * time.Minute
 			trace, report := runSmallTrace(t, options)
 			all := report.Groups[0]
 			if all.UpgradeCount != len(trace.Upgrades) || all.FailureCount > 0 ||

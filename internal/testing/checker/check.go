@@ -134,7 +134,7 @@ func (a *analysis) checkContents() {
 			}
 		case KindList:
 			for _, file := range event.Files {
-				if a.versionsByContent[file.Content] == nil && !isDeltaPath(file.Path) {
+				if a.versionsByContent[file.Content] == nil && !a.isDeltaPath(file.Path) {
 					a.reportViolation(PromiseIntegrity, event, "%s is listed with the unpublished content %v",
 						file.Path, file.Content)
 				}

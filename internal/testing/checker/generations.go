@@ -14,7 +14,9 @@ type view struct {
 
 func isByHashPath(path string) bool { return strings.Contains(path, "/by-hash/") }
 
-func isDeltaPath(path string) bool { return strings.HasPrefix(path, metadataDirectory+"/deltas/") }
+func (a *analysis) isDeltaPath(path string) bool {
+	return a.HasDeltas && strings.HasPrefix(path, metadataDirectory+"/deltas/")
+}
 
 // isMutablePath reports whether a peer must answer path from its current generation.
 func isMutablePath(path string) bool { return strings.HasPrefix(path, "dists/") && !isByHashPath(path) }
@@ -73,7 +75,7 @@ func (a *analysis) matchesListing(version int, files []ListedFile) bool {
 		switch content, exists := archive[file.Path]; {
 		case exists && content == file.Content && !matchedPaths[file.Path]:
 			matchedPaths[file.Path] = true
-		case isDeltaPath(file.Path):
+		case a.isDeltaPath(file.Path):
 		case exists || !isByHashPath(file.Path) || !slices.Contains(a.versionsByContent[file.Content], version):
 			return false
 		}

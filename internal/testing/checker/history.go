@@ -107,4 +107,6 @@ type History struct {
 	// Archives holds each archive version. Versions are positive.
 	Archives map[int]Archive `json:"archives"`
 	Events   []*Event        `json:"events"`
+	// HasDeltas is set if the packages can have deltas, which listings then include.
+	HasDeltas bool `json:"has_deltas,omitempty"`
 }

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 )
@@ -82,18 +81,13 @@ func HashFile(path string) (Content, error) {
 }
 
 // ScanArchive hashes the files that a publish of directory would publish.
-func ScanArchive(directory string) (Archive, error) { return RescanArchive(directory, nil) }
-
-// RescanArchive is like [ScanArchive], but takes the immutable files below pool/ from previous.
-func RescanArchive(directory string, previous Archive) (Archive, error) {
+func ScanArchive(directory string) (Archive, error) {
 	archive := make(Archive)
 	return archive, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		if path == metadataDirectory {
 			return fs.SkipDir
 		}
-		if content, exists := previous[path]; exists && strings.HasPrefix(path, "pool/") {
-			archive[path] = content
-		} else if err == nil && !entry.IsDir() {
+		if err == nil && !entry.IsDir() {
 			archive[path], err = HashFile(filepath.Join(directory, path))
 		}
 		return err

@@ -3,12 +3,12 @@ package faults
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -19,6 +19,8 @@ import (
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
 )
+
+var isHostIdle = flag.Bool("idle-host", false, "also enforce the limits on times, rates and server bytes")
 
 func TestSchedulesAreReproducibleAndCoverEveryKind(t *testing.T) {
 	for _, generateSchedule := range []func(uint64, int, int) Schedule{GenerateSchedule, GenerateDenseSchedule} {
@@ -93,23 +95,15 @@ func buildTestBinary(t *testing.T) string {
 
 func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 	binary := buildTestBinary(t)
-	// Each schedule runs more than 10 daemons under continuous load. With too few cores, they exceed recoveryTimeout.
-	const coresPerSchedule = 2
-	scheduleSlots := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerSchedule))
-	runSchedule := func(ctx context.Context, schedule Schedule, options Options) (Result, error) {
-		scheduleSlots <- struct{}{}
-		defer func() { <-scheduleSlots }()
-		return RunSchedule(ctx, schedule, options)
-	}
 	var runs sync.WaitGroup
 	defer runs.Wait()
 	startSchedule := func(name string, schedule Schedule, options Options) {
 		runs.Go(func() {
 			t.Run(name, func(t *testing.T) {
 				directory, err := os.MkdirTemp("", "faults-")
-				options.Binary, options.Directory = binary, directory
+				options.Binary, options.Directory, options.EnforcesLimits = binary, directory, *isHostIdle
 				if err == nil {
-					_, err = runSchedule(t.Context(), schedule, options)
+					_, err = RunSchedule(t.Context(), schedule, options)
 				}
 				if err != nil {
 					t.Fatalf(
@@ -139,7 +133,7 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 		plantedKind := faultKind{role: RolePeer, name: "planted", inject: injectOnEach(loseStateSilently)}
 		schedule := Schedule{PeerCount: minPeerCount, TrackerCount: 1}
 		schedule.SustainedFault = schedule.newSustainedFault(plantedKind)
-		if _, err := runSchedule(
+		if _, err := RunSchedule(
 			t.Context(),
 			schedule,
 			Options{Binary: binary, Directory: t.TempDir()},

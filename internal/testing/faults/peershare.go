@@ -12,15 +12,12 @@ import (
 
 const (
 	// minPeerShare is the share of the bytes that peers could supply which they must supply after all faults.
-	minPeerShare         = 0.5
-	maxShareAttemptCount = 5
+	minPeerShare = 0.5
 	// While neighbors can fill the downlinks, servers may send maxServerCopies
 	// of each required file, plus maxServerDemandShare of all received bytes.
 	maxServerCopies      = 2
 	maxServerDemandShare = 0.1
 )
-
-var errLowPeerShare = errors.New("low share of bytes from peers")
 
 // byteCounts holds the bytes that peers have received.
 type byteCounts struct {
@@ -79,7 +76,7 @@ func (r *run) sumRequiredBytes() (packageBytes, indexBytes int64) {
 // P7 lets waiting clients use idle mirrors, so the first upgrade limits only the other server bytes. If
 // it used idle mirrors, a second upgrade follows with the lowest signed mirror rates, and all server bytes count.
 func (r *run) measurePeerShare(ctx context.Context, result *Result) error {
-	spareBytes, err := r.checkPeerShare(ctx, result, false)
+	spareBytes, err := r.checkServerBytes(ctx, result, false)
 	if err == nil && spareBytes > 0 {
 		for _, mirror := range r.cluster.Mirrors {
 			if err := testbed.WaitUntil(ctx, recoveryTimeout, func(ctx context.Context) error {
@@ -89,23 +86,12 @@ func (r *run) measurePeerShare(ctx context.Context, result *Result) error {
 				return err
 			}
 		}
-		_, err = r.checkPeerShare(ctx, result, true)
+		_, err = r.checkServerBytes(ctx, result, true)
 	}
 	if err != nil {
 		return err
 	}
 	return r.runOnMachines(ctx, (*machine).waitUntilIdle)
-}
-
-// checkPeerShare allows further upgrades unless the run enforces limits. On an overloaded
-// host, a peer whose neighbors get no processor time correctly falls back to servers.
-func (r *run) checkPeerShare(ctx context.Context, result *Result, countsSpareBytes bool) (int64, error) {
-	for attemptCount := 1; ; attemptCount++ {
-		spareBytes, err := r.checkServerBytes(ctx, result, countsSpareBytes)
-		if r.enforcesLimits || attemptCount == maxShareAttemptCount || !errors.Is(err, errLowPeerShare) {
-			return spareBytes, err
-		}
-	}
 }
 
 // checkServerBytes publishes and upgrades once, and returns the bytes that came from idle mirrors.
@@ -132,10 +118,9 @@ func (r *run) checkServerBytes(ctx context.Context, result *Result, countsSpareB
 		total.fromServers -= total.fromSpareMirrors
 	}
 	result.PeerShare = 1 - float64(upgrade.fromServers)/float64(max(1, upgradeBytes))
-	// Shaped links leave too little margin before the fallback deadlines for an overloaded host.
-	requiresShare := r.enforcesLimits || r.schedule.Links == Links{}
-	if requiresShare && result.PeerShare < minPeerShare {
-		return 0, fmt.Errorf("%w: expected at least %.2f, actual %.2f", errLowPeerShare, minPeerShare, result.PeerShare)
+	if result.PeerShare < minPeerShare {
+		return 0, fmt.Errorf("share of bytes from peers: expected at least %.2f, actual %.2f",
+			minPeerShare, result.PeerShare)
 	}
 	limit := maxServerCopies*(packageBytes+indexBytes) + int64(maxServerDemandShare*float64(totalBytes))
 	if r.enforcesLimits && total.fromServers > limit {

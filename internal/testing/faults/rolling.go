@@ -94,7 +94,7 @@ func (d *daemon) replaceBinary(ctx context.Context, binary string) error {
 }
 
 // upgradeBetweenRestarts publishes and upgrades once. As with dpkg, no peer restarts during its own machine's
-// download. If the run enforces limits, each upgrade must succeed at the first attempt that sees the new generation.
+// download. Each upgrade must succeed at the first attempt that sees the new generation.
 func (r *run) upgradeBetweenRestarts(ctx context.Context) error {
 	endTime := time.Now().Add(publishInterval)
 	if _, err := r.publisher.publishNextVersion(ctx); err != nil {
@@ -107,7 +107,7 @@ func (r *run) upgradeBetweenRestarts(ctx context.Context) error {
 		defer m.faultLock.Release(1)
 		var failures error
 		err := m.user.UpgradeWithRetries(ctx, r.publisher.Generation, recoveryTimeout, func(err error) {
-			if r.enforcesLimits && !errors.Is(err, testbed.ErrStaleRefresh) {
+			if !errors.Is(err, testbed.ErrStaleRefresh) {
 				failures = errors.Join(failures, err)
 			}
 		})

@@ -132,6 +132,7 @@ func runAndCheck(
 	}
 
 	history := r.recorder.History()
+	history.HasDeltas = schedule.HasDeltas
 	result.EventCount, result.UpgradeCount = len(history.Events), int(r.upgradeCount.Load())
 	if violations := checker.Check(history); len(violations) > 0 {
 		err = errors.Join(

@@ -31,6 +31,8 @@ type Config struct {
 	IsParallel bool
 	// DeltaSamples, unless it is empty, makes every peer download deltas like these, for which it has every base.
 	DeltaSamples []DeltaSample
+	// HasBusyMirrors signs the lowest rate for every mirror, so that waiting clients take from peers what these have.
+	HasBusyMirrors bool
 	// Logger receives the progress of a long run. It may be nil.
 	Logger *slog.Logger
 }
@@ -87,12 +89,13 @@ type Result struct {
 }
 
 type simulation struct {
-	network  network
-	trace    *workload.Trace
-	logger   *slog.Logger
-	nodes    []*node // indexed by ID - 1
-	origin   *node
-	trackers []*tracker
+	hasBusyMirrors bool
+	network        network
+	trace          *workload.Trace
+	logger         *slog.Logger
+	nodes          []*node // indexed by ID - 1
+	origin         *node
+	trackers       []*tracker
 	// servers holds the origin's HTTP server, and then the mirrors.
 	servers                []*server
 	serverSites, peerSites []*site
@@ -125,6 +128,7 @@ func newSimulation(trace *workload.Trace, config Config) *simulation {
 		trace:   trace, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		nextKey: 1, blobs: map[index.BlobKey]*blob{}, files: map[workload.File]*blob{},
 	}
+	s.hasBusyMirrors = config.HasBusyMirrors
 	s.deltaSamples = slices.SortedStableFunc(slices.Values(config.DeltaSamples), compareSampleSizes)
 	minDelay := trace.Servers.Delay
 	for _, machine := range trace.Machines {

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"reflect"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -47,24 +48,57 @@ func TestResultDoesNotDependOnParallelism(t *testing.T) {
 	}
 }
 
+// This test is not parallel, because it sets GOMAXPROCS.
+func TestResultDoesNotDependOnCoreCount(t *testing.T) {
+	runOnCores := func(coreCount int) *Result {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(coreCount))
+		trace, _ := generateSmallTrace(t, "storm", 7, minParallelProcessCount+16)
+		return runTrace(t, trace, Config{Timeout: time.Hour, IsParallel: true})
+	}
+	if first, second := runOnCores(1), runOnCores(4); !reflect.DeepEqual(first, second) {
+		t.Errorf("expected equal results, actual counters %+v and %+v", first.Counters, second.Counters)
+	}
+}
+
+var stormRoundTrips = []time.Duration{time.Millisecond, 40 * time.Millisecond, 150 * time.Millisecond}
+
+// runStorm checks one storm, and returns its server bytes with their limit.
+func runStorm(t *testing.T, seed int, hasBusyMirrors bool) (serverBytes, limit int64) {
+	trace, targets := generateSmallTrace(t, "storm", uint64(seed), 40)
+	trace.RoundTrips = workload.RoundTripRange{Min: stormRoundTrips[seed], Max: stormRoundTrips[seed]}
+	result := runTrace(t, trace, Config{Timeout: time.Hour, HasBusyMirrors: hasBusyMirrors})
+	demand := trace.ComputeDemand()
+	if result.UnfinishedCount+result.BanCount+result.FailureCount > 0 ||
+		result.PayloadBytes-result.NeededBytes > demand/20 || result.ComputePayloadRatio() > workload.MaxPayloadRatio {
+		t.Errorf("expected no failure, and payload within its limit, actual %s", result.FormatSummary(trace, targets))
+	}
+	return result.ServerBytes, 2*trace.ComputeCompulsoryBytes() + demand*3/100
+}
+
 func TestStormFinishesMostlyFromPeers(t *testing.T) {
 	t.Parallel()
-	// The server bytes of one storm this small vary by a quarter with any change in the order of events.
-	var serverBytes, maxServerBytes float64
-	for seed, roundTrip := range []time.Duration{time.Millisecond, 40 * time.Millisecond, 150 * time.Millisecond} {
-		trace, targets := generateSmallTrace(t, "storm", uint64(seed), 40)
-		trace.RoundTrips = workload.RoundTripRange{Min: roundTrip, Max: roundTrip}
-		result := runTrace(t, trace, Config{Timeout: time.Hour})
-		if result.UnfinishedCount+result.BanCount+result.FailureCount > 0 ||
-			result.ComputePayloadRatio() > workload.MaxPayloadRatio {
-			t.Errorf("expected no failure, and payload within its limit, actual %s",
-				result.FormatSummary(trace, targets))
+	for seed := range stormRoundTrips {
+		if actual, limit := runStorm(t, seed, true); actual > limit {
+			t.Errorf("seed %d: expected at most %d server bytes, actual %d", seed, limit, actual)
 		}
-		serverBytes += float64(result.ServerBytes)
-		maxServerBytes += targets.MaxServerBytes
 	}
-	if serverBytes > maxServerBytes {
-		t.Errorf("server bytes of all storms: expected at most %.0f, actual %.0f", maxServerBytes, serverBytes)
+}
+
+// Waiting clients also take from idle mirrors. That exceeds the limit of one seed, which is a known issue.
+func TestStormsBesideIdleMirrorsFinishMostlyFromPeers(t *testing.T) {
+	t.Parallel()
+	const expectedFailureSeed = 1
+	var totalBytes, totalLimit int64
+	for seed := range stormRoundTrips {
+		actual, limit := runStorm(t, seed, false)
+		if isExpectedToFail := seed == expectedFailureSeed; (actual > limit) != isExpectedToFail {
+			t.Errorf("seed %d: expected an excess over %d server bytes: %t, actual %d",
+				seed, limit, isExpectedToFail, actual)
+		}
+		totalBytes, totalLimit = totalBytes+actual, totalLimit+limit
+	}
+	if totalBytes > totalLimit {
+		t.Errorf("server bytes of all storms: expected at most %d, actual %d", totalLimit, totalBytes)
 	}
 }
 

@@ -15,16 +15,18 @@ func TestSchedulerIsNoSlowerAndUsesServersNoMore(t *testing.T) {
 		peerCount                     int
 		seeds                         []uint64
 		maxP50, maxP99, maxServerSize float64 // seconds, seconds and megabytes
+		// missedServerSize, unless it is zero, is the limit from before the speed floor. Its miss is a known issue.
+		missedServerSize float64
 	}{
-		{"storm", 40, []uint64{3, 4, 5}, 11.6, 14.9, 23.0},
-		{"prefetch-storm", 20, []uint64{1, 2}, 12.6, 17.4, 13.1},
-		{"nat-storm", 20, []uint64{1, 2}, 10.9, 15.3, 31.0},
-		{"shared-router", 35, []uint64{1}, 4.5, 11.1, 15.7},
-		{"random", 20, []uint64{1, 2, 3, 4}, 12.4, 18.5, 23.8},
-		{"long-tail", 40, []uint64{1, 2}, 0.5, 2.2, 10.7},
-		{"short-lived", 6, []uint64{1, 2}, 4.1, 4.6, 33.7},
-		{"old-lists", 10, []uint64{1, 2}, 1.5, 5.1, 1.5},
-		{"slow-holders", 0, []uint64{12, 16, 20}, 1.5, 1.5, 11.4},
+		{"storm", 40, []uint64{3, 4, 5}, 11.6, 14.9, 23.0, 10.4},
+		{"prefetch-storm", 20, []uint64{1, 2}, 12.6, 17.4, 13.1, 7.9},
+		{"nat-storm", 20, []uint64{1, 2}, 10.9, 15.3, 31.0, 10.3},
+		{"shared-router", 35, []uint64{1}, 4.5, 11.1, 15.7, 10.1},
+		{"random", 20, []uint64{1, 2, 3, 4}, 12.4, 18.5, 23.8, 13.7},
+		{"long-tail", 40, []uint64{1, 2}, 0.5, 2.2, 10.7, 2.3},
+		{"short-lived", 6, []uint64{1, 2}, 4.1, 4.6, 33.7, 0.2},
+		{"old-lists", 10, []uint64{1, 2}, 1.5, 5.1, 1.5, 0},
+		{"slow-holders", 0, []uint64{12, 16, 20}, 1.5, 1.5, 11.4, 0.4},
 	} {
 		t.Run(test.scenario, func(t *testing.T) {
 			t.Parallel()
@@ -46,6 +48,9 @@ func TestSchedulerIsNoSlowerAndUsesServersNoMore(t *testing.T) {
 			if p50 > test.maxP50 || p99 > test.maxP99 || serverSize > test.maxServerSize {
 				t.Errorf("mean p50, p99 and server MB: expected at most %g, %g, %g, actual %s",
 					test.maxP50, test.maxP99, test.maxServerSize, actual)
+			}
+			if serverSize <= test.missedServerSize {
+				t.Errorf("%.1f server MB no longer miss %g; make that maxServerSize", serverSize, test.missedServerSize)
 			}
 		})
 	}

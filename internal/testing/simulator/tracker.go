@@ -52,6 +52,9 @@ func (s *simulation) addTracker() {
 		ID: t.id, Effects: t, Now: func() time.Duration { return t.now },
 		Random: workload.NewRandom(s.trace.Archive.Config.Seed, "tracker", int(t.id)),
 	})
+	if s.hasBusyMirrors {
+		t.table.SetPublished(sourcetable.Published{MirrorRates: []int64{1}})
+	}
 	s.trackers = append(s.trackers, t)
 	for _, other := range s.trackers[:len(s.trackers)-1] {
 		t.linkTracker(other)

@@ -19,8 +19,6 @@ type Publisher struct {
 	OnEvent EventFunc
 	// OnArchive, which may be nil, receives the hashes of all files in Directory after each write.
 	OnArchive func(generation int, archive checker.Archive)
-
-	scanned checker.Archive
 }
 
 // NewPublisher returns a publisher of archive through the origin n.
@@ -34,13 +32,13 @@ func (c *Cluster) NewPublisher(archive *workload.Archive) *Publisher {
 }
 
 // WriteGeneration makes Directory hold generation. Files that are not part of the archive stay.
-func (p *Publisher) WriteGeneration(generation int) (err error) {
+func (p *Publisher) WriteGeneration(generation int) error {
 	p.Generation = generation
 	if err := p.Writer.WriteGeneration(generation); err != nil || p.OnArchive == nil {
 		return err
 	}
-	p.scanned, err = checker.RescanArchive(p.Directory, p.scanned)
-	p.OnArchive(generation, p.scanned)
+	archive, err := checker.ScanArchive(p.Directory)
+	p.OnArchive(generation, archive)
 	return err
 }
 

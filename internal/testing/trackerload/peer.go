@@ -2,7 +2,6 @@ package trackerload
 
 import (
 	"context"
-	"fmt"
 	"iter"
 	"log/slog"
 	"net"
@@ -98,22 +97,6 @@ func (p *peer) startUpgrade(requests []discovery.FileRequest, scheduledAt time.T
 	defer p.mu.Unlock()
 	p.requests, p.announcedAt, p.unansweredKeys = requests, scheduledAt, appendKeys(nil, requests)
 	p.sendRequestsLocked()
-}
-
-// checkAnswered returns an error unless every file has its reply and the tracker's probe has the expected result.
-func (p *peer) checkAnswered(isReachable bool) error {
-	actualReachable := p.client.Status().Self.Reachable
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.unansweredKeys) > 0 || actualReachable != isReachable {
-		return fmt.Errorf(
-			"peer %s: %d unanswered files, reachable %t",
-			p.address,
-			len(p.unansweredKeys),
-			actualReachable,
-		)
-	}
-	return nil
 }
 
 // completeUpgrade reports the files as held. An announce that is unanswered by now never gets a latency.

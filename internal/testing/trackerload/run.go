@@ -57,12 +57,9 @@ type Config struct {
 	AnnounceCount int
 	Window        time.Duration
 	// Fault happens to the first tracker after a third of Window.
-	Fault string
-	// WaitsForReplies extends each upgrade until its announce is answered and its peer's reachability is known,
-	// so that the counts do not depend on the host's speed.
-	WaitsForReplies bool
-	Seed            uint64
-	Logger          *slog.Logger
+	Fault  string
+	Seed   uint64
+	Logger *slog.Logger
 }
 
 func (c Config) validate() error {
@@ -274,12 +271,6 @@ func (r *run) runUpgrades(ctx context.Context) error {
 				p.startUpgrade(upgrades[upgradeIndex].requests, scheduledAt)
 				if err := testbed.SleepUntil(ctx, scheduledAt.Add(upgradeDuration)); err != nil {
 					return err
-				}
-				if r.WaitsForReplies {
-					// The result counts a peer that times out.
-					_ = testbed.WaitUntil(ctx, phaseTimeout, func(context.Context) error {
-						return p.checkAnswered(peerIndex%2 == 0)
-					})
 				}
 				p.completeUpgrade()
 			}

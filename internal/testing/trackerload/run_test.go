@@ -20,7 +20,7 @@ func TestEveryAnnounceIsAnsweredAfterTrackerIsKilled(t *testing.T) {
 	}
 	result, err := Run(t.Context(), Config{
 		Cluster:   testbed.Config{Binary: binary, Directory: t.TempDir(), TrackerCount: 3},
-		PeerCount: 60, AnnounceCount: 60, Window: time.Second, Fault: FaultKill, WaitsForReplies: true,
+		PeerCount: 60, AnnounceCount: 60, Window: time.Second, Fault: FaultKill,
 		Seed: 1, Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil || result.UnansweredCount > 0 || result.LeaseRatio < 1 || result.ContactsPerAnnounce < 1 ||

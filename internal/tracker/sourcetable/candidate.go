@@ -143,7 +143,8 @@ func (c *cover) selectVisibleHolders(f *file) window {
 // appendSources appends usable members of w without the excluded flags to c.sources: every
 // neighbor, up to twice quota candidates of other files, and random members until there are
 // quota and one is connectable. It returns how many count toward quota, and whether one is connectable.
-func (c *cover) appendSources(w window, quota int, excluded Flags) (count int, hasConnectable bool) {
+// Members of a full sample with any of the uncounted flags do not count.
+func (c *cover) appendSources(w window, quota int, excluded, uncounted Flags) (count int, hasConnectable bool) {
 	if w.length == 0 {
 		return 0, false
 	}
@@ -153,12 +154,18 @@ func (c *cover) appendSources(w window, quota int, excluded Flags) (count int, h
 		hasConnectable = hasConnectable || c.candidates[candidateIndex].isConnectable
 		if source := &c.candidates[candidateIndex]; source.isOverloaded && !source.isSelected {
 			overloadedCount++
-		} else if m.flags&pinned == 0 || len(w.members) < SampleSize {
-			// The pinned members of a full sample never roll, so there must be enough others to choose.
+		} else if m.flags&uncounted == 0 || len(w.members) < SampleSize {
 			count++
 		}
 	}
 	startOffset := c.random.IntN(w.length)
+	// Otherwise the member after a run of excluded ones would be drawn for the whole run.
+	for range w.length {
+		if w.members[(w.firstIndex+startOffset)%len(w.members)].flags&excluded == 0 {
+			break
+		}
+		startOffset = c.random.IntN(w.length)
+	}
 	for m := range w.iterateFrom(startOffset) {
 		candidateIndex := c.findCandidate(m.peer, m.tag)
 		known := &c.candidates[candidateIndex]
@@ -186,7 +193,7 @@ func (c *cover) appendSources(w window, quota int, excluded Flags) (count int, h
 // appendHolders appends visible holders, and the next connectable one if none of them is.
 func (c *cover) appendHolders(f *file, quota int) {
 	visible := c.selectVisibleHolders(f)
-	_, hasConnectable := c.appendSources(visible, quota, 0)
+	_, hasConnectable := c.appendSources(visible, quota, 0, pinned)
 	for offset := visible.length; offset < len(f.holders) && !hasConnectable; offset++ {
 		m := f.holders[(visible.firstIndex+offset)%len(f.holders)]
 		candidateIndex := c.ensureCandidate(m.peer, m.tag)
@@ -204,11 +211,15 @@ func (c *cover) appendDownloaders(d *demand, quota int) {
 		// Relays take nothing from each other.
 		excluded = Relay
 	}
+	// Pinned members never roll, so there must be enough others to choose. An overflow has those.
+	uncounted := pinned
 	if f.overflow != nil {
 		members := f.overflow.members
 		w := window{members, c.random.IntN(len(members)), min(len(members), 2*quota)}
-		count, _ := c.appendSources(w, quota*len(members)/(len(members)+SampleSize/2), 0)
-		quota = max(quota-count, 1)
+		// Every tracker draws the replicated members of the sample, but only this one draws its overflow.
+		weight := len(members) * (1 + len(c.table.trackers))
+		count, _ := c.appendSources(w, quota*weight/(weight+SampleSize/2), 0, pinned)
+		quota, uncounted = max(quota-count, 1), 0
 	}
-	c.appendSources(window{f.downloaders, 0, len(f.downloaders)}, quota, excluded)
+	c.appendSources(window{f.downloaders, 0, len(f.downloaders)}, quota, excluded, uncounted)
 }

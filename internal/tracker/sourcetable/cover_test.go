@@ -16,7 +16,7 @@ func TestCoverMatchesModelAfterChurnAndLinkFailures(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := newCluster(3, 0)
 		members := map[discovery.PeerID]map[index.BlobKey]bool{}
-		isRelay := map[[2]uint64]bool{}
+		isRelay, wasDownloader := map[[2]uint64]bool{}, map[[2]uint64]bool{}
 		drawID, drawKey := rapid.Uint64Range(1, 20), rapid.Uint64Range(1, 6)
 		for range rapid.IntRange(0, 150).Draw(t, "stepCount") {
 			id, key := discovery.PeerID(drawID.Draw(t, "id")), index.BlobKey(drawKey.Draw(t, "key"))
@@ -37,6 +37,9 @@ func TestCoverMatchesModelAfterChurnAndLinkFailures(t *testing.T) {
 				}
 				c.sendAnnounce(id, discovery.Announce{Requests: []discovery.FileRequest{request, request}})
 				isRelay[[2]uint64{uint64(id), uint64(key)}] = request.Relay
+				if !request.Relay {
+					wasDownloader[[2]uint64{uint64(id), uint64(key)}] = true
+				}
 				members[id][key] = true
 			case 6:
 				c.sendAnnounce(id, discovery.Announce{Removed: []index.BlobKey{key}})
@@ -76,12 +79,15 @@ func TestCoverMatchesModelAfterChurnAndLinkFailures(t *testing.T) {
 			t.Fatalf("reply %v lacks a file, or has a neighbor or a departed peer", reply)
 		}
 		for _, file := range reply.Files {
-			availableCount, coveredCount, relayCount := 0, 0, 0
+			availableCount, coveredCount, relayCount, minRelayCount := 0, 0, 0, 0
 			for id, keys := range members {
 				if keys[file.Key] {
 					availableCount++
 					if isRelay[[2]uint64{uint64(id), uint64(file.Key)}] {
 						relayCount++
+						if !wasDownloader[[2]uint64{uint64(id), uint64(file.Key)}] {
+							minRelayCount++
+						}
 					}
 					if slices.Contains(contacts, id) || slices.Contains(announce.Neighbors, id) {
 						coveredCount++
@@ -91,7 +97,7 @@ func TestCoverMatchesModelAfterChurnAndLinkFailures(t *testing.T) {
 			// A relay counts as a downloader if the decision on its earlier request as one arrives later.
 			uncounted := availableCount - file.HolderCount - file.DownloaderCount
 			neededCount := min(availableCount, announce.Requests[file.Key-1].SourceCount)
-			if uncounted < 0 || uncounted > relayCount || coveredCount < neededCount {
+			if uncounted < minRelayCount || uncounted > relayCount || coveredCount < neededCount {
 				t.Fatalf("%+v: %d sources are available, %d are covered", file, availableCount, coveredCount)
 			}
 		}

@@ -2,6 +2,7 @@ package sourcetable
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,7 +39,7 @@ func TestConcurrentRequestersGetOneLeaseAndFindEachOther(t *testing.T) {
 			isolatedCount := 0
 			for id := range peerCount {
 				reply := c.takeReply(id + 1)
-				isGrantedLater := len(reply.Files) > 1 && (reply.Files[0].OriginAccess || reply.Files[1].OriginAccess)
+				isGrantedLater := len(reply.Files) == 2 && (reply.Files[0].OriginAccess || reply.Files[1].OriginAccess)
 				expectEqual(t, "one reply, besides a grant of origin access", true,
 					len(reply.Files) == 1 || isGrantedLater)
 				for _, file := range reply.Files {
@@ -103,6 +104,22 @@ func TestPeerThatDoesNotUploadIsNoSourceAndBlocksNoLease(t *testing.T) {
 		expectEqual(t, "contacts", 0, len(reply.Contacts))
 		expectEqual(t, "lease without uploads beside a live one", 0, c.requestLease(1, key))
 		expectEqual(t, "contacts of a LAN-only peer", 0, len(c.requestFiles(2, newRequest(key)).Contacts))
+	})
+}
+
+func TestOriginAccessWithoutAMirrorMissNeedsSeveralDownloadersAndNoHolder(t *testing.T) {
+	runOnClusters(t, func(t *testing.T, c *cluster, key index.BlobKey) {
+		c.sendAnnounce(100, discovery.Announce{Completed: []index.BlobKey{key + 1000}})
+		c.deliverUpdates()
+		for id := range discovery.PeerID(5) {
+			expectEqual(t, "access beside a holder", false,
+				c.requestFiles(id+1, newRequest(key+1000)).Files[0].OriginAccess)
+		}
+		for id := range discovery.PeerID(5) {
+			hasAccess := slices.ContainsFunc(c.requestFiles(id+1, newRequest(key)).Files,
+				func(file discovery.FileReply) bool { return file.OriginAccess })
+			expectEqual(t, fmt.Sprintf("access of downloader %d", id+1), id+1 >= minOriginDemand, hasAccess)
+		}
 	})
 }
 

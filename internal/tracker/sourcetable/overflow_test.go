@@ -2,7 +2,6 @@ package sourcetable
 
 import (
 	"testing"
-	"time"
 
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
@@ -11,10 +10,6 @@ import (
 func TestLateRelaysShareAllCurrentDownloaders(t *testing.T) {
 	const downloaderCount, relayCount, sourceCount = 1500, 600, 32
 	c := newCluster(3, 0)
-	for _, table := range c.tables {
-		// Otherwise origin access would pin 16 members of the sample.
-		table.DeferLeases(8, time.Hour)
-	}
 	for id := range discovery.PeerID(downloaderCount) {
 		c.requestFiles(id+1, discovery.FileRequest{Key: 7, Size: testFileSize, SourceCount: sourceCount})
 	}

@@ -60,7 +60,7 @@ func TestSpareCapacityFollowsTheMirrorRates(t *testing.T) {
 }
 
 func TestFetchThatRequiresTLSSendsNoPlainRequest(t *testing.T) {
-	f := newFixture(t, Options{StallTimeout: time.Minute})
+	f := newFixture(t, Options{})
 	plain := f.startServer(f)
 	mux := http.NewServeMux()
 	mux.Handle("/direct/", http.StripPrefix("/direct", f))

@@ -88,7 +88,7 @@ func TestSlowMirrorIsFoundWithoutAnOrigin(t *testing.T) {
 }
 
 func TestPoolsSpreadOverMirrors(t *testing.T) {
-	f := newFixture(t, Options{StallTimeout: 5 * time.Minute})
+	f := newFixture(t, Options{})
 	mirrors := f.startMirrors("", f, f, f)
 	for range 60 {
 		f.pool.SetServers(nil, "")
@@ -103,7 +103,7 @@ func TestPoolsSpreadOverMirrors(t *testing.T) {
 }
 
 func TestInvalidServerURLsAreSkipped(t *testing.T) {
-	f := newFixture(t, Options{StallTimeout: 5 * time.Minute})
+	f := newFixture(t, Options{})
 	f.pool.SetServers([]string{"file:///archive", ":", ""}, "http://")
 	checkError(t, f.publishBlob(100).fetchAll(Mirrors), ErrNotFound)
 	checkError(t, f.publishBlob(100).fetchAll(Origin), ErrNotFound)
@@ -114,7 +114,7 @@ func TestConcurrentRangesReceiveEachByteOnce(t *testing.T) {
 		if !fault.DeliversContent {
 			continue
 		}
-		f := newFixture(t, Options{StallTimeout: 5 * time.Minute})
+		f := newFixture(t, Options{})
 		f.startMirrors("", fault.Apply(f))
 		blob := f.publishBlob(40 * index.MinPieceSize)
 		var fetches sync.WaitGroup
@@ -178,7 +178,7 @@ func TestRetryAfterIsHonoredAndIsNoBan(t *testing.T) {
 }
 
 func TestLocalErrorsDoNotCountAgainstTheMirror(t *testing.T) {
-	f := newFixture(t, Options{StallTimeout: 5 * time.Minute})
+	f := newFixture(t, Options{})
 	f.startMirrors("", f)
 	for _, size := range []int{100, maxUnlistedSize, largeSize} {
 		blob := f.publishBlob(size)
@@ -211,7 +211,7 @@ func TestFetchStatesDeliversEveryStateWithinTheSizeLimit(t *testing.T) {
 }
 
 func TestFetchPrefixTruncatesWithAndWithoutRangeSupport(t *testing.T) {
-	f := newFixture(t, Options{StallTimeout: 5 * time.Minute})
+	f := newFixture(t, Options{})
 	f.files.Store("InRelease", []byte("Date: today"))
 	f.startMirrors("", f, mirrortest.IgnoreRange(f))
 	var prefixes string

@@ -8,7 +8,6 @@ import (
 	"net/url"
 	"strings"
 	"testing"
-	"time"
 
 	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/transfer/mirror/mirrortest"
@@ -25,7 +24,7 @@ func TestRedirectNeverReachesNarrowerScope(t *testing.T) {
 		for mirrorScope, mirrorHost := range hosts {
 			for targetScope, targetHost := range hosts {
 				t.Run(fmt.Sprintf("scope %d to %d, proxy %t", mirrorScope, targetScope, usesProxy), func(t *testing.T) {
-					f := newFixture(t, Options{StallTimeout: 5 * time.Minute})
+					f := newFixture(t, Options{})
 					target := f.startServerAt(targetHost, f)
 					mirror := f.startServerAt(
 						mirrorHost,

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"testing"
 
+	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/wire/sessionpb"
 )
@@ -39,5 +40,32 @@ func TestRecomputationKeepsThePiecesOfUnansweredOffersReserved(t *testing.T) {
 	r.recomputeCoveredPieces(sub.blob)
 	if actual := sub.blob.origin.covered.Count(); expected == 0 || actual != expected {
 		t.Errorf("reserved pieces: expected %d and more than 0, actual %d", expected, actual)
+	}
+}
+
+func TestOriginDividesItsCreditAmongManySessions(t *testing.T) {
+	r, _ := newOriginRecorder(storedBlob)
+	for _, step := range []struct{ neighborCount, expected int }{
+		{fullCreditNeighborCount, maxCredit}, {4 * fullCreditNeighborCount, maxCredit / 4}, {1000, 2 * minCredit},
+	} {
+		for id := range discovery.PeerID(step.neighborCount) {
+			r.AddNeighbor(neighborID+id, RemoteNeighbor)
+		}
+		if actual := r.shareOriginCredit(maxCredit); actual != step.expected {
+			t.Errorf("%d sessions: expected credit %d, actual %d", step.neighborCount, step.expected, actual)
+		}
+	}
+}
+
+func TestOriginRanksATinyBlobFirstWhateverUrgencyIsClaimed(t *testing.T) {
+	r, sub := newOriginRecorder(storedBlob)
+	initialPriority := r.computeBlobPriority(sub)
+	r.receive(&sessionpb.Message{Urgency: encodePriority(maxPriority / 2)})
+	urgentPriority := r.computeBlobPriority(sub)
+	tinyBlob := &blobState{Blob: index.Blob{Key: missingBlob.Key, Size: 1500}, pieceCount: 1}
+	tinyPriority := r.computeBlobPriority(&subscription{neighbor: &neighbor{}, blob: tinyBlob})
+	if initialPriority != urgentPriority || urgentPriority >= tinyPriority {
+		t.Errorf("expected the highest priority for a tiny blob, actual %v, %v when urgent, and %v for a tiny blob",
+			initialPriority, urgentPriority, tinyPriority)
 	}
 }

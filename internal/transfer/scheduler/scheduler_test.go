@@ -231,7 +231,7 @@ func TestBlockedReaderGetsItsPiecesFirstWhileOthersProgress(t *testing.T) {
 			r.HandlePiece(neighborID, blob.Key, 8*int(byteOffset)+bit, true)
 		}
 	}
-	if r.disconnectReason != nil || len(r.requests) == 0 || r.requests[0].FirstPiece != 0 {
+	if r.disconnectReason != nil || len(r.requests) != 1 || r.requests[0].FirstPiece != 0 {
 		t.Errorf("expected one server request from piece 0, actual %d requests and disconnect reason %v",
 			len(r.requests), r.disconnectReason)
 	}

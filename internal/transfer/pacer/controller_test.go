@@ -1,0 +1,57 @@
+package pacer
+
+import (
+	"testing"
+	"time"
+
+	"pkgswarm/internal/format/index"
+)
+
+func TestRateGrowsMoreSlowlyAfterAnOvershoot(t *testing.T) {
+	measureGrowth := func(firstDelay time.Duration) float64 {
+		p, now := New(Limits{MaxDelaySamples: 8}), time.Hour
+		p.adjustRate(now, firstDelay)
+		now += 2 * minUncongestedTime
+		p.capacity, p.limitedAt = initialCapacity/2, now
+		p.adjustRate(now, 0)
+		return p.capacity / (initialCapacity / 2)
+	}
+	if ordinary, actual := measureGrowth(0), measureGrowth(2*overshootDelay); actual <= 1 || actual >= ordinary {
+		t.Errorf("growth after an overshoot: expected between 1 and %.2f, actual %.2f", ordinary, actual)
+	}
+}
+
+func TestOnlyTheDelayAfterAPieceHasLeftLowersTheRate(t *testing.T) {
+	const pieceSize, delay = 4 * index.MinPieceSize, 200 * time.Millisecond
+	for _, followsBurst := range []bool{true, false} {
+		p, path, now := New(Limits{MaxDelaySamples: 8}), &Path{}, time.Hour
+		p.RecordAnswer(now, path, p.StartProbe(now, path, false), 0)
+		p.RecordSend(now, pieceSize)
+		if !followsBurst {
+			now = p.burstEndsAt
+		}
+		p.RecordAnswer(now+delay, path, p.StartProbe(now, path, false), EncodeTimestamp(delay))
+		if isLowered := p.pacingRate < initialCapacity; isLowered == followsBurst {
+			t.Errorf("probe follows a burst: %v; expected a lowered rate: %v, actual rate %.0f",
+				followsBurst, !followsBurst, p.pacingRate)
+		}
+	}
+}
+
+func TestOnlyALastingQueueLowersTheRateSteeply(t *testing.T) {
+	for _, isLasting := range []bool{false, true} {
+		p := New(Limits{MaxDelaySamples: 8})
+		for elapsed := time.Duration(0); elapsed < 2*maxOwnQueueTime; elapsed += delaySampleInterval {
+			now, delay := time.Hour+elapsed, 130*time.Millisecond
+			if !isLasting && elapsed%(10*delaySampleInterval) == 0 {
+				delay = targetDelay
+			}
+			p.rate.rate, p.rate.updatedAt = initialCapacity, now
+			p.adjustRate(now, delay)
+		}
+		if share := p.capacity / initialCapacity; (share < 0.25) != isLasting {
+			t.Errorf("isLasting %v: expected a capacity below a quarter %v, actual share %.2f",
+				isLasting, isLasting, share)
+		}
+	}
+}
