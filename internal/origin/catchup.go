@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/concurrency/progress"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/quorum"
 )
@@ -19,6 +20,7 @@ import (
 // Before it signs, it therefore reads every other place that may hold a newer state.
 
 // stateExchangeTimeout limits the wait for the states of trackers and mirrors.
+// It does not abort the transfer of a large state.
 const stateExchangeTimeout = 3 * time.Second
 
 // receiveState merges a state that a tracker sent. Only a full disk is no error.
@@ -39,10 +41,8 @@ func (o *origin) exchangeStates(ctx context.Context) (quorum.Exchange, error) {
 
 // notifyRemovedTrackers sends the roster to the trackers that it no longer lists.
 func (o *origin) notifyRemovedTrackers(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, stateExchangeTimeout)
-	defer cancel()
 	o.proposer.MergeState(o.states.State())
-	o.proposer.NotifyRemovedTrackers(ctx)
+	o.proposer.NotifyRemovedTrackers(ctx, stateExchangeTimeout)
 }
 
 // runRemovalLoop reaches the removed trackers that were down or cut off at their removal.
@@ -54,7 +54,7 @@ func (o *origin) runRemovalLoop(ctx context.Context) {
 
 // mergeMirrorStates ignores invalid states, because mirrors are untrusted. o.states records a conflict.
 func (o *origin) mergeMirrorStates(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, stateExchangeTimeout)
+	ctx, cancel := progress.WithTimeout(ctx, stateExchangeTimeout)
 	defer cancel()
 	o.mirrors.FetchStates(ctx, func(encodedState []byte) { _ = o.states.Receive(encodedState) })
 }
@@ -113,8 +113,13 @@ func (p *publication) catchUp(ctx context.Context) error {
 		return errors.Join(p.checkConflict(), err)
 	}
 	if exchange.PeerWait > 0 && (!p.isNewSwarm || time.Since(p.swarm.CreationTime()) > maxNewSwarmAge) {
+		endTime := time.Now().Add(exchange.PeerWait)
+		// Other failures may end when a peer has connected.
+		if _, err := p.synchronizeCatalog(ctx); errors.Is(err, quorum.ErrNoMajority) {
+			return err
+		}
 		p.startStage("waiting for peers to connect to the restarted trackers")
-		notify.WaitForDelay(ctx, exchange.PeerWait)
+		notify.WaitForDelay(ctx, time.Until(endTime))
 	}
 	mirrorQuery.Wait()
 	p.hasCaughtUp = ctx.Err() == nil

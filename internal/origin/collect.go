@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"pkgswarm/internal/concurrency/backoff"
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/mirrormetadata"
@@ -81,13 +82,20 @@ func (o *origin) handleRemoval(blob index.Blob) {
 
 // runCollectionLoop collects garbage after each generation, outside the time that a publish waits.
 func (o *origin) runCollectionLoop(ctx context.Context) {
-	for {
+	retryPolicy := backoff.Policy{Initial: time.Second, Max: time.Hour}
+	var retry <-chan time.Time
+	for retryCount := 1; ; retryCount++ {
 		select {
 		case <-ctx.Done():
 			return
 		case <-o.collectionRequests:
+			retryCount = 1
+		case <-retry:
 		}
 		err := o.withGenerationLock(ctx, func() error { return o.collectGarbage(ctx) })
+		if retry = nil; o.hasGarbage.Load() {
+			retry = time.After(retryPolicy.ComputeDelay(retryCount))
+		}
 		if err != nil && ctx.Err() == nil {
 			o.Logger.Error("garbage collection failed", "error", err)
 		}
@@ -99,6 +107,7 @@ func (o *origin) runCollectionLoop(ctx context.Context) {
 // collectGarbage deletes the files past retention, superseded index objects, and
 // the imports of failed publishes. The caller holds generationLock.
 func (o *origin) collectGarbage(ctx context.Context) error {
+	o.hasGarbage.Store(true)
 	saveErr := o.hashCache.Save(o.joinPath(hashCacheFileName))
 	if !o.statistics.isSynchronized.Load() || o.catalog.Generation() < o.states.StateVersion().Generation {
 		return saveErr
@@ -115,6 +124,7 @@ func (o *origin) collectGarbage(ctx context.Context) error {
 	o.collectionRoots.Store(&roots)
 	defer o.collectionRoots.Store(nil)
 	result, err := o.store.Collect(ctx)
+	o.hasGarbage.Store(err != nil || result.HasAcquiredGarbage)
 	o.statistics.hasCollected.Store(true)
 	o.Logger.Debug("garbage collected", "removed_count", result.RemovedCount, "removed_bytes", result.RemovedBytes)
 	// The publish may have imported lost files, and pruning forgets others.

@@ -39,13 +39,16 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 	return p.commitGeneration(ctx, changes)
 }
 
-// confirmGeneration ensures that no earlier, failed publish replaces the catalog's generation.
+// confirmGeneration ensures that no earlier, failed publish replaces the catalog's generation,
+// and that a tracker majority has its index intact.
 func (p *publication) confirmGeneration(ctx context.Context) error {
 	recovery, err := p.proposer.RecoverAndFence(ctx)
 	if generation := recovery.State.Version().Generation; err == nil && generation != p.catalog.Generation() {
 		return fmt.Errorf("%w: trackers hold generation %d", quorum.ErrConflict, generation)
+	} else if err != nil {
+		return err
 	}
-	return err
+	return p.proposer.RepeatCommit(ctx, recovery, p.openBlob)
 }
 
 // commitGeneration commits changes as a child of the catalog's generation.

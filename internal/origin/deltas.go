@@ -248,7 +248,7 @@ func (o *origin) publishLateDeltas(ctx context.Context) error {
 	if err := p.addDeltas(ctx, changes, 0); err != nil || len(changes.entries) == 0 && !o.hasLostDelta() {
 		return err
 	}
-	if _, err := o.synchronizeCatalog(ctx); err != nil || o.catalog.Generation() != generation {
+	if err := o.synchronizeInBackground(ctx); err != nil || o.catalog.Generation() != generation {
 		return err
 	}
 	p.archiveState = o.mergeArchiveState()

@@ -103,6 +103,10 @@ type origin struct {
 
 	// stateReleased is closed once the signed state may leave this process. A key rotation delays that.
 	stateReleased chan struct{}
+	// hasGarbage is set if the last collection was skipped or incomplete.
+	hasGarbage atomic.Bool
+	// waitingPublishCount is the number of publishes that wait for generationLock.
+	waitingPublishCount atomic.Int32
 
 	// These channels wake the background loops.
 	synchronizationRequests chan struct{}

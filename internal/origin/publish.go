@@ -81,7 +81,7 @@ func (o *origin) publishArchive(
 	}
 	if err == nil {
 		p.startStage("synchronizing with the trackers")
-		err = o.withGenerationLock(ctx, func() error { return p.runStages(ctx) })
+		err = o.withPublishLock(ctx, func() error { return p.runStages(ctx) })
 	}
 	if request.DryRun {
 		return p.result, err

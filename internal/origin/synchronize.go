@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
@@ -19,6 +20,8 @@ const (
 	synchronizationInterval = time.Minute
 	// synchronizationRetryDelay separates attempts while there is no tracker majority.
 	synchronizationRetryDelay = time.Second
+	// preemptionDelay is how long a background task waits for a tracker majority while a publish waits for it.
+	preemptionDelay = time.Second
 )
 
 // loadState completes the signed state after a loss of the disk or a key rotation.
@@ -88,10 +91,7 @@ func (o *origin) runSynchronizationLoop(ctx context.Context) {
 		_, changed := o.states.Watch()
 		var err error
 		if !hasRecovered || o.needsSynchronization() {
-			err = o.withGenerationLock(ctx, func() error {
-				_, err := o.synchronizeCatalog(ctx)
-				return err
-			})
+			err = o.withGenerationLock(ctx, func() error { return o.synchronizeInBackground(ctx) })
 		}
 		delay := synchronizationInterval
 		if err != nil {
@@ -127,9 +127,43 @@ func (o *origin) withGenerationLock(ctx context.Context, run func() error) error
 	return run()
 }
 
+// withPublishLock is withGenerationLock, but ends the lock holder's wait in synchronizeInBackground.
+func (o *origin) withPublishLock(ctx context.Context, run func() error) error {
+	o.waitingPublishCount.Add(1)
+	err := o.generationLock.Acquire(ctx, 1)
+	o.waitingPublishCount.Add(-1)
+	if err != nil {
+		return err
+	}
+	defer o.generationLock.Release(1)
+	return run()
+}
+
+// synchronizeInBackground is synchronizeCatalog, but does not add its wait for a majority to that of a publish.
+func (o *origin) synchronizeInBackground(ctx context.Context) error {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	recoveryContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watcher.Go(func() {
+		for notify.WaitForDelay(recoveryContext, preemptionDelay) {
+			if o.waitingPublishCount.Load() > 0 {
+				cancel(errors.New("a publish repeats the request"))
+			}
+		}
+	})
+	_, err := o.runSynchronization(ctx, recoveryContext)
+	return err
+}
+
 // synchronizeCatalog brings the state and the catalog to the newest head that a
 // tracker majority has committed. The caller holds generationLock.
-func (o *origin) synchronizeCatalog(ctx context.Context) (recovery quorum.Recovery, err error) {
+func (o *origin) synchronizeCatalog(ctx context.Context) (quorum.Recovery, error) {
+	return o.runSynchronization(ctx, ctx)
+}
+
+// runSynchronization is synchronizeCatalog, with recoveryContext for the votes.
+func (o *origin) runSynchronization(ctx, recoveryContext context.Context) (recovery quorum.Recovery, err error) {
 	defer func() {
 		o.statistics.synchronizationTime.Store(new(time.Now()))
 		o.statistics.isSynchronized.Store(err == nil)
@@ -139,10 +173,10 @@ func (o *origin) synchronizeCatalog(ctx context.Context) (recovery quorum.Recove
 	}
 	o.proposer.MergeState(o.states.State())
 	if o.statistics.isSynchronized.Load() {
-		recovery, err = o.proposer.Recover(ctx)
+		recovery, err = o.proposer.Recover(recoveryContext)
 	} else {
 		// The files of a failed commit become garbage only once its head can no longer be released.
-		recovery, err = o.proposer.RecoverAndFence(ctx)
+		recovery, err = o.proposer.RecoverAndFence(recoveryContext)
 	}
 	adoptErr := o.adoptState(o.proposer.State())
 	if err := errors.Join(o.checkSigningKey(), o.checkConflict(), err, adoptErr); err != nil {
@@ -153,10 +187,8 @@ func (o *origin) synchronizeCatalog(ctx context.Context) (recovery quorum.Recove
 	if head != nil && o.catalog.NeedsCatchUp(head.Head, nil) {
 		err = o.recoverIndex(ctx, recovery)
 	}
-	if err == nil && recovery.IsReplicated {
+	if err == nil && head != nil {
 		// Catching up by a delta does not fetch the snapshot, which new peers and mirrors need.
-		err = o.restoreFromTrackers(ctx, nil)
-	} else if err == nil && head != nil {
 		err = o.restoreEach(ctx, head.Objects(), func(object index.Location) error {
 			return o.restoreIndexObject(ctx, recovery, object)
 		})
@@ -183,7 +215,7 @@ func (o *origin) recoverIndex(ctx context.Context, recovery quorum.Recovery) err
 	if err == nil {
 		err = incoming.Commit()
 	}
-	if errors.Is(err, store.ErrMissing) && !recovery.IsReplicated {
+	if errors.Is(err, store.ErrMissing) && !recovery.IsReplicated || errors.Is(err, quorum.ErrObjectLost) {
 		err = fmt.Errorf("%w; if no mirror or peer that has it will return, %s", err, index.ForkRemedy)
 	}
 	if err != nil {
@@ -198,22 +230,21 @@ func (o *origin) recoverIndex(ctx context.Context, recovery quorum.Recovery) err
 // restoreIndexObject stores an object of the recovered head. It comes
 // from the trackers or, if they have lost it, from any other source.
 func (o *origin) restoreIndexObject(ctx context.Context, recovery quorum.Recovery, object index.Location) error {
-	if !recovery.IsReplicated {
-		for _, restore := range []restoreFunc{o.restoreFromArchive, o.restoreFromMirrors, o.restoreFromPeers} {
-			if o.store.IsComplete(object.SHA256) {
-				break
-			}
-			if err := restore(ctx, []index.Location{object}); err != nil {
-				return err
-			}
-		}
-	}
-	return o.restoreBlob(object.Blob, func(file *store.File) error {
+	trackerErr := o.restoreBlob(object.Blob, func(file *store.File) error {
 		if !slices.Contains(recovery.Objects, object.Blob) {
 			return fmt.Errorf("index object %s: %w", object.SHA256, store.ErrMissing)
 		}
 		return o.fetchFromTrackers(ctx, file)
 	})
+	if trackerErr == nil || errors.Is(trackerErr, quorum.ErrConflict) {
+		return trackerErr
+	}
+	for _, restore := range []restoreFunc{o.restoreFromArchive, o.restoreFromMirrors, o.restoreFromPeers} {
+		if err := restore(ctx, []index.Location{object}); err != nil || o.store.IsComplete(object.SHA256) {
+			return err
+		}
+	}
+	return trackerErr
 }
 
 func (o *origin) fetchFromTrackers(ctx context.Context, file *store.File) error {

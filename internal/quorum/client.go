@@ -9,7 +9,9 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
+	"pkgswarm/internal/concurrency/progress"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/wire"
 	"pkgswarm/internal/format/wire/quorumpb"
@@ -211,9 +213,20 @@ func (c *client) requestVote(
 }
 
 // exchangeStates makes this node and tracker merge each other's released state.
-// The response is nil after an error.
-func (c *client) exchangeStates(ctx context.Context, tracker index.Tracker) (response *quorumpb.Response, err error) {
+// It fails at deadline unless a state is still in transit. The response is nil after an error.
+func (c *client) exchangeStates(
+	ctx context.Context, tracker index.Tracker, deadline time.Time,
+) (response *quorumpb.Response, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	dialTimer := time.AfterFunc(time.Until(deadline), cancel)
+	defer dialTimer.Stop()
 	err = c.useStream(ctx, ctx, tracker, func(active *stream) error {
+		dialTimer.Stop()
+		// The socket's buffer hides the progress of the request.
+		_, sentState := active.encodeState(c.states.State())
+		active.socket.readTimeout = time.Until(deadline) + time.Duration(len(sentState))*time.Second/progress.MinRate
+		defer func() { active.socket.readTimeout = stallTimeout }()
 		response, err = c.exchangeMessages(active, &quorumpb.Request{})
 		return err
 	})

@@ -28,6 +28,8 @@ type payload struct {
 	objects []index.Blob
 	// isNew is set by the origin that has just signed the head.
 	isNew bool
+	// isFromOrigin is set if the sender has the objects itself.
+	isFromOrigin bool
 }
 
 func (p payload) describeProposal(ballot uint64) proposal {
@@ -135,7 +137,7 @@ func encodeRequest(request request, content payload) *quorumpb.Request {
 	case acceptRequest:
 		return &quorumpb.Request{
 			Action:     &quorumpb.Request_Accept{Accept: encodeProposal(request.proposal.ballot, content)},
-			HasNewHead: content.isNew,
+			HasNewHead: content.isNew, HasObjects: content.isFromOrigin,
 		}
 	default:
 		return &quorumpb.Request{Action: &quorumpb.Request_Read{Read: &quorumpb.Read{}}}

@@ -156,7 +156,7 @@ func (d *driver) runMachine(ctx context.Context, voters []index.Tracker, running
 			} else if result.response.initialized {
 				d.continuousVoters |= selectVoter(result.sent.voterIndex)
 			}
-			if generation := result.response.accepted.generation; !d.payloads[generation].isNew {
+			if generation := result.response.accepted.generation; !d.payloads[generation].isFromOrigin {
 				d.payloads[generation] = result.content
 			}
 			messages = running.handleResponse(result.sent, result.response, describeRelease(d.states.State()))

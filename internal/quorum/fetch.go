@@ -16,8 +16,8 @@ import (
 // fetchAttemptCount allows for one pooled connection that the voter has closed.
 const fetchAttemptCount = 2
 
-// errObjectLost reports that every voter answered and none holds an object.
-var errObjectLost = errors.New("no voting tracker holds the object")
+// ErrObjectLost reports that every voter answered and none holds an object.
+var ErrObjectLost = errors.New("no voting tracker holds the object")
 
 // fetchObject asks all voters for object and copies it from the first that holds
 // it, so a paused voter costs no time. After an error, destination may hold partial content.
@@ -58,5 +58,5 @@ func (c *client) fetchObject(ctx context.Context, object index.Blob, destination
 	if isClaimed.Load() {
 		return copyErr
 	}
-	return fmt.Errorf("fetch index object %s: %w", object.SHA256, cmp.Or(errors.Join(failures...), errObjectLost))
+	return fmt.Errorf("fetch index object %s: %w", object.SHA256, cmp.Or(errors.Join(failures...), ErrObjectLost))
 }

@@ -58,6 +58,8 @@ type Recovery struct {
 	IsReplicated bool
 	// MayBeRestored is set if so many voters have started together that they may have lost a later head.
 	MayBeRestored bool
+	// accepted is the highest accepted proposal.
+	accepted proposal
 }
 
 // Proposer is the origin's side of the protocol. Its methods are safe for
@@ -145,6 +147,7 @@ func (p *Proposer) attemptRecovery(ctx context.Context, goal goal) (Recovery, er
 	return Recovery{
 		State: state, Objects: content.objects, IsReplicated: content.state != nil,
 		MayBeRestored: driver.restoredVoters != 0 && !p.hasContinuousMajority(ctx),
+		accepted:      result.observed.accepted,
 	}, nil
 }
 
@@ -215,20 +218,8 @@ func (p *Proposer) Commit(
 		return nil, err
 	}
 	content := payload{state: state, objects: slices.Clone(objects), isNew: true}
-	driver := p.client.newDriver(p.config.MajorityTimeout)
-	driver.payloads[head.Generation] = content
-	driver.writeObject = func(_ context.Context, object index.Blob, destination io.Writer) error {
-		source, err := openObject(object)
-		if err != nil {
-			return err
-		}
-		defer source.Close()
-		return copyObject(destination, source, object)
-	}
-	if _, err := p.runContendedOperation(ctx, driver, operation{
-		goal: commitGoal, proposal: content.describeProposal(head.Generation),
-	}); err != nil {
-		return nil, fmt.Errorf("commit generation %d: %w", head.Generation, err)
+	if err := p.commitProposal(ctx, head.Generation, content, openObject); err != nil {
+		return nil, err
 	}
 	if released := p.State().Head; released != nil && released.Generation == head.Generation {
 		if released.Hash() != head.Hash() {
@@ -238,6 +229,39 @@ func (p *Proposer) Commit(
 	p.conflictCount.Store(0)
 	p.continuity.confirmContinuity()
 	return state, nil
+}
+
+// RepeatCommit sends the recovered head again, so that a majority verifies its index and replaces corrupt objects.
+func (p *Proposer) RepeatCommit(
+	ctx context.Context, recovery Recovery, openObject func(index.Blob) (io.ReadCloser, error),
+) error {
+	if !recovery.IsReplicated || recovery.accepted.generation != recovery.State.Version().Generation {
+		return fmt.Errorf("%w: trackers accepted generation %d, expected %d",
+			ErrConflict, recovery.accepted.generation, recovery.State.Version().Generation)
+	}
+	content := payload{state: recovery.State, objects: recovery.Objects}
+	return p.commitProposal(ctx, recovery.accepted.ballot, content, openObject)
+}
+
+func (p *Proposer) commitProposal(
+	ctx context.Context, ballot uint64, content payload, openObject func(index.Blob) (io.ReadCloser, error),
+) error {
+	driver := p.client.newDriver(p.config.MajorityTimeout)
+	proposed := content.describeProposal(ballot)
+	content.isFromOrigin = true
+	driver.payloads[proposed.generation] = content
+	driver.writeObject = func(_ context.Context, object index.Blob, destination io.Writer) error {
+		source, err := openObject(object)
+		if err != nil {
+			return err
+		}
+		defer source.Close()
+		return copyObject(destination, source, object)
+	}
+	if _, err := p.runContendedOperation(ctx, driver, operation{goal: commitGoal, proposal: proposed}); err != nil {
+		return fmt.Errorf("commit generation %d: %w", proposed.generation, err)
+	}
+	return nil
 }
 
 // runContendedOperation delays the report of a conflict. Two origins that retried

@@ -108,9 +108,10 @@ func (p *Proposer) collectAnswers(ctx context.Context, roster index.Roster) (Exc
 func (p *Proposer) askTracker(tracker index.Tracker) trackerAnswer {
 	ctx, cancel := context.WithTimeout(p.client.lifetime, p.config.MajorityTimeout)
 	defer cancel()
+	deadline, _ := ctx.Deadline()
 	answer := trackerAnswer{tracker: tracker}
 	answer.err = wrapTrackerError(tracker, retryCall(ctx, maxVoteRetryDelay, func() (err error) {
-		answer.response, err = p.client.exchangeStates(ctx, tracker)
+		answer.response, err = p.client.exchangeStates(p.client.lifetime, tracker, deadline)
 		return err
 	}))
 	return answer
@@ -118,13 +119,14 @@ func (p *Proposer) askTracker(tracker index.Tracker) trackerAnswer {
 
 // NotifyRemovedTrackers sends the state once to each tracker that has left the roster and has not received it
 // since. A replaced only voter has no other source, and would stay a majority of its own roster.
-func (p *Proposer) NotifyRemovedTrackers(ctx context.Context) {
+func (p *Proposer) NotifyRemovedTrackers(ctx context.Context, timeout time.Duration) {
+	deadline := time.Now().Add(timeout)
 	removedTrackers, _ := p.states.listRemovals()
 	var requests sync.WaitGroup
 	for _, tracker := range removedTrackers {
 		requests.Go(func() {
 			for range fetchAttemptCount {
-				if _, err := p.client.exchangeStates(ctx, tracker); err == nil {
+				if _, err := p.client.exchangeStates(ctx, tracker, deadline); err == nil {
 					p.states.confirmRemoval(tracker)
 					return
 				}

@@ -83,13 +83,11 @@ func (v *Voter) replicateState(ctx context.Context, _ *index.SignedState) {
 func (v *Voter) runExchangeLoop(ctx context.Context, tracker index.Tracker) {
 	for {
 		startTime := time.Now()
-		exchangeContext, cancel := context.WithTimeout(ctx, exchangeTimeout)
-		response, err := v.client.exchangeStates(exchangeContext, tracker)
+		response, err := v.client.exchangeStates(ctx, tracker, startTime.Add(exchangeTimeout))
 		if err != nil {
 			// The first attempt may have used a connection from before the tracker's restart.
-			response, err = v.client.exchangeStates(exchangeContext, tracker)
+			response, err = v.client.exchangeStates(ctx, tracker, startTime.Add(exchangeTimeout))
 		}
-		cancel()
 		if ctx.Err() != nil {
 			return
 		}

@@ -126,7 +126,7 @@ func (v *Voter) serveAction(active *stream, clientKey index.PublicKey, encoded *
 		if !current.canGrant(request) {
 			return v.writeResponse(active, encodeResponse(response{acceptor: current}, acceptedContent))
 		}
-		if request.proposal.generation != current.accepted.generation {
+		if request.proposal.generation != current.accepted.generation || encoded.HasObjects {
 			if err := v.receiveObjects(active, content.objects); err != nil {
 				return err
 			}
@@ -142,7 +142,7 @@ func (v *Voter) serveAction(active *stream, clientKey index.PublicKey, encoded *
 		v.config.Logger.Error("cannot store vote", "error", err)
 		return err
 	}
-	if result.granted && request.kind == acceptRequest && clientKey == content.state.Certificate.SigningKey {
+	if result.granted && request.kind == acceptRequest && encoded.HasNewHead {
 		v.hasAcceptedFromOrigin.Store(true)
 	}
 	return v.writeResponse(active, encodeResponse(result, acceptedContent))

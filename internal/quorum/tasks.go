@@ -125,7 +125,7 @@ func (v *Voter) fetchMissingObjects(ctx context.Context, objects []index.Blob) e
 		err := v.objects.storeObject(object, func(file io.Writer) error {
 			return v.client.fetchObject(ctx, object, file)
 		})
-		if errors.Is(err, errObjectLost) {
+		if errors.Is(err, ErrObjectLost) {
 			v.config.Logger.Warn("index object is lost until the next publish", "sha256", object.SHA256)
 		} else if err != nil {
 			return err

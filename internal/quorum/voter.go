@@ -70,7 +70,7 @@ type Voter struct {
 	startTime          time.Time
 
 	exchanges exchangeResults
-	// hasAcceptedFromOrigin is set once an origin, which catches up first, has sent an accepted proposal.
+	// hasAcceptedFromOrigin is set once an origin, which catches up first, has committed a new head.
 	hasAcceptedFromOrigin atomic.Bool
 	continuity            continuity
 	// hasCaughtUpAlone is set if the roster of the last catch-up had no other voter.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/concurrency/progress"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/trackerwire"
 	"pkgswarm/internal/format/wire/trackerpb"
@@ -12,24 +14,40 @@ import (
 )
 
 const (
-	// mirrorQueryTimeout is the longest time by which the mirrors delay a starting tracker's first vote.
+	// mirrorQueryTimeout is how long mirrors that send nothing delay a starting tracker's first vote.
 	mirrorQueryTimeout = time.Second
+	// originPollInterval separates the requests for the state that a tracker makes if the roster has one voter.
+	originPollInterval = 10 * time.Second
 	// confirmationTimeout is the longest time for which a pong waits for the other trackers.
 	confirmationTimeout = trackerwire.ResponseTimeout / 2
 )
 
 // mergeMirrorStates adopts the states of the roster's mirrors, which are newer if every voter was restored.
+// With only one voter it also asks the origin, because no other tracker would report the voter's replacement.
 func (s *server) mergeMirrorStates(ctx context.Context, roster index.Roster) {
-	ctx, cancel := context.WithTimeout(ctx, mirrorQueryTimeout)
+	ctx, cancel := progress.WithTimeout(ctx, mirrorQueryTimeout)
 	defer cancel()
 	mirrors := mirror.NewPool(mirror.Options{Logger: s.logger})
 	defer mirrors.Close()
-	mirrors.SetServers(roster.Mirrors, "")
+	originURL := ""
+	if len(roster.Voters()) == 1 {
+		originURL = roster.OriginURL
+	}
+	mirrors.SetServers(roster.Mirrors, originURL)
 	mirrors.FetchStates(ctx, func(encodedState []byte) {
 		if err := s.voter.MergeState(encodedState); err != nil {
 			s.logger.Debug("state of a mirror was not merged", "error", err)
 		}
 	})
+}
+
+// pollOriginState reaches a replaced only voter that was cut off until the origin had restarted and forgotten it.
+func (s *server) pollOriginState(ctx context.Context) {
+	for notify.WaitForDelay(ctx, originPollInterval) {
+		if state := s.voter.State(); state != nil && len(state.Roster.Voters()) == 1 {
+			s.mergeMirrorStates(ctx, index.Roster{Trackers: state.Roster.Trackers, OriginURL: state.Roster.OriginURL})
+		}
+	}
 }
 
 // mergePeerState returns an error only if the peer that sent encodedState is at fault.

@@ -121,6 +121,7 @@ func (s *server) serveListener(ctx context.Context, listener net.Listener, confi
 	defer maintenance.Wait()
 	maintenance.Go(func() { s.maintainLinks(ctx) })
 	maintenance.Go(func() { s.processJobs(ctx) })
+	maintenance.Go(func() { s.pollOriginState(ctx) })
 	return group.Wait()
 }
 

@@ -82,7 +82,9 @@ func (s *Store) Shrink(isLive, isKept func(index.Hash) bool) (CollectResult, err
 		return retired, err
 	}
 	live, err := s.shrinkToSize(targetSize, isKept)
-	return CollectResult{retired.RemovedCount + live.RemovedCount, retired.RemovedBytes + live.RemovedBytes}, err
+	return CollectResult{
+		RemovedCount: retired.RemovedCount + live.RemovedCount, RemovedBytes: retired.RemovedBytes + live.RemovedBytes,
+	}, err
 }
 
 // SumDiskUsage returns the part of [Store.UsedBytes] that the recorded blobs for which isIncluded is true occupy.

@@ -24,6 +24,8 @@ type CollectResult struct {
 	RemovedCount int
 	// RemovedBytes is their disk usage.
 	RemovedBytes int64
+	// HasAcquiredGarbage is set if an unprotected blob stayed because it was in use.
+	HasAcquiredGarbage bool
 }
 
 // removal is the outcome of removeIdle.
@@ -130,10 +132,11 @@ func (s *Store) Collect(ctx context.Context) (CollectResult, error) {
 		removed, err := s.removeAndNotify(hashes, s.options.IsProtected)
 		result.RemovedCount += removed.RemovedCount
 		result.RemovedBytes += removed.RemovedBytes
+		result.HasAcquiredGarbage = result.HasAcquiredGarbage || removed.acquiredCount > 0
 		hashes = hashes[:0]
 		return errors.Join(err, context.Cause(ctx))
 	}
-	for blob := range s.iterateRemovable() {
+	for blob := range s.iterateRemovable(true) {
 		if hashes = append(hashes, blob.SHA256); len(hashes) >= maxGroupLength {
 			if err := removeSelected(); err != nil {
 				return result, err
@@ -144,14 +147,16 @@ func (s *Store) Collect(ctx context.Context) (CollectResult, error) {
 	return result, err
 }
 
-// iterateRemovable yields the recorded blobs that are not acquired, and are unprotected or have lost their file.
-func (s *Store) iterateRemovable() iter.Seq[index.Blob] {
+// iterateRemovable yields the recorded blobs that are unprotected or have lost their file.
+// It yields an acquired one only if it is unprotected and includesAcquired is set.
+func (s *Store) iterateRemovable(includesAcquired bool) iter.Seq[index.Blob] {
 	return func(yield func(index.Blob) bool) {
 		for stored := range s.database.iterateRecords() {
 			s.mutex.Lock()
 			isAcquired := s.entries[stored.blob.SHA256] != nil
 			s.mutex.Unlock()
-			if isAcquired || s.options.IsProtected(stored.blob.SHA256) && !s.disk.hasLostFile(stored.blob) {
+			if isAcquired && !includesAcquired ||
+				s.options.IsProtected(stored.blob.SHA256) && (isAcquired || !s.disk.hasLostFile(stored.blob)) {
 				continue
 			}
 			if !yield(stored.blob) {

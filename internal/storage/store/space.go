@@ -223,7 +223,7 @@ func (s *Store) scanCandidates() {
 		slices.SortFunc(state.candidates, compareAccessTimes)
 		state.candidates = state.candidates[:min(len(state.candidates), maxCandidateCount)]
 	}
-	for blob := range s.iterateRemovable() {
+	for blob := range s.iterateRemovable(false) {
 		state.candidates = append(state.candidates, s.createCandidate(blob))
 		if len(state.candidates) == 2*maxCandidateCount {
 			keepOldest()

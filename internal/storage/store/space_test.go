@@ -72,7 +72,7 @@ func TestEvictionTakesPartialFilesFirstAndNeverAnAcquiredBlob(t *testing.T) {
 	testcheck.RequireError(t, s.Remove(blobs[2].SHA256), ErrAcquired)
 	result, err := s.Collect(t.Context())
 	testcheck.RequireNoError(t, err)
-	requireEqual(t, "collected", result, CollectResult{})
+	requireEqual(t, "collected", result, CollectResult{HasAcquiredGarbage: true})
 	requireStored(t, s, blobs[2])
 }
 

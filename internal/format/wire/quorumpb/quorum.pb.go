@@ -38,7 +38,9 @@ type Request struct {
 	//	*Request_Fetch
 	Action isRequest_Action `protobuf_oneof:"action"`
 	// Set with the accept request of a head that the sender has just signed, above every head that may be lost.
-	HasNewHead    bool `protobuf:"varint,7,opt,name=has_new_head,json=hasNewHead,proto3" json:"has_new_head,omitempty"`
+	HasNewHead bool `protobuf:"varint,7,opt,name=has_new_head,json=hasNewHead,proto3" json:"has_new_head,omitempty"`
+	// Set with an accept request whose sender can replace the corrupt objects of a head that is already accepted.
+	HasObjects    bool `protobuf:"varint,8,opt,name=has_objects,json=hasObjects,proto3" json:"has_objects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +135,13 @@ func (x *Request) GetFetch() *Object {
 func (x *Request) GetHasNewHead() bool {
 	if x != nil {
 		return x.HasNewHead
+	}
+	return false
+}
+
+func (x *Request) GetHasObjects() bool {
+	if x != nil {
+		return x.HasObjects
 	}
 	return false
 }
@@ -674,7 +683,7 @@ var File_quorumpb_quorum_proto protoreflect.FileDescriptor
 
 const file_quorumpb_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\x15quorumpb/quorum.proto\x12\x0fpkgswarm.quorum\"\xb9\x02\n" +
+	"\x15quorumpb/quorum.proto\x12\x0fpkgswarm.quorum\"\xda\x02\n" +
 	"\aRequest\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\fR\fstateVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12+\n" +
@@ -683,7 +692,9 @@ const file_quorumpb_quorum_proto_rawDesc = "" +
 	"\x06accept\x18\x05 \x01(\v2\x19.pkgswarm.quorum.ProposalH\x00R\x06accept\x12/\n" +
 	"\x05fetch\x18\x06 \x01(\v2\x17.pkgswarm.quorum.ObjectH\x00R\x05fetch\x12 \n" +
 	"\fhas_new_head\x18\a \x01(\bR\n" +
-	"hasNewHeadB\b\n" +
+	"hasNewHead\x12\x1f\n" +
+	"\vhas_objects\x18\b \x01(\bR\n" +
+	"hasObjectsB\b\n" +
 	"\x06action\"\xd6\x03\n" +
 	"\bResponse\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\fR\fstateVersion\x12\x14\n" +
