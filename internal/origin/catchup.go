@@ -83,6 +83,11 @@ func (o *origin) mergeArchiveState() *index.SignedState {
 		return nil
 	}
 	defer root.Close()
+	return o.mergeStateBelow(root)
+}
+
+// mergeStateBelow is mergeArchiveState for the archive at root.
+func (o *origin) mergeStateBelow(root *os.Root) *index.SignedState {
 	file, err := root.OpenFile(index.StatePath, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return nil

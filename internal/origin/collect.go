@@ -164,28 +164,35 @@ var errUnknownArchive = errors.New("this origin does not know the archive direct
 // refreshMetadata gives the archive of the last publish the current roster, if its directory exists. It repeats the
 // whole export if that publish is still the current generation.
 func (o *origin) refreshMetadata(ctx context.Context) error {
-	published := o.log.Content()
-	if len(o.states.Roster().Mirrors) == 0 || o.states.StateVersion().Generation == 0 {
-		return nil
-	}
-	if len(published.Generations) == 0 {
+	directory, hasMirrors := o.findArchiveDirectory(), len(o.states.Roster().Mirrors) > 0
+	if directory == "" && hasMirrors && o.states.StateVersion().Generation > 0 {
 		return errUnknownArchive
 	}
-	if _, err := os.Stat(published.ArchiveDirectory); errors.Is(err, os.ErrNotExist) {
+	root, err := os.OpenRoot(directory)
+	if directory == "" || errors.Is(err, os.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	generation := o.catalog.Generation()
-	if published.Generations[0].Generation == generation && o.mergeArchiveState().Version().Generation <= generation {
-		return o.exportMetadata(ctx, published.ArchiveDirectory)
+	defer root.Close()
+	generation, logged := o.catalog.Generation(), o.log.Content().Generations
+	if hasMirrors && len(logged) > 0 && logged[0].Generation == generation &&
+		o.mergeStateBelow(root).Version().Generation <= generation {
+		return o.exportMetadata(ctx, directory)
 	}
 	// The archive may hold another generation than the catalog, so it keeps its head and objects.
 	o.exportMutex.Lock()
 	defer o.exportMutex.Unlock()
-	archived := o.mergeArchiveState()
+	archived := o.mergeStateBelow(root)
 	current := o.states.State()
-	if archived == nil || archived.Certificate.KeyCertificate != current.Certificate.KeyCertificate {
-		return fmt.Errorf("%s has no state of the current signing key", published.ArchiveDirectory)
+	switch {
+	case archived != nil && archived.Certificate.KeyCertificate == current.Certificate.KeyCertificate:
+		// This also tells the peers of the last mirror of its removal.
+		return mirrormetadata.WriteState(directory,
+			&index.SignedState{Certificate: current.Certificate, Roster: current.Roster, Head: archived.Head})
+	case hasMirrors:
+		return fmt.Errorf("%s has no state of the current signing key", directory)
+	default:
+		return nil
 	}
-	return mirrormetadata.WriteState(published.ArchiveDirectory,
-		&index.SignedState{Certificate: current.Certificate, Roster: current.Roster, Head: archived.Head})
 }

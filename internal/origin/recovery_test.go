@@ -166,6 +166,8 @@ func TestInvalidRosterChangesAreRefused(t *testing.T) {
 	runScript(t, s.archiveDirectory, "touch zero-length")
 	s.publishDirectory(s.archiveDirectory)
 	trackers := s.swarm.Roster.Trackers
+	initial, err := s.changeRoster(RosterChange{})
+	testcheck.RequireNoError(t, err)
 	for cause, change := range map[string]RosterChange{
 		"101":         {RolloutPercent: new(101)},
 		"ftp://a":     {AddMirrors: []string{"ftp://a"}},
@@ -179,7 +181,7 @@ func TestInvalidRosterChangesAreRefused(t *testing.T) {
 		_, err := s.changeRoster(change)
 		requireErrorText(t, err, cause)
 	}
-	if result, err := s.changeRoster(RosterChange{}); err != nil || result.Roster.Sequence != s.swarm.Roster.Sequence {
+	if result, err := s.changeRoster(RosterChange{}); err != nil || result.Roster.Sequence != initial.Roster.Sequence {
 		t.Errorf("expected the initial roster, actual %+v with error %v", result, err)
 	}
 }

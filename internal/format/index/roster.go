@@ -54,6 +54,8 @@ type Roster struct {
 	MirrorRates map[string]int64 `toml:"mirror-rates,omitempty"`
 	// WithdrawalReasons holds the publisher's reason for those withdrawn hashes that have one.
 	WithdrawalReasons map[Hash]string `toml:"withdrawal-reasons,omitempty"`
+	// EncryptedArchivePath is readable only with the signing key that stored it. It may be empty.
+	EncryptedArchivePath string `toml:"-" json:"-"`
 	// Rotation is zero except in the unreleased first roster of a new key.
 	Rotation Rotation `toml:"-" json:"-"`
 

@@ -52,7 +52,9 @@ func validateReason(reason string) error {
 
 // encodeExtension returns the blocks of the extension, or nil if r needs none.
 func (r Roster) encodeExtension() []Hash {
-	if len(r.MirrorRates)+len(r.WithdrawalReasons)+len(r.changeTimes.byKey) == 0 && r.Rotation == (Rotation{}) {
+	hasOriginFields := r.Rotation != (Rotation{}) || r.EncryptedArchivePath != ""
+	if len(r.MirrorRates)+len(r.WithdrawalReasons)+len(r.changeTimes.byKey) == 0 && r.changeTimes.horizon == 0 &&
+		!hasOriginFields {
 		return nil
 	}
 	var content encoder
@@ -76,9 +78,10 @@ func (r Roster) encodeExtension() []Hash {
 		}
 	}
 	content.writeChangeTimes(r.changeTimes)
-	if r.Rotation != (Rotation{}) {
+	if hasOriginFields {
 		content.writeBool(r.Rotation.StartsEpoch)
 		content.writeBool(r.Rotation.TrustsPreviousKey)
+		content.writeString(r.EncryptedArchivePath)
 	}
 
 	var framed encoder
@@ -121,10 +124,11 @@ func (r *Roster) extractExtension() error {
 		}
 	}
 	r.changeTimes = content.readChangeTimes()
-	// Any bytes after the rotation are fields of a later release.
+	// Any bytes after the archive path are fields of a later release.
 	if len(content.data) > 0 {
 		r.Rotation.StartsEpoch = content.readBool("new epoch flag")
 		r.Rotation.TrustsPreviousKey = content.readBool("trusted key flag")
+		r.EncryptedArchivePath = content.readString("archive path length", MaxAddressLength)
 	}
 
 	// An origin that does not know the extension leaves the keys of what it removes. They are dropped here.

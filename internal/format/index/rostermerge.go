@@ -141,6 +141,7 @@ func (r Roster) listUnrecordedChanges(other Roster) []settingKey {
 func (r Roster) mergeChanges(other Roster) Roster {
 	merged := r.Clone()
 	merged.changeTimes.horizon = r.computeChangeTimes().horizon
+	merged.EncryptedArchivePath = cmp.Or(r.EncryptedArchivePath, other.EncryptedArchivePath)
 	settings, otherSettings, otherTimes := r.listSettings(), other.listSettings(), other.computeChangeTimes()
 	keys := r.listMissingChanges(other)
 	// A tracker that has lost its vote can be added only after the voters have changed.
