@@ -34,6 +34,9 @@ func (s *Scheduler) answerOffer(n *neighbor, offer *sessionpb.Offer) {
 				sub.exclude(pieceIndex)
 			}
 		}
+		if n.kind != OriginNeighbor {
+			d.recordOffer(offered.Pieces)
+		}
 		if n.kind == LocalNeighbor && offered.Pieces == nil {
 			d.locality.holderAt = s.now
 		}
@@ -44,6 +47,20 @@ func (s *Scheduler) answerOffer(n *neighbor, offer *sessionpb.Offer) {
 		}
 		s.reportProgress(n, d)
 	}
+}
+
+// recordOffer records that a peer has pieces of d. A nil pieces stands for every piece.
+func (d *download) recordOffer(pieces *sessionpb.PieceSet) {
+	if d.isOfferedWhole = d.isOfferedWhole || pieces == nil; !d.isOfferedWhole {
+		for pieceIndex := range decodePieceSet(pieces, d.pieceCount) {
+			d.offeredPieces.Set(uint(pieceIndex))
+		}
+	}
+}
+
+// hasOfferedMissingPiece reports whether a peer has offered a piece that d still lacks.
+func (d *download) hasOfferedMissingPiece() bool {
+	return d.isOfferedWhole || !d.stored.IsSuperSet(&d.offeredPieces)
 }
 
 // acceptBudget is what remains of an offer's credit.

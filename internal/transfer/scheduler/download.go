@@ -65,6 +65,9 @@ type download struct {
 	ended     bool // EndDownload was called
 	// sources lists the neighbors that have been sent the download's progress.
 	sources []*neighbor
+	// offeredPieces holds the pieces that peers have offered, unless isOfferedWhole is set.
+	offeredPieces  bitset.BitSet
+	isOfferedWhole bool
 	// needsReset is set if sources exclude a piece that is no longer in flight.
 	needsReset bool
 	// hasLostInbound is set once a piece that was accepted from a neighbor has not arrived.

@@ -113,9 +113,20 @@ func (s *Scheduler) isOverdue(d *download) bool {
 	}
 	// The square root makes early deadlines rare: the first peer to fetch a blob supplies the others.
 	delay := scaleDuration(limit, (1+math.Sqrt(d.servers.jitter))/2)
-	return s.now-max(s.downlink.progressAt, d.startedAt) >= delay ||
+	progressAt := s.downlink.progressAt
+	if d.lacksSessionSource() {
+		progressAt = d.progressAt
+	}
+	return s.now-max(progressAt, d.startedAt) >= delay ||
 		s.isReaderStarved(d) ||
 		s.now-max(d.progressAt, s.downlink.busyAt) >= starvationTimeout+delay
+}
+
+// lacksSessionSource reports whether neither a peer nor the origin has d, as far as is known. It then
+// does not wait for its turn behind other downloads.
+func (d *download) lacksSessionSource() bool {
+	return d.servers.isMissingAtOrigin && d.request.answered && d.request.holderCount == 0 &&
+		!d.hasOfferedMissingPiece()
 }
 
 // isReaderStarved reports whether a client is close to its timeout for a piece of d.

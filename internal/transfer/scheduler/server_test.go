@@ -7,6 +7,7 @@ import (
 
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire/sessionpb"
 )
 
 // startLeased starts blobCount leased downloads of one piece each, with keys from firstKey.
@@ -225,5 +226,29 @@ func TestOtherDeliveriesDoNotPostponeTheFallbackFromBusyMirrors(t *testing.T) {
 	}
 	if !slices.ContainsFunc(r.requests, func(request *ServerRequest) bool { return request.FromOrigin }) {
 		t.Error("expected a request to the origin within 14 s, actual none")
+	}
+}
+
+func TestOtherDownloadsDoNotDelayTheEndOfABlobThatNobodyHas(t *testing.T) {
+	const originID = 3
+	other := index.Blob{Key: 500, Size: 2000 * index.MinPieceSize}
+	r := newRecorder()
+	r.AddNeighbor(originID, OriginNeighbor)
+	r.start(Download{Blob: other, HasPieceHashes: true}, discovery.FileReply{HolderCount: 1})
+	r.start(Download{Blob: missingBlob}, discovery.FileReply{DownloaderCount: 1, OriginAccess: true})
+	for end := r.now + maxFallbackDelay + serverRetryInterval; r.now < end; r.advanceBy(activeMaintenanceInterval) {
+		r.HandleMessage(originID, &sessionpb.Message{MissingKeys: []uint64{uint64(missingBlob.Key)}})
+		r.receive(newCompleteOffer(other, 16))
+		for _, inbound := range slices.Clone(r.neighbors.get(neighborID).inbound) {
+			r.HandlePiece(neighborID, inbound.key, inbound.pieceIndex, true)
+		}
+		for ; len(r.requests) > 0; r.requests = r.requests[1:] {
+			if r.requests[0].Key == missingBlob.Key {
+				r.HandleServerResult(r.requests[0], ServerNotFound)
+			}
+		}
+	}
+	if !slices.Equal(r.endErrors, []error{ErrUnavailable}) {
+		t.Errorf("expected one end with %v, actual %v", ErrUnavailable, r.endErrors)
 	}
 }

@@ -107,7 +107,7 @@ func (s *Scheduler) computeFailureDeadline(d *download, originResult ServerResul
 	isMissingAtOrigin := originResult == ServerNotFound
 	mayHaveHolder := d.request.holderCount > 0 || !d.request.answered
 	progressAt := max(d.startedAt, d.lastPieceAt)
-	if !d.isIndex && (mayHaveHolder || len(d.sources) > 0 || (!isMissingAtOrigin && !d.isOnlyDownloader())) {
+	if !d.isIndex && (mayHaveHolder || d.hasOfferedMissingPiece() || (!isMissingAtOrigin && !d.isOnlyDownloader())) {
 		progressAt = max(progressAt, s.downlink.peerPieceAt)
 	}
 	if isMissingAtOrigin && f.isMissingAtMirrors && d.request.holderCount == 0 {
