@@ -62,8 +62,8 @@ func (p *publication) computeLastLostNumbers(clock index.NumberClock) (index.Num
 			now.UTC().Format(time.DateTime), parent.Generation, parent.Time.UTC().Format(time.DateTime))
 	}
 	lastLost := clock.ComputeNumbers(now)
-	if !hasParent && p.isNewSwarm || p.proposer.HasCommitted() {
-		// A swarm starts at generation 1, and an origin that kept running knows its own generations.
+	if !hasParent && p.isNewSwarm || p.proposer.HasLegacyPeers() {
+		// A swarm starts at generation 1, and legacy peers would delete their retired files at a jump.
 		lastLost.Generation = 0
 	}
 	return lastLost, nil

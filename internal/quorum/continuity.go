@@ -9,7 +9,7 @@ import (
 // maxClockStep is the largest step of the wall clock that keeps a continuity.
 const maxClockStep = 2 * time.Second
 
-// continuity records that a process has lost no vote or commit. A disk cannot show that, because it may be a backup.
+// continuity records that a voter has lost no vote. A disk cannot show that, because it may be a backup.
 type continuity struct {
 	confirmationTime atomic.Pointer[time.Time]
 }
@@ -21,9 +21,6 @@ func (c *continuity) isContinuous() bool {
 	startTime, now := c.confirmationTime.Load(), time.Now()
 	return startTime != nil && (now.Round(0).Sub(startTime.Round(0))-now.Sub(*startTime)).Abs() <= maxClockStep
 }
-
-// HasCommitted reports whether this process has committed a head, and so knows every head that it has signed.
-func (p *Proposer) HasCommitted() bool { return p.continuity.isContinuous() }
 
 // hasContinuousMajority reports whether a majority of the voters is known to have lost no vote.
 func (p *Proposer) hasContinuousMajority(ctx context.Context) bool {

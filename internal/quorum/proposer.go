@@ -71,7 +71,7 @@ type Proposer struct {
 	// unusedReservation is nil after Commit has taken it.
 	unusedReservation atomic.Pointer[Reservation]
 	conflictCount     atomic.Uint32
-	continuity        continuity
+	legacyPeerTime    atomic.Int64
 }
 
 // NewProposer returns a proposer without contacting a tracker. The caller must close it.
@@ -227,7 +227,6 @@ func (p *Proposer) Commit(
 		}
 	}
 	p.conflictCount.Store(0)
-	p.continuity.confirmContinuity()
 	return state, nil
 }
 

@@ -114,6 +114,7 @@ func (p *Proposer) askTracker(tracker index.Tracker) trackerAnswer {
 		answer.response, err = p.client.exchangeStates(p.client.lifetime, tracker, deadline)
 		return err
 	}))
+	p.mergeLegacyPeerTime(answer.response.GetLegacyPeerTime())
 	return answer
 }
 

@@ -70,6 +70,8 @@ func (c *Client) openConnection(ctx context.Context, tracker index.Tracker) (*co
 		Sharing:      uint32(conn.settings.sharing),
 		Region:       c.config.Region,
 		LocalAddress: trackerwire.AppendAddress(nil, netip.AddrPortFrom(localAddress, c.config.ListenPort)),
+
+		CountsGenerations: true,
 	}
 	if localAddress.Is4() && !localAddress.IsLoopback() {
 		profile.Ipv6Address = trackerwire.AppendAddress(nil,

@@ -360,9 +360,11 @@ type Profile struct {
 	// The connection's local address with the listening port.
 	LocalAddress []byte `protobuf:"bytes,4,opt,name=local_address,json=localAddress,proto3" json:"local_address,omitempty"`
 	// A public IPv6 address of a peer that is connected through IPv4.
-	Ipv6Address   []byte `protobuf:"bytes,5,opt,name=ipv6_address,json=ipv6Address,proto3" json:"ipv6_address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ipv6Address []byte `protobuf:"bytes,5,opt,name=ipv6_address,json=ipv6Address,proto3" json:"ipv6_address,omitempty"`
+	// Set if the peer keeps its retired files when the generation jumps. Releases up to 0.2.0 do not.
+	CountsGenerations bool `protobuf:"varint,6,opt,name=counts_generations,json=countsGenerations,proto3" json:"counts_generations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Profile) Reset() {
@@ -428,6 +430,13 @@ func (x *Profile) GetIpv6Address() []byte {
 		return x.Ipv6Address
 	}
 	return nil
+}
+
+func (x *Profile) GetCountsGenerations() bool {
+	if x != nil {
+		return x.CountsGenerations
+	}
+	return false
 }
 
 type Report struct {
@@ -1168,14 +1177,15 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"from_peers\x18\x01 \x01(\x04R\tfromPeers\x12!\n" +
 	"\ffrom_mirrors\x18\x02 \x01(\x04R\vfromMirrors\x12\x1f\n" +
 	"\vfrom_origin\x18\x03 \x01(\x04R\n" +
-	"fromOrigin\"\xa4\x01\n" +
+	"fromOrigin\"\xd3\x01\n" +
 	"\aProfile\x12\x1f\n" +
 	"\vlisten_port\x18\x01 \x01(\rR\n" +
 	"listenPort\x12\x18\n" +
 	"\asharing\x18\x02 \x01(\rR\asharing\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12#\n" +
 	"\rlocal_address\x18\x04 \x01(\fR\flocalAddress\x12!\n" +
-	"\fipv6_address\x18\x05 \x01(\fR\vipv6Address\"M\n" +
+	"\fipv6_address\x18\x05 \x01(\fR\vipv6Address\x12-\n" +
+	"\x12counts_generations\x18\x06 \x01(\bR\x11countsGenerations\"M\n" +
 	"\x06Report\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\fR\fstateVersion\x12\x1e\n" +
 	"\n" +
