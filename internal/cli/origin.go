@@ -126,7 +126,8 @@ func newRotateKeyCommand() *cobra.Command {
 	flags.StringVar(&config.RootKeyPath, "root-key", "", "the root key `FILE` that init wrote")
 	flags.StringVar(&config.OriginURL, "origin", "", "new `URL` of the origin")
 	flags.BoolVar(&config.Offline, "offline", false,
-		"start from the state directory's roster; with --stolen, take only withdrawals from later ones")
+		"start from the state directory's roster; with --stolen, recover from a theft:\n"+
+			"take only withdrawals from later rosters, and keep only the retired paths that this origin published")
 	flags.BoolVar(&config.Stolen, "stolen", false,
 		"continue above every generation and piece number that the previous key can sign; publish afterwards")
 	requireFlags(command, "root-key")

@@ -99,9 +99,14 @@ func (p *publication) buildGeneration(
 	for _, entry := range changes.entries {
 		keyedBlobs = append(keyedBlobs, entry.Blob)
 	}
+	isTrusted, err := p.isCatalogEpochTrusted(reservation.Generation)
+	if err != nil {
+		return nil, err
+	}
 	incoming, err := p.catalog.Build(ctx, catalog.BuildRequest{
 		Generation: reservation.Generation, NextPieceNumber: reservation.NextPieceNumber, Time: time.Now(),
 		Entries: changes.entries, RemovedPaths: changes.removedPaths, Fetch: p.openObject,
+		TrustsPreviousEpoch: isTrusted,
 		Put: func(object index.Blob, _ []byte, content *io.SectionReader) error {
 			keyedBlobs = append(keyedBlobs, object)
 			_, err := p.importer.batch.Import(content, object.Size)

@@ -145,6 +145,13 @@ func (o *origin) inheritPreviousState(ctx context.Context) error {
 		o.Logger.Warn("keeping withdrawals that the key rotation missed; if a thief signed them, "+
 			"end them with 'pkgswarm withdraw --undo'", "sha256", missed)
 	}
+	previousEpoch := index.ComputeEpoch(o.catalog.Generation())
+	if previous != nil {
+		previousEpoch = previous.Certificate.Epoch
+	}
+	if err := o.saveTrustedEpochs(state, previousEpoch); err != nil {
+		return err
+	}
 	roster.Rotation = index.Rotation{}
 	roster.Sequence = computeRosterSequence(state.Roster.Sequence, false, time.Now())
 	signed, err := o.swarm.SignState(o.key, state.Certificate, roster, selectInheritedHead(state, roster, public))

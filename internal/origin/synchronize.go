@@ -171,6 +171,9 @@ func (o *origin) runSynchronization(ctx, recoveryContext context.Context) (recov
 	if err := o.checkSigningKey(); err != nil {
 		return recovery, err
 	}
+	if err := o.markPublishedGenerations(ctx); err != nil {
+		return recovery, err
+	}
 	o.proposer.MergeState(o.states.State())
 	if o.statistics.isSynchronized.Load() {
 		recovery, err = o.proposer.Recover(recoveryContext)

@@ -26,6 +26,9 @@ type BuildRequest struct {
 	Entries []index.Entry
 	// RemovedPaths are retired. A path that is not live is ignored.
 	RemovedPaths []string
+	// TrustsPreviousEpoch makes the first generation of an epoch keep every retired entry. Otherwise it keeps only
+	// those of the generations that this catalog built.
+	TrustsPreviousEpoch bool
 	// Fetch opens the current head's histories. If one is unavailable, a new one is started.
 	Fetch FetchFunc
 	// Put stores a new index object. content is valid only during the call.
@@ -73,26 +76,16 @@ func (b *builder) stageGeneration(ctx context.Context) (*revision, error) {
 			return nil, err
 		}
 	}
-	if b.base.precedesEpochOf(head) {
-		keptSections, err := stager.keepBuiltRecords(ctx)
-		if err != nil {
-			return nil, err
-		}
-		for name := range keptSections {
-			if _, isListed := changesBySection[name]; !isListed {
-				changesBySection[name] = nil
-			}
-		}
-	} else {
-		// The new retired lists omit the entries of those that are not yet applied.
-		next.SupersededRetiredLists = b.base.listUnappliedLists()
+	lastBuiltRowID, err := b.keepRetiredRecords(ctx, stager, changesBySection)
+	if err != nil {
+		return nil, err
 	}
 	// A build skips no generation, so only its head is new.
 	clear(stager.learnedGenerations)
 	if err := stager.finishRevision(ctx); err != nil {
 		return nil, err
 	}
-	builtRows := rowIDRange{First: b.base.LastRowID + 1, Last: next.LastRowID}
+	builtRows := rowIDRange{First: b.base.LastRowID + 1, Last: lastBuiltRowID}
 	next.ReleasedGenerations[len(next.ReleasedGenerations)-1].BuiltRows = builtRows
 	for _, name := range slices.Sorted(maps.Keys(changesBySection)) {
 		section, err := b.buildSection(ctx, name, changesBySection[name], next.newReader())
@@ -107,6 +100,29 @@ func (b *builder) stageGeneration(ctx context.Context) (*revision, error) {
 	// Decoding checks the head's limits and gives Time the precision that peers see.
 	next.head, err = index.DecodeHead(index.EncodeHead(next.head))
 	return next, err
+}
+
+// keepRetiredRecords carries the retired entries over to the next revision, and into a new epoch only the trusted
+// ones. It returns the ID of the last staged row that this catalog has published.
+func (b *builder) keepRetiredRecords(
+	ctx context.Context, stager *stager, changesBySection map[string][]changeReference,
+) (lastBuiltRowID uint64, err error) {
+	startsEpoch := b.base.precedesEpochOf(stager.next.head)
+	if !startsEpoch || b.TrustsPreviousEpoch {
+		// The new retired lists omit the entries of those that are not yet applied.
+		stager.next.SupersededRetiredLists = b.base.listUnappliedLists()
+	}
+	if startsEpoch {
+		err = stager.keepRecords(ctx, changesBySection, b.base.isBuiltRecord)
+	} else {
+		err = stager.flushChanges(ctx, 0)
+	}
+	lastBuiltRowID = stager.next.LastRowID
+	if err == nil && startsEpoch && b.TrustsPreviousEpoch {
+		isForeign := func(record Record) bool { return !b.base.isBuiltRecord(record) }
+		err = stager.keepRecords(ctx, changesBySection, isForeign)
+	}
+	return lastBuiltRowID, err
 }
 
 // createHead returns the next head without its sections.

@@ -33,30 +33,52 @@ func (r *revision) isBuiltRecord(record Record) bool {
 	})
 }
 
-// keepBuiltRecords stages again the entries that the next revision revokes although this catalog has published them.
-// It returns their sections.
-func (s *stager) keepBuiltRecords(ctx context.Context) (map[string]bool, error) {
+// MarkBuiltGenerations treats the generations from firstGeneration to the current one as built by this catalog.
+// The caller has published each of them, possibly with an earlier release or catalog. The next commit saves the marks.
+func (c *Catalog) MarkBuiltGenerations(ctx context.Context, firstGeneration uint64) error {
+	if err := c.lockWrites(ctx); err != nil {
+		return err
+	}
+	defer c.unlockWrites()
+	marked := *c.current.Load()
+	marked.ReleasedGenerations = slices.Clone(marked.ReleasedGenerations)
+	marked.recordGenerations(map[uint64]bool{firstGeneration: true})
+	for releasedIndex, released := range marked.ReleasedGenerations {
+		if released.Generation >= firstGeneration && released.BuiltRows == (rowIDRange{}) {
+			marked.ReleasedGenerations[releasedIndex].BuiltRows = rowIDRange{marked.LastRowID + 1, marked.LastRowID}
+		}
+	}
+	c.current.Store(&marked)
+	return nil
+}
+
+// keepRecords stages again those entries that the next revision revokes and that satisfy isKept.
+// It adds their sections to changesBySection.
+func (s *stager) keepRecords(
+	ctx context.Context, changesBySection map[string][]changeReference, isKept func(Record) bool,
+) error {
 	if err := s.flushChanges(ctx, 0); err != nil {
-		return nil, err
+		return err
 	}
 	unrevoked := *s.next
 	unrevoked.EpochStart = s.base.EpochStart
 	var kept []index.Change
 	for record, err := range unrevoked.newReader().Records("") {
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if record.Retired && s.base.isBuiltRecord(record) {
+		if record.Retired && record.rowID <= s.base.LastRowID && isKept(record) {
 			kept = append(kept, index.Change{Entry: record.Entry, RetiredGeneration: record.RetiredGeneration})
 		}
 	}
-	sections := map[string]bool{}
 	// Of equal contents at one path, only the first is staged. That must be the one retired last.
 	for _, change := range slices.Backward(kept) {
-		sections[change.Section] = true
+		if _, isListed := changesBySection[change.Section]; !isListed {
+			changesBySection[change.Section] = nil
+		}
 		if err := s.addChange(ctx, change); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return sections, nil
+	return s.flushChanges(ctx, 0)
 }

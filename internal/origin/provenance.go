@@ -1,0 +1,81 @@
+package origin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+
+	"pkgswarm/internal/durable"
+	"pkgswarm/internal/format/index"
+)
+
+// A stolen key signs the same fields as the origin, so only local records tell which retired entries a new epoch keeps.
+
+const trustedEpochsFileName = "trusted-epochs.json"
+
+// epochRange holds the epochs from First to Last, between which every rotation trusted the previous key.
+type epochRange struct {
+	First index.Epoch `json:"first"`
+	Last  index.Epoch `json:"last"`
+}
+
+// loadTrustedEpochs returns the zero range if the file is missing or damaged.
+func (o *origin) loadTrustedEpochs() (trusted epochRange, _ error) {
+	encoded, err := os.ReadFile(o.joinPath(trustedEpochsFileName))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return epochRange{}, err
+	}
+	if json.Unmarshal(encoded, &trusted) != nil {
+		trusted = epochRange{}
+	}
+	return trusted, nil
+}
+
+// saveTrustedEpochs records the rotation of an unreleased state, because the released roster omits it.
+func (o *origin) saveTrustedEpochs(state *index.SignedState, previousEpoch index.Epoch) error {
+	rotation, epoch := state.Roster.Rotation, state.Certificate.Epoch
+	if !rotation.StartsEpoch {
+		return nil
+	}
+	previous, err := o.loadTrustedEpochs()
+	if err != nil {
+		return err
+	}
+	trusted := epochRange{First: epoch, Last: epoch}
+	if rotation.TrustsPreviousKey {
+		trusted.First = previousEpoch
+		if previous.Last >= previousEpoch {
+			trusted.First = previous.First
+		}
+	}
+	encoded, err := json.Marshal(trusted)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(o.joinPath(trustedEpochsFileName), encoded, 0o600)
+}
+
+// isCatalogEpochTrusted reports whether no recovery from a theft lies between the catalog's generation and generation.
+func (o *origin) isCatalogEpochTrusted(generation uint64) (bool, error) {
+	trusted, err := o.loadTrustedEpochs()
+	return trusted.First <= index.ComputeEpoch(o.catalog.Generation()) &&
+		trusted.Last == index.ComputeEpoch(generation), err
+}
+
+// markPublishedGenerations tells the catalog which of its newest generations the publish log has without a gap.
+// The caller holds generationLock.
+func (o *origin) markPublishedGenerations(ctx context.Context) error {
+	current := o.catalog.Generation()
+	firstGeneration := current + 1
+	for _, logged := range o.log.Content().Generations {
+		if logged.Generation+1 != firstGeneration {
+			break
+		}
+		firstGeneration = logged.Generation
+	}
+	if firstGeneration > current {
+		return nil
+	}
+	return o.catalog.MarkBuiltGenerations(ctx, firstGeneration)
+}
