@@ -33,6 +33,9 @@ func newDoctorCommand() *cobra.Command {
 			swarmPath = packagedSwarmPath
 		}
 		findings := doctor.RunChecks(command.Context(), *stateDirectory, swarmPath, system)
+		if err := command.Context().Err(); err != nil {
+			return err
+		}
 		if slices.ContainsFunc(findings, func(finding doctor.Finding) bool {
 			return finding.Severity == doctor.Failure
 		}) {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"pkgswarm/internal/concurrency/notify"
+	daemonconfig "pkgswarm/internal/daemon/config"
 	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/discovery"
@@ -106,7 +107,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	p := &peer{config: config, logger: logger, failover: newFailoverState()}
 	p.swarm, err = index.LoadSwarm(config.SwarmPath)
 	if err != nil {
-		return err
+		return daemonconfig.ClassifyError("swarm", config.SwarmPath, err)
 	}
 	if err := index.CheckNameForm(p.swarm.Name); err != nil {
 		p.logger.Warn("the swarm file may differ from the origin's", "path", config.SwarmPath, "error", err)
@@ -153,7 +154,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	if config.ExportDirectory != "" {
 		p.exporter, err = export.Open(config.ExportDirectory, p.formatStatePath(spareTreeName), p.store, p.offerBlob)
 		if err != nil {
-			return err
+			return daemonconfig.ClassifyError("export-directory", config.ExportDirectory, err)
 		}
 		defer p.exporter.Close()
 	}

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	daemonconfig "pkgswarm/internal/daemon/config"
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/durable"
@@ -128,7 +129,7 @@ func (s *server) serveListener(ctx context.Context, listener net.Listener, confi
 func newServer(config Config) (*server, error) {
 	swarm, err := index.LoadSwarm(config.SwarmPath)
 	if err != nil {
-		return nil, err
+		return nil, daemonconfig.ClassifyError("swarm", config.SwarmPath, err)
 	}
 	logger := cmp.Or(config.Logger, slog.Default())
 	if err := index.CheckNameForm(swarm.Name); err != nil {
@@ -136,7 +137,7 @@ func newServer(config Config) (*server, error) {
 	}
 	key, err := index.LoadKey(config.KeyPath)
 	if err != nil {
-		return nil, err
+		return nil, daemonconfig.ClassifyError("key", config.KeyPath, err)
 	}
 	identity, err := transport.NewIdentityFromKey(key)
 	if err != nil {
