@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+"""B9: a reader of the export does not stop the replica.
+
+Trigger: a copy job runs under `flock --shared EXPORT`, as a user who may only read the export.
+Expected: the replica exports the next generations. The control runs the job without the lock.
+"""
+
+from lib import IS_CONTROL
+
+import subprocess
+import time
+
+from lib.cluster import start_cluster
+from lib.store import becomes_true, run_check, start_replica, wait_for_export
+
+
+def check_promise():
+    with start_cluster() as cluster:
+        cluster.directory.chmod(0o755)
+        cluster.write_file("trace", b"0")
+        replica = start_replica(cluster, "replica")
+        replica.export_directory.parent.chmod(0o755)
+        wait_for_export(replica, cluster.publish_archive())
+        lock_command = [] if IS_CONTROL else ["flock", "--shared", replica.export_directory]
+        job = subprocess.Popen([*lock_command, "sleep", "600"], user=65534, group=65534, extra_groups=[], cwd="/")
+        for counter in range(1, 5):
+            time.sleep(1)
+            assert job.poll() is None
+            cluster.write_file("trace", str(counter).encode())
+            generation = cluster.publish_archive()
+            if not becomes_true(lambda: replica.get_status().get("exported_generation") == generation, 30):
+                return False, f"generation {generation} is not exported: {replica.get_status().get('switch_error')}"
+        return True, "every generation is exported"
+
+
+run_check(check_promise)
