@@ -197,11 +197,12 @@ func (p *peer) createNetworkComponents() error {
 		DialOrigin: func(ctx context.Context) (*transport.Conn, error) {
 			return transport.DialUpgrade(ctx, identity, p.states.Roster().OriginURL)
 		},
-		ResolveKey:     p.locateKey,
-		OnMissing:      func(key index.BlobKey) { p.regenerator.RequestObject(key) },
-		OnContact:      p.heads.AddContact,
-		Gossip:         gossip{p.states, p.heads},
-		IsStateCurrent: p.heads.IsCurrent,
+		ResolveKey:        p.locateKey,
+		OnMissing:         func(key index.BlobKey) { p.regenerator.RequestObject(key) },
+		OnContact:         p.heads.AddContact,
+		Gossip:            gossip{p.states, p.heads},
+		IsStateCurrent:    p.heads.IsCurrent,
+		OnCurrentNeighbor: p.heads.HandleCurrentNeighbor,
 	})
 	p.exchange.SetMaxDownloadRate(int64(p.config.MaxDownloadRate))
 	p.tracker = trackerclient.New(trackerclient.Config{

@@ -52,6 +52,8 @@ type Source struct {
 	hasAnswer             atomic.Bool
 	isTrackerUnreliable   atomic.Bool
 	areMirrorsUnreachable atomic.Bool
+	// neighborVersion is the last version that a neighbor called current, or nil.
+	neighborVersion atomic.Pointer[index.StateVersion]
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -100,6 +102,16 @@ func (s *Source) WaitForFirstAnswer(ctx context.Context) {
 
 // AreMirrorsUnreachable reports whether no mirror answered the last query or poll that asked one.
 func (s *Source) AreMirrorsUnreachable() bool { return s.areMirrorsUnreachable.Load() }
+
+// HandleCurrentNeighbor records the state version of a neighbor that claims IsCurrent.
+func (s *Source) HandleCurrentNeighbor(version index.StateVersion) { s.neighborVersion.Store(&version) }
+
+// MatchesCurrentNeighbor reports whether the first query is done, and the peer has the
+// state of a neighbor that claims IsCurrent. That claim must not enable uploads.
+func (s *Source) MatchesCurrentNeighbor() bool {
+	version := s.neighborVersion.Load()
+	return s.IsFirstQueryDone() && version != nil && *version == s.config.States.StateVersion()
+}
 
 // SetTrackerReliable records whether a tracker is connected that will push the next head.
 func (s *Source) SetTrackerReliable(isReliable bool) {

@@ -186,7 +186,16 @@ func TestNeitherANeighborNorAStaleMirrorMakesThePeerCurrent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startSource(t, network{trackerclient.ErrDisconnected, refusing, 1})
 		f.SetTrackerReliable(false)
+		version := f.config.States.StateVersion()
+		version.Generation = 3
+		f.HandleCurrentNeighbor(version)
+		if f.MatchesCurrentNeighbor() {
+			t.Error("the peer matches a neighbor with a newer head")
+		}
 		testcheck.RequireNoError(t, f.Receive(f.encodedStates[3]))
+		if !f.MatchesCurrentNeighbor() {
+			t.Error("the peer does not match a neighbor with its state")
+		}
 		if f.IsCurrent() {
 			t.Error("the peer is current although no server has its head")
 		}

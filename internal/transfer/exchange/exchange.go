@@ -69,8 +69,9 @@ type Config struct {
 	// Gossip may be nil.
 	Gossip Gossip
 	// IsStateCurrent, which may be nil, reports whether the node has caught up since its start.
-	// Only neighbors of version 0.2 use that claim.
-	IsStateCurrent func() bool
+	// Until then, OnCurrentNeighbor receives the state version of each neighbor that has.
+	IsStateCurrent    func() bool
+	OnCurrentNeighbor func(index.StateVersion)
 }
 
 // UploadPolicy restricts uploads and relays.

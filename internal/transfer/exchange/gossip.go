@@ -133,6 +133,11 @@ func (e *Exchange) exchangeState(s *session, message *sessionpb.Message) error {
 		}
 	}
 	if len(message.StateVersion) > 0 {
+		if message.IsStateCurrent && e.config.IsStateCurrent != nil && !e.config.IsStateCurrent() {
+			if version, err := index.DecodeStateVersion(message.StateVersion); err == nil {
+				e.config.OnCurrentNeighbor(version)
+			}
+		}
 		if state := e.config.Gossip.EncodeNewer(message.StateVersion); state != nil {
 			if err := s.gossip.stateReplies.Wait(e.ctx); err != nil {
 				return err
