@@ -1,6 +1,6 @@
 # Restored tests of apt and the gateway
 
-These tests were loosened between 0.1 and 0.2. The list is model-labelled.
+These tests were loosened between 0.1 and 0.2. The list is model-labelled, and the model tester `fallback` has checked it.
 
 | Test | Outcome |
 |---|---|
@@ -11,7 +11,7 @@ These tests were loosened between 0.1 and 0.2. The list is model-labelled.
 | `PrefetchStoresExactlyTheUpgradesOfInstalledPackages` | The download runs without origin and trackers again. The update needs a tracker, because 503 for an unconfirmed `InRelease` is intended. |
 | `RestartedPeerWithoutSources…`, `PeerLearnsTheHeadFromARememberedPeerAlone` | Unchanged, for the same reason. |
 | `publishTree` repeats the removal of the archive | Unchanged. It is set-up, and races with the origin's repair of `.pkgswarm/`, which 0.1 did not do at its start. |
-| `FuzzEditorsPreserveUneditedSources`, `DisableKeepsLaterEdits` | Replaced by `FuzzDisablePreservesUneditedSources` and the case `edited.list`. |
+| `FuzzEditorsPreserveUneditedSources`, `DisableKeepsLaterEdits` | Replaced by `FuzzDisablePreservesUneditedSources` and the case `edited.list`. The fuzz test reaches no edit, because the editors of 0.1 are gone. |
 | `BodyStreamsAndItsLastByteWaitsForDurability`: a range without the last byte | Unchanged. Promise A11 sends such a range once it is verified; `store-ranges-before-power-loss.py` covers it. |
 | `DisconnectCancelsEveryPipelinedRequest`: only apt | Unchanged. TCP shows a close and a half-close alike, and promise A11 answers a half-closed client. |
 | `.ci/build-released` exited 0 in a shallow clone | The scenarios that need a release fail there. |

@@ -8,7 +8,8 @@ const OverridesName = "apt-overrides.json"
 const launcherFormat = `#!/bin/sh
 # Written by "pkgswarm apt enable". Without pkgswarm, apt's own method runs.
 [ -x '%[1]s' ] || exec /usr/lib/apt/methods/%[3]s
-# It also runs if pkgswarm cannot reserve 2 GiB of address space and 256 MiB of data, unless it would end a hold.
+# It also runs if pkgswarm cannot reserve 2 GiB of address space, 256 MiB of data and its threads,
+# unless it would end a hold.
 check_limit() {
 	limit=$(ulimit "$1")
 	if [ "$limit" != unlimited ] && [ "$limit" -lt "$2" ]; then
@@ -18,6 +19,8 @@ check_limit() {
 }
 check_limit -v 2097152
 check_limit -d 262144
+# bash and dash name the process limit differently.
+if ulimit -u >/dev/null 2>&1; then check_limit -u 512; else check_limit -p 512; fi
 printf '100 Capabilities\nVersion: 1.2\nPipeline: true\nSend-Config: true\nSend-URI-Encoded: true\n\n'
 exec '%[1]s' apt method %[3]s
 `

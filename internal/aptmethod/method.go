@@ -54,6 +54,8 @@ type download struct {
 	stockFailure message
 	// isRetryable is set if the peer gets the download again after a failure of the stock method.
 	isRetryable bool
+	// asksMirrorFirst is set until the peer gets the download, which it does only if the stock method fails.
+	asksMirrorFirst bool
 	// isAbsentFromSwarm is set if the peer has answered that the swarm lacks the file.
 	isAbsentFromSwarm bool
 	// usesPlainPath is set for a peer of release 0.1, which serves the archive only as an ordinary mirror.
@@ -185,7 +187,7 @@ func (m *method) handleAptMessage(received message) {
 	case !isInArchive || d.SHA256 == "" && !m.isReleaseFileOfPeer(d.Path):
 		m.useStockMethod(d)
 	case d.SHA256 == "" && path.Base(d.Path) != "Release.gpg" && m.mustFollowMirror(d):
-		d.isRetryable = true
+		d.asksMirrorFirst = true
 		m.useStockMethod(d)
 	default:
 		m.gateway.downloads <- d

@@ -1,10 +1,12 @@
 package aptmethod
 
 import (
+	"cmp"
 	"net/url"
 	"os"
 	"path"
 	"slices"
+	"strings"
 
 	"pkgswarm/internal/format/index"
 )
@@ -15,7 +17,9 @@ var missingFileReasons = []string{"HttpError403", "HttpError404", "HttpError410"
 // findOrigin returns the origin's URL, and whether d may be requested there.
 func (m *method) findOrigin(d *download) (origin *url.URL, isAllowed bool) {
 	origin, err := url.Parse(m.readOverrides().OriginURL)
-	return origin, err == nil && (origin.Scheme == "https" || origin.Scheme == "http" && !d.RequiresTLS)
+	// An http source may have redirected to https.
+	allowsClearText := !d.RequiresTLS || strings.HasPrefix(d.acquire.lookupValue("Target-Repo-URI"), "http:")
+	return origin, err == nil && (origin.Scheme == "https" || origin.Scheme == "http" && allowsClearText)
 }
 
 // mustFollowMirror reports whether the release file d has to come from apt's mirror. The peer's lists could
@@ -44,7 +48,7 @@ func (m *method) findOriginURI(d *download) string {
 }
 
 // useOrigin asks the origin for a file that apt's mirror lacks, because lists from the peer can be ahead of
-// that mirror. In every other case, and if the origin fails too, apt gets the mirror's result.
+// that mirror. In every other case, and if the origin lacks it too, apt gets the mirror's result.
 func (m *method) useOrigin(d *download) {
 	uri := m.findOriginURI(d)
 	isMissing := d.stockFailure.hasStatus(statusDone) ||
@@ -61,10 +65,18 @@ func (m *method) useOrigin(d *download) {
 	go func() {
 		defer os.Remove(outputPath)
 		result := m.fetchWithStockMethod(acquire.replaceHeader("Last-Modified", ""), 0)
-		if !result.hasStatus(statusDone) || d.isMismatch(result) || os.Rename(outputPath, requestedPath) != nil {
+		switch {
+		case result.lookupValue("Transient-Failure") == "true", result.lookupValue("FailReason") == "HttpError503":
+			// apt repeats the request, and must not resume the mirror's bytes.
+			os.Remove(requestedPath)
+			text := cmp.Or(d.stockFailure.lookupValue("Message"), "the mirror has other content") +
+				"; origin: " + result.lookupValue("Message")
+			failure := result.replaceHeader("URI", d.uri()).replaceHeader("Message", text)
+			m.toApt.writeMessage(failure.replaceHeader("Transient-Failure", "true"))
+		case !result.hasStatus(statusDone) || d.isMismatch(result) || os.Rename(outputPath, requestedPath) != nil:
 			m.toApt.writeMessage(d.stockFailure)
-			return
+		default:
+			m.reportDone(d, result.replaceHeader("URI", d.uri()).replaceHeader("Filename", requestedPath))
 		}
-		m.reportDone(d, result.replaceHeader("URI", d.uri()).replaceHeader("Filename", requestedPath))
 	}()
 }

@@ -99,7 +99,7 @@ func (i *installation) estimateSpace() int64 {
 	uris, downloadSize := i.listPackages()
 	var installedSize int64
 	var fileSystem unix.Statfs_t
-	if unix.Statfs(i.stateDirectory, &fileSystem) == nil &&
+	if unix.Statfs(i.stateDirectory, &fileSystem) != nil ||
 		int64(fileSystem.Bavail*uint64(fileSystem.Bsize)) < maxCompressionRatio*downloadSize {
 		installedSize = i.readInstalledSizes().SumSizes(uris)
 	}

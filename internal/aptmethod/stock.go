@@ -124,6 +124,9 @@ func (m *method) handleMirrorMessage(d *download, received message) {
 	switch {
 	case received.hasStatus(statusDone) && !d.isMismatch(received):
 		m.reportDone(d, received)
+	case received.hasStatus(statusFailure) && d.asksMirrorFirst:
+		d.stockFailure, d.asksMirrorFirst = received, false
+		m.gateway.repeatDownload(d)
 	case !received.hasStatus(statusFailure) && !received.hasStatus(statusDone), isAbsentReleaseFile:
 		m.toApt.writeMessage(received)
 	case d.isRetryable && received.hasStatus(statusFailure):
