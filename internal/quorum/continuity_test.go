@@ -14,6 +14,21 @@ func (c *testCluster) restartTrackers(trackers ...*testTracker) {
 	c.waitUntilVoting(c.trackers...)
 }
 
+func TestProposerNeverRepeatsItsOwnReservation(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	origin := cluster.newOrigin()
+	first, err := origin.reserveHead()
+	testcheck.RequireNoError(t, err)
+	cluster.eraseTrackers(cluster.trackers...)
+	cluster.startTrackers(cluster.trackers...)
+	second, err := origin.reserveHead()
+	testcheck.RequireNoError(t, err)
+	if second.Generation <= first.Generation || second.NextPieceNumber < first.NextPieceNumber+testPieceCount {
+		t.Errorf("expected numbers above %+v, actual %+v", first, second)
+	}
+}
+
 func TestOnlyVotersThatRestartedTogetherMayBeRestored(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 3)

@@ -68,6 +68,8 @@ type Proposer struct {
 	config ProposerConfig
 	states *memoryState
 	client *client
+	// lastReservation outlives the disks of the voters that granted it.
+	lastReservation atomic.Pointer[Reservation]
 	// unusedReservation is nil after Commit has taken it.
 	unusedReservation atomic.Pointer[Reservation]
 	conflictCount     atomic.Uint32
@@ -185,11 +187,15 @@ func (p *Proposer) ReserveAbove(
 	epoch := p.State().Certificate.Epoch
 	initial.floor = highWaterMark{epoch.FirstGeneration() - 1, epoch.FirstPieceNumber()}
 	initial.floor.raiseTo(highWaterMark{floor.Generation, floor.PieceNumber})
+	if last := p.lastReservation.Load(); last != nil {
+		initial.floor.raiseTo(highWaterMark{last.Generation, last.NextPieceNumber})
+	}
 	result, err := p.runContendedOperation(ctx, p.client.newDriver(p.config.MajorityTimeout), initial)
 	if err != nil {
 		return Reservation{}, fmt.Errorf("reserve the successor of generation %d: %w", parentGeneration, err)
 	}
 	reservation := result.phase.request.reservation
+	p.lastReservation.Store(&reservation)
 	p.unusedReservation.Store(&reservation)
 	return reservation, nil
 }
