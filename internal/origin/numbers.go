@@ -50,19 +50,20 @@ func (p *publication) reserveNumbers(ctx context.Context, pieceCount uint64) (qu
 // computeLastLostNumbers returns a bound on the numbers of the heads that the voters may have lost. The clock had
 // passed those numbers before the voters started again, and so before the last synchronization.
 func (p *publication) computeLastLostNumbers(clock index.NumberClock) (index.Numbers, error) {
-	if !p.mayBeRestored {
+	// An earlier restore may have lost heads of a new epoch too.
+	if !p.mayBeRestored && !p.startsEpoch() {
 		return index.Numbers{}, nil
 	}
 	now := *p.statistics.synchronizationTime.Load()
 	parent, hasParent := p.catalog.Head()
-	if clock.HasExpired(now) || !p.startsEpoch() && parent.Time.Sub(now) > maxClockError {
+	if p.mayBeRestored && clock.HasExpired(now) || !p.startsEpoch() && parent.Time.Sub(now) > maxClockError {
 		return index.Numbers{}, fmt.Errorf("the trackers have restarted together, and only a correct clock excludes "+
 			"the numbers that they may have lost, but the origin's shows %s and generation %d is dated %s; "+
 			"correct the clock or, if it is right, run 'pkgswarm rotate-key --stolen'",
 			now.UTC().Format(time.DateTime), parent.Generation, parent.Time.UTC().Format(time.DateTime))
 	}
 	lastLost := clock.ComputeNumbers(now)
-	if !hasParent && p.isNewSwarm || p.proposer.HasLegacyPeers() {
+	if !p.startsEpoch() && (!hasParent && p.isNewSwarm || p.proposer.HasLegacyPeers()) {
 		// A swarm starts at generation 1, and legacy peers would delete their retired files at a jump.
 		lastLost.Generation = 0
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
 )
@@ -96,6 +97,8 @@ func RotateKey(ctx context.Context, config RotateConfig) (*index.SignedState, er
 	roster := editRotatedRoster(base, config.OriginURL, missed.Voters)
 	roster.Rotation = rotation
 	template := computeNextCertificate(missed, config.Stolen, directory.states.State(), public.State())
+	// No later rotation repeats a serial that the clock has passed.
+	notify.WaitForDelay(ctx, min(time.Until(time.Unix(int64(template.Serial), 0).Add(time.Second)), time.Second))
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}

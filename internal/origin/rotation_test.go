@@ -183,3 +183,24 @@ func TestInterruptedInitCanBeRepeated(t *testing.T) {
 	_, err = Init(config)
 	requireErrorText(t, err, "already holds a swarm")
 }
+
+func TestRotationsFromOneBackupHaveAscendingSerials(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	_, err := Init(InitConfig{
+		StateDirectory: directory, Name: "test", OriginURL: "http://localhost", Trackers: []string{"localhost:1"},
+	})
+	testcheck.RequireNoError(t, err)
+	var previousSerial uint64
+	for range 3 {
+		testcheck.RequireNoError(t, os.Remove(filepath.Join(directory, stateFileName)))
+		state, err := RotateKey(t.Context(), RotateConfig{
+			StateDirectory: directory, RootKeyPath: filepath.Join(directory, RootKeyFileName), Offline: true,
+		})
+		testcheck.RequireNoError(t, err)
+		if state.Certificate.Serial <= previousSerial {
+			t.Fatalf("expected a serial above %d, actual %d", previousSerial, state.Certificate.Serial)
+		}
+		previousSerial = state.Certificate.Serial
+	}
+}
