@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+"""C2, C4, C6, O6: a consistent archive, which apt and release 0.2.0 accept, is published.
+
+Trigger: the package is beside its index below dists/, and Release lists every file of the suite, as scripts with `find` do.
+Control: Release lists only the indexes.
+Expected: the first publish succeeds.
+"""
+
+from lib import IS_CONTROL
+
+import hashlib
+
+from lib.apt import AptRoot, Mirror, write_suite
+from lib.publish import run_check, start_server_cluster
+
+RELATIVE_PATH = "main/binary-amd64/hello_1.0_all.deb"
+
+
+def publish_suite(binary_variable):
+    with start_server_cluster(voter_count=1, binary_variable=binary_variable) as cluster:
+        suite_directory = cluster.archive_directory / "dists/stable"
+        write_suite(cluster.archive_directory, [("hello", "1.0", 30_000_000, f"dists/stable/{RELATIVE_PATH}")])
+        if not IS_CONTROL:
+            content = (suite_directory / RELATIVE_PATH).read_bytes()
+            with open(suite_directory / "Release", "a") as release:
+                release.write(f" {hashlib.sha256(content).hexdigest()} {len(content)} {RELATIVE_PATH}\n")
+        root = AptRoot(cluster.directory / "apt", f"deb [trusted=yes] {Mirror(cluster.archive_directory).url} stable main\n")
+        assert root.update_lists().returncode == 0 and root.get_candidate("hello") == "1.0", "apt refused the suite"
+        return cluster.attempt_publish()
+
+
+def check_promise():
+    assert publish_suite("PKGSWARM_0_2_BINARY").returncode == 0, "release 0.2.0 refused the suite"
+    result = publish_suite("PKGSWARM_BINARY")
+    return result.returncode == 0, f"publish exited {result.returncode}: {' '.join(result.stderr.split())[-300:]}"
+
+
+run_check(check_promise)
