@@ -46,6 +46,9 @@ func (p *peer) waitForConfirmedGeneration(ctx context.Context) error {
 	if current := p.catalog.Generation(); current < confirmed && !p.isOnHold() {
 		return fmt.Errorf("the peer has not switched from generation %d to %d", current, confirmed)
 	}
+	if err := p.checkEpoch(); err != nil {
+		return err
+	}
 	return p.checkRollout()
 }
 

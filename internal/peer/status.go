@@ -128,7 +128,7 @@ func (p *peer) handleStatus(context.Context, control.Empty, control.ProgressFunc
 		BytesDuplicate:   stats.BytesDuplicate,
 	}
 	status.IsStarting = !p.heads.IsFirstQueryDone()
-	status.ConflictingGeneration = p.states.ConflictingGeneration()
+	status.ConflictingGeneration = max(p.states.ConflictingGeneration(), p.findGenerationOfLostEpoch())
 	status.TrackerMayBeBehind = connection.MayBeBehind
 	status.addTransfers(stats)
 	status.Statistics = p.rebuilder.Statistics()
