@@ -131,9 +131,30 @@ func (r *resolvedPath) resolveAlias(generation catalog.Reader) error {
 	return nil
 }
 
-// resolvePath is like lookupPath, but an unknown path first waits for a pending
-// generation, for the index section of its architecture, and for the retired entries.
+// resolvePath is like lookupPath, but first loads what could change the answer: a pending generation, the index
+// section of the path's architecture, and the retired entries. If that fails, the error is not [gateway.ErrNotFound].
 func (p *peer) resolvePath(ctx context.Context, path string) (resolvedPath, error) {
+	return p.resolveInSections(ctx, path, func() []string { return []string{debian.InferSection(path)} })
+}
+
+// resolveInAnySection is like resolvePath. If the name of a package or by-hash path does
+// not tell its section, it loads one section after another until one has the path.
+func (p *peer) resolveInAnySection(ctx context.Context, path string) (resolvedPath, error) {
+	if debian.InferSection(path) != "" || !debian.IsImmutablePath(path) ||
+		strings.HasSuffix(path, "_all.deb") || strings.Contains(path, "/i18n/") {
+		return p.resolvePath(ctx, path)
+	}
+	return p.resolveInSections(ctx, path, func() (names []string) {
+		head, _ := p.catalog.Head()
+		for _, section := range head.Sections {
+			names = append(names, section.Name)
+		}
+		return names
+	})
+}
+
+// resolveInSections implements resolvePath. listSections returns the sections in which path may be live.
+func (p *peer) resolveInSections(ctx context.Context, path string, listSections func() []string) (resolvedPath, error) {
 	resolved, err := p.lookupPath(path)
 	if err == nil && resolved.Retired && !slices.Contains(p.catalog.LoadedSections(), resolved.Section) {
 		// Unloading a section retires its entries, and only a live entry is protected from deletion.
@@ -142,59 +163,66 @@ func (p *peer) resolvePath(ctx context.Context, path string) (resolvedPath, erro
 		}
 		return p.lookupPath(path)
 	}
-	if err == nil {
-		return resolved, nil
-	}
-	if !errors.Is(err, gateway.ErrNotFound) {
+	var knownGeneration uint64
+	switch {
+	case err == nil:
+	case !errors.Is(err, gateway.ErrNotFound):
 		if err := p.waitForNewestGeneration(ctx); err != nil {
 			return resolvedPath{}, err
 		}
-	} else if p.local.State().HeldHead == nil {
-		p.waitForPendingGeneration(ctx)
+	case !p.isOnHold():
+		knownGeneration = p.waitForPendingGeneration(ctx)
 	}
-	if err := p.switcher.LoadSection(ctx, debian.InferSection(path)); err != nil {
-		return resolvedPath{}, err
+	// A retired entry may have moved to another section with other content, unless its path names the hash.
+	isFinal := func() bool { return err == nil && (!resolved.Retired || debian.IsByHashPath(path)) }
+	if isFinal() {
+		return resolved, nil
 	}
-	if _, err := p.lookupPath(path); errors.Is(err, gateway.ErrNotFound) && debian.IsImmutablePath(path) {
-		ctx, cancel := context.WithTimeout(ctx, unknownPathTimeout)
-		defer cancel()
-		if err := p.catalog.LoadRetired(ctx, p.fetcher.OpenObject); err != nil && ctx.Err() != nil {
-			return resolvedPath{}, fmt.Errorf("load the retired paths: %w", err)
-		} else if err != nil {
-			p.logger.Info("retired paths are unavailable", "error", err)
-		}
-	}
-	return p.lookupPath(path)
-}
-
-// resolveInAnySection is like resolvePath. If the name of an unknown package or by-hash path
-// does not tell its section, it loads one section after another until one has the path.
-func (p *peer) resolveInAnySection(ctx context.Context, path string) (resolvedPath, error) {
-	resolved, err := p.resolvePath(ctx, path)
-	if !errors.Is(err, gateway.ErrNotFound) || debian.InferSection(path) != "" || !debian.IsImmutablePath(path) ||
-		strings.HasSuffix(path, "_all.deb") || strings.Contains(path, "/i18n/") {
-		return resolved, err
-	}
-	head, _ := p.catalog.Head()
-	for _, section := range head.Sections {
-		if err := p.switcher.LoadSection(ctx, section.Name); err != nil {
-			return resolvedPath{}, err
-		}
-		if resolved, err = p.lookupPath(path); !errors.Is(err, gateway.ErrNotFound) {
+	resolved, err = p.lookupPath(path)
+	for _, name := range listSections() {
+		if isFinal() {
 			break
 		}
+		if err := p.switcher.LoadSection(ctx, name); err != nil {
+			return resolvedPath{}, err
+		}
+		resolved, err = p.lookupPath(path)
+	}
+	if errors.Is(err, gateway.ErrNotFound) && debian.IsImmutablePath(path) {
+		return p.resolveRetiredPath(ctx, path, knownGeneration)
 	}
 	return resolved, err
 }
 
-func (p *peer) waitForPendingGeneration(ctx context.Context) {
+// resolveRetiredPath repeats a lookup with the retired lists. It returns [gateway.ErrNotFound] only if
+// the catalog has all of them, and has reached knownGeneration.
+func (p *peer) resolveRetiredPath(ctx context.Context, path string, knownGeneration uint64) (resolvedPath, error) {
+	ctx, cancel := context.WithTimeout(ctx, unknownPathTimeout)
+	defer cancel()
+	loadErr := p.catalog.LoadRetired(ctx, p.fetcher.OpenObject)
+	resolved, err := p.lookupPath(path)
+	switch {
+	case !errors.Is(err, gateway.ErrNotFound):
+	case loadErr != nil:
+		return resolvedPath{}, fmt.Errorf("%s may be a retired path: %w", path, loadErr)
+	case resolved.shownGeneration < knownGeneration && p.switcher.IsPending():
+		return resolvedPath{}, fmt.Errorf("%s may be in generation %d, to which the peer has not switched from %d",
+			path, knownGeneration, resolved.shownGeneration)
+	}
+	return resolved, err
+}
+
+// waitForPendingGeneration returns the newest generation that the peer knew before its wait for the switch.
+func (p *peer) waitForPendingGeneration(ctx context.Context) uint64 {
 	trackerContext, cancel := context.WithTimeout(ctx, unknownPathTrackerTimeout)
 	defer cancel()
 	// Without a tracker, the last known head decides.
 	if !p.network.isTrackerDisconnected.Load() {
 		_ = p.tracker.Synchronize(trackerContext)
 	}
+	knownGeneration := p.states.StateVersion().Generation
 	switchContext, cancel := context.WithTimeout(ctx, unknownPathTimeout)
 	defer cancel()
 	p.switcher.WaitUntilIdle(switchContext)
+	return knownGeneration
 }

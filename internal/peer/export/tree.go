@@ -60,17 +60,21 @@ type treeUpdate struct {
 
 // updateSpareTree makes the spare tree show generation, without a sync.
 func (e *Exporter) updateSpareTree(ctx context.Context, generation Generation) (*treeUpdate, error) {
+	marker := fmt.Appendf(nil, markerFormat, generation.Catalog.Generation())
+	changes, err := e.detachReaders(marker)
+	if err != nil {
+		return nil, err
+	}
 	update := &treeUpdate{
 		directory: e.spareDirectory, blobs: e.blobs, allowsMissingFiles: generation.AllowsMissingFiles,
-		expectedPaths: map[uint64]struct{}{}, seed: maphash.MakeSeed(), changes: map[string]bool{},
+		expectedPaths: map[uint64]struct{}{}, seed: maphash.MakeSeed(), changes: changes,
 		fileHashes: map[string]index.Hash{}, copyPaths: map[index.Hash]string{},
 	}
 	if err := update.writeFile(index.StatePath, generation.State.Encode()); err != nil {
 		return nil, err
 	}
 	identity, err := readIdentity(update.directory)
-	err = errors.Join(err, update.writeFile(identityPath, identity),
-		update.writeFile(markerPath, fmt.Appendf(nil, markerFormat, generation.Catalog.Generation())))
+	err = errors.Join(err, update.writeFile(identityPath, identity), update.writeFile(markerPath, marker))
 	for _, object := range generation.Objects {
 		err = errors.Join(err, update.linkObject(object.Blob))
 	}

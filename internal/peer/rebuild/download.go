@@ -28,12 +28,14 @@ type partialDownload struct {
 }
 
 func (d *partialDownload) acquireFile() (err error) {
-	acquire := d.rebuilder.config.Store.Acquire
-	if d.isDelta {
-		acquire = d.rebuilder.config.Store.AcquireForRelay
-	}
-	if d.file == nil {
-		d.file, err = acquire(d.Blob)
+	switch blobs := d.rebuilder.config.Store; {
+	case d.file != nil:
+	case d.isDelta:
+		if d.file, err = blobs.AcquireForRelay(d.Blob); err == nil {
+			blobs.PersistRelayed(d.file)
+		}
+	default:
+		d.file, err = blobs.Acquire(d.Blob)
 	}
 	return err
 }

@@ -85,7 +85,10 @@ func (s *Store) acquireBlob(blob index.Blob, mode acquireMode) (*File, error) {
 		return nil, acquired.wrapError(err)
 	}
 	if mode != modeRelay && mode != modeCompleteOnly && mode != modeAdopt {
-		s.unmarkRelayed(blob.SHA256)
+		if err := s.unmarkRelayed(blob.SHA256); err != nil {
+			file.Release()
+			return nil, acquired.wrapError(err)
+		}
 	}
 	isNewKey := s.bindKey(acquired, blob.Key)
 	if acquired.isComplete.Load() && (isNewKey || !acquired.hasRecord.Load()) {
@@ -257,9 +260,9 @@ func (s *Store) releaseEntry(released *entry, isUse bool) {
 		}
 		return
 	}
-	delete(s.relayed, contentHash)
 	s.hashLocks[contentHash] = make(chan struct{})
 	s.mutex.Unlock()
 	defer s.unlockHash(contentHash)
+	_ = s.unmarkRelayed(contentHash) // The next Acquire repeats it.
 	released.suspendPartialFile()
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -12,6 +13,9 @@ import (
 
 // relayedListName is the file that holds the hashes of the relayed blobs while the store is closed.
 const relayedListName = "relayed"
+
+// relayMarkerDirectoryName holds an empty file, named by its hash, for each blob that stays relayed after a crash.
+const relayMarkerDirectoryName = "relay-markers"
 
 // AcquireForRelay is [Store.Acquire] for a blob that this node only forwards. Unless the
 // blob is already complete or acquired, it is relayed until the next Acquire: it is found
@@ -26,17 +30,76 @@ func (s *Store) isRelayed(contentHash index.Hash) bool {
 	return s.relayed[contentHash]
 }
 
-func (s *Store) unmarkRelayed(contentHash index.Hash) {
+// PersistRelayed makes the blob of file, if it is relayed, stay so after a crash. That costs a sync when the blob
+// becomes an ordinary one or is deleted. After a failure or a power loss, the blob may be an ordinary one.
+func (s *Store) PersistRelayed(file *File) {
+	contentHash := file.Blob().SHA256
+	s.relayMarkerMutex.Lock()
+	defer s.relayMarkerMutex.Unlock()
+	s.mutex.Lock()
+	isRelayed := s.relayed[contentHash]
+	if isRelayed {
+		s.relayMarkers[contentHash] = true
+	}
+	s.mutex.Unlock()
+	if isRelayed && os.MkdirAll(s.formatRelayMarkerDirectory(), 0o700) == nil {
+		_ = os.WriteFile(filepath.Join(s.formatRelayMarkerDirectory(), contentHash.String()), nil, 0o600)
+	}
+}
+
+// unmarkRelayed makes a blob an ordinary one. After an error it stays relayed.
+func (s *Store) unmarkRelayed(contentHash index.Hash) error {
+	s.mutex.Lock()
+	hasMarker := s.relayMarkers[contentHash]
+	if !hasMarker {
+		delete(s.relayed, contentHash)
+	}
+	s.mutex.Unlock()
+	if !hasMarker {
+		return nil
+	}
+	s.relayMarkerMutex.Lock()
+	defer s.relayMarkerMutex.Unlock()
+	directory := s.formatRelayMarkerDirectory()
+	err := cmp.Or(os.RemoveAll(filepath.Join(directory, contentHash.String())), durable.SyncDirectory(directory))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.relayed, contentHash)
+	delete(s.relayMarkers, contentHash)
+	return nil
+}
+
+func (s *Store) formatRelayMarkerDirectory() string {
+	return filepath.Join(filepath.Dir(s.database.path), relayMarkerDirectoryName)
+}
+
+// loadRelayMarkers reads the markers of [Store.PersistRelayed], and deletes those of blobs that have no file.
+func (s *Store) loadRelayMarkers() error {
+	directory := s.formatRelayMarkerDirectory()
+	markers, err := os.ReadDir(directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	for _, marker := range markers {
+		contentHash, isHash := parseFileName(marker.Name())
+		if _, statErr := os.Stat(s.disk.formatBlobPath(contentHash)); isHash && statErr == nil {
+			s.relayed[contentHash], s.relayMarkers[contentHash] = true, true
+		} else {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, marker.Name())))
+		}
+	}
+	// A killed process may have deleted a marker without a sync.
+	return errors.Join(err, durable.SyncDirectory(directory))
 }
 
 func (s *Store) formatRelayedListPath() string {
 	return filepath.Join(filepath.Dir(s.database.path), relayedListName)
 }
 
-// takeRelayedList reads the list and durably deletes it. After a crash no blob is therefore
+// takeRelayedList reads the list and durably deletes it. After a crash only a marker keeps a blob
 // relayed, whereas an outdated list would allow the eviction of a reported blob.
 func (s *Store) takeRelayedList() error {
 	path := s.formatRelayedListPath()

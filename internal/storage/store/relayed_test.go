@@ -65,3 +65,21 @@ func TestRequestedBlobIsNotRelayedAgainAfterACrash(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	requireStored(t, s, blob)
 }
+
+func TestPersistedBlobStaysRelayedAfterACrashUntilItIsRequested(t *testing.T) {
+	blobs, directory, crashedDirectory := generateBlobs(2, blockSize), t.TempDir(), t.TempDir()
+	s := openStore(t, directory, Options{})
+	for _, blob := range blobs {
+		relayBlob(t, s, blob)
+		file, err := s.AcquireForRelay(blob.Blob)
+		testcheck.RequireNoError(t, err)
+		s.PersistRelayed(file)
+		file.Release()
+	}
+	acquireFile(t, s, blobs[1]).Release()
+	testcheck.RequireNoError(t, os.CopyFS(crashedDirectory, os.DirFS(directory)))
+
+	s = openStore(t, crashedDirectory, Options{})
+	requireEqual(t, "relay mark of the unrequested blob", s.isRelayed(blobs[0].SHA256), true)
+	requireEqual(t, "relay mark of the requested blob", s.isRelayed(blobs[1].SHA256), false)
+}

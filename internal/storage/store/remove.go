@@ -223,7 +223,7 @@ func (s *Store) deleteBlobs(records []record) (firstErr error) {
 			s.options.RemoveLinks(deleted.blob.SHA256)
 			err := s.disk.removeContent(s.disk.formatBlobPath(deleted.blob.SHA256))
 			if firstErr = cmp.Or(firstErr, err); err == nil {
-				s.unmarkRelayed(deleted.blob.SHA256)
+				_ = s.unmarkRelayed(deleted.blob.SHA256) // The next Acquire repeats it.
 			}
 			return err != nil
 		})

@@ -129,9 +129,13 @@ type Store struct {
 	idlePartials map[index.Hash]idlePartial
 	withdrawn    map[index.Hash]bool
 	relayed      map[index.Hash]bool // see [Store.AcquireForRelay]
+	relayMarkers map[index.Hash]bool // see [Store.PersistRelayed]
 	commitQueue  []*commitRequest
 	isCommitting bool
 	isClosed     bool
+
+	// relayMarkerMutex orders the changes of marker files. It is locked before mutex.
+	relayMarkerMutex sync.Mutex
 }
 
 // Open opens or creates the store in directory. It reads the database once, and no complete blob.
@@ -150,6 +154,7 @@ func Open(directory string, options Options) (*Store, error) {
 		idlePartials: map[index.Hash]idlePartial{},
 		withdrawn:    map[index.Hash]bool{},
 		relayed:      map[index.Hash]bool{},
+		relayMarkers: map[index.Hash]bool{},
 	}
 	s.options.IsProtected = func(contentHash index.Hash) bool {
 		return !s.isRelayed(contentHash) && options.IsProtected(contentHash)
@@ -164,7 +169,8 @@ func Open(directory string, options Options) (*Store, error) {
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	// A killed process may have renamed files without syncing the directory.
-	if err := errors.Join(s.disk.syncBlobDirectory(), s.loadIdlePartials(), s.takeRelayedList()); err != nil {
+	err = errors.Join(s.disk.syncBlobDirectory(), s.loadIdlePartials(), s.takeRelayedList(), s.loadRelayMarkers())
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open store: %w", err), s.Close())
 	}
 	if needsRebuild {
