@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -65,8 +66,11 @@ type Exporter struct {
 	exportedIdentity []byte
 	// isPreviousDurable is set if no path in the previous generation's tree needs a sync.
 	isPreviousDurable bool
-	// lock holds an exclusive flock on the exported tree.
+	// lock is the result of lockDirectory.
 	lock *os.File
+
+	// rootEntries lists the root of the tree that this Exporter last exported, or is nil.
+	rootEntries atomic.Pointer[[]fs.DirEntry]
 }
 
 // Open prepares directory, which must be missing, empty or an earlier export.
@@ -93,26 +97,28 @@ func (e *Exporter) prepareDirectories() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := e.checkOwnership(); err != nil {
+	if _, err := e.checkOwnership(); err != nil {
 		return err
 	}
 	if err := e.probeExchange(); err != nil {
 		return err
 	}
-	e.lock, err = lockTree(e.directory)
-	return err
+	return e.lockDirectory()
 }
 
 // Close lets another Exporter open the directory.
 func (e *Exporter) Close() error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if e.lock == nil {
+		return nil
+	}
 	return e.lock.Close()
 }
 
 // probeExchange exchanges two empty directories, so that an unsuitable location fails before any download.
 func (e *Exporter) probeExchange() error {
-	probePath := filepath.Join(filepath.Dir(e.directory), ".pkgswarm-probe-"+filepath.Base(e.directory))
+	probePath := e.formatSiblingPath("probe")
 	sourcePath := filepath.Join(e.spareDirectory, filepath.Base(probePath))
 	defer os.Remove(probePath)
 	defer os.Remove(sourcePath)
@@ -138,6 +144,32 @@ func (e *Exporter) IsPresent() bool {
 	return err == nil
 }
 
+// IsDeleted reports whether the exported tree has lost its marker, a directory of its root, or every file of its root.
+// The store's deletions remove single files, but no directory.
+func (e *Exporter) IsDeleted() bool {
+	entries := e.rootEntries.Load()
+	if isPresent := e.IsPresent(); !isPresent || entries == nil {
+		return !isPresent
+	}
+	var lacksDirectory, lacksFile, hasFile bool
+	for _, entry := range *entries {
+		if entry.IsDir() || !hasFile {
+			_, err := os.Lstat(filepath.Join(e.directory, entry.Name()))
+			isMissing := errors.Is(err, fs.ErrNotExist)
+			lacksDirectory, lacksFile = lacksDirectory || entry.IsDir() && isMissing, lacksFile || isMissing
+			hasFile = hasFile || !entry.IsDir() && !isMissing
+		}
+	}
+	return (lacksDirectory || lacksFile && !hasFile) && entries == e.rootEntries.Load()
+}
+
+// readGeneration returns the generation in the marker of the tree at directory, or zero.
+func readGeneration(directory string) (generation uint64) {
+	marker, _ := os.ReadFile(filepath.Join(directory, markerPath))
+	_, _ = fmt.Sscanf(string(marker), markerFormat, &generation)
+	return generation
+}
+
 // ReadState returns the encoded signed state of the exported generation.
 func (e *Exporter) ReadState() ([]byte, error) {
 	return os.ReadFile(filepath.Join(e.directory, index.StatePath))
@@ -155,33 +187,16 @@ func (e *Exporter) ExportGeneration(ctx context.Context, generation Generation) 
 }
 
 func (e *Exporter) replaceTrees(ctx context.Context, generation Generation) error {
-	if err := e.claimDirectory(); err != nil {
+	if err := e.claimDirectory(generation.Catalog); err != nil {
 		return err
 	}
-	err := e.prepareSpareTree(ctx, generation)
-	if errors.Is(err, store.ErrCorrupt) || isDiskFull(err) && removePath(e.formatPreviousPath()) == nil {
-		err = e.prepareSpareTree(ctx, generation)
-	}
-	if err != nil {
-		return err
-	}
-	identity, err := readIdentity(e.spareDirectory)
-	if err != nil {
-		return err
-	}
-	lock, err := lockTree(e.spareDirectory)
-	if err != nil {
-		return err
-	}
-	if err := exchangeDirectories(e.spareDirectory, e.directory); err != nil {
-		return errors.Join(err, lock.Close())
-	}
-	e.lock.Close()
-	e.lock = lock
 	wasVerified := e.exportedIdentity != nil
-	e.exportedIdentity = identity
-	if err := durable.SyncDirectory(filepath.Dir(e.directory)); err != nil {
+	isRefresh := readGeneration(e.directory) == generation.Catalog.Generation()
+	if err := e.exportSpareTree(ctx, generation); err != nil {
 		return err
+	}
+	if isRefresh {
+		return e.returnRefreshedTree(ctx, generation, wasVerified)
 	}
 	// The other trees must not keep evicted or withdrawn content alive.
 	isDurable, retainErr := e.retainPreviousTree(ctx, wasVerified)
@@ -196,6 +211,46 @@ func (e *Exporter) replaceTrees(ctx context.Context, generation Generation) erro
 	if isDurable {
 		e.spareChanges = update.changes
 	}
+	return nil
+}
+
+// exportSpareTree updates the spare tree and exchanges it with the exported one.
+func (e *Exporter) exportSpareTree(ctx context.Context, generation Generation) error {
+	err := e.prepareSpareTree(ctx, generation)
+	if errors.Is(err, store.ErrCorrupt) || isDiskFull(err) && removePath(e.formatPreviousPath()) == nil {
+		err = e.prepareSpareTree(ctx, generation)
+	}
+	if err != nil {
+		return err
+	}
+	identity, err := readIdentity(e.spareDirectory)
+	if err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(e.spareDirectory)
+	if err != nil {
+		return err
+	}
+	e.rootEntries.Store(nil)
+	if err := exchangeDirectories(e.spareDirectory, e.directory); err != nil {
+		return err
+	}
+	e.exportedIdentity = identity
+	e.rootEntries.Store(&entries)
+	return durable.SyncDirectory(filepath.Dir(e.directory))
+}
+
+// returnRefreshedTree exports again the tree that a refresh has displaced. One tree thus has the readers of a
+// generation, and the next switch retains that one. isDurable describes the displaced tree.
+func (e *Exporter) returnRefreshedTree(ctx context.Context, generation Generation, isDurable bool) error {
+	_, pruneErr := e.retainPreviousTree(ctx, isDurable)
+	if isDurable {
+		e.spareChanges = map[string]bool{}
+	}
+	if err := errors.Join(pruneErr, e.exportSpareTree(ctx, generation)); err != nil {
+		return fmt.Errorf("%w: %w", ErrCleanup, err)
+	}
+	e.spareChanges = map[string]bool{}
 	return nil
 }
 

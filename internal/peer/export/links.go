@@ -65,6 +65,10 @@ func (e *Exporter) indexStoredFiles(isIncluded func(index.Blob) bool) map[fileID
 func (e *Exporter) visitUnlistedFiles(
 	ctx context.Context, generation catalog.Reader, visit func(relativePath string, blob index.Blob),
 ) error {
+	// The tree of an earlier epoch may have the files of a thief.
+	if index.ComputeEpoch(readGeneration(e.directory)) != index.ComputeEpoch(generation.Generation()) {
+		return nil
+	}
 	if err := e.blobs.WaitForRebuild(ctx); err != nil {
 		return err
 	}

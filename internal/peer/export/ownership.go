@@ -3,9 +3,11 @@ package export
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -16,7 +18,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/durable"
+	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/catalog"
 )
 
 // identityPath holds the result of readIdentity for the tree's root, which no copy of the tree has.
@@ -39,30 +43,61 @@ func checkIdentity(directory string) (isPresent, isValid bool) {
 	return !errors.Is(readErr, fs.ErrNotExist), err == nil && bytes.Equal(recorded, actual)
 }
 
-// lockTree excludes other peers from the tree at directory, wherever that is moved, until the result is closed.
-func lockTree(directory string) (*os.File, error) {
-	lock, err := os.Open(directory)
-	if err != nil {
-		return nil, err
+// isWrittenInPlace reports whether the marker of the tree at directory was written after it and the root were
+// created. That is false in a copy that keeps hard links or modification times.
+func isWrittenInPlace(directory string) bool {
+	var root, marker unix.Statx_t
+	const mask = unix.STATX_BTIME | unix.STATX_MTIME
+	if errors.Join(unix.Statx(unix.AT_FDCWD, directory, 0, mask, &root),
+		unix.Statx(unix.AT_FDCWD, filepath.Join(directory, markerPath), 0, mask, &marker)) != nil {
+		return false
 	}
-	// Any other error means that the file system has no such locks.
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
-		return nil, errors.Join(errors.New("another running peer exports to it"), lock.Close())
+	precedesWrite := func(birth unix.StatxTimestamp) bool {
+		return cmp.Or(cmp.Compare(birth.Sec, marker.Mtime.Sec), cmp.Compare(birth.Nsec, marker.Mtime.Nsec)) <= 0
 	}
-	return lock, nil
+	return precedesWrite(root.Btime) && precedesWrite(marker.Btime)
 }
 
-// claimDirectory creates or checks the export directory before an update replaces it. The caller holds mutex.
-func (e *Exporter) claimDirectory() error {
+// formatSiblingPath returns a hidden path beside the export directory.
+func (e *Exporter) formatSiblingPath(purpose string) string {
+	return filepath.Join(filepath.Dir(e.directory), ".pkgswarm-"+purpose+"-"+filepath.Base(e.directory))
+}
+
+// lockDirectory excludes other peers from the export directory, through a file that its readers cannot open.
+// The export continues without a lock if the disk is full or the file system has no such locks.
+func (e *Exporter) lockDirectory() error {
+	lock, err := os.OpenFile(e.formatSiblingPath("lock"), os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if e.lock != nil {
+		e.lock.Close()
+	}
+	e.lock = nil
+	if err == nil && errors.Is(unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) {
+		return errors.Join(errors.New("another running peer exports to it"), lock.Close())
+	}
+	e.lock = lock
+	return nil
+}
+
+// claimDirectory creates or checks the export directory before generation replaces it. The caller holds mutex.
+func (e *Exporter) claimDirectory(generation catalog.Reader) error {
 	if identity, err := readIdentity(e.directory); err == nil && bytes.Equal(identity, e.exportedIdentity) {
 		return nil
 	}
 	e.exportedIdentity = nil
-	if err := cmp.Or(durable.MkdirAll(e.directory, directoryMode), e.checkOwnership()); err != nil {
+	if err := durable.MkdirAll(e.directory, directoryMode); err != nil {
+		return err
+	}
+	mayBeCopy, err := e.checkOwnership()
+	if err := cmp.Or(err, e.lockDirectory()); err != nil {
 		return err
 	}
 	if _, isValid := checkIdentity(e.directory); isValid || !e.IsPresent() {
 		return nil
+	}
+	if mayBeCopy {
+		if err := e.preserveRetiredFiles(generation); err != nil {
+			return err
+		}
 	}
 	// The update of the spare tree destroys the evidence by which checkOwnership accepted the directory.
 	identity, err := readIdentity(e.directory)
@@ -72,38 +107,70 @@ func (e *Exporter) claimDirectory() error {
 	return durable.WriteFile(filepath.Join(e.directory, identityPath), identity, fileMode)
 }
 
+// preserveRetiredFiles durably links the exported packages that are not live in generation into a sibling directory.
+func (e *Exporter) preserveRetiredFiles(generation catalog.Reader) error {
+	destination, directories := e.formatSiblingPath("preserved"), map[string]bool{}
+	err := visitFiles(e.directory, func(relativePath string, info fs.FileInfo) error {
+		record, isFound, err := generation.Lookup(relativePath)
+		if err != nil || isFound && !record.Retired || info.IsDir() ||
+			!debian.IsImmutablePath(relativePath) || debian.IsByHashPath(relativePath) {
+			return err
+		}
+		linkPath := filepath.Join(destination, relativePath)
+		directories[filepath.Dir(relativePath)] = true
+		err = cmp.Or(durable.MkdirAll(filepath.Dir(linkPath), 0o700),
+			os.Link(filepath.Join(e.directory, relativePath), linkPath))
+		if errors.Is(err, fs.ErrExist) {
+			return nil
+		}
+		return err
+	})
+	if err != nil || len(directories) == 0 {
+		return err
+	}
+	slog.Warn("the export directory had packages that are no longer published; delete their copies if you do not "+
+		"need them", "directory", destination)
+	return durable.SyncPaths(context.Background(), destination, maps.Keys(directories))
+}
+
 // checkOwnership returns an error unless the export directory is empty, was created by a peer, or is a
 // tree of this state directory. The marker alone proves nothing, because every copy of an export has it.
-func (e *Exporter) checkOwnership() error {
+// mayBeCopy is set for a tree of version 0.2 that the state directory does not account for.
+func (e *Exporter) checkOwnership() (mayBeCopy bool, _ error) {
 	hasIdentity, isValid := checkIdentity(e.directory)
 	entries, err := os.ReadDir(e.directory)
 	if isValid || len(entries) == 0 {
-		return err
+		return false, err
 	}
 	foreignPath := entries[0].Name()
 	if e.IsPresent() {
 		unknownPaths, sharesFiles, err := e.compareWithState()
+		isEarlierExport := !hasIdentity && isWrittenInPlace(e.directory)
 		// Trees that were moved together keep their hard links.
-		if _, isSpareValid := checkIdentity(e.spareDirectory); err != nil || sharesFiles && !isSpareValid {
-			return err
+		_, isSpareValid := checkIdentity(e.spareDirectory)
+		if err != nil || len(unknownPaths) == 0 || sharesFiles && !isSpareValid && (hasIdentity || isEarlierExport) {
+			return false, err
 		}
-		if !hasIdentity {
+		if isEarlierExport {
 			dropIndexedPaths(e.directory, unknownPaths)
+			// A peer retains packages for longer than the index lists them.
+			maps.DeleteFunc(unknownPaths, func(path string, _ bool) bool { return debian.IsImmutablePath(path) })
 		}
 		if len(unknownPaths) == 0 {
-			return nil
+			return true, nil
 		}
 		foreignPath = slices.Min(slices.Collect(maps.Keys(unknownPaths)))
 	}
-	return fmt.Errorf("it contains %s, which an export would delete; use an empty directory, "+
+	return false, fmt.Errorf("it contains %s, which an export would delete; use an empty directory, "+
 		"and adopt existing files with 'pkgswarm import'", foreignPath)
 }
 
-// compareWithState returns the exported archive paths that the spare tree lacks, and whether an exported file
-// has hard links in the state directory and nowhere else. The files of a copy by "cp -al" have further links.
+// compareWithState returns the exported archive paths that the spare tree lacks, and whether exported files
+// have hard links in the state directory, and none of those elsewhere, as in a copy by "cp -al".
 func (e *Exporter) compareWithState() (unknownPaths map[string]bool, sharesFiles bool, err error) {
 	unknownPaths = map[string]bool{}
 	stateLinkCounts, exportLinkCounts := map[fileID]uint64{}, map[fileID]uint64{}
+	sharedLinkCounts := map[fileID]uint64{}
 	for id := range e.indexStoredFiles(func(index.Blob) bool { return true }) {
 		stateLinkCounts[id]++
 	}
@@ -121,10 +188,15 @@ func (e *Exporter) compareWithState() (unknownPaths map[string]bool, sharesFiles
 		id := readFileID(info)
 		exportLinkCounts[id]++
 		linkCount := uint64(info.Sys().(*syscall.Stat_t).Nlink) //nolint:unconvert // It depends on the architecture.
-		sharesFiles = sharesFiles || stateLinkCounts[id] > 0 && stateLinkCounts[id]+exportLinkCounts[id] == linkCount
+		if stateLinkCounts[id] > 0 {
+			sharedLinkCounts[id] = linkCount
+		}
 		return nil
 	})
-	return unknownPaths, sharesFiles, err
+	maps.DeleteFunc(exportLinkCounts, func(id fileID, exportLinkCount uint64) bool {
+		return stateLinkCounts[id]+exportLinkCount >= sharedLinkCounts[id]
+	})
+	return unknownPaths, len(sharedLinkCounts) > 0 && len(exportLinkCounts) == 0, err
 }
 
 // dropIndexedPaths deletes from paths those that an index object in the tree at directory lists.

@@ -82,7 +82,7 @@ func (s *Switcher) RepairExport(ctx context.Context) error {
 // detectDeletedExport starts a refresh if an export that counts as complete has disappeared.
 func (s *Switcher) detectDeletedExport() {
 	complete := s.replica.complete.Load()
-	if complete != nil && s.config.Exporter != nil && !s.config.Exporter.IsPresent() &&
+	if complete != nil && s.config.Exporter != nil && s.config.Exporter.IsDeleted() &&
 		s.replica.complete.CompareAndSwap(complete, nil) {
 		s.changes.NotifyAll()
 	}

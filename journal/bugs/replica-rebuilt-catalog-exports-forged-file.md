@@ -1,0 +1,7 @@
+# A rebuilt catalog kept a thief's package in the export
+
+- **Found by:** the model tester `replica`.
+- **Symptom:** The forged path was still exported two publishes after the recovery.
+- **Cause:** The export keeps the stored files that a rebuilt catalog does not list.
+- **Fix:** It keeps none from the tree of another epoch.
+- **Test:** `e2e/scenarios/replica-rebuilt-catalog-exports-forged-file.py`
