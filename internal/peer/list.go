@@ -25,7 +25,8 @@ type ListedFile struct {
 
 // handleList spools the listing to an unnamed file. A catalog transaction that
 // waited for a paused client, such as a pager, would block generation switches.
-func (p *peer) handleList(_ context.Context, _ control.Empty, sendItem func(json.RawMessage) error) error {
+func (p *peer) handleList(ctx context.Context, _ control.Empty, sendItem func(json.RawMessage) error) error {
+	p.waitForFirstSwitch(ctx)
 	var listing io.Reader
 	spool, err := durable.CreateUnlinked(p.config.StateDirectory)
 	if err == nil {

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
@@ -93,6 +94,8 @@ type peer struct {
 	awaitedReleases sync.Map
 	// hasCaughtUp is set once the peer has served the newest generation since its start.
 	hasCaughtUp atomic.Bool
+	// firstSwitchDeadline is zero if the peer started without a generation.
+	firstSwitchDeadline time.Time
 	// overridesMutex serializes saveOverrides.
 	overridesMutex sync.Mutex
 	// serverQueries merges the calls of queryServers.
@@ -241,6 +244,10 @@ func (p *peer) runComponents(ctx context.Context) error {
 	p.regenerator.OfferObjects()
 	p.logger.Info("peer started", "swarm", p.swarm.Name, "generation", p.catalog.Generation(),
 		"listen", p.endpoint.Address(), "gateway", p.gatewayAddress)
+
+	if p.catalog.Generation() > 0 {
+		p.firstSwitchDeadline = time.Now().Add(firstSwitchTimeout)
+	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{p.exchange.Run, p.endpoint.Run, p.tracker.Run, p.watchNetwork} {

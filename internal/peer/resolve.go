@@ -17,6 +17,8 @@ const (
 	// An unknown path waits for the tracker's newest head, and then for the switch to it.
 	unknownPathTrackerTimeout = 5 * time.Second
 	unknownPathTimeout        = 15 * time.Second
+	// firstSwitchTimeout is below the timeout of the health check.
+	firstSwitchTimeout = 3 * time.Second
 )
 
 var errNoGeneration = errors.New("the peer has no generation yet")
@@ -70,6 +72,16 @@ func (p *peer) waitForMissedState(ctx context.Context, archivePath string) error
 	}
 	p.hasCaughtUp.Store(true)
 	return nil
+}
+
+// waitForFirstSwitch delays a report of the generation after a start, because a restored state directory has an
+// earlier one than was reported before. It returns at firstSwitchDeadline at the latest.
+func (p *peer) waitForFirstSwitch(ctx context.Context) {
+	if time.Now().Before(p.firstSwitchDeadline) && !p.isOnHold() {
+		ctx, cancel := context.WithDeadline(ctx, p.firstSwitchDeadline)
+		defer cancel()
+		p.switcher.WaitUntilIdle(ctx)
+	}
 }
 
 // waitForNewestGeneration is like waitForConfirmedGeneration, but accepts an unconfirmed generation.

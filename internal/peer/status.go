@@ -97,7 +97,8 @@ type StallStatus struct {
 	Fix   string `json:"fix"`
 }
 
-func (p *peer) handleStatus(context.Context, control.Empty, control.ProgressFunc) (Status, error) {
+func (p *peer) handleStatus(ctx context.Context, _ control.Empty, _ control.ProgressFunc) (Status, error) {
+	p.waitForFirstSwitch(ctx)
 	head, _ := p.catalog.Head()
 	connection, stats := p.tracker.Status(), p.exchange.Stats()
 	status := Status{

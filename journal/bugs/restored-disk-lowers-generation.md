@@ -4,6 +4,10 @@
 - **Symptom:** Started without servers, the gateway and `status` went from generation 2 to 1.
 - **Cause:** Only release files needed a confirmation.
 - **Fix:** After a start, the gateway and `get` use a mutable path only after a source's answer and the switch.
+  The model tester `replica` found that `status` was behind even with every server up. `status` and `list` now wait for the
+  first switch, until 3 s after the start.
+- **Not attempted:** a switch that takes longer, and a replica whose export is ahead of its restored state, still show the
+  restored generation. `latest_generation` then has the later one.
 - **Still open, with no fix:** `status` and `list` show the restored generation until a source answers
   (`e2e/scenarios/store-restored-disk-lowers-generation.py`). Take a peer that stops at generation 1. In one history it
   starts again without sources. In another it reaches generation 2, its disk image is restored, and it starts without sources.
@@ -11,4 +15,4 @@
   and the second requires at least 2. Reporting 0 is a decrease in both, and a refusal would disable `status`, the health
   check and `list` after every start without a network. Detecting a copied directory by its inode would not supply the number either.
 - **Cost:** A peer that starts without any source answers mutable paths with 503, and `get` fails for them.
-- **Test:** `e2e/scenarios/store-restored-disk-serves-earlier-content.py`.
+- **Test:** `e2e/scenarios/store-restored-disk-serves-earlier-content.py`, `e2e/scenarios/replica-status-precedes-first-switch.py`.

@@ -220,3 +220,22 @@ func TestStreamCountsThePiecesOfAPatchThatIsArriving(t *testing.T) {
 			lastPatch.PieceCount(), initialCount, actual)
 	}
 }
+
+func TestStreamCountsThePiecesOfAFullCopyThatIsArriving(t *testing.T) {
+	f := newFixture(t)
+	entry := f.versions[lastVersion]
+	target, err := f.acquireEntry(entry)
+	testcheck.RequireNoError(t, err)
+	defer target.Release()
+	// The stream has no running fetch, which would add the pieces that it decodes from the patch.
+	stream := &Stream{fetcher: f.Fetcher, entry: entry, file: target}
+	initialCount, fullCopy := stream.CountInputPieces(), entry.Patches[lastVersion].Blob
+	file, err := f.Store.Acquire(fullCopy)
+	testcheck.RequireNoError(t, err)
+	defer file.Release()
+	testcheck.RequireNoError(t, file.WriteAll(bytes.NewReader(f.contents["full"])))
+	if actual := stream.CountInputPieces(); initialCount != 0 || actual != fullCopy.PieceCount() {
+		t.Errorf("input pieces: expected 0 and then %d, actual %d and then %d",
+			fullCopy.PieceCount(), initialCount, actual)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
@@ -16,6 +17,9 @@ const relayedListName = "relayed"
 
 // relayMarkerDirectoryName holds an empty file, named by its hash, for each blob that stays relayed after a crash.
 const relayMarkerDirectoryName = "relay-markers"
+
+// relayMarkerSuffix follows the hash, which alone names only files with the content.
+const relayMarkerSuffix = ".marker"
 
 // AcquireForRelay is [Store.Acquire] for a blob that this node only forwards. Unless the
 // blob is already complete or acquired, it is relayed until the next Acquire: it is found
@@ -43,7 +47,8 @@ func (s *Store) PersistRelayed(file *File) {
 	}
 	s.mutex.Unlock()
 	if isRelayed && os.MkdirAll(s.formatRelayMarkerDirectory(), 0o700) == nil {
-		_ = os.WriteFile(filepath.Join(s.formatRelayMarkerDirectory(), contentHash.String()), nil, 0o600)
+		markerPath := filepath.Join(s.formatRelayMarkerDirectory(), contentHash.String()+relayMarkerSuffix)
+		_ = os.WriteFile(markerPath, nil, 0o600)
 	}
 }
 
@@ -61,7 +66,8 @@ func (s *Store) unmarkRelayed(contentHash index.Hash) error {
 	s.relayMarkerMutex.Lock()
 	defer s.relayMarkerMutex.Unlock()
 	directory := s.formatRelayMarkerDirectory()
-	err := cmp.Or(os.RemoveAll(filepath.Join(directory, contentHash.String())), durable.SyncDirectory(directory))
+	markerPath := filepath.Join(directory, contentHash.String()+relayMarkerSuffix)
+	err := cmp.Or(os.RemoveAll(markerPath), durable.SyncDirectory(directory))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -84,7 +90,7 @@ func (s *Store) loadRelayMarkers() error {
 		return nil
 	}
 	for _, marker := range markers {
-		contentHash, isHash := parseFileName(marker.Name())
+		contentHash, isHash := parseFileName(strings.TrimSuffix(marker.Name(), relayMarkerSuffix))
 		if _, statErr := os.Stat(s.disk.formatBlobPath(contentHash)); isHash && statErr == nil {
 			s.relayed[contentHash], s.relayMarkers[contentHash] = true, true
 		} else {
