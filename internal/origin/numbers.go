@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
@@ -10,8 +11,12 @@ import (
 	"pkgswarm/internal/quorum"
 )
 
-// maxClockError is how far the clock may lag behind the numbers in use before the origin stops waiting for it.
-const maxClockError = time.Minute
+// The random step that replaces the clock is at least the minimum, and less than maxStepFactor times that.
+const (
+	minGenerationStep  = 1000
+	minPieceNumberStep = 10_000_000
+	maxStepFactor      = 100
+)
 
 // reserveNumbers returns numbers for a child of the catalog's generation that no head has, even if the origin and
 // the voters have lost some heads. Every new head gets its numbers here. The caller has run synchronizeCatalog.
@@ -40,8 +45,8 @@ func (p *publication) reserveNumbers(ctx context.Context, pieceCount uint64) (qu
 	}
 	first := index.Numbers{Generation: reservation.Generation, PieceNumber: reservation.FirstPieceNumber}
 	if !p.waitForClock(ctx, clock, first, pieceCount) {
-		p.addWarning("the origin's clock is behind the numbers in use, which belong to %s, so a restore of the origin "+
-			"together with the trackers could reuse them; correct the clock or, if it is right, "+
+		p.addWarning("the servers' clocks are behind the numbers in use, which belong to %s, so only a random step "+
+			"protects them after a restore of the trackers; correct the clocks or, if they are right, "+
 			"run 'pkgswarm rotate-key --stolen'", clock.ComputeTime(first).UTC().Format(time.DateTime))
 	}
 	return reservation, ctx.Err()
@@ -54,15 +59,20 @@ func (p *publication) computeLastLostNumbers(clock index.NumberClock) (index.Num
 	if !p.mayBeRestored && !p.startsEpoch() {
 		return index.Numbers{}, nil
 	}
-	now := *p.statistics.synchronizationTime.Load()
-	parent, hasParent := p.catalog.Head()
-	if p.mayBeRestored && clock.HasExpired(now) || !p.startsEpoch() && parent.Time.Sub(now) > maxClockError {
-		return index.Numbers{}, fmt.Errorf("the trackers have restarted together, and only a correct clock excludes "+
-			"the numbers that they may have lost, but the origin's shows %s and generation %d is dated %s; "+
-			"correct the clock or, if it is right, run 'pkgswarm rotate-key --stolen'",
-			now.UTC().Format(time.DateTime), parent.Generation, parent.Time.UTC().Format(time.DateTime))
+	now, err := p.proposer.ReadMedianTime()
+	if err != nil {
+		return index.Numbers{}, fmt.Errorf(
+			"the next numbers come from the time, because the trackers may have lost some, but %w: correct them", err)
 	}
-	lastLost := clock.ComputeNumbers(now)
+	lastLost := clock.ComputeNumbers(now.Add(-time.Since(*p.statistics.synchronizationTime.Load())))
+	parent, hasParent := p.catalog.Head()
+	used := index.Numbers{Generation: parent.Generation, PieceNumber: parent.NextPieceNumber}
+	if clock.HasExpired(now) || clock.ComputeTime(used).Sub(now) > quorum.MaxClockError {
+		// Most clocks are wrong, or were at an earlier jump. One factor keeps both numbers in the same order.
+		factor := 1 + rand.Float64()*(maxStepFactor-1)
+		lastLost.Generation = max(lastLost.Generation, used.Generation) + uint64(factor*minGenerationStep)
+		lastLost.PieceNumber = max(lastLost.PieceNumber, used.PieceNumber) + uint64(factor*minPieceNumberStep)
+	}
 	if !p.startsEpoch() && (!hasParent && p.isNewSwarm || p.proposer.HasLegacyPeers()) {
 		// A swarm starts at generation 1, and legacy peers would delete their retired files at a jump.
 		lastLost.Generation = 0
@@ -71,15 +81,17 @@ func (p *publication) computeLastLostNumbers(clock index.NumberClock) (index.Num
 }
 
 // waitForClock waits until clock has passed pieceCount numbers from first, or ctx ends.
-// It returns false at once if first itself is more than maxClockError ahead.
+// It returns false at once if first itself is more than [quorum.MaxClockError] ahead.
 func (p *publication) waitForClock(
 	ctx context.Context, clock index.NumberClock, first index.Numbers, pieceCount uint64,
 ) bool {
-	if time.Until(clock.ComputeTime(first)) > maxClockError {
+	// Clocks that disagree prevent only a jump.
+	now, _ := p.proposer.ReadMedianTime()
+	if clock.ComputeTime(first).Sub(now) > quorum.MaxClockError {
 		return false
 	}
 	first.PieceNumber += pieceCount
-	if delay := time.Until(clock.ComputeTime(first)); delay > 0 {
+	if delay := clock.ComputeTime(first).Sub(now); delay > 0 {
 		p.startStage("waiting " + delay.Round(time.Second).String() + " for the clock to pass the new numbers")
 		notify.WaitForDelay(ctx, delay)
 	}

@@ -68,6 +68,7 @@ type Proposer struct {
 	config ProposerConfig
 	states *memoryState
 	client *client
+	clocks clockReadings
 	// lastReservation outlives the disks of the voters that granted it.
 	lastReservation atomic.Pointer[Reservation]
 	// unusedReservation is nil after Commit has taken it.
@@ -91,6 +92,7 @@ func NewProposer(config ProposerConfig) (*Proposer, error) {
 	states.recordRemovals(config.Swarm.Roster.Trackers)
 	return &Proposer{
 		config: config, states: states, client: newClient(config.Swarm, states, newDialFunc(identity)),
+		clocks: clockReadings{byTracker: map[index.PublicKey]clockReading{}},
 	}, nil
 }
 

@@ -115,6 +115,7 @@ func (p *Proposer) askTracker(tracker index.Tracker) trackerAnswer {
 		return err
 	}))
 	p.mergeLegacyPeerTime(answer.response.GetLegacyPeerTime())
+	p.clocks.recordReading(tracker.PublicKey, answer.response.GetUnixMilliseconds())
 	return answer
 }
 

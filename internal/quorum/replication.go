@@ -114,6 +114,7 @@ func (v *Voter) describeExchange() *quorumpb.Response {
 		CatchingUp:         !current.voting || !v.isCatchUpValid(v.states.Roster().Voters()),
 		AcceptedGeneration: current.accepted.generation,
 		LegacyPeerTime:     v.legacyPeerTime.Load(),
+		UnixMilliseconds:   time.Now().UnixMilli(),
 	}
 	if !v.hasAcceptedFromOrigin.Load() {
 		response.PeerWaitMilliseconds = uint32(max(0, peerReconnectDuration-time.Since(v.startTime)).Milliseconds())
