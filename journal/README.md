@@ -4,6 +4,11 @@ Each entry records one design decision: the problem, the options with their meas
 An entry describes the code at its time; the [manual](../README.md#documentation) describes the present.
 The last column names what a later entry replaces.
 
+## Bugs
+
+[bugs/](bugs/) has one file for each bug found since 0.2.0: its finder, symptom, cause, fix and test.
+[weakened-apt-tests](weakened-apt-tests.md) and [weakened-transfer-tests](bugs/weakened-transfer-tests.md) list the tests that were restored.
+
 ## Scheduling
 
 | Entry | Subject | Superseded |
