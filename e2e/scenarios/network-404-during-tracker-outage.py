@@ -1,0 +1,57 @@
+#!/usr/bin/env python3
+"""B14 and N14; the rule of group 8 (404 needs every source's answer; a failure to find out is a 503).
+
+Trigger: a peer on hold requests a retired package that only another running peer has, while the trackers are paused
+for 15 s.
+Expected: the package arrives, or the answer is 503, which apt retries. With --control the trackers keep running.
+"""
+
+from lib import IS_CONTROL
+
+import signal
+import threading
+import time
+
+from lib.cluster import generate_content, wait_until
+from lib.publish import start_server_cluster
+from lib.store import format_blob_path
+from lib.transfer import Mirror, PipelinedClient, run_check
+
+PATH = "pool/main/example_1_amd64.deb"
+
+
+def check_promise():
+    with start_server_cluster([Mirror().url], origin_arguments=("--retained-generations", "1")) as cluster:
+        content = cluster.write_file(PATH, generate_content(PATH, 500_000))
+        generation = cluster.publish_archive()
+        holder, peer = cluster.start_peer(), cluster.start_peer()
+        for node in holder, peer:
+            node.wait_for_generation(generation)
+        holder.fetch_file(PATH)
+        peer.run_command("hold")
+        (cluster.archive_directory / PATH).unlink()
+        for version in range(3):
+            cluster.write_file("trace", bytes([version]))
+            holder.wait_for_generation(cluster.publish_archive())
+        wait_until(lambda: not format_blob_path(cluster.origin, content).exists(), "the origin has collected the file", 70)
+        # A restart ends the sessions that the index downloads have opened.
+        peer.process.terminate()
+        peer.process.wait()
+        peer.start_process()
+        peer.wait_for_generation(generation)
+        time.sleep(2)
+
+        if not IS_CONTROL:
+            for tracker in cluster.trackers:
+                tracker.process.send_signal(signal.SIGSTOP)
+                threading.Timer(15, tracker.process.send_signal, [signal.SIGCONT]).start()
+        start_time = time.monotonic()
+        status_code, body = PipelinedClient(peer.http_address, [PATH]).read_response()
+        duration_s = time.monotonic() - start_time
+        if status_code == 404:
+            wait_until(lambda: peer.fetch_file(PATH) == content, "the holder delivers after the outage", 70)
+        return body == content or (status_code == 503 and not IS_CONTROL), (
+            f"status {status_code} after {duration_s:.1f} s for a file that a running peer holds")
+
+
+run_check(check_promise)

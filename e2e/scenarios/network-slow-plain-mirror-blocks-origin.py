@@ -1,0 +1,45 @@
+#!/usr/bin/env python3
+"""E8 (a mirror without .pkgswarm/ works), E9 (a slow response moves to the origin), N13 (fallback below 32 KiB/s).
+
+Trigger: the mirror lacks .pkgswarm/, and a download starts while the origin restarts, so no piece hash list arrives.
+The mirror then slows to 6 kB/s, and the origin is back and idle.
+Expected: a package of 10 MB arrives within 70 s. With --control the mirror has the piece hash lists.
+"""
+
+from lib import IS_CONTROL
+
+import time
+
+from lib.cluster import generate_content, start_cluster, wait_until
+from lib.transfer import Mirror, PipelinedClient, run_check, start_thread
+
+PATH = "pool/main/example_1_amd64.deb"
+
+
+def check_promise():
+    mirror = Mirror(bytes_per_second=500_000)
+    with start_cluster([mirror.url]) as cluster:
+        content = cluster.write_file(PATH, generate_content(PATH, 10_000_000))
+        generation = cluster.publish_archive()
+        peer = cluster.start_peer()
+        peer.wait_for_generation(generation)
+        mirror.root_directory, mirror.chunk_size = cluster.archive_directory, 1400
+        if not IS_CONTROL:
+            mirror.intercept_request = lambda handler, path: (
+                path.startswith(".pkgswarm/") and (handler.send_empty_response(404) or True))
+        cluster.origin.kill_process()
+        responses = []
+        thread = start_thread(lambda: responses.append(PipelinedClient(peer.http_address, [PATH]).read_response()))
+        wait_until(lambda: peer.get_status()["bytes_from_mirrors"] > 500_000, "the mirror delivers")
+        mirror.bytes_per_second = 6000
+        cluster.origin.start_process()
+        wait_until(cluster.origin.get_status, "origin started")
+        start_time = time.monotonic()
+        thread.join(70)
+        status = peer.get_status()
+        return responses == [(200, content)], (
+            f"{time.monotonic() - start_time:.0f} s after the origin's start: "
+            f"remaining_bytes={status['remaining_bytes']} bytes_from_origin={status['bytes_from_origin']}")
+
+
+run_check(check_promise)
