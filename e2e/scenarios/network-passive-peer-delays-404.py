@@ -1,0 +1,56 @@
+#!/usr/bin/env python3
+"""N14: a download fails after 1 to 10 s if every server lacks the file and it has no holder.
+
+Trigger: two peers request a retired package that nobody has any more. One has --sharing off, and also downloads an
+unrelated package from a third peer at a limited rate. Battery power and the monthly limit select the same mode.
+Expected: it gets its 404 within 10 s. The script allows 30 s. With --control sharing is on.
+"""
+
+from lib import IS_CONTROL
+
+import time
+
+from lib.cluster import generate_content, wait_until
+from lib.publish import fetch_response, start_server_cluster
+from lib.store import format_blob_path
+from lib.transfer import Mirror, PipelinedClient, run_check, start_thread
+
+LOST_PATH, OTHER_PATH = "pool/main/lost_1_amd64.deb", "pool/main/other_1_amd64.deb"
+
+
+def check_promise():
+    mirror = Mirror()
+    with start_server_cluster([mirror.url], origin_arguments=("--retained-generations", "1")) as cluster:
+        lost_content = cluster.write_file(LOST_PATH, generate_content(LOST_PATH, 500_000))
+        cluster.write_file(OTHER_PATH, generate_content(OTHER_PATH, 30_000_000))
+        generation = cluster.publish_archive()
+        arguments = "--max-download-rate", "200kB/s", "--sharing", "internet" if IS_CONTROL else "off"
+        peers = [cluster.start_peer(), cluster.start_peer(*arguments), cluster.start_peer()]
+        holder, peer, second_requester = peers
+        for node in peers:
+            node.wait_for_generation(generation)
+        holder.fetch_file(OTHER_PATH)
+        for path in LOST_PATH, OTHER_PATH:
+            (cluster.archive_directory / path).unlink()
+        for version in range(3):
+            cluster.write_file("trace", bytes([version]))
+            generation = cluster.publish_archive()
+            for node in peers:
+                node.wait_for_generation(generation)
+        wait_until(lambda: not format_blob_path(cluster.origin, lost_content).exists(), "the origin has collected the file")
+
+        start_thread(PipelinedClient(peer.http_address, [OTHER_PATH]).read_response)
+        wait_until(lambda: peer.get_status()["bytes_from_peers"] > 500_000, "the unrelated download runs", 30)
+        second_client = PipelinedClient(second_requester.http_address, [LOST_PATH])
+        # The first requester gets the lease, which would send the peer to the servers at once.
+        time.sleep(0.4)
+        start_time = time.monotonic()
+        try:
+            result = f"status {fetch_response(peer, LOST_PATH, 30)[0]}"
+        except TimeoutError:
+            result = "no answer"
+        second_client.close()
+        return result == "status 404", f"a file that nobody has got {result} after {time.monotonic() - start_time:.0f} s"
+
+
+run_check(check_promise)
