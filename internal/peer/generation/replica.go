@@ -2,8 +2,10 @@ package generation
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pkgswarm/internal/concurrency/backoff"
@@ -16,9 +18,18 @@ import (
 
 var optionalFileRetries = backoff.Policy{Initial: 5 * time.Second, Max: 10 * time.Minute}
 
+// maxAwaitedDeltaFailures is the number of failed package deltas after which a switch or a refresh leaves the other
+// deltas to retryOptionalFiles. Each failure may take a download's whole timeout.
+const maxAwaitedDeltaFailures = 16
+
 // replicateGeneration stores every file of generation, and those of its patches, package deltas
 // and index objects that are available.
 func (s *Switcher) replicateGeneration(ctx context.Context, generation catalog.Reader) error {
+	return s.fetchGeneration(ctx, generation, maxAwaitedDeltaFailures)
+}
+
+// fetchGeneration implements replicateGeneration. It cancels the package deltas after maxDeltaFailures have failed.
+func (s *Switcher) fetchGeneration(ctx context.Context, generation catalog.Reader, maxDeltaFailures int64) error {
 	// The store must not refuse a file whose withdrawal expired with the state of this generation.
 	s.config.ApplyWithdrawals()
 	if s.readExportedState() != nil {
@@ -67,6 +78,9 @@ func (s *Switcher) replicateGeneration(ctx context.Context, generation catalog.R
 		logFailure(content.FetchEach(ctx, objects, s.config.Fetcher.FetchObject))
 	})
 
+	var deltaFailureCount atomic.Int64
+	deltaContext, cancelDeltas := context.WithCancel(ctx)
+	defer cancelDeltas()
 	// All replicas fetch in key order, so they exchange the same files at the same time.
 	return content.FetchEach(ctx, sortUniqueKeys(fileKeys), func(ctx context.Context, key index.BlobKey) error {
 		if entry, hasPatches := patchedEntries[key]; hasPatches {
@@ -76,12 +90,22 @@ func (s *Switcher) replicateGeneration(ctx context.Context, generation catalog.R
 		if err != nil || !isFound || record.Retired {
 			return err
 		}
-		err = s.fetchUnlessWithdrawn(ctx, record.Entry)
-		if deltapath.IsDelta(record.Path) {
-			logFailure(err)
+		if !deltapath.IsDelta(record.Path) {
+			return s.fetchUnlessWithdrawn(ctx, record.Entry)
+		}
+		if deltaContext.Err() != nil {
 			return ctx.Err()
 		}
-		return err
+		fetchContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(deltaContext, cancel)()
+		if err := s.fetchUnlessWithdrawn(fetchContext, record.Entry); err != nil && fetchContext.Err() == nil {
+			logFailure(err)
+			if deltaFailureCount.Add(1) == maxDeltaFailures {
+				cancelDeltas()
+			}
+		}
+		return ctx.Err()
 	})
 }
 
@@ -96,7 +120,8 @@ func (s *Switcher) retryOptionalFiles(ctx context.Context) {
 		}
 		s.replica.lacksOptionalFiles.Store(false)
 		earlierCount := s.countStoredBlobs()
-		_ = s.replicateGeneration(ctx, s.config.Catalog.Reader) // A refresh handles the loss of a required file.
+		// A refresh handles the loss of a required file.
+		_ = s.fetchGeneration(ctx, s.config.Catalog.Reader, math.MaxInt64)
 		if failureCount++; !s.replica.lacksOptionalFiles.Load() {
 			failureCount = 0
 		}
