@@ -1,0 +1,47 @@
+#!/usr/bin/env python3
+"""R13, R14: the guide's recovery from a theft completes, and keeps the withdrawals.
+
+Trigger: the operator withdraws a file after the backup of "state". A second origin with the stolen key replaces two of three voters
+with its own, which then stop. The operator follows "After a theft" while all three original voters run and have the withdrawal.
+Expected: the recovery publish succeeds, at the latest with the flag that its error names, and the file stays withdrawn.
+The control keeps the thief's voters running.
+"""
+from lib import IS_CONTROL
+from lib.cluster import allocate_address
+from lib.operations import BACKUP_FILE_NAMES, Daemon, format_output, run_scenario
+
+PACKAGES, PATH = [("base", "1", 5000), ("bad", "1", 5000)], "pool/bad_1_all.deb"
+
+
+def check_promise(swarm):
+    swarm.start_servers(has_mirror=False)
+    origin, state_path = swarm.origin, swarm.origin.state_directory / "state"
+    swarm.publish_archive(PACKAGES)
+    backup = state_path.read_bytes()
+    origin.run_command("withdraw", PATH)
+    origin.stop_process()
+    origin.create_backup("thief", BACKUP_FILE_NAMES)
+    thief, added_voters = Daemon(swarm, "thief", "origin", allocate_address()).start_process(), []
+    for tracker in swarm.trackers[:2]:
+        address, key_path = allocate_address(), swarm.directory / f"keys/added-{tracker.name}.key"
+        thief.run_command("roster", "replace-tracker", "--key", key_path, tracker.address, address)
+        added_voters.append(swarm.create_tracker(f"added-{tracker.name}", address, key_path).start_process())
+        added_voters[-1].wait_for_status("voting", True)
+    for daemon in [thief, *([] if IS_CONTROL else added_voters)]:
+        daemon.stop_process()
+
+    state_path.write_bytes(backup)
+    swarm.rotate_key("--offline", "--stolen").check_returncode()
+    origin.start_process()
+    swarm.write_archive(PACKAGES + [("next", "1", 5000)])
+    first = last = origin.try_command("publish", swarm.archive_directory)
+    if "--discard-missed-withdrawals" in first.stderr:
+        origin.stop_process()
+        origin.start_process("--discard-missed-withdrawals")
+        last = origin.try_command("publish", swarm.archive_directory)
+    status = origin.fetch_file(PATH)[0]
+    return last.returncode == 0 and status != 200, (
+        f"the origin answers {status} for the withdrawn file; last publish exit {last.returncode}; first publish {format_output(first, 130)}")
+
+
+run_scenario(check_promise)
