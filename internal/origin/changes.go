@@ -1,10 +1,7 @@
 package origin
 
 import (
-	"fmt"
 	"path"
-	"slices"
-	"strings"
 	"time"
 
 	"pkgswarm/internal/format/debian"
@@ -87,7 +84,7 @@ func computeChanges(
 	for _, blob := range displaced {
 		changes.summary.RetiredPieceCount += uint64(blob.PieceCount())
 	}
-	return changes, changes.applyHistory(view, source)
+	return changes, changes.applyHistory(view)
 }
 
 // keepsFileModTime reports whether entry is an InRelease file with a plausible ModTime, whose Date the Release
@@ -120,14 +117,14 @@ func createEntry(file archive.File, live index.Entry, patches []index.Patch) ind
 }
 
 // applyHistory gives live or retained content its existing numbers, and counts the new content.
-func (c *changeSet) applyHistory(view catalog.Reader, source *archive.Archive) error {
+func (c *changeSet) applyHistory(view catalog.Reader) error {
 	isCounted := map[index.Hash]bool{}
 	for entryIndex := range c.entries {
 		entry := &c.entries[entryIndex]
 		if entry.Generation != 0 {
 			continue
 		}
-		if err := checkReplacement(view, entry, source); err != nil {
+		if err := advanceModTime(view, entry); err != nil {
 			return err
 		}
 		known, found, err := view.LookupHash(entry.SHA256)
@@ -145,9 +142,8 @@ func (c *changeSet) applyHistory(view catalog.Reader, source *archive.Archive) e
 	return nil
 }
 
-// checkReplacement refuses new bytes under a package's path. Under any other path it
-// makes sure that they have a later ModTime, by which apt validates a resumed download.
-func checkReplacement(view catalog.Reader, entry *index.Entry, source *archive.Archive) error {
+// advanceModTime gives new bytes under a published path a later ModTime, by which apt validates a resumed download.
+func advanceModTime(view catalog.Reader, entry *index.Entry) error {
 	previous, found, err := view.Lookup(entry.Path)
 	if err != nil || !found {
 		return err
@@ -159,39 +155,11 @@ func checkReplacement(view catalog.Reader, entry *index.Entry, source *archive.A
 		}
 		return nil
 	}
-	if isPackage(previous.Entry, source) && !source.ReplacesPackages {
-		return fmt.Errorf(
-			"%s: the package was published with SHA256 hash %s and now has %s; apt with older lists would fail, "+
-				"so give it a new version",
-			entry.Path,
-			previous.SHA256,
-			entry.SHA256,
-		)
-	}
 	// No node resumes a Release file.
 	if !entry.ModTime.After(previous.ModTime) && !debian.IsSuiteReleasePath(entry.Path) {
 		entry.ModTime = previous.ModTime.Add(time.Second)
 	}
 	return nil
-}
-
-// isPackage reports whether an index of source, or an earlier one, may list the hash of published.
-func isPackage(published index.Entry, source *archive.Archive) bool {
-	if len(source.Releases) == 0 || debian.IsIndexPath(published.Path) {
-		return false
-	}
-	// Only a listed file gets a section.
-	if published.Section != "" || slices.Contains([]string{".deb", ".udeb", ".ddeb"}, path.Ext(published.Path)) {
-		return true
-	}
-	fileIndex, found := slices.BinarySearchFunc(
-		source.Files,
-		published.Path,
-		func(file archive.File, target string) int {
-			return strings.Compare(file.Path, target)
-		},
-	)
-	return found && source.Files[fileIndex].IsListed
 }
 
 func (c *changeSet) isEmpty() bool { return len(c.entries)+len(c.removedPaths) == 0 }

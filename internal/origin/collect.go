@@ -112,12 +112,14 @@ func (o *origin) collectGarbage(ctx context.Context) error {
 	if !o.statistics.isSynchronized.Load() || o.catalog.Generation() < o.states.StateVersion().Generation {
 		return saveErr
 	}
-	// Without its retired lists, the catalog does not refer to all retained files.
-	if err := o.catalog.PruneRetired(ctx, o.RetainedGenerations, nil); err != nil || o.catalog.LacksRetired() {
+	if err := o.catalog.PruneRetired(ctx, o.RetainedGenerations, nil); err != nil {
 		return errors.Join(saveErr, err)
 	}
+	roots, isComplete := o.findUnlistedRetiredBlobs()
+	if !isComplete {
+		return saveErr
+	}
 	_, kept := o.listIndexObjects(ctx)
-	roots := map[index.Hash]bool{}
 	for _, object := range kept {
 		roots[object.SHA256] = true
 	}
@@ -126,12 +128,40 @@ func (o *origin) collectGarbage(ctx context.Context) error {
 	result, err := o.store.Collect(ctx)
 	o.hasGarbage.Store(err != nil || result.HasAcquiredGarbage)
 	o.statistics.hasCollected.Store(true)
+	for key := range o.unpublishedImports.Range {
+		if contentHash := key.(index.Hash); !o.store.IsComplete(contentHash) || o.catalog.IsReferenced(contentHash) {
+			o.unpublishedImports.Delete(key)
+		}
+	}
 	o.Logger.Debug("garbage collected", "removed_count", result.RemovedCount, "removed_bytes", result.RemovedBytes)
 	// The publish may have imported lost files, and pruning forgets others.
 	if err == nil && (o.statistics.isRestoring.Load() || o.statistics.LostFiles().Count > 0) {
 		_, err = o.findMissingBlobs(ctx)
 	}
 	return errors.Join(saveErr, err)
+}
+
+// findUnlistedRetiredBlobs returns the stored blobs that may be retained although the catalog does not refer to them:
+// a retired list is not applied, or the catalog was rebuilt within the retention, and no list has replaced files.
+// isComplete is false if the store cannot enumerate them yet.
+func (o *origin) findUnlistedRetiredBlobs() (hashes map[index.Hash]bool, isComplete bool) {
+	hashes = map[index.Hash]bool{}
+	lacksRetired := o.catalog.LacksRetired()
+	// Generation 1 retires nothing.
+	lastExpired := max(1, o.catalog.FindLastExpiredGeneration(o.RetainedGenerations))
+	if !lacksRetired && o.catalog.HistoryStart().Generation <= lastExpired {
+		return hashes, true
+	}
+	if o.isStoreRebuilding() {
+		return nil, false
+	}
+	for blob := range o.store.Blobs() {
+		_, isUnpublished := o.unpublishedImports.Load(blob.SHA256)
+		if !isUnpublished && (lacksRetired || o.catalog.MayPredateHistory(blob)) {
+			hashes[blob.SHA256] = true
+		}
+	}
+	return hashes, true
 }
 
 // exportMetadata updates the metadata directory of archiveDirectory, if the swarm lists mirrors.

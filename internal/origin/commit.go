@@ -17,12 +17,19 @@ import (
 // no new generation if isReplicated, which states that a tracker majority holds the current one.
 func (p *publication) commitChanges(ctx context.Context, isReplicated bool) error {
 	p.startStage("comparing")
-	var changes *changeSet
-	err := p.catalog.View(func(view catalog.Reader) (err error) {
-		changes, err = computeChanges(view, p.source, p.patches)
+	lookupTrusted, err := p.selectTrustedLookup()
+	if err != nil {
 		return err
+	}
+	var changes *changeSet
+	err = p.catalog.View(func(view catalog.Reader) (err error) {
+		if changes, err = computeChanges(view, p.source, p.patches); err != nil {
+			return err
+		}
+		lookup := func(filePath string) (catalog.Record, bool, error) { return lookupTrusted(view, filePath) }
+		return errors.Join(p.checkDateOrder(lookup), p.checkPackagesUnchanged(view, lookup, changes))
 	})
-	if err := errors.Join(p.checkDateOrder(), err); err != nil {
+	if err != nil {
 		return p.wrapRefusal(err)
 	}
 	isInEpoch := index.ComputeEpoch(p.catalog.Generation()) == p.states.State().Certificate.Epoch
@@ -99,7 +106,7 @@ func (p *publication) buildGeneration(
 	for _, entry := range changes.entries {
 		keyedBlobs = append(keyedBlobs, entry.Blob)
 	}
-	isTrusted, err := p.isCatalogEpochTrusted(reservation.Generation)
+	isTrusted, err := p.isCatalogEpochTrusted(index.ComputeEpoch(reservation.Generation))
 	if err != nil {
 		return nil, err
 	}

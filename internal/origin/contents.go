@@ -93,14 +93,20 @@ func (i *importer) loadWithdrawals() {
 	}
 }
 
-func (i *importer) Lookup(contentHash index.Hash) (index.Blob, bool) {
+func (i *importer) Lookup(filePath string, contentHash index.Hash) (index.Blob, bool) {
 	if i.withdrawn[contentHash] {
 		return index.Blob{SHA256: contentHash}, true
 	}
 	blob, found := i.origin.store.LookupHash(contentHash)
 	blob.Key = 0
 	// The hash cache describes the archive's file, and says nothing about the stored copy that a publish adds again.
-	return blob, found && (i.isDryRun || i.origin.catalog.IsLive(contentHash) || i.origin.isIntact(blob))
+	return blob, found && (i.isDryRun || i.origin.isLiveAt(filePath, contentHash) || i.origin.isIntact(blob))
+}
+
+// isLiveAt reports whether the current generation has the content with contentHash at filePath.
+func (o *origin) isLiveAt(filePath string, contentHash index.Hash) bool {
+	record, isFound, _ := o.catalog.Lookup(filePath)
+	return isFound && !record.Retired && record.SHA256 == contentHash
 }
 
 // isIntact reads the stored copy of blob. The store deletes a corrupt one.
@@ -125,6 +131,9 @@ func (i *importer) Import(content io.Reader, size int64) (index.Blob, error) {
 	}
 	if err == nil {
 		i.importedHashes.Store(blob.SHA256, nil)
+		if !i.origin.store.IsComplete(blob.SHA256) {
+			i.origin.unpublishedImports.Store(blob.SHA256, nil)
+		}
 	}
 	return blob, err
 }

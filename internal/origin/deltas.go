@@ -15,7 +15,6 @@ import (
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
-	"pkgswarm/internal/origin/archive"
 	"pkgswarm/internal/origin/deltabuild"
 	"pkgswarm/internal/storage/catalog"
 )
@@ -161,7 +160,7 @@ func (p *publication) addDeltas(ctx context.Context, changes *changeSet, timeout
 		}
 	}
 	inventory.Deltas = append(inventory.Deltas, added.entries...)
-	err = p.catalog.View(func(view catalog.Reader) error { return added.applyHistory(view, &archive.Archive{}) })
+	err = p.catalog.View(func(view catalog.Reader) error { return added.applyHistory(view) })
 	if err != nil {
 		return err
 	}

@@ -145,6 +145,11 @@ func (o *origin) isRecovering() bool {
 	if generation < o.states.StateVersion().Generation || generation == 0 && !o.statistics.isSynchronized.Load() {
 		return true
 	}
+	return o.isStoreRebuilding()
+}
+
+// isStoreRebuilding reports whether the store's database may lack a stored file.
+func (o *origin) isStoreRebuilding() bool {
 	expired, cancel := context.WithTimeout(context.Background(), 0)
 	defer cancel()
 	return o.store.WaitForRebuild(expired) != nil

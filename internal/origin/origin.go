@@ -97,8 +97,11 @@ type origin struct {
 	exporter    mirrormetadata.Exporter
 
 	indexObjects indexObjects
-	// collectionRoots holds the index objects to keep during a collection. Otherwise it is nil, which protects every
-	// blob.
+	// unpublishedImports is the set of hashes that a publish of this process added to the store, until a collection
+	// finds them published or deleted.
+	unpublishedImports sync.Map
+	// collectionRoots holds the blobs without a catalog entry to keep during a collection. Otherwise it is nil, which
+	// protects every blob.
 	collectionRoots atomic.Pointer[map[index.Hash]bool]
 
 	// stateReleased is closed once the signed state may leave this process. A key rotation delays that.

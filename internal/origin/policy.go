@@ -10,6 +10,7 @@ import (
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/archive"
+	"pkgswarm/internal/storage/catalog"
 )
 
 const (
@@ -18,6 +19,9 @@ const (
 	// maxPlausibleClockError separates a Date that some machine may have accepted from one that none has.
 	maxPlausibleClockError = 24 * time.Hour
 )
+
+// lookupFunc returns the published entry at filePath that a publish must respect.
+type lookupFunc func(filePath string) (catalog.Record, bool, error)
 
 func (p *publication) addWarning(format string, arguments ...any) {
 	p.result.Warnings = append(p.result.Warnings, fmt.Sprintf(format, arguments...))
@@ -48,7 +52,7 @@ func (p *publication) hasOmittedRestoredFile() bool {
 	return len(slices.DeleteFunc(slices.Collect(maps.Keys(p.omittedPaths)), p.states.Roster().IsWithdrawn)) > 0
 }
 
-// startsEpoch reports whether a stolen key may have signed the catalog's generation, which then restricts no publish.
+// startsEpoch reports whether a stolen key may have signed the catalog's generation.
 func (o *origin) startsEpoch() bool {
 	return index.ComputeEpoch(o.catalog.Generation()) < o.states.State().Certificate.Epoch
 }
@@ -80,12 +84,9 @@ func (p *publication) checkDates(now time.Time) error {
 }
 
 // checkDateOrder refuses a Release file that is older than the published one, because apt would silently ignore it.
-func (p *publication) checkDateOrder() error {
-	if p.startsEpoch() {
-		return nil
-	}
+func (p *publication) checkDateOrder(lookup lookupFunc) error {
 	for _, releasePath := range slices.Sorted(maps.Keys(p.source.Releases)) {
-		date, publishedDate := p.source.Releases[releasePath].Date, p.readPublishedDate(releasePath)
+		date, publishedDate := p.source.Releases[releasePath].Date, readPublishedDate(lookup, releasePath)
 		// If both dates are far ahead, this machine's clock may be the wrong one.
 		correctsFutureDate := time.Until(publishedDate) >= maxPlausibleClockError &&
 			time.Until(date) < maxPlausibleClockError
@@ -100,14 +101,14 @@ func (p *publication) checkDateOrder() error {
 
 // readPublishedDate returns the zero time if the file was not published. It uses only
 // the index, because a restored or second origin lacks the published content.
-func (o *origin) readPublishedDate(releasePath string) time.Time {
-	record, isFound, _ := o.catalog.Lookup(releasePath)
-	sibling, hasSibling, _ := o.catalog.Lookup(formatReleasePath(releasePath))
+func readPublishedDate(lookup lookupFunc, releasePath string) time.Time {
+	record, isFound, _ := lookup(releasePath)
+	sibling, hasSibling, _ := lookup(formatReleasePath(releasePath))
 	if hasSibling && sibling.Retired == record.Retired {
 		return sibling.ModTime
 	}
 	// The published suite may have had only the other one of its two Release files.
-	signed, hasSigned, _ := o.catalog.Lookup(path.Join(path.Dir(releasePath), "InRelease"))
+	signed, hasSigned, _ := lookup(path.Join(path.Dir(releasePath), "InRelease"))
 	switch {
 	case isFound && !record.Retired:
 	case hasSibling && !sibling.Retired:

@@ -8,6 +8,7 @@ import (
 
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/catalog"
 )
 
 // A stolen key signs the same fields as the origin, so only local records tell which retired entries a new epoch keeps.
@@ -56,11 +57,21 @@ func (o *origin) saveTrustedEpochs(state *index.SignedState, previousEpoch index
 	return durable.WriteFile(o.joinPath(trustedEpochsFileName), encoded, 0o600)
 }
 
-// isCatalogEpochTrusted reports whether no recovery from a theft lies between the catalog's generation and generation.
-func (o *origin) isCatalogEpochTrusted(generation uint64) (bool, error) {
+// isCatalogEpochTrusted reports whether no recovery from a theft lies between the catalog's generation and epoch.
+func (o *origin) isCatalogEpochTrusted(epoch index.Epoch) (bool, error) {
 	trusted, err := o.loadTrustedEpochs()
-	return trusted.First <= index.ComputeEpoch(o.catalog.Generation()) &&
-		trusted.Last == index.ComputeEpoch(generation), err
+	return trusted.First <= index.ComputeEpoch(o.catalog.Generation()) && trusted.Last == epoch, err
+}
+
+// selectTrustedLookup returns the query for the entries that restrict a publish. After a theft, they are those that
+// this origin has published itself.
+func (o *origin) selectTrustedLookup() (func(catalog.Reader, string) (catalog.Record, bool, error), error) {
+	if o.startsEpoch() {
+		if isTrusted, err := o.isCatalogEpochTrusted(o.states.State().Certificate.Epoch); !isTrusted || err != nil {
+			return catalog.Reader.LookupBuilt, err
+		}
+	}
+	return catalog.Reader.Lookup, nil
 }
 
 // markPublishedGenerations tells the catalog which of its newest generations the publish log has without a gap.

@@ -188,7 +188,6 @@ func (p *publication) attemptPublish(ctx context.Context) error {
 			return errors.Join(p.wrapRefusal(err), p.commitImports())
 		}
 	}
-	p.source.ReplacesPackages = p.startsEpoch()
 	return p.commitChanges(ctx, recovery.IsReplicated)
 }
 

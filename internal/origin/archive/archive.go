@@ -33,8 +33,8 @@ var repreproDirectories = []string{"conf", "db", "lists", "logs"}
 
 // Contents is the content-addressed storage into which [Read] imports. Its methods are called concurrently.
 type Contents interface {
-	// Lookup describes the content that has contentHash, unless it needs an import.
-	Lookup(contentHash index.Hash) (index.Blob, bool)
+	// Lookup describes the content that has contentHash, unless it needs an import to be published at filePath.
+	Lookup(filePath string, contentHash index.Hash) (index.Blob, bool)
 	// Import reads size bytes of content and describes them.
 	Import(content io.Reader, size int64) (index.Blob, error)
 	// Open returns the content that has contentHash, if it is stored.
@@ -66,6 +66,8 @@ type File struct {
 	Section string
 	// IsListed is set if a Release, Packages or Sources file names the path. Otherwise Section is only a default.
 	IsListed bool
+	// IsPackage is set if a Packages or Sources file names the path.
+	IsPackage bool
 }
 
 // Archive is the verified content of a directory.
@@ -77,8 +79,6 @@ type Archive struct {
 	Releases map[string]*debian.Release
 	// MissingForms lists the listed paths that are absent, and for which apt takes another compression.
 	MissingForms []string
-	// ReplacesPackages allows new bytes under a published package's path. The caller of [Read] sets it.
-	ReplacesPackages bool
 }
 
 // reader holds the state of one [Read].
@@ -86,7 +86,7 @@ type reader struct {
 	Options
 	tree     *dirscan.Tree
 	releases map[string]*debian.Release
-	// files[i] describes dirscan.Files[i]. One goroutine sets its Blob; mutex guards Section and IsListed.
+	// files[i] describes dirscan.Files[i]. One goroutine sets its Blob; mutex guards what the indexes set.
 	files    []File
 	progress progressCounter
 
@@ -130,17 +130,21 @@ func Read(ctx context.Context, directory string, options Options) (*Archive, err
 
 // readFiles processes the indexes while it imports the other files.
 func (r *reader) readFiles(ctx context.Context) error {
-	var distsIndexes, poolIndexes []int
+	var metadataIndexes, distsIndexes, poolIndexes []int
 	for fileIndex, file := range r.tree.Files {
 		r.files[fileIndex] = File{Path: file.Path, ModTime: file.ModTime()}
 		if debian.IsIndexPath(file.Path) {
 			r.files[fileIndex].Section = debian.FindIndexSection(file.Path)
+			metadataIndexes = append(metadataIndexes, fileIndex)
+		}
+		// A Release file may list any file below dists/, so checkSuites needs the hashes of packages there too.
+		if strings.HasPrefix(file.Path, debian.DistsDirectory+"/") {
 			distsIndexes = append(distsIndexes, fileIndex)
 		} else {
 			poolIndexes = append(poolIndexes, fileIndex)
 		}
 	}
-	suites, err := r.readSuites(ctx, distsIndexes)
+	suites, err := r.readSuites(ctx, metadataIndexes)
 	if err != nil {
 		return err
 	}

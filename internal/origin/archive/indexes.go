@@ -157,7 +157,7 @@ func (r *reader) decompressIndex(
 			source.Path, releasePath, listed.Size, sizeLimit)
 	}
 	file := &File{Path: listed.Path, ModTime: source.ModTime()}
-	if blob, found := r.Contents.Lookup(listed.SHA256); found && blob.Size == listed.Size {
+	if blob, found := r.Contents.Lookup(listed.Path, listed.SHA256); found && blob.Size == listed.Size {
 		file.Blob = blob
 		return file, nil
 	}
@@ -175,8 +175,12 @@ func (r *reader) decompressIndex(
 }
 
 func (r *reader) readDecompressed(ctx context.Context, source dirscan.File, use func(io.Reader) error) error {
+	decompress := debian.Decompress
+	if r.Keyring != "" {
+		decompress = debian.DecompressAsApt
+	}
 	return r.tree.ReadFile(ctx, source, func(compressed io.Reader) error {
-		content, err := debian.Decompress(source.Path, compressed)
+		content, err := decompress(source.Path, compressed)
 		if err != nil {
 			return err
 		}

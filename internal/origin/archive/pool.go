@@ -86,6 +86,7 @@ func (r *reader) addPoolReference(fileIndex int, section string, reference poolR
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.files[fileIndex].markListed(section)
+	r.files[fileIndex].IsPackage = true
 	previous := r.poolReferences[fileIndex]
 	if previous.expectedHash == (index.Hash{}) {
 		r.poolReferences[fileIndex] = reference
