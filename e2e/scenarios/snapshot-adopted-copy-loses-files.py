@@ -1,0 +1,57 @@
+#!/usr/bin/env python3
+"""E3: the peer refuses a copy of an export, or keeps the operator's files in `.pkgswarm-preserved-NAME`.
+
+Trigger: an operator keeps every published file by repeating `cp -a EXPORT/. COPY` from an export of version 0.2.
+The archive then drops an image, which is no package. A new peer gets the copy as its export directory.
+With --local-build, the copy is made once by `cp -r`, and the operator replaces a live package with an own build.
+With --linked-backup, the files have hard links elsewhere, so that the peer knows that the tree may be a copy.
+Expected: every content of the copy is still in it or beside it. The control copies an export of the current version.
+"""
+# variants: --local-build --linked-backup
+
+from lib import IS_CONTROL
+
+import os
+import shutil
+import sys
+import time
+
+from lib.cluster import generate_content, run_command, start_cluster
+from lib.store import becomes_true, read_if_present, run_check, start_replica, wait_for_export
+
+LIVE_PATH = "pool/live_1_all.deb"
+DROPPED_PATH = "images/old.iso"
+
+
+def check_promise():
+    with start_cluster() as cluster:
+        binary_path, copy_directory = cluster.binary_path, cluster.directory / "downstream/export"
+        if not IS_CONTROL:
+            cluster.binary_path = os.environ["PKGSWARM_0_2_BINARY"]
+        upstream = start_replica(cluster, "upstream")
+        cluster.binary_path = binary_path
+        copy_directory.mkdir(parents=True)
+        cluster.write_file(LIVE_PATH, b"published build")
+        if "--local-build" in sys.argv:
+            wait_for_export(upstream, cluster.publish_archive())
+            run_command("cp", "-r", f"{upstream.export_directory}/.", copy_directory)
+            contents = {LIVE_PATH: b"local build"}
+            (copy_directory / LIVE_PATH).write_bytes(contents[LIVE_PATH])
+        else:
+            contents = {DROPPED_PATH: cluster.write_file(DROPPED_PATH, generate_content(1, 10_000))}
+            for _ in range(2):
+                wait_for_export(upstream, cluster.publish_archive())
+                run_command("cp", "-a", f"{upstream.export_directory}/.", copy_directory)
+                shutil.rmtree(cluster.archive_directory)
+                cluster.write_file(LIVE_PATH, b"published build")
+        if "--linked-backup" in sys.argv:
+            run_command("cp", "-al", copy_directory, cluster.directory / "backup")
+        downstream = start_replica(cluster, "downstream")
+        assert becomes_true(lambda: downstream.process.poll() is not None or downstream.get_status().get("exported_generation"), 30)
+        time.sleep(3)
+        remaining = {read_if_present(path) for path in copy_directory.parent.rglob("*") if path.is_file()}
+        lost_paths = [path for path, content in contents.items() if content not in remaining]
+        return not lost_paths, f"copy refused: {downstream.process.poll() is not None}; deleted without a copy: {lost_paths}"
+
+
+run_check(check_promise)

@@ -1,0 +1,37 @@
+#!/usr/bin/env python3
+"""S11, R12: a replica exports retired packages for 32 generations, also after a catalog rebuild and a precautionary rotation.
+
+Trigger: a replica loses its catalog, and is stopped while the origin runs 'rotate-key --stolen' without '--offline',
+which keeps all retired paths, and publishes. One more generation follows the replica's start.
+Expected: the retired packages stay in the export. The control keeps the catalog.
+"""
+from lib import IS_CONTROL
+import time
+from lib.operations import run_scenario
+
+PATHS = [f"pool/hello_{version}_all.deb" for version in "123"]
+
+
+def check_promise(swarm):
+    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
+    origin, replica = swarm.origin, swarm.start_replica()
+    for version in range(1, 13):
+        generation = swarm.publish_archive([("hello", str(version), 5000)])
+        replica.wait_for_status("exported_generation", generation, 60)
+    replica.stop_process()
+    if not IS_CONTROL:
+        (replica.state_directory / "catalog.db").unlink()
+    assert all((replica.export_directory / path).exists() for path in PATHS)
+    origin.stop_process()
+    swarm.rotate_key("--stolen").check_returncode()
+    origin.start_process()
+    generation = swarm.publish_archive([("hello", "13", 5000)])
+    replica.start_process().wait_for_status("exported_generation", generation, 60)
+    replica.wait_for_status("exported_generation", swarm.publish_archive([("hello", "14", 5000)]), 60)
+    time.sleep(5)
+    exported = [(replica.export_directory / path).exists() for path in PATHS]
+    statuses = [origin.fetch_file(path)[0] for path in PATHS]
+    return all(exported), f"the origin answers {statuses} for three retired packages; exported: {exported}"
+
+
+run_scenario(check_promise)

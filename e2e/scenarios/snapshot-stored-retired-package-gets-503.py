@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""B7, B14, S11: a peer answers a retired package that it has stored, also while no server is reachable.
+
+Trigger: the archive has two architectures, and a package whose file name does not end with its architecture. The peer
+stores it, the next generation retires it, and the servers stop.
+Expected: status 200, as from release 0.2 (--previous-release). The control's package has a conventional name.
+"""
+from lib import IS_CONTROL
+
+import os
+import sys
+import time
+
+from lib.aging import Archive, Peer, publish_suite, run_check
+from lib.cluster import start_cluster
+
+PATH = "pool/main/tool/tool_1.0_amd64.deb" if IS_CONTROL else "pool/main/tool/tool_1.0-linux-amd64.deb"
+
+
+def check_retired_package():
+    with start_cluster() as cluster:
+        archive = Archive(cluster.archive_directory)
+        archive.add_package("other", 1)
+        archive.add_package("other", 1, "arm64")
+        archive.put_package(PATH, ("amd64", 1, 5000))
+        expected = (200, archive.hashes[PATH])
+        if "--previous-release" in sys.argv:
+            cluster.binary_path = os.environ["PKGSWARM_0_2_BINARY"]
+        peer = Peer(cluster, "peer")
+        peer.wait_for_generation(publish_suite(cluster, archive))
+        assert peer.request_path(PATH) == expected
+        archive.remove_package(PATH)
+        peer.wait_for_generation(publish_suite(cluster, archive))
+        for server in (cluster.origin, *cluster.trackers):
+            server.kill_process()
+        start_time = time.monotonic()
+        actual = peer.request_path(PATH, 60)
+        return actual == expected, f"the stored retired package gets status {actual[0]} after {time.monotonic() - start_time:.0f} s"
+
+
+run_check(check_retired_package)
