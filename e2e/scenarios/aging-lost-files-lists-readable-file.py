@@ -26,7 +26,9 @@ def check_lost_files():
         publish_suite(cluster, archive)
         url, store_directory = f"http://{get_listen_address(origin)}/{path}", origin.state_directory / "store"
         # The quarantined file's name ends with its first piece number.
-        faulty_paths = [f"blobs/{content_hash}", *(f"partial/{content_hash}.unreadable.{key}" for key in range(32))]
+        next_piece_number = origin.get_status()["next_piece_number"]
+        keys = range(max(0, next_piece_number - 32), next_piece_number)
+        faulty_paths = [f"blobs/{content_hash}", *(f"partial/{content_hash}.unreadable.{key}" for key in keys)]
         if not IS_CONTROL:
             tracer = subprocess.Popen(
                 ["strace", "-f", "-o", "/dev/null", "-p", str(origin.process.pid), "-e", "trace=read,pread64,link,linkat",

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
@@ -33,7 +34,8 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 		return p.wrapRefusal(err)
 	}
 	isInEpoch := index.ComputeEpoch(p.catalog.Generation()) == p.states.State().Certificate.Epoch
-	p.result.ChangeSummary, p.result.Unchanged = changes.summary, changes.isEmpty() && isReplicated && isInEpoch
+	p.result.ChangeSummary = changes.summary
+	p.result.Unchanged = changes.isEmpty() && isReplicated && isInEpoch && !p.hasLostIndexObject()
 	if p.request.DryRun {
 		return nil
 	}
@@ -44,6 +46,15 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 		return err
 	}
 	return p.commitGeneration(ctx, changes)
+}
+
+// hasLostIndexObject reports whether the store lacks an object of the catalog's head. After a synchronization, no
+// source has that object, and only a new generation replaces it.
+func (o *origin) hasLostIndexObject() bool {
+	head, _ := o.catalog.Head()
+	return slices.ContainsFunc(head.Objects(), func(object index.Location) bool {
+		return !o.store.IsComplete(object.SHA256)
+	})
 }
 
 // confirmGeneration ensures that no earlier, failed publish replaces the catalog's generation,
@@ -113,7 +124,7 @@ func (p *publication) buildGeneration(
 	incoming, err := p.catalog.Build(ctx, catalog.BuildRequest{
 		Generation: reservation.Generation, NextPieceNumber: reservation.NextPieceNumber, Time: time.Now(),
 		Entries: changes.entries, RemovedPaths: changes.removedPaths, Fetch: p.openObject,
-		TrustsPreviousEpoch: isTrusted,
+		TrustsPreviousEpoch: isTrusted, IsStored: p.store.IsComplete,
 		Put: func(object index.Blob, _ []byte, content *io.SectionReader) error {
 			keyedBlobs = append(keyedBlobs, object)
 			_, err := p.importer.batch.Import(content, object.Size)

@@ -69,6 +69,12 @@ func (o *origin) listGenerations(ctx context.Context, _ control.Empty, _ control
 		})
 	}
 	requests.Wait()
+	// A restore client reports the state's generation.
+	generation := o.states.StateVersion().Generation
+	if usage, isListed := usages[generation]; isListed {
+		usage.PeerCount = max(0, usage.PeerCount-int(o.restoreClientCount.Load()))
+		usages[generation] = usage
+	}
 	list.Generations = slices.SortedFunc(maps.Values(usages), func(left, right GenerationUsage) int {
 		return cmp.Compare(right.Generation.Generation, left.Generation.Generation)
 	})

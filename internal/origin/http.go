@@ -107,7 +107,8 @@ func (o *origin) serveFile(writer http.ResponseWriter, request *http.Request, re
 	var modTime time.Time
 	contentHash, err := index.ParseHash(path.Base(requestPath))
 	if err != nil || requestPath != index.FormatObjectPath(contentHash) {
-		lackedRetired := o.catalog.LacksRetired()
+		// Without a tracker majority, a restored origin cannot know that a later generation exists.
+		mayLackPaths := o.catalog.LacksRetired() || !o.statistics.isSynchronized.Load()
 		record, found, err := o.catalog.Lookup(requestPath)
 		if err != nil {
 			o.Logger.Error("catalog lookup failed", "path", requestPath, "error", err)
@@ -116,7 +117,7 @@ func (o *origin) serveFile(writer http.ResponseWriter, request *http.Request, re
 		}
 		// A retired mutable path would mix generations.
 		if !found || record.Retired && debian.IsIndexPath(requestPath) && !debian.IsByHashPath(requestPath) {
-			sendAbsence(debian.IsImmutablePath(requestPath) && lackedRetired)
+			sendAbsence(debian.IsImmutablePath(requestPath) && mayLackPaths)
 			return
 		}
 		contentHash, modTime = record.SHA256, record.ModTime

@@ -108,6 +108,8 @@ type origin struct {
 	stateReleased chan struct{}
 	// hasGarbage is set if the last collection was skipped or incomplete.
 	hasGarbage atomic.Bool
+	// restoreClientCount is the number of calls of restoreFromPeers that a tracker counts as peers.
+	restoreClientCount atomic.Int32
 	// waitingPublishCount is the number of publishes that wait for generationLock.
 	waitingPublishCount atomic.Int32
 

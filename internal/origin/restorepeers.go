@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -43,8 +44,17 @@ func (o *origin) restoreFromPeers(ctx context.Context, missing []index.Location)
 	config := newTrackerConfig(identity, o.states, o.Logger)
 	config.ListenPort, config.Sharing = endpoint.Port(), discovery.SharingInternet
 	config.OnReply, config.OnConnectRequest = downloads.HandleReply, endpoint.HandleConnectRequest
-	config.OnDisconnect = func() { downloads.SetTrackerConnected(false) }
+	var isConnected atomic.Bool
+	config.OnDisconnect = func() {
+		if isConnected.Swap(false) {
+			o.restoreClientCount.Add(-1)
+		}
+		downloads.SetTrackerConnected(false)
+	}
 	config.OnConnect = func(self discovery.Contact) {
+		if !isConnected.Swap(true) {
+			o.restoreClientCount.Add(1)
+		}
 		endpoint.SetSelf(self)
 		downloads.SetTrackerConnected(true)
 	}
@@ -60,7 +70,11 @@ func (o *origin) restoreFromPeers(ctx context.Context, missing []index.Location)
 		err = o.restoreEach(ctx, missing, func(location index.Location) error { return downloads.Fetch(ctx, location) })
 	}
 	cancel()
-	return errors.Join(err, group.Wait())
+	err = errors.Join(err, group.Wait())
+	if isConnected.Load() {
+		o.restoreClientCount.Add(-1)
+	}
+	return err
 }
 
 // selectRestoreHost returns the host on which restoreFromPeers listens. A loopback endpoint dials only loopback, so an

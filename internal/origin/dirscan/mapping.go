@@ -31,7 +31,7 @@ func cleanPages(file *os.File) (err error) {
 	default:
 		err = unix.Fdatasync(int(file.Fd()))
 	}
-	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EROFS) || errors.Is(err, unix.ENOSYS) {
+	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EROFS) || errors.Is(err, errors.ErrUnsupported) {
 		return nil // The file system or the sandbox does not support the call.
 	}
 	return os.NewSyscallError("sync", err)

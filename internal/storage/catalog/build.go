@@ -29,6 +29,9 @@ type BuildRequest struct {
 	// TrustsPreviousEpoch makes the first generation of an epoch keep every retired entry. Otherwise it keeps only
 	// those of the generations that this catalog built.
 	TrustsPreviousEpoch bool
+	// IsStored, if not nil, tells whether an object of the current head is available. A section that lacks one is
+	// written again.
+	IsStored func(index.Hash) bool
 	// Fetch opens the current head's histories. If one is unavailable, a new one is started.
 	Fetch FetchFunc
 	// Put stores a new index object. content is valid only during the call.
@@ -64,6 +67,9 @@ func (b *builder) stageGeneration(ctx context.Context) (*revision, error) {
 	}
 	changesBySection, err := b.groupChanges()
 	if err != nil {
+		return nil, err
+	}
+	if err := b.addDroppedSections(changesBySection); err != nil {
 		return nil, err
 	}
 	stager, err := newStager(ctx, b.base, head)
@@ -175,6 +181,23 @@ func (b *builder) groupChanges() (map[string][]changeReference, error) {
 	})
 }
 
+// addDroppedSections adds the sections that have retired entries but are not in the head, as release 0.2 left them.
+func (b *builder) addDroppedSections(changesBySection map[string][]changeReference) error {
+	isDropped := func(name []byte) bool {
+		_, isListed := changesBySection[string(name)]
+		return !isListed
+	}
+	for record, err := range b.base.newReader().scanRecords("", isDropped) {
+		if err != nil {
+			return err
+		}
+		if len(changesBySection) < index.MaxSectionCount {
+			changesBySection[record.Section] = nil
+		}
+	}
+	return nil
+}
+
 // sortChanges validates the requested changes and returns them in path order.
 func (b *builder) sortChanges() ([]changeReference, error) {
 	changes := make([]changeReference, 0, len(b.Entries)+len(b.RemovedPaths))
@@ -210,7 +233,11 @@ func (b *builder) buildSection(
 		return index.Section{}, nil
 	}
 	if len(changes) == 0 && hasPrevious {
-		return previous, nil
+		if !b.hasLostObject(previous) {
+			return previous, nil
+		}
+		// No tracker could commit a head that names the lost object.
+		hasPrevious = false
 	}
 	section := index.Section{Name: name, Generation: b.Generation}
 	var err error
@@ -242,6 +269,14 @@ func (b *builder) buildSection(
 		return err
 	})
 	return section, err
+}
+
+// hasLostObject reports whether the publisher lacks an object that section names.
+func (b *builder) hasLostObject(section index.Section) bool {
+	head := index.Head{Sections: []index.Section{section}}
+	return b.IsStored != nil && slices.ContainsFunc(head.Objects(), func(object index.Location) bool {
+		return !b.IsStored(object.SHA256)
+	})
 }
 
 // extendHistory returns the newest deltas up to previous.Delta that, together with

@@ -34,6 +34,9 @@ func (s *Store) createLimitError(blob index.Blob, limits spaceLimits) error {
 		return fmt.Errorf("%w: the file system has only %d free inodes; delete other files", ErrNoSpace,
 			capacity.freeInodeCount)
 	}
+	if limits.minFreeSpace == 0 {
+		return fmt.Errorf("%w: the file system has no room for %d more bytes; free disk space", ErrNoSpace, blob.Size)
+	}
 	return fmt.Errorf("%w: the file system must keep %d bytes free; free disk space or lower min-free-space",
 		ErrNoSpace, limits.minFreeSpace)
 }

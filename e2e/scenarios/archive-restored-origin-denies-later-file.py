@@ -1,0 +1,44 @@
+#!/usr/bin/env python3
+"""C8, O1: an origin that may be behind the trackers does not answer 404 for a published package.
+
+Trigger: the origin is restored from a backup that precedes the package, and no tracker answers.
+With --rotation, its key is also rotated offline.
+Control: the tracker runs.
+Expected: 200 or 503 for the package, and 404 for the absent InRelease, so that apt falls back to Release.
+"""
+# variants: --rotation
+
+from lib import IS_CONTROL
+
+import shutil
+import sys
+import time
+
+from lib.apt import write_suite
+from lib.publish import fetch_response, restart_node, run_check, start_server_cluster
+
+
+def check_promise():
+    with start_server_cluster(voter_count=1) as cluster:
+        origin, backup_directory = cluster.origin, cluster.directory / "backup"
+        write_suite(cluster.archive_directory, [("hello", "1.0", 1000)])
+        cluster.publish_once()
+        origin.kill_process()
+        shutil.copytree(origin.state_directory, backup_directory, ignore=shutil.ignore_patterns("*.sock"))
+        restart_node(origin)
+        write_suite(cluster.archive_directory, [("hello", "1.1", 1000)])
+        cluster.publish_once()
+        origin.kill_process()
+        if not IS_CONTROL:
+            cluster.trackers[0].kill_process()
+        shutil.rmtree(origin.state_directory)
+        backup_directory.rename(origin.state_directory)
+        if "--rotation" in sys.argv:
+            origin.run_command("rotate-key", "--root-key", origin.state_directory / "root.key", "--offline")
+        restart_node(origin)
+        time.sleep(2)
+        statuses = [fetch_response(origin, path)[0] for path in ("pool/hello_1.1_all.deb", "dists/stable/InRelease")]
+        return statuses in ([200, 404], [503, 404]), f"the origin answers {statuses} for the package and for InRelease"
+
+
+run_check(check_promise)
