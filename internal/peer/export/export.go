@@ -97,7 +97,7 @@ func (e *Exporter) prepareDirectories() (err error) {
 	if err != nil {
 		return err
 	}
-	if _, err := e.checkOwnership(); err != nil {
+	if err := e.checkOwnership(); err != nil {
 		return err
 	}
 	if err := e.probeExchange(); err != nil {

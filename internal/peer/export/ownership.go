@@ -87,17 +87,14 @@ func (e *Exporter) claimDirectory(generation catalog.Reader) error {
 	if err := durable.MkdirAll(e.directory, directoryMode); err != nil {
 		return err
 	}
-	mayBeCopy, err := e.checkOwnership()
-	if err := cmp.Or(err, e.lockDirectory()); err != nil {
+	if err := cmp.Or(e.checkOwnership(), e.lockDirectory()); err != nil {
 		return err
 	}
 	if _, isValid := checkIdentity(e.directory); isValid || !e.IsPresent() {
 		return nil
 	}
-	if mayBeCopy {
-		if err := e.preserveRetiredFiles(generation); err != nil {
-			return err
-		}
+	if err := e.preserveRetiredFiles(generation); err != nil {
+		return err
 	}
 	// The update of the spare tree destroys the evidence by which checkOwnership accepted the directory.
 	identity, err := readIdentity(e.directory)
@@ -107,12 +104,14 @@ func (e *Exporter) claimDirectory(generation catalog.Reader) error {
 	return durable.WriteFile(filepath.Join(e.directory, identityPath), identity, fileMode)
 }
 
-// preserveRetiredFiles durably links the exported packages that are not live in generation into a sibling directory.
+// preserveRetiredFiles durably links the exported packages that are not live in generation, and have no link in the
+// state directory, into a sibling directory. A tree without an identity may be a copy with the operator's packages.
 func (e *Exporter) preserveRetiredFiles(generation catalog.Reader) error {
 	destination, directories := e.formatSiblingPath("preserved"), map[string]bool{}
+	stateLinkCounts := e.countStateLinks()
 	err := visitFiles(e.directory, func(relativePath string, info fs.FileInfo) error {
 		record, isFound, err := generation.Lookup(relativePath)
-		if err != nil || isFound && !record.Retired || info.IsDir() ||
+		if err != nil || isFound && !record.Retired || info.IsDir() || stateLinkCounts[readFileID(info)] > 0 ||
 			!debian.IsImmutablePath(relativePath) || debian.IsByHashPath(relativePath) {
 			return err
 		}
@@ -135,12 +134,11 @@ func (e *Exporter) preserveRetiredFiles(generation catalog.Reader) error {
 
 // checkOwnership returns an error unless the export directory is empty, was created by a peer, or is a
 // tree of this state directory. The marker alone proves nothing, because every copy of an export has it.
-// mayBeCopy is set for a tree of version 0.2 that the state directory does not account for.
-func (e *Exporter) checkOwnership() (mayBeCopy bool, _ error) {
+func (e *Exporter) checkOwnership() error {
 	hasIdentity, isValid := checkIdentity(e.directory)
 	entries, err := os.ReadDir(e.directory)
 	if isValid || len(entries) == 0 {
-		return false, err
+		return err
 	}
 	foreignPath := entries[0].Name()
 	if e.IsPresent() {
@@ -149,7 +147,7 @@ func (e *Exporter) checkOwnership() (mayBeCopy bool, _ error) {
 		// Trees that were moved together keep their hard links.
 		_, isSpareValid := checkIdentity(e.spareDirectory)
 		if err != nil || len(unknownPaths) == 0 || sharesFiles && !isSpareValid && (hasIdentity || isEarlierExport) {
-			return false, err
+			return err
 		}
 		if isEarlierExport {
 			dropIndexedPaths(e.directory, unknownPaths)
@@ -157,20 +155,17 @@ func (e *Exporter) checkOwnership() (mayBeCopy bool, _ error) {
 			maps.DeleteFunc(unknownPaths, func(path string, _ bool) bool { return debian.IsImmutablePath(path) })
 		}
 		if len(unknownPaths) == 0 {
-			return true, nil
+			return nil
 		}
 		foreignPath = slices.Min(slices.Collect(maps.Keys(unknownPaths)))
 	}
-	return false, fmt.Errorf("it contains %s, which an export would delete; use an empty directory, "+
+	return fmt.Errorf("it contains %s, which an export would delete; use an empty directory, "+
 		"and adopt existing files with 'pkgswarm import'", foreignPath)
 }
 
-// compareWithState returns the exported archive paths that the spare tree lacks, and whether exported files
-// have hard links in the state directory, and none of those elsewhere, as in a copy by "cp -al".
-func (e *Exporter) compareWithState() (unknownPaths map[string]bool, sharesFiles bool, err error) {
-	unknownPaths = map[string]bool{}
-	stateLinkCounts, exportLinkCounts := map[fileID]uint64{}, map[fileID]uint64{}
-	sharedLinkCounts := map[fileID]uint64{}
+// countStateLinks counts the hard links of each file in the store and the spare trees.
+func (e *Exporter) countStateLinks() map[fileID]uint64 {
+	stateLinkCounts := map[fileID]uint64{}
 	for id := range e.indexStoredFiles(func(index.Blob) bool { return true }) {
 		stateLinkCounts[id]++
 	}
@@ -180,6 +175,15 @@ func (e *Exporter) compareWithState() (unknownPaths map[string]bool, sharesFiles
 	}
 	// After an error, fewer files count as shared.
 	_ = errors.Join(visitFiles(e.spareDirectory, countLink), visitFiles(e.formatPreviousPath(), countLink))
+	return stateLinkCounts
+}
+
+// compareWithState returns the exported archive paths that the spare tree lacks, and whether exported files
+// have hard links in the state directory, and none of those elsewhere, as in a copy by "cp -al".
+func (e *Exporter) compareWithState() (unknownPaths map[string]bool, sharesFiles bool, err error) {
+	unknownPaths = map[string]bool{}
+	stateLinkCounts, exportLinkCounts := e.countStateLinks(), map[fileID]uint64{}
+	sharedLinkCounts := map[fileID]uint64{}
 	err = visitFiles(e.directory, func(relativePath string, info fs.FileInfo) error {
 		_, err := os.Lstat(filepath.Join(e.spareDirectory, relativePath))
 		if err != nil && !strings.HasPrefix(relativePath, index.MetadataDirectory+"/") {
