@@ -1,0 +1,76 @@
+#!/usr/bin/env python3
+"""B1, B16, C9: no piece number is signed twice, even with two origins and after the loss of the newest head.
+
+Trigger: the first origin is paused while its publish reads the archive. A second origin publishes, and a peer receives
+that head and stops. The second origin and the trackers lose their disks. The first origin resumes its publish.
+Expected: its generation and its piece numbers are above the lost ones.
+With --control the first origin is paused before that publish instead.
+"""
+# variants: --one-voter --five-voters
+from lib import IS_CONTROL
+import json
+import shutil
+import signal
+import subprocess
+import sys
+from lib.cluster import allocate_address, generate_content, wait_until
+from lib.operations import BACKUP_FILE_NAMES, Daemon, run_scenario
+
+VOTER_COUNT = 1 if "--one-voter" in sys.argv else 5 if "--five-voters" in sys.argv else 3
+BASE = [("base", "1", 5000)]
+
+
+def list_piece_numbers(peer):
+    """Returns the path of each first piece number of the peer's generation."""
+    return {entry["first_piece_number"]: path for path, entry in peer.list_files().items()}
+
+
+def check_promise(swarm):
+    swarm.start_servers(has_mirror=False, tracker_count=VOTER_COUNT, origin_arguments=("--log-level", "debug", "--delta-threads", "0"))
+    origin = swarm.origin
+    swarm.publish_archive(BASE)
+    origin.create_backup("second-origin", BACKUP_FILE_NAMES)
+    second_archive = swarm.directory / "second-archive"
+    swarm.write_archive(BASE + [("lost", "1", 5000)], second_archive)
+    swarm.write_archive(BASE + [("new", "1", 5000)])
+    # Its import leaves time for the pause.
+    (swarm.archive_directory / "pool/zz-image").write_bytes(generate_content("image", 1_000_000) * 400)
+
+    def start_publish():
+        return subprocess.Popen([swarm.binary_path, "publish", "--json", "--state-directory", origin.state_directory,
+                                 swarm.archive_directory], stdout=subprocess.PIPE, text=True)
+
+    log_offset = origin.log_path.stat().st_size
+    if not IS_CONTROL:
+        publish = start_publish()
+        wait_until(lambda: b"stage=scanning" in origin.log_path.read_bytes()[log_offset:], "the publish reads the archive")
+    origin.process.send_signal(signal.SIGSTOP)
+    assert b"building the index" not in origin.log_path.read_bytes()[log_offset:], "the pause came too late"
+
+    second_origin = Daemon(swarm, "second-origin", "origin", allocate_address()).start_process()
+    second_origin.run_command("roster", "set-origin", f"http://{second_origin.address}")
+    lost_generation = json.loads(second_origin.run_command("publish", "--json", second_archive))["generation"]
+    replica = swarm.start_replica()
+    replica.wait_for_status("exported_generation", lost_generation)
+    lost_paths = list_piece_numbers(replica)
+    replica.stop_process()
+    for daemon in second_origin, *swarm.trackers:
+        daemon.kill_process()
+        shutil.rmtree(daemon.state_directory)
+    for tracker in swarm.trackers:
+        tracker.start_process()
+    for tracker in swarm.trackers:
+        tracker.wait_for_status("voting", True)
+
+    origin.process.send_signal(signal.SIGCONT)
+    output = (start_publish() if IS_CONTROL else publish).communicate(timeout=90)[0]
+    generation = json.loads(output)["generation"] if output else swarm.publish_archive()
+    new_peer = swarm.start_peer()
+    new_peer.wait_for_status("generation", generation)
+    reused = {number: (lost_paths[number], path) for number, path in list_piece_numbers(new_peer).items()
+              if path == "pool/new_1_all.deb" and number in lost_paths}
+    return generation > lost_generation and not reused, (
+        f"the origins acknowledged generations {lost_generation} and {generation}; reused piece numbers: {reused}")
+
+
+run_scenario(check_promise)
