@@ -3,5 +3,5 @@
 - **Found by:** the model tester `snapshot`.
 - **Symptom:** With a copy by `cp -r`, the operator's own package and the retired ones were deleted, and nothing was preserved.
 - **Cause:** The peer first linked the live files into its store. The second ownership check then took the tree for its own.
-- **Fix:** Preservation no longer depends on that check: it keeps every package that is not live and has no link in the state directory.
+- **Fix:** Preservation no longer depends on that check: it keeps [every file whose content is not stored](snapshot-adopted-copy-loses-files.md).
 - **Test:** `e2e/scenarios/snapshot-copy-loses-own-packages.py`

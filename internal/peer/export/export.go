@@ -187,7 +187,7 @@ func (e *Exporter) ExportGeneration(ctx context.Context, generation Generation) 
 }
 
 func (e *Exporter) replaceTrees(ctx context.Context, generation Generation) error {
-	if err := e.claimDirectory(generation.Catalog); err != nil {
+	if err := e.claimDirectory(ctx); err != nil {
 		return err
 	}
 	wasVerified := e.exportedIdentity != nil
@@ -219,6 +219,9 @@ func (e *Exporter) exportSpareTree(ctx context.Context, generation Generation) e
 	err := e.prepareSpareTree(ctx, generation)
 	if errors.Is(err, store.ErrCorrupt) || isDiskFull(err) && removePath(e.formatPreviousPath()) == nil {
 		err = e.prepareSpareTree(ctx, generation)
+	}
+	if err == nil {
+		err = e.claimDirectory(ctx) // An empty directory may have been filled meanwhile.
 	}
 	if err != nil {
 		return err

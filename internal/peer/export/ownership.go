@@ -7,20 +7,17 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
-	"pkgswarm/internal/storage/catalog"
 )
 
 // identityPath holds the result of readIdentity for the tree's root, which no copy of the tree has.
@@ -78,8 +75,8 @@ func (e *Exporter) lockDirectory() error {
 	return nil
 }
 
-// claimDirectory creates or checks the export directory before generation replaces it. The caller holds mutex.
-func (e *Exporter) claimDirectory(generation catalog.Reader) error {
+// claimDirectory creates or checks the export directory before an update changes it. The caller holds mutex.
+func (e *Exporter) claimDirectory(ctx context.Context) error {
 	if identity, err := readIdentity(e.directory); err == nil && bytes.Equal(identity, e.exportedIdentity) {
 		return nil
 	}
@@ -93,7 +90,7 @@ func (e *Exporter) claimDirectory(generation catalog.Reader) error {
 	if _, isValid := checkIdentity(e.directory); isValid || !e.IsPresent() {
 		return nil
 	}
-	if err := e.preserveRetiredFiles(generation); err != nil {
+	if err := e.preserveUnknownFiles(ctx); err != nil {
 		return err
 	}
 	// The update of the spare tree destroys the evidence by which checkOwnership accepted the directory.
@@ -104,36 +101,8 @@ func (e *Exporter) claimDirectory(generation catalog.Reader) error {
 	return durable.WriteFile(filepath.Join(e.directory, identityPath), identity, fileMode)
 }
 
-// preserveRetiredFiles durably links the exported packages that are not live in generation, and have no link in the
-// state directory, into a sibling directory. A tree without an identity may be a copy with the operator's packages.
-func (e *Exporter) preserveRetiredFiles(generation catalog.Reader) error {
-	destination, directories := e.formatSiblingPath("preserved"), map[string]bool{}
-	stateLinkCounts := e.countStateLinks()
-	err := visitFiles(e.directory, func(relativePath string, info fs.FileInfo) error {
-		record, isFound, err := generation.Lookup(relativePath)
-		if err != nil || isFound && !record.Retired || info.IsDir() || stateLinkCounts[readFileID(info)] > 0 ||
-			!debian.IsImmutablePath(relativePath) || debian.IsByHashPath(relativePath) {
-			return err
-		}
-		linkPath := filepath.Join(destination, relativePath)
-		directories[filepath.Dir(relativePath)] = true
-		err = cmp.Or(durable.MkdirAll(filepath.Dir(linkPath), 0o700),
-			os.Link(filepath.Join(e.directory, relativePath), linkPath))
-		if errors.Is(err, fs.ErrExist) {
-			return nil
-		}
-		return err
-	})
-	if err != nil || len(directories) == 0 {
-		return err
-	}
-	slog.Warn("the export directory had packages that are no longer published; delete their copies if you do not "+
-		"need them", "directory", destination)
-	return durable.SyncPaths(context.Background(), destination, maps.Keys(directories))
-}
-
-// checkOwnership returns an error unless the export directory is empty, was created by a peer, or is a
-// tree of this state directory. The marker alone proves nothing, because every copy of an export has it.
+// checkOwnership returns an error unless the export directory is empty, was created by a peer, or looks like a
+// moved export or one of version 0.2. Some copies look the same, so claimDirectory preserves their files.
 func (e *Exporter) checkOwnership() error {
 	hasIdentity, isValid := checkIdentity(e.directory)
 	entries, err := os.ReadDir(e.directory)
@@ -142,11 +111,9 @@ func (e *Exporter) checkOwnership() error {
 	}
 	foreignPath := entries[0].Name()
 	if e.IsPresent() {
-		unknownPaths, sharesFiles, err := e.compareWithState()
+		unknownPaths, hasStoreLink, err := e.compareWithState()
 		isEarlierExport := !hasIdentity && isWrittenInPlace(e.directory)
-		// Trees that were moved together keep their hard links.
-		_, isSpareValid := checkIdentity(e.spareDirectory)
-		if err != nil || len(unknownPaths) == 0 || sharesFiles && !isSpareValid && (hasIdentity || isEarlierExport) {
+		if err != nil || isEarlierExport && hasStoreLink {
 			return err
 		}
 		if isEarlierExport {
@@ -163,44 +130,22 @@ func (e *Exporter) checkOwnership() error {
 		"and adopt existing files with 'pkgswarm import'", foreignPath)
 }
 
-// countStateLinks counts the hard links of each file in the store and the spare trees.
-func (e *Exporter) countStateLinks() map[fileID]uint64 {
-	stateLinkCounts := map[fileID]uint64{}
-	for id := range e.indexStoredFiles(func(index.Blob) bool { return true }) {
-		stateLinkCounts[id]++
-	}
-	countLink := func(_ string, info fs.FileInfo) error {
-		stateLinkCounts[readFileID(info)]++
-		return nil
-	}
-	// After an error, fewer files count as shared.
-	_ = errors.Join(visitFiles(e.spareDirectory, countLink), visitFiles(e.formatPreviousPath(), countLink))
-	return stateLinkCounts
-}
-
-// compareWithState returns the exported archive paths that the spare tree lacks, and whether exported files
-// have hard links in the state directory, and none of those elsewhere, as in a copy by "cp -al".
-func (e *Exporter) compareWithState() (unknownPaths map[string]bool, sharesFiles bool, err error) {
+// compareWithState returns the exported archive paths that are neither links into the store nor in the spare tree.
+func (e *Exporter) compareWithState() (unknownPaths map[string]bool, hasStoreLink bool, err error) {
 	unknownPaths = map[string]bool{}
-	stateLinkCounts, exportLinkCounts := e.countStateLinks(), map[fileID]uint64{}
-	sharedLinkCounts := map[fileID]uint64{}
+	storedFiles := e.indexStoredFiles(func(index.Blob) bool { return true })
 	err = visitFiles(e.directory, func(relativePath string, info fs.FileInfo) error {
+		if _, isStored := storedFiles[readFileID(info)]; isStored {
+			hasStoreLink = true
+			return nil
+		}
 		_, err := os.Lstat(filepath.Join(e.spareDirectory, relativePath))
 		if err != nil && !strings.HasPrefix(relativePath, index.MetadataDirectory+"/") {
 			unknownPaths[relativePath] = true
 		}
-		id := readFileID(info)
-		exportLinkCounts[id]++
-		linkCount := uint64(info.Sys().(*syscall.Stat_t).Nlink) //nolint:unconvert // It depends on the architecture.
-		if stateLinkCounts[id] > 0 {
-			sharedLinkCounts[id] = linkCount
-		}
 		return nil
 	})
-	maps.DeleteFunc(exportLinkCounts, func(id fileID, exportLinkCount uint64) bool {
-		return stateLinkCounts[id]+exportLinkCount >= sharedLinkCounts[id]
-	})
-	return unknownPaths, len(sharedLinkCounts) > 0 && len(exportLinkCounts) == 0, err
+	return unknownPaths, hasStoreLink, err
 }
 
 // dropIndexedPaths deletes from paths those that an index object in the tree at directory lists.

@@ -56,8 +56,7 @@ func (e *Exporter) removeCorruptMetadata(
 	err := parallel.ForEach(ctx, slices.Collect(maps.Keys(paths)), func(_ context.Context, relativePath string) error {
 		expectedHash, isKnown := fileHashes[relativePath]
 		if !isKnown {
-			isKnown = expectedHash.UnmarshalText([]byte(path.Base(relativePath))) == nil &&
-				relativePath == index.FormatObjectPath(expectedHash)
+			expectedHash, isKnown = parseObjectPath(relativePath)
 		}
 		fullPath := filepath.Join(tree, relativePath)
 		if !isKnown || e.isStoreLink(fullPath, expectedHash) || hasHashOnDisk(fullPath, expectedHash) {
@@ -70,6 +69,11 @@ func (e *Exporter) removeCorruptMetadata(
 		return removePath(fullPath)
 	})
 	return int(removedCount.Load()), err
+}
+
+func parseObjectPath(relativePath string) (contentHash index.Hash, isObject bool) {
+	err := contentHash.UnmarshalText([]byte(path.Base(relativePath)))
+	return contentHash, err == nil && relativePath == index.FormatObjectPath(contentHash)
 }
 
 func (e *Exporter) isStoreLink(fullPath string, contentHash index.Hash) bool {

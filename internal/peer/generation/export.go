@@ -104,14 +104,35 @@ func (s *Switcher) readUnrefreshedRoster() replicaTarget {
 
 // removeWithdrawnFromOtherExport applies the withdrawals to an export that the catalog does not describe.
 func (s *Switcher) removeWithdrawnFromOtherExport(ctx context.Context, _ replicaTarget) {
+	s.removeWithdrawn(ctx, s.config.Exporter.RemoveContents)
+}
+
+// removeWithdrawn calls removeContents until it succeeds.
+func (s *Switcher) removeWithdrawn(ctx context.Context, removeContents func(context.Context, []index.Hash) error) {
 	for failureCount := 1; ; failureCount++ {
-		err := s.config.Exporter.RemoveContents(ctx, s.config.States.Roster().Withdrawn)
+		err := removeContents(ctx, s.config.States.Roster().Withdrawn)
 		if err == nil || ctx.Err() != nil {
 			return
 		}
 		s.config.Logger.Error("cannot delete withdrawn files from the export", "error", err)
 		notify.WaitForDelay(ctx, s.computeRetryDelay(failureCount))
 	}
+}
+
+// readWithdrawalVersion identifies the withdrawals. It returns zero if there are none.
+func (s *Switcher) readWithdrawalVersion() replicaTarget {
+	target := s.readReplicaInput(s.config.Catalog.Reader).replicaTarget
+	if target.withdrawnCount == 0 {
+		return replicaTarget{}
+	}
+	target.version.Generation, target.sectionCount = 0, 0
+	return target
+}
+
+// removeWithdrawnFromPreserved applies the withdrawals to the files that the exporter has preserved.
+func (s *Switcher) removeWithdrawnFromPreserved(ctx context.Context, _ replicaTarget) {
+	s.config.ApplyWithdrawals() // The exporter preserves no content that the store refuses.
+	s.removeWithdrawn(ctx, s.config.Exporter.RemovePreservedContents)
 }
 
 // exportGeneration updates the export directory, if there is one. switchState may

@@ -117,6 +117,9 @@ func (s *Switcher) Run(ctx context.Context) {
 			notify.RunForEachInput(ctx, &s.changes, s.readUnrefreshedRoster, s.removeWithdrawnFromOtherExport)
 		})
 		refreshes.Go(func() {
+			notify.RunForEachInput(ctx, &s.changes, s.readWithdrawalVersion, s.removeWithdrawnFromPreserved)
+		})
+		refreshes.Go(func() {
 			for notify.WaitForDelay(ctx, exportCheckInterval) {
 				s.detectDeletedExport()
 			}
