@@ -88,6 +88,21 @@ func (o *origin) mergeArchiveState() *index.SignedState {
 
 // mergeStateBelow is mergeArchiveState for the archive at root.
 func (o *origin) mergeStateBelow(root *os.Root) *index.SignedState {
+	state := o.readStateBelow(root)
+	if state == nil {
+		return nil
+	}
+	if err := o.inheritArchivedWithdrawals(state); err != nil {
+		o.Logger.Error("withdrawals of the archive were not merged", "error", err)
+	}
+	if err := o.adoptState(state); err != nil {
+		o.Logger.Debug("state of the archive was not merged", "error", err)
+	}
+	return state
+}
+
+// readStateBelow returns the state of the archive at root, or nil if there is no valid one.
+func (o *origin) readStateBelow(root *os.Root) *index.SignedState {
 	file, err := root.OpenFile(index.StatePath, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return nil
@@ -95,11 +110,8 @@ func (o *origin) mergeStateBelow(root *os.Root) *index.SignedState {
 	defer file.Close()
 	encoded, _ := io.ReadAll(io.LimitReader(file, index.MaxStateSize))
 	state, err := o.swarm.VerifyState(encoded)
-	if err == nil {
-		err = o.adoptState(state)
-	}
 	if err != nil {
-		o.Logger.Debug("state of the archive was not merged", "error", err)
+		o.Logger.Debug("state of the archive is invalid", "error", err)
 	}
 	return state
 }

@@ -27,6 +27,8 @@ type publicState struct {
 	// mutex guards the fields below during the query.
 	mutex     sync.Mutex
 	hasAnswer bool
+	// hasPeerStates is set if a tracker has run long enough for its peers to send what a restore has lost.
+	hasPeerStates bool
 	// acceptedStates has a key for each tracker that answered with its votes. The value
 	// is its released state if it has accepted that generation or a later one, else nil.
 	acceptedStates map[index.PublicKey]*index.SignedState
@@ -100,6 +102,7 @@ func (p *publicState) recordAnswer(swarm *index.Swarm, tracker index.Tracker, an
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.hasAnswer = true
+	p.hasPeerStates = p.hasPeerStates || answer.PeerWait == 0
 	if answer.HasVotes {
 		p.acceptedStates[tracker.PublicKey] = state
 	}

@@ -48,7 +48,7 @@ func TestOnlyAPlausibleDateReplacesALaterOneInTheFuture(t *testing.T) {
 func TestLostTrackerIsReplacedWhileTheOthersWaitForIt(t *testing.T) {
 	t.Parallel()
 	s := startSwarm(t)
-	s.publishFiles(map[string]string{"a": "x"})
+	initial := s.publishFiles(map[string]string{"a": "x"})
 	trackers := s.swarm.Roster.Trackers
 	for trackerIndex, tracker := range trackers {
 		if s.stopTrackers[trackerIndex](); trackerIndex > 0 {
@@ -69,8 +69,9 @@ func TestLostTrackerIsReplacedWhileTheOthersWaitForIt(t *testing.T) {
 	s.waitUntilVoting(s.startTracker(replacement.Address, keyPath))
 	// A voter that catches up during a reservation can refuse it, which leaves a gap in the numbers.
 	first := s.publishFiles(map[string]string{"a": "y"})
-	if first.NextPieceNumber < 7 || first.AddedPieceCount != 3 {
-		t.Errorf("expected 3 added pieces and a next piece number of at least 7, actual %+v", first)
+	if first.NextPieceNumber < initial.NextPieceNumber+3 || first.AddedPieceCount != 3 {
+		t.Errorf("expected 3 added pieces and a next piece number of at least %d, actual %+v",
+			initial.NextPieceNumber+3, first)
 	}
 	for _, tracker := range trackers[1:] {
 		s.waitUntilVoting(filepath.Join(s.trackersDirectory, tracker.Address))

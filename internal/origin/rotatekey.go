@@ -24,17 +24,34 @@ type missedChanges struct {
 	Epoch  index.Epoch `json:"epoch"`
 	// Voters is empty unless the swarm has replaced a majority of the rotation's voters.
 	Voters []index.Tracker `json:"voters,omitempty"`
+	// RefusedSerial is that of the certificate which missed these values.
+	RefusedSerial uint64 `json:"refused_serial"`
+}
+
+// selectVoters returns m.Voters if state, which may be nil, precedes the refusal. A copy of the file on
+// the root key's machine outlives the rotation that it belongs to.
+func (m missedChanges) selectVoters(state *index.SignedState) []index.Tracker {
+	serial := state.Version().CertificateSerial
+	if serial < m.RefusedSerial || serial == m.RefusedSerial && isUnreleased(state) {
+		return m.Voters
+	}
+	return nil
 }
 
 // refuseRotation stores missed for the next rotation, and returns the error that stops the origin.
 func (o *origin) refuseRotation(missed missedChanges, reason string) error {
+	state, command := o.states.State(), "'pkgswarm rotate-key' command"
+	if state.Roster.Rotation == (index.Rotation{}) {
+		command += " with this release, because 0.2.0 and earlier ones ignore that file"
+	}
+	missed.RefusedSerial = state.Certificate.Serial
 	encoded, err := json.Marshal(missed)
 	if err == nil {
 		err = durable.WriteFile(o.joinPath(missedChangesFileName), encoded, 0o644)
 	}
 	return errors.Join(fmt.Errorf("the new signing key was not released, because it comes from an outdated state: %s. "+
-		"To continue with the swarm's values, which are now in %s, repeat the same 'pkgswarm rotate-key' command",
-		reason, o.joinPath(missedChangesFileName)), err)
+		"To continue with the swarm's values, which are now in %s, repeat the same %s",
+		reason, o.joinPath(missedChangesFileName), command), err)
 }
 
 func loadMissedChanges(path string) (missed missedChanges, err error) {
@@ -94,7 +111,7 @@ func RotateKey(ctx context.Context, config RotateConfig) (*index.SignedState, er
 	if !rotation.TrustsPreviousKey {
 		base = directory.readStoredRoster()
 	}
-	roster := editRotatedRoster(base, config.OriginURL, missed.Voters)
+	roster := editRotatedRoster(base, config.OriginURL, missed.selectVoters(directory.states.State()))
 	roster.Rotation = rotation
 	template := computeNextCertificate(missed, config.Stolen, directory.states.State(), public.State())
 	// No later rotation repeats a serial that the clock has passed.

@@ -15,7 +15,8 @@ import (
 )
 
 // The state of a new key replaces all earlier ones on every node that sees it. The origin therefore releases it only
-// after it has taken the previous key's head and missed roster changes from a tracker majority.
+// after it has taken the previous key's head and missed roster changes from a tracker majority, the trackers' peers,
+// the mirrors and the archive.
 
 var errRotationPending = errors.New("the new signing key is not in use until a majority of the voting trackers has " +
 	"sent the roster of the previous key; start them, or start the origin with --discard-missed-withdrawals")
@@ -115,6 +116,11 @@ func requireRelease[Request, Response any](
 func (o *origin) inheritPreviousState(ctx context.Context) error {
 	state := o.states.State()
 	public := o.fetchPublicState(ctx, o.Logger)
+	if root, err := o.openArchive(); err == nil {
+		// A conflicting head must not block the rotation that ends the conflict.
+		_ = public.states.Merge(o.readStateBelow(root))
+		root.Close()
+	}
 	previous := public.states.State()
 	switch serial := previous.Version().CertificateSerial; {
 	case ctx.Err() != nil:
@@ -130,8 +136,10 @@ func (o *origin) inheritPreviousState(ctx context.Context) error {
 	if err := o.checkRotation(state, public); err != nil {
 		return err
 	}
-	roster := o.inheritRoster(state.Roster.Roster, public.states)
-	if !public.isConfirmed() && !o.DiscardMissedWithdrawals {
+	roster := o.inheritRoster(state, public.states)
+	// The voters of a stolen key's roster may be the thief's, who could block the recovery by stopping them.
+	hasMajority := public.isConfirmed() || !isPreviousKeyTrusted(state, previous) && public.hasMajority(roster)
+	if (!hasMajority || !public.hasPeerStates) && !o.DiscardMissedWithdrawals {
 		if err := o.store.Withdraw(roster.Withdrawn); err != nil {
 			o.Logger.Error("cannot delete withdrawn files", "error", err)
 		}
@@ -141,9 +149,10 @@ func (o *origin) inheritPreviousState(ctx context.Context) error {
 		return fmt.Errorf("keep the roster changes of the previous signing key: %w; use --discard-missed-withdrawals",
 			err)
 	}
-	if missed := slices.DeleteFunc(slices.Clone(roster.Withdrawn), state.Roster.IsWithdrawn); len(missed) > 0 {
-		o.Logger.Warn("keeping withdrawals that the key rotation missed; if a thief signed them, "+
-			"end them with 'pkgswarm withdraw --undo'", "sha256", missed)
+	o.logMissedWithdrawals(slices.DeleteFunc(slices.Clone(roster.Withdrawn), state.Roster.IsWithdrawn))
+	if hasMajority && !public.isConfirmed() {
+		o.Logger.Warn("no majority of the voters in the stolen key's roster answers; if they are yours, "+
+			"repeat the withdrawals that only they have", "voters", listAddresses(public.states.Roster().Voters()))
 	}
 	previousEpoch := index.ComputeEpoch(o.catalog.Generation())
 	if previous != nil {
@@ -154,7 +163,12 @@ func (o *origin) inheritPreviousState(ctx context.Context) error {
 	}
 	roster.Rotation = index.Rotation{}
 	roster.Sequence = computeRosterSequence(state.Roster.Sequence, false, time.Now())
-	signed, err := o.swarm.SignState(o.key, state.Certificate, roster, selectInheritedHead(state, roster, public))
+	var head *index.Head
+	// Without a majority, peers could take an outdated head for the newest.
+	if hasMajority {
+		head = selectInheritedHead(state, roster, public)
+	}
+	signed, err := o.swarm.SignState(o.key, state.Certificate, roster, head)
 	if err != nil {
 		return err
 	}
@@ -173,45 +187,101 @@ func (o *origin) checkRotation(state *index.SignedState, public *publicState) er
 		return o.refuseRotation(missed, fmt.Sprintf("the previous key has epoch %d, and the new one has epoch %d",
 			missed.Epoch, state.Certificate.Epoch))
 	}
-	if o.isPreviousKeyTrusted(state.Roster.Roster) || !public.isConfirmed() || public.hasMajority(state.Roster.Roster) {
+	if isPreviousKeyTrusted(state, previous) && !o.DiscardMissedWithdrawals ||
+		!public.isConfirmed() || public.hasMajority(state.Roster.Roster) {
 		return nil
 	}
 	missed.Voters = public.states.Roster().Voters()
-	var addresses []string
-	for _, voter := range missed.Voters {
-		addresses = append(addresses, voter.Address)
-	}
 	return o.refuseRotation(missed, fmt.Sprintf("no majority of its voters answers, and the previous key has "+
-		"replaced them with %q. If a thief did that, start your own voters and then the origin", addresses))
+		"replaced them with %q. If a thief did that, start your own voters and then the origin",
+		listAddresses(missed.Voters)))
 }
 
-func (o *origin) isPreviousKeyTrusted(roster index.Roster) bool {
-	return roster.Rotation.TrustsPreviousKey && !o.DiscardMissedWithdrawals
+func listAddresses(trackers []index.Tracker) (addresses []string) {
+	for _, tracker := range trackers {
+		addresses = append(addresses, tracker.Address)
+	}
+	return addresses
 }
 
-// inheritRoster returns own with the changes of the previous key. Those of a stolen key can only add withdrawals.
-func (o *origin) inheritRoster(own index.Roster, previous *index.StateHolder) index.Roster {
+// isPreviousKeyTrusted reports whether every change of previous, which may be nil, applies to the unreleased state.
+func isPreviousKeyTrusted(state, previous *index.SignedState) bool {
+	if state.Roster.Rotation != (index.Rotation{}) {
+		return state.Roster.Rotation.TrustsPreviousKey
+	}
+	// Earlier releases set no flags, and keep the epoch unless the key is stolen.
+	return previous == nil || previous.Certificate.Epoch == state.Certificate.Epoch
+}
+
+// inheritRoster returns the roster of state with the changes of the previous key.
+// Those of a stolen key can only add withdrawals.
+func (o *origin) inheritRoster(state *index.SignedState, previous *index.StateHolder) index.Roster {
+	own := state.Roster.Roster
 	roster := own.Clone()
-	switch {
-	case previous.State() == nil || o.DiscardMissedWithdrawals:
+	if previous.State() == nil {
 		return roster
-	case o.isPreviousKeyTrusted(own):
+	}
+	missed := slices.DeleteFunc(slices.Clone(previous.Roster().Withdrawn), own.IsWithdrawn)
+	switch {
+	case o.DiscardMissedWithdrawals:
+		// The change times keep inheritArchivedWithdrawals from restoring them after a restart.
+		var discarded []index.Setting
+		for _, contentHash := range missed {
+			discarded = append(discarded, index.NewWithdrawalSetting(contentHash))
+		}
+		roster.RecordChanges(own, time.Now(), discarded...)
+	case isPreviousKeyTrusted(state, previous.State()):
 		roster = own.InheritChanges(previous.Roster())
 	default:
-		for _, contentHash := range slices.DeleteFunc(slices.Clone(previous.Roster().Withdrawn), own.IsWithdrawn) {
-			roster.SetWithdrawal(contentHash, previous.Roster().WithdrawalReasons[contentHash])
-		}
-		roster.RecordChanges(own, time.Now())
+		roster = addWithdrawals(own, missed, previous.Roster())
 	}
 	dropExcessReasons(&roster)
 	return roster
 }
 
+// addWithdrawals returns a copy of base that withdraws hashes from now on, with the reasons of source.
+func addWithdrawals(base index.Roster, hashes []index.Hash, source index.Roster) index.Roster {
+	roster := base.Clone()
+	for _, contentHash := range hashes {
+		roster.SetWithdrawal(contentHash, source.WithdrawalReasons[contentHash])
+	}
+	roster.RecordChanges(base, time.Now())
+	return roster
+}
+
+func (o *origin) logMissedWithdrawals(hashes []index.Hash) {
+	if len(hashes) > 0 {
+		o.Logger.Warn("keeping withdrawals that the key rotation missed; if a thief signed them, "+
+			"end them with 'pkgswarm withdraw --undo'", "sha256", hashes)
+	}
+}
+
+// inheritArchivedWithdrawals takes the withdrawals of an earlier key from the archive, whose directory a restored
+// origin may learn only after the release. No other source is read that late, because a revoked key can still sign.
+func (o *origin) inheritArchivedWithdrawals(archived *index.SignedState) error {
+	certificate, own := o.states.State().Certificate, o.states.Roster()
+	if archived.Certificate.Serial >= certificate.Serial || o.DiscardMissedWithdrawals {
+		return nil
+	}
+	missed := own.ListMissedWithdrawals(archived.Roster.Roster, time.Unix(int64(certificate.Serial), 0))
+	if len(missed) == 0 {
+		return nil
+	}
+	roster := addWithdrawals(own, missed, archived.Roster.Roster)
+	dropExcessReasons(&roster)
+	// With its sequence unchanged, the roster applies as an unmerged one, which runRosterLoop releases.
+	signed, err := o.swarm.SignState(o.key, certificate, roster, nil)
+	if err != nil {
+		return err
+	}
+	o.logMissedWithdrawals(missed)
+	return o.adoptState(signed)
+}
+
 // selectInheritedHead returns the head that the first release of state has, or nil.
 func selectInheritedHead(state *index.SignedState, roster index.Roster, public *publicState) *index.Head {
 	previous := public.states.State()
-	if previous == nil || !public.isConfirmed() {
-		// Peers would take an outdated head for the newest.
+	if previous == nil {
 		return nil
 	}
 	// A mirror may have a head that restored trackers have lost. After a theft, it may be one without an index.

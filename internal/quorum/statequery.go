@@ -3,6 +3,7 @@ package quorum
 import (
 	"context"
 	"errors"
+	"time"
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/wire"
@@ -18,6 +19,8 @@ type StateAnswer struct {
 	// HasVotes is set if the tracker votes, or is catching up with votes on its disk.
 	HasVotes           bool
 	AcceptedGeneration uint64
+	// PeerWait is the time until the tracker has heard from its peers since its start.
+	PeerWait time.Duration
 }
 
 // QueryState asks tracker for the states that a node at version lacks. It sends no state, and needs no known key.
@@ -46,5 +49,6 @@ func QueryState(
 		UnmergedStates:     response.UnmergedStates[:min(len(response.UnmergedStates), index.MaxUnmergedCount)],
 		HasVotes:           !response.CatchingUp || response.AcceptedGeneration > 0,
 		AcceptedGeneration: response.AcceptedGeneration,
+		PeerWait:           time.Duration(response.PeerWaitMilliseconds) * time.Millisecond,
 	}, nil
 }

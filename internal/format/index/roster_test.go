@@ -159,6 +159,45 @@ func TestMergeKeepsMoreWithdrawalsThanARosterHasChangeTimes(t *testing.T) {
 	}
 }
 
+func TestDroppedChangeTimesEndAMissedWithdrawalOnlyIfOneIsOfALaterRemoval(t *testing.T) {
+	withdrawMany := func(prefix byte) func(*Roster) {
+		return func(roster *Roster) {
+			for hashIndex := range maxChangeTimeCount + 100 {
+				roster.SetWithdrawal(Hash{prefix, byte(hashIndex), byte(hashIndex >> 8)}, "")
+			}
+		}
+	}
+	base := newExtendedRoster()
+	winner, err := decodeRoster(editRoster(base, 4, withdrawMany(9)).encode())
+	testcheck.RequireNoError(t, err)
+	for _, edit := range []func(*Roster){func(roster *Roster) { roster.SetWithdrawal(Hash{3}, "") }, withdrawMany(8)} {
+		missed := editRoster(base, 3, edit)
+		merged := winner.mergeChanges(missed)
+		if expected := len(missed.Withdrawn) + maxChangeTimeCount + 100; len(merged.Withdrawn) != expected {
+			t.Errorf("expected %d withdrawals, actual %d", expected, len(merged.Withdrawn))
+		}
+		undone := editRoster(merged, 5, func(roster *Roster) { roster.Withdrawn = nil })
+		for _, current := range []Roster{merged, undone, editRoster(undone, 6, withdrawMany(7))} {
+			if missing := current.listMissingChanges(missed); len(missing) > 0 {
+				t.Errorf("expected no missing change, actual %d", len(missing))
+			}
+		}
+	}
+}
+
+func TestRevokedRosterWithFutureChangeTimesRevertsNoLaterUndo(t *testing.T) {
+	base, revocationTime := newExtendedRoster(), time.Unix(10, 0)
+	revoked := editRoster(base, 1000, func(roster *Roster) { roster.SetWithdrawal(Hash{3}, "") })
+	if missed := base.ListMissedWithdrawals(revoked, revocationTime); len(missed) != 1 {
+		t.Errorf("expected 1 missed withdrawal, actual %v", missed)
+	}
+	undone := base.Clone()
+	undone.RecordChanges(base, time.Unix(11, 0), NewWithdrawalSetting(Hash{3}))
+	if missed := undone.ListMissedWithdrawals(revoked, revocationTime); len(missed) != 0 {
+		t.Errorf("expected no missed withdrawal, actual %v", missed)
+	}
+}
+
 func TestAddedTrackerRestoresNoReplacedVoter(t *testing.T) {
 	newTracker := func(id byte, isVoting bool) Tracker {
 		return Tracker{Address: fmt.Sprint("localhost:", id), PublicKey: PublicKey{id}, Voting: isVoting}

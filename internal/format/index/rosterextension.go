@@ -52,7 +52,7 @@ func validateReason(reason string) error {
 
 // encodeExtension returns the blocks of the extension, or nil if r needs none.
 func (r Roster) encodeExtension() []Hash {
-	hasOriginFields := r.Rotation != (Rotation{}) || r.EncryptedArchivePath != ""
+	hasOriginFields := r.Rotation != (Rotation{}) || r.EncryptedArchivePath != "" || r.changeTimes.removalOffset != 0
 	if len(r.MirrorRates)+len(r.WithdrawalReasons)+len(r.changeTimes.byKey) == 0 && r.changeTimes.horizon == 0 &&
 		!hasOriginFields {
 		return nil
@@ -82,6 +82,9 @@ func (r Roster) encodeExtension() []Hash {
 		content.writeBool(r.Rotation.StartsEpoch)
 		content.writeBool(r.Rotation.TrustsPreviousKey)
 		content.writeString(r.EncryptedArchivePath)
+	}
+	if r.changeTimes.removalOffset != 0 {
+		content.writeUint(r.changeTimes.removalOffset)
 	}
 
 	var framed encoder
@@ -124,11 +127,14 @@ func (r *Roster) extractExtension() error {
 		}
 	}
 	r.changeTimes = content.readChangeTimes()
-	// Any bytes after the archive path are fields of a later release.
 	if len(content.data) > 0 {
 		r.Rotation.StartsEpoch = content.readBool("new epoch flag")
 		r.Rotation.TrustsPreviousKey = content.readBool("trusted key flag")
 		r.EncryptedArchivePath = content.readString("archive path length", MaxAddressLength)
+	}
+	// Any bytes after the removal offset are fields of a later release.
+	if len(content.data) > 0 {
+		r.changeTimes.removalOffset = min(content.readCounter("removal offset"), r.changeTimes.horizon)
 	}
 
 	// An origin that does not know the extension leaves the keys of what it removes. They are dropped here.

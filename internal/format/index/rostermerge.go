@@ -22,19 +22,32 @@ type changeTimes struct {
 	byKey map[settingKey]uint64
 	// horizon is the latest time that was dropped from byKey. It applies to every other key.
 	horizon uint64
+	// removalOffset is how long before horizon the latest removal was whose time was dropped.
+	// It is zero in the rosters of earlier releases, in which any dropped time may be that of a removal.
+	removalOffset uint64
 }
 
 func (c changeTimes) lookup(key settingKey) uint64 { return max(c.byKey[key], c.horizon) }
 
-// dropOldest reduces byKey to maxChangeTimeCount elements.
-func (c *changeTimes) dropOldest() {
+// lookupRemoval is lookup for a setting that the roster lacks.
+func (c changeTimes) lookupRemoval(key settingKey) uint64 {
+	return max(c.byKey[key], c.horizon-c.removalOffset)
+}
+
+// dropOldest reduces byKey to maxChangeTimeCount elements. settings are those of the roster.
+func (c *changeTimes) dropOldest(settings map[settingKey]any) {
+	removalHorizon := c.horizon - c.removalOffset
 	keys := slices.SortedFunc(maps.Keys(c.byKey), func(left, right settingKey) int {
 		return cmp.Or(cmp.Compare(c.byKey[left], c.byKey[right]), cmp.Compare(left, right))
 	})
 	for _, key := range keys[:max(0, len(keys)-maxChangeTimeCount)] {
 		c.horizon = c.lookup(key)
+		if settings[key] == nil {
+			removalHorizon = max(removalHorizon, c.byKey[key])
+		}
 		delete(c.byKey, key)
 	}
+	c.removalOffset = c.horizon - removalHorizon
 }
 
 func (e *encoder) writeChangeTimes(times changeTimes) {
@@ -83,7 +96,7 @@ func (r *Roster) RecordChanges(previous Roster, now time.Time, assigned ...Setti
 	for _, setting := range assigned {
 		setNonzero(&r.changeTimes.byKey, setting.key, changeTime)
 	}
-	r.changeTimes.dropOldest()
+	r.changeTimes.dropOldest(r.listSettings())
 }
 
 // listDifferences returns the keys whose values differ between left and right.
@@ -110,8 +123,40 @@ func (r Roster) listMissingChanges(other Roster) []settingKey {
 			keys = append(keys, key)
 		}
 	}
+	keys = append(keys, r.listWithdrawalsBeforeHorizon(other)...)
 	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+// listWithdrawalsBeforeHorizon returns the keys of the withdrawals of other that r lacks and cannot have ended,
+// although its horizon may be later.
+func (r Roster) listWithdrawalsBeforeHorizon(other Roster) (keys []settingKey) {
+	if r.changeTimes.removalOffset == 0 {
+		return nil
+	}
+	settings := r.listSettings()
+	for _, contentHash := range other.Withdrawn {
+		key := deriveWithdrawalKey(contentHash)
+		changeTime := other.changeTimes.byKey[key]
+		if changeTime == 0 && len(other.changeTimes.byKey) == maxChangeTimeCount {
+			changeTime = other.changeTimes.horizon
+		}
+		if settings[key] == nil && changeTime > r.changeTimes.lookupRemoval(key) {
+			keys = append(keys, key)
+		}
+	}
 	return keys
+}
+
+// ListMissedWithdrawals returns the withdrawals that a merge with revoked would add to r. revoked is the roster of
+// a key that was replaced at revocationTime. Its change times may be a thief's, so no later removal in r loses to them.
+func (r Roster) ListMissedWithdrawals(revoked Roster, revocationTime time.Time) []Hash {
+	keys, revocationMilliseconds := r.listMissingChanges(revoked), uint64(revocationTime.UnixMilli())
+	return slices.DeleteFunc(slices.Clone(revoked.Withdrawn), func(contentHash Hash) bool {
+		key := deriveWithdrawalKey(contentHash)
+		_, isMissing := slices.BinarySearch(keys, key)
+		return !isMissing || r.IsWithdrawn(contentHash) || r.changeTimes.byKey[key] >= revocationMilliseconds
+	})
 }
 
 // listUnrecordedChanges returns the keys of the settings that other changed after r did and before its horizon.
@@ -152,7 +197,7 @@ func (r Roster) mergeChanges(other Roster) Roster {
 		merged.replaceSetting(settings[key], otherSettings[key])
 		setNonzero(&merged.changeTimes.byKey, key, otherTimes.lookup(key))
 	}
-	merged.changeTimes.dropOldest()
+	merged.changeTimes.dropOldest(merged.listSettings())
 	return merged
 }
 
