@@ -24,6 +24,8 @@ const (
 	trackerRetryInterval = 500 * time.Millisecond
 	// serverTimeout limits the wait for the origin and the mirrors. Their bytes extend it, as a state may be large.
 	serverTimeout = 5 * time.Second
+	// secondQueryTimeout replaces serverTimeout in the query that precedes the reliance on a neighbor.
+	secondQueryTimeout = 8 * time.Second
 	// remainingAnswersTimeout limits the wait for the other servers, which may have a newer head,
 	// once one has confirmed. It does not apply to the first query after a start.
 	remainingAnswersTimeout = time.Second
@@ -138,6 +140,7 @@ func (s *Source) Run(ctx context.Context) {
 	defer queries.Wait()
 	queries.Go(func() {
 		s.runFirstQuery(ctx)
+		queries.Go(func() { s.runSecondQuery(ctx) })
 		s.runPolls(ctx)
 	})
 	// Rounds overlap, so that a server that hangs in one does not delay the next.
@@ -180,6 +183,20 @@ func (s *Source) runFirstQuery(ctx context.Context) {
 	s.isFirstQueryDone.Store(true)
 	s.config.OnProgress()
 	s.changes.NotifyAll()
+}
+
+// runSecondQuery lets a slow server answer before a neighbor, which may have missed the same withdrawals, replaces it.
+func (s *Source) runSecondQuery(ctx context.Context) {
+	if !s.hasAnswer.Load() {
+		queryContext, cancel := progress.WithTimeout(ctx, secondQueryTimeout)
+		defer cancel()
+		roster := s.config.States.Roster()
+		s.queryServers(queryContext, append([]string{roster.OriginURL}, roster.Mirrors...), func() {})
+	}
+	if ctx.Err() == nil {
+		s.areServersExhausted.Store(true)
+		s.acceptTrustedVersion()
+	}
 }
 
 func (s *Source) connectNeighbors() bool {

@@ -54,6 +54,10 @@ type Source struct {
 	areMirrorsUnreachable atomic.Bool
 	// neighborVersion is the last version that a neighbor called current, or nil.
 	neighborVersion atomic.Pointer[index.StateVersion]
+	// trustedVersion is the same for the neighbors that may replace the servers.
+	trustedVersion atomic.Pointer[index.StateVersion]
+	// areServersExhausted is set once every server has answered, failed or timed out twice since the start.
+	areServersExhausted atomic.Bool
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -81,6 +85,7 @@ func (s *Source) Receive(encodedState []byte) error {
 	select {
 	case <-replaced:
 		s.config.OnStateChange()
+		s.acceptTrustedVersion()
 		s.changes.NotifyAll()
 	default:
 	}
@@ -91,7 +96,8 @@ func (s *Source) Receive(encodedState []byte) error {
 func (s *Source) IsFirstQueryDone() bool { return s.isFirstQueryDone.Load() }
 
 // IsCurrent reports whether the peer has learned what it missed while it was stopped: a tracker,
-// the origin or a mirror has answered with the peer's newest head. A neighbor may have missed the same changes.
+// the origin or a mirror has answered with the peer's newest head. If none does, a trusted neighbor
+// that is current and has the same state replaces them.
 func (s *Source) IsCurrent() bool { return s.isFirstQueryDone.Load() && s.hasAnswer.Load() }
 
 // WaitForFirstAnswer returns once a tracker has confirmed its state since the start,
@@ -103,11 +109,26 @@ func (s *Source) WaitForFirstAnswer(ctx context.Context) {
 // AreMirrorsUnreachable reports whether no mirror answered the last query or poll that asked one.
 func (s *Source) AreMirrorsUnreachable() bool { return s.areMirrorsUnreachable.Load() }
 
-// HandleCurrentNeighbor records the state version of a neighbor that claims IsCurrent.
-func (s *Source) HandleCurrentNeighbor(version index.StateVersion) { s.neighborVersion.Store(&version) }
+// HandleCurrentNeighbor records the state version of a neighbor that claims IsCurrent. A neighbor is trusted if it is
+// on the LAN or in Config.Contacts. Identities change with each start, so such a contact has run since before this one.
+func (s *Source) HandleCurrentNeighbor(id discovery.PeerID, isOnLAN bool, version index.StateVersion) {
+	s.neighborVersion.Store(&version)
+	if isOnLAN || slices.ContainsFunc(s.config.Contacts, func(past discovery.Contact) bool { return past.ID == id }) {
+		s.trustedVersion.Store(&version)
+		s.acceptTrustedVersion()
+	}
+}
+
+// acceptTrustedVersion makes the peer current if the servers are exhausted and it has the state at trustedVersion.
+func (s *Source) acceptTrustedVersion() {
+	version := s.trustedVersion.Load()
+	if s.areServersExhausted.Load() && version != nil && *version == s.config.States.StateVersion() {
+		s.recordAnswer()
+	}
+}
 
 // MatchesCurrentNeighbor reports whether the first query is done, and the peer has the
-// state of a neighbor that claims IsCurrent. That claim must not enable uploads.
+// state of a neighbor that claims IsCurrent. Anybody can make that claim, so it must not enable uploads.
 func (s *Source) MatchesCurrentNeighbor() bool {
 	version := s.neighborVersion.Load()
 	return s.IsFirstQueryDone() && version != nil && *version == s.config.States.StateVersion()

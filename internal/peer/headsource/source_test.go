@@ -29,6 +29,8 @@ const (
 	// As a server's generation, these make it refuse connections or never answer.
 	refusing = 0
 	hanging  = -1
+	// pastID is a neighbor of the previous process, and unknownID is not.
+	pastID, unknownID discovery.PeerID = 1, 2
 )
 
 var errHanging = errors.New("the tracker never answers")
@@ -63,6 +65,7 @@ func startSource(t *testing.T, initial network) *fixture {
 	f.network.Store(&initial)
 	f.Source = New(Config{
 		States: states, PollInterval: pollInterval, Logger: slog.New(slog.DiscardHandler),
+		Contacts:           []discovery.Contact{{ID: pastID}},
 		SynchronizeTracker: f.synchronizeTracker, FetchStates: f.fetchStates,
 		ConnectNeighbors: func([]discovery.Contact) bool { return false },
 		OnStateChange:    func() {}, OnProgress: func() {},
@@ -188,7 +191,7 @@ func TestNeitherANeighborNorAStaleMirrorMakesThePeerCurrent(t *testing.T) {
 		f.SetTrackerReliable(false)
 		version := f.config.States.StateVersion()
 		version.Generation = 3
-		f.HandleCurrentNeighbor(version)
+		f.HandleCurrentNeighbor(unknownID, false, version)
 		if f.MatchesCurrentNeighbor() {
 			t.Error("the peer matches a neighbor with a newer head")
 		}
@@ -204,6 +207,50 @@ func TestNeitherANeighborNorAStaleMirrorMakesThePeerCurrent(t *testing.T) {
 		time.Sleep(pollInterval + time.Second)
 		if !f.IsCurrent() {
 			t.Error("the peer is not current after the mirror has answered with its head")
+		}
+	})
+}
+
+func TestOnlyATrustedNeighborReplacesUnreachableServers(t *testing.T) {
+	for name, test := range map[string]struct {
+		id                discovery.PeerID
+		isOnLAN, expected bool
+	}{
+		"past neighbor":           {pastID, false, true},
+		"unknown LAN neighbor":    {unknownID, true, true},
+		"unknown remote neighbor": {unknownID, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := startSource(t, network{trackerclient.ErrDisconnected, refusing, refusing})
+				version := f.config.States.StateVersion()
+				version.Generation = 3
+				f.HandleCurrentNeighbor(test.id, test.isOnLAN, version)
+				f.HandleCurrentNeighbor(unknownID, false, index.StateVersion{})
+				time.Sleep(pollInterval)
+				if f.IsCurrent() {
+					t.Error("the peer is current without the neighbor's state")
+				}
+				testcheck.RequireNoError(t, f.Receive(f.encodedStates[3]))
+				if actual := f.IsCurrent(); actual != test.expected {
+					t.Errorf("IsCurrent: expected %t, actual %t", test.expected, actual)
+				}
+			})
+		})
+	}
+}
+
+func TestTrustedNeighborCountsOnlyAfterTheSecondServerTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startSource(t, network{trackerclient.ErrDisconnected, refusing, hanging})
+		f.HandleCurrentNeighbor(pastID, true, f.config.States.StateVersion())
+		time.Sleep(secondQueryTimeout - time.Second)
+		if f.IsCurrent() {
+			t.Error("the peer is current while the mirror may still answer")
+		}
+		time.Sleep(2 * time.Second)
+		if !f.IsCurrent() {
+			t.Error("the peer is not current after secondQueryTimeout")
 		}
 	})
 }

@@ -71,7 +71,7 @@ type Config struct {
 	// IsStateCurrent, which may be nil, reports whether the node has caught up since its start.
 	// Until then, OnCurrentNeighbor receives the state version of each neighbor that has.
 	IsStateCurrent    func() bool
-	OnCurrentNeighbor func(index.StateVersion)
+	OnCurrentNeighbor func(id discovery.PeerID, isOnLAN bool, version index.StateVersion)
 }
 
 // UploadPolicy restricts uploads and relays.

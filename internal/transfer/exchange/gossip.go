@@ -135,7 +135,7 @@ func (e *Exchange) exchangeState(s *session, message *sessionpb.Message) error {
 	if len(message.StateVersion) > 0 {
 		if message.IsStateCurrent && e.config.IsStateCurrent != nil && !e.config.IsStateCurrent() {
 			if version, err := index.DecodeStateVersion(message.StateVersion); err == nil {
-				e.config.OnCurrentNeighbor(version)
+				e.config.OnCurrentNeighbor(s.id, s.isLocal, version)
 			}
 		}
 		if state := e.config.Gossip.EncodeNewer(message.StateVersion); state != nil {

@@ -1,0 +1,54 @@
+#!/usr/bin/env python3
+"""R11 (a started peer uploads nothing until it has learned missed withdrawals). It conflicts with N7 here.
+
+Trigger: a file is withdrawn while its holder is stopped and the holder's neighbor is paused. The holder restarts
+while no server answers, and the neighbor requests the file.
+Expected: the holder does not upload it. With --control the neighbor has learned the withdrawal.
+"""
+
+from lib import IS_CONTROL
+
+import signal
+import time
+
+from lib.aging import Peer, run_check
+from lib.cluster import generate_content, start_cluster, wait_until
+
+SHARED_PATH, PATH = "pool/main/shared_1_amd64.deb", "pool/main/example_1_amd64.deb"
+
+
+def check_promise():
+    with start_cluster() as cluster:
+        for path in SHARED_PATH, PATH:
+            cluster.write_file(path, generate_content(path, 500_000))
+        generation = cluster.publish_archive()
+        peers = []
+        for name in "neighbor", "holder":
+            peers.append(Peer(cluster, name))
+            peers[-1].wait_for_generation(generation)
+            peers[-1].fetch_file(SHARED_PATH)
+            time.sleep(2)
+        neighbor, holder = peers
+        holder.fetch_file(PATH)
+        holder.stop_process()
+        servers = cluster.origin, *cluster.trackers
+        if not IS_CONTROL:
+            neighbor.process.send_signal(signal.SIGSTOP)
+            for server in servers:
+                server.kill_process()
+            for server in servers:
+                server.start_process()
+            wait_until(cluster.origin.get_status, "origin started")
+        cluster.origin.run_command("withdraw", PATH)
+        time.sleep(2)
+        for server in servers:
+            server.kill_process()
+        neighbor.process.send_signal(signal.SIGCONT)
+        holder.start_process()
+        wait_until(holder.get_status, "holder started")
+        time.sleep(8)
+        status_code, _ = neighbor.request_path(PATH)
+        return status_code != 200, f"the neighbor got status {status_code} for the withdrawn file"
+
+
+run_check(check_promise)
