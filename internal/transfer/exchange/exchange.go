@@ -30,7 +30,7 @@ import (
 )
 
 var (
-	// ErrUnavailable reports a blob that the mirrors and the origin lack, and that has no known holder.
+	// ErrUnavailable reports a blob that the mirrors and the origin lack, and for which the tracker knows no holder.
 	ErrUnavailable = scheduler.ErrUnavailable
 	// ErrUnreachable reports a blob that does not arrive, although a server or a peer may have it.
 	ErrUnreachable = scheduler.ErrUnreachable

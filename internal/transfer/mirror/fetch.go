@@ -78,7 +78,7 @@ func (p *Pool) FetchPieces(
 		return nil
 	}
 	if f.lacksPieceHashes() {
-		f.unlockPieceHashes, err = p.pieceHashesLocks.lockKey(ctx, location.SHA256, nil)
+		f.unlockPieceHashes, err = p.pieceHashesLocks[source].lockKey(ctx, location.SHA256, nil)
 		if err != nil {
 			return err
 		}

@@ -73,8 +73,10 @@ type Pool struct {
 	receivedBytes [sourceCount]atomic.Int64
 	downloadLimit ratelimit.Bucket
 
-	generationLocks  keyedLock[uint64]     // held while probing the mirrors for a generation
-	pieceHashesLocks keyedLock[index.Hash] // held while fetching the piece hash list of a blob
+	generationLocks keyedLock[uint64] // held while probing the mirrors for a generation
+	// pieceHashesLocks are held while fetching the piece hash list of a blob, or the whole blob if no server has the
+	// list. Each source has its own, so that a slow mirror does not block the origin.
+	pieceHashesLocks [sourceCount]keyedLock[index.Hash]
 	wholeFileLocks   keyedLock[index.Hash] // held while reading from a server that ignores Range
 	unverifiedBytes  sync.Map              // index.Hash to *byteCounter
 

@@ -174,7 +174,7 @@ func (s *Scheduler) computeMeasuredWindow() int {
 // attempts become overdue too, the downlink is the likely cause, and they keep occupying the window.
 func (s *Scheduler) countOutstandingBytes() (byteCount int) {
 	for _, request := range s.servers.requests {
-		if !request.isOverdue || request.followsOverdue {
+		if (!request.isOverdue || request.followsOverdue) && !s.precedesBypass(request) {
 			byteCount += request.outstandingBytes
 		}
 	}

@@ -252,3 +252,17 @@ func TestOtherDownloadsDoNotDelayTheEndOfABlobThatNobodyHas(t *testing.T) {
 		t.Errorf("expected one end with %v, actual %v", ErrUnavailable, r.endErrors)
 	}
 }
+
+func TestBlobThatNoServerHasEndsAsUnreachableWithoutATrackerReply(t *testing.T) {
+	r := newRecorder()
+	r.StartDownload(Download{Blob: missingBlob})
+	r.HandleOriginFailure()
+	for end := r.now + 2*maxFallbackDelay; r.now < end; r.advanceBy(activeMaintenanceInterval) {
+		for ; len(r.requests) > 0; r.requests = r.requests[1:] {
+			r.HandleServerResult(r.requests[0], ServerNotFound)
+		}
+	}
+	if !slices.Equal(r.endErrors, []error{ErrUnreachable}) {
+		t.Errorf("expected one end with %v, actual %v", ErrUnreachable, r.endErrors)
+	}
+}

@@ -25,6 +25,13 @@ func (s *Scheduler) shouldBypassMirrors(d *download) bool {
 	return d.level == fallbackLevel && s.now >= b.retryAt && (s.now < b.endsAt || d.servers.overdueMirrorCount > 0)
 }
 
+// precedesBypass reports whether request went to the mirrors before the current bypass began.
+// Such requests leave the window, or the bypass could end before the origin was asked.
+func (s *Scheduler) precedesBypass(request *ServerRequest) bool {
+	endsAt := s.servers.bypass.endsAt
+	return !request.FromOrigin && s.now < endsAt && request.sentAt < endsAt-mirrorBypassTime
+}
+
 // maintainMirrorBypass changes between the mirrors and the origin while the node stays below minProgressRate.
 func (s *Scheduler) maintainMirrorBypass() {
 	b := &s.servers.bypass

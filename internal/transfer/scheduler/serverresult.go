@@ -115,6 +115,10 @@ func (s *Scheduler) computeFailureDeadline(d *download, originResult ServerResul
 		if progressAt > d.startedAt || len(d.sources) > 0 {
 			deadline = max(deadline, progressAt+maxFallbackDelay-serverRetryInterval)
 		}
+		if !d.request.answered {
+			// Only the tracker can tell that d has no holder.
+			return deadline, ErrUnreachable
+		}
 		return deadline, ErrUnavailable
 	}
 	timeout := unreachableTimeout
