@@ -58,10 +58,14 @@ func isPackage(published index.Entry, source *archive.Archive) bool {
 	hasImpliedSection := strings.HasPrefix(published.Path, debian.DistsDirectory+"/") &&
 		published.Section == debian.FindIndexSection(published.Path)
 	if published.Section != "" && !hasImpliedSection ||
-		slices.Contains([]string{".deb", ".udeb", ".ddeb"}, path.Ext(published.Path)) {
+		hasPackageExtension(published.Path) {
 		return true
 	}
 	fileIndex, isFound := slices.BinarySearchFunc(source.Files, published.Path,
 		func(file archive.File, target string) int { return strings.Compare(file.Path, target) })
 	return isFound && source.Files[fileIndex].IsPackage
+}
+
+func hasPackageExtension(filePath string) bool {
+	return slices.Contains([]string{".deb", ".udeb", ".ddeb"}, path.Ext(filePath))
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"time"
 
 	"pkgswarm/internal/format/index"
 )
@@ -16,11 +17,26 @@ func (o *origin) resolveTarget(target string) (index.Hash, error) {
 	if contentHash, err := index.ParseHash(target); err == nil {
 		return contentHash, nil
 	}
+	// A package has the same content in every generation.
+	if !hasPackageExtension(target) && !o.waitForCatalog() {
+		return index.Hash{}, fmt.Errorf("%q may have changed, because this origin has only generation %d of %d; "+
+			"name the content by its SHA-256 hash", target, o.catalog.Generation(), o.states.StateVersion().Generation)
+	}
 	record, found, err := o.catalog.Lookup(path.Clean(target))
 	if err == nil && !found {
 		err = fmt.Errorf("%q is neither a SHA-256 hash nor the path of a live or retained file", target)
 	}
 	return record.SHA256, err
+}
+
+// waitForCatalog reports whether the catalog reaches the newest known generation within stateExchangeTimeout.
+func (o *origin) waitForCatalog() bool {
+	const pollInterval = 20 * time.Millisecond
+	generation, deadline := o.states.StateVersion().Generation, time.Now().Add(stateExchangeTimeout)
+	for o.catalog.Generation() < generation && time.Now().Before(deadline) {
+		time.Sleep(pollInterval)
+	}
+	return o.catalog.Generation() >= generation
 }
 
 // lookupPaths returns a path for each of hashes that a live or retained file has.

@@ -82,6 +82,22 @@ func TestRestoredOriginExpiresNoWithdrawalOfALiveFile(t *testing.T) {
 	requireErrorText(t, err, "publish before")
 }
 
+func TestOutdatedCatalogResolvesOnlyThePathOfAPackage(t *testing.T) {
+	t.Parallel()
+	s := startSwarm(t)
+	s.publishFiles(map[string]string{"mutable": "x", "a.deb": "y"})
+	s.stop()
+	backup := s.copyOrigin(backupFileNames + " " + catalogFileName)
+	s.startOrigin()
+	s.publishFiles(map[string]string{"mutable": "z", "a.deb": "y"})
+	runScript(t, s.config.StateDirectory, "cp "+stateFileName+" "+backup.config.StateDirectory)
+	s.restoreWithoutTrackers(backup)
+	_, err := s.changeRoster(RosterChange{Withdraw: []string{"mutable"}})
+	requireErrorText(t, err, "SHA-256")
+	_, err = s.changeRoster(RosterChange{Withdraw: []string{"a.deb"}})
+	testcheck.RequireNoError(t, err)
+}
+
 func TestRestoredOriginLearnsAWithdrawalFromAMirror(t *testing.T) {
 	t.Parallel()
 	s := startSwarm(t)

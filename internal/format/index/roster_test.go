@@ -103,7 +103,10 @@ func TestOldRosterRestoresNoWithdrawalAfterItsRemovalLeftTheChangeTimes(t *testi
 	old := newExtendedRoster()
 	// The change time 0 stands for a clock that is behind.
 	current := editRoster(old, 0, func(roster *Roster) { roster.RemoveWithdrawal(Hash{1}) })
-	current = editRoster(current, 0, func(roster *Roster) {
+	if current.mergeChanges(old).IsWithdrawn(Hash{1}) {
+		t.Error("expected the removal to override the old withdrawal")
+	}
+	current = editRoster(current, 2, func(roster *Roster) {
 		for hashIndex := range maxChangeTimeCount {
 			roster.SetWithdrawal(Hash{9, byte(hashIndex), byte(hashIndex >> 8)}, "")
 		}
@@ -182,6 +185,16 @@ func TestDroppedChangeTimesEndAMissedWithdrawalOnlyIfOneIsOfALaterRemoval(t *tes
 				t.Errorf("expected no missing change, actual %d", len(missing))
 			}
 		}
+	}
+}
+
+func TestChangeWithAFutureTimeDoesNotReorderOtherSettings(t *testing.T) {
+	backup := editRoster(newExtendedRoster(), 1000, func(roster *Roster) { roster.RolloutPercent = 50 })
+	missed := editRoster(backup, 2, func(roster *Roster) { roster.SetWithdrawal(Hash{3}, "") })
+	missed = editRoster(missed, 3, func(roster *Roster) { roster.RemoveWithdrawal(Hash{3}) })
+	restored := editRoster(backup, 4, func(roster *Roster) { roster.SetWithdrawal(Hash{3}, "") })
+	if !restored.mergeChanges(missed).IsWithdrawn(Hash{3}) || !missed.mergeChanges(restored).IsWithdrawn(Hash{3}) {
+		t.Error("expected the later withdrawal to override the missed undo")
 	}
 }
 

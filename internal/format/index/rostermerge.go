@@ -82,21 +82,20 @@ func (r Roster) computeChangeTimes() changeTimes {
 }
 
 // RecordChanges gives each setting in which r differs from previous the change time now,
-// or a later one if the clock is behind a time that r records. The assigned settings get it even if they
+// or a later one if the clock is behind that setting's previous time. The assigned settings get it even if they
 // are equal, because they may differ in a roster that previous has missed.
 func (r *Roster) RecordChanges(previous Roster, now time.Time, assigned ...Setting) {
 	r.changeTimes.horizon = max(r.changeTimes.horizon, previous.computeChangeTimes().horizon)
-	changeTime := max(uint64(max(now.UnixMilli(), 0)), r.changeTimes.horizon+1)
-	for _, recorded := range r.changeTimes.byKey {
-		changeTime = max(changeTime, recorded+1)
-	}
-	for _, key := range listDifferences(previous.listSettings(), r.listSettings()) {
-		setNonzero(&r.changeTimes.byKey, key, changeTime)
-	}
+	settings := r.listSettings()
+	keys := listDifferences(previous.listSettings(), settings)
 	for _, setting := range assigned {
-		setNonzero(&r.changeTimes.byKey, setting.key, changeTime)
+		keys = append(keys, setting.key)
 	}
-	r.changeTimes.dropOldest(r.listSettings())
+	slices.Sort(keys)
+	for _, key := range slices.Compact(keys) {
+		setNonzero(&r.changeTimes.byKey, key, max(uint64(max(now.UnixMilli(), 0)), r.changeTimes.lookup(key)+1))
+	}
+	r.changeTimes.dropOldest(settings)
 }
 
 // listDifferences returns the keys whose values differ between left and right.

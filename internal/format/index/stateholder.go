@@ -96,8 +96,11 @@ func OpenRedundantStateHolder(swarm *Swarm, path string) (*StateHolder, error) {
 	}
 	copied := &rosterCopy{path: path + copyFileSuffix}
 	holder.rosterCopy = copied
-	// Merge repeats a failed write.
-	_ = holder.Merge(copied.readState(swarm))
+	for _, state := range copied.readStates(swarm) {
+		holder.newest = holder.newest.mergeState(state)
+	}
+	// Merge writes and exposes the result, and repeats a failed write.
+	_ = holder.Merge(nil)
 	return holder, nil
 }
 
@@ -243,7 +246,7 @@ func (h *StateHolder) saveNewest() error {
 	}
 	if h.rosterCopy != nil {
 		// The state file alone makes a state durable.
-		if err := h.rosterCopy.writeState(newest.state); err != nil {
+		if err := h.rosterCopy.writeStates(newest); err != nil {
 			slog.Debug("copy of the roster not saved", "error", err)
 		}
 	}

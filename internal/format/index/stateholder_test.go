@@ -135,3 +135,19 @@ func TestRedundantHolderKeepsWithdrawalsIfEitherFileIsDamaged(t *testing.T) {
 		testcheck.RequireNoError(t, os.Truncate(damagedPath, 100))
 	}
 }
+
+func TestRedundantHolderKeepsAnUnmergedWithdrawalInItsCopy(t *testing.T) {
+	swarm, path := indextest.NewSwarm(t), filepath.Join(t.TempDir(), "state")
+	holder, err := index.OpenRedundantStateHolder(swarm.Swarm, path)
+	testcheck.RequireNoError(t, err)
+	base := swarm.Roster
+	testcheck.RequireNoError(t, holder.Receive(signWithdrawal(swarm, base, 5, index.Hash{1})))
+	testcheck.RequireNoError(t, holder.Receive(signWithdrawal(swarm, base, 6, index.Hash{2})))
+	holder.Close()
+	testcheck.RequireNoError(t, errors.Join(os.Remove(path), os.Remove(path+"-unmerged")))
+	holder, err = index.OpenRedundantStateHolder(swarm.Swarm, path)
+	testcheck.RequireNoError(t, err)
+	if withdrawn := holder.Roster().Withdrawn; len(withdrawn) != 2 {
+		t.Errorf("expected 2 withdrawals, actual %v", withdrawn)
+	}
+}
