@@ -11,7 +11,7 @@ With --stopped-peer, the swarm has no mirror and the peer is stopped, so that no
 Expected: after the next publish, the origin and the peer refuse the file.
 The control restores the same backups without a rotation.
 """
-# variants: --archive --outage --keys-only
+# variants: --archive --outage --keys-only --stopped-peer
 from lib import IS_CONTROL
 import signal
 import sys
