@@ -156,13 +156,18 @@ func (p *peer) resolveInAnySection(ctx context.Context, path string) (resolvedPa
 		strings.HasSuffix(path, "_all.deb") || strings.Contains(path, "/i18n/") {
 		return p.resolvePath(ctx, path)
 	}
-	return p.resolveInSections(ctx, path, func() (names []string) {
+	resolved, err := p.resolveInSections(ctx, path, func() (names []string) {
 		head, _ := p.catalog.Head()
 		for _, section := range head.Sections {
 			names = append(names, section.Name)
 		}
 		return names
 	})
+	if err == nil && !debian.IsByHashPath(path) && !p.store.IsComplete(resolved.SHA256) {
+		// The answer for a retired path needs every section, and the servers may be unreachable by then.
+		p.switcher.RequestAllSections()
+	}
+	return resolved, err
 }
 
 // resolveInSections implements resolvePath. listSections returns the sections in which path may be live.

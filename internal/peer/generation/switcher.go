@@ -242,15 +242,30 @@ func (s *Switcher) LoadSection(ctx context.Context, name string) error {
 	if _, isFound := head.FindSection(name); !isFound || isLoaded() {
 		return nil
 	}
+	s.requestSection(name)
+	if err := s.waitForAttempt(ctx, isLoaded); err != nil || s.usesSection(name) {
+		return err
+	}
+	return fmt.Errorf("section %q of the held generation %d is unavailable", name, head.Generation)
+}
+
+// RequestAllSections makes the peer follow every section of the current generation. It does not wait for them.
+func (s *Switcher) RequestAllSections() {
+	head, _ := s.config.Catalog.Head()
+	for _, section := range head.Sections {
+		if !slices.Contains(s.config.Catalog.LoadedSections(), section.Name) {
+			s.requestSection(section.Name)
+			s.changes.NotifyAll()
+		}
+	}
+}
+
+func (s *Switcher) requestSection(name string) {
 	s.config.Local.UpdateOrLog(func(state *localstate.State) {
 		if !slices.Contains(state.RequestedSections, name) {
 			state.RequestedSections = append(state.RequestedSections, name)
 		}
 	})
-	if err := s.waitForAttempt(ctx, isLoaded); err != nil || s.usesSection(name) {
-		return err
-	}
-	return fmt.Errorf("section %q of the held generation %d is unavailable", name, head.Generation)
 }
 
 // dropUnavailableSections ends the requests for those sections of a held head that are neither loaded nor
