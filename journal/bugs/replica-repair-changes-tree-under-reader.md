@@ -3,5 +3,5 @@
 - **Found by:** the model tester `replica`.
 - **Symptom:** A reader saw two generations after one repair and one switch.
 - **Cause:** Each refresh exchanged the trees, so the switch retained the one without the reader.
-- **Fix:** A refresh exchanges the trees back once both are updated. A reader that entered between the two exchanges is [detached](store-export-mixes-generations-in-slow-copy.md).
+- **Fix:** A refresh [changes the exported tree in place](snapshot-reader-during-refresh-loses-tree.md). Exchanging the trees back was tried first, and failed for a reader that entered meanwhile.
 - **Test:** `e2e/scenarios/replica-repair-changes-tree-under-reader.py`

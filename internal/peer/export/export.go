@@ -1,10 +1,11 @@
 // Package export maintains a plain archive tree that a static HTTP server can
 // serve as a mirror. Its files are hard links into the store.
 //
-// There are two trees: the exported one and a spare. An update changes the spare
+// There are two trees: the exported one and a spare. A switch changes the spare
 // and exchanges the two directories in one rename, so that a reader sees one
-// generation or the next, and never a mixture. A third tree keeps the previous
-// generation for the readers that have entered it.
+// generation or the next, and never a mixture. A directory that has been exported
+// never shows another generation: it stays for its readers until the next switch,
+// and is then deleted.
 package export
 
 import (
@@ -48,6 +49,8 @@ type Generation struct {
 	Objects []index.Location
 	// AllowsMissingFiles leaves out the live files that are not stored. Withdrawn ones are always left out.
 	AllowsMissingFiles bool
+	// IsExported is set if the state in the export directory has the head of Catalog.
+	IsExported bool
 }
 
 // Exporter owns one export directory. It is safe for concurrent use.
@@ -64,8 +67,6 @@ type Exporter struct {
 	spareChanges map[string]bool
 	// exportedIdentity is that of the tree that this Exporter last verified and exported, or nil.
 	exportedIdentity []byte
-	// isPreviousDurable is set if no path in the previous generation's tree needs a sync.
-	isPreviousDurable bool
 	// lock is the result of lockDirectory.
 	lock *os.File
 
@@ -187,47 +188,20 @@ func (e *Exporter) ExportGeneration(ctx context.Context, generation Generation) 
 }
 
 func (e *Exporter) replaceTrees(ctx context.Context, generation Generation) error {
+	// An earlier process may have ended just after an exchange.
+	if number := readGeneration(e.spareDirectory); number > 0 && number < readGeneration(e.directory) {
+		if err := e.retainPreviousTree(); err != nil {
+			return err
+		}
+	}
 	if err := e.claimDirectory(ctx); err != nil {
 		return err
 	}
-	wasVerified := e.exportedIdentity != nil
-	isRefresh := readGeneration(e.directory) == generation.Catalog.Generation()
-	if err := e.exportSpareTree(ctx, generation); err != nil {
+	if err := e.prepareSpareTreeWithRetry(ctx, generation); err != nil {
 		return err
 	}
-	if isRefresh {
-		return e.returnRefreshedTree(ctx, generation, wasVerified)
-	}
-	// The other trees must not keep evicted or withdrawn content alive.
-	isDurable, retainErr := e.retainPreviousTree(ctx, wasVerified)
-	update, err := e.updateSpareTree(ctx, generation)
-	if isDiskFull(err) && removePath(e.formatPreviousPath()) == nil {
-		isDurable = false
-		update, err = e.updateSpareTree(ctx, generation)
-	}
-	if err := errors.Join(retainErr, err); err != nil {
-		return fmt.Errorf("%w: %w", ErrCleanup, err)
-	}
-	if isDurable {
-		e.spareChanges = update.changes
-	}
-	return nil
-}
-
-// exportSpareTree updates the spare tree and exchanges it with the exported one.
-func (e *Exporter) exportSpareTree(ctx context.Context, generation Generation) error {
-	err := e.prepareSpareTree(ctx, generation)
-	if errors.Is(err, store.ErrCorrupt) || isDiskFull(err) && removePath(e.formatPreviousPath()) == nil {
-		err = e.prepareSpareTree(ctx, generation)
-	}
-	if err == nil {
-		err = e.claimDirectory(ctx) // An empty directory may have been filled meanwhile.
-	}
-	if err != nil {
-		return err
-	}
-	identity, err := readIdentity(e.spareDirectory)
-	if err != nil {
+	// An empty directory may have been filled meanwhile.
+	if err := e.claimDirectory(ctx); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(e.spareDirectory)
@@ -235,26 +209,54 @@ func (e *Exporter) exportSpareTree(ctx context.Context, generation Generation) e
 		return err
 	}
 	e.rootEntries.Store(nil)
+	_, isValid := checkIdentity(e.directory)
+	isRefresh := generation.IsExported && isValid && readGeneration(e.directory) == generation.Catalog.Generation()
+	if isRefresh {
+		err = e.refreshExportedTree(ctx)
+	} else {
+		err = e.exchangeTrees()
+	}
+	if err != nil {
+		return err
+	}
+	e.rootEntries.Store(&entries)
+	if !isRefresh {
+		err = e.retainPreviousTree()
+	}
+	// The other trees must not keep evicted or withdrawn content alive.
+	if err == nil {
+		err = errors.Join(e.prunePreviousTree(ctx), e.prepareSpareTreeWithRetry(ctx, generation))
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrCleanup, err)
+	}
+	return nil
+}
+
+// exchangeTrees durably exchanges the spare tree with the exported one.
+func (e *Exporter) exchangeTrees() error {
+	identity, err := readIdentity(e.spareDirectory)
+	if err != nil {
+		return err
+	}
+	e.spareChanges = nil
 	if err := exchangeDirectories(e.spareDirectory, e.directory); err != nil {
 		return err
 	}
 	e.exportedIdentity = identity
-	e.rootEntries.Store(&entries)
 	return durable.SyncDirectory(filepath.Dir(e.directory))
 }
 
-// returnRefreshedTree exports again the tree that a refresh has displaced. One tree thus has the readers of a
-// generation, and the next switch retains that one. isDurable describes the displaced tree.
-func (e *Exporter) returnRefreshedTree(ctx context.Context, generation Generation, isDurable bool) error {
-	_, pruneErr := e.retainPreviousTree(ctx, isDurable)
-	if isDurable {
+// prepareSpareTreeWithRetry repeats prepareSpareTree after a corrupt write. A full disk costs the previous tree.
+func (e *Exporter) prepareSpareTreeWithRetry(ctx context.Context, generation Generation) error {
+	err := e.prepareSpareTree(ctx, generation)
+	if errors.Is(err, store.ErrCorrupt) || isDiskFull(err) && e.removePreviousTree() == nil {
+		err = e.prepareSpareTree(ctx, generation)
+	}
+	if err == nil {
 		e.spareChanges = map[string]bool{}
 	}
-	if err := errors.Join(pruneErr, e.exportSpareTree(ctx, generation)); err != nil {
-		return fmt.Errorf("%w: %w", ErrCleanup, err)
-	}
-	e.spareChanges = map[string]bool{}
-	return nil
+	return err
 }
 
 // prepareSpareTree makes the spare tree durably show generation. A successful sync does not prove that an

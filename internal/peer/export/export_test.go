@@ -1,6 +1,7 @@
 package export
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -44,6 +45,7 @@ func BenchmarkExport(b *testing.B) {
 	measureExport := func(unit string) {
 		startTime := time.Now()
 		generation := Generation{Catalog: archive.Catalog.Reader, State: archive.State()}
+		generation.IsExported = readGeneration(exporter.directory) == archive.Catalog.Generation()
 		testcheck.RequireNoError(b, exporter.ExportGeneration(b.Context(), generation))
 		b.ReportMetric(time.Since(startTime).Seconds(), unit)
 	}
@@ -82,7 +84,10 @@ func TestReaderOfThePreviousTreeKeepsItsGenerationButNoWithdrawnFile(t *testing.
 	testcheck.RequireNoError(t, err)
 	defer exporter.Close()
 	exportAgain := func() {
-		generation := Generation{Catalog: archive.Catalog.Reader, State: archive.State()}
+		generation := Generation{
+			Catalog: archive.Catalog.Reader, State: archive.State(),
+			IsExported: readGeneration(directory) == archive.Catalog.Generation(),
+		}
 		testcheck.RequireNoError(t, exporter.ExportGeneration(t.Context(), generation))
 	}
 	exportVersion := func(version int) index.Hash {
@@ -109,5 +114,37 @@ func TestReaderOfThePreviousTreeKeepsItsGenerationButNoWithdrawnFile(t *testing.
 	}
 	if _, err := Open(directory, t.TempDir(), blobs, nil); err == nil {
 		t.Fatal("a second exporter has opened the directory")
+	}
+}
+
+func TestRefreshRepairsTheExportedTreeInPlace(t *testing.T) {
+	archive, blobs := peertest.NewArchive(t), peertest.OpenStore(t, store.Options{})
+	directory := filepath.Join(t.TempDir(), "export")
+	exporter, err := Open(directory, t.TempDir(), blobs, nil)
+	testcheck.RequireNoError(t, err)
+	defer exporter.Close()
+	contents := map[string]string{"changed/file": "a", "deleted/nested/file": "b", "replaced": "c"}
+	generation := Generation{State: archive.Publish(contents), Catalog: archive.Catalog.Reader}
+	archive.StoreFiles(blobs)
+	testcheck.RequireNoError(t, exporter.ExportGeneration(t.Context(), generation))
+	tree, err := os.OpenRoot(directory)
+	testcheck.RequireNoError(t, err)
+	defer tree.Close()
+	generation.IsExported = true
+	for range 2 {
+		testcheck.RequireNoError(t, errors.Join(tree.RemoveAll("deleted"), tree.Remove("changed/file"),
+			tree.WriteFile("changed/file", nil, fileMode), tree.WriteFile("changed/foreign", nil, fileMode),
+			tree.Remove("replaced"), tree.MkdirAll("replaced/nested", directoryMode)))
+		testcheck.RequireNoError(t, exporter.ExportGeneration(t.Context(), generation))
+		for path, expected := range contents {
+			if actual, err := tree.ReadFile(path); string(actual) != expected {
+				t.Fatalf("content of %s: expected %q, actual %q, error %v", path, expected, actual, err)
+			}
+		}
+		_, err = tree.Stat("changed/foreign")
+		testcheck.RequireError(t, err, fs.ErrNotExist)
+	}
+	if _, isValid := checkIdentity(directory); !isValid {
+		t.Fatal("the refreshed tree has no valid identity")
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"syscall"
 
-	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/catalog"
@@ -25,8 +24,7 @@ func (e *Exporter) RemoveLinks(generation catalog.Reader, contentHash index.Hash
 		if !record.Retired || debian.IsImmutablePath(record.Path) {
 			paths = append(paths, record.Path)
 		} else if fullPath := filepath.Join(e.formatPreviousPath(), record.Path); e.isStoreLink(fullPath, contentHash) {
-			// The tree's next update would not sync this deletion of an outdated file.
-			_ = errors.Join(os.Remove(fullPath), durable.SyncDirectory(filepath.Dir(fullPath)))
+			_ = os.Remove(fullPath)
 		}
 	}
 	for _, path := range paths {
@@ -65,10 +63,6 @@ func (e *Exporter) indexStoredFiles(isIncluded func(index.Blob) bool) map[fileID
 func (e *Exporter) visitUnlistedFiles(
 	ctx context.Context, generation catalog.Reader, visit func(relativePath string, blob index.Blob),
 ) error {
-	// The tree of an earlier epoch may have the files of a thief.
-	if index.ComputeEpoch(readGeneration(e.directory)) != index.ComputeEpoch(generation.Generation()) {
-		return nil
-	}
 	if err := e.blobs.WaitForRebuild(ctx); err != nil {
 		return err
 	}
@@ -76,9 +70,16 @@ func (e *Exporter) visitUnlistedFiles(
 	if len(blobs) == 0 {
 		return nil
 	}
+	// The tree of an earlier epoch may have the files of a thief, which the new epoch's retired lists omit.
+	startsEpoch := index.ComputeEpoch(readGeneration(e.directory)) != index.ComputeEpoch(generation.Generation())
+	var retiredHashes map[string]index.Hash
+	if startsEpoch {
+		retiredHashes = e.readRetiredLists(generation)
+	}
 	return visitFiles(e.directory, func(relativePath string, info fs.FileInfo) error {
 		blob, isUnlisted := blobs[readFileID(info)]
-		if !isUnlisted || !debian.IsImmutablePath(relativePath) {
+		if !isUnlisted || !debian.IsImmutablePath(relativePath) ||
+			startsEpoch && retiredHashes[relativePath] != blob.SHA256 {
 			return nil
 		}
 		_, hasOtherContent, err := generation.Lookup(relativePath)
@@ -87,6 +88,26 @@ func (e *Exporter) visitUnlistedFiles(
 		}
 		return err
 	})
+}
+
+// readRetiredLists returns the content of each path in those retired lists of generation that are stored.
+func (e *Exporter) readRetiredLists(generation catalog.Reader) map[string]index.Hash {
+	contentHashes := map[string]index.Hash{}
+	head, _ := generation.Head()
+	for _, section := range head.Sections {
+		file, isStored := e.blobs.AcquireHash(section.Retired.SHA256)
+		if !isStored {
+			continue
+		}
+		for change, err := range index.ReadChanges(file.NewReader(), section.Name) {
+			if err != nil {
+				break
+			}
+			contentHashes[change.Path] = change.SHA256
+		}
+		file.Release()
+	}
+	return contentHashes
 }
 
 // RestoreStore links the valid exported copies of generation's files into the store, if that lacks them.

@@ -61,13 +61,12 @@ type treeUpdate struct {
 // updateSpareTree makes the spare tree show generation, without a sync.
 func (e *Exporter) updateSpareTree(ctx context.Context, generation Generation) (*treeUpdate, error) {
 	marker := fmt.Appendf(nil, markerFormat, generation.Catalog.Generation())
-	changes, err := e.detachReaders(marker)
-	if err != nil {
+	if err := durable.MkdirAll(e.spareDirectory, directoryMode); err != nil {
 		return nil, err
 	}
 	update := &treeUpdate{
 		directory: e.spareDirectory, blobs: e.blobs, allowsMissingFiles: generation.AllowsMissingFiles,
-		expectedPaths: map[uint64]struct{}{}, seed: maphash.MakeSeed(), changes: changes,
+		expectedPaths: map[uint64]struct{}{}, seed: maphash.MakeSeed(), changes: map[string]bool{},
 		fileHashes: map[string]index.Hash{}, copyPaths: map[index.Hash]string{},
 	}
 	if err := update.writeFile(index.StatePath, generation.State.Encode()); err != nil {
@@ -229,8 +228,11 @@ func removePath(fullPath string) error {
 
 // isUsableDirectory excludes a subdirectory that the peer may not change.
 func (u *treeUpdate) isUsableDirectory(fullPath string, info fs.FileInfo) bool {
-	return info.IsDir() && (fullPath == filepath.Clean(u.directory) ||
-		!errors.Is(unix.Access(fullPath, unix.R_OK|unix.W_OK|unix.X_OK), fs.ErrPermission))
+	return info.IsDir() && fullPath == filepath.Clean(u.directory) || isWritableDirectory(fullPath, info)
+}
+
+func isWritableDirectory(fullPath string, info fs.FileInfo) bool {
+	return info.IsDir() && !errors.Is(unix.Access(fullPath, unix.R_OK|unix.W_OK|unix.X_OK), fs.ErrPermission)
 }
 
 func (u *treeUpdate) writeFile(relativePath string, content []byte) error {
@@ -278,12 +280,18 @@ func (u *treeUpdate) ensurePath(
 			u.changes[relativePath] = true
 		}
 	}
+	if info.Mode().Perm() != mode {
+		u.changes[relativePath] = true
+	}
+	return ensureMode(fullPath, info, mode)
+}
+
+// ensureMode overrides the daemon's umask, because the HTTP server runs as another user.
+func ensureMode(fullPath string, info fs.FileInfo, mode fs.FileMode) error {
 	if info.Mode().Perm() == mode {
 		return nil
 	}
-	// The HTTP server runs as another user, so the daemon's umask must not apply.
-	u.changes[relativePath] = true
-	err = os.Chmod(fullPath, mode)
+	err := os.Chmod(fullPath, mode)
 	if errors.Is(err, fs.ErrPermission) && info.Mode()&mode == mode {
 		return nil // Another user owns the path, and its mode suffices.
 	}

@@ -24,7 +24,7 @@ import (
 func (e *Exporter) Verify(ctx context.Context, generation catalog.Reader) (int, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.spareChanges, e.isPreviousDurable = nil, false
+	e.spareChanges = nil
 	paths, err := listUnsharedPaths(ctx, e.directory)
 	if err != nil {
 		return 0, err

@@ -160,7 +160,7 @@ func (s *Switcher) exportGeneration(
 		}
 		return s.config.Exporter.ExportGeneration(ctx, export.Generation{
 			Catalog: generation, State: &state, AllowsMissingFiles: allowsMissingFiles,
-			Objects: content.ListKnownObjects(ctx, s.config.Store, head),
+			Objects: content.ListKnownObjects(ctx, s.config.Store, head), IsExported: hasHead(exported, head),
 		})
 	}
 	return fmt.Errorf("the signed head of generation %d is no longer known; the export starts with the next generation",
