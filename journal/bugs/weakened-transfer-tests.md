@@ -27,9 +27,9 @@
 | Test | Change and replacement |
 |---|---|
 | `NeighborThatDeclinesToBridgeIsReplaced` | The earlier blob needs two relays. Exact counts are checked for both sizes. |
-| `MirrorMissGivesOriginAccess...` | A second downloader of a file without holders gets origin access. `OriginAccessWithoutAMirrorMiss...` checks each of five peers. |
+| `MirrorMissGivesOriginAccess...` | A second downloader of a file without holders gets origin access. `OriginAccessWithoutAMirrorMiss...` checks each of five peers, and `OneMirrorMissGivesOriginAccess...` the effect of the miss alone. |
 | `ConcurrentRequestersGetOneLease...` | That grant is a second reply. A third fails. |
-| `CoverMatchesModel...` | Relays are not counted. The count is exact, except for a relay that was a downloader before. |
+| `CoverMatchesModel...` | Relays are not counted. The count is exact, except for a relay that was a downloader before and has not left since. |
 | `OriginRanksAnUrgentSubscriberHigher...` | The origin ignores urgency. `OriginRanksATinyBlobFirst...` requires that. |
 
 ## Unchanged

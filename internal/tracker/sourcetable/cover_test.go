@@ -1,6 +1,7 @@
 package sourcetable
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 	"testing"
@@ -52,6 +53,10 @@ func TestCoverMatchesModelAfterChurnAndLinkFailures(t *testing.T) {
 				c.linkTables(c.tables[key%3], c.tables[(key+1)%3])
 			default:
 				c.deliverUpdates()
+				// No decision is pending, so only a current downloader can still count as one.
+				maps.DeleteFunc(wasDownloader, func(pair [2]uint64, _ bool) bool {
+					return !members[discovery.PeerID(pair[0])][index.BlobKey(pair[1])]
+				})
 			}
 		}
 		c.advanceTime(LostPeerRetention)

@@ -145,6 +145,27 @@ func TestMirrorMissGivesOriginAccessToLimitedDownloadersAndRelays(t *testing.T) 
 	})
 }
 
+// While leases are deferred, the number of downloaders alone gives no origin access.
+func TestOneMirrorMissGivesOriginAccessToEarlierDownloaders(t *testing.T) {
+	const key, downloaderCount = 99, MaxOriginAccessCount + 4
+	c := newCluster(1, 0)
+	c.tables[0].DeferLeases(key+1, time.Minute)
+	for id := range discovery.PeerID(downloaderCount) {
+		expectEqual(t, "access before the miss", false, c.requestFiles(id+1, newRequest(key)).Files[0].OriginAccess)
+	}
+	c.sendAnnounce(1, discovery.Announce{
+		Requests: []discovery.FileRequest{{Key: key, Size: testFileSize, MirrorMiss: true}},
+	})
+	accessCount := 0
+	for id := range discovery.PeerID(downloaderCount) {
+		files := c.takeReply(id + 1).Files
+		if slices.ContainsFunc(files, func(file discovery.FileReply) bool { return file.OriginAccess }) {
+			accessCount++
+		}
+	}
+	expectEqual(t, "downloaders with access after the miss", MaxOriginAccessCount, accessCount)
+}
+
 func TestDeferredLeasesSpareNewFiles(t *testing.T) {
 	c := newCluster(1, 0)
 	c.tables[0].DeferLeases(100, 5*time.Second)
