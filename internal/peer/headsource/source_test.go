@@ -224,6 +224,12 @@ func TestOnlyATrustedNeighborReplacesUnreachableServers(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := startSource(t, network{trackerclient.ErrDisconnected, refusing, refusing})
 				version := f.config.States.StateVersion()
+				version.Generation = 1
+				f.HandleCurrentNeighbor(test.id, test.isOnLAN, version)
+				time.Sleep(pollInterval)
+				if f.IsCurrent() {
+					t.Error("the peer is current because of a neighbor with an older version")
+				}
 				version.Generation = 3
 				f.HandleCurrentNeighbor(test.id, test.isOnLAN, version)
 				f.HandleCurrentNeighbor(unknownID, false, index.StateVersion{})
@@ -235,6 +241,7 @@ func TestOnlyATrustedNeighborReplacesUnreachableServers(t *testing.T) {
 				if actual := f.IsCurrent(); actual != test.expected {
 					t.Errorf("IsCurrent: expected %t, actual %t", test.expected, actual)
 				}
+				testcheck.RequireError(t, f.Confirm(t.Context()), ErrUnconfirmed)
 			})
 		})
 	}

@@ -209,8 +209,12 @@ func (j *job) describeParts() (parts []planner.Part) {
 // publishProgress passes the missing bytes to the planner, and returns a copy of the planned parts.
 func (j *job) publishProgress(hasNewParts bool) []planner.Part {
 	current := j.describeParts()
+	hasDeltaSource := !slices.ContainsFunc(j.listDeltas(), func(download *partialDownload) bool {
+		return !j.rebuilder.HasPeerSource(download.Key) && download.countMissingBytes(download.wholeRange()) > 0
+	})
 	j.rebuilder.mutex.Lock()
 	defer j.rebuilder.mutex.Unlock()
+	j.plan.HasDeltaSource = hasDeltaSource
 	needsPlan := hasNewParts
 	if hasNewParts {
 		j.plan.Parts = current

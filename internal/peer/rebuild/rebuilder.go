@@ -52,6 +52,8 @@ type Network interface {
 	NotifyStored(key index.BlobKey, pieceIndexes ...int)
 	// ReceivedBytes returns the total of all downloads.
 	ReceivedBytes() int64
+	// HasPeerSource reports whether a peer is known to have what the running download of key lacks.
+	HasPeerSource(key index.BlobKey) bool
 }
 
 // Config configures a [Rebuilder].

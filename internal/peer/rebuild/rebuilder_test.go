@@ -76,6 +76,7 @@ func (*deltaNetwork) AddComplete(index.Blob)                          {}
 func (*deltaNetwork) Prioritize(index.BlobKey, int)                   {}
 func (*deltaNetwork) SetReservedPieces(index.BlobKey, *bitset.BitSet) {}
 func (*deltaNetwork) NotifyStored(index.BlobKey, ...int)              {}
+func (*deltaNetwork) HasPeerSource(index.BlobKey) bool                { return false }
 func (*deltaNetwork) ReceivedBytes() int64                            { return 0 }
 
 func (n *deltaNetwork) listEntries(prefix string) iter.Seq2[index.Entry, error] {

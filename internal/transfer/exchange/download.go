@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -37,6 +38,8 @@ type download struct {
 	cancel context.CancelCauseFunc
 	// fileLock is held for reading during each use of file, and for writing to release it.
 	fileLock sync.RWMutex
+	// hasPeerSource is the scheduler's answer at the last check for stalls.
+	hasPeerSource atomic.Bool
 
 	// The remaining fields are owned by the event loop. A relay has no waiters and no slot.
 	waiters []*waiter

@@ -102,6 +102,14 @@ func (e *Exchange) Stats() Stats {
 // ReceivedBytes returns the content bytes from all sessions and servers, without the event loop's delay.
 func (e *Exchange) ReceivedBytes() int64 { return e.bytesFromSessions.Load() + e.countServerBytes() }
 
+// HasPeerSource is [scheduler.Scheduler.HasPeerSource] with a delay of up to stallCheckInterval.
+func (e *Exchange) HasPeerSource(key index.BlobKey) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	d := e.downloads[key]
+	return d != nil && d.hasPeerSource.Load()
+}
+
 // checkStalls updates and logs the stalls, and returns the time of its next call.
 func (e *Exchange) checkStalls(now time.Duration) time.Duration {
 	if len(e.downloads) == 0 {
@@ -112,6 +120,9 @@ func (e *Exchange) checkStalls(now time.Duration) time.Duration {
 		return e.stallCheckAt
 	}
 	e.stallCheckAt = now + stallCheckInterval
+	for key, d := range e.downloads {
+		d.hasPeerSource.Store(e.scheduler.HasPeerSource(key))
+	}
 	var stalls, newStalls []Stall
 	for _, found := range e.findStalls() {
 		d := e.downloads[found.Key]

@@ -114,7 +114,7 @@ func (s *Scheduler) isOverdue(d *download) bool {
 	// The square root makes early deadlines rare: the first peer to fetch a blob supplies the others.
 	delay := scaleDuration(limit, (1+math.Sqrt(d.servers.jitter))/2)
 	progressAt := s.downlink.progressAt
-	if d.lacksSessionSource() {
+	if s.lacksSessionSource(d) {
 		progressAt = d.progressAt
 	}
 	return s.now-max(progressAt, d.startedAt) >= delay ||
@@ -123,9 +123,9 @@ func (s *Scheduler) isOverdue(d *download) bool {
 }
 
 // lacksSessionSource reports whether neither a peer nor the origin has d, as far as is known. It then
-// does not wait for its turn behind other downloads.
-func (d *download) lacksSessionSource() bool {
-	return d.servers.isMissingAtOrigin && d.request.answered && d.request.holderCount == 0 &&
+// does not wait for its turn behind other downloads. A passive node has no session with the origin.
+func (s *Scheduler) lacksSessionSource(d *download) bool {
+	return (d.servers.isMissingAtOrigin || s.isPassive()) && d.request.answered && d.request.holderCount == 0 &&
 		!d.hasOfferedMissingPiece()
 }
 

@@ -266,3 +266,20 @@ func TestBlobThatNoServerHasEndsAsUnreachableWithoutATrackerReply(t *testing.T) 
 		t.Errorf("expected one end with %v, actual %v", ErrUnreachable, r.endErrors)
 	}
 }
+
+func TestStallNamesASilentRetryAfterAServerFailure(t *testing.T) {
+	r := newRecorder()
+	r.start(Download{Blob: missingBlob}, discovery.FileReply{LeaseBytes: missingBlob.Size})
+	r.HandleOriginFailure()
+	for requestIndex := range 2 {
+		r.HandleServerResult(r.requests[requestIndex], ServerFailed)
+	}
+	for _, expected := range []StallCause{StallServersFail, StallServersSilent} {
+		if actual := r.ListStalls(0); len(actual) != 1 || actual[0].Cause != expected {
+			t.Errorf("expected one stall with cause %s, actual %+v", expected, actual)
+		}
+		for end := r.now + 2*stallThreshold; r.now < end; {
+			r.advanceBy(activeMaintenanceInterval)
+		}
+	}
+}

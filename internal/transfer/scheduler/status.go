@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"pkgswarm/internal/format/index"
@@ -39,7 +40,7 @@ type StallCause string
 
 // The causes of a stall.
 const (
-	// StallServersFail means that the last requests to the mirrors and the origin failed.
+	// StallServersFail means that the last requests to the mirrors and the origin failed, and no retry hangs.
 	StallServersFail StallCause = "servers_fail"
 	// StallServersSilent means that server requests are outstanding and deliver nothing.
 	StallServersSilent StallCause = "servers_silent"
@@ -62,8 +63,10 @@ func (s *Scheduler) ListStalls(minDuration time.Duration) (stalls []Stall) {
 		switch {
 		case d.relay.active || d.ended || d.countNetworkBytes() == 0 || stall.Duration < minDuration:
 			continue
-		case d.servers.failingSince != 0:
+		case d.servers.failingSince != 0 && !s.hasSilentRequest(d):
 			stall.Cause = StallServersFail
+		case d.servers.failingSince != 0:
+			stall.Cause = StallServersSilent
 		case s.now-s.downlink.lastPieceAt < minDuration:
 			continue
 		case len(s.servers.requests) > 0:
@@ -72,6 +75,19 @@ func (s *Scheduler) ListStalls(minDuration time.Duration) (stalls []Stall) {
 		stalls = append(stalls, stall)
 	}
 	return stalls
+}
+
+// hasSilentRequest reports whether a server request of d has been open for stallThreshold.
+func (s *Scheduler) hasSilentRequest(d *download) bool {
+	return slices.ContainsFunc(s.servers.requests, func(request *ServerRequest) bool {
+		return request.download == d && s.now-request.sentAt >= stallThreshold
+	})
+}
+
+// HasPeerSource reports whether the download of key has a holder, or a peer has offered a piece that it lacks.
+func (s *Scheduler) HasPeerSource(key index.BlobKey) bool {
+	d := s.downloads.get(key)
+	return d != nil && (d.request.holderCount > 0 || d.hasOfferedMissingPiece())
 }
 
 // DescribeDownload returns log attributes that explain the speed of the download of key.

@@ -95,6 +95,8 @@ type Package struct {
 	// BlocksReader is set once a client waits for this package before any other. Its requests then need no room in
 	// the window, and only its own bytes count as progress.
 	BlocksReader bool
+	// HasDeltaSource is set if peers have the missing deltas, which may then be queued behind other uploads.
+	HasDeltaSource bool
 
 	// missingBytes is the sum over the parts and their deltas. It has not changed since progressTime.
 	missingBytes int64
@@ -254,7 +256,11 @@ func (p *Planner) failStalledParts(now time.Time) {
 		if pkg.IsAwaited && !pkg.MinimizesBytes {
 			timeout = minStallTimeout
 		}
-		isPackageStalled, isNetworkStalled := pkg.measureStall(now) > timeout, p.Network.measureStall(now) > timeout
+		isNetworkStalled := p.Network.measureStall(now) > timeout
+		if pkg.HasDeltaSource {
+			timeout = maxStallTimeout
+		}
+		isPackageStalled := pkg.measureStall(now) > timeout
 		for partIndex := range pkg.Parts {
 			part := &pkg.Parts[partIndex]
 			if part.MissingDeltaBytes > 0 && (isPackageStalled || isNetworkStalled && part.Request == RequestDelta) {
