@@ -6,6 +6,7 @@ The middle one has restarted since it lost the servers. Then a generation is pub
 Expected: the last peer follows it. The script allows 45 s. With --control the middle one has not restarted.
 With --package the last peer instead requests a package that only the middle one stores, during an outage of all servers.
 """
+# variants: --package
 
 from lib import IS_CONTROL
 
