@@ -1,14 +1,20 @@
 package aptmethod
 
 import (
-	"cmp"
 	"net/url"
 	"os"
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"pkgswarm/internal/format/index"
+)
+
+// The method waits for a busy origin with delays that double from the first value to the second, 31 s in all.
+const (
+	minOriginRetryDelay = time.Second
+	maxOriginRetryDelay = 16 * time.Second
 )
 
 // missingFileReasons lists the stock method's reasons for a file that a mirror lacks, or has in another version.
@@ -48,7 +54,7 @@ func (m *method) findOriginURI(d *download) string {
 }
 
 // useOrigin asks the origin for a file that apt's mirror lacks, because lists from the peer can be ahead of
-// that mirror. In every other case, and if the origin lacks it too, apt gets the mirror's result.
+// that mirror. In every other case, and if the origin fails too, apt gets the mirror's result.
 func (m *method) useOrigin(d *download) {
 	uri := m.findOriginURI(d)
 	isMissing := d.stockFailure.hasStatus(statusDone) ||
@@ -64,19 +70,23 @@ func (m *method) useOrigin(d *download) {
 	acquire := d.acquire.replaceHeader("URI", uri).replaceHeader("Filename", outputPath)
 	go func() {
 		defer os.Remove(outputPath)
-		result := m.fetchWithStockMethod(acquire.replaceHeader("Last-Modified", ""), 0)
-		switch {
-		case result.lookupValue("Transient-Failure") == "true", result.lookupValue("FailReason") == "HttpError503":
-			// apt repeats the request, and must not resume the mirror's bytes.
-			os.Remove(requestedPath)
-			text := cmp.Or(d.stockFailure.lookupValue("Message"), "the mirror has other content") +
-				"; origin: " + result.lookupValue("Message")
-			failure := result.replaceHeader("URI", d.uri()).replaceHeader("Message", text)
-			m.toApt.writeMessage(failure.replaceHeader("Transient-Failure", "true"))
-		case !result.hasStatus(statusDone) || d.isMismatch(result) || os.Rename(outputPath, requestedPath) != nil:
+		result := m.fetchFromOrigin(acquire.replaceHeader("Last-Modified", ""))
+		if !result.hasStatus(statusDone) || d.isMismatch(result) || os.Rename(outputPath, requestedPath) != nil {
 			m.toApt.writeMessage(d.stockFailure)
-		default:
-			m.reportDone(d, result.replaceHeader("URI", d.uri()).replaceHeader("Filename", requestedPath))
+			return
 		}
+		m.reportDone(d, result.replaceHeader("URI", d.uri()).replaceHeader("Filename", requestedPath))
 	}()
+}
+
+// fetchFromOrigin repeats acquire while the origin is busy. apt cannot do that, because it treats a transient
+// failure differently from the mirror's result.
+func (m *method) fetchFromOrigin(acquire message) message {
+	for delay := minOriginRetryDelay; ; delay *= 2 {
+		result := m.fetchWithStockMethod(acquire, 0)
+		if result.lookupValue("FailReason") != "HttpError503" || delay > maxOriginRetryDelay {
+			return result
+		}
+		time.Sleep(delay)
+	}
 }
