@@ -35,7 +35,8 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 	}
 	isInEpoch := index.ComputeEpoch(p.catalog.Generation()) == p.states.State().Certificate.Epoch
 	p.result.ChangeSummary = changes.summary
-	p.result.Unchanged = changes.isEmpty() && isReplicated && isInEpoch && !p.hasLostIndexObject()
+	p.result.Unchanged = changes.isEmpty() && isReplicated && isInEpoch && !p.hasLostIndexObject() &&
+		!p.needsGenerationJump(p.mayBeRestored)
 	if p.request.DryRun {
 		return nil
 	}
@@ -46,6 +47,11 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 		return err
 	}
 	return p.commitGeneration(ctx, changes)
+}
+
+// needsGenerationJump reports whether a lost head could replace the catalog's, and a new generation would outrank it.
+func (o *origin) needsGenerationJump(mayBeRestored bool) bool {
+	return mayBeRestored && !o.proposer.HasLegacyPeers()
 }
 
 // hasLostIndexObject reports whether the store lacks an object of the catalog's head. After a synchronization, no
@@ -65,6 +71,9 @@ func (p *publication) confirmGeneration(ctx context.Context) error {
 		return fmt.Errorf("%w: trackers hold generation %d", quorum.ErrConflict, generation)
 	} else if err != nil {
 		return err
+	}
+	if p.needsGenerationJump(recovery.MayBeRestored) {
+		return errVotersRestarted
 	}
 	return p.proposer.RepeatCommit(ctx, recovery, p.openBlob)
 }
@@ -157,6 +166,7 @@ func (o *origin) releaseGeneration(ctx context.Context, incoming *catalog.Incomi
 	if err := incoming.Commit(); err != nil {
 		return err
 	}
+	defer o.updateLegacyPeerTime()
 	return errors.Join(o.adoptState(committed), o.proposer.PushState(ctx, committed))
 }
 

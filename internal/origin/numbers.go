@@ -18,6 +18,9 @@ const (
 	maxStepFactor      = 100
 )
 
+// errVotersRestarted starts a publish again, with a synchronization.
+var errVotersRestarted = fmt.Errorf("%w, or a majority of the voters restarted during the publish", quorum.ErrConflict)
+
 // reserveNumbers returns numbers for a child of the catalog's generation that no head has, even if the origin and
 // the voters have lost some heads. Every new head gets its numbers here. The caller has run synchronizeCatalog.
 func (p *publication) reserveNumbers(ctx context.Context, pieceCount uint64) (quorum.Reservation, error) {
@@ -26,7 +29,7 @@ func (p *publication) reserveNumbers(ctx context.Context, pieceCount uint64) (qu
 	}
 	clock := p.swarm.NewNumberClock(p.states.State().Certificate.Epoch)
 	parent, _ := p.catalog.Head()
-	lastLost, err := p.computeLastLostNumbers(clock)
+	lastLost, coveredTime, err := p.computeLastLostNumbers(clock)
 	if err != nil {
 		return quorum.Reservation{}, err
 	}
@@ -36,9 +39,14 @@ func (p *publication) reserveNumbers(ctx context.Context, pieceCount uint64) (qu
 		PieceNumber: max(lastLost.PieceNumber, parent.NextPieceNumber),
 	}, pieceCount)
 	p.startStage("building the index")
-	reservation, err := p.proposer.ReserveAbove(ctx, parent.Generation, pieceCount, lastLost)
+	reservation, restoreTime, err := p.proposer.ReserveAbove(ctx, parent.Generation, pieceCount, lastLost)
 	if err != nil {
 		return quorum.Reservation{}, err
+	}
+	// The comparison uses the wall clocks, because the monotonic one stops while this host is suspended.
+	now, _ := p.proposer.ReadMedianTime()
+	if !restoreTime.IsZero() && now.Add(-time.Since(restoreTime)).After(coveredTime) {
+		return quorum.Reservation{}, errVotersRestarted
 	}
 	if err := p.removeNewSwarmMarker(); err != nil {
 		return quorum.Reservation{}, err
@@ -52,19 +60,22 @@ func (p *publication) reserveNumbers(ctx context.Context, pieceCount uint64) (qu
 	return reservation, ctx.Err()
 }
 
-// computeLastLostNumbers returns a bound on the numbers of the heads that the voters may have lost. The clock had
-// passed those numbers before the voters started again, and so before the last synchronization.
-func (p *publication) computeLastLostNumbers(clock index.NumberClock) (index.Numbers, error) {
+// computeLastLostNumbers returns a bound on the numbers of the heads that were signed before coveredTime, the last
+// synchronization. Both results are zero if the voters had lost no head until then.
+func (p *publication) computeLastLostNumbers(
+	clock index.NumberClock,
+) (lastLost index.Numbers, coveredTime time.Time, err error) {
 	// An earlier restore may have lost heads of a new epoch too.
 	if !p.mayBeRestored && !p.startsEpoch() {
-		return index.Numbers{}, nil
+		return index.Numbers{}, time.Time{}, nil
 	}
 	now, err := p.proposer.ReadMedianTime()
 	if err != nil {
-		return index.Numbers{}, fmt.Errorf(
+		return index.Numbers{}, time.Time{}, fmt.Errorf(
 			"the next numbers come from the time, because the trackers may have lost some, but %w: correct them", err)
 	}
-	lastLost := clock.ComputeNumbers(now.Add(-time.Since(*p.statistics.synchronizationTime.Load())))
+	coveredTime = now.Add(-time.Since(*p.statistics.synchronizationTime.Load()))
+	lastLost = clock.ComputeNumbers(coveredTime)
 	parent, hasParent := p.catalog.Head()
 	used := index.Numbers{Generation: parent.Generation, PieceNumber: parent.NextPieceNumber}
 	if clock.HasExpired(now) || clock.ComputeTime(used).Sub(now) > quorum.MaxClockError {
@@ -77,7 +88,7 @@ func (p *publication) computeLastLostNumbers(clock index.NumberClock) (index.Num
 		// A swarm starts at generation 1, and legacy peers would delete their retired files at a jump.
 		lastLost.Generation = 0
 	}
-	return lastLost, nil
+	return lastLost, coveredTime, nil
 }
 
 // waitForClock waits until clock has passed pieceCount numbers from first, or ctx ends.

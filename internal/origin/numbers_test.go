@@ -46,3 +46,33 @@ func TestCopyOfTheNewSwarmMarkerIsInvalid(t *testing.T) {
 		t.Error("expected a new swarm only in the original directory")
 	}
 }
+
+func TestUpgradedOriginAssumesLegacyPeersUnlessItIsRestored(t *testing.T) {
+	t.Parallel()
+	s := startSwarm(t)
+	runScript(t, s.archiveDirectory, "echo content > file")
+	s.publishDirectory(s.archiveDirectory)
+	publishTime := time.Now()
+	for _, step := range []struct {
+		name, script  string
+		hasLegacyTime bool
+	}{
+		{"restart", "true", false},
+		{"upgrade", "rm " + legacyPeerFileName, true},
+		{"key rotation", "touch " + SigningKeyFileName, true},
+		{"restore", "touch " + SigningKeyFileName + " " + SwarmFileName, false},
+	} {
+		s.stop()
+		testcheck.WaitUntil(t, "the head's second has ended", func() bool {
+			return time.Since(publishTime) > 1100*time.Millisecond
+		})
+		runScript(t, s.config.StateDirectory, step.script)
+		s.startOrigin()
+		s.waitForStatus("the origin has synchronized", func(status Status) bool { return status.Synchronized })
+		content, err := os.ReadFile(filepath.Join(s.config.StateDirectory, legacyPeerFileName))
+		testcheck.RequireNoError(t, err)
+		if actual := string(content) != "0"; actual != step.hasLegacyTime {
+			t.Errorf("%s: expected a legacy peer time: %t, actual %s", step.name, step.hasLegacyTime, content)
+		}
+	}
+}

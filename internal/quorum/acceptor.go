@@ -1,5 +1,7 @@
 package quorum
 
+import "time"
+
 // highWaterMark bounds the numbers that are in use. Ballots and generations
 // share one number space: a new head's generation is its first ballot.
 type highWaterMark struct {
@@ -56,6 +58,8 @@ type response struct {
 	granted bool
 	// mayBeRestored is set if the voter may have lost votes that its catch-up did not find.
 	mayBeRestored bool
+	// restoreAge is the time since that loss, or less.
+	restoreAge time.Duration
 }
 
 // acceptor is the state machine of one voter.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/wire/quorumpb"
@@ -175,5 +176,8 @@ func encodeResponse(response response, content payload) *quorumpb.Response {
 func decodeResponse(swarm *index.Swarm, encoded *quorumpb.Response) (response, payload, error) {
 	votes, content, err := decodeVotes(swarm, encoded.Votes)
 	voter := acceptor{votes: votes, initialized: encoded.Votes != nil, voting: encoded.Voting, bootID: encoded.BootId}
-	return response{acceptor: voter, granted: encoded.Granted, mayBeRestored: encoded.MayBeRestored}, content, err
+	return response{
+		acceptor: voter, granted: encoded.Granted, mayBeRestored: encoded.MayBeRestored,
+		restoreAge: time.Duration(encoded.RestoreAgeMilliseconds) * time.Millisecond,
+	}, content, err
 }

@@ -2,7 +2,9 @@ package quorum
 
 import (
 	"testing"
+	"time"
 
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/testing/testcheck"
 )
 
@@ -43,7 +45,10 @@ func TestOnlyVotersThatRestartedTogetherMayBeRestored(t *testing.T) {
 	publishToAll := func() {
 		cluster.newOrigin().publishHead()
 		for _, tracker := range cluster.trackers {
-			testcheck.WaitUntil(t, "the voter has received the head", tracker.continuity.isContinuous)
+			testcheck.WaitUntil(t, "the voter has received the head", func() bool {
+				_, mayBeRestored := tracker.continuity.readRestoreAge()
+				return !mayBeRestored
+			})
 		}
 	}
 	cluster.waitUntilVoting(cluster.trackers...)
@@ -61,4 +66,40 @@ func TestOnlyVotersThatRestartedTogetherMayBeRestored(t *testing.T) {
 	requireMayBeRestored("fence", true)
 	publishToAll()
 	requireMayBeRestored("new head", false)
+}
+
+func TestHeadReservedBeforeARestartProvesNoContinuity(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	origin := cluster.newOrigin()
+	head, err := origin.reserveHead()
+	testcheck.RequireNoError(t, err)
+	cluster.restartTrackers(cluster.trackers...)
+	_, err = origin.commitHead(head)
+	testcheck.RequireNoError(t, err)
+	recovery, err := origin.Recover(t.Context())
+	testcheck.RequireNoError(t, err)
+	if !recovery.MayBeRestored {
+		t.Error("expected MayBeRestored after the commit of an earlier reservation")
+	}
+}
+
+func TestReservationReportsTheRestartOfItsVoters(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	origin := cluster.newOrigin()
+	parentGeneration := origin.publishHead().Head.Generation
+	reserveNumbers := func() time.Time {
+		_, restoreTime, err := origin.ReserveAbove(t.Context(), parentGeneration, testPieceCount, index.Numbers{})
+		testcheck.RequireNoError(t, err)
+		return restoreTime
+	}
+	if actual := reserveNumbers(); !actual.IsZero() {
+		t.Errorf("expected no restore time before the restart, actual %s", actual)
+	}
+	stopTime := time.Now()
+	cluster.restartTrackers(cluster.trackers...)
+	if actual := reserveNumbers(); actual.Before(stopTime) || actual.After(time.Now()) {
+		t.Errorf("expected a restore time from %s until now, actual %s", stopTime, actual)
+	}
 }

@@ -46,8 +46,10 @@ type driver struct {
 	writeObject  writeObjectFunc
 	// payloads holds the content of every proposal seen, by generation.
 	payloads map[uint64]payload
-	// restoredVoters and continuousVoters divide the voters that answered the last machine by mayBeRestored.
-	restoredVoters, continuousVoters voterSet
+	// continuousVoters answered the last machine without mayBeRestored.
+	continuousVoters voterSet
+	// restoreTime is the latest time at which one of the others may have lost votes, or zero.
+	restoreTime time.Time
 }
 
 func (c *client) newDriver(retryTimeout time.Duration) *driver {
@@ -101,7 +103,7 @@ func (d *driver) runMachine(ctx context.Context, voters []index.Tracker, running
 	deliveries := make(chan *delivery)
 	var phaseIndex, pendingCount int
 	var caughtUp voterSet
-	d.restoredVoters, d.continuousVoters = 0, 0
+	d.continuousVoters, d.restoreTime = 0, time.Time{}
 	failures := make([]error, len(voters))
 	for messages := running.startMachine(); !running.isFinished(); {
 		var delay time.Duration
@@ -152,7 +154,9 @@ func (d *driver) runMachine(ctx context.Context, voters []index.Tracker, running
 				caughtUp |= selectVoter(result.sent.voterIndex)
 			}
 			if result.response.mayBeRestored {
-				d.restoredVoters |= selectVoter(result.sent.voterIndex)
+				if restoreTime := time.Now().Add(-result.response.restoreAge); restoreTime.After(d.restoreTime) {
+					d.restoreTime = restoreTime
+				}
 			} else if result.response.initialized {
 				d.continuousVoters |= selectVoter(result.sent.voterIndex)
 			}

@@ -81,7 +81,7 @@ func FuzzServeStream(f *testing.F) {
 
 func FuzzDecodeResponse(f *testing.F) {
 	swarm, seedVotes, content := newFuzzSwarm(f)
-	seed, err := proto.Marshal(encodeResponse(response{acceptor{seedVotes, true, true, 7}, true, true}, content))
+	seed, err := proto.Marshal(encodeResponse(response{acceptor{seedVotes, true, true, 7}, true, true, 0}, content))
 	testcheck.RequireNoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, input []byte) {

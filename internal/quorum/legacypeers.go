@@ -32,17 +32,10 @@ func (v *Voter) RecordLegacyPeer() {
 	notify.SendSignal(v.legacyPeerSignal)
 }
 
-// loadLegacyPeerTime assumes a legacy peer if an earlier release has used the directory.
 func (v *Voter) loadLegacyPeerTime() {
 	content, _ := os.ReadFile(filepath.Join(v.config.Directory, legacyPeerFileName))
-	unixTime, err := strconv.ParseInt(string(content), 10, 64)
-	if err != nil && v.State() != nil {
-		unixTime = time.Now().Unix()
-	}
+	unixTime, _ := strconv.ParseInt(string(content), 10, 64)
 	v.legacyPeerTime.Store(unixTime)
-	if err != nil {
-		v.saveLegacyPeerTime()
-	}
 }
 
 func (v *Voter) saveLegacyPeerTime() {
@@ -59,7 +52,10 @@ func (v *Voter) runLegacyPeerLoop(ctx context.Context) {
 	}
 }
 
-// HasLegacyPeers reports whether a tracker has told this process of a legacy peer within legacyPeerTimeout.
+// LegacyPeerTime returns the latest Unix time of a legacy peer that was configured or reported, or zero.
+func (p *Proposer) LegacyPeerTime() int64 { return p.legacyPeerTime.Load() }
+
+// HasLegacyPeers reports whether LegacyPeerTime is within legacyPeerTimeout.
 func (p *Proposer) HasLegacyPeers() bool { return isLegacyPeerRecent(p.legacyPeerTime.Load()) }
 
 // mergeLegacyPeerTime keeps the latest time, which a tracker may lose with its disk.

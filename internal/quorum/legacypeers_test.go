@@ -8,17 +8,14 @@ import (
 	"pkgswarm/internal/testing/testcheck"
 )
 
-func TestLegacyPeersAreKnownAfterAnUpgradeOrAConnection(t *testing.T) {
+func TestLegacyPeersAreKnownAfterAConnection(t *testing.T) {
 	t.Parallel()
-	for name, expected := range map[string]bool{"restart": false, "upgrade": true, "connection": true} {
+	for name, expected := range map[string]bool{"restart": false, "connection": true} {
 		cluster := startCluster(t, 1)
 		cluster.newOrigin().publishHead()
 		tracker := cluster.trackers[0]
 		path := filepath.Join(tracker.config.Directory, legacyPeerFileName)
-		switch name {
-		case "upgrade":
-			testcheck.RequireNoError(t, os.Remove(path))
-		case "connection":
+		if name == "connection" {
 			tracker.RecordLegacyPeer()
 			testcheck.WaitUntil(t, "the time is saved", func() bool {
 				content, err := os.ReadFile(path)

@@ -34,6 +34,8 @@ type ProposerConfig struct {
 	State *index.SignedState
 	// OnState, if not nil, receives each state that a tracker sends. An error refuses that tracker's answer.
 	OnState func(encodedState []byte) error
+	// LegacyPeerTime is the initial value of [Proposer.LegacyPeerTime].
+	LegacyPeerTime int64
 	// MajorityTimeout is DefaultMajorityTimeout if zero.
 	MajorityTimeout time.Duration
 	Logger          *slog.Logger
@@ -90,10 +92,12 @@ func NewProposer(config ProposerConfig) (*Proposer, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	states := &memoryState{swarm: config.Swarm, onState: config.OnState, state: config.State}
 	states.recordRemovals(config.Swarm.Roster.Trackers)
-	return &Proposer{
+	p := &Proposer{
 		config: config, states: states, client: newClient(config.Swarm, states, newDialFunc(identity)),
 		clocks: clockReadings{byTracker: map[index.PublicKey]clockReading{}},
-	}, nil
+	}
+	p.legacyPeerTime.Store(config.LegacyPeerTime)
+	return p, nil
 }
 
 // Close ends all requests and closes all connections.
@@ -150,7 +154,7 @@ func (p *Proposer) attemptRecovery(ctx context.Context, goal goal) (Recovery, er
 	content := driver.payloads[state.Version().Generation]
 	return Recovery{
 		State: state, Objects: content.objects, IsReplicated: content.state != nil,
-		MayBeRestored: driver.restoredVoters != 0 && !p.hasContinuousMajority(ctx),
+		MayBeRestored: !p.findRestoreTime(ctx, driver).IsZero(),
 		accepted:      result.observed.accepted,
 	}, nil
 }
@@ -178,13 +182,16 @@ func (p *Proposer) FetchObject(ctx context.Context, object index.Blob, destinati
 // of parentGeneration, which is zero for the first head. It returns an error
 // wrapping [ErrConflict] if that is not the newest head.
 func (p *Proposer) Reserve(ctx context.Context, parentGeneration, pieceCount uint64) (Reservation, error) {
-	return p.ReserveAbove(ctx, parentGeneration, pieceCount, index.Numbers{})
+	reservation, _, err := p.ReserveAbove(ctx, parentGeneration, pieceCount, index.Numbers{})
+	return reservation, err
 }
 
 // ReserveAbove is Reserve with a generation above floor.Generation and piece numbers from floor.PieceNumber on.
+// If restoreTime is not zero, the granting voters may have lost heads that were signed before it. The caller must
+// then use the reservation only if floor covers their numbers.
 func (p *Proposer) ReserveAbove(
 	ctx context.Context, parentGeneration, pieceCount uint64, floor index.Numbers,
-) (Reservation, error) {
+) (_ Reservation, restoreTime time.Time, _ error) {
 	initial := operation{goal: reserveGoal, parentGeneration: parentGeneration, pieceCount: pieceCount}
 	epoch := p.State().Certificate.Epoch
 	initial.floor = highWaterMark{epoch.FirstGeneration() - 1, epoch.FirstPieceNumber()}
@@ -192,14 +199,16 @@ func (p *Proposer) ReserveAbove(
 	if last := p.lastReservation.Load(); last != nil {
 		initial.floor.raiseTo(highWaterMark{last.Generation, last.NextPieceNumber})
 	}
-	result, err := p.runContendedOperation(ctx, p.client.newDriver(p.config.MajorityTimeout), initial)
+	driver := p.client.newDriver(p.config.MajorityTimeout)
+	result, err := p.runContendedOperation(ctx, driver, initial)
 	if err != nil {
-		return Reservation{}, fmt.Errorf("reserve the successor of generation %d: %w", parentGeneration, err)
+		return Reservation{}, time.Time{}, fmt.Errorf(
+			"reserve the successor of generation %d: %w", parentGeneration, err)
 	}
 	reservation := result.phase.request.reservation
 	p.lastReservation.Store(&reservation)
 	p.unusedReservation.Store(&reservation)
-	return reservation, nil
+	return reservation, p.findRestoreTime(ctx, driver), nil
 }
 
 // Commit makes head and objects durable on a majority, and returns the state to

@@ -82,7 +82,8 @@ func (v *Voter) serveRequest(active *stream, clientKey index.PublicKey) error {
 
 // writeResponse attaches the state as of after the vote, so that the client sees every roster that preceded it.
 func (v *Voter) writeResponse(active *stream, response *quorumpb.Response) error {
-	response.MayBeRestored = !v.continuity.isContinuous()
+	restoreAge, mayBeRestored := v.continuity.readRestoreAge()
+	response.MayBeRestored, response.RestoreAgeMilliseconds = mayBeRestored, uint64(restoreAge.Milliseconds())
 	response.StateVersion, response.State = active.encodeState(v.State())
 	return wire.WriteMessage(active.socket, response)
 }
@@ -117,10 +118,10 @@ func (v *Voter) serveAction(active *stream, clientKey index.PublicKey, encoded *
 		// A peer or mirror has supplied a head that the restored voters had lost. Answer as to a read.
 		request.kind = readRequest
 	}
+	if request.kind == reserveRequest {
+		v.continuity.recordReservation(request.reservation)
+	}
 	if request.kind == acceptRequest {
-		if encoded.HasNewHead {
-			v.continuity.confirmContinuity()
-		}
 		defer v.pinObjects()()
 		current, acceptedContent := v.readAcceptor()
 		if !current.canGrant(request) {
@@ -144,6 +145,7 @@ func (v *Voter) serveAction(active *stream, clientKey index.PublicKey, encoded *
 	}
 	if result.granted && request.kind == acceptRequest && encoded.HasNewHead {
 		v.hasAcceptedFromOrigin.Store(true)
+		v.continuity.recordNewHead(request.proposal)
 	}
 	return v.writeResponse(active, encodeResponse(result, acceptedContent))
 }

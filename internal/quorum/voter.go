@@ -103,6 +103,7 @@ func OpenVoter(config VoterConfig) (*Voter, error) {
 		unknownClientSlots: make(chan struct{}, maxUnknownClients),
 		acceptor:           acceptor{bootID: rand.Uint64()},
 		startTime:          time.Now(),
+		continuity:         continuity{restoreTime: time.Now()},
 	}
 	v.exchanges.byTracker = map[index.PublicKey]*exchangeResult{}
 	v.exchanges.changed = make(chan struct{})

@@ -189,8 +189,11 @@ type Response struct {
 	BootId  uint64 `protobuf:"fixed64,6,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	Voting  bool   `protobuf:"varint,7,opt,name=voting,proto3" json:"voting,omitempty"`
 	Granted bool   `protobuf:"varint,8,opt,name=granted,proto3" json:"granted,omitempty"`
-	// Set from a voter's start until it has received a new head, or has caught up from voters without this flag.
+	// Set from a voter's start until it has accepted a new head whose reservation it has received since,
+	// or has caught up from voters without this flag.
 	MayBeRestored bool `protobuf:"varint,13,opt,name=may_be_restored,json=mayBeRestored,proto3" json:"may_be_restored,omitempty"`
+	// With may_be_restored, the time since the voter's start or the last step of its clock.
+	RestoreAgeMilliseconds uint64 `protobuf:"varint,16,opt,name=restore_age_milliseconds,json=restoreAgeMilliseconds,proto3" json:"restore_age_milliseconds,omitempty"`
 	// The remaining fields answer a request without an action.
 	// Set unless the tracker votes.
 	CatchingUp         bool   `protobuf:"varint,9,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
@@ -298,6 +301,13 @@ func (x *Response) GetMayBeRestored() bool {
 		return x.MayBeRestored
 	}
 	return false
+}
+
+func (x *Response) GetRestoreAgeMilliseconds() uint64 {
+	if x != nil {
+		return x.RestoreAgeMilliseconds
+	}
+	return 0
 }
 
 func (x *Response) GetCatchingUp() bool {
@@ -713,7 +723,7 @@ const file_quorumpb_quorum_proto_rawDesc = "" +
 	"hasNewHead\x12\x1f\n" +
 	"\vhas_objects\x18\b \x01(\bR\n" +
 	"hasObjectsB\b\n" +
-	"\x06action\"\xad\x04\n" +
+	"\x06action\"\xe7\x04\n" +
 	"\bResponse\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\fR\fstateVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12\x14\n" +
@@ -723,7 +733,8 @@ const file_quorumpb_quorum_proto_rawDesc = "" +
 	"\aboot_id\x18\x06 \x01(\x06R\x06bootId\x12\x16\n" +
 	"\x06voting\x18\a \x01(\bR\x06voting\x12\x18\n" +
 	"\agranted\x18\b \x01(\bR\agranted\x12&\n" +
-	"\x0fmay_be_restored\x18\r \x01(\bR\rmayBeRestored\x12\x1f\n" +
+	"\x0fmay_be_restored\x18\r \x01(\bR\rmayBeRestored\x128\n" +
+	"\x18restore_age_milliseconds\x18\x10 \x01(\x04R\x16restoreAgeMilliseconds\x12\x1f\n" +
 	"\vcatching_up\x18\t \x01(\bR\n" +
 	"catchingUp\x12/\n" +
 	"\x13accepted_generation\x18\n" +

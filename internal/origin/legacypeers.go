@@ -1,0 +1,67 @@
+package origin
+
+import (
+	"os"
+	"strconv"
+	"syscall"
+	"time"
+
+	"pkgswarm/internal/durable"
+)
+
+// A legacy peer, of release 0.2.0 or earlier, deletes its retired files at a jump of the generation.
+const (
+	// legacyPeerFileName holds [quorum.Proposer.LegacyPeerTime], which the trackers may lose with their disks.
+	legacyPeerFileName = "legacy-peer-time"
+	// legacyPeerSaveInterval is the smallest advance of that time that is saved.
+	legacyPeerSaveInterval = time.Hour
+)
+
+// loadLegacyPeerTime returns the saved time, or the present after an upgrade, which a stopped legacy peer may have
+// missed. It returns zero for a restored directory, which may lack heads: only a legacy peer that a tracker has
+// seen then prevents the jump above them.
+func (o *origin) loadLegacyPeerTime() int64 {
+	content, _ := os.ReadFile(o.joinPath(legacyPeerFileName))
+	saved, err := strconv.ParseInt(string(content), 10, 64)
+	o.savedLegacyPeerTime = saved
+	unixTime := saved
+	// The time of a head is rounded down to seconds.
+	if head, found := o.catalog.Head(); !found || o.isCopiedAfter(head.Time.Add(time.Second)) {
+		unixTime = 0
+	} else if err != nil {
+		unixTime = time.Now().Unix()
+	}
+	if err != nil || unixTime != saved {
+		o.saveLegacyPeerTime(unixTime)
+	}
+	return unixTime
+}
+
+// updateLegacyPeerTime saves the time that the trackers have reported. The caller holds generationLock.
+func (o *origin) updateLegacyPeerTime() {
+	unixTime := o.proposer.LegacyPeerTime()
+	if unixTime-o.savedLegacyPeerTime >= int64(legacyPeerSaveInterval.Seconds()) {
+		o.saveLegacyPeerTime(unixTime)
+	}
+}
+
+func (o *origin) saveLegacyPeerTime(unixTime int64) {
+	err := durable.WriteFile(o.joinPath(legacyPeerFileName), strconv.AppendInt(nil, unixTime, 10), 0o644)
+	if err != nil {
+		o.Logger.Warn("cannot save the time of the last peer of an earlier release", "error", err)
+		return
+	}
+	o.savedLegacyPeerTime = unixTime
+}
+
+// isCopiedAfter reports whether the inodes of both the swarm file and the signing key have changed after limit.
+// A copy of the directory changes both, a key rotation only one, and a file system snapshot neither.
+func (d *stateDirectory) isCopiedAfter(limit time.Time) bool {
+	for _, fileName := range []string{SwarmFileName, SigningKeyFileName} {
+		var status syscall.Stat_t
+		if syscall.Stat(d.joinPath(fileName), &status) != nil || !time.Unix(status.Ctim.Unix()).After(limit) {
+			return false
+		}
+	}
+	return true
+}
