@@ -20,7 +20,7 @@ check_limit() {
 check_limit -v 2097152
 check_limit -d 262144
 # bash and dash name the process limit differently.
-if ulimit -u >/dev/null 2>&1; then check_limit -u 512; else check_limit -p 512; fi
+if ulimit -u >/dev/null 2>&1; then check_limit -u 256; else check_limit -p 256; fi
 printf '100 Capabilities\nVersion: 1.2\nPipeline: true\nSend-Config: true\nSend-URI-Encoded: true\n\n'
 exec '%[1]s' apt method %[3]s
 `

@@ -37,8 +37,10 @@ type method struct {
 	gateway         *gatewayClient
 	readOverrides   func() Overrides
 
-	// tlsStock is apt's https method, for [method.fetchWithStockMethod]. It is stock in a process for https.
+	// tlsStock is apt's https method, for a comparison with the mirror. It is stock in a process for https.
 	tlsStock *stockClient
+	// originStocks reach the origin. After a failed connection, a stock method also fails requests to other hosts.
+	originStocks *stockPool
 
 	// servedReleases maps the path of each release file that the peer has delivered to its detached signature.
 	servedReleases sync.Map
@@ -85,15 +87,15 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 	}
 	defer stockMethod.stop()
 	m := newMethod(scheme, configuration, output, stockMethod.input)
+	m.originStocks = &stockPool{configuration: configuration, firstMessage: firstMessage, onExit: cancel}
+	defer m.originStocks.stop()
 	if scheme != "https" {
 		tlsMethod, err := startStockMethod(configuration, "https")
 		if err != nil {
 			return err
 		}
 		defer tlsMethod.stop()
-		m.tlsStock = newStockClient(tlsMethod.input)
-		m.tlsStock.writeMessage(firstMessage)
-		go handleMessages(tlsMethod.output, func(received message) { m.tlsStock.dispatchMessage(received) }, cancel)
+		m.tlsStock = tlsMethod.newPrivateClient(firstMessage, cancel)
 	}
 	if err := configuration.RepairLists(); err != nil {
 		fmt.Fprintln(os.Stderr, "pkgswarm:", err)

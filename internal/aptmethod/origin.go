@@ -83,7 +83,7 @@ func (m *method) useOrigin(d *download) {
 // failure differently from the mirror's result.
 func (m *method) fetchFromOrigin(acquire message) message {
 	for delay := minOriginRetryDelay; ; delay *= 2 {
-		result := m.fetchWithStockMethod(acquire, 0)
+		result := fetchWithRedirects(acquire, 0, m.originStocks.selectClient)
 		if result.lookupValue("FailReason") != "HttpError503" || delay > maxOriginRetryDelay {
 			return result
 		}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 
 	"pkgswarm/internal/aptconfig"
 )
@@ -35,4 +36,52 @@ func (p stockProcess) stop() {
 	_ = p.command.Process.Signal(os.Interrupt)
 	p.input.Close()
 	_ = p.command.Wait()
+}
+
+// newPrivateClient configures p with firstMessage, and passes none of its messages to apt.
+func (p stockProcess) newPrivateClient(firstMessage message, onExit func()) *stockClient {
+	client := newStockClient(p.input)
+	client.writeMessage(firstMessage)
+	go handleMessages(p.output, func(received message) { client.dispatchMessage(received) }, onExit)
+	return client
+}
+
+// stockPool starts a private stock method for each scheme at its first use. It is safe for concurrent use.
+type stockPool struct {
+	configuration aptconfig.Configuration
+	firstMessage  message
+	onExit        func()
+
+	mutex     sync.Mutex
+	clients   map[string]*stockClient
+	processes []stockProcess
+}
+
+func (p *stockPool) selectClient(usesTLS bool) (*stockClient, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	scheme := "http"
+	if usesTLS {
+		scheme = "https"
+	}
+	if p.clients[scheme] == nil {
+		process, err := startStockMethod(p.configuration, scheme)
+		if err != nil {
+			return nil, err
+		}
+		if p.clients == nil {
+			p.clients = map[string]*stockClient{}
+		}
+		p.processes = append(p.processes, process)
+		p.clients[scheme] = process.newPrivateClient(p.firstMessage, p.onExit)
+	}
+	return p.clients[scheme], nil
+}
+
+func (p *stockPool) stop() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, process := range p.processes {
+		process.stop()
+	}
 }

@@ -65,7 +65,12 @@ func (m *method) isMirrorAhead(d *download, lastModified string) bool {
 	os.Remove(mirrorPath)
 	defer os.Remove(mirrorPath)
 	acquire := d.acquire.replaceHeader("Filename", mirrorPath).replaceHeader("Last-Modified", lastModified)
-	m.fetchWithStockMethod(acquire, mirrorResponseTimeout)
+	fetchWithRedirects(acquire, mirrorResponseTimeout, func(usesTLS bool) (*stockClient, error) {
+		if usesTLS {
+			return m.tlsStock, nil
+		}
+		return m.stock, nil
+	})
 	mirrorDate := readReleaseDate(mirrorPath)
 	return mirrorDate.After(peerDate) && time.Until(mirrorDate) < MaxFutureDate
 }

@@ -67,13 +67,16 @@ func (c *stockClient) waitForResult(acquire message, responseTimeout time.Durati
 	}
 }
 
-// fetchWithStockMethod makes a request of this process's own. Like apt, it follows redirects except from https
+// fetchWithRedirects makes a request of this process's own. Like apt, it follows redirects except from https
 // to http, and uses the method of each URI's scheme, which has that scheme's settings.
-func (m *method) fetchWithStockMethod(acquire message, responseTimeout time.Duration) (result message) {
+func fetchWithRedirects(
+	acquire message, responseTimeout time.Duration, selectStock func(usesTLS bool) (*stockClient, error),
+) (result message) {
 	for range maxRedirectCount {
-		stock, usesTLS := m.stock, strings.HasPrefix(acquire.lookupValue("URI"), "https:")
-		if usesTLS {
-			stock = m.tlsStock
+		usesTLS := strings.HasPrefix(acquire.lookupValue("URI"), "https:")
+		stock, err := selectStock(usesTLS)
+		if err != nil {
+			return ""
 		}
 		result = stock.waitForResult(acquire, responseTimeout)
 		uri := result.lookupValue("New-URI")
@@ -124,6 +127,8 @@ func (m *method) handleMirrorMessage(d *download, received message) {
 	switch {
 	case received.hasStatus(statusDone) && !d.isMismatch(received):
 		m.reportDone(d, received)
+	case d.asksMirrorFirst && received.lookupValue("Transient-Failure") == "true":
+		m.toApt.writeMessage(received) // apt repeats the request.
 	case received.hasStatus(statusFailure) && d.asksMirrorFirst:
 		d.stockFailure, d.asksMirrorFirst = received, false
 		m.gateway.repeatDownload(d)

@@ -4,4 +4,5 @@
 - **Symptom:** `apt-get update` failed with ten hosts and a limit of 48.
 - **Cause:** Go's threads and the child processes count toward the limit.
 - **Fix:** The launcher checks that limit too.
+- **Test's scope:** Only apt 2.6. With eight copies at once, stock apt 3 without pkgswarm failed 21 of 24 control runs, because its `sqv` died; run alone, it passes.
 - **Test:** `e2e/scenarios/fallback-update-fails-under-process-limit.py`
