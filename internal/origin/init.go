@@ -106,7 +106,7 @@ func Init(config InitConfig) (*index.Swarm, error) {
 	if _, err := installSigningKey(directory, swarm, rootKey, template, roster); err != nil {
 		return nil, err
 	}
-	if err := writeNewSwarmMarker(directory); err != nil {
+	if err := WriteNewSwarmMarker(directory); err != nil {
 		return nil, err
 	}
 	if err := os.Rename(incompletePath, filepath.Join(directory, SwarmFileName)); err != nil {

@@ -22,8 +22,8 @@ func formatKeyFileIdentity(directory string) (string, error) {
 	return fmt.Sprintln(status.Ino, status.Ctim.Nano()), err
 }
 
-// writeNewSwarmMarker records that no head has been signed with the signing key in directory.
-func writeNewSwarmMarker(directory string) error {
+// WriteNewSwarmMarker records that no head has been signed with the signing key in directory.
+func WriteNewSwarmMarker(directory string) error {
 	identity, err := formatKeyFileIdentity(directory)
 	if err != nil {
 		return err

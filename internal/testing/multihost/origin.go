@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"pkgswarm/internal/origin"
 	"pkgswarm/internal/testing/checker"
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
@@ -18,7 +19,11 @@ func (d *driver) copyOriginState(ctx context.Context) error {
 	_, err := d.Host.RunCommand(testbed.NewCommand(ctx, "sh", "-c",
 		`mkdir -p "$2" && cp -a "$1/." "$2" && sync --file-system "$2"`,
 		"sh", filepath.Join(d.PlanDirectory, initDirectoryName), d.StateDirectory))
-	return err
+	if err != nil {
+		return err
+	}
+	// An origin takes a copy for a backup, and would not start at generation 1 as the plan's measurements require.
+	return origin.WriteNewSwarmMarker(d.StateDirectory)
 }
 
 func (d *driver) runOrigin(ctx context.Context) (err error) {
