@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"pkgswarm/internal/durable"
 )
 
@@ -26,7 +28,7 @@ func (o *origin) loadLegacyPeerTime() int64 {
 	o.savedLegacyPeerTime = saved
 	unixTime := saved
 	// The time of a head is rounded down to seconds.
-	if head, found := o.catalog.Head(); !found || o.isCopiedAfter(head.Time.Add(time.Second)) {
+	if head, found := o.catalog.Head(); !found || o.isRestoredAfter(head.Time.Add(time.Second), saved, err != nil) {
 		unixTime = 0
 	} else if err != nil {
 		unixTime = time.Now().Unix()
@@ -52,6 +54,21 @@ func (o *origin) saveLegacyPeerTime(unixTime int64) {
 		return
 	}
 	o.savedLegacyPeerTime = unixTime
+}
+
+// isRestoredAfter reports whether a backup may have replaced the catalog after headTime.
+func (d *stateDirectory) isRestoredAfter(headTime time.Time, savedUnixTime int64, isUpgrade bool) bool {
+	var status unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, d.joinPath(catalogFileName), 0, unix.STATX_BTIME, &status)
+	if err != nil || status.Mask&unix.STATX_BTIME == 0 {
+		return d.isCopiedAfter(headTime)
+	}
+	// A copy and rsync create a new inode. The origin, chown, chmod and a rename do not.
+	if time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).After(headTime) {
+		return true
+	}
+	// A copy over the existing files looks like chown. It leaves legacyPeerFileName, which an upgrade lacks.
+	return !isUpgrade && d.isCopiedAfter(headTime) && d.isCopiedAfter(time.Unix(savedUnixTime, 0))
 }
 
 // isCopiedAfter reports whether the inodes of both the swarm file and the signing key have changed after limit.

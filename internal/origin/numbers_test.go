@@ -61,6 +61,8 @@ func TestUpgradedOriginAssumesLegacyPeersUnlessItIsRestored(t *testing.T) {
 		{"upgrade", "rm " + legacyPeerFileName, true},
 		{"key rotation", "touch " + SigningKeyFileName, true},
 		{"restore", "touch " + SigningKeyFileName + " " + SwarmFileName, false},
+		{"chmod and upgrade", "chmod -R u+r . && rm " + legacyPeerFileName, true},
+		{"restore of the catalog", "cp -p catalog.db copy && mv copy catalog.db && rm " + legacyPeerFileName, false},
 	} {
 		s.stop()
 		testcheck.WaitUntil(t, "the head's second has ended", func() bool {

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 )
@@ -72,8 +73,23 @@ func (p *Proposer) findRestoreTime(ctx context.Context, finished *driver) time.T
 		return time.Time{}
 	}
 	exchange, err := p.collectAnswers(ctx, p.states.Roster())
-	if err == nil && exchange.continuousCount >= computeMajority(len(p.states.Roster().Voters())) {
+	if err != nil {
+		return finished.restoreTime
+	}
+	return exchange.limitRestoreTime(finished.restoreTime, len(p.states.Roster().Voters()))
+}
+
+// limitRestoreTime lowers restoreTime to the time since which a majority, and all voters but one, have lost no vote.
+// The catch-up of that one voter finds every later head. Two voters could catch up from each other's backups.
+func (e Exchange) limitRestoreTime(restoreTime time.Time, voterCount int) time.Time {
+	majority := computeMajority(voterCount)
+	if e.continuousCount >= majority {
 		return time.Time{}
 	}
-	return finished.restoreTime
+	restoreTimes := slices.SortedFunc(slices.Values(e.restoreTimes), time.Time.Compare)
+	missingCount := max(majority, voterCount-1) - e.continuousCount
+	if missingCount <= len(restoreTimes) && restoreTimes[missingCount-1].Before(restoreTime) {
+		return restoreTimes[missingCount-1]
+	}
+	return restoreTime
 }

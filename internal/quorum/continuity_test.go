@@ -103,3 +103,48 @@ func TestReservationReportsTheRestartOfItsVoters(t *testing.T) {
 		t.Errorf("expected a restore time from %s until now, actual %s", stopTime, actual)
 	}
 }
+
+func TestRestoreTimeIgnoresTheRestartOfOneVoter(t *testing.T) {
+	t.Parallel()
+	early, late := time.Unix(100, 0), time.Unix(200, 0)
+	for _, test := range []struct {
+		name                        string
+		voterCount, continuousCount int
+		restoreTimes                []time.Time
+		expected                    time.Time
+	}{
+		{"the only voter", 1, 0, []time.Time{late}, late},
+		{"one of two", 2, 0, []time.Time{late, early}, late},
+		{"one of three", 3, 0, []time.Time{late, early, early}, early},
+		{"one of three, another is continuous", 3, 1, []time.Time{late, early}, early},
+		{"one of three, another does not answer", 3, 0, []time.Time{late, early}, late},
+		{"two of three", 3, 0, []time.Time{late, late, early}, late},
+		{"one of five", 5, 0, []time.Time{late, early, early, early, early}, early},
+		{"two of five", 5, 0, []time.Time{late, late, early, early, early}, late},
+		{"no answer", 3, 0, nil, late},
+		{"continuous majority", 3, 2, []time.Time{late}, time.Time{}},
+	} {
+		exchange := Exchange{continuousCount: test.continuousCount, restoreTimes: test.restoreTimes}
+		if actual := exchange.limitRestoreTime(late, test.voterCount); !actual.Equal(test.expected) {
+			t.Errorf("%s: expected restore time %s, actual %s", test.name, test.expected, actual)
+		}
+	}
+}
+
+func TestEarlierRestoreTimeNeedsTheGrantsOfAMajority(t *testing.T) {
+	t.Parallel()
+	early, late := time.Unix(100, 0), time.Unix(200, 0)
+	voters := []index.Tracker{
+		{PublicKey: index.PublicKey{0}}, {PublicKey: index.PublicKey{1}}, {PublicKey: index.PublicKey{2}},
+	}
+	reservation := Reservation{Generation: 2}
+	for thirdReservation, expected := range map[Reservation]time.Time{reservation: early, {Generation: 1}: late} {
+		finished := driver{restoreTime: late, grants: make(chan grant, len(voters))}
+		finished.grants <- grant{voters[0].PublicKey, reservation, late}
+		finished.grants <- grant{voters[1].PublicKey, reservation, early}
+		finished.grants <- grant{voters[2].PublicKey, thirdReservation, early}
+		if actual := finished.confirmRestoreTime(t.Context(), reservation, early, voters); !actual.Equal(expected) {
+			t.Errorf("third grant %+v: expected restore time %s, actual %s", thirdReservation, expected, actual)
+		}
+	}
+}

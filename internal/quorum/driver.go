@@ -50,6 +50,8 @@ type driver struct {
 	continuousVoters voterSet
 	// restoreTime is the latest time at which one of the others may have lost votes, or zero.
 	restoreTime time.Time
+	// grants, if not nil, receives each granted reservation, also after the machine has finished.
+	grants chan grant
 }
 
 func (c *client) newDriver(retryTimeout time.Duration) *driver {
@@ -118,6 +120,7 @@ func (d *driver) runMachine(ctx context.Context, voters []index.Tracker, running
 			d.startWorker(func() {
 				notify.WaitForDelay(ctx, delay)
 				result := d.deliverMessage(ctx, voters[sent.voterIndex], sent, content)
+				d.recordGrant(voters[sent.voterIndex], result)
 				if mayCatchUp && result.isRefusedAsDuplicate() {
 					// The voter's catch-up may have copied this very reservation. Its refusal would
 					// abandon the numbers, so the majority that answered the previous phase goes first.

@@ -200,6 +200,7 @@ func (p *Proposer) ReserveAbove(
 		initial.floor.raiseTo(highWaterMark{last.Generation, last.NextPieceNumber})
 	}
 	driver := p.client.newDriver(p.config.MajorityTimeout)
+	driver.grants = make(chan grant, maxGrantCount)
 	result, err := p.runContendedOperation(ctx, driver, initial)
 	if err != nil {
 		return Reservation{}, time.Time{}, fmt.Errorf(
@@ -208,7 +209,11 @@ func (p *Proposer) ReserveAbove(
 	reservation := result.phase.request.reservation
 	p.lastReservation.Store(&reservation)
 	p.unusedReservation.Store(&reservation)
-	return reservation, p.findRestoreTime(ctx, driver), nil
+	restoreTime = p.findRestoreTime(ctx, driver)
+	if !restoreTime.IsZero() && restoreTime.Before(driver.restoreTime) {
+		restoreTime = driver.confirmRestoreTime(ctx, reservation, restoreTime, p.states.Roster().Voters())
+	}
+	return reservation, restoreTime, nil
 }
 
 // Commit makes head and objects durable on a majority, and returns the state to

@@ -25,6 +25,8 @@ type Exchange struct {
 	PeerWait time.Duration
 	// continuousCount is the number of voters that answered without mayBeRestored.
 	continuousCount int
+	// restoreTimes holds, for each of the other voters that answered, the latest time at which it may have lost votes.
+	restoreTimes []time.Time
 }
 
 // PushState releases state, whose head must be committed, as ExchangeStates does.
@@ -90,6 +92,9 @@ func (p *Proposer) collectAnswers(ctx context.Context, roster index.Roster) (Exc
 			missingCount--
 			if !answer.response.MayBeRestored {
 				exchange.continuousCount++
+			} else {
+				restoreAge := time.Duration(answer.response.RestoreAgeMilliseconds) * time.Millisecond
+				exchange.restoreTimes = append(exchange.restoreTimes, time.Now().Add(-restoreAge))
 			}
 		}
 		if missingCount <= 0 {
