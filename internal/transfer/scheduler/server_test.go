@@ -283,3 +283,28 @@ func TestStallNamesASilentRetryAfterAServerFailure(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterDownloadsYieldASlowDownlinkUntilARequestIsTimely(t *testing.T) {
+	r := newRecorder()
+	for offset := range index.BlobKey(12) {
+		blob := index.Blob{Key: 500 + offset, Size: 60_000}
+		r.start(Download{Blob: blob, Demand: Demand{Client: 1, Position: uint64(offset)}},
+			discovery.FileReply{LeaseBytes: blob.Size})
+	}
+	r.requests = nil
+	r.advanceBy(maxFallbackDelay + 2*time.Second)
+	if len(r.requests) == 0 {
+		t.Fatal("expected another request for blob 500, actual none")
+	}
+	for _, request := range r.requests {
+		if request.Key != 500 {
+			t.Fatalf("expected requests only for blob 500, actual %d", request.Key)
+		}
+	}
+	// The first delivery is late, and the second is immediate.
+	r.deliverRequest()
+	r.deliverRequest()
+	if !slices.ContainsFunc(r.requests, func(request *ServerRequest) bool { return request.Key > 501 }) {
+		t.Error("expected requests for later blobs after a timely delivery, actual none")
+	}
+}
