@@ -58,6 +58,8 @@ type download struct {
 	isRetryable bool
 	// asksMirrorFirst is set until the peer gets the download, which it does only if the stock method fails.
 	asksMirrorFirst bool
+	// hasRepeatedMirror is set once such a download has been repeated after a transient failure.
+	hasRepeatedMirror bool
 	// isAbsentFromSwarm is set if the peer has answered that the swarm lacks the file.
 	isAbsentFromSwarm bool
 	// usesPlainPath is set for a peer of release 0.1, which serves the archive only as an ordinary mirror.
@@ -89,6 +91,11 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 	m := newMethod(scheme, configuration, output, stockMethod.input)
 	m.originStocks = &stockPool{configuration: configuration, firstMessage: firstMessage, onExit: cancel}
 	defer m.originStocks.stop()
+	if originURL := m.readOverrides().OriginURL; originURL != "" {
+		if _, err := m.originStocks.selectClient(strings.HasPrefix(originURL, "https:")); err != nil {
+			return err
+		}
+	}
 	if scheme != "https" {
 		tlsMethod, err := startStockMethod(configuration, "https")
 		if err != nil {

@@ -7,7 +7,10 @@ import (
 	"time"
 )
 
-const maxRedirectCount = 10
+const (
+	maxRedirectCount = 10
+	mirrorRetryDelay = time.Second
+)
 
 // stockClient sends requests to the stock method, and routes its answers. It is safe for concurrent use.
 type stockClient struct {
@@ -127,8 +130,9 @@ func (m *method) handleMirrorMessage(d *download, received message) {
 	switch {
 	case received.hasStatus(statusDone) && !d.isMismatch(received):
 		m.reportDone(d, received)
-	case d.asksMirrorFirst && received.lookupValue("Transient-Failure") == "true":
-		m.toApt.writeMessage(received) // apt repeats the request.
+	case d.asksMirrorFirst && received.lookupValue("Transient-Failure") == "true" && !d.hasRepeatedMirror:
+		d.hasRepeatedMirror = true
+		time.AfterFunc(mirrorRetryDelay, func() { m.useStockMethod(d) })
 	case received.hasStatus(statusFailure) && d.asksMirrorFirst:
 		d.stockFailure, d.asksMirrorFirst = received, false
 		m.gateway.repeatDownload(d)

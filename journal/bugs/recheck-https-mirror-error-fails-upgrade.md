@@ -3,5 +3,5 @@
 - **Found by:** the model tester `review2`.
 - **Symptom:** The upgrade then failed with a full peer and an http origin.
 - **Cause:** Any failure of the mirror led to the peer.
-- **Fix:** A transient failure goes to apt, which repeats the request.
+- **Fix:** The method repeats the request once before it asks the peer. A longer outage still leads to the peer, whose lists can be ahead.
 - **Test:** `e2e/scenarios/recheck-https-mirror-error-fails-upgrade.py`

@@ -1,0 +1,7 @@
+# An outage of an https mirror failed the update
+
+- **Found by:** the model tester `lastcheck`.
+- **Symptom:** With an http origin, apt never asked the healthy peer.
+- **Cause:** The previous fix passed every transient failure to apt, also the last one.
+- **Fix:** The method repeats the request once, and then asks the peer.
+- **Test:** `e2e/scenarios/lastcheck-https-mirror-outage-fails-update.py`
