@@ -64,11 +64,12 @@ func (p *peer) watchHostConditions(ctx context.Context) {
 func (p *peer) runUploadQuota(ctx context.Context) {
 	wasExhausted := p.restrictions.quota.IsExhausted()
 	p.restrictions.quota.Run(ctx, func() {
+		// Another caller may have applied the start of a month, so wasExhausted does not describe the policy.
+		p.applyPolicy()
 		if p.restrictions.quota.IsExhausted() != wasExhausted {
 			wasExhausted = !wasExhausted
 			p.logger.Info("monthly upload limit", "reached", wasExhausted, "month", p.restrictions.quota.Usage().Month,
 				"limit", p.config.MonthlyUploadLimit)
-			p.applyPolicy()
 			p.changes.NotifyAll()
 		}
 	}, func(usage uploadpolicy.Usage) {
