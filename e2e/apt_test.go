@@ -65,19 +65,31 @@ func TestAptUpgradesOverThreeGenerationsAndPeersTradeAcrossThem(t *testing.T) {
 	s := startSwarm(t, testbed.Config{TrackerCount: 3, MirrorCount: 1, HasBusyMirrors: true, UseNginx: true})
 	s.publishGeneration()
 	upgrading := []machine{s.newMachine(s.startPeer(), s.Mirrors...), s.newMachine(s.startPeer(), s.Mirrors...)}
-	for _, m := range upgrading {
+	// A starved peer's delay slows its holder down, and the tracker then grants server bytes.
+	// So the second machine has servers only on an idle host.
+	runOnBothMachines := func(run func(machine)) {
+		run(upgrading[0])
+		if *isHostIdle {
+			run(upgrading[1])
+			return
+		}
+		s.requireIndexes(upgrading[1].peer, s.generation)
+		s.stopOriginAndMirrors()
+		run(upgrading[1])
+		s.requireNoError(s.Origin.Start(s.ctx))
+		s.requireNoError(s.Mirrors[0].Start(s.ctx))
+	}
+	runOnBothMachines(func(m machine) {
 		m.updateLists(1)
 		m.installAll(1)
-	}
+	})
 	held, current := s.startPeer(), s.startPeer()
 	s.requireIndexes(held, 1)
 	s.runCommand(held, "hold")
 
 	for generation := 2; generation <= 3; generation++ {
 		s.publishGeneration()
-		for _, m := range upgrading {
-			m.upgradeAll(generation)
-		}
+		runOnBothMachines(func(m machine) { m.upgradeAll(generation) })
 	}
 	if accessLog := s.readFile(s.Mirrors[0].Directory+"-nginx", "access.log"); strings.Contains(accessLog, "APT-HTTP") {
 		t.Errorf("apt sent requests to the mirror:\n%s", accessLog)

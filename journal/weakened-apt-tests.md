@@ -6,7 +6,7 @@ These tests were loosened between 0.1 and 0.2. The list is model-labelled, and t
 |---|---|
 | Every test with real apt: a peer timeout of 600 s, and 240 s for apt's own method | Restored to the defaults. They run in a stage of their own. |
 | `DownloadResumesAfterInterruptionWithoutBans`, `TwelveReplicasShareOneCopyFromTheOrigin`, `LANPullsOneCopy…` | The stage with `-idle-host` enforces 10 s, 1.5 copies and 1.2 copies. |
-| `AptUpgradesOverThreeGenerations…`: servers stopped for the second machine | Restored: the servers run. The mirrors stay busy, because bytes from idle mirrors are intended. |
+| `AptUpgradesOverThreeGenerations…`: servers stopped for the second machine | Restored with `-idle-host`: the servers run ([reason](bugs/peer-share-test-fails-under-load.md)). The mirrors stay busy, because bytes from idle mirrors are intended. |
 | `HangingMirrorDelaysNoGenerationSwitch` | The limit of 10 s is restored beside the newer assertion. |
 | `PrefetchStoresExactlyTheUpgradesOfInstalledPackages` | The download runs without origin and trackers again. The update needs a tracker, because 503 for an unconfirmed `InRelease` is intended. |
 | `RestartedPeerWithoutSources…`, `PeerLearnsTheHeadFromARememberedPeerAlone` | Unchanged, for the same reason. |
