@@ -90,7 +90,8 @@ func (s System) Enable(programPath string, settings Settings) (restoredPaths []s
 	if err := writePublicFile(s.resolvePath(settingsPath), content, 0o644); err != nil {
 		return nil, err
 	}
-	return s.repairEarlierChanges()
+	restoredPaths, err = s.repairEarlierChanges()
+	return restoredPaths, errors.Join(err, s.restoreReleaseDates())
 }
 
 // Disable removes what [System.Enable] wrote. It is idempotent, and returns the

@@ -41,6 +41,9 @@ type method struct {
 	tlsStock *stockClient
 	// originStocks reach the origin. After a failed connection, a stock method also fails requests to other hosts.
 	originStocks *stockPool
+	proxies      aptconfig.ProxySelector
+	// fetchOriginURL asks the peer for the origin's URL at its first call.
+	fetchOriginURL func() string
 
 	// servedReleases maps the path of each release file that the peer has delivered to its detached signature.
 	servedReleases sync.Map
@@ -132,6 +135,7 @@ func newMethod(scheme string, configuration aptconfig.Configuration, toApt, toSt
 		readOverrides: newOverridesReader(settings.StateDirectory),
 	}
 	m.tlsStock = m.stock
+	m.proxies.Configuration, m.fetchOriginURL = configuration, sync.OnceValue(m.requestOriginURL)
 	m.gateway = &gatewayClient{
 		address:        settings.GatewayAddress,
 		timeout:        configuration.PeerTimeout(),

@@ -1,6 +1,9 @@
 package aptmethod
 
 import (
+	"bytes"
+	"context"
+	"encoding/json"
 	"net/url"
 	"os"
 	"path"
@@ -20,26 +23,67 @@ const (
 // missingFileReasons lists the stock method's reasons for a file that a mirror lacks, or has in another version.
 var missingFileReasons = []string{"HttpError403", "HttpError404", "HttpError410", "MaximumSizeExceeded"}
 
-// findOrigin returns the origin's URL, and whether d may be requested there.
-func (m *method) findOrigin(d *download) (origin *url.URL, isAllowed bool) {
-	origin, err := url.Parse(m.readOverrides().OriginURL)
+// resolveOriginURL returns the origin's URL, or "". Without the state directory, it can block for the peer timeout.
+func (m *method) resolveOriginURL() string {
+	if overrides := m.readOverrides(); overrides.OriginURL != "" || len(overrides.GatewayKey) > 0 {
+		return overrides.OriginURL
+	}
+	return m.fetchOriginURL()
+}
+
+// requestOriginURL returns the origin's URL according to the gateway, or "" if that does not answer.
+func (m *method) requestOriginURL() string {
+	var content bytes.Buffer
+	var overrides Overrides
+	if m.gateway.isDisabled || CopyOverrides(context.Background(), &content, m.gateway.address) != nil ||
+		json.Unmarshal(content.Bytes(), &overrides) != nil {
+		return ""
+	}
+	return overrides.OriginURL
+}
+
+// parseOrigin returns originURL, and whether d may be requested there.
+func (d *download) parseOrigin(originURL string) (origin *url.URL, isAllowed bool) {
+	origin, err := url.Parse(originURL)
+	return origin, err == nil && (origin.Scheme == "https" || origin.Scheme == "http" && d.allowsClearText())
+}
+
+func (d *download) allowsClearText() bool {
 	// An http source may have redirected to https.
-	allowsClearText := !d.RequiresTLS || strings.HasPrefix(d.acquire.lookupValue("Target-Repo-URI"), "http:")
-	return origin, err == nil && (origin.Scheme == "https" || origin.Scheme == "http" && allowsClearText)
+	return !d.RequiresTLS || strings.HasPrefix(d.acquire.lookupValue("Target-Repo-URI"), "http:")
 }
 
 // mustFollowMirror reports whether the release file d has to come from apt's mirror. The peer's lists could
 // name files that the mirror lacks, and that neither a stopped peer nor a clear-text origin can supply.
 func (m *method) mustFollowMirror(d *download) bool {
 	overrides := m.readOverrides()
-	_, isAllowed := m.findOrigin(d)
+	_, isAllowed := d.parseOrigin(overrides.OriginURL)
 	return overrides.OriginURL != "" && !isAllowed && !overrides.IsOnHold
+}
+
+// preferMirrorRelease applies [method.mustFollowMirror] to an apt without the state directory, after the peer has
+// delivered the release file d. Earlier, a hung peer would delay apt twice. It reports whether it has taken d.
+func (m *method) preferMirrorRelease(d *download) bool {
+	if d.stockFailure != "" || path.Base(d.Path) == "Release.gpg" || m.readOverrides().OriginURL != "" ||
+		m.gateway.isPeerOnHold.Load() {
+		return false
+	}
+	if d.allowsClearText() || !strings.HasPrefix(m.resolveOriginURL(), "http:") {
+		return false
+	}
+	os.Remove(d.acquire.lookupValue("Filename"))
+	d.asksMirrorFirst = true
+	m.useStockMethod(d)
+	return true
 }
 
 // findOriginURI returns the location of d at the origin, or "" if the origin is no source for it.
 func (m *method) findOriginURI(d *download) string {
-	origin, isAllowed := m.findOrigin(d)
-	if !isAllowed || !d.hasExpectedHash() || d.isAbsentFromSwarm || !d.belongsTo(m.settings.ArchiveURLs) {
+	if !d.hasExpectedHash() || d.isAbsentFromSwarm || !d.belongsTo(m.settings.ArchiveURLs) {
+		return ""
+	}
+	origin, isAllowed := d.parseOrigin(m.resolveOriginURL())
+	if !isAllowed {
 		return ""
 	}
 	// The hash also finds an earlier version, and a file whose path a redirect has hidden.
@@ -56,19 +100,23 @@ func (m *method) findOriginURI(d *download) string {
 // useOrigin asks the origin for a file that apt's mirror lacks, because lists from the peer can be ahead of
 // that mirror. In every other case, and if the origin fails too, apt gets the mirror's result.
 func (m *method) useOrigin(d *download) {
-	uri := m.findOriginURI(d)
 	isMissing := d.stockFailure.hasStatus(statusDone) ||
 		slices.Contains(missingFileReasons, d.stockFailure.lookupValue("FailReason"))
-	if uri == "" || !isMissing {
+	if !isMissing {
 		m.toApt.writeMessage(d.stockFailure)
 		return
 	}
-	// The stock method would resume the mirror's bytes.
-	requestedPath := d.acquire.lookupValue("Filename")
-	outputPath := requestedPath + ".origin"
-	os.Remove(outputPath)
-	acquire := d.acquire.replaceHeader("URI", uri).replaceHeader("Filename", outputPath)
 	go func() {
+		uri := m.findOriginURI(d)
+		if uri == "" {
+			m.toApt.writeMessage(d.stockFailure)
+			return
+		}
+		// The stock method would resume the mirror's bytes.
+		requestedPath := d.acquire.lookupValue("Filename")
+		outputPath := requestedPath + ".origin"
+		os.Remove(outputPath)
+		acquire := m.replaceURI(d.acquire, uri).replaceHeader("Filename", outputPath)
 		defer os.Remove(outputPath)
 		result := m.fetchFromOrigin(acquire.replaceHeader("Last-Modified", ""))
 		if !result.hasStatus(statusDone) || d.isMismatch(result) || os.Rename(outputPath, requestedPath) != nil {
@@ -83,7 +131,7 @@ func (m *method) useOrigin(d *download) {
 // failure differently from the mirror's result.
 func (m *method) fetchFromOrigin(acquire message) message {
 	for delay := minOriginRetryDelay; ; delay *= 2 {
-		result := fetchWithRedirects(acquire, 0, m.originStocks.selectClient)
+		result := m.fetchWithRedirects(acquire, 0, m.originStocks.selectClient)
 		if result.lookupValue("FailReason") != "HttpError503" || delay > maxOriginRetryDelay {
 			return result
 		}

@@ -24,6 +24,9 @@ const (
 // If header asks for a comparison and apt's mirror is ahead, apt gets the mirror's file instead.
 func (m *method) reportRelease(d *download, done message, header http.Header) {
 	go func() {
+		if m.preferMirrorRelease(d) {
+			return
+		}
 		needsComparison := header.Get(CompareHeader) != "" && d.stockFailure == ""
 		if needsComparison && m.isMirrorAhead(d, header.Get("Last-Modified")) {
 			os.Remove(d.acquire.lookupValue("Filename"))
@@ -65,7 +68,7 @@ func (m *method) isMirrorAhead(d *download, lastModified string) bool {
 	os.Remove(mirrorPath)
 	defer os.Remove(mirrorPath)
 	acquire := d.acquire.replaceHeader("Filename", mirrorPath).replaceHeader("Last-Modified", lastModified)
-	fetchWithRedirects(acquire, mirrorResponseTimeout, func(usesTLS bool) (*stockClient, error) {
+	m.fetchWithRedirects(acquire, mirrorResponseTimeout, func(usesTLS bool) (*stockClient, error) {
 		if usesTLS {
 			return m.tlsStock, nil
 		}

@@ -2,6 +2,7 @@ package aptmethod
 
 import (
 	"io"
+	"net/url"
 	"strings"
 	"sync"
 	"time"
@@ -72,7 +73,7 @@ func (c *stockClient) waitForResult(acquire message, responseTimeout time.Durati
 
 // fetchWithRedirects makes a request of this process's own. Like apt, it follows redirects except from https
 // to http, and uses the method of each URI's scheme, which has that scheme's settings.
-func fetchWithRedirects(
+func (m *method) fetchWithRedirects(
 	acquire message, responseTimeout time.Duration, selectStock func(usesTLS bool) (*stockClient, error),
 ) (result message) {
 	for range maxRedirectCount {
@@ -86,9 +87,18 @@ func fetchWithRedirects(
 		if !strings.HasPrefix(uri, "https:") && (usesTLS || !strings.HasPrefix(uri, "http:")) {
 			break
 		}
-		acquire = acquire.replaceHeader("URI", uri)
+		acquire = m.replaceURI(acquire, uri)
 	}
 	return result
+}
+
+// replaceURI returns acquire for uri. apt's Proxy header applies only to the scheme and host of the previous URI.
+func (m *method) replaceURI(acquire message, uri string) message {
+	var proxy string
+	if target, err := url.Parse(uri); err == nil {
+		proxy = m.proxies.SelectProxy(target)
+	}
+	return acquire.replaceHeader("URI", uri).replaceHeader("Proxy", proxy)
 }
 
 // useStockMethod gives apt the stock method's result for d. Every download that the peer does not deliver passes

@@ -44,7 +44,9 @@ func (p *peer) newAdminHandler() http.Handler {
 // serveOverrides answers an apt that cannot read the state directory, as in a container.
 func (p *peer) serveOverrides(writer http.ResponseWriter, _ *http.Request) {
 	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(aptmethod.Overrides{Withdrawals: p.buildOverrides().Withdrawals})
+	overrides := p.buildOverrides()
+	served := aptmethod.Overrides{Withdrawals: overrides.Withdrawals, OriginURL: overrides.OriginURL}
+	_ = json.NewEncoder(writer).Encode(served)
 }
 
 // saveOverrides durably updates the apt method's copy of the hold and the withdrawals.
