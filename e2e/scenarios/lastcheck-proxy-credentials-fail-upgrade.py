@@ -3,13 +3,16 @@
 
 Trigger: apt uses a proxy whose credentials are in /etc/apt/auth.conf, with mode 0600. The mirror lacks the newest publish,
 and the peer has no room for the package, so the method requests it from the origin.
+With --container, apt cannot read the peer's state directory.
 Expected: the upgrade succeeds. The control's auth.conf has mode 0644.
 """
+# variants: --container
 
 from lib import IS_CONTROL
 
 import base64
 import http.server
+import sys
 import threading
 
 from lib.client import RELEASES, find_error, run_check, start_site
@@ -40,7 +43,9 @@ def check_promise():
         for name, machine in machines.items():
             machine.write_file("etc/apt/apt.conf.d/20proxy", f'Acquire::http::Proxy "{proxy_url}";\n')
             machine.write_file("etc/apt/auth.conf", f"machine {proxy_url} login user password example\n", 0o644 if IS_CONTROL else 0o600)
-            if name in RELEASES:
+            if name in RELEASES and "--container" in sys.argv:
+                machine.require_success(f"pkgswarm apt enable --gateway {peer.http_address} --archive-url {site.mirror.url}")
+            elif name in RELEASES:
                 machine.enable_peer(peer)
             machine.require_success("apt-get update --error-on=any && apt-get --yes install hello")
         site.publish_suite([("hello", "2", 2_000_000)])

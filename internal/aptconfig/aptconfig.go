@@ -22,8 +22,9 @@ const (
 )
 
 const (
-	defaultTimeout   = 4 * time.Second
-	mirrorListScheme = "mirror+file:"
+	defaultTimeout    = 4 * time.Second
+	defaultRetryCount = 3
+	mirrorListScheme  = "mirror+file:"
 )
 
 // Configuration holds apt's settings, keyed by lowercase name.
@@ -54,6 +55,21 @@ func (c Configuration) DownloadLimit(scheme string) int64 {
 		}
 	}
 	return 0
+}
+
+// MaxRetryCount returns the number of times that apt repeats a request after a transient failure.
+func (c Configuration) MaxRetryCount() int64 {
+	number := integerPattern.FindString(strings.TrimLeft(c.Lookup("Acquire::Retries"), " \t+"))
+	if retryCount, err := strconv.ParseInt(number, 0, 32); err == nil {
+		return retryCount
+	}
+	return defaultRetryCount
+}
+
+// HasCredentialFiles reports whether auth.conf, or a file in auth.conf.d, exists.
+func (c Configuration) HasCredentialFiles() bool {
+	_, err := os.Stat(c.resolveDirectory("Dir::Etc::netrc"))
+	return err == nil || len(listDirectory(c.resolveDirectory("Dir::Etc::netrcparts"))) > 0
 }
 
 // PeerTimeout returns the time without a response after which the method stops using the peer.

@@ -44,6 +44,9 @@ type method struct {
 	proxies      aptconfig.ProxySelector
 	// fetchOriginURL asks the peer for the origin's URL at its first call.
 	fetchOriginURL func() string
+	// transientFailureCounts maps the URI of a release file to an *atomic.Int64. apt repeats maxRetryCount of them.
+	transientFailureCounts sync.Map
+	maxRetryCount          int64
 
 	// servedReleases maps the path of each release file that the peer has delivered to its detached signature.
 	servedReleases sync.Map
@@ -61,8 +64,6 @@ type download struct {
 	isRetryable bool
 	// asksMirrorFirst is set until the peer gets the download, which it does only if the stock method fails.
 	asksMirrorFirst bool
-	// hasRepeatedMirror is set once such a download has been repeated after a transient failure.
-	hasRepeatedMirror bool
 	// isAbsentFromSwarm is set if the peer has answered that the swarm lacks the file.
 	isAbsentFromSwarm bool
 	// usesPlainPath is set for a peer of release 0.1, which serves the archive only as an ordinary mirror.
@@ -94,10 +95,8 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 	m := newMethod(scheme, configuration, output, stockMethod.input)
 	m.originStocks = &stockPool{configuration: configuration, firstMessage: firstMessage, onExit: cancel}
 	defer m.originStocks.stop()
-	if originURL := m.readOverrides().OriginURL; originURL != "" {
-		if _, err := m.originStocks.selectClient(strings.HasPrefix(originURL, "https:")); err != nil {
-			return err
-		}
+	if err := m.startOriginMethods(configuration); err != nil {
+		return err
 	}
 	if scheme != "https" {
 		tlsMethod, err := startStockMethod(configuration, "https")
@@ -134,7 +133,7 @@ func newMethod(scheme string, configuration aptconfig.Configuration, toApt, toSt
 		stock:         newStockClient(toStockMethod),
 		readOverrides: newOverridesReader(settings.StateDirectory),
 	}
-	m.tlsStock = m.stock
+	m.tlsStock, m.maxRetryCount = m.stock, configuration.MaxRetryCount()
 	m.proxies.Configuration, m.fetchOriginURL = configuration, sync.OnceValue(m.requestOriginURL)
 	m.gateway = &gatewayClient{
 		address:        settings.GatewayAddress,

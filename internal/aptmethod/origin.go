@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/url"
 	"os"
 	"path"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/format/index"
 )
 
@@ -22,6 +24,21 @@ const (
 
 // missingFileReasons lists the stock method's reasons for a file that a mirror lacks, or has in another version.
 var missingFileReasons = []string{"HttpError403", "HttpError404", "HttpError410", "MaximumSizeExceeded"}
+
+// startOriginMethods must run before the process drops its privileges, so that the stock methods can open auth.conf.
+func (m *method) startOriginMethods(configuration aptconfig.Configuration) error {
+	if originURL := m.readOverrides().OriginURL; originURL != "" {
+		_, err := m.originStocks.selectClient(strings.HasPrefix(originURL, "https:"))
+		return err
+	}
+	if !configuration.HasCredentialFiles() {
+		return nil
+	}
+	// Without the state directory, the origin's scheme is not known yet.
+	_, httpError := m.originStocks.selectClient(false)
+	_, httpsError := m.originStocks.selectClient(true)
+	return errors.Join(httpError, httpsError)
+}
 
 // resolveOriginURL returns the origin's URL, or "". Without the state directory, it can block for the peer timeout.
 func (m *method) resolveOriginURL() string {

@@ -5,13 +5,11 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-const (
-	maxRedirectCount = 10
-	mirrorRetryDelay = time.Second
-)
+const maxRedirectCount = 10
 
 // stockClient sends requests to the stock method, and routes its answers. It is safe for concurrent use.
 type stockClient struct {
@@ -134,15 +132,20 @@ func (m *method) reportHold(d *download) {
 	m.toApt.writeMessage(done.withHeader("IMS-Hit", "true"))
 }
 
+// consumeRetry counts a transient failure of d, and reports whether apt would repeat the request.
+func (m *method) consumeRetry(d *download) bool {
+	failureCount, _ := m.transientFailureCounts.LoadOrStore(d.uri(), new(atomic.Int64))
+	return failureCount.(*atomic.Int64).Add(1) <= m.maxRetryCount
+}
+
 func (m *method) handleMirrorMessage(d *download, received message) {
 	// A suite need not have every kind of release file.
 	isAbsentReleaseFile := !d.hasExpectedHash() && received.lookupValue("FailReason") == "HttpError404"
 	switch {
 	case received.hasStatus(statusDone) && !d.isMismatch(received):
 		m.reportDone(d, received)
-	case d.asksMirrorFirst && received.lookupValue("Transient-Failure") == "true" && !d.hasRepeatedMirror:
-		d.hasRepeatedMirror = true
-		time.AfterFunc(mirrorRetryDelay, func() { m.useStockMethod(d) })
+	case d.asksMirrorFirst && received.lookupValue("Transient-Failure") == "true" && m.consumeRetry(d):
+		m.toApt.writeMessage(received)
 	case received.hasStatus(statusFailure) && d.asksMirrorFirst:
 		d.stockFailure, d.asksMirrorFirst = received, false
 		m.gateway.repeatDownload(d)

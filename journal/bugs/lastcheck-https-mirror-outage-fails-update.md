@@ -3,5 +3,5 @@
 - **Found by:** the model tester `lastcheck`.
 - **Symptom:** With an http origin, apt never asked the healthy peer.
 - **Cause:** The previous fix passed every transient failure to apt, also the last one.
-- **Fix:** The method repeats the request once, and then asks the peer.
+- **Fix:** The method asks the peer when apt's last retry fails.
 - **Test:** `e2e/scenarios/lastcheck-https-mirror-outage-fails-update.py`
