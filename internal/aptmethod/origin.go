@@ -78,22 +78,6 @@ func (m *method) mustFollowMirror(d *download) bool {
 	return overrides.OriginURL != "" && !isAllowed && !overrides.IsOnHold
 }
 
-// preferMirrorRelease applies [method.mustFollowMirror] to an apt without the state directory, after the peer has
-// delivered the release file d. Earlier, a hung peer would delay apt twice. It reports whether it has taken d.
-func (m *method) preferMirrorRelease(d *download) bool {
-	if d.stockFailure != "" || path.Base(d.Path) == "Release.gpg" || m.readOverrides().OriginURL != "" ||
-		m.gateway.isPeerOnHold.Load() {
-		return false
-	}
-	if d.allowsClearText() || !strings.HasPrefix(m.resolveOriginURL(), "http:") {
-		return false
-	}
-	os.Remove(d.acquire.lookupValue("Filename"))
-	d.asksMirrorFirst = true
-	m.useStockMethod(d)
-	return true
-}
-
 // findOriginURI returns the location of d at the origin, or "" if the origin is no source for it.
 func (m *method) findOriginURI(d *download) string {
 	if !d.hasExpectedHash() || d.isAbsentFromSwarm || !d.belongsTo(m.settings.ArchiveURLs) {

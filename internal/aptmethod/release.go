@@ -24,9 +24,6 @@ const (
 // If header asks for a comparison and apt's mirror is ahead, apt gets the mirror's file instead.
 func (m *method) reportRelease(d *download, done message, header http.Header) {
 	go func() {
-		if m.preferMirrorRelease(d) {
-			return
-		}
 		needsComparison := header.Get(CompareHeader) != "" && d.stockFailure == ""
 		if needsComparison && m.isMirrorAhead(d, header.Get("Last-Modified")) {
 			os.Remove(d.acquire.lookupValue("Filename"))
