@@ -202,7 +202,6 @@ func (s *Scheduler) recordNetworkBytes(size int) {
 	l := &s.downlink
 	l.pieceSize = size
 	s.servers.bypass.progressAt = advanceProgress(s.servers.bypass.progressAt, s.now, size)
-	s.servers.progressAt = advanceProgress(s.servers.progressAt, s.now, size)
 	l.totalRate.Add(s.now, size)
 	l.peakRate = max(l.peakRate, l.totalRate.Read(s.now)-float64(size)/fastTimeConstant.Seconds())
 	s.spare.receivedBytes += int64(size)

@@ -97,7 +97,7 @@ func (s *Scheduler) StartDownload(description Download) {
 		b.describe(description.Blob)
 		d = newDownload(b, description)
 		if len(s.downloads.values) == 0 && s.now-s.downlink.lastPieceAt > upgradeGap {
-			s.servers.bypass.progressAt, s.servers.progressAt = s.now, s.now
+			s.servers.bypass.progressAt = s.now
 		}
 		s.downloads.add(b.Key, d)
 	} else {

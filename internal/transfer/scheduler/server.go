@@ -83,10 +83,6 @@ type serverState struct {
 	// originPieceAt is when the origin last delivered a piece, through HTTP or its session.
 	originPieceAt time.Duration
 	bypass        mirrorBypass
-	// progressAt is like bypass.progressAt, but a timely request resets it, and a change of servers does not.
-	progressAt time.Duration
-	// idleAt is from when a lack of open requests resets progressAt. It spans the retry pause after a long request.
-	idleAt time.Duration
 	// excessRequestAt is when a request last exceeded the window.
 	excessRequestAt time.Duration
 	// isSlow is set if the last request took over serverWindowTime, at less than minProgressRate.
@@ -192,9 +188,6 @@ func (s *Scheduler) hasServerCapacity() bool {
 
 // canSendServerRequest is hasServerCapacity with the exceptions for awaited indexes and starved clients.
 func (s *Scheduler) canSendServerRequest(d *download) bool {
-	if s.shouldYieldDownlink(d) {
-		return false
-	}
 	if s.hasServerCapacity() || s.isStarvedByWindow(d) {
 		return true
 	}

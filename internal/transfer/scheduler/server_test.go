@@ -284,27 +284,25 @@ func TestStallNamesASilentRetryAfterAServerFailure(t *testing.T) {
 	}
 }
 
-func TestLaterDownloadsYieldASlowDownlinkUntilARequestIsTimely(t *testing.T) {
+func TestDownloadsOfOneClientFailConcurrently(t *testing.T) {
+	const blobCount = 12
 	r := newRecorder()
-	for offset := range index.BlobKey(12) {
+	r.HandleOriginFailure()
+	for offset := range index.BlobKey(blobCount) {
 		blob := index.Blob{Key: 500 + offset, Size: 60_000}
 		r.start(Download{Blob: blob, Demand: Demand{Client: 1, Position: uint64(offset)}},
 			discovery.FileReply{LeaseBytes: blob.Size})
 	}
-	r.requests = nil
-	r.advanceBy(maxFallbackDelay + 2*time.Second)
-	if len(r.requests) == 0 {
-		t.Fatal("expected another request for blob 500, actual none")
-	}
-	for _, request := range r.requests {
-		if request.Key != 500 {
-			t.Fatalf("expected requests only for blob 500, actual %d", request.Key)
+	// The latest request hangs until its timeout. The servers' backoff fails the others at once.
+	r.advanceBy(maxFallbackDelay)
+	for end := r.now + 2*unreachableTimeout; r.now < end; r.advanceBy(100 * time.Millisecond) {
+		for len(r.requests) > 1 || len(r.requests) == 1 && r.now-r.requests[0].sentAt >= maxFallbackDelay {
+			request := r.requests[0]
+			r.requests = r.requests[1:]
+			r.HandleServerResult(request, ServerFailed)
 		}
 	}
-	// The first delivery is late, and the second is immediate.
-	r.deliverRequest()
-	r.deliverRequest()
-	if !slices.ContainsFunc(r.requests, func(request *ServerRequest) bool { return request.Key > 501 }) {
-		t.Error("expected requests for later blobs after a timely delivery, actual none")
+	if actual := len(r.endErrors); actual < blobCount-1 {
+		t.Errorf("failed downloads: expected at least %d, actual %d", blobCount-1, actual)
 	}
 }

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"slices"
 	"time"
 
 	"pkgswarm/internal/transfer/pacer"
@@ -36,9 +35,6 @@ func (s *Scheduler) precedesBypass(request *ServerRequest) bool {
 // maintainMirrorBypass changes between the mirrors and the origin while the node stays below minProgressRate.
 func (s *Scheduler) maintainMirrorBypass() {
 	b := &s.servers.bypass
-	if len(s.servers.requests) == 0 && s.now >= s.servers.idleAt {
-		s.servers.progressAt = s.now
-	}
 	switch {
 	case len(s.servers.requests) == 0, s.InboundLimit != nil && s.InboundLimit() <= 0:
 	case s.now-b.progressAt < maxFallbackDelay:
@@ -62,20 +58,6 @@ func (s *Scheduler) checkDeadline(request *ServerRequest) {
 	if !request.FromOrigin {
 		d.servers.overdueMirrorCount++
 	}
-}
-
-// shouldYieldDownlink reports whether a request for d would take bandwidth from a download that its client reads
-// earlier, while the node stays below minProgressRate. Other downloaders may depend on the lease of d.
-// It compares positions, because demandRank is stale right after a download has received its last piece.
-func (s *Scheduler) shouldYieldDownlink(d *download) bool {
-	isSlow := s.now-s.servers.progressAt >= maxFallbackDelay/2
-	if !isSlow || !d.hasClient() || d.isIndex || !d.isOnlyDownloader() {
-		return false
-	}
-	return slices.ContainsFunc(s.downloads.values, func(other *download) bool {
-		return other.demand.Client == d.demand.Client && other.demand.Position < d.demand.Position &&
-			other.countNetworkBytes() > 0
-	})
 }
 
 // isStarvedByWindow reports whether a client has waited so long for d that one request may exceed the window.

@@ -41,11 +41,6 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 	}
 	slowTime := pacer.ComputeTransferTime(int64(request.PieceCount*d.PieceSize()), minProgressRate)
 	s.servers.isSlow = result == ServerDelivered && s.now-request.sentAt > max(slowTime, serverWindowTime)
-	if result == ServerDelivered && !s.servers.isSlow {
-		s.servers.progressAt = s.now
-	} else if s.now-request.sentAt > serverWindowTime {
-		s.servers.idleAt = s.now + stallThreshold
-	}
 	s.servers.requests = slices.DeleteFunc(s.servers.requests, func(r *ServerRequest) bool { return r == request })
 	defer s.fillServerRequests()
 	for pieceIndex := request.FirstPiece; pieceIndex < request.FirstPiece+request.PieceCount && !d.ended; pieceIndex++ {

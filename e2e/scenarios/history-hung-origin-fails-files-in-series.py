@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""N14, A4: a download fails after 20 s if no server that may have the file answers, so that apt uses its own mirror.
+
+Trigger: the origin's host drops all packets after a publish that the roster's mirror has not copied yet. A client
+requests 12 of the new packages on one connection, as apt does.
+Expected: every request is answered after one request timeout of 10 s plus those 20 s. The script allows 50 s.
+With --control the origin is stopped instead, so that its connections are refused.
+"""
+
+from lib import IS_CONTROL
+
+import time
+
+from lib.cluster import generate_content, start_cluster
+from lib.publish import block_addresses
+from lib.transfer import Mirror, PipelinedClient, get_listen_address, run_check, start_thread
+
+PATHS = [f"pool/main/example{index}_1_amd64.deb" for index in range(12)]
+TIMEOUT_S = 50
+
+
+def check_promise():
+    with start_cluster([Mirror().url]) as cluster:
+        for path in PATHS:
+            cluster.write_file(path, generate_content(path, 300_000))
+        generation = cluster.publish_archive()
+        peer = cluster.start_peer()
+        peer.wait_for_generation(generation)
+        if IS_CONTROL:
+            cluster.origin.kill_process()
+        else:
+            block_addresses(get_listen_address(cluster.origin))
+
+        start_time, answers = time.monotonic(), []
+        client = PipelinedClient(peer.http_address, PATHS)
+
+        def read_answers():
+            for _ in PATHS:
+                answers.append((client.read_response()[0], round(time.monotonic() - start_time)))
+
+        start_thread(read_answers).join(TIMEOUT_S)
+        return [status_code for status_code, _ in answers] == [503] * len(PATHS), (
+            f"{len(answers)} of {len(PATHS)} requests were answered within {TIMEOUT_S} s; status and seconds: {answers}")
+
+
+run_check(check_promise)
