@@ -20,6 +20,25 @@ func (p *Pool) recordStall(target *server) {
 	p.updateServers(func() { target.stalledAt, target.deliveredAt = time.Now(), time.Time{} })
 }
 
+// accumulateSilence records the end of t, and reports whether its mirror has been silent for a stall timeout in
+// total. Another source can complete each file before that timeout, which cancels the transfer.
+func (t *transfer) accumulateSilence(isCanceled bool) (hasStalled bool) {
+	p, target, now := t.pool, t.target, time.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	silence, uncountedTime := now.Sub(t.activeAt), now.Sub(target.silenceCountedAt)
+	if !isCanceled || t.activeAt.After(t.startTime) || uncountedTime > bypassDuration {
+		target.silenceDuration, target.silenceCountedAt = 0, now
+	}
+	if !isCanceled || target.source != Mirrors || silence < p.options.StallTimeout/probeTimeoutDivisor {
+		return false
+	}
+	// Concurrent transfers count once.
+	target.silenceDuration += min(silence, uncountedTime)
+	target.silenceCountedAt = now
+	return target.silenceDuration >= p.options.StallTimeout
+}
+
 // canReplace reports whether target is a mirror and the origin works.
 func (p *Pool) canReplace(target *server) bool {
 	p.mutex.Lock()

@@ -1,10 +1,12 @@
 package mirror
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -72,4 +74,52 @@ func TestStalledMirrorIsAskedAgainOnceTheOriginFails(t *testing.T) {
 		checkError(t, blob.fetchAll(Origin), ErrNotFound)
 		checkError(t, blob.fetchAll(Mirrors), nil)
 	})
+}
+
+func TestSilenceOfCanceledTransfersAddsUpToAStall(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		timeout, pause              time.Duration
+		roundCount, concurrentCount int
+		respondsBetweenRounds       bool
+		expected                    error
+	}{
+		"12 s in series":    {timeout: 3 * time.Second, roundCount: 4, concurrentCount: 1, expected: ErrUnavailable},
+		"9 s concurrently":  {timeout: 3 * time.Second, roundCount: 3, concurrentCount: 4},
+		"short transfers":   {timeout: time.Second, roundCount: 20, concurrentCount: 1},
+		"long pauses":       {timeout: 3 * time.Second, pause: time.Hour, roundCount: 5, concurrentCount: 1},
+		"responses between": {timeout: 3 * time.Second, roundCount: 5, concurrentCount: 1, respondsBetweenRounds: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+				var isHanging atomic.Bool
+				f.startMirrors(f.startServer(f).url, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if isHanging.Load() {
+						<-r.Context().Done()
+					} else {
+						f.ServeHTTP(w, r)
+					}
+				}))
+				for round := range test.roundCount {
+					time.Sleep(test.pause)
+					if round == 0 || test.respondsBetweenRounds {
+						checkError(t, f.publishBlob(100).fetchAll(Mirrors), nil)
+					}
+					isHanging.Store(true)
+					ctx, cancel := context.WithTimeout(t.Context(), test.timeout)
+					var fetches sync.WaitGroup
+					for range test.concurrentCount {
+						blob := f.publishBlob(100)
+						fetches.Go(func() {
+							checkError(t, blob.fetchRange(ctx, Mirrors, 0, 1), context.DeadlineExceeded)
+						})
+					}
+					fetches.Wait()
+					cancel()
+					isHanging.Store(false)
+				}
+				checkError(t, f.publishBlob(100).fetchAll(Mirrors), test.expected)
+			})
+		})
+	}
 }

@@ -222,7 +222,8 @@ func (f *fetch) tryServer(ctx context.Context, target *server, hasAlternative bo
 	p.options.Logger.Debug("transfer failed", "server", target, "path", f.location.Paths[0], "error", err)
 	// ResetConnections ends a transfer early, through no fault of target.
 	hasTimedOut := errors.Is(err, errStalled) && time.Since(current.startTime) >= current.stallTimeout
-	hasStopped := (current.storedCount == 0 || current.isSilent) && !errors.Is(err, errSlowShare)
+	hasStopped := (current.storedCount == 0 || current.isSilent) && !current.isSlowUnverified &&
+		!errors.Is(err, errSlowShare)
 	if hasTimedOut && hasStopped {
 		f.hasStalled = true
 		p.recordStall(target)

@@ -47,6 +47,9 @@ type server struct {
 	confirmedGeneration uint64 // highest generation of which it delivered a piece
 	staleGeneration     uint64 // assumed missing until staleEnd
 	staleEnd            time.Time
+	// silenceDuration is the time up to silenceCountedAt for which canceled transfers have waited without data.
+	silenceDuration  time.Duration
+	silenceCountedAt time.Time
 	// At most one of stalledAt and deliveredAt is set.
 	stalledAt, deliveredAt time.Time
 }

@@ -32,17 +32,19 @@ type transfer struct {
 	target         *server
 	hasAlternative bool
 
-	startTime     time.Time // zero if no request was sent
-	stallTimeout  time.Duration
-	startLimit    int   // of the server's window
-	isConcurrent  bool  // it overlapped with another request to the server
-	isRefused     bool  // it should be repeated under the lowered limit
-	storedCount   int   // pieces that this transfer added to the file
-	hasRateTarget bool  // preferredProgressBytes applied
-	isSilent      bool  // the body stopped, as opposed to being slow
-	ignoresRange  bool  // the server answered a range request with the whole file
-	isListMissing bool  // no server delivered the piece hash list
-	storeErr      error // a local failure, which no other server can remedy
+	startTime        time.Time // zero if no request was sent
+	activeAt         time.Time // startTime, or when the body last delivered bytes
+	stallTimeout     time.Duration
+	startLimit       int   // of the server's window
+	isConcurrent     bool  // it overlapped with another request to the server
+	isRefused        bool  // it should be repeated under the lowered limit
+	storedCount      int   // pieces that this transfer added to the file
+	isSlowUnverified bool  // a body without a piece hash list kept arriving, under the rate target
+	hasRateTarget    bool  // preferredProgressBytes applied
+	isSilent         bool  // the body stopped, as opposed to being slow
+	ignoresRange     bool  // the server answered a range request with the whole file
+	isListMissing    bool  // no server delivered the piece hash list
+	storeErr         error // a local failure, which no other server can remedy
 }
 
 // runInWindow waits until the server's window has room, transfers the range, and adjusts the window.
@@ -68,7 +70,11 @@ func (t *transfer) runInWindow(ctx context.Context, isRetry bool) error {
 		return err
 	}
 	t.startTime = time.Now()
+	t.activeAt = t.startTime
 	err = t.tryPaths(func(path string) error { return t.transferPath(ctx, path) })
+	if t.accumulateSilence(err != nil && ctx.Err() != nil) {
+		p.recordStall(t.target)
+	}
 	p.updateServers(func() {
 		if err == nil {
 			window.raiseLimit()
@@ -124,6 +130,9 @@ func (t *transfer) transferPath(ctx context.Context, path string) error {
 		if delay := t.pool.downloadLimit.ChargeBytes(byteCount); delay > 0 {
 			notify.WaitForDelay(ctx, delay)
 		}
+		if byteCount > 0 {
+			t.activeAt = time.Now()
+		}
 	}
 	t.ignoresRange = !isWholeFile && body.StatusCode == http.StatusOK
 
@@ -148,19 +157,22 @@ func (t *transfer) transferPath(ctx context.Context, path string) error {
 		return t.transferPath(ctx, path)
 	}
 	if t.lacksPieceHashes() {
-		counter, stopCounting := t.pool.startUnverifiedCounter(blob.SHA256)
-		defer stopCounting()
-		return t.handleWriteResult(body, t.file.WriteAll(io.TeeReader(io.LimitReader(body, blob.Size), counter)))
+		return t.storeUnverifiedResponse(body)
 	}
 	t.unlockPieceHashes()
-	if t.hasAlternative && t.stallTimeout == t.pool.options.StallTimeout && !t.pool.isLinkSlow() {
-		t.hasRateTarget = true
-		body.progressTarget.Store(preferredProgressBytes)
-	}
+	t.setRateTarget(body)
 	if t.ignoresRange {
 		return t.storeWholeResponse(ctx, body)
 	}
 	return t.storePieces(body, t.nextPiece, t.endPiece)
+}
+
+// setRateTarget requires the preferred rate of body if another server may be faster.
+func (t *transfer) setRateTarget(body *response) {
+	if t.hasAlternative && t.stallTimeout == t.pool.options.StallTimeout && !t.pool.isLinkSlow() {
+		t.hasRateTarget = true
+		body.progressTarget.Store(preferredProgressBytes)
+	}
 }
 
 // storeWholeResponse keeps every piece from a server that ignores Range, so that

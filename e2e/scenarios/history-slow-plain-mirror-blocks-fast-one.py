@@ -1,0 +1,47 @@
+#!/usr/bin/env python3
+"""E8, E9: a slow response moves to the next mirror, also among mirrors without .pkgswarm/.
+
+Trigger: the origin is stopped. Two mirrors have the packages but no piece hash lists. The one that the peer asks first
+sends 4 kB/s, at which the package of 6 MB takes 25 minutes. The other is fast and idle.
+Expected: the peer asks the other mirror after 10 s. The script allows 45 s.
+With --control the mirrors also have the piece hash lists.
+"""
+
+from lib import IS_CONTROL
+
+from lib.cluster import generate_content, start_cluster
+from lib.transfer import Mirror, PipelinedClient, run_check, start_thread
+
+PATH = "pool/main/example_1_amd64.deb"
+TIMEOUT_S = 45
+
+
+def check_promise():
+    mirrors, asked_mirrors = [Mirror(), Mirror()], []
+
+    def intercept_request(handler, path):
+        if path == PATH:
+            asked_mirrors.append(handler.server)
+            asked_mirrors[0].bytes_per_second = 4000
+        elif not IS_CONTROL:
+            handler.send_empty_response(404)
+            return True
+        return False
+
+    with start_cluster([mirror.url for mirror in mirrors]) as cluster:
+        for mirror in mirrors:
+            mirror.root_directory, mirror.intercept_request = cluster.archive_directory, intercept_request
+        content = cluster.write_file(PATH, generate_content(PATH, 6_000_000))
+        generation = cluster.publish_archive()
+        peer = cluster.start_peer()
+        peer.wait_for_generation(generation)
+        cluster.origin.kill_process()
+
+        client, responses = PipelinedClient(peer.http_address, [PATH]), []
+        start_thread(lambda: responses.append(client.read_response())).join(TIMEOUT_S)
+        has_arrived = responses == [(200, content)]
+        fast_request_count = len(asked_mirrors) - asked_mirrors.count(asked_mirrors[0])
+        return has_arrived, f"arrived within {TIMEOUT_S} s: {has_arrived}; requests to the fast mirror: {fast_request_count}"
+
+
+run_check(check_promise)

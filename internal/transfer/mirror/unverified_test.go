@@ -1,0 +1,54 @@
+package mirror
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"pkgswarm/internal/transfer/mirror/mirrortest"
+)
+
+func TestSlowMirrorWithoutPieceHashesYieldsToAFastOne(t *testing.T) {
+	t.Parallel()
+	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+		fast := mirrortest.HideMetadata(f)
+		f.rankFirst(f.startMirrors("", mirrortest.TrickleBody(1024, time.Second/4)(fast), fast)[0])
+		startTime := time.Now()
+		checkError(t, f.publishBlob(largeSize).fetchAll(Mirrors), nil)
+		if actual := time.Since(startTime); actual >= 2*defaultStallTimeout {
+			t.Errorf("duration: expected less than %v, actual %v", 2*defaultStallTimeout, actual)
+		}
+	})
+}
+
+func TestEquallySlowMirrorsWithoutPieceHashesCostTwoTimeouts(t *testing.T) {
+	t.Parallel()
+	const bytesPerSecond = 4096
+	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+		slow := mirrortest.HideMetadata(mirrortest.TrickleBody(bytesPerSecond/4, time.Second/4)(f))
+		f.startMirrors(f.startServer(http.NotFoundHandler()).url, slices.Repeat([]http.Handler{slow}, 12)...)
+		checkError(t, f.publishBlob(largeSize).fetchAll(Mirrors), nil)
+		limit := int64(largeSize + slowMirrorCount*bytesPerSecond*(defaultStallTimeout.Seconds()+1))
+		if actual := f.pool.BytesReceived(Mirrors); actual > limit {
+			t.Errorf("received bytes: expected at most %d, actual %d", limit, actual)
+		}
+	})
+}
+
+func TestLateSlowdownDiscardsNoUnverifiedBytes(t *testing.T) {
+	t.Parallel()
+	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+		blob := f.publishBlob(maxDiscardedSize + largeSize)
+		slowing := mirrortest.HideMetadata(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			_, _ = writer.Write(blob.blob.Content[:maxDiscardedSize])
+			for chunk := range slices.Chunk(blob.blob.Content[maxDiscardedSize:], 4096) {
+				_, _ = writer.Write(chunk)
+				time.Sleep(time.Second)
+			}
+		}))
+		f.rankFirst(f.startMirrors("", slowing, mirrortest.HideMetadata(f))[0])
+		checkError(t, blob.fetchAll(Mirrors), nil)
+		checkCount(t, "received bytes", f.pool.BytesReceived(Mirrors), blob.blob.Size)
+	})
+}
