@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""R12, R14: a node rejects the previous key once it has seen the new certificate.
+
+Trigger: a peer is stopped during a rotation. The revoked key then withdraws a package, and the peer receives that roster
+from a mirror while the other servers are stopped.
+Expected: when they return, the origin and the peer serve the package. The control signs no withdrawal.
+"""
+from lib import IS_CONTROL
+import shutil
+from lib.cluster import allocate_address, wait_until
+from lib.operations import Daemon, is_reached, run_scenario
+
+PACKAGES, PATH = [("update", "1", 5000)], "pool/update_1_all.deb"
+
+
+def check_promise(swarm):
+    swarm.start_servers()
+    origin, peer = swarm.origin, swarm.start_peer("--poll-interval", "200ms")
+    peer.wait_for_status("generation", swarm.publish_archive(PACKAGES))
+    peer.run_command("get", PATH)
+    peer.stop_process()
+    origin.stop_process()
+    backup_directory = origin.create_backup("backup")
+    swarm.rotate_key("--stolen").check_returncode()
+    origin.start_process()
+    generation = swarm.publish_archive(PACKAGES, synchronizes_mirror=False)
+    for server in origin, *swarm.trackers:
+        server.stop_process()
+    peer.start_process()
+    if not IS_CONTROL:
+        # The archive has the new certificate, which would stop the revoked origin.
+        shutil.rmtree(swarm.archive_directory)
+        revoked_origin = Daemon(swarm, "revoked", "origin", allocate_address())
+        revoked_origin.restore_backup(backup_directory)
+        revoked_origin.start_process().run_command("withdraw", PATH)
+        revoked_origin.stop_process()
+        shutil.copy(revoked_origin.state_directory / "state", swarm.mirror_directory / ".pkgswarm/state")
+        wait_until(lambda: peer.fetch_file(PATH)[0] == 404, "the peer refuses the file", 30)
+    swarm.start_servers()
+    peer.wait_for_status("generation", generation, 90)
+    is_reached(lambda: origin.get_status()["withdrawn_count"], 15)
+    statuses = [daemon.fetch_file(PATH)[0] for daemon in (origin, peer)]
+    return statuses == [200, 200], f"the origin and the peer answer {statuses} for the package"
+
+
+run_scenario(check_promise)

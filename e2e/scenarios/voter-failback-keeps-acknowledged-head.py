@@ -1,0 +1,39 @@
+#!/usr/bin/env python3
+"""C10, C13: a voter with an intact disk catches up before it votes, because its key may have voted elsewhere.
+
+Trigger: a voter moves to a copy of its state directory, which accepts a head together with one other voter. That voter
+stops, the origin is restored, and the moved voter starts again in its unchanged first directory.
+Expected: the next acknowledged publish continues from that head. The control starts the voter in the copy.
+"""
+from lib import IS_CONTROL
+import json
+from lib.operations import BACKUP_FILE_NAMES, run_scenario
+
+
+def check_promise(swarm):
+    swarm.start_servers(has_mirror=False)
+    origin, (stopped_voter, moved_voter, lagging_voter) = swarm.origin, swarm.trackers
+    swarm.publish_archive([("first", "1", 5000)])
+    backup_directory, first_directory = origin.create_backup("backup", BACKUP_FILE_NAMES), moved_voter.state_directory
+    moved_voter.stop_process()
+    moved_voter.state_directory = moved_voter.create_backup("standby")
+    moved_voter.start_process().wait_for_status("voting", True)
+    lagging_voter.kill_process()
+    swarm.publish_archive([("second", "1", 5000)])
+    for server in origin, stopped_voter, moved_voter:
+        server.kill_process()
+    origin.restore_backup(backup_directory)
+    if not IS_CONTROL:
+        moved_voter.state_directory = first_directory
+    for server in moved_voter, lagging_voter, origin:
+        server.start_process()
+    result = origin.try_command("publish", "--json", swarm.archive_directory)
+    if result.returncode:
+        stopped_voter.start_process().wait_for_status("voting", True)
+        result = origin.try_command("publish", "--json", swarm.archive_directory)
+    result.check_returncode()
+    changed_file_count = json.loads(result.stdout)["changed_file_count"]
+    return changed_file_count == 0, f"a publish of the acknowledged archive changes {changed_file_count} files"
+
+
+run_scenario(check_promise)
