@@ -4,15 +4,19 @@
 Trigger: the servers were upgraded from 4d16dda, and no peer of that release ever existed. They are restored from backups
 with "rsync -a --delete", which skips the unchanged swarm.toml and signing.key, while the only peer is stopped.
 The operator publishes a new archive, and the peer returns with later generations.
+With --overwrite, "cp -a" restores the backups over the existing files, which keeps their inodes.
 Expected: a new peer serves the archive of the last acknowledged publish. The control restores into empty directories.
 """
+# variants: --overwrite
 from lib import IS_CONTROL
 import os
+import sys
 import time
 from lib.cluster import run_command
 from lib.operations import is_reached, run_scenario
 
 BASE, RELEASE_PATH = [("base", "1", 5000)], "dists/stable/Release"
+RESTORE_COMMAND = ("cp", "-a") if "--overwrite" in sys.argv else ("rsync", "-a", "--checksum", "--delete")
 
 
 def check_promise(swarm):
@@ -37,7 +41,7 @@ def check_promise(swarm):
         for server in backups:
             server.kill_process()
         for server, backup_directory in backups.items():
-            run_command("rsync", "-a", "--checksum", "--delete", f"{backup_directory}/", server.state_directory)
+            run_command(*RESTORE_COMMAND, f"{backup_directory}/.", server.state_directory)
         swarm.start_servers()
     generation = swarm.publish_archive(BASE + [("hello", "9", 5000)])
     replica.start_process()

@@ -3,10 +3,11 @@
 
 Trigger: the origin publishes three generations, is restored from a backup of its whole state directory at generation 2,
 and runs 'rotate-key --offline --stolen' and a publish. With --key-backup, the backup has only the three documented files.
+With --lost-archive, the archive's .pkgswarm/ is lost too.
 Expected: the origin and a new peer serve the packages of all three generations, and a running replica still exports them.
 The control keeps the origin's disk, and restores only `state`, as the recovery requires.
 """
-# variants: --key-backup
+# variants: --key-backup --lost-archive
 from lib import IS_CONTROL
 import shutil
 import sys
@@ -29,6 +30,8 @@ def check_promise(swarm):
         shutil.copy(backup_directory / "state", origin.state_directory)
     else:
         origin.restore_backup(backup_directory)
+        if "--lost-archive" in sys.argv:
+            shutil.rmtree(swarm.archive_directory / ".pkgswarm")
     swarm.rotate_key("--offline", "--stolen").check_returncode()
     origin.start_process()
     replica.wait_for_status("exported_generation", swarm.publish_archive([("hello", "4", 5000)]), 60)

@@ -130,10 +130,14 @@ func (p *publication) buildGeneration(
 	if err != nil {
 		return nil, err
 	}
+	published, err := p.readPublishedEntries(reservation.Generation)
+	if err != nil {
+		return nil, err
+	}
 	incoming, err := p.catalog.Build(ctx, catalog.BuildRequest{
 		Generation: reservation.Generation, NextPieceNumber: reservation.NextPieceNumber, Time: time.Now(),
 		Entries: changes.entries, RemovedPaths: changes.removedPaths, Fetch: p.openObject,
-		TrustsPreviousEpoch: isTrusted, IsStored: p.store.IsComplete,
+		TrustsPreviousEpoch: isTrusted, IsPublished: published.HasEntry, IsStored: p.store.IsComplete,
 		Put: func(object index.Blob, _ []byte, content *io.SectionReader) error {
 			keyedBlobs = append(keyedBlobs, object)
 			_, err := p.importer.batch.Import(content, object.Size)
@@ -159,6 +163,10 @@ func (o *origin) releaseGeneration(ctx context.Context, incoming *catalog.Incomi
 	if err != nil {
 		return err
 	}
+	if err := o.removeGenerationMarkers(); err != nil {
+		return err
+	}
+	defer o.replaceGenerationMarker()
 	committed, err := o.proposer.Commit(ctx, signed.Head, listBlobs(head.Objects()), o.openBlob)
 	if err != nil {
 		return err

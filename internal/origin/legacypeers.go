@@ -6,8 +6,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"pkgswarm/internal/durable"
 )
 
@@ -36,6 +34,9 @@ func (o *origin) loadLegacyPeerTime() int64 {
 	if err != nil || unixTime != saved {
 		o.saveLegacyPeerTime(unixTime)
 	}
+	if unixTime == o.savedLegacyPeerTime {
+		o.replaceGenerationMarker()
+	}
 	return unixTime
 }
 
@@ -44,6 +45,7 @@ func (o *origin) updateLegacyPeerTime() {
 	unixTime := o.proposer.LegacyPeerTime()
 	if unixTime-o.savedLegacyPeerTime >= int64(legacyPeerSaveInterval.Seconds()) {
 		o.saveLegacyPeerTime(unixTime)
+		o.replaceGenerationMarker()
 	}
 }
 
@@ -57,18 +59,19 @@ func (o *origin) saveLegacyPeerTime(unixTime int64) {
 }
 
 // isRestoredAfter reports whether a backup may have replaced the catalog after headTime.
-func (d *stateDirectory) isRestoredAfter(headTime time.Time, savedUnixTime int64, isUpgrade bool) bool {
-	var status unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, d.joinPath(catalogFileName), 0, unix.STATX_BTIME, &status)
-	if err != nil || status.Mask&unix.STATX_BTIME == 0 {
-		return d.isCopiedAfter(headTime)
+func (o *origin) isRestoredAfter(headTime time.Time, savedUnixTime int64, isUpgrade bool) bool {
+	creationTime, isKnown := readCreationTime(o.joinPath(catalogFileName))
+	if !isKnown {
+		return o.isCopiedAfter(headTime)
 	}
 	// A copy and rsync create a new inode. The origin, chown, chmod and a rename do not.
-	if time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).After(headTime) {
+	if creationTime.After(headTime) {
 		return true
 	}
-	// A copy over the existing files looks like chown. It leaves legacyPeerFileName, which an upgrade lacks.
-	return !isUpgrade && d.isCopiedAfter(headTime) && d.isCopiedAfter(time.Unix(savedUnixTime, 0))
+	// A copy over the existing files changes the inodes as chown does. It leaves legacyPeerFileName, which an upgrade
+	// lacks, and invalidates the generation marker.
+	return !isUpgrade && !o.hasGenerationMarker(o.catalog.Generation()) &&
+		o.isCopiedAfter(headTime) && o.isCopiedAfter(time.Unix(savedUnixTime, 0))
 }
 
 // isCopiedAfter reports whether the inodes of both the swarm file and the signing key have changed after limit.

@@ -4,10 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/mirrormetadata"
 	"pkgswarm/internal/storage/catalog"
 )
 
@@ -89,4 +92,32 @@ func (o *origin) markPublishedGenerations(ctx context.Context) error {
 		return nil
 	}
 	return o.catalog.MarkBuiltGenerations(ctx, firstGeneration)
+}
+
+// readPublishedEntries returns the archive's record if generation is the first of an epoch, else the empty set.
+func (p *publication) readPublishedEntries(generation uint64) (mirrormetadata.PublishedEntries, error) {
+	if index.ComputeEpoch(generation) == index.ComputeEpoch(p.catalog.Generation()) {
+		return mirrormetadata.PublishedEntries{}, nil
+	}
+	published, err := mirrormetadata.ReadPublishedEntries(p.request.ArchiveDirectory)
+	if err != nil {
+		return nil, p.wrapRefusal(fmt.Errorf("%w; make that file readable, or delete it", err))
+	}
+	return published, nil
+}
+
+// updatePublishedEntries records the catalog's generation in the archive, which a restore of the state directory does
+// not revert. Only a swarm with mirrors creates the metadata directory.
+func (p *publication) updatePublishedEntries() {
+	directory := p.request.ArchiveDirectory
+	_, err := os.Stat(filepath.Join(directory, index.MetadataDirectory))
+	if err != nil && len(p.states.Roster().Mirrors) == 0 {
+		return
+	}
+	err = p.catalog.View(func(view catalog.Reader) error {
+		return mirrormetadata.UpdatePublishedEntries(directory, view)
+	})
+	if err != nil {
+		p.Logger.Warn("published entries not recorded in the archive", "error", err)
+	}
 }

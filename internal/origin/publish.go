@@ -156,6 +156,7 @@ func (p *publication) runStages(ctx context.Context) error {
 		p.Logger.Warn("publish log not saved", "error", err)
 	}
 	p.startStage("writing " + index.MetadataDirectory)
+	p.updatePublishedEntries()
 	if err := p.exportMetadata(ctx, p.request.ArchiveDirectory); err != nil {
 		return fmt.Errorf("generation %d is published, but mirrors cannot serve it until a repeated publish "+
 			"succeeds: %w", head.Generation, err)

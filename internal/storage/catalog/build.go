@@ -27,8 +27,10 @@ type BuildRequest struct {
 	// RemovedPaths are retired. A path that is not live is ignored.
 	RemovedPaths []string
 	// TrustsPreviousEpoch makes the first generation of an epoch keep every retired entry. Otherwise it keeps only
-	// those of the generations that this catalog built.
+	// those of the generations that this catalog built, and those that satisfy IsPublished.
 	TrustsPreviousEpoch bool
+	// IsPublished, if not nil, tells whether the publisher has another record of publishing an entry.
+	IsPublished func(index.Entry) bool
 	// IsStored, if not nil, tells whether an object of the current head is available. A section that lacks one is
 	// written again.
 	IsStored func(index.Hash) bool
@@ -118,14 +120,17 @@ func (b *builder) keepRetiredRecords(
 		// The new retired lists omit the entries of those that are not yet applied.
 		stager.next.SupersededRetiredLists = b.base.listUnappliedLists()
 	}
+	isOwn := func(record Record) bool {
+		return b.base.isBuiltRecord(record) || b.IsPublished != nil && b.IsPublished(record.Entry)
+	}
 	if startsEpoch {
-		err = stager.keepRecords(ctx, changesBySection, b.base.isBuiltRecord)
+		err = stager.keepRecords(ctx, changesBySection, isOwn)
 	} else {
 		err = stager.flushChanges(ctx, 0)
 	}
 	lastBuiltRowID = stager.next.LastRowID
 	if err == nil && startsEpoch && b.TrustsPreviousEpoch {
-		isForeign := func(record Record) bool { return !b.base.isBuiltRecord(record) }
+		isForeign := func(record Record) bool { return !isOwn(record) }
 		err = stager.keepRecords(ctx, changesBySection, isForeign)
 	}
 	return lastBuiltRowID, err
