@@ -1,12 +1,14 @@
 package origin
 
 import (
-	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/sha256"
+	"errors"
+	"os"
+	"slices"
 	"time"
 
 	"pkgswarm/internal/format/index"
@@ -37,17 +39,34 @@ func (o *origin) decryptArchivePath(roster index.Roster) string {
 	return string(path)
 }
 
-// findArchiveDirectory returns the directory of the last publish, or "" if it is unknown.
-func (o *origin) findArchiveDirectory() string {
-	return cmp.Or(o.log.Content().ArchiveDirectory, o.decryptArchivePath(o.states.Roster()))
+// listArchiveDirectories returns the existing directories that the publish log and the roster name, that of the later
+// publish first. They differ after a restore from an older backup, and with a second origin.
+func (o *origin) listArchiveDirectories() []string {
+	published := o.log.Content()
+	directories := []string{published.ArchiveDirectory, o.decryptArchivePath(o.states.Roster())}
+	if len(published.Generations) == 0 || published.Generations[0].Generation < o.states.StateVersion().Generation {
+		slices.Reverse(directories)
+	}
+	return slices.DeleteFunc(slices.Compact(directories), func(directory string) bool {
+		_, err := os.Stat(directory)
+		return errors.Is(err, os.ErrNotExist)
+	})
 }
 
-// updateArchivePath stores the directory of the last publish in roster, if it lists mirrors and has room.
+// addMissingArchivePath is updateArchivePath for a roster without a path. Only a publish replaces a path,
+// because the publish log may come from a backup.
+func (o *origin) addMissingArchivePath(roster *index.Roster) {
+	if o.decryptArchivePath(*roster) == "" {
+		o.updateArchivePath(roster)
+	}
+}
+
+// updateArchivePath stores the directory of the last publish in roster, if it has mirrors or another path, and room.
 // It reports whether roster has changed.
 func (o *origin) updateArchivePath(roster *index.Roster) bool {
-	path := o.log.Content().ArchiveDirectory
+	path, storedPath := o.log.Content().ArchiveDirectory, o.decryptArchivePath(*roster)
 	pathCipher, err := o.newArchivePathCipher()
-	if err != nil || path == "" || len(roster.Mirrors) == 0 || path == o.decryptArchivePath(*roster) {
+	if err != nil || path == "" || path == storedPath || len(roster.Mirrors) == 0 && storedPath == "" {
 		return false
 	}
 	updated := *roster

@@ -73,7 +73,10 @@ func (o *origin) openArchive() (*os.Root, error) {
 	if directory := o.publishingDirectory.Load(); directory != nil {
 		return os.OpenRoot(*directory)
 	}
-	return os.OpenRoot(o.log.Content().ArchiveDirectory)
+	if directories := o.listArchiveDirectories(); len(directories) > 0 {
+		return os.OpenRoot(directories[0])
+	}
+	return nil, errUnknownArchive
 }
 
 // mergeArchiveState merges and returns the state in the archive's metadata directory, or nil if there is no valid one.

@@ -188,25 +188,38 @@ func (o *origin) exportMetadata(ctx context.Context, archiveDirectory string) er
 	return nil
 }
 
-// errUnknownArchive reports that the origin's disk has no record of a publish.
+// errUnknownArchive reports that neither the publish log nor the roster names an existing directory.
 var errUnknownArchive = errors.New("this origin does not know the archive directory; publish the unchanged archive")
 
-// refreshMetadata gives the archive of the last publish the current roster, if its directory exists. It repeats the
-// whole export if that publish is still the current generation.
+// refreshMetadata gives the archive of the last publish the current roster.
 func (o *origin) refreshMetadata(ctx context.Context) error {
-	directory, hasMirrors := o.findArchiveDirectory(), len(o.states.Roster().Mirrors) > 0
-	if directory == "" && hasMirrors && o.states.StateVersion().Generation > 0 {
-		return errUnknownArchive
-	}
-	root, err := os.OpenRoot(directory)
-	if directory == "" || errors.Is(err, os.ErrNotExist) {
+	directories := o.listArchiveDirectories()
+	if len(directories) == 0 {
+		if len(o.states.Roster().Mirrors) > 0 && o.states.StateVersion().Generation > 0 {
+			return errUnknownArchive
+		}
 		return nil
-	} else if err != nil {
+	}
+	// Mirrors may copy either directory: the publish of an unchanged copy has no generation that would order them.
+	for _, directory := range directories[1:] {
+		if err := o.refreshDirectory(ctx, directory); err != nil {
+			o.Logger.Warn("roster not written to the other archive directory", "directory", directory, "error", err)
+		}
+	}
+	return o.refreshDirectory(ctx, directories[0])
+}
+
+// refreshDirectory gives the archive at directory the current roster. It repeats the whole export if this origin
+// published the current generation from directory.
+func (o *origin) refreshDirectory(ctx context.Context, directory string) error {
+	root, err := os.OpenRoot(directory)
+	if err != nil {
 		return err
 	}
 	defer root.Close()
-	generation, logged := o.catalog.Generation(), o.log.Content().Generations
-	if hasMirrors && len(logged) > 0 && logged[0].Generation == generation &&
+	published, hasMirrors := o.log.Content(), len(o.states.Roster().Mirrors) > 0
+	generation, logged := o.catalog.Generation(), published.Generations
+	if hasMirrors && directory == published.ArchiveDirectory && len(logged) > 0 && logged[0].Generation == generation &&
 		o.mergeStateBelow(root).Version().Generation <= generation {
 		return o.exportMetadata(ctx, directory)
 	}

@@ -262,7 +262,10 @@ func (o *origin) publishLateDeltas(ctx context.Context) error {
 	if err := o.log.recordPublish(published.ArchiveDirectory, record, published.OmittedPaths); err != nil {
 		o.Logger.Warn("publish log not saved", "error", err)
 	}
-	return o.refreshMetadata(ctx)
+	if err := o.refreshMetadata(ctx); !errors.Is(err, errUnknownArchive) {
+		return err
+	}
+	return nil
 }
 
 // prepareDeltas builds the deltas of packages that are not yet published, from their published predecessors.

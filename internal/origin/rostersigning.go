@@ -41,7 +41,7 @@ func computeRosterSequence(current uint64, isConfirmed bool, now time.Time) uint
 // majority, and hasTracker that any tracker has just answered. The caller holds rosterMutex.
 func (o *origin) releaseRoster(ctx context.Context, result *RosterResult, isConfirmed, hasTracker bool) error {
 	previous := o.states.State()
-	o.updateArchivePath(&result.Roster)
+	o.addMissingArchivePath(&result.Roster)
 	result.Roster.Sequence = computeRosterSequence(result.Roster.Sequence, isConfirmed, time.Now())
 	signed, err := o.swarm.SignState(o.key, previous.Certificate, result.Roster, nil)
 	if err != nil {
