@@ -3,6 +3,7 @@ package doctor
 import (
 	"context"
 	"fmt"
+	"net"
 	"strings"
 
 	"pkgswarm/internal/aptconfig"
@@ -10,7 +11,7 @@ import (
 	"pkgswarm/internal/peer"
 )
 
-func checkApt(ctx context.Context, system aptconfig.System, status peer.Status) Finding {
+func checkApt(ctx context.Context, system aptconfig.System, stateDirectory string, status peer.Status) Finding {
 	const enableFix = `run "pkgswarm apt enable"`
 	state, err := system.ReadState(ctx)
 	sources := strings.Join(state.SelectSources(state.ArchiveURLs), ", ")
@@ -36,9 +37,34 @@ func checkApt(ctx context.Context, system aptconfig.System, status peer.Status) 
 		return Finding{"apt", Failure, fmt.Sprintf("the gateway at %s does not answer: %v", state.GatewayAddress, err),
 			`start the peer, or run "pkgswarm apt enable --gateway HOST:PORT" with its address`}
 	}
+	if key := aptmethod.ReadOverrides(state.StateDirectory).GatewayKey; len(key) > 0 &&
+		!key.Equal(aptmethod.ReadOverrides(stateDirectory).GatewayKey) &&
+		isLocalGateway(ctx, state.GatewayAddress, status) {
+		return Finding{
+			"apt", Failure, "apt rejects the peer, because it expects the gateway key of " + state.StateDirectory,
+			fmt.Sprintf(`run "pkgswarm apt enable --state-directory %s"`, stateDirectory),
+		}
+	}
 	if schemes := strings.Join(state.BypassedSchemes, " and "); schemes != "" {
 		return Finding{"apt", Warning, "apt does not use pkgswarm for " + schemes,
 			"remove the other Dir::Bin::Methods settings from apt's configuration"}
 	}
 	return Finding{"apt", OK, fmt.Sprintf("the gateway at %s serves %s", state.GatewayAddress, sources), ""}
+}
+
+// isLocalGateway reports whether address leads to the peer of status over loopback, where apt's method verifies
+// the gateway key.
+func isLocalGateway(ctx context.Context, address string, status peer.Status) bool {
+	listenAddress, err := net.ResolveTCPAddr("tcp", status.GatewayAddress)
+	if err != nil {
+		return false
+	}
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return false
+	}
+	defer connection.Close()
+	remoteAddress := connection.RemoteAddr().(*net.TCPAddr)
+	return remoteAddress.IP.IsLoopback() && remoteAddress.Port == listenAddress.Port &&
+		(listenAddress.IP.IsUnspecified() || listenAddress.IP.Equal(remoteAddress.IP))
 }

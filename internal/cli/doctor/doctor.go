@@ -51,7 +51,7 @@ type Finding struct {
 // swarmPath is the peer's swarm file, or empty if that is unknown.
 func RunChecks(ctx context.Context, stateDirectory, swarmPath string, system aptconfig.System) []Finding {
 	status, err := fetchSettledStatus(ctx, stateDirectory)
-	findings := []Finding{checkApt(ctx, system, status)}
+	findings := []Finding{checkApt(ctx, system, stateDirectory, status)}
 	switch {
 	case err != nil:
 		return append(findings, diagnoseStatusError(err, swarmPath))

@@ -18,7 +18,7 @@ func TestEveryProblemHasItsSeverityAndNamesAFix(t *testing.T) {
 		expected Severity
 	}{
 		"apt not enabled":  {withoutInstallation[0], Failure},
-		"replica's apt":    {checkApt(t.Context(), system, peer.Status{Prefetch: peer.PrefetchAll}), OK},
+		"replica's apt":    {checkApt(t.Context(), system, "", peer.Status{Prefetch: peer.PrefetchAll}), OK},
 		"no daemon":        {withoutInstallation[1], Failure},
 		"no generation":    {checkGeneration(peer.Status{InRollout: true}), Failure},
 		"first generation": {checkGeneration(peer.Status{InRollout: true, LatestGeneration: new(uint64(1))}), Warning},
