@@ -41,6 +41,7 @@ func (p *peer) createSwitcher() *generation.Switcher {
 	return generation.New(generation.Config{
 		Swarm: p.swarm, States: p.states, Local: p.local, Catalog: p.catalog, Store: p.store,
 		Exporter: p.exporter, Fetcher: p.fetcher, Logger: p.logger,
+		ExportStatePath:     p.formatStatePath(exportStateName),
 		IsReplica:           p.config.Prefetch == PrefetchAll,
 		Architectures:       p.config.Architectures,
 		MaxRetryDelay:       time.Duration(p.config.PollInterval),

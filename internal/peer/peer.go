@@ -47,6 +47,7 @@ const (
 	catalogName     = "catalog.db"
 	storeName       = "store"
 	spareTreeName   = "export-spare"
+	exportStateName = "export-state"
 )
 
 // peer holds the components of one daemon. The pointers are immutable once it runs.

@@ -1,12 +1,15 @@
 package generation
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/peer/export"
@@ -29,6 +32,24 @@ func (s *Switcher) readExportedState() *index.SignedState {
 	}
 	state, _ := s.config.Swarm.VerifyState(encoded)
 	return state
+}
+
+// readSavedExportState returns the last argument of saveExportState, or nil if the file is missing or invalid.
+func (s *Switcher) readSavedExportState() *index.SignedState {
+	encoded, _ := os.ReadFile(s.config.ExportStatePath)
+	state, _ := s.config.Swarm.VerifyState(encoded)
+	return state
+}
+
+// saveExportState keeps state outside the exported tree. After a later publish, no other node has its signed head.
+func (s *Switcher) saveExportState(state *index.SignedState) {
+	encoded := state.Encode()
+	if saved, _ := os.ReadFile(s.config.ExportStatePath); bytes.Equal(saved, encoded) {
+		return
+	}
+	if err := durable.WriteFile(s.config.ExportStatePath, encoded, 0o644); err != nil {
+		s.config.Logger.Warn("cannot save the signed state of the export", "error", err)
+	}
 }
 
 func hasHead(state *index.SignedState, head index.Head) bool {
@@ -150,7 +171,7 @@ func (s *Switcher) exportGeneration(
 			errExportAhead, exported.Head.Generation, head.Generation)
 	}
 	newest := s.config.States.State()
-	for _, candidate := range []*index.SignedState{newest, switchState, exported} {
+	for _, candidate := range []*index.SignedState{newest, switchState, exported, s.readSavedExportState()} {
 		if !hasHead(candidate, head) {
 			continue
 		}
@@ -158,10 +179,14 @@ func (s *Switcher) exportGeneration(
 		if newest.Version().CertificateSerial == state.Certificate.Serial {
 			state.Roster = newest.Roster
 		}
-		return s.config.Exporter.ExportGeneration(ctx, export.Generation{
+		err := s.config.Exporter.ExportGeneration(ctx, export.Generation{
 			Catalog: generation, State: &state, AllowsMissingFiles: allowsMissingFiles,
 			Objects: content.ListKnownObjects(ctx, s.config.Store, head), IsExported: hasHead(exported, head),
 		})
+		if err == nil || errors.Is(err, export.ErrCleanup) {
+			s.saveExportState(&state)
+		}
+		return err
 	}
 	return fmt.Errorf("the signed head of generation %d is no longer known; the export starts with the next generation",
 		head.Generation)

@@ -50,6 +50,8 @@ type Config struct {
 	Fetcher  Fetcher
 	Logger   *slog.Logger
 
+	// ExportStatePath is the file that has a copy of the exported signed state.
+	ExportStatePath string
 	// IsReplica makes every file of every section required.
 	IsReplica bool
 	// Architectures lists the sections to load before a client asks for them.
