@@ -199,6 +199,7 @@ func TestFileThatOnlyAPeerHasIsRestored(t *testing.T) {
 	gateway.waitForStatus("the peer has the index", func(status Status) bool { return status.Generation == 1 })
 	testcheck.WaitUntil(t, "the peer has the file", func() bool { return gateway.isServing("held", "x") })
 	s.stop()
+	runScript(t, s.archiveDirectory, "rm -r held lost "+index.MetadataDirectory)
 
 	s.testOrigin = s.copyOrigin("swarm.toml signing.key")
 	s.startOrigin()
