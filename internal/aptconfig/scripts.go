@@ -1,5 +1,7 @@
 package aptconfig
 
+import "strings"
+
 // OverridesName is the file in the peer's state directory that has the hold and the withdrawals, as compact JSON.
 const OverridesName = "apt-overrides.json"
 
@@ -24,6 +26,12 @@ if ulimit -u >/dev/null 2>&1; then check_limit -u 256; else check_limit -p 256; 
 printf '100 Capabilities\nVersion: 1.2\nPipeline: true\nSend-Config: true\nSend-URI-Encoded: true\n\n'
 exec '%[1]s' apt method %[3]s
 `
+
+// IsMethodCommandLine reports whether commandLine, from /proc, is that of a launcher or of the method that it starts.
+func IsMethodCommandLine(commandLine string) bool {
+	return strings.Contains(commandLine, launcherDirectory+"/http") ||
+		strings.Contains(commandLine, "\x00apt\x00method\x00http")
+}
 
 // hookFormat takes the paths of pkgswarm and of the overrides, and the gateway's address. The script also sees the
 // packages that no method of pkgswarm has handled: those in apt's cache or in a file: source, and all under a ulimit.

@@ -40,22 +40,12 @@ func formatMarkerAddress() string { return fmt.Sprint("@pkgswarm-unusable-", os.
 // createUnusableMarker tells apt's other methods, one for each host, not to wait for the peer again.
 func createUnusableMarker() (io.Closer, error) { return net.Listen("unix", formatMarkerAddress()) }
 
-// hasUnusableMarker reports whether a method of the same apt has created the marker. Any process can
-// bind an abstract socket, so its owner must have this process's user and process group.
+// hasUnusableMarker reports whether a method of the same apt has created the marker.
 func hasUnusableMarker() bool {
 	socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return false
 	}
 	defer unix.Close(socket)
-	if unix.Connect(socket, &unix.SockaddrUnix{Name: formatMarkerAddress()}) != nil {
-		return false
-	}
-	owner, err := unix.GetsockoptUcred(socket, unix.SOL_SOCKET, unix.SO_PEERCRED)
-	// The ID of a process in another PID namespace is 0.
-	if err != nil || owner.Pid == 0 || int(owner.Uid) != os.Geteuid() {
-		return false
-	}
-	groupID, err := unix.Getpgid(int(owner.Pid))
-	return err == nil && groupID == unix.Getpgrp()
+	return unix.Connect(socket, &unix.SockaddrUnix{Name: formatMarkerAddress()}) == nil && isSiblingSocket(socket)
 }

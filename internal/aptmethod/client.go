@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -105,15 +106,14 @@ func (c *gatewayClient) sendRequests(
 	ctx context.Context, output io.Writer, challenge string, next *download, unanswered chan *download,
 ) {
 	defer close(unanswered)
-	var packageCount int
+	packageCount, estimateSpace := 0, sync.OnceValue(c.installation.estimateSpace)
 	for extraHeader := ChallengeHeader + ": " + challenge + "\r\n"; ; extraHeader = "" {
-		for packageCount != c.installation.countPackages() {
-			packageCount = c.installation.countPackages()
-			time.Sleep(requestBatchInterval)
+		if newCount := c.installation.waitForBatch(packageCount); newCount != packageCount {
+			packageCount, estimateSpace = newCount, sync.OnceValue(c.installation.estimateSpace)
 		}
 		request := next.Request
 		if !next.isIndex() && next.stockFailure == "" {
-			request.RequiredSpace = c.installation.estimateSpace()
+			request.RequiredSpace = estimateSpace()
 		}
 		target := request.formatTarget()
 		if next.usesPlainPath {

@@ -191,10 +191,10 @@ func (m *method) handleAptMessage(received message) {
 	d.SHA256 = strings.ToLower(received.lookupValue("Expected-SHA256"))
 	archivePath, isInArchive := m.settings.ArchiveURLs.FindPath(received.lookupValue("Target-Repo-URI"), d.uri())
 	d.Path = archivePath
-	if size := d.packageSize(); size > 0 {
-		m.gateway.installation.addPackage(d.uri(), size)
-	}
+	needsRequeue := m.gateway.installation.recordRequest(d)
 	switch {
+	case needsRequeue:
+		go m.requeueRequest(d)
 	case m.deliverSignature(d):
 	case !isInArchive || d.SHA256 == "" && !m.isReleaseFileOfPeer(d.Path):
 		m.useStockMethod(d)

@@ -6,8 +6,10 @@ import (
 	"os/exec"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -60,14 +62,33 @@ func (s InstalledSizes) SumSizes(uris []string) (totalSize int64) {
 	return totalSize
 }
 
+// requestedPackage is one of apt's requests. After a redirect or a failure, another one has the same OutputPath.
+type requestedPackage struct {
+	URI, OutputPath string
+	Size            int64
+}
+
+// sumPackageSizes returns the sum of getSize over packages, counting each output path once.
+func sumPackageSizes(packages []requestedPackage, getSize func(requestedPackage) int64) (totalSize int64) {
+	sizes := map[string]int64{}
+	for _, requested := range packages {
+		sizes[requested.OutputPath] = max(sizes[requested.OutputPath], getSize(requested))
+	}
+	for _, size := range sizes {
+		totalSize += size
+	}
+	return totalSize
+}
+
 // installation records the packages that apt has requested, from any repository. It is safe for concurrent use.
 type installation struct {
 	stateDirectory     string
 	readInstalledSizes func() InstalledSizes
+	siblingServer      sync.Once
+	siblingWait        sync.Once
 
-	mutex        sync.Mutex
-	uris         []string
-	downloadSize int64
+	mutex    sync.Mutex
+	packages []requestedPackage
 }
 
 func newInstallation(stateDirectory, listsDirectory string) *installation {
@@ -77,31 +98,51 @@ func newInstallation(stateDirectory, listsDirectory string) *installation {
 	}
 }
 
-func (i *installation) addPackage(uri string, size int64) {
+// recordRequest must see each of apt's requests, because the siblings also wait for a method without packages.
+// It reports whether d is the first package and comes from a mirror list, so that apt withholds the other requests.
+func (i *installation) recordRequest(d *download) (needsRequeue bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.uris, i.downloadSize = append(i.uris, uri), i.downloadSize+size
-}
-
-func (i *installation) listPackages() (uris []string, downloadSize int64) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	return i.uris, i.downloadSize
-}
-
-func (i *installation) countPackages() int {
-	uris, _ := i.listPackages()
-	return len(uris)
-}
-
-// estimateSpace returns the value of [Request.RequiredSpace].
-func (i *installation) estimateSpace() int64 {
-	uris, downloadSize := i.listPackages()
-	var installedSize int64
-	var fileSystem unix.Statfs_t
-	if unix.Statfs(i.stateDirectory, &fileSystem) != nil ||
-		int64(fileSystem.Bavail*uint64(fileSystem.Bsize)) < maxCompressionRatio*downloadSize {
-		installedSize = i.readInstalledSizes().SumSizes(uris)
+	if size := d.packageSize(); size > 0 {
+		i.packages = append(i.packages, requestedPackage{d.uri(), d.acquire.lookupValue("Filename"), size})
+		if len(i.packages) == 1 && strings.HasPrefix(d.acquire.lookupValue("Target-Repo-URI"), "mirror") {
+			return true
+		}
 	}
-	return EstimateInstallationSpace(downloadSize, installedSize)
+	i.siblingServer.Do(func() { go i.serveSiblings() })
+	return false
+}
+
+func (i *installation) listPackages() []requestedPackage {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.packages
+}
+
+// waitForBatch returns the number of packages once that is knownCount, or is constant for requestBatchInterval.
+func (i *installation) waitForBatch(knownCount int) int {
+	for knownCount != len(i.listPackages()) {
+		knownCount = len(i.listPackages())
+		time.Sleep(requestBatchInterval)
+	}
+	return knownCount
+}
+
+// estimateSpace returns the value of [Request.RequiredSpace]. It includes the packages of apt's other methods.
+func (i *installation) estimateSpace() int64 {
+	getDownloadSize := func(requested requestedPackage) int64 { return requested.Size }
+	downloadSize := sumPackageSizes(i.listPackages(), getDownloadSize)
+	var fileSystem unix.Statfs_t
+	if unix.Statfs(i.stateDirectory, &fileSystem) == nil &&
+		int64(fileSystem.Bavail*uint64(fileSystem.Bsize)) >= maxCompressionRatio*downloadSize {
+		return EstimateInstallationSpace(downloadSize, 0)
+	}
+	installedSizes := i.readInstalledSizes()
+	i.siblingWait.Do(waitForSiblings)
+	siblingPackages, _ := querySiblings()
+	packages := slices.Concat(i.listPackages(), siblingPackages)
+	installedSize := sumPackageSizes(packages, func(requested requestedPackage) int64 {
+		return installedSizes.SumSizes([]string{requested.URI})
+	})
+	return EstimateInstallationSpace(sumPackageSizes(packages, getDownloadSize), installedSize)
 }

@@ -1,0 +1,154 @@
+package aptmethod
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"pkgswarm/internal/aptconfig"
+)
+
+// siblingTimeout limits the wait for the siblings, which are the methods that the same apt starts for other hosts.
+const siblingTimeout = 2 * time.Second
+
+func formatSiblingAddress(processID string) string { return "@pkgswarm-packages-" + processID }
+
+// serveSiblings sends the requested packages to each sibling that connects, once apt has sent its whole list.
+func (i *installation) serveSiblings() {
+	i.waitForBatch(-1)
+	listener, err := net.Listen("unix", formatSiblingAddress(fmt.Sprint(os.Getpid())))
+	if err != nil {
+		return
+	}
+	defer listener.Close()
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		if isSiblingConnection(connection) && connection.SetDeadline(time.Now().Add(siblingTimeout)) == nil {
+			_ = json.NewEncoder(connection).Encode(i.listPackages())
+		}
+		connection.Close()
+	}
+}
+
+// waitForScans returns when scanProcesses has passed twice in a row, or after siblingTimeout.
+// One scan is not atomic, so it can miss a request that moves between two processes.
+func waitForScans(scanProcesses func() bool) {
+	const requiredScanCount = 2
+	deadline := time.Now().Add(siblingTimeout)
+	for scanCount := 0; scanCount < requiredScanCount && time.Now().Before(deadline); {
+		scanCount++
+		if !scanProcesses() {
+			scanCount = 0
+			time.Sleep(requestBatchInterval)
+		}
+	}
+}
+
+// requeueRequest makes apt send its whole queue. After the redirects of a mirror list, apt sends a method only one
+// request until that has a result. A redirect to the same URI is such a result, and apt then repeats the request.
+func (m *method) requeueRequest(d *download) {
+	waitForScans(isMirrorListResolved)
+	m.toApt.writeMessage(newMessage(statusRedirect, d.uri()).withHeader("New-URI", d.uri()))
+}
+
+// isMirrorListResolved reports whether apt and its mirror methods are idle.
+func isMirrorListResolved() bool {
+	aptID := fmt.Sprint(os.Getppid())
+	return !slices.ContainsFunc(listChildren(aptID), func(processID string) bool {
+		return strings.Contains(readProcessFile(processID, "cmdline"), "/methods/mirror") && isProcessBusy(processID)
+	}) && !isProcessBusy(aptID)
+}
+
+// waitForSiblings returns when each sibling has its requests, or after siblingTimeout.
+func waitForSiblings() {
+	waitForScans(func() bool {
+		_, isComplete := querySiblings()
+		return isComplete
+	})
+}
+
+// querySiblings returns the siblings' packages, or none without /proc. isComplete is false while a sibling starts.
+func querySiblings() (packages []requestedPackage, isComplete bool) {
+	aptID, deadline := fmt.Sprint(os.Getppid()), time.Now().Add(siblingTimeout)
+	isComplete = true
+	for _, processID := range listChildren(aptID) {
+		switch commandLine := readProcessFile(processID, "cmdline"); {
+		case processID == fmt.Sprint(os.Getpid()):
+		case aptconfig.IsMethodCommandLine(commandLine):
+			siblingPackages, err := fetchPackages(processID, deadline)
+			packages = append(packages, siblingPackages...)
+			isComplete = isComplete && !errors.Is(err, syscall.ECONNREFUSED)
+		case commandLine == "":
+			// The process is in execve, or has exited.
+			isComplete = isComplete && !isProcessBusy(processID)
+		}
+	}
+	return packages, isComplete
+}
+
+func fetchPackages(processID string, deadline time.Time) (packages []requestedPackage, err error) {
+	connection, err := net.Dial("unix", formatSiblingAddress(processID))
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	if !isSiblingConnection(connection) {
+		return nil, fmt.Errorf("the socket of process %s has another owner", processID)
+	}
+	if err = connection.SetDeadline(deadline); err == nil {
+		err = json.NewDecoder(connection).Decode(&packages)
+	}
+	return packages, err
+}
+
+func isSiblingConnection(connection net.Conn) (isSibling bool) {
+	if socket, err := connection.(*net.UnixConn).SyscallConn(); err == nil {
+		_ = socket.Control(func(descriptor uintptr) { isSibling = isSiblingSocket(int(descriptor)) })
+	}
+	return isSibling
+}
+
+// isSiblingSocket reports whether the other end of socket has this process's user and process group.
+// Any process can bind an abstract socket, or connect to one.
+func isSiblingSocket(socket int) bool {
+	owner, err := unix.GetsockoptUcred(socket, unix.SOL_SOCKET, unix.SO_PEERCRED)
+	// The ID of a process in another PID namespace is 0.
+	if err != nil || owner.Pid == 0 || int(owner.Uid) != os.Geteuid() {
+		return false
+	}
+	groupID, err := unix.Getpgid(int(owner.Pid))
+	return err == nil && groupID == unix.Getpgrp()
+}
+
+func listChildren(processID string) (childIDs []string) {
+	paths, _ := filepath.Glob(filepath.Join("/proc", processID, "task/*/children"))
+	for _, path := range paths {
+		content, _ := os.ReadFile(path)
+		childIDs = append(childIDs, strings.Fields(string(content))...)
+	}
+	return childIDs
+}
+
+// isProcessBusy reports whether the process is runnable or waits for the disk.
+func isProcessBusy(processID string) bool {
+	status := readProcessFile(processID, "status")
+	return strings.Contains(status, "\nState:\tR") || strings.Contains(status, "\nState:\tD")
+}
+
+// readProcessFile returns the content of /proc/processID/name, or "" if it is unreadable.
+func readProcessFile(processID, name string) string {
+	content, _ := os.ReadFile(filepath.Join("/proc", processID, name))
+	return string(content)
+}
