@@ -66,6 +66,8 @@ type download struct {
 	asksMirrorFirst bool
 	// isAbsentFromSwarm is set if the peer has answered that the swarm lacks the file.
 	isAbsentFromSwarm bool
+	// isSuiteDetached is set if the peer has answered with [DetachedSuiteHeader].
+	isSuiteDetached bool
 	// usesPlainPath is set for a peer of release 0.1, which serves the archive only as an ordinary mirror.
 	usesPlainPath bool
 }

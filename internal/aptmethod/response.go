@@ -41,6 +41,7 @@ func (m *method) handleResponse(d *download, response *http.Response) error {
 			break
 		}
 		d.isAbsentFromSwarm = true
+		d.isSuiteDetached = response.Header.Get(DetachedSuiteHeader) != ""
 		m.useStockMethod(d)
 	default:
 		if d.SHA256 == "" && !isOnHold {

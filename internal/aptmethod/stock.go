@@ -114,7 +114,7 @@ func (m *method) useStockMethod(d *download) {
 	case selectsGeneration && (overrides.IsOnHold || m.gateway.isPeerOnHold.Load()):
 		m.reportHold(d)
 	case d.stockFailure != "":
-		m.useOrigin(d)
+		m.handleMirrorFailure(d)
 	default:
 		m.stock.sendRequest(d.acquire, func(received message) { m.handleMirrorMessage(d, received) })
 	}
@@ -156,6 +156,17 @@ func (m *method) handleMirrorMessage(d *download, received message) {
 		m.gateway.repeatDownload(d)
 	default:
 		d.stockFailure = received
-		m.useOrigin(d)
+		m.handleMirrorFailure(d)
 	}
+}
+
+// handleMirrorFailure finishes a download that neither the peer nor apt's mirror has delivered.
+func (m *method) handleMirrorFailure(d *download) {
+	if !d.isSuiteDetached || d.stockFailure.lookupValue("FailReason") == "HttpError404" {
+		m.useOrigin(d)
+		return
+	}
+	// After a transient failure of InRelease, apt would not request the Release file, which the peer has.
+	failure := newMessage(statusFailure, d.uri()).withHeader("Message", "404  Not Found")
+	m.toApt.writeMessage(failure.withHeader("FailReason", "HttpError404"))
 }

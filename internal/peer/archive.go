@@ -71,6 +71,12 @@ func (p *peer) openRelease(ctx context.Context, request aptmethod.Request) (gate
 		return nil, cmp.Or(context.Cause(switchContext), err)
 	}
 	resolved, err := p.lookupPath(releasePath)
+	if errors.Is(err, gateway.ErrNotFound) && path.Base(releasePath) == "InRelease" {
+		detached, lookupErr := p.lookupPath(path.Join(path.Dir(releasePath), "Release"))
+		if lookupErr == nil && detached.shownGeneration == resolved.shownGeneration {
+			return nil, fmt.Errorf("%s: %w", releasePath, gateway.ErrDetachedSuite)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

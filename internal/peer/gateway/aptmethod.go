@@ -26,6 +26,9 @@ var ErrStalled = errors.New("no data arrived")
 // ErrPatchesUnneeded refuses apt's own patches of an index that the peer patches. The gateway answers it with 409.
 var ErrPatchesUnneeded = fmt.Errorf("the peer patches the index: %w", ErrNotFound)
 
+// ErrDetachedSuite reports that a suite has Release instead of InRelease. The gateway answers it with 404.
+var ErrDetachedSuite = fmt.Errorf("the suite has Release but no InRelease: %w", ErrNotFound)
+
 // UncompressedFile is the uncompressed form of the index that the apt method requested.
 type UncompressedFile struct{ File }
 
@@ -78,6 +81,9 @@ func sendError(writer http.ResponseWriter, request *http.Request, err error) {
 		writer.WriteHeader(http.StatusGone)
 	case errors.Is(err, ErrPatchesUnneeded):
 		writer.WriteHeader(http.StatusConflict)
+	case errors.Is(err, ErrDetachedSuite) && isFromAptMethod(request):
+		writer.Header().Set(aptmethod.DetachedSuiteHeader, "true")
+		writer.WriteHeader(http.StatusNotFound)
 	case errors.Is(err, ErrNotFound):
 		writer.WriteHeader(http.StatusNotFound)
 	case errors.Is(err, ErrNoMirror), errors.Is(err, ErrSlowSwitch):
