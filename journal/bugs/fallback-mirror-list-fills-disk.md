@@ -12,3 +12,4 @@
   The first request waits for the other methods to start, 2 s at most. The result stays an estimate: it omits the
   other methods if `/proc` hides them, and the requests beyond the first 1,000 of a queue until apt sends them.
 - **Test:** `e2e/scenarios/fallback-mirror-list-fills-disk.py`, with `--container` and `--other-repository`.
+  `method-mirror-list-failover.py` checks that the redirect changes no request to a mirror.
