@@ -85,9 +85,6 @@ func (s System) runQuery(ctx context.Context, program string, arguments ...strin
 		}
 		command.ExtraFiles = append(command.ExtraFiles, file)
 	}
-	if _, hasDeadline := ctx.Deadline(); hasDeadline {
-		command.WaitDelay = outputCloseTimeout
-	}
 	var errorOutput bytes.Buffer
 	command.Stderr = &errorOutput
 	output, err := command.Output()

@@ -94,8 +94,7 @@ func (s System) Enable(programPath string, settings Settings) (restoredPaths []s
 	if err := writePublicFile(s.resolvePath(settingsPath), content, 0o644); err != nil {
 		return nil, err
 	}
-	restoredPaths, err = s.repairEarlierChanges()
-	return restoredPaths, errors.Join(err, s.restoreReleaseDates())
+	return s.repairEarlierChanges()
 }
 
 // Disable removes what [System.Enable] wrote. It is idempotent, and returns the

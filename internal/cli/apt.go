@@ -132,10 +132,6 @@ func newAptDisableCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		// An invalid source or a full disk must not keep the method enabled.
-		if err := system.BackdateReleaseFiles(command.Context()); err != nil {
-			fmt.Fprintln(command.ErrOrStderr(), "warning: apt's lists may stay ahead of its mirror:", err)
-		}
 		restoredPaths, err := system.Disable()
 		printRestoredPaths(command, restoredPaths)
 		if err != nil {
