@@ -18,6 +18,9 @@ const (
 	MaxFutureDate = time.Hour
 	// mirrorResponseTimeout limits the wait for the start of the mirror's response in a comparison.
 	mirrorResponseTimeout = 10 * time.Second
+	// The delay between the attempts of a comparison doubles from the first value to the second, as apt's does.
+	minMirrorRetryDelay = time.Second
+	maxMirrorRetryDelay = 30 * time.Second
 )
 
 // reportRelease passes done, which describes the peer's release file, to apt.
@@ -65,12 +68,21 @@ func (m *method) isMirrorAhead(d *download, lastModified string) bool {
 	os.Remove(mirrorPath)
 	defer os.Remove(mirrorPath)
 	acquire := d.acquire.replaceHeader("Filename", mirrorPath).replaceHeader("Last-Modified", lastModified)
-	m.fetchWithRedirects(acquire, mirrorResponseTimeout, func(usesTLS bool) (*stockClient, error) {
+	selectStock := func(usesTLS bool) (*stockClient, error) {
 		if usesTLS {
 			return m.tlsStock, nil
 		}
 		return m.stock, nil
-	})
+	}
+	// A failure that apt would repeat must not hide the mirror's update.
+	for retryCount, delay := int64(0), minMirrorRetryDelay; ; retryCount++ {
+		result := m.fetchWithRedirects(acquire, mirrorResponseTimeout, selectStock)
+		if result.lookupValue("Transient-Failure") != "true" || retryCount >= m.maxRetryCount {
+			break
+		}
+		time.Sleep(delay)
+		delay = min(2*delay, maxMirrorRetryDelay)
+	}
 	mirrorDate := readReleaseDate(mirrorPath)
 	return mirrorDate.After(peerDate) && time.Until(mirrorDate) < MaxFutureDate
 }
