@@ -1,36 +1,21 @@
 package aptconfig
 
-import (
-	_ "embed"
-	"strings"
-)
+import "strings"
 
 // OverridesName is the file in the peer's state directory that has the hold and the withdrawals, as compact JSON.
 const OverridesName = "apt-overrides.json"
 
-// filterScript applies the withdrawals under a ulimit that is too low for Go's runtime. It needs only perl-base.
-//
-//go:embed filter-withdrawals.pl
-var filterScript string
-
-// launcherFormat takes the paths of pkgswarm and of the overrides, a scheme, and the path of filterScript. apt starts
-// its methods one at a time and waits for the capabilities of each, so the script sends them before it loads pkgswarm.
+// launcherFormat takes the paths of pkgswarm and of the overrides, and a scheme. apt starts its methods one at
+// a time and waits for the capabilities of each, so the script sends them before it loads the program.
 const launcherFormat = `#!/bin/sh
 # Written by "pkgswarm apt enable". Without pkgswarm, apt's own method runs.
 [ -x '%[1]s' ] || exec /usr/lib/apt/methods/%[3]s
 # It also runs if pkgswarm cannot reserve 2 GiB of address space, 256 MiB of data and its threads,
 # unless it would end a hold.
-start_stock_method() {
-	if [ -x /usr/bin/perl ] && grep -qs '"withdrawals":' '%[2]s'; then
-		export PERL_BADLANG=0
-		exec /usr/bin/perl '%[4]s' '%[2]s' /usr/lib/apt/methods/%[3]s
-	fi
-	exec /usr/lib/apt/methods/%[3]s
-}
 check_limit() {
 	limit=$(ulimit "$1")
 	if [ "$limit" != unlimited ] && [ "$limit" -lt "$2" ]; then
-		grep -qs '"on_hold":true' '%[2]s' || start_stock_method
+		grep -qs '"on_hold":true' '%[2]s' || exec /usr/lib/apt/methods/%[3]s
 		echo "pkgswarm: the peer is on hold, which needs 'ulimit $1' of $2, actual $limit" >&2
 	fi
 }

@@ -23,7 +23,6 @@ const (
 	settingsPath      = "etc/apt/apt.conf.d/00-pkgswarm"
 	launcherDirectory = "etc/apt/pkgswarm-methods"
 	hookPath          = launcherDirectory + "/check-withdrawals"
-	filterPath        = launcherDirectory + "/filter-withdrawals"
 	cacheDirectory    = "var/cache/apt"
 	listsDirectory    = "var/lib/apt/lists"
 	dpkgStatusPath    = "var/lib/dpkg/status"
@@ -82,11 +81,8 @@ func (s System) Enable(programPath string, settings Settings) (restoredPaths []s
 	if err := writePublicFile(s.resolvePath(hookPath), hook, 0o755); err != nil {
 		return nil, err
 	}
-	if err := writePublicFile(s.resolvePath(filterPath), filterScript, 0o644); err != nil {
-		return nil, err
-	}
 	for _, scheme := range schemes {
-		launcher := fmt.Sprintf(launcherFormat, programPath, overridesPath, scheme, s.resolvePath(filterPath))
+		launcher := fmt.Sprintf(launcherFormat, programPath, overridesPath, scheme)
 		if err := writePublicFile(s.resolvePath(launcherDirectory, scheme), launcher, 0o755); err != nil {
 			return nil, err
 		}
