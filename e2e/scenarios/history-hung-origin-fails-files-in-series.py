@@ -5,10 +5,13 @@ Trigger: the origin's host drops all packets after a publish that the roster's m
 requests 12 of the new packages on one connection, as apt does.
 Expected: every request is answered after one request timeout of 10 s plus those 20 s. The script allows 50 s.
 With --control the origin is stopped instead, so that its connections are refused.
+With --hung-mirror the mirror drops packets too, which adds up to two request timeouts.
 """
+# variants: --hung-mirror
 
 from lib import IS_CONTROL
 
+import sys
 import time
 
 from lib.cluster import generate_content, start_cluster
@@ -16,11 +19,13 @@ from lib.publish import block_addresses
 from lib.transfer import Mirror, PipelinedClient, get_listen_address, run_check, start_thread
 
 PATHS = [f"pool/main/example{index}_1_amd64.deb" for index in range(12)]
-TIMEOUT_S = 50
+IS_MIRROR_HUNG = "--hung-mirror" in sys.argv
+TIMEOUT_S = 70 if IS_MIRROR_HUNG else 50
 
 
 def check_promise():
-    with start_cluster([Mirror().url]) as cluster:
+    mirror = Mirror()
+    with start_cluster([mirror.url]) as cluster:
         for path in PATHS:
             cluster.write_file(path, generate_content(path, 300_000))
         generation = cluster.publish_archive()
@@ -29,7 +34,7 @@ def check_promise():
         if IS_CONTROL:
             cluster.origin.kill_process()
         else:
-            block_addresses(get_listen_address(cluster.origin))
+            block_addresses(get_listen_address(cluster.origin), *([mirror.url] if IS_MIRROR_HUNG else []))
 
         start_time, answers = time.monotonic(), []
         client = PipelinedClient(peer.http_address, PATHS)

@@ -199,6 +199,9 @@ func (p *peer) createNetworkComponents() error {
 		Announce: func(announce discovery.Announce) { p.tracker.Announce(announce) },
 		Connect:  p.endpoint.Connect,
 		DialOrigin: func(ctx context.Context) (*transport.Conn, error) {
+			if p.config.Sharing == SharingLAN {
+				return nil, errors.New("sharing mode lan forbids a session with the origin")
+			}
 			return transport.DialUpgrade(ctx, identity, p.states.Roster().OriginURL)
 		},
 		ResolveKey:        p.locateKey,

@@ -62,6 +62,9 @@ func (e *Exchange) finishServerRequest(d *download, request *scheduler.ServerReq
 	case errors.Is(err, mirror.ErrInterrupted):
 		e.scheduler.HandleServerResult(request, scheduler.ServerInterrupted)
 	case errors.Is(err, mirror.ErrNotFound):
+		if request.FromOrigin && errors.Is(err, mirror.ErrTLSRequired) {
+			e.scheduler.RequireOriginSession(request)
+		}
 		e.scheduler.HandleServerResult(request, scheduler.ServerNotFound)
 	case errors.Is(err, mirror.ErrBusy):
 		e.scheduler.HandleServerResult(request, scheduler.ServerBusy)

@@ -38,6 +38,7 @@ type fetch struct {
 	failures            []string
 	hasTransientFailure bool
 	hasBusyServer       bool
+	hasPlainHTTPServer  bool
 }
 
 // FetchPieces stores pieceCount pieces, from firstPiece, in file. It first gets the
@@ -172,6 +173,9 @@ func (f *fetch) tryServers(ctx context.Context) error {
 	err := ErrUnavailable
 	if !f.hasTransientFailure {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, ErrNotFound)
+		if f.hasPlainHTTPServer {
+			err = fmt.Errorf("%w: %w", err, ErrTLSRequired)
+		}
 	} else if f.hasBusyServer {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, ErrBusy)
 	}
@@ -183,6 +187,7 @@ func (f *fetch) addFailure(target *server, err error) {
 	// The origin never answers 403, so that status comes from a proxy.
 	isBlocked := f.source == Origin && errors.Is(err, errForbidden)
 	f.hasTransientFailure = f.hasTransientFailure || !isAbsence(err) || isBlocked
+	f.hasPlainHTTPServer = f.hasPlainHTTPServer || errors.Is(err, errPlainHTTP)
 	f.hasBusyServer = f.hasBusyServer || isBusyStatus(err) || errors.Is(err, ErrBusy)
 }
 

@@ -41,6 +41,8 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrBusy accompanies ErrUnavailable if a server answers 429 or 503, and fewer connections do not help.
 	ErrBusy = errors.New("server is busy")
+	// ErrTLSRequired accompanies ErrNotFound if [RequireTLS] excluded a server, which may have the content.
+	ErrTLSRequired = errors.New("a server without https was not asked")
 )
 
 // Source selects a group of servers.

@@ -123,10 +123,10 @@ func (s *Scheduler) isOverdue(d *download) bool {
 }
 
 // lacksSessionSource reports whether neither a peer nor the origin has d, as far as is known. It then
-// does not wait for its turn behind other downloads. A passive node has no session with the origin.
+// does not wait for its turn behind other downloads.
 func (s *Scheduler) lacksSessionSource(d *download) bool {
-	return (d.servers.isMissingAtOrigin || s.isPassive()) && d.request.answered && d.request.holderCount == 0 &&
-		!d.hasOfferedMissingPiece()
+	return (d.servers.isMissingAtOrigin || !s.allowsOriginSession(d)) && d.request.answered &&
+		d.request.holderCount == 0 && !d.hasOfferedMissingPiece()
 }
 
 // isReaderStarved reports whether a client is close to its timeout for a piece of d.

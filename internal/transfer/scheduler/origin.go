@@ -23,8 +23,22 @@ func (s *Scheduler) HandleOriginFailure() {
 	s.origin = originState{failed: true, retryAt: s.now + s.drawDuration(originRetryInterval/2, originRetryInterval)}
 }
 
+// RequireOriginSession reports, before the result of request, that its download must not use the origin's HTTP
+// interface. The encrypted session replaces it, even on a passive node.
+func (s *Scheduler) RequireOriginSession(request *ServerRequest) {
+	if d := request.download; !d.ended {
+		d.servers.requiresOriginSession = true
+		s.grantOriginAccess(d)
+	}
+}
+
+// allowsOriginSession is false for a passive node that can use HTTP, because it would not forward a first copy.
+func (s *Scheduler) allowsOriginSession(d *download) bool {
+	return !s.isPassive() || d.servers.requiresOriginSession
+}
+
 func (s *Scheduler) grantOriginAccess(d *download) {
-	if !d.servers.hasOriginAccess && !s.isPassive() {
+	if !d.servers.hasOriginAccess && s.allowsOriginSession(d) {
 		d.servers.hasOriginAccess = true
 		if s.origin.neighbor != nil {
 			s.subscribe(s.origin.neighbor, d)
@@ -44,7 +58,7 @@ func (s *Scheduler) maintainOriginSession(d *download) {
 	f.asksForResend = asksForResend
 	if n := s.origin.neighbor; n != nil && hasChanged {
 		s.reportProgress(n, d)
-	} else if n == nil && !s.origin.connecting && !s.isPassive() && s.now >= s.origin.retryAt {
+	} else if n == nil && !s.origin.connecting && s.allowsOriginSession(d) && s.now >= s.origin.retryAt {
 		s.origin.connecting = true
 		s.Effects.ConnectOrigin()
 	}
@@ -75,9 +89,10 @@ func (s *Scheduler) usesOriginSession(d *download) bool {
 	switch n := s.origin.neighbor; {
 	case !d.servers.hasOriginAccess || s.origin.failed || d.servers.isMissingAtOrigin || s.isReaderStarved(d):
 		return false
-	case n == nil && s.isPassive(), n != nil && s.now-n.lastMessageAt > maxFallbackDelay:
+	case n == nil && !s.allowsOriginSession(d), n != nil && s.now-n.lastMessageAt > maxFallbackDelay:
 		return false
-	case d.Size < largeBlobSize && d.lease.isHolder && d.isOnlyDownloader() && s.scale.loadTime == 0:
+	case d.Size < largeBlobSize && d.lease.isHolder && d.isOnlyDownloader() && s.scale.loadTime == 0 &&
+		!d.servers.requiresOriginSession:
 		return false
 	}
 	return s.now-max(d.startedAt, s.downlink.lastPieceAt) < starvationTimeout

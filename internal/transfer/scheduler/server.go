@@ -94,6 +94,8 @@ type serverState struct {
 // serverUse is one download's use of servers.
 type serverUse struct {
 	hasOriginAccess bool
+	// requiresOriginSession is set by RequireOriginSession.
+	requiresOriginSession bool
 	// isIndexUpdate is set for a small blob that starts with an index object. Every upgrade
 	// waits for it and no mirror has it yet, so all peers with origin access take a whole copy.
 	isIndexUpdate bool

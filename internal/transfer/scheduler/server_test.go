@@ -306,3 +306,37 @@ func TestDownloadsOfOneClientFailConcurrently(t *testing.T) {
 		t.Errorf("failed downloads: expected at least %d, actual %d", blobCount-1, actual)
 	}
 }
+
+func TestQueuedDownloadsFailOnlyIfNoServerAnswers(t *testing.T) {
+	for name, test := range map[string]struct {
+		mirrorResult  ServerResult
+		receivesBytes bool
+		holderCount   int
+		expectedCount int
+	}{
+		"no answer":        {mirrorResult: ServerFailed, expectedCount: 2},
+		"mirror answers":   {mirrorResult: ServerNotFound, expectedCount: 1},
+		"bytes arrive":     {mirrorResult: ServerFailed, receivesBytes: true, expectedCount: 1},
+		"blob has holders": {mirrorResult: ServerFailed, holderCount: 1, expectedCount: 1},
+	} {
+		r := newRecorder()
+		r.HandleOriginFailure()
+		r.startLeased(500, 1, 1)
+		r.start(Download{Blob: missingBlob}, discovery.FileReply{HolderCount: test.holderCount})
+		for end := r.now + 2*unreachableTimeout; r.now < end; r.advanceBy(100 * time.Millisecond) {
+			if test.receivesBytes {
+				r.HandleServerBytes()
+			}
+			for ; len(r.requests) > 0; r.requests = r.requests[1:] {
+				if request := r.requests[0]; request.Key == 500 && request.FromOrigin {
+					r.HandleServerResult(request, ServerFailed)
+				} else if request.Key == 500 {
+					r.HandleServerResult(request, test.mirrorResult)
+				}
+			}
+		}
+		if actual := len(r.endErrors); actual != test.expectedCount {
+			t.Errorf("%s: expected %d failed downloads, actual %d", name, test.expectedCount, actual)
+		}
+	}
+}

@@ -97,6 +97,23 @@ func (s *Scheduler) handleOriginMiss(d *download, result ServerResult) {
 	}
 	if deadline, err := s.computeFailureDeadline(d, result); s.now >= deadline && f.requestCount == 0 {
 		s.endDownload(d, err)
+		if result == ServerFailed && !f.isMissingAtMirrors {
+			s.endUnreachableDownloads()
+		}
+	}
+}
+
+// endUnreachableDownloads follows the end of a download for which the mirrors and the origin have failed. It ends
+// those that only servers can supply, if the node has received no data for unreachableTimeout of their wait.
+// Unanswered requests fill the window, so they would otherwise reach their own deadlines in series.
+func (s *Scheduler) endUnreachableDownloads() {
+	receivedAt := max(s.servers.deliveredAt, s.downlink.lastPieceAt)
+	for _, d := range s.downloads.values {
+		needsServer := d.request.holderCount == 0 && d.isOnlyDownloader() && !d.hasOfferedMissingPiece() &&
+			!d.relay.active && d.reservedBytes == 0
+		if d.started && needsServer && s.now-max(d.startedAt, receivedAt) >= unreachableTimeout {
+			s.endDownload(d, ErrUnreachable)
+		}
 	}
 }
 
