@@ -163,10 +163,6 @@ func (o *origin) releaseGeneration(ctx context.Context, incoming *catalog.Incomi
 	if err != nil {
 		return err
 	}
-	if err := o.removeGenerationMarkers(); err != nil {
-		return err
-	}
-	defer o.replaceGenerationMarker()
 	committed, err := o.proposer.Commit(ctx, signed.Head, listBlobs(head.Objects()), o.openBlob)
 	if err != nil {
 		return err

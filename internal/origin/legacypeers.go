@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"pkgswarm/internal/durable"
 )
 
@@ -34,9 +36,6 @@ func (o *origin) loadLegacyPeerTime() int64 {
 	if err != nil || unixTime != saved {
 		o.saveLegacyPeerTime(unixTime)
 	}
-	if unixTime == o.savedLegacyPeerTime {
-		o.replaceGenerationMarker()
-	}
 	return unixTime
 }
 
@@ -45,7 +44,6 @@ func (o *origin) updateLegacyPeerTime() {
 	unixTime := o.proposer.LegacyPeerTime()
 	if unixTime-o.savedLegacyPeerTime >= int64(legacyPeerSaveInterval.Seconds()) {
 		o.saveLegacyPeerTime(unixTime)
-		o.replaceGenerationMarker()
 	}
 }
 
@@ -59,19 +57,18 @@ func (o *origin) saveLegacyPeerTime(unixTime int64) {
 }
 
 // isRestoredAfter reports whether a backup may have replaced the catalog after headTime.
-func (o *origin) isRestoredAfter(headTime time.Time, savedUnixTime int64, isUpgrade bool) bool {
-	creationTime, isKnown := readCreationTime(o.joinPath(catalogFileName))
-	if !isKnown {
-		return o.isCopiedAfter(headTime)
+func (d *stateDirectory) isRestoredAfter(headTime time.Time, savedUnixTime int64, isUpgrade bool) bool {
+	var status unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, d.joinPath(catalogFileName), 0, unix.STATX_BTIME, &status)
+	if err != nil || status.Mask&unix.STATX_BTIME == 0 {
+		return d.isCopiedAfter(headTime)
 	}
 	// A copy and rsync create a new inode. The origin, chown, chmod and a rename do not.
-	if creationTime.After(headTime) {
+	if time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).After(headTime) {
 		return true
 	}
-	// A copy over the existing files changes the inodes as chown does. It leaves legacyPeerFileName, which an upgrade
-	// lacks, and invalidates the generation marker.
-	return !isUpgrade && !o.hasGenerationMarker(o.catalog.Generation()) &&
-		o.isCopiedAfter(headTime) && o.isCopiedAfter(time.Unix(savedUnixTime, 0))
+	// A copy over the existing files looks like chown. It leaves legacyPeerFileName, which an upgrade lacks.
+	return !isUpgrade && d.isCopiedAfter(headTime) && d.isCopiedAfter(time.Unix(savedUnixTime, 0))
 }
 
 // isCopiedAfter reports whether the inodes of both the swarm file and the signing key have changed after limit.

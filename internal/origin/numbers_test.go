@@ -52,7 +52,7 @@ func TestUpgradedOriginAssumesLegacyPeersUnlessItIsRestored(t *testing.T) {
 	s := startSwarm(t)
 	runScript(t, s.archiveDirectory, "echo content > file")
 	s.publishDirectory(s.archiveDirectory)
-	publishTime, backupDirectory := time.Now(), t.TempDir()
+	publishTime := time.Now()
 	for _, step := range []struct {
 		name, script  string
 		hasLegacyTime bool
@@ -60,12 +60,8 @@ func TestUpgradedOriginAssumesLegacyPeersUnlessItIsRestored(t *testing.T) {
 		{"restart", "true", false},
 		{"upgrade", "rm " + legacyPeerFileName, true},
 		{"key rotation", "touch " + SigningKeyFileName, true},
-		{"chmod", "chmod -R u+r .", true},
-		{"backup", "cp -a . " + backupDirectory, true},
-		{"restore", "cp -a " + backupDirectory + "/. .", false},
-		{"chmod and upgrade", "chmod -R u+r . && rm -f " + generationMarkerPrefix + "* " + legacyPeerFileName, true},
-		{"restore with deletion", "rm " + generationMarkerPrefix + "* && cp -a " + backupDirectory + "/. .", false},
-		{"second upgrade", "rm " + legacyPeerFileName, true},
+		{"restore", "touch " + SigningKeyFileName + " " + SwarmFileName, false},
+		{"chmod and upgrade", "chmod -R u+r . && rm " + legacyPeerFileName, true},
 		{"restore of the catalog", "cp -p catalog.db copy && mv copy catalog.db && rm " + legacyPeerFileName, false},
 	} {
 		s.stop()

@@ -208,7 +208,6 @@ func (o *origin) runSynchronization(ctx, recoveryContext context.Context) (recov
 
 // recoverIndex commits the recovered head to the catalog.
 func (o *origin) recoverIndex(ctx context.Context, recovery quorum.Recovery) error {
-	defer o.replaceGenerationMarker()
 	head := recovery.State.Head
 	fetchObject := func(ctx context.Context, object index.Location) (io.ReadCloser, error) {
 		if err := o.restoreIndexObject(ctx, recovery, object); err != nil {
