@@ -67,14 +67,19 @@ func (o *origin) isCatalogEpochTrusted(epoch index.Epoch) (bool, error) {
 }
 
 // selectTrustedLookup returns the query for the entries that restrict a publish. After a theft, they are those that
-// this origin has published itself.
-func (o *origin) selectTrustedLookup() (func(catalog.Reader, string) (catalog.Record, bool, error), error) {
-	if o.startsEpoch() {
-		if isTrusted, err := o.isCatalogEpochTrusted(o.states.State().Certificate.Epoch); !isTrusted || err != nil {
-			return catalog.Reader.LookupBuilt, err
-		}
+// this origin has published itself, or that the archive records.
+func (p *publication) selectTrustedLookup() (func(catalog.Reader, string) (catalog.Record, bool, error), error) {
+	if !p.startsEpoch() {
+		return catalog.Reader.Lookup, nil
 	}
-	return catalog.Reader.Lookup, nil
+	epoch := p.states.State().Certificate.Epoch
+	if isTrusted, err := p.isCatalogEpochTrusted(epoch); isTrusted || err != nil {
+		return catalog.Reader.Lookup, err
+	}
+	published, err := p.readPublishedEntries(epoch.FirstGeneration())
+	return func(view catalog.Reader, filePath string) (catalog.Record, bool, error) {
+		return view.LookupBuilt(filePath, published.HasEntry)
+	}, err
 }
 
 // markPublishedGenerations tells the catalog which of its newest generations the publish log has without a gap.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"syscall"
 
+	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/catalog"
 )
@@ -24,8 +25,13 @@ type PublishedEntries map[index.Hash]bool
 func (p PublishedEntries) HasEntry(entry index.Entry) bool { return p[computeEntryDigest(entry)] }
 
 func computeEntryDigest(entry index.Entry) index.Hash {
-	return sha256.Sum256(fmt.Appendf(nil, "%s\x00%s\x00%d %d %x %x",
-		entry.Path, entry.Section, uint64(entry.Key), entry.Size, entry.SHA256[:], entry.PieceRoot[:]))
+	fields := fmt.Appendf(nil, "%s\x00%s\x00%d %d %x %x",
+		entry.Path, entry.Section, uint64(entry.Key), entry.Size, entry.SHA256[:], entry.PieceRoot[:])
+	if debian.IsSuiteReleasePath(entry.Path) {
+		// ModTime is the suite's Date. A forged, later one would make the recovery from a theft refuse the archive.
+		fields = fmt.Appendf(fields, " %d", entry.ModTime.Unix())
+	}
+	return sha256.Sum256(fields)
 }
 
 // ReadPublishedEntries returns the empty set if archiveDirectory has no such file. A damaged digest matches no entry.
