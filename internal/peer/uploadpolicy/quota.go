@@ -68,6 +68,7 @@ func (q *Quota) addBytes(byteCount int64) Usage {
 	defer q.mutex.Unlock()
 	if q.usage.Month != month {
 		q.usage = q.usage.switchMonth(month)
+		notify.SendSignal(q.wake)
 	}
 	reachesLimit := q.usage.Bytes < q.limit && q.usage.Bytes+byteCount >= q.limit
 	q.usage.Bytes += byteCount
