@@ -57,19 +57,21 @@ func ReadPublishedEntries(archiveDirectory string) (PublishedEntries, error) {
 }
 
 // UpdatePublishedEntries adds the live entries of view, which has just been published from archiveDirectory, and
-// removes those that view no longer retains.
+// removes those that view no longer retains. A new file also gets the retired entries that view's catalog has built,
+// because earlier releases recorded none.
 func UpdatePublishedEntries(archiveDirectory string, view catalog.Reader) error {
 	remaining, err := ReadPublishedEntries(archiveDirectory)
 	if err != nil {
 		return err
 	}
 	var digests bytes.Buffer
-	hasNewEntry := false
+	hasNewEntry, isNewFile := false, len(remaining) == 0
 	for record, err := range view.Records("") {
 		if err != nil {
 			return err
 		}
-		if digest := computeEntryDigest(record.Entry); !record.Retired || remaining[digest] {
+		digest := computeEntryDigest(record.Entry)
+		if !record.Retired || remaining[digest] || isNewFile && view.IsBuilt(record) {
 			hasNewEntry = hasNewEntry || !remaining[digest]
 			digests.Write(digest[:])
 			delete(remaining, digest)

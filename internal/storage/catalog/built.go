@@ -10,3 +10,8 @@ func (r Reader) LookupBuilt(path string, isPublished func(index.Entry) bool) (Re
 		return record.Path == path && !record.Revoked && (viewed.isBuiltRecord(record) || isPublished(record.Entry))
 	})
 }
+
+// IsBuilt reports whether a generation built by this catalog has added record or kept it live.
+func (r Reader) IsBuilt(record Record) bool {
+	return !record.Revoked && r.loadRevision().isBuiltRecord(record)
+}

@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""C8, O1, O6: with the archive's .pkgswarm/published-entries, the recovery from a theft keeps the genuine retired packages.
+
+Trigger: an origin of 4d16dda publishes two generations, is upgraded with its disk and publishes a third, which writes that
+file. It is then restored from its three key files, runs "rotate-key --offline --stolen" and publishes.
+Expected: the origin serves the packages of all three generations, and a running replica still exports them.
+The control publishes every generation with the current release.
+"""
+from lib import IS_CONTROL
+import os
+from lib.operations import BACKUP_FILE_NAMES, is_reached, run_scenario
+
+PATHS = [f"pool/hello_{version}_all.deb" for version in "123"]
+
+
+def check_promise(swarm):
+    swarm.create_swarm(origin_arguments=("--delta-threads", "0"))
+    origin = swarm.origin
+    if not IS_CONTROL:
+        origin.binary_path = os.environ["PKGSWARM_0_2_BINARY"]
+    swarm.start_servers()
+    replica = swarm.start_replica()
+    for version in "123":
+        if version == "3":
+            origin.stop_process()
+            origin.binary_path = swarm.binary_path
+            origin.start_process()
+        replica.wait_for_status("exported_generation", swarm.publish_archive([("hello", version, 5000)]), 60)
+    origin.stop_process()
+    origin.restore_backup(origin.create_backup("backup", BACKUP_FILE_NAMES))
+    swarm.rotate_key("--offline", "--stolen").check_returncode()
+    origin.start_process()
+    replica.wait_for_status("exported_generation", swarm.publish_archive([("hello", "4", 5000)]), 60)
+    is_reached(lambda: all(origin.fetch_file(path)[0] == 200 for path in PATHS), 10)
+    statuses = [origin.fetch_file(path)[0] for path in PATHS]
+    exported = [(replica.export_directory / path).exists() for path in PATHS]
+    return statuses == [200] * 3 and all(exported), (
+        f"for the genuine packages of three generations, the origin answers {statuses}; exported: {exported}")
+
+
+run_scenario(check_promise)
