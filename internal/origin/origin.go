@@ -114,11 +114,14 @@ type origin struct {
 	restoreClientCount atomic.Int32
 	// waitingPublishCount is the number of publishes that wait for generationLock.
 	waitingPublishCount atomic.Int32
+	// archiveRestoreMutex serializes the calls of restoreFromArchiveExclusively.
+	archiveRestoreMutex sync.Mutex
 
 	// These channels wake the background loops.
 	synchronizationRequests chan struct{}
 	collectionRequests      chan struct{}
 	restoreRequests         chan struct{}
+	archiveRestoreRequests  chan struct{}
 	lateDeltaRequests       chan struct{}
 	statistics              statistics
 }
@@ -133,6 +136,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		Config: config, generationLock: semaphore.NewWeighted(1),
 		synchronizationRequests: make(chan struct{}, 1), collectionRequests: make(chan struct{}, 1),
 		restoreRequests: make(chan struct{}, 1), stateReleased: make(chan struct{}),
+		archiveRestoreRequests: make(chan struct{}, 1),
 	}
 	o.stateDirectory, err = openStateDirectory(config.StateDirectory)
 	if err != nil {
@@ -208,7 +212,8 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return o.exchange.Run(ctx) })
 	loops := []func(context.Context){
 		o.runStateLoop, o.runSynchronizationLoop, o.runRosterLoop, o.runRemovalLoop,
-		o.runCollectionLoop, o.runRestoreLoop, o.runScrubLoop, o.deltas.Run, o.runLateDeltaLoop,
+		o.runCollectionLoop, o.runRestoreLoop, o.runArchiveRestoreLoop, o.runScrubLoop, o.deltas.Run,
+		o.runLateDeltaLoop,
 	}
 	group.Go(func() error { return o.runReleaseAttempts(ctx) })
 	for _, runLoop := range loops {

@@ -55,7 +55,6 @@ func (o *origin) runRestoreLoop(ctx context.Context) {
 		o.statistics.isRestoring.Store(true)
 		err := o.restoreContents(ctx)
 		if err == nil {
-			o.statistics.unrestoredHashes.Store(o.statistics.missingHashes.Load())
 			if o.hasLostDelta() {
 				notify.SendSignal(o.lateDeltaRequests)
 			}
@@ -90,9 +89,11 @@ func (o *origin) loadRestoredRetiredLists(ctx context.Context) error {
 }
 
 // reportMissing starts the restore of a file that a request did not find in the store. It reports whether
-// the loss was unknown. Requests for a known one do not shorten the delay between attempts.
+// a source may still have the file. Requests for a known loss do not shorten the delay between attempts.
 func (o *origin) reportMissing(contentHash index.Hash) bool {
-	if known := o.statistics.missingHashes.Load(); known != nil && (*known)[contentHash] {
+	missing, unrestored := o.statistics.missingHashes.Load(), o.statistics.unrestoredHashes.Load()
+	isKnown := missing != nil && (*missing)[contentHash]
+	if isKnown && unrestored != nil && (*unrestored)[contentHash] {
 		return false
 	}
 	record, isFile, _ := o.catalog.LookupHash(contentHash)
@@ -100,28 +101,69 @@ func (o *origin) reportMissing(contentHash index.Hash) bool {
 		o.states.Roster().IsWithdrawn(contentHash) {
 		return false
 	}
-	notify.SendSignal(o.restoreRequests)
+	if !isKnown {
+		notify.SendSignal(o.restoreRequests)
+	}
 	return true
 }
 
 // restoreFunc stores those of the missing blobs that one source has.
 type restoreFunc func(ctx context.Context, missing []index.Location) error
 
-// restoreContents tries each source in turn, the cheapest first.
+// restoreContents tries each source in turn, the cheapest first, and then updates unrestoredHashes.
 func (o *origin) restoreContents(ctx context.Context) error {
 	sources := []restoreFunc{
-		o.restoreFromTrackers, o.restoreFromArchive, o.restoreFromMirrors, o.restoreFromFullCopies,
+		o.restoreFromTrackers, o.restoreFromArchiveExclusively, o.restoreFromMirrors, o.restoreFromFullCopies,
 		o.rebuildDeltasIfNothingElseIsMissing, o.restoreFromPeers, o.rebuildDeltas,
 	}
+	var unrestored map[index.Hash]bool
 	for sourceIndex := 0; ; sourceIndex++ {
 		missing, err := o.findMissingBlobs(ctx)
-		if err != nil || len(missing) == 0 || sourceIndex == len(sources) {
+		if err != nil {
 			return err
+		}
+		// The earlier sources were not asked for a blob that became missing during this call.
+		remaining := map[index.Hash]bool{}
+		for _, location := range missing {
+			if sourceIndex == 0 || unrestored[location.SHA256] {
+				remaining[location.SHA256] = true
+			}
+		}
+		unrestored = remaining
+		if len(missing) == 0 || sourceIndex == len(sources) {
+			o.statistics.unrestoredHashes.Store(&unrestored)
+			return nil
 		}
 		if err := errors.Join(sources[sourceIndex](ctx, missing), ctx.Err()); err != nil {
 			return err
 		}
 	}
+}
+
+// runArchiveRestoreLoop copies the files of a recovered index from the archive while runRestoreLoop is busy, possibly
+// with a slow source.
+func (o *origin) runArchiveRestoreLoop(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-o.archiveRestoreRequests:
+		}
+		missing, err := o.findMissingBlobs(ctx)
+		if err == nil {
+			err = o.restoreFromArchiveExclusively(ctx, missing)
+		}
+		if err != nil {
+			o.Logger.Debug("files not restored from the archive", "error", err)
+		}
+	}
+}
+
+// restoreFromArchiveExclusively is restoreFromArchive for the two loops, which would otherwise copy each file twice.
+func (o *origin) restoreFromArchiveExclusively(ctx context.Context, missing []index.Location) error {
+	o.archiveRestoreMutex.Lock()
+	defer o.archiveRestoreMutex.Unlock()
+	return o.restoreFromArchive(ctx, missing)
 }
 
 // restoreAfterUndo copies the files with the given hashes from the archive, without a wait for the restore loop,

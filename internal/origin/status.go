@@ -57,7 +57,7 @@ type statistics struct {
 	isRestoring         atomic.Bool
 	lostFiles           atomic.Pointer[LostFiles]
 	missingHashes       atomic.Pointer[map[index.Hash]bool]
-	// unrestoredHashes is the value of missingHashes after the last restore that tried every source.
+	// unrestoredHashes holds the contents that the last complete restore requested from every source and did not get.
 	unrestoredHashes    atomic.Pointer[map[index.Hash]bool]
 	httpBytes           atomic.Int64
 	refusedRequestCount atomic.Int64

@@ -226,6 +226,9 @@ func (o *origin) recoverIndex(ctx context.Context, recovery quorum.Recovery) err
 		return fmt.Errorf("recover the index of generation %d: %w", head.Generation, err)
 	}
 	o.Logger.Info("recovered the index", "generation", head.Generation)
+	if o.statistics.isRestoring.Load() {
+		notify.SendSignal(o.archiveRestoreRequests)
+	}
 	notify.SendSignal(o.restoreRequests)
 	notify.SendSignal(o.collectionRequests)
 	return nil
