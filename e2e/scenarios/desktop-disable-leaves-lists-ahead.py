@@ -27,7 +27,8 @@ def check_promise():
                 machine.require_success("pkgswarm apt disable")
         results = {name: machine.run_script("apt-get update --error-on=any && apt-get --yes upgrade") for name, machine in machines.items()}
         assert results["stock apt"].returncode == 0, results["stock apt"].output
-        return any(result.returncode for result in results.values()), "; ".join(
+        is_broken = any(result.returncode or machines[name].get_installed_version("hello") != "2" for name, result in results.items())
+        return is_broken, "; ".join(
             f"{name}: exit code {result.returncode}, hello {machines[name].get_installed_version('hello')}, {find_error(result.output)}"
             for name, result in results.items())
 
