@@ -157,7 +157,7 @@ func (t *transfer) transferPath(ctx context.Context, path string) error {
 		return t.transferPath(ctx, path)
 	}
 	if t.lacksPieceHashes() {
-		return t.storeUnverifiedResponse(body)
+		return t.storeUnverifiedResponse(ctx, body)
 	}
 	t.unlockPieceHashes()
 	t.setRateTarget(body)

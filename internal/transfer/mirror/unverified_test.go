@@ -52,3 +52,39 @@ func TestLateSlowdownDiscardsNoUnverifiedBytes(t *testing.T) {
 		checkCount(t, "received bytes", f.pool.BytesReceived(Mirrors), blob.blob.Size)
 	})
 }
+
+func TestSlowMirrorWithoutAlternativeSendsEachFileOnce(t *testing.T) {
+	t.Parallel()
+	for name, other := range map[string]http.HandlerFunc{
+		"missing file": http.NotFound,
+		"server error": func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) },
+		"no response":  func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+				slow := mirrortest.HideMetadata(mirrortest.TrickleBody(1024, time.Second/4)(f))
+				f.rankFirst(f.startMirrors("", slow, other)[0])
+				checkError(t, f.publishBlob(largeSize).fetchAll(Mirrors), nil)
+				checkCount(t, "received bytes", f.pool.BytesReceived(Mirrors), largeSize)
+			})
+		})
+	}
+}
+
+func TestSilentMirrorsWithoutPieceHashesCostOneTimeoutEach(t *testing.T) {
+	t.Parallel()
+	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+		silent := mirrortest.HideMetadata(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet {
+				_ = http.NewResponseController(w).Flush()
+				<-r.Context().Done()
+			}
+		}))
+		f.startMirrors("", silent, silent)
+		startTime := time.Now()
+		checkError(t, f.publishBlob(largeSize).fetchAll(Mirrors), ErrUnavailable)
+		if actual := time.Since(startTime); actual >= 3*defaultStallTimeout {
+			t.Errorf("duration: expected less than %v, actual %v", 3*defaultStallTimeout, actual)
+		}
+	})
+}
