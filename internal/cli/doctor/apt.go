@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"pkgswarm/internal/aptconfig"
@@ -45,11 +47,28 @@ func checkApt(ctx context.Context, system aptconfig.System, stateDirectory strin
 			fmt.Sprintf(`run "pkgswarm apt enable --state-directory %s"`, stateDirectory),
 		}
 	}
+	if hasSeparateOverrides(state.StateDirectory, stateDirectory) && isLocalGateway(ctx, state.GatewayAddress, status) {
+		return Finding{
+			"apt", Failure, "apt reads the holds and withdrawals of " + state.StateDirectory + ", not the peer's",
+			fmt.Sprintf(`run "pkgswarm apt enable --state-directory %s"`, stateDirectory),
+		}
+	}
 	if schemes := strings.Join(state.BypassedSchemes, " and "); schemes != "" {
 		return Finding{"apt", Warning, "apt does not use pkgswarm for " + schemes,
 			"remove the other Dir::Bin::Methods settings from apt's configuration"}
 	}
 	return Finding{"apt", OK, fmt.Sprintf("the gateway at %s serves %s", state.GatewayAddress, sources), ""}
+}
+
+// hasSeparateOverrides reports whether aptDirectory and peerDirectory each have their own overrides file.
+func hasSeparateOverrides(aptDirectory, peerDirectory string) bool {
+	isSeparate := func(name string) bool {
+		aptInfo, aptErr := os.Stat(filepath.Join(aptDirectory, name))
+		peerInfo, peerErr := os.Stat(filepath.Join(peerDirectory, name))
+		return aptErr == nil && peerErr == nil && !os.SameFile(aptInfo, peerInfo)
+	}
+	// The directories are compared too, because the peer may replace the file between the two Stat calls.
+	return isSeparate(".") && isSeparate(aptconfig.OverridesName)
 }
 
 // isLocalGateway reports whether address leads to the peer of status over loopback, where apt's method verifies
