@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -68,15 +70,25 @@ func (o *origin) mergeAllStates(ctx context.Context) (quorum.Exchange, error) {
 	return o.exchangeStates(ctx)
 }
 
-// openArchive opens the directory of the running or last publish.
-func (o *origin) openArchive() (*os.Root, error) {
+// listSourceDirectories returns the directory of the running publish, or else those of the last one.
+func (o *origin) listSourceDirectories() []string {
 	if directory := o.publishingDirectory.Load(); directory != nil {
-		return os.OpenRoot(*directory)
+		return []string{*directory}
 	}
-	if directories := o.listArchiveDirectories(); len(directories) > 0 {
-		return os.OpenRoot(directories[0])
+	return o.listArchiveDirectories()
+}
+
+// openArchive opens the first of listSourceDirectories that has a state file, or else the first.
+func (o *origin) openArchive() (*os.Root, error) {
+	directories := o.listSourceDirectories()
+	if len(directories) == 0 {
+		return nil, errUnknownArchive
 	}
-	return nil, errUnknownArchive
+	directoryIndex := slices.IndexFunc(directories, func(directory string) bool {
+		_, err := os.Stat(filepath.Join(directory, index.StatePath))
+		return err == nil
+	})
+	return os.OpenRoot(directories[max(directoryIndex, 0)])
 }
 
 // mergeArchiveState merges and returns the state in the archive's metadata directory, or nil if there is no valid one.

@@ -269,9 +269,16 @@ func (o *origin) restoreFromMirrors(ctx context.Context, missing []index.Locatio
 	})
 }
 
-// restoreFromArchive reads the directory of the running or last publish, if it still exists.
-func (o *origin) restoreFromArchive(ctx context.Context, missing []index.Location) error {
-	root, err := o.openArchive()
+// restoreFromArchive reads each directory of the running or last publish that still exists.
+func (o *origin) restoreFromArchive(ctx context.Context, missing []index.Location) (err error) {
+	for _, directory := range o.listSourceDirectories() {
+		err = errors.Join(err, o.restoreFromDirectory(ctx, directory, missing))
+	}
+	return err
+}
+
+func (o *origin) restoreFromDirectory(ctx context.Context, directory string, missing []index.Location) error {
+	root, err := os.OpenRoot(directory)
 	if err != nil {
 		o.Logger.Debug("archive directory is unavailable", "error", err)
 		return nil
