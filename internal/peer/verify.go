@@ -32,7 +32,7 @@ func (p *peer) handleVerify(
 	ctx context.Context, _ control.Empty, reportProgress control.ProgressFunc,
 ) (VerifyResponse, error) {
 	exportDamageCount, exportErr := p.switcher.VerifyExport(ctx)
-	usedBytes := p.store.UsedBytes()
+	usedBytes, failedHashes := p.store.UsedBytes(), p.retention.ListFailedRepairs()
 	result, err := p.store.Verify(ctx, func(progress store.VerifyResult) {
 		reportProgress(control.Progress{
 			Stage: "verifying", Completed: progress.CheckedBytes, Total: usedBytes, Unit: control.UnitBytes,
@@ -51,6 +51,10 @@ func (p *peer) handleVerify(
 	corruptCount := len(result.Corrupt) + exportDamageCount
 	if exportErr == nil && corruptCount > 0 {
 		exportErr = p.switcher.RepairExport(ctx)
+	}
+	if err := content.FetchEach(ctx, failedHashes, p.retention.RestoreContent); err != nil {
+		return VerifyResponse{}, errors.Join(exportErr,
+			fmt.Errorf("cannot fetch a corrupt file that was deleted earlier: %w", err))
 	}
 	return VerifyResponse{FileTotals{result.CheckedCount, result.CheckedBytes}, corruptCount}, exportErr
 }

@@ -55,19 +55,21 @@ type Policy struct {
 	// isShrinking is set while a lowered size limit deletes live files.
 	isShrinking atomic.Bool
 
-	// mutex guards lostHashes, the live contents that wait for a refetch.
-	mutex      sync.Mutex
-	lostHashes []index.Hash
+	// mutex guards lostHashes, the live contents that wait for a refetch, and failedHashes, whose last refetch failed.
+	mutex        sync.Mutex
+	lostHashes   []index.Hash
+	failedHashes map[index.Hash]bool
 }
 
 // New returns a policy, which deletes nothing until it runs.
-func New(config Config) *Policy { return &Policy{config: config} }
+func New(config Config) *Policy { return &Policy{config: config, failedHashes: map[index.Hash]bool{}} }
 
 // Run collects and repairs until ctx is canceled.
 func (p *Policy) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() { p.runRepairs(ctx) })
+	workers.Go(func() { p.runRepairRetries(ctx) })
 	workers.Go(func() { p.applySizeLimit(ctx) })
 	p.runCollections(ctx)
 }

@@ -2,8 +2,11 @@ package retention
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
+	"pkgswarm/internal/concurrency/backoff"
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
@@ -16,6 +19,8 @@ const (
 	// repairDelay batches the removals of one verification.
 	repairDelay = time.Second
 )
+
+var repairRetries = backoff.Policy{Initial: 5 * time.Second, Max: time.Hour}
 
 // HandleRemoval queues the refetch of content that has left the store, if that is live.
 func (p *Policy) HandleRemoval(contentHash index.Hash) {
@@ -48,8 +53,44 @@ func (p *Policy) runRepairs(ctx context.Context) {
 	}
 }
 
+// runRepairRetries repeats failed refetches. Its backoff does not delay the first attempts of runRepairs.
+func (p *Policy) runRepairRetries(ctx context.Context) {
+	hasFailures := func() bool { return len(p.ListFailedRepairs()) > 0 }
+	for p.changes.WaitUntil(ctx, hasFailures) == nil {
+		for attempt := 1; hasFailures(); attempt++ {
+			if !notify.WaitForDelay(ctx, repairRetries.ComputeDelay(attempt)) {
+				return
+			}
+			if err := content.FetchEach(ctx, p.ListFailedRepairs(), p.RestoreContent); err != nil {
+				p.config.Logger.Debug("repeated refetch failed", "attempt", attempt, "error", err)
+			}
+		}
+	}
+}
+
+// ListFailedRepairs returns the hashes for which the last [Policy.RestoreContent] failed.
+func (p *Policy) ListFailedRepairs() []index.Hash {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Collect(maps.Keys(p.failedHashes))
+}
+
 // RestoreContent fetches the file that has contentHash, if it is part of the current generation.
+// After an error the fetch is repeated in the background.
 func (p *Policy) RestoreContent(ctx context.Context, contentHash index.Hash) error {
+	err := p.fetchLiveContent(ctx, contentHash)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err == nil {
+		delete(p.failedHashes, contentHash)
+	} else if !p.failedHashes[contentHash] && len(p.failedHashes) < maxQueuedRepairCount {
+		p.failedHashes[contentHash] = true
+		p.changes.NotifyAll()
+	}
+	return err
+}
+
+func (p *Policy) fetchLiveContent(ctx context.Context, contentHash index.Hash) error {
 	record, isFound, err := p.config.Catalog.LookupHash(contentHash)
 	if err != nil || !isFound || record.Retired {
 		return err
