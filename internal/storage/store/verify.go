@@ -26,7 +26,7 @@ type VerifyResult struct {
 	// CheckedCount and CheckedBytes include the corrupt blobs.
 	CheckedCount int
 	CheckedBytes int64
-	// Corrupt lists the blobs that were damaged or missing, and are now deleted.
+	// Corrupt lists the blobs that were damaged, or protected and missing, and are now deleted.
 	Corrupt []index.Blob
 }
 
@@ -108,9 +108,12 @@ func (s *Store) RecordedHashes() iter.Seq[index.Hash] {
 func (s *Store) verifyBlob(blob index.Blob) error {
 	checked, err := s.referenceEntry(blob, modeCompleteOnly)
 	if errors.Is(err, ErrMissing) {
+		// An interrupted deleteBlobs leaves the record of an unprotected blob without a file, which is no corruption.
+		_, statErr := os.Stat(s.disk.formatBlobPath(blob.SHA256))
+		wasDeleted := errors.Is(statErr, fs.ErrNotExist) && !s.options.IsProtected(blob.SHA256)
 		// With every blob protected, only a record without its file is removed.
 		removed, err := s.removeAndNotify([]index.Hash{blob.SHA256}, protectEverything)
-		if err == nil && len(removed.records) > 0 {
+		if err == nil && len(removed.records) > 0 && !wasDeleted {
 			return ErrCorrupt
 		}
 		return err

@@ -1,0 +1,8 @@
+# `verify` reported the files of a failed `clean` as corrupt
+
+- **Found by:** the model tester `outage`.
+- **Symptom:** `clean` failed for lack of file descriptors, and `verify` then counted seven corrupt files.
+- **Cause:** A deletion removes the files, syncs the directory, and then removes the records. `verify` took every record without a file for corruption.
+- **Fix:** `verify` removes the record of an absent unprotected blob without counting it. That also covers a crash during a deletion.
+- **Cost:** A retired file that another program deleted is not counted either. A truncated one still is.
+- **Test:** `e2e/scenarios/outage-failed-clean-reports-corruption.py`.
