@@ -22,9 +22,8 @@ const (
 )
 
 const (
-	defaultTimeout    = 4 * time.Second
-	defaultRetryCount = 3
-	mirrorListScheme  = "mirror+file:"
+	defaultTimeout   = 4 * time.Second
+	mirrorListScheme = "mirror+file:"
 )
 
 // Configuration holds apt's settings, keyed by lowercase name.
@@ -55,15 +54,6 @@ func (c Configuration) DownloadLimit(scheme string) int64 {
 		}
 	}
 	return 0
-}
-
-// MaxRetryCount returns the number of times that apt repeats a request after a transient failure.
-func (c Configuration) MaxRetryCount() int64 {
-	number := integerPattern.FindString(strings.TrimLeft(c.Lookup("Acquire::Retries"), " \t+"))
-	if retryCount, err := strconv.ParseInt(number, 0, 32); err == nil {
-		return retryCount
-	}
-	return defaultRetryCount
 }
 
 // HasCredentialFiles reports whether auth.conf, or a file in auth.conf.d, exists.

@@ -41,12 +41,14 @@ type method struct {
 	tlsStock *stockClient
 	// originStocks reach the origin. After a failed connection, a stock method also fails requests to other hosts.
 	originStocks *stockPool
-	proxies      aptconfig.ProxySelector
+	// alternateStocks maps the host of another mirror of a mirror list to its *stockPool.
+	alternateStocks sync.Map
+	proxies         aptconfig.ProxySelector
 	// fetchOriginURL asks the peer for the origin's URL at its first call.
 	fetchOriginURL func() string
-	// transientFailureCounts maps the URI of a release file to an *atomic.Int64. apt repeats maxRetryCount of them.
+	// transientFailureCounts maps the URI of a release file to an *atomic.Int64.
 	transientFailureCounts sync.Map
-	maxRetryCount          int64
+	retryPolicy            aptconfig.RetryPolicy
 
 	// servedReleases maps the path of each release file that the peer has delivered to its detached signature.
 	servedReleases sync.Map
@@ -96,6 +98,7 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 	defer stockMethod.stop()
 	m := newMethod(scheme, configuration, output, stockMethod.input)
 	m.originStocks = &stockPool{configuration: configuration, firstMessage: firstMessage, onExit: cancel}
+	defer m.stopAlternateMethods()
 	defer m.originStocks.stop()
 	if err := m.startOriginMethods(configuration); err != nil {
 		return err
@@ -135,7 +138,7 @@ func newMethod(scheme string, configuration aptconfig.Configuration, toApt, toSt
 		stock:         newStockClient(toStockMethod),
 		readOverrides: newOverridesReader(settings.StateDirectory),
 	}
-	m.tlsStock, m.maxRetryCount = m.stock, configuration.MaxRetryCount()
+	m.tlsStock, m.retryPolicy = m.stock, configuration.ReadRetryPolicy()
 	m.proxies.Configuration, m.fetchOriginURL = configuration, sync.OnceValue(m.requestOriginURL)
 	m.gateway = &gatewayClient{
 		address:        settings.GatewayAddress,

@@ -18,9 +18,6 @@ const (
 	MaxFutureDate = time.Hour
 	// mirrorResponseTimeout limits the wait for the start of the mirror's response in a comparison.
 	mirrorResponseTimeout = 10 * time.Second
-	// The delay between the attempts of a comparison doubles from the first value to the second, as apt's does.
-	minMirrorRetryDelay = time.Second
-	maxMirrorRetryDelay = 30 * time.Second
 )
 
 // reportRelease passes done, which describes the peer's release file, to apt.
@@ -75,13 +72,12 @@ func (m *method) isMirrorAhead(d *download, lastModified string) bool {
 		return m.stock, nil
 	}
 	// A failure that apt would repeat must not hide the mirror's update.
-	for retryCount, delay := int64(0), minMirrorRetryDelay; ; retryCount++ {
-		result := m.fetchWithRedirects(acquire, mirrorResponseTimeout, selectStock)
-		if result.lookupValue("Transient-Failure") != "true" || retryCount >= m.maxRetryCount {
+	for {
+		delay, isAllowed := m.consumeRetry(d, m.fetchWithRedirects(acquire, mirrorResponseTimeout, selectStock))
+		if !isAllowed {
 			break
 		}
 		time.Sleep(delay)
-		delay = min(2*delay, maxMirrorRetryDelay)
 	}
 	mirrorDate := readReleaseDate(mirrorPath)
 	return mirrorDate.After(peerDate) && time.Until(mirrorDate) < MaxFutureDate

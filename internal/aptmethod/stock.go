@@ -17,6 +17,8 @@ type stockClient struct {
 	handlerMutex sync.Mutex
 	// handlers has one function for each unanswered request of a URI, oldest first.
 	handlers map[string][]func(message)
+	// isReceiving is set between the start of a response and its result.
+	isReceiving atomic.Bool
 }
 
 func newStockClient(output io.Writer) *stockClient {
@@ -34,6 +36,9 @@ func (c *stockClient) sendRequest(acquire message, handleMessage func(message)) 
 
 // dispatchMessage passes received to the handler of its request, and reports whether there is one.
 func (c *stockClient) dispatchMessage(received message) bool {
+	if received.hasStatus(statusStart) || received.isResult() {
+		c.isReceiving.Store(!received.isResult())
+	}
 	uri := received.lookupValue("URI")
 	c.handlerMutex.Lock()
 	handlers := c.handlers[uri]
@@ -132,10 +137,14 @@ func (m *method) reportHold(d *download) {
 	m.toApt.writeMessage(done.withHeader("IMS-Hit", "true"))
 }
 
-// consumeRetry counts a transient failure of d, and reports whether apt would repeat the request.
-func (m *method) consumeRetry(d *download) bool {
+// consumeRetry reports whether to repeat the request for the release file d after result, and after which delay.
+// Each URI has one budget in this process, so apt's own retries do not multiply it.
+func (m *method) consumeRetry(d *download, result message) (delay time.Duration, isAllowed bool) {
+	if result.lookupValue("Transient-Failure") != "true" {
+		return 0, false
+	}
 	failureCount, _ := m.transientFailureCounts.LoadOrStore(d.uri(), new(atomic.Int64))
-	return failureCount.(*atomic.Int64).Add(1) <= m.maxRetryCount
+	return m.retryPolicy.ComputeDelay(failureCount.(*atomic.Int64).Add(1))
 }
 
 func (m *method) handleMirrorMessage(d *download, received message) {
@@ -144,9 +153,12 @@ func (m *method) handleMirrorMessage(d *download, received message) {
 	switch {
 	case received.hasStatus(statusDone) && !d.isMismatch(received):
 		m.reportDone(d, received)
-	case d.asksMirrorFirst && received.lookupValue("Transient-Failure") == "true" && m.consumeRetry(d):
-		m.toApt.writeMessage(received)
 	case received.hasStatus(statusFailure) && d.asksMirrorFirst:
+		// apt must not make these retries: apt 2.6 can hang if one file of a host succeeds while another is delayed.
+		if delay, isAllowed := m.consumeRetry(d, received); isAllowed {
+			time.AfterFunc(delay, func() { m.useStockMethod(d) })
+			return
+		}
 		d.stockFailure, d.asksMirrorFirst = received, false
 		m.gateway.repeatDownload(d)
 	case !received.hasStatus(statusFailure) && !received.hasStatus(statusDone), isAbsentReleaseFile:

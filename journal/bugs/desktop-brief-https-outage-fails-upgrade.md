@@ -3,6 +3,6 @@
 - **Found by:** the model tester `desktop`.
 - **Symptom:** With an http origin, no TLS source had the new packages, and the upgrade failed where stock apt succeeded.
 - **Cause:** The [previous fix](lastcheck-https-mirror-outage-fails-update.md) repeated the request once, and apt does so three times.
-- **Fix:** Transient failures go to apt, except the one after which it would give up (`Acquire::Retries`). That one leads to the peer.
+- **Fix:** The method [repeats the request](mirrorlist-https-retries-stall-apt.md) `Acquire::Retries` times before it asks the peer.
 - **Cost:** While such a mirror is down, the update through the peer starts after 7 s instead of 1 s.
 - **Test:** `e2e/scenarios/desktop-brief-https-outage-fails-upgrade.py`.

@@ -1,0 +1,49 @@
+package aptconfig
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// apt's defaults for Acquire::Retries and Acquire::Retries::Delay::Maximum.
+const (
+	defaultRetryCount           = 3
+	defaultMaxRetryDelaySeconds = 30
+)
+
+// falseValues lists the spellings of false in apt's configuration.
+var falseValues = []string{"0", "no", "false", "without", "off", "disable"}
+
+// RetryPolicy describes how apt repeats a request after a transient failure.
+type RetryPolicy struct {
+	maxRetryCount int64
+	maxDelay      time.Duration
+}
+
+// ReadRetryPolicy reads Acquire::Retries, Acquire::Retries::Delay and Acquire::Retries::Delay::Maximum.
+func (c Configuration) ReadRetryPolicy() RetryPolicy {
+	policy := RetryPolicy{maxRetryCount: c.lookupInteger("Acquire::Retries", defaultRetryCount)}
+	if !slices.Contains(falseValues, strings.ToLower(c.Lookup("Acquire::Retries::Delay"))) {
+		seconds := c.lookupInteger("Acquire::Retries::Delay::Maximum", defaultMaxRetryDelaySeconds)
+		policy.maxDelay = time.Duration(seconds) * time.Second
+	}
+	return policy
+}
+
+// ComputeDelay returns the delay before retry number retryNumber, which starts at 1, and whether apt makes that retry.
+// The delay doubles from 1 s to the maximum.
+func (p RetryPolicy) ComputeDelay(retryNumber int64) (delay time.Duration, isAllowed bool) {
+	const maxExponent = 31 // The maximum is a 32-bit number of seconds.
+	return min(time.Second<<min(retryNumber-1, maxExponent), p.maxDelay), retryNumber <= p.maxRetryCount
+}
+
+// lookupInteger returns the non-negative value of the setting name, or defaultValue.
+func (c Configuration) lookupInteger(name string, defaultValue int64) int64 {
+	number := integerPattern.FindString(strings.TrimLeft(c.Lookup(name), " \t+"))
+	if value, err := strconv.ParseInt(number, 0, 32); err == nil {
+		return value
+	}
+	return defaultValue
+}
