@@ -97,6 +97,9 @@ func (o *origin) serveFile(writer http.ResponseWriter, request *http.Request, re
 	// A recovery that ends during the lookups has still hidden the file from them.
 	wasRecovering := o.isRecovering()
 	sendAbsence := func(mayExist bool) {
+		if mayExist {
+			writer.Header().Set(index.PendingHeader, "1")
+		}
 		if mayExist || wasRecovering || o.isRecovering() {
 			writer.Header().Set("Retry-After", "1")
 			writer.WriteHeader(http.StatusServiceUnavailable)

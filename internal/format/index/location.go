@@ -11,6 +11,9 @@ const (
 	SessionPath = MetadataDirectory + "/session"
 )
 
+// PendingHeader marks a 503 response that concerns only the requested file, which the origin may still restore.
+const PendingHeader = "Pkgswarm-File-Pending"
+
 // FormatObjectPath returns the server path of the object whose content has
 // contentHash. The content hash of a piece hash list is its blob's PieceRoot.
 func FormatObjectPath(contentHash Hash) string {

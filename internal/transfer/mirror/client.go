@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
 )
 
@@ -38,6 +39,7 @@ var (
 type statusError struct {
 	statusCode int
 	retryAfter time.Duration
+	isPending  bool // the response has [index.PendingHeader]
 }
 
 func (e *statusError) Error() string { return fmt.Sprintf("HTTP status %d", e.statusCode) }
@@ -48,6 +50,12 @@ func readRetryAfter(err error) time.Duration {
 		return status.retryAfter
 	}
 	return 0
+}
+
+// isFilePending reports whether err shows a working server that lacks one file at present.
+func isFilePending(err error) bool {
+	status, isStatus := errors.AsType[*statusError](err)
+	return isStatus && status.isPending && status.statusCode == http.StatusServiceUnavailable
 }
 
 // client sends requests with stall timeouts and the redirect policy.
@@ -124,7 +132,7 @@ type response struct {
 	cancel          context.CancelCauseFunc
 	link            *linkMeter
 	progressTarget  atomic.Int64
-	rateTargetBytes int64 // if positive, the unread bytes after which progressTarget returns to minProgressBytes
+	rateTargetBytes atomic.Int64 // if positive, the unread bytes after which progressTarget is minProgressBytes
 	progressBytes   int
 	waitDuration    time.Duration
 	onRead          func(byteCount int) // optional
@@ -162,7 +170,11 @@ func (c *client) sendRequest(
 	case http.StatusForbidden:
 		err = errForbidden // Object stores answer 403 for a missing key.
 	default:
-		err = &statusError{statusCode: r.StatusCode, retryAfter: parseRetryAfter(r.Header.Get("Retry-After"))}
+		err = &statusError{
+			statusCode: r.StatusCode,
+			retryAfter: parseRetryAfter(r.Header.Get("Retry-After")),
+			isPending:  r.Header.Get(index.PendingHeader) != "",
+		}
 	}
 	if r.ContentLength <= maxDrainSize {
 		r.stallTimeout /= 10
@@ -205,8 +217,8 @@ func (r *response) Read(buffer []byte) (int, error) {
 	r.waitDuration += r.readDuration
 	r.progressBytes += byteCount
 	hasProgressed := int64(r.progressBytes) >= r.progressTarget.Load()
-	if r.rateTargetBytes > 0 {
-		if r.rateTargetBytes -= int64(byteCount); r.rateTargetBytes <= 0 {
+	if r.rateTargetBytes.Load() > 0 {
+		if r.rateTargetBytes.Add(-int64(byteCount)) <= 0 {
 			r.progressTarget.Store(minProgressBytes)
 			hasProgressed = true
 		}

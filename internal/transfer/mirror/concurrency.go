@@ -100,7 +100,7 @@ func isBusyStatus(err error) bool {
 // busy status, or a connection that was refused or closed before a response.
 func isRefusal(err error) bool {
 	if _, isBeforeResponse := errors.AsType[*url.Error](err); !isBeforeResponse {
-		return isBusyStatus(err)
+		return isBusyStatus(err) && !isFilePending(err)
 	}
 	causes := []error{syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EPIPE, io.EOF}
 	// net/http does not export the error of a connection that is closed before the request is written.

@@ -161,7 +161,7 @@ func (p *Pool) recordFailure(target *server, generation uint64, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
-	if !errors.Is(err, ErrNotFound) {
+	if !errors.Is(err, ErrNotFound) && !isFilePending(err) {
 		target.penaltyEnd = now.Add(penaltyDuration)
 	}
 	// One missing file does not prove that a mirror lacks the whole generation.
@@ -175,7 +175,7 @@ func (p *Pool) recordFailure(target *server, generation uint64, err error) {
 		target.staleGeneration, target.staleEnd = generation, now.Add(staleDuration)
 	}
 	// Concurrent requests that fail together count once.
-	if isAbsence(err) || now.Before(target.retryTime) {
+	if isAbsence(err) || isFilePending(err) || now.Before(target.retryTime) {
 		return
 	}
 	target.failureCount++

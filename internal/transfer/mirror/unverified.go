@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -23,7 +22,7 @@ func (t *transfer) storeUnverifiedResponse(ctx context.Context, body *response) 
 	defer stopCounting()
 	if size > maxUnlistedSize {
 		t.setRateTarget(body)
-		body.rateTargetBytes = min(size/2, maxDiscardedSize)
+		body.rateTargetBytes.Store(min(size/2, maxDiscardedSize))
 	}
 	if t.hasRateTarget {
 		var check sync.WaitGroup
@@ -43,29 +42,59 @@ func (t *transfer) storeUnverifiedResponse(ctx context.Context, body *response) 
 }
 
 // checkRateTarget removes the rate target of body before its first timeout, unless another server has the file.
+// While a server gives no definite answer, it repeats the probes, and restores the target if one succeeds.
 func (t *transfer) checkRateTarget(ctx context.Context, body *response) {
-	if notify.WaitForDelay(ctx, t.stallTimeout/2) && body.progressTarget.Load() > minProgressBytes &&
-		!t.probeAlternatives(ctx) {
+	if !notify.WaitForDelay(ctx, t.stallTimeout/2) || body.rateTargetBytes.Load() <= 0 {
+		return
+	}
+	firstProbeCtx, cancel := context.WithTimeout(ctx, t.stallTimeout/probeTimeoutDivisor)
+	defer cancel()
+	isFound, hasTransientFailure := t.probeAlternatives(firstProbeCtx)
+	if isFound {
+		return
+	}
+	body.progressTarget.Store(minProgressBytes)
+	for !isFound {
+		if !hasTransientFailure || !notify.WaitForDelay(ctx, t.stallTimeout/2) || body.rateTargetBytes.Load() <= 0 {
+			return
+		}
+		isFound, hasTransientFailure = t.probeAlternatives(ctx)
+	}
+	if t.pool.isLinkSlow() {
+		return
+	}
+	body.progressTarget.Store(preferredProgressBytes)
+	// This check follows the Store, because a concurrent Read removes the target only once.
+	if body.rateTargetBytes.Load() <= 0 {
 		body.progressTarget.Store(minProgressBytes)
 	}
 }
 
-// probeAlternatives reports whether a usable server other than t.target confirms that it has the file.
-func (t *transfer) probeAlternatives(ctx context.Context) bool {
+// probeAlternatives reports whether a usable server other than t.target confirms that it has the file,
+// and otherwise whether one may do so later.
+func (t *transfer) probeAlternatives(ctx context.Context) (isFound, hasTransientFailure bool) {
 	p, generation := t.pool, t.location.Generation
-	others := slices.DeleteFunc(p.selectServers(ctx, p.rankServers(t.source, generation)), func(other *server) bool {
-		return other == t.target || p.checkUsable(ctx, other, generation) != nil
-	})
-	ctx, cancel := context.WithTimeout(ctx, t.stallTimeout/probeTimeoutDivisor)
-	defer cancel()
+	var others []*server
+	for _, other := range p.selectServers(ctx, p.rankServers(t.source, generation)) {
+		if other == t.target {
+			continue
+		}
+		if err := p.checkUsable(ctx, other, generation); err == nil {
+			others = append(others, other)
+		} else if !isAbsence(err) {
+			hasTransientFailure = true
+		}
+	}
 	results, stopProbes := t.startProbes(ctx, others)
 	defer stopProbes()
 	for range others {
-		if result := <-results; result.err == nil {
-			return true
+		result := <-results
+		if result.err == nil {
+			return true, false
 		}
+		hasTransientFailure = hasTransientFailure || !isAbsence(result.err)
 	}
-	return false
+	return false, hasTransientFailure
 }
 
 // byteCounter is a writer that only counts.

@@ -88,3 +88,31 @@ func TestSilentMirrorsWithoutPieceHashesCostOneTimeoutEach(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowMirrorIsReplacedAfterAFailedProbe(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]struct{ latency, outageDuration time.Duration }{
+		"latency": {latency: 3 * time.Second},
+		"outage":  {outageDuration: 17 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+				startTime := time.Now()
+				fast := mirrortest.HideMetadata(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					time.Sleep(fault.latency)
+					if time.Since(startTime) < fault.outageDuration {
+						w.WriteHeader(http.StatusBadGateway)
+						return
+					}
+					f.ServeHTTP(w, r)
+				}))
+				slow := mirrortest.HideMetadata(mirrortest.TrickleBody(1024, time.Second/4)(f))
+				f.rankFirst(f.startMirrors("", slow, fast)[0])
+				checkError(t, f.publishBlob(largeSize).fetchAll(Mirrors), nil)
+				if actual := time.Since(startTime); actual >= 4*defaultStallTimeout {
+					t.Errorf("duration: expected less than %v, actual %v", 4*defaultStallTimeout, actual)
+				}
+			})
+		})
+	}
+}

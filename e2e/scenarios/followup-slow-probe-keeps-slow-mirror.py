@@ -1,0 +1,61 @@
+#!/usr/bin/env python3
+"""E8, E9: a slow response moves to the next mirror; without a working origin, a probe may take 10 s (storage.md).
+
+Trigger: the origin is stopped. Two mirrors have the package but no piece hash lists. The one that the peer asks first
+sends 4 kB/s, at which the package of 6 MB takes 25 minutes. The other is fast, but each response starts after 3 s.
+With --brief-outage, the other has no latency, and answers 502 only during the first 7 s of the transfer.
+Expected: the peer asks the other mirror after 10 s. The script allows 45 s.
+With --control the other mirror has neither fault.
+"""
+# variants: --brief-outage
+
+from lib import IS_CONTROL
+
+import sys
+import time
+
+from lib.cluster import generate_content, start_cluster
+from lib.transfer import Mirror, PipelinedClient, run_check, start_thread
+
+PATH = "pool/main/example_1_amd64.deb"
+TIMEOUT_S, LATENCY_S, OUTAGE_S = 45, 3, 7
+
+
+def check_promise():
+    mirrors, requests = [Mirror(), Mirror()], []
+
+    def intercept_request(handler, path):
+        if path != PATH:
+            handler.send_empty_response(404)
+            return True
+        requests.append((handler.server, handler.command, time.monotonic()))
+        slow_mirror, _, start_time = requests[0]
+        slow_mirror.bytes_per_second = 4000
+        if handler.server is slow_mirror or IS_CONTROL:
+            return False
+        if "--brief-outage" not in sys.argv:
+            time.sleep(LATENCY_S)
+        elif time.monotonic() - start_time < OUTAGE_S:
+            handler.send_empty_response(502)
+            return True
+        return False
+
+    with start_cluster([mirror.url for mirror in mirrors]) as cluster:
+        for mirror in mirrors:
+            mirror.root_directory, mirror.intercept_request = cluster.archive_directory, intercept_request
+        content = cluster.write_file(PATH, generate_content(PATH, 6_000_000))
+        generation = cluster.publish_archive()
+        peer = cluster.start_peer()
+        peer.wait_for_generation(generation)
+        cluster.origin.kill_process()
+
+        client, responses = PipelinedClient(peer.http_address, [PATH]), []
+        start_thread(lambda: responses.append(client.read_response())).join(TIMEOUT_S)
+        has_arrived = responses == [(200, content)]
+        slow_mirror, _, start_time = requests[0]
+        fast_requests = [f"{method} at {request_time - start_time:.0f} s"
+                         for mirror, method, request_time in requests if mirror is not slow_mirror]
+        return has_arrived, f"arrived within {TIMEOUT_S} s: {has_arrived}; requests to the fast mirror: {fast_requests}"
+
+
+run_check(check_promise)
