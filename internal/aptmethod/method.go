@@ -41,9 +41,7 @@ type method struct {
 	tlsStock *stockClient
 	// originStocks reach the origin. After a failed connection, a stock method also fails requests to other hosts.
 	originStocks *stockPool
-	// alternateStocks maps the host of another mirror of a mirror list to its *stockPool.
-	alternateStocks sync.Map
-	proxies         aptconfig.ProxySelector
+	proxies      aptconfig.ProxySelector
 	// fetchOriginURL asks the peer for the origin's URL at its first call.
 	fetchOriginURL func() string
 	// transientFailureCounts maps the URI of a release file to an *atomic.Int64.
@@ -98,7 +96,6 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 	defer stockMethod.stop()
 	m := newMethod(scheme, configuration, output, stockMethod.input)
 	m.originStocks = &stockPool{configuration: configuration, firstMessage: firstMessage, onExit: cancel}
-	defer m.stopAlternateMethods()
 	defer m.originStocks.stop()
 	if err := m.startOriginMethods(configuration); err != nil {
 		return err

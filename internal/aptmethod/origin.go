@@ -9,9 +9,7 @@ import (
 	"os"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"pkgswarm/internal/aptconfig"
@@ -23,9 +21,6 @@ const (
 	minOriginRetryDelay = time.Second
 	maxOriginRetryDelay = 16 * time.Second
 )
-
-// alternateMirrorDelay is the time without a response of the origin after which other mirrors are asked too.
-const alternateMirrorDelay = time.Second
 
 // missingFileReasons lists the stock method's reasons for a file that a mirror lacks, or has in another version.
 var missingFileReasons = []string{"HttpError403", "HttpError404", "HttpError410", "MaximumSizeExceeded"}
@@ -118,51 +113,19 @@ func (m *method) useOrigin(d *download) {
 			m.toApt.writeMessage(d.stockFailure)
 			return
 		}
-		var isReported atomic.Bool
-		timer := time.AfterFunc(alternateMirrorDelay, func() { m.useAlternateMirrors(d, uri, &isReported) })
-		defer timer.Stop()
-		m.deliverCopy(d, uri, ".origin", m.fetchFromOrigin, &isReported)
-		if !isReported.Swap(true) {
+		// The stock method would resume the mirror's bytes.
+		requestedPath := d.acquire.lookupValue("Filename")
+		outputPath := requestedPath + ".origin"
+		os.Remove(outputPath)
+		acquire := m.replaceURI(d.acquire, uri).replaceHeader("Filename", outputPath)
+		defer os.Remove(outputPath)
+		result := m.fetchFromOrigin(acquire.replaceHeader("Last-Modified", ""))
+		if !result.hasStatus(statusDone) || d.isMismatch(result) || os.Rename(outputPath, requestedPath) != nil {
 			m.toApt.writeMessage(d.stockFailure)
+			return
 		}
+		m.reportDone(d, result.replaceHeader("URI", d.uri()).replaceHeader("Filename", requestedPath))
 	}()
-}
-
-// useAlternateMirrors requests d from the other mirrors of its list, unless the origin at originURI is sending data.
-// The request to the origin continues, because every mirror may lack the file.
-func (m *method) useAlternateMirrors(d *download, originURI string, isReported *atomic.Bool) {
-	originStock, err := m.originStocks.selectClient(strings.HasPrefix(originURI, "https:"))
-	if err != nil || originStock.isReceiving.Load() {
-		return
-	}
-	// After a failure of the origin, the method of apt's next mirror can request the same file.
-	suffix := "." + strconv.Itoa(os.Getpid())
-	for _, uri := range d.listAlternateURIs() {
-		if !isReported.Load() {
-			m.deliverCopy(d, uri, suffix, m.fetchFromAlternateMirror, isReported)
-		}
-	}
-}
-
-// deliverCopy fetches d from uri to a temporary file with suffix, because the stock method would resume the mirror's
-// bytes. If the content has the expected hash and isReported is not set, it sets isReported and answers apt.
-func (m *method) deliverCopy(
-	d *download, uri, suffix string, fetchFile func(message) message, isReported *atomic.Bool,
-) {
-	requestedPath := d.acquire.lookupValue("Filename")
-	outputPath := requestedPath + suffix
-	os.Remove(outputPath)
-	defer os.Remove(outputPath)
-	acquire := m.replaceURI(d.acquire, uri).replaceHeader("Filename", outputPath)
-	result := fetchFile(acquire.replaceHeader("Last-Modified", ""))
-	if !result.hasStatus(statusDone) || d.isMismatch(result) || isReported.Swap(true) {
-		return
-	}
-	if os.Rename(outputPath, requestedPath) != nil {
-		m.toApt.writeMessage(d.stockFailure)
-		return
-	}
-	m.reportDone(d, result.replaceHeader("URI", d.uri()).replaceHeader("Filename", requestedPath))
 }
 
 // fetchFromOrigin repeats acquire while the origin is busy. apt cannot do that, because it treats a transient

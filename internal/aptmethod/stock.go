@@ -17,8 +17,6 @@ type stockClient struct {
 	handlerMutex sync.Mutex
 	// handlers has one function for each unanswered request of a URI, oldest first.
 	handlers map[string][]func(message)
-	// isReceiving is set between the start of a response and its result.
-	isReceiving atomic.Bool
 }
 
 func newStockClient(output io.Writer) *stockClient {
@@ -36,9 +34,6 @@ func (c *stockClient) sendRequest(acquire message, handleMessage func(message)) 
 
 // dispatchMessage passes received to the handler of its request, and reports whether there is one.
 func (c *stockClient) dispatchMessage(received message) bool {
-	if received.hasStatus(statusStart) || received.isResult() {
-		c.isReceiving.Store(!received.isResult())
-	}
 	uri := received.lookupValue("URI")
 	c.handlerMutex.Lock()
 	handlers := c.handlers[uri]

@@ -1,11 +1,11 @@
-# A hung origin delayed apt's next mirror by 60 s for each file
+# A hung origin delays apt's next mirror by 60 s for each file
 
 - **Found by:** the model tester `mirrorlist`.
 - **Symptom:** With a full peer and a first mirror that lacked three packages, the download took 183 s instead of 1.4 s.
 - **Cause:** apt got the first mirror's 404 only after the request to the origin had timed out.
-- **Fix:** If the origin is not sending after 1 s, the method also asks the list's other mirrors. apt gets the first copy with the expected hash.
-  A short timeout for the origin would fail the upgrade if the origin is slow and every mirror lags.
-- **Cost:** Up to two more stock methods for each such mirror. A file can be downloaded twice.
-- **Open:** The delay remains for a remote or compressed list, for a mirror that is not http or https or needs a password from `auth.conf`,
-  and after the first 8 other mirrors.
-- **Test:** `e2e/scenarios/mirrorlist-hung-origin-delays-failover.py`.
+- **Fix:** None. It is a known issue.
+- **Failed attempt:** e78aae5 also asked the list's other mirrors if the origin sent nothing for 1 s. That
+  [doubled downloads](failover-origin-pause-doubles-download.md), [ignored priorities](failover-alternate-mirror-ignores-priority.md)
+  and [missed remote lists](failover-hung-origin-blocks-remote-list.md), so it was removed.
+- **Rejected:** A short timeout, or skipping the origin after one timeout, can fail an upgrade if every mirror lags and the origin is slow or recovers.
+- **Test:** `e2e/scenarios/failover-hung-origin-blocks-remote-list.py --local`, an expected failure.
