@@ -3,10 +3,10 @@
 
 Trigger: the origin's store has lost ten retired packages, and its restore waits for a mirror that sends one at 4 kB/s.
 A peer has sharing = "lan". One client asks it for the other lost packages, and a second client for 30 live ones that
-only the origin has. With --no-trackers, the peer has the default settings and the trackers are stopped.
+only the origin has. With --sharing-off, the peer has sharing = "off".
 Expected: the live packages arrive within 10 s. With --control nobody asks for the lost packages.
 """
-# variants: --no-trackers
+# variants: --sharing-off
 # needs-idle-host
 from lib import IS_CONTROL
 import collections
@@ -20,7 +20,7 @@ from lib.transfer import PipelinedClient
 SLOW_PATH = "pool/slow_1_all.deb"
 LOST_PACKAGES = [(f"lost{index}", "1", 5000) for index in range(9)]
 LIVE_PACKAGES = [(f"live{index}", "1", 500_000) for index in range(30)]
-LIMIT_S = 10
+LIMIT_S, TIMEOUT_S = 10, 25
 
 
 def list_paths(packages):
@@ -29,7 +29,7 @@ def list_paths(packages):
 
 def check_promise(swarm):
     swarm.start_servers(origin_arguments=("--delta-threads", "0"))
-    origin, peer = swarm.origin, swarm.start_peer(*([] if "--no-trackers" in sys.argv else ["--sharing", "lan"]))
+    origin, peer = swarm.origin, swarm.start_peer("--sharing", "off" if "--sharing-off" in sys.argv else "lan")
     peer.wait_for_status("generation", swarm.publish_archive([("slow", "1", 1_000_000), *LOST_PACKAGES]))
     contents = {path: (swarm.archive_directory / path).read_bytes() for path in [SLOW_PATH, *list_paths(LOST_PACKAGES)]}
     peer.wait_for_status("generation", swarm.publish_archive(LIVE_PACKAGES, synchronizes_mirror=False))
@@ -54,15 +54,12 @@ def check_promise(swarm):
     swarm.mirror.intercept = send_slowly
     origin.start_process()
     wait_until(lambda: transfers, "the origin asks the mirror", 20)
-    if "--no-trackers" in sys.argv:
-        for tracker in swarm.trackers:
-            tracker.kill_process()
     if not IS_CONTROL:
         lost_client = PipelinedClient(peer.http_address, list_paths(LOST_PACKAGES))
     time.sleep(3)
-    start_time, client = time.monotonic(), PipelinedClient(peer.http_address, list_paths(LIVE_PACKAGES), 45)
+    start_time, client = time.monotonic(), PipelinedClient(peer.http_address, list_paths(LIVE_PACKAGES), TIMEOUT_S)
     status_counts = collections.Counter()
-    while status_counts.total() < len(LIVE_PACKAGES) and time.monotonic() - start_time < 45:
+    while status_counts.total() < len(LIVE_PACKAGES) and time.monotonic() - start_time < TIMEOUT_S:
         status_counts[client.read_response()[0]] += 1
     duration_s = time.monotonic() - start_time
     if not IS_CONTROL:
