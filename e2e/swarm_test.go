@@ -28,6 +28,8 @@ var binaryPath string
 
 var isHostIdle = flag.Bool("idle-host", false, "also enforce the limits that starved daemons exceed")
 
+var usesRaceDaemons = flag.Bool("race-daemons", false, "build the daemons with the race detector even without -race")
+
 func TestMain(m *testing.M) {
 	givenBinary := flag.String("binary", "", "absolute path of the pkgswarm to test; by default this tree is built")
 	flag.Parse()
@@ -43,7 +45,8 @@ func TestMain(m *testing.M) {
 	} else {
 		// The daemons run under the race detector whenever the tests do.
 		buildInfo, _ := debug.ReadBuildInfo()
-		usesRaceDetector := slices.Contains(buildInfo.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+		usesRaceDetector := *usesRaceDaemons ||
+			slices.Contains(buildInfo.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 		binaryPath, err = testbed.BuildBinary(context.Background(), directory, fmt.Sprint("-race=", usesRaceDetector))
 	}
 	if err != nil {

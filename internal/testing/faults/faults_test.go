@@ -22,6 +22,8 @@ import (
 
 var isHostIdle = flag.Bool("idle-host", false, "also enforce the limits on times, rates and server bytes")
 
+var usesRaceDaemons = flag.Bool("race-daemons", false, "build the daemons with the race detector even without -race")
+
 func TestSchedulesAreReproducibleAndCoverEveryKind(t *testing.T) {
 	for _, generateSchedule := range []func(uint64, int, int) Schedule{GenerateSchedule, GenerateDenseSchedule} {
 		faultCounts := make(map[string]int)
@@ -74,14 +76,14 @@ func listCoveringSchedules() []Schedule {
 	return schedules
 }
 
-// buildTestBinary builds daemons with the race detector if this test has it.
+// buildTestBinary builds daemons with the race detector if this test has it, or with -race-daemons.
 func buildTestBinary(t *testing.T) string {
 	if err := CheckSupport(); err != nil || testing.Short() {
 		t.Skip("skipped with -short, or without root:", err)
 	}
 	var buildFlags []string
 	info, _ := debug.ReadBuildInfo()
-	if slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if *usesRaceDaemons || slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		buildFlags = []string{"-race"}
 	}
 	binary, err := BuildBinary(t.Context(), t.TempDir(), buildFlags...)
