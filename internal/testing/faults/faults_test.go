@@ -118,6 +118,9 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 				os.RemoveAll(directory)
 			})
 		})
+		if *isHostIdle {
+			runs.Wait() // The limits need processors that no other schedule uses.
+		}
 	}
 	for _, schedule := range listCoveringSchedules() {
 		startSchedule(schedule.SustainedFault.Name(), schedule, Options{})
