@@ -5,6 +5,9 @@ import "strings"
 // OverridesName is the file in the peer's state directory that has the hold and the withdrawals, as compact JSON.
 const OverridesName = "apt-overrides.json"
 
+// MethodCapabilities is the method's first message to apt, without the final empty line.
+const MethodCapabilities = "100 Capabilities\nVersion: 1.2\nPipeline: true\nSend-Config: true\nSend-URI-Encoded: true\n"
+
 // launcherFormat takes the paths of pkgswarm and of the overrides, and a scheme. apt starts its methods one at
 // a time and waits for the capabilities of each, so the script sends them before it loads the program.
 const launcherFormat = `#!/bin/sh
@@ -23,7 +26,7 @@ check_limit -v 2097152
 check_limit -d 262144
 # bash and dash name the process limit differently.
 if ulimit -u >/dev/null 2>&1; then check_limit -u 256; else check_limit -p 256; fi
-printf '100 Capabilities\nVersion: 1.2\nPipeline: true\nSend-Config: true\nSend-URI-Encoded: true\n\n'
+echo '` + MethodCapabilities + `'
 exec '%[1]s' apt method %[3]s
 `
 

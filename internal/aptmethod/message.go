@@ -15,6 +15,7 @@ const (
 	statusWarning       = "104 Warning"
 	statusStart         = "200 URI Start"
 	statusDone          = "201 URI Done"
+	statusAuxiliary     = "351 Aux Request"
 	statusFailure       = "400 URI Failure"
 	statusAcquire       = "600 URI Acquire"
 	statusConfiguration = "601 Configuration"

@@ -32,7 +32,7 @@ type method struct {
 	settings aptconfig.Settings
 	// requestTemplate has the fields that all requests share.
 	requestTemplate Request
-	toApt           *messageWriter
+	toApt           *aptQueue
 	stock           *stockClient
 	gateway         *gatewayClient
 	readOverrides   func() Overrides
@@ -131,7 +131,7 @@ func newMethod(scheme string, configuration aptconfig.Configuration, toApt, toSt
 			SourceTimeout: configuration.PeerTimeout() / sourceTimeoutDivisor,
 			CanCompare:    true,
 		},
-		toApt:         &messageWriter{output: toApt},
+		toApt:         newAptQueue(toApt, configuration.ReadRetryPolicy()),
 		stock:         newStockClient(toStockMethod),
 		readOverrides: newOverridesReader(settings.StateDirectory),
 	}
@@ -187,6 +187,9 @@ func handleMessages(input *bufio.Reader, handleMessage func(message), onEnd func
 func (m *method) handleAptMessage(received message) {
 	if !received.hasStatus(statusAcquire) {
 		m.stock.writeMessage(received)
+		return
+	}
+	if !m.toApt.acceptRequest(received) {
 		return
 	}
 	d := &download{Request: m.requestTemplate, acquire: received}
