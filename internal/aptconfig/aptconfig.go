@@ -2,7 +2,6 @@
 package aptconfig
 
 import (
-	"bytes"
 	"net/url"
 	"os"
 	"path"
@@ -129,10 +128,8 @@ func ListLocations(repositoryURI string) []string {
 		return locations
 	}
 	content, _ := os.ReadFile(listPath) // apt reports an unreadable list.
-	for line := range bytes.Lines(content) {
-		if words := strings.Fields(string(line)); len(words) > 0 && !strings.HasPrefix(words[0], "#") {
-			locations = append(locations, words[0])
-		}
+	for _, mirror := range parseMirrorList(string(content)) {
+		locations = append(locations, mirror.URI)
 	}
 	return locations
 }

@@ -41,6 +41,8 @@ type method struct {
 	tlsStock *stockClient
 	// originStocks reach the origin. After a failed connection, a stock method also fails requests to other hosts.
 	originStocks *stockPool
+	originProbe  originProbe
+	failover     failoverTracker
 	proxies      aptconfig.ProxySelector
 	// fetchOriginURL asks the peer for the origin's URL at its first call.
 	fetchOriginURL func() string
@@ -97,6 +99,8 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 	m := newMethod(scheme, configuration, output, stockMethod.input)
 	m.originStocks = &stockPool{configuration: configuration, firstMessage: firstMessage, onExit: cancel}
 	defer m.originStocks.stop()
+	m.originProbe.stocks = &stockPool{configuration: configuration, firstMessage: firstMessage, onExit: cancel}
+	defer m.originProbe.stocks.stop()
 	if err := m.startOriginMethods(configuration); err != nil {
 		return err
 	}
@@ -137,6 +141,7 @@ func newMethod(scheme string, configuration aptconfig.Configuration, toApt, toSt
 	}
 	m.tlsStock, m.retryPolicy = m.stock, configuration.ReadRetryPolicy()
 	m.proxies.Configuration, m.fetchOriginURL = configuration, sync.OnceValue(m.requestOriginURL)
+	m.failover.listsDirectory, m.failover.attempts = configuration.ListsDirectory(), map[string]hostAttempts{}
 	m.gateway = &gatewayClient{
 		address:        settings.GatewayAddress,
 		timeout:        configuration.PeerTimeout(),
@@ -196,6 +201,7 @@ func (m *method) handleAptMessage(received message) {
 	d.SHA256 = strings.ToLower(received.lookupValue("Expected-SHA256"))
 	archivePath, isInArchive := m.settings.ArchiveURLs.FindPath(received.lookupValue("Target-Repo-URI"), d.uri())
 	d.Path = archivePath
+	m.failover.recordRequest(d)
 	needsRequeue := m.gateway.installation.recordRequest(d)
 	switch {
 	case needsRequeue:
@@ -258,6 +264,10 @@ func (d *download) belongsTo(archiveURLs aptconfig.ArchiveURLs) bool {
 	repositoryURI := d.acquire.lookupValue("Target-Repo-URI")
 	_, isFound := archiveURLs.FindPath(repositoryURI, d.uri())
 	return isFound || archiveURLs.ContainsSource(repositoryURI)
+}
+
+func (d *download) usesMirrorList() bool {
+	return strings.HasPrefix(d.acquire.lookupValue("Target-Repo-URI"), "mirror")
 }
 
 func (d *download) hasExpectedHash() bool {

@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"pkgswarm/internal/aptconfig"
@@ -21,6 +22,9 @@ const (
 	minOriginRetryDelay = time.Second
 	maxOriginRetryDelay = 16 * time.Second
 )
+
+// probeOutputPath cannot be created, so no response to a probe leaves a file.
+const probeOutputPath = os.DevNull + "/probe"
 
 // missingFileReasons lists the stock method's reasons for a file that a mirror lacks, or has in another version.
 var missingFileReasons = []string{"HttpError403", "HttpError404", "HttpError410", "MaximumSizeExceeded"}
@@ -103,13 +107,20 @@ func (m *method) findOriginURI(d *download) string {
 func (m *method) useOrigin(d *download) {
 	isMissing := d.stockFailure.hasStatus(statusDone) ||
 		slices.Contains(missingFileReasons, d.stockFailure.lookupValue("FailReason"))
-	if !isMissing {
+	if !isMissing && !d.usesMirrorList() {
 		m.toApt.writeMessage(d.stockFailure)
 		return
 	}
 	go func() {
-		uri := m.findOriginURI(d)
-		if uri == "" {
+		failover := m.failover.queryState(d)
+		if failover.isOriginDeferred {
+			d.RequiresTLS = false // The method that deferred the request has accepted the origin's scheme.
+		}
+		var uri string
+		if isMissing || failover.isOriginDeferred {
+			uri = m.findOriginURI(d)
+		}
+		if uri == "" || m.deferOrigin(d, failover) {
 			m.toApt.writeMessage(d.stockFailure)
 			return
 		}
@@ -126,6 +137,55 @@ func (m *method) useOrigin(d *download) {
 		}
 		m.reportDone(d, result.replaceHeader("URI", d.uri()).replaceHeader("Filename", requestedPath))
 	}()
+}
+
+// deferOrigin reports whether apt must try the next mirror of its list first, because the origin does not answer.
+// The method of that mirror then takes over the request to the origin.
+func (m *method) deferOrigin(d *download, failover failoverState) bool {
+	// After a wrong hash or size, apt may skip the other mirrors.
+	hasNextRequest := failover.hasNextMethodRequest() &&
+		strings.HasPrefix(d.stockFailure.lookupValue("FailReason"), "HttpError")
+	// The next method must find the file at the origin even after a redirect.
+	canTakeOver := failover.isHostListed && d.SHA256 != "" &&
+		m.settings.ArchiveURLs.ContainsSource(d.acquire.lookupValue("Target-Repo-URI"))
+	if !hasNextRequest || !canTakeOver || m.probeOrigin() {
+		return false
+	}
+	m.failover.recordOriginDeferral(d)
+	return true
+}
+
+// originProbe is the state of [method.probeOrigin].
+type originProbe struct {
+	// stocks is separate from the downloads' pool, because a stock method answers in order.
+	stocks *stockPool
+	mutex  sync.Mutex
+	// pending is nil unless a request is open. The result cancels it before its deadline.
+	pending context.Context
+}
+
+// probeOrigin reports whether a request to the origin ends within the source timeout. Concurrent calls share one
+// request. It names an absent object, because a stock method cannot cancel a download.
+func (m *method) probeOrigin() bool {
+	probe := &m.originProbe
+	probe.mutex.Lock()
+	if probe.pending == nil {
+		ctx, cancel := context.WithTimeout(context.Background(), m.requestTemplate.SourceTimeout)
+		probe.pending = ctx
+		go func() {
+			defer cancel()
+			uri := strings.TrimSuffix(m.resolveOriginURL(), "/") + "/" + index.FormatObjectPath(index.Hash{})
+			acquire := m.replaceURI(newMessage(statusAcquire, uri), uri).withHeader("Filename", probeOutputPath)
+			m.fetchWithRedirects(acquire, 0, probe.stocks.selectClient)
+			probe.mutex.Lock()
+			defer probe.mutex.Unlock()
+			probe.pending = nil
+		}()
+	}
+	pending := probe.pending
+	probe.mutex.Unlock()
+	<-pending.Done()
+	return errors.Is(pending.Err(), context.Canceled)
 }
 
 // fetchFromOrigin repeats acquire while the origin is busy. apt cannot do that, because it treats a transient

@@ -80,10 +80,10 @@ func (q *aptQueue) acceptRequest(acquire message) bool {
 		return false
 	}
 	q.openRequestCount++
-	if (&download{acquire: acquire}).isIndex() {
+	if d := (&download{acquire: acquire}); d.isIndex() {
 		q.indexPaths[uri] = outputPath
 		q.retries[outputPath] = retryState{failureCount: q.retries[outputPath].failureCount}
-		q.canAddItems = q.canAddItems || strings.HasPrefix(acquire.lookupValue("Target-Repo-URI"), "mirror")
+		q.canAddItems = q.canAddItems || d.usesMirrorList()
 	}
 	return true
 }

@@ -22,10 +22,11 @@ const (
 
 // reportRelease passes done, which describes the peer's release file, to apt.
 // If header asks for a comparison and apt's mirror is ahead, apt gets the mirror's file instead.
+// If that mirror fails and its list has another one, apt gets the failure.
 func (m *method) reportRelease(d *download, done message, header http.Header) {
 	go func() {
 		needsComparison := header.Get(CompareHeader) != "" && d.stockFailure == ""
-		if needsComparison && m.isMirrorAhead(d, header.Get("Last-Modified")) {
+		if needsComparison && m.mustUseMirror(d, header.Get("Last-Modified")) {
 			os.Remove(d.acquire.lookupValue("Filename"))
 			m.useStockMethod(d)
 			return
@@ -53,9 +54,10 @@ func (m *method) deliverSignature(d *download) bool {
 	return true
 }
 
-// isMirrorAhead reports whether apt's mirror has a later Date than the saved file of d, which has lastModified.
+// mustUseMirror reports whether apt's mirror has a later Date than the saved file of d, which has lastModified,
+// or fails while a later mirror of its list may have one. It stores such a failure in d.
 // The stock method makes the request, because only it has apt's proxy and credentials.
-func (m *method) isMirrorAhead(d *download, lastModified string) bool {
+func (m *method) mustUseMirror(d *download, lastModified string) bool {
 	peerPath := d.acquire.lookupValue("Filename")
 	peerDate := readReleaseDate(peerPath)
 	if peerDate.IsZero() {
@@ -71,13 +73,20 @@ func (m *method) isMirrorAhead(d *download, lastModified string) bool {
 		}
 		return m.stock, nil
 	}
-	// A failure that apt would repeat must not hide the mirror's update.
-	for {
-		delay, isAllowed := m.consumeRetry(d, m.fetchWithRedirects(acquire, mirrorResponseTimeout, selectStock))
-		if !isAllowed {
-			break
+	if !m.failover.queryState(d).mayHaveNextMirror() {
+		// A failure that apt would repeat must not hide the mirror's update.
+		for {
+			delay, isAllowed := m.consumeRetry(d, m.fetchWithRedirects(acquire, mirrorResponseTimeout, selectStock))
+			if !isAllowed {
+				break
+			}
+			time.Sleep(delay)
 		}
-		time.Sleep(delay)
+	} else if result := m.fetchWithRedirects(acquire, 0, selectStock); !result.hasStatus(statusDone) {
+		if result.hasStatus(statusFailure) {
+			d.stockFailure = result.replaceHeader("URI", d.uri())
+		}
+		return true
 	}
 	mirrorDate := readReleaseDate(mirrorPath)
 	return mirrorDate.After(peerDate) && time.Until(mirrorDate) < MaxFutureDate

@@ -29,6 +29,11 @@ func (i *installation) serveSiblings() {
 	if err != nil {
 		return
 	}
+	acceptSiblings(listener, func(connection net.Conn) { _ = json.NewEncoder(connection).Encode(i.listPackages()) })
+}
+
+// acceptSiblings calls handleConnection for each sibling that connects to listener.
+func acceptSiblings(listener net.Listener, handleConnection func(net.Conn)) {
 	defer listener.Close()
 	for {
 		connection, err := listener.Accept()
@@ -36,7 +41,7 @@ func (i *installation) serveSiblings() {
 			return
 		}
 		if isSiblingConnection(connection) && connection.SetDeadline(time.Now().Add(siblingTimeout)) == nil {
-			_ = json.NewEncoder(connection).Encode(i.listPackages())
+			handleConnection(connection)
 		}
 		connection.Close()
 	}
@@ -99,18 +104,26 @@ func querySiblings() (packages []requestedPackage, isComplete bool) {
 }
 
 func fetchPackages(processID string, deadline time.Time) (packages []requestedPackage, err error) {
-	connection, err := net.Dial("unix", formatSiblingAddress(processID))
+	connection, err := dialSibling(formatSiblingAddress(processID), deadline)
 	if err != nil {
 		return nil, err
 	}
 	defer connection.Close()
-	if !isSiblingConnection(connection) {
-		return nil, fmt.Errorf("the socket of process %s has another owner", processID)
-	}
-	if err = connection.SetDeadline(deadline); err == nil {
-		err = json.NewDecoder(connection).Decode(&packages)
-	}
+	err = json.NewDecoder(connection).Decode(&packages)
 	return packages, err
+}
+
+func dialSibling(address string, deadline time.Time) (net.Conn, error) {
+	connection, err := net.Dial("unix", address)
+	if err != nil {
+		return nil, err
+	}
+	if !isSiblingConnection(connection) {
+		connection.Close()
+		return nil, fmt.Errorf("the socket %s has another owner", address)
+	}
+	_ = connection.SetDeadline(deadline) // This fails only on a closed socket.
+	return connection, nil
 }
 
 func isSiblingConnection(connection net.Conn) (isSibling bool) {

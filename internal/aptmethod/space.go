@@ -105,7 +105,7 @@ func (i *installation) recordRequest(d *download) (needsRequeue bool) {
 	defer i.mutex.Unlock()
 	if size := d.packageSize(); size > 0 {
 		i.packages = append(i.packages, requestedPackage{d.uri(), d.acquire.lookupValue("Filename"), size})
-		if len(i.packages) == 1 && strings.HasPrefix(d.acquire.lookupValue("Target-Repo-URI"), "mirror") {
+		if len(i.packages) == 1 && d.usesMirrorList() {
 			return true
 		}
 	}

@@ -149,7 +149,11 @@ func (m *method) handleMirrorMessage(d *download, received message) {
 	case received.hasStatus(statusDone) && !d.isMismatch(received):
 		m.reportDone(d, received)
 	case received.hasStatus(statusFailure) && d.asksMirrorFirst:
-		// apt must not make these retries: apt 2.6 can hang if one file of a host succeeds while another is delayed.
+		if m.failover.queryState(d).mayHaveNextMirror() {
+			m.toApt.writeMessage(received)
+			return
+		}
+		// After the last of its own retries, apt would not ask again.
 		if delay, isAllowed := m.consumeRetry(d, received); isAllowed {
 			time.AfterFunc(delay, func() { m.useStockMethod(d) })
 			return

@@ -1,0 +1,96 @@
+package aptconfig
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"pkgswarm/internal/format/debian"
+)
+
+// maxMirrorListSize limits the decompressed list. apt limits the file to 1 MiB.
+const maxMirrorListSize = 16 << 20
+
+// targetFields maps each tag of a mirror list to the Target- headers of a request that apt compares with it.
+var targetFields = map[string][]string{
+	"arch": {"Architecture"}, "architecture": {"Architecture"}, "lang": {"Language"}, "language": {"Language"},
+	"codename": {"Codename", "Release"}, "suite": {"Suite", "Release"}, "release": {"Release"},
+	"component": {"Component"}, "type": {"Type"},
+}
+
+// Mirror is a line of a mirror list.
+type Mirror struct {
+	URI string
+	// allowedValues is keyed by the name of a request's header.
+	allowedValues map[string][]string
+}
+
+// MatchesRequest reports whether apt uses the mirror for the request whose headers lookupHeader returns.
+func (m Mirror) MatchesRequest(lookupHeader func(name string) string) bool {
+	for name, values := range m.allowedValues {
+		if value := lookupHeader(name); value != "" && !slices.Contains(values, value) {
+			return false
+		}
+	}
+	return true
+}
+
+// ReadMirrorList returns the mirrors of the source with repositoryURI. For a remote list it reads apt's copy.
+func ReadMirrorList(listsDirectory, repositoryURI string) ([]Mirror, error) {
+	listPath, isLocal := strings.CutPrefix(normalizeURI(repositoryURI), mirrorListScheme)
+	if !isLocal {
+		listPath = filepath.Join(listsDirectory, "auxfiles", formatListFileName(repositoryURI))
+	}
+	file, err := os.Open(listPath)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decoder, err := debian.DecompressAsApt(listPath, file)
+	if err != nil {
+		return nil, err
+	}
+	defer decoder.Close()
+	content, err := io.ReadAll(io.LimitReader(decoder, maxMirrorListSize))
+	if err != nil {
+		return nil, err
+	}
+	return parseMirrorList(string(content)), nil
+}
+
+func parseMirrorList(content string) (mirrors []Mirror) {
+	for line := range strings.Lines(content) {
+		words := strings.Fields(line)
+		if len(words) == 0 || strings.HasPrefix(words[0], "#") {
+			continue
+		}
+		mirror := Mirror{URI: words[0], allowedValues: map[string][]string{}}
+		for _, tag := range words[1:] {
+			name, value, _ := strings.Cut(tag, ":")
+			for _, field := range targetFields[name] {
+				mirror.allowedValues["Target-"+field] = append(mirror.allowedValues["Target-"+field], value)
+			}
+		}
+		mirrors = append(mirrors, mirror)
+	}
+	return mirrors
+}
+
+// formatListFileName returns the name under which apt stores the file at uri.
+func formatListFileName(uri string) string {
+	_, location, _ := strings.Cut(RemoveCredentials(strings.TrimSuffix(uri, "/")), ":")
+	// apt omits the brackets of an IPv6 address.
+	location = strings.NewReplacer("[", "", "]", "").Replace(strings.TrimPrefix(location, "//"))
+	var name strings.Builder
+	for _, character := range []byte(location) {
+		if character <= ' ' || character > '~' || strings.IndexByte(`!"#$%&*<=>@\^_{|}~`, character) >= 0 {
+			fmt.Fprintf(&name, "%%%02x", character)
+		} else {
+			name.WriteByte(character)
+		}
+	}
+	return strings.ReplaceAll(name.String(), "/", "_")
+}

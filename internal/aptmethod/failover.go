@@ -1,0 +1,147 @@
+package aptmethod
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"pkgswarm/internal/aptconfig"
+)
+
+// failoverTracker finds out which mirrors of a list apt has tried for a file. apt does not tell that, and starts one
+// method for each host, so each method answers its siblings on a socket. It is safe for concurrent use.
+type failoverTracker struct {
+	listsDirectory string
+	queryMutex     sync.Mutex
+
+	mutex sync.Mutex
+	// attempts is keyed by Filename, which is the same at every mirror.
+	attempts map[string]hostAttempts
+	// servedAddresses is the set of this process's socket addresses.
+	servedAddresses sync.Map
+}
+
+// hostAttempts describes the requests for one file that one method has received.
+type hostAttempts struct {
+	URIs []string
+	// IsOriginDeferred is set if a mirror lacked the file, and apt got that result without a request to the origin.
+	IsOriginDeferred bool
+}
+
+// failoverState describes apt's progress through a mirror list for one file. It is zero for any other source.
+type failoverState struct {
+	untriedMirrorURIs []string
+	isListUnreadable  bool
+	isOriginDeferred  bool
+	// isHostListed is false after a redirect to a host outside the list, whose method no sibling queries.
+	isHostListed bool
+}
+
+// mayHaveNextMirror reports whether apt may request the file elsewhere after a failure.
+func (s failoverState) mayHaveNextMirror() bool {
+	return s.isListUnreadable || len(s.untriedMirrorURIs) > 0
+}
+
+// hasNextMethodRequest reports whether a pkgswarm method gets another request before the file fails.
+func (s failoverState) hasNextMethodRequest() bool {
+	return slices.ContainsFunc(s.untriedMirrorURIs, func(uri string) bool {
+		return strings.HasPrefix(uri, "http://") || strings.HasPrefix(uri, "https://")
+	})
+}
+
+// formatFailoverAddress returns the socket address of the method that apt starts for uri.
+func formatFailoverAddress(uri string) string {
+	var queueName string
+	if target, err := url.Parse(aptconfig.RemoveCredentials(uri)); err == nil {
+		queueName = target.Scheme + ":" + target.Hostname()
+	}
+	return fmt.Sprintf("@pkgswarm-failover-%d-%x", os.Getppid(), sha256.Sum256([]byte(queueName)))
+}
+
+func (t *failoverTracker) recordRequest(d *download) {
+	if !d.usesMirrorList() {
+		return
+	}
+	t.updateAttempts(d, func(attempts *hostAttempts) {
+		attempts.URIs = append(attempts.URIs, aptconfig.RemoveCredentials(d.uri()))
+	})
+	address := formatFailoverAddress(d.uri())
+	if _, isServed := t.servedAddresses.LoadOrStore(address, nil); isServed {
+		return
+	}
+	if listener, err := net.Listen("unix", address); err == nil {
+		go acceptSiblings(listener, t.answerQuery)
+	}
+}
+
+func (t *failoverTracker) recordOriginDeferral(d *download) {
+	t.updateAttempts(d, func(attempts *hostAttempts) { attempts.IsOriginDeferred = true })
+}
+
+func (t *failoverTracker) updateAttempts(d *download, update func(*hostAttempts)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	outputPath := d.acquire.lookupValue("Filename")
+	attempts := t.attempts[outputPath]
+	update(&attempts)
+	t.attempts[outputPath] = attempts
+}
+
+func (t *failoverTracker) answerQuery(connection net.Conn) {
+	var outputPath string
+	if json.NewDecoder(connection).Decode(&outputPath) != nil {
+		return
+	}
+	t.mutex.Lock()
+	attempts := t.attempts[outputPath]
+	t.mutex.Unlock()
+	_ = json.NewEncoder(connection).Encode(attempts)
+}
+
+// queryAttempts returns no attempts if apt has not started a method for mirrorURI.
+func queryAttempts(mirrorURI, outputPath string) (attempts hostAttempts) {
+	connection, err := dialSibling(formatFailoverAddress(mirrorURI), time.Now().Add(siblingTimeout))
+	if err != nil {
+		return attempts
+	}
+	defer connection.Close()
+	if json.NewEncoder(connection).Encode(outputPath) == nil {
+		_ = json.NewDecoder(connection).Decode(&attempts)
+	}
+	return attempts
+}
+
+// queryState can block for siblingTimeout for each mirror.
+func (t *failoverTracker) queryState(d *download) (state failoverState) {
+	if !d.usesMirrorList() {
+		return state
+	}
+	// Concurrent queries for a whole upgrade could exceed a socket's backlog.
+	t.queryMutex.Lock()
+	defer t.queryMutex.Unlock()
+	mirrors, err := aptconfig.ReadMirrorList(t.listsDirectory, d.acquire.lookupValue("Target-Repo-URI"))
+	state.isListUnreadable = err != nil
+	for _, mirror := range mirrors {
+		if !mirror.MatchesRequest(d.acquire.lookupValue) {
+			continue
+		}
+		attempts := queryAttempts(mirror.URI, d.acquire.lookupValue("Filename"))
+		state.isOriginDeferred = state.isOriginDeferred || attempts.IsOriginDeferred
+		isAtMirror := func(uri string) bool {
+			_, isFound := aptconfig.ArchiveURLs{mirror.URI}.FindPath("", uri)
+			return isFound
+		}
+		if !slices.ContainsFunc(attempts.URIs, isAtMirror) {
+			state.untriedMirrorURIs = append(state.untriedMirrorURIs, mirror.URI)
+		}
+		state.isHostListed = state.isHostListed || formatFailoverAddress(mirror.URI) == formatFailoverAddress(d.uri())
+	}
+	return state
+}
