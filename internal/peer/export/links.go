@@ -110,7 +110,8 @@ func (e *Exporter) readRetiredLists(generation catalog.Reader) map[string]index.
 	return contentHashes
 }
 
-// RestoreStore links the valid exported copies of generation's files into the store, if that lacks them.
+// RestoreStore links the valid exported copies of generation's live and retired files into the store,
+// if that lacks them.
 func (e *Exporter) RestoreStore(ctx context.Context, generation catalog.Reader) error {
 	var sources []store.LinkSource
 	addIfMissing := func(blob index.Blob, path string) {
@@ -122,11 +123,13 @@ func (e *Exporter) RestoreStore(ctx context.Context, generation catalog.Reader) 
 	for _, object := range head.Objects() {
 		addIfMissing(object.Blob, index.FormatObjectPath(object.SHA256))
 	}
-	for entry, err := range generation.Entries("") {
+	for record, err := range generation.NewestRecords() {
 		if err != nil {
 			return err
 		}
-		addIfMissing(entry.Blob, entry.Path)
+		if !record.Retired || debian.IsImmutablePath(record.Path) {
+			addIfMissing(record.Blob, record.Path)
+		}
 	}
 	return e.blobs.LinkFiles(ctx, sources, e.onRestore)
 }

@@ -158,7 +158,7 @@ func (b *Batch) Import(content io.Reader, size int64) (blob index.Blob, err erro
 		blob = staged.blob
 		// A stored copy is preferred to the staged one, so a corrupt one must be deleted first.
 		if s.IsComplete(blob.SHA256) {
-			if err := s.verifyBlob(blob); err != nil && !errors.Is(err, ErrCorrupt) {
+			if err := s.verifyBlob(blob); err != nil && !matchesAny(err, ErrCorrupt, ErrMissing) {
 				return err
 			}
 		}

@@ -29,6 +29,8 @@ func (s *Store) loadIdlePartials() error {
 				s.addIdlePartial(contentHash)
 			} else if blob, isQuarantined := parseQuarantineName(name); isQuarantined {
 				s.startTask(func() { s.retryQuarantinedFile(blob) })
+			} else if s.marksInterruptedDeletion(name) {
+				continue
 			} else if err := s.removeOrphan(s.disk.partialDirectory + "/" + name); err != nil {
 				return err
 			}

@@ -221,9 +221,12 @@ func (s *Store) deleteBlobs(records []record) (firstErr error) {
 	for group := range slices.Chunk(records, maxGroupLength) {
 		group = slices.DeleteFunc(slices.Clone(group), func(deleted record) bool {
 			s.options.RemoveLinks(deleted.blob.SHA256)
+			s.disk.createDeletionMarker(deleted.blob.SHA256)
 			err := s.disk.removeContent(s.disk.formatBlobPath(deleted.blob.SHA256))
 			if firstErr = cmp.Or(firstErr, err); err == nil {
 				_ = s.unmarkRelayed(deleted.blob.SHA256) // The next Acquire repeats it.
+			} else {
+				s.disk.removeDeletionMarker(deleted.blob.SHA256)
 			}
 			return err != nil
 		})
@@ -235,6 +238,9 @@ func (s *Store) deleteBlobs(records []record) (firstErr error) {
 		}
 		if err := s.updateRecords(group, deleteRecord); err != nil {
 			return err
+		}
+		for _, deleted := range group {
+			s.disk.removeDeletionMarker(deleted.blob.SHA256)
 		}
 	}
 	return firstErr

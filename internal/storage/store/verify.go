@@ -26,7 +26,7 @@ type VerifyResult struct {
 	// CheckedCount and CheckedBytes include the corrupt blobs.
 	CheckedCount int
 	CheckedBytes int64
-	// Corrupt lists the blobs that were damaged, or protected and missing, and are now deleted.
+	// Corrupt lists the blobs that were damaged or missing, and are now deleted.
 	Corrupt []index.Blob
 }
 
@@ -61,7 +61,9 @@ func (s *Store) Verify(ctx context.Context, onProgress func(VerifyResult)) (Veri
 			defer resultMutex.Unlock()
 			if errors.Is(err, ErrCorrupt) {
 				result.Corrupt = append(result.Corrupt, stored.listBlobs()[0])
-			} else if err != nil && !errors.Is(err, ErrWithdrawn) {
+			} else if matchesAny(err, ErrMissing, ErrWithdrawn) {
+				return nil
+			} else if err != nil {
 				return err
 			}
 			result.CheckedCount++
@@ -88,7 +90,7 @@ func (s *Store) VerifyContent(contentHash index.Hash) error {
 	if !isFound {
 		return nil
 	}
-	if err := s.verifyBlob(stored.blob); !errors.Is(err, ErrCorrupt) {
+	if err := s.verifyBlob(stored.blob); !matchesAny(err, ErrCorrupt, ErrMissing) {
 		return IgnoreWithdrawn(err)
 	}
 	return nil
@@ -105,18 +107,18 @@ func (s *Store) RecordedHashes() iter.Seq[index.Hash] {
 	}
 }
 
+// verifyBlob returns [ErrMissing] for a blob that the store itself has deleted.
 func (s *Store) verifyBlob(blob index.Blob) error {
 	checked, err := s.referenceEntry(blob, modeCompleteOnly)
 	if errors.Is(err, ErrMissing) {
-		// An interrupted deleteBlobs leaves the record of an unprotected blob without a file, which is no corruption.
-		_, statErr := os.Stat(s.disk.formatBlobPath(blob.SHA256))
-		wasDeleted := errors.Is(statErr, fs.ErrNotExist) && !s.options.IsProtected(blob.SHA256)
+		// An interrupted deleteBlobs leaves a record without a file, which is no corruption.
+		wasDeleted := s.disk.hasDeletionMarker(blob.SHA256) && !s.options.IsProtected(blob.SHA256)
 		// With every blob protected, only a record without its file is removed.
 		removed, err := s.removeAndNotify([]index.Hash{blob.SHA256}, protectEverything)
 		if err == nil && len(removed.records) > 0 && !wasDeleted {
 			return ErrCorrupt
 		}
-		return err
+		return cmp.Or(err, ErrMissing)
 	}
 	if err != nil {
 		return err
