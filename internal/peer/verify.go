@@ -2,27 +2,23 @@ package peer
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
-	"slices"
 	"time"
 
-	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/daemon/control"
-	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
+	"pkgswarm/internal/storage/scrub"
 	"pkgswarm/internal/storage/store"
 )
 
 const (
-	// scrubTimeName is the file in the state directory whose modification time is the end of the last scrub.
-	scrubTimeName = "scrub-time"
-	scrubInterval = 24 * time.Hour
-	// minScrubDelay leaves the disk to the first switch after a start.
-	minScrubDelay = 30 * time.Second
+	scrubTimeName   = "scrub-time"
+	scrubCursorName = "scrub-cursor"
+	scrubInterval   = 24 * time.Hour
+	// firstScrubDelay leaves the disk to the first switch after a start.
+	firstScrubDelay = 30 * time.Second
 	// scrubPauseFactor is the ratio of a scrub's pauses to its reading time.
 	scrubPauseFactor = 19
 	maxScrubPause    = 2 * time.Second
@@ -61,46 +57,24 @@ func (p *peer) handleVerify(
 
 // runScrubs periodically verifies the store and the export, so that corrupt data that nobody reads is replaced.
 func (p *peer) runScrubs(ctx context.Context) {
-	path, delay := p.formatStatePath(scrubTimeName), minScrubDelay
-	recordTime := func() {
-		if err := durable.WriteFile(path, nil, 0o644); err != nil {
-			p.logger.Warn("scrub time not saved", "error", err)
-		}
+	config := scrub.Config{
+		Store: p.store, Logger: p.logger,
+		TimePath: p.formatStatePath(scrubTimeName), CursorPath: p.formatStatePath(scrubCursorName),
+		Interval: scrubInterval, InitialDelay: firstScrubDelay, MaxStartDelay: scrubInterval,
+		StartPass: func(ctx context.Context) error {
+			p.waitForFirstSwitch(ctx) // The verification of the export blocks a commit.
+			_, err := p.switcher.VerifyExport(ctx)
+			return err
+		},
+		ComputePause: func(_ int64, readDuration time.Duration) time.Duration {
+			return min(scrubPauseFactor*readDuration, maxScrubPause)
+		},
 	}
-	if info, err := os.Stat(path); p.isStoreNew {
-		recordTime()
-		delay = scrubInterval
-	} else if err == nil && p.exporter == nil {
+	if p.isStoreNew {
+		config.InitialDelay = scrubInterval
+	} else if p.exporter != nil {
 		// An exporting peer scrubs after each start, because the web server does not verify what it reads.
-		delay = max(delay, scrubInterval-time.Since(info.ModTime()).Abs())
+		config.MaxStartDelay = firstScrubDelay
 	}
-	for ; notify.WaitForDelay(ctx, delay); delay = scrubInterval {
-		_, exportErr := p.switcher.VerifyExport(ctx)
-		if err := errors.Join(exportErr, p.scrubStore(ctx)); err == nil {
-			recordTime()
-		} else if ctx.Err() == nil {
-			p.logger.Error("scrub failed", "error", err)
-		}
-	}
-}
-
-// scrubStore verifies every blob. It begins at a random hash, so that frequent restarts exclude none.
-func (p *peer) scrubStore(ctx context.Context) (lastErr error) {
-	var firstHash index.Hash
-	rand.Read(firstHash[:])
-	for _, hasWrapped := range []bool{false, true} {
-		for contentHash := range p.store.RecordedHashes() {
-			if (slices.Compare(contentHash[:], firstHash[:]) < 0) != hasWrapped {
-				continue
-			}
-			startTime := time.Now()
-			if err := p.store.VerifyContent(contentHash); err != nil {
-				lastErr = err
-			}
-			if !notify.WaitForDelay(ctx, min(scrubPauseFactor*time.Since(startTime), maxScrubPause)) {
-				return context.Cause(ctx)
-			}
-		}
-	}
-	return lastErr
+	scrub.Run(ctx, config)
 }

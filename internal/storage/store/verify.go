@@ -96,6 +96,14 @@ func (s *Store) VerifyContent(contentHash index.Hash) error {
 	return nil
 }
 
+// VerifyUnrecordedFiles is [Store.Verify] for the files that the database lacks.
+func (s *Store) VerifyUnrecordedFiles(ctx context.Context) error {
+	if err := s.WaitForRebuild(ctx); err != nil {
+		return err
+	}
+	return s.adoptUnrecordedFiles(ctx)
+}
+
 // RecordedHashes iterates in order over the hashes of the recorded blobs, including those that have lost their file.
 func (s *Store) RecordedHashes() iter.Seq[index.Hash] {
 	return func(yield func(index.Hash) bool) {
