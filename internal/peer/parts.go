@@ -196,3 +196,11 @@ func (p *peer) handleRemoval(blob index.Blob) {
 		p.retention.HandleRemoval(blob.SHA256)
 	}
 }
+
+// handleRestore is the store's callback for a blob that is readable again.
+func (p *peer) handleRestore(blob index.Blob) {
+	if p.hasParts.Load() {
+		p.offerBlob(blob)
+		p.switcher.RequestRefresh()
+	}
+}

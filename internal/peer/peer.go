@@ -148,7 +148,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		MaxSize: int64(config.MaxStoreSize), MinFreeSpace: minFreeSpace,
 		IsProtected: p.isProtected, OnRemove: p.handleRemoval, OnRemoveRelayed: p.forgetBlob,
 		RemoveLinks: p.removeExportedLinks, Logger: logger,
-		OnRestore: p.offerBlob, OnRebuild: p.keyChanges.NotifyAll, HasKeyConflict: p.hasKeyConflict,
+		OnRestore: p.handleRestore, OnRebuild: p.keyChanges.NotifyAll, HasKeyConflict: p.hasKeyConflict,
 	})
 	if err != nil {
 		return err

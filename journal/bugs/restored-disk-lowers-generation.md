@@ -6,8 +6,8 @@
 - **Fix:** After a start, the gateway and `get` use a mutable path only after a source's answer and the switch.
   The model tester `replica` found that `status` was behind even with every server up. `status` and `list` now wait for the
   first switch, until 3 s after the start.
-- **Not attempted:** a switch that takes longer, and a replica whose export is ahead of its restored state, still show the
-  restored generation. `latest_generation` then has the later one.
+  A replica whose export is ahead [catches up from that](store-export-ahead-of-restored-state.md).
+- **Not attempted:** a switch that takes longer still shows the restored generation. `latest_generation` then has the later one.
 - **Still open, with no fix:** `status` and `list` show the restored generation until a source answers
   (`e2e/scenarios/store-restored-disk-lowers-generation.py`). Take a peer that stops at generation 1. In one history it
   starts again without sources. In another it reaches generation 2, its disk image is restored, and it starts without sources.

@@ -134,6 +134,15 @@ func (e *Exporter) RestoreStore(ctx context.Context, generation catalog.Reader) 
 	return e.blobs.LinkFiles(ctx, sources, e.onRestore)
 }
 
+// RestoreObject is [Exporter.RestoreStore] for one index object.
+func (e *Exporter) RestoreObject(ctx context.Context, object index.Blob) error {
+	if e.blobs.IsComplete(object.SHA256) {
+		return nil
+	}
+	source := store.LinkSource{Blob: object, Path: filepath.Join(e.directory, index.FormatObjectPath(object.SHA256))}
+	return e.blobs.LinkFiles(ctx, []store.LinkSource{source}, e.onRestore)
+}
+
 // RemoveContents deletes the exported files that have one of contentHashes. It reads
 // every file, and so works for a tree that no catalog describes.
 func (e *Exporter) RemoveContents(ctx context.Context, contentHashes []index.Hash) (err error) {

@@ -43,6 +43,7 @@ func (s *Switcher) startEarlyFetches(ctx context.Context, head index.Head) catal
 	earlyContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	s.earlyFetches.cancelAll = cancel
 	return func(ctx context.Context, object index.Location) (io.ReadCloser, error) {
+		s.restoreObject(ctx, object.Blob)
 		reader, err := s.config.Fetcher.OpenObject(ctx, object)
 		hasOnlyLiveEntries := slices.ContainsFunc(head.Sections, func(section index.Section) bool {
 			return object.Blob == section.Snapshot || object.Blob == section.Delta.Blob

@@ -75,11 +75,12 @@ func (s *Switcher) exportStoredFiles(ctx context.Context) error {
 // VerifyExport returns the number of stored files that are missing or wrong in the export, and starts their repair.
 func (s *Switcher) VerifyExport(ctx context.Context) (int, error) {
 	s.commitMutex.Lock()
-	defer s.commitMutex.Unlock()
 	s.detectDeletedExport()
 	if s.config.Exporter == nil || s.replica.complete.Load() == nil && !s.isCurrentGenerationExported() {
-		return 0, nil
+		s.commitMutex.Unlock()
+		return s.verifyOtherExport(ctx)
 	}
+	defer s.commitMutex.Unlock()
 	damagedCount, err := 1, error(nil) // The state file is damaged, unless it names the current generation.
 	if s.isCurrentGenerationExported() {
 		damagedCount, err = s.config.Exporter.Verify(ctx, s.config.Catalog.Reader)
@@ -87,9 +88,30 @@ func (s *Switcher) VerifyExport(ctx context.Context) (int, error) {
 	if damagedCount > 0 || err != nil {
 		s.replica.lossCount.Add(1)
 	}
-	s.replica.removalCount.Add(1) // The refresh also restores index objects, and deletes foreign files.
-	s.changes.NotifyAll()
+	s.RequestRefresh() // The refresh also restores index objects, and deletes foreign files.
 	return damagedCount, err
+}
+
+// verifyOtherExport deletes the corrupt files of an export that the catalog does not describe.
+func (s *Switcher) verifyOtherExport(ctx context.Context) (int, error) {
+	exported := s.readExportedState()
+	if exported == nil {
+		return 0, nil
+	}
+	removedCount, err := s.config.Exporter.VerifyWithoutCatalog(ctx, s.config.Swarm)
+	if removedCount > 0 {
+		err = errors.Join(err, fmt.Errorf(
+			"deleted %d corrupt files from the export of generation %d, which is incomplete until the next export",
+			removedCount, exported.Version().Generation))
+	}
+	return removedCount, err
+}
+
+// restoreObject links an index object that the store lacks from the export, which may be ahead of the catalog.
+func (s *Switcher) restoreObject(ctx context.Context, object index.Blob) {
+	if s.config.Exporter != nil && s.config.Exporter.IsPresent() {
+		_ = s.config.Exporter.RestoreObject(ctx, object) // After an error the object is downloaded.
+	}
 }
 
 // RepairExport returns once the export of the current generation, if there is one, has every stored file.

@@ -50,6 +50,11 @@ func (s *Switcher) HandleRemoval(contentHash index.Hash) {
 	if s.Newest().IsLive(contentHash) || s.config.Catalog.IsLive(contentHash) {
 		s.replica.lossCount.Add(1)
 	}
+	s.RequestRefresh()
+}
+
+// RequestRefresh makes a replica compare its export with its store.
+func (s *Switcher) RequestRefresh() {
 	s.replica.removalCount.Add(1)
 	s.changes.NotifyAll()
 }

@@ -75,6 +75,9 @@ func (s *Switcher) fetchGeneration(ctx context.Context, generation catalog.Reade
 				objects = append(objects, object)
 			}
 		}
+		for _, object := range objects {
+			s.restoreObject(ctx, object.Blob)
+		}
 		logFailure(content.FetchEach(ctx, objects, s.config.Fetcher.FetchObject))
 	})
 
