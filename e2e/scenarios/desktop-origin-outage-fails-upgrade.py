@@ -3,9 +3,13 @@
 
 Trigger: the origin stops after a healthy peer has switched to a new generation, and before a mirror or peer has a new package.
 Expected: the upgrade succeeds; stock apt installs the mirror's version. The control's origin keeps running.
+With --after-update, the origin stops after apt has got that generation's lists.
 """
+# variants: --after-update
 
 from lib import IS_CONTROL
+
+import sys
 
 from lib.client import RELEASES, find_error, run_check, start_site
 
@@ -19,6 +23,10 @@ def check_promise():
             machine.require_success("apt-get update --error-on=any && apt-get --yes install hello")
         site.publish_suite([("hello", "2", 20_000)])
         peer.wait_for_generation(site.publish_suite([("hello", "3", 20_000)], synchronizes_mirror=False))
+        if "--after-update" in sys.argv:
+            del machines["bookworm"]  # Each failure takes 20 s.
+            for machine in machines.values():
+                machine.require_success("apt-get update --error-on=any")
         if not IS_CONTROL:
             site.cluster.origin.kill_process()
         results = {name: machine.run_script("apt-get update --error-on=any && apt-get --yes upgrade") for name, machine in machines.items()}

@@ -91,6 +91,10 @@ func (p *peer) openRelease(ctx context.Context, request aptmethod.Request) (gate
 		return nil, err
 	}
 	if resolved.shownGeneration > p.local.State().ServedGeneration {
+		// apt never returns to earlier lists, so it must not get new ones whose packages may exist nowhere.
+		if err := p.checkPackageServers(ctx, request.SourceTimeout); err != nil {
+			return nil, err
+		}
 		// The generation's files must stay protected after a crash.
 		if err := p.local.Update(func(state *localstate.State) {
 			state.ServedGeneration = max(state.ServedGeneration, resolved.shownGeneration)

@@ -8,6 +8,8 @@ import (
 	"io"
 	"path"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -144,4 +146,43 @@ func (p *peer) fetchNewestDate(
 		}
 	})
 	return newestDate
+}
+
+// checkPackageServers returns [gateway.ErrNoPackageServer] if the origin does not answer within timeout, and
+// the mirrors that do lack the peer's head. It asks no mirror if the origin answers soon, as in a publish storm.
+func (p *peer) checkPackageServers(ctx context.Context, timeout time.Duration) error {
+	state, roster := p.states.State(), p.states.Roster()
+	if timeout == 0 || len(roster.Mirrors) == 0 || p.isOnHold() || p.config.Prefetch == PrefetchAll {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var hasServer, hasLaggingMirror atomic.Bool
+	recordServer := func() {
+		hasServer.Store(true)
+		cancel()
+	}
+	mirrorDelay, endMirrorDelay := context.WithTimeout(ctx, timeout/2)
+	var originQuery sync.WaitGroup
+	originQuery.Go(func() {
+		defer endMirrorDelay()
+		pool := p.newTemporaryPool([]string{roster.OriginURL})
+		defer pool.Close()
+		pool.FetchPrefix(ctx, mirror.Mirrors, index.StatePath, 1, func([]byte) { recordServer() })
+	})
+	if <-mirrorDelay.Done(); ctx.Err() == nil {
+		pool := p.newTemporaryPool(roster.Mirrors)
+		defer pool.Close()
+		pool.FetchStates(ctx, func(encodedState []byte) {
+			if state.HasHeadOf(encodedState) {
+				recordServer()
+			} else {
+				hasLaggingMirror.Store(true)
+			}
+		})
+	}
+	if originQuery.Wait(); hasLaggingMirror.Load() && !hasServer.Load() {
+		return gateway.ErrNoPackageServer
+	}
+	return nil
 }

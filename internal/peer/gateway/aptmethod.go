@@ -17,6 +17,9 @@ var ErrNoMirror = errors.New("no data arrives, and no mirror is reachable")
 // ErrSlowSwitch ends the apt method's wait for a generation. The gateway answers it with 504.
 var ErrSlowSwitch = errors.New("the generation switch receives no data, or must first copy the whole archive")
 
+// ErrNoPackageServer refuses a release file whose packages may be unavailable. The gateway answers it with 504.
+var ErrNoPackageServer = errors.New("the origin does not answer, and no mirror has the generation")
+
 // ErrSpaceRequired refuses a file whose copy would take space that apt may need. The gateway answers it with 507.
 var ErrSpaceRequired = errors.New("the installation may need the free disk space")
 
@@ -86,7 +89,7 @@ func sendError(writer http.ResponseWriter, request *http.Request, err error) {
 		writer.WriteHeader(http.StatusNotFound)
 	case errors.Is(err, ErrNotFound):
 		writer.WriteHeader(http.StatusNotFound)
-	case errors.Is(err, ErrNoMirror), errors.Is(err, ErrSlowSwitch):
+	case errors.Is(err, ErrNoMirror), errors.Is(err, ErrSlowSwitch), errors.Is(err, ErrNoPackageServer):
 		writer.WriteHeader(http.StatusGatewayTimeout)
 	case errors.Is(err, ErrSpaceRequired):
 		writer.WriteHeader(http.StatusInsufficientStorage)
