@@ -95,10 +95,11 @@ func (q AptQuery) createLists(ctx context.Context, targets []aptconfig.IndexTarg
 	var suitePrefixes []string
 	for _, target := range targets {
 		suitePrefix, err := q.copyTarget(ctx, target)
-		if err == nil {
-			suitePrefixes = append(suitePrefixes, suitePrefix)
-		} else if !errors.Is(err, fs.ErrNotExist) {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
+		}
+		if suitePrefix != "" {
+			suitePrefixes = append(suitePrefixes, suitePrefix)
 		}
 	}
 	systemListPaths, err := filepath.Glob(filepath.Join(filepath.Dir(targets[0].ListPath), "*_*"))
@@ -112,6 +113,7 @@ func (q AptQuery) createLists(ctx context.Context, targets []aptconfig.IndexTarg
 }
 
 // copyTarget writes target and its release file, and returns the start of the names of its suite's lists.
+// suitePrefix is empty only if the release file was not written.
 func (q AptQuery) copyTarget(ctx context.Context, target aptconfig.IndexTarget) (suitePrefix string, err error) {
 	archivePath, _ := q.ArchiveURLs.FindPath(target.RepositoryURI, target.URI)
 	suiteDirectory := strings.TrimSuffix(archivePath, target.MetaKey)
