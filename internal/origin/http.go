@@ -96,11 +96,11 @@ func parseSource(remoteAddress string) netip.Addr {
 func (o *origin) serveFile(writer http.ResponseWriter, request *http.Request, requestPath string) {
 	// A recovery that ends during the lookups has still hidden the file from them.
 	wasRecovering := o.isRecovering()
+	// Without a tracker majority, a restored origin cannot know that a later generation exists.
+	mayLackEntries := o.catalog.LacksRetired() || !o.statistics.isSynchronized.Load()
 	sendAbsence := func(mayExist bool) {
-		if mayExist {
-			writer.Header().Set(index.PendingHeader, "1")
-		}
 		if mayExist || wasRecovering || o.isRecovering() {
+			writer.Header().Set(index.PendingHeader, "1")
 			writer.Header().Set("Retry-After", "1")
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		} else {
@@ -110,8 +110,6 @@ func (o *origin) serveFile(writer http.ResponseWriter, request *http.Request, re
 	var modTime time.Time
 	contentHash, err := index.ParseHash(path.Base(requestPath))
 	if err != nil || requestPath != index.FormatObjectPath(contentHash) {
-		// Without a tracker majority, a restored origin cannot know that a later generation exists.
-		mayLackPaths := o.catalog.LacksRetired() || !o.statistics.isSynchronized.Load()
 		record, found, err := o.catalog.Lookup(requestPath)
 		if err != nil {
 			o.Logger.Error("catalog lookup failed", "path", requestPath, "error", err)
@@ -120,7 +118,7 @@ func (o *origin) serveFile(writer http.ResponseWriter, request *http.Request, re
 		}
 		// A retired mutable path would mix generations.
 		if !found || record.Retired && debian.IsIndexPath(requestPath) && !debian.IsByHashPath(requestPath) {
-			sendAbsence(debian.IsImmutablePath(requestPath) && mayLackPaths)
+			sendAbsence(debian.IsImmutablePath(requestPath) && mayLackEntries)
 			return
 		}
 		contentHash, modTime = record.SHA256, record.ModTime
@@ -139,8 +137,14 @@ func (o *origin) serveFile(writer http.ResponseWriter, request *http.Request, re
 	} else if pieceHashes, found := o.store.LookupPieceHashes(contentHash); found {
 		o.sendContent(writer, request, modTime, bytes.NewReader(pieceHashes))
 	} else {
-		sendAbsence(o.reportMissing(contentHash))
+		sendAbsence(o.reportMissing(contentHash) || mayLackEntries && !o.isKnownHash(contentHash))
 	}
+}
+
+// isKnownHash reports whether the catalog or a withdrawal names contentHash.
+func (o *origin) isKnownHash(contentHash index.Hash) bool {
+	_, isFile, _ := o.catalog.LookupHash(contentHash)
+	return isFile || o.states.Roster().IsWithdrawn(contentHash)
 }
 
 // isRecovering reports whether the catalog or the store's database may lack a file that the origin has.
