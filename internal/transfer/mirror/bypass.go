@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"context"
 	"errors"
 	"time"
 )
@@ -39,17 +40,17 @@ func (t *transfer) accumulateSilence(isCanceled bool) (hasStalled bool) {
 	return target.silenceDuration >= p.options.StallTimeout
 }
 
-// canReplace reports whether target is a mirror and the origin works.
-func (p *Pool) canReplace(target *server) bool {
+// canReplace reports whether target is a mirror and a fetch with ctx can use the origin.
+func (p *Pool) canReplace(ctx context.Context, target *server) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return target.source == Mirrors && p.hasWorkingOrigin()
+	return target.source == Mirrors && p.canUseOrigin(ctx)
 }
 
 // countStallsAgainst returns the number of recently stalled mirrors, or zero if target is
 // not a mirror, has delivered recently, or cannot be replaced. The caller holds p.mutex.
-func (p *Pool) countStallsAgainst(target *server) (stallCount int) {
-	if target.source != Mirrors || time.Since(target.deliveredAt) < bypassDuration || !p.hasWorkingOrigin() {
+func (p *Pool) countStallsAgainst(ctx context.Context, target *server) (stallCount int) {
+	if target.source != Mirrors || time.Since(target.deliveredAt) < bypassDuration || !p.canUseOrigin(ctx) {
 		return 0
 	}
 	for _, mirror := range p.servers[Mirrors] {
@@ -63,14 +64,14 @@ func (p *Pool) countStallsAgainst(target *server) (stallCount int) {
 func (s *server) hasStalled() bool { return time.Since(s.stalledAt) < bypassDuration }
 
 // isBypassed reports whether the origin replaces target. The caller holds p.mutex.
-func (p *Pool) isBypassed(target *server) bool {
-	stallCount := p.countStallsAgainst(target)
+func (p *Pool) isBypassed(ctx context.Context, target *server) bool {
+	stallCount := p.countStallsAgainst(ctx, target)
 	return stallCount >= bypassStallCount || (stallCount > 0 && target.hasStalled())
 }
 
 // computeStallTimeout is short for a mirror that may hang like another one. The caller holds p.mutex.
-func (p *Pool) computeStallTimeout(target *server) time.Duration {
-	if p.countStallsAgainst(target) > 0 {
+func (p *Pool) computeStallTimeout(ctx context.Context, target *server) time.Duration {
+	if p.countStallsAgainst(ctx, target) > 0 {
 		return p.options.StallTimeout / probeTimeoutDivisor
 	}
 	return p.options.StallTimeout

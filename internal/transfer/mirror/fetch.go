@@ -265,7 +265,7 @@ type probeResult struct {
 
 // startProbes sends a HEAD request to each of targets, and delivers one result for each.
 func (f *fetch) startProbes(ctx context.Context, targets []*server) (results chan probeResult, stop func()) {
-	ctx, cancel := context.WithTimeoutCause(ctx, f.pool.computeProbeTimeout(), errStalled)
+	ctx, cancel := context.WithTimeoutCause(ctx, f.pool.computeProbeTimeout(ctx), errStalled)
 	results = make(chan probeResult, len(targets))
 	var probes sync.WaitGroup
 	for _, target := range targets {

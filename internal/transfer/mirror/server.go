@@ -113,13 +113,14 @@ func (p *Pool) checkUsable(ctx context.Context, target *server, generation uint6
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch now := time.Now(); {
-	case generation == target.staleGeneration && generation > target.confirmedGeneration && now.Before(target.staleEnd):
+	case generation == target.staleGeneration && generation > target.confirmedGeneration &&
+		now.Before(target.staleEnd) && p.canUseOrigin(ctx):
 		return fmt.Errorf("generation %d: %w", generation, ErrNotFound)
 	case now.Before(target.retryTime) && target.isBusy:
 		return ErrBusy
 	case now.Before(target.retryTime):
 		return errBackoff
-	case p.isBypassed(target):
+	case p.isBypassed(ctx, target):
 		return errBypassed
 	}
 	return nil
@@ -143,11 +144,16 @@ func (p *Pool) hasWorkingOrigin() bool {
 	return len(p.servers[Origin]) > 0 && time.Now().After(p.servers[Origin][0].penaltyEnd)
 }
 
+// canUseOrigin reports whether the origin works and ctx allows its scheme. The caller holds p.mutex.
+func (p *Pool) canUseOrigin(ctx context.Context) bool {
+	return p.hasWorkingOrigin() && checkScheme(ctx, p.servers[Origin][0].baseURL) == nil
+}
+
 // computeProbeTimeout is short only while the origin can replace a slow mirror.
-func (p *Pool) computeProbeTimeout() time.Duration {
+func (p *Pool) computeProbeTimeout(ctx context.Context) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.hasWorkingOrigin() {
+	if p.canUseOrigin(ctx) {
 		return p.options.StallTimeout / probeTimeoutDivisor
 	}
 	return p.options.StallTimeout

@@ -59,10 +59,10 @@ func (t *transfer) runInWindow(ctx context.Context, isRetry bool) error {
 		err = p.checkUsable(ctx, t.target, t.location.Generation)
 	}
 	p.updateServers(func() {
-		t.stallTimeout = p.computeStallTimeout(t.target)
+		t.stallTimeout = p.computeStallTimeout(ctx, t.target)
 		t.startLimit = window.limit
 		t.isConcurrent = window.activeCount > 1
-		if p.isBypassed(t.target) {
+		if p.isBypassed(ctx, t.target) {
 			err = errBypassed
 		}
 	})
@@ -137,7 +137,7 @@ func (t *transfer) transferPath(ctx context.Context, path string) error {
 	t.ignoresRange = !isWholeFile && body.StatusCode == http.StatusOK
 
 	listRequest.Wait()
-	if errors.Is(listErr, errStalled) && t.pool.canReplace(t.target) {
+	if errors.Is(listErr, errStalled) && t.pool.canReplace(ctx, t.target) {
 		// The body would most likely cost a second timeout.
 		return fmt.Errorf("piece hash list: %w", listErr)
 	}
