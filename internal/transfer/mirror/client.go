@@ -127,17 +127,16 @@ func (c *client) newRequestContext(ctx context.Context) (context.Context, contex
 // timeout was spent in Read without receiving progressTarget bytes.
 type response struct {
 	*http.Response
-	stallTimeout    time.Duration
-	stallTimer      *time.Timer
-	cancel          context.CancelCauseFunc
-	link            *linkMeter
-	progressTarget  atomic.Int64
-	rateTargetBytes atomic.Int64 // if positive, the unread bytes after which progressTarget is minProgressBytes
-	progressBytes   int
-	waitDuration    time.Duration
-	onRead          func(byteCount int) // optional
-	readErr         error               // result of the last Read
-	readDuration    time.Duration       // of the last Read
+	stallTimeout   time.Duration
+	stallTimer     *time.Timer
+	cancel         context.CancelCauseFunc
+	link           *linkMeter
+	progressTarget atomic.Int64
+	progressBytes  int
+	waitDuration   time.Duration
+	onRead         func(byteCount int) // optional
+	readErr        error               // result of the last Read
+	readDuration   time.Duration       // of the last Read
 }
 
 // sendRequest returns a response with status 200 or 206, or else ErrNotFound, a
@@ -217,12 +216,6 @@ func (r *response) Read(buffer []byte) (int, error) {
 	r.waitDuration += r.readDuration
 	r.progressBytes += byteCount
 	hasProgressed := int64(r.progressBytes) >= r.progressTarget.Load()
-	if r.rateTargetBytes.Load() > 0 {
-		if r.rateTargetBytes.Add(-int64(byteCount)) <= 0 {
-			r.progressTarget.Store(minProgressBytes)
-			hasProgressed = true
-		}
-	}
 	r.link.recordBytes(r, byteCount, hasProgressed)
 	if hasProgressed {
 		r.progressBytes, r.waitDuration = 0, 0

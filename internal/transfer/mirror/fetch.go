@@ -205,13 +205,7 @@ func (f *fetch) tryServer(ctx context.Context, target *server, hasAlternative bo
 	}
 	switch {
 	case f.reportPieces():
-		p.updateServers(func() {
-			target.recordProgress(current.ignoresRange)
-			if current.storedCount > 0 {
-				target.stalledAt, target.deliveredAt = time.Time{}, time.Now()
-				target.wasSlow = current.isSlow()
-			}
-		})
+		p.recordSuccess(current)
 		return true, nil
 	case ctx.Err() != nil:
 		return true, context.Cause(ctx)
@@ -227,8 +221,7 @@ func (f *fetch) tryServer(ctx context.Context, target *server, hasAlternative bo
 	p.options.Logger.Debug("transfer failed", "server", target, "path", f.location.Paths[0], "error", err)
 	// ResetConnections ends a transfer early, through no fault of target.
 	hasTimedOut := errors.Is(err, errStalled) && time.Since(current.startTime) >= current.stallTimeout
-	hasStopped := (current.storedCount == 0 || current.isSilent) && !current.isSlowUnverified &&
-		!errors.Is(err, errSlowShare)
+	hasStopped := (current.storedCount == 0 || current.isSilent) && !errors.Is(err, errSlowShare)
 	if hasTimedOut && hasStopped {
 		f.hasStalled = true
 		p.recordStall(target)
@@ -246,6 +239,17 @@ func (f *fetch) tryServer(ctx context.Context, target *server, hasAlternative bo
 		f.addFailure(target, err)
 	}
 	return false, nil
+}
+
+// recordSuccess updates the history of the server of t, whose range is stored.
+func (p *Pool) recordSuccess(t *transfer) {
+	p.updateServers(func() {
+		t.target.recordProgress(t.ignoresRange || t.isSuperseded)
+		if t.storedCount > 0 {
+			t.target.stalledAt, t.target.deliveredAt = time.Time{}, time.Now()
+			t.target.wasSlow = t.isSlow()
+		}
+	})
 }
 
 // tryPaths calls tryPath for each path of the location, until the content is not absent.

@@ -68,9 +68,11 @@ type Options struct {
 // Pool is an HTTP client for the mirrors and the origin. It is safe for concurrent use.
 type Pool struct {
 	// Immutable.
-	options       Options
-	client        *client
-	transferSlots [sourceCount]*semaphore.Weighted
+	options Options
+	client  *client
+	// A fetch holds one of transferSlots, and each running transfer one of activeSlots.
+	// activeSlots has one more, so that slow transfers cannot exclude every hedged transfer.
+	transferSlots, activeSlots [sourceCount]*semaphore.Weighted
 
 	receivedBytes [sourceCount]atomic.Int64
 	downloadLimit ratelimit.Bucket
@@ -102,7 +104,8 @@ func newPool(
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	pool := &Pool{options: options, client: newClient(options.StallTimeout, classify, selectProxy)}
 	for source := range pool.transferSlots {
-		pool.transferSlots[source] = semaphore.NewWeighted(maxTransferCount)
+		pool.transferSlots[source] = semaphore.NewWeighted(maxTransferCount - 1)
+		pool.activeSlots[source] = semaphore.NewWeighted(maxTransferCount)
 	}
 	return pool
 }

@@ -40,6 +40,7 @@ type server struct {
 	window              transferWindow
 	isBusy              bool      // the last failure was a busy status
 	slowAt              time.Time // when it last missed the preferred rate
+	hedgeFailedAt       time.Time // when a hedged transfer last failed in its body
 	wasSlow             bool      // in its last complete transfer
 	failureCount        int
 	retryTime           time.Time // no transfer starts before it

@@ -31,20 +31,22 @@ type transfer struct {
 	*fetch
 	target         *server
 	hasAlternative bool
+	// hedgeProgressTarget is the progressTarget of fetchFromOthers in a hedged transfer, and otherwise zero.
+	hedgeProgressTarget int
 
-	startTime        time.Time // zero if no request was sent
-	activeAt         time.Time // startTime, or when the body last delivered bytes
-	stallTimeout     time.Duration
-	startLimit       int   // of the server's window
-	isConcurrent     bool  // it overlapped with another request to the server
-	isRefused        bool  // it should be repeated under the lowered limit
-	storedCount      int   // pieces that this transfer added to the file
-	isSlowUnverified bool  // a body without a piece hash list kept arriving, under the rate target
-	hasRateTarget    bool  // preferredProgressBytes applied
-	isSilent         bool  // the body stopped, as opposed to being slow
-	ignoresRange     bool  // the server answered a range request with the whole file
-	isListMissing    bool  // no server delivered the piece hash list
-	storeErr         error // a local failure, which no other server can remedy
+	startTime     time.Time // zero if no request was sent
+	activeAt      time.Time // startTime, or when the body last delivered bytes
+	stallTimeout  time.Duration
+	startLimit    int   // of the server's window
+	isConcurrent  bool  // it overlapped with another request to the server
+	isRefused     bool  // it should be repeated under the lowered limit
+	storedCount   int   // pieces that this transfer added to the file
+	isSuperseded  bool  // a hedged transfer stored the file first
+	hasRateTarget bool  // a target above minProgressBytes applied
+	isSilent      bool  // the body stopped, as opposed to being slow
+	ignoresRange  bool  // the server answered a range request with the whole file
+	isListMissing bool  // no server delivered the piece hash list
+	storeErr      error // a local failure, which no other server can remedy
 }
 
 // runInWindow waits until the server's window has room, transfers the range, and adjusts the window.
@@ -55,6 +57,10 @@ func (t *transfer) runInWindow(ctx context.Context, isRetry bool) error {
 		return err
 	}
 	defer p.endTransfer(t.target)
+	if p.activeSlots[t.source].Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	defer p.activeSlots[t.source].Release(1)
 	if wasQueued || isRetry {
 		err = p.checkUsable(ctx, t.target, t.location.Generation)
 	}
@@ -156,7 +162,7 @@ func (t *transfer) transferPath(ctx context.Context, path string) error {
 		t.isListMissing = true
 		return t.transferPath(ctx, path)
 	}
-	if t.lacksPieceHashes() {
+	if t.lacksPieceHashes() || t.isListMissing {
 		return t.storeUnverifiedResponse(ctx, body)
 	}
 	t.unlockPieceHashes()

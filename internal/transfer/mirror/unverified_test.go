@@ -3,6 +3,8 @@ package mirror
 import (
 	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,20 +38,82 @@ func TestEquallySlowMirrorsWithoutPieceHashesCostTwoTimeouts(t *testing.T) {
 	})
 }
 
-func TestLateSlowdownDiscardsNoUnverifiedBytes(t *testing.T) {
+func TestLateSlowdownKeepsUnverifiedBytesUntilAnotherMirrorDelivers(t *testing.T) {
+	t.Parallel()
+	const slowdownOffset, bytesPerSecond = 512 << 10, 4096
+	const slowMirrorDuration = (largeSize/bytesPerSecond + 1) * time.Second
+	for name, test := range map[string]struct {
+		fault       mirrortest.Fault
+		maxDuration time.Duration
+	}{
+		"fast":            {func(handler http.Handler) http.Handler { return handler }, 12 * time.Second},
+		"5 times as fast": {mirrortest.TrickleBody(bytesPerSecond, time.Second/5), 75 * time.Second},
+		"equally slow":    {mirrortest.TrickleBody(bytesPerSecond, time.Second), slowMirrorDuration},
+		"hangs in body":   {mirrortest.HangInBody(slowdownOffset), slowMirrorDuration},
+		"corrupt": {func(http.Handler) http.Handler {
+			return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				_, _ = writer.Write(make([]byte, slowdownOffset+largeSize))
+			})
+		}, slowMirrorDuration},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+				blob := f.publishBlob(slowdownOffset + largeSize)
+				var requestCount atomic.Int64
+				slowing := mirrortest.HideMetadata(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+					requestCount.Add(1)
+					_, _ = writer.Write(blob.blob.Content[:slowdownOffset])
+					for chunk := range slices.Chunk(blob.blob.Content[slowdownOffset:], bytesPerSecond) {
+						if _, err := writer.Write(chunk); err != nil {
+							return
+						}
+						time.Sleep(time.Second)
+					}
+				}))
+				f.rankFirst(f.startMirrors("", slowing, mirrortest.HideMetadata(test.fault(f)))[0])
+				startTime := time.Now()
+				checkError(t, blob.fetchAll(Mirrors), nil)
+				if actual := time.Since(startTime); actual > test.maxDuration {
+					t.Errorf("duration: expected at most %v, actual %v", test.maxDuration, actual)
+				}
+				checkCount(t, "requests to the slow mirror", requestCount.Load(), 1)
+			})
+		})
+	}
+}
+
+func TestSlowTransfersInEverySlotYieldToARecoveredMirror(t *testing.T) {
 	t.Parallel()
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
-		blob := f.publishBlob(maxDiscardedSize + largeSize)
-		slowing := mirrortest.HideMetadata(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-			_, _ = writer.Write(blob.blob.Content[:maxDiscardedSize])
-			for chunk := range slices.Chunk(blob.blob.Content[maxDiscardedSize:], 4096) {
-				_, _ = writer.Write(chunk)
-				time.Sleep(time.Second)
+		startTime := time.Now()
+		fast := mirrortest.HideMetadata(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if time.Since(startTime) < defaultStallTimeout/2 {
+				w.WriteHeader(http.StatusBadGateway)
+				return
 			}
+			f.ServeHTTP(w, r)
 		}))
-		f.rankFirst(f.startMirrors("", slowing, mirrortest.HideMetadata(f))[0])
-		checkError(t, blob.fetchAll(Mirrors), nil)
-		checkCount(t, "received bytes", f.pool.BytesReceived(Mirrors), blob.blob.Size)
+		slow := mirrortest.HideMetadata(mirrortest.TrickleBody(4096, time.Second)(f))
+		f.startMirrors("", slow, slow, slow, fast)
+		var fetches sync.WaitGroup
+		for range maxTransferCount {
+			blob := f.publishBlob(largeSize)
+			fetches.Go(func() { checkError(t, blob.fetchAll(Mirrors), nil) })
+		}
+		fetches.Wait()
+		if actual := time.Since(startTime); actual >= 4*defaultStallTimeout {
+			t.Errorf("duration: expected less than %v, actual %v", 4*defaultStallTimeout, actual)
+		}
+	})
+}
+
+func TestDownloadLimitStartsNoHedgedTransfer(t *testing.T) {
+	t.Parallel()
+	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+		f.startMirrors("", mirrortest.HideMetadata(f), mirrortest.HideMetadata(f))
+		f.pool.DownloadLimit().SetRate(4096)
+		checkError(t, f.publishBlob(largeSize).fetchAll(Mirrors), nil)
+		checkCount(t, "received bytes", f.pool.BytesReceived(Mirrors), largeSize)
 	})
 }
 

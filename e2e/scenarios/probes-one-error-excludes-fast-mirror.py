@@ -1,0 +1,64 @@
+#!/usr/bin/env python3
+"""E8, E9: a slow response moves to the next mirror; probes repeat while that mirror fails (storage.md).
+
+Trigger: the origin is stopped. Two mirrors have a package of 6 MB but no piece hash lists. The one that the peer asks
+first is fast, but answers that one request with 502. The other sends 4 kB/s, at which the package takes 25 minutes.
+With --lagging, the peer asks the slow mirror first, and the fast one answers 404 until it has synchronized, 7 s later.
+Expected: the peer asks the fast mirror again. The script allows 35 s.
+With --control the peer asks the slow mirror first, and the fast one has no fault.
+"""
+# variants: --lagging
+
+from lib import IS_CONTROL
+
+import sys
+import time
+
+from lib.cluster import generate_content, start_cluster
+from lib.transfer import Mirror, PipelinedClient, run_check, start_thread
+
+PATH = "pool/main/example_1_amd64.deb"
+TIMEOUT_S, LAG_S = 35, 7
+IS_LAGGING = "--lagging" in sys.argv and not IS_CONTROL
+FAILS_FIRST_REQUEST = not IS_LAGGING and not IS_CONTROL
+
+
+def check_promise():
+    mirrors, requests = [Mirror(), Mirror()], []
+
+    def is_fast(mirror):
+        return (mirror is requests[0][0]) == FAILS_FIRST_REQUEST
+
+    def intercept_request(handler, path):
+        if path != PATH:
+            handler.send_empty_response(404)
+            return True
+        requests.append((handler.server, handler.command, time.monotonic()))
+        if not is_fast(handler.server):
+            handler.server.bytes_per_second = 4000
+        elif FAILS_FIRST_REQUEST and len(requests) == 1:
+            handler.send_empty_response(502)
+            return True
+        elif IS_LAGGING and time.monotonic() - requests[0][2] < LAG_S:
+            handler.send_empty_response(404)
+            return True
+        return False
+
+    with start_cluster([mirror.url for mirror in mirrors]) as cluster:
+        for mirror in mirrors:
+            mirror.root_directory, mirror.intercept_request = cluster.archive_directory, intercept_request
+        content = cluster.write_file(PATH, generate_content(PATH, 6_000_000))
+        generation = cluster.publish_archive()
+        peer = cluster.start_peer()
+        peer.wait_for_generation(generation)
+        cluster.origin.kill_process()
+
+        client, responses = PipelinedClient(peer.http_address, [PATH]), []
+        start_thread(lambda: responses.append(client.read_response())).join(TIMEOUT_S)
+        has_arrived = responses == [(200, content)]
+        fast_requests = [f"{method} at {request_time - requests[0][2]:.0f} s"
+                         for mirror, method, request_time in requests if is_fast(mirror)]
+        return has_arrived, f"arrived within {TIMEOUT_S} s: {has_arrived}; requests to the fast mirror: {fast_requests}"
+
+
+run_check(check_promise)
