@@ -194,7 +194,7 @@ func (p *peer) createNetworkComponents() error {
 	if err != nil {
 		return err
 	}
-	p.servers = mirror.NewPool(mirror.Options{Logger: p.logger})
+	p.servers = mirror.NewPool(mirror.Options{Logger: p.logger, OnMirrorReachability: p.heads.SetMirrorsReachable})
 	p.exchange = exchange.New(exchange.Config{
 		ID: identity.ID(), Store: p.store, Logger: p.logger, Servers: p.servers,
 		Announce: func(announce discovery.Announce) { p.tracker.Announce(announce) },

@@ -106,8 +106,11 @@ func (s *Source) WaitForFirstAnswer(ctx context.Context) {
 	_ = s.changes.WaitUntil(ctx, func() bool { return s.hasTrackerAnswer.Load() || s.IsFirstQueryDone() })
 }
 
-// AreMirrorsUnreachable reports whether no mirror answered the last query or poll that asked one.
+// AreMirrorsUnreachable reports whether no mirror answered the last query, poll or download that asked one.
 func (s *Source) AreMirrorsUnreachable() bool { return s.areMirrorsUnreachable.Load() }
+
+// SetMirrorsReachable records whether a download has reached a mirror.
+func (s *Source) SetMirrorsReachable(isReachable bool) { s.areMirrorsUnreachable.Store(!isReachable) }
 
 // HandleCurrentNeighbor records the state version of a neighbor that claims IsCurrent. A neighbor is trusted if it is
 // on the LAN or in Config.Contacts. Identities change with each start, so such a contact has run since before this one.

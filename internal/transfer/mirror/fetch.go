@@ -170,6 +170,9 @@ func (f *fetch) tryServers(ctx context.Context) error {
 	if f.reportPieces() {
 		return nil
 	}
+	if f.source == Mirrors {
+		f.pool.reportUnreachableMirrors(ctx)
+	}
 	err := ErrUnavailable
 	if !f.hasTransientFailure {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, ErrNotFound)

@@ -63,6 +63,9 @@ type Options struct {
 	StallTimeout time.Duration
 	// Logger defaults to [slog.Default].
 	Logger *slog.Logger
+	// OnMirrorReachability, unless it is nil, gets true when a mirror delivers verified content,
+	// and false when a fetch fails while no mirror responds. It must not block or call the Pool.
+	OnMirrorReachability func(isReachable bool)
 }
 
 // Pool is an HTTP client for the mirrors and the origin. It is safe for concurrent use.

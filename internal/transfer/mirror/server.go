@@ -38,6 +38,7 @@ type server struct {
 
 	// Guarded by Pool.mutex.
 	window              transferWindow
+	isUnreachable       bool      // its last request got no response
 	isBusy              bool      // the last failure was a busy status
 	slowAt              time.Time // when it last missed the preferred rate
 	hedgeFailedAt       time.Time // when a hedged transfer last failed in its body
@@ -168,6 +169,7 @@ func (p *Pool) recordFailure(target *server, generation uint64, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
+	_, target.isUnreachable = errors.AsType[*url.Error](err)
 	if !errors.Is(err, ErrNotFound) && !isFilePending(err) {
 		target.penaltyEnd = now.Add(penaltyDuration)
 	}

@@ -244,9 +244,7 @@ func (t *transfer) handleWriteResult(body *response, err error) error {
 	case err == nil:
 		t.storedCount++
 		if t.storedCount == 1 {
-			t.pool.updateServers(
-				func() { t.target.confirmedGeneration = max(t.target.confirmedGeneration, t.location.Generation) },
-			)
+			t.pool.recordDelivery(t.target, t.location.Generation)
 			t.unlockGeneration()
 		}
 	case errors.Is(err, index.ErrHashMismatch):
