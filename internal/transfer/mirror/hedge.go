@@ -62,13 +62,14 @@ func (t *transfer) fetchFromOthers(ctx context.Context, progressTarget int) (isS
 	wholeFile := &fetch{pool: p, source: t.source, location: t.location, file: t.file,
 		endPiece: t.location.PieceCount(), unlockGeneration: func() {}, unlockPieceHashes: func() {}}
 	for _, other := range p.selectServers(ctx, p.rankServers(t.source, generation)) {
-		if other == t.target || !p.canHedge(other) || p.isLinkSlow() || p.checkUsable(ctx, other, generation) != nil {
+		if other == t.target || !p.canHedge(other) || p.checkUsable(ctx, other, generation) != nil {
 			continue
 		}
 		hedged := &transfer{fetch: wholeFile, target: other, isListMissing: true, hedgeProgressTarget: progressTarget}
 		switch err := hedged.runInWindow(ctx, false); {
 		case err == nil:
 			p.recordSuccess(hedged)
+			p.updateServers(func() { p.hedgeSucceededAt = time.Now() })
 			return true
 		case ctx.Err() != nil:
 			return false
@@ -81,8 +82,13 @@ func (t *transfer) fetchFromOthers(ctx context.Context, progressTarget int) (isS
 
 // canHedge excludes a server with a full window, whose transfers may be slow too.
 func (p *Pool) canHedge(target *server) bool {
+	isLinkSlow := p.isLinkSlow()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	// A recent success shows that the slow mirrors, and not the local link, are the cause.
+	if isLinkSlow && time.Since(p.hedgeSucceededAt) >= hedgeRetryDelay {
+		return false
+	}
 	return time.Since(target.hedgeFailedAt) >= hedgeRetryDelay && target.window.activeCount < target.window.limit
 }
 

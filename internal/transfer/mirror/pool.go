@@ -88,9 +88,10 @@ type Pool struct {
 	unverifiedBytes  sync.Map              // index.Hash to *byteCounter
 
 	// mutex guards the fields below and the mutable fields of every server.
-	mutex       sync.Mutex
-	servers     [sourceCount][]*server
-	mirrorRates map[string]int64
+	mutex            sync.Mutex
+	servers          [sourceCount][]*server
+	mirrorRates      map[string]int64
+	hedgeSucceededAt time.Time
 }
 
 // NewPool returns a pool without servers. It uses the proxy named by the environment.

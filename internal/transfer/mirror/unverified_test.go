@@ -101,8 +101,9 @@ func TestSlowTransfersInEverySlotYieldToARecoveredMirror(t *testing.T) {
 			fetches.Go(func() { checkError(t, blob.fetchAll(Mirrors), nil) })
 		}
 		fetches.Wait()
-		if actual := time.Since(startTime); actual >= 4*defaultStallTimeout {
-			t.Errorf("duration: expected less than %v, actual %v", 4*defaultStallTimeout, actual)
+		const slowMirrorDuration = largeSize / 4096 * time.Second
+		if actual := time.Since(startTime); actual >= slowMirrorDuration/2 {
+			t.Errorf("duration: expected less than %v, actual %v", slowMirrorDuration/2, actual)
 		}
 	})
 }
