@@ -89,3 +89,29 @@ func TestEachRequestCarriesItsClientAndPosition(t *testing.T) {
 		t.Errorf("expected 2 clients, actual %v", clientIDs)
 	}
 }
+
+func TestEmptyLinesBetweenRequestsAreIgnored(t *testing.T) {
+	content := []byte{1}
+	client := dialGateway(t, startGateway(t, &fakeArchive{contents: map[string][]byte{"file": content}}, Config{}))
+	client.setTimeout(DefaultStallTimeout / halfClosedTimeoutDivisor / 2)
+	for _, emptyLines := range []string{"\r\n", "\r\n\r\n", "\n\r\n"} {
+		client.sendRequest("GET /file")
+		_, err := io.WriteString(client, emptyLines)
+		testcheck.RequireNoError(t, err)
+		client.expectResponse(200, content)
+	}
+	testcheck.RequireNoError(t, client.Conn.(*net.TCPConn).CloseWrite())
+	_, err := client.reader.ReadByte()
+	testcheck.RequireError(t, err, io.EOF)
+}
+
+func TestShortestMalformedRequestIsRefused(t *testing.T) {
+	client := dialGateway(t, startGateway(t, &fakeArchive{}, Config{}))
+	client.sendRequest("GET /missing")
+	client.expectResponse(404, nil)
+	_, err := io.WriteString(client, "a\n\n")
+	testcheck.RequireNoError(t, err)
+	if actual := client.readHeader().StatusCode; actual != 400 {
+		t.Errorf("status code: expected 400, actual %d", actual)
+	}
+}

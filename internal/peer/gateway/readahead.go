@@ -140,8 +140,10 @@ func (c *readAheadConn) readRequests(headers chan<- []byte) (isHalfClosed bool) 
 		ctx := demand.WithClient(c.ctx, client, uint64(requestIndex))
 		queued := queuedRequest{header: header}
 		parseBuffer.Reset(bytes.NewReader(header))
-		// net/http answers a malformed request with 400 and closes the connection.
-		if request, err := http.ReadRequest(parseBuffer); err == nil {
+		if request, err := http.ReadRequest(parseBuffer); err != nil {
+			// net/http answers 400 and closes the connection, but only after 4 bytes. header has at least 3.
+			header = append(header, '\n')
+		} else {
 			isApt = isFromApt(request)
 			queued.route = routeRequest(request, requestIndex)
 			if queued.route == routeRedirect {
@@ -178,13 +180,16 @@ func (c *readAheadConn) waitForResponses() {
 	}
 }
 
-// readHeader returns the bytes up to and including the next empty line.
+// readHeader skips leading empty lines, and returns the bytes up to and including the next empty line.
 func readHeader(reader io.ByteReader) ([]byte, error) {
 	header := make([]byte, 0, 256)
 	for len(header) < service.MaxHeaderSize {
 		nextByte, err := reader.ReadByte()
 		if err != nil {
 			return nil, err
+		}
+		if len(header) == 0 && (nextByte == '\r' || nextByte == '\n') {
+			continue
 		}
 		header = append(header, nextByte)
 		if nextByte == '\n' && (bytes.HasSuffix(header, []byte("\n\r\n")) || bytes.HasSuffix(header, []byte("\n\n"))) {
