@@ -42,6 +42,7 @@ func (p *peer) watchNetwork(ctx context.Context) error {
 			p.exchange.CloseSessions(func(*transport.Conn) bool { return true })
 			p.servers.ResetConnections()
 			p.tracker.Reconnect()
+			p.heads.HandleInterruption()
 		}
 		p.changes.NotifyAll()
 	})

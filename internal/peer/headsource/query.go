@@ -143,6 +143,7 @@ func (s *Source) Run(ctx context.Context) {
 		queries.Go(func() { s.runSecondQuery(ctx) })
 		s.runPolls(ctx)
 	})
+	queries.Go(func() { s.runInterruptionQueries(ctx) })
 	// Rounds overlap, so that a server that hangs in one does not delay the next.
 	for ctx.Err() == nil && s.changes.WaitUntil(ctx, s.isRoundRequested) == nil {
 		round := s.takeRequestedRound()
@@ -151,6 +152,18 @@ func (s *Source) Run(ctx context.Context) {
 			s.connectNeighbors()
 		}
 		notify.WaitForDelay(ctx, minRoundInterval)
+	}
+}
+
+func (s *Source) runInterruptionQueries(ctx context.Context) {
+	isRequested := func() bool { return s.interruptionCount.Load() > s.queriedInterruptionCount.Load() }
+	for ctx.Err() == nil && s.changes.WaitUntil(ctx, isRequested) == nil {
+		interruptionCount := s.interruptionCount.Load()
+		queryContext, cancel := context.WithTimeout(ctx, serverTimeout)
+		_ = s.Confirm(queryContext) // As after a start, stored files are served without an answer.
+		cancel()
+		s.queriedInterruptionCount.Store(interruptionCount)
+		s.changes.NotifyAll()
 	}
 }
 

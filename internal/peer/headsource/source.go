@@ -58,6 +58,9 @@ type Source struct {
 	trustedVersion atomic.Pointer[index.StateVersion]
 	// areServersExhausted is set once every server has answered, failed or timed out twice since the start.
 	areServersExhausted atomic.Bool
+	// interruptionCount counts the calls of HandleInterruption,
+	// and queriedInterruptionCount those whose query has ended.
+	interruptionCount, queriedInterruptionCount atomic.Uint64
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -101,9 +104,19 @@ func (s *Source) IsFirstQueryDone() bool { return s.isFirstQueryDone.Load() }
 func (s *Source) IsCurrent() bool { return s.isFirstQueryDone.Load() && s.hasAnswer.Load() }
 
 // WaitForFirstAnswer returns once a tracker has confirmed its state since the start,
-// the first query is done, or ctx ends.
+// the first query is done, or ctx ends. It also waits for the query of an earlier HandleInterruption.
 func (s *Source) WaitForFirstAnswer(ctx context.Context) {
-	_ = s.changes.WaitUntil(ctx, func() bool { return s.hasTrackerAnswer.Load() || s.IsFirstQueryDone() })
+	interruptionCount := s.interruptionCount.Load()
+	_ = s.changes.WaitUntil(ctx, func() bool {
+		return (s.hasTrackerAnswer.Load() || s.IsFirstQueryDone()) &&
+			s.queriedInterruptionCount.Load() >= interruptionCount
+	})
+}
+
+// HandleInterruption starts a query for the states that the peer missed during a suspension or on another network.
+func (s *Source) HandleInterruption() {
+	s.interruptionCount.Add(1)
+	s.changes.NotifyAll()
 }
 
 // AreMirrorsUnreachable reports whether no mirror answered the last query, poll or download that asked one.

@@ -284,3 +284,20 @@ func TestConfirmWaitsForALargeStateButNotForATrickle(t *testing.T) {
 		})
 	}
 }
+
+func TestRequestsWaitForTheQueryAfterAnInterruption(t *testing.T) {
+	for mirrorGeneration, expected := range map[int]uint64{3: 3, hanging: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startSource(t, network{nil, 2, 2})
+			f.network.Store(&network{errHanging, refusing, mirrorGeneration})
+			startTime := time.Now()
+			f.HandleInterruption()
+			f.WaitForFirstAnswer(t.Context())
+			actual, elapsed := f.config.States.StateVersion().Generation, time.Since(startTime)
+			if actual != expected || elapsed > serverTimeout {
+				t.Errorf("generation: expected %d within %v, actual %d after %v",
+					expected, serverTimeout, actual, elapsed)
+			}
+		})
+	}
+}
