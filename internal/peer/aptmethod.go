@@ -131,7 +131,8 @@ func (p *peer) resolveContent(
 ) (resolvedPath, error) {
 	ctx, cancel := p.limitSwitchWait(ctx, request.SourceTimeout)
 	defer cancel()
-	resolved, err := p.resolvePath(ctx, request.Path)
+	// The method uses apt's mirror after 503 as after 404, so a query of the servers would only delay it.
+	resolved, err := p.resolvePath(ctx, request.Path, 0)
 	if err != nil {
 		return resolved, cmp.Or(context.Cause(ctx), err)
 	}

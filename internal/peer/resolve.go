@@ -10,6 +10,7 @@ import (
 
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/peer/gateway"
+	"pkgswarm/internal/peer/headsource"
 	"pkgswarm/internal/storage/catalog"
 )
 
@@ -17,6 +18,8 @@ const (
 	// An unknown path waits for the tracker's newest head, and then for the switch to it.
 	unknownPathTrackerTimeout = 5 * time.Second
 	unknownPathTimeout        = 15 * time.Second
+	// unknownPathServerTimeout limits the query of the origin and the mirrors that replaces a tracker's answer.
+	unknownPathServerTimeout = 2 * time.Second
 	// firstSwitchTimeout is below the timeout of the health check.
 	firstSwitchTimeout = 3 * time.Second
 )
@@ -145,8 +148,9 @@ func (r *resolvedPath) resolveAlias(generation catalog.Reader) error {
 
 // resolvePath is like lookupPath, but first loads what could change the answer: a pending generation, the index
 // section of the path's architecture, and the retired entries. If that fails, the error is not [gateway.ErrNotFound].
-func (p *peer) resolvePath(ctx context.Context, path string) (resolvedPath, error) {
-	return p.resolveInSections(ctx, path, func() []string { return []string{debian.InferSection(path)} })
+// If no tracker confirms the head, an unknown path waits up to serverTimeout for the origin and the mirrors.
+func (p *peer) resolvePath(ctx context.Context, path string, serverTimeout time.Duration) (resolvedPath, error) {
+	return p.resolveInSections(ctx, path, serverTimeout, func() []string { return []string{debian.InferSection(path)} })
 }
 
 // resolveInAnySection is like resolvePath. If the name of a package or by-hash path does
@@ -154,9 +158,9 @@ func (p *peer) resolvePath(ctx context.Context, path string) (resolvedPath, erro
 func (p *peer) resolveInAnySection(ctx context.Context, path string) (resolvedPath, error) {
 	if debian.InferSection(path) != "" || !debian.IsImmutablePath(path) ||
 		strings.HasSuffix(path, "_all.deb") || strings.Contains(path, "/i18n/") {
-		return p.resolvePath(ctx, path)
+		return p.resolvePath(ctx, path, unknownPathServerTimeout)
 	}
-	resolved, err := p.resolveInSections(ctx, path, func() (names []string) {
+	resolved, err := p.resolveInSections(ctx, path, unknownPathServerTimeout, func() (names []string) {
 		head, _ := p.catalog.Head()
 		for _, section := range head.Sections {
 			names = append(names, section.Name)
@@ -171,7 +175,9 @@ func (p *peer) resolveInAnySection(ctx context.Context, path string) (resolvedPa
 }
 
 // resolveInSections implements resolvePath. listSections returns the sections in which path may be live.
-func (p *peer) resolveInSections(ctx context.Context, path string, listSections func() []string) (resolvedPath, error) {
+func (p *peer) resolveInSections(
+	ctx context.Context, path string, serverTimeout time.Duration, listSections func() []string,
+) (resolvedPath, error) {
 	resolved, err := p.lookupPath(path)
 	if err == nil && resolved.Retired && !slices.Contains(p.catalog.LoadedSections(), resolved.Section) {
 		// Unloading a section retires its entries, and only a live entry is protected from deletion.
@@ -181,6 +187,7 @@ func (p *peer) resolveInSections(ctx context.Context, path string, listSections 
 		return p.lookupPath(path)
 	}
 	var knownGeneration uint64
+	var headErr error
 	switch {
 	case err == nil:
 	case !errors.Is(err, gateway.ErrNotFound):
@@ -188,6 +195,7 @@ func (p *peer) resolveInSections(ctx context.Context, path string, listSections 
 			return resolvedPath{}, err
 		}
 	case !p.isOnHold():
+		headErr = p.confirmHead(ctx, serverTimeout)
 		knownGeneration = p.waitForPendingGeneration(ctx)
 	}
 	// A retired entry may have moved to another section with other content, unless its path names the hash.
@@ -206,22 +214,13 @@ func (p *peer) resolveInSections(ctx context.Context, path string, listSections 
 		resolved, err = p.lookupPath(path)
 	}
 	if errors.Is(err, gateway.ErrNotFound) && debian.IsImmutablePath(path) {
-		return p.resolveRetiredPath(ctx, path, knownGeneration)
+		resolved, err = p.resolveRetiredPath(ctx, path)
 	}
-	return resolved, err
-}
-
-// resolveRetiredPath repeats a lookup with the retired lists. It returns [gateway.ErrNotFound] only if
-// the catalog has all of them, and has reached knownGeneration.
-func (p *peer) resolveRetiredPath(ctx context.Context, path string, knownGeneration uint64) (resolvedPath, error) {
-	ctx, cancel := context.WithTimeout(ctx, unknownPathTimeout)
-	defer cancel()
-	loadErr := p.catalog.LoadRetired(ctx, p.fetcher.OpenObject)
-	resolved, err := p.lookupPath(path)
 	switch {
 	case !errors.Is(err, gateway.ErrNotFound):
-	case loadErr != nil:
-		return resolvedPath{}, fmt.Errorf("%s may be a retired path: %w", path, loadErr)
+	case headErr != nil:
+		return resolvedPath{}, fmt.Errorf("%s may be in a generation after %d: %w",
+			path, resolved.shownGeneration, headErr)
 	case resolved.shownGeneration < knownGeneration && p.switcher.IsPending():
 		return resolvedPath{}, fmt.Errorf("%s may be in generation %d, to which the peer has not switched from %d",
 			path, knownGeneration, resolved.shownGeneration)
@@ -229,14 +228,37 @@ func (p *peer) resolveRetiredPath(ctx context.Context, path string, knownGenerat
 	return resolved, err
 }
 
-// waitForPendingGeneration returns the newest generation that the peer knew before its wait for the switch.
-func (p *peer) waitForPendingGeneration(ctx context.Context) uint64 {
+// resolveRetiredPath repeats a lookup with the retired lists. It returns [gateway.ErrNotFound] only if
+// the catalog has all of them.
+func (p *peer) resolveRetiredPath(ctx context.Context, path string) (resolvedPath, error) {
+	ctx, cancel := context.WithTimeout(ctx, unknownPathTimeout)
+	defer cancel()
+	loadErr := p.catalog.LoadRetired(ctx, p.fetcher.OpenObject)
+	resolved, err := p.lookupPath(path)
+	if errors.Is(err, gateway.ErrNotFound) && loadErr != nil {
+		return resolvedPath{}, fmt.Errorf("%s may be a retired path: %w", path, loadErr)
+	}
+	return resolved, err
+}
+
+// confirmHead returns nil once the peer has the newest head of a tracker, or else of the origin and the mirrors.
+// A serverTimeout of 0 omits those servers.
+func (p *peer) confirmHead(ctx context.Context, serverTimeout time.Duration) error {
 	trackerContext, cancel := context.WithTimeout(ctx, unknownPathTrackerTimeout)
 	defer cancel()
-	// Without a tracker, the last known head decides.
-	if !p.network.isTrackerDisconnected.Load() {
-		_ = p.tracker.Synchronize(trackerContext)
+	if !p.network.isTrackerDisconnected.Load() && p.tracker.Synchronize(trackerContext) == nil {
+		return nil
 	}
+	if serverTimeout == 0 {
+		return headsource.ErrUnconfirmed
+	}
+	serverContext, cancel := context.WithTimeout(ctx, serverTimeout)
+	defer cancel()
+	return p.heads.Confirm(serverContext)
+}
+
+// waitForPendingGeneration returns the newest generation that the peer knew before its wait for the switch.
+func (p *peer) waitForPendingGeneration(ctx context.Context) uint64 {
 	knownGeneration := p.states.StateVersion().Generation
 	switchContext, cancel := context.WithTimeout(ctx, unknownPathTimeout)
 	defer cancel()
