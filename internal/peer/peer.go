@@ -197,8 +197,9 @@ func (p *peer) createNetworkComponents() error {
 	p.servers = mirror.NewPool(mirror.Options{Logger: p.logger, OnMirrorReachability: p.heads.SetMirrorsReachable})
 	p.exchange = exchange.New(exchange.Config{
 		ID: identity.ID(), Store: p.store, Logger: p.logger, Servers: p.servers,
-		Announce: func(announce discovery.Announce) { p.tracker.Announce(announce) },
-		Connect:  p.endpoint.Connect,
+		ForbidsOriginSession: p.config.Sharing == SharingLAN,
+		Announce:             func(announce discovery.Announce) { p.tracker.Announce(announce) },
+		Connect:              p.endpoint.Connect,
 		DialOrigin: func(ctx context.Context) (*transport.Conn, error) {
 			if p.config.Sharing == SharingLAN {
 				return nil, errors.New("sharing mode lan forbids a session with the origin")

@@ -60,6 +60,8 @@ type Config struct {
 	Announce   func(discovery.Announce)
 	Connect    func(discovery.Contact)
 	DialOrigin func(context.Context) (*transport.Conn, error)
+	// ForbidsOriginSession is set if DialOrigin always fails, so that no download waits for that session.
+	ForbidsOriginSession bool
 	// ResolveKey looks up a blob that a neighbor asks this node to relay.
 	ResolveKey func(index.BlobKey) (index.Location, bool)
 	// OnMissing, if not nil, is told of a blob that a neighbor needs and the store lacks. It must not block.

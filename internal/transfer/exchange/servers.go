@@ -46,8 +46,8 @@ func (e *Exchange) fetchFromServer(ctx context.Context, d *download, request *sc
 		})
 	}
 	location := d.location
-	if request.IsRetry {
-		// Without a generation, the pool asks the mirrors that it assumes to be stale too.
+	if request.IsRetry || (request.UsesSpareCapacity && location.IsRetired) {
+		// Without a generation, the pool asks the mirrors that it assumes to be stale too, and a miss marks none.
 		location.Generation = 0
 	}
 	return e.config.Servers.FetchPieces(ctx, source, location, d.file, request.FirstPiece, request.PieceCount, onPiece)
@@ -61,10 +61,12 @@ func (e *Exchange) finishServerRequest(d *download, request *scheduler.ServerReq
 		e.scheduler.HandleServerResult(request, scheduler.ServerDelivered)
 	case errors.Is(err, mirror.ErrInterrupted):
 		e.scheduler.HandleServerResult(request, scheduler.ServerInterrupted)
-	case errors.Is(err, mirror.ErrNotFound):
-		if request.FromOrigin && errors.Is(err, mirror.ErrTLSRequired) {
+	case errors.Is(err, mirror.ErrTLSRequired) && !e.config.ForbidsOriginSession:
+		if request.FromOrigin {
 			e.scheduler.RequireOriginSession(request)
 		}
+		e.scheduler.HandleServerResult(request, scheduler.ServerExcluded)
+	case errors.Is(err, mirror.ErrNotFound):
 		e.scheduler.HandleServerResult(request, scheduler.ServerNotFound)
 	case errors.Is(err, mirror.ErrBusy):
 		e.scheduler.HandleServerResult(request, scheduler.ServerBusy)

@@ -32,7 +32,7 @@ type Download struct {
 	HasPieceHashes bool
 	// Relay is set if the blob is fetched only to forward it.
 	Relay bool
-	// IsRetired is set if no current path has the blob, so that the origin is its only server.
+	// IsRetired is set if no current path has the blob, so that the mirrors have usually deleted it.
 	IsRetired bool
 	// IsIndex is set for a piece index object, an apt index or a patch of one. It never waits behind packages.
 	IsIndex bool

@@ -71,6 +71,8 @@ const (
 	ServerBusy
 	// ServerInterrupted means that a server delivered some pieces, but too slowly for the size of the request.
 	ServerInterrupted
+	// ServerExcluded is like ServerNotFound, but a server without https was not asked, and may have the blob.
+	ServerExcluded
 )
 
 // serverState holds the totals of all server requests.
@@ -109,6 +111,8 @@ type serverUse struct {
 	requestedAt        time.Duration
 	// isMissingAtMirrors is set if every mirror has answered the last request that it lacks the blob.
 	isMissingAtMirrors bool
+	// hasExcludedMirror is set if isMissingAtMirrors disregards a mirror without https.
+	hasExcludedMirror bool
 	// isDelivering is set if a server has sent a piece since the last failure.
 	isDelivering bool
 	// jitter, from 0 to 1, spreads the deadlines of the peers that wait for the same blob.

@@ -340,3 +340,38 @@ func TestQueuedDownloadsFailOnlyIfNoServerAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestExcludedOriginLacksABlobOnlyIfItsSessionSaysSo(t *testing.T) {
+	for name, test := range map[string]struct {
+		mirrorResult      ServerResult
+		isMissingAtOrigin bool
+		expectedErr       error
+		expectsTimeout    bool
+	}{
+		"no session":               {ServerNotFound, false, ErrUnreachable, true},
+		"no session, http mirror":  {ServerExcluded, false, ErrUnreachable, false},
+		"missing key":              {ServerNotFound, true, ErrUnavailable, false},
+		"missing key, http mirror": {ServerExcluded, true, ErrUnavailable, false},
+	} {
+		r := newRecorder()
+		r.start(Download{Blob: missingBlob}, discovery.FileReply{LeaseBytes: missingBlob.Size})
+		r.HandleOriginFailure()
+		r.downloads.get(missingBlob.Key).servers.isMissingAtOrigin = test.isMissingAtOrigin
+		startedAt := r.now
+		for ; len(r.endErrors) == 0 && r.now-startedAt < 2*unreachableTimeout; r.advanceBy(activeMaintenanceInterval) {
+			for ; len(r.requests) > 0; r.requests = r.requests[1:] {
+				if request := r.requests[0]; request.FromOrigin {
+					r.RequireOriginSession(request)
+					r.HandleServerResult(request, ServerExcluded)
+				} else {
+					r.HandleServerResult(request, test.mirrorResult)
+				}
+			}
+		}
+		hasTimedOut := r.now-startedAt >= unreachableTimeout
+		if !slices.Equal(r.endErrors, []error{test.expectedErr}) || hasTimedOut != test.expectsTimeout {
+			t.Errorf("%s: expected %v with timeout %t, actual %v after %v",
+				name, test.expectedErr, test.expectsTimeout, r.endErrors, r.now-startedAt)
+		}
+	}
+}

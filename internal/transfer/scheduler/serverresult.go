@@ -57,7 +57,11 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 		request.refund()
 	} else if result != ServerDelivered {
 		request.refund()
-		s.spare.wereMirrorsIdle = s.spare.wereMirrorsIdle || result == ServerNotFound
+		isExcluded := result == ServerExcluded
+		if isExcluded && !request.FromOrigin {
+			result = ServerNotFound
+		}
+		s.spare.wereMirrorsIdle = s.spare.wereMirrorsIdle || result == ServerNotFound || isExcluded
 		f.isDelivering = false
 		switch {
 		case request.UsesSpareCapacity:
@@ -69,7 +73,7 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 		case result == ServerBusy && s.now-max(d.startedAt, s.servers.mirrorPieceAt) < maxFallbackDelay:
 			f.retryAt = s.now + s.drawDuration(serverRetryInterval/2, serverRetryInterval)
 		default:
-			f.isMissingAtMirrors = result == ServerNotFound
+			f.isMissingAtMirrors, f.hasExcludedMirror = result == ServerNotFound, isExcluded
 			s.handleMirrorMiss(d)
 		}
 	}
@@ -94,6 +98,13 @@ func (s *Scheduler) handleOriginMiss(d *download, result ServerResult) {
 	f.mirrorRetryAt, f.retryAt = 0, s.now+s.drawDuration(serverRetryInterval/2, serverRetryInterval)
 	if f.failingSince == 0 {
 		f.failingSince = s.now
+	}
+	// Only the origin's session can answer for its excluded HTTP interface. The download does not
+	// wait for that session if a mirror was excluded too, because the client's own probably has the blob.
+	if result == ServerExcluded && f.isMissingAtOrigin {
+		result = ServerNotFound
+	} else if result == ServerExcluded && !f.hasExcludedMirror {
+		result = ServerFailed
 	}
 	if deadline, err := s.computeFailureDeadline(d, result); s.now >= deadline && f.requestCount == 0 {
 		s.endDownload(d, err)
@@ -121,7 +132,7 @@ func (s *Scheduler) endUnreachableDownloads() {
 // other downloads extend it only if they come from a source at which d may be waiting for its turn.
 func (s *Scheduler) computeFailureDeadline(d *download, originResult ServerResult) (time.Duration, error) {
 	f := &d.servers
-	isMissingAtOrigin := originResult == ServerNotFound
+	isMissingAtOrigin := originResult == ServerNotFound || originResult == ServerExcluded
 	mayHaveHolder := d.request.holderCount > 0 || !d.request.answered
 	progressAt := max(d.startedAt, d.lastPieceAt)
 	if !d.isIndex && (mayHaveHolder || d.hasOfferedMissingPiece() || (!isMissingAtOrigin && !d.isOnlyDownloader())) {
@@ -132,8 +143,8 @@ func (s *Scheduler) computeFailureDeadline(d *download, originResult ServerResul
 		if progressAt > d.startedAt || len(d.sources) > 0 {
 			deadline = max(deadline, progressAt+maxFallbackDelay-serverRetryInterval)
 		}
-		if !d.request.answered {
-			// Only the tracker can tell that d has no holder.
+		if !d.request.answered || originResult == ServerExcluded {
+			// Only the tracker can tell that d has no holder, and only the origin that it lacks d.
 			return deadline, ErrUnreachable
 		}
 		return deadline, ErrUnavailable

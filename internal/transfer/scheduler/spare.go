@@ -125,7 +125,7 @@ func (s *Scheduler) needsSpareCapacity(d *download) bool {
 	spare := &s.spare
 	holderCount, _ := d.countSources()
 	switch {
-	case !d.hasClient() || d.isRetired:
+	case !d.hasClient():
 		return false
 	case !d.locality.isFetcher && !s.isLocalHolderSlow(d):
 		return false
@@ -167,7 +167,7 @@ func (s *Scheduler) planSpareRequest(pieceLimit int, request *ServerRequest) {
 }
 
 // handleSpareFailure pauses the use of spare capacity. If the mirrors lack
-// one package of an upgrade, they alone could not complete it either.
+// one live package of an upgrade, they alone could not complete it either.
 func (s *Scheduler) handleSpareFailure(d *download, result ServerResult) {
 	interval := serverRetryInterval
 	if result == ServerNotFound {
@@ -176,7 +176,7 @@ func (s *Scheduler) handleSpareFailure(d *download, result ServerResult) {
 	d.servers.spareRetryAt = s.now + s.drawDuration(interval/2, interval)
 	if result != ServerNotFound {
 		s.spare.retryAt = d.servers.spareRetryAt
-	} else if !d.isIndex {
+	} else if !d.isIndex && !d.isRetired {
 		s.spare.pausedUntil = max(s.spare.pausedUntil, d.servers.spareRetryAt)
 	}
 }

@@ -37,3 +37,17 @@ func TestSpareRequestsStayWithinALimitedGrant(t *testing.T) {
 		}
 	}
 }
+
+func TestMissOfARetiredBlobDoesNotPauseSpareCapacity(t *testing.T) {
+	r := newRecorder()
+	r.start(Download{Blob: missingBlob, HasPieceHashes: true, IsRetired: true, Demand: Demand{Client: 1}},
+		discovery.FileReply{HolderCount: 1})
+	r.HandleReply(discovery.Reply{Spare: &discovery.SpareGrant{Bytes: discovery.UnlimitedBytes}})
+	if len(r.requests) != 1 || !r.requests[0].UsesSpareCapacity {
+		t.Fatalf("expected one request for spare capacity, actual %+v", r.requests)
+	}
+	r.HandleServerResult(r.requests[0], ServerNotFound)
+	if len(r.requests) != 1 || r.spare.pausedUntil > r.now {
+		t.Errorf("expected 1 request and no pause, actual %d and pausedUntil %v", len(r.requests), r.spare.pausedUntil)
+	}
+}
