@@ -125,7 +125,7 @@ func (db *DB) mapFile() error {
 	if err != nil {
 		return err
 	}
-	if err = durable.LockFile(file); err == nil {
+	if err = acquireExclusiveLock(file); err == nil {
 		err = resolveEarlierCommit(file)
 	}
 	if err == nil {
@@ -142,11 +142,9 @@ func (db *DB) mapFile() error {
 		return err
 	}
 	db.bolt.AllocSize = fileGrowthSize
-	// bbolt's lock lasts as long as the mapping, which can outlive a killed process
-	// by seconds. It is replaced with a lock on a descriptor that is not mapped.
 	db.lock, err = os.OpenFile(db.config.Path, os.O_RDWR, 0)
 	if err == nil {
-		err = errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_UN), durable.LockFile(db.lock))
+		err = transferLock(file, db.lock)
 	}
 	if err != nil {
 		return errors.Join(err, db.Close())
