@@ -7,6 +7,7 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"time"
@@ -51,6 +52,21 @@ func (o *origin) listArchiveDirectories() []string {
 		_, err := os.Stat(directory)
 		return errors.Is(err, os.ErrNotExist)
 	})
+}
+
+// checkArchiveNotEmpty returns an error if mirrors copy an archive whose directory has only metadata.
+// Mounting the archive's file system would hide that metadata.
+func (o *origin) checkArchiveNotEmpty() error {
+	directories := o.listArchiveDirectories()
+	if len(directories) == 0 || len(o.states.Roster().Mirrors) == 0 {
+		return nil
+	}
+	entries, err := os.ReadDir(directories[0])
+	isContent := func(entry os.DirEntry) bool { return entry.Name() != index.MetadataDirectory }
+	if err != nil || slices.ContainsFunc(entries, isContent) {
+		return err
+	}
+	return fmt.Errorf("archive directory %s is empty; check that it is mounted", directories[0])
 }
 
 // addMissingArchivePath is updateArchivePath for a roster without a path. Only a publish replaces a path,

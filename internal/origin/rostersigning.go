@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,7 +75,7 @@ func (o *origin) releaseRoster(ctx context.Context, result *RosterResult, isConf
 		o.notifyRemovedTrackers(ctx)
 	}
 	result.Unconfirmed = !isConfirmed || !exchange.HasMajority
-	if err := o.refreshMetadata(ctx); err != nil {
+	if err := cmp.Or(o.refreshMetadata(ctx), o.checkArchiveNotEmpty()); err != nil {
 		result.Warnings = append(result.Warnings,
 			fmt.Sprintf("mirrors get the roster only with the next publish: %v", err))
 	}
