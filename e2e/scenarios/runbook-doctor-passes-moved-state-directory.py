@@ -20,7 +20,7 @@ def check_promise(swarm):
     generation = swarm.publish_archive([("hello", "1", 5000)])
     peer = swarm.start_peer()
     peer.wait_for_status("generation", generation)
-    apt = AptRoot(swarm.directory / "apt", f"deb [trusted=yes] {swarm.mirror.url} stable main\n")
+    apt = AptRoot(swarm.directory / "apt", f"deb [trusted=yes] {swarm.mirror.url} stable main\n", 'APT::Sandbox::User "root";')
     apt.run_pkgswarm(peer.binary_path, "enable", "--gateway", peer.http_address, "--archive-url", swarm.mirror.url,
                      "--state-directory", peer.state_directory).check_returncode()
     peer.stop_process()

@@ -204,10 +204,7 @@ func (s State) SelectSources(archiveURLs ArchiveURLs) []string {
 func writePublicFile(path, content string, mode os.FileMode) error {
 	directory := filepath.Dir(path)
 	if _, err := os.Stat(directory); err != nil {
-		if err := durable.MkdirAll(directory, 0o755); err != nil {
-			return err
-		}
-		if err := os.Chmod(directory, 0o755); err != nil {
+		if err := durable.MkdirAllPublic(directory); err != nil {
 			return err
 		}
 	}

@@ -52,6 +52,29 @@ func WriteStream(path string, mode fs.FileMode, writeContent func(io.Writer) err
 
 // MkdirAll durably creates the directory at path and its missing parents.
 func MkdirAll(path string, mode fs.FileMode) error {
+	return createDirectories(path, func(directory string) error { return os.MkdirAll(directory, mode) })
+}
+
+// MkdirAllPublic is [MkdirAll] with mode 0755, whatever the umask. Existing directories keep their mode.
+func MkdirAllPublic(path string) error {
+	const mode = 0o755
+	return createDirectories(path, func(directory string) error {
+		if err := os.MkdirAll(directory, mode); err != nil {
+			return err
+		}
+		info, err := os.Stat(directory)
+		if err != nil || info.Mode()&mode == mode {
+			return err
+		}
+		// A file system whose mount options fix the modes refuses the change.
+		if err := os.Chmod(directory, info.Mode()|mode); !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+		return nil
+	})
+}
+
+func createDirectories(path string, createDirectory func(string) error) error {
 	path = filepath.Clean(path)
 	parent := filepath.Dir(path)
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
@@ -62,11 +85,11 @@ func MkdirAll(path string, mode fs.FileMode) error {
 		return SyncDirectory(parent)
 	}
 	if parent != path {
-		if err := MkdirAll(parent, mode); err != nil {
+		if err := createDirectories(parent, createDirectory); err != nil {
 			return err
 		}
 	}
-	if err := os.MkdirAll(path, mode); err != nil {
+	if err := createDirectory(path); err != nil {
 		return err
 	}
 	return SyncDirectory(parent)

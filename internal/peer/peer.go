@@ -117,7 +117,8 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	if err := index.CheckNameForm(p.swarm.Name); err != nil {
 		p.logger.Warn("the swarm file may differ from the origin's", "path", config.SwarmPath, "error", err)
 	}
-	if err := durable.MkdirAll(config.StateDirectory, 0o755); err != nil {
+	// apt's sandbox user reads the hold and the withdrawals in this directory.
+	if err := durable.MkdirAllPublic(config.StateDirectory); err != nil {
 		return fmt.Errorf("create state directory: %w", err)
 	}
 	lock, err := durable.LockDirectory(config.StateDirectory)

@@ -53,6 +53,13 @@ func checkApt(ctx context.Context, system aptconfig.System, stateDirectory strin
 			fmt.Sprintf(`run "pkgswarm apt enable --state-directory %s"`, stateDirectory),
 		}
 	}
+	if directory, userName := findInaccessibleDirectory(ctx, system, state.StateDirectory); directory != "" {
+		return Finding{
+			"apt", Failure, fmt.Sprintf("apt cannot read the saved hold and withdrawals: user %s cannot enter %s",
+				userName, directory),
+			fmt.Sprintf(`run "chmod a+x %s"`, directory),
+		}
+	}
 	if schemes := strings.Join(state.BypassedSchemes, " and "); schemes != "" {
 		return Finding{"apt", Warning, "apt does not use pkgswarm for " + schemes,
 			"remove the other Dir::Bin::Methods settings from apt's configuration"}

@@ -86,7 +86,7 @@ func Open(directory, spareDirectory string, blobs *store.Store, onRestore func(i
 }
 
 func (e *Exporter) prepareDirectories() (err error) {
-	if err := errors.Join(durable.MkdirAll(e.directory, directoryMode),
+	if err := errors.Join(durable.MkdirAllPublic(e.directory),
 		durable.MkdirAll(e.spareDirectory, directoryMode)); err != nil {
 		return err
 	}

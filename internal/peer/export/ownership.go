@@ -81,7 +81,7 @@ func (e *Exporter) claimDirectory(ctx context.Context) error {
 		return nil
 	}
 	e.exportedIdentity = nil
-	if err := durable.MkdirAll(e.directory, directoryMode); err != nil {
+	if err := durable.MkdirAllPublic(e.directory); err != nil {
 		return err
 	}
 	if err := cmp.Or(e.checkOwnership(), e.lockDirectory()); err != nil {
