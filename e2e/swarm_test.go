@@ -88,13 +88,18 @@ func startSwarm(t *testing.T, config testbed.Config, adjustments ...func(*testbe
 	return s
 }
 
-// stopNodes fails the test unless every running daemon exits cleanly, which excludes data races.
+// stopNodes fails the test unless every running daemon exits cleanly, and no log reports a data race.
 func (s *swarm) stopNodes() {
 	defer s.Close()
 	_ = parallel.ForEachLimited(context.Background(), parallel.Unlimited, s.Nodes(),
 		func(_ context.Context, _ int, node *testbed.Node) error {
 			if err := node.Stop(); err != nil {
 				s.t.Errorf("stop %s: %v", node.Name, err)
+			}
+			// A killed daemon has no exit code that shows a race. A node that never started has no log.
+			log, _ := os.ReadFile(node.LogPath)
+			if _, report, hasRace := strings.Cut(string(log), "WARNING: DATA RACE"); hasRace {
+				s.t.Errorf("data race in %s:%.8000s", node.Name, report)
 			}
 			if s.t.Failed() {
 				s.t.Logf("log of %s:\n%s", node.Name, testbed.ReadLogTail(node.LogPath))
