@@ -128,7 +128,7 @@ func ListLocations(repositoryURI string) []string {
 		return locations
 	}
 	content, _ := os.ReadFile(listPath) // apt reports an unreadable list.
-	for _, mirror := range parseMirrorList(string(content)) {
+	for _, mirror := range ParseMirrorList(string(content)) {
 		locations = append(locations, mirror.URI)
 	}
 	return locations

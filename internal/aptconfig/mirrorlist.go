@@ -2,17 +2,10 @@ package aptconfig
 
 import (
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-
-	"pkgswarm/internal/format/debian"
 )
-
-// maxMirrorListSize limits the decompressed list. apt limits the file to 1 MiB.
-const maxMirrorListSize = 16 << 20
 
 // targetFields maps each tag of a mirror list to the Target- headers of a request that apt compares with it.
 var targetFields = map[string][]string{
@@ -38,30 +31,16 @@ func (m Mirror) MatchesRequest(lookupHeader func(name string) string) bool {
 	return true
 }
 
-// ReadMirrorList returns the mirrors of the source with repositoryURI. For a remote list it reads apt's copy.
-func ReadMirrorList(listsDirectory, repositoryURI string) ([]Mirror, error) {
-	listPath, isLocal := strings.CutPrefix(normalizeURI(repositoryURI), mirrorListScheme)
-	if !isLocal {
-		listPath = filepath.Join(listsDirectory, "auxfiles", formatListFileName(repositoryURI))
+// LocateMirrorList returns the path of the list of the source with repositoryURI. For a remote list that is apt's copy.
+func LocateMirrorList(listsDirectory, repositoryURI string) string {
+	if listPath, isLocal := strings.CutPrefix(normalizeURI(repositoryURI), mirrorListScheme); isLocal {
+		return listPath
 	}
-	file, err := os.Open(listPath)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	decoder, err := debian.DecompressAsApt(listPath, file)
-	if err != nil {
-		return nil, err
-	}
-	defer decoder.Close()
-	content, err := io.ReadAll(io.LimitReader(decoder, maxMirrorListSize))
-	if err != nil {
-		return nil, err
-	}
-	return parseMirrorList(string(content)), nil
+	return filepath.Join(listsDirectory, "auxfiles", formatListFileName(repositoryURI))
 }
 
-func parseMirrorList(content string) (mirrors []Mirror) {
+// ParseMirrorList returns the mirrors in content, an uncompressed list.
+func ParseMirrorList(content string) (mirrors []Mirror) {
 	for line := range strings.Lines(content) {
 		words := strings.Fields(line)
 		if len(words) == 0 || strings.HasPrefix(words[0], "#") {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"net/url"
 	"os"
@@ -13,7 +14,11 @@ import (
 	"time"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/format/debian"
 )
+
+// maxMirrorListSize limits the decompressed list. apt limits the file to 1 MiB.
+const maxMirrorListSize = 16 << 20
 
 // failoverTracker finds out which mirrors of a list apt has tried for a file. apt does not tell that, and starts one
 // method for each host, so each method answers its siblings on a socket. It is safe for concurrent use.
@@ -126,7 +131,8 @@ func (t *failoverTracker) queryState(d *download) (state failoverState) {
 	// Concurrent queries for a whole upgrade could exceed a socket's backlog.
 	t.queryMutex.Lock()
 	defer t.queryMutex.Unlock()
-	mirrors, err := aptconfig.ReadMirrorList(t.listsDirectory, d.acquire.lookupValue("Target-Repo-URI"))
+	repositoryURI := d.acquire.lookupValue("Target-Repo-URI")
+	mirrors, err := readMirrorList(aptconfig.LocateMirrorList(t.listsDirectory, repositoryURI))
 	state.isListUnreadable = err != nil
 	for _, mirror := range mirrors {
 		if !mirror.MatchesRequest(d.acquire.lookupValue) {
@@ -144,4 +150,22 @@ func (t *failoverTracker) queryState(d *download) (state failoverState) {
 		state.isHostListed = state.isHostListed || formatFailoverAddress(mirror.URI) == formatFailoverAddress(d.uri())
 	}
 	return state
+}
+
+func readMirrorList(listPath string) ([]aptconfig.Mirror, error) {
+	file, err := os.Open(listPath)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decoder, err := debian.DecompressAsApt(listPath, file)
+	if err != nil {
+		return nil, err
+	}
+	defer decoder.Close()
+	content, err := io.ReadAll(io.LimitReader(decoder, maxMirrorListSize))
+	if err != nil {
+		return nil, err
+	}
+	return aptconfig.ParseMirrorList(string(content)), nil
 }
