@@ -39,6 +39,8 @@ type method struct {
 
 	// tlsStock is apt's https method, for a comparison with the mirror. It is stock in a process for https.
 	tlsStock *stockClient
+	// redirectStocks reach the hosts to which the mirror redirects a source package.
+	redirectStocks *stockPool
 	// originStocks reach the origin. After a failed connection, a stock method also fails requests to other hosts.
 	originStocks *stockPool
 	originProbe  originProbe
@@ -60,7 +62,8 @@ type download struct {
 	acquire message
 	// connectionFailureCount counts the connections to the gateway that ended before the response.
 	connectionFailureCount int
-	// stockFailure is empty unless the stock method has failed, or has delivered other content.
+	// stockFailure is empty unless the stock method has failed, has delivered other content,
+	// or has redirected to a host that lacks the file.
 	stockFailure message
 	// isRetryable is set if the peer gets the download again after a failure of the stock method.
 	isRetryable bool
@@ -99,6 +102,8 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 	m := newMethod(scheme, configuration, output, stockMethod.input)
 	m.originStocks = &stockPool{configuration: configuration, firstMessage: firstMessage, onExit: cancel}
 	defer m.originStocks.stop()
+	m.redirectStocks = &stockPool{configuration: configuration, firstMessage: firstMessage, onExit: cancel}
+	defer m.redirectStocks.stop()
 	m.originProbe.stocks = &stockPool{configuration: configuration, firstMessage: firstMessage, onExit: cancel}
 	defer m.originProbe.stocks.stop()
 	if err := m.startOriginMethods(configuration); err != nil {

@@ -82,7 +82,7 @@ func (m *method) fetchWithRedirects(
 		}
 		result = stock.waitForResult(acquire, responseTimeout)
 		uri := result.lookupValue("New-URI")
-		if !strings.HasPrefix(uri, "https:") && (usesTLS || !strings.HasPrefix(uri, "http:")) {
+		if !isRedirectAllowed(acquire.lookupValue("URI"), uri) {
 			break
 		}
 		acquire = m.replaceURI(acquire, uri)
@@ -148,6 +148,8 @@ func (m *method) handleMirrorMessage(d *download, received message) {
 	switch {
 	case received.hasStatus(statusDone) && !d.isMismatch(received):
 		m.reportDone(d, received)
+	case received.hasStatus(statusRedirect) && d.needsOwnRedirect():
+		go m.followRedirect(d, received)
 	case received.hasStatus(statusFailure) && d.asksMirrorFirst:
 		if m.failover.queryState(d).mayHaveNextMirror() {
 			m.toApt.writeMessage(received)
