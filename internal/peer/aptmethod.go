@@ -42,6 +42,19 @@ type clientLimitState struct {
 
 // OpenForApt implements [gateway.Archive].
 func (p *peer) OpenForApt(ctx context.Context, request aptmethod.Request) (gateway.File, error) {
+	file, err := p.openWithSourceCheck(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	// The check follows the opening, so that it delays neither the download nor a refusal.
+	if err := p.checkMissedWithdrawal(request); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
+func (p *peer) openWithSourceCheck(ctx context.Context, request aptmethod.Request) (gateway.File, error) {
 	p.addClientLimit(ctx, request.MaxRate)
 	if request.RequiresTLS {
 		ctx = mirror.RequireTLS(ctx)

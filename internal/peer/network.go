@@ -21,6 +21,7 @@ const contactSavingInterval = time.Minute
 
 // networkState records how the host is connected. Each change notifies peer.changes.
 type networkState struct {
+	watcher hostnetwork.Watcher
 	// host is nil until it has been read.
 	host              atomic.Pointer[hostnetwork.State]
 	interruptionCount atomic.Uint64
@@ -33,7 +34,7 @@ type networkState struct {
 
 // watchNetwork replaces every connection after a suspension or a route change. TCP would take minutes to notice.
 func (p *peer) watchNetwork(ctx context.Context) error {
-	return hostnetwork.Watch(ctx, func(state hostnetwork.State, isInterrupted bool) {
+	return p.network.watcher.Watch(ctx, func(state hostnetwork.State, isInterrupted bool) {
 		p.network.host.Store(&state)
 		if isInterrupted {
 			p.logger.Info("reconnecting after a suspension or a route change",

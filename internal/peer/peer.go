@@ -86,12 +86,13 @@ type peer struct {
 	// lanQueryRequests is notified when neighbors on the LAN will be needed.
 	lanQueryRequests notify.Broadcast
 	// changes is notified when an input of the port mapping, the LAN discovery or the prefetch changes.
-	changes      notify.Broadcast
-	policy       policyState
-	network      networkState
-	restrictions restrictionState
-	failover     failoverState
-	clientLimits clientLimitState
+	changes           notify.Broadcast
+	policy            policyState
+	network           networkState
+	restrictions      restrictionState
+	failover          failoverState
+	clientLimits      clientLimitState
+	missedWithdrawals missedWithdrawalState
 	// awaitedReleases has one key, a *string with its path, for each request of a Release file that is in progress.
 	awaitedReleases sync.Map
 	// hasCaughtUp is set once the peer has served the newest generation since its start.

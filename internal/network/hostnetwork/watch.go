@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,10 +21,22 @@ const (
 	minSuspension = 10 * time.Second
 )
 
+// Watcher observes the host's network. Its zero value is ready for one call of Watch.
+type Watcher struct {
+	// heartbeatTime is the boot clock of the last heartbeat that Watch has handled, or 0.
+	heartbeatTime atomic.Int64
+}
+
+// HasUnreportedSuspension reports whether a suspension has ended for which onChange has not returned yet.
+func (w *Watcher) HasUnreportedSuspension() bool {
+	heartbeatTime := time.Duration(w.heartbeatTime.Load())
+	return heartbeatTime != 0 && readBootClock()-heartbeatTime >= minSuspension
+}
+
 // Watch calls onChange with the initial state and with each later one, until ctx is
 // canceled. isInterrupted is set if connections have probably failed: a default
 // route has changed, or the machine or the process was suspended.
-func Watch(ctx context.Context, onChange func(state State, isInterrupted bool)) error {
+func (w *Watcher) Watch(ctx context.Context, onChange func(state State, isInterrupted bool)) error {
 	notifications, err := openNotifications()
 	if err != nil {
 		return fmt.Errorf("subscribe to address and route changes: %w", err)
@@ -34,6 +47,7 @@ func Watch(ctx context.Context, onChange func(state State, isInterrupted bool)) 
 	state, heartbeatTime := ReadState(), readBootClock()
 	onChange(state, false)
 	for {
+		w.heartbeatTime.Store(int64(heartbeatTime))
 		previous, previousHeartbeatTime := state, heartbeatTime
 		if waitForNotification(notifications, time.Now().Add(heartbeatInterval)) {
 			for deadline := time.Now().Add(settlingTime); waitForNotification(notifications, deadline); {

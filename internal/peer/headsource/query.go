@@ -156,13 +156,13 @@ func (s *Source) Run(ctx context.Context) {
 }
 
 func (s *Source) runInterruptionQueries(ctx context.Context) {
-	isRequested := func() bool { return s.interruptionCount.Load() > s.queriedInterruptionCount.Load() }
-	for ctx.Err() == nil && s.changes.WaitUntil(ctx, isRequested) == nil {
+	for ctx.Err() == nil && s.changes.WaitUntil(ctx, s.IsInterrupted) == nil {
 		interruptionCount := s.interruptionCount.Load()
 		queryContext, cancel := context.WithTimeout(ctx, serverTimeout)
 		_ = s.Confirm(queryContext) // As after a start, stored files are served without an answer.
 		cancel()
 		s.queriedInterruptionCount.Store(interruptionCount)
+		s.config.OnProgress()
 		s.changes.NotifyAll()
 	}
 }
@@ -233,12 +233,15 @@ func (s *Source) queryAllServers(ctx context.Context, round *queryRound, timeout
 
 // queryServers adopts the states at serverURLs, and calls onConfirmation for each that has the newest head.
 func (s *Source) queryServers(ctx context.Context, serverURLs []string, onConfirmation func()) {
+	var hasServerAnswer atomic.Bool
+	defer func() { s.hasServerContact.Store(hasServerAnswer.Load()) }()
 	queryGroup := func(groupURLs []string) (hasAnswer bool) {
 		s.config.FetchStates(ctx, groupURLs, func(encodedState []byte) {
 			if s.Receive(encodedState) != nil {
 				return
 			}
 			hasAnswer = true
+			hasServerAnswer.Store(true)
 			if s.config.States.State().HasHeadOf(encodedState) {
 				s.recordAnswer()
 				onConfirmation()

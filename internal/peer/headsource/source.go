@@ -52,6 +52,8 @@ type Source struct {
 	hasAnswer             atomic.Bool
 	isTrackerUnreliable   atomic.Bool
 	areMirrorsUnreachable atomic.Bool
+	// hasServerContact is set by a state from the origin or a mirror. A failed query and a lost tracker clear it.
+	hasServerContact atomic.Bool
 	// neighborVersion is the last version that a neighbor called current, or nil.
 	neighborVersion atomic.Pointer[index.StateVersion]
 	// trustedVersion is the same for the neighbors that may replace the servers.
@@ -100,8 +102,19 @@ func (s *Source) IsFirstQueryDone() bool { return s.isFirstQueryDone.Load() }
 
 // IsCurrent reports whether the peer has learned what it missed while it was stopped: a tracker,
 // the origin or a mirror has answered with the peer's newest head. If none does, a trusted neighbor
-// that is current and has the same state replaces them.
-func (s *Source) IsCurrent() bool { return s.isFirstQueryDone.Load() && s.hasAnswer.Load() }
+// that is current and has the same state replaces them. It is false during the query of HandleInterruption.
+func (s *Source) IsCurrent() bool {
+	return s.isFirstQueryDone.Load() && s.hasAnswer.Load() && !s.IsInterrupted()
+}
+
+// IsInterrupted reports whether the query of a call of HandleInterruption has not ended yet.
+func (s *Source) IsInterrupted() bool {
+	return s.queriedInterruptionCount.Load() < s.interruptionCount.Load()
+}
+
+// IsIsolated reports whether no tracker pushes states, and no server has answered since the tracker's loss
+// or since the last failed query.
+func (s *Source) IsIsolated() bool { return s.isTrackerUnreliable.Load() && !s.hasServerContact.Load() }
 
 // WaitForFirstAnswer returns once a tracker has confirmed its state since the start,
 // the first query is done, or ctx ends. It also waits for the query of an earlier HandleInterruption.
@@ -116,6 +129,7 @@ func (s *Source) WaitForFirstAnswer(ctx context.Context) {
 // HandleInterruption starts a query for the states that the peer missed during a suspension or on another network.
 func (s *Source) HandleInterruption() {
 	s.interruptionCount.Add(1)
+	s.config.OnProgress()
 	s.changes.NotifyAll()
 }
 
@@ -152,9 +166,11 @@ func (s *Source) MatchesCurrentNeighbor() bool {
 
 // SetTrackerReliable records whether a tracker is connected that will push the next head.
 func (s *Source) SetTrackerReliable(isReliable bool) {
-	s.isTrackerUnreliable.Store(!isReliable)
+	wasReliable := !s.isTrackerUnreliable.Swap(!isReliable)
 	if isReliable {
 		s.recordAnswer()
+	} else if wasReliable {
+		s.hasServerContact.Store(false)
 	}
 	s.changes.NotifyAll()
 }

@@ -301,3 +301,18 @@ func TestRequestsWaitForTheQueryAfterAnInterruption(t *testing.T) {
 		})
 	}
 }
+
+func TestSourceIsNotCurrentDuringTheQueryAfterAnInterruption(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startSource(t, network{nil, 2, 2})
+		f.network.Store(&network{errHanging, hanging, hanging})
+		f.HandleInterruption()
+		if f.IsCurrent() {
+			t.Error("IsCurrent during the query: expected false, actual true")
+		}
+		f.WaitForFirstAnswer(t.Context())
+		if !f.IsCurrent() {
+			t.Error("IsCurrent after the query: expected true, actual false")
+		}
+	})
+}
