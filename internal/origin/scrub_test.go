@@ -49,3 +49,11 @@ func TestOverdueScrubRepairsAFileThatNobodyRequests(t *testing.T) {
 	s.startOrigin()
 	testcheck.WaitUntil(t, "the stored copy is valid", isRepaired)
 }
+
+func TestScrubTimeInTheFutureDoesNotDelayTheScrub(t *testing.T) {
+	s, isRepaired := startSwarmWithBitRot(t)
+	s.stop()
+	runScript(t, s.config.StateDirectory, "touch -c -d '12 hours' "+scrubTimeFileName)
+	s.startOrigin()
+	testcheck.WaitUntil(t, "the stored copy is valid", isRepaired)
+}

@@ -4,6 +4,7 @@ package scrub
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"os"
@@ -19,13 +20,19 @@ import (
 // pollInterval is the longest time between two readings of the wall clock. Timers stop during a suspension.
 const pollInterval = 10 * time.Second
 
+// maxClockCorrection is the largest backward step of the wall clock that leaves a saved time valid.
+const maxClockCorrection = time.Minute
+
+// positionSize is the size of an encoded position: the hash, and the start time in Unix seconds.
+const positionSize = len(index.Hash{}) + 8
+
 // Config describes the scrubs of one store. All fields are required.
 type Config struct {
 	Store  *store.Store
 	Logger *slog.Logger
-	// TimePath names the file whose modification time is the end of the last pass.
+	// TimePath names the file whose modification time is the end of the last pass, minus its interruptions.
 	TimePath string
-	// CursorPath names the file that holds the last verified hash of an unfinished pass, or else zeros.
+	// CursorPath names the file that holds the position of an unfinished pass, or else zeros.
 	CursorPath string
 	// Interval is the time from the end of a pass to the start of the next.
 	Interval time.Duration
@@ -39,49 +46,77 @@ type Config struct {
 	ComputePause func(size int64, readDuration time.Duration) time.Duration
 }
 
+// position is the progress of an unfinished pass.
+type position struct {
+	// cursor is the last verified hash, or zero.
+	cursor index.Hash
+	// startTime is the wall-clock time at which the pass began, possibly in an earlier process.
+	startTime time.Time
+}
+
 // Run scrubs until ctx is canceled.
 func Run(ctx context.Context, config Config) {
-	if _, err := os.Stat(config.TimePath); err != nil {
+	// deadline supersedes TimePath while that has knownTime: a save may fail, or the file system may clamp the time.
+	var knownTime time.Time
+	if config.readTime().IsZero() {
 		config.saveTime(time.Now().Add(config.InitialDelay - config.Interval))
+		knownTime = config.readTime()
 		config.MaxStartDelay = min(config.MaxStartDelay, config.InitialDelay)
 	}
-	cursor := config.readCursor()
-	config.saveCursor(cursor) // This allocates the file before the disk is full.
-	deadline, isTimeSaved := time.Now().Add(config.MaxStartDelay), true
+	pass := config.readPosition()
+	config.savePosition(pass) // This allocates the file before the disk is full.
+	deadline := time.Now().Add(config.MaxStartDelay)
 	for ctx.Err() == nil {
 		// Round(0) selects the wall clock.
 		delay := min(time.Until(deadline), time.Until(deadline.Round(0)))
-		if info, err := os.Stat(config.TimePath); err == nil && isTimeSaved {
-			delay = min(delay, config.Interval-time.Since(info.ModTime()).Abs())
+		if savedTime := config.readTime(); !savedTime.IsZero() && !savedTime.Equal(knownTime) {
+			delay = min(delay, config.computeDelay(savedTime))
 		}
 		if delay > 0 {
 			notify.WaitForDelay(ctx, min(delay, pollInterval))
 			continue
 		}
-		err := config.runPass(ctx, cursor)
+		runStartTime, isResumed := time.Now(), pass.cursor != index.Hash{}
+		if !isResumed {
+			pass.startTime = runStartTime.Round(0)
+		}
+		err := config.runPass(ctx, pass)
 		if ctx.Err() != nil {
 			return
 		}
-		if err != nil {
+		// The files that the pass read first have aged during a stop or a suspension, so endTime excludes those.
+		endTime := pass.startTime.Add(time.Since(runStartTime))
+		pass = position{}
+		config.savePosition(pass)
+		if err == nil {
+			config.saveTime(endTime)
+		} else {
 			config.Logger.Error("scrub failed", "error", err)
 		}
-		config.saveCursor(index.Hash{})
-		isTimeSaved = err == nil && config.saveTime(time.Now())
-		if cursor == (index.Hash{}) {
-			deadline = time.Now().Add(config.Interval)
+		knownTime = config.readTime()
+		if nextTime := time.Now().Add(config.computeDelay(endTime)); !isResumed || nextTime.Before(deadline) {
+			deadline = nextTime
 		}
-		cursor = index.Hash{}
 	}
 }
 
-// runPass verifies the blobs whose hashes follow cursor. It continues after an error.
-func (c Config) runPass(ctx context.Context, cursor index.Hash) (lastErr error) {
-	if cursor == (index.Hash{}) {
+// computeDelay returns the time until a pass is due. An endTime in the future does not tell when the last pass ran.
+func (c Config) computeDelay(endTime time.Time) time.Duration {
+	age := time.Since(endTime)
+	if age < -maxClockCorrection {
+		return 0
+	}
+	return c.Interval - max(age, 0)
+}
+
+// runPass verifies the blobs whose hashes follow pass.cursor. It continues after an error.
+func (c Config) runPass(ctx context.Context, pass position) (lastErr error) {
+	if pass.cursor == (index.Hash{}) {
 		lastErr = c.StartPass(ctx)
 	}
 	fileCount := 0
 	for contentHash := range c.Store.RecordedHashes() {
-		if slices.Compare(contentHash[:], cursor[:]) <= 0 {
+		if slices.Compare(contentHash[:], pass.cursor[:]) <= 0 {
 			continue
 		}
 		blob, _ := c.Store.LookupHash(contentHash)
@@ -91,7 +126,7 @@ func (c Config) runPass(ctx context.Context, cursor index.Hash) (lastErr error) 
 		}
 		pause := c.ComputePause(blob.Size, time.Since(startTime))
 		fileCount++
-		c.saveCursor(contentHash)
+		c.savePosition(position{contentHash, pass.startTime})
 		if !notify.WaitForDelay(ctx, pause) {
 			return context.Cause(ctx)
 		}
@@ -100,27 +135,45 @@ func (c Config) runPass(ctx context.Context, cursor index.Hash) (lastErr error) 
 	return lastErr
 }
 
-// saveTime reports whether it has set the modification time of TimePath to endTime.
-func (c Config) saveTime(endTime time.Time) bool {
+// readTime returns the modification time of TimePath, or zero.
+func (c Config) readTime() time.Time {
+	info, err := os.Stat(c.TimePath)
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
+}
+
+// saveTime sets the modification time of TimePath to endTime.
+func (c Config) saveTime(endTime time.Time) {
 	err := errors.Join(durable.WriteFile(c.TimePath, nil, 0o644), os.Chtimes(c.TimePath, endTime, endTime))
 	if err != nil {
 		c.Logger.Warn("scrub time not saved", "error", err)
 	}
-	return err == nil
 }
 
-// readCursor returns zero if CursorPath is missing or truncated.
-func (c Config) readCursor() (cursor index.Hash) {
-	if encoded, _ := os.ReadFile(c.CursorPath); len(encoded) >= len(cursor) {
-		copy(cursor[:], encoded)
+// readPosition returns zero if CursorPath is missing or truncated.
+func (c Config) readPosition() (pass position) {
+	encoded, _ := os.ReadFile(c.CursorPath)
+	info, err := os.Stat(c.CursorPath)
+	if err != nil || len(encoded) < positionSize {
+		return pass
 	}
-	return cursor
+	startSeconds := int64(binary.BigEndian.Uint64(encoded[copy(pass.cursor[:], encoded):]))
+	// The pass began before its last write, even if the clock was corrected between the two.
+	pass.startTime = time.Unix(min(startSeconds, info.ModTime().Unix()), 0)
+	return pass
 }
 
-// saveCursor overwrites CursorPath in place. It needs no sync and ignores errors: a lost write only repeats work.
-func (c Config) saveCursor(cursor index.Hash) {
+// savePosition overwrites CursorPath in place. It needs no sync and ignores errors: an outdated
+// position has an outdated startTime, so a lost write only repeats work.
+func (c Config) savePosition(pass position) {
+	encoded := make([]byte, positionSize)
+	if pass.cursor != (index.Hash{}) {
+		binary.BigEndian.PutUint64(encoded[copy(encoded, pass.cursor[:]):], uint64(pass.startTime.Unix()))
+	}
 	if file, err := os.OpenFile(c.CursorPath, os.O_WRONLY|os.O_CREATE, 0o644); err == nil {
-		_, _ = file.Write(cursor[:])
+		_, _ = file.Write(encoded)
 		_ = file.Close()
 	}
 }
