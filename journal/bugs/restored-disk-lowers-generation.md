@@ -8,7 +8,7 @@
   first switch, until 3 s after the start.
   A replica whose export is ahead [catches up from that](store-export-ahead-of-restored-state.md).
 - **Not attempted:** a switch that takes longer still shows the restored generation. `latest_generation` then has the later one.
-- **Still open, with no fix:** `status` and `list` show the restored generation until a source answers
+- **Still open, with no fix:** `status` and `list` show the restored generation until the switch completes
   (`e2e/scenarios/store-restored-disk-lowers-generation.py`). Take a peer that stops at generation 1. In one history it
   starts again without sources. In another it reaches generation 2, its disk image is restored, and it starts without sources.
   Its inputs are equal in both, so it reports the same number. The first history requires at least 1 and knows no 2,
