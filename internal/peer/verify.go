@@ -70,7 +70,7 @@ func (p *peer) runScrubs(ctx context.Context) {
 			return min(scrubPauseFactor*readDuration, maxScrubPause)
 		},
 	}
-	if p.isStoreNew {
+	if p.isStoreNew && (p.exporter == nil || !p.exporter.IsPresent()) {
 		config.InitialDelay = scrubInterval
 	} else if p.exporter != nil {
 		// An exporting peer scrubs after each start, because the web server does not verify what it reads.

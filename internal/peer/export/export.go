@@ -37,12 +37,16 @@ const (
 	fileMode      = 0o644
 )
 
+// swarmIDPath holds the ID of the tree's swarm. A tree of version 0.2 or earlier lacks it.
+const swarmIDPath = index.MetadataDirectory + "/export-swarm"
+
 // ErrCleanup reports that a generation was exported, but that another tree could not be updated.
 var ErrCleanup = errors.New("cannot update the spare tree")
 
 // Generation describes what to export.
 type Generation struct {
 	Catalog catalog.Reader
+	SwarmID index.Hash
 	// State is the signed state whose head is that of Catalog.
 	State *index.SignedState
 	// Objects lists the snapshots, deltas and histories.
@@ -169,6 +173,14 @@ func readGeneration(directory string) (generation uint64) {
 	marker, _ := os.ReadFile(filepath.Join(directory, markerPath))
 	_, _ = fmt.Sscanf(string(marker), markerFormat, &generation)
 	return generation
+}
+
+// ReadMarkedGeneration returns the generation in the exported tree's marker, or zero unless the tree names swarmID.
+func (e *Exporter) ReadMarkedGeneration(swarmID index.Hash) uint64 {
+	if recorded, _ := os.ReadFile(filepath.Join(e.directory, swarmIDPath)); string(recorded) != swarmID.String() {
+		return 0
+	}
+	return readGeneration(e.directory)
 }
 
 // ReadState returns the encoded signed state of the exported generation.

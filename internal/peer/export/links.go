@@ -11,6 +11,7 @@ import (
 
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/storage/store"
 )
@@ -58,28 +59,32 @@ func (e *Exporter) indexStoredFiles(isIncluded func(index.Blob) bool) map[fileID
 	return blobs
 }
 
-// visitUnlistedFiles visits the exported retired files that a rebuilt catalog does not list. They stay
-// exported for as long as they are stored. The caller holds mutex.
+// visitUnlistedFiles visits the exported retired files that the catalog does not list, because it was rebuilt
+// or has skipped generations. They stay exported for as long as they are stored. The caller holds mutex.
 func (e *Exporter) visitUnlistedFiles(
 	ctx context.Context, generation catalog.Reader, visit func(relativePath string, blob index.Blob),
 ) error {
 	if err := e.blobs.WaitForRebuild(ctx); err != nil {
 		return err
 	}
-	blobs := e.indexStoredFiles(generation.MayPredateHistory)
+	lacksRetired := generation.LacksRetired()
+	blobs := e.indexStoredFiles(func(blob index.Blob) bool {
+		return generation.MayPredateHistory(blob) ||
+			lacksRetired && blob.Key.IsNumbered() && !generation.IsReferenced(blob.SHA256)
+	})
 	if len(blobs) == 0 {
 		return nil
 	}
 	// The tree of an earlier epoch may have the files of a thief, which the new epoch's retired lists omit.
 	startsEpoch := index.ComputeEpoch(readGeneration(e.directory)) != index.ComputeEpoch(generation.Generation())
-	var retiredHashes map[string]index.Hash
+	var retiredBlobs map[string]index.Blob
 	if startsEpoch {
-		retiredHashes = e.readRetiredLists(generation)
+		retiredBlobs = e.readRetiredLists(generation)
 	}
 	return visitFiles(e.directory, func(relativePath string, info fs.FileInfo) error {
 		blob, isUnlisted := blobs[readFileID(info)]
 		if !isUnlisted || !debian.IsImmutablePath(relativePath) ||
-			startsEpoch && retiredHashes[relativePath] != blob.SHA256 {
+			startsEpoch && retiredBlobs[relativePath].SHA256 != blob.SHA256 {
 			return nil
 		}
 		_, hasOtherContent, err := generation.Lookup(relativePath)
@@ -91,8 +96,8 @@ func (e *Exporter) visitUnlistedFiles(
 }
 
 // readRetiredLists returns the content of each path in those retired lists of generation that are stored.
-func (e *Exporter) readRetiredLists(generation catalog.Reader) map[string]index.Hash {
-	contentHashes := map[string]index.Hash{}
+func (e *Exporter) readRetiredLists(generation catalog.Reader) map[string]index.Blob {
+	retiredBlobs := map[string]index.Blob{}
 	head, _ := generation.Head()
 	for _, section := range head.Sections {
 		file, isStored := e.blobs.AcquireHash(section.Retired.SHA256)
@@ -103,15 +108,15 @@ func (e *Exporter) readRetiredLists(generation catalog.Reader) map[string]index.
 			if err != nil {
 				break
 			}
-			contentHashes[change.Path] = change.SHA256
+			retiredBlobs[change.Path] = change.Blob
 		}
 		file.Release()
 	}
-	return contentHashes
+	return retiredBlobs
 }
 
-// RestoreStore links the valid exported copies of generation's live and retired files into the store,
-// if that lacks them.
+// RestoreStore links the valid exported copies of generation's live and retired files, patches and index objects
+// into the store, if that lacks them.
 func (e *Exporter) RestoreStore(ctx context.Context, generation catalog.Reader) error {
 	var sources []store.LinkSource
 	addIfMissing := func(blob index.Blob, path string) {
@@ -129,6 +134,28 @@ func (e *Exporter) RestoreStore(ctx context.Context, generation catalog.Reader) 
 		}
 		if !record.Retired || debian.IsImmutablePath(record.Path) {
 			addIfMissing(record.Blob, record.Path)
+		}
+		for _, patch := range record.Patches {
+			addIfMissing(patch.Blob, index.FormatObjectPath(patch.SHA256))
+		}
+	}
+	if err := e.blobs.LinkFiles(ctx, sources, e.onRestore); err != nil {
+		return err
+	}
+	// The histories, which are now stored, list the earlier deltas.
+	sources = nil
+	for _, object := range content.ListKnownObjects(ctx, e.blobs, head) {
+		addIfMissing(object.Blob, index.FormatObjectPath(object.SHA256))
+	}
+	return e.blobs.LinkFiles(ctx, sources, e.onRestore)
+}
+
+// RestoreRetiredFiles is [Exporter.RestoreStore] for the files in the stored retired lists of generation.
+func (e *Exporter) RestoreRetiredFiles(ctx context.Context, generation catalog.Reader) error {
+	var sources []store.LinkSource
+	for path, blob := range e.readRetiredLists(generation) {
+		if debian.IsImmutablePath(path) && !e.blobs.IsComplete(blob.SHA256) {
+			sources = append(sources, store.LinkSource{Blob: blob, Path: filepath.Join(e.directory, path)})
 		}
 	}
 	return e.blobs.LinkFiles(ctx, sources, e.onRestore)

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -43,7 +44,7 @@ func (e *Exporter) preserveUnknownFiles(ctx context.Context) error {
 
 func isExporterMetadata(relativePath string) bool {
 	_, isObject := parseObjectPath(relativePath)
-	return isObject || relativePath == index.StatePath || relativePath == markerPath || relativePath == identityPath
+	return isObject || slices.Contains([]string{index.StatePath, markerPath, identityPath, swarmIDPath}, relativePath)
 }
 
 // hasArchiveContent reports whether the content at fullPath is stored or withdrawn.

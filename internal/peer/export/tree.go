@@ -73,11 +73,19 @@ func (e *Exporter) updateSpareTree(ctx context.Context, generation Generation) (
 		return nil, err
 	}
 	identity, err := readIdentity(update.directory)
-	err = errors.Join(err, update.writeFile(identityPath, identity), update.writeFile(markerPath, marker))
+	err = errors.Join(err, update.writeFile(identityPath, identity), update.writeFile(markerPath, marker),
+		update.writeFile(swarmIDPath, []byte(generation.SwarmID.String())))
 	for _, object := range generation.Objects {
 		err = errors.Join(err, update.linkObject(object.Blob))
 	}
 	if err != nil {
+		return nil, err
+	}
+	// This precedes linkRecords, because the catalog may apply a retired list at any time.
+	unlistedBlobs := map[string]index.Blob{}
+	if err := e.visitUnlistedFiles(ctx, generation.Catalog, func(relativePath string, blob index.Blob) {
+		unlistedBlobs[relativePath] = blob
+	}); err != nil {
 		return nil, err
 	}
 	// Live entries come first, because a path belongs to the first entry that claims it.
@@ -86,10 +94,8 @@ func (e *Exporter) updateSpareTree(ctx context.Context, generation Generation) (
 			return nil, err
 		}
 	}
-	if err := e.visitUnlistedFiles(ctx, generation.Catalog, func(relativePath string, blob index.Blob) {
+	for relativePath, blob := range unlistedBlobs {
 		_ = update.linkBlob(relativePath, blob) // A retired file is optional.
-	}); err != nil {
-		return nil, err
 	}
 	if err := update.removeUnexpected(ctx); err != nil {
 		return nil, err

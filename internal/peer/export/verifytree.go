@@ -9,26 +9,33 @@ import (
 	"slices"
 
 	"pkgswarm/internal/durable"
+	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/catalog"
 )
 
-// VerifyWithoutCatalog deletes the exported files that differ from the tree's own signed index, and returns their
-// number. It needs no lock: a directory that has been exported never shows another generation.
-func (e *Exporter) VerifyWithoutCatalog(ctx context.Context, swarm *index.Swarm) (removedCount int, err error) {
+// VerifyWithoutCatalog deletes the corrupt files of an exported tree of swarm, and returns their number. It fails
+// if a file has no known hash. otherGeneration is consulted only for paths that the tree's signed index omits.
+// It needs no lock: a directory that has been exported never shows another generation.
+func (e *Exporter) VerifyWithoutCatalog(
+	ctx context.Context, swarm *index.Swarm, otherGeneration catalog.Reader,
+) (removedCount int, err error) {
 	root, err := os.OpenRoot(e.directory)
 	if err != nil {
 		return 0, err
 	}
 	defer root.Close()
-	encodedState, err := root.ReadFile(index.StatePath)
-	if err != nil {
-		return 0, err
+	validHashes := map[string][]index.Hash{}
+	if encodedState, readErr := root.ReadFile(index.StatePath); readErr != nil {
+		err = fmt.Errorf("cannot verify the export without its signed state: %w", readErr)
+	} else if state, _ := swarm.VerifyState(encodedState); state == nil || state.Head == nil {
+		removedCount++
+		err = errors.Join(fmt.Errorf("cannot verify the export: %s is corrupt", index.StatePath),
+			root.Remove(index.StatePath))
+	} else {
+		validHashes, err = readValidHashes(root, state.Head.Head)
 	}
-	state, err := swarm.VerifyState(encodedState)
-	if err != nil || state.Head == nil {
-		return 0, err
-	}
-	validHashes, err := readValidHashes(root, state.Head.Head)
+	err = errors.Join(err, e.addUnlistedHashes(root, otherGeneration, err == nil, validHashes))
 	for path, hashes := range validHashes {
 		if ctx.Err() != nil {
 			return removedCount, context.Cause(ctx)
@@ -47,6 +54,47 @@ func (e *Exporter) VerifyWithoutCatalog(ctx context.Context, swarm *index.Swarm)
 		}
 	}
 	return removedCount, err
+}
+
+// addUnlistedHashes adds the objects and the immutable paths of root that validHashes lacks. The hash comes from the
+// file's name, from its link into the store, or, if hasAllLists proves that it is not live, from otherGeneration.
+func (e *Exporter) addUnlistedHashes(
+	root *os.Root, otherGeneration catalog.Reader, hasAllLists bool, validHashes map[string][]index.Hash,
+) error {
+	storedFiles := e.indexStoredFiles(func(index.Blob) bool { return true })
+	var unknownPaths []string
+	err := fs.WalkDir(root.FS(), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && (!entry.Type().IsRegular() || validHashes[path] != nil) {
+			return nil
+		}
+		var info fs.FileInfo
+		if err == nil {
+			info, err = root.Lstat(path)
+		}
+		if errors.Is(err, fs.ErrNotExist) || isForeignPathError(err) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if contentHash, isObject := parseObjectPath(path); isObject {
+			validHashes[path] = []index.Hash{contentHash}
+		} else if !debian.IsImmutablePath(path) {
+			return nil
+		} else if blob, isStored := storedFiles[readFileID(info)]; isStored {
+			validHashes[path] = []index.Hash{blob.SHA256}
+		} else if record, isFound, _ := otherGeneration.Lookup(path); hasAllLists && isFound &&
+			record.Size == info.Size() {
+			validHashes[path] = []index.Hash{record.SHA256}
+		} else {
+			unknownPaths = append(unknownPaths, path)
+		}
+		return nil
+	})
+	if err == nil && len(unknownPaths) > 0 {
+		return fmt.Errorf("cannot verify %d exported files that no available index lists, such as %s",
+			len(unknownPaths), unknownPaths[0])
+	}
+	return err
 }
 
 // readValidHashes returns the contents that head lists for each path. After an error it lacks some paths.

@@ -34,6 +34,15 @@ func (s *Switcher) readExportedState() *index.SignedState {
 	return state
 }
 
+// readExportedGeneration returns the generation of this swarm that the export directory shows, or zero.
+// The marker distinguishes a tree with a damaged state from a tree of another swarm.
+func (s *Switcher) readExportedGeneration() uint64 {
+	if state := s.readExportedState(); state != nil || s.config.Exporter == nil {
+		return state.Version().Generation
+	}
+	return s.config.Exporter.ReadMarkedGeneration(s.config.Swarm.ID())
+}
+
 // readSavedExportState returns the last argument of saveExportState, or nil if the file is missing or invalid.
 func (s *Switcher) readSavedExportState() *index.SignedState {
 	encoded, _ := os.ReadFile(s.config.ExportStatePath)
@@ -94,15 +103,15 @@ func (s *Switcher) VerifyExport(ctx context.Context) (int, error) {
 
 // verifyOtherExport deletes the corrupt files of an export that the catalog does not describe.
 func (s *Switcher) verifyOtherExport(ctx context.Context) (int, error) {
-	exported := s.readExportedState()
-	if exported == nil {
+	exportedGeneration := s.readExportedGeneration()
+	if exportedGeneration == 0 {
 		return 0, nil
 	}
-	removedCount, err := s.config.Exporter.VerifyWithoutCatalog(ctx, s.config.Swarm)
+	removedCount, err := s.config.Exporter.VerifyWithoutCatalog(ctx, s.config.Swarm, s.config.Catalog.Reader)
 	if removedCount > 0 {
 		err = errors.Join(err, fmt.Errorf(
 			"deleted %d corrupt files from the export of generation %d, which is incomplete until the next export",
-			removedCount, exported.Version().Generation))
+			removedCount, exportedGeneration))
 	}
 	return removedCount, err
 }
@@ -187,12 +196,11 @@ func (s *Switcher) exportGeneration(
 		return nil
 	}
 	head, _ := generation.Head()
-	exported := s.readExportedState()
-	if exported.Version().Generation > head.Generation {
+	if exportedGeneration := s.readExportedGeneration(); exportedGeneration > head.Generation {
 		return fmt.Errorf("%w: it shows generation %d and the peer %d; run 'pkgswarm unhold' if the peer is on hold",
-			errExportAhead, exported.Head.Generation, head.Generation)
+			errExportAhead, exportedGeneration, head.Generation)
 	}
-	newest := s.config.States.State()
+	newest, exported := s.config.States.State(), s.readExportedState()
 	for _, candidate := range []*index.SignedState{newest, switchState, exported, s.readSavedExportState()} {
 		if !hasHead(candidate, head) {
 			continue
@@ -202,7 +210,7 @@ func (s *Switcher) exportGeneration(
 			state.Roster = newest.Roster
 		}
 		err := s.config.Exporter.ExportGeneration(ctx, export.Generation{
-			Catalog: generation, State: &state, AllowsMissingFiles: allowsMissingFiles,
+			Catalog: generation, SwarmID: s.config.Swarm.ID(), State: &state, AllowsMissingFiles: allowsMissingFiles,
 			Objects: content.ListKnownObjects(ctx, s.config.Store, head), IsExported: hasHead(exported, head),
 		})
 		if err == nil || errors.Is(err, export.ErrCleanup) {

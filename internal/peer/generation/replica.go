@@ -2,6 +2,7 @@ package generation
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/storage/catalog"
+	"pkgswarm/internal/storage/store"
 )
 
 var optionalFileRetries = backoff.Policy{Initial: 5 * time.Second, Max: 10 * time.Minute}
@@ -25,14 +27,22 @@ const maxAwaitedDeltaFailures = 16
 // replicateGeneration stores every file of generation, and those of its patches, package deltas
 // and index objects that are available.
 func (s *Switcher) replicateGeneration(ctx context.Context, generation catalog.Reader) error {
-	return s.fetchGeneration(ctx, generation, maxAwaitedDeltaFailures)
+	err := s.fetchGeneration(ctx, generation, maxAwaitedDeltaFailures)
+	if err != nil || !generation.LacksRetired() || s.readExportedGeneration() <= s.config.Catalog.Generation() {
+		return err
+	}
+	// Only the export has the files of the generations that the catalog skips. A full store would evict them.
+	if err := s.config.Exporter.RestoreRetiredFiles(ctx, generation); !errors.Is(err, store.ErrNoSpace) {
+		return err
+	}
+	return nil
 }
 
 // fetchGeneration implements replicateGeneration. It cancels the package deltas after maxDeltaFailures have failed.
 func (s *Switcher) fetchGeneration(ctx context.Context, generation catalog.Reader, maxDeltaFailures int64) error {
 	// The store must not refuse a file whose withdrawal expired with the state of this generation.
 	s.config.ApplyWithdrawals()
-	if s.readExportedState() != nil {
+	if s.readExportedGeneration() > 0 {
 		if err := s.config.Exporter.RestoreStore(ctx, generation); err != nil {
 			return err
 		}

@@ -1,0 +1,37 @@
+#!/usr/bin/env python3
+"""B3, E5: an exporting peer verifies its tree 30 s after each start, and a corrupt file leaves the tree.
+
+Trigger: a bit flips in an exported package, and the replica starts with an empty state directory while the origin is down.
+Expected: the corrupt file leaves the export within 40 s.
+The control keeps the state directory.
+"""
+
+from lib import IS_CONTROL
+
+import shutil
+
+from lib.cluster import generate_content, start_cluster, wait_until
+from lib.store import becomes_true, read_if_present, run_check, start_replica, stop_process, wait_for_export
+
+PATH = "pool/example_1_all.deb"
+
+
+def check_promise():
+    with start_cluster() as cluster:
+        content = cluster.write_file(PATH, generate_content(PATH, 100_000))
+        replica = start_replica(cluster, "replica")
+        wait_for_export(replica, cluster.publish_archive())
+        stop_process(replica)
+        cluster.origin.kill_process()
+        exported_path = replica.export_directory / PATH
+        with open(exported_path, "r+b") as exported_file:
+            exported_file.write(bytes([content[0] ^ 1]))
+        if not IS_CONTROL:
+            shutil.rmtree(replica.state_directory)
+        replica.start_process()
+        wait_until(replica.get_status, "replica started")
+        is_removed = becomes_true(lambda: read_if_present(exported_path) in (content, None), 40)
+        return is_removed, f"the corrupt file left the export within 40 s: {is_removed}"
+
+
+run_check(check_promise)

@@ -1,0 +1,68 @@
+#!/usr/bin/env python3
+"""B3, E1, E7: "verify" finds the corrupt files of an export that is ahead of its state directory, and keeps its generation.
+
+Trigger: the state directory is replaced with a backup that was made on hold. A bit flips in an exported retired package
+that the origin no longer retains. With --hash-list it flips in a piece hash list, and with --state in .pkgswarm/state.
+Expected: after "verify" the export lacks the corrupt bytes, and it has the newest package.
+The control flips the bit in a retired package that the origin retains.
+"""
+# variants: --hash-list --state
+
+from lib import IS_CONTROL
+
+import contextlib
+import shutil
+import sys
+
+from lib.cluster import generate_content, run_command, start_cluster, wait_until
+from lib.store import read_if_present, run_check, start_replica, stop_process, wait_for_export
+
+
+def select_corrupt_path(export_directory):
+    if IS_CONTROL:
+        return export_directory / "pool/example_4_all.deb"
+    if "--state" in sys.argv:
+        return export_directory / ".pkgswarm/state"
+    if "--hash-list" in sys.argv:
+        hash_list = next(export_directory.parent.glob("state/store/blobs/*.pieces")).read_bytes()
+        return next(path for path in export_directory.glob(".pkgswarm/objects/*/*") if path.read_bytes() == hash_list)
+    return export_directory / "pool/example_1_all.deb"
+
+
+def check_promise():
+    with start_cluster() as cluster:
+        stop_process(cluster.origin)
+        cluster.origin.arguments += ("--retained-generations", "2")  # The defaults are 28 here and 32 on a peer.
+        cluster.origin.start_process()
+        replica, backup_directory = start_replica(cluster, "replica"), cluster.directory / "backup"
+        for version in range(1, 6):
+            shutil.rmtree(cluster.archive_directory / "pool", ignore_errors=True)
+            live_path = f"pool/example_{version}_all.deb"
+            cluster.write_file(live_path, generate_content(live_path, 600_000))
+            wait_for_export(replica, cluster.publish_archive())
+            if version == 1:
+                replica.run_command("hold")
+                stop_process(replica)
+                run_command("cp", "-a", replica.state_directory, backup_directory)
+                replica.start_process()
+                wait_until(replica.get_status, "replica started")
+                replica.run_command("unhold")
+        stop_process(replica)
+        corrupt_path = select_corrupt_path(replica.export_directory)
+        shutil.rmtree(replica.state_directory)
+        backup_directory.rename(replica.state_directory)
+        corrupt_content = bytearray(corrupt_path.read_bytes())
+        corrupt_content[-1] ^= 1
+        corrupt_path.write_bytes(corrupt_content)
+        replica.start_process()
+        wait_until(lambda: "is checking" not in replica.get_status().get("replica_error", ""), "first refresh")
+        output = "failed"
+        with contextlib.suppress(RuntimeError):
+            output = replica.run_command("verify").strip()
+        is_corrupt = read_if_present(corrupt_path) == corrupt_content
+        has_newest_package = (replica.export_directory / live_path).exists()
+        return has_newest_package and not is_corrupt, (
+            f"exported: corrupt file {is_corrupt}, newest package {has_newest_package}; verify: {output}")
+
+
+run_check(check_promise)
