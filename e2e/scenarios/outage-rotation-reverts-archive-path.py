@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
-"""R1, R7, O1: an origin that was restored from a backup of any age writes a withdrawal to the archive, or warns.
+"""R1, R7, O1: an origin that was restored from a backup of any age writes a withdrawal to the archive.
 
 Trigger: after a backup of the whole state directory, the archive is copied to another directory and published from there.
 The origin is restored, rotates its key, and withdraws a file before its first publish.
-Expected: "withdraw" warns, or a peer that reaches only the synchronized mirror refuses the file.
-The control omits the rotation.
+Expected: a peer that reaches only the synchronized mirror refuses the file.
+The control omits the rotation. --offline is passed to "rotate-key".
 """
+# variants: --offline
 from lib import IS_CONTROL
 import shutil
+import sys
 from lib.operations import run_scenario
 
 PATH = "pool/hello_1_all.deb"
@@ -24,7 +26,7 @@ def check_promise(swarm):
     swarm.origin.stop_process()
     swarm.origin.restore_backup(backup_directory)
     if not IS_CONTROL:
-        swarm.rotate_key().check_returncode()
+        swarm.rotate_key(*(["--offline"] if "--offline" in sys.argv else [])).check_returncode()
     swarm.origin.start_process().wait_for_status("synchronized", True)
     result = swarm.origin.try_command("withdraw", PATH)
     result.check_returncode()
@@ -32,7 +34,7 @@ def check_promise(swarm):
     for server in [*swarm.trackers, swarm.origin]:
         server.stop_process()
     status, _ = swarm.start_peer().fetch_file(PATH)
-    return status != 200 or "mirrors" in result.stderr, (
+    return status != 200, (
         f"withdraw exit 0 with warnings {result.stderr!r}; a peer that reaches only the synchronized mirror answers {status}")
 
 

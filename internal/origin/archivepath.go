@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"errors"
@@ -12,17 +13,29 @@ import (
 	"slices"
 	"time"
 
+	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
 )
 
 // A backup need not have the publish log, yet a restored origin must write each roster change to the archive for the
 // mirrors. The roster therefore carries the archive's path. It is public, so the path is encrypted.
 
+// previousPathKeyFileName holds the path key of the previous signing key, from a rotation until its release.
+const previousPathKeyFileName = "previous-archive-path.key"
+
+func deriveArchivePathKey(signingKey ed25519.PrivateKey) ([]byte, error) {
+	return hkdf.Key(sha256.New, signingKey.Seed(), nil, "pkgswarm archive path", sha256.Size)
+}
+
 func (o *origin) newArchivePathCipher() (cipher.AEAD, error) {
-	key, err := hkdf.Key(sha256.New, o.key.Seed(), nil, "pkgswarm archive path", sha256.Size)
+	key, err := deriveArchivePathKey(o.key)
 	if err != nil {
 		return nil, err
 	}
+	return newPathCipher(key)
+}
+
+func newPathCipher(key []byte) (cipher.AEAD, error) {
 	block, err := aes.NewCipher(key)
 	if err != nil {
 		return nil, err
@@ -81,8 +94,16 @@ func (o *origin) addMissingArchivePath(roster *index.Roster) {
 // It reports whether roster has changed.
 func (o *origin) updateArchivePath(roster *index.Roster) bool {
 	path, storedPath := o.log.Content().ArchiveDirectory, o.decryptArchivePath(*roster)
+	if path == "" || path == storedPath || len(roster.Mirrors) == 0 && storedPath == "" {
+		return false
+	}
+	return o.storeArchivePath(roster, path)
+}
+
+// storeArchivePath encrypts path into roster, and reports whether roster had room for it.
+func (o *origin) storeArchivePath(roster *index.Roster, path string) bool {
 	pathCipher, err := o.newArchivePathCipher()
-	if err != nil || path == "" || path == storedPath || len(roster.Mirrors) == 0 && storedPath == "" {
+	if err != nil {
 		return false
 	}
 	updated := *roster
@@ -107,5 +128,40 @@ func (o *origin) releaseArchivePath(ctx context.Context) {
 	roster.RecordChanges(current, time.Now())
 	if err := o.releaseRoster(ctx, &RosterResult{Roster: roster}, false, true); err != nil {
 		o.Logger.Warn("archive path not stored in the roster", "error", err)
+	}
+}
+
+// savePreviousPathKey stores the path key of the signing key that a rotation is about to replace.
+// It does nothing if the directory has no released signing key, so a repeated rotation keeps the file.
+func (d *stateDirectory) savePreviousPathKey() error {
+	state := d.states.State()
+	signingKey, err := index.LoadKey(d.joinPath(SigningKeyFileName))
+	hasReleasedKey := err == nil && state != nil && !isUnreleased(state) &&
+		index.DerivePublicKey(signingKey) == state.Certificate.SigningKey
+	if !hasReleasedKey {
+		return nil
+	}
+	key, err := deriveArchivePathKey(signingKey)
+	if err != nil {
+		return err
+	}
+	if err := durable.WriteFile(d.joinPath(previousPathKeyFileName), key, 0o600); err != nil {
+		return err
+	}
+	return copyDirectoryOwner(d.joinPath(previousPathKeyFileName))
+}
+
+// inheritArchivePath stores the path of previous in roster, if the rotation has saved the key that decrypts it.
+func (o *origin) inheritArchivePath(roster *index.Roster, previous index.Roster) {
+	key, err := os.ReadFile(o.joinPath(previousPathKeyFileName))
+	if err != nil {
+		return
+	}
+	pathCipher, err := newPathCipher(key)
+	if err != nil {
+		return
+	}
+	if path, err := pathCipher.Open(nil, nil, []byte(previous.EncryptedArchivePath), nil); err == nil {
+		o.storeArchivePath(roster, string(path))
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -78,27 +76,29 @@ func (o *origin) listSourceDirectories() []string {
 	return o.listArchiveDirectories()
 }
 
-// openArchive opens the first of listSourceDirectories that has a state file, or else the first.
-func (o *origin) openArchive() (*os.Root, error) {
-	directories := o.listSourceDirectories()
-	if len(directories) == 0 {
-		return nil, errUnknownArchive
+// openArchives yields each of listSourceDirectories that can be opened, and closes it afterward.
+func (o *origin) openArchives(yield func(*os.Root) bool) {
+	for _, directory := range o.listSourceDirectories() {
+		root, err := os.OpenRoot(directory)
+		if err != nil {
+			continue
+		}
+		shouldContinue := yield(root)
+		root.Close()
+		if !shouldContinue {
+			return
+		}
 	}
-	directoryIndex := slices.IndexFunc(directories, func(directory string) bool {
-		_, err := os.Stat(filepath.Join(directory, index.StatePath))
-		return err == nil
-	})
-	return os.OpenRoot(directories[max(directoryIndex, 0)])
 }
 
-// mergeArchiveState merges and returns the state in the archive's metadata directory, or nil if there is no valid one.
-func (o *origin) mergeArchiveState() *index.SignedState {
-	root, err := o.openArchive()
-	if err != nil {
-		return nil
+// mergeArchiveState merges the state of each archive directory. It returns the first valid one, or nil.
+func (o *origin) mergeArchiveState() (first *index.SignedState) {
+	for root := range o.openArchives {
+		if state := o.mergeStateBelow(root); first == nil {
+			first = state
+		}
 	}
-	defer root.Close()
-	return o.mergeStateBelow(root)
+	return first
 }
 
 // mergeStateBelow is mergeArchiveState for the archive at root.

@@ -233,9 +233,22 @@ func (o *origin) refreshDirectory(ctx context.Context, directory string) error {
 		// This also tells the peers of the last mirror of its removal.
 		return mirrormetadata.WriteState(directory,
 			&index.SignedState{Certificate: current.Certificate, Roster: current.Roster, Head: archived.Head})
+	case hasMirrors && o.hasEqualHead(current, archived):
+		// A rotation has signed the archive's head again, so its objects are those of current.
+		return mirrormetadata.WriteState(directory, current)
 	case hasMirrors:
 		return fmt.Errorf("%s has no state of the current signing key", directory)
 	default:
 		return nil
 	}
+}
+
+// hasEqualHead reports whether archived, which may be nil, has the head of current under an earlier signing key.
+func (o *origin) hasEqualHead(current, archived *index.SignedState) bool {
+	if archived == nil || archived.Head == nil || archived.Certificate.Serial >= current.Certificate.Serial {
+		return false
+	}
+	// Signing is deterministic.
+	signed, err := o.swarm.SignState(o.key, current.Certificate, current.Roster.Roster, &archived.Head.Head)
+	return err == nil && slices.Equal(signed.Encode(), current.Encode())
 }

@@ -58,8 +58,10 @@ func (o *origin) attemptRelease(ctx context.Context) error {
 	if err := o.adoptCatalogHead(); err != nil {
 		return err
 	}
-	if err := os.Remove(o.joinPath(missedChangesFileName)); err != nil && !errors.Is(err, os.ErrNotExist) {
-		o.Logger.Warn("cannot remove an obsolete file", "error", err)
+	for _, fileName := range []string{missedChangesFileName, previousPathKeyFileName} {
+		if err := os.Remove(o.joinPath(fileName)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			o.Logger.Warn("cannot remove an obsolete file", "error", err)
+		}
 	}
 	close(o.stateReleased)
 	return nil
@@ -116,10 +118,9 @@ func requireRelease[Request, Response any](
 func (o *origin) inheritPreviousState(ctx context.Context) error {
 	state := o.states.State()
 	public := o.fetchPublicState(ctx, o.Logger)
-	if root, err := o.openArchive(); err == nil {
+	for root := range o.openArchives {
 		// A conflicting head must not block the rotation that ends the conflict.
 		_ = public.states.Merge(o.readStateBelow(root))
-		root.Close()
 	}
 	previous := public.states.State()
 	switch serial := previous.Version().CertificateSerial; {
@@ -160,6 +161,9 @@ func (o *origin) inheritPreviousState(ctx context.Context) error {
 	}
 	if err := o.saveTrustedEpochs(state, previousEpoch); err != nil {
 		return err
+	}
+	if isPreviousKeyTrusted(state, previous) {
+		o.inheritArchivePath(&roster, public.states.Roster())
 	}
 	roster.Rotation = index.Rotation{}
 	roster.Sequence = computeRosterSequence(state.Roster.Sequence, false, time.Now())
