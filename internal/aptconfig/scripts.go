@@ -36,17 +36,13 @@ func IsMethodCommandLine(commandLine string) bool {
 		strings.Contains(commandLine, "\x00apt\x00method\x00http")
 }
 
-// hookFormat takes the paths of pkgswarm and of the overrides, the gateway's address and the state directory.
-// The script also sees the packages that no method of pkgswarm has handled: those in apt's cache or in a
-// file: source, and all under a ulimit.
+// hookFormat takes the paths of pkgswarm and of the overrides, and the gateway's address. The script also sees the
+// packages that no method of pkgswarm has handled: those in apt's cache or in a file: source, and all under a ulimit.
 const hookFormat = `#!/bin/sh
 # Written by "pkgswarm apt enable". Fails if one of the packages that apt is about to install is withdrawn.
 [ -x '%[1]s' ] || exec cat >/dev/null
 # A container has no state directory.
-overrides=$({
-	cat '%[2]s' || '%[1]s' apt print-overrides '%[3]s'
-	'%[1]s' apt print-missed-withdrawals '%[4]s' '%[3]s'
-} </dev/null 2>/dev/null)
+overrides=$({ cat '%[2]s' || '%[1]s' apt print-overrides '%[3]s'; } </dev/null 2>/dev/null)
 case $overrides in *'"withdrawals":'*) ;; *) exec cat >/dev/null ;; esac
 status=0
 while IFS= read -r path; do

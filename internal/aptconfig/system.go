@@ -77,7 +77,7 @@ func (s System) Enable(programPath string, settings Settings) (restoredPaths []s
 		return nil, err
 	}
 	overridesPath := filepath.Join(settings.StateDirectory, OverridesName)
-	hook := fmt.Sprintf(hookFormat, programPath, overridesPath, settings.GatewayAddress, settings.StateDirectory)
+	hook := fmt.Sprintf(hookFormat, programPath, overridesPath, settings.GatewayAddress)
 	if err := writePublicFile(s.resolvePath(hookPath), hook, 0o755); err != nil {
 		return nil, err
 	}

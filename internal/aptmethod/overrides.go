@@ -10,7 +10,6 @@ import (
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/durable"
-	"pkgswarm/internal/format/index"
 )
 
 // overridesFormatVersion is absent from the files of release 0.2.0, which have the same format.
@@ -30,9 +29,6 @@ type Overrides struct {
 	MirrorURLs []string `json:"mirror_urls,omitempty"`
 	// GatewayKey verifies [SignatureHeader].
 	GatewayKey ed25519.PublicKey `json:"gateway_key,omitempty"`
-	// SwarmName and RootKey verify the signed states of [WriteMissedWithdrawals].
-	SwarmName string          `json:"swarm_name,omitempty"`
-	RootKey   index.PublicKey `json:"root_key,omitzero"`
 }
 
 // ReadOverrides returns the overrides saved in stateDirectory, or none if they are unreadable.

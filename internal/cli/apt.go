@@ -27,8 +27,7 @@ func newAptCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newAptEnableCommand(), newAptDisableCommand(), newAptMethodCommand(), newAptOverridesCommand(),
-		newAptMissedWithdrawalsCommand())
+	command.AddCommand(newAptEnableCommand(), newAptDisableCommand(), newAptMethodCommand(), newAptOverridesCommand())
 	return command
 }
 
@@ -163,19 +162,6 @@ func newAptOverridesCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return aptmethod.CopyOverrides(command.Context(), command.OutOrStdout(), arguments[0])
-		},
-	}
-}
-
-func newAptMissedWithdrawalsCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "print-missed-withdrawals DIR HOST:PORT", Hidden: true,
-		Short: "Print the withdrawals that a stopped peer has missed, for apt's hook",
-		Args:  cobra.ExactArgs(2),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			stateDirectory, gatewayAddress := arguments[0], arguments[1]
-			output := command.OutOrStdout()
-			return aptmethod.WriteMissedWithdrawals(command.Context(), output, stateDirectory, gatewayAddress)
 		},
 	}
 }

@@ -22,7 +22,6 @@ func (p *peer) buildOverrides() aptmethod.Overrides {
 	overrides := aptmethod.Overrides{
 		IsOnHold: p.isOnHold(), Withdrawals: map[string]string{}, OriginURL: roster.OriginURL,
 		MirrorURLs: roster.Mirrors, GatewayKey: p.local.State().GatewayKey.Public().(ed25519.PublicKey),
-		SwarmName: p.swarm.Name, RootKey: p.swarm.RootKey,
 	}
 	for _, contentHash := range roster.Withdrawn {
 		overrides.Withdrawals[contentHash.String()] = roster.WithdrawalReasons[contentHash]

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
-	"pkgswarm/internal/aptmethod"
 	"pkgswarm/internal/concurrency/notify"
 	daemonconfig "pkgswarm/internal/daemon/config"
 	"pkgswarm/internal/daemon/service"
@@ -44,7 +43,7 @@ import (
 // Names in the state directory.
 const (
 	localStateName  = "peer.json"
-	signedStateName = aptmethod.SignedStateName
+	signedStateName = "state"
 	catalogName     = "catalog.db"
 	storeName       = "store"
 	spareTreeName   = "export-spare"
