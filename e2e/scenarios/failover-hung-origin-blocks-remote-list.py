@@ -3,10 +3,11 @@
 
 Trigger: the source is a remote list of two mirrors, and only the second one has the package. The origin is paused.
 With --compressed, the list is a local gzip file, and with --local a plain one.
+With --container, the list is a plain local file, and apt cannot read the peer's state directory.
 `Acquire::http::Timeout` is 1 h, so a request to the origin outlasts the script under any load.
 Expected: apt requests the package from the second mirror within 20 s of the first mirror's 404. The control's origin is not paused.
 """
-# variants: --compressed --local
+# variants: --compressed --container --local
 
 from lib import IS_CONTROL
 
@@ -47,13 +48,16 @@ def check_promise():
             (site.mirror.directory / f"mirrors{index}.list").write_bytes(mirror_list)
             (machine.root / "etc/apt/mirrors.list.gz").write_bytes(gzip.compress(mirror_list))
             list_uri = "file:/etc/apt/mirrors.list.gz" if "--compressed" in sys.argv else f"{site.mirror.url}/mirrors{index}.list"
-            if "--local" in sys.argv:
+            if "--local" in sys.argv or "--container" in sys.argv:
                 list_uri = "file:/etc/apt/mirrors.list"
                 machine.write_file("etc/apt/mirrors.list", mirror_list.decode())
             machine.write_file("etc/apt/sources.list", f"deb mirror+{list_uri} stable main\n")
             machine.write_file("etc/apt/apt.conf.d/20timeout", 'Acquire::http::Timeout "3600";\n')
-            if name in RELEASES:
-                machine.enable_peer(peer, f"mirror+{list_uri} --archive-url {first_url} --archive-url {second_url}")
+            archive_urls = f"mirror+{list_uri} --archive-url {first_url} --archive-url {second_url}"
+            if name in RELEASES and "--container" in sys.argv:
+                machine.require_success(f"pkgswarm apt enable --gateway {peer.http_address} --archive-url {archive_urls}")
+            elif name in RELEASES:
+                machine.enable_peer(peer, archive_urls)
             machine.require_success("apt-get update --error-on=any")
         if not IS_CONTROL:
             site.cluster.origin.process.send_signal(signal.SIGSTOP)

@@ -3,6 +3,7 @@ package aptmethod
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -11,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"pkgswarm/internal/aptconfig"
@@ -24,6 +27,7 @@ const maxMirrorListSize = 16 << 20
 // method for each host, so each method answers its siblings on a socket. It is safe for concurrent use.
 type failoverTracker struct {
 	listsDirectory string
+	archiveURLs    aptconfig.ArchiveURLs
 	queryMutex     sync.Mutex
 
 	mutex sync.Mutex
@@ -31,6 +35,8 @@ type failoverTracker struct {
 	attempts map[string]hostAttempts
 	// servedAddresses is the set of this process's socket addresses.
 	servedAddresses sync.Map
+	// hasListenFailed is set if a sibling cannot query this process.
+	hasListenFailed atomic.Bool
 }
 
 // hostAttempts describes the requests for one file that one method has received.
@@ -42,23 +48,13 @@ type hostAttempts struct {
 
 // failoverState describes apt's progress through a mirror list for one file. It is zero for any other source.
 type failoverState struct {
-	untriedMirrorURIs []string
-	isListUnreadable  bool
-	isOriginDeferred  bool
+	// hasNextMethodRequest is set if a pkgswarm method gets another request before the file fails.
+	hasNextMethodRequest bool
+	// hasNextPeerRequest is set if such a method can also ask the peer.
+	hasNextPeerRequest bool
+	isOriginDeferred   bool
 	// isHostListed is false after a redirect to a host outside the list, whose method no sibling queries.
 	isHostListed bool
-}
-
-// mayHaveNextMirror reports whether apt may request the file elsewhere after a failure.
-func (s failoverState) mayHaveNextMirror() bool {
-	return s.isListUnreadable || len(s.untriedMirrorURIs) > 0
-}
-
-// hasNextMethodRequest reports whether a pkgswarm method gets another request before the file fails.
-func (s failoverState) hasNextMethodRequest() bool {
-	return slices.ContainsFunc(s.untriedMirrorURIs, func(uri string) bool {
-		return strings.HasPrefix(uri, "http://") || strings.HasPrefix(uri, "https://")
-	})
 }
 
 // formatFailoverAddress returns the socket address of the method that apt starts for uri.
@@ -67,7 +63,7 @@ func formatFailoverAddress(uri string) string {
 	if target, err := url.Parse(aptconfig.RemoveCredentials(uri)); err == nil {
 		queueName = target.Scheme + ":" + target.Hostname()
 	}
-	return fmt.Sprintf("@pkgswarm-failover-%d-%x", os.Getppid(), sha256.Sum256([]byte(queueName)))
+	return formatSocketAddress(fmt.Sprintf("failover-%d-%.16x", os.Getppid(), sha256.Sum256([]byte(queueName))))
 }
 
 func (t *failoverTracker) recordRequest(d *download) {
@@ -83,6 +79,8 @@ func (t *failoverTracker) recordRequest(d *download) {
 	}
 	if listener, err := net.Listen("unix", address); err == nil {
 		go acceptSiblings(listener, t.answerQuery)
+	} else {
+		t.hasListenFailed.Store(true)
 	}
 }
 
@@ -111,19 +109,22 @@ func (t *failoverTracker) answerQuery(connection net.Conn) {
 }
 
 // queryAttempts returns no attempts if apt has not started a method for mirrorURI.
-func queryAttempts(mirrorURI, outputPath string) (attempts hostAttempts) {
+func queryAttempts(mirrorURI, outputPath string) (attempts hostAttempts, err error) {
 	connection, err := dialSibling(formatFailoverAddress(mirrorURI), time.Now().Add(siblingTimeout))
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return attempts, nil
+	}
 	if err != nil {
-		return attempts
+		return attempts, err
 	}
 	defer connection.Close()
-	if json.NewEncoder(connection).Encode(outputPath) == nil {
-		_ = json.NewDecoder(connection).Decode(&attempts)
+	if err = json.NewEncoder(connection).Encode(outputPath); err == nil {
+		err = json.NewDecoder(connection).Decode(&attempts)
 	}
-	return attempts
+	return attempts, err
 }
 
-// queryState can block for siblingTimeout for each mirror.
+// queryState can block for siblingTimeout for each mirror. In doubt, it reports no next request.
 func (t *failoverTracker) queryState(d *download) (state failoverState) {
 	if !d.usesMirrorList() {
 		return state
@@ -132,20 +133,24 @@ func (t *failoverTracker) queryState(d *download) (state failoverState) {
 	t.queryMutex.Lock()
 	defer t.queryMutex.Unlock()
 	repositoryURI := d.acquire.lookupValue("Target-Repo-URI")
-	mirrors, err := readMirrorList(aptconfig.LocateMirrorList(t.listsDirectory, repositoryURI))
-	state.isListUnreadable = err != nil
+	// An unreadable list has no next mirror.
+	mirrors, _ := readMirrorList(aptconfig.LocateMirrorList(t.listsDirectory, repositoryURI))
+	canTrackAttempts := readPIDNamespace() != "" && !t.hasListenFailed.Load()
 	for _, mirror := range mirrors {
-		if !mirror.MatchesRequest(d.acquire.lookupValue) {
+		usesMethod := strings.HasPrefix(mirror.URI, "http://") || strings.HasPrefix(mirror.URI, "https://")
+		if !usesMethod || !mirror.MatchesRequest(d.acquire.lookupValue) {
 			continue
 		}
-		attempts := queryAttempts(mirror.URI, d.acquire.lookupValue("Filename"))
+		attempts, err := queryAttempts(mirror.URI, d.acquire.lookupValue("Filename"))
 		state.isOriginDeferred = state.isOriginDeferred || attempts.IsOriginDeferred
 		isAtMirror := func(uri string) bool {
 			_, isFound := aptconfig.ArchiveURLs{mirror.URI}.FindPath("", uri)
 			return isFound
 		}
-		if !slices.ContainsFunc(attempts.URIs, isAtMirror) {
-			state.untriedMirrorURIs = append(state.untriedMirrorURIs, mirror.URI)
+		if canTrackAttempts && err == nil && !slices.ContainsFunc(attempts.URIs, isAtMirror) {
+			_, isInArchive := t.archiveURLs.FindPath(repositoryURI, mirror.URI+"/"+d.Path)
+			state.hasNextMethodRequest = true
+			state.hasNextPeerRequest = state.hasNextPeerRequest || isInArchive
 		}
 		state.isHostListed = state.isHostListed || formatFailoverAddress(mirror.URI) == formatFailoverAddress(d.uri())
 	}

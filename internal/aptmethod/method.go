@@ -71,6 +71,8 @@ type download struct {
 	asksMirrorFirst bool
 	// isAbsentFromSwarm is set if the peer has answered that the swarm lacks the file.
 	isAbsentFromSwarm bool
+	// lacksPackageServer is set if the peer has answered with [NoPackageServerHeader].
+	lacksPackageServer bool
 	// isSuiteDetached is set if the peer has answered with [DetachedSuiteHeader].
 	isSuiteDetached bool
 	// usesPlainPath is set for a peer of release 0.1, which serves the archive only as an ordinary mirror.
@@ -147,6 +149,7 @@ func newMethod(scheme string, configuration aptconfig.Configuration, toApt, toSt
 	m.tlsStock, m.retryPolicy = m.stock, configuration.ReadRetryPolicy()
 	m.proxies.Configuration, m.fetchOriginURL = configuration, sync.OnceValue(m.requestOriginURL)
 	m.failover.listsDirectory, m.failover.attempts = configuration.ListsDirectory(), map[string]hostAttempts{}
+	m.failover.archiveURLs = settings.ArchiveURLs
 	m.gateway = &gatewayClient{
 		address:        settings.GatewayAddress,
 		timeout:        configuration.PeerTimeout(),

@@ -120,8 +120,13 @@ func (m *method) useOrigin(d *download) {
 		if isMissing || failover.isOriginDeferred {
 			uri = m.findOriginURI(d)
 		}
-		if uri == "" || m.deferOrigin(d, failover) {
+		canDefer := m.canDeferOrigin(d, failover)
+		if uri == "" {
 			m.toApt.writeMessage(d.stockFailure)
+			return
+		}
+		if canDefer && !m.probeOrigin() {
+			m.deferOrigin(d)
 			return
 		}
 		// The stock method would resume the mirror's bytes.
@@ -129,8 +134,14 @@ func (m *method) useOrigin(d *download) {
 		outputPath := requestedPath + ".origin"
 		os.Remove(outputPath)
 		acquire := m.replaceURI(d.acquire, uri).replaceHeader("Filename", outputPath)
+		result := m.fetchFromOrigin(acquire.replaceHeader("Last-Modified", ""), !canDefer)
+		if canDefer && isOriginBusy(result) {
+			os.Remove(outputPath)
+			m.deferOrigin(d)
+			return
+		}
+		// After a deferral, outputPath belongs to the next method.
 		defer os.Remove(outputPath)
-		result := m.fetchFromOrigin(acquire.replaceHeader("Last-Modified", ""))
 		if !result.hasStatus(statusDone) || d.isMismatch(result) || os.Rename(outputPath, requestedPath) != nil {
 			m.toApt.writeMessage(d.stockFailure)
 			return
@@ -139,21 +150,24 @@ func (m *method) useOrigin(d *download) {
 	}()
 }
 
-// deferOrigin reports whether apt must try the next mirror of its list first, because the origin does not answer.
-// The method of that mirror then takes over the request to the origin.
-func (m *method) deferOrigin(d *download, failover failoverState) bool {
+// deferOrigin makes apt try the next mirror of its list, whose method takes over the request to the origin.
+func (m *method) deferOrigin(d *download) {
+	m.failover.recordOriginDeferral(d)
+	m.toApt.writeMessage(d.stockFailure)
+}
+
+// canDeferOrigin reports whether another method will be able to request d from the origin.
+func (m *method) canDeferOrigin(d *download, failover failoverState) bool {
 	// After a wrong hash or size, apt may skip the other mirrors.
-	hasNextRequest := failover.hasNextMethodRequest() &&
+	hasNextRequest := failover.hasNextMethodRequest &&
 		strings.HasPrefix(d.stockFailure.lookupValue("FailReason"), "HttpError")
 	// The next method must find the file at the origin even after a redirect.
 	canTakeOver := failover.isHostListed && d.SHA256 != "" &&
 		m.settings.ArchiveURLs.ContainsSource(d.acquire.lookupValue("Target-Repo-URI"))
-	if !hasNextRequest || !canTakeOver || m.probeOrigin() {
-		return false
-	}
-	m.failover.recordOriginDeferral(d)
-	return true
+	return hasNextRequest && canTakeOver
 }
+
+func isOriginBusy(result message) bool { return result.lookupValue("FailReason") == "HttpError503" }
 
 // originProbe is the state of [method.probeOrigin].
 type originProbe struct {
@@ -188,12 +202,12 @@ func (m *method) probeOrigin() bool {
 	return errors.Is(pending.Err(), context.Canceled)
 }
 
-// fetchFromOrigin repeats acquire while the origin is busy. apt cannot do that, because it treats a transient
-// failure differently from the mirror's result.
-func (m *method) fetchFromOrigin(acquire message) message {
+// fetchFromOrigin repeats acquire while the origin is busy, if mustRetry is set. apt cannot do that,
+// because it treats a transient failure differently from the mirror's result.
+func (m *method) fetchFromOrigin(acquire message, mustRetry bool) message {
 	for delay := minOriginRetryDelay; ; delay *= 2 {
 		result := m.fetchWithRedirects(acquire, 0, m.originStocks.selectClient)
-		if result.lookupValue("FailReason") != "HttpError503" || delay > maxOriginRetryDelay {
+		if !mustRetry || !isOriginBusy(result) || delay > maxOriginRetryDelay {
 			return result
 		}
 		time.Sleep(delay)

@@ -73,7 +73,7 @@ func (m *method) mustUseMirror(d *download, lastModified string) bool {
 		}
 		return m.stock, nil
 	}
-	if !m.failover.queryState(d).mayHaveNextMirror() {
+	if !m.failover.queryState(d).hasNextPeerRequest {
 		// A failure that apt would repeat must not hide the mirror's update.
 		for {
 			delay, isAllowed := m.consumeRetry(d, m.fetchWithRedirects(acquire, mirrorResponseTimeout, selectStock))

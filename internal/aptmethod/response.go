@@ -32,6 +32,9 @@ func (m *method) handleResponse(d *download, response *http.Response) error {
 	case http.StatusGatewayTimeout, http.StatusInsufficientStorage:
 		// The mirror is the better source. If it fails, the peer may still deliver the file.
 		d.isRetryable = true
+		if response.Header.Get(NoPackageServerHeader) != "" {
+			d.lacksPackageServer, d.SourceTimeout = true, 0
+		}
 		m.useStockMethod(d)
 	case http.StatusNotFound:
 		// Only release 0.1 sends a body, because it has no PathPrefix. It cannot apply RequiresTLS.

@@ -20,7 +20,19 @@ import (
 // siblingTimeout limits the wait for the siblings, which are the methods that the same apt starts for other hosts.
 const siblingTimeout = 2 * time.Second
 
-func formatSiblingAddress(processID string) string { return "@pkgswarm-packages-" + processID }
+// readPIDNamespace returns the identifier of this process's PID namespace, or "" without /proc.
+func readPIDNamespace() string {
+	identifier, _ := os.Readlink("/proc/self/ns/pid")
+	return identifier
+}
+
+// formatSocketAddress returns the abstract address for name, which contains a process ID.
+// Containers that share a network namespace can have equal process IDs.
+func formatSocketAddress(name string) string { return "@pkgswarm-" + name + "-" + readPIDNamespace() }
+
+func formatSiblingAddress(processID string) string {
+	return formatSocketAddress("packages-" + processID)
+}
 
 // serveSiblings sends the requested packages to each sibling that connects, once apt has sent its whole list.
 func (i *installation) serveSiblings() {

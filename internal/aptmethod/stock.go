@@ -150,8 +150,12 @@ func (m *method) handleMirrorMessage(d *download, received message) {
 		m.reportDone(d, received)
 	case received.hasStatus(statusRedirect) && d.needsOwnRedirect():
 		go m.followRedirect(d, received)
-	case received.hasStatus(statusFailure) && d.asksMirrorFirst:
-		if m.failover.queryState(d).mayHaveNextMirror() {
+	case received.hasStatus(statusRedirect) && d.usesMirrorList() && d.hasExpectedHash():
+		// apt may reject the redirect, as in a loop, so a deferred request to the origin must precede it.
+		d.stockFailure = received
+		m.useOrigin(d)
+	case received.hasStatus(statusFailure) && (d.asksMirrorFirst || d.lacksPackageServer && !isAbsentReleaseFile):
+		if m.failover.queryState(d).hasNextPeerRequest {
 			m.toApt.writeMessage(received)
 			return
 		}

@@ -89,7 +89,10 @@ func sendError(writer http.ResponseWriter, request *http.Request, err error) {
 		writer.WriteHeader(http.StatusNotFound)
 	case errors.Is(err, ErrNotFound):
 		writer.WriteHeader(http.StatusNotFound)
-	case errors.Is(err, ErrNoMirror), errors.Is(err, ErrSlowSwitch), errors.Is(err, ErrNoPackageServer):
+	case errors.Is(err, ErrNoMirror), errors.Is(err, ErrSlowSwitch):
+		writer.WriteHeader(http.StatusGatewayTimeout)
+	case errors.Is(err, ErrNoPackageServer):
+		writer.Header().Set(aptmethod.NoPackageServerHeader, "true")
 		writer.WriteHeader(http.StatusGatewayTimeout)
 	case errors.Is(err, ErrSpaceRequired):
 		writer.WriteHeader(http.StatusInsufficientStorage)
