@@ -2,7 +2,7 @@
 """R8: apt refuses a package that was withdrawn while the peer was stopped, if a mirror reports the withdrawal.
 
 Trigger: the roster has twelve mirrors. apt's proxy permits only the one in the sources, which has the withdrawal.
-Expected: ten of ten installations fail. In the control, the proxy permits every server.
+Expected: ten of ten installations fail. In the control, the proxy permits every server, and the withdrawal precedes the stop.
 With --option, the proxy permits every server, but is set with `apt-get -o`; in the control it is in apt.conf.d.
 Expected then: no mirror receives a direct request.
 """
@@ -14,6 +14,7 @@ import sys
 
 from lib.apt import Mirror
 from lib.client import RELEASES, run_check, start_site
+from lib.cluster import wait_until
 
 USES_OPTION = "--option" in sys.argv
 
@@ -33,8 +34,11 @@ def check_promise():
             if not option:
                 machine.write_file("etc/apt/apt.conf.d/20proxy", f'Acquire::http::Proxy "{proxy.url}";\n')
             machine.require_success(f"apt-get {option} update --error-on=any")
-        peer.kill_process()
+        if not IS_CONTROL:
+            peer.kill_process()
         site.cluster.origin.run_command("withdraw", "pool/main/harmful_1_amd64.deb")
+        if IS_CONTROL:
+            wait_until(lambda: '"withdrawals"' in (peer.state_directory / "apt-overrides.json").read_text(), "withdrawal saved")
         site.synchronize_mirror()
         for node in site.cluster.nodes:
             node.kill_process()  # Every later request comes from apt.

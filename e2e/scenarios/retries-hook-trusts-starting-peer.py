@@ -2,8 +2,8 @@
 """R8: apt does not install a package that was withdrawn while the peer was stopped, if every server answers.
 
 Trigger: the package is in apt's cache, and the peer stops behind its activation socket. The publisher withdraws the package.
-The hook's health check then starts the peer, as with the packaged units.
-Expected: apt refuses the package. The control closes the socket too.
+Any connection then starts the peer, as with the packaged units.
+Expected: apt refuses the package. The control withdraws it before the stop, and closes the socket too.
 """
 
 from lib import IS_CONTROL
@@ -14,7 +14,7 @@ import subprocess
 import types
 
 from lib.client import find_error, run_check, start_site
-from lib.cluster import allocate_address
+from lib.cluster import allocate_address, wait_until
 
 
 def check_promise():
@@ -32,9 +32,14 @@ def check_promise():
         process = start_process()
         machine = site.create_machine("trixie").enable_peer(peer)
         machine.require_success("apt-get update --error-on=any && apt-get --yes --download-only install harmful")
-        process.terminate()
-        process.wait()
+        if not IS_CONTROL:
+            process.terminate()
+            process.wait()
         site.cluster.origin.run_command("withdraw", "pool/main/harmful_1_amd64.deb")
+        if IS_CONTROL:
+            wait_until(lambda: '"withdrawals"' in (peer.state_directory / "apt-overrides.json").read_text(), "withdrawal saved")
+            process.terminate()
+            process.wait()
         site.synchronize_mirror()
         if IS_CONTROL:
             listener.close()
