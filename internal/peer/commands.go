@@ -160,6 +160,7 @@ func (p *peer) handleHold(_ context.Context, request HoldRequest, _ control.Prog
 }
 
 func (p *peer) handleClean(ctx context.Context, _ control.Empty, _ control.ProgressFunc) (FileTotals, error) {
+	p.removeUnusedSpareTree(ctx) // The removal that began at the start may be unfinished.
 	result, err := p.store.Collect(ctx)
 	return FileTotals{result.RemovedCount, result.RemovedBytes}, err
 }
