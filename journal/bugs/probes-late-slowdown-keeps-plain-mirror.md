@@ -4,5 +4,5 @@
 - **Symptom:** Without an origin or piece hash lists, a package of 6 MB stayed on a mirror that fell to 4 kB/s after 600 kB, beside a fast one.
 - **Cause:** A change of mirror discarded the staged bytes before the next mirror's rate was known. Each condition that limited this loss (512 KiB, an untried candidate, a successful probe) left a case without any change.
 - **Fix:** One rule replaces them: a slow staged transfer continues, and a hedged transfer from another mirror runs beside it (`internal/transfer/mirror/hedge.go`).
-- **Cost:** A second staged copy meanwhile, outside the store's limits. On a downlink under 26 kB/s, a useless hedged transfer shares the link for 10 s: once a minute with two mirrors, and twice in 10 minutes with more. Ordinary transfers have 47 slots instead of 48.
+- **Cost:** A second staged copy meanwhile, [if the store has room](hedging-second-copy-exceeds-space-limit.md). On a downlink under 26 kB/s, a useless hedged transfer shares the link for 10 s: once a minute with two mirrors, and twice in 10 minutes with more. Ordinary transfers have 47 slots instead of 48.
 - **Test:** `e2e/scenarios/probes-late-slowdown-keeps-plain-mirror.py`. `TestLateSlowdownKeepsUnverifiedBytesUntilAnotherMirrorDelivers` replaces `TestLateSlowdownDiscardsNoUnverifiedBytes`, which required the bug.

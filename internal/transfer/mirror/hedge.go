@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,8 +17,24 @@ const (
 	hedgeRetryDelay = time.Minute
 )
 
-// hedgeWhileSlow runs hedged transfers while the reads of body are under the preferred rate, until stop is called.
-func (t *transfer) hedgeWhileSlow(ctx context.Context, body *response) (stop func()) {
+var (
+	errHedgeBehind = errors.New("the primary transfer would complete before the hedged one")
+	errSuperseded  = errors.New("a hedged transfer has stored the file")
+)
+
+// hedgeState is shared by a slow transfer, the primary one, and its hedged transfers.
+type hedgeState struct {
+	primaryBytes     *byteCounter
+	hasPrimaryFailed atomic.Bool
+	isHedgeReceiving atomic.Bool
+}
+
+// hedgeWhileSlow runs hedged transfers while the reads of body, which counter counts, are under the preferred rate,
+// until stop is called. If hasFailed is set, stop lets a hedged transfer that is reading its body finish.
+func (t *transfer) hedgeWhileSlow(
+	ctx context.Context, body *response, counter *byteCounter,
+) (stop func(hasFailed bool)) {
+	state := &hedgeState{primaryBytes: counter}
 	var periodBytes int
 	var periodDuration time.Duration
 	running := make(chan struct{}, 1)
@@ -29,7 +46,7 @@ func (t *transfer) hedgeWhileSlow(ctx context.Context, body *response) (stop fun
 		go func() {
 			defer func() { <-running }()
 			defer cancel()
-			if t.fetchFromOthers(hedgeCtx, progressTarget) {
+			if t.fetchFromOthers(hedgeCtx, state, progressTarget) {
 				t.isSuperseded = true
 				body.cancel(nil)
 			}
@@ -49,23 +66,67 @@ func (t *transfer) hedgeWhileSlow(ctx context.Context, body *response) (stop fun
 		}
 		periodBytes, periodDuration = 0, 0
 	}
-	return func() {
-		cancelHedge()
+	return func(hasFailed bool) {
+		state.hasPrimaryFailed.Store(hasFailed)
+		if !hasFailed || !state.isHedgeReceiving.Load() {
+			cancelHedge()
+		}
 		running <- struct{}{}
+	}
+}
+
+// cancelWhenBehind cancels the body of a hedged transfer after a period at whose rates the primary transfer
+// completes first. If both share a slow link, the hedged one would only delay the file.
+func (t *transfer) cancelWhenBehind(body *response) {
+	var totalBytes, periodBytes int64
+	periodStart, primaryOffset, onRead := time.Now(), t.hedge.primaryBytes.Load(), body.onRead
+	body.onRead = func(byteCount int) {
+		onRead(byteCount)
+		if t.hedge.hasPrimaryFailed.Load() {
+			t.hedge.primaryBytes.Add(int64(byteCount)) // CountUnverifiedPieces must still report progress.
+			return
+		}
+		totalBytes += int64(byteCount)
+		periodBytes += int64(byteCount)
+		if time.Since(periodStart) < t.pool.options.StallTimeout {
+			return
+		}
+		primaryBytes, size := t.hedge.primaryBytes.Load(), t.location.Size
+		remainingPeriods := float64(size-totalBytes) / float64(periodBytes)
+		if remainingPeriods*float64(primaryBytes-primaryOffset) > float64(size-primaryBytes) {
+			cause := errHedgeBehind
+			if periodBytes < preferredProgressBytes {
+				cause = errStalled
+			}
+			body.cancel(cause)
+		}
+		periodStart, primaryOffset, periodBytes = time.Now(), primaryBytes, 0
 	}
 }
 
 // fetchFromOthers requests the whole file from one server after another, except t.target, and reports
 // whether the file is stored. A body must deliver progressTarget bytes in each [Options.StallTimeout].
-func (t *transfer) fetchFromOthers(ctx context.Context, progressTarget int) (isStored bool) {
+func (t *transfer) fetchFromOthers(ctx context.Context, state *hedgeState, progressTarget int) (isStored bool) {
 	p, generation := t.pool, t.location.Generation
+	releaseSpace, err := t.file.ReserveCopy()
+	if err != nil {
+		p.options.Logger.Debug("skipping a hedged transfer", "path", t.location.Paths[0], "error", err)
+		return false
+	}
+	defer releaseSpace()
 	wholeFile := &fetch{pool: p, source: t.source, location: t.location, file: t.file,
 		endPiece: t.location.PieceCount(), unlockGeneration: func() {}, unlockPieceHashes: func() {}}
 	for _, other := range p.selectServers(ctx, p.rankServers(t.source, generation)) {
-		if other == t.target || !p.canHedge(other) || p.checkUsable(ctx, other, generation) != nil {
+		if state.hasPrimaryFailed.Load() {
+			return false // tryServers asks the remaining servers.
+		}
+		// A grant of spare capacity covers no second copy.
+		if other == t.target || p.isRateLimited(ctx, other) || !p.canHedge(other) ||
+			p.checkUsable(ctx, other, generation) != nil {
 			continue
 		}
-		hedged := &transfer{fetch: wholeFile, target: other, isListMissing: true, hedgeProgressTarget: progressTarget}
+		hedged := &transfer{fetch: wholeFile, target: other, isListMissing: true,
+			hedge: state, hedgeProgressTarget: progressTarget}
 		switch err := hedged.runInWindow(ctx, false); {
 		case err == nil:
 			p.recordSuccess(hedged)
@@ -104,7 +165,7 @@ func (p *Pool) recordHedgeFailure(hedged *transfer, err error) {
 			hedged.target.slowAt = time.Now()
 		}
 	})
-	if !isSlow && hedged.storeErr == nil {
+	if !isSlow && hedged.storeErr == nil && !errors.Is(err, errHedgeBehind) {
 		p.recordFailure(hedged.target, hedged.location.Generation, err)
 	}
 }

@@ -63,8 +63,8 @@ type Options struct {
 	StallTimeout time.Duration
 	// Logger defaults to [slog.Default].
 	Logger *slog.Logger
-	// OnMirrorReachability, unless it is nil, gets true when a mirror delivers verified content,
-	// and false when a fetch fails while no mirror responds. It must not block or call the Pool.
+	// OnMirrorReachability, unless it is nil, gets true when a mirror delivers verified content or ends
+	// an outage with 404, and false when a fetch fails while no mirror responds. It must not block or call the Pool.
 	OnMirrorReachability func(isReachable bool)
 }
 

@@ -1,6 +1,10 @@
 package mirror
 
-import "context"
+import (
+	"context"
+	"errors"
+	"net/url"
+)
 
 // reportUnreachableMirrors calls [Options.OnMirrorReachability] if every mirror
 // that ctx allows has left its last request without a response.
@@ -18,6 +22,16 @@ func (p *Pool) reportUnreachableMirrors(ctx context.Context) {
 	}
 	if allowedCount > 0 && unreachableCount == allowedCount && p.options.OnMirrorReachability != nil {
 		p.options.OnMirrorReachability(false)
+	}
+}
+
+// updateReachability notes whether err is a response of target. The caller holds p.mutex.
+func (p *Pool) updateReachability(target *server, err error) {
+	// Other statuses may come from a proxy that blocks the mirror.
+	hasRecovered := target.isUnreachable && errors.Is(err, ErrNotFound) && !errors.Is(err, errForbidden)
+	_, target.isUnreachable = errors.AsType[*url.Error](err)
+	if hasRecovered && target.source == Mirrors && p.options.OnMirrorReachability != nil {
+		p.options.OnMirrorReachability(true)
 	}
 }
 

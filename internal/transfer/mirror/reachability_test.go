@@ -23,7 +23,7 @@ func TestMirrorsAreUnreachableOnlyWhileNoneResponds(t *testing.T) {
 		for stepIndex, step := range []struct {
 			handler  http.Handler
 			expected []bool
-		}{{hanging, []bool{false}}, {http.NotFoundHandler(), nil}, {f, []bool{true}}} {
+		}{{hanging, []bool{false}}, {http.NotFoundHandler(), []bool{true}}, {f, []bool{true}}} {
 			actual = nil
 			handler.Store(&step.handler)
 			_ = f.publishBlob(100).fetchAll(Mirrors)

@@ -169,7 +169,7 @@ func (p *Pool) recordFailure(target *server, generation uint64, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
-	_, target.isUnreachable = errors.AsType[*url.Error](err)
+	p.updateReachability(target, err)
 	if !errors.Is(err, ErrNotFound) && !isFilePending(err) {
 		target.penaltyEnd = now.Add(penaltyDuration)
 	}

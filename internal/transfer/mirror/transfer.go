@@ -33,6 +33,7 @@ type transfer struct {
 	hasAlternative bool
 	// hedgeProgressTarget is the progressTarget of fetchFromOthers in a hedged transfer, and otherwise zero.
 	hedgeProgressTarget int
+	hedge               *hedgeState // nil except in a hedged transfer
 
 	startTime     time.Time // zero if no request was sent
 	activeAt      time.Time // startTime, or when the body last delivered bytes

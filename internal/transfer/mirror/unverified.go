@@ -11,19 +11,32 @@ import (
 // storeUnverifiedResponse stores a whole file without its piece hash list.
 func (t *transfer) storeUnverifiedResponse(ctx context.Context, body *response) error {
 	content := io.LimitReader(body, t.location.Size)
-	if t.hedgeProgressTarget > 0 {
+	if t.hedge != nil {
 		t.hasRateTarget = true
 		timeoutDivisor := int(t.pool.options.StallTimeout / t.stallTimeout)
 		body.progressTarget.Store(int64(max(t.hedgeProgressTarget/timeoutDivisor, hedgeRateFactor*minProgressBytes)))
-	} else {
-		counter, stopCounting := t.pool.startUnverifiedCounter(t.location.SHA256)
-		defer stopCounting()
-		content = io.TeeReader(content, counter)
-		if t.location.Size > maxUnlistedSize {
-			stopHedging := t.hedgeWhileSlow(ctx, body)
-			defer stopHedging()
-		}
+		t.cancelWhenBehind(body)
+		t.hedge.isHedgeReceiving.Store(true)
+		defer t.hedge.isHedgeReceiving.Store(false)
+		return t.writeContent(body, content)
 	}
+	counter, stopCounting := t.pool.startUnverifiedCounter(t.location.SHA256)
+	defer stopCounting()
+	content = io.TeeReader(content, counter)
+	if t.location.Size <= maxUnlistedSize {
+		return t.writeContent(body, content)
+	}
+	stopHedging := t.hedgeWhileSlow(ctx, body, counter)
+	err := t.writeContent(body, content)
+	stopHedging(err != nil && t.storeErr == nil)
+	if err != nil && t.isSuperseded {
+		return errSuperseded
+	}
+	return err
+}
+
+// writeContent stores the whole file from content, which reads body.
+func (t *transfer) writeContent(body *response, content io.Reader) error {
 	err := t.file.WriteAll(content)
 	t.isSilent = body.isSilent()
 	return t.handleWriteResult(body, err)

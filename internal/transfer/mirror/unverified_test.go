@@ -77,6 +77,12 @@ func TestLateSlowdownKeepsUnverifiedBytesUntilAnotherMirrorDelivers(t *testing.T
 					t.Errorf("duration: expected at most %v, actual %v", test.maxDuration, actual)
 				}
 				checkCount(t, "requests to the slow mirror", requestCount.Load(), 1)
+				if name == "equally slow" {
+					// Each hedged transfer lasts one timeout, and hedgeRetryDelay follows it.
+					const hedgeCount = int64(slowMirrorDuration/(hedgeRetryDelay+defaultStallTimeout)) + 1
+					const hedgeBytes = bytesPerSecond * int64(defaultStallTimeout/time.Second+1)
+					f.checkReceivedBytes(blob.blob.Size + hedgeCount*hedgeBytes)
+				}
 			})
 		})
 	}
