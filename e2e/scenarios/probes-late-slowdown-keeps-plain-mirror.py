@@ -5,15 +5,20 @@ Trigger: the origin is stopped. Two mirrors have a package of 6 MB but no piece 
 first sends 600 kB at full speed and then 4 kB/s, at which the rest takes 22 minutes. The other is fast.
 Expected: the peer asks the other mirror after 10 s. The script allows 35 s.
 With --control the slowdown starts after 400 kB.
+With --full-store, except in the control, the store has no room for a second copy of the package.
 """
+# variants: --full-store
 
 from lib import IS_CONTROL
+
+import sys
 
 from lib.cluster import generate_content, start_cluster
 from lib.transfer import Mirror, PipelinedClient, run_check, start_thread
 
 PATH = "pool/main/example_1_amd64.deb"
 TIMEOUT_S, SLOWDOWN_OFFSET = 35, 400_000 if IS_CONTROL else 600_000
+PEER_FLAGS = ["--max-store-size=10MB"] if "--full-store" in sys.argv and not IS_CONTROL else []
 
 
 def check_promise():
@@ -41,7 +46,7 @@ def check_promise():
             mirror.root_directory, mirror.intercept_request = cluster.archive_directory, intercept_request
         cluster.write_file(PATH, content)
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.start_peer(*PEER_FLAGS)
         peer.wait_for_generation(generation)
         cluster.origin.kill_process()
 
