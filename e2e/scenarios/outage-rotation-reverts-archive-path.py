@@ -4,15 +4,17 @@
 Trigger: after a backup of the whole state directory, the archive is copied to another directory and published from there.
 The origin is restored, rotates its key, and withdraws a file before its first publish.
 Expected: a peer that reaches only the synchronized mirror refuses the file.
-The control omits the rotation. --offline is passed to "rotate-key".
+The control omits the rotation. --offline is passed to "rotate-key", and --stolen passes both flags.
+With --lost-key the backup has no signing key.
 """
-# variants: --offline
+# variants: --offline --stolen --lost-key
 from lib import IS_CONTROL
 import shutil
 import sys
 from lib.operations import run_scenario
 
 PATH = "pool/hello_1_all.deb"
+ROTATION_FLAGS = ["--offline", "--stolen"] if "--stolen" in sys.argv else ["--offline"] if "--offline" in sys.argv else []
 
 
 def check_promise(swarm):
@@ -26,7 +28,9 @@ def check_promise(swarm):
     swarm.origin.stop_process()
     swarm.origin.restore_backup(backup_directory)
     if not IS_CONTROL:
-        swarm.rotate_key(*(["--offline"] if "--offline" in sys.argv else [])).check_returncode()
+        if "--lost-key" in sys.argv:
+            (swarm.origin.state_directory / "signing.key").unlink()
+        swarm.rotate_key(*ROTATION_FLAGS).check_returncode()
     swarm.origin.start_process().wait_for_status("synchronized", True)
     result = swarm.origin.try_command("withdraw", PATH)
     result.check_returncode()
