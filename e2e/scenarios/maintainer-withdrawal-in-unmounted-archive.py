@@ -1,30 +1,39 @@
 #!/usr/bin/env python3
-"""R1: a withdrawal reaches the archive that mirrors copy, or the command says that it needs a publish.
+"""R1: a withdrawal reaches the archive that mirrors copy.
 
-Trigger: the archive's directory is an empty mount point during the withdrawal.
-Expected: a warning, and the next publish updates the archive's state. The control keeps the archive, and has no warning.
+Trigger: the archive's directory is an empty mount point during the withdrawal. With --missing it does not exist.
+With --restart the origin also restarts before the archive returns.
+Expected: a warning, and the returned archive gets the withdrawal without a publish.
+The control keeps the archive, and has no warning.
 """
+# variants: --missing --restart
 from lib import IS_CONTROL
-import shutil
-from lib.operations import format_output, run_scenario
+import sys
+from lib.operations import format_output, is_reached, run_scenario
 
 
 def check_promise(swarm):
-    swarm.start_servers()
+    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
     swarm.publish_archive([("a", "1", 5000)])
     archive_directory, disk_directory = swarm.archive_directory, swarm.directory / "disk"
     if not IS_CONTROL:
         archive_directory.rename(disk_directory)
-        archive_directory.mkdir()
+        if "--missing" not in sys.argv:
+            archive_directory.mkdir()
     result = swarm.origin.try_command("withdraw", "pool/a_1_all.deb")
     result.check_returncode()
+    if "--restart" in sys.argv:
+        swarm.origin.stop_process()
+        swarm.origin.start_process().wait_for_status("synchronized", True)
     if not IS_CONTROL:
-        shutil.move(archive_directory, swarm.directory / "mount-point")
+        if archive_directory.exists():
+            archive_directory.rename(swarm.directory / "mount-point")
         disk_directory.rename(archive_directory)
-    has_warning = "only with the next publish" in result.stderr
+    has_warning = "mirrors get the roster only" in result.stderr
+    withdrawn_hash, state_path = bytes.fromhex(result.stdout.split()[1]), archive_directory / ".pkgswarm/state"
+    is_archived = withdrawn_hash in state_path.read_bytes()
     if has_warning:
-        swarm.origin.run_command("publish", archive_directory)
-    is_archived = bytes.fromhex(result.stdout.split()[1]) in (archive_directory / ".pkgswarm/state").read_bytes()
+        is_archived = is_reached(lambda: withdrawn_hash in state_path.read_bytes(), 20)
     return is_archived and has_warning != IS_CONTROL, f"the archive has the withdrawal: {is_archived}; {format_output(result)}"
 
 

@@ -192,7 +192,8 @@ func (o *origin) exportMetadata(ctx context.Context, archiveDirectory string) er
 var errUnknownArchive = errors.New("this origin does not know the archive directory; publish the unchanged archive")
 
 // refreshMetadata gives the archive of the last publish the current roster.
-func (o *origin) refreshMetadata(ctx context.Context) error {
+func (o *origin) refreshMetadata(ctx context.Context) (err error) {
+	defer func() { o.hasFailedRefresh.Store(err != nil || o.checkArchiveNotEmpty() != nil) }()
 	directories := o.listArchiveDirectories()
 	if len(directories) == 0 {
 		if len(o.states.Roster().Mirrors) > 0 && o.states.StateVersion().Generation > 0 {

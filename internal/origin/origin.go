@@ -110,6 +110,8 @@ type origin struct {
 	stateReleased chan struct{}
 	// hasGarbage is set if the last collection was skipped or incomplete.
 	hasGarbage atomic.Bool
+	// hasFailedRefresh is set if the last refreshMetadata did not reach the archive.
+	hasFailedRefresh atomic.Bool
 	// restoreClientCount is the number of calls of restoreFromPeers that a tracker counts as peers.
 	restoreClientCount atomic.Int32
 	// waitingPublishCount is the number of publishes that wait for generationLock.
@@ -213,7 +215,7 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	loops := []func(context.Context){
 		o.runStateLoop, o.runSynchronizationLoop, o.runRosterLoop, o.runRemovalLoop,
 		o.runCollectionLoop, o.runRestoreLoop, o.runArchiveRestoreLoop, o.runScrubLoop, o.deltas.Run,
-		o.runLateDeltaLoop,
+		o.runLateDeltaLoop, o.runArchiveRefreshLoop,
 	}
 	group.Go(func() error { return o.runReleaseAttempts(ctx) })
 	for _, runLoop := range loops {

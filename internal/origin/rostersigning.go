@@ -77,7 +77,7 @@ func (o *origin) releaseRoster(ctx context.Context, result *RosterResult, isConf
 	result.Unconfirmed = !isConfirmed || !exchange.HasMajority
 	if err := cmp.Or(o.refreshMetadata(ctx), o.checkArchiveNotEmpty()); err != nil {
 		result.Warnings = append(result.Warnings,
-			fmt.Sprintf("mirrors get the roster only with the next publish: %v", err))
+			fmt.Sprintf("mirrors get the roster only when the origin can update the archive: %v", err))
 	}
 	return nil
 }

@@ -1,0 +1,50 @@
+package origin
+
+import (
+	"context"
+	"time"
+
+	"pkgswarm/internal/concurrency/backoff"
+	"pkgswarm/internal/concurrency/notify"
+)
+
+// archivePollInterval is how often the origin compares the archive's roster with its own.
+const archivePollInterval = 5 * time.Second
+
+// runArchiveRefreshLoop writes the current roster to an archive that was unmounted or unwritable at a roster change.
+func (o *origin) runArchiveRefreshLoop(ctx context.Context) {
+	retryPolicy := backoff.Policy{Initial: archivePollInterval, Max: time.Minute}
+	for delay, failureCount := archivePollInterval, 0; notify.WaitForDelay(ctx, delay); {
+		delay = archivePollInterval
+		if !o.needsArchiveRefresh() {
+			failureCount = 0
+		} else if err := o.refreshMetadata(ctx); err != nil {
+			if failureCount++; failureCount == 1 && ctx.Err() == nil {
+				o.Logger.Warn("roster not written to the archive; retrying", "error", err)
+			}
+			delay = retryPolicy.ComputeDelay(failureCount)
+		}
+	}
+}
+
+// needsArchiveRefresh reports whether the archive is mounted, and has an earlier roster or missed the last write.
+// It returns false during a publish, which writes the archive itself.
+func (o *origin) needsArchiveRefresh() bool {
+	if o.publishingDirectory.Load() != nil || o.checkSigningKey() != nil || o.checkArchiveNotEmpty() != nil {
+		return false
+	}
+	current := o.states.State()
+	for root := range o.openArchives {
+		archived := o.readStateBelow(root)
+		switch {
+		case o.hasFailedRefresh.Load():
+			return true
+		case archived == nil:
+		case archived.Certificate.Serial < current.Certificate.Serial && len(current.Roster.Mirrors) > 0,
+			archived.Certificate.Serial == current.Certificate.Serial &&
+				archived.Roster.Sequence < current.Roster.Sequence:
+			return true
+		}
+	}
+	return false
+}
