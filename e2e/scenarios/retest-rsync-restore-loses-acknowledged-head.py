@@ -4,10 +4,10 @@
 Trigger: the servers were upgraded from 4d16dda, and no peer of that release ever existed. They are restored from backups
 with "rsync -a --delete", which skips the unchanged swarm.toml and signing.key, while the only peer is stopped.
 The operator publishes a new archive, and the peer returns with later generations.
-With --overwrite, "cp -a" restores the backups over the existing files, which keeps their inodes.
+With --overwrite, "cp -a" restores the backups over the existing files, which keeps their inodes. --inplace makes rsync do so.
 Expected: a new peer serves the archive of the last acknowledged publish. The control restores into empty directories.
 """
-# variants: --overwrite
+# variants: --overwrite --inplace
 from lib import IS_CONTROL
 import os
 import sys
@@ -17,6 +17,8 @@ from lib.operations import is_reached, run_scenario
 
 BASE, RELEASE_PATH = [("base", "1", 5000)], "dists/stable/Release"
 RESTORE_COMMAND = ("cp", "-a") if "--overwrite" in sys.argv else ("rsync", "-a", "--checksum", "--delete")
+if "--inplace" in sys.argv:
+    RESTORE_COMMAND += ("--inplace",)
 
 
 def check_promise(swarm):

@@ -17,6 +17,8 @@ const (
 	legacyPeerFileName = "legacy-peer-time"
 	// legacyPeerSaveInterval is the smallest advance of that time that is saved.
 	legacyPeerSaveInterval = time.Hour
+	// maxWriteDelay is the expected maximum time from the creation of a small file to the end of its write.
+	maxWriteDelay = 500 * time.Millisecond
 )
 
 // loadLegacyPeerTime returns the saved time, or the present after an upgrade, which a stopped legacy peer may have
@@ -58,17 +60,41 @@ func (o *origin) saveLegacyPeerTime(unixTime int64) {
 
 // isRestoredAfter reports whether a backup may have replaced the catalog after headTime.
 func (d *stateDirectory) isRestoredAfter(headTime time.Time, savedUnixTime int64, isUpgrade bool) bool {
-	var status unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, d.joinPath(catalogFileName), 0, unix.STATX_BTIME, &status)
-	if err != nil || status.Mask&unix.STATX_BTIME == 0 {
+	catalogTimes, found := d.readFileTimes(catalogFileName)
+	if !found {
 		return d.isCopiedAfter(headTime)
 	}
 	// A copy and rsync create a new inode. The origin, chown, chmod and a rename do not.
-	if time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).After(headTime) {
+	if catalogTimes.creation.After(headTime) {
 		return true
 	}
-	// A copy over the existing files looks like chown. It leaves legacyPeerFileName, which an upgrade lacks.
-	return !isUpgrade && d.isCopiedAfter(headTime) && d.isCopiedAfter(time.Unix(savedUnixTime, 0))
+	// Every release creates both files again for each acknowledged head, and never modifies them. A copy over the
+	// existing files therefore separates their modification and creation times. chown and chmod change neither.
+	savedTime, areUnmodified := time.Unix(savedUnixTime, 0), true
+	for _, fileName := range []string{stateFileName, publishLogFileName} {
+		times, found := d.readFileTimes(fileName)
+		writeDelay := times.modification.Sub(times.creation)
+		if writeDelay < 0 && times.change.After(headTime) && times.change.After(savedTime) {
+			return true
+		}
+		areUnmodified = areUnmodified && found && writeDelay >= 0 && writeDelay <= maxWriteDelay
+	}
+	// A copy that sets new times looks like a slow write. It leaves legacyPeerFileName, which an upgrade lacks.
+	return !areUnmodified && !isUpgrade && d.isCopiedAfter(headTime) && d.isCopiedAfter(savedTime)
+}
+
+// fileTimes holds the btime, mtime and ctime of an inode.
+type fileTimes struct{ creation, modification, change time.Time }
+
+// readFileTimes returns false if the file is missing, or its file system records no creation times.
+func (d *stateDirectory) readFileTimes(fileName string) (fileTimes, bool) {
+	const mask = unix.STATX_BTIME | unix.STATX_MTIME | unix.STATX_CTIME
+	var status unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, d.joinPath(fileName), 0, mask, &status) != nil || status.Mask&mask != mask {
+		return fileTimes{}, false
+	}
+	convertTime := func(value unix.StatxTimestamp) time.Time { return time.Unix(value.Sec, int64(value.Nsec)) }
+	return fileTimes{convertTime(status.Btime), convertTime(status.Mtime), convertTime(status.Ctime)}, true
 }
 
 // isCopiedAfter reports whether the inodes of both the swarm file and the signing key have changed after limit.

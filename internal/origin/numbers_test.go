@@ -60,8 +60,11 @@ func TestUpgradedOriginAssumesLegacyPeersUnlessItIsRestored(t *testing.T) {
 		{"restart", "true", false},
 		{"upgrade", "rm " + legacyPeerFileName, true},
 		{"key rotation", "touch " + SigningKeyFileName, true},
-		{"restore", "touch " + SigningKeyFileName + " " + SwarmFileName, false},
+		{"chmod", "chmod -R u+r .", true},
+		{"plain copy", "touch " + SigningKeyFileName + " " + SwarmFileName + " " + publishLogFileName, false},
 		{"chmod and upgrade", "chmod -R u+r . && rm " + legacyPeerFileName, true},
+		{"restore in place", "touch -d '1 hour ago' " + publishLogFileName, false},
+		{"upgrade without a log", "rm " + publishLogFileName + " " + legacyPeerFileName, true},
 		{"restore of the catalog", "cp -p catalog.db copy && mv copy catalog.db && rm " + legacyPeerFileName, false},
 	} {
 		s.stop()
