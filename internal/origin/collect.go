@@ -192,7 +192,9 @@ func (o *origin) exportMetadata(ctx context.Context, archiveDirectory string) er
 var errUnknownArchive = errors.New("this origin does not know the archive directory; publish the unchanged archive")
 
 // refreshMetadata gives the archive of the last publish the current roster.
-func (o *origin) refreshMetadata(ctx context.Context) (err error) {
+func (o *origin) refreshMetadata(ctx context.Context) error { return o.refreshDirectories(ctx, true) }
+
+func (o *origin) refreshDirectories(ctx context.Context, mayAdvanceHead bool) (err error) {
 	defer func() { o.hasFailedRefresh.Store(err != nil || o.checkArchiveNotEmpty() != nil) }()
 	directories := o.listArchiveDirectories()
 	if len(directories) == 0 {
@@ -203,16 +205,16 @@ func (o *origin) refreshMetadata(ctx context.Context) (err error) {
 	}
 	// Mirrors may copy either directory: the publish of an unchanged copy has no generation that would order them.
 	for _, directory := range directories[1:] {
-		if err := o.refreshDirectory(ctx, directory); err != nil {
+		if err := o.refreshDirectory(ctx, directory, mayAdvanceHead); err != nil {
 			o.Logger.Warn("roster not written to the other archive directory", "directory", directory, "error", err)
 		}
 	}
-	return o.refreshDirectory(ctx, directories[0])
+	return o.refreshDirectory(ctx, directories[0], mayAdvanceHead)
 }
 
 // refreshDirectory gives the archive at directory the current roster. It repeats the whole export if this origin
-// published the current generation from directory.
-func (o *origin) refreshDirectory(ctx context.Context, directory string) error {
+// published the current generation from directory. Without mayAdvanceHead, an archive with an earlier head keeps it.
+func (o *origin) refreshDirectory(ctx context.Context, directory string, mayAdvanceHead bool) error {
 	root, err := os.OpenRoot(directory)
 	if err != nil {
 		return err
@@ -220,9 +222,12 @@ func (o *origin) refreshDirectory(ctx context.Context, directory string) error {
 	defer root.Close()
 	published, hasMirrors := o.log.Content(), len(o.states.Roster().Mirrors) > 0
 	generation, logged := o.catalog.Generation(), published.Generations
-	if hasMirrors && directory == published.ArchiveDirectory && len(logged) > 0 && logged[0].Generation == generation &&
-		o.mergeStateBelow(root).Version().Generation <= generation {
-		return o.exportMetadata(ctx, directory)
+	if hasMirrors && directory == published.ArchiveDirectory && len(logged) > 0 && logged[0].Generation == generation {
+		archivedGeneration := o.mergeStateBelow(root).Version().Generation
+		if archivedGeneration == 0 || archivedGeneration == generation ||
+			mayAdvanceHead && archivedGeneration < generation {
+			return o.exportMetadata(ctx, directory)
+		}
 	}
 	// The archive may hold another generation than the catalog, so it keeps its head and objects.
 	o.exportMutex.Lock()

@@ -70,17 +70,18 @@ func (d *stateDirectory) isRestoredAfter(headTime time.Time, savedUnixTime int64
 	}
 	// Every release creates both files again for each acknowledged head, and never modifies them. A copy over the
 	// existing files therefore separates their modification and creation times. chown and chmod change neither.
-	savedTime, areUnmodified := time.Unix(savedUnixTime, 0), true
+	savedTime := time.Unix(savedUnixTime, 0)
 	for _, fileName := range []string{stateFileName, publishLogFileName} {
 		times, found := d.readFileTimes(fileName)
 		writeDelay := times.modification.Sub(times.creation)
-		if writeDelay < 0 && times.change.After(headTime) && times.change.After(savedTime) {
+		isModified := found && (writeDelay < 0 || writeDelay > maxWriteDelay)
+		if isModified && times.change.After(headTime) && times.change.After(savedTime) {
 			return true
 		}
-		areUnmodified = areUnmodified && found && writeDelay >= 0 && writeDelay <= maxWriteDelay
 	}
-	// A copy that sets new times looks like a slow write. It leaves legacyPeerFileName, which an upgrade lacks.
-	return !areUnmodified && !isUpgrade && d.isCopiedAfter(headTime) && d.isCopiedAfter(savedTime)
+	// A copy that reverts neither file looks like chown, yet a second origin may have signed later heads.
+	// It leaves legacyPeerFileName, which an upgrade lacks.
+	return !isUpgrade && d.isCopiedAfter(headTime) && d.isCopiedAfter(savedTime)
 }
 
 // fileTimes holds the btime, mtime and ctime of an inode.

@@ -1,0 +1,68 @@
+#!/usr/bin/env python3
+"""B8, C9, O3: after a joint restore, a lost head does not replace the archive that a later publish acknowledged.
+
+Trigger: the servers are upgraded from 4d16dda and backed up; no peer of that release ever existed. The origin is stopped,
+and a second origin publishes and is lost. "cp -a" restores the backups over the existing files while the only peer is
+stopped. The first origin publishes a new archive, and the peer returns with later generations.
+With --keys, the origin gets only the three files of the guide, from a tar backup made after "init".
+With --rsync there is one origin, and "rsync -r --inplace --delete" restores backups that precede the upgrade.
+Expected: a new peer serves the archive of the last acknowledged publish. The control restores into empty directories.
+"""
+# variants: --keys --rsync
+from lib import IS_CONTROL
+import os
+import sys
+import time
+from lib.cluster import run_command
+from lib.operations import BACKUP_FILE_NAMES, Daemon, is_reached, run_scenario
+
+BASE, RELEASE_PATH, USES_RSYNC = [("base", "1", 5000)], "dists/stable/Release", "--rsync" in sys.argv
+RESTORE_COMMAND = ("rsync", "-r", "--inplace", "--delete") if USES_RSYNC else ("cp", "-a")
+
+
+def check_promise(swarm):
+    current_binary_path, swarm.binary_path = swarm.binary_path, os.environ["PKGSWARM_0_2_BINARY"]
+    swarm.start_servers(has_mirror=False)
+    tar_path = swarm.directory / "origin-backup.tar"
+    run_command("tar", "-cf", tar_path, "-C", swarm.origin.state_directory, *BACKUP_FILE_NAMES)
+    swarm.publish_archive(BASE)
+    swarm.binary_path = current_binary_path
+    for daemon in swarm.daemons:
+        daemon.binary_path = current_binary_path
+    backups, first_origin = swarm.back_up_servers(), swarm.origin
+    if not USES_RSYNC:
+        first_origin.stop_process()
+        first_origin.create_backup("second", BACKUP_FILE_NAMES)
+        swarm.origin = Daemon(swarm, "second", "origin", first_origin.address).start_process()
+    replica = swarm.start_replica()
+    for version in range(4):
+        lost_generation = swarm.publish_archive(BASE + [("hello", str(version), 5000)])
+    replica.wait_for_status("exported_generation", lost_generation)
+    replica.stop_process()
+    swarm.origin.kill_process()
+    swarm.origin = first_origin
+    # The origin compares the time of the restore with that of its head, in whole seconds.
+    time.sleep(2)
+
+    if IS_CONTROL:
+        swarm.restore_servers(backups)
+    else:
+        for server in backups:
+            server.kill_process()
+        for server, backup_directory in backups.items():
+            if server is first_origin and "--keys" in sys.argv:
+                run_command("tar", "-xf", tar_path, "-C", server.state_directory)
+            else:
+                run_command(*RESTORE_COMMAND, f"{backup_directory}/.", server.state_directory)
+        swarm.start_servers()
+    generation = swarm.publish_archive(BASE + [("hello", "9", 5000)])
+    replica.start_process()
+    is_reached(lambda: swarm.trackers[0].get_status()["generation"] != generation or
+               replica.get_status()["generation"] == generation, 20)
+    status, body = swarm.start_peer().fetch_file(RELEASE_PATH)
+    is_served = body == (swarm.archive_directory / RELEASE_PATH).read_bytes()
+    return is_served, (f"generation {generation} was acknowledged after {lost_generation}; a new peer answers {status} with "
+                       f"{'it' if is_served else 'another archive'}; alerts: {sorted(swarm.list_alerts())}")
+
+
+run_scenario(check_promise)

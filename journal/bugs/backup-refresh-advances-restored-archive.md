@@ -1,0 +1,7 @@
+# The periodic refresh wrote the current head into an earlier snapshot
+
+- **Found by:** the model tester `backup`.
+- **Symptom:** After the archive's symlink was switched back, mirrors announced packages that they lacked.
+- **Cause:** The loop of 9738e0d repeated the whole export for any archive with an earlier roster.
+- **Fix:** The loop changes only the roster of an archive that has an earlier head.
+- **Test:** `e2e/scenarios/backup-refresh-advances-restored-archive.py`.
