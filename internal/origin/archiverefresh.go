@@ -17,7 +17,7 @@ func (o *origin) runArchiveRefreshLoop(ctx context.Context) {
 	retryPolicy := backoff.Policy{Initial: archivePollInterval, Max: time.Minute}
 	for delay, failureCount := archivePollInterval, 0; notify.WaitForDelay(ctx, delay); {
 		delay = archivePollInterval
-		if !o.needsArchiveRefresh() {
+		if !o.pollArchive(ctx) {
 			failureCount = 0
 		} else if err := o.refreshDirectories(ctx, false); err != nil {
 			if failureCount++; failureCount == 1 && ctx.Err() == nil {
@@ -25,6 +25,18 @@ func (o *origin) runArchiveRefreshLoop(ctx context.Context) {
 			}
 			delay = retryPolicy.ComputeDelay(failureCount)
 		}
+	}
+}
+
+// pollArchive is needsArchiveRefresh, but returns false when ctx ends, even if the archive's file system hangs.
+func (o *origin) pollArchive(ctx context.Context) bool {
+	result := make(chan bool, 1)
+	go func() { result <- o.needsArchiveRefresh() }()
+	select {
+	case needsRefresh := <-result:
+		return needsRefresh
+	case <-ctx.Done():
+		return false
 	}
 }
 
