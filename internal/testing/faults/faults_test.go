@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -99,8 +100,17 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 	binary := buildTestBinary(t)
 	var runs sync.WaitGroup
 	defer runs.Wait()
+	// The limits need processors that no other schedule uses.
+	const processorsPerSchedule = 10
+	slots := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/processorsPerSchedule))
 	startSchedule := func(name string, schedule Schedule, options Options) {
+		if *isHostIdle {
+			slots <- struct{}{}
+		}
 		runs.Go(func() {
+			if *isHostIdle {
+				defer func() { <-slots }()
+			}
 			t.Run(name, func(t *testing.T) {
 				directory, err := os.MkdirTemp("", "faults-")
 				options.Binary, options.Directory, options.EnforcesLimits = binary, directory, *isHostIdle
@@ -118,9 +128,6 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 				os.RemoveAll(directory)
 			})
 		})
-		if *isHostIdle {
-			runs.Wait() // The limits need processors that no other schedule uses.
-		}
 	}
 	for _, schedule := range listCoveringSchedules() {
 		startSchedule(schedule.SustainedFault.Name(), schedule, Options{})
