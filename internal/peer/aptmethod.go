@@ -144,7 +144,7 @@ func (p *peer) resolveContent(
 ) (resolvedPath, error) {
 	ctx, cancel := p.limitSwitchWait(ctx, request.SourceTimeout)
 	defer cancel()
-	// The method uses apt's mirror after 503 as after 404, so a query of the servers would only delay it.
+	// After 404, apt gets its mirror's answer, so a query of the servers would only delay it.
 	resolved, err := p.resolvePath(ctx, request.Path, 0)
 	if err != nil {
 		return resolved, cmp.Or(context.Cause(ctx), err)

@@ -10,7 +10,6 @@ import (
 
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/peer/gateway"
-	"pkgswarm/internal/peer/headsource"
 	"pkgswarm/internal/storage/catalog"
 )
 
@@ -242,7 +241,7 @@ func (p *peer) resolveRetiredPath(ctx context.Context, path string) (resolvedPat
 }
 
 // confirmHead returns nil once the peer has the newest head of a tracker, or else of the origin and the mirrors.
-// A serverTimeout of 0 omits those servers.
+// A serverTimeout of 0 accepts the last known head instead of asking those servers.
 func (p *peer) confirmHead(ctx context.Context, serverTimeout time.Duration) error {
 	trackerContext, cancel := context.WithTimeout(ctx, unknownPathTrackerTimeout)
 	defer cancel()
@@ -250,7 +249,7 @@ func (p *peer) confirmHead(ctx context.Context, serverTimeout time.Duration) err
 		return nil
 	}
 	if serverTimeout == 0 {
-		return headsource.ErrUnconfirmed
+		return nil
 	}
 	serverContext, cancel := context.WithTimeout(ctx, serverTimeout)
 	defer cancel()
