@@ -18,6 +18,7 @@ import (
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/gateway"
+	"pkgswarm/internal/transfer/demand"
 	"pkgswarm/internal/transfer/mirror"
 )
 
@@ -61,6 +62,10 @@ func (p *peer) openWithSourceCheck(ctx context.Context, request aptmethod.Reques
 	}
 	if request.SourceTimeout == 0 {
 		return p.openRequestedFile(ctx, request)
+	}
+	if !p.isOnHold() {
+		// On hold, apt's mirror has usually deleted what the roster's mirrors lack.
+		ctx = demand.WithClientMirror(ctx)
 	}
 	ctx, firstCheck := p.cancelWithoutSources(ctx, request)
 	file, err := p.openRequestedFile(ctx, request)

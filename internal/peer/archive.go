@@ -183,8 +183,12 @@ func (p *peer) checkWithdrawal(contentHash index.Hash) error {
 	return nil
 }
 
-// translateFetchError turns the errors of content that no longer exists into a 404.
+// translateFetchError turns the errors of content that no longer exists into a 404, and
+// [exchange.ErrNoOriginSession] into a 504.
 func (p *peer) translateFetchError(err error) error {
+	if errors.Is(err, exchange.ErrNoOriginSession) {
+		return fmt.Errorf("%w: %w", gateway.ErrMirrorPreferred, err)
+	}
 	if errors.Is(err, exchange.ErrUnavailable) || errors.Is(err, store.ErrWithdrawn) {
 		p.logger.Warn("a requested file is unavailable; run 'apt update'", "error", err)
 		return fmt.Errorf("%w: %w", gateway.ErrNotFound, err)

@@ -14,6 +14,9 @@ import (
 // ErrNoMirror reports that no data arrives and no mirror is reachable. The gateway answers it with 504.
 var ErrNoMirror = errors.New("no data arrives, and no mirror is reachable")
 
+// ErrMirrorPreferred ends the apt method's wait for a failing source. The gateway answers it with 504.
+var ErrMirrorPreferred = errors.New("apt should try its mirror first")
+
 // ErrSlowSwitch ends the apt method's wait for a generation. The gateway answers it with 504.
 var ErrSlowSwitch = errors.New("the generation switch receives no data, or must first copy the whole archive")
 
@@ -89,7 +92,7 @@ func sendError(writer http.ResponseWriter, request *http.Request, err error) {
 		writer.WriteHeader(http.StatusNotFound)
 	case errors.Is(err, ErrNotFound):
 		writer.WriteHeader(http.StatusNotFound)
-	case errors.Is(err, ErrNoMirror), errors.Is(err, ErrSlowSwitch):
+	case errors.Is(err, ErrNoMirror), errors.Is(err, ErrSlowSwitch), errors.Is(err, ErrMirrorPreferred):
 		writer.WriteHeader(http.StatusGatewayTimeout)
 	case errors.Is(err, ErrNoPackageServer):
 		writer.Header().Set(aptmethod.NoPackageServerHeader, "true")

@@ -15,6 +15,7 @@ type (
 	indexKey        struct{}
 	partialReadKey  struct{}
 	intermediateKey struct{}
+	clientMirrorKey struct{}
 )
 
 var clientCount atomic.Uint64
@@ -61,3 +62,12 @@ func WithIntermediate(ctx context.Context) context.Context {
 
 // IsIntermediate reports whether ctx derives from [WithIntermediate].
 func IsIntermediate(ctx context.Context) bool { return ctx.Value(intermediateKey{}) != nil }
+
+// WithClientMirror marks the fetches of ctx as those of a client that can try its
+// own mirror, and that repeats its request if the mirror fails.
+func WithClientMirror(ctx context.Context) context.Context {
+	return context.WithValue(ctx, clientMirrorKey{}, true)
+}
+
+// HasClientMirror reports whether ctx derives from [WithClientMirror].
+func HasClientMirror(ctx context.Context) bool { return ctx.Value(clientMirrorKey{}) != nil }

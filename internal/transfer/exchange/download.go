@@ -100,6 +100,10 @@ func (e *Exchange) fetchOnce(ctx context.Context, location index.Location) error
 		return file.Commit()
 	}
 	w := newWaiter(ctx)
+	if demand.HasClientMirror(ctx) {
+		ctx, w.cancelForMirror = context.WithCancelCause(ctx)
+		defer w.cancelForMirror(nil)
+	}
 	joined := make(chan *download, 1)
 	if !e.postEvent(func() { joined <- e.joinDownload(location, file, w) }) {
 		file.Release()

@@ -66,6 +66,9 @@ func (e *Exchange) finishServerRequest(d *download, request *scheduler.ServerReq
 			e.scheduler.RequireOriginSession(request)
 		}
 		e.scheduler.HandleServerResult(request, scheduler.ServerExcluded)
+		if e.scheduler.IsOriginSessionOverdue(request) {
+			d.cancelWaitersWithMirror(ErrNoOriginSession)
+		}
 	case errors.Is(err, mirror.ErrNotFound):
 		e.scheduler.HandleServerResult(request, scheduler.ServerNotFound)
 	case errors.Is(err, mirror.ErrBusy):

@@ -23,10 +23,20 @@ type waiter struct {
 	demand      scheduler.Demand
 	isIndex     bool
 	requiresTLS bool
+	// cancelForMirror ends the call. It is nil without [demand.WithClientMirror].
+	cancelForMirror context.CancelCauseFunc
 }
 
 func newWaiter(ctx context.Context) *waiter {
 	return &waiter{demand: demand.FromContext(ctx), isIndex: demand.IsIndex(ctx), requiresTLS: mirror.RequiresTLS(ctx)}
+}
+
+func (d *download) cancelWaitersWithMirror(cause error) {
+	for _, w := range d.waiters {
+		if w.cancelForMirror != nil {
+			w.cancelForMirror(cause)
+		}
+	}
 }
 
 func (d *download) isIndex() bool {

@@ -32,6 +32,18 @@ func (s *Scheduler) RequireOriginSession(request *ServerRequest) {
 	}
 }
 
+// IsOriginSessionOverdue reports, after the result ServerExcluded for request, whether its
+// download would have failed by now, were it not for a session with the origin that is not open.
+func (s *Scheduler) IsOriginSessionOverdue(request *ServerRequest) bool {
+	d := request.download
+	f := &d.servers
+	if !request.FromOrigin || d.ended || s.origin.neighbor != nil || f.failingSince == 0 || f.requestCount > 0 {
+		return false
+	}
+	deadline, _ := s.computeFailureDeadline(d, ServerExcluded)
+	return s.now >= deadline
+}
+
 // allowsOriginSession is false for a passive node that can use HTTP, because it would not forward a first copy.
 func (s *Scheduler) allowsOriginSession(d *download) bool {
 	return !s.isPassive() || d.servers.requiresOriginSession
