@@ -8,6 +8,7 @@ The last column names what a later entry replaces.
 
 [bugs/](bugs/) has one file for each bug found since 0.2.0: its finder, symptom, cause, fix and test.
 [weakened-apt-tests](weakened-apt-tests.md) and [weakened-transfer-tests](bugs/weakened-transfer-tests.md) list the tests that were restored.
+[test-gaps](test-gaps.md) covers what CI only samples, and [contradictions](contradictions.md) the conflicts between documents.
 
 ## Scheduling
 

@@ -1,0 +1,48 @@
+#!/usr/bin/env python3
+"""E1, E6: after a state restore, the export keeps its later generation.
+
+Trigger: a replica of 4d16dda gets an old state directory, a bit flips in the exported .pkgswarm/state, and the replica
+is upgraded while no server runs.
+Expected: the export keeps the newest package. The control flips no bit.
+"""
+
+from lib import IS_CONTROL
+
+import os
+import shutil
+
+from lib.cluster import generate_content, run_command, start_cluster, wait_until
+from lib.store import becomes_true, run_check, start_replica, stop_process, wait_for_export
+
+
+def check_promise():
+    with start_cluster() as cluster:
+        current_binary_path, cluster.binary_path = cluster.binary_path, os.environ["PKGSWARM_0_2_BINARY"]
+        replica, backup_directory = start_replica(cluster, "replica"), cluster.directory / "backup"
+        cluster.binary_path = current_binary_path
+        for version in range(1, 4):
+            shutil.rmtree(cluster.archive_directory / "pool", ignore_errors=True)
+            live_path = f"pool/example_{version}_all.deb"
+            cluster.write_file(live_path, generate_content(live_path, 600_000))
+            wait_for_export(replica, cluster.publish_archive())
+            if version == 1:
+                stop_process(replica)
+                run_command("cp", "-a", replica.state_directory, backup_directory)
+                replica.start_process()
+        for node in [replica, cluster.origin, *cluster.trackers]:
+            stop_process(node)
+        shutil.rmtree(replica.state_directory)
+        backup_directory.rename(replica.state_directory)
+        if not IS_CONTROL:
+            state_path = replica.export_directory / ".pkgswarm/state"
+            content = bytearray(state_path.read_bytes())
+            content[-1] ^= 1
+            state_path.write_bytes(content)
+        replica.binary_path = current_binary_path
+        replica.start_process()
+        wait_until(lambda: "is checking" not in replica.get_status().get("replica_error", ""), "first refresh")
+        is_lost = becomes_true(lambda: not (replica.export_directory / live_path).exists(), 15)
+        return not is_lost, f"the export {'lacks' if is_lost else 'has'} the newest package"
+
+
+run_check(check_promise)
