@@ -63,8 +63,10 @@ type download struct {
 	// connectionFailureCount counts the connections to the gateway that ended before the response.
 	connectionFailureCount int
 	// stockFailure is empty unless the stock method has failed, has delivered other content,
-	// or has redirected to a host that lacks the file.
+	// or has answered with a redirect that a request to the origin may precede.
 	stockFailure message
+	// isAbsentFromRedirectTarget is set if this process has followed that redirect to a host that lacks the file.
+	isAbsentFromRedirectTarget bool
 	// isRetryable is set if the peer gets the download again after a failure of the stock method.
 	isRetryable bool
 	// asksMirrorFirst is set until the peer gets the download, which it does only if the stock method fails.

@@ -105,7 +105,7 @@ func (m *method) findOriginURI(d *download) string {
 // useOrigin asks the origin for a file that apt's mirror lacks, because lists from the peer can be ahead of
 // that mirror. In every other case, and if the origin fails too, apt gets the mirror's result.
 func (m *method) useOrigin(d *download) {
-	isMissing := d.stockFailure.hasStatus(statusDone) || d.stockFailure.hasStatus(statusRedirect) ||
+	isMissing := d.stockFailure.hasStatus(statusDone) || d.isAbsentFromRedirectTarget ||
 		slices.Contains(missingFileReasons, d.stockFailure.lookupValue("FailReason"))
 	if !isMissing && !d.usesMirrorList() {
 		m.toApt.writeMessage(d.stockFailure)

@@ -2,6 +2,7 @@ package aptmethod
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -30,7 +31,7 @@ func (m *method) followRedirect(d *download, redirect message) {
 		m.reportDone(d, result)
 	case isDone || slices.Contains(missingFileReasons, result.lookupValue("FailReason")):
 		os.Remove(d.acquire.lookupValue("Filename")) // The next request would resume another version.
-		d.stockFailure = redirect
+		d.stockFailure, d.isAbsentFromRedirectTarget = redirect, true
 		m.useOrigin(d)
 	default:
 		m.toApt.writeMessage(redirect)
@@ -39,7 +40,11 @@ func (m *method) followRedirect(d *download, redirect message) {
 
 // fetchRedirectTarget returns the result for d at targetURI, or "". It passes the progress messages to apt.
 func (m *method) fetchRedirectTarget(d *download, targetURI string) message {
-	stock, err := m.redirectStocks.selectClient(strings.HasPrefix(targetURI, "https:"))
+	scheme, _, _ := strings.Cut(targetURI, ":")
+	if filepath.Base(m.redirectStocks.configuration.Lookup("Dir::Bin::Methods::"+scheme)) == "false" {
+		return "" // apt reports that the administrator has disabled scheme.
+	}
+	stock, err := m.redirectStocks.selectClient(scheme == "https")
 	if err != nil {
 		return ""
 	}

@@ -1,0 +1,8 @@
+# The method followed a redirect to a disabled scheme
+
+- **Found by:** a model's review of daa9370.
+- **Symptom:** With `Dir::Bin::Methods::https "false"`, the method connected to the https target of a source package's redirect.
+- **Cause:** Only apt checked that setting, and since daa9370 the method follows such a redirect itself.
+- **Fix:** The method passes a redirect to a disabled scheme to apt, which reports the error.
+- **Not covered:** The method's requests to the origin, and its comparison with the mirror, do not check the setting.
+- **Test:** `e2e/scenarios/laptop-redirect-uses-disabled-scheme.py`.
