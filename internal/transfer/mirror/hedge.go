@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -77,14 +78,15 @@ func (t *transfer) hedgeWhileSlow(
 
 // cancelWhenBehind cancels the body of a hedged transfer after a period at whose rates the primary transfer
 // completes first. If both share a slow link, the hedged one would only delay the file.
+// After a failure of the primary transfer, the comparison is with a new one at the preferred rate.
 func (t *transfer) cancelWhenBehind(body *response) {
 	var totalBytes, periodBytes int64
 	periodStart, primaryOffset, onRead := time.Now(), t.hedge.primaryBytes.Load(), body.onRead
 	body.onRead = func(byteCount int) {
 		onRead(byteCount)
-		if t.hedge.hasPrimaryFailed.Load() {
+		hasPrimaryFailed := t.hedge.hasPrimaryFailed.Load()
+		if hasPrimaryFailed {
 			t.hedge.primaryBytes.Add(int64(byteCount)) // CountUnverifiedPieces must still report progress.
-			return
 		}
 		totalBytes += int64(byteCount)
 		periodBytes += int64(byteCount)
@@ -93,7 +95,11 @@ func (t *transfer) cancelWhenBehind(body *response) {
 		}
 		primaryBytes, size := t.hedge.primaryBytes.Load(), t.location.Size
 		remainingPeriods := float64(size-totalBytes) / float64(periodBytes)
-		if remainingPeriods*float64(primaryBytes-primaryOffset) > float64(size-primaryBytes) {
+		if hasPrimaryFailed {
+			if t.hasAlternative && remainingPeriods*preferredProgressBytes > float64(size) && !t.pool.isLinkSlow() {
+				body.cancel(errStalled)
+			}
+		} else if remainingPeriods*float64(primaryBytes-primaryOffset) > float64(size-primaryBytes) {
 			cause := errHedgeBehind
 			if periodBytes < preferredProgressBytes {
 				cause = errStalled
@@ -116,17 +122,21 @@ func (t *transfer) fetchFromOthers(ctx context.Context, state *hedgeState, progr
 	defer releaseSpace()
 	wholeFile := &fetch{pool: p, source: t.source, location: t.location, file: t.file,
 		endPiece: t.location.PieceCount(), unlockGeneration: func() {}, unlockPieceHashes: func() {}}
-	for _, other := range p.selectServers(ctx, p.rankServers(t.source, generation)) {
+	candidates := p.selectServers(ctx, p.rankServers(t.source, generation))
+	isAlternative := func(other *server) bool {
+		return other != t.target && p.checkUsable(ctx, other, generation) == nil
+	}
+	for i, other := range candidates {
 		if state.hasPrimaryFailed.Load() {
 			return false // tryServers asks the remaining servers.
 		}
 		// A grant of spare capacity covers no second copy.
-		if other == t.target || p.isRateLimited(ctx, other) || !p.canHedge(other) ||
-			p.checkUsable(ctx, other, generation) != nil {
+		if !isAlternative(other) || p.isRateLimited(ctx, other) || !p.canHedge(other) {
 			continue
 		}
 		hedged := &transfer{fetch: wholeFile, target: other, isListMissing: true,
-			hedge: state, hedgeProgressTarget: progressTarget}
+			hedge: state, hedgeProgressTarget: progressTarget,
+			hasAlternative: slices.ContainsFunc(candidates[i+1:], isAlternative)}
 		switch err := hedged.runInWindow(ctx, false); {
 		case err == nil:
 			p.recordSuccess(hedged)
