@@ -1,0 +1,44 @@
+#!/usr/bin/env python3
+"""R8: apt fails a withdrawn file.
+
+Trigger: the publisher withdraws a package in apt's cache while the running peer reaches no server. apt installs it
+after the origin and the mirror have become reachable again, and before the peer's next poll.
+With --full-store, the package is not cached, and the peer has no room for it.
+Expected: the installation fails. In the control, the package is not cached, and the peer has room.
+"""
+# variants: --full-store
+
+from lib import IS_CONTROL
+
+import sys
+from urllib.parse import urlsplit
+
+from lib.client import find_error, run_check, start_site
+from lib.cluster import run_command
+
+IS_STORE_FULL = "--full-store" in sys.argv and not IS_CONTROL
+
+
+def check_promise():
+    with start_site() as site:
+        site.publish_suite([("hello", "1", 2_000_000)])
+        peer = site.start_peer("--prefetch=off", "--poll-interval=60s", f"--max-store-size={1 if IS_STORE_FULL else 100}MB")
+        machine = site.create_machine("trixie").enable_peer(peer)
+        machine.require_success("apt-get update --error-on=any")
+        if not IS_CONTROL and not IS_STORE_FULL:
+            machine.require_success("apt-get --yes --download-only install hello")
+        for tracker in site.cluster.trackers:
+            tracker.kill_process()
+        ports = ", ".join(str(urlsplit(url).port) for url in (site.mirror.url, site.cluster.origin_url))
+        run_command("nft", "add table inet test; add chain inet test output { type filter hook output priority 0; }; "
+                    f"add rule inet test output tcp dport {{ {ports} }} reject with tcp reset")
+        site.cluster.origin.run_command("withdraw", "--reason", "broken", "pool/main/hello_1_amd64.deb")
+        site.synchronize_mirror()
+        run_command("nft", "delete table inet test")
+        result = machine.run_script("apt-get --yes install hello")
+        version = machine.get_installed_version("hello")
+        assert version is not None or "withdrawn" in result.output, result.output
+        return version is not None, f"exit code {result.returncode}, installed version {version}, {find_error(result.output)}"
+
+
+run_check(check_promise)

@@ -1,0 +1,53 @@
+#!/usr/bin/env python3
+"""R7: every node refuses a withdrawn file.
+
+Trigger: the publisher withdraws a stored package while a peer without a tracker reaches no server. A plain HTTP client
+requests the package after the origin and the mirror have become reachable again, and before the peer's next poll.
+With --suspension, the peer is paused for 11 s instead, and the request races with the detection of the resume.
+Expected: the gateway answers 404. In the control, a request for InRelease precedes that request.
+"""
+
+from lib import IS_CONTROL
+
+import http.client
+import signal
+import sys
+import time
+from urllib.parse import urlsplit
+
+from lib.client import run_check, start_site
+from lib.cluster import run_command
+
+PATH = "pool/main/hello_1_amd64.deb"
+IS_SUSPENSION = "--suspension" in sys.argv
+
+
+def check_promise():
+    with start_site() as site:
+        site.publish_suite([("hello", "1", 100_000)])
+        peer = site.start_peer("--prefetch=off", "--poll-interval=60s", "--sharing=off")
+        peer.fetch_file(PATH)
+        for tracker in site.cluster.trackers:
+            tracker.kill_process()
+        ports = ", ".join(str(urlsplit(url).port) for url in (site.mirror.url, site.cluster.origin_url))
+        run_command("nft", "add table inet test; add chain inet test output { type filter hook output priority 0; }; "
+                    f"add rule inet test output tcp dport {{ {ports} }} reject with tcp reset; "
+                    f"add rule inet test output tcp sport {{ {ports} }} tcp flags & rst == 0 reject with tcp reset")
+        if IS_SUSPENSION:
+            peer.process.send_signal(signal.SIGSTOP)
+        site.cluster.origin.run_command("withdraw", "--reason", "broken", PATH)
+        site.synchronize_mirror()
+        if IS_SUSPENSION:
+            time.sleep(11)
+        run_command("nft", "delete table inet test")
+        if IS_CONTROL:
+            peer.process.send_signal(signal.SIGCONT)
+            peer.fetch_file("dists/stable/InRelease")
+        connection = http.client.HTTPConnection(peer.http_address, timeout=25)
+        connection.request("GET", f"/{PATH}")
+        peer.process.send_signal(signal.SIGCONT)
+        response = connection.getresponse()
+        return response.status != 404, f"the withdrawn file got status {response.status} with {len(response.read())} bytes"
+
+
+run_check(check_promise)
