@@ -12,14 +12,13 @@ import (
 const archivePollInterval = 5 * time.Second
 
 // runArchiveRefreshLoop writes the current roster to an archive that was unmounted or unwritable at a roster change.
-// The directory may have become an earlier snapshot, which lacks the files of the current head.
 func (o *origin) runArchiveRefreshLoop(ctx context.Context) {
 	retryPolicy := backoff.Policy{Initial: archivePollInterval, Max: time.Minute}
 	for delay, failureCount := archivePollInterval, 0; notify.WaitForDelay(ctx, delay); {
 		delay = archivePollInterval
 		if !o.pollArchive(ctx) {
 			failureCount = 0
-		} else if err := o.refreshDirectories(ctx, false); err != nil {
+		} else if err := o.refreshMetadata(ctx); err != nil {
 			if failureCount++; failureCount == 1 && ctx.Err() == nil {
 				o.Logger.Warn("roster not written to the archive; retrying", "error", err)
 			}

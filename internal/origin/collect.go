@@ -180,7 +180,11 @@ func (o *origin) exportMetadata(ctx context.Context, archiveDirectory string) er
 		if err != nil {
 			return err
 		}
-		return o.exporter.Export(ctx, archiveDirectory, state, view, append(kept, listBlobs(head.Objects())...))
+		err = o.exporter.Export(ctx, archiveDirectory, state, view, append(kept, listBlobs(head.Objects())...))
+		if err == nil {
+			o.exportedGeneration.Store(head.Generation)
+		}
+		return err
 	})
 	if err != nil {
 		return fmt.Errorf("write %s: %w", filepath.Join(archiveDirectory, index.MetadataDirectory), err)
@@ -192,9 +196,7 @@ func (o *origin) exportMetadata(ctx context.Context, archiveDirectory string) er
 var errUnknownArchive = errors.New("this origin does not know the archive directory; publish the unchanged archive")
 
 // refreshMetadata gives the archive of the last publish the current roster.
-func (o *origin) refreshMetadata(ctx context.Context) error { return o.refreshDirectories(ctx, true) }
-
-func (o *origin) refreshDirectories(ctx context.Context, mayAdvanceHead bool) (err error) {
+func (o *origin) refreshMetadata(ctx context.Context) (err error) {
 	defer func() { o.hasFailedRefresh.Store(err != nil || o.checkArchiveNotEmpty() != nil) }()
 	directories := o.listArchiveDirectories()
 	if len(directories) == 0 {
@@ -205,16 +207,16 @@ func (o *origin) refreshDirectories(ctx context.Context, mayAdvanceHead bool) (e
 	}
 	// Mirrors may copy either directory: the publish of an unchanged copy has no generation that would order them.
 	for _, directory := range directories[1:] {
-		if err := o.refreshDirectory(ctx, directory, mayAdvanceHead); err != nil {
+		if err := o.refreshDirectory(ctx, directory); err != nil {
 			o.Logger.Warn("roster not written to the other archive directory", "directory", directory, "error", err)
 		}
 	}
-	return o.refreshDirectory(ctx, directories[0], mayAdvanceHead)
+	return o.refreshDirectory(ctx, directories[0])
 }
 
 // refreshDirectory gives the archive at directory the current roster. It repeats the whole export if this origin
-// published the current generation from directory. Without mayAdvanceHead, an archive with an earlier head keeps it.
-func (o *origin) refreshDirectory(ctx context.Context, directory string, mayAdvanceHead bool) error {
+// published the current generation from directory.
+func (o *origin) refreshDirectory(ctx context.Context, directory string) error {
 	root, err := os.OpenRoot(directory)
 	if err != nil {
 		return err
@@ -224,8 +226,9 @@ func (o *origin) refreshDirectory(ctx context.Context, directory string, mayAdva
 	generation, logged := o.catalog.Generation(), published.Generations
 	if hasMirrors && directory == published.ArchiveDirectory && len(logged) > 0 && logged[0].Generation == generation {
 		archivedGeneration := o.mergeStateBelow(root).Version().Generation
-		if archivedGeneration == 0 || archivedGeneration == generation ||
-			mayAdvanceHead && archivedGeneration < generation {
+		// An earlier head after a complete export shows an earlier snapshot, which lacks the later files.
+		isRolledBack := 0 < archivedGeneration && archivedGeneration < o.exportedGeneration.Load()
+		if archivedGeneration <= generation && !isRolledBack {
 			return o.exportMetadata(ctx, directory)
 		}
 	}

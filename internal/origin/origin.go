@@ -112,6 +112,8 @@ type origin struct {
 	hasGarbage atomic.Bool
 	// hasFailedRefresh is set if the last refreshMetadata did not reach the archive.
 	hasFailedRefresh atomic.Bool
+	// exportedGeneration is the generation of this process's last complete exportMetadata.
+	exportedGeneration atomic.Uint64
 	// restoreClientCount is the number of calls of restoreFromPeers that a tracker counts as peers.
 	restoreClientCount atomic.Int32
 	// waitingPublishCount is the number of publishes that wait for generationLock.

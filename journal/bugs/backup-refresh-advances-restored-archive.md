@@ -3,5 +3,5 @@
 - **Found by:** the model tester `backup`.
 - **Symptom:** After the archive's symlink was switched back, mirrors announced packages that they lacked.
 - **Cause:** The loop of 9738e0d repeated the whole export for any archive with an earlier roster.
-- **Fix:** The loop changes only the roster of an archive that has an earlier head.
+- **Fix:** A refresh changes only the roster of an archive whose head is below one that this process has exported.
 - **Test:** `e2e/scenarios/backup-refresh-advances-restored-archive.py`.
