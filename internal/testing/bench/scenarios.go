@@ -107,6 +107,19 @@ func listUnsimulatedScenarios() []Scenario {
 			},
 			addCriteria: func(report *Report) { report.requireFewServerBytes(3) },
 		},
+		{
+			Scenario: workload.Scenario{
+				Name:         "faulty-generations",
+				Description:  "Five generations with a third of the machines lagging, kills and a partition",
+				MachineCount: 1000,
+				GenerateTrace: func(config workload.StormConfig) *workload.Trace {
+					trace := workload.GenerateRepeatedStorms(config, 5, 1, 25*time.Second)
+					trace.AddPartition()
+					return trace
+				},
+			},
+			Configure: func(options *Options) { options.InjectFaults = true },
+		},
 		newDiskTransferScenario("large-file", "One 2 GB file", 1, 2e9),
 		newDiskTransferScenario("small-files", "2,000 small files", 2000, 40e6),
 		newTransferScenario("fast-link", "One 1 GB file", 1, 1e9),

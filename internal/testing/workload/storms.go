@@ -126,11 +126,16 @@ func GeneratePrefetchStorm(config StormConfig) *Trace {
 // GeneratePartitionStorm returns a storm in which a third of the machines are cut off for 30 s.
 func GeneratePartitionStorm(config StormConfig) *Trace {
 	trace := GenerateStorm(config)
-	trace.Partition = Partition{Start: time.Second, End: 31 * time.Second}
-	for machineIndex := range trace.Machines {
-		trace.Machines[machineIndex].IsCutOff = machineIndex%3 == 0
-	}
+	trace.AddPartition()
 	return trace
+}
+
+// AddPartition cuts a third of the machines off from second 1 to second 31.
+func (t *Trace) AddPartition() {
+	t.Partition = Partition{Start: time.Second, End: 31 * time.Second}
+	for machineIndex := range t.Machines {
+		t.Machines[machineIndex].IsCutOff = machineIndex%3 == 0
+	}
 }
 
 // GenerateSharedRouterStorm returns a storm with the first 30 machines on a LAN, and the others reachable.
