@@ -112,7 +112,7 @@ type origin struct {
 	hasGarbage atomic.Bool
 	// hasFailedRefresh is set if the last refreshMetadata did not reach the archive.
 	hasFailedRefresh atomic.Bool
-	// exportedGeneration is the generation of this process's last complete exportMetadata.
+	// exportedGeneration is the generation of this process's last complete exportMetadata. A publish resets it.
 	exportedGeneration atomic.Uint64
 	// restoreClientCount is the number of calls of restoreFromPeers that a tracker counts as peers.
 	restoreClientCount atomic.Int32

@@ -157,6 +157,7 @@ func (p *publication) runStages(ctx context.Context) error {
 	}
 	p.startStage("writing " + index.MetadataDirectory)
 	p.updatePublishedEntries()
+	p.exportedGeneration.Store(0) // This tree has the current files, whatever its head is.
 	if err := p.exportMetadata(ctx, p.request.ArchiveDirectory); err != nil {
 		return fmt.Errorf("generation %d is published, but mirrors cannot serve it until a repeated publish "+
 			"succeeds: %w", head.Generation, err)
