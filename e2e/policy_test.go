@@ -131,16 +131,27 @@ func TestMaxUploadRateSlowsTheOnlySource(t *testing.T) {
 }
 
 func TestReturningPeerAppliesAWithdrawalBeforeItUploads(t *testing.T) {
-	s := startSwarm(t, testbed.Config{MirrorCount: 1, PeerFlags: []string{"--poll-interval", "1h"}})
+	t.Parallel()
+	// A pause of 10 s counts as a suspension, after which the neighbor asks the mirror for the state.
+	for _, extraPause := range []time.Duration{0, 11 * time.Second} {
+		t.Run(extraPause.String(), func(t *testing.T) { checkReturningPeerAppliesWithdrawal(t, extraPause) })
+	}
+}
+
+func checkReturningPeerAppliesWithdrawal(t *testing.T, extraPause time.Duration) {
+	config := newNamespaceConfig(t)
+	config.PeerFlags = append(config.PeerFlags, "--poll-interval", "1h")
+	s := startSwarm(t, config)
 	const sharedPath, withdrawnPath = "pool/shared_1_all.deb", "pool/malicious_1_all.deb"
 	s.publishTree(map[string]string{sharedPath: "shared", withdrawnPath: "malicious"})
-	unaware, returning := s.startPeer(), s.startPeer()
+	unaware, returning := s.startPeerOnNewHost(s.Router.AddHost), s.startPeerOnNewHost(s.Router.AddHost)
 	s.runCommand(unaware, "get", sharedPath)
 	s.runCommand(returning, "get", sharedPath, withdrawnPath)
 	hash := s.listFiles(returning)[withdrawnPath].SHA256
 	s.requireNoError(returning.Stop())
 
-	// Only the mirror learns the withdrawal. It answers later than the unaware neighbor, which asks for the file.
+	// Only the mirror learns the withdrawal. It answers later than the unaware neighbor, which asks for the file
+	// and can learn the withdrawal only from the returning peer.
 	s.killOriginAndTrackers()
 	unaware.Pause()
 	s.startOriginAndTrackers()
@@ -149,12 +160,18 @@ func TestReturningPeerAppliesAWithdrawalBeforeItUploads(t *testing.T) {
 	s.killOriginAndTrackers()
 	s.Mirrors[0].SetMiddleware(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		if strings.HasSuffix(request.URL.Path, "/state") {
+			if strings.HasPrefix(request.RemoteAddr, unaware.Host.Address.String()+":") {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
 			time.Sleep(2 * time.Second)
 		}
 		next.ServeHTTP(writer, request)
 	})
+	time.Sleep(extraPause)
 	unaware.Resume()
 	s.requireNoError(returning.Launch())
 	s.requireStatusCode(unaware, withdrawnPath, http.StatusNotFound)
 	requireEqual(t, "copies on the returning peer", 0, len(s.findStoredFiles(returning, hash)))
+	requireEqual(t, "copies on the neighbor", 0, len(s.findStoredFiles(unaware, hash)))
 }

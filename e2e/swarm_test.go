@@ -242,9 +242,14 @@ func (s *swarm) listFiles(node *testbed.Node) map[string]testbed.ListedFile {
 // requestPath returns the status code and the body of path on the HTTP server at address.
 func (s *swarm) requestPath(address, path string) (int, string) {
 	s.t.Helper()
+	return s.requestPathFromHost(s.Router, address, path)
+}
+
+func (s *swarm) requestPathFromHost(host *testbed.Host, address, path string) (int, string) {
+	s.t.Helper()
 	request, err := http.NewRequestWithContext(s.ctx, http.MethodGet, "http://"+address+"/"+path, nil)
 	s.requireNoError(err)
-	response, err := s.Router.NewHTTPClient().Do(request)
+	response, err := host.NewHTTPClient().Do(request)
 	s.requireNoError(err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
@@ -254,7 +259,7 @@ func (s *swarm) requestPath(address, path string) (int, string) {
 
 func (s *swarm) requireStatusCode(peer *testbed.Node, path string, expected int) {
 	s.t.Helper()
-	actual, _ := s.requestPath(peer.GatewayAddress, path)
+	actual, _ := s.requestPathFromHost(peer.Host, peer.GatewayAddress, path)
 	requireEqual(s.t, "status code of "+path+" on "+peer.Name, expected, actual)
 }
 
