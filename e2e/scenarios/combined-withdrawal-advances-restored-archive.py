@@ -4,13 +4,13 @@
 Trigger: a symbolic link selects the archive's snapshot. After a publish of the second snapshot, the
 operator switches the link back to the first one, and withdraws another package. The mirror synchronizes, and the servers stop.
 Expected: a new peer gets the package that its generation lists from the mirror. The control omits the withdrawal.
-With --restart, the origin also restarts after the withdrawal.
+With --restart, the origin also restarts after the withdrawal, which is then repeated.
 """
 # variants: --restart
 from lib import IS_CONTROL
 import sys
 from lib.cluster import run_command, wait_until
-from lib.operations import is_reached, run_scenario
+from lib.operations import run_scenario
 
 
 def check_promise(swarm):
@@ -28,11 +28,11 @@ def check_promise(swarm):
     if not IS_CONTROL:
         swarm.origin.run_command("withdraw", "pool/bad_1_all.deb")
     if "--restart" in sys.argv and not IS_CONTROL:
-        state_path = swarm.archive_directory / ".pkgswarm/state"
-        earlier_state = state_path.read_bytes()
         swarm.origin.stop_process()
-        swarm.origin.start_process()
-        is_reached(lambda: state_path.read_bytes() != earlier_state, 40)
+        swarm.origin.start_process().wait_for_status("synchronized", True)
+        # A roster change returns after its refresh of the archive, and so does the restore pass.
+        swarm.origin.run_command("withdraw", "--reason", "repeated", "pool/bad_1_all.deb")
+        swarm.origin.wait_for_status("restoring", False)
     for server in [swarm.origin, *swarm.trackers]:
         server.stop_process()
     swarm.synchronize_mirror()

@@ -56,6 +56,7 @@ func (o *origin) decryptArchivePath(roster index.Roster) string {
 // listArchiveDirectories returns the existing directories that the publish log and the roster name, that of the later
 // publish first. They differ after a restore from an older backup, and with a second origin.
 func (o *origin) listArchiveDirectories() []string {
+	defer o.archiveMonitor.beginAccess()()
 	published := o.log.Content()
 	directories := []string{published.ArchiveDirectory, o.decryptArchivePath(o.states.Roster())}
 	if len(published.Generations) == 0 || published.Generations[0].Generation < o.states.StateVersion().Generation {
@@ -70,6 +71,7 @@ func (o *origin) listArchiveDirectories() []string {
 // checkArchiveNotEmpty returns an error if mirrors copy an archive whose directory has only metadata.
 // Mounting the archive's file system would hide that metadata.
 func (o *origin) checkArchiveNotEmpty() error {
+	defer o.archiveMonitor.beginAccess()()
 	directories := o.listArchiveDirectories()
 	if len(directories) == 0 || len(o.states.Roster().Mirrors) == 0 {
 		return nil

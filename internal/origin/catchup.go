@@ -61,7 +61,7 @@ func (o *origin) mergeMirrorStates(ctx context.Context) {
 
 // mergeAllStates merges the states of the archive, the mirrors and the trackers.
 func (o *origin) mergeAllStates(ctx context.Context) (quorum.Exchange, error) {
-	o.mergeArchiveState()
+	o.mergeArchiveStateUnlessStalled()
 	var mirrorQuery sync.WaitGroup
 	defer mirrorQuery.Wait()
 	mirrorQuery.Go(func() { o.mergeMirrorStates(ctx) })
@@ -78,6 +78,7 @@ func (o *origin) listSourceDirectories() []string {
 
 // openArchives yields each of listSourceDirectories that can be opened, and closes it afterward.
 func (o *origin) openArchives(yield func(*os.Root) bool) {
+	defer o.archiveMonitor.beginAccess()()
 	for _, directory := range o.listSourceDirectories() {
 		root, err := os.OpenRoot(directory)
 		if err != nil {
@@ -99,6 +100,13 @@ func (o *origin) mergeArchiveState() (first *index.SignedState) {
 		}
 	}
 	return first
+}
+
+// mergeArchiveStateUnlessStalled treats a hung archive as an unmounted one. The merge completes when it answers.
+func (o *origin) mergeArchiveStateUnlessStalled() {
+	if err := o.archiveMonitor.runAccess(func() error { o.mergeArchiveState(); return nil }); err != nil {
+		o.Logger.Warn("state of the archive was not merged", "error", err)
+	}
 }
 
 // mergeStateBelow is mergeArchiveState for the archive at root.

@@ -166,6 +166,7 @@ func (o *origin) findUnlistedRetiredBlobs() (hashes map[index.Hash]bool, isCompl
 
 // exportMetadata updates the metadata directory of archiveDirectory, if the swarm lists mirrors.
 func (o *origin) exportMetadata(ctx context.Context, archiveDirectory string) error {
+	defer o.archiveMonitor.beginAccess()()
 	o.exportMutex.Lock()
 	defer o.exportMutex.Unlock()
 	current := o.states.State()
@@ -217,6 +218,7 @@ func (o *origin) refreshMetadata(ctx context.Context) (err error) {
 // refreshDirectory gives the archive at directory the current roster. It repeats the whole export if this origin
 // published the current generation from directory.
 func (o *origin) refreshDirectory(ctx context.Context, directory string) error {
+	defer o.archiveMonitor.beginAccess()()
 	root, err := os.OpenRoot(directory)
 	if err != nil {
 		return err
@@ -226,9 +228,7 @@ func (o *origin) refreshDirectory(ctx context.Context, directory string) error {
 	generation, logged := o.catalog.Generation(), published.Generations
 	if hasMirrors && directory == published.ArchiveDirectory && len(logged) > 0 && logged[0].Generation == generation {
 		archivedGeneration := o.mergeStateBelow(root).Version().Generation
-		// An earlier head after a complete export shows an earlier snapshot, which lacks the later files.
-		isRolledBack := 0 < archivedGeneration && archivedGeneration < o.exportedGeneration.Load()
-		if archivedGeneration <= generation && !isRolledBack {
+		if archivedGeneration <= generation && !o.isEarlierSnapshot(ctx, directory, archivedGeneration) {
 			return o.exportMetadata(ctx, directory)
 		}
 	}

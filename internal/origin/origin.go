@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -98,7 +99,8 @@ type origin struct {
 	exportMutex sync.Mutex
 	exporter    mirrormetadata.Exporter
 
-	indexObjects indexObjects
+	archiveMonitor archiveMonitor
+	indexObjects   indexObjects
 	// unpublishedImports is the set of hashes that a publish of this process added to the store, until a collection
 	// finds them published or deleted.
 	unpublishedImports sync.Map
@@ -130,8 +132,9 @@ type origin struct {
 	statistics              statistics
 }
 
-// Run runs an origin until ctx is canceled.
-func Run(ctx context.Context, config Config) (err error) {
+// Run runs an origin until ctx is canceled. If the archive's file system hangs then, the state directory stays
+// locked until that access or the process ends.
+func Run(ctx context.Context, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.RetainedGenerations = cmp.Or(config.RetainedGenerations, DefaultRetainedGenerations)
 	config.MaxTransfers = cmp.Or(config.MaxTransfers, DefaultMaxTransfers)
@@ -142,7 +145,17 @@ func Run(ctx context.Context, config Config) (err error) {
 		restoreRequests: make(chan struct{}, 1), stateReleased: make(chan struct{}),
 		archiveRestoreRequests: make(chan struct{}, 1),
 	}
-	o.stateDirectory, err = openStateDirectory(config.StateDirectory)
+	err := o.archiveMonitor.runDaemon(ctx, o.openAndServe)
+	if errors.Is(err, errArchiveStalled) {
+		// Everything that was acknowledged is durable, and the next start repairs the archive's metadata.
+		o.Logger.Warn("stopping during an access to the archive", "error", err)
+		return nil
+	}
+	return err
+}
+
+func (o *origin) openAndServe(ctx context.Context) (err error) {
+	o.stateDirectory, err = openStateDirectory(o.StateDirectory)
 	if err != nil {
 		return err
 	}
@@ -152,7 +165,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return fmt.Errorf("%w: restore the key from a backup, or replace it with 'pkgswarm rotate-key'", err)
 	}
-	listener, err := service.Listen(config.Listen)
+	listener, err := service.Listen(o.Listen)
 	if err != nil {
 		return err
 	}
@@ -176,7 +189,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	o.exchange = exchange.New(exchange.Config{
 		ID: o.identity.ID(), Store: o.store, Logger: o.Logger, IsOrigin: true, Gossip: o.states,
 	})
-	o.exporter.Store = o.store
+	o.exporter.Store, o.exporter.OnProgress = o.store, o.archiveMonitor.recordProgress
 	if err := o.openDeltaBuilder(); err != nil {
 		return err
 	}

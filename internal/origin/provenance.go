@@ -114,6 +114,7 @@ func (p *publication) readPublishedEntries(generation uint64) (mirrormetadata.Pu
 // updatePublishedEntries records the catalog's generation in the archive, which a restore of the state directory does
 // not revert. Only a swarm with mirrors creates the metadata directory.
 func (p *publication) updatePublishedEntries() {
+	defer p.archiveMonitor.beginAccess()()
 	directory := p.request.ArchiveDirectory
 	_, err := os.Stat(filepath.Join(directory, index.MetadataDirectory))
 	if err != nil && len(p.states.Roster().Mirrors) == 0 {

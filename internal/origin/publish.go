@@ -15,12 +15,13 @@ import (
 	"pkgswarm/internal/origin/deltabuild"
 	"pkgswarm/internal/origin/dirscan"
 	"pkgswarm/internal/quorum"
+	"pkgswarm/internal/storage/store"
 )
 
 // PublishMethod is the control method that takes a [PublishRequest] and returns a [PublishResult].
 const PublishMethod = "publish"
 
-// maxCommitAttempts limits how often a publish starts again after a conflict with another origin.
+// maxCommitAttempts limits how often a publish starts again after a conflict with another origin or a withdrawal.
 const maxCommitAttempts = 30
 
 // PublishRequest asks for a directory to become the next generation. Its paths are absolute.
@@ -56,6 +57,8 @@ type publication struct {
 	reportProgress control.ProgressFunc
 	importer       *importer
 	source         *archive.Archive
+	// rosterSequence is that of the roster at the start of the last attempt.
+	rosterSequence uint64
 	// sourceParent is the generation that was current before source was read.
 	sourceParent uint64
 	patches      map[string][]index.Patch
@@ -133,6 +136,12 @@ func (p *publication) runStages(ctx context.Context) error {
 		if err == nil && p.hasOmittedRestoredFile() {
 			p.source = nil
 			clear(p.importer.withdrawn)
+		} else if p.isWithdrawalFailure(err) {
+			// The batch cannot commit a file that was withdrawn while it was acquired, even after an undo.
+			p.importer.batch.Release()
+			p.importer.importedHashes.Clear()
+			p.source = nil
+			clear(p.importer.withdrawn)
 		} else if !errors.Is(err, quorum.ErrConflict) {
 			break
 		}
@@ -166,8 +175,16 @@ func (p *publication) runStages(ctx context.Context) error {
 	return nil
 }
 
+// isWithdrawalFailure reports whether a withdrawal may have deleted content that the last attempt needed.
+// After an undo, that content is missing instead of withdrawn.
+func (p *publication) isWithdrawalFailure(err error) bool {
+	return errors.Is(err, store.ErrWithdrawn) ||
+		errors.Is(err, store.ErrMissing) && p.states.Roster().Sequence != p.rosterSequence
+}
+
 // attemptPublish commits the archive as a child of the newest head.
 func (p *publication) attemptPublish(ctx context.Context) error {
+	p.rosterSequence = p.states.Roster().Sequence
 	recovery, err := p.synchronizeCatalog(ctx)
 	if err != nil {
 		return err

@@ -61,7 +61,8 @@ func (o *origin) runRestoreLoop(ctx context.Context) {
 			err = o.loadRestoredRetiredLists(ctx)
 		}
 		if o.statistics.isSynchronized.Load() {
-			if exportErr := o.refreshMetadata(ctx); !errors.Is(exportErr, errUnknownArchive) {
+			exportErr := o.archiveMonitor.runAccess(func() error { return o.refreshMetadata(ctx) })
+			if !errors.Is(exportErr, errUnknownArchive) {
 				err = errors.Join(err, exportErr)
 			}
 		}
@@ -161,9 +162,16 @@ func (o *origin) runArchiveRestoreLoop(ctx context.Context) {
 
 // restoreFromArchiveExclusively is restoreFromArchive for the two loops, which would otherwise copy each file twice.
 func (o *origin) restoreFromArchiveExclusively(ctx context.Context, missing []index.Location) error {
-	o.archiveRestoreMutex.Lock()
-	defer o.archiveRestoreMutex.Unlock()
-	return o.restoreFromArchive(ctx, missing)
+	err := o.archiveMonitor.runAccess(func() error {
+		o.archiveRestoreMutex.Lock()
+		defer o.archiveRestoreMutex.Unlock()
+		return o.restoreFromArchive(ctx, missing)
+	})
+	if errors.Is(err, errArchiveStalled) {
+		o.Logger.Warn("files not restored from the archive; trying the other sources", "error", err)
+		return nil
+	}
+	return err
 }
 
 // restoreAfterUndo copies the files with the given hashes from the archive, without a wait for the restore loop,
@@ -173,7 +181,8 @@ func (o *origin) restoreAfterUndo(ctx context.Context, hashes []index.Hash) {
 	missing, err := o.findMissingBlobs(ctx)
 	if err == nil {
 		isUnrelated := func(location index.Location) bool { return !slices.Contains(hashes, location.SHA256) }
-		err = o.restoreFromArchive(ctx, slices.DeleteFunc(missing, isUnrelated))
+		missing = slices.DeleteFunc(missing, isUnrelated)
+		err = o.archiveMonitor.runAccess(func() error { return o.restoreFromArchive(ctx, missing) })
 	}
 	if err != nil {
 		o.Logger.Debug("files not restored from the archive", "error", err)
@@ -278,6 +287,7 @@ func (o *origin) restoreFromArchive(ctx context.Context, missing []index.Locatio
 }
 
 func (o *origin) restoreFromDirectory(ctx context.Context, directory string, missing []index.Location) error {
+	defer o.archiveMonitor.beginAccess()()
 	root, err := os.OpenRoot(directory)
 	if err != nil {
 		o.Logger.Debug("archive directory is unavailable", "error", err)
@@ -287,7 +297,7 @@ func (o *origin) restoreFromDirectory(ctx context.Context, directory string, mis
 	return o.restoreEach(ctx, missing, func(location index.Location) error {
 		return o.restoreBlob(location.Blob, func(file *store.File) (err error) {
 			for _, filePath := range location.Paths {
-				if err = copyArchiveFile(root, filePath, file); err == nil {
+				if err = o.copyArchiveFile(root, filePath, file); err == nil {
 					break
 				}
 			}
@@ -296,13 +306,13 @@ func (o *origin) restoreFromDirectory(ctx context.Context, directory string, mis
 	})
 }
 
-func copyArchiveFile(root *os.Root, filePath string, destination *store.File) error {
+func (o *origin) copyArchiveFile(root *os.Root, filePath string, destination *store.File) error {
 	content, err := root.OpenFile(filePath, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return err
 	}
 	defer content.Close()
-	return destination.WriteAll(content)
+	return destination.WriteAll(monitoredReader{content, &o.archiveMonitor})
 }
 
 // restoreFromFullCopies rebuilds the uncompressed indexes that no server has in that form.

@@ -75,7 +75,8 @@ func (o *origin) releaseRoster(ctx context.Context, result *RosterResult, isConf
 		o.notifyRemovedTrackers(ctx)
 	}
 	result.Unconfirmed = !isConfirmed || !exchange.HasMajority
-	if err := cmp.Or(o.refreshMetadata(ctx), o.checkArchiveNotEmpty()); err != nil {
+	refreshArchive := func() error { return cmp.Or(o.refreshMetadata(ctx), o.checkArchiveNotEmpty()) }
+	if err := o.archiveMonitor.runAccess(refreshArchive); err != nil {
 		result.Warnings = append(result.Warnings,
 			fmt.Sprintf("mirrors get the roster only when the origin can update the archive: %v", err))
 	}

@@ -31,12 +31,13 @@ func (e *Exporter) exportDeltas(
 	}
 	existing := &dirscan.Tree{}
 	if _, err := root.Stat(deltapath.Prefix); !errors.Is(err, os.ErrNotExist) {
-		if existing, err = dirscan.Scan(ctx, filepath.Join(root.Name(), deltapath.Prefix), nil); err != nil {
+		if existing, err = e.scanDirectory(ctx, filepath.Join(root.Name(), deltapath.Prefix)); err != nil {
 			return err
 		}
 	}
 	defer e.deltaHashes.Retain(existing.Files)
 	for _, file := range existing.Files {
+		e.OnProgress()
 		if isExported[deltapath.Prefix+file.Path] {
 			continue
 		}
@@ -45,6 +46,7 @@ func (e *Exporter) exportDeltas(
 		}
 	}
 	return parallel.ForEach(ctx, entries, func(ctx context.Context, entry index.Entry) error {
+		defer e.OnProgress()
 		if hasContent(ctx, existing, &e.deltaHashes, path.Base(entry.Path), entry.SHA256) {
 			return nil
 		}

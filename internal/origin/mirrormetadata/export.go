@@ -30,7 +30,9 @@ const objectsDirectory = index.MetadataDirectory + "/objects"
 // synced: an export verifies every file that this Exporter has not yet verified,
 // and repairs it. Calls must not overlap.
 type Exporter struct {
-	Store               *store.Store
+	Store *store.Store
+	// OnProgress is called concurrently for each file that an export lists, checks, writes or deletes.
+	OnProgress          func()
 	hashes, deltaHashes dirscan.HashCache
 }
 
@@ -62,7 +64,7 @@ func (e *Exporter) Export(
 	var existing *dirscan.Tree
 	var scan errgroup.Group
 	scan.Go(func() (err error) {
-		existing, err = dirscan.Scan(ctx, filepath.Join(archiveDirectory, objectsDirectory), nil)
+		existing, err = e.scanDirectory(ctx, filepath.Join(archiveDirectory, objectsDirectory))
 		return err
 	})
 	objects, err := listObjects(state, view, indexObjects)
@@ -71,6 +73,7 @@ func (e *Exporter) Export(
 	}
 	err = parallel.ForEach(ctx, slices.Collect(maps.Keys(objects)),
 		func(ctx context.Context, objectHash index.Hash) error {
+			defer e.OnProgress()
 			if objects[objectHash] == retiredObject || e.isIntact(ctx, existing, objectHash) {
 				return nil
 			}
@@ -87,11 +90,19 @@ func (e *Exporter) Export(
 		return err
 	}
 	return parallel.ForEach(ctx, existing.Files, func(_ context.Context, file dirscan.File) error {
+		defer e.OnProgress()
 		if objectHash, err := index.ParseHash(path.Base(file.Path)); err == nil && objects[objectHash] != 0 {
 			return nil
 		}
 		// The temporary file of an interrupted export is gone if this export wrote its object.
 		return root.RemoveAll(path.Join(objectsDirectory, file.Path))
+	})
+}
+
+func (e *Exporter) scanDirectory(ctx context.Context, directory string) (*dirscan.Tree, error) {
+	return dirscan.Scan(ctx, directory, func(string, bool) (isExcluded bool) {
+		e.OnProgress()
+		return false
 	})
 }
 
