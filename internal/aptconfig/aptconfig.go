@@ -61,6 +61,12 @@ func (c Configuration) HasCredentialFiles() bool {
 	return err == nil || len(listDirectory(c.resolveDirectory("Dir::Etc::netrcparts"))) > 0
 }
 
+// IsSchemeDisabled reports whether the administrator has disabled apt's method for uri.
+func (c Configuration) IsSchemeDisabled(uri string) bool {
+	scheme, _, _ := strings.Cut(uri, ":")
+	return path.Base(c.Lookup(formatMethodKey(scheme))) == "false"
+}
+
 // PeerTimeout returns the time without a response after which the method stops using the peer.
 func (c Configuration) PeerTimeout() time.Duration {
 	if timeout, err := time.ParseDuration(c.Lookup(timeoutKey) + "s"); err == nil && timeout >= time.Second {

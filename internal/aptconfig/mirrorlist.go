@@ -1,9 +1,12 @@
 package aptconfig
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -16,7 +19,8 @@ var targetFields = map[string][]string{
 
 // Mirror is a line of a mirror list.
 type Mirror struct {
-	URI string
+	URI      string
+	priority uint64
 	// allowedValues is keyed by the name of a request's header.
 	allowedValues map[string][]string
 }
@@ -39,22 +43,26 @@ func LocateMirrorList(listsDirectory, repositoryURI string) string {
 	return filepath.Join(listsDirectory, "auxfiles", formatListFileName(repositoryURI))
 }
 
-// ParseMirrorList returns the mirrors in content, an uncompressed list.
+// ParseMirrorList returns the mirrors in content, an uncompressed list, in the order of their priority.
 func ParseMirrorList(content string) (mirrors []Mirror) {
 	for line := range strings.Lines(content) {
 		words := strings.Fields(line)
 		if len(words) == 0 || strings.HasPrefix(words[0], "#") {
 			continue
 		}
-		mirror := Mirror{URI: words[0], allowedValues: map[string][]string{}}
+		mirror := Mirror{URI: words[0], priority: math.MaxUint64, allowedValues: map[string][]string{}}
 		for _, tag := range words[1:] {
 			name, value, _ := strings.Cut(tag, ":")
+			if priority, err := strconv.ParseUint(value, 10, 64); name == "priority" && err == nil {
+				mirror.priority = priority
+			}
 			for _, field := range targetFields[name] {
 				mirror.allowedValues["Target-"+field] = append(mirror.allowedValues["Target-"+field], value)
 			}
 		}
 		mirrors = append(mirrors, mirror)
 	}
+	slices.SortStableFunc(mirrors, func(a, b Mirror) int { return cmp.Compare(a.priority, b.priority) })
 	return mirrors
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -46,6 +47,24 @@ func (s System) ListIndexTargets(ctx context.Context) ([]IndexTarget, error) {
 		}
 	}
 	return targets, err
+}
+
+// ListSourceURIs returns the URI of each source in the files that c names. It reads no package list.
+func (c Configuration) ListSourceURIs(ctx context.Context) (uris []string, err error) {
+	arguments := []string{
+		"indextargets", "--no-release-info", "--format=$(REPO_URI)",
+		"--option=Dir::State::lists=" + os.DevNull, "--option=Dir::State::status=" + os.DevNull,
+	}
+	for _, name := range []string{"Dir", "Dir::Etc", "Dir::Etc::sourcelist", "Dir::Etc::sourceparts"} {
+		arguments = append(arguments, "--option="+name+"="+c.Lookup(name))
+	}
+	lines, err := System{Root: "/"}.runQuery(ctx, "apt-get", arguments...)
+	for _, uri := range lines {
+		if uri != "" && !slices.Contains(uris, uri) {
+			uris = append(uris, uri)
+		}
+	}
+	return uris, err
 }
 
 // ListUpgradeURIs returns what "apt full-upgrade" would download if its package lists were those in listsPath.

@@ -36,20 +36,32 @@ func IsMethodCommandLine(commandLine string) bool {
 		strings.Contains(commandLine, "\x00apt\x00method\x00http")
 }
 
-// hookFormat takes the paths of pkgswarm and of the overrides, and the gateway's address. The script also sees the
-// packages that no method of pkgswarm has handled: those in apt's cache or in a file: source, and all under a ulimit.
+// hookFormat takes the paths of pkgswarm and of the overrides. The script also sees the packages that
+// no method of pkgswarm has handled: those in apt's cache or in a file: source, and all under a ulimit.
 const hookFormat = `#!/bin/sh
 # Written by "pkgswarm apt enable". Fails if one of the packages that apt is about to install is withdrawn.
 [ -x '%[1]s' ] || exec cat >/dev/null
-# A container has no state directory.
-overrides=$({ cat '%[2]s' || '%[1]s' apt print-overrides '%[3]s'; } </dev/null 2>/dev/null)
-case $overrides in *'"withdrawals":'*) ;; *) exec cat >/dev/null ;; esac
-status=0
-while IFS= read -r path; do
-	hash=$(sha256sum <"$path") || continue
-	entry=$(printf '%%s' "$overrides" | grep -oE "\"${hash%%%% *}\":"'"([^"\]|\\.)*"') || continue
-	printf 'pkgswarm: %%s: the publisher has withdrawn this file: %%s\n' "$path" "${entry#*:}" >&2
-	status=1
-done
-exit $status
+input=$(cat)
+case $input in
+'VERSION 2'*) paths=$(printf '%%s\n' "$input" | LC_ALL=C sed -n '1,/^$/d; s,^\([^ ]* \)\{4\}/,/,p') || exit ;;
+*) paths=$input ;;
+esac
+[ -n "$paths" ] || exit 0
+run_query() { printf '%%s\n' "$input" | '%[1]s' apt "$@"; }
+overrides=$({
+	answer=$(run_query print-peer-withdrawals) || run_query print-server-withdrawals ${answer:+--peer-cut-off}
+	printf '%%s\n' "$answer"
+	cat '%[2]s'
+} 2>/dev/null)
+case $overrides in *'"withdrawals":'*) ;; *) exit 0 ;; esac
+printf '%%s\n' "$paths" | {
+	status=0
+	while IFS= read -r path; do
+		hash=$(sha256sum <"$path") || continue
+		entry=$(printf '%%s' "$overrides" | grep -m 1 -oE "\"${hash%%%% *}\":"'"([^"\]|\\.)*"') || continue
+		printf 'pkgswarm: %%s: the publisher has withdrawn this file: %%s\n' "$path" "${entry#*:}" >&2
+		status=1
+	done
+	exit $status
+}
 `

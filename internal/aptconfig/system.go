@@ -28,6 +28,9 @@ const (
 	dpkgStatusPath    = "var/lib/dpkg/status"
 )
 
+// hookFirstWord is a shell assignment without effect. apt finds a hook's options by the first word of its command.
+const hookFirstWord = "pkgswarm_hook=1"
+
 // MaxPipelineDepth is the number of requests that apt passes to the method before it needs a response.
 const MaxPipelineDepth = 1000
 
@@ -77,7 +80,7 @@ func (s System) Enable(programPath string, settings Settings) (restoredPaths []s
 		return nil, err
 	}
 	overridesPath := filepath.Join(settings.StateDirectory, OverridesName)
-	hook := fmt.Sprintf(hookFormat, programPath, overridesPath, settings.GatewayAddress)
+	hook := fmt.Sprintf(hookFormat, programPath, overridesPath)
 	if err := writePublicFile(s.resolvePath(hookPath), hook, 0o755); err != nil {
 		return nil, err
 	}
@@ -130,7 +133,9 @@ func (s System) formatSettings(programPath string, settings Settings) (string, e
 	for _, scheme := range schemes {
 		addSetting(formatMethodKey(scheme), s.resolvePath(launcherDirectory, scheme))
 	}
-	addSetting("DPkg::Pre-Install-Pkgs::", fmt.Sprintf("[ ! -x '%[1]s' ] || '%[1]s'", s.resolvePath(hookPath)))
+	addSetting("DPkg::Pre-Install-Pkgs::",
+		fmt.Sprintf("%s && [ ! -x '%[2]s' ] || '%[2]s'", hookFirstWord, s.resolvePath(hookPath)))
+	addSetting("DPkg::Tools::Options::"+hookFirstWord+"::Version", 2)
 	addSetting("Acquire::Max-Pipeline-Depth", MaxPipelineDepth)
 	addSetting(gatewayKey, address)
 	addSetting(archiveURLsKey, strings.Join(slices.Compact(archiveURLs), " "))

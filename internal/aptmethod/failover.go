@@ -55,6 +55,8 @@ type failoverState struct {
 	isOriginDeferred   bool
 	// isHostListed is false after a redirect to a host outside the list, whose method no sibling queries.
 	isHostListed bool
+	// remainingURIs lists the file: mirrors and those that apt has not tried, in the order of their priority.
+	remainingURIs []string
 }
 
 // formatFailoverAddress returns the socket address of the method that apt starts for uri.
@@ -137,8 +139,14 @@ func (t *failoverTracker) queryState(d *download) (state failoverState) {
 	mirrors, _ := readMirrorList(aptconfig.LocateMirrorList(t.listsDirectory, repositoryURI))
 	canTrackAttempts := readPIDNamespace() != "" && !t.hasListenFailed.Load()
 	for _, mirror := range mirrors {
-		usesMethod := strings.HasPrefix(mirror.URI, "http://") || strings.HasPrefix(mirror.URI, "https://")
-		if !usesMethod || !mirror.MatchesRequest(d.acquire.lookupValue) {
+		if !canFetchFile(mirror.URI) || !mirror.MatchesRequest(d.acquire.lookupValue) {
+			continue
+		}
+		if strings.HasPrefix(mirror.URI, "file:") {
+			// apt ignores such an entry in a remote list.
+			if strings.HasPrefix(repositoryURI, "mirror+file:") {
+				state.remainingURIs = append(state.remainingURIs, mirror.URI)
+			}
 			continue
 		}
 		attempts, err := queryAttempts(mirror.URI, d.acquire.lookupValue("Filename"))
@@ -150,6 +158,7 @@ func (t *failoverTracker) queryState(d *download) (state failoverState) {
 		if canTrackAttempts && err == nil && !slices.ContainsFunc(attempts.URIs, isAtMirror) {
 			_, isInArchive := t.archiveURLs.FindPath(repositoryURI, mirror.URI+"/"+d.Path)
 			state.hasNextMethodRequest = true
+			state.remainingURIs = append(state.remainingURIs, mirror.URI)
 			state.hasNextPeerRequest = state.hasNextPeerRequest || isInArchive
 		}
 		state.isHostListed = state.isHostListed || formatFailoverAddress(mirror.URI) == formatFailoverAddress(d.uri())

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync"
 	"unicode"
+
+	"pkgswarm/internal/aptconfig"
 )
 
 // Status lines of apt's method protocol.
@@ -57,6 +59,10 @@ func (m message) listValues(name string) []string {
 
 // lookupValue returns the value of the first header with name, or "".
 func (m message) lookupValue(name string) string { return append(m.listValues(name), "")[0] }
+
+func (m message) parseConfiguration() aptconfig.Configuration {
+	return aptconfig.ParseConfiguration(m.listValues("Config-Item"))
+}
 
 // withHeader returns m with one more header. Control characters in value become spaces.
 func (m message) withHeader(name, value string) message {

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"os/user"
 	"path"
@@ -29,7 +30,10 @@ const sourceTimeoutDivisor = 5
 
 // method is the state of one process. Its goroutines end with the process.
 type method struct {
+	stockFetcher
 	settings aptconfig.Settings
+	// firstMessage has apt's configuration.
+	firstMessage message
 	// requestTemplate has the fields that all requests share.
 	requestTemplate Request
 	toApt           *aptQueue
@@ -45,7 +49,7 @@ type method struct {
 	originStocks *stockPool
 	originProbe  originProbe
 	failover     failoverTracker
-	proxies      aptconfig.ProxySelector
+	transfers    transferScheduler
 	// fetchOriginURL asks the peer for the origin's URL at its first call.
 	fetchOriginURL func() string
 	// transientFailureCounts maps the URI of a release file to an *atomic.Int64.
@@ -54,6 +58,10 @@ type method struct {
 
 	// servedReleases maps the path of each release file that the peer has delivered to its detached signature.
 	servedReleases sync.Map
+
+	// withdrawalFetch sets missedWithdrawals, which has the format of [Overrides.Withdrawals].
+	withdrawalFetch   sync.Once
+	missedWithdrawals map[string]string
 }
 
 // download is a request of apt that goes to the peer. One goroutine owns it at a time.
@@ -73,6 +81,8 @@ type download struct {
 	asksMirrorFirst bool
 	// isAbsentFromSwarm is set if the peer has answered that the swarm lacks the file.
 	isAbsentFromSwarm bool
+	// isAbsenceUnconfirmed is set instead if that answer has [UnconfirmedHeader].
+	isAbsenceUnconfirmed bool
 	// lacksPackageServer is set if the peer has answered with [NoPackageServerHeader].
 	lacksPackageServer bool
 	// isSuiteDetached is set if the peer has answered with [DetachedSuiteHeader].
@@ -93,7 +103,7 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 		return errors.Join(fmt.Errorf("first message: expected %q, actual %.40q", statusConfiguration, firstMessage),
 			err)
 	}
-	configuration := aptconfig.ParseConfiguration(firstMessage.listValues("Config-Item"))
+	configuration := firstMessage.parseConfiguration()
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -104,13 +114,14 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 	}
 	defer stockMethod.stop()
 	m := newMethod(scheme, configuration, output, stockMethod.input)
+	m.firstMessage = firstMessage
 	m.originStocks = &stockPool{configuration: configuration, firstMessage: firstMessage, onExit: cancel}
 	defer m.originStocks.stop()
 	m.redirectStocks = &stockPool{configuration: configuration, firstMessage: firstMessage, onExit: cancel}
 	defer m.redirectStocks.stop()
 	m.originProbe.stocks = &stockPool{configuration: configuration, firstMessage: firstMessage, onExit: cancel}
 	defer m.originProbe.stocks.stop()
-	if err := m.startOriginMethods(configuration); err != nil {
+	if err := errors.Join(m.startOriginMethods(), m.redirectStocks.loadCredentials()); err != nil {
 		return err
 	}
 	if scheme != "https" {
@@ -152,14 +163,24 @@ func newMethod(scheme string, configuration aptconfig.Configuration, toApt, toSt
 	m.proxies.Configuration, m.fetchOriginURL = configuration, sync.OnceValue(m.requestOriginURL)
 	m.failover.listsDirectory, m.failover.attempts = configuration.ListsDirectory(), map[string]hostAttempts{}
 	m.failover.archiveURLs = settings.ArchiveURLs
+	m.transfers.isEnabled = m.requestTemplate.MaxRate > 0
 	m.gateway = &gatewayClient{
-		address:        settings.GatewayAddress,
-		timeout:        configuration.PeerTimeout(),
-		downloads:      make(chan *download, aptconfig.MaxPipelineDepth),
-		handleResponse: m.handleResponse,
-		handleFailure:  m.useStockMethod,
-		readOverrides:  m.readOverrides,
-		installation:   newInstallation(settings.StateDirectory, configuration.ListsDirectory()),
+		address:   settings.GatewayAddress,
+		timeout:   configuration.PeerTimeout(),
+		downloads: make(chan *download, aptconfig.MaxPipelineDepth),
+		handleResponse: func(d *download, response *http.Response) error {
+			err := m.handleResponse(d, response)
+			if err == nil {
+				m.transfers.finishTransfer()
+			}
+			return err
+		},
+		handleFailure: func(d *download) {
+			m.handlePeerFailure(d)
+			m.transfers.finishTransfer()
+		},
+		readOverrides: m.readOverrides,
+		installation:  newInstallation(settings.StateDirectory, configuration.ListsDirectory()),
 	}
 	return m
 }
@@ -223,8 +244,13 @@ func (m *method) handleAptMessage(received message) {
 		d.asksMirrorFirst = true
 		m.useStockMethod(d)
 	default:
-		m.gateway.downloads <- d
+		m.transfers.scheduleTransfer(peerSource, func() { m.gateway.downloads <- d })
 	}
+}
+
+// repeatAtPeer queues d for the peer without blocking.
+func (m *method) repeatAtPeer(d *download) {
+	m.transfers.scheduleTransfer(peerSource, func() { m.gateway.repeatDownload(d) })
 }
 
 // isReleaseFileOfPeer reports whether to ask the peer for archivePath although apt expects no hash.

@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/format/index"
 )
 
@@ -30,18 +29,13 @@ const probeOutputPath = os.DevNull + "/probe"
 var missingFileReasons = []string{"HttpError403", "HttpError404", "HttpError410", "MaximumSizeExceeded"}
 
 // startOriginMethods must run before the process drops its privileges, so that the stock methods can open auth.conf.
-func (m *method) startOriginMethods(configuration aptconfig.Configuration) error {
+func (m *method) startOriginMethods() error {
 	if originURL := m.readOverrides().OriginURL; originURL != "" {
 		_, err := m.originStocks.selectClient(strings.HasPrefix(originURL, "https:"))
 		return err
 	}
-	if !configuration.HasCredentialFiles() {
-		return nil
-	}
 	// Without the state directory, the origin's scheme is not known yet.
-	_, httpError := m.originStocks.selectClient(false)
-	_, httpsError := m.originStocks.selectClient(true)
-	return errors.Join(httpError, httpsError)
+	return m.originStocks.loadCredentials()
 }
 
 // resolveOriginURL returns the origin's URL, or "". Without the state directory, it can block for the peer timeout.
@@ -121,7 +115,8 @@ func (m *method) useOrigin(d *download) {
 			uri = m.findOriginURI(d)
 		}
 		canDefer := m.canDeferOrigin(d, failover)
-		if uri == "" {
+		// A firewall that blocks the trackers probably blocks the origin too.
+		if uri == "" || d.isAbsenceUnconfirmed && !failover.isOriginDeferred && !m.probeOrigin() {
 			m.toApt.writeMessage(d.stockFailure)
 			return
 		}
@@ -206,7 +201,9 @@ func (m *method) probeOrigin() bool {
 // because it treats a transient failure differently from the mirror's result.
 func (m *method) fetchFromOrigin(acquire message, mustRetry bool) message {
 	for delay := minOriginRetryDelay; ; delay *= 2 {
+		m.transfers.waitForTransfer(originSource)
 		result := m.fetchWithRedirects(acquire, 0, m.originStocks.selectClient)
+		m.transfers.finishTransfer()
 		if !mustRetry || !isOriginBusy(result) || delay > maxOriginRetryDelay {
 			return result
 		}

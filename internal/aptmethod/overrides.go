@@ -10,6 +10,7 @@ import (
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/durable"
+	"pkgswarm/internal/format/index"
 )
 
 // overridesFormatVersion is absent from the files of release 0.2.0, which have the same format.
@@ -29,6 +30,11 @@ type Overrides struct {
 	MirrorURLs []string `json:"mirror_urls,omitempty"`
 	// GatewayKey verifies [SignatureHeader].
 	GatewayKey ed25519.PublicKey `json:"gateway_key,omitempty"`
+	// SwarmName and RootKey verify the signed states of a [withdrawalQuery].
+	SwarmName string          `json:"swarm_name,omitempty"`
+	RootKey   index.PublicKey `json:"root_key,omitzero"`
+	// IsCurrent is set in the answer to [ConfirmParameter] if the peer has contact with a server. It is never saved.
+	IsCurrent bool `json:"current,omitempty"`
 }
 
 // ReadOverrides returns the overrides saved in stateDirectory, or none if they are unreadable.

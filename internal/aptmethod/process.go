@@ -32,10 +32,14 @@ func startStockMethod(configuration aptconfig.Configuration, scheme string) (sto
 }
 
 func (p stockProcess) stop() {
+	p.sendInterrupt()
+	_ = p.command.Wait()
+}
+
+func (p stockProcess) sendInterrupt() {
 	// After SIGINT, the stock method dates its partial file, so that apt can resume it.
 	_ = p.command.Process.Signal(os.Interrupt)
 	p.input.Close()
-	_ = p.command.Wait()
 }
 
 // newPrivateClient configures p with firstMessage, and passes none of its messages to apt.
@@ -52,14 +56,33 @@ type stockPool struct {
 	firstMessage  message
 	onExit        func()
 
-	mutex     sync.Mutex
-	clients   map[string]*stockClient
-	processes []stockProcess
+	mutex         sync.Mutex
+	clients       map[string]*stockClient
+	processes     []stockProcess
+	isInterrupted bool
+}
+
+// newTemporaryPool returns a pool whose processes can exit without ending the method.
+func newTemporaryPool(firstMessage message) *stockPool {
+	return &stockPool{configuration: firstMessage.parseConfiguration(), firstMessage: firstMessage, onExit: func() {}}
+}
+
+// loadCredentials starts both stock methods if auth.conf exists. It must precede dropPrivileges.
+func (p *stockPool) loadCredentials() error {
+	if !p.configuration.HasCredentialFiles() {
+		return nil
+	}
+	_, httpError := p.selectClient(false)
+	_, httpsError := p.selectClient(true)
+	return errors.Join(httpError, httpsError)
 }
 
 func (p *stockPool) selectClient(usesTLS bool) (*stockClient, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.isInterrupted {
+		return nil, os.ErrClosed
+	}
 	scheme := "http"
 	if usesTLS {
 		scheme = "https"
@@ -76,6 +99,17 @@ func (p *stockPool) selectClient(usesTLS bool) (*stockClient, error) {
 		p.clients[scheme] = process.newPrivateClient(p.firstMessage, p.onExit)
 	}
 	return p.clients[scheme], nil
+}
+
+// interruptProcesses is like stop, but does not wait, and makes selectClient fail.
+func (p *stockPool) interruptProcesses() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, process := range p.processes {
+		process.sendInterrupt()
+		go func() { _ = process.command.Wait() }()
+	}
+	p.processes, p.isInterrupted = nil, true
 }
 
 func (p *stockPool) stop() {

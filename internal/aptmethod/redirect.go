@@ -2,19 +2,22 @@ package aptmethod
 
 import (
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 )
 
 // needsOwnRedirect reports whether this process must follow a redirect of d. apt names no source for a source
 // package, so the method of the redirect's host would not know that the origin has the file.
-func (d *download) needsOwnRedirect() bool {
-	return d.Path != "" && d.hasExpectedHash() && !d.isAbsentFromSwarm &&
-		d.acquire.lookupValue("Target-Repo-URI") == ""
+// Nor could that method repeat a request to the peer, because it knows no archive path.
+func (m *method) needsOwnRedirect(d *download) bool {
+	if d.Path == "" || !d.hasExpectedHash() || d.isAbsentFromSwarm {
+		return false
+	}
+	return d.acquire.lookupValue("Target-Repo-URI") == "" ||
+		d.isRetryable && !m.failover.queryState(d).hasNextMethodRequest
 }
 
-// followRedirect downloads d from the target of redirect, or from the origin if the target lacks it.
+// followRedirect downloads d from the target of redirect, or else from the peer or the origin.
 // After any failure apt gets redirect, so that its own credentials, retries and error messages apply.
 func (m *method) followRedirect(d *download, redirect message) {
 	uri, result := d.uri(), redirect
@@ -26,28 +29,35 @@ func (m *method) followRedirect(d *download, redirect message) {
 		uri, result = targetURI, m.fetchRedirectTarget(d, targetURI)
 	}
 	isDone := result.hasStatus(statusDone)
-	switch {
-	case isDone && !d.isMismatch(result):
+	if isDone && !d.isMismatch(result) {
 		m.reportDone(d, result)
-	case isDone || slices.Contains(missingFileReasons, result.lookupValue("FailReason")):
-		os.Remove(d.acquire.lookupValue("Filename")) // The next request would resume another version.
-		d.stockFailure, d.isAbsentFromRedirectTarget = redirect, true
-		m.useOrigin(d)
-	default:
-		m.toApt.writeMessage(redirect)
+		return
 	}
+	if isDone || slices.Contains(missingFileReasons, result.lookupValue("FailReason")) {
+		os.Remove(d.acquire.lookupValue("Filename")) // The next request would resume another version.
+		d.isAbsentFromRedirectTarget = true
+	}
+	d.stockFailure = redirect
+	if d.isRetryable {
+		d.SourceTimeout = 0
+		m.repeatAtPeer(d)
+		return
+	}
+	m.useOrigin(d)
 }
 
 // fetchRedirectTarget returns the result for d at targetURI, or "". It passes the progress messages to apt.
 func (m *method) fetchRedirectTarget(d *download, targetURI string) message {
 	scheme, _, _ := strings.Cut(targetURI, ":")
-	if filepath.Base(m.redirectStocks.configuration.Lookup("Dir::Bin::Methods::"+scheme)) == "false" {
+	if m.proxies.Configuration.IsSchemeDisabled(targetURI) {
 		return "" // apt reports that the administrator has disabled scheme.
 	}
 	stock, err := m.redirectStocks.selectClient(scheme == "https")
 	if err != nil {
 		return ""
 	}
+	m.transfers.waitForTransfer(redirectSource)
+	defer m.transfers.finishTransfer()
 	results := make(chan message, 1)
 	stock.sendRequest(m.replaceURI(d.acquire, targetURI), func(received message) {
 		if received = received.replaceHeader("URI", d.uri()); received.isResult() {

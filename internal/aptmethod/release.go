@@ -18,6 +18,8 @@ const (
 	MaxFutureDate = time.Hour
 	// mirrorResponseTimeout limits the wait for the start of the mirror's response in a comparison.
 	mirrorResponseTimeout = 10 * time.Second
+	// listComparisonTimeout is the time after which a comparison tries no further mirror of a list.
+	listComparisonTimeout = 30 * time.Second
 )
 
 // reportRelease passes done, which describes the peer's release file, to apt.
@@ -25,8 +27,7 @@ const (
 // If that mirror fails and its list has another one, apt gets the failure.
 func (m *method) reportRelease(d *download, done message, header http.Header) {
 	go func() {
-		needsComparison := header.Get(CompareHeader) != "" && d.stockFailure == ""
-		if needsComparison && m.mustUseMirror(d, header.Get("Last-Modified")) {
+		if header.Get(CompareHeader) != "" && m.mustUseMirror(d, header.Get("Last-Modified")) {
 			os.Remove(d.acquire.lookupValue("Filename"))
 			m.useStockMethod(d)
 			return
@@ -63,6 +64,9 @@ func (m *method) mustUseMirror(d *download, lastModified string) bool {
 	if peerDate.IsZero() {
 		return false
 	}
+	if d.stockFailure != "" {
+		return m.isNextMirrorAhead(d, peerDate)
+	}
 	mirrorPath := peerPath + ".mirror"
 	os.Remove(mirrorPath)
 	defer os.Remove(mirrorPath)
@@ -76,9 +80,13 @@ func (m *method) mustUseMirror(d *download, lastModified string) bool {
 	if !m.failover.queryState(d).hasNextPeerRequest {
 		// A failure that apt would repeat must not hide the mirror's update.
 		for {
-			delay, isAllowed := m.consumeRetry(d, m.fetchWithRedirects(acquire, mirrorResponseTimeout, selectStock))
-			if !isAllowed {
+			result := m.fetchWithRedirects(acquire, mirrorResponseTimeout, selectStock)
+			if result.hasStatus(statusDone) {
 				break
+			}
+			delay, isAllowed := m.consumeRetry(d, result)
+			if !isAllowed {
+				return isDateAhead(readReleaseDate(mirrorPath), peerDate) || m.isNextMirrorAhead(d, peerDate)
 			}
 			time.Sleep(delay)
 		}
@@ -88,7 +96,30 @@ func (m *method) mustUseMirror(d *download, lastModified string) bool {
 		}
 		return true
 	}
-	mirrorDate := readReleaseDate(mirrorPath)
+	return isDateAhead(readReleaseDate(mirrorPath), peerDate)
+}
+
+// isNextMirrorAhead reports whether the first remaining mirror of the list that has the release file d is ahead of
+// peerDate. apt cannot be left to try those mirrors, because it would not return to the peer if they fail too.
+func (m *method) isNextMirrorAhead(d *download, peerDate time.Time) bool {
+	deadline := time.Now().Add(listComparisonTimeout)
+	for mirrorIndex, mirrorURI := range m.failover.queryState(d).remainingURIs {
+		outputPath := fmt.Sprint(d.acquire.lookupValue("Filename"), ".mirror", mirrorIndex)
+		acquire := d.acquire.replaceHeader("URI", strings.TrimSuffix(mirrorURI, "/")+"/"+d.Path).
+			replaceHeader("Filename", outputPath).replaceHeader("Last-Modified", "")
+		stocks := newTemporaryPool(m.firstMessage)
+		os.Remove(outputPath)
+		mirrorDate := readReleaseDate(m.fetchFile(acquire, mirrorResponseTimeout, stocks))
+		stocks.interruptProcesses()
+		os.Remove(outputPath)
+		if !mirrorDate.IsZero() || time.Now().After(deadline) {
+			return isDateAhead(mirrorDate, peerDate)
+		}
+	}
+	return false
+}
+
+func isDateAhead(mirrorDate, peerDate time.Time) bool {
 	return mirrorDate.After(peerDate) && time.Until(mirrorDate) < MaxFutureDate
 }
 

@@ -25,8 +25,12 @@ const (
 	NoPackageServerHeader = "Pkgswarm-No-Package-Server"
 	// DetachedSuiteHeader marks a 404 for the InRelease file of a suite whose Release file the swarm has.
 	DetachedSuiteHeader = "Pkgswarm-Detached-Suite"
+	// UnconfirmedHeader marks a 404 from a generation that may not be the newest.
+	UnconfirmedHeader = "Pkgswarm-Unconfirmed"
 	// OverridesPath is where the gateway answers with its [Overrides].
 	OverridesPath = "/-/apt-overrides.json"
+	// ConfirmParameter makes the peer learn the withdrawals that it may have missed before it answers OverridesPath.
+	ConfirmParameter = "confirm"
 
 	minSourceTimeout = 100 * time.Millisecond
 	// maxSourceTimeout is below the gateway's stall timeout.

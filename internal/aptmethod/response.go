@@ -23,7 +23,7 @@ func (m *method) handleResponse(d *download, response *http.Response) error {
 		return m.deliverFile(d, response)
 	case http.StatusFound:
 		// The patch of an index is still arriving.
-		m.gateway.repeatDownload(d)
+		m.repeatAtPeer(d)
 	case http.StatusConflict:
 		// apt ignores the failure of an index of patches, and requests the whole index.
 		m.toApt.writeMessage(newMessage(statusFailure, d.uri()).withHeader("Message", "pkgswarm patches this index"))
@@ -40,10 +40,11 @@ func (m *method) handleResponse(d *download, response *http.Response) error {
 		// Only release 0.1 sends a body, because it has no PathPrefix. It cannot apply RequiresTLS.
 		if response.ContentLength != 0 && !d.usesPlainPath && (d.isIndex() || !d.RequiresTLS) {
 			d.usesPlainPath = true
-			m.gateway.repeatDownload(d)
+			m.repeatAtPeer(d)
 			break
 		}
-		d.isAbsentFromSwarm = true
+		d.isAbsenceUnconfirmed = response.Header.Get(UnconfirmedHeader) != ""
+		d.isAbsentFromSwarm = !d.isAbsenceUnconfirmed
 		d.isSuiteDetached = response.Header.Get(DetachedSuiteHeader) != ""
 		m.useStockMethod(d)
 	default:

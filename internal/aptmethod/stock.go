@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"pkgswarm/internal/aptconfig"
 )
 
 const maxRedirectCount = 10
@@ -69,12 +71,38 @@ func (c *stockClient) waitForResult(acquire message, responseTimeout time.Durati
 	}
 }
 
+// stockFetcher makes the requests that apt has not asked for, under apt's configuration.
+type stockFetcher struct {
+	proxies aptconfig.ProxySelector
+}
+
+func canFetchFile(uri string) bool {
+	scheme, _, _ := strings.Cut(uri, ":")
+	return scheme == "http" || scheme == "https" || scheme == "file"
+}
+
+// fetchFile is like fetchWithRedirects, but also accepts a file: URI. It returns the file's path, or "".
+func (f *stockFetcher) fetchFile(acquire message, responseTimeout time.Duration, stocks *stockPool) string {
+	uri := acquire.lookupValue("URI")
+	if target, err := url.Parse(uri); err == nil && target.Scheme == "file" {
+		return target.Path
+	}
+	if !f.fetchWithRedirects(f.replaceURI(acquire, uri), responseTimeout, stocks.selectClient).hasStatus(statusDone) {
+		return ""
+	}
+	return acquire.lookupValue("Filename")
+}
+
 // fetchWithRedirects makes a request of this process's own. Like apt, it follows redirects except from https
-// to http, and uses the method of each URI's scheme, which has that scheme's settings.
-func (m *method) fetchWithRedirects(
+// to http, and uses the method of each URI's scheme, which has that scheme's settings. It returns "" for a
+// disabled scheme.
+func (f *stockFetcher) fetchWithRedirects(
 	acquire message, responseTimeout time.Duration, selectStock func(usesTLS bool) (*stockClient, error),
 ) (result message) {
 	for range maxRedirectCount {
+		if f.proxies.Configuration.IsSchemeDisabled(acquire.lookupValue("URI")) {
+			return ""
+		}
 		usesTLS := strings.HasPrefix(acquire.lookupValue("URI"), "https:")
 		stock, err := selectStock(usesTLS)
 		if err != nil {
@@ -85,16 +113,16 @@ func (m *method) fetchWithRedirects(
 		if !isRedirectAllowed(acquire.lookupValue("URI"), uri) {
 			break
 		}
-		acquire = m.replaceURI(acquire, uri)
+		acquire = f.replaceURI(acquire, uri)
 	}
 	return result
 }
 
 // replaceURI returns acquire for uri. apt's Proxy header applies only to the scheme and host of the previous URI.
-func (m *method) replaceURI(acquire message, uri string) message {
+func (f *stockFetcher) replaceURI(acquire message, uri string) message {
 	var proxy string
 	if target, err := url.Parse(uri); err == nil {
-		proxy = m.proxies.SelectProxy(target)
+		proxy = f.proxies.SelectProxy(target)
 	}
 	return acquire.replaceHeader("URI", uri).replaceHeader("Proxy", proxy)
 }
@@ -116,7 +144,14 @@ func (m *method) useStockMethod(d *download) {
 	case d.stockFailure != "":
 		m.handleMirrorFailure(d)
 	default:
-		m.stock.sendRequest(d.acquire, func(received message) { m.handleMirrorMessage(d, received) })
+		m.transfers.scheduleTransfer(mirrorSource, func() {
+			m.stock.sendRequest(d.acquire, func(received message) {
+				m.handleMirrorMessage(d, received)
+				if received.isResult() {
+					m.transfers.finishTransfer()
+				}
+			})
+		})
 	}
 }
 
@@ -148,7 +183,7 @@ func (m *method) handleMirrorMessage(d *download, received message) {
 	switch {
 	case received.hasStatus(statusDone) && !d.isMismatch(received):
 		m.reportDone(d, received)
-	case received.hasStatus(statusRedirect) && d.needsOwnRedirect():
+	case received.hasStatus(statusRedirect) && m.needsOwnRedirect(d):
 		go m.followRedirect(d, received)
 	case received.hasStatus(statusRedirect) && d.usesMirrorList() && d.hasExpectedHash():
 		// apt may reject the redirect, as in a loop, so a deferred request to the origin must precede it.
@@ -165,12 +200,12 @@ func (m *method) handleMirrorMessage(d *download, received message) {
 			return
 		}
 		d.stockFailure, d.asksMirrorFirst = received, false
-		m.gateway.repeatDownload(d)
+		m.repeatAtPeer(d)
 	case !received.hasStatus(statusFailure) && !received.hasStatus(statusDone), isAbsentReleaseFile:
 		m.toApt.writeMessage(received)
 	case d.isRetryable && received.hasStatus(statusFailure):
 		d.stockFailure, d.SourceTimeout = received, 0
-		m.gateway.repeatDownload(d)
+		m.repeatAtPeer(d)
 	default:
 		d.stockFailure = received
 		m.handleMirrorFailure(d)

@@ -27,7 +27,8 @@ func newAptCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newAptEnableCommand(), newAptDisableCommand(), newAptMethodCommand(), newAptOverridesCommand())
+	command.AddCommand(newAptEnableCommand(), newAptDisableCommand(), newAptMethodCommand(),
+		newAptPeerWithdrawalsCommand(), newAptServerWithdrawalsCommand())
 	return command
 }
 
@@ -156,14 +157,27 @@ func newAptMethodCommand() *cobra.Command {
 	}
 }
 
-func newAptOverridesCommand() *cobra.Command {
+func newAptPeerWithdrawalsCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "print-overrides HOST:PORT", Short: "Print the withdrawals of a peer for apt's hook", Hidden: true,
-		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			return aptmethod.CopyOverrides(command.Context(), command.OutOrStdout(), arguments[0])
+		Use: "print-peer-withdrawals", Short: "Print the peer's withdrawals for apt's hook", Hidden: true,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return aptmethod.WritePeerWithdrawals(command.InOrStdin(), command.OutOrStdout())
 		},
 	}
+}
+
+func newAptServerWithdrawalsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "print-server-withdrawals", Short: "Print the servers' withdrawals for apt's hook", Hidden: true,
+		Args: cobra.NoArgs,
+	}
+	isPeerCutOff := command.Flags().Bool("peer-cut-off", false, "use a short timeout, as the peer reaches no server")
+	command.RunE = func(*cobra.Command, []string) error {
+		input, output := command.InOrStdin(), command.OutOrStdout()
+		return aptmethod.WriteServerWithdrawals(command.Context(), input, output, *isPeerCutOff)
+	}
+	return command
 }
 
 // addAptRootFlag adds --apt-root, and returns a function that resolves its value.

@@ -156,9 +156,12 @@ func (p *peer) resolveContent(
 	}
 	if resolved.SHA256 != expectedHash {
 		// An index of an earlier generation remains at its by-hash path. Any other file has no such path.
-		return p.lookupPath(debian.FormatByHashPath(request.Path, expectedHash))
+		resolved, err = p.lookupPath(debian.FormatByHashPath(request.Path, expectedHash))
+		if errors.Is(err, gateway.ErrNotFound) && p.network.isTrackerDisconnected.Load() {
+			err = gateway.ErrUnconfirmedAbsence
+		}
 	}
-	return resolved, nil
+	return resolved, err
 }
 
 // limitSwitchWait returns a context that ends with [gateway.ErrSlowSwitch] if the peer's downloads receive

@@ -15,6 +15,8 @@ const (
 	withdrawalQueryTimeout = 700 * time.Millisecond
 	// minWithdrawalQueryInterval keeps an outage from delaying every package of an installation.
 	minWithdrawalQueryInterval = 5 * time.Second
+	// firstAnswerTimeout lets the hook of a container get the stored withdrawals within its timeout.
+	firstAnswerTimeout = 2 * time.Second
 )
 
 // missedWithdrawalState lets concurrent requests share one query.
@@ -31,13 +33,26 @@ func (p *peer) checkMissedWithdrawal(request aptmethod.Request) error {
 	if isPackage := err == nil && !strings.HasPrefix(request.Path, "dists/"); !isPackage {
 		return nil
 	}
-	if p.network.watcher.HasUnreportedSuspension() || p.heads.IsInterrupted() || p.heads.IsIsolated() {
-		p.queryMissedWithdrawals()
-	}
+	p.queryMissedWithdrawals()
 	return p.checkWithdrawal(contentHash)
 }
 
+// confirmWithdrawals waits for the withdrawals that the peer may have missed, and reports whether it has them.
+func (p *peer) confirmWithdrawals(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, firstAnswerTimeout)
+	defer cancel()
+	p.queryMissedWithdrawals()
+	if p.heads.IsInterrupted() || p.heads.IsIsolated() {
+		return false
+	}
+	p.heads.WaitForFirstAnswer(ctx)
+	return ctx.Err() == nil && !p.heads.IsIsolated()
+}
+
 func (p *peer) queryMissedWithdrawals() {
+	if !p.network.watcher.HasUnreportedSuspension() && !p.heads.IsInterrupted() && !p.heads.IsIsolated() {
+		return
+	}
 	state := &p.missedWithdrawals
 	state.mutex.Lock()
 	defer state.mutex.Unlock()

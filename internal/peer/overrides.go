@@ -22,6 +22,7 @@ func (p *peer) buildOverrides() aptmethod.Overrides {
 	overrides := aptmethod.Overrides{
 		IsOnHold: p.isOnHold(), Withdrawals: map[string]string{}, OriginURL: roster.OriginURL,
 		MirrorURLs: roster.Mirrors, GatewayKey: p.local.State().GatewayKey.Public().(ed25519.PublicKey),
+		SwarmName: p.swarm.Name, RootKey: p.swarm.RootKey,
 	}
 	for _, contentHash := range roster.Withdrawn {
 		overrides.Withdrawals[contentHash.String()] = roster.WithdrawalReasons[contentHash]
@@ -41,11 +42,13 @@ func (p *peer) newAdminHandler() http.Handler {
 	return mux
 }
 
-// serveOverrides answers an apt that cannot read the state directory, as in a container.
-func (p *peer) serveOverrides(writer http.ResponseWriter, _ *http.Request) {
+// serveOverrides answers apt's hook, and an apt that cannot read the state directory, as in a container.
+func (p *peer) serveOverrides(writer http.ResponseWriter, request *http.Request) {
+	isCurrent := request.URL.Query().Has(aptmethod.ConfirmParameter) && p.confirmWithdrawals(request.Context())
 	writer.Header().Set("Content-Type", "application/json")
 	overrides := p.buildOverrides()
 	served := aptmethod.Overrides{Withdrawals: overrides.Withdrawals, OriginURL: overrides.OriginURL}
+	served.IsCurrent = isCurrent
 	_ = json.NewEncoder(writer).Encode(served)
 }
 

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"pkgswarm/internal/aptmethod"
 	"pkgswarm/internal/concurrency/notify"
 	daemonconfig "pkgswarm/internal/daemon/config"
 	"pkgswarm/internal/daemon/service"
@@ -43,7 +44,7 @@ import (
 // Names in the state directory.
 const (
 	localStateName  = "peer.json"
-	signedStateName = "state"
+	signedStateName = aptmethod.SignedStateName
 	catalogName     = "catalog.db"
 	storeName       = "store"
 	spareTreeName   = "export-spare"

@@ -217,12 +217,12 @@ func (p *peer) resolveInSections(
 	}
 	switch {
 	case !errors.Is(err, gateway.ErrNotFound):
-	case headErr != nil:
-		return resolvedPath{}, fmt.Errorf("%s may be in a generation after %d: %w",
-			path, resolved.shownGeneration, headErr)
 	case resolved.shownGeneration < knownGeneration && p.switcher.IsPending():
 		return resolvedPath{}, fmt.Errorf("%s may be in generation %d, to which the peer has not switched from %d",
 			path, knownGeneration, resolved.shownGeneration)
+	case headErr != nil:
+		return resolvedPath{}, fmt.Errorf("%s may be in a generation after %d: %w",
+			path, resolved.shownGeneration, headErr)
 	}
 	return resolved, err
 }
@@ -241,7 +241,7 @@ func (p *peer) resolveRetiredPath(ctx context.Context, path string) (resolvedPat
 }
 
 // confirmHead returns nil once the peer has the newest head of a tracker, or else of the origin and the mirrors.
-// A serverTimeout of 0 accepts the last known head instead of asking those servers.
+// A serverTimeout of 0 returns [gateway.ErrUnconfirmedAbsence] instead of asking those servers.
 func (p *peer) confirmHead(ctx context.Context, serverTimeout time.Duration) error {
 	trackerContext, cancel := context.WithTimeout(ctx, unknownPathTrackerTimeout)
 	defer cancel()
@@ -249,7 +249,7 @@ func (p *peer) confirmHead(ctx context.Context, serverTimeout time.Duration) err
 		return nil
 	}
 	if serverTimeout == 0 {
-		return nil
+		return gateway.ErrUnconfirmedAbsence
 	}
 	serverContext, cancel := context.WithTimeout(ctx, serverTimeout)
 	defer cancel()

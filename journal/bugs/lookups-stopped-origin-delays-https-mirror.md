@@ -5,5 +5,5 @@
 - **Cause:** Since e1dd617, the download waited 20 s for the origin's session before apt could try its mirror.
 - **Fix:** Unless the peer is on hold, the apt method gets 504 at the time at which it formerly got 404. It asks its mirror, and returns for the full wait if that fails. Other clients of the same download keep waiting.
 - **Cost:** A file that apt's mirror lacks too fails later by the duration of the first request, 1 to about 10 s.
-- **Limits:** An http source outside the roster still waits 20 s for the stopped origin, and so does a mirror list whose first mirror fails. As after every 504, the method does not return to the peer if the mirror sends other content.
+- **Limits:** A mirror list whose first mirror fails still waits 20 s for the stopped origin. As after every 504, the method does not return to the peer if the mirror sends other content.
 - **Test:** `e2e/scenarios/lookups-stopped-origin-delays-https-mirror.py` (also `--deleted`).

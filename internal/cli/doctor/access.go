@@ -9,13 +9,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/aptmethod"
 )
 
-// findInaccessibleDirectory returns a directory in the path of stateDirectory that apt's sandbox user cannot enter,
-// and that user's name. It returns "" if there is none, or if stateDirectory does not exist, as in a container.
-func findInaccessibleDirectory(
+// findInaccessiblePath returns a directory in the path of stateDirectory that apt's sandbox user cannot enter, or a
+// file there that it needs and cannot read, and that user's name. It returns "" if there is none, as in a container.
+func findInaccessiblePath(
 	ctx context.Context, system aptconfig.System, stateDirectory string,
-) (directory, userName string) {
+) (deniedPath, userName string) {
 	resolvedPath, err := filepath.EvalSymlinks(stateDirectory)
 	if err != nil {
 		return "", ""
@@ -30,27 +31,32 @@ func findInaccessibleDirectory(
 	}
 	for _, path := range []string{resolvedPath, stateDirectory} {
 		for ; path != filepath.Dir(path); path = filepath.Dir(path) {
-			if isSearchDenied(path, account) {
+			if isAccessDenied(path, account, unix.S_IXOTH) {
 				return path, account.Username
 			}
+		}
+	}
+	for _, name := range []string{aptconfig.OverridesName, aptmethod.SignedStateName} {
+		if path := filepath.Join(stateDirectory, name); isAccessDenied(path, account, unix.S_IROTH) {
+			return path, account.Username
 		}
 	}
 	return "", ""
 }
 
-// isSearchDenied evaluates the mode of directory for account without supplementary groups, as apt's methods run.
-// It returns false for a directory with an access control list.
-func isSearchDenied(directory string, account *user.User) bool {
+// isAccessDenied evaluates the mode of path for account without supplementary groups, as apt's methods run.
+// otherBit is the permission's mode bit for other users. It returns false for a path with an access control list.
+func isAccessDenied(path string, account *user.User, otherBit uint32) bool {
 	var status unix.Stat_t
-	_, aclErr := unix.Getxattr(directory, "system.posix_acl_access", nil)
+	_, aclErr := unix.Getxattr(path, "system.posix_acl_access", nil)
 	switch {
-	case aclErr == nil || unix.Stat(directory, &status) != nil:
+	case aclErr == nil || unix.Stat(path, &status) != nil:
 		return false
 	case fmt.Sprint(status.Uid) == account.Uid:
-		return status.Mode&unix.S_IXUSR == 0
+		return status.Mode&(otherBit<<6) == 0
 	case fmt.Sprint(status.Gid) == account.Gid:
-		return status.Mode&unix.S_IXGRP == 0
+		return status.Mode&(otherBit<<3) == 0
 	default:
-		return status.Mode&unix.S_IXOTH == 0
+		return status.Mode&otherBit == 0
 	}
 }

@@ -53,11 +53,15 @@ func checkApt(ctx context.Context, system aptconfig.System, stateDirectory strin
 			fmt.Sprintf(`run "pkgswarm apt enable --state-directory %s"`, stateDirectory),
 		}
 	}
-	if directory, userName := findInaccessibleDirectory(ctx, system, state.StateDirectory); directory != "" {
+	if path, userName := findInaccessiblePath(ctx, system, state.StateDirectory); path != "" {
+		operation, mode := "enter", "a+x"
+		if info, err := os.Stat(path); err == nil && !info.IsDir() {
+			operation, mode = "read", "a+r"
+		}
 		return Finding{
-			"apt", Failure, fmt.Sprintf("apt cannot read the saved hold and withdrawals: user %s cannot enter %s",
-				userName, directory),
-			fmt.Sprintf(`run "chmod a+x %s"`, directory),
+			"apt", Failure, fmt.Sprintf("apt cannot read the saved hold and withdrawals: user %s cannot %s %s",
+				userName, operation, path),
+			fmt.Sprintf(`run "chmod %s %s"`, mode, path),
 		}
 	}
 	if schemes := strings.Join(state.BypassedSchemes, " and "); schemes != "" {

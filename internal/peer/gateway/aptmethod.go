@@ -35,6 +35,9 @@ var ErrPatchesUnneeded = fmt.Errorf("the peer patches the index: %w", ErrNotFoun
 // ErrDetachedSuite reports that a suite has Release instead of InRelease. The gateway answers it with 404.
 var ErrDetachedSuite = fmt.Errorf("the suite has Release but no InRelease: %w", ErrNotFound)
 
+// ErrUnconfirmedAbsence reports that a newer generation may have the file. The gateway answers it with 404.
+var ErrUnconfirmedAbsence = fmt.Errorf("no tracker confirms the head: %w", ErrNotFound)
+
 // UncompressedFile is the uncompressed form of the index that the apt method requested.
 type UncompressedFile struct{ File }
 
@@ -89,6 +92,9 @@ func sendError(writer http.ResponseWriter, request *http.Request, err error) {
 		writer.WriteHeader(http.StatusConflict)
 	case errors.Is(err, ErrDetachedSuite) && isFromAptMethod(request):
 		writer.Header().Set(aptmethod.DetachedSuiteHeader, "true")
+		writer.WriteHeader(http.StatusNotFound)
+	case errors.Is(err, ErrUnconfirmedAbsence):
+		writer.Header().Set(aptmethod.UnconfirmedHeader, "true")
 		writer.WriteHeader(http.StatusNotFound)
 	case errors.Is(err, ErrNotFound):
 		writer.WriteHeader(http.StatusNotFound)

@@ -72,6 +72,7 @@ func (g *gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 			// Keep net/http from waiting for the request's body.
 			_ = connection.SetReadDeadline(time.Now())
 		case routeAdmin:
+			g.resetHeader(writer.Header(), request)
 			g.Admin.ServeHTTP(writer, request)
 		case routeRedirect:
 			redirectToSamePath(writer, request, redirectQuery)

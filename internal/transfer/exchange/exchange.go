@@ -35,7 +35,7 @@ var (
 	// ErrUnreachable reports a blob that does not arrive, although a server or a peer may have it.
 	ErrUnreachable = scheduler.ErrUnreachable
 	// ErrNoOriginSession ends only a fetch with [demand.WithClientMirror]. Other fetches keep waiting for the session.
-	ErrNoOriginSession = errors.New("no https mirror delivers the file, and the session with the origin fails")
+	ErrNoOriginSession = errors.New("no permitted mirror delivers the file, and the session with the origin fails")
 	// ErrStopped reports a call that was interrupted by the end of Run.
 	ErrStopped = errors.New("exchange stopped")
 )

@@ -75,6 +75,9 @@ func (e *Exchange) finishServerRequest(d *download, request *scheduler.ServerReq
 		e.scheduler.HandleServerResult(request, scheduler.ServerBusy)
 	case errors.Is(err, mirror.ErrUnavailable):
 		e.scheduler.HandleServerResult(request, scheduler.ServerFailed)
+		if e.scheduler.IsOriginOverdue(request) {
+			d.cancelWaitersWithMirror(ErrNoOriginSession)
+		}
 	default:
 		// The store failed, or d has ended. StopDownload releases the request.
 		e.finishDownload(d, err)

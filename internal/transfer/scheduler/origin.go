@@ -44,6 +44,11 @@ func (s *Scheduler) IsOriginSessionOverdue(request *ServerRequest) bool {
 	return s.now >= deadline
 }
 
+// IsOriginOverdue is like IsOriginSessionOverdue, for a failed request for a blob that the mirrors lack.
+func (s *Scheduler) IsOriginOverdue(request *ServerRequest) bool {
+	return request.download.servers.isMissingAtMirrors && s.IsOriginSessionOverdue(request)
+}
+
 // allowsOriginSession is false for a passive node that can use HTTP, because it would not forward a first copy.
 func (s *Scheduler) allowsOriginSession(d *download) bool {
 	return !s.isPassive() || d.servers.requiresOriginSession

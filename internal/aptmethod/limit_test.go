@@ -1,0 +1,27 @@
+package aptmethod
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+)
+
+func TestTransferSchedulerRunsOneSourceAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := transferScheduler{isEnabled: true}
+		var started []int
+		for transferIndex, source := range []transferSource{
+			peerSource, mirrorSource, peerSource, originSource, mirrorSource,
+		} {
+			scheduler.scheduleTransfer(source, func() { started = append(started, transferIndex) })
+		}
+		expected := []int{0, 2, 1, 4, 3}
+		for finishedCount, startedCount := range []int{2, 2, 4, 4, 5} {
+			synctest.Wait()
+			if !slices.Equal(started, expected[:startedCount]) {
+				t.Fatalf("after %d transfers: expected %v, actual %v", finishedCount, expected[:startedCount], started)
+			}
+			scheduler.finishTransfer()
+		}
+	})
+}
