@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """C15, B11: a stored copy that rots after its import is never served, and is repaired while the archive has the file.
 
-Trigger: the origin's copies of three unchanged packages rot, one after another. A publish acknowledges each.
+Trigger: the origin's copies of three unchanged packages rot, one after another.
 Control: the copies stay intact.
 Expected: a request, `publish --verify` and the periodic verification each repair one. The archive is then not needed.
 """
@@ -29,11 +29,9 @@ def check_promise():
         cluster.publish_once()
         wrong_responses = []
 
-        def corrupt_and_publish(name, *arguments):
+        def corrupt_copy(name):
             if not IS_CONTROL:
                 corrupt_stored_copy(origin, contents[name])
-            cluster.write_file("README", name.encode())
-            cluster.publish_once(*arguments)
 
         def is_served(name):
             try:
@@ -49,11 +47,13 @@ def check_promise():
             return [path.read_bytes() for path in origin.state_directory.glob(pattern)] == [contents[name]]
 
         wait_until(lambda: all(map(is_stored, NAMES)), "the origin stores the packages")
-        corrupt_and_publish("request")
+        corrupt_copy("request")
         repairs = {"request": is_reached(lambda: is_served("request"), 30)}
-        corrupt_and_publish("verify", "--verify")
+        corrupt_copy("verify")
+        cluster.write_file("README", b"verify")
+        cluster.publish_once("--verify")
         repairs["verify"] = is_stored("verify")
-        corrupt_and_publish("scrub")
+        corrupt_copy("scrub")
         origin.arguments += ("--scrub-interval", "1s")
         restart_node(origin)
         repairs["scrub"] = is_reached(lambda: is_stored("scrub"), 30)

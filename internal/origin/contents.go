@@ -78,6 +78,8 @@ type importer struct {
 	batch     *store.Batch
 	// importedHashes is the set of contents that batch holds.
 	importedHashes sync.Map
+	// verifications maps a hash to the function that returns the result of its one verification.
+	verifications sync.Map
 }
 
 func (o *origin) newImporter(isDryRun bool) *importer {
@@ -93,31 +95,21 @@ func (i *importer) loadWithdrawals() {
 	}
 }
 
-func (i *importer) Lookup(filePath string, contentHash index.Hash) (index.Blob, bool) {
+func (i *importer) Lookup(contentHash index.Hash) (index.Blob, bool) {
 	if i.withdrawn[contentHash] {
 		return index.Blob{SHA256: contentHash}, true
 	}
 	blob, found := i.origin.store.LookupHash(contentHash)
 	blob.Key = 0
-	// The hash cache describes the archive's file, and says nothing about the stored copy that a publish adds again.
-	return blob, found && (i.isDryRun || i.origin.isLiveAt(filePath, contentHash) || i.origin.isIntact(blob))
+	// The hash cache describes the archive's file, and says nothing about the stored copy.
+	return blob, found && (i.isDryRun || i.isIntact(contentHash))
 }
 
-// isLiveAt reports whether the current generation has the content with contentHash at filePath.
-func (o *origin) isLiveAt(filePath string, contentHash index.Hash) bool {
-	record, isFound, _ := o.catalog.Lookup(filePath)
-	return isFound && !record.Retired && record.SHA256 == contentHash
-}
-
-// isIntact reads the stored copy of blob. The store deletes a corrupt one.
-func (o *origin) isIntact(blob index.Blob) bool {
-	content, err := o.openBlob(blob)
-	if err != nil {
-		return false
-	}
-	defer content.Close()
-	_, err = io.Copy(io.Discard, content)
-	return err == nil
+// isIntact reads the stored copy from the disk, once for all its paths. The store deletes a corrupt one.
+func (i *importer) isIntact(contentHash index.Hash) bool {
+	verify, _ := i.verifications.LoadOrStore(contentHash,
+		sync.OnceValue(func() error { return i.origin.store.VerifyContent(contentHash) }))
+	return verify.(func() error)() == nil && i.origin.store.IsComplete(contentHash)
 }
 
 func (i *importer) Import(content io.Reader, size int64) (index.Blob, error) {

@@ -42,6 +42,14 @@ func TestVerifyingPublishReplacesTheCorruptCopyOfAnUnchangedFile(t *testing.T) {
 	}
 }
 
+func TestVerifyingPublishFindsTheCorruptCopyOfARetiredFile(t *testing.T) {
+	s, _ := startSwarmWithBitRot(t)
+	s.publishFiles(map[string]string{"b": "y"})
+	_, err := s.requestPublish(PublishRequest{ArchiveDirectory: s.archiveDirectory, Verify: true})
+	testcheck.RequireNoError(t, err)
+	s.waitForStatus("the file is lost", func(status Status) bool { return status.Count == 1 })
+}
+
 func TestOverdueScrubRepairsAFileThatNobodyRequests(t *testing.T) {
 	s, isRepaired := startSwarmWithBitRot(t)
 	s.stop()

@@ -33,8 +33,8 @@ var repreproDirectories = []string{"conf", "db", "lists", "logs"}
 
 // Contents is the content-addressed storage into which [Read] imports. Its methods are called concurrently.
 type Contents interface {
-	// Lookup describes the content that has contentHash, unless it needs an import to be published at filePath.
-	Lookup(filePath string, contentHash index.Hash) (index.Blob, bool)
+	// Lookup describes the content that has contentHash, unless it needs an import.
+	Lookup(contentHash index.Hash) (index.Blob, bool)
 	// Import reads size bytes of content and describes them.
 	Import(content io.Reader, size int64) (index.Blob, error)
 	// Open returns the content that has contentHash, if it is stored.

@@ -21,7 +21,7 @@ type countingContents struct {
 	onImport    func()
 }
 
-func (c *countingContents) Lookup(_ string, contentHash index.Hash) (index.Blob, bool) {
+func (c *countingContents) Lookup(contentHash index.Hash) (index.Blob, bool) {
 	stored, _ := c.blobs.Load(contentHash)
 	blob, found := stored.(index.Blob)
 	return blob, found

@@ -62,7 +62,7 @@ func (r *reader) resolveFromCache(ctx context.Context, fileIndex int) bool {
 		}) == nil
 	}
 	if found {
-		r.files[fileIndex].Blob, found = r.Contents.Lookup(source.Path, contentHash)
+		r.files[fileIndex].Blob, found = r.Contents.Lookup(contentHash)
 	}
 	return found
 }

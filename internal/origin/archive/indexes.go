@@ -157,7 +157,7 @@ func (r *reader) decompressIndex(
 			source.Path, releasePath, listed.Size, sizeLimit)
 	}
 	file := &File{Path: listed.Path, ModTime: source.ModTime()}
-	if blob, found := r.Contents.Lookup(listed.Path, listed.SHA256); found && blob.Size == listed.Size {
+	if blob, found := r.Contents.Lookup(listed.SHA256); found && blob.Size == listed.Size {
 		file.Blob = blob
 		return file, nil
 	}
