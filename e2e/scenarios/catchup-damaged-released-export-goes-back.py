@@ -3,16 +3,23 @@
 
 Trigger: a replica of 4d16dda gets an old state directory, a bit flips in the exported .pkgswarm/state, and the replica
 is upgraded while no server runs.
+With --signing-key, the bit is in the certificate's key, and a key rotation follows the backup.
 Expected: the export keeps the newest package. The control flips no bit.
 """
+# variants: --signing-key
 
 from lib import IS_CONTROL
 
 import os
 import shutil
+import sys
 
 from lib.cluster import generate_content, run_command, start_cluster, wait_until
 from lib.store import becomes_true, run_check, start_replica, stop_process, wait_for_export
+
+IS_KEY_DAMAGED = "--signing-key" in sys.argv
+# This offset is within the key for any length of the two serial numbers that precede it.
+DAMAGE_OFFSET = 30 if IS_KEY_DAMAGED else -1
 
 
 def check_promise():
@@ -29,6 +36,10 @@ def check_promise():
                 stop_process(replica)
                 run_command("cp", "-a", replica.state_directory, backup_directory)
                 replica.start_process()
+            if version == 1 and IS_KEY_DAMAGED:
+                stop_process(cluster.origin)
+                cluster.origin.run_command("rotate-key", "--offline", "--root-key", cluster.origin.state_directory / "root.key")
+                cluster.origin.start_process()
         for node in [replica, cluster.origin, *cluster.trackers]:
             stop_process(node)
         shutil.rmtree(replica.state_directory)
@@ -36,7 +47,7 @@ def check_promise():
         if not IS_CONTROL:
             state_path = replica.export_directory / ".pkgswarm/state"
             content = bytearray(state_path.read_bytes())
-            content[-1] ^= 1
+            content[DAMAGE_OFFSET] ^= 1
             state_path.write_bytes(content)
         replica.binary_path = current_binary_path
         replica.start_process()

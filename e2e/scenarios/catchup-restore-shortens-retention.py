@@ -3,12 +3,16 @@
 
 Trigger: the state directory is replaced with a backup of generation 1. The origin retains fewer generations than the replica.
 Expected: the export of generation 6 still has every retired package.
+With --deleted, the state directory is deleted. With --released, 4d16dda has written the export, and the upgrade follows the restore.
 The control keeps the state directory.
 """
+# variants: --deleted --released
 
 from lib import IS_CONTROL
 
+import os
 import shutil
+import sys
 
 from lib.cluster import generate_content, run_command, start_cluster
 from lib.store import becomes_true, run_check, start_replica, stop_process, wait_for_export
@@ -21,6 +25,9 @@ def check_promise():
         stop_process(cluster.origin)
         cluster.origin.arguments += ("--retained-generations", "2")  # The defaults are 28 here and 32 on a peer.
         cluster.origin.start_process()
+        current_binary_path = cluster.binary_path
+        if "--released" in sys.argv:
+            cluster.binary_path = os.environ["PKGSWARM_0_2_BINARY"]
         replica, backup_directory = start_replica(cluster, "replica"), cluster.directory / "backup"
         for path in PATHS:
             shutil.rmtree(cluster.archive_directory / "pool", ignore_errors=True)
@@ -34,7 +41,9 @@ def check_promise():
         stop_process(replica)
         if not IS_CONTROL:
             shutil.rmtree(replica.state_directory)
-            backup_directory.rename(replica.state_directory)
+            if "--deleted" not in sys.argv:
+                backup_directory.rename(replica.state_directory)
+        replica.binary_path = current_binary_path
         replica.start_process()
         wait_for_export(replica, generation)
         replica.run_command("verify")

@@ -33,7 +33,7 @@ def check_promise():
         site.mirror.intercept = lambda handler: time.sleep(RESPONSE_DELAY_S)
         run_command("sh", "-ec", "ip link add office type veth peer name router; ip link set router up; ip link set office up; "
                     "ip address add 192.0.2.2/24 dev office; ip route add default via 192.0.2.1")
-        wait_until(lambda: "or a route change" in peer.log_path.read_text(), "route change detected")
+        wait_until(lambda: "or a route change" in peer.log_path.read_text(), "route change detected", 60)
         result = machine.run_script("apt-get --yes install hello")
         version = machine.get_installed_version("hello")
         return version is not None, f"exit code {result.returncode}, installed version {version}, {find_error(result.output)}"

@@ -14,7 +14,8 @@ import sys
 from urllib.parse import urlsplit
 
 from lib.client import find_error, run_check, start_site
-from lib.cluster import run_command
+from lib.cluster import run_command, wait_until
+from lib.withdrawals import has_query_timed_out, repeat_after_query_timeout
 
 IS_STORE_FULL = "--full-store" in sys.argv and not IS_CONTROL
 
@@ -27,18 +28,19 @@ def check_promise():
         machine.require_success("apt-get update --error-on=any")
         if not IS_CONTROL and not IS_STORE_FULL:
             machine.require_success("apt-get --yes --download-only install hello")
-        for tracker in site.cluster.trackers:
-            tracker.kill_process()
         ports = ", ".join(str(urlsplit(url).port) for url in (site.mirror.url, site.cluster.origin_url))
         run_command("nft", "add table inet test; add chain inet test output { type filter hook output priority 0; }; "
                     f"add rule inet test output tcp dport {{ {ports} }} reject with tcp reset")
+        for tracker in site.cluster.trackers:
+            tracker.kill_process()
+        wait_until(lambda: not peer.get_status()["tracker_connected"], "tracker loss detected", 60)
         site.cluster.origin.run_command("withdraw", "--reason", "broken", "pool/main/hello_1_amd64.deb")
         site.synchronize_mirror()
         run_command("nft", "delete table inet test")
         result = machine.run_script("apt-get --yes install hello")
         version = machine.get_installed_version("hello")
         assert version is not None or "withdrawn" in result.output, result.output
-        return version is not None, f"exit code {result.returncode}, installed version {version}, {find_error(result.output)}"
+        return version is not None, f"exit code {result.returncode}, installed version {version}, {find_error(result.output)}", has_query_timed_out(peer)
 
 
-run_check(check_promise)
+run_check(lambda: repeat_after_query_timeout(check_promise))

@@ -38,7 +38,7 @@ def check_promise():
         for server in servers:
             server.kill_process()
             server.start_process()
-        wait_until(cluster.origin.get_status, "origin started")
+        wait_until(cluster.origin.get_status, "origin started", 60)
         cluster.origin.run_command("withdraw", PATH)
         time.sleep(SUSPENSION_S)
         if not IS_CONTROL:
@@ -46,7 +46,7 @@ def check_promise():
                 server.kill_process()
         for peer in peers:
             peer.process.send_signal(signal.SIGCONT)
-        wait_until(lambda: all("after a suspension" in peer.log_path.read_text() for peer in peers), "resume detected")
+        wait_until(lambda: all("after a suspension" in peer.log_path.read_text() for peer in peers), "resume detected", 60)
         status_code, _ = neighbor.request_path(PATH)
         return status_code != 200, f"the neighbor got status {status_code} for the withdrawn file"
 

@@ -16,7 +16,8 @@ import time
 from urllib.parse import urlsplit
 
 from lib.client import run_check, start_site
-from lib.cluster import run_command
+from lib.cluster import run_command, wait_until
+from lib.withdrawals import has_query_timed_out, repeat_after_query_timeout
 
 PATH = "pool/main/hello_1_amd64.deb"
 IS_SUSPENSION = "--suspension" in sys.argv
@@ -27,12 +28,13 @@ def check_promise():
         site.publish_suite([("hello", "1", 100_000)])
         peer = site.start_peer("--prefetch=off", "--poll-interval=60s", "--sharing=off")
         peer.fetch_file(PATH)
-        for tracker in site.cluster.trackers:
-            tracker.kill_process()
         ports = ", ".join(str(urlsplit(url).port) for url in (site.mirror.url, site.cluster.origin_url))
         run_command("nft", "add table inet test; add chain inet test output { type filter hook output priority 0; }; "
                     f"add rule inet test output tcp dport {{ {ports} }} reject with tcp reset; "
                     f"add rule inet test output tcp sport {{ {ports} }} tcp flags & rst == 0 reject with tcp reset")
+        for tracker in site.cluster.trackers:
+            tracker.kill_process()
+        wait_until(lambda: not peer.get_status()["tracker_connected"], "tracker loss detected", 60)
         if IS_SUSPENSION:
             peer.process.send_signal(signal.SIGSTOP)
         site.cluster.origin.run_command("withdraw", "--reason", "broken", PATH)
@@ -47,7 +49,7 @@ def check_promise():
         connection.request("GET", f"/{PATH}")
         peer.process.send_signal(signal.SIGCONT)
         response = connection.getresponse()
-        return response.status != 404, f"the withdrawn file got status {response.status} with {len(response.read())} bytes"
+        return response.status != 404, f"the withdrawn file got status {response.status} with {len(response.read())} bytes", has_query_timed_out(peer)
 
 
-run_check(check_promise)
+run_check(lambda: repeat_after_query_timeout(check_promise))

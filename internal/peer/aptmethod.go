@@ -43,16 +43,12 @@ type clientLimitState struct {
 
 // OpenForApt implements [gateway.Archive].
 func (p *peer) OpenForApt(ctx context.Context, request aptmethod.Request) (gateway.File, error) {
-	file, err := p.openWithSourceCheck(ctx, request)
+	openFile := func() (gateway.File, error) { return p.openWithSourceCheck(ctx, request) }
+	contentHash, err := index.ParseHash(request.SHA256)
 	if err != nil {
-		return nil, err
+		return openFile()
 	}
-	// The check follows the opening, so that it delays neither the download nor a refusal.
-	if err := p.checkMissedWithdrawal(request); err != nil {
-		file.Close()
-		return nil, err
-	}
-	return file, nil
+	return p.openUnlessWithdrawn(request.Path, contentHash, openFile)
 }
 
 func (p *peer) openWithSourceCheck(ctx context.Context, request aptmethod.Request) (gateway.File, error) {

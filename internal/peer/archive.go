@@ -47,7 +47,9 @@ func (p *peer) Open(ctx context.Context, archivePath string) (gateway.File, erro
 	if err != nil {
 		return nil, err
 	}
-	return p.openResolved(ctx, resolved)
+	return p.openUnlessWithdrawn(archivePath, resolved.SHA256, func() (gateway.File, error) {
+		return p.openResolved(ctx, resolved)
+	})
 }
 
 // openRelease answers a suite's root file only from the newest generation, because it determines what apt installs.

@@ -74,6 +74,7 @@ func (p *peer) handleGet(
 	if err != nil {
 		return FileTotals{}, err
 	}
+	p.queryMissedWithdrawals()
 	totals := FileTotals{FileCount: len(entries)}
 	for _, entry := range entries {
 		totals.TotalSize += entry.Size

@@ -1,13 +1,14 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"sync"
 	"time"
 
-	"pkgswarm/internal/aptmethod"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/gateway"
 )
 
 const (
@@ -26,15 +27,33 @@ type missedWithdrawalState struct {
 	queryEndTime time.Time
 }
 
-// checkMissedWithdrawal asks the servers if an outage or a suspension may have ended undetected,
-// and then fails if the requested package is withdrawn.
-func (p *peer) checkMissedWithdrawal(request aptmethod.Request) error {
-	contentHash, err := index.ParseHash(request.SHA256)
-	if isPackage := err == nil && !strings.HasPrefix(request.Path, "dists/"); !isPackage {
-		return nil
+// mayHaveMissedWithdrawal reports whether an outage or a suspension may have ended undetected.
+func (p *peer) mayHaveMissedWithdrawal() bool {
+	return p.network.watcher.HasUnreportedSuspension() || p.heads.IsInterrupted() || p.heads.IsIsolated()
+}
+
+// openUnlessWithdrawn runs openFile and, for a package, queryMissedWithdrawals concurrently, so that their timeouts
+// overlap. A withdrawal of contentHash also replaces an error of openFile, after which apt would use its mirror.
+func (p *peer) openUnlessWithdrawn(
+	archivePath string, contentHash index.Hash, openFile func() (gateway.File, error),
+) (gateway.File, error) {
+	if strings.HasPrefix(archivePath, "dists/") {
+		return openFile()
 	}
-	p.queryMissedWithdrawals()
-	return p.checkWithdrawal(contentHash)
+	var query sync.WaitGroup
+	if p.mayHaveMissedWithdrawal() {
+		query.Go(p.queryMissedWithdrawals)
+	}
+	file, err := openFile()
+	if query.Wait(); err != nil {
+		return nil, cmp.Or(p.checkWithdrawal(contentHash), err)
+	}
+	p.queryMissedWithdrawals() // The peer may have detected an outage during openFile.
+	if err := p.checkWithdrawal(contentHash); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
 }
 
 // confirmWithdrawals waits for the withdrawals that the peer may have missed, and reports whether it has them.
@@ -50,7 +69,7 @@ func (p *peer) confirmWithdrawals(ctx context.Context) bool {
 }
 
 func (p *peer) queryMissedWithdrawals() {
-	if !p.network.watcher.HasUnreportedSuspension() && !p.heads.IsInterrupted() && !p.heads.IsIsolated() {
+	if !p.mayHaveMissedWithdrawal() {
 		return
 	}
 	state := &p.missedWithdrawals
@@ -61,6 +80,8 @@ func (p *peer) queryMissedWithdrawals() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), withdrawalQueryTimeout)
 	defer cancel()
-	_ = p.heads.Confirm(ctx) // Without an answer, the stored state applies.
+	if p.heads.Confirm(ctx) != nil && ctx.Err() != nil {
+		p.logger.Info("the query for missed withdrawals timed out; the stored ones apply")
+	}
 	state.queryEndTime = time.Now().Round(0)
 }

@@ -43,7 +43,11 @@ func (p *peer) watchNetwork(ctx context.Context) error {
 			p.exchange.CloseSessions(func(*transport.Conn) bool { return true })
 			p.servers.ResetConnections()
 			p.tracker.Reconnect()
-			p.heads.HandleInterruption()
+			if p.network.watcher.HasUnreportedSuspension() {
+				p.heads.HandleSuspension()
+			} else {
+				p.heads.HandleInterruption()
+			}
 		}
 		p.changes.NotifyAll()
 	})

@@ -11,11 +11,22 @@ import (
 	"pkgswarm/internal/aptmethod"
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/daemon/monitoring"
+	"pkgswarm/internal/format/index"
 )
 
 const overridesRetryInterval = time.Second
 
 func (p *peer) isOnHold() bool { return p.local.State().HeldHead != nil }
+
+// readSavedHold returns the catalog's head if the apt method's copy records a hold, and otherwise nil.
+// With an empty catalog that head is zero, so that the peer shows no generation until the hold ends.
+func (p *peer) readSavedHold() *index.Head {
+	if !aptmethod.ReadOverrides(p.config.StateDirectory).IsOnHold {
+		return nil
+	}
+	head, _ := p.catalog.Head()
+	return &head
+}
 
 func (p *peer) buildOverrides() aptmethod.Overrides {
 	hasState, roster := p.states.State() != nil, p.states.Roster()

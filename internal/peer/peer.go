@@ -128,7 +128,12 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	}
 	defer lock.Close()
 
-	p.local, err = localstate.Open(p.formatStatePath(localStateName), p.swarm, logger)
+	p.catalog, err = catalog.OpenOrDefer(p.formatStatePath(catalogName))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, p.catalog.Close()) }()
+	p.local, err = localstate.OpenWithDefaultHold(p.formatStatePath(localStateName), p.swarm, p.readSavedHold(), logger)
 	if err != nil {
 		return err
 	}
@@ -138,17 +143,12 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		return err
 	}
 	defer p.states.Close()
-	p.catalog, err = catalog.Open(p.formatStatePath(catalogName))
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, p.catalog.Close()) }()
 	minFreeSpace, err := config.selectMinFreeSpace()
 	if err != nil {
 		return err
 	}
 	p.store, err = store.Open(p.formatStatePath(storeName), store.Options{
-		MaxSize: int64(config.MaxStoreSize), MinFreeSpace: minFreeSpace,
+		MaxSize: int64(config.MaxStoreSize), MinFreeSpace: minFreeSpace, DefersCreation: true,
 		IsProtected: p.isProtected, OnRemove: p.handleRemoval, OnRemoveRelayed: p.forgetBlob,
 		RemoveLinks: p.removeExportedLinks, Logger: logger,
 		OnRestore: p.handleRestore, OnRebuild: p.keyChanges.NotifyAll, HasKeyConflict: p.hasKeyConflict,
@@ -212,7 +212,7 @@ func (p *peer) createNetworkComponents() error {
 		OnMissing:         func(key index.BlobKey) { p.regenerator.RequestObject(key) },
 		OnContact:         p.heads.AddContact,
 		Gossip:            gossip{p.states, p.heads},
-		IsStateCurrent:    p.heads.IsCurrent,
+		IsStateCurrent:    func() bool { return !p.network.watcher.HasUnreportedSuspension() && p.heads.IsCurrent() },
 		OnCurrentNeighbor: p.heads.HandleCurrentNeighbor,
 	})
 	p.exchange.SetMaxDownloadRate(int64(p.config.MaxDownloadRate))

@@ -3,5 +3,7 @@
 - **Found by:** the model tester `catchup`.
 - **Symptom:** A replica with an old state directory deletes exported packages that the origin has stopped retaining.
 - **Cause:** The catch-up learns retired files only from the signed retired lists.
-- **Open:** No fix was tried. The restored replica has neither a signed hash nor a retirement generation for such a file.
-- **Test:** `e2e/scenarios/catchup-restore-shortens-retention.py`, an expected failure.
+- **Fix:** Each tree has a checksummed copy of the catalog's retired entries, `.pkgswarm/export-retired`. A switch stages them if the export is ahead of the catalog, a peer wrote the tree in place, and the epoch is the same. The files are verified against those hashes. That also covers a lost catalog or state directory.
+- **Cost:** One more file in each tree, and for each update of a tree one catalog scan, plus one for each section with retired entries. A full disk omits the file.
+- **Open:** A tree of 0.2.0 has no copy, and so no hash for such a file. Keeping it unverified could keep corrupt data (B3).
+- **Test:** `e2e/scenarios/catchup-restore-shortens-retention.py`; `--released` is an expected failure. `TestRetiredCopyAppliesOnlyIfIntactAndOfAnEarlierGenerationOfTheEpoch`.

@@ -3,7 +3,7 @@
 - **Found by:** the model tester `laptop`.
 - **Symptom:** A peer without a tracker misses a withdrawal in an outage. Before its next poll, apt installs the package from its cache, or from the mirror if the store is full.
 - **Cause:** The hook reads only the saved overrides, and a refusal precedes `checkMissedWithdrawal`.
-- **Fix:** The [hook's request](withdrawal-while-stopped.md) makes an isolated peer ask the servers.
-- **Cost:** If they are silent, an installation waits up to 1.5 s. The delay of `laptop-route-change-delays-stored-package.py` is 1.6 to 2.5 s instead of 1.7 s,
+- **Fix:** The [hook's request](withdrawal-while-stopped.md) makes an isolated peer ask the servers. The peer also asks them before it refuses a package.
+- **Cost:** If they are silent, an installation waits up to 1.5 s. The hook adds to the [delay after a route change](laptop-route-change-delays-stored-package.md),
   and `hedging-slow-answer-installs-withdrawn-package.py` now passes in the runs in which the waits outlast its slow answer.
 - **Test:** `e2e/scenarios/laptop-outage-query-misses-other-sources.py`.

@@ -1,8 +1,8 @@
 # Resumed peer uploads withdrawn file
 
 - **Found by:** the model tester `laptop`.
-- **Status:** Open; a known issue.
 - **Symptom:** Two peers are suspended during a withdrawal, and resume while no server answers. One uploads the file to the other.
 - **Cause:** A failed query ends the interruption in `headsource`.
-- **Fix:** None was attempted. A refusal to upload would end sharing while the servers are down.
-- **Test:** `e2e/scenarios/laptop-resumed-peer-uploads-withdrawn-file.py`, an expected failure.
+- **Fix:** A suspension counts as a start: uploads wait for a server, or for a trusted neighbor that is current. A route change does not, because the failure of a router would then end sharing on its whole LAN.
+- **Cost:** Peers that all resume while no server answers do not share until one does.
+- **Test:** `e2e/scenarios/laptop-resumed-peer-uploads-withdrawn-file.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The schedule used the absolute age of the file, and read back the time that it had just saved.
 - **Fix:** A time over a minute in the future starts a pass. A process ignores the modification time that its own save has left, and uses its deadline.
 - **Cost:** One more pass after the clock is set back. A file system that clamps times gets a pass at each start.
-- **Test:** `TestScrubTimeInTheFutureDoesNotDelayTheScrub` in `internal/origin`. The clamping has no test.
+- **Test:** `TestScrubTimeInTheFutureDoesNotDelayTheScrub` in `internal/origin`, and `TestClampedModificationTimeDoesNotChangeTheSchedule` in `internal/storage/scrub`.

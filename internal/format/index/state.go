@@ -148,6 +148,24 @@ func (s *Swarm) VerifyState(encoded []byte) (*SignedState, error) {
 	return s.VerifyUpdate(nil, encoded)
 }
 
+// IsForeignState distinguishes a state of another swarm from a damaged state of s. It reports whether encoded is
+// well-formed, and neither its certificate nor its roster is signed for s. known is a state of s, or nil.
+func (s *Swarm) IsForeignState(encoded []byte, known *SignedState) bool {
+	parts, err := decodeStateParts(encoded)
+	if err != nil || len(parts.certificate) < ed25519.SignatureSize {
+		return false
+	}
+	claimed, err := decodeCertificate(parts.certificate[:len(parts.certificate)-ed25519.SignatureSize])
+	if _, verifyErr := s.VerifyCertificate(parts.certificate); err != nil || verifyErr == nil {
+		return false
+	}
+	hasSignedRoster := func(key PublicKey) bool {
+		_, err := openDocument(s, rosterKind, key, parts.roster, decodeRoster)
+		return err == nil
+	}
+	return !hasSignedRoster(claimed.SigningKey) && (known == nil || !hasSignedRoster(known.Certificate.SigningKey))
+}
+
 // VerifyUpdate verifies a complete or partial state and merges it into current,
 // which may be nil. It returns current itself if encoded has nothing newer, and
 // does so without verification if encoded is under a revoked certificate.

@@ -40,6 +40,9 @@ const (
 // swarmIDPath holds the ID of the tree's swarm. A tree of version 0.2 or earlier lacks it.
 const swarmIDPath = index.MetadataDirectory + "/export-swarm"
 
+// retiredCopyPath holds the retired entries of the exported catalog. A tree of version 0.2 or earlier lacks it.
+const retiredCopyPath = index.MetadataDirectory + "/export-retired"
+
 // ErrCleanup reports that a generation was exported, but that another tree could not be updated.
 var ErrCleanup = errors.New("cannot update the spare tree")
 
@@ -90,8 +93,11 @@ func Open(directory, spareDirectory string, blobs *store.Store, onRestore func(i
 }
 
 func (e *Exporter) prepareDirectories() (err error) {
-	if err := errors.Join(durable.MkdirAllPublic(e.directory),
-		durable.MkdirAll(e.spareDirectory, directoryMode)); err != nil {
+	if err := durable.MkdirAllPublic(e.directory); err != nil {
+		return err
+	}
+	// Each export also creates the spare directory.
+	if err := durable.MkdirAll(e.spareDirectory, directoryMode); err != nil && !isDiskFull(err) {
 		return err
 	}
 	e.directory, err = filepath.Abs(e.directory)
@@ -175,12 +181,28 @@ func readGeneration(directory string) (generation uint64) {
 	return generation
 }
 
-// ReadMarkedGeneration returns the generation in the exported tree's marker, or zero unless the tree names swarmID.
-func (e *Exporter) ReadMarkedGeneration(swarmID index.Hash) uint64 {
-	if recorded, _ := os.ReadFile(filepath.Join(e.directory, swarmIDPath)); string(recorded) != swarmID.String() {
+// ReadMarkedGeneration returns the generation in the exported tree's marker, or zero if the tree is known to
+// belong to another swarm. knownState is a state of swarm, or nil.
+func (e *Exporter) ReadMarkedGeneration(swarm *index.Swarm, knownState *index.SignedState) uint64 {
+	recorded, err := os.ReadFile(filepath.Join(e.directory, swarmIDPath))
+	isForeign := string(recorded) != swarm.ID().String()
+	if err != nil {
+		encodedState, _ := e.ReadState()
+		isForeign = swarm.IsForeignState(encodedState, knownState)
+	}
+	if isForeign {
 		return 0
 	}
 	return readGeneration(e.directory)
+}
+
+// ReadRetiredCopy returns the result of [catalog.Reader.EncodeRetiredCopy] for the exported generation.
+// It returns nil unless a peer has written the tree in place.
+func (e *Exporter) ReadRetiredCopy() (encoded []byte) {
+	if _, isValid := checkIdentity(e.directory); isValid {
+		encoded, _ = os.ReadFile(filepath.Join(e.directory, retiredCopyPath))
+	}
+	return encoded
 }
 
 // ReadState returns the encoded signed state of the exported generation.

@@ -118,7 +118,7 @@ func (e *Exporter) readRetiredLists(generation catalog.Reader) map[string]index.
 // RestoreStore links the valid exported copies of generation's live and retired files, patches and index objects
 // into the store, if that lacks them.
 func (e *Exporter) RestoreStore(ctx context.Context, generation catalog.Reader) error {
-	var sources []store.LinkSource
+	var sources, retiredSources []store.LinkSource
 	addIfMissing := func(blob index.Blob, path string) {
 		if !e.blobs.IsComplete(blob.SHA256) {
 			sources = append(sources, store.LinkSource{Blob: blob, Path: filepath.Join(e.directory, path)})
@@ -132,14 +132,23 @@ func (e *Exporter) RestoreStore(ctx context.Context, generation catalog.Reader) 
 		if err != nil {
 			return err
 		}
+		sourceCount := len(sources)
 		if !record.Retired || debian.IsImmutablePath(record.Path) {
 			addIfMissing(record.Blob, record.Path)
 		}
 		for _, patch := range record.Patches {
 			addIfMissing(patch.Blob, index.FormatObjectPath(patch.SHA256))
 		}
+		if record.Retired {
+			sources, retiredSources = sources[:sourceCount], append(retiredSources, sources[sourceCount:]...)
+		}
 	}
 	if err := e.blobs.LinkFiles(ctx, sources, e.onRestore); err != nil {
+		return err
+	}
+	// Retired files above the store's limits must not block a switch.
+	err := e.blobs.LinkFiles(ctx, retiredSources, e.onRestore)
+	if isDiskFull(err) || err != nil && !errors.Is(err, store.ErrNoSpace) {
 		return err
 	}
 	// The histories, which are now stored, list the earlier deltas.

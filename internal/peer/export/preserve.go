@@ -44,7 +44,8 @@ func (e *Exporter) preserveUnknownFiles(ctx context.Context) error {
 
 func isExporterMetadata(relativePath string) bool {
 	_, isObject := parseObjectPath(relativePath)
-	return isObject || slices.Contains([]string{index.StatePath, markerPath, identityPath, swarmIDPath}, relativePath)
+	return isObject ||
+		slices.Contains([]string{index.StatePath, markerPath, identityPath, swarmIDPath, retiredCopyPath}, relativePath)
 }
 
 // hasArchiveContent reports whether the content at fullPath is stored or withdrawn.

@@ -97,6 +97,13 @@ func (e *Exporter) updateSpareTree(ctx context.Context, generation Generation) (
 	for relativePath, blob := range unlistedBlobs {
 		_ = update.linkBlob(relativePath, blob) // A retired file is optional.
 	}
+	retiredCopy, err := generation.Catalog.EncodeRetiredCopy()
+	if err == nil {
+		err = update.writeFile(retiredCopyPath, retiredCopy)
+	}
+	if err != nil && !isDiskFull(err) { // The copy is as optional as the retired files.
+		return nil, err
+	}
 	if err := update.removeUnexpected(ctx); err != nil {
 		return nil, err
 	}

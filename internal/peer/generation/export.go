@@ -19,7 +19,10 @@ import (
 // exportCheckInterval is the time between two checks that the export directory still exists.
 const exportCheckInterval = 5 * time.Second
 
-var errExportAhead = errors.New("the export never returns to an earlier generation")
+var (
+	errExportAhead      = errors.New("the export never returns to an earlier generation")
+	errStoreNotRestored = errors.New("cannot link the exported files into the store")
+)
 
 // readExportedState returns nil unless the export directory shows a generation of this swarm.
 func (s *Switcher) readExportedState() *index.SignedState {
@@ -40,7 +43,7 @@ func (s *Switcher) readExportedGeneration() uint64 {
 	if state := s.readExportedState(); state != nil || s.config.Exporter == nil {
 		return state.Version().Generation
 	}
-	return s.config.Exporter.ReadMarkedGeneration(s.config.Swarm.ID())
+	return s.config.Exporter.ReadMarkedGeneration(s.config.Swarm, s.config.States.State())
 }
 
 // readSavedExportState returns the last argument of saveExportState, or nil if the file is missing or invalid.
@@ -74,7 +77,7 @@ func (s *Switcher) isCurrentGenerationExported() bool {
 func (s *Switcher) exportStoredFiles(ctx context.Context) error {
 	// The update would delete the exported copies of the files that the store has lost.
 	if err := s.config.Exporter.RestoreStore(ctx, s.config.Catalog.Reader); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errStoreNotRestored, err)
 	}
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
@@ -147,7 +150,8 @@ func (s *Switcher) readUnrefreshedRoster() replicaTarget {
 	if target.withdrawnCount == 0 {
 		return replicaTarget{}
 	}
-	hasFailed := s.replica.lastFailure.Load() != nil && !s.isCurrentGenerationExported()
+	last := s.replica.lastFailure.Load()
+	hasFailed := last != nil && (errors.Is(last.err, errStoreNotRestored) || !s.isCurrentGenerationExported())
 	if s.readRefreshTarget() != (replicaTarget{}) && !hasFailed && !s.config.Catalog.IsCorrupt() {
 		return replicaTarget{}
 	}

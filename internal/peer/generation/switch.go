@@ -98,7 +98,7 @@ func (s *Switcher) waitUntilSupersededAndStalled(ctx context.Context, head index
 // switchGeneration stages head, stores the files that must be present when it is
 // shown, and commits it. A crash at any step leaves the previous generation current.
 func (s *Switcher) switchGeneration(ctx context.Context, head index.Head, state *index.SignedState) error {
-	incoming, err := s.config.Catalog.CatchUp(s.markIfAwaited(ctx), head, s.usesSection, s.startEarlyFetches(ctx, head))
+	incoming, err := s.stageGeneration(ctx, head)
 	if err != nil {
 		s.config.OnAbort(s.config.Catalog.Reader)
 		return err
@@ -119,6 +119,19 @@ func (s *Switcher) switchGeneration(ctx context.Context, head index.Head, state 
 		s.config.OnAbort(incoming.Reader)
 	}
 	return err
+}
+
+// stageGeneration stages head. If the export is ahead of the catalog, it adds the export's retired entries.
+func (s *Switcher) stageGeneration(ctx context.Context, head index.Head) (*catalog.Incoming, error) {
+	incoming, err := s.config.Catalog.CatchUp(s.markIfAwaited(ctx), head, s.usesSection, s.startEarlyFetches(ctx, head))
+	if err != nil || s.readExportedGeneration() <= s.config.Catalog.Generation() {
+		return incoming, err
+	}
+	if err := incoming.ApplyRetiredCopy(ctx, s.config.Exporter.ReadRetiredCopy()); err != nil {
+		incoming.Abort()
+		return nil, fmt.Errorf("apply the retired entries of the export: %w", err)
+	}
+	return incoming, nil
 }
 
 // storeRequiredFiles repeats its pass until the store has lost no live file during one.

@@ -159,7 +159,9 @@ func (s *Source) runInterruptionQueries(ctx context.Context) {
 	for ctx.Err() == nil && s.changes.WaitUntil(ctx, s.IsInterrupted) == nil {
 		interruptionCount := s.interruptionCount.Load()
 		queryContext, cancel := context.WithTimeout(ctx, serverTimeout)
-		_ = s.Confirm(queryContext) // As after a start, stored files are served without an answer.
+		if s.Confirm(queryContext) == nil { // As after a start, stored files are also served without an answer.
+			s.recordAnswer()
+		}
 		cancel()
 		s.queriedInterruptionCount.Store(interruptionCount)
 		s.config.OnProgress()

@@ -70,11 +70,13 @@ type Source struct {
 	nextRound *queryRound
 	// contacts lists reachable past neighbors, newest last.
 	contacts []discovery.Contact
+	// trustedContacts is the value of contacts at the start or at the last suspension.
+	trustedContacts []discovery.Contact
 }
 
 // New returns a source that has no answer yet.
 func New(config Config) *Source {
-	return &Source{config: config, contacts: slices.Clone(config.Contacts)}
+	return &Source{config: config, contacts: slices.Clone(config.Contacts), trustedContacts: config.Contacts}
 }
 
 // Receive verifies a signed state from any sender, and adopts its newer parts.
@@ -100,7 +102,7 @@ func (s *Source) Receive(encodedState []byte) error {
 // IsFirstQueryDone reports whether every source has answered, failed or timed out since the start.
 func (s *Source) IsFirstQueryDone() bool { return s.isFirstQueryDone.Load() }
 
-// IsCurrent reports whether the peer has learned what it missed while it was stopped: a tracker,
+// IsCurrent reports whether the peer has learned what it missed while it was stopped or suspended: a tracker,
 // the origin or a mirror has answered with the peer's newest head. If none does, a trusted neighbor
 // that is current and has the same state replaces them. It is false during the query of HandleInterruption.
 func (s *Source) IsCurrent() bool {
@@ -133,6 +135,17 @@ func (s *Source) HandleInterruption() {
 	s.changes.NotifyAll()
 }
 
+// HandleSuspension is like HandleInterruption, but as after a start, IsCurrent stays false until a source answers.
+func (s *Source) HandleSuspension() {
+	s.mutex.Lock()
+	s.trustedContacts = slices.Clone(s.contacts)
+	s.mutex.Unlock()
+	s.neighborVersion.Store(nil)
+	s.trustedVersion.Store(nil)
+	s.hasAnswer.Store(false)
+	s.HandleInterruption()
+}
+
 // AreMirrorsUnreachable reports whether no mirror answered the last query, poll or download that asked one.
 func (s *Source) AreMirrorsUnreachable() bool { return s.areMirrorsUnreachable.Load() }
 
@@ -140,10 +153,13 @@ func (s *Source) AreMirrorsUnreachable() bool { return s.areMirrorsUnreachable.L
 func (s *Source) SetMirrorsReachable(isReachable bool) { s.areMirrorsUnreachable.Store(!isReachable) }
 
 // HandleCurrentNeighbor records the state version of a neighbor that claims IsCurrent. A neighbor is trusted if it is
-// on the LAN or in Config.Contacts. Identities change with each start, so such a contact has run since before this one.
+// on the LAN or in trustedContacts. Identities change with each start, so such a contact has not restarted meanwhile.
 func (s *Source) HandleCurrentNeighbor(id discovery.PeerID, isOnLAN bool, version index.StateVersion) {
 	s.neighborVersion.Store(&version)
-	if isOnLAN || slices.ContainsFunc(s.config.Contacts, func(past discovery.Contact) bool { return past.ID == id }) {
+	s.mutex.Lock()
+	isTrusted := slices.ContainsFunc(s.trustedContacts, func(past discovery.Contact) bool { return past.ID == id })
+	s.mutex.Unlock()
+	if isOnLAN || isTrusted {
 		s.trustedVersion.Store(&version)
 		s.acceptTrustedVersion()
 	}

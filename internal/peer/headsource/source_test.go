@@ -316,3 +316,26 @@ func TestSourceIsNotCurrentDuringTheQueryAfterAnInterruption(t *testing.T) {
 		}
 	})
 }
+
+func TestSourceIsNotCurrentAfterASuspensionUntilASourceAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startSource(t, network{nil, 2, 2})
+		synctest.Wait() // runSecondQuery must end before the suspension.
+		requireCurrent := func(event string, expected bool) {
+			f.WaitForFirstAnswer(t.Context())
+			if actual := f.IsCurrent(); actual != expected {
+				t.Errorf("IsCurrent after %s: expected %t, actual %t", event, expected, actual)
+			}
+		}
+		f.network.Store(&network{errHanging, refusing, hanging})
+		f.HandleSuspension()
+		requireCurrent("a failed query", false)
+		f.HandleCurrentNeighbor(unknownID, false, f.config.States.StateVersion())
+		requireCurrent("the claim of an unknown neighbor", false)
+		f.HandleCurrentNeighbor(pastID, false, f.config.States.StateVersion())
+		requireCurrent("the claim of a past neighbor", true)
+		f.network.Store(&network{nil, refusing, refusing})
+		f.HandleSuspension()
+		requireCurrent("the answer of a tracker", true)
+	})
+}

@@ -28,7 +28,7 @@ import (
 
 const (
 	formatVersion = 1
-	// backupSuffix names a second copy, which is read if the first is damaged. Only its hold and
+	// backupSuffix names a second copy, which is read if the first is missing or damaged. Only its hold and
 	// served generation are always current.
 	backupSuffix      = ".backup"
 	saveRetryInterval = time.Second
@@ -92,20 +92,27 @@ func readEnvelope(path string) (envelope fileEnvelope, err error) {
 	return envelope, err
 }
 
-// Open loads the file at path, or its backup if it is damaged. Without either, it uses defaults.
+// Open loads the file at path, or its backup if it is missing or damaged. Without either, it uses defaults.
 func Open(path string, swarm *index.Swarm, logger *slog.Logger) (*File, error) {
+	return OpenWithDefaultHold(path, swarm, nil, logger)
+}
+
+// OpenWithDefaultHold is like Open, but heldHead is the default of [State.HeldHead].
+func OpenWithDefaultHold(path string, swarm *index.Swarm, heldHead *index.Head, logger *slog.Logger) (*File, error) {
 	state := &State{RolloutBucket: rand.IntN(index.FullRollout), UsedIndexes: map[string]int64{}}
 	envelope, err := readEnvelope(path)
-	if errors.Is(err, errDamaged) {
+	if errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) {
 		if backup, backupErr := readEnvelope(path + backupSuffix); backupErr == nil {
-			logger.Error("restoring damaged local state from its backup", "path", path)
+			logger.Error("restoring missing or damaged local state from its backup", "path", path)
 			envelope, err = backup, nil
 		}
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
+		state.HeldHead = heldHead
 	case errors.Is(err, errDamaged):
-		logger.Error("replacing damaged local state; repeat 'pkgswarm hold' if the peer was on hold", "path", path)
+		logger.Error("replacing damaged local state", "path", path, "on_hold", heldHead != nil)
+		state.HeldHead = heldHead
 	case err != nil:
 		return nil, err
 	case envelope.FormatVersion != formatVersion:

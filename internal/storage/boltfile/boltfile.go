@@ -49,12 +49,15 @@ type Config struct {
 	// Initialize writes the first values of a new file.
 	Initialize func(*bbolt.Tx) error
 	Logger     *slog.Logger
+	// DefersCreation makes Open return a damaged database, which [DB.Recreate] replaces,
+	// if a new file does not fit on the disk or its directory is missing.
+	DefersCreation bool
 }
 
 // DB is an open database. Its methods are safe for concurrent use.
 type DB struct {
 	config    Config
-	bolt      *bbolt.DB
+	bolt      *bbolt.DB // nil if the creation was deferred
 	lock      *os.File
 	isDamaged atomic.Bool
 	// hasFailedCommit is set until resolveFailedCommit succeeds.
@@ -66,25 +69,55 @@ type DB struct {
 // Open opens the file. It creates a missing file and replaces a damaged one. If
 // the file is already open, the error wraps [durable.ErrLocked].
 func Open(config Config) (*DB, error) {
-	db, err := openFile(config)
+	db, err := openOrCreateFile(config)
 	if errors.Is(err, ErrDamaged) {
-		return replaceFile(config, err)
+		db, err = replaceFile(config, err)
+	}
+	if config.DefersCreation && (isDiskFull(err) || errors.Is(err, fs.ErrNotExist)) && isMissing(config.Path) {
+		config.Logger.Warn("cannot create a database yet", "path", config.Path, "error", err)
+		db = &DB{config: config}
+		db.isDamaged.Store(true)
+		return db, nil
 	}
 	return db, err
 }
 
+func isDiskFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+
+func isMissing(path string) bool {
+	_, err := os.Lstat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
 // Recreate waits for the open transactions, closes db and returns an empty database at its path.
 func (db *DB) Recreate(cause error) (*DB, error) {
+	if db.bolt == nil {
+		return createEmptyFile(db.config)
+	}
 	_ = db.Close() // The content is discarded.
 	return replaceFile(db.config, cause)
 }
 
 func replaceFile(config Config, cause error) (*DB, error) {
 	config.Logger.Warn("rebuilding a damaged database", "path", config.Path, "cause", cause)
+	return createEmptyFile(config)
+}
+
+func createEmptyFile(config Config) (*DB, error) {
 	if err := errors.Join(os.RemoveAll(config.Path), durable.MkdirAll(filepath.Dir(config.Path), 0o700)); err != nil {
 		return nil, err
 	}
-	return openFile(config)
+	return openOrCreateFile(config)
+}
+
+// openOrCreateFile is like openFile, but leaves no incomplete new file on a full disk.
+func openOrCreateFile(config Config) (*DB, error) {
+	isNew := isMissing(config.Path)
+	db, err := openFile(config)
+	if isNew && isDiskFull(err) {
+		_ = os.Remove(config.Path) // The creation itself may have failed.
+	}
+	return db, err
 }
 
 func openFile(config Config) (*DB, error) {
@@ -154,6 +187,9 @@ func (db *DB) mapFile() error {
 
 // Close waits for the open transactions and closes the file. It may be repeated.
 func (db *DB) Close() error {
+	if db.bolt == nil {
+		return nil
+	}
 	defer func() { _ = durable.CloseLockedFile(db.lock) }() // It fails if Close is repeated.
 	if !db.IsDamaged() {
 		return db.bolt.Close()
@@ -201,7 +237,7 @@ func (db *DB) RunGuarded(operation func() error) (err error) {
 // Begin starts a transaction. The caller uses it within [DB.RunGuarded], and ends it.
 func (db *DB) Begin(isWritable bool) (tx *bbolt.Tx, err error) {
 	err = db.RunGuarded(func() error {
-		if isWritable && db.IsDamaged() {
+		if db.bolt == nil || isWritable && db.IsDamaged() {
 			return ErrDamaged
 		}
 		// A fault on a meta page would leave bbolt's locks held, so truncation is checked first.

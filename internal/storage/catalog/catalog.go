@@ -32,10 +32,16 @@ type Catalog struct {
 
 // Open opens the database file at path, in an existing directory. It creates a
 // missing file and replaces a corrupt one with an empty catalog.
-func Open(path string) (*Catalog, error) {
+func Open(path string) (*Catalog, error) { return loadCatalog(path, false) }
+
+// OpenOrDefer is like Open. If a new file does not fit on the disk, it returns an empty catalog
+// that counts as corrupt, so that the next CatchUp creates the file.
+func OpenOrDefer(path string) (*Catalog, error) { return loadCatalog(path, true) }
+
+func loadCatalog(path string, defersCreation bool) (*Catalog, error) {
 	catalog := &Catalog{path: path, writeLock: make(chan struct{}, 1)}
 	catalog.Reader = Reader{loadRevision: catalog.current.Load}
-	current, err := openDatabase(path)
+	current, err := openDatabase(path, defersCreation)
 	if err != nil {
 		return nil, err
 	}

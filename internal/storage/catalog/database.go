@@ -13,16 +13,19 @@ import (
 type database struct{ *boltfile.DB }
 
 // openDatabase opens or creates the file at path and returns its committed revision.
-func openDatabase(path string) (*revision, error) {
+func openDatabase(path string, defersCreation bool) (*revision, error) {
 	file, err := boltfile.Open(boltfile.Config{
 		Path: path, BucketNames: []string{metaBucket, rowBucket, pathBucket, blobBucket, retiredBucket},
-		Logger:     slog.Default(),
+		Logger: slog.Default(), DefersCreation: defersCreation,
 		Initialize: func(tx *bbolt.Tx) error { return transaction{tx}.saveRevision(&revision{}) },
 	})
 	if err != nil {
 		return nil, err
 	}
 	committed := &revision{database: database{file}}
+	if file.IsDamaged() {
+		return committed, nil
+	}
 	if err = committed.database.read(committed.loadRevision); err == nil {
 		err = committed.deriveGenerations()
 	}

@@ -26,6 +26,9 @@ const maxClockCorrection = time.Minute
 // positionSize is the size of an encoded position: the hash, and the start time in Unix seconds.
 const positionSize = len(index.Hash{}) + 8
 
+// setFileTimes is a variable for fault injection.
+var setFileTimes = os.Chtimes
+
 // Config describes the scrubs of one store. All fields are required.
 type Config struct {
 	Store  *store.Store
@@ -146,7 +149,7 @@ func (c Config) readTime() time.Time {
 
 // saveTime sets the modification time of TimePath to endTime.
 func (c Config) saveTime(endTime time.Time) {
-	err := errors.Join(durable.WriteFile(c.TimePath, nil, 0o644), os.Chtimes(c.TimePath, endTime, endTime))
+	err := errors.Join(durable.WriteFile(c.TimePath, nil, 0o644), setFileTimes(c.TimePath, endTime, endTime))
 	if err != nil {
 		c.Logger.Warn("scrub time not saved", "error", err)
 	}

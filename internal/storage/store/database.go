@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 
@@ -46,12 +45,13 @@ type database struct {
 }
 
 // openFile opens the database and reports whether files may lack their records.
-func (d *database) openFile(logger *slog.Logger) (needsRebuild bool, err error) {
+func (d *database) openFile(options Options) (needsRebuild bool, err error) {
 	bucketNames := []string{string(recordBucket), string(keyBucket), string(pieceRootBucket), string(counterBucket)}
 	d.file, err = boltfile.Open(boltfile.Config{
-		Path: d.path, BucketNames: bucketNames, Initialize: initializeCounters, Logger: logger,
+		Path: d.path, BucketNames: bucketNames, Initialize: initializeCounters, Logger: options.Logger,
+		DefersCreation: options.DefersCreation,
 	})
-	if err != nil {
+	if err != nil || d.file.IsDamaged() { // useFile creates a deferred file, and starts the rebuild.
 		return false, err
 	}
 	err = d.file.View(func(tx *bbolt.Tx) error {

@@ -30,6 +30,10 @@ func (s *Store) LinkFiles(ctx context.Context, sources []LinkSource, onComplete 
 }
 
 func (s *Store) linkGroup(ctx context.Context, sources []LinkSource, onComplete func(index.Blob)) error {
+	// A missing directory of the store must not count as a missing source.
+	if err := s.disk.createDirectories(); err != nil {
+		return err
+	}
 	batch := s.NewBatch()
 	defer batch.Release()
 	var mutex sync.Mutex

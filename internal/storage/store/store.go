@@ -13,11 +13,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
@@ -64,6 +68,9 @@ type Options struct {
 	// HasKeyConflict, if not nil, reports whether the key of a blob belongs to other content, as it can after
 	// a fork. Such a key is not associated with the blob. The rules of IsProtected apply.
 	HasKeyConflict func(index.Blob) bool
+	// DefersCreation lets Open succeed if the directories or a new database do not fit on the disk.
+	// Without a database the store has no blob, and each use tries to create it.
+	DefersCreation bool
 	// Logger defaults to [slog.Default].
 	Logger *slog.Logger
 
@@ -160,17 +167,20 @@ func Open(directory string, options Options) (*Store, error) {
 		return !s.isRelayed(contentHash) && options.IsProtected(contentHash)
 	}
 	s.database = &database{path: filepath.Join(directory, databaseName), onReset: s.startRebuild}
-	if err := s.disk.createDirectories(); err != nil {
+	err := s.disk.createDirectories()
+	lacksDirectory := options.DefersCreation && matchesAny(err, unix.ENOSPC, unix.EDQUOT)
+	if err != nil && !lacksDirectory {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
-	needsRebuild, err := s.database.openFile(options.Logger)
+	needsRebuild, err := s.database.openFile(options)
 	if err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	// A killed process may have renamed files without syncing the directory.
-	err = errors.Join(s.disk.syncBlobDirectory(), s.loadIdlePartials(), s.takeRelayedList(), s.loadRelayMarkers())
-	if err != nil {
+	errs := []error{s.disk.syncBlobDirectory(), s.loadIdlePartials(), s.takeRelayedList(), s.loadRelayMarkers()}
+	errs = slices.DeleteFunc(errs, func(err error) bool { return lacksDirectory && errors.Is(err, fs.ErrNotExist) })
+	if err := errors.Join(errs...); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store: %w", err), s.Close())
 	}
 	if needsRebuild {

@@ -1,0 +1,45 @@
+package catalog_test
+
+import (
+	"bytes"
+	"testing"
+
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/testing/peertest"
+	"pkgswarm/internal/testing/testcheck"
+)
+
+func TestRetiredCopyAppliesOnlyIfIntactAndOfAnEarlierGenerationOfTheEpoch(t *testing.T) {
+	const retiredPath = "pool/a_1_arm64.deb"
+	archive := peertest.NewArchive(t)
+	earlierHead := archive.Publish(map[string]string{"kept": "kept"}).Head.Head
+	archive.Publish(map[string]string{"kept": "kept", retiredPath: "retired"})
+	head := archive.Publish(map[string]string{"kept": "kept"}).Head.Head
+	encoded, err := archive.Catalog.EncodeRetiredCopy()
+	testcheck.RequireNoError(t, err)
+	damaged := bytes.Clone(encoded)
+	damaged[len(damaged)-30] ^= 1
+	nextEpochHead := head
+	for index.ComputeEpoch(nextEpochHead.Generation) == index.ComputeEpoch(head.Generation) {
+		nextEpochHead.Generation *= 2
+	}
+	for name, testCase := range map[string]struct {
+		head     index.Head
+		encoded  []byte
+		expected uint64
+	}{
+		"intact": {head, encoded, head.Generation}, "damaged": {head, damaged, 0}, "missing": {head, nil, 0},
+		"earlier head": {earlierHead, encoded, 0}, "next epoch": {nextEpochHead, encoded, 0},
+	} {
+		target := peertest.OpenCatalog(t)
+		incoming, err := target.CatchUp(t.Context(), testCase.head, nil, archive.OpenObject)
+		testcheck.RequireNoError(t, err)
+		testcheck.RequireNoError(t, incoming.ApplyRetiredCopy(t.Context(), testCase.encoded))
+		testcheck.RequireNoError(t, incoming.Commit())
+		record, _, err := target.Lookup(retiredPath)
+		testcheck.RequireNoError(t, err)
+		if record.RetiredGeneration != testCase.expected {
+			t.Errorf("%s: RetiredGeneration: expected %d, actual %d", name, testCase.expected, record.RetiredGeneration)
+		}
+	}
+}
