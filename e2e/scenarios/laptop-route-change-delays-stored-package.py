@@ -4,7 +4,7 @@
 Trigger: the machine joins a network that drops the packets to every server. apt then downloads a package that the peer has stored.
 Expected: that takes less than 1 s longer than before. The control's network drops nothing.
 Each duration is a minimum of several runs, from apt's request to its method until the method's answer, so that host load adds little.
-With --whole-command, one run of the whole command counts, which includes the hook.
+With --whole-command, one whole installation counts, which includes the hook.
 """
 # variants: --whole-command
 
@@ -27,10 +27,12 @@ ATTEMPT_INTERVAL_S = 5.5
 
 
 def measure_download(machine):
-    result = machine.run_script(COMMAND)
+    result = machine.run_script("apt-get clean && apt-get --yes --reinstall install hello" if IS_WHOLE_COMMAND else COMMAND)
     assert result.returncode == 0, result.output
+    if IS_WHOLE_COMMAND:
+        return result.duration_s
     start_time, *_, end_time = map(float, re.findall(r"time=([0-9.]+)", result.output))
-    return result.duration_s if IS_WHOLE_COMMAND else end_time - start_time
+    return end_time - start_time
 
 
 def check_promise():
