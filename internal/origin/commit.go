@@ -40,6 +40,7 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 	if p.request.DryRun {
 		return nil
 	}
+	p.deltas.AllowRetries()
 	if p.result.Unchanged {
 		return p.confirmGeneration(ctx)
 	}

@@ -7,8 +7,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/daemon/config"
+	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/trackerwire"
 	"pkgswarm/internal/peer/rebuild"
 )
 
@@ -118,6 +120,11 @@ func (c *Config) validate() error {
 		return config.ValueError{Key: "poll-interval", Value: c.PollInterval, Reason: tooShort}
 	case c.MirrorCheckInterval < minInterval:
 		return config.ValueError{Key: "mirror-check-interval", Value: c.MirrorCheckInterval, Reason: tooShort}
+	case c.Listen == service.ActivatedAddress:
+		return config.ValueError{Key: "listen", Value: c.Listen, Reason: "expected HOST:PORT"}
+	case len(c.Region) > trackerwire.MaxRegionLength:
+		reason := fmt.Sprintf("must have at most %d bytes", trackerwire.MaxRegionLength)
+		return config.ValueError{Key: "region", Value: c.Region, Reason: reason}
 	case c.RetainedGenerations == 0:
 		return config.ValueError{Key: "retained-generations", Value: 0, Reason: "must be at least 1"}
 	}

@@ -30,7 +30,7 @@ const (
 	bytesPerThread = 12 << 20
 	// resultRetention is the time for which a result waits for the publish of its target.
 	resultRetention = 7 * 24 * time.Hour
-	// maxAttemptCount limits the builds of one pair until a restart. The OOM killer may end every one of them.
+	// maxAttemptCount limits the consecutive builds of one pair. The OOM killer may end every one of them.
 	maxAttemptCount = 3
 	// buildTimeout ends a worker that hangs.
 	buildTimeout = 2 * time.Hour
@@ -135,6 +135,15 @@ func (b *Builder) ListUnbuilt(pairs []Pair) []Pair {
 			return true
 		}
 		return baseErr != nil
+	})
+}
+
+// AllowRetries gives each pair without an attempt left one more, because the cause of its failures may have ended.
+func (b *Builder) AllowRetries() {
+	b.updateState(func() {
+		for name, failureCount := range b.failureCounts {
+			b.failureCounts[name] = min(failureCount, maxAttemptCount-1)
+		}
 	})
 }
 

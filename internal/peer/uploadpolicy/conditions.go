@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	busTimeout = 3 * time.Second
+	busTimeout    = 3 * time.Second
+	busRetryDelay = time.Second
 
 	// The values of NMMetered that mean a metered connection.
 	meteredYes      = uint32(1)
@@ -82,13 +83,20 @@ func watchBus(ctx context.Context, onRead func(Conditions)) error {
 		}
 	}
 	setupTimer.Stop()
+	var metered, onBattery any
 	for isOpen := true; isOpen; {
-		metered := networkManager.readProperty(ctx, bus, "Metered")
-		isOnBattery, hasUPower := uPower.readProperty(ctx, bus, "OnBattery").(bool)
+		readErr := errors.Join(
+			networkManager.readProperty(ctx, bus, "Metered", &metered),
+			uPower.readProperty(ctx, bus, "OnBattery", &onBattery),
+		)
+		isOnBattery, hasUPower := onBattery.(bool)
 		var nextRead <-chan time.Time
 		if !hasUPower {
 			isOnBattery = isHostOnBattery()
 			nextRead = time.After(powerSupplyInterval)
+		}
+		if readErr != nil {
+			nextRead = time.After(busRetryDelay)
 		}
 		onRead(Conditions{IsMetered: metered == meteredYes || metered == meteredGuessYes, IsOnBattery: isOnBattery})
 		select {
@@ -99,14 +107,18 @@ func watchBus(ctx context.Context, onRead func(Conditions)) error {
 	return dbus.ErrClosed
 }
 
-// readProperty returns nil if the service does not answer. It never starts the service.
-func (s busService) readProperty(ctx context.Context, bus *dbus.Conn, property string) any {
+// readProperty sets *value, to nil if the service is absent or refuses the call. Without an answer, it returns an
+// error and leaves *value unchanged. It never starts the service.
+func (s busService) readProperty(ctx context.Context, bus *dbus.Conn, property string, value *any) error {
 	ctx, cancel := context.WithTimeout(ctx, busTimeout)
 	defer cancel()
-	var value dbus.Variant
-	if bus.Object(s.name, s.path).CallWithContext(ctx, "org.freedesktop.DBus.Properties.Get", dbus.FlagNoAutoStart,
-		s.name, property).Store(&value) != nil {
-		return nil
+	var reply dbus.Variant
+	err := bus.Object(s.name, s.path).CallWithContext(ctx, "org.freedesktop.DBus.Properties.Get", dbus.FlagNoAutoStart,
+		s.name, property).Store(&reply)
+	refusal, isRefused := errors.AsType[dbus.Error](err)
+	if err != nil && (!isRefused || refusal.Name == "org.freedesktop.DBus.Error.NoReply") {
+		return err
 	}
-	return value.Value()
+	*value = reply.Value()
+	return nil
 }
