@@ -26,11 +26,15 @@ def check_promise():
         for name in "neighbor", "holder":
             peers.append(Peer(cluster, name))
             peers[-1].wait_for_generation(generation)
-            peers[-1].fetch_file(SHARED_PATH)
-            time.sleep(2)
+            wait_until(lambda: peers[-1].get_status()["reachable"], f"a tracker has probed the {name}", 60)
         neighbor, holder = peers
+        neighbor.fetch_file(SHARED_PATH)
         holder.fetch_file(PATH)
+        # Without the origin, the holder must open a session with the neighbor, and so saves it as a contact.
+        cluster.origin.kill_process()
+        holder.fetch_file(SHARED_PATH)
         holder.stop_process()
+        cluster.origin.start_process()
         servers = cluster.origin, *cluster.trackers
         if not IS_CONTROL:
             neighbor.process.send_signal(signal.SIGSTOP)
@@ -38,14 +42,14 @@ def check_promise():
                 server.kill_process()
             for server in servers:
                 server.start_process()
-            wait_until(cluster.origin.get_status, "origin started")
+        wait_until(cluster.origin.get_status, "origin started")
         cluster.origin.run_command("withdraw", PATH)
         time.sleep(2)
         for server in servers:
             server.kill_process()
         neighbor.process.send_signal(signal.SIGCONT)
         holder.start_process()
-        wait_until(holder.get_status, "holder started")
+        wait_until(lambda: holder.get_status()["neighbor_count"], "the holder has a session with the neighbor", 60)
         time.sleep(8)
         status_code, _ = neighbor.request_path(PATH)
         return status_code != 200, f"the neighbor got status {status_code} for the withdrawn file"

@@ -2,7 +2,7 @@
 """A1, A8: apt's Dl-Limit applies as without pkgswarm, where it limits the sum over all http repositories.
 
 Trigger: with a Dl-Limit of 200 KiB/s, apt downloads one package of the archive and one of another repository.
-Expected: the total rate is at most 1.4 times that of stock apt.
+Expected: the total rate is at most 1.4 times that of stock apt, in every trial.
 In the control, both packages belong to the archive.
 """
 
@@ -13,6 +13,8 @@ from lib.client import Archive, run_check, start_site
 
 PACKAGE_SIZE = 1_000_000
 MAX_RATE_RATIO = 1.4
+# A starved host lowers the rate of a trial, but cannot raise it.
+MAX_TRIAL_COUNT = 4
 
 
 def check_promise():
@@ -22,16 +24,24 @@ def check_promise():
         other_archive = Archive(site.cluster.directory / "other", site.archive.key)
         other_archive.write_suite([("unused", "1", 1000)] if IS_CONTROL else packages[1:])
         other_mirror = Mirror(other_archive.directory, host="127.0.0.4")
-        rates = []
-        for machine in (site.create_machine("trixie"), site.create_machine("trixie").enable_peer(site.start_peer("--prefetch=off"))):
+
+        def measure_rate(machine):
             machine.write_file("etc/apt/sources.list.d/other.list", f"deb {other_mirror.url} stable main\n")
             machine.write_file("etc/apt/apt.conf.d/20limit", 'Acquire::http::Dl-Limit "200";\n')
             machine.require_success("apt-get update --error-on=any")
             result = machine.run_script("apt-get --yes --download-only install first second")
             assert result.returncode == 0, result.output
-            rates.append(len(packages) * PACKAGE_SIZE / 1024 / result.duration_s)
-        return rates[1] > MAX_RATE_RATIO * rates[0], (
-            f"with Dl-Limit 200, stock apt received {rates[0]:.0f} KiB/s, and apt with pkgswarm {rates[1]:.0f} KiB/s")
+            return len(packages) * PACKAGE_SIZE / 1024 / result.duration_s
+
+        stock_rate = measure_rate(site.create_machine("trixie"))
+        for _ in range(MAX_TRIAL_COUNT):
+            peer = site.start_peer("--prefetch=off")
+            rate = measure_rate(site.create_machine("trixie").enable_peer(peer))
+            peer.kill_process()
+            if rate > MAX_RATE_RATIO * stock_rate:
+                break
+        return rate > MAX_RATE_RATIO * stock_rate, (
+            f"with Dl-Limit 200, stock apt received {stock_rate:.0f} KiB/s, and apt with pkgswarm {rate:.0f} KiB/s")
 
 
 run_check(check_promise)
