@@ -10,7 +10,7 @@ from lib import IS_CONTROL
 import shutil
 import time
 
-from lib.delta import build_versions, publish_packages, run_check, start_mirrored_cluster
+from lib.delta import build_package_in_process, build_versions, publish_packages, run_check, start_mirrored_cluster
 from lib.store import start_replica, wait_for_export
 
 SPECIFICATIONS = [(f"package{index}", 30_000, 1000) for index in range(600)]
@@ -19,7 +19,7 @@ SPECIFICATIONS = [(f"package{index}", 30_000, 1000) for index in range(600)]
 def check_export():
     with start_mirrored_cluster() as (cluster, _):
         for version in "12":
-            result = publish_packages(cluster, build_versions(cluster.directory, version, SPECIFICATIONS))
+            result = publish_packages(cluster, build_versions(cluster.directory, version, SPECIFICATIONS, build_package_in_process))
         assert result["delta_count"] == len(SPECIFICATIONS), result
         cluster.origin.kill_process()
         if not IS_CONTROL:

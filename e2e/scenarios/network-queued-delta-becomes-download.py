@@ -14,7 +14,7 @@ import contextlib
 import time
 
 from lib.cluster import start_cluster
-from lib.delta import build_versions, install_packages, publish_packages
+from lib.delta import DELTA_TIMEOUT_ARGUMENTS, build_versions, install_packages, publish_packages
 from lib.transfer import PipelinedClient, run_check, start_thread
 
 SPECIFICATIONS = [(f"package-{index}", 1_500_000, 150_000) for index in range(12)]
@@ -51,7 +51,7 @@ def run_trial(cluster):
 
 def check_promise():
     with contextlib.ExitStack() as stack, concurrent.futures.ThreadPoolExecutor(TRIAL_COUNT) as executor:
-        clusters = [stack.enter_context(start_cluster()) for _ in range(TRIAL_COUNT)]
+        clusters = [stack.enter_context(start_cluster(origin_arguments=DELTA_TIMEOUT_ARGUMENTS)) for _ in range(TRIAL_COUNT)]
         failures = [observation for is_complete, observation in executor.map(run_trial, clusters) if not is_complete]
     return not failures, f"{len(failures)} of {TRIAL_COUNT} upgrades are unfinished {failures[:1]}"
 

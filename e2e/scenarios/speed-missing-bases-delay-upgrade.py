@@ -21,7 +21,7 @@ def check():
     mirror = Mirror(bytes_per_second=5_000_000)
     with start_cluster([mirror.url]) as cluster:
         mirror.root_directory = cluster.archive_directory
-        restart_origin(cluster, "--delta-threads", "4", "--delta-timeout", "10m")
+        restart_origin(cluster, "--delta-threads", "4")
         old_packages, new_packages = (build_versions(cluster.directory, version, SPECIFICATIONS) for version in "12")
         publish_packages(cluster, old_packages)
         result = publish_packages(cluster, new_packages)
