@@ -13,4 +13,4 @@ A model's review of the tests of 0.2.0 listed these gaps. The outcomes are model
 | Fault schedules lack lying trackers and P7, and liveness probes with deltas. | Not addressed |
 | The model check omits roster changes, key rotation and index transfer. | Scenarios cover them on real processes. The model is unchanged. |
 | arm64 is only cross-compiled, and delta chains never ran on real packages. | Not addressed |
-| No test has 1,000 real peers. | At 021fdbb, `pkgswarm-bench faulty-generations --seed 701 --round-trip 0s --apt-count 5 --timeout 10m` completed all 4,500 upgrades of the 900 surviving peers, in 11 minutes on 32 saturated cores. Three unreachable peers waited about 65 s for a 64 MB file while the servers were idle; the cause is unknown. Of two earlier runs, one with link delay beside other load timed out in its set-up, and one was stopped after 520 s. |
+| No test has 1,000 real peers. | At 021fdbb, `pkgswarm-bench faulty-generations --seed 701 --round-trip 0s --apt-count 5 --timeout 10m` completed all 4,500 upgrades of the 900 surviving peers, in 11 minutes on 32 saturated cores. Three unreachable peers waited about 65 s for a 64 MB file while the servers were idle, [because of their uplinks](bugs/stall-slow-uplinks-beside-idle-origin.md). Of two earlier runs, one with link delay beside other load timed out in its set-up, and one was stopped after 520 s. |

@@ -2,11 +2,13 @@
 """G3: a silent origin does not delay the indexes that an idle mirror of the roster has.
 
 Trigger: the trackers run and the mirror is current, but the origin is suspended before a new peer's first `apt update`.
-Expected: the update ends within 6 s; the mirror alone needs under 1 s. The control's origin keeps running.
+Expected: the peer's index downloads take under 4 s in total, and the update less than one stall timeout (10 s).
+The control's origin keeps running.
 """
 
 from lib import IS_CONTROL
 
+import re
 import signal
 import time
 
@@ -14,7 +16,12 @@ from lib.apt import AptRoot, Mirror, write_suite
 from lib.cluster import start_cluster
 from lib.transfer import run_check
 
-MAX_DURATION_S = 6
+MAX_DOWNLOAD_DURATION_S, MAX_UPDATE_DURATION_S = 4, 10
+
+
+def read_download_durations(peer):
+    matches = re.findall(r'msg="download ended" size=\d+ duration=([\d.]+)(\w+)', peer.log_path.read_text("utf-8"))
+    return [float(value) * {"s": 1, "ms": 1e-3, "µs": 1e-6}[unit] for value, unit in matches]
 
 
 def check_promise():
@@ -23,16 +30,19 @@ def check_promise():
         mirror.directory = cluster.archive_directory
         write_suite(cluster.archive_directory, [("hello", "1", 20_000)])
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.start_peer("--log-level=debug")
         peer.wait_for_generation(generation)
         apt_root = AptRoot(cluster.directory / "apt", f"deb [trusted=yes] {mirror.url} stable main\n")
         apt_root.enable_gateway(peer, mirror.url, check=True)
         if not IS_CONTROL:
             cluster.origin.process.send_signal(signal.SIGSTOP)
-        start_time = time.monotonic()
+        start_time, earlier_count = time.monotonic(), len(read_download_durations(peer))
         result = apt_root.update_lists()
         duration_s = time.monotonic() - start_time
-        return result.returncode == 0 and duration_s < MAX_DURATION_S, f"apt exited {result.returncode} after {duration_s:.1f} s"
+        durations_s = read_download_durations(peer)[earlier_count:]
+        is_prompt = 0 < sum(durations_s) < MAX_DOWNLOAD_DURATION_S and duration_s < MAX_UPDATE_DURATION_S
+        return result.returncode == 0 and is_prompt, (
+            f"apt exited {result.returncode} after {duration_s:.1f} s; {len(durations_s)} downloads took {sum(durations_s):.1f} s")
 
 
 run_check(check_promise)

@@ -4,9 +4,15 @@
 - **Symptom:** With seed 21017, a replica's switch missed the limit of 5 s. With 1,200 files, b9e6a2a published nothing for
   2 minutes after its origin lost its disk, and a replica's first switch did not finish. On 2 cores, nine schedules with
   the race detector exceeded 2 minutes.
-- **Cause:** Not found, because nothing recurred and the logs are gone. The unchanged schedules passed once each, with
+- **Cause:** Not found, because the logs are gone. The unchanged schedules passed once each, with
   their limits, at load averages of 60 to 200 on 32 cores: 21017 with 12 peers, and with 10 peers all seeds of that
   campaign that have 1,200 files (20004, 20005, 20007 and 20015). Seed 20007 has an origin with an empty disk.
-  The run on 2 cores was not repeated.
+- **Repeated on 2 cores:** At dabb92e, with the race detector, 6 and 7 of the nine schedules failed in two runs, with the
+  same symptoms. The cores were shared with other load. In the second run, sampled peers waited over 30 times as long for
+  a processor as they ran. Both late replicas were waiting for the test's FUSE server in nearly every sample, and kept
+  writing. In the two examined schedules without a publish, the runner killed each attempt at its timeout.
+- **Repeated with 1,200 files:** Seeds 20005, 20007 and 20015 passed. **20004 failed** at load averages of 200 and more:
+  the replica on FUSE needed 117 s for one switch, fell two generations behind, and answered `InRelease` with 503 after
+  100 s. It logged no stalled download, and another peer switched within 3 s. Starvation is likely, but was not shown.
 - **Fix:** None of its own. The fault test starts all its schedules at once again.
 - **Test:** `pkgswarm-bench faults --peers COUNT --schedules 1 --seed SEED`.

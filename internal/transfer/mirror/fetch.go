@@ -34,6 +34,7 @@ type fetch struct {
 	unlockPieceHashes func()
 
 	resumable           []*server // servers that failed after progress, or were slow
+	usedReplacements    []*server // servers that have replaced another after a dry run
 	hasStalled          bool      // a transfer stalled
 	failures            []string
 	hasTransientFailure bool
@@ -217,6 +218,10 @@ func (f *fetch) tryServer(ctx context.Context, target *server, hasAlternative bo
 	case errors.Is(err, ErrInterrupted):
 		p.updateServers(func() { target.recordProgress(true) })
 		return true, err
+	case current.replacement != nil:
+		p.updateServers(func() { target.recordProgress(true) })
+		f.resumable, f.usedReplacements = append(f.resumable, target), append(f.usedReplacements, current.replacement)
+		return f.tryServer(ctx, current.replacement, hasAlternative)
 	case current.startTime.IsZero():
 		f.addFailure(target, err)
 		return false, nil

@@ -4,13 +4,17 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"pkgswarm/internal/storage/store"
 )
 
 // A staged file cannot move to another mirror without the loss of its bytes, and only a transfer shows whether that
 // mirror is faster. A slow staged transfer therefore continues, while a hedged transfer requests the same file from
-// another mirror. The first one to complete ends the other.
+// another mirror. The first one to complete ends the other. If the store has no room for a second copy, the hedged
+// transfer is a dry run: it only verifies the file, and its mirror then replaces the slow one.
 const (
 	// A hedged transfer must reach the preferred rate, or hedgeRateFactor times the rate of the slow one.
 	hedgeRateFactor = 2
@@ -20,7 +24,7 @@ const (
 
 var (
 	errHedgeBehind = errors.New("the primary transfer would complete before the hedged one")
-	errSuperseded  = errors.New("a hedged transfer has stored the file")
+	errSuperseded  = errors.New("a hedged transfer has completed first")
 )
 
 // hedgeState is shared by a slow transfer, the primary one, and its hedged transfers.
@@ -79,7 +83,10 @@ func (t *transfer) hedgeWhileSlow(
 // cancelWhenBehind cancels the body of a hedged transfer after a period at whose rates the primary transfer
 // completes first. If both share a slow link, the hedged one would only delay the file.
 // After a failure of the primary transfer, the comparison is with a new one at the preferred rate.
-func (t *transfer) cancelWhenBehind(body *response) {
+// A probe must then confirm that another server has the file. stop ends the probes.
+func (t *transfer) cancelWhenBehind(ctx context.Context, body *response) (stop func()) {
+	ctx, cancelProbes := context.WithCancel(ctx)
+	var probes sync.WaitGroup
 	var totalBytes, periodBytes int64
 	periodStart, primaryOffset, onRead := time.Now(), t.hedge.primaryBytes.Load(), body.onRead
 	body.onRead = func(byteCount int) {
@@ -95,9 +102,16 @@ func (t *transfer) cancelWhenBehind(body *response) {
 		}
 		primaryBytes, size := t.hedge.primaryBytes.Load(), t.location.Size
 		remainingPeriods := float64(size-totalBytes) / float64(periodBytes)
+		if t.isDryRun {
+			remainingPeriods += float64(size) / float64(periodBytes)
+		}
 		if hasPrimaryFailed {
-			if t.hasAlternative && remainingPeriods*preferredProgressBytes > float64(size) && !t.pool.isLinkSlow() {
-				body.cancel(errStalled)
+			if remainingPeriods*preferredProgressBytes > float64(size) && !t.pool.isLinkSlow() {
+				probes.Go(func() {
+					if t.probeAlternatives(ctx) {
+						body.cancel(errStalled)
+					}
+				})
 			}
 		} else if remainingPeriods*float64(primaryBytes-primaryOffset) > float64(size-primaryBytes) {
 			cause := errHedgeBehind
@@ -108,39 +122,63 @@ func (t *transfer) cancelWhenBehind(body *response) {
 		}
 		periodStart, primaryOffset, periodBytes = time.Now(), primaryBytes, 0
 	}
+	return func() {
+		cancelProbes()
+		probes.Wait()
+	}
+}
+
+// probeAlternatives reports whether one of t.hedgeAlternatives has the file.
+func (t *transfer) probeAlternatives(ctx context.Context) bool {
+	targets := slices.DeleteFunc(slices.Clone(t.hedgeAlternatives), func(other *server) bool {
+		return t.pool.checkUsable(ctx, other, t.location.Generation) != nil
+	})
+	results, stopProbes := t.startProbes(ctx, targets)
+	defer stopProbes()
+	for range targets {
+		if result := <-results; result.err == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // fetchFromOthers requests the whole file from one server after another, except t.target, and reports
-// whether the file is stored. A body must deliver progressTarget bytes in each [Options.StallTimeout].
-func (t *transfer) fetchFromOthers(ctx context.Context, state *hedgeState, progressTarget int) (isStored bool) {
+// whether one has sent it. A body must deliver progressTarget bytes in each [Options.StallTimeout].
+func (t *transfer) fetchFromOthers(ctx context.Context, state *hedgeState, progressTarget int) (isComplete bool) {
 	p, generation := t.pool, t.location.Generation
 	releaseSpace, err := t.file.ReserveCopy()
-	if err != nil {
+	isDryRun := errors.Is(err, store.ErrNoSpace)
+	if err == nil {
+		defer releaseSpace()
+	} else if !isDryRun {
 		p.options.Logger.Debug("skipping a hedged transfer", "path", t.location.Paths[0], "error", err)
 		return false
 	}
-	defer releaseSpace()
 	wholeFile := &fetch{pool: p, source: t.source, location: t.location, file: t.file,
 		endPiece: t.location.PieceCount(), unlockGeneration: func() {}, unlockPieceHashes: func() {}}
-	candidates := p.selectServers(ctx, p.rankServers(t.source, generation))
-	isAlternative := func(other *server) bool {
-		return other != t.target && p.checkUsable(ctx, other, generation) == nil
-	}
+	// Mirrors that are fast only in a dry run would otherwise replace each other indefinitely.
+	candidates := slices.DeleteFunc(p.selectServers(ctx, p.rankServers(t.source, generation)), func(s *server) bool {
+		return s == t.target || isDryRun && slices.Contains(t.usedReplacements, s)
+	})
 	for i, other := range candidates {
 		if state.hasPrimaryFailed.Load() {
 			return false // tryServers asks the remaining servers.
 		}
 		// A grant of spare capacity covers no second copy.
-		if !isAlternative(other) || p.isRateLimited(ctx, other) || !p.canHedge(other) {
+		if p.checkUsable(ctx, other, generation) != nil || p.isRateLimited(ctx, other) || !p.canHedge(other) {
 			continue
 		}
 		hedged := &transfer{fetch: wholeFile, target: other, isListMissing: true,
 			hedge: state, hedgeProgressTarget: progressTarget,
-			hasAlternative: slices.ContainsFunc(candidates[i+1:], isAlternative)}
+			hedgeAlternatives: candidates[i+1:], isDryRun: isDryRun}
 		switch err := hedged.runInWindow(ctx, false); {
 		case err == nil:
 			p.recordSuccess(hedged)
 			p.updateServers(func() { p.hedgeSucceededAt = time.Now() })
+			if isDryRun {
+				t.replacement = other
+			}
 			return true
 		case ctx.Err() != nil:
 			return false

@@ -71,20 +71,32 @@ func TestHedgedTransferSurvivesTheFailureOfThePrimaryOne(t *testing.T) {
 
 func TestHedgedTransferReservesItsCopy(t *testing.T) {
 	t.Parallel()
-	for maxSize, expectsHedge := range map[int64]bool{2 * largeSize: false, 3 * largeSize: true} {
+	// expected tells for each request to the fast mirror whether a second copy is reserved.
+	for maxSize, expected := range map[int64][]bool{2 * largeSize: {false, false}, 3 * largeSize: {true}} {
 		runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 			var err error
 			if f.store, err = store.Open(t.TempDir(), store.Options{MaxSize: maxSize}); err != nil {
 				t.Fatal(err)
 			}
 			defer f.store.Close()
-			fast := mirrortest.HideMetadata(f)
-			f.rankFirst(f.startMirrors("", mirrortest.TrickleBody(4096, time.Second)(fast), fast)[0])
 			blob := f.publishBlob(largeSize)
 			usedBytes, startTime := f.store.UsedBytes(), time.Now()
+			reservations := make(chan bool, 10)
+			fast := mirrortest.HideMetadata(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				_, _ = writer.Write(blob.blob.Content[:largeSize/2])
+				time.Sleep(time.Millisecond)
+				reservations <- f.store.UsedBytes() > usedBytes
+				_, _ = writer.Write(blob.blob.Content[largeSize/2:])
+			}))
+			slow := mirrortest.HideMetadata(mirrortest.TrickleBody(4096, time.Second)(f))
+			f.rankFirst(f.startMirrors("", slow, fast)[0])
 			checkError(t, blob.fetchAll(Mirrors), nil)
-			if actual := time.Since(startTime) < 2*defaultStallTimeout; actual != expectsHedge {
-				t.Errorf("hedged transfer with MaxSize %d: expected %t, actual %t", maxSize, expectsHedge, actual)
+			var actual []bool
+			for len(reservations) > 0 {
+				actual = append(actual, <-reservations)
+			}
+			if duration := time.Since(startTime); duration >= 2*defaultStallTimeout || !slices.Equal(actual, expected) {
+				t.Errorf("MaxSize %d: expected reservations %v, actual %v in %v", maxSize, expected, actual, duration)
 			}
 			checkCount(t, "used bytes", f.store.UsedBytes(), usedBytes)
 		})
@@ -101,4 +113,28 @@ func TestMirrorWithARateSendsNoHedgedCopyForAGrant(t *testing.T) {
 		checkError(t, blob.fetchRange(UseSpareCapacity(t.Context()), Mirrors, 0, blob.blob.PieceCount()), nil)
 		f.checkReceivedBytes(largeSize)
 	})
+}
+
+func TestDryRunKeepsTheSlowTransferUnlessARestartIsFaster(t *testing.T) {
+	t.Parallel()
+	const slowRate = 4096
+	for name, fault := range map[string]mirrortest.Fault{
+		"corrupt": mirrortest.CorruptBody, "truncated": mirrortest.TruncateBody(largeSize - 1),
+		"twice as fast": mirrortest.TrickleBody(slowRate, 490*time.Millisecond),
+	} {
+		runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+			var err error
+			if f.store, err = store.Open(t.TempDir(), store.Options{MaxSize: 2 * largeSize}); err != nil {
+				t.Fatal(err)
+			}
+			defer f.store.Close()
+			slow := mirrortest.HideMetadata(mirrortest.TrickleBody(slowRate, time.Second)(f))
+			f.rankFirst(f.startMirrors("", slow, mirrortest.HideMetadata(fault(f)))[0])
+			startTime := time.Now()
+			checkError(t, f.publishBlob(largeSize).fetchAll(Mirrors), nil)
+			if actual, limit := time.Since(startTime), (largeSize/slowRate+2)*time.Second; actual > limit {
+				t.Errorf("%s: expected a duration of at most %v, actual %v", name, limit, actual)
+			}
+		})
+	}
 }

@@ -34,6 +34,9 @@ type transfer struct {
 	// hedgeProgressTarget is the progressTarget of fetchFromOthers in a hedged transfer, and otherwise zero.
 	hedgeProgressTarget int
 	hedge               *hedgeState // nil except in a hedged transfer
+	hedgeAlternatives   []*server   // the servers that a hedged transfer precedes
+	isDryRun            bool        // a hedged transfer that stores nothing
+	replacement         *server     // the server whose dry run has completed before this transfer
 
 	startTime     time.Time // zero if no request was sent
 	activeAt      time.Time // startTime, or when the body last delivered bytes

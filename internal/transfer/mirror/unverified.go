@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"crypto/sha256"
 	"io"
 	"sync/atomic"
 
@@ -15,7 +16,11 @@ func (t *transfer) storeUnverifiedResponse(ctx context.Context, body *response) 
 		t.hasRateTarget = true
 		timeoutDivisor := int(t.pool.options.StallTimeout / t.stallTimeout)
 		body.progressTarget.Store(int64(max(t.hedgeProgressTarget/timeoutDivisor, hedgeRateFactor*minProgressBytes)))
-		t.cancelWhenBehind(body)
+		stopProbes := t.cancelWhenBehind(ctx, body)
+		defer stopProbes()
+		if t.isDryRun {
+			return t.verifyContent(body, content)
+		}
 		t.hedge.isHedgeReceiving.Store(true)
 		defer t.hedge.isHedgeReceiving.Store(false)
 		return t.writeContent(body, content)
@@ -40,6 +45,17 @@ func (t *transfer) writeContent(body *response, content io.Reader) error {
 	err := t.file.WriteAll(content)
 	t.isSilent = body.isSilent()
 	return t.handleWriteResult(body, err)
+}
+
+// verifyContent is like writeContent, but stores nothing.
+func (t *transfer) verifyContent(body *response, content io.Reader) error {
+	hash := sha256.New()
+	_, err := io.CopyN(hash, content, t.location.Size)
+	t.isSilent = body.isSilent()
+	if err == nil && index.Hash(hash.Sum(nil)) != t.location.SHA256 {
+		return body.describeMismatch(index.ErrHashMismatch)
+	}
+	return err
 }
 
 // byteCounter is a writer that only counts.

@@ -15,9 +15,6 @@ const (
 	startBatchDelay = 3 * time.Millisecond
 	// unsubscribeDelay is the longest time that an unsubscription waits for another message to carry it.
 	unsubscribeDelay = 10 * time.Second
-	// indexMirrorDelay keeps the lease holder of an index update from waiting for a hanging mirror while the origin
-	// delivers.
-	indexMirrorDelay = 2 * time.Second
 	// runSize is the size of a short run of pieces, such as a blocked reader needs.
 	runSize = 256 << 10
 	// largeBlobSize is the size from which a blob can determine an upgrade's wait by itself.
@@ -168,10 +165,7 @@ func (s *Scheduler) processStartQueue() {
 		}
 		s.startLocality(d)
 		d.started, d.servers.isIndexUpdate = true, d.isIndex && d.Size <= maxIndexUpdateSize
-		isExpectedOnMirrors := d.hasClient() && s.haveMirrorsDeliveredInWait()
-		if d.servers.isIndexUpdate && s.tracker.connected && !isExpectedOnMirrors {
-			d.servers.mirrorRetryAt = s.now + indexMirrorDelay
-		}
+		s.startIndexMirrorDelay(d)
 		s.subscribeAtNeighbors(d)
 		s.requestSources(d, s.countInitialSources(d), false)
 		d.level = s.computeLevel(d)
@@ -307,9 +301,11 @@ func (s *Scheduler) maintainDownloads() {
 		if d.ended || !d.started {
 			continue
 		}
+		s.expireIndexMirrorDelay(d)
 		d.level = s.computeLevel(d)
 		s.maintainLocality(d)
 		s.maintainOriginSession(d)
+		s.checkSessionRate(d)
 		if d.needsReset {
 			d.needsReset = false
 			for _, n := range d.sources {

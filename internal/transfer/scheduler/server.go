@@ -52,6 +52,8 @@ type ServerRequest struct {
 	bypassesMirrors bool
 	// isHedged is set once sessions may deliver the same pieces.
 	isHedged bool
+	// isHedgedByMirrors is set once the mirrors may deliver the pieces of this request to the origin.
+	isHedgedByMirrors bool
 	// remainingAtStart is the download's remainingBytes when the request was sent, or zero once it is overtaken.
 	remainingAtStart int64
 	// refund returns the request's part of the lease.
@@ -85,6 +87,8 @@ type serverState struct {
 	// originPieceAt is when the origin last delivered a piece, through HTTP or its session.
 	originPieceAt time.Duration
 	bypass        mirrorBypass
+	// Until indexDelayResumesAt, awaited index updates start at the mirrors, because the origin was silent.
+	indexDelayResumesAt time.Duration
 	// excessRequestAt is when a request last exceeded the window.
 	excessRequestAt time.Duration
 	// isSlow is set if the last request took over serverWindowTime, at less than minProgressRate.
@@ -98,9 +102,14 @@ type serverUse struct {
 	hasOriginAccess bool
 	// requiresOriginSession is set by RequireOriginSession.
 	requiresOriginSession bool
+	sessionRate           sessionRateCheck
 	// isIndexUpdate is set for a small blob that starts with an index object. Every upgrade
 	// waits for it and no mirror has it yet, so all peers with origin access take a whole copy.
 	isIndexUpdate bool
+	// hasSkippedMirrors is set while the origin precedes the mirrors without a miss at those.
+	hasSkippedMirrors bool
+	// hedgedOriginCount is the part of requestCount with isHedgedByMirrors.
+	hedgedOriginCount int
 	// asksForResend and reportedSubscriberCount are what the origin was last told.
 	asksForResend           bool
 	reportedSubscriberCount int
@@ -134,6 +143,8 @@ func (s *Scheduler) sendServerRequests(d *download, includesSpare bool) {
 		openCount := f.requestCount
 		if s.shouldBypassMirrors(d) {
 			openCount -= f.overdueMirrorCount
+		} else if s.now >= f.mirrorRetryAt {
+			openCount -= f.hedgedOriginCount
 		}
 		// The first request also fetches the piece hash list and shows whether the server has the blob.
 		if (openCount > 0 && !f.isDelivering) || (s.now < f.mirrorRetryAt && s.usesOriginSession(d)) {
@@ -180,7 +191,7 @@ func (s *Scheduler) computeMeasuredWindow() int {
 // attempts become overdue too, the downlink is the likely cause, and they keep occupying the window.
 func (s *Scheduler) countOutstandingBytes() (byteCount int) {
 	for _, request := range s.servers.requests {
-		if (!request.isOverdue || request.followsOverdue) && !s.precedesBypass(request) {
+		if (!request.isOverdue || request.followsOverdue) && !s.precedesBypass(request) && !request.isHedgedByMirrors {
 			byteCount += request.outstandingBytes
 		}
 	}

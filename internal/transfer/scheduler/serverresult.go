@@ -39,6 +39,9 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 	if request.isOverdue && !request.FromOrigin {
 		f.overdueMirrorCount--
 	}
+	if request.isHedgedByMirrors {
+		f.hedgedOriginCount--
+	}
 	slowTime := pacer.ComputeTransferTime(int64(request.PieceCount*d.PieceSize()), minProgressRate)
 	s.servers.isSlow = result == ServerDelivered && s.now-request.sentAt > max(slowTime, serverWindowTime)
 	s.servers.requests = slices.DeleteFunc(s.servers.requests, func(r *ServerRequest) bool { return r == request })
@@ -82,7 +85,7 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 }
 
 func (s *Scheduler) handleMirrorMiss(d *download) {
-	d.servers.mirrorRetryAt = s.now + mirrorRetryInterval
+	d.servers.mirrorRetryAt, d.servers.hasSkippedMirrors = s.now+mirrorRetryInterval, false
 	if d.lease.hasPieces() && !d.servers.hasOriginAccess {
 		s.requestSources(d, 0, false)
 	}
