@@ -141,6 +141,12 @@ func parseMirrorRates(values []string) (map[string]int64, error) {
 }
 
 func editMirrorURL(current index.Roster, arguments []string) (origin.RosterChange, error) {
+	listedURL := resolveMirrorURL(current.Mirrors, arguments[1])
+	if listedURL != arguments[0] && slices.Contains(current.Mirrors, listedURL) &&
+		slices.Contains(current.Mirrors, arguments[0]) {
+		return origin.RosterChange{}, fmt.Errorf(
+			"NEW_URL %q is already in the roster; use 'pkgswarm roster remove-mirror' for OLD_URL", arguments[1])
+	}
 	return origin.RosterChange{
 		RemoveMirrors: arguments[:1],
 		AddMirrors:    arguments[1:],

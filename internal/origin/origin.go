@@ -216,7 +216,7 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	server := control.NewServer()
 	control.Handle(server, control.StatusMethod, o.buildStatus)
-	control.Handle(server, PublishMethod, requireRelease(o, o.publishArchive))
+	control.Handle(server, PublishMethod, o.publishArchive)
 	control.Handle(server, PrepareDeltasMethod, requireRelease(o, o.prepareDeltas))
 	control.Handle(server, RosterMethod, o.changeRoster)
 	control.Handle(server, GenerationsMethod, requireRelease(o, o.listGenerations))

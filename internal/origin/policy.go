@@ -10,6 +10,7 @@ import (
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/archive"
+	"pkgswarm/internal/quorum"
 	"pkgswarm/internal/storage/catalog"
 )
 
@@ -57,6 +58,14 @@ func (o *origin) startsEpoch() bool {
 	return index.ComputeEpoch(o.catalog.Generation()) < o.states.State().Certificate.Epoch
 }
 
+// readCorrectedTime returns the local time, unless a majority of the origin and the voters agrees on another one.
+func (o *origin) readCorrectedTime() time.Time {
+	if median, err := o.proposer.ReadMedianTime(); err == nil && time.Until(median).Abs() > quorum.MaxClockError {
+		return median
+	}
+	return time.Now()
+}
+
 // checkDates warns about the dates that apt ignores or rejects at the time now. With a keyring, it refuses the latter.
 func (p *publication) checkDates(now time.Time) error {
 	var rejections []error
@@ -85,11 +94,13 @@ func (p *publication) checkDates(now time.Time) error {
 
 // checkDateOrder refuses a Release file that is older than the published one, because apt would silently ignore it.
 func (p *publication) checkDateOrder(lookup lookupFunc) error {
+	// The median only restricts the exception below, so it also counts if the clocks disagree.
+	medianTime, _ := p.proposer.ReadMedianTime()
 	for _, releasePath := range slices.Sorted(maps.Keys(p.source.Releases)) {
 		date, publishedDate := p.source.Releases[releasePath].Date, readPublishedDate(lookup, releasePath)
 		// If both dates are far ahead, this machine's clock may be the wrong one.
 		correctsFutureDate := time.Until(publishedDate) >= maxPlausibleClockError &&
-			time.Until(date) < maxPlausibleClockError
+			publishedDate.Sub(medianTime) >= maxPlausibleClockError && time.Until(date) < maxPlausibleClockError
 		if !date.IsZero() && date.Before(publishedDate) && !correctsFutureDate {
 			return fmt.Errorf("%s: Date %s is older than the published %s, so apt would ignore it; "+
 				"sign the suite again with a new date",

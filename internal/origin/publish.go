@@ -78,7 +78,10 @@ func (o *origin) publishArchive(
 		origin: o, request: request, reportProgress: reportProgress, result: PublishResult{DryRun: request.DryRun},
 	}
 	startTime := time.Now()
-	err := o.checkArchiveDirectory(request.ArchiveDirectory)
+	err := o.waitForRelease(ctx)
+	if err == nil {
+		err = o.checkArchiveDirectory(request.ArchiveDirectory)
+	}
 	if err == nil && request.Verify {
 		err = p.verifyBeforePublish(ctx)
 	}
@@ -246,5 +249,5 @@ func (p *publication) readArchive(ctx context.Context) (err error) {
 	for _, missingPath := range slices.Sorted(slices.Values(p.source.MissingForms)) {
 		p.addWarning("%s is listed but missing; apt takes another compression", missingPath)
 	}
-	return p.checkDates(time.Now())
+	return p.checkDates(p.readCorrectedTime())
 }

@@ -28,10 +28,11 @@ const (
 	maxRestoreDelay = time.Hour
 )
 
+var restoreRetryPolicy = backoff.Policy{Initial: minRestoreDelay, Max: maxRestoreDelay}
+
 // runRestoreLoop fetches the live and retained content that the store lacks. It never blocks a publish.
 func (o *origin) runRestoreLoop(ctx context.Context) {
 	var retry <-chan time.Time
-	retryPolicy := backoff.Policy{Initial: minRestoreDelay, Max: maxRestoreDelay}
 	// The archive and the mirrors need no tracker majority.
 	notify.SendSignal(o.restoreRequests)
 	_, stateChanged := o.states.Watch()
@@ -68,7 +69,7 @@ func (o *origin) runRestoreLoop(ctx context.Context) {
 		}
 		o.statistics.isRestoring.Store(false)
 		if lostCount := o.statistics.LostFiles().Count; (lostCount > 0 || err != nil) && ctx.Err() == nil {
-			delay := retryPolicy.ComputeDelay(failureCount)
+			delay := restoreRetryPolicy.ComputeDelay(failureCount)
 			o.Logger.Warn("restore is incomplete; see 'pkgswarm status'",
 				"lost_file_count", lostCount, "retry_delay", delay, "error", err)
 			retry = time.After(delay)
@@ -111,12 +112,16 @@ func (o *origin) reportMissing(contentHash index.Hash) bool {
 // restoreFunc stores those of the missing blobs that one source has.
 type restoreFunc func(ctx context.Context, missing []index.Location) error
 
+// listServerSources returns the sources that need neither a peer nor a delta build, the cheapest first.
+func (o *origin) listServerSources() []restoreFunc {
+	return []restoreFunc{
+		o.restoreFromTrackers, o.restoreFromArchiveExclusively, o.restoreFromMirrors, o.restoreFromFullCopies,
+	}
+}
+
 // restoreContents tries each source in turn, the cheapest first, and then updates unrestoredHashes.
 func (o *origin) restoreContents(ctx context.Context) error {
-	sources := []restoreFunc{
-		o.restoreFromTrackers, o.restoreFromArchiveExclusively, o.restoreFromMirrors, o.restoreFromFullCopies,
-		o.rebuildDeltasIfNothingElseIsMissing, o.restoreFromPeers, o.rebuildDeltas,
-	}
+	sources := append(o.listServerSources(), o.rebuildDeltasIfNothingElseIsMissing, o.restoreFromPeers, o.rebuildDeltas)
 	var unrestored map[index.Hash]bool
 	for sourceIndex := 0; ; sourceIndex++ {
 		missing, err := o.findMissingBlobs(ctx)

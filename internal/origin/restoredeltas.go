@@ -2,9 +2,12 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
+	"time"
 
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/deltabuild"
@@ -44,10 +47,48 @@ func findDeltaPath(location index.Location) string {
 }
 
 // rebuildDeltas builds the missing deltas again from their packages. No copy of a delta survives a withdrawal.
+// Builds can take hours, so it restores the other missing blobs meanwhile. Only runRestoreLoop may call it.
 func (o *origin) rebuildDeltas(ctx context.Context, missing []index.Location) error {
 	if o.DeltaThreadCount == 0 {
 		return nil
 	}
+	buildResult := make(chan error, 1)
+	go func() { buildResult <- o.buildMissingDeltas(ctx, missing) }()
+	hasConsumedRequest := false
+	for attempt := 1; ; attempt++ {
+		select {
+		case err := <-buildResult:
+			if hasConsumedRequest {
+				notify.SendSignal(o.restoreRequests) // The request still needs a whole pass of runRestoreLoop.
+			}
+			return err
+		case <-o.restoreRequests:
+			hasConsumedRequest, attempt = true, 0
+		case <-time.After(restoreRetryPolicy.ComputeDelay(attempt)):
+		}
+		if err := o.restoreExceptDeltas(ctx); err != nil {
+			o.Logger.Debug("files not restored during a delta build", "error", err)
+		}
+	}
+}
+
+// restoreExceptDeltas asks each source for the missing blobs that are no deltas.
+func (o *origin) restoreExceptDeltas(ctx context.Context) error {
+	isDelta := func(location index.Location) bool { return findDeltaPath(location) != "" }
+	for _, restore := range append(o.listServerSources(), o.restoreFromPeers) {
+		missing, err := o.findMissingBlobs(ctx)
+		missing = slices.DeleteFunc(missing, isDelta)
+		if err != nil || len(missing) == 0 {
+			return err
+		}
+		if err := errors.Join(restore(ctx, missing), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *origin) buildMissingDeltas(ctx context.Context, missing []index.Location) error {
 	targets := map[deltapath.ShortHash]index.Entry{}
 	for _, location := range missing {
 		if name, isDelta := deltapath.Parse(findDeltaPath(location)); isDelta {

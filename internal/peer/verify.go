@@ -27,7 +27,7 @@ const (
 func (p *peer) handleVerify(
 	ctx context.Context, _ control.Empty, reportProgress control.ProgressFunc,
 ) (VerifyResponse, error) {
-	exportDamageCount, exportErr := p.switcher.VerifyExport(ctx)
+	exportDamageCount, pendingCount, exportErr := p.switcher.VerifyExport(ctx)
 	usedBytes, failedHashes := p.store.UsedBytes(), p.retention.ListFailedRepairs()
 	result, err := p.store.Verify(ctx, func(progress store.VerifyResult) {
 		reportProgress(control.Progress{
@@ -45,7 +45,7 @@ func (p *peer) handleVerify(
 			len(result.Corrupt), err)
 	}
 	corruptCount := len(result.Corrupt) + exportDamageCount
-	if exportErr == nil && corruptCount > 0 {
+	if exportErr == nil && corruptCount+pendingCount > 0 {
 		exportErr = p.switcher.RepairExport(ctx)
 	}
 	if err := content.FetchEach(ctx, failedHashes, p.retention.RestoreContent); err != nil {
@@ -63,7 +63,7 @@ func (p *peer) runScrubs(ctx context.Context) {
 		Interval: scrubInterval, InitialDelay: firstScrubDelay, MaxStartDelay: scrubInterval,
 		StartPass: func(ctx context.Context) error {
 			p.waitForFirstSwitch(ctx) // The verification of the export blocks a commit.
-			_, err := p.switcher.VerifyExport(ctx)
+			_, _, err := p.switcher.VerifyExport(ctx)
 			return err
 		},
 		ComputePause: func(_ int64, readDuration time.Duration) time.Duration {

@@ -1,6 +1,6 @@
 # A hung archive mount blocked withdrawals and restores
 
-- **Found by:** an earlier lead, which the model fixer `publisher` reproduced.
+- **Found by:** an earlier lead, which the model fixer `publisher` reproduced. The model tester `oncall` found it too.
 - **Symptom:** `withdraw` never returned. A restarted origin neither synchronized nor fetched a lost file from its mirror.
 - **Cause:** Each waited without a limit for a system call on the archive. A roster change read the archive before it signed, and held the roster's mutex.
 - **Fix:** `archiveMonitor` ends such a wait after 10 s without progress, and the archive then counts as unmounted. A slow export or copy that makes progress is still awaited, because mirrors synchronize after the command.

@@ -19,32 +19,36 @@ import (
 	"pkgswarm/internal/storage/catalog"
 )
 
-// Verify returns the number of missing or wrong files in the export of generation, and makes the next
+// Verify returns the numbers of wrong and of missing files in the export of generation, and makes the next
 // update replace them. It does not read hard links into the store, which verifies those itself.
-func (e *Exporter) Verify(ctx context.Context, generation catalog.Reader) (int, error) {
+func (e *Exporter) Verify(ctx context.Context, generation catalog.Reader) (damagedCount, missingCount int, _ error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.spareChanges = nil
 	paths, err := listUnsharedPaths(ctx, e.directory)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	damagedCount, err := e.removeCorruptMetadata(ctx, e.directory, paths, nil)
+	damagedCount, err = e.removeCorruptMetadata(ctx, e.directory, paths, nil)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	for entry, err := range generation.Entries("") {
 		if err := errors.Join(err, context.Cause(ctx)); err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		fullPath := filepath.Join(e.directory, entry.Path)
 		if !e.isStoreLink(fullPath, entry.SHA256) && e.blobs.IsComplete(entry.SHA256) &&
 			!hasHashOnDisk(fullPath, entry.SHA256) {
+			if _, err := os.Lstat(fullPath); errors.Is(err, fs.ErrNotExist) {
+				missingCount++
+				continue
+			}
 			damagedCount++
 			_ = os.Remove(fullPath) // The update reports a path that it cannot replace.
 		}
 	}
-	return damagedCount, nil
+	return damagedCount, missingCount, nil
 }
 
 // removeCorruptMetadata deletes the wrong files among paths of tree, and returns their number. It checks

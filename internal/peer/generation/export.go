@@ -85,23 +85,29 @@ func (s *Switcher) exportStoredFiles(ctx context.Context) error {
 }
 
 // VerifyExport returns the number of stored files that are missing or wrong in the export, and starts their repair.
-func (s *Switcher) VerifyExport(ctx context.Context) (int, error) {
+// The files that an incomplete export lacks are in pendingCount instead, because a refresh may not have added them yet.
+func (s *Switcher) VerifyExport(ctx context.Context) (damagedCount, pendingCount int, err error) {
 	s.commitMutex.Lock()
 	s.detectDeletedExport()
 	if s.config.Exporter == nil || s.replica.complete.Load() == nil && !s.isCurrentGenerationExported() {
 		s.commitMutex.Unlock()
-		return s.verifyOtherExport(ctx)
+		damagedCount, err = s.verifyOtherExport(ctx)
+		return damagedCount, 0, err
 	}
 	defer s.commitMutex.Unlock()
-	damagedCount, err := 1, error(nil) // The state file is damaged, unless it names the current generation.
+	damagedCount = 1 // The state file is damaged, unless it names the current generation.
 	if s.isCurrentGenerationExported() {
-		damagedCount, err = s.config.Exporter.Verify(ctx, s.config.Catalog.Reader)
+		damagedCount, pendingCount, err = s.config.Exporter.Verify(ctx, s.config.Catalog.Reader)
 	}
-	if damagedCount > 0 || err != nil {
+	// An export becomes complete only under commitMutex, so it was complete during the whole verification.
+	if _, incompleteErr := s.CheckReplica(); incompleteErr == nil {
+		damagedCount, pendingCount = damagedCount+pendingCount, 0
+	}
+	if damagedCount+pendingCount > 0 || err != nil {
 		s.replica.lossCount.Add(1)
 	}
 	s.RequestRefresh() // The refresh also restores index objects, and deletes foreign files.
-	return damagedCount, err
+	return damagedCount, pendingCount, err
 }
 
 // verifyOtherExport deletes the corrupt files of an export that the catalog does not describe.

@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""S7, E7: verify counts only corrupt files.
+
+Trigger: withdraw --undo restores a small and a large package. A replica has stored the small one, and exports both when
+the large one is complete. The operator runs verify meanwhile. No file was damaged.
+Expected: corrupt_count is 0. The control runs verify after the export is complete.
+"""
+from lib import IS_CONTROL
+import json
+from lib.cluster import wait_until
+from lib.operations import run_scenario
+
+SMALL_PATH, LARGE_PATH = "pool/small_1_all.deb", "pool/large_1_all.deb"
+
+
+def check_promise(swarm):
+    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
+    swarm.publish_archive([("small", "1", 5000), ("large", "1", 6_000_000)])
+    swarm.origin.run_command("withdraw", SMALL_PATH, LARGE_PATH)
+    replica = swarm.start_replica("--max-download-rate", "300kB/s")
+    replica.wait_for_status("exported_generation", 1)
+    swarm.origin.run_command("withdraw", "--undo", SMALL_PATH, LARGE_PATH)
+    wait_until(lambda: replica.list_files()[SMALL_PATH]["complete"], "the small package is stored", 120)
+    if IS_CONTROL:
+        replica.wait_for_status("exported_generation", 1, 120)
+    corrupt_count = json.loads(replica.run_command("verify", "--json"))["corrupt_count"]
+    return corrupt_count == 0, f"verify of an undamaged replica reports corrupt_count {corrupt_count}"
+
+
+run_scenario(check_promise)
