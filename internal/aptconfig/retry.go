@@ -47,3 +47,10 @@ func (c Configuration) lookupInteger(name string, defaultValue int64) int64 {
 	}
 	return defaultValue
 }
+
+// ReadTransferTimeout returns the time without data after which apt's method for scheme ends a transfer.
+func (c Configuration) ReadTransferTimeout(scheme string) time.Duration {
+	const defaultSeconds = 30
+	httpSeconds := c.lookupInteger("Acquire::http::Timeout", defaultSeconds)
+	return time.Duration(c.lookupInteger("Acquire::"+scheme+"::Timeout", httpSeconds)) * time.Second
+}

@@ -50,6 +50,7 @@ type method struct {
 	originProbe  originProbe
 	failover     failoverTracker
 	transfers    transferScheduler
+	outage       outageTimer
 	// fetchOriginURL asks the peer for the origin's URL at its first call.
 	fetchOriginURL func() string
 	// transientFailureCounts maps the URI of a release file to an *atomic.Int64.
@@ -87,6 +88,10 @@ type download struct {
 	lacksPackageServer bool
 	// isSuiteDetached is set if the peer has answered with [DetachedSuiteHeader].
 	isSuiteDetached bool
+	// isPeerCutOff is set if the peer's last answer had [CutOffHeader].
+	isPeerCutOff bool
+	// hasPeerPrefix is set if an aborted response has left a partial file for the stock method to resume.
+	hasPeerPrefix bool
 	// usesPlainPath is set for a peer of release 0.1, which serves the archive only as an ordinary mirror.
 	usesPlainPath bool
 }
@@ -163,6 +168,7 @@ func newMethod(scheme string, configuration aptconfig.Configuration, toApt, toSt
 	m.proxies.Configuration, m.fetchOriginURL = configuration, sync.OnceValue(m.requestOriginURL)
 	m.failover.listsDirectory, m.failover.attempts = configuration.ListsDirectory(), map[string]hostAttempts{}
 	m.failover.archiveURLs = settings.ArchiveURLs
+	m.outage.timeout = configuration.ReadTransferTimeout(scheme)
 	m.transfers.isEnabled = m.requestTemplate.MaxRate > 0
 	m.gateway = &gatewayClient{
 		address:   settings.GatewayAddress,
@@ -289,6 +295,7 @@ func (m *method) reportDone(d *download, done message) {
 }
 
 func (m *method) reportWithdrawal(d *download, reason string) {
+	d.removePeerPrefix()
 	text := "pkgswarm: " + WithdrawnError{reason}.Error()
 	m.toApt.writeMessage(newMessage(statusFailure, d.uri()).withHeader("Message", text))
 }

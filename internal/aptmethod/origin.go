@@ -77,7 +77,8 @@ func (m *method) mustFollowMirror(d *download) bool {
 }
 
 // findOriginURI returns the location of d at the origin, or "" if the origin is no source for it.
-func (m *method) findOriginURI(d *download) string {
+// Unless prefersHash is set, that is the file's archive path.
+func (m *method) findOriginURI(d *download, prefersHash bool) string {
 	if !d.hasExpectedHash() || d.isAbsentFromSwarm || !d.belongsTo(m.settings.ArchiveURLs) {
 		return ""
 	}
@@ -87,7 +88,7 @@ func (m *method) findOriginURI(d *download) string {
 	}
 	// The hash also finds an earlier version, and a file whose path a redirect has hidden.
 	originPath := d.Path
-	if contentHash, err := index.ParseHash(d.SHA256); err == nil {
+	if contentHash, err := index.ParseHash(d.SHA256); err == nil && prefersHash {
 		originPath = index.FormatObjectPath(contentHash)
 	} else if originPath == "" {
 		return ""
@@ -112,7 +113,7 @@ func (m *method) useOrigin(d *download) {
 		}
 		var uri string
 		if isMissing || failover.isOriginDeferred {
-			uri = m.findOriginURI(d)
+			uri = m.findOriginURI(d, true)
 		}
 		canDefer := m.canDeferOrigin(d, failover)
 		// A firewall that blocks the trackers probably blocks the origin too.
@@ -128,8 +129,14 @@ func (m *method) useOrigin(d *download) {
 		requestedPath := d.acquire.lookupValue("Filename")
 		outputPath := requestedPath + ".origin"
 		os.Remove(outputPath)
-		acquire := m.replaceURI(d.acquire, uri).replaceHeader("Filename", outputPath)
-		result := m.fetchFromOrigin(acquire.replaceHeader("Last-Modified", ""), !canDefer)
+		acquire := d.acquire.replaceHeader("Filename", outputPath).replaceHeader("Last-Modified", "")
+		result := m.fetchFromOrigin(m.replaceURI(acquire, uri), !canDefer)
+		// A package proxy, such as apt-cacher-ng, refuses the object path.
+		if result.lookupValue("FailReason") == "HttpError403" {
+			if archiveURI := m.findOriginURI(d, false); archiveURI != "" && archiveURI != uri {
+				result = m.fetchFromOrigin(m.replaceURI(acquire, archiveURI), !canDefer)
+			}
+		}
 		if canDefer && isOriginBusy(result) {
 			os.Remove(outputPath)
 			m.deferOrigin(d)

@@ -27,6 +27,10 @@ const (
 	DetachedSuiteHeader = "Pkgswarm-Detached-Suite"
 	// UnconfirmedHeader marks a 404 from a generation that may not be the newest.
 	UnconfirmedHeader = "Pkgswarm-Unconfirmed"
+	// CutOffHeader marks a 503 of a peer that reaches no server.
+	CutOffHeader = "Pkgswarm-Cut-Off"
+	// InterruptedHeader accompanies CutOffHeader if the peer had a source earlier during the request.
+	InterruptedHeader = "Pkgswarm-Interrupted"
 	// OverridesPath is where the gateway answers with its [Overrides].
 	OverridesPath = "/-/apt-overrides.json"
 	// ConfirmParameter makes the peer learn the withdrawals that it may have missed before it answers OverridesPath.

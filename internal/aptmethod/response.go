@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 func (m *method) handleResponse(d *download, response *http.Response) error {
 	isOnHold := response.Header.Get(HoldHeader) != ""
 	m.gateway.isPeerOnHold.Store(isOnHold)
+	d.isPeerCutOff = response.Header.Get(CutOffHeader) != ""
 	switch response.StatusCode {
 	case http.StatusOK:
 		return m.deliverFile(d, response)
@@ -51,6 +53,9 @@ func (m *method) handleResponse(d *download, response *http.Response) error {
 		if d.SHA256 == "" && !isOnHold {
 			return errReleaseRefused
 		}
+		if response.Header.Get(InterruptedHeader) != "" {
+			m.outage.recordInterruption()
+		}
 		m.useStockMethod(d)
 	}
 	return nil
@@ -73,8 +78,15 @@ func (m *method) deliverFile(d *download, response *http.Response) error {
 	size := strconv.FormatInt(response.ContentLength, 10)
 	m.toApt.writeMessage(newMessage(statusStart, d.uri()).withHeader("Size", size))
 	hash, err := saveBody(response, outputPath, expectedHash, d.maxSize(isUncompressed))
+	isAborted := errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, new(*net.OpError))
+	if isAborted {
+		m.outage.recordInterruption()
+	}
+	d.hasPeerPrefix = isAborted && !d.isIndex() && applyModTime(response, outputPath) == nil
 	if err != nil {
-		os.Remove(outputPath)
+		if !d.hasPeerPrefix {
+			os.Remove(outputPath)
+		}
 		return err
 	}
 
@@ -142,11 +154,22 @@ func saveBody(response *http.Response, outputPath, expectedHash string, maxSize 
 	if expectedHash != "" && hash != expectedHash {
 		return "", fmt.Errorf("SHA-256 of %s: expected %s, actual %s", outputPath, expectedHash, hash)
 	}
-	// apt sends this time to its mirror in If-Modified-Since.
+	return hash, applyModTime(response, outputPath)
+}
+
+// applyModTime dates outputPath. apt sends that time to its mirror in If-Modified-Since or If-Range.
+func applyModTime(response *http.Response, outputPath string) error {
 	if modTime, err := http.ParseTime(response.Header.Get("Last-Modified")); err == nil {
-		return hash, os.Chtimes(outputPath, modTime, modTime)
+		return os.Chtimes(outputPath, modTime, modTime)
 	}
-	return hash, nil
+	return nil
+}
+
+func (d *download) removePeerPrefix() {
+	if d.hasPeerPrefix {
+		d.hasPeerPrefix = false
+		os.Remove(d.acquire.lookupValue("Filename"))
+	}
 }
 
 // hashFile returns the hexadecimal SHA-256 hash of the file at path, or "" if it is unreadable.

@@ -183,6 +183,12 @@ func (m *method) handleMirrorMessage(d *download, received message) {
 	switch {
 	case received.hasStatus(statusDone) && !d.isMismatch(received):
 		m.reportDone(d, received)
+	case received.hasStatus(statusDone) && d.hasPeerPrefix:
+		// Only a download from offset 0 shows that the mirror has other content.
+		d.removePeerPrefix()
+		go m.useStockMethod(d)
+	case m.isOutageFailure(d, received):
+		m.scheduleOutageRetry(d)
 	case received.hasStatus(statusRedirect) && m.needsOwnRedirect(d):
 		go m.followRedirect(d, received)
 	case received.hasStatus(statusRedirect) && d.usesMirrorList() && d.hasExpectedHash():

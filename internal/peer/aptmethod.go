@@ -32,8 +32,6 @@ const (
 	switchTimeoutFactor = 3
 )
 
-var errCutOff = errors.New("no data arrives, and no tracker, origin or mirror answers")
-
 // clientLimitState records the download limits of the gateway's clients.
 type clientLimitState struct {
 	mu sync.Mutex
@@ -220,6 +218,9 @@ func (p *peer) cancelWithoutSources(
 			initialProgress := p.rebuilder.CountProgress(contentHash)
 			// A rebuild that has its delta advances without data.
 			err := p.checkSources(ctx, interval)
+			if errors.Is(err, gateway.ErrCutOff) && firstCheck.Err() != nil {
+				err = gateway.ErrInterrupted
+			}
 			if err != nil && p.rebuilder.CountProgress(contentHash) <= initialProgress {
 				cancel(err)
 			}
@@ -242,7 +243,7 @@ func (p *peer) checkSources(requestContext context.Context, timeout time.Duratio
 	}
 	failure := gateway.ErrNoMirror
 	if p.queryServers(ctx, timeout) != nil {
-		failure = errCutOff
+		failure = gateway.ErrCutOff
 	} else if !p.heads.AreMirrorsUnreachable() {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"pkgswarm/internal/format/debian"
@@ -50,7 +51,7 @@ func (p *peer) listExpectedIndexes() []string {
 // It writes to disk at most once a day for each index.
 func (p *peer) recordIndexUse(indexPath string) {
 	today := time.Now().Unix() / secondsPerDay
-	if !debian.IsIndexPath(indexPath) || debian.IsImmutablePath(indexPath) ||
+	if !debian.IsIndexPath(indexPath) || debian.IsImmutablePath(indexPath) || isPdiffPatch(indexPath) ||
 		p.local.State().UsedIndexes[indexPath] == today {
 		return
 	}
@@ -59,7 +60,7 @@ func (p *peer) recordIndexUse(indexPath string) {
 			// apt requests an index only when it has changed.
 			record, isFound, _ := p.catalog.Lookup(usedPath)
 			isUnchanged := isFound && !record.Retired && record.ModTime.Unix()/secondsPerDay <= requestDay
-			return today-requestDay > usedIndexExpiryDays && !isUnchanged
+			return isPdiffPatch(usedPath) || today-requestDay > usedIndexExpiryDays && !isUnchanged
 		})
 		if _, isKnown := state.UsedIndexes[indexPath]; isKnown || len(state.UsedIndexes) < maxUsedIndexCount {
 			state.UsedIndexes[indexPath] = today
@@ -68,9 +69,24 @@ func (p *peer) recordIndexUse(indexPath string) {
 	p.changes.NotifyAll()
 }
 
+// isPdiffPatch reports whether indexPath is one of apt's own patches. Each has a new name, and apt requests it once.
+func isPdiffPatch(indexPath string) bool {
+	return strings.HasSuffix(path.Dir(indexPath), ".diff") && path.Base(indexPath) != "Index"
+}
+
+// isReplacedByPdiffs reports whether indexPath is a compressed index that apt updates with its own patches.
+func isReplacedByPdiffs(generation catalog.Reader, indexPath string) bool {
+	uncompressedPath := debian.TrimCompression(indexPath)
+	record, isFound, _ := generation.Lookup(uncompressedPath + ".diff/Index") // After an error, it stays required.
+	return uncompressedPath != indexPath && isFound && !record.Retired
+}
+
 // listRequiredIndexes returns the apt indexes that clients or the prefetch use.
 func (p *peer) listRequiredIndexes(generation catalog.Reader) ([]index.Entry, error) {
-	entries, lookupErr := lookupLiveEntries(generation, p.listUsedIndexes())
+	indexPaths := slices.DeleteFunc(p.listUsedIndexes(), func(indexPath string) bool {
+		return isReplacedByPdiffs(generation, indexPath)
+	})
+	entries, lookupErr := lookupLiveEntries(generation, indexPaths)
 	suites, selectErr := p.selectPrefetchSuites(generation)
 	for _, suite := range suites {
 		entries = append(append(entries, suite.Release), suite.Packages...)

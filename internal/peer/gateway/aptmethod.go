@@ -11,6 +11,12 @@ import (
 	"pkgswarm/internal/aptmethod"
 )
 
+// ErrCutOff reports that the peer has no source. The gateway answers it with 503.
+var ErrCutOff = errors.New("no data arrives, and no tracker, origin or mirror answers")
+
+// ErrInterrupted replaces [ErrCutOff] if the peer had a source earlier during the request.
+var ErrInterrupted = fmt.Errorf("the download is interrupted: %w", ErrCutOff)
+
 // ErrNoMirror reports that no data arrives and no mirror is reachable. The gateway answers it with 504.
 var ErrNoMirror = errors.New("no data arrives, and no mirror is reachable")
 
@@ -105,6 +111,12 @@ func sendError(writer http.ResponseWriter, request *http.Request, err error) {
 		writer.WriteHeader(http.StatusGatewayTimeout)
 	case errors.Is(err, ErrSpaceRequired):
 		writer.WriteHeader(http.StatusInsufficientStorage)
+	case errors.Is(err, ErrCutOff):
+		writer.Header().Set(aptmethod.CutOffHeader, "true")
+		if errors.Is(err, ErrInterrupted) {
+			writer.Header().Set(aptmethod.InterruptedHeader, "true")
+		}
+		writer.WriteHeader(http.StatusServiceUnavailable)
 	default:
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	}

@@ -300,7 +300,7 @@ func (f *fetch) probePath(ctx context.Context, target *server, path string) erro
 		ctx,
 		http.MethodHead,
 		target.formatURL(path),
-		http.Header{},
+		newFileHeader(path),
 		f.pool.options.StallTimeout,
 	)
 	if status, isStatus := errors.AsType[*statusError](err); isStatus &&

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 )
 
@@ -100,6 +101,14 @@ func (t *transfer) runInWindow(ctx context.Context, isRetry bool) error {
 	return err
 }
 
+// newFileHeader returns the header of a request for path. A cache must revalidate a mutable path.
+func newFileHeader(path string) http.Header {
+	if debian.IsImmutablePath(path) || strings.HasPrefix(path, index.MetadataDirectory+"/objects/") {
+		return http.Header{}
+	}
+	return http.Header{"Cache-Control": {"max-age=0"}}
+}
+
 // transferPath requests the rest of the range at path and stores it.
 func (t *transfer) transferPath(ctx context.Context, path string) error {
 	blob := t.location.Blob
@@ -118,7 +127,7 @@ func (t *transfer) transferPath(ctx context.Context, path string) error {
 		listRequest.Go(func() { listErr = t.fetchPieceHashes(ctx, t.target) })
 	}
 
-	header := http.Header{}
+	header := newFileHeader(path)
 	offset, _ := blob.PieceRange(t.nextPiece)
 	if lastOffset, lastLength := blob.PieceRange(t.endPiece - 1); !isWholeFile {
 		header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, lastOffset+int64(lastLength)-1))
