@@ -1,17 +1,16 @@
 #!/usr/bin/env python3
 """R11 (a started peer uploads nothing until it has learned missed withdrawals). It conflicts with N7 here.
 
-Trigger: a file is withdrawn while its holder is stopped and the holder's neighbor is paused. The holder restarts
+Trigger: a file is withdrawn while its holder is stopped and the holder's neighbor reaches no server. The holder restarts
 while no server answers, and the neighbor requests the file.
 Expected: the holder does not upload it. With --control the neighbor has learned the withdrawal.
 """
 
 from lib import IS_CONTROL
 
-import signal
 import time
 
-from lib.aging import Peer, run_check
+from lib.aging import Peer, list_ports, run_check
 from lib.cluster import generate_content, start_cluster, wait_until
 
 SHARED_PATH, PATH = "pool/main/shared_1_amd64.deb", "pool/main/example_1_amd64.deb"
@@ -37,7 +36,8 @@ def check_promise():
         cluster.origin.start_process()
         servers = cluster.origin, *cluster.trackers
         if not IS_CONTROL:
-            neighbor.process.send_signal(signal.SIGSTOP)
+            # SIGSTOP would count as a suspension after 7 to 10 s, and the neighbor would no longer claim a current state.
+            neighbor.block_ports(list_ports(*servers))
             for server in servers:
                 server.kill_process()
             for server in servers:
@@ -47,7 +47,6 @@ def check_promise():
         time.sleep(2)
         for server in servers:
             server.kill_process()
-        neighbor.process.send_signal(signal.SIGCONT)
         holder.start_process()
         wait_until(lambda: holder.get_status()["neighbor_count"], "the holder has a session with the neighbor", 60)
         time.sleep(8)

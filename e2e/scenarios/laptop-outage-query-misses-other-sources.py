@@ -15,7 +15,7 @@ from urllib.parse import urlsplit
 
 from lib.client import find_error, run_check, start_site
 from lib.cluster import run_command, wait_until
-from lib.withdrawals import has_query_timed_out, repeat_after_query_timeout
+from lib.stalls import StallMonitor, has_query_timed_out, repeat_after_stall
 
 IS_STORE_FULL = "--full-store" in sys.argv and not IS_CONTROL
 
@@ -37,10 +37,12 @@ def check_promise():
         site.cluster.origin.run_command("withdraw", "--reason", "broken", "pool/main/hello_1_amd64.deb")
         site.synchronize_mirror()
         run_command("nft", "delete table inet test")
-        result = machine.run_script("apt-get --yes install hello")
+        with StallMonitor() as monitor:
+            result = machine.run_script("apt-get --yes install hello")
+        has_stalled = monitor.has_stalled and has_query_timed_out(peer)
         version = machine.get_installed_version("hello")
         assert version is not None or "withdrawn" in result.output, result.output
-        return version is not None, f"exit code {result.returncode}, installed version {version}, {find_error(result.output)}", has_query_timed_out(peer)
+        return version is not None, f"exit code {result.returncode}, installed version {version}, {find_error(result.output)}", has_stalled
 
 
-run_check(lambda: repeat_after_query_timeout(check_promise))
+run_check(lambda: repeat_after_stall(check_promise))

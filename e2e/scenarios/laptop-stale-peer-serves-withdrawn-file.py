@@ -17,7 +17,7 @@ from urllib.parse import urlsplit
 
 from lib.client import run_check, start_site
 from lib.cluster import run_command, wait_until
-from lib.withdrawals import has_query_timed_out, repeat_after_query_timeout
+from lib.stalls import StallMonitor, has_query_timed_out, repeat_after_stall
 
 PATH = "pool/main/hello_1_amd64.deb"
 IS_SUSPENSION = "--suspension" in sys.argv
@@ -46,10 +46,12 @@ def check_promise():
             peer.process.send_signal(signal.SIGCONT)
             peer.fetch_file("dists/stable/InRelease")
         connection = http.client.HTTPConnection(peer.http_address, timeout=25)
-        connection.request("GET", f"/{PATH}")
-        peer.process.send_signal(signal.SIGCONT)
-        response = connection.getresponse()
-        return response.status != 404, f"the withdrawn file got status {response.status} with {len(response.read())} bytes", has_query_timed_out(peer)
+        with StallMonitor() as monitor:
+            connection.request("GET", f"/{PATH}")
+            peer.process.send_signal(signal.SIGCONT)
+            response = connection.getresponse()
+        has_stalled = monitor.has_stalled and has_query_timed_out(peer)
+        return response.status != 404, f"the withdrawn file got status {response.status} with {len(response.read())} bytes", has_stalled
 
 
-run_check(lambda: repeat_after_query_timeout(check_promise))
+run_check(lambda: repeat_after_stall(check_promise))
