@@ -6,6 +6,7 @@ Expected: that takes less than 1 s longer than before. The control's network dro
 With --whole-command, apt installs the package, which includes the hook.
 """
 # variants: --whole-command
+# needs-idle-host
 
 from lib import IS_CONTROL
 

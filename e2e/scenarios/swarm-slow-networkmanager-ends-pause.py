@@ -4,7 +4,9 @@
 Trigger: the connection is metered throughout. UPower announces a change while NetworkManager is busy, so that
 one answer of NetworkManager takes 4 s. Both services are mocks on a private bus.
 Expected: the peer stays paused, and uploads nothing. In the control that answer takes 1 s.
+With --hung-upower, UPower never answers instead, and the bus allows a connection 3 unanswered calls.
 """
+# variants: --hung-upower
 
 from lib import IS_CONTROL
 
@@ -14,6 +16,7 @@ import re
 import socket
 import struct
 import subprocess
+import sys
 import time
 
 from lib.cluster import generate_content, start_cluster, wait_until
@@ -88,8 +91,12 @@ def check_promise():
         downloader = cluster.start_peer()
         socket_path = cluster.directory / "bus"
         os.environ["DBUS_SYSTEM_BUS_ADDRESS"] = f"unix:path={socket_path}"
-        subprocess.Popen(["dbus-daemon", "--session", "--nofork", "--address", os.environ["DBUS_SYSTEM_BUS_ADDRESS"]],
-                         stderr=subprocess.DEVNULL)
+        config_path = cluster.directory / "bus.conf"
+        config_path.write_text(
+            f'<busconfig><listen>unix:path={socket_path}</listen><policy context="default"><allow own="*"/>'
+            '<allow send_destination="*"/><allow receive_sender="*"/></policy>'
+            '<limit name="max_replies_per_connection">3</limit></busconfig>')
+        subprocess.Popen(["dbus-daemon", "--nofork", "--config-file", config_path], stderr=subprocess.DEVNULL)
         network_manager = BusService(socket_path, "NetworkManager", encode_variant("u", 1))
         upower = BusService(socket_path, "UPower", encode_variant("b", 0))
         holder = cluster.start_peer()
@@ -98,9 +105,13 @@ def check_promise():
         wait_until(lambda: holder.get_status().get("upload_pause_reason") == "metered connection", "uploads are paused")
         holder.fetch_file(PATH)
 
-        network_manager.delay_s = 1 if IS_CONTROL else 4
+        is_upower_hung = "--hung-upower" in sys.argv and not IS_CONTROL
+        if is_upower_hung:
+            upower.delay_s = 3600
+        else:
+            network_manager.delay_s = 1 if IS_CONTROL else 4
         upower.announce_change()
-        time.sleep(10)
+        time.sleep(25 if is_upower_hung else 10)
         cluster.origin.kill_process()
         PipelinedClient(downloader.http_address, [PATH], 8).read_response()
         status = holder.get_status()

@@ -64,7 +64,7 @@ func (p *peer) waitForMissedState(ctx context.Context, archivePath string) error
 	if debian.IsImmutablePath(archivePath) || p.hasCaughtUp.Load() {
 		return nil
 	}
-	if !p.isOnHold() && !p.heads.IsCurrent() && !p.heads.MatchesCurrentNeighbor() {
+	if !p.isOnHold() && !p.heads.WasCurrent() && !p.heads.MatchesCurrentNeighbor() {
 		if err := p.heads.Confirm(ctx); err != nil {
 			return err
 		}

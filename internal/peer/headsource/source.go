@@ -50,6 +50,7 @@ type Source struct {
 	isFirstQueryDone      atomic.Bool
 	hasTrackerAnswer      atomic.Bool
 	hasAnswer             atomic.Bool
+	hasAnswerSinceStart   atomic.Bool
 	isTrackerUnreliable   atomic.Bool
 	areMirrorsUnreachable atomic.Bool
 	// hasServerContact is set by a state from the origin or a mirror. A failed query and a lost tracker clear it.
@@ -108,6 +109,9 @@ func (s *Source) IsFirstQueryDone() bool { return s.isFirstQueryDone.Load() }
 func (s *Source) IsCurrent() bool {
 	return s.isFirstQueryDone.Load() && s.hasAnswer.Load() && !s.IsInterrupted()
 }
+
+// WasCurrent reports whether the peer has learned what it missed while it was stopped. No suspension resets it.
+func (s *Source) WasCurrent() bool { return s.isFirstQueryDone.Load() && s.hasAnswerSinceStart.Load() }
 
 // IsInterrupted reports whether the query of a call of HandleInterruption has not ended yet.
 func (s *Source) IsInterrupted() bool {
@@ -192,6 +196,7 @@ func (s *Source) SetTrackerReliable(isReliable bool) {
 }
 
 func (s *Source) recordAnswer() {
+	s.hasAnswerSinceStart.Store(true)
 	if !s.hasAnswer.Swap(true) {
 		s.config.OnProgress()
 		s.changes.NotifyAll()

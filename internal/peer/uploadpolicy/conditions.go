@@ -83,22 +83,21 @@ func watchBus(ctx context.Context, onRead func(Conditions)) error {
 		}
 	}
 	setupTimer.Stop()
-	var metered, onBattery any
+	metered := busProperty{service: networkManager, name: "Metered"}
+	onBattery := busProperty{service: uPower, name: "OnBattery"}
 	for isOpen := true; isOpen; {
-		readErr := errors.Join(
-			networkManager.readProperty(ctx, bus, "Metered", &metered),
-			uPower.readProperty(ctx, bus, "OnBattery", &onBattery),
-		)
-		isOnBattery, hasUPower := onBattery.(bool)
+		isMeteredCurrent, isBatteryCurrent := metered.refreshValue(bus), onBattery.refreshValue(bus)
+		isOnBattery, hasUPower := onBattery.value.(bool)
 		var nextRead <-chan time.Time
 		if !hasUPower {
 			isOnBattery = isHostOnBattery()
 			nextRead = time.After(powerSupplyInterval)
 		}
-		if readErr != nil {
+		if !isMeteredCurrent || !isBatteryCurrent {
 			nextRead = time.After(busRetryDelay)
 		}
-		onRead(Conditions{IsMetered: metered == meteredYes || metered == meteredGuessYes, IsOnBattery: isOnBattery})
+		isMetered := metered.value == meteredYes || metered.value == meteredGuessYes
+		onRead(Conditions{IsMetered: isMetered, IsOnBattery: isOnBattery})
 		select {
 		case _, isOpen = <-signals:
 		case <-nextRead:
@@ -107,18 +106,35 @@ func watchBus(ctx context.Context, onRead func(Conditions)) error {
 	return dbus.ErrClosed
 }
 
-// readProperty sets *value, to nil if the service is absent or refuses the call. Without an answer, it returns an
-// error and leaves *value unchanged. It never starts the service.
-func (s busService) readProperty(ctx context.Context, bus *dbus.Conn, property string, value *any) error {
-	ctx, cancel := context.WithTimeout(ctx, busTimeout)
-	defer cancel()
+// busProperty is the last answer of a service for one property.
+type busProperty struct {
+	service busService
+	name    string
+	// value is nil if the service is absent or has refused the call.
+	value any
+	// pendingCall is not repeated, because the bus limits the unanswered calls of a connection.
+	pendingCall *dbus.Call
+}
+
+// refreshValue reports whether a new call was answered within busTimeout. It never starts the service.
+func (p *busProperty) refreshValue(bus *dbus.Conn) bool {
+	isNewCall := p.pendingCall == nil
+	if isNewCall {
+		p.pendingCall = bus.Object(p.service.name, p.service.path).Go("org.freedesktop.DBus.Properties.Get",
+			dbus.FlagNoAutoStart, nil, p.service.name, p.name)
+	}
+	select {
+	case <-time.After(busTimeout):
+		return false
+	case <-p.pendingCall.Done:
+	}
 	var reply dbus.Variant
-	err := bus.Object(s.name, s.path).CallWithContext(ctx, "org.freedesktop.DBus.Properties.Get", dbus.FlagNoAutoStart,
-		s.name, property).Store(&reply)
+	err := p.pendingCall.Store(&reply)
+	p.pendingCall = nil
 	refusal, isRefused := errors.AsType[dbus.Error](err)
 	if err != nil && (!isRefused || refusal.Name == "org.freedesktop.DBus.Error.NoReply") {
-		return err
+		return false
 	}
-	*value = reply.Value()
-	return nil
+	p.value = reply.Value()
+	return isNewCall
 }

@@ -3,6 +3,7 @@ package exchange
 import (
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,6 +47,11 @@ func (e *Exchange) writeSession(s *session) (err error) {
 		case <-s.outputQueued:
 		}
 		for frames := s.dequeueFrames(); len(frames) > 0 && err == nil; {
+			if e.config.IsStateCurrent != nil && !e.config.IsStateCurrent() &&
+				slices.ContainsFunc(frames, func(frame outboundFrame) bool { return frame.pieceSize > 0 }) {
+				// The upload policy follows a suspension only after its detection.
+				return errors.New("pieces are queued, and the node may have missed their withdrawal")
+			}
 			s.diskReadStart.Store(int64(time.Since(e.startTime)))
 			if runLength := countLargePieces(frames, e.hasherCount); runLength > 1 {
 				err = e.writeLargePieces(s, frames[:runLength])
