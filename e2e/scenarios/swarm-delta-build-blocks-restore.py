@@ -20,7 +20,7 @@ import sys
 
 from lib.apt import Mirror
 from lib.cluster import start_cluster, wait_until
-from lib.delta import build_version, list_worker_ids, publish_packages
+from lib.delta import DELTA_TIMEOUT_ARGUMENTS, build_version, list_worker_ids, publish_packages
 from lib.operations import is_reached
 from lib.transfer import PipelinedClient, run_check, start_thread
 
@@ -53,7 +53,7 @@ def start_rebuild(origin, package_path):
 
 def check_promise():
     mirror = Mirror() if "--mirror" in sys.argv else None
-    with start_cluster([mirror.url] if mirror else []) as cluster:
+    with start_cluster([mirror.url] if mirror else [], DELTA_TIMEOUT_ARGUMENTS) as cluster:
         origin = cluster.origin
         old_package, new_package = (build_version(cluster.directory, "kernel", version, 1_500_000, 700_000) for version in "12")
         other_package = build_version(cluster.directory, "other", "1", 100_000, 10)
@@ -79,7 +79,7 @@ def check_promise():
             _, content = PipelinedClient(address, [other_package.archive_path], 40).read_response()
             return hashlib.sha256(content).hexdigest() == other_package.sha256
 
-        is_restored = is_reached(is_delivered, 45)
+        is_restored = is_reached(is_delivered, 45) if mirror else is_delivered()
         return is_restored, f"the live package arrived after the corruption of the origin's copy: {is_restored}"
 
 
