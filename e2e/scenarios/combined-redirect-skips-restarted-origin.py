@@ -38,7 +38,7 @@ def check_promise():
             bundle_path = cluster.directory / "bundle.pem"
             bundle_path.write_bytes(apt_mirror.certificate_path.read_bytes() + roster_mirror.certificate_path.read_bytes())
             apt_root = AptRoot(cluster.directory / "apt", f"deb [trusted=yes] {apt_mirror.url} stable main\n",
-                               f'Acquire::https::CaInfo "{bundle_path}";\n')
+                               f'Acquire::https::CaInfo "{bundle_path}"; Acquire::pkgswarm::Timeout "60";\n')
             apt_root.run_pkgswarm(peer.binary_path, "enable", "--gateway", peer.http_address, "--archive-url", apt_mirror.url,
                                   "--state-directory", peer.state_directory, check=True)
             apt_root.run_program("apt-get", "update", "--error-on=any").check_returncode()

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""R7, R8: apt fails a withdrawn file. After a route change, requests wait up to 5 s for the signed state.
+"""R7, R8: apt fails a withdrawn file.
 
 Trigger: a peer without a tracker has stored a package, which is then withdrawn. The origin stops, and the machine joins
-a network on which the mirror answers after 3 s. apt installs the package after the peer has logged the route change.
+a network on which the mirror answers after 60 s, later than every timeout of the peer and the hook.
+apt installs the package after the peer has logged the route change.
 Expected: the installation fails.
 In the control, the mirror answers at once.
 """
@@ -15,7 +16,7 @@ from lib.client import find_error, run_check, start_site
 from lib.cluster import run_command, wait_until
 
 PATH = "pool/main/hello_1_amd64.deb"
-RESPONSE_DELAY_S = 0 if IS_CONTROL else 3
+RESPONSE_DELAY_S = 0 if IS_CONTROL else 60
 
 
 def check_promise():

@@ -29,6 +29,8 @@ def check_promise():
         source_uri = "mirror+file:/etc/apt/mirrors.list" if "--list" in sys.argv else source.url
         machine.write_file("etc/apt/mirrors.list", f"{site.mirror.url}\tpriority:1\n{source.url}\tpriority:2\n")
         machine.write_file("etc/apt/sources.list", f"deb {source_uri} stable main\n")
+        if "--list" in sys.argv:  # On a starved host, the default timeout would end the wait for the peer early.
+            machine.write_file("etc/apt/apt.conf.d/20timeout", 'Acquire::pkgswarm::Timeout "60";\n')
         machine.enable_peer(peer, source.url).require_success("apt-get update --error-on=any")
         if not IS_CONTROL:
             site.cluster.origin.kill_process()

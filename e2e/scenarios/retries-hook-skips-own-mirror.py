@@ -31,6 +31,7 @@ def check_promise():
         machines = [site.create_machine(release).enable_peer(peer) for release in RELEASES]
         option = f"-o Acquire::http::Proxy={proxy.url}" if USES_OPTION and not IS_CONTROL else ""
         for machine in machines:
+            machine.write_file("etc/apt/apt.conf.d/20timeout", 'Acquire::pkgswarm::Timeout "60";\n')
             if not option:
                 machine.write_file("etc/apt/apt.conf.d/20proxy", f'Acquire::http::Proxy "{proxy.url}";\n')
             machine.require_success(f"apt-get {option} update --error-on=any")

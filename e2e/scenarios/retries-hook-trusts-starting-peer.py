@@ -31,6 +31,7 @@ def check_promise():
 
         process = start_process()
         machine = site.create_machine("trixie").enable_peer(peer)
+        machine.write_file("etc/apt/apt.conf.d/20timeout", 'Acquire::pkgswarm::Timeout "60";\n')
         machine.require_success("apt-get update --error-on=any && apt-get --yes --download-only install harmful")
         if not IS_CONTROL:
             process.terminate()

@@ -2,7 +2,7 @@
 """A1, A8: apt's Dl-Limit applies as without pkgswarm, where it limits the sum over all http repositories.
 
 Trigger: with a Dl-Limit of 200 KiB/s, apt downloads one package of the archive and one of another repository.
-Expected: the total rate is at most 1.4 times that of stock apt, in every trial.
+Expected: the total rate is at most 280 KiB/s in every trial. Stock apt reaches about 230 KiB/s.
 In the control, both packages belong to the archive.
 """
 
@@ -12,7 +12,7 @@ from lib.apt import Mirror
 from lib.client import Archive, run_check, start_site
 
 PACKAGE_SIZE = 1_000_000
-MAX_RATE_RATIO = 1.4
+MAX_RATE_KIB_PER_S = 280
 # A starved host lowers the rate of a trial, but cannot raise it.
 MAX_TRIAL_COUNT = 4
 
@@ -33,15 +33,14 @@ def check_promise():
             assert result.returncode == 0, result.output
             return len(packages) * PACKAGE_SIZE / 1024 / result.duration_s
 
-        stock_rate = measure_rate(site.create_machine("trixie"))
         for _ in range(MAX_TRIAL_COUNT):
             peer = site.start_peer("--prefetch=off")
             rate = measure_rate(site.create_machine("trixie").enable_peer(peer))
             peer.kill_process()
-            if rate > MAX_RATE_RATIO * stock_rate:
+            if rate > MAX_RATE_KIB_PER_S:
                 break
-        return rate > MAX_RATE_RATIO * stock_rate, (
-            f"with Dl-Limit 200, stock apt received {stock_rate:.0f} KiB/s, and apt with pkgswarm {rate:.0f} KiB/s")
+        return rate > MAX_RATE_KIB_PER_S, (
+            f"with Dl-Limit 200, KiB/s: expected at most {MAX_RATE_KIB_PER_S}, actual {rate:.0f}")
 
 
 run_check(check_promise)

@@ -54,11 +54,13 @@ func (c Configuration) ListSourceURIs(ctx context.Context) (uris []string, err e
 	arguments := []string{
 		"indextargets", "--no-release-info", "--format=$(REPO_URI)",
 		"--option=Dir::State::lists=" + os.DevNull, "--option=Dir::State::status=" + os.DevNull,
+		"--option=Dir::Cache::pkgcache=", "--option=Dir::Cache::srcpkgcache=",
 	}
 	for _, name := range []string{"Dir", "Dir::Etc", "Dir::Etc::sourcelist", "Dir::Etc::sourceparts"} {
 		arguments = append(arguments, "--option="+name+"="+c.Lookup(name))
 	}
-	lines, err := System{Root: "/"}.runQuery(ctx, "apt-get", arguments...)
+	// runQuery needs /proc, which a chroot may lack. indextargets takes no lock, writes no log and runs no hook.
+	lines, err := readOutputLines(exec.CommandContext(ctx, "apt-get", arguments...))
 	for _, uri := range lines {
 		if uri != "" && !slices.Contains(uris, uri) {
 			uris = append(uris, uri)
@@ -104,11 +106,16 @@ func (s System) runQuery(ctx context.Context, program string, arguments ...strin
 		}
 		command.ExtraFiles = append(command.ExtraFiles, file)
 	}
+	return readOutputLines(command)
+}
+
+func readOutputLines(command *exec.Cmd) ([]string, error) {
 	var errorOutput bytes.Buffer
 	command.Stderr = &errorOutput
 	output, err := command.Output()
 	if err != nil {
-		return nil, fmt.Errorf("%s %s: %w: %s", program, arguments[0], err, bytes.TrimSpace(errorOutput.Bytes()))
+		return nil, fmt.Errorf("%s %s: %w: %s", command.Args[0], command.Args[1], err,
+			bytes.TrimSpace(errorOutput.Bytes()))
 	}
 	return strings.Split(string(output), "\n"), nil
 }

@@ -13,6 +13,9 @@ import (
 	"pkgswarm/internal/aptconfig"
 )
 
+// maxHostPoolCount limits the pools among which [stockPool.selectHostPool] distributes the hosts.
+const maxHostPoolCount = 16
+
 // stockProcess is one of apt's own methods, as a child process.
 type stockProcess struct {
 	command *exec.Cmd
@@ -60,6 +63,9 @@ type stockPool struct {
 	clients       map[string]*stockClient
 	processes     []stockProcess
 	isInterrupted bool
+	// hostPools is empty or starts with this pool. hostPoolIndexes maps a host to an index of it.
+	hostPools       []*stockPool
+	hostPoolIndexes map[string]int
 }
 
 // newTemporaryPool returns a pool whose processes can exit without ending the method.
@@ -101,6 +107,26 @@ func (p *stockPool) selectClient(usesTLS bool) (*stockClient, error) {
 	return p.clients[scheme], nil
 }
 
+// selectHostPool returns p for the first host, and a separate pool for each further one, because a stock method
+// answers in order. Those pools have not loaded credentials, and only p.stop ends them.
+func (p *stockPool) selectHostPool(host string) *stockPool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.hostPools == nil {
+		p.hostPools, p.hostPoolIndexes = []*stockPool{p}, map[string]int{}
+	}
+	poolIndex, isAssigned := p.hostPoolIndexes[host]
+	if !isAssigned {
+		poolIndex = len(p.hostPoolIndexes) % maxHostPoolCount
+		p.hostPoolIndexes[host] = poolIndex
+	}
+	if poolIndex == len(p.hostPools) {
+		p.hostPools = append(p.hostPools,
+			&stockPool{configuration: p.configuration, firstMessage: p.firstMessage, onExit: p.onExit})
+	}
+	return p.hostPools[poolIndex]
+}
+
 // interruptProcesses is like stop, but does not wait, and makes selectClient fail.
 func (p *stockPool) interruptProcesses() {
 	p.mutex.Lock()
@@ -117,5 +143,10 @@ func (p *stockPool) stop() {
 	defer p.mutex.Unlock()
 	for _, process := range p.processes {
 		process.stop()
+	}
+	for _, hostPool := range p.hostPools {
+		if hostPool != p {
+			hostPool.stop()
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package aptmethod
 
 import (
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -48,11 +49,32 @@ func (m *method) followRedirect(d *download, redirect message) {
 
 // fetchRedirectTarget returns the result for d at targetURI, or "". It passes the progress messages to apt.
 func (m *method) fetchRedirectTarget(d *download, targetURI string) message {
-	scheme, _, _ := strings.Cut(targetURI, ":")
 	if m.proxies.Configuration.IsSchemeDisabled(targetURI) {
 		return "" // apt reports that the administrator has disabled scheme.
 	}
-	stock, err := m.redirectStocks.selectClient(scheme == "https")
+	stocks := m.selectRedirectPool(targetURI)
+	result := m.fetchThroughPool(d, targetURI, stocks)
+	// Only the methods of redirectStocks have started with the privileges to open auth.conf.
+	mayNeedCredentials := result.hasStatus(statusFailure) && m.proxies.Configuration.HasCredentialFiles()
+	if stocks != m.redirectStocks && (result == "" || mayNeedCredentials) {
+		return m.fetchThroughPool(d, targetURI, m.redirectStocks)
+	}
+	return result
+}
+
+// selectRedirectPool returns the pool for the host of targetURI. All hosts share one if apt would use one queue.
+func (m *method) selectRedirectPool(targetURI string) *stockPool {
+	configuration := m.proxies.Configuration
+	target, err := url.Parse(targetURI)
+	if err != nil || m.transfers.isEnabled || configuration.DownloadLimit(target.Scheme) > 0 ||
+		strings.EqualFold(configuration.Lookup("Acquire::Queue-Mode"), "access") {
+		return m.redirectStocks
+	}
+	return m.redirectStocks.selectHostPool(target.Hostname())
+}
+
+func (m *method) fetchThroughPool(d *download, targetURI string, stocks *stockPool) message {
+	stock, err := stocks.selectClient(strings.HasPrefix(targetURI, "https:"))
 	if err != nil {
 		return ""
 	}
