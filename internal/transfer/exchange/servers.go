@@ -46,7 +46,7 @@ func (e *Exchange) fetchFromServer(ctx context.Context, d *download, request *sc
 		})
 	}
 	location := d.location
-	if request.IsRetry || location.IsRetired {
+	if request.IsRetry || (request.UsesSpareCapacity && location.IsRetired) {
 		// Without a generation, the pool asks the mirrors that it assumes to be stale too, and a miss marks none.
 		location.Generation = 0
 	}

@@ -35,6 +35,7 @@ type fetch struct {
 
 	resumable           []*server // servers that failed after progress, or were slow
 	usedReplacements    []*server // servers that have replaced another after a dry run
+	discardedBytes      int64     // received by ended transfers without the piece hash list
 	hasStalled          bool      // a transfer stalled
 	failures            []string
 	hasTransientFailure bool
@@ -112,18 +113,27 @@ func (f *fetch) reportPieces() (isDone bool) {
 	return f.nextPiece == f.endPiece
 }
 
-// lockGeneration lets one call find out whether the mirrors have a new generation,
+// lockGeneration lets one call find out whether the mirrors have a new generation, or retired files,
 // while the other calls wait for its result, for at most the probe timeout.
 func (f *fetch) lockGeneration(ctx context.Context) {
-	if f.source != Mirrors || f.pool.isConfirmed(f.location.Generation) {
+	if f.source != Mirrors || f.pool.isConfirmed(f.location) {
 		return
+	}
+	var canUseOrigin bool
+	f.pool.updateServers(func() { canUseOrigin = f.pool.canUseOrigin(ctx) })
+	if f.location.IsRetired && !canUseOrigin {
+		return // checkUsable would ignore the other call's miss.
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.pool.options.StallTimeout/probeTimeoutDivisor)
 	defer cancel()
-	if unlock, err := f.pool.generationLocks.lockKey(ctx, f.location.Generation, nil); err == nil {
+	key := f.location.Generation
+	if f.location.IsRetired {
+		key = retiredLockKey
+	}
+	if unlock, err := f.pool.generationLocks.lockKey(ctx, key, nil); err == nil {
 		f.unlockGeneration = unlock
 	}
-	if f.pool.isConfirmed(f.location.Generation) {
+	if f.pool.isConfirmed(f.location) {
 		f.unlockGeneration()
 	}
 }
@@ -133,7 +143,7 @@ func (f *fetch) lockGeneration(ctx context.Context) {
 func (f *fetch) tryServers(ctx context.Context) error {
 	var candidates []*server
 	for _, target := range f.pool.selectServers(ctx, f.pool.rankServers(f.source, f.location.Generation)) {
-		if err := f.pool.checkUsable(ctx, target, f.location.Generation); err != nil {
+		if err := f.pool.checkUsable(ctx, target, f.location); err != nil {
 			f.addFailure(target, err)
 		} else {
 			candidates = append(candidates, target)
@@ -243,7 +253,7 @@ func (f *fetch) tryServer(ctx context.Context, target *server, hasAlternative bo
 		})
 		f.resumable = append(f.resumable, target)
 	} else {
-		p.recordFailure(target, f.location.Generation, err)
+		p.recordFailure(target, f.location, err)
 		f.addFailure(target, err)
 	}
 	return false, nil
@@ -284,7 +294,7 @@ func (f *fetch) startProbes(ctx context.Context, targets []*server) (results cha
 		probes.Go(func() {
 			err := f.tryPaths(func(path string) error { return f.probePath(ctx, target, path) })
 			if err != nil && (ctx.Err() == nil || errors.Is(context.Cause(ctx), errStalled)) {
-				f.pool.recordFailure(target, f.location.Generation, err)
+				f.pool.recordFailure(target, f.location, err)
 			}
 			results <- probeResult{target, err}
 		})

@@ -131,7 +131,7 @@ func (t *transfer) cancelWhenBehind(ctx context.Context, body *response) (stop f
 // probeAlternatives reports whether one of t.hedgeAlternatives has the file.
 func (t *transfer) probeAlternatives(ctx context.Context) bool {
 	targets := slices.DeleteFunc(slices.Clone(t.hedgeAlternatives), func(other *server) bool {
-		return t.pool.checkUsable(ctx, other, t.location.Generation) != nil
+		return t.pool.checkUsable(ctx, other, t.location) != nil
 	})
 	results, stopProbes := t.startProbes(ctx, targets)
 	defer stopProbes()
@@ -166,7 +166,7 @@ func (t *transfer) fetchFromOthers(ctx context.Context, state *hedgeState, progr
 			return false // tryServers asks the remaining servers.
 		}
 		// A grant of spare capacity covers no second copy.
-		if p.checkUsable(ctx, other, generation) != nil || p.isRateLimited(ctx, other) || !p.canHedge(other) {
+		if p.checkUsable(ctx, other, t.location) != nil || p.isRateLimited(ctx, other) || !p.canHedge(other) {
 			continue
 		}
 		hedged := &transfer{fetch: wholeFile, target: other, isListMissing: true,
@@ -214,6 +214,6 @@ func (p *Pool) recordHedgeFailure(hedged *transfer, err error) {
 		}
 	})
 	if !isSlow && hedged.storeErr == nil && !errors.Is(err, errHedgeBehind) {
-		p.recordFailure(hedged.target, hedged.location.Generation, err)
+		p.recordFailure(hedged.target, hedged.location, err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/concurrency/backoff"
+	"pkgswarm/internal/format/index"
 )
 
 const (
@@ -49,6 +50,7 @@ type server struct {
 	confirmedGeneration uint64 // highest generation of which it delivered a piece
 	staleGeneration     uint64 // assumed missing until staleEnd
 	staleEnd            time.Time
+	retired             retiredHistory
 	// silenceDuration is the time up to silenceCountedAt for which canceled transfers have waited without data.
 	silenceDuration  time.Duration
 	silenceCountedAt time.Time
@@ -107,17 +109,16 @@ func (p *Pool) rankServers(source Source, generation uint64) []*server {
 	return servers
 }
 
-// checkUsable returns the reason not to ask target for content of generation now.
-func (p *Pool) checkUsable(ctx context.Context, target *server, generation uint64) error {
+// checkUsable returns the reason not to ask target for location now.
+func (p *Pool) checkUsable(ctx context.Context, target *server, location index.Location) error {
 	if err := checkScheme(ctx, target.baseURL); err != nil {
 		return err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch now := time.Now(); {
-	case generation == target.staleGeneration && generation > target.confirmedGeneration &&
-		now.Before(target.staleEnd) && p.canUseOrigin(ctx):
-		return fmt.Errorf("generation %d: %w", generation, ErrNotFound)
+	case target.isAssumedToLack(location, now) && p.canUseOrigin(ctx):
+		return fmt.Errorf("generation %d: %w", location.Generation, ErrNotFound)
 	case now.Before(target.retryTime) && target.isBusy:
 		return ErrBusy
 	case now.Before(target.retryTime):
@@ -128,11 +129,26 @@ func (p *Pool) checkUsable(ctx context.Context, target *server, generation uint6
 	return nil
 }
 
-// isConfirmed reports whether a mirror has delivered content of generation or a later one.
-func (p *Pool) isConfirmed(generation uint64) bool {
+// isAssumedToLack reports whether a recent miss applies to location. The caller holds Pool.mutex.
+func (s *server) isAssumedToLack(location index.Location, now time.Time) bool {
+	if usesRetiredHistory(location) {
+		return now.Sub(s.retired.missedAt) < staleDuration && !s.retired.hasRecentDelivery()
+	}
+	generation := location.Generation
+	return generation == s.staleGeneration && generation > s.confirmedGeneration && now.Before(s.staleEnd)
+}
+
+// isConfirmed reports whether a mirror has delivered content of location.Generation or a later one.
+// For a retired location, the recent delivery of any retired file counts instead.
+func (p *Pool) isConfirmed(location index.Location) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return slices.ContainsFunc(p.servers[Mirrors], func(s *server) bool { return s.confirmedGeneration >= generation })
+	return slices.ContainsFunc(p.servers[Mirrors], func(s *server) bool {
+		if usesRetiredHistory(location) {
+			return s.retired.hasRecentDelivery()
+		}
+		return s.confirmedGeneration >= location.Generation
+	})
 }
 
 func (p *Pool) updateServers(update func()) {
@@ -161,14 +177,14 @@ func (p *Pool) computeProbeTimeout(ctx context.Context) time.Duration {
 	return p.options.StallTimeout
 }
 
-// recordFailure updates the history of target after a request for content of generation.
-func (p *Pool) recordFailure(target *server, generation uint64, err error) {
+// recordFailure updates the history of target after a request for location.
+func (p *Pool) recordFailure(target *server, location index.Location, err error) {
 	if errors.Is(err, errPlainHTTP) || errors.Is(err, errExceedsGrant) {
 		return // Other fetches may use the same response.
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now := time.Now()
+	now, generation := time.Now(), location.Generation
 	p.updateReachability(target, err)
 	if !errors.Is(err, ErrNotFound) && !isFilePending(err) {
 		target.penaltyEnd = now.Add(penaltyDuration)
@@ -177,7 +193,11 @@ func (p *Pool) recordFailure(target *server, generation uint64, err error) {
 	// The assumption therefore holds only while the origin can deliver instead.
 	if target.source == Origin {
 		for _, mirror := range p.servers[Mirrors] {
-			mirror.staleEnd, mirror.stalledAt = time.Time{}, time.Time{}
+			mirror.staleEnd, mirror.stalledAt, mirror.retired.missedAt = time.Time{}, time.Time{}, time.Time{}
+		}
+	} else if usesRetiredHistory(location) {
+		if isAbsence(err) && p.hasWorkingOrigin() {
+			target.retired.missedAt = now
 		}
 	} else if isAbsence(err) && generation > target.confirmedGeneration && p.hasWorkingOrigin() &&
 		(generation >= target.staleGeneration || now.After(target.staleEnd)) {

@@ -67,7 +67,7 @@ func (t *transfer) runInWindow(ctx context.Context, isRetry bool) error {
 	}
 	defer p.activeSlots[t.source].Release(1)
 	if wasQueued || isRetry {
-		err = p.checkUsable(ctx, t.target, t.location.Generation)
+		err = p.checkUsable(ctx, t.target, t.location)
 	}
 	p.updateServers(func() {
 		t.stallTimeout = p.computeStallTimeout(ctx, t.target)
@@ -96,7 +96,7 @@ func (t *transfer) runInWindow(ctx context.Context, isRetry bool) error {
 	})
 	if isRefusal(err) && !t.isRefused {
 		// The queued transfers must see the backoff when they start.
-		p.recordFailure(t.target, t.location.Generation, err)
+		p.recordFailure(t.target, t.location, err)
 	}
 	return err
 }
@@ -258,6 +258,9 @@ func (t *transfer) handleWriteResult(body *response, err error) error {
 		t.storedCount++
 		if t.storedCount == 1 {
 			t.pool.recordDelivery(t.target, t.location.Generation)
+			if t.location.IsRetired {
+				t.pool.updateServers(func() { t.target.retired.deliveredAt = time.Now() })
+			}
 			t.unlockGeneration()
 		}
 	case errors.Is(err, index.ErrHashMismatch):
@@ -288,7 +291,7 @@ func (t *transfer) fetchPieceHashes(ctx context.Context, target *server) error {
 func (t *transfer) fetchPieceHashesFromOthers(ctx context.Context) {
 	listUsable := func(source Source) []*server {
 		return slices.DeleteFunc(t.pool.rankServers(source, t.location.Generation), func(other *server) bool {
-			return other == t.target || t.pool.checkUsable(ctx, other, t.location.Generation) != nil
+			return other == t.target || t.pool.checkUsable(ctx, other, t.location) != nil
 		})
 	}
 	// The open response waits meanwhile, and can be staged without a list.

@@ -27,6 +27,8 @@ func (t *transfer) storeUnverifiedResponse(ctx context.Context, body *response) 
 	}
 	counter, stopCounting := t.pool.startUnverifiedCounter(t.location.SHA256)
 	defer stopCounting()
+	counter.earlierBytes.Store(t.discardedBytes)
+	defer func() { t.discardedBytes += counter.Load() }()
 	content = io.TeeReader(content, counter)
 	if t.location.Size <= maxUnlistedSize {
 		return t.writeContent(body, content)
@@ -59,7 +61,11 @@ func (t *transfer) verifyContent(body *response, content io.Reader) error {
 }
 
 // byteCounter is a writer that only counts.
-type byteCounter struct{ atomic.Int64 }
+type byteCounter struct {
+	atomic.Int64
+	// earlierBytes keeps the reported progress from decreasing when another server restarts the file.
+	earlierBytes atomic.Int64
+}
 
 func (c *byteCounter) Write(data []byte) (int, error) {
 	c.Add(int64(len(data)))
@@ -75,9 +81,11 @@ func (p *Pool) startUnverifiedCounter(content index.Hash) (counter *byteCounter,
 
 // CountUnverifiedPieces returns the progress, in pieces of the smallest size, that a cancellation of the running
 // transfer of content would lose. Such a transfer lacks the piece hash list, or its server ignores Range.
+// The count includes the earlier transfers of the same fetch that lacked the list.
 func (p *Pool) CountUnverifiedPieces(content index.Hash) int {
-	if counter, isFound := p.unverifiedBytes.Load(content); isFound {
-		return int(counter.(*byteCounter).Load() / index.MinPieceSize)
+	if value, isFound := p.unverifiedBytes.Load(content); isFound {
+		counter := value.(*byteCounter)
+		return int((counter.earlierBytes.Load() + counter.Load()) / index.MinPieceSize)
 	}
 	return 0
 }

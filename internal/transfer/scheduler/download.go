@@ -305,7 +305,6 @@ func (s *Scheduler) maintainDownloads() {
 		d.level = s.computeLevel(d)
 		s.maintainLocality(d)
 		s.maintainOriginSession(d)
-		s.checkSessionRate(d)
 		if d.needsReset {
 			d.needsReset = false
 			for _, n := range d.sources {

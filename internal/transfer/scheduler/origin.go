@@ -1,10 +1,6 @@
 package scheduler
 
-import (
-	"time"
-
-	"pkgswarm/internal/transfer/pacer"
-)
+import "time"
 
 const (
 	originRetryInterval = time.Second
@@ -110,8 +106,6 @@ func (s *Scheduler) usesOriginSession(d *download) bool {
 	switch n := s.origin.neighbor; {
 	case !d.servers.hasOriginAccess || s.origin.failed || d.servers.isMissingAtOrigin || s.isReaderStarved(d):
 		return false
-	case d.servers.sessionRate.isSlow && !d.servers.requiresOriginSession:
-		return false
 	case n == nil && !s.allowsOriginSession(d), n != nil && s.now-n.lastMessageAt > maxFallbackDelay:
 		return false
 	case d.Size < largeBlobSize && d.lease.isHolder && d.isOnlyDownloader() && s.scale.loadTime == 0 &&
@@ -119,29 +113,4 @@ func (s *Scheduler) usesOriginSession(d *download) bool {
 		return false
 	}
 	return s.now-max(d.startedAt, s.downlink.lastPieceAt) < starvationTimeout
-}
-
-// sessionRateCheck measures what the node receives while a download relies on the origin's session.
-type sessionRateCheck struct {
-	// The mean rate since startedAt, when downlink.receivedBytes was initialBytes, is below minProgressRate.
-	startedAt    time.Duration
-	initialBytes int64
-	// isSlow stays set, because the progress through HTTP would otherwise end its use.
-	isSlow bool
-}
-
-// checkSessionRate permits the origin's HTTP interface if the node stays below minProgressRate. The session yields
-// to other traffic on the origin's link. A blob with other downloaders waits longer, because each would take a copy.
-func (s *Scheduler) checkSessionRate(d *download) {
-	check, timeout := &d.servers.sessionRate, starvationTimeout
-	if d.isOnlyDownloader() {
-		timeout = maxFallbackDelay
-	}
-	duration := s.now - max(check.startedAt, d.startedAt)
-	earnedTime := pacer.ComputeTransferTime(s.downlink.receivedBytes-check.initialBytes, minProgressRate)
-	if earnedTime >= duration || !s.usesOriginSession(d) {
-		check.startedAt, check.initialBytes = s.now, s.downlink.receivedBytes
-	} else if duration >= timeout && d.level == fallbackLevel {
-		check.isSlow = true
-	}
 }

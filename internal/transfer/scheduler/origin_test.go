@@ -18,33 +18,6 @@ func (r *recorder) countOriginRequests() (requestCount int) {
 	return requestCount
 }
 
-func TestSlowOriginSessionFallsBackToHTTP(t *testing.T) {
-	const duration = 2 * time.Minute
-	for _, test := range []struct {
-		rateKiB         uint32
-		downloaderCount int
-		expectedDelay   time.Duration
-	}{{16, 0, maxFallbackDelay}, {16, 2, starvationTimeout}, {48, 0, duration}} {
-		r := newRecorder()
-		r.AddNeighbor(neighborID, OriginNeighbor)
-		blob := index.Blob{Key: 500, Size: 500 * index.MinPieceSize}
-		r.start(Download{Blob: blob, HasPieceHashes: true},
-			discovery.FileReply{LeaseBytes: blob.Size, OriginAccess: true, DownloaderCount: test.downloaderCount})
-		var delay time.Duration
-		for ; delay < duration && r.countOriginRequests() == 0; delay += time.Second {
-			for ; len(r.requests) > 0 && !r.requests[0].FromOrigin; r.requests = r.requests[1:] {
-				r.HandleServerResult(r.requests[0], ServerNotFound)
-			}
-			r.advanceBy(time.Second)
-			r.receive(newCompleteOffer(blob, test.rateKiB))
-			r.deliverAccepted()
-		}
-		if delay < test.expectedDelay || delay > test.expectedDelay+2*time.Second {
-			t.Errorf("%+v: actual delay of the first HTTP request to the origin %v", test, delay)
-		}
-	}
-}
-
 func TestMirrorsDeliverIndexesOfASilentOrigin(t *testing.T) {
 	r := newRecorder()
 	startIndex := func(key index.BlobKey) {

@@ -102,7 +102,6 @@ type serverUse struct {
 	hasOriginAccess bool
 	// requiresOriginSession is set by RequireOriginSession.
 	requiresOriginSession bool
-	sessionRate           sessionRateCheck
 	// isIndexUpdate is set for a small blob that starts with an index object. Every upgrade
 	// waits for it and no mirror has it yet, so all peers with origin access take a whole copy.
 	isIndexUpdate bool

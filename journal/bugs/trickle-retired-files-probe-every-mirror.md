@@ -1,0 +1,8 @@
+# Each retired file was requested from every mirror
+
+- **Found by:** the model tester `trickle`.
+- **Symptom:** 200 retired packages caused 5,000 requests to 12 mirrors, and took 12 s instead of 1.3 s.
+- **Cause:** Since 17bcce7, no miss of a retired file was recorded.
+- **Fix:** Each mirror has a separate record for retired files, and one request probes while the others wait. Retries ignore the record, and it applies only while the origin works.
+- **Test:** `e2e/scenarios/trickle-retired-files-probe-every-mirror.py`, `TestMissOfARetiredFileAppliesOnlyToRetiredFiles`.
+- **Cost:** For 8 s after a miss, the origin may send retired files that a mirror still has.
