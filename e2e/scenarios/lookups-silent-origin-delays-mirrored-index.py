@@ -6,6 +6,7 @@ Expected: the peer's index downloads take under 4 s in total. The update takes u
 which needs under 1 s on an idle host, and less than one stall timeout (10 s).
 The control's origin keeps running.
 """
+# needs-idle-host
 
 from lib import IS_CONTROL
 

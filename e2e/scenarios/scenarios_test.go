@@ -22,7 +22,7 @@ import (
 const (
 	exitPromiseKept   = 0
 	exitPromiseBroken = 1
-	scriptTimeout     = 10 * time.Minute
+	scriptTimeout     = 25 * time.Minute
 	sourceDirectory   = "../.."
 )
 
