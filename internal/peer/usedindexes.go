@@ -74,19 +74,9 @@ func isPdiffPatch(indexPath string) bool {
 	return strings.HasSuffix(path.Dir(indexPath), ".diff") && path.Base(indexPath) != "Index"
 }
 
-// isReplacedByPdiffs reports whether indexPath is a compressed index that apt updates with its own patches.
-func isReplacedByPdiffs(generation catalog.Reader, indexPath string) bool {
-	uncompressedPath := debian.TrimCompression(indexPath)
-	record, isFound, _ := generation.Lookup(uncompressedPath + ".diff/Index") // After an error, it stays required.
-	return uncompressedPath != indexPath && isFound && !record.Retired
-}
-
 // listRequiredIndexes returns the apt indexes that clients or the prefetch use.
 func (p *peer) listRequiredIndexes(generation catalog.Reader) ([]index.Entry, error) {
-	indexPaths := slices.DeleteFunc(p.listUsedIndexes(), func(indexPath string) bool {
-		return isReplacedByPdiffs(generation, indexPath)
-	})
-	entries, lookupErr := lookupLiveEntries(generation, indexPaths)
+	entries, lookupErr := lookupLiveEntries(generation, p.listUsedIndexes())
 	suites, selectErr := p.selectPrefetchSuites(generation)
 	for _, suite := range suites {
 		entries = append(append(entries, suite.Release), suite.Packages...)
