@@ -34,7 +34,7 @@ def check_promise():
         site.mirror.intercept = lambda handler: handler.send_content(404, b"")
         start_nginx(directory)
         Archive(directory / "other", site.archive.key).write_suite([("other", "1", 1000)])
-        site.publish_suite([(f"large{index}", "1", 5_000_000) for index in range(8)])
+        site.publish_suite([(f"large{index}", "1", 5_000_000) for index in range(24)])
         machine = site.create_machine("trixie")
         machine.write_file("etc/apt/sources.list", f"deb {ARCHIVE_URL} stable main\ndeb http://{SERVER_ADDRESS}/other stable main\n")
         if not IS_CONTROL:

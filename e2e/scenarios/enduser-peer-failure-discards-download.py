@@ -36,6 +36,7 @@ def check_promise():
             if IS_CONTROL:
                 peer.kill_process()
         initial_byte_count, start_time = site.count_downlink_bytes(), time.monotonic()
+        max_total_count = initial_byte_count + 1.25 * PACKAGE_SIZE + LINK_BYTES_PER_SECOND
         download = machine.start_script("apt-get --yes --download-only install hello")
         if not HAS_EARLIER_PREFIX:
             wait_until(lambda: download.poll() is not None or partial_path.stat().st_size >= PREFIX_SIZE, "prefix delivered", 90)
@@ -44,6 +45,7 @@ def check_promise():
             initial_byte_count = site.count_downlink_bytes()
         download.communicate(timeout=60)
         byte_count, max_byte_count = site.count_downlink_bytes() - initial_byte_count, PACKAGE_SIZE - PREFIX_SIZE + LINK_BYTES_PER_SECOND
+        max_byte_count = min(max_byte_count, max_total_count - initial_byte_count)
         return download.returncode != 0 or byte_count > max_byte_count, (
             f"apt exited {download.returncode} after {time.monotonic() - start_time:.1f} s; "
             f"download: expected at most {max_byte_count / 1e6:.1f} MB, actual {byte_count / 1e6:.1f} MB")
