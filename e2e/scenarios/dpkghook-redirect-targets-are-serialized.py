@@ -4,13 +4,10 @@
 Trigger: the peer's disk has less free space than the installation may need, so apt uses its mirror.
 That mirror redirects each of six packages to another host, which answers once all six have a request, or 25 s after the first.
 Expected: all hosts transfer concurrently, as with stock apt. In the control, the peer is stopped, so apt uses its mirror too.
-With --password, the hosts also need the password in auth.conf, mode 600. Only their first requests must then be concurrent.
 """
-# variants: --password
 
 from lib import IS_CONTROL
 
-import sys
 import threading
 
 from lib.apt import Mirror
@@ -18,7 +15,6 @@ from lib.client import run_check, start_site
 
 PACKAGE_NAMES = [f"package{index}" for index in range(6)]
 RESPONSE_TIMEOUT_S = 25
-NEEDS_PASSWORD = "--password" in sys.argv
 
 
 def check_promise():
@@ -34,7 +30,6 @@ def check_promise():
             may_respond.wait(RESPONSE_TIMEOUT_S)
             may_respond.set()
             active_paths.discard(handler.path)
-            return NEEDS_PASSWORD and "Authorization" not in handler.headers and handler.send_content(401, b"")
 
         targets = {f"pool/main/{name}_1_amd64.deb": Mirror(site.archive.directory, delay_response, f"127.0.1.{index + 1}")
                    for index, name in enumerate(PACKAGE_NAMES)}
@@ -48,9 +43,6 @@ def check_promise():
         machine.write_file("etc/apt/sources.list", f"deb {source.url} stable main\n")
         machine.require_success("apt-get update --error-on=any")
         command = "apt-get clean; apt-get -o Acquire::pkgswarm::Timeout=60 --yes --download-only install " + " ".join(PACKAGE_NAMES)
-        if NEEDS_PASSWORD:
-            machine.write_file("etc/apt/auth.conf", "".join(
-                f"machine {target.url} login user password secret\n" for target in targets.values()), 0o600)
         machine.enable_peer(peer, source.url)
         if IS_CONTROL:
             peer.kill_process()

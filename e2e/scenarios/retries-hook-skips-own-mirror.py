@@ -7,6 +7,7 @@ With --option, the proxy permits every server, but is set with `apt-get -o`; in 
 Expected then: no mirror receives a direct request.
 """
 # variants: --option
+# needs-idle-host
 
 from lib import IS_CONTROL
 
@@ -31,7 +32,6 @@ def check_promise():
         machines = [site.create_machine(release).enable_peer(peer) for release in RELEASES]
         option = f"-o Acquire::http::Proxy={proxy.url}" if USES_OPTION and not IS_CONTROL else ""
         for machine in machines:
-            machine.write_file("etc/apt/apt.conf.d/20timeout", 'Acquire::pkgswarm::Timeout "60";\n')
             if not option:
                 machine.write_file("etc/apt/apt.conf.d/20proxy", f'Acquire::http::Proxy "{proxy.url}";\n')
             machine.require_success(f"apt-get {option} update --error-on=any")

@@ -5,6 +5,7 @@ Trigger: the package is in apt's cache, and the peer stops behind its activation
 Any connection then starts the peer, as with the packaged units.
 Expected: apt refuses the package. The control withdraws it before the stop, and closes the socket too.
 """
+# needs-idle-host
 
 from lib import IS_CONTROL
 
@@ -31,7 +32,6 @@ def check_promise():
 
         process = start_process()
         machine = site.create_machine("trixie").enable_peer(peer)
-        machine.write_file("etc/apt/apt.conf.d/20timeout", 'Acquire::pkgswarm::Timeout "60";\n')
         machine.require_success("apt-get update --error-on=any && apt-get --yes --download-only install harmful")
         if not IS_CONTROL:
             process.terminate()

@@ -52,29 +52,7 @@ func (m *method) fetchRedirectTarget(d *download, targetURI string) message {
 	if m.proxies.Configuration.IsSchemeDisabled(targetURI) {
 		return "" // apt reports that the administrator has disabled scheme.
 	}
-	stocks := m.selectRedirectPool(targetURI)
-	result := m.fetchThroughPool(d, targetURI, stocks)
-	// Only the methods of redirectStocks have started with the privileges to open auth.conf.
-	mayNeedCredentials := result.hasStatus(statusFailure) && m.proxies.Configuration.HasCredentialFiles()
-	if stocks != m.redirectStocks && (result == "" || mayNeedCredentials) {
-		return m.fetchThroughPool(d, targetURI, m.redirectStocks)
-	}
-	return result
-}
-
-// selectRedirectPool returns the pool for the host of targetURI. All hosts share one if apt would use one queue.
-func (m *method) selectRedirectPool(targetURI string) *stockPool {
-	configuration := m.proxies.Configuration
-	target, err := url.Parse(targetURI)
-	if err != nil || m.transfers.isEnabled || configuration.DownloadLimit(target.Scheme) > 0 ||
-		strings.EqualFold(configuration.Lookup("Acquire::Queue-Mode"), "access") {
-		return m.redirectStocks
-	}
-	return m.redirectStocks.selectHostPool(target.Hostname())
-}
-
-func (m *method) fetchThroughPool(d *download, targetURI string, stocks *stockPool) message {
-	stock, err := stocks.selectClient(strings.HasPrefix(targetURI, "https:"))
+	stock, err := m.selectRedirectPool(targetURI).selectClient(strings.HasPrefix(targetURI, "https:"))
 	if err != nil {
 		return ""
 	}
@@ -95,4 +73,16 @@ func (m *method) fetchThroughPool(d *download, targetURI string, stocks *stockPo
 func isRedirectAllowed(uri, targetURI string) bool {
 	return strings.HasPrefix(targetURI, "https:") ||
 		strings.HasPrefix(targetURI, "http:") && !strings.HasPrefix(uri, "https:")
+}
+
+// selectRedirectPool returns the pool for the host of targetURI. All hosts share one if apt would use one queue,
+// or if credential files exist: only redirectStocks has started with the privileges to open them.
+func (m *method) selectRedirectPool(targetURI string) *stockPool {
+	configuration := m.proxies.Configuration
+	target, err := url.Parse(targetURI)
+	if err != nil || m.transfers.isEnabled || configuration.DownloadLimit(target.Scheme) > 0 ||
+		strings.EqualFold(configuration.Lookup("Acquire::Queue-Mode"), "access") || configuration.HasCredentialFiles() {
+		return m.redirectStocks
+	}
+	return m.redirectStocks.selectHostPool(target.Hostname())
 }
