@@ -59,15 +59,17 @@ func (o *origin) startsEpoch() bool {
 }
 
 // readCorrectedTime returns the local time, unless a majority of the origin and the voters agrees on another one.
-func (o *origin) readCorrectedTime() time.Time {
+// clockNote is then a suffix for messages that names both times.
+func (o *origin) readCorrectedTime() (now time.Time, clockNote string) {
 	if median, err := o.proposer.ReadMedianTime(); err == nil && time.Until(median).Abs() > quorum.MaxClockError {
-		return median
+		return median, fmt.Sprintf(" (the voters' clocks show %s and the origin's %s; correct the wrong ones)",
+			median.UTC().Format(time.RFC1123), time.Now().UTC().Format(time.RFC1123))
 	}
-	return time.Now()
+	return time.Now(), ""
 }
 
 // checkDates warns about the dates that apt ignores or rejects at the time now. With a keyring, it refuses the latter.
-func (p *publication) checkDates(now time.Time) error {
+func (p *publication) checkDates(now time.Time, clockNote string) error {
 	var rejections []error
 	for _, releasePath := range slices.Sorted(maps.Keys(p.source.Releases)) {
 		release := p.source.Releases[releasePath]
@@ -75,12 +77,12 @@ func (p *publication) checkDates(now time.Time) error {
 			p.addWarning("%s: apt ignores its Date with a warning: %v", releasePath, release.DateError)
 		}
 		if release.Date.Sub(now) > aptMaxFutureTime {
-			rejections = append(rejections, fmt.Errorf("%s: Date %s is in the future; apt rejects it until then",
-				releasePath, release.Date.Format(time.RFC1123)))
+			rejections = append(rejections, fmt.Errorf("%s: Date %s is in the future; apt rejects it until then%s",
+				releasePath, release.Date.Format(time.RFC1123), clockNote))
 		}
 		if !release.ValidUntil.IsZero() && release.ValidUntil.Before(now) {
-			rejections = append(rejections, fmt.Errorf("%s: Valid-Until %s has passed; apt rejects it",
-				releasePath, release.ValidUntil.Format(time.RFC1123)))
+			rejections = append(rejections, fmt.Errorf("%s: Valid-Until %s has passed; apt rejects it%s",
+				releasePath, release.ValidUntil.Format(time.RFC1123), clockNote))
 		}
 	}
 	if p.request.Keyring != "" {

@@ -123,6 +123,7 @@ func (o *origin) listServerSources() []restoreFunc {
 func (o *origin) restoreContents(ctx context.Context) error {
 	sources := append(o.listServerSources(), o.rebuildDeltasIfNothingElseIsMissing, o.restoreFromPeers, o.rebuildDeltas)
 	var unrestored map[index.Hash]bool
+	isArchiveStalled := false
 	for sourceIndex := 0; ; sourceIndex++ {
 		missing, err := o.findMissingBlobs(ctx)
 		if err != nil {
@@ -131,7 +132,9 @@ func (o *origin) restoreContents(ctx context.Context) error {
 		// The earlier sources were not asked for a blob that became missing during this call.
 		remaining := map[index.Hash]bool{}
 		for _, location := range missing {
-			if sourceIndex == 0 || unrestored[location.SHA256] {
+			// A stalled archive may have the blob. A delta is optional, so no client should wait for it.
+			isUndecided := isArchiveStalled && findDeltaPath(location) == ""
+			if sourceIndex == 0 || unrestored[location.SHA256] && !isUndecided {
 				remaining[location.SHA256] = true
 			}
 		}
@@ -140,10 +143,20 @@ func (o *origin) restoreContents(ctx context.Context) error {
 			o.statistics.unrestoredHashes.Store(&unrestored)
 			return nil
 		}
-		if err := errors.Join(sources[sourceIndex](ctx, missing), ctx.Err()); err != nil {
+		err = sources[sourceIndex](ctx, missing)
+		isArchiveStalled = isArchiveStalled || errors.Is(err, errArchiveStalled)
+		if err := errors.Join(ignoreArchiveStall(err), ctx.Err()); err != nil {
 			return err
 		}
 	}
+}
+
+// ignoreArchiveStall returns nil for errArchiveStalled, after which a restore continues with the next source.
+func ignoreArchiveStall(err error) error {
+	if errors.Is(err, errArchiveStalled) {
+		return nil
+	}
+	return err
 }
 
 // runArchiveRestoreLoop copies the files of a recovered index from the archive while runRestoreLoop is busy, possibly
@@ -174,7 +187,6 @@ func (o *origin) restoreFromArchiveExclusively(ctx context.Context, missing []in
 	})
 	if errors.Is(err, errArchiveStalled) {
 		o.Logger.Warn("files not restored from the archive; trying the other sources", "error", err)
-		return nil
 	}
 	return err
 }

@@ -81,7 +81,7 @@ func (o *origin) restoreExceptDeltas(ctx context.Context) error {
 		if err != nil || len(missing) == 0 {
 			return err
 		}
-		if err := errors.Join(restore(ctx, missing), ctx.Err()); err != nil {
+		if err := errors.Join(ignoreArchiveStall(restore(ctx, missing)), ctx.Err()); err != nil {
 			return err
 		}
 	}

@@ -21,6 +21,7 @@ import (
 
 // Verify returns the numbers of wrong and of missing files in the export of generation, and makes the next
 // update replace them. It does not read hard links into the store, which verifies those itself.
+// A missing file that the last update exported counts as wrong.
 func (e *Exporter) Verify(ctx context.Context, generation catalog.Reader) (damagedCount, missingCount int, _ error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -40,7 +41,7 @@ func (e *Exporter) Verify(ctx context.Context, generation catalog.Reader) (damag
 		fullPath := filepath.Join(e.directory, entry.Path)
 		if !e.isStoreLink(fullPath, entry.SHA256) && e.blobs.IsComplete(entry.SHA256) &&
 			!hasHashOnDisk(fullPath, entry.SHA256) {
-			if _, err := os.Lstat(fullPath); errors.Is(err, fs.ErrNotExist) {
+			if _, err := os.Lstat(fullPath); errors.Is(err, fs.ErrNotExist) && !e.wasExported(entry) {
 				missingCount++
 				continue
 			}
@@ -49,6 +50,11 @@ func (e *Exporter) Verify(ctx context.Context, generation catalog.Reader) (damag
 		}
 	}
 	return damagedCount, missingCount, nil
+}
+
+// wasExported reports whether the last update exported entry. A successful one leaves the same links in the spare tree.
+func (e *Exporter) wasExported(entry index.Entry) bool {
+	return e.rootEntries.Load() != nil && e.isStoreLink(filepath.Join(e.spareDirectory, entry.Path), entry.SHA256)
 }
 
 // removeCorruptMetadata deletes the wrong files among paths of tree, and returns their number. It checks

@@ -188,6 +188,9 @@ func (s *Store) loadEntry(loaded *entry, mode acquireMode) error {
 	if isWithdrawn {
 		return ErrWithdrawn
 	}
+	if err := s.retryCorruptDeletion(blob.SHA256); err != nil {
+		return err
+	}
 	stored, hasRecord := s.database.lookupHash(blob.SHA256)
 	loaded.keys = stored.keys
 	var err error

@@ -251,6 +251,9 @@ func (e *entry) discardData(epoch int, cause error) error {
 		e.store.options.RemoveLinks(e.blob.SHA256)
 	}
 	err := e.store.disk.removeContent(e.formatPath())
+	if err != nil && e.isRenamed && errors.Is(cause, index.ErrHashMismatch) {
+		e.store.undeletedHashes.Store(e.blob.SHA256, nil)
+	}
 	e.epoch++
 	e.isRenamed = false
 	e.changeState(func() {

@@ -97,6 +97,30 @@ func TestUnreadableFileThatCannotBeMovedIsNotReportedAsDeleted(t *testing.T) {
 	requireEqual(t, "error wraps ErrCorrupt", errors.Is(err, ErrCorrupt), false)
 }
 
+func TestUndeletableCorruptFileIsRefusedUntilItsDeletion(t *testing.T) {
+	var hasFailed atomic.Bool
+	intercept := func(_ Operation, _ string, perform func() error) error {
+		if hasFailed.Load() {
+			return unix.EROFS
+		}
+		return perform()
+	}
+	s, blob := openStore(t, t.TempDir(), Options{InterceptOperation: intercept}), generateBlob(1, 100)
+	testcheck.RequireNoError(t, downloadBlob(s, blob))
+	file := acquireFile(t, s, blob)
+	testcheck.RequireNoError(t, os.WriteFile(file.Path(), make([]byte, blob.Size), 0o644))
+	hasFailed.Store(true)
+	for range 2 { // The second call finds an incomplete entry.
+		testcheck.RequireError(t, s.VerifyContent(blob.SHA256), unix.EROFS)
+	}
+	file.Release()
+	_, err := s.Acquire(file.Blob())
+	testcheck.RequireError(t, err, unix.EROFS)
+	hasFailed.Store(false)
+	testcheck.RequireNoError(t, downloadBlob(s, blob))
+	requireStored(t, s, blob)
+}
+
 func TestFailedDeletionOfWithdrawnContentIsRepeated(t *testing.T) {
 	blobs := generateBlobs(2, 100)
 	var hasFailed atomic.Bool

@@ -127,6 +127,8 @@ type Store struct {
 	withdrawalFailureCount atomic.Int64
 	// corruptionObservers has a *func(index.Blob) key for each running Verify, which adoptFile calls.
 	corruptionObservers sync.Map
+	// undeletedHashes is the set of contents whose complete file had the wrong hash and could not be deleted.
+	undeletedHashes sync.Map
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex        sync.Mutex

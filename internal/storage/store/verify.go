@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"iter"
 	"os"
@@ -84,7 +85,8 @@ func (s *Store) Verify(ctx context.Context, onProgress func(VerifyResult)) (Veri
 	return result, err
 }
 
-// VerifyContent is [Store.Verify] for the content that has contentHash. Missing or damaged content is no error.
+// VerifyContent is [Store.Verify] for the content that has contentHash. Missing content is no error,
+// and damaged content is one only if it cannot be deleted.
 func (s *Store) VerifyContent(contentHash index.Hash) error {
 	stored, isFound := s.database.lookupHash(contentHash)
 	if !isFound {
@@ -132,7 +134,7 @@ func (s *Store) verifyBlob(blob index.Blob) error {
 		return err
 	}
 	defer s.releaseEntry(checked, false)
-	return checked.accessData(func(path string) error {
+	err = checked.accessData(func(path string) error {
 		if !checked.isRenamed {
 			return nil
 		}
@@ -141,6 +143,31 @@ func (s *Store) verifyBlob(blob index.Blob) error {
 		}
 		return s.disk.checkFileHash(path, blob.SHA256)
 	})
+	checked.pathMutex.RLock()
+	defer checked.pathMutex.RUnlock()
+	if checked.isRenamed {
+		return err
+	}
+	return cmp.Or(s.retryCorruptDeletion(blob.SHA256), err)
+}
+
+// retryCorruptDeletion fails while a file of undeletedHashes remains, whose record would make it complete again.
+// The caller holds the lock of contentHash, or the pathMutex of its incomplete entry.
+func (s *Store) retryCorruptDeletion(contentHash index.Hash) error {
+	if _, isUndeleted := s.undeletedHashes.Load(contentHash); !isUndeleted {
+		return nil
+	}
+	// A commit may have replaced the file.
+	path := s.disk.formatBlobPath(contentHash)
+	if err := s.disk.checkFileHash(path, contentHash); errors.Is(err, index.ErrHashMismatch) {
+		if err := s.disk.removeContent(path); err != nil {
+			return fmt.Errorf("cannot delete a corrupt file: %w", err)
+		}
+	} else if err != nil && !isDataLoss(err) {
+		return err
+	}
+	s.undeletedHashes.Delete(contentHash)
+	return nil
 }
 
 // startRebuild fills a new database from the blob directory in the background.
