@@ -109,26 +109,6 @@ func (o *origin) mergeArchiveStateUnlessStalled() {
 	}
 }
 
-// readArchiveStatesUnlessStalled returns the result of readStateBelow for each archive directory before a hung one.
-func (o *origin) readArchiveStatesUnlessStalled() []*index.SignedState {
-	var statesMutex sync.Mutex
-	var states []*index.SignedState
-	if err := o.archiveMonitor.runAccess(func() error {
-		for root := range o.openArchives {
-			state := o.readStateBelow(root)
-			statesMutex.Lock()
-			states = append(states, state)
-			statesMutex.Unlock()
-		}
-		return nil
-	}); err != nil {
-		o.Logger.Warn("state of the archive was not read", "error", err)
-	}
-	statesMutex.Lock()
-	defer statesMutex.Unlock()
-	return states
-}
-
 // mergeStateBelow is mergeArchiveState for the archive at root.
 func (o *origin) mergeStateBelow(root *os.Root) *index.SignedState {
 	state := o.readStateBelow(root)

@@ -118,9 +118,9 @@ func requireRelease[Request, Response any](
 func (o *origin) inheritPreviousState(ctx context.Context) error {
 	state := o.states.State()
 	public := o.fetchPublicState(ctx, o.Logger)
-	for _, archived := range o.readArchiveStatesUnlessStalled() {
+	for root := range o.openArchives {
 		// A conflicting head must not block the rotation that ends the conflict.
-		_ = public.states.Merge(archived)
+		_ = public.states.Merge(o.readStateBelow(root))
 	}
 	previous := public.states.State()
 	switch serial := previous.Version().CertificateSerial; {

@@ -50,10 +50,10 @@ func (s *Store) Verify(ctx context.Context, onProgress func(VerifyResult)) (Veri
 	if err := s.WaitForRebuild(ctx); err != nil {
 		return VerifyResult{}, err
 	}
-	group, groupContext := errgroup.WithContext(ctx)
+	var group errgroup.Group // The error of one blob does not end the verification of the others.
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxConcurrentVerifications))
 	for stored := range s.database.iterateRecords() {
-		if groupContext.Err() != nil {
+		if ctx.Err() != nil {
 			break
 		}
 		group.Go(func() error {
