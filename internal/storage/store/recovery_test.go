@@ -121,6 +121,52 @@ func TestUndeletableCorruptFileIsRefusedUntilItsDeletion(t *testing.T) {
 	requireStored(t, s, blob)
 }
 
+func TestUndeletableCorruptFileIsIncompleteUntilACommitReplacesIt(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		var hasFailed atomic.Bool
+		intercept := func(kind Operation, _ string, perform func() error) error {
+			if hasFailed.Load() && kind == operationRemove {
+				return unix.EIO
+			}
+			return perform()
+		}
+		s, blob := openStore(t, t.TempDir(), Options{InterceptOperation: intercept}), generateBlob(1, 100)
+		testcheck.RequireNoError(t, errors.Join(s.WaitForRebuild(t.Context()), downloadBlob(s, blob)))
+		file := acquireFile(t, s, blob)
+		testcheck.RequireNoError(t, flipBit(file.Path(), 0))
+		hasFailed.Store(true)
+		testcheck.RequireError(t, s.VerifyContent(blob.SHA256), unix.EIO)
+		if isReplaced {
+			testcheck.RequireNoError(t, downloadBlob(s, blob))
+		}
+		file.Release()
+		_, isKeyComplete := s.LookupComplete(blob.Key)
+		requireEqual(t, "key is complete", isKeyComplete, isReplaced)
+		requireEqual(t, "hash is complete", s.IsComplete(blob.SHA256), isReplaced)
+	}
+}
+
+func TestUndeletableFileDoesNotEndTheVerificationOfUnrecordedFiles(t *testing.T) {
+	blobs := generateBlobs(3, 100)
+	recorded, undeletable, intact := blobs[0], blobs[1], blobs[2]
+	var hasFailed atomic.Bool
+	intercept := func(kind Operation, path string, perform func() error) error {
+		if hasFailed.Load() && kind == operationRemove && filepath.Base(filepath.Dir(path)) == "blobs" {
+			return unix.EIO
+		}
+		return perform()
+	}
+	s := openStore(t, t.TempDir(), Options{InterceptOperation: intercept})
+	testcheck.RequireNoError(t, errors.Join(s.WaitForRebuild(t.Context()), downloadBlob(s, recorded)))
+	testcheck.RequireNoError(t, errors.Join(flipBit(s.FormatPath(recorded.SHA256), 0),
+		os.WriteFile(s.FormatPath(undeletable.SHA256), undeletable.Content[1:], fileMode),
+		os.WriteFile(s.FormatPath(intact.SHA256), intact.Content, fileMode)))
+	hasFailed.Store(true)
+	_, err := s.Verify(t.Context(), nil)
+	testcheck.RequireError(t, err, unix.EIO)
+	requireEqual(t, "intact file is complete", s.IsComplete(intact.SHA256), true)
+}
+
 func TestFailedDeletionOfWithdrawnContentIsRepeated(t *testing.T) {
 	blobs := generateBlobs(2, 100)
 	var hasFailed atomic.Bool

@@ -223,7 +223,14 @@ func (s *Store) LookupComplete(key index.BlobKey) (index.Blob, bool) {
 		return replaceKey(acquired.blob, key), acquired.isComplete.Load()
 	}
 	blob, isFound := s.database.lookupKey(key)
-	return replaceKey(blob, key), isFound && s.disk.hasCompleteFile(blob)
+	return replaceKey(blob, key), isFound && s.hasUsableFile(blob)
+}
+
+// hasUsableFile reports whether blob has a file of its size that is not known to be corrupt.
+func (s *Store) hasUsableFile(blob index.Blob) bool {
+	// The set is read first, because retryCorruptDeletion removes a hash from it after the file.
+	_, isUndeleted := s.undeletedHashes.Load(blob.SHA256)
+	return !isUndeleted && s.disk.hasCompleteFile(blob)
 }
 
 // IsComplete reports whether the content that has contentHash is complete, durable and not relayed.
@@ -243,7 +250,7 @@ func (s *Store) LookupHash(contentHash index.Hash) (index.Blob, bool) {
 
 func (s *Store) lookupStored(contentHash index.Hash) (index.Blob, bool) {
 	stored, isFound := s.database.lookupHash(contentHash)
-	isComplete := isFound && s.disk.hasCompleteFile(stored.blob)
+	isComplete := isFound && s.hasUsableFile(stored.blob)
 	// The entry is read last: during a commit the file is visible before it is durable.
 	s.mutex.Lock()
 	acquired, isWithdrawn := s.entries[contentHash], s.withdrawn[contentHash]

@@ -76,8 +76,8 @@ func (s *Store) Verify(ctx context.Context, onProgress func(VerifyResult)) (Veri
 		})
 	}
 	err := cmp.Or(group.Wait(), context.Cause(ctx))
-	if err == nil {
-		err = s.adoptUnrecordedFiles(ctx)
+	if ctx.Err() == nil {
+		err = cmp.Or(err, s.adoptUnrecordedFiles(ctx))
 	}
 	resultMutex.Lock()
 	defer resultMutex.Unlock()
@@ -157,7 +157,7 @@ func (s *Store) retryCorruptDeletion(contentHash index.Hash) error {
 	if _, isUndeleted := s.undeletedHashes.Load(contentHash); !isUndeleted {
 		return nil
 	}
-	// A commit may have replaced the file.
+	// A second read may find the file intact.
 	path := s.disk.formatBlobPath(contentHash)
 	if err := s.disk.checkFileHash(path, contentHash); errors.Is(err, index.ErrHashMismatch) {
 		if err := s.disk.removeContent(path); err != nil {
@@ -205,16 +205,19 @@ func (s *Store) adoptUnrecordedFiles(ctx context.Context) error {
 	if err := s.disk.createDirectories(); err != nil {
 		return err
 	}
-	return visitDirectory(s.disk.blobDirectory, func(names []string) error {
+	var firstFileErr error // The error of one file does not end the adoption of the others.
+	err := visitDirectory(s.disk.blobDirectory, func(names []string) error {
 		batch := s.NewBatch()
 		defer batch.Release()
 		for _, name := range names {
-			if err := errors.Join(context.Cause(ctx), s.adoptFile(batch, name)); err != nil {
-				return err
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
 			}
+			firstFileErr = cmp.Or(firstFileErr, s.adoptFile(batch, name))
 		}
 		return batch.Commit()
 	})
+	return cmp.Or(err, firstFileErr)
 }
 
 func (s *Store) adoptFile(batch *Batch, name string) error {
