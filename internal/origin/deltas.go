@@ -143,7 +143,6 @@ func (p *publication) addDeltas(ctx context.Context, changes *changeSet, timeout
 		})
 	})
 	pendingPairs := p.deltas.ListUnbuilt(pairs)
-	p.result.PendingDeltaCount = len(pendingPairs)
 
 	added := &changeSet{}
 	p.importedPairs = nil
@@ -152,6 +151,9 @@ func (p *publication) addDeltas(ctx context.Context, changes *changeSet, timeout
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			p.Logger.Warn("a package has no delta", "path", pair.Target.Path, "error", err)
 		}
+		if errors.Is(err, deltabuild.ErrCorruptResult) {
+			pendingPairs = append(pendingPairs, pair)
+		}
 		roster := p.states.Roster()
 		if err == nil && !roster.IsWithdrawn(entry.SHA256) && !roster.IsWithdrawn(pair.Target.SHA256) {
 			added.entries = append(added.entries, entry)
@@ -159,6 +161,7 @@ func (p *publication) addDeltas(ctx context.Context, changes *changeSet, timeout
 			p.importedPairs = append(p.importedPairs, pair)
 		}
 	}
+	p.result.PendingDeltaCount = len(pendingPairs)
 	inventory.Deltas = append(inventory.Deltas, added.entries...)
 	err = p.catalog.View(func(view catalog.Reader) error { return added.applyHistory(view) })
 	if err != nil {

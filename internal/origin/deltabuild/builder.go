@@ -34,12 +34,18 @@ const (
 	maxAttemptCount = 3
 	// buildTimeout ends a worker that hangs.
 	buildTimeout = 2 * time.Hour
+	// checksumSuffix turns the name of a result into that of the file with its SHA-256 hash.
+	checksumSuffix = ".sha256"
 )
+
+// ErrCorruptResult reports a result that has changed on the disk since its verification.
+var ErrCorruptResult = errors.New("the built delta is corrupt")
 
 // Config configures a [Builder].
 type Config struct {
 	// Directory holds a file named TARGET_HASH-BASE_HASH for each verified delta that is not yet published.
-	// An empty file marks a pair whose delta saves too little.
+	// An empty file marks a pair whose delta saves too little. Each delta has a checksum file, unless release 0.2.0
+	// built it.
 	Directory string
 	// ThreadCount limits the threads of all workers. It must be positive.
 	ThreadCount int
@@ -260,8 +266,12 @@ func (b *Builder) Build(ctx context.Context, pair Pair, target *os.File) (int64,
 		size = 0
 	}
 	return size, durable.WriteStream(b.formatResultPath(pair), 0o644, func(file io.Writer) error {
-		_, err := io.Copy(file, io.NewSectionReader(output, 0, size))
-		return err
+		hasher := sha256.New()
+		_, err := io.Copy(io.MultiWriter(file, hasher), io.NewSectionReader(output, 0, size))
+		if err != nil || size == 0 {
+			return err
+		}
+		return durable.WriteFile(b.formatResultPath(pair)+checksumSuffix, hasher.Sum(nil), 0o644)
 	})
 }
 
@@ -298,7 +308,7 @@ func (b *Builder) RebuildResult(
 }
 
 // ImportResult passes the delta of pair to importContent, and returns its entry without piece numbers.
-// The error wraps [os.ErrNotExist] if pair has no delta.
+// The error wraps [os.ErrNotExist] if pair has no delta, and [ErrCorruptResult] if its result was deleted as corrupt.
 func (b *Builder) ImportResult(
 	pair Pair, importContent func(content io.Reader, size int64) (index.Blob, error),
 ) (index.Entry, error) {
@@ -320,7 +330,26 @@ func (b *Builder) ImportResult(
 		Installed: deltapath.HashIdentity(base.Name, base.Version, base.Architecture),
 	}
 	blob, err := importContent(result, info.Size())
+	if err == nil {
+		err = b.verifyResult(pair, blob.SHA256)
+	}
 	return index.Entry{Path: name.Path(), Blob: blob, ModTime: pair.Target.ModTime, Section: pair.Target.Section}, err
+}
+
+// verifyResult deletes the result of pair, and queues another build, unless its checksum is actual.
+func (b *Builder) verifyResult(pair Pair, actual index.Hash) error {
+	expected, err := os.ReadFile(b.formatResultPath(pair) + checksumSuffix)
+	if errors.Is(err, os.ErrNotExist) || err == nil && slices.Equal(expected, actual[:]) {
+		return nil
+	}
+	b.RemoveResult(pair)
+	b.updateState(func() {
+		name := pair.formatResultName()
+		if b.failureCounts[name]++; b.failureCounts[name] < maxAttemptCount && !b.running[name] {
+			b.queue = append(b.queue, pair)
+		}
+	})
+	return errors.Join(fmt.Errorf("%w: expected hash %x, actual %s", ErrCorruptResult, expected, actual), err)
 }
 
 // ReadEpoch returns the epoch in the control file of a stored package, or zero if it cannot be read.
@@ -342,9 +371,12 @@ func (b *Builder) readPackage(entry index.Entry) (debian.BinaryPackage, error) {
 	return debian.ReadBinaryPackage(file)
 }
 
-// RemoveResult deletes the result of a pair whose delta is published.
+// RemoveResult deletes the result of a pair whose delta is published or corrupt.
 func (b *Builder) RemoveResult(pair Pair) {
-	_ = os.Remove(b.formatResultPath(pair)) // RemoveExpired repeats the removal.
+	// RemoveExpired repeats the removals.
+	if os.Remove(b.formatResultPath(pair)) == nil {
+		_ = os.Remove(b.formatResultPath(pair) + checksumSuffix)
+	}
 }
 
 // RemoveExpired forgets the failures, and deletes the results older than resultRetention, of all but neededPairs.
@@ -360,7 +392,7 @@ func (b *Builder) RemoveExpired(neededPairs []Pair) error {
 	})
 	files, err := os.ReadDir(b.config.Directory)
 	for _, file := range files {
-		if needed[file.Name()] {
+		if needed[strings.TrimSuffix(file.Name(), checksumSuffix)] {
 			continue
 		}
 		if info, statErr := file.Info(); statErr == nil && time.Since(info.ModTime()) > resultRetention {
