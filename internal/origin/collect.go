@@ -112,6 +112,10 @@ func (o *origin) collectGarbage(ctx context.Context) error {
 	if !o.statistics.isSynchronized.Load() || o.catalog.Generation() < o.states.StateVersion().Generation {
 		return saveErr
 	}
+	// A full disk must not prevent the collection that frees it.
+	if err := o.saveWithdrawnDeltas(); err != nil {
+		o.Logger.Warn("deltas of withdrawn files not recorded", "error", err)
+	}
 	if err := o.catalog.PruneRetired(ctx, o.RetainedGenerations, nil); err != nil {
 		return errors.Join(saveErr, err)
 	}

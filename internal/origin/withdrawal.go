@@ -87,6 +87,14 @@ func (o *origin) resolveUndoneWithdrawals(targets []string, result *RosterResult
 		result.Restored = append(result.Restored, contentHash)
 	}
 	deltaHashes, err := o.listDeltasOf(result.Restored)
+	// The catalog is read first, because a collection saves a delta's hash before it prunes the record.
+	deltasByTarget, loadErr := o.loadWithdrawnDeltas()
+	if loadErr != nil {
+		result.Warnings = append(result.Warnings, fmt.Sprintf("deltas past retention stay withdrawn: %v", loadErr))
+	}
+	for _, target := range result.Restored {
+		deltaHashes = append(deltaHashes, deltasByTarget[target]...)
+	}
 	isServed := func(deltaHash index.Hash) bool { return !o.states.Roster().IsWithdrawn(deltaHash) }
 	result.Restored = appendMissing(result.Restored, slices.DeleteFunc(deltaHashes, isServed))
 	return err

@@ -3,5 +3,6 @@
 - **Found by:** an earlier lead, which the model fixer `repair` reproduced.
 - **Symptom:** After `withdraw --undo` of a package past its retention, the delta's hash stayed in the roster, and the next publish added the package without that delta.
 - **Cause:** Only the catalog's records link a delta to its package, and they end with the retention.
-- **Open:** No fix was tried. A publish cannot end the withdrawal of a delta that it has built again, because the operator may have withdrawn that delta itself. Telling the two apart needs a new field in the roster. `withdraw --undo` also takes the delta's hash.
-- **Test:** `e2e/scenarios/repair-late-undo-keeps-delta-withdrawn.py`, an expected failure.
+- **Fix:** Before a collection prunes records, it saves the deltas of each withdrawn package in `withdrawn-deltas.json`, which `--undo` reads. A publish ends no withdrawal itself, because the operator may have withdrawn the delta on purpose.
+- **Cost:** One more file in the origin's state directory. An origin that lost it with its retired files, could not write it, or pruned the records under 0.2.0, still needs the delta's hash in `--undo`.
+- **Test:** `e2e/scenarios/repair-late-undo-keeps-delta-withdrawn.py`.
