@@ -25,7 +25,7 @@ const (
 type lookupFunc func(filePath string) (catalog.Record, bool, error)
 
 func (p *publication) addWarning(format string, arguments ...any) {
-	p.result.Warnings = append(p.result.Warnings, fmt.Sprintf(format, arguments...))
+	p.result.Warnings = appendMissing(p.result.Warnings, []string{fmt.Sprintf(format, arguments...)})
 }
 
 // omitWithdrawnFiles keeps withdrawn content, and so its numbers, out of the generation.
@@ -68,19 +68,35 @@ func (o *origin) readCorrectedTime() (now time.Time, clockNote string) {
 	return time.Now(), ""
 }
 
-// checkDates warns about the dates that apt ignores or rejects at the time now. With a keyring, it refuses the latter.
-func (p *publication) checkDates(now time.Time, clockNote string) error {
+// readClockRange returns the earlier and the later one of the local and the corrected time. Either may be the
+// right one, so a publish with a keyring accepts only what apt accepts at both.
+func (o *origin) readClockRange() (earliest, latest time.Time, clockNote string) {
+	corrected, clockNote := o.readCorrectedTime()
+	now := time.Now()
+	if corrected.Before(now) {
+		return corrected, now, clockNote
+	}
+	return now, corrected, clockNote
+}
+
+// checkDates warns about the dates that apt ignores or rejects. With a keyring, it refuses the latter.
+func (p *publication) checkDates() error {
+	earliest, latest, clockNote := p.readClockRange()
+	if p.request.Keyring == "" {
+		earliest, _ = p.readCorrectedTime()
+		latest = earliest
+	}
 	var rejections []error
 	for _, releasePath := range slices.Sorted(maps.Keys(p.source.Releases)) {
 		release := p.source.Releases[releasePath]
 		if release.DateError != nil {
 			p.addWarning("%s: apt ignores its Date with a warning: %v", releasePath, release.DateError)
 		}
-		if release.Date.Sub(now) > aptMaxFutureTime {
+		if release.Date.Sub(earliest) > aptMaxFutureTime {
 			rejections = append(rejections, fmt.Errorf("%s: Date %s is in the future; apt rejects it until then%s",
 				releasePath, release.Date.Format(time.RFC1123), clockNote))
 		}
-		if !release.ValidUntil.IsZero() && release.ValidUntil.Before(now) {
+		if !release.ValidUntil.IsZero() && release.ValidUntil.Before(latest) {
 			rejections = append(rejections, fmt.Errorf("%s: Valid-Until %s has passed; apt rejects it%s",
 				releasePath, release.ValidUntil.Format(time.RFC1123), clockNote))
 		}
@@ -103,13 +119,41 @@ func (p *publication) checkDateOrder(lookup lookupFunc) error {
 		// If both dates are far ahead, this machine's clock may be the wrong one.
 		correctsFutureDate := time.Until(publishedDate) >= maxPlausibleClockError &&
 			publishedDate.Sub(medianTime) >= maxPlausibleClockError && time.Until(date) < maxPlausibleClockError
-		if !date.IsZero() && date.Before(publishedDate) && !correctsFutureDate {
-			return fmt.Errorf("%s: Date %s is older than the published %s, so apt would ignore it; "+
-				"sign the suite again with a new date",
-				releasePath, date.Format(time.RFC1123), publishedDate.Format(time.RFC1123))
+		if date.IsZero() || !date.Before(publishedDate) {
+			continue
 		}
+		description := fmt.Sprintf("%s: Date %s is older than the published %s",
+			releasePath, date.Format(time.RFC1123), publishedDate.Format(time.RFC1123))
+		if !correctsFutureDate {
+			return fmt.Errorf("%s, so apt would ignore it; sign the suite again with a new date", description)
+		}
+		if recordedTime, isBehind := p.findClockContradiction(time.Now()); isBehind {
+			return fmt.Errorf("%s, so apt would ignore it; the origin's clock is behind the swarm's record of %s, "+
+				"so correct the clock and sign the suite again", description, recordedTime.UTC().Format(time.RFC1123))
+		}
+		p.addWarning("%s, a future time by the servers' clocks; if they are behind, apt ignores the suite", description)
 	}
 	return nil
+}
+
+// findClockContradiction returns a recorded time which shows that the clock has stepped back to now. A clock that was
+// far ahead and is corrected instead returns to the gap that its forward step left between two recorded times.
+func (o *origin) findClockContradiction(now time.Time) (recordedTime time.Time, isFound bool) {
+	head, _ := o.catalog.Head()
+	times := []time.Time{head.Time} // The newest is first.
+	for _, generation := range o.log.Content().Generations {
+		times = append(times, generation.Time)
+	}
+	if len(o.log.Content().Generations) < maxLoggedGenerations {
+		times = append(times, o.swarm.CreationTime())
+	}
+	for timeIndex, recordedTime := range times {
+		offset := recordedTime.Sub(now)
+		if offset > quorum.MaxClockError && (offset < maxPlausibleClockError || timeIndex == len(times)-1) {
+			return recordedTime, true
+		}
+	}
+	return time.Time{}, false
 }
 
 // readPublishedDate returns the zero time if the file was not published. It uses only

@@ -229,7 +229,7 @@ func (p *publication) readArchive(ctx context.Context) (err error) {
 	encoder := p.newPatchEncoder(p.request.DryRun)
 	p.source, err = archive.Read(ctx, p.request.ArchiveDirectory, archive.Options{
 		Contents: p.importer, Cache: p.hashCache, Keyring: p.request.Keyring, KeyringContent: p.request.KeyringContent,
-		OnIndex: encoder.startIndex,
+		ReadClockRange: p.readClockRange, OnIndex: encoder.startIndex,
 		// The slow sync precedes the reservation, which another origin can invalidate.
 		OnImported: func() error {
 			p.startStage("syncing new files")
@@ -249,5 +249,5 @@ func (p *publication) readArchive(ctx context.Context) (err error) {
 	for _, missingPath := range slices.Sorted(slices.Values(p.source.MissingForms)) {
 		p.addWarning("%s is listed but missing; apt takes another compression", missingPath)
 	}
-	return p.checkDates(p.readCorrectedTime())
+	return p.checkDates()
 }

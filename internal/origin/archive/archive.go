@@ -41,7 +41,7 @@ type Contents interface {
 	Open(contentHash index.Hash) (io.ReadCloser, bool)
 }
 
-// Options configures [Read]. Every field except Keyring and KeyringContent is required.
+// Options configures [Read]. Keyring may be empty, and KeyringContent and ReadClockRange are then unused.
 type Options struct {
 	Contents Contents
 	// Cache avoids reading unchanged files. Read updates it.
@@ -50,6 +50,8 @@ type Options struct {
 	// signed each suite, and each file must have every listed hash, not only the SHA-256 one.
 	Keyring        string
 	KeyringContent []byte
+	// ReadClockRange returns two times at which each signature must be valid, and a suffix for the error.
+	ReadClockRange func() (earliest, latest time.Time, clockNote string)
 	// OnIndex is called concurrently for each uncompressed apt index, once it is imported.
 	OnIndex func(indexPath string, blob index.Blob)
 	// OnImported is called after the last import, while Read checks the directory for changes.

@@ -2,12 +2,12 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"path"
-	"time"
 
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/origin/aptkeyring"
@@ -22,13 +22,15 @@ func (r *reader) verifySignatures(ctx context.Context, suites []suite) error {
 	if err != nil {
 		return err
 	}
+	earliest, latest, clockNote := r.ReadClockRange()
 	for _, s := range suites {
 		message, signature, err := r.readSignedMessage(ctx, s.releasePath)
 		if err == nil {
-			err = keyring.Verify(message, signature, time.Now())
+			err = cmp.Or(keyring.Verify(message, signature, earliest), keyring.Verify(message, signature, latest))
 		}
 		if err != nil {
-			return fmt.Errorf("%s: no valid signature by a key of the keyring %s: %w", s.releasePath, r.Keyring, err)
+			return fmt.Errorf("%s: no valid signature by a key of the keyring %s: %w%s",
+				s.releasePath, r.Keyring, err, clockNote)
 		}
 	}
 	return nil
