@@ -13,11 +13,12 @@
   writing. In the two examined schedules without a publish, the runner killed each attempt at its timeout.
 - **Repeated with 1,200 files:** Seeds 20005, 20007 and 20015 passed. **20004 failed** at load averages of 200 and more:
   the replica on FUSE needed 117 s for one switch, fell two generations behind, and answered `InRelease` with 503 after
-  100 s. It logged no stalled download, and another peer switched within 3 s. Starvation is likely, but was not shown.
+  100 s. It logged no stalled download, and another peer switched within 3 s. Starvation was suspected, wrongly.
 - **20004 again, at 78a5a7d:** It failed in the same way. The replica's switches took 10 to 43 s on a lightly loaded host,
   and 75 to 93 s once CI ran beside it, so two in a row exceeded the gateway's 100 s (A12).
 - **The site schedule of CI** missed the replica's 5 s limit once beside other load. Stack samples of three further runs show
   that time in the export: linking, syncing and deleting whole trees on FUSE, and waiting for the commit lock.
   That switch took 1.3 to 4.6 s in five passing runs under load.
-- **Fix:** None of its own. The fault test starts all its schedules at once again.
+- **Fix:** The growth with seed 20004 was [a defect of the test's file system](fault-disk-slows-with-deleted-directories.md). The other
+  symptoms have no fix of their own. The fault test starts all its schedules at once again.
 - **Test:** `pkgswarm-bench faults --peers COUNT --schedules 1 --seed SEED`.

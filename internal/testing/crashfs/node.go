@@ -293,8 +293,8 @@ func (n *node) Allocate(_ context.Context, _ fs.FileHandle, offset, size uint64,
 
 func (n *node) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
 	if n.IsDir() {
-		return n.serveStep(SyncDirectory, "", func(t *tree) syscall.Errno {
-			t.persistChanges(func(entry entryName) bool { return entry.directory == n.inode })
+		return n.serveStep(SyncDirectory, "", func(*tree) syscall.Errno {
+			syncDirectory(n.inode)
 			return 0
 		})
 	}

@@ -40,6 +40,8 @@ type inode struct {
 	// visible is what processes read, and durable is what a power loss leaves.
 	visible, durable content
 	dirtyPages       map[int64]bool
+	// pendingChanges are the changes to a directory's entries since its last sync.
+	pendingChanges []*pendingChange
 }
 
 // writeBack stores the selected dirty pages and marks all of them clean.
@@ -67,19 +69,27 @@ type entryName struct {
 // change is an atomic set of directory updates. A nil inode removes the entry.
 type change map[entryName]*inode
 
+// pendingChange is a change that is visible but not durable. It is zero once it is durable or lost.
+type pendingChange struct {
+	updates change
+	// predecessors holds the previous change to each entry of updates.
+	predecessors []*pendingChange
+}
+
 // tree holds the visible and the durable state of all inodes.
 type tree struct {
 	root       *inode
 	inodeCount uint64
 	usedBytes  int64
-	// pendingChanges are visible but not durable, oldest first.
-	pendingChanges []change
+	// pendingChanges are the changes since the last boot, oldest first, and lastChanges the newest of each entry.
+	pendingChanges []*pendingChange
+	lastChanges    map[entryName]*pendingChange
 }
 
 func selectAll() bool { return true }
 
 func newTree() *tree {
-	t := &tree{}
+	t := &tree{lastChanges: map[entryName]*pendingChange{}}
 	t.root = t.createInode(syscall.S_IFDIR | 0o700)
 	t.root.linkCount = 1
 	return t
@@ -143,7 +153,13 @@ func setEntry(entries map[string]*inode, name string, target *inode) {
 }
 
 func (t *tree) applyChange(applied change) {
+	pending := &pendingChange{updates: applied}
 	for entry, target := range applied {
+		if predecessor := t.lastChanges[entry]; predecessor != nil {
+			pending.predecessors = append(pending.predecessors, predecessor)
+		}
+		t.lastChanges[entry] = pending
+		entry.directory.pendingChanges = append(entry.directory.pendingChanges, pending)
 		if previous := entry.directory.visible.entries[entry.name]; previous != nil {
 			t.updateInode(previous, func() { previous.linkCount-- })
 		}
@@ -152,33 +168,25 @@ func (t *tree) applyChange(applied change) {
 		}
 		setEntry(entry.directory.visible.entries, entry.name, target)
 	}
-	t.pendingChanges = append(t.pendingChanges, applied)
+	t.pendingChanges = append(t.pendingChanges, pending)
 }
 
-// persistChanges makes the pending changes to the selected entries durable, with
-// the earlier changes to each entry that these involve.
-func (t *tree) persistChanges(isSelected func(entryName) bool) {
-	var persisted, remaining []change
-	involved := change{}
-	isRequired := func(entry entryName) bool {
-		_, isInvolved := involved[entry]
-		return isInvolved || isSelected(entry)
-	}
-	for _, pending := range slices.Backward(t.pendingChanges) {
-		if slices.ContainsFunc(slices.Collect(maps.Keys(pending)), isRequired) {
-			persisted = append(persisted, pending)
-			maps.Copy(involved, pending)
-		} else {
-			remaining = append(remaining, pending)
-		}
-	}
-	for _, pending := range slices.Backward(persisted) {
-		for entry, target := range pending {
+// persistChanges makes changes durable, with the earlier changes to each entry that these involve.
+func persistChanges(changes ...*pendingChange) {
+	for _, pending := range changes {
+		persistChanges(pending.predecessors...)
+		for entry, target := range pending.updates {
 			setEntry(entry.directory.durable.entries, entry.name, target)
 		}
+		*pending = pendingChange{}
 	}
-	slices.Reverse(remaining)
-	t.pendingChanges = remaining
+}
+
+// syncDirectory makes the entries of directory durable. Its cost must not depend on other directories,
+// whose changes stay pending for good if they are deleted without a sync.
+func syncDirectory(directory *inode) {
+	persistChanges(directory.pendingChanges...)
+	directory.pendingChanges = nil
 }
 
 // visitInodes calls visit for parent, and then once for each visible name below it.
@@ -190,14 +198,23 @@ func visitInodes(parent *inode, visit func(*inode)) {
 }
 
 func (t *tree) syncAll() {
-	t.persistChanges(func(entryName) bool { return true })
+	persistChanges(t.pendingChanges...)
 	visitInodes(t.root, func(visited *inode) { visited.writeBack(selectAll) })
 }
 
 // discardUnsynced makes the durable state visible, after it has added each unsynced part for which survives returns
 // true.
 func (t *tree) discardUnsynced(survives func() bool) {
-	t.persistChanges(func(entryName) bool { return survives() })
+	for _, pending := range slices.Backward(t.pendingChanges) {
+		for range len(pending.updates) {
+			if survives() {
+				persistChanges(pending)
+				break
+			}
+		}
+		*pending = pendingChange{}
+	}
+	clear(t.lastChanges)
 	t.pendingChanges, t.usedBytes = nil, 0
 	isRestored := map[*inode]bool{}
 	visitInodes(t.root, func(visited *inode) {
