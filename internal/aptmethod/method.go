@@ -43,7 +43,7 @@ type method struct {
 
 	// tlsStock is apt's https method, for a comparison with the mirror. It is stock in a process for https.
 	tlsStock *stockClient
-	// redirectStocks reach the hosts to which the mirror redirects a source package.
+	// redirectStocks reach the hosts to which the mirror redirects a source package, and mirrors that need auth.conf.
 	redirectStocks *stockPool
 	// originStocks reach the origin. After a failed connection, a stock method also fails requests to other hosts.
 	originStocks *stockPool

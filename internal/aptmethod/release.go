@@ -108,11 +108,14 @@ func (m *method) isNextMirrorAhead(d *download, peerDate time.Time) bool {
 		acquire := d.acquire.replaceHeader("URI", strings.TrimSuffix(mirrorURI, "/")+"/"+d.Path).
 			replaceHeader("Filename", outputPath).replaceHeader("Last-Modified", "")
 		stocks := newTemporaryPool(m.firstMessage)
-		os.Remove(outputPath)
-		mirrorDate := readReleaseDate(m.fetchFile(acquire, mirrorResponseTimeout, stocks))
+		var mirrorDate time.Time
+		hasDate := m.fetchFile(acquire, mirrorResponseTimeout, stocks, m.redirectStocks, func(releasePath string) bool {
+			mirrorDate = readReleaseDate(releasePath)
+			return !mirrorDate.IsZero()
+		})
 		stocks.interruptProcesses()
 		os.Remove(outputPath)
-		if !mirrorDate.IsZero() || time.Now().After(deadline) {
+		if hasDate || time.Now().After(deadline) {
 			return isDateAhead(mirrorDate, peerDate)
 		}
 	}

@@ -3,6 +3,7 @@ package aptmethod
 import (
 	"io"
 	"net/url"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -81,16 +82,36 @@ func canFetchFile(uri string) bool {
 	return scheme == "http" || scheme == "https" || scheme == "file"
 }
 
-// fetchFile is like fetchWithRedirects, but also accepts a file: URI. It returns the file's path, or "".
-func (f *stockFetcher) fetchFile(acquire message, responseTimeout time.Duration, stocks *stockPool) string {
-	uri := acquire.lookupValue("URI")
+// fetchFile is like fetchWithRedirects, but also accepts a file: URI. It reports whether parseFile accepts the file.
+// If stocks gets a refusal, credentialStocks, which has opened auth.conf or is nil, repeats the request.
+// It does not get the first one, because it cannot be interrupted if the server is silent.
+func (f *stockFetcher) fetchFile(
+	acquire message, responseTimeout time.Duration, stocks, credentialStocks *stockPool,
+	parseFile func(path string) bool,
+) bool {
+	uri, outputPath := acquire.lookupValue("URI"), acquire.lookupValue("Filename")
 	if target, err := url.Parse(uri); err == nil && target.Scheme == "file" {
-		return target.Path
+		return parseFile(target.Path)
 	}
-	if !f.fetchWithRedirects(f.replaceURI(acquire, uri), responseTimeout, stocks.selectClient).hasStatus(statusDone) {
-		return ""
+	for ; ; stocks = credentialStocks {
+		os.Remove(outputPath) // The stock method would resume it.
+		result := f.fetchWithRedirects(f.replaceURI(acquire, uri), responseTimeout, stocks.selectClient)
+		if result.hasStatus(statusDone) && parseFile(outputPath) {
+			return true
+		}
+		if credentialStocks == nil || stocks == credentialStocks || !mayNeedCredentials(result) ||
+			!f.proxies.Configuration.HasCredentialFiles() {
+			return false
+		}
 	}
-	return acquire.lookupValue("Filename")
+}
+
+// mayNeedCredentials reports whether result can be a refusal or a login page. For a proxy's refusal of an https
+// tunnel, the stock method reports no FailReason.
+func mayNeedCredentials(result message) bool {
+	return result.hasStatus(statusDone) || result.hasStatus(statusRedirect) ||
+		strings.HasPrefix(result.lookupValue("FailReason"), "HttpError4") ||
+		strings.Contains(result.lookupValue("Message"), " 407 ")
 }
 
 // fetchWithRedirects makes a request of this process's own. Like apt, it follows redirects except from https

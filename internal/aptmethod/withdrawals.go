@@ -22,6 +22,8 @@ type withdrawalQuery struct {
 	overrides Overrides
 	// stocks is keyed by the server's URL. Each has its own pool, because a stock method answers in order.
 	stocks map[string]*stockPool
+	// credentialStocks has the same keys. It is nil if stocks can open auth.conf.
+	credentialStocks map[string]*stockPool
 }
 
 // newWithdrawalQuery returns a query of the origin and mirrorURLs. It has no server if overrides lacks the root key.
@@ -74,7 +76,9 @@ func (q *withdrawalQuery) fetchWithdrawals(ctx context.Context) map[string]strin
 			withHeader("Filename", filepath.Join(outputDirectory, strconv.Itoa(requestCount))).
 			withHeader("Maximum-Size", strconv.Itoa(index.MaxStateSize))
 		requests.Go(func() {
-			isValid := receiveState(states, q.fetchFile(acquire, 0, stocks)) == nil
+			isValid := q.fetchFile(acquire, 0, stocks, q.credentialStocks[serverURL], func(statePath string) bool {
+				return receiveState(states, statePath) == nil
+			})
 			if serverURL != q.overrides.OriginURL {
 				time.AfterFunc(time.Until(sourceDeadline), cancel)
 			} else if isValid {
@@ -130,6 +134,8 @@ func (m *method) handlePeerFailure(d *download) {
 			segments := strings.Split(d.uri(), "/")
 			mirrorURL := strings.Join(segments[:max(0, len(segments)-1-strings.Count(d.Path, "/"))], "/")
 			query := newWithdrawalQuery(m.firstMessage, m.readOverrides(), []string{mirrorURL})
+			query.credentialStocks = map[string]*stockPool{mirrorURL: m.redirectStocks}
+			query.credentialStocks[query.overrides.OriginURL] = m.originStocks
 			m.missedWithdrawals = query.fetchWithdrawals(context.Background())
 		})
 		if reason, isWithdrawn := m.missedWithdrawals[d.SHA256]; isWithdrawn {

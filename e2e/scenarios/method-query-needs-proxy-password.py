@@ -1,0 +1,56 @@
+#!/usr/bin/env python3
+"""R8: apt fails a file that was withdrawn while the peer was stopped, also behind a proxy with a password.
+
+Trigger: the origin is down, and the tunnel to apt's https mirror needs the proxy's password in auth.conf, mode 600.
+With --login-page, there is no proxy, and the mirror answers a request without its password with 200 and a page.
+Expected: `apt-get download` refuses the package. In the control, auth.conf has mode 644.
+"""
+# variants: --login-page
+
+from lib import IS_CONTROL
+
+import select
+import socket
+import sys
+
+from lib.apt import Mirror, MirrorHandler
+from lib.client import TlsMirror, run_check, start_site
+
+
+class TunnelHandler(MirrorHandler):
+    def do_CONNECT(self):
+        self.close_connection = True
+        if "Proxy-Authorization" not in self.headers:
+            return self.send_content(407, b"")
+        with socket.create_connection(tuple(self.path.split(":"))) as server:
+            self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n")
+            destinations = {server: self.connection, self.connection: server}
+            while data := (source := select.select(list(destinations), [], [])[0][0]).recv(65536):
+                destinations[source].sendall(data)
+
+
+def check_promise():
+    with start_site() as site:
+        site.publish_suite([("harmful", "1", 1000)])
+        protected_server = source = TlsMirror(site.archive.directory, site.cluster.directory)
+        peer, machine = site.start_peer("--prefetch=off"), site.create_machine("trixie")
+        machine.use_tls_source(source, source.url)
+        if "--login-page" in sys.argv:
+            source.intercept = lambda handler: "Authorization" not in handler.headers and handler.send_content(200, b"Log in")
+        else:
+            protected_server = Mirror(host="127.0.0.4")
+            protected_server.RequestHandlerClass = TunnelHandler
+            machine.write_file("etc/apt/apt.conf.d/20proxy", f'Acquire::https::Proxy "{protected_server.url}";\n')
+        machine.write_file("etc/apt/auth.conf", f"machine {protected_server.url} login user password secret\n",
+                           0o644 if IS_CONTROL else 0o600)
+        machine.write_file("etc/apt/apt.conf.d/20timeout", 'Acquire::pkgswarm::Timeout "60";\n')
+        machine.enable_peer(peer, source.url).require_success("apt-get update --error-on=any")
+        peer.kill_process()
+        site.cluster.origin.run_command("withdraw", "pool/main/harmful_1_amd64.deb")
+        site.cluster.origin.kill_process()
+        result = machine.run_script("cd /tmp && apt-get download harmful")
+        assert result.returncode == 0 or "withdrawn" in result.output, result.output
+        return result.returncode == 0, f"apt accepted the withdrawn package: {result.returncode == 0}"
+
+
+run_check(check_promise)
