@@ -4,13 +4,16 @@
 Trigger: the publisher withdraws a stored package while a peer without a tracker reaches no server. A plain HTTP client
 requests the package after the origin and the mirror have become reachable again, and before the peer's next poll.
 With --suspension, the peer is paused for 11 s instead, and the request races with the detection of the resume.
-Expected: the gateway answers 404. In the control, a request for InRelease precedes that request.
+With --get, `pkgswarm get` replaces the HTTP client.
+Expected: the gateway answers 404, and `get` fails. In the control, a request for InRelease precedes that request.
 """
+# variants: --get
 
 from lib import IS_CONTROL
 
 import http.client
 import signal
+import subprocess
 import sys
 import time
 from urllib.parse import urlsplit
@@ -45,6 +48,12 @@ def check_promise():
         if IS_CONTROL:
             peer.process.send_signal(signal.SIGCONT)
             peer.fetch_file("dists/stable/InRelease")
+        if "--get" in sys.argv:
+            with StallMonitor() as monitor:
+                result = subprocess.run([peer.binary_path, "get", "--state-directory", peer.state_directory, PATH],
+                                        capture_output=True, text=True, timeout=25)
+            has_stalled = monitor.has_stalled and has_query_timed_out(peer)
+            return result.returncode != 1, f"get exited {result.returncode}: {result.stderr.strip()}", has_stalled
         connection = http.client.HTTPConnection(peer.http_address, timeout=25)
         with StallMonitor() as monitor:
             connection.request("GET", f"/{PATH}")
