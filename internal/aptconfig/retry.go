@@ -39,6 +39,12 @@ func (p RetryPolicy) ComputeDelay(retryNumber int64) (delay time.Duration, isAll
 	return min(time.Second<<min(retryNumber-1, maxExponent), p.maxDelay), retryNumber <= p.maxRetryCount
 }
 
+// IsDownloadOnly reports whether apt runs with --download-only.
+func (c Configuration) IsDownloadOnly() bool {
+	value := strings.ToLower(c.Lookup("APT::Get::Download-Only"))
+	return value != "" && !slices.Contains(falseValues, value)
+}
+
 // lookupInteger returns the non-negative value of the setting name, or defaultValue.
 func (c Configuration) lookupInteger(name string, defaultValue int64) int64 {
 	number := integerPattern.FindString(strings.TrimLeft(c.Lookup(name), " \t+"))

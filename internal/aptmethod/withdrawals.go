@@ -125,11 +125,12 @@ func receiveState(states *index.StateHolder, statePath string) error {
 	return states.Receive(encodedState)
 }
 
-// handlePeerFailure passes d, which the peer has not answered, to the stock method. The hook never
-// sees a file outside apt's cache, so the first such download waits for a [withdrawalQuery].
+// handlePeerFailure passes d, which the peer has not answered, to the stock method. The hook sees no file
+// outside apt's cache, and does not run after --download-only, so the first such download waits for a query.
 func (m *method) handlePeerFailure(d *download) {
-	if !d.isIndex() && filepath.Base(filepath.Dir(d.acquire.lookupValue("Filename"))) != "partial" &&
-		!m.gateway.isDisabled {
+	precedesHook := filepath.Base(filepath.Dir(d.acquire.lookupValue("Filename"))) == "partial" &&
+		!m.proxies.Configuration.IsDownloadOnly()
+	if !d.isIndex() && !precedesHook && !m.gateway.isDisabled {
 		m.withdrawalFetch.Do(func() {
 			segments := strings.Split(d.uri(), "/")
 			mirrorURL := strings.Join(segments[:max(0, len(segments)-1-strings.Count(d.Path, "/"))], "/")
