@@ -2,9 +2,11 @@ package catalog_test
 
 import (
 	"bytes"
+	"path/filepath"
 	"testing"
 
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/testing/peertest"
 	"pkgswarm/internal/testing/testcheck"
 )
@@ -41,5 +43,27 @@ func TestRetiredCopyAppliesOnlyIfIntactAndOfAnEarlierGenerationOfTheEpoch(t *tes
 		if record.RetiredGeneration != testCase.expected {
 			t.Errorf("%s: RetiredGeneration: expected %d, actual %d", name, testCase.expected, record.RetiredGeneration)
 		}
+	}
+}
+
+func TestRetiredCopyDoesNotCommitTheStagedGeneration(t *testing.T) {
+	archive := peertest.NewArchive(t)
+	archive.Publish(map[string]string{"kept": "kept", "pool/a_1_arm64.deb": "retired"})
+	head := archive.Publish(map[string]string{"kept": "kept"}).Head.Head
+	encoded, err := archive.Catalog.EncodeRetiredCopy()
+	testcheck.RequireNoError(t, err)
+	path := filepath.Join(t.TempDir(), "catalog.db")
+	for attempt := range 3 {
+		target, err := catalog.Open(path)
+		testcheck.RequireNoError(t, err)
+		if actual := target.Generation(); actual != 0 {
+			t.Errorf("generation after %d aborted switches: expected 0, actual %d", attempt, actual)
+		} else {
+			incoming, err := target.CatchUp(t.Context(), head, nil, archive.OpenObject)
+			testcheck.RequireNoError(t, err)
+			testcheck.RequireNoError(t, incoming.ApplyRetiredCopy(t.Context(), encoded))
+			incoming.Abort()
+		}
+		testcheck.RequireNoError(t, target.Close())
 	}
 }

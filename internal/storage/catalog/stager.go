@@ -22,9 +22,10 @@ const (
 
 // stager writes the rows of the next revision in transactions of bounded size.
 type stager struct {
-	base, next *revision
-	changes    []index.Change
-	blobKeys   []pairKey
+	// committed is the revision that each transaction leaves on the disk. It is base, unless that is staged too.
+	committed, base, next *revision
+	changes               []index.Change
+	blobKeys              []pairKey
 	// learnedGenerations is the set of generations that the staged changes name.
 	learnedGenerations map[uint64]bool
 }
@@ -52,7 +53,7 @@ func newStager(ctx context.Context, base *revision, head index.Head) (*stager, e
 		record.HistoryStart = HistoryStart{Generation: head.Generation, NextPieceNumber: head.NextPieceNumber}
 	}
 	next := &revision{revisionRecord: record, database: base.database, head: head}
-	return &stager{base: base, next: next, learnedGenerations: map[uint64]bool{}}, nil
+	return &stager{committed: base, base: base, next: next, learnedGenerations: map[uint64]bool{}}, nil
 }
 
 // finishRevision writes the remaining changes and records the released generations.
@@ -135,7 +136,7 @@ func (s *stager) flushChanges(ctx context.Context, minimumKeyCount int) error {
 	}
 	changes, keyIndex := s.changes, 0
 	s.changes = s.changes[:0]
-	return s.base.writeSteps(ctx, func(tx transaction) (bool, error) {
+	return s.committed.writeSteps(ctx, func(tx transaction) (bool, error) {
 		switch {
 		case len(changes) > 0:
 			change := changes[0]
