@@ -44,7 +44,7 @@ func computeChanges(
 		entry := createEntry(files[0], live, patches[files[0].Path])
 		// checkDateOrder reads a Release file's Date from its ModTime.
 		if release, isRelease := source.Releases[entry.Path]; isRelease && !keepsFileModTime(entry, source) {
-			entry.ModTime = time.Unix(max(1, release.Date.Unix()), 0)
+			entry.ModTime = convertDateToModTime(release.Date)
 		}
 		if !entry.Equal(live) {
 			changes.entries = append(changes.entries, entry)
@@ -86,6 +86,10 @@ func computeChanges(
 	}
 	return changes, changes.applyHistory(view)
 }
+
+// convertDateToModTime returns the earliest ModTime for the zero time. apt also takes a suite without a valid Date
+// for older than any other.
+func convertDateToModTime(date time.Time) time.Time { return time.Unix(max(1, date.Unix()), 0) }
 
 // keepsFileModTime reports whether entry is an InRelease file with a plausible ModTime, whose Date the Release
 // file beside it records. apt sends that ModTime to its mirror, which answers 304 only if it is the file's.

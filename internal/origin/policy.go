@@ -119,41 +119,21 @@ func (p *publication) checkDateOrder(lookup lookupFunc) error {
 		// If both dates are far ahead, this machine's clock may be the wrong one.
 		correctsFutureDate := time.Until(publishedDate) >= maxPlausibleClockError &&
 			publishedDate.Sub(medianTime) >= maxPlausibleClockError && time.Until(date) < maxPlausibleClockError
-		if date.IsZero() || !date.Before(publishedDate) {
+		if !convertDateToModTime(date).Before(publishedDate) {
 			continue
 		}
-		description := fmt.Sprintf("%s: Date %s is older than the published %s",
-			releasePath, date.Format(time.RFC1123), publishedDate.Format(time.RFC1123))
+		dateText := "Date " + date.Format(time.RFC1123)
+		if date.IsZero() {
+			dateText = "a missing or malformed Date"
+		}
+		description := fmt.Sprintf("%s: %s is older than the published %s",
+			releasePath, dateText, publishedDate.Format(time.RFC1123))
 		if !correctsFutureDate {
 			return fmt.Errorf("%s, so apt would ignore it; sign the suite again with a new date", description)
-		}
-		if recordedTime, isBehind := p.findClockContradiction(time.Now()); isBehind {
-			return fmt.Errorf("%s, so apt would ignore it; the origin's clock is behind the swarm's record of %s, "+
-				"so correct the clock and sign the suite again", description, recordedTime.UTC().Format(time.RFC1123))
 		}
 		p.addWarning("%s, a future time by the servers' clocks; if they are behind, apt ignores the suite", description)
 	}
 	return nil
-}
-
-// findClockContradiction returns a recorded time which shows that the clock has stepped back to now. A clock that was
-// far ahead and is corrected instead returns to the gap that its forward step left between two recorded times.
-func (o *origin) findClockContradiction(now time.Time) (recordedTime time.Time, isFound bool) {
-	head, _ := o.catalog.Head()
-	times := []time.Time{head.Time} // The newest is first.
-	for _, generation := range o.log.Content().Generations {
-		times = append(times, generation.Time)
-	}
-	if len(o.log.Content().Generations) < maxLoggedGenerations {
-		times = append(times, o.swarm.CreationTime())
-	}
-	for timeIndex, recordedTime := range times {
-		offset := recordedTime.Sub(now)
-		if offset > quorum.MaxClockError && (offset < maxPlausibleClockError || timeIndex == len(times)-1) {
-			return recordedTime, true
-		}
-	}
-	return time.Time{}, false
 }
 
 // readPublishedDate returns the zero time if the file was not published. It uses only

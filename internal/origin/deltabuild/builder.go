@@ -1,6 +1,7 @@
 package deltabuild
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -318,8 +319,12 @@ func (b *Builder) ImportResult(
 	}
 	defer result.Close()
 	info, err := result.Stat()
-	if err != nil || info.Size() == 0 {
+	if err != nil {
 		return index.Entry{}, errors.Join(err, os.ErrNotExist)
+	}
+	if info.Size() == 0 {
+		// Only a truncated delta has a checksum file.
+		return index.Entry{}, cmp.Or(b.verifyResult(pair, sha256.Sum256(nil)), os.ErrNotExist)
 	}
 	base, err := b.readPackage(pair.Base)
 	if err != nil {

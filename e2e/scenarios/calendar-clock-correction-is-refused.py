@@ -1,0 +1,37 @@
+#!/usr/bin/env python3
+"""C2: after the origin's clock is corrected, a suite with the right Date replaces one that apt rejects as a future one.
+
+Trigger: the clock of the origin's host, which also signs the suite, is two days ahead for 30 hours, with a publish
+every six hours. The voters' clocks are right throughout. The origin's clock is then corrected.
+Expected: publish accepts the right Date. In the control the clock is corrected after six hours.
+"""
+from lib import IS_CONTROL
+import time
+from lib.core import set_clock_offset
+from lib.operations import format_output, run_scenario
+
+HOUR_S = 3600
+CLOCK_ERROR_H = 48
+
+
+def publish_at(swarm, elapsed_h, clock_error_h):
+    for tracker in swarm.trackers:
+        set_clock_offset(tracker.process, elapsed_h * HOUR_S)
+    origin_offset_s = (elapsed_h + clock_error_h) * HOUR_S
+    set_clock_offset(swarm.origin.process, origin_offset_s)
+    swarm.write_archive([("hello", f"1.{elapsed_h}", 5000)], release_time=time.time() + origin_offset_s)
+    return swarm.origin.try_command("publish", swarm.archive_directory)
+
+
+def check_promise(swarm):
+    swarm.start_servers(has_mirror=False, origin_arguments=("--delta-threads", "0"))
+    swarm.publish_archive([("hello", "1", 5000)])
+    correction_time_h = 6 if IS_CONTROL else 30
+    for elapsed_h in range(0, correction_time_h, 6):
+        result = publish_at(swarm, elapsed_h, CLOCK_ERROR_H)
+        assert result.returncode == 0, format_output(result)
+    result = publish_at(swarm, correction_time_h, 0)
+    return result.returncode == 0, f"publish after the correction: {format_output(result, 450)}"
+
+
+run_scenario(check_promise)
