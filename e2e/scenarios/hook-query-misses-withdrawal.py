@@ -3,17 +3,18 @@
 
 Trigger: apt's mirror has not synchronized since the withdrawal, and the origin is down.
 With every server current: --container has no state directory, --ulimit has too little address space for pkgswarm,
-and --download-only only fills apt's cache.
+and --download-only only fills apt's cache. With --gateway-only, the directory is absent during `apt enable` too.
+With --early-enable, the peer is also stopped during that command.
 Expected: apt fails. The control is an ordinary installation with every server current.
 """
-# variants: --container --ulimit --download-only
+# variants: --container --ulimit --download-only --gateway-only --early-enable
 
 from lib import IS_CONTROL
 
 import sys
 
 from lib.client import run_check, start_site
-from lib.cluster import run_command
+from lib.cluster import run_command, wait_until
 
 VARIANT = "--control" if IS_CONTROL else [*sys.argv, "--lagging"][1]
 
@@ -22,7 +23,16 @@ def check_promise():
     with start_site() as site:
         site.publish_suite([("harmful", "1", 1000)])
         peer = site.start_peer()
-        machine = site.create_machine("trixie").enable_peer(peer)
+        machine = site.create_machine("trixie")
+        if VARIANT == "--early-enable":
+            peer.kill_process()
+        if VARIANT in ("--gateway-only", "--early-enable"):
+            machine.require_success(f"pkgswarm apt enable --gateway {peer.http_address} --archive-url {site.mirror.url}")
+        else:
+            machine.enable_peer(peer)
+        if VARIANT == "--early-enable":
+            peer.start_process()
+            wait_until(peer.get_status, "peer started", 60)
         machine.write_file("etc/apt/apt.conf.d/20timeout", 'Acquire::pkgswarm::Timeout "60";\n')
         machine.require_success("apt-get update --error-on=any")
         peer.kill_process()

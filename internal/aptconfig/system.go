@@ -96,6 +96,12 @@ func (s System) Enable(programPath string, settings Settings) (restoredPaths []s
 	return s.repairEarlierChanges()
 }
 
+// LocateScripts returns the directory of the scripts that [System.Enable] writes.
+func (s System) LocateScripts() string { return s.resolvePath(launcherDirectory) }
+
+// LocateScripts is like [System.LocateScripts], for the system of the running apt.
+func (c Configuration) LocateScripts() string { return System{Root: c.Lookup("Dir")}.LocateScripts() }
+
 // Disable removes what [System.Enable] wrote. It is idempotent, and returns the
 // paths of the sources files that it restored.
 func (s System) Disable() (restoredPaths []string, err error) {

@@ -101,6 +101,9 @@ func WriteServerWithdrawals(ctx context.Context, input io.Reader, output io.Writ
 	}
 	configuration := firstMessage.parseConfiguration()
 	saved := ReadOverrides(configuration.Settings().StateDirectory)
+	if saved.SwarmName == "" {
+		saved = ReadOverrides(configuration.LocateScripts())
+	}
 	query := newWithdrawalQuery(firstMessage, saved, listArchiveMirrors(ctx, configuration))
 	defer query.interruptMethods()
 	for _, stocks := range query.stocks {

@@ -1,9 +1,8 @@
 package aptmethod
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"net/url"
 	"os"
@@ -46,15 +45,12 @@ func (m *method) resolveOriginURL() string {
 	return m.fetchOriginURL()
 }
 
-// requestOriginURL returns the origin's URL according to the gateway, or "" if that does not answer.
-func (m *method) requestOriginURL() string {
-	var content bytes.Buffer
-	var overrides Overrides
-	if m.gateway.isDisabled || CopyOverrides(context.Background(), &content, m.gateway.address) != nil ||
-		json.Unmarshal(content.Bytes(), &overrides) != nil {
-		return ""
+// requestOriginURL returns the origin's URL according to the gateway, or else to [SaveSwarmIdentity], or "".
+func (m *method) requestOriginURL() (originURL string) {
+	if !m.gateway.isDisabled {
+		originURL = fetchOverrides(context.Background(), m.gateway.address).OriginURL
 	}
-	return overrides.OriginURL
+	return cmp.Or(originURL, ReadOverrides(m.proxies.Configuration.LocateScripts()).OriginURL)
 }
 
 // parseOrigin returns originURL, and whether d may be requested there.

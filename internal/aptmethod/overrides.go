@@ -2,6 +2,7 @@ package aptmethod
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"encoding/json"
 	"os"
@@ -41,6 +42,29 @@ type Overrides struct {
 func ReadOverrides(stateDirectory string) (overrides Overrides) {
 	content, err := os.ReadFile(filepath.Join(stateDirectory, aptconfig.OverridesName))
 	if err != nil || json.Unmarshal(content, &overrides) != nil || overrides.FormatVersion > overridesFormatVersion {
+		return Overrides{}
+	}
+	return overrides
+}
+
+// SaveSwarmIdentity copies the swarm's name, root key and origin URL to outputDirectory, for an apt that cannot read
+// the state directory while the peer is stopped. It keeps the earlier copy if the peer does not supply them.
+func SaveSwarmIdentity(ctx context.Context, settings aptconfig.Settings, outputDirectory string) error {
+	source := ReadOverrides(settings.StateDirectory)
+	if source.SwarmName == "" {
+		source = fetchOverrides(ctx, settings.GatewayAddress)
+	}
+	if source.SwarmName == "" {
+		return nil
+	}
+	return Overrides{SwarmName: source.SwarmName, RootKey: source.RootKey, OriginURL: source.OriginURL}.
+		Save(outputDirectory)
+}
+
+// fetchOverrides returns the overrides of the peer with gatewayAddress, or none if it does not answer.
+func fetchOverrides(ctx context.Context, gatewayAddress string) (overrides Overrides) {
+	var content bytes.Buffer
+	if CopyOverrides(ctx, &content, gatewayAddress) != nil || json.Unmarshal(content.Bytes(), &overrides) != nil {
 		return Overrides{}
 	}
 	return overrides

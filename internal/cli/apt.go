@@ -112,6 +112,9 @@ func enableApt(command *cobra.Command, system aptconfig.System, settings aptconf
 	if err != nil {
 		return err
 	}
+	if err := aptmethod.SaveSwarmIdentity(command.Context(), settings, system.LocateScripts()); err != nil {
+		return err
+	}
 	state, err := system.ReadState(command.Context())
 	for _, uri := range state.SelectSources(state.ArchiveURLs) {
 		fmt.Fprintf(command.OutOrStdout(), "%s uses the gateway at %s\n", uri, state.GatewayAddress)

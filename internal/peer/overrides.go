@@ -59,7 +59,7 @@ func (p *peer) serveOverrides(writer http.ResponseWriter, request *http.Request)
 	writer.Header().Set("Content-Type", "application/json")
 	overrides := p.buildOverrides()
 	served := aptmethod.Overrides{Withdrawals: overrides.Withdrawals, OriginURL: overrides.OriginURL}
-	served.IsCurrent = isCurrent
+	served.SwarmName, served.RootKey, served.IsCurrent = overrides.SwarmName, overrides.RootKey, isCurrent
 	_ = json.NewEncoder(writer).Encode(served)
 }
 

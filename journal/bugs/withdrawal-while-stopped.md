@@ -11,6 +11,5 @@
   `hook-query-uses-apt-settings.py` covers `CaInfo`, `auth.conf` and `apt remove`.
 - **Cost:** An installation waits 1 s more for a hung peer. With a stopped or hung peer it waits up to 0.8 s for a silent origin, or 4 s if the
   mirrors are silent too; with an isolated peer, up to 1.5 s. The origin sees one request for each such installation.
-- **Open:** `hook-query-misses-withdrawal.py` is an expected failure. No query can learn what no reachable server has. A container has no root key,
-  and pkgswarm cannot run under a low `ulimit`.
+- **Open:** [Some gaps](hook-query-misses-withdrawal.md) remain.
 - **Test:** `e2e/scenarios/client-jc1-withdrawal-while-stopped.py`.
