@@ -52,6 +52,8 @@ type Generation struct {
 	SwarmID index.Hash
 	// State is the signed state whose head is that of Catalog.
 	State *index.SignedState
+	// RosterState, unless nil, has a later certificate and no head. It replaces State at index.StatePath.
+	RosterState *index.SignedState
 	// Objects lists the snapshots, deltas and histories.
 	Objects []index.Location
 	// AllowsMissingFiles leaves out the live files that are not stored. Withdrawn ones are always left out.
@@ -205,7 +207,7 @@ func (e *Exporter) ReadRetiredCopy() (encoded []byte) {
 	return encoded
 }
 
-// ReadState returns the encoded signed state of the exported generation.
+// ReadState returns the encoded signed state that the export shows to peers.
 func (e *Exporter) ReadState() ([]byte, error) {
 	return os.ReadFile(filepath.Join(e.directory, index.StatePath))
 }

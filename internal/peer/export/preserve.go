@@ -44,7 +44,7 @@ func (e *Exporter) preserveUnknownFiles(ctx context.Context) error {
 
 func isExporterMetadata(relativePath string) bool {
 	_, isObject := parseObjectPath(relativePath)
-	return isObject ||
+	return isObject || relativePath == headStatePath ||
 		slices.Contains([]string{index.StatePath, markerPath, identityPath, swarmIDPath, retiredCopyPath}, relativePath)
 }
 

@@ -69,7 +69,7 @@ func (e *Exporter) updateSpareTree(ctx context.Context, generation Generation) (
 		expectedPaths: map[uint64]struct{}{}, seed: maphash.MakeSeed(), changes: map[string]bool{},
 		fileHashes: map[string]index.Hash{}, copyPaths: map[index.Hash]string{},
 	}
-	if err := update.writeFile(index.StatePath, generation.State.Encode()); err != nil {
+	if err := update.writeStates(generation); err != nil {
 		return nil, err
 	}
 	identity, err := readIdentity(update.directory)

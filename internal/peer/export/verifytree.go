@@ -26,12 +26,11 @@ func (e *Exporter) VerifyWithoutCatalog(
 	}
 	defer root.Close()
 	validHashes := map[string][]index.Hash{}
-	if encodedState, readErr := root.ReadFile(index.StatePath); readErr != nil {
+	if state, statePath, readErr := readHeadState(root.FS(), swarm); readErr != nil {
 		err = fmt.Errorf("cannot verify the export without its signed state: %w", readErr)
-	} else if state, _ := swarm.VerifyState(encodedState); state == nil || state.Head == nil {
+	} else if state == nil {
 		removedCount++
-		err = errors.Join(fmt.Errorf("cannot verify the export: %s is corrupt", index.StatePath),
-			root.Remove(index.StatePath))
+		err = errors.Join(fmt.Errorf("cannot verify the export: %s is corrupt", statePath), root.Remove(statePath))
 	} else {
 		validHashes, err = readValidHashes(root, state.Head.Head)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
@@ -29,12 +30,7 @@ func (s *Switcher) readExportedState() *index.SignedState {
 	if s.config.Exporter == nil {
 		return nil
 	}
-	encoded, err := s.config.Exporter.ReadState()
-	if err != nil {
-		return nil
-	}
-	state, _ := s.config.Swarm.VerifyState(encoded)
-	return state
+	return s.config.Exporter.ReadHeadState(s.config.Swarm)
 }
 
 // readExportedGeneration returns the generation of this swarm that the export directory shows, or zero.
@@ -197,6 +193,22 @@ func (s *Switcher) removeWithdrawnFromPreserved(ctx context.Context, _ replicaTa
 	s.removeWithdrawn(ctx, s.config.Exporter.RemovePreservedContents)
 }
 
+// selectRosterState returns newest without its head if a later key than that of headState has changed the withdrawals,
+// and otherwise nil. A state has one key, so the export can show peers either the head or these withdrawals.
+func (s *Switcher) selectRosterState(headState, newest *index.SignedState) *index.SignedState {
+	if newest.Version().CertificateSerial <= headState.Certificate.Serial {
+		return nil
+	}
+	encoded, _ := s.config.Exporter.ReadState()
+	shown, _ := s.config.Swarm.VerifyState(encoded)
+	// A peer that has seen the later certificate ignores headState, and so would miss an undo.
+	if shown.Version().CertificateSerial <= headState.Certificate.Serial &&
+		slices.Equal(newest.Roster.Withdrawn, headState.Roster.Withdrawn) {
+		return nil
+	}
+	return &index.SignedState{Certificate: newest.Certificate, Roster: newest.Roster}
+}
+
 // exportGeneration updates the export directory, if there is one. switchState may
 // be nil, or the state that signed generation. The caller holds commitMutex.
 func (s *Switcher) exportGeneration(
@@ -222,6 +234,7 @@ func (s *Switcher) exportGeneration(
 		err := s.config.Exporter.ExportGeneration(ctx, export.Generation{
 			Catalog: generation, SwarmID: s.config.Swarm.ID(), State: &state, AllowsMissingFiles: allowsMissingFiles,
 			Objects: content.ListKnownObjects(ctx, s.config.Store, head), IsExported: hasHead(exported, head),
+			RosterState: s.selectRosterState(&state, newest),
 		})
 		if err == nil || errors.Is(err, export.ErrCleanup) {
 			s.saveExportState(&state)
