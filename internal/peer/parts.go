@@ -47,6 +47,7 @@ func (p *peer) createSwitcher() *generation.Switcher {
 		MaxRetryDelay:       time.Duration(p.config.PollInterval),
 		IsInRollout:         p.isInRollout,
 		IsFirstQueryDone:    p.heads.IsFirstQueryDone,
+		IsStateCurrent:      p.heads.WasCurrent,
 		ApplyWithdrawals:    p.applyPolicy,
 		ListExpectedIndexes: p.listExpectedIndexes,
 		ListRequiredFiles: func(incoming catalog.Reader) ([]index.Entry, error) {

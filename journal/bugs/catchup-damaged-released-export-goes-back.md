@@ -5,5 +5,6 @@
 - **Cause:** Such a tree lacks `.pkgswarm/export-swarm`, so only its signed state names its swarm. With an invalid state it counts as another swarm's tree, which must be replaced.
 - **Fix:** A tree counts as another swarm's only if its state is well-formed, and neither the certificate nor the roster is signed for this swarm.
 - **Cost:** Another swarm's tree of 0.2.0 without a well-formed state stays until the operator deletes it, or this swarm reaches its generation.
-- **Open:** If the certificate's key is damaged and the peer's own state has an earlier key, nothing can verify a signature. A state does not name its swarm, so the tree then looks like a foreign one.
-- **Test:** `e2e/scenarios/catchup-damaged-released-export-goes-back.py`; `--signing-key` is an expected failure. `TestDamagedStateIsNotForeign`.
+- **Second cause:** If the certificate's key is damaged and the peer's own state has an earlier key, nothing can verify a signature, so the tree still looks foreign.
+- **Second fix:** A tree that names no swarm is replaced by a lower generation only if that is the confirmed newest one, which no tree of this swarm can exceed. Another swarm's tree of 0.2.0 therefore stays while the replica is isolated, or held on an earlier generation.
+- **Test:** `e2e/scenarios/catchup-damaged-released-export-goes-back.py`, also with `--signing-key`. `catchup-foreign-released-export-is-replaced.py`. `TestDamagedStateIsNotForeign`.

@@ -3,6 +3,7 @@ package export
 import (
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"pkgswarm/internal/format/index"
 )
@@ -41,4 +42,12 @@ func readHeadState(tree fs.FS, swarm *index.Swarm) (_ *index.SignedState, stateP
 		}
 	}
 	return nil, statePath, nil
+}
+
+// ReadUnidentifiedGeneration returns the generation in the marker of an exported tree that names no swarm, or zero.
+func (e *Exporter) ReadUnidentifiedGeneration() uint64 {
+	if _, err := os.ReadFile(filepath.Join(e.directory, swarmIDPath)); err == nil {
+		return 0
+	}
+	return readGeneration(e.directory)
 }

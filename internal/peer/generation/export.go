@@ -223,6 +223,12 @@ func (s *Switcher) exportGeneration(
 			errExportAhead, exportedGeneration, head.Generation)
 	}
 	newest, exported := s.config.States.State(), s.readExportedState()
+	// Damage can make a tree of 0.2 look like another swarm's. No tree of this swarm is ahead of its newest head.
+	if marked := s.config.Exporter.ReadUnidentifiedGeneration(); marked > head.Generation &&
+		(!s.config.IsStateCurrent() || !hasHead(newest, head)) {
+		return fmt.Errorf("%w: it shows generation %d of an unknown swarm, and %d is not confirmed as the newest",
+			errExportAhead, marked, head.Generation)
+	}
 	for _, candidate := range []*index.SignedState{newest, switchState, exported, s.readSavedExportState()} {
 		if !hasHead(candidate, head) {
 			continue
