@@ -2,9 +2,10 @@
 """S2, S12: `clean` keeps the files of the generation whose release file was served last.
 
 Trigger: the peer loses peer.json and its backup after a later generation has retired such a file.
-Expected: `clean` keeps the file. With --keep-backup only peer.json is lost. The control loses no file.
+Expected: `clean` keeps the file. With --keep-backup only peer.json is lost.
+With --lose-overrides, apt-overrides.json is lost too. The control loses no file.
 """
-# variants: --keep-backup
+# variants: --keep-backup --lose-overrides
 
 from lib import IS_CONTROL
 
@@ -15,6 +16,8 @@ from lib.cluster import start_cluster
 from lib.store import format_blob_path, run_check, stop_process
 
 LOST_NAMES = [] if IS_CONTROL else ["peer.json"] if "--keep-backup" in sys.argv else ["peer.json", "peer.json.backup"]
+if "--lose-overrides" in sys.argv and not IS_CONTROL:
+    LOST_NAMES.append("apt-overrides.json")
 
 
 def check_promise():

@@ -34,6 +34,8 @@ type Overrides struct {
 	// SwarmName and RootKey verify the signed states of a [withdrawalQuery].
 	SwarmName string          `json:"swarm_name,omitempty"`
 	RootKey   index.PublicKey `json:"root_key,omitzero"`
+	// ServedGeneration is read only by a peer that has lost its local state.
+	ServedGeneration uint64 `json:"served_generation,omitempty"`
 	// IsCurrent is set in the answer to [ConfirmParameter] if the peer has contact with a server. It is never saved.
 	IsCurrent bool `json:"current,omitempty"`
 }

@@ -103,6 +103,7 @@ func (p *peer) openRelease(ctx context.Context, request aptmethod.Request) (gate
 		}); err != nil {
 			return nil, err
 		}
+		p.changes.NotifyAll()
 	}
 	release := gateway.ReleaseFile{NeedsComparison: !p.isOnHold() && !p.isHeadRecent()}
 	if request.CanCompare && path.Base(releasePath) == "Release" {

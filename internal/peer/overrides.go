@@ -11,21 +11,26 @@ import (
 	"pkgswarm/internal/aptmethod"
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/daemon/monitoring"
-	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/localstate"
 )
 
 const overridesRetryInterval = time.Second
 
 func (p *peer) isOnHold() bool { return p.local.State().HeldHead != nil }
 
-// readSavedHold returns the catalog's head if the apt method's copy records a hold, and otherwise nil.
-// With an empty catalog that head is zero, so that the peer shows no generation until the hold ends.
-func (p *peer) readSavedHold() *index.Head {
-	if !aptmethod.ReadOverrides(p.config.StateDirectory).IsOnHold {
-		return nil
-	}
+// readLocalDefaults returns what the apt method's copy records of the local state. A hold applies to the catalog's
+// head. With an empty catalog that head is zero, so that the peer shows no generation until the hold ends.
+func (p *peer) readLocalDefaults() (defaults localstate.Defaults) {
+	saved := aptmethod.ReadOverrides(p.config.StateDirectory)
 	head, _ := p.catalog.Head()
-	return &head
+	if saved.IsOnHold {
+		defaults.HeldHead = &head
+	}
+	// The copy has no checksum, and a number above the newest generation would prevent every switch.
+	if saved.ServedGeneration <= head.Generation {
+		defaults.ServedGeneration = saved.ServedGeneration
+	}
+	return defaults
 }
 
 func (p *peer) buildOverrides() aptmethod.Overrides {
@@ -33,7 +38,7 @@ func (p *peer) buildOverrides() aptmethod.Overrides {
 	overrides := aptmethod.Overrides{
 		IsOnHold: p.isOnHold(), Withdrawals: map[string]string{}, OriginURL: roster.OriginURL,
 		MirrorURLs: roster.Mirrors, GatewayKey: p.local.State().GatewayKey.Public().(ed25519.PublicKey),
-		SwarmName: p.swarm.Name, RootKey: p.swarm.RootKey,
+		SwarmName: p.swarm.Name, RootKey: p.swarm.RootKey, ServedGeneration: p.local.State().ServedGeneration,
 	}
 	for _, contentHash := range roster.Withdrawn {
 		overrides.Withdrawals[contentHash.String()] = roster.WithdrawalReasons[contentHash]
@@ -77,7 +82,7 @@ func (p *peer) saveOverrides() error {
 func (p *peer) runOverrideExport(ctx context.Context) {
 	for isStopping, hasFailed := false, false; !isStopping; {
 		isStopping = ctx.Err() != nil
-		state, isOnHold := p.states.State(), p.isOnHold()
+		state, isOnHold, servedGeneration := p.states.State(), p.isOnHold(), p.local.State().ServedGeneration
 		err := p.saveOverrides()
 		if err != nil && !hasFailed {
 			p.logger.Warn("apt may miss a change while the peer is stopped", "error", err)
@@ -86,6 +91,9 @@ func (p *peer) runOverrideExport(ctx context.Context) {
 			notify.WaitForDelay(ctx, overridesRetryInterval)
 			continue
 		}
-		_ = p.changes.WaitUntil(ctx, func() bool { return p.states.State() != state || p.isOnHold() != isOnHold })
+		_ = p.changes.WaitUntil(ctx, func() bool {
+			return p.states.State() != state || p.isOnHold() != isOnHold ||
+				p.local.State().ServedGeneration != servedGeneration
+		})
 	}
 }

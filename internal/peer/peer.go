@@ -133,7 +133,8 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.catalog.Close()) }()
-	p.local, err = localstate.OpenWithDefaultHold(p.formatStatePath(localStateName), p.swarm, p.readSavedHold(), logger)
+	p.local, err = localstate.OpenWithDefaults(p.formatStatePath(localStateName), p.swarm, p.readLocalDefaults(),
+		logger)
 	if err != nil {
 		return err
 	}

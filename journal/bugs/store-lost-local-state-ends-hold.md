@@ -5,5 +5,4 @@
 - **Cause:** The peer started from defaults. It read the backup only for a damaged file, not for a missing one.
 - **Fix:** The backup also replaces a missing file. Without both, a hold in `apt-overrides.json` applies to the catalog's head, and is part of the first write.
 - **Cost:** If the catalog is lost too, the peer shows no generation until `unhold`.
-- **Open:** No third file records the generation last served. Protecting every retired file instead could fill the store until the next `apt update`.
-- **Test:** `e2e/scenarios/store-lost-local-state-ends-hold.py`. `store-lost-local-state-unprotects-served-file.py` passes with `--keep-backup`, and is otherwise an expected failure.
+- **Test:** `e2e/scenarios/store-lost-local-state-ends-hold.py`.

@@ -94,11 +94,17 @@ func readEnvelope(path string) (envelope fileEnvelope, err error) {
 
 // Open loads the file at path, or its backup if it is missing or damaged. Without either, it uses defaults.
 func Open(path string, swarm *index.Swarm, logger *slog.Logger) (*File, error) {
-	return OpenWithDefaultHold(path, swarm, nil, logger)
+	return OpenWithDefaults(path, swarm, Defaults{}, logger)
 }
 
-// OpenWithDefaultHold is like Open, but heldHead is the default of [State.HeldHead].
-func OpenWithDefaultHold(path string, swarm *index.Swarm, heldHead *index.Head, logger *slog.Logger) (*File, error) {
+// Defaults holds the fields of [State] that another file can supply.
+type Defaults struct {
+	HeldHead         *index.Head
+	ServedGeneration uint64
+}
+
+// OpenWithDefaults is like Open, but applies defaults if neither the file nor its backup is valid.
+func OpenWithDefaults(path string, swarm *index.Swarm, defaults Defaults, logger *slog.Logger) (*File, error) {
 	state := &State{RolloutBucket: rand.IntN(index.FullRollout), UsedIndexes: map[string]int64{}}
 	envelope, err := readEnvelope(path)
 	if errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) {
@@ -109,10 +115,10 @@ func OpenWithDefaultHold(path string, swarm *index.Swarm, heldHead *index.Head, 
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		state.HeldHead = heldHead
+		state.HeldHead, state.ServedGeneration = defaults.HeldHead, defaults.ServedGeneration
 	case errors.Is(err, errDamaged):
-		logger.Error("replacing damaged local state", "path", path, "on_hold", heldHead != nil)
-		state.HeldHead = heldHead
+		logger.Error("replacing damaged local state", "path", path, "on_hold", defaults.HeldHead != nil)
+		state.HeldHead, state.ServedGeneration = defaults.HeldHead, defaults.ServedGeneration
 	case err != nil:
 		return nil, err
 	case envelope.FormatVersion != formatVersion:
