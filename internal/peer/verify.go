@@ -27,26 +27,32 @@ const (
 func (p *peer) handleVerify(
 	ctx context.Context, _ control.Empty, reportProgress control.ProgressFunc,
 ) (VerifyResponse, error) {
-	exportDamageCount, pendingCount, exportErr := p.switcher.VerifyExport(ctx)
+	var exportDamageCount, pendingCount int
+	var exportErr error
+	verifyExport := func() { exportDamageCount, pendingCount, exportErr = p.switcher.VerifyExport(ctx) }
 	usedBytes, failedHashes := p.store.UsedBytes(), p.retention.ListFailedRepairs()
-	result, err := p.store.Verify(ctx, func(progress store.VerifyResult) {
+	// The error of one file does not end the repair of the others.
+	result, storeErr := p.store.VerifyAfter(ctx, verifyExport, func(progress store.VerifyResult) {
 		reportProgress(control.Progress{
 			Stage: "verifying", Completed: progress.CheckedBytes, Total: usedBytes, Unit: control.UnitBytes,
 		})
 	})
-	if err != nil {
-		return VerifyResponse{}, err
+	if ctx.Err() != nil {
+		return VerifyResponse{}, context.Cause(ctx)
 	}
-	err = content.FetchEach(ctx, result.Corrupt, func(ctx context.Context, blob index.Blob) error {
+	err := content.FetchEach(ctx, result.Corrupt, func(ctx context.Context, blob index.Blob) error {
 		return p.retention.RestoreContent(ctx, blob.SHA256)
 	})
-	if err != nil {
-		return VerifyResponse{}, fmt.Errorf("deleted %d corrupt files, but cannot fetch all of them again: %w",
+	if err != nil && storeErr == nil {
+		storeErr = fmt.Errorf("deleted %d corrupt files, but cannot fetch all of them again: %w",
 			len(result.Corrupt), err)
 	}
 	corruptCount := len(result.Corrupt) + exportDamageCount
 	if exportErr == nil && corruptCount+pendingCount > 0 {
 		exportErr = p.switcher.RepairExport(ctx)
+	}
+	if storeErr != nil {
+		return VerifyResponse{}, storeErr
 	}
 	if err := content.FetchEach(ctx, failedHashes, p.retention.RestoreContent); err != nil {
 		return VerifyResponse{}, errors.Join(exportErr,

@@ -41,6 +41,13 @@ const (
 // ErrDamaged reports a file that must be replaced with [DB.Recreate].
 var ErrDamaged = errors.New("database is damaged")
 
+// deferredError names the cause of a deferred creation. It matches [ErrDamaged], because the remedy is the same.
+type deferredError struct{ cause error }
+
+func (e deferredError) Error() string { return "cannot create the database yet: " + e.cause.Error() }
+
+func (deferredError) Unwrap() error { return ErrDamaged }
+
 // Config describes a database.
 type Config struct {
 	Path string
@@ -60,6 +67,8 @@ type DB struct {
 	bolt      *bbolt.DB // nil if the creation was deferred
 	lock      *os.File
 	isDamaged atomic.Bool
+	// creationErr is set if bolt is nil.
+	creationErr error
 	// hasFailedCommit is set until resolveFailedCommit succeeds.
 	hasFailedCommit atomic.Bool
 	// minFileSize is the size below which the file was truncated.
@@ -75,7 +84,7 @@ func Open(config Config) (*DB, error) {
 	}
 	if config.DefersCreation && (isDiskFull(err) || errors.Is(err, fs.ErrNotExist)) && isMissing(config.Path) {
 		config.Logger.Warn("cannot create a database yet", "path", config.Path, "error", err)
-		db = &DB{config: config}
+		db = &DB{config: config, creationErr: deferredError{err}}
 		db.isDamaged.Store(true)
 		return db, nil
 	}
@@ -237,7 +246,10 @@ func (db *DB) RunGuarded(operation func() error) (err error) {
 // Begin starts a transaction. The caller uses it within [DB.RunGuarded], and ends it.
 func (db *DB) Begin(isWritable bool) (tx *bbolt.Tx, err error) {
 	err = db.RunGuarded(func() error {
-		if db.bolt == nil || isWritable && db.IsDamaged() {
+		if db.bolt == nil {
+			return db.creationErr
+		}
+		if isWritable && db.IsDamaged() {
 			return ErrDamaged
 		}
 		// A fault on a meta page would leave bbolt's locks held, so truncation is checked first.

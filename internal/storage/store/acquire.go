@@ -237,6 +237,9 @@ func (s *Store) discardDamagedBlob(damaged record, cause error) error {
 			return err
 		}
 	}
+	if !s.disk.hasDeletionMarker(damaged.blob.SHA256) {
+		s.notifyCorruption(damaged.listBlobs()[0])
+	}
 	// The caller of Acquire may hold a lock that OnRemove needs.
 	defer s.startTask(func() { s.notifyRemoved(damaged) })
 	return s.deleteBlobs([]record{damaged})

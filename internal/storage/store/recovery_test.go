@@ -188,6 +188,16 @@ func TestFailedDeletionOfWithdrawnContentIsRepeated(t *testing.T) {
 	requireEmpty(t, s)
 }
 
+func TestVerifyCountsALostFileThatAnotherOperationRepairs(t *testing.T) {
+	s, blob := openStore(t, t.TempDir(), Options{}), generateBlob(1, 100)
+	testcheck.RequireNoError(t, errors.Join(s.WaitForRebuild(t.Context()), downloadBlob(s, blob)))
+	testcheck.RequireNoError(t, os.Remove(s.FormatPath(blob.SHA256)))
+	result, err := s.VerifyAfter(t.Context(), func() { testcheck.RequireNoError(t, downloadBlob(s, blob)) }, nil)
+	testcheck.RequireNoError(t, err)
+	requireEqual(t, "corrupt count", len(result.Corrupt), 1)
+	requireEqual(t, "checked count", result.CheckedCount, 1)
+}
+
 func TestVerifyCountsACorruptFileWithoutARecord(t *testing.T) {
 	s, blob := openStore(t, t.TempDir(), Options{}), generateBlob(1, 100)
 	testcheck.RequireNoError(t, s.WaitForRebuild(t.Context()))

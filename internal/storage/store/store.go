@@ -125,7 +125,7 @@ type Store struct {
 	quarantineMutex sync.Mutex
 	// withdrawalFailureCount is positive while retryWithdrawals runs.
 	withdrawalFailureCount atomic.Int64
-	// corruptionObservers has a *func(index.Blob) key for each running Verify, which adoptFile calls.
+	// corruptionObservers has a *func(index.Blob) key for each running Verify, which notifyCorruption calls.
 	corruptionObservers sync.Map
 	// undeletedHashes is the set of contents whose complete file had the wrong hash and could not be deleted.
 	undeletedHashes sync.Map

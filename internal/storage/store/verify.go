@@ -34,12 +34,20 @@ type VerifyResult struct {
 // Verify hashes every complete blob and deletes the damaged ones. It also records
 // valid files that the database lacks. onProgress, if not nil, receives the totals after each blob.
 func (s *Store) Verify(ctx context.Context, onProgress func(VerifyResult)) (VerifyResult, error) {
+	return s.VerifyAfter(ctx, func() {}, onProgress)
+}
+
+// VerifyAfter calls prepare, and then is like [Store.Verify]. The result includes the damaged blobs that an
+// Acquire finds from the call of prepare on, as in a repair that prepare or a deletion starts.
+func (s *Store) VerifyAfter(ctx context.Context, prepare func(), onProgress func(VerifyResult)) (VerifyResult, error) {
 	var result VerifyResult
 	var resultMutex sync.Mutex
+	isCorrupt := map[index.Hash]bool{}
 	recordCorruption := func(blob index.Blob) {
 		resultMutex.Lock()
 		defer resultMutex.Unlock()
-		if !slices.Contains(result.Corrupt, blob) { // A rebuild may have read the same file.
+		if !isCorrupt[blob.SHA256] {
+			isCorrupt[blob.SHA256] = true
 			result.Corrupt = append(result.Corrupt, blob)
 			result.CheckedCount++
 			result.CheckedBytes += blob.Size
@@ -47,6 +55,7 @@ func (s *Store) Verify(ctx context.Context, onProgress func(VerifyResult)) (Veri
 	}
 	s.corruptionObservers.Store(&recordCorruption, nil)
 	defer s.corruptionObservers.Delete(&recordCorruption)
+	prepare()
 	if err := s.WaitForRebuild(ctx); err != nil {
 		return VerifyResult{}, err
 	}
@@ -58,17 +67,19 @@ func (s *Store) Verify(ctx context.Context, onProgress func(VerifyResult)) (Veri
 		}
 		group.Go(func() error {
 			err := s.verifyBlob(stored.blob)
-			resultMutex.Lock()
-			defer resultMutex.Unlock()
 			if errors.Is(err, ErrCorrupt) {
-				result.Corrupt = append(result.Corrupt, stored.listBlobs()[0])
+				recordCorruption(stored.listBlobs()[0])
 			} else if matchesAny(err, ErrMissing, ErrWithdrawn) {
 				return nil
 			} else if err != nil {
 				return err
 			}
-			result.CheckedCount++
-			result.CheckedBytes += stored.blob.Size
+			resultMutex.Lock()
+			defer resultMutex.Unlock()
+			if !isCorrupt[stored.blob.SHA256] {
+				result.CheckedCount++
+				result.CheckedBytes += stored.blob.Size
+			}
 			if onProgress != nil {
 				onProgress(result)
 			}
@@ -83,6 +94,13 @@ func (s *Store) Verify(ctx context.Context, onProgress func(VerifyResult)) (Veri
 	defer resultMutex.Unlock()
 	slices.SortFunc(result.Corrupt, func(a, b index.Blob) int { return cmp.Compare(a.Key, b.Key) })
 	return result, err
+}
+
+// notifyCorruption adds blob to the result of each running [Store.Verify].
+func (s *Store) notifyCorruption(blob index.Blob) {
+	for observer := range s.corruptionObservers.Range {
+		(*observer.(*func(index.Blob)))(blob)
+	}
 }
 
 // VerifyContent is [Store.Verify] for the content that has contentHash. Missing content is no error,
@@ -231,9 +249,7 @@ func (s *Store) adoptFile(batch *Batch, name string) error {
 	}
 	blob, _, err := s.disk.hashFile(path, contentHash)
 	if isDataLoss(err) && !errors.Is(err, fs.ErrNotExist) {
-		for observer := range s.corruptionObservers.Range {
-			(*observer.(*func(index.Blob)))(index.Blob{SHA256: contentHash, Size: blob.Size})
-		}
+		s.notifyCorruption(index.Blob{SHA256: contentHash, Size: blob.Size})
 	}
 	if isReadFailure(err) {
 		return s.quarantineUnlessAcquired(contentHash, err)

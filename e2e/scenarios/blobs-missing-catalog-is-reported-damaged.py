@@ -1,0 +1,31 @@
+#!/usr/bin/env python3
+"""S5, M7: a command that fails because of a full disk names that cause.
+
+Trigger: a peer starts without catalog.db on an ext4 file system that has no free block.
+Expected: list succeeds, or reports the lack of space. In the control the disk has space.
+"""
+from lib import IS_CONTROL
+
+import subprocess
+
+from lib.cluster import generate_content, start_cluster, wait_until
+from lib.operations import format_output
+from lib.store import Disk, run_check, start_named_peer, stop_process
+
+
+def check_promise():
+    with start_cluster() as cluster, Disk(cluster.directory / "desktop", 64 << 20) as disk:
+        cluster.write_file("pool/a_1_all.deb", generate_content(1, 1000))
+        peer = start_named_peer(cluster, "desktop")
+        peer.wait_for_generation(cluster.publish_archive())
+        stop_process(peer)
+        (peer.state_directory / "catalog.db").unlink()
+        if not IS_CONTROL:
+            disk.fill_space()
+        peer.start_process()
+        wait_until(peer.get_status, "the peer has started")
+        result = subprocess.run([peer.binary_path, "list", "--state-directory", peer.state_directory], capture_output=True, text=True)
+        return result.returncode == 0 or "no space left" in result.stderr, f"list {format_output(result)}"
+
+
+run_check(check_promise)
