@@ -46,12 +46,16 @@ type mapping struct {
 
 // MaintainMapping creates and renews a mapping until ctx is canceled, and then removes it.
 func MaintainMapping(ctx context.Context, config Config) {
-	var current mapping
+	// A failed renewal resets reportedPort. The router may keep granted until expiryTime nevertheless.
+	var granted mapping
+	var reportedPort uint16
+	var expiryTime time.Time
 	for failureCount := 0; ctx.Err() == nil; {
-		next, err := config.addMapping(ctx, current.externalPort)
+		next, err := config.addMapping(ctx, granted.externalPort)
 		interval := max(min(next.lifetime, requestedLifetime)/2, minInterval)
 		if err == nil {
-			failureCount = 0
+			// Round selects the wall clock, which also advances during a suspension.
+			granted, expiryTime, failureCount = next, time.Now().Round(0).Add(next.lifetime), 0
 		} else if ctx.Err() != nil {
 			break
 		} else {
@@ -59,21 +63,24 @@ func MaintainMapping(ctx context.Context, config Config) {
 			failureCount++
 			interval = backoff.Policy{Initial: minInterval, Max: maxRetryInterval}.ComputeDelay(failureCount)
 		}
-		if next.externalPort != current.externalPort {
+		if next.externalPort != reportedPort {
 			config.Logger.Info("port mapping changed", "gateway", config.Gateway, "external_port", next.externalPort)
 			config.OnChange(next.externalPort)
 		}
-		current = next
+		reportedPort = next.externalPort
 		select {
 		case <-ctx.Done():
 		case <-time.After(interval):
 		}
 	}
-	if current.externalPort != 0 {
+	if reportedPort != 0 {
 		config.OnChange(0)
+	}
+	// After expiryTime, the external port may belong to another host.
+	if reportedPort != 0 || time.Now().Before(expiryTime) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), removalTimeout)
 		defer cancel()
-		if err := current.remove(ctx); err != nil {
+		if err := granted.remove(ctx); err != nil {
 			config.Logger.Debug("cannot remove the port mapping", "gateway", config.Gateway, "error", err)
 		}
 	}
