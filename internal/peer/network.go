@@ -10,6 +10,7 @@ import (
 	"pkgswarm/internal/network/hostnetwork"
 	"pkgswarm/internal/network/portmap"
 	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/peer/headsource"
 	"pkgswarm/internal/peer/localstate"
 )
 
@@ -18,6 +19,14 @@ const maxSessionSilence = 2 * time.Second
 
 // contactSavingInterval is the longest time for which new past neighbors are only in memory.
 const contactSavingInterval = time.Minute
+
+// Without a tracker, a peer that has lost its last session dials its past neighbors up to maxRedialCount times.
+const (
+	redialInterval = 2 * time.Second
+	maxRedialCount = 3
+	// redialedContactCount is the number of random past neighbors in each attempt.
+	redialedContactCount = 8
+)
 
 // networkState records how the host is connected. Each change notifies peer.changes.
 type networkState struct {
@@ -101,6 +110,22 @@ func (p *peer) runPortMapping(ctx context.Context) {
 				p.tracker.SetMappedPort(externalPort)
 			},
 		})
+	})
+}
+
+// runNeighborRedials replaces the last session while no tracker is connected. A neighbor closes its
+// sessions when it resumes or changes its route, and the next poll would dial it only after up to PollInterval.
+func (p *peer) runNeighborRedials(ctx context.Context) {
+	notify.RunForEachInput(ctx, &p.changes, p.network.isTrackerDisconnected.Load, func(ctx context.Context, _ bool) {
+		remainingCount := 0
+		for isRunning := true; isRunning; isRunning = notify.WaitForDelay(ctx, redialInterval) {
+			if p.exchange.Stats().NeighborCount > 0 {
+				remainingCount = maxRedialCount
+			} else if remainingCount > 0 {
+				remainingCount--
+				p.connectNeighbors(headsource.SampleItems(p.heads.ListContacts(), redialedContactCount))
+			}
+		}
 	})
 }
 

@@ -158,6 +158,7 @@ func (p *peer) handleTrackerDisconnect() {
 	p.exchange.SetTrackerConnected(false)
 	p.network.isTrackerDisconnected.Store(true)
 	p.heads.SetTrackerReliable(false)
+	p.changes.NotifyAll()
 }
 
 // isProtected is the store's callback. A rebuild of the store may call it before the parts exist.

@@ -268,7 +268,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 		p.runPortMapping, p.runLANDiscovery, p.watchHostConditions, p.runUploadQuota,
 		p.heads.Run, p.switcher.Run, p.retention.Run, p.regenerator.Run, p.runContactSaving, p.local.Run,
 		p.runScrubs, p.runKeyReconciliation, p.removeUnusedSpareTree,
-		p.rebuilder.Run, p.runPrefetch, p.runOverrideExport, p.runSwarmServerPolls,
+		p.rebuilder.Run, p.runPrefetch, p.runOverrideExport, p.runSwarmServerPolls, p.runNeighborRedials,
 	} {
 		loops.Go(func() { runLoop(ctx) })
 	}
