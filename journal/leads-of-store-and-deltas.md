@@ -22,6 +22,7 @@ Five further leads did reproduce: [a moved file](bugs/aging-moved-file-served-wi
 | One 404 for a by-hash path after `--stolen` and a lost catalog | The origin's databases deleted before the rotation, after it, or after the next publish; once also the peer's catalog | A returning peer answered all 10 by-hash and 5 package paths in each of the four runs. |
 | A delta of a withdrawn package is served | Two of four packages withdrawn while their builds were pending | Only the other two deltas were published. One file stayed in `deltas/`, and its object path got 404. |
 | Power loss around a rebuild | 16 power cuts on ext4, at random times while eight packages were rebuilt | Every delivered file stayed complete, every complete file had its hash, and the others arrived after the restart. |
+| A prefetch asks no idle mirror for 70 s beside a 1 Mbit/s origin | 1 to 600 packages; a mirror that synchronized 3 or 25 s late, lacked one file, answered 503, or hung for 15 s | Only the hang showed it: no request from second 13 to second 83. That is the stall timeout of 10 s and the documented minute for which the origin replaces a stalled mirror. The origin sent 113 kB/s, above the 32 KiB/s of N13, and no client waited. In the other trials the mirror was asked again within 13 s. Left unchanged. |
 
 ## Not tried
 

@@ -133,6 +133,9 @@ func (j *job) run(ctx context.Context) error {
 func (j *job) advance(ctx context.Context) error {
 	for _, download := range j.listDeltas() {
 		if err := download.pollError(); err != nil {
+			if ctx.Err() == nil {
+				j.rebuilder.updateState(j.rebuilder.planner.RecordDeltaFailure)
+			}
 			return err
 		}
 	}

@@ -137,6 +137,7 @@ func (j *job) startWorker() (err error) {
 // updateWorker starts the planned parts. It stops a process for which the plan has no further part, and fails if the
 // process hangs.
 func (j *job) updateWorker(parts []planner.Part) error {
+	j.stopPreemptedProcess(parts)
 	if err := j.startParts(parts); err != nil || j.worker.process == nil {
 		return err
 	}
@@ -156,6 +157,18 @@ func (j *job) updateWorker(parts []planner.Part) error {
 		return fmt.Errorf("%s finished no part within %v", deltaworker.CommandName, timeout)
 	}
 	return nil
+}
+
+// stopPreemptedProcess stops the process if the planner has returned one of its parts to Pending.
+// Its unfinished parts then start again in a later process.
+func (j *job) stopPreemptedProcess(parts []planner.Part) {
+	for partIndex := range j.worker.startedParts {
+		if parts[partIndex].State == planner.Pending {
+			j.stopProcess()
+			clear(j.worker.startedParts)
+			return
+		}
+	}
 }
 
 // startParts passes the parts that the planner has started to the worker.

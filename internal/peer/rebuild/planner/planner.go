@@ -45,7 +45,7 @@ const (
 // State is the progress of a part's rebuild.
 type State int
 
-// The values of State. [Planner.Update] starts a part by setting Running.
+// The values of State. [Planner.Update] starts a part by setting Running, and preempts it by setting Pending.
 const (
 	Pending State = iota
 	Running
@@ -130,12 +130,14 @@ type Planner struct {
 	// startTime is when queue last became non-empty. savedBytes counts the bytes that rebuilt parts saved since.
 	startTime  time.Time
 	savedBytes int64
+	// hasDeltaFailure is set if the download of a delta has failed since startTime.
+	hasDeltaFailure bool
 }
 
 // Add appends pkg to the queue.
 func (p *Planner) Add(pkg *Package, now time.Time) {
 	if len(p.queue) == 0 {
-		p.startTime, p.savedBytes = now, 0
+		p.startTime, p.savedBytes, p.hasDeltaFailure = now, 0, false
 	}
 	p.queue = append(p.queue, pkg)
 }
@@ -144,6 +146,10 @@ func (p *Planner) Add(pkg *Package, now time.Time) {
 func (p *Planner) Remove(pkg *Package) {
 	p.queue = slices.DeleteFunc(p.queue, func(other *Package) bool { return other == pkg })
 }
+
+// RecordDeltaFailure reports that the download of a delta has failed. Until the queue is empty, packages that use
+// deltas regardless of time then request them outside the window, so that further timeouts do not run in series.
+func (p *Planner) RecordDeltaFailure() { p.hasDeltaFailure = true }
 
 // FinishPart records the successful rebuild of the running part at partIndex.
 func (p *Planner) FinishPart(pkg *Package, partIndex int, now time.Time) {
@@ -350,12 +356,15 @@ func (p *Planner) selectRequests(now time.Time) {
 	requestedCosts := map[*Package]time.Duration{}
 	for pkg, part := range p.iterateParts {
 		part.Request = RequestNothing
-		isInWindow := (pkg.BlocksReader || windows[pkg.IsAwaited] > 0 && remainingCost > 0) &&
+		ignoresWindow := p.hasDeltaFailure && (pkg.MinimizesBytes || !pkg.IsAwaited)
+		isInWindow := (pkg.BlocksReader || ignoresWindow || windows[pkg.IsAwaited] > 0 && remainingCost > 0) &&
 			requestedCosts[pkg] < time.Duration(p.WorkerCount)*packageLookahead
 		if part.isAssigned && part.MissingDeltaBytes > 0 && isInWindow {
 			part.Request = RequestDelta
 			requestedCosts[pkg] += part.Cost
-			windows[pkg.IsAwaited] -= float64(part.DeltaSize)
+			if !ignoresWindow {
+				windows[pkg.IsAwaited] -= float64(part.DeltaSize)
+			}
 		}
 		if part.isAssigned {
 			remainingCost -= part.Cost
@@ -382,7 +391,7 @@ func (p *Planner) selectRequests(now time.Time) {
 }
 
 // startParts also starts a part that is not assigned, if its delta has arrived: the prediction may be wrong.
-// An awaited part does not wait for a background part, which yields the processor to it.
+// An awaited part does not wait for a background part, but preempts it.
 func (p *Planner) startParts(now time.Time) {
 	var awaitedCount, totalCount int
 	countRunning := func(pkg *Package) {
@@ -401,6 +410,23 @@ func (p *Planner) startParts(now time.Time) {
 		if hasWorker && part.State == Pending && part.IsNeeded() && part.MissingDeltaBytes == 0 {
 			part.State, part.startTime = Running, now
 			countRunning(pkg)
+		}
+	}
+	p.preemptBackgroundParts(totalCount - p.WorkerCount)
+}
+
+// preemptBackgroundParts returns at least excessCount running parts to Pending, from the end of the queue.
+// The parts of a package share one process, so they are preempted together.
+func (p *Planner) preemptBackgroundParts(excessCount int) {
+	for _, pkg := range slices.Backward(p.queue) {
+		if excessCount <= 0 || pkg.IsAwaited {
+			return
+		}
+		for partIndex := range pkg.Parts {
+			if part := &pkg.Parts[partIndex]; part.State == Running {
+				part.State = Pending
+				excessCount--
+			}
 		}
 	}
 }

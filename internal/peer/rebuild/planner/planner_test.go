@@ -119,3 +119,61 @@ func TestRateIsInfiniteWithoutRecentMeasurement(t *testing.T) {
 		t.Errorf("after %v: expected an infinite rate, actual %g", measurementLifetime, rate)
 	}
 }
+
+func TestAwaitedPartPreemptsOneBackgroundPackage(t *testing.T) {
+	planner, now := Planner{WorkerCount: 2}, time.Unix(1, 0)
+	var packages []*Package
+	for _, isAwaited := range []bool{false, false, true} {
+		packages = append(packages, &Package{Parts: []Part{{Size: 1, MissingBytes: 1}}, IsAwaited: isAwaited})
+		planner.Add(packages[len(packages)-1], now)
+		planner.Update(now, 0)
+	}
+	checkStates := func(expectedStates ...State) {
+		t.Helper()
+		planner.Update(now, 0)
+		for packageIndex, expected := range expectedStates {
+			if actual := packages[packageIndex].Parts[0].State; actual != expected {
+				t.Errorf("state of package %d: expected %d, actual %d", packageIndex, expected, actual)
+			}
+		}
+	}
+	checkStates(Running, Pending, Running)
+	planner.FinishPart(packages[2], 0, now)
+	checkStates(Running, Running, Rebuilt)
+}
+
+func TestDeltaFailureLiftsTheWindowUnlessTimeIsMinimized(t *testing.T) {
+	for name, test := range map[string]struct {
+		template      Package
+		expectedCount int64
+	}{
+		"background": {Package{}, 4},
+		"always":     {Package{IsAwaited: true, MinimizesBytes: true}, 4},
+		"auto":       {Package{IsAwaited: true}, 1},
+	} {
+		planner, now := Planner{WorkerCount: 1}, time.Unix(1, 0)
+		planner.Network.measuredRate, planner.Network.measurementTime = 1e5, now
+		countRequests := func() int64 {
+			planner.Update(now, 0)
+			return planner.CountRequestedBytes() / minWindowSize
+		}
+		// The second round shows that the window applies again after the queue was empty.
+		for range 2 {
+			for range 4 {
+				pkg := test.template
+				pkg.Parts = []Part{{
+					Size: 10 * minWindowSize, MissingBytes: 10 * minWindowSize,
+					DeltaSize: minWindowSize, MissingDeltaBytes: minWindowSize, Cost: time.Second,
+				}}
+				planner.Add(&pkg, now)
+			}
+			initialCount := countRequests()
+			planner.RecordDeltaFailure()
+			if count := countRequests(); initialCount != 1 || count != test.expectedCount {
+				t.Errorf("%s: requests before and after a failure: expected 1 and %d, actual %d and %d",
+					name, test.expectedCount, initialCount, count)
+			}
+			planner.queue = nil
+		}
+	}
+}
