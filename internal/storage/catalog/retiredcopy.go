@@ -73,7 +73,9 @@ func (i *Incoming) ApplyRetiredCopy(ctx context.Context, encoded []byte) error {
 	}
 	next := *staged
 	next.ReleasedGenerations = nil // finishRevision copies those of staged.
-	stager := &stager{committed: i.catalog.current.Load(), base: staged, next: &next, learnedGenerations: map[uint64]bool{}}
+	stager := &stager{
+		committed: i.catalog.current.Load(), base: staged, next: &next, learnedGenerations: map[uint64]bool{},
+	}
 	for _, name := range slices.Sorted(maps.Keys(copied.Lists)) {
 		if err := stager.addDelta(ctx, index.ReadChanges(bytes.NewReader(copied.Lists[name]), name)); err != nil {
 			return err
