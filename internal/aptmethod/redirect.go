@@ -80,7 +80,7 @@ func isRedirectAllowed(uri, targetURI string) bool {
 func (m *method) selectRedirectPool(targetURI string) *stockPool {
 	configuration := m.proxies.Configuration
 	target, err := url.Parse(targetURI)
-	if err != nil || m.transfers.isEnabled || configuration.DownloadLimit(target.Scheme) > 0 ||
+	if err != nil || target.Scheme == "http" && configuration.DownloadLimit("http") > 0 ||
 		strings.EqualFold(configuration.Lookup("Acquire::Queue-Mode"), "access") || configuration.HasCredentialFiles() {
 		return m.redirectStocks
 	}
