@@ -4,10 +4,10 @@
 Trigger: apt's mirror has not synchronized since the withdrawal, and the origin is down.
 With every server current: --container has no state directory, --ulimit has too little address space for pkgswarm,
 and --download-only only fills apt's cache. With --gateway-only, the directory is absent during `apt enable` too.
-With --early-enable, the peer is also stopped during that command.
+With --early-enable, the peer is also stopped during that command. --container-download only downloads in the container.
 Expected: apt fails. The control is an ordinary installation with every server current.
 """
-# variants: --container --ulimit --download-only --gateway-only --early-enable
+# variants: --container --ulimit --download-only --gateway-only --early-enable --container-download
 
 from lib import IS_CONTROL
 
@@ -41,9 +41,10 @@ def check_promise():
             site.cluster.origin.kill_process()
         else:
             site.synchronize_mirror()
-        if VARIANT == "--container":
+        if VARIANT.startswith("--container"):
             run_command("umount", machine.root / "var/lib/pkgswarm-peer")
-        command = {"--ulimit": "ulimit -v 524288; apt-get", "--download-only": "apt-get --download-only"}.get(VARIANT, "apt-get")
+        command = {"--ulimit": "ulimit -v 524288; apt-get", "--download-only": "apt-get --download-only",
+                   "--container-download": "apt-get --download-only"}.get(VARIANT, "apt-get")
         result = machine.run_script(f"{command} --yes install harmful")
         assert result.returncode == 0 or "withdrawn" in result.output, result.output
         return result.returncode == 0, f"apt accepted the withdrawn package: {result.returncode == 0}"

@@ -5,5 +5,8 @@
 - **Cause:** The proxy answers 403 for `.pkgswarm/objects/`.
 - **Fix:** After a 403, the method requests the archive path at the origin.
 - **Cost:** One more request after a 403.
-- **Open:** A proxy that allows only the mirror's host (`--host-filter`). No fix was tried: it needs a request to the origin in each update.
+- **Open:** A proxy that allows only the mirror's host (`--host-filter`).
+- **Failed attempt:** Behind a proxy, the method requested the release file from the origin in each update, and followed the mirror after a 403.
+  `--host-filter` passed, but `TestAptBehavesAsWithoutPkgswarm/fixed_proxy` failed: every proxied machine sent the origin a request that stock apt does not send,
+  and would wait 0.8 s for a silent origin. It was undone. After the update, only bypassing apt's proxy would help, which breaks A1.
 - **Test:** `e2e/scenarios/enduser-package-proxy-refuses-origin.py`.
