@@ -105,7 +105,8 @@ func newCleanCommand() *cobra.Command {
 	}.configureCommand(&cobra.Command{
 		Use: "clean", Short: "Delete the stored files that neither the current generation nor apt's lists name",
 		Long: "Delete the stored files that neither the current generation nor apt's lists name,\n" +
-			"the files that the peer only relayed, and the package deltas that it has used.",
+			"the files that the peer only relayed, and the package deltas that it has used.\n" +
+			"The peer knows only the lists of the apt that it served last.",
 		Args: cobra.NoArgs,
 	})
 }

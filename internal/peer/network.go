@@ -20,7 +20,7 @@ const maxSessionSilence = 2 * time.Second
 // contactSavingInterval is the longest time for which new past neighbors are only in memory.
 const contactSavingInterval = time.Minute
 
-// Without a tracker, a peer that has lost its last session dials its past neighbors up to maxRedialCount times.
+// Without a tracker, a peer that has lost a session dials its past neighbors up to maxRedialCount times.
 const (
 	redialInterval = 2 * time.Second
 	maxRedialCount = 3
@@ -113,17 +113,31 @@ func (p *peer) runPortMapping(ctx context.Context) {
 	})
 }
 
-// runNeighborRedials replaces the last session while no tracker is connected. A neighbor closes its
-// sessions when it resumes or changes its route, and the next poll would dial it only after up to PollInterval.
+// runNeighborRedials replaces lost sessions while no tracker is connected. A neighbor closes its sessions when it
+// restarts, resumes or changes its route. Without a server, the remaining neighbors may all be cut off too.
 func (p *peer) runNeighborRedials(ctx context.Context) {
 	notify.RunForEachInput(ctx, &p.changes, p.network.isTrackerDisconnected.Load, func(ctx context.Context, _ bool) {
-		remainingCount := 0
+		var previousCount, remainingCount int
+		dialTime := time.Now()
 		for isRunning := true; isRunning; isRunning = notify.WaitForDelay(ctx, redialInterval) {
-			if p.exchange.Stats().NeighborCount > 0 {
+			neighborCount := p.exchange.Stats().NeighborCount
+			// With many neighbors, the scheduler closes idle sessions, which must not cause further dials.
+			if neighborCount < min(previousCount, redialedContactCount) {
 				remainingCount = maxRedialCount
-			} else if remainingCount > 0 {
-				remainingCount--
+			}
+			previousCount = neighborCount
+			isDue := remainingCount > 0
+			remainingCount = max(0, remainingCount-1)
+			switch {
+			case neighborCount == 0 && isDue:
 				p.connectNeighbors(headsource.SampleItems(p.heads.ListContacts(), redialedContactCount))
+			case neighborCount > 0 && p.heads.IsIsolated() && p.isInRollout() &&
+				(isDue || time.Since(dialTime) >= time.Duration(p.config.PollInterval)):
+				dialTime = time.Now()
+				contacts := p.exchange.OmitConnected(p.heads.ListContacts())
+				for _, contact := range headsource.SampleItems(contacts, redialedContactCount) {
+					p.endpoint.Reconnect(contact)
+				}
 			}
 		}
 	})

@@ -3,6 +3,7 @@ package exchange
 import (
 	"errors"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -152,6 +153,20 @@ func (e *Exchange) admitSession(s *session) bool {
 		kind = scheduler.LocalNeighbor
 	}
 	return e.scheduler.AddNeighbor(s.id, kind)
+}
+
+// OmitConnected returns the contacts without a session, which another dial would replace.
+// It also compares addresses, because a peer has a new ID after each start.
+func (e *Exchange) OmitConnected(contacts []discovery.Contact) []discovery.Contact {
+	contacts = slices.Clone(contacts)
+	e.runOnLoop(func() {
+		for _, s := range e.sessions {
+			contacts = slices.DeleteFunc(contacts, func(contact discovery.Contact) bool {
+				return contact.ID == s.id || contact.Address == s.conn.RemoteAddrPort()
+			})
+		}
+	})
+	return contacts
 }
 
 func (e *Exchange) removeSession(s *session, reason error) {
