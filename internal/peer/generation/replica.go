@@ -11,6 +11,7 @@ import (
 
 	"pkgswarm/internal/concurrency/backoff"
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
@@ -28,7 +29,7 @@ const maxAwaitedDeltaFailures = 16
 // and index objects that are available.
 func (s *Switcher) replicateGeneration(ctx context.Context, generation catalog.Reader) error {
 	err := s.fetchGeneration(ctx, generation, maxAwaitedDeltaFailures)
-	if err != nil || !generation.LacksRetired() || s.readExportedGeneration() <= s.config.Catalog.Generation() {
+	if err != nil || !s.mayLackExportedEntries(generation) {
 		return err
 	}
 	// Only the export has the files of the generations that the catalog skips. A full store would evict them.
@@ -36,6 +37,24 @@ func (s *Switcher) replicateGeneration(ctx context.Context, generation catalog.R
 		return err
 	}
 	return nil
+}
+
+// mayLackExportedEntries reports whether the export may have retired files that generation has no entries for.
+func (s *Switcher) mayLackExportedEntries(generation catalog.Reader) bool {
+	return generation.LacksRetired() && s.readExportedGeneration() > s.config.Catalog.Generation()
+}
+
+// recordRetiredPackages stages the entries of the retired packages that replicateGeneration has kept. A file without
+// an entry cannot be linked again after a loss of the store or the export. It reads only stored retired lists.
+func (s *Switcher) recordRetiredPackages(ctx context.Context, incoming *catalog.Incoming) error {
+	if !s.mayLackExportedEntries(incoming.Reader) {
+		return nil
+	}
+	openObject := content.NewStoredObjectOpener(s.config.Store)
+	// An entry would shorten the retention of an apt index in a rebuilt catalog.
+	return incoming.AddRetiredEntries(ctx, openObject, func(entry index.Entry) bool {
+		return !debian.IsIndexPath(entry.Path) && s.config.Store.IsComplete(entry.SHA256)
+	})
 }
 
 // fetchGeneration implements replicateGeneration. It cancels the package deltas after maxDeltaFailures have failed.

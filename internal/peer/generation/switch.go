@@ -113,6 +113,9 @@ func (s *Switcher) switchGeneration(ctx context.Context, head index.Head, state 
 
 	input, err := s.storeRequiredFiles(ctx, incoming.Reader)
 	if err == nil {
+		err = s.recordRetiredPackages(ctx, incoming)
+	}
+	if err == nil {
 		err = s.commitGeneration(ctx, incoming, state, input)
 	}
 	if err != nil {

@@ -41,6 +41,24 @@ func (i *Incoming) selectRevision() *revision {
 	return i.catalog.current.Load()
 }
 
+// amendRevision adds the retired entries that addChanges stages to the staged generation.
+func (i *Incoming) amendRevision(ctx context.Context, addChanges func(*stager) error) error {
+	staged := i.staged.Load()
+	next := *staged
+	next.ReleasedGenerations = nil // finishRevision copies those of staged.
+	stager := &stager{
+		committed: i.catalog.current.Load(), base: staged, next: &next, learnedGenerations: map[uint64]bool{},
+	}
+	if err := addChanges(stager); err != nil {
+		return err
+	}
+	if err := stager.finishRevision(ctx); err != nil {
+		return err
+	}
+	i.staged.Store(&next)
+	return nil
+}
+
 // Commit makes the staged generation current, in one durable write. A crash before
 // that write leaves the previous generation current. An error has the effect of Abort.
 func (i *Incoming) Commit() error {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"math"
 	"slices"
@@ -95,6 +96,46 @@ func (c *Catalog) loadRetiredList(ctx context.Context, base *revision, list reti
 		return err
 	}
 	return incoming.Commit()
+}
+
+// AddRetiredEntries stages those entries of the unapplied retired lists that satisfy isSelected. It omits a list that
+// fetch cannot open or that is damaged. The lists stay unapplied and no generation is learned, so that no retention
+// ends earlier.
+func (i *Incoming) AddRetiredEntries(ctx context.Context, fetch FetchFunc, isSelected func(index.Entry) bool) error {
+	return i.amendRevision(ctx, func(stager *stager) error {
+		for _, list := range stager.base.listUnappliedLists() {
+			for _, change := range list.selectChanges(ctx, fetch, isSelected) {
+				if err := stager.addChange(ctx, change); err != nil {
+					return err
+				}
+			}
+		}
+		clear(stager.learnedGenerations)
+		return nil
+	})
+}
+
+// selectChanges returns the retired entries that satisfy isSelected, or nil if the list is unavailable or damaged.
+func (l retiredList) selectChanges(
+	ctx context.Context, fetch FetchFunc, isSelected func(index.Entry) bool,
+) (selected []index.Change) {
+	content, err := fetchObject(ctx, l.locateObject(), fetch)
+	if err != nil {
+		return nil
+	}
+	defer closeObjects(content)
+	for change, err := range index.ReadChanges(content, l.SectionName) {
+		if err != nil {
+			return nil
+		}
+		if change.RetiredGeneration > 0 && isSelected(change.Entry) {
+			selected = append(selected, change)
+		}
+	}
+	if _, err := io.Copy(io.Discard, content); err != nil { // The hash is verified at io.EOF.
+		return nil
+	}
+	return selected
 }
 
 // RegenerateRetiredList returns the retired list that the head names for a loaded section, or nil if the catalog's

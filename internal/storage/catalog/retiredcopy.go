@@ -71,19 +71,12 @@ func (i *Incoming) ApplyRetiredCopy(ctx context.Context, encoded []byte) error {
 		index.ComputeEpoch(copied.Generation) != index.ComputeEpoch(staged.head.Generation) {
 		return nil
 	}
-	next := *staged
-	next.ReleasedGenerations = nil // finishRevision copies those of staged.
-	stager := &stager{
-		committed: i.catalog.current.Load(), base: staged, next: &next, learnedGenerations: map[uint64]bool{},
-	}
-	for _, name := range slices.Sorted(maps.Keys(copied.Lists)) {
-		if err := stager.addDelta(ctx, index.ReadChanges(bytes.NewReader(copied.Lists[name]), name)); err != nil {
-			return err
+	return i.amendRevision(ctx, func(stager *stager) error {
+		for _, name := range slices.Sorted(maps.Keys(copied.Lists)) {
+			if err := stager.addDelta(ctx, index.ReadChanges(bytes.NewReader(copied.Lists[name]), name)); err != nil {
+				return err
+			}
 		}
-	}
-	if err := stager.finishRevision(ctx); err != nil {
-		return err
-	}
-	i.staged.Store(&next)
-	return nil
+		return nil
+	})
 }
