@@ -4,9 +4,10 @@
 Trigger: apt's mirror refuses connections. The sources name the swarm's archive there, and another repository on the same host.
 The peer is healthy. With --https, the sources use https and the origin uses http. Stock apt 2.6 exits 0 after 7 s, with warnings.
 With --detached, the suite has no InRelease. With --slow-gpgv, each start of the gpgv method takes 0.7 s more.
+With --download-limit, apt has a Dl-Limit.
 Expected: apt 2.6 exits 0 within 45 s on three machines. In the control, the other repository is on another host, which is down too.
 """
-# variants: --https --detached --slow-gpgv
+# variants: --https --detached --slow-gpgv --download-limit
 
 from lib import IS_CONTROL
 
@@ -27,6 +28,8 @@ def check_promise():
         machines = [site.create_machine("bookworm") for _ in range(4)]
         for machine in machines:
             machine.write_file("etc/apt/sources.list", f"deb {SOURCE_URI} stable main\ndeb {OTHER_URI} stable main\n")
+            if "--download-limit" in sys.argv:
+                machine.write_file("etc/apt/apt.conf.d/50limit", 'Acquire::http::Dl-Limit "1000";\n')
             if "--slow-gpgv" in sys.argv:
                 machine.write_file("etc/apt/slow-gpgv", "#!/bin/sh\nsleep 0.7\nexec /usr/lib/apt/methods/gpgv\n")
                 (machine.root / "etc/apt/slow-gpgv").chmod(0o755)

@@ -47,12 +47,24 @@ var integerPattern = regexp.MustCompile(`^(0[xX][[:xdigit:]]+|0[0-7]*|[0-9]+)`)
 // DownloadLimit returns the Dl-Limit of scheme in bytes per second, or 0 for no limit.
 func (c Configuration) DownloadLimit(scheme string) int64 {
 	for _, method := range []string{scheme, "http"} {
-		number := integerPattern.FindString(strings.TrimLeft(c.Lookup("Acquire::"+method+"::Dl-Limit"), " \t+"))
-		if kibibytes, err := strconv.ParseUint(number, 0, 31); err == nil {
-			return int64(kibibytes) << 10
+		if limit, isSet := c.parseDownloadLimit(method); isSet {
+			return limit
 		}
 	}
 	return 0
+}
+
+func (c Configuration) parseDownloadLimit(scheme string) (limit int64, isSet bool) {
+	number := integerPattern.FindString(strings.TrimLeft(c.Lookup("Acquire::"+scheme+"::Dl-Limit"), " \t+"))
+	kibibytes, err := strconv.ParseUint(number, 0, 31)
+	return int64(kibibytes) << 10, err == nil
+}
+
+// HasStableQueues reports whether apt passes all requests of scheme for one host to the same method process.
+// With a Dl-Limit of scheme itself, the first requests share one process, and later ones go to one for each host.
+func (c Configuration) HasStableQueues(scheme string) bool {
+	limit, _ := c.parseDownloadLimit(scheme)
+	return limit == 0 || strings.EqualFold(c.Lookup("Acquire::Queue-Mode"), "access")
 }
 
 // HasCredentialFiles reports whether auth.conf, or a file in auth.conf.d, exists.
@@ -124,6 +136,20 @@ func (a ArchiveURLs) FindPath(repositoryURI, uri string) (archivePath string, is
 		}
 	}
 	return "", false
+}
+
+// SelectSuiteRoots returns the URLs below which indexURI is in its suite's directory. That directory is
+// suiteURI relative to repositoryURI. If suiteURI is not below repositoryURI, it returns all URLs.
+func (a ArchiveURLs) SelectSuiteRoots(repositoryURI, suiteURI, indexURI string) ArchiveURLs {
+	suiteDirectory, isBelow := strings.CutPrefix(decodePercents(suiteURI), decodePercents(repositoryURI))
+	if !isBelow {
+		return a
+	}
+	suiteDirectory = path.Join(".", suiteDirectory)
+	return slices.DeleteFunc(slices.Clone(a), func(archiveURL string) bool {
+		indexPath, _ := ArchiveURLs{archiveURL}.FindPath("", indexURI)
+		return path.Dir(indexPath) != suiteDirectory && !strings.HasPrefix(indexPath, suiteDirectory+"/")
+	})
 }
 
 // ListLocations returns repositoryURI and, if that is a readable local mirror list, its mirrors.

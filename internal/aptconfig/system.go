@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"pkgswarm/internal/durable"
 )
 
@@ -66,6 +68,17 @@ func (s System) ReadChangeTime() (changeTime time.Time) {
 		}
 	}
 	return changeTime
+}
+
+// HasUnreadableSources reports whether this process lacks the permission to read one of apt's sources files.
+func (s System) HasUnreadableSources() bool {
+	mainPath := s.resolvePath("etc/apt/sources.list")
+	paths := slices.DeleteFunc(listDirectory(mainPath+".d"), func(path string) bool {
+		return filepath.Ext(path) != ".list" && filepath.Ext(path) != ".sources"
+	})
+	return slices.ContainsFunc(append(paths, mainPath, mainPath+".d"), func(path string) bool {
+		return errors.Is(unix.Access(path, unix.R_OK), os.ErrPermission)
+	})
 }
 
 func (s System) resolvePath(elements ...string) string {

@@ -20,6 +20,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"pkgswarm/internal/aptconfig"
@@ -57,6 +58,9 @@ type method struct {
 	transientFailureCounts sync.Map
 	retryPolicy            aptconfig.RetryPolicy
 
+	// uncompressedSize is the total size of the uncompressed indexes that apt has received from this process.
+	uncompressedSize atomic.Int64
+
 	// servedReleases maps the path of each release file that the peer has delivered to its detached signature.
 	servedReleases sync.Map
 
@@ -78,6 +82,9 @@ type download struct {
 	isAbsentFromRedirectTarget bool
 	// isRetryable is set if the peer gets the download again after a failure of the stock method.
 	isRetryable bool
+	// lacksIndexSpace is set if the method has declined the peer's uncompressed index. The peer then gets the download
+	// again also if the mirror has other content.
+	lacksIndexSpace bool
 	// asksMirrorFirst is set until the peer gets the download, which it does only if the stock method fails.
 	asksMirrorFirst bool
 	// isAbsentFromSwarm is set if the peer has answered that the swarm lacks the file.
@@ -160,7 +167,7 @@ func newMethod(scheme string, configuration aptconfig.Configuration, toApt, toSt
 			SourceTimeout: configuration.PeerTimeout() / sourceTimeoutDivisor,
 			CanCompare:    true,
 		},
-		toApt:         newAptQueue(toApt, configuration.ReadRetryPolicy()),
+		toApt:         newAptQueue(toApt, configuration.ReadRetryPolicy(), configuration.HasStableQueues(scheme)),
 		stock:         newStockClient(toStockMethod),
 		readOverrides: newOverridesReader(settings.StateDirectory),
 	}
@@ -236,7 +243,7 @@ func (m *method) handleAptMessage(received message) {
 	}
 	d := &download{Request: m.requestTemplate, acquire: received}
 	d.SHA256 = strings.ToLower(received.lookupValue("Expected-SHA256"))
-	archivePath, isInArchive := m.settings.ArchiveURLs.FindPath(received.lookupValue("Target-Repo-URI"), d.uri())
+	archivePath, isInArchive := d.findPath(m.settings.ArchiveURLs)
 	d.Path = archivePath
 	m.failover.recordRequest(d)
 	needsRequeue := m.gateway.installation.recordRequest(d)
@@ -304,9 +311,18 @@ func (d *download) uri() string { return d.acquire.lookupValue("URI") }
 
 // belongsTo reports whether the file or its source is at one of archiveURLs.
 func (d *download) belongsTo(archiveURLs aptconfig.ArchiveURLs) bool {
+	_, isFound := d.findPath(archiveURLs)
+	return isFound || archiveURLs.ContainsSource(d.acquire.lookupValue("Target-Repo-URI"))
+}
+
+// findPath returns the file's path in the archive at archiveURLs.
+func (d *download) findPath(archiveURLs aptconfig.ArchiveURLs) (archivePath string, isFound bool) {
 	repositoryURI := d.acquire.lookupValue("Target-Repo-URI")
-	_, isFound := archiveURLs.FindPath(repositoryURI, d.uri())
-	return isFound || archiveURLs.ContainsSource(repositoryURI)
+	if d.usesMirrorList() && d.isIndex() && !d.hasExpectedHash() && !archiveURLs.ContainsSource(repositoryURI) {
+		// The list may name another repository in a subdirectory of one of archiveURLs.
+		archiveURLs = archiveURLs.SelectSuiteRoots(repositoryURI, d.acquire.lookupValue("Target-Base-URI"), d.uri())
+	}
+	return archiveURLs.FindPath(repositoryURI, d.uri())
 }
 
 func (d *download) usesMirrorList() bool {

@@ -34,6 +34,8 @@ var transientReasons = []string{
 type aptQueue struct {
 	writer      messageWriter
 	retryPolicy aptconfig.RetryPolicy
+	// canUseTimers is false if apt could pass a timer request to another process, which would send it to a server.
+	canUseTimers bool
 
 	mutex            sync.Mutex
 	openRequestCount int
@@ -56,9 +58,9 @@ type retryState struct {
 	delay time.Duration
 }
 
-func newAptQueue(output io.Writer, retryPolicy aptconfig.RetryPolicy) *aptQueue {
+func newAptQueue(output io.Writer, retryPolicy aptconfig.RetryPolicy, canUseTimers bool) *aptQueue {
 	return &aptQueue{
-		writer: messageWriter{output: output}, retryPolicy: retryPolicy,
+		writer: messageWriter{output: output}, retryPolicy: retryPolicy, canUseTimers: canUseTimers,
 		indexPaths: map[string]string{}, retries: map[string]retryState{}, isTimerExpected: map[string]bool{},
 	}
 }
@@ -93,7 +95,7 @@ func (q *aptQueue) writeMessage(sent message) {
 	defer q.mutex.Unlock()
 	if sent.isResult() {
 		q.recordResult(sent)
-		if q.canAddItems && q.computeTimerDelay() > 0 {
+		if q.canUseTimers && q.canAddItems && q.computeTimerDelay() > 0 {
 			q.requestTimer(sent.lookupValue("URI"))
 		}
 	}

@@ -74,6 +74,13 @@ func (m *method) deliverFile(d *download, response *http.Response) error {
 		// apt copies the file to the list's own name. It sets the owner and the mode only of such a copy.
 		outputPath = requestedPath + ".uncompressed"
 		expectedHash = ""
+		os.Remove(outputPath) // apt leaves the file after a failed copy.
+		if !m.reserveIndexSpace(d, response.ContentLength) {
+			// The mirror's compressed index needs less space. If the mirror fails, the uncompressed one may still fit.
+			d.isRetryable, d.lacksIndexSpace = true, true
+			m.useStockMethod(d)
+			return nil
+		}
 	}
 	size := strconv.FormatInt(response.ContentLength, 10)
 	m.toApt.writeMessage(newMessage(statusStart, d.uri()).withHeader("Size", size))

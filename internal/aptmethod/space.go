@@ -22,12 +22,31 @@ const (
 	minSpaceFactor = 8
 	// maxCompressionRatio is the free space for each downloaded byte above which the method reads no list.
 	maxCompressionRatio = 1000
-	aptHelperPath       = "/usr/lib/apt/apt-helper"
+	// indexSpaceMargin is the free space in bytes that an uncompressed index must leave for apt's other lists.
+	indexSpaceMargin = 256 << 20
+	aptHelperPath    = "/usr/lib/apt/apt-helper"
 )
 
 // EstimateInstallationSpace returns the bytes needed for the peer's copy, apt's copy and the unpacked files.
 func EstimateInstallationSpace(downloadSize, installedSize int64) int64 {
 	return max(minSpaceFactor*downloadSize, 2*downloadSize+installedSize)
+}
+
+// reserveIndexSpace reports whether there is room for the uncompressed form of d, which has size bytes, and for
+// apt's copy. After a failure of the mirror it requires no margin for other lists.
+func (m *method) reserveIndexSpace(d *download, size int64) bool {
+	requiredSpace := 2 * size
+	if d.stockFailure == "" {
+		// apt may not have copied the earlier indexes yet.
+		requiredSpace += m.uncompressedSize.Load() + indexSpaceMargin
+	}
+	var fileSystem unix.Statfs_t
+	if unix.Statfs(filepath.Dir(d.acquire.lookupValue("Filename")), &fileSystem) == nil && fileSystem.Blocks > 0 &&
+		int64(fileSystem.Bavail*uint64(fileSystem.Bsize)) < requiredSpace {
+		return false
+	}
+	m.uncompressedSize.Add(size)
+	return true
 }
 
 // InstalledSizes maps the base name of a package's file to its declared size after unpacking.

@@ -230,7 +230,7 @@ func (m *method) handleMirrorMessage(d *download, received message) {
 		m.repeatAtPeer(d)
 	case !received.hasStatus(statusFailure) && !received.hasStatus(statusDone), isAbsentReleaseFile:
 		m.toApt.writeMessage(received)
-	case d.isRetryable && received.hasStatus(statusFailure):
+	case d.isRetryable && received.hasStatus(statusFailure), d.lacksIndexSpace:
 		d.stockFailure, d.SourceTimeout = received, 0
 		m.repeatAtPeer(d)
 	default:

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/format/debian"
@@ -23,6 +24,14 @@ func (p *peer) planUpgrades(ctx context.Context) (prefetch.Plan, error) {
 	plan, err := p.queryApt(ctx)
 	if !errors.Is(err, prefetch.ErrNoAptSource) {
 		return plan, err
+	}
+	if system, isFound := aptconfig.FindSystem(p.config.DpkgStatusPath); isFound && system.HasUnreadableSources() {
+		// Only apt's request for an index shows the scheme of such a source. The first one starts another pass.
+		isSchemeKnown := slices.ContainsFunc(p.listUsedIndexes(), prefetch.IsPackagesPath)
+		plan.RequiresTLS = plan.RequiresTLS || p.local.State().HasTLSSource
+		if !isSchemeKnown && !plan.RequiresTLS {
+			return plan, nil
+		}
 	}
 	suites, err := p.selectPrefetchSuites(p.catalog.Reader)
 	if err == nil {

@@ -33,7 +33,7 @@ type Suite struct {
 func SelectSuites(generation catalog.Reader, usedPaths []string) ([]Suite, error) {
 	usedDirectories := map[string]bool{}
 	for _, usedPath := range usedPaths {
-		if isPackagesPath(usedPath) {
+		if IsPackagesPath(usedPath) {
 			usedDirectories[path.Dir(usedPath)] = true
 		}
 	}
@@ -51,7 +51,7 @@ func SelectSuites(generation catalog.Reader, usedPaths []string) ([]Suite, error
 		if debian.IsSuiteReleasePath(entry.Path) && !hasRelease {
 			releases[directory], releaseHashes[entry.SHA256] = entry, true
 		}
-		if isPackagesPath(entry.Path) && !hasPackages && (len(usedDirectories) == 0 || usedDirectories[directory]) {
+		if IsPackagesPath(entry.Path) && !hasPackages && (len(usedDirectories) == 0 || usedDirectories[directory]) {
 			packageIndexes[directory] = entry
 		}
 	}
@@ -74,7 +74,8 @@ func SelectSuites(generation catalog.Reader, usedPaths []string) ([]Suite, error
 	return suites, nil
 }
 
-func isPackagesPath(archivePath string) bool {
+// IsPackagesPath reports whether archivePath is a Packages index, compressed or not.
+func IsPackagesPath(archivePath string) bool {
 	return path.Base(debian.TrimCompression(archivePath)) == "Packages"
 }
 
