@@ -55,6 +55,6 @@ func (e *Exporter) exportDeltas(
 			return nil
 		}
 		defer file.Release()
-		return replaceFile(root, entry.Path, file.NewReader())
+		return e.writeUnsyncedFile(root, entry.Path, file.NewReader())
 	})
 }

@@ -14,10 +14,13 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"sync"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/concurrency/parallel"
+	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/dirscan"
 	"pkgswarm/internal/storage/catalog"
@@ -26,14 +29,16 @@ import (
 
 const objectsDirectory = index.MetadataDirectory + "/objects"
 
-// Exporter writes metadata directories. Its files are derived data and are not
-// synced: an export verifies every file that this Exporter has not yet verified,
+// Exporter writes metadata directories. It syncs what it writes before it replaces the
+// state. An export verifies every file that this Exporter has not yet verified,
 // and repairs it. Calls must not overlap.
 type Exporter struct {
 	Store *store.Store
 	// OnProgress is called concurrently for each file that an export lists, checks, writes or deletes.
 	OnProgress          func()
 	hashes, deltaHashes dirscan.HashCache
+	// unsyncedPaths has a key for each relative path that was written since the last successful sync.
+	unsyncedPaths sync.Map
 }
 
 // objectKind selects what an export does with an object.
@@ -86,6 +91,9 @@ func (e *Exporter) Export(
 	if err := e.exportDeltas(ctx, root, state, view); err != nil {
 		return err
 	}
+	if err := e.syncWrittenFiles(ctx, root); err != nil {
+		return err
+	}
 	if err := WriteState(archiveDirectory, state); err != nil {
 		return err
 	}
@@ -116,7 +124,7 @@ func WriteState(archiveDirectory string, state *index.SignedState) error {
 	if current, _ := root.ReadFile(index.StatePath); bytes.Equal(current, state.Encode()) {
 		return nil
 	}
-	return replaceFile(root, index.StatePath, bytes.NewReader(state.Encode()))
+	return replaceFileDurably(root, index.StatePath, bytes.NewReader(state.Encode()))
 }
 
 func listObjects(
@@ -188,17 +196,67 @@ func (e *Exporter) writeObject(root *os.Root, objectHash index.Hash, kind object
 	objectPath := index.FormatObjectPath(objectHash)
 	if kind == pieceHashList {
 		if pieceHashes, found := e.Store.LookupPieceHashes(objectHash); found {
-			return replaceFile(root, objectPath, bytes.NewReader(pieceHashes))
+			return e.writeUnsyncedFile(root, objectPath, bytes.NewReader(pieceHashes))
 		}
 	} else if file, found := e.Store.AcquireHash(objectHash); found {
 		defer file.Release()
-		return replaceFile(root, objectPath, file.NewReader())
+		return e.writeUnsyncedFile(root, objectPath, file.NewReader())
 	}
 	return nil
 }
 
+// writeUnsyncedFile replaces filePath, and leaves its durability to syncWrittenFiles.
+func (e *Exporter) writeUnsyncedFile(root *os.Root, filePath string, content io.Reader) error {
+	e.unsyncedPaths.Store(filePath, nil)
+	return replaceFile(root, filePath, content, func(*os.File) error { return nil })
+}
+
+// syncWrittenFiles makes unsyncedPaths and their parent directories below root durable.
+func (e *Exporter) syncWrittenFiles(ctx context.Context, root *os.Root) error {
+	filePaths, directories := map[string]bool{}, map[string]bool{}
+	for key := range e.unsyncedPaths.Range {
+		filePaths[key.(string)] = true
+		for directory := key.(string); directory != "."; {
+			directory = path.Dir(directory)
+			directories[directory] = true
+		}
+	}
+	for _, paths := range []map[string]bool{filePaths, directories} {
+		err := durable.SyncPaths(ctx, root.Name(), func(yield func(string) bool) {
+			for relativePath := range paths {
+				if e.OnProgress(); !yield(relativePath) {
+					return
+				}
+			}
+		})
+		if err := ignoreUnsupportedSync(err); err != nil {
+			return err
+		}
+	}
+	e.unsyncedPaths.Clear()
+	return nil
+}
+
+// ignoreUnsupportedSync returns nil if err says that the file system has no fsync for the file's type.
+func ignoreUnsupportedSync(err error) error {
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
+
+// replaceFileDurably is replaceFile with a sync of the content before the rename, and of the directory after it.
+func replaceFileDurably(root *os.Root, filePath string, content io.Reader) error {
+	syncFile := func(file *os.File) error { return ignoreUnsupportedSync(file.Sync()) }
+	if err := replaceFile(root, filePath, content, syncFile); err != nil {
+		return err
+	}
+	return ignoreUnsupportedSync(durable.SyncDirectory(filepath.Join(root.Name(), path.Dir(filePath))))
+}
+
 // replaceFile atomically writes a file that a web server can read, whatever the umask.
-func replaceFile(root *os.Root, filePath string, content io.Reader) error {
+// It calls beforeRename with the temporary file.
+func replaceFile(root *os.Root, filePath string, content io.Reader, beforeRename func(*os.File) error) error {
 	if err := createPublicDirectory(root, path.Dir(filePath)); err != nil {
 		return err
 	}
@@ -208,7 +266,7 @@ func replaceFile(root *os.Root, filePath string, content io.Reader) error {
 		return err
 	}
 	_, err = io.Copy(file, content)
-	if err := errors.Join(err, file.Chmod(0o644), file.Close()); err != nil {
+	if err := errors.Join(err, file.Chmod(0o644), beforeRename(file), file.Close()); err != nil {
 		return fmt.Errorf("write %s: %w", filePath, errors.Join(err, root.Remove(temporaryPath)))
 	}
 	return root.Rename(temporaryPath, filePath)

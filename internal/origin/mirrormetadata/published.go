@@ -90,5 +90,5 @@ func UpdatePublishedEntries(archiveDirectory string, view catalog.Reader) error 
 		return err
 	}
 	defer root.Close()
-	return replaceFile(root, PublishedEntriesPath, &digests)
+	return replaceFileDurably(root, PublishedEntriesPath, &digests)
 }
