@@ -130,7 +130,7 @@ func (e *Exporter) checkOwnership() error {
 		"and adopt existing files with 'pkgswarm import'", foreignPath)
 }
 
-// compareWithState returns the exported archive paths that are neither links into the store nor in the spare tree.
+// compareWithState returns the exported archive paths that are neither links into the store nor in another tree.
 func (e *Exporter) compareWithState() (unknownPaths map[string]bool, hasStoreLink bool, err error) {
 	unknownPaths = map[string]bool{}
 	storedFiles := e.indexStoredFiles(func(index.Blob) bool { return true })
@@ -140,6 +140,10 @@ func (e *Exporter) compareWithState() (unknownPaths map[string]bool, hasStoreLin
 			return nil
 		}
 		_, err := os.Lstat(filepath.Join(e.spareDirectory, relativePath))
+		if err != nil {
+			// An expired file leaves the spare tree first, then the exported one, and last the previous one.
+			_, err = os.Lstat(filepath.Join(e.formatPreviousPath(), relativePath))
+		}
 		if err != nil && !strings.HasPrefix(relativePath, index.MetadataDirectory+"/") {
 			unknownPaths[relativePath] = true
 		}

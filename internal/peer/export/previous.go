@@ -61,12 +61,16 @@ func (e *Exporter) removePreviousTree() error {
 	return errors.Join(removePath(previousPath), removePath(detachedPath))
 }
 
-// prunePreviousTree deletes the archive files of the previous tree that are no links into the store.
+// prunePreviousTree deletes the archive files of the previous tree that are no links into the store or the export.
 func (e *Exporter) prunePreviousTree(ctx context.Context) error {
 	storedFiles := e.indexStoredFiles(func(index.Blob) bool { return true })
 	return visitFiles(e.formatPreviousPath(), func(relativePath string, info fs.FileInfo) error {
 		_, isStored := storedFiles[readFileID(info)]
 		if isStored || strings.HasPrefix(relativePath, index.MetadataDirectory+"/") {
+			return context.Cause(ctx)
+		}
+		// compareWithState needs this link until the next refresh deletes the exported one.
+		if exported, _ := os.Lstat(filepath.Join(e.directory, relativePath)); os.SameFile(exported, info) {
 			return context.Cause(ctx)
 		}
 		err := os.Remove(filepath.Join(e.formatPreviousPath(), relativePath))
