@@ -3,7 +3,7 @@
 
 Trigger: the peer's disk has less free space than the installation may need, so apt uses its mirror. That mirror redirects
 each of three packages to another https host. The hosts deliver once all have a request, or 20 s after the first.
-Expected: all hosts transfer concurrently, because apt uses one queue only for http. In the control, pkgswarm is not enabled.
+Expected: all hosts transfer concurrently, as with stock apt. In the control, pkgswarm is not enabled.
 """
 
 from lib import IS_CONTROL

@@ -45,6 +45,18 @@ func (c Configuration) IsDownloadOnly() bool {
 	return value != "" && !slices.Contains(falseValues, value)
 }
 
+// IsDownloadCommand reports whether apt runs with --download-only, or its command line has "download" or "source".
+func (c Configuration) IsDownloadCommand() bool {
+	arguments := strings.Fields(c.Lookup("CommandLine::AsString"))
+	return c.IsDownloadOnly() || slices.Contains(arguments, "download") || slices.Contains(arguments, "source")
+}
+
+// ReadHostQueueLimit returns the number of hosts for which apt starts a separate method.
+func (c Configuration) ReadHostQueueLimit() int {
+	const defaultLimit = 10
+	return int(c.lookupInteger("Acquire::QueueHost::Limit", defaultLimit))
+}
+
 // lookupInteger returns the non-negative value of the setting name, or defaultValue.
 func (c Configuration) lookupInteger(name string, defaultValue int64) int64 {
 	number := integerPattern.FindString(strings.TrimLeft(c.Lookup(name), " \t+"))

@@ -193,7 +193,7 @@ func copyResource(ctx context.Context, output io.Writer, resourceURL string) err
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("status %s", response.Status)
 	}
-	_, err = io.Copy(output, response.Body)
+	_, err = io.Copy(output, io.LimitReader(response.Body, maxOverridesSize))
 	return err
 }
 

@@ -114,12 +114,7 @@ func WriteServerWithdrawals(ctx context.Context, input io.Reader, output io.Writ
 	if err := dropPrivileges(configuration.Lookup("APT::Sandbox::User")); err != nil {
 		return err
 	}
-	if isPeerCutOff {
-		var cancel func()
-		ctx, cancel = context.WithTimeout(ctx, configuration.PeerTimeout()/sourceTimeoutDivisor)
-		defer cancel()
-	}
-	return json.NewEncoder(output).Encode(Overrides{Withdrawals: query.fetchWithdrawals(ctx)})
+	return json.NewEncoder(output).Encode(Overrides{Withdrawals: query.fetchWithdrawals(ctx, isPeerCutOff)})
 }
 
 // listArchiveMirrors returns up to maxQueriedMirrorCount locations of the archive in apt's sources.

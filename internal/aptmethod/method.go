@@ -46,6 +46,8 @@ type method struct {
 	tlsStock *stockClient
 	// redirectStocks reach the hosts to which the mirror redirects a source package, and mirrors that need auth.conf.
 	redirectStocks *stockPool
+	// queryStocks is nil, or replaces redirectStocks in the query for withdrawals, which interrupts it.
+	queryStocks *stockPool
 	// originStocks reach the origin. After a failed connection, a stock method also fails requests to other hosts.
 	originStocks *stockPool
 	originProbe  originProbe
@@ -64,6 +66,8 @@ type method struct {
 	// servedReleases maps the path of each release file that the peer has delivered to its detached signature.
 	servedReleases sync.Map
 
+	// isPeerIsolated asks the peer at its first call.
+	isPeerIsolated func() bool
 	// withdrawalFetch sets missedWithdrawals, which has the format of [Overrides.Withdrawals].
 	withdrawalFetch   sync.Once
 	missedWithdrawals map[string]string
@@ -144,6 +148,11 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 		defer tlsMethod.stop()
 		m.tlsStock = tlsMethod.newPrivateClient(firstMessage, cancel)
 	}
+	if configuration.IsDownloadCommand() {
+		m.queryStocks = newTemporaryPool(firstMessage)
+		_ = m.queryStocks.loadCredentials() // The downloads do not depend on these processes.
+		defer m.queryStocks.stop()
+	}
 	if err := configuration.RepairLists(); err != nil {
 		fmt.Fprintln(os.Stderr, "pkgswarm:", err)
 	}
@@ -174,6 +183,7 @@ func newMethod(scheme string, configuration aptconfig.Configuration, toApt, toSt
 	m.tlsStock, m.retryPolicy = m.stock, configuration.ReadRetryPolicy()
 	m.proxies.Configuration, m.fetchOriginURL = configuration, sync.OnceValue(m.requestOriginURL)
 	m.failover.listsDirectory, m.failover.attempts = configuration.ListsDirectory(), map[string]hostAttempts{}
+	m.isPeerIsolated = sync.OnceValue(m.requestPeerIsolation)
 	m.failover.archiveURLs = settings.ArchiveURLs
 	m.outage.timeout = configuration.ReadTransferTimeout(scheme)
 	m.transfers.isEnabled = m.requestTemplate.MaxRate > 0

@@ -109,7 +109,7 @@ func (p *stockPool) selectClient(usesTLS bool) (*stockClient, error) {
 
 // selectHostPool returns p for the first host, and a separate pool for each further one, because a stock method
 // answers in order. Those pools have not loaded credentials, and only p.stop ends them.
-func (p *stockPool) selectHostPool(host string) *stockPool {
+func (p *stockPool) selectHostPool(host string, maxPoolCount int) *stockPool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.hostPools == nil {
@@ -117,7 +117,7 @@ func (p *stockPool) selectHostPool(host string) *stockPool {
 	}
 	poolIndex, isAssigned := p.hostPoolIndexes[host]
 	if !isAssigned {
-		poolIndex = len(p.hostPoolIndexes) % maxHostPoolCount
+		poolIndex = len(p.hostPoolIndexes) % maxPoolCount
 		p.hostPoolIndexes[host] = poolIndex
 	}
 	if poolIndex == len(p.hostPools) {

@@ -80,9 +80,14 @@ func isRedirectAllowed(uri, targetURI string) bool {
 func (m *method) selectRedirectPool(targetURI string) *stockPool {
 	configuration := m.proxies.Configuration
 	target, err := url.Parse(targetURI)
-	if err != nil || target.Scheme == "http" && configuration.DownloadLimit("http") > 0 ||
-		strings.EqualFold(configuration.Lookup("Acquire::Queue-Mode"), "access") || configuration.HasCredentialFiles() {
+	if err != nil || strings.EqualFold(configuration.Lookup("Acquire::Queue-Mode"), "access") ||
+		configuration.HasCredentialFiles() {
 		return m.redirectStocks
 	}
-	return m.redirectStocks.selectHostPool(target.Hostname())
+	poolCount := maxHostPoolCount
+	if configuration.DownloadLimit(target.Scheme) > 0 {
+		// Each stock method gets the whole limit, so there must not be more of them than apt would start.
+		poolCount = min(poolCount, max(1, configuration.ReadHostQueueLimit()))
+	}
+	return m.redirectStocks.selectHostPool(target.Hostname(), poolCount)
 }

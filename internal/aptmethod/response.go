@@ -20,6 +20,11 @@ func (m *method) handleResponse(d *download, response *http.Response) error {
 	isOnHold := response.Header.Get(HoldHeader) != ""
 	m.gateway.isPeerOnHold.Store(isOnHold)
 	d.isPeerCutOff = response.Header.Get(CutOffHeader) != ""
+	mayUseMirror := response.StatusCode >= http.StatusBadRequest && response.StatusCode != http.StatusGone
+	if mayUseMirror && m.bypassesHook(d) && (d.isPeerCutOff || m.isPeerIsolated()) &&
+		m.refuseMissedWithdrawal(d, true) {
+		return nil
+	}
 	switch response.StatusCode {
 	case http.StatusOK:
 		return m.deliverFile(d, response)

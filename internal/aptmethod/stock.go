@@ -103,15 +103,17 @@ func (f *stockFetcher) fetchFile(
 			!f.proxies.Configuration.HasCredentialFiles() {
 			return false
 		}
+		stocks.interruptProcesses() // The server may allow one connection for each client.
 	}
 }
 
 // mayNeedCredentials reports whether result can be a refusal or a login page. For a proxy's refusal of an https
-// tunnel, the stock method reports no FailReason.
+// tunnel, and for that of a SOCKS proxy, the stock method reports no FailReason. It does not translate the latter.
 func mayNeedCredentials(result message) bool {
+	text := result.lookupValue("Message")
 	return result.hasStatus(statusDone) || result.hasStatus(statusRedirect) ||
 		strings.HasPrefix(result.lookupValue("FailReason"), "HttpError4") ||
-		strings.Contains(result.lookupValue("Message"), " 407 ")
+		strings.Contains(text, " 407 ") || strings.Contains(text, "SOCKS proxy ") && strings.Contains(text, " auth")
 }
 
 // fetchWithRedirects makes a request of this process's own. Like apt, it follows redirects except from https

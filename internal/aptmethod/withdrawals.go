@@ -45,8 +45,9 @@ func (q *withdrawalQuery) interruptMethods() {
 }
 
 // fetchWithdrawals returns the withdrawals of the newest verified roster. It waits until the origin delivers a state,
-// all requests have ended, or ctx ends. Once a mirror's request has ended, the source timeout applies too.
-func (q *withdrawalQuery) fetchWithdrawals(ctx context.Context) map[string]string {
+// all requests have ended, or ctx ends. The source timeout applies too, once a mirror's request has ended or if
+// isPeerCutOff is set.
+func (q *withdrawalQuery) fetchWithdrawals(ctx context.Context, isPeerCutOff bool) map[string]string {
 	defer q.interruptMethods()
 	if len(q.stocks) == 0 {
 		return nil
@@ -66,6 +67,9 @@ func (q *withdrawalQuery) fetchWithdrawals(ctx context.Context) map[string]strin
 	ctx, cancel := context.WithTimeout(ctx, configuration.PeerTimeout())
 	defer cancel()
 	sourceDeadline := time.Now().Add(configuration.PeerTimeout() / sourceTimeoutDivisor)
+	if isPeerCutOff {
+		time.AfterFunc(time.Until(sourceDeadline), cancel)
+	}
 	var requests sync.WaitGroup
 	requestCount := 0
 	for serverURL, stocks := range q.stocks {
@@ -125,24 +129,49 @@ func receiveState(states *index.StateHolder, statePath string) error {
 	return states.Receive(encodedState)
 }
 
-// handlePeerFailure passes d, which the peer has not answered, to the stock method. The hook sees no file
-// outside apt's cache, and does not run after --download-only, so the first such download waits for a query.
+// handlePeerFailure passes d, which the peer has not answered, to the stock method.
 func (m *method) handlePeerFailure(d *download) {
-	precedesHook := filepath.Base(filepath.Dir(d.acquire.lookupValue("Filename"))) == "partial" &&
-		!m.proxies.Configuration.IsDownloadOnly()
-	if !d.isIndex() && !precedesHook && !m.gateway.isDisabled {
-		m.withdrawalFetch.Do(func() {
-			segments := strings.Split(d.uri(), "/")
-			mirrorURL := strings.Join(segments[:max(0, len(segments)-1-strings.Count(d.Path, "/"))], "/")
-			query := newWithdrawalQuery(m.firstMessage, m.readOverrides(), []string{mirrorURL})
-			query.credentialStocks = map[string]*stockPool{mirrorURL: m.redirectStocks}
-			query.credentialStocks[query.overrides.OriginURL] = m.originStocks
-			m.missedWithdrawals = query.fetchWithdrawals(context.Background())
-		})
-		if reason, isWithdrawn := m.missedWithdrawals[d.SHA256]; isWithdrawn {
-			m.reportWithdrawal(d, reason)
-			return
-		}
+	if !m.bypassesHook(d) || m.gateway.isDisabled || !m.refuseMissedWithdrawal(d, false) {
+		m.useStockMethod(d)
 	}
-	m.useStockMethod(d)
+}
+
+// bypassesHook reports whether the method has to check d as the hook would. The hook sees no file outside apt's cache,
+// and does not run after --download-only.
+func (m *method) bypassesHook(d *download) bool {
+	isInCache := filepath.Base(filepath.Dir(d.acquire.lookupValue("Filename"))) == "partial"
+	return !d.isIndex() && (!isInCache || m.proxies.Configuration.IsDownloadOnly())
+}
+
+// requestPeerIsolation reports whether the peer answers that it may have missed a withdrawal.
+func (m *method) requestPeerIsolation() bool {
+	saved := m.readOverrides()
+	if saved.SwarmName == "" {
+		return false // No query could follow.
+	}
+	overrides, err := fetchConfirmedOverrides(m.gateway.address, saved, m.gateway.timeout/hookPeerTimeoutDivisor)
+	return err == nil && !overrides.IsCurrent
+}
+
+// refuseMissedWithdrawal fails d if a server has its withdrawal, and reports whether it did. The first call waits for
+// a query of the origin and the mirror of d.
+func (m *method) refuseMissedWithdrawal(d *download, isPeerCutOff bool) bool {
+	m.withdrawalFetch.Do(func() {
+		segments := strings.Split(d.uri(), "/")
+		mirrorURL := strings.Join(segments[:max(0, len(segments)-1-strings.Count(d.Path, "/"))], "/")
+		query := newWithdrawalQuery(m.firstMessage, m.readOverrides(), []string{mirrorURL})
+		query.credentialStocks = map[string]*stockPool{mirrorURL: m.redirectStocks}
+		query.credentialStocks[query.overrides.OriginURL] = m.originStocks
+		if m.queryStocks != nil {
+			// The mirror may count an idle connection against a limit for each client.
+			defer m.queryStocks.interruptProcesses()
+			query.credentialStocks[mirrorURL] = m.queryStocks
+		}
+		m.missedWithdrawals = query.fetchWithdrawals(context.Background(), isPeerCutOff)
+	})
+	reason, isWithdrawn := m.missedWithdrawals[d.SHA256]
+	if isWithdrawn {
+		m.reportWithdrawal(d, reason)
+	}
+	return isWithdrawn
 }

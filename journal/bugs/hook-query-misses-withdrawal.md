@@ -16,7 +16,8 @@
 - **Cause:** Without the state directory, the hook had no root key with which to verify a server's state.
 - **Fix:** `apt enable` records the swarm's name, root key and origin URL beside its scripts. It takes them from the state directory, or else from the gateway, which now serves them.
 - **Cost:** `apt enable` waits up to 4 s for a hung gateway. With a stopped peer, an installation in a container makes the same query as one on a host.
-- **Limits:** The container trusts the gateway's answer at that time, as it trusts the gateway's withdrawals. It has no saved state, so it cannot reject an older roster or a revoked signing key; either can only refuse a package or omit a withdrawal.
+  With a stopped peer and a hung origin, a container now asks that origin for a file that its mirror lacks, and reports the mirror's 404 after 44 s instead of 0.1 s (measured once by the model tester `container`).
+- **Limits:** The container trusts the gateway's answer at that time, as it trusts the gateway's withdrawals. It has no saved state, so it cannot reject an older roster or a revoked signing key; either can only [refuse a package](container-lagging-mirror-reverts-undo.md) or omit a withdrawal.
   The method makes no query there, because the differential test requires exactly stock apt's requests from such a machine. So a mere download misses the withdrawal (`--container-download`).
 
 ## Cases without a fix
