@@ -47,7 +47,7 @@ func (p *peer) createSwitcher() *generation.Switcher {
 		MaxRetryDelay:       time.Duration(p.config.PollInterval),
 		IsInRollout:         p.isInRollout,
 		IsFirstQueryDone:    p.heads.IsFirstQueryDone,
-		IsStateCurrent:      p.heads.WasCurrent,
+		IsStateCurrent:      p.heads.WasConfirmedByAuthority,
 		ApplyWithdrawals:    p.applyPolicy,
 		ListExpectedIndexes: p.listExpectedIndexes,
 		ListRequiredFiles: func(incoming catalog.Reader) ([]index.Entry, error) {
@@ -195,7 +195,10 @@ func (p *peer) handleRemoval(blob index.Blob) {
 	if p.hasParts.Load() {
 		p.forgetBlob(blob)
 		p.switcher.HandleRemoval(blob.SHA256)
-		p.retention.HandleRemoval(blob.SHA256)
+		// After an undo, a repair of withdrawn content would count as that of a corrupt file.
+		if !p.store.IsWithdrawn(blob.SHA256) {
+			p.retention.HandleRemoval(blob.SHA256)
+		}
 	}
 }
 

@@ -62,7 +62,7 @@ type Config struct {
 	// A change of States, IsInRollout or IsFirstQueryDone must be followed by [Switcher.NotifyChange].
 	IsInRollout      func() bool
 	IsFirstQueryDone func() bool
-	// IsStateCurrent reports whether another node has confirmed the head in States since the start.
+	// IsStateCurrent reports whether a tracker or the origin has confirmed the head in States since the start.
 	IsStateCurrent func() bool
 	// ListRequiredFiles returns the files without which a peer that is no replica does not show a generation.
 	ListRequiredFiles func(catalog.Reader) ([]index.Entry, error)

@@ -237,7 +237,7 @@ func (s *Source) queryAllServers(ctx context.Context, round *queryRound, timeout
 func (s *Source) queryServers(ctx context.Context, serverURLs []string, onConfirmation func()) {
 	var hasServerAnswer atomic.Bool
 	defer func() { s.hasServerContact.Store(hasServerAnswer.Load()) }()
-	queryGroup := func(groupURLs []string) (hasAnswer bool) {
+	queryGroup := func(groupURLs []string, isOrigin bool) (hasAnswer bool) {
 		s.config.FetchStates(ctx, groupURLs, func(encodedState []byte) {
 			if s.Receive(encodedState) != nil {
 				return
@@ -245,6 +245,9 @@ func (s *Source) queryServers(ctx context.Context, serverURLs []string, onConfir
 			hasAnswer = true
 			hasServerAnswer.Store(true)
 			if s.config.States.State().HasHeadOf(encodedState) {
+				if isOrigin {
+					s.hasAuthorityAnswer.Store(true)
+				}
 				s.recordAnswer()
 				onConfirmation()
 			}
@@ -256,13 +259,13 @@ func (s *Source) queryServers(ctx context.Context, serverURLs []string, onConfir
 	var originQuery sync.WaitGroup
 	defer originQuery.Wait()
 	if len(mirrorURLs) < len(serverURLs) {
-		originQuery.Go(func() { queryGroup([]string{originURL}) })
+		originQuery.Go(func() { queryGroup([]string{originURL}, true) })
 	}
 	if len(mirrorURLs) == 0 {
 		return
 	}
 	// A query that the origin's confirmation has canceled says nothing about a slow mirror.
-	if hasAnswer := queryGroup(mirrorURLs); hasAnswer || !errors.Is(context.Cause(ctx), context.Canceled) {
+	if hasAnswer := queryGroup(mirrorURLs, false); hasAnswer || !errors.Is(context.Cause(ctx), context.Canceled) {
 		s.areMirrorsUnreachable.Store(!hasAnswer)
 	}
 }

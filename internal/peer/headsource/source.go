@@ -53,6 +53,8 @@ type Source struct {
 	hasAnswerSinceStart   atomic.Bool
 	isTrackerUnreliable   atomic.Bool
 	areMirrorsUnreachable atomic.Bool
+	// hasAuthorityAnswer is set once a tracker or the origin has confirmed the peer's head.
+	hasAuthorityAnswer atomic.Bool
 	// hasServerContact is set by a state from the origin or a mirror. A failed query and a lost tracker clear it.
 	hasServerContact atomic.Bool
 	// neighborVersion is the last version that a neighbor called current, or nil.
@@ -112,6 +114,11 @@ func (s *Source) IsCurrent() bool {
 
 // WasCurrent reports whether the peer has learned what it missed while it was stopped. No suspension resets it.
 func (s *Source) WasCurrent() bool { return s.isFirstQueryDone.Load() && s.hasAnswerSinceStart.Load() }
+
+// WasConfirmedByAuthority is like WasCurrent, but requires a tracker or the origin. A mirror or a neighbor may lag.
+func (s *Source) WasConfirmedByAuthority() bool {
+	return s.isFirstQueryDone.Load() && s.hasAuthorityAnswer.Load()
+}
 
 // IsInterrupted reports whether the query of a call of HandleInterruption has not ended yet.
 func (s *Source) IsInterrupted() bool {
@@ -193,6 +200,14 @@ func (s *Source) SetTrackerReliable(isReliable bool) {
 		s.hasServerContact.Store(false)
 	}
 	s.changes.NotifyAll()
+}
+
+// HandlePong records whether the tracker has confirmed that its head is the newest.
+func (s *Source) HandlePong(isConfirmed bool) {
+	if isConfirmed {
+		s.hasAuthorityAnswer.Store(true)
+	}
+	s.SetTrackerReliable(isConfirmed)
 }
 
 func (s *Source) recordAnswer() {

@@ -1,0 +1,29 @@
+#!/usr/bin/env python3
+"""S7: `verify` reports no corruption on a peer that has none.
+
+Trigger: a stored package is withdrawn, another one fills the store, and the withdrawal is undone at once.
+Expected: `verify` succeeds. The control omits the undo.
+"""
+from lib import IS_CONTROL
+
+from lib.cluster import wait_until
+from lib.operations import format_output, is_reached, run_scenario
+
+WITHDRAWN_PATH = "pool/bad_1_all.deb"
+
+
+def check_promise(swarm):
+    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
+    swarm.publish_archive([("bad", "1", 1_100_000), ("good", "1", 1_100_000)])
+    peer = swarm.start_peer("--max-store-size", "2MB")
+    wait_until(lambda: peer.fetch_file(WITHDRAWN_PATH)[0] == 200, "the peer serves the package")
+    peer.run_command("get", WITHDRAWN_PATH)
+    swarm.origin.run_command("withdraw", WITHDRAWN_PATH)
+    wait_until(lambda: peer.try_command("get", "pool/good_1_all.deb").returncode == 0, "the other package is stored")
+    if not IS_CONTROL:
+        swarm.origin.run_command("withdraw", "--undo", WITHDRAWN_PATH)
+    has_failed = is_reached(lambda: peer.try_command("verify").returncode != 0, 5)
+    return not has_failed, format_output(peer.try_command("verify"), 250)
+
+
+run_scenario(check_promise)
