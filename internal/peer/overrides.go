@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"time"
 
 	"pkgswarm/internal/aptmethod"
@@ -27,10 +28,18 @@ func (p *peer) readLocalDefaults() (defaults localstate.Defaults) {
 		defaults.HeldHead = &head
 	}
 	// The copy has no checksum, and a number above the newest generation would prevent every switch.
-	if saved.ServedGeneration <= head.Generation {
+	if saved.ServedGeneration <= head.Generation || saved.ServedGeneration <= p.readSignedGeneration() {
 		defaults.ServedGeneration = saved.ServedGeneration
 	}
 	return defaults
+}
+
+// readSignedGeneration returns the generation of the saved signed state, or zero. It does not use p.states,
+// which writes files, and so must not be opened before the local state has proved the directory's swarm.
+func (p *peer) readSignedGeneration() uint64 {
+	encoded, _ := os.ReadFile(p.formatStatePath(signedStateName))
+	state, _ := p.swarm.VerifyState(encoded)
+	return state.Version().Generation
 }
 
 func (p *peer) buildOverrides() aptmethod.Overrides {
