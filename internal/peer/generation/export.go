@@ -20,6 +20,9 @@ import (
 // exportCheckInterval is the time between two checks that the export directory still exists.
 const exportCheckInterval = 5 * time.Second
 
+// rosterStateSuffix follows Config.ExportStatePath in the path of the copy of the last exported state without a head.
+const rosterStateSuffix = ".roster"
+
 var (
 	errExportAhead      = errors.New("the export never returns to an earlier generation")
 	errStoreNotRestored = errors.New("cannot link the exported files into the store")
@@ -42,20 +45,20 @@ func (s *Switcher) readExportedGeneration() uint64 {
 	return s.config.Exporter.ReadMarkedGeneration(s.config.Swarm, s.config.States.State())
 }
 
-// readSavedExportState returns the last argument of saveExportState, or nil if the file is missing or invalid.
-func (s *Switcher) readSavedExportState() *index.SignedState {
-	encoded, _ := os.ReadFile(s.config.ExportStatePath)
+// readSavedExportState returns the state that saveExportState wrote to path, or nil if that is missing or invalid.
+func (s *Switcher) readSavedExportState(path string) *index.SignedState {
+	encoded, _ := os.ReadFile(path)
 	state, _ := s.config.Swarm.VerifyState(encoded)
 	return state
 }
 
 // saveExportState keeps state outside the exported tree. After a later publish, no other node has its signed head.
-func (s *Switcher) saveExportState(state *index.SignedState) {
+func (s *Switcher) saveExportState(path string, state *index.SignedState) {
 	encoded := state.Encode()
-	if saved, _ := os.ReadFile(s.config.ExportStatePath); bytes.Equal(saved, encoded) {
+	if saved, _ := os.ReadFile(path); bytes.Equal(saved, encoded) {
 		return
 	}
-	if err := durable.WriteFile(s.config.ExportStatePath, encoded, 0o644); err != nil {
+	if err := durable.WriteFile(path, encoded, 0o644); err != nil {
 		s.config.Logger.Warn("cannot save the signed state of the export", "error", err)
 	}
 }
@@ -201,8 +204,9 @@ func (s *Switcher) selectRosterState(headState, newest *index.SignedState) *inde
 	}
 	encoded, _ := s.config.Exporter.ReadState()
 	shown, _ := s.config.Swarm.VerifyState(encoded)
+	saved := s.readSavedExportState(s.config.ExportStatePath + rosterStateSuffix)
 	// A peer that has seen the later certificate ignores headState, and so would miss an undo.
-	if shown.Version().CertificateSerial <= headState.Certificate.Serial &&
+	if max(shown.Version().CertificateSerial, saved.Version().CertificateSerial) <= headState.Certificate.Serial &&
 		slices.Equal(newest.Roster.Withdrawn, headState.Roster.Withdrawn) {
 		return nil
 	}
@@ -229,7 +233,8 @@ func (s *Switcher) exportGeneration(
 		return fmt.Errorf("%w: it shows generation %d of an unknown swarm, and %d is not confirmed as the newest",
 			errExportAhead, marked, head.Generation)
 	}
-	for _, candidate := range []*index.SignedState{newest, switchState, exported, s.readSavedExportState()} {
+	saved := s.readSavedExportState(s.config.ExportStatePath)
+	for _, candidate := range []*index.SignedState{newest, switchState, exported, saved} {
 		if !hasHead(candidate, head) {
 			continue
 		}
@@ -237,13 +242,17 @@ func (s *Switcher) exportGeneration(
 		if newest.Version().CertificateSerial == state.Certificate.Serial {
 			state.Roster = newest.Roster
 		}
+		rosterState := s.selectRosterState(&state, newest)
 		err := s.config.Exporter.ExportGeneration(ctx, export.Generation{
 			Catalog: generation, SwarmID: s.config.Swarm.ID(), State: &state, AllowsMissingFiles: allowsMissingFiles,
 			Objects: content.ListKnownObjects(ctx, s.config.Store, head), IsExported: hasHead(exported, head),
-			RosterState: s.selectRosterState(&state, newest),
+			RosterState: rosterState,
 		})
 		if err == nil || errors.Is(err, export.ErrCleanup) {
-			s.saveExportState(&state)
+			s.saveExportState(s.config.ExportStatePath, &state)
+			if rosterState != nil {
+				s.saveExportState(s.config.ExportStatePath+rosterStateSuffix, rosterState)
+			}
 		}
 		return err
 	}
