@@ -74,6 +74,8 @@ type Exporter struct {
 	// spareChanges holds the relative paths in the spare tree that are not durable. It is nil if
 	// any of them may not be, because an earlier process or a failed update has changed the tree.
 	spareChanges map[string]bool
+	// unexportedPaths holds the changed paths of the last update of the spare tree that the exported tree lacked.
+	unexportedPaths map[string]bool
 	// exportedIdentity is that of the tree that this Exporter last verified and exported, or nil.
 	exportedIdentity []byte
 	// lock is the result of lockDirectory.
@@ -306,6 +308,12 @@ func (e *Exporter) prepareSpareTree(ctx context.Context, generation Generation) 
 	}
 	if err != nil {
 		return err
+	}
+	e.unexportedPaths = map[string]bool{}
+	for _, relativePath := range update.changedPaths {
+		if _, err := os.Lstat(filepath.Join(e.directory, relativePath)); err != nil {
+			e.unexportedPaths[relativePath] = true
+		}
 	}
 	maps.Copy(changes, update.changes)
 	if err := durable.SyncPaths(ctx, e.spareDirectory, maps.Keys(changes)); err != nil {

@@ -148,3 +148,32 @@ func TestRefreshRepairsTheExportedTreeInPlace(t *testing.T) {
 		t.Fatal("the refreshed tree has no valid identity")
 	}
 }
+
+func TestFileStoredDuringAnExportIsPendingAndNotDamaged(t *testing.T) {
+	archive, blobs := peertest.NewArchive(t), peertest.OpenStore(t, store.Options{})
+	directory := filepath.Join(t.TempDir(), "export")
+	exporter, err := Open(directory, t.TempDir(), blobs, nil)
+	testcheck.RequireNoError(t, err)
+	defer exporter.Close()
+	requireCounts := func(expectedDamagedCount, expectedMissingCount int) {
+		t.Helper()
+		damagedCount, missingCount, err := exporter.Verify(t.Context(), archive.Catalog.Reader)
+		if err != nil || damagedCount != expectedDamagedCount || missingCount != expectedMissingCount {
+			t.Fatalf("damaged and missing files: expected %d and %d, actual %d and %d, error %v",
+				expectedDamagedCount, expectedMissingCount, damagedCount, missingCount, err)
+		}
+	}
+	state := archive.Publish(map[string]string{"late": "late"})
+	generation := Generation{Catalog: archive.Catalog.Reader, State: state, AllowsMissingFiles: true}
+	testcheck.RequireNoError(t, exporter.ExportGeneration(t.Context(), generation))
+	// This repeats the last step of ExportGeneration after the download has ended.
+	archive.StoreFiles(blobs)
+	testcheck.RequireNoError(t, exporter.prepareSpareTreeWithRetry(t.Context(), generation))
+	requireCounts(0, 1)
+
+	generation.IsExported = true
+	testcheck.RequireNoError(t, exporter.ExportGeneration(t.Context(), generation))
+	requireCounts(0, 0)
+	testcheck.RequireNoError(t, os.Remove(filepath.Join(directory, "late")))
+	requireCounts(1, 0)
+}

@@ -56,6 +56,8 @@ type treeUpdate struct {
 	fileHashes map[string]index.Hash
 	// copyPaths holds the newest copy of each content whose stored file has reached the limit on hard links.
 	copyPaths map[index.Hash]string
+	// changedPaths lists the paths of the live records that were not current in the tree.
+	changedPaths []string
 }
 
 // updateSpareTree makes the spare tree show generation, without a sync.
@@ -176,6 +178,7 @@ func (u *treeUpdate) linkRecord(record catalog.Record) error {
 		}
 		return nil
 	}
+	u.changedPaths = append(u.changedPaths, record.Path)
 	err := u.linkBlob(record.Path, record.Blob)
 	isOptional := u.allowsMissingFiles || u.blobs.IsWithdrawn(record.SHA256) || deltapath.IsDelta(record.Path)
 	if err == nil && !isOptional && !u.isExpected(record.Path) {

@@ -52,9 +52,11 @@ func (e *Exporter) Verify(ctx context.Context, generation catalog.Reader) (damag
 	return damagedCount, missingCount, nil
 }
 
-// wasExported reports whether the last update exported entry. A successful one leaves the same links in the spare tree.
+// wasExported reports whether the last update exported entry. A successful one leaves the same links in the spare tree,
+// and also links the files that were stored during the update. The caller holds mutex.
 func (e *Exporter) wasExported(entry index.Entry) bool {
-	return e.rootEntries.Load() != nil && e.isStoreLink(filepath.Join(e.spareDirectory, entry.Path), entry.SHA256)
+	return e.rootEntries.Load() != nil && !e.unexportedPaths[entry.Path] &&
+		e.isStoreLink(filepath.Join(e.spareDirectory, entry.Path), entry.SHA256)
 }
 
 // removeCorruptMetadata deletes the wrong files among paths of tree, and returns their number. It checks
