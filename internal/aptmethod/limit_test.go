@@ -4,10 +4,12 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+
+	"pkgswarm/internal/testing/testcheck"
 )
 
 func TestTransferSchedulerRunsOneSourceAtATime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		scheduler := transferScheduler{isEnabled: true}
 		var started []int
 		for transferIndex, source := range []transferSource{

@@ -4,8 +4,9 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"pkgswarm/internal/testing/testcheck"
 )
 
 func TestOnlyAnArchiveAccessWithoutProgressIsAbandoned(t *testing.T) {
@@ -18,7 +19,7 @@ func TestOnlyAnArchiveAccessWithoutProgressIsAbandoned(t *testing.T) {
 		"other slow work":   {isCanceled: true},
 		"before a shutdown": {isAccess: true},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		testcheck.RunInBubble(t, func(t *testing.T) {
 			const stepCount, stepDuration = 6, archiveStallTimeout / 2
 			var monitor archiveMonitor
 			ctx, cancel := context.WithCancel(t.Context())

@@ -8,11 +8,12 @@ import (
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/trackerwire"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 // synctest reports a deadlock if an effect waits for the receiver or for server.mutex.
 func TestEffectsOutlastAFullOutboxAndAPeerThatNeverReads(t *testing.T) {
-	synctest.Test(t, func(*testing.T) {
+	testcheck.RunInBubble(t, func(*testing.T) {
 		conn, _ := net.Pipe()
 		stream := trackerwire.NewStream(conn, maxClientQueueSize)
 		defer stream.Close()

@@ -6,15 +6,15 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"pkgswarm/internal/format/wire/trackerpb"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 // runWithStream runs test on a simulated clock, with a stream and the other end of its connection.
 func runWithStream(t *testing.T, test func(t *testing.T, stream *Stream, remote net.Conn)) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		local, remote := net.Pipe()
 		stream := NewStream(local, 1000)
 		defer stream.Close()

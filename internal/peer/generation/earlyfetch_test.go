@@ -29,7 +29,7 @@ func (f *fixture) announceState(state *index.SignedState) {
 func TestLaggingPeerFetchesItsIndexesBeforeTheHistoryUnlessTheyCouldEvict(t *testing.T) {
 	const maxStoreSize = 1 << 20
 	for releaseSize, isExpected := range map[int]bool{100: true, maxStoreSize / 2: false} {
-		synctest.Test(t, func(t *testing.T) {
+		testcheck.RunInBubble(t, func(t *testing.T) {
 			f := startSwitcher(t, false, store.Options{MaxSize: maxStoreSize})
 			f.announceState(f.publishRelease("first"))
 			f.publishRelease("second")
@@ -46,7 +46,7 @@ func TestLaggingPeerFetchesItsIndexesBeforeTheHistoryUnlessTheyCouldEvict(t *tes
 }
 
 func TestEarlyFetchDelaysNoCommitAndContinuesUntilCanceled(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		f := startSwitcher(t, false, store.Options{})
 		state := f.publishRelease("first")
 		f.unavailableHashes.Store(f.archive.FindEntry(releasePath).SHA256, true)

@@ -126,7 +126,7 @@ func (f *fixture) requireGeneration(expected uint64) {
 }
 
 func TestOnlyTheFirstClientWaitsForASwitchThatFails(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		f := startSwitcher(t, false, store.Options{})
 		f.publishIndex("first", true)
 		f.publishIndex("second", false)
@@ -142,7 +142,7 @@ func TestOnlyTheFirstClientWaitsForASwitchThatFails(t *testing.T) {
 }
 
 func TestNewerHeadEndsAStalledAttempt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		f := startSwitcher(t, false, store.Options{})
 		f.publishIndex("lost", false)
 		f.publishIndex("second", true)
@@ -152,7 +152,7 @@ func TestNewerHeadEndsAStalledAttempt(t *testing.T) {
 }
 
 func TestFailureOfASupersededAttemptDoesNotFailAClient(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		f := startSwitcher(t, false, store.Options{})
 		f.isProgressing.Store(true)
 		f.publishIndex("lost", false)
@@ -165,7 +165,7 @@ func TestFailureOfASupersededAttemptDoesNotFailAClient(t *testing.T) {
 }
 
 func TestHoldEndsAnAttemptAndUnholdResumesIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		f := startSwitcher(t, false, store.Options{})
 		f.publishIndex("first", true)
 		f.publishIndex("second", false)
@@ -180,7 +180,7 @@ func TestHoldEndsAnAttemptAndUnholdResumesIt(t *testing.T) {
 }
 
 func TestRequiredIndexesExceedTheSizeLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		f := startSwitcher(t, false, store.Options{MaxSize: 1})
 		f.publishIndex("first", true)
 		f.requireGeneration(1)
@@ -188,7 +188,7 @@ func TestRequiredIndexesExceedTheSizeLimit(t *testing.T) {
 }
 
 func TestReplicaIsIncompleteFromTheLossOfAFileUntilThatIsExportedAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		f := startSwitcher(t, true, store.Options{})
 		exportedPath := filepath.Join(f.exportDirectory, "constant")
 		requireReplica := func(expectedErr error) {

@@ -132,7 +132,7 @@ func TestConfirmDecidesWithinItsCallersTimeout(t *testing.T) {
 		"isolated tracker":     {network{behind, refusing, refusing}, result{ErrUnconfirmed, 2, timeout}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testcheck.RunInBubble(t, func(t *testing.T) {
 				f := startSource(t, network{nil, 2, 2})
 				testcheck.RequireNoError(t, f.Confirm(t.Context()))
 				f.network.Store(&test.network)
@@ -150,7 +150,7 @@ func TestConfirmDecidesWithinItsCallersTimeout(t *testing.T) {
 
 func TestConcurrentConfirmationsShareServerRequests(t *testing.T) {
 	for trackerErr, maxRequestCount := range map[error]int64{nil: 0, trackerclient.ErrDisconnected: 4} {
-		synctest.Test(t, func(t *testing.T) {
+		testcheck.RunInBubble(t, func(t *testing.T) {
 			f := startSource(t, network{trackerErr, 2, 2})
 			var calls sync.WaitGroup
 			for range 100 {
@@ -170,7 +170,7 @@ func TestConcurrentConfirmationsShareServerRequests(t *testing.T) {
 }
 
 func TestServersArePolledSoonOnlyWithoutAReliableTracker(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		f := startSource(t, network{nil, 2, 2})
 		f.network.Store(&network{nil, 3, 2})
 		time.Sleep(5 * pollInterval)
@@ -186,7 +186,7 @@ func TestServersArePolledSoonOnlyWithoutAReliableTracker(t *testing.T) {
 }
 
 func TestNeitherANeighborNorAStaleMirrorMakesThePeerCurrent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		f := startSource(t, network{trackerclient.ErrDisconnected, refusing, 1})
 		f.SetTrackerReliable(false)
 		version := f.config.States.StateVersion()
@@ -221,7 +221,7 @@ func TestOnlyATrustedNeighborReplacesUnreachableServers(t *testing.T) {
 		"unknown remote neighbor": {unknownID, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testcheck.RunInBubble(t, func(t *testing.T) {
 				f := startSource(t, network{trackerclient.ErrDisconnected, refusing, refusing})
 				version := f.config.States.StateVersion()
 				version.Generation = 1
@@ -248,7 +248,7 @@ func TestOnlyATrustedNeighborReplacesUnreachableServers(t *testing.T) {
 }
 
 func TestTrustedNeighborCountsOnlyAfterTheSecondServerTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		f := startSource(t, network{trackerclient.ErrDisconnected, refusing, hanging})
 		f.HandleCurrentNeighbor(pastID, true, f.config.States.StateVersion())
 		time.Sleep(secondQueryTimeout - time.Second)
@@ -264,7 +264,7 @@ func TestTrustedNeighborCountsOnlyAfterTheSecondServerTimeout(t *testing.T) {
 
 func TestConfirmWaitsForALargeStateButNotForATrickle(t *testing.T) {
 	for bytesPerSecond, expected := range map[int64]error{progress.MinRate: nil, 100: ErrUnconfirmed} {
-		synctest.Test(t, func(t *testing.T) {
+		testcheck.RunInBubble(t, func(t *testing.T) {
 			f := startSource(t, network{trackerclient.ErrDisconnected, refusing, 2})
 			f.paddingSize.Store(index.MaxStateSize)
 			f.bytesPerSecond.Store(bytesPerSecond)
@@ -287,7 +287,7 @@ func TestConfirmWaitsForALargeStateButNotForATrickle(t *testing.T) {
 
 func TestRequestsWaitForTheQueryAfterAnInterruption(t *testing.T) {
 	for mirrorGeneration, expected := range map[int]uint64{3: 3, hanging: 2} {
-		synctest.Test(t, func(t *testing.T) {
+		testcheck.RunInBubble(t, func(t *testing.T) {
 			f := startSource(t, network{nil, 2, 2})
 			f.network.Store(&network{errHanging, refusing, mirrorGeneration})
 			startTime := time.Now()
@@ -303,7 +303,7 @@ func TestRequestsWaitForTheQueryAfterAnInterruption(t *testing.T) {
 }
 
 func TestSourceIsNotCurrentDuringTheQueryAfterAnInterruption(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		f := startSource(t, network{nil, 2, 2})
 		f.network.Store(&network{errHanging, hanging, hanging})
 		f.HandleInterruption()
@@ -318,7 +318,7 @@ func TestSourceIsNotCurrentDuringTheQueryAfterAnInterruption(t *testing.T) {
 }
 
 func TestSourceIsNotCurrentAfterASuspensionUntilASourceAnswers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		f := startSource(t, network{nil, 2, 2})
 		synctest.Wait() // runSecondQuery must end before the suspension.
 		requireCurrent := func(event string, expected bool) {

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"pkgswarm/internal/format/index"
@@ -160,7 +159,7 @@ func TestRebuiltCatalogProtectsOnlyFilesThatMayHaveBeenServed(t *testing.T) {
 }
 
 func TestCollectionDeletesOnlyExpiredFiles(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.switchToFiles("served")
 		f.recordServed()
@@ -176,7 +175,7 @@ func TestCollectionDeletesOnlyExpiredFiles(t *testing.T) {
 func TestOnlyALoweredSizeLimitEvictsLiveFiles(t *testing.T) {
 	const fileCount, limit = 32, 16 * fileUsage
 	for _, earlierLimit := range []int64{0, limit / 2, limit, 2 * limit} {
-		synctest.Test(t, func(t *testing.T) {
+		testcheck.RunInBubble(t, func(t *testing.T) {
 			f := newFixture(t)
 			paths := []string{"dists/stable/Packages"}
 			for len(paths) < fileCount {
@@ -200,7 +199,7 @@ func TestOnlyALoweredSizeLimitEvictsLiveFiles(t *testing.T) {
 }
 
 func TestLostLiveFileIsFetchedAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.switchToFiles("retired")
 		f.switchToFiles("live")

@@ -6,10 +6,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"pkgswarm/internal/testing/testcheck"
 )
 
 func TestQuotaIsSavedAtEachStepAndRestartsEachMonth(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { // The clock starts on 2000-01-01.
+	testcheck.RunInBubble(t, func(t *testing.T) { // The clock starts on 2000-01-01.
 		const limit = 100 + maxUnsavedBytes + 10
 		quota := NewQuota(limit, Usage{"2000-01", 100, "", 0})
 		var saved atomic.Value
@@ -50,7 +52,7 @@ func TestQuotaWithoutLimitIsNeverExhausted(t *testing.T) {
 }
 
 func TestLimitTakesEffectWhileASaveIsBlocked(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		quota := NewQuota(2*maxUnsavedBytes, Usage{})
 		var isPaused atomic.Bool
 		go quota.Run(t.Context(), func() { isPaused.Store(quota.IsExhausted()) }, func(Usage) { <-t.Context().Done() })

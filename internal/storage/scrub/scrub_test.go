@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"pkgswarm/internal/storage/store"
@@ -20,7 +19,7 @@ func TestClampedModificationTimeDoesNotChangeTheSchedule(t *testing.T) {
 	for _, year := range []int{1980, 2037} {
 		clampedTime := time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC)
 		setFileTimes = func(path string, _, _ time.Time) error { return os.Chtimes(path, clampedTime, clampedTime) }
-		synctest.Test(t, func(t *testing.T) {
+		testcheck.RunInBubble(t, func(t *testing.T) {
 			blobs, err := store.Open(t.TempDir(), store.Options{})
 			testcheck.RequireNoError(t, err)
 			defer blobs.Close()

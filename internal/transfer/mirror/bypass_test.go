@@ -15,7 +15,6 @@ import (
 )
 
 func TestHangingMirrorsCostAnUpgradeLessThanTwoTimeouts(t *testing.T) {
-	t.Parallel()
 	const stallTimeout, stageCount = 2 * testStallTimeout, 3
 	var cases sync.WaitGroup
 	defer cases.Wait()
@@ -50,7 +49,6 @@ func TestHangingMirrorsCostAnUpgradeLessThanTwoTimeouts(t *testing.T) {
 }
 
 func TestStalledMirrorsHideNoMirrorThatDelivers(t *testing.T) {
-	t.Parallel()
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 		working := f.startMirrors(f.startServer(f).url, f, f, f)[0]
 		f.rankFirst(working)
@@ -65,7 +63,6 @@ func TestStalledMirrorsHideNoMirrorThatDelivers(t *testing.T) {
 }
 
 func TestStalledMirrorIsAskedAgainOnceTheOriginFails(t *testing.T) {
-	t.Parallel()
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 		f.startMirrors(f.startServer(http.NotFoundHandler()).url, f)
 		f.pool.recordStall(f.pool.listServers(Mirrors)[0])
@@ -77,7 +74,6 @@ func TestStalledMirrorIsAskedAgainOnceTheOriginFails(t *testing.T) {
 }
 
 func TestSilenceOfCanceledTransfersAddsUpToAStall(t *testing.T) {
-	t.Parallel()
 	for name, test := range map[string]struct {
 		timeout, pause              time.Duration
 		roundCount, concurrentCount int

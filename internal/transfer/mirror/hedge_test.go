@@ -18,7 +18,6 @@ func (f *fixture) checkReceivedBytes(limit int64) {
 }
 
 func TestHedgedTransferOnASharedLinkEndsAfterOneTimeout(t *testing.T) {
-	t.Parallel()
 	const size, chunkSize, congestedRate, recoveredRate = 2_000_000, 1000, 4000, 45_000
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 		blob, link, startTime := f.publishBlob(size), make(chan struct{}, 1), time.Now()
@@ -43,7 +42,6 @@ func TestHedgedTransferOnASharedLinkEndsAfterOneTimeout(t *testing.T) {
 }
 
 func TestHedgedTransferSurvivesTheFailureOfThePrimaryOne(t *testing.T) {
-	t.Parallel()
 	const slowRate, failureOffset = 4096, 20 * 4096
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 		blob := f.publishBlob(largeSize)
@@ -70,7 +68,6 @@ func TestHedgedTransferSurvivesTheFailureOfThePrimaryOne(t *testing.T) {
 }
 
 func TestHedgedTransferReservesItsCopy(t *testing.T) {
-	t.Parallel()
 	// expected tells for each request to the fast mirror whether a second copy is reserved.
 	for maxSize, expected := range map[int64][]bool{2 * largeSize: {false, false}, 3 * largeSize: {true}} {
 		runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
@@ -104,7 +101,6 @@ func TestHedgedTransferReservesItsCopy(t *testing.T) {
 }
 
 func TestMirrorWithARateSendsNoHedgedCopyForAGrant(t *testing.T) {
-	t.Parallel()
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 		slow := mirrortest.HideMetadata(mirrortest.TrickleBody(4096, time.Second)(f))
 		mirrors := f.startMirrors("", slow, slow)
@@ -116,7 +112,6 @@ func TestMirrorWithARateSendsNoHedgedCopyForAGrant(t *testing.T) {
 }
 
 func TestDryRunKeepsTheSlowTransferUnlessARestartIsFaster(t *testing.T) {
-	t.Parallel()
 	const slowRate = 4096
 	for name, fault := range map[string]mirrortest.Fault{
 		"corrupt": mirrortest.CorruptBody, "truncated": mirrortest.TruncateBody(largeSize - 1),

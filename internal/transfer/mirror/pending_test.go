@@ -8,7 +8,6 @@ import (
 )
 
 func TestPendingFileDoesNotDelayOtherFiles(t *testing.T) {
-	t.Parallel()
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 		pending, stored := f.publishBlob(largeSize), f.publishBlob(largeSize)
 		f.startMirrors(f.startServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

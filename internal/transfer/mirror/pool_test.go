@@ -62,7 +62,6 @@ func TestMissingFileHidesNoOtherFileOnceTheOriginFails(t *testing.T) {
 }
 
 func TestOneCorrectMirrorIsFoundAmongEveryFault(t *testing.T) {
-	t.Parallel()
 	runInVirtualTime(t, Options{StallTimeout: testStallTimeout}, func(t *testing.T, f *fixture) {
 		handlers := []http.Handler{f}
 		for _, fault := range mirrortest.ListFaults() {
@@ -76,7 +75,6 @@ func TestOneCorrectMirrorIsFoundAmongEveryFault(t *testing.T) {
 }
 
 func TestSlowMirrorIsFoundWithoutAnOrigin(t *testing.T) {
-	t.Parallel()
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 		slow := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			time.Sleep(defaultStallTimeout/probeTimeoutDivisor + 100*time.Millisecond)
@@ -128,7 +126,6 @@ func TestConcurrentRangesReceiveEachByteOnce(t *testing.T) {
 }
 
 func TestTransferThatProgressesIsNeverAbandoned(t *testing.T) {
-	t.Parallel()
 	faults := map[string]mirrortest.Fault{
 		"closes after two pieces":  mirrortest.TruncateBody(2*index.MinPieceSize + 7),
 		"below the preferred rate": mirrortest.TrickleBody(4096, 50*time.Millisecond),
@@ -156,7 +153,6 @@ func TestEveryPathIsTriedAndTheOriginIsAskedByHash(t *testing.T) {
 }
 
 func TestRetryAfterIsHonoredAndIsNoBan(t *testing.T) {
-	t.Parallel()
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 		var hasRefused atomic.Bool
 		f.startMirrors("", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -196,7 +192,6 @@ func TestLocalErrorsDoNotCountAgainstTheMirror(t *testing.T) {
 }
 
 func TestFetchStatesDeliversEveryStateWithinTheSizeLimit(t *testing.T) {
-	t.Parallel()
 	runInVirtualTime(t, Options{StallTimeout: testStallTimeout}, func(t *testing.T, f *fixture) {
 		oversized := &fixture{}
 		f.files.Store(index.StatePath, []byte("state"))

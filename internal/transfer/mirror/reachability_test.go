@@ -11,7 +11,6 @@ import (
 )
 
 func TestMirrorsAreUnreachableOnlyWhileNoneResponds(t *testing.T) {
-	t.Parallel()
 	var actual []bool
 	options := Options{OnMirrorReachability: func(isReachable bool) { actual = append(actual, isReachable) }}
 	runInVirtualTime(t, options, func(t *testing.T, f *fixture) {

@@ -41,7 +41,6 @@ func TestMirrorWithAConnectionLimitDeliversEverything(t *testing.T) {
 	for name, refusal := range refusals {
 		for _, requestLimit := range []int{1, 4} {
 			t.Run(fmt.Sprint(name, "/", requestLimit), func(t *testing.T) {
-				t.Parallel()
 				runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 					origin := f.startServer(f)
 					mirror := f.startMirrors(origin.url, limitRequests(f, refusal, requestLimit))[0]
@@ -86,7 +85,6 @@ func TestConcurrentTransfersOnASlowLinkCompleteWithFewExtraBytes(t *testing.T) {
 	for _, bitRate := range []rate.Limit{128_000, 256_000} {
 		for _, mirrorCount := range []int{1, 3} {
 			t.Run(fmt.Sprint(bitRate, "/", mirrorCount), func(t *testing.T) {
-				t.Parallel()
 				runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 					link := rate.NewLimiter(bitRate/8, 1500)
 					var sentBytes atomic.Int64

@@ -12,7 +12,6 @@ import (
 )
 
 func TestSlowMirrorWithoutPieceHashesYieldsToAFastOne(t *testing.T) {
-	t.Parallel()
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 		fast := mirrortest.HideMetadata(f)
 		f.rankFirst(f.startMirrors("", mirrortest.TrickleBody(1024, time.Second/4)(fast), fast)[0])
@@ -25,7 +24,6 @@ func TestSlowMirrorWithoutPieceHashesYieldsToAFastOne(t *testing.T) {
 }
 
 func TestEquallySlowMirrorsWithoutPieceHashesCostTwoTimeouts(t *testing.T) {
-	t.Parallel()
 	const bytesPerSecond = 4096
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 		slow := mirrortest.HideMetadata(mirrortest.TrickleBody(bytesPerSecond/4, time.Second/4)(f))
@@ -39,7 +37,6 @@ func TestEquallySlowMirrorsWithoutPieceHashesCostTwoTimeouts(t *testing.T) {
 }
 
 func TestLateSlowdownKeepsUnverifiedBytesUntilAnotherMirrorDelivers(t *testing.T) {
-	t.Parallel()
 	const slowdownOffset, bytesPerSecond = 512 << 10, 4096
 	const slowMirrorDuration = (largeSize/bytesPerSecond + 1) * time.Second
 	for name, test := range map[string]struct {
@@ -89,7 +86,6 @@ func TestLateSlowdownKeepsUnverifiedBytesUntilAnotherMirrorDelivers(t *testing.T
 }
 
 func TestSlowTransfersInEverySlotYieldToARecoveredMirror(t *testing.T) {
-	t.Parallel()
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 		startTime := time.Now()
 		fast := mirrortest.HideMetadata(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -115,7 +111,6 @@ func TestSlowTransfersInEverySlotYieldToARecoveredMirror(t *testing.T) {
 }
 
 func TestDownloadLimitStartsNoHedgedTransfer(t *testing.T) {
-	t.Parallel()
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 		f.startMirrors("", mirrortest.HideMetadata(f), mirrortest.HideMetadata(f))
 		f.pool.DownloadLimit().SetRate(4096)
@@ -125,7 +120,6 @@ func TestDownloadLimitStartsNoHedgedTransfer(t *testing.T) {
 }
 
 func TestSlowMirrorWithoutAlternativeSendsEachFileOnce(t *testing.T) {
-	t.Parallel()
 	for name, other := range map[string]http.HandlerFunc{
 		"missing file": http.NotFound,
 		"server error": func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) },
@@ -143,7 +137,6 @@ func TestSlowMirrorWithoutAlternativeSendsEachFileOnce(t *testing.T) {
 }
 
 func TestSilentMirrorsWithoutPieceHashesCostOneTimeoutEach(t *testing.T) {
-	t.Parallel()
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 		silent := mirrortest.HideMetadata(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.Method == http.MethodGet {
@@ -161,7 +154,6 @@ func TestSilentMirrorsWithoutPieceHashesCostOneTimeoutEach(t *testing.T) {
 }
 
 func TestSlowMirrorIsReplacedAfterAFailedProbe(t *testing.T) {
-	t.Parallel()
 	for name, fault := range map[string]struct{ latency, outageDuration time.Duration }{
 		"latency": {latency: 3 * time.Second},
 		"outage":  {outageDuration: 17 * time.Second},

@@ -7,13 +7,14 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"pkgswarm/internal/testing/testcheck"
 )
 
 // runInVirtualTime runs body in a synctest bubble, with a fixture whose connections are pipes.
 func runInVirtualTime(t *testing.T, options Options, body func(*testing.T, *fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		// A handler may still sleep when its client has left.
 		t.Cleanup(func() { time.Sleep(time.Minute) })
 		f := newFixture(t, options)

@@ -18,7 +18,7 @@ import (
 )
 
 func TestSynchronizeIgnoresThePongOfAnEarlierPing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		local, remote := net.Pipe()
 		go func() { _, _ = io.Copy(io.Discard, remote) }()
 		conn := &connection{stream: trackerwire.NewStream(local, maxQueueSize), pongs: make(chan struct{}, 1)}
@@ -40,7 +40,7 @@ func TestSynchronizeIgnoresThePongOfAnEarlierPing(t *testing.T) {
 // A download recovers from an outage at the next tracker connection, within the 10 s of docs/guides/networks.md.
 func TestDisconnectedClientDialsEveryFiveSecondsAndOnRequest(t *testing.T) {
 	const maxDialInterval = 5 * time.Second
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		identity, err := transport.NewIdentity()
 		testcheck.RequireNoError(t, err)
 		dialTimes := make(chan time.Time, 100)
