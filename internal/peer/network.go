@@ -113,26 +113,26 @@ func (p *peer) runPortMapping(ctx context.Context) {
 	})
 }
 
-// runNeighborRedials replaces lost sessions while no tracker is connected. A neighbor closes its sessions when it
-// restarts, resumes or changes its route. Without a server, the remaining neighbors may all be cut off too.
+// runNeighborRedials replaces lost sessions while no tracker pushes heads. A neighbor closes its sessions when it
+// restarts, resumes or changes its route. The remaining neighbors and the mirrors may all be behind.
 func (p *peer) runNeighborRedials(ctx context.Context) {
-	notify.RunForEachInput(ctx, &p.changes, p.network.isTrackerDisconnected.Load, func(ctx context.Context, _ bool) {
+	notify.RunForEachInput(ctx, &p.changes, p.heads.IsTrackerUnreliable, func(ctx context.Context, _ bool) {
 		var previousCount, remainingCount int
-		dialTime := time.Now()
+		var lossTime time.Time
+		dialTime, pollInterval := time.Now(), time.Duration(p.config.PollInterval)
 		for isRunning := true; isRunning; isRunning = notify.WaitForDelay(ctx, redialInterval) {
 			neighborCount := p.exchange.Stats().NeighborCount
-			// With many neighbors, the scheduler closes idle sessions, which must not cause further dials.
-			if neighborCount < min(previousCount, redialedContactCount) {
-				remainingCount = maxRedialCount
+			// The scheduler closes surplus sessions, which must not cause a loop of dials.
+			if neighborCount < previousCount && (neighborCount == 0 ||
+				neighborCount < redialedContactCount && time.Since(lossTime) >= pollInterval) {
+				remainingCount, lossTime = maxRedialCount, time.Now()
 			}
-			previousCount = neighborCount
 			isDue := remainingCount > 0
-			remainingCount = max(0, remainingCount-1)
+			previousCount, remainingCount = neighborCount, max(0, remainingCount-1)
 			switch {
 			case neighborCount == 0 && isDue:
 				p.connectNeighbors(headsource.SampleItems(p.heads.ListContacts(), redialedContactCount))
-			case neighborCount > 0 && p.heads.IsIsolated() && p.isInRollout() &&
-				(isDue || time.Since(dialTime) >= time.Duration(p.config.PollInterval)):
+			case neighborCount > 0 && p.isInRollout() && (isDue || time.Since(dialTime) >= pollInterval):
 				dialTime = time.Now()
 				contacts := p.exchange.OmitConnected(p.heads.ListContacts())
 				for _, contact := range headsource.SampleItems(contacts, redialedContactCount) {

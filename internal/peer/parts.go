@@ -151,6 +151,7 @@ func (p *peer) handleTrackerConnect(self discovery.Contact) {
 	p.exchange.SetSelf(self)
 	p.exchange.SetTrackerConnected(true)
 	p.heads.SetTrackerReliable(true)
+	p.changes.NotifyAll()
 	p.switcher.RequestRetry()
 }
 
@@ -159,6 +160,13 @@ func (p *peer) handleTrackerDisconnect() {
 	p.network.isTrackerDisconnected.Store(true)
 	p.heads.SetTrackerReliable(false)
 	p.changes.NotifyAll()
+}
+
+func (p *peer) handleTrackerPong(isConfirmed bool) {
+	isChanged := p.heads.IsTrackerUnreliable() == isConfirmed
+	if p.heads.HandlePong(isConfirmed); isChanged {
+		p.changes.NotifyAll()
+	}
 }
 
 // isProtected is the store's callback. A rebuild of the store may call it before the parts exist.

@@ -229,7 +229,7 @@ func (p *peer) createNetworkComponents() error {
 		OnReply:          p.exchange.HandleReply,
 		OnConnect:        p.handleTrackerConnect,
 		OnDisconnect:     p.handleTrackerDisconnect,
-		OnPong:           p.heads.HandlePong,
+		OnPong:           p.handleTrackerPong,
 		OnConnectRequest: p.endpoint.HandleConnectRequest,
 	})
 	p.rebuilder = p.newRebuilder()

@@ -10,7 +10,8 @@
   the retention of unlisted files and counts more generations, both of which expire files earlier.
 - **Cost:** One more read of the retired lists in such a switch. Since the entries exist, the collection may not load the lists, and
   so may not count the skipped generations: older retired files can stay that many generations longer.
-- **Not covered:** Retired by-hash indexes get no entry, because one would shorten their retention in a rebuilt catalog. The second
-  loss still removes those of the skipped generations.
+- **By-hash indexes:** The model tester `skipped` showed the same loss for them. They get entries too, unless the catalog is rebuilt:
+  there an entry would shorten their retention. One attempt to show the loss with a rebuilt catalog passed.
+  The test is `e2e/scenarios/skipped-second-loss-drops-by-hash-index.py`, also with `--tree`.
 - **Test:** `e2e/scenarios/steward-second-loss-drops-retired-package.py`, also with `--tree`;
   `TestAddRetiredEntriesStagesSelectedEntriesOfIntactListsAndLearnsNoGeneration`.

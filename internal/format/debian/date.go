@@ -11,7 +11,11 @@ import (
 var utcZonePattern = regexp.MustCompile(` (?:GMT|UTC|Z|[+-]?0+)$`)
 
 // dateLayouts holds the three formats of RFC 9110, section 5.6.7, with "Z" in place of the zone.
-var dateLayouts = []string{"Mon, 2 Jan 2006 15:4:5 Z", "Monday, 2-Jan-06 15:4:5 Z", "Mon Jan 2 15:4:5 2006"}
+// apt also accepts the full name of a month.
+var dateLayouts = []string{
+	"Mon, 2 Jan 2006 15:4:5 Z", "Monday, 2-Jan-06 15:4:5 Z", "Mon Jan 2 15:4:5 2006",
+	"Mon, 2 January 2006 15:4:5 Z", "Monday, 2-January-06 15:4:5 Z", "Mon January 2 15:4:5 2006",
+}
 
 // parseDate accepts the dates that apt accepts. It returns the zero time for an empty text.
 func parseDate(text string) (time.Time, error) {

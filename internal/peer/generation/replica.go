@@ -52,8 +52,10 @@ func (s *Switcher) recordRetiredPackages(ctx context.Context, incoming *catalog.
 	}
 	openObject := content.NewStoredObjectOpener(s.config.Store)
 	// An entry would shorten the retention of an apt index in a rebuilt catalog.
+	includesIndexes := s.config.Catalog.Generation() > 0
 	return incoming.AddRetiredEntries(ctx, openObject, func(entry index.Entry) bool {
-		return !debian.IsIndexPath(entry.Path) && s.config.Store.IsComplete(entry.SHA256)
+		isIncluded := !debian.IsIndexPath(entry.Path) || includesIndexes && debian.IsImmutablePath(entry.Path)
+		return isIncluded && s.config.Store.IsComplete(entry.SHA256)
 	})
 }
 

@@ -125,6 +125,9 @@ func (s *Source) IsInterrupted() bool {
 	return s.queriedInterruptionCount.Load() < s.interruptionCount.Load()
 }
 
+// IsTrackerUnreliable reports whether no tracker is connected that will push the next head.
+func (s *Source) IsTrackerUnreliable() bool { return s.isTrackerUnreliable.Load() }
+
 // IsIsolated reports whether no tracker pushes states, and no server has answered since the tracker's loss
 // or since the last failed query.
 func (s *Source) IsIsolated() bool { return s.isTrackerUnreliable.Load() && !s.hasServerContact.Load() }

@@ -1,0 +1,23 @@
+#!/usr/bin/env python3
+"""C4, G1: publish refuses a Date as older than the published one only if apt would ignore the suite.
+
+Trigger: a suite whose Date has the full name of the month follows one with the abbreviation. apt accepts both.
+Expected: publish accepts the suite if apt does. In the control both dates have the abbreviation.
+"""
+from lib import IS_CONTROL
+from lib.apt import AptRoot, write_suite
+from lib.operations import format_output, run_scenario
+
+
+def check_promise(swarm):
+    swarm.start_servers(has_mirror=False, origin_arguments=("--delta-threads", "0"))
+    apt_root = AptRoot(swarm.directory / "apt", f"deb [trusted=yes] copy:{swarm.archive_directory} stable main\n")
+    for version, date in (("1", "Mon, 05 Jan"), ("22", "Tue, 06 Jan" if IS_CONTROL else "Tue, 06 January")):
+        write_suite(swarm.archive_directory, [("hello", version, 5000)], date=f"{date} 2015 12:00:00 UTC")
+        result = swarm.origin.try_command("publish", swarm.archive_directory)
+        update = apt_root.update_lists()
+        assert apt_root.get_candidate("hello") == version and "Date" not in update.stdout, update.stdout
+    return result.returncode == 0, f"apt accepts the Date without a warning; publish: {format_output(result)}"
+
+
+run_scenario(check_promise)
