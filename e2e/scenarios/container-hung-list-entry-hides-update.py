@@ -4,13 +4,10 @@
 Trigger: the first mirror of a remote list refuses connections. The other two need the passwords in auth.conf, mode 600.
 The second hangs once it has accepted the password, and the third is ahead of the swarm.
 Expected: apt's candidate is the third mirror's version. In the control, auth.conf has mode 644.
-With --parts, each password is in its own file of auth.conf.d, after a wrong one in a file that apt ignores.
 """
-# variants: --parts
 
 from lib import IS_CONTROL
 
-import sys
 import threading
 import time
 
@@ -28,7 +25,7 @@ def check_promise():
         recovery = threading.Event()
 
         def require_password(handler):
-            return handler.headers.get("Authorization") != "Basic dXNlcjpzZWNyZXQ=" and handler.send_content(401, b"")
+            return "Authorization" not in handler.headers and handler.send_content(401, b"")
 
         def delay_response(handler):
             if require_password(handler):
@@ -48,12 +45,8 @@ def check_promise():
         source_uri, machine = f"mirror+{list_server.url}/mirrors.list", site.create_machine("trixie")
         time.sleep(1)  # The head must be older than --mirror-check-interval.
         machine.write_file("etc/apt/sources.list", f"deb {source_uri} stable main\n")
-        lines, mode = [f"machine {mirror.url} login user password secret" for mirror in mirrors], 0o644 if IS_CONTROL else 0o600
-        if "--parts" in sys.argv:
-            for name, line in {"0.conf.bak": lines[1].replace("secret", "old"), "1.conf": lines[0], "2": lines[1]}.items():
-                machine.write_file(f"etc/apt/auth.conf.d/{name}", line, mode)
-        else:
-            machine.write_file("etc/apt/auth.conf", "\n".join(lines) + "\n", mode)
+        machine.write_file("etc/apt/auth.conf", "".join(f"machine {mirror.url} login user password secret\n" for mirror in mirrors),
+                           0o644 if IS_CONTROL else 0o600)
         machine.write_file("etc/apt/apt.conf.d/20retries", 'Acquire::Retries "0"; Acquire::pkgswarm::Timeout "60";\n')
         machine.enable_peer(peer, f"{source_uri} --archive-url {REFUSING_URL}").require_success("apt-get update --error-on=any")
         candidate = machine.get_candidate("hello")

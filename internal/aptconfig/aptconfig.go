@@ -73,21 +73,6 @@ func (c Configuration) HasCredentialFiles() bool {
 	return err == nil || len(listDirectory(c.resolveDirectory("Dir::Etc::netrcparts"))) > 0
 }
 
-// credentialFileNamePattern matches the names that apt reads in auth.conf.d.
-var credentialFileNamePattern = regexp.MustCompile(`^[\w:-]+$|^[\w:-][\w:.-]*\.conf$`)
-
-// ListCredentialFiles returns the paths in which apt looks for a password, in order. They need not exist.
-func (c Configuration) ListCredentialFiles() []string {
-	paths, directory := []string{c.resolveDirectory("Dir::Etc::netrc")}, c.resolveDirectory("Dir::Etc::netrcparts")
-	entries, _ := os.ReadDir(directory)
-	for _, entry := range entries {
-		if credentialFileNamePattern.MatchString(entry.Name()) {
-			paths = append(paths, path.Join(directory, entry.Name()))
-		}
-	}
-	return paths
-}
-
 // IsSchemeDisabled reports whether the administrator has disabled apt's method for uri.
 func (c Configuration) IsSchemeDisabled(uri string) bool {
 	scheme, _, _ := strings.Cut(uri, ":")

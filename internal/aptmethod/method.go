@@ -46,8 +46,6 @@ type method struct {
 	tlsStock *stockClient
 	// redirectStocks reach the hosts to which the mirror redirects a source package, and mirrors that need auth.conf.
 	redirectStocks *stockPool
-	// credentialFiles supply the passwords to a stock method that starts after dropPrivileges.
-	credentialFiles credentialFiles
 	// queryStocks is nil, or replaces redirectStocks in the query for withdrawals, which interrupts it.
 	queryStocks *stockPool
 	// originStocks reach the origin. After a failed connection, a stock method also fails requests to other hosts.
@@ -132,7 +130,7 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 	}
 	defer stockMethod.stop()
 	m := newMethod(scheme, configuration, output, stockMethod.input)
-	m.firstMessage, m.credentialFiles = firstMessage, openCredentialFiles(configuration)
+	m.firstMessage = firstMessage
 	m.originStocks = &stockPool{configuration: configuration, firstMessage: firstMessage, onExit: cancel}
 	defer m.originStocks.stop()
 	m.redirectStocks = &stockPool{configuration: configuration, firstMessage: firstMessage, onExit: cancel}

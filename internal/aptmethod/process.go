@@ -23,11 +23,9 @@ type stockProcess struct {
 	output  *bufio.Reader
 }
 
-func startStockMethod(
-	configuration aptconfig.Configuration, scheme string, extraFiles ...*os.File,
-) (stockProcess, error) {
+func startStockMethod(configuration aptconfig.Configuration, scheme string) (stockProcess, error) {
 	command := exec.Command(filepath.Join(configuration.Lookup("Dir::Bin::Methods"), scheme))
-	command.Stderr, command.ExtraFiles = os.Stderr, extraFiles
+	command.Stderr = os.Stderr
 	input, inputError := command.StdinPipe()
 	output, outputError := command.StdoutPipe()
 	if err := errors.Join(inputError, outputError, command.Start()); err != nil {
@@ -60,8 +58,6 @@ type stockPool struct {
 	configuration aptconfig.Configuration
 	firstMessage  message
 	onExit        func()
-	// extraFiles are inherited by each process.
-	extraFiles []*os.File
 
 	mutex         sync.Mutex
 	clients       map[string]*stockClient
@@ -98,7 +94,7 @@ func (p *stockPool) selectClient(usesTLS bool) (*stockClient, error) {
 		scheme = "https"
 	}
 	if p.clients[scheme] == nil {
-		process, err := startStockMethod(p.configuration, scheme, p.extraFiles...)
+		process, err := startStockMethod(p.configuration, scheme)
 		if err != nil {
 			return nil, err
 		}
@@ -109,18 +105,6 @@ func (p *stockPool) selectClient(usesTLS bool) (*stockClient, error) {
 		p.clients[scheme] = process.newPrivateClient(p.firstMessage, p.onExit)
 	}
 	return p.clients[scheme], nil
-}
-
-// hasTimedOutRequest reports whether [stockClient.waitForResult] has timed out for one of the processes.
-func (p *stockPool) hasTimedOutRequest() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, client := range p.clients {
-		if client.hasTimedOut.Load() {
-			return true
-		}
-	}
-	return false
 }
 
 // selectHostPool returns p for the first host, and a separate pool for each further one, because a stock method

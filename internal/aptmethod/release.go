@@ -108,14 +108,12 @@ func (m *method) isNextMirrorAhead(d *download, peerDate time.Time) bool {
 		acquire := d.acquire.replaceHeader("URI", strings.TrimSuffix(mirrorURI, "/")+"/"+d.Path).
 			replaceHeader("Filename", outputPath).replaceHeader("Last-Modified", "")
 		stocks := newTemporaryPool(m.firstMessage)
-		credentialStocks, releasePool := m.selectCredentialPool()
 		var mirrorDate time.Time
-		hasDate := m.fetchFile(acquire, mirrorResponseTimeout, stocks, credentialStocks, func(releasePath string) bool {
+		hasDate := m.fetchFile(acquire, mirrorResponseTimeout, stocks, m.redirectStocks, func(releasePath string) bool {
 			mirrorDate = readReleaseDate(releasePath)
 			return !mirrorDate.IsZero()
 		})
 		stocks.interruptProcesses()
-		releasePool()
 		os.Remove(outputPath)
 		if hasDate || time.Now().After(deadline) {
 			return isDateAhead(mirrorDate, peerDate)

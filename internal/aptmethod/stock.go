@@ -20,8 +20,6 @@ type stockClient struct {
 	handlerMutex sync.Mutex
 	// handlers has one function for each unanswered request of a URI, oldest first.
 	handlers map[string][]func(message)
-	// hasTimedOut is set by waitForResult.
-	hasTimedOut atomic.Bool
 }
 
 func newStockClient(output io.Writer) *stockClient {
@@ -70,7 +68,6 @@ func (c *stockClient) waitForResult(acquire message, responseTimeout time.Durati
 	case result := <-results:
 		return result
 	case <-timer.C:
-		c.hasTimedOut.Store(true)
 		return ""
 	}
 }
