@@ -7,4 +7,5 @@
   3 of 3 runs on eight processors, and 0 of 3 on one. The failed run printed no stack, so that this was its cause is inferred.
 - **Fix:** `testcheck.RunInBubble` runs every bubble on one processor. The mirror pool's tests in virtual time are no longer parallel.
   Their assertions are unchanged, and the race detector still checks them.
+  The model tester `download` found that concurrent subtests restored the wrong processor count, so bubbles also take a lock.
 - **Test:** `TestBubbleSurvivesConcurrentTimers`, with `-race`.
