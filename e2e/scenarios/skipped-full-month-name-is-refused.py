@@ -3,8 +3,11 @@
 
 Trigger: a suite whose Date has the full name of the month follows one with the abbreviation. apt accepts both.
 Expected: publish accepts the suite if apt does. In the control both dates have the abbreviation.
+With --sept, the month is "Sept", as British locales abbreviate it.
 """
+# variants: --sept
 from lib import IS_CONTROL
+import sys
 from lib.apt import AptRoot, write_suite
 from lib.operations import format_output, run_scenario
 
@@ -12,7 +15,8 @@ from lib.operations import format_output, run_scenario
 def check_promise(swarm):
     swarm.start_servers(has_mirror=False, origin_arguments=("--delta-threads", "0"))
     apt_root = AptRoot(swarm.directory / "apt", f"deb [trusted=yes] copy:{swarm.archive_directory} stable main\n")
-    for version, date in (("1", "Mon, 05 Jan"), ("22", "Tue, 06 Jan" if IS_CONTROL else "Tue, 06 January")):
+    later_date = "Sun, 06 Sept" if "--sept" in sys.argv else "Tue, 06 January"
+    for version, date in (("1", "Mon, 05 Jan"), ("22", "Tue, 06 Jan" if IS_CONTROL else later_date)):
         write_suite(swarm.archive_directory, [("hello", version, 5000)], date=f"{date} 2015 12:00:00 UTC")
         result = swarm.origin.try_command("publish", swarm.archive_directory)
         update = apt_root.update_lists()

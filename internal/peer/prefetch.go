@@ -29,13 +29,14 @@ type prefetchInput struct {
 	usedIndexes       string
 	dpkgStatusModTime int64
 	aptModTime        int64
+	rosterSequence    uint64
 }
 
 func (p *peer) readPrefetchInput() prefetchInput {
 	if !p.isInRollout() || !p.restrictions.allowsBackgroundTraffic() {
 		return prefetchInput{}
 	}
-	input := prefetchInput{generation: p.catalog.Generation()}
+	input := prefetchInput{generation: p.catalog.Generation(), rosterSequence: p.states.StateVersion().RosterSequence}
 	input.usedIndexes = strings.Join(p.listUsedIndexes(), "\n")
 	if info, err := os.Stat(p.config.DpkgStatusPath); err == nil {
 		input.dpkgStatusModTime = info.ModTime().UnixNano()

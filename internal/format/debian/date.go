@@ -11,7 +11,7 @@ import (
 var utcZonePattern = regexp.MustCompile(` (?:GMT|UTC|Z|[+-]?0+)$`)
 
 // dateLayouts holds the three formats of RFC 9110, section 5.6.7, with "Z" in place of the zone.
-// apt also accepts the full name of a month.
+// apt also accepts the full name of a month, and "Sept".
 var dateLayouts = []string{
 	"Mon, 2 Jan 2006 15:4:5 Z", "Monday, 2-Jan-06 15:4:5 Z", "Mon Jan 2 15:4:5 2006",
 	"Mon, 2 January 2006 15:4:5 Z", "Monday, 2-January-06 15:4:5 Z", "Mon January 2 15:4:5 2006",
@@ -23,6 +23,7 @@ func parseDate(text string) (time.Time, error) {
 		return time.Time{}, nil
 	}
 	normalized := utcZonePattern.ReplaceAllString(strings.Join(strings.Fields(text), " "), " Z")
+	normalized = strings.Replace(normalized, " Sept ", " Sep ", 1)
 	for _, layout := range dateLayouts {
 		if date, err := time.Parse(layout, normalized); err == nil {
 			return date, nil

@@ -211,7 +211,7 @@ func (e *Exporter) writeUnsyncedFile(root *os.Root, filePath string, content io.
 	return replaceFile(root, filePath, content, func(*os.File) error { return nil })
 }
 
-// syncWrittenFiles makes unsyncedPaths and their parent directories below root durable.
+// syncWrittenFiles makes unsyncedPaths and their parent directories below root durable, or deletes the files.
 func (e *Exporter) syncWrittenFiles(ctx context.Context, root *os.Root) error {
 	filePaths, directories := map[string]bool{}, map[string]bool{}
 	for key := range e.unsyncedPaths.Range {
@@ -230,6 +230,13 @@ func (e *Exporter) syncWrittenFiles(ctx context.Context, root *os.Root) error {
 			}
 		})
 		if err := ignoreUnsupportedSync(err); err != nil {
+			if ctx.Err() == nil {
+				// Their pages now count as clean, so a repetition would verify and sync them without a write.
+				for filePath := range filePaths {
+					e.OnProgress()
+					_ = root.Remove(filePath)
+				}
+			}
 			return err
 		}
 	}
