@@ -5,10 +5,11 @@ Trigger: only root can read the file with the https source, as with a password i
 another user, with `--prefetch installed`. `apt enable` gets the mirror's URL with http, as from the roster.
 The machine has installed a package through the peer, and a new version is published.
 With --before-first-request, apt has installed it before `apt enable`, and has never asked the peer.
+With --private-mirror-list, the source is readable, and names a local list of the https mirror that only `_apt` can read.
 Expected: the http mirror receives no request for a package.
 --control makes the file readable.
 """
-# variants: --before-first-request
+# variants: --before-first-request --private-mirror-list
 
 from lib import IS_CONTROL
 
@@ -45,7 +46,13 @@ def check_promise():
         tls_mirror = TlsMirror(site.mirror.directory, site.cluster.directory)
         machine = site.create_machine("trixie")
         machine.use_tls_source(tls_mirror, tls_mirror.url)
-        (machine.root / "etc/apt/sources.list").chmod(0o644 if IS_CONTROL else 0o600)
+        private_path = "etc/apt/sources.list"
+        if "--private-mirror-list" in sys.argv:
+            machine.write_file(private_path, "deb mirror+file:/etc/apt/mirrors stable main\n")
+            private_path = "etc/apt/mirrors"
+            machine.write_file(private_path, f"{tls_mirror.url}\n")
+            machine.require_success(f"chown _apt /{private_path}")
+        (machine.root / private_path).chmod(0o644 if IS_CONTROL else 0o600)
         peer = site.start_peer("--prefetch=off", "--sharing=off")
         restart_in_machine(site, peer, machine)
         archive_url = tls_mirror.url.replace("https:", "http:")

@@ -253,7 +253,7 @@ func (m *method) handleAptMessage(received message) {
 	}
 	d := &download{Request: m.requestTemplate, acquire: received}
 	d.SHA256 = strings.ToLower(received.lookupValue("Expected-SHA256"))
-	archivePath, isInArchive := d.findPath(m.settings.ArchiveURLs)
+	archivePath, isInArchive := m.settings.ArchiveURLs.FindPath(received.lookupValue("Target-Repo-URI"), d.uri())
 	d.Path = archivePath
 	m.failover.recordRequest(d)
 	needsRequeue := m.gateway.installation.recordRequest(d)
@@ -321,18 +321,16 @@ func (d *download) uri() string { return d.acquire.lookupValue("URI") }
 
 // belongsTo reports whether the file or its source is at one of archiveURLs.
 func (d *download) belongsTo(archiveURLs aptconfig.ArchiveURLs) bool {
-	_, isFound := d.findPath(archiveURLs)
-	return isFound || archiveURLs.ContainsSource(d.acquire.lookupValue("Target-Repo-URI"))
-}
-
-// findPath returns the file's path in the archive at archiveURLs.
-func (d *download) findPath(archiveURLs aptconfig.ArchiveURLs) (archivePath string, isFound bool) {
 	repositoryURI := d.acquire.lookupValue("Target-Repo-URI")
-	if d.usesMirrorList() && d.isIndex() && !d.hasExpectedHash() && !archiveURLs.ContainsSource(repositoryURI) {
+	if archiveURLs.ContainsSource(repositoryURI) {
+		return true
+	}
+	if d.usesMirrorList() && d.isIndex() && !d.hasExpectedHash() {
 		// The list may name another repository in a subdirectory of one of archiveURLs.
 		archiveURLs = archiveURLs.SelectSuiteRoots(repositoryURI, d.acquire.lookupValue("Target-Base-URI"), d.uri())
 	}
-	return archiveURLs.FindPath(repositoryURI, d.uri())
+	_, isFound := archiveURLs.FindPath(repositoryURI, d.uri())
+	return isFound
 }
 
 func (d *download) usesMirrorList() bool {

@@ -121,31 +121,45 @@ func (m *method) useOrigin(d *download) {
 			m.deferOrigin(d)
 			return
 		}
-		// The stock method would resume the mirror's bytes.
-		requestedPath := d.acquire.lookupValue("Filename")
-		outputPath := requestedPath + ".origin"
-		os.Remove(outputPath)
-		acquire := d.acquire.replaceHeader("Filename", outputPath).replaceHeader("Last-Modified", "")
-		result := m.fetchFromOrigin(m.replaceURI(acquire, uri), !canDefer)
-		// A package proxy, such as apt-cacher-ng, refuses the object path.
-		if result.lookupValue("FailReason") == "HttpError403" {
-			if archiveURI := m.findOriginURI(d, false); archiveURI != "" && archiveURI != uri {
-				result = m.fetchFromOrigin(m.replaceURI(acquire, archiveURI), !canDefer)
-			}
-		}
+		result := m.downloadOriginFile(d, uri, !canDefer)
 		if canDefer && isOriginBusy(result) {
-			os.Remove(outputPath)
+			os.Remove(d.formatOriginOutputPath())
 			m.deferOrigin(d)
-			return
-		}
-		// After a deferral, outputPath belongs to the next method.
-		defer os.Remove(outputPath)
-		if !result.hasStatus(statusDone) || d.isMismatch(result) || os.Rename(outputPath, requestedPath) != nil {
+		} else if !m.deliverOriginFile(d, result) {
 			m.toApt.writeMessage(d.stockFailure)
-			return
 		}
-		m.reportDone(d, result.replaceHeader("URI", d.uri()).replaceHeader("Filename", requestedPath))
 	}()
+}
+
+// formatOriginOutputPath differs from apt's Filename, because the stock method would resume the mirror's bytes.
+func (d *download) formatOriginOutputPath() string {
+	return d.acquire.lookupValue("Filename") + ".origin"
+}
+
+// downloadOriginFile requests d from uri at the origin, and returns the result. See fetchFromOrigin for mustRetry.
+func (m *method) downloadOriginFile(d *download, uri string, mustRetry bool) message {
+	outputPath := d.formatOriginOutputPath()
+	os.Remove(outputPath)
+	acquire := d.acquire.replaceHeader("Filename", outputPath).replaceHeader("Last-Modified", "")
+	result := m.fetchFromOrigin(m.replaceURI(acquire, uri), mustRetry)
+	// A package proxy, such as apt-cacher-ng, refuses the object path.
+	if result.lookupValue("FailReason") == "HttpError403" {
+		if archiveURI := m.findOriginURI(d, false); archiveURI != "" && archiveURI != uri {
+			result = m.fetchFromOrigin(m.replaceURI(acquire, archiveURI), mustRetry)
+		}
+	}
+	return result
+}
+
+// deliverOriginFile answers apt if result, from downloadOriginFile, has the expected file. It reports whether it did.
+func (m *method) deliverOriginFile(d *download, result message) bool {
+	requestedPath, outputPath := d.acquire.lookupValue("Filename"), d.formatOriginOutputPath()
+	if !result.hasStatus(statusDone) || d.isMismatch(result) || os.Rename(outputPath, requestedPath) != nil {
+		os.Remove(outputPath)
+		return false
+	}
+	m.reportDone(d, result.replaceHeader("URI", d.uri()).replaceHeader("Filename", requestedPath))
+	return true
 }
 
 // deferOrigin makes apt try the next mirror of its list, whose method takes over the request to the origin.

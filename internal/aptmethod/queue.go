@@ -84,6 +84,8 @@ func (q *aptQueue) acceptRequest(acquire message) bool {
 	q.openRequestCount++
 	if d := (&download{acquire: acquire}); d.isIndex() {
 		q.indexPaths[uri] = outputPath
+		// An index with a hash follows its release file, so apt passes it to the process for its host.
+		q.canUseTimers = q.canUseTimers || acquire.lookupValue("Expected-SHA256") != ""
 		q.retries[outputPath] = retryState{failureCount: q.retries[outputPath].failureCount}
 		q.canAddItems = q.canAddItems || d.usesMirrorList()
 	}

@@ -40,8 +40,7 @@ func (m *method) followRedirect(d *download, redirect message) {
 	}
 	d.stockFailure = redirect
 	if d.isRetryable {
-		d.SourceTimeout = 0
-		m.repeatAtPeer(d)
+		m.retryAfterMirrorFailure(d)
 		return
 	}
 	m.useOrigin(d)

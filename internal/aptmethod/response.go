@@ -81,7 +81,7 @@ func (m *method) deliverFile(d *download, response *http.Response) error {
 		expectedHash = ""
 		os.Remove(outputPath) // apt leaves the file after a failed copy.
 		if !m.reserveIndexSpace(d, response.ContentLength) {
-			// The mirror's compressed index needs less space. If the mirror fails, the uncompressed one may still fit.
+			// The mirror's compressed index needs less space. If no server has it, the uncompressed one may still fit.
 			d.isRetryable, d.lacksIndexSpace = true, true
 			m.useStockMethod(d)
 			return nil

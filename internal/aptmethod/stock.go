@@ -233,12 +233,28 @@ func (m *method) handleMirrorMessage(d *download, received message) {
 	case !received.hasStatus(statusFailure) && !received.hasStatus(statusDone), isAbsentReleaseFile:
 		m.toApt.writeMessage(received)
 	case d.isRetryable && received.hasStatus(statusFailure), d.lacksIndexSpace:
-		d.stockFailure, d.SourceTimeout = received, 0
-		m.repeatAtPeer(d)
+		d.stockFailure = received
+		m.retryAfterMirrorFailure(d)
 	default:
 		d.stockFailure = received
 		m.handleMirrorFailure(d)
 	}
+}
+
+// retryAfterMirrorFailure repeats d at the peer, without a source timeout. If d.lacksIndexSpace is set, it first asks
+// the origin for the compressed index. It does not block.
+func (m *method) retryAfterMirrorFailure(d *download) {
+	d.SourceTimeout = 0
+	if !d.lacksIndexSpace {
+		m.repeatAtPeer(d)
+		return
+	}
+	go func() {
+		uri := m.findOriginURI(d, true)
+		if uri == "" || !m.probeOrigin() || !m.deliverOriginFile(d, m.downloadOriginFile(d, uri, false)) {
+			m.repeatAtPeer(d)
+		}
+	}()
 }
 
 // handleMirrorFailure finishes a download that neither the peer nor apt's mirror has delivered.

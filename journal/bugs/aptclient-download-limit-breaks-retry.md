@@ -7,6 +7,7 @@
   undo that. The first requests thus share one process, and later ones go to one for each host. The timer request reached another process
   than the one that had made it.
 - **Fix:** The method requests no timer if its scheme has a `Dl-Limit`, unless `Acquire::Queue-Mode` is `access`.
+  `lowspace-download-limit-stalls-apt` narrows that rule.
 - **Still open:** With a limit, apt 2.6 deadlocks if a dead mirror's host has a second repository, as it did before this fix.
   `failover-second-repository-stalls-apt.py --download-limit` is an expected failure. A timer that any process answers was considered and not
   built: added to a queue that has only delayed retries, it would cause the deadlock itself.

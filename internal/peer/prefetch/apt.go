@@ -53,9 +53,14 @@ func (q AptQuery) Run(ctx context.Context) (Plan, error) {
 	if err != nil {
 		return Plan{}, err
 	}
+	unknownTargets := slices.DeleteFunc(slices.Clone(targets), func(target aptconfig.IndexTarget) bool {
+		return !hasUnknownMirrors(target.RepositoryURI)
+	})
 	targets = slices.DeleteFunc(targets, func(target aptconfig.IndexTarget) bool { return !q.needsTarget(target) })
 	if len(targets) == 0 {
-		// The sources may be unreadable, so the URLs of "pkgswarm apt enable" decide the restrictions.
+		// The archive's source may be unreadable, or be one of unknownTargets.
+		// Those and the URLs of "pkgswarm apt enable" decide the restrictions.
+		targets = unknownTargets
 		for _, archiveURL := range configuration.Settings().ArchiveURLs {
 			targets = append(targets, aptconfig.IndexTarget{RepositoryURI: archiveURL})
 		}
@@ -145,9 +150,7 @@ func (q AptQuery) buildPlan(
 			}
 		}
 		for _, location := range aptconfig.ListLocations(target.RepositoryURI) {
-			// The mirrors of a remote list are unknown, and may use https.
-			isRemoteList := strings.HasPrefix(location, "mirror") && !strings.HasPrefix(location, "mirror+file:")
-			if isRemoteList || strings.Contains(location, "https:") {
+			if hasUnknownMirrors(location) || strings.Contains(location, "https:") {
 				scheme = "https"
 			}
 		}
@@ -157,4 +160,9 @@ func (q AptQuery) buildPlan(
 	plan.RequiresTLS = scheme == "https"
 	plan.MaxRate = configuration.DownloadLimit(scheme)
 	return plan
+}
+
+// hasUnknownMirrors reports whether repositoryURI is a remote or unreadable mirror list, whose mirrors may use https.
+func hasUnknownMirrors(repositoryURI string) bool {
+	return strings.HasPrefix(repositoryURI, "mirror") && len(aptconfig.ListLocations(repositoryURI)) == 1
 }
