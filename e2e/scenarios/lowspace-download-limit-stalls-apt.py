@@ -3,12 +3,15 @@
 
 Trigger: apt 2.6 has a Dl-Limit and one repository, whose mirror refuses connections. The file system of its lists has room for
 1.3 times the total size of three indexes. The peer is healthy.
+With --stopped-origin, the origin stops once the peer has the indexes, so it cannot supply their compressed form.
 Expected: `apt-get update` ends within 45 s, with any exit code, on eight machines.
 --control leaves out `pkgswarm apt enable`.
 """
+# variants: --stopped-origin
 
 from lib import IS_CONTROL
 
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from lib.client import run_check, start_site
@@ -26,6 +29,10 @@ def check_promise():
     with start_site() as site:
         site.publish_suite([("hello", "1", 1000)], indexes=INDEXES)
         peer, machines = site.start_peer(), [site.create_machine("bookworm") for _ in range(8)]
+        if "--stopped-origin" in sys.argv:
+            site.create_machine("trixie").enable_peer(peer).require_success(
+                f"apt-get update --error-on=any -o Acquire::Languages={','.join(PACKAGE_COUNTS)}")
+            site.cluster.origin.kill_process()
         for machine in machines:
             machine.write_file("etc/apt/sources.list", f"deb {SOURCE_URI} stable main\n")
             machine.write_file("etc/apt/apt.conf.d/50limit",

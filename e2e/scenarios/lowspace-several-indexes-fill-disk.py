@@ -36,6 +36,8 @@ def check_promise():
         def create_machine(release):
             machine = site.create_machine(release)
             machine.write_file("etc/apt/apt.conf.d/50languages", f'Acquire::Languages "{",".join(LANGUAGES)}";\n')
+            # On a loaded host, the probe of the origin can exceed a fifth of the default timeout.
+            machine.write_file("etc/apt/apt.conf.d/50timeout", 'Acquire::pkgswarm::Timeout "20";\n')
             return machine
 
         if "--stopped-origin" in sys.argv:
