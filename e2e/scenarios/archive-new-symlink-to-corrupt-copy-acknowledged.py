@@ -9,9 +9,9 @@ Expected: the origin serves the new path without the archive directory.
 from lib import IS_CONTROL
 
 import http.client
-import shutil
 import time
 
+from lib.cluster import remove_tree
 from lib.apt import write_suite
 from lib.publish import corrupt_stored_copy, fetch_response, run_check, start_server_cluster
 
@@ -30,7 +30,7 @@ def check_promise():
         else:
             (cluster.archive_directory / ADDED_PATH).symlink_to("hello_1.0_all.deb")
         generation = cluster.publish_once()["generation"]
-        shutil.rmtree(cluster.archive_directory)
+        remove_tree(cluster.archive_directory)
         try:
             is_intact = fetch_response(cluster.origin, ADDED_PATH) == (200, content)
         except http.client.HTTPException:

@@ -10,10 +10,9 @@ from lib import IS_CONTROL
 
 import hashlib
 import http.client
-import shutil
 
 from lib.apt import write_suite
-from lib.cluster import wait_until
+from lib.cluster import remove_tree, wait_until
 from lib.operations import is_reached
 from lib.publish import corrupt_stored_copy, fetch_response, restart_node, run_check, start_server_cluster
 
@@ -57,7 +56,7 @@ def check_promise():
         origin.arguments += ("--scrub-interval", "1s")
         restart_node(origin)
         repairs["scrub"] = is_reached(lambda: is_stored("scrub"), 30)
-        shutil.rmtree(cluster.archive_directory)
+        remove_tree(cluster.archive_directory)
         is_complete = all(map(is_served, NAMES))
         return all(repairs.values()) and is_complete and not wrong_responses, (
             f"repaired: {repairs}; served without the archive: {is_complete}; wrong responses: {wrong_responses}")

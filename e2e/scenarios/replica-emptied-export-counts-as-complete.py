@@ -8,10 +8,9 @@ The control deletes the whole directory.
 
 from lib import IS_CONTROL
 
-import shutil
 import time
 
-from lib.cluster import start_cluster
+from lib.cluster import remove_tree, start_cluster
 from lib.store import becomes_true, run_check, start_replica, wait_for_export
 
 
@@ -21,7 +20,7 @@ def check_promise():
         replica = start_replica(cluster, "replica")
         wait_for_export(replica, cluster.publish_archive())
         time.sleep(3)
-        shutil.rmtree(replica.export_directory if IS_CONTROL else replica.export_directory / "pool")
+        remove_tree(replica.export_directory if IS_CONTROL else replica.export_directory / "pool")
         path = replica.export_directory / "pool/a_1_all.deb"
         becomes_true(path.exists, 50, 0.5)
         generation = replica.get_status().get("exported_generation")

@@ -12,11 +12,10 @@ Expected: every content of the copy is still in it or beside it. The control cop
 from lib import IS_CONTROL
 
 import os
-import shutil
 import sys
 import time
 
-from lib.cluster import generate_content, run_command, start_cluster
+from lib.cluster import generate_content, remove_tree, run_command, start_cluster
 from lib.store import becomes_true, read_if_present, run_check, start_replica, wait_for_export
 
 LIVE_PATH = "pool/live_1_all.deb"
@@ -42,7 +41,7 @@ def check_promise():
             for _ in range(2):
                 wait_for_export(upstream, cluster.publish_archive())
                 run_command("cp", "-a", f"{upstream.export_directory}/.", copy_directory)
-                shutil.rmtree(cluster.archive_directory)
+                remove_tree(cluster.archive_directory)
                 cluster.write_file(LIVE_PATH, b"published build")
         if "--linked-backup" in sys.argv:
             run_command("cp", "-al", copy_directory, cluster.directory / "backup")

@@ -7,10 +7,9 @@ Expected: the status never names a missing export, and the export returns. The c
 
 from lib import IS_CONTROL
 
-import shutil
 import time
 
-from lib.cluster import start_cluster
+from lib.cluster import remove_tree, start_cluster
 from lib.store import becomes_true, read_if_present, run_check, start_replica, wait_for_export
 
 
@@ -23,7 +22,7 @@ def check_promise():
             wait_for_export(replica, generation)
             time.sleep(2)
             if not IS_CONTROL:
-                shutil.rmtree(replica.export_directory)
+                remove_tree(replica.export_directory)
             if requests_status and replica.get_status()["exported_generation"] and not path.exists():
                 return False, "the status names a deleted export"
             if not becomes_true(lambda: read_if_present(path) == content, 30):
