@@ -33,13 +33,17 @@ def check_promise(swarm):
         swarm.archive_directory = disk.mount_directory / "archive"
         swarm.start_servers(origin_arguments=("--delta-threads", "0"))
         swarm.publish_archive([("hello", "1", 600_000)])
-        swarm.write_archive([("hello", "2", 600_000)])
-        disk.discard_free_blocks()
-        if not IS_CONTROL:
-            disk.exhaust_pool()
-        print(format_output(swarm.origin.try_command("publish", swarm.archive_directory)))
-        if not IS_CONTROL:
-            disk.extend_pool()
+        for version in range(2, 12):  # The objects may get blocks that are still provisioned.
+            swarm.write_archive([("hello", str(version), 600_000)])
+            disk.discard_free_blocks()
+            if not IS_CONTROL:
+                disk.exhaust_pool()
+            result = swarm.origin.try_command("publish", swarm.archive_directory)
+            print(format_output(result))
+            if not IS_CONTROL:
+                disk.extend_pool()
+            if result.returncode != 0:
+                break
         if "--restart" in sys.argv:
             swarm.origin.stop_process()
             swarm.origin.start_process()
