@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"pkgswarm/internal/aptmethod"
+	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/testing/testbed"
 )
 
@@ -44,7 +44,7 @@ func TestAptRefusesAWithdrawnPackageThatItsMirrorsHave(t *testing.T) {
 		}
 		waitForWithdrawalCount := func(expected int) {
 			c.waitUntil("the peer has the current withdrawals", func() bool {
-				return len(aptmethod.ReadOverrides(c.peer.StateDirectory).Withdrawals) == expected
+				return len(aptprotocol.ReadOverrides(c.peer.StateDirectory).Withdrawals) == expected
 			})
 		}
 		withGatewayOnly.requireSuccess(download)
@@ -71,7 +71,7 @@ func TestAptStaysOnTheHeldGeneration(t *testing.T) {
 		const showPolicy = "apt-get -qq update; apt-cache policy tool"
 		expected := m.requireSuccess(showPolicy)
 		c.runCommand(c.peer, "hold")
-		c.waitUntil("the hold is saved", func() bool { return aptmethod.ReadOverrides(c.peer.StateDirectory).IsOnHold })
+		c.waitUntil("the hold is saved", func() bool { return aptprotocol.ReadOverrides(c.peer.StateDirectory).IsOnHold })
 		c.copyGeneration("2")
 		c.publishDirectory()
 		requireEqual(c.t, "policy on hold", expected, m.requireSuccess(showPolicy))
@@ -169,7 +169,7 @@ func TestCutOffPeerRefusesAPartlyStoredFileWithAStatusCode(t *testing.T) {
 	s.requireNoError(peer.Stop())
 	s.requireNoError(peer.Start(s.ctx))
 	query := "?timeout=100ms&sha256=" + s.listFiles(peer)[sharedPath].SHA256
-	s.requireStatusCode(peer, aptmethod.PathPrefix[1:]+sharedPath+query, http.StatusServiceUnavailable)
+	s.requireStatusCode(peer, aptprotocol.PathPrefix[1:]+sharedPath+query, http.StatusServiceUnavailable)
 }
 
 func TestPrefetchStoresWhatAptWouldDownload(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,17 +14,10 @@ import (
 	"time"
 
 	"pkgswarm/internal/aptconfig"
-	"pkgswarm/internal/testing/testcheck"
+	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/aptmethod/withdrawal"
+	"pkgswarm/internal/format/aptprotocol"
 )
-
-func TestRequestSurvivesEncoding(t *testing.T) {
-	expected := Request{Path: "pool/a b+%3a?#\r\n.deb", SHA256: "00", RequiresTLS: true, MaxRate: 1, SourceTimeout: 1e9}
-	target, err := url.ParseRequestURI(expected.formatTarget())
-	testcheck.RequireNoError(t, err)
-	if actual := ParseRequest(target); actual != expected {
-		t.Errorf("expected %+v, actual %+v", expected, actual)
-	}
-}
 
 // deadlineConn calls onDeadline instead of setting a read deadline.
 type deadlineConn struct {
@@ -65,20 +57,20 @@ func TestInvalidResponseIsNeitherKeptNorReportedAsDone(t *testing.T) {
 		"wrong hash":             {"00", nil, "a"},
 		"oversized release file": {"", nil, "ab"},
 		// apt verifies only an index a second time.
-		"uncompressed source archive": {"00", http.Header{UncompressedHeader: {"true"}}, "a"},
+		"uncompressed source archive": {"00", http.Header{aptprotocol.UncompressedHeader: {"true"}}, "a"},
 	} {
 		var toApt strings.Builder
 		directory := t.TempDir()
-		acquire := newMessage(statusAcquire, "http://mirror.example/a.tar.xz").withHeader("Maximum-Size", "1").
-			withHeader("Filename", filepath.Join(directory, "a.tar.xz"))
+		acquire := child.NewMessage(child.StatusAcquire, "http://mirror.example/a.tar.xz").WithHeader("Maximum-Size", "1").
+			WithHeader("Filename", filepath.Join(directory, "a.tar.xz"))
 		response := &http.Response{
 			StatusCode: http.StatusOK, Header: test.header,
 			ContentLength: int64(len(test.body)), Body: io.NopCloser(strings.NewReader(test.body)),
 		}
-		d := &download{Request: Request{SHA256: test.expectedHash}, acquire: acquire}
+		d := &download{Request: aptprotocol.Request{SHA256: test.expectedHash}, acquire: acquire}
 		err := newMethod("http", nil, &toApt, io.Discard).handleResponse(d, response)
 		entries, _ := os.ReadDir(directory)
-		if err == nil || len(entries) > 0 || strings.Contains(toApt.String(), statusDone) {
+		if err == nil || len(entries) > 0 || strings.Contains(toApt.String(), child.StatusDone) {
 			t.Errorf("%s: expected only an error, actual error %v, files %v, messages %q", name, err, entries, &toApt)
 		}
 	}
@@ -96,10 +88,11 @@ func TestHoldKeepsEveryUnhashedIndexOfTheArchiveFromTheStockMethod(t *testing.T)
 	} {
 		var toStockMethod strings.Builder
 		m := newMethod("http", nil, io.Discard, &toStockMethod)
+		m.withdrawals = withdrawal.NewCheck("")
 		m.settings.ArchiveURLs = aptconfig.ArchiveURLs{"http://mirror.example", listURI}
-		m.readOverrides = func() Overrides { return Overrides{IsOnHold: true} }
-		m.handleAptMessage(newMessage(statusAcquire, test.uri).withHeader("Index-File", "true").
-			withHeader("Target-Repo-URI", test.repositoryURI))
+		m.readOverrides = func() aptprotocol.Overrides { return aptprotocol.Overrides{IsOnHold: true} }
+		m.handleAptMessage(child.NewMessage(child.StatusAcquire, test.uri).WithHeader("Index-File", "true").
+			WithHeader("Target-Repo-URI", test.repositoryURI))
 		if isHeld := toStockMethod.Len() == 0; isHeld != test.isHeld {
 			t.Errorf("%s is held: expected %t, actual %t", test.uri, test.isHeld, isHeld)
 		}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/format/aptprotocol"
 )
 
 const (
@@ -39,7 +40,7 @@ type gatewayClient struct {
 	handleResponse func(*download, *http.Response) error
 	// handleFailure receives each download that the peer will not deliver.
 	handleFailure func(*download)
-	readOverrides func() Overrides
+	readOverrides func() aptprotocol.Overrides
 	installation  *installation
 	// isDisabled makes every download fail without a connection.
 	isDisabled bool
@@ -89,7 +90,7 @@ func (c *gatewayClient) useConnection(ctx context.Context, first *download) (isU
 	connection.Close()
 
 	isUsable = !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, errReleaseRefused) &&
-		!errors.Is(err, errNotThePeer)
+		!errors.Is(err, aptprotocol.ErrNotThePeer)
 	for ; failed != nil; failed = <-unanswered {
 		failed.connectionFailureCount++
 		if isUsable && failed.connectionFailureCount < maxConnectionFailureCount {
@@ -107,7 +108,7 @@ func (c *gatewayClient) sendRequests(
 ) {
 	defer close(unanswered)
 	packageCount, estimateSpace := 0, sync.OnceValue(c.installation.estimateSpace)
-	for extraHeader := ChallengeHeader + ": " + challenge + "\r\n"; ; extraHeader = "" {
+	for extraHeader := aptprotocol.ChallengeHeader + ": " + challenge + "\r\n"; ; extraHeader = "" {
 		if newCount := c.installation.waitForBatch(packageCount); newCount != packageCount {
 			packageCount, estimateSpace = newCount, sync.OnceValue(c.installation.estimateSpace)
 		}
@@ -115,7 +116,7 @@ func (c *gatewayClient) sendRequests(
 		if !next.isIndex() && next.stockFailure == "" {
 			request.RequiredSpace = estimateSpace()
 		}
-		target := request.formatTarget()
+		target := request.FormatTarget()
 		if next.usesPlainPath {
 			target = (&url.URL{Path: "/" + next.Path}).RequestURI()
 		}
@@ -141,7 +142,7 @@ func (c *gatewayClient) receiveResponses(
 		response, err := http.ReadResponse(reader, nil)
 		if err == nil && needsSignature {
 			needsSignature = false
-			err = verifyChallenge(c.readOverrides().GatewayKey, challenge, response.Header.Get(SignatureHeader))
+			err = aptprotocol.VerifyChallenge(c.readOverrides().GatewayKey, challenge, response.Header.Get(aptprotocol.SignatureHeader))
 		}
 		if err == nil {
 			err = c.handleResponse(d, response)
@@ -161,40 +162,11 @@ func (c *gatewayClient) runHealthChecks(ctx context.Context, connection idleTime
 		case <-ctx.Done():
 			return
 		case <-ticks:
-			if CheckHealth(ctx, c.address) == nil {
+			if aptprotocol.CheckHealth(ctx, c.address) == nil {
 				connection.extendDeadline()
 			}
 		}
 	}
-}
-
-// CheckHealth returns an error unless the peer with gatewayAddress answers its health check. It uses no proxy.
-func CheckHealth(ctx context.Context, gatewayAddress string) error {
-	return copyResource(ctx, io.Discard, "http://"+gatewayAddress+"/-/healthz")
-}
-
-// CopyOverrides writes the withdrawals of the peer with gatewayAddress to output, in the format of [Overrides].
-func CopyOverrides(ctx context.Context, output io.Writer, gatewayAddress string) error {
-	ctx, cancel := context.WithTimeout(ctx, aptconfig.Configuration{}.PeerTimeout())
-	defer cancel()
-	return copyResource(ctx, output, "http://"+gatewayAddress+OverridesPath)
-}
-
-func copyResource(ctx context.Context, output io.Writer, resourceURL string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, resourceURL, nil)
-	if err != nil {
-		return err
-	}
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("status %s", response.Status)
-	}
-	_, err = io.Copy(output, io.LimitReader(response.Body, maxOverridesSize))
-	return err
 }
 
 // idleTimeoutConn fails a read that blocks for timeout, unless extendDeadline is called meanwhile.

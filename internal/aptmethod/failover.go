@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/url"
 	"os"
@@ -17,11 +16,9 @@ import (
 	"time"
 
 	"pkgswarm/internal/aptconfig"
-	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/format/aptprotocol"
 )
-
-// maxMirrorListSize limits the decompressed list. apt limits the file to 1 MiB.
-const maxMirrorListSize = 16 << 20
 
 // failoverTracker finds out which mirrors of a list apt has tried for a file. apt does not tell that, and starts one
 // method for each host, so each method answers its siblings on a socket. It is safe for concurrent use.
@@ -93,7 +90,7 @@ func (t *failoverTracker) recordOriginDeferral(d *download) {
 func (t *failoverTracker) updateAttempts(d *download, update func(*hostAttempts)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	outputPath := d.acquire.lookupValue("Filename")
+	outputPath := d.acquire.LookupValue("Filename")
 	attempts := t.attempts[outputPath]
 	update(&attempts)
 	t.attempts[outputPath] = attempts
@@ -134,12 +131,12 @@ func (t *failoverTracker) queryState(d *download) (state failoverState) {
 	// Concurrent queries for a whole upgrade could exceed a socket's backlog.
 	t.queryMutex.Lock()
 	defer t.queryMutex.Unlock()
-	repositoryURI := d.acquire.lookupValue("Target-Repo-URI")
+	repositoryURI := d.acquire.LookupValue("Target-Repo-URI")
 	// An unreadable list has no next mirror.
-	mirrors, _ := readMirrorList(aptconfig.LocateMirrorList(t.listsDirectory, repositoryURI))
+	mirrors, _ := aptprotocol.ReadMirrorList(aptconfig.LocateMirrorList(t.listsDirectory, repositoryURI))
 	canTrackAttempts := readPIDNamespace() != "" && !t.hasListenFailed.Load()
 	for _, mirror := range mirrors {
-		if !canFetchFile(mirror.URI) || !mirror.MatchesRequest(d.acquire.lookupValue) {
+		if !child.CanFetchFile(mirror.URI) || !mirror.MatchesRequest(d.acquire.LookupValue) {
 			continue
 		}
 		if strings.HasPrefix(mirror.URI, "file:") {
@@ -149,7 +146,7 @@ func (t *failoverTracker) queryState(d *download) (state failoverState) {
 			}
 			continue
 		}
-		attempts, err := queryAttempts(mirror.URI, d.acquire.lookupValue("Filename"))
+		attempts, err := queryAttempts(mirror.URI, d.acquire.LookupValue("Filename"))
 		state.isOriginDeferred = state.isOriginDeferred || attempts.IsOriginDeferred
 		isAtMirror := func(uri string) bool {
 			_, isFound := aptconfig.ArchiveURLs{mirror.URI}.FindPath("", uri)
@@ -164,22 +161,4 @@ func (t *failoverTracker) queryState(d *download) (state failoverState) {
 		state.isHostListed = state.isHostListed || formatFailoverAddress(mirror.URI) == formatFailoverAddress(d.uri())
 	}
 	return state
-}
-
-func readMirrorList(listPath string) ([]aptconfig.Mirror, error) {
-	file, err := os.Open(listPath)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	decoder, err := debian.DecompressAsApt(listPath, file)
-	if err != nil {
-		return nil, err
-	}
-	defer decoder.Close()
-	content, err := io.ReadAll(io.LimitReader(decoder, maxMirrorListSize))
-	if err != nil {
-		return nil, err
-	}
-	return aptconfig.ParseMirrorList(string(content)), nil
 }

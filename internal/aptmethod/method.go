@@ -14,42 +14,38 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"os/user"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/aptmethod/withdrawal"
+	"pkgswarm/internal/format/aptprotocol"
 )
-
-// sourceTimeoutDivisor derives [Request.SourceTimeout] from the peer timeout: 0.8 s from the default of 4 s.
-const sourceTimeoutDivisor = 5
 
 // method is the state of one process. Its goroutines end with the process.
 type method struct {
-	stockFetcher
+	child.Fetcher
 	settings aptconfig.Settings
 	// firstMessage has apt's configuration.
-	firstMessage message
+	firstMessage child.Message
 	// requestTemplate has the fields that all requests share.
-	requestTemplate Request
+	requestTemplate aptprotocol.Request
 	toApt           *aptQueue
-	stock           *stockClient
+	stock           *child.Client
 	gateway         *gatewayClient
-	readOverrides   func() Overrides
+	readOverrides   func() aptprotocol.Overrides
 
 	// tlsStock is apt's https method, for a comparison with the mirror. It is stock in a process for https.
-	tlsStock *stockClient
+	tlsStock *child.Client
 	// redirectStocks reach the hosts to which the mirror redirects a source package, and mirrors that need auth.conf.
-	redirectStocks *stockPool
-	// queryStocks is nil, or replaces redirectStocks in the query for withdrawals, which interrupts it.
-	queryStocks *stockPool
+	redirectStocks *child.Pool
 	// originStocks reach the origin. After a failed connection, a stock method also fails requests to other hosts.
-	originStocks *stockPool
+	originStocks *child.Pool
 	originProbe  originProbe
 	failover     failoverTracker
 	transfers    transferScheduler
@@ -66,22 +62,18 @@ type method struct {
 	// servedReleases maps the path of each release file that the peer has delivered to its detached signature.
 	servedReleases sync.Map
 
-	// isPeerIsolated asks the peer at its first call.
-	isPeerIsolated func() bool
-	// withdrawalFetch sets missedWithdrawals, which has the format of [Overrides.Withdrawals].
-	withdrawalFetch   sync.Once
-	missedWithdrawals map[string]string
+	withdrawals *withdrawal.Check
 }
 
 // download is a request of apt that goes to the peer. One goroutine owns it at a time.
 type download struct {
-	Request
-	acquire message
+	aptprotocol.Request
+	acquire child.Message
 	// connectionFailureCount counts the connections to the gateway that ended before the response.
 	connectionFailureCount int
 	// stockFailure is empty unless the stock method has failed, has delivered other content,
 	// or has answered with a redirect that a request to the origin may precede.
-	stockFailure message
+	stockFailure child.Message
 	// isAbsentFromRedirectTarget is set if this process has followed that redirect to a host that lacks the file.
 	isAbsentFromRedirectTarget bool
 	// isRetryable is set if the peer gets the download again after a failure of the stock method.
@@ -111,57 +103,53 @@ type download struct {
 // sent already. Run drops the process's privileges, and the process must exit when it returns.
 func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) error {
 	fromApt := bufio.NewReader(input)
-	firstMessage, err := readMessage(fromApt)
+	firstMessage, err := child.ReadMessage(fromApt)
 	if errors.Is(err, io.EOF) {
 		return nil // apt starts each method once only to read its capabilities.
 	}
-	if err != nil || !firstMessage.hasStatus(statusConfiguration) {
-		return errors.Join(fmt.Errorf("first message: expected %q, actual %.40q", statusConfiguration, firstMessage),
+	if err != nil || !firstMessage.HasStatus(child.StatusConfiguration) {
+		return errors.Join(fmt.Errorf("first message: expected %q, actual %.40q", child.StatusConfiguration, firstMessage),
 			err)
 	}
-	configuration := firstMessage.parseConfiguration()
+	configuration := firstMessage.ParseConfiguration()
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The stock methods start with this process's privileges, to open auth.conf before they drop them.
-	stockMethod, err := startStockMethod(configuration, scheme)
+	stockMethod, err := child.StartProcess(configuration, scheme)
 	if err != nil {
 		return err
 	}
-	defer stockMethod.stop()
-	m := newMethod(scheme, configuration, output, stockMethod.input)
-	m.firstMessage = firstMessage
-	m.originStocks = &stockPool{configuration: configuration, firstMessage: firstMessage, onExit: cancel}
-	defer m.originStocks.stop()
-	m.redirectStocks = &stockPool{configuration: configuration, firstMessage: firstMessage, onExit: cancel}
-	defer m.redirectStocks.stop()
-	m.originProbe.stocks = &stockPool{configuration: configuration, firstMessage: firstMessage, onExit: cancel}
-	defer m.originProbe.stocks.stop()
-	if err := errors.Join(m.startOriginMethods(), m.redirectStocks.loadCredentials()); err != nil {
+	defer stockMethod.Stop()
+	m := newMethod(scheme, configuration, output, stockMethod.Input)
+	m.firstMessage, m.withdrawals = firstMessage, withdrawal.NewCheck(firstMessage)
+	defer m.withdrawals.Close()
+	m.originStocks = child.NewPool(firstMessage, cancel)
+	defer m.originStocks.Stop()
+	m.redirectStocks = child.NewPool(firstMessage, cancel)
+	defer m.redirectStocks.Stop()
+	m.originProbe.stocks = child.NewPool(firstMessage, cancel)
+	defer m.originProbe.stocks.Stop()
+	if err := errors.Join(m.startOriginMethods(), m.redirectStocks.LoadCredentials()); err != nil {
 		return err
 	}
 	if scheme != "https" {
-		tlsMethod, err := startStockMethod(configuration, "https")
+		tlsMethod, err := child.StartProcess(configuration, "https")
 		if err != nil {
 			return err
 		}
-		defer tlsMethod.stop()
-		m.tlsStock = tlsMethod.newPrivateClient(firstMessage, cancel)
-	}
-	if configuration.IsDownloadCommand() {
-		m.queryStocks = newTemporaryPool(firstMessage)
-		_ = m.queryStocks.loadCredentials() // The downloads do not depend on these processes.
-		defer m.queryStocks.stop()
+		defer tlsMethod.Stop()
+		m.tlsStock = tlsMethod.NewPrivateClient(firstMessage, cancel)
 	}
 	if err := configuration.RepairLists(); err != nil {
 		fmt.Fprintln(os.Stderr, "pkgswarm:", err)
 	}
 	// fakeroot lets only the stock method change its user. Outside the sandbox, this process reads no network data.
-	m.gateway.isDisabled = dropPrivileges(configuration.Lookup("APT::Sandbox::User")) != nil
-	m.stock.writeMessage(firstMessage)
+	m.gateway.isDisabled = child.DropPrivileges(configuration.Lookup("APT::Sandbox::User")) != nil
+	m.stock.WriteMessage(firstMessage)
 	go m.gateway.runDownloads(ctx)
-	go handleMessages(fromApt, m.handleAptMessage, cancel)
-	go handleMessages(stockMethod.output, m.handleStockMessage, cancel)
+	go child.HandleMessages(fromApt, m.handleAptMessage, cancel)
+	go child.HandleMessages(stockMethod.Output, m.handleStockMessage, cancel)
 	<-ctx.Done()
 	return nil
 }
@@ -170,20 +158,19 @@ func newMethod(scheme string, configuration aptconfig.Configuration, toApt, toSt
 	settings := configuration.Settings()
 	m := &method{
 		settings: settings,
-		requestTemplate: Request{
+		requestTemplate: aptprotocol.Request{
 			RequiresTLS:   scheme == "https",
 			MaxRate:       configuration.DownloadLimit(scheme),
-			SourceTimeout: configuration.PeerTimeout() / sourceTimeoutDivisor,
+			SourceTimeout: configuration.PeerTimeout() / aptprotocol.SourceTimeoutDivisor,
 			CanCompare:    true,
 		},
 		toApt:         newAptQueue(toApt, configuration.ReadRetryPolicy(), configuration.HasStableQueues(scheme)),
-		stock:         newStockClient(toStockMethod),
-		readOverrides: newOverridesReader(settings.StateDirectory),
+		stock:         child.NewClient(toStockMethod),
+		readOverrides: aptprotocol.NewOverridesReader(settings.StateDirectory),
 	}
 	m.tlsStock, m.retryPolicy = m.stock, configuration.ReadRetryPolicy()
-	m.proxies.Configuration, m.fetchOriginURL = configuration, sync.OnceValue(m.requestOriginURL)
+	m.Proxies.Configuration, m.fetchOriginURL = configuration, sync.OnceValue(m.requestOriginURL)
 	m.failover.listsDirectory, m.failover.attempts = configuration.ListsDirectory(), map[string]hostAttempts{}
-	m.isPeerIsolated = sync.OnceValue(m.requestPeerIsolation)
 	m.failover.archiveURLs = settings.ArchiveURLs
 	m.outage.timeout = configuration.ReadTransferTimeout(scheme)
 	m.transfers.isEnabled = m.requestTemplate.MaxRate > 0
@@ -199,7 +186,9 @@ func newMethod(scheme string, configuration aptconfig.Configuration, toApt, toSt
 			return err
 		},
 		handleFailure: func(d *download) {
-			m.handlePeerFailure(d)
+			if m.gateway.isDisabled || !m.refuseWithdrawn(d, withdrawal.PeerSilent) {
+				m.useStockMethod(d)
+			}
 			m.transfers.finishTransfer()
 		},
 		readOverrides: m.readOverrides,
@@ -208,52 +197,17 @@ func newMethod(scheme string, configuration aptconfig.Configuration, toApt, toSt
 	return m
 }
 
-// dropPrivileges switches a root process to userName, which apt leaves empty to disable its sandbox.
-func dropPrivileges(userName string) error {
-	if userName == "" || userName == "root" || os.Getuid() != 0 {
-		return nil
-	}
-	account, err := user.Lookup(userName)
-	if err != nil {
-		return err
-	}
-	userID, userError := strconv.Atoi(account.Uid)
-	groupID, groupError := strconv.Atoi(account.Gid)
-	if err := errors.Join(userError, groupError); err != nil {
-		return err
-	}
-	if err := syscall.Setgroups([]int{groupID}); err != nil {
-		return err
-	}
-	if err := syscall.Setgid(groupID); err != nil {
-		return err
-	}
-	return syscall.Setuid(userID)
-}
-
-// handleMessages calls handleMessage for each message of input, and then onEnd.
-func handleMessages(input *bufio.Reader, handleMessage func(message), onEnd func()) {
-	defer onEnd()
-	for {
-		received, err := readMessage(input)
-		if err != nil {
-			return
-		}
-		handleMessage(received)
-	}
-}
-
-func (m *method) handleAptMessage(received message) {
-	if !received.hasStatus(statusAcquire) {
-		m.stock.writeMessage(received)
+func (m *method) handleAptMessage(received child.Message) {
+	if !received.HasStatus(child.StatusAcquire) {
+		m.stock.WriteMessage(received)
 		return
 	}
 	if !m.toApt.acceptRequest(received) {
 		return
 	}
 	d := &download{Request: m.requestTemplate, acquire: received}
-	d.SHA256 = strings.ToLower(received.lookupValue("Expected-SHA256"))
-	archivePath, isInArchive := m.settings.ArchiveURLs.FindPath(received.lookupValue("Target-Repo-URI"), d.uri())
+	d.SHA256 = strings.ToLower(received.LookupValue("Expected-SHA256"))
+	archivePath, isInArchive := m.settings.ArchiveURLs.FindPath(received.LookupValue("Target-Repo-URI"), d.uri())
 	d.Path = archivePath
 	m.failover.recordRequest(d)
 	needsRequeue := m.gateway.installation.recordRequest(d)
@@ -290,68 +244,78 @@ func (m *method) isReleaseFileOfPeer(archivePath string) bool {
 	}
 }
 
-func (m *method) handleStockMessage(received message) {
-	if !received.hasStatus(statusCapabilities) && !m.stock.dispatchMessage(received) {
-		m.toApt.writeMessage(received)
+func (m *method) handleStockMessage(received child.Message) {
+	if !received.HasStatus(child.StatusCapabilities) && !m.stock.DispatchMessage(received) {
+		m.toApt.WriteMessage(received)
 	}
 }
 
 // reportDone passes done to apt, unless the file is withdrawn by now.
-func (m *method) reportDone(d *download, done message) {
-	withdrawals, hash := m.readOverrides().Withdrawals, d.SHA256
-	outputPath := done.lookupValue("Filename")
-	if hash == "" && len(withdrawals) > 0 && !d.isIndex() {
-		hash = hashFile(outputPath)
-	}
-	if reason, isWithdrawn := withdrawals[hash]; isWithdrawn {
-		os.Remove(outputPath)
+func (m *method) reportDone(d *download, done child.Message) {
+	file := d.describeFile()
+	file.ContentPath = done.LookupValue("Filename")
+	if reason, isWithdrawn := m.withdrawals.FindWithdrawal(file, withdrawal.PeerNotAsked); isWithdrawn {
+		os.Remove(file.ContentPath)
 		m.reportWithdrawal(d, reason)
 		return
 	}
-	m.toApt.writeMessage(done)
+	m.toApt.WriteMessage(done)
+}
+
+// refuseWithdrawn fails d if it is withdrawn, and reports whether it did. It can block for the peer timeout.
+func (m *method) refuseWithdrawn(d *download, peerStatus withdrawal.PeerStatus) bool {
+	reason, isWithdrawn := m.withdrawals.FindWithdrawal(d.describeFile(), peerStatus)
+	if isWithdrawn {
+		m.reportWithdrawal(d, reason)
+	}
+	return isWithdrawn
+}
+
+func (d *download) describeFile() withdrawal.File {
+	return withdrawal.File{Acquire: d.acquire, Path: d.Path, SHA256: d.SHA256}
 }
 
 func (m *method) reportWithdrawal(d *download, reason string) {
 	d.removePeerPrefix()
-	text := "pkgswarm: " + WithdrawnError{reason}.Error()
-	m.toApt.writeMessage(newMessage(statusFailure, d.uri()).withHeader("Message", text))
+	text := "pkgswarm: " + aptprotocol.WithdrawnError{Reason: reason}.Error()
+	m.toApt.WriteMessage(child.NewMessage(child.StatusFailure, d.uri()).WithHeader("Message", text))
 }
 
-func (d *download) uri() string { return d.acquire.lookupValue("URI") }
+func (d *download) uri() string { return d.acquire.LookupValue("URI") }
 
 // belongsTo reports whether the file or its source is at one of archiveURLs.
 func (d *download) belongsTo(archiveURLs aptconfig.ArchiveURLs) bool {
-	repositoryURI := d.acquire.lookupValue("Target-Repo-URI")
+	repositoryURI := d.acquire.LookupValue("Target-Repo-URI")
 	if archiveURLs.ContainsSource(repositoryURI) {
 		return true
 	}
 	if d.usesMirrorList() && d.isIndex() && !d.hasExpectedHash() {
 		// The list may name another repository in a subdirectory of one of archiveURLs.
-		archiveURLs = archiveURLs.SelectSuiteRoots(repositoryURI, d.acquire.lookupValue("Target-Base-URI"), d.uri())
+		archiveURLs = archiveURLs.SelectSuiteRoots(repositoryURI, d.acquire.LookupValue("Target-Base-URI"), d.uri())
 	}
 	_, isFound := archiveURLs.FindPath(repositoryURI, d.uri())
 	return isFound
 }
 
 func (d *download) usesMirrorList() bool {
-	return strings.HasPrefix(d.acquire.lookupValue("Target-Repo-URI"), "mirror")
+	return strings.HasPrefix(d.acquire.LookupValue("Target-Repo-URI"), "mirror")
 }
 
 func (d *download) hasExpectedHash() bool {
-	return d.SHA256 != "" || d.acquire.lookupValue("Expected-SHA512") != ""
+	return d.SHA256 != "" || d.acquire.LookupValue("Expected-SHA512") != ""
 }
 
 // isMismatch reports whether done, a message of the stock method, has another hash than apt expects.
-func (d *download) isMismatch(done message) bool {
+func (d *download) isMismatch(done child.Message) bool {
 	return slices.ContainsFunc([]string{"SHA256", "SHA512"}, func(algorithm string) bool {
-		expected, actual := d.acquire.lookupValue("Expected-"+algorithm), done.lookupValue(algorithm+"-Hash")
+		expected, actual := d.acquire.LookupValue("Expected-"+algorithm), done.LookupValue(algorithm+"-Hash")
 		return expected != "" && actual != "" && !strings.EqualFold(expected, actual)
 	})
 }
 
 // isIndex reports whether the file is a release file, its signature or an index.
 func (d *download) isIndex() bool {
-	return d.acquire.lookupValue("Index-File") == "true" || path.Base(d.uri()) == "Release.gpg"
+	return d.acquire.LookupValue("Index-File") == "true" || path.Base(d.uri()) == "Release.gpg"
 }
 
 // packageSize returns the size that apt expects, or 0 for an index.
@@ -359,6 +323,6 @@ func (d *download) packageSize() int64 {
 	if d.isIndex() {
 		return 0
 	}
-	size, _ := strconv.ParseInt(d.acquire.lookupValue("Expected-Checksum-FileSize"), 10, 64)
+	size, _ := strconv.ParseInt(d.acquire.LookupValue("Expected-Checksum-FileSize"), 10, 64)
 	return size
 }

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/index"
 )
 
@@ -30,11 +32,11 @@ var missingFileReasons = []string{"HttpError403", "HttpError404", "HttpError410"
 // startOriginMethods must run before the process drops its privileges, so that the stock methods can open auth.conf.
 func (m *method) startOriginMethods() error {
 	if originURL := m.readOverrides().OriginURL; originURL != "" {
-		_, err := m.originStocks.selectClient(strings.HasPrefix(originURL, "https:"))
+		_, err := m.originStocks.SelectClient(strings.HasPrefix(originURL, "https:"))
 		return err
 	}
 	// Without the state directory, the origin's scheme is not known yet.
-	return m.originStocks.loadCredentials()
+	return m.originStocks.LoadCredentials()
 }
 
 // resolveOriginURL returns the origin's URL, or "". Without the state directory, it can block for the peer timeout.
@@ -48,9 +50,9 @@ func (m *method) resolveOriginURL() string {
 // requestOriginURL returns the origin's URL according to the gateway, or else to [SaveSwarmIdentity], or "".
 func (m *method) requestOriginURL() (originURL string) {
 	if !m.gateway.isDisabled {
-		originURL = fetchOverrides(context.Background(), m.gateway.address).OriginURL
+		originURL = aptprotocol.FetchOverrides(context.Background(), m.gateway.address).OriginURL
 	}
-	return cmp.Or(originURL, ReadOverrides(m.proxies.Configuration.LocateScripts()).OriginURL)
+	return cmp.Or(originURL, aptprotocol.ReadOverrides(m.Proxies.Configuration.LocateScripts()).OriginURL)
 }
 
 // parseOrigin returns originURL, and whether d may be requested there.
@@ -61,7 +63,7 @@ func (d *download) parseOrigin(originURL string) (origin *url.URL, isAllowed boo
 
 func (d *download) allowsClearText() bool {
 	// An http source may have redirected to https.
-	return !d.RequiresTLS || strings.HasPrefix(d.acquire.lookupValue("Target-Repo-URI"), "http:")
+	return !d.RequiresTLS || strings.HasPrefix(d.acquire.LookupValue("Target-Repo-URI"), "http:")
 }
 
 // mustFollowMirror reports whether the release file d has to come from apt's mirror. The peer's lists could
@@ -96,10 +98,10 @@ func (m *method) findOriginURI(d *download, prefersHash bool) string {
 // useOrigin asks the origin for a file that apt's mirror lacks, because lists from the peer can be ahead of
 // that mirror. In every other case, and if the origin fails too, apt gets the mirror's result.
 func (m *method) useOrigin(d *download) {
-	isMissing := d.stockFailure.hasStatus(statusDone) || d.isAbsentFromRedirectTarget ||
-		slices.Contains(missingFileReasons, d.stockFailure.lookupValue("FailReason"))
+	isMissing := d.stockFailure.HasStatus(child.StatusDone) || d.isAbsentFromRedirectTarget ||
+		slices.Contains(missingFileReasons, d.stockFailure.LookupValue("FailReason"))
 	if !isMissing && !d.usesMirrorList() {
-		m.toApt.writeMessage(d.stockFailure)
+		m.toApt.WriteMessage(d.stockFailure)
 		return
 	}
 	go func() {
@@ -114,7 +116,7 @@ func (m *method) useOrigin(d *download) {
 		canDefer := m.canDeferOrigin(d, failover)
 		// A firewall that blocks the trackers probably blocks the origin too.
 		if uri == "" || d.isAbsenceUnconfirmed && !failover.isOriginDeferred && !m.probeOrigin() {
-			m.toApt.writeMessage(d.stockFailure)
+			m.toApt.WriteMessage(d.stockFailure)
 			return
 		}
 		if canDefer && !m.probeOrigin() {
@@ -126,65 +128,67 @@ func (m *method) useOrigin(d *download) {
 			os.Remove(d.formatOriginOutputPath())
 			m.deferOrigin(d)
 		} else if !m.deliverOriginFile(d, result) {
-			m.toApt.writeMessage(d.stockFailure)
+			m.toApt.WriteMessage(d.stockFailure)
 		}
 	}()
 }
 
 // formatOriginOutputPath differs from apt's Filename, because the stock method would resume the mirror's bytes.
 func (d *download) formatOriginOutputPath() string {
-	return d.acquire.lookupValue("Filename") + ".origin"
+	return d.acquire.LookupValue("Filename") + ".origin"
 }
 
 // downloadOriginFile requests d from uri at the origin, and returns the result. See fetchFromOrigin for mustRetry.
-func (m *method) downloadOriginFile(d *download, uri string, mustRetry bool) message {
+func (m *method) downloadOriginFile(d *download, uri string, mustRetry bool) child.Message {
 	outputPath := d.formatOriginOutputPath()
 	os.Remove(outputPath)
-	acquire := d.acquire.replaceHeader("Filename", outputPath).replaceHeader("Last-Modified", "")
-	result := m.fetchFromOrigin(m.replaceURI(acquire, uri), mustRetry)
+	acquire := d.acquire.ReplaceHeader("Filename", outputPath).ReplaceHeader("Last-Modified", "")
+	result := m.fetchFromOrigin(m.ReplaceURI(acquire, uri), mustRetry)
 	// A package proxy, such as apt-cacher-ng, refuses the object path.
-	if result.lookupValue("FailReason") == "HttpError403" {
+	if result.LookupValue("FailReason") == "HttpError403" {
 		if archiveURI := m.findOriginURI(d, false); archiveURI != "" && archiveURI != uri {
-			result = m.fetchFromOrigin(m.replaceURI(acquire, archiveURI), mustRetry)
+			result = m.fetchFromOrigin(m.ReplaceURI(acquire, archiveURI), mustRetry)
 		}
 	}
 	return result
 }
 
 // deliverOriginFile answers apt if result, from downloadOriginFile, has the expected file. It reports whether it did.
-func (m *method) deliverOriginFile(d *download, result message) bool {
-	requestedPath, outputPath := d.acquire.lookupValue("Filename"), d.formatOriginOutputPath()
-	if !result.hasStatus(statusDone) || d.isMismatch(result) || os.Rename(outputPath, requestedPath) != nil {
+func (m *method) deliverOriginFile(d *download, result child.Message) bool {
+	requestedPath, outputPath := d.acquire.LookupValue("Filename"), d.formatOriginOutputPath()
+	if !result.HasStatus(child.StatusDone) || d.isMismatch(result) || os.Rename(outputPath, requestedPath) != nil {
 		os.Remove(outputPath)
 		return false
 	}
-	m.reportDone(d, result.replaceHeader("URI", d.uri()).replaceHeader("Filename", requestedPath))
+	m.reportDone(d, result.ReplaceHeader("URI", d.uri()).ReplaceHeader("Filename", requestedPath))
 	return true
 }
 
 // deferOrigin makes apt try the next mirror of its list, whose method takes over the request to the origin.
 func (m *method) deferOrigin(d *download) {
 	m.failover.recordOriginDeferral(d)
-	m.toApt.writeMessage(d.stockFailure)
+	m.toApt.WriteMessage(d.stockFailure)
 }
 
 // canDeferOrigin reports whether another method will be able to request d from the origin.
 func (m *method) canDeferOrigin(d *download, failover failoverState) bool {
 	// After a wrong hash or size, apt may skip the other mirrors.
 	hasNextRequest := failover.hasNextMethodRequest &&
-		strings.HasPrefix(d.stockFailure.lookupValue("FailReason"), "HttpError")
+		strings.HasPrefix(d.stockFailure.LookupValue("FailReason"), "HttpError")
 	// The next method must find the file at the origin even after a redirect.
 	canTakeOver := failover.isHostListed && d.SHA256 != "" &&
-		m.settings.ArchiveURLs.ContainsSource(d.acquire.lookupValue("Target-Repo-URI"))
+		m.settings.ArchiveURLs.ContainsSource(d.acquire.LookupValue("Target-Repo-URI"))
 	return hasNextRequest && canTakeOver
 }
 
-func isOriginBusy(result message) bool { return result.lookupValue("FailReason") == "HttpError503" }
+func isOriginBusy(result child.Message) bool {
+	return result.LookupValue("FailReason") == "HttpError503"
+}
 
 // originProbe is the state of [method.probeOrigin].
 type originProbe struct {
 	// stocks is separate from the downloads' pool, because a stock method answers in order.
-	stocks *stockPool
+	stocks *child.Pool
 	mutex  sync.Mutex
 	// pending is nil unless a request is open. The result cancels it before its deadline.
 	pending context.Context
@@ -201,8 +205,8 @@ func (m *method) probeOrigin() bool {
 		go func() {
 			defer cancel()
 			uri := strings.TrimSuffix(m.resolveOriginURL(), "/") + "/" + index.FormatObjectPath(index.Hash{})
-			acquire := m.replaceURI(newMessage(statusAcquire, uri), uri).withHeader("Filename", probeOutputPath)
-			m.fetchWithRedirects(acquire, 0, probe.stocks.selectClient)
+			acquire := m.ReplaceURI(child.NewMessage(child.StatusAcquire, uri), uri).WithHeader("Filename", probeOutputPath)
+			m.FetchWithRedirects(acquire, 0, probe.stocks.SelectClient)
 			probe.mutex.Lock()
 			defer probe.mutex.Unlock()
 			probe.pending = nil
@@ -216,10 +220,10 @@ func (m *method) probeOrigin() bool {
 
 // fetchFromOrigin repeats acquire while the origin is busy, if mustRetry is set. apt cannot do that,
 // because it treats a transient failure differently from the mirror's result.
-func (m *method) fetchFromOrigin(acquire message, mustRetry bool) message {
+func (m *method) fetchFromOrigin(acquire child.Message, mustRetry bool) child.Message {
 	for delay := minOriginRetryDelay; ; delay *= 2 {
 		m.transfers.waitForTransfer(originSource)
-		result := m.fetchWithRedirects(acquire, 0, m.originStocks.selectClient)
+		result := m.FetchWithRedirects(acquire, 0, m.originStocks.SelectClient)
 		m.transfers.finishTransfer()
 		if !mustRetry || !isOriginBusy(result) || delay > maxOriginRetryDelay {
 			return result

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"pkgswarm/internal/aptmethod/child"
 )
 
 const outageRetryDelay = time.Second
@@ -27,9 +29,9 @@ func (t *outageTimer) isRunning() bool {
 }
 
 // isOutageFailure reports whether result, a message of the stock method, is a failure during such an outage.
-func (m *method) isOutageFailure(d *download, result message) bool {
-	return d.isPeerCutOff && result.hasStatus(statusFailure) && m.outage.isRunning() &&
-		!slices.Contains(missingFileReasons, result.lookupValue("FailReason"))
+func (m *method) isOutageFailure(d *download, result child.Message) bool {
+	return d.isPeerCutOff && result.HasStatus(child.StatusFailure) && m.outage.isRunning() &&
+		!slices.Contains(missingFileReasons, result.LookupValue("FailReason"))
 }
 
 // scheduleOutageRetry makes d start again at the peer. It does not block.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/aptmethod/child"
 )
 
 const (
@@ -32,7 +33,7 @@ var transientReasons = []string{
 // precedes them, so none ever starts. aptQueue therefore keeps a request open during every delay: before its last
 // result it makes apt request an auxiliary file from the same host, and answers that timer request after the delay.
 type aptQueue struct {
-	writer      messageWriter
+	writer      child.Writer
 	retryPolicy aptconfig.RetryPolicy
 	// canUseTimers is false if apt could pass a timer request to another process, which would send it to a server.
 	canUseTimers bool
@@ -60,16 +61,16 @@ type retryState struct {
 
 func newAptQueue(output io.Writer, retryPolicy aptconfig.RetryPolicy, canUseTimers bool) *aptQueue {
 	return &aptQueue{
-		writer: messageWriter{output: output}, retryPolicy: retryPolicy, canUseTimers: canUseTimers,
+		writer: child.Writer{Output: output}, retryPolicy: retryPolicy, canUseTimers: canUseTimers,
 		indexPaths: map[string]string{}, retries: map[string]retryState{}, isTimerExpected: map[string]bool{},
 	}
 }
 
 // acceptRequest records acquire, and reports whether the caller must answer it.
-func (q *aptQueue) acceptRequest(acquire message) bool {
+func (q *aptQueue) acceptRequest(acquire child.Message) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	uri, outputPath := acquire.lookupValue("URI"), acquire.lookupValue("Filename")
+	uri, outputPath := acquire.LookupValue("URI"), acquire.LookupValue("Filename")
 	_, timerID, _ := strings.Cut(uri, timerPathPrefix)
 	if isExpected, isTimer := q.isTimerExpected[timerID]; isTimer {
 		// apt repeats the request to report that the auxiliary file is complete.
@@ -85,31 +86,31 @@ func (q *aptQueue) acceptRequest(acquire message) bool {
 	if d := (&download{acquire: acquire}); d.isIndex() {
 		q.indexPaths[uri] = outputPath
 		// An index with a hash follows its release file, so apt passes it to the process for its host.
-		q.canUseTimers = q.canUseTimers || acquire.lookupValue("Expected-SHA256") != ""
+		q.canUseTimers = q.canUseTimers || acquire.LookupValue("Expected-SHA256") != ""
 		q.retries[outputPath] = retryState{failureCount: q.retries[outputPath].failureCount}
 		q.canAddItems = q.canAddItems || d.usesMirrorList()
 	}
 	return true
 }
 
-func (q *aptQueue) writeMessage(sent message) {
+func (q *aptQueue) WriteMessage(sent child.Message) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if sent.isResult() {
+	if sent.IsResult() {
 		q.recordResult(sent)
 		if q.canUseTimers && q.canAddItems && q.computeTimerDelay() > 0 {
-			q.requestTimer(sent.lookupValue("URI"))
+			q.requestTimer(sent.LookupValue("URI"))
 		}
 	}
-	q.writer.writeMessage(sent)
+	q.writer.WriteMessage(sent)
 }
 
-func (q *aptQueue) recordResult(result message) {
+func (q *aptQueue) recordResult(result child.Message) {
 	q.openRequestCount--
-	isTransient := result.lookupValue("Transient-Failure") == "true" ||
-		slices.Contains(transientReasons, result.lookupValue("FailReason"))
+	isTransient := result.LookupValue("Transient-Failure") == "true" ||
+		slices.Contains(transientReasons, result.LookupValue("FailReason"))
 	q.canAddItems = q.canAddItems || !isTransient
-	if outputPath, isIndex := q.indexPaths[result.lookupValue("URI")]; isIndex && isTransient {
+	if outputPath, isIndex := q.indexPaths[result.LookupValue("URI")]; isIndex && isTransient {
 		retry := retryState{failureCount: q.retries[outputPath].failureCount + 1, failureTime: time.Now()}
 		if delay, isAllowed := q.retryPolicy.ComputeDelay(retry.failureCount); isAllowed {
 			retry.delay = delay
@@ -136,19 +137,19 @@ func (q *aptQueue) requestTimer(openURI string) {
 	timerID := fmt.Sprint(len(q.isTimerExpected))
 	q.isTimerExpected[timerID] = true
 	// The launcher does not declare this capability, because it can be older than the program.
-	q.writer.writeMessage(message(aptconfig.MethodCapabilities).withHeader("AuxRequests", "true"))
-	q.writer.writeMessage(newMessage(statusAuxiliary, openURI).
-		withHeader("Aux-URI", scheme+"://"+host+timerPathPrefix+timerID).
-		withHeader("Aux-ShortDesc", "retry delay").withHeader("Aux-Description", host+" retry delay"))
+	q.writer.WriteMessage(child.Message(aptconfig.MethodCapabilities).WithHeader("AuxRequests", "true"))
+	q.writer.WriteMessage(child.NewMessage(child.StatusAuxiliary, openURI).
+		WithHeader("Aux-URI", scheme+"://"+host+timerPathPrefix+timerID).
+		WithHeader("Aux-ShortDesc", "retry delay").WithHeader("Aux-Description", host+" retry delay"))
 }
 
 func (q *aptQueue) answerTimer(uri, outputPath string) {
-	done := newMessage(statusDone, uri).withHeader("Filename", outputPath)
+	done := child.NewMessage(child.StatusDone, uri).WithHeader("Filename", outputPath)
 	if os.WriteFile(outputPath, nil, 0o644) != nil {
 		// apt then needs no file, but prints a line.
-		done = done.withHeader("IMS-Hit", "true")
+		done = done.WithHeader("IMS-Hit", "true")
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.writer.writeMessage(done)
+	q.writer.WriteMessage(done)
 }

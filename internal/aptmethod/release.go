@@ -10,12 +10,12 @@ import (
 	"strings"
 	"time"
 
+	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/debian"
 )
 
 const (
-	// MaxFutureDate bounds the Date of a mirror's release file. apt would reject a later one.
-	MaxFutureDate = time.Hour
 	// mirrorResponseTimeout limits the wait for the start of the mirror's response in a comparison.
 	mirrorResponseTimeout = 10 * time.Second
 	// listComparisonTimeout is the time after which a comparison tries no further mirror of a list.
@@ -25,16 +25,16 @@ const (
 // reportRelease passes done, which describes the peer's release file, to apt.
 // If header asks for a comparison and apt's mirror is ahead, apt gets the mirror's file instead.
 // If that mirror fails and its list has another one, apt gets the failure.
-func (m *method) reportRelease(d *download, done message, header http.Header) {
+func (m *method) reportRelease(d *download, done child.Message, header http.Header) {
 	go func() {
-		if header.Get(CompareHeader) != "" && m.mustUseMirror(d, header.Get("Last-Modified")) {
-			os.Remove(d.acquire.lookupValue("Filename"))
+		if header.Get(aptprotocol.CompareHeader) != "" && m.mustUseMirror(d, header.Get("Last-Modified")) {
+			os.Remove(d.acquire.LookupValue("Filename"))
 			m.useStockMethod(d)
 			return
 		}
-		signature, _ := base64.StdEncoding.DecodeString(header.Get(DetachedSignatureHeader)) // apt verifies it.
+		signature, _ := base64.StdEncoding.DecodeString(header.Get(aptprotocol.DetachedSignatureHeader)) // apt verifies it.
 		m.servedReleases.Store(d.Path, signature)
-		m.toApt.writeMessage(done)
+		m.toApt.WriteMessage(done)
 	}()
 }
 
@@ -44,14 +44,14 @@ func (m *method) deliverSignature(d *download) bool {
 	releasePath, isSignature := strings.CutSuffix(d.Path, ".gpg")
 	value, _ := m.servedReleases.Load(releasePath)
 	signature, _ := value.([]byte)
-	outputPath := d.acquire.lookupValue("Filename")
+	outputPath := d.acquire.LookupValue("Filename")
 	if !isSignature || len(signature) == 0 || os.WriteFile(outputPath, signature, 0o644) != nil {
 		return false
 	}
 	size, hash := strconv.Itoa(len(signature)), fmt.Sprintf("%x", sha256.Sum256(signature))
-	m.toApt.writeMessage(newMessage(statusStart, d.uri()).withHeader("Size", size))
-	done := newMessage(statusDone, d.uri()).withHeader("Filename", outputPath).withHeader("Size", size)
-	m.toApt.writeMessage(done.withHeader("SHA256-Hash", hash).withHeader("Checksum-FileSize-Hash", size))
+	m.toApt.WriteMessage(child.NewMessage(child.StatusStart, d.uri()).WithHeader("Size", size))
+	done := child.NewMessage(child.StatusDone, d.uri()).WithHeader("Filename", outputPath).WithHeader("Size", size)
+	m.toApt.WriteMessage(done.WithHeader("SHA256-Hash", hash).WithHeader("Checksum-FileSize-Hash", size))
 	return true
 }
 
@@ -59,7 +59,7 @@ func (m *method) deliverSignature(d *download) bool {
 // or fails while a later mirror of its list may have one. It stores such a failure in d.
 // The stock method makes the request, because only it has apt's proxy and credentials.
 func (m *method) mustUseMirror(d *download, lastModified string) bool {
-	peerPath := d.acquire.lookupValue("Filename")
+	peerPath := d.acquire.LookupValue("Filename")
 	peerDate := readReleaseDate(peerPath)
 	if peerDate.IsZero() {
 		return false
@@ -70,8 +70,8 @@ func (m *method) mustUseMirror(d *download, lastModified string) bool {
 	mirrorPath := peerPath + ".mirror"
 	os.Remove(mirrorPath)
 	defer os.Remove(mirrorPath)
-	acquire := d.acquire.replaceHeader("Filename", mirrorPath).replaceHeader("Last-Modified", lastModified)
-	selectStock := func(usesTLS bool) (*stockClient, error) {
+	acquire := d.acquire.ReplaceHeader("Filename", mirrorPath).ReplaceHeader("Last-Modified", lastModified)
+	selectStock := func(usesTLS bool) (*child.Client, error) {
 		if usesTLS {
 			return m.tlsStock, nil
 		}
@@ -80,8 +80,8 @@ func (m *method) mustUseMirror(d *download, lastModified string) bool {
 	if !m.failover.queryState(d).hasNextPeerRequest {
 		// A failure that apt would repeat must not hide the mirror's update.
 		for {
-			result := m.fetchWithRedirects(acquire, mirrorResponseTimeout, selectStock)
-			if result.hasStatus(statusDone) {
+			result := m.FetchWithRedirects(acquire, mirrorResponseTimeout, selectStock)
+			if result.HasStatus(child.StatusDone) {
 				break
 			}
 			delay, isAllowed := m.consumeRetry(d, result)
@@ -90,9 +90,9 @@ func (m *method) mustUseMirror(d *download, lastModified string) bool {
 			}
 			time.Sleep(delay)
 		}
-	} else if result := m.fetchWithRedirects(acquire, 0, selectStock); !result.hasStatus(statusDone) {
-		if result.hasStatus(statusFailure) {
-			d.stockFailure = result.replaceHeader("URI", d.uri())
+	} else if result := m.FetchWithRedirects(acquire, 0, selectStock); !result.HasStatus(child.StatusDone) {
+		if result.HasStatus(child.StatusFailure) {
+			d.stockFailure = result.ReplaceHeader("URI", d.uri())
 		}
 		return true
 	}
@@ -104,16 +104,16 @@ func (m *method) mustUseMirror(d *download, lastModified string) bool {
 func (m *method) isNextMirrorAhead(d *download, peerDate time.Time) bool {
 	deadline := time.Now().Add(listComparisonTimeout)
 	for mirrorIndex, mirrorURI := range m.failover.queryState(d).remainingURIs {
-		outputPath := fmt.Sprint(d.acquire.lookupValue("Filename"), ".mirror", mirrorIndex)
-		acquire := d.acquire.replaceHeader("URI", strings.TrimSuffix(mirrorURI, "/")+"/"+d.Path).
-			replaceHeader("Filename", outputPath).replaceHeader("Last-Modified", "")
-		stocks := newTemporaryPool(m.firstMessage)
+		outputPath := fmt.Sprint(d.acquire.LookupValue("Filename"), ".mirror", mirrorIndex)
+		acquire := d.acquire.ReplaceHeader("URI", strings.TrimSuffix(mirrorURI, "/")+"/"+d.Path).
+			ReplaceHeader("Filename", outputPath).ReplaceHeader("Last-Modified", "")
+		stocks := child.NewTemporaryPool(m.firstMessage)
 		var mirrorDate time.Time
-		hasDate := m.fetchFile(acquire, mirrorResponseTimeout, stocks, m.redirectStocks, func(releasePath string) bool {
+		hasDate := m.FetchFile(acquire, mirrorResponseTimeout, stocks, m.redirectStocks, func(releasePath string) bool {
 			mirrorDate = readReleaseDate(releasePath)
 			return !mirrorDate.IsZero()
 		})
-		stocks.interruptProcesses()
+		stocks.InterruptProcesses()
 		os.Remove(outputPath)
 		if hasDate || time.Now().After(deadline) {
 			return isDateAhead(mirrorDate, peerDate)
@@ -123,7 +123,7 @@ func (m *method) isNextMirrorAhead(d *download, peerDate time.Time) bool {
 }
 
 func isDateAhead(mirrorDate, peerDate time.Time) bool {
-	return mirrorDate.After(peerDate) && time.Until(mirrorDate) < MaxFutureDate
+	return mirrorDate.After(peerDate) && time.Until(mirrorDate) < aptprotocol.MaxFutureDate
 }
 
 // readReleaseDate returns the Date of the release file at path, or zero.

@@ -13,16 +13,23 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+
+	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/aptmethod/withdrawal"
+	"pkgswarm/internal/format/aptprotocol"
 )
 
 // handleResponse acts on the peer's response to d.
 func (m *method) handleResponse(d *download, response *http.Response) error {
-	isOnHold := response.Header.Get(HoldHeader) != ""
+	isOnHold := response.Header.Get(aptprotocol.HoldHeader) != ""
 	m.gateway.isPeerOnHold.Store(isOnHold)
-	d.isPeerCutOff = response.Header.Get(CutOffHeader) != ""
+	d.isPeerCutOff = response.Header.Get(aptprotocol.CutOffHeader) != ""
+	peerStatus := withdrawal.PeerAnswered
+	if d.isPeerCutOff {
+		peerStatus = withdrawal.PeerOffline
+	}
 	mayUseMirror := response.StatusCode >= http.StatusBadRequest && response.StatusCode != http.StatusGone
-	if mayUseMirror && m.bypassesHook(d) && (d.isPeerCutOff || m.isPeerIsolated()) &&
-		m.refuseMissedWithdrawal(d, true) {
+	if mayUseMirror && m.refuseWithdrawn(d, peerStatus) {
 		return nil
 	}
 	switch response.StatusCode {
@@ -33,13 +40,13 @@ func (m *method) handleResponse(d *download, response *http.Response) error {
 		m.repeatAtPeer(d)
 	case http.StatusConflict:
 		// apt ignores the failure of an index of patches, and requests the whole index.
-		m.toApt.writeMessage(newMessage(statusFailure, d.uri()).withHeader("Message", "pkgswarm patches this index"))
+		m.toApt.WriteMessage(child.NewMessage(child.StatusFailure, d.uri()).WithHeader("Message", "pkgswarm patches this index"))
 	case http.StatusGone:
-		m.reportWithdrawal(d, response.Header.Get(ReasonHeader))
+		m.reportWithdrawal(d, response.Header.Get(aptprotocol.ReasonHeader))
 	case http.StatusGatewayTimeout, http.StatusInsufficientStorage:
 		// The mirror is the better source. If it fails, the peer may still deliver the file.
 		d.isRetryable = true
-		if response.Header.Get(NoPackageServerHeader) != "" {
+		if response.Header.Get(aptprotocol.NoPackageServerHeader) != "" {
 			d.lacksPackageServer, d.SourceTimeout = true, 0
 		}
 		m.useStockMethod(d)
@@ -50,15 +57,15 @@ func (m *method) handleResponse(d *download, response *http.Response) error {
 			m.repeatAtPeer(d)
 			break
 		}
-		d.isAbsenceUnconfirmed = response.Header.Get(UnconfirmedHeader) != ""
+		d.isAbsenceUnconfirmed = response.Header.Get(aptprotocol.UnconfirmedHeader) != ""
 		d.isAbsentFromSwarm = !d.isAbsenceUnconfirmed
-		d.isSuiteDetached = response.Header.Get(DetachedSuiteHeader) != ""
+		d.isSuiteDetached = response.Header.Get(aptprotocol.DetachedSuiteHeader) != ""
 		m.useStockMethod(d)
 	default:
 		if d.SHA256 == "" && !isOnHold {
 			return errReleaseRefused
 		}
-		if response.Header.Get(InterruptedHeader) != "" {
+		if response.Header.Get(aptprotocol.InterruptedHeader) != "" {
 			m.outage.recordInterruption()
 		}
 		m.useStockMethod(d)
@@ -68,13 +75,13 @@ func (m *method) handleResponse(d *download, response *http.Response) error {
 
 // deliverFile saves the body of response and reports it to apt.
 func (m *method) deliverFile(d *download, response *http.Response) error {
-	requestedPath := d.acquire.lookupValue("Filename")
+	requestedPath := d.acquire.LookupValue("Filename")
 	outputPath := requestedPath
 	expectedHash := d.SHA256
-	isUncompressed := response.Header.Get(UncompressedHeader) != ""
+	isUncompressed := response.Header.Get(aptprotocol.UncompressedHeader) != ""
 	if isUncompressed {
 		if !d.isCompressedIndex() {
-			return fmt.Errorf("%s is not a compressed index, but its response has %s", d.Path, UncompressedHeader)
+			return fmt.Errorf("%s is not a compressed index, but its response has %s", d.Path, aptprotocol.UncompressedHeader)
 		}
 		// apt copies the file to the list's own name. It sets the owner and the mode only of such a copy.
 		outputPath = requestedPath + ".uncompressed"
@@ -88,7 +95,7 @@ func (m *method) deliverFile(d *download, response *http.Response) error {
 		}
 	}
 	size := strconv.FormatInt(response.ContentLength, 10)
-	m.toApt.writeMessage(newMessage(statusStart, d.uri()).withHeader("Size", size))
+	m.toApt.WriteMessage(child.NewMessage(child.StatusStart, d.uri()).WithHeader("Size", size))
 	hash, err := saveBody(response, outputPath, expectedHash, d.maxSize(isUncompressed))
 	isAborted := errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, new(*net.OpError))
 	if isAborted {
@@ -103,10 +110,10 @@ func (m *method) deliverFile(d *download, response *http.Response) error {
 	}
 
 	// Without hashes in the message, apt computes all that it expects from the file.
-	done := newMessage(statusDone, d.uri()).withHeader("Filename", outputPath).withHeader("Size", size)
+	done := child.NewMessage(child.StatusDone, d.uri()).WithHeader("Filename", outputPath).WithHeader("Size", size)
 	if d.SHA256 == "" {
 		// apt recognizes an unchanged release file by its hash.
-		done = done.withHeader("SHA256-Hash", hash).withHeader("Checksum-FileSize-Hash", size)
+		done = done.WithHeader("SHA256-Hash", hash).WithHeader("Checksum-FileSize-Hash", size)
 		m.reportRelease(d, done, response.Header)
 		return nil
 	}
@@ -118,8 +125,8 @@ func (m *method) deliverFile(d *download, response *http.Response) error {
 			return err
 		}
 		for _, algorithm := range []string{"MD5Sum", "SHA1", "SHA256", "SHA512"} {
-			for _, value := range d.acquire.listValues("Expected-" + algorithm) {
-				done = done.withHeader(algorithm+"-Hash", value)
+			for _, value := range d.acquire.ListValues("Expected-" + algorithm) {
+				done = done.WithHeader(algorithm+"-Hash", value)
 			}
 		}
 	}
@@ -129,7 +136,7 @@ func (m *method) deliverFile(d *download, response *http.Response) error {
 
 // isCompressedIndex reports whether apt will decompress the file and verify the result.
 func (d *download) isCompressedIndex() bool {
-	switch filepath.Ext(d.acquire.lookupValue("Filename")) {
+	switch filepath.Ext(d.acquire.LookupValue("Filename")) {
 	case ".xz", ".gz", ".bz2", ".lzma", ".lz4", ".zst":
 		return d.isIndex() && !strings.Contains(d.Path, ".diff/")
 	default:
@@ -141,7 +148,7 @@ func (d *download) isCompressedIndex() bool {
 func (d *download) maxSize(isUncompressed bool) int64 {
 	const maxUncompressedIndexSize = 4 << 30
 	for _, name := range []string{"Expected-Checksum-FileSize", "Maximum-Size"} {
-		if size, err := strconv.ParseInt(d.acquire.lookupValue(name), 10, 64); err == nil && !isUncompressed {
+		if size, err := strconv.ParseInt(d.acquire.LookupValue(name), 10, 64); err == nil && !isUncompressed {
 			return size
 		}
 	}
@@ -180,20 +187,6 @@ func applyModTime(response *http.Response, outputPath string) error {
 func (d *download) removePeerPrefix() {
 	if d.hasPeerPrefix {
 		d.hasPeerPrefix = false
-		os.Remove(d.acquire.lookupValue("Filename"))
+		os.Remove(d.acquire.LookupValue("Filename"))
 	}
-}
-
-// hashFile returns the hexadecimal SHA-256 hash of the file at path, or "" if it is unreadable.
-func hashFile(path string) string {
-	file, err := os.Open(path)
-	if err != nil {
-		return ""
-	}
-	defer file.Close()
-	hasher := sha256.New()
-	if _, err := io.Copy(hasher, file); err != nil {
-		return ""
-	}
-	return hex.EncodeToString(hasher.Sum(nil))
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/aptmethod/child"
 )
 
 // siblingTimeout limits the wait for the siblings, which are the methods that the same apt starts for other hosts.
@@ -77,7 +78,7 @@ func waitForScans(scanProcesses func() bool) {
 // request until that has a result. A redirect to the same URI is such a result, and apt then repeats the request.
 func (m *method) requeueRequest(d *download) {
 	waitForScans(isMirrorListResolved)
-	m.toApt.writeMessage(newMessage(statusRedirect, d.uri()).withHeader("New-URI", d.uri()))
+	m.toApt.WriteMessage(child.NewMessage(child.StatusRedirect, d.uri()).WithHeader("New-URI", d.uri()))
 }
 
 // isMirrorListResolved reports whether apt and its mirror methods are idle.

@@ -11,6 +11,7 @@ import (
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod"
+	"pkgswarm/internal/aptmethod/withdrawal"
 	"pkgswarm/internal/format/index"
 )
 
@@ -112,7 +113,7 @@ func enableApt(command *cobra.Command, system aptconfig.System, settings aptconf
 	if err != nil {
 		return err
 	}
-	if err := aptmethod.SaveSwarmIdentity(command.Context(), settings, system.LocateScripts()); err != nil {
+	if err := withdrawal.SaveSwarmIdentity(command.Context(), settings, system.LocateScripts()); err != nil {
 		return err
 	}
 	state, err := system.ReadState(command.Context())
@@ -165,7 +166,7 @@ func newAptPeerWithdrawalsCommand() *cobra.Command {
 		Use: "print-peer-withdrawals", Short: "Print the peer's withdrawals for apt's hook", Hidden: true,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return aptmethod.WritePeerWithdrawals(command.InOrStdin(), command.OutOrStdout())
+			return withdrawal.WritePeerWithdrawals(command.InOrStdin(), command.OutOrStdout())
 		},
 	}
 }
@@ -178,7 +179,7 @@ func newAptServerWithdrawalsCommand() *cobra.Command {
 	isPeerCutOff := command.Flags().Bool("peer-cut-off", false, "use a short timeout, as the peer reaches no server")
 	command.RunE = func(*cobra.Command, []string) error {
 		input, output := command.InOrStdin(), command.OutOrStdout()
-		return aptmethod.WriteServerWithdrawals(command.Context(), input, output, *isPeerCutOff)
+		return withdrawal.WriteServerWithdrawals(command.Context(), input, output, *isPeerCutOff)
 	}
 	return command
 }

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"pkgswarm/internal/aptmethod"
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/gateway"
@@ -40,7 +40,7 @@ type clientLimitState struct {
 }
 
 // OpenForApt implements [gateway.Archive].
-func (p *peer) OpenForApt(ctx context.Context, request aptmethod.Request) (gateway.File, error) {
+func (p *peer) OpenForApt(ctx context.Context, request aptprotocol.Request) (gateway.File, error) {
 	openFile := func() (gateway.File, error) { return p.openWithSourceCheck(ctx, request) }
 	contentHash, err := index.ParseHash(request.SHA256)
 	if err != nil {
@@ -49,7 +49,7 @@ func (p *peer) OpenForApt(ctx context.Context, request aptmethod.Request) (gatew
 	return p.openUnlessWithdrawn(request.Path, contentHash, openFile)
 }
 
-func (p *peer) openWithSourceCheck(ctx context.Context, request aptmethod.Request) (gateway.File, error) {
+func (p *peer) openWithSourceCheck(ctx context.Context, request aptprotocol.Request) (gateway.File, error) {
 	p.addClientLimit(ctx, request.MaxRate)
 	if request.RequiresTLS {
 		ctx = mirror.RequireTLS(ctx)
@@ -74,7 +74,7 @@ func (p *peer) openWithSourceCheck(ctx context.Context, request aptmethod.Reques
 	return file, nil
 }
 
-func (p *peer) openRequestedFile(ctx context.Context, request aptmethod.Request) (gateway.File, error) {
+func (p *peer) openRequestedFile(ctx context.Context, request aptprotocol.Request) (gateway.File, error) {
 	if request.SHA256 == "" {
 		return p.openRelease(ctx, request)
 	}
@@ -139,7 +139,7 @@ func (p *peer) updateDownloadRate(clientRate int64, countChange int) {
 
 // resolveContent is like resolvePath, but finds only the version with expectedHash.
 func (p *peer) resolveContent(
-	ctx context.Context, request aptmethod.Request, expectedHash index.Hash,
+	ctx context.Context, request aptprotocol.Request, expectedHash index.Hash,
 ) (resolvedPath, error) {
 	ctx, cancel := p.limitSwitchWait(ctx, request.SourceTimeout)
 	defer cancel()
@@ -204,7 +204,7 @@ func (p *peer) lookupPatchedIndex(indexPath string, sibling resolvedPath) (patch
 // cancelWithoutSources returns a context that ends when checkSources fails, so that apt can use its
 // own mirror, and one that also ends when the first check passes. Stored files remain readable.
 func (p *peer) cancelWithoutSources(
-	parent context.Context, request aptmethod.Request,
+	parent context.Context, request aptprotocol.Request,
 ) (ctx, firstCheck context.Context) {
 	timeout := request.SourceTimeout
 	var contentHash index.Hash

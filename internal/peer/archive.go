@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"pkgswarm/internal/aptmethod"
+	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
@@ -26,7 +26,7 @@ const maxDetachedSignatureSize = 1 << 20
 func (p *peer) Open(ctx context.Context, archivePath string) (gateway.File, error) {
 	p.addClientLimit(ctx, 0)
 	if debian.IsSuiteReleasePath(archivePath) {
-		file, err := p.openRelease(ctx, aptmethod.Request{Path: archivePath})
+		file, err := p.openRelease(ctx, aptprotocol.Request{Path: archivePath})
 		// A client that has disconnected gets no refusal.
 		if !errors.Is(context.Cause(ctx), context.Canceled) {
 			p.recordReleaseResult(archivePath, err)
@@ -53,7 +53,7 @@ func (p *peer) Open(ctx context.Context, archivePath string) (gateway.File, erro
 }
 
 // openRelease answers a suite's root file only from the newest generation, because it determines what apt installs.
-func (p *peer) openRelease(ctx context.Context, request aptmethod.Request) (gateway.File, error) {
+func (p *peer) openRelease(ctx context.Context, request aptprotocol.Request) (gateway.File, error) {
 	releasePath := request.Path
 	if err := p.checkRollout(); err != nil {
 		return nil, err
@@ -180,7 +180,7 @@ func (p *peer) translateFileError(contentHash index.Hash, err error) error {
 // checkWithdrawal returns an error if the newest roster withdraws contentHash. It does not use the disk.
 func (p *peer) checkWithdrawal(contentHash index.Hash) error {
 	if roster := p.states.Roster(); roster.IsWithdrawn(contentHash) {
-		withdrawal := aptmethod.WithdrawnError{Reason: roster.WithdrawalReasons[contentHash]}
+		withdrawal := aptprotocol.WithdrawnError{Reason: roster.WithdrawalReasons[contentHash]}
 		return fmt.Errorf("%w: %w", gateway.ErrNotFound, withdrawal)
 	}
 	return nil

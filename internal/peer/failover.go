@@ -14,7 +14,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"pkgswarm/internal/aptmethod"
+	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/gateway"
@@ -101,7 +101,7 @@ func (p *peer) isHeadRecent() bool {
 
 // fetchMirrorDate returns the newest Date of the requested release file on a few mirrors. It
 // returns zero without a request if the head is recent, so a publish storm sends none.
-func (p *peer) fetchMirrorDate(ctx context.Context, request aptmethod.Request) time.Time {
+func (p *peer) fetchMirrorDate(ctx context.Context, request aptprotocol.Request) time.Time {
 	releasePath, mirrorURLs := request.Path, p.states.Roster().Mirrors
 	if len(mirrorURLs) == 0 || p.isHeadRecent() {
 		return time.Time{}
@@ -141,7 +141,7 @@ func (p *peer) fetchNewestDate(
 	defer pool.Close()
 	pool.FetchPrefix(ctx, mirror.Mirrors, releasePath, debian.ReleaseHeaderSize, func(prefix []byte) {
 		header, _ := debian.ReadReleaseHeader(bytes.NewReader(prefix))
-		if header.Date.After(newestDate) && time.Until(header.Date) < aptmethod.MaxFutureDate {
+		if header.Date.After(newestDate) && time.Until(header.Date) < aptprotocol.MaxFutureDate {
 			newestDate = header.Date
 		}
 	})

@@ -9,9 +9,9 @@ import (
 	"os"
 	"time"
 
-	"pkgswarm/internal/aptmethod"
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/daemon/monitoring"
+	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/peer/localstate"
 )
 
@@ -22,7 +22,7 @@ func (p *peer) isOnHold() bool { return p.local.State().HeldHead != nil }
 // readLocalDefaults returns what the apt method's copy records of the local state. A hold applies to the catalog's
 // head. With an empty catalog that head is zero, so that the peer shows no generation until the hold ends.
 func (p *peer) readLocalDefaults() (defaults localstate.Defaults) {
-	saved := aptmethod.ReadOverrides(p.config.StateDirectory)
+	saved := aptprotocol.ReadOverrides(p.config.StateDirectory)
 	head, _ := p.catalog.Head()
 	if saved.IsOnHold {
 		defaults.HeldHead = &head
@@ -42,9 +42,9 @@ func (p *peer) readSignedGeneration() uint64 {
 	return state.Version().Generation
 }
 
-func (p *peer) buildOverrides() aptmethod.Overrides {
+func (p *peer) buildOverrides() aptprotocol.Overrides {
 	hasState, roster := p.states.State() != nil, p.states.Roster()
-	overrides := aptmethod.Overrides{
+	overrides := aptprotocol.Overrides{
 		IsOnHold: p.isOnHold(), Withdrawals: map[string]string{}, OriginURL: roster.OriginURL,
 		MirrorURLs: roster.Mirrors, GatewayKey: p.local.State().GatewayKey.Public().(ed25519.PublicKey),
 		SwarmName: p.swarm.Name, RootKey: p.swarm.RootKey, ServedGeneration: p.local.State().ServedGeneration,
@@ -54,7 +54,7 @@ func (p *peer) buildOverrides() aptmethod.Overrides {
 	}
 	if !hasState {
 		// The loss of the signed state ends no withdrawal.
-		overrides.Withdrawals = aptmethod.ReadOverrides(p.config.StateDirectory).Withdrawals
+		overrides.Withdrawals = aptprotocol.ReadOverrides(p.config.StateDirectory).Withdrawals
 	}
 	return overrides
 }
@@ -63,16 +63,16 @@ func (p *peer) buildOverrides() aptmethod.Overrides {
 func (p *peer) newAdminHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", monitoring.NewHandler(p.config.StateDirectory))
-	mux.HandleFunc("GET "+aptmethod.OverridesPath, p.serveOverrides)
+	mux.HandleFunc("GET "+aptprotocol.OverridesPath, p.serveOverrides)
 	return mux
 }
 
 // serveOverrides answers apt's hook, and an apt that cannot read the state directory, as in a container.
 func (p *peer) serveOverrides(writer http.ResponseWriter, request *http.Request) {
-	isCurrent := request.URL.Query().Has(aptmethod.ConfirmParameter) && p.confirmWithdrawals(request.Context())
+	isCurrent := request.URL.Query().Has(aptprotocol.ConfirmParameter) && p.confirmWithdrawals(request.Context())
 	writer.Header().Set("Content-Type", "application/json")
 	overrides := p.buildOverrides()
-	served := aptmethod.Overrides{Withdrawals: overrides.Withdrawals, OriginURL: overrides.OriginURL}
+	served := aptprotocol.Overrides{Withdrawals: overrides.Withdrawals, OriginURL: overrides.OriginURL}
 	served.SwarmName, served.RootKey, served.IsCurrent = overrides.SwarmName, overrides.RootKey, isCurrent
 	_ = json.NewEncoder(writer).Encode(served)
 }

@@ -17,11 +17,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
-	"pkgswarm/internal/aptmethod"
 	"pkgswarm/internal/concurrency/notify"
 	daemonconfig "pkgswarm/internal/daemon/config"
 	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/durable"
+	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
@@ -44,7 +44,7 @@ import (
 // Names in the state directory.
 const (
 	localStateName  = "peer.json"
-	signedStateName = aptmethod.SignedStateName
+	signedStateName = aptprotocol.SignedStateName
 	catalogName     = "catalog.db"
 	storeName       = "store"
 	spareTreeName   = "export-spare"

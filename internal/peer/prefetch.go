@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"pkgswarm/internal/aptconfig"
-	"pkgswarm/internal/aptmethod"
 	"pkgswarm/internal/concurrency/backoff"
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/peer/prefetch"
@@ -113,7 +113,7 @@ func (p *peer) prefetchUpgrades(ctx context.Context) error {
 		}
 	}
 	if missingSize > 0 {
-		requiredSpace := aptmethod.EstimateInstallationSpace(totalSize, plan.InstalledSize)
+		requiredSpace := aptprotocol.EstimateInstallationSpace(totalSize, plan.InstalledSize)
 		if err := p.checkFreeSpace(requiredSpace - (totalSize - missingSize)); err != nil {
 			return err
 		}

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/aptconfig"
-	"pkgswarm/internal/aptmethod"
+	"pkgswarm/internal/format/aptprotocol"
 )
 
 // findInaccessiblePath returns a directory in the path of stateDirectory that apt's sandbox user cannot enter, or a
@@ -36,7 +36,7 @@ func findInaccessiblePath(
 			}
 		}
 	}
-	for _, name := range []string{aptconfig.OverridesName, aptmethod.SignedStateName} {
+	for _, name := range []string{aptconfig.OverridesName, aptprotocol.SignedStateName} {
 		if path := filepath.Join(stateDirectory, name); isAccessDenied(path, account, unix.S_IROTH) {
 			return path, account.Username
 		}

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"pkgswarm/internal/aptconfig"
-	"pkgswarm/internal/aptmethod"
+	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/peer"
 )
 
@@ -35,12 +35,12 @@ func checkApt(ctx context.Context, system aptconfig.System, stateDirectory strin
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	if err := aptmethod.CheckHealth(ctx, state.GatewayAddress); err != nil {
+	if err := aptprotocol.CheckHealth(ctx, state.GatewayAddress); err != nil {
 		return Finding{"apt", Failure, fmt.Sprintf("the gateway at %s does not answer: %v", state.GatewayAddress, err),
 			`start the peer, or run "pkgswarm apt enable --gateway HOST:PORT" with its address`}
 	}
-	if key := aptmethod.ReadOverrides(state.StateDirectory).GatewayKey; len(key) > 0 &&
-		!key.Equal(aptmethod.ReadOverrides(stateDirectory).GatewayKey) &&
+	if key := aptprotocol.ReadOverrides(state.StateDirectory).GatewayKey; len(key) > 0 &&
+		!key.Equal(aptprotocol.ReadOverrides(stateDirectory).GatewayKey) &&
 		isLocalGateway(ctx, state.GatewayAddress, status) {
 		return Finding{
 			"apt", Failure, "apt rejects the peer, because it expects the gateway key of " + state.StateDirectory,

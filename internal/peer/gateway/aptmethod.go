@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"strings"
 
-	"pkgswarm/internal/aptmethod"
+	"pkgswarm/internal/format/aptprotocol"
 )
 
 // ErrCutOff reports that the peer has no source. The gateway answers it with 503.
@@ -58,20 +58,20 @@ type ReleaseFile struct {
 
 func (f ReleaseFile) setHeader(header http.Header) {
 	if f.NeedsComparison {
-		header.Set(aptmethod.CompareHeader, "true")
+		header.Set(aptprotocol.CompareHeader, "true")
 	}
 	if f.DetachedSignature != nil {
-		header.Set(aptmethod.DetachedSignatureHeader, base64.StdEncoding.EncodeToString(f.DetachedSignature))
+		header.Set(aptprotocol.DetachedSignatureHeader, base64.StdEncoding.EncodeToString(f.DetachedSignature))
 	}
 }
 
 func isFromAptMethod(request *http.Request) bool {
-	return strings.HasPrefix(request.URL.Path, aptmethod.PathPrefix)
+	return strings.HasPrefix(request.URL.Path, aptprotocol.PathPrefix)
 }
 
 func (g *gateway) openFile(ctx context.Context, request *http.Request) (File, error) {
 	if isFromAptMethod(request) {
-		return g.Archive.OpenForApt(ctx, aptmethod.ParseRequest(request.URL))
+		return g.Archive.OpenForApt(ctx, aptprotocol.ParseRequest(request.URL))
 	}
 	return g.Archive.Open(ctx, parseArchivePath(request))
 }
@@ -79,42 +79,42 @@ func (g *gateway) openFile(ctx context.Context, request *http.Request) (File, er
 // resetHeader leaves only the fields that every response to request has.
 func (g *gateway) resetHeader(header http.Header, request *http.Request) {
 	clear(header)
-	if challenge := request.Header.Get(aptmethod.ChallengeHeader); challenge != "" && g.Key != nil {
-		header.Set(aptmethod.SignatureHeader, aptmethod.SignChallenge(g.Key, challenge))
+	if challenge := request.Header.Get(aptprotocol.ChallengeHeader); challenge != "" && g.Key != nil {
+		header.Set(aptprotocol.SignatureHeader, aptprotocol.SignChallenge(g.Key, challenge))
 	}
 	if isFromAptMethod(request) && g.IsOnHold != nil && g.IsOnHold() {
-		header.Set(aptmethod.HoldHeader, "true")
+		header.Set(aptprotocol.HoldHeader, "true")
 	}
 }
 
 // sendError answers request with the status code of err, and no body.
 func sendError(writer http.ResponseWriter, request *http.Request, err error) {
-	var withdrawal aptmethod.WithdrawnError
+	var withdrawal aptprotocol.WithdrawnError
 	switch {
 	case errors.As(err, &withdrawal) && isFromAptMethod(request):
-		writer.Header().Set(aptmethod.ReasonHeader, withdrawal.Reason)
+		writer.Header().Set(aptprotocol.ReasonHeader, withdrawal.Reason)
 		writer.WriteHeader(http.StatusGone)
 	case errors.Is(err, ErrPatchesUnneeded):
 		writer.WriteHeader(http.StatusConflict)
 	case errors.Is(err, ErrDetachedSuite) && isFromAptMethod(request):
-		writer.Header().Set(aptmethod.DetachedSuiteHeader, "true")
+		writer.Header().Set(aptprotocol.DetachedSuiteHeader, "true")
 		writer.WriteHeader(http.StatusNotFound)
 	case errors.Is(err, ErrUnconfirmedAbsence):
-		writer.Header().Set(aptmethod.UnconfirmedHeader, "true")
+		writer.Header().Set(aptprotocol.UnconfirmedHeader, "true")
 		writer.WriteHeader(http.StatusNotFound)
 	case errors.Is(err, ErrNotFound):
 		writer.WriteHeader(http.StatusNotFound)
 	case errors.Is(err, ErrNoMirror), errors.Is(err, ErrSlowSwitch), errors.Is(err, ErrMirrorPreferred):
 		writer.WriteHeader(http.StatusGatewayTimeout)
 	case errors.Is(err, ErrNoPackageServer):
-		writer.Header().Set(aptmethod.NoPackageServerHeader, "true")
+		writer.Header().Set(aptprotocol.NoPackageServerHeader, "true")
 		writer.WriteHeader(http.StatusGatewayTimeout)
 	case errors.Is(err, ErrSpaceRequired):
 		writer.WriteHeader(http.StatusInsufficientStorage)
 	case errors.Is(err, ErrCutOff):
-		writer.Header().Set(aptmethod.CutOffHeader, "true")
+		writer.Header().Set(aptprotocol.CutOffHeader, "true")
 		if errors.Is(err, ErrInterrupted) {
-			writer.Header().Set(aptmethod.InterruptedHeader, "true")
+			writer.Header().Set(aptprotocol.InterruptedHeader, "true")
 		}
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	default:

@@ -11,7 +11,7 @@ import (
 	"errors"
 	"time"
 
-	"pkgswarm/internal/aptmethod"
+	"pkgswarm/internal/format/aptprotocol"
 )
 
 // ErrNotFound reports that a path is unknown, or that no source has its
@@ -27,7 +27,7 @@ type Archive interface {
 	// every pipelined request as soon as it arrives.
 	Open(ctx context.Context, path string) (File, error)
 	// OpenForApt is like Open for a request of the apt method. It may return an [UncompressedFile].
-	OpenForApt(ctx context.Context, request aptmethod.Request) (File, error)
+	OpenForApt(ctx context.Context, request aptprotocol.Request) (File, error)
 }
 
 // File is immutable content that may still be arriving. One goroutine uses it

@@ -12,9 +12,8 @@ import (
 
 	"go.uber.org/goleak"
 
+	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/index"
-
-	"pkgswarm/internal/aptmethod"
 )
 
 func TestMain(m *testing.M) {
@@ -130,6 +129,6 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}) error {
 	}
 }
 
-func (a *fakeArchive) OpenForApt(ctx context.Context, request aptmethod.Request) (File, error) {
+func (a *fakeArchive) OpenForApt(ctx context.Context, request aptprotocol.Request) (File, error) {
 	return a.Open(ctx, request.Path)
 }

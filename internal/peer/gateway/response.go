@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"pkgswarm/internal/aptmethod"
+	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/transfer/demand"
 )
@@ -141,7 +141,7 @@ func (r *fileResponse) sendFile(request *http.Request, opening *fileOpening) err
 	r.Header().Set("Content-Type", "application/octet-stream")
 	switch file := r.file.(type) {
 	case UncompressedFile:
-		r.Header().Set(aptmethod.UncompressedHeader, "true")
+		r.Header().Set(aptprotocol.UncompressedHeader, "true")
 	case ReleaseFile:
 		file.setHeader(r.Header())
 	}

@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"pkgswarm/internal/aptconfig"
-	"pkgswarm/internal/aptmethod"
+	"pkgswarm/internal/format/aptprotocol"
 )
 
 // ErrNoAptSource reports that apt cannot tell what to prefetch. [ListUpgrades] can.
@@ -73,7 +73,7 @@ func (q AptQuery) Run(ctx context.Context) (Plan, error) {
 	uris, err := q.System.ListUpgradeURIs(ctx, q.ListsDirectory)
 	plan := q.buildPlan(configuration, targets, uris)
 	if len(plan.Paths) > 0 {
-		plan.InstalledSize = aptmethod.ReadInstalledSizes(q.ListsDirectory).SumSizes(uris)
+		plan.InstalledSize = aptprotocol.ReadInstalledSizes(q.ListsDirectory).SumSizes(uris)
 	}
 	return plan, err
 }

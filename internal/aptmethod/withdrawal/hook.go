@@ -1,4 +1,4 @@
-package aptmethod
+package withdrawal
 
 import (
 	"bufio"
@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/format/aptprotocol"
 )
 
 const (
@@ -22,16 +24,15 @@ const (
 	// minContainerTimeout applies without the saved overrides. It exceeds the peer's wait for the servers.
 	minContainerTimeout   = 4 * time.Second
 	maxQueriedMirrorCount = 3
-	maxOverridesSize      = 16 << 20
 )
 
 // errPeerNotCurrent reports that the peer may have missed a withdrawal.
 var errPeerNotCurrent = errors.New("the peer reaches no server")
 
 // readHookConfiguration converts the first section of version 2 of apt's hook protocol to a method's first message.
-func readHookConfiguration(input io.Reader) (message, error) {
+func readHookConfiguration(input io.Reader) (child.Message, error) {
 	const versionLine = "VERSION 2\n"
-	section, err := readMessage(bufio.NewReader(input))
+	section, err := child.ReadMessage(bufio.NewReader(input))
 	items, hasVersion := strings.CutPrefix(string(section), versionLine)
 	if !hasVersion {
 		return "", errors.Join(fmt.Errorf("hook input: expected %q, actual %.40q", versionLine, section), err)
@@ -40,7 +41,7 @@ func readHookConfiguration(input io.Reader) (message, error) {
 	for item := range strings.Lines(items) {
 		headers.WriteString("Config-Item: " + item)
 	}
-	return message(statusConfiguration + "\n" + headers.String()), nil
+	return child.Message(child.StatusConfiguration + "\n" + headers.String()), nil
 }
 
 // WritePeerWithdrawals reads the input of apt's hook, and writes the peer's withdrawals in the format of [Overrides].
@@ -50,13 +51,13 @@ func WritePeerWithdrawals(input io.Reader, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	configuration := firstMessage.parseConfiguration()
+	configuration := firstMessage.ParseConfiguration()
 	settings, timeout := configuration.Settings(), max(configuration.PeerTimeout(), minContainerTimeout)
-	saved := ReadOverrides(settings.StateDirectory)
+	saved := aptprotocol.ReadOverrides(settings.StateDirectory)
 	if saved.SwarmName != "" {
 		timeout = configuration.PeerTimeout() / hookPeerTimeoutDivisor // WriteServerWithdrawals can replace the peer.
 	}
-	_ = dropPrivileges(configuration.Lookup("APT::Sandbox::User")) // Under fakeroot, there are none to drop.
+	_ = child.DropPrivileges(configuration.Lookup("APT::Sandbox::User")) // Under fakeroot, there are none to drop.
 	overrides, err := fetchConfirmedOverrides(settings.GatewayAddress, saved, timeout)
 	if err != nil {
 		return err
@@ -67,7 +68,7 @@ func WritePeerWithdrawals(input io.Reader, output io.Writer) error {
 	return errPeerNotCurrent
 }
 
-func fetchConfirmedOverrides(address string, saved Overrides, timeout time.Duration) (overrides Overrides, err error) {
+func fetchConfirmedOverrides(address string, saved aptprotocol.Overrides, timeout time.Duration) (overrides aptprotocol.Overrides, err error) {
 	deadline := time.Now().Add(timeout)
 	connection, err := net.DialTimeout("tcp", address, timeout)
 	if err != nil {
@@ -77,14 +78,14 @@ func fetchConfirmedOverrides(address string, saved Overrides, timeout time.Durat
 	_ = connection.SetDeadline(deadline) // If this or the write fails, so does the read of the response.
 	challenge := rand.Text()
 	fmt.Fprintf(connection, "GET %s?%s=true HTTP/1.1\r\nHost: %s\r\n%s: %s\r\n\r\n",
-		OverridesPath, ConfirmParameter, address, ChallengeHeader, challenge)
-	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(connection, maxOverridesSize)), nil)
+		aptprotocol.OverridesPath, aptprotocol.ConfirmParameter, address, aptprotocol.ChallengeHeader, challenge)
+	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(connection, aptprotocol.MaxOverridesSize)), nil)
 	if err != nil {
 		return overrides, err
 	}
 	defer response.Body.Close()
 	if connection.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() {
-		if err := verifyChallenge(saved.GatewayKey, challenge, response.Header.Get(SignatureHeader)); err != nil {
+		if err := aptprotocol.VerifyChallenge(saved.GatewayKey, challenge, response.Header.Get(aptprotocol.SignatureHeader)); err != nil {
 			return overrides, err
 		}
 	}
@@ -99,22 +100,22 @@ func WriteServerWithdrawals(ctx context.Context, input io.Reader, output io.Writ
 	if err != nil {
 		return err
 	}
-	configuration := firstMessage.parseConfiguration()
-	saved := ReadOverrides(configuration.Settings().StateDirectory)
+	configuration := firstMessage.ParseConfiguration()
+	saved := aptprotocol.ReadOverrides(configuration.Settings().StateDirectory)
 	if saved.SwarmName == "" {
-		saved = ReadOverrides(configuration.LocateScripts())
+		saved = aptprotocol.ReadOverrides(configuration.LocateScripts())
 	}
 	query := newWithdrawalQuery(firstMessage, saved, listArchiveMirrors(ctx, configuration))
 	defer query.interruptMethods()
 	for _, stocks := range query.stocks {
-		if err := stocks.loadCredentials(); err != nil {
+		if err := stocks.LoadCredentials(); err != nil {
 			return err
 		}
 	}
-	if err := dropPrivileges(configuration.Lookup("APT::Sandbox::User")); err != nil {
+	if err := child.DropPrivileges(configuration.Lookup("APT::Sandbox::User")); err != nil {
 		return err
 	}
-	return json.NewEncoder(output).Encode(Overrides{Withdrawals: query.fetchWithdrawals(ctx, isPeerCutOff)})
+	return json.NewEncoder(output).Encode(aptprotocol.Overrides{Withdrawals: query.fetchWithdrawals(ctx, isPeerCutOff)})
 }
 
 // listArchiveMirrors returns up to maxQueriedMirrorCount locations of the archive in apt's sources.
@@ -124,11 +125,11 @@ func listArchiveMirrors(ctx context.Context, configuration aptconfig.Configurati
 		archiveURLs := configuration.Settings().ArchiveURLs
 		mirrors := []aptconfig.Mirror{{URI: sourceURI}}
 		if strings.HasPrefix(sourceURI, "mirror") {
-			mirrors, _ = readMirrorList(aptconfig.LocateMirrorList(configuration.ListsDirectory(), sourceURI))
+			mirrors, _ = aptprotocol.ReadMirrorList(aptconfig.LocateMirrorList(configuration.ListsDirectory(), sourceURI))
 		}
 		isArchive := archiveURLs.ContainsSource(sourceURI)
 		for _, mirror := range mirrors {
-			if canFetchFile(mirror.URI) && (isArchive || archiveURLs.ContainsSource(mirror.URI)) {
+			if child.CanFetchFile(mirror.URI) && (isArchive || archiveURLs.ContainsSource(mirror.URI)) {
 				mirrorURLs = append(mirrorURLs, mirror.URI)
 			}
 		}

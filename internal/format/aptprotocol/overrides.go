@@ -1,8 +1,7 @@
-package aptmethod
+package aptprotocol
 
 import (
 	"bytes"
-	"context"
 	"crypto/ed25519"
 	"encoding/json"
 	"os"
@@ -13,6 +12,9 @@ import (
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
 )
+
+// SignedStateName is the file in the peer's state directory that has the signed state.
+const SignedStateName = "state"
 
 // overridesFormatVersion is absent from the files of release 0.2.0, which have the same format.
 const overridesFormatVersion = 1
@@ -31,7 +33,7 @@ type Overrides struct {
 	MirrorURLs []string `json:"mirror_urls,omitempty"`
 	// GatewayKey verifies [SignatureHeader].
 	GatewayKey ed25519.PublicKey `json:"gateway_key,omitempty"`
-	// SwarmName and RootKey verify the signed states of a [withdrawalQuery].
+	// SwarmName and RootKey verify the signed states of a query for withdrawals.
 	SwarmName string          `json:"swarm_name,omitempty"`
 	RootKey   index.PublicKey `json:"root_key,omitzero"`
 	// ServedGeneration is read only by a peer that has lost its local state.
@@ -49,31 +51,8 @@ func ReadOverrides(stateDirectory string) (overrides Overrides) {
 	return overrides
 }
 
-// SaveSwarmIdentity copies the swarm's name, root key and origin URL to outputDirectory, for an apt that cannot read
-// the state directory while the peer is stopped. It keeps the earlier copy if the peer does not supply them.
-func SaveSwarmIdentity(ctx context.Context, settings aptconfig.Settings, outputDirectory string) error {
-	source := ReadOverrides(settings.StateDirectory)
-	if source.SwarmName == "" {
-		source = fetchOverrides(ctx, settings.GatewayAddress)
-	}
-	if source.SwarmName == "" {
-		return nil
-	}
-	return Overrides{SwarmName: source.SwarmName, RootKey: source.RootKey, OriginURL: source.OriginURL}.
-		Save(outputDirectory)
-}
-
-// fetchOverrides returns the overrides of the peer with gatewayAddress, or none if it does not answer.
-func fetchOverrides(ctx context.Context, gatewayAddress string) (overrides Overrides) {
-	var content bytes.Buffer
-	if CopyOverrides(ctx, &content, gatewayAddress) != nil || json.Unmarshal(content.Bytes(), &overrides) != nil {
-		return Overrides{}
-	}
-	return overrides
-}
-
-// newOverridesReader returns a function that is like [ReadOverrides], but parses each version of the file once.
-func newOverridesReader(stateDirectory string) func() Overrides {
+// NewOverridesReader returns a function that is like [ReadOverrides], but parses each version of the file once.
+func NewOverridesReader(stateDirectory string) func() Overrides {
 	var mutex sync.Mutex
 	var overrides Overrides
 	var parsed os.FileInfo

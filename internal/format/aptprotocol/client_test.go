@@ -1,4 +1,4 @@
-package aptmethod
+package aptprotocol
 
 import (
 	"bytes"
@@ -11,12 +11,12 @@ import (
 
 func TestOversizedOverridesAreTruncated(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		_, _ = writer.Write(make([]byte, maxOverridesSize+1))
+		_, _ = writer.Write(make([]byte, MaxOverridesSize+1))
 	}))
 	defer server.Close()
 	var content bytes.Buffer
 	testcheck.RequireNoError(t, copyResource(t.Context(), &content, server.URL+OverridesPath))
-	if content.Len() != maxOverridesSize {
-		t.Errorf("copied bytes: expected %d, actual %d", maxOverridesSize, content.Len())
+	if content.Len() != MaxOverridesSize {
+		t.Errorf("copied bytes: expected %d, actual %d", MaxOverridesSize, content.Len())
 	}
 }

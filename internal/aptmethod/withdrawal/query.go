@@ -1,4 +1,4 @@
-package aptmethod
+package withdrawal
 
 import (
 	"context"
@@ -10,29 +10,28 @@ import (
 	"sync"
 	"time"
 
+	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/index"
 )
 
-// SignedStateName is the file in the peer's state directory that has the signed state.
-const SignedStateName = "state"
-
 // withdrawalQuery requests the signed state through apt's own methods, for a peer that cannot report it.
 type withdrawalQuery struct {
-	stockFetcher
-	overrides Overrides
+	child.Fetcher
+	overrides aptprotocol.Overrides
 	// stocks is keyed by the server's URL. Each has its own pool, because a stock method answers in order.
-	stocks map[string]*stockPool
+	stocks map[string]*child.Pool
 	// credentialStocks has the same keys. It is nil if stocks can open auth.conf.
-	credentialStocks map[string]*stockPool
+	credentialStocks map[string]*child.Pool
 }
 
 // newWithdrawalQuery returns a query of the origin and mirrorURLs. It has no server if overrides lacks the root key.
-func newWithdrawalQuery(firstMessage message, overrides Overrides, mirrorURLs []string) *withdrawalQuery {
-	query := &withdrawalQuery{overrides: overrides, stocks: map[string]*stockPool{}}
-	query.proxies.Configuration = firstMessage.parseConfiguration()
+func newWithdrawalQuery(firstMessage child.Message, overrides aptprotocol.Overrides, mirrorURLs []string) *withdrawalQuery {
+	query := &withdrawalQuery{overrides: overrides, stocks: map[string]*child.Pool{}}
+	query.Proxies.Configuration = firstMessage.ParseConfiguration()
 	if overrides.SwarmName != "" && len(mirrorURLs) > 0 {
 		for _, serverURL := range append([]string{overrides.OriginURL}, mirrorURLs...) {
-			query.stocks[serverURL] = newTemporaryPool(firstMessage)
+			query.stocks[serverURL] = child.NewTemporaryPool(firstMessage)
 		}
 	}
 	return query
@@ -40,7 +39,7 @@ func newWithdrawalQuery(firstMessage message, overrides Overrides, mirrorURLs []
 
 func (q *withdrawalQuery) interruptMethods() {
 	for _, stocks := range q.stocks {
-		stocks.interruptProcesses()
+		stocks.InterruptProcesses()
 	}
 }
 
@@ -52,7 +51,7 @@ func (q *withdrawalQuery) fetchWithdrawals(ctx context.Context, isPeerCutOff boo
 	if len(q.stocks) == 0 {
 		return nil
 	}
-	configuration := q.proxies.Configuration
+	configuration := q.Proxies.Configuration
 	swarm := &index.Swarm{Name: q.overrides.SwarmName, RootKey: q.overrides.RootKey}
 	states, err := copySavedState(swarm, configuration.Settings().StateDirectory)
 	if err != nil {
@@ -66,7 +65,7 @@ func (q *withdrawalQuery) fetchWithdrawals(ctx context.Context, isPeerCutOff boo
 	defer os.RemoveAll(outputDirectory)
 	ctx, cancel := context.WithTimeout(ctx, configuration.PeerTimeout())
 	defer cancel()
-	sourceDeadline := time.Now().Add(configuration.PeerTimeout() / sourceTimeoutDivisor)
+	sourceDeadline := time.Now().Add(configuration.PeerTimeout() / aptprotocol.SourceTimeoutDivisor)
 	if isPeerCutOff {
 		time.AfterFunc(time.Until(sourceDeadline), cancel)
 	}
@@ -76,11 +75,11 @@ func (q *withdrawalQuery) fetchWithdrawals(ctx context.Context, isPeerCutOff boo
 		requestCount++
 		uri := strings.TrimSuffix(serverURL, "/") + "/" + index.StatePath
 		// Index-File makes the stock method ask a caching proxy to revalidate.
-		acquire := newMessage(statusAcquire, uri).withHeader("Index-File", "true").
-			withHeader("Filename", filepath.Join(outputDirectory, strconv.Itoa(requestCount))).
-			withHeader("Maximum-Size", strconv.Itoa(index.MaxStateSize))
+		acquire := child.NewMessage(child.StatusAcquire, uri).WithHeader("Index-File", "true").
+			WithHeader("Filename", filepath.Join(outputDirectory, strconv.Itoa(requestCount))).
+			WithHeader("Maximum-Size", strconv.Itoa(index.MaxStateSize))
 		requests.Go(func() {
-			isValid := q.fetchFile(acquire, 0, stocks, q.credentialStocks[serverURL], func(statePath string) bool {
+			isValid := q.FetchFile(acquire, 0, stocks, q.credentialStocks[serverURL], func(statePath string) bool {
 				return receiveState(states, statePath) == nil
 			})
 			if serverURL != q.overrides.OriginURL {
@@ -104,7 +103,7 @@ func (q *withdrawalQuery) fetchWithdrawals(ctx context.Context, isPeerCutOff boo
 
 // copySavedState returns a holder that writes no file. The peer's state makes it ignore older rosters and revoked keys.
 func copySavedState(swarm *index.Swarm, stateDirectory string) (*index.StateHolder, error) {
-	saved, err := index.OpenStateHolder(swarm, filepath.Join(stateDirectory, SignedStateName))
+	saved, err := index.OpenStateHolder(swarm, filepath.Join(stateDirectory, aptprotocol.SignedStateName))
 	if err != nil {
 		return nil, err
 	}
@@ -127,51 +126,4 @@ func receiveState(states *index.StateHolder, statePath string) error {
 		return err
 	}
 	return states.Receive(encodedState)
-}
-
-// handlePeerFailure passes d, which the peer has not answered, to the stock method.
-func (m *method) handlePeerFailure(d *download) {
-	if !m.bypassesHook(d) || m.gateway.isDisabled || !m.refuseMissedWithdrawal(d, false) {
-		m.useStockMethod(d)
-	}
-}
-
-// bypassesHook reports whether the method has to check d as the hook would. The hook sees no file outside apt's cache,
-// and does not run after --download-only.
-func (m *method) bypassesHook(d *download) bool {
-	isInCache := filepath.Base(filepath.Dir(d.acquire.lookupValue("Filename"))) == "partial"
-	return !d.isIndex() && (!isInCache || m.proxies.Configuration.IsDownloadOnly())
-}
-
-// requestPeerIsolation reports whether the peer answers that it may have missed a withdrawal.
-func (m *method) requestPeerIsolation() bool {
-	saved := m.readOverrides()
-	if saved.SwarmName == "" {
-		return false // No query could follow.
-	}
-	overrides, err := fetchConfirmedOverrides(m.gateway.address, saved, m.gateway.timeout/hookPeerTimeoutDivisor)
-	return err == nil && !overrides.IsCurrent
-}
-
-// refuseMissedWithdrawal fails d if a server has its withdrawal, and reports whether it did. The first call waits for
-// a query of the origin and the mirror of d.
-func (m *method) refuseMissedWithdrawal(d *download, isPeerCutOff bool) bool {
-	m.withdrawalFetch.Do(func() {
-		segments := strings.Split(d.uri(), "/")
-		mirrorURL := strings.Join(segments[:max(0, len(segments)-1-strings.Count(d.Path, "/"))], "/")
-		query := newWithdrawalQuery(m.firstMessage, m.readOverrides(), []string{mirrorURL})
-		query.credentialStocks = map[string]*stockPool{mirrorURL: m.redirectStocks}
-		query.credentialStocks[query.overrides.OriginURL] = m.originStocks
-		if m.queryStocks != nil {
-			// The mirror may count an idle connection against a limit for each client.
-			defer m.queryStocks.interruptProcesses()
-			query.credentialStocks[mirrorURL] = m.queryStocks
-		}
-		m.missedWithdrawals = query.fetchWithdrawals(context.Background(), isPeerCutOff)
-	})
-	reason, isWithdrawn := m.missedWithdrawals[d.SHA256]
-	if isWithdrawn {
-		m.reportWithdrawal(d, reason)
-	}
-	return isWithdrawn
 }

@@ -1,4 +1,5 @@
-package aptmethod
+// Package aptprotocol defines what the peer and apt's method exchange: requests, response headers and saved files.
+package aptprotocol
 
 import (
 	"net/url"
@@ -36,6 +37,11 @@ const (
 	// ConfirmParameter makes the peer learn the withdrawals that it may have missed before it answers OverridesPath.
 	ConfirmParameter = "confirm"
 
+	// MaxFutureDate bounds the Date of a mirror's release file. apt would reject a later one.
+	MaxFutureDate = time.Hour
+	// SourceTimeoutDivisor derives [Request.SourceTimeout] from the peer timeout: 0.8 s from the default of 4 s.
+	SourceTimeoutDivisor = 5
+
 	minSourceTimeout = 100 * time.Millisecond
 	// maxSourceTimeout is below the gateway's stall timeout.
 	maxSourceTimeout = time.Minute
@@ -59,8 +65,8 @@ type Request struct {
 	CanCompare bool
 }
 
-// formatTarget returns the target of the HTTP request.
-func (r Request) formatTarget() string {
+// FormatTarget returns the target of the HTTP request.
+func (r Request) FormatTarget() string {
 	query := url.Values{
 		"sha256":  {r.SHA256},
 		"tls":     {strconv.FormatBool(r.RequiresTLS)},

@@ -1,0 +1,79 @@
+package child
+
+import (
+	"bufio"
+	"io"
+	"sync"
+	"time"
+)
+
+// Client sends requests to the stock method, and routes its answers. It is safe for concurrent use.
+type Client struct {
+	Writer
+	handlerMutex sync.Mutex
+	// handlers has one function for each unanswered request of a URI, oldest first.
+	handlers map[string][]func(Message)
+}
+
+// NewClient returns a client of the method that reads output.
+func NewClient(output io.Writer) *Client {
+	return &Client{Writer: Writer{Output: output}, handlers: map[string][]func(Message){}}
+}
+
+// SendRequest sends acquire. handleMessage receives each message about it, and must not block.
+func (c *Client) SendRequest(acquire Message, handleMessage func(Message)) {
+	uri := acquire.LookupValue("URI")
+	c.handlerMutex.Lock()
+	c.handlers[uri] = append(c.handlers[uri], handleMessage)
+	c.handlerMutex.Unlock()
+	c.WriteMessage(acquire)
+}
+
+// DispatchMessage passes received to the handler of its request, and reports whether there is one.
+func (c *Client) DispatchMessage(received Message) bool {
+	uri := received.LookupValue("URI")
+	c.handlerMutex.Lock()
+	handlers := c.handlers[uri]
+	if len(handlers) > 0 && received.IsResult() {
+		c.handlers[uri] = handlers[1:]
+	}
+	c.handlerMutex.Unlock()
+	if len(handlers) > 0 {
+		handlers[0](received)
+	}
+	return len(handlers) > 0
+}
+
+// waitForResult returns the result for acquire, or "" if no response begins within a responseTimeout other than 0.
+func (c *Client) waitForResult(acquire Message, responseTimeout time.Duration) Message {
+	results := make(chan Message, 1)
+	timer := time.NewTimer(responseTimeout)
+	if responseTimeout == 0 {
+		timer.Stop()
+	}
+	c.SendRequest(acquire, func(received Message) {
+		if received.IsResult() {
+			results <- received
+		} else if received.HasStatus(StatusStart) {
+			timer.Stop()
+		}
+	})
+	select {
+	case result := <-results:
+		return result
+	case <-timer.C:
+		return ""
+	}
+}
+
+// HandleMessages calls handleMessage for each message of input, and then onEnd.
+func HandleMessages(input *bufio.Reader, handleMessage func(Message), onEnd func()) {
+	defer onEnd()
+	for {
+		received, err := ReadMessage(input)
+		if err != nil {
+			return
+		}
+		handleMessage(received)
+	}
+}

@@ -1,0 +1,161 @@
+package child
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+
+	"pkgswarm/internal/aptconfig"
+)
+
+// MaxHostPoolCount limits the pools among which [Pool.SelectHostPool] distributes the hosts.
+const MaxHostPoolCount = 16
+
+// Process is one of apt's own methods, as a child process.
+type Process struct {
+	command *exec.Cmd
+	Input   io.WriteCloser
+	Output  *bufio.Reader
+}
+
+// StartProcess starts apt's own method for scheme.
+func StartProcess(configuration aptconfig.Configuration, scheme string) (Process, error) {
+	command := exec.Command(filepath.Join(configuration.Lookup("Dir::Bin::Methods"), scheme))
+	command.Stderr = os.Stderr
+	input, inputError := command.StdinPipe()
+	output, outputError := command.StdoutPipe()
+	if err := errors.Join(inputError, outputError, command.Start()); err != nil {
+		return Process{}, fmt.Errorf("start apt's %s method: %w", scheme, err)
+	}
+	return Process{command, input, bufio.NewReader(output)}, nil
+}
+
+// Stop interrupts the process and waits for its exit.
+func (p Process) Stop() {
+	p.sendInterrupt()
+	_ = p.command.Wait()
+}
+
+func (p Process) sendInterrupt() {
+	// After SIGINT, the stock method dates its partial file, so that apt can resume it.
+	_ = p.command.Process.Signal(os.Interrupt)
+	p.Input.Close()
+}
+
+// NewPrivateClient configures p with firstMessage, and passes none of its messages to apt.
+func (p Process) NewPrivateClient(firstMessage Message, onExit func()) *Client {
+	client := NewClient(p.Input)
+	client.WriteMessage(firstMessage)
+	go HandleMessages(p.Output, func(received Message) { client.DispatchMessage(received) }, onExit)
+	return client
+}
+
+// Pool starts a private stock method for each scheme at its first use. It is safe for concurrent use.
+type Pool struct {
+	configuration aptconfig.Configuration
+	firstMessage  Message
+	onExit        func()
+
+	mutex         sync.Mutex
+	clients       map[string]*Client
+	processes     []Process
+	isInterrupted bool
+	// hostPools is empty or starts with this pool. hostPoolIndexes maps a host to an index of it.
+	hostPools       []*Pool
+	hostPoolIndexes map[string]int
+}
+
+// NewPool returns a pool whose processes get firstMessage. The exit of one of them calls onExit.
+func NewPool(firstMessage Message, onExit func()) *Pool {
+	return &Pool{configuration: firstMessage.ParseConfiguration(), firstMessage: firstMessage, onExit: onExit}
+}
+
+// NewTemporaryPool returns a pool whose processes can exit without ending the method.
+func NewTemporaryPool(firstMessage Message) *Pool {
+	return NewPool(firstMessage, func() {})
+}
+
+// LoadCredentials starts both stock methods if auth.conf exists. It must precede DropPrivileges.
+func (p *Pool) LoadCredentials() error {
+	if !p.configuration.HasCredentialFiles() {
+		return nil
+	}
+	_, httpError := p.SelectClient(false)
+	_, httpsError := p.SelectClient(true)
+	return errors.Join(httpError, httpsError)
+}
+
+// SelectClient returns the client of the https or the http method.
+func (p *Pool) SelectClient(usesTLS bool) (*Client, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isInterrupted {
+		return nil, os.ErrClosed
+	}
+	scheme := "http"
+	if usesTLS {
+		scheme = "https"
+	}
+	if p.clients[scheme] == nil {
+		process, err := StartProcess(p.configuration, scheme)
+		if err != nil {
+			return nil, err
+		}
+		if p.clients == nil {
+			p.clients = map[string]*Client{}
+		}
+		p.processes = append(p.processes, process)
+		p.clients[scheme] = process.NewPrivateClient(p.firstMessage, p.onExit)
+	}
+	return p.clients[scheme], nil
+}
+
+// SelectHostPool returns p for the first host, and a separate pool for each further one, because a stock method
+// answers in order. Those pools have not loaded credentials, and only p.stop ends them.
+func (p *Pool) SelectHostPool(host string, maxPoolCount int) *Pool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.hostPools == nil {
+		p.hostPools, p.hostPoolIndexes = []*Pool{p}, map[string]int{}
+	}
+	poolIndex, isAssigned := p.hostPoolIndexes[host]
+	if !isAssigned {
+		poolIndex = len(p.hostPoolIndexes) % maxPoolCount
+		p.hostPoolIndexes[host] = poolIndex
+	}
+	if poolIndex == len(p.hostPools) {
+		p.hostPools = append(p.hostPools,
+			&Pool{configuration: p.configuration, firstMessage: p.firstMessage, onExit: p.onExit})
+	}
+	return p.hostPools[poolIndex]
+}
+
+// InterruptProcesses is like stop, but does not wait, and makes SelectClient fail.
+func (p *Pool) InterruptProcesses() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, process := range p.processes {
+		process.sendInterrupt()
+		go func() { _ = process.command.Wait() }()
+	}
+	p.processes, p.isInterrupted = nil, true
+}
+
+// Stop interrupts the processes and waits for their exit.
+func (p *Pool) Stop() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, process := range p.processes {
+		process.Stop()
+	}
+	for _, hostPool := range p.hostPools {
+		if hostPool != p {
+			hostPool.Stop()
+		}
+	}
+}
