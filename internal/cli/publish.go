@@ -32,6 +32,10 @@ func newPublishCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("dry-run", "verify")
 	command.Flags().StringVar(&request.Keyring, "keyring", "",
 		"refuse a suite that apt would reject with this OpenPGP keyring `FILE`")
+	command.Flags().StringArrayVar(&request.AllowOlderDate, "allow-older-date", nil,
+		"accept a Date of `SUITE` that is older than the published one, as after a wrong clock; repeatable")
+	command.Flags().StringArrayVar(&request.AllowExpired, "allow-expired", nil,
+		"accept `SUITE` although its Valid-Until has passed; repeatable")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if arguments[0] == "" {
 			return errors.New("ARCHIVE_DIRECTORY is empty")

@@ -46,7 +46,7 @@ func (o *origin) hasArchiveFile(directory string, entry index.Entry, archivedGen
 	if info, err := file.Stat(); err != nil || info.Size() != entry.Size {
 		return false
 	}
-	if !isIndex && (entry.Generation <= archivedGeneration || hasPackageExtension(entry.Path)) {
+	if !isIndex && (entry.Generation <= archivedGeneration || debian.HasPackageExtension(entry.Path)) {
 		return true
 	}
 	blob, _, err := index.HashBlob(monitoredReader{file, &o.archiveMonitor}, entry.Size)

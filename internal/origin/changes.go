@@ -1,13 +1,13 @@
 package origin
 
 import (
-	"path"
 	"time"
 
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/archive"
+	"pkgswarm/internal/origin/policy"
 	"pkgswarm/internal/storage/catalog"
 )
 
@@ -42,9 +42,9 @@ func computeChanges(
 	files := source.Files
 	addNextFile := func(live index.Entry) {
 		entry := createEntry(files[0], live, patches[files[0].Path])
-		// checkDateOrder reads a Release file's Date from its ModTime.
+		// The publish policy reads a Release file's Date from its ModTime.
 		if release, isRelease := source.Releases[entry.Path]; isRelease && !keepsFileModTime(entry, source) {
-			entry.ModTime = convertDateToModTime(release.Date)
+			entry.ModTime = policy.ConvertDateToModTime(release.Date)
 		}
 		if !entry.Equal(live) {
 			changes.entries = append(changes.entries, entry)
@@ -87,24 +87,17 @@ func computeChanges(
 	return changes, changes.applyHistory(view)
 }
 
-// convertDateToModTime returns the earliest ModTime for the zero time. apt also takes a suite without a valid Date
-// for older than any other.
-func convertDateToModTime(date time.Time) time.Time { return time.Unix(max(1, date.Unix()), 0) }
-
 // keepsFileModTime reports whether entry is an InRelease file with a plausible ModTime, whose Date the Release
 // file beside it records. apt sends that ModTime to its mirror, which answers 304 only if it is the file's.
 func keepsFileModTime(entry index.Entry, source *archive.Archive) bool {
 	const maxSigningDelay = 24 * time.Hour
-	release, hasRelease := source.Releases[formatReleasePath(entry.Path)]
-	if !hasRelease || entry.Path == formatReleasePath(entry.Path) {
+	release, hasRelease := source.Releases[policy.FormatReleasePath(entry.Path)]
+	if !hasRelease || entry.Path == policy.FormatReleasePath(entry.Path) {
 		return false
 	}
 	signingDelay := entry.ModTime.Sub(release.Date)
 	return signingDelay >= 0 && signingDelay < maxSigningDelay
 }
-
-// formatReleasePath returns the path of the Release file in the directory of filePath.
-func formatReleasePath(filePath string) string { return path.Join(path.Dir(filePath), "Release") }
 
 // createEntry describes file, whose path has the entry live or, if it is new, the zero entry.
 func createEntry(file archive.File, live index.Entry, patches []index.Patch) index.Entry {

@@ -35,6 +35,10 @@ type PublishRequest struct {
 	Keyring string `json:"keyring,omitempty"`
 	// KeyringContent is sent because the daemon's user may be unable to read the file.
 	KeyringContent []byte `json:"keyring_content,omitempty"`
+	// AllowOlderDate names the suites whose Date may be older than the published one.
+	AllowOlderDate []string `json:"allow_older_date,omitempty"`
+	// AllowExpired names the suites whose Valid-Until may have passed.
+	AllowExpired []string `json:"allow_expired,omitempty"`
 }
 
 // PublishResult is the acknowledgement of a publish.
@@ -229,7 +233,11 @@ func (p *publication) readArchive(ctx context.Context) (err error) {
 	encoder := p.newPatchEncoder(p.request.DryRun)
 	p.source, err = archive.Read(ctx, p.request.ArchiveDirectory, archive.Options{
 		Contents: p.importer, Cache: p.hashCache, Keyring: p.request.Keyring, KeyringContent: p.request.KeyringContent,
-		ReadClockRange: p.readClockRange, OnIndex: encoder.startIndex,
+		OnIndex: encoder.startIndex,
+		ReadClockRange: func() (earliest, latest time.Time, clockNote string) {
+			clock := p.readClockRange()
+			return clock.Earliest, clock.Latest, clock.Note
+		},
 		// The slow sync precedes the reservation, which another origin can invalidate.
 		OnImported: func() error {
 			p.startStage("syncing new files")
@@ -249,5 +257,5 @@ func (p *publication) readArchive(ctx context.Context) (err error) {
 	for _, missingPath := range slices.Sorted(slices.Values(p.source.MissingForms)) {
 		p.addWarning("%s is listed but missing; apt takes another compression", missingPath)
 	}
-	return p.checkDates()
+	return p.checkValidityPeriods()
 }

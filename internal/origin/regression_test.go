@@ -27,8 +27,7 @@ func TestOlderDateIsRefusedByAnOriginThatLacksThePublishedContent(t *testing.T) 
 	}
 }
 
-// To an origin whose clock is years behind, every Date is in the future.
-func TestOnlyAPlausibleDateReplacesALaterOneInTheFuture(t *testing.T) {
+func TestOlderDateReplacesOneInTheFutureOnlyForTheNamedSuite(t *testing.T) {
 	t.Parallel()
 	s := startSwarm(t)
 	s.buildArchive("apt-ftparchive", t.TempDir(), 1)
@@ -38,11 +37,25 @@ func TestOnlyAPlausibleDateReplacesALaterOneInTheFuture(t *testing.T) {
 	}
 	setDate(10)
 	s.publishDirectory(s.archiveDirectory)
-	setDate(9)
-	_, err := s.requestPublish(PublishRequest{ArchiveDirectory: s.archiveDirectory})
-	requireErrorText(t, err, "older")
-	setDate(0)
+	for _, yearOffset := range []int{9, 0} {
+		setDate(yearOffset)
+		_, err := s.requestPublish(PublishRequest{ArchiveDirectory: s.archiveDirectory, AllowOlderDate: []string{"t"}})
+		requireErrorText(t, err, "older", `--allow-older-date "s"`)
+	}
+	_, err := s.requestPublish(PublishRequest{ArchiveDirectory: s.archiveDirectory, AllowOlderDate: []string{"s"}})
+	testcheck.RequireNoError(t, err)
 	s.publishDirectory(s.archiveDirectory)
+}
+
+func TestExpiredSuiteIsPublishedWithoutAKeyringOnlyIfNamed(t *testing.T) {
+	t.Parallel()
+	s := startSwarm(t)
+	s.buildArchive("apt-ftparchive", t.TempDir(), 1)
+	runScript(t, s.archiveDirectory, "sed -i '/^Date:/a Valid-Until: Mon, 01 Jan 2024 00:00:00 UTC' dists/s/*Release")
+	_, err := s.requestPublish(PublishRequest{ArchiveDirectory: s.archiveDirectory})
+	requireErrorText(t, err, "has passed", `--allow-expired "s"`)
+	_, err = s.requestPublish(PublishRequest{ArchiveDirectory: s.archiveDirectory, AllowExpired: []string{"s"}})
+	testcheck.RequireNoError(t, err)
 }
 
 func TestLostTrackerIsReplacedWhileTheOthersWaitForIt(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 )
 
@@ -18,7 +19,7 @@ func (o *origin) resolveTarget(target string) (index.Hash, error) {
 		return contentHash, nil
 	}
 	// A package has the same content in every generation.
-	if !hasPackageExtension(target) && !o.waitForCatalog() {
+	if !debian.HasPackageExtension(target) && !o.waitForCatalog() {
 		return index.Hash{}, fmt.Errorf("%q may have changed, because this origin has only generation %d of %d; "+
 			"name the content by its SHA-256 hash", target, o.catalog.Generation(), o.states.StateVersion().Generation)
 	}

@@ -56,3 +56,9 @@ func FindArchitectureSection(architecture string) string {
 	}
 	return architecture
 }
+
+// HasPackageExtension reports whether archivePath is named like a binary package.
+func HasPackageExtension(archivePath string) bool {
+	extension := path.Ext(archivePath)
+	return extension == ".deb" || extension == ".udeb" || extension == ".ddeb"
+}

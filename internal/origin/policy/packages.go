@@ -1,8 +1,7 @@
-package origin
+package policy
 
 import (
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -13,21 +12,24 @@ import (
 	"pkgswarm/internal/storage/catalog"
 )
 
-// checkPackagesUnchanged refuses new bytes under the path of a live or retained package.
-func (p *publication) checkPackagesUnchanged(view catalog.Reader, lookup lookupFunc, changes *changeSet) error {
+// CheckPackagesUnchanged refuses new bytes under the path of a live or retained package. changedEntries are the
+// entries of source that differ from those of view.
+func CheckPackagesUnchanged(
+	source *archive.Archive, changedEntries []index.Entry, view catalog.Reader, lookup LookupFunc,
+) error {
 	// An export may have removed dists/, while apt still has the lists of an earlier generation.
 	hasSuite := sync.OnceValues(func() (bool, error) {
-		if len(p.source.Releases) > 0 {
+		if len(source.Releases) > 0 {
 			return true, nil
 		}
 		return hasPublishedSuite(view)
 	})
-	for _, entry := range changes.entries {
+	for _, entry := range changedEntries {
 		previous, isFound, err := lookup(entry.Path)
 		if err != nil {
 			return err
 		}
-		if !isFound || previous.SHA256 == entry.SHA256 || !isPackage(previous.Entry, p.source) {
+		if !isFound || previous.SHA256 == entry.SHA256 || !isPackage(previous.Entry, source) {
 			continue
 		}
 		if isDebianArchive, err := hasSuite(); err != nil || !isDebianArchive {
@@ -57,15 +59,10 @@ func isPackage(published index.Entry, source *archive.Archive) bool {
 	// Only those indexes assign a section, except for the one that a path below dists/ implies.
 	hasImpliedSection := strings.HasPrefix(published.Path, debian.DistsDirectory+"/") &&
 		published.Section == debian.FindIndexSection(published.Path)
-	if published.Section != "" && !hasImpliedSection ||
-		hasPackageExtension(published.Path) {
+	if published.Section != "" && !hasImpliedSection || debian.HasPackageExtension(published.Path) {
 		return true
 	}
 	fileIndex, isFound := slices.BinarySearchFunc(source.Files, published.Path,
 		func(file archive.File, target string) int { return strings.Compare(file.Path, target) })
 	return isFound && source.Files[fileIndex].IsPackage
-}
-
-func hasPackageExtension(filePath string) bool {
-	return slices.Contains([]string{".deb", ".udeb", ".ddeb"}, path.Ext(filePath))
 }
