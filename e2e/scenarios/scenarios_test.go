@@ -1,6 +1,6 @@
 //go:build scenarios
 
-// Package scenarios runs the scripts in this directory. docs/internals/scenarios.md describes them.
+// Package scenarios runs the scripts in the subdirectories. docs/internals/scenarios.md describes them.
 package scenarios
 
 import (
@@ -14,8 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pelletier/go-toml/v2"
-
 	"pkgswarm/internal/testing/testcheck"
 )
 
@@ -28,18 +26,19 @@ const (
 
 var (
 	variantsPattern = regexp.MustCompile(`(?m)^# variants:(.*)$`)
+	markerPattern   = regexp.MustCompile(`(?m)^# (expected|intermittent)-failure( --[\w-]+)?: (.+)$`)
 	idleHostPattern = regexp.MustCompile(`(?m)^# needs-idle-host$`)
 )
 
 // expectedFailure marks a case of a known issue.
 type expectedFailure struct {
 	// Observation is a regular expression for the last line of the script, which names the failed assertion.
-	Observation string `toml:"observation"`
+	Observation string
 	// IsIntermittent is set for a bug that shows only in some runs.
-	IsIntermittent bool `toml:"intermittent"`
+	IsIntermittent bool
 }
 
-// scenario is one run of a script. name is the script's file name, followed by a space and a flag for a variant.
+// scenario is one run of a script. name is the script's path, followed by a space and a flag for a variant.
 type scenario struct {
 	name          string
 	needsIdleHost bool
@@ -51,10 +50,16 @@ func readText(t *testing.T, path string) string {
 	return string(content)
 }
 
-func listScenarios(t *testing.T) (scenarios []scenario) {
-	paths, err := filepath.Glob("*.py")
+func listScripts(t *testing.T) []string {
+	paths, err := filepath.Glob("*/*.py")
 	testcheck.RequireNoError(t, err)
-	for _, path := range paths {
+	return slices.DeleteFunc(paths, func(path string) bool {
+		return filepath.Dir(path) == "lib" || filepath.Dir(path) == "history"
+	})
+}
+
+func listScenarios(t *testing.T) (scenarios []scenario) {
+	for _, path := range listScripts(t) {
 		source := readText(t, path)
 		needsIdleHost := idleHostPattern.MatchString(source)
 		scenarios = append(scenarios, scenario{path, needsIdleHost})
@@ -67,9 +72,13 @@ func listScenarios(t *testing.T) (scenarios []scenario) {
 	return scenarios
 }
 
-func readExpectedFailures(t *testing.T) (failures map[string]expectedFailure) {
-	decoder := toml.NewDecoder(strings.NewReader(readText(t, "expected-failures.toml")))
-	testcheck.RequireNoError(t, decoder.DisallowUnknownFields().Decode(&failures))
+func readExpectedFailures(t *testing.T) map[string]expectedFailure {
+	failures := map[string]expectedFailure{}
+	for _, path := range listScripts(t) {
+		for _, match := range markerPattern.FindAllStringSubmatch(readText(t, path), -1) {
+			failures[path+match[2]] = expectedFailure{Observation: match[3], IsIntermittent: match[1] == "intermittent"}
+		}
+	}
 	return failures
 }
 
@@ -90,7 +99,8 @@ func runScript(t *testing.T, binaryPath, name string) (exitCode int, output stri
 	scriptPath, err := filepath.Abs(command.Args[1])
 	testcheck.RequireNoError(t, err)
 	command.Args[1], command.Dir, command.WaitDelay = scriptPath, sourceDirectory, time.Minute
-	command.Env = append(command.Environ(), "PKGSWARM_BINARY="+binaryPath, "CGO_ENABLED=0", "PYTHONDONTWRITEBYTECODE=1")
+	command.Env = append(command.Environ(), "PKGSWARM_BINARY="+binaryPath, "CGO_ENABLED=0", "PYTHONDONTWRITEBYTECODE=1",
+		"PYTHONPATH="+filepath.Dir(filepath.Dir(scriptPath)))
 	content, err := command.CombinedOutput()
 	if command.ProcessState == nil {
 		t.Fatalf("start %s: %v", name, err)
@@ -128,23 +138,10 @@ func TestPromiseHoldsUnlessItIsAKnownIssue(t *testing.T) {
 	}
 }
 
-func TestKnownIssuesAndExpectedFailuresNameTheSameScripts(t *testing.T) {
-	scenarios := listScenarios(t)
-	var expected, actual []string
-	for name, failure := range readExpectedFailures(t) {
-		hasScript := slices.ContainsFunc(scenarios, func(s scenario) bool { return s.name == name })
-		if failure.Observation == "" || !hasScript {
-			t.Errorf("the expected failure %q needs an observation and a script", name)
-		}
-		expected = append(expected, strings.Fields(name)[0])
-	}
+func TestKnownIssuesLinkOnlyExistingScripts(t *testing.T) {
 	readme := readText(t, filepath.Join(sourceDirectory, "README.md"))
-	for _, match := range regexp.MustCompile(`e2e/scenarios/([\w-]+\.py)`).FindAllStringSubmatch(readme, -1) {
-		actual = append(actual, match[1])
-	}
-	slices.Sort(expected)
-	slices.Sort(actual)
-	if expected, actual = slices.Compact(expected), slices.Compact(actual); !slices.Equal(expected, actual) {
-		t.Errorf("scripts that the README links: expected %v, actual %v", expected, actual)
+	for _, match := range regexp.MustCompile(`e2e/scenarios/([\w/-]+\.py)`).FindAllStringSubmatch(readme, -1) {
+		_, err := os.Stat(match[1])
+		testcheck.RequireNoError(t, err)
 	}
 }

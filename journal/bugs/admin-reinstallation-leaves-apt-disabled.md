@@ -4,4 +4,4 @@
 - **Symptom:** After `dpkg --remove` and a new installation, apt ignored the peer's hold and withdrawals.
 - **Cause:** `prerm` disabled apt, and `postinst` took the installation for an upgrade.
 - **Fix:** `prerm` saves apt's settings, and `postinst` enables apt with them.
-- **Test:** `e2e/scenarios/admin-reinstallation-leaves-apt-disabled.py`
+- **Test:** `e2e/scenarios/packaging/reinstallation-enables-apt.py`

@@ -4,4 +4,4 @@
 - **Symptom:** The export failed with `too many links`.
 - **Cause:** Every path was a link to one inode.
 - **Fix:** At the limit the export makes a copy, and links further paths to that.
-- **Test:** `e2e/scenarios/aging-export-exceeds-hard-link-limit.py`
+- **Test:** `e2e/scenarios/export/export-survives-hard-link-limit.py`

@@ -4,4 +4,4 @@
 - **Symptom:** It was still stored 100 generations after its retirement.
 - **Cause:** Collection read only complete blobs.
 - **Fix:** Collection also deletes the partial files of content that the catalog no longer lists.
-- **Test:** `e2e/scenarios/aging-partial-file-never-expires.py`
+- **Test:** `e2e/scenarios/store/partial-file-expires.py`

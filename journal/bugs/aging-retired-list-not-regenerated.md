@@ -5,4 +5,4 @@
 - **Cause:** A peer that follows by index deltas never fetches a retired list, and regenerated only snapshots.
 - **Fix:** After a switch, a peer encodes each new list from its catalog, omitting one generation after another until the hash matches, and offers it if one does. A peer that skipped one of the listed generations cannot.
 - **Cost:** One scan of the section and a few compressions for each generation, in the background. Not measured.
-- **Test:** `e2e/scenarios/aging-retired-list-not-regenerated.py`, `TestFollowerWithALongerRetentionRegeneratesTheRetiredList`
+- **Test:** `e2e/scenarios/store/retired-list-is-regenerated.py`, `TestFollowerWithALongerRetentionRegeneratesTheRetiredList`

@@ -5,4 +5,4 @@
 - **Cause:** It waited for the history of index deltas, which no following peer has, before it tried the snapshot.
 - **Fix:** After 2 s it also fetches the snapshot, and takes whichever arrives first.
 - **Cost:** On a slow link, such a catch-up can download up to twice as much.
-- **Test:** `e2e/scenarios/aging-two-generations-behind-without-servers.py`
+- **Test:** `e2e/scenarios/store/lagging-peer-catches-up-without-servers.py`

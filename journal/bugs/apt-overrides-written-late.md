@@ -6,5 +6,5 @@
 - **Fix:** `hold` writes it before it returns. The loop retries each second and at shutdown. A lost signed state erases
   no withdrawal.
 - **Cost:** The file has a format version.
-- **Test:** `e2e/scenarios/client-hold-lost-by-crash.py`, `e2e/scenarios/store-hold-not-applied-after-kill.py`,
-  `e2e/scenarios/history-full-disk-loses-apt-overrides.py`.
+- **Test:** `e2e/scenarios/withdrawal/hold-survives-crash.py`, `e2e/scenarios/withdrawal/hold-applies-after-kill.py`,
+  `e2e/scenarios/withdrawal/apt-overrides-survive-full-disk.py`.

@@ -6,5 +6,5 @@
 - **Fix:** The method's wait ends with 504 when no data arrives, or on a replica. Consecutive stalls shorten the
   gateway's timeout further.
 - **Cost:** A switch that stalls for 2.4 s sends that update to the mirror. An unknown package can still wait 0.8 s.
-- **Test:** `e2e/scenarios/client-jb14-replica-blocks-apt.py`,
-  `e2e/scenarios/client-jb5-lost-generation-delays-update.py`, `e2e/scenarios/client-unknown-package-delay.py`.
+- **Test:** `e2e/scenarios/apt/incomplete-export-does-not-block-apt.py`,
+  `e2e/scenarios/apt/lost-generation-does-not-delay-update.py`, `e2e/scenarios/apt/unknown-package-is-not-delayed.py`.

@@ -11,4 +11,4 @@
 - **Still open:** With a limit, apt 2.6 deadlocks if a dead mirror's host has a second repository, as it did before this fix.
   `failover-second-repository-stalls-apt.py --download-limit` is an expected failure. A timer that any process answers was considered and not
   built: added to a queue that has only delayed retries, it would cause the deadlock itself.
-- **Test:** `e2e/scenarios/aptclient-download-limit-breaks-retry.py`.
+- **Test:** `e2e/scenarios/apt/retry-works-under-download-limit.py`.

@@ -9,4 +9,4 @@
   but with a misleading "Hash Sum mismatch" or "NOSPLIT". apt 3 continued with the `file:` entry. If that entry comes first, neither
   version asks pkgswarm at all. The attempt was undone.
 - **Not tried:** A wrapper of apt's `file` method. It would take part in every local installation and in reading every local mirror list.
-- **Test:** `e2e/scenarios/aptclient-file-mirror-bypasses-overrides.py` and its variant, as expected failures.
+- **Test:** `e2e/scenarios/withdrawal/file-mirror-obeys-overrides.py` and its variant, as expected failures.

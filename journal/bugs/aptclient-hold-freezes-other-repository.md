@@ -7,4 +7,4 @@
   the suite's directory, which apt gives in `Target-Base-URI`.
 - **Cost:** A repository in a subdirectory of the published archive is no longer held while the peer is stopped:
   see `lowspace-nested-repository-bypasses-hold`.
-- **Test:** `e2e/scenarios/aptclient-hold-freezes-other-repository.py`, `TestSelectSuiteRootsExcludesARepositoryInASubdirectory`.
+- **Test:** `e2e/scenarios/withdrawal/hold-leaves-other-repository-current.py`, `TestSelectSuiteRootsExcludesARepositoryInASubdirectory`.

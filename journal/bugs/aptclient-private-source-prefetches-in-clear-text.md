@@ -7,4 +7,4 @@
   has used the peer. Until a client has requested a `Packages` index, it prefetches nothing in clear text.
 - **Cost:** On such a machine, prefetch over http starts only after apt has taken a `Packages` index from the peer.
 - **Limit:** If an unreadable source changes from http to https, the peer learns that at apt's next request for an index or a package.
-- **Test:** `e2e/scenarios/aptclient-private-source-prefetches-in-clear-text.py` and its variant.
+- **Test:** `e2e/scenarios/apt/private-source-is-not-prefetched-in-clear-text.py` and its variant.

@@ -7,4 +7,4 @@
   mirror supplies the compressed one. If that fails, room for both copies suffices, and without it the method asks the origin.
   `lowspace-several-indexes-fill-disk` changes that order.
 - **Cost:** A machine with less free space downloads whole compressed indexes from its mirror.
-- **Test:** `e2e/scenarios/aptclient-update-fills-disk.py` and its variant, `e2e/scenarios/aptclient-low-space-update-uses-held-index.py`.
+- **Test:** `e2e/scenarios/apt/update-fits-on-disk.py` and its variant, `e2e/scenarios/withdrawal/low-space-update-uses-held-index.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** `apt update` took 102 s.
 - **Cause:** The mirror's ordinary 404 for `InRelease` counted as a failure of the mirror, after which the method waits for the swarm.
 - **Fix:** A 404 for a release file goes to apt.
-- **Test:** `e2e/scenarios/aptuser-detached-release-waits-for-replica.py`
+- **Test:** `e2e/scenarios/apt/detached-release-does-not-wait-for-export.py`

@@ -4,4 +4,4 @@
 - **Symptom:** A held machine whose source or mirror list gained that mirror installed the next generation.
 - **Cause:** The method knew only the URLs of `apt enable`.
 - **Fix:** `apt-overrides.json` lists the roster's mirrors, and the hold applies to them. They are never used to select what the peer supplies, because a roster could then name another repository.
-- **Test:** `e2e/scenarios/aptuser-hold-lost-by-new-mirror.py`
+- **Test:** `e2e/scenarios/withdrawal/hold-survives-new-mirror.py`

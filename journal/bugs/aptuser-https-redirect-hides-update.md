@@ -4,4 +4,4 @@
 - **Symptom:** With a frozen swarm, `apt update` exited 0 with old lists.
 - **Cause:** The comparison followed the redirect in apt's http method, which ignores `Acquire::https`.
 - **Fix:** The method's own requests use the stock method of each URI's scheme. That costs one more child process.
-- **Test:** `e2e/scenarios/aptuser-https-redirect-hides-update.py`
+- **Test:** `e2e/scenarios/apt/https-redirect-shows-update.py`

@@ -4,4 +4,4 @@
 - **Symptom:** apt failed where stock apt works.
 - **Cause:** The launcher checked only `ulimit -v`.
 - **Fix:** It checks both limits in one function.
-- **Test:** `e2e/scenarios/aptuser-method-dies-under-data-limit.py`
+- **Test:** `e2e/scenarios/apt/method-runs-under-data-limit.py`

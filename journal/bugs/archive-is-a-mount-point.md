@@ -4,4 +4,4 @@
 - **Symptom:** The scan failed on `lost+found`.
 - **Cause:** Only root can read that directory.
 - **Fix:** The scan omits it.
-- **Test:** `e2e/scenarios/reports-archive-is-a-mount-point.py`.
+- **Test:** `e2e/scenarios/publish/archive-may-be-mount-point.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The decoders and the relation pattern were stricter than apt.
 - **Fix:** They follow the measured behavior of apt 2.6 and apt 3. The xz decoder is `github.com/mikelolasagasti/xz` (0BSD), which has the filters, except those for ARM64 and RISC-V.
 - **Cost:** One more dependency. A damaged form is still refused where apt would take another, and so is a comment without a colon, which hides the next field from apt.
-- **Test:** `e2e/scenarios/archive-keyring-refuses-suite-that-apt-accepts.py`, `archive-keyring-agrees-with-both-apts.py`
+- **Test:** `e2e/scenarios/publish/keyring-accepts-suite-that-apt-accepts.py`, `archive-keyring-agrees-with-both-apts.py`

@@ -5,4 +5,4 @@
 - **Cause:** The origin skipped the whole collection. The next head reused the unchanged section, and a tracker commits no head without its objects.
 - **Fix:** The collection deletes what this process imported and did not publish. A section with a lost object is written again, also for an unchanged archive. The error names the setting only if it is set.
 - **Cost:** One generation, in which peers fetch that section's snapshot. Expired files still stay until the lost list expires, because it may name them.
-- **Test:** `e2e/scenarios/archive-lost-retired-list-fills-disk.py` (also `--unchanged`)
+- **Test:** `e2e/scenarios/recovery/lost-retired-list-does-not-fill-disk.py` (also `--unchanged`)

@@ -5,4 +5,4 @@
 - **Cause:** The verification was skipped for content that was live under any path, if its hash was known without an import.
 - **Fix:** It is skipped only for content that is live under the same path.
 - **Cost:** One read of the stored copy for each new path.
-- **Test:** `e2e/scenarios/archive-new-symlink-to-corrupt-copy-acknowledged.py`
+- **Test:** `e2e/scenarios/publish/new-symlink-to-corrupt-copy-is-detected.py`

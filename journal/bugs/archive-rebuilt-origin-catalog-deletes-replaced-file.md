@@ -5,4 +5,4 @@
 - **Cause:** A retired list omits the paths that have a live entry, so the rebuilt catalog did not refer to the content.
 - **Fix:** As a peer does, the origin keeps the blobs that may predate its catalog until the retention has passed. It still deletes the imports of its own failed publishes.
 - **Cost:** After a rebuild, earlier garbage and the imports of a publish that a crash interrupted stay for up to one retention.
-- **Test:** `e2e/scenarios/archive-rebuilt-origin-catalog-deletes-replaced-file.py`
+- **Test:** `e2e/scenarios/recovery/rebuilt-origin-catalog-keeps-replaced-file.py`

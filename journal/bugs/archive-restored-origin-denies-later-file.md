@@ -5,4 +5,4 @@
 - **Cause:** It took itself for current unless its own state named a later generation.
 - **Fix:** Until a tracker majority confirms its generation, an unknown package or `by-hash` path gets 503. Other paths keep 404, which apt needs to fall back from `InRelease` to `Release`.
 - **Cost:** Without a majority, a package that never existed gets 503 too.
-- **Test:** `e2e/scenarios/archive-restored-origin-denies-later-file.py` (also `--rotation`)
+- **Test:** `e2e/scenarios/recovery/restored-origin-does-not-deny-later-file.py` (also `--rotation`)

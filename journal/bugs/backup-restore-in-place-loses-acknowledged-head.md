@@ -6,4 +6,4 @@
 - **Fix:** Changed inodes of the key files count again. A modification of one of the two files over 0.5 s after its creation counts by itself.
 - **Failed attempt:** Requiring changed key files beside that modification missed rsync, which skips them.
 - **Cost:** [The `chown` bug](lastcheck-chown-after-upgrade-expires-retired-files.md) is open again. A write that stalls for 0.5 s can have the same effect.
-- **Test:** `e2e/scenarios/backup-restore-in-place-loses-acknowledged-head.py`, also with `--keys` and `--rsync`.
+- **Test:** `e2e/scenarios/recovery/restore-in-place-keeps-acknowledged-head.py`, also with `--keys` and `--rsync`.

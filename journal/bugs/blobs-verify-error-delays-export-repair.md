@@ -5,4 +5,4 @@
 - **Cause:** The first error ended `Store.Verify` before the unrecorded files, the pass over those, and the command before its refetch and `RepairExport`. The background repair then followed the backoff of the failing file.
 - **Fix:** Each step runs after an error, and the first error is returned at the end. A rebuild of `store.db` also continues after the error of one file.
 - **Cost:** A `verify` that fails takes as long as its refetches.
-- **Test:** `e2e/scenarios/blobs-verify-error-delays-export-repair.py`, `TestUndeletableFileDoesNotEndTheVerificationOfUnrecordedFiles`.
+- **Test:** `e2e/scenarios/export/verify-error-does-not-delay-repair.py`, `TestUndeletableFileDoesNotEndTheVerificationOfUnrecordedFiles`.

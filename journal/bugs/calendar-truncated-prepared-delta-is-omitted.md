@@ -4,4 +4,4 @@
 - **Symptom:** The publish had no delta, so clients downloaded the whole package.
 - **Cause:** An empty result marks a delta that saves too little, and was accepted before its checksum was read.
 - **Fix:** An empty result with a checksum file is corrupt, and is built again.
-- **Test:** `e2e/scenarios/calendar-truncated-prepared-delta-is-omitted.py`.
+- **Test:** `e2e/scenarios/delta/truncated-prepared-delta-is-rebuilt.py`.

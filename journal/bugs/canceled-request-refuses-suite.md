@@ -5,5 +5,5 @@
 - **Cause:** A canceled request for a release file counted as a refusal.
 - **Fix:** A disconnect records nothing. A stall still does.
 - **Cost:** None.
-- **Test:** `e2e/scenarios/client-canceled-request-refuses-suite.py`,
-  `e2e/scenarios/review-canceled-update-fails-another-client.py`.
+- **Test:** `e2e/scenarios/apt/canceled-request-keeps-suite-available.py`,
+  `e2e/scenarios/apt/canceled-update-does-not-fail-other-client.py`.

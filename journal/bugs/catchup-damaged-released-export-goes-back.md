@@ -7,4 +7,4 @@
 - **Cost:** Another swarm's tree of 0.2.0 without a well-formed state stays until the operator deletes it, or this swarm reaches its generation.
 - **Second cause:** If the certificate's key is damaged and the peer's own state has an earlier key, nothing can verify a signature, so the tree still looks foreign.
 - **Second fix:** A tree that names no swarm is replaced by a lower generation only if that is the newest one, as a tracker or the origin has confirmed, which no tree of this swarm can exceed. Another swarm's tree of 0.2.0 therefore stays while the replica is isolated, or held on an earlier generation.
-- **Test:** `e2e/scenarios/catchup-damaged-released-export-goes-back.py`, also with `--signing-key`. `catchup-foreign-released-export-is-replaced.py`. `TestDamagedStateIsNotForeign`.
+- **Test:** `e2e/scenarios/export/damaged-old-export-does-not-regress.py`, also with `--signing-key`. `catchup-foreign-released-export-is-replaced.py`. `TestDamagedStateIsNotForeign`.

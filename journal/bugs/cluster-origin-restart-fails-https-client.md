@@ -6,4 +6,4 @@
 - **Fix:** An unasked server has its own result, `ServerExcluded`. The origin lacks the file only if its session says so; otherwise it counts as failed.
 - **Cost:** While the origin is down, a file that no mirror of the roster has fails after 20 s instead of 1 s, as for an http source.
 - **Limits:** If the roster has an http mirror too, the peer answers 503 without waiting for the session. apt's own mirror probably has the file then, and a machine that never reaches the origin would wait 20 s for each installation. With `sharing = "lan"` the origin is no source for such a client, and the answer stays 404.
-- **Test:** `e2e/scenarios/cluster-origin-restart-fails-https-client.py`, `TestExcludedOriginLacksABlobOnlyIfItsSessionSaysSo`.
+- **Test:** `e2e/scenarios/transfer/https-client-survives-origin-restart.py`, `TestExcludedOriginLacksABlobOnlyIfItsSessionSaysSo`.

@@ -5,4 +5,4 @@
 - **Cause:** 5ab8d6f cancels a slow hedged transfer if another mirror is usable, without asking whether that one has the file.
 - **Fix:** The transfer continues until a `HEAD` request confirms that another mirror has the file.
 - **Cost:** One such request to each remaining mirror every 10 s.
-- **Test:** `e2e/scenarios/combined-dead-alternative-restarts-hedge.py`.
+- **Test:** `e2e/scenarios/transfer/dead-alternative-does-not-restart-hedge.py`.

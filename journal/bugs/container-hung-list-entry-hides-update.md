@@ -6,4 +6,4 @@
 - **Cause:** `isNextMirrorAhead` repeats each refused request through `redirectStocks`, which answer in order, so the third entry's request times out unsent.
 - **Why it is open:** Only a stock method that starts before `dropPrivileges` can open `auth.conf`. Each hung entry would need spare ones in every method of every update.
 - **Attempt, undone:** The model fixer `epoch` opened the password files before `dropPrivileges`, and gave later stock methods a copy in memory. The scenario passed. But any process of `_apt` could then read all of root's passwords through `/proc`, at a time that a mirror chooses by hanging. That is worse than a missed update behind two failed mirrors.
-- **Test:** `e2e/scenarios/container-hung-list-entry-hides-update.py`, an expected failure.
+- **Test:** `e2e/scenarios/apt/hung-list-entry-shows-update.py`, an expected failure.

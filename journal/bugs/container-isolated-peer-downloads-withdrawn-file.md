@@ -10,4 +10,4 @@
 - **Limits:** If a peer that answers for files does not answer that question within 1 s, no query runs, so that a busy peer causes no request to the servers. The hook still checks the installation.
 - **Failed attempt:** The same check before a stored copy refused it, but `laptop-route-change-delays-stored-package.py` then measured a delay of 1.6 s, where it requires less than 1 s. It was undone.
   Starting the query before the peer answers could overlap both waits, but would send requests to the servers whenever a peer is busy; that was not tried.
-- **Test:** `e2e/scenarios/container-isolated-peer-downloads-withdrawn-file.py`, also with `--unknown`. `--stored` and `container-isolated-peer-delays-download.py` are expected failures.
+- **Test:** `e2e/scenarios/withdrawal/isolated-peer-refuses-withdrawn-file.py`, also with `--unknown`. `--stored` and `container-isolated-peer-delays-download.py` are expected failures.

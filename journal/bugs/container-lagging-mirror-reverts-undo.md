@@ -6,4 +6,4 @@
 - **Cause:** The container has no saved state, so it accepts the mirror's older roster.
 - **Why it is open:** Every answer that the container gets is identical to that without the undo, in which case it must refuse. A state saved by the hook would help only after an installation between the undo and the peer's stop.
   No fix was tried. The recorded key stays, because without it the container installed withdrawn packages.
-- **Test:** `e2e/scenarios/container-lagging-mirror-reverts-undo.py`, an expected failure.
+- **Test:** `e2e/scenarios/withdrawal/lagging-mirror-keeps-undo.py`, an expected failure.

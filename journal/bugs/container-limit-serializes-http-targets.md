@@ -6,4 +6,4 @@
   Later requests, such as redirects, get a queue for each host, up to `Acquire::QueueHost::Limit`.
 - **Fix:** A limit no longer joins the hosts. It lowers the number of their stock methods from 16 to `Acquire::QueueHost::Limit`, so that their sum stays within stock apt's (A8).
 - **Cost:** As with stock apt, each target host gets the whole limit.
-- **Test:** `e2e/scenarios/container-limit-serializes-http-targets.py`; `--queue-limit` covers the number of methods.
+- **Test:** `e2e/scenarios/apt/http-targets-stay-parallel-under-limit.py`; `--queue-limit` covers the number of methods.

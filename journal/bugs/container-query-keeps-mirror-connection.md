@@ -7,4 +7,4 @@
   The packages' own stock method was not used, because a hung request for the state would delay them.
 - **Cost:** With credential files, two more processes for each method of a command that only downloads. An update or installation starts none.
 - **Limits:** The method recognizes these commands by apt's option and command line. Another program that downloads outside apt's cache through libapt still uses `redirectStocks`; that was not tested.
-- **Test:** `e2e/scenarios/container-query-keeps-mirror-connection.py`.
+- **Test:** `e2e/scenarios/withdrawal/query-closes-mirror-connection.py`.

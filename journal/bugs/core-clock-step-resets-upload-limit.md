@@ -4,4 +4,4 @@
 - **Symptom:** After the clock was briefly in another month, the limit was granted again.
 - **Cause:** Any other month reset the count.
 - **Fix:** `peer.json` also keeps the previous month with a count, which applies again if the clock returns to it.
-- **Test:** `e2e/scenarios/core-clock-step-resets-upload-limit.py`.
+- **Test:** `e2e/scenarios/network/upload-limit-survives-clock-step.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** The file was refused, but stayed on the disk.
 - **Cause:** Nothing repeated `Store.Withdraw`, and its first error ended the deletion of the other files.
 - **Fix:** The store deletes the other files, and retries the rest with backoff.
-- **Test:** `e2e/scenarios/core-failed-deletion-keeps-withdrawn-file.py`
+- **Test:** `e2e/scenarios/withdrawal/failed-deletion-of-withdrawn-file-is-retried.py`

@@ -5,4 +5,4 @@
 - **Cause:** A damaged file was replaced with defaults.
 - **Fix:** `peer.json.backup` has the same hold and served generation.
 - **Cost:** One more durable write per served generation.
-- **Test:** `e2e/scenarios/store-damaged-local-state-ends-hold.py`, `TestLocalStateIsReadExactlyAfterDamage`.
+- **Test:** `e2e/scenarios/withdrawal/hold-survives-damaged-local-state.py`, `TestLocalStateIsReadExactlyAfterDamage`.

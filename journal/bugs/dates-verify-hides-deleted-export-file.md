@@ -4,4 +4,4 @@
 - **Symptom:** While a replica downloaded another package, `verify` repaired the path and reported no corrupt file.
 - **Cause:** Every missing path of an incomplete export counted as not yet added.
 - **Fix:** A missing path counts if the spare tree shows that the last update exported it.
-- **Test:** `e2e/scenarios/dates-verify-hides-deleted-export-file.py`.
+- **Test:** `e2e/scenarios/export/verify-reports-deleted-file.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The check used the median time, and its message named no clock.
 - **Fix:** The message gives the voters' and the origin's time.
 - **Cost:** The refusal stays until the clocks are corrected or reach the `Date`. The origin cannot distinguish this case from its own clock being ahead, where apt rejects the suite.
-- **Test:** `e2e/scenarios/dates-voter-clocks-refuse-current-date.py`.
+- **Test:** `e2e/scenarios/publish/current-date-is-accepted-despite-voter-clocks.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** It downloaded every package whole.
 - **Cause:** It searched the current generation for deltas while it fetched the staged one.
 - **Fix:** A replica searches the newest generation.
-- **Test:** `e2e/scenarios/delta-always-replica-rebuilds-nothing.py`
+- **Test:** `e2e/scenarios/delta/exporting-peer-rebuilds-with-always.py`

@@ -5,4 +5,4 @@
 - **Cause:** Only `auto` had a rule for overdue parts.
 - **Fix:** A process that ends no part for 75 s, and for 20 times the cost of its parts, fails the job. A prefetch that gets no processor
   time for that long now downloads the package.
-- **Test:** `e2e/scenarios/delta-hung-worker-not-superseded.py`
+- **Test:** `e2e/scenarios/delta/hung-worker-is-superseded.py`

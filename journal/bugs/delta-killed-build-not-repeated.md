@@ -4,4 +4,4 @@
 - **Symptom:** No later generation had the delta.
 - **Cause:** One failure excluded the pair until a restart.
 - **Fix:** A pair has three attempts.
-- **Test:** `e2e/scenarios/delta-killed-build-not-repeated.py`
+- **Test:** `e2e/scenarios/delta/killed-build-is-repeated.py`

@@ -5,4 +5,4 @@
 - **Cause:** The [previous fix](lastcheck-https-mirror-outage-fails-update.md) repeated the request once, and apt does so three times.
 - **Fix:** The method [repeats the request](mirrorlist-https-retries-stall-apt.md) `Acquire::Retries` times before it asks the peer.
 - **Cost:** While such a mirror is down, the update through the peer starts after 7 s instead of 1 s.
-- **Test:** `e2e/scenarios/desktop-brief-https-outage-fails-upgrade.py`.
+- **Test:** `e2e/scenarios/apt/upgrade-survives-brief-https-outage.py`.

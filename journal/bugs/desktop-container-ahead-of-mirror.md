@@ -9,5 +9,5 @@
 - **Open:** With a stopped peer, if `apt enable` did not reach the peer, or the origin has moved since.
 - **Failed attempt:** An https source cannot use an http origin. Taking its release files from the mirror, as on the host, fixed that case,
   but `TestMachineWithHTTPSMakesNoClearTextRequestForAPackage` requires that such an apt sends its mirror no request. It was reverted.
-- **Test:** `e2e/scenarios/desktop-container-ahead-of-mirror.py`; `--https` and `--early-enable` are expected failures.
+- **Test:** `e2e/scenarios/apt/container-installs-ahead-of-mirror.py`; `--https` and `--early-enable` are expected failures.
   `lastcheck-proxy-credentials-fail-upgrade.py --container` covers `auth.conf`.

@@ -7,4 +7,4 @@
   but the stored signature became invalid, and the next update accepted a signed release file of any age. That loss of apt's
   rollback protection is worse than a failure that ends when the mirror synchronizes, so the change was reverted.
 - **Rejected:** Deleting the lists has the same cost, and fails the next installation. Deleting only the release file leaves them unauthenticated.
-- **Open.** `e2e/scenarios/desktop-disable-leaves-lists-ahead.py` is an expected failure.
+- **Open.** `e2e/scenarios/apt/disable-leaves-usable-lists.py` is an expected failure.

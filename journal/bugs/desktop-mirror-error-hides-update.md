@@ -5,4 +5,4 @@
 - **Cause:** A failed comparison of the release files counted as "the mirror is not ahead".
 - **Fix:** The comparison repeats a transient failure `Acquire::Retries` times, with apt's default delays.
 - **Cost:** While the mirror is down, a comparison takes 7 s, as stock apt's failure does.
-- **Test:** `e2e/scenarios/desktop-mirror-error-hides-update.py`
+- **Test:** `e2e/scenarios/apt/mirror-error-shows-update.py`

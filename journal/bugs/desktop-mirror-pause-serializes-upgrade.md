@@ -5,4 +5,4 @@
 - **Cause:** The rule of 9d31f0b sustained itself. Serial requests kept the node below 32 KiB/s, and only a request of under 1 s ended it.
 - **Fix:** The scheduler change of 9d31f0b is reverted.
 - **Cost:** `retest-slow-downlink-starves-awaited-package` loses its partial fix.
-- **Test:** `e2e/scenarios/desktop-mirror-pause-serializes-upgrade.py`.
+- **Test:** `e2e/scenarios/transfer/upgrade-stays-parallel-after-mirror-pause.py`.

@@ -8,4 +8,4 @@
   apt stays with its mirror during such an outage even if peers have every package.
 - **Open:** The origin stops after the update. The package then exists nowhere, so only lists that are never ahead of apt's mirror would
   prevent the failure. Mirrors without `.pkgswarm/` do not count as lagging.
-- **Test:** `e2e/scenarios/desktop-origin-outage-fails-upgrade.py`; `--after-update` is an expected failure.
+- **Test:** `e2e/scenarios/apt/upgrade-survives-origin-outage.py`; `--after-update` is an expected failure.

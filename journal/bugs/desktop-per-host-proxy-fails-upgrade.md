@@ -5,4 +5,4 @@
 - **Cause:** apt puts the host's proxy into the request's `Proxy` header. The method kept it when it replaced the URI, also in redirects.
 - **Fix:** Each replacement selects the proxy for the new host: its own setting, or else the output of `Proxy-Auto-Detect`.
 - **Cost:** The detection program runs once more for each such host in a method process.
-- **Test:** `e2e/scenarios/desktop-per-host-proxy-fails-upgrade.py`.
+- **Test:** `e2e/scenarios/apt/upgrade-works-with-per-host-proxy.py`.

@@ -5,4 +5,4 @@
 - **Cause:** apt reads the leading number, and pkgswarm rejected the whole value.
 - **Fix:** pkgswarm reads the leading number.
 - **Cost:** None.
-- **Test:** `e2e/scenarios/client-download-limit-suffix.py`.
+- **Test:** `e2e/scenarios/apt/download-limit-accepts-suffix.py`.

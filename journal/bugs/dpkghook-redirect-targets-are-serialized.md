@@ -7,4 +7,4 @@
   so if credential files exist, all hosts share it.
 - **Cost:** Up to 15 more processes for each scheme.
 - **Remaining:** With `auth.conf`, hosts [still deliver one at a time](hosts-password-serializes-redirect-targets.md). Hosts beyond 16 share the methods.
-- **Test:** `e2e/scenarios/dpkghook-redirect-targets-are-serialized.py`.
+- **Test:** `e2e/scenarios/apt/redirect-targets-stay-parallel.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** A new peer answered 404, and a rebuilt origin deleted the package.
 - **Cause:** The head omitted an empty section together with its retired list.
 - **Fix:** The section stays, with an empty snapshot, while it has retired entries. It counts toward the 64 sections of a head.
-- **Test:** `e2e/scenarios/aging-dropped-architecture-not-served.py`.
+- **Test:** `e2e/scenarios/store/dropped-architecture-is-served.py`.

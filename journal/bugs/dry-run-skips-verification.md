@@ -4,4 +4,4 @@
 - **Symptom:** The next publish acknowledged a corrupt copy.
 - **Cause:** A hit in the hash cache skipped the import, which held the verification.
 - **Fix:** A publish reads each stored copy that it uses and that is not live. This costs a catalog lookup for each file.
-- **Test:** `e2e/scenarios/publish-dry-run-skips-verification.py`.
+- **Test:** `e2e/scenarios/publish/dry-run-verifies-files.py`.

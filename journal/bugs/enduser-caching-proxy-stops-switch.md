@@ -5,4 +5,4 @@
 - **Cause:** Requests for mutable paths had no `Cache-Control`.
 - **Fix:** Transfers and probes of mutable paths send `max-age=0`.
 - **Cost:** A cache revalidates each such request.
-- **Test:** `e2e/scenarios/enduser-caching-proxy-stops-switch.py`.
+- **Test:** `e2e/scenarios/transfer/switch-works-behind-caching-proxy.py`.

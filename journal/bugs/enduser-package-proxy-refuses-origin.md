@@ -9,4 +9,4 @@
 - **Failed attempt:** Behind a proxy, the method requested the release file from the origin in each update, and followed the mirror after a 403.
   `--host-filter` passed, but `TestAptBehavesAsWithoutPkgswarm/fixed_proxy` failed: every proxied machine sent the origin a request that stock apt does not send,
   and would wait 0.8 s for a silent origin. It was undone. After the update, only bypassing apt's proxy would help, which breaks A1.
-- **Test:** `e2e/scenarios/enduser-package-proxy-refuses-origin.py`.
+- **Test:** `e2e/scenarios/apt/upgrade-works-with-package-only-proxy.py`.

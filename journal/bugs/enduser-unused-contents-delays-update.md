@@ -6,4 +6,4 @@
 - **Fix:** Patch names are not recorded, and those recorded earlier are deleted.
 - **Failed attempt:** Not requiring a compressed index that has pdiffs passed the script, but [failed held updates](wifi-pdiff-index-is-not-stored.md). It is undone.
 - **Open:** An index stays required for 30 days. The peer cannot tell it from the index of a client that updates rarely.
-- **Test:** `e2e/scenarios/enduser-unused-contents-delays-update.py`.
+- **Test:** `e2e/scenarios/apt/unused-contents-do-not-delay-update.py`.

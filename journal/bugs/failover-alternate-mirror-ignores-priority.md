@@ -5,4 +5,4 @@
 - **Cause:** e78aae5 used the order of the list's lines, without their tags.
 - **Fix:** The hedged requests are removed. Only apt selects mirrors.
 - **Cost:** A [hung origin delays the next mirror](mirrorlist-hung-origin-delays-failover.md) again.
-- **Test:** `e2e/scenarios/failover-alternate-mirror-ignores-priority.py`.
+- **Test:** `e2e/scenarios/apt/alternate-mirror-follows-priority.py`.

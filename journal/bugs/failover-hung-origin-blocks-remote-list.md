@@ -6,4 +6,4 @@
 - **Fix:** If the list has an untried mirror, and the origin does not answer a probe within 0.8 s, apt gets the 404. The next mirror's method
   takes over the request to the origin, and the last one waits for it. No download is repeated, unlike in the
   [failed attempt](mirrorlist-hung-origin-delays-failover.md). An origin that hangs after the probe still takes apt's timeout for the files requested from it.
-- **Test:** `e2e/scenarios/failover-hung-origin-blocks-remote-list.py` and `method-deferred-origin-delivers.py`.
+- **Test:** `e2e/scenarios/apt/hung-origin-does-not-block-remote-list.py` and `method-deferred-origin-delivers.py`.

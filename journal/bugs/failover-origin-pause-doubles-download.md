@@ -5,4 +5,4 @@
 - **Cause:** e78aae5 hedged every queued request to the origin at another mirror, and apt's method cannot cancel a request.
 - **Fix:** The hedged requests are removed. Only apt selects mirrors.
 - **Cost:** A [hung origin delays the next mirror](mirrorlist-hung-origin-delays-failover.md) again.
-- **Test:** `e2e/scenarios/failover-origin-pause-doubles-download.py`.
+- **Test:** `e2e/scenarios/apt/origin-pause-does-not-double-download.py`.

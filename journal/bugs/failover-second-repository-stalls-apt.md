@@ -11,4 +11,4 @@
 - **Failed attempt:** The method withheld transient failures until 1 s after the peer's release file. apt still hung with a suite without
   `InRelease`, and with a slow `gpgv` method.
 - **Rejected:** `Acquire::Retries::Delay "false"`. Every other method would use up its retries at once.
-- **Test:** `e2e/scenarios/failover-second-repository-stalls-apt.py` and its variants.
+- **Test:** `e2e/scenarios/apt/second-repository-does-not-stall-apt.py` and its variants.

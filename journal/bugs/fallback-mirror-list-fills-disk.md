@@ -11,5 +11,5 @@
 - **Cost:** With a mirror list, each host's first package is downloaded last.
   The first request waits for the other methods to start, 2 s at most. The result stays an estimate: it omits the
   other methods if `/proc` hides them, and the requests beyond the first 1,000 of a queue until apt sends them.
-- **Test:** `e2e/scenarios/fallback-mirror-list-fills-disk.py`, with `--container` and `--other-repository`.
+- **Test:** `e2e/scenarios/apt/mirror-list-upgrade-fits-on-disk.py`, with `--container` and `--other-repository`.
   `method-mirror-list-failover.py` checks that the redirect changes no request to a mirror.

@@ -7,4 +7,4 @@
   Only then does the method replace the mirror's failure with a 404, so a suite that only the mirror has keeps its errors.
   The mirror is still asked, because it may be ahead and have an `InRelease`.
 - **Cost:** One more response header. With a peer of 0.2.0, apt gets the mirror's failure.
-- **Test:** `e2e/scenarios/fallback-mirror-outage-fails-detached-suite.py`, with `--refused` and `--https`
+- **Test:** `e2e/scenarios/apt/detached-suite-survives-mirror-outage.py`, with `--refused` and `--https`

@@ -4,4 +4,4 @@
 - **Symptom:** With a stopped peer and a lagging mirror, the upgrade got 404.
 - **Cause:** The process's scheme decided whether clear text is allowed.
 - **Fix:** The source's scheme decides.
-- **Test:** `e2e/scenarios/fallback-redirect-to-https-fails-upgrade.py`
+- **Test:** `e2e/scenarios/apt/upgrade-follows-redirect-to-https.py`

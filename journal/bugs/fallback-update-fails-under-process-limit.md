@@ -5,4 +5,4 @@
 - **Cause:** Go's threads and the child processes count toward the limit.
 - **Fix:** The launcher checks that limit too.
 - **Test's scope:** Only apt 2.6. With eight copies at once, stock apt 3 without pkgswarm failed 21 of 24 control runs, because its `sqv` died; run alone, it passes.
-- **Test:** `e2e/scenarios/fallback-update-fails-under-process-limit.py`
+- **Test:** `e2e/scenarios/apt/update-works-under-process-limit.py`

@@ -5,4 +5,4 @@
 - **Cause:** The peer's check of the date waited for the roster's first mirror.
 - **Fix:** For the method it waits 0.4 s, because the method asks apt's own mirror.
 - **Cost:** None.
-- **Test:** `e2e/scenarios/client-first-mirror-delays-update.py`.
+- **Test:** `e2e/scenarios/apt/first-mirror-does-not-delay-update.py`.

@@ -5,4 +5,4 @@
 - **Cause:** Since 6163e83 the origin answers 503 for a file that it may still restore. The peer took that for a busy server, and each retry renewed the backoff for all files.
 - **Fix:** That response has the header `Pkgswarm-File-Pending`. The peer retries the file without a backoff, penalty or lower transfer limit for the server.
 - **Cost:** One new response header. Peers of 0.2.0 ignore it and still back off during such a restore.
-- **Test:** `e2e/scenarios/followup-restoring-origin-delays-stored-files.py` (also `--sharing-off`), `TestPendingFileDoesNotDelayOtherFiles`.
+- **Test:** `e2e/scenarios/transfer/restoring-origin-does-not-delay-stored-files.py` (also `--sharing-off`), `TestPendingFileDoesNotDelayOtherFiles`.

@@ -6,4 +6,4 @@
 - **Fix:** While another mirror gives no definite answer, the probes repeat after pauses of 5 s, with the normal probe timeout. A success restores the target. Both end once half of the file or 512 KiB has arrived.
 - **Cost:** Up to one `HEAD` request in 5 s to each other mirror for such a file.
 - **Superseded by:** [hedged transfers](probes-late-slowdown-keeps-plain-mirror.md).
-- **Test:** `e2e/scenarios/followup-slow-probe-keeps-slow-mirror.py` (also `--brief-outage`), `TestSlowMirrorIsReplacedAfterAFailedProbe`.
+- **Test:** `e2e/scenarios/transfer/slow-probe-does-not-keep-slow-mirror.py` (also `--brief-outage`), `TestSlowMirrorIsReplacedAfterAFailedProbe`.

@@ -5,4 +5,4 @@
 - **Cause:** Only `.pkgswarm/state` recorded that the export had shown the later certificate. Without it the replica exported the previous key's state, which that peer ignores.
 - **Fix:** `export-state.roster` in the state directory keeps the last exported state without a head.
 - **Cost:** One more file, written only by an export that shows no head.
-- **Test:** `e2e/scenarios/headless-relinked-export-hides-undo.py`.
+- **Test:** `e2e/scenarios/export/relinked-export-shows-undo.py`.

@@ -5,4 +5,4 @@
 - **Cause:** A tree that names no swarm is replaced by a lower generation once that is confirmed as the newest. A mirror or neighbor with the backup's head counted as a confirmation.
 - **Fix:** Only the origin, or a tracker that does not report that it may be behind, confirms for this purpose.
 - **Cost:** On a replica that reaches only mirrors and peers, another swarm's tree of 0.2.0 with a higher generation stays until the operator deletes it.
-- **Test:** `e2e/scenarios/headless-stale-mirror-reverts-released-export.py`.
+- **Test:** `e2e/scenarios/export/stale-mirror-does-not-revert-old-export.py`.

@@ -5,4 +5,4 @@
 - **Cause:** In 90d2c1a a hedged transfer only had to reach twice the congested rate, which half of the recovered link did.
 - **Fix:** After each 10 s it ends if, at the rates of that period, the primary transfer completes first.
 - **Cost:** It still shares the link for those 10 s. Its mirror then gets no hedged transfer for a minute.
-- **Test:** `e2e/scenarios/hedging-losing-transfer-halves-slow-downlink.py`, `TestHedgedTransferOnASharedLinkEndsAfterOneTimeout`.
+- **Test:** `e2e/scenarios/transfer/losing-transfer-leaves-slow-downlink.py`, `TestHedgedTransferOnASharedLinkEndsAfterOneTimeout`.

@@ -5,4 +5,4 @@
 - **Cause:** 90d2c1a staged a second copy, and only one was reserved.
 - **Fix:** A hedged transfer reserves its copy (`File.ReserveCopy`), and evicts nothing for it.
 - **Cost:** A store without that room needs [a dry run](probes-late-slowdown-keeps-plain-mirror.md) to leave a slow mirror.
-- **Test:** `e2e/scenarios/hedging-second-copy-exceeds-space-limit.py`, `TestHedgedTransferReservesItsCopy`.
+- **Test:** `e2e/scenarios/transfer/second-copy-respects-space-limit.py`, `TestHedgedTransferReservesItsCopy`.

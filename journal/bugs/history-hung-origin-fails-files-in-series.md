@@ -6,4 +6,4 @@
 - **Fix:** The scheduler change of 9d31f0b is reverted. A download that fails at the mirrors and the origin also ends the queued ones without another source (`endUnreachableDownloads`).
 - **Cost:** `retest-slow-downlink-starves-awaited-package` loses its partial fix. An outage of about 30 s that drops packets fails every such download, as one that refuses connections does. With the origin stopped, a mirror pause of 33 s failed all 30 queued files after 31 s, where a3fc0b3 failed one.
 - **Failed attempts:** Suspending the rule for 45 s after a failure at the origin passed this script, but does not address `desktop-mirror-pause-serializes-upgrade`.
-- **Test:** `e2e/scenarios/history-hung-origin-fails-files-in-series.py` (also `--hung-mirror`), `TestDownloadsOfOneClientFailConcurrently`, `TestQueuedDownloadsFailOnlyIfNoServerAnswers`.
+- **Test:** `e2e/scenarios/transfer/hung-origin-fails-files-together.py` (also `--hung-mirror`), `TestDownloadsOfOneClientFailConcurrently`, `TestQueuedDownloadsFailOnlyIfNoServerAnswers`.

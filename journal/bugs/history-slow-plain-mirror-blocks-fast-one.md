@@ -6,4 +6,4 @@
 - **Fix:** It also applies to a staged file of over 128 KiB, until half of it or 512 KiB has arrived. A mirror that misses it counts as slow, not as stalled, so a slow downlink suspends the rule after two mirrors.
 - **Cost:** A change of mirror discards the staged bytes: on a downlink under 26 kB/s, about 20 s in each 10 minutes, and nothing [unless another mirror has the file](outage-slow-plain-mirror-restarts-every-file.md). To bound that loss, a response that slows down later stays on its mirror while it sends 16 KiB in 10 s.
 - **Superseded by:** [hedged transfers](probes-late-slowdown-keeps-plain-mirror.md).
-- **Test:** `e2e/scenarios/history-slow-plain-mirror-blocks-fast-one.py`, `internal/transfer/mirror/unverified_test.go`.
+- **Test:** `e2e/scenarios/transfer/slow-plain-mirror-yields-to-fast-one.py`, `internal/transfer/mirror/unverified_test.go`.

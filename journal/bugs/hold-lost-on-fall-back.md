@@ -7,6 +7,6 @@
 - **Fix:** Every fall-back passes one function, which keeps apt's file or fails. Responses carry the hold too, for
   containers.
 - **Cost:** Such an update fails if apt has no lists.
-- **Test:** `e2e/scenarios/client-hold-lost-by-rollout.py`, `e2e/scenarios/history-rollout-ends-hold.py`,
-  `e2e/scenarios/client-hold-lost-without-lists.py`, `e2e/scenarios/client-hold-lost-by-added-suite.py`,
-  `e2e/scenarios/aging-hold-lost-after-retention.py`, `TestHoldKeepsEveryUnhashedIndexOfTheArchiveFromTheStockMethod`.
+- **Test:** `e2e/scenarios/withdrawal/hold-survives-rollout.py`, `e2e/scenarios/withdrawal/hold-survives-rollout-change.py`,
+  `e2e/scenarios/withdrawal/hold-applies-without-lists.py`, `e2e/scenarios/withdrawal/hold-survives-added-suite.py`,
+  `e2e/scenarios/withdrawal/hold-outlasts-retention.py`, `TestHoldKeepsEveryUnhashedIndexOfTheArchiveFromTheStockMethod`.

@@ -4,4 +4,4 @@
 - **Showed as:** 503 for a mutable path, if the peer had served none since its start.
 - **Cause:** Since 9f704a7 a suspension resets the flag that permits uploads. The guard against a restored state directory read the same flag.
 - **Fix:** That guard has a flag that no suspension resets.
-- **Test:** `e2e/scenarios/holdback-resume-refuses-stored-mutable-file.py`.
+- **Test:** `e2e/scenarios/withdrawal/resume-serves-stored-mutable-file.py`.

@@ -2,7 +2,7 @@
 
 - **Found by:** the model tester `client`; these cases remained after [the first fix](withdrawal-while-stopped.md).
 - **Symptom:** apt accepts a package that was withdrawn while the peer was stopped.
-- **Test:** `e2e/scenarios/hook-query-misses-withdrawal.py`, with the variants below.
+- **Test:** `e2e/scenarios/withdrawal/query-finds-withdrawal.py`, with the variants below.
 
 ## `--download-only`: fixed
 

@@ -5,4 +5,4 @@
 - **Cause:** The stock method for redirects started after the privileges were dropped, and could not read `auth.conf`. After its 401, apt followed the redirect without the fallback.
 - **Fix:** If credential files exist, those stock methods start first.
 - **Cost:** Two more processes for each method on such machines.
-- **Test:** `e2e/scenarios/hook-redirect-target-needs-credentials.py`.
+- **Test:** `e2e/scenarios/apt/redirect-target-gets-its-credentials.py`.

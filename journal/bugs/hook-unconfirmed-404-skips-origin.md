@@ -6,4 +6,4 @@
 - **Failed attempt:** Answering 503 brought back [the wait for a blocked origin](lookups-unknown-path-waits-for-blocked-origin.md).
 - **Fix:** Such a 404 has `Pkgswarm-Unconfirmed`. The method then uses the origin if that answers a probe.
 - **Cost:** A file that exists nowhere fails up to 0.8 s later.
-- **Test:** `e2e/scenarios/hook-unconfirmed-404-skips-origin.py`.
+- **Test:** `e2e/scenarios/apt/unconfirmed-404-tries-origin.py`.

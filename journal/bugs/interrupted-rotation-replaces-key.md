@@ -4,4 +4,4 @@
 - **Symptom:** `rotate-key` exited 0 and replaced the key. `init` answered "already holds a swarm".
 - **Cause:** `rotate-key` did not check its context. `init` could not tell its own leftovers from a swarm.
 - **Fix:** `rotate-key` checks it before the first write. `init` writes `swarm.toml.incomplete` first and renames it last.
-- **Test:** `e2e/scenarios/operator-interrupted-rotation-replaces-key.py`, `TestInterruptedInitCanBeRepeated`.
+- **Test:** `e2e/scenarios/recovery/interrupted-rotation-keeps-key.py`, `TestInterruptedInitCanBeRepeated`.

@@ -6,4 +6,4 @@
 - **Fix:** The [hook's request](withdrawal-while-stopped.md) makes an isolated peer ask the servers. The peer also asks them before it refuses a package.
 - **Cost:** If they are silent, an installation waits up to 1.5 s. The hook adds to the [delay after a route change](laptop-route-change-delays-stored-package.md),
   and `hedging-slow-answer-installs-withdrawn-package.py` now passes in the runs in which the waits outlast its slow answer.
-- **Test:** `e2e/scenarios/laptop-outage-query-misses-other-sources.py`.
+- **Test:** `e2e/scenarios/withdrawal/outage-query-asks-other-sources.py`.

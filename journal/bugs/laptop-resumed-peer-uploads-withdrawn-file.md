@@ -5,4 +5,4 @@
 - **Cause:** A failed query ends the interruption in `headsource`.
 - **Fix:** A suspension counts as a start: uploads wait for a server, or for a trusted neighbor that is current. A route change does not, because the failure of a router would then end sharing on its whole LAN.
 - **Cost:** Peers that all resume while no server answers do not share until one does.
-- **Test:** `e2e/scenarios/laptop-resumed-peer-uploads-withdrawn-file.py`.
+- **Test:** `e2e/scenarios/withdrawal/resumed-peer-uploads-no-withdrawn-file.py`.

@@ -6,4 +6,4 @@
 - **Cause:** By the code, `WaitForFirstAnswer` takes the source timeout of 0.8 s, and the query of d41d1d4 adds 0.7 s.
 - **Fix:** The two waits overlap.
 - **Cost:** Just after a route change, a server must answer within 0.8 s instead of 1.5 s for the method to learn a missed withdrawal.
-- **Test:** `e2e/scenarios/laptop-route-change-delays-stored-package.py`; `--whole-command` is an expected failure.
+- **Test:** `e2e/scenarios/withdrawal/route-change-does-not-delay-stored-package.py`; `--whole-command` is an expected failure.

@@ -5,4 +5,4 @@
 - **Cause:** Since 882f0d9 a hedged transfer outlasts the primary one, and its only target was twice that one's rate.
 - **Fix:** If a further mirror is usable, the hedged transfer ends when a new one at the preferred rate would complete first.
 - **Cost:** If that mirror is no faster, the hedged transfer's bytes are downloaded again.
-- **Test:** `e2e/scenarios/laptop-slow-hedge-excludes-fast-mirror.py`.
+- **Test:** `e2e/scenarios/transfer/slow-hedge-keeps-fast-mirror.py`.

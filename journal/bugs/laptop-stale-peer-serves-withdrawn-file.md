@@ -5,4 +5,4 @@
 - **Cause:** Only `OpenForApt` calls `checkMissedWithdrawal`.
 - **Fix:** One condition, `mayHaveMissedWithdrawal`, starts the query for the apt method, plain requests and `get`.
 - **Cost:** An isolated peer delays these by up to 0.7 s, at most once in 5 s.
-- **Test:** `e2e/scenarios/laptop-stale-peer-serves-withdrawn-file.py`; `--get` covers `get`.
+- **Test:** `e2e/scenarios/withdrawal/stale-peer-refuses-withdrawn-file.py`; `--get` covers `get`.

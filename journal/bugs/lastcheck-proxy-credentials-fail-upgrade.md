@@ -4,4 +4,4 @@
 - **Symptom:** The proxy answered 407, and the upgrade failed behind a lagging mirror.
 - **Cause:** The origin's stock method started after the method had dropped its privileges, and could not read `auth.conf`.
 - **Fix:** It starts before that, which costs one more child process.
-- **Test:** `e2e/scenarios/lastcheck-proxy-credentials-fail-upgrade.py`
+- **Test:** `e2e/scenarios/apt/upgrade-uses-proxy-credentials.py`

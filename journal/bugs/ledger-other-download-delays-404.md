@@ -4,4 +4,4 @@
 - **Symptom:** A file that nobody had got its 404 after 62 s, or a 503, while an unrelated file arrived from a peer.
 - **Cause:** The fix of `transfer-404-while-holder-delivers` took every neighbor that was sent the progress of a file for a source of it. A peer without the lease also asked no server while other files progressed, as on 4d16dda.
 - **Fix:** Without a known holder, other files' pieces extend the deadline only while a peer has offered a piece that is still missing. They do not postpone the fallback of a file that the origin's session reports as missing. A downloader without origin access, beyond the first 2 to 16, may still wait for the lease or the starvation timeout.
-- **Test:** `e2e/scenarios/ledger-other-download-delays-404.py`, `TestOtherDownloadsDoNotDelayTheEndOfABlobThatNobodyHas`.
+- **Test:** `e2e/scenarios/transfer/other-download-does-not-delay-404.py`, `TestOtherDownloadsDoNotDelayTheEndOfABlobThatNobodyHas`.

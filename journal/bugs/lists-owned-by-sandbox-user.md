@@ -8,6 +8,6 @@
 - **Fix:** The method uses another name, so apt copies the file. `apt enable`, `apt disable` and the method replace
   existing lists with verified copies, or delete them, and delete apt's caches.
 - **Cost:** One more copy of each changed index.
-- **Test:** `e2e/scenarios/client-lists-owned-by-sandbox-user.py`,
-  `e2e/scenarios/client-lists-unreadable-with-umask.py`, `e2e/scenarios/client-update-fails-with-two-sources.py`,
+- **Test:** `e2e/scenarios/apt/lists-are-owned-by-root.py`,
+  `e2e/scenarios/apt/lists-are-readable-with-any-umask.py`, `e2e/scenarios/apt/update-works-with-two-sources.py`,
   `TestListsOfTheSandboxUserAreRepairedOrDeleted`.

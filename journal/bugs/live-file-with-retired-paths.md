@@ -4,4 +4,4 @@
 - **Symptom:** A peer answered 404 without asking the mirror.
 - **Cause:** `LocateKey` stopped after the four newest rows.
 - **Fix:** It lists live paths first.
-- **Test:** `e2e/scenarios/publish-live-file-with-four-retired-paths.py`.
+- **Test:** `e2e/scenarios/publish/live-file-with-four-retired-paths-is-served.py`.

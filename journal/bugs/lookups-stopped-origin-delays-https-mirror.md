@@ -6,4 +6,4 @@
 - **Fix:** Unless the peer is on hold, the apt method gets 504 at the time at which it formerly got 404. It asks its mirror, and returns for the full wait if that fails. Other clients of the same download keep waiting.
 - **Cost:** A file that apt's mirror lacks too fails later by the duration of the first request, 1 to about 10 s.
 - **Limits:** A mirror list whose first mirror fails still waits 20 s for the stopped origin. As after every 504, the method does not return to the peer if the mirror sends other content.
-- **Test:** `e2e/scenarios/lookups-stopped-origin-delays-https-mirror.py` (also `--deleted`).
+- **Test:** `e2e/scenarios/transfer/stopped-origin-does-not-delay-https-mirror.py` (also `--deleted`).

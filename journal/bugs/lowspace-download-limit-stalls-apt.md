@@ -7,4 +7,4 @@
   In the process for the host, one index awaited a delayed retry, apt added another form of a second index, and the queue deadlocked.
 - **Fix:** A process uses timers once it has received an index with an expected SHA-256 hash.
 - **Cost:** With a limit and a dead repository, apt 3 took 11 s instead of 7 s in four of the tester's eight setups.
-- **Test:** `e2e/scenarios/lowspace-download-limit-stalls-apt.py` and its variant.
+- **Test:** `e2e/scenarios/apt/download-limit-does-not-stall-apt.py` and its variant.

@@ -8,4 +8,4 @@
 - **Cost:** The peer gets one request for each release file of an unpublished repository in a subdirectory, as in 0.2.0.
 - **Still open:** Without the peer's answer, the method cannot tell whether the generation has that repository, and uses the mirror.
   Release 0.2.0 held both kinds. A source that names the subdirectory directly was never held.
-- **Test:** `e2e/scenarios/lowspace-nested-repository-bypasses-hold.py`. Its variant `--stopped-peer` is an expected failure.
+- **Test:** `e2e/scenarios/withdrawal/nested-repository-obeys-hold.py`. Its variant `--stopped-peer` is an expected failure.

@@ -6,4 +6,4 @@
 - **Cause:** The peer stores the uncompressed index before the method declines it, and keeps it, so apt's own list no longer fits.
 - **Not tried:** The peer could answer 507 for an index that it has not stored and that does not fit three times. The repeated request after
   a mirror's failure would need an exemption, and a switch's fetch of used indexes the same check. That changes the path of every update.
-- **Test:** `e2e/scenarios/lowspace-peer-index-fills-disk.py`, as an expected failure.
+- **Test:** `e2e/scenarios/apt/peer-index-fits-on-disk.py`, as an expected failure.

@@ -8,4 +8,4 @@
 - **Fix:** If the method has declined the uncompressed index and the mirror fails, it asks the origin for the compressed one before the peer.
 - **Cost:** Such a machine downloads whole compressed indexes from the origin, and waits 0.8 s for a silent origin.
 - **Still open:** If the origin is down, busy, or http for an https source, only the peer's uncompressed index remains, and apt copies it.
-- **Test:** `e2e/scenarios/lowspace-several-indexes-fill-disk.py`. Its variant `--stopped-origin` is an expected failure.
+- **Test:** `e2e/scenarios/apt/several-indexes-fit-on-disk.py`. Its variant `--stopped-origin` is an expected failure.

@@ -6,4 +6,4 @@
 - **Cause:** The socket's existence alone counted.
 - **Fix:** Its owner must have the method's user and process group.
 - **Cost:** None.
-- **Test:** `e2e/scenarios/client-jg2-marker-socket.py`.
+- **Test:** `e2e/scenarios/apt/foreign-abstract-socket-is-ignored.py`.

@@ -6,4 +6,4 @@
 - **Fix:** Below 2 GiB the launcher starts apt's own method, unless the peer is on hold. The dpkg hook is a shell
   script, so withdrawals still apply.
 - **Cost:** No swarm under such a limit.
-- **Test:** `e2e/scenarios/reports-address-space-limit.py`.
+- **Test:** `e2e/scenarios/packaging/programs-run-under-address-space-limit.py`.

@@ -5,4 +5,4 @@
 - **Cause:** fakeroot cannot intercept a static binary, and the failure to drop privileges was fatal.
 - **Fix:** The method then uses only apt's own method, and still applies holds and withdrawals.
 - **Cost:** No swarm in that case.
-- **Test:** `e2e/scenarios/client-method-dies-under-fakeroot.py`.
+- **Test:** `e2e/scenarios/apt/method-runs-under-fakeroot.py`.

@@ -5,4 +5,4 @@
 - **Cause:** `selectRedirectPool` assumed that a limit makes apt use one queue. It does not for redirects: in the measurement, neither the http nor the https limit joined the https hosts.
 - **Fix:** https targets get a stock method each. The exception for http was wrong too, and [was removed](container-limit-serializes-http-targets.md).
 - **Cost:** As with stock apt, each https host gets the whole limit.
-- **Test:** `e2e/scenarios/method-limit-serializes-https-targets.py`.
+- **Test:** `e2e/scenarios/apt/https-targets-stay-parallel-under-limit.py`.

@@ -9,4 +9,4 @@
   Stock apt 2.6 hangs there too; without the change, the update ends after 16 s. A hung apt keeps its lock, so the change was dropped.
 - **Fix:** With [that hang](failover-second-repository-stalls-apt.md) fixed, apt gets the mirror's failure while the list has a mirror that
   it has not tried. The methods tell each other which they have seen. Such an update now takes as long as with stock apt.
-- **Test:** `e2e/scenarios/mirrorlist-failed-first-mirror-hides-update.py` and `method-mirror-list-outage.py`.
+- **Test:** `e2e/scenarios/apt/failed-first-mirror-shows-update.py` and `method-mirror-list-outage.py`.

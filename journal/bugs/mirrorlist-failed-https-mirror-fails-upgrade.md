@@ -8,4 +8,4 @@
   [gets the failure](mirrorlist-failed-first-mirror-hides-update.md) while its list has an untried mirror.
 - **Failed attempt:** Pass the failure to apt if another mirror of the list has the release file. Both cases passed, but with three suites
   apt 2.6 [hung](mirrorlist-failed-first-mirror-hides-update.md) on 3 of 3 machines.
-- **Test:** `e2e/scenarios/mirrorlist-failed-https-mirror-fails-upgrade.py`, also with `--lan`.
+- **Test:** `e2e/scenarios/apt/upgrade-survives-failed-https-list-entry.py`, also with `--lan`.

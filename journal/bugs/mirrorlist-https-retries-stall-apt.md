@@ -6,4 +6,4 @@
   while another was delayed. According to its debug log, apt 2.6 mishandles that.
 - **Fix:** The method makes the retries, with apt's count and delays. apt gets only the final result.
 - **Cost:** If the peer cannot answer either, apt's own retries follow: by default 7 attempts and 14 s of delays instead of 4 and 7 s.
-- **Test:** `e2e/scenarios/mirrorlist-https-retries-stall-apt.py`.
+- **Test:** `e2e/scenarios/apt/https-retries-do-not-stall-apt.py`.

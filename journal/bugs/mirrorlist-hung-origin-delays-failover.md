@@ -8,4 +8,4 @@
   [doubled downloads](failover-origin-pause-doubles-download.md), [ignored priorities](failover-alternate-mirror-ignores-priority.md)
   and [missed remote lists](failover-hung-origin-blocks-remote-list.md), so it was removed.
 - **Rejected:** A short timeout, or skipping the origin after one timeout, can fail an upgrade if every mirror lags and the origin is slow or recovers.
-- **Test:** `e2e/scenarios/failover-hung-origin-blocks-remote-list.py --local`.
+- **Test:** `e2e/scenarios/apt/hung-origin-does-not-block-remote-list.py --local`.

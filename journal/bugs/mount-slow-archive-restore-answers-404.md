@@ -5,4 +5,4 @@
 - **Cause:** The restore took the abandoned access for the archive's answer that it lacks the file.
 - **Fix:** Such a pass still tries the other sources, but records only deltas as unrestorable.
 - **Cost:** While the archive hangs, a file that no source has gets 503.
-- **Test:** `e2e/scenarios/mount-slow-archive-restore-answers-404.py`.
+- **Test:** `e2e/scenarios/recovery/slow-archive-restore-sends-no-404.py`.

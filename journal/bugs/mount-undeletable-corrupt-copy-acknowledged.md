@@ -5,4 +5,4 @@
 - **Cause:** The deletion error was dropped with `ErrCorrupt`, and the remaining record and file made the content complete again.
 - **Fix:** The store remembers the hash. Each later verification or load repeats the deletion, and fails with its error. After a restart, the next read detects the corruption again.
 - **Cost:** Each such attempt hashes the file.
-- **Test:** `e2e/scenarios/mount-undeletable-corrupt-copy-acknowledged.py`, also with `--symlink`, and `TestUndeletableCorruptFileIsRefusedUntilItsDeletion`.
+- **Test:** `e2e/scenarios/publish/undeletable-corrupt-copy-is-detected.py`, also with `--symlink`, and `TestUndeletableCorruptFileIsRefusedUntilItsDeletion`.

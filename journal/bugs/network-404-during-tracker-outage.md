@@ -5,4 +5,4 @@
 - **Cause:** A holder count of zero meant both "no holder" and "no reply from the tracker".
 - **Fix:** Without the tracker's reply the download ends at the same time, but with 503.
 - **Cost:** During a tracker outage, a file that nobody has gets 503 too.
-- **Test:** `e2e/scenarios/network-404-during-tracker-outage.py`, `TestBlobThatNoServerHasEndsAsUnreachableWithoutATrackerReply`.
+- **Test:** `e2e/scenarios/transfer/tracker-outage-causes-no-404.py`, `TestBlobThatNoServerHasEndsAsUnreachableWithoutATrackerReply`.

@@ -5,4 +5,4 @@
 - **Cause:** Other files' pieces stopped postponing the fallback only once the origin's session had reported the file as missing. Such a peer has no origin session.
 - **Fix:** For it, no holder and no offer suffice.
 - **Cost:** It takes a file from the servers if that has no holder and nobody offers it within 10 s.
-- **Test:** `e2e/scenarios/network-passive-peer-delays-404.py`.
+- **Test:** `e2e/scenarios/transfer/passive-peer-does-not-delay-404.py`.

@@ -5,4 +5,4 @@
 - **Cause:** That gateway answers the method's paths with 404.
 - **Fix:** The method recognizes that answer by its body, and requests the ordinary path.
 - **Cost:** None.
-- **Test:** `e2e/scenarios/operator-new-method-bypasses-released-peer.py`.
+- **Test:** `e2e/scenarios/packaging/new-method-uses-previous-peer.py`.

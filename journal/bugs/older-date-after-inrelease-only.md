@@ -4,4 +4,4 @@
 - **Symptom:** apt silently kept its lists.
 - **Cause:** The check did not look from `Release` to `InRelease`.
 - **Fix:** It uses whichever is live.
-- **Test:** `e2e/scenarios/publish-older-date-accepted-after-inrelease-only.py`.
+- **Test:** `e2e/scenarios/publish/older-date-is-refused-after-inrelease-only.py`.

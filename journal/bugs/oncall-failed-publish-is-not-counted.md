@@ -4,4 +4,4 @@
 - **Symptom:** While a rotation waited for a tracker majority, `publish` exited 1 and `failed_publish_total` stayed 0.
 - **Cause:** A wrapper returned the error before the function that counts and logs failures.
 - **Fix:** `publishArchive` waits for the rotation itself.
-- **Test:** `e2e/scenarios/oncall-failed-publish-is-not-counted.py`.
+- **Test:** `e2e/scenarios/cli/failed-publish-is-counted.py`.

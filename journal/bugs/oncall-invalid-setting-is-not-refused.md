@@ -4,4 +4,4 @@
 - **Showed as:** A `region` of 65 bytes was accepted, and every tracker closed the connection. `listen = "systemd"` exited 1 without the file and key (K7).
 - **Cause:** The peer's validation lacked both rules. Only servers accept an activated `listen`.
 - **Fix:** Both are configuration errors.
-- **Test:** `e2e/scenarios/oncall-invalid-setting-is-not-refused.py`.
+- **Test:** `e2e/scenarios/cli/invalid-setting-is-refused.py`.

@@ -5,4 +5,4 @@
 - **Cause:** Unloading a section retires its entries, and a request accepted the retired entry.
 - **Fix:** Such a request loads the section first. If that fails, a stored copy is still served, and is not yet protected.
 - **Cost:** That request waits for the section.
-- **Test:** `e2e/scenarios/operator-clean-deletes-live-files.py`.
+- **Test:** `e2e/scenarios/store/clean-keeps-live-files.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** Matching packages counted as not in the archive.
 - **Cause:** A section can be loaded only after the first commit.
 - **Fix:** Except on a replica, `import` waits for the commit.
-- **Test:** `e2e/scenarios/operator-early-import-skips-other-architectures.py`
+- **Test:** `e2e/scenarios/cli/early-import-includes-other-architectures.py`

@@ -4,4 +4,4 @@
 - **Symptom:** The earlier settings stayed.
 - **Cause:** `config` replaced every answer with the value in the files.
 - **Fix:** `postinst` records the applied answers, and the files replace only an unchanged one.
-- **Test:** `e2e/scenarios/operator-reconfigure-ignores-answers.py`
+- **Test:** `e2e/scenarios/packaging/reconfigure-applies-answers.py`

@@ -5,4 +5,4 @@
 - **Cause:** Version 0.1 drops the saved limit, and zero meant no limit.
 - **Fix:** No limit is saved as the largest integer. An unknown limit counts as higher only if the packages alone exceed the new one.
 - **Cost:** None.
-- **Test:** `e2e/scenarios/operator-second-upgrade-deletes-live-files.py`.
+- **Test:** `e2e/scenarios/store/second-upgrade-keeps-live-files.py`.

@@ -7,4 +7,4 @@
 - **Fix:** The peer signs a challenge on each connection. The method verifies it with the key in `apt-overrides.json`.
   Without that file, or for a gateway on another host, it has no key to check.
 - **Cost:** One signature per connection; new fields in `peer.json` and `apt-overrides.json`.
-- **Test:** `e2e/scenarios/client-jc2-other-process-on-gateway-port.py`.
+- **Test:** `e2e/scenarios/apt/other-process-on-gateway-port-is-ignored.py`.

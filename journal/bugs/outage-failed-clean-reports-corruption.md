@@ -5,4 +5,4 @@
 - **Cause:** A deletion removes the files, syncs the directory, and then removes the records. `verify` took every record without a file for corruption.
 - **Fix:** `verify` removes the record of an absent unprotected blob without counting it. That also covers a crash during a deletion.
 - **Regression:** It [hid a retired file that another program deleted](store-verify-overlooks-deleted-retired-file.md), so the rule now also requires a deletion marker.
-- **Test:** `e2e/scenarios/outage-failed-clean-reports-corruption.py`.
+- **Test:** `e2e/scenarios/store/failed-clean-reports-no-corruption.py`.

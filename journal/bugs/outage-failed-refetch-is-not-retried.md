@@ -6,4 +6,4 @@
 - **Fix:** `RestoreContent` records its failures. They are repeated with a backoff from 5 s to an hour, and by each `verify`, until the file is stored, retired or withdrawn.
 - **Cost:** `verify` exits 1 for as long as such a file cannot be fetched.
 - **Limit:** The list is in memory and has at most 4,096 hashes. After a restart, the next request fetches the file.
-- **Test:** `e2e/scenarios/outage-failed-refetch-is-not-retried.py`.
+- **Test:** `e2e/scenarios/store/failed-refetch-is-retried.py`.

@@ -5,4 +5,4 @@
 - **Cause:** b70d17d gave staged files the rate target. A transfer that times out under it is repeated without it.
 - **Fix:** A staged transfer that also missed the minimum of 16 KiB in 10 s counts as a failure, unless it shared a slow link.
 - **Superseded by:** [hedged transfers](probes-late-slowdown-keeps-plain-mirror.md).
-- **Test:** `e2e/scenarios/outage-silent-plain-mirror-is-asked-twice.py`, `TestSilentMirrorsWithoutPieceHashesCostOneTimeoutEach`.
+- **Test:** `e2e/scenarios/transfer/silent-plain-mirror-is-asked-once.py`, `TestSilentMirrorsWithoutPieceHashesCostOneTimeoutEach`.

@@ -6,4 +6,4 @@
 - **Fix:** After 5 s under the rate target, the transfer probes the other mirrors. Unless one confirms the file within 2.5 s, the target is removed.
 - **Cost:** One `HEAD` request to each other mirror for such a file. The file stays on the slow mirror unless [a later probe](followup-slow-probe-keeps-slow-mirror.md) succeeds.
 - **Superseded by:** [hedged transfers](probes-late-slowdown-keeps-plain-mirror.md).
-- **Test:** `e2e/scenarios/outage-slow-plain-mirror-restarts-every-file.py`, `TestSlowMirrorWithoutAlternativeSendsEachFileOnce`.
+- **Test:** `e2e/scenarios/transfer/slow-plain-mirror-does-not-restart-every-file.py`, `TestSlowMirrorWithoutAlternativeSendsEachFileOnce`.

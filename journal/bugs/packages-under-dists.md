@@ -4,4 +4,4 @@
 - **Symptom:** They expired after two generations, and new bytes under their paths were accepted.
 - **Cause:** `IsIndexPath` tested only the prefix.
 - **Fix:** It excludes the file names of packages.
-- **Test:** `e2e/scenarios/aging-packages-under-dists-expire-early.py`, `e2e/scenarios/publish-changed-package-under-dists-accepted.py`.
+- **Test:** `e2e/scenarios/store/packages-under-dists-are-retained.py`, `e2e/scenarios/publish/changed-package-under-dists-is-refused.py`.

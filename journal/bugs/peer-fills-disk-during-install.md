@@ -8,4 +8,4 @@
   nothing, unless the mirror fails. Prefetch follows the same rule. The factor is an estimate, because methods are not
   told the installed size: packages that unpack to over 6 times their size can still exhaust a nearly full disk.
 - **Cost:** Machines with little space use their mirror. The first request waits 5 ms for apt's list. Status 507 is new.
-- **Test:** `e2e/scenarios/client-peer-fills-disk-during-install.py`.
+- **Test:** `e2e/scenarios/apt/peer-leaves-space-for-install.py`.

@@ -6,4 +6,4 @@
 - **Fix:** An export syncs the files that it wrote, and their directories, before it replaces the state. The state and `published-entries` are synced before and after their rename. A file system without `fsync` is accepted.
 - **Cost:** One concurrent `fsync` for each new object, delta and changed directory in a publish; two for a roster change.
 - **Remaining:** A process does not sync the intact files that a killed one wrote. The archive tool must sync its own files.
-- **Test:** `e2e/scenarios/powercut-archive-loses-metadata.py`, also with `--withdraw`.
+- **Test:** `e2e/scenarios/publish/archive-metadata-survives-power-loss.py`, also with `--withdraw`.

@@ -5,4 +5,4 @@
 - **Cause:** dpkg does not run `prerm` for a package that is not configured.
 - **Fix:** `postrm remove` saves and deletes the settings if they still exist, and stops the units.
 - **Remaining:** If the earlier version was 0.1.0, its rewritten sources stay, because only the binary can restore them.
-- **Test:** `e2e/scenarios/powercut-removal-of-unpacked-upgrade.py`, with a fake `systemctl`.
+- **Test:** `e2e/scenarios/packaging/unpacked-upgrade-is-removable.py`, with a fake `systemctl`.

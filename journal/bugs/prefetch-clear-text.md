@@ -5,4 +5,4 @@
 - **Cause:** Only the prefix `https:` required TLS, and the plan without readable sources had no restrictions.
 - **Fix:** Remote mirror lists require TLS. That plan takes its restrictions from the URLs of `apt enable`.
 - **Cost:** Such a prefetch uses no http server.
-- **Test:** `e2e/scenarios/client-prefetch-clear-text.py`.
+- **Test:** `e2e/scenarios/apt/prefetch-avoids-clear-text.py`.

@@ -5,4 +5,4 @@
 - **Cause:** Only requests by path considered that the catalog may be incomplete.
 - **Fix:** While it may be incomplete, a hash that neither the catalog nor a withdrawal names gets 503 too.
 - **Cost:** Without a tracker majority, a request for an expired file fails with 503 after a timeout instead of 404.
-- **Test:** `e2e/scenarios/probes-isolated-origin-denies-live-file.py`.
+- **Test:** `e2e/scenarios/recovery/isolated-origin-does-not-deny-live-file.py`.

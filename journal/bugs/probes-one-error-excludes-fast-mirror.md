@@ -5,4 +5,4 @@
 - **Cause:** The last candidate of a fetch had no rate target, and a 404 ended the probes.
 - **Fix:** [Hedged transfers](probes-late-slowdown-keeps-plain-mirror.md) ask the other mirrors after each slow 10 s, whatever they answered before.
 - **Cost:** One request in 10 s to each other mirror for such a file.
-- **Test:** `e2e/scenarios/probes-one-error-excludes-fast-mirror.py` (also `--lagging`), `TestSlowTransfersInEverySlotYieldToARecoveredMirror`.
+- **Test:** `e2e/scenarios/transfer/one-error-keeps-fast-mirror.py` (also `--lagging`), `TestSlowTransfersInEverySlotYieldToARecoveredMirror`.

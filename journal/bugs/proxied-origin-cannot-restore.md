@@ -4,4 +4,4 @@
 - **Symptom:** Files that a replica had stayed lost.
 - **Cause:** The restore endpoint listened on loopback, and so dialed only loopback.
 - **Fix:** During a restore it uses the wildcard address unless all trackers are on loopback.
-- **Test:** `e2e/scenarios/operator-proxied-origin-cannot-restore.py`.
+- **Test:** `e2e/scenarios/recovery/proxied-origin-restores.py`.

@@ -5,4 +5,4 @@
 - **Cause:** It read one form of each index and only the fields that name files. The OpenPGP library ignores the checksum, and takes the first copy of a key.
 - **Fix:** It expands every listed form, parses the relation fields, and checks the other three cases. Two sizes of one file are refused without `--keyring` too.
 - **Cost:** With `--keyring`, one decompression of each changed form, and one more pass over each `Packages`.
-- **Test:** `e2e/scenarios/publish-keyring-accepts-suite-that-apt-rejects.py`, `publish-keyring-accepts-damaged-armor-or-revoked-key.py`, `internal/format/debian/syntax_test.go`
+- **Test:** `e2e/scenarios/publish/keyring-refuses-suite-that-apt-rejects.py`, `publish-keyring-accepts-damaged-armor-or-revoked-key.py`, `internal/format/debian/syntax_test.go`

@@ -5,4 +5,4 @@
 - **Cause:** A write to a page that is already dirty does not update the file's times, on which the hash cache relies.
 - **Fix:** The origin writes back the dirty pages of a file before it reads it, so every later write faults and updates the times. On tmpfs, which has no writeback, it uses no cached hash.
 - **Cost:** A publish waits for the writeback of new archive files, and hashes an archive on tmpfs in full. An overlay whose upper layer is on tmpfs is not recognized.
-- **Test:** `e2e/scenarios/publish-known-memory-mapped-write-missed.py`
+- **Test:** `e2e/scenarios/publish/memory-mapped-write-is-detected.py`

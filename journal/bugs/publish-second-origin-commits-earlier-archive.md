@@ -4,4 +4,4 @@
 - **Symptom:** With two origins and one archive, peers served older content after newer.
 - **Cause:** After a conflict, a publish committed its first reading of the archive as a child of the other origin's generation.
 - **Fix:** A publish reads the archive again whenever its parent generation has changed.
-- **Test:** `e2e/scenarios/publish-second-origin-commits-earlier-archive.py`
+- **Test:** `e2e/scenarios/publish/second-origin-commits-no-earlier-archive.py`

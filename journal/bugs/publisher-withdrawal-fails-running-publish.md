@@ -5,4 +5,4 @@
 - **Cause:** A publish read the withdrawals once, before its scan, but the store deletes and refuses withdrawn content at once.
 - **Fix:** After such an error, the publish releases its imports and starts again with the current withdrawals. These attempts share the limit of 30 with conflicts between origins.
 - **Cost:** Files that were not yet synced are copied again, and a reserved generation number can be skipped.
-- **Test:** `e2e/scenarios/publisher-withdrawal-fails-running-publish.py` and its variants. The history checker no longer excuses the error.
+- **Test:** `e2e/scenarios/publish/running-publish-survives-withdrawal.py` and its variants. The history checker no longer excuses the error.

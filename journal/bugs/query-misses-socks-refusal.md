@@ -5,4 +5,4 @@
 - **Cause:** The stock method reports that refusal without a `FailReason`, so `mayNeedCredentials` missed it.
 - **Fix:** It recognizes apt's messages about SOCKS authentication, which are not translated.
 - **Cost:** With credential files, one more connection to such a proxy.
-- **Test:** `e2e/scenarios/method-query-needs-proxy-password.py --socks`.
+- **Test:** `e2e/scenarios/withdrawal/query-uses-proxy-password.py --socks`.

@@ -5,4 +5,4 @@
 - **Cause:** The check for sources counted only received bytes.
 - **Fix:** The progress of the rebuild counts too.
 - **Cost:** None.
-- **Test:** `e2e/scenarios/delta-rebuild-counts-as-cut-off.py`.
+- **Test:** `e2e/scenarios/delta/rebuild-does-not-count-as-cut-off.py`.

@@ -6,4 +6,4 @@
 - **Fix:** The threshold is 256. **Below it, and under a low memory limit, the bug is open.** Starting the method regardless would fail every apt command there once any file is withdrawn.
 - **Failed attempt:** A Perl filter before apt's own method passed `--low-limit`, but not with lists that have only SHA-512 hashes. It also ran as root and
   repeated the withdrawal rule outside Go, so it was reverted.
-- **Test:** `e2e/scenarios/recheck-process-limit-downloads-withdrawn-file.py`; `--low-limit` shows the rest
+- **Test:** `e2e/scenarios/withdrawal/withdrawn-file-is-refused-under-process-limit.py`; `--low-limit` shows the rest

@@ -5,4 +5,4 @@
 - **Cause:** The generation marker of c3ab6df counted as proof that no restore had happened. Release 0.2.0 never replaces the marker, so the copy overwrote the same inode and left it valid.
 - **Fix:** The marker is removed. Such a copy and `chown` leave equal metadata on it.
 - **Cost:** [The `chown` bug](lastcheck-chown-after-upgrade-expires-retired-files.md) is open again.
-- **Test:** `e2e/scenarios/recovery-downgrade-hides-restore.py`
+- **Test:** `e2e/scenarios/recovery/restore-is-detected-after-downgrade.py`

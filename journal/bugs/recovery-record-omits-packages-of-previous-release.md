@@ -5,4 +5,4 @@
 - **Cause:** `published-entries` started with only the live entries.
 - **Fix:** A new file also gets the retired entries that the catalog has built. The recovery trusts the same entries on an origin that keeps its disk.
 - **Limits:** An existing file does not get the retired entries of a downgrade, which stay part of [the known issue](snapshot-theft-with-restore-ends-retired-files.md).
-- **Test:** `e2e/scenarios/recovery-record-omits-packages-of-previous-release.py`
+- **Test:** `e2e/scenarios/recovery/record-includes-packages-of-old-release.py`

@@ -5,4 +5,4 @@
 - **Cause:** `reportMissing` took the list of missing files, which precedes every attempt, as proof of absence. The restore loop also read the archive for a newly recovered index only after its slowest source.
 - **Fix:** The answer is 503 until one restore has asked every source for that file. If the restore loop is busy when an index is recovered, a second loop copies its files from the archive.
 - **Cost:** A file that no source has gets 503 instead of 404 until a tracker has answered, because peers may have it.
-- **Test:** `e2e/scenarios/recovery-restoring-origin-denies-live-file.py` (also `--key-backup`)
+- **Test:** `e2e/scenarios/recovery/restoring-origin-does-not-deny-live-file.py` (also `--key-backup`)

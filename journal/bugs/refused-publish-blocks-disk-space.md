@@ -4,4 +4,4 @@
 - **Symptom:** Every later publish failed for lack of space.
 - **Cause:** Only a successful publish started a collection.
 - **Fix:** A failed one does too. A retry therefore imports its new files again.
-- **Test:** `e2e/scenarios/publish-refused-publish-blocks-disk-space.py`.
+- **Test:** `e2e/scenarios/publish/refused-publish-frees-disk-space.py`.

@@ -5,4 +5,4 @@
 - **Cause:** Only the catalog's records link a delta to its package, and they end with the retention.
 - **Fix:** Before a collection prunes records, it saves the deltas of each withdrawn package in `withdrawn-deltas.json`, which `--undo` reads. A publish ends no withdrawal itself, because the operator may have withdrawn the delta on purpose.
 - **Cost:** One more file in the origin's state directory. An origin that lost it with its retired files, could not write it, or pruned the records under 0.2.0, still needs the delta's hash in `--undo`.
-- **Test:** `e2e/scenarios/repair-late-undo-keeps-delta-withdrawn.py`.
+- **Test:** `e2e/scenarios/delta/late-undo-restores-delta.py`.

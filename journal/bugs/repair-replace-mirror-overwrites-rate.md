@@ -4,4 +4,4 @@
 - **Symptom:** Replacing an unlimited mirror with one that was already listed removed the limit of the latter.
 - **Cause:** The command always gave the new URL the old one's rate.
 - **Fix:** It cannot keep both rates, so it refuses a listed URL and names `remove-mirror`.
-- **Test:** `e2e/scenarios/repair-replace-mirror-overwrites-rate.py`.
+- **Test:** `e2e/scenarios/cli/replace-mirror-keeps-rate.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** A new peer deleted the earlier package versions that `rsync -aH` without `--delete` had collected.
 - **Cause:** The copy had also collected the old index objects, which listed every path.
 - **Fix:** The tree's own index counts only if its marker was not copied with its modification time. A copy without times still looks like the original, so the peer first links every package that is not live into `.pkgswarm-preserved-NAME`.
-- **Test:** `e2e/scenarios/replica-accumulated-copy-is-deleted.py`
+- **Test:** `e2e/scenarios/export/accumulated-copy-is-preserved.py`

@@ -4,4 +4,4 @@
 - **Symptom:** After `rm -rf EXPORT/*`, `exported_generation` stayed nonzero.
 - **Cause:** The periodic check read only the marker, which is in a hidden directory.
 - **Fix:** It also checks the entries of the root. Deletions below those wait for `verify` or the daily check.
-- **Test:** `e2e/scenarios/replica-emptied-export-counts-as-complete.py`
+- **Test:** `e2e/scenarios/export/emptied-export-is-incomplete.py`

@@ -4,4 +4,4 @@
 - **Symptom:** The forged path was still exported two publishes after the recovery.
 - **Cause:** The export keeps the stored files that a rebuilt catalog does not list.
 - **Fix:** From the tree of another epoch it keeps only [those that the new retired lists name](snapshot-rotation-ends-exported-files.md).
-- **Test:** `e2e/scenarios/replica-rebuilt-catalog-exports-forged-file.py`
+- **Test:** `e2e/scenarios/export/rebuilt-catalog-exports-no-forged-file.py`

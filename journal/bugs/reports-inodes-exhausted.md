@@ -5,4 +5,4 @@
 - **Cause:** The store counted only free bytes.
 - **Fix:** It evicts to keep a twentieth of the inodes free, at most 1,024.
 - **Cost:** Packages are refused within that reserve.
-- **Test:** `e2e/scenarios/reports-inodes-exhausted.py`.
+- **Test:** `e2e/scenarios/store/peer-survives-inode-exhaustion.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The origin took new change times of `swarm.toml` and the signing key for a restore.
 - **Fix:** At the first start after an upgrade, only the creation time of `catalog.db` shows a restore. `chown`, `chmod` and a rename keep it. The cost: a backup that is copied over the existing files just before that start is taken for an upgrade, and can repeat a generation, as in 0.2.0.
 - **Still open:** A move to another file system cannot be told from a restore. Nor can a `chown` after the upgrade, or on a file system without creation times. The generation then jumps unless a tracker has seen a legacy peer. Removing the detection was rejected: files that expire early harm less than a lost head that replaces an acknowledged one.
-- **Test:** `e2e/scenarios/retest-chown-before-upgrade-expires-retired-files.py`, `TestUpgradedOriginAssumesLegacyPeersUnlessItIsRestored`
+- **Test:** `e2e/scenarios/recovery/chown-before-upgrade-keeps-retired-files.py`, `TestUpgradedOriginAssumesLegacyPeersUnlessItIsRestored`

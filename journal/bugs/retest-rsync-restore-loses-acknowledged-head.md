@@ -5,4 +5,4 @@
 - **Cause:** The origin detected a restore by the change times of `swarm.toml` and the signing key. rsync skips those unchanged files, so the restore looked like an upgrade, which prevents the jump of the generation.
 - **Fix:** A `catalog.db` that was created after its last head shows a restore. The catalog changes with every head, so rsync replaces it. After `rsync --inplace`, `state` and `publish-log.json` have modification times before their creation times, which also shows a restore.
 - **Still open:** rsync on a file system without creation times looks like a file system snapshot (`voter-lost-head-replaces-acknowledged-one.md`). No piece number is reused.
-- **Test:** `e2e/scenarios/retest-rsync-restore-loses-acknowledged-head.py`, also with `--inplace`; `TestUpgradedOriginAssumesLegacyPeersUnlessItIsRestored`
+- **Test:** `e2e/scenarios/recovery/rsync-restore-keeps-acknowledged-head.py`, also with `--inplace`; `TestUpgradedOriginAssumesLegacyPeersUnlessItIsRestored`

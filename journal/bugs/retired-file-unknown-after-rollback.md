@@ -4,4 +4,4 @@
 - **Symptom:** It answered 404 for a retained package.
 - **Cause:** An equal snapshot was taken to mean that no generation was missed.
 - **Fix:** The catch-up compares section generations, and loads the retired list after a gap.
-- **Test:** `e2e/scenarios/publish-retired-file-unknown-to-lagging-peer.py`.
+- **Test:** `e2e/scenarios/store/lagging-peer-serves-retired-file.py`.

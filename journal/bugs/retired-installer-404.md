@@ -9,4 +9,4 @@
   publish that changed `images/SHA256SUMS` and removed `images/SHA256SUMS.sign`, the peer served the new file beside the old signature,
   which breaks B4. The index does not say which names are versioned. The opposite change, a 404 from the origin, would narrow C8.
 - **Cost:** None.
-- **Test:** `e2e/scenarios/client-ja20-retired-installer-404.py`.
+- **Test:** `e2e/scenarios/store/retired-installer-is-served.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The shared entry's withdrawal flag was never cleared.
 - **Fix:** Each list of withdrawals sets or clears it. Files that were open during the withdrawal keep failing.
 - **Cost:** None.
-- **Test:** `e2e/scenarios/review-undo-refused-while-a-response-is-open.py`.
+- **Test:** `e2e/scenarios/withdrawal/undo-applies-while-response-is-open.py`.

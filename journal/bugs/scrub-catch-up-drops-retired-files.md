@@ -5,5 +5,5 @@
 - **Cause:** The export took its retired files only from the catalog, which applies a retired list after the switch.
 - **Fix:** A switch whose export is ahead of the catalog links the files of the signed retired lists into the store. While the catalog lacks a retired list, the export keeps the stored files that the collection keeps.
 - **Cost:** That switch hashes the retired files.
-- **Test:** `e2e/scenarios/scrub-catch-up-drops-retired-files.py`
+- **Test:** `e2e/scenarios/export/catch-up-keeps-retired-files.py`
 - **Not covered:** by reading, such a package still leaves if the origin no longer lists it (it retains 28 generations, a peer 32), if the store is full, or if the target is newer than the export and its retired list is unavailable.

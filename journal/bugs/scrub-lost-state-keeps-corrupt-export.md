@@ -5,4 +5,4 @@
 - **Cause:** A new store postponed the first scrub, even beside an existing export.
 - **Fix:** It does so only if there is no exported tree.
 - **Cost:** One scrub after the loss of a store.
-- **Test:** `e2e/scenarios/scrub-lost-state-keeps-corrupt-export.py`
+- **Test:** `e2e/scenarios/export/corrupt-export-is-repaired-after-lost-state.py`

@@ -5,4 +5,4 @@
 - **Cause:** The first refresh relinked only the head's objects and the catalog's files before it updated the tree.
 - **Fix:** `RestoreStore` also links the patches, and the deltas that the histories list.
 - **Cost:** Each refresh reads the histories once more per call.
-- **Test:** `e2e/scenarios/scrub-lost-store-refetches-index-deltas.py`, also with `--outage`.
+- **Test:** `e2e/scenarios/export/lost-store-does-not-refetch-index-deltas.py`, also with `--outage`.

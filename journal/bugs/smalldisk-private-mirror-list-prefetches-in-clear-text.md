@@ -7,4 +7,4 @@
   `Archive-URLs`. A remote list that `Archive-URLs` does not name took the same path.
 - **Fix:** An unreadable list counts as https, like a remote one. If no source is known to be the archive's, every such list counts.
 - **Cost:** On such a machine prefetch uses no http server, even if the list has only http mirrors or belongs to another repository.
-- **Test:** `e2e/scenarios/aptclient-private-source-prefetches-in-clear-text.py --private-mirror-list`.
+- **Test:** `e2e/scenarios/apt/private-source-is-not-prefetched-in-clear-text.py --private-mirror-list`.

@@ -7,4 +7,4 @@
 - **Cost:** One more scan of the catalog per publish, and 32 bytes per retained entry in a file that mirrors copy. A thief who could write to the archive can add entries, so the guide says to delete the file then.
 - **Still open** if the archive has no such record: it was lost too, has no `.pkgswarm/`, or release 0.2 published the package during a downgrade. Take two histories with a backup of generation 2: in one the lost origin signs generation 3, and in the other a thief signs the same bytes with the same key. The restored disk, the commands and every message are equal, so the answer is too. Retention requires 200 in the first history, and [the recovery](operator-jc12-forged-file-stays-answerable.md) requires 404 in the second. The origin chooses 404, and a publish of the file brings it back.
 - **Not attempted:** Trusting the archive key's signature, which needs each generation's apt indexes, or letting the operator name the last genuine head.
-- **Test:** `e2e/scenarios/snapshot-theft-with-restore-ends-retired-files.py` (also `--key-backup`; `--lost-archive` is expected to fail), `operator-jc12-forged-file-stays-answerable.py --restore`, `TestArchiveRecordsOnlyItsOwnRetainedEntries`
+- **Test:** `e2e/scenarios/recovery/theft-with-restore-keeps-retired-files.py` (also `--key-backup`; `--lost-archive` is expected to fail), `operator-jc12-forged-file-stays-answerable.py --restore`, `TestArchiveRecordsOnlyItsOwnRetainedEntries`

@@ -5,4 +5,4 @@
 - **Cause:** Outside the rollout the switcher has no target, so the wait for the switch succeeded.
 - **Fix:** The peer compares its generation with the confirmed one after the wait.
 - **Cost:** None.
-- **Test:** `e2e/scenarios/history-stale-release-after-rollout-change.py`.
+- **Test:** `e2e/scenarios/apt/release-is-current-after-rollout-change.py`.

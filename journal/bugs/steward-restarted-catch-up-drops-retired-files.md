@@ -5,4 +5,4 @@
 - **Cause:** Each catalog transaction saves the committed revision again. `ApplyRetiredCopy` saved the staged one instead, and so
   committed it before its files were stored. After the restart the export was no longer ahead, so nothing restored its retired files.
 - **Fix:** A stager names the committed revision separately from its base. Every other stager starts from the committed one.
-- **Test:** `TestRetiredCopyDoesNotCommitTheStagedGeneration`; `e2e/scenarios/steward-restarted-catch-up-drops-retired-files.py`.
+- **Test:** `TestRetiredCopyDoesNotCommitTheStagedGeneration`; `e2e/scenarios/export/restarted-catch-up-keeps-retired-files.py`.

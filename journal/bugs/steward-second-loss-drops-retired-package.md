@@ -12,6 +12,6 @@
   so may not count the skipped generations: older retired files can stay that many generations longer.
 - **By-hash indexes:** The model tester `skipped` showed the same loss for them. They get entries too, unless the catalog is rebuilt:
   there an entry would shorten their retention. One attempt to show the loss with a rebuilt catalog passed.
-  The test is `e2e/scenarios/skipped-second-loss-drops-by-hash-index.py`, also with `--tree`.
-- **Test:** `e2e/scenarios/steward-second-loss-drops-retired-package.py`, also with `--tree`;
+  The test is `e2e/scenarios/export/second-loss-keeps-by-hash-index.py`, also with `--tree`.
+- **Test:** `e2e/scenarios/export/second-loss-keeps-retired-package.py`, also with `--tree`;
   `TestAddRetiredEntriesStagesSelectedEntriesOfIntactListsAndLearnsNoGeneration`.

@@ -4,4 +4,4 @@
 - **Symptom:** The publish after `rotate-key --stolen` was refused.
 - **Cause:** Its checks trusted the thief's generation.
 - **Fix:** The first publish of an epoch is not compared with published packages or dates. It therefore also accepts such a mistake of the operator.
-- **Test:** `e2e/scenarios/operator-stolen-key-package-blocks-recovery.py`.
+- **Test:** `e2e/scenarios/recovery/forged-package-does-not-block-recovery.py`.

@@ -5,4 +5,4 @@
 - **Cause:** Releasing a file wrote its access time on the connection's goroutine.
 - **Fix:** Access times are written in the background.
 - **Cost:** A crash loses the latest access times.
-- **Test:** `e2e/scenarios/store-blocked-write-stops-stored-files.py`.
+- **Test:** `e2e/scenarios/store/stored-files-are-served-during-blocked-write.py`.

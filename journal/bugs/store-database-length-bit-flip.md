@@ -5,4 +5,4 @@
 - **Cause:** bbolt frees overflow pages one by one, and only a free page ends that loop.
 - **Fix:** Each write transaction first checks the pages that follow the last free page.
 - **Cost:** Those page headers are read in each transaction.
-- **Test:** `e2e/scenarios/store-database-length-bit-flip.py`.
+- **Test:** `e2e/scenarios/store/database-survives-length-bit-flip.py`.

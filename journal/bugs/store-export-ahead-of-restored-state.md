@@ -5,4 +5,4 @@
 - **Cause:** The export was checked only against the catalog, and skipped if that had another generation. A switch linked files back from the export only after it had downloaded the index.
 - **Fix:** `verify` and the scrub check such an export against its own signed snapshots and retired lists, and delete a file only after a hash mismatch. `verify` then exits 1, because it cannot replace the file. A switch links each index object from the export before it asks the network.
 - **Cost:** That verification reads the whole tree without pauses, and fails if the tree lacks a snapshot or a retired list. It does not count missing files.
-- **Test:** `e2e/scenarios/store-export-ahead-of-restored-state.py`, also with `--bit-rot`.
+- **Test:** `e2e/scenarios/export/export-ahead-of-restored-state-does-not-regress.py`, also with `--bit-rot`.

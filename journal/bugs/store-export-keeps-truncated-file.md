@@ -5,4 +5,4 @@
 - **Cause:** `Acquire` deleted the blob without the removal callbacks.
 - **Fix:** Every deletion of a complete blob runs them.
 - **Cost:** None.
-- **Test:** `e2e/scenarios/store-export-keeps-truncated-file.py`, `review-truncated-file-stays-in-export.py`.
+- **Test:** `e2e/scenarios/export/truncated-file-is-repaired.py`, `review-truncated-file-stays-in-export.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** The copy had files of two generations.
 - **Cause:** The tree that rsync had as its working directory was reused for a later generation.
 - **Fix:** An exported tree is [deleted and never reused](snapshot-subdirectory-copy-mixes-generations.md), so the reader fails with vanished files. Replacing only the root was tried first, and failed for readers of a subdirectory.
-- **Test:** `e2e/scenarios/store-export-mixes-generations-in-slow-copy.py`
+- **Test:** `e2e/scenarios/export/slow-copy-has-one-generation.py`

@@ -4,4 +4,4 @@
 - **Symptom:** An idle replica kept downloading.
 - **Cause:** It required the deltas of the head's histories, which were not protected, so each evicted another.
 - **Fix:** The index objects that a replica requires are protected.
-- **Test:** `e2e/scenarios/store-full-replica-refetches-forever.py`
+- **Test:** `e2e/scenarios/export/full-store-does-not-refetch-forever.py`

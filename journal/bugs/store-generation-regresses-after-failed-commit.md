@@ -5,4 +5,4 @@
 - **Cause:** The cached meta page was clean, so the sync at the start wrote nothing.
 - **Fix:** A database rewrites and syncs its meta pages when it opens.
 - **Cost:** One write of two pages for each database at a start.
-- **Test:** `e2e/scenarios/store-generation-regresses-after-failed-commit.py`.
+- **Test:** `e2e/scenarios/store/generation-never-regresses-after-failed-commit.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** It exited 0, and the peer never switched.
 - **Cause:** An empty head was saved as the held one.
 - **Fix:** `hold` fails without a generation.
-- **Test:** `e2e/scenarios/store-hold-without-generation.py`
+- **Test:** `e2e/scenarios/withdrawal/hold-works-without-generation.py`

@@ -6,4 +6,4 @@
 - **Fix:** `apt-overrides.json` has a copy, which the peer restores as it does the hold. It ignores a number above the generations of both the catalog and the signed state.
 - **Cost:** One background write for each generation that the peer serves.
 - **Open:** The loss of all three files. The alternative that needs no record protects every retired file until the next `InRelease`. It was not implemented: a replica may never serve one, and would stop advancing for good once its store is full.
-- **Test:** `e2e/scenarios/store-lost-local-state-unprotects-served-file.py`; `--lose-overrides` is an expected failure.
+- **Test:** `e2e/scenarios/store/lost-local-state-protects-served-file.py`; `--lose-overrides` is an expected failure.

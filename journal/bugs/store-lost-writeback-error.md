@@ -5,4 +5,4 @@
 - **Cause:** The hash came from the page cache before the sync. Linux loses a writeback error with the cached inode.
 - **Fix:** A commit hashes the whole file after its sync, also for staged files and so for the origin's imports.
 - **Cost:** A download's whole hash now delays its commit, and an import is hashed once more. Not measured.
-- **Test:** `e2e/scenarios/store-lost-writeback-error.py`.
+- **Test:** `e2e/scenarios/store/writeback-error-is-detected.py`.

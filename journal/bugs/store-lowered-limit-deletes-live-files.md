@@ -5,4 +5,4 @@
 - **Cause:** Before the switch was staged everything was protected, so the store deleted by last use alone.
 - **Fix:** It deletes content that is not known to be live first, and live content only if that alone exceeds the limit.
 - **Cost:** None.
-- **Test:** `e2e/scenarios/store-lowered-limit-deletes-live-files.py`.
+- **Test:** `e2e/scenarios/store/lowered-limit-keeps-live-files.py`.

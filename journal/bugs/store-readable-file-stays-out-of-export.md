@@ -5,4 +5,4 @@
 - **Cause:** Only a removal from the store started a refresh of the export.
 - **Fix:** The return of a file starts one too.
 - **Cost:** None.
-- **Test:** `e2e/scenarios/store-readable-file-stays-out-of-export.py`.
+- **Test:** `e2e/scenarios/export/readable-file-enters-export.py`.

@@ -4,4 +4,4 @@
 - **Symptom:** They left the export and the store within 70 s.
 - **Cause:** Collection took a numbered blob that the catalog lacked as expired.
 - **Fix:** A blob that may predate the catalog stays stored and exported until a whole retention has passed since the rebuild.
-- **Test:** `e2e/scenarios/store-rebuilt-catalog-drops-retired-files.py`
+- **Test:** `e2e/scenarios/store/rebuilt-catalog-keeps-retired-files.py`

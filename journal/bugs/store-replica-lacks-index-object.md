@@ -4,4 +4,4 @@
 - **Symptom:** Its export lacked the file until the next generation.
 - **Cause:** Those files are optional, and their failure was only logged.
 - **Fix:** They are fetched again with backoff, and exported.
-- **Test:** `e2e/scenarios/store-replica-lacks-index-object.py`
+- **Test:** `e2e/scenarios/export/exporting-peer-stores-index-object.py`

@@ -5,4 +5,4 @@
 - **Cause:** The 24 hours were one timer, which stops during a suspension. A peer waited 30 s after each start, however overdue it was. The origin began every pass at the lowest hash, so restarts kept it from the highest ones; so did an error in one file.
 - **Fix:** `internal/storage/scrub` serves both roles. It compares the saved time with the wall clock every 10 s, starts an overdue pass at once, saves its position after each file, and continues after an error.
 - **Cost:** A file of 32 bytes, `scrub-cursor`, and one `stat` every 10 s. An overdue scrub no longer leaves the first 30 s to the switch.
-- **Test:** `e2e/scenarios/store-scrub-is-postponed.py`, also with `--restart-peer` and `--restart-origin`. It cannot suspend the host, so it changes the saved time while the peer runs.
+- **Test:** `e2e/scenarios/store/scrub-is-not-postponed.py`, also with `--restart-peer` and `--restart-origin`. It cannot suspend the host, so it changes the saved time while the peer runs.

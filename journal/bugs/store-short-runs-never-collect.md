@@ -4,4 +4,4 @@
 - **Symptom:** Retired packages and catalog entries outlived their retention.
 - **Cause:** The delay and the count of uncollected generations began again with each process.
 - **Fix:** The count also comes from the catalog.
-- **Test:** `e2e/scenarios/store-short-runs-never-collect.py`
+- **Test:** `e2e/scenarios/store/short-runs-collect-garbage.py`

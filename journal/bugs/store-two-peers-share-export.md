@@ -4,4 +4,4 @@
 - **Symptom:** Each took the other's trees as its spare.
 - **Cause:** The export had no lock.
 - **Fix:** A peer holds `flock` on the exported tree.
-- **Test:** `e2e/scenarios/store-two-peers-share-export.py`
+- **Test:** `e2e/scenarios/export/two-peers-cannot-share-export.py`

@@ -5,4 +5,4 @@
 - **Cause:** `verify` took every unprotected record without a file for an interrupted deletion. The exporter linked only live files back into the store, and a refresh deletes what the store lacks.
 - **Fix:** A deletion creates a marker file before the unlink, and removes it after the record. Only a marked record is an interrupted deletion, and that is not counted as verified. The exporter also links retired files back.
 - **Cost:** One `mknod` and one `unlink` for each deleted blob, without a sync. If the marker cannot be created, or a power loss drops it, and the deletion is also interrupted, `verify` counts that file as corrupt once.
-- **Test:** `e2e/scenarios/store-verify-overlooks-deleted-retired-file.py`, `TestVerifyTellsInterruptedDeletionFromLostFile`.
+- **Test:** `e2e/scenarios/store/verify-detects-deleted-retired-file.py`, `TestVerifyTellsInterruptedDeletionFromLostFile`.

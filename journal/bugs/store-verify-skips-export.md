@@ -4,4 +4,4 @@
 - **Symptom:** It reported nothing for a replaced or deleted package, or a corrupt piece hash list.
 - **Cause:** It verified only the store's inodes.
 - **Fix:** `verify` checks each live path and each object of the export, and returns after their repair.
-- **Test:** `e2e/scenarios/store-verify-skips-export.py`, `e2e/scenarios/operator-verify-ignores-export.py`, `e2e/scenarios/review-verify-keeps-corrupt-exported-hash-list.py`
+- **Test:** `e2e/scenarios/export/verify-includes-export.py`, `e2e/scenarios/export/verify-checks-export.py`, `e2e/scenarios/export/verify-repairs-corrupt-hash-list.py`

@@ -6,4 +6,4 @@
 - **Fix:** After the mirror's 404, the method requests the file from the origin. An https source with an http origin
   follows its mirror. For containers, see [desktop-container-ahead-of-mirror.md](desktop-container-ahead-of-mirror.md).
 - **Cost:** The origin serves these files.
-- **Test:** `e2e/scenarios/client-swarm-ahead-of-mirror.py`.
+- **Test:** `e2e/scenarios/apt/install-works-ahead-of-mirror.py`.

@@ -7,5 +7,5 @@
 - **Fix:** For a head older than `--mirror-check-interval`, the method compares the release file with that of apt's
   mirror.
 - **Cost:** One conditional request per suite to that mirror in most updates, and up to 10 s if it hangs.
-- **Test:** `e2e/scenarios/client-ja17-stale-mirror-confirms.py`,
-  `e2e/scenarios/client-ja18-frozen-swarm-hides-update.py`.
+- **Test:** `e2e/scenarios/apt/stale-mirror-does-not-confirm-generation.py`,
+  `e2e/scenarios/apt/frozen-swarm-shows-mirror-update.py`.

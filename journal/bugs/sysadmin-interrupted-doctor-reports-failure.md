@@ -4,4 +4,4 @@
 - **Symptom:** Ctrl-C gave exit code 1 and wrong fixes.
 - **Cause:** Each check turned the canceled context into a finding.
 - **Fix:** The command discards the findings after an interrupt.
-- **Test:** `e2e/scenarios/sysadmin-interrupted-doctor-reports-failure.py`
+- **Test:** `e2e/scenarios/cli/interrupted-doctor-reports-no-failure.py`

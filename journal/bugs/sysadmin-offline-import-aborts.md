@@ -4,4 +4,4 @@
 - **Symptom:** The import exited 1 and skipped packages.
 - **Cause:** The fix for renamed files loaded every section for unknown content, and a failed load ended the import.
 - **Fix:** That search runs once, and only logs a failure.
-- **Test:** `e2e/scenarios/sysadmin-offline-import-aborts.py`
+- **Test:** `e2e/scenarios/cli/offline-import-completes.py`

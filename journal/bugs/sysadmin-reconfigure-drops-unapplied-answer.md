@@ -4,4 +4,4 @@
 - **Symptom:** An answer preseeded before an upgrade, or `enable-apt` without `swarm.toml`, never took effect.
 - **Cause:** `postinst` recorded every answer as applied.
 - **Fix:** It records only what took effect. Without a record, every answer other than its default is pending.
-- **Test:** `e2e/scenarios/sysadmin-reconfigure-drops-unapplied-answer.py`
+- **Test:** `e2e/scenarios/packaging/reconfigure-keeps-unapplied-answer.py`

@@ -4,4 +4,4 @@
 - **Symptom:** Pipelined retired files failed.
 - **Cause:** The timer of 10 s ran while a file waited for its turn at the holder.
 - **Fix:** Pieces from peers extend the deadline of a package with holders, and its expiry gives 503.
-- **Test:** `e2e/scenarios/transfer-404-while-holder-delivers.py`.
+- **Test:** `e2e/scenarios/transfer/delivering-holder-prevents-404.py`.

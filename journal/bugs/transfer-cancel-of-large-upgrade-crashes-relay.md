@@ -4,4 +4,4 @@
 - **Symptom:** A nil dereference after Ctrl-C.
 - **Cause:** A relay that waited for a slot was taken as unknown to the scheduler, and was never stopped there.
 - **Fix:** A download records whether it is scheduled.
-- **Test:** `e2e/scenarios/transfer-cancel-of-large-upgrade-crashes-relay.py`.
+- **Test:** `e2e/scenarios/network/relay-survives-cancel-of-large-upgrade.py`.

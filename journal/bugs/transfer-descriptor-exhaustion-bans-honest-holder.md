@@ -4,4 +4,4 @@
 - **Symptom:** A ban for an hour.
 - **Cause:** Each failed read was sent as a rejection.
 - **Fix:** The holder closes the session once failed reads exceed successful ones by 16.
-- **Test:** `e2e/scenarios/transfer-descriptor-exhaustion-bans-honest-holder.py`.
+- **Test:** `e2e/scenarios/network/descriptor-exhaustion-bans-no-honest-holder.py`.

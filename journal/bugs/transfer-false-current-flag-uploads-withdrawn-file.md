@@ -6,4 +6,4 @@
 - **Fix:** Only a tracker, or a server that has the peer's newest head, ends the pause.
 - **Failed attempts:** Ignoring the field altogether. A new peer on a LAN without servers then refused mutable paths (`TestPeersOnOneLANFindEachOtherWithoutAnyServer`).
 - **Cost:** A peer that had reached only neighbors since its start did not upload. `network-restarted-lan-peer-uploads-nothing` exempts LAN and past neighbors from the fix.
-- **Test:** `e2e/scenarios/transfer-false-current-flag-uploads-withdrawn-file.py`, `TestNeitherANeighborNorAStaleMirrorMakesThePeerCurrent`.
+- **Test:** `e2e/scenarios/withdrawal/false-current-flag-gets-no-withdrawn-file.py`, `TestNeitherANeighborNorAStaleMirrorMakesThePeerCurrent`.

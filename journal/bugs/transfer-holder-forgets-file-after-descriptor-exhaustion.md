@@ -4,4 +4,4 @@
 - **Symptom:** After 3 s without file descriptors, a holder stayed unlisted.
 - **Cause:** `appendStoredPiece` forgot a file after any read error.
 - **Fix:** The file is announced again after 5 s if the store still has it.
-- **Test:** `e2e/scenarios/transfer-holder-forgets-file-after-descriptor-exhaustion.py`.
+- **Test:** `e2e/scenarios/network/holder-keeps-file-after-descriptor-exhaustion.py`.

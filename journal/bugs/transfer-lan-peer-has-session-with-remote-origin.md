@@ -4,4 +4,4 @@
 - **Symptom:** `--sharing lan` opened a remote session.
 - **Cause:** Origin access tested only whether uploads were enabled.
 - **Fix:** Such a peer uses HTTP, even for an origin on its LAN.
-- **Test:** `e2e/scenarios/transfer-lan-peer-has-session-with-remote-origin.py`.
+- **Test:** `e2e/scenarios/network/lan-peer-has-no-session-with-remote-origin.py`.

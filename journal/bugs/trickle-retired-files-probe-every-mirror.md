@@ -4,5 +4,5 @@
 - **Symptom:** 200 retired packages caused 5,000 requests to 12 mirrors, and took 12 s instead of 1.3 s.
 - **Cause:** Since 17bcce7, no miss of a retired file was recorded.
 - **Fix:** Each mirror has a separate record for retired files, and one request probes while the others wait. Retries ignore the record, and it applies only while the origin works.
-- **Test:** `e2e/scenarios/trickle-retired-files-probe-every-mirror.py`, `TestMissOfARetiredFileAppliesOnlyToRetiredFiles`.
+- **Test:** `e2e/scenarios/transfer/retired-files-do-not-probe-every-mirror.py`, `TestMissOfARetiredFileAppliesOnlyToRetiredFiles`.
 - **Cost:** For 8 s after a miss, the origin may send retired files that a mirror still has.

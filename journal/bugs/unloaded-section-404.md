@@ -6,4 +6,4 @@
 - **Fix:** For such a name, the gateway and `get` load further sections until one has it. The apt method still uses its
   mirror.
 - **Cost:** A request for an absent path of that form makes the peer follow every section.
-- **Test:** `e2e/scenarios/client-unloaded-section-404.py`, `e2e/scenarios/aging-by-hash-of-other-architecture.py`.
+- **Test:** `e2e/scenarios/store/unloaded-section-is-served.py`, `e2e/scenarios/store/by-hash-of-other-architecture-is-served.py`.

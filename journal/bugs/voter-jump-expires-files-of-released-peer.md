@@ -4,4 +4,4 @@
 - **Symptom:** The generation jumped, and a returning replica of 0.2.0 deleted a package that was retired one generation earlier.
 - **Cause:** Only the trackers' disks and the origin's memory recorded that such a peer exists.
 - **Fix:** The origin saves that time too.
-- **Test:** `e2e/scenarios/voter-jump-expires-files-of-released-peer.py`
+- **Test:** `e2e/scenarios/recovery/jump-keeps-files-of-old-peer.py`

@@ -48,8 +48,8 @@
 
 | Miss | Test |
 |---|---|
-| P7 on a fast link, and without a tracker | `e2e/scenarios/speed-floor-is-missed.py` |
-| Deltas without their installed files | `e2e/scenarios/speed-missing-bases-delay-upgrade.py` |
-| Server bytes beside idle mirrors | `e2e/scenarios/speed-idle-mirror-replaces-peers.py`; seed 1 of `StormsBesideIdleMirrorsFinishMostlyFromPeers` |
+| P7 on a fast link, and without a tracker | `e2e/scenarios/transfer/download-meets-speed-floor.py` |
+| Deltas without their installed files | `e2e/scenarios/delta/missing-bases-do-not-delay-upgrade.py` |
+| Server bytes beside idle mirrors | `e2e/scenarios/transfer/idle-mirror-does-not-replace-peers.py`; seed 1 of `StormsBesideIdleMirrorsFinishMostlyFromPeers` |
 | The simulator's server bytes of 93e4b32 | `missedServerSize` in `speed_test.go`. The lowest mirror rate does not restore them: `storm` then has 12.5 MB against 10.4. That commit first set the limits, so its seeds stay. |
 | An inflated upload rate makes neighbors use servers earlier | `InflatedUploadRateStillAdvancesTheRequestForServerBytes`. It shows a likely mechanism; only `pkgswarm-bench lies` measures the bytes. |

@@ -6,5 +6,5 @@
 - **Fix:** The gateway answers 410. The method reads each new version of the file, before a fall-back and after each
   download.
 - **Cost:** One `stat` per check.
-- **Test:** `e2e/scenarios/client-withdrawal-during-upgrade.py`,
-  `e2e/scenarios/review-withdrawal-during-apt-download.py`.
+- **Test:** `e2e/scenarios/withdrawal/withdrawal-applies-during-upgrade.py`,
+  `e2e/scenarios/withdrawal/withdrawal-applies-during-download.py`.

@@ -5,4 +5,4 @@
 - **Cause:** Only http requests with an expected SHA-256 hash were checked.
 - **Fix:** A hook hashes each package before dpkg runs. The method hashes a download that has no such hash.
 - **Cost:** One more read of each package while the roster has a withdrawal.
-- **Test:** `e2e/scenarios/client-withdrawal-sha512-only.py`, `e2e/scenarios/client-withdrawal-from-file-repository.py`.
+- **Test:** `e2e/scenarios/withdrawal/withdrawal-applies-to-sha512-only-lists.py`, `e2e/scenarios/withdrawal/withdrawal-applies-to-file-repository.py`.

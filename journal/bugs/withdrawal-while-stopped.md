@@ -12,4 +12,4 @@
 - **Cost:** An installation waits 1 s more for a hung peer. With a stopped or hung peer it waits up to 0.8 s for a silent origin, or 4 s if the
   mirrors are silent too; with an isolated peer, up to 1.5 s. The origin sees one request for each such installation.
 - **Open:** [Some gaps](hook-query-misses-withdrawal.md) remain.
-- **Test:** `e2e/scenarios/client-jc1-withdrawal-while-stopped.py`.
+- **Test:** `e2e/scenarios/withdrawal/withdrawal-reaches-stopped-peer.py`.

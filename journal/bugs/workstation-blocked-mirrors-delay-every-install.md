@@ -5,4 +5,4 @@
 - **Cause:** Only state queries recorded that no mirror is reachable. With a reliable tracker, they are 5 to 10 minutes apart.
 - **Fix:** The mirror pool records it too, when a fetch fails while no mirror responds. Verified content from a mirror, or the next answered state query, clears it.
 - **Cost:** After an outage of every mirror, and until one of those events, a file without data for 0.8 s comes from apt's mirror.
-- **Test:** `e2e/scenarios/workstation-blocked-mirrors-delay-every-install.py`, `TestMirrorsAreUnreachableOnlyWhileNoneResponds`.
+- **Test:** `e2e/scenarios/transfer/blocked-mirrors-do-not-delay-every-install.py`, `TestMirrorsAreUnreachableOnlyWhileNoneResponds`.

@@ -6,4 +6,4 @@
 - **Fix:** With a limit, `transferScheduler` lets one of the peer, the mirrors, redirect targets and the origin transfer at a time. A download that changes its source
   queues a new transfer, so no running transfer waits for another source.
 - **Cost:** With a limit, a stalled source delays the others until its timeout.
-- **Test:** `e2e/scenarios/workstation-download-limit-doubles.py`.
+- **Test:** `e2e/scenarios/apt/download-limit-is-not-doubled.py`.

@@ -8,4 +8,4 @@
   `desktop-origin-outage-fails-upgrade.py` passed. But apt then showed only its mirror's generation, so a publish reached no machine before
   that mirror, and every update loaded it. That removes what the swarm is for, and was not kept.
 - **No other fix:** The printed URL consists of the source, which A1 leaves unchanged, and a path from the signed list. It works only if the list is never ahead of the mirror.
-- **Open.** `e2e/scenarios/workstation-printed-uris-are-missing.py` is an expected failure.
+- **Open.** `e2e/scenarios/apt/printed-uris-exist.py` is an expected failure.

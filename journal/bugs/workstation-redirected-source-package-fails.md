@@ -6,4 +6,4 @@
 - **Fix:** The mirror's method follows the redirect of such a request, and then asks the origin. After any failure, apt gets the redirect.
 - **Cost:** A failing target gets one more request, so a hung one adds one timeout.
 - **Not covered:** A lagging target that answers 401 without credentials that only root can read.
-- **Test:** `e2e/scenarios/workstation-redirected-source-package-fails.py`.
+- **Test:** `e2e/scenarios/apt/redirected-source-package-downloads.py`.

@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""M4: `doctor` names the fix for each problem that it finds.
+
+Kind of fault: a signed state that fails verification is logged only at level debug, even if every server sends one.
+Trigger: swarm.toml was copied from a web page, which replaced the space in its name with U+00A0. No signature verifies.
+Expected: within 10 s, the log or `doctor` mentions the signature, the name or a mismatch. Instead `doctor` reports connected
+trackers and advises to allow outbound connections. In the control, the name is unchanged and the peer gets the generation.
+"""
+# expected-failure: cause named: False
+
+from lib import IS_CONTROL
+
+import re
+import subprocess
+import time
+
+import lib.cluster
+from lib.client import run_check
+from lib.cluster import run_command, start_cluster
+
+
+def run_command_with_name(*arguments, **options):
+    return run_command(*("Example rolling" if argument == "bars" else argument for argument in arguments), **options)
+
+
+def check_promise():
+    lib.cluster.run_command = run_command_with_name
+    with start_cluster() as cluster:
+        cluster.write_file("pool/tool_1_all.deb", b"1")
+        generation, swarm_text = cluster.publish_archive(), cluster.swarm_path.read_text()
+        if "Example rolling" not in swarm_text:
+            raise RuntimeError("swarm.toml lacks the name 'Example rolling'")
+        cluster.swarm_path = cluster.directory / "copied.toml"
+        cluster.swarm_path.write_text(swarm_text if IS_CONTROL else swarm_text.replace("Example rolling", "Example\xa0rolling"), encoding="utf-8")
+        peer = cluster.start_peer()
+        time.sleep(10)
+        if peer.process.poll() is not None or peer.get_status()["generation"] == generation:
+            return False, "the peer has the generation, or has refused the file"
+        report = subprocess.run([cluster.binary_path, "doctor", "--state-directory", peer.state_directory, "--apt-root", cluster.directory],
+                                capture_output=True, text=True).stdout
+        is_diagnosed = re.search(r"signature|\bname\b|mismatch|not match|another swarm|verif", report + peer.log_path.read_text()) is not None
+        daemon_lines = " ".join(re.search(r"^\w+ +daemon .*\n.*|\Z", report, re.MULTILINE)[0].split())
+        return not is_diagnosed, f"cause named: {is_diagnosed}; doctor: {daemon_lines}"
+
+
+run_check(check_promise)

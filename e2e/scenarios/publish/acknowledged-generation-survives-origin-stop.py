@@ -1,0 +1,39 @@
+#!/usr/bin/env python3
+"""B9 (known bug JA5): every connected peer eventually sees an acknowledged generation.
+
+Trigger: the origin stops after the acknowledgement, before a briefly paused peer has fetched anything.
+Control: the origin keeps running.
+Expected: the peer reaches the generation within 45 s.
+"""
+# expected-failure: acknowledged; the peer is on
+
+from lib import IS_CONTROL
+
+import contextlib
+import signal
+
+from lib.apt import write_suite
+from lib.cluster import wait_until
+from lib.publish import fetch_response, run_check, start_server_cluster
+
+
+def check_promise():
+    with start_server_cluster() as cluster:
+        write_suite(cluster.archive_directory, [("hello", "1.0", 50_000)])
+        peer = cluster.start_peer()
+        peer.wait_for_generation(cluster.publish_once()["generation"])
+        peer.fetch_file("dists/stable/Release")
+        peer.process.send_signal(signal.SIGSTOP)
+        write_suite(cluster.archive_directory, [("hello", "1.1", 50_000)])
+        generation = cluster.publish_once()["generation"]
+        if not IS_CONTROL:
+            cluster.origin.kill_process()
+        peer.process.send_signal(signal.SIGCONT)
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: peer.get_status()["generation"] == generation, "peer switched", 45)
+        peer_generation, (status, _) = peer.get_status()["generation"], fetch_response(peer, "dists/stable/Release")
+        return peer_generation == generation, (
+            f"generation {generation} acknowledged; the peer is on {peer_generation} and answers {status} for Release")
+
+
+run_check(check_promise)

@@ -1,0 +1,39 @@
+#!/usr/bin/env python3
+"""N14: a request for a file that no server and no peer has fails within 20 s.
+
+Trigger: the origin is restored without its store, so a retired package is lost. While a held peer waits for that package,
+the origin restarts every 5 s. Each start begins its search again, during which it answers 503.
+Expected: the request ends within 60 s. In the control the origin does not restart.
+"""
+# intermittent-failure: the request has ended: False
+from lib import IS_CONTROL
+import concurrent.futures
+import time
+from lib.operations import BACKUP_FILE_NAMES, fetch_url, run_scenario
+
+LIMIT_S, RESTART_INTERVAL_S = 60, 5
+
+
+def check_promise(swarm):
+    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
+    peer = swarm.start_peer()
+    peer.wait_for_status("generation", swarm.publish_archive([("hello", "1", 5000)]))
+    peer.run_command("hold")
+    swarm.publish_archive([("hello", "2", 5000)])
+    swarm.origin.stop_process()
+    swarm.origin.restore_backup(swarm.origin.create_backup("backup", BACKUP_FILE_NAMES))
+    swarm.origin.start_process()
+    swarm.publish_archive()
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        start_time, request = time.monotonic(), executor.submit(fetch_url, f"http://{peer.http_address}/pool/hello_1_all.deb", 120)
+        while not concurrent.futures.wait([request], RESTART_INTERVAL_S).done and time.monotonic() - start_time < LIMIT_S:
+            if not IS_CONTROL:
+                swarm.origin.stop_process()
+                swarm.origin.start_process()
+        has_ended, wait_s = request.done(), time.monotonic() - start_time
+        assert not has_ended or request.result()[0] in (404, 503), request.result()
+        peer.kill_process()
+    return has_ended, f"the request has ended: {has_ended}, after {wait_s:.0f} s"
+
+
+run_scenario(check_promise)

@@ -1,0 +1,39 @@
+#!/usr/bin/env python3
+"""O6, C2: an origin that is rolled back to an earlier release keeps publishing.
+
+Trigger: this release publishes a suite whose InRelease was written 3 s after its Date. The origin is rolled back to 0.2.0,
+and then to 0.1. The control restarts the same release.
+Expected: 0.2.0 acknowledges the unchanged archive, and 0.1 a suite that is signed again.
+"""
+from lib import IS_CONTROL
+import os
+import time
+from lib.apt import SigningKey
+from lib.operations import format_output, run_scenario
+
+
+def check_promise(swarm):
+    swarm.start_servers()
+    origin, signing_key = swarm.origin, SigningKey(swarm.directory)
+
+    def sign_archive(release_time):
+        swarm.write_archive([("hello", "1", 5000)], release_time=release_time)
+        signing_key.sign_suite(swarm.archive_directory)
+
+    def publish_with(binary_variable):
+        origin.stop_process()
+        if not IS_CONTROL:
+            origin.binary_path = os.environ[binary_variable]
+        return origin.start_process().try_command("publish", swarm.archive_directory)
+
+    sign_archive(time.time() - 3)
+    generation = swarm.publish_archive()
+    results = [publish_with("PKGSWARM_0_2_BINARY")]
+    is_unchanged = origin.get_status()["generation"] == generation
+    sign_archive(time.time())
+    results.append(publish_with("PKGSWARM_0_1_BINARY"))
+    return is_unchanged and not any(result.returncode for result in results), "; ".join(
+        format_output(result, 90) for result in results)
+
+
+run_scenario(check_promise)

@@ -1,0 +1,60 @@
+#!/usr/bin/env python3
+"""B1, B16, R14, O4: "If in doubt, run rotate-key --stolen before the first publish; it continues above every earlier number."
+
+Trigger: the origin and the trackers are restored from backups that precede an earlier "rotate-key --stolen",
+and the operator follows that advice. A peer that has the newest head is stopped during the restore.
+Expected: the next publish has new generation and piece numbers, and the peer advances to it.
+With --twice, two rotations of the same day precede the restore. The control's earlier rotations are made without --stolen.
+"""
+# variants: --twice
+# expected-failure --twice: the earlier peer answers 503
+from lib import IS_CONTROL
+import sys
+from lib.operations import is_reached, run_scenario
+
+BASE = [("base", "1", 5000)]
+
+
+def check_promise(swarm):
+    swarm.start_servers(has_mirror=False)
+    swarm.publish_archive(BASE)
+    servers = [*swarm.trackers, swarm.origin]
+    for server in servers:
+        server.stop_process()
+    backups = [server.create_backup(f"{server.name}-backup") for server in servers]
+    for tracker in swarm.trackers:
+        tracker.start_process()
+    for _ in range(2 if "--twice" in sys.argv else 1):
+        swarm.rotate_key(*([] if IS_CONTROL else ["--stolen"])).check_returncode()
+    swarm.origin.start_process()
+    first_generation = swarm.publish_archive(BASE + [("first", "1", 5000)])
+    peer = swarm.start_peer()
+    peer.run_command("get", "pool/first_1_all.deb", "dists/stable/Release")
+    first_files = peer.list_files()
+    peer.stop_process()
+
+    for server in servers:
+        server.kill_process()
+    for server, backup_directory in zip(servers, backups):
+        server.restore_backup(backup_directory)
+    for tracker in swarm.trackers:
+        tracker.start_process()
+    swarm.rotate_key("--stolen").check_returncode()
+    swarm.origin.start_process()
+    second_generation = swarm.publish_archive(BASE + [("second", "1", 5000)])
+    new_peer = swarm.start_peer()
+    new_peer.wait_for_status("generation", second_generation)
+    hashes = {entry["first_piece_number"]: entry["sha256"] for entry in first_files.values()}
+    reused = sorted({entry["first_piece_number"] for entry in new_peer.list_files().values()
+                     if hashes.get(entry["first_piece_number"], entry["sha256"]) != entry["sha256"]})
+    peer.start_process()
+    release = (swarm.archive_directory / "dists/stable/Release").read_bytes()
+    is_current = is_reached(lambda: peer.fetch_file("dists/stable/Release")[1] == release, 10)
+    alerts = [daemon.get_status()["conflicting_generation"] for daemon in [*servers, peer, new_peer]]
+    return not reused and is_current, (
+        f"generations {first_generation} and {second_generation}; piece numbers with two contents: {reused}; the earlier peer "
+        f"answers {peer.fetch_file('dists/stable/Release')[0]} with the {'new' if is_current else 'old'} Release; "
+        f"conflicting_generation: {alerts}")
+
+
+run_scenario(check_promise)

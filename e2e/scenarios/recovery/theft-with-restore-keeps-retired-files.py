@@ -1,0 +1,45 @@
+#!/usr/bin/env python3
+"""C8, O1, R12: the origin serves retired files for 28 generations, also after the recovery from a theft.
+
+Trigger: the origin publishes three generations, is restored from a backup of its whole state directory at generation 2,
+and runs 'rotate-key --offline --stolen' and a publish. With --key-backup, the backup has only the three documented files.
+With --lost-archive, the archive's .pkgswarm/ is lost too.
+Expected: the origin and a new peer serve the packages of all three generations, and a running replica still exports them.
+The control keeps the origin's disk, and restores only `state`, as the recovery requires.
+"""
+# variants: --key-backup --lost-archive
+# expected-failure --lost-archive: for the genuine packages of three generations, the origin and a new peer answer .*404
+from lib import IS_CONTROL
+import shutil
+import sys
+from lib.operations import BACKUP_FILE_NAMES, run_scenario
+
+PATHS = [f"pool/hello_{version}_all.deb" for version in "123"]
+
+
+def check_promise(swarm):
+    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
+    origin, replica = swarm.origin, swarm.start_replica()
+    for version in "123":
+        replica.wait_for_status("exported_generation", swarm.publish_archive([("hello", version, 5000)]), 60)
+        if version == "2":
+            origin.stop_process()
+            backup_directory = origin.create_backup("backup", BACKUP_FILE_NAMES if "--key-backup" in sys.argv else None)
+            origin.start_process()
+    origin.stop_process()
+    if IS_CONTROL:
+        shutil.copy(backup_directory / "state", origin.state_directory)
+    else:
+        origin.restore_backup(backup_directory)
+        if "--lost-archive" in sys.argv:
+            shutil.rmtree(swarm.archive_directory / ".pkgswarm")
+    swarm.rotate_key("--offline", "--stolen").check_returncode()
+    origin.start_process()
+    replica.wait_for_status("exported_generation", swarm.publish_archive([("hello", "4", 5000)]), 60)
+    statuses = [[node.fetch_file(path)[0] for path in PATHS] for node in (origin, swarm.start_peer())]
+    exported = [(replica.export_directory / path).exists() for path in PATHS]
+    return statuses == [[200] * 3] * 2 and all(exported), (
+        f"for the genuine packages of three generations, the origin and a new peer answer {statuses}; exported: {exported}")
+
+
+run_scenario(check_promise)

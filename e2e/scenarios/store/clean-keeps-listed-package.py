@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+"""S12: "clean" keeps the stored packages that apt's lists name.
+
+Trigger: after a publish, a second apt, as in a container, refreshes through the same peer. The first apt keeps its lists.
+Expected: after "clean", the first apt still downloads its candidate while the origin is down.
+In the control the second apt does not refresh.
+"""
+# expected-failure: after clean, its download exits 100
+from lib import IS_CONTROL
+from lib.apt import AptRoot
+from lib.operations import run_scenario
+
+
+def check_promise(swarm):
+    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
+    swarm.publish_archive([("hello", "1", 50_000)])
+    peer = swarm.start_peer()
+    peer.wait_for_status("generation", 1)
+    host, container = (AptRoot(swarm.directory / name, f"deb [trusted=yes] http://{peer.http_address} stable main\n")
+                       for name in ("host", "container"))
+    host.update_lists().check_returncode()
+    peer.run_command("get", "pool/hello_1_all.deb")
+    peer.wait_for_status("generation", swarm.publish_archive([("hello", "2", 50_000)]))
+    if not IS_CONTROL:
+        container.update_lists().check_returncode()
+    peer.run_command("clean")
+    swarm.origin.stop_process()
+    exit_code = host.run_program("apt-get", "download", "hello", cwd=host.directory).returncode
+    return exit_code == 0, (
+        f"apt's lists name version {host.get_candidate('hello')}; after clean, its download exits {exit_code}")
+
+
+run_scenario(check_promise)

@@ -1,0 +1,45 @@
+#!/usr/bin/env python3
+"""S2, S12: `clean` keeps the files of the generation whose release file was served last.
+
+Trigger: the peer loses peer.json and its backup after a later generation has retired such a file.
+Expected: `clean` keeps the file. With --keep-backup only peer.json is lost.
+With --lose-overrides, apt-overrides.json is lost too. The control loses no file.
+"""
+# variants: --keep-backup --lose-overrides
+# expected-failure --lose-overrides: the served package: stored=False
+
+from lib import IS_CONTROL
+
+import sys
+
+from lib.apt import write_suite
+from lib.cluster import start_cluster
+from lib.store import format_blob_path, run_check, stop_process
+
+LOST_NAMES = [] if IS_CONTROL else ["peer.json"] if "--keep-backup" in sys.argv else ["peer.json", "peer.json.backup"]
+if "--lose-overrides" in sys.argv and not IS_CONTROL:
+    LOST_NAMES.append("apt-overrides.json")
+
+
+def check_promise():
+    with start_cluster() as cluster:
+        write_suite(cluster.archive_directory, [("a", "1", 100_000)])
+        peer = cluster.start_peer()
+        peer.wait_for_generation(cluster.publish_archive())
+        peer.fetch_file("dists/stable/Release")
+        content = peer.fetch_file("pool/a_1_all.deb")
+        (cluster.archive_directory / "pool/a_1_all.deb").unlink()
+        write_suite(cluster.archive_directory, [("a", "2", 100_000)])
+        generation = cluster.publish_archive()
+        peer.wait_for_generation(generation)
+        stop_process(peer)
+        for name in LOST_NAMES:
+            (peer.state_directory / name).unlink()
+        peer.start_process()
+        peer.wait_for_generation(generation)
+        peer.run_command("clean")
+        is_stored = format_blob_path(peer, content).exists()
+        return is_stored, f"the served package: stored={is_stored}"
+
+
+run_check(check_promise)

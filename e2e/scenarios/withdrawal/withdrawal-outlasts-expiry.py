@@ -1,0 +1,28 @@
+#!/usr/bin/env python3
+"""R7: every node, on hold or not, refuses withdrawn content indefinitely.
+
+Trigger: the withdrawn package leaves the archive, and `withdraw --expire` succeeds while a mirror still has it.
+Expected: a held peer does not serve it. The control omits the expiry.
+"""
+# expected-failure: serves the withdrawn package: True
+from lib import IS_CONTROL
+from lib.operations import is_reached, run_scenario
+
+PATH = "pool/hello_1_all.deb"
+
+
+def check_promise(swarm):
+    swarm.start_servers(origin_arguments=["--retained-generations", "1"])
+    held_peer = swarm.start_peer()
+    held_peer.wait_for_status("generation", swarm.publish_archive([("hello", "1", 5000)]))
+    held_peer.run_command("hold")
+    content_hash = swarm.origin.run_command("withdraw", PATH).split()[1]
+    for version in range(2, 6):
+        swarm.publish_archive([("hello", str(version), 5000)], synchronizes_mirror=False)
+    if not IS_CONTROL:
+        assert is_reached(lambda: swarm.origin.try_command("withdraw", "--expire", content_hash).returncode == 0, 70), "expiry refused"
+    is_served = is_reached(lambda: held_peer.fetch_file(PATH)[0] == 200, 10)
+    return not is_served, f"the held peer serves the withdrawn package: {is_served}"
+
+
+run_scenario(check_promise)
