@@ -49,6 +49,8 @@ type Roster struct {
 	// Withdrawn lists the content that every node deletes and refuses.
 	Withdrawn []Hash    `toml:"withdrawn,omitempty"`
 	Trackers  []Tracker `toml:"tracker,omitempty"`
+	// Replicas store each generation's files before its head is committed.
+	Replicas []Replica `toml:"replica,omitempty"`
 	// MirrorRates maps a mirror's URL to the bytes per second that the whole swarm may take
 	// from it to speed up downloads that a client awaits. Each rate is positive.
 	MirrorRates map[string]int64 `toml:"mirror-rates,omitempty"`
@@ -75,6 +77,7 @@ func (r Roster) Clone() Roster {
 	r.Mirrors = slices.Clone(r.Mirrors)
 	r.Withdrawn = slices.Clone(r.Withdrawn)
 	r.Trackers = slices.Clone(r.Trackers)
+	r.Replicas = slices.Clone(r.Replicas)
 	r.MirrorRates = maps.Clone(r.MirrorRates)
 	r.WithdrawalReasons = maps.Clone(r.WithdrawalReasons)
 	r.changeTimes.byKey = maps.Clone(r.changeTimes.byKey)
@@ -157,9 +160,7 @@ func (r Roster) validateServers() error {
 		}
 	}
 	for trackerIndex, tracker := range r.Trackers {
-		host, portText, splitErr := net.SplitHostPort(tracker.Address)
-		port, portErr := strconv.ParseUint(portText, 10, 16)
-		if splitErr != nil || portErr != nil || host == "" || port == 0 {
+		if !isHostPort(tracker.Address) {
 			return fmt.Errorf("tracker address %q must be HOST:PORT", tracker.Address)
 		}
 		if tracker.PublicKey == (PublicKey{}) {
@@ -172,7 +173,13 @@ func (r Roster) validateServers() error {
 			}
 		}
 	}
-	return nil
+	return r.validateReplicas()
+}
+
+func isHostPort(address string) bool {
+	host, portText, splitErr := net.SplitHostPort(address)
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	return splitErr == nil && portErr == nil && host != "" && port != 0
 }
 
 func (r Roster) encode() []byte {

@@ -52,7 +52,10 @@ func validateReason(reason string) error {
 
 // encodeExtension returns the blocks of the extension, or nil if r needs none.
 func (r Roster) encodeExtension() []Hash {
-	hasOriginFields := r.Rotation != (Rotation{}) || r.EncryptedArchivePath != "" || r.changeTimes.removalOffset != 0
+	// Each group of optional fields is written if it or a later one has a value.
+	hasReplicas := len(r.Replicas) > 0
+	hasRemovalOffset := r.changeTimes.removalOffset != 0 || hasReplicas
+	hasOriginFields := r.Rotation != (Rotation{}) || r.EncryptedArchivePath != "" || hasRemovalOffset
 	if len(r.MirrorRates)+len(r.WithdrawalReasons)+len(r.changeTimes.byKey) == 0 && r.changeTimes.horizon == 0 &&
 		!hasOriginFields {
 		return nil
@@ -83,8 +86,11 @@ func (r Roster) encodeExtension() []Hash {
 		content.writeBool(r.Rotation.TrustsPreviousKey)
 		content.writeString(r.EncryptedArchivePath)
 	}
-	if r.changeTimes.removalOffset != 0 {
+	if hasRemovalOffset {
 		content.writeUint(r.changeTimes.removalOffset)
+	}
+	if hasReplicas {
+		content.writeReplicas(r.Replicas)
 	}
 
 	var framed encoder
@@ -132,9 +138,12 @@ func (r *Roster) extractExtension() error {
 		r.Rotation.TrustsPreviousKey = content.readBool("trusted key flag")
 		r.EncryptedArchivePath = content.readString("archive path length", MaxAddressLength)
 	}
-	// Any bytes after the removal offset are fields of a later release.
 	if len(content.data) > 0 {
 		r.changeTimes.removalOffset = min(content.readCounter("removal offset"), r.changeTimes.horizon)
+	}
+	// Any bytes after the replicas are fields of a later release.
+	if len(content.data) > 0 {
+		r.Replicas = content.readReplicas()
 	}
 
 	// An origin that does not know the extension leaves the keys of what it removes. They are dropped here.

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// settingKey identifies the origin URL, the rollout percentage, the voters,
+// settingKey identifies the origin URL, the rollout percentage, the voters, the replicas,
 // or one non-voting tracker, mirror or withdrawal.
 type settingKey uint64
 
@@ -18,6 +18,9 @@ func deriveSettingKey(name string) settingKey {
 // The voters are one setting, because a mix of two lists may have no majority in common with either.
 var originKey, rolloutKey, votersKey = deriveSettingKey("origin"), deriveSettingKey("rollout"),
 	deriveSettingKey("voters")
+
+// The replicas are one setting for the same reason.
+var replicasKey = deriveSettingKey("replicas")
 
 func deriveTrackerKey(address string) settingKey { return deriveSettingKey("tracker " + address) }
 
@@ -32,8 +35,9 @@ type Setting struct{ key settingKey }
 
 // The settings that every roster has.
 var (
-	OriginSetting  = Setting{originKey}
-	RolloutSetting = Setting{rolloutKey}
+	OriginSetting   = Setting{originKey}
+	RolloutSetting  = Setting{rolloutKey}
+	ReplicasSetting = Setting{replicasKey}
 )
 
 // NewTrackerSetting names the non-voting tracker at address.
@@ -61,7 +65,9 @@ type (
 	rolloutSetting int
 	// votersSetting ends with zero values.
 	votersSetting [MaxTrackerCount]Tracker
-	mirrorSetting struct {
+	// replicasSetting ends with zero values.
+	replicasSetting [MaxReplicaCount]Replica
+	mirrorSetting   struct {
 		url  string
 		rate int64
 	}
@@ -74,8 +80,11 @@ type (
 func (r Roster) listSettings() map[settingKey]any {
 	var voters votersSetting
 	copy(voters[:], r.Voters())
+	var replicas replicasSetting
+	copy(replicas[:], r.Replicas)
 	settings := map[settingKey]any{
 		originKey: originSetting(r.OriginURL), rolloutKey: rolloutSetting(r.RolloutPercent), votersKey: voters,
+		replicasKey: replicas,
 	}
 	for _, tracker := range r.Trackers {
 		if !tracker.Voting {
@@ -100,6 +109,10 @@ func (r *Roster) replaceSetting(previous, next any) {
 		r.RolloutPercent = int(next)
 	case votersSetting:
 		r.SetVoters(slices.DeleteFunc(next[:], func(tracker Tracker) bool { return !tracker.Voting }))
+	case replicasSetting:
+		r.Replicas = append([]Replica(nil), slices.DeleteFunc(next[:], func(replica Replica) bool {
+			return replica == Replica{}
+		})...)
 	case Tracker:
 		if !slices.ContainsFunc(r.Voters(), next.conflictsWith) {
 			r.Trackers = append(slices.DeleteFunc(r.Trackers, next.conflictsWith), next)
