@@ -144,7 +144,7 @@ func TestPeerThatReachesOnlyAStaticMirrorFollowsGenerations(t *testing.T) {
 	m.peer.Pause()
 	publishUnseen()
 	m.peer.Resume()
-	s.requireNoError(m.peer.WaitForGeneration(s.ctx, 3))
+	s.requireNoError(m.peer.WaitForGeneration(s.ctx, s.ComputeGeneration(3)))
 	m.upgradeAll(3)
 	requireEqual(t, "bytes from sources other than the mirror", 0,
 		s.countReceivedBytes(m.peer)-s.fetchStatus(m.peer).BytesFromMirrors)
@@ -173,7 +173,7 @@ func TestAptInstallsFromListsOfAnEarlierGeneration(t *testing.T) {
 	for range 5 {
 		s.publishGeneration()
 	}
-	s.requireNoError(m.peer.WaitForGeneration(s.ctx, 6))
+	s.requireNoError(m.peer.WaitForGeneration(s.ctx, s.ComputeGeneration(6)))
 	m.installAll(1)
 }
 
@@ -294,7 +294,7 @@ func TestFullStoreRefusesNewFilesAndStillFollowsGenerations(t *testing.T) {
 		before := s.listFiles(m.peer)
 		s.publishGeneration()
 		m.upgradeAll(generation)
-		requireEqual(t, "generation of the peer", uint64(generation), s.fetchStatus(m.peer).Generation)
+		requireEqual(t, "generation of the peer", s.ComputeGeneration(generation), s.fetchStatus(m.peer).Generation)
 		for path, file := range s.listFiles(m.peer) {
 			if before[path].Complete && before[path].SHA256 == file.SHA256 && !file.Complete {
 				t.Errorf("%s was evicted while it is in generation %d", path, generation)

@@ -160,7 +160,7 @@ func TestCutOffPeerRefusesAPartlyStoredFileWithAStatusCode(t *testing.T) {
 	s := startSwarm(t, testbed.Config{})
 	s.publishTree(map[string]string{sharedPath: generateRandomContent(fileSize)})
 	peer := s.startPeer("--max-download-rate=50kB/s")
-	s.requireNoError(peer.WaitForGeneration(s.ctx, 1))
+	s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 	url := "http://" + peer.GatewayAddress + "/" + sharedPath
 	_, err := peer.Host.RunCommand(testbed.NewCommand(s.ctx, "curl", "--fail", "--range", "0-999", url))
 	s.requireNoError(err)
@@ -188,7 +188,7 @@ func TestPrefetchStoresWhatAptWouldDownload(t *testing.T) {
 		c.copyGeneration("2")
 		c.publishDirectory()
 		c.requireNoError(c.peer.Start(c.ctx))
-		c.requireNoError(c.peer.WaitForGeneration(c.ctx, 2))
+		c.requireNoError(c.peer.WaitForGeneration(c.ctx, c.ComputeGeneration(2)))
 
 		expected := []string{
 			"backported_12_amd64.deb", "dependency2_1_all.deb", "library_2+a~b_amd64.deb", "library_2+a~b_i386.deb",

@@ -22,7 +22,7 @@ func TestResumedDownloadNeverJoinsTwoVersions(t *testing.T) {
 		s.writeFile(filePath, strings.Repeat(fmt.Sprint(version), 10))
 		s.requireNoError(os.Chtimes(filePath, time.Time{}, time.Unix(1e9, 0)))
 		s.publishDirectory()
-		s.requireNoError(peer.WaitForGeneration(s.ctx, version+1))
+		s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(int(version)+1)))
 		requestRange := func(address, validator string) *http.Response {
 			request, err := http.NewRequestWithContext(s.ctx, http.MethodGet, "http://"+address+"/image", nil)
 			s.requireNoError(err)
@@ -81,7 +81,7 @@ func TestListEscapesControlCharacters(t *testing.T) {
 	s := startSwarm(t, testbed.Config{})
 	s.publishTree(map[string]string{"ü\x1b[2J\n\u009b": "content"})
 	peer := s.startPeer()
-	s.requireNoError(peer.WaitForGeneration(s.ctx, 1))
+	s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 	s.requireSubstring(s.runCommand(peer, "list"), `ü\x1b[2J\n\u009b`)
 }
 
@@ -95,7 +95,7 @@ func TestFileThatNoIndexListsMayChange(t *testing.T) {
 			s.writeFile(filepath.Join(s.ArchiveDirectory, path), fmt.Sprint(version))
 		}
 		s.publishDirectory()
-		s.requireNoError(peer.WaitForGeneration(s.ctx, version+1))
+		s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(int(version)+1)))
 		for _, path := range paths {
 			s.requireContent(peer, path, fmt.Sprint(version))
 		}

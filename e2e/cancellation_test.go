@@ -23,7 +23,7 @@ func TestPeerFetchesFromServersAfterAnInterruptedDownload(t *testing.T) {
 	}
 	s.publishTree(tree)
 	peer := s.startPeer()
-	s.requireNoError(peer.WaitForGeneration(s.ctx, 1))
+	s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 	var blockedCount atomic.Int64
 	interrupted, interrupt := context.WithCancel(s.ctx)
 	defer interrupt()

@@ -43,7 +43,7 @@ func TestStateOfThePreviousReleaseOpensWhole(t *testing.T) {
 	s.downloadFiles(held, files[held]...)
 	s.runCommand(held, "hold")
 	s.publishGeneration()
-	s.requireNoError(replica.WaitForGeneration(s.ctx, 2))
+	s.requireNoError(replica.WaitForGeneration(s.ctx, s.ComputeGeneration(2)))
 	files[replica] = s.listChangedFiles(0)
 	listings := map[*testbed.Node]map[string]testbed.ListedFile{held: s.listFiles(held), replica: s.listFiles(replica)}
 

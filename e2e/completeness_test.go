@@ -71,7 +71,7 @@ func TestPeerThatBecomesAnExporterReportsAndExportsOnlyAWholeGeneration(t *testi
 	s := startSwarm(t, testbed.Config{MirrorCount: 1})
 	s.publishTwoArchitectures(1)
 	peer := s.startPeer("--architecture", "arm64")
-	s.requireNoError(peer.WaitForGeneration(s.ctx, 1))
+	s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 	s.killOriginAndTrackers()
 	missingPath := formatPoolPath("s390x", 1)
 	s.requireNoError(os.Remove(filepath.Join(s.Mirrors[0].Directory, missingPath)))
@@ -79,7 +79,7 @@ func TestPeerThatBecomesAnExporterReportsAndExportsOnlyAWholeGeneration(t *testi
 	s.requireNoError(peer.Restart(s.ctx))
 	isReportedComplete := func() bool {
 		status := s.fetchPeerStatus(peer)
-		requireEqual(t, "generation", 1, status.Generation)
+		requireEqual(t, "generation", s.ComputeGeneration(1), status.Generation)
 		return status.LatestGeneration != nil && *status.LatestGeneration == status.Generation
 	}
 
@@ -102,7 +102,7 @@ func TestFileThatVerifyDeletesDuringASwitchIsRestoredBeforeTheExport(t *testing.
 	s.requireNoError(err)
 	exportDirectory := enableExport(replica)
 	s.requireNoError(replica.Start(s.ctx))
-	s.requireNoError(replica.WaitForGeneration(s.ctx, 1))
+	s.requireNoError(replica.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 	s.requireNoError(replica.Stop())
 	s.publishWithoutSource(map[string]string{keptPath: "kept", newPath: "new", "marker": "marker"}, keptPath, newPath)
 	s.requireNoError(replica.Start(s.ctx))
@@ -115,7 +115,7 @@ func TestFileThatVerifyDeletesDuringASwitchIsRestoredBeforeTheExport(t *testing.
 	time.Sleep(observationTime)
 	requireEqual(t, "generation 2 is exported without a file", false, isFilePresent(exportDirectory, newPath))
 	s.importContent(replica, "kept")
-	s.requireNoError(replica.WaitForGeneration(s.ctx, 2))
+	s.requireNoError(replica.WaitForGeneration(s.ctx, s.ComputeGeneration(2)))
 	requireEqual(t, "exported file", "kept", s.readFile(exportDirectory, keptPath))
 }
 
@@ -136,14 +136,14 @@ func TestExportOfAnEarlierSwarmIsReplaced(t *testing.T) {
 			earlier.requireNoError(err)
 			earlierDirectory := enableExport(exporter)
 			earlier.requireNoError(exporter.Start(earlier.ctx))
-			earlier.requireNoError(exporter.WaitForGeneration(earlier.ctx, 2))
+			earlier.requireNoError(exporter.WaitForGeneration(earlier.ctx, earlier.ComputeGeneration(2)))
 			earlier.requireNoError(exporter.Stop())
 			earlier.requireNoError(os.Rename(earlierDirectory, exportDirectory))
 		})
 	})
 	requireEqual(t, "the earlier swarm's file", "second", s.readFile(exportDirectory, "old"))
 	s.requireNoError(replica.Start(s.ctx))
-	s.requireNoError(replica.WaitForGeneration(s.ctx, 1))
+	s.requireNoError(replica.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 	requireEqual(t, "the earlier swarm's file is exported", false, isFilePresent(exportDirectory, "old"))
 	requireEqual(t, "exported file", "new", s.readFile(exportDirectory, "new"))
 }
@@ -155,7 +155,7 @@ func TestExportThatIsAheadOfARestoredPeerLosesWithdrawnFiles(t *testing.T) {
 	s.requireNoError(err)
 	exportDirectory := enableExport(replica)
 	s.requireNoError(replica.Start(s.ctx))
-	s.requireNoError(replica.WaitForGeneration(s.ctx, 1))
+	s.requireNoError(replica.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 	s.runCommand(replica, "hold")
 	s.requireNoError(replica.Stop())
 	backupDirectory := replica.StateDirectory + "-backup"
@@ -163,7 +163,7 @@ func TestExportThatIsAheadOfARestoredPeerLosesWithdrawnFiles(t *testing.T) {
 	s.requireNoError(replica.Start(s.ctx))
 	s.runCommand(replica, "unhold")
 	s.publishTree(map[string]string{"second": "second", "withdrawn": "withdrawn"})
-	s.requireNoError(replica.WaitForGeneration(s.ctx, 2))
+	s.requireNoError(replica.WaitForGeneration(s.ctx, s.ComputeGeneration(2)))
 	s.requireNoError(replica.Stop())
 
 	s.requireNoError(os.RemoveAll(replica.StateDirectory))
@@ -174,7 +174,9 @@ func TestExportThatIsAheadOfARestoredPeerLosesWithdrawnFiles(t *testing.T) {
 	requireEqual(t, "exported file", "second", s.readFile(exportDirectory, "second"))
 	s.requireSubstring(s.fetchPeerStatus(replica).ReplicaError, "pkgswarm unhold")
 	s.runCommand(replica, "unhold")
-	s.waitUntil("the export is complete", func() bool { return *s.fetchPeerStatus(replica).ExportedGeneration == 2 })
+	s.waitUntil("the export is complete", func() bool {
+		return *s.fetchPeerStatus(replica).ExportedGeneration == s.ComputeGeneration(2)
+	})
 }
 
 func TestExportAtItsFreeSpaceReserveEvictsOnlyWhatANewFileNeeds(t *testing.T) {
@@ -199,7 +201,7 @@ func TestExportAtItsFreeSpaceReserveEvictsOnlyWhatANewFileNeeds(t *testing.T) {
 	}
 	for generationIndex, contents := range []map[string]string{retired, {"marker": "marker"}} {
 		s.publishTree(contents)
-		s.requireNoError(replica.WaitForGeneration(s.ctx, uint64(generationIndex+1)))
+		s.requireNoError(replica.WaitForGeneration(s.ctx, s.ComputeGeneration(generationIndex+1)))
 	}
 
 	s.requireNoError(replica.Stop())
@@ -209,7 +211,7 @@ func TestExportAtItsFreeSpaceReserveEvictsOnlyWhatANewFileNeeds(t *testing.T) {
 	replica.Flags = append(replica.Flags, "--min-free-space", fmt.Sprint(freeSpace, "B"))
 	s.publishTree(map[string]string{"new": generateRandomContent(packageSize)})
 	s.requireNoError(replica.Start(s.ctx))
-	s.requireNoError(replica.WaitForGeneration(s.ctx, 3))
+	s.requireNoError(replica.WaitForGeneration(s.ctx, s.ComputeGeneration(3)))
 	evictedCount := 0
 	for _, content := range retired {
 		if !isContentStored(replica, content) {
@@ -226,7 +228,7 @@ func TestFilesOfAnIncomingGenerationOutliveAFailedSwitch(t *testing.T) {
 	s := startSwarm(t, testbed.Config{MirrorCount: 1})
 	s.publishTree(map[string]string{"first": "first"})
 	replica := s.startPeer("--prefetch", "all")
-	s.requireNoError(replica.WaitForGeneration(s.ctx, 1))
+	s.requireNoError(replica.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 	s.requireNoError(replica.Stop())
 	s.publishWithoutSource(map[string]string{storedPath: "stored", missingPath: "missing"}, missingPath)
 	// The origin's address answers 404, so that an attempt fails without waiting for that server.
@@ -251,11 +253,11 @@ func TestFilesOfTheGenerationLastServedOutliveTheCatalog(t *testing.T) {
 	s.downloadFiles(peer, s.commonFile(1))
 	content := s.readFile(s.ArchiveDirectory, s.archive.FormatPath(s.commonFile(1)))
 	s.publishGeneration()
-	s.requireNoError(peer.WaitForGeneration(s.ctx, 2))
+	s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(2)))
 	peer.Kill()
 	s.requireNoError(os.Remove(filepath.Join(peer.StateDirectory, "catalog.db")))
 	s.requireNoError(peer.Start(s.ctx))
-	s.requireNoError(peer.WaitForGeneration(s.ctx, 2))
+	s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(2)))
 
 	s.requireNoError(peer.Restart(s.ctx))
 	s.runCommand(peer, "clean")

@@ -65,7 +65,7 @@ func TestExportShowsOneGenerationAtATime(t *testing.T) {
 		s.publishTree(map[string]string{
 			"a/first": number + "a", "z/last": number + "z", []string{"shape", "shape/file"}[generation%2]: number,
 		})
-		s.requireNoError(replica.WaitForGeneration(s.ctx, uint64(generation)))
+		s.requireNoError(replica.WaitForGeneration(s.ctx, s.ComputeGeneration(generation)))
 	}
 	publishNumbered(1)
 
@@ -103,7 +103,7 @@ func TestReplicaCompletesItsFirstGenerationThroughImport(t *testing.T) {
 	requireEqual(t, "generation of an incomplete replica", 0, s.fetchStatus(replica).Generation)
 
 	s.runCommand(replica, "import", s.ArchiveDirectory)
-	s.requireNoError(replica.WaitForGeneration(s.ctx, 1))
+	s.requireNoError(replica.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 	for _, file := range s.listChangedFiles(0) {
 		s.requireNoError(testbed.VerifyFile(s.archive, file,
 			filepath.Join(exportDirectory, s.archive.FormatPath(file))))
@@ -120,7 +120,7 @@ func TestTwelveReplicasShareOneCopyFromTheOrigin(t *testing.T) {
 	s.publishGeneration()
 	var originBytes, receivedBytes int64
 	for _, replica := range replicas {
-		s.requireNoError(replica.WaitForGeneration(s.ctx, 1))
+		s.requireNoError(replica.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 		originBytes += s.fetchStatus(replica).BytesFromOrigin
 		receivedBytes += s.countReceivedBytes(replica)
 	}
@@ -143,7 +143,7 @@ func TestExportOutlivesTheLossOfTheStore(t *testing.T) {
 			exportDirectory := filepath.Join(s.Config.Directory, "export")
 			replica := s.startPeer("--prefetch", "all", "--export-directory", exportDirectory)
 			s.publishGeneration()
-			s.requireNoError(replica.WaitForGeneration(s.ctx, 1))
+			s.requireNoError(replica.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 			files := s.listChangedFiles(0)
 			corruptPath := s.archive.FormatPath(files[0])
 			s.corruptStoredFile(replica, corruptPath)

@@ -31,7 +31,7 @@ func TestSecondClientDoesNotWaitForALongDownloadList(t *testing.T) {
 	firstPaths, secondPaths := addFiles("first", firstCount, 0), addFiles("second", secondCount, secondSize)
 	s.publishTree(tree)
 	peer := s.startPeer()
-	s.requireNoError(peer.WaitForGeneration(s.ctx, 1))
+	s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 	s.requireNoError(s.Origin.Stop())
 
 	secondStarted, markSecondStarted := context.WithCancel(s.ctx)

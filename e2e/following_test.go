@@ -49,7 +49,7 @@ func (s *swarm) addLANNeighbors() []*testbed.Node {
 	peers := []*testbed.Node{s.startPeerOnNewHost(lan.AddHost), s.startPeerOnNewHost(lan.AddHost)}
 	s.runCommand(peers[0], "import", s.ArchiveDirectory)
 	for _, peer := range peers {
-		s.requireNoError(peer.WaitForGeneration(s.ctx, 1))
+		s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 		s.requireNoError(peer.Stop())
 	}
 	return peers
@@ -84,7 +84,7 @@ func TestNewHeadCrossesASessionThatIsAlreadyOpen(t *testing.T) {
 	s.startNeighbors(peers)
 	time.Sleep(observationTime) // The new session exchanges its first state versions.
 	isMirrorCurrent.Store(true)
-	s.requireNoError(peers[1].WaitForGeneration(s.ctx, 2))
+	s.requireNoError(peers[1].WaitForGeneration(s.ctx, s.ComputeGeneration(2)))
 }
 
 func TestTwoReturningPeersDoNotEnableEachOthersUploads(t *testing.T) {
@@ -108,7 +108,7 @@ func TestPeerLearnsTheHeadFromAPastNeighborThatHasRestarted(t *testing.T) {
 	s.publishTree(map[string]string{sharedPath: "shared"})
 	ahead, behind := s.startPeer(), s.startPeer()
 	for _, peer := range []*testbed.Node{ahead, behind} {
-		s.requireNoError(peer.WaitForGeneration(s.ctx, 1))
+		s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 		s.waitUntil(peer.Name+" is reachable", func() bool { return s.fetchPeerStatus(peer).Reachable })
 	}
 	s.makeOnlySource(ahead)
@@ -116,12 +116,14 @@ func TestPeerLearnsTheHeadFromAPastNeighborThatHasRestarted(t *testing.T) {
 	s.requireNoError(behind.Stop())
 	s.requireNoError(s.Origin.Start(s.ctx))
 	s.publishTree(map[string]string{"new": "new"})
-	s.requireNoError(ahead.WaitForGeneration(s.ctx, 2))
+	s.requireNoError(ahead.WaitForGeneration(s.ctx, s.ComputeGeneration(2)))
 	s.killOriginAndTrackers()
 
 	s.requireNoError(ahead.Restart(s.ctx))
 	s.requireNoError(behind.Start(s.ctx))
-	s.waitUntil("the peer knows generation 2", func() bool { return *s.fetchPeerStatus(behind).LatestGeneration == 2 })
+	s.waitUntil("the peer knows generation 2", func() bool {
+		return *s.fetchPeerStatus(behind).LatestGeneration == s.ComputeGeneration(2)
+	})
 }
 
 func TestPeerOfATrackerWithAHungDiskServesTheNewRelease(t *testing.T) {
@@ -196,7 +198,7 @@ func TestStalledDownloadIsReportedWithItsCauseAndFix(t *testing.T) {
 	s := startSwarm(t, testbed.Config{})
 	s.publishTree(map[string]string{path: "content"})
 	peer := s.startPeer()
-	s.requireNoError(peer.WaitForGeneration(s.ctx, 1))
+	s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 	s.Origin.Pause()
 	defer s.Origin.Resume()
 	var downloading sync.WaitGroup

@@ -85,7 +85,7 @@ func TestFilePastTheOriginsRetentionFlowsBetweenPeersOrIsNotFound(t *testing.T) 
 	s.publishTree(map[string]string{heldPath: heldContent, lostPath: "lost"})
 	holder, requester := s.startPeer(), s.startPeer()
 	s.requireContent(holder, heldPath, heldContent)
-	s.requireNoError(requester.WaitForGeneration(s.ctx, 1))
+	s.requireNoError(requester.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 	original := s.listFiles(holder)
 	for generation := 2; generation <= 4; generation++ {
 		s.publishTree(map[string]string{"counter": fmt.Sprint(generation)})
@@ -96,12 +96,13 @@ func TestFilePastTheOriginsRetentionFlowsBetweenPeersOrIsNotFound(t *testing.T) 
 			return statusCode == http.StatusNotFound
 		})
 	}
-	s.requireNoError(requester.WaitForGeneration(s.ctx, 4))
+	s.requireNoError(requester.WaitForGeneration(s.ctx, s.ComputeGeneration(4)))
 	s.requireContent(requester, heldPath, heldContent)
 	s.requireStatusCode(requester, lostPath, http.StatusNotFound)
 	s.requireSubstring(s.readFile(requester.LogPath), "apt update")
 	_, err := requester.RunCommand(s.ctx, "get", "pool/never_1_all.deb")
-	s.requireSubstring(fmt.Sprint(err), "pool/never_1_all.deb: file not found in generation 4")
+	s.requireSubstring(fmt.Sprint(err),
+		fmt.Sprint("pool/never_1_all.deb: file not found in generation ", s.ComputeGeneration(4)))
 }
 
 func TestHoldSurvivesACrashAndUnholdCatchesUp(t *testing.T) {
@@ -154,7 +155,7 @@ func TestPeerLearnsTheHeadFromARememberedPeerAlone(t *testing.T) {
 	s.killOriginAndTrackers()
 
 	s.requireNoError(returning.Start(s.ctx))
-	s.requireNoError(returning.WaitForGeneration(s.ctx, 2))
+	s.requireNoError(returning.WaitForGeneration(s.ctx, s.ComputeGeneration(2)))
 	s.downloadFiles(returning, s.commonFile(2))
 	// A neighbor cannot confirm that no newer head exists.
 	s.requireStatusCode(returning, workload.InReleasePath, http.StatusServiceUnavailable)
@@ -171,13 +172,13 @@ func TestPeerLoadsAnotherArchitectureWhenAClientAsksForIt(t *testing.T) {
 		_, isListed := s.listFiles(peer)[path]
 		requireEqual(t, path+" is listed", expected, isListed)
 	}
-	s.requireNoError(peer.WaitForGeneration(s.ctx, 1))
+	s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 	requireListed(formatPoolPath("arm64", 1), true)
 	requireListed(formatPoolPath("s390x", 1), false)
 	s.requireContent(peer, formatPoolPath("s390x", 1), formatPoolPath("s390x", 1))
 
 	s.requireNoError(peer.Restart(s.ctx))
 	s.publishTwoArchitectures(2)
-	s.requireNoError(peer.WaitForGeneration(s.ctx, 2))
+	s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(2)))
 	requireListed(formatPoolPath("s390x", 2), true)
 }

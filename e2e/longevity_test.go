@@ -42,7 +42,7 @@ func TestPeerThatFollowedAStolenKeyMovesForwardToTheGenuineArchive(t *testing.T)
 	for _, content := range []string{"forged 1", "forged 2", "forged 3"} {
 		s.publishTree(map[string]string{"file": content})
 	}
-	s.requireNoError(peer.WaitForGeneration(s.ctx, 3))
+	s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(3)))
 	forged := s.listFiles(peer)["file"]
 
 	// The genuine origin and tracker know nothing of those generations.
@@ -52,7 +52,7 @@ func TestPeerThatFollowedAStolenKeyMovesForwardToTheGenuineArchive(t *testing.T)
 		filepath.Join(initDirectory, "root.key"))
 	s.requireNoError(s.StartServers(s.ctx))
 	s.publishTree(map[string]string{"file": "genuine"})
-	s.requireNoError(peer.WaitForGeneration(s.ctx, 4))
+	s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(4)))
 	s.requireContent(peer, "file", "genuine")
 	requireEqual(t, "the piece number is new", true,
 		s.listFiles(peer)["file"].FirstPieceNumber > forged.FirstPieceNumber)

@@ -81,7 +81,7 @@ func (s *swarm) startPeerOnNewHost(addHost func() (*testbed.Host, error), flags 
 	s.t.Helper()
 	node := s.addPeerOnNewHost(addHost, flags...)
 	s.requireNoError(node.Start(s.ctx))
-	s.requireNoError(node.WaitForGeneration(s.ctx, 1))
+	s.requireNoError(node.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 	return node
 }
 

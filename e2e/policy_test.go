@@ -53,11 +53,11 @@ func TestContentIsPublishedAgainAfterItsWithdrawalHasExpired(t *testing.T) {
 	s.publishTree(map[string]string{"other": "x"})
 	exportDirectory := filepath.Join(s.Config.Directory, "export")
 	replica := s.startPeer("--prefetch", "all", "--export-directory", exportDirectory)
-	s.requireNoError(replica.WaitForGeneration(s.ctx, 1))
+	s.requireNoError(replica.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 
 	s.runCommand(s.Origin, "withdraw", "--expire", hash)
 	s.publishTree(map[string]string{"other": "x", "file": "content"})
-	s.requireNoError(replica.WaitForGeneration(s.ctx, 2))
+	s.requireNoError(replica.WaitForGeneration(s.ctx, s.ComputeGeneration(2)))
 	requireEqual(t, "exported file", "content", s.readFile(exportDirectory, "file"))
 }
 

@@ -226,7 +226,8 @@ func createUpgradeScenario(s *swarm, mountDisk func(*testbed.Node), isFirstStart
 		s.Origin.Pause() // The peer can fetch nothing again.
 		defer s.Origin.Resume()
 		s.requireNoError(peer.Start(s.ctx))
-		if actual := s.fetchStatus(peer).Generation; actual < uint64(shownGeneration) {
+		if actual := s.fetchStatus(peer).Generation; shownGeneration > 0 &&
+			actual < s.ComputeGeneration(shownGeneration) {
 			s.t.Fatalf("expected at least generation %d, actual %d", shownGeneration, actual)
 		}
 		if shownGeneration == 0 {
@@ -263,7 +264,7 @@ func TestDiskFaultInExportLeavesOneCompleteGeneration(t *testing.T) {
 		s.requireNoError(replica.Restart(s.ctx))
 		perform := func(ctx context.Context) error {
 			s.publishDirectory()
-			err := replica.WaitForGeneration(ctx, uint64(s.generation))
+			err := replica.WaitForGeneration(ctx, s.ComputeGeneration(s.generation))
 			if err == nil {
 				shownGeneration = s.generation
 			}

@@ -149,7 +149,7 @@ func TestPeerUpgradesThroughProxyThatAllowsOnlyOneMirror(t *testing.T) {
 			s.requireNoError(node.Start(s.ctx))
 			for range 2 {
 				s.publishGeneration()
-				s.requireNoError(node.WaitForGeneration(s.ctx, uint64(s.generation)))
+				s.requireNoError(node.WaitForGeneration(s.ctx, s.ComputeGeneration(s.generation)))
 				s.requireIndexes(node, s.generation)
 				s.downloadFiles(node, s.listChangedFiles(s.generation-1)...)
 			}

@@ -59,7 +59,7 @@ func TestShownGenerationHasItsRequiredFilesWithoutAnySource(t *testing.T) {
 	s.requireIndexes(peer, 1)
 	s.publishGeneration()
 	for _, node := range []*testbed.Node{peer, replica} {
-		s.requireNoError(node.WaitForGeneration(s.ctx, 2))
+		s.requireNoError(node.WaitForGeneration(s.ctx, s.ComputeGeneration(2)))
 		s.runCommand(node, "hold")
 		node.Kill()
 	}
@@ -138,7 +138,7 @@ func TestGenerationThatOnlyTrackersHoldReachesPeersThroughARebuiltOrigin(t *test
 	s.requireNoError(s.Origin.Start(s.ctx))
 	result, err := s.Publish(s.ctx)
 	s.requireNoError(err)
-	requireEqual(t, "generation after the repeated publish", 2, result.Generation)
+	requireEqual(t, "generation after the repeated publish", s.ComputeGeneration(2), result.Generation)
 	s.waitForStatusCode(peer, workload.InReleasePath, http.StatusOK)
 	s.requireIndexes(peer, 2)
 	s.downloadFiles(peer, s.listChangedFiles(1)...)

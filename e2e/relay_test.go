@@ -72,7 +72,7 @@ func TestSymmetricNATsTradeThroughAnIntroducedPeerAndNeverThroughAServer(t *test
 	s.requireNoError(relay.Start(s.ctx))
 	s.waitUntil("the relay is reachable", func() bool {
 		status := s.fetchPeerStatus(relay)
-		return status.Reachable && status.Generation == 1
+		return status.Reachable && status.Generation == s.ComputeGeneration(1)
 	})
 	s.makeOnlySource(holder)
 	stopCapture := s.startCapture(s.Trackers[0].Host)

@@ -96,7 +96,7 @@ func TestTwoUnconfirmedWithdrawalsAroundARestoreBothReachEveryPeer(t *testing.T)
 	s.runCommand(s.Origin, "withdraw", "first")
 	// After the restore, only this peer's disk has the first withdrawal.
 	peer := s.startPeer()
-	s.requireNoError(peer.WaitForGeneration(s.ctx, 1))
+	s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 	s.requireNoError(peer.Stop())
 
 	restoreOrigin()
@@ -160,7 +160,7 @@ func TestSecondHeadOfOneGenerationRaisesAnAlertThatANewEpochEnds(t *testing.T) {
 	restoreOrigin, restoreTracker := s.snapshotOrigin(), s.backUpNode(s.Trackers[0])
 	s.publishTree(map[string]string{"first": "1", "second": "lost"})
 	peer := s.startPeer()
-	s.requireNoError(peer.WaitForGeneration(s.ctx, 1))
+	s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 	s.requireContent(peer, "second", "lost")
 	s.requireNoError(peer.Stop())
 	statePath := filepath.Join(s.ArchiveDirectory, ".pkgswarm/state")
@@ -175,11 +175,11 @@ func TestSecondHeadOfOneGenerationRaisesAnAlertThatANewEpochEnds(t *testing.T) {
 	s.requireNoError(s.Origin.Stop())
 	s.writeFile(statePath, lostState)
 	s.requireNoError(s.Origin.Start(s.ctx))
-	s.waitForStatusField(s.Origin, "conflicting_generation", 1)
+	s.waitForStatusField(s.Origin, "conflicting_generation", s.ComputeGeneration(1))
 	_, err := s.Publish(s.ctx)
 	s.requireSubstring(fmt.Sprint(err), "rotate-key --stolen")
 	s.requireNoError(peer.Start(s.ctx))
-	s.waitForStatusField(s.Trackers[0], "conflicting_generation", 1)
+	s.waitForStatusField(s.Trackers[0], "conflicting_generation", s.ComputeGeneration(1))
 
 	s.requireNoError(s.Origin.Stop())
 	s.runCommand(s.Origin, "rotate-key", "--stolen", "--root-key", filepath.Join(s.Origin.StateDirectory, "root.key"))
@@ -207,7 +207,7 @@ func TestUndoneWithdrawalIsServedAgain(t *testing.T) {
 	s := startSwarm(t, testbed.Config{})
 	s.publishTree(map[string]string{"kept": "kept", "first": "first", "second": "second"})
 	peer := s.startPeer()
-	s.requireNoError(peer.WaitForGeneration(s.ctx, 1))
+	s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 	s.requireContent(peer, "first", "first")
 	expected := s.listFiles(peer)["second"].FirstPieceNumber
 	s.runCommand(s.Origin, "withdraw", "--reason", "CVE-2027-0001", "first", "second")
@@ -223,7 +223,7 @@ func TestUndoneWithdrawalIsServedAgain(t *testing.T) {
 	s.publishDirectory() // This generation omits the second file.
 	s.runCommand(s.Origin, "withdraw", "--undo", "second")
 	s.publishDirectory()
-	s.requireNoError(peer.WaitForGeneration(s.ctx, 3))
+	s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(3)))
 	s.waitForStatusCode(peer, "second", http.StatusOK)
 	requireEqual(t, "piece number", expected, s.listFiles(peer)["second"].FirstPieceNumber)
 }
@@ -234,7 +234,7 @@ func TestTrackerWithoutAMajorityConfirmsNoOldHead(t *testing.T) {
 	peer := s.startPeer()
 	s.requireIndexes(peer, 1)
 	s.requireNoError(peer.Stop())
-	s.waitForStatusField(s.Trackers[0], "generation", 1)
+	s.waitForStatusField(s.Trackers[0], "generation", s.ComputeGeneration(1))
 	s.waitUntilTrackersVote()
 	s.Trackers[0].Kill()
 	s.publishGeneration()

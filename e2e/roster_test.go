@@ -25,7 +25,7 @@ func TestPeersUseAnAddedTrackerUntilItIsRemoved(t *testing.T) {
 	s.requireNoError(added.Start(s.ctx))
 	s.publishTree(map[string]string{"shared": "shared", "new": "new"})
 	for _, node := range append(peers, added) {
-		s.requireNoError(node.WaitForGeneration(s.ctx, 2))
+		s.requireNoError(node.WaitForGeneration(s.ctx, s.ComputeGeneration(2)))
 	}
 
 	s.Trackers[0].Kill()
@@ -45,14 +45,14 @@ func TestPeerUsesAMirrorOnlyWhileTheRosterListsIt(t *testing.T) {
 	contents := map[string]string{"first": "first", "second": "second"}
 	s.publishTree(contents)
 	peer := s.startPeer()
-	s.requireNoError(peer.WaitForGeneration(s.ctx, 1))
+	s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 	s.Mirrors[0].Stop()
 	// A peer that shows the next generation has the roster that preceded it.
-	changeRoster := func(subcommand string, nextGeneration uint64) {
+	changeRoster := func(subcommand string, publishCount int) {
 		s.runCommand(s.Origin, "roster", subcommand, s.Mirrors[1].URL())
 		contents[subcommand] = subcommand
 		s.publishTree(contents)
-		s.requireNoError(peer.WaitForGeneration(s.ctx, nextGeneration))
+		s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(publishCount)))
 	}
 
 	changeRoster("remove-mirror", 2)

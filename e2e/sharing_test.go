@@ -36,7 +36,7 @@ func TestPeersOnOneLANFindEachOtherWithoutAnyServer(t *testing.T) {
 			s.runOnHost(holder.Host, scripts[0])
 			s.runOnHost(requester.Host, scripts[1])
 			s.requireNoError(requester.Start(s.ctx))
-			s.requireNoError(requester.WaitForGeneration(s.ctx, 1))
+			s.requireNoError(requester.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
 			s.runCommand(requester, "get", sharedPath)
 		})
 	}

@@ -23,6 +23,10 @@ import (
 // It does not abort the transfer of a large state.
 const stateExchangeTimeout = 3 * time.Second
 
+// maxNewSwarmAge is the time after Init within which a first publish does not wait for peers to connect. A head that
+// only they have then does not become the parent, and the number clock outranks it.
+const maxNewSwarmAge = time.Minute
+
 // receiveState merges a state that a tracker sent. Only a full disk is no error.
 func (o *origin) receiveState(encodedState []byte) error {
 	err := o.states.Receive(encodedState)
@@ -152,7 +156,8 @@ func (p *publication) catchUp(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(p.checkConflict(), err)
 	}
-	if exchange.PeerWait > 0 && (!p.isNewSwarm || time.Since(p.swarm.CreationTime()) > maxNewSwarmAge) {
+	isNewSwarm := p.states.State().Head == nil && time.Since(p.swarm.CreationTime()) < maxNewSwarmAge
+	if exchange.PeerWait > 0 && !isNewSwarm {
 		endTime := time.Now().Add(exchange.PeerWait)
 		// Other failures may end when a peer has connected.
 		if _, err := p.synchronizeCatalog(ctx); errors.Is(err, quorum.ErrNoMajority) {

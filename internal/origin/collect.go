@@ -151,9 +151,9 @@ func (o *origin) collectGarbage(ctx context.Context) error {
 func (o *origin) findUnlistedRetiredBlobs() (hashes map[index.Hash]bool, isComplete bool) {
 	hashes = map[index.Hash]bool{}
 	lacksRetired := o.catalog.LacksRetired()
-	// Generation 1 retires nothing.
-	lastExpired := max(1, o.catalog.FindLastExpiredGeneration(o.RetainedGenerations))
-	if !lacksRetired && o.catalog.HistoryStart().Generation <= lastExpired {
+	// A first head retires nothing. A catalog of an earlier release identifies it only by generation 1.
+	start, lastExpired := o.catalog.HistoryStart(), max(1, o.catalog.FindLastExpiredGeneration(o.RetainedGenerations))
+	if !lacksRetired && (start.IsFirstHead || start.Generation <= lastExpired) {
 		return hashes, true
 	}
 	if o.isStoreRebuilding() {

@@ -35,8 +35,8 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 	}
 	isInEpoch := index.ComputeEpoch(p.catalog.Generation()) == p.states.State().Certificate.Epoch
 	p.result.ChangeSummary = changes.summary
-	p.result.Unchanged = changes.isEmpty() && isReplicated && isInEpoch && !p.hasLostIndexObject() &&
-		!p.needsGenerationJump(p.mayBeRestored)
+	// With mayBeRestored, a lost head could replace the catalog's. A new generation outranks it.
+	p.result.Unchanged = changes.isEmpty() && isReplicated && isInEpoch && !p.hasLostIndexObject() && !p.mayBeRestored
 	if p.request.DryRun {
 		return nil
 	}
@@ -48,11 +48,6 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 		return err
 	}
 	return p.commitGeneration(ctx, changes)
-}
-
-// needsGenerationJump reports whether a lost head could replace the catalog's, and a new generation would outrank it.
-func (o *origin) needsGenerationJump(mayBeRestored bool) bool {
-	return mayBeRestored && !o.proposer.HasLegacyPeers()
 }
 
 // hasLostIndexObject reports whether the store lacks an object of the catalog's head. After a synchronization, no
@@ -73,7 +68,7 @@ func (p *publication) confirmGeneration(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	if p.needsGenerationJump(recovery.MayBeRestored) {
+	if recovery.MayBeRestored {
 		return errVotersRestarted
 	}
 	return p.proposer.RepeatCommit(ctx, recovery, p.openBlob)
@@ -171,7 +166,6 @@ func (o *origin) releaseGeneration(ctx context.Context, incoming *catalog.Incomi
 	if err := incoming.Commit(); err != nil {
 		return err
 	}
-	defer o.updateLegacyPeerTime()
 	return errors.Join(o.adoptState(committed), o.proposer.PushState(ctx, committed))
 }
 

@@ -129,7 +129,7 @@ func TestInconsistentArchiveIsRefusedWithPathAndCause(t *testing.T) {
 	t.Parallel()
 	s, toolDirectory := startSwarm(t), t.TempDir()
 	s.buildArchive("apt-ftparchive", toolDirectory, 1)
-	s.publishDirectory(s.archiveDirectory)
+	generation := s.publishDirectory(s.archiveDirectory).Generation
 	const relistPool = "rm -r dists; mkdir -p dists/s/main/binary-amd64; apt-ftparchive packages pool >" + packagesPath
 	const writeRelease = "; apt-ftparchive release dists/s >dists/s/Release"
 	byHashPath := debian.FormatByHashPath(packagesPath, s.readExportedEntries()[packagesPath].SHA256)
@@ -163,8 +163,8 @@ func TestInconsistentArchiveIsRefusedWithPathAndCause(t *testing.T) {
 			requireErrorText(t, err, damage.path, damage.cause)
 		}
 	}
-	if result := s.publishDirectory(s.archiveDirectory); !result.Unchanged || result.Generation != 1 {
-		t.Errorf("expected generation 1 to stay current, actual %+v", result)
+	if result := s.publishDirectory(s.archiveDirectory); !result.Unchanged || result.Generation != generation {
+		t.Errorf("expected generation %d to stay current, actual %+v", generation, result)
 	}
 }
 

@@ -27,8 +27,6 @@ const (
 	publishLogFileName = "publish-log.json"
 	// incompleteSwarmFileName is the name of the swarm file until Init has written every other file.
 	incompleteSwarmFileName = SwarmFileName + ".incomplete"
-	// newSwarmFileName exists from Init until the first reservation.
-	newSwarmFileName = "new-swarm"
 )
 
 const initialCertificateSerial = 1
@@ -104,9 +102,6 @@ func Init(config InitConfig) (*index.Swarm, error) {
 	}
 	template := index.KeyCertificate{Serial: initialCertificateSerial}
 	if _, err := installSigningKey(directory, swarm, rootKey, template, roster); err != nil {
-		return nil, err
-	}
-	if err := WriteNewSwarmMarker(directory); err != nil {
 		return nil, err
 	}
 	if err := os.Rename(incompletePath, filepath.Join(directory, SwarmFileName)); err != nil {

@@ -48,9 +48,6 @@ func (p *publication) reserveNumbers(ctx context.Context, pieceCount uint64) (qu
 	if !restoreTime.IsZero() && now.Add(-time.Since(restoreTime)).After(coveredTime) {
 		return quorum.Reservation{}, errVotersRestarted
 	}
-	if err := p.removeNewSwarmMarker(); err != nil {
-		return quorum.Reservation{}, err
-	}
 	first := index.Numbers{Generation: reservation.Generation, PieceNumber: reservation.FirstPieceNumber}
 	if !p.waitForClock(ctx, clock, first, pieceCount) {
 		p.addWarning("the servers' clocks are behind the numbers in use, which belong to %s, so only a random step "+
@@ -76,17 +73,13 @@ func (p *publication) computeLastLostNumbers(
 	}
 	coveredTime = now.Add(-time.Since(*p.statistics.synchronizationTime.Load()))
 	lastLost = clock.ComputeNumbers(coveredTime)
-	parent, hasParent := p.catalog.Head()
+	parent, _ := p.catalog.Head()
 	used := index.Numbers{Generation: parent.Generation, PieceNumber: parent.NextPieceNumber}
 	if clock.HasExpired(now) || clock.ComputeTime(used).Sub(now) > quorum.MaxClockError {
 		// Most clocks are wrong, or were at an earlier jump. One factor keeps both numbers in the same order.
 		factor := 1 + rand.Float64()*(maxStepFactor-1)
 		lastLost.Generation = max(lastLost.Generation, used.Generation) + uint64(factor*minGenerationStep)
 		lastLost.PieceNumber = max(lastLost.PieceNumber, used.PieceNumber) + uint64(factor*minPieceNumberStep)
-	}
-	if !p.startsEpoch() && (!hasParent && p.isNewSwarm || p.proposer.HasLegacyPeers()) {
-		// A swarm starts at generation 1, and legacy peers would delete their retired files at a jump.
-		lastLost.Generation = 0
 	}
 	return lastLost, coveredTime, nil
 }

@@ -73,10 +73,8 @@ type origin struct {
 	deltas   *deltabuild.Builder
 	// listenHost is the IP address of the HTTP listener.
 	listenHost string
-	// isNewSwarm is set if no head had been signed when this process started.
-	isNewSwarm bool
 
-	// generationLock is held to change the catalog or to collect garbage. It guards the next five fields.
+	// generationLock is held to change the catalog or to collect garbage. It guards the next four fields.
 	generationLock *semaphore.Weighted
 	hashCache      *dirscan.HashCache
 	// hasCaughtUp is set once a publish of this process has consulted the mirrors and the trackers' peers.
@@ -85,8 +83,6 @@ type origin struct {
 	hasPublished bool
 	// mayBeRestored is that of the last [quorum.Recovery].
 	mayBeRestored bool
-	// savedLegacyPeerTime is the content of legacyPeerFileName.
-	savedLegacyPeerTime int64
 	// publishingDirectory is the archive of the running publish, or nil.
 	publishingDirectory atomic.Pointer[string]
 	// rosterMutex serializes roster changes, which do not wait for a publish.
@@ -201,10 +197,8 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 	if err := o.loadState(ctx); err != nil {
 		return err
 	}
-	o.isNewSwarm = o.hasNewSwarmMarker()
 	o.proposer, err = quorum.NewProposer(quorum.ProposerConfig{
 		Swarm: o.swarm, Key: o.key, State: o.states.State(), OnState: o.receiveState, Logger: o.Logger,
-		LegacyPeerTime: o.loadLegacyPeerTime(),
 	})
 	if err != nil {
 		return err

@@ -108,8 +108,8 @@ func TestDryRunAndRefusalsPublishNothing(t *testing.T) {
 		return status.Generation == 0 && status.StoreBytes == 0
 	})
 	actual := s.publishDirectory(s.archiveDirectory)
-	if actual.Generation != 1 || actual.ChangeSummary != planned.ChangeSummary {
-		t.Errorf("expected generation 1 with changes %+v, actual %+v", planned.ChangeSummary, actual)
+	if actual.Generation == 0 || actual.Unchanged || actual.ChangeSummary != planned.ChangeSummary {
+		t.Errorf("expected a new generation with changes %+v, actual %+v", planned.ChangeSummary, actual)
 	}
 }
 

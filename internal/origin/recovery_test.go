@@ -145,7 +145,7 @@ func TestRolloutAndWithdrawalNeedNoMajorityButPublishDoes(t *testing.T) {
 func TestWithdrawnContentIsOmittedUnderEveryPath(t *testing.T) {
 	t.Parallel()
 	s := startSwarm(t)
-	s.publishFiles(map[string]string{"good": "x", "bad": "y"})
+	expected := s.publishFiles(map[string]string{"good": "x", "bad": "y"}).Generation + 1
 	_, err := s.changeRoster(RosterChange{Withdraw: []string{s.readExportedEntries()["bad"].SHA256.String()}})
 	testcheck.RequireNoError(t, err)
 	s.stop()
@@ -154,8 +154,9 @@ func TestWithdrawnContentIsOmittedUnderEveryPath(t *testing.T) {
 		s.publishFiles(map[string]string{"good": "x", "bad": "y", "renamed": "y"}),
 		s.publishDirectory(s.archiveDirectory),
 	} {
-		if result.Generation != 2 || result.FileCount != 1 || len(result.Warnings) != 2 || s.isServing("bad", "y") {
-			t.Errorf("expected generation 2 with 1 file and 2 warnings, actual %+v", result)
+		if result.Generation != expected || result.FileCount != 1 || len(result.Warnings) != 2 ||
+			s.isServing("bad", "y") {
+			t.Errorf("expected generation %d with 1 file and 2 warnings, actual %+v", expected, result)
 		}
 	}
 }
@@ -189,14 +190,14 @@ func TestInvalidRosterChangesAreRefused(t *testing.T) {
 func TestFileThatOnlyAPeerHasIsRestored(t *testing.T) {
 	t.Parallel()
 	s := startSwarm(t)
-	s.publishFiles(map[string]string{"held": "x", "lost": "y"})
+	generation := s.publishFiles(map[string]string{"held": "x", "lost": "y"}).Generation
 	config := peer.NewDefaultConfig()
 	config.StateDirectory, config.SwarmPath = t.TempDir(), filepath.Join(s.config.StateDirectory, SwarmFileName)
 	config.Listen, config.HTTPListen = allocateAddress(t), allocateAddress(t)
 	startDaemon(t, func(ctx context.Context, logger *slog.Logger) error { return peer.Run(ctx, config, logger) })
 	// The gateway and the status method answer as the origin's do.
 	gateway := &testOrigin{TB: t, config: Config{StateDirectory: config.StateDirectory, Listen: config.HTTPListen}}
-	gateway.waitForStatus("the peer has the index", func(status Status) bool { return status.Generation == 1 })
+	gateway.waitForStatus("the peer has the index", func(status Status) bool { return status.Generation == generation })
 	testcheck.WaitUntil(t, "the peer has the file", func() bool { return gateway.isServing("held", "x") })
 	s.stop()
 	runScript(t, s.archiveDirectory, "rm -r held lost "+index.MetadataDirectory)

@@ -186,7 +186,6 @@ func (o *origin) runSynchronization(ctx, recoveryContext context.Context) (recov
 		return recovery, err
 	}
 	o.mayBeRestored = recovery.MayBeRestored
-	o.updateLegacyPeerTime()
 	head := recovery.State.Head
 	if head != nil && o.catalog.NeedsCatchUp(head.Head, nil) {
 		err = o.recoverIndex(ctx, recovery)

@@ -34,8 +34,6 @@ type ProposerConfig struct {
 	State *index.SignedState
 	// OnState, if not nil, receives each state that a tracker sends. An error refuses that tracker's answer.
 	OnState func(encodedState []byte) error
-	// LegacyPeerTime is the initial value of [Proposer.LegacyPeerTime].
-	LegacyPeerTime int64
 	// MajorityTimeout is DefaultMajorityTimeout if zero.
 	MajorityTimeout time.Duration
 	Logger          *slog.Logger
@@ -76,7 +74,6 @@ type Proposer struct {
 	// unusedReservation is nil after Commit has taken it.
 	unusedReservation atomic.Pointer[Reservation]
 	conflictCount     atomic.Uint32
-	legacyPeerTime    atomic.Int64
 }
 
 // NewProposer returns a proposer without contacting a tracker. The caller must close it.
@@ -92,12 +89,10 @@ func NewProposer(config ProposerConfig) (*Proposer, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	states := &memoryState{swarm: config.Swarm, onState: config.OnState, state: config.State}
 	states.recordRemovals(config.Swarm.Roster.Trackers)
-	p := &Proposer{
+	return &Proposer{
 		config: config, states: states, client: newClient(config.Swarm, states, newDialFunc(identity)),
 		clocks: clockReadings{byTracker: map[index.PublicKey]clockReading{}},
-	}
-	p.legacyPeerTime.Store(config.LegacyPeerTime)
-	return p, nil
+	}, nil
 }
 
 // Close ends all requests and closes all connections.

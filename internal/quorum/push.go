@@ -119,7 +119,6 @@ func (p *Proposer) askTracker(tracker index.Tracker) trackerAnswer {
 		answer.response, err = p.client.exchangeStates(p.client.lifetime, tracker, deadline)
 		return err
 	}))
-	p.mergeLegacyPeerTime(answer.response.GetLegacyPeerTime())
 	p.clocks.recordReading(tracker.PublicKey, answer.response.GetUnixMilliseconds())
 	return answer
 }

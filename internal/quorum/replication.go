@@ -113,7 +113,6 @@ func (v *Voter) describeExchange() *quorumpb.Response {
 	response := &quorumpb.Response{
 		CatchingUp:         !current.voting || !v.isCatchUpValid(v.states.Roster().Voters()),
 		AcceptedGeneration: current.accepted.generation,
-		LegacyPeerTime:     v.legacyPeerTime.Load(),
 		UnixMilliseconds:   time.Now().UnixMilli(),
 	}
 	if !v.hasAcceptedFromOrigin.Load() {

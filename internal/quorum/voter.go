@@ -75,9 +75,6 @@ type Voter struct {
 	continuity            continuity
 	// hasCaughtUpAlone is set if the roster of the last catch-up had no other voter.
 	hasCaughtUpAlone atomic.Bool
-	// legacyPeerTime is the content of legacyPeerFileName. legacyPeerSignal holds a token after a change.
-	legacyPeerTime   atomic.Int64
-	legacyPeerSignal chan struct{}
 	// visibleAcceptor is a copy of acceptor for the readers that must not wait for the disk.
 	visibleAcceptor atomic.Pointer[acceptor]
 
@@ -99,7 +96,6 @@ func OpenVoter(config VoterConfig) (*Voter, error) {
 		publicKey:          index.DerivePublicKey(config.Key),
 		objects:            objectDirectory{path: filepath.Join(config.Directory, objectDirectoryName)},
 		acceptedSignal:     make(chan struct{}, 1),
-		legacyPeerSignal:   make(chan struct{}, 1),
 		unknownClientSlots: make(chan struct{}, maxUnknownClients),
 		acceptor:           acceptor{bootID: rand.Uint64()},
 		startTime:          time.Now(),
@@ -118,7 +114,6 @@ func OpenVoter(config VoterConfig) (*Voter, error) {
 	if err != nil {
 		return nil, err
 	}
-	v.loadLegacyPeerTime()
 	dialRemote := newDialFunc(identity)
 	v.client = newClient(config.Swarm, v.states, func(ctx context.Context, tracker index.Tracker) (net.Conn, error) {
 		if tracker.PublicKey != v.publicKey {
@@ -142,7 +137,6 @@ func (v *Voter) Run(ctx context.Context) error {
 	tasks.Go(func() { v.followStates(ctx, v.replicateState) })
 	tasks.Go(func() { v.maintainMembership(ctx) })
 	tasks.Go(func() { v.completeAbandonedCommits(ctx) })
-	tasks.Go(func() { v.runLegacyPeerLoop(ctx) })
 	tasks.Wait()
 	return nil
 }

@@ -41,8 +41,6 @@ type client struct {
 	generation atomic.Uint64
 	address    netip.AddrPort
 	limiter    *rate.Limiter
-	// isLegacy is set for a peer of release 0.2.0 or earlier. Only the receiver uses it.
-	isLegacy bool
 	// cancel closes the stream and ends the reachability tests.
 	cancel context.CancelFunc
 	// pongMutex is held from a ping to its pong, which keeps the pongs in order.
@@ -100,10 +98,6 @@ func (s *server) receiveMessage(ctx context.Context, c *client, isFirst bool) er
 		if err := s.applyProfile(ctx, c, message.Profile); err != nil {
 			return err
 		}
-		c.isLegacy = !message.Profile.CountsGenerations
-	}
-	if c.isLegacy {
-		s.voter.RecordLegacyPeer()
 	}
 	return s.handleClientMessage(ctx, c, message)
 }

@@ -21,7 +21,7 @@ def check_promise(swarm):
     swarm.start_servers(origin_arguments=("--delta-threads", "0"))
     swarm.publish_archive(PACKAGES)
     replica = swarm.start_replica()
-    replica.wait_for_status("exported_generation", 1)
+    replica.wait_for_status("exported_generation", swarm.compute_generation(1))
     replica.run_command("hold")
     swarm.publish_archive([*PACKAGES, ("hello", "2", 5000)])
     if not IS_CONTROL:
@@ -31,13 +31,13 @@ def check_promise(swarm):
     swarm.publish_archive()
     swarm.origin.run_command("withdraw", WITHDRAWN_PATH)
     wait_until(lambda: not (replica.export_directory / WITHDRAWN_PATH).exists(), "the package has left the export")
-    replica.wait_for_status("exported_generation", 1)
+    replica.wait_for_status("exported_generation", swarm.compute_generation(1))
     replica.stop_process()
     replica.binary_path = os.environ["PKGSWARM_0_2_BINARY"]
     replica.start_process()
     swarm.origin.run_command("withdraw", "--undo", WITHDRAWN_PATH)
     holds = is_reached(lambda: (replica.export_directory / WITHDRAWN_PATH).exists() and
-                       replica.get_status().get("exported_generation") == 1, 20)
+                       replica.get_status().get("exported_generation") == swarm.compute_generation(1), 20)
     return holds, f"the export is complete: {holds}; {replica.get_status().get('replica_error')}"
 
 

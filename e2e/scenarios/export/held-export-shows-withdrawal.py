@@ -16,7 +16,7 @@ def check_promise(swarm):
     swarm.start_servers(origin_arguments=("--delta-threads", "0"))
     swarm.publish_archive([("bad", "1", 5000)])
     replica, peer = swarm.start_replica(), swarm.start_peer("--poll-interval", "1s")
-    replica.wait_for_status("exported_generation", 1)
+    replica.wait_for_status("exported_generation", swarm.compute_generation(1))
     swarm.mirror.directory = replica.export_directory
     peer.run_command("get", PACKAGE_PATH)
     peer.stop_process()
@@ -29,7 +29,7 @@ def check_promise(swarm):
     swarm.publish_archive()
     swarm.origin.run_command("withdraw", PACKAGE_PATH)
     wait_until(lambda: not (replica.export_directory / PACKAGE_PATH).exists(), "the package has left the export")
-    replica.wait_for_status("exported_generation", 1)
+    replica.wait_for_status("exported_generation", swarm.compute_generation(1))
     for daemon in [replica, swarm.origin, *swarm.trackers]:
         daemon.stop_process()
     peer.start_process()

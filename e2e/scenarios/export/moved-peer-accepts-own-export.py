@@ -27,7 +27,7 @@ def check_promise(swarm):
     swarm.start_servers(has_mirror=False, origin_arguments=("--delta-threads", "0"))
     swarm.publish_archive(BASE + [("expired", "1", 5000, PATH)])
     replica = swarm.start_replica("--retained-generations", "8")
-    replica.wait_for_status("exported_generation", 1, 120)
+    replica.wait_for_status("exported_generation", swarm.compute_generation(1), 120)
     (swarm.archive_directory / PATH).unlink()
     exported_path, spare_path = replica.export_directory / PATH, replica.state_directory / "export-spare" / PATH
     # The 16th switch after the first starts a collection.

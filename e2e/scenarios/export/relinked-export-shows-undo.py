@@ -20,7 +20,7 @@ def check_promise(swarm):
     swarm.start_servers(origin_arguments=("--delta-threads", "0"))
     swarm.publish_archive(PACKAGES)
     replica = swarm.start_replica()
-    replica.wait_for_status("exported_generation", 1)
+    replica.wait_for_status("exported_generation", swarm.compute_generation(1))
     swarm.mirror.directory = replica.export_directory
     peer = swarm.start_peer("--poll-interval", "1s")
     peer.run_command("get", WITHDRAWN_PATH)
@@ -34,7 +34,7 @@ def check_promise(swarm):
     swarm.publish_archive()
     swarm.origin.run_command("withdraw", WITHDRAWN_PATH)
     wait_until(lambda: not (replica.export_directory / WITHDRAWN_PATH).exists(), "the package has left the export")
-    replica.wait_for_status("exported_generation", 1)
+    replica.wait_for_status("exported_generation", swarm.compute_generation(1))
 
     def check_isolated_peer(expected):
         for daemon in [replica, swarm.origin, *swarm.trackers]:
@@ -50,11 +50,11 @@ def check_promise(swarm):
     replica.start_process()
     swarm.origin.run_command("withdraw", "--undo", WITHDRAWN_PATH)
     wait_until((replica.export_directory / WITHDRAWN_PATH).exists, "the package is exported again")
-    replica.wait_for_status("exported_generation", 1)
+    replica.wait_for_status("exported_generation", swarm.compute_generation(1))
     replica.stop_process()
     shutil.rmtree(replica.export_directory)
     replica.start_process()
-    replica.wait_for_status("exported_generation", 1)
+    replica.wait_for_status("exported_generation", swarm.compute_generation(1))
     http_status = check_isolated_peer(200)
     return http_status == 200, f"the peer answers {http_status} for a package that its mirror exports"
 

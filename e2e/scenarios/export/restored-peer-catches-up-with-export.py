@@ -5,7 +5,7 @@ Trigger: a key rotation and a withdrawal follow the hold, so that the exported s
 is then replaced with a backup from before the hold, while no server runs.
 Expected: the replica shows the exported generation. The control omits the rotation.
 """
-# expected-failure: the replica shows generation 1, and its export 2
+# expected-failure: the replica shows generation \d+, and its export \d+
 from lib import IS_CONTROL
 
 from lib.cluster import wait_until
@@ -19,7 +19,7 @@ def check_promise(swarm):
     swarm.start_servers(has_mirror=False, origin_arguments=("--delta-threads", "0"))
     swarm.publish_archive(PACKAGES)
     replica = swarm.start_replica()
-    replica.wait_for_status("exported_generation", 1)
+    replica.wait_for_status("exported_generation", swarm.compute_generation(1))
     replica.stop_process()
     backup_directory = replica.create_backup("backup")
     replica.start_process()

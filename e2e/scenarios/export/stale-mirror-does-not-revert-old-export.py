@@ -19,7 +19,7 @@ def check_promise(swarm):
     swarm.start_servers(origin_arguments=("--delta-threads", "0"))
     swarm.publish_archive([("hello", "1", 5000)], synchronizes_mirror=not IS_CONTROL)
     replica = swarm.start_replica(binary_path=os.environ["PKGSWARM_0_2_BINARY"])
-    replica.wait_for_status("exported_generation", 1)
+    replica.wait_for_status("exported_generation", swarm.compute_generation(1))
     replica.stop_process()
     backup_directory = replica.create_backup("backup")
     replica.start_process()

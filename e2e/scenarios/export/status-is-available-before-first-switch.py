@@ -39,7 +39,7 @@ def check_promise():
                 run_command("cp", "-a", backup_directory, peer.state_directory)
             peer.start_process()
             generations.append(read_first_generation(peer))
-        return generations == [2] * 5, f"after generation 2, the first status of each start shows {generations}"
+        return generations == [cluster.compute_generation(2)] * 5, f"after generation 2, the first status of each start shows {generations}"
 
 
 run_check(check_promise)

@@ -16,7 +16,7 @@ def check_promise(swarm):
     swarm.start_servers(origin_arguments=("--delta-threads", "0"))
     swarm.publish_archive([(f"package{index}", "1", 5000) for index in range(8)])
     replica = swarm.start_replica()
-    replica.wait_for_status("exported_generation", 1)
+    replica.wait_for_status("exported_generation", swarm.compute_generation(1))
     contents = {path.name: path.read_bytes() for path in swarm.archive_directory.glob("pool/*.deb")}
     _, undeletable_content = contents.popitem()
     with contextlib.ExitStack() as faults:

@@ -18,11 +18,11 @@ def check_promise(swarm):
     swarm.publish_archive([("small", "1", 5000), ("large", "1", 6_000_000)])
     swarm.origin.run_command("withdraw", SMALL_PATH, LARGE_PATH)
     replica = swarm.start_replica("--max-download-rate", "300kB/s")
-    replica.wait_for_status("exported_generation", 1)
+    replica.wait_for_status("exported_generation", swarm.compute_generation(1))
     swarm.origin.run_command("withdraw", "--undo", SMALL_PATH, LARGE_PATH)
     wait_until(lambda: replica.list_files()[SMALL_PATH]["complete"], "the small package is stored", 120)
     if IS_CONTROL:
-        replica.wait_for_status("exported_generation", 1, 120)
+        replica.wait_for_status("exported_generation", swarm.compute_generation(1), 120)
     corrupt_count = json.loads(replica.run_command("verify", "--json"))["corrupt_count"]
     return corrupt_count == 0, f"verify of an undamaged replica reports corrupt_count {corrupt_count}"
 

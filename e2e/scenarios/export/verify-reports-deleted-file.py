@@ -21,7 +21,7 @@ def check_promise(swarm):
     swarm.origin.run_command("withdraw", LARGE_PATH)
     start_time = time.monotonic()
     replica = swarm.start_replica("--max-download-rate", "300kB/s")
-    replica.wait_for_status("exported_generation", 1)
+    replica.wait_for_status("exported_generation", swarm.compute_generation(1))
     if not IS_CONTROL:
         swarm.origin.run_command("withdraw", "--undo", LARGE_PATH)
         wait_until(lambda: any(path.stat().st_size > 100_000 for path in (replica.state_directory / "store/partial").iterdir()),

@@ -36,7 +36,7 @@ def check_promise(swarm):
         swarm.publish_archive()
     if "--delete" in sys.argv:
         run_command("rm", "-r", metadata_directory)
-    swarm.origin.wait_for_status("generation", 3, 5)
+    swarm.origin.wait_for_status("generation", swarm.compute_generation(3), 5)
     withdrawal = swarm.origin.try_command("withdraw", "pool/bad_1_all.deb")
     withdrawal.check_returncode()
     print("withdraw:", format_output(withdrawal))
@@ -47,7 +47,7 @@ def check_promise(swarm):
     generation = wait_until(lambda: peer.get_status()["generation"], "the peer has a generation", 30)
     missing_paths = [path for path in peer.list_files()
                      if path.startswith("pool/hello") and not (swarm.mirror_directory / path).exists()]
-    return generation == 3 and peer.fetch_file("pool/hello_3_all.deb")[0] == 200, (
+    return generation == swarm.compute_generation(3) and peer.fetch_file("pool/hello_3_all.deb")[0] == 200, (
         f"publish of generation 3 exited {result.returncode}; the mirror announces generation {generation} and lacks {missing_paths}")
 
 

@@ -29,7 +29,7 @@ def check_promise(swarm):
     thief.start_process().run_command("roster", "set-origin", f"http://{thief.address}")
     swarm.write_archive(BASE + [("forged", "1", 5000)], thief_archive)
     thief.run_command("publish", thief_archive)
-    replica.wait_for_status("exported_generation", 2, 60)
+    replica.wait_for_status("exported_generation", swarm.compute_generation(2), 60)
     thief.kill_process()
     if IS_CONTROL:
         upgrade_replica()

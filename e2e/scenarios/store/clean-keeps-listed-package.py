@@ -15,7 +15,7 @@ def check_promise(swarm):
     swarm.start_servers(origin_arguments=("--delta-threads", "0"))
     swarm.publish_archive([("hello", "1", 50_000)])
     peer = swarm.start_peer()
-    peer.wait_for_status("generation", 1)
+    peer.wait_for_status("generation", swarm.compute_generation(1))
     host, container = (AptRoot(swarm.directory / name, f"deb [trusted=yes] http://{peer.http_address} stable main\n")
                        for name in ("host", "container"))
     host.update_lists().check_returncode()

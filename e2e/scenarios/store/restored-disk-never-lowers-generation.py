@@ -38,7 +38,7 @@ def check_promise():
             answer = peer.fetch_file("trace").decode()
         except urllib.error.HTTPError as error:
             answer = f"status {error.code}"
-        return generation != 1 and answer != "generation 1", f"after generation 2, status shows {generation} and the gateway answers with {answer}"
+        return generation != cluster.compute_generation(1) and answer != "generation 1", f"after generation 2, status shows {generation} and the gateway answers with {answer}"
 
 
 run_check(check_promise)

@@ -24,7 +24,7 @@ def check_promise(swarm):
     swarm.start_servers(origin_arguments=("--delta-threads", "0"))
     swarm.publish_archive([(f"package{index}", "1", 500_000) for index in range(40)])
     replica = swarm.start_replica()
-    replica.wait_for_status("exported_generation", 1)
+    replica.wait_for_status("exported_generation", swarm.compute_generation(1))
     packages = sorted((replica.state_directory / "store/blobs" / hashlib.sha256(path.read_bytes()).hexdigest(),
                        replica.export_directory / "pool" / path.name, path.read_bytes())
                       for path in swarm.archive_directory.glob("pool/*.deb"))

@@ -18,7 +18,7 @@ def check_promise(swarm):
     swarm.start_servers(origin_arguments=("--delta-threads", "0"))
     swarm.publish_archive(PACKAGES)
     replica, peer = swarm.start_replica(), swarm.start_peer("--poll-interval", "1s")
-    replica.wait_for_status("exported_generation", 1)
+    replica.wait_for_status("exported_generation", swarm.compute_generation(1))
     swarm.mirror.directory = replica.export_directory
     peer.run_command("get", PACKAGE_PATH, OTHER_PATH)
     peer.stop_process()
@@ -45,10 +45,10 @@ def check_promise(swarm):
 
     swarm.origin.run_command("withdraw", PACKAGE_PATH)
     wait_until(lambda: not (replica.export_directory / PACKAGE_PATH).exists(), "the package has left the export")
-    replica.wait_for_status("exported_generation", 1)
+    replica.wait_for_status("exported_generation", swarm.compute_generation(1))
     results = {"withdrawal": check_isolated_peer(lambda: has_status_codes(404, 200))}
     for name in ["state"] if IS_CONTROL else ["state", "export-head"]:
-        replica.wait_for_status("exported_generation", 1)
+        replica.wait_for_status("exported_generation", swarm.compute_generation(1))
         state_path = replica.export_directory / ".pkgswarm" / name
         content = state_path.read_bytes()
         state_path.write_bytes(content[:-1])
@@ -56,7 +56,7 @@ def check_promise(swarm):
         results[f"repair of {name}"] = is_reached(lambda: state_path.read_bytes() == content, 30)
     swarm.origin.run_command("withdraw", "--undo", PACKAGE_PATH)
     wait_until((replica.export_directory / PACKAGE_PATH).exists, "the package is exported again")
-    replica.wait_for_status("exported_generation", 1)
+    replica.wait_for_status("exported_generation", swarm.compute_generation(1))
     results["undo"] = check_isolated_peer(lambda: has_status_codes(200, 200))
     replica.run_command("unhold")
     wait_until(lambda: replica.get_status().get("exported_generation", 0) >= generation, "the export has advanced")

@@ -21,7 +21,7 @@ def check_promise():
             subprocess.run([peer.binary_path, "hold", "--state-directory", peer.state_directory], check=False)
         cluster.write_file("trace", b"1")
         cluster.publish_archive()
-        return becomes_true(lambda: peer.get_status()["generation"] == 1, 15), f"generation {peer.get_status()['generation']}"
+        return becomes_true(lambda: peer.get_status()["generation"] == cluster.compute_generation(1), 15), f"generation {peer.get_status()['generation']}"
 
 
 run_check(check_promise)

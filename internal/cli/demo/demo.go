@@ -121,7 +121,7 @@ func (d *demo) runGenerations(ctx context.Context) error {
 		return err
 	}
 	err := d.runOnMachines(ctx, "joining", d.machines, func(ctx context.Context, _ int, m *machine) error {
-		return m.joinSwarm(ctx, d.UseApt)
+		return m.joinSwarm(ctx, d.cluster.ComputeGeneration(1), d.UseApt)
 	})
 	if err != nil {
 		return err

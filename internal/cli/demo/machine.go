@@ -28,12 +28,12 @@ type upgradeResult struct {
 }
 
 // joinSwarm gives the machine the state of a fresh installation of generation 1: indexes, but no package files.
-func (m *machine) joinSwarm(ctx context.Context, useApt bool) (err error) {
+func (m *machine) joinSwarm(ctx context.Context, swarmGeneration uint64, useApt bool) (err error) {
 	m.Generation = 1
 	if err := errors.Join(m.installPackages(), m.Start(ctx)); err != nil {
 		return err
 	}
-	if err := m.WaitForGeneration(ctx, 1); err != nil {
+	if err := m.WaitForGeneration(ctx, swarmGeneration); err != nil {
 		return err
 	}
 	if useApt {

@@ -45,6 +45,8 @@ type revisionRecord struct {
 type HistoryStart struct {
 	Generation      uint64 `json:"generation"`
 	NextPieceNumber uint64 `json:"next_piece_number"`
+	// IsFirstHead is set if that generation has no parent.
+	IsFirstHead bool `json:"is_first_head,omitempty"`
 }
 
 // HistoryStart returns the generation at which the catalog was created or rebuilt.

@@ -50,7 +50,9 @@ func newStager(ctx context.Context, base *revision, head index.Head) (*stager, e
 		record.EpochStart = epochStart{Number: record.Number, LastRowID: base.LastRowID}
 	}
 	if base.head.Generation == 0 {
-		record.HistoryStart = HistoryStart{Generation: head.Generation, NextPieceNumber: head.NextPieceNumber}
+		record.HistoryStart = HistoryStart{
+			Generation: head.Generation, NextPieceNumber: head.NextPieceNumber, IsFirstHead: head.Parent == index.Hash{},
+		}
 	}
 	next := &revision{revisionRecord: record, database: base.database, head: head}
 	return &stager{committed: base, base: base, next: next, learnedGenerations: map[uint64]bool{}}, nil

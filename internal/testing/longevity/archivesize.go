@@ -61,7 +61,7 @@ func MeasureArchiveSize(ctx context.Context, config Config, size ArchiveSizeConf
 				return err
 			}
 			return testbed.WaitUntil(ctx, joinTimeout, func(ctx context.Context) error {
-				return peer.WaitForGeneration(ctx, 1)
+				return peer.WaitForGeneration(ctx, s.ComputeGeneration(1))
 			})
 		})
 		if err == nil {

@@ -52,7 +52,7 @@ func MeasureCommands(
 func (m Measurements) addCommandDurations(ctx context.Context, s *swarm) error {
 	peer, err := s.startPeer(ctx)
 	if err == nil {
-		err = peer.WaitForGeneration(ctx, 1)
+		err = peer.WaitForGeneration(ctx, s.ComputeGeneration(1))
 	}
 	if err != nil {
 		return err
@@ -132,7 +132,9 @@ func (m Measurements) addReplication(
 			return testbed.WaitUntil(
 				ctx,
 				joinTimeout,
-				func(ctx context.Context) error { return replica.WaitForGeneration(ctx, uint64(generation)) },
+				func(ctx context.Context) error {
+					return replica.WaitForGeneration(ctx, s.ComputeGeneration(generation))
+				},
 			)
 		},
 	)

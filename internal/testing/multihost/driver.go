@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,9 @@ type HostOptions struct {
 
 // driver plays one host's part of a plan.
 type driver struct {
+	// acknowledgement is the last publish that an origin has acknowledged, or nil.
+	acknowledgement atomic.Pointer[checker.Event]
+
 	HostOptions
 	plan    *Plan
 	spec    HostSpec

@@ -113,14 +113,19 @@ func (m *merger) summarizeStorm(trace *workload.Trace) *StormSummary {
 	}
 	storm.Report, storm.RestartedWait = run.BuildReport(), bench.ComputeDistribution(restartedWaits)
 
+	acknowledgedHead := uint64(math.MaxUint64)
 	acknowledgement := m.findTime(plan.listHosts(RoleOrigin)[0], func(current record) bool {
-		return current.isAcknowledgement() && current.Event.ArchiveVersion == generation
+		isMatch := current.isAcknowledgement() && current.Event.ArchiveVersion == generation
+		if isMatch {
+			acknowledgedHead = current.Event.Generation
+		}
+		return isMatch
 	})
 	acknowledgement = min(acknowledgement, plan.computeAuditStart().Seconds())
 	storm.Report.PublishSeconds = acknowledgement - publishStart.Seconds()
 	var headDelays []bench.Seconds
 	for _, hostIndex := range plan.listHosts(RolePeer) {
-		knownTime := m.findTime(hostIndex, func(current record) bool { return current.KnownHead >= uint64(generation) })
+		knownTime := m.findTime(hostIndex, func(current record) bool { return current.KnownHead >= acknowledgedHead })
 		headDelays = append(headDelays, bench.Seconds(knownTime-acknowledgement))
 	}
 	storm.HeadDelay, storm.UpgraderBound = bench.ComputeDistribution(headDelays), computeUpgraderBound(*trace).Seconds()

@@ -30,6 +30,8 @@ type metadataUpdate struct {
 	Contents map[string][]byte
 	// StateTime is the modification time of the state file, in Unix nanoseconds.
 	StateTime int64
+	// ArchiveVersion is the last archive generation that the origin had acknowledged before the read.
+	ArchiveVersion int
 }
 
 // serveHTTP serves handler on port until the plan ends.
@@ -56,10 +58,14 @@ func (d *driver) serveMetadata(ctx context.Context) error {
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 			return
 		}
+		acknowledgement := d.acknowledgement.Load()
 		update, err := readMetadata(os.DirFS(d.formatArchiveDirectory()), since)
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return
+		}
+		if acknowledgement != nil {
+			update.ArchiveVersion = acknowledgement.ArchiveVersion
 		}
 		_ = gob.NewEncoder(writer).Encode(update) // The mirror detects a truncated response.
 	}))
@@ -115,10 +121,10 @@ func (d *driver) runMirror(ctx context.Context) error {
 			if update, err = d.fetchMetadata(ctx, since); err != nil {
 				return err
 			}
-			state, err := swarm.VerifyState(update.Contents[index.StatePath])
-			if err == nil && state.Version().Generation < uint64(generation) {
-				return fmt.Errorf("the origin's archive has generation %d", state.Version().Generation)
+			if update.ArchiveVersion < generation {
+				return fmt.Errorf("the origin's archive has generation %d", update.ArchiveVersion)
 			}
+			_, err := swarm.VerifyState(update.Contents[index.StatePath])
 			return err
 		}); err != nil {
 			return fmt.Errorf("fetch the metadata of generation %d: %w", generation, err)

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"pkgswarm/internal/origin"
 	"pkgswarm/internal/testing/checker"
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
@@ -19,11 +18,7 @@ func (d *driver) copyOriginState(ctx context.Context) error {
 	_, err := d.Host.RunCommand(testbed.NewCommand(ctx, "sh", "-c",
 		`mkdir -p "$2" && cp -a "$1/." "$2" && sync --file-system "$2"`,
 		"sh", filepath.Join(d.PlanDirectory, initDirectoryName), d.StateDirectory))
-	if err != nil {
-		return err
-	}
-	// An origin takes a copy for a backup, and would not start at generation 1 as the plan's measurements require.
-	return origin.WriteNewSwarmMarker(d.StateDirectory)
+	return err
 }
 
 func (d *driver) runOrigin(ctx context.Context) (err error) {
@@ -32,6 +27,7 @@ func (d *driver) runOrigin(ctx context.Context) (err error) {
 	for _, earlier := range d.earlierRecords {
 		if earlier.isAcknowledgement() {
 			resumedGeneration = earlier.Event.ArchiveVersion
+			d.acknowledgement.Store(earlier.Event)
 		}
 	}
 	for generation := resumedGeneration + 1; generation <= d.plan.computeFinalGeneration(); generation++ {
@@ -82,10 +78,11 @@ func (d *driver) publishGeneration(ctx context.Context, publisher *testbed.Publi
 	}); err != nil {
 		return fmt.Errorf("publish generation %d: %w", generation, err)
 	}
-	if result.Generation != uint64(generation) {
+	previous := d.acknowledgement.Swap(&checker.Event{ArchiveVersion: generation, Generation: result.Generation})
+	if previous != nil && previous.ArchiveVersion == generation && previous.Generation != result.Generation {
 		d.appendRecord(record{
-			Error: fmt.Sprintf("archive generation %d was acknowledged as %d, so head delays and mirror times "+
-				"are invalid", generation, result.Generation),
+			Error: fmt.Sprintf("archive generation %d was acknowledged as %d and again as %d",
+				generation, previous.Generation, result.Generation),
 		})
 	}
 	if suspendsOrigin {

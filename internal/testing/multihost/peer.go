@@ -154,12 +154,12 @@ func (m *machine) downloadFiles(ctx context.Context, upgrade workload.Upgrade, r
 	})
 }
 
-// watchHeads records when the peer first knows each timed generation's head.
+// watchHeads records when the peer first knows each head. It polls from each timed publish until it learns a head.
 func (d *driver) watchHeads(ctx context.Context) error {
 	var knownHead uint64
 	for generation := d.plan.HistoryCount + 1; generation <= d.plan.computeFinalGeneration(); generation++ {
 		pollTime := d.plan.computePublishStart(generation)
-		for knownHead < uint64(generation) && pollTime < d.plan.computeAuditStart() {
+		for hasLearnedHead := false; !hasLearnedHead && pollTime < d.plan.computeAuditStart(); {
 			if err := d.sleepUntil(ctx, pollTime); err != nil {
 				return err
 			}
@@ -168,7 +168,8 @@ func (d *driver) watchHeads(ctx context.Context) error {
 				return err
 			}
 			if status.LatestGeneration > knownHead {
-				knownHead = status.LatestGeneration
+				// The first result may be a head from before the publish.
+				hasLearnedHead, knownHead = knownHead != 0, status.LatestGeneration
 				d.appendRecord(record{KnownHead: knownHead})
 			}
 			pollTime = d.measureElapsed() + headPollInterval

@@ -268,7 +268,17 @@ func (c *Cluster) Nodes() []*Node {
 
 // Publish runs "pkgswarm publish" on ArchiveDirectory.
 func (c *Cluster) Publish(ctx context.Context, flags ...string) (PublishResult, error) {
-	return RunJSONCommand[PublishResult](ctx, c.Origin, append([]string{"publish", c.ArchiveDirectory}, flags...)...)
+	return c.Origin.publishDirectory(ctx, c.ArchiveDirectory, flags)
+}
+
+// ComputeGeneration returns the generation of publish number publishCount, counted from 1, if no publish has failed
+// and the voters have not restarted together. It panics before the first acknowledged publish.
+func (c *Cluster) ComputeGeneration(publishCount int) uint64 {
+	firstGeneration := c.Origin.firstGeneration.Load()
+	if firstGeneration == 0 {
+		panic("the origin has acknowledged no publish")
+	}
+	return firstGeneration + uint64(publishCount) - 1
 }
 
 // SyncMirrors synchronizes every mirror with ArchiveDirectory.

@@ -35,6 +35,8 @@ type Node struct {
 	role           string
 	process        atomic.Pointer[Process]
 	binaryOverride atomic.Pointer[string]
+	// firstGeneration is that of an origin's first acknowledged publish, or zero.
+	firstGeneration atomic.Uint64
 }
 
 // Status holds the fields of "pkgswarm status --json" that every version has.

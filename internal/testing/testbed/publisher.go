@@ -45,7 +45,7 @@ func (p *Publisher) WriteGeneration(generation int) error {
 // Publish runs "pkgswarm publish" on Directory once.
 func (p *Publisher) Publish(ctx context.Context, flags ...string) (PublishResult, error) {
 	startTime := time.Now()
-	result, err := RunJSONCommand[PublishResult](ctx, p.Origin, append([]string{"publish", p.Directory}, flags...)...)
+	result, err := p.Origin.publishDirectory(ctx, p.Directory, flags)
 	if p.OnEvent != nil {
 		event := checker.Event{
 			Kind: checker.KindPublish, Node: p.Origin.Name, ArchiveVersion: p.Generation,
@@ -55,6 +55,14 @@ func (p *Publisher) Publish(ctx context.Context, flags ...string) (PublishResult
 			event.Error = err.Error()
 		}
 		p.OnEvent(startTime, event)
+	}
+	return result, err
+}
+
+func (n *Node) publishDirectory(ctx context.Context, directory string, flags []string) (PublishResult, error) {
+	result, err := RunJSONCommand[PublishResult](ctx, n, append([]string{"publish", directory}, flags...)...)
+	if err == nil {
+		n.firstGeneration.CompareAndSwap(0, result.Generation)
 	}
 	return result, err
 }

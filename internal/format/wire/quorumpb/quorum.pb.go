@@ -202,8 +202,6 @@ type Response struct {
 	PeerWaitMilliseconds uint32 `protobuf:"varint,11,opt,name=peer_wait_milliseconds,json=peerWaitMilliseconds,proto3" json:"peer_wait_milliseconds,omitempty"`
 	// Signed states whose rosters have changes that the released roster lacks.
 	UnmergedStates [][]byte `protobuf:"bytes,12,rep,name=unmerged_states,json=unmergedStates,proto3" json:"unmerged_states,omitempty"`
-	// The Unix time at which a peer of release 0.2.0 or earlier was last connected, or zero.
-	LegacyPeerTime int64 `protobuf:"varint,14,opt,name=legacy_peer_time,json=legacyPeerTime,proto3" json:"legacy_peer_time,omitempty"`
 	// The wall clock of the tracker.
 	UnixMilliseconds int64 `protobuf:"varint,15,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -336,13 +334,6 @@ func (x *Response) GetUnmergedStates() [][]byte {
 		return x.UnmergedStates
 	}
 	return nil
-}
-
-func (x *Response) GetLegacyPeerTime() int64 {
-	if x != nil {
-		return x.LegacyPeerTime
-	}
-	return 0
 }
 
 func (x *Response) GetUnixMilliseconds() int64 {
@@ -723,7 +714,7 @@ const file_quorumpb_quorum_proto_rawDesc = "" +
 	"hasNewHead\x12\x1f\n" +
 	"\vhas_objects\x18\b \x01(\bR\n" +
 	"hasObjectsB\b\n" +
-	"\x06action\"\xe7\x04\n" +
+	"\x06action\"\xc3\x04\n" +
 	"\bResponse\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\fR\fstateVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12\x14\n" +
@@ -740,9 +731,8 @@ const file_quorumpb_quorum_proto_rawDesc = "" +
 	"\x13accepted_generation\x18\n" +
 	" \x01(\x04R\x12acceptedGeneration\x124\n" +
 	"\x16peer_wait_milliseconds\x18\v \x01(\rR\x14peerWaitMilliseconds\x12'\n" +
-	"\x0funmerged_states\x18\f \x03(\fR\x0eunmergedStates\x12(\n" +
-	"\x10legacy_peer_time\x18\x0e \x01(\x03R\x0elegacyPeerTime\x12+\n" +
-	"\x11unix_milliseconds\x18\x0f \x01(\x03R\x10unixMilliseconds\"\x06\n" +
+	"\x0funmerged_states\x18\f \x03(\fR\x0eunmergedStates\x12+\n" +
+	"\x11unix_milliseconds\x18\x0f \x01(\x03R\x10unixMillisecondsJ\x04\b\x0e\x10\x0f\"\x06\n" +
 	"\x04Read\"\xa0\x01\n" +
 	"\aReserve\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x04R\x06ballot\x12,\n" +
