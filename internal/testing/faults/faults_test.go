@@ -101,7 +101,7 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 	var runs sync.WaitGroup
 	defer runs.Wait()
 	// The limits need processors that no other schedule uses.
-	const processorsPerSchedule = 10
+	const processorsPerSchedule = 8
 	slots := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/processorsPerSchedule))
 	startSchedule := func(name string, schedule Schedule, options Options) {
 		if *isHostIdle {

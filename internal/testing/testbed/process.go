@@ -21,7 +21,7 @@ const (
 )
 
 // ReleasedBinaryVariable names the environment variable with the absolute path of the previous release's
-// pkgswarm. The compatibility tests are skipped without it. .ci/build-released builds that binary.
+// pkgswarm. The compatibility tests are skipped without it. .ci/build-releases builds that binary.
 const ReleasedBinaryVariable = "PKGSWARM_RELEASED_BINARY"
 
 // NewCommand returns a command that is killed when ctx is canceled or this
