@@ -65,7 +65,8 @@ func (s *deltaSwarm) publishVersion(versionIndex int) {
 	s.t.Helper()
 	s.requireNoError(os.RemoveAll(filepath.Join(s.ArchiveDirectory, "pool")))
 	s.writeFile(filepath.Join(s.ArchiveDirectory, formatVersionPath(versionIndex)), s.buildVersion(versionIndex))
-	s.runCommand(s.Origin, "publish", s.ArchiveDirectory)
+	_, err := s.Publish(s.ctx)
+	s.requireNoError(err)
 }
 
 // startMachine starts a peer that has the installed files of version 0, and rebuilds whatever it can.

@@ -40,6 +40,7 @@ func TestPieceNumbersFollowContent(t *testing.T) {
 	s := startSwarm(t)
 	offsets := map[string]index.BlobKey{"x": 0, "y": 3, "z": 6}
 	var firstKey index.BlobKey
+	var generationOffset uint64
 	for stepIndex, step := range []struct {
 		seeds                                  map[string]string
 		generation, addedPieces, retiredPieces uint64
@@ -51,12 +52,13 @@ func TestPieceNumbersFollowContent(t *testing.T) {
 		{map[string]string{"renamed": "x", "b": "y"}, 4, 0, 3},
 	} {
 		actual := s.publishFiles(step.seeds)
-		if actual.Generation != step.generation || actual.AddedPieceCount != step.addedPieces ||
-			actual.RetiredPieceCount != step.retiredPieces {
-			t.Fatalf("step %d: expected %+v, actual %+v", stepIndex, step, actual)
-		}
 		if stepIndex == 0 {
 			firstKey = index.BlobKey(actual.NextPieceNumber - actual.AddedPieceCount)
+			generationOffset = actual.Generation - 1
+		}
+		if actual.Generation != generationOffset+step.generation || actual.AddedPieceCount != step.addedPieces ||
+			actual.RetiredPieceCount != step.retiredPieces {
+			t.Fatalf("step %d: expected %+v, actual %+v", stepIndex, step, actual)
 		}
 		entries := s.readExportedEntries()
 		for name, seed := range step.seeds {

@@ -163,6 +163,7 @@ func (c *client) takeIdleStream(pool *streamPool) *stream {
 
 // exchangeMessages sends request and returns its response. Both ends merge each other's released state.
 func (c *client) exchangeMessages(active *stream, request *quorumpb.Request) (*quorumpb.Response, error) {
+	request.ProtocolVersion = wire.ProtocolVersion
 	request.StateVersion, request.State = active.encodeState(c.states.State())
 	if err := wire.WriteMessage(active.socket, request); err != nil {
 		return nil, err

@@ -84,6 +84,7 @@ func (v *Voter) serveRequest(active *stream, clientKey index.PublicKey) error {
 func (v *Voter) writeResponse(active *stream, response *quorumpb.Response) error {
 	restoreAge, mayBeRestored := v.continuity.readRestoreAge()
 	response.MayBeRestored, response.RestoreAgeMilliseconds = mayBeRestored, uint64(restoreAge.Milliseconds())
+	response.ProtocolVersion = wire.ProtocolVersion
 	response.StateVersion, response.State = active.encodeState(v.State())
 	return wire.WriteMessage(active.socket, response)
 }

@@ -34,7 +34,8 @@ func QueryState(
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	active := newStream(conn)
-	if err := wire.WriteMessage(active.socket, &quorumpb.Request{StateVersion: version.Encode()}); err != nil {
+	request := &quorumpb.Request{StateVersion: version.Encode(), ProtocolVersion: wire.ProtocolVersion}
+	if err := wire.WriteMessage(active.socket, request); err != nil {
 		return StateAnswer{}, err
 	}
 	var response quorumpb.Response

@@ -7,6 +7,7 @@ import (
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire"
 	"pkgswarm/internal/format/wire/trackerpb"
 	"pkgswarm/internal/tracker/sourcetable"
 )
@@ -67,6 +68,9 @@ func (s *server) sendWithState(c *client, message *trackerpb.ServerMessage) {
 	if message != nil {
 		message.PeerCount = s.clientCount.Load()
 		message.StateVersion = state.Version().Encode()
+		if message.Self != nil {
+			message.ProtocolVersion = wire.ProtocolVersion
+		}
 		if message.Self != nil && state.Version().Generation > 0 {
 			headHash := state.Head.Hash()
 			message.HeadHash = headHash[:]

@@ -1,6 +1,6 @@
 // Package wire frames Protocol Buffers messages on a stream. A frame is the
 // message length as a varint followed by the message. Each protocol's messages
-// are in a subpackage, and its version is negotiated through TLS ALPN.
+// are in a subpackage, and TLS ALPN selects the protocol. [ProtocolVersion] states a node's features.
 package wire
 
 import (

@@ -40,9 +40,12 @@ type Request struct {
 	// Set with the accept request of a head that the sender has just signed, above every head that may be lost.
 	HasNewHead bool `protobuf:"varint,7,opt,name=has_new_head,json=hasNewHead,proto3" json:"has_new_head,omitempty"`
 	// Set with an accept request whose sender can replace the corrupt objects of a head that is already accepted.
-	HasObjects    bool `protobuf:"varint,8,opt,name=has_objects,json=hasObjects,proto3" json:"has_objects,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasObjects      bool   `protobuf:"varint,8,opt,name=has_objects,json=hasObjects,proto3" json:"has_objects,omitempty"`
+	ProtocolVersion uint32 `protobuf:"varint,9,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	// Without an action: the origin asks a voter to countersign this digest of the withdrawals.
+	WithdrawalDigest []byte `protobuf:"bytes,10,opt,name=withdrawal_digest,json=withdrawalDigest,proto3" json:"withdrawal_digest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -146,6 +149,20 @@ func (x *Request) GetHasObjects() bool {
 	return false
 }
 
+func (x *Request) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
+func (x *Request) GetWithdrawalDigest() []byte {
+	if x != nil {
+		return x.WithdrawalDigest
+	}
+	return nil
+}
+
 type isRequest_Action interface {
 	isRequest_Action()
 }
@@ -194,6 +211,7 @@ type Response struct {
 	MayBeRestored bool `protobuf:"varint,13,opt,name=may_be_restored,json=mayBeRestored,proto3" json:"may_be_restored,omitempty"`
 	// With may_be_restored, the time since the voter's start or the last step of its clock.
 	RestoreAgeMilliseconds uint64 `protobuf:"varint,16,opt,name=restore_age_milliseconds,json=restoreAgeMilliseconds,proto3" json:"restore_age_milliseconds,omitempty"`
+	ProtocolVersion        uint32 `protobuf:"varint,17,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// The remaining fields answer a request without an action.
 	// Set unless the tracker votes.
 	CatchingUp         bool   `protobuf:"varint,9,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
@@ -204,6 +222,8 @@ type Response struct {
 	UnmergedStates [][]byte `protobuf:"bytes,12,rep,name=unmerged_states,json=unmergedStates,proto3" json:"unmerged_states,omitempty"`
 	// The wall clock of the tracker.
 	UnixMilliseconds int64 `protobuf:"varint,15,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
+	// The signature of withdrawal_digest. Absent unless the tracker votes and the sender has the certified key.
+	Countersignature []byte `protobuf:"bytes,18,opt,name=countersignature,proto3" json:"countersignature,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -308,6 +328,13 @@ func (x *Response) GetRestoreAgeMilliseconds() uint64 {
 	return 0
 }
 
+func (x *Response) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
 func (x *Response) GetCatchingUp() bool {
 	if x != nil {
 		return x.CatchingUp
@@ -341,6 +368,13 @@ func (x *Response) GetUnixMilliseconds() int64 {
 		return x.UnixMilliseconds
 	}
 	return 0
+}
+
+func (x *Response) GetCountersignature() []byte {
+	if x != nil {
+		return x.Countersignature
+	}
+	return nil
 }
 
 type Read struct {
@@ -702,7 +736,7 @@ var File_quorumpb_quorum_proto protoreflect.FileDescriptor
 
 const file_quorumpb_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\x15quorumpb/quorum.proto\x12\x0fpkgswarm.quorum\"\xda\x02\n" +
+	"\x15quorumpb/quorum.proto\x12\x0fpkgswarm.quorum\"\xb2\x03\n" +
 	"\aRequest\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\fR\fstateVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12+\n" +
@@ -713,8 +747,11 @@ const file_quorumpb_quorum_proto_rawDesc = "" +
 	"\fhas_new_head\x18\a \x01(\bR\n" +
 	"hasNewHead\x12\x1f\n" +
 	"\vhas_objects\x18\b \x01(\bR\n" +
-	"hasObjectsB\b\n" +
-	"\x06action\"\xc3\x04\n" +
+	"hasObjects\x12)\n" +
+	"\x10protocol_version\x18\t \x01(\rR\x0fprotocolVersion\x12+\n" +
+	"\x11withdrawal_digest\x18\n" +
+	" \x01(\fR\x10withdrawalDigestB\b\n" +
+	"\x06action\"\x9a\x05\n" +
 	"\bResponse\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\fR\fstateVersion\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12\x14\n" +
@@ -725,14 +762,16 @@ const file_quorumpb_quorum_proto_rawDesc = "" +
 	"\x06voting\x18\a \x01(\bR\x06voting\x12\x18\n" +
 	"\agranted\x18\b \x01(\bR\agranted\x12&\n" +
 	"\x0fmay_be_restored\x18\r \x01(\bR\rmayBeRestored\x128\n" +
-	"\x18restore_age_milliseconds\x18\x10 \x01(\x04R\x16restoreAgeMilliseconds\x12\x1f\n" +
+	"\x18restore_age_milliseconds\x18\x10 \x01(\x04R\x16restoreAgeMilliseconds\x12)\n" +
+	"\x10protocol_version\x18\x11 \x01(\rR\x0fprotocolVersion\x12\x1f\n" +
 	"\vcatching_up\x18\t \x01(\bR\n" +
 	"catchingUp\x12/\n" +
 	"\x13accepted_generation\x18\n" +
 	" \x01(\x04R\x12acceptedGeneration\x124\n" +
 	"\x16peer_wait_milliseconds\x18\v \x01(\rR\x14peerWaitMilliseconds\x12'\n" +
 	"\x0funmerged_states\x18\f \x03(\fR\x0eunmergedStates\x12+\n" +
-	"\x11unix_milliseconds\x18\x0f \x01(\x03R\x10unixMillisecondsJ\x04\b\x0e\x10\x0f\"\x06\n" +
+	"\x11unix_milliseconds\x18\x0f \x01(\x03R\x10unixMilliseconds\x12*\n" +
+	"\x10countersignature\x18\x12 \x01(\fR\x10countersignatureJ\x04\b\x0e\x10\x0f\"\x06\n" +
 	"\x04Read\"\xa0\x01\n" +
 	"\aReserve\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x04R\x06ballot\x12,\n" +

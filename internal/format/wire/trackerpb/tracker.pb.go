@@ -361,8 +361,9 @@ type Profile struct {
 	LocalAddress []byte `protobuf:"bytes,4,opt,name=local_address,json=localAddress,proto3" json:"local_address,omitempty"`
 	// A public IPv6 address of a peer that is connected through IPv4.
 	Ipv6Address []byte `protobuf:"bytes,5,opt,name=ipv6_address,json=ipv6Address,proto3" json:"ipv6_address,omitempty"`
-	// Set if the peer keeps its retired files when the generation jumps. Releases up to 0.2.0 do not.
-	CountsGenerations bool `protobuf:"varint,6,opt,name=counts_generations,json=countsGenerations,proto3" json:"counts_generations,omitempty"`
+	// Always set. Without it, a tracker of protocol version 0 suppresses jumps of the generation for 30 days.
+	CountsGenerations bool   `protobuf:"varint,6,opt,name=counts_generations,json=countsGenerations,proto3" json:"counts_generations,omitempty"`
+	ProtocolVersion   uint32 `protobuf:"varint,15,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -437,6 +438,13 @@ func (x *Profile) GetCountsGenerations() bool {
 		return x.CountsGenerations
 	}
 	return false
+}
+
+func (x *Profile) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 type Report struct {
@@ -656,10 +664,12 @@ type ServerMessage struct {
 	// The hash of the tracker's head, if any. It accompanies the first message.
 	HeadHash []byte `protobuf:"bytes,16,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"`
 	// Set in a pong unless a majority of the voters has just confirmed the tracker's state.
-	MayBeBehind   bool        `protobuf:"varint,20,opt,name=may_be_behind,json=mayBeBehind,proto3" json:"may_be_behind,omitempty"`
-	SpareGrant    *SpareGrant `protobuf:"bytes,14,opt,name=spare_grant,json=spareGrant,proto3" json:"spare_grant,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MayBeBehind bool        `protobuf:"varint,20,opt,name=may_be_behind,json=mayBeBehind,proto3" json:"may_be_behind,omitempty"`
+	SpareGrant  *SpareGrant `protobuf:"bytes,14,opt,name=spare_grant,json=spareGrant,proto3" json:"spare_grant,omitempty"`
+	// It accompanies the first message.
+	ProtocolVersion uint32 `protobuf:"varint,30,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ServerMessage) Reset() {
@@ -774,6 +784,13 @@ func (x *ServerMessage) GetSpareGrant() *SpareGrant {
 		return x.SpareGrant
 	}
 	return nil
+}
+
+func (x *ServerMessage) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 // LinkMessage is a frame between two trackers.
@@ -1177,7 +1194,7 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"from_peers\x18\x01 \x01(\x04R\tfromPeers\x12!\n" +
 	"\ffrom_mirrors\x18\x02 \x01(\x04R\vfromMirrors\x12\x1f\n" +
 	"\vfrom_origin\x18\x03 \x01(\x04R\n" +
-	"fromOrigin\"\xd3\x01\n" +
+	"fromOrigin\"\xfe\x01\n" +
 	"\aProfile\x12\x1f\n" +
 	"\vlisten_port\x18\x01 \x01(\rR\n" +
 	"listenPort\x12\x18\n" +
@@ -1185,7 +1202,8 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12#\n" +
 	"\rlocal_address\x18\x04 \x01(\fR\flocalAddress\x12!\n" +
 	"\fipv6_address\x18\x05 \x01(\fR\vipv6Address\x12-\n" +
-	"\x12counts_generations\x18\x06 \x01(\bR\x11countsGenerations\"M\n" +
+	"\x12counts_generations\x18\x06 \x01(\bR\x11countsGenerations\x12)\n" +
+	"\x10protocol_version\x18\x0f \x01(\rR\x0fprotocolVersion\"M\n" +
 	"\x06Report\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\fR\fstateVersion\x12\x1e\n" +
 	"\n" +
@@ -1201,7 +1219,7 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x11downloader_counts\x18\x03 \x03(\rR\x10downloaderCounts\x12\x1f\n" +
 	"\vlease_bytes\x18\x04 \x03(\x04R\n" +
 	"leaseBytes\x12%\n" +
-	"\x0eblocked_counts\x18\x05 \x03(\rR\rblockedCounts\"\xac\x03\n" +
+	"\x0eblocked_counts\x18\x05 \x03(\rR\rblockedCounts\"\xd7\x03\n" +
 	"\rServerMessage\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x12\n" +
 	"\x04self\x18\x02 \x01(\fR\x04self\x12\x1a\n" +
@@ -1217,7 +1235,8 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\thead_hash\x18\x10 \x01(\fR\bheadHash\x12\"\n" +
 	"\rmay_be_behind\x18\x14 \x01(\bR\vmayBeBehind\x12=\n" +
 	"\vspare_grant\x18\x0e \x01(\v2\x1c.pkgswarm.tracker.SpareGrantR\n" +
-	"spareGrant\"\xc8\x03\n" +
+	"spareGrant\x12)\n" +
+	"\x10protocol_version\x18\x1e \x01(\rR\x0fprotocolVersion\"\xc8\x03\n" +
 	"\vLinkMessage\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12C\n" +
 	"\vdescription\x18\x02 \x01(\v2!.pkgswarm.tracker.PeerDescriptionR\vdescription\x12?\n" +
