@@ -50,7 +50,7 @@ The subjects and names are model-labelled. Older journal entries use the old nam
 | archive-precautionary-rotation-accepts-changed-package | recovery/precautionary-rotation-refuses-changed-package.py |
 | archive-publish-without-dists-replaces-package | publish/publish-without-dists-keeps-package-immutable.py |
 | archive-rebuilt-origin-catalog-deletes-replaced-file | recovery/rebuilt-origin-catalog-keeps-replaced-file.py |
-| archive-release-lists-package-under-dists | publish/package-listed-in-release-is-immutable.py |
+| archive-release-lists-package-under-dists | publish/package-listed-in-release-is-accepted.py |
 | archive-rename-on-tmpfs-skips-verification | publish/rename-on-tmpfs-is-verified.py |
 | archive-restore-client-counted-as-peer | recovery/restore-client-is-not-counted-as-peer.py |
 | archive-restored-origin-denies-later-file | recovery/restored-origin-does-not-deny-later-file.py |

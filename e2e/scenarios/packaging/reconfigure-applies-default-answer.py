@@ -11,7 +11,7 @@ Run it in a checkout, or set PKGSWARM_SOURCE_DIRECTORY.
 from lib import IS_CONTROL
 import sys
 import tomllib
-from lib.operations import DebianRoot, run_scenario
+from lib.operations import RELEASE_0_1, DebianRoot, run_scenario
 
 PRESEED = "printf 'pkgswarm pkgswarm/enable-apt boolean %s\\npkgswarm pkgswarm/sharing select %s\\n' {} {} | debconf-set-selections"
 DROP_IN = "etc/pkgswarm/peer.toml.d/10-debconf.toml"
@@ -22,7 +22,7 @@ def check_promise(swarm):
     with DebianRoot(swarm.directory) as root:
         root.configure_swarm(swarm)
         package_path = root.add_package()
-        first_path = package_path if IS_CONTROL else root.add_package(is_released=True)
+        first_path = package_path if IS_CONTROL else root.add_package(RELEASE_0_1)
         root.run_shell(f"{PRESEED.format('true', 'lan')}; dpkg --install {first_path}; dpkg --install {package_path}").check_returncode()
         root.run_shell(f"grep lan /{DROP_IN}; test -f /etc/apt/apt.conf.d/00-pkgswarm").check_returncode()
         if "--edit" in sys.argv:

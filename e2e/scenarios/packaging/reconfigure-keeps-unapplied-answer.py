@@ -11,7 +11,7 @@ Run it in a checkout, or set PKGSWARM_SOURCE_DIRECTORY.
 from lib import IS_CONTROL
 import sys
 import tomllib
-from lib.operations import DebianRoot, run_scenario
+from lib.operations import RELEASE_0_1, DebianRoot, run_scenario
 
 ANSWERS = "printf 'pkgswarm pkgswarm/enable-apt boolean true\\npkgswarm pkgswarm/sharing select off\\n' | debconf-set-selections"
 EARLIER_ANSWERS = "echo 'pkgswarm pkgswarm/sharing select lan' | debconf-set-selections"
@@ -22,7 +22,7 @@ def check_promise(swarm):
     with DebianRoot(swarm.directory) as root:
         if "--missing-swarm" not in sys.argv:
             root.configure_swarm(swarm)
-            root.run_shell(f"{EARLIER_ANSWERS}; dpkg --install {root.add_package(is_released=True)}").check_returncode()
+            root.run_shell(f"{EARLIER_ANSWERS}; dpkg --install {root.add_package(RELEASE_0_1)}").check_returncode()
         root.run_shell(f"{'true' if IS_CONTROL else ANSWERS}; dpkg --install {root.add_package()}").check_returncode()
         root.configure_swarm(swarm)
         root.run_shell(f"{ANSWERS}; dpkg-reconfigure pkgswarm").check_returncode()

@@ -1,18 +1,18 @@
 #!/usr/bin/env python3
-"""A3, O6: apt works after a rollback to version 0.1.
+"""A3, O6: apt works after a rollback to the previous release.
 
-Trigger: an upgrade is unpacked but not configured when version 0.1 is installed, so dpkg does not run prerm.
+Trigger: an upgrade is unpacked but not configured when that release is installed, so dpkg does not run prerm.
 Expected: `apt-get update` succeeds. The control configures the upgrade.
 """
 from lib import IS_CONTROL
-from lib.operations import DebianRoot, format_output, run_scenario
+from lib.operations import PREVIOUS_RELEASE, DebianRoot, format_output, run_scenario
 
 
 def check_promise(swarm):
     swarm.create_swarm()
     swarm.write_archive([("hello", "1", 5000)], swarm.mirror_directory)
     with DebianRoot(swarm.directory) as root:
-        package_path, released_path = root.add_package(), root.add_package(is_released=True)
+        package_path, released_path = root.add_package(), root.add_package(PREVIOUS_RELEASE)
         root.configure_swarm(swarm)
         root.run_shell(f"""dpkg --install {package_path}; pkgswarm apt enable; apt-get update --error-on=any
             dpkg {'--install' if IS_CONTROL else '--unpack'} {package_path}; dpkg --install {released_path}""").check_returncode()

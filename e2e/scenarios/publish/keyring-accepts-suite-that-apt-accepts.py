@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C5, O6: `publish --keyring` checks a suite as apt does, so it publishes one that apt and release 0.2.0 accept.
+"""C5, O6: `publish --keyring` checks a suite as apt does, so it publishes one that apt and the previous release accept.
 
 Trigger: Packages.xz has a BCJ filter, Packages.gz has zero padding, an empty index has a Packages.gz of zero bytes, or
 the operator of a relation has a space.
@@ -50,9 +50,9 @@ def list_refused_forms(binary_variable):
 
 
 def check_promise():
-    assert not list_refused_forms("PKGSWARM_0_2_BINARY"), "release 0.2.0 refused a suite"
+    assert not list_refused_forms("PKGSWARM_RELEASED_BINARY"), "the previous release refused a suite"
     refused_forms = list_refused_forms("PKGSWARM_BINARY")
-    return not refused_forms, f"accepted by apt and 0.2.0, but refused by publish --keyring: {refused_forms}"
+    return not refused_forms, f"accepted by apt and the previous release, but refused by publish --keyring: {refused_forms}"
 
 
 run_check(check_promise)

@@ -13,7 +13,7 @@ import os
 import shutil
 
 from lib.apt import write_suite
-from lib.publish import restart_node, run_check, start_server_cluster
+from lib.publish import restart_node, run_check, start_server_cluster, wait_until_voting
 
 IMAGE_PATH = f"dists/stable/main/installer-amd64/current/images/netboot{'' if IS_CONTROL else '-x86_64'}.tar.gz"
 
@@ -26,7 +26,10 @@ def check_promise():
             cluster.publish_once()
         cluster.binary_path.unlink()
         shutil.copy(os.environ["PKGSWARM_BINARY"], cluster.binary_path)
-        restart_node(cluster.origin)
+        for node in cluster.nodes:
+            restart_node(node)
+        for tracker in cluster.trackers:
+            wait_until_voting(tracker)
         cluster.write_file(IMAGE_PATH, b"third image")
         result = cluster.attempt_publish()
         return result.returncode == 0, f"publish exited {result.returncode}: {' '.join(result.stderr.split())[-300:]}"

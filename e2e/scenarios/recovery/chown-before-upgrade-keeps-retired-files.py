@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """O6, S11, B14: a peer of the previous release keeps retired packages for 32 generations.
 
-Trigger: while an exporting 4d16dda peer is stopped, the servers are upgraded from 4d16dda together. The operator runs
+Trigger: while an exporting f16bded peer is stopped, the servers are upgraded from f16bded together. The operator runs
 "chown -R" on the origin's state directory before it starts again. Nothing is restored or lost.
 Expected: one generation after its retirement, the export of the returned peer still has a package.
 The control omits the chown.
@@ -18,7 +18,7 @@ COLLECTION_TIMEOUT_S = 80
 
 
 def check_promise(swarm):
-    current_binary_path, swarm.binary_path = swarm.binary_path, os.environ["PKGSWARM_0_2_BINARY"]
+    current_binary_path, swarm.binary_path = swarm.binary_path, os.environ["PKGSWARM_RELEASED_BINARY"]
     swarm.start_servers(has_mirror=False, origin_arguments=("--delta-threads", "0"))
     replica, generations = swarm.start_replica(), []
     for version in "1", "2":

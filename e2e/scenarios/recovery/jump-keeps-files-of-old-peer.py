@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """O6, S11, B14: a peer of the previous release keeps retired packages for 32 generations.
 
-Trigger: while an exporting 4d16dda peer is stopped, the only voter loses its disk and the origin restarts and publishes.
+Trigger: while an exporting f16bded peer is stopped, the only voter loses its disk and the origin restarts and publishes.
 Expected: one generation after its retirement, the export of the returned peer still has a package.
 The control keeps the voter's disk.
 """
@@ -17,7 +17,7 @@ COLLECTION_TIMEOUT_S = 80
 
 def check_promise(swarm):
     swarm.start_servers(has_mirror=False, tracker_count=1, origin_arguments=("--delta-threads", "0"))
-    replica, generations = swarm.start_replica(binary_path=os.environ["PKGSWARM_0_2_BINARY"]), []
+    replica, generations = swarm.start_replica(binary_path=os.environ["PKGSWARM_RELEASED_BINARY"]), []
     for version in "1", "2":
         generations.append(swarm.publish_archive([("hello", version, 5000)]))
         replica.wait_for_status("exported_generation", generations[-1], 60)

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""O6, C2: an origin that is rolled back to an earlier release keeps publishing.
+"""O6, C2: an origin that is rolled back to the previous release keeps publishing.
 
-Trigger: this release publishes a suite whose InRelease was written 3 s after its Date. The origin is rolled back to 0.2.0,
-and then to 0.1. The control restarts the same release.
-Expected: 0.2.0 acknowledges the unchanged archive, and 0.1 a suite that is signed again.
+Trigger: this release publishes a suite whose InRelease was written 3 s after its Date. The origin is rolled back.
+The control restarts the same release.
+Expected: the previous release acknowledges the unchanged archive, and a suite that is signed again.
 """
 from lib import IS_CONTROL
 import os
@@ -20,18 +20,18 @@ def check_promise(swarm):
         swarm.write_archive([("hello", "1", 5000)], release_time=release_time)
         signing_key.sign_suite(swarm.archive_directory)
 
-    def publish_with(binary_variable):
+    def publish_after_restart():
         origin.stop_process()
         if not IS_CONTROL:
-            origin.binary_path = os.environ[binary_variable]
+            origin.binary_path = os.environ["PKGSWARM_RELEASED_BINARY"]
         return origin.start_process().try_command("publish", swarm.archive_directory)
 
     sign_archive(time.time() - 3)
     generation = swarm.publish_archive()
-    results = [publish_with("PKGSWARM_0_2_BINARY")]
+    results = [publish_after_restart()]
     is_unchanged = origin.get_status()["generation"] == generation
     sign_archive(time.time())
-    results.append(publish_with("PKGSWARM_0_1_BINARY"))
+    results.append(publish_after_restart())
     return is_unchanged and not any(result.returncode for result in results), "; ".join(
         format_output(result, 90) for result in results)
 

@@ -16,7 +16,6 @@ IS_RESTORED = "--restored" in sys.argv
 
 
 def check_promise(swarm):
-    current_binary_path = swarm.binary_path
     if not IS_CONTROL and not IS_RESTORED:
         swarm.binary_path = os.environ["PKGSWARM_0_2_BINARY"]
     swarm.start_servers(origin_arguments=("--delta-threads", "0"))
@@ -28,7 +27,7 @@ def check_promise(swarm):
     origin.start_process()
     swarm.publish_archive([("hello", "3", 5000)])
     origin.stop_process()
-    origin.binary_path = current_binary_path
+    swarm.upgrade_nodes()
     if IS_RESTORED and not IS_CONTROL:
         origin.restore_backup(backup_directory)
     swarm.rotate_key("--stolen").check_returncode()

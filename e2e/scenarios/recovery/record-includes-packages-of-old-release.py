@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """C8, O1, O6: with the archive's .pkgswarm/published-entries, the recovery from a theft keeps the genuine retired packages.
 
-Trigger: an origin of 4d16dda publishes two generations, is upgraded with its disk and publishes a third, which writes that
-file. It is then restored from its three key files, runs "rotate-key --offline --stolen" and publishes.
+Trigger: a swarm of 4d16dda publishes two generations, is upgraded with its disks and publishes a third, which writes that
+file. The origin is then restored from its three key files, runs "rotate-key --offline --stolen" and publishes.
 Expected: the origin serves the packages of all three generations, and a running replica still exports them.
 The control publishes every generation with the current release.
 """
@@ -14,17 +14,13 @@ PATHS = [f"pool/hello_{version}_all.deb" for version in "123"]
 
 
 def check_promise(swarm):
-    swarm.create_swarm(origin_arguments=("--delta-threads", "0"))
-    origin = swarm.origin
     if not IS_CONTROL:
-        origin.binary_path = os.environ["PKGSWARM_0_2_BINARY"]
-    swarm.start_servers()
-    replica = swarm.start_replica()
+        swarm.binary_path = os.environ["PKGSWARM_0_2_BINARY"]
+    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
+    origin, replica = swarm.origin, swarm.start_replica()
     for version in "123":
         if version == "3":
-            origin.stop_process()
-            origin.binary_path = swarm.binary_path
-            origin.start_process()
+            swarm.upgrade_nodes()
         replica.wait_for_status("exported_generation", swarm.publish_archive([("hello", version, 5000)]), 60)
     origin.stop_process()
     origin.restore_backup(origin.create_backup("backup", BACKUP_FILE_NAMES))

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C9: a repeated epoch repeats no generation, even while a peer of 4d16dda is connected.
+"""C9: a repeated epoch repeats no generation, even while a peer of f16bded is connected.
 
 Trigger: the origin and the trackers are restored from backups that precede a "rotate-key --stolen" of the same day. They
 publish, so the voters no longer count as restored, and the operator then repeats the rotation.
@@ -12,7 +12,7 @@ from lib.operations import run_scenario
 
 def check_promise(swarm):
     def publish_new_epoch(name):
-        peer = swarm.start_peer(binary_path=os.environ["PKGSWARM_0_2_BINARY"])
+        peer = swarm.start_peer(binary_path=os.environ["PKGSWARM_RELEASED_BINARY"])
         peer.wait_for_status("generation", swarm.publish_archive([(name, "1", 5000)]))
         swarm.origin.stop_process()
         swarm.rotate_key("--stolen").check_returncode()

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """B8, C9, O3: after a joint restore, a lost head does not replace the archive that a later publish acknowledged.
 
-Trigger: the servers are upgraded from 4d16dda and backed up. The origin is downgraded and publishes. "cp -a" then restores
+Trigger: the servers are upgraded from 4d16dda and backed up. The origin is downgraded to f16bded and publishes. "cp -a" then restores
 the backups over the existing files, while the only peer is stopped. The current release publishes a new archive, and the
 peer returns with later generations.
 Expected: a new peer serves the archive of the last acknowledged publish. The control omits the downgrade.
@@ -26,7 +26,7 @@ def check_promise(swarm):
     swarm.origin.stop_process()
     backups[swarm.origin] = swarm.origin.create_backup("upgraded-backup")
     if not IS_CONTROL:
-        swarm.origin.binary_path = os.environ["PKGSWARM_0_2_BINARY"]
+        swarm.origin.binary_path = os.environ["PKGSWARM_RELEASED_BINARY"]
     swarm.origin.start_process()
     replica = swarm.start_replica()
     for version in range(4):

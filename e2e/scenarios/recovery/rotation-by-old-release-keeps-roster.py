@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """R2, R12, O6: the first start after a rotation merges the roster changes that it missed, and machines upgrade one at a time.
 
-Trigger: the root key's machine, which has no network, still has release 0.2.0. It runs "rotate-key --offline" with a copy of "state"
+Trigger: the root key's machine, which has no network, still has the previous release. It runs "rotate-key --offline" with a copy of "state"
 that precedes the replacement of two voters. The origin and the trackers have the current release.
 Expected: the origin keeps the swarm's voters, mirrors and undo, at the latest after the repetition that it asks for.
 With --one-voter, only one voter is replaced. The control rotates with the current release.
@@ -28,7 +28,7 @@ def check_promise(swarm):
     origin.stop_process()
     state_path.write_bytes(backup)
     for _ in range(2):
-        origin.binary_path = swarm.binary_path if IS_CONTROL else os.environ["PKGSWARM_0_2_BINARY"]
+        origin.binary_path = swarm.binary_path if IS_CONTROL else os.environ["PKGSWARM_RELEASED_BINARY"]
         swarm.rotate_key("--offline").check_returncode()
         origin.binary_path = swarm.binary_path
         origin.start_process(waits_for_status=False)
@@ -36,7 +36,7 @@ def check_promise(swarm):
         if origin.process.poll() is None:
             break
     else:
-        return "0.2" in origin.log_path.read_text().splitlines()[-1], "the origin refuses the repeated rotation too"
+        return False, "the origin refuses the repeated rotation too"
     swarm.publish_archive()
     roster, running = origin.get_roster(), {tracker.address for tracker in swarm.trackers}
     actual = (roster["rollout-percent"], sum(tracker["address"] not in running for tracker in roster["tracker"]),

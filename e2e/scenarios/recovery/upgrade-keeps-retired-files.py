@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """O6, S11, B14: nodes of the previous release interoperate, and keep retired packages for 32 generations.
 
-Trigger: a 4d16dda swarm with one voter is upgraded in the documented order: the tracker, then the origin. Its exporting peer is not upgraded yet.
+Trigger: a f16bded swarm with one voter is upgraded in the documented order: the tracker, then the origin. Its exporting peer is not upgraded yet.
 With --outage, three upgraded voters and the origin restart together instead.
 Expected: two generations after its retirement, the export still has a package. The control restarts the servers without the upgrade.
 """
@@ -17,7 +17,7 @@ COLLECTION_TIMEOUT_S = 80
 
 
 def check_promise(swarm):
-    current_binary_path, swarm.binary_path = swarm.binary_path, os.environ["PKGSWARM_0_2_BINARY"]
+    current_binary_path, swarm.binary_path = swarm.binary_path, os.environ["PKGSWARM_RELEASED_BINARY"]
     swarm.start_servers(has_mirror=False, tracker_count=3 if HAS_OUTAGE else 1, origin_arguments=("--delta-threads", "0"))
     servers, replica = [*swarm.trackers, swarm.origin], swarm.start_replica()
 

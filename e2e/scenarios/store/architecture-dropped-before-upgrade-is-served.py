@@ -12,7 +12,7 @@ import os
 import shutil
 
 from lib.aging import Archive, publish_suite
-from lib.publish import fetch_response, restart_node, run_check, start_server_cluster
+from lib.publish import fetch_response, restart_node, run_check, start_server_cluster, wait_until_voting
 
 
 def check_promise():
@@ -28,7 +28,9 @@ def check_promise():
         previous_peer = cluster.start_peer("--architecture", "amd64", "--architecture", "i386")
         cluster.binary_path.unlink()
         shutil.copy(os.environ["PKGSWARM_BINARY"], cluster.binary_path)
-        restart_node(cluster.origin)
+        for node in cluster.nodes:
+            restart_node(node)
+        wait_until_voting(cluster.trackers[0])
         archive.add_package("hello", 2)
         publish_suite(cluster, archive)
         cluster.origin.kill_process()

@@ -3,12 +3,10 @@
 
 Trigger: the archive has two architectures, and a package whose file name does not end with its architecture. The peer
 stores it, the next generation retires it, and the servers stop.
-Expected: status 200, as from release 0.2 (--previous-release). The control's package has a conventional name.
+Expected: status 200. The control's package has a conventional name.
 """
 from lib import IS_CONTROL
 
-import os
-import sys
 import time
 
 from lib.aging import Archive, Peer, publish_suite, run_check
@@ -24,8 +22,6 @@ def check_retired_package():
         archive.add_package("other", 1, "arm64")
         archive.put_package(PATH, ("amd64", 1, 5000))
         expected = (200, archive.hashes[PATH])
-        if "--previous-release" in sys.argv:
-            cluster.binary_path = os.environ["PKGSWARM_0_2_BINARY"]
         peer = Peer(cluster, "peer")
         peer.wait_for_generation(publish_suite(cluster, archive))
         assert peer.request_path(PATH) == expected

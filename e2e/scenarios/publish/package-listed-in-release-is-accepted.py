@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C2, C4, C6, O6: a consistent archive, which apt and release 0.2.0 accept, is published.
+"""C2, C4, C6, O6: a consistent archive, which apt and the previous release accept, is published.
 
 Trigger: the package is beside its index below dists/, and Release lists every file of the suite, as scripts with `find` do.
 Control: Release lists only the indexes.
@@ -30,7 +30,7 @@ def publish_suite(binary_variable):
 
 
 def check_promise():
-    assert publish_suite("PKGSWARM_0_2_BINARY").returncode == 0, "release 0.2.0 refused the suite"
+    assert publish_suite("PKGSWARM_RELEASED_BINARY").returncode == 0, "the previous release refused the suite"
     result = publish_suite("PKGSWARM_BINARY")
     return result.returncode == 0, f"publish exited {result.returncode}: {' '.join(result.stderr.split())[-300:]}"
 
