@@ -217,6 +217,13 @@ func (c *client) requestVote(
 // It fails at deadline unless a state is still in transit. The response is nil after an error.
 func (c *client) exchangeStates(
 	ctx context.Context, tracker index.Tracker, deadline time.Time,
+) (*quorumpb.Response, error) {
+	return c.exchangeStatesWithDigest(ctx, tracker, deadline, nil)
+}
+
+// exchangeStatesWithDigest is exchangeStates, and asks for a countersignature unless withdrawalDigest is nil.
+func (c *client) exchangeStatesWithDigest(
+	ctx context.Context, tracker index.Tracker, deadline time.Time, withdrawalDigest []byte,
 ) (response *quorumpb.Response, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -228,7 +235,7 @@ func (c *client) exchangeStates(
 		_, sentState := active.encodeState(c.states.State())
 		active.socket.readTimeout = time.Until(deadline) + time.Duration(len(sentState))*time.Second/progress.MinRate
 		defer func() { active.socket.readTimeout = stallTimeout }()
-		response, err = c.exchangeMessages(active, &quorumpb.Request{})
+		response, err = c.exchangeMessages(active, &quorumpb.Request{WithdrawalDigest: withdrawalDigest})
 		return err
 	})
 	if err != nil {

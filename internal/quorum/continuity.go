@@ -72,7 +72,7 @@ func (p *Proposer) findRestoreTime(ctx context.Context, finished *driver) time.T
 	if finished.restoreTime.IsZero() {
 		return time.Time{}
 	}
-	exchange, err := p.collectAnswers(ctx, p.states.Roster())
+	exchange, err := p.collectAnswers(ctx, p.states.Roster(), nil)
 	if err != nil {
 		return finished.restoreTime
 	}

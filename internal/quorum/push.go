@@ -26,7 +26,8 @@ type Exchange struct {
 	// continuousCount is the number of voters that answered without mayBeRestored.
 	continuousCount int
 	// restoreTimes holds, for each of the other voters that answered, the latest time at which it may have lost votes.
-	restoreTimes []time.Time
+	restoreTimes      []time.Time
+	countersignatures []index.Countersignature
 }
 
 // PushState releases state, whose head must be committed, as ExchangeStates does.
@@ -47,7 +48,7 @@ func (p *Proposer) PushState(ctx context.Context, state *index.SignedState) erro
 func (p *Proposer) ExchangeStates(ctx context.Context, state *index.SignedState) (Exchange, error) {
 	for {
 		roster := p.states.mergeState(state).Roster.Roster
-		exchange, err := p.collectAnswers(ctx, roster)
+		exchange, err := p.collectAnswers(ctx, roster, nil)
 		if slices.Equal(roster.Trackers, p.states.Roster().Trackers) {
 			return exchange, err
 		}
@@ -62,11 +63,12 @@ type trackerAnswer struct {
 
 // collectAnswers returns when every tracker of roster has answered. Otherwise it returns once a majority
 // has answered and the others' read leases have expired, or pushGracePeriod after the first answer.
-func (p *Proposer) collectAnswers(ctx context.Context, roster index.Roster) (Exchange, error) {
+// withdrawalDigest is nil unless the voters are to countersign it.
+func (p *Proposer) collectAnswers(ctx context.Context, roster index.Roster, withdrawalDigest []byte) (Exchange, error) {
 	leaseEnd := time.After(readLeaseDuration)
 	answers := make(chan trackerAnswer, len(roster.Trackers))
 	for _, tracker := range roster.Trackers {
-		p.client.startWorker(func() { answers <- p.askTracker(tracker) })
+		p.client.startWorker(func() { answers <- p.askTracker(tracker, withdrawalDigest) })
 	}
 	exchange := Exchange{PeerWait: peerReconnectDuration}
 	missingCount := computeMajority(len(roster.Voters()))
@@ -90,6 +92,9 @@ func (p *Proposer) collectAnswers(ctx context.Context, roster index.Roster) (Exc
 		deadline = cmp.Or(deadline, time.After(pushGracePeriod))
 		if answer.tracker.Voting && !answer.response.CatchingUp {
 			missingCount--
+			if signature := answer.response.Countersignature; len(signature) == len(index.Countersignature{}) {
+				exchange.countersignatures = append(exchange.countersignatures, index.Countersignature(signature))
+			}
 			if !answer.response.MayBeRestored {
 				exchange.continuousCount++
 			} else {
@@ -110,13 +115,13 @@ func (p *Proposer) collectAnswers(ctx context.Context, roster index.Roster) (Exc
 }
 
 // askTracker outlives its caller, so that a slow tracker still receives the state.
-func (p *Proposer) askTracker(tracker index.Tracker) trackerAnswer {
+func (p *Proposer) askTracker(tracker index.Tracker, withdrawalDigest []byte) trackerAnswer {
 	ctx, cancel := context.WithTimeout(p.client.lifetime, p.config.MajorityTimeout)
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	answer := trackerAnswer{tracker: tracker}
 	answer.err = wrapTrackerError(tracker, retryCall(ctx, maxVoteRetryDelay, func() (err error) {
-		answer.response, err = p.client.exchangeStates(p.client.lifetime, tracker, deadline)
+		answer.response, err = p.client.exchangeStatesWithDigest(p.client.lifetime, tracker, deadline, withdrawalDigest)
 		return err
 	}))
 	p.clocks.recordReading(tracker.PublicKey, answer.response.GetUnixMilliseconds())

@@ -97,6 +97,7 @@ func (v *Voter) serveAction(active *stream, clientKey index.PublicKey, encoded *
 	}
 	if encoded.Action == nil {
 		response := v.describeExchange()
+		response.Countersignature = v.countersignWithdrawals(encoded.WithdrawalDigest, clientKey, response.CatchingUp)
 		response.UnmergedStates = v.states.EncodeUnmerged()
 		if forked := v.states.ConflictingState(); forked != nil && forked.Certificate.SigningKey == clientKey {
 			// The origin must see both heads to stop publishing.

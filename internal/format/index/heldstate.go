@@ -15,6 +15,7 @@ type heldState struct {
 	revision uint64
 	state    *SignedState
 	// unmerged holds states without a head whose rosters have changes that state.Roster lacks.
+	// One under an earlier certificate contributes only countersigned withdrawals.
 	unmerged []*SignedState
 	// roster is state.Roster with these changes. It may be too large to be signed.
 	roster Roster
@@ -23,7 +24,7 @@ type heldState struct {
 }
 
 // mergeState returns the result of receiving other, which may be nil. It returns h itself if nothing changes.
-func (h *heldState) mergeState(other *SignedState) *heldState {
+func (h *heldState) mergeState(swarm *Swarm, other *SignedState) *heldState {
 	state := MergeStates(h.state, other)
 	if state == h.state && (other == nil || bytes.Equal(other.Roster.document, state.Roster.document)) {
 		return h
@@ -36,10 +37,8 @@ func (h *heldState) mergeState(other *SignedState) *heldState {
 	}
 	unmergedSize := 0
 	for _, candidate := range slices.Concat(h.unmerged, []*SignedState{h.state, other}) {
-		if candidate == nil || candidate.Certificate.KeyCertificate != state.Certificate.KeyCertificate {
-			continue
-		}
-		if len(next.roster.listMissingChanges(candidate.Roster.Roster)) == 0 {
+		merged, isChanged := next.mergeRoster(swarm, candidate)
+		if !isChanged {
 			continue
 		}
 		if candidate.Head != nil {
@@ -49,13 +48,29 @@ func (h *heldState) mergeState(other *SignedState) *heldState {
 		if len(next.unmerged) == MaxUnmergedCount || unmergedSize > MaxStateSize {
 			break
 		}
-		next.roster = next.roster.mergeChanges(candidate.Roster.Roster)
+		next.roster = merged
 		next.unmerged = append(next.unmerged, candidate)
 	}
 	if state == h.state && slices.Equal(next.unmerged, h.unmerged) {
 		return h
 	}
 	return next
+}
+
+// mergeRoster returns h.roster with the changes that it lacks and takes from candidate, which may be nil.
+// It returns false if there are none.
+func (h *heldState) mergeRoster(swarm *Swarm, candidate *SignedState) (Roster, bool) {
+	certificate := h.state.Certificate.KeyCertificate
+	switch {
+	case candidate == nil:
+	case candidate.Certificate.Serial < certificate.Serial:
+		return swarm.inheritCountersigned(h.roster, candidate.Roster.Roster, certificate.Serial)
+	case candidate.Certificate.KeyCertificate == certificate:
+		if len(h.roster.listMissingChanges(candidate.Roster.Roster)) > 0 {
+			return h.roster.mergeChanges(candidate.Roster.Roster), true
+		}
+	}
+	return h.roster, false
 }
 
 // AreHeadsForked reports whether one key signed the heads of left and right, and they cannot be in one chain.

@@ -60,8 +60,12 @@ type Roster struct {
 	EncryptedArchivePath string `toml:"-" json:"-"`
 	// Rotation is zero except in the unreleased first roster of a new key.
 	Rotation Rotation `toml:"-" json:"-"`
+	// MinCountersignedSerial discards the countersignatures that were made under earlier certificates.
+	MinCountersignedSerial uint64 `toml:"-" json:"-"`
 
 	changeTimes changeTimes
+	// confirmation may be nil.
+	confirmation *confirmation
 }
 
 // Rotation tells the origin how to complete a key rotation.

@@ -50,10 +50,28 @@ func validateReason(reason string) error {
 	return nil
 }
 
-// encodeExtension returns the blocks of the extension, or nil if r needs none.
+// encodeExtension returns the blocks of the extension, or nil if r needs none. The ancestry, and then the
+// countersignatures, are omitted if the withdrawals leave no space for them.
 func (r Roster) encodeExtension() []Hash {
+	if len(r.Withdrawn) == 0 {
+		r.confirmation = nil
+	}
+	blocks := r.encodeExtensionFields()
+	if len(blocks)+len(r.Withdrawn) > maxHashListLength {
+		r.changeTimes.seen = nil
+		blocks = r.encodeExtensionFields()
+	}
+	if len(blocks)+len(r.Withdrawn) > maxHashListLength {
+		r.confirmation = nil
+		blocks = r.encodeExtensionFields()
+	}
+	return blocks
+}
+
+func (r Roster) encodeExtensionFields() []Hash {
 	// Each group of optional fields is written if it or a later one has a value.
-	hasReplicas := len(r.Replicas) > 0
+	hasRecoveryFields := r.MinCountersignedSerial != 0 || len(r.changeTimes.seen) > 0 || r.confirmation != nil
+	hasReplicas := len(r.Replicas) > 0 || hasRecoveryFields
 	hasRemovalOffset := r.changeTimes.removalOffset != 0 || hasReplicas
 	hasOriginFields := r.Rotation != (Rotation{}) || r.EncryptedArchivePath != "" || hasRemovalOffset
 	if len(r.MirrorRates)+len(r.WithdrawalReasons)+len(r.changeTimes.byKey) == 0 && r.changeTimes.horizon == 0 &&
@@ -91,6 +109,11 @@ func (r Roster) encodeExtension() []Hash {
 	}
 	if hasReplicas {
 		content.writeReplicas(r.Replicas)
+	}
+	if hasRecoveryFields {
+		content.writeUint(r.MinCountersignedSerial)
+		content.writeTimeRanges(r.changeTimes.seen)
+		content.writeConfirmation(r.confirmation, r.Withdrawn)
 	}
 
 	var framed encoder
@@ -141,9 +164,14 @@ func (r *Roster) extractExtension() error {
 	if len(content.data) > 0 {
 		r.changeTimes.removalOffset = min(content.readCounter("removal offset"), r.changeTimes.horizon)
 	}
-	// Any bytes after the replicas are fields of a later release.
 	if len(content.data) > 0 {
 		r.Replicas = content.readReplicas()
+	}
+	// Any bytes after the countersignatures are fields of a later release.
+	if len(content.data) > 0 {
+		r.MinCountersignedSerial = content.readCounter("minimum countersigned serial")
+		r.changeTimes.seen = content.readTimeRanges()
+		r.confirmation = content.readConfirmation(r.Withdrawn)
 	}
 
 	// An origin that does not know the extension leaves the keys of what it removes. They are dropped here.

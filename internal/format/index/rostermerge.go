@@ -25,6 +25,8 @@ type changeTimes struct {
 	// removalOffset is how long before horizon the latest removal was whose time was dropped.
 	// It is zero in the rosters of earlier releases, in which any dropped time may be that of a removal.
 	removalOffset uint64
+	// seen is the immutable ancestry. It is empty in the rosters of earlier releases.
+	seen []timeRange
 }
 
 func (c changeTimes) lookup(key settingKey) uint64 { return max(c.byKey[key], c.horizon) }
@@ -92,8 +94,15 @@ func (r *Roster) RecordChanges(previous Roster, now time.Time, assigned ...Setti
 		keys = append(keys, setting.key)
 	}
 	slices.Sort(keys)
+	nowMilliseconds := uint64(max(now.UnixMilli(), 0))
+	seen, recorded := r.changeTimes.listSeen(), timeRange{nowMilliseconds, nowMilliseconds}
 	for _, key := range slices.Compact(keys) {
-		setNonzero(&r.changeTimes.byKey, key, max(uint64(max(now.UnixMilli(), 0)), r.changeTimes.lookup(key)+1))
+		changeTime := max(nowMilliseconds, r.changeTimes.lookup(key)+1)
+		setNonzero(&r.changeTimes.byKey, key, changeTime)
+		recorded.last = max(recorded.last, changeTime)
+	}
+	if len(keys) > 0 {
+		r.changeTimes.seen = addTimeRanges(seen, recorded)
 	}
 	r.changeTimes.dropOldest(settings)
 }
@@ -130,7 +139,7 @@ func (r Roster) listMissingChanges(other Roster) []settingKey {
 // listWithdrawalsBeforeHorizon returns the keys of the withdrawals of other that r lacks and cannot have ended,
 // although its horizon may be later.
 func (r Roster) listWithdrawalsBeforeHorizon(other Roster) (keys []settingKey) {
-	if r.changeTimes.removalOffset == 0 {
+	if r.changeTimes.removalOffset == 0 && len(r.changeTimes.seen) == 0 {
 		return nil
 	}
 	settings := r.listSettings()
@@ -140,7 +149,10 @@ func (r Roster) listWithdrawalsBeforeHorizon(other Roster) (keys []settingKey) {
 		if changeTime == 0 && len(other.changeTimes.byKey) == maxChangeTimeCount {
 			changeTime = other.changeTimes.horizon
 		}
-		if settings[key] == nil && changeTime > r.changeTimes.lookupRemoval(key) {
+		if settings[key] != nil || changeTime <= r.changeTimes.byKey[key] {
+			continue
+		}
+		if changeTime > r.changeTimes.lookupRemoval(key) || !r.changeTimes.hasSeen(changeTime) {
 			keys = append(keys, key)
 		}
 	}
@@ -187,6 +199,8 @@ func (r Roster) mergeChanges(other Roster) Roster {
 	merged.changeTimes.horizon = r.computeChangeTimes().horizon
 	merged.EncryptedArchivePath = cmp.Or(r.EncryptedArchivePath, other.EncryptedArchivePath)
 	settings, otherSettings, otherTimes := r.listSettings(), other.listSettings(), other.computeChangeTimes()
+	merged.MinCountersignedSerial = max(r.MinCountersignedSerial, other.MinCountersignedSerial)
+	merged.changeTimes.seen = addTimeRanges(r.computeChangeTimes().listSeen(), otherTimes.listSeen()...)
 	keys := r.listMissingChanges(other)
 	// A tracker that has lost its vote can be added only after the voters have changed.
 	if keyIndex := slices.Index(keys, votersKey); keyIndex > 0 {

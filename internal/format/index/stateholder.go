@@ -97,7 +97,7 @@ func OpenRedundantStateHolder(swarm *Swarm, path string) (*StateHolder, error) {
 	copied := &rosterCopy{path: path + copyFileSuffix}
 	holder.rosterCopy = copied
 	for _, state := range copied.readStates(swarm) {
-		holder.newest = holder.newest.mergeState(state)
+		holder.newest = holder.newest.mergeState(swarm, state)
 	}
 	// Merge writes and exposes the result, and repeats a failed write.
 	_ = holder.Merge(nil)
@@ -171,7 +171,14 @@ func (h *StateHolder) EncodeNewer(remoteVersion []byte) []byte {
 // Receive verifies a complete or partial state and merges it as Merge does. An
 // outdated state is not an error.
 func (h *StateHolder) Receive(encodedState []byte) error {
-	state, err := h.swarm.completeUpdate(h.State(), encodedState)
+	current := h.State()
+	if parts, err := decodeStateParts(encodedState); err == nil && parts.serial < current.Version().CertificateSerial {
+		// Under a revoked certificate, only a complete and valid roster can have countersigned withdrawals.
+		parts.head = nil
+		revoked, _ := h.swarm.VerifyState(parts.encode())
+		return h.Merge(revoked)
+	}
+	state, err := h.swarm.completeUpdate(current, encodedState)
 	if err != nil {
 		return err
 	}
@@ -187,7 +194,7 @@ func (h *StateHolder) Receive(encodedState []byte) error {
 func (h *StateHolder) Merge(state *SignedState) error {
 	h.mergeMutex.Lock()
 	previous := h.newest.state
-	merged := h.newest.mergeState(state)
+	merged := h.newest.mergeState(h.swarm, state)
 	h.newest = merged
 	h.mergeMutex.Unlock()
 
@@ -203,7 +210,7 @@ func (h *StateHolder) Save(state *SignedState) error {
 	h.writeMutex.Lock()
 	defer h.writeMutex.Unlock()
 	h.mergeMutex.Lock()
-	merged := h.newest.mergeState(state)
+	merged := h.newest.mergeState(h.swarm, state)
 	h.mergeMutex.Unlock()
 	return h.writeFiles(merged)
 }
