@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/ed25519"
@@ -11,9 +10,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"time"
 
-	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
 )
 
@@ -82,88 +79,4 @@ func (o *origin) checkArchiveNotEmpty() error {
 		return err
 	}
 	return fmt.Errorf("archive directory %s is empty; check that it is mounted", directories[0])
-}
-
-// addMissingArchivePath is updateArchivePath for a roster without a path. Only a publish replaces a path,
-// because the publish log may come from a backup.
-func (o *origin) addMissingArchivePath(roster *index.Roster) {
-	if o.decryptArchivePath(*roster) == "" {
-		o.updateArchivePath(roster)
-	}
-}
-
-// updateArchivePath stores the directory of the last publish in roster, if it has mirrors or another path, and room.
-// It reports whether roster has changed.
-func (o *origin) updateArchivePath(roster *index.Roster) bool {
-	path, storedPath := o.log.Content().ArchiveDirectory, o.decryptArchivePath(*roster)
-	if path == "" || path == storedPath || len(roster.Mirrors) == 0 && storedPath == "" {
-		return false
-	}
-	return o.storeArchivePath(roster, path)
-}
-
-// storeArchivePath encrypts path into roster, and reports whether roster had room for it.
-func (o *origin) storeArchivePath(roster *index.Roster, path string) bool {
-	pathCipher, err := o.newArchivePathCipher()
-	if err != nil {
-		return false
-	}
-	updated := *roster
-	updated.EncryptedArchivePath = string(pathCipher.Seal(nil, nil, []byte(path), nil))
-	if updated.Validate() != nil {
-		return false
-	}
-	*roster = updated
-	return true
-}
-
-// releaseArchivePath signs a new roster if the current one lacks the directory of the last publish.
-// A tracker majority has just acknowledged that publish.
-func (o *origin) releaseArchivePath(ctx context.Context) {
-	o.rosterMutex.Lock()
-	defer o.rosterMutex.Unlock()
-	current := o.states.Roster()
-	roster := current.Clone()
-	if !o.updateArchivePath(&roster) {
-		return
-	}
-	roster.RecordChanges(current, time.Now())
-	if err := o.releaseRoster(ctx, &RosterResult{Roster: roster}, false, true); err != nil {
-		o.Logger.Warn("archive path not stored in the roster", "error", err)
-	}
-}
-
-// savePreviousPathKey stores the path key of the signing key that a rotation is about to replace.
-// It does nothing if the directory has no released signing key, so a repeated rotation keeps the file.
-func (d *stateDirectory) savePreviousPathKey() error {
-	state := d.states.State()
-	signingKey, err := index.LoadKey(d.joinPath(SigningKeyFileName))
-	hasReleasedKey := err == nil && state != nil && !isUnreleased(state) &&
-		index.DerivePublicKey(signingKey) == state.Certificate.SigningKey
-	if !hasReleasedKey {
-		return nil
-	}
-	key, err := deriveArchivePathKey(signingKey)
-	if err != nil {
-		return err
-	}
-	if err := durable.WriteFile(d.joinPath(previousPathKeyFileName), key, 0o600); err != nil {
-		return err
-	}
-	return copyDirectoryOwner(d.joinPath(previousPathKeyFileName))
-}
-
-// inheritArchivePath stores the path of previous in roster, if the rotation has saved the key that decrypts it.
-func (o *origin) inheritArchivePath(roster *index.Roster, previous index.Roster) {
-	key, err := os.ReadFile(o.joinPath(previousPathKeyFileName))
-	if err != nil {
-		return
-	}
-	pathCipher, err := newPathCipher(key)
-	if err != nil {
-		return
-	}
-	if path, err := pathCipher.Open(nil, nil, []byte(previous.EncryptedArchivePath), nil); err == nil {
-		o.storeArchivePath(roster, string(path))
-	}
 }

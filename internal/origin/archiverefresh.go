@@ -1,11 +1,14 @@
 package origin
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"pkgswarm/internal/concurrency/backoff"
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/index"
 )
 
 // archivePollInterval is how often the origin compares the archive's roster with its own.
@@ -59,4 +62,24 @@ func (o *origin) needsArchiveRefresh() bool {
 		}
 	}
 	return false
+}
+
+// requestMetadataRefresh makes runArchiveRefreshLoop write the archive directory.
+func (o *origin) requestMetadataRefresh() { o.hasFailedRefresh.Store(true) }
+
+// deliverRoster writes a changed roster to the archive directory, and adds to result what mirrors miss.
+func (o *origin) deliverRoster(ctx context.Context, result *RosterResult) {
+	refreshArchive := func() error { return cmp.Or(o.refreshMetadata(ctx), o.checkArchiveNotEmpty()) }
+	if err := o.archiveMonitor.runAccess(refreshArchive); err != nil {
+		result.Warnings = append(result.Warnings,
+			fmt.Sprintf("mirrors get the roster only when the origin can update the archive: %v", err))
+	}
+}
+
+// readArchiveState returns the state of the archive directory, or nil if it has no valid one.
+func (o *origin) readArchiveState(ctx context.Context, _ time.Duration) (*index.SignedState, error) {
+	for root := range o.openArchives {
+		return o.readStateBelow(root), nil
+	}
+	return nil, ctx.Err()
 }

@@ -178,7 +178,6 @@ func (p *publication) runStages(ctx context.Context) error {
 		return fmt.Errorf("generation %d is published, but mirrors cannot serve it until a repeated publish "+
 			"succeeds: %w", head.Generation, err)
 	}
-	p.releaseArchivePath(ctx)
 	return nil
 }
 

@@ -54,6 +54,8 @@ type RosterResult struct {
 	// Unconfirmed is set if no tracker majority confirmed the edited roster and stored the result.
 	Unconfirmed bool     `json:"unconfirmed,omitempty"`
 	Warnings    []string `json:"warnings,omitempty"`
+	// MirrorError, if not empty, says why mirrors may not get the withdrawals, which are in effect nevertheless.
+	MirrorError string `json:"mirror_error,omitempty"`
 }
 
 // changeRoster signs and distributes a roster. Only a change of the voters needs a tracker majority.
@@ -64,6 +66,15 @@ func (o *origin) changeRoster(ctx context.Context, change RosterChange, _ contro
 	if err := o.waitForRelease(ctx); err != nil {
 		return RosterResult{}, err
 	}
+	result, err := o.applyRosterChange(ctx, change)
+	if err == nil && !reflect.DeepEqual(change, RosterChange{Refresh: true}) {
+		o.deliverRoster(ctx, &result)
+	}
+	return result, err
+}
+
+// applyRosterChange is changeRoster without the write to the archive.
+func (o *origin) applyRosterChange(ctx context.Context, change RosterChange) (RosterResult, error) {
 	o.rosterMutex.Lock()
 	defer o.rosterMutex.Unlock()
 	exchange, exchangeErr := o.mergeAllStates(ctx)

@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,12 +36,12 @@ func computeRosterSequence(current uint64, isConfirmed bool, now time.Time) uint
 	return current + 1 + rand.Uint64N(maxSequenceStep)
 }
 
-// releaseRoster signs result.Roster with a new sequence, sends it to the trackers and the archive, and
+// releaseRoster signs result.Roster with a new sequence, sends it to the trackers, and
 // completes result. isConfirmed states that the roster is derived from the newest one of a tracker
 // majority, and hasTracker that any tracker has just answered. The caller holds rosterMutex.
 func (o *origin) releaseRoster(ctx context.Context, result *RosterResult, isConfirmed, hasTracker bool) error {
 	previous := o.states.State()
-	o.addMissingArchivePath(&result.Roster)
+	result.Roster.EncryptedArchivePath = ""
 	result.Roster.Sequence = computeRosterSequence(result.Roster.Sequence, isConfirmed, time.Now())
 	signed, err := o.swarm.SignState(o.key, previous.Certificate, result.Roster, nil)
 	if err != nil {
@@ -75,11 +74,7 @@ func (o *origin) releaseRoster(ctx context.Context, result *RosterResult, isConf
 		o.notifyRemovedTrackers(ctx)
 	}
 	result.Unconfirmed = !isConfirmed || !exchange.HasMajority
-	refreshArchive := func() error { return cmp.Or(o.refreshMetadata(ctx), o.checkArchiveNotEmpty()) }
-	if err := o.archiveMonitor.runAccess(refreshArchive); err != nil {
-		result.Warnings = append(result.Warnings,
-			fmt.Sprintf("mirrors get the roster only when the origin can update the archive: %v", err))
-	}
+	o.requestMetadataRefresh()
 	return nil
 }
 

@@ -119,9 +119,6 @@ func RotateKey(ctx context.Context, config RotateConfig) (*index.SignedState, er
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if err := directory.savePreviousPathKey(); err != nil {
-		return nil, err
-	}
 	return installSigningKey(config.StateDirectory, directory.swarm, rootKey, template, roster)
 }
 

@@ -118,10 +118,10 @@ func requireRelease[Request, Response any](
 func (o *origin) inheritPreviousState(ctx context.Context) error {
 	state := o.states.State()
 	public := o.fetchPublicState(ctx, o.Logger)
-	for root := range o.openArchives {
-		// A conflicting head must not block the rotation that ends the conflict.
-		_ = public.states.Merge(o.readStateBelow(root))
-	}
+	// inheritArchivedWithdrawals covers an archive that answers later.
+	archived, _ := o.readArchiveState(ctx, stateExchangeTimeout)
+	// A conflicting head must not block the rotation that ends the conflict.
+	_ = public.states.Merge(archived)
 	previous := public.states.State()
 	switch serial := previous.Version().CertificateSerial; {
 	case ctx.Err() != nil:
@@ -161,9 +161,6 @@ func (o *origin) inheritPreviousState(ctx context.Context) error {
 	}
 	if err := o.saveTrustedEpochs(state, previousEpoch); err != nil {
 		return err
-	}
-	if isPreviousKeyTrusted(state, previous) {
-		o.inheritArchivePath(&roster, public.states.Roster())
 	}
 	roster.Rotation = index.Rotation{}
 	roster.Sequence = computeRosterSequence(state.Roster.Sequence, false, time.Now())

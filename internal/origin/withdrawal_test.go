@@ -182,14 +182,10 @@ func TestUnconfirmedRosterRanksBelowEveryConfirmedChangeThatItMissed(t *testing.
 	}
 }
 
-func TestArchiveGetsTheRemovalOfTheLastMirrorAndNeverShowsItsPath(t *testing.T) {
+func TestArchiveGetsTheRemovalOfTheLastMirror(t *testing.T) {
 	t.Parallel()
 	s := startSwarm(t)
 	s.publishFiles(map[string]string{"a": "x"})
-	if state := s.readExportedState(); state.Roster.EncryptedArchivePath == "" ||
-		strings.Contains(string(state.Encode()), s.archiveDirectory) {
-		t.Errorf("expected an encrypted archive path, actual %q", state.Roster.EncryptedArchivePath)
-	}
 	_, err := s.changeRoster(RosterChange{RemoveMirrors: s.swarm.Roster.Mirrors})
 	testcheck.RequireNoError(t, err)
 	if mirrors := s.readExportedState().Roster.Mirrors; len(mirrors) > 0 {
