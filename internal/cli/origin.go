@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"runtime"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,7 +18,7 @@ import (
 
 func newInitCommand() *cobra.Command {
 	var config origin.InitConfig
-	var mirrorRates []string
+	var mirrorRates, replicas []string
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Create a swarm: its keys and its public swarm.toml",
@@ -26,6 +27,11 @@ func newInitCommand() *cobra.Command {
 			config.MirrorRates, err = parseMirrorRates(mirrorRates)
 			if err != nil {
 				return err
+			}
+			config.ReplicaURLs = map[string]string{}
+			for _, replica := range replicas {
+				address, proxyURL, _ := strings.Cut(replica, "=")
+				config.Replicas, config.ReplicaURLs[address] = append(config.Replicas, address), proxyURL
 			}
 			if _, err := origin.Init(config); err != nil {
 				return err
@@ -37,6 +43,10 @@ func newInitCommand() *cobra.Command {
 			for trackerIndex, address := range config.Trackers {
 				fmt.Fprintf(output, "%s is the key of tracker %s.\n",
 					origin.FormatTrackerKeyPath(directory, trackerIndex), address)
+			}
+			for replicaIndex, address := range config.Replicas {
+				fmt.Fprintf(output, "%s is the key of replica %s.\n",
+					origin.FormatReplicaKeyPath(directory, replicaIndex), address)
 			}
 			fmt.Fprintf(output, "%s signs generations: keep it here and back it up.\n",
 				filepath.Join(directory, origin.SigningKeyFileName))
@@ -50,6 +60,8 @@ func newInitCommand() *cobra.Command {
 	flags.StringVar(&config.Name, "name", "", "permanent `NAME` of the swarm")
 	flags.StringVar(&config.OriginURL, "origin", "", "`URL` at which peers reach the origin")
 	flags.StringArrayVar(&config.Trackers, "tracker", nil, "`HOST:PORT` of a voting tracker; give 1, 3 or 5")
+	flags.StringArrayVar(&replicas, "replica", nil,
+		"`HOST:PORT` of a replica, or HOST:PORT=URL with the https URL of a proxy in front of it; give 0, 2 or 4")
 	flags.StringArrayVar(&config.Mirrors, "mirror", nil, "`URL` of a static copy of the archive; repeatable")
 	flags.StringArrayVar(&mirrorRates, "mirror-rate", nil,
 		"`URL=RATE` limits what all peers together take from that mirror to speed up downloads; repeatable")

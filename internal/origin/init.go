@@ -38,7 +38,11 @@ type InitConfig struct {
 	OriginURL      string
 	// Trackers holds the HOST:PORT of each voting tracker.
 	Trackers []string
-	Mirrors  []string
+	// Replicas holds the HOST:PORT of each replica.
+	Replicas []string
+	// ReplicaURLs maps elements of Replicas to the https URL of a proxy.
+	ReplicaURLs map[string]string
+	Mirrors     []string
 	// MirrorRates maps elements of Mirrors to bytes per second.
 	MirrorRates map[string]int64
 }
@@ -46,6 +50,11 @@ type InitConfig struct {
 // FormatTrackerKeyPath returns the path at which [Init] writes the key of the tracker at trackerIndex.
 func FormatTrackerKeyPath(stateDirectory string, trackerIndex int) string {
 	return filepath.Join(stateDirectory, "trackers", fmt.Sprintf("%d.key", trackerIndex))
+}
+
+// FormatReplicaKeyPath returns the path at which [Init] writes the key of the replica at replicaIndex.
+func FormatReplicaKeyPath(stateDirectory string, replicaIndex int) string {
+	return filepath.Join(stateDirectory, "replicas", fmt.Sprintf("%d.key", replicaIndex))
 }
 
 // Init creates a swarm: its keys, its first signed state and its swarm file. It never replaces a key
@@ -72,9 +81,19 @@ func Init(config InitConfig) (*index.Swarm, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Only the signed roster has the rates, because earlier releases refuse a swarm file with unknown keys.
+	// Only the signed roster has the rates and the replicas, because earlier releases refuse a swarm file with
+	// unknown keys.
 	roster := swarm.Roster.Clone()
 	if err := applyServerChanges(&roster, RosterChange{MirrorRates: config.MirrorRates}); err != nil {
+		return nil, err
+	}
+	for replicaIndex, address := range config.Replicas {
+		key := index.GenerateKey()
+		keys[FormatReplicaKeyPath(directory, replicaIndex)] = key
+		roster.Replicas = append(roster.Replicas,
+			index.Replica{Address: address, PublicKey: index.DerivePublicKey(key), URL: config.ReplicaURLs[address]})
+	}
+	if err := roster.Validate(); err != nil {
 		return nil, err
 	}
 	if err := durable.MkdirAll(directory, 0o755); err != nil {
@@ -92,10 +111,10 @@ func Init(config InitConfig) (*index.Swarm, error) {
 	if err := durable.WriteFile(incompletePath, encodedSwarm, 0o644); err != nil {
 		return nil, err
 	}
-	if err := durable.MkdirAll(filepath.Dir(FormatTrackerKeyPath(directory, 0)), 0o700); err != nil {
-		return nil, err
-	}
 	for keyPath, key := range keys {
+		if err := durable.MkdirAll(filepath.Dir(keyPath), 0o700); err != nil {
+			return nil, err
+		}
 		if err := index.SaveKey(keyPath, key); err != nil {
 			return nil, err
 		}
@@ -114,7 +133,7 @@ func Init(config InitConfig) (*index.Swarm, error) {
 func checkNoSwarm(directory string) error {
 	names := []string{SwarmFileName}
 	if _, err := os.Lstat(filepath.Join(directory, incompleteSwarmFileName)); err != nil {
-		names = append(names, SigningKeyFileName, RootKeyFileName, "trackers")
+		names = append(names, SigningKeyFileName, RootKeyFileName, "trackers", "replicas")
 	}
 	for _, name := range names {
 		if _, err := os.Lstat(filepath.Join(directory, name)); !errors.Is(err, os.ErrNotExist) {

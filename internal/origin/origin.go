@@ -28,6 +28,7 @@ import (
 	"pkgswarm/internal/quorum"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/storage/store"
+	"pkgswarm/internal/transfer/contentserver"
 	"pkgswarm/internal/transfer/exchange"
 	"pkgswarm/internal/transfer/mirror"
 )
@@ -35,7 +36,7 @@ import (
 // Defaults of [Config].
 const (
 	DefaultRetainedGenerations = 28
-	DefaultMaxTransfers        = 256
+	DefaultMaxTransfers        = contentserver.DefaultMaxTransfers
 	DefaultScrubInterval       = 24 * time.Hour
 )
 
@@ -69,6 +70,7 @@ type origin struct {
 	proposer *quorum.Proposer
 	mirrors  *mirror.Pool
 	exchange *exchange.Exchange
+	server   *contentserver.Server
 	log      *publishLog
 	deltas   *deltabuild.Builder
 	// listenHost is the IP address of the HTTP listener.
@@ -186,6 +188,7 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 		ID: o.identity.ID(), Store: o.store, Logger: o.Logger, IsOrigin: true, Gossip: o.states,
 	})
 	o.exporter.Store, o.exporter.OnProgress = o.store, o.archiveMonitor.recordProgress
+	o.server = o.newContentServer()
 	if err := o.openDeltaBuilder(); err != nil {
 		return err
 	}
@@ -219,7 +222,7 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 		"generation", o.catalog.Generation())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, o.StateDirectory) })
-	group.Go(func() error { return o.serveHTTP(ctx, listener) })
+	group.Go(func() error { return o.server.Serve(ctx, listener) })
 	group.Go(func() error { return o.exchange.Run(ctx) })
 	loops := []func(context.Context){
 		o.runStateLoop, o.runSynchronizationLoop, o.runRosterLoop, o.runRemovalLoop,

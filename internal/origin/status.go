@@ -58,13 +58,11 @@ type statistics struct {
 	lostFiles           atomic.Pointer[LostFiles]
 	missingHashes       atomic.Pointer[map[index.Hash]bool]
 	// unrestoredHashes holds the contents that the last complete restore requested from every source and did not get.
-	unrestoredHashes    atomic.Pointer[map[index.Hash]bool]
-	httpBytes           atomic.Int64
-	refusedRequestCount atomic.Int64
-	publishCount        atomic.Int64
-	failedPublishCount  atomic.Int64
-	deltaCount          atomic.Int64
-	deltaSavedBytes     atomic.Int64
+	unrestoredHashes   atomic.Pointer[map[index.Hash]bool]
+	publishCount       atomic.Int64
+	failedPublishCount atomic.Int64
+	deltaCount         atomic.Int64
+	deltaSavedBytes    atomic.Int64
 }
 
 func (s *statistics) LostFiles() LostFiles { return *cmp.Or(s.lostFiles.Load(), &LostFiles{}) }
@@ -79,9 +77,9 @@ func (o *origin) buildStatus(context.Context, control.Empty, control.ProgressFun
 		RolloutPercent:        roster.RolloutPercent,
 		WithdrawnCount:        len(roster.Withdrawn),
 		StoreBytes:            o.store.UsedBytes(),
-		BytesUploaded:         exchangeStats.BytesUploaded + o.statistics.httpBytes.Load(),
+		BytesUploaded:         exchangeStats.BytesUploaded + o.server.SentBytes(),
 		NeighborCount:         exchangeStats.NeighborCount,
-		RefusedRequestTotal:   o.statistics.refusedRequestCount.Load(),
+		RefusedRequestTotal:   o.server.RefusedRequestCount(),
 		PublishTotal:          o.statistics.publishCount.Load(),
 		FailedPublishTotal:    o.statistics.failedPublishCount.Load(),
 		ConflictingGeneration: o.states.ConflictingGeneration(),

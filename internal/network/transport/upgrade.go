@@ -21,8 +21,7 @@ const (
 	maxUpgradedConnectionsPerSource = 256
 )
 
-const upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " +
-	SessionProtocol + "\r\n\r\n"
+const upgradeResponseFormat = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n"
 
 // upgradeTransport uses HTTP/1.1 only, which a custom DialContext implies.
 var upgradeTransport = &http.Transport{
@@ -36,31 +35,40 @@ var upgradeTransport = &http.Transport{
 // DialUpgrade opens a session with the origin at originURL through an HTTP
 // upgrade. The remote key is not checked, because every piece is verified.
 func DialUpgrade(ctx context.Context, identity *Identity, originURL string) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	socket, err := requestUpgrade(ctx, originURL)
-	if err != nil {
-		return nil, fmt.Errorf("open session with origin %s: %w", originURL, err)
-	}
-	return identity.Client(ctx, socket, SessionProtocol)
-}
-
-func requestUpgrade(ctx context.Context, originURL string) (net.Conn, error) {
 	sessionURL, err := url.JoinPath(originURL, index.SessionPath)
 	if err != nil {
 		return nil, err
 	}
+	conn, err := DialProtocolUpgrade(ctx, identity, sessionURL, SessionProtocol)
+	if err != nil {
+		return nil, fmt.Errorf("open session with origin %s: %w", originURL, err)
+	}
+	return conn, nil
+}
+
+// DialProtocolUpgrade connects to the [ProtocolUpgradeHandler] at handlerURL. The caller checks the remote key.
+func DialProtocolUpgrade(ctx context.Context, identity *Identity, handlerURL, protocol string) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	socket, err := requestUpgrade(ctx, handlerURL, protocol)
+	if err != nil {
+		return nil, err
+	}
+	return identity.Client(ctx, socket, protocol)
+}
+
+func requestUpgrade(ctx context.Context, handlerURL, protocol string) (net.Conn, error) {
 	var socket net.Conn
 	ctx = httptrace.WithClientTrace(
 		ctx,
 		&httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { socket = info.Conn }},
 	)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, sessionURL, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, handlerURL, nil)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Connection", "Upgrade")
-	request.Header.Set("Upgrade", SessionProtocol)
+	request.Header.Set("Upgrade", protocol)
 	response, err := upgradeTransport.RoundTrip(request)
 	if err != nil {
 		return nil, err
@@ -68,7 +76,7 @@ func requestUpgrade(ctx context.Context, originURL string) (net.Conn, error) {
 	stream, isUpgraded := response.Body.(io.ReadWriteCloser)
 	if !isUpgraded {
 		response.Body.Close()
-		return nil, fmt.Errorf("expected an upgrade to %s, received status %q", SessionProtocol, response.Status)
+		return nil, fmt.Errorf("expected an upgrade to %s, received status %q", protocol, response.Status)
 	}
 	return upgradedSocket{Conn: socket, stream: stream}, nil
 }
@@ -86,34 +94,39 @@ func (s upgradedSocket) NetConn() net.Conn { return s.Conn }
 // UpgradeHandler returns the handler for [index.SessionPath]. It passes each
 // session to onSession, which owns it. Above its connection limits it answers 503.
 func UpgradeHandler(identity *Identity, onSession func(*Conn)) http.Handler {
+	return ProtocolUpgradeHandler(identity, SessionProtocol, onSession)
+}
+
+// ProtocolUpgradeHandler is [UpgradeHandler] for any protocol.
+func ProtocolUpgradeHandler(identity *Identity, protocol string, onConn func(*Conn)) http.Handler {
 	connections := NewSourceLimiter(maxUpgradedConnections, maxUpgradedConnectionsPerSource)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !strings.EqualFold(request.Header.Get("Upgrade"), SessionProtocol) {
-			writer.Header().Set("Upgrade", SessionProtocol)
-			http.Error(writer, "expected header Upgrade: "+SessionProtocol, http.StatusUpgradeRequired)
+		if !strings.EqualFold(request.Header.Get("Upgrade"), protocol) {
+			writer.Header().Set("Upgrade", protocol)
+			http.Error(writer, "expected header Upgrade: "+protocol, http.StatusUpgradeRequired)
 			return
 		}
 		source, _ := netip.ParseAddrPort(request.RemoteAddr)
 		conn, err := connections.admitConnection(source.Addr().Unmap(), func() (*Conn, error) {
-			return acceptUpgrade(request.Context(), identity, writer)
+			return acceptUpgrade(request.Context(), identity, protocol, writer)
 		})
 		if err == nil {
-			onSession(conn)
+			onConn(conn)
 		} else if errors.Is(err, errConnectionLimit) {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		}
 	})
 }
 
-func acceptUpgrade(ctx context.Context, identity *Identity, writer http.ResponseWriter) (*Conn, error) {
+func acceptUpgrade(ctx context.Context, identity *Identity, protocol string, writer http.ResponseWriter) (*Conn, error) {
 	// The client sends nothing before it has read the response, so the server's read buffer is empty.
 	socket, _, err := http.NewResponseController(writer).Hijack()
 	if err != nil {
 		return nil, err
 	}
-	if _, err := io.WriteString(socket, upgradeResponse); err != nil {
+	if _, err := fmt.Fprintf(socket, upgradeResponseFormat, protocol); err != nil {
 		socket.Close()
 		return nil, err
 	}
-	return identity.Server(ctx, socket, SessionProtocol)
+	return identity.Server(ctx, socket, protocol)
 }
