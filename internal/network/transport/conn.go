@@ -115,9 +115,7 @@ func completeHandshake(ctx context.Context, tlsConn *tls.Conn, outbound bool) (c
 		return nil, fmt.Errorf("certificate key algorithm is %v, expected Ed25519", certificate.PublicKeyAlgorithm)
 	}
 	if state.NegotiatedProtocol == SessionProtocol {
-		if err := controlSocket(tlsConn, disablePacing); err != nil {
-			return nil, err
-		}
+		_ = controlSocket(tlsConn, disablePacing)
 	}
 	return &Conn{
 		Conn:       tlsConn,

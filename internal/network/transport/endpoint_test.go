@@ -102,7 +102,11 @@ func TestConnectRefusesAnotherPeerAtTheAddress(t *testing.T) {
 
 func TestPeerOnTheInternetDoesNotDialLoopback(t *testing.T) {
 	initiator, target := startEndpoint(t, false), startEndpoint(t, true)
-	initiator.trackerScope = ScopePublic
+	initiator.SetTrackerAddress(netip.MustParseAddr("203.0.113.1"))
+	// A listener on loopback that accepts the TCP connection has proved no tracker key.
+	socket, err := initiator.DialContext(t.Context(), "tcp", startServer(t, ServerConfig{}).address)
+	testcheck.RequireNoError(t, err)
+	defer socket.Close()
 	for _, target.contact.Reachable = range []bool{true, false} {
 		initiator.Connect(target.contact)
 		initiator.workers.Wait()

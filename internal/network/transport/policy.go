@@ -31,22 +31,28 @@ const (
 
 var (
 	carrierGradeNATPrefix = netip.MustParsePrefix("100.64.0.0/10")
+	// nat64Prefix precedes the public IPv4 address that a NAT64 gateway connects to (RFC 6052).
+	nat64Prefix = netip.MustParsePrefix("64:ff9b::/96")
 	// reservedPrefixes are not routable, or embed an IPv4 address of any scope.
 	reservedPrefixes = []netip.Prefix{
 		netip.MustParsePrefix("0.0.0.0/8"),
 		netip.MustParsePrefix("240.0.0.0/4"),
-		netip.MustParsePrefix("::/8"), // Includes IPv4-compatible and NAT64 addresses.
+		netip.MustParsePrefix("::/8"), // Includes IPv4-compatible and local-use NAT64 addresses.
 		netip.MustParsePrefix("2002::/16"),
 		netip.MustParsePrefix("fec0::/10"),
 	}
 )
 
 // ClassifyAddress returns the scope of address. An IPv4-mapped address has the scope of its IPv4 form.
+// A NAT64 address is public if its IPv4 form is, and otherwise invalid.
 func ClassifyAddress(address netip.Addr) Scope {
 	address = address.Unmap()
 	switch {
 	case address.IsLoopback():
 		return ScopeLoopback
+	case nat64Prefix.Contains(address) &&
+		ClassifyAddress(netip.AddrFrom4([4]byte(address.AsSlice()[12:]))) == ScopePublic:
+		return ScopePublic
 	case !address.IsGlobalUnicast(), address.Zone() != "", containsAddress(reservedPrefixes, address):
 		return ScopeInvalid
 	case address.IsPrivate(), carrierGradeNATPrefix.Contains(address):
@@ -93,7 +99,7 @@ func listInterfaceAddresses() []net.Addr {
 type addressPolicy struct {
 	// listenScope is the scope of the listening address; ScopeInvalid for a wildcard.
 	listenScope Scope
-	// trackerScope is the scope of the tracker address that was connected last; ScopeInvalid before that.
+	// trackerScope is the scope of the address at which a tracker last proved its key; ScopeInvalid before that.
 	trackerScope     Scope
 	isOnLocalNetwork func(netip.Addr) bool
 	// lanOnly excludes everything outside the local networks.

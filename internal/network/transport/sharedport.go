@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -21,10 +22,11 @@ func listenOnSharedPort(address string) (net.Listener, error) {
 		return nil, err
 	}
 	if err := controlSyscallConn(listener.(*net.TCPListener), func(descriptor int) error {
-		return errors.Join(enablePortSharing(descriptor), disablePacing(descriptor))
+		_ = disablePacing(descriptor)
+		return enablePortSharing(descriptor)
 	}); err != nil {
 		listener.Close()
-		return nil, fmt.Errorf("set SO_REUSEPORT and TCP_CONGESTION on %s: %w", address, err)
+		return nil, fmt.Errorf("set SO_REUSEPORT on %s: %w", address, err)
 	}
 	return listener, nil
 }
@@ -54,11 +56,11 @@ func (e *Endpoint) newBoundDialer(sourcePort uint16) *net.Dialer {
 		source.IP = e.address.Addr().AsSlice()
 	}
 	dialer.Control = func(_, _ string, rawConn syscall.RawConn) error {
-		err := controlRawConn(rawConn, disablePacing)
-		if err == nil && sourcePort != 0 {
-			err = controlRawConn(rawConn, prepareSharedPortDial)
+		_ = controlRawConn(rawConn, disablePacing)
+		if sourcePort == 0 {
+			return nil
 		}
-		return err
+		return controlRawConn(rawConn, prepareSharedPortDial)
 	}
 	if sourcePort != 0 || source.IP != nil && !source.IP.IsLoopback() {
 		dialer.LocalAddr = source
@@ -75,13 +77,15 @@ func (e *Endpoint) DialContext(ctx context.Context, network, address string) (ne
 	if isSourceError(err) {
 		socket, err = newDialer().DialContext(ctx, network, address)
 	}
-	if err != nil {
-		return nil, err
-	}
+	return socket, err
+}
+
+// SetTrackerAddress records the address at which a tracker has proved its roster key.
+// A private or loopback address permits dials to peers of that scope.
+func (e *Endpoint) SetTrackerAddress(address netip.Addr) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.trackerScope = ClassifyAddress(convertAddress(socket.RemoteAddr()).Addr())
-	return socket, nil
+	e.trackerScope = ClassifyAddress(address)
 }
 
 func isSourceError(err error) bool {

@@ -84,10 +84,11 @@ func (c *Conn) IsOnLAN() bool {
 	return !c.isPunched && c.MinRoundTrip() <= maxLANRoundTrip && !address.IsLoopback() && IsOnLocalNetwork(address)
 }
 
-// disablePacing selects Reno, which every kernel permits. The scheduler controls
+// disablePacing selects Reno. The scheduler controls
 // the uplink for all sessions together, and BBR would slow each short burst to the
 // average rate of its session. A connection that was established with BBR keeps its
 // timer for each packet, so the call has its full effect only before connect or accept.
+// It fails if net.ipv4.tcp_allowed_congestion_control omits Reno. That costs only speed, so callers continue.
 func disablePacing(descriptor int) error {
 	return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
 }

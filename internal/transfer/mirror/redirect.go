@@ -34,6 +34,16 @@ func (c *client) newDialer(minScope transport.Scope) *net.Dialer {
 	}
 }
 
+// classifySender returns the narrowest scope to which a server at address may redirect. A routed address
+// without a scope, such as one of 6to4 or of a local NAT64 prefix, may belong to any public host.
+func (c *client) classifySender(address netip.Addr) transport.Scope {
+	scope := c.classify(address)
+	if scope == transport.ScopeInvalid && address.IsGlobalUnicast() {
+		return transport.ScopePublic
+	}
+	return scope
+}
+
 // resolveScopes returns the widest and the narrowest scope of the host of a proxied
 // request. Behind a proxy, public names often have no local DNS record.
 func (c *client) resolveScopes(request *http.Request) (maxScope, minScope transport.Scope) {
@@ -47,7 +57,7 @@ func (c *client) resolveScopes(request *http.Request) (maxScope, minScope transp
 	}
 	maxScope, minScope = transport.ScopeInvalid, transport.ScopePublic
 	for _, address := range addresses {
-		maxScope, minScope = max(maxScope, c.classify(address)), min(minScope, c.classify(address))
+		maxScope, minScope = max(maxScope, c.classifySender(address)), min(minScope, c.classify(address))
 	}
 	return maxScope, minScope
 }
@@ -87,7 +97,7 @@ func (r *redirectChain) sendInScope(request *http.Request) (*http.Response, erro
 	}
 	if proxyURL == nil {
 		trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-			r.minScope = c.classify(info.Conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
+			r.minScope = c.classifySender(info.Conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
 		}}
 		return c.transports[r.minScope].RoundTrip(
 			request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))

@@ -50,3 +50,14 @@ func TestRedirectNeverReachesNarrowerScope(t *testing.T) {
 		}
 	}
 }
+
+func TestServerAtARoutedAddressWithoutAScopeRedirectsOnlyToPublicAddresses(t *testing.T) {
+	c := newClient(defaultStallTimeout, transport.ClassifyAddress, http.ProxyURL(nil))
+	for _, address := range []string{
+		"64:ff9b::198.51.100.7", "64:ff9b::10.0.0.1", "64:ff9b:1::198.51.100.7", "2002:c633:6407::1", "240.0.0.1",
+	} {
+		if actual := c.classifySender(netip.MustParseAddr(address)); actual != transport.ScopePublic {
+			t.Errorf("%s: expected scope %d, actual %d", address, transport.ScopePublic, actual)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -47,6 +48,9 @@ type Config struct {
 	// DialContext opens the TCP connection. Hole punching requires one that dials
 	// from the listening port. If it is nil, any port is used.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// OnAuthenticated, if not nil, receives the address at which a tracker has proved its key.
+	// It may be called concurrently.
+	OnAuthenticated func(netip.Addr)
 	// Region selects the trackers to prefer. It may be empty.
 	Region  string
 	Sharing Sharing

@@ -126,12 +126,18 @@ func (c *Client) dialAddress(
 		return nil, err
 	}
 	conn, err := c.config.Identity.Client(ctx, socket, trackerwire.ClientProtocol)
-	if err == nil && !expectedKey.Equal(conn.RemoteKey()) {
+	if err != nil {
+		return nil, err
+	}
+	if !expectedKey.Equal(conn.RemoteKey()) {
 		conn.Close()
 		return nil, fmt.Errorf("%w: expected key %x, actual %x",
 			transport.ErrUnexpectedIdentity, expectedKey, conn.RemoteKey())
 	}
-	return conn, err
+	if c.config.OnAuthenticated != nil {
+		c.config.OnAuthenticated(conn.RemoteAddrPort().Addr())
+	}
+	return conn, nil
 }
 
 // findPublicIPv6Address returns an invalid address if the host has none or cannot list its interfaces.

@@ -59,3 +59,36 @@ func TestFirstMessageMayTakeLongerThanTheDialTimeout(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	conn.stream.Close()
 }
+
+func TestTrackerAddressIsReportedOnlyAfterTheTrackerProvesItsKey(t *testing.T) {
+	trackerIdentity, err := transport.NewIdentity()
+	testcheck.RequireNoError(t, err)
+	clientIdentity, err := transport.NewIdentity()
+	testcheck.RequireNoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testcheck.RequireNoError(t, err)
+	var server sync.WaitGroup
+	t.Cleanup(server.Wait)
+	server.Go(func() {
+		_ = transport.Serve(t.Context(), listener, transport.ServerConfig{
+			Identity: trackerIdentity, Protocols: []string{trackerwire.ClientProtocol},
+			Logger: slog.New(slog.DiscardHandler), Handle: func(conn *transport.Conn) { conn.Close() },
+		})
+	})
+	var actual []netip.Addr
+	client := New(Config{
+		Identity: clientIdentity, OnAuthenticated: func(address netip.Addr) { actual = append(actual, address) },
+	})
+
+	_, err = client.dialAddress(t.Context(), listener.Addr().String(), clientIdentity.PublicKey())
+	testcheck.RequireError(t, err, transport.ErrUnexpectedIdentity)
+	if len(actual) > 0 {
+		t.Fatalf("listener with another key: expected no reported address, actual %v", actual)
+	}
+	conn, err := client.dialAddress(t.Context(), listener.Addr().String(), trackerIdentity.PublicKey())
+	testcheck.RequireNoError(t, err)
+	conn.Close()
+	if expected := []netip.Addr{netip.MustParseAddr("127.0.0.1")}; !slices.Equal(actual, expected) {
+		t.Errorf("listener with the roster's key: expected addresses %v, actual %v", expected, actual)
+	}
+}
