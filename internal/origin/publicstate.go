@@ -76,7 +76,7 @@ func (d *stateDirectory) queryServers(
 	}
 	mirrors := mirror.NewPool(mirror.Options{Logger: logger})
 	defer mirrors.Close()
-	mirrors.SetServers(roster.Mirrors, "")
+	mirrors.SetServers(roster.Mirrors, nil)
 	mirrors.FetchStates(ctx, func(encodedState []byte) {
 		public.mutex.Lock()
 		defer public.mutex.Unlock()

@@ -290,7 +290,9 @@ func (o *origin) restoreFromTrackers(ctx context.Context, _ []index.Location) er
 func (o *origin) restoreFromMirrors(ctx context.Context, missing []index.Location) error {
 	return o.restoreEach(ctx, missing, func(location index.Location) error {
 		return o.restoreBlob(location.Blob, func(file *store.File) error {
-			return o.mirrors.FetchPieces(ctx, mirror.Mirrors, location, file, 0, location.PieceCount(), nil)
+			return o.mirrors.FetchPieces(ctx, mirror.Request{
+				Source: mirror.Mirrors, Location: location, File: file, PieceCount: location.PieceCount(),
+			})
 		})
 	})
 }

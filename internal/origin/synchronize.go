@@ -64,7 +64,7 @@ func (o *origin) adoptState(state *index.SignedState) error {
 	o.adoptionMutex.Lock()
 	defer o.adoptionMutex.Unlock()
 	roster := o.states.Roster()
-	o.mirrors.SetServers(roster.Mirrors, "")
+	o.mirrors.SetServers(roster.Mirrors, nil)
 	o.exchange.NotifyStateChanged()
 	return errors.Join(err, o.store.Withdraw(roster.Withdrawn))
 }

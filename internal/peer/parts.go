@@ -113,7 +113,7 @@ func (p *peer) refetchEntry(ctx context.Context, entry index.Entry) error {
 // newTemporaryPool returns a pool whose mirrors are serverURLs. The caller closes it.
 func (p *peer) newTemporaryPool(serverURLs []string) *mirror.Pool {
 	pool := mirror.NewPool(mirror.Options{Logger: p.logger})
-	pool.SetServers(serverURLs, "")
+	pool.SetServers(serverURLs, nil)
 	return pool
 }
 

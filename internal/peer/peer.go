@@ -197,7 +197,11 @@ func (p *peer) createNetworkComponents() error {
 	if err != nil {
 		return err
 	}
-	p.servers = mirror.NewPool(mirror.Options{Logger: p.logger, OnMirrorReachability: p.heads.SetMirrorsReachable})
+	var suites suiteCache
+	p.servers = mirror.NewPool(mirror.Options{
+		Logger: p.logger, OnMirrorReachability: p.heads.SetMirrorsReachable,
+		ListSuites: func() []mirror.Suite { return suites.getSuites(p.switcher.Newest()) },
+	})
 	p.exchange = exchange.New(exchange.Config{
 		ID: identity.ID(), Store: p.store, Logger: p.logger, Servers: p.servers,
 		ForbidsOriginSession: p.config.Sharing == SharingLAN,
@@ -220,6 +224,7 @@ func (p *peer) createNetworkComponents() error {
 	p.tracker = trackerclient.New(trackerclient.Config{
 		Identity: identity, ListenPort: p.endpoint.Port(), DialContext: p.endpoint.DialContext,
 		Region: p.config.Region, Sharing: announcedSharing[p.selectSharing()], Logger: p.logger,
+		OnAuthenticated:  p.endpoint.SetTrackerAddress,
 		StateVersion:     p.states.StateVersion,
 		States:           p.states,
 		Generation:       p.catalog.Generation,

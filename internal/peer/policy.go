@@ -33,7 +33,7 @@ func (p *peer) applyPolicy() {
 		p.policy.isApplied = true
 		p.policy.appliedRoster = version
 		p.policy.appliedWithdrawn = roster.Withdrawn
-		p.servers.SetServers(roster.Mirrors, roster.OriginURL)
+		p.servers.SetServers(roster.Mirrors, []string{roster.OriginURL})
 		p.servers.SetMirrorRates(roster.MirrorRates)
 		p.tracker.SetTrackers(roster.Trackers)
 		if err := p.store.Withdraw(roster.Withdrawn); err != nil {

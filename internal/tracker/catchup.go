@@ -29,11 +29,11 @@ func (s *server) mergeMirrorStates(ctx context.Context, roster index.Roster) {
 	defer cancel()
 	mirrors := mirror.NewPool(mirror.Options{Logger: s.logger})
 	defer mirrors.Close()
-	originURL := ""
+	var contentServerURLs []string
 	if len(roster.Voters()) == 1 {
-		originURL = roster.OriginURL
+		contentServerURLs = []string{roster.OriginURL}
 	}
-	mirrors.SetServers(roster.Mirrors, originURL)
+	mirrors.SetServers(roster.Mirrors, contentServerURLs)
 	mirrors.FetchStates(ctx, func(encodedState []byte) {
 		if err := s.voter.MergeState(encodedState); err != nil {
 			s.logger.Debug("state of a mirror was not merged", "error", err)

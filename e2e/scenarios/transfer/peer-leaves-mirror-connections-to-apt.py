@@ -5,7 +5,6 @@ Trigger: the mirror's nginx allows 4 connections for each address, and also serv
 "apt-get update" runs while "apt-get download" fetches packages through the peer.
 Expected: the update succeeds. The control runs the same commands with stock apt.
 """
-# intermittent-failure: InRelease 503
 
 from lib import IS_CONTROL
 

@@ -29,6 +29,9 @@ type Location struct {
 	// Generation is the generation that first published the content, or zero if
 	// unknown. A mirror on an earlier generation does not have it.
 	Generation uint64
+	// MayHaveLaterPath is set if the content has had several paths or entries,
+	// of which one may have been published after Generation.
+	MayHaveLaterPath bool
 	// IsRetired is set for a file that is at none of its paths any more. Mirrors have usually deleted it.
 	IsRetired bool
 }

@@ -204,6 +204,7 @@ func (r Reader) LocateKey(key index.BlobKey) (index.Location, bool, error) {
 		location.Paths = paths[:min(len(paths), maxLocationPathCount)]
 	}
 	if location.Key != 0 {
+		location.MayHaveLaterPath = len(live.Paths)+len(retired.Paths) > 1
 		location.Paths = append(location.Paths, index.FormatObjectPath(location.SHA256))
 		return location, true, nil
 	}

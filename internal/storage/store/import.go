@@ -125,21 +125,6 @@ func (f *File) WriteAll(content io.Reader) error {
 	}))
 }
 
-// ReserveCopy reserves space, until release is called, for a [File.WriteAll] that runs beside another one.
-// It evicts nothing, and returns [ErrNoSpace] if the copy would exceed a limit.
-func (f *File) ReserveCopy() (release func(), err error) {
-	s, size := f.entry.store, f.entry.blob.Size
-	if _, err := s.reserveSpace(index.Blob{Size: size}, modeReserve); errors.Is(err, errNeedsEviction) {
-		return nil, ErrNoSpace
-	} else if err != nil {
-		return nil, err
-	}
-	return func() {
-		s.reservedBytes.Add(-computeDiskUsage(size))
-		s.unwrittenBytes.Add(-size)
-	}, nil
-}
-
 // Batch imports content whose hash is not known in advance, and makes it durable
 // with shared syncs. Its blobs are not evicted or collected until [Batch.Release].
 type Batch struct {

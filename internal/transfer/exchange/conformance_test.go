@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 
@@ -36,7 +37,7 @@ func TestEffectsKeepTheirContract(t *testing.T) {
 		for range scenario.PeerCount {
 			peer := startNode(t, false, sessionURL)
 			peer.runOnLoop(func() { attach(peer.scheduler) })
-			peer.config.Servers.SetServers(mirrorURLs, originURL)
+			peer.config.Servers.SetServers(mirrorURLs, strings.Fields(originURL))
 			peer.SetTrackerConnected(false)
 			for _, other := range peers {
 				peer.AddSession(peer.dialNode(t, other))

@@ -203,7 +203,7 @@ func checkCorruptPiece(t *testing.T, pieceSize int) {
 	_, err := conn.Write(appendPieceFrame(nil, pieceID{blob.Key, 0}, make([]byte, pieceSize)))
 	testcheck.RequireNoError(t, err)
 	testcheck.WaitUntil(t, "the sender is banned", func() bool { return node.Stats().BannedCount == 1 })
-	node.config.Servers.SetServers([]string{server.URL}, "")
+	node.config.Servers.SetServers([]string{server.URL}, nil)
 	node.SetTrackerConnected(false)
 }
 

@@ -11,6 +11,7 @@ import (
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire"
 	"pkgswarm/internal/format/wire/sessionpb"
 	"pkgswarm/internal/network/transport"
 )
@@ -81,7 +82,7 @@ func (e *Exchange) markSessionStale(s *session) {
 func (e *Exchange) attachGossip(s *session, message *sessionpb.Message) {
 	if s.gossip.isStale {
 		s.gossip.isStale = false
-		message.ListenPort = uint32(e.gossip.listenPort)
+		message.ListenPort, message.ProtocolVersion = uint32(e.gossip.listenPort), wire.ProtocolVersion
 		if e.config.Gossip != nil {
 			message.StateVersion = e.config.Gossip.Version()
 			message.IsStateCurrent = e.config.IsStateCurrent != nil && e.config.IsStateCurrent()

@@ -27,7 +27,7 @@ func TestCanceledFetchesReleaseTheirServerRequests(t *testing.T) {
 	}))
 	t.Cleanup(server.Close)
 	node := startNode(t, false, "")
-	node.config.Servers.SetServers([]string{server.URL}, "")
+	node.config.Servers.SetServers([]string{server.URL}, nil)
 	node.SetTrackerConnected(false)
 	for fetchIndex := range canceledCount {
 		blob := storetest.GenerateBlob(index.BlobKey(1+fetchIndex), 1000+fetchIndex)

@@ -23,7 +23,7 @@ func TestMissOfARetiredFileMarksNoMirrorStale(t *testing.T) {
 		t.Cleanup(server.Close)
 		node, blobs := startNode(t, false, ""), generateBlobs(2, 1000)
 		// Without an origin, no mirror counts as stale.
-		node.config.Servers.SetServers([]string{server.URL}, startServer(t, blobs, nil))
+		node.config.Servers.SetServers([]string{server.URL}, []string{startServer(t, blobs, nil)})
 		for blobIndex, path := range []string{"retired", "live"} {
 			file, err := node.config.Store.Acquire(blobs[blobIndex].Blob)
 			testcheck.RequireNoError(t, err)
@@ -31,7 +31,8 @@ func TestMissOfARetiredFileMarksNoMirrorStale(t *testing.T) {
 				Blob: blobs[blobIndex].Blob, Paths: []string{path}, Generation: 7, IsRetired: path == "retired",
 			}}
 			request := &scheduler.ServerRequest{UsesSpareCapacity: usesSpareCapacity, PieceCount: 1}
-			if err := node.fetchFromServer(t.Context(), d, request); !errors.Is(err, mirror.ErrNotFound) {
+			err = node.config.Servers.FetchPieces(t.Context(), node.buildPoolRequest(d, request))
+			if !errors.Is(err, mirror.ErrNotFound) {
 				t.Errorf("%s: expected %v, actual %v", path, mirror.ErrNotFound, err)
 			}
 			file.Release()

@@ -38,7 +38,7 @@ func startServer(t *testing.T, blobs []storetest.Blob, beforeResponse func(*http
 // startLoneNode returns a node whose only source is the mirror at mirrorURL.
 func startLoneNode(t *testing.T, mirrorURL string) *testNode {
 	node := startNode(t, false, "")
-	node.config.Servers.SetServers([]string{mirrorURL}, "")
+	node.config.Servers.SetServers([]string{mirrorURL}, nil)
 	node.SetTrackerConnected(false)
 	return node
 }

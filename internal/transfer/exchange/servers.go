@@ -1,7 +1,6 @@
 package exchange
 
 import (
-	"context"
 	"errors"
 	"slices"
 
@@ -10,47 +9,39 @@ import (
 	"pkgswarm/internal/transfer/scheduler"
 )
 
+// buildPoolRequest translates a request of the scheduler for d.
+func (e *Exchange) buildPoolRequest(d *download, request *scheduler.ServerRequest) mirror.Request {
+	poolRequest := mirror.Request{
+		Source: mirror.Mirrors, Location: d.location, File: d.file,
+		FirstPiece: request.FirstPiece, PieceCount: request.PieceCount,
+		OnPiece: func(pieceIndex int) {
+			e.postEvent(func() { e.scheduler.HandleServerPiece(request, pieceIndex) })
+		},
+		// A waiter that permits plain HTTP would reveal the file's name by its own download.
+		RequiresTLS: len(d.waiters) > 0 &&
+			!slices.ContainsFunc(d.waiters, func(w *waiter) bool { return !w.requiresTLS }),
+		UsesSpareCapacity: request.UsesSpareCapacity,
+		IsInterruptible:   true,
+		IgnoresMisses:     request.IsRetry || (request.UsesSpareCapacity && d.location.IsRetired),
+	}
+	if request.FromOrigin {
+		poolRequest.Source = mirror.ContentServers
+	}
+	return poolRequest
+}
+
 func (e effects) FetchFromServer(request *scheduler.ServerRequest) {
 	d := e.downloads[request.Key]
-	ctx := mirror.AllowInterruption(d.ctx)
-	// A waiter that permits plain HTTP would reveal the file's name by its own download.
-	if len(d.waiters) > 0 && !slices.ContainsFunc(d.waiters, func(w *waiter) bool { return !w.requiresTLS }) {
-		ctx = mirror.RequireTLS(ctx)
-	}
-	if request.UsesSpareCapacity {
-		ctx = mirror.UseSpareCapacity(ctx)
-	}
+	poolRequest := e.buildPoolRequest(d, request)
 	e.stats.ServerTransferCount++
 	e.workers.Go(func() {
-		err := d.useFile(func() error { return e.fetchFromServer(ctx, d, request) })
-		if err != nil && ctx.Err() == nil {
+		err := d.useFile(func() error { return e.config.Servers.FetchPieces(d.ctx, poolRequest) })
+		if err != nil && d.ctx.Err() == nil {
 			e.config.Logger.Debug("server request failed",
 				"paths", d.location.Paths, "from_origin", request.FromOrigin, "error", err)
 		}
 		e.postEvent(func() { e.finishServerRequest(d, request, err) })
 	})
-}
-
-func (e *Exchange) fetchFromServer(ctx context.Context, d *download, request *scheduler.ServerRequest) error {
-	source := mirror.Mirrors
-	if request.FromOrigin {
-		source = mirror.Origin
-	}
-	onPiece := func(pieceIndex int) {
-		e.postEvent(func() {
-			if request.UsesSpareCapacity {
-				_, length := d.location.PieceRange(pieceIndex)
-				e.stats.BytesFromSpareMirrors += int64(length)
-			}
-			e.scheduler.HandleServerPiece(request, pieceIndex)
-		})
-	}
-	location := d.location
-	if request.IsRetry || (request.UsesSpareCapacity && location.IsRetired) {
-		// Without a generation, the pool asks the mirrors that it assumes to be stale too, and a miss marks none.
-		location.Generation = 0
-	}
-	return e.config.Servers.FetchPieces(ctx, source, location, d.file, request.FirstPiece, request.PieceCount, onPiece)
 }
 
 func (e *Exchange) finishServerRequest(d *download, request *scheduler.ServerRequest, err error) {
@@ -95,7 +86,7 @@ func (e *Exchange) reportServerBytes() {
 
 func (e *Exchange) countServerBytes() int64 {
 	if servers := e.config.Servers; servers != nil {
-		return servers.BytesReceived(mirror.Mirrors) + servers.BytesReceived(mirror.Origin)
+		return servers.BytesReceived(mirror.Mirrors) + servers.BytesReceived(mirror.ContentServers)
 	}
 	return 0
 }

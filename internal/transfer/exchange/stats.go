@@ -93,8 +93,9 @@ func (e *Exchange) Stats() Stats {
 	stats.BytesUploaded = e.bytesUploaded.Load()
 	stats.BannedCount = e.bans.countBanned()
 	if e.config.Servers != nil {
+		stats.BytesFromSpareMirrors = e.config.Servers.SpareBytesReceived()
 		stats.BytesFromMirrors += e.config.Servers.BytesReceived(mirror.Mirrors)
-		stats.BytesFromOrigin += e.config.Servers.BytesReceived(mirror.Origin)
+		stats.BytesFromOrigin += e.config.Servers.BytesReceived(mirror.ContentServers)
 	}
 	return stats
 }

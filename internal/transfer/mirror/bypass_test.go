@@ -33,7 +33,7 @@ func TestHangingMirrorsCostAnUpgradeLessThanTwoTimeouts(t *testing.T) {
 							blob, startTime := f.publishBlob(largeSize), time.Now()
 							checkError(t, blob.fetchAll(Mirrors), ErrUnavailable)
 							mirrorTime += time.Since(startTime)
-							checkError(t, blob.fetchAll(Origin), nil)
+							checkError(t, blob.fetchAll(ContentServers), nil)
 							time.Sleep(minBackoff * 2)
 						}
 						t.Logf("time spent on mirrors: %v", mirrorTime)
@@ -68,7 +68,7 @@ func TestStalledMirrorIsAskedAgainOnceTheOriginFails(t *testing.T) {
 		f.pool.recordStall(f.pool.listServers(Mirrors)[0])
 		blob := f.publishBlob(largeSize)
 		checkError(t, blob.fetchAll(Mirrors), ErrUnavailable)
-		checkError(t, blob.fetchAll(Origin), ErrNotFound)
+		checkError(t, blob.fetchAll(ContentServers), ErrNotFound)
 		checkError(t, blob.fetchAll(Mirrors), nil)
 	})
 }

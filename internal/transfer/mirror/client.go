@@ -10,10 +10,12 @@ import (
 	"net/netip"
 	"net/url"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"pkgswarm/internal/concurrency/progress"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
 )
@@ -135,26 +137,55 @@ type response struct {
 	progressBytes  int
 	waitDuration   time.Duration
 	onRead         func(byteCount int) // optional
-	readErr        error               // result of the last Read
 	readDuration   time.Duration       // of the last Read
+}
+
+// httpRequest is one request, with the rules for its redirects and its response.
+type httpRequest struct {
+	method, url  string
+	header       http.Header
+	stallTimeout time.Duration
+	requiresTLS  bool
+}
+
+// newPrefixRequest returns a request for the first length bytes of fileURL.
+func newPrefixRequest(fileURL string, length int64, stallTimeout time.Duration) httpRequest {
+	header := http.Header{"Range": {fmt.Sprintf("bytes=0-%d", length-1)}}
+	return httpRequest{method: http.MethodGet, url: fileURL, header: header, stallTimeout: stallTimeout}
+}
+
+// fetchContent is like fetchBody for a whole body of at most sizeLimit bytes.
+func (c *client) fetchContent(ctx context.Context, request httpRequest, sizeLimit int64) ([]byte, error) {
+	content, err := c.fetchBody(ctx, request, sizeLimit+1)
+	if int64(len(content)) > sizeLimit {
+		return nil, fmt.Errorf("the body exceeds the size limit of %d bytes", sizeLimit)
+	}
+	return content, err
+}
+
+// fetchBody returns the first length bytes of a response that caches must revalidate.
+func (c *client) fetchBody(ctx context.Context, request httpRequest, length int64) ([]byte, error) {
+	request.header.Set("Cache-Control", "max-age=0")
+	response, err := c.sendRequest(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Close()
+	return io.ReadAll(io.LimitReader(progress.NewReader(ctx, response), length))
 }
 
 // sendRequest returns a response with status 200 or 206, or else ErrNotFound, a
 // *statusError or a transport error.
-func (c *client) sendRequest(
-	ctx context.Context,
-	method, fileURL string,
-	header http.Header,
-	stallTimeout time.Duration,
-) (*response, error) {
+func (c *client) sendRequest(ctx context.Context, request httpRequest) (*response, error) {
 	ctx, cancel := c.newRequestContext(ctx)
-	r := c.newResponse(stallTimeout, cancel)
-	request, err := http.NewRequestWithContext(ctx, method, fileURL, nil)
+	r := c.newResponse(request.stallTimeout, cancel)
+	outgoing, err := http.NewRequestWithContext(ctx, request.method, request.url, nil)
 	if err == nil {
-		request.Header = header
-		header.Set("User-Agent", "pkgswarm")
-		r.stallTimer.Reset(stallTimeout)
-		r.Response, err = (&http.Client{Transport: &redirectChain{client: c}}).Do(request)
+		outgoing.Header = request.header
+		outgoing.Header.Set("User-Agent", "pkgswarm")
+		r.stallTimer.Reset(request.stallTimeout)
+		chain := &redirectChain{client: c, requiresTLS: request.requiresTLS}
+		r.Response, err = (&http.Client{Transport: chain}).Do(outgoing)
 		r.stallTimer.Stop()
 	}
 	if err != nil {
@@ -220,7 +251,6 @@ func (r *response) Read(buffer []byte) (int, error) {
 	if hasProgressed {
 		r.progressBytes, r.waitDuration = 0, 0
 	}
-	r.readErr = err
 	if r.onRead != nil {
 		r.onRead(byteCount)
 	}
@@ -260,4 +290,36 @@ func parseContentRange(value string) (offset, size int64, err error) {
 		}
 	}
 	return 0, 0, fmt.Errorf("invalid Content-Range %.64q", value)
+}
+
+// checkRange checks that the response is a whole file of expectedSize, or its part from expectedOffset.
+func (r *response) checkRange(expectedOffset, expectedSize int64) error {
+	if r.StatusCode == http.StatusOK {
+		return r.checkSize(r.ContentLength, expectedSize)
+	}
+	offset, size, err := parseContentRange(r.Header.Get("Content-Range"))
+	if err != nil {
+		return err
+	}
+	if offset != expectedOffset {
+		return fmt.Errorf("expected a range from offset %d, actual %d", expectedOffset, offset)
+	}
+	return r.checkSize(size, expectedSize)
+}
+
+// checkSize accepts a negative actualSize, which means unknown.
+func (r *response) checkSize(actualSize, expectedSize int64) error {
+	if actualSize >= 0 && actualSize != expectedSize {
+		return r.describeMismatch(fmt.Errorf("expected %d bytes, actual %d", expectedSize, actualSize))
+	}
+	return nil
+}
+
+// describeMismatch wraps errWrongContent, unless the response is the page of a
+// captive portal or proxy, which says nothing about the files of the server.
+func (r *response) describeMismatch(cause error) error {
+	if strings.HasPrefix(r.Header.Get("Content-Type"), "text/html") {
+		return fmt.Errorf("unexpected HTML page: %w", cause)
+	}
+	return fmt.Errorf("%w: %w", errWrongContent, cause)
 }

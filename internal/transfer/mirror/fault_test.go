@@ -67,7 +67,7 @@ func TestNoFaultCostsATimeoutOnEachMirrorWhileTheOriginWorks(t *testing.T) {
 						f.startMirrors(f.startServer(f).url, slices.Repeat([]http.Handler{faulty}, mirrorCount)...)
 						for range bypassStallCount + 1 {
 							if blob := f.publishBlob(size); blob.fetchAll(Mirrors) != nil {
-								checkError(t, blob.fetchAll(Origin), nil)
+								checkError(t, blob.fetchAll(ContentServers), nil)
 							}
 							for _, mirror := range f.pool.listServers(Mirrors) {
 								f.pool.updateServers(func() { mirror.retryTime = time.Time{} })

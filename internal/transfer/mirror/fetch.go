@@ -1,113 +1,61 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
+	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"pkgswarm/internal/format/index"
-	"pkgswarm/internal/storage/store"
 )
 
-// probeTimeoutDivisor makes the timeout of a probe a fraction of the stall
-// timeout, so that one hanging mirror delays the fallback to the origin only briefly.
-const probeTimeoutDivisor = 4
-
-// fetch is the state of one FetchPieces call.
+// fetch is the state of one FetchPieces call. It decides which server is asked next, and under which limits.
 type fetch struct {
-	pool     *Pool
-	source   Source
-	location index.Location
-	file     *store.File
-	onPiece  func(pieceIndex int)
-	// isInterruptible is set by [AllowInterruption].
-	isInterruptible bool
+	Request
+	pool *Pool
 
-	nextPiece int // first piece of the range that was not passed to onPiece
+	nextPiece int // first piece of the range that was not passed to OnPiece
 	endPiece  int
 
 	unlockGeneration  func()
 	unlockPieceHashes func()
 
-	resumable           []*server // servers that failed after progress, or were slow
-	usedReplacements    []*server // servers that have replaced another after a dry run
-	discardedBytes      int64     // received by ended transfers without the piece hash list
-	hasStalled          bool      // a transfer stalled
+	// staged holds the bytes that have arrived without the piece hash list, or is nil.
+	staged *stagedFile
+	// requiresOneServer is set once a staged file with bytes of several servers has failed its verification.
+	requiresOneServer bool
+	// keepsServer is set once a change of server has restarted the staged file. A slow one is then not replaced.
+	keepsServer bool
+	// askedServers have sent content, or were chosen to replace a slow server.
+	askedServers    []*server
+	unverifiedBytes byteCounter
+
+	resumable           []resumableServer
+	hasStalled          bool // a transfer stalled
 	failures            []string
 	hasTransientFailure bool
 	hasBusyServer       bool
 	hasPlainHTTPServer  bool
 }
 
-// FetchPieces stores pieceCount pieces, from firstPiece, in file. It first gets the
-// piece hash list if file lacks it, and tries every server of source until one
-// succeeds. It does not commit the file.
-//
-// onPiece, if not nil, is called on the caller's goroutine once for each piece of
-// the range, in order, when that piece is stored, even if it was stored before.
-// Pieces outside the range may be stored too, without a call.
-//
-// If no server delivers, the error wraps [ErrUnavailable], and possibly
-// [ErrNotFound]. Errors of the store and of ctx are returned as they are.
-func (p *Pool) FetchPieces(
-	ctx context.Context,
-	source Source,
-	location index.Location,
-	file *store.File,
-	firstPiece, pieceCount int,
-	onPiece func(pieceIndex int),
-) (err error) {
-	if firstPiece < 0 || pieceCount < 0 || pieceCount > location.PieceCount()-firstPiece {
-		return fmt.Errorf(
-			"blob %s: firstPiece %d and pieceCount %d exceed its %d pieces",
-			location.SHA256,
-			firstPiece,
-			pieceCount,
-			location.PieceCount(),
-		)
-	}
-	if source == Origin || len(location.Paths) == 0 {
-		location.Paths = []string{index.FormatObjectPath(location.SHA256)}
-	}
-	f := &fetch{pool: p, source: source, location: location, file: file, onPiece: onPiece,
-		nextPiece: firstPiece, endPiece: firstPiece +
-			pieceCount, unlockGeneration: func() {}, unlockPieceHashes: func() {}}
-	f.isInterruptible = ctx.Value(interruptionKey{}) != nil
-	if f.reportPieces() {
-		return nil
-	}
-	if f.lacksPieceHashes() {
-		f.unlockPieceHashes, err = p.pieceHashesLocks[source].lockKey(ctx, location.SHA256, nil)
-		if err != nil {
-			return err
-		}
-		defer f.unlockPieceHashes()
-		if !f.lacksPieceHashes() {
-			f.unlockPieceHashes()
-		}
-	}
-	f.lockGeneration(ctx)
-	defer f.unlockGeneration()
-	if err := p.transferSlots[source].Acquire(ctx, 1); err != nil {
-		return context.Cause(ctx)
-	}
-	defer p.transferSlots[source].Release(1)
-	return f.tryServers(ctx)
+// resumableServer is a server whose transfer failed after progress, or was slow.
+type resumableServer struct {
+	target         *server
+	bytesPerSecond float64
 }
 
 func (f *fetch) lacksPieceHashes() bool {
-	return f.location.NeedsPieceHashes() && f.file.PieceHashes() == nil
+	return f.Location.NeedsPieceHashes() && f.File.PieceHashes() == nil
 }
 
-// reportPieces passes the newly stored prefix of the range to onPiece, and reports whether the range is done.
+// reportPieces passes the newly stored prefix of the range to OnPiece, and reports whether the range is done.
 func (f *fetch) reportPieces() (isDone bool) {
-	for ; f.nextPiece < f.endPiece && f.file.HasPiece(f.nextPiece); f.nextPiece++ {
-		if f.onPiece != nil {
-			f.onPiece(f.nextPiece)
+	for ; f.nextPiece < f.endPiece && f.File.HasPiece(f.nextPiece); f.nextPiece++ {
+		if f.OnPiece != nil {
+			f.OnPiece(f.nextPiece)
 		}
 	}
 	return f.nextPiece == f.endPiece
@@ -116,63 +64,53 @@ func (f *fetch) reportPieces() (isDone bool) {
 // lockGeneration lets one call find out whether the mirrors have a new generation, or retired files,
 // while the other calls wait for its result, for at most the probe timeout.
 func (f *fetch) lockGeneration(ctx context.Context) {
-	if f.source != Mirrors || f.pool.isConfirmed(f.location) {
+	location := f.selectMissLocation()
+	if f.Source != Mirrors || f.pool.isConfirmed(location) {
 		return
 	}
-	var canUseOrigin bool
-	f.pool.updateServers(func() { canUseOrigin = f.pool.canUseOrigin(ctx) })
-	if f.location.IsRetired && !canUseOrigin {
+	if location.IsRetired && !f.canReplaceMirrors() {
 		return // checkUsable would ignore the other call's miss.
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.pool.options.StallTimeout/probeTimeoutDivisor)
 	defer cancel()
-	key := f.location.Generation
-	if f.location.IsRetired {
+	key := location.Generation
+	if location.IsRetired {
 		key = retiredLockKey
 	}
 	if unlock, err := f.pool.generationLocks.lockKey(ctx, key, nil); err == nil {
 		f.unlockGeneration = unlock
 	}
-	if f.pool.isConfirmed(f.location) {
+	if f.pool.isConfirmed(location) {
 		f.unlockGeneration()
 	}
 }
 
-// tryServers asks the best server. If that fails, it probes all others at once and
-// asks those that have the file, fastest answer first. Last it resumes interrupted transfers.
+// canReplaceMirrors reports whether the request is for the mirrors, and could use a content server instead.
+func (f *fetch) canReplaceMirrors() (canReplace bool) {
+	f.pool.updateServers(func() { canReplace = f.Source == Mirrors && f.pool.hasWorkingContentServer(f.RequiresTLS) })
+	return canReplace
+}
+
+// tryServers asks the best server. If that fails, it probes the others and asks those that
+// have the file, in the order of their answers. Last it resumes interrupted transfers, fastest first.
 func (f *fetch) tryServers(ctx context.Context) error {
-	var candidates []*server
-	for _, target := range f.pool.selectServers(ctx, f.pool.rankServers(f.source, f.location.Generation)) {
-		if err := f.pool.checkUsable(ctx, target, f.location); err != nil {
-			f.addFailure(target, err)
-		} else {
-			candidates = append(candidates, target)
-		}
-	}
+	candidates := f.listCandidates()
+	hasCandidate := len(candidates) > 0
 	// A probe of the only remaining server would cost a round trip and save none.
-	for isFirst := true; len(candidates) == 1 || isFirst && len(candidates) > 0; isFirst = false {
+	for skipsProbe := hasCandidate && !f.pool.needsProbe(candidates[0]); skipsProbe || len(candidates) == 1; {
 		if isDone, err := f.tryServer(ctx, candidates[0], len(candidates) > 1); isDone {
 			return err
 		}
-		candidates = candidates[1:]
+		candidates, skipsProbe = slices.DeleteFunc(candidates[1:], f.hasAsked), false
 	}
-	results, stopProbes := f.startProbes(ctx, candidates)
-	defer stopProbes()
-	for remainingCount := len(candidates); remainingCount > 0; remainingCount-- {
-		if result := <-results; ctx.Err() != nil {
-			return context.Cause(ctx)
-		} else if result.err != nil {
-			f.addFailure(result.target, result.err)
-			// Unanswered probes alone cost too little to bypass mirrors that are merely stale.
-			if f.hasStalled && errors.Is(result.err, errStalled) {
-				f.pool.recordStall(result.target)
-			}
-		} else if isDone, err := f.tryServer(ctx, result.target, remainingCount > 1); isDone {
-			return err
-		}
+	if isDone, err := f.tryProbedServers(ctx, candidates); isDone {
+		return err
 	}
 	for len(f.resumable) > 0 {
-		target := f.resumable[0]
+		slices.SortStableFunc(f.resumable, func(left, right resumableServer) int {
+			return cmp.Compare(right.bytesPerSecond, left.bytesPerSecond)
+		})
+		target := f.resumable[0].target
 		f.resumable = f.resumable[1:]
 		if isDone, err := f.tryServer(ctx, target, false); isDone {
 			return err
@@ -181,9 +119,66 @@ func (f *fetch) tryServers(ctx context.Context) error {
 	if f.reportPieces() {
 		return nil
 	}
-	if f.source == Mirrors {
-		f.pool.reportUnreachableMirrors(ctx)
+	if f.Source == Mirrors {
+		f.pool.reportUnreachableMirrors(f.RequiresTLS)
+	} else if hasCandidate {
+		f.pool.forgetMirrorMisses()
 	}
+	return f.describeFailures()
+}
+
+func (f *fetch) hasAsked(target *server) bool { return slices.Contains(f.askedServers, target) }
+
+// listCandidates returns the servers to ask, best first, and records why the others are not asked.
+func (f *fetch) listCandidates() (candidates []*server) {
+	servers := f.pool.rankServers(f.Source, f.Location.Generation)
+	if f.UsesSpareCapacity {
+		servers = f.pool.selectSpareMirrors(servers)
+	}
+	for _, target := range servers {
+		if err := f.pool.checkUsable(target, &f.Request); err != nil {
+			f.addFailure(target, err)
+		} else {
+			candidates = append(candidates, target)
+		}
+	}
+	return candidates
+}
+
+func (f *fetch) tryProbedServers(ctx context.Context, candidates []*server) (isDone bool, err error) {
+	probes := f.startProbes(ctx, candidates)
+	defer probes.stop()
+	for remainingCount := len(candidates); remainingCount > 0; remainingCount-- {
+		result := probes.waitForResult()
+		if ctx.Err() != nil {
+			return true, context.Cause(ctx)
+		}
+		if result.err != nil {
+			f.addFailure(result.target, result.err)
+			// Unanswered probes alone cost too little to bypass mirrors that are merely stale.
+			if f.hasStalled && errors.Is(result.err, errStalled) {
+				f.pool.recordStall(result.target)
+			}
+		} else if f.hasAsked(result.target) {
+			continue
+		} else if isDone, err := f.tryServer(ctx, result.target, remainingCount > 1); isDone {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+func (f *fetch) addFailure(target *server, err error) {
+	f.failures = append(f.failures, fmt.Sprintf("%s: %v", target, err))
+	// A content server never answers 403, so that status comes from a proxy.
+	isBlocked := f.Source == ContentServers && errors.Is(err, errForbidden)
+	f.hasTransientFailure = f.hasTransientFailure || !isAbsence(err) || isBlocked
+	f.hasPlainHTTPServer = f.hasPlainHTTPServer || errors.Is(err, errPlainHTTP)
+	f.hasBusyServer = f.hasBusyServer || isBusyStatus(err) || errors.Is(err, ErrBusy)
+}
+
+// describeFailures returns the error of a fetch for which every server has failed.
+func (f *fetch) describeFailures() error {
 	err := ErrUnavailable
 	if !f.hasTransientFailure {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, ErrNotFound)
@@ -193,16 +188,7 @@ func (f *fetch) tryServers(ctx context.Context) error {
 	} else if f.hasBusyServer {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, ErrBusy)
 	}
-	return fmt.Errorf("%s: %w [%s]", f.location.Paths[0], err, strings.Join(f.failures, "; "))
-}
-
-func (f *fetch) addFailure(target *server, err error) {
-	f.failures = append(f.failures, fmt.Sprintf("%s: %v", target, err))
-	// The origin never answers 403, so that status comes from a proxy.
-	isBlocked := f.source == Origin && errors.Is(err, errForbidden)
-	f.hasTransientFailure = f.hasTransientFailure || !isAbsence(err) || isBlocked
-	f.hasPlainHTTPServer = f.hasPlainHTTPServer || errors.Is(err, errPlainHTTP)
-	f.hasBusyServer = f.hasBusyServer || isBusyStatus(err) || errors.Is(err, ErrBusy)
+	return fmt.Errorf("%s: %w [%s]", f.Location.Paths[0], err, strings.Join(f.failures, "; "))
 }
 
 // tryServer transfers the rest of the range from target. If isDone is false, another server should be tried.
@@ -211,68 +197,127 @@ func (f *fetch) tryServer(ctx context.Context, target *server, hasAlternative bo
 		return true, nil
 	}
 	p := f.pool
-	var current *transfer
-	for current == nil || current.isRefused {
-		isRetry := current != nil
-		current = &transfer{fetch: f, target: target, hasAlternative: hasAlternative}
-		err = current.runInWindow(ctx, isRetry)
+	result := f.transferInWindow(ctx, target, hasAlternative, false)
+	for result.isRepeatable {
+		result = f.transferInWindow(ctx, target, hasAlternative, true)
 	}
 	switch {
 	case f.reportPieces():
-		p.recordSuccess(current)
+		p.recordSuccess(target, result)
 		return true, nil
 	case ctx.Err() != nil:
 		return true, context.Cause(ctx)
-	case current.storeErr != nil:
-		return true, current.storeErr
-	case errors.Is(err, ErrInterrupted):
+	case result.isStoreError:
+		return true, result.err
+	case errors.Is(result.err, ErrInterrupted):
 		p.updateServers(func() { target.recordProgress(true) })
-		return true, err
-	case current.replacement != nil:
+		return true, result.err
+	case result.replacement != nil:
+		successor := result.replacement.successor
 		p.updateServers(func() { target.recordProgress(true) })
-		f.resumable, f.usedReplacements = append(f.resumable, target), append(f.usedReplacements, current.replacement)
-		return f.tryServer(ctx, current.replacement, hasAlternative)
-	case current.startTime.IsZero():
-		f.addFailure(target, err)
-		return false, nil
-	}
-	p.options.Logger.Debug("transfer failed", "server", target, "path", f.location.Paths[0], "error", err)
-	// ResetConnections ends a transfer early, through no fault of target.
-	hasTimedOut := errors.Is(err, errStalled) && time.Since(current.startTime) >= current.stallTimeout
-	hasStopped := (current.storedCount == 0 || current.isSilent) && !errors.Is(err, errSlowShare)
-	if hasTimedOut && hasStopped {
-		f.hasStalled = true
-		p.recordStall(target)
-	}
-	if err == nil || !isAbsence(err) && current.storedCount > 0 || errors.Is(err, errStalled) && current.hasRateTarget {
-		p.updateServers(func() {
-			target.recordProgress(true)
-			if hasTimedOut && !hasStopped {
-				target.slowAt = time.Now()
-			}
-		})
-		f.resumable = append(f.resumable, target)
-	} else {
-		p.recordFailure(target, f.location, err)
-		f.addFailure(target, err)
+		f.askedServers = append(f.askedServers, successor)
+		f.resumable = slices.DeleteFunc(f.resumable, func(other resumableServer) bool { return other.target == successor })
+		f.resumable = append(f.resumable, resumableServer{target, result.replacement.bytesPerSecond})
+		return f.tryServer(ctx, successor, hasAlternative)
+	case result.startTime.IsZero():
+		f.addFailure(target, result.err)
+	default:
+		f.handleTransferFailure(target, result)
 	}
 	return false, nil
 }
 
-// recordSuccess updates the history of the server of t, whose range is stored.
-func (p *Pool) recordSuccess(t *transfer) {
+// transferInWindow waits until the window of target has room, transfers the range, and adjusts the window.
+func (f *fetch) transferInWindow(ctx context.Context, target *server, hasAlternative, isRetry bool) transferResult {
+	p := f.pool
+	slot, err := p.acquireSlot(ctx, target)
+	if err != nil {
+		return transferResult{err: err}
+	}
+	defer p.releaseSlot(target)
+	if slot.wasQueued || isRetry {
+		err = p.checkUsable(target, &f.Request)
+	}
 	p.updateServers(func() {
-		t.target.recordProgress(t.ignoresRange || t.isSuperseded)
-		if t.storedCount > 0 {
-			t.target.stalledAt, t.target.deliveredAt = time.Time{}, time.Now()
-			t.target.wasSlow = t.isSlow()
+		if p.isBypassed(target, f.RequiresTLS) {
+			err = errBypassed
 		}
 	})
+	if err != nil || f.reportPieces() {
+		return transferResult{err: err}
+	}
+	transferContext, stopWatching := f.watchStagedRate(ctx, target)
+	result := f.runTransfer(transferContext, f.planTransfer(target, slot, hasAlternative))
+	result.replacement = stopWatching()
+	if result.activeAt.After(result.startTime) {
+		f.askedServers = append(f.askedServers, target)
+	}
+	f.keepsServer = f.keepsServer || result.ignoresRange
+	if p.accumulateSilence(target, result, result.err != nil && ctx.Err() != nil) {
+		p.recordStall(target)
+	}
+	result.isRepeatable = p.adjustWindow(target, slot, result)
+	if isRefusal(result.err) && !result.isRepeatable {
+		// The queued transfers must see the backoff when they start.
+		p.recordFailure(target, f.selectMissLocation(), result.err)
+	}
+	if errors.Is(result.err, errMixedContent) {
+		f.requiresOneServer, f.keepsServer, result.isRepeatable = true, true, true
+	}
+	return result
+}
+
+// planTransfer makes every decision that a transfer from target needs.
+func (f *fetch) planTransfer(target *server, slot windowSlot, hasAlternative bool) transferPlan {
+	p := f.pool
+	plan := transferPlan{
+		target:                  target,
+		isStaged:                f.staged != nil,
+		fetchesListConcurrently: slot.limit == maxServerTransferCount,
+		endsIfListStalls:        f.canReplaceMirrors(),
+		// A tracker's grant at a mirror with a rate covers only the range.
+		allowsWholeFile: !f.UsesSpareCapacity || !p.hasRate(target),
+	}
+	p.updateServers(func() { plan.stallTimeout = p.computeStallTimeout(target, f.RequiresTLS) })
+	plan.hasRateTarget = hasAlternative && plan.stallTimeout == p.options.StallTimeout && !p.isLinkSlow()
+	if f.lacksPieceHashes() {
+		plan.listServers = f.selectListServers(target)
+	}
+	return plan
+}
+
+// selectListServers returns the servers to ask for a piece hash list that target lacks.
+func (f *fetch) selectListServers(target *server) []*server {
+	const maxMirrorCount = 2
+	listUsable := func(source Source) []*server {
+		return slices.DeleteFunc(f.pool.rankServers(source, f.Location.Generation), func(other *server) bool {
+			return other == target || f.pool.checkUsable(other, &f.Request) != nil
+		})
+	}
+	mirrors := listUsable(Mirrors)
+	return append(mirrors[:min(len(mirrors), maxMirrorCount)], listUsable(ContentServers)...)
+}
+
+// runTransfer carries out plan. If no server has the piece hash list, it requests the whole file instead of the range.
+func (f *fetch) runTransfer(ctx context.Context, plan transferPlan) transferResult {
+	t := newTransfer(f, plan)
+	if t.err = f.checkSynchronized(ctx, plan.target, plan.stallTimeout); t.err != nil {
+		return t.transferResult
+	}
+	t.err = f.tryPaths(func(path string) error {
+		err := t.transferPath(ctx, path)
+		if errors.Is(err, errNeedsWholeFile) {
+			t.isStaged = true
+			err = t.transferPath(ctx, path)
+		}
+		return err
+	})
+	return t.transferResult
 }
 
 // tryPaths calls tryPath for each path of the location, until the content is not absent.
 func (f *fetch) tryPaths(tryPath func(path string) error) (err error) {
-	for _, path := range f.location.Paths {
+	for _, path := range f.Location.Paths {
 		if err = tryPath(path); !isAbsence(err) {
 			break
 		}
@@ -280,46 +325,35 @@ func (f *fetch) tryPaths(tryPath func(path string) error) (err error) {
 	return err
 }
 
-type probeResult struct {
-	target *server
-	err    error
+// handleTransferFailure makes target resumable if it has made progress or was only slow, and else records its failure.
+func (f *fetch) handleTransferFailure(target *server, result transferResult) {
+	p, err, duration := f.pool, result.err, time.Since(result.startTime)
+	p.options.Logger.Debug("transfer failed", "server", target, "path", f.Location.Paths[0], "error", err)
+	hasProgressed := result.storedBytes > 0 || result.stagedBytes >= index.MinPieceSize
+	// ResetConnections ends a transfer early, through no fault of target.
+	hasTimedOut := errors.Is(err, errStalled) && duration >= result.timeout
+	hasStopped := (!hasProgressed || result.isSilent) && !errors.Is(err, errSlowShare)
+	if hasTimedOut && hasStopped {
+		f.hasStalled = true
+		p.recordStall(target)
+	}
+	if err != nil && (isAbsence(err) || !hasProgressed) && (!errors.Is(err, errStalled) || !result.hadRateTarget) {
+		p.recordFailure(target, f.selectMissLocation(), err)
+		f.addFailure(target, err)
+		return
+	}
+	p.updateServers(func() {
+		target.recordProgress(true)
+		if hasTimedOut && !hasStopped {
+			target.slowAt = time.Now()
+		}
+	})
+	bytesPerSecond := float64(result.storedBytes+result.stagedBytes) / max(duration, time.Millisecond).Seconds()
+	f.resumable = append(f.resumable, resumableServer{target, bytesPerSecond})
 }
 
-// startProbes sends a HEAD request to each of targets, and delivers one result for each.
-func (f *fetch) startProbes(ctx context.Context, targets []*server) (results chan probeResult, stop func()) {
-	ctx, cancel := context.WithTimeoutCause(ctx, f.pool.computeProbeTimeout(ctx), errStalled)
-	results = make(chan probeResult, len(targets))
-	var probes sync.WaitGroup
-	for _, target := range targets {
-		probes.Go(func() {
-			err := f.tryPaths(func(path string) error { return f.probePath(ctx, target, path) })
-			if err != nil && (ctx.Err() == nil || errors.Is(context.Cause(ctx), errStalled)) {
-				f.pool.recordFailure(target, f.location, err)
-			}
-			results <- probeResult{target, err}
-		})
-	}
-	return results, func() {
-		cancel()
-		probes.Wait()
-	}
-}
-
-func (f *fetch) probePath(ctx context.Context, target *server, path string) error {
-	response, err := f.pool.client.sendRequest(
-		ctx,
-		http.MethodHead,
-		target.formatURL(path),
-		newFileHeader(path),
-		f.pool.options.StallTimeout,
-	)
-	if status, isStatus := errors.AsType[*statusError](err); isStatus &&
-		(status.statusCode == http.StatusMethodNotAllowed || status.statusCode == http.StatusNotImplemented) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	defer response.Close()
-	return response.checkSize(response.ContentLength, f.location.Size)
+// recordDelivery notes that target has sent the first verified content of a transfer.
+func (f *fetch) recordDelivery(target *server) {
+	f.pool.recordDelivery(target, f.selectMissLocation())
+	f.unlockGeneration()
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -102,7 +103,7 @@ func (f *fixture) startMirrors(originURL string, handlers ...http.Handler) (mirr
 		mirror := f.startServer(handler)
 		mirrors, mirrorURLs = append(mirrors, mirror), append(mirrorURLs, mirror.url)
 	}
-	f.pool.SetServers(mirrorURLs, originURL)
+	f.pool.SetServers(mirrorURLs, strings.Fields(originURL))
 	return mirrors
 }
 
@@ -134,16 +135,23 @@ func (f *fixture) publishBlob(size int) download {
 	return download{f, blob, index.Location{Blob: blob.Blob, Paths: []string{path}, Generation: testGeneration}, file}
 }
 
-// fetchRange calls FetchPieces and checks the order, count and content of the reported pieces.
 func (d download) fetchRange(ctx context.Context, source Source, firstPiece, pieceCount int) error {
+	return d.fetchRequest(ctx, Request{Source: source, FirstPiece: firstPiece, PieceCount: pieceCount})
+}
+
+// fetchRequest calls FetchPieces for the blob of d, and checks the order, count and content of the reported pieces.
+func (d download) fetchRequest(ctx context.Context, request Request) error {
+	firstPiece, pieceCount := request.FirstPiece, request.PieceCount
 	t, expectedIndex := d.fixture.t, firstPiece
-	err := d.fixture.pool.FetchPieces(ctx, source, d.location, d.file, firstPiece, pieceCount, func(pieceIndex int) {
+	request.Location, request.File = d.location, d.file
+	request.OnPiece = func(pieceIndex int) {
 		if piece, err := d.file.ReadPiece(pieceIndex, nil); pieceIndex != expectedIndex ||
 			!bytes.Equal(piece, d.blob.Piece(pieceIndex)) {
 			t.Errorf("expected valid piece %d, actual piece %d with read error %v", expectedIndex, pieceIndex, err)
 		}
 		expectedIndex++
-	})
+	}
+	err := d.fixture.pool.FetchPieces(ctx, request)
 	if err == nil && expectedIndex != firstPiece+pieceCount {
 		t.Errorf("expected %d reported pieces, actual %d", pieceCount, expectedIndex-firstPiece)
 	}

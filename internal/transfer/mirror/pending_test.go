@@ -19,8 +19,8 @@ func TestPendingFileDoesNotDelayOtherFiles(t *testing.T) {
 			w.Header().Set("Retry-After", "1")
 			w.WriteHeader(http.StatusServiceUnavailable)
 		})).url)
-		checkError(t, pending.fetchAll(Origin), ErrBusy)
-		checkCount(t, "transfer limit", int64(f.pool.listServers(Origin)[0].window.limit), maxServerTransferCount)
-		checkError(t, stored.fetchAll(Origin), nil)
+		checkError(t, pending.fetchAll(ContentServers), ErrBusy)
+		checkCount(t, "transfer limit", int64(f.pool.listServers(ContentServers)[0].window.limit), maxServerTransferCount)
+		checkError(t, stored.fetchAll(ContentServers), nil)
 	})
 }

@@ -35,10 +35,10 @@ func TestDownloadLimitCoversAllTransfersAndCausesNoStall(t *testing.T) {
 func TestSpareCapacityFollowsTheMirrorRates(t *testing.T) {
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 		mirrors := f.startMirrors("", f, f, f)
-		ctx := UseSpareCapacity(t.Context())
+		request := Request{PieceCount: 1, UsesSpareCapacity: true}
 		f.pool.SetMirrorRates(map[string]int64{mirrors[0].url: 0, mirrors[1].url: 1000})
 		for range 10 {
-			checkError(t, f.publishBlob(100).fetchRange(ctx, Mirrors, 0, 1), nil)
+			checkError(t, f.publishBlob(100).fetchRequest(t.Context(), request), nil)
 		}
 		checkCount(t, "requests to the mirror without a rate", mirrors[2].requestCount.Load(), 10)
 
@@ -46,7 +46,7 @@ func TestSpareCapacityFollowsTheMirrorRates(t *testing.T) {
 		f.pool.SetMirrorRates(rates)
 		selectionCounts := map[string]int64{}
 		for range 10_000 {
-			for _, selected := range f.pool.selectServers(ctx, f.pool.listServers(Mirrors)) {
+			for _, selected := range f.pool.selectSpareMirrors(f.pool.listServers(Mirrors)) {
 				selectionCounts[selected.configuredURL]++
 			}
 		}
@@ -70,13 +70,15 @@ func TestFetchThatRequiresTLSSendsNoPlainRequest(t *testing.T) {
 	for _, scoped := range f.pool.client.transports {
 		scoped.TLSClientConfig = secure.Client().Transport.(*http.Transport).TLSClientConfig
 	}
-	ctx := RequireTLS(t.Context())
 	blob := f.publishBlob(largeSize)
-	f.pool.SetServers([]string{plain.url, secure.URL + "/redirect"}, plain.url)
-	checkError(t, blob.fetchRange(ctx, Mirrors, 0, 1), ErrNotFound)
-	checkError(t, blob.fetchRange(ctx, Origin, 0, 1), ErrNotFound)
-	f.pool.SetServers([]string{plain.url, secure.URL + "/direct"}, plain.url)
-	checkError(t, blob.fetchRange(ctx, Mirrors, 0, 1), nil)
+	fetchFrom := func(source Source) error {
+		return blob.fetchRequest(t.Context(), Request{Source: source, PieceCount: 1, RequiresTLS: true})
+	}
+	f.pool.SetServers([]string{plain.url, secure.URL + "/redirect"}, []string{plain.url})
+	checkError(t, fetchFrom(Mirrors), ErrNotFound)
+	checkError(t, fetchFrom(ContentServers), ErrNotFound)
+	f.pool.SetServers([]string{plain.url, secure.URL + "/direct"}, []string{plain.url})
+	checkError(t, fetchFrom(Mirrors), nil)
 	checkCount(t, "plain requests", plain.requestCount.Load(), 0)
 }
 
@@ -88,7 +90,8 @@ func TestMirrorWithARateSendsNoWholeFileForAGrantedRange(t *testing.T) {
 			mirror := f.startMirrors("", fault(f))[0]
 			f.pool.SetMirrorRates(map[string]int64{mirror.url: 1000})
 			blob := f.publishBlob(largeSize)
-			checkError(t, blob.fetchRange(UseSpareCapacity(t.Context()), Mirrors, 1, 1), ErrUnavailable)
+			request := Request{FirstPiece: 1, PieceCount: 1, UsesSpareCapacity: true}
+			checkError(t, blob.fetchRequest(t.Context(), request), ErrUnavailable)
 			if actual := f.pool.receivedBytes[Mirrors].Load(); actual > index.MinPieceSize {
 				t.Errorf("%s: expected at most %d bytes, actual %d", name, index.MinPieceSize, actual)
 			}

@@ -1,14 +1,12 @@
-// Package mirror fetches blobs from untrusted static HTTP servers: the mirrors
-// and the origin. Every byte is verified by the store before it is kept.
+// Package mirror fetches blobs from untrusted static HTTP servers: the mirrors, and the
+// content servers (the origin and its replicas).
+// Every byte is verified by the store before it is kept.
 // docs/internals/storage.md describes server selection, timeouts and backoff.
 package mirror
 
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"net/netip"
@@ -20,7 +18,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"pkgswarm/internal/concurrency/progress"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/transfer/ratelimit"
@@ -33,26 +30,14 @@ const (
 	maxServerTransferCount = 16
 )
 
-var (
-	// ErrUnavailable reports that no server of a source delivered the requested pieces.
-	ErrUnavailable = errors.New("no server delivered the content")
-	// ErrNotFound accompanies ErrUnavailable if every server lacks the content.
-	// Without it a server failed or was in backoff, so a prompt retry may succeed.
-	ErrNotFound = errors.New("not found")
-	// ErrBusy accompanies ErrUnavailable if a server answers 429 or 503, and fewer connections do not help.
-	ErrBusy = errors.New("server is busy")
-	// ErrTLSRequired accompanies ErrNotFound if [RequireTLS] excluded a server, which may have the content.
-	ErrTLSRequired = errors.New("a server without https was not asked")
-)
-
 // Source selects a group of servers.
 type Source int
 
 const (
 	// Mirrors are the static copies of the archive.
 	Mirrors Source = iota
-	// Origin is the publishing server, which has every retained blob at its object path.
-	Origin
+	// ContentServers are the origin and its replicas. Each has every retained blob at its object path.
+	ContentServers
 	sourceCount
 )
 
@@ -66,32 +51,34 @@ type Options struct {
 	// OnMirrorReachability, unless it is nil, gets true when a mirror delivers verified content or ends
 	// an outage with 404, and false when a fetch fails while no mirror responds. It must not block or call the Pool.
 	OnMirrorReachability func(isReachable bool)
+	// ListSuites returns the archive's suites, the newest first. A mirror is asked for a package
+	// or an index only once it has synchronized that file. If ListSuites is nil, it is asked at once.
+	ListSuites func() []Suite
 }
 
-// Pool is an HTTP client for the mirrors and the origin. It is safe for concurrent use.
+// Pool is an HTTP client for the mirrors and the content servers. It is safe for concurrent use.
 type Pool struct {
 	// Immutable.
 	options Options
 	client  *client
-	// A fetch holds one of transferSlots, and each running transfer one of activeSlots.
-	// activeSlots has one more, so that slow transfers cannot exclude every hedged transfer.
-	transferSlots, activeSlots [sourceCount]*semaphore.Weighted
+	// A fetch holds one of the transferSlots of its source.
+	transferSlots [sourceCount]*semaphore.Weighted
 
 	receivedBytes [sourceCount]atomic.Int64
+	spareBytes    atomic.Int64
 	downloadLimit ratelimit.Bucket
 
 	generationLocks keyedLock[uint64] // held while probing the mirrors for a generation
 	// pieceHashesLocks are held while fetching the piece hash list of a blob, or the whole blob if no server has the
-	// list. Each source has its own, so that a slow mirror does not block the origin.
+	// list. Each source has its own, so that a slow mirror does not block the content servers.
 	pieceHashesLocks [sourceCount]keyedLock[index.Hash]
 	wholeFileLocks   keyedLock[index.Hash] // held while reading from a server that ignores Range
 	unverifiedBytes  sync.Map              // index.Hash to *byteCounter
 
 	// mutex guards the fields below and the mutable fields of every server.
-	mutex            sync.Mutex
-	servers          [sourceCount][]*server
-	mirrorRates      map[string]int64
-	hedgeSucceededAt time.Time
+	mutex       sync.Mutex
+	servers     [sourceCount][]*server
+	mirrorRates map[string]int64
 }
 
 // NewPool returns a pool without servers. It uses the proxy named by the environment.
@@ -108,8 +95,7 @@ func newPool(
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	pool := &Pool{options: options, client: newClient(options.StallTimeout, classify, selectProxy)}
 	for source := range pool.transferSlots {
-		pool.transferSlots[source] = semaphore.NewWeighted(maxTransferCount - 1)
-		pool.activeSlots[source] = semaphore.NewWeighted(maxTransferCount)
+		pool.transferSlots[source] = semaphore.NewWeighted(maxTransferCount)
 	}
 	return pool
 }
@@ -124,11 +110,11 @@ func (p *Pool) DownloadLimit() *ratelimit.Bucket { return &p.downloadLimit }
 func (p *Pool) ResetConnections() { p.client.resetConnections() }
 
 // SetServers replaces the server list. A server that stays keeps its history.
-// An empty originURL means no origin. An invalid URL is logged and skipped.
-func (p *Pool) SetServers(mirrorURLs []string, originURL string) {
+// An invalid URL is logged and skipped.
+func (p *Pool) SetServers(mirrorURLs, contentServerURLs []string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for source, serverURLs := range [sourceCount][]string{Mirrors: mirrorURLs, Origin: {originURL}} {
+	for source, serverURLs := range [sourceCount][]string{Mirrors: mirrorURLs, ContentServers: contentServerURLs} {
 		var servers []*server
 		for _, serverURL := range slices.Compact(slices.Sorted(slices.Values(serverURLs))) {
 			serverIndex := slices.IndexFunc(p.servers[source], func(s *server) bool {
@@ -138,7 +124,7 @@ func (p *Pool) SetServers(mirrorURLs []string, originURL string) {
 				servers = append(servers, p.servers[source][serverIndex])
 			} else if added, err := newServer(Source(source), serverURL); err == nil {
 				servers = append(servers, added)
-			} else if serverURL != "" {
+			} else {
 				p.options.Logger.Warn("skipping a server", "error", err)
 			}
 		}
@@ -150,17 +136,20 @@ func (p *Pool) SetServers(mirrorURLs []string, originURL string) {
 // bytes that failed verification. States and piece hash lists are not counted.
 func (p *Pool) BytesReceived(source Source) int64 { return p.receivedBytes[source].Load() }
 
-// FetchStates requests the signed state from every mirror and the origin at once, and
+// SpareBytesReceived returns the part of the mirrors' bytes that requests with UsesSpareCapacity received.
+func (p *Pool) SpareBytesReceived() int64 { return p.spareBytes.Load() }
+
+// FetchStates requests the signed state from every server at once, and
 // passes each unverified answer to onState as it arrives, one call at a time. It
 // returns when every server has answered or failed, or ctx is done.
 func (p *Pool) FetchStates(ctx context.Context, onState func(encoded []byte)) {
-	p.fetchFromEach(
-		append(p.listServers(Mirrors), p.listServers(Origin)...),
-		onState,
-		func(target *server) ([]byte, error) {
-			return p.fetchContent(ctx, target, index.StatePath, index.MaxStateSize, p.options.StallTimeout)
-		},
-	)
+	servers := append(p.listServers(Mirrors), p.listServers(ContentServers)...)
+	p.fetchFromEach(servers, onState, func(target *server) ([]byte, error) {
+		return p.client.fetchContent(ctx, httpRequest{
+			method: http.MethodGet, url: target.formatURL(index.StatePath), header: http.Header{},
+			stallTimeout: p.options.StallTimeout, requiresTLS: RequiresTLS(ctx),
+		}, index.MaxStateSize)
+	})
 }
 
 // FetchPrefix is like [Pool.FetchStates] for the first length bytes of path on every server of source.
@@ -172,14 +161,9 @@ func (p *Pool) FetchPrefix(
 	onContent func(prefix []byte),
 ) {
 	p.fetchFromEach(p.listServers(source), onContent, func(target *server) ([]byte, error) {
-		return p.fetchBody(
-			ctx,
-			target,
-			path,
-			http.Header{"Range": {fmt.Sprintf("bytes=0-%d", length-1)}},
-			length,
-			p.options.StallTimeout,
-		)
+		request := newPrefixRequest(target.formatURL(path), length, p.options.StallTimeout)
+		request.requiresTLS = RequiresTLS(ctx)
+		return p.client.fetchBody(ctx, request, length)
 	})
 }
 
@@ -199,37 +183,4 @@ func (p *Pool) fetchFromEach(servers []*server, onContent func([]byte), fetchFro
 		})
 	}
 	requests.Wait()
-}
-
-// fetchContent returns a whole body of at most sizeLimit bytes.
-func (p *Pool) fetchContent(
-	ctx context.Context,
-	target *server,
-	path string,
-	sizeLimit int64,
-	stallTimeout time.Duration,
-) ([]byte, error) {
-	content, err := p.fetchBody(ctx, target, path, http.Header{}, sizeLimit+1, stallTimeout)
-	if int64(len(content)) > sizeLimit {
-		return nil, fmt.Errorf("%s exceeds the size limit of %d bytes", path, sizeLimit)
-	}
-	return content, err
-}
-
-// fetchBody returns the first length bytes of a response that caches must revalidate.
-func (p *Pool) fetchBody(
-	ctx context.Context,
-	target *server,
-	path string,
-	header http.Header,
-	length int64,
-	stallTimeout time.Duration,
-) ([]byte, error) {
-	header.Set("Cache-Control", "max-age=0")
-	response, err := p.client.sendRequest(ctx, http.MethodGet, target.formatURL(path), header, stallTimeout)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	defer response.Close()
-	return io.ReadAll(io.LimitReader(progress.NewReader(ctx, response), length))
 }

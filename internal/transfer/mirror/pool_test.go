@@ -53,7 +53,7 @@ func TestMissingFileHidesNoOtherFileOnceTheOriginFails(t *testing.T) {
 		f.files.Delete(retired.location.Paths[0])
 		checkError(t, retired.fetchAll(Mirrors), ErrNotFound)
 		checkError(t, older.fetchAll(Mirrors), nil)
-		if err := live.fetchAll(Origin); !errors.Is(err, ErrUnavailable) || errors.Is(err, ErrNotFound) {
+		if err := live.fetchAll(ContentServers); !errors.Is(err, ErrUnavailable) || errors.Is(err, ErrNotFound) {
 			t.Errorf("failing origin: expected a transient error, actual %v", err)
 		}
 		checkError(t, retired.fetchAll(Mirrors), ErrNotFound)
@@ -89,8 +89,8 @@ func TestPoolsSpreadOverMirrors(t *testing.T) {
 	f := newFixture(t, Options{})
 	mirrors := f.startMirrors("", f, f, f)
 	for range 60 {
-		f.pool.SetServers(nil, "")
-		f.pool.SetServers([]string{mirrors[0].url, mirrors[1].url + "/", mirrors[2].url}, "")
+		f.pool.SetServers(nil, nil)
+		f.pool.SetServers([]string{mirrors[0].url, mirrors[1].url + "/", mirrors[2].url}, nil)
 		checkError(t, f.publishBlob(100).fetchAll(Mirrors), nil)
 	}
 	for mirrorIndex, mirror := range mirrors {
@@ -102,9 +102,9 @@ func TestPoolsSpreadOverMirrors(t *testing.T) {
 
 func TestInvalidServerURLsAreSkipped(t *testing.T) {
 	f := newFixture(t, Options{})
-	f.pool.SetServers([]string{"file:///archive", ":", ""}, "http://")
+	f.pool.SetServers([]string{"file:///archive", ":", ""}, []string{"http://"})
 	checkError(t, f.publishBlob(100).fetchAll(Mirrors), ErrNotFound)
-	checkError(t, f.publishBlob(100).fetchAll(Origin), ErrNotFound)
+	checkError(t, f.publishBlob(100).fetchAll(ContentServers), ErrNotFound)
 }
 
 func TestConcurrentRangesReceiveEachByteOnce(t *testing.T) {
@@ -146,9 +146,9 @@ func TestEveryPathIsTriedAndTheOriginIsAskedByHash(t *testing.T) {
 		blob, other := f.publishBlob(largeSize), f.publishBlob(100)
 		blob.location.Paths = []string{"missing", other.location.Paths[0], blob.location.Paths[0]}
 		checkError(t, blob.fetchRange(t.Context(), Mirrors, 0, 2), nil)
-		checkError(t, blob.fetchAll(Origin), nil)
+		checkError(t, blob.fetchAll(ContentServers), nil)
 		checkCount(t, "bytes from mirrors", f.pool.BytesReceived(Mirrors), 2*index.MinPieceSize)
-		checkCount(t, "bytes from the origin", f.pool.BytesReceived(Origin), largeSize-2*index.MinPieceSize)
+		checkCount(t, "bytes from the origin", f.pool.BytesReceived(ContentServers), largeSize-2*index.MinPieceSize)
 	})
 }
 

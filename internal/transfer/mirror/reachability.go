@@ -1,19 +1,21 @@
 package mirror
 
 import (
-	"context"
 	"errors"
 	"net/url"
+	"time"
+
+	"pkgswarm/internal/format/index"
 )
 
 // reportUnreachableMirrors calls [Options.OnMirrorReachability] if every mirror
-// that ctx allows has left its last request without a response.
-func (p *Pool) reportUnreachableMirrors(ctx context.Context) {
+// with a permitted scheme has left its last request without a response.
+func (p *Pool) reportUnreachableMirrors(requiresTLS bool) {
 	allowedCount, unreachableCount := 0, 0
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, mirror := range p.servers[Mirrors] {
-		if checkScheme(ctx, mirror.baseURL) == nil {
+		if checkScheme(mirror.baseURL, requiresTLS) == nil {
 			allowedCount++
 			if mirror.isUnreachable {
 				unreachableCount++
@@ -35,11 +37,14 @@ func (p *Pool) updateReachability(target *server, err error) {
 	}
 }
 
-// recordDelivery notes that target has sent verified content of generation.
-func (p *Pool) recordDelivery(target *server, generation uint64) {
+// recordDelivery notes that target has sent verified content of location.
+func (p *Pool) recordDelivery(target *server, location index.Location) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	target.confirmedGeneration = max(target.confirmedGeneration, generation)
+	target.confirmedGeneration = max(target.confirmedGeneration, location.Generation)
+	if location.IsRetired {
+		target.retired.deliveredAt = time.Now()
+	}
 	target.isUnreachable = false
 	if target.source == Mirrors && p.options.OnMirrorReachability != nil {
 		p.options.OnMirrorReachability(true)

@@ -65,7 +65,8 @@ func (c *client) resolveScopes(request *http.Request) (maxScope, minScope transp
 // redirectChain is the http.RoundTripper of one request and its redirects.
 // A redirect may not lead to a narrower scope than that of the server that sent it.
 type redirectChain struct {
-	client *client
+	client      *client
+	requiresTLS bool
 	// minScope is the scope of the previous server. It is not yet known if proxiedRequest is set.
 	minScope       transport.Scope
 	proxiedRequest *http.Request
@@ -81,7 +82,7 @@ func (r *redirectChain) RoundTrip(request *http.Request) (*http.Response, error)
 }
 
 func (r *redirectChain) sendInScope(request *http.Request) (*http.Response, error) {
-	if err := checkScheme(request.Context(), request.URL); err != nil {
+	if err := checkScheme(request.URL, r.requiresTLS); err != nil {
 		return nil, err
 	}
 	c, isRedirect := r.client, request.Response != nil

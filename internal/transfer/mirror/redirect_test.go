@@ -38,7 +38,7 @@ func TestRedirectNeverReachesNarrowerScope(t *testing.T) {
 						}).url)
 					}
 					f.pool = newPool(Options{}, classifyTestAddress, http.ProxyURL(proxyURL))
-					f.pool.SetServers([]string{mirror.url}, "")
+					f.pool.SetServers([]string{mirror.url}, nil)
 					if err := f.publishBlob(100).fetchAll(Mirrors); targetScope >= mirrorScope {
 						checkError(t, err, nil)
 					} else {

@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -25,12 +24,12 @@ const (
 	staleDuration = 8 * time.Second
 )
 
-// maxBackoff is shorter for the origin, because nothing replaces it.
-var maxBackoff = [sourceCount]time.Duration{Mirrors: 8 * time.Second, Origin: 2 * time.Second}
+// maxBackoff is shorter for content servers, because nothing replaces them.
+var maxBackoff = [sourceCount]time.Duration{Mirrors: 8 * time.Second, ContentServers: 2 * time.Second}
 
 var errBackoff = errors.New("in backoff after a failure")
 
-// server is one mirror or the origin, with its recent history.
+// server is one mirror or content server, with its recent history.
 type server struct {
 	// Immutable.
 	source        Source
@@ -42,7 +41,6 @@ type server struct {
 	isUnreachable       bool      // its last request got no response
 	isBusy              bool      // the last failure was a busy status
 	slowAt              time.Time // when it last missed the preferred rate
-	hedgeFailedAt       time.Time // when a hedged transfer last failed in its body
 	wasSlow             bool      // in its last complete transfer
 	failureCount        int
 	retryTime           time.Time // no transfer starts before it
@@ -51,6 +49,8 @@ type server struct {
 	staleGeneration     uint64 // assumed missing until staleEnd
 	staleEnd            time.Time
 	retired             retiredHistory
+	// synchronizedGeneration is the highest generation whose paths it may be asked for.
+	synchronizedGeneration uint64
 	// silenceDuration is the time up to silenceCountedAt for which canceled transfers have waited without data.
 	silenceDuration  time.Duration
 	silenceCountedAt time.Time
@@ -92,7 +92,7 @@ func (p *Pool) rankServers(source Source, generation uint64) []*server {
 	rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
 	computeCost := func(s *server) int {
 		cost := s.window.computeLoad()
-		if s.confirmedGeneration < generation || s.wasSlow {
+		if s.source == Mirrors && s.confirmedGeneration < generation || s.wasSlow {
 			cost += maxServerTransferCount / 4
 		}
 		if now.Before(s.penaltyEnd) {
@@ -109,21 +109,21 @@ func (p *Pool) rankServers(source Source, generation uint64) []*server {
 	return servers
 }
 
-// checkUsable returns the reason not to ask target for location now.
-func (p *Pool) checkUsable(ctx context.Context, target *server, location index.Location) error {
-	if err := checkScheme(ctx, target.baseURL); err != nil {
+// checkUsable returns the reason not to send request to target now.
+func (p *Pool) checkUsable(target *server, request *Request) error {
+	if err := checkScheme(target.baseURL, request.RequiresTLS); err != nil {
 		return err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch now := time.Now(); {
-	case target.isAssumedToLack(location, now) && p.canUseOrigin(ctx):
-		return fmt.Errorf("generation %d: %w", location.Generation, ErrNotFound)
+	case target.isAssumedToLack(request.selectMissLocation(), now) && p.hasWorkingContentServer(request.RequiresTLS):
+		return fmt.Errorf("generation %d: %w", request.Location.Generation, ErrNotFound)
 	case now.Before(target.retryTime) && target.isBusy:
 		return ErrBusy
 	case now.Before(target.retryTime):
 		return errBackoff
-	case p.isBypassed(ctx, target):
+	case p.isBypassed(target, request.RequiresTLS):
 		return errBypassed
 	}
 	return nil
@@ -157,24 +157,35 @@ func (p *Pool) updateServers(update func()) {
 	update()
 }
 
-// hasWorkingOrigin reports whether there is an origin without a recent failure. The caller holds p.mutex.
-func (p *Pool) hasWorkingOrigin() bool {
-	return len(p.servers[Origin]) > 0 && time.Now().After(p.servers[Origin][0].penaltyEnd)
+// hasWorkingContentServer reports whether a content server with a permitted
+// scheme has had no recent failure. The caller holds p.mutex.
+func (p *Pool) hasWorkingContentServer(requiresTLS bool) bool {
+	return slices.ContainsFunc(p.servers[ContentServers], func(s *server) bool {
+		return time.Now().After(s.penaltyEnd) && checkScheme(s.baseURL, requiresTLS) == nil
+	})
 }
 
-// canUseOrigin reports whether the origin works and ctx allows its scheme. The caller holds p.mutex.
-func (p *Pool) canUseOrigin(ctx context.Context) bool {
-	return p.hasWorkingOrigin() && checkScheme(ctx, p.servers[Origin][0].baseURL) == nil
+// recordSuccess updates the history of target after a transfer whose range is stored.
+func (p *Pool) recordSuccess(target *server, result transferResult) {
+	// A transfer is slow if it takes over a second, at less than slowTransferRate bytes per second.
+	const slowTransferRate = 64 << 10
+	p.updateServers(func() {
+		target.recordProgress(result.ignoresRange)
+		if seconds := time.Since(result.startTime).Seconds(); result.storedBytes > 0 {
+			target.stalledAt, target.deliveredAt = time.Time{}, time.Now()
+			target.wasSlow = seconds > 1 && float64(result.storedBytes) < seconds*slowTransferRate
+		}
+	})
 }
 
-// computeProbeTimeout is short only while the origin can replace a slow mirror.
-func (p *Pool) computeProbeTimeout(ctx context.Context) time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.canUseOrigin(ctx) {
-		return p.options.StallTimeout / probeTimeoutDivisor
-	}
-	return p.options.StallTimeout
+// forgetMirrorMisses follows a fetch at which every content server has failed. One missing file does not prove
+// that a mirror lacks a whole generation, so that assumption holds only while a content server delivers instead.
+func (p *Pool) forgetMirrorMisses() {
+	p.updateServers(func() {
+		for _, mirror := range p.servers[Mirrors] {
+			mirror.staleEnd, mirror.stalledAt, mirror.retired.missedAt = time.Time{}, time.Time{}, time.Time{}
+		}
+	})
 }
 
 // recordFailure updates the history of target after a request for location.
@@ -189,19 +200,13 @@ func (p *Pool) recordFailure(target *server, location index.Location, err error)
 	if !errors.Is(err, ErrNotFound) && !isFilePending(err) {
 		target.penaltyEnd = now.Add(penaltyDuration)
 	}
-	// One missing file does not prove that a mirror lacks the whole generation.
-	// The assumption therefore holds only while the origin can deliver instead.
-	if target.source == Origin {
-		for _, mirror := range p.servers[Mirrors] {
-			mirror.staleEnd, mirror.stalledAt, mirror.retired.missedAt = time.Time{}, time.Time{}, time.Time{}
-		}
-	} else if usesRetiredHistory(location) {
-		if isAbsence(err) && p.hasWorkingOrigin() {
+	if target.source == Mirrors && isAbsence(err) && p.hasWorkingContentServer(false) {
+		if usesRetiredHistory(location) {
 			target.retired.missedAt = now
+		} else if generation > target.confirmedGeneration &&
+			(generation >= target.staleGeneration || now.After(target.staleEnd)) {
+			target.staleGeneration, target.staleEnd = generation, now.Add(staleDuration)
 		}
-	} else if isAbsence(err) && generation > target.confirmedGeneration && p.hasWorkingOrigin() &&
-		(generation >= target.staleGeneration || now.After(target.staleEnd)) {
-		target.staleGeneration, target.staleEnd = generation, now.Add(staleDuration)
 	}
 	// Concurrent requests that fail together count once.
 	if isAbsence(err) || isFilePending(err) || now.Before(target.retryTime) {

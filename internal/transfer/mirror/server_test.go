@@ -46,7 +46,7 @@ func TestMirrorWithAConnectionLimitDeliversEverything(t *testing.T) {
 					mirror := f.startMirrors(origin.url, limitRequests(f, refusal, requestLimit))[0]
 					startTime := time.Now()
 					f.fetchConcurrently(blobCount, maxUnlistedSize+1, nil)
-					checkCount(t, "bytes from the origin", f.pool.BytesReceived(Origin), 0)
+					checkCount(t, "bytes from the origin", f.pool.BytesReceived(ContentServers), 0)
 					// Each blob takes two requests.
 					sequentialTime := 2 * blobCount * 100 * time.Millisecond
 					if elapsed := time.Since(startTime); elapsed > 3*sequentialTime/time.Duration(requestLimit) {
@@ -136,4 +136,51 @@ func TestRangeOfAnUnknownTotalSizeIsAccepted(t *testing.T) {
 		}))
 		checkError(t, f.publishBlob(largeSize).fetchRange(t.Context(), Mirrors, 3, 4), nil)
 	})
+}
+
+func TestProvenConnectionLimitLeavesHalfToOtherPrograms(t *testing.T) {
+	const requestLimit = 4
+	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+		var activeCount, excessCount atomic.Int64
+		refusal := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(503) })
+		limited, startTime := limitRequests(f, refusal, requestLimit), time.Now()
+		f.startMirrors("", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			defer activeCount.Add(-1)
+			// An ended request may count until its handler has returned.
+			time.Sleep(time.Millisecond)
+			if activeCount.Add(1) > requestLimit/2 && time.Since(startTime) > time.Second {
+				excessCount.Add(1)
+			}
+			limited.ServeHTTP(writer, request)
+		}))
+		f.fetchConcurrently(200, 100, nil)
+		checkCount(t, "requests beyond half of the limit", excessCount.Load(), 0)
+	})
+}
+
+func TestFailedContentServerCostsAtMostOneProbeInterval(t *testing.T) {
+	for name, fault := range map[string]mirrortest.Fault{
+		"silent": mirrortest.HangBeforeHeaders, "closing": mirrortest.CloseConnection,
+		"empty": mirrortest.ServeSnapshot(http.NotFoundHandler()),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+				replicas := []*testServer{f.startServer(f), f.startServer(f)}
+				f.pool.SetServers(nil, []string{f.startServer(fault(f)).url, replicas[0].url, replicas[1].url})
+				for range 40 {
+					startTime := time.Now()
+					checkError(t, f.publishBlob(largeSize).fetchAll(ContentServers), nil)
+					if actual := time.Since(startTime); actual > contentProbeInterval {
+						t.Errorf("duration: expected at most %v, actual %v", contentProbeInterval, actual)
+					}
+					time.Sleep(recentDeliveryDuration)
+				}
+				for replicaIndex, replica := range replicas {
+					if replica.requestCount.Load() == 0 {
+						t.Errorf("replica %d: expected requests, actual none", replicaIndex)
+					}
+				}
+			})
+		})
+	}
 }

@@ -19,8 +19,8 @@ func RequireTLS(ctx context.Context) context.Context {
 // RequiresTLS reports whether ctx derives from [RequireTLS].
 func RequiresTLS(ctx context.Context) bool { return ctx.Value(requireTLSKey{}) != nil }
 
-func checkScheme(ctx context.Context, target *url.URL) error {
-	if target.Scheme != "https" && RequiresTLS(ctx) {
+func checkScheme(target *url.URL, requiresTLS bool) error {
+	if target.Scheme != "https" && requiresTLS {
 		return errPlainHTTP
 	}
 	return nil

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -21,84 +20,69 @@ const (
 	// maxUnlistedSize is the size up to which a whole blob is fetched without
 	// its piece hash list, which saves a request.
 	maxUnlistedSize = 128 << 10
-	// preferredProgressBytes replaces minProgressBytes while an untried server remains.
+	// preferredProgressBytes replaces minProgressBytes under [transferPlan.hasRateTarget].
 	preferredProgressBytes = 256 << 10
-	// maxListFallbackCount limits the other mirrors that are asked for a piece hash list.
-	maxListFallbackCount = 2
+	// interruptionTime is the age from which a transfer is interrupted if its rest would take that long again.
+	interruptionTime = 3 * time.Second
+	// A rest of up to maxUninterruptedSize is probably in flight already.
+	maxUninterruptedSize = 64 << 10
 )
 
-// transfer is one attempt of a fetch on one server.
-type transfer struct {
-	*fetch
-	target         *server
-	hasAlternative bool
-	// hedgeProgressTarget is the progressTarget of fetchFromOthers in a hedged transfer, and otherwise zero.
-	hedgeProgressTarget int
-	hedge               *hedgeState // nil except in a hedged transfer
-	hedgeAlternatives   []*server   // the servers that a hedged transfer precedes
-	isDryRun            bool        // a hedged transfer that stores nothing
-	replacement         *server     // the server whose dry run has completed before this transfer
+var (
+	// errNeedsWholeFile reports a range that cannot be verified, because no server has sent the piece hash list.
+	errNeedsWholeFile = errors.New("no server has the piece hash list")
+	// errExceedsGrant reports that only the whole file is available, without [transferPlan.allowsWholeFile].
+	errExceedsGrant = errors.New("the whole file would exceed the mirror's rate")
+)
 
-	startTime     time.Time // zero if no request was sent
-	activeAt      time.Time // startTime, or when the body last delivered bytes
-	stallTimeout  time.Duration
-	startLimit    int   // of the server's window
-	isConcurrent  bool  // it overlapped with another request to the server
-	isRefused     bool  // it should be repeated under the lowered limit
-	storedCount   int   // pieces that this transfer added to the file
-	isSuperseded  bool  // a hedged transfer stored the file first
-	hasRateTarget bool  // a target above minProgressBytes applied
-	isSilent      bool  // the body stopped, as opposed to being slow
-	ignoresRange  bool  // the server answered a range request with the whole file
-	isListMissing bool  // no server delivered the piece hash list
-	storeErr      error // a local failure, which no other server can remedy
+// transferPlan holds the decisions of a fetch for one transfer.
+type transferPlan struct {
+	target       *server
+	stallTimeout time.Duration
+	// hasRateTarget ends a verified body that is below the preferred rate, because another server may be faster.
+	hasRateTarget bool
+	// isStaged requests the file up to its end, for the staged file, and not the piece hash list.
+	isStaged bool
+	// allowsWholeFile permits the whole file in place of a range.
+	allowsWholeFile         bool
+	fetchesListConcurrently bool
+	// endsIfListStalls saves a second timeout, which the body would most likely cost.
+	endsIfListStalls bool
+	// listServers are asked in turn for a piece hash list that target lacks.
+	listServers []*server
 }
 
-// runInWindow waits until the server's window has room, transfers the range, and adjusts the window.
-func (t *transfer) runInWindow(ctx context.Context, isRetry bool) error {
-	p, window := t.pool, &t.target.window
-	wasQueued, err := p.startTransfer(ctx, t.target)
-	if err != nil {
-		return err
-	}
-	defer p.endTransfer(t.target)
-	if p.activeSlots[t.source].Acquire(ctx, 1) != nil {
-		return context.Cause(ctx)
-	}
-	defer p.activeSlots[t.source].Release(1)
-	if wasQueued || isRetry {
-		err = p.checkUsable(ctx, t.target, t.location)
-	}
-	p.updateServers(func() {
-		t.stallTimeout = p.computeStallTimeout(ctx, t.target)
-		t.startLimit = window.limit
-		t.isConcurrent = window.activeCount > 1
-		if p.isBypassed(ctx, t.target) {
-			err = errBypassed
-		}
-	})
-	if err != nil || t.reportPieces() {
-		return err
-	}
-	t.startTime = time.Now()
-	t.activeAt = t.startTime
-	err = t.tryPaths(func(path string) error { return t.transferPath(ctx, path) })
-	if t.accumulateSilence(err != nil && ctx.Err() != nil) {
-		p.recordStall(t.target)
-	}
-	p.updateServers(func() {
-		if err == nil {
-			window.raiseLimit()
-		} else if isRefusal(err) && (t.isConcurrent || window.activeCount > 1) {
-			window.lowerLimit(t.startLimit)
-			t.isRefused = t.startLimit > 1 && readRetryAfter(err) == 0
-		}
-	})
-	if isRefusal(err) && !t.isRefused {
-		// The queued transfers must see the backoff when they start.
-		p.recordFailure(t.target, t.location, err)
-	}
-	return err
+// transferResult describes an ended transfer.
+type transferResult struct {
+	err error
+	// isStoreError is set if err is a local failure, which no other server can remedy.
+	isStoreError bool
+	// The fetch sets isRepeatable if the same server may succeed at once, and replacement if it ended the transfer.
+	isRepeatable bool
+	replacement  *replacement
+
+	startTime time.Time     // zero if no request was sent
+	activeAt  time.Time     // startTime, or when the body last delivered bytes
+	timeout   time.Duration // the plan's stallTimeout
+	// storedBytes are the verified bytes that the transfer added, and stagedBytes the unverified ones.
+	storedBytes, stagedBytes int64
+	requestCount             int  // the highest number of its concurrent HTTP requests
+	hadRateTarget            bool // the body was read under a rate target
+	isSilent                 bool // the body stopped, as opposed to being slow
+	ignoresRange             bool // the server answered a range request with the whole file
+}
+
+// transfer is one attempt of a fetch on one server. It carries out its plan, and decides nothing.
+type transfer struct {
+	fetch *fetch
+	transferPlan
+	transferResult
+}
+
+func newTransfer(f *fetch, plan transferPlan) *transfer {
+	now := time.Now()
+	result := transferResult{startTime: now, activeAt: now, timeout: plan.stallTimeout, requestCount: 1}
+	return &transfer{f, plan, result}
 }
 
 // newFileHeader returns the header of a request for path. A cache must revalidate a mutable path.
@@ -111,94 +95,161 @@ func newFileHeader(path string) http.Header {
 
 // transferPath requests the rest of the range at path and stores it.
 func (t *transfer) transferPath(ctx context.Context, path string) error {
-	blob := t.location.Blob
-	isWholeFile := t.isListMissing || t.nextPiece == 0 && t.endPiece == blob.PieceCount()
-	needsList := t.lacksPieceHashes() && !t.isListMissing && (!isWholeFile || blob.Size > maxUnlistedSize)
-	var listRequest sync.WaitGroup
-	defer listRequest.Wait()
+	f := t.fetch
+	offset, endOffset := t.selectRange()
+	isWholeFile := offset == 0 && endOffset == f.Location.Size
+	needsList := f.lacksPieceHashes() && !t.isStaged && (!isWholeFile || f.Location.Size > maxUnlistedSize)
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var listErr error
-	isListConcurrent := needsList && t.startLimit == maxServerTransferCount
-	if needsList && !isListConcurrent {
-		listErr = t.fetchPieceHashes(ctx, t.target)
-	} else if needsList {
-		t.isConcurrent = true
-		listRequest.Go(func() { listErr = t.fetchPieceHashes(ctx, t.target) })
+	waitForList := func() error { return nil }
+	if needsList {
+		waitForList = t.startListRequest(ctx)
 	}
-
-	header := newFileHeader(path)
-	offset, _ := blob.PieceRange(t.nextPiece)
-	if lastOffset, lastLength := blob.PieceRange(t.endPiece - 1); !isWholeFile {
-		header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, lastOffset+int64(lastLength)-1))
-	}
-	body, err := t.pool.client.sendRequest(ctx, http.MethodGet, t.target.formatURL(path), header, t.stallTimeout)
+	defer func() {
+		cancel()
+		_ = waitForList()
+	}()
+	body, err := t.openBody(ctx, path, offset, endOffset)
 	if isRefusal(err) {
-		// The server would count a canceled list request against the next attempt.
-		listRequest.Wait()
+		_ = waitForList() // The server would count a canceled list request against the next attempt.
 	}
 	if err != nil {
 		return err
 	}
 	defer body.Close()
-	if err := body.checkRange(offset, blob.Size); err != nil {
-		return err
+	t.ignoresRange = !isWholeFile && body.StatusCode == http.StatusOK
+	if needsList {
+		if err := t.completeList(ctx, waitForList()); err != nil {
+			return err
+		}
+	}
+	return t.storeBody(ctx, body, isWholeFile)
+}
+
+// selectRange returns the byte range that the transfer requests.
+func (t *transfer) selectRange() (offset, endOffset int64) {
+	f := t.fetch
+	if t.isStaged {
+		return f.selectStagedOffset(t.target), f.Location.Size
+	}
+	offset, _ = f.Location.PieceRange(f.nextPiece)
+	lastOffset, lastLength := f.Location.PieceRange(f.endPiece - 1)
+	return offset, lastOffset + int64(lastLength)
+}
+
+// openBody returns a response for the range, or for the whole file. Its reads are counted and rate-limited.
+func (t *transfer) openBody(ctx context.Context, path string, offset, endOffset int64) (*response, error) {
+	f, p := t.fetch, t.fetch.pool
+	request := t.newRequest(t.target, path, newFileHeader(path))
+	if offset > 0 || endOffset < f.Location.Size {
+		request.header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, endOffset-1))
+	}
+	body, err := p.client.sendRequest(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := body.checkRange(offset, f.Location.Size); err != nil {
+		body.Close()
+		return nil, err
 	}
 	body.onRead = func(byteCount int) {
-		t.pool.receivedBytes[t.source].Add(int64(byteCount))
-		if delay := t.pool.downloadLimit.ChargeBytes(byteCount); delay > 0 {
+		p.receivedBytes[f.Source].Add(int64(byteCount))
+		if f.UsesSpareCapacity {
+			p.spareBytes.Add(int64(byteCount))
+		}
+		if delay := p.downloadLimit.ChargeBytes(byteCount); delay > 0 {
 			notify.WaitForDelay(ctx, delay)
 		}
 		if byteCount > 0 {
 			t.activeAt = time.Now()
 		}
 	}
-	t.ignoresRange = !isWholeFile && body.StatusCode == http.StatusOK
+	return body, nil
+}
 
-	listRequest.Wait()
-	if errors.Is(listErr, errStalled) && t.pool.canReplace(ctx, t.target) {
-		// The body would most likely cost a second timeout.
+func (t *transfer) newRequest(target *server, path string, header http.Header) httpRequest {
+	return httpRequest{
+		method: http.MethodGet, url: target.formatURL(path), header: header,
+		stallTimeout: t.stallTimeout, requiresTLS: t.fetch.RequiresTLS,
+	}
+}
+
+// startListRequest asks the target for the piece hash list. wait returns the result, and may be called again.
+func (t *transfer) startListRequest(ctx context.Context) (wait func() error) {
+	var request sync.WaitGroup
+	var err error
+	request.Go(func() { err = t.fetchPieceHashes(ctx, t.target) })
+	if t.fetchesListConcurrently {
+		t.requestCount = 2
+	} else {
+		request.Wait()
+	}
+	return func() error {
+		request.Wait()
+		return err
+	}
+}
+
+// completeList handles listErr, the target's answer to the request for the piece hash list.
+func (t *transfer) completeList(ctx context.Context, listErr error) error {
+	if errors.Is(listErr, errStalled) && t.endsIfListStalls || t.fetchesListConcurrently && isRefusal(listErr) {
 		return fmt.Errorf("piece hash list: %w", listErr)
 	}
-	if isListConcurrent && isRefusal(listErr) {
-		return fmt.Errorf("piece hash list: %w", listErr)
+	// The open response waits meanwhile, and can be staged without a list.
+	ctx, cancel := context.WithTimeout(ctx, t.fetch.pool.options.StallTimeout/probeTimeoutDivisor)
+	defer cancel()
+	for _, other := range t.listServers {
+		if t.fetch.lacksPieceHashes() {
+			_ = t.fetchPieceHashes(ctx, other)
+		}
 	}
-	if needsList && t.lacksPieceHashes() {
-		t.fetchPieceHashesFromOthers(ctx)
+	return nil
+}
+
+// fetchPieceHashes sets the piece hash list of the file from target.
+func (t *transfer) fetchPieceHashes(ctx context.Context, target *server) error {
+	f := t.fetch
+	path := index.FormatObjectPath(f.Location.PieceRoot)
+	pieceHashes, err := f.pool.client.fetchContent(ctx, t.newRequest(target, path, http.Header{}),
+		int64(f.Location.PieceCount())*sha256.Size)
+	if err == nil {
+		err = f.File.SetPieceHashes(pieceHashes)
 	}
-	if !isWholeFile && (t.ignoresRange || t.lacksPieceHashes()) && t.pool.isRateLimited(ctx, t.target) {
-		return errExceedsGrant
+	if err != nil && ctx.Err() == nil {
+		f.pool.options.Logger.Debug("request failed", "server", target, "path", path, "error", err)
 	}
-	if t.lacksPieceHashes() && !isWholeFile && !t.ignoresRange {
-		// Only the whole file can be verified.
-		body.Close()
-		t.isListMissing = true
-		return t.transferPath(ctx, path)
+	return err
+}
+
+// storeBody stores body as verified pieces, or else in the staged file.
+func (t *transfer) storeBody(ctx context.Context, body *response, isWholeFile bool) error {
+	f := t.fetch
+	lacksList := f.lacksPieceHashes()
+	if !t.isStaged && !isWholeFile && (t.ignoresRange || lacksList) {
+		if !t.allowsWholeFile {
+			return errExceedsGrant
+		} else if !t.ignoresRange {
+			return errNeedsWholeFile
+		}
 	}
-	if t.lacksPieceHashes() || t.isListMissing {
-		return t.storeUnverifiedResponse(ctx, body)
+	if t.isStaged || lacksList {
+		return t.stageBody(body)
 	}
-	t.unlockPieceHashes()
-	t.setRateTarget(body)
+	if t.hasRateTarget {
+		t.hadRateTarget = true
+		body.progressTarget.Store(preferredProgressBytes)
+	}
+	f.unlockPieceHashes()
 	if t.ignoresRange {
 		return t.storeWholeResponse(ctx, body)
 	}
-	return t.storePieces(body, t.nextPiece, t.endPiece)
-}
-
-// setRateTarget requires the preferred rate of body if another server may be faster.
-func (t *transfer) setRateTarget(body *response) {
-	if t.hasAlternative && t.stallTimeout == t.pool.options.StallTimeout && !t.pool.isLinkSlow() {
-		t.hasRateTarget = true
-		body.progressTarget.Store(preferredProgressBytes)
-	}
+	return t.storePieces(body, f.nextPiece, f.endPiece)
 }
 
 // storeWholeResponse keeps every piece from a server that ignores Range, so that
 // the transfers of the blob's other ranges need not read the file again.
 func (t *transfer) storeWholeResponse(ctx context.Context, body *response) error {
-	hasWaited := false
-	unlock, err := t.pool.wholeFileLocks.lockKey(ctx, t.location.SHA256, func() {
+	f, hasWaited := t.fetch, false
+	unlock, err := f.pool.wholeFileLocks.lockKey(ctx, f.Location.SHA256, func() {
 		hasWaited = true
 		body.Close()
 	})
@@ -206,133 +257,75 @@ func (t *transfer) storeWholeResponse(ctx context.Context, body *response) error
 		return err
 	}
 	defer unlock()
-	if hasWaited || t.reportPieces() {
+	if hasWaited || f.reportPieces() {
 		return nil
 	}
-	firstPiece, err := t.skipStoredPrefix(body)
-	if err != nil {
-		t.isSilent = body.isSilent()
-		return fmt.Errorf("read up to piece %d: %w", firstPiece, err)
+	firstPiece := 0
+	for firstPiece < f.nextPiece && f.File.HasPiece(firstPiece) {
+		firstPiece++
 	}
-	return t.storePieces(body, firstPiece, t.location.PieceCount())
+	offset, _ := f.Location.PieceRange(firstPiece)
+	err = t.skipPrefix(body, offset)
+	f.pool.unverifiedBytes.CompareAndDelete(f.Location.SHA256, &f.unverifiedBytes)
+	if err != nil {
+		return err
+	}
+	return t.storePieces(body, firstPiece, f.Location.PieceCount())
 }
 
-// skipStoredPrefix reads a whole-file response up to the first missing piece, whose index it returns.
-func (t *transfer) skipStoredPrefix(body *response) (pieceIndex int, err error) {
-	for pieceIndex < t.nextPiece && t.file.HasPiece(pieceIndex) {
-		pieceIndex++
+// skipPrefix reads a whole-file response up to offset.
+func (t *transfer) skipPrefix(body *response, offset int64) error {
+	if _, err := io.CopyN(t.fetch.startUnverifiedCounter(), body, offset); err != nil {
+		t.isSilent = body.isSilent()
+		return fmt.Errorf("read up to offset %d: %w", offset, err)
 	}
-	counter, stopCounting := t.pool.startUnverifiedCounter(t.location.SHA256)
-	defer stopCounting()
-	offset, _ := t.location.PieceRange(pieceIndex)
-	_, err = io.CopyN(counter, body, offset)
-	return pieceIndex, err
+	return nil
 }
 
 // storePieces reads the pieces from firstPiece up to endPiece from body.
 func (t *transfer) storePieces(body *response, firstPiece, endPiece int) error {
-	_, bufferSize := t.location.PieceRange(firstPiece)
+	f := t.fetch
+	_, bufferSize := f.Location.PieceRange(firstPiece)
 	buffer := make([]byte, bufferSize)
 	for pieceIndex := firstPiece; pieceIndex < endPiece; pieceIndex++ {
-		_, length := t.location.PieceRange(pieceIndex)
+		_, length := f.Location.PieceRange(pieceIndex)
 		if _, err := io.ReadFull(body, buffer[:length]); err != nil {
 			t.isSilent = body.isSilent()
 			return fmt.Errorf("read piece %d: %w", pieceIndex, err)
 		}
-		if !t.file.HasPiece(pieceIndex) {
-			if err := t.handleWriteResult(body, t.file.WritePiece(pieceIndex, buffer[:length])); err != nil {
+		if !f.File.HasPiece(pieceIndex) {
+			if err := t.handleWrite(body, int64(length), f.File.WritePiece(pieceIndex, buffer[:length])); err != nil {
 				return err
 			}
 		}
-		if !t.reportPieces() && t.shouldInterrupt(pieceIndex+1-firstPiece, endPiece-pieceIndex-1) {
+		if !f.reportPieces() && t.isTooSlow(pieceIndex+1-firstPiece, endPiece-pieceIndex-1) {
 			return ErrInterrupted
 		}
 	}
 	return nil
 }
 
-// handleWriteResult attributes the result of a write to the server or to the store.
-func (t *transfer) handleWriteResult(body *response, err error) error {
+// isTooSlow reports whether an interruptible transfer ends after readCount pieces, with remainingCount pieces unread.
+func (t *transfer) isTooSlow(readCount, remainingCount int) bool {
+	f, age := t.fetch, time.Since(t.startTime)
+	if !f.IsInterruptible || t.ignoresRange || remainingCount*f.Location.PieceSize() <= maxUninterruptedSize {
+		return false
+	}
+	return age > interruptionTime && age/time.Duration(readCount)*time.Duration(remainingCount) > interruptionTime
+}
+
+// handleWrite attributes err, the result of a verified write of size bytes, to the server or to the store.
+func (t *transfer) handleWrite(body *response, size int64, err error) error {
 	switch {
-	case err == nil:
-		t.storedCount++
-		if t.storedCount == 1 {
-			t.pool.recordDelivery(t.target, t.location.Generation)
-			if t.location.IsRetired {
-				t.pool.updateServers(func() { t.target.retired.deliveredAt = time.Now() })
-			}
-			t.unlockGeneration()
-		}
 	case errors.Is(err, index.ErrHashMismatch):
 		return body.describeMismatch(err)
-	case body.readErr != nil && (errors.Is(err, body.readErr) || errors.Is(err, io.ErrUnexpectedEOF)):
-		// WriteAll could not read the body.
+	case err != nil:
+		t.isStoreError = true
+	case t.storedBytes == 0:
+		t.fetch.recordDelivery(t.target)
+		fallthrough
 	default:
-		t.storeErr = err
+		t.storedBytes += size
 	}
 	return err
-}
-
-// fetchPieceHashes sets the piece hash list of the file from target.
-func (t *transfer) fetchPieceHashes(ctx context.Context, target *server) error {
-	path := index.FormatObjectPath(t.location.PieceRoot)
-	pieceHashes, err := t.pool.fetchContent(ctx, target, path, int64(t.location.PieceCount())*sha256.Size,
-		t.stallTimeout)
-	if err == nil {
-		err = t.file.SetPieceHashes(pieceHashes)
-	}
-	if err != nil && ctx.Err() == nil {
-		t.pool.options.Logger.Debug("request failed", "server", target, "path", path, "error", err)
-	}
-	return err
-}
-
-// fetchPieceHashesFromOthers asks a few other mirrors and then the origin.
-func (t *transfer) fetchPieceHashesFromOthers(ctx context.Context) {
-	listUsable := func(source Source) []*server {
-		return slices.DeleteFunc(t.pool.rankServers(source, t.location.Generation), func(other *server) bool {
-			return other == t.target || t.pool.checkUsable(ctx, other, t.location) != nil
-		})
-	}
-	// The open response waits meanwhile, and can be staged without a list.
-	ctx, cancel := context.WithTimeout(ctx, t.pool.options.StallTimeout/probeTimeoutDivisor)
-	defer cancel()
-	mirrors := listUsable(Mirrors)
-	for _, other := range append(mirrors[:min(len(mirrors), maxListFallbackCount)], listUsable(Origin)...) {
-		if t.fetchPieceHashes(ctx, other) == nil {
-			return
-		}
-	}
-}
-
-// checkRange checks that the response is a whole file of expectedSize, or its part from expectedOffset.
-func (r *response) checkRange(expectedOffset, expectedSize int64) error {
-	if r.StatusCode == http.StatusOK {
-		return r.checkSize(r.ContentLength, expectedSize)
-	}
-	offset, size, err := parseContentRange(r.Header.Get("Content-Range"))
-	if err != nil {
-		return err
-	}
-	if offset != expectedOffset {
-		return fmt.Errorf("expected a range from offset %d, actual %d", expectedOffset, offset)
-	}
-	return r.checkSize(size, expectedSize)
-}
-
-// checkSize accepts a negative actualSize, which means unknown.
-func (r *response) checkSize(actualSize, expectedSize int64) error {
-	if actualSize >= 0 && actualSize != expectedSize {
-		return r.describeMismatch(fmt.Errorf("expected %d bytes, actual %d", expectedSize, actualSize))
-	}
-	return nil
-}
-
-// describeMismatch wraps errWrongContent, unless the response is the page of a
-// captive portal or proxy, which says nothing about the files of the server.
-func (r *response) describeMismatch(cause error) error {
-	if strings.HasPrefix(r.Header.Get("Content-Type"), "text/html") {
-		return fmt.Errorf("unexpected HTML page: %w", cause)
-	}
-	return fmt.Errorf("%w: %w", errWrongContent, cause)
 }

@@ -15,6 +15,7 @@ import (
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/trackerwire"
+	"pkgswarm/internal/format/wire"
 	"pkgswarm/internal/format/wire/trackerpb"
 	"pkgswarm/internal/network/transport"
 )
@@ -72,6 +73,7 @@ func (c *Client) openConnection(ctx context.Context, tracker index.Tracker) (*co
 		LocalAddress: trackerwire.AppendAddress(nil, netip.AddrPortFrom(localAddress, c.config.ListenPort)),
 
 		CountsGenerations: true,
+		ProtocolVersion:   wire.ProtocolVersion,
 	}
 	if localAddress.Is4() && !localAddress.IsLoopback() {
 		profile.Ipv6Address = trackerwire.AppendAddress(nil,

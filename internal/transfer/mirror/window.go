@@ -17,6 +17,9 @@ import (
 // raiseDelayPolicy is the time after a refusal for which a server's transfer limit does not grow.
 var raiseDelayPolicy = backoff.Policy{Initial: 500 * time.Millisecond, Max: time.Minute}
 
+// connectionLimitDuration is the time for which a window stays at half of a server's proven connection limit.
+const connectionLimitDuration = 10 * time.Minute
+
 // transferWindow limits the concurrent transfers from one server. Many mirrors refuse more than a
 // few connections from one address, so a refusal lowers the limit, and successes raise it again.
 // Pool.mutex guards it.
@@ -26,6 +29,15 @@ type transferWindow struct {
 	waiters        []chan struct{}
 	reductionCount int
 	raiseAt        time.Time
+	// refusalCount counts the refusals of concurrent transfers, and halvedAt is when one last proved a limit.
+	refusalCount int
+	halvedAt     time.Time
+}
+
+// windowSlot describes a window at the start of a transfer.
+type windowSlot struct {
+	limit, activeCount, refusalCount int
+	wasQueued                        bool
 }
 
 func (w *transferWindow) startWaiters() {
@@ -43,6 +55,7 @@ func (w *transferWindow) computeLoad() int {
 
 // lowerLimit handles the refusal of an active transfer that started under startLimit.
 func (w *transferWindow) lowerLimit(startLimit int) {
+	w.refusalCount++
 	w.limit = max(min(w.limit, w.activeCount-1, startLimit-1), 1)
 	if now := time.Now(); now.After(w.raiseAt) {
 		w.reductionCount++
@@ -58,18 +71,43 @@ func (w *transferWindow) raiseLimit() {
 	}
 }
 
-// startTransfer waits for room in the window of target. Unless it fails, the caller must call endTransfer.
-func (p *Pool) startTransfer(ctx context.Context, target *server) (wasQueued bool, err error) {
+// adjustWindow applies the result of the transfer in slot, and reports whether to repeat it under a lower limit.
+//
+// A mirror that delivers one transfer while it refuses another has a limit of connections, which the other programs
+// at this address share. The window then keeps half of them, and closes the idle ones, so that apt gets the rest.
+func (p *Pool) adjustWindow(target *server, slot windowSlot, result transferResult) (isRepeatable bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	w, now := &target.window, time.Now()
+	switch {
+	case result.err == nil && target.source == Mirrors && w.refusalCount > slot.refusalCount &&
+		now.Sub(w.halvedAt) >= connectionLimitDuration:
+		w.limit, w.halvedAt, w.raiseAt = max(w.limit/2, 1), now, now.Add(connectionLimitDuration)
+		p.client.closeIdleConnections()
+	case result.err == nil:
+		w.raiseLimit()
+	case isRefusal(result.err) && max(slot.activeCount, w.activeCount, result.requestCount) > 1:
+		w.lowerLimit(slot.limit)
+		return slot.limit > 1 && readRetryAfter(result.err) == 0
+	}
+	return false
+}
+
+// acquireSlot waits for room in the window of target. Unless it fails, the caller must call releaseSlot.
+func (p *Pool) acquireSlot(ctx context.Context, target *server) (slot windowSlot, err error) {
 	window := &target.window
 	started := make(chan struct{})
 	p.updateServers(func() {
 		window.waiters = append(window.waiters, started)
 		window.startWaiters()
-		wasQueued = len(window.waiters) > 0
+		slot.wasQueued = len(window.waiters) > 0
 	})
 	select {
 	case <-started:
-		return wasQueued, nil
+		p.updateServers(func() {
+			slot.limit, slot.activeCount, slot.refusalCount = window.limit, window.activeCount, window.refusalCount
+		})
+		return slot, nil
 	case <-ctx.Done():
 	}
 	p.updateServers(func() {
@@ -78,11 +116,11 @@ func (p *Pool) startTransfer(ctx context.Context, target *server) (wasQueued boo
 			window.activeCount++
 		}
 	})
-	p.endTransfer(target)
-	return wasQueued, context.Cause(ctx)
+	p.releaseSlot(target)
+	return slot, context.Cause(ctx)
 }
 
-func (p *Pool) endTransfer(target *server) {
+func (p *Pool) releaseSlot(target *server) {
 	p.updateServers(func() {
 		target.window.activeCount--
 		target.window.startWaiters()

@@ -1,13 +1,16 @@
 package mirror
 
 import (
+	"maps"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/transfer/mirror/mirrortest"
 )
 
@@ -23,66 +26,115 @@ func TestSlowMirrorWithoutPieceHashesYieldsToAFastOne(t *testing.T) {
 	})
 }
 
-func TestEquallySlowMirrorsWithoutPieceHashesCostTwoTimeouts(t *testing.T) {
+func TestEquallySlowMirrorsWithoutPieceHashesSendEachByteOnce(t *testing.T) {
 	const bytesPerSecond = 4096
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 		slow := mirrortest.HideMetadata(mirrortest.TrickleBody(bytesPerSecond/4, time.Second/4)(f))
 		f.startMirrors(f.startServer(http.NotFoundHandler()).url, slices.Repeat([]http.Handler{slow}, 12)...)
 		checkError(t, f.publishBlob(largeSize).fetchAll(Mirrors), nil)
-		limit := int64(largeSize + slowMirrorCount*bytesPerSecond*(defaultStallTimeout.Seconds()+1))
-		if actual := f.pool.BytesReceived(Mirrors); actual > limit {
-			t.Errorf("received bytes: expected at most %d, actual %d", limit, actual)
+		f.checkReceivedBytes(largeSize)
+	})
+}
+
+// sendSlowlyFrom serves correct, at bytesPerSecond from slowdownOffset of the file on.
+func sendSlowlyFrom(correct http.Handler, slowdownOffset, bytesPerSecond int) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		recorder := httptest.NewRecorder()
+		correct.ServeHTTP(recorder, request)
+		maps.Copy(writer.Header(), recorder.Header())
+		writer.WriteHeader(recorder.Code)
+		offset, _, _ := parseContentRange(recorder.Header().Get("Content-Range"))
+		_, _ = writer.Write(recorder.Body.Next(max(slowdownOffset-int(offset), 0)))
+		for chunk := range slices.Chunk(recorder.Body.Bytes(), bytesPerSecond) {
+			if _, err := writer.Write(chunk); err != nil {
+				return
+			}
+			time.Sleep(time.Second)
 		}
 	})
 }
 
-func TestLateSlowdownKeepsUnverifiedBytesUntilAnotherMirrorDelivers(t *testing.T) {
+func (f *fixture) checkReceivedBytes(limit int64) {
+	f.t.Helper()
+	if actual := f.pool.BytesReceived(Mirrors); actual > limit {
+		f.t.Errorf("received bytes: expected at most %d, actual %d", limit, actual)
+	}
+}
+
+func TestLateSlowdownResumesAtAnotherMirror(t *testing.T) {
 	const slowdownOffset, bytesPerSecond = 512 << 10, 4096
-	const slowMirrorDuration = (largeSize/bytesPerSecond + 1) * time.Second
+	const size, slowMirrorDuration = slowdownOffset + largeSize, (largeSize/bytesPerSecond + 1) * time.Second
 	for name, test := range map[string]struct {
 		fault       mirrortest.Fault
 		maxDuration time.Duration
+		maxBytes    int64
 	}{
-		"fast":            {func(handler http.Handler) http.Handler { return handler }, 12 * time.Second},
-		"5 times as fast": {mirrortest.TrickleBody(bytesPerSecond, time.Second/5), 75 * time.Second},
-		"equally slow":    {mirrortest.TrickleBody(bytesPerSecond, time.Second), slowMirrorDuration},
-		"hangs in body":   {mirrortest.HangInBody(slowdownOffset), slowMirrorDuration},
-		"corrupt": {func(http.Handler) http.Handler {
-			return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-				_, _ = writer.Write(make([]byte, slowdownOffset+largeSize))
-			})
-		}, slowMirrorDuration},
+		"fast":            {func(handler http.Handler) http.Handler { return handler }, 12 * time.Second, size},
+		"5 times as fast": {mirrortest.TrickleBody(bytesPerSecond, time.Second/5), 45 * time.Second, size},
+		"equally slow":    {mirrortest.TrickleBody(bytesPerSecond, time.Second), slowMirrorDuration, size},
+		"hangs in body":   {mirrortest.HangInBody(100_000), slowMirrorDuration, size},
+		"closes in body":  {mirrortest.TruncateBody(100_000), 12 * time.Second, size},
+		"ignores Range":   {mirrortest.IgnoreRange, 12 * time.Second, size + slowdownOffset + 12*bytesPerSecond},
+		// The mixed file, the corrupt mirror's own copy, and the slow mirror's.
+		"corrupt": {mirrortest.CorruptBody, slowMirrorDuration + 2*defaultStallTimeout, 3 * size},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
-				blob := f.publishBlob(slowdownOffset + largeSize)
-				var requestCount atomic.Int64
-				slowing := mirrortest.HideMetadata(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-					requestCount.Add(1)
-					_, _ = writer.Write(blob.blob.Content[:slowdownOffset])
-					for chunk := range slices.Chunk(blob.blob.Content[slowdownOffset:], bytesPerSecond) {
-						if _, err := writer.Write(chunk); err != nil {
-							return
-						}
-						time.Sleep(time.Second)
-					}
-				}))
+				slowing := mirrortest.HideMetadata(sendSlowlyFrom(f, slowdownOffset, bytesPerSecond))
 				f.rankFirst(f.startMirrors("", slowing, mirrortest.HideMetadata(test.fault(f)))[0])
 				startTime := time.Now()
-				checkError(t, blob.fetchAll(Mirrors), nil)
+				checkError(t, f.publishBlob(size).fetchAll(Mirrors), nil)
 				if actual := time.Since(startTime); actual > test.maxDuration {
 					t.Errorf("duration: expected at most %v, actual %v", test.maxDuration, actual)
 				}
-				checkCount(t, "requests to the slow mirror", requestCount.Load(), 1)
-				if name == "equally slow" {
-					// Each hedged transfer lasts one timeout, and hedgeRetryDelay follows it.
-					const hedgeCount = int64(slowMirrorDuration/(hedgeRetryDelay+defaultStallTimeout)) + 1
-					const hedgeBytes = bytesPerSecond * int64(defaultStallTimeout/time.Second+1)
-					f.checkReceivedBytes(blob.blob.Size + hedgeCount*hedgeBytes)
-				}
+				f.checkReceivedBytes(test.maxBytes)
 			})
 		})
 	}
+}
+
+func TestCorruptPrefixCountsAgainstNoOtherMirror(t *testing.T) {
+	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+		corrupt := mirrortest.TruncateBody(100_000)(mirrortest.CorruptBody(f))
+		f.rankFirst(f.startMirrors("", mirrortest.HideMetadata(corrupt), mirrortest.HideMetadata(f))[0])
+		checkError(t, f.publishBlob(largeSize).fetchAll(Mirrors), nil)
+		f.checkReceivedBytes(2 * largeSize)
+	})
+}
+
+func TestResumedFileNeedsTheSpaceOfOneCopyAndReportsGrowingProgress(t *testing.T) {
+	const partSize = 10 * index.MinPieceSize
+	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+		blob := f.publishBlob(largeSize)
+		usedBytes := f.store.UsedBytes()
+		var transferCount atomic.Int64
+		handler := mirrortest.HideMetadata(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodGet {
+				time.Sleep(time.Second)
+				checkCount(t, "unverified pieces", int64(f.pool.CountUnverifiedPieces(blob.location.SHA256)),
+					10*(transferCount.Add(1)-1))
+				checkCount(t, "used bytes", f.store.UsedBytes(), usedBytes)
+			}
+			mirrortest.TruncateBody(partSize)(f).ServeHTTP(writer, request)
+		}))
+		f.startMirrors("", handler, handler)
+		checkError(t, blob.fetchAll(Mirrors), nil)
+		checkCount(t, "transfers", transferCount.Load(), largeSize/partSize+1)
+		checkCount(t, "received bytes", f.pool.BytesReceived(Mirrors), largeSize)
+		checkCount(t, "unverified pieces at the end", int64(f.pool.CountUnverifiedPieces(blob.location.SHA256)), 0)
+	})
+}
+
+func TestMirrorWithARateSendsOneCopyForAGrant(t *testing.T) {
+	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+		slow := mirrortest.HideMetadata(mirrortest.TrickleBody(4096, time.Second)(f))
+		mirrors := f.startMirrors("", slow, slow)
+		f.pool.SetMirrorRates(map[string]int64{mirrors[0].url: 1000, mirrors[1].url: 1000})
+		blob := f.publishBlob(largeSize)
+		request := Request{PieceCount: blob.blob.PieceCount(), UsesSpareCapacity: true}
+		checkError(t, blob.fetchRequest(t.Context(), request), nil)
+		f.checkReceivedBytes(largeSize)
+	})
 }
 
 func TestSlowTransfersInEverySlotYieldToARecoveredMirror(t *testing.T) {
@@ -110,7 +162,7 @@ func TestSlowTransfersInEverySlotYieldToARecoveredMirror(t *testing.T) {
 	})
 }
 
-func TestDownloadLimitStartsNoHedgedTransfer(t *testing.T) {
+func TestDownloadLimitChangesNoMirror(t *testing.T) {
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 		f.startMirrors("", mirrortest.HideMetadata(f), mirrortest.HideMetadata(f))
 		f.pool.DownloadLimit().SetRate(4096)

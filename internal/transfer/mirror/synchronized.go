@@ -1,0 +1,130 @@
+package mirror
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/index"
+)
+
+// A cache in front of a mirror may store a 404 (RFC 9110, section 15.5.5), and then give it to stock apt after the
+// mirror has synchronized. apt requests a path only once the mirror's release file lists it, and so does the pool.
+
+// maxSuiteRequestCount limits the release files that are requested from a mirror that carries only some suites.
+const maxSuiteRequestCount = 4
+
+var errNotSynchronized = fmt.Errorf("its release file precedes the file: %w", ErrNotFound)
+
+// Suite lists the known versions of one release file.
+type Suite struct {
+	ReleasePath string
+	// Versions is in the order of generations, and not empty.
+	Versions []ReleaseVersion
+}
+
+// ReleaseVersion is the Date of a release file that Generation published.
+type ReleaseVersion struct {
+	Generation uint64
+	Date       time.Time
+}
+
+// NewestVersion returns the live version.
+func (s Suite) NewestVersion() ReleaseVersion { return s.Versions[len(s.Versions)-1] }
+
+// findGeneration returns the generation of the newest version that is not later than date, or zero if there is none.
+func (s Suite) findGeneration(date time.Time) uint64 {
+	for _, version := range slices.Backward(s.Versions) {
+		// The index records a missing Date as the Unix time 1.
+		if version.Date.Unix() <= max(date.Unix(), 1) {
+			return version.Generation
+		}
+	}
+	return 0
+}
+
+// isRequestedByApt reports whether apt requests path because a release file or an index lists it.
+func isRequestedByApt(path string) bool {
+	return !strings.HasPrefix(path, index.MetadataDirectory+"/") && !debian.IsSuiteReleasePath(path) &&
+		(debian.IsImmutablePath(path) || debian.IsIndexPath(path))
+}
+
+// checkSynchronized returns nil if a request to target for the paths of the location cannot leave a 404 in a cache.
+func (f *fetch) checkSynchronized(ctx context.Context, target *server, stallTimeout time.Duration) error {
+	p, location := f.pool, f.Location
+	if target.source != Mirrors || p.options.ListSuites == nil || !slices.ContainsFunc(location.Paths, isRequestedByApt) {
+		return nil
+	}
+	suites := p.options.ListSuites()
+	if len(suites) == 0 {
+		return nil
+	}
+	// A mirror that has provingGeneration has every path of the location.
+	provingGeneration, newestGeneration := location.Generation, suites[0].NewestVersion().Generation
+	if location.MayHaveLaterPath {
+		provingGeneration = max(provingGeneration, newestGeneration)
+	}
+	if p.raiseSynchronizedGeneration(target, 0) >= provingGeneration {
+		return nil
+	}
+	if location.Generation <= newestGeneration {
+		suite, date, err := f.fetchReleaseDate(ctx, target, suites, stallTimeout)
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return err
+		}
+		if err == nil {
+			generation := p.raiseSynchronizedGeneration(target, suite.findGeneration(date))
+			if generation >= provingGeneration {
+				return nil
+			} else if generation < location.Generation && suite.Versions[0].Generation <= location.Generation {
+				return errNotSynchronized
+			}
+		}
+	}
+	return f.probeDistinctURL(ctx, target)
+}
+
+// raiseSynchronizedGeneration records that target has the files of generation, and returns the highest such generation.
+func (p *Pool) raiseSynchronizedGeneration(target *server, generation uint64) uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	target.synchronizedGeneration = max(target.synchronizedGeneration, generation)
+	return target.synchronizedGeneration
+}
+
+// fetchReleaseDate returns the first of suites that target carries, and the Date of its copy.
+func (f *fetch) fetchReleaseDate(
+	ctx context.Context, target *server, suites []Suite, stallTimeout time.Duration,
+) (suite Suite, date time.Time, err error) {
+	for _, suite = range suites[:min(len(suites), maxSuiteRequestCount)] {
+		request := newPrefixRequest(target.formatURL(suite.ReleasePath), debian.ReleaseHeaderSize, stallTimeout)
+		request.requiresTLS = f.RequiresTLS
+		var prefix []byte
+		if prefix, err = f.pool.client.fetchBody(ctx, request, debian.ReleaseHeaderSize); err == nil {
+			header, _ := debian.ReadReleaseHeader(bytes.NewReader(prefix))
+			return suite, header.Date, nil
+		} else if !errors.Is(err, ErrNotFound) {
+			break
+		}
+	}
+	return suite, date, fmt.Errorf("%s: %w", suite.ReleasePath, err)
+}
+
+// probeDistinctURL decides where no release file does: the file is older than all known versions, or newer.
+// The query gives the probe another cache key than apt's request.
+func (f *fetch) probeDistinctURL(ctx context.Context, target *server) error {
+	err := f.tryPaths(func(path string) error {
+		probeURL := fmt.Sprintf("%s?pkgswarm=%d", target.formatURL(path), f.Location.Generation)
+		return f.probeURL(ctx, probeURL, http.Header{"Cache-Control": {"no-cache, no-store"}})
+	})
+	if err == nil {
+		f.pool.raiseSynchronizedGeneration(target, f.Location.Generation)
+	}
+	return err
+}

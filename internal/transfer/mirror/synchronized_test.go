@@ -1,0 +1,110 @@
+package mirror
+
+import (
+	"fmt"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"pkgswarm/internal/transfer/mirror/mirrortest"
+)
+
+const testReleasePath = "dists/stable/InRelease"
+
+func computeReleaseDate(generation uint64) time.Time {
+	return time.Unix(int64(generation)*3600, 0).UTC()
+}
+
+// listTestSuites returns a suite that each of generations has changed.
+func listTestSuites(generations ...uint64) func() []Suite {
+	suite := Suite{ReleasePath: testReleasePath}
+	for _, generation := range generations {
+		suite.Versions = append(suite.Versions, ReleaseVersion{generation, computeReleaseDate(generation)})
+	}
+	return func() []Suite { return []Suite{suite} }
+}
+
+func (f *fixture) storeRelease(generation uint64) {
+	f.files.Store(testReleasePath, fmt.Appendf(nil, "Date: %s\n", computeReleaseDate(generation).Format(time.RFC1123)))
+}
+
+// cacheMisses is a cache that keeps every 404 of backend, under the key that selectKey returns.
+func cacheMisses(backend *fixture, selectKey func(*http.Request) string) http.Handler {
+	var missedKeys sync.Map
+	return mirrortest.HideMetadata(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if _, isStored := backend.files.Load(request.URL.Path[1:]); !isStored {
+			missedKeys.Store(selectKey(request), true)
+		}
+		if _, isMissed := missedKeys.Load(selectKey(request)); isMissed {
+			http.NotFound(writer, request)
+		} else {
+			backend.ServeHTTP(writer, request)
+		}
+	}))
+}
+
+func TestEarlyFetchLeavesNoMissInACache(t *testing.T) {
+	selectPath := func(request *http.Request) string { return request.URL.Path }
+	selectURL := func(request *http.Request) string { return request.RequestURI }
+	for name, test := range map[string]struct {
+		knownGenerations []uint64
+		mayHaveLaterPath bool
+		selectKey        func(*http.Request) string
+	}{
+		"newest release":          {[]uint64{testGeneration - 1, testGeneration}, false, selectPath},
+		"only known release":      {[]uint64{testGeneration}, false, selectPath},
+		"earlier release":         {[]uint64{testGeneration - 1, testGeneration, testGeneration + 1}, false, selectPath},
+		"before every release":    {[]uint64{testGeneration + 1}, false, selectURL},
+		"after every release":     {[]uint64{testGeneration - 1}, false, selectURL},
+		"published a second time": {[]uint64{testGeneration - 1, testGeneration}, true, selectURL},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := Options{ListSuites: listTestSuites(test.knownGenerations...)}
+			runInVirtualTime(t, options, func(t *testing.T, f *fixture) {
+				backend, blob := &fixture{}, f.publishBlob(largeSize)
+				if blob.location.MayHaveLaterPath = test.mayHaveLaterPath; test.mayHaveLaterPath {
+					blob.location.Generation--
+				}
+				backend.storeRelease(testGeneration - 1)
+				// The first mirror gets a request, and the others a probe.
+				caches := []http.Handler{
+					cacheMisses(backend, test.selectKey), cacheMisses(backend, test.selectKey),
+					cacheMisses(backend, test.selectKey),
+				}
+				mirrors := f.startMirrors("", caches...)
+				checkError(t, blob.fetchAll(Mirrors), ErrNotFound)
+
+				backend.files.Store(blob.location.Paths[0], blob.blob.Content)
+				for _, mirror := range mirrors {
+					target, _ := newServer(Mirrors, mirror.url)
+					request := newPrefixRequest(target.formatURL(blob.location.Paths[0]), 1, time.Second)
+					_, err := f.pool.client.fetchBody(t.Context(), request, 1)
+					checkError(t, err, nil)
+				}
+			})
+		})
+	}
+}
+
+func TestSynchronizedMirrorWithoutMetadataCostsOneCheck(t *testing.T) {
+	for name, test := range map[string]struct {
+		knownGenerations     []uint64
+		expectedRequestCount int64
+	}{
+		"current":                      {[]uint64{testGeneration}, 1},
+		"behind, with a known release": {[]uint64{testGeneration, testGeneration + 1}, 1},
+		"behind every known release":   {[]uint64{testGeneration + 1}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := Options{ListSuites: listTestSuites(test.knownGenerations...)}
+			runInVirtualTime(t, options, func(t *testing.T, f *fixture) {
+				const blobCount = 20
+				f.storeRelease(testGeneration)
+				mirror := f.startMirrors("", mirrortest.HideMetadata(f))[0]
+				f.fetchConcurrently(blobCount, 100, nil)
+				checkCount(t, "requests", mirror.requestCount.Load(), blobCount+test.expectedRequestCount)
+			})
+		})
+	}
+}
