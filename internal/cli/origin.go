@@ -14,6 +14,7 @@ import (
 	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/delta/deltaworker"
 	"pkgswarm/internal/origin"
+	"pkgswarm/internal/origin/mirrormetadata"
 )
 
 func newInitCommand() *cobra.Command {
@@ -75,6 +76,8 @@ func newOriginCommand() *cobra.Command {
 		Use: "origin", Short: "Run the daemon that publishes generations and supplies their first copy",
 	}
 	command.Flags().StringVar(&settings.Listen, "listen", "", "`HOST:PORT` of the HTTP server")
+	command.Flags().StringVar(&settings.ArchiveDirectory, "archive-directory", "",
+		"absolute path of the `DIR` that mirrors copy, which gets each roster change (default: that of the last publish)")
 	command.Flags().Uint64Var(&settings.RetainedGenerations, "retained-generations", origin.DefaultRetainedGenerations,
 		"keep a retired file for `N` generations")
 	command.Flags().IntVar(&settings.MaxTransfers, "max-transfers", origin.DefaultMaxTransfers,
@@ -92,6 +95,9 @@ func newOriginCommand() *cobra.Command {
 			coreCount := runtime.GOMAXPROCS(0)
 			settings.DeltaThreadCount = deltaworker.LimitThreadCount(coreCount, deltaworker.GenerationMemory)
 		}
+		if settings.ArchiveDirectory != "" {
+			settings.ArchiveDirectory = filepath.Clean(settings.ArchiveDirectory)
+		}
 		settings.Logger = logger
 		service.LimitHeapGrowth(service.OriginHeapGrowth)
 		return origin.Run(ctx, settings)
@@ -100,9 +106,21 @@ func newOriginCommand() *cobra.Command {
 	return command
 }
 
+func newArchiveWriterCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: mirrormetadata.WriterCommandName, Short: "Write an archive's metadata for the parent process", Hidden: true,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return mirrormetadata.ServeWrites(command.Context()) },
+	}
+}
+
 func checkOriginSettings(settings origin.Config) error {
 	const reason = "expected a positive value"
 	switch {
+	case settings.ArchiveDirectory != "" && !filepath.IsAbs(settings.ArchiveDirectory):
+		return config.ValueError{
+			Key: "archive-directory", Value: settings.ArchiveDirectory, Reason: "expected an absolute path",
+		}
 	case settings.RetainedGenerations < 1:
 		return config.ValueError{Key: "retained-generations", Value: settings.RetainedGenerations, Reason: reason}
 	case settings.MaxTransfers < 1:

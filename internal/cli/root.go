@@ -62,7 +62,7 @@ func NewRootCommand() *cobra.Command {
 	addCommandGroup(root, "Tracker commands:", newTrackerCommand())
 
 	addCommandGroup(root, "Demonstration:", newDemoCommand())
-	root.AddCommand(NewDeltaWorkerCommand(), newDecodeTextCommand())
+	root.AddCommand(NewDeltaWorkerCommand(), newArchiveWriterCommand(), newDecodeTextCommand())
 	return root
 }
 

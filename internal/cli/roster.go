@@ -237,6 +237,9 @@ func newWithdrawCommand() *cobra.Command {
 			line := fmt.Sprintln(verb, contentHash, escapeUnprintable(result.Paths[contentHash], ""))
 			fmt.Fprintln(command.OutOrStdout(), strings.TrimSpace(line))
 		}
+		if result.MirrorError != "" {
+			return errors.New(result.MirrorError)
+		}
 		return err
 	}
 	return command

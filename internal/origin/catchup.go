@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"sync"
-	"syscall"
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
@@ -65,89 +62,17 @@ func (o *origin) mergeMirrorStates(ctx context.Context) {
 
 // mergeAllStates merges the states of the archive, the mirrors and the trackers.
 func (o *origin) mergeAllStates(ctx context.Context) (quorum.Exchange, error) {
-	o.mergeArchiveStateUnlessStalled()
+	o.mergeArchiveState(ctx)
 	var mirrorQuery sync.WaitGroup
 	defer mirrorQuery.Wait()
 	mirrorQuery.Go(func() { o.mergeMirrorStates(ctx) })
 	return o.exchangeStates(ctx)
 }
 
-// listSourceDirectories returns the directory of the running publish, or else those of the last one.
-func (o *origin) listSourceDirectories() []string {
-	if directory := o.publishingDirectory.Load(); directory != nil {
-		return []string{*directory}
-	}
-	return o.listArchiveDirectories()
-}
-
-// openArchives yields each of listSourceDirectories that can be opened, and closes it afterward.
-func (o *origin) openArchives(yield func(*os.Root) bool) {
-	defer o.archiveMonitor.beginAccess()()
-	for _, directory := range o.listSourceDirectories() {
-		root, err := os.OpenRoot(directory)
-		if err != nil {
-			continue
-		}
-		shouldContinue := yield(root)
-		root.Close()
-		if !shouldContinue {
-			return
-		}
-	}
-}
-
-// mergeArchiveState merges the state of each archive directory. It returns the first valid one, or nil.
-func (o *origin) mergeArchiveState() (first *index.SignedState) {
-	for root := range o.openArchives {
-		if state := o.mergeStateBelow(root); first == nil {
-			first = state
-		}
-	}
-	return first
-}
-
-// mergeArchiveStateUnlessStalled treats a hung archive as an unmounted one. The merge completes when it answers.
-func (o *origin) mergeArchiveStateUnlessStalled() {
-	if err := o.archiveMonitor.runAccess(func() error { o.mergeArchiveState(); return nil }); err != nil {
-		o.Logger.Warn("state of the archive was not merged", "error", err)
-	}
-}
-
-// mergeStateBelow is mergeArchiveState for the archive at root.
-func (o *origin) mergeStateBelow(root *os.Root) *index.SignedState {
-	state := o.readStateBelow(root)
-	if state == nil {
-		return nil
-	}
-	if err := o.inheritArchivedWithdrawals(state); err != nil {
-		o.Logger.Error("withdrawals of the archive were not merged", "error", err)
-	}
-	if err := o.adoptState(state); err != nil {
-		o.Logger.Debug("state of the archive was not merged", "error", err)
-	}
-	return state
-}
-
-// readStateBelow returns the state of the archive at root, or nil if there is no valid one.
-func (o *origin) readStateBelow(root *os.Root) *index.SignedState {
-	file, err := root.OpenFile(index.StatePath, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return nil
-	}
-	defer file.Close()
-	encoded, _ := io.ReadAll(io.LimitReader(file, index.MaxStateSize))
-	state, err := o.swarm.VerifyState(encoded)
-	if err != nil {
-		o.Logger.Debug("state of the archive is invalid", "error", err)
-	}
-	return state
-}
-
 // catchUp finds the heads that the trackers may have lost together with the origin. The caller holds generationLock.
 func (p *publication) catchUp(ctx context.Context) error {
-	p.archiveState = p.mergeArchiveState()
-	if p.hasCaughtUp {
-		return nil
+	if err := p.loadArchiveState(ctx); err != nil || p.hasCaughtUp {
+		return err
 	}
 	var mirrorQuery sync.WaitGroup
 	defer mirrorQuery.Wait()

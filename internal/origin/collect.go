@@ -3,9 +3,6 @@ package origin
 import (
 	"context"
 	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -14,7 +11,6 @@ import (
 	"pkgswarm/internal/concurrency/backoff"
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
-	"pkgswarm/internal/origin/mirrormetadata"
 	"pkgswarm/internal/storage/catalog"
 )
 
@@ -166,102 +162,4 @@ func (o *origin) findUnlistedRetiredBlobs() (hashes map[index.Hash]bool, isCompl
 		}
 	}
 	return hashes, true
-}
-
-// exportMetadata updates the metadata directory of archiveDirectory, if the swarm lists mirrors.
-func (o *origin) exportMetadata(ctx context.Context, archiveDirectory string) error {
-	defer o.archiveMonitor.beginAccess()()
-	o.exportMutex.Lock()
-	defer o.exportMutex.Unlock()
-	current := o.states.State()
-	if len(current.Roster.Mirrors) == 0 {
-		return nil
-	}
-	_, kept := o.listIndexObjects(ctx)
-	err := o.catalog.View(func(view catalog.Reader) error {
-		// The held state can be ahead of or behind the catalog. Signing is deterministic.
-		head, _ := view.Head()
-		state, err := o.swarm.SignState(o.key, current.Certificate, current.Roster.Roster, &head)
-		if err != nil {
-			return err
-		}
-		err = o.exporter.Export(ctx, archiveDirectory, state, view, append(kept, listBlobs(head.Objects())...))
-		if err == nil {
-			o.exportedGeneration.Store(head.Generation)
-		}
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("write %s: %w", filepath.Join(archiveDirectory, index.MetadataDirectory), err)
-	}
-	return nil
-}
-
-// errUnknownArchive reports that neither the publish log nor the roster names an existing directory.
-var errUnknownArchive = errors.New("this origin does not know the archive directory; publish the unchanged archive")
-
-// refreshMetadata gives the archive of the last publish the current roster.
-func (o *origin) refreshMetadata(ctx context.Context) (err error) {
-	defer func() { o.hasFailedRefresh.Store(err != nil || o.checkArchiveNotEmpty() != nil) }()
-	directories := o.listArchiveDirectories()
-	if len(directories) == 0 {
-		if len(o.states.Roster().Mirrors) > 0 && o.states.StateVersion().Generation > 0 {
-			return errUnknownArchive
-		}
-		return nil
-	}
-	// Mirrors may copy either directory: the publish of an unchanged copy has no generation that would order them.
-	for _, directory := range directories[1:] {
-		if err := o.refreshDirectory(ctx, directory); err != nil {
-			o.Logger.Warn("roster not written to the other archive directory", "directory", directory, "error", err)
-		}
-	}
-	return o.refreshDirectory(ctx, directories[0])
-}
-
-// refreshDirectory gives the archive at directory the current roster. It repeats the whole export if this origin
-// published the current generation from directory.
-func (o *origin) refreshDirectory(ctx context.Context, directory string) error {
-	defer o.archiveMonitor.beginAccess()()
-	root, err := os.OpenRoot(directory)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	published, hasMirrors := o.log.Content(), len(o.states.Roster().Mirrors) > 0
-	generation, logged := o.catalog.Generation(), published.Generations
-	if hasMirrors && directory == published.ArchiveDirectory && len(logged) > 0 && logged[0].Generation == generation {
-		archivedGeneration := o.mergeStateBelow(root).Version().Generation
-		if archivedGeneration <= generation && !o.isEarlierSnapshot(ctx, directory, archivedGeneration) {
-			return o.exportMetadata(ctx, directory)
-		}
-	}
-	// The archive may hold another generation than the catalog, so it keeps its head and objects.
-	o.exportMutex.Lock()
-	defer o.exportMutex.Unlock()
-	archived := o.mergeStateBelow(root)
-	current := o.states.State()
-	switch {
-	case archived != nil && archived.Certificate.KeyCertificate == current.Certificate.KeyCertificate:
-		// This also tells the peers of the last mirror of its removal.
-		return mirrormetadata.WriteState(directory,
-			&index.SignedState{Certificate: current.Certificate, Roster: current.Roster, Head: archived.Head})
-	case hasMirrors && o.hasEqualHead(current, archived):
-		// A rotation has signed the archive's head again, so its objects are those of current.
-		return mirrormetadata.WriteState(directory, current)
-	case hasMirrors:
-		return fmt.Errorf("%s has no state of the current signing key", directory)
-	default:
-		return nil
-	}
-}
-
-// hasEqualHead reports whether archived, which may be nil, has the head of current under an earlier signing key.
-func (o *origin) hasEqualHead(current, archived *index.SignedState) bool {
-	if archived == nil || archived.Head == nil || archived.Certificate.Serial >= current.Certificate.Serial {
-		return false
-	}
-	// Signing is deterministic.
-	signed, err := o.swarm.SignState(o.key, current.Certificate, current.Roster.Roster, &archived.Head.Head)
-	return err == nil && slices.Equal(signed.Encode(), current.Encode())
 }

@@ -18,7 +18,7 @@ import (
 // no new generation if isReplicated, which states that a tracker majority holds the current one.
 func (p *publication) commitChanges(ctx context.Context, isReplicated bool) error {
 	p.startStage("comparing")
-	lookupTrusted, err := p.selectTrustedLookup()
+	lookupTrusted, err := p.selectTrustedLookup(ctx)
 	if err != nil {
 		return err
 	}
@@ -36,7 +36,8 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 	isInEpoch := index.ComputeEpoch(p.catalog.Generation()) == p.states.State().Certificate.Epoch
 	p.result.ChangeSummary = changes.summary
 	// With mayBeRestored, a lost head could replace the catalog's. A new generation outranks it.
-	p.result.Unchanged = changes.isEmpty() && isReplicated && isInEpoch && !p.hasLostIndexObject() && !p.mayBeRestored
+	p.result.Unchanged = changes.isEmpty() && isReplicated && isInEpoch && !p.hasLostIndexObject() && !p.mayBeRestored &&
+		!p.hasMovedArchive()
 	if p.request.DryRun {
 		return nil
 	}
@@ -126,7 +127,7 @@ func (p *publication) buildGeneration(
 	if err != nil {
 		return nil, err
 	}
-	published, err := p.readPublishedEntries(reservation.Generation)
+	published, err := p.readPublishedEntries(ctx, reservation.Generation)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/archiveaccess"
 	"pkgswarm/internal/origin/deltabuild"
 	"pkgswarm/internal/storage/catalog"
 )
@@ -154,8 +156,12 @@ func (p *publication) addDeltas(ctx context.Context, changes *changeSet, timeout
 		if errors.Is(err, deltabuild.ErrCorruptResult) {
 			pendingPairs = append(pendingPairs, pair)
 		}
-		roster := p.states.Roster()
-		if err == nil && !roster.IsWithdrawn(entry.SHA256) && !roster.IsWithdrawn(pair.Target.SHA256) {
+		switch roster := p.states.Roster(); {
+		case err != nil || roster.IsWithdrawn(pair.Target.SHA256):
+		case roster.IsWithdrawn(entry.SHA256):
+			p.addWarning("the delta of %s is withdrawn and was omitted; 'pkgswarm withdraw --undo %s' ends that",
+				pair.Target.Path, entry.SHA256)
+		default:
 			added.entries = append(added.entries, entry)
 			changes.summary.addDelta(entry.Size, pair.Target.Size)
 			p.importedPairs = append(p.importedPairs, pair)
@@ -233,7 +239,7 @@ func (o *origin) publishLateDeltas(ctx context.Context) error {
 		index.ComputeEpoch(generation) != o.states.State().Certificate.Epoch {
 		return nil
 	}
-	if o.DeltaThreadCount == 0 && !o.hasLostDelta() {
+	if o.DeltaThreadCount == 0 {
 		return nil
 	}
 	changes := &changeSet{}
@@ -247,13 +253,14 @@ func (o *origin) publishLateDeltas(ctx context.Context) error {
 	}
 	p := &publication{origin: o, reportProgress: func(control.Progress) {}, importer: o.newImporter(false)}
 	defer p.importer.batch.Release()
-	if err := p.addDeltas(ctx, changes, 0); err != nil || len(changes.entries) == 0 && !o.hasLostDelta() {
+	if err := p.addDeltas(ctx, changes, 0); err != nil || len(changes.entries) == 0 {
 		return err
 	}
 	if err := o.synchronizeInBackground(ctx); err != nil || o.catalog.Generation() != generation {
 		return err
 	}
-	p.archiveState = o.mergeArchiveState()
+	p.archiveState = o.mergeArchiveState(ctx)
+	defer o.markPublishRunning(published.ArchiveDirectory)()
 	if err := p.commitGeneration(ctx, changes); err != nil {
 		return err
 	}
@@ -265,10 +272,7 @@ func (o *origin) publishLateDeltas(ctx context.Context) error {
 	if err := o.log.recordPublish(published.ArchiveDirectory, record, published.OmittedPaths); err != nil {
 		o.Logger.Warn("publish log not saved", "error", err)
 	}
-	if err := o.refreshMetadata(ctx); !errors.Is(err, errUnknownArchive) {
-		return err
-	}
-	return nil
+	return o.refreshMetadata(ctx)
 }
 
 // prepareDeltas builds the deltas of packages that are not yet published, from their published predecessors.
@@ -287,10 +291,15 @@ func (o *origin) prepareDeltas(
 	group.SetLimit(o.DeltaThreadCount)
 	for pathIndex, packagePath := range request.Paths {
 		group.Go(func() (err error) {
-			deltaSizes[pathIndex], targetSizes[pathIndex], err = o.prepareDelta(ctx, inventory, packagePath)
+			var deltaSize, targetSize int64
+			err = o.archiveMonitor.Run(ctx, filepath.Dir(packagePath), neverYield, func(ctx context.Context) (err error) {
+				deltaSize, targetSize, err = o.prepareDelta(ctx, inventory, packagePath)
+				return err
+			})
 			if err != nil {
 				return fmt.Errorf("prepare the delta of %s: %w", packagePath, err)
 			}
+			deltaSizes[pathIndex], targetSizes[pathIndex] = deltaSize, targetSize
 			return nil
 		})
 	}
@@ -321,10 +330,11 @@ func (o *origin) prepareDelta(
 	if !hasBase {
 		return 0, 0, nil
 	}
-	target.Blob, _, err = index.HashBlob(file, info.Size())
+	target.Blob, _, err = index.HashBlob(archiveaccess.NewReader(ctx, file), info.Size())
 	if err != nil {
 		return 0, 0, err
 	}
+	defer archiveaccess.Suspend(ctx)()
 	deltaSize, err = o.deltas.Build(ctx, deltabuild.Pair{Base: base, Target: target}, file)
 	return deltaSize, target.Size, err
 }

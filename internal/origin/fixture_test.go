@@ -23,12 +23,19 @@ import (
 
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/mirrormetadata"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/testing/testcheck"
 	"pkgswarm/internal/tracker"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	if len(os.Args) < 2 || os.Args[1] != mirrormetadata.WriterCommandName {
+		goleak.VerifyTestMain(m)
+	} else if err := mirrormetadata.ServeWrites(context.Background()); err != nil {
+		panic(err)
+	}
+}
 
 func requireErrorText(t testing.TB, err error, expectedParts ...string) {
 	t.Helper()

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -22,6 +21,7 @@ import (
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/archiveaccess"
 	"pkgswarm/internal/origin/deltabuild"
 	"pkgswarm/internal/origin/dirscan"
 	"pkgswarm/internal/origin/mirrormetadata"
@@ -43,6 +43,9 @@ const (
 // Config configures [Run].
 type Config struct {
 	StateDirectory string
+	// ArchiveDirectory is the absolute path of the directory that mirrors copy. It gets each roster change.
+	// If it is empty, the directory of the last publish does.
+	ArchiveDirectory string
 	// Listen is the HOST:PORT of the HTTP server.
 	Listen string
 	// RetainedGenerations is how many generations a retired file is kept. Zero selects the default.
@@ -73,6 +76,7 @@ type origin struct {
 	server   *contentserver.Server
 	log      *publishLog
 	deltas   *deltabuild.Builder
+	exporter *mirrormetadata.Exporter
 	// listenHost is the IP address of the HTTP listener.
 	listenHost string
 
@@ -85,19 +89,16 @@ type origin struct {
 	hasPublished bool
 	// mayBeRestored is that of the last [quorum.Recovery].
 	mayBeRestored bool
-	// publishingDirectory is the archive of the running publish, or nil.
-	publishingDirectory atomic.Pointer[string]
+	// runningPublish is nil between publishes.
+	runningPublish atomic.Pointer[runningPublish]
 	// rosterMutex serializes roster changes, which do not wait for a publish.
 	rosterMutex sync.Mutex
 	// adoptionMutex keeps an earlier roster from being applied after a later one.
 	adoptionMutex sync.Mutex
 	// lostFilesMutex keeps an earlier search for lost files from overwriting the result of a later one.
 	lostFilesMutex sync.Mutex
-	// exportMutex guards exporter.
-	exportMutex sync.Mutex
-	exporter    mirrormetadata.Exporter
 
-	archiveMonitor archiveMonitor
+	archiveMonitor archiveaccess.Monitor
 	indexObjects   indexObjects
 	// unpublishedImports is the set of hashes that a publish of this process added to the store, until a collection
 	// finds them published or deleted.
@@ -110,10 +111,8 @@ type origin struct {
 	stateReleased chan struct{}
 	// hasGarbage is set if the last collection was skipped or incomplete.
 	hasGarbage atomic.Bool
-	// hasFailedRefresh is set if the last refreshMetadata did not reach the archive.
-	hasFailedRefresh atomic.Bool
-	// exportedGeneration is the generation of this process's last complete exportMetadata. A publish resets it.
-	exportedGeneration atomic.Uint64
+	// needsMetadataRefresh is set if the archive directory may lack the last roster or export.
+	needsMetadataRefresh atomic.Bool
 	// restoreClientCount is the number of calls of restoreFromPeers that a tracker counts as peers.
 	restoreClientCount atomic.Int32
 	// waitingPublishCount is the number of publishes that wait for generationLock.
@@ -130,8 +129,7 @@ type origin struct {
 	statistics              statistics
 }
 
-// Run runs an origin until ctx is canceled. If the archive's file system hangs then, the state directory stays
-// locked until that access or the process ends.
+// Run runs an origin until ctx is canceled. The running program must handle [mirrormetadata.WriterCommandName].
 func Run(ctx context.Context, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.RetainedGenerations = cmp.Or(config.RetainedGenerations, DefaultRetainedGenerations)
@@ -143,13 +141,7 @@ func Run(ctx context.Context, config Config) error {
 		restoreRequests: make(chan struct{}, 1), stateReleased: make(chan struct{}),
 		archiveRestoreRequests: make(chan struct{}, 1),
 	}
-	err := o.archiveMonitor.runDaemon(ctx, o.openAndServe)
-	if errors.Is(err, errArchiveStalled) {
-		// Everything that was acknowledged is durable, and the next start repairs the archive's metadata.
-		o.Logger.Warn("stopping during an access to the archive", "error", err)
-		return nil
-	}
-	return err
+	return o.openAndServe(ctx)
 }
 
 func (o *origin) openAndServe(ctx context.Context) (err error) {
@@ -187,13 +179,15 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 	o.exchange = exchange.New(exchange.Config{
 		ID: o.identity.ID(), Store: o.store, Logger: o.Logger, IsOrigin: true, Gossip: o.states,
 	})
-	o.exporter.Store, o.exporter.OnProgress = o.store, o.archiveMonitor.recordProgress
+	o.exporter = o.newExporter()
+	defer o.archiveMonitor.Close()
 	o.server = o.newContentServer()
 	if err := o.openDeltaBuilder(); err != nil {
 		return err
 	}
 	o.hashCache = dirscan.LoadHashCache(o.joinPath(hashCacheFileName))
 	o.log = loadPublishLog(o.joinPath(publishLogFileName))
+	o.migrateArchiveDirectory()
 	o.mirrors = mirror.NewPool(mirror.Options{Logger: o.Logger})
 	defer o.mirrors.Close()
 

@@ -4,13 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
-	"path/filepath"
 
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
-	"pkgswarm/internal/origin/mirrormetadata"
 	"pkgswarm/internal/storage/catalog"
 )
 
@@ -68,7 +65,9 @@ func (o *origin) isCatalogEpochTrusted(epoch index.Epoch) (bool, error) {
 
 // selectTrustedLookup returns the query for the entries that restrict a publish. After a theft, they are those that
 // this origin has published itself, or that the archive records.
-func (p *publication) selectTrustedLookup() (func(catalog.Reader, string) (catalog.Record, bool, error), error) {
+func (p *publication) selectTrustedLookup(
+	ctx context.Context,
+) (func(catalog.Reader, string) (catalog.Record, bool, error), error) {
 	if !p.startsEpoch() {
 		return catalog.Reader.Lookup, nil
 	}
@@ -76,7 +75,7 @@ func (p *publication) selectTrustedLookup() (func(catalog.Reader, string) (catal
 	if isTrusted, err := p.isCatalogEpochTrusted(epoch); isTrusted || err != nil {
 		return catalog.Reader.Lookup, err
 	}
-	published, err := p.readPublishedEntries(epoch.FirstGeneration())
+	published, err := p.readPublishedEntries(ctx, epoch.FirstGeneration())
 	return func(view catalog.Reader, filePath string) (catalog.Record, bool, error) {
 		return view.LookupBuilt(filePath, published.HasEntry)
 	}, err
@@ -97,33 +96,4 @@ func (o *origin) markPublishedGenerations(ctx context.Context) error {
 		return nil
 	}
 	return o.catalog.MarkBuiltGenerations(ctx, firstGeneration)
-}
-
-// readPublishedEntries returns the archive's record if generation is the first of an epoch, else the empty set.
-func (p *publication) readPublishedEntries(generation uint64) (mirrormetadata.PublishedEntries, error) {
-	if index.ComputeEpoch(generation) == index.ComputeEpoch(p.catalog.Generation()) {
-		return mirrormetadata.PublishedEntries{}, nil
-	}
-	published, err := mirrormetadata.ReadPublishedEntries(p.request.ArchiveDirectory)
-	if err != nil {
-		return nil, p.wrapRefusal(fmt.Errorf("%w; make that file readable, or delete it", err))
-	}
-	return published, nil
-}
-
-// updatePublishedEntries records the catalog's generation in the archive, which a restore of the state directory does
-// not revert. Only a swarm with mirrors creates the metadata directory.
-func (p *publication) updatePublishedEntries() {
-	defer p.archiveMonitor.beginAccess()()
-	directory := p.request.ArchiveDirectory
-	_, err := os.Stat(filepath.Join(directory, index.MetadataDirectory))
-	if err != nil && len(p.states.Roster().Mirrors) == 0 {
-		return
-	}
-	err = p.catalog.View(func(view catalog.Reader) error {
-		return mirrormetadata.UpdatePublishedEntries(directory, view)
-	})
-	if err != nil {
-		p.Logger.Warn("published entries not recorded in the archive", "error", err)
-	}
 }

@@ -4,16 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/archive"
+	"pkgswarm/internal/origin/archiveaccess"
 	"pkgswarm/internal/origin/deltabuild"
-	"pkgswarm/internal/origin/dirscan"
 	"pkgswarm/internal/quorum"
 	"pkgswarm/internal/storage/store"
 )
@@ -60,7 +60,9 @@ type publication struct {
 	request        PublishRequest
 	reportProgress control.ProgressFunc
 	importer       *importer
-	source         *archive.Archive
+	// importMutex is held while an access to the archive uses importer. An abandoned access outlasts the publish.
+	importMutex sync.Mutex
+	source      *archive.Archive
 	// rosterSequence is that of the roster at the start of the last attempt.
 	rosterSequence uint64
 	// sourceParent is the generation that was current before source was read.
@@ -84,7 +86,7 @@ func (o *origin) publishArchive(
 	startTime := time.Now()
 	err := o.waitForRelease(ctx)
 	if err == nil {
-		err = o.checkArchiveDirectory(request.ArchiveDirectory)
+		err = o.checkArchiveDirectory(ctx, request.ArchiveDirectory)
 	}
 	if err == nil && request.Verify {
 		err = p.verifyBeforePublish(ctx)
@@ -111,33 +113,14 @@ func (o *origin) publishArchive(
 	return p.result, nil
 }
 
-// checkArchiveDirectory keeps the origin's keys out of a publish.
-func (o *origin) checkArchiveDirectory(archiveDirectory string) error {
-	if !filepath.IsAbs(archiveDirectory) {
-		return fmt.Errorf("archive directory %q is not an absolute path", archiveDirectory)
-	}
-	archiveRoot, archiveErr := dirscan.ResolveDirectory(archiveDirectory)
-	stateRoot, stateErr := dirscan.ResolveDirectory(o.StateDirectory)
-	if err := errors.Join(archiveErr, stateErr); err != nil {
-		return err
-	}
-	relativePath, err := filepath.Rel(archiveRoot, FormatTrackerKeyPath(stateRoot, 0))
-	if err == nil && filepath.IsLocal(relativePath) {
-		return fmt.Errorf("archive directory %s contains private keys of the state directory %s",
-			archiveDirectory, o.StateDirectory)
-	}
-	return nil
-}
-
 // runStages publishes the archive. The caller holds generationLock.
 func (p *publication) runStages(ctx context.Context) error {
-	p.publishingDirectory.Store(&p.request.ArchiveDirectory)
-	defer p.publishingDirectory.Store(nil)
+	defer p.markPublishRunning(p.request.ArchiveDirectory)()
 	if err := p.catchUp(ctx); err != nil {
 		return err
 	}
 	p.importer = p.newImporter(p.request.DryRun)
-	defer p.importer.batch.Release()
+	defer p.releaseImports()
 	err := p.attemptPublish(ctx)
 	for attempt := 1; attempt < maxCommitAttempts; attempt++ {
 		if err == nil && p.hasOmittedRestoredFile() {
@@ -172,9 +155,7 @@ func (p *publication) runStages(ctx context.Context) error {
 		p.Logger.Warn("publish log not saved", "error", err)
 	}
 	p.startStage("writing " + index.MetadataDirectory)
-	p.updatePublishedEntries()
-	p.exportedGeneration.Store(0) // This tree has the current files, whatever its head is.
-	if err := p.exportMetadata(ctx, p.request.ArchiveDirectory); err != nil {
+	if err := p.exportMetadata(ctx); err != nil {
 		return fmt.Errorf("generation %d is published, but mirrors cannot serve it until a repeated publish "+
 			"succeeds: %w", head.Generation, err)
 	}
@@ -209,8 +190,7 @@ func (p *publication) attemptPublish(ctx context.Context) error {
 		p.sourceParent, p.result.Warnings = p.catalog.Generation(), nil
 		p.importer.loadWithdrawals()
 		if err := p.readArchive(ctx); err != nil {
-			// The collection after the failure deletes only committed imports.
-			return errors.Join(p.wrapRefusal(err), p.commitImports())
+			return p.wrapRefusal(err)
 		}
 	}
 	return p.commitChanges(ctx, recovery.IsReplicated)
@@ -226,11 +206,52 @@ func (p *publication) startStage(stage string) {
 	p.reportProgress(control.Progress{Stage: stage})
 }
 
-// readArchive imports the archive's new content and builds the patches of its indexes.
-func (p *publication) readArchive(ctx context.Context) (err error) {
+// releaseImports releases the importer's batch, at once or after the end of an abandoned access.
+func (p *publication) releaseImports() {
+	release := func() {
+		defer p.importMutex.Unlock()
+		p.importer.batch.Release()
+	}
+	if p.importMutex.TryLock() {
+		release()
+		return
+	}
+	go func() {
+		p.importMutex.Lock()
+		release()
+	}()
+}
+
+// readArchive sets p.source and p.patches.
+func (p *publication) readArchive(ctx context.Context) error {
 	p.startStage("scanning")
+	var source *archive.Archive
+	var patches map[string][]index.Patch
+	err := p.accessArchive(ctx, func(ctx context.Context) (err error) {
+		p.importMutex.Lock()
+		defer p.importMutex.Unlock()
+		if source, patches, err = p.importArchive(ctx); err != nil {
+			// The collection after the failure deletes only committed imports.
+			defer archiveaccess.Suspend(ctx)()
+			return errors.Join(err, p.commitImports())
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	p.source, p.patches = source, patches
+	p.omitWithdrawnFiles()
+	for _, missingPath := range slices.Sorted(slices.Values(p.source.MissingForms)) {
+		p.addWarning("%s is listed but missing; apt takes another compression", missingPath)
+	}
+	return p.checkValidityPeriods()
+}
+
+// importArchive imports the archive's new content and builds the patches of its indexes.
+func (p *publication) importArchive(ctx context.Context) (*archive.Archive, map[string][]index.Patch, error) {
 	encoder := p.newPatchEncoder(p.request.DryRun)
-	p.source, err = archive.Read(ctx, p.request.ArchiveDirectory, archive.Options{
+	source, err := archive.Read(ctx, p.request.ArchiveDirectory, archive.Options{
 		Contents: p.importer, Cache: p.hashCache, Keyring: p.request.Keyring, KeyringContent: p.request.KeyringContent,
 		OnIndex: encoder.startIndex,
 		ReadClockRange: func() (earliest, latest time.Time, clockNote string) {
@@ -239,6 +260,7 @@ func (p *publication) readArchive(ctx context.Context) (err error) {
 		},
 		// The slow sync precedes the reservation, which another origin can invalidate.
 		OnImported: func() error {
+			defer archiveaccess.Suspend(ctx)()
 			p.startStage("syncing new files")
 			return p.commitImports()
 		},
@@ -248,13 +270,6 @@ func (p *publication) readArchive(ctx context.Context) (err error) {
 			})
 		},
 	})
-	p.patches = encoder.patches
-	if err := errors.Join(err, encoder.commitPatches()); err != nil {
-		return err
-	}
-	p.omitWithdrawnFiles()
-	for _, missingPath := range slices.Sorted(slices.Values(p.source.MissingForms)) {
-		p.addWarning("%s is listed but missing; apt takes another compression", missingPath)
-	}
-	return p.checkValidityPeriods()
+	defer archiveaccess.Suspend(ctx)()
+	return source, encoder.patches, errors.Join(err, encoder.commitPatches())
 }

@@ -25,7 +25,7 @@ type Generation struct {
 	ChangeSummary
 }
 
-// publishLog records the origin's recent publishes. No guarantee depends on it.
+// publishLog records the origin's recent publishes. Its directory is the default of [Config.ArchiveDirectory].
 type publishLog struct {
 	path    string
 	content atomic.Pointer[publishLogContent]
@@ -35,6 +35,8 @@ type publishLog struct {
 type publishLogContent struct {
 	Version          int    `json:"version"`
 	ArchiveDirectory string `json:"archive_directory"`
+	// IsMigrated is false if an earlier release wrote the log. See migrateArchiveDirectory.
+	IsMigrated bool `json:"is_migrated"`
 	// Generations has the newest first.
 	Generations []Generation `json:"generations"`
 	// OmittedPaths holds a path for each withdrawn hash that the archive had at the last publish.
@@ -56,6 +58,22 @@ func loadPublishLog(path string) *publishLog {
 
 func (l *publishLog) Content() *publishLogContent { return l.content.Load() }
 
+// LastGeneration returns zero for an empty log.
+func (c *publishLogContent) LastGeneration() uint64 {
+	if len(c.Generations) == 0 {
+		return 0
+	}
+	return c.Generations[0].Generation
+}
+
+// FindGenerationOf returns the generation of the last publish if that was from directory, and otherwise zero.
+func (c *publishLogContent) FindGenerationOf(directory string) uint64 {
+	if directory != c.ArchiveDirectory {
+		return 0
+	}
+	return c.LastGeneration()
+}
+
 // recordPublish adds generation unless it is already the newest. Calls must not overlap.
 func (l *publishLog) recordPublish(
 	archiveDirectory string,
@@ -69,10 +87,19 @@ func (l *publishLog) recordPublish(
 			generations[:min(len(generations), maxLoggedGenerations-1)],
 		)
 	}
-	content := &publishLogContent{
-		Version: publishLogVersion, ArchiveDirectory: archiveDirectory, Generations: generations, OmittedPaths: omitted,
-	}
-	l.content.Store(content)
+	return l.saveContent(
+		publishLogContent{ArchiveDirectory: archiveDirectory, Generations: generations, OmittedPaths: omitted})
+}
+
+func (l *publishLog) saveArchiveDirectory(directory string) error {
+	content := *l.Content()
+	content.ArchiveDirectory = directory
+	return l.saveContent(content)
+}
+
+func (l *publishLog) saveContent(content publishLogContent) error {
+	content.Version, content.IsMigrated = publishLogVersion, true
+	l.content.Store(&content)
 	encoded, err := json.Marshal(content)
 	if err != nil {
 		return err

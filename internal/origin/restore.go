@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +14,7 @@ import (
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/patch"
+	"pkgswarm/internal/origin/archiveaccess"
 	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/transfer/mirror"
 )
@@ -56,16 +55,11 @@ func (o *origin) runRestoreLoop(ctx context.Context) {
 		o.statistics.isRestoring.Store(true)
 		err := o.restoreContents(ctx)
 		if err == nil {
-			if o.hasLostDelta() {
-				notify.SendSignal(o.lateDeltaRequests)
-			}
 			err = o.loadRestoredRetiredLists(ctx)
 		}
 		if o.statistics.isSynchronized.Load() {
-			exportErr := o.archiveMonitor.runAccess(func() error { return o.refreshMetadata(ctx) })
-			if !errors.Is(exportErr, errUnknownArchive) {
-				err = errors.Join(err, exportErr)
-			}
+			// runArchiveRefreshLoop reports and repeats a failure.
+			_ = o.refreshMetadata(ctx)
 		}
 		o.statistics.isRestoring.Store(false)
 		if lostCount := o.statistics.LostFiles().Count; (lostCount > 0 || err != nil) && ctx.Err() == nil {
@@ -144,65 +138,10 @@ func (o *origin) restoreContents(ctx context.Context) error {
 			return nil
 		}
 		err = sources[sourceIndex](ctx, missing)
-		isArchiveStalled = isArchiveStalled || errors.Is(err, errArchiveStalled)
+		isArchiveStalled = isArchiveStalled || errors.Is(err, archiveaccess.ErrStalled)
 		if err := errors.Join(ignoreArchiveStall(err), ctx.Err()); err != nil {
 			return err
 		}
-	}
-}
-
-// ignoreArchiveStall returns nil for errArchiveStalled, after which a restore continues with the next source.
-func ignoreArchiveStall(err error) error {
-	if errors.Is(err, errArchiveStalled) {
-		return nil
-	}
-	return err
-}
-
-// runArchiveRestoreLoop copies the files of a recovered index from the archive while runRestoreLoop is busy, possibly
-// with a slow source.
-func (o *origin) runArchiveRestoreLoop(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-o.archiveRestoreRequests:
-		}
-		missing, err := o.findMissingBlobs(ctx)
-		if err == nil {
-			err = o.restoreFromArchiveExclusively(ctx, missing)
-		}
-		if err != nil {
-			o.Logger.Debug("files not restored from the archive", "error", err)
-		}
-	}
-}
-
-// restoreFromArchiveExclusively is restoreFromArchive for the two loops, which would otherwise copy each file twice.
-func (o *origin) restoreFromArchiveExclusively(ctx context.Context, missing []index.Location) error {
-	err := o.archiveMonitor.runAccess(func() error {
-		o.archiveRestoreMutex.Lock()
-		defer o.archiveRestoreMutex.Unlock()
-		return o.restoreFromArchive(ctx, missing)
-	})
-	if errors.Is(err, errArchiveStalled) {
-		o.Logger.Warn("files not restored from the archive; trying the other sources", "error", err)
-	}
-	return err
-}
-
-// restoreAfterUndo copies the files with the given hashes from the archive, without a wait for the restore loop,
-// which may be busy with a slow source. It leaves the other sources to that loop.
-func (o *origin) restoreAfterUndo(ctx context.Context, hashes []index.Hash) {
-	defer notify.SendSignal(o.restoreRequests)
-	missing, err := o.findMissingBlobs(ctx)
-	if err == nil {
-		isUnrelated := func(location index.Location) bool { return !slices.Contains(hashes, location.SHA256) }
-		missing = slices.DeleteFunc(missing, isUnrelated)
-		err = o.archiveMonitor.runAccess(func() error { return o.restoreFromArchive(ctx, missing) })
-	}
-	if err != nil {
-		o.Logger.Debug("files not restored from the archive", "error", err)
 	}
 }
 
@@ -295,43 +234,6 @@ func (o *origin) restoreFromMirrors(ctx context.Context, missing []index.Locatio
 			})
 		})
 	})
-}
-
-// restoreFromArchive reads each directory of the running or last publish that still exists.
-func (o *origin) restoreFromArchive(ctx context.Context, missing []index.Location) (err error) {
-	for _, directory := range o.listSourceDirectories() {
-		err = errors.Join(err, o.restoreFromDirectory(ctx, directory, missing))
-	}
-	return err
-}
-
-func (o *origin) restoreFromDirectory(ctx context.Context, directory string, missing []index.Location) error {
-	defer o.archiveMonitor.beginAccess()()
-	root, err := os.OpenRoot(directory)
-	if err != nil {
-		o.Logger.Debug("archive directory is unavailable", "error", err)
-		return nil
-	}
-	defer root.Close()
-	return o.restoreEach(ctx, missing, func(location index.Location) error {
-		return o.restoreBlob(location.Blob, func(file *store.File) (err error) {
-			for _, filePath := range location.Paths {
-				if err = o.copyArchiveFile(root, filePath, file); err == nil {
-					break
-				}
-			}
-			return err
-		})
-	})
-}
-
-func (o *origin) copyArchiveFile(root *os.Root, filePath string, destination *store.File) error {
-	content, err := root.OpenFile(filePath, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return err
-	}
-	defer content.Close()
-	return destination.WriteAll(monitoredReader{content, &o.archiveMonitor})
 }
 
 // restoreFromFullCopies rebuilds the uncompressed indexes that no server has in that form.

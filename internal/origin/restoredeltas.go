@@ -22,22 +22,6 @@ func (o *origin) rebuildDeltasIfNothingElseIsMissing(ctx context.Context, missin
 	return o.rebuildDeltas(ctx, missing)
 }
 
-// hasLostDelta reports whether a live delta can be neither restored nor built again. A replica of release 0.1
-// waits for every live file, so a generation must retire that delta.
-func (o *origin) hasLostDelta() bool {
-	unrestored := o.statistics.unrestoredHashes.Load()
-	if unrestored == nil || len(*unrestored) == 0 {
-		return false
-	}
-	for entry, err := range o.catalog.Entries(deltapath.Prefix) {
-		if err == nil && (*unrestored)[entry.SHA256] && !o.store.IsComplete(entry.SHA256) &&
-			!o.states.Roster().IsWithdrawn(entry.SHA256) {
-			return true
-		}
-	}
-	return false
-}
-
 // findDeltaPath returns the empty string if location is not that of a delta.
 func findDeltaPath(location index.Location) string {
 	if pathIndex := slices.IndexFunc(location.Paths, deltapath.IsDelta); pathIndex >= 0 {

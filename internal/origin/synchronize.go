@@ -86,7 +86,7 @@ func (o *origin) runStateLoop(ctx context.Context) {
 
 // runSynchronizationLoop recovers after a start, and follows other origins.
 func (o *origin) runSynchronizationLoop(ctx context.Context) {
-	o.mergeArchiveStateUnlessStalled()
+	o.mergeArchiveState(ctx)
 	for hasRecovered, isFailing := false, false; ; {
 		_, changed := o.states.Watch()
 		var err error
@@ -246,8 +246,9 @@ func (o *origin) restoreIndexObject(ctx context.Context, recovery quorum.Recover
 		return trackerErr
 	}
 	for _, restore := range []restoreFunc{o.restoreFromArchive, o.restoreFromMirrors, o.restoreFromPeers} {
-		if err := restore(ctx, []index.Location{object}); err != nil || o.store.IsComplete(object.SHA256) {
-			return err
+		if err := restore(ctx, []index.Location{object}); ignoreArchiveStall(err) != nil ||
+			o.store.IsComplete(object.SHA256) {
+			return ignoreArchiveStall(err)
 		}
 	}
 	return trackerErr

@@ -3,9 +3,14 @@
 
 Trigger: the undo follows after the retention of the withdrawn package has ended. The archive still has both versions.
 Expected: after the next publish no withdrawal remains. In the control the undo is within the retention.
+With --lost-record, withdrawn-deltas.json is deleted before the undo. The publish then names the delta's hash, whose undo
+lets the next one add the delta.
 """
+# variants: --lost-record
 from lib import IS_CONTROL
+import re
 import subprocess
+import sys
 import tomllib
 from lib.cluster import start_cluster, wait_until
 from lib.delta import build_version, publish_packages, restart_origin
@@ -31,8 +36,15 @@ def check_promise():
 
         if not IS_CONTROL:
             wait_until(is_retention_over, "the origin has pruned the package", 60)
+        if "--lost-record" in sys.argv:
+            (origin.state_directory / "withdrawn-deltas.json").unlink(missing_ok=IS_CONTROL)
         origin.run_command("withdraw", "--undo", target.sha256)
-        delta_count = publish_packages(cluster, packages)["delta_count"]
+        result = publish_packages(cluster, packages)
+        if "--lost-record" in sys.argv:
+            for delta_hash in re.findall(r"withdraw --undo (\w{64})", " ".join(result.get("warnings", []))):
+                origin.run_command("withdraw", "--undo", delta_hash)
+                result = publish_packages(cluster, [*packages, build_version(cluster.directory, "last", "1", 1000, 10)])
+        delta_count = result["delta_count"]
         withdrawn = tomllib.loads(origin.run_command("roster", "show")).get("withdrawn", [])
         return not withdrawn, f"withdrawals after the undo: {len(withdrawn)}; deltas of the next publish: {delta_count}"
 

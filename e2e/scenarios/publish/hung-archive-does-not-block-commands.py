@@ -8,7 +8,6 @@ With --restore, the origin starts without its copy of a package. It is expected 
 The control keeps the archive available.
 """
 # variants: --write --publish --restore
-# expected-failure --publish: publish has not returned after
 from lib import IS_CONTROL
 import contextlib
 import hashlib

@@ -7,7 +7,6 @@ With --frozen, it is frozen before the publish, so that the kernel does not inte
 Expected: the origin exits with code 0 after SIGTERM. The control keeps the archive available.
 """
 # variants: --restart --frozen
-# expected-failure --frozen: after SIGTERM: None
 from lib import IS_CONTROL
 import concurrent.futures
 import contextlib

@@ -7,7 +7,6 @@ Expected: publish refuses it and names the Date. In the control the same suite m
 With --all-clocks, the voters' clocks step back too. With --ahead, the step is forward, and publish must warn of the Date.
 """
 # variants: --ahead --all-clocks
-# expected-failure --all-clocks: publish of an older Date exited 0
 
 from lib import IS_CONTROL
 

@@ -4,7 +4,6 @@
 Trigger: the archive's file system does not answer at the origin's first start after `rotate-key`.
 Expected: the origin answers `status` within 120 s, serves a package, and `withdraw` exits 0. The control omits the rotation.
 """
-# expected-failure: the package gets 0
 from lib import IS_CONTROL
 from lib.aging import request_url
 from lib.operations import format_output, is_reached, run_scenario

@@ -3,12 +3,13 @@
 
 Trigger: the archive's directory is an empty mount point during the withdrawal. With --missing it does not exist.
 With --restart the origin also restarts before the archive returns.
-Expected: a warning, and the returned archive gets the withdrawal without a publish.
+Expected: `withdraw` takes effect, warns and exits 1, and the returned archive gets the withdrawal without a publish.
 The control keeps the archive, and has no warning.
 """
 # variants: --missing --restart
 from lib import IS_CONTROL
 import sys
+from lib.archivedirectory import check_reported_withdrawal
 from lib.operations import format_output, is_reached, run_scenario
 
 
@@ -21,7 +22,10 @@ def check_promise(swarm):
         if "--missing" not in sys.argv:
             archive_directory.mkdir()
     result = swarm.origin.try_command("withdraw", "pool/a_1_all.deb")
-    result.check_returncode()
+    if IS_CONTROL:
+        result.check_returncode()
+    else:
+        check_reported_withdrawal(swarm.origin, result, "pool/a_1_all.deb")
     if "--restart" in sys.argv:
         swarm.origin.stop_process()
         swarm.origin.start_process().wait_for_status("synchronized", True)

@@ -3,14 +3,16 @@
 
 Trigger: the whole state directory is backed up, and the archive is then moved and published from its new directory.
 The origin is restored from that backup, and withdraws a file before its first publish.
-Expected: a peer that reaches only the synchronized mirror refuses the file.
-With --unchanged-copy, the previous directory remains, and the publish from the new one adds no generation.
+Expected: `withdraw` exits 0 at once, or after it has named the setting archive-directory and that is set.
+Then a peer that reaches only the synchronized mirror refuses the file.
+With --unchanged-copy, the previous directory remains, and the publish from the new one changes no file.
 The control does not move the archive.
 """
 # variants: --unchanged-copy
 from lib import IS_CONTROL
 import shutil
 import sys
+from lib.archivedirectory import withdraw_and_follow_advice
 from lib.operations import run_scenario
 
 IS_UNCHANGED_COPY = "--unchanged-copy" in sys.argv
@@ -34,8 +36,7 @@ def check_promise(swarm):
     swarm.origin.stop_process()
     swarm.origin.restore_backup(backup_directory)
     swarm.origin.start_process().wait_for_status("generation", generation)
-    result = swarm.origin.try_command("withdraw", PATH)
-    result.check_returncode()
+    result = withdraw_and_follow_advice(swarm, PATH)
     swarm.synchronize_mirror()
     for server in [*swarm.trackers, swarm.origin]:
         server.stop_process()

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O2, R9: a restored origin reads contents from the archive that the roster names (publishing.md).
+"""O2, R9: a restored origin reads contents from the archive that its setting archive-directory names (publishing.md).
 
 Trigger: after a backup of the whole state directory, the archive's files move to another disk, which leaves the previous
 directory empty, and are published unchanged. A file is withdrawn, and the origin is restored and undoes the withdrawal.
@@ -26,7 +26,7 @@ def check_promise(swarm):
     swarm.origin.run_command("withdraw", PATH)
     swarm.origin.stop_process()
     swarm.origin.restore_backup(backup_directory)
-    swarm.origin.start_process().wait_for_status("synchronized", True)
+    swarm.origin.start_process("--archive-directory", archive_directory).wait_for_status("synchronized", True)
     assert is_reached(lambda: swarm.origin.fetch_file(PATH)[0] != 200, 10), "the origin has not learned the withdrawal"
     result = swarm.origin.try_command("withdraw", "--undo", PATH)
     result.check_returncode()

@@ -2,7 +2,7 @@
 """R9, O2: after "withdraw --undo", the origin restores the file from the archive.
 
 Trigger: the only mirror is an exporting peer, which deletes a withdrawn file. The origin is restored from the guide's
-three-file backup, whose roster has the archive's path. The operator undoes the withdrawal before the next publish.
+three-file backup, and has the setting archive-directory. The operator undoes the withdrawal before the next publish.
 Expected: the origin serves the file, and the export is complete again.
 The control restarts the origin with its own state directory.
 """
@@ -25,7 +25,7 @@ def check_promise(swarm):
     swarm.origin.stop_process()
     if not IS_CONTROL:
         swarm.origin.restore_backup(swarm.origin.create_backup("backup", BACKUP_FILE_NAMES))
-    swarm.origin.start_process().wait_for_status("synchronized", True)
+    swarm.origin.start_process("--archive-directory", swarm.archive_directory).wait_for_status("synchronized", True)
     result = swarm.origin.try_command("withdraw", "--undo", PATH)
     result.check_returncode()
     is_restored = is_reached((replica.export_directory / PATH).exists, RESTORE_TIMEOUT_S)

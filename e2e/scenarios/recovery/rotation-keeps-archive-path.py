@@ -3,16 +3,16 @@
 
 Trigger: after a backup of the whole state directory, the archive is copied to another directory and published from there.
 The origin is restored, rotates its key, and withdraws a file before its first publish.
-Expected: a peer that reaches only the synchronized mirror refuses the file.
+Expected: `withdraw` exits 0 at once, or after it has named the setting archive-directory and that is set.
+Then a peer that reaches only the synchronized mirror refuses the file.
 The control omits the rotation. --offline is passed to "rotate-key", and --stolen passes both flags.
 With --lost-key the backup has no signing key.
 """
 # variants: --offline --stolen --lost-key
-# expected-failure --lost-key: the synchronized mirror answers 200
-# expected-failure --stolen: the synchronized mirror answers 200
 from lib import IS_CONTROL
 import shutil
 import sys
+from lib.archivedirectory import withdraw_and_follow_advice
 from lib.operations import run_scenario
 
 PATH = "pool/hello_1_all.deb"
@@ -34,8 +34,7 @@ def check_promise(swarm):
             (swarm.origin.state_directory / "signing.key").unlink()
         swarm.rotate_key(*ROTATION_FLAGS).check_returncode()
     swarm.origin.start_process().wait_for_status("synchronized", True)
-    result = swarm.origin.try_command("withdraw", PATH)
-    result.check_returncode()
+    result = withdraw_and_follow_advice(swarm, PATH)
     swarm.synchronize_mirror()
     for server in [*swarm.trackers, swarm.origin]:
         server.stop_process()

@@ -9,8 +9,11 @@ With --restart, the origin also restarts after the withdrawal, which is then rep
 # variants: --restart
 from lib import IS_CONTROL
 import sys
+from lib.archivedirectory import check_reported_withdrawal
 from lib.cluster import run_command, wait_until
 from lib.operations import run_scenario
+
+PATH = "pool/bad_1_all.deb"
 
 
 def check_promise(swarm):
@@ -26,12 +29,12 @@ def check_promise(swarm):
     swarm.publish_archive([("hello", "2", 5000), ("bad", "1", 5000)])
     select_snapshot("first")
     if not IS_CONTROL:
-        swarm.origin.run_command("withdraw", "pool/bad_1_all.deb")
+        check_reported_withdrawal(swarm.origin, swarm.origin.try_command("withdraw", PATH), PATH)
     if "--restart" in sys.argv and not IS_CONTROL:
         swarm.origin.stop_process()
         swarm.origin.start_process().wait_for_status("synchronized", True)
         # A roster change returns after its refresh of the archive, and so does the restore pass.
-        swarm.origin.run_command("withdraw", "--reason", "repeated", "pool/bad_1_all.deb")
+        check_reported_withdrawal(swarm.origin, swarm.origin.try_command("withdraw", "--reason", "repeated", PATH), PATH)
         swarm.origin.wait_for_status("restoring", False)
     for server in [swarm.origin, *swarm.trackers]:
         server.stop_process()

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"pkgswarm/internal/concurrency/parallel"
+	"pkgswarm/internal/origin/archiveaccess"
 	"pkgswarm/internal/origin/dirscan"
 )
 
@@ -62,6 +63,8 @@ func (r *reader) resolveFromCache(ctx context.Context, fileIndex int) bool {
 		}) == nil
 	}
 	if found {
+		// The lookup may read the stored copy.
+		defer archiveaccess.Suspend(ctx)()
 		r.files[fileIndex].Blob, found = r.Contents.Lookup(contentHash)
 	}
 	return found

@@ -12,6 +12,7 @@ import (
 
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/archiveaccess"
 	"pkgswarm/internal/origin/dirscan"
 )
 
@@ -32,6 +33,7 @@ func (r *reader) readPoolIndex(ctx context.Context, source dirscan.File, uncompr
 	if uncompressed.Path != source.Path {
 		if content, found := r.Contents.Open(uncompressed.SHA256); found {
 			defer content.Close()
+			content := archiveaccess.NewReader(ctx, content)
 			if err := r.checkPoolFiles(ctx, content, source.Path); err != nil {
 				return fmt.Errorf("%s: %w", source.Path, err)
 			}

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"pkgswarm/internal/origin/archiveaccess"
 )
 
 // kernelTick bounds the granularity of the clock that sets file timestamps.
@@ -65,7 +67,7 @@ func (t *Tree) ReadFile(ctx context.Context, file File, use func(io.Reader) erro
 	if err := cleanPages(content); err != nil {
 		return wrapAccessError(file.Path, err)
 	}
-	useErr := use(contextReader{ctx, content})
+	useErr := use(archiveaccess.NewReader(ctx, content))
 	if err := checkFingerprint(content, file); err != nil {
 		return err
 	}
@@ -104,16 +106,4 @@ func wrapAccessError(filePath string, err error) error {
 		return fmt.Errorf("%s: %w: it was removed", filePath, ErrChanged)
 	}
 	return fmt.Errorf("%s: %w", filePath, err)
-}
-
-type contextReader struct {
-	ctx    context.Context
-	reader io.Reader
-}
-
-func (r contextReader) Read(buffer []byte) (int, error) {
-	if err := r.ctx.Err(); err != nil {
-		return 0, err
-	}
-	return r.reader.Read(buffer)
 }

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/archiveaccess"
 )
 
 const (
@@ -195,6 +196,7 @@ func (s *scanner) scanDirectory(ctx context.Context, directoryPath string, ances
 		if err := unix.Fstatat(int(directory.Fd()), name, &status, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 			return wrapAccessError(file.Path, err)
 		}
+		archiveaccess.RecordProgress(ctx)
 		if err := s.addPath(ctx, &files, file, &status, ancestors); err != nil {
 			return err
 		}

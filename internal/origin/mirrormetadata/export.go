@@ -1,5 +1,7 @@
 // Package mirrormetadata maintains an archive's .pkgswarm directory, from which a
 // static mirror serves the signed state, the index, patches and piece hash lists.
+//
+// Its functions that take a directory can hang with the file system, so they run in an [archiveaccess.Monitor].
 package mirrormetadata
 
 import (
@@ -15,13 +17,10 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
-
-	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/concurrency/parallel"
-	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/archiveaccess"
 	"pkgswarm/internal/origin/dirscan"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/storage/store"
@@ -29,136 +28,128 @@ import (
 
 const objectsDirectory = index.MetadataDirectory + "/objects"
 
-// Exporter writes metadata directories. It syncs what it writes before it replaces the
-// state. An export verifies every file that this Exporter has not yet verified,
-// and repairs it. Calls must not overlap.
-type Exporter struct {
-	Store *store.Store
-	// OnProgress is called concurrently for each file that an export lists, checks, writes or deletes.
-	OnProgress          func()
-	hashes, deltaHashes dirscan.HashCache
-	// unsyncedPaths has a key for each relative path that was written since the last successful sync.
-	unsyncedPaths sync.Map
+// Signer provides the origin's signed state.
+type Signer interface {
+	// State returns the current state.
+	State() *index.SignedState
+	// SignHead returns the certificate and roster of state with head. Its result depends only on its arguments.
+	SignHead(state *index.SignedState, head index.Head) (*index.SignedState, error)
+	// MergeArchivedState adds the newer parts of archived to the current state.
+	MergeArchivedState(archived *index.SignedState)
 }
 
-// objectKind selects what an export does with an object.
-type objectKind int
+// Exporter writes metadata directories. It syncs what it writes before it replaces the
+// state. An export verifies every file that this Exporter has not yet verified,
+// and repairs it. It is safe for concurrent use.
+type Exporter struct {
+	Swarm   *index.Swarm
+	Signer  Signer
+	Catalog *catalog.Catalog
+	Store   *store.Store
+	// ListIndexObjects returns the snapshots, deltas and histories to keep.
+	ListIndexObjects func(context.Context) []index.Blob
 
-const (
-	// retiredObject is kept for one more generation, but is not written.
-	retiredObject objectKind = iota + 1
-	storedBlob
-	pieceHashList
-)
+	hashes, deltaHashes dirscan.HashCache
+	// unsyncedFiles has an unsyncedFile key for each file that was written since the last sync of its archive.
+	unsyncedFiles sync.Map
+}
 
-// Export writes the objects of view under archiveDirectory, then state, and then
-// deletes unused objects. view must show the head of state. indexObjects lists
-// the snapshots, deltas and histories to keep. Objects that the store lacks are omitted.
-func (e *Exporter) Export(
-	ctx context.Context, archiveDirectory string, state *index.SignedState, view catalog.Reader,
-	indexObjects []index.Blob,
-) error {
-	root, err := os.OpenRoot(archiveDirectory)
+type unsyncedFile struct{ directory, path string }
+
+// update is one locked modification of an archive's metadata directory.
+type update struct {
+	*Exporter
+	*writer
+	directory string
+}
+
+func (e *Exporter) runUpdate(ctx context.Context, directory string, run func(update) error) error {
+	w, err := startWriter(ctx, directory)
+	if err == nil {
+		defer w.Close()
+		err = run(update{e, w, directory})
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", filepath.Join(directory, index.MetadataDirectory), err)
+	}
+	return nil
+}
+
+// Export gives directory, from which the catalog's generation was just published, the metadata of that generation.
+// Without mirrors, it only updates the [PublishedEntries] of an existing metadata directory. An error of that update
+// goes to onWarning. The catalog must not change until ctx ends or Export returns.
+func (e *Exporter) Export(ctx context.Context, directory string, onWarning func(error)) error {
+	hasMirrors := len(e.Signer.State().Roster.Mirrors) > 0
+	if _, err := os.Stat(filepath.Join(directory, index.MetadataDirectory)); err != nil && !hasMirrors {
+		return nil
+	}
+	err := e.runUpdate(ctx, directory, func(u update) error {
+		if err := u.writePublishedEntries(ctx); err != nil {
+			onWarning(err)
+		}
+		if !hasMirrors {
+			return nil
+		}
+		expected, err := e.buildManifest(ctx)
+		if err != nil {
+			return err
+		}
+		return u.exportManifest(ctx, expected)
+	})
+	if err != nil && !hasMirrors {
+		onWarning(err)
+		return nil
+	}
+	return err
+}
+
+// exportManifest writes the objects and deltas of expected, then the state, and then deletes unused objects.
+// It omits the objects that the store lacks.
+func (u update) exportManifest(ctx context.Context, expected *manifest) error {
+	// The current state's head can be ahead of or behind that of the catalog.
+	state, err := u.Signer.SignHead(u.Signer.State(), expected.head)
 	if err != nil {
 		return err
 	}
-	defer root.Close()
-	if err := createPublicDirectory(root, objectsDirectory); err != nil {
+	existing, err := u.scanDirectory(ctx, objectsDirectory)
+	if err != nil {
 		return err
 	}
-	var existing *dirscan.Tree
-	var scan errgroup.Group
-	scan.Go(func() (err error) {
-		existing, err = e.scanDirectory(ctx, filepath.Join(archiveDirectory, objectsDirectory))
-		return err
-	})
-	objects, err := listObjects(state, view, indexObjects)
-	if err := errors.Join(err, scan.Wait()); err != nil {
-		return err
-	}
-	err = parallel.ForEach(ctx, slices.Collect(maps.Keys(objects)),
+	err = parallel.ForEach(ctx, slices.Collect(maps.Keys(expected.objects)),
 		func(ctx context.Context, objectHash index.Hash) error {
-			defer e.OnProgress()
-			if objects[objectHash] == retiredObject || e.isIntact(ctx, existing, objectHash) {
+			defer archiveaccess.RecordProgress(ctx)
+			if expected.objects[objectHash] == retiredObject || u.isIntact(ctx, existing, objectHash) {
 				return nil
 			}
-			return e.writeObject(root, objectHash, objects[objectHash])
+			return u.writeObject(ctx, objectHash, expected.objects[objectHash])
 		})
 	if err != nil {
 		return err
 	}
-	e.hashes.Retain(existing.Files)
-	if err := e.exportDeltas(ctx, root, state, view); err != nil {
+	u.hashes.Retain(existing.Files)
+	if err := u.exportDeltas(ctx, state.Roster.Roster, expected.deltas); err != nil {
 		return err
 	}
-	if err := e.syncWrittenFiles(ctx, root); err != nil {
+	if err := u.syncWrittenFiles(ctx); err != nil {
 		return err
 	}
-	if err := WriteState(archiveDirectory, state); err != nil {
+	if err := u.writeState(ctx, state); err != nil {
 		return err
 	}
-	return parallel.ForEach(ctx, existing.Files, func(_ context.Context, file dirscan.File) error {
-		defer e.OnProgress()
-		if objectHash, err := index.ParseHash(path.Base(file.Path)); err == nil && objects[objectHash] != 0 {
+	return parallel.ForEach(ctx, existing.Files, func(ctx context.Context, file dirscan.File) error {
+		if objectHash, err := index.ParseHash(path.Base(file.Path)); err == nil && expected.objects[objectHash] != 0 {
 			return nil
 		}
-		// The temporary file of an interrupted export is gone if this export wrote its object.
-		return root.RemoveAll(path.Join(objectsDirectory, file.Path))
+		return u.removePath(ctx, path.Join(objectsDirectory, file.Path))
 	})
 }
 
-func (e *Exporter) scanDirectory(ctx context.Context, directory string) (*dirscan.Tree, error) {
-	return dirscan.Scan(ctx, directory, func(string, bool) (isExcluded bool) {
-		e.OnProgress()
-		return false
-	})
-}
-
-// WriteState replaces the signed state under archiveDirectory, unless it equals state.
-func WriteState(archiveDirectory string, state *index.SignedState) error {
-	root, err := os.OpenRoot(archiveDirectory)
-	if err != nil {
-		return err
+// scanDirectory returns an empty tree if the archive has no subdirectory.
+func (u update) scanDirectory(ctx context.Context, subdirectory string) (*dirscan.Tree, error) {
+	if _, err := os.Stat(filepath.Join(u.directory, subdirectory)); errors.Is(err, os.ErrNotExist) {
+		return &dirscan.Tree{}, nil
 	}
-	defer root.Close()
-	if current, _ := root.ReadFile(index.StatePath); bytes.Equal(current, state.Encode()) {
-		return nil
-	}
-	return replaceFileDurably(root, index.StatePath, bytes.NewReader(state.Encode()))
-}
-
-func listObjects(
-	state *index.SignedState, view catalog.Reader, indexObjects []index.Blob,
-) (map[index.Hash]objectKind, error) {
-	objects := map[index.Hash]objectKind{}
-	addBlob := func(blob index.Blob, isRetired bool) {
-		blobKind, listKind := storedBlob, pieceHashList
-		if isRetired {
-			blobKind, listKind = retiredObject, retiredObject
-		}
-		if !blob.Key.IsNumbered() {
-			objects[blob.SHA256] = max(objects[blob.SHA256], blobKind)
-		}
-		if blob.NeedsPieceHashes() {
-			objects[blob.PieceRoot] = max(objects[blob.PieceRoot], listKind)
-		}
-	}
-	for _, object := range indexObjects {
-		addBlob(object, false)
-	}
-	for record, err := range view.Records("") {
-		if err != nil {
-			return nil, err
-		}
-		if record.Retired && record.RetiredGeneration < state.Head.Generation {
-			continue
-		}
-		addBlob(record.Blob, record.Retired)
-		for _, patch := range record.Patches {
-			addBlob(patch.Blob, record.Retired)
-		}
-	}
-	return objects, nil
+	return dirscan.Scan(ctx, filepath.Join(u.directory, subdirectory), nil)
 }
 
 // isIntact reports whether existing holds the object with the right content.
@@ -192,102 +183,57 @@ func hasContent(
 	return actualHash == expectedHash
 }
 
-func (e *Exporter) writeObject(root *os.Root, objectHash index.Hash, kind objectKind) error {
+func (u update) writeObject(ctx context.Context, objectHash index.Hash, kind objectKind) error {
 	objectPath := index.FormatObjectPath(objectHash)
-	if kind == pieceHashList {
-		if pieceHashes, found := e.Store.LookupPieceHashes(objectHash); found {
-			return e.writeUnsyncedFile(root, objectPath, bytes.NewReader(pieceHashes))
-		}
-	} else if file, found := e.Store.AcquireHash(objectHash); found {
-		defer file.Release()
-		return e.writeUnsyncedFile(root, objectPath, file.NewReader())
+	if kind == storedBlob {
+		return u.writeStoredBlob(ctx, objectPath, objectHash)
+	}
+	if pieceHashes, found := u.Store.LookupPieceHashes(objectHash); found {
+		return u.writeUnsyncedFile(ctx, objectPath, bytes.NewReader(pieceHashes), int64(len(pieceHashes)))
 	}
 	return nil
+}
+
+// writeStoredBlob does nothing if the store lacks contentHash.
+func (u update) writeStoredBlob(ctx context.Context, filePath string, contentHash index.Hash) error {
+	file, isStored := u.Store.AcquireHash(contentHash)
+	if !isStored {
+		return nil
+	}
+	defer file.Release()
+	return u.writeUnsyncedFile(ctx, filePath, file.NewReader(), file.Blob().Size)
 }
 
 // writeUnsyncedFile replaces filePath, and leaves its durability to syncWrittenFiles.
-func (e *Exporter) writeUnsyncedFile(root *os.Root, filePath string, content io.Reader) error {
-	e.unsyncedPaths.Store(filePath, nil)
-	return replaceFile(root, filePath, content, func(*os.File) error { return nil })
+func (u update) writeUnsyncedFile(ctx context.Context, filePath string, content io.Reader, size int64) error {
+	u.unsyncedFiles.Store(unsyncedFile{u.directory, filePath}, nil)
+	return u.replaceFile(ctx, filePath, content, size, false)
 }
 
-// syncWrittenFiles makes unsyncedPaths and their parent directories below root durable, or deletes the files.
-func (e *Exporter) syncWrittenFiles(ctx context.Context, root *os.Root) error {
-	filePaths, directories := map[string]bool{}, map[string]bool{}
-	for key := range e.unsyncedPaths.Range {
-		filePaths[key.(string)] = true
-		for directory := key.(string); directory != "."; {
-			directory = path.Dir(directory)
-			directories[directory] = true
+// syncWrittenFiles makes the archive's unsynced files and their parent directories durable, or deletes the files.
+func (u update) syncWrittenFiles(ctx context.Context) error {
+	var filePaths []string
+	directories := map[string]bool{}
+	for key := range u.unsyncedFiles.Range {
+		if file := key.(unsyncedFile); file.directory == u.directory {
+			filePaths = append(filePaths, file.path)
+			for parent := file.path; parent != "."; {
+				parent = path.Dir(parent)
+				directories[parent] = true
+			}
 		}
 	}
-	for _, paths := range []map[string]bool{filePaths, directories} {
-		err := durable.SyncPaths(ctx, root.Name(), func(yield func(string) bool) {
-			for relativePath := range paths {
-				if e.OnProgress(); !yield(relativePath) {
-					return
-				}
-			}
-		})
-		if err := ignoreUnsupportedSync(err); err != nil {
-			if ctx.Err() == nil {
-				// Their pages now count as clean, so a repetition would verify and sync them without a write.
-				for filePath := range filePaths {
-					e.OnProgress()
-					_ = root.Remove(filePath)
-				}
-			}
-			return err
-		}
+	err := u.syncPaths(ctx, filePaths)
+	if err == nil {
+		err = u.syncPaths(ctx, slices.Collect(maps.Keys(directories)))
 	}
-	e.unsyncedPaths.Clear()
-	return nil
-}
-
-// ignoreUnsupportedSync returns nil if err says that the file system has no fsync for the file's type.
-func ignoreUnsupportedSync(err error) error {
-	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
-		return nil
+	for _, filePath := range filePaths {
+		if err == nil {
+			u.unsyncedFiles.Delete(unsyncedFile{u.directory, filePath})
+		} else {
+			// The file's pages now count as clean, so a repetition would verify and sync it without a write.
+			_ = u.removePath(ctx, filePath)
+		}
 	}
 	return err
-}
-
-// replaceFileDurably is replaceFile with a sync of the content before the rename, and of the directory after it.
-func replaceFileDurably(root *os.Root, filePath string, content io.Reader) error {
-	syncFile := func(file *os.File) error { return ignoreUnsupportedSync(file.Sync()) }
-	if err := replaceFile(root, filePath, content, syncFile); err != nil {
-		return err
-	}
-	return ignoreUnsupportedSync(durable.SyncDirectory(filepath.Join(root.Name(), path.Dir(filePath))))
-}
-
-// replaceFile atomically writes a file that a web server can read, whatever the umask.
-// It calls beforeRename with the temporary file.
-func replaceFile(root *os.Root, filePath string, content io.Reader, beforeRename func(*os.File) error) error {
-	if err := createPublicDirectory(root, path.Dir(filePath)); err != nil {
-		return err
-	}
-	temporaryPath := filePath + ".tmp"
-	file, err := root.Create(temporaryPath)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(file, content)
-	if err := errors.Join(err, file.Chmod(0o644), beforeRename(file), file.Close()); err != nil {
-		return fmt.Errorf("write %s: %w", filePath, errors.Join(err, root.Remove(temporaryPath)))
-	}
-	return root.Rename(temporaryPath, filePath)
-}
-
-func createPublicDirectory(root *os.Root, directory string) error {
-	if _, err := root.Stat(directory); !errors.Is(err, os.ErrNotExist) || directory == "." {
-		return err
-	}
-	if err := createPublicDirectory(root, path.Dir(directory)); err != nil {
-		return err
-	}
-	if err := root.Mkdir(directory, 0o755); err != nil && !errors.Is(err, os.ErrExist) {
-		return err
-	}
-	return root.Chmod(directory, 0o755)
 }

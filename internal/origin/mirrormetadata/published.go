@@ -1,13 +1,12 @@
 package mirrormetadata
 
 import (
-	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
+	"math"
 	"os"
-	"syscall"
 
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
@@ -36,19 +35,10 @@ func computeEntryDigest(entry index.Entry) index.Hash {
 
 // ReadPublishedEntries returns the empty set if archiveDirectory has no such file. A damaged digest matches no entry.
 func ReadPublishedEntries(archiveDirectory string) (PublishedEntries, error) {
-	root, err := os.OpenRoot(archiveDirectory)
-	if err != nil {
-		return nil, err
-	}
-	defer root.Close()
-	file, err := root.OpenFile(PublishedEntriesPath, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	digests, err := readFile(archiveDirectory, PublishedEntriesPath, math.MaxInt64)
 	if errors.Is(err, os.ErrNotExist) {
 		return PublishedEntries{}, nil
-	} else if err != nil {
-		return nil, err
 	}
-	defer file.Close()
-	digests, err := io.ReadAll(file)
 	published := make(PublishedEntries, len(digests)/sha256.Size)
 	for ; len(digests) >= sha256.Size; digests = digests[sha256.Size:] {
 		published[index.Hash(digests)] = true
@@ -56,39 +46,46 @@ func ReadPublishedEntries(archiveDirectory string) (PublishedEntries, error) {
 	return published, err
 }
 
-// UpdatePublishedEntries adds the live entries of view, which has just been published from archiveDirectory, and
-// removes those that view no longer retains. A new file also gets the retired entries that view's catalog has built,
-// because earlier releases recorded none.
-func UpdatePublishedEntries(archiveDirectory string, view catalog.Reader) error {
-	remaining, err := ReadPublishedEntries(archiveDirectory)
-	if err != nil {
-		return err
-	}
-	var digests bytes.Buffer
-	hasNewEntry, isNewFile := false, len(remaining) == 0
+// Encode returns the new content of the file of p, or nil if view adds no entry. view has just been published from
+// the archive. The content has its live entries, and those of p that it retains. If p is empty, it also has the
+// retired entries that view's catalog has built, because earlier releases recorded none. Encode modifies p.
+func (p PublishedEntries) Encode(view catalog.Reader) ([]byte, error) {
+	var digests []byte
+	hasNewEntry, isNewFile := false, len(p) == 0
 	for record, err := range view.Records("") {
 		if err != nil {
-			return err
+			return nil, err
 		}
 		digest := computeEntryDigest(record.Entry)
-		if !record.Retired || remaining[digest] || isNewFile && view.IsBuilt(record) {
-			hasNewEntry = hasNewEntry || !remaining[digest]
-			digests.Write(digest[:])
-			delete(remaining, digest)
+		if !record.Retired || p[digest] || isNewFile && view.IsBuilt(record) {
+			hasNewEntry = hasNewEntry || !p[digest]
+			digests = append(digests, digest[:]...)
+			delete(p, digest)
 		}
 	}
 	if !hasNewEntry {
-		return nil
+		return nil, nil
 	}
 	if view.LacksRetired() {
-		for digest := range remaining {
-			digests.Write(digest[:])
+		for digest := range p {
+			digests = append(digests, digest[:]...)
 		}
 	}
-	root, err := os.OpenRoot(archiveDirectory)
+	return digests, nil
+}
+
+func (u update) writePublishedEntries(ctx context.Context) error {
+	published, err := ReadPublishedEntries(u.directory)
 	if err != nil {
 		return err
 	}
-	defer root.Close()
-	return replaceFileDurably(root, PublishedEntriesPath, &digests)
+	var encoded []byte
+	err = u.viewCatalog(ctx, func(view catalog.Reader) (err error) {
+		encoded, err = published.Encode(view)
+		return err
+	})
+	if err != nil || encoded == nil {
+		return err
+	}
+	return u.replaceFileDurably(ctx, PublishedEntriesPath, encoded)
 }
