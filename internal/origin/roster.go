@@ -144,6 +144,9 @@ func listAssignedSettings(change RosterChange, result RosterResult) (settings []
 	for _, contentHash := range slices.Concat(result.Withdrawn, result.Restored) {
 		settings = append(settings, index.NewWithdrawalSetting(contentHash))
 	}
+	if len(change.ExpireWithdrawals) > 0 {
+		settings = append(settings, index.ExpirySetting)
+	}
 	return settings
 }
 

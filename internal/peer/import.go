@@ -213,7 +213,7 @@ func (r *importRun) importFile(ctx context.Context, path string) error {
 	switch {
 	case err != nil:
 		return err
-	case !isFound || r.peer.states.Roster().IsWithdrawn(record.SHA256):
+	case !isFound || r.peer.checkWithdrawal(record.SHA256) != nil:
 		r.countFile(func(response *ImportResponse) { response.UnmatchedCount++ })
 	case r.peer.store.IsComplete(record.SHA256):
 		r.countFile(func(response *ImportResponse) { response.StoredCount++ })

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/gateway"
 )
@@ -14,8 +15,10 @@ import (
 const (
 	// withdrawalQueryTimeout is below the default source timeout, for which an isolated peer may delay apt.
 	withdrawalQueryTimeout = 700 * time.Millisecond
-	// minWithdrawalQueryInterval keeps an outage from delaying every package of an installation.
-	minWithdrawalQueryInterval = 5 * time.Second
+	// withdrawalQueryPauseFactor multiplies the duration of a query to the pause before the next one. An outage thus
+	// delays an installation by at most an eighth, and a query that fails at once hides no withdrawal for long.
+	withdrawalQueryPauseFactor = 7
+	minWithdrawalQueryPause    = 100 * time.Millisecond
 	// firstAnswerTimeout lets the hook of a container get the stored withdrawals within its timeout.
 	firstAnswerTimeout = 2 * time.Second
 )
@@ -25,6 +28,7 @@ type missedWithdrawalState struct {
 	mutex sync.Mutex
 	// queryEndTime has no monotonic reading, because that clock stops during a suspension.
 	queryEndTime time.Time
+	pause        time.Duration
 }
 
 // mayHaveMissedWithdrawal reports whether an outage or a suspension may have ended undetected.
@@ -57,10 +61,14 @@ func (p *peer) openUnlessWithdrawn(
 }
 
 // confirmWithdrawals waits for the withdrawals that the peer may have missed, and reports whether it has them.
-func (p *peer) confirmWithdrawals(ctx context.Context) bool {
+func (p *peer) confirmWithdrawals(ctx context.Context, confirmation aptprotocol.Confirmation) bool {
 	ctx, cancel := context.WithTimeout(ctx, firstAnswerTimeout)
 	defer cancel()
-	p.queryMissedWithdrawals()
+	if confirmation != aptprotocol.ConfirmWithoutQuery {
+		p.queryMissedWithdrawals()
+	} else if p.mayHaveMissedWithdrawal() {
+		return false
+	}
 	if p.heads.IsInterrupted() || p.heads.IsIsolated() {
 		return false
 	}
@@ -75,13 +83,16 @@ func (p *peer) queryMissedWithdrawals() {
 	state := &p.missedWithdrawals
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	if time.Since(state.queryEndTime).Abs() < minWithdrawalQueryInterval {
+	if time.Since(state.queryEndTime).Abs() < state.pause {
 		return
 	}
+	startTime := time.Now()
 	ctx, cancel := context.WithTimeout(context.Background(), withdrawalQueryTimeout)
 	defer cancel()
 	if p.heads.Confirm(ctx) != nil && ctx.Err() != nil {
 		p.logger.Info("the query for missed withdrawals timed out; the stored ones apply")
 	}
 	state.queryEndTime = time.Now().Round(0)
+	state.pause = max(minWithdrawalQueryPause,
+		withdrawalQueryPauseFactor*min(time.Since(startTime), withdrawalQueryTimeout))
 }

@@ -45,13 +45,15 @@ func (p *peer) readSignedGeneration() uint64 {
 func (p *peer) buildOverrides() aptprotocol.Overrides {
 	hasState, roster := p.states.State() != nil, p.states.Roster()
 	overrides := aptprotocol.Overrides{
-		IsOnHold: p.isOnHold(), Withdrawals: map[string]string{}, OriginURL: roster.OriginURL,
-		MirrorURLs: roster.Mirrors, GatewayKey: p.local.State().GatewayKey.Public().(ed25519.PublicKey),
-		SwarmName: p.swarm.Name, RootKey: p.swarm.RootKey, ServedGeneration: p.local.State().ServedGeneration,
+		IsOnHold: p.isOnHold(), Withdrawals: aptprotocol.Withdrawals{}, OriginURL: roster.OriginURL,
+		ServerURLs: roster.ContentServerURLs(), MirrorURLs: roster.Mirrors,
+		GatewayKey: p.local.State().GatewayKey.Public().(ed25519.PublicKey),
+		SwarmName:  p.swarm.Name, RootKey: p.swarm.RootKey, ServedGeneration: p.local.State().ServedGeneration,
 	}
-	for _, contentHash := range roster.Withdrawn {
-		overrides.Withdrawals[contentHash.String()] = roster.WithdrawalReasons[contentHash]
+	for contentHash, reason := range p.listWithdrawals(roster) {
+		overrides.Withdrawals[contentHash.String()] = reason
 	}
+	overrides.HeldGeneration, overrides.HeldReleases = p.listHeldReleases()
 	if !hasState {
 		// The loss of the signed state ends no withdrawal.
 		overrides.Withdrawals = aptprotocol.ReadOverrides(p.config.StateDirectory).Withdrawals
@@ -67,14 +69,15 @@ func (p *peer) newAdminHandler() http.Handler {
 	return mux
 }
 
-// serveOverrides answers apt's hook, and an apt that cannot read the state directory, as in a container.
+// serveOverrides answers apt's withdrawal check, and an apt that cannot read the state directory, as in a container.
 func (p *peer) serveOverrides(writer http.ResponseWriter, request *http.Request) {
-	isCurrent := request.URL.Query().Has(aptprotocol.ConfirmParameter) && p.confirmWithdrawals(request.Context())
+	confirmation := aptprotocol.Confirmation(request.URL.Query().Get(aptprotocol.ConfirmParameter))
+	isCurrent := confirmation != aptprotocol.NoConfirmation && p.confirmWithdrawals(request.Context(), confirmation)
 	writer.Header().Set("Content-Type", "application/json")
 	overrides := p.buildOverrides()
-	served := aptprotocol.Overrides{Withdrawals: overrides.Withdrawals, OriginURL: overrides.OriginURL}
-	served.SwarmName, served.RootKey, served.IsCurrent = overrides.SwarmName, overrides.RootKey, isCurrent
-	_ = json.NewEncoder(writer).Encode(served)
+	overrides.IsCurrent, overrides.SignedStates = isCurrent, aptprotocol.EncodeStates(p.states)
+	overrides.GatewayKey, overrides.ServedGeneration = nil, 0
+	_ = json.NewEncoder(writer).Encode(overrides)
 }
 
 // saveOverrides durably updates the apt method's copy of the hold and the withdrawals.

@@ -93,6 +93,9 @@ type peer struct {
 	failover          failoverState
 	clientLimits      clientLimitState
 	missedWithdrawals missedWithdrawalState
+	heldReleases      heldReleaseState
+	// lastWithdrawals is nil until the first call of updateWithdrawals.
+	lastWithdrawals atomic.Pointer[map[index.Hash]string]
 	// awaitedReleases has one key, a *string with its path, for each request of a Release file that is in progress.
 	awaitedReleases sync.Map
 	// hasCaughtUp is set once the peer has served the newest generation since its start.
@@ -274,6 +277,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 		p.heads.Run, p.switcher.Run, p.retention.Run, p.regenerator.Run, p.runContactSaving, p.local.Run,
 		p.runScrubs, p.runKeyReconciliation, p.removeUnusedSpareTree,
 		p.rebuilder.Run, p.runPrefetch, p.runOverrideExport, p.runSwarmServerPolls, p.runNeighborRedials,
+		p.runHeldReleaseReads,
 	} {
 		loops.Go(func() { runLoop(ctx) })
 	}

@@ -28,15 +28,16 @@ func (p *peer) applyPolicy() {
 	version := p.states.StateVersion()
 	version.Generation = 0
 	roster := p.states.Roster()
+	withdrawn := p.updateWithdrawals(roster)
 	isApplied := p.policy.isApplied && version == p.policy.appliedRoster
-	if !isApplied || !slices.Equal(roster.Withdrawn, p.policy.appliedWithdrawn) {
+	if !isApplied || !slices.Equal(withdrawn, p.policy.appliedWithdrawn) {
 		p.policy.isApplied = true
 		p.policy.appliedRoster = version
-		p.policy.appliedWithdrawn = roster.Withdrawn
+		p.policy.appliedWithdrawn = withdrawn
 		p.servers.SetServers(roster.Mirrors, []string{roster.OriginURL})
 		p.servers.SetMirrorRates(roster.MirrorRates)
 		p.tracker.SetTrackers(roster.Trackers)
-		if err := p.store.Withdraw(roster.Withdrawn); err != nil {
+		if err := p.store.Withdraw(withdrawn); err != nil {
 			p.logger.Error("cannot delete withdrawn files", "error", err)
 		}
 	}

@@ -14,3 +14,13 @@ func (r Roster) EncodeWithdrawn() []byte {
 	}
 	return lines
 }
+
+// ExpirySetting has no value. Its change time is that of the last expiry of a withdrawal.
+var ExpirySetting = Setting{deriveSettingKey("expiry")}
+
+// MayHaveExpired reports whether the withdrawal of contentHash, which r lacks, may have ended by an expiry.
+// Otherwise it was undone after the last expiry.
+func (r Roster) MayHaveExpired(contentHash Hash) bool {
+	expiryTime := r.changeTimes.lookup(ExpirySetting.key)
+	return expiryTime > 0 && expiryTime >= r.changeTimes.lookup(deriveWithdrawalKey(contentHash))
+}

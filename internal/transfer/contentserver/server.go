@@ -90,13 +90,17 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			// net/http would wait for the body before it sends the response, while the request holds a slot.
 			writer.Header().Set("Connection", "close")
 			writer.WriteHeader(http.StatusBadRequest)
-		case (requestPath == index.SessionPath || requestPath == index.StatePath) && s.config.ReadState() == nil:
+		case (requestPath == index.SessionPath || requestPath == index.StatePath ||
+			requestPath == index.WithdrawnPath) && s.config.ReadState() == nil:
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		case s.config.Handlers[requestPath] != nil:
 			s.config.Handlers[requestPath].ServeHTTP(writer, request)
 		case requestPath == index.StatePath:
 			writer.Header().Set("Cache-Control", "no-cache")
 			s.sendContent(writer, request, time.Time{}, bytes.NewReader(s.config.ReadState().Encode()))
+		case requestPath == index.WithdrawnPath:
+			writer.Header().Set("Cache-Control", "no-cache")
+			s.sendContent(writer, request, time.Time{}, bytes.NewReader(s.config.ReadState().Roster.EncodeWithdrawn()))
 		default:
 			release, err := transfers.AcquireSlot(parseSource(request.RemoteAddr))
 			if err != nil {
