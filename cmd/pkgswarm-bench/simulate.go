@@ -33,7 +33,8 @@ type simulateCommand struct {
 	roundTrips                           []time.Duration
 	timeout, mirrorSyncDelay             time.Duration
 	deltasPath                           string
-	isBrief                              bool
+	replicaCount                         uint
+	isBrief, destroysOrigin              bool
 }
 
 func newSimulateCommand() *cobra.Command {
@@ -57,6 +58,8 @@ func newSimulateCommand() *cobra.Command {
 		"`COUNT` of mirrors that share the reference storm's mirror capacity, or 0 for 10 Mbit/s each")
 	flags.DurationVar(&s.mirrorSyncDelay, "mirror-sync-delay", 30*time.Second,
 		"time until the mirrors of a storm have the new generation")
+	flags.UintVar(&s.replicaCount, "replicas", 0, "`COUNT` of replicas, each with an uplink like the origin's")
+	flags.BoolVar(&s.destroysOrigin, "destroy-origin", false, "let the origin answer nothing during the run")
 	flags.StringVar(&s.deltasPath, "deltas", "",
 		"output `FILE` of delta-codec, whose sizes and times give packages deltas")
 	flags.BoolVar(&s.isBrief, "brief", false, "print one line of KEY=VALUE pairs per run")
@@ -120,9 +123,9 @@ func (s *simulateCommand) runSimulation(
 		return "", err
 	}
 	runConfig := simulator.Config{
-		DeltaSamples: deltaSamples,
-		Timeout:      cmp.Or(s.timeout, 2*time.Minute+time.Duration(10*targets.Bound)*time.Second),
-		IsParallel:   isOnlyRun && len(trace.Machines) >= minParallelPeerCount,
+		DeltaSamples: deltaSamples, ReplicaCount: int(s.replicaCount), DestroysOrigin: s.destroysOrigin,
+		Timeout:    cmp.Or(s.timeout, 2*time.Minute+time.Duration(10*targets.Bound)*time.Second),
+		IsParallel: isOnlyRun && len(trace.Machines) >= minParallelPeerCount,
 	}
 	if isOnlyRun {
 		runConfig.Logger = slog.Default()

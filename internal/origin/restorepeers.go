@@ -35,7 +35,7 @@ func (o *origin) restoreFromPeers(ctx context.Context, missing []index.Location)
 		ID: identity.ID(), Store: o.store, Logger: o.Logger, Servers: o.mirrors,
 		Announce: func(announce discovery.Announce) { trackers.Announce(announce) },
 		Connect:  endpoint.Connect,
-		DialOrigin: func(context.Context) (*transport.Conn, error) {
+		DialContentServer: func(context.Context, index.ContentServer) (*transport.Conn, error) {
 			return nil, errors.New("this node is the origin")
 		},
 		ResolveKey: func(index.BlobKey) (index.Location, bool) { return index.Location{}, false },

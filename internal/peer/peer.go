@@ -57,6 +57,8 @@ type peer struct {
 	logger         *slog.Logger
 	swarm          *index.Swarm
 	gatewayAddress string
+	// replicaKey is zero unless this peer runs as one of the roster's replicas.
+	replicaKey index.PublicKey
 
 	local   *localstate.File
 	states  *index.StateHolder
@@ -207,14 +209,15 @@ func (p *peer) createNetworkComponents() error {
 	})
 	p.exchange = exchange.New(exchange.Config{
 		ID: identity.ID(), Store: p.store, Logger: p.logger, Servers: p.servers,
+		IsMirror:             p.exporter != nil || p.replicaKey != index.PublicKey{},
 		ForbidsOriginSession: p.config.Sharing == SharingLAN,
 		Announce:             func(announce discovery.Announce) { p.tracker.Announce(announce) },
 		Connect:              p.endpoint.Connect,
-		DialOrigin: func(ctx context.Context) (*transport.Conn, error) {
+		DialContentServer: func(ctx context.Context, server index.ContentServer) (*transport.Conn, error) {
 			if p.config.Sharing == SharingLAN {
-				return nil, errors.New("sharing mode lan forbids a session with the origin")
+				return nil, errors.New("sharing mode lan forbids a session with the origin or a replica")
 			}
-			return transport.DialUpgrade(ctx, identity, p.states.Roster().OriginURL)
+			return transport.DialUpgrade(ctx, identity, server.SessionURL)
 		},
 		ResolveKey:        p.locateKey,
 		OnMissing:         func(key index.BlobKey) { p.regenerator.RequestObject(key) },

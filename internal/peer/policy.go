@@ -34,7 +34,9 @@ func (p *peer) applyPolicy() {
 		p.policy.isApplied = true
 		p.policy.appliedRoster = version
 		p.policy.appliedWithdrawn = withdrawn
-		p.servers.SetServers(roster.Mirrors, []string{roster.OriginURL})
+		others := roster.OmitReplica(p.replicaKey)
+		p.servers.SetServers(roster.Mirrors, others.ContentServerURLs())
+		p.exchange.SetContentServers(others.ContentServers())
 		p.servers.SetMirrorRates(roster.MirrorRates)
 		p.tracker.SetTrackers(roster.Trackers)
 		if err := p.store.Withdraw(withdrawn); err != nil {

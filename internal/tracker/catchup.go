@@ -22,16 +22,16 @@ const (
 	confirmationTimeout = trackerwire.ResponseTimeout / 2
 )
 
-// mergeMirrorStates adopts the states of the roster's mirrors, which are newer if every voter was restored.
+// mergeMirrorStates adopts the states of the roster's mirrors and replicas, which are newer if every voter was restored.
 // With only one voter it also asks the origin, because no other tracker would report the voter's replacement.
 func (s *server) mergeMirrorStates(ctx context.Context, roster index.Roster) {
 	ctx, cancel := progress.WithTimeout(ctx, mirrorQueryTimeout)
 	defer cancel()
 	mirrors := mirror.NewPool(mirror.Options{Logger: s.logger})
 	defer mirrors.Close()
-	var contentServerURLs []string
-	if len(roster.Voters()) == 1 {
-		contentServerURLs = []string{roster.OriginURL}
+	contentServerURLs := roster.ContentServerURLs()
+	if len(roster.Voters()) != 1 {
+		contentServerURLs = contentServerURLs[1:]
 	}
 	mirrors.SetServers(roster.Mirrors, contentServerURLs)
 	mirrors.FetchStates(ctx, func(encodedState []byte) {

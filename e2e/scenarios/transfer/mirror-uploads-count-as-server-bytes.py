@@ -5,7 +5,6 @@ Trigger: the roster's mirror serves the export of a peer, as in the setup guide.
 Expected: the desktop's bytes_from_peers, which the status pages show as "Mirror bytes saved", is below 1 MB.
 In the control, the exporting peer has sharing = "off".
 """
-# expected-failure: bytes_from_peers: expected below 1000000, actual \d+
 from lib import IS_CONTROL
 
 import time

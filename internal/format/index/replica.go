@@ -108,3 +108,11 @@ func (d *decoder) readReplicas() (replicas []Replica) {
 	}
 	return replicas
 }
+
+// OmitReplica returns r without the replica that has publicKey, for that replica's own choice of servers.
+func (r Roster) OmitReplica(publicKey PublicKey) Roster {
+	r.Replicas = slices.DeleteFunc(slices.Clone(r.Replicas), func(replica Replica) bool {
+		return replica.PublicKey == publicKey
+	})
+	return r
+}

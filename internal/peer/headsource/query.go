@@ -44,7 +44,7 @@ const (
 // ErrUnconfirmed reports that a newer head may exist.
 var ErrUnconfirmed = errors.New("no tracker, origin or mirror confirms that the peer's generation is the newest")
 
-// queryRound is one request to the origin and every mirror.
+// queryRound is one request to every content server and mirror.
 type queryRound struct {
 	isConfirmed, isDone atomic.Bool
 	// waiterCount is the number of calls of Confirm that wait for the round.
@@ -205,8 +205,7 @@ func (s *Source) runSecondQuery(ctx context.Context) {
 	if !s.hasAnswer.Load() {
 		queryContext, cancel := progress.WithTimeout(ctx, secondQueryTimeout)
 		defer cancel()
-		roster := s.config.States.Roster()
-		s.queryServers(queryContext, append([]string{roster.OriginURL}, roster.Mirrors...), func() {})
+		s.queryServers(queryContext, s.listServers(), func() {})
 	}
 	if ctx.Err() == nil {
 		s.areServersExhausted.Store(true)
@@ -223,14 +222,19 @@ func (s *Source) connectNeighbors() bool {
 func (s *Source) queryAllServers(ctx context.Context, round *queryRound, timeoutAfterConfirmation time.Duration) {
 	ctx, cancel := progress.WithTimeout(ctx, serverTimeout)
 	defer cancel()
-	roster := s.config.States.Roster()
-	s.queryServers(ctx, append([]string{roster.OriginURL}, roster.Mirrors...), func() {
+	s.queryServers(ctx, s.listServers(), func() {
 		if !round.isConfirmed.Swap(true) {
 			time.AfterFunc(timeoutAfterConfirmation, cancel)
 		}
 	})
 	round.isDone.Store(true)
 	s.changes.NotifyAll()
+}
+
+// listServers returns the URLs of the content servers and the mirrors. A replica cannot confirm its own state.
+func (s *Source) listServers() []string {
+	roster := s.config.States.Roster().OmitReplica(s.config.ReplicaKey)
+	return append(roster.ContentServerURLs(), roster.Mirrors...)
 }
 
 // queryServers adopts the states at serverURLs, and calls onConfirmation for each that has the newest head.
@@ -254,12 +258,18 @@ func (s *Source) queryServers(ctx context.Context, serverURLs []string, onConfir
 		})
 		return hasAnswer
 	}
-	originURL := s.config.States.Roster().OriginURL
-	mirrorURLs := slices.DeleteFunc(slices.Clone(serverURLs), func(url string) bool { return url == originURL })
-	var originQuery sync.WaitGroup
-	defer originQuery.Wait()
-	if len(mirrorURLs) < len(serverURLs) {
-		originQuery.Go(func() { queryGroup([]string{originURL}, true) })
+	var contentServerQueries sync.WaitGroup
+	defer contentServerQueries.Wait()
+	roster := s.config.States.Roster()
+	contentServerURLs := roster.ContentServerURLs()
+	var mirrorURLs []string
+	for _, serverURL := range serverURLs {
+		if slices.Contains(contentServerURLs, serverURL) {
+			// A replica may be behind, so it confirms a state only as a mirror does.
+			contentServerQueries.Go(func() { queryGroup([]string{serverURL}, serverURL == roster.OriginURL) })
+		} else {
+			mirrorURLs = append(mirrorURLs, serverURL)
+		}
 	}
 	if len(mirrorURLs) == 0 {
 		return
@@ -276,10 +286,9 @@ func (s *Source) runPolls(ctx context.Context) {
 		if !isTrackerUnreliable && tickCount%reliableTrackerPollFactor != 0 {
 			continue
 		}
-		roster := s.config.States.Roster()
-		serverURLs := roster.Mirrors
+		serverURLs := s.config.States.Roster().Mirrors
 		if isTrackerUnreliable || len(serverURLs) < polledServerCount {
-			serverURLs = append([]string{roster.OriginURL}, serverURLs...)
+			serverURLs = s.listServers()
 		}
 		if isTrackerUnreliable {
 			s.connectNeighbors()

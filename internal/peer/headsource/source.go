@@ -25,6 +25,8 @@ type Config struct {
 	States *index.StateHolder
 	// Contacts lists the peers that an earlier process remembered.
 	Contacts []discovery.Contact
+	// ReplicaKey is zero unless the peer is one of the roster's replicas.
+	ReplicaKey index.PublicKey
 	// PollInterval is the longest time between two polls while no tracker can be relied on.
 	PollInterval time.Duration
 	Logger       *slog.Logger

@@ -141,7 +141,9 @@ func (m *monitor) Connect(contact discovery.Contact) {
 	m.checkEffect("Connect", func() { m.effects.Connect(contact) })
 }
 
-func (m *monitor) ConnectOrigin() { m.checkEffect("ConnectOrigin", m.effects.ConnectOrigin) }
+func (m *monitor) ConnectContentServer(id scheduler.ContentServerID) {
+	m.checkEffect("ConnectContentServer", func() { m.effects.ConnectContentServer(id) })
+}
 
 func (m *monitor) Announce(announce discovery.Announce) {
 	m.checkEffect("Announce", func() { m.effects.Announce(announce) })

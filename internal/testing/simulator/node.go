@@ -13,13 +13,15 @@ import (
 	"pkgswarm/internal/transfer/scheduler"
 )
 
-// node is a peer or the origin. Like the exchange, it implements [scheduler.Effects].
+// node is a peer or a content server. Like the exchange, it implements [scheduler.Effects].
 type node struct {
 	// Immutable during a run, so other nodes may read them.
 	*simulation
 	*host
 	id      discovery.PeerID
 	machine workload.Machine
+	// isDestroyed is set for a content server that answers nothing.
+	isContentServer, isDestroyed bool
 
 	scheduler *scheduler.Scheduler
 	wakeAt    time.Duration
@@ -55,14 +57,15 @@ type download struct {
 	serverRequests []*serverRequest
 }
 
-func (s *simulation) addNode(h *host, machine workload.Machine) *node {
+func (s *simulation) addNode(h *host, machine workload.Machine, isContentServer bool) *node {
 	n := &node{
 		simulation: s, host: h, id: discovery.PeerID(len(s.nodes) + 1), machine: machine,
-		sessions: map[discovery.PeerID]*session{}, connecting: map[discovery.PeerID]bool{},
+		isContentServer: isContentServer,
+		sessions:        map[discovery.PeerID]*session{}, connecting: map[discovery.PeerID]bool{},
 		stored: map[index.BlobKey]bool{}, downloads: map[index.BlobKey]*download{},
 	}
 	n.scheduler = scheduler.New(scheduler.Config{
-		ID: n.id, Effects: n, IsOrigin: len(s.nodes) == 0,
+		ID: n.id, Effects: n, IsOrigin: isContentServer,
 		Random: workload.NewRandom(s.trace.Archive.Config.Seed, "scheduler", len(s.nodes)),
 	})
 	s.nodes = append(s.nodes, n)
@@ -183,7 +186,7 @@ func (n *node) LookupComplete(key index.BlobKey) (index.Blob, bool) {
 		n.err = fmt.Errorf("node %d looked up the unknown key %d", n.id, key)
 		return index.Blob{}, false
 	}
-	return b.Blob, n.stored[key] || n == n.origin
+	return b.Blob, n.stored[key] || n.isContentServer
 }
 
 func (n *node) Send(id discovery.PeerID, message *sessionpb.Message) {

@@ -20,6 +20,8 @@ const (
 	staleDuration = 8 * time.Second
 	// bypassDuration is how long a mirror is skipped after a stall.
 	bypassDuration = time.Minute
+	// contentProbeInterval is the time for which a content server's answer is awaited before the next one is probed.
+	contentProbeInterval = 300 * time.Millisecond
 )
 
 // pool models a peer's mirror pool: server selection, limits of concurrency, and persistent connections.
@@ -67,9 +69,9 @@ func (n *node) FetchFromServer(request *scheduler.ServerRequest) {
 	for _, s := range n.servers[len(n.pool.servers):] {
 		n.pool.servers = append(n.pool.servers, &serverHistory{server: s})
 	}
-	candidates := slices.Clone(n.pool.servers[1:])
+	candidates := slices.Clone(n.pool.servers[len(n.contentServers):])
 	if request.FromOrigin {
-		candidates = slices.Clone(n.pool.servers[:1])
+		candidates = slices.Clone(n.pool.servers[:len(n.contentServers)])
 	}
 	n.scheduler.Random.Shuffle(len(candidates), func(i, j int) {
 		candidates[i], candidates[j] = candidates[j], candidates[i]
@@ -121,7 +123,7 @@ func (n *node) selectServer(r *serverRequest) *serverHistory {
 	for _, h := range r.candidates {
 		totalCount += h.transferCount
 		cost := h.transferCount
-		if h.confirmedGeneration < r.download.generation {
+		if !r.FromOrigin && h.confirmedGeneration < r.download.generation {
 			cost += maxServerTransferCount / 4
 		}
 		if h.transferCount < limit && (best == nil || cost < bestCost) {
@@ -168,6 +170,16 @@ func (n *node) startTransfer(r *serverRequest, target *serverHistory) {
 
 func (n *node) sendHTTPRequest(r *serverRequest, t *transfer) {
 	b, s, isOrigin := r.download.blob, t.target.server, r.FromOrigin
+	if isOrigin && s.host == n.origin.host && n.origin.isDestroyed {
+		n.scheduleAt(n.now+contentProbeInterval, func() {
+			if r.transfer == t {
+				t.target.bypassEnd, r.hasStalled = n.now+bypassDuration, true
+				n.endTransfer(r)
+				n.pool.queue = append(n.pool.queue, r)
+			}
+		})
+		return
+	}
 	n.transmit(s.host, httpHeaderSize, func() {
 		if isOrigin || n.isOnMirrors(b, s.now) {
 			s.startResponse(t.response)

@@ -3,6 +3,7 @@ package simulator
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pkgswarm/internal/format/discovery"
@@ -73,12 +74,15 @@ func (n *node) Connect(contact discovery.Contact) {
 	})
 }
 
-func (n *node) ConnectOrigin() {
-	if n.isSeparatedFrom(n.origin.host) {
-		n.scheduleAt(n.now+originDialTimeout, func() { n.applyEvent(n.scheduler.HandleOriginFailure) })
+func (n *node) ConnectContentServer(id scheduler.ContentServerID) {
+	target := n.contentServers[id]
+	if target.isDestroyed || n.isSeparatedFrom(target.host) {
+		n.scheduleAt(n.now+originDialTimeout, func() {
+			n.applyEvent(func() { n.scheduler.HandleContentServerFailure(id) })
+		})
 		return
 	}
-	n.openSession(n.origin)
+	n.openSession(target)
 }
 
 // canConnect reports whether a dial, a connect-back or a hole punch between n and other succeeds.
@@ -126,11 +130,13 @@ func (n *node) addSession(s *session, other *node) {
 		n.closeSession(other.id)
 		return
 	}
-	kind := scheduler.RemoteNeighbor
-	if other == n.origin {
-		kind = scheduler.OriginNeighbor
-	} else if other.site == n.site {
-		kind = scheduler.LocalNeighbor
+	addNeighbor := func() bool {
+		if serverIndex := slices.Index(n.contentServers, other); serverIndex >= 0 {
+			return n.scheduler.AddContentServerSession(other.id, scheduler.ContentServerID(serverIndex))
+		} else if other.site == n.site {
+			return n.scheduler.AddNeighbor(other.id, scheduler.LocalNeighbor)
+		}
+		return n.scheduler.AddNeighbor(other.id, scheduler.RemoteNeighbor)
 	}
 	n.applyEvent(func() {
 		// A handshake can overtake the end of the previous session, which waits for its congestion window.
@@ -138,7 +144,7 @@ func (n *node) addSession(s *session, other *node) {
 			n.removeSession(other.id)
 		}
 		n.sessions[other.id] = s
-		if !n.scheduler.AddNeighbor(other.id, kind) {
+		if !addNeighbor() {
 			n.closeSession(other.id)
 		}
 	})

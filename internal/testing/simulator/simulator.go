@@ -14,6 +14,7 @@ import (
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/testing/workload"
+	"pkgswarm/internal/transfer/scheduler"
 )
 
 const (
@@ -33,6 +34,10 @@ type Config struct {
 	DeltaSamples []DeltaSample
 	// HasBusyMirrors signs the lowest rate for every mirror, so that waiting clients take from peers what these have.
 	HasBusyMirrors bool
+	// ReplicaCount is the number of replicas. Each has every file, and an uplink like the origin's.
+	ReplicaCount int
+	// DestroysOrigin makes the origin answer nothing during the whole run. The trackers keep running.
+	DestroysOrigin bool
 	// Logger receives the progress of a long run. It may be nil.
 	Logger *slog.Logger
 }
@@ -81,8 +86,11 @@ type Result struct {
 	Upgrades []UpgradeResult
 	// UnfinishedCount is the number of upgrades that did not end within the timeout.
 	UnfinishedCount int
-	// ServerBytes is what the origin, the trackers and the mirrors sent. OriginBytes excludes the mirrors.
+	// ServerBytes is what the content servers, the trackers and the mirrors sent.
+	// OriginBytes excludes the mirrors.
 	ServerBytes, OriginBytes int64
+	// ContentServerBytes divides OriginBytes among the origin, with its trackers, and the replicas.
+	ContentServerBytes []int64
 	Counters
 	// The utilizations of the uplinks have one element for each second.
 	PeerUtilizations, OriginUtilizations, MirrorUtilizations []float64
@@ -96,7 +104,9 @@ type simulation struct {
 	nodes          []*node // indexed by ID - 1
 	origin         *node
 	trackers       []*tracker
-	// servers holds the origin's HTTP server, and then the mirrors.
+	// contentServers holds the origin, and then the replicas. Its indexes are their scheduler.ContentServerID.
+	contentServers []*node
+	// servers holds the HTTP servers of contentServers, and then the mirrors.
 	servers                []*server
 	serverSites, peerSites []*site
 
@@ -136,7 +146,7 @@ func newSimulation(trace *workload.Trace, config Config) *simulation {
 	}
 	s.network.lookahead, s.network.isParallel = trace.RoundTrips.Min/2+2*minDelay, config.IsParallel
 	s.addIndexObjects()
-	s.addServers()
+	s.addServers(config)
 	s.addPeers()
 	return s
 }
@@ -147,11 +157,15 @@ func (s *simulation) addServerHost(uplink workload.Rate) *host {
 	return h
 }
 
-func (s *simulation) addServers() {
+// addServers leaves the nodes of the replicas to addPeers, so that the ID of a peer is its machine's index plus 2.
+func (s *simulation) addServers(config Config) {
 	servers := s.trace.Servers
-	s.origin = s.addNode(s.addServerHost(servers.OriginUplink), workload.Machine{})
-	s.origin.isOnline = true
-	s.servers = []*server{{host: s.origin.host}}
+	for range 1 + config.ReplicaCount {
+		s.servers = append(s.servers, &server{host: s.addServerHost(servers.OriginUplink)})
+	}
+	s.contentServers = make([]*node, len(s.servers))
+	s.origin = s.addContentServer(0)
+	s.origin.isDestroyed = config.DestroysOrigin
 	for mirrorIndex := range servers.MirrorCount {
 		mirror := &server{host: s.addServerHost(servers.MirrorUplink)}
 		mirror.isCutOff = s.trace.IsMirrorCutOff(mirrorIndex)
@@ -162,7 +176,17 @@ func (s *simulation) addServers() {
 	}
 }
 
+func (s *simulation) addContentServer(serverIndex int) *node {
+	n := s.addNode(s.servers[serverIndex].host, workload.Machine{}, true)
+	n.isOnline, s.contentServers[serverIndex] = true, n
+	return n
+}
+
 func (s *simulation) addPeers() {
+	var serverIDs []scheduler.ContentServerID
+	for serverIndex := range s.contentServers {
+		serverIDs = append(serverIDs, scheduler.ContentServerID(serverIndex))
+	}
 	var lanSite *site
 	for _, machine := range s.trace.Machines {
 		h := &host{site: lanSite}
@@ -175,7 +199,10 @@ func (s *simulation) addPeers() {
 			lanSite = h.site
 			h.lanUplink.rate, h.lanDownlink.rate = machine.LANRate, machine.LANRate
 		}
-		s.addNode(h, machine)
+		s.addNode(h, machine, false).scheduler.SetContentServers(serverIDs)
+	}
+	for serverIndex := 1; serverIndex < len(s.contentServers); serverIndex++ {
+		s.addContentServer(serverIndex)
 	}
 	s.result.Upgrades = make([]UpgradeResult, len(s.trace.Upgrades))
 	upgradesByMachine := make([][]*UpgradeResult, len(s.trace.Machines))
@@ -221,8 +248,8 @@ func (s *simulation) runTrace(ctx context.Context, timeout time.Duration) error 
 	}
 	isDone := func() bool { return int(s.finishedCount.Load()) == len(s.trace.Upgrades) }
 	peers := uplinkMeter{sites: s.peerSites}
-	origin := uplinkMeter{sites: s.serverSites[:1]}
-	mirrors := uplinkMeter{sites: s.serverSites[1:len(s.servers)]}
+	origin := uplinkMeter{sites: s.serverSites[:len(s.contentServers)]}
+	mirrors := uplinkMeter{sites: s.serverSites[len(s.contentServers):len(s.servers)]}
 	loggedAt := time.Now()
 	for elapsed := time.Second; elapsed <= lastStart+timeout && !isDone(); elapsed += time.Second {
 		if err := s.network.runUntil(ctx, epoch+elapsed, isDone); err != nil {
@@ -253,7 +280,11 @@ func (s *simulation) collectResult() *Result {
 		}
 	}
 	result.UnfinishedCount = len(s.trace.Upgrades) - int(s.finishedCount.Load())
-	result.ServerBytes, result.OriginBytes = sumUplinks(s.serverSites).sentBytes, s.origin.uplink.sentBytes
+	result.ServerBytes = sumUplinks(s.serverSites).sentBytes
+	for _, n := range s.contentServers {
+		result.OriginBytes += n.uplink.sentBytes
+		result.ContentServerBytes = append(result.ContentServerBytes, n.uplink.sentBytes)
+	}
 	slices.SortStableFunc(result.Upgrades, func(a, b UpgradeResult) int { return cmp.Compare(b.Wait, a.Wait) })
 	return &result
 }

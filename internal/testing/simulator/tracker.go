@@ -82,7 +82,7 @@ func (t *tracker) maintainTable() {
 func (t *tracker) startGeneration(generation int) {
 	t.generation = generation
 	t.table.StartGeneration()
-	for nodeIndex, n := range t.nodes {
+	for nodeIndex, n := range t.nodes[:len(t.clients)] {
 		if t.clients[nodeIndex] {
 			t.sendToPeer(n, stateSize, func() { n.handleHead(generation) })
 		}

@@ -7,9 +7,10 @@ import (
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/wire/sessionpb"
+	"pkgswarm/internal/transfer/scheduler"
 )
 
-const originDialTimeout = 3 * time.Second
+const contentServerDialTimeout = 3 * time.Second
 
 // effects implements [scheduler.Effects] on the event loop.
 type effects struct{ *Exchange }
@@ -41,17 +42,20 @@ func (e effects) Connect(contact discovery.Contact) {
 	}
 }
 
-func (e effects) ConnectOrigin() {
+func (e effects) ConnectContentServer(id scheduler.ContentServerID) {
+	server := e.contentServers[id]
 	e.workers.Go(func() {
-		ctx, cancel := context.WithTimeout(e.ctx, originDialTimeout)
+		ctx, cancel := context.WithTimeout(e.ctx, contentServerDialTimeout)
 		defer cancel()
-		conn, err := e.config.DialOrigin(ctx)
+		conn, err := e.config.DialContentServer(ctx, server)
 		if err != nil {
-			e.config.Logger.Debug("cannot open a session with the origin", "error", err)
-			e.postEvent(e.scheduler.HandleOriginFailure)
+			e.config.Logger.Debug("cannot open a session with a content server", "url", server.URL, "error", err)
+			e.postEvent(func() { e.scheduler.HandleContentServerFailure(id) })
 			return
 		}
-		e.postSession(conn, true)
+		s := newSession(conn)
+		s.isContentServer, s.serverID = true, id
+		e.postSession(s)
 	})
 }
 

@@ -8,10 +8,14 @@ package exchange
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,14 +59,16 @@ type Config struct {
 	ID     discovery.PeerID
 	Store  *store.Store
 	Logger *slog.Logger
-	// IsOrigin selects the origin's policy, which sends each piece into the swarm once.
+	// IsOrigin selects the policy of a content server, which sends each piece into the swarm once.
 	IsOrigin bool
+	// IsMirror is set on an exporting peer and on a replica. Neighbors count its uploads as those of a mirror.
+	IsMirror bool
 	Servers  *mirror.Pool
 	// Announce and Connect must not block.
-	Announce   func(discovery.Announce)
-	Connect    func(discovery.Contact)
-	DialOrigin func(context.Context) (*transport.Conn, error)
-	// ForbidsOriginSession is set if DialOrigin always fails, so that no download waits for that session.
+	Announce          func(discovery.Announce)
+	Connect           func(discovery.Contact)
+	DialContentServer func(context.Context, index.ContentServer) (*transport.Conn, error)
+	// ForbidsOriginSession is set if DialContentServer always fails, so that no download waits for that session.
 	ForbidsOriginSession bool
 	// ResolveKey looks up a blob that a neighbor asks this node to relay.
 	ResolveKey func(index.BlobKey) (index.Location, bool)
@@ -120,6 +126,7 @@ type Exchange struct {
 	sessionsWithOutput  []*session
 	scheduler           *scheduler.Scheduler
 	sessions            map[discovery.PeerID]*session
+	contentServers      map[scheduler.ContentServerID]index.ContentServer
 	stats               Stats
 	gossip              gossipState
 	slots               slotTable
@@ -159,7 +166,7 @@ func New(config Config) *Exchange {
 	e.uploadFiles = newFileCache(config.Store, &e.workers)
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.scheduler = scheduler.New(scheduler.Config{
-		ID: config.ID, Effects: effects{e}, IsOrigin: config.IsOrigin,
+		ID: config.ID, Effects: effects{e}, IsOrigin: config.IsOrigin, IsMirror: config.IsMirror,
 		InboundLimit: e.downloadLimit.CountAvailableBytes,
 		Random:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
@@ -174,6 +181,19 @@ func (e *Exchange) HandleReply(reply discovery.Reply) {
 // AddContacts offers contacts that were found without the tracker.
 func (e *Exchange) AddContacts(contacts []discovery.Contact) {
 	e.HandleReply(discovery.Reply{Contacts: contacts})
+}
+
+// SetContentServers replaces the servers that [Config.DialContentServer] is called for. servers must not be empty.
+func (e *Exchange) SetContentServers(servers []index.ContentServer) {
+	byID := map[scheduler.ContentServerID]index.ContentServer{}
+	for _, server := range servers {
+		hash := sha256.Sum256(append([]byte(server.SessionURL), server.PublicKey[:]...))
+		byID[scheduler.ContentServerID(binary.BigEndian.Uint64(hash[:]))] = server
+	}
+	e.postEvent(func() {
+		e.contentServers = byID
+		e.scheduler.SetContentServers(slices.Sorted(maps.Keys(byID)))
+	})
 }
 
 // SetTrackerConnected reports the state of the tracker connection.

@@ -80,7 +80,7 @@ func startNode(t *testing.T, isOrigin bool, originURL string, blobs ...storetest
 	node := &testNode{identity: identity, completedKeys: completedKeys, diskLock: diskLock, Exchange: New(Config{
 		ID: identity.ID(), Store: blobStore, Logger: logger, IsOrigin: isOrigin, Servers: servers,
 		Announce: recordAnnounce, Connect: func(discovery.Contact) {},
-		DialOrigin: func(ctx context.Context) (*transport.Conn, error) {
+		DialContentServer: func(ctx context.Context, _ index.ContentServer) (*transport.Conn, error) {
 			return transport.DialUpgrade(ctx, identity, originURL)
 		},
 	})}

@@ -83,6 +83,7 @@ func (e *Exchange) attachGossip(s *session, message *sessionpb.Message) {
 	if s.gossip.isStale {
 		s.gossip.isStale = false
 		message.ListenPort, message.ProtocolVersion = uint32(e.gossip.listenPort), wire.ProtocolVersion
+		message.IsMirror = e.config.IsMirror
 		if e.config.Gossip != nil {
 			message.StateVersion = e.config.Gossip.Version()
 			message.IsStateCurrent = e.config.IsStateCurrent != nil && e.config.IsStateCurrent()

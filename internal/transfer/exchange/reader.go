@@ -120,6 +120,7 @@ func (e *Exchange) receiveMessage(s *session, body []byte) (func(), error) {
 	}
 	lookup := e.lookUpSubscriptions(message)
 	return func() {
+		s.isMirror = s.isMirror || message.IsMirror
 		e.exchangeContacts(s, message)
 		e.requestNewerState(s, message.StateVersion)
 		e.lookup = lookup
@@ -167,16 +168,13 @@ func (e *Exchange) receivePiece(s *session, piece pieceID, data []byte) (func(),
 			e.finishDownload(d, storeErr)
 		}
 		stored := isNeeded && e.downloads[piece.key] == d
-		switch isNew := e.scheduler.HandlePiece(s.id, piece.key, piece.index, stored); {
-		case !isNew:
+		isNew := e.scheduler.HandlePiece(s.id, piece.key, piece.index, stored)
+		isRelayed := isNew && len(d.waiters) == 0
+		if !isNew {
 			e.stats.BytesDuplicate += size
-		case piece.index == scheduler.PieceHashesIndex:
-		case len(d.waiters) == 0:
-			e.stats.BytesRelayed += size
-		case s.isOrigin:
-			e.stats.BytesFromOrigin += size
-		default:
-			e.stats.BytesFromPeers += size
+		}
+		if piece.index != scheduler.PieceHashesIndex {
+			e.stats.countPiece(s, size, isNew, isRelayed)
 		}
 	}, nil
 }

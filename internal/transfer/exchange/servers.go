@@ -47,15 +47,16 @@ func (e effects) FetchFromServer(request *scheduler.ServerRequest) {
 func (e *Exchange) finishServerRequest(d *download, request *scheduler.ServerRequest, err error) {
 	e.stats.ServerTransferCount--
 	d.serverErr = err
+	hasExcludedServer := errors.Is(err, mirror.ErrTLSRequired) && !e.config.ForbidsOriginSession
+	if hasExcludedServer && request.FromOrigin {
+		e.scheduler.RequireOriginSession(request)
+	}
 	switch {
 	case err == nil:
 		e.scheduler.HandleServerResult(request, scheduler.ServerDelivered)
 	case errors.Is(err, mirror.ErrInterrupted):
 		e.scheduler.HandleServerResult(request, scheduler.ServerInterrupted)
-	case errors.Is(err, mirror.ErrTLSRequired) && !e.config.ForbidsOriginSession:
-		if request.FromOrigin {
-			e.scheduler.RequireOriginSession(request)
-		}
+	case hasExcludedServer && errors.Is(err, mirror.ErrNotFound):
 		e.scheduler.HandleServerResult(request, scheduler.ServerExcluded)
 		if e.scheduler.IsOriginSessionOverdue(request) {
 			d.cancelWaitersWithMirror(ErrNoOriginSession)

@@ -30,13 +30,15 @@ var errReplaced = errors.New("replaced by another session with the same peer")
 // session is one connection with a neighbor.
 type session struct {
 	// Immutable.
-	id       discovery.PeerID
-	conn     *transport.Conn
-	address  netip.Addr
-	isOrigin bool
-	openedAt time.Time
-	isLocal  bool
-	close    func()
+	id      discovery.PeerID
+	conn    *transport.Conn
+	address netip.Addr
+	// serverID is valid if isContentServer is set.
+	isContentServer bool
+	serverID        scheduler.ContentServerID
+	openedAt        time.Time
+	isLocal         bool
+	close           func()
 	// closed is closed by close. outputQueued wakes the writer.
 	closed, outputQueued chan struct{}
 
@@ -59,10 +61,12 @@ type session struct {
 
 	// Owned by the event loop.
 	gossip sessionGossip
+	// isMirror is set if the neighbor has reported that it serves the archive as a mirror.
+	isMirror bool
 }
 
-func newSession(conn *transport.Conn, isOrigin bool) *session {
-	s := &session{id: conn.RemoteID(), conn: conn, isOrigin: isOrigin}
+func newSession(conn *transport.Conn) *session {
+	s := &session{id: conn.RemoteID(), conn: conn}
 	s.address = conn.RemoteAddrPort().Addr()
 	s.openedAt = time.Now()
 	s.isLocal = conn.IsOnLAN()
@@ -103,10 +107,9 @@ func (s *session) dequeueFrames() []outboundFrame {
 }
 
 // AddSession starts a session on conn and takes ownership of it.
-func (e *Exchange) AddSession(conn *transport.Conn) { e.postSession(conn, false) }
+func (e *Exchange) AddSession(conn *transport.Conn) { e.postSession(newSession(conn)) }
 
-func (e *Exchange) postSession(conn *transport.Conn, isOrigin bool) {
-	s := newSession(conn, isOrigin)
+func (e *Exchange) postSession(s *session) {
 	if !e.postEvent(func() { e.addSession(s) }) {
 		s.close()
 	}
@@ -115,8 +118,8 @@ func (e *Exchange) postSession(conn *transport.Conn, isOrigin bool) {
 func (e *Exchange) addSession(s *session) {
 	if e.ctx.Err() != nil || !e.admitSession(s) {
 		s.close()
-		if s.isOrigin {
-			e.scheduler.HandleOriginFailure()
+		if s.isContentServer {
+			e.scheduler.HandleContentServerFailure(s.serverID)
 		}
 		return
 	}
@@ -146,10 +149,11 @@ func (e *Exchange) admitSession(s *session) bool {
 		}
 		e.removeSession(existing, errReplaced)
 	}
+	if s.isContentServer {
+		return e.scheduler.AddContentServerSession(s.id, s.serverID)
+	}
 	kind := scheduler.RemoteNeighbor
-	if s.isOrigin {
-		kind = scheduler.OriginNeighbor
-	} else if !e.config.IsOrigin && s.isLocal {
+	if !e.config.IsOrigin && s.isLocal {
 		kind = scheduler.LocalNeighbor
 	}
 	return e.scheduler.AddNeighbor(s.id, kind)

@@ -22,11 +22,13 @@ const StallDiskBlocked scheduler.StallCause = "disk_blocked"
 
 // Stats holds an exchange's counters since its start and its current sizes.
 type Stats struct {
-	BytesFromPeers   int64
-	BytesFromMirrors int64
+	// BytesFromPeers are the bytes that this node needed, and that no server had to send.
+	BytesFromPeers int64
+	// BytesFromMirrors includes the sessions of exporting peers, and BytesFromOrigin the replicas.
+	// Both count all content that those servers sent, also if it was a duplicate or only relayed.
+	BytesFromMirrors, BytesFromOrigin int64
 	// BytesFromSpareMirrors is the part of BytesFromMirrors that only shortened a client's wait.
 	BytesFromSpareMirrors int64
-	BytesFromOrigin       int64
 	BytesUploaded         int64
 	// BytesRelayed were received only to be forwarded.
 	BytesRelayed int64
@@ -48,6 +50,21 @@ type Stats struct {
 	ReservationCount int
 	// Stalls lists the stalled downloads, the longest first. The caller must not modify it.
 	Stalls []Stall
+}
+
+// countPiece counts a piece of size bytes that has arrived in the session source.
+func (s *Stats) countPiece(source *session, size int64, isNew, isRelayed bool) {
+	if isRelayed {
+		s.BytesRelayed += size
+	}
+	switch {
+	case source.isContentServer:
+		s.BytesFromOrigin += size
+	case source.isMirror:
+		s.BytesFromMirrors += size
+	case isNew && !isRelayed:
+		s.BytesFromPeers += size
+	}
 }
 
 // Stall describes a download that has received nothing for at least minStallDuration.

@@ -182,11 +182,11 @@ func (f *fetch) describeFailures() error {
 	err := ErrUnavailable
 	if !f.hasTransientFailure {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, ErrNotFound)
-		if f.hasPlainHTTPServer {
-			err = fmt.Errorf("%w: %w", err, ErrTLSRequired)
-		}
 	} else if f.hasBusyServer {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, ErrBusy)
+	}
+	if f.hasPlainHTTPServer {
+		err = fmt.Errorf("%w: %w", err, ErrTLSRequired)
 	}
 	return fmt.Errorf("%s: %w [%s]", f.Location.Paths[0], err, strings.Join(f.failures, "; "))
 }

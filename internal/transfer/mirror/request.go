@@ -17,7 +17,7 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrBusy accompanies ErrUnavailable if a server answers 429 or 503, and fewer connections do not help.
 	ErrBusy = errors.New("server is busy")
-	// ErrTLSRequired accompanies ErrNotFound if [Request.RequiresTLS] excluded a server, which may have the content.
+	// ErrTLSRequired accompanies ErrUnavailable if [Request.RequiresTLS] excluded a server, which may have the content.
 	ErrTLSRequired = errors.New("a server without https was not asked")
 	// ErrInterrupted reports a request with [Request.IsInterruptible] that ended after some of its pieces.
 	ErrInterrupted = errors.New("transfer is too slow for the size of its range")

@@ -34,9 +34,10 @@ func (s *Scheduler) answerOffer(n *neighbor, offer *sessionpb.Offer) {
 				sub.exclude(pieceIndex)
 			}
 		}
-		if n.kind != OriginNeighbor {
+		if n.kind != contentServerNeighbor {
 			d.recordOffer(offered.Pieces)
 		}
+		d.servers.hasOrdinarySource = d.servers.hasOrdinarySource || n.kind == RemoteNeighbor && !n.isMirror
 		if n.kind == LocalNeighbor && offered.Pieces == nil {
 			d.locality.holderAt = s.now
 		}
@@ -119,7 +120,7 @@ func (s *Scheduler) acceptPieces(n *neighbor, d *download, candidates []int, bud
 	if len(candidates) > 0 && s.needsProbe(n, d) {
 		return s.acceptProbe(n, d, candidates[0], budget)
 	}
-	isFallback := n.kind == OriginNeighbor && d.servers.asksForResend && d.level >= supplementLevel
+	isFallback := n.kind == contentServerNeighbor && d.servers.asksForResend && d.level >= supplementLevel
 	var indexes []int32
 	accept := func(pieceIndex int) {
 		size := d.pieceLength(pieceIndex)
@@ -140,10 +141,10 @@ func (s *Scheduler) acceptPieces(n *neighbor, d *download, candidates []int, bud
 		accept(PieceHashesIndex)
 	}
 	for _, pieceIndex := range candidates {
-		if !budget.isAvailable() || (n.kind == OriginNeighbor && !s.admitOriginPiece(d, pieceIndex)) {
+		if !budget.isAvailable() || (n.kind == contentServerNeighbor && !s.admitOriginPiece(d, pieceIndex)) {
 			break
 		}
-		if d.relay.active && n.kind != OriginNeighbor &&
+		if d.relay.active && n.kind != contentServerNeighbor &&
 			(!d.shouldRelayPiece(pieceIndex) || !s.admitFirstCopy(d, pieceIndex)) {
 			break
 		}
@@ -156,7 +157,7 @@ func (s *Scheduler) acceptPieces(n *neighbor, d *download, candidates []int, bud
 // needsProbe reports whether n must deliver a piece before it may keep pieces of d from other sources.
 func (s *Scheduler) needsProbe(n *neighbor, d *download) bool {
 	isReliable := n.hasDelivered && (n.rejectedAt == 0 || s.now-n.rejectedAt > maxFallbackDelay)
-	return d.hasLostInbound && !isReliable && n.kind != OriginNeighbor && !d.relay.active && s.isOverdue(d)
+	return d.hasLostInbound && !isReliable && n.kind != contentServerNeighbor && !d.relay.active && s.isOverdue(d)
 }
 
 // acceptProbe accepts one piece as an expired transfer, which other sources may deliver too. It ends the answer.

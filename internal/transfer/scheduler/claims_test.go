@@ -125,7 +125,7 @@ func TestRepeatedSubscriptionsOfOneNeighborCountOnce(t *testing.T) {
 	for range 30 {
 		r.receive(&sessionpb.Message{UnsubscribedKeys: keys, SubscribedKeys: keys})
 	}
-	r.AddNeighbor(originID, OriginNeighbor)
+	r.AddContentServerSession(originID, 0)
 	r.Advance()
 	if actual := r.messages[len(r.messages)-1].Progress[0].SubscriberCount; actual != 1 {
 		t.Errorf("subscriber count reported to the origin: expected 1, actual %d", actual)

@@ -110,7 +110,7 @@ func (s *Scheduler) HandlePiece(id discovery.PeerID, key index.BlobKey, pieceInd
 	isNew := !d.hasPieceHashes
 	if size := s.recordPiece(d, pieceIndex); size > 0 {
 		isNew = true
-		if n != nil && n.kind == OriginNeighbor {
+		if n != nil && n.kind == contentServerNeighbor {
 			d.markScarce(pieceIndex)
 			s.servers.originPieceAt = s.now
 		} else if !d.relay.active {

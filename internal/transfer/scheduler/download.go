@@ -304,6 +304,7 @@ func (s *Scheduler) maintainDownloads() {
 		s.expireIndexMirrorDelay(d)
 		d.level = s.computeLevel(d)
 		s.maintainLocality(d)
+		s.bypassSlowPeers(d)
 		s.maintainOriginSession(d)
 		if d.needsReset {
 			d.needsReset = false

@@ -114,7 +114,7 @@ func (s *Scheduler) takeLeasedPieces(d *download, limit int, request *ServerRequ
 		return false
 	}
 	// The origin sends a blob from its start, so a mirror supplies it from its end.
-	firstIndex, endIndex := l.takeRun(limit, d.servers.hasOriginAccess && !request.FromOrigin)
+	firstIndex, endIndex := l.takeRun(limit, d.hasOriginAccess() && !request.FromOrigin)
 	request.FirstPiece, request.PieceCount = firstIndex, endIndex-firstIndex
 	var forwardingTime time.Duration
 	if len(d.subscriptions) > 0 {

@@ -79,7 +79,7 @@ func (s *Scheduler) maintainLocality(d *download) {
 		for _, n := range s.neighbors.values {
 			if n.kind == LocalNeighbor {
 				s.reportProgress(n, d)
-			} else if n.kind != OriginNeighbor {
+			} else if n.kind != contentServerNeighbor {
 				s.subscribe(n, d)
 			}
 		}

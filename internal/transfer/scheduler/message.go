@@ -25,6 +25,7 @@ func (s *Scheduler) applyMessage(n *neighbor, message *sessionpb.Message) error 
 		return err
 	}
 	s.applySiteMembership(n, message)
+	n.isMirror = n.isMirror || message.IsMirror
 	for key := range discovery.DecodeKeys(message.UnsubscribedKeys) {
 		if sub := n.subscriptions.get(key); sub != nil {
 			s.removeSubscription(sub)
@@ -55,8 +56,8 @@ func (s *Scheduler) applyMessage(n *neighbor, message *sessionpb.Message) error 
 		s.handleRelayRequest(n, index.BlobKey(key))
 	}
 	for _, key := range message.MissingKeys {
-		if d := s.downloads.get(index.BlobKey(key)); d != nil && n.kind == OriginNeighbor {
-			d.servers.isMissingAtOrigin = true
+		if d := s.downloads.get(index.BlobKey(key)); d != nil && n.kind == contentServerNeighbor {
+			s.handleMissingKey(n.contentServer, d)
 		}
 	}
 	for _, delegation := range message.Delegations {

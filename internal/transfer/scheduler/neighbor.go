@@ -43,7 +43,7 @@ type NeighborKind int
 const (
 	RemoteNeighbor NeighborKind = iota
 	LocalNeighbor
-	OriginNeighbor
+	contentServerNeighbor
 )
 
 // transfer is one accepted piece.
@@ -80,9 +80,12 @@ func (n *neighbor) recordMessage(now time.Duration, message *sessionpb.Message) 
 
 // neighbor is the state of one session.
 type neighbor struct {
-	id             discovery.PeerID
-	kind           NeighborKind
-	removed        bool
+	id      discovery.PeerID
+	kind    NeighborKind
+	removed bool
+	// contentServer is nil unless kind is contentServerNeighbor.
+	contentServer  *contentServer
+	isMirror       bool // serves the archive as a mirror, by its own report
 	isReachable    bool // accepts inbound connections
 	lastMessageAt  time.Duration
 	lastTransferAt time.Duration
@@ -138,19 +141,23 @@ func (n *neighbor) linkClass() linkClass {
 // AddNeighbor registers a new session, replacing any with the same id. It
 // returns false if the session limit leaves no room for it.
 func (s *Scheduler) AddNeighbor(id discovery.PeerID, kind NeighborKind) bool {
+	return s.addNeighbor(id, kind, nil)
+}
+
+func (s *Scheduler) addNeighbor(id discovery.PeerID, kind NeighborKind, server *contentServer) bool {
 	s.RemoveNeighbor(id)
 	limit := maxNeighbors
 	if s.IsOrigin {
 		limit = maxOriginNeighbors
 	}
-	if len(s.neighbors.values) >= limit && !s.evictNeighbor(evictionIdleTime) && kind != OriginNeighbor {
+	if len(s.neighbors.values) >= limit && !s.evictNeighbor(evictionIdleTime) && kind != contentServerNeighbor {
 		return false
 	}
-	n := &neighbor{id: id, kind: kind, lastMessageAt: s.now, lastTransferAt: s.now}
+	n := &neighbor{id: id, kind: kind, contentServer: server, lastMessageAt: s.now, lastTransferAt: s.now}
 	s.neighbors.add(id, n)
 	s.punches.recordSession(id)
-	if kind == OriginNeighbor {
-		s.origin = originState{neighbor: n}
+	if server != nil {
+		*server = contentServer{id: server.id, neighbor: n}
 	}
 	for _, d := range s.downloads.values {
 		s.subscribe(n, d)
@@ -174,8 +181,8 @@ func (s *Scheduler) RemoveNeighbor(id discovery.PeerID) {
 			s.forgetOriginUploads(sub)
 		}
 	}
-	if n == s.origin.neighbor {
-		s.origin = originState{retryAt: s.now + originRetryInterval}
+	if n.contentServer != nil {
+		s.handleSessionEnd(n.contentServer)
 	}
 }
 
@@ -188,7 +195,7 @@ func (s *Scheduler) disconnect(n *neighbor, reason error) {
 func (s *Scheduler) evictNeighbor(minIdleTime time.Duration) bool {
 	var oldest *neighbor
 	for _, n := range s.neighbors.values {
-		if !n.hasTransfers() && n.kind != OriginNeighbor &&
+		if !n.hasTransfers() && n.kind != contentServerNeighbor &&
 			(oldest == nil || n.lastTransferAt < oldest.lastTransferAt) {
 			oldest = n
 		}
@@ -233,7 +240,7 @@ func (s *Scheduler) findDisconnectReason(n *neighbor) error {
 		return ErrStalled
 	case n.queuedBytes > 0 && len(n.sent) == 0 && s.now-n.servedAt > uploadQueueTimeout:
 		return ErrOverloaded
-	case n.kind == OriginNeighbor && len(s.downloads.values) == 0 && s.now-n.lastTransferAt > originIdleTimeout,
+	case n.kind == contentServerNeighbor && len(s.downloads.values) == 0 && s.now-n.lastTransferAt > originIdleTimeout,
 		s.IsOrigin && len(n.subscriptions.values) == 0 && s.now-n.lastTransferAt > neighborIdleTimeout:
 		return ErrSessionLimit
 	}

@@ -10,19 +10,6 @@ const (
 	maxIndexUpdateSize = 256 << 10
 )
 
-// originState is the session with the origin.
-type originState struct {
-	neighbor   *neighbor
-	connecting bool
-	failed     bool
-	retryAt    time.Duration
-}
-
-// HandleOriginFailure reports that ConnectOrigin opened no session.
-func (s *Scheduler) HandleOriginFailure() {
-	s.origin = originState{failed: true, retryAt: s.now + s.drawDuration(originRetryInterval/2, originRetryInterval)}
-}
-
 // RequireOriginSession reports, before the result of request, that its download must not use the origin's HTTP
 // interface. The encrypted session replaces it, even on a passive node.
 func (s *Scheduler) RequireOriginSession(request *ServerRequest) {
@@ -37,7 +24,8 @@ func (s *Scheduler) RequireOriginSession(request *ServerRequest) {
 func (s *Scheduler) IsOriginSessionOverdue(request *ServerRequest) bool {
 	d := request.download
 	f := &d.servers
-	if !request.FromOrigin || d.ended || s.origin.neighbor != nil || f.failingSince == 0 || f.requestCount > 0 {
+	if !request.FromOrigin || d.ended || f.failingSince == 0 || f.requestCount > 0 ||
+		s.findContentServerSession(d) != nil {
 		return false
 	}
 	deadline, _ := s.computeFailureDeadline(d, ServerExcluded)
@@ -55,29 +43,31 @@ func (s *Scheduler) allowsOriginSession(d *download) bool {
 }
 
 func (s *Scheduler) grantOriginAccess(d *download) {
-	if !d.servers.hasOriginAccess && s.allowsOriginSession(d) {
-		d.servers.hasOriginAccess = true
-		if s.origin.neighbor != nil {
-			s.subscribe(s.origin.neighbor, d)
-		}
+	if !d.hasOriginAccess() && s.allowsOriginSession(d) {
+		s.assignContentServer(d)
 	}
 }
+
+// hasOriginAccess reports whether d may use the session of a content server.
+func (d *download) hasOriginAccess() bool { return d.servers.contentServer != nil }
 
 // maintainOriginSession opens the session that d needs, and tells the origin what has changed.
 func (s *Scheduler) maintainOriginSession(d *download) {
 	f := &d.servers
-	if !f.hasOriginAccess || d.ended {
+	if !d.hasOriginAccess() || d.ended {
 		return
 	}
+	s.detectSilence(d)
+	s.assignContentServer(d)
 	isOnlyDownloader := d.lease.isHolder && d.peakSubscriberCount == 0
 	asksForResend := !d.relay.active && (d.needsOriginResend() || d.lease.supplementBytes > 0 || isOnlyDownloader)
 	hasChanged := asksForResend != f.asksForResend || d.peakSubscriberCount > 2*f.reportedSubscriberCount
 	f.asksForResend = asksForResend
-	if n := s.origin.neighbor; n != nil && hasChanged {
-		s.reportProgress(n, d)
-	} else if n == nil && !s.origin.connecting && s.allowsOriginSession(d) && s.now >= s.origin.retryAt {
-		s.origin.connecting = true
-		s.Effects.ConnectOrigin()
+	if c := f.contentServer; c.neighbor != nil && hasChanged {
+		s.reportProgress(c.neighbor, d)
+	} else if c.neighbor == nil && !c.isConnecting && s.allowsOriginSession(d) && s.now >= c.retryAt {
+		c.isConnecting, c.dialedAt = true, s.now
+		s.Effects.ConnectContentServer(c.id)
 	}
 }
 
@@ -97,14 +87,14 @@ func (s *Scheduler) admitOriginPiece(d *download, pieceIndex int) bool {
 // That includes a late download that NATs separate from the receivers of the first copy.
 func (d *download) needsOriginResend() bool {
 	isSeparated := d.request.blockedCount > 0 && d.peakSubscriberCount < minSourceCount && d.level >= supplementLevel
-	return d.servers.isIndexUpdate || d.level == fallbackLevel || isSeparated
+	return d.servers.isIndexUpdate || d.servers.bypassesPeers || d.level == fallbackLevel || isSeparated
 }
 
 // usesOriginSession reports whether d leaves the origin's HTTP interface alone. In a session the origin
 // orders the requests of all peers, so HTTP serves only small blobs in an idle swarm, and as a fallback.
 func (s *Scheduler) usesOriginSession(d *download) bool {
-	switch n := s.origin.neighbor; {
-	case !d.servers.hasOriginAccess || s.origin.failed || d.servers.isMissingAtOrigin || s.isReaderStarved(d):
+	switch n := s.findContentServerSession(d); {
+	case !d.hasOriginAccess() || d.servers.contentServer.hasFailed || d.servers.isMissingAtOrigin || s.isReaderStarved(d):
 		return false
 	case n == nil && !s.allowsOriginSession(d), n != nil && s.now-n.lastMessageAt > maxFallbackDelay:
 		return false

@@ -96,7 +96,7 @@ func (s *Scheduler) needsFastRelay(d *download, uplinkCount float64) bool {
 	if d.request.holderCount == 0 {
 		// Relays add nothing to a blob that most neighbors download anyway.
 		isCommon := 3*d.peakSubscriberCount > 2*s.countDownloadingNeighbors() && uplinkCount < largeUplinkCount
-		return !isCommon && (d.servers.hasOriginAccess || len(d.subscriptions) >= minRelayFanOut)
+		return !isCommon && (d.hasOriginAccess() || len(d.subscriptions) >= minRelayFanOut)
 	}
 	// The downloaders forward what a single holder sends without help.
 	return d.request.holderCount > 1 && d.subscriberCount > 1 &&

@@ -32,14 +32,15 @@ const (
 
 // Reasons passed to [Effects.Disconnect] and [Effects.EndDownload].
 var (
-	ErrProtocol     = errors.New("protocol violation")
-	ErrWithheld     = errors.New("neighbor withholds accepted pieces")
-	ErrStalled      = errors.New("neighbor does not respond")
-	ErrOverloaded   = errors.New("uplink is too busy for the accepted pieces")
-	ErrSessionLimit = errors.New("session limit reached")
-	ErrUnavailable  = errors.New("no peer, mirror or origin delivers the file")
-	ErrUnreachable  = errors.New("the peers or servers that may have the file do not deliver it")
-	ErrRelayIdle    = errors.New("no neighbor needs the relayed file")
+	ErrProtocol      = errors.New("protocol violation")
+	ErrWithheld      = errors.New("neighbor withholds accepted pieces")
+	ErrStalled       = errors.New("neighbor does not respond")
+	ErrOverloaded    = errors.New("uplink is too busy for the accepted pieces")
+	ErrSessionLimit  = errors.New("session limit reached")
+	ErrServerRemoved = errors.New("the roster no longer lists the content server")
+	ErrUnavailable   = errors.New("no peer, mirror or origin delivers the file")
+	ErrUnreachable   = errors.New("the peers or servers that may have the file do not deliver it")
+	ErrRelayIdle     = errors.New("no neighbor needs the relayed file")
 )
 
 // Effects is the scheduler's only output. No method may block or call the scheduler.
@@ -52,8 +53,8 @@ type Effects interface {
 	Disconnect(id discovery.PeerID, reason error)
 	// Connect tries to open a session. A success is reported through AddNeighbor.
 	Connect(contact discovery.Contact)
-	// ConnectOrigin is answered by AddNeighbor or by HandleOriginFailure.
-	ConnectOrigin()
+	// ConnectContentServer is answered by AddContentServerSession or by HandleContentServerFailure.
+	ConnectContentServer(id ContentServerID)
 	Announce(announce discovery.Announce)
 	// FetchFromServer is answered by HandleServerPiece calls and one HandleServerResult.
 	// StopDownload ends the request too, and later reports of it are ignored.
@@ -74,8 +75,10 @@ type Config struct {
 	Random  *rand.Rand
 	// InboundLimit, if not nil, returns the most bytes that may be accepted and not yet received. It limits the rate.
 	InboundLimit func() int
-	// IsOrigin selects the origin's policy, which sends each piece into the swarm once.
+	// IsOrigin selects the policy of a content server, which sends each piece into the swarm once.
 	IsOrigin bool
+	// IsMirror is set on an exporting peer and on a replica, whose downloads do not wait for ordinary peers.
+	IsMirror bool
 }
 
 // Scheduler is the transfer state of one node. It is not safe for concurrent use.
@@ -87,7 +90,7 @@ type Scheduler struct {
 	neighbors            orderedMap[discovery.PeerID, *neighbor]
 	blobs                map[index.BlobKey]*blobState
 	downloads            orderedMap[index.BlobKey, *download]
-	origin               originState
+	contentServers       []*contentServer
 	tracker              trackerState
 	servers              serverState
 	spare                spareState
@@ -113,14 +116,15 @@ type Scheduler struct {
 // New returns a scheduler with no neighbors, no tracker and uploads enabled.
 func New(config Config) *Scheduler {
 	return &Scheduler{
-		servers:     serverState{rate: pacer.Meter{TimeConstant: fastTimeConstant}},
-		Config:      config,
-		scale:       swarmScale{medianUplink: defaultUploadRate, meanUplink: defaultUploadRate},
-		downlink:    downlink{awaitedAt: -upgradeGap, totalRate: pacer.Meter{TimeConstant: fastTimeConstant}},
-		blobs:       make(map[index.BlobKey]*blobState),
-		sentRecords: make(map[index.BlobKey]*sentRecord),
-		uplinks:     [2]uplink{newUplink(config.IsOrigin), newUplink(config.IsOrigin)},
-		uploadLimit: uploadLimit{UploadPolicy: UploadPolicy{Enabled: true}},
+		servers:        serverState{rate: pacer.Meter{TimeConstant: fastTimeConstant}},
+		Config:         config,
+		contentServers: []*contentServer{{}},
+		scale:          swarmScale{medianUplink: defaultUploadRate, meanUplink: defaultUploadRate},
+		downlink:       downlink{awaitedAt: -upgradeGap, totalRate: pacer.Meter{TimeConstant: fastTimeConstant}},
+		blobs:          make(map[index.BlobKey]*blobState),
+		sentRecords:    make(map[index.BlobKey]*sentRecord),
+		uplinks:        [2]uplink{newUplink(config.IsOrigin), newUplink(config.IsOrigin)},
+		uploadLimit:    uploadLimit{UploadPolicy: UploadPolicy{Enabled: true}},
 	}
 }
 

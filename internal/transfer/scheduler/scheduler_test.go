@@ -30,7 +30,7 @@ type recorder struct {
 	announces []discovery.Announce
 	// receiverIDs is parallel to messages.
 	receiverIDs      []discovery.PeerID
-	originDialCount  int
+	dialedServers    []ContentServerID
 	sentBytes        int
 	disconnectReason error
 	requests         []*ServerRequest
@@ -53,7 +53,9 @@ func (r *recorder) Send(id discovery.PeerID, message *sessionpb.Message) {
 func (r *recorder) SendPiece(_ discovery.PeerID, _ index.BlobKey, _, size int) { r.sentBytes += size }
 func (r *recorder) Disconnect(_ discovery.PeerID, reason error)                { r.disconnectReason = reason }
 func (r *recorder) Connect(discovery.Contact)                                  {}
-func (r *recorder) ConnectOrigin()                                             { r.originDialCount++ }
+func (r *recorder) ConnectContentServer(id ContentServerID) {
+	r.dialedServers = append(r.dialedServers, id)
+}
 func (r *recorder) Announce(announce discovery.Announce) {
 	r.announces = append(r.announces, announce)
 }
@@ -110,7 +112,7 @@ func TestBlobThatNoServerHasEndsAsUnavailable(t *testing.T) {
 	r.StartDownload(Download{Blob: missingBlob})
 	r.HandleReply(discovery.Reply{Files: []discovery.FileReply{{Key: missingBlob.Key, LeaseBytes: missingBlob.Size}}})
 	const originID = 3
-	r.AddNeighbor(originID, OriginNeighbor)
+	r.AddContentServerSession(originID, 0)
 	for answeredCount, end := 0, r.now+maxFallbackDelay; r.now < end; r.advanceBy(10 * time.Millisecond) {
 		r.HandleMessage(originID, &sessionpb.Message{MissingKeys: []uint64{uint64(missingBlob.Key)}})
 		for ; answeredCount < len(r.requests); answeredCount++ {

@@ -99,7 +99,15 @@ type serverState struct {
 
 // serverUse is one download's use of servers.
 type serverUse struct {
-	hasOriginAccess bool
+	// contentServer is the one whose session d may use since assignedAt. It is nil without origin access.
+	contentServer *contentServer
+	assignedAt    time.Duration
+	// lackingServers have answered in their sessions that they lack the blob.
+	lackingServers []*contentServer
+	// hasOrdinarySource is set once a peer that is neither a mirror nor on the LAN has offered the blob.
+	hasOrdinarySource bool
+	// bypassesPeers is set by bypassSlowPeers.
+	bypassesPeers bool
 	// requiresOriginSession is set by RequireOriginSession.
 	requiresOriginSession bool
 	// isIndexUpdate is set for a small blob that starts with an index object. Every upgrade

@@ -67,7 +67,7 @@ func TestOriginSessionCompetesOnlyWithASilentServer(t *testing.T) {
 				r.HandleServerPiece(r.requests[0], pieceIndex)
 			}
 		}
-		if actual := r.originDialCount > 0; actual != isSilent {
+		if actual := len(r.dialedServers) > 0; actual != isSilent {
 			t.Errorf("isSilent %v: actual origin connection %v", isSilent, actual)
 		}
 	}
@@ -117,7 +117,7 @@ func TestFailureOfASpareRequestDoesNotLeadToTheOrigin(t *testing.T) {
 		r.HandleReply(discovery.Reply{Spare: &discovery.SpareGrant{Bytes: discovery.UnlimitedBytes}})
 		r.HandleServerResult(r.requests[0], result)
 		r.advanceBy(1500 * time.Millisecond)
-		if r.originDialCount > 0 || r.requests[len(r.requests)-1].FromOrigin {
+		if len(r.dialedServers) > 0 || r.requests[len(r.requests)-1].FromOrigin {
 			t.Errorf("result %d: expected no use of the origin", result)
 		}
 	}
@@ -171,7 +171,7 @@ func TestFailedHolePunchesAreReportedToTheTracker(t *testing.T) {
 func TestStarvedReaderUsesHTTPAlthoughTheOriginSessionDeliversOtherBlobs(t *testing.T) {
 	other := index.Blob{Key: 500, Size: 2000 * index.MinPieceSize}
 	r := newRecorder()
-	r.AddNeighbor(neighborID, OriginNeighbor)
+	r.AddContentServerSession(neighborID, 0)
 	for _, blob := range []index.Blob{missingBlob, other} {
 		r.start(Download{Blob: blob, HasPieceHashes: true}, discovery.FileReply{DownloaderCount: 3, OriginAccess: true})
 	}
@@ -233,7 +233,7 @@ func TestOtherDownloadsDoNotDelayTheEndOfABlobThatNobodyHas(t *testing.T) {
 	const originID = 3
 	other := index.Blob{Key: 500, Size: 2000 * index.MinPieceSize}
 	r := newRecorder()
-	r.AddNeighbor(originID, OriginNeighbor)
+	r.AddContentServerSession(originID, 0)
 	r.start(Download{Blob: other, HasPieceHashes: true}, discovery.FileReply{HolderCount: 1})
 	r.start(Download{Blob: missingBlob}, discovery.FileReply{DownloaderCount: 1, OriginAccess: true})
 	for end := r.now + maxFallbackDelay + serverRetryInterval; r.now < end; r.advanceBy(activeMaintenanceInterval) {
@@ -256,7 +256,7 @@ func TestOtherDownloadsDoNotDelayTheEndOfABlobThatNobodyHas(t *testing.T) {
 func TestBlobThatNoServerHasEndsAsUnreachableWithoutATrackerReply(t *testing.T) {
 	r := newRecorder()
 	r.StartDownload(Download{Blob: missingBlob})
-	r.HandleOriginFailure()
+	r.HandleContentServerFailure(0)
 	for end := r.now + 2*maxFallbackDelay; r.now < end; r.advanceBy(activeMaintenanceInterval) {
 		for ; len(r.requests) > 0; r.requests = r.requests[1:] {
 			r.HandleServerResult(r.requests[0], ServerNotFound)
@@ -270,7 +270,7 @@ func TestBlobThatNoServerHasEndsAsUnreachableWithoutATrackerReply(t *testing.T) 
 func TestStallNamesASilentRetryAfterAServerFailure(t *testing.T) {
 	r := newRecorder()
 	r.start(Download{Blob: missingBlob}, discovery.FileReply{LeaseBytes: missingBlob.Size})
-	r.HandleOriginFailure()
+	r.HandleContentServerFailure(0)
 	for requestIndex := range 2 {
 		r.HandleServerResult(r.requests[requestIndex], ServerFailed)
 	}
@@ -287,7 +287,7 @@ func TestStallNamesASilentRetryAfterAServerFailure(t *testing.T) {
 func TestDownloadsOfOneClientFailConcurrently(t *testing.T) {
 	const blobCount = 12
 	r := newRecorder()
-	r.HandleOriginFailure()
+	r.HandleContentServerFailure(0)
 	for offset := range index.BlobKey(blobCount) {
 		blob := index.Blob{Key: 500 + offset, Size: 60_000}
 		r.start(Download{Blob: blob, Demand: Demand{Client: 1, Position: uint64(offset)}},
@@ -320,7 +320,7 @@ func TestQueuedDownloadsFailOnlyIfNoServerAnswers(t *testing.T) {
 		"blob has holders": {mirrorResult: ServerFailed, holderCount: 1, expectedCount: 1},
 	} {
 		r := newRecorder()
-		r.HandleOriginFailure()
+		r.HandleContentServerFailure(0)
 		r.startLeased(500, 1, 1)
 		r.start(Download{Blob: missingBlob}, discovery.FileReply{HolderCount: test.holderCount})
 		for end := r.now + 2*unreachableTimeout; r.now < end; r.advanceBy(100 * time.Millisecond) {
@@ -355,7 +355,7 @@ func TestExcludedOriginLacksABlobOnlyIfItsSessionSaysSo(t *testing.T) {
 	} {
 		r := newRecorder()
 		r.start(Download{Blob: missingBlob}, discovery.FileReply{LeaseBytes: missingBlob.Size})
-		r.HandleOriginFailure()
+		r.HandleContentServerFailure(0)
 		r.downloads.get(missingBlob.Key).servers.isMissingAtOrigin = test.isMissingAtOrigin
 		startedAt := r.now
 		for ; len(r.endErrors) == 0 && r.now-startedAt < 2*unreachableTimeout; r.advanceBy(activeMaintenanceInterval) {

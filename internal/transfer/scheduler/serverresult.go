@@ -86,11 +86,11 @@ func (s *Scheduler) HandleServerResult(request *ServerRequest, result ServerResu
 
 func (s *Scheduler) handleMirrorMiss(d *download) {
 	d.servers.mirrorRetryAt, d.servers.hasSkippedMirrors = s.now+mirrorRetryInterval, false
-	if d.lease.hasPieces() && !d.servers.hasOriginAccess {
+	if d.lease.hasPieces() && !d.hasOriginAccess() {
 		s.requestSources(d, 0, false)
 	}
 	s.grantOriginAccess(d)
-	if n := s.origin.neighbor; n != nil && d.servers.hasOriginAccess {
+	if n := s.findContentServerSession(d); n != nil && d.hasOriginAccess() {
 		s.reportProgress(n, d)
 	}
 }

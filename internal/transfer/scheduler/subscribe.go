@@ -7,8 +7,8 @@ import (
 )
 
 func (d *download) isSubscribedAt(n *neighbor) bool {
-	if n.kind == OriginNeighbor {
-		return d.servers.hasOriginAccess
+	if n.kind == contentServerNeighbor {
+		return d.servers.contentServer == n.contentServer
 	}
 	return d.started && d.locality.permitsSource(n) && (!d.relay.active || d.relay.sources > originSource)
 }
@@ -28,7 +28,7 @@ func (s *Scheduler) subscribe(n *neighbor, d *download) {
 	s.prepareMessage(n)
 	hasPriority := d.Size >= largeBlobSize || d.isIndex || d.relay.active || d.isNATBlocked() ||
 		d.demand.ProcessingTime > 0
-	if hasPriority || d.excluded.Any() || n.kind == OriginNeighbor || s.selectLocalRole(n, d) != followerRole {
+	if hasPriority || d.excluded.Any() || n.kind == contentServerNeighbor || s.selectLocalRole(n, d) != followerRole {
 		s.reportProgress(n, d)
 	}
 }
@@ -41,10 +41,10 @@ func (s *Scheduler) reportProgress(n *neighbor, d *download) {
 	if scarcity := s.computeDownloadPriority(d); scarcity > 0 {
 		progress.Scarcity = encodePriority(scarcity)
 	}
-	if n.kind == OriginNeighbor || d.relay.active {
+	if n.kind == contentServerNeighbor || d.relay.active {
 		progress.SubscriberCount = uint32(d.peakSubscriberCount)
 	}
-	if n.kind == OriginNeighbor {
+	if n.kind == contentServerNeighbor {
 		progress.Resend, progress.MirrorMiss = d.servers.asksForResend, s.now < d.servers.mirrorRetryAt
 		d.servers.reportedSubscriberCount = d.peakSubscriberCount
 	}

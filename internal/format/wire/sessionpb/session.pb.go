@@ -105,6 +105,8 @@ type Message struct {
 	IsStateCurrent bool `protobuf:"varint,40,opt,name=is_state_current,json=isStateCurrent,proto3" json:"is_state_current,omitempty"`
 	// It accompanies listen_port, and so the first message.
 	ProtocolVersion uint32 `protobuf:"varint,41,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	// With protocol_version: the sender is an exporting peer or a replica, whose uploads count as a mirror's.
+	IsMirror bool `protobuf:"varint,42,opt,name=is_mirror,json=isMirror,proto3" json:"is_mirror,omitempty"`
 	// A signed state newer than the receiver's last state_version.
 	State []byte `protobuf:"bytes,11,opt,name=state,proto3" json:"state,omitempty"`
 	// The port on which the sender accepts sessions, or zero if unchanged.
@@ -236,6 +238,13 @@ func (x *Message) GetProtocolVersion() uint32 {
 		return x.ProtocolVersion
 	}
 	return 0
+}
+
+func (x *Message) GetIsMirror() bool {
+	if x != nil {
+		return x.IsMirror
+	}
+	return false
 }
 
 func (x *Message) GetState() []byte {
@@ -818,7 +827,7 @@ var File_sessionpb_session_proto protoreflect.FileDescriptor
 
 const file_sessionpb_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\xd4\x06\n" +
+	"\x17sessionpb/session.proto\x12\x10pkgswarm.session\"\xf1\x06\n" +
 	"\aMessage\x12+\n" +
 	"\x11unsubscribed_keys\x18\x01 \x03(\x04R\x10unsubscribedKeys\x12'\n" +
 	"\x0fsubscribed_keys\x18\x02 \x03(\x04R\x0esubscribedKeys\x126\n" +
@@ -834,7 +843,8 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\rstate_version\x18\n" +
 	" \x01(\fR\fstateVersion\x12(\n" +
 	"\x10is_state_current\x18( \x01(\bR\x0eisStateCurrent\x12)\n" +
-	"\x10protocol_version\x18) \x01(\rR\x0fprotocolVersion\x12\x14\n" +
+	"\x10protocol_version\x18) \x01(\rR\x0fprotocolVersion\x12\x1b\n" +
+	"\tis_mirror\x18* \x01(\bR\bisMirror\x12\x14\n" +
 	"\x05state\x18\v \x01(\fR\x05state\x12\x1f\n" +
 	"\vlisten_port\x18\f \x01(\rR\n" +
 	"listenPort\x12'\n" +
