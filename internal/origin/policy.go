@@ -53,14 +53,14 @@ func (o *origin) readClockRange() policy.ClockRange {
 	now := time.Now()
 	median, err := o.proposer.ReadMedianTime()
 	if err != nil || median.Sub(now).Abs() <= quorum.MaxClockError {
-		return policy.ClockRange{Earliest: now, Latest: now}
+		return policy.ClockRange{Earliest: now, Latest: now, Majority: now}
 	}
 	note := fmt.Sprintf(" (the voters' clocks show %s and the origin's %s; correct the wrong ones)",
 		median.UTC().Format(time.RFC1123), now.UTC().Format(time.RFC1123))
 	if median.Before(now) {
-		return policy.ClockRange{Earliest: median, Latest: now, Note: note}
+		return policy.ClockRange{Earliest: median, Latest: now, Majority: median, Note: note}
 	}
-	return policy.ClockRange{Earliest: now, Latest: median, Note: note}
+	return policy.ClockRange{Earliest: now, Latest: median, Majority: median, Note: note}
 }
 
 func (r PublishRequest) buildDateRules() policy.DateRules {

@@ -3,7 +3,8 @@
 
 Trigger: the clock of the origin's host, which also signs the suite, is two days ahead for 30 hours, with a publish
 every six hours. The voters' clocks are right throughout. The origin's clock is then corrected.
-Expected: publish accepts the right Date. In the control the clock is corrected after six hours.
+Expected: publish refuses the right Date and names --allow-older-date, with which it accepts it.
+In the control the clock is corrected after six hours.
 """
 from lib import IS_CONTROL
 import time
@@ -14,13 +15,13 @@ HOUR_S = 3600
 CLOCK_ERROR_H = 48
 
 
-def publish_at(swarm, elapsed_h, clock_error_h):
+def publish_at(swarm, elapsed_h, clock_error_h, *flags):
     for tracker in swarm.trackers:
         set_clock_offset(tracker.process, elapsed_h * HOUR_S)
     origin_offset_s = (elapsed_h + clock_error_h) * HOUR_S
     set_clock_offset(swarm.origin.process, origin_offset_s)
     swarm.write_archive([("hello", f"1.{elapsed_h}", 5000)], release_time=time.time() + origin_offset_s)
-    return swarm.origin.try_command("publish", swarm.archive_directory)
+    return swarm.origin.try_command("publish", *flags, swarm.archive_directory)
 
 
 def check_promise(swarm):
@@ -31,6 +32,9 @@ def check_promise(swarm):
         result = publish_at(swarm, elapsed_h, CLOCK_ERROR_H)
         assert result.returncode == 0, format_output(result)
     result = publish_at(swarm, correction_time_h, 0)
+    if result.returncode == 0 or '--allow-older-date "stable"' not in result.stderr:
+        return False, f"publish without the flag: {format_output(result, 450)}"
+    result = publish_at(swarm, correction_time_h, 0, "--allow-older-date", "stable")
     return result.returncode == 0, f"publish after the correction: {format_output(result, 450)}"
 
 

@@ -24,6 +24,8 @@ type LookupFunc func(filePath string) (catalog.Record, bool, error)
 // ClockRange holds the times that may be the current one. A suite must be valid at both.
 type ClockRange struct {
 	Earliest, Latest time.Time
+	// Majority is the one of them on which most servers agree. It decides on a warning.
+	Majority time.Time
 	// Note is a suffix for messages. It is empty if the times are equal.
 	Note string
 }
@@ -43,6 +45,9 @@ func (r DateRules) CheckValidityPeriods(
 	releases map[string]*debian.Release, clock ClockRange,
 ) (warnings []string, _ error) {
 	var result findings
+	if !r.RefusesFutureDate {
+		clock.Earliest = clock.Majority
+	}
 	for _, releasePath := range slices.Sorted(maps.Keys(releases)) {
 		release, suite := releases[releasePath], parseSuiteName(releasePath)
 		if release.DateError != nil {

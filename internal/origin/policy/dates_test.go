@@ -31,7 +31,7 @@ func formatOutcome(warnings []string, err error) string {
 }
 
 func TestSuiteMustBeValidAtBothEndsOfTheClockRange(t *testing.T) {
-	clock := ClockRange{Earliest: now, Latest: now.Add(time.Hour)}
+	clock := ClockRange{Earliest: now, Majority: now, Latest: now.Add(time.Hour)}
 	expired, future := debian.Release{ValidUntil: now.Add(time.Minute)}, debian.Release{Date: now.Add(time.Minute)}
 	for _, test := range []struct {
 		release  debian.Release
