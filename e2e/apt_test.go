@@ -91,8 +91,10 @@ func TestAptUpgradesOverThreeGenerationsAndPeersTradeAcrossThem(t *testing.T) {
 		s.publishGeneration()
 		runOnBothMachines(func(m machine) { m.upgradeAll(generation) })
 	}
-	if accessLog := s.readFile(s.Mirrors[0].Directory+"-nginx", "access.log"); strings.Contains(accessLog, "APT-HTTP") {
-		t.Errorf("apt sent requests to the mirror:\n%s", accessLog)
+	for request := range strings.Lines(s.readFile(s.Mirrors[0].Directory+"-nginx", "access.log")) {
+		if strings.Contains(request, "APT-HTTP") && !strings.Contains(request, "/InRelease ") {
+			t.Errorf("expected only apt's requests for InRelease at the mirror, actual %s", request)
+		}
 	}
 	status := s.fetchStatus(upgrading[1].peer)
 	if status.BytesFromPeers < 9*(status.BytesFromMirrors+status.BytesFromOrigin) {

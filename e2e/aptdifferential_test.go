@@ -16,7 +16,8 @@ import (
 type mirrorUse int
 
 const (
-	noRequests mirrorUse = iota
+	// releaseRequests are those of stock apt's that are for a release file.
+	releaseRequests mirrorUse = iota
 	stockRequests
 	anyRequests
 )
@@ -243,13 +244,14 @@ func (scenario aptScenario) comparePair(t *testing.T, stock, enabled *aptMachine
 	actualForArchive, actualForOthers := enabled.takeRequests()
 	expectEqual("requests for other repositories", expectedForOthers, actualForOthers)
 	switch scenario.mirrorUse {
-	case noRequests:
-		for request := range strings.Lines(actualForArchive) {
-			// This suite has only Release and Release.gpg, and apt gets every error from its mirror.
-			if !strings.Contains(request, "/detached/InRelease") {
-				expectEqual("request for the archive", "none", request)
+	case releaseRequests:
+		var expected string
+		for request := range strings.Lines(expectedForArchive) {
+			if strings.Contains(request, "Release ") || strings.Contains(request, "/Release.gpg ") {
+				expected += request
 			}
 		}
+		expectEqual("requests for the archive", expected, actualForArchive)
 	case stockRequests:
 		expectEqual("requests for the archive", expectedForArchive, actualForArchive)
 	}

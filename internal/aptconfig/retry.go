@@ -51,12 +51,6 @@ func (c Configuration) IsDownloadCommand() bool {
 	return c.IsDownloadOnly() || slices.Contains(arguments, "download") || slices.Contains(arguments, "source")
 }
 
-// ReadHostQueueLimit returns the number of hosts for which apt starts a separate method.
-func (c Configuration) ReadHostQueueLimit() int {
-	const defaultLimit = 10
-	return int(c.lookupInteger("Acquire::QueueHost::Limit", defaultLimit))
-}
-
 // lookupInteger returns the non-negative value of the setting name, or defaultValue.
 func (c Configuration) lookupInteger(name string, defaultValue int64) int64 {
 	number := integerPattern.FindString(strings.TrimLeft(c.Lookup(name), " \t+"))
@@ -71,4 +65,9 @@ func (c Configuration) ReadTransferTimeout(scheme string) time.Duration {
 	const defaultSeconds = 30
 	httpSeconds := c.lookupInteger("Acquire::http::Timeout", defaultSeconds)
 	return time.Duration(c.lookupInteger("Acquire::"+scheme+"::Timeout", httpSeconds)) * time.Second
+}
+
+// StartsPkgswarm reports whether apt's method for scheme is a launcher that [System.Enable] has written.
+func (c Configuration) StartsPkgswarm(scheme string) bool {
+	return strings.HasSuffix(c.Lookup(formatMethodKey(scheme)), launcherDirectory+"/"+scheme)
 }

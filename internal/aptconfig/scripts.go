@@ -8,6 +8,9 @@ const OverridesName = "apt-overrides.json"
 // MethodCapabilities is the method's first message to apt, without the final empty line.
 const MethodCapabilities = "100 Capabilities\nVersion: 1.2\nPipeline: true\nSend-Config: true\nSend-URI-Encoded: true\n"
 
+// listCapabilities replaces MethodCapabilities for mirror lists.
+const listCapabilities = MethodCapabilities + "Single-Instance: true\nAuxRequests: true\n"
+
 // launcherFormat takes the paths of pkgswarm and of the overrides, and a scheme. apt starts its methods one at
 // a time and waits for the capabilities of each, so the script sends them before it loads the program.
 const launcherFormat = `#!/bin/sh

@@ -39,6 +39,9 @@ const MaxPipelineDepth = 1000
 // schemes lists the methods that pkgswarm wraps.
 var schemes = []string{"http", "https"}
 
+// listSchemes lists the methods for mirror lists, which pkgswarm wraps too.
+var listSchemes = []string{"mirror", "mirror+file", "mirror+http", "mirror+https"}
+
 // System is the apt configuration under one root directory.
 // The order of the writes keeps apt working after a crash at any point.
 type System struct {
@@ -97,8 +100,11 @@ func (s System) Enable(programPath string, settings Settings) (restoredPaths []s
 	if err := writePublicFile(s.resolvePath(hookPath), hook, 0o755); err != nil {
 		return nil, err
 	}
-	for _, scheme := range schemes {
+	for _, scheme := range slices.Concat(schemes, listSchemes) {
 		launcher := fmt.Sprintf(launcherFormat, programPath, overridesPath, scheme)
+		if slices.Contains(listSchemes, scheme) {
+			launcher = strings.Replace(launcher, MethodCapabilities, listCapabilities, 1)
+		}
 		if err := writePublicFile(s.resolvePath(launcherDirectory, scheme), launcher, 0o755); err != nil {
 			return nil, err
 		}
@@ -149,7 +155,7 @@ func (s System) formatSettings(programPath string, settings Settings) (string, e
 
 	content := "// Written by \"pkgswarm apt enable\", and removed by \"pkgswarm apt disable\".\n"
 	addSetting := func(name string, value any) { content += fmt.Sprintf("%s \"%v\";\n", name, value) }
-	for _, scheme := range schemes {
+	for _, scheme := range slices.Concat(schemes, listSchemes) {
 		addSetting(formatMethodKey(scheme), s.resolvePath(launcherDirectory, scheme))
 	}
 	addSetting("DPkg::Pre-Install-Pkgs::",

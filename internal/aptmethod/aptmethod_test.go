@@ -15,7 +15,6 @@ import (
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod/child"
-	"pkgswarm/internal/aptmethod/withdrawal"
 	"pkgswarm/internal/format/aptprotocol"
 )
 
@@ -68,7 +67,7 @@ func TestInvalidResponseIsNeitherKeptNorReportedAsDone(t *testing.T) {
 			ContentLength: int64(len(test.body)), Body: io.NopCloser(strings.NewReader(test.body)),
 		}
 		d := &download{Request: aptprotocol.Request{SHA256: test.expectedHash}, acquire: acquire}
-		err := newMethod("http", nil, &toApt, io.Discard).handleResponse(d, response)
+		_, err := newMethod("http", "", &toApt, child.NewClient(io.Discard)).readResponse(d, response)
 		entries, _ := os.ReadDir(directory)
 		if err == nil || len(entries) > 0 || strings.Contains(toApt.String(), child.StatusDone) {
 			t.Errorf("%s: expected only an error, actual error %v, files %v, messages %q", name, err, entries, &toApt)
@@ -87,8 +86,7 @@ func TestHoldKeepsEveryUnhashedIndexOfTheArchiveFromTheStockMethod(t *testing.T)
 		{"http://vendor.example/", "http://vendor.example/dists/s/InRelease", false},
 	} {
 		var toStockMethod strings.Builder
-		m := newMethod("http", nil, io.Discard, &toStockMethod)
-		m.withdrawals = withdrawal.NewCheck("")
+		m := newMethod("http", "", io.Discard, child.NewClient(&toStockMethod))
 		m.settings.ArchiveURLs = aptconfig.ArchiveURLs{"http://mirror.example", listURI}
 		m.readOverrides = func() aptprotocol.Overrides { return aptprotocol.Overrides{IsOnHold: true} }
 		m.handleAptMessage(child.NewMessage(child.StatusAcquire, test.uri).WithHeader("Index-File", "true").

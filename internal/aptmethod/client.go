@@ -9,13 +9,13 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/aptmethod/withdrawal"
 	"pkgswarm/internal/format/aptprotocol"
 )
 
@@ -36,10 +36,10 @@ type gatewayClient struct {
 	// timeout limits the time in which the peer sends no data and passes no health check.
 	timeout   time.Duration
 	downloads chan *download
-	// handleResponse takes ownership of the download, unless it returns an error, which ends the connection.
-	handleResponse func(*download, *http.Response) error
-	// handleFailure receives each download that the peer will not deliver.
-	handleFailure func(*download)
+	// readResponse returns the result of a download. An error ends the connection.
+	readResponse func(*download, *http.Response) (event, error)
+	// handleResult takes ownership of the download.
+	handleResult  func(*download, event)
 	readOverrides func() aptprotocol.Overrides
 	installation  *installation
 	// isDisabled makes every download fail without a connection.
@@ -51,6 +51,14 @@ type gatewayClient struct {
 
 // repeatDownload queues d without blocking.
 func (c *gatewayClient) repeatDownload(d *download) { go func() { c.downloads <- d }() }
+
+// handleFailure ends a download that the peer has not answered.
+func (c *gatewayClient) handleFailure(d *download) {
+	if !c.isDisabled {
+		d.peerStatus = withdrawal.PeerSilent
+	}
+	c.handleResult(d, eventFailed)
+}
 
 // runDownloads uses the peer until it is stopped, hung or not current. Every later download fails at once.
 func (c *gatewayClient) runDownloads(ctx context.Context) {
@@ -113,13 +121,14 @@ func (c *gatewayClient) sendRequests(
 			packageCount, estimateSpace = newCount, sync.OnceValue(c.installation.estimateSpace)
 		}
 		request := next.Request
-		if !next.isIndex() && next.stockFailure == "" {
+		switch {
+		case next.state == statePeerAfterMirror:
+		case next.isIndex():
+			request.RequiredSpace = indexSpaceMargin
+		default:
 			request.RequiredSpace = estimateSpace()
 		}
 		target := request.FormatTarget()
-		if next.usesPlainPath {
-			target = (&url.URL{Path: "/" + next.Path}).RequestURI()
-		}
 		unanswered <- next
 		// If the write fails, so does the read of the response.
 		fmt.Fprintf(output, "GET %s HTTP/1.1\r\nHost: %s\r\n%s\r\n", target, c.address, extraHeader)
@@ -144,12 +153,14 @@ func (c *gatewayClient) receiveResponses(
 			needsSignature = false
 			err = aptprotocol.VerifyChallenge(c.readOverrides().GatewayKey, challenge, response.Header.Get(aptprotocol.SignatureHeader))
 		}
+		var result event
 		if err == nil {
-			err = c.handleResponse(d, response)
+			result, err = c.readResponse(d, response)
 		}
 		if err != nil {
 			return d, err
 		}
+		c.handleResult(d, result)
 		response.Body.Close()
 	}
 	return nil, net.ErrClosed

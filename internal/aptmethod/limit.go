@@ -7,9 +7,7 @@ type transferSource int
 
 const (
 	peerSource transferSource = iota
-	mirrorSource
-	redirectSource
-	originSource
+	childSource
 )
 
 // transferScheduler lets one source transfer at a time, so that Dl-Limit applies to the sum. No running transfer
@@ -41,13 +39,6 @@ func (s *transferScheduler) scheduleTransfer(source transferSource, start func()
 	s.activeCount++
 	s.mutex.Unlock()
 	start()
-}
-
-// waitForTransfer is like scheduleTransfer, but returns when the transfer may start.
-func (s *transferScheduler) waitForTransfer(source transferSource) {
-	started := make(chan struct{})
-	s.scheduleTransfer(source, func() { close(started) })
-	<-started
 }
 
 // finishTransfer does not block. After the last running transfer, it starts those of the longest-waiting source.

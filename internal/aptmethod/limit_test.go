@@ -13,12 +13,12 @@ func TestTransferSchedulerRunsOneSourceAtATime(t *testing.T) {
 		scheduler := transferScheduler{isEnabled: true}
 		var started []int
 		for transferIndex, source := range []transferSource{
-			peerSource, mirrorSource, peerSource, originSource, mirrorSource,
+			peerSource, childSource, peerSource, childSource, childSource,
 		} {
 			scheduler.scheduleTransfer(source, func() { started = append(started, transferIndex) })
 		}
-		expected := []int{0, 2, 1, 4, 3}
-		for finishedCount, startedCount := range []int{2, 2, 4, 4, 5} {
+		expected := []int{0, 2, 1, 3, 4}
+		for finishedCount, startedCount := range []int{2, 2, 5, 5, 5} {
 			synctest.Wait()
 			if !slices.Equal(started, expected[:startedCount]) {
 				t.Fatalf("after %d transfers: expected %v, actual %v", finishedCount, expected[:startedCount], started)

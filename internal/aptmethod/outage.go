@@ -1,11 +1,8 @@
 package aptmethod
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
-
-	"pkgswarm/internal/aptmethod/child"
 )
 
 const outageRetryDelay = time.Second
@@ -26,16 +23,4 @@ func (t *outageTimer) recordInterruption() {
 func (t *outageTimer) isRunning() bool {
 	interruptionTime := t.interruptionTime.Load()
 	return interruptionTime != nil && time.Since(*interruptionTime) < t.timeout
-}
-
-// isOutageFailure reports whether result, a message of the stock method, is a failure during such an outage.
-func (m *method) isOutageFailure(d *download, result child.Message) bool {
-	return d.isPeerCutOff && result.HasStatus(child.StatusFailure) && m.outage.isRunning() &&
-		!slices.Contains(missingFileReasons, result.LookupValue("FailReason"))
-}
-
-// scheduleOutageRetry makes d start again at the peer. It does not block.
-func (m *method) scheduleOutageRetry(d *download) {
-	d.isPeerCutOff, d.connectionFailureCount = false, 0
-	time.AfterFunc(outageRetryDelay, func() { m.repeatAtPeer(d) })
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -25,6 +26,12 @@ var transientReasons = []string{
 	"Timeout", "ConnectionRefused", "ConnectionTimedOut", "ResolveFailure", "TmpResolveFailure",
 }
 
+// isTransientFailure reports whether apt retries a request after result.
+func isTransientFailure(result child.Message) bool {
+	return result.LookupValue("Transient-Failure") == "true" ||
+		slices.Contains(transientReasons, result.LookupValue("FailReason"))
+}
+
 // aptQueue sends messages to apt, and prevents a deadlock of apt's queue for this method. It is safe for
 // concurrent use.
 //
@@ -35,23 +42,24 @@ var transientReasons = []string{
 type aptQueue struct {
 	writer      child.Writer
 	retryPolicy aptconfig.RetryPolicy
-	// canUseTimers is false if apt could pass a timer request to another process, which would send it to a server.
-	canUseTimers bool
+	// needsSingleInstance is set under a Dl-Limit, with which apt sends only its first requests to one shared process.
+	needsSingleInstance bool
 
 	mutex            sync.Mutex
 	openRequestCount int
-	// indexPaths maps the URI of each requested index to its Filename, which a redirect does not change.
-	indexPaths map[string]string
+	// outputPaths maps the URI of each request to its Filename, which a redirect keeps.
+	outputPaths map[string]string
+	// hasRequestedIndex is set in an update. hasAddedAlternate is set once apt may return with a package.
+	hasRequestedIndex, hasAddedAlternate bool
 	// retries is keyed by Filename.
 	retries map[string]retryState
 	// canAddItems is false while the host has only failed transiently. A timer is unnecessary then, and apt would
 	// count it as a success, for which it runs APT::Update::Post-Invoke-Success.
 	canAddItems bool
-	// isTimerExpected is keyed by the part of the URI after timerPathPrefix.
-	isTimerExpected map[string]bool
+	timerCount  int
 }
 
-// retryState describes apt's retries of one index.
+// retryState describes apt's retries of one file.
 type retryState struct {
 	failureCount int64
 	failureTime  time.Time
@@ -59,38 +67,46 @@ type retryState struct {
 	delay time.Duration
 }
 
-func newAptQueue(output io.Writer, retryPolicy aptconfig.RetryPolicy, canUseTimers bool) *aptQueue {
+func newAptQueue(output io.Writer, configuration aptconfig.Configuration, scheme string) *aptQueue {
 	return &aptQueue{
-		writer: child.Writer{Output: output}, retryPolicy: retryPolicy, canUseTimers: canUseTimers,
-		indexPaths: map[string]string{}, retries: map[string]retryState{}, isTimerExpected: map[string]bool{},
+		writer: child.Writer{Output: output}, retryPolicy: configuration.ReadRetryPolicy(),
+		needsSingleInstance: !configuration.HasStableQueues(scheme),
+		outputPaths:         map[string]string{}, retries: map[string]retryState{},
 	}
 }
 
-// acceptRequest records acquire, and reports whether the caller must answer it.
-func (q *aptQueue) acceptRequest(acquire child.Message) bool {
+// acceptRequest records d, and reports whether the caller must answer it.
+func (q *aptQueue) acceptRequest(d *download) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	uri, outputPath := acquire.LookupValue("URI"), acquire.LookupValue("Filename")
-	_, timerID, _ := strings.Cut(uri, timerPathPrefix)
-	if isExpected, isTimer := q.isTimerExpected[timerID]; isTimer {
-		// apt repeats the request to report that the auxiliary file is complete.
-		if isExpected {
-			q.isTimerExpected[timerID] = false
-			time.AfterFunc(q.computeTimerDelay(), func() { q.answerTimer(uri, outputPath) })
+	if strings.Contains(d.aptURI, timerPathPrefix) {
+		// Any process can receive the timer request. Without the size, it reports that the auxiliary file is complete.
+		if d.acquire.LookupValue("Maximum-Size") != "" {
+			time.AfterFunc(q.computeTimerDelay(), func() { q.answerTimer(d.aptURI, d.outputPath()) })
 		} else {
-			os.Remove(outputPath)
+			os.Remove(d.outputPath())
 		}
 		return false
 	}
-	q.openRequestCount++
-	if d := (&download{acquire: acquire}); d.isIndex() {
-		q.indexPaths[uri] = outputPath
-		// An index with a hash follows its release file, so apt passes it to the process for its host.
-		q.canUseTimers = q.canUseTimers || acquire.LookupValue("Expected-SHA256") != ""
-		q.retries[outputPath] = retryState{failureCount: q.retries[outputPath].failureCount}
-		q.canAddItems = q.canAddItems || d.usesMirrorList()
+	if d.isIndex() && !q.hasRequestedIndex && q.needsSingleInstance {
+		// A retry then returns to the process that knows its delay.
+		q.hasRequestedIndex = true
+		q.sendCapabilities()
 	}
+	q.openRequestCount++
+	q.outputPaths[d.aptURI] = d.outputPath()
+	q.retries[d.outputPath()] = retryState{failureCount: q.retries[d.outputPath()].failureCount}
+	q.hasRequestedIndex = q.hasRequestedIndex || d.isIndex()
+	q.canAddItems = q.canAddItems || d.usesMirrorList()
+	q.hasAddedAlternate = q.hasAddedAlternate || d.usesMirrorList()
 	return true
+}
+
+// sendCapabilities replaces those of the launcher, which can be older than the program.
+func (q *aptQueue) sendCapabilities() {
+	isSingleInstance := strconv.FormatBool(q.needsSingleInstance && q.hasRequestedIndex)
+	q.writer.WriteMessage(child.Message(aptconfig.MethodCapabilities).WithHeader("AuxRequests", "true").
+		WithHeader("Single-Instance", isSingleInstance))
 }
 
 func (q *aptQueue) WriteMessage(sent child.Message) {
@@ -98,7 +114,7 @@ func (q *aptQueue) WriteMessage(sent child.Message) {
 	defer q.mutex.Unlock()
 	if sent.IsResult() {
 		q.recordResult(sent)
-		if q.canUseTimers && q.canAddItems && q.computeTimerDelay() > 0 {
+		if (q.hasRequestedIndex || q.hasAddedAlternate) && q.canAddItems && q.computeTimerDelay() > 0 {
 			q.requestTimer(sent.LookupValue("URI"))
 		}
 	}
@@ -107,10 +123,10 @@ func (q *aptQueue) WriteMessage(sent child.Message) {
 
 func (q *aptQueue) recordResult(result child.Message) {
 	q.openRequestCount--
-	isTransient := result.LookupValue("Transient-Failure") == "true" ||
-		slices.Contains(transientReasons, result.LookupValue("FailReason"))
+	isTransient := isTransientFailure(result)
+	q.hasAddedAlternate = q.hasAddedAlternate || result.LookupValue("Alternate-URIs") != ""
 	q.canAddItems = q.canAddItems || !isTransient
-	if outputPath, isIndex := q.indexPaths[result.LookupValue("URI")]; isIndex && isTransient {
+	if outputPath, isKnown := q.outputPaths[result.LookupValue("URI")]; isKnown && isTransient {
 		retry := retryState{failureCount: q.retries[outputPath].failureCount + 1, failureTime: time.Now()}
 		if delay, isAllowed := q.retryPolicy.ComputeDelay(retry.failureCount); isAllowed {
 			retry.delay = delay
@@ -134,12 +150,11 @@ func (q *aptQueue) computeTimerDelay() (delay time.Duration) {
 func (q *aptQueue) requestTimer(openURI string) {
 	scheme, location, _ := strings.Cut(aptconfig.RemoveCredentials(openURI), "://")
 	host, _, _ := strings.Cut(location, "/")
-	timerID := fmt.Sprint(len(q.isTimerExpected))
-	q.isTimerExpected[timerID] = true
-	// The launcher does not declare this capability, because it can be older than the program.
-	q.writer.WriteMessage(child.Message(aptconfig.MethodCapabilities).WithHeader("AuxRequests", "true"))
+	q.timerCount++
+	timerID := fmt.Sprint(os.Getpid(), "-", q.timerCount)
+	q.sendCapabilities()
 	q.writer.WriteMessage(child.NewMessage(child.StatusAuxiliary, openURI).
-		WithHeader("Aux-URI", scheme+"://"+host+timerPathPrefix+timerID).
+		WithHeader("Aux-URI", scheme+"://"+host+timerPathPrefix+timerID).WithHeader("MaximumSize", "1").
 		WithHeader("Aux-ShortDesc", "retry delay").WithHeader("Aux-Description", host+" retry delay"))
 }
 

@@ -2,6 +2,7 @@ package aptmethod
 
 import (
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -19,83 +20,68 @@ import (
 	"pkgswarm/internal/format/aptprotocol"
 )
 
-// handleResponse acts on the peer's response to d.
-func (m *method) handleResponse(d *download, response *http.Response) error {
-	isOnHold := response.Header.Get(aptprotocol.HoldHeader) != ""
-	m.gateway.isPeerOnHold.Store(isOnHold)
-	d.isPeerCutOff = response.Header.Get(aptprotocol.CutOffHeader) != ""
-	peerStatus := withdrawal.PeerAnswered
-	if d.isPeerCutOff {
-		peerStatus = withdrawal.PeerOffline
-	}
-	mayUseMirror := response.StatusCode >= http.StatusBadRequest && response.StatusCode != http.StatusGone
-	if mayUseMirror && m.refuseWithdrawn(d, peerStatus) {
-		return nil
-	}
-	switch response.StatusCode {
-	case http.StatusOK:
-		return m.deliverFile(d, response)
-	case http.StatusFound:
-		// The patch of an index is still arriving.
-		m.repeatAtPeer(d)
-	case http.StatusConflict:
+// readResponse returns the event for the peer's response to d. An error ends the connection.
+func (m *method) readResponse(d *download, response *http.Response) (event, error) {
+	hasHeader := func(name string) bool { return response.Header.Get(name) != "" }
+	m.gateway.isPeerOnHold.Store(hasHeader(aptprotocol.HoldHeader))
+	d.peerStatus = withdrawal.PeerAnswered
+	switch status := response.StatusCode; {
+	case status == http.StatusOK:
+		d.peerStatus = withdrawal.PeerNotAsked
+		return m.saveFile(d, response)
+	case status == http.StatusFound && d.release == nil:
+		return eventRepeat, nil // The patch of an index is still arriving.
+	case status == http.StatusConflict:
 		// apt ignores the failure of an index of patches, and requests the whole index.
-		m.toApt.WriteMessage(child.NewMessage(child.StatusFailure, d.uri()).WithHeader("Message", "pkgswarm patches this index"))
-	case http.StatusGone:
+		m.sendToApt(d, newFailure(d.uri(), "pkgswarm patches this index"))
+		return eventAnswered, nil
+	case status == http.StatusGone:
 		m.reportWithdrawal(d, response.Header.Get(aptprotocol.ReasonHeader))
-	case http.StatusGatewayTimeout, http.StatusInsufficientStorage:
-		// The mirror is the better source. If it fails, the peer may still deliver the file.
-		d.isRetryable = true
-		if response.Header.Get(aptprotocol.NoPackageServerHeader) != "" {
-			d.lacksPackageServer, d.SourceTimeout = true, 0
-		}
-		m.useStockMethod(d)
-	case http.StatusNotFound:
-		// Only release 0.1 sends a body, because it has no PathPrefix. It cannot apply RequiresTLS.
-		if response.ContentLength != 0 && !d.usesPlainPath && (d.isIndex() || !d.RequiresTLS) {
-			d.usesPlainPath = true
-			m.repeatAtPeer(d)
-			break
-		}
-		d.isAbsenceUnconfirmed = response.Header.Get(aptprotocol.UnconfirmedHeader) != ""
-		d.isAbsentFromSwarm = !d.isAbsenceUnconfirmed
-		d.isSuiteDetached = response.Header.Get(aptprotocol.DetachedSuiteHeader) != ""
-		m.useStockMethod(d)
-	default:
-		if d.SHA256 == "" && !isOnHold {
-			return errReleaseRefused
-		}
-		if response.Header.Get(aptprotocol.InterruptedHeader) != "" {
+		return eventAnswered, nil
+	case status == http.StatusGatewayTimeout, status == http.StatusInsufficientStorage:
+		return eventDeferred, nil
+	case status == http.StatusNotFound && hasHeader(aptprotocol.UnconfirmedHeader):
+		return eventMissingUnconfirmed, nil
+	case status == http.StatusNotFound && hasHeader(aptprotocol.DetachedSuiteHeader):
+		return eventMissingInRelease, nil
+	case status == http.StatusNotFound:
+		return eventMissing, nil
+	case d.release != nil && !hasHeader(aptprotocol.HoldHeader):
+		return eventFailed, errReleaseRefused
+	case hasHeader(aptprotocol.CutOffHeader):
+		if hasHeader(aptprotocol.InterruptedHeader) {
 			m.outage.recordInterruption()
 		}
-		m.useStockMethod(d)
+		d.peerStatus = withdrawal.PeerOffline
+		return eventOffline, nil
+	default:
+		return eventFailed, nil
 	}
-	return nil
 }
 
-// deliverFile saves the body of response and reports it to apt.
-func (m *method) deliverFile(d *download, response *http.Response) error {
-	requestedPath := d.acquire.LookupValue("Filename")
-	outputPath := requestedPath
-	expectedHash := d.SHA256
+// saveFile saves the body of response, and sets d.peerResult unless it declines the file.
+func (m *method) saveFile(d *download, response *http.Response) (event, error) {
+	requestedPath := d.outputPath()
+	outputPath, expectedHash := requestedPath, d.SHA256
 	isUncompressed := response.Header.Get(aptprotocol.UncompressedHeader) != ""
 	if isUncompressed {
 		if !d.isCompressedIndex() {
-			return fmt.Errorf("%s is not a compressed index, but its response has %s", d.Path, aptprotocol.UncompressedHeader)
+			return eventFailed, fmt.Errorf("%s is not a compressed index, but its response has %s",
+				d.Path, aptprotocol.UncompressedHeader)
 		}
 		// apt copies the file to the list's own name. It sets the owner and the mode only of such a copy.
-		outputPath = requestedPath + ".uncompressed"
-		expectedHash = ""
+		outputPath, expectedHash = requestedPath+".uncompressed", ""
 		os.Remove(outputPath) // apt leaves the file after a failed copy.
 		if !m.reserveIndexSpace(d, response.ContentLength) {
-			// The mirror's compressed index needs less space. If no server has it, the uncompressed one may still fit.
-			d.isRetryable, d.lacksIndexSpace = true, true
-			m.useStockMethod(d)
-			return nil
+			return eventDeferred, nil // The compressed index of a mirror or a server needs less space.
 		}
 	}
 	size := strconv.FormatInt(response.ContentLength, 10)
-	m.toApt.WriteMessage(child.NewMessage(child.StatusStart, d.uri()).WithHeader("Size", size))
+	if d.release != nil {
+		outputPath += peerSuffix
+	} else {
+		m.sendToApt(d, child.NewMessage(child.StatusStart, d.uri()).WithHeader("Size", size))
+	}
 	hash, err := saveBody(response, outputPath, expectedHash, d.maxSize(isUncompressed))
 	isAborted := errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, new(*net.OpError))
 	if isAborted {
@@ -106,23 +92,23 @@ func (m *method) deliverFile(d *download, response *http.Response) error {
 		if !d.hasPeerPrefix {
 			os.Remove(outputPath)
 		}
-		return err
+		return eventFailed, err
 	}
 
 	// Without hashes in the message, apt computes all that it expects from the file.
 	done := child.NewMessage(child.StatusDone, d.uri()).WithHeader("Filename", outputPath).WithHeader("Size", size)
-	if d.SHA256 == "" {
-		// apt recognizes an unchanged release file by its hash.
+	if d.release != nil {
+		// apt recognizes an unchanged release file by its hash, and verifies the signature.
 		done = done.WithHeader("SHA256-Hash", hash).WithHeader("Checksum-FileSize-Hash", size)
-		m.reportRelease(d, done, response.Header)
-		return nil
+		signature := response.Header.Get(aptprotocol.DetachedSignatureHeader)
+		d.release.signature, _ = base64.StdEncoding.DecodeString(signature)
 	}
 	if isUncompressed {
 		// apt checks an index twice: as downloaded, and after decompression against the signed hash of the
 		// uncompressed form. The message passes the first check, and apt applies the second to outputPath.
 		// Unless requestedPath exists, apt would link it to outputPath and try to decompress it.
 		if err := os.WriteFile(requestedPath, nil, 0o644); err != nil {
-			return err
+			return eventFailed, err
 		}
 		for _, algorithm := range []string{"MD5Sum", "SHA1", "SHA256", "SHA512"} {
 			for _, value := range d.acquire.ListValues("Expected-" + algorithm) {
@@ -130,8 +116,8 @@ func (m *method) deliverFile(d *download, response *http.Response) error {
 			}
 		}
 	}
-	m.reportDone(d, done)
-	return nil
+	d.peerResult = done
+	return eventDelivered, nil
 }
 
 // isCompressedIndex reports whether apt will decompress the file and verify the result.
@@ -182,11 +168,4 @@ func applyModTime(response *http.Response, outputPath string) error {
 		return os.Chtimes(outputPath, modTime, modTime)
 	}
 	return nil
-}
-
-func (d *download) removePeerPrefix() {
-	if d.hasPeerPrefix {
-		d.hasPeerPrefix = false
-		os.Remove(d.acquire.LookupValue("Filename"))
-	}
 }

@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -60,41 +59,24 @@ func acceptSiblings(listener net.Listener, handleConnection func(net.Conn)) {
 	}
 }
 
-// waitForScans returns when scanProcesses has passed twice in a row, or after siblingTimeout.
+// requeueRequest makes apt send its whole queue. After the redirects of a mirror list, apt sends a method only one
+// request until that has a result. A redirect to the same URI is such a result, and apt then repeats the request.
+func (m *method) requeueRequest(d *download) {
+	m.sendToApt(d, child.NewMessage(child.StatusRedirect, d.uri()).WithHeader("New-URI", d.uri()))
+}
+
+// waitForSiblings returns when each sibling has its requests in two scans in a row, or after siblingTimeout.
 // One scan is not atomic, so it can miss a request that moves between two processes.
-func waitForScans(scanProcesses func() bool) {
+func waitForSiblings() {
 	const requiredScanCount = 2
 	deadline := time.Now().Add(siblingTimeout)
 	for scanCount := 0; scanCount < requiredScanCount && time.Now().Before(deadline); {
 		scanCount++
-		if !scanProcesses() {
+		if _, isComplete := querySiblings(); !isComplete {
 			scanCount = 0
 			time.Sleep(requestBatchInterval)
 		}
 	}
-}
-
-// requeueRequest makes apt send its whole queue. After the redirects of a mirror list, apt sends a method only one
-// request until that has a result. A redirect to the same URI is such a result, and apt then repeats the request.
-func (m *method) requeueRequest(d *download) {
-	waitForScans(isMirrorListResolved)
-	m.toApt.WriteMessage(child.NewMessage(child.StatusRedirect, d.uri()).WithHeader("New-URI", d.uri()))
-}
-
-// isMirrorListResolved reports whether apt and its mirror methods are idle.
-func isMirrorListResolved() bool {
-	aptID := fmt.Sprint(os.Getppid())
-	return !slices.ContainsFunc(listChildren(aptID), func(processID string) bool {
-		return strings.Contains(readProcessFile(processID, "cmdline"), "/methods/mirror") && isProcessBusy(processID)
-	}) && !isProcessBusy(aptID)
-}
-
-// waitForSiblings returns when each sibling has its requests, or after siblingTimeout.
-func waitForSiblings() {
-	waitForScans(func() bool {
-		_, isComplete := querySiblings()
-		return isComplete
-	})
 }
 
 // querySiblings returns the siblings' packages, or none without /proc. isComplete is false while a sibling starts.

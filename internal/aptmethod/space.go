@@ -22,17 +22,22 @@ const (
 // apt's copy. After a failure of the mirror it requires no margin for other lists.
 func (m *method) reserveIndexSpace(d *download, size int64) bool {
 	requiredSpace := 2 * size
-	if d.stockFailure == "" {
+	if d.state != statePeerAfterMirror {
 		// apt may not have copied the earlier indexes yet.
 		requiredSpace += m.uncompressedSize.Load() + indexSpaceMargin
 	}
-	var fileSystem unix.Statfs_t
-	if unix.Statfs(filepath.Dir(d.acquire.LookupValue("Filename")), &fileSystem) == nil && fileSystem.Blocks > 0 &&
-		int64(fileSystem.Bavail*uint64(fileSystem.Bsize)) < requiredSpace {
+	if !hasFreeSpace(filepath.Dir(d.outputPath()), requiredSpace) {
 		return false
 	}
 	m.uncompressedSize.Add(size)
 	return true
+}
+
+// hasFreeSpace reports whether the file system of directory has byteCount bytes free, or reports no size.
+func hasFreeSpace(directory string, byteCount int64) bool {
+	var fileSystem unix.Statfs_t
+	return unix.Statfs(directory, &fileSystem) != nil || fileSystem.Blocks == 0 ||
+		int64(fileSystem.Bavail*uint64(fileSystem.Bsize)) >= byteCount
 }
 
 // requestedPackage is one of apt's requests. After a redirect or a failure, another one has the same OutputPath.
@@ -78,7 +83,7 @@ func (i *installation) recordRequest(d *download) (needsRequeue bool) {
 	defer i.mutex.Unlock()
 	if size := d.packageSize(); size > 0 {
 		i.packages = append(i.packages, requestedPackage{d.uri(), d.acquire.LookupValue("Filename"), size})
-		if len(i.packages) == 1 && d.usesMirrorList() {
+		if len(i.packages) == 1 && d.usesMirrorList() && d.marker == "" {
 			return true
 		}
 	}

@@ -142,6 +142,11 @@ func newAptDisableCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if hasRemoved, err := system.Lists().RemoveAhead(); err != nil {
+			return err
+		} else if hasRemoved {
+			fmt.Fprintln(command.OutOrStdout(), "deleted the package lists that were ahead of the mirror; run 'apt update'")
+		}
 		fmt.Fprintln(command.OutOrStdout(), "apt does not use pkgswarm")
 		return nil
 	}
@@ -150,10 +155,10 @@ func newAptDisableCommand() *cobra.Command {
 
 func newAptMethodCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:       "method http|https",
+		Use:       "method SCHEME",
 		Short:     "Speak apt's method protocol on standard input and output",
 		Hidden:    true,
-		ValidArgs: []string{"http", "https"},
+		ValidArgs: []string{"http", "https", "mirror", "mirror+file", "mirror+http", "mirror+https"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return aptmethod.Run(command.Context(), arguments[0], command.InOrStdin(), command.OutOrStdout())

@@ -8,8 +8,6 @@ With --stopped-peer, the peer stops between the update and the upgrade. With --h
 Expected: the upgrade succeeds. In the control, the container can read the state directory.
 """
 # variants: --stopped-peer --https --early-enable
-# expected-failure --early-enable: hello_3_amd64.deb 404
-# expected-failure --https: hello_3_amd64.deb 404
 
 from lib import IS_CONTROL
 

@@ -5,7 +5,6 @@ Trigger: apt updates through a healthy peer while its mirror lacks the newest pu
 as the package's prerm does, and `apt-get update && apt-get upgrade`.
 Expected: the upgrade installs the mirror's version. The control omits the update through the peer.
 """
-# expected-failure: hello_3_amd64.deb 404
 
 from lib import IS_CONTROL
 

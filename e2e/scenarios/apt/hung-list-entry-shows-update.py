@@ -5,7 +5,6 @@ Trigger: the first mirror of a remote list refuses connections. The other two ne
 The second hangs once it has accepted the password, and the third is ahead of the swarm.
 Expected: apt's candidate is the third mirror's version. In the control, auth.conf has mode 644.
 """
-# expected-failure: candidate: expected 2, actual 1
 
 from lib import IS_CONTROL
 

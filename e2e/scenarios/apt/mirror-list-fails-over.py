@@ -3,11 +3,14 @@
 
 Trigger: the method requeues each host's first package. The first mirror lacks the packages, and the second one
 redirects to a third host. The versions have characters that a URI encodes, and no mirror has the package `absent`.
-Expected: exit codes, errors, files and the mirrors' requests equal those of stock apt.
+Expected: exit codes, files and the mirrors' requests equal those of stock apt. So do the errors, except that they
+name the fallback's URI, which is at another entry.
 --control leaves out `pkgswarm apt enable`.
 """
 
 from lib import IS_CONTROL
+
+import re
 
 from lib.apt import Mirror
 from lib.client import RELEASES, run_check, start_site
@@ -42,7 +45,8 @@ def check_promise():
             for names in ("hello", "hello other", "absent hello"):
                 requests.clear()
                 result = machine.run_script(f"cd /tmp; rm -f *.deb; apt-get download {names}")
-                errors = [line for line in result.output.splitlines() if line.startswith("E:")]
+                errors = [re.sub(r"127[\d.]+[: ]\d+|\?pkgswarm-fallback", "", line)
+                          for line in result.output.splitlines() if line.startswith("E:")]
                 results.append((result.returncode, errors, sorted(path.name for path in machine.root.glob("tmp/*.deb")), sorted(requests)))
             return results
 

@@ -7,7 +7,6 @@ Trigger: a generation replaces tool 1 with tool 2, and the mirror has not synchr
 `nala install tool`.
 Expected: nala installs a version of tool, as it does without pkgswarm. In the control, the mirror has synchronized.
 """
-# expected-failure: with it nala exits [1-9]\d* after a 404
 
 from lib import IS_CONTROL
 

@@ -6,7 +6,6 @@ Stock apt needs 1.1 times. The mirror is current.
 Expected: `apt-get update` succeeds, and so does its repetition.
 --control leaves out `pkgswarm apt enable`.
 """
-# expected-failure: ENOSPC: True
 
 from lib import IS_CONTROL
 

@@ -7,8 +7,6 @@ a request with the password, or 20 s after the first. With --proxy, only apt's p
 Expected: all hosts transfer concurrently, as with stock apt. In the control, pkgswarm is not enabled.
 """
 # variants: --proxy
-# expected-failure: at most 1 of 6
-# expected-failure --proxy: at most 1 of 6
 
 from lib import IS_CONTROL
 

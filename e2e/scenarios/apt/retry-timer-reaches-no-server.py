@@ -6,7 +6,6 @@ InRelease but not the index. The second uses http, and answers the first request
 Expected: `apt-get update` succeeds, and no server receives a request for the method's retry timer.
 --control leaves out `pkgswarm apt enable`.
 """
-# intermittent-failure: timer requests at servers: [1-9]
 
 from lib import IS_CONTROL
 

@@ -5,7 +5,6 @@ Trigger: a machine has sources of two archives, each with its own swarm and peer
 `apt enable` runs for the first and then for the second.
 Expected: the second `apt enable` is refused, or each archive keeps its own gateway. The control omits the second.
 """
-# expected-failure: second enable exits 0; .*distribution-package: expected 1, actual None
 from lib import IS_CONTROL
 
 from lib.apt import AptRoot, SigningKey

@@ -8,7 +8,6 @@ With --download-limit, apt has a Dl-Limit.
 Expected: apt 2.6 exits 0 within 45 s on three machines. In the control, the other repository is on another host, which is down too.
 """
 # variants: --https --detached --slow-gpgv --download-limit
-# intermittent-failure --download-limit: pkgswarm: exit codes \[[0-9, ]*124
 
 from lib import IS_CONTROL
 

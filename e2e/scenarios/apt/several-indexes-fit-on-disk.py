@@ -8,7 +8,6 @@ Expected: `apt-get update` succeeds.
 --control leaves out `pkgswarm apt enable`.
 """
 # variants: --stopped-origin
-# intermittent-failure --stopped-origin: exit code 100
 
 from lib import IS_CONTROL
 

@@ -6,7 +6,6 @@ file types. The mirror lacks the newest publish, and the peer stops between "apt
 With --host-filter, the proxy instead allows only the mirror's host, as a Squid access list does.
 Expected: the upgrade succeeds. The control's proxy forwards every request.
 """
-# expected-failure --host-filter: hello_3_amd64.deb 404
 
 # variants: --host-filter
 

@@ -7,7 +7,6 @@ Expected: apt's mirror gets the request before the peer's timeout of 20 s. The c
 With --list, that mirror follows the lagging one in a mirror list.
 """
 # variants: --list
-# expected-failure --list: apt exited 0 after
 
 from lib import IS_CONTROL
 

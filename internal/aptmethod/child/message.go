@@ -4,6 +4,8 @@ package child
 import (
 	"bufio"
 	"io"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"unicode"
@@ -84,6 +86,30 @@ func (m Message) ReplaceHeader(name, value string) (result Message) {
 		return result
 	}
 	return result.WithHeader(name, value)
+}
+
+// LookupLines returns the lines of the header with name. Each further line of a header starts with a space.
+func (m Message) LookupLines(name string) []string {
+	_, value, _ := m.cutHeader(name)
+	return slices.DeleteFunc(strings.Split(value, "\n "), func(line string) bool { return line == "" })
+}
+
+// ReplaceLines is like ReplaceHeader for a header with several lines.
+func (m Message) ReplaceLines(name string, lines []string) Message {
+	before, _, after := m.cutHeader(name)
+	if len(lines) == 0 {
+		return before + after
+	}
+	return before + after + Message(name+": "+strings.Join(lines, "\n ")+"\n")
+}
+
+// cutHeader splits m around the header with name, and returns its value without the final newline.
+func (m Message) cutHeader(name string) (before Message, value string, after Message) {
+	indexes := regexp.MustCompile(`(?m)^` + name + `: ?(.*(?:\n .*)*)\n`).FindStringSubmatchIndex(string(m))
+	if indexes == nil {
+		return m, "", ""
+	}
+	return m[:indexes[0]], string(m[indexes[2]:indexes[3]]), m[indexes[1]:]
 }
 
 // IsResult reports whether m is a method's last message about a request.

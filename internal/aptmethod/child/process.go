@@ -13,9 +13,6 @@ import (
 	"pkgswarm/internal/aptconfig"
 )
 
-// MaxHostPoolCount limits the pools among which [Pool.SelectHostPool] distributes the hosts.
-const MaxHostPoolCount = 16
-
 // Process is one of apt's own methods, as a child process.
 type Process struct {
 	command *exec.Cmd
@@ -65,9 +62,6 @@ type Pool struct {
 	clients       map[string]*Client
 	processes     []Process
 	isInterrupted bool
-	// hostPools is empty or starts with this pool. hostPoolIndexes maps a host to an index of it.
-	hostPools       []*Pool
-	hostPoolIndexes map[string]int
 }
 
 // NewPool returns a pool whose processes get firstMessage. The exit of one of them calls onExit.
@@ -115,26 +109,6 @@ func (p *Pool) SelectClient(usesTLS bool) (*Client, error) {
 	return p.clients[scheme], nil
 }
 
-// SelectHostPool returns p for the first host, and a separate pool for each further one, because a stock method
-// answers in order. Those pools have not loaded credentials, and only p.stop ends them.
-func (p *Pool) SelectHostPool(host string, maxPoolCount int) *Pool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.hostPools == nil {
-		p.hostPools, p.hostPoolIndexes = []*Pool{p}, map[string]int{}
-	}
-	poolIndex, isAssigned := p.hostPoolIndexes[host]
-	if !isAssigned {
-		poolIndex = len(p.hostPoolIndexes) % maxPoolCount
-		p.hostPoolIndexes[host] = poolIndex
-	}
-	if poolIndex == len(p.hostPools) {
-		p.hostPools = append(p.hostPools,
-			&Pool{configuration: p.configuration, firstMessage: p.firstMessage, onExit: p.onExit})
-	}
-	return p.hostPools[poolIndex]
-}
-
 // InterruptProcesses is like stop, but does not wait, and makes SelectClient fail.
 func (p *Pool) InterruptProcesses() {
 	p.mutex.Lock()
@@ -152,10 +126,5 @@ func (p *Pool) Stop() {
 	defer p.mutex.Unlock()
 	for _, process := range p.processes {
 		process.Stop()
-	}
-	for _, hostPool := range p.hostPools {
-		if hostPool != p {
-			hostPool.Stop()
-		}
 	}
 }

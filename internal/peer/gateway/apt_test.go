@@ -66,7 +66,10 @@ func newAptFixture(t *testing.T) *aptFixture {
 		}),
 	)
 	mirror := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		f.mirrorRequestCount.Add(1)
+		// The method always compares the release file with the mirror's.
+		if !strings.HasSuffix(request.URL.Path, "/InRelease") {
+			f.mirrorRequestCount.Add(1)
+		}
 		http.FileServer(http.Dir(directory)).ServeHTTP(writer, request)
 	}))
 	t.Cleanup(mirror.Close)

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"golang.org/x/sync/errgroup"
@@ -105,6 +106,11 @@ func (w *Writer) writeIndexes(generation int) error {
 		if err := w.replaceFile(file.path, bytes.NewReader(file.content), int64(len(file.content))); err != nil {
 			return err
 		}
+	}
+	// A mirror answers apt's conditional request by this time, and two generations can share a second of real time.
+	modTime := archiveEpoch.Add(time.Duration(generation) * time.Minute)
+	if err := os.Chtimes(filepath.Join(w.directory, InReleasePath), modTime, modTime); err != nil {
+		return err
 	}
 	w.byHashPaths = append(w.byHashPaths, release.Packages.FormatByHashPath(),
 		release.CompressedPackages.FormatByHashPath())
