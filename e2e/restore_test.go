@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
 )
@@ -20,20 +21,6 @@ func (s *swarm) backUpNode(node *testbed.Node) (restoreNode func()) {
 	s.requireNoError(testbed.NewCommand(s.ctx, "cp", "-a", node.StateDirectory, backupDirectory).Run())
 	s.requireNoError(node.Start(s.ctx))
 	return func() { s.replaceDisk(node, backupDirectory) }
-}
-
-// snapshotOrigin is backUpNode for the origin, but its restore leaves the file of the signing key in place.
-func (s *swarm) snapshotOrigin() (restoreOrigin func()) {
-	const copyScript = `mkdir -p "$2"; find "$2" -mindepth 1 ! -name signing.key -delete; cp -a "$1"/* "$2"`
-	directory, backupDirectory := s.Origin.StateDirectory, filepath.Join(s.t.TempDir(), "backup")
-	s.requireNoError(s.Origin.Stop())
-	s.requireNoError(testbed.NewCommand(s.ctx, "sh", "-ec", copyScript, "sh", directory, backupDirectory).Run())
-	s.requireNoError(os.Remove(filepath.Join(backupDirectory, "signing.key")))
-	s.requireNoError(s.Origin.Start(s.ctx))
-	return func() {
-		s.Origin.Kill()
-		s.requireNoError(testbed.NewCommand(s.ctx, "sh", "-ec", copyScript, "sh", backupDirectory, directory).Run())
-	}
 }
 
 func (s *swarm) removeMetadata(directory string) {
@@ -154,10 +141,25 @@ func TestRestoredOriginAndTrackerReuseNoNumberThatAnotherNodeHas(t *testing.T) {
 	}
 }
 
+// signWithGeneration returns encodedState with another generation in its head, signed with the origin's key.
+func (s *swarm) signWithGeneration(encodedState string, generation uint64) string {
+	s.t.Helper()
+	description, err := index.LoadSwarm(s.SwarmPath)
+	s.requireNoError(err)
+	key, err := index.LoadKey(filepath.Join(s.Origin.StateDirectory, "signing.key"))
+	s.requireNoError(err)
+	state, err := description.VerifyState([]byte(encodedState))
+	s.requireNoError(err)
+	head := state.Head.Head
+	head.Generation = generation
+	state, err = description.SignState(key, state.Certificate, state.Roster.Roster, &head)
+	s.requireNoError(err)
+	return string(state.Encode())
+}
+
 func TestSecondHeadOfOneGenerationRaisesAnAlertThatANewEpochEnds(t *testing.T) {
 	s := startSwarm(t, testbed.Config{MirrorCount: 1})
-	// Only a snapshot from before the first publish repeats a generation. Unlike a copy, it keeps the key's inode.
-	restoreOrigin, restoreTracker := s.snapshotOrigin(), s.backUpNode(s.Trackers[0])
+	restoreOrigin, restoreTracker := s.backUpNode(s.Origin), s.backUpNode(s.Trackers[0])
 	s.publishTree(map[string]string{"first": "1", "second": "lost"})
 	peer := s.startPeer()
 	s.requireNoError(peer.WaitForGeneration(s.ctx, s.ComputeGeneration(1)))
@@ -172,14 +174,18 @@ func TestSecondHeadOfOneGenerationRaisesAnAlertThatANewEpochEnds(t *testing.T) {
 	s.removeMetadata(s.Mirrors[0].Directory)
 	s.startOriginAndTrackers()
 	s.publishTree(map[string]string{"first": "1", "second": "fork"})
+	generation := s.fetchStatus(s.Origin).Generation
 	s.requireNoError(s.Origin.Stop())
+	// Only servers whose clocks were reverted too would repeat a generation themselves.
+	lostState = s.signWithGeneration(lostState, generation)
 	s.writeFile(statePath, lostState)
+	s.writeFile(filepath.Join(peer.StateDirectory, "state"), lostState)
 	s.requireNoError(s.Origin.Start(s.ctx))
-	s.waitForStatusField(s.Origin, "conflicting_generation", s.ComputeGeneration(1))
+	s.waitForStatusField(s.Origin, "conflicting_generation", generation)
 	_, err := s.Publish(s.ctx)
 	s.requireSubstring(fmt.Sprint(err), "rotate-key --stolen")
 	s.requireNoError(peer.Start(s.ctx))
-	s.waitForStatusField(s.Trackers[0], "conflicting_generation", s.ComputeGeneration(1))
+	s.waitForStatusField(s.Trackers[0], "conflicting_generation", generation)
 
 	s.requireNoError(s.Origin.Stop())
 	s.runCommand(s.Origin, "rotate-key", "--stolen", "--root-key", filepath.Join(s.Origin.StateDirectory, "root.key"))

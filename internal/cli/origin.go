@@ -160,6 +160,8 @@ func newRotateKeyCommand() *cobra.Command {
 			"take only withdrawals from later rosters, and keep only the retired paths that this origin published")
 	flags.BoolVar(&config.Stolen, "stolen", false,
 		"continue above every generation and piece number that the previous key can sign; publish afterwards")
+	flags.BoolVar(&config.AcceptRoster, "accept-roster", false,
+		"with --stolen, keep the changes of servers, rollout and withdrawals that were not made at this origin")
 	requireFlags(command, "root-key")
 	return command
 }

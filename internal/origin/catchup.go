@@ -99,7 +99,7 @@ func (p *publication) catchUp(ctx context.Context) error {
 // checkConflict returns an error if the signing key has signed two heads that contradict each other.
 func (o *origin) checkConflict() error {
 	if generation := o.states.ConflictingGeneration(); generation != 0 {
-		return fmt.Errorf("%w, %d: %s", index.ErrConflictingHead, generation, index.ForkRemedy)
+		return o.requireNewEpoch(fmt.Errorf("%w, %d", index.ErrConflictingHead, generation))
 	}
 	return nil
 }
@@ -110,8 +110,9 @@ func (p *publication) checkNumbersUnused() error {
 	archived := p.archiveState.Version().Generation
 	current := p.states.State()
 	if archived > current.Version().Generation && archived >= current.Certificate.Epoch.FirstGeneration() {
-		return fmt.Errorf("%s has generation %d of an earlier signing key, but the trackers have only %d: %s",
-			index.StatePath, archived, current.Version().Generation, index.ForkRemedy)
+		return p.requireNewEpoch(fmt.Errorf(
+			"%s has generation %d of an earlier signing key, but the trackers have only %d",
+			index.StatePath, archived, current.Version().Generation))
 	}
 	return p.checkConflict()
 }

@@ -19,7 +19,10 @@ import (
 // GenerationsMethod is the control method that returns a [GenerationList].
 const GenerationsMethod = "generations"
 
-const holderQueryTimeout = 2 * time.Second
+const (
+	generationQueryTimeout = 5 * time.Second
+	holderQueryTimeout     = 2 * time.Second
+)
 
 // GenerationList holds the recent generations and those that connected peers show, newest first.
 type GenerationList struct {
@@ -46,7 +49,7 @@ func (o *origin) listGenerations(ctx context.Context, _ control.Empty, _ control
 	if err != nil {
 		return GenerationList{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, publicStateTimeout)
+	ctx, cancel := context.WithTimeout(ctx, generationQueryTimeout)
 	defer cancel()
 	var list GenerationList
 	var mutex sync.Mutex

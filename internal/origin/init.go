@@ -11,6 +11,7 @@ import (
 
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/rotation"
 	"pkgswarm/internal/quorum"
 )
 
@@ -28,8 +29,6 @@ const (
 	// incompleteSwarmFileName is the name of the swarm file until Init has written every other file.
 	incompleteSwarmFileName = SwarmFileName + ".incomplete"
 )
-
-const initialCertificateSerial = 1
 
 // InitConfig describes a new swarm.
 type InitConfig struct {
@@ -119,7 +118,7 @@ func Init(config InitConfig) (*index.Swarm, error) {
 			return nil, err
 		}
 	}
-	template := index.KeyCertificate{Serial: initialCertificateSerial}
+	template := index.KeyCertificate{Serial: rotation.InitialSerial}
 	if _, err := installSigningKey(directory, swarm, rootKey, template, roster); err != nil {
 		return nil, err
 	}

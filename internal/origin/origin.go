@@ -25,6 +25,7 @@ import (
 	"pkgswarm/internal/origin/deltabuild"
 	"pkgswarm/internal/origin/dirscan"
 	"pkgswarm/internal/origin/mirrormetadata"
+	"pkgswarm/internal/origin/rostersigner"
 	"pkgswarm/internal/quorum"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/storage/store"
@@ -67,16 +68,17 @@ type Config struct {
 type origin struct {
 	Config
 	*stateDirectory
-	key      ed25519.PrivateKey
-	catalog  *catalog.Catalog
-	store    *store.Store
-	proposer *quorum.Proposer
-	mirrors  *mirror.Pool
-	exchange *exchange.Exchange
-	server   *contentserver.Server
-	log      *publishLog
-	deltas   *deltabuild.Builder
-	exporter *mirrormetadata.Exporter
+	key          ed25519.PrivateKey
+	catalog      *catalog.Catalog
+	store        *store.Store
+	proposer     *quorum.Proposer
+	mirrors      *mirror.Pool
+	exchange     *exchange.Exchange
+	server       *contentserver.Server
+	log          *publishLog
+	deltas       *deltabuild.Builder
+	exporter     *mirrormetadata.Exporter
+	rosterSigner rostersigner.Signer
 	// listenHost is the IP address of the HTTP listener.
 	listenHost string
 
@@ -201,6 +203,9 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 		return err
 	}
 	defer o.proposer.Close()
+	o.rosterSigner = rostersigner.Signer{
+		Swarm: o.swarm, Key: o.key, StartTime: time.Now(), Countersign: o.proposer.CountersignRoster,
+	}
 	return o.runServices(ctx, listener)
 }
 

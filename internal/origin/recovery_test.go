@@ -75,7 +75,8 @@ func TestFirstSwarmFileVerifiesAfterTwoRebuildsFromTheRootKey(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	for _, seed := range []string{"y", "z"} {
 		s.testOrigin = s.copyOrigin(SwarmFileName)
-		config := RotateConfig{StateDirectory: s.config.StateDirectory, OriginURL: "http://" + s.config.Listen}
+		config := RotateConfig{StateDirectory: s.config.StateDirectory}
+		config.OriginURL = "http://" + s.config.Listen
 		config.RootKeyPath = filepath.Join(revoked.config.StateDirectory, SigningKeyFileName)
 		_, err := RotateKey(t.Context(), config)
 		requireErrorText(t, err, "root key")

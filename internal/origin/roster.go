@@ -3,7 +3,6 @@ package origin
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"reflect"
@@ -12,6 +11,7 @@ import (
 
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/rostersigner"
 	"pkgswarm/internal/quorum"
 )
 
@@ -88,7 +88,10 @@ func (o *origin) applyRosterChange(ctx context.Context, change RosterChange) (Ro
 	result.Paths = o.lookupPaths(slices.Concat(result.Withdrawn, result.Restored))
 	// editRoster has read a majority for a change of the voters, possibly with voters that are catching up.
 	isConfirmed := exchange.HasMajority || !slices.Equal(listVoterKeys(o.states.Roster()), listVoterKeys(result.Roster))
-	err = o.releaseRoster(ctx, &result, isConfirmed, exchangeErr == nil)
+	previous := o.states.Roster()
+	if err = o.releaseRoster(ctx, &result, isConfirmed, exchangeErr == nil); err == nil {
+		o.advanceOwnState(previous)
+	}
 	return result, err
 }
 
@@ -116,9 +119,9 @@ func (o *origin) editRoster(ctx context.Context, change RosterChange) (result Ro
 	}
 	result.Roster.RecordChanges(current, time.Now(), listAssignedSettings(change, result)...)
 	if current.Validate() != nil {
-		dropExcessReasons(&result.Roster)
+		rostersigner.DropExcessReasons(&result.Roster)
 	}
-	if err := validateRoster(result.Roster, len(current.Withdrawn)); err != nil {
+	if err := rostersigner.ValidateRoster(result.Roster, len(current.Withdrawn)); err != nil {
 		return result, err
 	}
 	if slices.Equal(listVoterKeys(current), listVoterKeys(result.Roster)) {
@@ -225,31 +228,6 @@ func applyWithdrawalChanges(result *RosterResult, change RosterChange) error {
 		roster.SetWithdrawal(contentHash, cmp.Or(change.Reason, roster.WithdrawalReasons[contentHash]))
 	}
 	return nil
-}
-
-// dropExcessReasons removes the reasons of the earliest withdrawals until a merged roster is no longer full.
-func dropExcessReasons(roster *index.Roster) {
-	const batchSize = 32
-	for batch := range slices.Chunk(roster.Withdrawn, batchSize) {
-		if !errors.Is(roster.Validate(), index.ErrRosterFull) {
-			return
-		}
-		for _, contentHash := range batch {
-			delete(roster.WithdrawalReasons, contentHash)
-		}
-	}
-}
-
-// validateRoster accepts more than [index.MaxWithdrawnCount] withdrawals only up to previousCount, which a merge left.
-func validateRoster(roster index.Roster, previousCount int) error {
-	err := roster.Validate()
-	if count := len(roster.Withdrawn); count > max(index.MaxWithdrawnCount, previousCount) {
-		err = fmt.Errorf("%w: %d withdrawals exceed the limit %d", index.ErrRosterFull, count, index.MaxWithdrawnCount)
-	}
-	if errors.Is(err, index.ErrRosterFull) {
-		return fmt.Errorf("%w; end old withdrawals with 'pkgswarm withdraw --expire'", err)
-	}
-	return err
 }
 
 // FindTracker returns the index in roster.Trackers of the tracker at address.

@@ -4,37 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/rostersigner"
 )
 
-const (
-	// A roster's sequence is its term times sequencesPerTerm, plus the Unix time in units of sequenceTimeUnit.
-	sequencesPerTerm = 1_000_000_000_000
-	sequenceTimeUnit = 10 * time.Millisecond
-	// maxSequenceStep bounds the random step that replaces a clock which is behind.
-	maxSequenceStep = 1000
-	// rosterPollInterval is how often the origin asks the trackers for rosters that it has missed.
-	rosterPollInterval = 5 * time.Second
-)
-
-// computeRosterSequence returns a sequence above current that no restored or second origin repeats.
-// Only a roster that a majority confirmed as the newest starts a term. An edit of any other roster
-// therefore ranks below every confirmed change that the origin has missed.
-func computeRosterSequence(current uint64, isConfirmed bool, now time.Time) uint64 {
-	term := current / sequencesPerTerm
-	if isConfirmed {
-		term++
-	}
-	clock := uint64(max(now.UnixMilli(), 0)/sequenceTimeUnit.Milliseconds()) % sequencesPerTerm
-	if sequence := term*sequencesPerTerm + clock; sequence > current {
-		return sequence
-	}
-	return current + 1 + rand.Uint64N(maxSequenceStep)
-}
+// rosterPollInterval is how often the origin asks the trackers for rosters that it has missed.
+const rosterPollInterval = 5 * time.Second
 
 // releaseRoster signs result.Roster with a new sequence, sends it to the trackers, and
 // completes result. isConfirmed states that the roster is derived from the newest one of a tracker
@@ -42,11 +20,11 @@ func computeRosterSequence(current uint64, isConfirmed bool, now time.Time) uint
 func (o *origin) releaseRoster(ctx context.Context, result *RosterResult, isConfirmed, hasTracker bool) error {
 	previous := o.states.State()
 	result.Roster.EncryptedArchivePath = ""
-	result.Roster.Sequence = computeRosterSequence(result.Roster.Sequence, isConfirmed, time.Now())
-	signed, err := o.swarm.SignState(o.key, previous.Certificate, result.Roster, nil)
+	signed, err := o.rosterSigner.SignRoster(ctx, previous.Certificate, result.Roster, isConfirmed)
 	if err != nil {
 		return err
 	}
+	result.Roster = signed.Roster.Roster
 	if !hasTracker {
 		// Only this disk can make the change durable.
 		if err := o.states.Save(signed); err != nil {
@@ -94,6 +72,11 @@ func (o *origin) runRosterLoop(ctx context.Context) {
 		if err := o.signMergedRoster(ctx, exchange.HasMajority, exchangeErr == nil); err != nil {
 			o.Logger.Error("merged roster not released", "error", err)
 		}
+		if exchange.HasMajority {
+			if err := o.addMissingCountersignatures(ctx); err != nil {
+				o.Logger.Error("countersigned roster not released", "error", err)
+			}
+		}
 		if version := o.states.StateVersion(); exchange.HasMajority && version != checkedVersion &&
 			version.Generation == o.catalog.Generation() && o.statistics.isSynchronized.Load() {
 			checkedVersion = version
@@ -117,12 +100,25 @@ func (o *origin) signMergedRoster(ctx context.Context, isConfirmed, hasTracker b
 		return nil
 	}
 	merged := o.states.Roster().Clone()
-	dropExcessReasons(&merged)
-	if err := validateRoster(merged, len(merged.Withdrawn)); err != nil {
+	rostersigner.DropExcessReasons(&merged)
+	if err := rostersigner.ValidateRoster(merged, len(merged.Withdrawn)); err != nil {
 		return err
 	}
 	o.Logger.Warn("merging two rosters that were signed independently; check 'pkgswarm roster show'")
 	return o.releaseRoster(ctx, &RosterResult{Roster: merged}, isConfirmed, hasTracker)
+}
+
+// addMissingCountersignatures signs the roster again if the voters now countersign withdrawals that were made without
+// a majority, or before their upgrade. A tracker majority has just answered.
+func (o *origin) addMissingCountersignatures(ctx context.Context) error {
+	o.rosterMutex.Lock()
+	defer o.rosterMutex.Unlock()
+	roster := o.states.Roster().Clone()
+	if len(o.states.EncodeUnmerged()) > 0 || o.swarm.IsCountersigned(roster) || o.checkSigningKey() != nil ||
+		!o.proposer.CountersignRoster(ctx, &roster) {
+		return nil
+	}
+	return o.releaseRoster(ctx, &RosterResult{Roster: roster}, true, true)
 }
 
 // withdrawRemainingDeltas withdraws the deltas that the catalog lacked when their target was withdrawn.

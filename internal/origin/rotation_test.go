@@ -12,6 +12,7 @@ import (
 
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/rotation"
 	"pkgswarm/internal/testing/testcheck"
 	"pkgswarm/internal/tracker"
 )
@@ -33,8 +34,8 @@ func TestOfflineRotationFromABackupKeepsLaterChangesButOnlyWithdrawalsAfterAThef
 
 			s.testOrigin = backup
 			_, err = RotateKey(t.Context(), RotateConfig{
-				StateDirectory: s.config.StateDirectory, RootKeyPath: rootKeyPath, Offline: true,
-				Stolen: variant.isStolen,
+				StateDirectory: s.config.StateDirectory, RootKeyPath: rootKeyPath,
+				Options: rotation.Options{Offline: true, Stolen: variant.isStolen},
 			})
 			testcheck.RequireNoError(t, err)
 			s.config.DiscardMissedWithdrawals = variant.discards
@@ -66,25 +67,25 @@ func (s *testSwarm) waitUntilTrackersHaveState() {
 }
 
 // rotateKey stops the origin and rotates the key in its state directory.
-func (s *testSwarm) rotateKey(config RotateConfig) {
+func (s *testSwarm) rotateKey(options rotation.Options) {
 	s.Helper()
 	if s.stop != nil {
 		s.stop()
 	}
-	config.StateDirectory = s.config.StateDirectory
+	config := RotateConfig{StateDirectory: s.config.StateDirectory, Options: options}
 	config.RootKeyPath = filepath.Join(config.StateDirectory, RootKeyFileName)
 	_, err := RotateKey(s.Context(), config)
 	testcheck.RequireNoError(s, err)
 }
 
 // repeatRefusedRotation requires that the origin refuses a rotation with reason, and starts after its repetition.
-func (s *testSwarm) repeatRefusedRotation(config RotateConfig, reason string) {
+func (s *testSwarm) repeatRefusedRotation(options rotation.Options, reason string) {
 	s.Helper()
-	s.rotateKey(config)
+	s.rotateKey(options)
 	originConfig := s.config
 	originConfig.Logger = slog.New(slog.DiscardHandler)
 	requireErrorText(s, Run(s.Context(), originConfig), reason, "repeat the same")
-	s.rotateKey(config)
+	s.rotateKey(options)
 	s.startOrigin()
 }
 
@@ -98,14 +99,14 @@ func TestRotationThatMissedAnEpochSucceedsWhenItIsRepeated(t *testing.T) {
 			s := startSwarm(t)
 			s.publishFiles(map[string]string{"a": "x"})
 			backup := s.copyOrigin(rotationFileNames)
-			s.rotateKey(RotateConfig{Stolen: true})
-			s.rotateKey(RotateConfig{Stolen: true})
+			s.rotateKey(rotation.Options{Stolen: true})
+			s.rotateKey(rotation.Options{Offline: true, Stolen: true})
 			s.startOrigin()
 			previous := s.publishFiles(map[string]string{"a": "y"})
 			s.stop()
 
 			s.testOrigin = backup
-			s.repeatRefusedRotation(RotateConfig{Offline: true, Stolen: isStolen}, "outdated state")
+			s.repeatRefusedRotation(rotation.Options{Offline: true, Stolen: isStolen}, "outdated state")
 			next := s.publishFiles(map[string]string{"a": "z"})
 			startsEpoch := index.ComputeEpoch(next.Generation) > index.ComputeEpoch(previous.Generation)
 			if next.Generation <= previous.Generation || startsEpoch != isStolen {
@@ -135,7 +136,7 @@ func TestRecoveryFromATheftTakesReplacedVotersOnlyWhenItIsRepeated(t *testing.T)
 	s.stop()
 
 	s.testOrigin = backup
-	s.repeatRefusedRotation(RotateConfig{Offline: true, Stolen: true}, "replaced them")
+	s.repeatRefusedRotation(rotation.Options{Offline: true, Stolen: true}, "replaced them")
 	s.publishFiles(map[string]string{"a": "y"})
 }
 
@@ -150,7 +151,7 @@ func TestPendingRotationServesFilesButNoStateUntilARestartedVoterAnswers(t *test
 			control.Empty{}, nil)
 		return err == nil && status.AcceptedGeneration > 0
 	})
-	s.rotateKey(RotateConfig{})
+	s.rotateKey(rotation.Options{})
 	s.stopTrackers[0]()
 	s.stopTrackers[1]()
 	s.startOrigin()
@@ -195,7 +196,8 @@ func TestRotationsFromOneBackupHaveAscendingSerials(t *testing.T) {
 	for range 3 {
 		testcheck.RequireNoError(t, os.Remove(filepath.Join(directory, stateFileName)))
 		state, err := RotateKey(t.Context(), RotateConfig{
-			StateDirectory: directory, RootKeyPath: filepath.Join(directory, RootKeyFileName), Offline: true,
+			StateDirectory: directory, RootKeyPath: filepath.Join(directory, RootKeyFileName),
+			Options: rotation.Options{Offline: true},
 		})
 		testcheck.RequireNoError(t, err)
 		if state.Certificate.Serial <= previousSerial {

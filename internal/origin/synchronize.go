@@ -11,6 +11,7 @@ import (
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/rotation"
 	"pkgswarm/internal/quorum"
 	"pkgswarm/internal/storage/store"
 )
@@ -29,7 +30,7 @@ func (o *origin) loadState(ctx context.Context) error {
 	if err := o.waitForCertificate(ctx); err != nil {
 		return err
 	}
-	if err := o.attemptRelease(ctx); !errors.Is(err, errRotationPending) {
+	if err := o.attemptRelease(ctx); !errors.Is(err, rotation.ErrPending) {
 		return err
 	}
 	return nil
@@ -219,7 +220,7 @@ func (o *origin) recoverIndex(ctx context.Context, recovery quorum.Recovery) err
 		err = incoming.Commit()
 	}
 	if errors.Is(err, store.ErrMissing) && !recovery.IsReplicated || errors.Is(err, quorum.ErrObjectLost) {
-		err = fmt.Errorf("%w; if no mirror or peer that has it will return, %s", err, index.ForkRemedy)
+		err = o.requireNewEpoch(fmt.Errorf("%w; if no mirror or peer that has it will return", err))
 	}
 	if err != nil {
 		return fmt.Errorf("recover the index of generation %d: %w", head.Generation, err)

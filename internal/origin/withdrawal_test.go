@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/rostersigner"
 	"pkgswarm/internal/testing/testcheck"
 )
 
@@ -144,7 +145,7 @@ func TestMergeThatOverfillsTheRosterKeepsEveryWithdrawal(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	for originIndex := range byte(2) {
 		roster := base.Clone()
-		roster.Sequence = computeRosterSequence(base.Sequence, false, time.Now()) + uint64(originIndex)
+		roster.Sequence = rostersigner.ComputeSequence(base.Sequence, false, time.Now()) + uint64(originIndex)
 		for hashIndex := range countPerOrigin {
 			contentHash := index.Hash{originIndex, byte(hashIndex)}
 			roster.SetWithdrawal(contentHash, contentHash.String()+strings.Repeat("r", 136))
@@ -165,21 +166,6 @@ func TestMergeThatOverfillsTheRosterKeepsEveryWithdrawal(t *testing.T) {
 		state, err := s.swarm.VerifyState(encoded)
 		return err == nil && len(state.Roster.Withdrawn) == sharedCount+2*countPerOrigin
 	})
-}
-
-func TestUnconfirmedRosterRanksBelowEveryConfirmedChangeThatItMissed(t *testing.T) {
-	now := time.Now()
-	for _, current := range []uint64{1, uint64(now.Unix()), computeRosterSequence(1, true, now.Add(-time.Hour))} {
-		confirmed := computeRosterSequence(current, true, now)
-		first := computeRosterSequence(current, false, now.Add(time.Hour))
-		second := computeRosterSequence(current, false, now.Add(time.Hour+time.Second))
-		if current >= first || first >= second || second >= confirmed {
-			t.Errorf("expected ascending sequences, actual %d, %d, %d, %d", current, first, second, confirmed)
-		}
-		if next := computeRosterSequence(current, false, time.Time{}); next <= current {
-			t.Errorf("with a clock that is behind: expected a sequence above %d, actual %d", current, next)
-		}
-	}
 }
 
 func TestArchiveGetsTheRemovalOfTheLastMirror(t *testing.T) {

@@ -19,8 +19,8 @@ func (p *peer) findGenerationOfLostEpoch() uint64 {
 // checkEpoch returns an error if no server can confirm the peer's generation, unless the peer is on hold.
 func (p *peer) checkEpoch() error {
 	if generation := p.findGenerationOfLostEpoch(); generation != 0 && !p.isOnHold() {
-		return fmt.Errorf("generation %d is beyond the epoch of the swarm's signing key: %s",
-			generation, index.ForkRemedy)
+		return fmt.Errorf("generation %d is beyond the epoch of the swarm's signing key: the publisher must run "+
+			"'pkgswarm rotate-key --offline --stolen' and publish", generation)
 	}
 	return nil
 }

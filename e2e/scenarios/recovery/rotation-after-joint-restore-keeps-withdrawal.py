@@ -12,7 +12,6 @@ Expected: after the next publish, the origin and the peer refuse the file.
 The control restores the same backups without a rotation.
 """
 # variants: --archive --outage --keys-only --stopped-peer
-# expected-failure --stopped-peer: the origin has 0 withdrawals
 from lib import IS_CONTROL
 import signal
 import sys

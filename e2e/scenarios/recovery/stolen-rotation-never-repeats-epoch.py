@@ -4,10 +4,10 @@
 Trigger: the origin and the trackers are restored from backups that precede an earlier "rotate-key --stolen",
 and the operator follows that advice. A peer that has the newest head is stopped during the restore.
 Expected: the next publish has new generation and piece numbers, and the peer advances to it.
-With --twice, two rotations of the same day precede the restore. The control's earlier rotations are made without --stolen.
+With --twice, two rotations of the same day precede the restore; with --published-twice, a publish follows each.
+The control's earlier rotations are made without --stolen.
 """
-# variants: --twice
-# expected-failure --twice: the earlier peer answers 503
+# variants: --twice --published-twice
 from lib import IS_CONTROL
 import sys
 from lib.operations import is_reached, run_scenario
@@ -24,7 +24,11 @@ def check_promise(swarm):
     backups = [server.create_backup(f"{server.name}-backup") for server in servers]
     for tracker in swarm.trackers:
         tracker.start_process()
-    for _ in range(2 if "--twice" in sys.argv else 1):
+    for rotation_index in range(2 if any("twice" in argument for argument in sys.argv[1:]) else 1):
+        if rotation_index and "--published-twice" in sys.argv:
+            swarm.origin.start_process()
+            swarm.publish_archive(BASE + [("between", "1", 5000)])
+            swarm.origin.stop_process()
         swarm.rotate_key(*([] if IS_CONTROL else ["--stolen"])).check_returncode()
     swarm.origin.start_process()
     first_generation = swarm.publish_archive(BASE + [("first", "1", 5000)])
@@ -51,7 +55,7 @@ def check_promise(swarm):
     release = (swarm.archive_directory / "dists/stable/Release").read_bytes()
     is_current = is_reached(lambda: peer.fetch_file("dists/stable/Release")[1] == release, 10)
     alerts = [daemon.get_status()["conflicting_generation"] for daemon in [*servers, peer, new_peer]]
-    return not reused and is_current, (
+    return not reused and is_current and second_generation > first_generation, (
         f"generations {first_generation} and {second_generation}; piece numbers with two contents: {reused}; the earlier peer "
         f"answers {peer.fetch_file('dists/stable/Release')[0]} with the {'new' if is_current else 'old'} Release; "
         f"conflicting_generation: {alerts}")

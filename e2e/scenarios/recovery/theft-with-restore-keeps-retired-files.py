@@ -5,16 +5,19 @@ Trigger: the origin publishes three generations, is restored from a backup of it
 and runs 'rotate-key --offline --stolen' and a publish. With --key-backup, the backup has only the three documented files.
 With --lost-archive, the archive's .pkgswarm/ is lost too.
 Expected: the origin and a new peer serve the packages of all three generations, and a running replica still exports them.
+With --lost-archive nothing distinguishes generation 3 from a thief's, so exactly its package ends, unless the operator
+vouches for it: --lost-archive-trusted omits --offline.
 The control keeps the origin's disk, and restores only `state`, as the recovery requires.
 """
-# variants: --key-backup --lost-archive
-# expected-failure --lost-archive: for the genuine packages of three generations, the origin and a new peer answer .*404
+# variants: --key-backup --lost-archive --lost-archive-trusted
 from lib import IS_CONTROL
 import shutil
 import sys
 from lib.operations import BACKUP_FILE_NAMES, run_scenario
 
 PATHS = [f"pool/hello_{version}_all.deb" for version in "123"]
+LOSES_ARCHIVE = any("--lost-archive" in argument for argument in sys.argv) and not IS_CONTROL
+IS_TRUSTED = "--lost-archive-trusted" in sys.argv
 
 
 def check_promise(swarm):
@@ -31,14 +34,15 @@ def check_promise(swarm):
         shutil.copy(backup_directory / "state", origin.state_directory)
     else:
         origin.restore_backup(backup_directory)
-        if "--lost-archive" in sys.argv:
+        if LOSES_ARCHIVE:
             shutil.rmtree(swarm.archive_directory / ".pkgswarm")
-    swarm.rotate_key("--offline", "--stolen").check_returncode()
+    swarm.rotate_key("--stolen", *([] if IS_TRUSTED else ["--offline"])).check_returncode()
     origin.start_process()
     replica.wait_for_status("exported_generation", swarm.publish_archive([("hello", "4", 5000)]), 60)
     statuses = [[node.fetch_file(path)[0] for path in PATHS] for node in (origin, swarm.start_peer())]
     exported = [(replica.export_directory / path).exists() for path in PATHS]
-    return statuses == [[200] * 3] * 2 and all(exported), (
+    expected = [200, 200, 404 if LOSES_ARCHIVE and not IS_TRUSTED else 200]
+    return statuses == [expected] * 2 and exported == [status == 200 for status in expected], (
         f"for the genuine packages of three generations, the origin and a new peer answer {statuses}; exported: {exported}")
 
 

@@ -37,9 +37,12 @@ func TestKeySignsHeadsOnlyUpToItsEpoch(t *testing.T) {
 
 func TestWrongClockNeitherLowersNorExhaustsTheEpoch(t *testing.T) {
 	const known = Epoch(5)
-	for year, expected := range map[int]Epoch{1: known + 1, 1970: known + 1, 2027: 365, 1_000_000: maxEpoch / 2} {
+	for year, expected := range map[int]Epoch{1: known + 1, 1970: known + 1, 2027: 365, 1_000_000: maxClockEpoch} {
 		if actual := known.ComputeNext(time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC)); actual != expected {
 			t.Errorf("year %d: expected epoch %d, actual %d", year, expected, actual)
 		}
+	}
+	if limit := Epoch(maxClockEpoch + 1006 + 1).FirstPieceNumber(); limit >= 1<<53 {
+		t.Errorf("expected piece numbers below 2^53, actual %d", limit)
 	}
 }

@@ -1,4 +1,4 @@
-package origin
+package rotation
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/quorum"
 	"pkgswarm/internal/transfer/mirror"
 )
@@ -21,9 +22,9 @@ const (
 	remainingTrackersTimeout = time.Second
 )
 
-// publicState is what the trackers and mirrors hold, independently of the state directory.
-type publicState struct {
-	states *index.StateHolder
+// PublicState is what the trackers, mirrors and replicas hold, independently of the state directory.
+type PublicState struct {
+	States *index.StateHolder
 	// mutex guards the fields below during the query.
 	mutex     sync.Mutex
 	hasAnswer bool
@@ -34,27 +35,29 @@ type publicState struct {
 	acceptedStates map[index.PublicKey]*index.SignedState
 }
 
-// fetchPublicState asks the servers of the directory's roster, and of each newer one that it finds. It sends no state.
-func (d *stateDirectory) fetchPublicState(ctx context.Context, logger *slog.Logger) *publicState {
-	swarm := *d.swarm
-	swarm.Roster = d.states.Roster()
-	public := &publicState{
-		states: index.NewStateHolder(&swarm), acceptedStates: map[index.PublicKey]*index.SignedState{},
+// FetchPublicState asks the servers of swarm.Roster, and of each newer roster that it finds. It sends no state.
+func FetchPublicState(
+	ctx context.Context, swarm index.Swarm, identity *transport.Identity, logger *slog.Logger,
+) *PublicState {
+	public := &PublicState{
+		States: index.NewStateHolder(&swarm), acceptedStates: map[index.PublicKey]*index.SignedState{},
 	}
 	for range maxPublicStateRounds {
-		asked := public.states.Roster()
-		d.queryServers(ctx, public, asked, logger)
-		newest := public.states.Roster()
-		if slices.Equal(asked.Trackers, newest.Trackers) && slices.Equal(asked.Mirrors, newest.Mirrors) {
+		asked := public.States.Roster()
+		queryServers(ctx, public, &swarm, identity, logger)
+		newest := public.States.Roster()
+		if slices.Equal(asked.Trackers, newest.Trackers) && slices.Equal(listStateURLs(asked), listStateURLs(newest)) {
 			break
 		}
 	}
 	return public
 }
 
-func (d *stateDirectory) queryServers(
-	ctx context.Context, public *publicState, roster index.Roster, logger *slog.Logger,
+// queryServers asks each server of the roster in public once.
+func queryServers(
+	ctx context.Context, public *PublicState, swarm *index.Swarm, identity *transport.Identity, logger *slog.Logger,
 ) {
+	roster := public.States.Roster()
 	ctx, cancel := context.WithTimeout(ctx, publicStateTimeout)
 	defer cancel()
 	trackerContext, cancelTrackers := context.WithCancel(ctx)
@@ -63,9 +66,9 @@ func (d *stateDirectory) queryServers(
 	defer requests.Wait()
 	for _, tracker := range roster.Trackers {
 		requests.Go(func() {
-			answer, err := quorum.QueryState(trackerContext, d.identity, tracker, index.StateVersion{})
+			answer, err := quorum.QueryState(trackerContext, identity, tracker, index.StateVersion{})
 			if err == nil {
-				err = public.recordAnswer(d.swarm, tracker, answer)
+				err = public.recordAnswer(swarm, tracker, answer)
 			}
 			if err != nil {
 				logger.Debug("tracker sent no state", "tracker", tracker.Address, "error", err)
@@ -76,15 +79,23 @@ func (d *stateDirectory) queryServers(
 	}
 	mirrors := mirror.NewPool(mirror.Options{Logger: logger})
 	defer mirrors.Close()
-	mirrors.SetServers(roster.Mirrors, nil)
+	mirrors.SetServers(listStateURLs(roster), nil)
 	mirrors.FetchStates(ctx, func(encodedState []byte) {
 		public.mutex.Lock()
 		defer public.mutex.Unlock()
-		public.hasAnswer = public.states.Receive(encodedState) == nil || public.hasAnswer
+		public.hasAnswer = public.States.Receive(encodedState) == nil || public.hasAnswer
 	})
 }
 
-func (p *publicState) recordAnswer(swarm *index.Swarm, tracker index.Tracker, answer quorum.StateAnswer) (err error) {
+// listStateURLs returns the URLs of the mirrors and the replicas.
+func listStateURLs(roster index.Roster) []string {
+	return slices.Concat(roster.Mirrors, roster.ContentServerURLs()[1:])
+}
+
+// HasAnswer reports whether any server has answered.
+func (p *PublicState) HasAnswer() bool { return p.hasAnswer }
+
+func (p *PublicState) recordAnswer(swarm *index.Swarm, tracker index.Tracker, answer quorum.StateAnswer) (err error) {
 	var state *index.SignedState
 	if len(answer.EncodedState) > 0 {
 		if state, err = swarm.VerifyState(answer.EncodedState); err != nil {
@@ -92,9 +103,9 @@ func (p *publicState) recordAnswer(swarm *index.Swarm, tracker index.Tracker, an
 		}
 	}
 	// A conflicting head must not block the rotation that ends the conflict.
-	_ = p.states.Merge(state)
+	_ = p.States.Merge(state)
 	for _, encodedState := range answer.UnmergedStates {
-		_ = p.states.Receive(encodedState)
+		_ = p.States.Receive(encodedState)
 	}
 	if state.Version().Generation > answer.AcceptedGeneration {
 		state = nil
@@ -110,7 +121,7 @@ func (p *publicState) recordAnswer(swarm *index.Swarm, tracker index.Tracker, an
 }
 
 // hasMajority reports whether a majority of the voters of roster has answered with its votes.
-func (p *publicState) hasMajority(roster index.Roster) bool {
+func (p *PublicState) hasMajority(roster index.Roster) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	voters, answerCount := roster.Voters(), 0
@@ -122,11 +133,11 @@ func (p *publicState) hasMajority(roster index.Roster) bool {
 	return 2*answerCount > len(voters)
 }
 
-// isConfirmed reports whether p.states has every change that a tracker majority had stored before the query.
-func (p *publicState) isConfirmed() bool { return p.hasMajority(p.states.Roster()) }
+// IsConfirmed reports whether p.States has every change that a tracker majority had stored before the query.
+func (p *PublicState) IsConfirmed() bool { return p.hasMajority(p.States.Roster()) }
 
 // findAcceptedHead returns the newest released head whose index a voter of roster has received, or nil.
-func (p *publicState) findAcceptedHead(roster index.Roster) *index.SignedHead {
+func (p *PublicState) findAcceptedHead(roster index.Roster) *index.SignedHead {
 	var newest *index.SignedState
 	for _, voter := range roster.Voters() {
 		if state := p.acceptedStates[voter.PublicKey]; state.Version().Generation > newest.Version().Generation {

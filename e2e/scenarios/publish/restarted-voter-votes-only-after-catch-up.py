@@ -1,0 +1,45 @@
+#!/usr/bin/env python3
+"""C11: a restarted voter, whose disk may be a backup, votes only after it has caught up.
+
+Trigger: of three voters, one is down and another restarts with an intact disk.
+Expected: the publish fails within 30 s and names both; a new peer still gets the acknowledged file; and the publish
+succeeds once the first voter returns. With --five-voters, and in the control, in which no voter restarts, it succeeds at once.
+"""
+# variants: --five-voters
+
+from lib import IS_CONTROL
+
+import sys
+import time
+
+from lib.publish import restart_node, run_check, start_server_cluster
+
+HAS_FIVE_VOTERS = "--five-voters" in sys.argv
+
+
+def check_promise():
+    with start_server_cluster(voter_count=5 if HAS_FIVE_VOTERS else 3) as cluster:
+        cluster.write_file("file", b"first")
+        first_generation = cluster.publish_once()["generation"]
+        cluster.trackers[0].kill_process()
+        if not IS_CONTROL:
+            restart_node(cluster.trackers[1])
+        cluster.write_file("file", b"second")
+        start_time = time.monotonic()
+        result = cluster.attempt_publish()
+        duration_s = time.monotonic() - start_time
+        description = f"publish exited {result.returncode} after {duration_s:.0f} s: {' '.join(result.stderr.split())}"
+        if HAS_FIVE_VOTERS or IS_CONTROL:
+            return result.returncode == 0, description
+        is_refused = result.returncode != 0 and duration_s < 30 and all(
+            tracker.address in result.stderr for tracker in cluster.trackers[:2])
+        peer = cluster.start_peer()
+        peer.wait_for_generation(first_generation)
+        content = peer.fetch_file("file")
+        restart_node(cluster.trackers[0])
+        peer.wait_for_generation(cluster.publish_once()["generation"])
+        contents = [content, peer.fetch_file("file")]
+        return is_refused and contents == [b"first", b"second"], f"{description}; the peer served {contents}"
+
+
+run_check(check_promise)
