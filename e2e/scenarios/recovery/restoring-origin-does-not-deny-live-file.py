@@ -4,6 +4,7 @@
 Trigger: the origin is restored from a backup of its whole state directory, and starts before the trackers answer. The backup
 lacks a package whose withdrawal was undone later, and the mirror stalls on it. Only the archive has the newest package.
 With --key-backup, the backup has only the three documented files, nothing stalls, and the archive has 1,000 more files.
+The origin then has the setting archive-directory.
 Expected: the origin and a peer answer 200 or 503 for the newest package. The control keeps the origin's disk.
 """
 # variants: --key-backup
@@ -42,7 +43,7 @@ def check_promise(swarm):
     for tracker in paused_trackers:
         tracker.process.send_signal(signal.SIGSTOP)
     swarm.mirror.requests.clear()
-    origin.start_process()
+    origin.start_process(*(["--archive-directory", swarm.archive_directory] if IS_KEY_BACKUP else []))
     if paused_trackers and not IS_CONTROL:
         wait_until(lambda: any(path == RETIRED_PATH for *_, path in swarm.mirror.requests), "the origin asks the mirror", 20)
     for tracker in paused_trackers:

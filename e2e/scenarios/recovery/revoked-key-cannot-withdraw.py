@@ -7,6 +7,7 @@ Expected: when they return, the origin and the peer serve the package. The contr
 """
 from lib import IS_CONTROL
 import shutil
+from lib.archivedirectory import check_reported_withdrawal
 from lib.cluster import allocate_address, wait_until
 from lib.operations import Daemon, is_reached, run_scenario
 
@@ -32,7 +33,7 @@ def check_promise(swarm):
         shutil.rmtree(swarm.archive_directory)
         revoked_origin = Daemon(swarm, "revoked", "origin", allocate_address())
         revoked_origin.restore_backup(backup_directory)
-        revoked_origin.start_process().run_command("withdraw", PATH)
+        check_reported_withdrawal(revoked_origin, revoked_origin.start_process().try_command("withdraw", PATH), PATH)
         revoked_origin.stop_process()
         shutil.copy(revoked_origin.state_directory / "state", swarm.mirror_directory / ".pkgswarm/state")
         wait_until(lambda: peer.fetch_file(PATH)[0] == 404, "the peer refuses the file", 30)
