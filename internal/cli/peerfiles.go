@@ -99,16 +99,21 @@ func newVerifyCommand() *cobra.Command {
 }
 
 func newCleanCommand() *cobra.Command {
-	return peerCall[peer.FileTotals]{
+	var request peer.CleanRequest
+	command := peerCall[peer.FileTotals]{
 		method:         peer.CleanMethod,
+		buildRequest:   func([]string) (any, error) { return request, nil },
 		formatResponse: func(totals peer.FileTotals) string { return "Removed " + formatFileTotals(totals) + "." },
 	}.configureCommand(&cobra.Command{
 		Use: "clean", Short: "Delete the stored files that neither the current generation nor apt's lists name",
 		Long: "Delete the stored files that neither the current generation nor apt's lists name,\n" +
 			"the files that the peer only relayed, and the package deltas that it has used.\n" +
-			"The peer knows only the lists of the apt that it served last.",
+			"Several apts can use one peer, so it keeps the files of every retained generation that it has served.",
 		Args: cobra.NoArgs,
 	})
+	command.Flags().BoolVar(&request.IncludesEarlierLists, "all", false,
+		"also delete the files that only lists before the newest served ones name")
+	return command
 }
 
 func newImportCommand() *cobra.Command {

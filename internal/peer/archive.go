@@ -99,7 +99,7 @@ func (p *peer) openRelease(ctx context.Context, request aptprotocol.Request) (ga
 		}
 		// The generation's files must stay protected after a crash.
 		if err := p.local.Update(func(state *localstate.State) {
-			state.ServedGeneration = max(state.ServedGeneration, resolved.shownGeneration)
+			state.RecordServedGeneration(resolved.shownGeneration)
 		}); err != nil {
 			return nil, err
 		}

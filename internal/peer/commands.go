@@ -12,6 +12,7 @@ import (
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
+	"pkgswarm/internal/peer/localstate"
 	"pkgswarm/internal/transfer/demand"
 )
 
@@ -46,6 +47,12 @@ type HoldRequest struct {
 // HoldResponse names the current generation.
 type HoldResponse struct {
 	Generation uint64 `json:"generation"`
+}
+
+// CleanRequest selects the files to delete.
+type CleanRequest struct {
+	// IncludesEarlierLists adds the files of every served generation but the last.
+	IncludesEarlierLists bool `json:"includes_earlier_lists"`
 }
 
 // VerifyResponse counts the checked files, and those that were corrupt and are now deleted or restored.
@@ -160,7 +167,10 @@ func (p *peer) handleHold(_ context.Context, request HoldRequest, _ control.Prog
 	return HoldResponse{heldGeneration}, err
 }
 
-func (p *peer) handleClean(ctx context.Context, _ control.Empty, _ control.ProgressFunc) (FileTotals, error) {
+func (p *peer) handleClean(ctx context.Context, request CleanRequest, _ control.ProgressFunc) (FileTotals, error) {
+	if request.IncludesEarlierLists {
+		p.local.UpdateOrLog((*localstate.State).ClearServedHistory)
+	}
 	p.removeUnusedSpareTree(ctx) // The removal that began at the start may be unfinished.
 	result, err := p.store.Collect(ctx)
 	return FileTotals{result.RemovedCount, result.RemovedBytes}, err

@@ -24,6 +24,8 @@ func (p *peer) isOnHold() bool { return p.local.State().HeldHead != nil }
 func (p *peer) readLocalDefaults() (defaults localstate.Defaults) {
 	saved := aptprotocol.ReadOverrides(p.config.StateDirectory)
 	head, _ := p.catalog.Head()
+	_, err := os.Stat(p.formatStatePath(storeName))
+	defaults.HasStore = err == nil
 	if saved.IsOnHold {
 		defaults.HeldHead = &head
 	}

@@ -18,6 +18,9 @@ type Status struct {
 	Swarm string `json:"swarm"`
 	// Generation is the generation that the peer serves.
 	Generation uint64 `json:"generation"`
+	// IsGenerationConfirmed is false from the start until a source has answered and the peer has switched to its head.
+	// Until then Generation is that of the disk, which may have been replaced with an older copy.
+	IsGenerationConfirmed bool `json:"generation_confirmed"`
 	// LatestGeneration is the newest generation that the peer knows. Scripts take equal numbers to
 	// mean a complete export, so it is omitted while it equals Generation and the export is incomplete.
 	LatestGeneration *uint64 `json:"latest_generation,omitempty"`
@@ -99,6 +102,7 @@ type StallStatus struct {
 
 func (p *peer) handleStatus(ctx context.Context, _ control.Empty, _ control.ProgressFunc) (Status, error) {
 	p.waitForFirstSwitch(ctx)
+	isConfirmed := p.isGenerationConfirmed() // It precedes the head, which a commit may replace meanwhile.
 	head, _ := p.catalog.Head()
 	connection, stats := p.tracker.Status(), p.exchange.Stats()
 	status := Status{
@@ -128,6 +132,7 @@ func (p *peer) handleStatus(ctx context.Context, _ control.Empty, _ control.Prog
 		BytesRelayed:     stats.BytesRelayed,
 		BytesDuplicate:   stats.BytesDuplicate,
 	}
+	status.IsGenerationConfirmed = isConfirmed
 	status.IsStarting = !p.heads.IsFirstQueryDone()
 	status.ConflictingGeneration = max(p.states.ConflictingGeneration(), p.findGenerationOfLostEpoch())
 	status.TrackerMayBeBehind = connection.MayBeBehind
@@ -148,6 +153,13 @@ func (p *peer) handleStatus(ctx context.Context, _ control.Empty, _ control.Prog
 		p.addReplicaStatus(&status)
 	}
 	return status, nil
+}
+
+func (p *peer) isGenerationConfirmed() bool {
+	if p.heads.WasCurrent() && !p.switcher.IsPending() {
+		p.hasCaughtUp.Store(true)
+	}
+	return p.heads.WasCurrent() && p.hasCaughtUp.Load()
 }
 
 func (s *Status) addTransfers(stats exchange.Stats) {

@@ -29,7 +29,7 @@ import (
 const (
 	formatVersion = 1
 	// backupSuffix names a second copy, which is read if the first is missing or damaged. Only its hold and
-	// served generation are always current.
+	// served generations are always current.
 	backupSuffix      = ".backup"
 	saveRetryInterval = time.Second
 )
@@ -43,6 +43,8 @@ type State struct {
 	HeldHead *index.Head `json:"held_head,omitempty"`
 	// ServedGeneration is the generation whose InRelease was last served.
 	ServedGeneration uint64 `json:"served_generation"`
+	// ServedHistory is nil only in the file of an earlier release.
+	ServedHistory *ServedHistory `json:"served_history"`
 	// MaxStoreSize is the size limit that was last applied to the store, or zero.
 	MaxStoreSize int64 `json:"max_store_size,omitempty"`
 	// RequestedSections lists the index sections that clients have asked for.
@@ -97,10 +99,20 @@ func Open(path string, swarm *index.Swarm, logger *slog.Logger) (*File, error) {
 	return OpenWithDefaults(path, swarm, Defaults{}, logger)
 }
 
-// Defaults holds the fields of [State] that another file can supply.
+// Defaults holds what the other files of the state directory record of [State].
 type Defaults struct {
-	HeldHead         *index.Head
+	HeldHead *index.Head
+	// ServedGeneration also replaces a lower number in a valid file.
 	ServedGeneration uint64
+	// HasStore is set if an earlier process has stored files, and so may have served any generation.
+	HasStore bool
+}
+
+func (d Defaults) applyTo(state *State) {
+	state.HeldHead = d.HeldHead
+	if d.HasStore {
+		state.ServedHistory = &ServedHistory{UnknownUpTo: unboundedGeneration}
+	}
 }
 
 // OpenWithDefaults is like Open, but applies defaults if neither the file nor its backup is valid.
@@ -115,10 +127,10 @@ func OpenWithDefaults(path string, swarm *index.Swarm, defaults Defaults, logger
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		state.HeldHead, state.ServedGeneration = defaults.HeldHead, defaults.ServedGeneration
+		defaults.applyTo(state)
 	case errors.Is(err, errDamaged):
 		logger.Error("replacing damaged local state", "path", path, "on_hold", defaults.HeldHead != nil)
-		state.HeldHead, state.ServedGeneration = defaults.HeldHead, defaults.ServedGeneration
+		defaults.applyTo(state)
 	case err != nil:
 		return nil, err
 	case envelope.FormatVersion != formatVersion:
@@ -135,6 +147,7 @@ func OpenWithDefaults(path string, swarm *index.Swarm, defaults Defaults, logger
 	}
 	file := &File{path: path, logger: logger, saveFailed: make(chan struct{}, 1)}
 	state.SwarmID = swarm.ID()
+	state.mergeServedRecords(defaults.ServedGeneration)
 	if len(state.GatewayKey) != ed25519.PrivateKeySize {
 		if _, state.GatewayKey, err = ed25519.GenerateKey(nil); err != nil {
 			return nil, err
@@ -200,7 +213,8 @@ func (f *File) writeState(state *State) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", f.path, err)
 	}
-	if f.backup == nil || f.backup.HeldHead != state.HeldHead || f.backup.ServedGeneration != state.ServedGeneration {
+	if f.backup == nil || f.backup.HeldHead != state.HeldHead || f.backup.ServedGeneration != state.ServedGeneration ||
+		!reflect.DeepEqual(f.backup.ServedHistory, state.ServedHistory) {
 		f.backup = nil
 		if err := durable.WriteFile(f.path+backupSuffix, encoded, 0o600); err != nil {
 			return err

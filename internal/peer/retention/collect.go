@@ -12,6 +12,7 @@ import (
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
+	"pkgswarm/internal/peer/localstate"
 	"pkgswarm/internal/storage/catalog"
 )
 
@@ -68,6 +69,9 @@ func (p *Policy) collectExpired(ctx context.Context) error {
 
 // removeExpired returns errRetirementUnknown if it has kept a file that a skipped generation may have retired again.
 func (p *Policy) removeExpired(ctx context.Context) error {
+	p.config.Local.UpdateOrLog(func(state *localstate.State) {
+		state.TrimServedHistory(p.config.Catalog.FindLastExpiredGeneration(p.config.RetainedGenerations))
+	})
 	servedGeneration := p.config.Local.State().ServedGeneration
 	err := p.config.Catalog.PruneRetiredExcept(ctx, p.config.RetainedGenerations, servedGeneration, nil)
 	if err != nil {

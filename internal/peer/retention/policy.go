@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -74,8 +75,8 @@ func (p *Policy) Run(ctx context.Context) {
 	p.runCollections(ctx)
 }
 
-// IsProtected reports whether content may belong to the incoming generation, the current
-// one, or the one whose InRelease was last served. Only a lowered size limit evicts it.
+// IsProtected reports whether content may belong to the incoming generation, the current one, the one whose
+// InRelease was last served, or a retained one whose InRelease was served. Only a lowered size limit evicts it.
 func (p *Policy) IsProtected(contentHash index.Hash) bool {
 	// The incoming generation is read first, so that a concurrent commit cannot hide it.
 	return p.mayBeIncoming(contentHash) || p.config.Catalog.IsLive(contentHash) || p.mayBeServed(contentHash) ||
@@ -99,24 +100,30 @@ func (p *Policy) mayBeIncoming(contentHash index.Hash) bool {
 	return republished == nil || (*republished)[contentHash] || !p.config.Catalog.IsReferenced(contentHash)
 }
 
+// mayBeServed reports whether the lists of a client may name content.
 func (p *Policy) mayBeServed(contentHash index.Hash) bool {
-	servedGeneration := p.config.Local.State().ServedGeneration
-	if servedGeneration == 0 {
-		return false
-	}
+	local := p.config.Local.State()
 	newest, isStaged := p.config.Switcher.Staged()
 	if !isStaged {
 		newest = p.config.Catalog.Reader
 	}
-	// A catalog that was rebuilt at a later generation does not list the files of servedGeneration.
-	// They are among those that were numbered earlier, or that lost their key with the store's database.
-	if start := newest.HistoryStart(); servedGeneration < start.Generation {
+	// The catalog does not list the files of a generation before its history. They are
+	// among those that were numbered earlier, or that lost their key with the store's database.
+	if start := newest.HistoryStart(); local.ServedHistory.Intersects(0, start.Generation) ||
+		0 < local.ServedGeneration && local.ServedGeneration < start.Generation {
 		blob, isStored := p.config.Store.LookupHash(contentHash)
 		if isStored && uint64(blob.Key) < start.NextPieceNumber {
 			return true
 		}
 	}
-	return p.config.Catalog.IsLiveIn(contentHash, servedGeneration)
+	if local.ServedGeneration > 0 && p.config.Catalog.IsLiveIn(contentHash, local.ServedGeneration) {
+		return true
+	}
+	records, err := p.config.Catalog.ListRecordsByHash(contentHash)
+	return err != nil || slices.ContainsFunc(records, func(record catalog.Record) bool {
+		return !record.Revoked && !p.isExpiredIndex(record) &&
+			local.ServedHistory.Intersects(record.Generation, record.RetiredGeneration)
+	})
 }
 
 // HandleAbort keeps the files of a staged generation protected after its switch has failed.
@@ -138,5 +145,8 @@ func (p *Policy) HandleAbort(staged catalog.Reader) {
 // HandleSwitch schedules the collection that follows a commit.
 func (p *Policy) HandleSwitch() {
 	p.republished.Store(&map[index.Hash]bool{})
+	p.config.Local.UpdateOrLog(func(state *localstate.State) {
+		state.BoundServedHistory(p.config.Catalog.Generation())
+	})
 	p.changes.NotifyAll()
 }

@@ -93,7 +93,7 @@ func (f *fixture) switchToFiles(paths ...string) {
 }
 
 func (f *fixture) recordServed() {
-	f.config.Local.UpdateOrLog(func(state *localstate.State) { state.ServedGeneration = f.config.Catalog.Generation() })
+	f.config.Local.UpdateOrLog(func(state *localstate.State) { state.RecordServedGeneration(f.config.Catalog.Generation()) })
 }
 
 func (f *fixture) runForDuration(duration time.Duration) {
@@ -155,7 +155,25 @@ func TestRebuiltCatalogProtectsOnlyFilesThatMayHaveBeenServed(t *testing.T) {
 	f.switchToFiles("constant")
 	f.requireStoredAfterClean("constant", "served")
 	f.recordServed()
+	f.requireStoredAfterClean("constant", "served")
+	f.config.Local.UpdateOrLog((*localstate.State).ClearServedHistory)
 	f.requireStoredAfterClean("constant")
+}
+
+func TestEveryServedGenerationIsProtectedUntilItsRetentionEnds(t *testing.T) {
+	f := newFixture(t)
+	f.config.RetainedGenerations = 3
+	f.switchToFiles("first")
+	f.recordServed()
+	f.switchToFiles("unserved")
+	f.switchToFiles("second")
+	f.recordServed()
+	f.switchToFiles("current")
+	testcheck.RequireNoError(t, f.collectExpired(t.Context()))
+	f.requireStoredAfterClean("current", "first", "second")
+	f.switchToFiles("current")
+	testcheck.RequireNoError(t, f.collectExpired(t.Context()))
+	f.requireStoredAfterClean("current", "second")
 }
 
 func TestCollectionDeletesOnlyExpiredFiles(t *testing.T) {

@@ -24,6 +24,41 @@ func (r *revision) precedesEpochOf(head index.Head) bool {
 	return r.head.Generation > 0 && index.ComputeEpoch(r.head.Generation) != index.ComputeEpoch(head.Generation)
 }
 
+// RevokeEarlierEpoch migrates a peer's catalog in which version 0.2 or earlier has committed the start of an epoch
+// without a revocation. It reports whether it has revoked the entries that were retired up to that commit.
+// [Catalog.LoadRetired] then adds those that the publisher lists. The next commit saves the migration.
+func (c *Catalog) RevokeEarlierEpoch(ctx context.Context) (isMigrated bool, _ error) {
+	if err := c.lockWrites(ctx); err != nil {
+		return false, err
+	}
+	defer c.unlockWrites()
+	migrated := *c.current.Load()
+	epoch := index.ComputeEpoch(migrated.head.Generation)
+	if migrated.EpochStart != (epochStart{}) || index.ComputeEpoch(migrated.HistoryStart.Generation) == epoch {
+		return false, nil
+	}
+	// The first retirement in the epoch is at or after its start, so the revocation omits no row.
+	migrated.EpochStart = epochStart{Number: migrated.Number, LastRowID: migrated.LastRowID}
+	retiredRows := rowRange{bucketName: retiredBucket, isSkipped: func(stored row) bool {
+		return index.ComputeEpoch(stored.retiredGeneration) != epoch
+	}}
+	if err := migrated.database.read(func(tx transaction) error {
+		rows, err := tx.listRows(retiredRows)
+		if len(rows) > 0 {
+			migrated.EpochStart.Number = min(migrated.Number, rows[0].retiredRevision)
+		}
+		return err
+	}); err != nil {
+		return false, err
+	}
+	migrated.SnapshotSections = slices.DeleteFunc(slices.Clone(migrated.LoadedSections), func(name string) bool {
+		section, _ := migrated.head.FindSection(name)
+		return section.Retired.Size == 0
+	})
+	c.current.Store(&migrated)
+	return true, nil
+}
+
 // isBuiltRecord reports whether a generation that this catalog built has added record or kept it live. It uses no
 // field of the entry, because a thief chooses those.
 func (r *revision) isBuiltRecord(record Record) bool {

@@ -24,6 +24,37 @@ func (p *publisher) startEpoch(epoch index.Epoch, entries []index.Entry, removed
 	testcheck.RequireNoError(p.t, incoming.Commit())
 }
 
+func TestMigrationRevokesWhatAnEarlierReleaseKeptAcrossAnEpochStart(t *testing.T) {
+	origin, thief, follower := newPublisher(t, createCatalog(t)), newPublisher(t, createCatalog(t)), createCatalog(t)
+	genuine := origin.createEntries("", 3)
+	origin.publishChanges(genuine)
+	origin.publishChanges(nil, genuine[0].Path)
+	origin.updatePeer(thief.Catalog, nil)
+	thief.nextPieceNumber, thief.objects = origin.nextPieceNumber, origin.objects
+	forged := thief.createEntry("forged", "")
+	thief.publishChanges([]index.Entry{forged})
+	thief.updatePeer(origin.Catalog, nil)
+	thief.updatePeer(follower, nil)
+	origin.nextPieceNumber = thief.nextPieceNumber
+	origin.startEpoch(1, nil, forged.Path)
+	origin.updatePeer(follower, nil)
+	origin.publishChanges(nil, genuine[1].Path)
+	origin.updatePeer(follower, nil)
+	follower.current.Load().EpochStart = epochStart{} // Version 0.2 lacks the field.
+	requirePathAnswered(t, follower, forged, true)
+
+	for _, expected := range []bool{true, false} {
+		if isMigrated, err := follower.RevokeEarlierEpoch(t.Context()); err != nil || isMigrated != expected {
+			t.Fatalf("isMigrated: expected %t, actual %t, error %v", expected, isMigrated, err)
+		}
+		requirePathAnswered(t, follower, forged, false)
+		requirePathAnswered(t, follower, genuine[1], true)
+		testcheck.RequireNoError(t, follower.LoadRetired(t.Context(), origin.fetchObject))
+		requirePathAnswered(t, follower, genuine[0], true)
+		follower = reopenCatalog(t, follower)
+	}
+}
+
 func TestNewEpochRetainsOnlyTheEntriesThatTheOriginPublished(t *testing.T) {
 	origin, thief := newPublisher(t, createCatalog(t)), newPublisher(t, createCatalog(t))
 	genuine := append(origin.createEntries("", 2), origin.createEntries("i386", 1)...)

@@ -224,7 +224,7 @@ func (e *entry) renameToBlobDirectory() error {
 		return err
 	}
 	e.isRenamed = true
-	e.store.undeletedHashes.Delete(e.blob.SHA256) // The rename has replaced the corrupt file.
+	e.store.unmarkUndeleted(e.blob.SHA256) // The rename has replaced the corrupt file.
 	// The list is a cache, and Open removes one that stays behind.
 	if e.blob.Size > maxRehashSize {
 		_ = disk.renameFile(partialPath+pieceHashesSuffix, blobPath+pieceHashesSuffix)

@@ -252,7 +252,7 @@ func (e *entry) discardData(epoch int, cause error) error {
 	}
 	err := e.store.disk.removeContent(e.formatPath())
 	if err != nil && e.isRenamed && errors.Is(cause, index.ErrHashMismatch) {
-		e.store.undeletedHashes.Store(e.blob.SHA256, nil)
+		e.store.markUndeleted(e.blob.SHA256)
 	}
 	e.epoch++
 	e.isRenamed = false

@@ -29,6 +29,9 @@ func (s *Store) loadIdlePartials() error {
 				s.addIdlePartial(contentHash)
 			} else if blob, isQuarantined := parseQuarantineName(name); isQuarantined {
 				s.startTask(func() { s.retryQuarantinedFile(blob) })
+			} else if corruptHash, isMarker := parseCorruptionMarker(name); isMarker {
+				s.undeletedHashes.Store(corruptHash, nil)
+				s.startTask(func() { _ = s.VerifyContent(corruptHash) }) // The next use repeats a failed deletion.
 			} else if s.marksInterruptedDeletion(name) {
 				continue
 			} else if err := s.removeOrphan(s.disk.partialDirectory + "/" + name); err != nil {

@@ -130,7 +130,8 @@ func TestUndeletableCorruptFileIsIncompleteUntilACommitReplacesIt(t *testing.T) 
 			}
 			return perform()
 		}
-		s, blob := openStore(t, t.TempDir(), Options{InterceptOperation: intercept}), generateBlob(1, 100)
+		directory := t.TempDir()
+		s, blob := openStore(t, directory, Options{InterceptOperation: intercept}), generateBlob(1, 100)
 		testcheck.RequireNoError(t, errors.Join(s.WaitForRebuild(t.Context()), downloadBlob(s, blob)))
 		file := acquireFile(t, s, blob)
 		testcheck.RequireNoError(t, flipBit(file.Path(), 0))
@@ -143,6 +144,9 @@ func TestUndeletableCorruptFileIsIncompleteUntilACommitReplacesIt(t *testing.T) 
 		_, isKeyComplete := s.LookupComplete(blob.Key)
 		requireEqual(t, "key is complete", isKeyComplete, isReplaced)
 		requireEqual(t, "hash is complete", s.IsComplete(blob.SHA256), isReplaced)
+		testcheck.RequireNoError(t, s.Close())
+		s = openStore(t, directory, Options{InterceptOperation: intercept})
+		requireEqual(t, "hash is complete after a restart", s.IsComplete(blob.SHA256), isReplaced)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"iter"
 	"os"
@@ -167,25 +166,6 @@ func (s *Store) verifyBlob(blob index.Blob) error {
 		return err
 	}
 	return cmp.Or(s.retryCorruptDeletion(blob.SHA256), err)
-}
-
-// retryCorruptDeletion fails while a file of undeletedHashes remains, whose record would make it complete again.
-// The caller holds the lock of contentHash, or the pathMutex of its incomplete entry.
-func (s *Store) retryCorruptDeletion(contentHash index.Hash) error {
-	if _, isUndeleted := s.undeletedHashes.Load(contentHash); !isUndeleted {
-		return nil
-	}
-	// A second read may find the file intact.
-	path := s.disk.formatBlobPath(contentHash)
-	if err := s.disk.checkFileHash(path, contentHash); errors.Is(err, index.ErrHashMismatch) {
-		if err := s.disk.removeContent(path); err != nil {
-			return fmt.Errorf("cannot delete a corrupt file: %w", err)
-		}
-	} else if err != nil && !isDataLoss(err) {
-		return err
-	}
-	s.undeletedHashes.Delete(contentHash)
-	return nil
 }
 
 // startRebuild fills a new database from the blob directory in the background.

@@ -1,0 +1,69 @@
+package localstate
+
+import (
+	"math"
+	"slices"
+)
+
+// unboundedGeneration is the value of [ServedHistory.UnknownUpTo] from the loss of the history until it has a bound.
+const unboundedGeneration = math.MaxUint64
+
+// ServedHistory records the generations whose release files a client may have in its lists. It is immutable.
+type ServedHistory struct {
+	// UnknownUpTo is the highest generation that counts as served because its record is lost, or zero.
+	UnknownUpTo uint64 `json:"unknown_up_to"`
+	// Generations is in ascending order.
+	Generations []uint64 `json:"generations"`
+}
+
+// Intersects reports whether a generation from first up to, but excluding, end may have been served.
+func (h *ServedHistory) Intersects(first, end uint64) bool {
+	first = max(first, 1)
+	position, _ := slices.BinarySearch(h.Generations, first)
+	return first < end && (first <= h.UnknownUpTo || position < len(h.Generations) && h.Generations[position] < end)
+}
+
+// RecordServedGeneration records that a client is about to get a release file of generation.
+func (s *State) RecordServedGeneration(generation uint64) {
+	s.BoundServedHistory(generation)
+	if generation > s.ServedGeneration {
+		s.ServedGeneration = generation
+		s.ServedHistory = &ServedHistory{
+			UnknownUpTo: s.ServedHistory.UnknownUpTo,
+			Generations: append(slices.Clip(s.ServedHistory.Generations), generation),
+		}
+	}
+}
+
+// BoundServedHistory records that a lost history has no generation above highestGeneration.
+func (s *State) BoundServedHistory(highestGeneration uint64) {
+	if s.ServedHistory.UnknownUpTo == unboundedGeneration {
+		s.ServedHistory = &ServedHistory{UnknownUpTo: highestGeneration, Generations: s.ServedHistory.Generations}
+	}
+}
+
+// TrimServedHistory removes the generations below lowestGeneration. It does not change ServedGeneration.
+func (s *State) TrimServedHistory(lowestGeneration uint64) {
+	trimmed := *s.ServedHistory
+	position, _ := slices.BinarySearch(trimmed.Generations, lowestGeneration)
+	trimmed.Generations = trimmed.Generations[position:]
+	if trimmed.UnknownUpTo < lowestGeneration {
+		trimmed.UnknownUpTo = 0
+	}
+	s.ServedHistory = &trimmed
+}
+
+// ClearServedHistory removes every generation. It does not change ServedGeneration.
+func (s *State) ClearServedHistory() { s.ServedHistory = &ServedHistory{} }
+
+// mergeServedRecords completes the history of a loaded state. An earlier release recorded only ServedGeneration, and
+// another file can name a later one, copiedGeneration. In both cases every generation up to that counts as served.
+func (s *State) mergeServedRecords(copiedGeneration uint64) {
+	if s.ServedHistory == nil {
+		s.ServedHistory = &ServedHistory{UnknownUpTo: s.ServedGeneration}
+	}
+	if copiedGeneration > s.ServedGeneration {
+		s.ServedGeneration = copiedGeneration
+		s.ServedHistory = &ServedHistory{UnknownUpTo: max(copiedGeneration, s.ServedHistory.UnknownUpTo)}
+	}
+}
