@@ -2,11 +2,12 @@
 """S12: "clean" keeps the stored packages that apt's lists name.
 
 Trigger: after a publish, a second apt, as in a container, refreshes through the same peer. The first apt keeps its lists.
-Expected: after "clean", the first apt still downloads its candidate while the origin is down.
+Expected: after "clean", the first apt still downloads its candidate while the origin is down. "clean --all" deletes it.
 In the control the second apt does not refresh.
 """
-# expected-failure: after clean, its download exits 100
+# variants: --all
 from lib import IS_CONTROL
+import sys
 from lib.apt import AptRoot
 from lib.operations import run_scenario
 
@@ -23,10 +24,10 @@ def check_promise(swarm):
     peer.wait_for_status("generation", swarm.publish_archive([("hello", "2", 50_000)]))
     if not IS_CONTROL:
         container.update_lists().check_returncode()
-    peer.run_command("clean")
+    peer.run_command("clean", *({"--all"} & set(sys.argv)))
     swarm.origin.stop_process()
     exit_code = host.run_program("apt-get", "download", "hello", cwd=host.directory).returncode
-    return exit_code == 0, (
+    return exit_code == (100 if "--all" in sys.argv and not IS_CONTROL else 0), (
         f"apt's lists name version {host.get_candidate('hello')}; after clean, its download exits {exit_code}")
 
 

@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""B5 (JA10): a peer's generation never decreases.
+"""B5: a peer's generation never decreases on an intact disk, and is marked unconfirmed until a source answers.
 
 Trigger: the state directory is replaced with an older copy, and the peer starts while no server answers.
-Expected: it does not answer from the earlier generation.
-The control keeps the state directory.
+Expected: status marks the earlier generation as unconfirmed, and the gateway refuses its mutable paths. Once the servers
+return, the first confirmed generation is the newest one. The control keeps the state directory, and so the generation.
 """
-# expected-failure: after generation 2, status shows
 
 from lib import IS_CONTROL
 
@@ -33,12 +32,17 @@ def check_promise():
             shutil.rmtree(peer.state_directory)
             backup_directory.rename(peer.state_directory)
         peer.start_process()
-        generation = wait_until(peer.get_status, "peer started")["generation"]
+        status = wait_until(peer.get_status, "peer started")
         try:
             answer = peer.fetch_file("trace").decode()
         except urllib.error.HTTPError as error:
             answer = f"status {error.code}"
-        return generation != cluster.compute_generation(1) and answer != "generation 1", f"after generation 2, status shows {generation} and the gateway answers with {answer}"
+        for server in (cluster.origin, *cluster.trackers):
+            server.start_process()
+        confirmed = wait_until(lambda: (later := peer.get_status())["generation_confirmed"] and later, "generation confirmed", 60)
+        actual = status["generation"], status["generation_confirmed"], answer, confirmed["generation"], peer.fetch_file("trace")
+        expected = cluster.compute_generation(2 if IS_CONTROL else 1), False, "status 503", cluster.compute_generation(2), content
+        return actual == expected, f"generation, confirmation, answer, and both with servers: expected {expected}, actual {actual}"
 
 
 run_check(check_promise)
