@@ -144,3 +144,32 @@ func TestDeltasReplaceBytesWithProcessorTime(t *testing.T) {
 			whole.NeededBytes, rebuilt.NeededBytes, shortestWait, rebuilt.UnfinishedCount)
 	}
 }
+
+func TestReplicasShareTheFirstCopiesAndReplaceADestroyedOrigin(t *testing.T) {
+	t.Parallel()
+	// The server bytes of one seed vary by a fifth with any change of timing, so the seeds are added up.
+	var aloneBytes int64
+	sharedBytes := map[bool][]int64{false: make([]int64, 3), true: make([]int64, 3)}
+	for seed := range uint64(3) {
+		trace, _ := generateSmallTrace(t, "storm", seed, 40)
+		trace.Servers.MirrorSyncDelay = time.Hour
+		aloneBytes += runTrace(t, trace, Config{Timeout: time.Hour, HasBusyMirrors: true}).OriginBytes
+		for destroysOrigin, totals := range sharedBytes {
+			result := runTrace(t, trace,
+				Config{Timeout: time.Hour, HasBusyMirrors: true, ReplicaCount: 2, DestroysOrigin: destroysOrigin})
+			if result.UnfinishedCount+result.BanCount+result.FailureCount > 0 {
+				t.Errorf("seed %d, DestroysOrigin %t: expected no failure, actual %d unfinished upgrades and %+v",
+					seed, destroysOrigin, result.UnfinishedCount, result.Counters)
+			}
+			for serverIndex, byteCount := range result.ContentServerBytes {
+				totals[serverIndex] += byteCount
+			}
+		}
+	}
+	for destroysOrigin, totals := range sharedBytes {
+		if sum := totals[0] + totals[1] + totals[2]; sum > aloneBytes*5/4 || min(totals[1], totals[2]) < sum/20 {
+			t.Errorf("DestroysOrigin %t: expected at most %d bytes, a twentieth from each replica, actual %d",
+				destroysOrigin, aloneBytes*5/4, totals)
+		}
+	}
+}

@@ -123,8 +123,9 @@ func (s *Scheduler) detectSilence(d *download) {
 	c := d.servers.contentServer
 	isSilent := c.isConnecting && s.now-c.dialedAt >= connectFailoverTime
 	if n := c.neighbor; n != nil {
-		// A working server probes each subscriber that it does not serve.
-		isSilent = s.now-max(n.lastMessageAt, n.lastPieceAt, d.servers.assignedAt, d.lastPieceAt) > stallThreshold
+		// A working server probes each subscriber that has sent nothing for half of stallThreshold.
+		activeAt := max(n.lastMessageAt, n.lastPieceAt, n.lastSentAt, d.servers.assignedAt, d.lastPieceAt)
+		isSilent = s.now-activeAt > stallThreshold
 	}
 	if isSilent && s.now >= c.avoidedUntil {
 		c.avoidedUntil = s.now + avoidanceTime

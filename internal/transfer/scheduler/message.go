@@ -111,6 +111,7 @@ func (s *Scheduler) flushMessages() {
 			message.UploadRate, n.advertisedUploadRate = uploadRate, uploadRate
 		}
 		s.attachSiteMembership(n, message)
+		n.lastSentAt = s.now
 		s.Effects.Send(n.id, message)
 	}
 	clear(s.flushQueue)

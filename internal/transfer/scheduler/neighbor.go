@@ -89,6 +89,7 @@ type neighbor struct {
 	isReachable    bool // accepts inbound connections
 	lastMessageAt  time.Duration
 	lastTransferAt time.Duration
+	lastSentAt     time.Duration
 	site           neighborSiteState
 
 	// The next message to the neighbor.

@@ -7,6 +7,9 @@
 // accepts the rarest offered pieces that it has neither stored nor in flight.
 // Piece bitmaps travel only inside offers and answers, so control traffic is
 // proportional to data traffic and independent of the number of neighbors.
+//
+// The origin and its replicas are the content servers, and the scheduler treats them alike.
+// In a name such as origin access, "origin" stands for the content server of the download.
 package scheduler
 
 import (
