@@ -10,8 +10,9 @@ from lib import IS_CONTROL
 
 import signal
 
-from lib.apt import Mirror
-from lib.client import RELEASES, run_check, start_site
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
@@ -37,7 +38,7 @@ def check_promise():
             machine.require_success("apt-get --yes --download-only install hello")
             request_counts[name] = len(fallback_mirror.requests)
         assert request_counts["stock apt"] == 0, request_counts
-        return any(request_counts.values()), f"requests to the mirror with priority 3: {request_counts}"
+        return not any(request_counts.values()), f"requests to the mirror with priority 3: {request_counts}"
 
 
 run_check(check_promise)

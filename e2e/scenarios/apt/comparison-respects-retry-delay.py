@@ -12,7 +12,8 @@ from lib import IS_CONTROL
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.client import RELEASES, run_check, start_site
+from lib.check import run_check
+from lib.site import RELEASES, start_site
 
 MAX_DELAY_S = 5
 
@@ -34,7 +35,7 @@ def check_promise():
             lambda machine: machine.run_script("apt-get update --error-on=any"), machines.values())))
         assert results["stock apt"].returncode == 0, results["stock apt"].output
         max_duration_s = results["stock apt"].duration_s + MAX_DELAY_S
-        return any(result.returncode or result.duration_s > max_duration_s for result in results.values()), "; ".join(
+        return not any(result.returncode or result.duration_s > max_duration_s for result in results.values()), "; ".join(
             f"{name}: exit code {result.returncode} after {result.duration_s:.1f} s" for name, result in results.items())
 
 

@@ -12,8 +12,9 @@ from lib import IS_CONTROL
 
 import gzip
 
-from lib.client import build_tar, run_check, start_site
-from lib.cluster import generate_content
+from lib.archive import build_tar, generate_content
+from lib.check import run_check
+from lib.site import start_site
 
 NAMES, PACKAGE_SIZE, COMPRESSION_RATIO = [f"package{index}" for index in range(10)], 4_000_000, 8
 FIELDS = f"Installed-Size: {COMPRESSION_RATIO * PACKAGE_SIZE // 1024}\n"
@@ -48,7 +49,7 @@ def check_promise():
         machine.require_success("apt-get update --error-on=any")
         result = machine.run_script("apt-get --yes install " + " ".join(NAMES))
         states = machine.run_script("dpkg-query --show --showformat='${db:Status-Status} ' 'package?'").output.split()
-        return result.returncode != 0, (f"exit code {result.returncode}, ENOSPC: {'No space left' in result.output}, "
+        return result.returncode == 0, (f"exit code {result.returncode}, ENOSPC: {'No space left' in result.output}, "
                                         f"{states.count('installed')} installed, {states.count('unpacked')} unpacked and not configured")
 
 

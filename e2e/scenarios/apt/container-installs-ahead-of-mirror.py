@@ -13,8 +13,10 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.client import RELEASES, TlsMirror, find_error, run_check, start_site
-from lib.cluster import wait_until
+from lib.apt import find_error
+from lib.check import run_check
+from lib.mirror import TlsMirror
+from lib.site import RELEASES, start_site
 
 ENABLES_EARLY = "--early-enable" in sys.argv
 
@@ -35,8 +37,7 @@ def check_promise():
             elif name in RELEASES:
                 machine.require_success(f"pkgswarm apt enable --gateway {peer.http_address} --archive-url {mirror.url}")
         if ENABLES_EARLY:
-            peer.start_process()
-            wait_until(peer.get_status, "peer started", 60)
+            peer.start_process(timeout_s=60)
         for machine in machines.values():
             machine.require_success("apt-get update --error-on=any && apt-get --yes install hello")
         site.publish_suite([("hello", "2", 2_000_000)])
@@ -44,11 +45,10 @@ def check_promise():
         for machine in machines.values():
             machine.require_success("apt-get update --error-on=any")
         if "--stopped-peer" in sys.argv or ENABLES_EARLY:
-            peer.process.terminate()
-            peer.process.wait()
+            peer.stop_process()
         results = {name: machine.run_script("apt-get --yes upgrade") for name, machine in machines.items()}
         assert results["stock apt"].returncode == 0, results["stock apt"].output
-        return any(result.returncode for result in results.values()), "; ".join(
+        return not any(result.returncode for result in results.values()), "; ".join(
             f"{name}: exit code {result.returncode}, hello {machines[name].get_installed_version('hello')}, {find_error(result.output)}"
             for name, result in results.items())
 

@@ -12,8 +12,9 @@ from lib import IS_CONTROL
 import signal
 import sys
 
-from lib.apt import Mirror
-from lib.client import RELEASES, run_check, start_site
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
@@ -40,7 +41,7 @@ def check_promise():
                 site.cluster.origin.process.send_signal(signal.SIGSTOP)
             exit_codes.append(machine.run_script("timeout 20 apt-get --yes --download-only install hello=2").returncode)
             site.cluster.origin.process.send_signal(signal.SIGCONT)
-        return any(exit_codes), f"exit codes {exit_codes} (124: timeout)"
+        return not any(exit_codes), f"exit codes {exit_codes} (124: timeout)"
 
 
 run_check(check_promise)

@@ -10,8 +10,8 @@ from lib import IS_CONTROL
 
 import subprocess
 
-from lib.client import run_check, start_site
-from lib.cluster import wait_until
+from lib.check import run_check, wait_until
+from lib.site import start_site
 
 TIMEOUT_S = 45
 
@@ -19,14 +19,14 @@ TIMEOUT_S = 45
 def check_promise():
     with start_site() as site:
         site.publish_suite([("large", "1", 100_000_000), ("hello", "1", 1000)], is_detached=not IS_CONTROL)
-        peer = site.cluster.start_peer("--max-download-rate=3Mbit/s", "--prefetch", "all")
+        peer = site.cluster.spawn_peer("--max-download-rate=3Mbit/s", "--prefetch", "all")
         wait_until(peer.get_status, "peer has started")
         machine = site.create_machine("trixie").enable_peer(peer)
         try:
             result = machine.run_script("apt-get update --error-on=any", TIMEOUT_S)
         except subprocess.TimeoutExpired:
-            return True, f"apt-get update has not ended after {TIMEOUT_S} s"
-        return result.returncode != 0, f"apt-get update: exit code {result.returncode} after {result.duration_s:.0f} s"
+            return False, f"apt-get update has not ended after {TIMEOUT_S} s"
+        return result.returncode == 0, f"apt-get update: exit code {result.returncode} after {result.duration_s:.0f} s"
 
 
 run_check(check_promise)

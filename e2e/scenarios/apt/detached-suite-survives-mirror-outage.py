@@ -12,7 +12,9 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.client import RELEASES, find_error, run_check, start_site
+from lib.apt import find_error
+from lib.check import run_check
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
@@ -28,7 +30,7 @@ def check_promise():
             machine.write_file("etc/apt/sources.list", f"deb {source_uri} stable main\n")
             machine.enable_peer(peer, source_uri)
         results = {machine: machine.run_script("apt-get update") for machine in machines}
-        return any(machine.get_candidate("hello") != "1" for machine in machines), "; ".join(
+        return not any(machine.get_candidate("hello") != "1" for machine in machines), "; ".join(
             f"{machine.release}: candidate {machine.get_candidate('hello')}, exit code {result.returncode}, {find_error(result.output)}"
             for machine, result in results.items())
 

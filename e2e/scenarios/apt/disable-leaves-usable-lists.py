@@ -8,7 +8,9 @@ Expected: the upgrade installs the mirror's version. The control omits the updat
 
 from lib import IS_CONTROL
 
-from lib.client import RELEASES, find_error, run_check, start_site
+from lib.apt import find_error
+from lib.check import run_check
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
@@ -28,7 +30,7 @@ def check_promise():
         results = {name: machine.run_script("apt-get update --error-on=any && apt-get --yes upgrade") for name, machine in machines.items()}
         assert results["stock apt"].returncode == 0, results["stock apt"].output
         is_broken = any(result.returncode or machines[name].get_installed_version("hello") != "2" for name, result in results.items())
-        return is_broken, "; ".join(
+        return not is_broken, "; ".join(
             f"{name}: exit code {result.returncode}, hello {machines[name].get_installed_version('hello')}, {find_error(result.output)}"
             for name, result in results.items())
 

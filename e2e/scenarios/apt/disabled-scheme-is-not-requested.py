@@ -7,9 +7,9 @@ Expected: the https server receives no request of apt. In the control, the mirro
 
 from lib import IS_CONTROL
 
-from lib.apt import Mirror
-from lib.client import TlsMirror, run_check, start_site
-from lib.cluster import wait_until
+from lib.check import run_check, wait_until
+from lib.mirror import Mirror, TlsMirror
+from lib.site import start_site
 
 
 def check_promise():
@@ -24,7 +24,7 @@ def check_promise():
         machine.enable_peer(site.start_peer("--prefetch=off", "--mirror-check-interval=1s"), source.url)
         machine.write_file("etc/apt/apt.conf.d/20disable", 'Dir::Bin::Methods::https "false";\n')
         wait_until(lambda: machine.run_script("apt-get update") and source.requests, "comparison requested", 60)
-        return len(target.requests) > 0, f"the https server received {len(target.requests)} requests"
+        return len(target.requests) == 0, f"the https server received {len(target.requests)} requests"
 
 
 run_check(check_promise)

@@ -14,8 +14,9 @@ from lib import IS_CONTROL
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.client import run_check, start_site
-from lib.cluster import generate_content
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.site import start_site
 
 SOURCE_URI = "http://127.0.0.9:8443/archive"
 PACKAGE_COUNTS = {"en": 20000, "de": 9000, "fr": 9000}
@@ -43,7 +44,7 @@ def check_promise():
                 machine.enable_peer(peer, SOURCE_URI)
         results = ThreadPoolExecutor(len(machines)).map(lambda machine: machine.run_script("timeout 45 apt-get update"), machines)
         exit_codes = [result.returncode for result in results]
-        return 124 in exit_codes, f"exit codes {exit_codes} (124: timeout)"
+        return 124 not in exit_codes, f"exit codes {exit_codes} (124: timeout)"
 
 
 run_check(check_promise)

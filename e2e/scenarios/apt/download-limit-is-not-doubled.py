@@ -8,8 +8,10 @@ In the control, both packages belong to the archive.
 
 from lib import IS_CONTROL
 
-from lib.apt import Mirror
-from lib.client import Archive, run_check, start_site
+from lib.archive import SignedArchive
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import start_site
 
 PACKAGE_SIZE = 1_000_000
 MAX_RATE_KIB_PER_S = 280
@@ -21,7 +23,7 @@ def check_promise():
     with start_site() as site:
         packages = [(name, "1", PACKAGE_SIZE) for name in ("first", "second")]
         site.publish_suite(packages if IS_CONTROL else packages[:1])
-        other_archive = Archive(site.cluster.directory / "other", site.archive.key)
+        other_archive = SignedArchive(site.cluster.directory / "other", site.archive.key)
         other_archive.write_suite([("unused", "1", 1000)] if IS_CONTROL else packages[1:])
         other_mirror = Mirror(other_archive.directory, host="127.0.0.4")
 
@@ -39,7 +41,7 @@ def check_promise():
             peer.kill_process()
             if rate > MAX_RATE_KIB_PER_S:
                 break
-        return rate > MAX_RATE_KIB_PER_S, (
+        return rate <= MAX_RATE_KIB_PER_S, (
             f"with Dl-Limit 200, KiB/s: expected at most {MAX_RATE_KIB_PER_S}, actual {rate:.0f}")
 
 

@@ -16,8 +16,10 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.apt import Mirror
-from lib.client import RELEASES, find_error, run_check, start_site
+from lib.apt import find_error
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import RELEASES, start_site
 
 IS_DOWNLOAD = "--download" in sys.argv
 ORIGIN_PAUSE_S = 3
@@ -49,7 +51,7 @@ def check_promise():
         else:
             time.sleep(2)  # The head must be older than --mirror-check-interval.
         results = dict(zip(RELEASES, ThreadPoolExecutor().map(run_in_container, machines)))
-        return any(result.returncode for result in results.values()), "; ".join(
+        return not any(result.returncode for result in results.values()), "; ".join(
             f"{name}: exit code {result.returncode}, {find_error(result.output)}" for name, result in results.items())
 
 

@@ -14,7 +14,10 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.client import RELEASES, TlsMirror, find_error, run_check, start_site
+from lib.apt import find_error
+from lib.check import run_check
+from lib.mirror import TlsMirror
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
@@ -35,7 +38,7 @@ def check_promise():
         results = {release: machine.run_script("apt-get update --error-on=any && apt-get --yes install hello")
                    for release, machine in machines.items()}
         versions = {release: machine.get_installed_version("hello") for release, machine in machines.items()}
-        return set(versions.values()) != {"1"}, "; ".join(
+        return set(versions.values()) == {"1"}, "; ".join(
             f"{release}: exit code {result.returncode}, hello {versions[release]}, {find_error(result.output)}"
             for release, result in results.items())
 

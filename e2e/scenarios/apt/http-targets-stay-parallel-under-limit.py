@@ -14,8 +14,9 @@ import contextlib
 import sys
 import threading
 
-from lib.apt import Mirror
-from lib.client import run_check, start_site
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import start_site
 
 HOSTS = {f"package{index}": f"127.0.1.{index + 1}" for index in range(3)}
 HAS_QUEUE_LIMIT = "--queue-limit" in sys.argv
@@ -48,7 +49,7 @@ def check_promise():
             machine.enable_peer(peer, source.url)
         machine.require_success("apt-get --yes --download-only install " + " ".join(HOSTS))
         assert all(target.requests for target in targets.values()), "a target has no request"
-        return barrier.broken != HAS_QUEUE_LIMIT, f"the hosts transferred concurrently: {not barrier.broken}"
+        return barrier.broken == HAS_QUEUE_LIMIT, f"the hosts transferred concurrently: {not barrier.broken}"
 
 
 run_check(check_promise)

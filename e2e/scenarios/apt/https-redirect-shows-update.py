@@ -11,7 +11,9 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.client import RELEASES, TlsMirror, run_check, start_site
+from lib.check import run_check
+from lib.mirror import TlsMirror
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
@@ -33,7 +35,7 @@ def check_promise():
         for machine in machines.values():
             machine.require_success("apt-get update --error-on=any")
         candidates = {name: machine.get_candidate("hello") for name, machine in machines.items()}
-        return len(set(candidates.values())) > 1, f"every update exits 0; candidates: {candidates}"
+        return len(set(candidates.values())) <= 1, f"every update exits 0; candidates: {candidates}"
 
 
 run_check(check_promise)

@@ -14,7 +14,8 @@ from lib import IS_CONTROL
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.client import run_check, start_site
+from lib.check import run_check
+from lib.site import start_site
 
 SUITES = ("stable", "detached") if "--detached" in sys.argv else ("stable", "updates", "backports")
 SOURCE_URI, MACHINE_COUNT = f"{'http' if IS_CONTROL else 'https'}://127.0.0.9:8443", 6
@@ -33,7 +34,7 @@ def check_promise():
             lambda machine: machine.run_script("timeout 30 apt-get update --error-on=any"), machines))
         exit_codes = [result.returncode for result in results]
         warning_counts = [result.output.count("Tried to start delayed item") for result in results]
-        return any(exit_codes + warning_counts), f"exit codes {exit_codes} (124: timeout), warning counts {warning_counts}"
+        return not any(exit_codes + warning_counts), f"exit codes {exit_codes} (124: timeout), warning counts {warning_counts}"
 
 
 run_check(check_promise)

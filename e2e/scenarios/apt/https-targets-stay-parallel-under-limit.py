@@ -12,9 +12,10 @@ import contextlib
 import ssl
 import threading
 
-from lib.apt import Mirror
-from lib.client import run_check, start_site
-from lib.cluster import run_command
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.process import run_command
+from lib.site import start_site
 
 HOSTS = {f"package{index}": f"127.0.1.{index + 1}" for index in range(3)}
 RESPONSE_TIMEOUT_S = 20
@@ -57,7 +58,7 @@ def check_promise():
             machine.enable_peer(peer, source.url)
         machine.require_success("apt-get --yes --download-only install " + " ".join(HOSTS))
         assert all(target.requests for target in targets.values()), "a target has no request"
-        return barrier.broken, f"the hosts transferred concurrently: {not barrier.broken}"
+        return not barrier.broken, f"the hosts transferred concurrently: {not barrier.broken}"
 
 
 run_check(check_promise)

@@ -9,8 +9,10 @@ Expected: the update succeeds through the healthy peer.
 
 from lib import IS_CONTROL
 
-from lib.apt import Mirror
-from lib.client import RELEASES, TlsMirror, find_error, run_check, start_site
+from lib.apt import find_error
+from lib.check import run_check
+from lib.mirror import Mirror, TlsMirror
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
@@ -24,7 +26,7 @@ def check_promise():
             machine = site.create_machine(release)
             machine.use_tls_source(tls_mirror, mirror.url)
             results[release] = machine.enable_peer(peer, mirror.url).run_script("apt-get update --error-on=any")
-        return any(result.returncode for result in results.values()), "; ".join(
+        return not any(result.returncode for result in results.values()), "; ".join(
             f"{name}: exit code {result.returncode}, {find_error(result.output)}" for name, result in results.items())
 
 

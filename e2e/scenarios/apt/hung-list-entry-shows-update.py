@@ -11,8 +11,9 @@ from lib import IS_CONTROL
 import threading
 import time
 
-from lib.apt import Mirror
-from lib.client import run_check, start_site
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import start_site
 
 REFUSING_URL = "http://127.0.0.4:8443"
 
@@ -50,7 +51,7 @@ def check_promise():
         machine.write_file("etc/apt/apt.conf.d/20retries", 'Acquire::Retries "0"; Acquire::pkgswarm::Timeout "60";\n')
         machine.enable_peer(peer, f"{source_uri} --archive-url {REFUSING_URL}").require_success("apt-get update --error-on=any")
         candidate = machine.get_candidate("hello")
-        return candidate != "2", f"the update exited 0; candidate: expected 2, actual {candidate}"
+        return candidate == "2", f"the update exited 0; candidate: expected 2, actual {candidate}"
 
 
 run_check(check_promise)

@@ -17,8 +17,9 @@ import sys
 import threading
 import time
 
-from lib.apt import Mirror
-from lib.client import RELEASES, run_check, start_site
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import RELEASES, start_site
 
 FAILOVER_TIMEOUT_S = 20
 
@@ -68,7 +69,7 @@ def check_promise():
         blocked_names = [name for name in RELEASES if not second_events[name].wait(deadline - time.monotonic()) and processes[name].poll() is None]
         site.cluster.origin.process.send_signal(signal.SIGCONT)
         exit_codes = [processes[name].wait(100) for name in RELEASES]
-        return bool(blocked_names) or any(exit_codes), (
+        return not blocked_names and not any(exit_codes), (
             f"blocked without a request to the second mirror: {blocked_names}; exit codes after the origin resumed: {exit_codes}")
 
 

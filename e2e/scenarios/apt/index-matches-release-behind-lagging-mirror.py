@@ -12,7 +12,9 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.client import RELEASES, find_error, run_check, start_site
+from lib.apt import find_error
+from lib.check import run_check
+from lib.site import RELEASES, start_site
 
 STOPS_PEER = "--stopped-peer" in sys.argv
 
@@ -33,11 +35,10 @@ def check_promise():
         if STOPS_PEER:
             for machine in machines.values():
                 machine.require_success("apt-get update --error-on=any && dpkg --add-architecture i386")
-            peer.process.terminate()
-            peer.process.wait()
+            peer.stop_process()
         results = {name: machine.run_script("apt-get update --error-on=any") for name, machine in machines.items()}
         assert results["stock apt"].returncode == 0, results["stock apt"].output
-        return any(result.returncode for result in results.values()), "; ".join(
+        return not any(result.returncode for result in results.values()), "; ".join(
             f"{name}: exit code {result.returncode}, {find_error(result.output)}" for name, result in results.items())
 
 

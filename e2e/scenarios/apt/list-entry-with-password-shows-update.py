@@ -10,8 +10,9 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.apt import Mirror
-from lib.client import run_check, start_site
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import start_site
 
 REFUSING_URL = "http://127.0.0.4:8443"
 
@@ -37,7 +38,7 @@ def check_promise():
             machine.require_success("apt-get update --error-on=any")
             candidates.append(machine.get_candidate("hello"))
         assert candidates[0] == "2", candidates
-        return candidates[1] != "2", f"the update exited 0; candidate: expected 2, actual {candidates[1]}"
+        return candidates[1] == "2", f"the update exited 0; candidate: expected 2, actual {candidates[1]}"
 
 
 run_check(check_promise)

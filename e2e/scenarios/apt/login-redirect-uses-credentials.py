@@ -8,8 +8,9 @@ Expected: every host gets a request for its package with the password. In the co
 
 from lib import IS_CONTROL
 
-from lib.apt import Mirror
-from lib.client import run_check, start_site
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import start_site
 
 PACKAGE_NAMES = [f"package{index}" for index in range(6)]
 
@@ -41,7 +42,7 @@ def check_promise():
             f"machine {target.url} login user password secret\n" for target in targets.values()), 0o600)
         machine.enable_peer(peer, source.url).require_success(
             "apt-get -o Acquire::pkgswarm::Timeout=60 --yes --download-only install " + " ".join(PACKAGE_NAMES))
-        return len(authorized_paths) < len(targets), f"{len(authorized_paths)} of {len(targets)} packages were requested with the password"
+        return len(authorized_paths) >= len(targets), f"{len(authorized_paths)} of {len(targets)} packages were requested with the password"
 
 
 run_check(check_promise)

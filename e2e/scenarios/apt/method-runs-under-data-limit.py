@@ -8,7 +8,9 @@ Expected: `apt-get update && apt-get install` succeeds.
 
 from lib import IS_CONTROL
 
-from lib.client import RELEASES, find_error, run_check, start_site
+from lib.apt import find_error
+from lib.check import run_check
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
@@ -20,7 +22,7 @@ def check_promise():
         script = ("" if IS_CONTROL else "ulimit -d 65536; ") + "apt-get update --error-on=any && apt-get --yes install hello"
         results = {name: machine.run_script(script) for name, machine in machines.items()}
         assert results["stock apt"].returncode == 0, results["stock apt"].output
-        return any(result.returncode for result in results.values()), "; ".join(
+        return not any(result.returncode for result in results.values()), "; ".join(
             f"{name}: exit code {result.returncode}, {find_error(result.output)}" for name, result in results.items())
 
 

@@ -10,8 +10,9 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.apt import Mirror
-from lib.client import RELEASES, run_check, start_site
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
@@ -39,7 +40,7 @@ def check_promise():
             failed_paths.clear()
             results[name] = machine.run_script("apt-get update --error-on=any").returncode, machine.get_candidate("hello")
         assert results["stock apt"] == (0, "2"), results
-        return len(set(results.values())) > 1, "; ".join(
+        return len(set(results.values())) <= 1, "; ".join(
             f"{name}: exit code {exit_code}, candidate {candidate}" for name, (exit_code, candidate) in results.items())
 
 

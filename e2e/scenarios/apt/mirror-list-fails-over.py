@@ -12,8 +12,9 @@ from lib import IS_CONTROL
 
 import re
 
-from lib.apt import Mirror
-from lib.client import RELEASES, run_check, start_site
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
@@ -59,8 +60,8 @@ def check_promise():
             if [result[0] for result in expected] != [0, 0, 100]:
                 raise RuntimeError(f"stock apt: expected exit codes 0, 0 and 100, actual {expected}")
             if actual != expected:
-                return True, f"{release}: expected {expected}, actual {actual}"
-        return False, "exit codes, errors, files and requests equal those of stock apt"
+                return False, f"{release}: expected {expected}, actual {actual}"
+        return True, "exit codes, errors, files and requests equal those of stock apt"
 
 
 run_check(check_promise)

@@ -14,8 +14,9 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.apt import Mirror
-from lib.client import RELEASES, run_check, start_site
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import RELEASES, start_site
 
 SUITES = ("stable", "updates", "backports")
 FAILED_MIRROR_COUNT = 0 if IS_CONTROL else 2 if "--all" in sys.argv else 1
@@ -42,7 +43,7 @@ def check_promise():
         print(*(result.output for result in results))
         exit_codes = [result.returncode for result in results]
         candidates = {machine.get_candidate(suite) for machine in machines for suite in SUITES}
-        return any(exit_codes) or candidates != {"1" if FAILED_MIRROR_COUNT == 2 else "2"}, (
+        return not any(exit_codes) and candidates == {"1" if FAILED_MIRROR_COUNT == 2 else "2"}, (
             f"exit codes {exit_codes} (124: timeout) after {[round(result.duration_s) for result in results]} s, candidates {candidates}")
 
 

@@ -16,9 +16,10 @@ from lib import IS_CONTROL
 import gzip
 import sys
 
-from lib.apt import Mirror
-from lib.client import Archive, build_tar, run_check, start_site
-from lib.cluster import generate_content
+from lib.archive import SignedArchive, build_tar, generate_content
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import start_site
 
 NAMES, PACKAGE_SIZE, COMPRESSION_RATIO = [f"package{index}" for index in range(20)], 2_000_000, 8
 FIELDS = f"Installed-Size: {COMPRESSION_RATIO * PACKAGE_SIZE // 1024}\n"
@@ -35,7 +36,7 @@ def build_compressed_package(name):
 
 def check_promise():
     with start_site() as site:
-        other_archive = Archive(site.cluster.directory / "other", site.archive.key)
+        other_archive = SignedArchive(site.cluster.directory / "other", site.archive.key)
         other_names = NAMES[8:] if "--other-repository" in sys.argv else []
         for name in NAMES:
             archive = other_archive if name in other_names else site.archive
@@ -68,7 +69,7 @@ def check_promise():
         machine.require_success("apt-get update --error-on=any")
         result = machine.run_script("apt-get --yes install " + " ".join(NAMES))
         states = machine.run_script("dpkg-query --show --showformat='${db:Status-Status} ' 'package*'").output.split()
-        return result.returncode != 0, (f"exit code {result.returncode}, ENOSPC: {'No space left' in result.output}, "
+        return result.returncode == 0, (f"exit code {result.returncode}, ENOSPC: {'No space left' in result.output}, "
                                         f"{states.count('installed')} installed, {states.count('unpacked')} unpacked and not configured")
 
 

@@ -10,7 +10,8 @@ Expected: nala installs a version of tool, as it does without pkgswarm. In the c
 
 from lib import IS_CONTROL
 
-from lib.client import run_check, start_site
+from lib.check import run_check
+from lib.site import start_site
 
 
 def check_promise():
@@ -24,7 +25,7 @@ def check_promise():
             machine.require_success("nala update")
         stock_machine.require_success("nala install --assume-yes --raw-dpkg tool")
         result = swarm_machine.run_script("nala install --assume-yes --raw-dpkg tool")
-        return result.returncode != 0, (
+        return result.returncode == 0, (
             f"without pkgswarm nala installs version {stock_machine.get_installed_version('tool')}; with it nala exits {result.returncode}"
             f"{' after a 404' * ('404 Not Found' in result.output)} and installs version {swarm_machine.get_installed_version('tool')}")
 

@@ -7,7 +7,8 @@ Expected: apt's candidate is the mirror's version, which it can download. The co
 
 from lib import IS_CONTROL
 
-from lib.client import RELEASES, run_check, start_site
+from lib.check import run_check
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
@@ -33,7 +34,7 @@ def check_promise():
             pending_errors[:] = [] if IS_CONTROL else [503]
             machine.require_success("apt-get update --error-on=any")
             candidates[name] = machine.get_candidate("hello")
-        return set(candidates.values()) != {"1"}, f"candidates {candidates}; no running server has version 2"
+        return set(candidates.values()) == {"1"}, f"candidates {candidates}; no running server has version 2"
 
 
 run_check(check_promise)

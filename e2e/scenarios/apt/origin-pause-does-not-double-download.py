@@ -17,9 +17,10 @@ import sys
 import threading
 import time
 
-from lib.apt import Mirror
-from lib.client import RELEASES, run_check, start_site
-from lib.cluster import run_command
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.process import run_command
+from lib.site import RELEASES, start_site
 
 CHECKS_FILES = "--files" in sys.argv
 PACKAGES = [("hello", "1", 10_000_000)] if CHECKS_FILES else [(f"package{index}", "1", 2_000_000) for index in range(10)]
@@ -66,7 +67,7 @@ def check_promise():
             file_names = [file_name for file_name in os.listdir(machine.root / "output") if not file_name.endswith(".deb")]
             extra_files += file_names
             observations.append(f"{name}: {sizes[name] / 1e6:.0f} MB in {time.monotonic() - start_time:.1f} s, extra files {file_names}")
-        return bool(extra_files) if CHECKS_FILES else max(sizes.values()) > 1.25 * sizes["stock apt"], "; ".join(observations)
+        return not (bool(extra_files) if CHECKS_FILES else max(sizes.values()) > 1.25 * sizes["stock apt"]), "; ".join(observations)
 
 
 run_check(check_promise)

@@ -15,8 +15,9 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.apt import Mirror
-from lib.client import RELEASES, run_check, start_site
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import RELEASES, start_site
 
 IS_REMOTE = "--remote" in sys.argv
 
@@ -43,7 +44,7 @@ def check_promise():
         list(ThreadPoolExecutor().map(lambda machine: machine.require_success("apt-get update --error-on=any"), machines.values()))
         candidates = {name: machine.get_candidate("hello") for name, machine in machines.items()}
         assert candidates["stock apt"] == "2", candidates
-        return set(candidates.values()) != {"2"}, f"every update exited 0; candidates {candidates}"
+        return set(candidates.values()) == {"2"}, f"every update exited 0; candidates {candidates}"
 
 
 run_check(check_promise)

@@ -13,7 +13,8 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.client import RELEASES, run_check, start_site
+from lib.check import run_check
+from lib.site import RELEASES, start_site
 
 ARCHIVE_URL = "http://127.0.0.4:8443"
 IS_REMOTE = "--remote" in sys.argv
@@ -36,7 +37,7 @@ def check_promise():
         time.sleep(2)  # The head must be older than --mirror-check-interval.
         results = list(ThreadPoolExecutor().map(lambda machine: machine.run_script("timeout 45 apt-get update --error-on=any"), machines))
         exit_codes, candidates = [result.returncode for result in results], [machine.get_candidate("hello") for machine in machines]
-        return any(exit_codes) or set(candidates) != {"1"}, f"exit codes {exit_codes}, candidates {candidates}"
+        return not any(exit_codes) and set(candidates) == {"1"}, f"exit codes {exit_codes}, candidates {candidates}"
 
 
 run_check(check_promise)

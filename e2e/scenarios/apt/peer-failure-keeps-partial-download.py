@@ -15,9 +15,8 @@ from lib import IS_CONTROL
 import sys
 import time
 
-from lib.client import run_check
-from lib.cluster import wait_until
-from lib.enduser import start_remote_site
+from lib.check import run_check, wait_until
+from lib.site import start_remote_site
 
 PACKAGE_SIZE, LINK_BYTES_PER_SECOND = 16_000_000, 2_000_000
 PREFIX_SIZE = PACKAGE_SIZE * 3 // 4
@@ -47,7 +46,7 @@ def check_promise():
         download.communicate(timeout=60)
         byte_count, max_byte_count = site.count_downlink_bytes() - initial_byte_count, PACKAGE_SIZE - PREFIX_SIZE + LINK_BYTES_PER_SECOND
         max_byte_count = min(max_byte_count, max_total_count - initial_byte_count)
-        return download.returncode != 0 or byte_count > max_byte_count, (
+        return download.returncode == 0 and byte_count <= max_byte_count, (
             f"apt exited {download.returncode} after {time.monotonic() - start_time:.1f} s; "
             f"download: expected at most {max_byte_count / 1e6:.1f} MB, actual {byte_count / 1e6:.1f} MB")
 

@@ -9,8 +9,9 @@ Expected: `apt-get update` succeeds, and so does its repetition.
 
 from lib import IS_CONTROL
 
-from lib.client import RELEASES, run_check, start_site
-from lib.cluster import generate_content, wait_until
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.site import RELEASES, start_site
 
 INDEX_CONTENT = "".join(
     f"Package: package{index}\nDescription-md5: {generate_content(index, 16).hex()}\n"
@@ -25,7 +26,7 @@ def update_lists(site, release):
     for name, directory in (("peer", peer.state_directory), ("lists", machine.root / "var/lib/apt/lists")):
         (mount_point / name).mkdir()
         site.mount_file_system(directory, "--bind", mount_point / name)
-    peer.start_process()
+    peer.spawn_process()
     wait_until(lambda: (peer.get_status() or {}).get("generation"), "peer has a generation", 30)
     machine.write_file("etc/apt/apt.conf.d/50languages", 'Acquire::Languages "en";\n')
     if not IS_CONTROL:
@@ -38,7 +39,7 @@ def check_promise():
     with start_site() as site:
         site.publish_suite([("hello", "1", 1000)], indexes={"main/i18n/Translation-en": INDEX_CONTENT})
         results = [update_lists(site, release) for release in RELEASES]
-        return any(any(exit_codes) for _, exit_codes, _ in results), " | ".join(
+        return not any(any(exit_codes) for _, exit_codes, _ in results), " | ".join(
             f"{release}: exit codes {exit_codes}, ENOSPC: {is_full}" for release, exit_codes, is_full in results)
 
 

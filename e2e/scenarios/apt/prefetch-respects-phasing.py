@@ -15,8 +15,9 @@ import re
 import time
 
 from lib.apt import AptRoot
-from lib.client import run_check, start_site
-from lib.cluster import run_command, wait_until
+from lib.check import run_check, wait_until
+from lib.process import run_command
+from lib.site import start_site
 
 INSTALLED_PARAGRAPH = "Package: {}\nStatus: install ok installed\nVersion: 1\nArchitecture: amd64\nMaintainer: Test <test@example.invalid>\nDescription: test\n\n"
 
@@ -47,13 +48,13 @@ def check_promise():
                 "#!/bin/sh\nexec unshare --mount sh -c 'mount -t proc -o hidepid=invisible proc /proc && "
                 f"""exec setpriv --reuid=nobody --regid=nogroup --clear-groups "$@"' sh {binary_path} "$@"\n""")
             cluster.binary_path.chmod(0o755)
-        peer = cluster.start_peer("--prefetch", "installed", "--dpkg-status", status_path)
+        peer = cluster.spawn_peer("--prefetch", "installed", "--dpkg-status", status_path)
         peer.binary_path = binary_path
         wait_until(lambda: peer.list_files().get("pool/main/ordinary_2_amd64.deb", {}).get("complete"), "ordinary is prefetched", 60)
         time.sleep(3)
         stored_names = sorted(re.match(r"pool/main/(\w+?)_", path)[1] for path, entry in peer.list_files().items()
                               if path.startswith("pool/") and entry["complete"])
-        return stored_names != apt_names, f"apt would download {apt_names}; the peer prefetched {stored_names}"
+        return stored_names == apt_names, f"apt would download {apt_names}; the peer prefetched {stored_names}"
 
 
 run_check(check_promise)

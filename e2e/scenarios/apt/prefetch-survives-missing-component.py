@@ -9,8 +9,8 @@ The control's second source names a component that the suite has.
 
 from lib import IS_CONTROL
 
-from lib.client import run_check, start_site
-from lib.cluster import wait_until
+from lib.check import run_check, wait_until
+from lib.site import start_site
 
 PACKAGE_PATH = "pool/main/hello_2_amd64.deb"
 
@@ -30,8 +30,8 @@ def check_promise():
             wait_until(lambda: peer.list_files()[PACKAGE_PATH]["complete"], "prefetch complete")
         except TimeoutError:
             warnings = [line for line in peer.log_path.read_text().splitlines() if "prefetch is incomplete" in line]
-            return True, f"{PACKAGE_PATH} is not stored after 15 s; the last warning ends with {''.join(warnings)[-45:]!r}"
-        return False, f"the peer prefetched {PACKAGE_PATH}"
+            return False, f"{PACKAGE_PATH} is not stored after 15 s; the last warning ends with {''.join(warnings)[-45:]!r}"
+        return True, f"the peer prefetched {PACKAGE_PATH}"
 
 
 run_check(check_promise)

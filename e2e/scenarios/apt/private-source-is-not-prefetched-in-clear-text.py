@@ -17,8 +17,10 @@ import contextlib
 import os
 import sys
 
-from lib.client import TlsMirror, run_check, start_site
-from lib.cluster import run_command, wait_until
+from lib.check import run_check, wait_until
+from lib.mirror import TlsMirror
+from lib.process import run_command
+from lib.site import start_site
 
 PEER_OWNER = "65534:65534"
 
@@ -36,7 +38,6 @@ def restart_in_machine(site, peer, machine):
     peer.binary_path.chmod(0o755)
     peer.arguments += ("--prefetch=installed",)
     peer.start_process()
-    wait_until(peer.get_status, "peer restarted", 30)
 
 
 def check_promise():
@@ -65,12 +66,12 @@ def check_promise():
         peer.wait_for_generation(site.cluster.publish_archive())
 
         def list_clear_text_paths():
-            return sorted({path for _, _, path in site.mirror.requests if path.endswith(".deb")})
+            return sorted({request.path for request in site.mirror.requests if request.path.endswith(".deb")})
 
         with contextlib.suppress(TimeoutError):
             wait_until(list_clear_text_paths, "request in clear text", 12)
         paths = list_clear_text_paths()
-        return bool(paths), f"source {tls_mirror.url}: packages requested in clear text: {paths}"
+        return not paths, f"source {tls_mirror.url}: packages requested in clear text: {paths}"
 
 
 run_check(check_promise)

@@ -11,7 +11,9 @@ import hashlib
 import select
 import socket
 
-from lib.client import find_error, run_check, start_site
+from lib.apt import find_error
+from lib.check import run_check
+from lib.site import start_site
 
 
 def check_promise():
@@ -32,7 +34,7 @@ def check_promise():
         result = machine.run_script("cd /tmp && apt-get source --download-only hello "
                                     "-o Dir::Bin::Methods::https=false -o Acquire::https::Timeout=2")
         has_connection = bool(select.select([listener], [], [], 0)[0])
-        return has_connection or "explicitly disabled" not in result.output, (
+        return not has_connection and "explicitly disabled" in result.output, (
             f"the target got a connection: {has_connection}; exit code {result.returncode}, {find_error(result.output)}")
 
 

@@ -11,8 +11,9 @@ from lib import IS_CONTROL
 import signal
 import threading
 
-from lib.apt import Mirror
-from lib.client import RELEASES, run_check, start_site
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
@@ -40,7 +41,7 @@ def check_promise():
             timer.start()
             exit_codes.append(machine.run_script("timeout 20 apt-get --yes --download-only install hello=2").returncode)
             timer.join()
-        return any(exit_codes), f"exit codes {exit_codes} (124: timeout)"
+        return not any(exit_codes), f"exit codes {exit_codes} (124: timeout)"
 
 
 run_check(check_promise)

@@ -14,10 +14,11 @@ import sys
 import tempfile
 import threading
 
-from lib.apt import AptRoot, write_suite
-from lib.client import TlsMirror, find_error
+from lib.apt import AptRoot, find_error
+from lib.archive import write_suite
+from lib.check import run_check
 from lib.cluster import start_cluster
-from lib.transfer import run_check
+from lib.mirror import TlsMirror
 
 OUTAGE_DURATION_S = 6
 
@@ -33,7 +34,7 @@ def check_promise():
                 apt_mirror.intercept = lambda handler: handler.send_content(302, b"", {"Location": roster_mirror.url + handler.path})
             write_suite(cluster.archive_directory, [("hello", "1", 20_000)])
             generation = cluster.publish_archive()
-            peer = cluster.start_peer("--prefetch=off")
+            peer = cluster.spawn_peer("--prefetch=off")
             peer.wait_for_generation(generation)
             bundle_path = cluster.directory / "bundle.pem"
             bundle_path.write_bytes(apt_mirror.certificate_path.read_bytes() + roster_mirror.certificate_path.read_bytes())
@@ -54,7 +55,7 @@ def check_promise():
             installation.join(OUTAGE_DURATION_S)
             has_ended_early = not installation.is_alive()
             if "--no-outage" not in sys.argv:
-                cluster.origin.start_process()
+                cluster.origin.spawn_process()
             installation.join()
             return results[0].returncode == 0, (f"apt exited {results[0].returncode}, within {OUTAGE_DURATION_S} s: "
                                                 f"{has_ended_early}; {find_error(results[0].stdout)}")

@@ -9,8 +9,10 @@ from lib import IS_CONTROL
 
 import hashlib
 
-from lib.apt import Mirror
-from lib.client import find_error, run_check, start_site
+from lib.apt import find_error
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import start_site
 
 
 def check_promise():
@@ -35,7 +37,7 @@ def check_promise():
         machine.require_success("apt-get -o Acquire::pkgswarm::Timeout=60 update --error-on=any")
         peer.kill_process()
         result = machine.run_script("cd /tmp && apt-get --download-only source hello=2")
-        return result.returncode != 0, f"exit code {result.returncode}, {find_error(result.output)}"
+        return result.returncode == 0, f"exit code {result.returncode}, {find_error(result.output)}"
 
 
 run_check(check_promise)

@@ -13,8 +13,9 @@ from lib import IS_CONTROL
 import sys
 import threading
 
-from lib.apt import Mirror
-from lib.client import run_check, start_site
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import start_site
 
 PACKAGE_NAMES = [f"package{index}" for index in range(6)]
 RESPONSE_TIMEOUT_S = 20
@@ -61,7 +62,7 @@ def check_promise():
         result = machine.run_script(
             "apt-get -o Acquire::pkgswarm::Timeout=60 --yes --download-only install " + " ".join(PACKAGE_NAMES))
         assert result.returncode == 0, result.output
-        return max(concurrency_samples) < len(targets), (
+        return max(concurrency_samples) >= len(targets), (
             f"at most {max(concurrency_samples)} of {len(targets)} hosts transferred concurrently; apt took {result.duration_s:.1f} s")
 
 

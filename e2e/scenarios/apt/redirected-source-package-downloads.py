@@ -10,9 +10,11 @@ from lib import IS_CONTROL
 
 import hashlib
 
-from lib.apt import Mirror
-from lib.client import RELEASES, find_error, run_check, start_site
-from lib.cluster import generate_content
+from lib.apt import find_error
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import RELEASES, start_site
 
 
 def publish_source(site, version, **options):
@@ -40,7 +42,7 @@ def check_promise():
         peer.kill_process()
         results = {name: machine.run_script("cd /tmp && apt-get source --download-only hello") for name, machine in machines.items()}
         assert results["stock apt"].returncode == 0, results["stock apt"].output
-        return any(result.returncode for result in results.values()), "; ".join(
+        return not any(result.returncode for result in results.values()), "; ".join(
             f"{name}: exit code {result.returncode}, {find_error(result.output)}" for name, result in results.items())
 
 

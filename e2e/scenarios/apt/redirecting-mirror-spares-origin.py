@@ -13,8 +13,9 @@ import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.apt import Mirror
-from lib.client import RELEASES, run_check, start_site
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import RELEASES, start_site
 
 PACKAGE_NAMES = [f"package{index}" for index in range(5)]
 MAX_DELAY_S = 5
@@ -42,10 +43,10 @@ def check_promise():
             command += " -o Acquire::http::Timeout=2"
         results = dict(zip(machines, ThreadPoolExecutor().map(lambda machine: machine.run_script(command), machines.values())))
         assert results["stock apt"].returncode == 0, results["stock apt"].output
-        request_count = sum(path.startswith("pool/") for _, _, path in site.mirror.requests)
+        request_count = sum(request.path.startswith("pool/") for request in site.mirror.requests)
         expected_count, max_duration_s = len(machines) * len(PACKAGE_NAMES), results["stock apt"].duration_s + MAX_DELAY_S
         has_failed = any(result.returncode or result.duration_s > max_duration_s for result in results.values())
-        return has_failed or request_count < expected_count, f"the mirror sent {request_count} of {expected_count} packages; " + "; ".join(
+        return not has_failed and request_count >= expected_count, f"the mirror sent {request_count} of {expected_count} packages; " + "; ".join(
             f"{name}: exit code {result.returncode} after {result.duration_s:.1f} s" for name, result in results.items())
 
 

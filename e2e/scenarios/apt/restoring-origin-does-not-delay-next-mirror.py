@@ -11,9 +11,10 @@ from lib import IS_CONTROL
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.apt import Mirror
-from lib.client import RELEASES, run_check, start_site
-from lib.cluster import run_command, wait_until
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.process import run_command
+from lib.site import RELEASES, start_site
 
 MAX_DELAY_S = 10
 
@@ -24,7 +25,7 @@ def check_promise():
         site.publish_suite([("hello", "1", 5000)])
         origin.kill_process()
         run_command("cp", "-a", origin.state_directory, backup_directory)
-        origin.start_process()
+        origin.spawn_process()
         site.publish_suite([("hello", "2", 5000)])
         lagging_mirror = Mirror(site.mirror.directory, lambda handler: "/pool/" in handler.path and handler.send_content(404, b""), "127.0.0.4")
         peer = site.start_peer()
@@ -40,13 +41,12 @@ def check_promise():
         if not IS_CONTROL:
             shutil.rmtree(origin.state_directory)
             backup_directory.rename(origin.state_directory)
-        origin.start_process()
-        wait_until(origin.get_status, "origin started")
+        origin.start_process(timeout_s=15)
         results = dict(zip(machines, ThreadPoolExecutor().map(
             lambda machine: machine.run_script("apt-get --yes --download-only install hello"), machines.values())))
         assert results["stock apt"].returncode == 0, results["stock apt"].output
         max_duration_s = results["stock apt"].duration_s + MAX_DELAY_S
-        return any(result.returncode or result.duration_s > max_duration_s for result in results.values()), "; ".join(
+        return not any(result.returncode or result.duration_s > max_duration_s for result in results.values()), "; ".join(
             f"{name}: exit code {result.returncode} after {result.duration_s:.1f} s" for name, result in results.items())
 
 

@@ -9,8 +9,11 @@ Expected: `apt-get update` succeeds, and no server receives a request for the me
 
 from lib import IS_CONTROL
 
-from lib.apt import Mirror
-from lib.client import RELEASES, Archive, TlsMirror, find_error, run_check, start_site
+from lib.apt import find_error
+from lib.archive import SignedArchive
+from lib.check import run_check
+from lib.mirror import Mirror, TlsMirror
+from lib.site import RELEASES, start_site
 
 
 def update_lists(site, peer, tls_mirror, release):
@@ -23,7 +26,7 @@ def update_lists(site, peer, tls_mirror, release):
     machine.write_file("etc/apt/sources.list", "deb mirror+file:/etc/apt/mirrors other main\n")
     machine.write_file("etc/apt/apt.conf.d/50limit", 'Acquire::http::Dl-Limit "1000";\n')
     result = machine.run_script("timeout 25 apt-get update")
-    timer_count = sum("retry-timer" in path for _, _, path in mirror.requests)
+    timer_count = sum("retry-timer" in request.path for request in mirror.requests)
     return result.returncode != 0 or timer_count > 0, (
         f"{release}: exit code {result.returncode}, {find_error(result.output)}, timer requests at servers: {timer_count}")
 
@@ -31,13 +34,13 @@ def update_lists(site, peer, tls_mirror, release):
 def check_promise():
     with start_site() as site:
         site.publish_suite([("hello", "1", 1000)])
-        archive = Archive(site.cluster.directory / "other", site.archive.key)
+        archive = SignedArchive(site.cluster.directory / "other", site.archive.key)
         archive.write_suite([("other", "1", 1000)], suite="other")
         tls_mirror = TlsMirror(archive.directory, site.cluster.directory,
                                intercept=lambda handler: "binary-amd64" in handler.archive_path and handler.send_content(404, b""))
         peer = site.start_peer()
         results = [update_lists(site, peer, tls_mirror, release) for release in RELEASES]
-        return any(is_broken for is_broken, _ in results), " | ".join(observation for _, observation in results)
+        return not any(is_broken for is_broken, _ in results), " | ".join(observation for _, observation in results)
 
 
 run_check(check_promise)

@@ -14,7 +14,8 @@ from lib import IS_CONTROL
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.client import run_check, start_site
+from lib.check import run_check
+from lib.site import start_site
 
 SCHEME = "https" if "--https" in sys.argv else "http"
 SOURCE_URI = f"{SCHEME}://127.0.0.9:8443/archive"
@@ -41,7 +42,7 @@ def check_promise():
         print(results[0].output[-1500:])
         exit_codes = [result.returncode for result in results]
         candidates = [machine.get_candidate("hello") for machine in machines[1:]]
-        return any(exit_codes) or set(candidates) != {"1"}, (
+        return not any(exit_codes) and set(candidates) == {"1"}, (
             f"stock apt: exit code 0 after {stock_result.duration_s:.0f} s; pkgswarm: exit codes {exit_codes} (124: timeout) "
             f"after {[round(result.duration_s) for result in results]} s, candidates {candidates}")
 

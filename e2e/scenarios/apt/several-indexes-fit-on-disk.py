@@ -13,8 +13,9 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.client import RELEASES, run_check, start_site
-from lib.cluster import generate_content
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.site import RELEASES, start_site
 
 LANGUAGES = ("en", "de", "fr")
 
@@ -51,7 +52,7 @@ def check_promise():
                 machine.enable_peer(peer)
             update = machine.run_script("apt-get update --error-on=any")
             results.append((release, update.returncode, "No space left" in update.output))
-        return any(exit_code for _, exit_code, _ in results), " | ".join(
+        return not any(exit_code for _, exit_code, _ in results), " | ".join(
             f"{release}: exit code {exit_code}, ENOSPC: {is_full}" for release, exit_code, is_full in results)
 
 

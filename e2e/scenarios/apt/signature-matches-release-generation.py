@@ -12,7 +12,9 @@ from lib import IS_CONTROL
 import itertools
 import time
 
-from lib.client import RELEASES, find_error, run_check, start_site
+from lib.apt import find_error
+from lib.check import run_check
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
@@ -38,7 +40,7 @@ def check_promise():
             time.sleep(2)
             results[name] = machine.run_script("apt-get update --error-on=any")
         assert results["stock apt"].returncode == 0, results["stock apt"].output
-        return any(result.returncode for result in results.values()), "; ".join(
+        return not any(result.returncode for result in results.values()), "; ".join(
             f"{name}: exit code {result.returncode}, {find_error(result.output)}" for name, result in results.items())
 
 

@@ -7,8 +7,9 @@ Expected: apt downloads the package. In the control, the peer stays stopped.
 
 from lib import IS_CONTROL
 
-from lib.client import find_error, run_check, start_site
-from lib.cluster import wait_until
+from lib.apt import find_error
+from lib.check import run_check, wait_until
+from lib.site import start_site
 
 
 def check_promise():
@@ -25,12 +26,11 @@ def check_promise():
         if not IS_CONTROL:
             for node in (*site.cluster.trackers, site.cluster.origin):
                 node.kill_process()
-            peer.start_process()
+            peer.spawn_process()
             wait_until(lambda: peer.fetch_file("pool/main/hello_1_amd64.deb"), "first query done", 60)
-            site.cluster.origin.start_process()
-            wait_until(site.cluster.origin.get_status, "origin started", 60)
+            site.cluster.origin.start_process(timeout_s=60)
         result = machine.run_script("apt-get -o Acquire::pkgswarm::Timeout=60 --yes --download-only install hello")
-        return result.returncode != 0, f"exit code {result.returncode}, {find_error(result.output)}"
+        return result.returncode == 0, f"exit code {result.returncode}, {find_error(result.output)}"
 
 
 run_check(check_promise)

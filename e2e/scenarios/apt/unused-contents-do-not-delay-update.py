@@ -20,10 +20,10 @@ import os
 import socket
 import sys
 
-from lib.client import run_check
-from lib.cluster import generate_content, wait_until
-from lib.enduser import start_remote_site
-from lib.transfer import split_address
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.network import split_address
+from lib.site import start_remote_site
 
 CONTENTS_TARGET = """Acquire::IndexTargets::deb::Contents-deb {
     MetaKey "$(COMPONENT)/Contents-$(ARCHITECTURE)"; ShortDescription "Contents"; Description "Contents";
@@ -88,19 +88,18 @@ def check_promise():
             if REMOVES_TARGET:
                 machine.write_file("etc/apt/apt.conf.d/50apt-file", "")
         # The machine is off during the publish.
-        peer.process.terminate()
-        peer.process.wait()
+        peer.stop_process()
         publish_version(site, "2")
         site.limit_downlink("16mbit")
         stock_duration_s, stock_size_mb = measure_update(site, stock)
-        peer.start_process()
+        peer.spawn_process()
         wait_until(lambda: not socket.create_connection(split_address(peer.http_address)).close(), "gateway listens")
         duration_s, size_mb = measure_update(site, enabled)
         if ".diff/1.gz" in next(site.cluster.directory.glob("*/peer.json")).read_text():
-            return True, "peer.json lists a pdiff patch as a used index"
+            return False, "peer.json lists a pdiff patch as a used index"
         # The link needs 1 s for 2 MB. A loaded host can exceed the time limit, but not this size.
         is_broken = duration_s > 1.25 * stock_duration_s + 1 and size_mb > 1.25 * stock_size_mb + 2
-        return is_broken, (f"stock apt took {stock_duration_s:.1f} s and {stock_size_mb:.2f} MB; "
+        return not is_broken, (f"stock apt took {stock_duration_s:.1f} s and {stock_size_mb:.2f} MB; "
                            f"with pkgswarm {duration_s:.1f} s and {size_mb:.2f} MB")
 
 

@@ -13,8 +13,9 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.client import RELEASES, run_check, start_site
-from lib.cluster import generate_content
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.site import RELEASES, start_site
 
 INDEX_CONTENT = "".join(
     f"Package: package{index}\nDescription-md5: {generate_content(index, 16).hex()}\n"
@@ -36,7 +37,7 @@ def check_promise():
                 machine.enable_peer(peer)
             updates = [machine.run_script("apt-get update --error-on=any") for _ in range(2)]
             results.append((release, [update.returncode for update in updates], "No space left" in updates[0].output))
-        return any(any(exit_codes) for _, exit_codes, _ in results), " | ".join(
+        return not any(any(exit_codes) for _, exit_codes, _ in results), " | ".join(
             f"{release}: exit codes {exit_codes}, ENOSPC: {is_full}" for release, exit_codes, is_full in results)
 
 

@@ -8,7 +8,8 @@ Expected: `apt-get update` exits 100, as with stock apt and with 0.2.0.
 
 from lib import IS_CONTROL
 
-from lib.client import RELEASES, run_check, start_site
+from lib.check import run_check
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
@@ -27,7 +28,7 @@ def check_promise():
         results = {release: machine.run_script("apt-get update") for release, machine in machines.items()}
         for result in results.values():
             print(result.output)
-        return any(result.returncode != 100 for result in results.values()), "; ".join(
+        return not any(result.returncode != 100 for result in results.values()), "; ".join(
             f"{release}: update exits {result.returncode} after {result.duration_s:.0f} s with candidate "
             f"{machines[release].get_candidate('hello')}" for release, result in results.items())
 

@@ -9,7 +9,8 @@ Expected: the update succeeds and repeats no by-hash request, as with stock apt 
 
 from lib import IS_CONTROL
 
-from lib.client import RELEASES, run_check, start_site
+from lib.check import run_check
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
@@ -29,11 +30,11 @@ def check_promise():
             site.mirror.requests.clear()
             result = machine.run_script("dpkg --add-architecture i386 && apt-get update --error-on=any")
             print(result.output)
-            paths = [path for _, _, path in site.mirror.requests if "/by-hash/" in path]
+            paths = [request.path for request in site.mirror.requests if "/by-hash/" in request.path]
             is_broken |= result.returncode != 0 or len(paths) > len(set(paths))
             observations.append(f"{release}: exit code {result.returncode} after {result.duration_s:.1f} s "
                                 f"and {len(paths)} by-hash requests")
-        return is_broken, "; ".join(observations)
+        return not is_broken, "; ".join(observations)
 
 
 run_check(check_promise)

@@ -12,8 +12,10 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.client import find_error, run_check, start_site
-from lib.cluster import generate_content, wait_until
+from lib.apt import find_error
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.site import start_site
 
 HAS_FULL_STORE = "--full-store" in sys.argv
 UPDATE_SCRIPT = "apt-get update --error-on=any"
@@ -36,7 +38,7 @@ def check_promise():
             wait_until(lambda: peer.get_status()["remaining_bytes"] > 500_000, "the peer downloads Packages", 60)
             peer.process.terminate()
         output = update.communicate(timeout=100)[0]
-        return update.returncode != 0, f"apt-get update exited {update.returncode}: {find_error(output)}"
+        return update.returncode == 0, f"apt-get update exited {update.returncode}: {find_error(output)}"
 
 
 run_check(check_promise)

@@ -10,8 +10,10 @@ from lib import IS_CONTROL
 
 import random
 
-from lib.apt import Mirror
-from lib.client import find_error, run_check, start_site
+from lib.apt import find_error
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import start_site
 
 
 def check_promise():
@@ -27,7 +29,7 @@ def check_promise():
             if not IS_CONTROL:
                 machine.enable_peer(peer)
             results[release] = machine.run_script(f"ulimit -p {24 if IS_CONTROL else 48}; apt-get update --error-on=any")
-        return any(result.returncode for result in results.values()), "; ".join(
+        return not any(result.returncode for result in results.values()), "; ".join(
             f"{name}: exit code {result.returncode}, {find_error(result.output)}" for name, result in results.items())
 
 

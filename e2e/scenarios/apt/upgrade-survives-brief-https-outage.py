@@ -10,7 +10,10 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.client import RELEASES, TlsMirror, find_error, run_check, start_site
+from lib.apt import find_error
+from lib.check import run_check
+from lib.mirror import TlsMirror
+from lib.site import RELEASES, start_site
 
 OUTAGE_DURATION_S = 0 if IS_CONTROL else 2
 
@@ -42,7 +45,7 @@ def check_promise():
             request_times.clear()
             results[name] = machine.run_script("apt-get update --error-on=any && apt-get --yes upgrade")
         assert results["stock apt"].returncode == 0, results["stock apt"].output
-        return any(result.returncode for result in results.values()), "; ".join(
+        return not any(result.returncode for result in results.values()), "; ".join(
             f"{name}: exit code {result.returncode}, hello {machines[name].get_installed_version('hello')}, {find_error(result.output)}"
             for name, result in results.items())
 

@@ -11,8 +11,10 @@ from lib import IS_CONTROL
 
 import threading
 
-from lib.client import RELEASES, find_error, run_check, start_site
-from lib.cluster import HTTP_CLIENT, wait_until
+from lib.apt import find_error
+from lib.check import run_check, wait_until
+from lib.httpclient import HTTP_CLIENT
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
@@ -20,7 +22,7 @@ def check_promise():
         origin, mirror = site.cluster.origin, site.mirror
         origin.kill_process()
         origin.arguments += ("--max-transfers=1",)
-        origin.start_process()
+        origin.spawn_process()
         site.archive.write_file("image.iso", bytes(64 << 20))
         site.publish_suite([("hello", "1", 2_000_000)])
         peer = site.start_peer("--max-store-size=1MB")
@@ -33,7 +35,7 @@ def check_promise():
         results = {}
         for name, machine in machines.items():
             machine.require_success("apt-get update --error-on=any")
-            transfer = wait_until(lambda: HTTP_CLIENT.open(f"http://{origin.arguments[1]}/image.iso"), "origin starts a transfer")
+            transfer = wait_until(lambda: HTTP_CLIENT.open(f"{origin.url}/image.iso"), "origin starts a transfer")
             if IS_CONTROL:
                 transfer.read()
             mirror.intercept = lambda handler, transfer=transfer: (
@@ -41,7 +43,7 @@ def check_promise():
             results[name] = machine.run_script("apt-get --yes upgrade")
             transfer.close()
         assert results["stock apt"].returncode == 0, results["stock apt"].output
-        return any(result.returncode for result in results.values()), "; ".join(
+        return not any(result.returncode for result in results.values()), "; ".join(
             f"{name}: exit code {result.returncode}, hello {machines[name].get_installed_version('hello')}, {find_error(result.output)}"
             for name, result in results.items())
 

@@ -12,7 +12,10 @@ from lib import IS_CONTROL
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.client import RELEASES, TlsMirror, find_error, run_check, start_site
+from lib.apt import find_error
+from lib.check import run_check
+from lib.mirror import TlsMirror
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
@@ -36,7 +39,7 @@ def check_promise():
         results = dict(zip(machines, ThreadPoolExecutor().map(
             lambda machine: machine.run_script("apt-get update --error-on=any && apt-get --yes upgrade"), machines.values())))
         assert results["stock apt"].returncode == 0, results["stock apt"].output
-        return any(result.returncode for result in results.values()), "; ".join(
+        return not any(result.returncode for result in results.values()), "; ".join(
             f"{name}: exit code {result.returncode}, hello {machines[name].get_installed_version('hello')}, {find_error(result.output)}"
             for name, result in results.items())
 

@@ -8,7 +8,10 @@ Expected: the upgrade succeeds. The control's mirror does not fail.
 
 from lib import IS_CONTROL
 
-from lib.client import RELEASES, TlsMirror, find_error, run_check, start_site
+from lib.apt import find_error
+from lib.check import run_check
+from lib.mirror import TlsMirror
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
@@ -36,7 +39,7 @@ def check_promise():
             failed_paths.clear()
             results[name] = machine.run_script("apt-get update --error-on=any && apt-get --yes upgrade")
         assert results["stock apt"].returncode == 0, results["stock apt"].output
-        return any(result.returncode for result in results.values()), "; ".join(
+        return not any(result.returncode for result in results.values()), "; ".join(
             f"{name}: exit code {result.returncode}, hello {machines[name].get_installed_version('hello')}, {find_error(result.output)}"
             for name, result in results.items())
 

@@ -14,10 +14,9 @@ import concurrent.futures
 import sys
 import time
 
-from lib.client import find_error, run_check
-from lib.cluster import wait_until
-from lib.enduser import start_remote_site
-from lib.store import count_downloaded_bytes
+from lib.apt import find_error
+from lib.check import run_check, wait_until
+from lib.site import start_remote_site
 
 OUTAGE_DURATION_S = 20
 RELEASE = "trixie" if "--trixie" in sys.argv else "bookworm"
@@ -41,7 +40,7 @@ def check_promise():
         with concurrent.futures.ThreadPoolExecutor() as executor:
             upgrades = [executor.submit(machine.run_script, "apt-get --yes upgrade", 200) for machine in machines]
             wait_until(lambda: upgrades[0].done() or has_partial_package(machines[0]), "stock apt's download started", 60)
-            wait_until(lambda: upgrades[1].done() or has_partial_package(machines[1]) or count_downloaded_bytes(peer) > 500_000,
+            wait_until(lambda: upgrades[1].done() or has_partial_package(machines[1]) or peer.count_downloaded_bytes() > 500_000,
                        "the download with pkgswarm started", 60)
             if not IS_CONTROL:
                 site.set_link_state("down")
@@ -51,7 +50,7 @@ def check_promise():
         print(stock.output, enabled.output, sep="\n")
         if stock.returncode:
             raise RuntimeError(f"stock apt exited {stock.returncode}")
-        return enabled.returncode != 0, (f"stock apt exited {stock.returncode} after {stock.duration_s:.0f} s; with pkgswarm apt exited "
+        return enabled.returncode == 0, (f"stock apt exited {stock.returncode} after {stock.duration_s:.0f} s; with pkgswarm apt exited "
                                          f"{enabled.returncode} after {enabled.duration_s:.0f} s: {find_error(enabled.output)}")
 
 

@@ -15,8 +15,10 @@ import http.server
 import sys
 import threading
 
-from lib.client import RELEASES, find_error, run_check, start_site
-from lib.operations import fetch_url
+from lib.apt import find_error
+from lib.check import run_check
+from lib.httpclient import fetch_url
+from lib.site import RELEASES, start_site
 
 
 class ProxyHandler(http.server.BaseHTTPRequestHandler):
@@ -52,7 +54,7 @@ def check_promise():
         peer.wait_for_generation(site.publish_suite([("hello", "3", 2_000_000)], synchronizes_mirror=False))
         results = {name: machine.run_script("apt-get update --error-on=any && apt-get --yes upgrade") for name, machine in machines.items()}
         assert results["stock apt"].returncode == 0, results["stock apt"].output
-        return any(result.returncode for result in results.values()), f"the proxy answered 407 {proxy.status_codes.count(407)} times; " + "; ".join(
+        return not any(result.returncode for result in results.values()), f"the proxy answered 407 {proxy.status_codes.count(407)} times; " + "; ".join(
             f"{name}: exit code {result.returncode}, hello {machines[name].get_installed_version('hello')}, {find_error(result.output)}"
             for name, result in results.items())
 

@@ -13,9 +13,11 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.apt import Mirror
-from lib.client import find_error, run_check, start_site
-from lib.operations import fetch_url
+from lib.apt import find_error
+from lib.check import run_check
+from lib.httpclient import fetch_url
+from lib.mirror import Mirror
+from lib.site import start_site
 
 
 def check_promise():
@@ -41,7 +43,7 @@ def check_promise():
         peer.kill_process()
         machines[0].require_success("apt-get --yes upgrade")
         result = machines[1].run_script("apt-get --yes upgrade")
-        return result.returncode != 0, f"stock apt exited 0; with pkgswarm apt exited {result.returncode}: {find_error(result.output)}"
+        return result.returncode == 0, f"stock apt exited 0; with pkgswarm apt exited {result.returncode}: {find_error(result.output)}"
 
 
 run_check(check_promise)

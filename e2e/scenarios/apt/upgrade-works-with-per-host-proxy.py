@@ -14,11 +14,13 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.apt import Mirror
-from lib.client import RELEASES, find_error, run_check, start_site
-from lib.cluster import run_command
-from lib.operations import fetch_url
-from lib.transfer import get_listen_address, split_address
+from lib.apt import find_error
+from lib.check import run_check
+from lib.httpclient import fetch_url
+from lib.mirror import Mirror
+from lib.network import split_address
+from lib.process import run_command
+from lib.site import RELEASES, start_site
 
 HAS_MIRROR_PROXY = "--mirror-proxy" in sys.argv
 
@@ -58,12 +60,12 @@ def check_promise():
             machine.require_success("apt-get update --error-on=any && apt-get --yes install hello")
         if not HAS_MIRROR_PROXY:
             block_port({int(machine.require_success("id -u _apt")) for machine in machines.values()},
-                       split_address(get_listen_address(site.cluster.origin))[1])
+                       split_address(site.cluster.origin.address)[1])
         site.publish_suite([("hello", "2", 2_000_000)])
         peer.wait_for_generation(site.publish_suite([("hello", "3", 2_000_000)], synchronizes_mirror=False))
         results = {name: machine.run_script("apt-get update --error-on=any && apt-get --yes upgrade") for name, machine in machines.items()}
         assert results["stock apt"].returncode == 0, results["stock apt"].output
-        return any(result.returncode for result in results.values()), "; ".join(
+        return not any(result.returncode for result in results.values()), "; ".join(
             f"{name}: exit code {result.returncode}, hello {machines[name].get_installed_version('hello')}, {find_error(result.output)}"
             for name, result in results.items())
 

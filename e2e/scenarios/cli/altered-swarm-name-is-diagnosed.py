@@ -14,33 +14,27 @@ import re
 import subprocess
 import time
 
-import lib.cluster
-from lib.client import run_check
-from lib.cluster import run_command, start_cluster
-
-
-def run_command_with_name(*arguments, **options):
-    return run_command(*("Example rolling" if argument == "bars" else argument for argument in arguments), **options)
+from lib.check import run_check
+from lib.cluster import start_cluster
 
 
 def check_promise():
-    lib.cluster.run_command = run_command_with_name
-    with start_cluster() as cluster:
+    with start_cluster(name="Example rolling") as cluster:
         cluster.write_file("pool/tool_1_all.deb", b"1")
         generation, swarm_text = cluster.publish_archive(), cluster.swarm_path.read_text()
         if "Example rolling" not in swarm_text:
             raise RuntimeError("swarm.toml lacks the name 'Example rolling'")
         cluster.swarm_path = cluster.directory / "copied.toml"
         cluster.swarm_path.write_text(swarm_text if IS_CONTROL else swarm_text.replace("Example rolling", "Example\xa0rolling"), encoding="utf-8")
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         time.sleep(10)
         if peer.process.poll() is not None or peer.get_status()["generation"] == generation:
-            return False, "the peer has the generation, or has refused the file"
+            return True, "the peer has the generation, or has refused the file"
         report = subprocess.run([cluster.binary_path, "doctor", "--state-directory", peer.state_directory, "--apt-root", cluster.directory],
                                 capture_output=True, text=True).stdout
         is_diagnosed = re.search(r"signature|\bname\b|mismatch|not match|another swarm|verif", report + peer.log_path.read_text()) is not None
         daemon_lines = " ".join(re.search(r"^\w+ +daemon .*\n.*|\Z", report, re.MULTILINE)[0].split())
-        return not is_diagnosed, f"cause named: {is_diagnosed}; doctor: {daemon_lines}"
+        return is_diagnosed, f"cause named: {is_diagnosed}; doctor: {daemon_lines}"
 
 
 run_check(check_promise)

@@ -9,7 +9,8 @@ from lib import IS_CONTROL
 
 import json
 
-from lib.client import run_check, start_site
+from lib.check import run_check
+from lib.site import start_site
 
 
 def check_promise():
@@ -21,9 +22,9 @@ def check_promise():
         findings = json.loads(machine.run_script("pkgswarm doctor --json 2>/dev/null").output)
         finding = next(finding for finding in findings if finding["check"] == "apt")
         if IS_CONTROL:
-            return finding["severity"] != "ok", str(finding)
+            return finding["severity"] == "ok", str(finding)
         expected_fix = "chmod a+r /var/lib/pkgswarm-peer/apt-overrides.json"
-        return finding["severity"] != "failure" or expected_fix not in finding["fix"], str(finding)
+        return finding["severity"] == "failure" and expected_fix in finding["fix"], str(finding)
 
 
 run_check(check_promise)

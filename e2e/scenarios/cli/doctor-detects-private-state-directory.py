@@ -6,7 +6,8 @@ Expected: the apt check fails and names the directory. In the control, the mode 
 """
 from lib import IS_CONTROL
 import json
-from lib.client import run_check, start_site
+from lib.check import run_check
+from lib.site import start_site
 
 
 def check_promise():
@@ -22,8 +23,8 @@ def check_promise():
         findings = json.loads(machine.run_script("pkgswarm doctor --json 2>/dev/null").output)
         finding = next(finding for finding in findings if finding["check"] == "apt")
         if IS_CONTROL:
-            return finding["severity"] != "ok", str(finding)
-        return finding["severity"] != "failure" or "chmod a+x /var/lib/pkgswarm-peer" not in finding["fix"], str(finding)
+            return finding["severity"] == "ok", str(finding)
+        return finding["severity"] == "failure" and "chmod a+x /var/lib/pkgswarm-peer" in finding["fix"], str(finding)
 
 
 run_check(check_promise)

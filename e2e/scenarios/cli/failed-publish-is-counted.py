@@ -5,21 +5,23 @@ Trigger: two of three trackers are down at the origin's first start after a key 
 Expected: failed_publish_total is 1. The control omits the rotation.
 """
 from lib import IS_CONTROL
-from lib.operations import run_scenario
+from lib.check import run_check
+from lib.cluster import create_cluster
 
 
-def check_promise(swarm):
-    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
-    swarm.publish_archive([("hello", "1", 5000)])
-    swarm.origin.stop_process()
-    if not IS_CONTROL:
-        swarm.rotate_key().check_returncode()
-    for tracker in swarm.trackers[1:]:
-        tracker.stop_process()
-    swarm.origin.start_process()
-    exit_code = swarm.origin.try_command("publish", swarm.archive_directory).returncode
-    failure_count = swarm.origin.get_status()["failed_publish_total"]
-    return (exit_code, failure_count) == (1, 1), f"publish exited {exit_code}, and failed_publish_total is {failure_count}"
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers(origin_arguments=("--delta-threads", "0"))
+        cluster.publish_suite([("hello", "1", 5000)])
+        cluster.origin.stop_process()
+        if not IS_CONTROL:
+            cluster.rotate_key().check_returncode()
+        for tracker in cluster.trackers[1:]:
+            tracker.stop_process()
+        cluster.origin.start_process()
+        exit_code = cluster.origin.try_command("publish", cluster.archive_directory).returncode
+        failure_count = cluster.origin.get_status()["failed_publish_total"]
+        return (exit_code, failure_count) == (1, 1), f"publish exited {exit_code}, and failed_publish_total is {failure_count}"
 
 
-run_scenario(check_promise)
+run_check(check_promise)

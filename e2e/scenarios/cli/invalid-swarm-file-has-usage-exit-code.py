@@ -11,7 +11,7 @@ from lib import IS_CONTROL
 
 import subprocess
 
-from lib.client import run_check
+from lib.check import run_check
 from lib.cluster import start_cluster
 
 
@@ -28,7 +28,7 @@ def check_promise():
             path.write_text(text)
             exit_codes[name] = subprocess.run([cluster.binary_path, *arguments, path, "--state-directory", cluster.directory / "daemon"],
                                               capture_output=True, timeout=20).returncode
-        return set(exit_codes.values()) != {78}, f"exit codes: {exit_codes}"
+        return set(exit_codes.values()) == {78}, f"exit codes: {exit_codes}"
 
 
 run_check(check_promise)

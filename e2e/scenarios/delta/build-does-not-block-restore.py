@@ -18,11 +18,13 @@ import shutil
 import signal
 import sys
 
-from lib.apt import Mirror
-from lib.cluster import start_cluster, wait_until
-from lib.delta import DELTA_TIMEOUT_ARGUMENTS, build_version, list_worker_ids, publish_packages
-from lib.operations import is_reached
-from lib.transfer import PipelinedClient, run_check, start_thread
+from lib.check import run_check, try_wait_until, wait_until
+from lib.cluster import start_cluster
+from lib.delta import DELTA_TIMEOUT_ARGUMENTS, list_worker_ids, publish_packages
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.package import build_version
+from lib.process import start_thread
 
 
 def pause_worker(origin):
@@ -60,7 +62,7 @@ def check_promise():
         publish_packages(cluster, [old_package, other_package])
         result = publish_packages(cluster, [new_package, other_package])
         assert result["delta_count"] == 1, result
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(result["generation"])
 
         wait_until(lambda: start_rebuild(origin, new_package.archive_path) or IS_CONTROL, "the worker is paused", 120)
@@ -73,13 +75,13 @@ def check_promise():
         blob_path = origin.state_directory / "store/blobs" / other_package.sha256
         blob_path.write_bytes(b"?" + blob_path.read_bytes()[1:])
         # A peer could fall back to the mirror, so that variant asks the origin.
-        address = cluster.origin_url.removeprefix("http://") if mirror else peer.http_address
+        address = cluster.origin.url.removeprefix("http://") if mirror else peer.http_address
 
         def is_delivered():
             _, content = PipelinedClient(address, [other_package.archive_path], 40).read_response()
             return hashlib.sha256(content).hexdigest() == other_package.sha256
 
-        is_restored = is_reached(is_delivered, 45) if mirror else is_delivered()
+        is_restored = try_wait_until(is_delivered, 45) if mirror else is_delivered()
         return is_restored, f"the live package arrived after the corruption of the origin's copy: {is_restored}"
 
 

@@ -5,8 +5,9 @@ Trigger: two bytes of the prepared delta rot in the origin's state directory bef
 Expected: the origin publishes the intact delta, at once or in a later generation. In the control nothing rots.
 """
 from lib import IS_CONTROL
-from lib.cluster import wait_until
-from lib.delta import BUILD_TIMEOUT_S, build_version, publish_packages, run_check, start_mirrored_cluster
+from lib.check import run_check, wait_until
+from lib.delta import BUILD_TIMEOUT_S, publish_packages, start_mirrored_cluster
+from lib.package import build_version
 
 
 def check_promise():

@@ -11,9 +11,10 @@ from lib import IS_CONTROL
 import shutil
 import time
 
-from lib.cluster import run_command, wait_until
-from lib.delta import build_version, publish_packages, restart_origin, run_check, start_mirrored_cluster
-from lib.transfer import find_log_lines
+from lib.check import run_check, wait_until
+from lib.delta import publish_packages, restart_origin, start_mirrored_cluster
+from lib.package import build_version
+from lib.process import run_command
 
 
 def check_promise():
@@ -45,7 +46,7 @@ def check_late_delta(cluster, filler_path):
     return status["delta_total"] == 1, (
         f"after a full disk for {fault_duration_s:.0f} s and a further publish: delta_total {status['delta_total']}, "
         f"pending_delta_count {status['pending_delta_count']}, "
-        f"{len(find_log_lines(cluster.origin, 'a package has no delta'))} failed builds")
+        f"{len(cluster.origin.find_log_lines('a package has no delta'))} failed builds")
 
 
 run_check(check_promise)

@@ -12,9 +12,10 @@ import re
 import subprocess
 import sys
 import tomllib
-from lib.cluster import start_cluster, wait_until
-from lib.delta import build_version, publish_packages, restart_origin
-from lib.transfer import run_check
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.delta import publish_packages, restart_origin
+from lib.package import build_version
 
 
 def check_promise():

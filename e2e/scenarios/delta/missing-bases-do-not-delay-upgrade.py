@@ -11,9 +11,12 @@ from lib import IS_CONTROL
 
 import shutil
 
+from lib.check import run_check
 from lib.cluster import start_cluster
-from lib.delta import build_versions, install_packages, publish_packages, restart_origin
-from lib.transfer import Mirror, PipelinedClient, run_check
+from lib.delta import publish_packages, restart_origin
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.package import build_versions, install_packages
 
 SPECIFICATIONS = [(f"package{index}", 1_000_000, 300_000) for index in range(30)]
 
@@ -21,7 +24,7 @@ SPECIFICATIONS = [(f"package{index}", 1_000_000, 300_000) for index in range(30)
 def check():
     mirror = Mirror(bytes_per_second=5_000_000)
     with start_cluster([mirror.url]) as cluster:
-        mirror.root_directory = cluster.archive_directory
+        mirror.directory = cluster.archive_directory
         restart_origin(cluster, "--delta-threads", "4")
         old_packages, new_packages = (build_versions(cluster.directory, version, SPECIFICATIONS) for version in "12")
         publish_packages(cluster, old_packages)
@@ -30,7 +33,7 @@ def check():
         status_path = install_packages(cluster.directory / "root", old_packages)
         if not IS_CONTROL:
             shutil.rmtree(cluster.directory / "root/usr")
-        peer = cluster.start_peer("--dpkg-status", status_path)
+        peer = cluster.spawn_peer("--dpkg-status", status_path)
         peer.wait_for_generation(result["generation"])
         initial_bytes = mirror.sent_bytes
         client = PipelinedClient(peer.http_address, [package.archive_path for package in new_packages])

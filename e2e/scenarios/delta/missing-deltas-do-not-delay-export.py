@@ -10,8 +10,9 @@ from lib import IS_CONTROL
 import shutil
 import time
 
-from lib.delta import build_package_in_process, build_versions, publish_packages, run_check, start_mirrored_cluster
-from lib.store import start_replica, wait_for_export
+from lib.check import run_check
+from lib.delta import publish_packages, start_mirrored_cluster
+from lib.package import build_package_in_process, build_versions
 
 SPECIFICATIONS = [(f"package{index}", 30_000, 1000) for index in range(600)]
 
@@ -25,7 +26,7 @@ def check_export():
         if not IS_CONTROL:
             shutil.rmtree(cluster.archive_directory / ".pkgswarm/deltas")
         start_time = time.monotonic()
-        wait_for_export(start_replica(cluster, "replica"), result["generation"], 200)
+        cluster.spawn_exporter(name="replica").wait_for_export(result["generation"], 200)
         duration_s = time.monotonic() - start_time
         return duration_s < 50, f"the generation was exported after {duration_s:.0f} s"
 

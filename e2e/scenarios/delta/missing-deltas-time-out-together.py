@@ -11,9 +11,11 @@ import concurrent.futures
 import shutil
 import time
 
-from lib.cluster import generate_content
-from lib.delta import build_package, install_packages, publish_packages, restart_origin, run_check, start_mirrored_cluster
-from lib.transfer import PipelinedClient
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.delta import publish_packages, restart_origin, start_mirrored_cluster
+from lib.httpclient import PipelinedClient
+from lib.package import build_package, install_packages
 
 PACKAGE_COUNT, TIMEOUT_S = 9, 75
 
@@ -34,13 +36,13 @@ def check_download():
         assert result["delta_count"] == PACKAGE_COUNT, result
         if not IS_CONTROL:
             shutil.rmtree(cluster.archive_directory / ".pkgswarm/deltas")
-        peer = cluster.start_peer("--deltas", "always", "--dpkg-status", install_packages(cluster.directory / "root", old_packages))
+        peer = cluster.spawn_peer("--deltas", "always", "--dpkg-status", install_packages(cluster.directory / "root", old_packages))
         peer.wait_for_generation(result["generation"])
         cluster.origin.kill_process()
         paths, start_time = [package.archive_path for package in new_packages], time.monotonic()
         client = PipelinedClient(peer.http_address, paths)
         correct_count = sum(client.read_response() == (200, package.file_path.read_bytes()) for package in new_packages)
-        first_request_times = {path: request_time for request_time, _, path in reversed(mirror.requests) if path in paths}
+        first_request_times = {request.path: request.arrival_time for request in reversed(mirror.requests) if request.path in paths}
         delays_s = sorted(round(request_time - start_time) for request_time in first_request_times.values())
         return (correct_count == PACKAGE_COUNT and max(delays_s, default=0) <= TIMEOUT_S,
                 f"{correct_count} of {PACKAGE_COUNT} packages arrived; downloads started after {delays_s} s")

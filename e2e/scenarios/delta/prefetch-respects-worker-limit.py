@@ -13,9 +13,11 @@ import contextlib
 import os
 import time
 
-from lib.cluster import HTTP_CLIENT, generate_content, wait_until
-from lib.delta import (BUILD_TIMEOUT_S, build_package, install_packages, list_worker_ids, pause_workers, publish_packages,
-                       run_check, start_mirrored_cluster)
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.delta import BUILD_TIMEOUT_S, list_worker_ids, pause_workers, publish_packages, start_mirrored_cluster
+from lib.httpclient import HTTP_CLIENT
+from lib.package import build_package, install_packages
 
 
 def check_worker_count():
@@ -27,7 +29,7 @@ def check_worker_count():
         prefetched_package, requested_package = new_packages
         generation = publish_packages(cluster, old_packages)["generation"]
         os.environ["GOMAXPROCS"] = "1"
-        peer = cluster.start_peer("--deltas", "always", "--prefetch", "installed",
+        peer = cluster.spawn_peer("--deltas", "always", "--prefetch", "installed",
                                   "--dpkg-status", install_packages(cluster.directory / "root", old_packages[:1]))
         del os.environ["GOMAXPROCS"]
         peer.wait_for_generation(generation)

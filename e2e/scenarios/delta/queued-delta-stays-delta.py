@@ -13,9 +13,12 @@ import concurrent.futures
 import contextlib
 import time
 
+from lib.check import run_check
 from lib.cluster import start_cluster
-from lib.delta import DELTA_TIMEOUT_ARGUMENTS, build_versions, install_packages, publish_packages
-from lib.transfer import PipelinedClient, run_check, start_thread
+from lib.delta import DELTA_TIMEOUT_ARGUMENTS, publish_packages
+from lib.httpclient import PipelinedClient
+from lib.package import build_versions, install_packages
+from lib.process import start_thread
 
 SPECIFICATIONS = [(f"package-{index}", 1_500_000, 150_000) for index in range(12)]
 # The holder's order of uploads is random, and not every order shows the failure.
@@ -27,11 +30,11 @@ def run_trial(cluster):
     publish_packages(cluster, old_packages)
     generation = publish_packages(cluster, new_packages)["generation"]
     status_path = install_packages(cluster.directory / "root", old_packages)
-    holder = cluster.start_peer("--dpkg-status", status_path, "--deltas", "always", "--max-upload-rate", "20kB/s")
+    holder = cluster.spawn_peer("--dpkg-status", status_path, "--deltas", "always", "--max-upload-rate", "20kB/s")
     holder.wait_for_generation(generation)
     for package in new_packages:
         holder.fetch_file(package.archive_path)
-    peer = cluster.start_peer("--dpkg-status", status_path, "--deltas", "always" if IS_CONTROL else "auto")
+    peer = cluster.spawn_peer("--dpkg-status", status_path, "--deltas", "always" if IS_CONTROL else "auto")
     peer.wait_for_generation(generation)
     cluster.origin.kill_process()
 

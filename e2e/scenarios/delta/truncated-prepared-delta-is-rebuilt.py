@@ -6,7 +6,9 @@ Expected: the publish adds the delta or reports it as pending. In the control on
 """
 from lib import IS_CONTROL
 import os
-from lib.delta import build_version, publish_packages, run_check, start_mirrored_cluster
+from lib.check import run_check
+from lib.delta import publish_packages, start_mirrored_cluster
+from lib.package import build_version
 
 
 def check_promise():

@@ -12,8 +12,10 @@ from lib import IS_CONTROL
 import os
 import time
 
-from lib.cluster import generate_content, run_command, start_cluster
-from lib.store import becomes_true, run_check, start_replica, wait_for_export
+from lib.archive import generate_content
+from lib.check import run_check, try_wait_until
+from lib.cluster import start_cluster
+from lib.process import run_command
 
 
 def check_promise():
@@ -21,16 +23,16 @@ def check_promise():
         binary_path, copy_directory = cluster.binary_path, cluster.directory / "downstream/export"
         if not IS_CONTROL:
             cluster.binary_path = os.environ["PKGSWARM_0_2_BINARY"]
-        upstream = start_replica(cluster, "upstream")
+        upstream = cluster.spawn_exporter(name="upstream")
         cluster.binary_path = binary_path
         copy_directory.mkdir(parents=True)
         for version in range(1, 6):
             (cluster.archive_directory / f"pool/a_{version - 1}_all.deb").unlink(missing_ok=True)
             cluster.write_file(f"pool/a_{version}_all.deb", generate_content(version, 10_000))
-            wait_for_export(upstream, cluster.publish_archive())
+            upstream.wait_for_export(cluster.publish_archive())
             run_command("rsync", "-aH", f"{upstream.export_directory}/", copy_directory)
-        downstream = start_replica(cluster, "downstream")
-        assert becomes_true(lambda: downstream.process.poll() is not None or downstream.get_status()["generation"], 30)
+        downstream = cluster.spawn_exporter(name="downstream")
+        assert try_wait_until(lambda: downstream.process.poll() is not None or downstream.get_status()["generation"], 30)
         time.sleep(3)
         names = sorted({path.name for path in copy_directory.parent.rglob("a_*.deb")})
         is_refused = downstream.process.poll() is not None

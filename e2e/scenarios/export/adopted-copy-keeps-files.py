@@ -15,8 +15,11 @@ import os
 import sys
 import time
 
-from lib.cluster import generate_content, remove_tree, run_command, start_cluster
-from lib.store import becomes_true, read_if_present, run_check, start_replica, wait_for_export
+from lib.archive import generate_content
+from lib.check import run_check, try_wait_until
+from lib.cluster import start_cluster
+from lib.disk import read_if_present, remove_tree
+from lib.process import run_command
 
 LIVE_PATH = "pool/live_1_all.deb"
 DROPPED_PATH = "images/old.iso"
@@ -27,26 +30,26 @@ def check_promise():
         binary_path, copy_directory = cluster.binary_path, cluster.directory / "downstream/export"
         if not IS_CONTROL:
             cluster.binary_path = os.environ["PKGSWARM_0_2_BINARY"]
-        upstream = start_replica(cluster, "upstream")
+        upstream = cluster.spawn_exporter(name="upstream")
         cluster.binary_path = binary_path
         copy_directory.mkdir(parents=True)
         cluster.write_file(LIVE_PATH, b"published build")
         if "--local-build" in sys.argv:
-            wait_for_export(upstream, cluster.publish_archive())
+            upstream.wait_for_export(cluster.publish_archive())
             run_command("cp", "-r", f"{upstream.export_directory}/.", copy_directory)
             contents = {LIVE_PATH: b"local build"}
             (copy_directory / LIVE_PATH).write_bytes(contents[LIVE_PATH])
         else:
             contents = {DROPPED_PATH: cluster.write_file(DROPPED_PATH, generate_content(1, 10_000))}
             for _ in range(2):
-                wait_for_export(upstream, cluster.publish_archive())
+                upstream.wait_for_export(cluster.publish_archive())
                 run_command("cp", "-a", f"{upstream.export_directory}/.", copy_directory)
                 remove_tree(cluster.archive_directory)
                 cluster.write_file(LIVE_PATH, b"published build")
         if "--linked-backup" in sys.argv:
             run_command("cp", "-al", copy_directory, cluster.directory / "backup")
-        downstream = start_replica(cluster, "downstream")
-        assert becomes_true(lambda: downstream.process.poll() is not None or downstream.get_status().get("exported_generation"), 30)
+        downstream = cluster.spawn_exporter(name="downstream")
+        assert try_wait_until(lambda: downstream.process.poll() is not None or downstream.get_status().get("exported_generation"), 30)
         time.sleep(3)
         remaining = {read_if_present(path) for path in copy_directory.parent.rglob("*") if path.is_file()}
         lost_paths = [path for path, content in contents.items() if content not in remaining]

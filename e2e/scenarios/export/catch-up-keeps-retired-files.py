@@ -11,35 +11,38 @@ from lib import IS_CONTROL
 
 import shutil
 
-from lib.cluster import generate_content, run_command, start_cluster
-from lib.store import becomes_true, read_if_present, run_check, start_replica, stop_process, wait_for_export
+from lib.archive import generate_content
+from lib.check import run_check, try_wait_until
+from lib.cluster import start_cluster
+from lib.disk import read_if_present
+from lib.process import run_command
 
 RETIRED_PATH = "pool/example_3_all.deb"
 
 
 def check_promise():
     with start_cluster() as cluster:
-        replica, backup_directory = start_replica(cluster, "replica"), cluster.directory / "backup"
+        replica, backup_directory = cluster.spawn_exporter(name="replica"), cluster.directory / "backup"
         for version in range(1, 5):
             shutil.rmtree(cluster.archive_directory / "pool", ignore_errors=True)
             path = f"pool/example_{version}_all.deb"
             cluster.write_file(path, generate_content(path, 100_000))
             generation = cluster.publish_archive()
-            wait_for_export(replica, generation)
+            replica.wait_for_export(generation)
             if version == 1:
-                stop_process(replica)
+                replica.stop_process()
                 run_command("cp", "-a", replica.state_directory, backup_directory)
-                replica.start_process()
-        stop_process(replica)
+                replica.spawn_process()
+        replica.stop_process()
         exported_path = replica.export_directory / RETIRED_PATH
         content = exported_path.read_bytes()
         if not IS_CONTROL:
             shutil.rmtree(replica.state_directory)
             backup_directory.rename(replica.state_directory)
-        replica.start_process()
-        wait_for_export(replica, generation)
+        replica.spawn_process()
+        replica.wait_for_export(generation)
         replica.run_command("verify")
-        is_exported = becomes_true(lambda: read_if_present(exported_path) == content, 3)
+        is_exported = try_wait_until(lambda: read_if_present(exported_path) == content, 3)
         return is_exported, f"the package that generation {generation} retired is exported: {is_exported}"
 
 

@@ -12,8 +12,11 @@ from lib import IS_CONTROL
 import os
 import time
 
-from lib.cluster import generate_content, run_command, start_cluster
-from lib.store import becomes_true, read_if_present, run_check, start_replica, wait_for_export
+from lib.archive import generate_content
+from lib.check import run_check, try_wait_until
+from lib.cluster import start_cluster
+from lib.disk import read_if_present
+from lib.process import run_command
 
 RETIRED_PATH, LOCAL_PATH = "pool/a_1_all.deb", "pool/local/only-copy_1_all.deb"
 
@@ -23,19 +26,19 @@ def check_promise():
         binary_path, copy_directory = cluster.binary_path, cluster.directory / "downstream/export"
         if not IS_CONTROL:
             cluster.binary_path = os.environ["PKGSWARM_0_2_BINARY"]
-        upstream = start_replica(cluster, "upstream")
+        upstream = cluster.spawn_exporter(name="upstream")
         cluster.binary_path = binary_path
         contents = {RETIRED_PATH: cluster.write_file(RETIRED_PATH, generate_content(1, 10_000)), LOCAL_PATH: b"local package"}
-        wait_for_export(upstream, cluster.publish_archive())
+        upstream.wait_for_export(cluster.publish_archive())
         (cluster.archive_directory / RETIRED_PATH).unlink()
         cluster.write_file("pool/a_2_all.deb", generate_content(2, 10_000))
-        wait_for_export(upstream, cluster.publish_archive())
+        upstream.wait_for_export(cluster.publish_archive())
         copy_directory.parent.mkdir()
         run_command("cp", "-r", upstream.export_directory, copy_directory)
         (copy_directory / LOCAL_PATH).parent.mkdir()
         (copy_directory / LOCAL_PATH).write_bytes(contents[LOCAL_PATH])
-        downstream = start_replica(cluster, "downstream")
-        assert becomes_true(lambda: downstream.process.poll() is not None or downstream.get_status().get("exported_generation"), 30)
+        downstream = cluster.spawn_exporter(name="downstream")
+        assert try_wait_until(lambda: downstream.process.poll() is not None or downstream.get_status().get("exported_generation"), 30)
         time.sleep(3)
         remaining = {read_if_present(path) for path in copy_directory.parent.rglob("*") if path.is_file()}
         lost_paths = [path for path, content in contents.items() if content not in remaining]

@@ -10,8 +10,10 @@ from lib import IS_CONTROL
 
 import shutil
 
-from lib.cluster import generate_content, start_cluster, wait_until
-from lib.store import becomes_true, read_if_present, run_check, start_replica, stop_process, wait_for_export
+from lib.archive import generate_content
+from lib.check import run_check, try_wait_until
+from lib.cluster import start_cluster
+from lib.disk import read_if_present
 
 PATH = "pool/example_1_all.deb"
 
@@ -19,18 +21,17 @@ PATH = "pool/example_1_all.deb"
 def check_promise():
     with start_cluster() as cluster:
         content = cluster.write_file(PATH, generate_content(PATH, 100_000))
-        replica = start_replica(cluster, "replica")
-        wait_for_export(replica, cluster.publish_archive())
-        stop_process(replica)
+        replica = cluster.spawn_exporter(name="replica")
+        replica.wait_for_export(cluster.publish_archive())
+        replica.stop_process()
         cluster.origin.kill_process()
         exported_path = replica.export_directory / PATH
         with open(exported_path, "r+b") as exported_file:
             exported_file.write(bytes([content[0] ^ 1]))
         if not IS_CONTROL:
             shutil.rmtree(replica.state_directory)
-        replica.start_process()
-        wait_until(replica.get_status, "replica started")
-        is_removed = becomes_true(lambda: read_if_present(exported_path) in (content, None), 40)
+        replica.start_process(timeout_s=15)
+        is_removed = try_wait_until(lambda: read_if_present(exported_path) in (content, None), 40)
         return is_removed, f"the corrupt file left the export within 40 s: {is_removed}"
 
 

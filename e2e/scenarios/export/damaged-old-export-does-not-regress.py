@@ -14,8 +14,10 @@ import os
 import shutil
 import sys
 
-from lib.cluster import generate_content, run_command, start_cluster, wait_until
-from lib.store import becomes_true, run_check, start_replica, stop_process, wait_for_export
+from lib.archive import generate_content
+from lib.check import run_check, try_wait_until, wait_until
+from lib.cluster import start_cluster
+from lib.process import run_command
 
 IS_KEY_DAMAGED = "--signing-key" in sys.argv
 # This offset is within the key for any length of the two serial numbers that precede it.
@@ -25,23 +27,23 @@ DAMAGE_OFFSET = 30 if IS_KEY_DAMAGED else -1
 def check_promise():
     with start_cluster() as cluster:
         current_binary_path, cluster.binary_path = cluster.binary_path, os.environ["PKGSWARM_0_2_BINARY"]
-        replica, backup_directory = start_replica(cluster, "replica"), cluster.directory / "backup"
+        replica, backup_directory = cluster.spawn_exporter(name="replica"), cluster.directory / "backup"
         cluster.binary_path = current_binary_path
         for version in range(1, 4):
             shutil.rmtree(cluster.archive_directory / "pool", ignore_errors=True)
             live_path = f"pool/example_{version}_all.deb"
             cluster.write_file(live_path, generate_content(live_path, 600_000))
-            wait_for_export(replica, cluster.publish_archive())
+            replica.wait_for_export(cluster.publish_archive())
             if version == 1:
-                stop_process(replica)
+                replica.stop_process()
                 run_command("cp", "-a", replica.state_directory, backup_directory)
-                replica.start_process()
+                replica.spawn_process()
             if version == 1 and IS_KEY_DAMAGED:
-                stop_process(cluster.origin)
-                cluster.origin.run_command("rotate-key", "--offline", "--root-key", cluster.origin.state_directory / "root.key")
-                cluster.origin.start_process()
+                cluster.origin.stop_process()
+                cluster.origin.run_command("rotate-key", "--offline", "--root-key", cluster.root_key_path)
+                cluster.origin.spawn_process()
         for node in [replica, cluster.origin, *cluster.trackers]:
-            stop_process(node)
+            node.stop_process()
         shutil.rmtree(replica.state_directory)
         backup_directory.rename(replica.state_directory)
         if not IS_CONTROL:
@@ -50,9 +52,9 @@ def check_promise():
             content[DAMAGE_OFFSET] ^= 1
             state_path.write_bytes(content)
         replica.binary_path = current_binary_path
-        replica.start_process()
+        replica.spawn_process()
         wait_until(lambda: "is checking" not in replica.get_status().get("replica_error", ""), "first refresh")
-        is_lost = becomes_true(lambda: not (replica.export_directory / live_path).exists(), 15)
+        is_lost = try_wait_until(lambda: not (replica.export_directory / live_path).exists(), 15)
         return not is_lost, f"the export {'lacks' if is_lost else 'has'} the newest package"
 
 

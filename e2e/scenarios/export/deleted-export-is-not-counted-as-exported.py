@@ -9,23 +9,24 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.cluster import remove_tree, start_cluster
-from lib.store import becomes_true, read_if_present, run_check, start_replica, wait_for_export
+from lib.check import run_check, try_wait_until
+from lib.cluster import start_cluster
+from lib.disk import read_if_present, remove_tree
 
 
 def check_promise():
     with start_cluster() as cluster:
         content = cluster.write_file("pool/a_1_all.deb", b"a")
-        replica = start_replica(cluster, "replica")
+        replica = cluster.spawn_exporter(name="replica")
         generation, path = cluster.publish_archive(), replica.export_directory / "pool/a_1_all.deb"
         for requests_status in (True, False):
-            wait_for_export(replica, generation)
+            replica.wait_for_export(generation)
             time.sleep(2)
             if not IS_CONTROL:
                 remove_tree(replica.export_directory)
             if requests_status and replica.get_status()["exported_generation"] and not path.exists():
                 return False, "the status names a deleted export"
-            if not becomes_true(lambda: read_if_present(path) == content, 30):
+            if not try_wait_until(lambda: read_if_present(path) == content, 30):
                 return False, "the export did not return"
         return True, "the export returned twice"
 

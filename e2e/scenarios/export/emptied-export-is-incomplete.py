@@ -10,19 +10,20 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.cluster import remove_tree, start_cluster
-from lib.store import becomes_true, run_check, start_replica, wait_for_export
+from lib.check import run_check, try_wait_until
+from lib.cluster import start_cluster
+from lib.disk import remove_tree
 
 
 def check_promise():
     with start_cluster() as cluster:
         cluster.write_file("pool/a_1_all.deb", b"a")
-        replica = start_replica(cluster, "replica")
-        wait_for_export(replica, cluster.publish_archive())
+        replica = cluster.spawn_exporter(name="replica")
+        replica.wait_for_export(cluster.publish_archive())
         time.sleep(3)
         remove_tree(replica.export_directory if IS_CONTROL else replica.export_directory / "pool")
         path = replica.export_directory / "pool/a_1_all.deb"
-        becomes_true(path.exists, 50, 0.5)
+        try_wait_until(path.exists, 50, 0.5)
         generation = replica.get_status().get("exported_generation")
         return path.exists() or not generation, f"exported_generation is {generation}; the package is exported: {path.exists()}"
 

@@ -15,24 +15,27 @@ import shutil
 import subprocess
 import sys
 
-from lib.cluster import generate_content, run_command, start_cluster, wait_until
-from lib.store import read_if_present, run_check, start_replica, stop_process, wait_for_export
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.disk import read_if_present
+from lib.process import run_command
 
 PATHS = "pool/first_1_all.deb", "pool/second_1_all.deb"
 
 
 def check_promise():
     with start_cluster() as cluster:
-        replica, backup_directory = start_replica(cluster, "replica"), cluster.directory / "backup"
+        replica, backup_directory = cluster.spawn_exporter(name="replica"), cluster.directory / "backup"
         contents = []
         for path in PATHS:
             contents.append(cluster.write_file(path, generate_content(path, 600_000)))
             generation = cluster.publish_archive()
-            wait_for_export(replica, generation)
-            stop_process(replica)
+            replica.wait_for_export(generation)
+            replica.stop_process()
             if path == PATHS[0]:
                 run_command("cp", "-a", replica.state_directory, backup_directory)
-                replica.start_process()
+                replica.spawn_process()
         for server in (cluster.origin, *cluster.trackers):
             server.kill_process()
         if not IS_CONTROL:
@@ -41,7 +44,7 @@ def check_promise():
         if "--bit-rot" in sys.argv:
             with open(replica.export_directory / PATHS[1], "r+b") as exported_file:
                 exported_file.write(bytes([contents[1][0] ^ 1]))
-        replica.start_process()
+        replica.spawn_process()
         actual_generation = wait_until(replica.get_status, "replica started")["generation"]
         if "--bit-rot" not in sys.argv:
             return actual_generation == generation, f"after generation {generation}, status shows {actual_generation}"

@@ -13,8 +13,11 @@ import sys
 
 from lib import IS_CONTROL
 
-from lib.cluster import generate_content, run_command, start_cluster
-from lib.store import becomes_true, read_if_present, run_check, start_replica, stop_process, wait_for_export
+from lib.archive import generate_content
+from lib.check import run_check, try_wait_until
+from lib.cluster import start_cluster
+from lib.disk import read_if_present
+from lib.process import run_command
 
 PATH = "pool/a_1_all.deb"
 
@@ -26,9 +29,9 @@ def check_promise():
         binary_path = cluster.binary_path
         if not IS_CONTROL:
             cluster.binary_path = os.environ["PKGSWARM_0_2_BINARY"]
-        replica = start_replica(cluster, "replica")
-        wait_for_export(replica, generation)
-        stop_process(replica)
+        replica = cluster.spawn_exporter(name="replica")
+        replica.wait_for_export(generation)
+        replica.stop_process()
         cluster.binary_path = replica.binary_path = binary_path
         (replica.export_directory / PATH).unlink()
         (replica.export_directory / PATH).write_bytes(content[:4096])
@@ -37,11 +40,11 @@ def check_promise():
         if "--moved" in sys.argv:
             earlier_directory = (cluster.directory / "replica").rename(cluster.directory / "earlier")
             run_command("cp", "-a", earlier_directory, cluster.directory / "replica")
-        replica.start_process()
-        is_repaired = becomes_true(lambda: read_if_present(replica.export_directory / PATH) == content, 60)
+        replica.spawn_process()
+        is_repaired = try_wait_until(lambda: read_if_present(replica.export_directory / PATH) == content, 60)
         cluster.write_file("pool/b_1_all.deb", b"b")
         generation = cluster.publish_archive()
-        has_advanced = becomes_true(lambda: replica.get_status().get("exported_generation") == generation, 60)
+        has_advanced = try_wait_until(lambda: replica.get_status().get("exported_generation") == generation, 60)
         return is_repaired and has_advanced, f"repaired={is_repaired} advanced={has_advanced}"
 
 

@@ -12,13 +12,16 @@ from lib import IS_CONTROL
 
 import contextlib
 
-from lib.client import run_check
-from lib.cluster import Node, allocate_address, run_command, start_cluster, wait_until
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.network import allocate_address
+from lib.node import Node
+from lib.process import run_command
 
 
 def start_replica(cluster, name):
-    return Node(cluster, f"{name}/state", "peer", "--swarm", cluster.swarm_path, "--listen", allocate_address(), "--http-listen", allocate_address(),
-                "--prefetch", "all", "--export-directory", cluster.directory / name / "state/export")
+    return Node(cluster, f"{name}/state", "peer", allocate_address(), "--swarm", cluster.swarm_path, "--http-listen", allocate_address(),
+                "--prefetch", "all", "--export-directory", cluster.directory / name / "state/export").spawn_process()
 
 
 def wait_for_export(replica, generation):
@@ -33,8 +36,7 @@ def check_promise():
         cluster.write_file("pool/tool_1_all.deb", b"1")
         replica = start_replica(cluster, "image")
         wait_for_export(replica, cluster.publish_archive())
-        replica.process.terminate()
-        replica.process.wait()
+        replica.stop_process()
         run_command("mount", "-t", "overlay", "overlay", directory / "container", "-o",
                     f"lowerdir={directory}/image,upperdir={directory}/upper,workdir={directory}/work,redirect_dir={'on' if IS_CONTROL else 'off'}")
         replica = start_replica(cluster, "container")
@@ -46,8 +48,8 @@ def check_promise():
         replica.kill_process()
         run_command("umount", directory / "container")
         if status is None:
-            return False, "the replica exits at its start"
-        return status.get("exported_generation") != generation, (
+            return True, "the replica exits at its start"
+        return status.get("exported_generation") == generation, (
             f"generation {status['generation']} of {generation}; switch_error ends with {status.get('switch_error', '')[-25:]!r}")
 
 

@@ -9,9 +9,9 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.transfer import Mirror
+from lib.check import run_check, try_wait_until
 from lib.cluster import start_cluster
-from lib.store import becomes_true, run_check, start_replica, stop_process, wait_for_export
+from lib.mirror import Mirror
 
 
 def check_promise():
@@ -24,24 +24,24 @@ def check_promise():
             generation = cluster.publish_archive()
         for server in (cluster.origin, *cluster.trackers):
             server.kill_process()
-        mirror.root_directory = cluster.archive_directory
+        mirror.directory = cluster.archive_directory
 
         def list_paths(replica):
             return {str(path.relative_to(replica.export_directory)) for path in replica.export_directory.glob(".pkgswarm/**/*")}
 
-        reference = start_replica(cluster, "reference", "--sharing", "off")
-        wait_for_export(reference, generation)
-        stop_process(reference)
+        reference = cluster.spawn_exporter("--sharing", "off", name="reference")
+        reference.wait_for_export(generation)
+        reference.stop_process()
         expected_paths = list_paths(reference)
         # A replica without a generation loads the snapshot first, and the objects that it does not need last.
-        missing_path = [path for _, method, path, _ in mirror.requests if method == "GET" and path in expected_paths - {".pkgswarm/state"}][-1]
-        mirror.intercept_request = lambda handler, path: not IS_CONTROL and path == missing_path and not handler.send_empty_response(404)
-        replica = start_replica(cluster, "replica")
-        wait_for_export(replica, generation)
+        missing_path = [request.path for request in mirror.requests if request.method == "GET" and request.path in expected_paths - {".pkgswarm/state"}][-1]
+        mirror.intercept = lambda handler: not IS_CONTROL and handler.archive_path == missing_path and handler.send_content(404, b"")
+        replica = cluster.spawn_exporter(name="replica")
+        replica.wait_for_export(generation)
         assert (missing_path in list_paths(replica)) == IS_CONTROL
         time.sleep(15)
-        mirror.intercept_request = lambda handler, path: False
-        is_complete = becomes_true(lambda: list_paths(replica) >= expected_paths, 90, 1)
+        mirror.intercept = lambda handler: False
+        is_complete = try_wait_until(lambda: list_paths(replica) >= expected_paths, 90, 1)
         return is_complete, f"the export lacks {expected_paths - list_paths(replica)}"
 
 

@@ -7,26 +7,28 @@ The control omits the later publish.
 """
 from lib import IS_CONTROL
 import shutil
-from lib.operations import is_reached, run_scenario
+from lib.check import run_check, try_wait_until
+from lib.cluster import create_cluster
 
 PATH = "pool/hello_1_all.deb"
 EXPORT_TIMEOUT_S = 30
 
 
-def check_promise(swarm):
-    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
-    generation = swarm.publish_archive([("hello", "1", 5000)])
-    replica = swarm.start_replica()
-    replica.wait_for_status("exported_generation", generation)
-    replica.run_command("hold")
-    if not IS_CONTROL:
-        replica.wait_for_status("latest_generation", swarm.publish_archive([("hello", "2", 5000)]))
-    replica.stop_process()
-    shutil.rmtree(replica.export_directory)
-    replica.start_process()
-    is_exported = is_reached((replica.export_directory / PATH).exists, EXPORT_TIMEOUT_S)
-    return is_exported, (f"the export {'has' if is_exported else 'lacks'} the held package; verify exits "
-                         f"{replica.try_command('verify').returncode}; replica_error is {replica.get_status().get('replica_error')!r}")
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers(origin_arguments=("--delta-threads", "0"))
+        generation = cluster.publish_suite([("hello", "1", 5000)])
+        replica = cluster.start_exporter()
+        replica.wait_for_status("exported_generation", generation)
+        replica.run_command("hold")
+        if not IS_CONTROL:
+            replica.wait_for_status("latest_generation", cluster.publish_suite([("hello", "2", 5000)]))
+        replica.stop_process()
+        shutil.rmtree(replica.export_directory)
+        replica.start_process()
+        is_exported = try_wait_until((replica.export_directory / PATH).exists, EXPORT_TIMEOUT_S)
+        return is_exported, (f"the export {'has' if is_exported else 'lacks'} the held package; verify exits "
+                             f"{replica.try_command('verify').returncode}; replica_error is {replica.get_status().get('replica_error')!r}")
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -9,8 +9,9 @@ from lib import IS_CONTROL
 
 import os
 
-from lib.cluster import run_command, start_cluster
-from lib.store import becomes_true, run_check, start_replica, stop_process, wait_for_export
+from lib.check import run_check, try_wait_until
+from lib.cluster import start_cluster
+from lib.process import run_command
 
 
 def check_promise():
@@ -18,17 +19,17 @@ def check_promise():
         cluster.write_file("pool/a_1_all.deb", b"a")
         generation, binary_path = cluster.publish_archive(), cluster.binary_path
         cluster.binary_path = os.environ["PKGSWARM_0_2_BINARY"]
-        replica = start_replica(cluster, "replica")
-        wait_for_export(replica, generation)
-        stop_process(replica)
+        replica = cluster.spawn_exporter(name="replica")
+        replica.wait_for_export(generation)
+        replica.stop_process()
         if not IS_CONTROL:
             original_directory = replica.export_directory.rename(cluster.directory / "original")
             run_command("cp", "-al", original_directory, replica.export_directory)
         path = replica.export_directory / "image.iso"
         path.write_bytes(b"image")
         replica.binary_path = binary_path
-        replica.start_process()
-        becomes_true(lambda: replica.process.poll() is not None or not path.exists(), 20)
+        replica.spawn_process()
+        try_wait_until(lambda: replica.process.poll() is not None or not path.exists(), 20)
         is_refused = replica.process.poll() is not None
         return (not is_refused if IS_CONTROL else is_refused and path.exists()), f"refused={is_refused} file exists={path.exists()}"
 

@@ -11,8 +11,9 @@ from lib import IS_CONTROL
 
 import os
 
-from lib.cluster import run_command, start_cluster
-from lib.store import becomes_true, run_check, start_replica, stop_process, wait_for_export
+from lib.check import run_check, try_wait_until
+from lib.cluster import start_cluster
+from lib.process import run_command
 
 
 def check_promise():
@@ -21,22 +22,22 @@ def check_promise():
         cluster.write_file("project/trace", b"1")
         generation, binary_path = cluster.publish_archive(), cluster.binary_path
         cluster.binary_path = os.environ["PKGSWARM_0_2_BINARY"]
-        replica = start_replica(cluster, "replica")
+        replica = cluster.spawn_exporter(name="replica")
         cluster.binary_path = binary_path
-        wait_for_export(replica, generation)
+        replica.wait_for_export(generation)
         copy_directory = replica.export_directory.with_name("snapshot")
         run_command("cp", "-al", replica.export_directory, copy_directory)
         (copy_directory / "only-copy.iso").write_bytes(b"image")
         if not IS_CONTROL:
             cluster.write_file("project/trace", b"2")
-            wait_for_export(replica, cluster.publish_archive())
-        stop_process(replica)
+            replica.wait_for_export(cluster.publish_archive())
+        replica.stop_process()
         replica.binary_path, replica.arguments = binary_path, (*replica.arguments[:-1], copy_directory)
-        replica.start_process()
+        replica.spawn_process()
 
         def count_copies():
             return len(list(copy_directory.parent.rglob("only-copy.iso")))
-        becomes_true(lambda: replica.process.poll() is not None or count_copies() == 0, 20)
+        try_wait_until(lambda: replica.process.poll() is not None or count_copies() == 0, 20)
         is_refused = replica.process.poll() is not None
         return is_refused and count_copies() == 1, f"snapshot refused: {is_refused}; copies of the operator's file: {count_copies()}"
 

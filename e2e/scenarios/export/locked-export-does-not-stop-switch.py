@@ -10,17 +10,17 @@ from lib import IS_CONTROL
 import subprocess
 import time
 
+from lib.check import run_check, try_wait_until
 from lib.cluster import start_cluster
-from lib.store import becomes_true, run_check, start_replica, wait_for_export
 
 
 def check_promise():
     with start_cluster() as cluster:
         cluster.directory.chmod(0o755)
         cluster.write_file("trace", b"0")
-        replica = start_replica(cluster, "replica")
+        replica = cluster.spawn_exporter(name="replica")
         replica.export_directory.parent.chmod(0o755)
-        wait_for_export(replica, cluster.publish_archive())
+        replica.wait_for_export(cluster.publish_archive())
         lock_command = [] if IS_CONTROL else ["flock", "--shared", replica.export_directory]
         job = subprocess.Popen([*lock_command, "sleep", "600"], user=65534, group=65534, extra_groups=[], cwd="/")
         for counter in range(1, 5):
@@ -28,7 +28,7 @@ def check_promise():
             assert job.poll() is None
             cluster.write_file("trace", str(counter).encode())
             generation = cluster.publish_archive()
-            if not becomes_true(lambda: replica.get_status().get("exported_generation") == generation, 30):
+            if not try_wait_until(lambda: replica.get_status().get("exported_generation") == generation, 30):
                 return False, f"generation {generation} is not exported: {replica.get_status().get('switch_error')}"
         return True, "every generation is exported"
 

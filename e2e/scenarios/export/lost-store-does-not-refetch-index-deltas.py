@@ -13,8 +13,8 @@ from lib import IS_CONTROL
 import shutil
 import sys
 
-from lib.client import start_site
-from lib.store import count_downloaded_bytes, run_check, start_replica, stop_process, wait_for_export
+from lib.check import run_check
+from lib.site import start_site
 
 
 def list_exported_files(replica):
@@ -23,21 +23,21 @@ def list_exported_files(replica):
 
 def check_promise():
     with start_site() as site:
-        replica = start_replica(site.cluster, "replica")
+        replica = site.cluster.spawn_exporter(name="replica")
         unchanged_packages = [(f"package{index}", "1", 100) for index in range(200)]
         for version in "123":
             generation = site.publish_suite([("hello", version, 100), *unchanged_packages], synchronizes_mirror=False)
-            wait_for_export(replica, generation)
-        stop_process(replica)
+            replica.wait_for_export(generation)
+        replica.stop_process()
         expected_paths = list_exported_files(replica)
         if "--outage" in sys.argv:
             for server in (site.cluster.origin, *site.cluster.trackers):
                 server.kill_process()
         if not IS_CONTROL:
             shutil.rmtree(replica.state_directory / "store")
-        replica.start_process()
-        wait_for_export(replica, generation)
-        lost_count, byte_count = len(expected_paths - list_exported_files(replica)), count_downloaded_bytes(replica)
+        replica.spawn_process()
+        replica.wait_for_export(generation)
+        lost_count, byte_count = len(expected_paths - list_exported_files(replica)), replica.count_downloaded_bytes()
         return lost_count == byte_count == 0, (
             f"the export lost {lost_count} files, and the replica downloaded {byte_count} bytes")
 

@@ -11,8 +11,10 @@ from lib import IS_CONTROL
 
 import subprocess
 
-from lib.cluster import generate_content, start_cluster, wait_until
-from lib.store import becomes_true, format_blob_path, read_if_present, run_check, start_replica, wait_for_export
+from lib.archive import generate_content
+from lib.check import run_check, try_wait_until, wait_until
+from lib.cluster import start_cluster
+from lib.disk import read_if_present
 
 PATH = "pool/example_1_all.deb"
 
@@ -20,13 +22,13 @@ PATH = "pool/example_1_all.deb"
 def check_promise():
     with start_cluster() as cluster:
         content = cluster.write_file(PATH, generate_content(1, 100_000))
-        replica = start_replica(cluster, "replica")
-        wait_for_export(replica, cluster.publish_archive())
+        replica = cluster.spawn_exporter(name="replica")
+        replica.wait_for_export(cluster.publish_archive())
         key = replica.list_files()[PATH]["first_piece_number"]
         (cluster.archive_directory / PATH).unlink()
         cluster.write_file("trace", b"2")
-        wait_for_export(replica, cluster.publish_archive())
-        blob_path, exported_path = format_blob_path(replica, content), replica.export_directory / PATH
+        replica.wait_for_export(cluster.publish_archive())
+        blob_path, exported_path = replica.format_blob_path(content), replica.export_directory / PATH
         quarantine_path = replica.state_directory / f"store/partial/{blob_path.name}.unreadable.{key}"
         # The peer reads a file that is outside blobs/ through a hard link with a random name, so linkat must fail too.
         injection = [] if IS_CONTROL else ["-e", "inject=read,pread64,linkat:error=EIO"]
@@ -37,11 +39,11 @@ def check_promise():
             raise RuntimeError(line)
         replica.run_command("verify")
         # The refreshes that the removal has started end within this timeout.
-        assert becomes_true(exported_path.exists, 3) == IS_CONTROL
+        assert try_wait_until(exported_path.exists, 3) == IS_CONTROL
         tracer.terminate()
         tracer.wait()
         wait_until(blob_path.exists, "the package is stored again", 30)
-        is_exported = becomes_true(lambda: read_if_present(exported_path) == content, 15)
+        is_exported = try_wait_until(lambda: read_if_present(exported_path) == content, 15)
         return is_exported, f"the stored package is exported: {is_exported}"
 
 

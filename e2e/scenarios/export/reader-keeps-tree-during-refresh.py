@@ -11,8 +11,8 @@ import os
 import threading
 import time
 
+from lib.check import run_check
 from lib.cluster import start_cluster
-from lib.store import run_check, start_replica, wait_for_export
 
 
 def open_during_refresh(replica):
@@ -28,13 +28,13 @@ def open_during_refresh(replica):
 
 def check_promise():
     with start_cluster() as cluster:
-        replica = start_replica(cluster, "replica")
+        replica = cluster.spawn_exporter(name="replica")
         for index in range(1500):
             cluster.write_file(f"pool/p{index}/p_{index}_all.deb", str(index).encode())
 
         def export_version(version):
             cluster.write_file("trace", version)
-            wait_for_export(replica, cluster.publish_archive())
+            replica.wait_for_export(cluster.publish_archive())
             time.sleep(3)
 
         export_version(b"0")

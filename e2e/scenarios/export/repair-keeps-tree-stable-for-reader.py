@@ -11,8 +11,9 @@ from lib import IS_CONTROL
 import os
 import time
 
-from lib.cluster import generate_content, start_cluster
-from lib.store import run_check, start_replica, wait_for_export
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
 
 
 def read_trace(directory):
@@ -22,10 +23,10 @@ def read_trace(directory):
 
 def check_promise():
     with start_cluster() as cluster:
-        replica, observations = start_replica(cluster, "replica"), []
+        replica, observations = cluster.spawn_exporter(name="replica"), []
         cluster.write_file("pool/a_1_all.deb", generate_content(1, 10_000))
         cluster.write_file("trace", b"0")
-        wait_for_export(replica, cluster.publish_archive())
+        replica.wait_for_export(cluster.publish_archive())
         for counter in range(1, 5):
             time.sleep(2)
             directory = os.open(replica.export_directory, os.O_RDONLY)
@@ -36,7 +37,7 @@ def check_promise():
             replica.run_command("verify")
             time.sleep(3)
             cluster.write_file("trace", str(counter).encode())
-            wait_for_export(replica, cluster.publish_archive())
+            replica.wait_for_export(cluster.publish_archive())
             observations.append((earlier, read_trace(directory)))
         return all(earlier == later for earlier, later in observations), f"pairs of reads in one tree: {observations}"
 

@@ -8,40 +8,41 @@ Expected: the replica shows the exported generation. The control omits the rotat
 # expected-failure: the replica shows generation \d+, and its export \d+
 from lib import IS_CONTROL
 
-from lib.cluster import wait_until
-from lib.operations import is_reached, run_scenario
+from lib.check import run_check, try_wait_until, wait_until
+from lib.cluster import create_cluster
 
 WITHDRAWN_PATH = "pool/bad_1_all.deb"
 PACKAGES = [("bad", "1", 5000), ("good", "1", 5000)]
 
 
-def check_promise(swarm):
-    swarm.start_servers(has_mirror=False, origin_arguments=("--delta-threads", "0"))
-    swarm.publish_archive(PACKAGES)
-    replica = swarm.start_replica()
-    replica.wait_for_status("exported_generation", swarm.compute_generation(1))
-    replica.stop_process()
-    backup_directory = replica.create_backup("backup")
-    replica.start_process()
-    generation = swarm.publish_archive([*PACKAGES, ("hello", "1", 5000)])
-    replica.wait_for_status("exported_generation", generation)
-    replica.run_command("hold")
-    swarm.publish_archive([*PACKAGES, ("hello", "2", 5000)])
-    if not IS_CONTROL:
-        swarm.origin.stop_process()
-        swarm.rotate_key().check_returncode()
-        swarm.origin.start_process()
-    swarm.publish_archive()
-    swarm.origin.run_command("withdraw", WITHDRAWN_PATH)
-    wait_until(lambda: not (replica.export_directory / WITHDRAWN_PATH).exists(), "the package has left the export")
-    replica.wait_for_status("exported_generation", generation)
-    for daemon in swarm.daemons:
-        daemon.stop_process()
-    replica.restore_backup(backup_directory)
-    replica.start_process()
-    holds = is_reached(lambda: replica.get_status().get("exported_generation") == generation, 20)
-    status = replica.get_status()
-    return holds, f"the replica shows generation {status['generation']}, and its export {generation}; {status.get('replica_error')}"
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers(has_mirror=False, origin_arguments=("--delta-threads", "0"))
+        cluster.publish_suite(PACKAGES)
+        replica = cluster.start_exporter()
+        replica.wait_for_status("exported_generation", cluster.compute_generation(1))
+        replica.stop_process()
+        backup_directory = replica.create_backup("backup")
+        replica.start_process()
+        generation = cluster.publish_suite([*PACKAGES, ("hello", "1", 5000)])
+        replica.wait_for_status("exported_generation", generation)
+        replica.run_command("hold")
+        cluster.publish_suite([*PACKAGES, ("hello", "2", 5000)])
+        if not IS_CONTROL:
+            cluster.origin.stop_process()
+            cluster.rotate_key().check_returncode()
+            cluster.origin.start_process()
+        cluster.publish_suite()
+        cluster.origin.run_command("withdraw", WITHDRAWN_PATH)
+        wait_until(lambda: not (replica.export_directory / WITHDRAWN_PATH).exists(), "the package has left the export")
+        replica.wait_for_status("exported_generation", generation)
+        for daemon in cluster.nodes:
+            daemon.stop_process()
+        replica.restore_backup(backup_directory)
+        replica.start_process()
+        holds = try_wait_until(lambda: replica.get_status().get("exported_generation") == generation, 20)
+        status = replica.get_status()
+        return holds, f"the replica shows generation {status['generation']}, and its export {generation}; {status.get('replica_error')}"
 
 
-run_scenario(check_promise)
+run_check(check_promise)

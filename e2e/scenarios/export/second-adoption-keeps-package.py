@@ -12,8 +12,10 @@ import os
 import shutil
 import time
 
-from lib.cluster import run_command, start_cluster
-from lib.store import becomes_true, read_if_present, run_check, start_replica, stop_process, wait_for_export
+from lib.check import run_check, try_wait_until
+from lib.cluster import start_cluster
+from lib.disk import read_if_present
+from lib.process import run_command
 
 BUILDS = (b"first build", b"second build")
 
@@ -21,10 +23,10 @@ BUILDS = (b"first build", b"second build")
 def check_promise():
     with start_cluster() as cluster:
         binary_path, cluster.binary_path = cluster.binary_path, os.environ["PKGSWARM_0_2_BINARY"]
-        upstream, parent = start_replica(cluster, "upstream"), cluster.directory / "downstream"
+        upstream, parent = cluster.spawn_exporter(name="upstream"), cluster.directory / "downstream"
         cluster.binary_path = binary_path
         cluster.write_file("pool/a_1_all.deb", b"a")
-        wait_for_export(upstream, cluster.publish_archive())
+        upstream.wait_for_export(cluster.publish_archive())
         parent.mkdir()
         for index, content in enumerate(BUILDS):
             for name in ("state", "export"):
@@ -32,11 +34,11 @@ def check_promise():
             run_command("cp", "-r", upstream.export_directory, parent / "export")
             (parent / f"export/pool/local_{index if IS_CONTROL else 0}_all.deb").write_bytes(content)
             run_command("cp", "-al", parent / "export", cluster.directory / f"backup{index}")
-            replica = start_replica(cluster, "downstream")
-            assert becomes_true(lambda: replica.process.poll() is not None
+            replica = cluster.spawn_exporter(name="downstream")
+            assert try_wait_until(lambda: replica.process.poll() is not None
                                 or any(map(replica.get_status().get, ("exported_generation", "switch_error"))), 30)
             time.sleep(2)
-            stop_process(replica)
+            replica.stop_process()
         remaining = {read_if_present(path) for path in parent.rglob("*") if path.is_file()}
         lost_builds = [content for content in BUILDS if content not in remaining]
         return not lost_builds, f"builds deleted without a preserved copy: {lost_builds}"

@@ -11,34 +11,36 @@ import shutil
 import sys
 
 from lib import IS_CONTROL
-from lib.operations import run_scenario
+from lib.check import run_check
+from lib.cluster import create_cluster
 
 
-def check_promise(swarm):
-    swarm.start_servers(has_mirror=False, origin_arguments=("--delta-threads", "0"))
-    generation = swarm.publish_archive([("hello", "1", 50_000)])
-    replica = swarm.start_replica()
-    replica.wait_for_status("exported_generation", generation, 60)
-    replica.run_command("hold")
-    replica.stop_process()
-    backup_directory = replica.create_backup("backup")
-    replica.start_process().run_command("unhold")
-    replica.wait_for_status("exported_generation", swarm.publish_archive([("hello", "2", 50_000)]), 60)
-    replica.run_command("hold")
-    replica.stop_process()
-    if not IS_CONTROL:
-        replica.restore_backup(backup_directory)
-    generation = swarm.publish_archive([("hello", "3", 50_000)])
-    replica.start_process().wait_for_status("latest_generation", generation, 60)
-    replica.run_command("unhold")
-    replica.wait_for_status("exported_generation", generation, 60)
-    retired_path = replica.export_directory / "pool/hello_2_all.deb"
-    assert retired_path.exists()
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers(has_mirror=False, origin_arguments=("--delta-threads", "0"))
+        generation = cluster.publish_suite([("hello", "1", 50_000)])
+        replica = cluster.start_exporter()
+        replica.wait_for_status("exported_generation", generation, 60)
+        replica.run_command("hold")
+        replica.stop_process()
+        backup_directory = replica.create_backup("backup")
+        replica.start_process().run_command("unhold")
+        replica.wait_for_status("exported_generation", cluster.publish_suite([("hello", "2", 50_000)]), 60)
+        replica.run_command("hold")
+        replica.stop_process()
+        if not IS_CONTROL:
+            replica.restore_backup(backup_directory)
+        generation = cluster.publish_suite([("hello", "3", 50_000)])
+        replica.start_process().wait_for_status("latest_generation", generation, 60)
+        replica.run_command("unhold")
+        replica.wait_for_status("exported_generation", generation, 60)
+        retired_path = replica.export_directory / "pool/hello_2_all.deb"
+        assert retired_path.exists()
 
-    replica.stop_process()
-    shutil.rmtree(replica.export_directory if "--tree" in sys.argv else replica.state_directory / "store")
-    replica.start_process().wait_for_status("exported_generation", generation, 60)
-    return retired_path.exists(), f"the export of generation {generation} has the retired package: {retired_path.exists()}"
+        replica.stop_process()
+        shutil.rmtree(replica.export_directory if "--tree" in sys.argv else replica.state_directory / "store")
+        replica.start_process().wait_for_status("exported_generation", generation, 60)
+        return retired_path.exists(), f"the export of generation {generation} has the retired package: {retired_path.exists()}"
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -11,30 +11,31 @@ from lib import IS_CONTROL
 import signal
 import time
 
-from lib.cluster import run_command, start_cluster, wait_until
-from lib.store import becomes_true, run_check, start_replica, wait_for_export
+from lib.check import run_check, try_wait_until, wait_until
+from lib.cluster import start_cluster
+from lib.process import run_command
 
 
 def check_promise():
     with start_cluster() as cluster:
-        upstream, copy_directory = start_replica(cluster, "upstream"), cluster.directory / "downstream/export"
+        upstream, copy_directory = cluster.spawn_exporter(name="upstream"), cluster.directory / "downstream/export"
         if not IS_CONTROL:
-            downstream = start_replica(cluster, "downstream")
+            downstream = cluster.spawn_exporter(name="downstream")
             wait_until(downstream.get_status, "downstream started")
             downstream.process.send_signal(signal.SIGSTOP)
         cluster.write_file("pool/a_1_all.deb", b"a")
-        wait_for_export(upstream, cluster.publish_archive())
+        upstream.wait_for_export(cluster.publish_archive())
         copy_directory.mkdir(parents=True, exist_ok=True)
         run_command("rsync", "-a", f"{upstream.export_directory}/", copy_directory)
         (copy_directory / "only-copy.iso").write_bytes(b"image")
         if IS_CONTROL:
-            downstream = start_replica(cluster, "downstream")
+            downstream = cluster.spawn_exporter(name="downstream")
         else:
             downstream.process.send_signal(signal.SIGCONT)
 
         def is_decided():
             return downstream.process.poll() is not None or any(map(downstream.get_status().get, ("exported_generation", "switch_error")))
-        assert becomes_true(is_decided, 60)
+        assert try_wait_until(is_decided, 60)
         time.sleep(3)
         copy_count = len(list(copy_directory.parent.rglob("only-copy.iso")))
         return copy_count == 1, f"copies of the operator's file: {copy_count}"

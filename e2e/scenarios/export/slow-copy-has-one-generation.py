@@ -12,20 +12,21 @@ import signal
 import subprocess
 import time
 
-from lib.cluster import generate_content, start_cluster, wait_until
-from lib.store import run_check, start_replica, wait_for_export
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
 
 PATHS = ("a", "z/trace")
 
 
 def check_promise():
     with start_cluster() as cluster:
-        replica, copy_directory = start_replica(cluster, "replica"), cluster.directory / "copy"
+        replica, copy_directory = cluster.spawn_exporter(name="replica"), cluster.directory / "copy"
 
         def export_version(version):
             for path in PATHS:
                 cluster.write_file(path, version)
-            wait_for_export(replica, cluster.publish_archive())
+            replica.wait_for_export(cluster.publish_archive())
             time.sleep(1)
 
         cluster.write_file("m", generate_content("m", 8_000_000))

@@ -9,8 +9,9 @@ from lib import IS_CONTROL
 
 import shutil
 
-from lib.cluster import run_command, start_cluster
-from lib.store import run_check, stop_process
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.process import run_command
 
 
 def read_first_generation(peer):
@@ -23,21 +24,21 @@ def read_first_generation(peer):
 
 def check_promise():
     with start_cluster() as cluster:
-        peer, backup_directory = cluster.start_peer(), cluster.directory / "backup"
+        peer, backup_directory = cluster.spawn_peer(), cluster.directory / "backup"
         cluster.write_file("trace", b"1")
         peer.wait_for_generation(cluster.publish_archive())
-        stop_process(peer)
+        peer.stop_process()
         run_command("cp", "-a", peer.state_directory, backup_directory)
-        peer.start_process()
+        peer.spawn_process()
         cluster.write_file("trace", b"2")
         peer.wait_for_generation(cluster.publish_archive())
         generations = []
         for _ in range(5):
-            stop_process(peer)
+            peer.stop_process()
             if not IS_CONTROL:
                 shutil.rmtree(peer.state_directory)
                 run_command("cp", "-a", backup_directory, peer.state_directory)
-            peer.start_process()
+            peer.spawn_process()
             generations.append(read_first_generation(peer))
         return generations == [cluster.compute_generation(2)] * 5, f"after generation 2, the first status of each start shows {generations}"
 

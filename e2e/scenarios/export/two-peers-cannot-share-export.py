@@ -6,19 +6,19 @@ Trigger: a second peer gets the first one's export directory. The control stops 
 
 from lib import IS_CONTROL
 
+from lib.check import run_check, try_wait_until
 from lib.cluster import start_cluster
-from lib.store import becomes_true, run_check, start_named_peer, start_replica, stop_process, wait_for_export
 
 
 def check_promise():
     with start_cluster() as cluster:
         cluster.write_file("pool/a_1_all.deb", b"a")
-        first = start_replica(cluster, "first")
-        wait_for_export(first, cluster.publish_archive())
+        first = cluster.spawn_exporter(name="first")
+        first.wait_for_export(cluster.publish_archive())
         if IS_CONTROL:
-            stop_process(first)
-        second = start_named_peer(cluster, "second", "--prefetch", "all", "--export-directory", first.export_directory)
-        has_exited = becomes_true(lambda: second.process.poll() is not None, 10)
+            first.stop_process()
+        second = cluster.spawn_peer("--prefetch", "all", "--export-directory", first.export_directory, name="second")
+        has_exited = try_wait_until(lambda: second.process.poll() is not None, 10)
         return has_exited != IS_CONTROL, f"the second peer has exited: {has_exited}"
 
 

@@ -11,25 +11,26 @@ from lib import IS_CONTROL
 import os
 import shutil
 
-from lib.cluster import generate_content, start_cluster
-from lib.store import becomes_true, run_check, start_replica, stop_process, wait_for_export
+from lib.archive import generate_content
+from lib.check import run_check, try_wait_until
+from lib.cluster import start_cluster
 
 
 def check_promise():
     with start_cluster() as cluster:
         binary_path, cluster.binary_path = cluster.binary_path, os.environ["PKGSWARM_0_2_BINARY"]
-        replica = start_replica(cluster, "replica")
+        replica = cluster.spawn_exporter(name="replica")
         for version in range(1, 41):
             (cluster.archive_directory / f"pool/a_{version - 1}_all.deb").unlink(missing_ok=True)
             cluster.write_file(f"pool/a_{version}_all.deb", generate_content(version, 5000))
             generation = cluster.publish_archive()
-            wait_for_export(replica, generation)
-        stop_process(replica)
+            replica.wait_for_export(generation)
+        replica.stop_process()
         shutil.rmtree(replica.state_directory)
         if not IS_CONTROL:
             replica.binary_path = binary_path
-        replica.start_process()
-        assert becomes_true(lambda: replica.process.poll() is not None
+        replica.spawn_process()
+        assert try_wait_until(lambda: replica.process.poll() is not None
                             or replica.get_status().get("exported_generation") == generation, 60)
         if replica.process.poll() is None:
             return True, "the replica accepted its export"

@@ -14,8 +14,11 @@ import contextlib
 import shutil
 import sys
 
-from lib.cluster import generate_content, run_command, start_cluster, wait_until
-from lib.store import read_if_present, run_check, start_replica, stop_process, wait_for_export
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.disk import read_if_present
+from lib.process import run_command
 
 
 def select_corrupt_path(export_directory):
@@ -31,30 +34,29 @@ def select_corrupt_path(export_directory):
 
 def check_promise():
     with start_cluster() as cluster:
-        stop_process(cluster.origin)
+        cluster.origin.stop_process()
         cluster.origin.arguments += ("--retained-generations", "2")  # The defaults are 28 here and 32 on a peer.
-        cluster.origin.start_process()
-        replica, backup_directory = start_replica(cluster, "replica"), cluster.directory / "backup"
+        cluster.origin.spawn_process()
+        replica, backup_directory = cluster.spawn_exporter(name="replica"), cluster.directory / "backup"
         for version in range(1, 6):
             shutil.rmtree(cluster.archive_directory / "pool", ignore_errors=True)
             live_path = f"pool/example_{version}_all.deb"
             cluster.write_file(live_path, generate_content(live_path, 600_000))
-            wait_for_export(replica, cluster.publish_archive())
+            replica.wait_for_export(cluster.publish_archive())
             if version == 1:
                 replica.run_command("hold")
-                stop_process(replica)
+                replica.stop_process()
                 run_command("cp", "-a", replica.state_directory, backup_directory)
-                replica.start_process()
-                wait_until(replica.get_status, "replica started")
+                replica.start_process(timeout_s=15)
                 replica.run_command("unhold")
-        stop_process(replica)
+        replica.stop_process()
         corrupt_path = select_corrupt_path(replica.export_directory)
         shutil.rmtree(replica.state_directory)
         backup_directory.rename(replica.state_directory)
         corrupt_content = bytearray(corrupt_path.read_bytes())
         corrupt_content[-1] ^= 1
         corrupt_path.write_bytes(corrupt_content)
-        replica.start_process()
+        replica.spawn_process()
         wait_until(lambda: "is checking" not in replica.get_status().get("replica_error", ""), "first refresh")
         output = "failed"
         with contextlib.suppress(RuntimeError):

@@ -4,11 +4,13 @@ Usage, as root: syscallfaults.py SEED DURATION_S ROLE[,ROLE...] [SYSCALL[,SYSCAL
 It prints each violation with its fault, starts a new cluster after one, and exits 1 if there was any."""
 import os, sys
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from lib.cluster import generate_content, wait_until
-from lib.delta import build_version, write_archive
-from lib.publish import fetch_response, parse_state, restart_node, start_server_cluster
-from lib.store import becomes_true, format_blob_path, read_if_present, start_named_peer, start_replica
-from lib.transfer import Mirror
+from lib.archive import generate_content
+from lib.check import try_wait_until, wait_until
+from lib.cluster import start_cluster
+from lib.disk import read_if_present
+from lib.mirror import Mirror
+from lib.package import build_version, write_archive
+from lib.protocol import parse_state
 import collections, contextlib, hashlib, http.client, json, random, subprocess, tempfile, time
 
 ERRORS = {"openat": "EMFILE", "newfstatat": "EIO", "fstat": "EIO", "getdents64": "EIO", "fsync": "EIO", "fdatasync": "EIO", "renameat": "ENOSPC", "renameat2": "ENOSPC",
@@ -19,14 +21,14 @@ syscalls, counts = sys.argv[4].split(",") if len(sys.argv) > 4 else list(ERRORS)
 
 def fetch_body(node, path):
     with contextlib.suppress(OSError, http.client.HTTPException):
-        status_code, body = fetch_response(node, path, 20)
+        status_code, body = node.fetch_response(path, 20)
         return body if status_code == 200 else None
 
 
 def run_rounds(cluster):
     """Returns the violations of the first round that has any."""
-    origin, replica = cluster.origin, start_replica(cluster, "replica", "--poll-interval", "1s")
-    peer = start_named_peer(cluster, "peer", "--poll-interval", "1s", "--deltas", "always")
+    origin, replica = cluster.origin, cluster.spawn_exporter("--poll-interval", "1s", name="replica")
+    peer = cluster.spawn_peer("--poll-interval", "1s", "--deltas", "always", name="peer")
     nodes, packages, retained, copies, withdrawn = {"origin": origin, "tracker": cluster.trackers[0], "peer": peer, "replica": replica}, {}, {}, {}, {}
     for version in range(1, 12):
         if time.monotonic() > deadline: break
@@ -41,8 +43,8 @@ def run_rounds(cluster):
         wait_until(nodes[role].get_status, f"{role} started")
         tracer = subprocess.Popen(["strace", "-f", "-y", "-o", trace_path, "-e", f"trace={syscall}", "-e", f"inject={fault}", "-p", str(nodes[role].process.pid)], stderr=subprocess.PIPE)
         assert b"attached" in tracer.stderr.readline()
-        is_withdrawn = withdrawal and cluster.run_on_origin("withdraw", withdrawal.sha256).returncode == 0
-        result = cluster.attempt_publish()
+        is_withdrawn = withdrawal and cluster.origin.try_command("withdraw", withdrawal.sha256).returncode == 0
+        result = cluster.try_publish()
         time.sleep(0.3)
         for path in sorted(live, key=lambda path: "Release" not in path) if result.returncode == 0 else ():
             violations += [f"B11 {path}" for node in (peer, origin) if fetch_body(node, path) not in (None, live[path]) and path.startswith("pool/")]
@@ -52,30 +54,30 @@ def run_rounds(cluster):
         injected = [line[-190:] for line in trace_path.read_text().splitlines() if "INJECTED" in line]
         counts.update(rounds=1, errors=len(injected))
         if nodes[role].process.poll() is not None: return [f"{role} {fault}: the daemon exited", nodes[role].log_path.read_text()[-1500:]]
-        if is_restarted := rng.random() < 0.2: restart_node(nodes[role])
+        if is_restarted := rng.random() < 0.2: nodes[role].restart_process()
         if withdrawal:
             if not is_withdrawn: origin.run_command("withdraw", withdrawal.sha256)
             withdrawn[withdrawal.archive_path] = retained.pop(withdrawal.archive_path)
         for _ in range(2):
-            if result.returncode: result = cluster.attempt_publish()
+            if result.returncode: result = cluster.try_publish()
         if result.returncode: return [f"{role} {fault}: C2 the retry fails: {result.stderr}", *injected[:5]]
         generation = json.loads(result.stdout)["generation"]
         retained.update({path: content for path, content in live.items() if path.startswith("pool/")})
         if parse_state((cluster.archive_directory / ".pkgswarm/state").read_bytes())["generation"] < generation: violations.append("C7 the archive has an old state")
-        violations += [f"C1 C8 {path}" for path, content in {**retained, **live}.items() if read_if_present(format_blob_path(origin, content)) != content]
+        violations += [f"C1 C8 {path}" for path, content in {**retained, **live}.items() if read_if_present(origin.format_blob_path(content)) != content]
         if fetch_body(peer, "dists/stable/Release") not in (None, live["dists/stable/Release"]): violations.append("G2")
         for node, field in (peer, "generation"), (replica, "exported_generation"):
-            if not becomes_true(lambda: node.get_status().get(field, 0) >= generation, 20): violations.append(f"B9 E7 {node.get_status()}"); continue
+            if not try_wait_until(lambda: node.get_status().get(field, 0) >= generation, 20): violations.append(f"B9 E7 {node.get_status()}"); continue
             entries = {path: entry for path, entry in node.list_files().items() if not path.startswith(".") and "/by-hash/" not in path}
             if {path: entry["sha256"] for path, entry in entries.items()} != {path: hashlib.sha256(content).hexdigest() for path, content in live.items()}: violations.append(f"B4 C6 {set(live) ^ set(entries)}")
             for path, content in live.items():
                 if node is replica and read_if_present(replica.export_directory / path) != content: violations.append(f"E2 {path}")
                 if fetch_body(node, path) != content: violations.append(f"B10 {path}"); continue
-                mtime = format_blob_path(node, content).stat().st_mtime_ns
+                mtime = node.format_blob_path(content).stat().st_mtime_ns
                 if copies.setdefault((field, content), mtime) != mtime: violations.append(f"B7 {path}")
         for path, content in withdrawn.items():
-            paths = [replica.export_directory / path, *(format_blob_path(node, content) for node in (origin, peer, replica))]
-            violations += [f"R7 {path}" for path in paths if not becomes_true(lambda: not path.exists(), 10)]
+            paths = [replica.export_directory / path, *(node.format_blob_path(content) for node in (origin, peer, replica))]
+            violations += [f"R7 {path}" for path in paths if not try_wait_until(lambda: not path.exists(), 10)]
         if violations: return [f"{role} {fault} is_restarted={is_restarted}: {violations[:4]}", *injected[:3], *nodes[role].log_path.read_text().splitlines()[-2:]]
     return []
 
@@ -84,8 +86,8 @@ tempfile.tempdir = tempfile.mkdtemp()
 subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", tempfile.tempdir], check=True)
 while time.monotonic() < deadline:
     mirror = Mirror()
-    with start_server_cluster([mirror.url], voter_count=1) as cluster:
-        mirror.root_directory = cluster.archive_directory
+    with start_cluster([mirror.url], tracker_count=1) as cluster:
+        mirror.directory = cluster.archive_directory
         if lines := run_rounds(cluster): counts.update(violations=1); print(*lines, sep="\n    ")
 subprocess.run(["umount", "--lazy", tempfile.tempdir]); os.rmdir(tempfile.tempdir)
 print(dict(counts))

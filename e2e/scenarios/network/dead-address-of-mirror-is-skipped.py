@@ -12,9 +12,12 @@ from lib import IS_CONTROL
 import tempfile
 import time
 
-from lib.apt import AptRoot, Mirror, write_suite
-from lib.client import run_check
-from lib.cluster import run_command, start_cluster
+from lib.apt import AptRoot
+from lib.archive import write_suite
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.mirror import Mirror
+from lib.process import run_command
 
 FIRST_ADDRESS, SECOND_ADDRESS = "198.51.100.1", "198.51.100.2"
 PACKAGES = [(f"tool{index}", "1", 500_000) for index in range(30)]
@@ -39,7 +42,7 @@ def check_promise():
         mirror = Mirror(host="0.0.0.0")
         mirror_url = f"http://mirror.example.org:{mirror.server_port}"
         with start_cluster([mirror_url]) as cluster:
-            mirror.directory, peer = cluster.archive_directory, cluster.start_peer()
+            mirror.directory, peer = cluster.archive_directory, cluster.spawn_peer()
             write_suite(cluster.archive_directory, PACKAGES)
             peer.wait_for_generation(cluster.publish_archive())
             time.sleep(6)  # The peer's first query has ended, and the trackers grant leases.
@@ -47,7 +50,7 @@ def check_promise():
             swarm_root.enable_gateway(peer, mirror_url, check=True)
             stock_duration_s, swarm_duration_s = measure_download(stock_root), measure_download(swarm_root)
             status = peer.get_status()
-            return swarm_duration_s > 1.25 * stock_duration_s + 1 or status["bytes_from_origin"] > status["bytes_from_mirrors"], (
+            return swarm_duration_s <= 1.25 * stock_duration_s + 1 and status["bytes_from_origin"] <= status["bytes_from_mirrors"], (
                 f"{swarm_duration_s:.1f} s with pkgswarm and {stock_duration_s:.1f} s without; "
                 f"{status['bytes_from_origin']} bytes from the origin and {status['bytes_from_mirrors']} from the mirror")
 

@@ -10,10 +10,11 @@ from lib import IS_CONTROL
 import socket
 import struct
 import time
-import unittest.mock
 
-from lib.cluster import PORTS, run_command, start_cluster, wait_until
-from lib.transfer import run_check, start_thread
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.network import PORTS
+from lib.process import run_command, start_thread
 
 PUBLIC_HOST, ROUTER_HOST = "198.51.100.1", "10.9.0.1"
 EXTERNAL_PORT, LIFETIME_S = 30000, 40
@@ -39,14 +40,13 @@ def check_promise():
     router, requested_lifetimes = socket.socket(type=socket.SOCK_DGRAM), []
     router.bind((ROUTER_HOST, 5351))
     start_thread(serve_nat_pmp, router, requested_lifetimes)
-    with unittest.mock.patch("lib.cluster.allocate_address", lambda: f"{PUBLIC_HOST}:{next(PORTS)}"), start_cluster() as cluster:
-        peer = cluster.start_peer(f"--listen=0.0.0.0:{next(PORTS)}", f"--http-listen=127.0.0.1:{next(PORTS)}", "--mdns=false")
+    with start_cluster(host=PUBLIC_HOST) as cluster:
+        peer = cluster.spawn_peer(f"--listen=0.0.0.0:{next(PORTS)}", f"--http-listen=127.0.0.1:{next(PORTS)}", "--mdns=false")
         wait_until(lambda: peer.get_status().get("mapped_port") == EXTERNAL_PORT, "port mapped", 60)
         wait_until(lambda: len(requested_lifetimes) > 1, "renewal requested", 60)
         if not IS_CONTROL:
             wait_until(lambda: not peer.get_status().get("mapped_port"), "renewal failed", 60)
-        peer.process.terminate()
-        peer.process.wait()
+        peer.stop_process()
         deadline = time.monotonic() + 10
         while 0 not in requested_lifetimes and time.monotonic() < deadline:
             time.sleep(0.05)

@@ -18,10 +18,11 @@ import struct
 import subprocess
 import time
 
-import lib.cluster
-from lib.client import run_check
-from lib.cluster import Node, allocate_address, generate_content, run_command, start_cluster, wait_until
-from lib.transfer import start_thread
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.node import Node
+from lib.process import run_command, start_thread
 
 SERVER_HOST, SITE_NUMBERS, LINK_DELAY_S = "198.51.100.1", itertools.count(1), float(os.environ.get("ROUND_TRIP_MS", 20)) / 4000
 PATHS = [f"pool/tool{index}_1_all.deb" for index in range(4)]
@@ -76,15 +77,14 @@ def start_site_peer(cluster):
     launcher_path.write_text(f'#!/bin/sh\nexec nsenter --target={host_id} --net {binary_path} "$@"\n')
     launcher_path.chmod(0o755)
     cluster.binary_path = launcher_path
-    peer = Node(cluster, f"site{number}", "peer", "--swarm", cluster.swarm_path, "--port-mapping=false")
+    peer = Node(cluster, f"site{number}", "peer", "", "--swarm", cluster.swarm_path, "--port-mapping=false").spawn_process()
     cluster.binary_path = binary_path
     return peer
 
 
 def check_promise():
     run_script(os.getpid(), f"sysctl -qw net.ipv4.ip_forward=1; ip address add {SERVER_HOST} dev lo")
-    lib.cluster.allocate_address = lambda: allocate_address().replace("127.0.0.1", SERVER_HOST)
-    with start_cluster() as cluster:
+    with start_cluster(host=SERVER_HOST) as cluster:
         for path in PATHS:
             cluster.write_file(path, generate_content(path, 100_000))
         generation = cluster.publish_archive()
@@ -97,7 +97,7 @@ def check_promise():
         downloads = [subprocess.Popen([cluster.binary_path, "get", "--state-directory", requester.state_directory, path], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
                      for requester, path in zip(requesters, PATHS)]
         failure_count = sum(download.wait(timeout=150) != 0 for download in downloads)
-        return failure_count > 0, f"{failure_count} of {len(PATHS)} requesters did not reach the holder at a round trip of {LINK_DELAY_S * 4000:.0f} ms"
+        return failure_count == 0, f"{failure_count} of {len(PATHS)} requesters did not reach the holder at a round trip of {LINK_DELAY_S * 4000:.0f} ms"
 
 
 run_check(check_promise)

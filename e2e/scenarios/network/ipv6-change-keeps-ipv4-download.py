@@ -15,10 +15,12 @@ import itertools
 import subprocess
 import time
 
-from lib.apt import AptRoot, write_suite
-from lib.client import run_check
-from lib.cluster import run_command, start_cluster
-from lib.transfer import Mirror, start_thread
+from lib.apt import AptRoot
+from lib.archive import write_suite
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.mirror import Mirror
+from lib.process import run_command, start_thread
 
 PACKAGE_SIZE, BYTES_PER_SECOND, CHANGE_INTERVAL_S, TIMEOUT_S = 12_000_000, 1_000_000, 5, 120
 
@@ -43,10 +45,10 @@ def check_promise():
                     "address add 192.168.77.2/24 dev host0", "address add 2001:db8:1::2/64 dev host0 nodad",
                     "address add 2001:db8:1::3/64 dev host0 nodad", "route add default via 2001:db8:1::1"):
         run_command("ip", *command.split())  # The network namespace is private.
-    mirror = Mirror(BYTES_PER_SECOND)
-    mirror.intercept_request = lambda handler, path: path.startswith(".pkgswarm/") and not handler.send_empty_response(404)
+    mirror = Mirror(bytes_per_second=BYTES_PER_SECOND)
+    mirror.intercept = lambda handler: handler.archive_path.startswith(".pkgswarm/") and handler.send_content(404, b"")
     with start_cluster([mirror.url]) as cluster:
-        mirror.root_directory, peer = cluster.archive_directory, cluster.start_peer()
+        mirror.directory, peer = cluster.archive_directory, cluster.spawn_peer()
         write_suite(cluster.archive_directory, [("tool", "1", PACKAGE_SIZE)])
         peer.wait_for_generation(cluster.publish_archive())
         stock_root, swarm_root = (AptRoot(cluster.directory / name, f"deb [trusted=yes] {mirror.url} stable main\n") for name in ("stock", "swarm"))
@@ -58,7 +60,7 @@ def check_promise():
             start_thread(alternate_source_address)
         stock_duration_s, earlier_bytes = measure_download(stock_root), mirror.sent_bytes
         swarm_duration_s = measure_download(swarm_root)
-        return swarm_duration_s > 1.25 * stock_duration_s + 1, (
+        return swarm_duration_s <= 1.25 * stock_duration_s + 1, (
             f"{swarm_duration_s:.0f} s with pkgswarm (timeout {TIMEOUT_S} s) and {stock_duration_s:.0f} s without; "
             f"the mirror sent {(mirror.sent_bytes - earlier_bytes) / PACKAGE_SIZE:.1f} copies")
 

@@ -14,9 +14,11 @@ import os
 import subprocess
 import time
 
-import lib.cluster
-from lib.client import run_check
-from lib.cluster import Node, allocate_address, generate_content, run_command, start_cluster, wait_until
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.node import Node
+from lib.process import run_command
 
 SERVER_HOST, PATH = "198.51.100.1", "pool/tool_1_all.deb"
 REQUESTER_ADDRESSES = ("fd00:1::11/64", "2001:db8:1::11/64")
@@ -44,7 +46,7 @@ def start_peer(cluster, process_id, generation):
     launcher_path.write_text(f'#!/bin/sh\nexec nsenter --target={process_id} --net {binary_path} "$@"\n')
     launcher_path.chmod(0o755)
     cluster.binary_path = launcher_path
-    peer = Node(cluster, f"host{process_id}", "peer", "--swarm", cluster.swarm_path)
+    peer = Node(cluster, f"host{process_id}", "peer", "", "--swarm", cluster.swarm_path).spawn_process()
     cluster.binary_path = binary_path
     peer.wait_for_generation(generation)
     return peer
@@ -52,8 +54,7 @@ def start_peer(cluster, process_id, generation):
 
 def check_promise():
     run_script(os.getpid(), f"sysctl -qw net.ipv4.ip_forward=0; ip address add {SERVER_HOST} dev lo")
-    lib.cluster.allocate_address = lambda: allocate_address().replace("127.0.0.1", SERVER_HOST)
-    with start_cluster() as cluster:
+    with start_cluster(host=SERVER_HOST) as cluster:
         cluster.write_file(PATH, generate_content(PATH, 500_000))
         generation, requester_ids = cluster.publish_archive(), {}
         for index, (name, holder_addresses) in enumerate(HOLDER_ADDRESSES.items()):
@@ -71,7 +72,7 @@ def check_promise():
         downloads = {name: subprocess.Popen([cluster.binary_path, "get", "--state-directory", requester.state_directory, PATH], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
                      for name, requester in requesters.items()}
         failed_names = [name for name, download in downloads.items() if download.wait(timeout=150)]
-        return bool(failed_names), f"{len(failed_names)} of {len(downloads)} holders are not found: {failed_names}"
+        return not failed_names, f"{len(failed_names)} of {len(downloads)} holders are not found: {failed_names}"
 
 
 run_check(check_promise)

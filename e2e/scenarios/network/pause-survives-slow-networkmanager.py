@@ -19,8 +19,11 @@ import subprocess
 import sys
 import time
 
-from lib.cluster import generate_content, start_cluster, wait_until
-from lib.transfer import PipelinedClient, run_check, start_thread
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.process import start_thread
 
 PATH = "pool/main/example_1_amd64.deb"
 METHOD_CALL, METHOD_RETURN, SIGNAL = 1, 2, 4
@@ -88,7 +91,7 @@ def check_promise():
     with start_cluster() as cluster:
         cluster.write_file(PATH, generate_content(PATH, 10_000_000))
         generation = cluster.publish_archive()
-        downloader = cluster.start_peer()
+        downloader = cluster.spawn_peer()
         socket_path = cluster.directory / "bus"
         os.environ["DBUS_SYSTEM_BUS_ADDRESS"] = f"unix:path={socket_path}"
         config_path = cluster.directory / "bus.conf"
@@ -99,7 +102,7 @@ def check_promise():
         subprocess.Popen(["dbus-daemon", "--nofork", "--config-file", config_path], stderr=subprocess.DEVNULL)
         network_manager = BusService(socket_path, "NetworkManager", encode_variant("u", 1))
         upower = BusService(socket_path, "UPower", encode_variant("b", 0))
-        holder = cluster.start_peer()
+        holder = cluster.spawn_peer()
         for peer in holder, downloader:
             peer.wait_for_generation(generation)
         wait_until(lambda: holder.get_status().get("upload_pause_reason") == "metered connection", "uploads are paused")

@@ -18,10 +18,10 @@ import struct
 import subprocess
 import time
 
-import lib.cluster
-from lib.client import run_check
-from lib.cluster import Node, allocate_address, run_command, start_cluster, wait_until
-from lib.transfer import start_thread
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.node import Node
+from lib.process import run_command, start_thread
 
 SERVER_HOST, PUBLIC_ADDRESS, GATEWAY_ADDRESS = "198.51.100.1", "203.0.113.2", "192.168.1.1"
 
@@ -76,14 +76,13 @@ def check_promise():
             add chain ip router outage {{ type filter hook forward priority 0; }}'""")
     run_script(host_id, f"ip link set lo up; ip link set lan up; ip address add 192.168.1.10/24 dev lan; ip route add default via {GATEWAY_ADDRESS}")
     server = NatPmpServer(router_id)
-    lib.cluster.allocate_address = lambda: allocate_address().replace("127.0.0.1", SERVER_HOST)
-    with start_cluster() as cluster:
+    with start_cluster(host=SERVER_HOST) as cluster:
         cluster.write_file("pool/tool_1_all.deb", b"1")
         generation, binary_path, launcher_path = cluster.publish_archive(), cluster.binary_path, cluster.directory / "run-on-host"
         launcher_path.write_text(f'#!/bin/sh\nexec nsenter --target={host_id} --net {binary_path} "$@"\n')
         launcher_path.chmod(0o755)
         cluster.binary_path = launcher_path
-        peer = Node(cluster, "peer", "peer", "--swarm", cluster.swarm_path)
+        peer = Node(cluster, "peer", "peer", "", "--swarm", cluster.swarm_path).spawn_process()
         peer.wait_for_generation(generation)
         wait_until(lambda: peer.get_status()["reachable"], "peer is reachable", 40)
 
@@ -101,7 +100,7 @@ def check_promise():
         with contextlib.suppress(TimeoutError):
             wait_until(lambda: time.sleep(0.5) or peer.get_status()["reachable"], "peer is reachable", 45)
         status = peer.get_status()
-        return not status["reachable"], (f"{server.request_count - earlier_request_count} mapping requests after the restart; "
+        return status["reachable"], (f"{server.request_count - earlier_request_count} mapping requests after the restart; "
                                          f"mapped_port={status.get('mapped_port')}, reachable={status['reachable']}")
 
 

@@ -16,9 +16,11 @@ import os
 import subprocess
 import time
 
-import lib.cluster
-from lib.client import run_check
-from lib.cluster import Node, allocate_address, generate_content, run_command, start_cluster, wait_until
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.node import Node
+from lib.process import run_command
 
 SERVER_HOST, SITE_NUMBERS = "198.51.100.1", itertools.count(1)
 EXTRA_ADDRESS_SCRIPTS = {"none": "true"} if IS_CONTROL else {
@@ -64,15 +66,14 @@ def start_site_peer(cluster, extra_address_script, is_admitted):
     launcher_path.write_text(f'#!/bin/sh\nexec nsenter --target={host_id} --net {binary_path} "$@"\n')
     launcher_path.chmod(0o755)
     cluster.binary_path = launcher_path
-    peer = Node(cluster, f"site{number}", "peer", "--swarm", cluster.swarm_path)
+    peer = Node(cluster, f"site{number}", "peer", "", "--swarm", cluster.swarm_path).spawn_process()
     cluster.binary_path = binary_path
     return peer
 
 
 def check_promise():
     run_script(os.getpid(), f"{FORWARDING_SCRIPT}; ip address add {SERVER_HOST} dev lo; ip address add 2001:db8::1 dev lo")
-    lib.cluster.allocate_address = lambda: allocate_address().replace("127.0.0.1", SERVER_HOST)
-    with start_cluster() as cluster:
+    with start_cluster(host=SERVER_HOST) as cluster:
         paths = {name: f"pool/tool{index}_1_all.deb" for index, name in enumerate(EXTRA_ADDRESS_SCRIPTS)}
         for path in paths.values():
             cluster.write_file(path, generate_content(path, 500_000))
@@ -87,7 +88,7 @@ def check_promise():
         downloads = {name: subprocess.Popen([cluster.binary_path, "get", "--state-directory", requester.state_directory, path], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
                      for name, path in paths.items()}
         failed_names = [name for name, download in downloads.items() if download.wait(timeout=150)]
-        return bool(failed_names), f"{len(failed_names)} of {len(paths)} holders are not reached over IPv6: {failed_names}"
+        return not failed_names, f"{len(failed_names)} of {len(paths)} holders are not reached over IPv6: {failed_names}"
 
 
 run_check(check_promise)

@@ -11,8 +11,11 @@ from lib import IS_CONTROL
 import subprocess
 import time
 
-from lib.aging import Peer, get_listen_address, list_ports, run_check
-from lib.cluster import generate_content, run_command, start_cluster, wait_until
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.node import FirewalledPeer, list_ports
+from lib.process import run_command
 
 TIMEOUT_S = 40
 TRACKER_GROUP_ID = 4000
@@ -22,8 +25,8 @@ def check_promise():
     with start_cluster() as cluster:
         cluster.write_file("pool/main/initial_1_amd64.deb", b"initial")
         generation = cluster.publish_archive()
-        neighbor = Peer(cluster, "neighbor")
-        peers = [Peer(cluster, name, "--poll-interval", "4s") for name in ("first", "second")]
+        neighbor = FirewalledPeer(cluster, "neighbor")
+        peers = [FirewalledPeer(cluster, name, "--poll-interval", "4s") for name in ("first", "second")]
         nodes = [neighbor, *peers]
         for node in nodes:
             wait_until(lambda: node.get_status()["generation"] == generation and node.get_status()["reachable"], "peer reachable", 60)
@@ -59,17 +62,17 @@ def check_promise():
         wait_until(lambda: partitioned_tracker.get_status()["voting"], "tracker voting", 60)
         for tracker in other_trackers:  # The restart closes the connections that the peers still have.
             tracker.kill_process()
-            tracker.start_process()
+            tracker.spawn_process()
             wait_until(lambda: tracker.get_status()["voting"], "tracker voting", 60)
         for peer in peers:
-            wait_until(lambda: peer.get_status().get("tracker_address") == get_listen_address(partitioned_tracker)
+            wait_until(lambda: peer.get_status().get("tracker_address") == partitioned_tracker.address
                        and peer.get_status()["tracker_connected"], "tracker connected", 90)
         run_command("nft", "-f", "-", input=(
             "table inet partition {\nchain output {\ntype filter hook output priority 0\n"
             f"meta skgid {TRACKER_GROUP_ID} tcp dport {{ {', '.join(map(str, server_ports))} }} reject with tcp reset\n"
             f"meta skgid {{ 0, {neighbor.group_id} }} tcp dport {tracker_port} reject with tcp reset\n}}\n}}\n"))
         cluster.origin.kill_process()  # The restart closes the peers' connections to the origin.
-        cluster.origin.start_process()
+        cluster.origin.spawn_process()
         wait_until(lambda: cluster.origin.get_status()["synchronized"], "origin synchronized", 60)
         assert publish_and_follow("before", 60), "the peers did not follow before the restart"
         for peer in peers:  # A request for InRelease sends a ping, which otherwise follows after up to a minute.
@@ -78,7 +81,7 @@ def check_promise():
         if IS_CONTROL:
             peers.pop().stop_process()
         neighbor.stop_process()
-        neighbor.start_process()
+        neighbor.spawn_process()
         has_followed = publish_and_follow("after", TIMEOUT_S)
         states = [{name: node.get_status()[name] for name in ("generation", "neighbor_count", "tracker_connected")} for node in (neighbor, *peers)]
         return has_followed, f"the peers followed within {TIMEOUT_S} s: {has_followed}; the restarted neighbor and the peers have {states}"

@@ -13,24 +13,25 @@ from lib import IS_CONTROL
 import sys
 import time
 
-from lib.aging import RELEASE_PATH, Archive, Peer, list_ports, publish_suite, run_check
-from lib.cluster import start_cluster, wait_until
+from lib.archive import RELEASE_PATH, MultiArchitectureArchive
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.node import FirewalledPeer, list_ports
 
 
 def restart_peer(peer):
     peer.stop_process()
-    peer.start_process()
-    wait_until(peer.get_status, "peer started")
+    peer.start_process(timeout_s=15)
 
 
 def check_promise():
     with start_cluster() as cluster:
-        archive = Archive(cluster.archive_directory)
+        archive = MultiArchitectureArchive(cluster.archive_directory)
         shared_path, path = (archive.add_package(name, 1, size=500_000) for name in ("shared", "example"))
-        generation = publish_suite(cluster, archive)
+        generation = cluster.publish_changes(archive)
         peers = []
         for name in "first", "middle", "last":
-            peers.append(Peer(cluster, name))
+            peers.append(FirewalledPeer(cluster, name))
             peers[-1].wait_for_generation(generation)
             peers[-1].fetch_file(RELEASE_PATH)
             peers[-1].fetch_file(shared_path)
@@ -56,7 +57,7 @@ def check_promise():
             return status_code == 200, (
                 f"status {status_code} after {time.monotonic() - start_time:.0f} s for a package that a neighbor stores")
         archive.add_package("hello", 1)
-        generation = publish_suite(cluster, archive)
+        generation = cluster.publish_changes(archive)
         wait_until(lambda: middle.get_status()["generation"] == generation, "the middle peer follows", 45)
         while (status := last.get_status())["generation"] != generation and time.monotonic() < start_time + 45:
             time.sleep(0.2)

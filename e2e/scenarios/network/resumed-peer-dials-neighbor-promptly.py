@@ -10,8 +10,10 @@ from lib import IS_CONTROL
 import signal
 import time
 
-from lib.aging import Peer, get_listen_address, list_ports, run_check
-from lib.cluster import generate_content, start_cluster, wait_until
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.node import FirewalledPeer, list_ports
 
 SUSPENSION_S, TIMEOUT_S = 11, 30
 
@@ -20,7 +22,7 @@ def check_promise():
     with start_cluster() as cluster:
         cluster.write_file("pool/main/initial_1_amd64.deb", b"initial")
         generation = cluster.publish_archive()
-        neighbor, peer = Peer(cluster, "neighbor"), Peer(cluster, "peer", "--poll-interval", "10m")
+        neighbor, peer = FirewalledPeer(cluster, "neighbor"), FirewalledPeer(cluster, "peer", "--poll-interval", "10m")
         for node in neighbor, peer:
             node.wait_for_generation(generation)
             wait_until(lambda: node.get_status()["reachable"], "peer reachable", 60)
@@ -38,9 +40,9 @@ def check_promise():
         peer.block_ports(list_ports(cluster.origin, *cluster.trackers))
         tracker_address = peer.get_status().get("tracker_address")
         for tracker in cluster.trackers:
-            if get_listen_address(tracker) == tracker_address:  # The restart closes the connection that the peer still has.
+            if tracker.address == tracker_address:  # The restart closes the connection that the peer still has.
                 tracker.kill_process()
-                tracker.start_process()
+                tracker.spawn_process()
         wait_until(lambda: not peer.get_status()["tracker_connected"], "tracker connection lost", 60)
         cluster.write_file("pool/main/first_1_amd64.deb", b"first")
         generation = cluster.publish_archive()

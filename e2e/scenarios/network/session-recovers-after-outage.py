@@ -10,8 +10,12 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.cluster import generate_content, run_command, start_cluster
-from lib.transfer import PipelinedClient, get_listen_address, run_check, split_address
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.network import split_address
+from lib.process import run_command
 
 FIRST_PATH, SECOND_PATH = "pool/main/first_1_amd64.deb", "pool/main/second_1_amd64.deb"
 
@@ -21,7 +25,7 @@ def check():
         cluster.write_file(FIRST_PATH, generate_content(FIRST_PATH, 100_000))
         content = cluster.write_file(SECOND_PATH, generate_content(SECOND_PATH, 100_000))
         generation = cluster.publish_archive()
-        holder, requester = cluster.start_peer(), cluster.start_peer()
+        holder, requester = cluster.spawn_peer(), cluster.spawn_peer()
         for peer in holder, requester:
             peer.wait_for_generation(generation)
         for peer, path in (holder, FIRST_PATH), (holder, SECOND_PATH), (requester, FIRST_PATH):
@@ -29,9 +33,9 @@ def check():
         time.sleep(3)
         assert requester.get_status()["bytes_from_peers"] > 0, "the peers have no session"
 
-        ports = [split_address(get_listen_address(peer))[1] for peer in (holder, requester)]
+        ports = [split_address(peer.address)[1] for peer in (holder, requester)]
         sessions = [line.split()[-2:] for line in run_command("ss", "-Htn", "state", "established").splitlines()]
-        server_ports = {split_address(get_listen_address(node))[1] for node in (cluster.origin, *cluster.trackers)}
+        server_ports = {split_address(node.address)[1] for node in (cluster.origin, *cluster.trackers)}
         port_pairs = {(first, second) for first, second in ([split_address(end)[1] for end in ends] for ends in sessions)
                       if {first, second} & set(ports) and not {first, second} & server_ports}
         assert port_pairs, "no connection between the peers"

@@ -17,18 +17,14 @@ import struct
 import tempfile
 import time
 
-import lib.cluster
-from lib.apt import AptRoot, Mirror, write_suite
-from lib.client import run_check
-from lib.cluster import allocate_address, run_command, start_cluster, wait_until
-from lib.transfer import start_thread
+from lib.apt import AptRoot
+from lib.archive import write_suite
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.mirror import Mirror
+from lib.process import run_command, start_thread
 
 SILENT_SERVER, WORKING_SERVER, TIMEOUT_S = "127.0.0.54", "127.0.0.55", 90
-
-
-def allocate_named_address():
-    port = allocate_address().split(":")[1]
-    return f"server{port}.example.org:{port}"
 
 
 def bind_name_server(address):
@@ -55,9 +51,8 @@ def check_promise():
         resolver_file = stack.enter_context(tempfile.NamedTemporaryFile("w"))
         print(f"nameserver {WORKING_SERVER}", file=resolver_file, flush=True)
         run_command("mount", "--bind", resolver_file.name, "/etc/resolv.conf")  # The mount namespace is private.
-        lib.cluster.allocate_address = allocate_named_address
-        cluster = stack.enter_context(start_cluster([mirror_url]))
-        lib.cluster.allocate_address, mirror.directory = allocate_address, cluster.archive_directory
+        cluster = stack.enter_context(start_cluster([mirror_url], host="server{port}.example.org"))
+        mirror.directory = cluster.archive_directory
         write_suite(cluster.archive_directory, [("tool", "1", 5000)])
         generation = cluster.publish_archive()
 
@@ -76,14 +71,14 @@ def check_promise():
             raise RuntimeError(f"stock apt exited {result.returncode}: {result.stdout}")
 
         binary_path, cluster.binary_path = cluster.binary_path, launcher_path
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.binary_path = binary_path
         with contextlib.suppress(TimeoutError):
             wait_until(lambda: time.sleep(0.5) or (status := peer.get_status())["generation"] == generation and status["tracker_connected"],
                        "peer is connected", TIMEOUT_S)
         status = peer.get_status()
         silent_socket.close()
-        return status["generation"] != generation or not status["tracker_connected"], (
+        return status["generation"] == generation and status["tracker_connected"], (
             f"stock 'apt-get update' succeeds in {stock_duration_s:.1f} s; the peer has generation {status['generation']} "
             f"of {generation}, tracker_connected={status['tracker_connected']}")
 

@@ -8,28 +8,29 @@ With --control one hash is withdrawn.
 
 from lib import IS_CONTROL
 
-from lib.cluster import generate_content, start_cluster
-from lib.store import becomes_true, stop_process
-from lib.transfer import Mirror, run_check
+from lib.archive import generate_content
+from lib.check import run_check, try_wait_until
+from lib.cluster import start_cluster
+from lib.mirror import Mirror
 
 
 def check_promise():
     mirrors = [Mirror(bytes_per_second=20_000) for _ in range(3)]
     with start_cluster([mirror.url for mirror in mirrors]) as cluster:
         for mirror in mirrors:
-            mirror.root_directory = cluster.archive_directory
+            mirror.directory = cluster.archive_directory
         cluster.write_file("pool/first_1_all.deb", generate_content("first", 10_000))
-        peer = cluster.start_peer("--poll-interval", "2s")
+        peer = cluster.spawn_peer("--poll-interval", "2s")
         peer.wait_for_generation(cluster.publish_archive())
-        stop_process(peer)
+        peer.stop_process()
 
         cluster.origin.run_command("withdraw", *(generate_content(index, 32).hex() for index in range(1 if IS_CONTROL else 3500)))
         cluster.write_file("pool/second_1_all.deb", generate_content("second", 10_000))
         generation = cluster.publish_archive()
         for server in cluster.origin, *cluster.trackers:
             server.kill_process()
-        peer.start_process()
-        has_followed = becomes_true(lambda: peer.get_status()["generation"] == generation, 45, 0.5)
+        peer.spawn_process()
+        has_followed = try_wait_until(lambda: peer.get_status()["generation"] == generation, 45, 0.5)
         state_size = (cluster.archive_directory / ".pkgswarm/state").stat().st_size
         return has_followed, (f"expected generation {generation}, actual {peer.get_status()['generation']}; the state has "
                               f"{state_size} bytes, and the mirrors sent {sum(mirror.sent_bytes for mirror in mirrors)}")

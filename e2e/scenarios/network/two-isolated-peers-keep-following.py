@@ -9,8 +9,10 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.aging import Peer, get_listen_address, list_ports, run_check
-from lib.cluster import generate_content, start_cluster, wait_until
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.node import FirewalledPeer, list_ports
 
 TIMEOUT_S = 40
 
@@ -19,8 +21,8 @@ def check_promise():
     with start_cluster() as cluster:
         cluster.write_file("pool/main/initial_1_amd64.deb", b"initial")
         generation = cluster.publish_archive()
-        neighbor = Peer(cluster, "neighbor")
-        peers = [Peer(cluster, name, "--poll-interval", "4s") for name in ("first", "second")]
+        neighbor = FirewalledPeer(cluster, "neighbor")
+        peers = [FirewalledPeer(cluster, name, "--poll-interval", "4s") for name in ("first", "second")]
         nodes = [neighbor, *peers]
         for node in nodes:
             wait_until(lambda: node.get_status()["generation"] == generation and node.get_status()["reachable"], "peer reachable", 60)
@@ -51,17 +53,17 @@ def check_promise():
         for peer in peers:
             tracker_address = peer.get_status().get("tracker_address")
             for tracker in cluster.trackers:
-                if get_listen_address(tracker) == tracker_address:  # The restart closes the connection that the peer still has.
+                if tracker.address == tracker_address:  # The restart closes the connection that the peer still has.
                     tracker.kill_process()
-                    tracker.start_process()
+                    tracker.spawn_process()
             wait_until(lambda: not peer.get_status()["tracker_connected"], "tracker connection lost", 60)
         assert publish_and_follow("before", 60), "the peers did not follow before the restart"
         cluster.origin.kill_process()  # The restart closes the peers' sessions with the origin.
-        cluster.origin.start_process()
+        cluster.origin.spawn_process()
         if IS_CONTROL:
             peers.pop().stop_process()
         neighbor.stop_process()
-        neighbor.start_process()
+        neighbor.spawn_process()
         has_followed = publish_and_follow("after", TIMEOUT_S)
         states = [{name: node.get_status()[name] for name in ("generation", "neighbor_count")} for node in (neighbor, *peers)]
         return has_followed, f"the peers followed within {TIMEOUT_S} s: {has_followed}; the restarted neighbor and the peers have {states}"

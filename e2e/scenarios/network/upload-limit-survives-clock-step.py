@@ -8,9 +8,11 @@ Expected: its count is kept and its uploads stay paused. With --control the cloc
 
 from lib import IS_CONTROL
 
-from lib.cluster import generate_content, start_cluster, wait_until
-from lib.core import set_clock_offset
-from lib.transfer import PipelinedClient, run_check
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.clock import set_clock_offset
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
 
 PATH = "pool/main/example_1_amd64.deb"
 
@@ -19,7 +21,7 @@ def check_promise():
     with start_cluster() as cluster:
         cluster.write_file(PATH, generate_content(PATH, 3_000_000))
         generation = cluster.publish_archive()
-        holder, downloader = cluster.start_peer("--monthly-upload-limit", "1MB"), cluster.start_peer()
+        holder, downloader = cluster.spawn_peer("--monthly-upload-limit", "1MB"), cluster.spawn_peer()
         for peer in holder, downloader:
             peer.wait_for_generation(generation)
         holder.fetch_file(PATH)

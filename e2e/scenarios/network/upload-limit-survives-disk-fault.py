@@ -12,20 +12,22 @@ from lib import IS_CONTROL
 import sys
 import time
 
-from lib.cluster import generate_content, run_command, wait_until
-from lib.publish import restart_node, start_server_cluster
-from lib.store import Disk, run_check, start_named_peer
-from lib.transfer import PipelinedClient
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.disk import Disk
+from lib.httpclient import PipelinedClient
+from lib.process import run_command
 
 PATH, SIZE, HAS_FULL_DISK = "pool/main/example_1_amd64.deb", 120_000_000, "--full-disk" in sys.argv
 
 
 def check_promise():
-    with start_server_cluster(voter_count=1) as cluster, Disk(cluster.directory / "holder", 256 << 20) as disk:
+    with start_cluster(tracker_count=1) as cluster, Disk(cluster.directory / "holder", 256 << 20) as disk:
         cluster.write_file(PATH, generate_content(PATH, SIZE))
         generation = cluster.publish_archive()
-        holder = start_named_peer(cluster, "holder", "--monthly-upload-limit", "25MB", "--min-free-space", "1")
-        downloader = cluster.start_peer("--max-download-rate", "20MB/s")
+        holder = cluster.spawn_peer("--monthly-upload-limit", "25MB", "--min-free-space", "1", name="holder")
+        downloader = cluster.spawn_peer("--max-download-rate", "20MB/s")
         for peer in holder, downloader:
             peer.wait_for_generation(generation)
         holder.fetch_file(PATH)
@@ -48,7 +50,7 @@ def check_promise():
         downloader.kill_process()
         disk.free_space()
         time.sleep(5)
-        restart_node(holder)
+        holder.restart_process()
         saved_count = holder.get_status()["monthly_upload_bytes"]
         return status["bytes_uploaded"] <= 60e6 and saved_count >= status["monthly_upload_bytes"] - 17e6, (
             f"with a limit of 25 MB the peer uploaded {status['bytes_uploaded']} bytes; after a crash it counts {saved_count}")

@@ -11,9 +11,11 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.cluster import generate_content, start_cluster, wait_until
-from lib.core import set_clock_offset
-from lib.transfer import PipelinedClient, run_check
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.clock import set_clock_offset
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
 
 PATH = "pool/main/example_1_amd64.deb"
 UPLOAD_LIMIT, MAX_EXCESS_BYTES = 2_000_000, 3_000_000
@@ -21,7 +23,7 @@ UPLOAD_LIMIT, MAX_EXCESS_BYTES = 2_000_000, 3_000_000
 
 def exhaust_limit(cluster, holder, generation, extra_duration_s):
     """Downloads PATH from holder alone, until extra_duration_s after holder reports its pause."""
-    downloader = cluster.start_peer()
+    downloader = cluster.spawn_peer()
     downloader.wait_for_generation(generation)
     cluster.origin.kill_process()
     client = PipelinedClient(downloader.http_address, [PATH])
@@ -29,14 +31,14 @@ def exhaust_limit(cluster, holder, generation, extra_duration_s):
     time.sleep(extra_duration_s)
     client.close()
     downloader.kill_process()
-    cluster.origin.start_process()
+    cluster.origin.spawn_process()
 
 
 def check_promise():
     with start_cluster() as cluster:
         cluster.write_file(PATH, generate_content(PATH, 40_000_000))
         generation = cluster.publish_archive()
-        holder = cluster.start_peer("--monthly-upload-limit", str(UPLOAD_LIMIT), "--max-upload-rate", "5MB/s")
+        holder = cluster.spawn_peer("--monthly-upload-limit", str(UPLOAD_LIMIT), "--max-upload-rate", "5MB/s")
         holder.wait_for_generation(generation)
         holder.fetch_file(PATH)
         if not IS_CONTROL:

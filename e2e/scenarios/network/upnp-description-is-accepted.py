@@ -14,10 +14,11 @@ import contextlib
 import http.server
 import socket
 
-import lib.cluster
-from lib.client import run_check
-from lib.cluster import Node, allocate_address, run_command, start_cluster, wait_until
-from lib.transfer import start_thread
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.network import allocate_address
+from lib.node import Node
+from lib.process import run_command, start_thread
 
 SERVER_HOST, PUBLIC_ADDRESS, HOST_ADDRESS, GATEWAY_ADDRESS = "198.51.100.1", "198.51.100.2", "192.168.77.2", "192.168.77.1"
 DESCRIPTION = ('<?xml version="1.0"{declaration}?><root xmlns="urn:schemas-upnp-org:device-1-0"><device><friendlyName>{name}</friendlyName>'
@@ -67,23 +68,22 @@ def check_promise():
         run_command("ip", *command.split())
     run_command("nft", "add table ip nat; add chain ip nat out { type nat hook postrouting priority 100; }; "
                        f"add rule ip nat out ip daddr {SERVER_HOST} tcp sport 9970-9979 snat to {PUBLIC_ADDRESS}")
-    lib.cluster.allocate_address = lambda: allocate_address().replace("127.0.0.1", SERVER_HOST)
     router = http.server.ThreadingHTTPServer(("0.0.0.0", 5000), RouterHandler)
     start_thread(answer_searches)
     start_thread(router.serve_forever)
-    with start_cluster() as cluster:
+    with start_cluster(host=SERVER_HOST) as cluster:
         unmapped_names = []
         for port, (name, router.description) in enumerate(DESCRIPTIONS.items(), 9970):
             router.request_count = 0
-            peer = Node(cluster, f"peer{port}", "peer", "--swarm", cluster.swarm_path, "--listen", f"0.0.0.0:{port}",
-                        "--http-listen", allocate_address(), "--mdns=false")
+            peer = Node(cluster, f"peer{port}", "peer", f"0.0.0.0:{port}", "--swarm", cluster.swarm_path,
+                        "--http-listen", allocate_address(), "--mdns=false").spawn_process()
             wait_until(lambda: router.request_count, "the peer has requested the description", 30)
             with contextlib.suppress(TimeoutError):
                 wait_until(lambda: peer.get_status().get("mapped_port"), "port mapped", 5)
             if not peer.get_status().get("mapped_port"):
                 unmapped_names.append(name)
             peer.kill_process()
-        return bool(unmapped_names), f"no mapping on {len(unmapped_names)} of {len(DESCRIPTIONS)} routers: {unmapped_names}"
+        return not unmapped_names, f"no mapping on {len(unmapped_names)} of {len(DESCRIPTIONS)} routers: {unmapped_names}"
 
 
 run_check(check_promise)

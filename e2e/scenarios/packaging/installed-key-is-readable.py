@@ -7,8 +7,10 @@ Expected: the tracker runs as the unit's user. In the control, the commands crea
 """
 from lib import IS_CONTROL
 import pathlib
-from lib.cluster import run_command
-from lib.operations import DebianRoot, is_reached, run_scenario
+from lib.check import run_check, try_wait_until
+from lib.cluster import create_cluster
+from lib.packaging import DebianRoot
+from lib.process import run_command
 
 USER = "pkgswarm-tracker"
 STATE_DIRECTORY = f"/var/lib/{USER}"
@@ -19,20 +21,21 @@ setpriv --reuid {USER} --regid {USER} --clear-groups pkgswarm tracker --config /
     --state-directory {STATE_DIRECTORY} --swarm /etc/pkgswarm/swarm.toml >/tracker.log 2>&1 &"""
 
 
-def check_promise(swarm):
-    swarm.create_swarm(has_mirror=False, tracker_count=1)
-    section = pathlib.Path("docs/guides/setup.md").read_text().split("## 3. ")[1].split("\n## ")[0]
-    install_script = "\n".join(line for line in section.splitlines() if line.startswith("install "))
-    with DebianRoot(swarm.directory) as root:
-        root.run_shell(f"dpkg --install {root.add_package()}").check_returncode()
-        run_command("cp", swarm.swarm_path, root.directory / "swarm.toml")
-        run_command("cp", "-r", swarm.directory / "keys", root.directory / "trackers")
-        if not IS_CONTROL:
-            root.run_shell(f"install -d -m 700 -o {USER} -g {USER} {STATE_DIRECTORY}").check_returncode()
-        root.run_shell(f"{install_script}\n{START_SCRIPT}").check_returncode()
-        is_running = is_reached(
-            lambda: root.run_shell(f"pkgswarm status --state-directory {STATE_DIRECTORY}").returncode == 0, START_TIMEOUT_S)
-        return is_running, f"the tracker runs: {is_running}; log: {(root.directory / 'tracker.log').read_text()[-120:]!r}"
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.initialize_swarm(has_mirror=False, tracker_count=1)
+        section = pathlib.Path("docs/guides/setup.md").read_text().split("## 3. ")[1].split("\n## ")[0]
+        install_script = "\n".join(line for line in section.splitlines() if line.startswith("install "))
+        with DebianRoot(cluster.directory) as root:
+            root.run_shell(f"dpkg --install {root.add_package()}").check_returncode()
+            run_command("cp", cluster.swarm_path, root.directory / "swarm.toml")
+            run_command("cp", "-r", cluster.directory / "keys", root.directory / "trackers")
+            if not IS_CONTROL:
+                root.run_shell(f"install -d -m 700 -o {USER} -g {USER} {STATE_DIRECTORY}").check_returncode()
+            root.run_shell(f"{install_script}\n{START_SCRIPT}").check_returncode()
+            is_running = try_wait_until(
+                lambda: root.run_shell(f"pkgswarm status --state-directory {STATE_DIRECTORY}").returncode == 0, START_TIMEOUT_S)
+            return is_running, f"the tracker runs: {is_running}; log: {(root.directory / 'tracker.log').read_text()[-120:]!r}"
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -7,7 +7,9 @@ Expected: the drop-in stays valid, keeps its setting and has sharing = "off". Th
 from lib import IS_CONTROL
 import codecs
 import tomllib
-from lib.operations import DebianRoot, run_scenario
+from lib.check import run_check
+from lib.cluster import create_cluster
+from lib.packaging import DebianRoot
 
 SETTING = 'max-upload-rate = "2Mbit/s"'
 CASES = {"final comment without newline": (f"{SETTING} # slow link", "utf-8"),
@@ -22,19 +24,20 @@ def read_settings(path):
         return "invalid TOML"
 
 
-def check_promise(swarm):
-    swarm.create_swarm()
-    failures = []
-    with DebianRoot(swarm.directory) as root:
-        root.configure_swarm(swarm)
-        root.run_shell(f"dpkg --install {root.add_package()}").check_returncode()
-        path = root.directory / "etc/pkgswarm/peer.toml.d/10-debconf.toml"
-        for name, (text, encoding) in CASES.items():
-            path.write_bytes(f"{text}\n".encode() if IS_CONTROL else text.encode(encoding))
-            root.run_shell("printf 'no\\noff\\nyes\\ninstalled\\n' | DEBIAN_FRONTEND=teletype dpkg-reconfigure pkgswarm").check_returncode()
-            if (settings := read_settings(path)) != {"max-upload-rate": "2Mbit/s", "sharing": "off"}:
-                failures.append(f"{name}: {settings}")
-    return not failures, "; ".join(failures) or 'each drop-in has sharing = "off"'
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.initialize_swarm()
+        failures = []
+        with DebianRoot(cluster.directory) as root:
+            root.configure_swarm(cluster)
+            root.run_shell(f"dpkg --install {root.add_package()}").check_returncode()
+            path = root.directory / "etc/pkgswarm/peer.toml.d/10-debconf.toml"
+            for name, (text, encoding) in CASES.items():
+                path.write_bytes(f"{text}\n".encode() if IS_CONTROL else text.encode(encoding))
+                root.run_shell("printf 'no\\noff\\nyes\\ninstalled\\n' | DEBIAN_FRONTEND=teletype dpkg-reconfigure pkgswarm").check_returncode()
+                if (settings := read_settings(path)) != {"max-upload-rate": "2Mbit/s", "sharing": "off"}:
+                    failures.append(f"{name}: {settings}")
+        return not failures, "; ".join(failures) or 'each drop-in has sharing = "off"'
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -11,24 +11,27 @@ Run it in a checkout, or set PKGSWARM_SOURCE_DIRECTORY.
 from lib import IS_CONTROL
 import sys
 import tomllib
-from lib.operations import RELEASE_0_1, DebianRoot, run_scenario
+from lib.check import run_check
+from lib.cluster import create_cluster
+from lib.packaging import RELEASE_0_1, DebianRoot
 
 ANSWERS = "printf 'pkgswarm pkgswarm/enable-apt boolean true\\npkgswarm pkgswarm/sharing select off\\n' | debconf-set-selections"
 EARLIER_ANSWERS = "echo 'pkgswarm pkgswarm/sharing select lan' | debconf-set-selections"
 
 
-def check_promise(swarm):
-    swarm.create_swarm()
-    with DebianRoot(swarm.directory) as root:
-        if "--missing-swarm" not in sys.argv:
-            root.configure_swarm(swarm)
-            root.run_shell(f"{EARLIER_ANSWERS}; dpkg --install {root.add_package(RELEASE_0_1)}").check_returncode()
-        root.run_shell(f"{'true' if IS_CONTROL else ANSWERS}; dpkg --install {root.add_package()}").check_returncode()
-        root.configure_swarm(swarm)
-        root.run_shell(f"{ANSWERS}; dpkg-reconfigure pkgswarm").check_returncode()
-        sharing = tomllib.loads((root.directory / "etc/pkgswarm/peer.toml.d/10-debconf.toml").read_text()).get("sharing", "internet")
-        is_enabled = (root.directory / "etc/apt/apt.conf.d/00-pkgswarm").exists()
-        return sharing == "off" and is_enabled, f"dpkg-reconfigure exit 0; sharing = {sharing}; apt enabled: {is_enabled}"
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.initialize_swarm()
+        with DebianRoot(cluster.directory) as root:
+            if "--missing-swarm" not in sys.argv:
+                root.configure_swarm(cluster)
+                root.run_shell(f"{EARLIER_ANSWERS}; dpkg --install {root.add_package(RELEASE_0_1)}").check_returncode()
+            root.run_shell(f"{'true' if IS_CONTROL else ANSWERS}; dpkg --install {root.add_package()}").check_returncode()
+            root.configure_swarm(cluster)
+            root.run_shell(f"{ANSWERS}; dpkg-reconfigure pkgswarm").check_returncode()
+            sharing = tomllib.loads((root.directory / "etc/pkgswarm/peer.toml.d/10-debconf.toml").read_text()).get("sharing", "internet")
+            is_enabled = (root.directory / "etc/apt/apt.conf.d/00-pkgswarm").exists()
+            return sharing == "off" and is_enabled, f"dpkg-reconfigure exit 0; sharing = {sharing}; apt enabled: {is_enabled}"
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -6,7 +6,9 @@ Expected: no unit is active after the removal, and exactly the enabled ones afte
 A fake systemctl records the active units, so the host needs no systemd. The control leaves the optional sockets disabled.
 """
 from lib import IS_CONTROL
-from lib.operations import DebianRoot, run_scenario
+from lib.check import run_check
+from lib.cluster import create_cluster
+from lib.packaging import DebianRoot
 
 # Like systemd, it refuses to start a socket whose service is active.
 FAKE_SYSTEMCTL = """#!/bin/sh -e
@@ -26,25 +28,26 @@ done
 """
 
 
-def check_promise(swarm):
-    with DebianRoot(swarm.directory) as root:
-        def list_active_units():
-            return sorted(path.name for path in (root.directory / "run/active").iterdir())
+def check_promise():
+    with create_cluster() as cluster:
+        with DebianRoot(cluster.directory) as root:
+            def list_active_units():
+                return sorted(path.name for path in (root.directory / "run/active").iterdir())
 
-        package_path = root.add_package()
-        root.run_shell(f"dpkg --install {package_path}").check_returncode()
-        enabled_units = sorted(path.name for path in root.directory.glob("lib/systemd/system/pkgswarm-*"))
-        if IS_CONTROL:
-            enabled_units.remove("pkgswarm-origin.socket")
-            enabled_units.remove("pkgswarm-tracker.socket")
-        (root.directory / "usr/bin/systemctl").write_text(FAKE_SYSTEMCTL)
-        root.run_shell(f"""chmod 755 /usr/bin/systemctl; rm -f /usr/sbin/policy-rc.d; mkdir -p /run/systemd/system /run/enabled
+            package_path = root.add_package()
+            root.run_shell(f"dpkg --install {package_path}").check_returncode()
+            enabled_units = sorted(path.name for path in root.directory.glob("lib/systemd/system/pkgswarm-*"))
+            if IS_CONTROL:
+                enabled_units.remove("pkgswarm-origin.socket")
+                enabled_units.remove("pkgswarm-tracker.socket")
+            (root.directory / "usr/bin/systemctl").write_text(FAKE_SYSTEMCTL)
+            root.run_shell(f"""chmod 755 /usr/bin/systemctl; rm -f /usr/sbin/policy-rc.d; mkdir -p /run/systemd/system /run/enabled
             cd /run/enabled; touch {' '.join(enabled_units)}; cp -r /run/enabled /run/active
             dpkg --remove pkgswarm""").check_returncode()
-        remaining_units = list_active_units()
-        root.run_shell(f"dpkg --install {package_path}").check_returncode()
-        return not remaining_units and list_active_units() == enabled_units, (
-            f"active after the removal: {remaining_units}; after the reinstallation: {list_active_units()}")
+            remaining_units = list_active_units()
+            root.run_shell(f"dpkg --install {package_path}").check_returncode()
+            return not remaining_units and list_active_units() == enabled_units, (
+                f"active after the removal: {remaining_units}; after the reinstallation: {list_active_units()}")
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -5,19 +5,23 @@ Trigger: an upgrade is unpacked but not configured when that release is installe
 Expected: `apt-get update` succeeds. The control configures the upgrade.
 """
 from lib import IS_CONTROL
-from lib.operations import PREVIOUS_RELEASE, DebianRoot, format_output, run_scenario
+from lib.check import run_check
+from lib.cluster import create_cluster
+from lib.packaging import PREVIOUS_RELEASE, DebianRoot
+from lib.process import format_output
 
 
-def check_promise(swarm):
-    swarm.create_swarm()
-    swarm.write_archive([("hello", "1", 5000)], swarm.mirror_directory)
-    with DebianRoot(swarm.directory) as root:
-        package_path, released_path = root.add_package(), root.add_package(PREVIOUS_RELEASE)
-        root.configure_swarm(swarm)
-        root.run_shell(f"""dpkg --install {package_path}; pkgswarm apt enable; apt-get update --error-on=any
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.initialize_swarm()
+        cluster.write_archive([("hello", "1", 5000)], cluster.mirror_directory)
+        with DebianRoot(cluster.directory) as root:
+            package_path, released_path = root.add_package(), root.add_package(PREVIOUS_RELEASE)
+            root.configure_swarm(cluster)
+            root.run_shell(f"""dpkg --install {package_path}; pkgswarm apt enable; apt-get update --error-on=any
             dpkg {'--install' if IS_CONTROL else '--unpack'} {package_path}; dpkg --install {released_path}""").check_returncode()
-        result = root.run_shell("apt-get update; apt-cache show hello")
-        return result.returncode == 0, f"apt-get update: {format_output(result)}"
+            result = root.run_shell("apt-get update; apt-cache show hello")
+            return result.returncode == 0, f"apt-get update: {format_output(result)}"
 
 
-run_scenario(check_promise)
+run_check(check_promise)

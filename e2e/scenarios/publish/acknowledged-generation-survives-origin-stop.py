@@ -12,15 +12,15 @@ from lib import IS_CONTROL
 import contextlib
 import signal
 
-from lib.apt import write_suite
-from lib.cluster import wait_until
-from lib.publish import fetch_response, run_check, start_server_cluster
+from lib.archive import write_suite
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
 
 
 def check_promise():
-    with start_server_cluster() as cluster:
+    with start_cluster() as cluster:
         write_suite(cluster.archive_directory, [("hello", "1.0", 50_000)])
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(cluster.publish_once()["generation"])
         peer.fetch_file("dists/stable/Release")
         peer.process.send_signal(signal.SIGSTOP)
@@ -31,7 +31,7 @@ def check_promise():
         peer.process.send_signal(signal.SIGCONT)
         with contextlib.suppress(TimeoutError):
             wait_until(lambda: peer.get_status()["generation"] == generation, "peer switched", 45)
-        peer_generation, (status, _) = peer.get_status()["generation"], fetch_response(peer, "dists/stable/Release")
+        peer_generation, (status, _) = peer.get_status()["generation"], peer.fetch_response("dists/stable/Release", timeout_s=60)
         return peer_generation == generation, (
             f"generation {generation} acknowledged; the peer is on {peer_generation} and answers {status} for Release")
 

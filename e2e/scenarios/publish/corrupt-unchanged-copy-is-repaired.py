@@ -11,16 +11,16 @@ from lib import IS_CONTROL
 import hashlib
 import http.client
 
-from lib.apt import write_suite
-from lib.cluster import remove_tree, wait_until
-from lib.operations import is_reached
-from lib.publish import corrupt_stored_copy, fetch_response, restart_node, run_check, start_server_cluster
+from lib.archive import write_suite
+from lib.check import run_check, try_wait_until, wait_until
+from lib.cluster import start_cluster
+from lib.disk import remove_tree
 
 NAMES = ("request", "verify", "scrub")
 
 
 def check_promise():
-    with start_server_cluster() as cluster:
+    with start_cluster() as cluster:
         origin = cluster.origin
         write_suite(cluster.archive_directory, [(name, "1.0", 200_000) for name in NAMES])
         paths = {name: f"pool/{name}_1.0_all.deb" for name in NAMES}
@@ -30,11 +30,11 @@ def check_promise():
 
         def corrupt_copy(name):
             if not IS_CONTROL:
-                corrupt_stored_copy(origin, contents[name])
+                origin.corrupt_stored_copy(contents[name])
 
         def is_served(name):
             try:
-                status_code, body = fetch_response(origin, paths[name])
+                status_code, body = origin.fetch_response(paths[name], timeout_s=60)
             except http.client.IncompleteRead as error:
                 status_code, body = 0, error.partial
             if status_code in (0, 200) and not contents[name].startswith(body):
@@ -47,15 +47,15 @@ def check_promise():
 
         wait_until(lambda: all(map(is_stored, NAMES)), "the origin stores the packages")
         corrupt_copy("request")
-        repairs = {"request": is_reached(lambda: is_served("request"), 30)}
+        repairs = {"request": try_wait_until(lambda: is_served("request"), 30)}
         corrupt_copy("verify")
         cluster.write_file("README", b"verify")
         cluster.publish_once("--verify")
         repairs["verify"] = is_stored("verify")
         corrupt_copy("scrub")
         origin.arguments += ("--scrub-interval", "1s")
-        restart_node(origin)
-        repairs["scrub"] = is_reached(lambda: is_stored("scrub"), 30)
+        origin.restart_process()
+        repairs["scrub"] = try_wait_until(lambda: is_stored("scrub"), 30)
         remove_tree(cluster.archive_directory)
         is_complete = all(map(is_served, NAMES))
         return all(repairs.values()) and is_complete and not wrong_responses, (

@@ -14,63 +14,65 @@ import hashlib
 import shutil
 import subprocess
 import sys
-from lib.cluster import wait_until
-from lib.operations import format_output, is_reached, run_scenario
-from lib.publish import block_opens
+from lib.check import run_check, try_wait_until, wait_until
+from lib.cluster import create_cluster
+from lib.disk import block_opens
+from lib.process import format_output
 
 PATH = "pool/bad_1_all.deb"
 
 
-def block_archive(swarm):
+def block_archive(cluster):
     if IS_CONTROL:
         return contextlib.nullcontext(lambda: True)
-    path = swarm.archive_directory / ".pkgswarm" / ("state.tmp" if {"--write", "--publish"} & set(sys.argv) else "state")
+    path = cluster.archive_directory / ".pkgswarm" / ("state.tmp" if {"--write", "--publish"} & set(sys.argv) else "state")
     path.touch()
     return block_opens(path)
 
 
-def check_withdrawal(swarm):
-    content_hash = hashlib.sha256((swarm.archive_directory / PATH).read_bytes()).digest()
-    with block_archive(swarm):
-        result = swarm.origin.try_command("withdraw", PATH, timeout_s=60)
-        status, _ = swarm.origin.fetch_file(PATH)
-    is_archived = is_reached(lambda: content_hash in (swarm.archive_directory / ".pkgswarm/state").read_bytes(), 60)
+def check_withdrawal(cluster):
+    content_hash = hashlib.sha256((cluster.archive_directory / PATH).read_bytes()).digest()
+    with block_archive(cluster):
+        result = cluster.origin.try_command("withdraw", PATH, timeout_s=60)
+        status, _ = cluster.origin.fetch_response(PATH)
+    is_archived = try_wait_until(lambda: content_hash in (cluster.archive_directory / ".pkgswarm/state").read_bytes(), 60)
     is_reported = IS_CONTROL or "mirrors get the roster only" in result.stderr
     return result.returncode == 0 and status == 404 and is_archived and is_reported, (
         f"the origin answers {status}; the archive has the withdrawal: {is_archived}; withdraw {format_output(result)}")
 
 
-def check_publish(swarm):
-    swarm.write_archive([("hello", "2", 5000)])
-    copy_directory = shutil.copytree(swarm.archive_directory, swarm.directory / "copy")
-    with block_archive(swarm) as is_blocked:
-        with subprocess.Popen([swarm.binary_path, "publish", "--state-directory", swarm.origin.state_directory,
-                               swarm.archive_directory]) as publish:
+def check_publish(cluster):
+    cluster.write_archive([("hello", "2", 5000)])
+    copy_directory = shutil.copytree(cluster.archive_directory, cluster.directory / "copy")
+    with block_archive(cluster) as is_blocked:
+        with subprocess.Popen([cluster.binary_path, "publish", "--state-directory", cluster.origin.state_directory,
+                               cluster.archive_directory]) as publish:
             wait_until(is_blocked, "the publish writes the state", 60)
             publish.terminate()
-        result = swarm.origin.try_command("publish", copy_directory, timeout_s=25)
+        result = cluster.origin.try_command("publish", copy_directory, timeout_s=25)
     return result.returncode == 0, f"publish {format_output(result)}"
 
 
-def check_restore(swarm):
-    origin, content = swarm.origin, (swarm.archive_directory / PATH).read_bytes()
+def check_restore(cluster):
+    origin, content = cluster.origin, (cluster.archive_directory / PATH).read_bytes()
     origin.stop_process()
     (origin.state_directory / "store/blobs" / hashlib.sha256(content).hexdigest()).unlink()
-    with block_archive(swarm), contextlib.nullcontext() if IS_CONTROL else block_opens(swarm.archive_directory / PATH):
+    with block_archive(cluster), contextlib.nullcontext() if IS_CONTROL else block_opens(cluster.archive_directory / PATH):
         origin.start_process()
-        is_restored = is_reached(lambda: origin.get_status()["synchronized"] and origin.fetch_file(PATH) == (200, content), 60)
+        is_restored = try_wait_until(lambda: origin.get_status()["synchronized"] and origin.fetch_response(PATH) == (200, content), 60)
     return is_restored, f"the origin is synchronized and serves the package: {is_restored}"
 
 
-def check_promise(swarm):
-    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
-    swarm.publish_archive([("hello", "1", 5000), ("bad", "1", 5000)])
-    if "--restore" in sys.argv:
-        return check_restore(swarm)
-    try:
-        return check_publish(swarm) if "--publish" in sys.argv else check_withdrawal(swarm)
-    except subprocess.TimeoutExpired as error:
-        return False, f"{error.cmd[1]} has not returned after {error.timeout:.0f} s"
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers(origin_arguments=("--delta-threads", "0"))
+        cluster.publish_suite([("hello", "1", 5000), ("bad", "1", 5000)])
+        if "--restore" in sys.argv:
+            return check_restore(cluster)
+        try:
+            return check_publish(cluster) if "--publish" in sys.argv else check_withdrawal(cluster)
+        except subprocess.TimeoutExpired as error:
+            return False, f"{error.cmd[1]} has not returned after {error.timeout:.0f} s"
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -11,11 +11,15 @@ from lib import IS_CONTROL
 
 import gzip
 import lzma
+import os
 import shutil
 
-from lib.apt import AptRoot, Mirror, SigningKey, write_suite
-from lib.cluster import run_command
-from lib.publish import run_check, start_server_cluster
+from lib.apt import AptRoot
+from lib.archive import SigningKey, write_suite
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.mirror import Mirror
+from lib.process import run_command
 
 BCJ_FILTERS = [{"id": lzma.FILTER_X86}, {"id": lzma.FILTER_LZMA2}]
 FORMS = {
@@ -27,7 +31,7 @@ FORMS = {
 
 
 def list_refused_forms(binary_variable):
-    with start_server_cluster(voter_count=1, binary_variable=binary_variable) as cluster:
+    with start_cluster(tracker_count=1, binary_path=os.environ[binary_variable]) as cluster:
         archive_directory, key = cluster.archive_directory, SigningKey(cluster.directory)
         mirror, suite_directory = Mirror(archive_directory), archive_directory / "dists/stable"
         index_path, refused_forms = suite_directory / "main/binary-amd64/Packages", []
@@ -44,7 +48,7 @@ def list_refused_forms(binary_variable):
             key.sign_suite(archive_directory)
             root = AptRoot(cluster.directory / name, f"deb [signed-by={key.keyring_path}] {mirror.url} stable main\n")
             assert root.update_lists().returncode == 0, f"apt refused {name}"
-            if cluster.attempt_publish("--keyring", key.keyring_path).returncode:
+            if cluster.try_publish("--keyring", key.keyring_path).returncode:
                 refused_forms.append(name)
         return refused_forms
 

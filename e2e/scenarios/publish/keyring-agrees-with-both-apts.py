@@ -15,8 +15,9 @@ import hashlib
 import lzma
 import shutil
 
-from lib.client import RELEASES, run_check, start_site
-from lib.cluster import run_command
+from lib.check import run_check
+from lib.process import run_command
+from lib.site import RELEASES, start_site
 
 COMPRESSORS = {
     ".gz": gzip.compress, ".xz": lzma.compress, ".bz2": bz2.compress,
@@ -95,7 +96,7 @@ def check_promise():
             assert name != "ordinary" or is_published and all(acceptances), "the ordinary suite was refused"
             if is_published != all(acceptances):
                 mismatches.append(name)
-        return bool(mismatches), f"cases in which publish --keyring and apt disagree: {mismatches}"
+        return not mismatches, f"cases in which publish --keyring and apt disagree: {mismatches}"
 
 
 run_check(check_promise)

@@ -11,12 +11,13 @@ from lib import IS_CONTROL
 import re
 import subprocess
 
-from lib.apt import write_suite
-from lib.publish import run_check, start_server_cluster
+from lib.archive import write_suite
+from lib.check import run_check
+from lib.cluster import start_cluster
 
 
 def check_promise():
-    with start_server_cluster() as cluster:
+    with start_cluster() as cluster:
         home_directory, keyring_path = cluster.directory / "gnupg", cluster.directory / "keyring.gpg"
         suite_directory = cluster.archive_directory / "dists/stable"
         home_directory.mkdir(mode=0o700)
@@ -28,7 +29,7 @@ def check_promise():
         def is_accepted(signed_release, keyring):
             (suite_directory / "InRelease").write_bytes(signed_release)
             keyring_path.write_bytes(keyring)
-            return cluster.attempt_publish("--keyring", keyring_path).returncode == 0
+            return cluster.try_publish("--keyring", keyring_path).returncode == 0
 
         write_suite(cluster.archive_directory, [("hello", "1.0", 1000)])
         try:

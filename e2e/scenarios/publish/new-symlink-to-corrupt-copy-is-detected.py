@@ -11,20 +11,21 @@ from lib import IS_CONTROL
 import http.client
 import time
 
-from lib.cluster import remove_tree
-from lib.apt import write_suite
-from lib.publish import corrupt_stored_copy, fetch_response, run_check, start_server_cluster
+from lib.archive import write_suite
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.disk import remove_tree
 
 PACKAGE_PATH, ADDED_PATH = "pool/hello_1.0_all.deb", "pool/hello-latest.deb"
 
 
 def check_promise():
-    with start_server_cluster(voter_count=1) as cluster:
+    with start_cluster(tracker_count=1) as cluster:
         write_suite(cluster.archive_directory, [("hello", "1.0", 200_000)])
         content = (cluster.archive_directory / PACKAGE_PATH).read_bytes()
         time.sleep(3)  # The hash cache omits a file that has just changed.
         cluster.publish_once()
-        corrupt_stored_copy(cluster.origin, content)
+        cluster.origin.corrupt_stored_copy(content)
         if IS_CONTROL:
             cluster.write_file(ADDED_PATH, content)
         else:
@@ -32,7 +33,7 @@ def check_promise():
         generation = cluster.publish_once()["generation"]
         remove_tree(cluster.archive_directory)
         try:
-            is_intact = fetch_response(cluster.origin, ADDED_PATH) == (200, content)
+            is_intact = cluster.origin.fetch_response(ADDED_PATH, timeout_s=60) == (200, content)
         except http.client.HTTPException:
             is_intact = False
         return is_intact, f"generation {generation} acknowledged; the origin serves {ADDED_PATH} intact: {is_intact}"

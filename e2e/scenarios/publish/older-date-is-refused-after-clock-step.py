@@ -14,9 +14,10 @@ import subprocess
 import sys
 import time
 
-from lib.aging import Archive, publish_suite, run_check
+from lib.archive import MultiArchitectureArchive
+from lib.check import run_check
+from lib.clock import set_clock_offset
 from lib.cluster import start_cluster
-from lib.core import set_clock_offset
 
 IS_AHEAD = "--ahead" in sys.argv
 CLOCK_OFFSET_S = (2 if IS_AHEAD else -2) * 86400
@@ -24,10 +25,10 @@ CLOCK_OFFSET_S = (2 if IS_AHEAD else -2) * 86400
 
 def check_promise():
     with start_cluster() as cluster:
-        archive = Archive(cluster.archive_directory)
+        archive = MultiArchitectureArchive(cluster.archive_directory)
         archive.date = int(time.time()) - 60
         archive.add_package("example", 1)
-        generation = publish_suite(cluster, archive)
+        generation = cluster.publish_changes(archive)
 
         for node in [cluster.origin, *(cluster.trackers if "--all-clocks" in sys.argv else [])]:
             set_clock_offset(node.process, 0 if IS_CONTROL else CLOCK_OFFSET_S)

@@ -9,15 +9,19 @@ Expected: the first publish succeeds.
 from lib import IS_CONTROL
 
 import hashlib
+import os
 
-from lib.apt import AptRoot, Mirror, write_suite
-from lib.publish import run_check, start_server_cluster
+from lib.apt import AptRoot
+from lib.archive import write_suite
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.mirror import Mirror
 
 RELATIVE_PATH = "main/binary-amd64/hello_1.0_all.deb"
 
 
 def publish_suite(binary_variable):
-    with start_server_cluster(voter_count=1, binary_variable=binary_variable) as cluster:
+    with start_cluster(tracker_count=1, binary_path=os.environ[binary_variable]) as cluster:
         suite_directory = cluster.archive_directory / "dists/stable"
         write_suite(cluster.archive_directory, [("hello", "1.0", 30_000_000, f"dists/stable/{RELATIVE_PATH}")])
         if not IS_CONTROL:
@@ -26,7 +30,7 @@ def publish_suite(binary_variable):
                 release.write(f" {hashlib.sha256(content).hexdigest()} {len(content)} {RELATIVE_PATH}\n")
         root = AptRoot(cluster.directory / "apt", f"deb [trusted=yes] {Mirror(cluster.archive_directory).url} stable main\n")
         assert root.update_lists().returncode == 0 and root.get_candidate("hello") == "1.0", "apt refused the suite"
-        return cluster.attempt_publish()
+        return cluster.try_publish()
 
 
 def check_promise():

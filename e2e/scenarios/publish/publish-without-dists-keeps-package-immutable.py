@@ -10,24 +10,25 @@ from lib import IS_CONTROL
 
 import shutil
 
-from lib.apt import write_suite
-from lib.publish import fetch_response, run_check, start_server_cluster
+from lib.archive import write_suite
+from lib.check import run_check
+from lib.cluster import start_cluster
 
 PACKAGE_PATH = "pool/hello_1.0_all.deb"
 
 
 def check_promise():
-    with start_server_cluster(voter_count=1) as cluster:
+    with start_cluster(tracker_count=1) as cluster:
         write_suite(cluster.archive_directory, [("hello", "1.0", 100_000)])
         expected = (cluster.archive_directory / PACKAGE_PATH).read_bytes()
         cluster.publish_once()
         (cluster.archive_directory / PACKAGE_PATH).unlink()
         write_suite(cluster.archive_directory, [("hello", "1.0", 100_001)])
         shutil.rmtree(cluster.archive_directory / "dists")
-        exit_codes = [] if IS_CONTROL else [cluster.attempt_publish().returncode]
+        exit_codes = [] if IS_CONTROL else [cluster.try_publish().returncode]
         write_suite(cluster.archive_directory, [("hello", "1.0", 100_001)])
-        exit_codes.append(cluster.attempt_publish().returncode)
-        is_unchanged = fetch_response(cluster.origin, PACKAGE_PATH) == (200, expected)
+        exit_codes.append(cluster.try_publish().returncode)
+        is_unchanged = cluster.origin.fetch_response(PACKAGE_PATH, timeout_s=60) == (200, expected)
         return is_unchanged, f"publish exit codes: {exit_codes}; {PACKAGE_PATH} has its published bytes: {is_unchanged}"
 
 

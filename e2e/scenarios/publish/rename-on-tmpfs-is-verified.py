@@ -10,15 +10,16 @@ from lib import IS_CONTROL
 
 import http.client
 
-from lib.apt import write_suite
-from lib.cluster import run_command
-from lib.publish import corrupt_stored_copy, fetch_response, run_check, start_server_cluster
+from lib.archive import write_suite
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.process import run_command
 
 PREVIOUS_PATH, RENAMED_PATH = "pool/hello_1.0_all.deb", "pool/renamed_1.0_all.deb"
 
 
 def check_promise():
-    with start_server_cluster(voter_count=1) as cluster:
+    with start_cluster(tracker_count=1) as cluster:
         directory = cluster.archive_directory
         directory.mkdir()
         if not IS_CONTROL:
@@ -26,7 +27,7 @@ def check_promise():
         write_suite(directory, [("hello", "1.0", 200_000)])
         content = (directory / PREVIOUS_PATH).read_bytes()
         cluster.publish_once()
-        corrupt_stored_copy(cluster.origin, content)
+        cluster.origin.corrupt_stored_copy(content)
         (directory / PREVIOUS_PATH).rename(directory / RENAMED_PATH)
         write_suite(directory, [("hello", "1.0", 200_000, RENAMED_PATH)])
         generation = cluster.publish_once()["generation"]
@@ -34,7 +35,7 @@ def check_promise():
         if not IS_CONTROL:
             run_command("umount", "-l", directory)
         try:
-            is_intact = fetch_response(cluster.origin, RENAMED_PATH) == (200, content)
+            is_intact = cluster.origin.fetch_response(RENAMED_PATH, timeout_s=60) == (200, content)
         except http.client.HTTPException:
             is_intact = False
         return is_intact, f"generation {generation} acknowledged; the origin serves {RENAMED_PATH} intact: {is_intact}"

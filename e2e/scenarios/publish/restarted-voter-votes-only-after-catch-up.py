@@ -12,31 +12,32 @@ from lib import IS_CONTROL
 import sys
 import time
 
-from lib.publish import restart_node, run_check, start_server_cluster
+from lib.check import run_check
+from lib.cluster import start_cluster
 
 HAS_FIVE_VOTERS = "--five-voters" in sys.argv
 
 
 def check_promise():
-    with start_server_cluster(voter_count=5 if HAS_FIVE_VOTERS else 3) as cluster:
+    with start_cluster(tracker_count=5 if HAS_FIVE_VOTERS else 3) as cluster:
         cluster.write_file("file", b"first")
         first_generation = cluster.publish_once()["generation"]
         cluster.trackers[0].kill_process()
         if not IS_CONTROL:
-            restart_node(cluster.trackers[1])
+            cluster.trackers[1].restart_process()
         cluster.write_file("file", b"second")
         start_time = time.monotonic()
-        result = cluster.attempt_publish()
+        result = cluster.try_publish()
         duration_s = time.monotonic() - start_time
         description = f"publish exited {result.returncode} after {duration_s:.0f} s: {' '.join(result.stderr.split())}"
         if HAS_FIVE_VOTERS or IS_CONTROL:
             return result.returncode == 0, description
         is_refused = result.returncode != 0 and duration_s < 30 and all(
             tracker.address in result.stderr for tracker in cluster.trackers[:2])
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(first_generation)
         content = peer.fetch_file("file")
-        restart_node(cluster.trackers[0])
+        cluster.trackers[0].restart_process()
         peer.wait_for_generation(cluster.publish_once()["generation"])
         contents = [content, peer.fetch_file("file")]
         return is_refused and contents == [b"first", b"second"], f"{description}; the peer served {contents}"

@@ -10,47 +10,50 @@ import os
 import signal
 import subprocess
 import time
-from lib.cluster import allocate_address, wait_until
-from lib.operations import BACKUP_FILE_NAMES, Daemon, run_scenario
+from lib.check import run_check, wait_until
+from lib.cluster import BACKUP_FILE_NAMES, create_cluster
+from lib.network import allocate_address
+from lib.node import Node
 
 
-def check_promise(swarm):
-    swarm.start_servers(has_mirror=False, origin_arguments=("--log-level", "debug"))
-    first, second = swarm.origin, Daemon(swarm, "second", "origin", allocate_address())
-    path = swarm.archive_directory / "README"
-    swarm.archive_directory.mkdir()
-    path.write_text("1")
-    swarm.publish_archive()
-    second.restore_backup(first.create_backup("backup", BACKUP_FILE_NAMES))
-    second.start_process().run_command("publish", swarm.archive_directory)
-    path.write_text("2")
-    # Its import leaves the time to pause the trackers.
-    path.with_name("large").touch()
-    os.truncate(path.with_name("large"), 1 << 30)
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers(has_mirror=False, origin_arguments=("--log-level", "debug"))
+        first, second = cluster.origin, Node(cluster, "second", "origin", allocate_address())
+        path = cluster.archive_directory / "README"
+        cluster.archive_directory.mkdir()
+        path.write_text("1")
+        cluster.publish_suite()
+        second.restore_backup(first.create_backup("backup", BACKUP_FILE_NAMES))
+        second.start_process().run_command("publish", cluster.archive_directory)
+        path.write_text("2")
+        # Its import leaves the time to pause the trackers.
+        path.with_name("large").touch()
+        os.truncate(path.with_name("large"), 1 << 30)
 
-    def wait_for_stage(stage):
-        wait_until(lambda: first.log_path.read_text().count(f"stage={stage}") == 2, f"the publish is {stage}", 60)
+        def wait_for_stage(stage):
+            wait_until(lambda: first.log_path.read_text().count(f"stage={stage}") == 2, f"the publish is {stage}", 60)
 
-    def signal_trackers(signal_number):
-        for tracker in swarm.trackers:
-            tracker.process.send_signal(signal_number)
+        def signal_trackers(signal_number):
+            for tracker in cluster.trackers:
+                tracker.process.send_signal(signal_number)
 
-    command = [first.binary_path, "publish", "--state-directory", first.state_directory, swarm.archive_directory]
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as publish:
-        wait_for_stage("scanning")
-        signal_trackers(signal.SIGSTOP)
-        wait_for_stage("comparing")
-        first.process.send_signal(signal.SIGSTOP)
-        signal_trackers(signal.SIGCONT)
-        time.sleep(0.5)
-        path.with_name("large").unlink()
-        path.write_text("2" if IS_CONTROL else "3")
-        second.run_command("publish", swarm.archive_directory)
-        first.process.send_signal(signal.SIGCONT)
-    first.wait_for_status("synchronized", True)
-    response = swarm.start_peer().fetch_file("README")
-    return response == (200, path.read_bytes()), (
-        f"the first publish exits {publish.returncode}; the archive has {path.read_bytes()}, and a peer answers {response}")
+        command = [first.binary_path, "publish", "--state-directory", first.state_directory, cluster.archive_directory]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as publish:
+            wait_for_stage("scanning")
+            signal_trackers(signal.SIGSTOP)
+            wait_for_stage("comparing")
+            first.process.send_signal(signal.SIGSTOP)
+            signal_trackers(signal.SIGCONT)
+            time.sleep(0.5)
+            path.with_name("large").unlink()
+            path.write_text("2" if IS_CONTROL else "3")
+            second.run_command("publish", cluster.archive_directory)
+            first.process.send_signal(signal.SIGCONT)
+        first.wait_for_status("synchronized", True)
+        response = cluster.start_peer().fetch_response("README")
+        return response == (200, path.read_bytes()), (
+            f"the first publish exits {publish.returncode}; the archive has {path.read_bytes()}, and a peer answers {response}")
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -10,28 +10,23 @@ Expected: the publish succeeds.
 from lib import IS_CONTROL
 
 import os
-import shutil
 
-from lib.apt import write_suite
-from lib.publish import restart_node, run_check, start_server_cluster, wait_until_voting
+from lib.archive import write_suite
+from lib.check import run_check
+from lib.cluster import start_cluster
 
 IMAGE_PATH = f"dists/stable/main/installer-amd64/current/images/netboot{'' if IS_CONTROL else '-x86_64'}.tar.gz"
 
 
 def check_promise():
-    with start_server_cluster(voter_count=1, binary_variable="PKGSWARM_0_2_BINARY") as cluster:
+    with start_cluster(tracker_count=1, binary_path=os.environ["PKGSWARM_0_2_BINARY"]) as cluster:
         write_suite(cluster.archive_directory, [("hello", "1.0", 1000)])
         for content in (b"first image", b"second image"):
             cluster.write_file(IMAGE_PATH, content)
             cluster.publish_once()
-        cluster.binary_path.unlink()
-        shutil.copy(os.environ["PKGSWARM_BINARY"], cluster.binary_path)
-        for node in cluster.nodes:
-            restart_node(node)
-        for tracker in cluster.trackers:
-            wait_until_voting(tracker)
+        cluster.upgrade_nodes()
         cluster.write_file(IMAGE_PATH, b"third image")
-        result = cluster.attempt_publish()
+        result = cluster.try_publish()
         return result.returncode == 0, f"publish exited {result.returncode}: {' '.join(result.stderr.split())[-300:]}"
 
 

@@ -10,35 +10,38 @@ The control keeps the archive, and has no warning.
 from lib import IS_CONTROL
 import sys
 from lib.archivedirectory import check_reported_withdrawal
-from lib.operations import format_output, is_reached, run_scenario
+from lib.check import run_check, try_wait_until
+from lib.cluster import create_cluster
+from lib.process import format_output
 
 
-def check_promise(swarm):
-    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
-    swarm.publish_archive([("a", "1", 5000)])
-    archive_directory, disk_directory = swarm.archive_directory, swarm.directory / "disk"
-    if not IS_CONTROL:
-        archive_directory.rename(disk_directory)
-        if "--missing" not in sys.argv:
-            archive_directory.mkdir()
-    result = swarm.origin.try_command("withdraw", "pool/a_1_all.deb")
-    if IS_CONTROL:
-        result.check_returncode()
-    else:
-        check_reported_withdrawal(swarm.origin, result, "pool/a_1_all.deb")
-    if "--restart" in sys.argv:
-        swarm.origin.stop_process()
-        swarm.origin.start_process().wait_for_status("synchronized", True)
-    if not IS_CONTROL:
-        if archive_directory.exists():
-            archive_directory.rename(swarm.directory / "mount-point")
-        disk_directory.rename(archive_directory)
-    has_warning = "mirrors get the roster only" in result.stderr
-    withdrawn_hash, state_path = bytes.fromhex(result.stdout.split()[1]), archive_directory / ".pkgswarm/state"
-    is_archived = withdrawn_hash in state_path.read_bytes()
-    if has_warning:
-        is_archived = is_reached(lambda: withdrawn_hash in state_path.read_bytes(), 20)
-    return is_archived and has_warning != IS_CONTROL, f"the archive has the withdrawal: {is_archived}; {format_output(result)}"
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers(origin_arguments=("--delta-threads", "0"))
+        cluster.publish_suite([("a", "1", 5000)])
+        archive_directory, disk_directory = cluster.archive_directory, cluster.directory / "disk"
+        if not IS_CONTROL:
+            archive_directory.rename(disk_directory)
+            if "--missing" not in sys.argv:
+                archive_directory.mkdir()
+        result = cluster.origin.try_command("withdraw", "pool/a_1_all.deb")
+        if IS_CONTROL:
+            result.check_returncode()
+        else:
+            check_reported_withdrawal(cluster.origin, result, "pool/a_1_all.deb")
+        if "--restart" in sys.argv:
+            cluster.origin.stop_process()
+            cluster.origin.start_process().wait_for_status("synchronized", True)
+        if not IS_CONTROL:
+            if archive_directory.exists():
+                archive_directory.rename(cluster.directory / "mount-point")
+            disk_directory.rename(archive_directory)
+        has_warning = "mirrors get the roster only" in result.stderr
+        withdrawn_hash, state_path = bytes.fromhex(result.stdout.split()[1]), archive_directory / ".pkgswarm/state"
+        is_archived = withdrawn_hash in state_path.read_bytes()
+        if has_warning:
+            is_archived = try_wait_until(lambda: withdrawn_hash in state_path.read_bytes(), 20)
+        return is_archived and has_warning != IS_CONTROL, f"the archive has the withdrawal: {is_archived}; {format_output(result)}"
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -10,21 +10,21 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.cluster import allocate_address
-from lib.operations import is_reached
-from lib.publish import restart_node, run_check, start_server_cluster, wait_until_voting
+from lib.check import run_check, try_wait_until
+from lib.cluster import start_cluster
+from lib.network import allocate_address
 
 
 def replace_voter(cluster, voter):
     address = allocate_address()
     cluster.change_roster("replace-tracker", "--key", cluster.get_next_key_path(), voter.address, address)
-    replacement = cluster.start_tracker(address)
-    wait_until_voting(replacement)
+    replacement = cluster.spawn_tracker(address)
+    replacement.wait_for_status("voting", True)
     return replacement
 
 
 def check_promise():
-    with start_server_cluster(voter_count=1) as cluster:
+    with start_cluster(tracker_count=1) as cluster:
         first_voter = cluster.trackers[0]
         second_voter = replace_voter(cluster, first_voter)
         first_voter.kill_process()
@@ -33,12 +33,12 @@ def check_promise():
         second_voter.kill_process()
         replace_voter(cluster, second_voter)
         if not IS_CONTROL:
-            restart_node(cluster.origin)
+            cluster.origin.restart_process()
         cluster.write_file("file", b"second")
         generation = cluster.publish_once()["generation"]
-        second_voter.start_process()
+        second_voter.spawn_process()
         time.sleep(2)
-        is_told = is_reached(lambda: second_voter.get_status()["generation"] == generation, 15)
+        is_told = try_wait_until(lambda: second_voter.get_status()["generation"] == generation, 15)
         status = second_voter.get_status()
         return is_told and not status["voting"], (
             f"generation {generation} acknowledged; the replaced voter has {status['generation']}, voting: {status['voting']}")

@@ -10,21 +10,22 @@ from lib import IS_CONTROL
 import subprocess
 import time
 
-from lib.aging import Archive, get_listen_address, publish_suite, request_url, run_check
-from lib.cluster import start_cluster, wait_until
-from lib.operations import is_reached
+from lib.archive import MultiArchitectureArchive
+from lib.check import run_check, try_wait_until, wait_until
+from lib.cluster import start_cluster
+from lib.httpclient import request_url
 
 
 def check_lost_files():
     with start_cluster() as cluster:
-        archive, origin = Archive(cluster.archive_directory), cluster.origin
+        archive, origin = MultiArchitectureArchive(cluster.archive_directory), cluster.origin
         path = archive.add_package("hello", 1, size=100_000)
         content_hash = archive.hashes[path]
-        publish_suite(cluster, archive)
+        cluster.publish_changes(archive)
         archive.remove_package(path)
         archive.add_package("hello", 2)
-        publish_suite(cluster, archive)
-        url, store_directory = f"http://{get_listen_address(origin)}/{path}", origin.state_directory / "store"
+        cluster.publish_changes(archive)
+        url, store_directory = f"http://{origin.address}/{path}", origin.state_directory / "store"
         # The quarantined file's name ends with its first piece number.
         next_piece_number = origin.get_status()["next_piece_number"]
         keys = range(max(0, next_piece_number - 32), next_piece_number)
@@ -42,7 +43,7 @@ def check_lost_files():
             tracer.terminate()
             tracer.wait()
         wait_until(lambda: request_url(url) == (200, content_hash), "the origin serves the package", 180)
-        is_updated = is_reached(lambda: not origin.get_status().get("lost_files"), 2)
+        is_updated = try_wait_until(lambda: not origin.get_status().get("lost_files"), 2)
         return is_updated, f"the package is served; lost_files: {origin.get_status().get('lost_files')}"
 
 

@@ -11,39 +11,41 @@ The control publishes a new archive in a swarm that was never upgraded.
 from lib import IS_CONTROL
 import os
 import sys
-from lib.operations import is_reached, run_scenario
+from lib.check import run_check, try_wait_until
+from lib.cluster import create_cluster
 
 IS_UPGRADED = "--upgraded" in sys.argv and not IS_CONTROL
 BASE, RELEASE_PATH = [("base", "1", 5000)], "dists/stable/Release"
 
 
-def check_promise(swarm):
-    current_binary_path = swarm.binary_path
-    swarm.binary_path = os.environ["PKGSWARM_0_2_BINARY"] if IS_UPGRADED else current_binary_path
-    swarm.start_servers(has_mirror=False)
-    swarm.publish_archive(BASE)
-    backup_archive = swarm.directory / "backup-archive"
-    swarm.archive_directory.rename(backup_archive)
-    swarm.binary_path = current_binary_path
-    for daemon in swarm.daemons:
-        daemon.binary_path = current_binary_path
-    backups = swarm.back_up_servers()
-    replica = swarm.start_replica()
-    for version in range(4):
-        lost_generation = swarm.publish_archive(BASE + [("hello", str(version), 5000)])
-    replica.wait_for_status("exported_generation", lost_generation)
-    replica.stop_process()
+def check_promise():
+    with create_cluster() as cluster:
+        current_binary_path = cluster.binary_path
+        cluster.binary_path = os.environ["PKGSWARM_0_2_BINARY"] if IS_UPGRADED else current_binary_path
+        cluster.start_servers(has_mirror=False)
+        cluster.publish_suite(BASE)
+        backup_archive = cluster.directory / "backup-archive"
+        cluster.archive_directory.rename(backup_archive)
+        cluster.binary_path = current_binary_path
+        for daemon in cluster.nodes:
+            daemon.binary_path = current_binary_path
+        backups = cluster.back_up_servers()
+        replica = cluster.start_exporter()
+        for version in range(4):
+            lost_generation = cluster.publish_suite(BASE + [("hello", str(version), 5000)])
+        replica.wait_for_status("exported_generation", lost_generation)
+        replica.stop_process()
 
-    swarm.restore_servers(backups)
-    swarm.archive_directory = backup_archive
-    generation = swarm.publish_archive(BASE + [("hello", "9", 5000)] if IS_CONTROL or IS_UPGRADED else None)
-    replica.start_process()
-    is_reached(lambda: swarm.trackers[0].get_status()["generation"] != generation or
-               replica.get_status()["generation"] == generation, 20)
-    status, body = swarm.start_peer().fetch_file(RELEASE_PATH)
-    is_served = body == (swarm.archive_directory / RELEASE_PATH).read_bytes()
-    return is_served, (f"generation {generation} was acknowledged after {lost_generation}; a new peer answers {status} with "
-                       f"{'it' if is_served else 'another archive'}; alerts: {sorted(swarm.list_alerts())}")
+        cluster.restore_servers(backups)
+        cluster.archive_directory = backup_archive
+        generation = cluster.publish_suite(BASE + [("hello", "9", 5000)] if IS_CONTROL or IS_UPGRADED else None)
+        replica.start_process()
+        try_wait_until(lambda: cluster.trackers[0].get_status()["generation"] != generation or
+                   replica.get_status()["generation"] == generation, 20)
+        status, body = cluster.start_peer().fetch_response(RELEASE_PATH)
+        is_served = body == (cluster.archive_directory / RELEASE_PATH).read_bytes()
+        return is_served, (f"generation {generation} was acknowledged after {lost_generation}; a new peer answers {status} with "
+                           f"{'it' if is_served else 'another archive'}; alerts: {sorted(cluster.list_alerts())}")
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -14,9 +14,10 @@ import hashlib
 import sys
 import time
 
-from lib.apt import write_suite
-from lib.cluster import generate_content, wait_until
-from lib.publish import fetch_response, move_to_small_disk, restart_node, run_check, start_server_cluster
+from lib.archive import generate_content, write_suite
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.disk import move_to_small_disk
 
 INDEX_PATH = "dists/stable/main/binary-amd64/Packages"
 
@@ -31,7 +32,7 @@ def delete_last_index_object(cluster):
 
 
 def check_promise():
-    with start_server_cluster(voter_count=1, origin_arguments=("--delta-threads", "0")) as cluster:
+    with start_cluster(tracker_count=1, origin_arguments=("--delta-threads", "0")) as cluster:
         origin, tracker = cluster.origin, cluster.trackers[0]
         move_to_small_disk(origin, 60_000_000)
         index_hashes = []
@@ -45,24 +46,24 @@ def check_promise():
             tracker.kill_process()
             (origin.state_directory / "catalog.db").unlink()
             delete_last_index_object(cluster)
-            restart_node(tracker)
-            restart_node(origin)
+            tracker.restart_process()
+            origin.restart_process()
             wait_until(lambda: "retired paths are not recovered" in origin.log_path.read_text(), "a retired list is lost", 40)
         if "--unchanged" in sys.argv:
-            exit_codes = [cluster.attempt_publish().returncode for _ in range(2)]
+            exit_codes = [cluster.try_publish().returncode for _ in range(2)]
             return exit_codes == [0, 0], f"two publishes of the unchanged archive exited {exit_codes}"
         paths = [f"large/{number}" for number in range(20)]
         for path in paths:
             cluster.write_file(path, generate_content(path, 4_000_000))
-        refusal = cluster.attempt_publish()
+        refusal = cluster.try_publish()
         assert refusal.returncode, "80 MB fitted into 60 MB"
         for path in paths:
             (cluster.archive_directory / path).unlink()
         time.sleep(2)  # The collection follows the publish.
         cluster.write_file("other", generate_content("other", 25_000_000))
-        exit_code = cluster.attempt_publish().returncode
+        exit_code = cluster.try_publish().returncode
         retired_hash = index_hashes[0]
-        status_code = fetch_response(origin, f".pkgswarm/objects/{retired_hash[:2]}/{retired_hash}")[0]
+        status_code = origin.fetch_response(f".pkgswarm/objects/{retired_hash[:2]}/{retired_hash}", timeout_s=60)[0]
         return exit_code == 0 and status_code == 200 and "min-free-space" not in refusal.stderr, (
             f"the next publish exited {exit_code}; retired content: {status_code}; refusal: {refusal.stderr.strip()[-120:]}")
 

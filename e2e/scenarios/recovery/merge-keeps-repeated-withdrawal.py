@@ -10,14 +10,15 @@ from lib import IS_CONTROL
 
 import hashlib
 
-from lib.cluster import generate_content
-from lib.publish import fetch_response, run_check, start_server_cluster, wait_until_voting
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
 
 PATH = "pool/main/example_1_amd64.deb"
 
 
 def check_promise():
-    with start_server_cluster() as cluster:
+    with start_cluster() as cluster:
         content = cluster.write_file(PATH, generate_content(PATH, 10_000))
         cluster.write_file("pool/main/other_1_amd64.deb", generate_content("other", 10_000))
         content_hash = hashlib.sha256(content).hexdigest()
@@ -31,16 +32,15 @@ def check_promise():
         for tracker in cluster.trackers:
             tracker.kill_process()
         cluster.restore_origin(backup)
-        withdrawal = cluster.run_on_origin("withdraw", content_hash)
+        withdrawal = cluster.origin.try_command("withdraw", content_hash)
         assert withdrawal.returncode == 0, withdrawal.stderr
         print(withdrawal.stdout + withdrawal.stderr)
         for tracker in cluster.trackers:
-            tracker.start_process()
-        for tracker in cluster.trackers:
-            wait_until_voting(tracker)
-        peer = cluster.start_peer()
+            tracker.spawn_process()
+        cluster.wait_for_voters()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(cluster.publish_once()["generation"])
-        status_code, body = fetch_response(peer, PATH)
+        status_code, body = peer.fetch_response(PATH, timeout_s=60)
         return body != content, f"the last command withdrew the file; a peer answers with status {status_code} and {len(body)} bytes"
 
 

@@ -13,17 +13,17 @@ import shutil
 import signal
 import subprocess
 
-from lib.cluster import generate_content, wait_until
-from lib.publish import restart_node, start_server_cluster, wait_until_voting
-from lib.store import becomes_true, run_check, stop_process
+from lib.archive import generate_content
+from lib.check import run_check, try_wait_until, wait_until
+from lib.cluster import start_cluster
 
 
 def check_promise():
-    with start_server_cluster(voter_count=1) as cluster:
+    with start_cluster(tracker_count=1) as cluster:
         origin, tracker = cluster.origin, cluster.trackers[0]
         cluster.write_file("pool/first", generate_content("first", 50_000))
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(generation)
 
         # Each vote replaces the file, and its answer waits for the delayed sync of the directory.
@@ -43,22 +43,22 @@ def check_promise():
         tracer.wait()
         wait_until(lambda: peer.get_status()["latest_generation"] > generation, "the voter releases the head", 30)
         released_generation = peer.get_status()["latest_generation"]
-        stop_process(peer)
+        peer.stop_process()
         publish.kill()
 
         tracker.kill_process()
         shutil.rmtree(tracker.state_directory)
-        tracker.start_process()
-        wait_until_voting(tracker)
+        tracker.spawn_process()
+        tracker.wait_for_status("voting", True)
         if IS_CONTROL:
-            restart_node(origin)
+            origin.restart_process()
         origin.process.send_signal(signal.SIGCONT)
         cluster.write_file("pool/new", generate_content("new", 50_000))
         generation = wait_until(lambda: json.loads(origin.run_command("publish", "--json", cluster.archive_directory)),
                                 "the origin publishes", 60)["generation"]
 
-        peer.start_process()
-        becomes_true(lambda: "pool/new" in peer.list_files() or peer.get_status()["conflicting_generation"], 20)
+        peer.spawn_process()
+        try_wait_until(lambda: "pool/new" in peer.list_files() or peer.get_status()["conflicting_generation"], 20)
         conflict = peer.get_status()["conflicting_generation"]
         return generation > released_generation and not conflict, (
             f"generation {released_generation} was released and {generation} acknowledged; the peer's conflicting_generation is {conflict}")

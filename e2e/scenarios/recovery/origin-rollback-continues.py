@@ -8,32 +8,35 @@ Expected: the previous release acknowledges the unchanged archive, and a suite t
 from lib import IS_CONTROL
 import os
 import time
-from lib.apt import SigningKey
-from lib.operations import format_output, run_scenario
+from lib.archive import SigningKey
+from lib.check import run_check
+from lib.cluster import create_cluster
+from lib.process import format_output
 
 
-def check_promise(swarm):
-    swarm.start_servers()
-    origin, signing_key = swarm.origin, SigningKey(swarm.directory)
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers()
+        origin, signing_key = cluster.origin, SigningKey(cluster.directory)
 
-    def sign_archive(release_time):
-        swarm.write_archive([("hello", "1", 5000)], release_time=release_time)
-        signing_key.sign_suite(swarm.archive_directory)
+        def sign_archive(release_time):
+            cluster.write_archive([("hello", "1", 5000)], release_time=release_time)
+            signing_key.sign_suite(cluster.archive_directory)
 
-    def publish_after_restart():
-        origin.stop_process()
-        if not IS_CONTROL:
-            origin.binary_path = os.environ["PKGSWARM_RELEASED_BINARY"]
-        return origin.start_process().try_command("publish", swarm.archive_directory)
+        def publish_after_restart():
+            origin.stop_process()
+            if not IS_CONTROL:
+                origin.binary_path = os.environ["PKGSWARM_RELEASED_BINARY"]
+            return origin.start_process().try_command("publish", cluster.archive_directory)
 
-    sign_archive(time.time() - 3)
-    generation = swarm.publish_archive()
-    results = [publish_after_restart()]
-    is_unchanged = origin.get_status()["generation"] == generation
-    sign_archive(time.time())
-    results.append(publish_after_restart())
-    return is_unchanged and not any(result.returncode for result in results), "; ".join(
-        format_output(result, 90) for result in results)
+        sign_archive(time.time() - 3)
+        generation = cluster.publish_suite()
+        results = [publish_after_restart()]
+        is_unchanged = origin.get_status()["generation"] == generation
+        sign_archive(time.time())
+        results.append(publish_after_restart())
+        return is_unchanged and not any(result.returncode for result in results), "; ".join(
+            format_output(result, 90) for result in results)
 
 
-run_scenario(check_promise)
+run_check(check_promise)

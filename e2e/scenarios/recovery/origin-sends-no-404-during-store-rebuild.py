@@ -13,15 +13,16 @@ import time
 import urllib.error
 import urllib.request
 
-from lib.cluster import HTTP_CLIENT, generate_content, wait_until
-from lib.publish import run_check, start_server_cluster
-from lib.store import stop_process
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.httpclient import HTTP_CLIENT
 
 PATHS = [f"pool/main/example{index}_1_amd64.deb" for index in range(4)]
 
 
 def check_promise():
-    with start_server_cluster() as cluster:
+    with start_cluster() as cluster:
         for path in PATHS:
             cluster.write_file(path, generate_content(path, 10_000))
             os.truncate(cluster.archive_directory / path, 256 << 20)
@@ -31,10 +32,10 @@ def check_promise():
         cluster.write_file("pool/main/other_1_amd64.deb", generate_content("other", 10_000))
         cluster.publish_once()
 
-        stop_process(cluster.origin)
+        cluster.origin.stop_process()
         if not IS_CONTROL:
             os.truncate(cluster.origin.state_directory / "store/store.db", 100)
-        cluster.origin.start_process()
+        cluster.origin.spawn_process()
         status_counts, start_time = collections.Counter(), time.monotonic()
 
         def is_served(path):

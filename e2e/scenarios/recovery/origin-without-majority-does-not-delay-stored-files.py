@@ -8,8 +8,9 @@ Expected: those 30 packages arrive within 15 s. With --control nobody asks for t
 from lib import IS_CONTROL
 import collections
 import time
-from lib.operations import run_scenario
-from lib.transfer import PipelinedClient
+from lib.check import run_check
+from lib.cluster import create_cluster
+from lib.httpclient import PipelinedClient
 
 NEW_PACKAGES = [(f"new{index}", "1", 5000) for index in range(9)]
 STORED_PACKAGES = [(f"stored{index}", "1", 500_000) for index in range(30)]
@@ -20,31 +21,32 @@ def list_paths(packages):
     return [f"pool/{name}_{version}_all.deb" for name, version, _ in packages]
 
 
-def check_promise(swarm):
-    swarm.start_servers(has_mirror=False, origin_arguments=("--delta-threads", "0"))
-    origin, peer = swarm.origin, swarm.start_peer("--sharing", "lan")
-    swarm.publish_archive(STORED_PACKAGES)
-    origin.stop_process()
-    backup_directory = origin.create_backup("backup")
-    origin.start_process()
-    peer.wait_for_status("generation", swarm.publish_archive(STORED_PACKAGES + NEW_PACKAGES))
-    origin.stop_process()
-    for tracker in swarm.trackers[1:]:
-        tracker.kill_process()
-    origin.restore_backup(backup_directory)
-    origin.start_process()
-    if not IS_CONTROL:
-        new_client = PipelinedClient(peer.http_address, list_paths(NEW_PACKAGES))
-    time.sleep(3)
-    start_time, client = time.monotonic(), PipelinedClient(peer.http_address, list_paths(STORED_PACKAGES), LIMIT_S)
-    status_counts = collections.Counter()
-    while status_counts.total() < len(STORED_PACKAGES) and time.monotonic() - start_time < LIMIT_S:
-        status_counts[client.read_response()[0]] += 1
-    duration_s = time.monotonic() - start_time
-    if not IS_CONTROL:
-        new_client.close()
-    return status_counts[200] == len(STORED_PACKAGES) and duration_s < LIMIT_S, (
-        f"after {duration_s:.1f} s, the {len(STORED_PACKAGES)} stored packages have the status counts {dict(status_counts)}")
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers(has_mirror=False, origin_arguments=("--delta-threads", "0"))
+        origin, peer = cluster.origin, cluster.start_peer("--sharing", "lan")
+        cluster.publish_suite(STORED_PACKAGES)
+        origin.stop_process()
+        backup_directory = origin.create_backup("backup")
+        origin.start_process()
+        peer.wait_for_status("generation", cluster.publish_suite(STORED_PACKAGES + NEW_PACKAGES))
+        origin.stop_process()
+        for tracker in cluster.trackers[1:]:
+            tracker.kill_process()
+        origin.restore_backup(backup_directory)
+        origin.start_process()
+        if not IS_CONTROL:
+            new_client = PipelinedClient(peer.http_address, list_paths(NEW_PACKAGES))
+        time.sleep(3)
+        start_time, client = time.monotonic(), PipelinedClient(peer.http_address, list_paths(STORED_PACKAGES), LIMIT_S)
+        status_counts = collections.Counter()
+        while status_counts.total() < len(STORED_PACKAGES) and time.monotonic() - start_time < LIMIT_S:
+            status_counts[client.read_response()[0]] += 1
+        duration_s = time.monotonic() - start_time
+        if not IS_CONTROL:
+            new_client.close()
+        return status_counts[200] == len(STORED_PACKAGES) and duration_s < LIMIT_S, (
+            f"after {duration_s:.1f} s, the {len(STORED_PACKAGES)} stored packages have the status counts {dict(status_counts)}")
 
 
-run_scenario(check_promise)
+run_check(check_promise)

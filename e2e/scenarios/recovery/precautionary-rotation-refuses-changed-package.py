@@ -14,18 +14,19 @@ import email.utils
 import sys
 import time
 
-from lib.apt import write_suite
-from lib.publish import restart_node, run_check, start_server_cluster
+from lib.archive import write_suite
+from lib.check import run_check
+from lib.cluster import start_cluster
 
 
 def check_promise():
-    with start_server_cluster(voter_count=1) as cluster:
+    with start_cluster(tracker_count=1) as cluster:
         write_suite(cluster.archive_directory, [("hello", "1.0", 100_000)])
         cluster.publish_once()
         cluster.origin.kill_process()
-        cluster.origin.run_command("rotate-key", "--root-key", cluster.origin.state_directory / "root.key",
+        cluster.origin.run_command("rotate-key", "--root-key", cluster.root_key_path,
                                    *([] if IS_CONTROL else ["--stolen"]))
-        restart_node(cluster.origin)
+        cluster.origin.restart_process()
         if "--older-date" in sys.argv:
             cause = "older"
             write_suite(cluster.archive_directory, [("hello", "0.9", 100_000)],
@@ -34,7 +35,7 @@ def check_promise():
             cause = "was published with"
             (cluster.archive_directory / "pool/hello_1.0_all.deb").unlink()
             write_suite(cluster.archive_directory, [("hello", "1.0", 100_001)])
-        result = cluster.attempt_publish()
+        result = cluster.try_publish()
         assert result.returncode == 0 or cause in result.stderr, result.stderr
         return result.returncode != 0, f"publish of the defective archive exited {result.returncode}"
 

@@ -6,35 +6,37 @@ operator switches the link back to the first one, and runs no command. The mirro
 Expected: a new peer gets the package that its generation lists from the mirror. The control omits the withdrawal.
 """
 from lib import IS_CONTROL
-from lib.cluster import run_command, wait_until
-from lib.operations import is_reached, run_scenario
+from lib.check import run_check, try_wait_until, wait_until
+from lib.cluster import create_cluster
+from lib.process import run_command
 
 
-def check_promise(swarm):
-    def select_snapshot(name):
-        run_command("ln", "-sfn", name, swarm.archive_directory)
+def check_promise():
+    with create_cluster() as cluster:
+        def select_snapshot(name):
+            run_command("ln", "-sfn", name, cluster.archive_directory)
 
-    (swarm.directory / "first").mkdir()
-    select_snapshot("first")
-    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
-    swarm.publish_archive([("hello", "1", 5000), ("bad", "1", 5000)])
-    run_command("cp", "-a", swarm.directory / "first", swarm.directory / "second")
-    select_snapshot("second")
-    if not IS_CONTROL:
-        swarm.origin.run_command("withdraw", "pool/bad_1_all.deb")
-    swarm.publish_archive([("hello", "2", 5000)])
-    state_path = swarm.directory / "first/.pkgswarm/state"
-    first_state = state_path.read_bytes()
-    select_snapshot("first")
-    is_reached(lambda: state_path.read_bytes() != first_state, 7)
-    for server in [swarm.origin, *swarm.trackers]:
-        server.stop_process()
-    swarm.synchronize_mirror()
-    peer = swarm.start_peer()
-    generation = wait_until(lambda: peer.get_status()["generation"], "the peer has a generation", 30)
-    statuses = {path: peer.fetch_file(path)[0] for path in peer.list_files() if path.startswith("pool/hello")}
-    return list(statuses.values()) == [200], (
-        f"the snapshot of generation 1 announces generation {generation}; a peer of its mirror answers {statuses}")
+        (cluster.directory / "first").mkdir()
+        select_snapshot("first")
+        cluster.start_servers(origin_arguments=("--delta-threads", "0"))
+        cluster.publish_suite([("hello", "1", 5000), ("bad", "1", 5000)])
+        run_command("cp", "-a", cluster.directory / "first", cluster.directory / "second")
+        select_snapshot("second")
+        if not IS_CONTROL:
+            cluster.origin.run_command("withdraw", "pool/bad_1_all.deb")
+        cluster.publish_suite([("hello", "2", 5000)])
+        state_path = cluster.directory / "first/.pkgswarm/state"
+        first_state = state_path.read_bytes()
+        select_snapshot("first")
+        try_wait_until(lambda: state_path.read_bytes() != first_state, 7)
+        for server in [cluster.origin, *cluster.trackers]:
+            server.stop_process()
+        cluster.synchronize_mirror()
+        peer = cluster.start_peer()
+        generation = wait_until(lambda: peer.get_status()["generation"], "the peer has a generation", 30)
+        statuses = {path: peer.fetch_response(path)[0] for path in peer.list_files() if path.startswith("pool/hello")}
+        return list(statuses.values()) == [200], (
+            f"the snapshot of generation 1 announces generation {generation}; a peer of its mirror answers {statuses}")
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -12,21 +12,22 @@ import json
 import statistics
 import time
 
-from lib.apt import write_suite
-from lib.publish import restart_node, run_check, start_server_cluster
+from lib.archive import write_suite
+from lib.check import run_check
+from lib.cluster import start_cluster
 
 
 def check_promise():
-    with start_server_cluster(voter_count=1) as cluster:
+    with start_cluster(tracker_count=1) as cluster:
         write_suite(cluster.archive_directory, [("hello", "1.0", 1000)])
         cluster.publish_once()
         if IS_CONTROL:
-            restart_node(cluster.origin)
+            cluster.origin.restart_process()
         else:
             cluster.restore_origin(cluster.back_up_origin())
         peer_counts = []
         for _ in range(9):
-            generations = json.loads(cluster.run_on_origin("generations", "--json").stdout)["generations"] or []
+            generations = json.loads(cluster.origin.try_command("generations", "--json").stdout)["generations"] or []
             peer_counts.append(sum(generation["peer_count"] for generation in generations))
             time.sleep(0.2)
         return statistics.median(peer_counts) == 0, f"peer counts without a peer: {peer_counts}"

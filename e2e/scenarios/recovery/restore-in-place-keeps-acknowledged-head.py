@@ -13,56 +13,59 @@ from lib import IS_CONTROL
 import os
 import sys
 import time
-from lib.cluster import run_command
-from lib.operations import BACKUP_FILE_NAMES, Daemon, is_reached, run_scenario
+from lib.check import run_check, try_wait_until
+from lib.cluster import BACKUP_FILE_NAMES, create_cluster
+from lib.node import Node
+from lib.process import run_command
 
 BASE, RELEASE_PATH, USES_RSYNC = [("base", "1", 5000)], "dists/stable/Release", "--rsync" in sys.argv
 RESTORE_COMMAND = ("rsync", "-r", "--inplace", "--delete") if USES_RSYNC else ("cp", "-a")
 
 
-def check_promise(swarm):
-    current_binary_path, swarm.binary_path = swarm.binary_path, os.environ["PKGSWARM_0_2_BINARY"]
-    swarm.start_servers(has_mirror=False)
-    tar_path = swarm.directory / "origin-backup.tar"
-    run_command("tar", "-cf", tar_path, "-C", swarm.origin.state_directory, *BACKUP_FILE_NAMES)
-    swarm.publish_archive(BASE)
-    swarm.binary_path = current_binary_path
-    for daemon in swarm.daemons:
-        daemon.binary_path = current_binary_path
-    backups, first_origin = swarm.back_up_servers(), swarm.origin
-    if not USES_RSYNC:
-        first_origin.stop_process()
-        first_origin.create_backup("second", BACKUP_FILE_NAMES)
-        swarm.origin = Daemon(swarm, "second", "origin", first_origin.address).start_process()
-    replica = swarm.start_replica()
-    for version in range(4):
-        lost_generation = swarm.publish_archive(BASE + [("hello", str(version), 5000)])
-    replica.wait_for_status("exported_generation", lost_generation)
-    replica.stop_process()
-    swarm.origin.kill_process()
-    swarm.origin = first_origin
-    # The origin compares the time of the restore with that of its head, in whole seconds.
-    time.sleep(2)
+def check_promise():
+    with create_cluster() as cluster:
+        current_binary_path, cluster.binary_path = cluster.binary_path, os.environ["PKGSWARM_0_2_BINARY"]
+        cluster.start_servers(has_mirror=False)
+        tar_path = cluster.directory / "origin-backup.tar"
+        run_command("tar", "-cf", tar_path, "-C", cluster.origin.state_directory, *BACKUP_FILE_NAMES)
+        cluster.publish_suite(BASE)
+        cluster.binary_path = current_binary_path
+        for daemon in cluster.nodes:
+            daemon.binary_path = current_binary_path
+        backups, first_origin = cluster.back_up_servers(), cluster.origin
+        if not USES_RSYNC:
+            first_origin.stop_process()
+            first_origin.create_backup("second", BACKUP_FILE_NAMES)
+            cluster.origin = Node(cluster, "second", "origin", first_origin.address).start_process()
+        replica = cluster.start_exporter()
+        for version in range(4):
+            lost_generation = cluster.publish_suite(BASE + [("hello", str(version), 5000)])
+        replica.wait_for_status("exported_generation", lost_generation)
+        replica.stop_process()
+        cluster.origin.kill_process()
+        cluster.origin = first_origin
+        # The origin compares the time of the restore with that of its head, in whole seconds.
+        time.sleep(2)
 
-    if IS_CONTROL:
-        swarm.restore_servers(backups)
-    else:
-        for server in backups:
-            server.kill_process()
-        for server, backup_directory in backups.items():
-            if server is first_origin and "--keys" in sys.argv:
-                run_command("tar", "-xf", tar_path, "-C", server.state_directory)
-            else:
-                run_command(*RESTORE_COMMAND, f"{backup_directory}/.", server.state_directory)
-        swarm.start_servers()
-    generation = swarm.publish_archive(BASE + [("hello", "9", 5000)])
-    replica.start_process()
-    is_reached(lambda: swarm.trackers[0].get_status()["generation"] != generation or
-               replica.get_status()["generation"] == generation, 20)
-    status, body = swarm.start_peer().fetch_file(RELEASE_PATH)
-    is_served = body == (swarm.archive_directory / RELEASE_PATH).read_bytes()
-    return is_served, (f"generation {generation} was acknowledged after {lost_generation}; a new peer answers {status} with "
-                       f"{'it' if is_served else 'another archive'}; alerts: {sorted(swarm.list_alerts())}")
+        if IS_CONTROL:
+            cluster.restore_servers(backups)
+        else:
+            for server in backups:
+                server.kill_process()
+            for server, backup_directory in backups.items():
+                if server is first_origin and "--keys" in sys.argv:
+                    run_command("tar", "-xf", tar_path, "-C", server.state_directory)
+                else:
+                    run_command(*RESTORE_COMMAND, f"{backup_directory}/.", server.state_directory)
+            cluster.start_servers()
+        generation = cluster.publish_suite(BASE + [("hello", "9", 5000)])
+        replica.start_process()
+        try_wait_until(lambda: cluster.trackers[0].get_status()["generation"] != generation or
+                   replica.get_status()["generation"] == generation, 20)
+        status, body = cluster.start_peer().fetch_response(RELEASE_PATH)
+        is_served = body == (cluster.archive_directory / RELEASE_PATH).read_bytes()
+        return is_served, (f"generation {generation} was acknowledged after {lost_generation}; a new peer answers {status} with "
+                           f"{'it' if is_served else 'another archive'}; alerts: {sorted(cluster.list_alerts())}")
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -9,47 +9,49 @@ Expected: a new peer serves the archive of the last acknowledged publish. The co
 from lib import IS_CONTROL
 import os
 import time
-from lib.cluster import run_command
-from lib.operations import is_reached, run_scenario
+from lib.check import run_check, try_wait_until
+from lib.cluster import create_cluster
+from lib.process import run_command
 
 BASE, RELEASE_PATH = [("base", "1", 5000)], "dists/stable/Release"
 
 
-def check_promise(swarm):
-    current_binary_path, swarm.binary_path = swarm.binary_path, os.environ["PKGSWARM_0_2_BINARY"]
-    swarm.start_servers(has_mirror=False)
-    swarm.publish_archive(BASE)
-    swarm.binary_path = current_binary_path
-    for daemon in swarm.daemons:
-        daemon.binary_path = current_binary_path
-    backups = swarm.back_up_servers()
-    swarm.origin.stop_process()
-    backups[swarm.origin] = swarm.origin.create_backup("upgraded-backup")
-    if not IS_CONTROL:
-        swarm.origin.binary_path = os.environ["PKGSWARM_RELEASED_BINARY"]
-    swarm.origin.start_process()
-    replica = swarm.start_replica()
-    for version in range(4):
-        lost_generation = swarm.publish_archive(BASE + [("hello", str(version), 5000)])
-    replica.wait_for_status("exported_generation", lost_generation)
-    replica.stop_process()
-    # The origin compares the time of the restore with that of its head, in whole seconds.
-    time.sleep(2)
+def check_promise():
+    with create_cluster() as cluster:
+        current_binary_path, cluster.binary_path = cluster.binary_path, os.environ["PKGSWARM_0_2_BINARY"]
+        cluster.start_servers(has_mirror=False)
+        cluster.publish_suite(BASE)
+        cluster.binary_path = current_binary_path
+        for daemon in cluster.nodes:
+            daemon.binary_path = current_binary_path
+        backups = cluster.back_up_servers()
+        cluster.origin.stop_process()
+        backups[cluster.origin] = cluster.origin.create_backup("upgraded-backup")
+        if not IS_CONTROL:
+            cluster.origin.binary_path = os.environ["PKGSWARM_RELEASED_BINARY"]
+        cluster.origin.start_process()
+        replica = cluster.start_exporter()
+        for version in range(4):
+            lost_generation = cluster.publish_suite(BASE + [("hello", str(version), 5000)])
+        replica.wait_for_status("exported_generation", lost_generation)
+        replica.stop_process()
+        # The origin compares the time of the restore with that of its head, in whole seconds.
+        time.sleep(2)
 
-    for server in backups:
-        server.kill_process()
-    for server, backup_directory in backups.items():
-        run_command("cp", "-a", f"{backup_directory}/.", server.state_directory)
-    swarm.origin.binary_path = current_binary_path
-    swarm.start_servers()
-    generation = swarm.publish_archive(BASE + [("hello", "9", 5000)])
-    replica.start_process()
-    is_reached(lambda: swarm.trackers[0].get_status()["generation"] != generation or
-               replica.get_status()["generation"] == generation, 20)
-    status, body = swarm.start_peer().fetch_file(RELEASE_PATH)
-    is_served = body == (swarm.archive_directory / RELEASE_PATH).read_bytes()
-    return is_served, (f"generation {generation} was acknowledged after {lost_generation}; a new peer answers {status} with "
-                       f"{'it' if is_served else 'another archive'}; alerts: {sorted(swarm.list_alerts())}")
+        for server in backups:
+            server.kill_process()
+        for server, backup_directory in backups.items():
+            run_command("cp", "-a", f"{backup_directory}/.", server.state_directory)
+        cluster.origin.binary_path = current_binary_path
+        cluster.start_servers()
+        generation = cluster.publish_suite(BASE + [("hello", "9", 5000)])
+        replica.start_process()
+        try_wait_until(lambda: cluster.trackers[0].get_status()["generation"] != generation or
+                   replica.get_status()["generation"] == generation, 20)
+        status, body = cluster.start_peer().fetch_response(RELEASE_PATH)
+        is_served = body == (cluster.archive_directory / RELEASE_PATH).read_bytes()
+        return is_served, (f"generation {generation} was acknowledged after {lost_generation}; a new peer answers {status} with "
+                           f"{'it' if is_served else 'another archive'}; alerts: {sorted(cluster.list_alerts())}")
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -13,36 +13,38 @@ from lib import IS_CONTROL
 import shutil
 import sys
 from lib.archivedirectory import withdraw_and_follow_advice
-from lib.operations import run_scenario
+from lib.check import run_check
+from lib.cluster import create_cluster
 
 IS_UNCHANGED_COPY = "--unchanged-copy" in sys.argv
 PATH = "pool/hello_1_all.deb" if IS_UNCHANGED_COPY else "pool/hello_2_all.deb"
 
 
-def check_promise(swarm):
-    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
-    swarm.publish_archive([("hello", "1", 5000)])
-    swarm.origin.stop_process()
-    backup_directory = swarm.origin.create_backup("backup")
-    swarm.origin.start_process()
-    if not IS_CONTROL:
-        relocate_directory = shutil.copytree if IS_UNCHANGED_COPY else shutil.move
-        swarm.archive_directory = relocate_directory(swarm.archive_directory, swarm.directory / "moved-archive")
-    if IS_UNCHANGED_COPY:
-        swarm.origin.run_command("publish", swarm.archive_directory)
-    else:
-        swarm.publish_archive([("hello", "2", 5000)])
-    generation = swarm.origin.get_status()["generation"]
-    swarm.origin.stop_process()
-    swarm.origin.restore_backup(backup_directory)
-    swarm.origin.start_process().wait_for_status("generation", generation)
-    result = withdraw_and_follow_advice(swarm, PATH)
-    swarm.synchronize_mirror()
-    for server in [*swarm.trackers, swarm.origin]:
-        server.stop_process()
-    status, _ = swarm.start_peer().fetch_file(PATH)
-    return status != 200, (
-        f"withdraw exit 0 with warnings {result.stderr!r}; a peer that reaches only the synchronized mirror answers {status}")
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers(origin_arguments=("--delta-threads", "0"))
+        cluster.publish_suite([("hello", "1", 5000)])
+        cluster.origin.stop_process()
+        backup_directory = cluster.origin.create_backup("backup")
+        cluster.origin.start_process()
+        if not IS_CONTROL:
+            relocate_directory = shutil.copytree if IS_UNCHANGED_COPY else shutil.move
+            cluster.archive_directory = relocate_directory(cluster.archive_directory, cluster.directory / "moved-archive")
+        if IS_UNCHANGED_COPY:
+            cluster.origin.run_command("publish", cluster.archive_directory)
+        else:
+            cluster.publish_suite([("hello", "2", 5000)])
+        generation = cluster.origin.get_status()["generation"]
+        cluster.origin.stop_process()
+        cluster.origin.restore_backup(backup_directory)
+        cluster.origin.start_process().wait_for_status("generation", generation)
+        result = withdraw_and_follow_advice(cluster, PATH)
+        cluster.synchronize_mirror()
+        for server in [*cluster.trackers, cluster.origin]:
+            server.stop_process()
+        status, _ = cluster.start_peer().fetch_response(PATH)
+        return status != 200, (
+            f"withdraw exit 0 with warnings {result.stderr!r}; a peer that reaches only the synchronized mirror answers {status}")
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -6,23 +6,25 @@ Expected: a peer that is held one generation behind still gets it. The control r
 """
 # expected-failure: ; the origin lists the file as lost:
 from lib import IS_CONTROL
-from lib.operations import BACKUP_FILE_NAMES, run_scenario
+from lib.check import run_check
+from lib.cluster import BACKUP_FILE_NAMES, create_cluster
 
 PATH = "pool/hello_1_all.deb"
 
 
-def check_promise(swarm):
-    swarm.start_servers()
-    peer = swarm.start_peer()
-    peer.wait_for_status("generation", swarm.publish_archive([("hello", "1", 5000)]))
-    peer.run_command("hold")
-    swarm.publish_archive([("hello", "2", 5000)])
-    swarm.origin.stop_process()
-    swarm.origin.restore_backup(swarm.origin.create_backup("backup", None if IS_CONTROL else BACKUP_FILE_NAMES))
-    swarm.origin.start_process()
-    swarm.publish_archive()
-    status, _ = peer.fetch_file(PATH)
-    return status == 200, f"the held peer answers {status}; the origin lists the file as lost: {PATH in swarm.origin.get_status().get('lost_files', [])}"
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers()
+        peer = cluster.start_peer()
+        peer.wait_for_status("generation", cluster.publish_suite([("hello", "1", 5000)]))
+        peer.run_command("hold")
+        cluster.publish_suite([("hello", "2", 5000)])
+        cluster.origin.stop_process()
+        cluster.origin.restore_backup(cluster.origin.create_backup("backup", None if IS_CONTROL else BACKUP_FILE_NAMES))
+        cluster.origin.start_process()
+        cluster.publish_suite()
+        status, _ = peer.fetch_response(PATH)
+        return status == 200, f"the held peer answers {status}; the origin lists the file as lost: {PATH in cluster.origin.get_status().get('lost_files', [])}"
 
 
-run_scenario(check_promise)
+run_check(check_promise)

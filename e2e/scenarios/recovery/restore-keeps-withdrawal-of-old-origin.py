@@ -8,38 +8,40 @@ Expected: once the trackers are back, the file is still withdrawn. In the contro
 from lib import IS_CONTROL
 import os
 import time
-from lib.operations import BACKUP_FILE_NAMES, run_scenario
+from lib.check import run_check
+from lib.cluster import BACKUP_FILE_NAMES, create_cluster
 
 PATH = "pool/hello_1_all.deb"
 
 
-def check_promise(swarm):
-    current_binary_path = swarm.binary_path
-    if not IS_CONTROL:
-        swarm.binary_path = os.environ["PKGSWARM_0_1_BINARY"]
-    swarm.start_servers()
-    swarm.publish_archive([("hello", "1", 5000)])
-    origin, servers = swarm.origin, [*swarm.trackers, swarm.origin]
-    backup_directory = origin.create_backup("backup", BACKUP_FILE_NAMES)
-    origin.run_command("withdraw", PATH)
-    swarm.binary_path = current_binary_path
-    for server in servers:
-        server.stop_process()
-        server.binary_path = current_binary_path
-        server.start_process()
-    peer = swarm.start_peer()
-    assert peer.fetch_file(PATH)[0] == 404
+def check_promise():
+    with create_cluster() as cluster:
+        current_binary_path = cluster.binary_path
+        if not IS_CONTROL:
+            cluster.binary_path = os.environ["PKGSWARM_0_1_BINARY"]
+        cluster.start_servers()
+        cluster.publish_suite([("hello", "1", 5000)])
+        origin, servers = cluster.origin, [*cluster.trackers, cluster.origin]
+        backup_directory = origin.create_backup("backup", BACKUP_FILE_NAMES)
+        origin.run_command("withdraw", PATH)
+        cluster.binary_path = current_binary_path
+        for server in servers:
+            server.stop_process()
+            server.binary_path = current_binary_path
+            server.start_process()
+        peer = cluster.start_peer()
+        assert peer.fetch_response(PATH)[0] == 404
 
-    for server in servers:
-        server.stop_process()
-    origin.restore_backup(backup_directory)
-    change = origin.start_process().try_command("roster", "set-mirror-rate", swarm.mirror.url, "500Mbit/s")
-    for tracker in swarm.trackers:
-        tracker.start_process()
-    time.sleep(25)
-    status, _ = peer.fetch_file(PATH)
-    return status != 200, (f"set-mirror-rate exit {change.returncode}; withdrawn_count {origin.get_status()['withdrawn_count']}; "
-                           f"the peer answers {status} for the withdrawn file")
+        for server in servers:
+            server.stop_process()
+        origin.restore_backup(backup_directory)
+        change = origin.start_process().try_command("roster", "set-mirror-rate", cluster.mirror.url, "500Mbit/s")
+        for tracker in cluster.trackers:
+            tracker.start_process()
+        time.sleep(25)
+        status, _ = peer.fetch_response(PATH)
+        return status != 200, (f"set-mirror-rate exit {change.returncode}; withdrawn_count {origin.get_status()['withdrawn_count']}; "
+                               f"the peer answers {status} for the withdrawn file")
 
 
-run_scenario(check_promise)
+run_check(check_promise)

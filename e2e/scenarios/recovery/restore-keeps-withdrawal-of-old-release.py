@@ -11,34 +11,30 @@ from lib import IS_CONTROL
 
 import hashlib
 import os
-import shutil
 import time
 
-from lib.apt import write_suite
-from lib.publish import block_addresses, fetch_response, restart_node, run_check, start_server_cluster, wait_until_voting
+from lib.archive import write_suite
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.network import block_addresses
 
 PACKAGE_PATH = "pool/hello_1.0_all.deb"
 
 
 def check_promise():
-    with start_server_cluster(binary_variable="PKGSWARM_0_1_BINARY") as cluster:
+    with start_cluster(binary_path=os.environ["PKGSWARM_0_1_BINARY"]) as cluster:
         write_suite(cluster.archive_directory, [("hello", "1.0", 100_000)])
         content_hash = hashlib.sha256((cluster.archive_directory / PACKAGE_PATH).read_bytes()).hexdigest()
         cluster.publish_once()
         backup = cluster.back_up_origin()
         if not IS_CONTROL:
             cluster.origin.run_command("withdraw", PACKAGE_PATH)
-        cluster.binary_path.unlink()
-        shutil.copy(os.environ["PKGSWARM_BINARY"], cluster.binary_path)
-        for node in cluster.nodes:
-            restart_node(node)
-        for tracker in cluster.trackers:
-            wait_until_voting(tracker)
+        cluster.upgrade_nodes()
         if IS_CONTROL:
             cluster.origin.run_command("withdraw", PACKAGE_PATH)
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(cluster.publish_once()["generation"])
-        assert fetch_response(peer, PACKAGE_PATH)[0] != 200, "the withdrawal had no effect"
+        assert peer.fetch_response(PACKAGE_PATH, timeout_s=60)[0] != 200, "the withdrawal had no effect"
 
         block_addresses(*(tracker.address for tracker in cluster.trackers))
         cluster.restore_origin(backup)
@@ -46,9 +42,9 @@ def check_promise():
         block_addresses()
         time.sleep(20)
         generation = cluster.publish_once()["generation"]
-        fetch_response(peer, "dists/stable/Release")
+        peer.fetch_response("dists/stable/Release", timeout_s=60)
         peer.wait_for_generation(generation)
-        is_withdrawn, (status, _) = content_hash in cluster.change_roster("show"), fetch_response(peer, PACKAGE_PATH)
+        is_withdrawn, (status, _) = content_hash in cluster.change_roster("show"), peer.fetch_response(PACKAGE_PATH, timeout_s=60)
         return is_withdrawn and status != 200, f"the roster still has the withdrawal: {is_withdrawn}; the peer answers {status}"
 
 

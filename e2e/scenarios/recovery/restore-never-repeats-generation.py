@@ -9,8 +9,9 @@ Expected: the next generation is above the lost one. The control keeps the peer 
 from lib import IS_CONTROL
 import shutil
 import sys
-from lib.cluster import run_command
-from lib.operations import run_scenario
+from lib.check import run_check
+from lib.cluster import create_cluster
+from lib.process import run_command
 
 BASE, IS_SNAPSHOT = [("base", "1", 5000)], "--snapshot" in sys.argv
 
@@ -22,20 +23,21 @@ def revert_origin(origin, backup_directory):
     shutil.copytree(backup_directory, origin.state_directory, dirs_exist_ok=True, ignore=shutil.ignore_patterns("signing.key"))
 
 
-def check_promise(swarm):
-    swarm.start_servers(has_mirror=False)
-    if not IS_SNAPSHOT:
-        swarm.publish_archive(BASE)
-    backups = swarm.back_up_servers()
-    peer, lost_generation = swarm.start_peer(), swarm.publish_archive(BASE + [("first", "1", 5000)])
-    peer.wait_for_status("generation", lost_generation)
-    if not IS_CONTROL:
-        peer.stop_process()
-    if IS_SNAPSHOT:
-        revert_origin(swarm.origin, backups.pop(swarm.origin))
-    swarm.restore_servers(backups)
-    generation = swarm.publish_archive(BASE + [("second", "1", 5000)])
-    return generation > lost_generation, f"published generation {generation} after {lost_generation}"
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers(has_mirror=False)
+        if not IS_SNAPSHOT:
+            cluster.publish_suite(BASE)
+        backups = cluster.back_up_servers()
+        peer, lost_generation = cluster.start_peer(), cluster.publish_suite(BASE + [("first", "1", 5000)])
+        peer.wait_for_status("generation", lost_generation)
+        if not IS_CONTROL:
+            peer.stop_process()
+        if IS_SNAPSHOT:
+            revert_origin(cluster.origin, backups.pop(cluster.origin))
+        cluster.restore_servers(backups)
+        generation = cluster.publish_suite(BASE + [("second", "1", 5000)])
+        return generation > lost_generation, f"published generation {generation} after {lost_generation}"
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -6,31 +6,33 @@ has one, and nobody has the third.
 Expected: the origin serves the first two, and `lost_files` lists the third. The control restores the whole directory.
 """
 from lib import IS_CONTROL
-from lib.operations import BACKUP_FILE_NAMES, is_reached, run_scenario
+from lib.check import run_check, try_wait_until
+from lib.cluster import BACKUP_FILE_NAMES, create_cluster
 
 NAMES = ("peer", "mirror", "nobody")
 PATHS = {name: f"pool/{name}_1_all.deb" for name in NAMES}
 
 
-def check_promise(swarm):
-    swarm.start_servers()
-    origin, peer = swarm.origin, swarm.start_peer()
-    peer.wait_for_status("generation", swarm.publish_archive([(name, "1", 50_000) for name in NAMES]))
-    contents = {name: (swarm.archive_directory / path).read_bytes() for name, path in PATHS.items()}
-    peer.run_command("get", PATHS["peer"])
-    peer.wait_for_status("generation", swarm.publish_archive([(name, "2", 50_000) for name in NAMES]))
-    (swarm.mirror_directory / PATHS["mirror"]).write_bytes(contents["mirror"])
-    origin.stop_process()
-    origin.restore_backup(origin.create_backup("backup", None if IS_CONTROL else BACKUP_FILE_NAMES))
-    origin.start_process()
-    swarm.publish_archive(synchronizes_mirror=False)
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers()
+        origin, peer = cluster.origin, cluster.start_peer()
+        peer.wait_for_status("generation", cluster.publish_suite([(name, "1", 50_000) for name in NAMES]))
+        contents = {name: (cluster.archive_directory / path).read_bytes() for name, path in PATHS.items()}
+        peer.run_command("get", PATHS["peer"])
+        peer.wait_for_status("generation", cluster.publish_suite([(name, "2", 50_000) for name in NAMES]))
+        (cluster.mirror_directory / PATHS["mirror"]).write_bytes(contents["mirror"])
+        origin.stop_process()
+        origin.restore_backup(origin.create_backup("backup", None if IS_CONTROL else BACKUP_FILE_NAMES))
+        origin.start_process()
+        cluster.publish_suite(synchronizes_mirror=False)
 
-    def observe_packages():
-        return ([name for name in NAMES if origin.fetch_file(PATHS[name]) == (200, contents[name])],
-                [name for name in NAMES if PATHS[name] in origin.get_status().get("lost_files", [])])
+        def observe_packages():
+            return ([name for name in NAMES if origin.fetch_response(PATHS[name]) == (200, contents[name])],
+                    [name for name in NAMES if PATHS[name] in origin.get_status().get("lost_files", [])])
 
-    expected = (list(NAMES), []) if IS_CONTROL else (["peer", "mirror"], ["nobody"])
-    return is_reached(lambda: observe_packages() == expected, 90), f"served and lost packages, by holder: {observe_packages()}"
+        expected = (list(NAMES), []) if IS_CONTROL else (["peer", "mirror"], ["nobody"])
+        return try_wait_until(lambda: observe_packages() == expected, 90), f"served and lost packages, by holder: {observe_packages()}"
 
 
-run_scenario(check_promise)
+run_check(check_promise)

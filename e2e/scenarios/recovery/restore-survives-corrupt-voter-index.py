@@ -8,15 +8,16 @@ Expected: the next publish succeeds. With --control no bit flips.
 
 from lib import IS_CONTROL
 
-from lib.cluster import generate_content
-from lib.publish import start_server_cluster
-from lib.transfer import Mirror, run_check
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.mirror import Mirror
 
 
 def check_promise():
     mirror = Mirror()
-    with start_server_cluster([mirror.url], voter_count=1) as cluster:
-        mirror.root_directory = cluster.archive_directory
+    with start_cluster([mirror.url], tracker_count=1) as cluster:
+        mirror.directory = cluster.archive_directory
         cluster.write_file("pool/first_1_all.deb", generate_content("first", 10_000))
         cluster.publish_archive()
         object_paths = list(cluster.trackers[0].state_directory.rglob("index-objects/*"))
@@ -29,7 +30,7 @@ def check_promise():
         cluster.restore_origin(cluster.back_up_origin())
         cluster.write_file("pool/second_1_all.deb", generate_content("second", 10_000))
         for _ in range(3):
-            if (result := cluster.attempt_publish()).returncode == 0:
+            if (result := cluster.try_publish()).returncode == 0:
                 return True, "the restored origin published"
         return False, f"3 publishes failed, with {len(object_paths)} corrupt objects: {' '.join(result.stderr.split())}"
 

@@ -14,18 +14,19 @@ import shutil
 import sys
 import time
 
-from lib.apt import write_suite
-from lib.publish import fetch_response, restart_node, run_check, start_server_cluster
+from lib.archive import write_suite
+from lib.check import run_check
+from lib.cluster import start_cluster
 
 
 def check_promise():
-    with start_server_cluster(voter_count=1) as cluster:
+    with start_cluster(tracker_count=1) as cluster:
         origin, backup_directory = cluster.origin, cluster.directory / "backup"
         write_suite(cluster.archive_directory, [("hello", "1.0", 1000)])
         cluster.publish_once()
         origin.kill_process()
         shutil.copytree(origin.state_directory, backup_directory, ignore=shutil.ignore_patterns("*.sock"))
-        restart_node(origin)
+        origin.restart_process()
         write_suite(cluster.archive_directory, [("hello", "1.1", 1000)])
         cluster.publish_once()
         origin.kill_process()
@@ -34,10 +35,10 @@ def check_promise():
         shutil.rmtree(origin.state_directory)
         backup_directory.rename(origin.state_directory)
         if "--rotation" in sys.argv:
-            origin.run_command("rotate-key", "--root-key", origin.state_directory / "root.key", "--offline")
-        restart_node(origin)
+            origin.run_command("rotate-key", "--root-key", cluster.root_key_path, "--offline")
+        origin.restart_process()
         time.sleep(2)
-        statuses = [fetch_response(origin, path)[0] for path in ("pool/hello_1.1_all.deb", "dists/stable/InRelease")]
+        statuses = [origin.fetch_response(path, timeout_s=60)[0] for path in ("pool/hello_1.1_all.deb", "dists/stable/InRelease")]
         return statuses in ([200, 404], [503, 404]), f"the origin answers {statuses} for the package and for InRelease"
 
 

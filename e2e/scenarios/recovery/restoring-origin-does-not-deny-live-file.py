@@ -12,53 +12,54 @@ from lib import IS_CONTROL
 import signal
 import sys
 import time
-from lib.cluster import wait_until
-from lib.operations import BACKUP_FILE_NAMES, run_scenario
+from lib.check import run_check, wait_until
+from lib.cluster import BACKUP_FILE_NAMES, create_cluster
 
 RETIRED_PATH, LIVE_PATH = "pool/hello_1_all.deb", "pool/hello_2_all.deb"
 IS_KEY_BACKUP = "--key-backup" in sys.argv
 
 
-def check_promise(swarm):
-    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
-    origin, peer = swarm.origin, swarm.start_peer()
-    swarm.publish_archive([("hello", "1", 5000)])
-    if not IS_KEY_BACKUP:
-        origin.run_command("withdraw", RETIRED_PATH)
-    origin.stop_process()
-    backup_directory = origin.create_backup("backup", BACKUP_FILE_NAMES if IS_KEY_BACKUP else None)
-    origin.start_process()
-    if IS_KEY_BACKUP:
-        for index in range(1000):
-            (swarm.archive_directory / f"pool/file{index}").write_text(str(index))
-    else:
-        origin.run_command("withdraw", "--undo", RETIRED_PATH)
-        swarm.mirror.intercept = lambda handler: handler.archive_path == RETIRED_PATH and time.sleep(60)
-    generation = swarm.publish_archive([("hello", "2", 5000)], synchronizes_mirror=False)
-    peer.wait_for_status("generation", generation)
-    origin.stop_process()
-    if not IS_CONTROL:
-        origin.restore_backup(backup_directory)
-    paused_trackers = [] if IS_KEY_BACKUP else swarm.trackers
-    for tracker in paused_trackers:
-        tracker.process.send_signal(signal.SIGSTOP)
-    swarm.mirror.requests.clear()
-    origin.start_process(*(["--archive-directory", swarm.archive_directory] if IS_KEY_BACKUP else []))
-    if paused_trackers and not IS_CONTROL:
-        wait_until(lambda: any(path == RETIRED_PATH for *_, path in swarm.mirror.requests), "the origin asks the mirror", 20)
-    for tracker in paused_trackers:
-        tracker.process.send_signal(signal.SIGCONT)
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers(origin_arguments=("--delta-threads", "0"))
+        origin, peer = cluster.origin, cluster.start_peer()
+        cluster.publish_suite([("hello", "1", 5000)])
+        if not IS_KEY_BACKUP:
+            origin.run_command("withdraw", RETIRED_PATH)
+        origin.stop_process()
+        backup_directory = origin.create_backup("backup", BACKUP_FILE_NAMES if IS_KEY_BACKUP else None)
+        origin.start_process()
+        if IS_KEY_BACKUP:
+            for index in range(1000):
+                (cluster.archive_directory / f"pool/file{index}").write_text(str(index))
+        else:
+            origin.run_command("withdraw", "--undo", RETIRED_PATH)
+            cluster.mirror.intercept = lambda handler: handler.archive_path == RETIRED_PATH and time.sleep(60)
+        generation = cluster.publish_suite([("hello", "2", 5000)], synchronizes_mirror=False)
+        peer.wait_for_status("generation", generation)
+        origin.stop_process()
+        if not IS_CONTROL:
+            origin.restore_backup(backup_directory)
+        paused_trackers = [] if IS_KEY_BACKUP else cluster.trackers
+        for tracker in paused_trackers:
+            tracker.process.send_signal(signal.SIGSTOP)
+        cluster.mirror.requests.clear()
+        origin.start_process(*(["--archive-directory", cluster.archive_directory] if IS_KEY_BACKUP else []))
+        if paused_trackers and not IS_CONTROL:
+            wait_until(lambda: any(request.path == RETIRED_PATH for request in cluster.mirror.requests), "the origin asks the mirror", 20)
+        for tracker in paused_trackers:
+            tracker.process.send_signal(signal.SIGCONT)
 
-    deadline, denial_times, peer_status = time.monotonic() + 35, [], None
-    while (status := origin.fetch_file(LIVE_PATH)[0]) != 200 and time.monotonic() < deadline:
-        if status == 404:
-            denial_times.append(time.monotonic())
-            peer_status = peer_status or peer.fetch_file(LIVE_PATH)[0]
-        time.sleep(0.05)
-    if denial_times:
-        return False, (f"the origin answers 404 for {time.monotonic() - denial_times[0]:.0f} s for a live package "
-                       f"of its archive, and a peer answers {peer_status}")
-    return status == 200, f"the origin answers no 404, and finally {status}"
+        deadline, denial_times, peer_status = time.monotonic() + 35, [], None
+        while (status := origin.fetch_response(LIVE_PATH)[0]) != 200 and time.monotonic() < deadline:
+            if status == 404:
+                denial_times.append(time.monotonic())
+                peer_status = peer_status or peer.fetch_response(LIVE_PATH)[0]
+            time.sleep(0.05)
+        if denial_times:
+            return False, (f"the origin answers 404 for {time.monotonic() - denial_times[0]:.0f} s for a live package "
+                           f"of its archive, and a peer answers {peer_status}")
+        return status == 200, f"the origin answers no 404, and finally {status}"
 
 
-run_scenario(check_promise)
+run_check(check_promise)

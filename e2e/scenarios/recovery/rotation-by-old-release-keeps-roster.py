@@ -10,38 +10,40 @@ With --one-voter, only one voter is replaced. The control rotates with the curre
 from lib import IS_CONTROL
 import os
 import sys
-from lib.operations import is_reached, run_scenario
+from lib.check import run_check, try_wait_until
+from lib.cluster import create_cluster
 
 PACKAGES, PATH = [("base", "1", 5000), ("restored", "1", 5000)], "pool/restored_1_all.deb"
 
 
-def check_promise(swarm):
-    swarm.start_servers()
-    origin, state_path = swarm.origin, swarm.origin.state_directory / "state"
-    swarm.publish_archive(PACKAGES)
-    origin.run_command("withdraw", PATH)
-    backup = state_path.read_bytes()
-    origin.run_command("withdraw", "--undo", PATH)
-    origin.run_command("roster", "set-rollout", "0")
-    for index in range(1 if "--one-voter" in sys.argv else 2):
-        swarm.replace_tracker(index)
-    origin.stop_process()
-    state_path.write_bytes(backup)
-    for _ in range(2):
-        origin.binary_path = swarm.binary_path if IS_CONTROL else os.environ["PKGSWARM_RELEASED_BINARY"]
-        swarm.rotate_key("--offline").check_returncode()
-        origin.binary_path = swarm.binary_path
-        origin.start_process(waits_for_status=False)
-        is_reached(lambda: origin.process.poll() is not None or origin.get_status(), 30)
-        if origin.process.poll() is None:
-            break
-    else:
-        return False, "the origin refuses the repeated rotation too"
-    swarm.publish_archive()
-    roster, running = origin.get_roster(), {tracker.address for tracker in swarm.trackers}
-    actual = (roster["rollout-percent"], sum(tracker["address"] not in running for tracker in roster["tracker"]),
-              origin.get_status()["withdrawn_count"])
-    return actual == (0, 0, 0), f"(rollout, replaced voters, withdrawals): expected (0, 0, 0), actual {actual}"
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers()
+        origin, state_path = cluster.origin, cluster.origin.state_directory / "state"
+        cluster.publish_suite(PACKAGES)
+        origin.run_command("withdraw", PATH)
+        backup = state_path.read_bytes()
+        origin.run_command("withdraw", "--undo", PATH)
+        origin.run_command("roster", "set-rollout", "0")
+        for index in range(1 if "--one-voter" in sys.argv else 2):
+            cluster.replace_tracker(index)
+        origin.stop_process()
+        state_path.write_bytes(backup)
+        for _ in range(2):
+            origin.binary_path = cluster.binary_path if IS_CONTROL else os.environ["PKGSWARM_RELEASED_BINARY"]
+            cluster.rotate_key("--offline").check_returncode()
+            origin.binary_path = cluster.binary_path
+            origin.spawn_process()
+            try_wait_until(lambda: origin.process.poll() is not None or origin.get_status(), 30)
+            if origin.process.poll() is None:
+                break
+        else:
+            return False, "the origin refuses the repeated rotation too"
+        cluster.publish_suite()
+        roster, running = origin.get_roster(), {tracker.address for tracker in cluster.trackers}
+        actual = (roster["rollout-percent"], sum(tracker["address"] not in running for tracker in roster["tracker"]),
+                  origin.get_status()["withdrawn_count"])
+        return actual == (0, 0, 0), f"(rollout, replaced voters, withdrawals): expected (0, 0, 0), actual {actual}"
 
 
-run_scenario(check_promise)
+run_check(check_promise)

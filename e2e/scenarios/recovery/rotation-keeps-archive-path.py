@@ -13,34 +13,36 @@ from lib import IS_CONTROL
 import shutil
 import sys
 from lib.archivedirectory import withdraw_and_follow_advice
-from lib.operations import run_scenario
+from lib.check import run_check
+from lib.cluster import create_cluster
 
 PATH = "pool/hello_1_all.deb"
 ROTATION_FLAGS = ["--offline", "--stolen"] if "--stolen" in sys.argv else ["--offline"] if "--offline" in sys.argv else []
 
 
-def check_promise(swarm):
-    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
-    swarm.publish_archive([("hello", "1", 5000)])
-    swarm.origin.stop_process()
-    backup_directory = swarm.origin.create_backup("backup")
-    swarm.origin.start_process()
-    swarm.archive_directory = shutil.copytree(swarm.archive_directory, swarm.directory / "moved-archive")
-    swarm.publish_archive()
-    swarm.origin.stop_process()
-    swarm.origin.restore_backup(backup_directory)
-    if not IS_CONTROL:
-        if "--lost-key" in sys.argv:
-            (swarm.origin.state_directory / "signing.key").unlink()
-        swarm.rotate_key(*ROTATION_FLAGS).check_returncode()
-    swarm.origin.start_process().wait_for_status("synchronized", True)
-    result = withdraw_and_follow_advice(swarm, PATH)
-    swarm.synchronize_mirror()
-    for server in [*swarm.trackers, swarm.origin]:
-        server.stop_process()
-    status, _ = swarm.start_peer().fetch_file(PATH)
-    return status != 200, (
-        f"withdraw exit 0 with warnings {result.stderr!r}; a peer that reaches only the synchronized mirror answers {status}")
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers(origin_arguments=("--delta-threads", "0"))
+        cluster.publish_suite([("hello", "1", 5000)])
+        cluster.origin.stop_process()
+        backup_directory = cluster.origin.create_backup("backup")
+        cluster.origin.start_process()
+        cluster.archive_directory = shutil.copytree(cluster.archive_directory, cluster.directory / "moved-archive")
+        cluster.publish_suite()
+        cluster.origin.stop_process()
+        cluster.origin.restore_backup(backup_directory)
+        if not IS_CONTROL:
+            if "--lost-key" in sys.argv:
+                (cluster.origin.state_directory / "signing.key").unlink()
+            cluster.rotate_key(*ROTATION_FLAGS).check_returncode()
+        cluster.origin.start_process().wait_for_status("synchronized", True)
+        result = withdraw_and_follow_advice(cluster, PATH)
+        cluster.synchronize_mirror()
+        for server in [*cluster.trackers, cluster.origin]:
+            server.stop_process()
+        status, _ = cluster.start_peer().fetch_response(PATH)
+        return status != 200, (
+            f"withdraw exit 0 with warnings {result.stderr!r}; a peer that reaches only the synchronized mirror answers {status}")
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -11,53 +11,55 @@ generation, refuses release files and raises the alert, until the recovery is re
 from lib import IS_CONTROL
 import os
 import sys
-from lib.core import set_clock_offset
-from lib.operations import is_reached, run_scenario
+from lib.check import run_check, try_wait_until
+from lib.clock import set_clock_offset
+from lib.cluster import create_cluster
 
 BASE, YEAR_S = [("base", "1", 5000)], 365 * 86_400
 
 
-def check_promise(swarm):
-    def recover_from_theft(name):
-        swarm.origin.stop_process()
-        swarm.rotate_key("--offline", "--stolen").check_returncode()
-        swarm.origin.start_process()
-        return swarm.publish_archive(BASE + [(name, "1", 5000)])
+def check_promise():
+    with create_cluster() as cluster:
+        def recover_from_theft(name):
+            cluster.origin.stop_process()
+            cluster.rotate_key("--offline", "--stolen").check_returncode()
+            cluster.origin.start_process()
+            return cluster.publish_suite(BASE + [(name, "1", 5000)])
 
-    swarm.start_servers(has_mirror=False)
-    swarm.publish_archive(BASE)
-    first_backups = {server: path.rename(f"{path}-first") for server, path in swarm.back_up_servers().items()}
-    peer = swarm.start_peer(binary_path=os.environ["PKGSWARM_RELEASED_BINARY"] if "--released" in sys.argv else None)
-    shown_generation = recover_from_theft("first")
-    if not IS_CONTROL:
-        backups = swarm.back_up_servers()
-        for server in backups:
-            set_clock_offset(server.process, 40 * YEAR_S)
-        shown_generation = swarm.publish_archive(BASE + [("forged", "1", 5000)])
-        assert shown_generation % 10**8 > 8 * 10**7, f"the thief's generation {shown_generation} is not far ahead"
-        peer.wait_for_status("generation", shown_generation)
-        peer.run_command("get", "pool/forged_1_all.deb")
+        cluster.start_servers(has_mirror=False)
+        cluster.publish_suite(BASE)
+        first_backups = {server: path.rename(f"{path}-first") for server, path in cluster.back_up_servers().items()}
+        peer = cluster.start_peer(binary_path=os.environ["PKGSWARM_RELEASED_BINARY"] if "--released" in sys.argv else None)
+        shown_generation = recover_from_theft("first")
+        if not IS_CONTROL:
+            backups = cluster.back_up_servers()
+            for server in backups:
+                set_clock_offset(server.process, 40 * YEAR_S)
+            shown_generation = cluster.publish_suite(BASE + [("forged", "1", 5000)])
+            assert shown_generation % 10**8 > 8 * 10**7, f"the thief's generation {shown_generation} is not far ahead"
+            peer.wait_for_status("generation", shown_generation)
+            peer.run_command("get", "pool/forged_1_all.deb")
+            peer.stop_process()
+            cluster.restore_servers(backups)
+        generation = recover_from_theft("second")
+        if not IS_CONTROL:
+            peer.start_process()
+        peer.wait_for_status("generation", generation)
+        forged_status = peer.fetch_response("pool/forged_1_all.deb")[0]
+        holds = generation > shown_generation and forged_status == 404
+        description = f"generation {generation} follows {shown_generation}; the forged package gets {forged_status}"
+        if "--lost-recoveries" not in sys.argv:
+            return holds, description
+
         peer.stop_process()
-        swarm.restore_servers(backups)
-    generation = recover_from_theft("second")
-    if not IS_CONTROL:
+        cluster.restore_servers(first_backups)
+        recover_from_theft("third")
         peer.start_process()
-    peer.wait_for_status("generation", generation)
-    forged_status = peer.fetch_file("pool/forged_1_all.deb")[0]
-    holds = generation > shown_generation and forged_status == 404
-    description = f"generation {generation} follows {shown_generation}; the forged package gets {forged_status}"
-    if "--lost-recoveries" not in sys.argv:
-        return holds, description
-
-    peer.stop_process()
-    swarm.restore_servers(first_backups)
-    recover_from_theft("third")
-    peer.start_process()
-    has_alert = is_reached(lambda: peer.get_status()["conflicting_generation"], 15)
-    observed = peer.get_status()["generation"], peer.fetch_file("dists/stable/Release")[0]
-    peer.wait_for_status("generation", recover_from_theft("fourth"))
-    return holds and has_alert and observed == (generation, 503), (
-        f"{description}; after the restore, alert: {has_alert}; generation and status of Release: {observed}")
+        has_alert = try_wait_until(lambda: peer.get_status()["conflicting_generation"], 15)
+        observed = peer.get_status()["generation"], peer.fetch_response("dists/stable/Release")[0]
+        peer.wait_for_status("generation", recover_from_theft("fourth"))
+        return holds and has_alert and observed == (generation, 503), (
+            f"{description}; after the restore, alert: {has_alert}; generation and status of Release: {observed}")
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -6,30 +6,31 @@ package, but its file system takes 16 s to open it.
 Expected: no request gets 404, and the package is served afterward. In the control the open takes 3 s.
 """
 from lib import IS_CONTROL
-from lib.aging import request_url
-from lib.cluster import wait_until
-from lib.operations import is_reached, run_scenario
-from lib.publish import block_opens, corrupt_stored_copy
+from lib.check import run_check, try_wait_until, wait_until
+from lib.cluster import create_cluster
+from lib.disk import block_opens
+from lib.httpclient import request_url
 
 PATH = "pool/hello_1_all.deb"
 
 
-def check_promise(swarm):
-    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
-    swarm.publish_archive([("hello", "1", 5000)], synchronizes_mirror=False)
-    corrupt_stored_copy(swarm.origin, (swarm.archive_directory / PATH).read_bytes())
-    statuses = []
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers(origin_arguments=("--delta-threads", "0"))
+        cluster.publish_suite([("hello", "1", 5000)], synchronizes_mirror=False)
+        cluster.origin.corrupt_stored_copy((cluster.archive_directory / PATH).read_bytes())
+        statuses = []
 
-    def request_package():
-        statuses.append(request_url(f"http://{swarm.origin.address}/{PATH}")[0])
-        return statuses[-1]
+        def request_package():
+            statuses.append(request_url(f"http://{cluster.origin.address}/{PATH}")[0])
+            return statuses[-1]
 
-    with block_opens(swarm.archive_directory / PATH) as is_blocked:
-        request_package()
-        wait_until(is_blocked, "the origin opens the archive's package", 60)
-        is_reached(lambda: request_package() == 404, 3 if IS_CONTROL else 16)
-    is_served = is_reached(lambda: request_package() == 200, 60)
-    return is_served and 404 not in statuses, f"statuses of the live package: {list(dict.fromkeys(statuses))}"
+        with block_opens(cluster.archive_directory / PATH) as is_blocked:
+            request_package()
+            wait_until(is_blocked, "the origin opens the archive's package", 60)
+            try_wait_until(lambda: request_package() == 404, 3 if IS_CONTROL else 16)
+        is_served = try_wait_until(lambda: request_package() == 200, 60)
+        return is_served and 404 not in statuses, f"statuses of the live package: {list(dict.fromkeys(statuses))}"
 
 
-run_scenario(check_promise)
+run_check(check_promise)

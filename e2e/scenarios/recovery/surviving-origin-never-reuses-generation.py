@@ -13,16 +13,18 @@ import json
 import shutil
 import signal
 
-from lib.cluster import Node, allocate_address, generate_content, wait_until
-from lib.publish import restart_node, start_server_cluster, wait_until_voting
-from lib.store import becomes_true, run_check, stop_process
+from lib.archive import generate_content
+from lib.check import run_check, try_wait_until, wait_until
+from lib.cluster import start_cluster
+from lib.network import allocate_address
+from lib.node import Node
 
 
 def check_promise():
-    with start_server_cluster() as cluster:
+    with start_cluster() as cluster:
         cluster.write_file("pool/first", generate_content("first", 50_000))
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(generation)
 
         second_archive = shutil.copytree(cluster.archive_directory, cluster.directory / "second-archive")
@@ -31,27 +33,26 @@ def check_promise():
         for name in "swarm.toml", "signing.key", "state":
             shutil.copy(cluster.origin.state_directory / name, cluster.directory / "second-origin")
         cluster.origin.process.send_signal(signal.SIGSTOP)
-        second_origin = Node(cluster, "second-origin", "origin", "--listen", allocate_address())
+        second_origin = Node(cluster, "second-origin", "origin", allocate_address()).spawn_process()
         lost_generation = wait_until(lambda: json.loads(second_origin.run_command("publish", "--json", second_archive)),
                                      "the second origin publishes", 60)["generation"]
         wait_until(lambda: peer.get_status()["latest_generation"] == lost_generation, "the peer has the head")
-        stop_process(peer)
+        peer.stop_process()
 
         for node in second_origin, *cluster.trackers:
             node.kill_process()
             shutil.rmtree(node.state_directory)
         for tracker in cluster.trackers:
-            tracker.start_process()
-        for tracker in cluster.trackers:
-            wait_until_voting(tracker)
+            tracker.spawn_process()
+        cluster.wait_for_voters()
         if IS_CONTROL:
-            restart_node(cluster.origin)
+            cluster.origin.restart_process()
         cluster.origin.process.send_signal(signal.SIGCONT)
         cluster.write_file("pool/new", generate_content("new", 50_000))
         generation = wait_until(cluster.publish_once, "the first origin publishes", 60)["generation"]
 
-        peer.start_process()
-        becomes_true(lambda: "pool/new" in peer.list_files() or peer.get_status()["conflicting_generation"], 20)
+        peer.spawn_process()
+        try_wait_until(lambda: "pool/new" in peer.list_files() or peer.get_status()["conflicting_generation"], 20)
         conflict = peer.get_status()["conflicting_generation"]
         return generation > lost_generation and not conflict, (
             f"the origins acknowledged generations {lost_generation} and {generation}; the peer's conflicting_generation is {conflict}")

@@ -9,28 +9,30 @@ Expected: the held peer gets the package. With an intact catalog, the origin and
 from lib import IS_CONTROL
 import sys
 import time
-from lib.operations import run_scenario
+from lib.check import run_check
+from lib.cluster import create_cluster
 
 PATH, LOSES_CATALOG = "pool/hello_1_all.deb", "--lost-catalog" in sys.argv
 
 
-def check_promise(swarm):
-    swarm.start_servers()
-    origin, held_peer = swarm.origin, swarm.start_peer()
-    held_peer.wait_for_status("generation", swarm.publish_archive([("hello", "1", 50_000)]))
-    expected = (200, (swarm.archive_directory / PATH).read_bytes())
-    held_peer.run_command("hold")
-    swarm.publish_archive([("hello", "2", 50_000)])
-    origin.stop_process()
-    if LOSES_CATALOG:
-        (origin.state_directory / "catalog.db").unlink()
-    swarm.rotate_key(*([] if IS_CONTROL else ["--stolen"])).check_returncode()
-    origin.start_process().wait_for_status("synchronized", True)
-    swarm.publish_archive([("hello", "3", 50_000)])
-    time.sleep(2)
-    nodes = {"held peer": held_peer} | ({} if LOSES_CATALOG else {"origin": origin, "new peer": swarm.start_peer()})
-    results = {name: node.fetch_file(PATH) == expected for name, node in nodes.items()}
-    return all(results.values()), f"the package is served: {results}"
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers()
+        origin, held_peer = cluster.origin, cluster.start_peer()
+        held_peer.wait_for_status("generation", cluster.publish_suite([("hello", "1", 50_000)]))
+        expected = (200, (cluster.archive_directory / PATH).read_bytes())
+        held_peer.run_command("hold")
+        cluster.publish_suite([("hello", "2", 50_000)])
+        origin.stop_process()
+        if LOSES_CATALOG:
+            (origin.state_directory / "catalog.db").unlink()
+        cluster.rotate_key(*([] if IS_CONTROL else ["--stolen"])).check_returncode()
+        origin.start_process().wait_for_status("synchronized", True)
+        cluster.publish_suite([("hello", "3", 50_000)])
+        time.sleep(2)
+        nodes = {"held peer": held_peer} | ({} if LOSES_CATALOG else {"origin": origin, "new peer": cluster.start_peer()})
+        results = {name: node.fetch_response(PATH) == expected for name, node in nodes.items()}
+        return all(results.values()), f"the package is served: {results}"
 
 
-run_scenario(check_promise)
+run_check(check_promise)

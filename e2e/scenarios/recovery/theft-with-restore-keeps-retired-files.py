@@ -13,37 +13,39 @@ The control keeps the origin's disk, and restores only `state`, as the recovery 
 from lib import IS_CONTROL
 import shutil
 import sys
-from lib.operations import BACKUP_FILE_NAMES, run_scenario
+from lib.check import run_check
+from lib.cluster import BACKUP_FILE_NAMES, create_cluster
 
 PATHS = [f"pool/hello_{version}_all.deb" for version in "123"]
 LOSES_ARCHIVE = any("--lost-archive" in argument for argument in sys.argv) and not IS_CONTROL
 IS_TRUSTED = "--lost-archive-trusted" in sys.argv
 
 
-def check_promise(swarm):
-    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
-    origin, replica = swarm.origin, swarm.start_replica()
-    for version in "123":
-        replica.wait_for_status("exported_generation", swarm.publish_archive([("hello", version, 5000)]), 60)
-        if version == "2":
-            origin.stop_process()
-            backup_directory = origin.create_backup("backup", BACKUP_FILE_NAMES if "--key-backup" in sys.argv else None)
-            origin.start_process()
-    origin.stop_process()
-    if IS_CONTROL:
-        shutil.copy(backup_directory / "state", origin.state_directory)
-    else:
-        origin.restore_backup(backup_directory)
-        if LOSES_ARCHIVE:
-            shutil.rmtree(swarm.archive_directory / ".pkgswarm")
-    swarm.rotate_key("--stolen", *([] if IS_TRUSTED else ["--offline"])).check_returncode()
-    origin.start_process()
-    replica.wait_for_status("exported_generation", swarm.publish_archive([("hello", "4", 5000)]), 60)
-    statuses = [[node.fetch_file(path)[0] for path in PATHS] for node in (origin, swarm.start_peer())]
-    exported = [(replica.export_directory / path).exists() for path in PATHS]
-    expected = [200, 200, 404 if LOSES_ARCHIVE and not IS_TRUSTED else 200]
-    return statuses == [expected] * 2 and exported == [status == 200 for status in expected], (
-        f"for the genuine packages of three generations, the origin and a new peer answer {statuses}; exported: {exported}")
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers(origin_arguments=("--delta-threads", "0"))
+        origin, replica = cluster.origin, cluster.start_exporter()
+        for version in "123":
+            replica.wait_for_status("exported_generation", cluster.publish_suite([("hello", version, 5000)]), 60)
+            if version == "2":
+                origin.stop_process()
+                backup_directory = origin.create_backup("backup", BACKUP_FILE_NAMES if "--key-backup" in sys.argv else None)
+                origin.start_process()
+        origin.stop_process()
+        if IS_CONTROL:
+            shutil.copy(backup_directory / "state", origin.state_directory)
+        else:
+            origin.restore_backup(backup_directory)
+            if LOSES_ARCHIVE:
+                shutil.rmtree(cluster.archive_directory / ".pkgswarm")
+        cluster.rotate_key("--stolen", *([] if IS_TRUSTED else ["--offline"])).check_returncode()
+        origin.start_process()
+        replica.wait_for_status("exported_generation", cluster.publish_suite([("hello", "4", 5000)]), 60)
+        statuses = [[node.fetch_response(path)[0] for path in PATHS] for node in (origin, cluster.start_peer())]
+        exported = [(replica.export_directory / path).exists() for path in PATHS]
+        expected = [200, 200, 404 if LOSES_ARCHIVE and not IS_TRUSTED else 200]
+        return statuses == [expected] * 2 and exported == [status == 200 for status in expected], (
+            f"for the genuine packages of three generations, the origin and a new peer answer {statuses}; exported: {exported}")
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -10,40 +10,42 @@ With --restart, the origin also restarts after the withdrawal, which is then rep
 from lib import IS_CONTROL
 import sys
 from lib.archivedirectory import check_reported_withdrawal
-from lib.cluster import run_command, wait_until
-from lib.operations import run_scenario
+from lib.check import run_check, wait_until
+from lib.cluster import create_cluster
+from lib.process import run_command
 
 PATH = "pool/bad_1_all.deb"
 
 
-def check_promise(swarm):
-    def select_snapshot(name):
-        run_command("ln", "-sfn", name, swarm.archive_directory)
+def check_promise():
+    with create_cluster() as cluster:
+        def select_snapshot(name):
+            run_command("ln", "-sfn", name, cluster.archive_directory)
 
-    (swarm.directory / "first").mkdir()
-    select_snapshot("first")
-    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
-    swarm.publish_archive([("hello", "1", 5000), ("bad", "1", 5000)])
-    run_command("cp", "-a", swarm.directory / "first", swarm.directory / "second")
-    select_snapshot("second")
-    swarm.publish_archive([("hello", "2", 5000), ("bad", "1", 5000)])
-    select_snapshot("first")
-    if not IS_CONTROL:
-        check_reported_withdrawal(swarm.origin, swarm.origin.try_command("withdraw", PATH), PATH)
-    if "--restart" in sys.argv and not IS_CONTROL:
-        swarm.origin.stop_process()
-        swarm.origin.start_process().wait_for_status("synchronized", True)
-        # A roster change returns after its refresh of the archive, and so does the restore pass.
-        check_reported_withdrawal(swarm.origin, swarm.origin.try_command("withdraw", "--reason", "repeated", PATH), PATH)
-        swarm.origin.wait_for_status("restoring", False)
-    for server in [swarm.origin, *swarm.trackers]:
-        server.stop_process()
-    swarm.synchronize_mirror()
-    peer = swarm.start_peer()
-    generation = wait_until(lambda: peer.get_status()["generation"], "the peer has a generation", 30)
-    statuses = {path: peer.fetch_file(path)[0] for path in peer.list_files() if path.startswith("pool/hello")}
-    return list(statuses.values()) == [200], (
-        f"the snapshot of generation 1 announces generation {generation}; a peer of its mirror answers {statuses}")
+        (cluster.directory / "first").mkdir()
+        select_snapshot("first")
+        cluster.start_servers(origin_arguments=("--delta-threads", "0"))
+        cluster.publish_suite([("hello", "1", 5000), ("bad", "1", 5000)])
+        run_command("cp", "-a", cluster.directory / "first", cluster.directory / "second")
+        select_snapshot("second")
+        cluster.publish_suite([("hello", "2", 5000), ("bad", "1", 5000)])
+        select_snapshot("first")
+        if not IS_CONTROL:
+            check_reported_withdrawal(cluster.origin, cluster.origin.try_command("withdraw", PATH), PATH)
+        if "--restart" in sys.argv and not IS_CONTROL:
+            cluster.origin.stop_process()
+            cluster.origin.start_process().wait_for_status("synchronized", True)
+            # A roster change returns after its refresh of the archive, and so does the restore pass.
+            check_reported_withdrawal(cluster.origin, cluster.origin.try_command("withdraw", "--reason", "repeated", PATH), PATH)
+            cluster.origin.wait_for_status("restoring", False)
+        for server in [cluster.origin, *cluster.trackers]:
+            server.stop_process()
+        cluster.synchronize_mirror()
+        peer = cluster.start_peer()
+        generation = wait_until(lambda: peer.get_status()["generation"], "the peer has a generation", 30)
+        statuses = {path: peer.fetch_response(path)[0] for path in peer.list_files() if path.startswith("pool/hello")}
+        return list(statuses.values()) == [200], (
+            f"the snapshot of generation 1 announces generation {generation}; a peer of its mirror answers {statuses}")
 
 
-run_scenario(check_promise)
+run_check(check_promise)

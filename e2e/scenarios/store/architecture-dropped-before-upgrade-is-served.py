@@ -9,38 +9,34 @@ Expected: the origin and a new peer serve the architecture's retired package.
 from lib import IS_CONTROL
 
 import os
-import shutil
 
-from lib.aging import Archive, publish_suite
-from lib.publish import fetch_response, restart_node, run_check, start_server_cluster, wait_until_voting
+from lib.archive import MultiArchitectureArchive
+from lib.check import run_check
+from lib.cluster import start_cluster
 
 
 def check_promise():
-    with start_server_cluster(voter_count=1, binary_variable="PKGSWARM_BINARY" if IS_CONTROL else "PKGSWARM_0_2_BINARY") as cluster:
-        archive = Archive(cluster.archive_directory, ("amd64", "i386"))
+    with start_cluster(tracker_count=1, binary_path=os.environ["PKGSWARM_BINARY" if IS_CONTROL else "PKGSWARM_0_2_BINARY"]) as cluster:
+        archive = MultiArchitectureArchive(cluster.archive_directory, ("amd64", "i386"))
         archive.add_package("hello", 1)
         path = archive.add_package("libc6", 1, "i386")
-        publish_suite(cluster, archive)
+        cluster.publish_changes(archive)
         archive.remove_package(path)
         archive.remove_suite("stable")
         archive.architectures.remove("i386")
-        publish_suite(cluster, archive)
-        previous_peer = cluster.start_peer("--architecture", "amd64", "--architecture", "i386")
-        cluster.binary_path.unlink()
-        shutil.copy(os.environ["PKGSWARM_BINARY"], cluster.binary_path)
-        for node in cluster.nodes:
-            restart_node(node)
-        wait_until_voting(cluster.trackers[0])
+        cluster.publish_changes(archive)
+        previous_peer = cluster.spawn_peer("--architecture", "amd64", "--architecture", "i386")
+        cluster.upgrade_nodes()
         archive.add_package("hello", 2)
-        publish_suite(cluster, archive)
+        cluster.publish_changes(archive)
         cluster.origin.kill_process()
         (cluster.origin.state_directory / "catalog.db").unlink()
-        restart_node(cluster.origin)
+        cluster.origin.restart_process()
         generation = cluster.publish_once()["generation"]
-        peer = cluster.start_peer("--architecture", "amd64", "--architecture", "i386")
+        peer = cluster.spawn_peer("--architecture", "amd64", "--architecture", "i386")
         for node in (previous_peer, peer):
             node.wait_for_generation(generation)
-        statuses = [fetch_response(node, path)[0] for node in (cluster.origin, peer)]
+        statuses = [node.fetch_response(path, timeout_s=60)[0] for node in (cluster.origin, peer)]
         return statuses == [200, 200], f"the origin and a new peer answer {statuses} for {path}"
 
 

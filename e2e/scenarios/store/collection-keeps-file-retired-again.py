@@ -7,15 +7,15 @@ Expected: the package outlives the next collection. The control keeps the peer r
 
 from lib import IS_CONTROL
 
+from lib.check import run_check, try_wait_until
 from lib.cluster import start_cluster
-from lib.store import becomes_true, format_blob_path, run_check, stop_process
 
 PATH = "pool/a_1_all.deb"
 
 
 def check_promise():
     with start_cluster() as cluster:
-        peer, counters = cluster.start_peer("--retained-generations", "4"), iter(range(100))
+        peer, counters = cluster.spawn_peer("--retained-generations", "4"), iter(range(100))
 
         def publish_generations(generation_count, has_package):
             content = cluster.write_file(PATH, b"a")
@@ -26,19 +26,19 @@ def check_promise():
                 generation = cluster.publish_archive()
                 if peer.process.poll() is None:
                     peer.wait_for_generation(generation)
-            return format_blob_path(peer, content)
+            return peer.format_blob_path(content)
 
         blob_path = publish_generations(1, True)
         peer.run_command("get", PATH)
         publish_generations(4, False)
         if not IS_CONTROL:
-            stop_process(peer)
+            peer.stop_process()
         publish_generations(12, True)
         publish_generations(1, False)
         if not IS_CONTROL:
-            peer.start_process()
+            peer.spawn_process()
         publish_generations(1, False)
-        is_deleted = becomes_true(lambda: not blob_path.exists(), 70, 1)
+        is_deleted = try_wait_until(lambda: not blob_path.exists(), 70, 1)
         return not is_deleted, f"the package is deleted one generation after its retirement: {is_deleted}"
 
 

@@ -16,18 +16,19 @@ import struct
 import subprocess
 import time
 
-from lib.cluster import generate_content
-from lib.publish import fetch_response, start_server_cluster
-from lib.store import EXT4_GOING_FLAGS_NOLOGFLUSH, EXT4_IOC_SHUTDOWN, Disk, run_check, start_named_peer
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.disk import EXT4_GOING_FLAGS_NOLOGFLUSH, EXT4_IOC_SHUTDOWN, Disk
 
 PATH = "pool/main/example_1_amd64.deb"
 
 
 def check_promise():
-    with start_server_cluster(voter_count=1) as cluster, Disk(cluster.directory / "peer", 256 << 20) as disk:
+    with start_cluster(tracker_count=1) as cluster, Disk(cluster.directory / "peer", 256 << 20) as disk:
         content = cluster.write_file(PATH, generate_content(PATH, 100_000))
         generation = cluster.publish_archive()
-        peer = start_named_peer(cluster, "peer", "--min-free-space", "1")
+        peer = cluster.spawn_peer("--min-free-space", "1", name="peer")
         peer.wait_for_generation(generation)
         assert peer.fetch_file(PATH) == content
 
@@ -36,7 +37,7 @@ def check_promise():
             fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
             os.close(descriptor)
         try:
-            result = f"got status {fetch_response(peer, PATH, 5)[0]}"
+            result = f"got status {peer.fetch_response(PATH, 5)[0]}"
         except TimeoutError:
             result = "got no answer"
         except (OSError, http.client.HTTPException):

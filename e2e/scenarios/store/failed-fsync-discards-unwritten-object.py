@@ -14,9 +14,10 @@ import hashlib
 import os
 import sys
 
-from lib.cluster import run_command, wait_until
-from lib.operations import format_output, is_reached, run_scenario
-from lib.store import ThinDisk
+from lib.check import run_check, try_wait_until, wait_until
+from lib.cluster import create_cluster
+from lib.disk import ThinDisk
+from lib.process import format_output, run_command
 
 
 def is_intact(object_path):
@@ -28,41 +29,42 @@ def is_intact(object_path):
     return hashlib.sha256(content).hexdigest() == object_path.name
 
 
-def check_promise(swarm):
-    with ThinDisk(swarm.directory / "disk", 64 << 20) as disk:
-        swarm.archive_directory = disk.mount_directory / "archive"
-        swarm.start_servers(origin_arguments=("--delta-threads", "0"))
-        swarm.publish_archive([("hello", "1", 600_000)])
-        for version in range(2, 12):  # The objects may get blocks that are still provisioned.
-            swarm.write_archive([("hello", str(version), 600_000)])
-            disk.discard_free_blocks()
-            if not IS_CONTROL:
-                disk.exhaust_pool()
-            result = swarm.origin.try_command("publish", swarm.archive_directory)
-            print(format_output(result))
-            if not IS_CONTROL:
-                disk.extend_pool()
-            if result.returncode != 0:
-                break
-        if "--restart" in sys.argv:
-            swarm.origin.stop_process()
-            swarm.origin.start_process()
-        wait_until(lambda: swarm.publish_archive(synchronizes_mirror=False), "a repeated publish succeeds")
-        wait_until(lambda: run_command("sync", "-f", disk.mount_directory) == "", "the file system is synced")
-        object_paths = [path for path in swarm.archive_directory.glob(".pkgswarm/objects/**/*") if path.is_file()]
-        for path in object_paths:
-            with open(path, "rb") as file:
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        generation = swarm.publish_archive(synchronizes_mirror=False)
-        object_paths = [path for path in object_paths if path.exists()]
-        damaged_count = sum(not is_intact(path) for path in object_paths)
-        swarm.mirror.directory = swarm.archive_directory
-        for daemon in swarm.daemons:
-            daemon.kill_process()
-        peer = swarm.start_peer()
-        has_generation = is_reached(lambda: peer.get_status()["generation"] == generation, 20)
-        return has_generation and not damaged_count, (
-            f"{damaged_count} of {len(object_paths)} objects are damaged; the peer has generation {peer.get_status()['generation']} of {generation}")
+def check_promise():
+    with create_cluster() as cluster:
+        with ThinDisk(cluster.directory / "disk", 64 << 20) as disk:
+            cluster.archive_directory = disk.mount_directory / "archive"
+            cluster.start_servers(origin_arguments=("--delta-threads", "0"))
+            cluster.publish_suite([("hello", "1", 600_000)])
+            for version in range(2, 12):  # The objects may get blocks that are still provisioned.
+                cluster.write_archive([("hello", str(version), 600_000)])
+                disk.discard_free_blocks()
+                if not IS_CONTROL:
+                    disk.exhaust_pool()
+                result = cluster.origin.try_command("publish", cluster.archive_directory)
+                print(format_output(result))
+                if not IS_CONTROL:
+                    disk.extend_pool()
+                if result.returncode != 0:
+                    break
+            if "--restart" in sys.argv:
+                cluster.origin.stop_process()
+                cluster.origin.start_process()
+            wait_until(lambda: cluster.publish_suite(synchronizes_mirror=False), "a repeated publish succeeds")
+            wait_until(lambda: run_command("sync", "-f", disk.mount_directory) == "", "the file system is synced")
+            object_paths = [path for path in cluster.archive_directory.glob(".pkgswarm/objects/**/*") if path.is_file()]
+            for path in object_paths:
+                with open(path, "rb") as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            generation = cluster.publish_suite(synchronizes_mirror=False)
+            object_paths = [path for path in object_paths if path.exists()]
+            damaged_count = sum(not is_intact(path) for path in object_paths)
+            cluster.mirror.directory = cluster.archive_directory
+            for daemon in cluster.nodes:
+                daemon.kill_process()
+            peer = cluster.start_peer()
+            has_generation = try_wait_until(lambda: peer.get_status()["generation"] == generation, 20)
+            return has_generation and not damaged_count, (
+                f"{damaged_count} of {len(object_paths)} objects are damaged; the peer has generation {peer.get_status()['generation']} of {generation}")
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -9,8 +9,10 @@ from lib import IS_CONTROL
 
 import os
 
-from lib.cluster import generate_content, run_command, start_cluster
-from lib.store import run_check, start_replica, wait_for_export
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.process import run_command
 
 
 def check_promise():
@@ -22,8 +24,8 @@ def check_promise():
         run_command("chown", user_id, cluster.directory / "replica")
         cluster.binary_path = wrapper_path
         content = cluster.write_file("pool/a_1_all.deb", generate_content(1, 100_000))
-        replica = start_replica(cluster, "replica")
-        wait_for_export(replica, cluster.publish_archive())
+        replica = cluster.spawn_exporter(name="replica")
+        replica.wait_for_export(cluster.publish_archive())
         os.chown(replica.export_directory / "pool/a_1_all.deb", user_id if IS_CONTROL else 0, -1)
         try:
             return replica.fetch_file("pool/a_1_all.deb") == content, "the replica has answered"

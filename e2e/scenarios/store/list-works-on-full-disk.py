@@ -6,14 +6,15 @@ Trigger: the peer's file system has no free block. The control leaves space.
 
 from lib import IS_CONTROL
 
+from lib.check import run_check
 from lib.cluster import start_cluster
-from lib.store import Disk, run_check, start_named_peer
+from lib.disk import Disk
 
 
 def check_promise():
     with start_cluster() as cluster, Disk(cluster.directory / "peer", 64 << 20) as disk:
         cluster.write_file("pool/a_1_all.deb", b"a")
-        peer = start_named_peer(cluster, "peer", "--min-free-space", "1")
+        peer = cluster.spawn_peer("--min-free-space", "1", name="peer")
         peer.wait_for_generation(cluster.publish_archive())
         peer.run_command("get", "pool/a_1_all.deb")
         if not IS_CONTROL:

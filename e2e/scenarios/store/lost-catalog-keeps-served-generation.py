@@ -7,9 +7,9 @@ Expected: `clean` keeps the file. The control keeps the backup.
 """
 from lib import IS_CONTROL
 
-from lib.apt import write_suite
+from lib.archive import write_suite
+from lib.check import run_check
 from lib.cluster import start_cluster
-from lib.store import format_blob_path, run_check, stop_process
 
 LOST_NAMES = ["peer.json", "catalog.db"] + ([] if IS_CONTROL else ["peer.json.backup"])
 
@@ -17,7 +17,7 @@ LOST_NAMES = ["peer.json", "catalog.db"] + ([] if IS_CONTROL else ["peer.json.ba
 def check_promise():
     with start_cluster() as cluster:
         write_suite(cluster.archive_directory, [("a", "1", 100_000)])
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(cluster.publish_archive())
         peer.fetch_file("dists/stable/Release")
         content = peer.fetch_file("pool/a_1_all.deb")
@@ -25,13 +25,13 @@ def check_promise():
         write_suite(cluster.archive_directory, [("a", "2", 100_000)])
         generation = cluster.publish_archive()
         peer.wait_for_generation(generation)
-        stop_process(peer)
+        peer.stop_process()
         for name in LOST_NAMES:
             (peer.state_directory / name).unlink()
-        peer.start_process()
+        peer.spawn_process()
         peer.wait_for_generation(generation)
         peer.run_command("clean")
-        is_stored = format_blob_path(peer, content).exists()
+        is_stored = peer.format_blob_path(content).exists()
         return is_stored, f"the served package: stored={is_stored}"
 
 

@@ -11,9 +11,9 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.apt import write_suite
+from lib.archive import write_suite
+from lib.check import run_check
 from lib.cluster import start_cluster
-from lib.store import format_blob_path, run_check, stop_process
 
 LOST_NAMES = [] if IS_CONTROL else ["peer.json"] if "--keep-backup" in sys.argv else ["peer.json", "peer.json.backup"]
 if "--lose-overrides" in sys.argv and not IS_CONTROL:
@@ -25,7 +25,7 @@ if "--lose-all" in sys.argv and not IS_CONTROL:
 def check_promise():
     with start_cluster() as cluster:
         write_suite(cluster.archive_directory, [("a", "1", 100_000)])
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(cluster.publish_archive())
         peer.fetch_file("dists/stable/Release")
         content = peer.fetch_file("pool/a_1_all.deb")
@@ -33,13 +33,13 @@ def check_promise():
         write_suite(cluster.archive_directory, [("a", "2", 100_000)])
         generation = cluster.publish_archive()
         peer.wait_for_generation(generation)
-        stop_process(peer)
+        peer.stop_process()
         for name in LOST_NAMES:
             (peer.state_directory / name).unlink()
-        peer.start_process()
+        peer.spawn_process()
         peer.wait_for_generation(generation)
         peer.run_command("clean")
-        is_stored = format_blob_path(peer, content).exists()
+        is_stored = peer.format_blob_path(content).exists()
         return is_stored, f"the served package: stored={is_stored}"
 
 

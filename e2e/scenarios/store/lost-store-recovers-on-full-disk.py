@@ -12,8 +12,11 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.cluster import generate_content, run_command, start_cluster, wait_until
-from lib.store import Disk, becomes_true, count_downloaded_bytes, read_if_present, run_check, start_replica, stop_process, wait_for_export
+from lib.archive import generate_content
+from lib.check import run_check, try_wait_until, wait_until
+from lib.cluster import start_cluster
+from lib.disk import Disk, read_if_present
+from lib.process import run_command
 
 PATH, WITHDRAWN_PATH = "pool/a_1_all.deb", "pool/b_1_all.deb"
 LOST_NAMES = [] if IS_CONTROL else ["store/store.db", "catalog.db"] if "--databases" in sys.argv else ["store"]
@@ -24,24 +27,24 @@ def check_promise():
         content = cluster.write_file(PATH, generate_content(1, 1_000_000))
         cluster.write_file(WITHDRAWN_PATH, generate_content(2, 1000))
         generation = cluster.publish_archive()
-        replica = start_replica(cluster, "replica")
-        wait_for_export(replica, generation)
-        stop_process(replica)
+        replica = cluster.spawn_exporter(name="replica")
+        replica.wait_for_export(generation)
+        replica.stop_process()
         for name in LOST_NAMES:
             run_command("rm", "-r", replica.state_directory / name)
         disk.fill_space()
-        replica.start_process()
+        replica.spawn_process()
         wait_until(lambda: replica.process.poll() is not None or not replica.get_status()["starting"], "replica started", 60)
         if replica.process.poll() is not None:
             return False, f"the replica exited {replica.process.returncode}: {replica.log_path.read_text().splitlines()[-1]}"
         cluster.origin.run_command("withdraw", WITHDRAWN_PATH)
-        if not becomes_true(lambda: not (replica.export_directory / WITHDRAWN_PATH).exists(), 60):
+        if not try_wait_until(lambda: not (replica.export_directory / WITHDRAWN_PATH).exists(), 60):
             return False, "the export keeps the withdrawn file"
         if read_if_present(replica.export_directory / PATH) != content:
             return False, "the export has lost its live file"
         disk.free_space()
-        wait_for_export(replica, generation)
-        byte_count = count_downloaded_bytes(replica)
+        replica.wait_for_export(generation)
+        byte_count = replica.count_downloaded_bytes()
         return byte_count < len(content) and replica.fetch_file(PATH) == content, f"the replica recovered, and downloaded {byte_count} bytes"
 
 

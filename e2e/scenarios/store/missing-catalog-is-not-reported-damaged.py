@@ -8,22 +8,23 @@ from lib import IS_CONTROL
 
 import subprocess
 
-from lib.cluster import generate_content, start_cluster, wait_until
-from lib.operations import format_output
-from lib.store import Disk, run_check, start_named_peer, stop_process
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.disk import Disk
+from lib.process import format_output
 
 
 def check_promise():
     with start_cluster() as cluster, Disk(cluster.directory / "desktop", 64 << 20) as disk:
         cluster.write_file("pool/a_1_all.deb", generate_content(1, 1000))
-        peer = start_named_peer(cluster, "desktop")
+        peer = cluster.spawn_peer(name="desktop")
         peer.wait_for_generation(cluster.publish_archive())
-        stop_process(peer)
+        peer.stop_process()
         (peer.state_directory / "catalog.db").unlink()
         if not IS_CONTROL:
             disk.fill_space()
-        peer.start_process()
-        wait_until(peer.get_status, "the peer has started")
+        peer.start_process(timeout_s=15)
         result = subprocess.run([peer.binary_path, "list", "--state-directory", peer.state_directory], capture_output=True, text=True)
         return result.returncode == 0 or "no space left" in result.stderr, f"list {format_output(result)}"
 

@@ -10,8 +10,10 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.aging import Archive, Peer, RELEASE_PATH, compute_hash, run_check
+from lib.archive import RELEASE_PATH, MultiArchitectureArchive, compute_hash
+from lib.check import run_check
 from lib.cluster import start_cluster
+from lib.node import FirewalledPeer
 
 FILE_NAME = "hello_1.git" if "--unconventional-name" in sys.argv else "hello_1.orig.tar.gz"
 PATH = f"pool/main/hello/{FILE_NAME}"
@@ -19,13 +21,13 @@ PATH = f"pool/main/hello/{FILE_NAME}"
 
 def check_moved_file():
     with start_cluster() as cluster:
-        archive = Archive(cluster.archive_directory)
+        archive = MultiArchitectureArchive(cluster.archive_directory)
         archive.add_package("other", 1)
         archive.write_file(PATH, b"first upload")
         archive.write_suite()
         generation = cluster.publish_archive()
         if not IS_CONTROL:
-            peer = Peer(cluster, "peer")
+            peer = FirewalledPeer(cluster, "peer")
             peer.wait_for_generation(generation)
             peer.stop_process()
         content = b"second upload"
@@ -39,9 +41,9 @@ def check_moved_file():
                            f" {compute_hash(sources)} {len(sources)} main/source/Sources\n".encode())
         generation = cluster.publish_archive()
         if IS_CONTROL:
-            peer = Peer(cluster, "peer")
+            peer = FirewalledPeer(cluster, "peer")
         else:
-            peer.start_process()
+            peer.spawn_process()
         peer.wait_for_generation(generation)
         actual = peer.fetch_file(PATH)
         return actual == content, f"generation {generation} has {content}, and the peer answers {actual}"

@@ -13,9 +13,11 @@ from lib import IS_CONTROL
 import signal
 import sys
 
-from lib.apt import Mirror
-from lib.cluster import generate_content, start_cluster, wait_until
-from lib.transfer import PipelinedClient, run_check
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
 
 NEW_PATH = "pool/main/example_2_amd64.deb"
 
@@ -26,16 +28,14 @@ def check_promise():
         mirror.directory = cluster.archive_directory
         cluster.write_file("trace", b"1")
         generation = cluster.publish_archive()
-        peer = cluster.start_peer("--poll-interval", "1h")
+        peer = cluster.spawn_peer("--poll-interval", "1h")
         peer.wait_for_generation(generation)
         peer.fetch_file("trace")
         if not IS_CONTROL:
             # The restart ends the peer's connections, so that no tracker pushes the next head.
             peer.process.send_signal(signal.SIGSTOP)
             for server in (*cluster.trackers, cluster.origin):
-                server.kill_process()
-                server.start_process()
-                wait_until(server.get_status, f"{server.role} restarted")
+                server.restart_process()
         content = cluster.write_file(NEW_PATH, generate_content(NEW_PATH, 20_000))
         cluster.publish_archive()
         expected_codes = [200, 404, 404]

@@ -9,8 +9,9 @@ from lib import IS_CONTROL
 
 import urllib.error
 
-from lib.client import run_check, start_site
-from lib.cluster import HTTP_CLIENT
+from lib.check import run_check
+from lib.httpclient import HTTP_CLIENT
+from lib.site import start_site
 
 IMAGE_PATH = "images/installer-20260101.iso"
 PACKAGE_PATH = "pool/removed_1_all.deb"
@@ -37,7 +38,7 @@ def check_promise():
         peer.wait_for_generation(site.publish_suite([("hello", "2", 1000)]))
         codes = [get_status_code(base_url) for base_url in (f"http://{peer.http_address}", site.mirror.url)]
         is_package_served = peer.fetch_file(PACKAGE_PATH) == package
-        return codes != [200 if IS_CONTROL else 404] * 2 or not is_package_served, (
+        return codes == [200 if IS_CONTROL else 404] * 2 and is_package_served, (
             f"status codes of the peer and the mirror: {codes}; the package is served: {is_package_served}")
 
 

@@ -19,7 +19,9 @@ import os
 import shutil
 import sys
 
-from lib.client import find_error, run_check, start_site
+from lib.apt import find_error
+from lib.check import run_check
+from lib.site import start_site
 
 CONTENTS_TARGET = """Acquire::IndexTargets::deb::Contents-deb {
     MetaKey "$(COMPONENT)/Contents-$(ARCHITECTURE)"; ShortDescription "Contents"; Description "Contents";
@@ -95,7 +97,7 @@ def check_promise():
         result = machine.run_script("apt-get update", 250)
         print(result.output)
         candidate = machine.get_candidate("hello")
-        return result.returncode != 0 or candidate != "2", (
+        return result.returncode == 0 and candidate == "2", (
             f"apt-get update exited {result.returncode} after {result.duration_s:.0f} s with candidate {candidate}: {find_error(result.output)}")
 
 

@@ -9,8 +9,9 @@ from lib import IS_CONTROL
 
 import subprocess
 
-from lib.client import TlsMirror, run_check, start_site
-from lib.store import format_blob_path, stop_process
+from lib.check import run_check
+from lib.mirror import TlsMirror
+from lib.site import start_site
 
 
 def check_promise():
@@ -20,20 +21,20 @@ def check_promise():
         peer = site.start_peer("--sharing=off")
         peer.wait_for_generation(generation)
         path = next(path for path in peer.list_files() if path.endswith(".deb"))
-        blob_path = format_blob_path(peer, peer.fetch_file(path))
+        blob_path = peer.format_blob_path(peer.fetch_file(path))
         machine = site.create_machine("trixie")
         machine.use_tls_source(tls_mirror, tls_mirror.url)
         machine.enable_peer(peer, tls_mirror.url)
         machine.require_success("apt-get update --error-on=any && apt-get --yes install hello")
-        stop_process(peer)
+        peer.stop_process()
         if not IS_CONTROL:
             blob_path.write_bytes(bytes(blob_path.stat().st_size))
         site.mirror.requests.clear()
-        peer.start_process()
+        peer.spawn_process()
         peer.wait_for_generation(generation)
         subprocess.run([peer.binary_path, "verify", "--state-directory", peer.state_directory], check=False)
-        paths = sorted({path for _, _, path in site.mirror.requests if path.endswith(".deb")})
-        return bool(paths), f"packages requested in clear text: {paths}"
+        paths = sorted({request.path for request in site.mirror.requests if request.path.endswith(".deb")})
+        return not paths, f"packages requested in clear text: {paths}"
 
 
 run_check(check_promise)

@@ -11,28 +11,28 @@ from lib import IS_CONTROL
 import shutil
 import urllib.error
 
-from lib.cluster import run_command, start_cluster, wait_until
-from lib.store import run_check, stop_process
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.process import run_command
 
 
 def check_promise():
     with start_cluster() as cluster:
-        peer, backup_directory = cluster.start_peer(), cluster.directory / "backup"
+        peer, backup_directory = cluster.spawn_peer(), cluster.directory / "backup"
         for generation in (1, 2):
             content = cluster.write_file("trace", f"generation {generation}".encode())
             peer.wait_for_generation(cluster.publish_archive())
             assert peer.fetch_file("trace") == content
-            stop_process(peer)
+            peer.stop_process()
             if generation == 1:
                 run_command("cp", "-a", peer.state_directory, backup_directory)
-                peer.start_process()
+                peer.spawn_process()
         for server in (cluster.origin, *cluster.trackers):
             server.kill_process()
         if not IS_CONTROL:
             shutil.rmtree(peer.state_directory)
             backup_directory.rename(peer.state_directory)
-        peer.start_process()
-        wait_until(peer.get_status, "peer started")
+        peer.start_process(timeout_s=15)
         try:
             answer = peer.fetch_file("trace").decode()
         except urllib.error.HTTPError as error:

@@ -16,8 +16,10 @@ import os
 import sys
 import time
 
-from lib.cluster import generate_content, start_cluster
-from lib.store import becomes_true, format_blob_path, read_if_present, run_check
+from lib.archive import generate_content
+from lib.check import run_check, try_wait_until
+from lib.cluster import start_cluster
+from lib.disk import read_if_present
 
 IS_ORIGIN = "--restart-origin" in sys.argv
 IS_RESTARTED = IS_ORIGIN or "--restart-peer" in sys.argv
@@ -29,11 +31,11 @@ def check_promise():
                     for index in range(32 if IS_ORIGIN else 1)]
         content = max(contents, key=lambda candidate: hashlib.sha256(candidate).digest())
         generation = cluster.publish_archive()
-        node = cluster.origin if IS_ORIGIN else cluster.start_peer()
+        node = cluster.origin if IS_ORIGIN else cluster.spawn_peer()
         if not IS_ORIGIN:
             node.wait_for_generation(generation)
             assert node.fetch_file("pool/file0") == content
-        blob_path = format_blob_path(node, content)
+        blob_path = node.format_blob_path(content)
         if IS_RESTARTED or IS_CONTROL:
             node.kill_process()
         with open(blob_path, "r+b") as blob:
@@ -43,8 +45,8 @@ def check_promise():
         run_count, uptime_s = (1, 40) if IS_CONTROL or not IS_RESTARTED else (10, 2 if IS_ORIGIN else 4)
         for run_index in range(run_count):
             if IS_RESTARTED or IS_CONTROL:
-                node.start_process()
-            if becomes_true(lambda: read_if_present(blob_path) in (content, None), uptime_s):
+                node.spawn_process()
+            if try_wait_until(lambda: read_if_present(blob_path) in (content, None), uptime_s):
                 return True, f"the corrupt file left the store in run {run_index + 1}"
             node.kill_process()
         return False, f"the {node.role} keeps the corrupt file after {run_count} runs of {uptime_s} s"

@@ -17,14 +17,17 @@ import signal
 import sys
 import time
 
-from lib.cluster import generate_content, run_command, start_cluster, wait_until
-from lib.store import Disk, becomes_true, format_blob_path, read_if_present, run_check, start_named_peer, stop_process
+from lib.archive import generate_content
+from lib.check import run_check, try_wait_until, wait_until
+from lib.cluster import start_cluster
+from lib.disk import Disk, read_if_present
+from lib.process import run_command
 
 
 def start_overdue_peer(peer):
     for path in peer.state_directory.glob("scrub-*"):
         os.utime(path, (time.time() - 2 * 86400,) * 2)
-    peer.start_process()
+    peer.spawn_process()
 
 
 def wait_for_scrub_end(peer):
@@ -36,11 +39,11 @@ def check_promise():
         contents = {f"pool/file{index}": generate_content(index, 8_000_000) for index in range(10)}
         for path, content in contents.items():
             cluster.write_file(path, content)
-        peer = start_named_peer(cluster, "peer", "--min-free-space", "1MB")
+        peer = cluster.spawn_peer("--min-free-space", "1MB", name="peer")
         peer.wait_for_generation(cluster.publish_archive())
         for path in contents:
             peer.fetch_file(path)
-        stop_process(peer)
+        peer.stop_process()
         start_overdue_peer(peer)
         wait_until(lambda: any((peer.state_directory / "scrub-cursor").read_bytes()), "scrub in progress")
         peer.process.send_signal(signal.SIGSTOP)
@@ -52,16 +55,16 @@ def check_promise():
             wait_for_scrub_end(peer)
             time.sleep(1)  # The peer syncs the directory after the rename of scrub-time.
             if IS_CONTROL:
-                stop_process(peer)
+                peer.stop_process()
             else:
                 disk.cut_power(peer)
         content = min(contents.values(), key=lambda candidate: hashlib.sha256(candidate).digest())
-        blob_path = format_blob_path(peer, content)
+        blob_path = peer.format_blob_path(content)
         with open(blob_path, "r+b") as blob:
             blob.write(bytes([content[0] ^ 1]))
         start_overdue_peer(peer)
         wait_for_scrub_end(peer)
-        is_removed = becomes_true(lambda: read_if_present(blob_path) in (content, None), 5)
+        is_removed = try_wait_until(lambda: read_if_present(blob_path) in (content, None), 5)
         return is_removed, f"the overdue scrub has ended, and removed the corrupt file: {is_removed}"
 
 

@@ -6,14 +6,14 @@ Trigger: with a retention of 2 generations, the peer restarts after every 5 of 3
 
 from lib import IS_CONTROL
 
+from lib.check import run_check, try_wait_until
 from lib.cluster import start_cluster
-from lib.store import becomes_true, format_blob_path, run_check, stop_process
 
 
 def check_promise():
     with start_cluster() as cluster:
         content = cluster.write_file("pool/a_1_all.deb", b"a")
-        peer = cluster.start_peer("--retained-generations", "2")
+        peer = cluster.spawn_peer("--retained-generations", "2")
         peer.wait_for_generation(cluster.publish_archive())
         peer.run_command("get", "pool/a_1_all.deb")
         (cluster.archive_directory / "pool/a_1_all.deb").unlink()
@@ -21,9 +21,9 @@ def check_promise():
             cluster.write_file("trace", str(counter).encode())
             peer.wait_for_generation(cluster.publish_archive())
             if counter % 5 == 4 and not IS_CONTROL:
-                stop_process(peer)
-                peer.start_process()
-        is_deleted = becomes_true(lambda: not format_blob_path(peer, content).exists(), 10)
+                peer.stop_process()
+                peer.spawn_process()
+        is_deleted = try_wait_until(lambda: not peer.format_blob_path(content).exists(), 10)
         return is_deleted, f"the package is deleted 30 generations after its retirement: {is_deleted}"
 
 

@@ -9,24 +9,26 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.aging import Archive, Peer, publish_suite, run_check
+from lib.archive import MultiArchitectureArchive
+from lib.check import run_check
 from lib.cluster import start_cluster
+from lib.node import FirewalledPeer
 
 PATH = "pool/main/tool/tool_1.0_amd64.deb" if IS_CONTROL else "pool/main/tool/tool_1.0-linux-amd64.deb"
 
 
 def check_retired_package():
     with start_cluster() as cluster:
-        archive = Archive(cluster.archive_directory)
+        archive = MultiArchitectureArchive(cluster.archive_directory)
         archive.add_package("other", 1)
         archive.add_package("other", 1, "arm64")
         archive.put_package(PATH, ("amd64", 1, 5000))
         expected = (200, archive.hashes[PATH])
-        peer = Peer(cluster, "peer")
-        peer.wait_for_generation(publish_suite(cluster, archive))
+        peer = FirewalledPeer(cluster, "peer")
+        peer.wait_for_generation(cluster.publish_changes(archive))
         assert peer.request_path(PATH) == expected
         archive.remove_package(PATH)
-        peer.wait_for_generation(publish_suite(cluster, archive))
+        peer.wait_for_generation(cluster.publish_changes(archive))
         for server in (cluster.origin, *cluster.trackers):
             server.kill_process()
         start_time = time.monotonic()

@@ -8,31 +8,33 @@ from lib import IS_CONTROL
 import contextlib
 import hashlib
 import subprocess
-from lib.operations import format_output, run_scenario
-from lib.publish import corrupt_stored_copy
+from lib.check import run_check
+from lib.cluster import create_cluster
+from lib.process import format_output
 
 PATH = "pool/hello_1_all.deb"
 
 
-def check_promise(swarm):
-    swarm.start_servers(origin_arguments=("--delta-threads", "0"))
-    swarm.publish_archive([("hello", "1", 900_000)])
-    peer, content = swarm.start_peer(), (swarm.archive_directory / PATH).read_bytes()
-    peer.run_command("get", PATH)
-    blob_path = peer.state_directory / "store/blobs" / hashlib.sha256(content).hexdigest()
-    with contextlib.ExitStack() as faults:
-        if not IS_CONTROL:
-            tracer = subprocess.Popen(
-                ["strace", "-f", "-o", "/dev/null", "-p", str(peer.process.pid), "-P", blob_path,
-                 "-e", "trace=unlinkat", "-e", "inject=unlinkat:error=EIO"], stderr=subprocess.PIPE, text=True)
-            faults.callback(tracer.terminate)
-            if "attached" not in (line := tracer.stderr.readline()):
-                raise RuntimeError(line)
-        corrupt_stored_copy(peer, content)
-        result = peer.try_command("verify")
-        is_complete = peer.list_files()[PATH]["complete"]
-        is_intact = blob_path.exists() and blob_path.read_bytes() == content
-    return is_intact or not is_complete, f"listed as complete: {is_complete}; intact: {is_intact}; verify {format_output(result, 80)}"
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers(origin_arguments=("--delta-threads", "0"))
+        cluster.publish_suite([("hello", "1", 900_000)])
+        peer, content = cluster.start_peer(), (cluster.archive_directory / PATH).read_bytes()
+        peer.run_command("get", PATH)
+        blob_path = peer.state_directory / "store/blobs" / hashlib.sha256(content).hexdigest()
+        with contextlib.ExitStack() as faults:
+            if not IS_CONTROL:
+                tracer = subprocess.Popen(
+                    ["strace", "-f", "-o", "/dev/null", "-p", str(peer.process.pid), "-P", blob_path,
+                     "-e", "trace=unlinkat", "-e", "inject=unlinkat:error=EIO"], stderr=subprocess.PIPE, text=True)
+                faults.callback(tracer.terminate)
+                if "attached" not in (line := tracer.stderr.readline()):
+                    raise RuntimeError(line)
+            peer.corrupt_stored_copy(content)
+            result = peer.try_command("verify")
+            is_complete = peer.list_files()[PATH]["complete"]
+            is_intact = blob_path.exists() and blob_path.read_bytes() == content
+        return is_intact or not is_complete, f"listed as complete: {is_complete}; intact: {is_intact}; verify {format_output(result, 80)}"
 
 
-run_scenario(check_promise)
+run_check(check_promise)

@@ -8,8 +8,10 @@ The control deletes nothing.
 
 from lib import IS_CONTROL
 
-from lib.cluster import generate_content, start_cluster
-from lib.store import format_blob_path, read_if_present, run_check, start_replica, wait_for_export
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.disk import read_if_present
 
 PATH = "pool/example_1_all.deb"
 
@@ -17,13 +19,13 @@ PATH = "pool/example_1_all.deb"
 def check_promise():
     with start_cluster() as cluster:
         content = cluster.write_file(PATH, generate_content(1, 600_000))
-        peer, replica = cluster.start_peer(), start_replica(cluster, "replica")
+        peer, replica = cluster.spawn_peer(), cluster.spawn_exporter(name="replica")
 
         def publish_generation(trace):
             cluster.write_file("trace", trace)
             generation = cluster.publish_archive()
             peer.wait_for_generation(generation)
-            wait_for_export(replica, generation)
+            replica.wait_for_export(generation)
 
         publish_generation(b"1")
         assert peer.fetch_file(PATH) == content
@@ -32,13 +34,13 @@ def check_promise():
         assert read_if_present(replica.export_directory / PATH) == content
         if not IS_CONTROL:
             for node in peer, replica:
-                format_blob_path(node, content).unlink()
+                node.format_blob_path(content).unlink()
         output = peer.run_command("verify").strip()
         is_output_right = output.startswith("Verified") if IS_CONTROL else " 1 corrupt" in output
         replica.run_command("verify")
         publish_generation(b"3")
         is_exported = read_if_present(replica.export_directory / PATH) == content
-        is_stored = read_if_present(format_blob_path(replica, content)) == content
+        is_stored = read_if_present(replica.format_blob_path(content)) == content
         return is_output_right and is_exported and is_stored, (
             f"replica: exported {is_exported}, stored {is_stored}; verify on the peer: {output}")
 

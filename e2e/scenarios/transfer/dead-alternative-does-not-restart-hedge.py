@@ -11,8 +11,12 @@ from lib import IS_CONTROL
 import threading
 import time
 
-from lib.cluster import generate_content, start_cluster
-from lib.transfer import Mirror, PipelinedClient, run_check, start_thread
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.process import start_thread
 
 PATH = "pool/main/example_1_amd64.deb"
 FILE_SIZE, TIMEOUT_S, RATES = 400_000, 90, [4000, 13_000]
@@ -22,15 +26,15 @@ def check_promise():
     mirrors, requested_mirrors, content = [Mirror() for _ in range(3)], [], generate_content(PATH, FILE_SIZE)
     primary_failure, sent_sizes = threading.Event(), []
 
-    def intercept_request(handler, path):
-        if path == PATH and handler.server not in requested_mirrors:
+    def intercept_request(handler):
+        if handler.archive_path == PATH and handler.server not in requested_mirrors:
             if handler.command != "GET" or "Range" in handler.headers:
                 if len(requested_mirrors) < len(RATES):
                     return False
             requested_mirrors.append(handler.server)
-        index = requested_mirrors.index(handler.server) if path == PATH else len(RATES)
+        index = requested_mirrors.index(handler.server) if handler.archive_path == PATH else len(RATES)
         if index == len(RATES) or index == 0 and primary_failure.is_set():
-            handler.send_empty_response(404 if index else 500)
+            handler.send_content(404 if index else 500, b"")
             return True
         if handler.command != "GET" or "Range" in handler.headers:
             return False
@@ -54,10 +58,10 @@ def check_promise():
 
     with start_cluster([mirror.url for mirror in mirrors]) as cluster:
         for mirror in mirrors:
-            mirror.root_directory, mirror.intercept_request = cluster.archive_directory, intercept_request
+            mirror.directory, mirror.intercept = cluster.archive_directory, intercept_request
         cluster.write_file(PATH, content)
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(generation)
         cluster.origin.kill_process()
 

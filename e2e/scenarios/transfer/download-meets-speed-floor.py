@@ -17,8 +17,11 @@ import hashlib
 import sys
 import time
 
-from lib.cluster import HTTP_CLIENT, generate_content, start_cluster
-from lib.transfer import Mirror, run_check
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import HTTP_CLIENT
+from lib.mirror import Mirror
 
 PATH, SESSION_PATH = "pool/main/large_1_amd64.deb", "pool/main/small_1_amd64.deb"
 LACKS_TRACKER = "--no-tracker" in sys.argv
@@ -34,15 +37,15 @@ def measure_download(base_url, expected_hash):
 def check():
     mirror = Mirror()
     with start_cluster([mirror.url]) as cluster:
-        mirror.root_directory, mirror.chunk_size = cluster.archive_directory, 1 << 20
+        mirror.directory, mirror.chunk_size = cluster.archive_directory, 1 << 20
         size_mb = 2 if LACKS_TRACKER else 10 if IS_CONTROL else 1000
         expected_hash = hashlib.sha256(cluster.write_file(PATH, generate_content(PATH, 10**6) * size_mb)).digest()
         cluster.write_file(SESSION_PATH, generate_content(SESSION_PATH, 1000))
         generation = cluster.publish_archive()
-        peer = cluster.start_peer("--min-free-space", "1MB")
+        peer = cluster.spawn_peer("--min-free-space", "1MB")
         peer.wait_for_generation(generation)
         if LACKS_TRACKER:
-            holder = cluster.start_peer("--max-upload-rate", "100kB/s")
+            holder = cluster.spawn_peer("--max-upload-rate", "100kB/s")
             holder.wait_for_generation(generation)
             holder.run_command("import", cluster.archive_directory)
             time.sleep(2)

@@ -10,8 +10,13 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.cluster import generate_content, start_cluster
-from lib.transfer import Mirror, PipelinedClient, get_listen_address, limit_source_port_rate, run_check, start_thread
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.network import limit_source_port_rate
+from lib.process import start_thread
 
 POPULAR_SIZES = {f"pool/main/popular{index}_1_amd64.deb": 1_100_000 for index in range(2)}
 RARE_SIZES = {f"pool/main/rare{index}_1_amd64.deb": 2_500_000 for index in range(4)}
@@ -23,10 +28,10 @@ def check_promise():
         contents = {path: cluster.write_file(path, generate_content(path, size))
                     for path, size in (POPULAR_SIZES | RARE_SIZES).items()}
         generation = cluster.publish_archive()
-        peers, finished_peers = [cluster.start_peer() for _ in range(POPULAR_PEER_COUNT + len(RARE_SIZES))], []
+        peers, finished_peers = [cluster.spawn_peer() for _ in range(POPULAR_PEER_COUNT + len(RARE_SIZES))], []
         for peer in peers:
             peer.wait_for_generation(generation)
-        limit_source_port_rate(get_listen_address(cluster.origin), "1mbit")
+        limit_source_port_rate(cluster.origin.address, "1mbit")
 
         def download_packages(peer, paths):
             client = PipelinedClient(peer.http_address, paths)

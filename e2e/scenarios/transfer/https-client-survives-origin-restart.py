@@ -17,10 +17,11 @@ import tempfile
 import threading
 import time
 
-from lib.apt import AptRoot, Mirror, write_suite
-from lib.client import TlsMirror, find_error
+from lib.apt import AptRoot, find_error
+from lib.archive import write_suite
+from lib.check import run_check
 from lib.cluster import start_cluster
-from lib.delta import run_check
+from lib.mirror import Mirror, TlsMirror
 
 OUTAGE_DURATION_S = 4
 
@@ -34,7 +35,7 @@ def check_promise():
             mirror.directory = cluster.archive_directory
             write_suite(cluster.archive_directory, [("hello", "1", 20_000)])
             generation = cluster.publish_archive()
-            peer = cluster.start_peer()
+            peer = cluster.spawn_peer()
             peer.wait_for_generation(generation)
             peer.run_command("hold")
             apt_root = AptRoot(cluster.directory / "apt", f"deb [trusted=yes] {mirror.url} stable main\n",
@@ -44,7 +45,7 @@ def check_promise():
             (cluster.archive_directory / "pool/hello_1_all.deb").unlink()
             write_suite(cluster.archive_directory, [("hello", "2", 20_000)])
             cluster.publish_archive()
-            restart_timer = threading.Timer(OUTAGE_DURATION_S, cluster.origin.start_process)
+            restart_timer = threading.Timer(OUTAGE_DURATION_S, cluster.origin.spawn_process)
             if not IS_CONTROL:
                 cluster.origin.kill_process()
                 restart_timer.start()

@@ -9,9 +9,13 @@ With --control the mirror answers 404 instead.
 
 from lib import IS_CONTROL
 
-from lib.cluster import generate_content, start_cluster, wait_until
-from lib.publish import block_addresses
-from lib.transfer import Mirror, PipelinedClient, run_check, start_thread
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.network import block_addresses
+from lib.process import start_thread
 
 PATHS = [f"pool/main/example{index}_1_amd64.deb" for index in range(40)]
 TIMEOUT_S = 30
@@ -20,16 +24,16 @@ TIMEOUT_S = 30
 def check_promise():
     mirror = Mirror()
     with start_cluster([mirror.url]) as cluster:
-        mirror.root_directory = cluster.archive_directory
+        mirror.directory = cluster.archive_directory
         contents = [cluster.write_file(path, generate_content(path, 200_000)) for path in PATHS]
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(generation)
         for tracker in cluster.trackers:
             tracker.kill_process()
         wait_until(lambda: "no tracker is reachable" in peer.log_path.read_text(), "the peer has lost the trackers")
         if IS_CONTROL:
-            mirror.root_directory = None
+            mirror.directory = None
         else:
             block_addresses(mirror.url)
 

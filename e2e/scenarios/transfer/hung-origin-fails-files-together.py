@@ -14,9 +14,13 @@ from lib import IS_CONTROL
 import sys
 import time
 
-from lib.cluster import generate_content, start_cluster
-from lib.publish import block_addresses
-from lib.transfer import Mirror, PipelinedClient, get_listen_address, run_check, start_thread
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.network import block_addresses
+from lib.process import start_thread
 
 PATHS = [f"pool/main/example{index}_1_amd64.deb" for index in range(12)]
 IS_MIRROR_HUNG = "--hung-mirror" in sys.argv
@@ -29,12 +33,12 @@ def check_promise():
         for path in PATHS:
             cluster.write_file(path, generate_content(path, 300_000))
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(generation)
         if IS_CONTROL:
             cluster.origin.kill_process()
         else:
-            block_addresses(get_listen_address(cluster.origin), *([mirror.url] if IS_MIRROR_HUNG else []))
+            block_addresses(cluster.origin.address, *([mirror.url] if IS_MIRROR_HUNG else []))
 
         start_time, answers = time.monotonic(), []
         client = PipelinedClient(peer.http_address, PATHS)

@@ -9,8 +9,12 @@ signed rate.
 
 from lib import IS_CONTROL
 
-from lib.cluster import generate_content, run_command, start_cluster
-from lib.transfer import Mirror, PipelinedClient, run_check
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.process import run_command
 
 PATHS = [f"pool/main/package{index}_1_amd64.deb" for index in range(10)]
 FILE_SIZE, NEW_PEER_COUNT = 4_000_000, 8
@@ -19,18 +23,18 @@ FILE_SIZE, NEW_PEER_COUNT = 4_000_000, 8
 def check():
     mirror = Mirror()
     with start_cluster([mirror.url]) as cluster:
-        mirror.root_directory, mirror.chunk_size = cluster.archive_directory, 1 << 18
+        mirror.directory, mirror.chunk_size = cluster.archive_directory, 1 << 18
         contents = [cluster.write_file(path, generate_content(path, FILE_SIZE)) for path in PATHS]
         generation = cluster.publish_archive()
         if IS_CONTROL:
             run_command(cluster.binary_path, "roster", "set-mirror-rate", "--state-directory",
                         cluster.origin.state_directory, mirror.url, "1")
-        for holder in [cluster.start_peer("--max-upload-rate", "2MB/s") for _ in range(4)]:
+        for holder in [cluster.spawn_peer("--max-upload-rate", "2MB/s") for _ in range(4)]:
             holder.wait_for_generation(generation)
             holder.run_command("import", cluster.archive_directory)
         server_bytes = 0
         for _ in range(NEW_PEER_COUNT):
-            peer = cluster.start_peer("--max-upload-rate", "2MB/s")
+            peer = cluster.spawn_peer("--max-upload-rate", "2MB/s")
             peer.wait_for_generation(generation)
             client = PipelinedClient(peer.http_address, PATHS)
             assert all(client.read_response() == (200, content) for content in contents)

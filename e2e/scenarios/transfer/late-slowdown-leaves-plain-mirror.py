@@ -13,8 +13,12 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.cluster import generate_content, start_cluster
-from lib.transfer import Mirror, PipelinedClient, run_check, start_thread
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.process import start_thread
 
 PATH = "pool/main/example_1_amd64.deb"
 TIMEOUT_S, SLOWDOWN_OFFSET = 35, 400_000 if IS_CONTROL else 600_000
@@ -24,9 +28,9 @@ PEER_FLAGS = ["--max-store-size=10MB"] if "--full-store" in sys.argv and not IS_
 def check_promise():
     mirrors, requests, content = [Mirror(), Mirror()], [], generate_content(PATH, 6_000_000)
 
-    def intercept_request(handler, path):
-        if path != PATH:
-            handler.send_empty_response(404)
+    def intercept_request(handler):
+        if handler.archive_path != PATH:
+            handler.send_content(404, b"")
             return True
         requests.append((handler.server, handler.command))
         if handler.server is not requests[0][0] or handler.command != "GET" or "Range" in handler.headers:
@@ -43,10 +47,10 @@ def check_promise():
 
     with start_cluster([mirror.url for mirror in mirrors]) as cluster:
         for mirror in mirrors:
-            mirror.root_directory, mirror.intercept_request = cluster.archive_directory, intercept_request
+            mirror.directory, mirror.intercept = cluster.archive_directory, intercept_request
         cluster.write_file(PATH, content)
         generation = cluster.publish_archive()
-        peer = cluster.start_peer(*PEER_FLAGS)
+        peer = cluster.spawn_peer(*PEER_FLAGS)
         peer.wait_for_generation(generation)
         cluster.origin.kill_process()
 

@@ -12,8 +12,11 @@ from lib import IS_CONTROL
 import threading
 import time
 
-from lib.cluster import generate_content, start_cluster
-from lib.transfer import Mirror, PipelinedClient, run_check
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
 
 PATH = "pool/main/example_1_amd64.deb"
 FILE_SIZE, SLOWDOWN_OFFSET = 1_650_000, 620_000
@@ -38,21 +41,21 @@ class Downlink:
         time.sleep(max(delay_s, 0))
 
 
-def refuse_other_paths(handler, path):
-    if path != PATH:
-        handler.send_empty_response(404)
-    return path != PATH
+def refuse_other_paths(handler):
+    if handler.archive_path != PATH:
+        handler.send_content(404, b"")
+    return handler.archive_path != PATH
 
 
 def check_promise():
     mirrors, downlink, content = [Mirror(), Mirror()], Downlink(), generate_content(PATH, FILE_SIZE)
     with start_cluster([mirror.url for mirror in mirrors]) as cluster:
         for mirror in mirrors:
-            mirror.root_directory, mirror.intercept_request = cluster.archive_directory, refuse_other_paths
+            mirror.directory, mirror.intercept = cluster.archive_directory, refuse_other_paths
             mirror.chunk_size, mirror.wait_for_rate_limit = 2000, downlink.wait_for_rate_limit
         cluster.write_file(PATH, content)
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(generation)
         cluster.origin.kill_process()
 

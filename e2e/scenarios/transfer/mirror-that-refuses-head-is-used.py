@@ -12,9 +12,10 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.apt import Mirror
-from lib.client import run_check
-from lib.cluster import generate_content, start_cluster
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.mirror import Mirror
 
 PATHS, PACKAGE_SIZE = [f"pool/tool{index}_1_all.deb" for index in range(8)], 500_000
 
@@ -28,7 +29,7 @@ def check_promise():
     with start_cluster([mirror.url for mirror in current_mirrors + stale_mirrors]) as cluster:
         for path in PATHS:
             cluster.write_file(path, generate_content(path, PACKAGE_SIZE))
-        generation, peers = cluster.publish_archive(), [cluster.start_peer() for _ in PATHS]
+        generation, peers = cluster.publish_archive(), [cluster.spawn_peer() for _ in PATHS]
         for peer in peers:
             peer.wait_for_generation(generation)
         for mirror in current_mirrors:
@@ -38,7 +39,7 @@ def check_promise():
         for peer, path in zip(peers, PATHS):
             peer.fetch_file(path)
             origin_count += peer.get_status()["bytes_from_origin"] >= PACKAGE_SIZE / 2
-        return origin_count > 0, f"the origin sent {origin_count} of {len(PATHS)} packages that two mirrors have"
+        return origin_count == 0, f"the origin sent {origin_count} of {len(PATHS)} packages that two mirrors have"
 
 
 run_check(check_promise)

@@ -14,8 +14,12 @@ from lib import IS_CONTROL
 import sys
 import time
 
-from lib.cluster import generate_content, start_cluster
-from lib.transfer import Mirror, PipelinedClient, run_check, start_thread
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.process import start_thread
 
 PATH = "pool/main/example_1_amd64.deb"
 TIMEOUT_S, LAG_S = 35, 7
@@ -29,27 +33,27 @@ def check_promise():
     def is_fast(mirror):
         return (mirror is requests[0][0]) == FAILS_FIRST_REQUEST
 
-    def intercept_request(handler, path):
-        if path != PATH:
-            handler.send_empty_response(404)
+    def intercept_request(handler):
+        if handler.archive_path != PATH:
+            handler.send_content(404, b"")
             return True
         requests.append((handler.server, handler.command, time.monotonic()))
         if not is_fast(handler.server):
             handler.server.bytes_per_second = 4000
         elif FAILS_FIRST_REQUEST and len(requests) == 1:
-            handler.send_empty_response(502)
+            handler.send_content(502, b"")
             return True
         elif IS_LAGGING and time.monotonic() - requests[0][2] < LAG_S:
-            handler.send_empty_response(404)
+            handler.send_content(404, b"")
             return True
         return False
 
     with start_cluster([mirror.url for mirror in mirrors]) as cluster:
         for mirror in mirrors:
-            mirror.root_directory, mirror.intercept_request = cluster.archive_directory, intercept_request
+            mirror.directory, mirror.intercept = cluster.archive_directory, intercept_request
         content = cluster.write_file(PATH, generate_content(PATH, 6_000_000))
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(generation)
         cluster.origin.kill_process()
 

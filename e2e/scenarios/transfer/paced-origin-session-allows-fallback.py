@@ -13,9 +13,13 @@ from lib import IS_CONTROL
 import socket
 import time
 
-from lib.cluster import allocate_address, generate_content, run_command, start_cluster
-from lib.transfer import (Mirror, PipelinedClient, get_listen_address, limit_source_port_rate, run_check,
-                          split_address, start_thread)
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.network import allocate_address, limit_source_port_rate, split_address
+from lib.process import run_command, start_thread
 
 PATH, TIMEOUT_S = "pool/main/large_2_amd64.deb", 100
 
@@ -44,9 +48,9 @@ def check_promise():
     with start_cluster([Mirror().url]) as cluster:
         content = cluster.write_file(PATH, generate_content(PATH, 2_500_000))
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(generation)
-        limit_source_port_rate(get_listen_address(cluster.origin), "10mbit")
+        limit_source_port_rate(cluster.origin.address, "10mbit")
 
         start_time, client, responses = time.monotonic(), PipelinedClient(peer.http_address, [PATH]), []
         client.reader.peek(1)

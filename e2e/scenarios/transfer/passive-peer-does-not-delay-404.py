@@ -10,22 +10,24 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.cluster import generate_content, wait_until
-from lib.publish import fetch_response, start_server_cluster
-from lib.store import format_blob_path
-from lib.transfer import Mirror, PipelinedClient, run_check, start_thread
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.process import start_thread
 
 LOST_PATH, OTHER_PATH = "pool/main/lost_1_amd64.deb", "pool/main/other_1_amd64.deb"
 
 
 def check_promise():
     mirror = Mirror()
-    with start_server_cluster([mirror.url], origin_arguments=("--retained-generations", "1")) as cluster:
+    with start_cluster([mirror.url], origin_arguments=("--retained-generations", "1")) as cluster:
         lost_content = cluster.write_file(LOST_PATH, generate_content(LOST_PATH, 500_000))
         cluster.write_file(OTHER_PATH, generate_content(OTHER_PATH, 30_000_000))
         generation = cluster.publish_archive()
         arguments = "--max-download-rate", "200kB/s", "--sharing", "internet" if IS_CONTROL else "off"
-        peers = [cluster.start_peer(), cluster.start_peer(*arguments), cluster.start_peer()]
+        peers = [cluster.spawn_peer(), cluster.spawn_peer(*arguments), cluster.spawn_peer()]
         holder, peer, second_requester = peers
         for node in peers:
             node.wait_for_generation(generation)
@@ -37,7 +39,7 @@ def check_promise():
             generation = cluster.publish_archive()
             for node in peers:
                 node.wait_for_generation(generation)
-        wait_until(lambda: not format_blob_path(cluster.origin, lost_content).exists(), "the origin has collected the file")
+        wait_until(lambda: not cluster.origin.format_blob_path(lost_content).exists(), "the origin has collected the file")
 
         start_thread(PipelinedClient(peer.http_address, [OTHER_PATH]).read_response)
         wait_until(lambda: peer.get_status()["bytes_from_peers"] > 500_000, "the unrelated download runs", 30)
@@ -46,7 +48,7 @@ def check_promise():
         time.sleep(0.4)
         start_time = time.monotonic()
         try:
-            result = f"status {fetch_response(peer, LOST_PATH, 30)[0]}"
+            result = f"status {peer.fetch_response(LOST_PATH, 30)[0]}"
         except TimeoutError:
             result = "no answer"
         second_client.close()

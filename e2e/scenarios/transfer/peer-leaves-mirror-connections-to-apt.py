@@ -11,9 +11,11 @@ from lib import IS_CONTROL
 import subprocess
 import time
 
-from lib.client import Archive, find_error, run_check, start_site
-from lib.cluster import wait_until
-from lib.transfer import limit_source_port_rate
+from lib.apt import find_error
+from lib.archive import SignedArchive
+from lib.check import run_check, wait_until
+from lib.network import limit_source_port_rate
+from lib.site import start_site
 
 SERVER_ADDRESS = "127.0.0.5:8080"
 ARCHIVE_URL = f"http://{SERVER_ADDRESS}/mirror"
@@ -33,21 +35,21 @@ def check_promise():
         directory = site.cluster.directory
         site.mirror.intercept = lambda handler: handler.send_content(404, b"")
         start_nginx(directory)
-        Archive(directory / "other", site.archive.key).write_suite([("other", "1", 1000)])
+        SignedArchive(directory / "other", site.archive.key).write_suite([("other", "1", 1000)])
         site.publish_suite([(f"large{index}", "1", 5_000_000) for index in range(24)])
         machine = site.create_machine("trixie")
         machine.write_file("etc/apt/sources.list", f"deb {ARCHIVE_URL} stable main\ndeb http://{SERVER_ADDRESS}/other stable main\n")
         if not IS_CONTROL:
             machine.enable_peer(site.start_peer(), ARCHIVE_URL)
         machine.require_success("apt-get update --error-on=any")
-        limit_source_port_rate(site.cluster.origin_url, "1mbit")
+        limit_source_port_rate(site.cluster.origin.url, "1mbit")
         download = machine.start_script("cd /tmp && apt-get download '^large'")
         wait_until(lambda: any((machine.root / "tmp").glob("*.deb")), "download started", 30)
         time.sleep(3)
         result = machine.run_script("apt-get update --error-on=any")
         if download.poll() is not None and result.returncode == 0:
             raise RuntimeError("the download ended before the update")
-        return result.returncode != 0, f"apt-get update exited {result.returncode}: {find_error(result.output)}"
+        return result.returncode == 0, f"apt-get update exited {result.returncode}: {find_error(result.output)}"
 
 
 run_check(check_promise)

@@ -11,8 +11,11 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.cluster import generate_content, start_cluster
-from lib.transfer import Mirror, PipelinedClient, run_check
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
 
 PATHS = [f"pool/main/package{index}_1_amd64.deb" for index in range(200)]
 
@@ -23,15 +26,15 @@ def check_promise():
         contents = [cluster.write_file(path, generate_content(path, 100_000)) for path in PATHS]
         cluster.write_file("pool/main/unchanged_1_amd64.deb", b"unchanged")
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(generation)
         if not IS_CONTROL:
             for path in PATHS:
                 (cluster.archive_directory / path).unlink()
             peer.wait_for_generation(cluster.publish_archive())
         for mirror in mirrors:
-            mirror.root_directory = None if IS_CONTROL else cluster.archive_directory
-            mirror.intercept_request = lambda handler, path: time.sleep(0.1)
+            mirror.directory = None if IS_CONTROL else cluster.archive_directory
+            mirror.intercept = lambda handler: time.sleep(0.1)
             mirror.requests.clear()
 
         start_time, client = time.monotonic(), PipelinedClient(peer.http_address, PATHS)

@@ -12,8 +12,12 @@ from lib import IS_CONTROL
 import shutil
 import time
 
-from lib.cluster import generate_content, start_cluster
-from lib.transfer import Mirror, PipelinedClient, get_listen_address, limit_source_port_rate, run_check
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.network import limit_source_port_rate
 
 SIZES = {f"pool/main/package{index}_1_amd64.deb": 400_000 if index else 5000 for index in range(30)}
 PATHS = list(SIZES)
@@ -25,7 +29,7 @@ def check_promise():
         contents = [cluster.write_file(path, generate_content(path, size)) for path, size in SIZES.items()]
         cluster.write_file("pool/main/unchanged_1_amd64.deb", b"unchanged")
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(generation)
         mirror_directory = shutil.copytree(cluster.archive_directory, cluster.directory / "lagging-mirror")
         if not IS_CONTROL:
@@ -34,8 +38,8 @@ def check_promise():
             (cluster.archive_directory / path).unlink()
         peer.wait_for_generation(cluster.publish_archive())
         for mirror in mirrors:
-            mirror.root_directory = mirror_directory
-        limit_source_port_rate(get_listen_address(cluster.origin), "1mbit")
+            mirror.directory = mirror_directory
+        limit_source_port_rate(cluster.origin.address, "1mbit")
         assert PipelinedClient(peer.http_address, PATHS[:1]).read_response() == (200, contents[0])
 
         start_time, client = time.monotonic(), PipelinedClient(peer.http_address, PATHS)

@@ -11,8 +11,12 @@ from lib import IS_CONTROL
 
 import shutil
 
-from lib.cluster import generate_content, run_command, start_cluster
-from lib.transfer import Mirror, PipelinedClient, run_check, start_thread
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.process import run_command, start_thread
 
 PATH = "pool/main/example_1_amd64.deb"
 DISK_SIZE, MIN_FREE_SPACE, FILE_SIZE = 100_000_000, 30_000_000, 60_000_000
@@ -20,11 +24,11 @@ SLOWDOWN_OFFSET = FILE_SIZE if IS_CONTROL else FILE_SIZE - 60_000
 
 
 def check_promise():
-    mirrors, requests, content = [Mirror(30_000_000), Mirror(30_000_000)], [], generate_content(PATH, FILE_SIZE)
+    mirrors, requests, content = [Mirror(bytes_per_second=30_000_000), Mirror(bytes_per_second=30_000_000)], [], generate_content(PATH, FILE_SIZE)
 
-    def intercept_request(handler, path):
-        if path != PATH:
-            handler.send_empty_response(404)
+    def intercept_request(handler):
+        if handler.archive_path != PATH:
+            handler.send_content(404, b"")
             return True
         if handler.command != "GET" or "Range" in handler.headers:
             return False
@@ -43,14 +47,14 @@ def check_promise():
 
     with start_cluster([mirror.url for mirror in mirrors]) as cluster:
         for mirror in mirrors:
-            mirror.root_directory, mirror.intercept_request = cluster.archive_directory, intercept_request
+            mirror.directory, mirror.intercept = cluster.archive_directory, intercept_request
         cluster.write_file(PATH, content)
         generation = cluster.publish_archive()
         state_directory = cluster.directory / f"peer{len(cluster.nodes)}"
         state_directory.mkdir()
         run_command("mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE},mode=700", "tmpfs", state_directory)
         try:
-            peer = cluster.start_peer("--min-free-space=30MB")
+            peer = cluster.spawn_peer("--min-free-space=30MB")
             peer.wait_for_generation(generation)
             cluster.origin.kill_process()
 

@@ -15,9 +15,11 @@ import re
 import signal
 import time
 
-from lib.apt import AptRoot, Mirror, write_suite
+from lib.apt import AptRoot
+from lib.archive import write_suite
+from lib.check import run_check
 from lib.cluster import start_cluster
-from lib.transfer import run_check
+from lib.mirror import Mirror
 
 MAX_DOWNLOAD_DURATION_S, MAX_ADDED_DURATION_S, MAX_UPDATE_DURATION_S = 4, 5, 10
 
@@ -38,7 +40,7 @@ def check_promise():
         mirror.directory = cluster.archive_directory
         write_suite(cluster.archive_directory, [("hello", "1", 20_000)])
         generation = cluster.publish_archive()
-        peer = cluster.start_peer("--log-level=debug")
+        peer = cluster.spawn_peer("--log-level=debug")
         peer.wait_for_generation(generation)
         apt_root, stock_root = (AptRoot(cluster.directory / name, f"deb [trusted=yes] {mirror.url} stable main\n")
                                 for name in ("apt", "stock-apt"))

@@ -10,15 +10,18 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.cluster import generate_content, start_cluster
-from lib.transfer import Mirror, PipelinedClient, run_check
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
 
 PATH, FILE_SIZE, TIMEOUT_S = "pool/main/example_1_amd64.deb", 300_000, 45
 
 
-def intercept_request(handler, path):
-    if path != PATH:
-        handler.send_empty_response(404)
+def intercept_request(handler):
+    if handler.archive_path != PATH:
+        handler.send_content(404, b"")
         return True
     if not IS_CONTROL:
         handler.send_response(200)
@@ -32,10 +35,10 @@ def check_promise():
     mirrors = [Mirror(), Mirror()]
     with start_cluster([mirror.url for mirror in mirrors]) as cluster:
         for mirror in mirrors:
-            mirror.intercept_request = intercept_request
+            mirror.intercept = intercept_request
         cluster.write_file(PATH, generate_content(PATH, FILE_SIZE))
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(generation)
         cluster.origin.kill_process()
 

@@ -12,8 +12,13 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.cluster import generate_content, run_command, start_cluster
-from lib.transfer import Mirror, PipelinedClient, get_listen_address, limit_source_port_rate, run_check, start_thread
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.network import limit_source_port_rate
+from lib.process import run_command, start_thread
 
 PATHS, CHECKED_COUNT = [f"pool/main/example{index}_1_amd64.deb" for index in range(12)], 3
 
@@ -23,14 +28,14 @@ def check_promise():
     with start_cluster([mirror.url for mirror in mirrors]) as cluster:
         contents = [cluster.write_file(path, generate_content(path, 60_000)) for path in PATHS]
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(generation)
         for mirror in mirrors:
-            mirror.root_directory = cluster.archive_directory
-        limit_source_port_rate(get_listen_address(cluster.origin), "40kbit")
+            mirror.directory = cluster.archive_directory
+        limit_source_port_rate(cluster.origin.address, "40kbit")
         run_command(*"tc qdisc replace dev lo parent 1:1 bfifo limit 8000".split())
         run_command(*"ip link set lo gso_max_segs 1".split())
-        for address in [mirror.url for mirror in mirrors] + [get_listen_address(node) for node in cluster.trackers]:
+        for address in [mirror.url for mirror in mirrors] + [node.address for node in cluster.trackers]:
             port = address.rsplit(":", 1)[1]
             run_command(*f"tc filter add dev lo parent 1: protocol ip u32 match ip sport {port} 0xffff flowid 1:1".split())
         start_time, status_codes = time.monotonic(), []

@@ -10,8 +10,12 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.cluster import generate_content, start_cluster
-from lib.transfer import Mirror, PipelinedClient, run_check, start_thread
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.process import start_thread
 
 PATH = "pool/main/example_1_amd64.deb"
 FILE_SIZE, MAX_DURATION_S = 3_000_000, 40
@@ -21,9 +25,9 @@ SLOW_RATES = [4000] if IS_CONTROL else [4000, 12_000]
 def check_promise():
     mirrors, requested_mirrors, content = [Mirror() for _ in range(3)], [], generate_content(PATH, FILE_SIZE)
 
-    def intercept_request(handler, path):
-        if path != PATH:
-            handler.send_empty_response(404)
+    def intercept_request(handler):
+        if handler.archive_path != PATH:
+            handler.send_content(404, b"")
             return True
         if handler.command != "GET" or "Range" in handler.headers:
             return False
@@ -46,10 +50,10 @@ def check_promise():
 
     with start_cluster([mirror.url for mirror in mirrors]) as cluster:
         for mirror in mirrors:
-            mirror.root_directory, mirror.intercept_request = cluster.archive_directory, intercept_request
+            mirror.directory, mirror.intercept = cluster.archive_directory, intercept_request
         cluster.write_file(PATH, content)
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(generation)
         cluster.origin.kill_process()
 

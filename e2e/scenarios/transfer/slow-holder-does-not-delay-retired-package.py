@@ -12,10 +12,12 @@ from lib import IS_CONTROL
 import shutil
 import time
 
-from lib.apt import AptRoot, Mirror, write_suite
-from lib.cluster import start_cluster, wait_until
-from lib.delta import run_check
-from lib.transfer import limit_source_port_rate
+from lib.apt import AptRoot
+from lib.archive import write_suite
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.mirror import Mirror
+from lib.network import limit_source_port_rate
 
 PACKAGE_PATH, PACKAGE_SIZE, MAX_DURATION_S = "pool/hello_1_all.deb", 1_600_000, 8
 
@@ -26,7 +28,7 @@ def check_promise():
         write_suite(cluster.archive_directory, [("hello", "1", PACKAGE_SIZE)])
         generation = cluster.publish_archive()
         mirror.directory = shutil.copytree(cluster.archive_directory, cluster.directory / "mirror")
-        holder, peer = cluster.start_peer("--max-upload-rate", "50kB/s"), cluster.start_peer()
+        holder, peer = cluster.spawn_peer("--max-upload-rate", "50kB/s"), cluster.spawn_peer()
         for node in (holder, peer):
             node.wait_for_generation(generation)
             wait_until(lambda: node.get_status()["reachable"], "tracker has probed the peer")

@@ -11,22 +11,25 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.cluster import generate_content, start_cluster
-from lib.transfer import Mirror, PipelinedClient, run_check
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
 
 PATH = "pool/main/example_1_amd64.deb"
 FILE_SIZE = 3_000_000
 
 
 def check_promise():
-    mirrors, slow_mirrors, content = [Mirror(200_000), Mirror(200_000)], [], generate_content(PATH, FILE_SIZE)
+    mirrors, slow_mirrors, content = [Mirror(bytes_per_second=200_000), Mirror(bytes_per_second=200_000)], [], generate_content(PATH, FILE_SIZE)
 
     def count_healthy_bytes():
         return sum(mirror.sent_bytes for mirror in mirrors if mirror not in slow_mirrors)
 
-    def intercept_request(handler, path):
-        if path != PATH:
-            handler.send_empty_response(404)
+    def intercept_request(handler):
+        if handler.archive_path != PATH:
+            handler.send_content(404, b"")
             return True
         if slow_mirrors or handler.command != "GET" or "Range" in handler.headers:
             return False
@@ -44,10 +47,10 @@ def check_promise():
 
     with start_cluster([mirror.url for mirror in mirrors]) as cluster:
         for mirror in mirrors:
-            mirror.root_directory, mirror.intercept_request = cluster.archive_directory, intercept_request
+            mirror.directory, mirror.intercept = cluster.archive_directory, intercept_request
         cluster.write_file(PATH, content)
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(generation)
         cluster.origin.kill_process()
 

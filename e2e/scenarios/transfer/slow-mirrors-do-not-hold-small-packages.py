@@ -10,8 +10,12 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.cluster import generate_content, start_cluster
-from lib.transfer import Mirror, PipelinedClient, run_check, start_thread
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.process import start_thread
 
 PACKAGE_COUNT, TOTAL_SIZE = 1 if IS_CONTROL else 150, 9_000_000
 
@@ -22,10 +26,10 @@ def check_promise():
         paths = [f"pool/main/example{index}_1_amd64.deb" for index in range(PACKAGE_COUNT)]
         contents = [cluster.write_file(path, generate_content(path, TOTAL_SIZE // PACKAGE_COUNT)) for path in paths]
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(generation)
         for mirror in mirrors:
-            mirror.root_directory, mirror.chunk_size = cluster.archive_directory, 1400
+            mirror.directory, mirror.chunk_size = cluster.archive_directory, 1400
         start_time, client, results = time.monotonic(), PipelinedClient(peer.http_address, paths), []
 
         def read_responses():

@@ -9,8 +9,12 @@ With --control the mirrors also have the piece hash lists.
 
 from lib import IS_CONTROL
 
-from lib.cluster import generate_content, start_cluster
-from lib.transfer import Mirror, PipelinedClient, run_check, start_thread
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.process import start_thread
 
 PATH = "pool/main/example_1_amd64.deb"
 TIMEOUT_S = 45
@@ -19,21 +23,21 @@ TIMEOUT_S = 45
 def check_promise():
     mirrors, asked_mirrors = [Mirror(), Mirror()], []
 
-    def intercept_request(handler, path):
-        if path == PATH:
+    def intercept_request(handler):
+        if handler.archive_path == PATH:
             asked_mirrors.append(handler.server)
             asked_mirrors[0].bytes_per_second = 4000
         elif not IS_CONTROL:
-            handler.send_empty_response(404)
+            handler.send_content(404, b"")
             return True
         return False
 
     with start_cluster([mirror.url for mirror in mirrors]) as cluster:
         for mirror in mirrors:
-            mirror.root_directory, mirror.intercept_request = cluster.archive_directory, intercept_request
+            mirror.directory, mirror.intercept = cluster.archive_directory, intercept_request
         content = cluster.write_file(PATH, generate_content(PATH, 6_000_000))
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(generation)
         cluster.origin.kill_process()
 

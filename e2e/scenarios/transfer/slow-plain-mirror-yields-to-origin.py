@@ -10,8 +10,12 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.cluster import generate_content, start_cluster, wait_until
-from lib.transfer import Mirror, PipelinedClient, run_check, start_thread
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.process import start_thread
 
 PATH = "pool/main/example_1_amd64.deb"
 
@@ -21,19 +25,18 @@ def check_promise():
     with start_cluster([mirror.url]) as cluster:
         content = cluster.write_file(PATH, generate_content(PATH, 10_000_000))
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(generation)
-        mirror.root_directory, mirror.chunk_size = cluster.archive_directory, 1400
+        mirror.directory, mirror.chunk_size = cluster.archive_directory, 1400
         if not IS_CONTROL:
-            mirror.intercept_request = lambda handler, path: (
-                path.startswith(".pkgswarm/") and (handler.send_empty_response(404) or True))
+            mirror.intercept = lambda handler: (
+                handler.archive_path.startswith(".pkgswarm/") and handler.send_content(404, b""))
         cluster.origin.kill_process()
         responses = []
         thread = start_thread(lambda: responses.append(PipelinedClient(peer.http_address, [PATH]).read_response()))
         wait_until(lambda: peer.get_status()["bytes_from_mirrors"] > 500_000, "the mirror delivers")
         mirror.bytes_per_second = 6000
-        cluster.origin.start_process()
-        wait_until(cluster.origin.get_status, "origin started")
+        cluster.origin.start_process(timeout_s=15)
         start_time = time.monotonic()
         thread.join(70)
         status = peer.get_status()

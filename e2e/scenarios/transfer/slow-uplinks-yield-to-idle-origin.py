@@ -10,8 +10,12 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.cluster import generate_content, start_cluster
-from lib.transfer import Mirror, PipelinedClient, run_check, start_thread
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.process import start_thread
 
 PATH, TIMEOUT_S = "pool/main/large_2_amd64.deb", 25
 PEER_FLAGS = [] if IS_CONTROL else ["--max-upload-rate", "250kB"]
@@ -21,7 +25,7 @@ def check_promise():
     with start_cluster([Mirror().url]) as cluster:
         content = cluster.write_file(PATH, generate_content(PATH, 64_000_000))
         generation = cluster.publish_archive()
-        peers, finished_peers = [cluster.start_peer(*PEER_FLAGS) for _ in range(3)], []
+        peers, finished_peers = [cluster.spawn_peer(*PEER_FLAGS) for _ in range(3)], []
         for peer in peers:
             peer.wait_for_generation(generation)
 

@@ -12,8 +12,9 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.apt import Mirror
-from lib.client import run_check, start_site
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import start_site
 
 MAX_DURATION_S = 19
 
@@ -35,7 +36,7 @@ def check_promise():
         if not IS_CONTROL:
             site.cluster.origin.kill_process()
         result = machine.run_script("apt-get --yes --download-only install hello=2")
-        return result.returncode != 0 or result.duration_s > MAX_DURATION_S, (
+        return result.returncode == 0 and result.duration_s <= MAX_DURATION_S, (
             f"apt exited {result.returncode} after {result.duration_s:.1f} s")
 
 

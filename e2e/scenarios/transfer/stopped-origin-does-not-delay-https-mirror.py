@@ -18,17 +18,18 @@ import sys
 import tempfile
 import time
 
-from lib.apt import AptRoot, write_suite
-from lib.client import TlsMirror, find_error
+from lib.apt import AptRoot, find_error
+from lib.archive import write_suite
+from lib.check import run_check
 from lib.cluster import start_cluster
-from lib.transfer import run_check
+from lib.mirror import TlsMirror
 
 MAX_DURATION_S = 8
 
 
 def refuse_package(cluster, handler):
     if cluster.origin.process.poll() is not None:
-        cluster.origin.start_process()
+        cluster.origin.spawn_process()
     handler.send_content(404, b"")
     return True
 
@@ -44,7 +45,7 @@ def check_promise():
             roster_mirror.directory = shutil.copytree(cluster.archive_directory, cluster.directory / "mirror")
             write_suite(cluster.archive_directory, [("hello", "2", 20_000)])
             generation = cluster.publish_archive()
-            peer = cluster.start_peer()
+            peer = cluster.spawn_peer()
             peer.wait_for_generation(generation)
             apt_root = AptRoot(cluster.directory / "apt", f"deb [trusted=yes] {apt_mirror.url} stable main\n",
                                f'Acquire::https::CaInfo "{apt_mirror.certificate_path}";\n')

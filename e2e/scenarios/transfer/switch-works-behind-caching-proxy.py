@@ -12,11 +12,10 @@ import contextlib
 import os
 import re
 
-from lib.apt import Mirror
-from lib.client import run_check
-from lib.cluster import wait_until
-from lib.enduser import SERVER_HOST, start_remote_site
-from lib.operations import fetch_url
+from lib.check import run_check, wait_until
+from lib.httpclient import fetch_url
+from lib.mirror import Mirror
+from lib.site import SERVER_HOST, start_remote_site
 
 
 def check_promise():
@@ -48,7 +47,7 @@ def check_promise():
         actual_generation = peer.get_status()["generation"]
         result = machine.run_script("apt-get update --error-on=any")
         print(peer.log_path.read_text())
-        return actual_generation != generation, (f"generation: expected {generation}, actual {actual_generation}; "
+        return actual_generation == generation, (f"generation: expected {generation}, actual {actual_generation}; "
                                                  f"apt update then exited {result.returncode} after {result.duration_s:.1f} s")
 
 

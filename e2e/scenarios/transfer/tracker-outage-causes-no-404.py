@@ -12,19 +12,20 @@ import signal
 import threading
 import time
 
-from lib.cluster import generate_content, wait_until
-from lib.publish import start_server_cluster
-from lib.store import format_blob_path
-from lib.transfer import Mirror, PipelinedClient, run_check
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
 
 PATH = "pool/main/example_1_amd64.deb"
 
 
 def check_promise():
-    with start_server_cluster([Mirror().url], origin_arguments=("--retained-generations", "1")) as cluster:
+    with start_cluster([Mirror().url], origin_arguments=("--retained-generations", "1")) as cluster:
         content = cluster.write_file(PATH, generate_content(PATH, 500_000))
         generation = cluster.publish_archive()
-        holder, peer = cluster.start_peer(), cluster.start_peer()
+        holder, peer = cluster.spawn_peer(), cluster.spawn_peer()
         for node in holder, peer:
             node.wait_for_generation(generation)
         holder.fetch_file(PATH)
@@ -33,11 +34,10 @@ def check_promise():
         for version in range(3):
             cluster.write_file("trace", bytes([version]))
             holder.wait_for_generation(cluster.publish_archive())
-        wait_until(lambda: not format_blob_path(cluster.origin, content).exists(), "the origin has collected the file", 70)
+        wait_until(lambda: not cluster.origin.format_blob_path(content).exists(), "the origin has collected the file", 70)
         # A restart ends the sessions that the index downloads have opened.
-        peer.process.terminate()
-        peer.process.wait()
-        peer.start_process()
+        peer.stop_process()
+        peer.spawn_process()
         peer.wait_for_generation(generation)
         time.sleep(2)
 

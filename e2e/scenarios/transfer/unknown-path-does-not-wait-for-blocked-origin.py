@@ -18,10 +18,13 @@ import subprocess
 import sys
 import time
 
-from lib.apt import AptRoot, Mirror, SigningKey, write_suite
-from lib.client import find_error
-from lib.cluster import run_command, start_cluster, wait_until
-from lib.transfer import get_listen_address, run_check, split_address
+from lib.apt import AptRoot, find_error
+from lib.archive import SigningKey, write_suite
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.mirror import Mirror
+from lib.network import split_address
+from lib.process import run_command
 
 MAX_DURATION_S, TIMEOUT_S = 10, 20
 
@@ -35,7 +38,7 @@ def add_translation(cluster):
 
 
 def drop_packets(servers):
-    ports = ", ".join(str(split_address(get_listen_address(server))[1]) for server in servers)
+    ports = ", ".join(str(split_address(server.address)[1]) for server in servers)
     run_command("nft", "-f", "-", input="table inet firewall { chain input { type filter hook input priority 0; "
                 f"tcp dport {{ {ports} }} drop; tcp sport {{ {ports} }} drop; }}; }}\n")
 
@@ -56,7 +59,7 @@ def check_promise():
         key.sign_suite(cluster.archive_directory)
         generation = cluster.publish_archive()
         drop_packets(cluster.trackers if IS_CONTROL else [cluster.origin, *cluster.trackers])
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         wait_until(lambda: peer.get_status()["generation"] == generation, "peer has the generation", 30)
         peer.fetch_file("dists/stable/InRelease")
         apt_root.run_pkgswarm(peer.binary_path, "enable", "--gateway", peer.http_address, "--archive-url", mirror.url,

@@ -17,10 +17,11 @@ import tempfile
 import threading
 import time
 
-from lib.apt import AptRoot, write_suite
-from lib.client import TlsMirror
+from lib.apt import AptRoot
+from lib.archive import write_suite
+from lib.check import run_check
 from lib.cluster import start_cluster
-from lib.delta import run_check
+from lib.mirror import TlsMirror
 
 MAX_DURATION_S = 8
 
@@ -43,7 +44,7 @@ def check_promise():
             mirror.directory, is_origin_stopped = cluster.archive_directory, "--stopped-origin" in sys.argv
             write_suite(cluster.archive_directory, [("first", "1", 20_000), ("second", "1", 20_000)])
             generation = cluster.publish_archive()
-            peer = cluster.start_peer("--sharing=internet" if is_origin_stopped else "--sharing=lan")
+            peer = cluster.spawn_peer("--sharing=internet" if is_origin_stopped else "--sharing=lan")
             peer.wait_for_generation(generation)
             apt_root = AptRoot(cluster.directory / "apt", f"deb [trusted=yes] {mirror.url} stable main\n",
                                f'Acquire::Languages "none"; Acquire::https::CaInfo "{mirror.certificate_path}";\n')
@@ -56,7 +57,7 @@ def check_promise():
                 start_time = time.monotonic()
                 result = apt_root.run_program("apt-get", "--download-only", "--yes", "install", name, timeout=120)
                 durations_s[name] = time.monotonic() - start_time
-            request_count = sum(agent == "pkgswarm" and "second" in path for _, agent, path in mirror.requests)
+            request_count = sum(request.user_agent == "pkgswarm" and "second" in request.path for request in mirror.requests)
             return (result.returncode == 0 and durations_s["second"] < MAX_DURATION_S and request_count > 0,
                     f"the first installation took {durations_s['first']:.1f} s; the second took {durations_s['second']:.1f} s, "
                     f"with exit code {result.returncode} and {request_count} requests of the peer to the healthy mirror")

@@ -10,8 +10,12 @@ from lib import IS_CONTROL
 
 import time
 
-from lib.cluster import generate_content, start_cluster
-from lib.transfer import Mirror, PipelinedClient, run_check, start_thread
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.cluster import start_cluster
+from lib.httpclient import PipelinedClient
+from lib.mirror import Mirror
+from lib.process import start_thread
 
 PATHS = [f"pool/main/example{index}_1_amd64.deb" for index in range(100)]
 LATENCY_S, OUTAGE_DURATION_S, TIMEOUT_S = 1.2, 0 if IS_CONTROL else 13, 30
@@ -22,12 +26,12 @@ def check_promise():
     with start_cluster([mirror.url]) as cluster:
         contents = [cluster.write_file(path, generate_content(path, 8000)) for path in PATHS]
         generation = cluster.publish_archive()
-        peer = cluster.start_peer()
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(generation)
         cluster.origin.kill_process()
         outage_end_time = time.monotonic() + OUTAGE_DURATION_S
-        mirror.root_directory = cluster.archive_directory
-        mirror.intercept_request = lambda handler, path: time.sleep(max(LATENCY_S, outage_end_time - time.monotonic()))
+        mirror.directory = cluster.archive_directory
+        mirror.intercept = lambda handler: time.sleep(max(LATENCY_S, outage_end_time - time.monotonic()))
         client, results = PipelinedClient(peer.http_address, PATHS), []
 
         def read_responses():

@@ -9,8 +9,9 @@ Expected: apt does not install the package.
 
 from lib import IS_CONTROL
 
-from lib.client import RELEASES, run_check, start_site
-from lib.cluster import run_command, wait_until
+from lib.check import run_check, wait_until
+from lib.process import run_command
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
@@ -30,7 +31,7 @@ def check_promise():
         for machine in machines:
             machine.run_script("apt-get --yes install hello")
             results[machine.release] = machine.get_installed_version("hello") == "1"
-        return any(results.values()), f"withdrawn package installed: {results}"
+        return not any(results.values()), f"withdrawn package installed: {results}"
 
 
 run_check(check_promise)

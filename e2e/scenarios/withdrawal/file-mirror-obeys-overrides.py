@@ -16,8 +16,8 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.client import run_check, start_site
-from lib.cluster import wait_until
+from lib.check import run_check, wait_until
+from lib.site import start_site
 
 PACKAGE_PATH = "pool/main/hello_1_amd64.deb"
 
@@ -36,12 +36,12 @@ def check_promise():
             wait_until(lambda: "withdrawals" in (peer.state_directory / "apt-overrides.json").read_text(), "withdrawal saved", 30)
             result = machine.run_script("cd /tmp && apt-get download hello")
             names = [path.name for path in (machine.root / "tmp").glob("*.deb")]
-            return bool(names), f"apt-get download exited {result.returncode}; withdrawn files delivered: {names}"
+            return not names, f"apt-get download exited {result.returncode}; withdrawn files delivered: {names}"
         peer.run_command("hold")
         peer.kill_process()
         site.publish_suite([("hello", "2", 1000)])
         result, version = machine.run_script("apt-get update --error-on=any"), machine.get_candidate("hello")
-        return version == "2", f"apt-get update exited {result.returncode}; candidate on hold: expected 1 or None, actual {version}"
+        return version != "2", f"apt-get update exited {result.returncode}; candidate on hold: expected 1 or None, actual {version}"
 
 
 run_check(check_promise)

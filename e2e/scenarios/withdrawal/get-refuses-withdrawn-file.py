@@ -14,9 +14,11 @@ import subprocess
 import sys
 import threading
 
-from lib.cluster import generate_content, run_command, wait_until
-from lib.publish import fetch_response, start_server_cluster
-from lib.store import Disk, run_check, start_named_peer, stop_process
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.disk import Disk
+from lib.process import run_command
 
 PATH = "pool/main/example_1_amd64.deb"
 
@@ -35,14 +37,14 @@ def send_signal(nodes, signal_number):
 
 
 def wait_for_refusal(peer):
-    wait_until(lambda: fetch_response(peer, PATH)[0] == 404, "the gateway refuses the file")
+    wait_until(lambda: peer.fetch_response(PATH, timeout_s=60)[0] == 404, "the gateway refuses the file")
 
 
 def check_promise():
-    with start_server_cluster() as cluster, Disk(cluster.directory / "peer", 256 << 20) as disk:
+    with start_cluster() as cluster, Disk(cluster.directory / "peer", 256 << 20) as disk:
         cluster.write_file(PATH, generate_content(PATH, 1000))
         generation = cluster.publish_archive()
-        peer = start_named_peer(cluster, "peer", "--min-free-space", "1")
+        peer = cluster.spawn_peer("--min-free-space", "1", name="peer")
         peer.wait_for_generation(generation)
         assert run_get(peer) == 0
 
@@ -55,12 +57,11 @@ def check_promise():
             finally:
                 run_command("fsfreeze", "--unfreeze", disk.mount_directory)
         else:
-            stop_process(peer)
+            peer.stop_process()
             cluster.origin.run_command("withdraw", PATH)
             servers = [cluster.origin, *cluster.trackers]
             send_signal(servers, signal.SIGSTOP)
-            peer.start_process()
-            wait_until(peer.get_status, "peer started")
+            peer.start_process(timeout_s=15)
             threading.Timer(1, send_signal, (servers, signal.SIGCONT)).start()
             if IS_CONTROL:
                 wait_until(lambda: not peer.list_files()[PATH]["complete"], "the peer has deleted the file")

@@ -9,13 +9,15 @@ Expected: `apt-get update` shows the new version.
 
 from lib import IS_CONTROL
 
-from lib.client import RELEASES, Archive, run_check, start_site
+from lib.archive import SignedArchive
+from lib.check import run_check
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
     with start_site() as site:
         site.publish_suite([("hello", "1", 1000)])
-        other_archive, other_url = Archive(site.mirror.directory / "security", site.archive.key), f"{site.mirror.url}/security"
+        other_archive, other_url = SignedArchive(site.mirror.directory / "security", site.archive.key), f"{site.mirror.url}/security"
         other_archive.write_suite([("patched", "1", 1000)], suite="security")
         peer = site.start_peer()
         machines = [site.create_machine(release).enable_peer(peer) for release in RELEASES]
@@ -28,7 +30,7 @@ def check_promise():
         other_archive.write_suite([("patched", "2", 1000)], suite="security")
         results = [(machine.release, machine.run_script("apt-get update --error-on=any").returncode, machine.get_candidate("patched"))
                    for machine in machines]
-        return any(exit_code != 0 or version != "2" for _, exit_code, version in results), " | ".join(
+        return not any(exit_code != 0 or version != "2" for _, exit_code, version in results), " | ".join(
             f"{release}: exit code {exit_code}, candidate: expected 2, actual {version}" for release, exit_code, version in results)
 
 

@@ -13,8 +13,8 @@ from lib import IS_CONTROL
 import json
 import sys
 
-from lib.cluster import start_cluster, wait_until
-from lib.store import run_check, stop_process
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
 
 LOST_NAMES = ["peer.json", "peer.json.backup", *(["catalog.db"] if "--without-catalog" in sys.argv else [])]
 
@@ -22,10 +22,10 @@ LOST_NAMES = ["peer.json", "peer.json.backup", *(["catalog.db"] if "--without-ca
 def check_promise():
     with start_cluster() as cluster:
         cluster.write_file("version", b"1")
-        peer, held_generation = cluster.start_peer(), cluster.publish_archive()
+        peer, held_generation = cluster.spawn_peer(), cluster.publish_archive()
         peer.wait_for_generation(held_generation)
         peer.run_command("hold")
-        stop_process(peer)
+        peer.stop_process()
         cluster.write_file("version", b"second")
         newest_generation = cluster.publish_archive()
         for name in [] if IS_CONTROL else LOST_NAMES:
@@ -34,8 +34,8 @@ def check_promise():
                 (peer.state_directory / name).write_text("damaged")
         expected_generation = held_generation if (peer.state_directory / "catalog.db").exists() else 0
         for _ in range(2):  # The second start reads the file that the first has written.
-            stop_process(peer)
-            peer.start_process()
+            peer.stop_process()
+            peer.spawn_process()
             wait_until(lambda: not peer.get_status()["starting"], "peer started", 60)
             status = peer.get_status()
             is_apt_on_hold = json.loads((peer.state_directory / "apt-overrides.json").read_text()).get("on_hold")

@@ -12,8 +12,9 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.apt import Mirror
-from lib.client import RELEASES, run_check, start_site
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import RELEASES, start_site
 
 USES_LIST = "--remote-list" in sys.argv
 
@@ -40,7 +41,7 @@ def check_promise():
                 machine.write_file("etc/apt/sources.list", f"deb {new_mirror.url} stable main\n")
             machine.run_script("sleep 2; apt-get update --error-on=any && apt-get --yes upgrade")
             versions[machine.release] = machine.get_installed_version("hello")
-        return set(versions.values()) != {"1"}, f"on hold at hello 1: {peer.get_status()['on_hold']}; installed versions: {versions}"
+        return set(versions.values()) == {"1"}, f"on hold at hello 1: {peer.get_status()['on_hold']}; installed versions: {versions}"
 
 
 run_check(check_promise)

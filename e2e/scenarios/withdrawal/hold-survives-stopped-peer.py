@@ -15,8 +15,9 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.apt import Mirror
-from lib.client import run_check, start_site
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import start_site
 
 VARIANT = "--control" if IS_CONTROL else [*sys.argv, "--container"][1]
 
@@ -42,7 +43,7 @@ def check_promise():
             overrides_path.write_bytes(overrides_path.read_bytes()[:-1])
         result = machine.run_script("apt-get update && apt-get --yes install hello")
         version = machine.get_installed_version("hello")
-        return version == "2", f"exit code {result.returncode}; installed version on hold: expected 1 or None, actual {version}"
+        return version != "2", f"exit code {result.returncode}; installed version on hold: expected 1 or None, actual {version}"
 
 
 run_check(check_promise)

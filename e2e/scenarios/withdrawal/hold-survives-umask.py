@@ -8,7 +8,8 @@ Expected: apt, whose method runs as _apt, keeps the held version. The control us
 from lib import IS_CONTROL
 import json
 import os
-from lib.client import run_check, start_site
+from lib.check import run_check
+from lib.site import start_site
 
 
 def check_promise():
@@ -29,7 +30,7 @@ def check_promise():
         site.publish_suite([("hello", "2", 1000)])
         result = machine.run_script("apt-get update && apt-get install -y hello")
         candidate = machine.get_candidate("hello")
-        return candidate != "1", (f"state directory mode {mode:o}, doctor's apt check {severity}; held at version 1, apt exit "
+        return candidate == "1", (f"state directory mode {mode:o}, doctor's apt check {severity}; held at version 1, apt exit "
                                   f"{result.returncode}, candidate {candidate}, installed {machine.get_installed_version('hello')}")
 
 

@@ -7,26 +7,26 @@ while no server runs. The control has room.
 
 from lib import IS_CONTROL
 
+from lib.check import run_check, try_wait_until
 from lib.cluster import start_cluster
-from lib.store import becomes_true, run_check, stop_process
 
 
 def check_promise():
     with start_cluster() as cluster:
         for counter in range(200):
             cluster.write_file(f"pool/p{counter}_1_all.deb", str(counter).encode())
-        peer = cluster.start_peer("--min-free-space", "1" if IS_CONTROL else "1000000GB")
+        peer = cluster.spawn_peer("--min-free-space", "1" if IS_CONTROL else "1000000GB")
         peer.wait_for_generation(cluster.publish_archive())
         cluster.write_file("trace", b"2")
         generation = cluster.publish_archive()
         peer.wait_for_generation(generation)
         peer.run_command("hold")
-        stop_process(peer)
+        peer.stop_process()
         for server in (cluster.origin, *cluster.trackers):
             server.kill_process()
         (peer.state_directory / "catalog.db").unlink()
-        peer.start_process()
-        is_rebuilt = becomes_true(lambda: peer.get_status()["generation"] == generation, 20)
+        peer.spawn_process()
+        is_rebuilt = try_wait_until(lambda: peer.get_status()["generation"] == generation, 20)
         return is_rebuilt, f"the held generation is rebuilt: {is_rebuilt}"
 
 

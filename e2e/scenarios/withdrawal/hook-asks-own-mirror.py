@@ -13,9 +13,9 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.apt import Mirror
-from lib.client import RELEASES, run_check, start_site
-from lib.cluster import wait_until
+from lib.check import run_check, wait_until
+from lib.mirror import Mirror
+from lib.site import RELEASES, start_site
 
 USES_OPTION = "--option" in sys.argv
 
@@ -48,7 +48,7 @@ def check_promise():
             mirror.requests.clear()
         exit_codes = [machine.run_script(f"apt-get {option} --yes --reinstall install harmful").returncode for machine in machines * 5]
         direct_request_count = sum(len(mirror.requests) for mirror in mirrors)
-        return direct_request_count > 0 or 0 in exit_codes, (
+        return direct_request_count == 0 and 0 not in exit_codes, (
             f"withdrawn package installed in {exit_codes.count(0)} of 10 runs; {direct_request_count} requests bypassed the proxy")
 
 

@@ -14,8 +14,10 @@ import socket
 import subprocess
 import types
 
-from lib.client import find_error, run_check, start_site
-from lib.cluster import allocate_address, wait_until
+from lib.apt import find_error
+from lib.check import run_check, wait_until
+from lib.network import allocate_address
+from lib.site import start_site
 
 
 def check_promise():
@@ -51,7 +53,7 @@ def check_promise():
         process.terminate()
         process.wait()
         is_installed = machine.get_installed_version("harmful") is not None
-        return is_installed, f"withdrawn package installed: {is_installed}, {find_error(output)}"
+        return not is_installed, f"withdrawn package installed: {is_installed}, {find_error(output)}"
 
 
 run_check(check_promise)

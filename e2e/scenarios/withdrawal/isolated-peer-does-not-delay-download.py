@@ -10,9 +10,9 @@ from lib import IS_CONTROL
 
 import signal
 
-from lib.apt import Mirror
-from lib.client import run_check, start_site
-from lib.cluster import wait_until
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import start_site
 
 SOURCE_TIMEOUT_S = 5
 
@@ -30,11 +30,10 @@ def check_promise():
         site.cluster.origin.process.send_signal(signal.SIGKILL if IS_CONTROL else signal.SIGSTOP)
         site.mirror.shutdown()
         site.mirror.server_close()
-        peer.start_process()
-        wait_until(peer.get_status, "peer started", 60)
+        peer.start_process(timeout_s=60)
         result = machine.run_script("cd /tmp && apt-get download hello")
         assert result.returncode == 0, result.output
-        return result.duration_s >= 1.75 * SOURCE_TIMEOUT_S, f"the download took {result.duration_s / SOURCE_TIMEOUT_S:.2f} source timeouts"
+        return result.duration_s < 1.75 * SOURCE_TIMEOUT_S, f"the download took {result.duration_s / SOURCE_TIMEOUT_S:.2f} source timeouts"
 
 
 run_check(check_promise)

@@ -12,9 +12,9 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.apt import Mirror
-from lib.client import RELEASES, run_check, start_site
-from lib.cluster import wait_until
+from lib.check import run_check
+from lib.mirror import Mirror
+from lib.site import RELEASES, start_site
 
 COMMANDS = ("download", "--download-only install")
 
@@ -41,12 +41,11 @@ def check_promise():
         site.mirror.shutdown()
         site.mirror.server_close()
         if not IS_CONTROL:
-            peer.start_process()
-            wait_until(peer.get_status, "peer started", 60)
+            peer.start_process(timeout_s=60)
         results = [machine.run_script(f"cd /tmp && apt-get --yes {command} harmful") for machine in machines for command in COMMANDS]
         assert all(result.returncode == 0 or "withdrawn" in result.output for result in results), [result.output for result in results]
         accepted_count = sum(result.returncode == 0 for result in results)
-        return accepted_count > 0, f"apt accepted the withdrawn package in {accepted_count} of {len(results)} commands"
+        return accepted_count == 0, f"apt accepted the withdrawn package in {accepted_count} of {len(results)} commands"
 
 
 run_check(check_promise)

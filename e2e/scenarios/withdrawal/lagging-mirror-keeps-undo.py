@@ -9,8 +9,8 @@ Expected: the installation succeeds. In the control, the container can read the 
 
 from lib import IS_CONTROL
 
-from lib.client import RELEASES, run_check, start_site
-from lib.cluster import wait_until
+from lib.check import run_check, wait_until
+from lib.site import RELEASES, start_site
 
 PACKAGE_PATH = "pool/main/hello_1_amd64.deb"
 
@@ -36,13 +36,12 @@ def check_promise():
         site.synchronize_mirror()
         origin.run_command("withdraw", "--undo", PACKAGE_PATH)
         wait_until(lambda: not has_withdrawal(), "peer has the undo", 60)
-        peer.process.terminate()
-        peer.process.wait()
+        peer.stop_process()
         origin.kill_process()
         results = [machine.run_script("apt-get --yes install hello") for machine in machines]
         assert all(result.returncode == 0 or "withdrawn" in result.output for result in results), [result.output for result in results]
         refusal_count = sum(result.returncode != 0 for result in results)
-        return refusal_count > 0, f"{refusal_count} of {len(results)} machines refused the restored package as withdrawn"
+        return refusal_count == 0, f"{refusal_count} of {len(results)} machines refused the restored package as withdrawn"
 
 
 run_check(check_promise)

@@ -9,8 +9,10 @@ Expected: `apt-get update` succeeds with the peer's index.
 
 from lib import IS_CONTROL
 
-from lib.client import RELEASES, find_error, run_check, start_site
-from lib.cluster import generate_content
+from lib.apt import find_error
+from lib.archive import generate_content
+from lib.check import run_check
+from lib.site import RELEASES, start_site
 
 INDEX_PATH = "main/i18n/Translation-en"
 
@@ -38,7 +40,7 @@ def check_promise():
         publish_version("2", 100)
         site.cluster.origin.kill_process()
         results = [(machine, machine.run_script("apt-get update --error-on=any")) for machine in machines]
-        return any(result.returncode or machine.get_candidate("hello") != "1" for machine, result in results), " | ".join(
+        return not any(result.returncode or machine.get_candidate("hello") != "1" for machine, result in results), " | ".join(
             f"{machine.release}: exit code {result.returncode}, {find_error(result.output)}, candidate {machine.get_candidate('hello')}"
             for machine, result in results)
 

@@ -14,12 +14,14 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.client import RELEASES, Archive, run_check, start_site
+from lib.archive import SignedArchive
+from lib.check import run_check
+from lib.site import RELEASES, start_site
 
 
 def check_promise():
     with start_site() as site:
-        nested_archive = Archive(site.archive.directory / "security", site.archive.key)
+        nested_archive = SignedArchive(site.archive.directory / "security", site.archive.key)
 
         def publish_version(version):
             nested_archive.write_suite([("hello", version, 1000)])
@@ -37,7 +39,7 @@ def check_promise():
         if "--stopped-peer" in sys.argv:
             peer.kill_process()
         results = [(machine.release, machine.run_script("apt-get update").returncode, machine.get_candidate("hello")) for machine in machines]
-        return any(version != "1" for _, _, version in results), " | ".join(
+        return not any(version != "1" for _, _, version in results), " | ".join(
             f"{release}: exit code {exit_code}, candidate on hold: expected 1, actual {version}" for release, exit_code, version in results)
 
 

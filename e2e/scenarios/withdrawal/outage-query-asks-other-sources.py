@@ -13,8 +13,10 @@ from lib import IS_CONTROL
 import sys
 from urllib.parse import urlsplit
 
-from lib.client import find_error, run_check, start_site
-from lib.cluster import run_command, wait_until
+from lib.apt import find_error
+from lib.check import run_check, wait_until
+from lib.process import run_command
+from lib.site import start_site
 from lib.stalls import StallMonitor, has_query_timed_out, repeat_after_stall
 
 IS_STORE_FULL = "--full-store" in sys.argv and not IS_CONTROL
@@ -28,7 +30,7 @@ def check_promise():
         machine.require_success("apt-get update --error-on=any")
         if not IS_CONTROL and not IS_STORE_FULL:
             machine.require_success("apt-get --yes --download-only install hello")
-        ports = ", ".join(str(urlsplit(url).port) for url in (site.mirror.url, site.cluster.origin_url))
+        ports = ", ".join(str(urlsplit(url).port) for url in (site.mirror.url, site.cluster.origin.url))
         run_command("nft", "add table inet test; add chain inet test output { type filter hook output priority 0; }; "
                     f"add rule inet test output tcp dport {{ {ports} }} reject with tcp reset")
         for tracker in site.cluster.trackers:
@@ -42,7 +44,7 @@ def check_promise():
         has_stalled = monitor.has_stalled and has_query_timed_out(peer)
         version = machine.get_installed_version("hello")
         assert version is not None or "withdrawn" in result.output, result.output
-        return version is not None, f"exit code {result.returncode}, installed version {version}, {find_error(result.output)}", has_stalled
+        return version is None, f"exit code {result.returncode}, installed version {version}, {find_error(result.output)}", has_stalled
 
 
 run_check(lambda: repeat_after_stall(check_promise))

@@ -13,8 +13,10 @@ from lib import IS_CONTROL
 import sys
 import threading
 
-from lib.apt import Mirror, MirrorHandler
-from lib.client import RELEASES, find_error, run_check, start_site
+from lib.apt import find_error
+from lib.check import run_check
+from lib.mirror import Mirror, MirrorHandler
+from lib.site import RELEASES, start_site
 
 CONNECTION_TIMEOUT_S = 10
 CONNECTION_LOCK = threading.Lock()
@@ -54,7 +56,7 @@ def check_promise():
         command = "download" if "--download" in sys.argv else "--download-only install"
         results = {name: machine.run_script(f"cd /tmp && apt-get --yes {command} hello") for name, machine in machines.items()}
         assert results["stock apt"].returncode == 0, results["stock apt"].output
-        return any(result.returncode for result in results.values()), "; ".join(
+        return not any(result.returncode for result in results.values()), "; ".join(
             f"{name}: exit code {result.returncode}, {find_error(result.output)}" for name, result in results.items())
 
 

@@ -11,8 +11,9 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.client import run_check, start_site
-from lib.cluster import run_command
+from lib.check import run_check
+from lib.process import run_command
+from lib.site import start_site
 
 LACKS_PROC = "--no-proc" in sys.argv
 
@@ -36,7 +37,7 @@ def check_promise():
             site.mirror.intercept = lambda handler: "Authorization" not in handler.headers and handler.send_content(401, b"")
         result = machine.run_script(f"cd /tmp && apt-get --yes {'install' if LACKS_PROC else 'download'} harmful")
         assert result.returncode == 0 or "withdrawn" in result.output, result.output
-        return result.returncode == 0, f"apt accepted the withdrawn package: {result.returncode == 0}"
+        return result.returncode != 0, f"apt accepted the withdrawn package: {result.returncode == 0}"
 
 
 run_check(check_promise)

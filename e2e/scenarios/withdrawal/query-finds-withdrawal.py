@@ -17,8 +17,9 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.client import run_check, start_site
-from lib.cluster import run_command, wait_until
+from lib.check import run_check
+from lib.process import run_command
+from lib.site import start_site
 
 VARIANT = "--control" if IS_CONTROL else [*sys.argv, "--lagging"][1]
 
@@ -35,8 +36,7 @@ def check_promise():
         else:
             machine.enable_peer(peer)
         if VARIANT == "--early-enable":
-            peer.start_process()
-            wait_until(peer.get_status, "peer started", 60)
+            peer.start_process(timeout_s=60)
         machine.write_file("etc/apt/apt.conf.d/20timeout", 'Acquire::pkgswarm::Timeout "60";\n')
         machine.require_success("apt-get update --error-on=any")
         peer.kill_process()
@@ -51,7 +51,7 @@ def check_promise():
                    "--container-download": "apt-get --download-only"}.get(VARIANT, "apt-get")
         result = machine.run_script(f"{command} --yes install harmful")
         assert result.returncode == 0 or "withdrawn" in result.output, result.output
-        return result.returncode == 0, f"apt accepted the withdrawn package: {result.returncode == 0}"
+        return result.returncode != 0, f"apt accepted the withdrawn package: {result.returncode == 0}"
 
 
 run_check(check_promise)

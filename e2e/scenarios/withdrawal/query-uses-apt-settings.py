@@ -10,8 +10,9 @@ from lib import IS_CONTROL
 
 import shutil
 
-from lib.client import TlsMirror, run_check, start_site
-from lib.cluster import wait_until
+from lib.check import run_check, wait_until
+from lib.mirror import TlsMirror
+from lib.site import start_site
 
 
 def check_promise():
@@ -38,7 +39,7 @@ def check_promise():
         machine.require_success("apt-get --yes install hello")
         source.requests.clear()
         machine.require_success("apt-get --yes remove hello")
-        return not is_refused or machine.get_installed_version("harmful") is not None or len(source.requests) > 0, (
+        return is_refused and machine.get_installed_version("harmful") is None and len(source.requests) == 0, (
             f"withdrawn package refused: {is_refused}; {len(source.requests)} requests for a removal")
 
 

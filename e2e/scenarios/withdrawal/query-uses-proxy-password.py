@@ -14,8 +14,9 @@ import select
 import socket
 import sys
 
-from lib.apt import Mirror, MirrorHandler
-from lib.client import TlsMirror, run_check, start_site
+from lib.check import run_check
+from lib.mirror import Mirror, MirrorHandler, TlsMirror
+from lib.site import start_site
 
 PASSWORD_METHOD = 2
 
@@ -76,7 +77,7 @@ def check_promise():
         site.cluster.origin.kill_process()
         result = machine.run_script("cd /tmp && apt-get download harmful")
         assert result.returncode == 0 or "withdrawn" in result.output, result.output
-        return result.returncode == 0, f"apt accepted the withdrawn package: {result.returncode == 0}"
+        return result.returncode != 0, f"apt accepted the withdrawn package: {result.returncode == 0}"
 
 
 run_check(check_promise)

@@ -10,9 +10,9 @@ from lib import IS_CONTROL
 import signal
 import time
 
-from lib.aging import Peer, run_check
-from lib.cluster import start_cluster, wait_until
-from lib.store import format_blob_path
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.node import FirewalledPeer
 
 PATH = "images/installer.iso"
 SUSPENSION_S = 11
@@ -22,9 +22,9 @@ def check_promise():
     with start_cluster() as cluster:
         content = cluster.write_file(PATH, b"image")
         generation = cluster.publish_archive()
-        peer = Peer(cluster, "peer", "--prefetch", "all")
+        peer = FirewalledPeer(cluster, "peer", "--prefetch", "all")
         peer.wait_for_generation(generation)
-        wait_until(lambda: format_blob_path(peer, content).exists() and not peer.get_status()["starting"], "file stored", 60)
+        wait_until(lambda: peer.format_blob_path(content).exists() and not peer.get_status()["starting"], "file stored", 60)
         for server in cluster.origin, *cluster.trackers:
             server.kill_process()
         if not IS_CONTROL:

@@ -13,8 +13,11 @@ import signal
 import threading
 import time
 
-from lib.aging import Peer, list_ports, run_check
-from lib.cluster import generate_content, run_command, start_cluster, wait_until
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.node import FirewalledPeer, list_ports
+from lib.process import run_command
 
 PATH = "pool/main/example_1_amd64.deb"
 HOLDER_COUNT, SUSPENSION_S = 10, 11
@@ -26,7 +29,7 @@ def check_promise():
         for path in *SHARED_PATHS, PATH:
             cluster.write_file(path, generate_content(path, 20_000))
         generation = cluster.publish_archive()
-        neighbor, *holders = peers = [Peer(cluster, f"peer{index}") for index in range(1 + HOLDER_COUNT)]
+        neighbor, *holders = peers = [FirewalledPeer(cluster, f"peer{index}") for index in range(1 + HOLDER_COUNT)]
         for peer in peers:
             peer.wait_for_generation(generation)
             wait_until(lambda: peer.get_status()["reachable"], "a tracker has probed the peer", 60)
@@ -46,7 +49,7 @@ def check_promise():
         # The restart closes the connections, whose buffers would deliver the withdrawal.
         for server in servers:
             server.kill_process()
-            server.start_process()
+            server.spawn_process()
         wait_until(cluster.origin.get_status, "origin started", 60)
         cluster.origin.run_command("withdraw", PATH)
         time.sleep(SUSPENSION_S)

@@ -13,8 +13,9 @@ from lib import IS_CONTROL
 import signal
 import time
 
-from lib.client import find_error, run_check, start_site
-from lib.cluster import wait_until
+from lib.apt import find_error
+from lib.check import run_check, wait_until
+from lib.site import start_site
 
 SUSPENSION_S = 11
 
@@ -35,14 +36,13 @@ def check_promise():
         site.synchronize_mirror()
         time.sleep(SUSPENSION_S)
         if IS_CONTROL:
-            peer.start_process()
-            wait_until(peer.get_status, "peer restarted")
+            peer.start_process(timeout_s=15)
         else:
             peer.process.send_signal(signal.SIGCONT)
             wait_until(lambda: "after a suspension" in peer.log_path.read_text(), "resume detected")
         result = machine.run_script("apt-get --yes install hello")
         version = machine.get_installed_version("hello")
-        return version is not None, f"exit code {result.returncode}, installed version {version}, {find_error(result.output)}"
+        return version is None, f"exit code {result.returncode}, installed version {version}, {find_error(result.output)}"
 
 
 run_check(check_promise)

@@ -11,8 +11,10 @@ from lib import IS_CONTROL
 import signal
 import time
 
-from lib.aging import Peer, run_check
-from lib.cluster import generate_content, start_cluster, wait_until
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.node import FirewalledPeer
 
 SHARED_PATH, PATH = "pool/main/shared_1_amd64.deb", "pool/main/example_1_amd64.deb"
 SUSPENSION_S = 11
@@ -25,7 +27,7 @@ def check_promise():
         generation = cluster.publish_archive()
         peers = []
         for name in "neighbor", "holder":
-            peers.append(Peer(cluster, name))
+            peers.append(FirewalledPeer(cluster, name))
             peers[-1].wait_for_generation(generation)
             peers[-1].fetch_file(SHARED_PATH)
             time.sleep(2)  # The tracker must know the holder.
@@ -37,7 +39,7 @@ def check_promise():
         servers = cluster.origin, *cluster.trackers
         for server in servers:
             server.kill_process()
-            server.start_process()
+            server.spawn_process()
         wait_until(cluster.origin.get_status, "origin started", 60)
         cluster.origin.run_command("withdraw", PATH)
         time.sleep(SUSPENSION_S)

@@ -13,8 +13,9 @@ from lib import IS_CONTROL
 
 import sys
 
-from lib.client import run_check, start_site
-from lib.cluster import run_command, wait_until
+from lib.check import run_check, wait_until
+from lib.process import run_command
+from lib.site import start_site
 from lib.stalls import StallMonitor, repeat_after_stall
 
 IS_INSTALLATION = "--whole-command" in sys.argv
@@ -42,7 +43,7 @@ def check_promise():
         run_command("ip", "link", "delete", "office")
         delay_s = result.duration_s - baseline_s
         has_stalled = monitor.has_stalled and result.returncode == 0 and not IS_INSTALLATION
-        return result.returncode != 0 or delay_s >= 1, f"exit code {result.returncode}, delay {delay_s:.1f} s", has_stalled
+        return result.returncode == 0 and delay_s < 1, f"exit code {result.returncode}, delay {delay_s:.1f} s", has_stalled
 
 
 run_check(lambda: repeat_after_stall(check_promise))

@@ -18,8 +18,9 @@ import sys
 import time
 from urllib.parse import urlsplit
 
-from lib.client import run_check, start_site
-from lib.cluster import run_command, wait_until
+from lib.check import run_check, wait_until
+from lib.process import run_command
+from lib.site import start_site
 from lib.stalls import StallMonitor, has_query_timed_out, repeat_after_stall
 
 PATH = "pool/main/hello_1_amd64.deb"
@@ -31,7 +32,7 @@ def check_promise():
         site.publish_suite([("hello", "1", 100_000)])
         peer = site.start_peer("--prefetch=off", "--poll-interval=60s", "--sharing=off")
         peer.fetch_file(PATH)
-        ports = ", ".join(str(urlsplit(url).port) for url in (site.mirror.url, site.cluster.origin_url))
+        ports = ", ".join(str(urlsplit(url).port) for url in (site.mirror.url, site.cluster.origin.url))
         run_command("nft", "add table inet test; add chain inet test output { type filter hook output priority 0; }; "
                     f"add rule inet test output tcp dport {{ {ports} }} reject with tcp reset; "
                     f"add rule inet test output tcp sport {{ {ports} }} tcp flags & rst == 0 reject with tcp reset")
@@ -53,14 +54,14 @@ def check_promise():
                 result = subprocess.run([peer.binary_path, "get", "--state-directory", peer.state_directory, PATH],
                                         capture_output=True, text=True, timeout=25)
             has_stalled = monitor.has_stalled and has_query_timed_out(peer)
-            return result.returncode != 1, f"get exited {result.returncode}: {result.stderr.strip()}", has_stalled
+            return result.returncode == 1, f"get exited {result.returncode}: {result.stderr.strip()}", has_stalled
         connection = http.client.HTTPConnection(peer.http_address, timeout=25)
         with StallMonitor() as monitor:
             connection.request("GET", f"/{PATH}")
             peer.process.send_signal(signal.SIGCONT)
             response = connection.getresponse()
         has_stalled = monitor.has_stalled and has_query_timed_out(peer)
-        return response.status != 404, f"the withdrawn file got status {response.status} with {len(response.read())} bytes", has_stalled
+        return response.status == 404, f"the withdrawn file got status {response.status} with {len(response.read())} bytes", has_stalled
 
 
 run_check(lambda: repeat_after_stall(check_promise))

@@ -12,8 +12,10 @@ from lib import IS_CONTROL
 import time
 from urllib.parse import urlsplit
 
-from lib.client import find_error, run_check, start_site
-from lib.cluster import run_command
+from lib.apt import find_error
+from lib.check import run_check
+from lib.process import run_command
+from lib.site import start_site
 
 MIN_QUERY_INTERVAL_S = 5
 
@@ -26,7 +28,7 @@ def check_promise():
         machine.require_success("apt-get update --error-on=any && cd /tmp && apt-get download hello other")
         for tracker in site.cluster.trackers:
             tracker.kill_process()
-        ports = ", ".join(str(urlsplit(url).port) for url in (site.mirror.url, site.cluster.origin_url))
+        ports = ", ".join(str(urlsplit(url).port) for url in (site.mirror.url, site.cluster.origin.url))
         run_command("nft", "add table inet test; add chain inet test output { type filter hook output priority 0; }; "
                     f"add rule inet test output tcp dport {{ {ports} }} reject with tcp reset")
         machine.require_success("apt-get --yes install other")
@@ -39,7 +41,7 @@ def check_promise():
         result = machine.run_script("apt-get --yes install hello")
         version = machine.get_installed_version("hello")
         assert version is not None or "withdrawn" in result.output, result.output
-        return version is not None, f"exit code {result.returncode}, installed version {version}, {find_error(result.output)}"
+        return version is None, f"exit code {result.returncode}, installed version {version}, {find_error(result.output)}"
 
 
 run_check(check_promise)

@@ -6,23 +6,25 @@ Expected: a held peer does not serve it. The control omits the expiry.
 """
 # expected-failure: serves the withdrawn package: True
 from lib import IS_CONTROL
-from lib.operations import is_reached, run_scenario
+from lib.check import run_check, try_wait_until
+from lib.cluster import create_cluster
 
 PATH = "pool/hello_1_all.deb"
 
 
-def check_promise(swarm):
-    swarm.start_servers(origin_arguments=["--retained-generations", "1"])
-    held_peer = swarm.start_peer()
-    held_peer.wait_for_status("generation", swarm.publish_archive([("hello", "1", 5000)]))
-    held_peer.run_command("hold")
-    content_hash = swarm.origin.run_command("withdraw", PATH).split()[1]
-    for version in range(2, 6):
-        swarm.publish_archive([("hello", str(version), 5000)], synchronizes_mirror=False)
-    if not IS_CONTROL:
-        assert is_reached(lambda: swarm.origin.try_command("withdraw", "--expire", content_hash).returncode == 0, 70), "expiry refused"
-    is_served = is_reached(lambda: held_peer.fetch_file(PATH)[0] == 200, 10)
-    return not is_served, f"the held peer serves the withdrawn package: {is_served}"
+def check_promise():
+    with create_cluster() as cluster:
+        cluster.start_servers(origin_arguments=["--retained-generations", "1"])
+        held_peer = cluster.start_peer()
+        held_peer.wait_for_status("generation", cluster.publish_suite([("hello", "1", 5000)]))
+        held_peer.run_command("hold")
+        content_hash = cluster.origin.run_command("withdraw", PATH).split()[1]
+        for version in range(2, 6):
+            cluster.publish_suite([("hello", str(version), 5000)], synchronizes_mirror=False)
+        if not IS_CONTROL:
+            assert try_wait_until(lambda: cluster.origin.try_command("withdraw", "--expire", content_hash).returncode == 0, 70), "expiry refused"
+        is_served = try_wait_until(lambda: held_peer.fetch_response(PATH)[0] == 200, 10)
+        return not is_served, f"the held peer serves the withdrawn package: {is_served}"
 
 
-run_scenario(check_promise)
+run_check(check_promise)

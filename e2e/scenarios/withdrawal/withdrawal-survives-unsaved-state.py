@@ -12,21 +12,22 @@ import contextlib
 import shutil
 import time
 
-from lib.cluster import generate_content, wait_until
-from lib.publish import fetch_response, move_to_small_disk, start_server_cluster
-from lib.store import stop_process
-from lib.transfer import Mirror, run_check
+from lib.archive import generate_content
+from lib.check import run_check, wait_until
+from lib.cluster import start_cluster
+from lib.disk import move_to_small_disk
+from lib.mirror import Mirror
 
 PATH = "pool/main/example_1_amd64.deb"
 
 
 def check_promise():
     mirror = Mirror()
-    with start_server_cluster([mirror.url]) as cluster:
+    with start_cluster([mirror.url]) as cluster:
         content = cluster.write_file(PATH, generate_content(PATH, 10_000))
         generation = cluster.publish_archive()
-        mirror.root_directory = shutil.copytree(cluster.archive_directory, cluster.directory / "mirror")
-        peer = cluster.start_peer()
+        mirror.directory = shutil.copytree(cluster.archive_directory, cluster.directory / "mirror")
+        peer = cluster.spawn_peer()
         peer.wait_for_generation(generation)
         move_to_small_disk(peer, 64 << 20)
         assert peer.fetch_file(PATH) == content
@@ -35,16 +36,16 @@ def check_promise():
         with contextlib.suppress(OSError):
             (peer.state_directory / "filler").write_bytes(bytes(0 if IS_CONTROL else 65 << 20))
         cluster.origin.run_command("withdraw", PATH)
-        wait_until(lambda: fetch_response(peer, PATH)[0] == 404, "the running peer refuses the file")
+        wait_until(lambda: peer.fetch_response(PATH, timeout_s=60)[0] == 404, "the running peer refuses the file")
         for server in cluster.origin, *cluster.trackers:
             server.kill_process()
         (peer.state_directory / "filler").unlink()
         time.sleep(5)
 
-        stop_process(peer)
-        peer.start_process()
+        peer.stop_process()
+        peer.spawn_process()
         peer.wait_for_generation(generation)
-        status_code, body = fetch_response(peer, PATH)
+        status_code, body = peer.fetch_response(PATH, timeout_s=60)
         return body != content, f"after the restart, the withdrawn file got status {status_code} with {len(body)} bytes"
 
 

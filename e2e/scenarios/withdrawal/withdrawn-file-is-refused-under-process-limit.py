@@ -13,8 +13,8 @@ from lib import IS_CONTROL
 import random
 import sys
 
-from lib.client import RELEASES, run_check, start_site
-from lib.cluster import wait_until
+from lib.check import run_check, wait_until
+from lib.site import RELEASES, start_site
 
 LIMIT = 200 if "--low-limit" in sys.argv else 500
 
@@ -33,7 +33,7 @@ def check_promise():
                    "apt refuses the package", 30)
         results = {release: machine.run_script(f"ulimit -p {512 if IS_CONTROL else LIMIT}; cd /tmp; apt-get download hello")
                    for release, machine in machines.items()}
-        return any("withdrawn" not in result.output for result in results.values()), "; ".join(
+        return not any("withdrawn" not in result.output for result in results.values()), "; ".join(
             f"{release}: download of the withdrawn package exits {result.returncode}" for release, result in results.items())
 
 

@@ -10,7 +10,8 @@ Expected: apt refuses the package. In the control, /tmp is writable.
 
 from lib import IS_CONTROL
 
-from lib.client import run_check, start_site
+from lib.check import run_check
+from lib.site import start_site
 
 TMP_OPTIONS = {"writable": "mode=1777"} if IS_CONTROL else {"full": "mode=1777,size=64k", "read-only": "mode=1777,ro"}
 
@@ -33,7 +34,7 @@ def check_promise():
             machine.run_script("TMPDIR=/var/tmp apt-get --yes install harmful")
             if machine.get_installed_version("harmful"):
                 installed_names.append(name)
-        return bool(installed_names), f"apt installed the withdrawn package in {len(installed_names)} of {len(machines)} states of /tmp: {installed_names}"
+        return not installed_names, f"apt installed the withdrawn package in {len(installed_names)} of {len(machines)} states of /tmp: {installed_names}"
 
 
 run_check(check_promise)
