@@ -18,7 +18,7 @@ var layers = []string{
 	"storage",
 	"network",
 	"transfer",
-	"quorum",
+	"quorum replication",
 	"origin peer tracker",
 	"cli",
 	"testing",

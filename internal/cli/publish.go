@@ -58,7 +58,7 @@ func newPublishCommand() *cobra.Command {
 		if *asJSON {
 			return printJSON(command, result)
 		}
-		_, err = fmt.Fprintln(command.OutOrStdout(), formatPublishResult(result))
+		_, err = fmt.Fprintln(command.OutOrStdout(), formatPublishResult(result)+formatCopies(result.Status))
 		return err
 	}
 	return command

@@ -24,7 +24,7 @@ type rosterEditor func(current index.Roster, arguments []string) (origin.RosterC
 func newRosterCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "roster",
-		Short: "Show or change the signed list of origin, trackers and mirrors, and the rollout percentage",
+		Short: "Show or change the signed list of origin, replicas, trackers and mirrors, and the rollout percentage",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
@@ -53,6 +53,8 @@ func newRosterCommand() *cobra.Command {
 			}),
 		newAddTrackerCommand(),
 		newReplaceTrackerCommand(),
+		newAddReplicaCommand(),
+		newRemoveReplicaCommand(),
 	)
 	return command
 }

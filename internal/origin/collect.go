@@ -65,7 +65,7 @@ func (o *origin) isReferenced(contentHash index.Hash) bool {
 	return objects == nil || (*objects)[contentHash] || o.catalog.IsReferenced(contentHash)
 }
 
-// handleRemoval restores a blob that the store dropped as corrupt.
+// handleRemoval restores a blob that the store dropped as corrupt, and releases a collected one at the replicas.
 func (o *origin) handleRemoval(blob index.Blob) {
 	// A rebuild of the store removes blobs without a key, possibly before o.exchange exists.
 	if blob.Key != 0 {
@@ -73,6 +73,8 @@ func (o *origin) handleRemoval(blob index.Blob) {
 	}
 	if o.isReferenced(blob.SHA256) {
 		notify.SendSignal(o.restoreRequests)
+	} else {
+		o.replicas.ReleaseContent(blob.SHA256)
 	}
 }
 
@@ -141,15 +143,20 @@ func (o *origin) collectGarbage(ctx context.Context) error {
 	return errors.Join(saveErr, err)
 }
 
+// hasFullHistory reports whether view has an entry for every retained file.
+func (o *origin) hasFullHistory(view catalog.Reader) bool {
+	// A first head retires nothing. A catalog of an earlier release identifies it only by generation 1.
+	start, lastExpired := view.HistoryStart(), max(1, view.FindLastExpiredGeneration(o.RetainedGenerations))
+	return !view.LacksRetired() && (start.IsFirstHead || start.Generation <= lastExpired)
+}
+
 // findUnlistedRetiredBlobs returns the stored blobs that may be retained although the catalog does not refer to them:
 // a retired list is not applied, or the catalog was rebuilt within the retention, and no list has replaced files.
 // isComplete is false if the store cannot enumerate them yet.
 func (o *origin) findUnlistedRetiredBlobs() (hashes map[index.Hash]bool, isComplete bool) {
 	hashes = map[index.Hash]bool{}
 	lacksRetired := o.catalog.LacksRetired()
-	// A first head retires nothing. A catalog of an earlier release identifies it only by generation 1.
-	start, lastExpired := o.catalog.HistoryStart(), max(1, o.catalog.FindLastExpiredGeneration(o.RetainedGenerations))
-	if !lacksRetired && (start.IsFirstHead || start.Generation <= lastExpired) {
+	if o.hasFullHistory(o.catalog.Reader) {
 		return hashes, true
 	}
 	if o.isStoreRebuilding() {

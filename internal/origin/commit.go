@@ -61,8 +61,12 @@ func (o *origin) hasLostIndexObject() bool {
 }
 
 // confirmGeneration ensures that no earlier, failed publish replaces the catalog's generation,
-// and that a tracker majority has its index intact.
+// that a tracker majority has its index intact, and that a majority of the copies has its files.
 func (p *publication) confirmGeneration(ctx context.Context) error {
+	head, _ := p.catalog.Head()
+	if err := p.waitForReplicas(ctx, head, nil); err != nil {
+		return err
+	}
 	recovery, err := p.proposer.RecoverAndFence(ctx)
 	if generation := recovery.State.Version().Generation; err == nil && generation != p.catalog.Generation() {
 		return fmt.Errorf("%w: trackers hold generation %d", quorum.ErrConflict, generation)
@@ -87,6 +91,10 @@ func (p *publication) commitGeneration(ctx context.Context, changes *changeSet) 
 		return err
 	}
 	defer incoming.Abort()
+	head, _ := incoming.Head()
+	if err := p.waitForReplicas(ctx, head, changes.entries); err != nil {
+		return err
+	}
 	p.startStage("committing on the trackers")
 	if err := p.releaseGeneration(ctx, incoming); err != nil {
 		// The trackers may have committed the generation, so its files are not yet garbage.
@@ -98,10 +106,13 @@ func (p *publication) commitGeneration(ctx context.Context, changes *changeSet) 
 	return nil
 }
 
-// commitImports makes the imported content durable, with the keys that are already known.
+// commitImports makes the imported content durable, with the keys that are already known, and starts its copy
+// to the replicas.
 func (p *publication) commitImports() error {
 	var keyedBlobs []index.Blob
+	var hashes []index.Hash
 	for contentHash := range p.importer.importedHashes.Range {
+		hashes = append(hashes, contentHash.(index.Hash))
 		record, found, err := p.catalog.LookupHash(contentHash.(index.Hash))
 		if err != nil {
 			return err
@@ -111,7 +122,11 @@ func (p *publication) commitImports() error {
 		}
 	}
 	p.importer.importedHashes.Clear()
-	return p.importer.batch.Commit(keyedBlobs...)
+	err := p.importer.batch.Commit(keyedBlobs...)
+	if err == nil && len(hashes) > 0 {
+		p.replicaCopy.AddContents(hashes...)
+	}
+	return err
 }
 
 // buildGeneration stages the reserved generation, and stores its keys and index objects durably.

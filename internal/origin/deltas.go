@@ -18,6 +18,7 @@ import (
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/archiveaccess"
 	"pkgswarm/internal/origin/deltabuild"
+	"pkgswarm/internal/replication"
 	"pkgswarm/internal/storage/catalog"
 )
 
@@ -253,6 +254,11 @@ func (o *origin) publishLateDeltas(ctx context.Context) error {
 	}
 	p := &publication{origin: o, reportProgress: func(control.Progress) {}, importer: o.newImporter(false)}
 	defer p.importer.batch.Release()
+	if copies := o.replicas.ReadStatus(); copies.CopyCount < copies.RequiredCopyCount {
+		return replication.ErrNoMajority
+	}
+	ctx, p.replicaCopy = o.replicas.StartCopy(ctx)
+	defer p.replicaCopy.End()
 	if err := p.addDeltas(ctx, changes, 0); err != nil || len(changes.entries) == 0 {
 		return err
 	}
@@ -272,6 +278,7 @@ func (o *origin) publishLateDeltas(ctx context.Context) error {
 	if err := o.log.recordPublish(published.ArchiveDirectory, record, published.OmittedPaths); err != nil {
 		o.Logger.Warn("publish log not saved", "error", err)
 	}
+	p.saveReplicaRecords(ctx)
 	return o.refreshMetadata(ctx)
 }
 

@@ -42,7 +42,7 @@ func (o *origin) listGenerations(ctx context.Context, _ control.Empty, _ control
 	if head, found := o.catalog.Head(); found {
 		usages[head.Generation] = GenerationUsage{Generation: Generation{Generation: head.Generation, Time: head.Time}}
 	}
-	for _, generation := range o.log.Content().Generations {
+	for _, generation := range o.records.listPublishes() {
 		usages[generation.Generation] = GenerationUsage{Generation: generation}
 	}
 	identity, err := transport.NewIdentityFromKey(o.key)

@@ -27,6 +27,7 @@ import (
 	"pkgswarm/internal/origin/mirrormetadata"
 	"pkgswarm/internal/origin/rostersigner"
 	"pkgswarm/internal/quorum"
+	"pkgswarm/internal/replication"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/transfer/contentserver"
@@ -74,6 +75,8 @@ type origin struct {
 	proposer     *quorum.Proposer
 	mirrors      *mirror.Pool
 	exchange     *exchange.Exchange
+	replicas     *replication.Set
+	records      *replicaRecords
 	server       *contentserver.Server
 	log          *publishLog
 	deltas       *deltabuild.Builder
@@ -190,6 +193,9 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 	o.hashCache = dirscan.LoadHashCache(o.joinPath(hashCacheFileName))
 	o.log = loadPublishLog(o.joinPath(publishLogFileName))
 	o.migrateArchiveDirectory()
+	if err := o.openReplicaSet(); err != nil {
+		return err
+	}
 	o.mirrors = mirror.NewPool(mirror.Options{Logger: o.Logger})
 	defer o.mirrors.Close()
 
@@ -215,6 +221,7 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	control.Handle(server, PublishMethod, o.publishArchive)
 	control.Handle(server, PrepareDeltasMethod, requireRelease(o, o.prepareDeltas))
 	control.Handle(server, RosterMethod, o.changeRoster)
+	control.Handle(server, ReplicasMethod, requireRelease(o, o.changeReplicas))
 	control.Handle(server, GenerationsMethod, requireRelease(o, o.listGenerations))
 
 	o.Logger.Info("origin started", "swarm", o.swarm.Name, "listen", listener.Addr().String(),
@@ -226,7 +233,7 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	loops := []func(context.Context){
 		o.runStateLoop, o.runSynchronizationLoop, o.runRosterLoop, o.runRemovalLoop,
 		o.runCollectionLoop, o.runRestoreLoop, o.runArchiveRestoreLoop, o.runScrubLoop, o.deltas.Run,
-		o.runLateDeltaLoop, o.runArchiveRefreshLoop,
+		o.runLateDeltaLoop, o.runArchiveRefreshLoop, o.replicas.Run,
 	}
 	group.Go(func() error { return o.runReleaseAttempts(ctx) })
 	for _, runLoop := range loops {

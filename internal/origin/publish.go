@@ -15,6 +15,7 @@ import (
 	"pkgswarm/internal/origin/archiveaccess"
 	"pkgswarm/internal/origin/deltabuild"
 	"pkgswarm/internal/quorum"
+	"pkgswarm/internal/replication"
 	"pkgswarm/internal/storage/store"
 )
 
@@ -47,6 +48,8 @@ type PublishResult struct {
 	Generation      uint64 `json:"generation"`
 	NextPieceNumber uint64 `json:"next_piece_number"`
 	ChangeSummary
+	// Status counts the copies of the generation. It is zero in a dry run.
+	replication.Status
 	// PendingDeltaCount is the number of deltas that were not built in time. A later generation adds them.
 	PendingDeltaCount int      `json:"pending_delta_count"`
 	Unchanged         bool     `json:"unchanged"`
@@ -60,6 +63,8 @@ type publication struct {
 	request        PublishRequest
 	reportProgress control.ProgressFunc
 	importer       *importer
+	// replicaCopy is nil in a dry run.
+	replicaCopy *replication.Copy
 	// importMutex is held while an access to the archive uses importer. An abandoned access outlasts the publish.
 	importMutex sync.Mutex
 	source      *archive.Archive
@@ -93,7 +98,9 @@ func (o *origin) publishArchive(
 	}
 	if err == nil {
 		p.startStage("synchronizing with the trackers")
-		err = o.withPublishLock(ctx, func() error { return p.runStages(ctx) })
+		err = p.withReplicaCopy(ctx, func(ctx context.Context) error {
+			return o.withPublishLock(ctx, func() error { return p.runStages(ctx) })
+		})
 	}
 	if request.DryRun {
 		return p.result, err
@@ -154,6 +161,7 @@ func (p *publication) runStages(ctx context.Context) error {
 	if err := p.log.recordPublish(p.request.ArchiveDirectory, generation, p.omittedPaths); err != nil {
 		p.Logger.Warn("publish log not saved", "error", err)
 	}
+	p.saveReplicaRecords(ctx)
 	p.startStage("writing " + index.MetadataDirectory)
 	if err := p.exportMetadata(ctx); err != nil {
 		return fmt.Errorf("generation %d is published, but mirrors cannot serve it until a repeated publish "+

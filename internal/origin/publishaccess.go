@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 
 	"pkgswarm/internal/format/index"
@@ -62,7 +63,8 @@ func (p *publication) loadArchiveState(ctx context.Context) error {
 	return nil
 }
 
-// readPublishedEntries returns the archive's record if generation is the first of an epoch, else the empty set.
+// readPublishedEntries returns the records of the archive and the state directory if generation is the first of an
+// epoch, else the empty set.
 func (p *publication) readPublishedEntries(
 	ctx context.Context, generation uint64,
 ) (mirrormetadata.PublishedEntries, error) {
@@ -79,7 +81,9 @@ func (p *publication) readPublishedEntries(
 	if err != nil {
 		return nil, p.wrapRefusal(err)
 	}
-	return published, nil
+	replicated, err := p.records.readPublishedEntries()
+	maps.Copy(published, replicated)
+	return published, err
 }
 
 // exportMetadata writes the metadata of the catalog's generation to the archive.

@@ -109,7 +109,8 @@ type restoreFunc func(ctx context.Context, missing []index.Location) error
 // listServerSources returns the sources that need neither a peer nor a delta build, the cheapest first.
 func (o *origin) listServerSources() []restoreFunc {
 	return []restoreFunc{
-		o.restoreFromTrackers, o.restoreFromArchiveExclusively, o.restoreFromMirrors, o.restoreFromFullCopies,
+		o.restoreFromTrackers, o.restoreFromArchiveExclusively, o.restoreFromReplicas, o.restoreFromMirrors,
+		o.restoreFromFullCopies,
 	}
 }
 
@@ -226,11 +227,19 @@ func (o *origin) restoreFromTrackers(ctx context.Context, _ []index.Location) er
 	})
 }
 
+func (o *origin) restoreFromReplicas(ctx context.Context, missing []index.Location) error {
+	return o.restoreFromServers(ctx, mirror.ContentServers, missing)
+}
+
 func (o *origin) restoreFromMirrors(ctx context.Context, missing []index.Location) error {
+	return o.restoreFromServers(ctx, mirror.Mirrors, missing)
+}
+
+func (o *origin) restoreFromServers(ctx context.Context, source mirror.Source, missing []index.Location) error {
 	return o.restoreEach(ctx, missing, func(location index.Location) error {
 		return o.restoreBlob(location.Blob, func(file *store.File) error {
 			return o.mirrors.FetchPieces(ctx, mirror.Request{
-				Source: mirror.Mirrors, Location: location, File: file, PieceCount: location.PieceCount(),
+				Source: source, Location: location, File: file, PieceCount: location.PieceCount(),
 			})
 		})
 	})

@@ -8,6 +8,7 @@ import (
 
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/replication"
 )
 
 // Status is the origin's response to [control.StatusMethod].
@@ -37,6 +38,7 @@ type Status struct {
 	// Restoring reports that lost files are being fetched.
 	Restoring bool `json:"restoring"`
 	LostFiles
+	replication.Status
 }
 
 // LostFiles describes the live or retained content that the origin's store lacks.
@@ -88,5 +90,6 @@ func (o *origin) buildStatus(context.Context, control.Empty, control.ProgressFun
 		PendingDeltaCount:     o.deltas.CountPending(),
 		Restoring:             o.statistics.isRestoring.Load(),
 		LostFiles:             o.statistics.LostFiles(),
+		Status:                o.replicas.ReadStatus(),
 	}, nil
 }

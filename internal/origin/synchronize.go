@@ -65,7 +65,7 @@ func (o *origin) adoptState(state *index.SignedState) error {
 	o.adoptionMutex.Lock()
 	defer o.adoptionMutex.Unlock()
 	roster := o.states.Roster()
-	o.mirrors.SetServers(roster.Mirrors, nil)
+	o.mirrors.SetServers(roster.Mirrors, listReplicaURLs(roster))
 	o.exchange.NotifyStateChanged()
 	return errors.Join(err, o.store.Withdraw(roster.Withdrawn))
 }
@@ -246,7 +246,9 @@ func (o *origin) restoreIndexObject(ctx context.Context, recovery quorum.Recover
 	if trackerErr == nil || errors.Is(trackerErr, quorum.ErrConflict) {
 		return trackerErr
 	}
-	for _, restore := range []restoreFunc{o.restoreFromArchive, o.restoreFromMirrors, o.restoreFromPeers} {
+	for _, restore := range []restoreFunc{
+		o.restoreFromArchive, o.restoreFromReplicas, o.restoreFromMirrors, o.restoreFromPeers,
+	} {
 		if err := restore(ctx, []index.Location{object}); ignoreArchiveStall(err) != nil ||
 			o.store.IsComplete(object.SHA256) {
 			return ignoreArchiveStall(err)

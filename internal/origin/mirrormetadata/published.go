@@ -39,11 +39,16 @@ func ReadPublishedEntries(archiveDirectory string) (PublishedEntries, error) {
 	if errors.Is(err, os.ErrNotExist) {
 		return PublishedEntries{}, nil
 	}
+	return DecodePublishedEntries(digests), err
+}
+
+// DecodePublishedEntries parses the content of the file.
+func DecodePublishedEntries(digests []byte) PublishedEntries {
 	published := make(PublishedEntries, len(digests)/sha256.Size)
 	for ; len(digests) >= sha256.Size; digests = digests[sha256.Size:] {
 		published[index.Hash(digests)] = true
 	}
-	return published, err
+	return published
 }
 
 // Encode returns the new content of the file of p, or nil if view adds no entry. view has just been published from

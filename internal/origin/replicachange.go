@@ -1,0 +1,134 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire"
+	"pkgswarm/internal/origin/rostersigner"
+	"pkgswarm/internal/quorum"
+)
+
+// ReplicasMethod is the control method that takes a [ReplicaChange] and returns a [RosterResult].
+const ReplicasMethod = "replicas"
+
+// ReplicaChange describes an edit of the roster's replicas.
+type ReplicaChange struct {
+	// Add replaces a replica that has the same address.
+	Add []index.Replica `json:"add,omitempty"`
+	// Remove holds addresses.
+	Remove []string `json:"remove,omitempty"`
+}
+
+// applyTo returns a copy of roster with the change.
+func (c ReplicaChange) applyTo(roster index.Roster) (index.Roster, error) {
+	next := roster.Clone()
+	findReplica := func(address string) int {
+		return slices.IndexFunc(next.Replicas, func(replica index.Replica) bool { return replica.Address == address })
+	}
+	for _, address := range c.Remove {
+		replicaIndex := findReplica(address)
+		if replicaIndex < 0 {
+			return next, fmt.Errorf("the roster has no replica %q; see 'pkgswarm roster show'", address)
+		}
+		next.Replicas = slices.Delete(next.Replicas, replicaIndex, replicaIndex+1)
+	}
+	for _, replica := range c.Add {
+		if replicaIndex := findReplica(replica.Address); replicaIndex >= 0 {
+			next.Replicas[replicaIndex] = replica
+		} else {
+			next.Replicas = append(next.Replicas, replica)
+		}
+	}
+	next.RecordChanges(roster, time.Now(), index.ReplicasSetting)
+	return next, rostersigner.ValidateRoster(next, len(roster.Withdrawn))
+}
+
+// changeReplicas signs a roster with other replicas, once a majority of them and the origin is complete.
+// Publishes continue while the new replicas catch up.
+func (o *origin) changeReplicas(
+	ctx context.Context, change ReplicaChange, reportProgress control.ProgressFunc,
+) (result RosterResult, _ error) {
+	synchronize := func() error {
+		_, err := o.synchronizeCatalog(ctx)
+		return err
+	}
+	if err := o.withPublishLock(ctx, synchronize); err != nil {
+		return result, fmt.Errorf("a change of the replicas needs a majority of the trackers: %w", err)
+	}
+	planned, err := change.applyTo(o.states.Roster())
+	if err == nil && len(change.Add) > 0 {
+		err = o.proposer.CheckVoterVersions(ctx, wire.VersionReplicas)
+	}
+	if err != nil {
+		return result, err
+	}
+	lostCount, err := o.restoreBeforeReplicaChange(ctx)
+	if err != nil {
+		return result, err
+	}
+	err = o.replicas.WithMajority(ctx, planned.Replicas, newCopyProgress(reportProgress), func(recheck func() error) error {
+		// No publish may commit with a majority of the previous replicas after this check.
+		return o.withPublishLock(ctx, func() (err error) {
+			if err = synchronize(); err == nil {
+				err = recheck()
+			}
+			if err == nil {
+				result, err = o.releaseReplicas(ctx, change, planned.Replicas)
+			}
+			return err
+		})
+	})
+	if err != nil {
+		return result, err
+	}
+	if lostCount > 0 {
+		result.Warnings = append(result.Warnings, fmt.Sprintf("the origin lacks %d files that no replica has sent; "+
+			"keep the state directory of a removed replica, and see 'pkgswarm status'", lostCount))
+	}
+	o.deliverRoster(ctx, &result)
+	return result, nil
+}
+
+// restoreBeforeReplicaChange fetches the files that only the present replicas have, and prepares the record that new
+// ones need. It returns the number of files that the origin still lacks.
+func (o *origin) restoreBeforeReplicaChange(ctx context.Context) (lostCount int, _ error) {
+	missing, err := o.findMissingBlobs(ctx)
+	if err == nil && len(missing) > 0 {
+		if err = o.restoreFromReplicas(ctx, missing); err == nil {
+			_, err = o.findMissingBlobs(ctx)
+		}
+	}
+	return o.statistics.LostFiles().Count, errors.Join(err, o.records.updatePublishedEntries(o.catalog))
+}
+
+// releaseReplicas signs and distributes change, if that still results in the replicas that were checked.
+func (o *origin) releaseReplicas(
+	ctx context.Context, change ReplicaChange, checked []index.Replica,
+) (result RosterResult, err error) {
+	o.rosterMutex.Lock()
+	defer o.rosterMutex.Unlock()
+	if exchange, err := o.mergeAllStates(ctx); !exchange.HasMajority {
+		return result, fmt.Errorf("the replicas are unchanged: %w", errors.Join(quorum.ErrNoMajority, err))
+	}
+	previous := o.states.Roster()
+	if result.Roster, err = change.applyTo(previous); err != nil {
+		return result, err
+	}
+	if !slices.Equal(result.Roster.Replicas, checked) {
+		return result, errors.New("another command has changed the replicas; see 'pkgswarm roster show'")
+	}
+	if err := o.releaseRoster(ctx, &result, true, true); err != nil {
+		return result, err
+	}
+	o.advanceOwnState(previous)
+	if result.Unconfirmed {
+		return result, fmt.Errorf("the roster is signed, and the origin keeps sending it: %w", quorum.ErrNoMajority)
+	}
+	return result, nil
+}

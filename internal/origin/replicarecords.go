@@ -1,0 +1,136 @@
+package origin
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+
+	"pkgswarm/internal/durable"
+	"pkgswarm/internal/origin/mirrormetadata"
+	"pkgswarm/internal/replication"
+	"pkgswarm/internal/storage/catalog"
+)
+
+const (
+	// copiedLogFileName holds the publishes that the replicas have told of. It is separate from the publish log,
+	// which proves that this origin has built a generation.
+	copiedLogFileName = "copied-publish-log.json"
+	// publishedEntriesFileName has the format of [mirrormetadata.PublishedEntriesPath].
+	publishedEntriesFileName = "published-entries"
+)
+
+// replicaRecords reads and merges the records of which each replica has a copy. It is safe for concurrent use.
+type replicaRecords struct {
+	directory *stateDirectory
+	log       *publishLog
+	// mutex serializes the updates of the two files.
+	mutex sync.Mutex
+}
+
+// ReadRecord implements [replication.Source].
+func (r *replicaRecords) ReadRecord(name replication.RecordName) ([]byte, error) {
+	if name == replication.PublishedEntries {
+		return r.readFile(publishedEntriesFileName)
+	}
+	if generations := r.listPublishes(); len(generations) > 0 {
+		return json.Marshal(generations)
+	}
+	return nil, nil
+}
+
+// MergeRecord implements [replication.Source]. It ignores a damaged log.
+func (r *replicaRecords) MergeRecord(name replication.RecordName, content []byte) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if name == replication.PublishedEntries {
+		return r.mergePublishedEntries(content)
+	}
+	known := r.listPublishes()
+	merged := mergePublishes(known, decodePublishes(content))
+	if slices.EqualFunc(known, merged, func(left, right Generation) bool { return left.Generation == right.Generation }) {
+		return nil
+	}
+	encoded, err := json.Marshal(merged)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(r.directory.joinPath(copiedLogFileName), encoded, 0o600)
+}
+
+// mergePublishedEntries acts only on an origin that has never published. Any other has its own record, to which a
+// thief of the signing key must not be able to add.
+func (r *replicaRecords) mergePublishedEntries(content []byte) error {
+	if r.log.Content().LastGeneration() != 0 {
+		return nil
+	}
+	published, err := r.readPublishedEntries()
+	if err != nil {
+		return err
+	}
+	maps.Copy(published, mirrormetadata.DecodePublishedEntries(content))
+	var digests []byte
+	for digest := range published {
+		digests = append(digests, digest[:]...)
+	}
+	return durable.WriteFile(r.directory.joinPath(publishedEntriesFileName), digests, 0o600)
+}
+
+// listPublishes returns the recent publishes of this origin and of its predecessors, newest first.
+func (r *replicaRecords) listPublishes() []Generation {
+	copied, _ := r.readFile(copiedLogFileName) // The replicas replace an unreadable copy.
+	return mergePublishes(r.log.Content().Generations, decodePublishes(copied))
+}
+
+func decodePublishes(encoded []byte) (generations []Generation) {
+	if json.Unmarshal(encoded, &generations) != nil {
+		return nil
+	}
+	return generations
+}
+
+// mergePublishes takes a generation that both lists have from preferred.
+func mergePublishes(preferred, others []Generation) []Generation {
+	merged := slices.Concat(preferred, others)
+	slices.SortStableFunc(merged, func(left, right Generation) int { return cmp.Compare(right.Generation, left.Generation) })
+	merged = slices.CompactFunc(merged, func(left, right Generation) bool { return left.Generation == right.Generation })
+	return merged[:min(len(merged), maxLoggedGenerations)]
+}
+
+func (r *replicaRecords) readPublishedEntries() (mirrormetadata.PublishedEntries, error) {
+	digests, err := r.readFile(publishedEntriesFileName)
+	return mirrormetadata.DecodePublishedEntries(digests), err
+}
+
+// updatePublishedEntries records the generation of source, if this origin has published it.
+func (r *replicaRecords) updatePublishedEntries(source *catalog.Catalog) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	published, err := r.readPublishedEntries()
+	if err != nil {
+		return err
+	}
+	var encoded []byte
+	err = source.View(func(view catalog.Reader) (err error) {
+		if view.Generation() == r.log.Content().LastGeneration() {
+			encoded, err = published.Encode(view)
+		}
+		return err
+	})
+	if err != nil || encoded == nil {
+		return err
+	}
+	return durable.WriteFile(r.directory.joinPath(publishedEntriesFileName), encoded, 0o600)
+}
+
+// readFile returns nil for a missing file.
+func (r *replicaRecords) readFile(name string) ([]byte, error) {
+	content, err := os.ReadFile(r.directory.joinPath(name))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	return content, err
+}

@@ -1,0 +1,152 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"pkgswarm/internal/daemon/control"
+	"pkgswarm/internal/format/deltapath"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/replication"
+	"pkgswarm/internal/storage/catalog"
+)
+
+// replicationSource is the origin as a [replication.Source].
+type replicationSource struct {
+	origin *origin
+	*replicaRecords
+}
+
+func (o *origin) openReplicaSet() (err error) {
+	o.records = &replicaRecords{directory: o.stateDirectory, log: o.log}
+	o.replicas, err = replication.NewSet(replication.Config{
+		Key: o.key, Source: replicationSource{o, o.records}, Store: o.store, States: o.states,
+		RetainedGenerations: o.RetainedGenerations, Logger: o.Logger,
+	})
+	return err
+}
+
+func readCatalogVersion(view catalog.Reader) replication.CatalogVersion {
+	return replication.CatalogVersion{Generation: view.Generation(), LacksRetired: view.LacksRetired()}
+}
+
+func (s replicationSource) ReadCatalogVersion() replication.CatalogVersion {
+	return readCatalogVersion(s.origin.catalog.Reader)
+}
+
+func (s replicationSource) ReceiveState(encodedState []byte) error {
+	return s.origin.receiveState(encodedState)
+}
+
+// ReadManifest lists what a restore would fetch, and the objects of the superseded heads.
+func (s replicationSource) ReadManifest(ctx context.Context) (manifest replication.Manifest, err error) {
+	o := s.origin
+	isCurrent := o.statistics.isSynchronized.Load()
+	err = o.catalog.View(func(view catalog.Reader) error {
+		manifest.CatalogVersion = readCatalogVersion(view)
+		manifest.IsExhaustive = isCurrent && o.hasFullHistory(view)
+		head, _ := view.Head()
+		// Without a lost history the list omits that history's deltas, which no peer can find either.
+		objects, listErr := catalog.ListObjects(ctx, head, o.openObject)
+		manifest.Blobs, manifest.IsExhaustive = listBlobs(objects), manifest.IsExhaustive && listErr == nil
+		for record, err := range view.Records("") {
+			if err != nil {
+				return err
+			}
+			if !record.Retired {
+				manifest.Blobs = appendEntryBlobs(manifest.Blobs, record.Entry)
+			} else if !deltapath.IsDelta(record.Path) {
+				manifest.Blobs = append(manifest.Blobs, record.Blob)
+			}
+		}
+		return nil
+	})
+	_, kept := o.listIndexObjects(ctx)
+	manifest.Blobs = append(manifest.Blobs, kept...)
+	return manifest, err
+}
+
+func appendEntryBlobs(blobs []index.Blob, entry index.Entry) []index.Blob {
+	blobs = append(blobs, entry.Blob)
+	for _, patch := range entry.Patches {
+		blobs = append(blobs, patch.Blob)
+	}
+	return blobs
+}
+
+// listReplicaURLs returns the URLs at which the origin reaches the replicas of roster, which bypass their proxies.
+func listReplicaURLs(roster index.Roster) (urls []string) {
+	for _, replica := range roster.Replicas {
+		urls = append(urls, replica.DirectURL())
+	}
+	return urls
+}
+
+// withReplicaCopy calls run, which may commit a generation. If too many replicas fail, it cancels run and returns
+// their errors.
+func (p *publication) withReplicaCopy(ctx context.Context, run func(context.Context) error) error {
+	if p.request.DryRun {
+		return run(ctx)
+	}
+	ctx, p.replicaCopy = p.replicas.StartCopy(ctx)
+	defer p.replicaCopy.End()
+	err := run(ctx)
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, replication.ErrNoMajority) {
+		err = cause
+	}
+	if errors.Is(err, replication.ErrNoMajority) {
+		return p.wrapRefusal(err)
+	}
+	return err
+}
+
+// waitForReplicas returns nil once a majority of the origin and the replicas has the generation of head. entries are
+// those that head adds to the catalog's generation.
+func (p *publication) waitForReplicas(ctx context.Context, head index.Head, entries []index.Entry) error {
+	change := replication.Change{
+		Parent: p.catalog.Generation(), Generation: head.Generation, Blobs: listBlobs(head.Objects()),
+	}
+	for _, entry := range entries {
+		change.Blobs = appendEntryBlobs(change.Blobs, entry)
+	}
+	return p.replicaCopy.WaitForMajority(ctx, change, newCopyProgress(p.reportProgress))
+}
+
+// newCopyProgress reports the replica with which the copies would reach a majority.
+func newCopyProgress(reportProgress control.ProgressFunc) func(replication.Status) {
+	var totalBytes int64
+	return func(status replication.Status) {
+		var remaining []int64
+		for _, replica := range status.Replicas {
+			if !replica.IsComplete && replica.Error == "" {
+				remaining = append(remaining, replica.RemainingBytes)
+			}
+		}
+		slices.Sort(remaining)
+		neededCount := status.RequiredCopyCount - status.CopyCount
+		if len(remaining) < neededCount {
+			reportProgress(control.Progress{Stage: "waiting for replicas that do not answer"})
+			return
+		}
+		totalBytes = max(totalBytes, remaining[neededCount-1])
+		reportProgress(control.Progress{
+			Stage: "copying to the replicas", Completed: totalBytes - remaining[neededCount-1], Total: totalBytes,
+			Unit: control.UnitBytes,
+		})
+	}
+}
+
+// saveReplicaRecords gives the replicas the records of the publish that the log has just recorded, and counts the
+// copies of its generation.
+func (p *publication) saveReplicaRecords(ctx context.Context) {
+	if len(p.states.Roster().Replicas) > 0 {
+		if err := p.records.updatePublishedEntries(p.catalog); err != nil {
+			p.addWarning("published entries not recorded for the replicas: %v", err)
+		}
+	}
+	var err error
+	if p.result.Status, err = p.replicaCopy.SaveRecords(ctx); err != nil {
+		p.addWarning("%v", err)
+	}
+}

@@ -1,0 +1,132 @@
+package replication
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"pkgswarm/internal/concurrency/progress"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/storage/store"
+)
+
+// errForbidden reports a replica whose newest certificate does not name the origin's key.
+var errForbidden = errors.New("request refused")
+
+// client sends requests to one replica.
+type client struct {
+	transport *http.Transport
+	// instance, if not empty, restricts the requests to one process of the replica.
+	instance string
+}
+
+func newClient(identity *transport.Identity, replica index.Replica) client {
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+		conn, err := transport.DialProtocolUpgrade(ctx, identity, replica.DirectURL()+"/"+Path, protocolName)
+		if err != nil {
+			return nil, err
+		}
+		if actualKey := index.PublicKey(conn.RemoteKey()); actualKey != replica.PublicKey {
+			conn.Close()
+			return nil, fmt.Errorf("%w: expected key %s, actual %s", transport.ErrUnexpectedIdentity,
+				replica.PublicKey, actualKey)
+		}
+		return conn, nil
+	}
+	return client{transport: &http.Transport{
+		DialContext: dial, MaxIdleConnsPerHost: uploadConcurrency + 1, DisableCompression: true,
+	}}
+}
+
+// sendRequest returns the body of a successful response.
+func (c client) sendRequest(ctx context.Context, path string, query url.Values, body io.Reader) ([]byte, error) {
+	parameters := url.Values{}
+	maps.Copy(parameters, query)
+	if c.instance != "" {
+		parameters.Set(instanceParameter, c.instance)
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://replica"+path+"?"+parameters.Encode(), body)
+	if err != nil {
+		return nil, err
+	}
+	// Every request is idempotent. This key lets net/http repeat one whose idle connection was closed.
+	request.Header["Idempotency-Key"] = nil
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return io.ReadAll(progress.NewReader(ctx, io.LimitReader(response.Body, maxListSize)))
+	}
+	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
+	err = errors.New(strings.Join(strings.Fields(string(message)), " "))
+	if response.StatusCode == http.StatusForbidden {
+		err = fmt.Errorf("%w: %w", errForbidden, err)
+	}
+	return nil, err
+}
+
+func (c client) fetchStatus(ctx context.Context) (status receiverStatus, _ error) {
+	response, err := c.sendRequest(ctx, statusPath, nil, nil)
+	if err != nil {
+		return status, err
+	}
+	return status, json.Unmarshal(response, &status)
+}
+
+// sendList sends blobs to a path that responds with a [missingList].
+func (c client) sendList(
+	ctx context.Context, path string, query url.Values, blobs []index.Blob,
+) (missing missingList, _ error) {
+	response, err := c.sendRequest(ctx, path, query, bytes.NewReader(encodeBlobs(blobs)))
+	if err != nil {
+		return missing, err
+	}
+	err = json.Unmarshal(response, &missing)
+	return missing, err
+}
+
+// sendFiles returns nil once the replica durably has each of blobs that source has.
+func (c client) sendFiles(ctx context.Context, source *store.Store, blobs []index.Blob) error {
+	reader, writer := io.Pipe()
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		writer.CloseWithError(writeFiles(writer, source, blobs))
+	}()
+	_, err := c.sendRequest(ctx, filesPath, nil, reader)
+	reader.Close()
+	<-finished
+	return err
+}
+
+func writeFiles(output io.Writer, source *store.Store, blobs []index.Blob) error {
+	buffered, buffer := bufio.NewWriterSize(output, bodyBufferSize), make([]byte, index.MaxPieceSize)
+	for _, blob := range blobs {
+		file, isStored := source.AcquireHash(blob.SHA256)
+		if !isStored {
+			continue
+		}
+		_, err := buffered.Write(appendBlob(nil, blob))
+		if err == nil {
+			// The struct hides ReadFrom, whose unaligned reads would verify pieces twice.
+			_, err = io.CopyBuffer(struct{ io.Writer }{buffered}, file.NewReader(), buffer)
+		}
+		file.Release()
+		if err != nil {
+			return fmt.Errorf("send file %s: %w", blob.SHA256, err)
+		}
+	}
+	return buffered.Flush()
+}

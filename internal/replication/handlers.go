@@ -1,0 +1,194 @@
+package replication
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"pkgswarm/internal/durable"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/store"
+)
+
+// exchangeState merges the origin's state, and returns the replica's.
+func (r *Receiver) exchangeState(request request) ([]byte, error) {
+	encoded, err := io.ReadAll(io.LimitReader(request.body, index.MaxStateSize))
+	if err == nil {
+		err = r.config.ReceiveState(encoded)
+	}
+	// The origin detects the same conflict in the response.
+	if err != nil && !errors.Is(err, index.ErrConflictingHead) {
+		return nil, fmt.Errorf("store the signed state: %w", err)
+	}
+	return r.config.States.State().Encode(), nil
+}
+
+func (r *Receiver) reportStatus(request) ([]byte, error) {
+	if blockedTime := r.config.Store.MeasureBlockedTime(); blockedTime > stallTimeout {
+		return nil, fmt.Errorf("a disk operation has been blocked for %.0f s", blockedTime.Seconds())
+	}
+	return json.Marshal(receiverStatus{
+		Instance: r.instance, StateVersion: r.config.States.StateVersion(), LossCount: r.inventory.lossCount.Load(),
+		ReceivedBytes: r.receivedBytes.Load(), IsWriting: r.writerCount.Load() > 0,
+	})
+}
+
+// beginWrite marks the receiver as busy until the result is called.
+func (r *Receiver) beginWrite() (endWrite func()) {
+	r.writerCount.Add(1)
+	return func() { r.writerCount.Add(-1) }
+}
+
+// pinBlobs pins the request's blobs, and returns all pinned contents that the store lacks.
+func (r *Receiver) pinBlobs(request request) ([]byte, error) {
+	generation, blobs, err := request.parseList()
+	if err != nil {
+		return nil, err
+	}
+	defer r.beginWrite()()
+	if err := r.applyPins(request, generation, blobs); err != nil {
+		return nil, err
+	}
+	return json.Marshal(r.inventory.listMissing())
+}
+
+// replacePins is pinBlobs, but also ends every other pin up to the request's generation.
+func (r *Receiver) replacePins(request request) ([]byte, error) {
+	generation, blobs, err := request.parseList()
+	if err != nil {
+		return nil, err
+	}
+	defer r.beginWrite()()
+	if err := r.applyPins(request, generation, blobs); err != nil {
+		return nil, err
+	}
+	pinned, err := r.config.Pins.listPinned(index.Hash{}, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	listed := slices.SortedFunc(slices.Values(listHashes(blobs)), compareHashes)
+	unlisted := slices.DeleteFunc(pinned, func(contentHash index.Hash) bool {
+		_, isListed := slices.BinarySearchFunc(listed, contentHash, compareHashes)
+		return isListed
+	})
+	if err := r.config.Pins.unpinContents(unlisted, generation); err != nil {
+		return nil, err
+	}
+	return json.Marshal(r.inventory.listMissing())
+}
+
+// applyPins pins blobs, records which are missing, and gives the others their keys, by which sessions find them.
+func (r *Receiver) applyPins(request request, generation uint64, blobs []index.Blob) error {
+	retainedGenerations, err := request.parseNumber(retentionParameter)
+	if err != nil {
+		return err
+	}
+	hashes := listHashes(blobs)
+	err = errors.Join(r.config.Pins.setRetainedGenerations(retainedGenerations),
+		r.config.Pins.pinContents(hashes, generation))
+	if err != nil {
+		return fmt.Errorf("pin %d files: %w", len(blobs), err)
+	}
+	// A removal that began before the pins were durable may still delete one of the files.
+	r.config.Store.WaitForRemovals()
+	r.inventory.recordIfMissing(hashes...)
+	return r.config.Store.BindKeys(slices.DeleteFunc(slices.Clone(blobs), func(blob index.Blob) bool {
+		_, isBound := r.config.Store.LookupComplete(blob.Key)
+		return isBound || blob.Key == 0
+	}))
+}
+
+func (r *Receiver) unpinBlobs(request request) ([]byte, error) {
+	generation, blobs, err := request.parseList()
+	if err != nil {
+		return nil, err
+	}
+	defer r.beginWrite()()
+	return nil, r.config.Pins.unpinContents(listHashes(blobs), generation)
+}
+
+// filterBlobs returns those of the request's blobs that the store lacks.
+func (r *Receiver) filterBlobs(request request) ([]byte, error) {
+	blobs, err := readBlobs(io.LimitReader(request.body, maxListSize))
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(missingList{Hashes: slices.DeleteFunc(listHashes(blobs), r.config.Store.IsComplete)})
+}
+
+// storeFiles verifies and durably stores a sequence of blobs, each followed by its content. After an error it still
+// stores the preceding ones.
+func (r *Receiver) storeFiles(request request) ([]byte, error) {
+	batch := r.config.Store.NewBatch()
+	defer batch.Release()
+	defer r.inventory.recordChange()
+	blobs, importErr := importFiles(batch, request.body)
+	defer r.beginWrite()()
+	return nil, errors.Join(importErr, batch.Commit(blobs...))
+}
+
+func importFiles(batch *store.Batch, body io.Reader) (imported []index.Blob, _ error) {
+	for {
+		expected, err := readBlob(body)
+		if err == io.EOF {
+			return imported, nil
+		} else if err != nil {
+			return imported, err
+		}
+		actual, err := batch.Import(io.LimitReader(body, expected.Size), expected.Size)
+		if actual.Key = expected.Key; err == nil && actual != expected {
+			err = fmt.Errorf("%w: actual %s", index.ErrHashMismatch, actual.SHA256)
+		}
+		if err != nil {
+			return imported, fmt.Errorf("store file %s of %d bytes: %w", expected.SHA256, expected.Size, err)
+		}
+		imported = append(imported, expected)
+	}
+}
+
+// A record's file starts with the epoch of the certificate under which it was written. A thief of the signing key can
+// write records too, so a record of an earlier epoch counts as absent.
+
+func (r *Receiver) locateRecord(request request) (path string, header []byte, _ error) {
+	name := request.query.Get(nameParameter)
+	if !slices.Contains(recordNames, RecordName(name)) {
+		return "", nil, fmt.Errorf("record name %q is not one of %q", name, recordNames)
+	}
+	epoch := request.state.Certificate.Epoch
+	return filepath.Join(r.config.RecordDirectory, name), binary.BigEndian.AppendUint64(nil, uint64(epoch)), nil
+}
+
+func (r *Receiver) readRecord(request request) ([]byte, error) {
+	path, header, err := r.locateRecord(request)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := os.ReadFile(path)
+	if content, isCurrent := bytes.CutPrefix(stored, header); err == nil && isCurrent {
+		return content, nil
+	}
+	if errors.Is(err, os.ErrNotExist) {
+		err = nil
+	}
+	return nil, err
+}
+
+func (r *Receiver) writeRecord(request request) ([]byte, error) {
+	path, header, err := r.locateRecord(request)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(io.LimitReader(request.body, maxRecordSize))
+	if err != nil {
+		return nil, err
+	}
+	defer r.beginWrite()()
+	return nil, durable.WriteFile(path, append(header, content...), 0o600)
+}

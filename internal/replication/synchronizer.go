@@ -1,0 +1,282 @@
+package replication
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"pkgswarm/internal/concurrency/parallel"
+	"pkgswarm/internal/format/index"
+)
+
+const (
+	// A replica gets its files in batches, each with one round of syncs.
+	uploadConcurrency = 8
+	maxBatchFileCount = 128
+	maxBatchSize      = 16 << 20
+	// manifestInterval limits the life of the pins whose release was lost, as in a crash of the origin.
+	manifestInterval = 6 * time.Hour
+)
+
+// passInput is the work of one pass.
+type passInput struct {
+	status                    receiverStatus
+	earlyBlobs                map[index.Hash]bool
+	releases                  map[index.Hash]uint64
+	changes                   []*Change
+	checkSerial, recordSerial uint64
+}
+
+// takePassInput empties the member's queues. A failed pass loses them, which costs only time and space.
+// The caller holds set.mutex.
+func (m *member) takePassInput() *passInput {
+	input := &passInput{
+		status: m.status, earlyBlobs: m.earlyBlobs, releases: m.releases, changes: slices.Clone(m.set.recentChanges),
+		checkSerial: m.set.checkSerial, recordSerial: m.set.recordSerial,
+	}
+	m.earlyBlobs, m.releases = map[index.Hash]bool{}, map[index.Hash]uint64{}
+	return input
+}
+
+// synchronizer completes one instance of a replica. Only the goroutine of the passes uses it.
+type synchronizer struct {
+	Config
+	member *member
+	client client
+	// pinnedVersions holds the versions whose contents the replica has pinned.
+	pinnedVersions map[CatalogVersion]bool
+	manifestTime   time.Time
+	// missing is the replica's last answer.
+	missing missingList
+	// checkedSerial and savedRecordSerial are those of the input of the last successful pass.
+	checkedSerial, savedRecordSerial uint64
+	hasMergedRecords                 bool
+}
+
+func newSynchronizer(m *member, instance string) *synchronizer {
+	return &synchronizer{
+		Config: m.set.config, member: m, client: client{m.client.transport, instance},
+		pinnedVersions: map[CatalogVersion]bool{},
+	}
+}
+
+// runPass makes the replica complete for the catalog's generation and for the change of a running publish.
+// It sends no request if nothing has changed.
+func (s *synchronizer) runPass(ctx context.Context, input *passInput) (verifiedState, error) {
+	version := s.Source.ReadCatalogVersion()
+	if err := s.sendReleases(ctx, input.releases); err != nil {
+		return verifiedState{}, err
+	}
+	needsManifest := !s.isDerivable(version, input.changes) || time.Since(s.manifestTime) > manifestInterval
+	// Another origin may have written the records together with the generation that this one has skipped.
+	s.hasMergedRecords = s.hasMergedRecords && !needsManifest
+	if err := s.exchangeRecords(ctx, input); err != nil {
+		return verifiedState{}, err
+	}
+	if needsManifest {
+		if err := s.sendManifest(ctx); err != nil {
+			return verifiedState{}, err
+		}
+	}
+	// Until its files are stored, a change is pinned only for the catalog's generation. The origin can release those
+	// pins after a failed publish, so a replica whose disk is too small gets its space back.
+	var blobs []index.Blob
+	for contentHash := range input.earlyBlobs {
+		if blob, isStored := s.Store.LookupHash(contentHash); isStored {
+			blobs = append(blobs, blob)
+		}
+	}
+	changes := s.selectUnpinned(version, input.changes)
+	for _, change := range changes {
+		blobs = append(blobs, change.Blobs...)
+	}
+	if len(blobs) > 0 || input.checkSerial != s.checkedSerial || input.status.LossCount > s.missing.LossCount {
+		if err := s.pinBlobs(ctx, pinPath, version.Generation, blobs); err != nil {
+			return verifiedState{}, err
+		}
+	}
+	if err := s.uploadMissing(ctx); err != nil {
+		return verifiedState{}, err
+	}
+	for _, change := range changes {
+		if err := s.pinBlobs(ctx, pinPath, change.Generation, change.Blobs); err != nil {
+			return verifiedState{}, err
+		}
+		s.pinnedVersions[CatalogVersion{change.Generation, version.LacksRetired}] = true
+	}
+	if err := s.uploadMissing(ctx); err != nil {
+		return verifiedState{}, err
+	}
+	maps.DeleteFunc(s.pinnedVersions, func(pinned CatalogVersion, _ bool) bool {
+		return pinned.Generation < version.Generation
+	})
+	s.checkedSerial = input.checkSerial
+	return verifiedState{
+		completeVersions: maps.Clone(s.pinnedVersions), checkedLossCount: s.missing.LossCount,
+		checkedSerial: input.checkSerial, savedRecordSerial: s.savedRecordSerial,
+	}, nil
+}
+
+// selectUnpinned returns those of changes that extend a pinned version, directly or through each other.
+func (s *synchronizer) selectUnpinned(version CatalogVersion, changes []*Change) (selected []*Change) {
+	reached := maps.Clone(s.pinnedVersions)
+	for _, change := range changes {
+		child := CatalogVersion{change.Generation, version.LacksRetired}
+		if reached[CatalogVersion{change.Parent, version.LacksRetired}] && !reached[child] {
+			selected, reached[child] = append(selected, change), true
+		}
+	}
+	return selected
+}
+
+// isDerivable reports whether version is pinned, or follows from a pinned version through changes.
+func (s *synchronizer) isDerivable(version CatalogVersion, changes []*Change) bool {
+	return s.pinnedVersions[version] || slices.ContainsFunc(s.selectUnpinned(version, changes),
+		func(change *Change) bool { return change.Generation == version.Generation })
+}
+
+func (s *synchronizer) sendManifest(ctx context.Context) error {
+	manifest, err := s.Source.ReadManifest(ctx)
+	if err != nil {
+		return fmt.Errorf("list the origin's files: %w", err)
+	}
+	s.member.updateState(s.member.recordActivity)
+	path := pinPath
+	if manifest.IsExhaustive {
+		path = replacePinsPath
+	}
+	if err := s.pinBlobs(ctx, path, manifest.Generation, manifest.Blobs); err != nil {
+		return err
+	}
+	s.pinnedVersions[manifest.CatalogVersion], s.manifestTime = true, time.Now()
+	return nil
+}
+
+func (s *synchronizer) pinBlobs(ctx context.Context, path string, generation uint64, blobs []index.Blob) error {
+	missing, err := s.client.sendList(ctx, path, url.Values{
+		generationParameter: {strconv.FormatUint(generation, 10)},
+		retentionParameter:  {strconv.FormatUint(s.RetainedGenerations, 10)},
+	}, blobs)
+	if err == nil {
+		s.missing = missing
+	}
+	return err
+}
+
+func (s *synchronizer) sendReleases(ctx context.Context, releases map[index.Hash]uint64) error {
+	blobsByGeneration := map[uint64][]index.Blob{}
+	for contentHash, generation := range releases {
+		blobsByGeneration[generation] = append(blobsByGeneration[generation], index.Blob{SHA256: contentHash})
+	}
+	for generation, blobs := range blobsByGeneration {
+		query := url.Values{generationParameter: {strconv.FormatUint(generation, 10)}}
+		if _, err := s.client.sendRequest(ctx, unpinPath, query, bytes.NewReader(encodeBlobs(blobs))); err != nil {
+			s.manifestTime = time.Time{}
+			return err
+		}
+	}
+	return nil
+}
+
+// exchangeRecords writes the origin's records to the replica, after the origin has merged the replica's.
+func (s *synchronizer) exchangeRecords(ctx context.Context, input *passInput) error {
+	if s.hasMergedRecords && s.savedRecordSerial == input.recordSerial {
+		return nil
+	}
+	for _, name := range recordNames {
+		query := url.Values{nameParameter: {string(name)}}
+		var stored []byte
+		var err error
+		if !s.hasMergedRecords {
+			stored, err = s.client.sendRequest(ctx, readRecordPath, query, nil)
+		}
+		if err == nil && len(stored) > 0 {
+			err = s.Source.MergeRecord(name, stored)
+		}
+		var content []byte
+		if err == nil {
+			content, err = s.Source.ReadRecord(name)
+		}
+		if err == nil && len(content) > 0 && !bytes.Equal(content, stored) {
+			_, err = s.client.sendRequest(ctx, writeRecordPath, query, bytes.NewReader(content))
+		}
+		if err != nil {
+			return fmt.Errorf("copy the record %s: %w", name, err)
+		}
+	}
+	s.hasMergedRecords, s.savedRecordSerial = true, input.recordSerial
+	return nil
+}
+
+// uploadMissing returns nil once the replica lacks no pinned content that the origin has.
+func (s *synchronizer) uploadMissing(ctx context.Context) error {
+	for previousCount := math.MaxInt; ; {
+		var blobs []index.Blob
+		var totalSize int64
+		for _, contentHash := range s.missing.Hashes {
+			if blob, isStored := s.Store.LookupHash(contentHash); isStored {
+				blobs, totalSize = append(blobs, blob), totalSize+blob.Size
+			}
+		}
+		if len(blobs) == 0 {
+			return nil
+		}
+		if len(blobs) >= previousCount {
+			return fmt.Errorf("%d files are missing again after their copy, including %s", len(blobs), blobs[0].SHA256)
+		}
+		previousCount = len(blobs)
+		s.member.remainingBytes.Store(totalSize)
+		// A replica that catches up also downloads the live files itself, in ascending order of their keys.
+		slices.SortFunc(blobs, func(left, right index.Blob) int { return cmp.Compare(right.Key, left.Key) })
+		err := parallel.ForEachLimited(ctx, uploadConcurrency, splitIntoBatches(blobs), s.uploadBatch)
+		if err == nil {
+			err = s.pinBlobs(ctx, pinPath, 0, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *synchronizer) uploadBatch(ctx context.Context, _ int, batch []index.Blob) error {
+	missing, err := s.client.sendList(ctx, filterPath, nil, batch)
+	if err != nil {
+		return err
+	}
+	size := sumSizes(batch)
+	batch = slices.DeleteFunc(batch, func(blob index.Blob) bool { return !slices.Contains(missing.Hashes, blob.SHA256) })
+	if len(batch) > 0 {
+		if err := s.client.sendFiles(ctx, s.Store, batch); err != nil {
+			return err
+		}
+		s.member.updateState(func() { s.member.failureCount, s.member.passErr = 0, nil })
+	}
+	s.member.remainingBytes.Add(-size)
+	return nil
+}
+
+// splitIntoBatches gives a blob above maxBatchSize a batch of its own.
+func splitIntoBatches(blobs []index.Blob) (batches [][]index.Blob) {
+	for len(blobs) > 0 {
+		count, size := 1, blobs[0].Size
+		for ; count < min(len(blobs), maxBatchFileCount) && size+blobs[count].Size <= maxBatchSize; count++ {
+			size += blobs[count].Size
+		}
+		batches, blobs = append(batches, blobs[:count:count]), blobs[count:]
+	}
+	return batches
+}
+
+func sumSizes(blobs []index.Blob) (size int64) {
+	for _, blob := range blobs {
+		size += blob.Size
+	}
+	return size
+}
