@@ -42,7 +42,7 @@ func (r *run) replaceMachine(d *daemon, role Role, flags ...string) error {
 	return r.attachNode(d, node, d.disk != nil)
 }
 
-// rebuildOrigin follows docs/guides/publishing.md with only swarm.toml and the root key.
+// rebuildOrigin follows docs/guides/recovery.md with only swarm.toml and the root key.
 func rebuildOrigin(ctx context.Context, r *run, fault Fault) (revertFaultFunc, error) {
 	return injectOnEach(func(ctx context.Context, d *daemon, random *rand.Rand) (revertFaultFunc, error) {
 		stolenFlag := drawItem(random, []string{"--stolen=false", "--stolen"})
@@ -65,7 +65,7 @@ func rebuildOrigin(ctx context.Context, r *run, fault Fault) (revertFaultFunc, e
 	})(ctx, r, fault)
 }
 
-// replaceTracker follows docs/guides/publishing.md for a tracker whose key and address are lost.
+// replaceTracker follows docs/guides/recovery.md for a tracker whose key and address are lost.
 func replaceTracker(ctx context.Context, r *run, fault Fault) (revertFaultFunc, error) {
 	return injectOnEach(func(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFunc, error) {
 		lostAddress, keyPath := d.node().Address, r.formatInitPath(d.node().Name+"-replacement.key")
