@@ -63,7 +63,7 @@ func (p *peer) copyIndex(ctx context.Context, archivePath, outputPath string) er
 	if err := p.switcher.LoadSection(ctx, debian.InferSection(archivePath)); err != nil {
 		return err
 	}
-	resolved, err := p.lookupPath(archivePath)
+	resolved, err := p.resolver.LookupPath(archivePath)
 	if errors.Is(err, gateway.ErrNotFound) {
 		return fs.ErrNotExist
 	} else if err != nil {

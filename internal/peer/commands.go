@@ -98,7 +98,7 @@ func (p *peer) handleGet(
 	for {
 		select {
 		case err := <-result:
-			return totals, p.translateFetchError(err)
+			return totals, p.archive.TranslateFetchError(err)
 		case <-time.After(progressInterval):
 			// RemainingBytes includes the downloads of other clients, so this is a lower bound.
 			receivedSize := max(completedSize.Load(), startedSize.Load()-p.exchange.Stats().RemainingBytes)
@@ -111,7 +111,7 @@ func (p *peer) handleGet(
 
 // storeEntry returns nil once entry is stored, intact and not withdrawn.
 func (p *peer) storeEntry(ctx context.Context, entry index.Entry) error {
-	err := p.checkWithdrawal(entry.SHA256)
+	err := p.archive.CheckWithdrawal(entry.SHA256)
 	if err == nil {
 		err = p.store.VerifyContent(entry.SHA256)
 	}
@@ -119,7 +119,7 @@ func (p *peer) storeEntry(ctx context.Context, entry index.Entry) error {
 		if err := p.fetcher.FetchEntry(ctx, entry); err != nil {
 			return err
 		}
-		err = p.checkWithdrawal(entry.SHA256)
+		err = p.archive.CheckWithdrawal(entry.SHA256)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", entry.Path, err)
@@ -130,25 +130,25 @@ func (p *peer) storeEntry(ctx context.Context, entry index.Entry) error {
 // resolvePaths returns the entries at paths. Mutable paths come from the newest
 // generation if the peer can reach it, and otherwise from the current one.
 func (p *peer) resolvePaths(ctx context.Context, paths []string) ([]index.Entry, error) {
-	if err := p.checkRollout(); err != nil {
+	if err := p.resolver.CheckRollout(); err != nil {
 		return nil, err
 	}
 	for _, archivePath := range paths {
-		if err := p.waitForMissedState(ctx, path.Clean("/" + archivePath)[1:]); err != nil {
+		if err := p.resolver.WaitForMissedState(ctx, path.Clean("/" + archivePath)[1:]); err != nil {
 			return nil, err
 		}
 	}
 	if slices.ContainsFunc(paths, func(archivePath string) bool {
-		_, err := p.lookupPath(archivePath)
+		_, err := p.resolver.LookupPath(archivePath)
 		return err != nil || !debian.IsImmutablePath(archivePath)
 	}) {
-		if err := p.waitForNewestGeneration(ctx); err != nil && p.catalog.Generation() == 0 {
+		if err := p.resolver.WaitForNewestGeneration(ctx); err != nil && p.catalog.Generation() == 0 {
 			return nil, err
 		}
 	}
 	entries := make([]index.Entry, len(paths))
 	for pathIndex, archivePath := range paths {
-		resolved, err := p.resolveInAnySection(ctx, path.Clean("/" + archivePath)[1:])
+		resolved, err := p.resolver.ResolveInAnySection(ctx, path.Clean("/" + archivePath)[1:])
 		if err != nil {
 			return nil, err
 		}

@@ -94,7 +94,7 @@ func (p *peer) readHeldReleases(ctx context.Context) error {
 		}
 	}
 	return content.FetchEach(ctx, entries, func(ctx context.Context, entry index.Entry) error {
-		if p.checkWithdrawal(entry.SHA256) != nil {
+		if p.archive.CheckWithdrawal(entry.SHA256) != nil {
 			return nil
 		}
 		err := p.fetcher.ReadEntry(ctx, entry, func(text io.Reader) error {

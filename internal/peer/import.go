@@ -18,6 +18,7 @@ import (
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/resolver"
 	"pkgswarm/internal/storage/catalog"
 )
 
@@ -120,7 +121,7 @@ func (p *peer) waitForImportIndex(ctx context.Context) error {
 	if p.switcher.Newest().Generation() > 0 {
 		return nil
 	}
-	return cmp.Or(err, headErr, errNoGeneration)
+	return cmp.Or(err, headErr, resolver.ErrNoGeneration)
 }
 
 func (r *importRun) countFile(update func(*ImportResponse)) {
@@ -213,7 +214,7 @@ func (r *importRun) importFile(ctx context.Context, path string) error {
 	switch {
 	case err != nil:
 		return err
-	case !isFound || r.peer.checkWithdrawal(record.SHA256) != nil:
+	case !isFound || r.peer.archive.CheckWithdrawal(record.SHA256) != nil:
 		r.countFile(func(response *ImportResponse) { response.UnmatchedCount++ })
 	case r.peer.store.IsComplete(record.SHA256):
 		r.countFile(func(response *ImportResponse) { response.StoredCount++ })

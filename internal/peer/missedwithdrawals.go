@@ -50,10 +50,10 @@ func (p *peer) openUnlessWithdrawn(
 	}
 	file, err := openFile()
 	if query.Wait(); err != nil {
-		return nil, cmp.Or(p.checkWithdrawal(contentHash), err)
+		return nil, cmp.Or(p.archive.CheckWithdrawal(contentHash), err)
 	}
 	p.queryMissedWithdrawals() // The peer may have detected an outage during openFile.
-	if err := p.checkWithdrawal(contentHash); err != nil {
+	if err := p.archive.CheckWithdrawal(contentHash); err != nil {
 		file.Close()
 		return nil, err
 	}

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
 
 	"pkgswarm/internal/concurrency/notify"
 	daemonconfig "pkgswarm/internal/daemon/config"
@@ -25,6 +24,7 @@ import (
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/peer/answer"
 	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/peer/export"
 	"pkgswarm/internal/peer/gateway"
@@ -32,6 +32,7 @@ import (
 	"pkgswarm/internal/peer/headsource"
 	"pkgswarm/internal/peer/localstate"
 	"pkgswarm/internal/peer/rebuild"
+	"pkgswarm/internal/peer/resolver"
 	"pkgswarm/internal/peer/retention"
 	"pkgswarm/internal/peer/uploadpolicy"
 	"pkgswarm/internal/storage/catalog"
@@ -80,6 +81,8 @@ type peer struct {
 	switcher    *generation.Switcher
 	retention   *retention.Policy
 	regenerator *retention.Regenerator
+	resolver    *resolver.Resolver
+	archive     *answer.Archive
 	// hasParts is set once the pointers above are.
 	hasParts atomic.Bool
 
@@ -92,22 +95,16 @@ type peer struct {
 	policy            policyState
 	network           networkState
 	restrictions      restrictionState
-	failover          failoverState
-	clientLimits      clientLimitState
 	missedWithdrawals missedWithdrawalState
 	heldReleases      heldReleaseState
 	// lastWithdrawals is nil until the first call of updateWithdrawals.
 	lastWithdrawals atomic.Pointer[map[index.Hash]string]
-	// awaitedReleases has one key, a *string with its path, for each request of a Release file that is in progress.
-	awaitedReleases sync.Map
 	// hasCaughtUp is set once the peer has served the newest generation since its start.
 	hasCaughtUp atomic.Bool
 	// firstSwitchDeadline is zero if the peer started without a generation.
 	firstSwitchDeadline time.Time
 	// overridesMutex serializes saveOverrides.
 	overridesMutex sync.Mutex
-	// serverQueries merges the calls of queryServers.
-	serverQueries singleflight.Group
 }
 
 // Run runs a peer until ctx is canceled.
@@ -115,7 +112,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	if err := config.validate(); err != nil {
 		return err
 	}
-	p := &peer{config: config, logger: logger, failover: newFailoverState()}
+	p := &peer{config: config, logger: logger}
 	p.swarm, err = index.LoadSwarm(config.SwarmPath)
 	if err != nil {
 		return daemonconfig.ClassifyError("swarm", config.SwarmPath, err)
@@ -180,6 +177,8 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	p.switcher = p.createSwitcher()
 	p.retention = p.createRetentionPolicy()
 	p.regenerator = p.createRegenerator()
+	p.resolver = p.createResolver()
+	p.archive = p.createArchive()
 	p.hasParts.Store(true)
 	return p.runComponents(ctx)
 }
@@ -286,7 +285,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 	}
 	group.Go(func() error {
 		return gateway.Serve(ctx, listener, gateway.Config{
-			Archive: p, Admin: p.newAdminHandler(), AllowedNetworks: p.config.HTTPAllow,
+			Archive: p.archive, Admin: p.newAdminHandler(), AllowedNetworks: p.config.HTTPAllow,
 			Key: p.local.State().GatewayKey, IsOnHold: p.isOnHold, Logger: p.logger,
 		})
 	})

@@ -114,14 +114,14 @@ func (p *peer) prefetchUpgrades(ctx context.Context) error {
 	}
 	if missingSize > 0 {
 		requiredSpace := aptprotocol.EstimateInstallationSpace(totalSize, plan.InstalledSize)
-		if err := p.checkFreeSpace(requiredSpace - (totalSize - missingSize)); err != nil {
+		if err := p.archive.CheckFreeSpace(requiredSpace - (totalSize - missingSize)); err != nil {
 			return err
 		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if plan.MaxRate > 0 {
-		p.addClientLimit(ctx, plan.MaxRate)
+		p.archive.AddClientLimit(ctx, plan.MaxRate)
 	}
 	if plan.RequiresTLS {
 		ctx = mirror.RequireTLS(ctx)

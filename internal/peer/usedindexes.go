@@ -36,8 +36,8 @@ func (p *peer) listExpectedIndexes() []string {
 	if len(indexPaths) > 0 {
 		return indexPaths
 	}
-	for key := range p.awaitedReleases.Range {
-		releasePath := *key.(*string)
+	for _, releasePath := range p.archive.ListAwaitedReleases() {
+		releasePath := releasePath
 		indexPaths = append(indexPaths, releasePath)
 		componentDirectory := path.Join(path.Dir(releasePath), defaultComponent)
 		for _, architecture := range p.config.Architectures {

@@ -22,8 +22,6 @@ const (
 	CompareHeader = "Pkgswarm-Compare"
 	// DetachedSignatureHeader holds, in base64, the Release.gpg file that belongs to a Release file.
 	DetachedSignatureHeader = "Pkgswarm-Release-Signature"
-	// NoPackageServerHeader marks a 504 for a release file whose packages may be unavailable.
-	NoPackageServerHeader = "Pkgswarm-No-Package-Server"
 	// DetachedSuiteHeader marks a 404 for the InRelease file of a suite whose Release file the swarm has.
 	DetachedSuiteHeader = "Pkgswarm-Detached-Suite"
 	// UnconfirmedHeader marks a 404 from a generation that may not be the newest.

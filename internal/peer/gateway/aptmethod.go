@@ -11,11 +11,11 @@ import (
 	"pkgswarm/internal/format/aptprotocol"
 )
 
-// ErrCutOff reports that the peer has no source. The gateway answers it with 503.
-var ErrCutOff = errors.New("no data arrives, and no tracker, origin or mirror answers")
+// ErrOffline reports that the peer has no source. The gateway answers it with 503.
+var ErrOffline = errors.New("no data arrives, and no tracker, origin or mirror answers")
 
-// ErrInterrupted replaces [ErrCutOff] if the peer had a source earlier during the request.
-var ErrInterrupted = fmt.Errorf("the download is interrupted: %w", ErrCutOff)
+// ErrInterrupted replaces [ErrOffline] if the peer had a source earlier during the request.
+var ErrInterrupted = fmt.Errorf("the download is interrupted: %w", ErrOffline)
 
 // ErrNoMirror reports that no data arrives and no mirror is reachable. The gateway answers it with 504.
 var ErrNoMirror = errors.New("no data arrives, and no mirror is reachable")
@@ -25,9 +25,6 @@ var ErrMirrorPreferred = errors.New("apt should try its mirror first")
 
 // ErrSlowSwitch ends the apt method's wait for a generation. The gateway answers it with 504.
 var ErrSlowSwitch = errors.New("the generation switch receives no data, or must first copy the whole archive")
-
-// ErrNoPackageServer refuses a release file whose packages may be unavailable. The gateway answers it with 504.
-var ErrNoPackageServer = errors.New("the origin does not answer, and no mirror has the generation")
 
 // ErrSpaceRequired refuses a file whose copy would take space that apt may need. The gateway answers it with 507.
 var ErrSpaceRequired = errors.New("the installation may need the free disk space")
@@ -106,12 +103,9 @@ func sendError(writer http.ResponseWriter, request *http.Request, err error) {
 		writer.WriteHeader(http.StatusNotFound)
 	case errors.Is(err, ErrNoMirror), errors.Is(err, ErrSlowSwitch), errors.Is(err, ErrMirrorPreferred):
 		writer.WriteHeader(http.StatusGatewayTimeout)
-	case errors.Is(err, ErrNoPackageServer):
-		writer.Header().Set(aptprotocol.NoPackageServerHeader, "true")
-		writer.WriteHeader(http.StatusGatewayTimeout)
 	case errors.Is(err, ErrSpaceRequired):
 		writer.WriteHeader(http.StatusInsufficientStorage)
-	case errors.Is(err, ErrCutOff):
+	case errors.Is(err, ErrOffline):
 		writer.Header().Set(aptprotocol.CutOffHeader, "true")
 		if errors.Is(err, ErrInterrupted) {
 			writer.Header().Set(aptprotocol.InterruptedHeader, "true")

@@ -1,0 +1,32 @@
+package peer
+
+import (
+	"time"
+
+	"pkgswarm/internal/peer/answer"
+	"pkgswarm/internal/peer/resolver"
+)
+
+func (p *peer) createResolver() *resolver.Resolver {
+	return &resolver.Resolver{
+		Catalog: p.catalog, States: p.states, Heads: p.heads, Switcher: p.switcher, OpenObject: p.fetcher.OpenObject,
+		IsOnHold: p.isOnHold, IsInRollout: p.isInRollout, IsTrackerDisconnected: p.network.isTrackerDisconnected.Load,
+		IsStored: p.store.IsComplete, CheckEpoch: p.checkEpoch, SynchronizeTracker: p.tracker.Synchronize,
+		QueryLAN: p.lanQueryRequests.NotifyAll, HasCaughtUp: &p.hasCaughtUp,
+	}
+}
+
+func (p *peer) createArchive() *answer.Archive {
+	return answer.NewArchive(answer.Config{
+		StateDirectory: p.config.StateDirectory, MaxDownloadRate: int64(p.config.MaxDownloadRate),
+		MirrorCheckInterval: time.Duration(p.config.MirrorCheckInterval),
+		StoresEveryFile:     p.config.Prefetch == PrefetchAll,
+
+		Logger: p.logger, Resolver: p.resolver, States: p.states, Local: p.local, Store: p.store, Fetcher: p.fetcher,
+		Heads: p.heads, Exchange: p.exchange,
+
+		NewTemporaryPool: p.newTemporaryPool, OpenUnlessWithdrawn: p.openUnlessWithdrawn,
+		CountRebuildProgress: p.rebuilder.CountProgress, CancelEarlyFetch: p.switcher.CancelEarlyFetch,
+		RecordIndexUse: p.recordIndexUse, RecordTLSUse: p.recordTLSUse, OnServedGeneration: p.changes.NotifyAll,
+	})
+}
