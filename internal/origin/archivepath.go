@@ -22,7 +22,7 @@ func (o *origin) migrateArchiveDirectory() {
 	if published.IsMigrated || directory == "" || published.LastGeneration() >= o.states.StateVersion().Generation {
 		return
 	}
-	if err := o.log.saveArchiveDirectory(directory); err != nil {
+	if err := o.log.SaveArchiveDirectory(directory); err != nil {
 		o.Logger.Warn("publish log not saved", "error", err)
 	}
 }

@@ -62,7 +62,7 @@ func (o *origin) mergeMirrorStates(ctx context.Context) {
 
 // mergeAllStates merges the states of the archive, the mirrors and the trackers.
 func (o *origin) mergeAllStates(ctx context.Context) (quorum.Exchange, error) {
-	o.mergeArchiveState(ctx)
+	o.archive.MergeState(ctx)
 	var mirrorQuery sync.WaitGroup
 	defer mirrorQuery.Wait()
 	mirrorQuery.Go(func() { o.mergeMirrorStates(ctx) })

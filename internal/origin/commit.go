@@ -10,6 +10,7 @@ import (
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/changeset"
 	"pkgswarm/internal/quorum"
 	"pkgswarm/internal/storage/catalog"
 )
@@ -22,21 +23,21 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 	if err != nil {
 		return err
 	}
-	var changes *changeSet
+	var changes *changeset.Set
 	err = p.catalog.View(func(view catalog.Reader) (err error) {
-		if changes, err = computeChanges(view, p.source, p.patches); err != nil {
+		if changes, err = changeset.Compute(view, p.source, p.patches); err != nil {
 			return err
 		}
 		lookup := func(filePath string) (catalog.Record, bool, error) { return lookupTrusted(view, filePath) }
-		return errors.Join(p.checkDateOrder(lookup), p.checkPackagesUnchanged(view, lookup, changes))
+		return p.checkAgainstPublished(view, lookup, changes)
 	})
 	if err != nil {
 		return p.wrapRefusal(err)
 	}
 	isInEpoch := index.ComputeEpoch(p.catalog.Generation()) == p.states.State().Certificate.Epoch
-	p.result.ChangeSummary = changes.summary
+	p.result.ChangeSummary = changes.Summary
 	// With mayBeRestored, a lost head could replace the catalog's. A new generation outranks it.
-	p.result.Unchanged = changes.isEmpty() && isReplicated && isInEpoch && !p.hasLostIndexObject() && !p.mayBeRestored &&
+	p.result.Unchanged = changes.IsEmpty() && isReplicated && isInEpoch && !p.hasLostIndexObject() && !p.mayBeRestored &&
 		!p.hasMovedArchive()
 	if p.request.DryRun {
 		return nil
@@ -80,9 +81,9 @@ func (p *publication) confirmGeneration(ctx context.Context) error {
 }
 
 // commitGeneration commits changes as a child of the catalog's generation.
-func (p *publication) commitGeneration(ctx context.Context, changes *changeSet) error {
-	p.result.ChangeSummary = changes.summary
-	reservation, err := p.reserveNumbers(ctx, changes.summary.AddedPieceCount)
+func (p *publication) commitGeneration(ctx context.Context, changes *changeset.Set) error {
+	p.result.ChangeSummary = changes.Summary
+	reservation, err := p.reserveNumbers(ctx, changes.Summary.AddedPieceCount)
 	if err != nil {
 		return err
 	}
@@ -92,7 +93,7 @@ func (p *publication) commitGeneration(ctx context.Context, changes *changeSet) 
 	}
 	defer incoming.Abort()
 	head, _ := incoming.Head()
-	if err := p.waitForReplicas(ctx, head, changes.entries); err != nil {
+	if err := p.waitForReplicas(ctx, head, changes.Entries); err != nil {
 		return err
 	}
 	p.startStage("committing on the trackers")
@@ -109,20 +110,7 @@ func (p *publication) commitGeneration(ctx context.Context, changes *changeSet) 
 // commitImports makes the imported content durable, with the keys that are already known, and starts its copy
 // to the replicas.
 func (p *publication) commitImports() error {
-	var keyedBlobs []index.Blob
-	var hashes []index.Hash
-	for contentHash := range p.importer.importedHashes.Range {
-		hashes = append(hashes, contentHash.(index.Hash))
-		record, found, err := p.catalog.LookupHash(contentHash.(index.Hash))
-		if err != nil {
-			return err
-		}
-		if found {
-			keyedBlobs = append(keyedBlobs, record.Blob)
-		}
-	}
-	p.importer.importedHashes.Clear()
-	err := p.importer.batch.Commit(keyedBlobs...)
+	hashes, err := p.importer.CommitImports()
 	if err == nil && len(hashes) > 0 {
 		p.replicaCopy.AddContents(hashes...)
 	}
@@ -131,11 +119,11 @@ func (p *publication) commitImports() error {
 
 // buildGeneration stages the reserved generation, and stores its keys and index objects durably.
 func (p *publication) buildGeneration(
-	ctx context.Context, reservation quorum.Reservation, changes *changeSet,
+	ctx context.Context, reservation quorum.Reservation, changes *changeset.Set,
 ) (*catalog.Incoming, error) {
-	changes.assignNumbers(reservation.Generation, reservation.FirstPieceNumber)
+	changes.AssignNumbers(reservation.Generation, reservation.FirstPieceNumber)
 	var keyedBlobs []index.Blob
-	for _, entry := range changes.entries {
+	for _, entry := range changes.Entries {
 		keyedBlobs = append(keyedBlobs, entry.Blob)
 	}
 	isTrusted, err := p.isCatalogEpochTrusted(index.ComputeEpoch(reservation.Generation))
@@ -148,18 +136,17 @@ func (p *publication) buildGeneration(
 	}
 	incoming, err := p.catalog.Build(ctx, catalog.BuildRequest{
 		Generation: reservation.Generation, NextPieceNumber: reservation.NextPieceNumber, Time: time.Now(),
-		Entries: changes.entries, RemovedPaths: changes.removedPaths, Fetch: p.openObject,
+		Entries: changes.Entries, RemovedPaths: changes.RemovedPaths, Fetch: p.openObject,
 		TrustsPreviousEpoch: isTrusted, IsPublished: published.HasEntry, IsStored: p.store.IsComplete,
 		Put: func(object index.Blob, _ []byte, content *io.SectionReader) error {
 			keyedBlobs = append(keyedBlobs, object)
-			_, err := p.importer.batch.Import(content, object.Size)
-			return err
+			return p.importer.ImportIndexObject(content, object.Size)
 		},
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := p.importer.batch.Commit(keyedBlobs...); err != nil {
+	if err := p.importer.CommitKeys(keyedBlobs); err != nil {
 		incoming.Abort()
 		return nil, fmt.Errorf("store generation %d: %w", reservation.Generation, err)
 	}

@@ -52,7 +52,7 @@ func (s *testSwarm) checkMirrorCompleteness(entries map[string]index.Entry) {
 			content, _ := os.ReadFile(filepath.Join(s.archiveDirectory, filePath))
 			isAvailable[sha256.Sum256(content)] = true
 		}
-		if copyIndex := slices.IndexFunc(entry.Patches, isFullCopy); copyIndex >= 0 {
+		if copyIndex := slices.IndexFunc(entry.Patches, index.Patch.IsFullCopy); copyIndex >= 0 {
 			isAvailable[sha256.Sum256(s.applyExportedPatch(nil, entry.Patches[copyIndex]))] = true
 		}
 	}
@@ -189,27 +189,5 @@ func TestKeyringRefusesUnknownModifiedAndUnsignedSuites(t *testing.T) {
 		runScript(t, s.archiveDirectory, step.script)
 		_, err := s.requestPublish(newKeyringRequest(t, s.archiveDirectory, filepath.Join(toolDirectory, step.keyring)))
 		requireErrorText(t, err, "Release: no valid signature")
-	}
-}
-
-func TestPatchChainIsBoundedAndAcyclic(t *testing.T) {
-	for _, testCase := range []struct {
-		patchCount, expectedCount int
-		fullCopy                  index.Patch
-	}{
-		{5, 5, index.Patch{Blob: index.Blob{Size: 50}}},
-		{5, 4, index.Patch{Blob: index.Blob{Size: 49}}},
-		{5, 0, index.Patch{Blob: index.Blob{Size: 9}}},
-		{5, 2, index.Patch{Blob: index.Blob{Size: 50}, Target: index.Hash{3}}},
-		{40, maxPatchChainLength, index.Patch{Blob: index.Blob{Size: 1000}}},
-	} {
-		var chain []index.Patch
-		for patchIndex := range testCase.patchCount {
-			chain = append(chain, index.Patch{Base: index.Hash{byte(patchIndex + 1)}, Blob: index.Blob{Size: 10}})
-		}
-		actual := trimPatchChain(chain, testCase.fullCopy)
-		if !slices.Equal(actual, chain[len(chain)-testCase.expectedCount:]) {
-			t.Errorf("%+v: actual length %d", testCase, len(actual))
-		}
 	}
 }

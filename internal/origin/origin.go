@@ -21,10 +21,12 @@ import (
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/daemon/service"
 	"pkgswarm/internal/format/index"
-	"pkgswarm/internal/origin/archiveaccess"
+	"pkgswarm/internal/origin/archivedir"
 	"pkgswarm/internal/origin/deltabuild"
+	"pkgswarm/internal/origin/deltaplan"
 	"pkgswarm/internal/origin/dirscan"
-	"pkgswarm/internal/origin/mirrormetadata"
+	"pkgswarm/internal/origin/garbage"
+	"pkgswarm/internal/origin/publishlog"
 	"pkgswarm/internal/origin/rostersigner"
 	"pkgswarm/internal/quorum"
 	"pkgswarm/internal/replication"
@@ -78,9 +80,10 @@ type origin struct {
 	replicas     *replication.Set
 	records      *replicaRecords
 	server       *contentserver.Server
-	log          *publishLog
+	log          *publishlog.Log
 	deltas       *deltabuild.Builder
-	exporter     *mirrormetadata.Exporter
+	deltaPlanner *deltaplan.Planner
+	archive      *archivedir.Directory
 	rosterSigner rostersigner.Signer
 	// listenHost is the IP address of the HTTP listener.
 	listenHost string
@@ -94,8 +97,6 @@ type origin struct {
 	hasPublished bool
 	// mayBeRestored is that of the last [quorum.Recovery].
 	mayBeRestored bool
-	// runningPublish is nil between publishes.
-	runningPublish atomic.Pointer[runningPublish]
 	// rosterMutex serializes roster changes, which do not wait for a publish.
 	rosterMutex sync.Mutex
 	// adoptionMutex keeps an earlier roster from being applied after a later one.
@@ -103,21 +104,10 @@ type origin struct {
 	// lostFilesMutex keeps an earlier search for lost files from overwriting the result of a later one.
 	lostFilesMutex sync.Mutex
 
-	archiveMonitor archiveaccess.Monitor
-	indexObjects   indexObjects
-	// unpublishedImports is the set of hashes that a publish of this process added to the store, until a collection
-	// finds them published or deleted.
-	unpublishedImports sync.Map
-	// collectionRoots holds the blobs without a catalog entry to keep during a collection. Otherwise it is nil, which
-	// protects every blob.
-	collectionRoots atomic.Pointer[map[index.Hash]bool]
+	collector garbage.Collector
 
 	// stateReleased is closed once the signed state may leave this process. A key rotation delays that.
 	stateReleased chan struct{}
-	// hasGarbage is set if the last collection was skipped or incomplete.
-	hasGarbage atomic.Bool
-	// needsMetadataRefresh is set if the archive directory may lack the last roster or export.
-	needsMetadataRefresh atomic.Bool
 	// restoreClientCount is the number of calls of restoreFromPeers that a tracker counts as peers.
 	restoreClientCount atomic.Int32
 	// waitingPublishCount is the number of publishes that wait for generationLock.
@@ -134,7 +124,7 @@ type origin struct {
 	statistics              statistics
 }
 
-// Run runs an origin until ctx is canceled. The running program must handle [mirrormetadata.WriterCommandName].
+// Run runs an origin until ctx is canceled. The running program must handle mirrormetadata.WriterCommandName.
 func Run(ctx context.Context, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.RetainedGenerations = cmp.Or(config.RetainedGenerations, DefaultRetainedGenerations)
@@ -172,7 +162,7 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 	}
 	defer o.catalog.Close()
 	storeOptions := store.Options{
-		IsProtected: o.isReferenced, OnRemove: o.handleRemoval, Logger: o.Logger,
+		IsProtected: o.collector.IsReferenced, OnRemove: o.handleRemoval, Logger: o.Logger,
 		OnRestore: func(index.Blob) { notify.SendSignal(o.restoreRequests) },
 		OnRebuild: func() { notify.SendSignal(o.restoreRequests) },
 	}
@@ -181,18 +171,20 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 		return err
 	}
 	defer o.store.Close()
+	o.collector.Catalog, o.collector.Store = o.catalog, o.store
+	o.collector.RetainedGenerations, o.collector.IsStoreRebuilding = o.RetainedGenerations, o.isStoreRebuilding
 	o.exchange = exchange.New(exchange.Config{
 		ID: o.identity.ID(), Store: o.store, Logger: o.Logger, IsOrigin: true, Gossip: o.states,
 	})
-	o.exporter = o.newExporter()
-	defer o.archiveMonitor.Close()
 	o.server = o.newContentServer()
 	if err := o.openDeltaBuilder(); err != nil {
 		return err
 	}
 	o.hashCache = dirscan.LoadHashCache(o.joinPath(hashCacheFileName))
-	o.log = loadPublishLog(o.joinPath(publishLogFileName))
+	o.log = publishlog.Load(o.joinPath(publishLogFileName))
 	o.migrateArchiveDirectory()
+	o.archive = o.newArchiveDirectory()
+	defer o.archive.Monitor.Close()
 	if err := o.openReplicaSet(); err != nil {
 		return err
 	}
@@ -233,7 +225,7 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	loops := []func(context.Context){
 		o.runStateLoop, o.runSynchronizationLoop, o.runRosterLoop, o.runRemovalLoop,
 		o.runCollectionLoop, o.runRestoreLoop, o.runArchiveRestoreLoop, o.runScrubLoop, o.deltas.Run,
-		o.runLateDeltaLoop, o.runArchiveRefreshLoop, o.replicas.Run,
+		o.runLateDeltaLoop, o.archive.RunRefreshLoop, o.replicas.Run,
 	}
 	group.Go(func() error { return o.runReleaseAttempts(ctx) })
 	for _, runLoop := range loops {

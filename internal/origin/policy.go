@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/archive"
+	"pkgswarm/internal/origin/changeset"
 	"pkgswarm/internal/origin/policy"
 	"pkgswarm/internal/quorum"
 	"pkgswarm/internal/storage/catalog"
@@ -21,7 +23,7 @@ func (p *publication) addWarning(format string, arguments ...any) {
 func (p *publication) omitWithdrawnFiles() {
 	p.omittedPaths = map[index.Hash]string{}
 	p.source.Files = slices.DeleteFunc(p.source.Files, func(file archive.File) bool {
-		isWithdrawn := p.importer.withdrawn[file.SHA256]
+		isWithdrawn := p.importer.IsWithdrawn(file.SHA256)
 		if isWithdrawn {
 			p.omittedPaths[file.SHA256] = file.Path
 			p.addWarning("%s is withdrawn and was omitted; remove it from the archive, or mirrors keep serving it",
@@ -75,12 +77,9 @@ func (p *publication) checkValidityPeriods() error {
 	return err
 }
 
-func (p *publication) checkDateOrder(lookup policy.LookupFunc) error {
+// checkAgainstPublished refuses the changes that would make an apt with the published lists ignore a suite or fail.
+func (p *publication) checkAgainstPublished(view catalog.Reader, lookup policy.LookupFunc, changes *changeset.Set) error {
 	warnings, err := p.request.buildDateRules().CheckOrder(p.source.Releases, lookup)
 	p.result.Warnings = appendMissing(p.result.Warnings, warnings)
-	return err
-}
-
-func (p *publication) checkPackagesUnchanged(view catalog.Reader, lookup policy.LookupFunc, changes *changeSet) error {
-	return policy.CheckPackagesUnchanged(p.source, changes.entries, view, lookup)
+	return errors.Join(err, policy.CheckPackagesUnchanged(p.source, changes.Entries, view, lookup))
 }

@@ -13,7 +13,10 @@ import (
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/archive"
 	"pkgswarm/internal/origin/archiveaccess"
+	"pkgswarm/internal/origin/changeset"
 	"pkgswarm/internal/origin/deltabuild"
+	"pkgswarm/internal/origin/importer"
+	"pkgswarm/internal/origin/publishlog"
 	"pkgswarm/internal/quorum"
 	"pkgswarm/internal/replication"
 	"pkgswarm/internal/storage/store"
@@ -42,6 +45,12 @@ type PublishRequest struct {
 	AllowExpired []string `json:"allow_expired,omitempty"`
 }
 
+// ChangeSummary counts the changes of a generation.
+type ChangeSummary = changeset.Summary
+
+// Generation describes one publish.
+type Generation = publishlog.Generation
+
 // PublishResult is the acknowledgement of a publish.
 type PublishResult struct {
 	// Generation and NextPieceNumber are the current ones if the archive is unchanged or the request is a dry run.
@@ -62,7 +71,7 @@ type publication struct {
 	*origin
 	request        PublishRequest
 	reportProgress control.ProgressFunc
-	importer       *importer
+	importer       *importer.Importer
 	// replicaCopy is nil in a dry run.
 	replicaCopy *replication.Copy
 	// importMutex is held while an access to the archive uses importer. An abandoned access outlasts the publish.
@@ -122,7 +131,7 @@ func (o *origin) publishArchive(
 
 // runStages publishes the archive. The caller holds generationLock.
 func (p *publication) runStages(ctx context.Context) error {
-	defer p.markPublishRunning(p.request.ArchiveDirectory)()
+	defer p.archive.MarkPublishRunning(p.request.ArchiveDirectory)()
 	if err := p.catchUp(ctx); err != nil {
 		return err
 	}
@@ -132,13 +141,10 @@ func (p *publication) runStages(ctx context.Context) error {
 	for attempt := 1; attempt < maxCommitAttempts; attempt++ {
 		if err == nil && p.hasOmittedRestoredFile() {
 			p.source = nil
-			clear(p.importer.withdrawn)
 		} else if p.isWithdrawalFailure(err) {
 			// The batch cannot commit a file that was withdrawn while it was acquired, even after an undo.
-			p.importer.batch.Release()
-			p.importer.importedHashes.Clear()
+			p.importer.Release()
 			p.source = nil
-			clear(p.importer.withdrawn)
 		} else if !errors.Is(err, quorum.ErrConflict) {
 			break
 		}
@@ -157,13 +163,13 @@ func (p *publication) runStages(ctx context.Context) error {
 	if p.result.Unchanged {
 		notify.SendSignal(p.lateDeltaRequests)
 	}
-	generation := Generation{Generation: head.Generation, Time: head.Time, ChangeSummary: p.result.ChangeSummary}
-	if err := p.log.recordPublish(p.request.ArchiveDirectory, generation, p.omittedPaths); err != nil {
+	generation := Generation{Generation: head.Generation, Time: head.Time, Summary: p.result.ChangeSummary}
+	if err := p.log.RecordPublish(p.request.ArchiveDirectory, generation, p.omittedPaths); err != nil {
 		p.Logger.Warn("publish log not saved", "error", err)
 	}
 	p.saveReplicaRecords(ctx)
 	p.startStage("writing " + index.MetadataDirectory)
-	if err := p.exportMetadata(ctx); err != nil {
+	if err := p.writeMetadata(ctx); err != nil {
 		return fmt.Errorf("generation %d is published, but mirrors cannot serve it until a repeated publish "+
 			"succeeds: %w", head.Generation, err)
 	}
@@ -187,16 +193,16 @@ func (p *publication) attemptPublish(ctx context.Context) error {
 	if err := p.checkNumbersUnused(); err != nil {
 		return err
 	}
-	if !p.request.DryRun && !p.statistics.hasCollected.Load() {
+	if !p.request.DryRun && !p.collector.HasRun() {
 		// The imports of a publish that a crash interrupted could leave no space for this one.
-		if err := p.collectGarbage(ctx); err != nil {
+		if _, err := p.collectGarbage(ctx); err != nil {
 			p.Logger.Warn("garbage collection failed", "error", err)
 		}
 	}
 	// Another origin's generation may have come from a later state of the same archive.
 	if p.source == nil || p.sourceParent != p.catalog.Generation() {
 		p.sourceParent, p.result.Warnings = p.catalog.Generation(), nil
-		p.importer.loadWithdrawals()
+		p.importer.SetWithdrawn(p.states.Roster().Withdrawn)
 		if err := p.readArchive(ctx); err != nil {
 			return p.wrapRefusal(err)
 		}
@@ -214,11 +220,18 @@ func (p *publication) startStage(stage string) {
 	p.reportProgress(control.Progress{Stage: stage})
 }
 
+func (o *origin) newImporter(isDryRun bool) *importer.Importer {
+	return importer.New(importer.Config{
+		Store: o.store, Catalog: o.catalog, TemporaryDirectory: o.StateDirectory, IsDryRun: isDryRun,
+		OnNewContent: o.collector.MarkUnpublished, Logger: o.Logger,
+	}, o.states.Roster().Withdrawn)
+}
+
 // releaseImports releases the importer's batch, at once or after the end of an abandoned access.
 func (p *publication) releaseImports() {
 	release := func() {
 		defer p.importMutex.Unlock()
-		p.importer.batch.Release()
+		p.importer.Release()
 	}
 	if p.importMutex.TryLock() {
 		release()
@@ -258,10 +271,10 @@ func (p *publication) readArchive(ctx context.Context) error {
 
 // importArchive imports the archive's new content and builds the patches of its indexes.
 func (p *publication) importArchive(ctx context.Context) (*archive.Archive, map[string][]index.Patch, error) {
-	encoder := p.newPatchEncoder(p.request.DryRun)
+	encoder := p.importer.NewPatchEncoder()
 	source, err := archive.Read(ctx, p.request.ArchiveDirectory, archive.Options{
 		Contents: p.importer, Cache: p.hashCache, Keyring: p.request.Keyring, KeyringContent: p.request.KeyringContent,
-		OnIndex: encoder.startIndex,
+		OnIndex: encoder.StartIndex,
 		ReadClockRange: func() (earliest, latest time.Time, clockNote string) {
 			clock := p.readClockRange()
 			return clock.Earliest, clock.Latest, clock.Note
@@ -279,5 +292,6 @@ func (p *publication) importArchive(ctx context.Context) (*archive.Archive, map[
 		},
 	})
 	defer archiveaccess.Suspend(ctx)()
-	return source, encoder.patches, errors.Join(err, encoder.commitPatches())
+	patches, patchErr := encoder.CommitPatches()
+	return source, patches, errors.Join(err, patchErr)
 }

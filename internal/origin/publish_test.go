@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/garbage"
 	"pkgswarm/internal/testing/testcheck"
 )
 
@@ -154,7 +155,7 @@ func TestStoreAndMetadataStopGrowingOnceRetentionIsFull(t *testing.T) {
 		objects, _ := filepath.Glob(filepath.Join(s.archiveDirectory, index.MetadataDirectory, "objects/*/*"))
 		objectCounts = append(objectCounts, len(objects))
 	}
-	if objectCounts[11] > objectCounts[maxSupersededHeadCount+1] {
+	if objectCounts[11] > objectCounts[garbage.MaxSupersededHeadCount+1] {
 		t.Errorf("expected a constant number of exported objects, actual %v", objectCounts)
 	}
 	// Generation 9 retired file8, and the retention is 3 generations.

@@ -19,21 +19,19 @@ func (p *publication) accessArchive(ctx context.Context, access func(context.Con
 	mustYield := func() bool {
 		return p.waitingPublishCount.Load() > 0 || p.states.StateVersion().Generation > p.catalog.Generation()
 	}
-	err := p.archiveMonitor.Run(ctx, p.request.ArchiveDirectory, mustYield, access)
+	err := p.archive.Monitor.Run(ctx, p.request.ArchiveDirectory, mustYield, access)
 	if errors.Is(err, archiveaccess.ErrStalled) && mustYield() {
 		return fmt.Errorf("%w, and another publish is waiting", err)
 	}
 	return err
 }
 
-func neverYield() bool { return false }
-
 // checkArchiveDirectory keeps the origin's keys out of a publish.
 func (o *origin) checkArchiveDirectory(ctx context.Context, archiveDirectory string) error {
 	if !filepath.IsAbs(archiveDirectory) {
 		return fmt.Errorf("archive directory %q is not an absolute path", archiveDirectory)
 	}
-	return o.archiveMonitor.Run(ctx, archiveDirectory, neverYield, func(context.Context) error {
+	return o.archive.Monitor.Run(ctx, archiveDirectory, archiveaccess.NeverYield, func(context.Context) error {
 		archiveRoot, archiveErr := dirscan.ResolveDirectory(archiveDirectory)
 		stateRoot, stateErr := dirscan.ResolveDirectory(o.StateDirectory)
 		if err := errors.Join(archiveErr, stateErr); err != nil {
@@ -86,15 +84,15 @@ func (p *publication) readPublishedEntries(
 	return published, err
 }
 
-// exportMetadata writes the metadata of the catalog's generation to the archive.
-func (p *publication) exportMetadata(ctx context.Context) error {
+// writeMetadata writes the metadata of the catalog's generation to the archive.
+func (p *publication) writeMetadata(ctx context.Context) error {
 	err := p.accessArchive(ctx, func(ctx context.Context) error {
-		return p.exporter.Export(ctx, p.request.ArchiveDirectory, func(err error) {
+		return p.archive.Writer.WriteGeneration(ctx, p.request.ArchiveDirectory, func(err error) {
 			p.Logger.Warn("published entries not recorded in the archive", "error", err)
 		})
 	})
 	if err != nil {
-		p.requestMetadataRefresh()
+		p.archive.RequestRefresh()
 	}
 	return err
 }

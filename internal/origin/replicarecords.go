@@ -11,6 +11,7 @@ import (
 
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/origin/mirrormetadata"
+	"pkgswarm/internal/origin/publishlog"
 	"pkgswarm/internal/replication"
 	"pkgswarm/internal/storage/catalog"
 )
@@ -26,7 +27,7 @@ const (
 // replicaRecords reads and merges the records of which each replica has a copy. It is safe for concurrent use.
 type replicaRecords struct {
 	directory *stateDirectory
-	log       *publishLog
+	log       *publishlog.Log
 	// mutex serializes the updates of the two files.
 	mutex sync.Mutex
 }
@@ -97,7 +98,7 @@ func mergePublishes(preferred, others []Generation) []Generation {
 	merged := slices.Concat(preferred, others)
 	slices.SortStableFunc(merged, func(left, right Generation) int { return cmp.Compare(right.Generation, left.Generation) })
 	merged = slices.CompactFunc(merged, func(left, right Generation) bool { return left.Generation == right.Generation })
-	return merged[:min(len(merged), maxLoggedGenerations)]
+	return merged[:min(len(merged), publishlog.MaxLength)]
 }
 
 func (r *replicaRecords) readPublishedEntries() (mirrormetadata.PublishedEntries, error) {

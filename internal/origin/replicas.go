@@ -45,7 +45,7 @@ func (s replicationSource) ReadManifest(ctx context.Context) (manifest replicati
 	isCurrent := o.statistics.isSynchronized.Load()
 	err = o.catalog.View(func(view catalog.Reader) error {
 		manifest.CatalogVersion = readCatalogVersion(view)
-		manifest.IsExhaustive = isCurrent && o.hasFullHistory(view)
+		manifest.IsExhaustive = isCurrent && o.collector.HasFullHistory(view)
 		head, _ := view.Head()
 		// Without a lost history the list omits that history's deltas, which no peer can find either.
 		objects, listErr := catalog.ListObjects(ctx, head, o.openObject)
@@ -62,7 +62,7 @@ func (s replicationSource) ReadManifest(ctx context.Context) (manifest replicati
 		}
 		return nil
 	})
-	_, kept := o.listIndexObjects(ctx)
+	_, kept := o.collector.ListIndexObjects(ctx)
 	manifest.Blobs = append(manifest.Blobs, kept...)
 	return manifest, err
 }

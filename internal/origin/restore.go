@@ -58,8 +58,8 @@ func (o *origin) runRestoreLoop(ctx context.Context) {
 			err = o.loadRestoredRetiredLists(ctx)
 		}
 		if o.statistics.isSynchronized.Load() {
-			// runArchiveRefreshLoop reports and repeats a failure.
-			_ = o.refreshMetadata(ctx)
+			// The refresh loop reports and repeats a failure.
+			_ = o.archive.Refresh(ctx)
 		}
 		o.statistics.isRestoring.Store(false)
 		if lostCount := o.statistics.LostFiles().Count; (lostCount > 0 || err != nil) && ctx.Err() == nil {
@@ -161,7 +161,7 @@ func (o *origin) findMissingBlobs(ctx context.Context) ([]index.Location, error)
 		isListed[blob.Key] = true
 		return true
 	}
-	objects, _ := o.listIndexObjects(ctx)
+	objects, _ := o.collector.ListIndexObjects(ctx)
 	objects = slices.Concat(objects, o.catalog.ListUnappliedRetiredLists())
 	missing := slices.DeleteFunc(objects, func(object index.Location) bool {
 		return !isNewlyMissing(object.Blob)
@@ -253,7 +253,7 @@ func (o *origin) restoreFromFullCopies(ctx context.Context, missing []index.Loca
 			if err != nil {
 				return err
 			}
-			copyIndex := slices.IndexFunc(record.Patches, isFullCopy)
+			copyIndex := slices.IndexFunc(record.Patches, index.Patch.IsFullCopy)
 			if copyIndex >= 0 && record.SHA256 == location.SHA256 {
 				return o.restoreBlob(location.Blob, func(file *store.File) error {
 					return o.expandFullCopy(record.Patches[copyIndex], file)
@@ -272,7 +272,7 @@ func (o *origin) expandFullCopy(fullCopy index.Patch, destination *store.File) e
 	defer compressed.Close()
 	return o.bufferOnDisk(
 		func(buffer io.Writer) error {
-			return patch.Apply(buffer, newEmptyBase(), compressed, fullCopy.TargetSize)
+			return patch.Apply(buffer, patch.NewEmptyBase(), compressed, fullCopy.TargetSize)
 		},
 		func(content *io.SectionReader) error { return destination.WriteAll(content) })
 }

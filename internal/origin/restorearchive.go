@@ -68,11 +68,8 @@ func (o *origin) restoreAfterUndo(ctx context.Context, hashes []index.Hash) {
 
 // restoreFromArchive reads the directory of the running publish, or else the archive directory.
 func (o *origin) restoreFromArchive(ctx context.Context, missing []index.Location) error {
-	directory := o.selectArchiveDirectory()
-	if running := o.runningPublish.Load(); running != nil {
-		directory = running.directory
-	}
-	return o.archiveMonitor.Try(ctx, directory, func(ctx context.Context) error {
+	directory := o.archive.SelectSourcePath()
+	return o.archive.Monitor.Try(ctx, directory, func(ctx context.Context) error {
 		root, err := os.OpenRoot(directory)
 		if err != nil {
 			o.Logger.Debug("archive directory is unavailable", "error", err)

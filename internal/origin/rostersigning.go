@@ -52,7 +52,7 @@ func (o *origin) releaseRoster(ctx context.Context, result *RosterResult, isConf
 		o.notifyRemovedTrackers(ctx)
 	}
 	result.Unconfirmed = !isConfirmed || !exchange.HasMajority
-	o.requestMetadataRefresh()
+	o.archive.RequestRefresh()
 	return nil
 }
 
@@ -127,7 +127,7 @@ func (o *origin) withdrawRemainingDeltas(ctx context.Context) error {
 	o.rosterMutex.Lock()
 	defer o.rosterMutex.Unlock()
 	roster := o.states.Roster()
-	deltaHashes, err := o.listDeltasOf(roster.Withdrawn)
+	deltaHashes, err := o.deltaPlanner.ListDeltasOf(roster.Withdrawn)
 	var change RosterChange
 	for _, deltaHash := range slices.DeleteFunc(deltaHashes, roster.IsWithdrawn) {
 		change.Withdraw = append(change.Withdraw, deltaHash.String())

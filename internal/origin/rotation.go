@@ -110,7 +110,7 @@ func (o *origin) inheritPreviousState(ctx context.Context) error {
 	state := o.states.State()
 	public := o.fetchPublicState(ctx, o.Logger)
 	// inheritArchivedWithdrawals covers an archive that answers later.
-	archived, _ := o.readArchiveState(ctx, stateExchangeTimeout)
+	archived, _ := o.archive.ReadState(ctx, stateExchangeTimeout)
 	// A conflicting head must not block the rotation that ends the conflict.
 	_ = public.States.Merge(archived)
 	previous := public.States.State()

@@ -55,7 +55,6 @@ const maxListedLostFiles = 100
 type statistics struct {
 	isSynchronized      atomic.Bool
 	synchronizationTime atomic.Pointer[time.Time]
-	hasCollected        atomic.Bool
 	isRestoring         atomic.Bool
 	lostFiles           atomic.Pointer[LostFiles]
 	missingHashes       atomic.Pointer[map[index.Hash]bool]

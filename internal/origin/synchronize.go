@@ -87,7 +87,7 @@ func (o *origin) runStateLoop(ctx context.Context) {
 
 // runSynchronizationLoop recovers after a start, and follows other origins.
 func (o *origin) runSynchronizationLoop(ctx context.Context) {
-	o.mergeArchiveState(ctx)
+	o.archive.MergeState(ctx)
 	for hasRecovered, isFailing := false, false; ; {
 		_, changed := o.states.Watch()
 		var err error

@@ -69,7 +69,7 @@ func (o *origin) resolveWithdrawals(targets []string, result *RosterResult) erro
 		}
 		result.Withdrawn = append(result.Withdrawn, contentHash)
 	}
-	deltaHashes, err := o.listDeltasOf(result.Withdrawn)
+	deltaHashes, err := o.deltaPlanner.ListDeltasOf(result.Withdrawn)
 	result.Withdrawn = appendMissing(result.Withdrawn, deltaHashes)
 	return err
 }
@@ -87,9 +87,9 @@ func (o *origin) resolveUndoneWithdrawals(targets []string, result *RosterResult
 		}
 		result.Restored = append(result.Restored, contentHash)
 	}
-	deltaHashes, err := o.listDeltasOf(result.Restored)
+	deltaHashes, err := o.deltaPlanner.ListDeltasOf(result.Restored)
 	// The catalog is read first, because a collection saves a delta's hash before it prunes the record.
-	deltasByTarget, loadErr := o.loadWithdrawnDeltas()
+	deltasByTarget, loadErr := o.deltaPlanner.LoadWithdrawnDeltas()
 	if loadErr != nil {
 		result.Warnings = append(result.Warnings, fmt.Sprintf("deltas past retention stay withdrawn: %v", loadErr))
 	}

@@ -22,6 +22,9 @@ type Patch struct {
 	Blob
 }
 
+// IsFullCopy reports whether p needs no base.
+func (p Patch) IsFullCopy() bool { return p.Base == Hash{} }
+
 // Entry describes one published file.
 type Entry struct {
 	// Path is clean, slash-separated and relative to the archive's root.

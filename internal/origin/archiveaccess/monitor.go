@@ -73,6 +73,9 @@ func (m *Monitor) Run(
 	return started.waitForResult(ctx, mustYield)
 }
 
+// NeverYield makes [Monitor.Run] wait until its context ends or another call replaces its access.
+func NeverYield() bool { return false }
+
 // Close cancels every access, and waits up to closeTimeout for their ends.
 func (m *Monitor) Close() {
 	var endings []chan struct{}

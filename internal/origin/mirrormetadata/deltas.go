@@ -11,12 +11,12 @@ import (
 	"pkgswarm/internal/origin/archiveaccess"
 )
 
-// exportDeltas makes the archive's directory of deltas hold those of deltas that roster does not withdraw.
-func (u update) exportDeltas(ctx context.Context, roster index.Roster, deltas []index.Entry) error {
+// writeDeltas makes the archive's directory of deltas hold those of deltas that roster does not withdraw.
+func (u update) writeDeltas(ctx context.Context, roster index.Roster, deltas []index.Entry) error {
 	deltas = slices.DeleteFunc(deltas, func(entry index.Entry) bool { return roster.IsWithdrawn(entry.SHA256) })
-	isExported := map[string]bool{}
+	isExpected := map[string]bool{}
 	for _, entry := range deltas {
-		isExported[entry.Path] = true
+		isExpected[entry.Path] = true
 	}
 	existing, err := u.scanDirectory(ctx, deltapath.Prefix)
 	if err != nil {
@@ -24,7 +24,7 @@ func (u update) exportDeltas(ctx context.Context, roster index.Roster, deltas []
 	}
 	defer u.deltaHashes.Retain(existing.Files)
 	for _, file := range existing.Files {
-		if isExported[deltapath.Prefix+file.Path] {
+		if isExpected[deltapath.Prefix+file.Path] {
 			continue
 		}
 		if err := u.removePath(ctx, deltapath.Prefix+file.Path); err != nil {

@@ -9,7 +9,7 @@ import (
 	"pkgswarm/internal/storage/catalog"
 )
 
-// objectKind selects what an export does with an object.
+// objectKind selects what a Writer does with an object.
 type objectKind int
 
 const (
@@ -27,7 +27,7 @@ type manifest struct {
 }
 
 // viewCatalog calls read with one generation. read must not access the archive, which could keep the view open forever.
-func (e *Exporter) viewCatalog(ctx context.Context, read func(catalog.Reader) error) error {
+func (e *Writer) viewCatalog(ctx context.Context, read func(catalog.Reader) error) error {
 	defer archiveaccess.Suspend(ctx)()
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -35,7 +35,7 @@ func (e *Exporter) viewCatalog(ctx context.Context, read func(catalog.Reader) er
 	return e.Catalog.View(read)
 }
 
-func (e *Exporter) buildManifest(ctx context.Context) (*manifest, error) {
+func (e *Writer) buildManifest(ctx context.Context) (*manifest, error) {
 	built, indexObjects := &manifest{}, e.ListIndexObjects(ctx)
 	return built, e.viewCatalog(ctx, func(view catalog.Reader) (err error) {
 		built.head, _ = view.Head()

@@ -14,8 +14,8 @@ import (
 )
 
 // hasCurrentFiles reports whether directory, whose head has the earlier archivedGeneration, has the files of the
-// catalog's generation. It has them after an interrupted export, and lacks them if it is an earlier snapshot.
-func (e *Exporter) hasCurrentFiles(ctx context.Context, directory string, archivedGeneration uint64) bool {
+// catalog's generation. It has them after an interrupted WriteGeneration, and lacks them if it is an earlier snapshot.
+func (e *Writer) hasCurrentFiles(ctx context.Context, directory string, archivedGeneration uint64) bool {
 	var entries []index.Entry
 	err := e.viewCatalog(ctx, func(view catalog.Reader) error {
 		for entry, err := range view.Entries("") {

@@ -40,17 +40,17 @@ func ReadState(swarm *index.Swarm, directory string) *index.SignedState {
 
 // Refresh gives the archive at directory the current roster. publishedGeneration is that of this origin's last
 // publish if it was from directory, and otherwise zero. While that is the catalog's generation and directory has its
-// files, Refresh repeats the whole export. Otherwise the archive keeps its head and objects.
-func (e *Exporter) Refresh(ctx context.Context, directory string, publishedGeneration uint64) error {
+// files, Refresh repeats WriteGeneration. Otherwise the archive keeps its head and objects.
+func (e *Writer) Refresh(ctx context.Context, directory string, publishedGeneration uint64) error {
 	// These checks precede the update, which would create a metadata directory in an empty mount point.
 	archived, hasMirrors := ReadState(e.Swarm, directory), len(e.Signer.State().Roster.Mirrors) > 0
 	archivedGeneration := archived.Version().Generation
-	canExport := hasMirrors && publishedGeneration != 0 && publishedGeneration == e.Catalog.Generation() &&
+	canWriteGeneration := hasMirrors && publishedGeneration != 0 && publishedGeneration == e.Catalog.Generation() &&
 		(archivedGeneration >= publishedGeneration || e.hasCurrentFiles(ctx, directory, archivedGeneration))
 	switch {
 	case archived == nil && !hasMirrors:
 		return nil
-	case archived == nil && !canExport:
+	case archived == nil && !canWriteGeneration:
 		return fmt.Errorf("%s has %w", directory, ErrNoState)
 	}
 	return e.runUpdate(ctx, directory, func(u update) error {
@@ -59,13 +59,13 @@ func (e *Exporter) Refresh(ctx context.Context, directory string, publishedGener
 		if archived != nil && ctx.Err() == nil {
 			e.Signer.MergeArchivedState(archived)
 		}
-		if canExport && archived.Version().Generation <= publishedGeneration {
+		if canWriteGeneration && archived.Version().Generation <= publishedGeneration {
 			expected, err := e.buildManifest(ctx)
 			if err != nil {
 				return err
 			}
 			if expected.head.Generation == publishedGeneration {
-				return u.exportManifest(ctx, expected)
+				return u.writeManifest(ctx, expected)
 			}
 		}
 		return u.replaceRoster(ctx, archived)
@@ -91,7 +91,7 @@ func (u update) replaceRoster(ctx context.Context, archived *index.SignedState) 
 }
 
 // hasEqualHead reports whether archived, which may be nil, has the head of current under an earlier signing key.
-func (e *Exporter) hasEqualHead(current, archived *index.SignedState) bool {
+func (e *Writer) hasEqualHead(current, archived *index.SignedState) bool {
 	if archived == nil || archived.Head == nil || archived.Certificate.Serial >= current.Certificate.Serial {
 		return false
 	}

@@ -59,7 +59,7 @@ func (r cancelingReader) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-// writeService has the methods that a writer calls. Open precedes the others.
+// writeService has the methods that a childClient calls. Open precedes the others.
 type writeService struct {
 	root *os.Root
 	// lock stays open until the process exits.

@@ -1,16 +1,16 @@
-package origin
+package importer
 
 import (
 	"fmt"
 	"io"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/patch"
 )
@@ -22,24 +22,27 @@ const maxPatchChainLength = 28
 // patchWorkerCount is the number of cores that compress one index.
 const patchWorkerCount = 8
 
-// patchEncoder encodes the patches of one publish in the background. It has its
+// PatchEncoder encodes the patches of one publish in the background. It has its
 // own batch, so that the archive's files can be synced meanwhile.
-type patchEncoder struct {
-	*importer
-	workers errgroup.Group
+type PatchEncoder struct {
+	importer *Importer
+	workers  errgroup.Group
 	// mutex guards patches, which is keyed by index path, and keyedBlobs.
 	mutex      sync.Mutex
 	patches    map[string][]index.Patch
 	keyedBlobs []index.Blob
 }
 
-func (o *origin) newPatchEncoder(isDryRun bool) *patchEncoder {
-	encoder := &patchEncoder{importer: o.newImporter(isDryRun), patches: map[string][]index.Patch{}}
+// NewPatchEncoder returns an encoder with the configuration and the withdrawals of i.
+func (i *Importer) NewPatchEncoder() *PatchEncoder {
+	encoder := &PatchEncoder{importer: New(i.config, nil), patches: map[string][]index.Patch{}}
+	encoder.importer.withdrawn = i.withdrawn
 	encoder.workers.SetLimit(runtime.GOMAXPROCS(0))
 	return encoder
 }
 
-func (e *patchEncoder) startIndex(indexPath string, target index.Blob) {
+// StartIndex starts the patches of the uncompressed index at indexPath, whose content is now target.
+func (e *PatchEncoder) StartIndex(indexPath string, target index.Blob) {
 	e.workers.Go(func() error {
 		patches, err := e.buildPatches(indexPath, target)
 		e.mutex.Lock()
@@ -49,42 +52,42 @@ func (e *patchEncoder) startIndex(indexPath string, target index.Blob) {
 	})
 }
 
-// commitPatches waits for the started indexes and makes their patches durable.
-func (e *patchEncoder) commitPatches() error {
-	defer e.batch.Release()
+// CommitPatches waits for the started indexes, makes their patches durable, and returns them by index path.
+func (e *PatchEncoder) CommitPatches() (map[string][]index.Patch, error) {
+	defer e.importer.Release()
 	if err := e.workers.Wait(); err != nil {
-		return err
+		return nil, err
 	}
-	return e.batch.Commit(e.keyedBlobs...)
+	return e.patches, e.importer.CommitKeys(e.keyedBlobs)
 }
 
 // buildPatches returns the patches of the uncompressed index at indexPath, whose
 // content is now target: the most recent changes, oldest first, and then a
 // compressed full copy. The changes are no larger in total than that copy.
-func (e *patchEncoder) buildPatches(indexPath string, target index.Blob) ([]index.Patch, error) {
-	previous, _, err := e.origin.catalog.Lookup(indexPath)
+func (e *PatchEncoder) buildPatches(indexPath string, target index.Blob) ([]index.Patch, error) {
+	previous, _, err := e.importer.config.Catalog.Lookup(indexPath)
 	if err != nil {
 		return nil, err
 	}
 	if previous.SHA256 == target.SHA256 {
 		return previous.Patches, e.restoreFullCopy(previous.Patches, target)
 	}
-	if e.isDryRun || target.Size == 0 || e.withdrawn[target.SHA256] {
+	if e.importer.config.IsDryRun || target.Size == 0 || e.importer.IsWithdrawn(target.SHA256) {
 		return nil, nil
 	}
 	var fullCopy index.Patch
 	var chain []index.Patch
 	var group errgroup.Group
 	group.Go(func() (err error) {
-		fullCopy, err = e.encodePatch(index.Hash{}, newEmptyBase(), target)
+		fullCopy, err = e.encodePatch(index.Hash{}, patch.NewEmptyBase(), target)
 		return err
 	})
-	if base, found := e.origin.store.AcquireHash(previous.SHA256); found {
+	if base, found := e.importer.config.Store.AcquireHash(previous.SHA256); found {
 		// A damaged base costs peers the full copy. It does not block the publish.
 		if latest, err := e.encodePatch(previous.SHA256, base.NewReader(), target); err == nil {
-			chain = append(slices.DeleteFunc(previous.Patches, isFullCopy), latest)
+			chain = append(slices.DeleteFunc(previous.Patches, index.Patch.IsFullCopy), latest)
 		} else {
-			e.origin.Logger.Warn("patch omitted", "path", indexPath, "error", err)
+			e.importer.config.Logger.Warn("patch omitted", "path", indexPath, "error", err)
 		}
 		base.Release()
 	}
@@ -95,19 +98,15 @@ func (e *patchEncoder) buildPatches(indexPath string, target index.Blob) ([]inde
 }
 
 // restoreFullCopy encodes a lost full copy again, because mirrors may have target in no other form.
-func (e *patchEncoder) restoreFullCopy(patches []index.Patch, target index.Blob) error {
-	copyIndex := slices.IndexFunc(patches, isFullCopy)
-	if e.isDryRun || copyIndex < 0 || e.withdrawn[target.SHA256] ||
-		e.origin.store.IsComplete(patches[copyIndex].SHA256) {
+func (e *PatchEncoder) restoreFullCopy(patches []index.Patch, target index.Blob) error {
+	copyIndex := slices.IndexFunc(patches, index.Patch.IsFullCopy)
+	if e.importer.config.IsDryRun || copyIndex < 0 || e.importer.IsWithdrawn(target.SHA256) ||
+		e.importer.config.Store.IsComplete(patches[copyIndex].SHA256) {
 		return nil
 	}
-	_, err := e.encodePatch(index.Hash{}, newEmptyBase(), target)
+	_, err := e.encodePatch(index.Hash{}, patch.NewEmptyBase(), target)
 	return err
 }
-
-func newEmptyBase() *io.SectionReader { return io.NewSectionReader(strings.NewReader(""), 0, 0) }
-
-func isFullCopy(candidate index.Patch) bool { return candidate.Base == index.Hash{} }
 
 // trimPatchChain returns the longest suffix of chain that is within the limits and
 // visits no content twice, as it would after a rollback.
@@ -125,28 +124,28 @@ func trimPatchChain(chain []index.Patch, fullCopy index.Patch) []index.Patch {
 }
 
 // encodePatch imports the patch that turns base into target.
-func (e *patchEncoder) encodePatch(
+func (e *PatchEncoder) encodePatch(
 	baseHash index.Hash, base *io.SectionReader, target index.Blob,
 ) (index.Patch, error) {
 	result := index.Patch{Base: baseHash, Target: target.SHA256, TargetSize: target.Size}
 	startTime := time.Now()
-	targetFile, err := e.origin.store.Acquire(target)
+	targetFile, err := e.importer.config.Store.Acquire(target)
 	if err != nil {
 		return result, err
 	}
 	defer targetFile.Release()
-	err = e.origin.bufferOnDisk(
+	err = durable.BufferOnDisk(e.importer.config.TemporaryDirectory,
 		func(buffer io.Writer) error {
 			return patch.Encode(buffer, base, targetFile.NewReader(), patchWorkerCount)
 		},
 		func(content *io.SectionReader) (err error) {
-			result.Blob, err = e.Import(content, content.Size())
+			result.Blob, err = e.importer.Import(content, content.Size())
 			return err
 		})
 	if err != nil {
 		return result, err
 	}
-	e.origin.Logger.Debug("patch encoded", "base_size", base.Size(), "target_size", target.Size,
+	e.importer.config.Logger.Debug("patch encoded", "base_size", base.Size(), "target_size", target.Size,
 		"patch_size", result.Size, "duration", time.Since(startTime))
 	result.Key = index.DeriveUnnumberedKey(result.SHA256)
 	e.mutex.Lock()

@@ -22,8 +22,8 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func startTestWriter(ctx context.Context, t *testing.T, directory string) *writer {
-	started, err := startWriter(ctx, directory)
+func startTestChild(ctx context.Context, t *testing.T, directory string) *childClient {
+	started, err := startChild(ctx, directory)
 	testcheck.RequireNoError(t, err)
 	t.Cleanup(started.Close)
 	return started
@@ -31,7 +31,7 @@ func startTestWriter(ctx context.Context, t *testing.T, directory string) *write
 
 func TestWriterReplacesAFileOnlyWithCompleteContent(t *testing.T) {
 	directory := t.TempDir()
-	w := startTestWriter(t.Context(), t, directory)
+	w := startTestChild(t.Context(), t, directory)
 	for _, size := range []int{2*maxChunkSize + 1, maxChunkSize, 1, 0} {
 		expected := bytes.Repeat([]byte("abc"), size)[:size]
 		testcheck.RequireNoError(t, w.replaceFileDurably(t.Context(), "a/b", expected))
@@ -51,14 +51,14 @@ func TestNextWriterStartsOnlyAfterThePreviousOneCanNoLongerWrite(t *testing.T) {
 	directory := t.TempDir()
 	firstContext, abandonFirst := context.WithCancel(t.Context())
 	defer abandonFirst()
-	first := startTestWriter(firstContext, t, directory)
+	first := startTestChild(firstContext, t, directory)
 	waitContext, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
-	if _, err := startWriter(waitContext, directory+"/."); !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := startChild(waitContext, directory+"/."); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("beside a running writer: expected error %v, actual %v", context.DeadlineExceeded, err)
 	}
 	abandonFirst()
-	startTestWriter(t.Context(), t, directory)
+	startTestChild(t.Context(), t, directory)
 	if err := first.replaceFileDurably(t.Context(), index.StatePath, []byte("late")); err == nil {
 		t.Error("write of the abandoned writer: expected an error, actual nil")
 	}

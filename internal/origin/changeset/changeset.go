@@ -1,6 +1,10 @@
-package origin
+// Package changeset computes the difference between the current generation and an archive, and numbers its new
+// content.
+package changeset
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"pkgswarm/internal/format/debian"
@@ -11,16 +15,16 @@ import (
 	"pkgswarm/internal/storage/catalog"
 )
 
-// changeSet is the difference between the current generation and an archive.
-type changeSet struct {
-	// entries are new or replace a live entry. Those with new content have Generation zero until assignNumbers.
-	entries      []index.Entry
-	removedPaths []string
-	summary      ChangeSummary
+// Set is the difference between the current generation and an archive.
+type Set struct {
+	// Entries are new or replace a live entry. Those with new content have Generation zero until AssignNumbers.
+	Entries      []index.Entry
+	RemovedPaths []string
+	Summary      Summary
 }
 
-// ChangeSummary counts the changes of a generation. Content that several paths share counts once in pieces and bytes.
-type ChangeSummary struct {
+// Summary counts the changes of a generation. Content that several paths share counts once in pieces and bytes.
+type Summary struct {
 	FileCount         int    `json:"file_count"`
 	ChangedFileCount  int    `json:"changed_file_count"`
 	RemovedFileCount  int    `json:"removed_file_count"`
@@ -31,13 +35,28 @@ type ChangeSummary struct {
 	DeltaSummary
 }
 
-// computeChanges compares source, whose indexes have patches, with the generation that view shows.
-func computeChanges(
+// DeltaSummary counts new deltas.
+type DeltaSummary struct {
+	DeltaCount int   `json:"delta_count"`
+	DeltaBytes int64 `json:"delta_bytes"`
+	// DeltaSavedBytes is the size of their targets minus DeltaBytes.
+	DeltaSavedBytes int64 `json:"delta_saved_bytes"`
+}
+
+// AddDelta counts one delta.
+func (s *DeltaSummary) AddDelta(deltaSize, targetSize int64) {
+	s.DeltaCount++
+	s.DeltaBytes += deltaSize
+	s.DeltaSavedBytes += targetSize - deltaSize
+}
+
+// Compute compares source, whose indexes have patches, with the generation that view shows.
+func Compute(
 	view catalog.Reader,
 	source *archive.Archive,
 	patches map[string][]index.Patch,
-) (*changeSet, error) {
-	changes := &changeSet{}
+) (*Set, error) {
+	changes := &Set{}
 	displaced := map[index.Hash]index.Blob{}
 	files := source.Files
 	addNextFile := func(live index.Entry) {
@@ -47,7 +66,7 @@ func computeChanges(
 			entry.ModTime = policy.ConvertDateToModTime(release.Date)
 		}
 		if !entry.Equal(live) {
-			changes.entries = append(changes.entries, entry)
+			changes.Entries = append(changes.Entries, entry)
 			displaced[live.SHA256] = live.Blob
 		}
 		files = files[1:]
@@ -65,7 +84,7 @@ func computeChanges(
 		if len(files) > 0 && files[0].Path == live.Path {
 			addNextFile(live)
 		} else {
-			changes.removedPaths = append(changes.removedPaths, live.Path)
+			changes.RemovedPaths = append(changes.RemovedPaths, live.Path)
 			displaced[live.SHA256] = live.Blob
 		}
 	}
@@ -73,18 +92,18 @@ func computeChanges(
 		addNextFile(index.Entry{})
 	}
 
-	changes.summary = ChangeSummary{
+	changes.Summary = Summary{
 		FileCount:        len(source.Files),
-		ChangedFileCount: len(changes.entries),
-		RemovedFileCount: len(changes.removedPaths),
+		ChangedFileCount: len(changes.Entries),
+		RemovedFileCount: len(changes.RemovedPaths),
 	}
 	for _, file := range source.Files {
 		delete(displaced, file.SHA256)
 	}
 	for _, blob := range displaced {
-		changes.summary.RetiredPieceCount += uint64(blob.PieceCount())
+		changes.Summary.RetiredPieceCount += uint64(blob.PieceCount())
 	}
-	return changes, changes.applyHistory(view)
+	return changes, changes.ApplyHistory(view)
 }
 
 // keepsFileModTime reports whether entry is an InRelease file with a plausible ModTime, whose Date the Release
@@ -113,11 +132,11 @@ func createEntry(file archive.File, live index.Entry, patches []index.Patch) ind
 	return entry
 }
 
-// applyHistory gives live or retained content its existing numbers, and counts the new content.
-func (c *changeSet) applyHistory(view catalog.Reader) error {
+// ApplyHistory gives live or retained content its existing numbers, and counts the new content.
+func (c *Set) ApplyHistory(view catalog.Reader) error {
 	isCounted := map[index.Hash]bool{}
-	for entryIndex := range c.entries {
-		entry := &c.entries[entryIndex]
+	for entryIndex := range c.Entries {
+		entry := &c.Entries[entryIndex]
 		if entry.Generation != 0 {
 			continue
 		}
@@ -132,8 +151,8 @@ func (c *changeSet) applyHistory(view catalog.Reader) error {
 			entry.Key, entry.Generation = known.Key, known.Generation
 		} else if !isCounted[entry.SHA256] {
 			isCounted[entry.SHA256] = true
-			c.summary.AddedBytes += entry.Size
-			c.summary.AddedPieceCount += uint64(entry.PieceCount())
+			c.Summary.AddedBytes += entry.Size
+			c.Summary.AddedPieceCount += uint64(entry.PieceCount())
 		}
 	}
 	return nil
@@ -159,14 +178,15 @@ func advanceModTime(view catalog.Reader, entry *index.Entry) error {
 	return nil
 }
 
-func (c *changeSet) isEmpty() bool { return len(c.entries)+len(c.removedPaths) == 0 }
+// IsEmpty reports whether the archive equals the current generation.
+func (c *Set) IsEmpty() bool { return len(c.Entries)+len(c.RemovedPaths) == 0 }
 
-// assignNumbers gives each new content a range of piece numbers, in path order.
-func (c *changeSet) assignNumbers(generation, firstPieceNumber uint64) {
+// AssignNumbers gives each new content a range of piece numbers, in path order.
+func (c *Set) AssignNumbers(generation, firstPieceNumber uint64) {
 	keys := map[index.Hash]index.BlobKey{}
 	nextKey := index.BlobKey(firstPieceNumber)
-	for entryIndex := range c.entries {
-		entry := &c.entries[entryIndex]
+	for entryIndex := range c.Entries {
+		entry := &c.Entries[entryIndex]
 		if entry.Generation != 0 {
 			continue
 		}
@@ -176,4 +196,19 @@ func (c *changeSet) assignNumbers(generation, firstPieceNumber uint64) {
 		}
 		entry.Key, entry.Generation = keys[entry.SHA256], generation
 	}
+}
+
+// AddDeltas adds the entries of deltas, its removals of other paths, and its new bytes and pieces.
+func (c *Set) AddDeltas(deltas *Set) {
+	c.Entries = append(c.Entries, deltas.Entries...)
+	comparePaths := func(a, b index.Entry) int { return cmp.Compare(a.Path, b.Path) }
+	slices.SortFunc(c.Entries, comparePaths)
+	for _, removedPath := range deltas.RemovedPaths {
+		if _, isAdded := slices.BinarySearchFunc(c.Entries, index.Entry{Path: removedPath}, comparePaths); !isAdded {
+			c.RemovedPaths = append(c.RemovedPaths, removedPath)
+		}
+	}
+	slices.Sort(c.RemovedPaths)
+	c.Summary.AddedBytes += deltas.Summary.AddedBytes
+	c.Summary.AddedPieceCount += deltas.Summary.AddedPieceCount
 }

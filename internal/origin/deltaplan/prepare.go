@@ -1,0 +1,81 @@
+package deltaplan
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/archiveaccess"
+	"pkgswarm/internal/origin/changeset"
+	"pkgswarm/internal/origin/deltabuild"
+)
+
+// PrepareDeltas builds the deltas of packages that are not yet published, from their published predecessors.
+func (p *Planner) PrepareDeltas(
+	ctx context.Context, monitor *archiveaccess.Monitor, packagePaths []string,
+) (summary changeset.DeltaSummary, _ error) {
+	if p.ThreadCount == 0 {
+		return summary, errors.New("the origin builds no deltas, because --delta-threads is 0")
+	}
+	inventory, _, err := p.readInventory(&changeset.Set{})
+	if err != nil {
+		return summary, err
+	}
+	deltaSizes, targetSizes := make([]int64, len(packagePaths)), make([]int64, len(packagePaths))
+	var group errgroup.Group
+	group.SetLimit(p.ThreadCount)
+	for pathIndex, packagePath := range packagePaths {
+		group.Go(func() (err error) {
+			var deltaSize, targetSize int64
+			err = monitor.Run(ctx, filepath.Dir(packagePath), archiveaccess.NeverYield, func(ctx context.Context) (err error) {
+				deltaSize, targetSize, err = p.prepareDelta(ctx, inventory, packagePath)
+				return err
+			})
+			if err != nil {
+				return fmt.Errorf("prepare the delta of %s: %w", packagePath, err)
+			}
+			deltaSizes[pathIndex], targetSizes[pathIndex] = deltaSize, targetSize
+			return nil
+		})
+	}
+	err = group.Wait()
+	for pathIndex, deltaSize := range deltaSizes {
+		if deltaSize > 0 {
+			summary.AddDelta(deltaSize, targetSizes[pathIndex])
+		}
+	}
+	return summary, err
+}
+
+// prepareDelta returns a deltaSize of zero if the package is to be downloaded whole.
+func (p *Planner) prepareDelta(
+	ctx context.Context, inventory *deltabuild.Inventory, packagePath string,
+) (deltaSize, targetSize int64, _ error) {
+	info, err := os.Stat(packagePath)
+	if err != nil || !info.Mode().IsRegular() {
+		return 0, 0, cmp.Or(err, errors.New("not a regular file"))
+	}
+	file, err := os.Open(packagePath)
+	if err != nil {
+		return 0, 0, err
+	}
+	defer file.Close()
+	target := index.Entry{Path: packagePath}
+	base, hasBase := inventory.SelectBase(target)
+	if !hasBase {
+		return 0, 0, nil
+	}
+	target.Blob, _, err = index.HashBlob(archiveaccess.NewReader(ctx, file), info.Size())
+	if err != nil {
+		return 0, 0, err
+	}
+	defer archiveaccess.Suspend(ctx)()
+	deltaSize, err = p.Builder.Build(ctx, deltabuild.Pair{Base: base, Target: target}, file)
+	return deltaSize, target.Size, err
+}

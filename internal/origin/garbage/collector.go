@@ -1,0 +1,101 @@
+// Package garbage decides which blobs the origin's store keeps, and deletes the others.
+package garbage
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/catalog"
+	"pkgswarm/internal/storage/store"
+)
+
+// Collector deletes the files past retention, superseded index objects, and the imports of failed publishes.
+// Its exported fields are set before the first call, except for IsReferenced, which needs none until a collection.
+type Collector struct {
+	Catalog *catalog.Catalog
+	// Store has IsReferenced as its IsProtected option.
+	Store *store.Store
+	// RetainedGenerations is how many generations a retired file is kept.
+	RetainedGenerations uint64
+	// IsStoreRebuilding reports whether the store's database may lack a stored file.
+	IsStoreRebuilding func() bool
+
+	indexObjects indexObjects
+	// unpublishedImports is the set of hashes that a publish of this process added to the store, until a collection
+	// finds them published or deleted.
+	unpublishedImports sync.Map
+	// roots holds the blobs without a catalog entry to keep during a collection. Otherwise it is nil, which
+	// protects every blob.
+	roots  atomic.Pointer[map[index.Hash]bool]
+	hasRun atomic.Bool
+}
+
+// IsReferenced reports whether the store must keep the content that has contentHash.
+func (c *Collector) IsReferenced(contentHash index.Hash) bool {
+	roots := c.roots.Load()
+	return roots == nil || (*roots)[contentHash] || c.Catalog.IsReferenced(contentHash)
+}
+
+// MarkUnpublished records that a publish has added contentHash to the store, so it belongs to no earlier generation.
+func (c *Collector) MarkUnpublished(contentHash index.Hash) {
+	c.unpublishedImports.Store(contentHash, nil)
+}
+
+// HasRun reports whether a call of Collect has reached the store.
+func (c *Collector) HasRun() bool { return c.hasRun.Load() }
+
+// Collect prunes the catalog and the store. The catalog must have the committed head, and no publish may run.
+// The result has HasAcquiredGarbage if a later call can delete more.
+func (c *Collector) Collect(ctx context.Context) (store.CollectResult, error) {
+	if err := c.Catalog.PruneRetired(ctx, c.RetainedGenerations, nil); err != nil {
+		return store.CollectResult{}, err
+	}
+	roots, isComplete := c.findUnlistedRetiredBlobs()
+	if !isComplete {
+		return store.CollectResult{HasAcquiredGarbage: true}, nil
+	}
+	_, kept := c.ListIndexObjects(ctx)
+	for _, object := range kept {
+		roots[object.SHA256] = true
+	}
+	c.roots.Store(&roots)
+	defer c.roots.Store(nil)
+	result, err := c.Store.Collect(ctx)
+	c.hasRun.Store(true)
+	for key := range c.unpublishedImports.Range {
+		if contentHash := key.(index.Hash); !c.Store.IsComplete(contentHash) || c.Catalog.IsReferenced(contentHash) {
+			c.unpublishedImports.Delete(key)
+		}
+	}
+	return result, err
+}
+
+// HasFullHistory reports whether view has an entry for every retained file.
+func (c *Collector) HasFullHistory(view catalog.Reader) bool {
+	// A first head retires nothing. A catalog of an earlier release identifies it only by generation 1.
+	start, lastExpired := view.HistoryStart(), max(1, view.FindLastExpiredGeneration(c.RetainedGenerations))
+	return !view.LacksRetired() && (start.IsFirstHead || start.Generation <= lastExpired)
+}
+
+// findUnlistedRetiredBlobs returns the stored blobs that may be retained although the catalog does not refer to them:
+// a retired list is not applied, or the catalog was rebuilt within the retention, and no list has replaced files.
+// isComplete is false if the store cannot enumerate them yet.
+func (c *Collector) findUnlistedRetiredBlobs() (hashes map[index.Hash]bool, isComplete bool) {
+	hashes = map[index.Hash]bool{}
+	lacksRetired := c.Catalog.LacksRetired()
+	if c.HasFullHistory(c.Catalog.Reader) {
+		return hashes, true
+	}
+	if c.IsStoreRebuilding() {
+		return nil, false
+	}
+	for blob := range c.Store.Blobs() {
+		_, isUnpublished := c.unpublishedImports.Load(blob.SHA256)
+		if !isUnpublished && (lacksRetired || c.Catalog.MayPredateHistory(blob)) {
+			hashes[blob.SHA256] = true
+		}
+	}
+	return hashes, true
+}
