@@ -14,7 +14,9 @@ from lib.check import run_check, try_wait_until
 from lib.clock import set_clock_offset
 from lib.cluster import create_cluster
 
-BASE, AGE_S, SIZES = [("base", "1", 5000)], 3 * 365 * 86_400, {"lost": 80_000_000, "second": 900_000}
+BASE, AGE_S, SIZES = [("base", "1", 5000)], 3 * 365 * 86_400, {"lost": 30_000_000, "second": 900_000}
+# The clock needs 4.7 s for the piece numbers of these packages.
+LOST_PACKAGES = [("lost", "1", SIZES["lost"]), ("lost-b", "1", SIZES["lost"]), ("lost-c", "1", SIZES["lost"])]
 
 
 def check_promise():
@@ -31,11 +33,12 @@ def check_promise():
         backups = cluster.back_up_servers()
         peer = cluster.start_peer()
         cluster.origin.run_command("publish", "--dry-run", cluster.archive_directory)  # It waits for peers.
-        cluster.write_archive(BASE + [("lost", "1", SIZES["lost"])])
-        lost_time = time.time()  # The clock needs the next 4 s for the package's piece numbers.
+        cluster.write_archive(BASE + LOST_PACKAGES)
+        lost_time = time.time()
         peer.wait_for_status("generation", cluster.publish_suite())
         assert fetch_package("lost") == "right"
-        lost = peer.list_files()["pool/lost_1_all.deb"]
+        lost_files = [entry for path, entry in peer.list_files().items() if path.startswith("pool/lost")]
+        peer.run_command("get", *(entry["path"] for entry in lost_files))
         peer.stop_process()
 
         cluster.restore_servers(backups)
@@ -47,9 +50,10 @@ def check_promise():
         generation = cluster.publish_suite()
         new_peer = cluster.start_peer()
         new_peer.wait_for_status("generation", generation)
-        offset = new_peer.list_files()["pool/second_1_all.deb"]["first_piece_number"] - lost["first_piece_number"]
-        is_repeated = 0 <= offset < lost["piece_count"]
-        assert is_repeated != IS_CONTROL, f"the new package starts {offset} piece numbers after the lost one"
+        offset = new_peer.list_files()["pool/second_1_all.deb"]["first_piece_number"] - min(
+            entry["first_piece_number"] for entry in lost_files)
+        is_repeated = 0 <= offset < sum(entry["piece_count"] for entry in lost_files)
+        assert is_repeated != IS_CONTROL, f"the new package starts {offset} piece numbers after the lost ones"
         peer.start_process()
         has_alert = try_wait_until(cluster.list_alerts, 15 if is_repeated else 1)
         results = [fetch_package(name) for name in SIZES]
