@@ -97,7 +97,7 @@ func (p *publication) commitGeneration(ctx context.Context, changes *changeset.S
 		return err
 	}
 	p.startStage("committing on the trackers")
-	if err := p.releaseGeneration(ctx, incoming); err != nil {
+	if err := p.announceGeneration(ctx, incoming); err != nil {
 		// The trackers may have committed the generation, so its files are not yet garbage.
 		p.statistics.isSynchronized.Store(false)
 		notify.SendSignal(p.synchronizationRequests)
@@ -153,9 +153,9 @@ func (p *publication) buildGeneration(
 	return incoming, nil
 }
 
-// releaseGeneration commits incoming on a tracker majority, then locally, and only then
+// announceGeneration commits incoming on a tracker majority, then locally, and only then
 // releases its head. After a crash between these steps, synchronizeCatalog completes them.
-func (o *origin) releaseGeneration(ctx context.Context, incoming *catalog.Incoming) error {
+func (o *origin) announceGeneration(ctx context.Context, incoming *catalog.Incoming) error {
 	head, _ := incoming.Head()
 	current := o.states.State()
 	signed, err := o.swarm.SignState(o.key, current.Certificate, current.Roster.Roster, &head)
@@ -169,7 +169,7 @@ func (o *origin) releaseGeneration(ctx context.Context, incoming *catalog.Incomi
 	if err := incoming.Commit(); err != nil {
 		return err
 	}
-	return errors.Join(o.adoptState(committed), o.proposer.PushState(ctx, committed))
+	return errors.Join(o.adoptState(committed), o.proposer.AnnounceState(ctx, committed))
 }
 
 func listBlobs(locations []index.Location) []index.Blob {

@@ -123,7 +123,7 @@ func (o *origin) releaseReplicas(
 	if !slices.Equal(result.Roster.Replicas, checked) {
 		return result, errors.New("another command has changed the replicas; see 'pkgswarm roster show'")
 	}
-	if err := o.releaseRoster(ctx, &result, true, true); err != nil {
+	if err := o.announceRoster(ctx, &result, true, true); err != nil {
 		return result, err
 	}
 	o.advanceOwnState(previous)

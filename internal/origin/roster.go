@@ -89,7 +89,7 @@ func (o *origin) applyRosterChange(ctx context.Context, change RosterChange) (Ro
 	// editRoster has read a majority for a change of the voters, possibly with voters that are catching up.
 	isConfirmed := exchange.HasMajority || !slices.Equal(listVoterKeys(o.states.Roster()), listVoterKeys(result.Roster))
 	previous := o.states.Roster()
-	if err = o.releaseRoster(ctx, &result, isConfirmed, exchangeErr == nil); err == nil {
+	if err = o.announceRoster(ctx, &result, isConfirmed, exchangeErr == nil); err == nil {
 		o.advanceOwnState(previous)
 	}
 	return result, err

@@ -14,10 +14,10 @@ import (
 // rosterPollInterval is how often the origin asks the trackers for rosters that it has missed.
 const rosterPollInterval = 5 * time.Second
 
-// releaseRoster signs result.Roster with a new sequence, sends it to the trackers, and
+// announceRoster signs result.Roster with a new sequence, sends it to the trackers, and
 // completes result. isConfirmed states that the roster is derived from the newest one of a tracker
 // majority, and hasTracker that any tracker has just answered. The caller holds rosterMutex.
-func (o *origin) releaseRoster(ctx context.Context, result *RosterResult, isConfirmed, hasTracker bool) error {
+func (o *origin) announceRoster(ctx context.Context, result *RosterResult, isConfirmed, hasTracker bool) error {
 	previous := o.states.State()
 	result.Roster.EncryptedArchivePath = ""
 	signed, err := o.rosterSigner.SignRoster(ctx, previous.Certificate, result.Roster, isConfirmed)
@@ -105,7 +105,7 @@ func (o *origin) signMergedRoster(ctx context.Context, isConfirmed, hasTracker b
 		return err
 	}
 	o.Logger.Warn("merging two rosters that were signed independently; check 'pkgswarm roster show'")
-	return o.releaseRoster(ctx, &RosterResult{Roster: merged}, isConfirmed, hasTracker)
+	return o.announceRoster(ctx, &RosterResult{Roster: merged}, isConfirmed, hasTracker)
 }
 
 // addMissingCountersignatures signs the roster again if the voters now countersign withdrawals that were made without
@@ -118,7 +118,7 @@ func (o *origin) addMissingCountersignatures(ctx context.Context) error {
 		!o.proposer.CountersignRoster(ctx, &roster) {
 		return nil
 	}
-	return o.releaseRoster(ctx, &RosterResult{Roster: roster}, true, true)
+	return o.announceRoster(ctx, &RosterResult{Roster: roster}, true, true)
 }
 
 // withdrawRemainingDeltas withdraws the deltas that the catalog lacked when their target was withdrawn.
@@ -139,5 +139,5 @@ func (o *origin) withdrawRemainingDeltas(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return o.releaseRoster(ctx, &result, true, true)
+	return o.announceRoster(ctx, &result, true, true)
 }

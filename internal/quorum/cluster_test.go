@@ -200,7 +200,7 @@ func (o testOrigin) publishHead() *index.SignedState {
 	o.t.Helper()
 	state, err := o.commitNextHead()
 	testcheck.RequireNoError(o.t, err)
-	testcheck.RequireNoError(o.t, o.PushState(o.t.Context(), state))
+	testcheck.RequireNoError(o.t, o.AnnounceState(o.t.Context(), state))
 	return state
 }
 

@@ -20,7 +20,7 @@ func TestVotersCountersignOnlyForTheCertifiedKey(t *testing.T) {
 	}
 	cluster.RotateKey()
 	current := cluster.newOrigin()
-	testcheck.RequireNoError(t, current.PushState(t.Context(), current.State()))
+	testcheck.RequireNoError(t, current.AnnounceState(t.Context(), current.State()))
 	cluster.waitForRelease(current.State(), cluster.trackers...)
 	roster.SetWithdrawal(index.Hash{2}, "")
 	// The second request comes from a proposer that has learned the serial of the new certificate.

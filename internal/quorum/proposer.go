@@ -141,7 +141,7 @@ func (p *Proposer) attemptRecovery(ctx context.Context, goal goal) (Recovery, er
 		if err != nil {
 			return Recovery{}, err
 		}
-		if err := p.PushState(ctx, state); err != nil {
+		if err := p.AnnounceState(ctx, state); err != nil {
 			return Recovery{}, err
 		}
 	}
@@ -212,7 +212,7 @@ func (p *Proposer) ReserveAbove(
 }
 
 // Commit makes head and objects durable on a majority, and returns the state to
-// release with PushState. head must match the last reservation, which the call
+// release with AnnounceState. head must match the last reservation, which the call
 // consumes. After an error the outcome is unknown until the next RecoverAndFence.
 //
 // objects lists everything needed to rebuild the index. openObject is called

@@ -30,8 +30,8 @@ type Exchange struct {
 	countersignatures []index.Countersignature
 }
 
-// PushState releases state, whose head must be committed, as ExchangeStates does.
-func (p *Proposer) PushState(ctx context.Context, state *index.SignedState) error {
+// AnnounceState releases state, whose head must be committed, as ExchangeStates does.
+func (p *Proposer) AnnounceState(ctx context.Context, state *index.SignedState) error {
 	startTime := time.Now()
 	_, err := p.ExchangeStates(ctx, state)
 	// A removed tracker may hold a read lease until its next exchange tells it of the removal.

@@ -76,7 +76,7 @@ func TestMinorityRefusesPublishButAcceptsRoster(t *testing.T) {
 	cluster.Roster.Sequence++
 	cluster.Roster.RolloutPercent = 0
 	origin := cluster.newOrigin()
-	testcheck.RequireNoError(t, origin.PushState(t.Context(), cluster.NewState(nil)))
+	testcheck.RequireNoError(t, origin.AnnounceState(t.Context(), cluster.NewState(nil)))
 	origin.Close()
 	cluster.startTrackers(cluster.trackers[:2]...)
 	cluster.waitForRelease(cluster.NewState(nil), cluster.trackers...)
@@ -220,7 +220,7 @@ func TestReplacementVoterTakesOverTheIndex(t *testing.T) {
 	cluster.Roster.Trackers = cluster.Roster.Trackers[1:]
 	replacement := cluster.addTracker(true)
 	cluster.startTrackers(cluster.trackers[1], replacement)
-	testcheck.RequireNoError(t, cluster.newOrigin().PushState(t.Context(), cluster.NewState(nil)))
+	testcheck.RequireNoError(t, cluster.newOrigin().AnnounceState(t.Context(), cluster.NewState(nil)))
 
 	cluster.waitUntilVoting(cluster.trackers[1:]...)
 	cluster.trackers[2].stopTracker()
@@ -244,7 +244,7 @@ func TestOneVoterGrowsToThree(t *testing.T) {
 	cluster := startCluster(t, 1)
 	state := cluster.newOrigin().publishHead()
 	cluster.startTrackers(cluster.addTracker(true), cluster.addTracker(true))
-	testcheck.RequireNoError(t, cluster.newOrigin().PushState(t.Context(), cluster.NewState(nil)))
+	testcheck.RequireNoError(t, cluster.newOrigin().AnnounceState(t.Context(), cluster.NewState(nil)))
 	cluster.waitUntilVoting(cluster.trackers...)
 	cluster.eraseTrackers(cluster.trackers[0])
 	cluster.newOrigin().requireRecovery(state)

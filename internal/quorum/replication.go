@@ -13,7 +13,7 @@ import (
 
 const (
 	// readLeaseDuration is how long after the start of an exchange its answer confirms a tracker's state.
-	// PushState waits as long for a tracker that does not answer, so no lease outlives an acknowledgement.
+	// AnnounceState waits as long for a tracker that does not answer, so no lease outlives an acknowledgement.
 	readLeaseDuration = 500 * time.Millisecond
 	// minExchangeInterval separates the starts of two exchanges of one state with one tracker.
 	minExchangeInterval = readLeaseDuration / 4

@@ -19,7 +19,7 @@ func TestVoterThatCaughtUpAloneCatchesUpAgainInALargerRoster(t *testing.T) {
 	cluster.newOrigin().publishHead()
 	cluster.startTrackers(cluster.addTracker(true), cluster.addTracker(true))
 	origin := cluster.newOrigin()
-	testcheck.RequireNoError(t, origin.PushState(t.Context(), cluster.NewState(nil)))
+	testcheck.RequireNoError(t, origin.AnnounceState(t.Context(), cluster.NewState(nil)))
 	cluster.waitUntilVoting(cluster.trackers...)
 	first, holder, lagging := cluster.trackers[0], cluster.trackers[1], cluster.trackers[2]
 	lagging.stopTracker()
