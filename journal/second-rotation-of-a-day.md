@@ -1,0 +1,35 @@
+# The epoch of a second `rotate-key --stolen` in one day
+
+## Problem
+
+An epoch is 10^12 piece numbers, and numbers must stay below 2^53, so there are 9,007 epochs. `--stolen` took the day's number, or the next epoch if that was in use. Two rotations of one day therefore got D and D + 1. After a joint restore to before both, a third got D, and a stopped peer in D + 1 never followed. `recovery/stolen-rotation-never-repeats-epoch.py --twice` showed generation 37400008642 after 37500006234.
+
+## No design has all three properties
+
+1. A recovery starts above every number that the thief's certificate permits, without knowing which ones were signed.
+2. No acknowledged generation is followed by a lower one, after any restore.
+3. A recovery can publish at once, any number of times a day.
+
+By 1, each recovery needs a range above the whole range of the previous certificate. That range must last for the key's life, and nodes of f16bded enforce only whole epochs, so it is one epoch. After a joint restore, the only input that differs from an earlier run is the clock. By 2, a rotation at time t must then reach at least the epoch of every run before t. Take n recoveries within one interval of time: the last is at least n - 1 epochs above the first. A restored rotation after them reaches that epoch from the clock alone, and can itself be the first of the next n. So the clock must advance by n - 1 epochs per such interval. With one more recovery each minute, 9,007 epochs last six days. A witness that is never restored would remove the premise; the design excludes one.
+
+## Options
+
+| Option | Gives up | Why it was not chosen |
+|---|---|---|
+| Peers order heads by (serial, generation), and leave a higher number for the new certificate's | 2, on peers too | A peer cannot tell a thief's head from a lost genuine one, so it would go backward from acknowledged generations. Peers of f16bded would stay blocked. This was the first plan, and was dropped before any code. |
+| Every rotation of a day keeps the day's epoch | 1 | The thief can sign the epoch's last generation for a peer that no server sees, which is then blocked until a rotation of the next day. The thief can also use the piece numbers that the clock will give next. Peers end forged retired entries, and distrust index deltas, only at a change of the epoch. |
+| The next epoch, but no head in it before its day | 3 | A thief could delay a security fix by a day. |
+| Spare certificates for later epochs, kept at the origin | | The thief gets them too, so the next recovery must pass them, which is the same problem. |
+| **Chosen:** the operator's flags select. `--offline --stolen`, the documented recovery from a theft, has 1 and 3. `--stolen` alone, the precaution after a restore, has 2 and 3. | See below | |
+
+`--stolen` alone is also the remedy for a conflict and for a lost index, which need a new epoch. The origin records those in `damaged-epoch`, and the rotation then leaves the epoch. So it does if a known head is ahead of the clock.
+
+## A thief's numbers cannot block a recovery
+
+Let the stolen certificate have serial s and epoch e. Every node refuses a head beyond e (`Epoch.checkHead`). The recovery's serial and epoch are computed from certificates, which only the root key signs, and from the clock (`computeNextCertificate`): they are above s and e. Its roster sequence starts again. A higher serial replaces a state whatever its numbers, voters refuse the old key from then on, and the first reservation in the new epoch exceeds every ballot and piece number of e.
+
+`TestThiefsNumbersCannotBlockLaterRotationsOfTheSameDay` repeats this five times with the highest sequence, generation and piece number. `recovery/second-theft-recovery-outranks-thief.py` does it with processes: generation 37500012914 followed the thief's 37480498448, also on a peer of f16bded, and the forged package got 404.
+
+## What remains
+
+A joint restore that loses a rotation into an epoch ahead of the day: a second recovery from a theft or a conflict. The next acknowledged generation is then lower. A peer of the lost epoch keeps its generation, refuses release files and raises the alert until the recovery is repeated. `--lost-recoveries` asserts that.
