@@ -17,8 +17,9 @@ func newDoctorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "doctor",
 		Short: "Check apt's setup, the peer, trackers, reachability, clock and disk",
-		Long:  "Check this machine's peer, and name the fix of each problem. The exit code is 1 if a check fails.",
-		Args:  cobra.NoArgs,
+		Long: "Check this machine's peer, and name the fix of each problem. The exit code is 1 if a check fails.\n" +
+			"With the origin's state directory, check the trackers and count the copies of the files.",
+		Args: cobra.NoArgs,
 	}
 	stateDirectory := addStateDirectoryFlag(command, peerStateDirectory)
 	resolveSystem := addAptRootFlag(command)
@@ -27,6 +28,9 @@ func newDoctorCommand() *cobra.Command {
 		system, err := resolveSystem()
 		if err != nil {
 			return err
+		}
+		if !command.Flags().Changed(stateDirectoryFlag) {
+			*stateDirectory = selectStateDirectory(peerStateDirectory, originStateDirectory)
 		}
 		var swarmPath string
 		if *stateDirectory == peerStateDirectory {

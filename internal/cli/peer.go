@@ -51,6 +51,8 @@ func newPeerCommand() *cobra.Command {
 		"dpkg's status `FILE`, for deltas and --prefetch installed")
 	flags.StringVar(&settings.ExportDirectory, "export-directory", "",
 		"`DIR` to keep as a plain mirror; requires --prefetch all")
+	flags.StringVar(&settings.KeyPath, "key", "",
+		"run as the replica that has this key `FILE`, with --listen on its address; requires --prefetch all")
 	flags.Var(&settings.MaxStoreSize, maxStoreSizeFlag,
 		"`SIZE` limit of the store; 0, the default with --prefetch all, is no limit")
 	flags.Var(&settings.MinFreeSpace, "min-free-space",
@@ -65,6 +67,12 @@ func newPeerCommand() *cobra.Command {
 	configureDaemon(command, &settings.StateDirectory, func(ctx context.Context, logger *slog.Logger) error {
 		if settings.Prefetch == peer.PrefetchAll && !flags.Changed(maxStoreSizeFlag) {
 			settings.MaxStoreSize = 0
+		}
+		for _, name := range []string{"architecture", "monthly-upload-limit"} {
+			if flag := flags.Lookup(name); settings.KeyPath != "" && flag.Changed {
+				const reason = "is not possible on a replica, which stores and serves every file"
+				return config.ValueError{Key: name, Value: flag.Value, Reason: reason}
+			}
 		}
 		service.LimitHeapGrowth(service.PeerHeapGrowth)
 		return peer.Run(ctx, settings, logger)

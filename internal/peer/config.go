@@ -74,6 +74,8 @@ type Config struct {
 	DpkgStatusPath string
 	// ExportDirectory, if set, requires PrefetchAll.
 	ExportDirectory string
+	// KeyPath, if set, makes the peer the roster's replica that has this key. It requires PrefetchAll.
+	KeyPath string
 
 	// MaxStoreSize is zero for no limit.
 	MaxStoreSize config.Size
@@ -128,7 +130,7 @@ func (c *Config) validate() error {
 	case c.RetainedGenerations == 0:
 		return config.ValueError{Key: "retained-generations", Value: 0, Reason: "must be at least 1"}
 	}
-	return nil
+	return c.validateReplica()
 }
 
 // selectMinFreeSpace returns the bytes that the store leaves free on the state directory's file system.

@@ -21,6 +21,7 @@ import (
 func (p *peer) createHeadSource() *headsource.Source {
 	return headsource.New(headsource.Config{
 		States: p.states, Contacts: p.local.State().Contacts, Logger: p.logger,
+		ReplicaKey:         p.replicaKey,
 		PollInterval:       time.Duration(p.config.PollInterval),
 		SynchronizeTracker: func(ctx context.Context) error { return p.tracker.Synchronize(ctx) },
 		FetchStates: func(ctx context.Context, serverURLs []string, onState func([]byte)) {
@@ -64,7 +65,7 @@ func (p *peer) createSwitcher() *generation.Switcher {
 func (p *peer) createRetentionPolicy() *retention.Policy {
 	config := retention.Config{
 		Local: p.local, Catalog: p.catalog, Store: p.store, Switcher: p.switcher, Logger: p.logger,
-		RetainedGenerations: p.config.RetainedGenerations, FetchEntry: p.refetchEntry,
+		RetainedGenerations: p.selectRetainedGenerations, FetchEntry: p.refetchEntry,
 		OpenObject: p.fetcher.OpenObject,
 	}
 	// The export must stay one complete generation, so no limit deletes its live files.
@@ -171,7 +172,7 @@ func (p *peer) handleTrackerPong(isConfirmed bool) {
 
 // isProtected is the store's callback. A rebuild of the store may call it before the parts exist.
 func (p *peer) isProtected(contentHash index.Hash) bool {
-	return !p.hasParts.Load() || p.retention.IsProtected(contentHash)
+	return !p.hasParts.Load() || p.retention.IsProtected(contentHash) || p.isPinned(contentHash)
 }
 
 // removeExportedLinks is the store's callback for content that it is about to delete.
@@ -203,6 +204,9 @@ func (p *peer) handleRemoval(blob index.Blob) {
 	if p.hasParts.Load() {
 		p.forgetBlob(blob)
 		p.switcher.HandleRemoval(blob.SHA256)
+		if p.replica != nil {
+			p.replica.HandleRemoval(blob)
+		}
 		// After an undo, a repair of withdrawn content would count as that of a corrupt file.
 		if !p.store.IsWithdrawn(blob.SHA256) {
 			p.retention.HandleRemoval(blob.SHA256)

@@ -69,6 +69,8 @@ type peer struct {
 	isStoreNew bool
 	// exporter is nil without an export directory.
 	exporter *export.Exporter
+	// replica is nil without a key.
+	replica *replicaRole
 
 	servers   *mirror.Pool
 	endpoint  *transport.Endpoint
@@ -146,6 +148,11 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		return err
 	}
 	defer p.states.Close()
+	closeReplicaRole, err := p.openReplicaRole()
+	if err != nil {
+		return err
+	}
+	defer closeReplicaRole()
 	minFreeSpace, err := config.selectMinFreeSpace()
 	if err != nil {
 		return err
@@ -179,6 +186,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	p.regenerator = p.createRegenerator()
 	p.resolver = p.createResolver()
 	p.archive = p.createArchive()
+	p.createReplica()
 	p.hasParts.Store(true)
 	return p.runComponents(ctx)
 }
@@ -194,7 +202,7 @@ func (p *peer) createNetworkComponents() error {
 		return err
 	}
 	p.endpoint, err = transport.Listen(transport.EndpointConfig{
-		Identity: identity, Address: p.config.Listen, LANOnly: p.config.Sharing == SharingLAN, Logger: p.logger,
+		Identity: identity, Address: p.selectEndpointAddress(), LANOnly: p.config.Sharing == SharingLAN, Logger: p.logger,
 		OnSession:          p.addSession,
 		SendConnectRequest: func(target discovery.Contact) { p.tracker.SendConnectRequest(target) },
 	})
@@ -272,6 +280,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{p.exchange.Run, p.endpoint.Run, p.tracker.Run, p.watchNetwork} {
 		group.Go(func() error { return run(ctx) })
 	}
+	group.Go(func() error { return p.runReplica(ctx) })
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	for _, runLoop := range []func(context.Context){

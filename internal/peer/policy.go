@@ -53,16 +53,17 @@ func (p *peer) applyPolicy() {
 
 // selectSharing returns the sharing mode that is in effect.
 func (p *peer) selectSharing() Sharing {
-	if !p.isInRollout() || p.restrictions.selectUploadPause() != "" {
+	// A replica uploads through its own server. As a holder it would keep the trackers from issuing leases.
+	if p.replica != nil || !p.isInRollout() || p.restrictions.selectUploadPause() != "" {
 		return SharingOff
 	}
 	return p.config.Sharing
 }
 
-// isInRollout reports whether this peer uses the swarm. An exporting peer always
-// does, because it is one of the mirrors to which the others are sent.
+// isInRollout reports whether this peer uses the swarm. An exporting peer or a replica always
+// does, because it is one of the servers to which the others are sent.
 func (p *peer) isInRollout() bool {
-	return p.exporter != nil || p.local.State().RolloutBucket < p.states.Roster().RolloutPercent
+	return p.exporter != nil || p.replica != nil || p.local.State().RolloutBucket < p.states.Roster().RolloutPercent
 }
 
 // gossip answers neighbors from the signed state, and passes their states to the head source.

@@ -46,6 +46,9 @@ type Status struct {
 	Sharing            Sharing  `json:"sharing"`
 	Prefetch           Prefetch `json:"prefetch"`
 
+	// ReplicaStatus is nil without a key.
+	*ReplicaStatus
+
 	// MappedPort is the router's external port that forwards to this peer.
 	MappedPort        uint32      `json:"mapped_port,omitempty"`
 	UploadPauseReason PauseReason `json:"upload_pause_reason,omitempty"`
@@ -152,6 +155,7 @@ func (p *peer) handleStatus(ctx context.Context, _ control.Empty, _ control.Prog
 	if p.config.Prefetch == PrefetchAll && head.Generation > 0 {
 		p.addReplicaStatus(&status)
 	}
+	p.addReplicaRoleStatus(&status)
 	return status, nil
 }
 

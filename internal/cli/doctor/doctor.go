@@ -1,4 +1,4 @@
-// Package doctor diagnoses the installation of a peer.
+// Package doctor diagnoses the installation of a peer or an origin.
 package doctor
 
 import (
@@ -47,10 +47,13 @@ type Finding struct {
 	Fix string `json:"fix,omitempty"`
 }
 
-// RunChecks examines the peer that uses stateDirectory, and the apt configuration of system.
+// RunChecks examines the peer that uses stateDirectory and the apt configuration of system, or the origin there.
 // swarmPath is the peer's swarm file, or empty if that is unknown.
 func RunChecks(ctx context.Context, stateDirectory, swarmPath string, system aptconfig.System) []Finding {
 	status, err := fetchSettledStatus(ctx, stateDirectory)
+	if err == nil && status.Role == "origin" {
+		return checkOrigin(ctx, stateDirectory)
+	}
 	findings := []Finding{checkApt(ctx, system, stateDirectory, status)}
 	switch {
 	case err != nil:
@@ -58,9 +61,10 @@ func RunChecks(ctx context.Context, stateDirectory, swarmPath string, system apt
 	case status.Role != "peer":
 		return append(findings, Finding{
 			"daemon", Failure, fmt.Sprintf("the daemon of %s has the role %q", stateDirectory, status.Role),
-			"pass a peer's --state-directory",
+			"pass the --state-directory of a peer or an origin",
 		})
 	}
+	findings = append(findings, checkReplicaRole(status)...)
 	return append(findings, checkGeneration(status), checkTrackers(status), checkReachability(status),
 		checkClock(status, time.Now()), checkDownloads(status), checkStore(status), checkDisk(stateDirectory))
 }

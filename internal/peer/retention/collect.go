@@ -39,7 +39,7 @@ func (p *Policy) runCollections(ctx context.Context) {
 			firstGeneration := p.config.Catalog.Generation()
 			p.changes.WaitWithTimeout(ctx, backoff.AddJitter(collectionDelay), func() bool {
 				// The catalog also counts the generations of earlier processes that ended before their collection.
-				maxListedCount := p.config.RetainedGenerations + maxUncollectedGenerations + 1
+				maxListedCount := p.config.RetainedGenerations() + maxUncollectedGenerations + 1
 				return p.config.Catalog.Generation() >= firstGeneration+maxUncollectedGenerations ||
 					p.config.Catalog.FindLastExpiredGeneration(maxListedCount) > 0
 			})
@@ -70,16 +70,16 @@ func (p *Policy) collectExpired(ctx context.Context) error {
 // removeExpired returns errRetirementUnknown if it has kept a file that a skipped generation may have retired again.
 func (p *Policy) removeExpired(ctx context.Context) error {
 	p.config.Local.UpdateOrLog(func(state *localstate.State) {
-		state.TrimServedHistory(p.config.Catalog.FindLastExpiredGeneration(p.config.RetainedGenerations))
+		state.TrimServedHistory(p.config.Catalog.FindLastExpiredGeneration(p.config.RetainedGenerations()))
 	})
 	servedGeneration := p.config.Local.State().ServedGeneration
-	err := p.config.Catalog.PruneRetiredExcept(ctx, p.config.RetainedGenerations, servedGeneration, nil)
+	err := p.config.Catalog.PruneRetiredExcept(ctx, p.config.RetainedGenerations(), servedGeneration, nil)
 	if err != nil {
 		return err
 	}
 	// A file that a rebuilt catalog does not list was retired in its first generation, at the latest.
 	hasFullHistory := p.config.Catalog.HistoryStart().Generation <=
-		p.config.Catalog.FindLastExpiredGeneration(p.config.RetainedGenerations)
+		p.config.Catalog.FindLastExpiredGeneration(p.config.RetainedGenerations())
 	expiredHashes := slices.DeleteFunc(p.config.Store.ListPartialFiles(), func(contentHash index.Hash) bool {
 		return !hasFullHistory || p.IsProtected(contentHash) || p.config.Catalog.IsReferenced(contentHash)
 	})
@@ -156,7 +156,7 @@ func (p *Policy) selectExpiredObjects(ctx context.Context, objects []index.Blob)
 	slices.SortFunc(objects, func(a, b index.Blob) int { return storeTimes[b.SHA256].Compare(storeTimes[a.SHA256]) })
 
 	loadedSections := p.config.Catalog.LoadedSections()
-	remainingCount := p.config.RetainedGenerations * uint64(len(loadedSections))
+	remainingCount := p.config.RetainedGenerations() * uint64(len(loadedSections))
 	var remainingBytes int64
 	for _, section := range head.Sections {
 		if slices.Contains(loadedSections, section.Name) {

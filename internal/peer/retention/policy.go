@@ -35,8 +35,8 @@ type Config struct {
 	Switcher Switcher
 	Logger   *slog.Logger
 
-	// RetainedGenerations is the number of generations for which a retired file is kept.
-	RetainedGenerations uint64
+	// RetainedGenerations returns the number of generations for which a retired file is kept.
+	RetainedGenerations func() uint64
 	// MaxStoreSize is the size limit of Store, or zero.
 	MaxStoreSize int64
 	// FetchEntry returns when a file is complete and durable.

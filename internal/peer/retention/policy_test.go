@@ -35,7 +35,8 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, archive: peertest.NewArchive(t), storeDirectory: t.TempDir()}
 	f.Policy = New(Config{
 		Local: f.archive.OpenLocalState(), Catalog: peertest.OpenCatalog(t), Switcher: f,
-		Logger: slog.New(slog.DiscardHandler), RetainedGenerations: 2, OpenObject: f.archive.OpenObject,
+		Logger: slog.New(slog.DiscardHandler), OpenObject: f.archive.OpenObject,
+		RetainedGenerations: func() uint64 { return 2 },
 		FetchEntry: func(_ context.Context, entry index.Entry) error {
 			return f.archive.StoreBlob(f.config.Store, entry.Blob)
 		},
@@ -162,7 +163,7 @@ func TestRebuiltCatalogProtectsOnlyFilesThatMayHaveBeenServed(t *testing.T) {
 
 func TestEveryServedGenerationIsProtectedUntilItsRetentionEnds(t *testing.T) {
 	f := newFixture(t)
-	f.config.RetainedGenerations = 3
+	f.config.RetainedGenerations = func() uint64 { return 3 }
 	f.switchToFiles("first")
 	f.recordServed()
 	f.switchToFiles("unserved")

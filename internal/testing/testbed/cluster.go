@@ -35,6 +35,8 @@ type Config struct {
 	// TrackerCount defaults to 1.
 	TrackerCount int
 	MirrorCount  int
+	// ReplicaCount is the number of replicas in the roster.
+	ReplicaCount int
 	// HasBusyMirrors signs the lowest rate for every mirror, so that waiting clients take from peers what these have.
 	HasBusyMirrors bool
 	// Network gives each node its own namespace. If it is nil, all nodes use loopback.
@@ -42,6 +44,8 @@ type Config struct {
 	// UseNginx serves the mirrors with nginx instead of an in-process server.
 	UseNginx                                        bool
 	InitFlags, OriginFlags, TrackerFlags, PeerFlags []string
+	// ReplicaFlags replaces PeerFlags for the replicas.
+	ReplicaFlags []string
 }
 
 // Cluster is one swarm. Its methods are safe for concurrent use.
@@ -56,11 +60,13 @@ type Cluster struct {
 	Router, ServerRouter *Host
 	Origin               *Node
 	Trackers             []*Node
-	Mirrors              []*Mirror
+	// Replicas are named replica-0, replica-1 and so on. Like the mirrors, each has its own link to Router.
+	Replicas []*Node
+	Mirrors  []*Mirror
 
 	mutex      sync.Mutex
 	nodes      []*Node
-	roleCounts map[string]int
+	nameCounts map[string]int
 	portLocks  []io.Closer
 }
 
@@ -70,6 +76,7 @@ type PublishResult struct {
 	NextPieceNumber   uint64 `json:"next_piece_number"`
 	AddedPieceCount   uint64 `json:"added_piece_count"`
 	RetiredPieceCount uint64 `json:"retired_piece_count"`
+	CopyCount         int    `json:"copy_count"`
 }
 
 // StartCluster creates and initializes a cluster and starts its servers.
@@ -100,7 +107,7 @@ func NewCluster(config Config) (_ *Cluster, err error) {
 		ArchiveDirectory: filepath.Join(config.Directory, "archive"),
 		SwarmPath:        filepath.Join(config.Directory, "init", "swarm.toml"),
 		Router:           NewLoopbackHost(),
-		roleCounts:       make(map[string]int),
+		nameCounts:       make(map[string]int),
 	}
 	if config.Network != nil {
 		cluster.Router = config.Network.Router
@@ -131,6 +138,14 @@ func (c *Cluster) addServers() (err error) {
 		}
 		c.Trackers = append(c.Trackers, tracker)
 	}
+	for replicaIndex := range c.Config.ReplicaCount {
+		replica, err := c.AddReplica(
+			filepath.Join(filepath.Dir(c.SwarmPath), "replicas", fmt.Sprintf("%d.key", replicaIndex)))
+		if err != nil {
+			return err
+		}
+		c.Replicas = append(c.Replicas, replica)
+	}
 	for mirrorIndex := range c.Config.MirrorCount {
 		mirror, err := c.newMirror(fmt.Sprintf("mirror-%d", mirrorIndex))
 		if err != nil {
@@ -147,6 +162,9 @@ func (c *Cluster) InitializeSwarm(ctx context.Context) error {
 	for _, tracker := range c.Trackers {
 		arguments = append(arguments, "--tracker", tracker.Address)
 	}
+	for _, replica := range c.Replicas {
+		arguments = append(arguments, "--replica", replica.Address)
+	}
 	for _, mirror := range c.Mirrors {
 		arguments = append(arguments, "--mirror", mirror.URL())
 		if c.Config.HasBusyMirrors {
@@ -161,14 +179,14 @@ func (c *Cluster) InitializeSwarm(ctx context.Context) error {
 	return err
 }
 
-// StartServers starts the mirrors, the trackers and the origin.
+// StartServers starts the mirrors, the trackers, the replicas and the origin.
 func (c *Cluster) StartServers(ctx context.Context) error {
 	for _, mirror := range c.Mirrors {
 		if err := mirror.Start(ctx); err != nil {
 			return err
 		}
 	}
-	if err := StartNodes(ctx, c.Trackers); err != nil {
+	if err := StartNodes(ctx, slices.Concat(c.Trackers, c.Replicas)); err != nil {
 		return err
 	}
 	return c.Origin.Start(ctx)
@@ -192,15 +210,15 @@ func (c *Cluster) ReserveAddress(address netip.Addr) (string, error) {
 	return netip.AddrPortFrom(address, port).String(), nil
 }
 
-func (c *Cluster) addNode(role string, host *Host, flags []string) (*Node, error) {
+func (c *Cluster) addNode(role, namePrefix string, host *Host, flags []string) (*Node, error) {
 	address, err := c.ReserveAddress(host.Address)
 	if err != nil {
 		return nil, err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	name := fmt.Sprintf("%s-%d", role, c.roleCounts[role])
-	c.roleCounts[role]++
+	name := fmt.Sprintf("%s-%d", namePrefix, c.nameCounts[namePrefix])
+	c.nameCounts[namePrefix]++
 	node := &Node{
 		Name: name, Host: host, Binary: c.Config.Binary, Address: address, Flags: slices.Clone(flags), role: role,
 		StateDirectory: filepath.Join(c.Config.Directory, name),
@@ -216,7 +234,7 @@ func (c *Cluster) AddServer(role string, flags ...string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.addNode(role, host, flags)
+	return c.addNode(role, role, host, flags)
 }
 
 // AddPeer returns a stopped peer on a new host.
@@ -230,7 +248,20 @@ func (c *Cluster) AddPeer(flags ...string) (*Node, error) {
 
 // AddPeerOnHost returns a stopped peer on host.
 func (c *Cluster) AddPeerOnHost(host *Host, flags ...string) (*Node, error) {
-	peer, err := c.addNode("peer", host, slices.Concat([]string{"--swarm", c.SwarmPath}, c.Config.PeerFlags, flags))
+	return c.addPeerNode("peer", host, slices.Concat(c.Config.PeerFlags, flags))
+}
+
+// AddReplica returns a stopped replica on a new host. The caller lists it in the roster.
+func (c *Cluster) AddReplica(keyPath string) (*Node, error) {
+	host, err := c.Router.AddHost()
+	if err != nil {
+		return nil, err
+	}
+	return c.addPeerNode("replica", host, append([]string{"--prefetch", "all", "--key", keyPath}, c.Config.ReplicaFlags...))
+}
+
+func (c *Cluster) addPeerNode(namePrefix string, host *Host, flags []string) (*Node, error) {
+	peer, err := c.addNode("peer", namePrefix, host, append([]string{"--swarm", c.SwarmPath}, flags...))
 	if err != nil {
 		return nil, err
 	}
