@@ -37,7 +37,6 @@ func (s *Scheduler) answerOffer(n *neighbor, offer *sessionpb.Offer) {
 		if n.kind != contentServerNeighbor {
 			d.recordOffer(offered.Pieces)
 		}
-		d.servers.hasOrdinarySource = d.servers.hasOrdinarySource || n.kind == RemoteNeighbor && !n.isMirror
 		if n.kind == LocalNeighbor && offered.Pieces == nil {
 			d.locality.holderAt = s.now
 		}

@@ -180,7 +180,9 @@ func (s *Scheduler) findContentServerSession(d *download) *neighbor {
 // bypassSlowPeers lets a mirror take from a content server what it would otherwise await from an ordinary
 // peer's uplink. The server sends such second copies last, so they take only its idle capacity.
 func (s *Scheduler) bypassSlowPeers(d *download) {
-	if s.IsMirror && d.servers.hasOrdinarySource && !d.relay.active && s.now-d.startedAt >= minStallTime {
+	isOrdinaryPeer := func(n *neighbor) bool { return n.kind != contentServerNeighbor && !n.isMirror }
+	if s.IsMirror && !d.servers.bypassesPeers && !d.relay.active && s.now-d.startedAt >= minStallTime &&
+		slices.ContainsFunc(s.neighbors.values, isOrdinaryPeer) {
 		d.servers.bypassesPeers = true
 		s.grantOriginAccess(d)
 	}

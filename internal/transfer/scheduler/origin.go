@@ -39,7 +39,7 @@ func (s *Scheduler) IsOriginOverdue(request *ServerRequest) bool {
 
 // allowsOriginSession is false for a passive node that can use HTTP, because it would not forward a first copy.
 func (s *Scheduler) allowsOriginSession(d *download) bool {
-	return !s.isPassive() || d.servers.requiresOriginSession
+	return !s.isPassive() || d.servers.requiresOriginSession || d.servers.bypassesPeers
 }
 
 func (s *Scheduler) grantOriginAccess(d *download) {

@@ -104,8 +104,6 @@ type serverUse struct {
 	assignedAt    time.Duration
 	// lackingServers have answered in their sessions that they lack the blob.
 	lackingServers []*contentServer
-	// hasOrdinarySource is set once a peer that is neither a mirror nor on the LAN has offered the blob.
-	hasOrdinarySource bool
 	// bypassesPeers is set by bypassSlowPeers.
 	bypassesPeers bool
 	// requiresOriginSession is set by RequireOriginSession.
