@@ -22,5 +22,6 @@ func (v *Voter) countersignWithdrawals(digest []byte, clientKey index.PublicKey,
 func (p *Proposer) CountersignRoster(ctx context.Context, roster *index.Roster) bool {
 	state, digest := p.State(), roster.ComputeWithdrawalDigest()
 	exchange, err := p.collectAnswers(ctx, state.Roster.Roster, digest[:])
-	return err == nil && p.config.Swarm.AddCountersignatures(roster, state.Certificate.Serial, exchange.countersignatures)
+	return err == nil &&
+		p.config.Swarm.AddCountersignatures(roster, state.Certificate.Serial, exchange.countersignatures)
 }

@@ -78,9 +78,8 @@ func (e *rosterEditor) requireMerge(earlier *index.SignedState, expected []index
 			}
 			holder.Close()
 			actual = holder.Roster()
-			if len(actual.Withdrawn) != len(expected) || slices.ContainsFunc(expected, func(contentHash index.Hash) bool {
-				return !actual.IsWithdrawn(contentHash)
-			}) {
+			isMissing := func(contentHash index.Hash) bool { return !actual.IsWithdrawn(contentHash) }
+			if len(actual.Withdrawn) != len(expected) || slices.ContainsFunc(expected, isMissing) {
 				e.t.Fatalf("expected %d withdrawals %.200v, actual %d", len(expected), fmt.Sprint(expected),
 					len(actual.Withdrawn))
 			}

@@ -10,7 +10,7 @@ const (
 	generationsPerEpoch  = 100_000_000
 	pieceNumbersPerEpoch = 1_000_000_000_000
 	maxEpoch             = math.MaxInt64/pieceNumbersPerEpoch - 1
-	// maxClockEpoch is reached in 2047. The numbers of the next 1,006 epochs are still below 2^53, and so exact in JSON.
+	// maxClockEpoch is reached in 2047. The numbers of the next 1,006 epochs are below 2^53, and so exact in JSON.
 	maxClockEpoch = 8000
 )
 

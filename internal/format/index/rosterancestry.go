@@ -60,8 +60,8 @@ func addTimeRanges(ranges []timeRange, added ...timeRange) (union []timeRange) {
 // JoinAncestrySince joins the ranges of the changes since startTime, the start of the process that signs r.
 // No restore lies between them.
 func (r *Roster) JoinAncestrySince(startTime time.Time) {
-	seen := r.changeTimes.seen
-	firstIndex := slices.IndexFunc(seen, func(seen timeRange) bool { return int64(seen.first) >= startTime.UnixMilli() })
+	seen, start := r.changeTimes.seen, startTime.UnixMilli()
+	firstIndex := slices.IndexFunc(seen, func(seen timeRange) bool { return int64(seen.first) >= start })
 	if firstIndex >= 0 {
 		r.changeTimes.seen = addTimeRanges(seen, timeRange{seen[firstIndex].first, seen[len(seen)-1].last})
 	}

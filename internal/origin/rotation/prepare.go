@@ -62,7 +62,9 @@ func Prepare(
 		roster.SetVoters(voters)
 	}
 	roster.RecordChanges(base, now, assigned...)
-	roster.Rotation = index.Rotation{StartsEpoch: options.Stolen, TrustsPreviousKey: !options.Stolen || !options.Offline}
+	roster.Rotation = index.Rotation{
+		StartsEpoch: options.Stolen, TrustsPreviousKey: !options.Stolen || !options.Offline,
+	}
 	rostersigner.DropExcessReasons(&roster)
 	// The new certificate starts a new order, so a sequence that a thief has exhausted does not carry over.
 	roster.Sequence = rostersigner.ComputeSequence(0, false, now)

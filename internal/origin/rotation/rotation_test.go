@@ -38,7 +38,8 @@ func newHolder(t *testing.T, swarm *indextest.Swarm, state *index.SignedState) *
 // newPublicState returns the answer of every voter in the roster of state.
 func newPublicState(t *testing.T, swarm *indextest.Swarm, state *index.SignedState) *PublicState {
 	public := &PublicState{
-		States: newHolder(t, swarm, state), hasPeerStates: true, acceptedStates: map[index.PublicKey]*index.SignedState{},
+		States: newHolder(t, swarm, state), hasPeerStates: true,
+		acceptedStates: map[index.PublicKey]*index.SignedState{},
 	}
 	for _, voter := range state.Roster.Voters() {
 		public.acceptedStates[voter.PublicKey] = state
@@ -151,7 +152,8 @@ func TestRotationThatRepeatsAnEpochIsRefused(t *testing.T) {
 	unreleased, err := rotateKey(t, swarm, options, backup, backup, nil)
 	testcheck.RequireNoError(t, err)
 	_, err = Complete(unreleased, newPublicState(t, swarm, missed), false, testTime)
-	if conflict, isConflict := errors.AsType[*Conflict](err); !isConflict || conflict.Epoch != missed.Certificate.Epoch {
+	conflict, isConflict := errors.AsType[*Conflict](err)
+	if !isConflict || conflict.Epoch != missed.Certificate.Epoch {
 		t.Errorf("expected a conflict with epoch %d, actual %v", missed.Certificate.Epoch, err)
 	}
 }
@@ -180,7 +182,8 @@ func TestSecondRotationOfADayKeepsItsEpochOnlyIfTheClockCanContinue(t *testing.T
 			DamagedEpoch: input.damagedEpoch,
 		}, testTime)
 		if err != nil || actual.Epoch != input.expected || actual.Serial <= state.Certificate.Serial {
-			t.Errorf("%s: expected epoch %d and a later serial, actual %+v, error %v", name, input.expected, actual, err)
+			t.Errorf("%s: expected epoch %d and a later serial, actual %+v, error %v",
+				name, input.expected, actual, err)
 		}
 	}
 }
