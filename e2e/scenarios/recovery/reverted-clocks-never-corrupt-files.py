@@ -26,16 +26,14 @@ def check_promise():
             return "refused" if status != 200 else "right" if body == generate_content((name, "1"), SIZES[name]) else "wrong"
 
         cluster.initialize_swarm(has_mirror=False)
+        creation_time = int(time.time() - AGE_S)
         for path in cluster.swarm_path, cluster.origin.state_directory / "swarm.toml":
-            path.write_text(re.sub(r"sequence = \d+", f"sequence = {int(time.time() - AGE_S) * 100}", path.read_text()))
+            path.write_text(re.sub(r"sequence = \d+", f"sequence = {creation_time * 100}", path.read_text()))
         cluster.start_servers()
         cluster.publish_suite(BASE)
         backups = cluster.back_up_servers()
         peer = cluster.start_peer()
-        cluster.origin.run_command("publish", "--dry-run", cluster.archive_directory)  # It waits for peers.
-        cluster.write_archive(BASE + LOST_PACKAGES)
-        lost_time = time.time()
-        peer.wait_for_status("generation", cluster.publish_suite())
+        peer.wait_for_status("generation", cluster.publish_suite(BASE + LOST_PACKAGES))
         assert fetch_package("lost") == "right"
         lost_files = [entry for path, entry in peer.list_files().items() if path.startswith("pool/lost")]
         peer.run_command("get", *(entry["path"] for entry in lost_files))
@@ -44,14 +42,21 @@ def check_promise():
         cluster.restore_servers(backups)
         packages = BASE + [("second", "1", SIZES["second"])]
         cluster.write_archive(packages)
-        cluster.origin.run_command("publish", "--dry-run", cluster.archive_directory)
-        for server in [] if IS_CONTROL else backups:
-            set_clock_offset(server.process, round(lost_time + 2 - time.time()))
+        cluster.origin.run_command("publish", "--dry-run", cluster.archive_directory)  # It waits for peers.
+        first_number = min(entry["first_piece_number"] for entry in lost_files)
+        if not IS_CONTROL:
+            # This is the inverse of the number clock.
+            lost_time = creation_time + (first_number / 0.9e12) ** 2 * 50 * 365 * 86_400
+            offset_s = round(lost_time - 5 - time.time())
+            for server in backups:
+                set_clock_offset(server.process, offset_s)
+            # The voters detect the step now. During the publish, that would restart it at a later time.
+            cluster.origin.run_command("publish", "--dry-run", cluster.archive_directory)
+            time.sleep(max(0, lost_time + 0.3 - offset_s - time.time()))
         generation = cluster.publish_suite()
         new_peer = cluster.start_peer()
         new_peer.wait_for_status("generation", generation)
-        offset = new_peer.list_files()["pool/second_1_all.deb"]["first_piece_number"] - min(
-            entry["first_piece_number"] for entry in lost_files)
+        offset = new_peer.list_files()["pool/second_1_all.deb"]["first_piece_number"] - first_number
         is_repeated = 0 <= offset < sum(entry["piece_count"] for entry in lost_files)
         assert is_repeated != IS_CONTROL, f"the new package starts {offset} piece numbers after the lost ones"
         peer.start_process()
