@@ -87,12 +87,13 @@ func newArchiveSizeCommand() *cobra.Command {
 }
 
 func newPublishTimeCommand() *cobra.Command {
-	size := longevity.ArchiveSizeConfig{TotalSize: 90e9}
+	size, replicaCount := longevity.ArchiveSizeConfig{TotalSize: 90e9}, 2
 	command := newLongevityCommand("publish-time",
 		"Compare each publish of a large archive with a copy of its new files",
 		func(ctx context.Context, common longevity.Config) (any, error) {
-			return longevity.MeasurePublishTime(ctx, common, size)
+			return longevity.MeasurePublishTime(ctx, common, size, replicaCount)
 		})
+	command.Flags().IntVar(&replicaCount, "replicas", replicaCount, "`COUNT` of replicas in the roster")
 	addArchiveSizeFlags(command, &size)
 	return command
 }

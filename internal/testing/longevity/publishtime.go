@@ -2,6 +2,7 @@ package longevity
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"pkgswarm/internal/concurrency/parallel"
@@ -16,26 +18,33 @@ import (
 	"pkgswarm/internal/testing/workload"
 )
 
-// A publish may take publishCostFactor times as long as the reference copy, plus publishOverhead.
 const (
-	publishCostFactor = 2
-	publishOverhead   = 2 * time.Second
+	// The first package may reach a peer after referenceCostFactor times the reference copy, plus firstPackageOverhead.
+	referenceCostFactor  = 1.25
+	firstPackageOverhead = 3 * time.Second
+	// An origin is idle after idlePollInterval with at most maxIdleCPUTime.
+	idlePollInterval = time.Second
+	maxIdleCPUTime   = 20 * time.Millisecond
 )
 
-// MeasurePublishTime times the publish command for each generation, with three trackers and a mirror
-// in the roster. After the first it also times a reference that copies, hashes and syncs the new files on all cores.
+// MeasurePublishTime measures each publish, with three trackers, a mirror and replicaCount replicas in the roster.
+// After the first it also times a reference that copies, hashes and syncs the new files on all cores, and a peer's
+// client that refreshes its indexes and downloads the smallest new package.
 func MeasurePublishTime(
-	ctx context.Context,
-	config Config,
-	size ArchiveSizeConfig,
+	ctx context.Context, config Config, size ArchiveSizeConfig, replicaCount int,
 ) (results []Measurements, err error) {
 	archive, err := size.createSparseArchive(config.Seed)
 	if err != nil {
 		return nil, err
 	}
-	err = config.runSwarm(ctx, archive, testbed.Config{TrackerCount: 3, MirrorCount: 1}, func(s *swarm) error {
+	cluster := testbed.Config{TrackerCount: 3, MirrorCount: 1, ReplicaCount: replicaCount}
+	err = config.runSwarm(ctx, archive, cluster, func(s *swarm) error {
+		peer, err := s.startPeer(ctx)
+		if err != nil {
+			return err
+		}
 		for generation := 1; generation <= archive.GenerationCount(); generation++ {
-			result, err := s.measurePublish(ctx, generation)
+			result, err := s.measurePublish(ctx, generation, peer.NewClient(archive))
 			if err != nil {
 				return err
 			}
@@ -47,26 +56,59 @@ func MeasurePublishTime(
 	return results, err
 }
 
-func (s *swarm) measurePublish(ctx context.Context, generation int) (Measurements, error) {
+// measurePublish counts the origin's resources until it is idle, so they include the garbage collection.
+func (s *swarm) measurePublish(ctx context.Context, generation int, client *testbed.Client) (Measurements, error) {
 	result := Measurements{}
-	before, err := s.Origin.Process().ReadUsage()
-	err = errors.Join(err, s.publisher.WriteGeneration(generation), resetPeakMemory(s.Origin))
+	files := s.archive.ListChangedFiles(s.archive.ListPackageIndexes(), generation-1, generation)
+	err := errors.Join(s.publisher.WriteGeneration(generation), resetPeakMemory(s.Origin))
 	if err == nil && generation > 1 {
-		err = result.addReferenceCopy(ctx, s, generation)
+		err = result.addReferenceCopy(ctx, s, files)
 	}
-	// The unchanged publish also waits for the garbage collection that follows the first.
-	for _, name := range []string{"publish_seconds", "repeated_publish_seconds"} {
-		if startTime := time.Now(); err == nil {
-			_, err = s.Publish(ctx)
-			result[name] = time.Since(startTime).Seconds()
+	before, usageErr := waitUntilIdle(ctx, s.Origin)
+	previousReadBytes, readErr := s.Origin.Process().CountReadBytes()
+	if err := errors.Join(err, usageErr, readErr); err != nil {
+		return nil, err
+	}
+	startTime := time.Now()
+	if _, err := s.Publish(ctx); err != nil {
+		return nil, err
+	}
+	result["publish_seconds"] = time.Since(startTime).Seconds()
+	err = testbed.WaitUntil(ctx, joinTimeout, func(ctx context.Context) error {
+		actual, err := client.Refresh(ctx)
+		if err == nil && actual != generation {
+			return fmt.Errorf("generation of the peer's indexes: expected %d, actual %d", generation, actual)
+		}
+		return err
+	})
+	if err == nil {
+		smallest := slices.MinFunc(files, func(left, right workload.File) int { return cmp.Compare(left.Size, right.Size) })
+		err = client.Download(ctx, []workload.File{smallest}, func(workload.File) {})
+	}
+	result["first_package_seconds"] = time.Since(startTime).Seconds()
+	after, usageErr := waitUntilIdle(ctx, s.Origin)
+	result["origin_cpu_seconds"] = (after.CPUTime + after.ChildCPUTime - before.CPUTime - before.ChildCPUTime).Seconds()
+	readBytes, readErr := s.Origin.Process().CountReadBytes()
+	result["origin_read_bytes"] = float64(readBytes - previousReadBytes)
+	result["origin_peak_resident_bytes"] = float64(after.PeakResidentBytes)
+	if generation > 1 {
+		result["origin_read_ratio"] = result["origin_read_bytes"] / result["changed_bytes"]
+	}
+	return result, errors.Join(err, usageErr, readErr)
+}
+
+// waitUntilIdle returns the usage of node after an idlePollInterval in which it was idle.
+func waitUntilIdle(ctx context.Context, node *testbed.Node) (testbed.Usage, error) {
+	for previous := (testbed.Usage{CPUTime: -time.Hour}); ; {
+		usage, err := node.Process().ReadUsage()
+		if err != nil || usage.CPUTime-previous.CPUTime <= maxIdleCPUTime {
+			return usage, err
+		}
+		previous = usage
+		if err := testbed.SleepUntil(ctx, time.Now().Add(idlePollInterval)); err != nil {
+			return usage, err
 		}
 	}
-	after, usageErr := s.Origin.Process().ReadUsage()
-	result["origin_cpu_seconds"], result["origin_peak_resident_bytes"] = (after.CPUTime - before.CPUTime).Seconds(),
-		float64(
-			after.PeakResidentBytes,
-		)
-	return result, errors.Join(err, usageErr)
 }
 
 // resetPeakMemory sets the peak resident size of node to the current one; see proc_pid_clear_refs(5).
@@ -74,14 +116,13 @@ func resetPeakMemory(node *testbed.Node) error {
 	return os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", node.Process().PID()), []byte("5"), 0)
 }
 
-func (m Measurements) addReferenceCopy(ctx context.Context, s *swarm, generation int) error {
-	newPaths, files := []string{
-		workload.PackagesPath,
-	}, s.archive.ListChangedFiles(
-		s.archive.ListPackageIndexes(),
-		generation-1,
-		generation,
-	)
+// addReferenceCopy copies files and the Packages file.
+func (m Measurements) addReferenceCopy(ctx context.Context, s *swarm, files []workload.File) error {
+	packages, err := os.Stat(filepath.Join(s.ArchiveDirectory, workload.PackagesPath))
+	if err != nil {
+		return err
+	}
+	newPaths := []string{workload.PackagesPath}
 	for _, file := range files {
 		newPaths = append(newPaths, s.archive.FormatPath(file))
 	}
@@ -99,8 +140,8 @@ func (m Measurements) addReferenceCopy(ctx context.Context, s *swarm, generation
 	})
 	duration := time.Since(startTime)
 	m["reference_seconds"] = duration.Seconds()
-	m["limit_seconds"] = (publishCostFactor*duration + publishOverhead).Seconds()
-	m["new_package_bytes"] = float64(workload.SumSizes(files))
+	m["first_package_limit_seconds"] = referenceCostFactor*duration.Seconds() + firstPackageOverhead.Seconds()
+	m["changed_bytes"] = float64(workload.SumSizes(files) + packages.Size())
 	return err
 }
 

@@ -137,8 +137,13 @@ func (p *Process) Stop() error {
 type Usage struct {
 	ResidentBytes, PeakResidentBytes int64
 	CPUTime                          time.Duration
-	FileDescriptorCount              int
+	// ChildCPUTime is that of the children that have ended.
+	ChildCPUTime        time.Duration
+	FileDescriptorCount int
 }
+
+// clockTick is the unit of times in /proc.
+const clockTick = 10 * time.Millisecond
 
 // ReadUsage returns the resources of the running process.
 func (p *Process) ReadUsage() (Usage, error) {
@@ -153,8 +158,19 @@ func (p *Process) ReadUsage() (Usage, error) {
 		ResidentBytes:       int64(status.VmRSS),
 		PeakResidentBytes:   int64(status.VmHWM),
 		CPUTime:             time.Duration(stat.CPUTime() * float64(time.Second)),
+		ChildCPUTime:        time.Duration(stat.CUTime+stat.CSTime) * clockTick,
 		FileDescriptorCount: descriptorCount,
 	}, errors.Join(statusError, statError, descriptorError)
+}
+
+// CountReadBytes returns what the running process and its ended children have read from files, pipes and sockets.
+func (p *Process) CountReadBytes() (int64, error) {
+	process, err := procfs.NewProc(p.PID())
+	if err != nil {
+		return 0, err
+	}
+	counters, err := process.IO()
+	return int64(counters.RChar), err
 }
 
 // ReadLogTail returns the end of the log at logPath, or the reason why it is unreadable.
