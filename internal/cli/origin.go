@@ -77,7 +77,7 @@ func newOriginCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&settings.Listen, "listen", "", "`HOST:PORT` of the HTTP server")
 	command.Flags().StringVar(&settings.ArchiveDirectory, "archive-directory", "",
-		"absolute path of the `DIR` that mirrors copy, which gets each roster change (default: that of the last publish)")
+		"absolute path of the `DIR` that mirrors copy; it gets each roster change (default: the last publish's)")
 	command.Flags().Uint64Var(&settings.RetainedGenerations, "retained-generations", origin.DefaultRetainedGenerations,
 		"keep a retired file for `N` generations")
 	command.Flags().IntVar(&settings.MaxTransfers, "max-transfers", origin.DefaultMaxTransfers,
@@ -108,8 +108,8 @@ func newOriginCommand() *cobra.Command {
 
 func newArchiveWriterCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: mirrormetadata.WriterCommandName, Short: "Write an archive's metadata for the parent process", Hidden: true,
-		Args: cobra.NoArgs,
+		Use: mirrormetadata.WriterCommandName, Short: "Write an archive's metadata for the parent process",
+		Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return mirrormetadata.ServeWrites(command.Context()) },
 	}
 }

@@ -58,7 +58,8 @@ func (o *origin) deliverRoster(ctx context.Context, result *RosterResult) {
 		return
 	}
 	if err := o.archive.CheckHead(ctx); err != nil {
-		result.MirrorError = fmt.Sprintf("the withdrawal is in effect, but mirrors may not get it: %v; mount or publish "+
-			"the directory that they copy, or name it in the origin's setting archive-directory, and withdraw again", err)
+		result.MirrorError = fmt.Sprintf("the withdrawal is in effect, but mirrors may not get it: %v; "+
+			"mount or publish the directory that they copy, or name it in the origin's setting archive-directory, "+
+			"and withdraw again", err)
 	}
 }

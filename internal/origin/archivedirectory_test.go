@@ -71,7 +71,8 @@ func TestOriginKeepsTheDirectoryThatAnEarlierReleaseStoredInTheRoster(t *testing
 	state, err := s.swarm.SignState(signingKey, state.Certificate, roster, &state.Head.Head)
 	testcheck.RequireNoError(t, err)
 	runScript(t, s.config.StateDirectory, "rm "+publishLogFileName)
-	testcheck.RequireNoError(t, os.WriteFile(filepath.Join(s.config.StateDirectory, stateFileName), state.Encode(), 0o600))
+	statePath := filepath.Join(s.config.StateDirectory, stateFileName)
+	testcheck.RequireNoError(t, os.WriteFile(statePath, state.Encode(), 0o600))
 	for _, target := range []string{"a", "b"} {
 		s.startOrigin()
 		s.requireWithdrawal(target, "")

@@ -37,8 +37,8 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 	isInEpoch := index.ComputeEpoch(p.catalog.Generation()) == p.states.State().Certificate.Epoch
 	p.result.ChangeSummary = changes.Summary
 	// With mayBeRestored, a lost head could replace the catalog's. A new generation outranks it.
-	p.result.Unchanged = changes.IsEmpty() && isReplicated && isInEpoch && !p.hasLostIndexObject() && !p.mayBeRestored &&
-		!p.hasMovedArchive()
+	p.result.Unchanged = changes.IsEmpty() && isReplicated && isInEpoch && !p.hasLostIndexObject() &&
+		!p.mayBeRestored && !p.hasMovedArchive()
 	if p.request.DryRun {
 		return nil
 	}

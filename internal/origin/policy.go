@@ -78,7 +78,9 @@ func (p *publication) checkValidityPeriods() error {
 }
 
 // checkAgainstPublished refuses the changes that would make an apt with the published lists ignore a suite or fail.
-func (p *publication) checkAgainstPublished(view catalog.Reader, lookup policy.LookupFunc, changes *changeset.Set) error {
+func (p *publication) checkAgainstPublished(
+	view catalog.Reader, lookup policy.LookupFunc, changes *changeset.Set,
+) error {
 	warnings, err := p.request.buildDateRules().CheckOrder(p.source.Releases, lookup)
 	p.result.Warnings = appendMissing(p.result.Warnings, warnings)
 	return errors.Join(err, policy.CheckPackagesUnchanged(p.source, changes.Entries, view, lookup))

@@ -33,7 +33,8 @@ func TestOnlyNewContentGetsNumbersAndOnlyOnce(t *testing.T) {
 		FileCount: 4, ChangedFileCount: 3, RemovedFileCount: 1, AddedBytes: 3, AddedPieceCount: 1, RetiredPieceCount: 2,
 	}
 	if changes.Summary != expectedSummary || !slices.Equal(changes.RemovedPaths, []string{"removed"}) {
-		t.Errorf("expected %+v and one removal, actual %+v and %q", expectedSummary, changes.Summary, changes.RemovedPaths)
+		t.Errorf("expected %+v and one removal, actual %+v and %q",
+			expectedSummary, changes.Summary, changes.RemovedPaths)
 	}
 	keys := map[string]index.BlobKey{}
 	for _, entry := range changes.Entries {

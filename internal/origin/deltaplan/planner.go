@@ -64,7 +64,9 @@ func (p *Planner) StartBuilds(ctx context.Context, changes *changeset.Set) (*Pla
 
 // readInventory describes the generation that changes would create. It also returns the paths of the live deltas
 // that cannot stay, because they are withdrawn or lost, or because deltas are disabled.
-func (p *Planner) readInventory(changes *changeset.Set) (inventory *deltabuild.Inventory, unusablePaths []string, _ error) {
+func (p *Planner) readInventory(
+	changes *changeset.Set,
+) (inventory *deltabuild.Inventory, unusablePaths []string, _ error) {
 	roster := p.ReadRoster()
 	inventory = &deltabuild.Inventory{MinGeneration: p.Catalog.FindLastExpiredGeneration(p.RetainedGenerations-1) + 1}
 	inventory.ReadEpoch = p.Builder.ReadEpoch

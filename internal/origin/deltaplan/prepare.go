@@ -33,7 +33,8 @@ func (p *Planner) PrepareDeltas(
 	for pathIndex, packagePath := range packagePaths {
 		group.Go(func() (err error) {
 			var deltaSize, targetSize int64
-			err = monitor.Run(ctx, filepath.Dir(packagePath), archiveaccess.NeverYield, func(ctx context.Context) (err error) {
+			directory := filepath.Dir(packagePath)
+			err = monitor.Run(ctx, directory, archiveaccess.NeverYield, func(ctx context.Context) (err error) {
 				deltaSize, targetSize, err = p.prepareDelta(ctx, inventory, packagePath)
 				return err
 			})

@@ -30,7 +30,8 @@ func TestCollectionKeepsExactlyTheLiveAndRetainedContent(t *testing.T) {
 		}
 		batch.Release()
 	}
-	for content, expected := range map[string]bool{"live": true, "retained": true, "expired": false, "unpublished": false} {
+	isKept := map[string]bool{"live": true, "retained": true, "expired": false, "unpublished": false}
+	for content, expected := range isKept {
 		if actual := storage.Store.IsComplete(origintest.HashContent(content)); actual != expected {
 			t.Errorf("presence of %q: expected %t, actual %t", content, expected, actual)
 		}

@@ -80,7 +80,9 @@ func (w *childClient) callMethod(ctx context.Context, method string, argument an
 }
 
 // replaceFile atomically replaces filePath with the size bytes of content. Unless isDurable, it syncs nothing.
-func (w *childClient) replaceFile(ctx context.Context, filePath string, content io.Reader, size int64, isDurable bool) error {
+func (w *childClient) replaceFile(
+	ctx context.Context, filePath string, content io.Reader, size int64, isDurable bool,
+) error {
 	buffer := make([]byte, min(size, maxChunkSize))
 	for chunk := (Chunk{Path: filePath, IsDurable: isDurable}); !chunk.IsLast; chunk.Offset += maxChunkSize {
 		chunk.Data, chunk.IsLast = buffer[:min(size-chunk.Offset, maxChunkSize)], size-chunk.Offset <= maxChunkSize

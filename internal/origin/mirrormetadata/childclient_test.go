@@ -42,7 +42,8 @@ func TestWriterReplacesAFileOnlyWithCompleteContent(t *testing.T) {
 		entries, _ := os.ReadDir(filepath.Join(directory, "a"))
 		if actual, err := os.ReadFile(filepath.Join(directory, "a/b")); err != nil || !bytes.Equal(actual, expected) ||
 			len(entries) != 1 {
-			t.Errorf("expected one file of %d bytes, actual %v with %d bytes, error %v", size, entries, len(actual), err)
+			t.Errorf("expected one file of %d bytes, actual %v with %d bytes, error %v",
+				size, entries, len(actual), err)
 		}
 	}
 }

@@ -28,7 +28,8 @@ func (e *Writer) hasCurrentFiles(ctx context.Context, directory string, archived
 	})
 	roster := e.Signer.State().Roster
 	for _, entry := range entries {
-		if ctx.Err() != nil || !hasFile(ctx, directory, entry, archivedGeneration) && !roster.IsWithdrawn(entry.SHA256) {
+		if ctx.Err() != nil ||
+			!hasFile(ctx, directory, entry, archivedGeneration) && !roster.IsWithdrawn(entry.SHA256) {
 			return false
 		}
 		archiveaccess.RecordProgress(ctx)

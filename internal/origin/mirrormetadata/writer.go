@@ -75,9 +75,9 @@ func (e *Writer) runUpdate(ctx context.Context, directory string, run func(updat
 	return nil
 }
 
-// WriteGeneration gives directory, from which the catalog's generation was just published, the metadata of that generation.
+// WriteGeneration gives directory, from which the catalog's generation was just published, that generation's metadata.
 // Without mirrors, it only updates the [PublishedEntries] of an existing metadata directory. An error of that update
-// goes to onWarning. The catalog must not change until ctx ends or WriteGeneration returns.
+// goes to onWarning. The catalog must not change until ctx ends or the call returns.
 func (e *Writer) WriteGeneration(ctx context.Context, directory string, onWarning func(error)) error {
 	hasMirrors := len(e.Signer.State().Roster.Mirrors) > 0
 	if _, err := os.Stat(filepath.Join(directory, index.MetadataDirectory)); err != nil && !hasMirrors {

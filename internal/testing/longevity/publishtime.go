@@ -82,7 +82,7 @@ func (s *swarm) measurePublish(ctx context.Context, generation int, client *test
 		return err
 	})
 	if err == nil {
-		smallest := slices.MinFunc(files, func(left, right workload.File) int { return cmp.Compare(left.Size, right.Size) })
+		smallest := slices.MinFunc(files, func(a, b workload.File) int { return cmp.Compare(a.Size, b.Size) })
 		err = client.Download(ctx, []workload.File{smallest}, func(workload.File) {})
 	}
 	result["first_package_seconds"] = time.Since(startTime).Seconds()
