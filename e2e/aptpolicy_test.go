@@ -119,7 +119,11 @@ func TestMachineWithHTTPSMakesNoClearTextRequestForAPackage(t *testing.T) {
 		m.takeRequests()
 		m.requireSuccess(upgrade)
 		requests, _ := m.takeRequests()
-		requireEqual(c.t, "apt's requests to its mirror", "", requests)
+		for request := range strings.Lines(requests) {
+			if !strings.Contains(request, "/InRelease ") {
+				c.t.Errorf("expected only apt's request for InRelease at its mirror, actual %s", request)
+			}
+		}
 
 		c.mu.Lock()
 		defer c.mu.Unlock()

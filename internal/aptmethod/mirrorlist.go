@@ -69,8 +69,8 @@ func appendReturn(configuration aptconfig.Configuration, d *download, redirect c
 	}
 	var returnURI string
 	for _, uri := range append(redirect.ListValues("New-URI"), redirect.LookupLines("Alternate-URIs")...) {
-		isPreferred := strings.HasPrefix(uri, "http:") || strings.HasPrefix(uri, "https:") && !strings.HasPrefix(returnURI, "http:")
 		scheme, _, _ := strings.Cut(uri, ":")
+		isPreferred := scheme == "http" || scheme == "https" && !strings.HasPrefix(returnURI, "http:")
 		if _, isInArchive := configuration.Settings().ArchiveURLs.FindPath(d.repositoryURI(), uri); isInArchive &&
 			isPreferred && configuration.StartsPkgswarm(scheme) {
 			returnURI = uri

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"pkgswarm/internal/format/aptprotocol"
-
 	"golang.org/x/sys/unix"
+
+	"pkgswarm/internal/format/aptprotocol"
 )
 
 const (
@@ -71,8 +71,10 @@ type installation struct {
 
 func newInstallation(stateDirectory, listsDirectory string) *installation {
 	return &installation{
-		stateDirectory:     stateDirectory,
-		readInstalledSizes: sync.OnceValue(func() aptprotocol.InstalledSizes { return aptprotocol.ReadInstalledSizes(listsDirectory) }),
+		stateDirectory: stateDirectory,
+		readInstalledSizes: sync.OnceValue(func() aptprotocol.InstalledSizes {
+			return aptprotocol.ReadInstalledSizes(listsDirectory)
+		}),
 	}
 }
 

@@ -17,7 +17,8 @@ func TestDownloadTriesItsSourcesInOrder(t *testing.T) {
 		},
 		"peer refuses a withdrawn file": {events: []event{eventAnswered}, expected: []action{actionNone}},
 		"swarm lacks the file": {
-			events: []event{eventMissing, eventMissing}, expected: []action{actionRequestFromChild, actionForwardResult},
+			events:   []event{eventMissing, eventMissing},
+			expected: []action{actionRequestFromChild, actionForwardResult},
 		},
 		"swarm may lack the file": {
 			events:   []event{eventMissingUnconfirmed, eventMissing},
@@ -97,7 +98,8 @@ func TestTransitionsFinishExactlyWhenAptGetsAResult(t *testing.T) {
 			for result := range eventOutage + 1 {
 				next, actual := computeTransition(current, at, result)
 				if slices.Contains(requestActions, actual) == (next == stateFinished) {
-					t.Errorf("state %d, position %d, event %d: action %d with state %d", current, at, result, actual, next)
+					t.Errorf("state %d, position %d, event %d: action %d with state %d",
+						current, at, result, actual, next)
 				}
 			}
 		}

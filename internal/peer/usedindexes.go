@@ -37,7 +37,6 @@ func (p *peer) listExpectedIndexes() []string {
 		return indexPaths
 	}
 	for _, releasePath := range p.archive.ListAwaitedReleases() {
-		releasePath := releasePath
 		indexPaths = append(indexPaths, releasePath)
 		componentDirectory := path.Join(path.Dir(releasePath), defaultComponent)
 		for _, architecture := range p.config.Architectures {

@@ -83,7 +83,9 @@ func (a *Archive) openRelease(ctx context.Context, request aptprotocol.Request) 
 }
 
 // readDetachedSignature returns the content of the Release.gpg file that belongs to release, or nil if there is none.
-func (a *Archive) readDetachedSignature(ctx context.Context, release resolver.Resolution) (signature []byte, err error) {
+func (a *Archive) readDetachedSignature(
+	ctx context.Context, release resolver.Resolution,
+) (signature []byte, err error) {
 	resolved, err := a.Resolver.LookupPath(release.Path + ".gpg")
 	switch {
 	case resolved.ShownGeneration != release.ShownGeneration:
