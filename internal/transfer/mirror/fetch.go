@@ -216,7 +216,9 @@ func (f *fetch) tryServer(ctx context.Context, target *server, hasAlternative bo
 		successor := result.replacement.successor
 		p.updateServers(func() { target.recordProgress(true) })
 		f.askedServers = append(f.askedServers, successor)
-		f.resumable = slices.DeleteFunc(f.resumable, func(other resumableServer) bool { return other.target == successor })
+		f.resumable = slices.DeleteFunc(f.resumable, func(other resumableServer) bool {
+			return other.target == successor
+		})
 		f.resumable = append(f.resumable, resumableServer{target, result.replacement.bytesPerSecond})
 		return f.tryServer(ctx, successor, hasAlternative)
 	case result.startTime.IsZero():

@@ -20,7 +20,8 @@ func TestPendingFileDoesNotDelayOtherFiles(t *testing.T) {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		})).url)
 		checkError(t, pending.fetchAll(ContentServers), ErrBusy)
-		checkCount(t, "transfer limit", int64(f.pool.listServers(ContentServers)[0].window.limit), maxServerTransferCount)
+		checkCount(t, "transfer limit",
+			int64(f.pool.listServers(ContentServers)[0].window.limit), maxServerTransferCount)
 		checkError(t, stored.fetchAll(ContentServers), nil)
 	})
 }

@@ -83,7 +83,9 @@ func (f *fetch) probeServer(ctx context.Context, target *server, timeout time.Du
 	startTime := time.Now()
 	err := f.checkSynchronized(ctx, target, timeout)
 	if err == nil {
-		err = f.tryPaths(func(path string) error { return f.probeURL(ctx, target.formatURL(path), newFileHeader(path)) })
+		err = f.tryPaths(func(path string) error {
+			return f.probeURL(ctx, target.formatURL(path), newFileHeader(path))
+		})
 	}
 	if err != nil && (ctx.Err() == nil || errors.Is(context.Cause(ctx), errStalled)) {
 		f.pool.recordFailure(target, f.selectMissLocation(), err)

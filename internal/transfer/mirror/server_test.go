@@ -142,7 +142,9 @@ func TestProvenConnectionLimitLeavesHalfToOtherPrograms(t *testing.T) {
 	const requestLimit = 4
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 		var activeCount, excessCount atomic.Int64
-		refusal := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(503) })
+		refusal := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		})
 		limited, startTime := limitRequests(f, refusal, requestLimit), time.Now()
 		f.startMirrors("", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			defer activeCount.Add(-1)

@@ -58,7 +58,8 @@ func isRequestedByApt(path string) bool {
 // checkSynchronized returns nil if a request to target for the paths of the location cannot leave a 404 in a cache.
 func (f *fetch) checkSynchronized(ctx context.Context, target *server, stallTimeout time.Duration) error {
 	p, location := f.pool, f.Location
-	if target.source != Mirrors || p.options.ListSuites == nil || !slices.ContainsFunc(location.Paths, isRequestedByApt) {
+	if target.source != Mirrors || p.options.ListSuites == nil ||
+		!slices.ContainsFunc(location.Paths, isRequestedByApt) {
 		return nil
 	}
 	suites := p.options.ListSuites()
@@ -103,7 +104,13 @@ func (f *fetch) fetchReleaseDate(
 	ctx context.Context, target *server, suites []Suite, stallTimeout time.Duration,
 ) (suite Suite, date time.Time, err error) {
 	for _, suite = range suites[:min(len(suites), maxSuiteRequestCount)] {
-		request := newPrefixRequest(target.formatURL(suite.ReleasePath), debian.ReleaseHeaderSize, stallTimeout)
+		releaseURL, generation := target.formatURL(suite.ReleasePath), suite.Versions[0].Generation
+		if generation == suites[0].NewestVersion().Generation &&
+			generation > suites[len(suites)-1].Versions[0].Generation {
+			// The suite may be new, so that the mirror still lacks the release file itself.
+			releaseURL = formatDistinctURL(releaseURL, generation)
+		}
+		request := newPrefixRequest(releaseURL, debian.ReleaseHeaderSize, stallTimeout)
 		request.requiresTLS = f.RequiresTLS
 		var prefix []byte
 		if prefix, err = f.pool.client.fetchBody(ctx, request, debian.ReleaseHeaderSize); err == nil {
@@ -117,14 +124,18 @@ func (f *fetch) fetchReleaseDate(
 }
 
 // probeDistinctURL decides where no release file does: the file is older than all known versions, or newer.
-// The query gives the probe another cache key than apt's request.
 func (f *fetch) probeDistinctURL(ctx context.Context, target *server) error {
 	err := f.tryPaths(func(path string) error {
-		probeURL := fmt.Sprintf("%s?pkgswarm=%d", target.formatURL(path), f.Location.Generation)
+		probeURL := formatDistinctURL(target.formatURL(path), f.Location.Generation)
 		return f.probeURL(ctx, probeURL, http.Header{"Cache-Control": {"no-cache, no-store"}})
 	})
 	if err == nil {
 		f.pool.raiseSynchronizedGeneration(target, f.Location.Generation)
 	}
 	return err
+}
+
+// formatDistinctURL adds a query, which a static server ignores, and which gives another cache key than apt's request.
+func formatDistinctURL(fileURL string, generation uint64) string {
+	return fmt.Sprintf("%s?pkgswarm=%d", fileURL, generation)
 }

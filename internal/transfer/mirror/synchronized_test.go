@@ -52,9 +52,11 @@ func TestEarlyFetchLeavesNoMissInACache(t *testing.T) {
 		mayHaveLaterPath bool
 		selectKey        func(*http.Request) string
 	}{
-		"newest release":          {[]uint64{testGeneration - 1, testGeneration}, false, selectPath},
-		"only known release":      {[]uint64{testGeneration}, false, selectPath},
-		"earlier release":         {[]uint64{testGeneration - 1, testGeneration, testGeneration + 1}, false, selectPath},
+		"newest release":     {[]uint64{testGeneration - 1, testGeneration}, false, selectPath},
+		"only known release": {[]uint64{testGeneration}, false, selectPath},
+		"earlier release": {
+			[]uint64{testGeneration - 1, testGeneration, testGeneration + 1}, false, selectPath,
+		},
 		"before every release":    {[]uint64{testGeneration + 1}, false, selectURL},
 		"after every release":     {[]uint64{testGeneration - 1}, false, selectURL},
 		"published a second time": {[]uint64{testGeneration - 1, testGeneration}, true, selectURL},
@@ -107,4 +109,22 @@ func TestSynchronizedMirrorWithoutMetadataCostsOneCheck(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCheckOfANewSuiteLeavesNoMissOfItsReleaseFile(t *testing.T) {
+	const newReleasePath = "dists/new/InRelease"
+	newSuite := Suite{newReleasePath, []ReleaseVersion{{testGeneration, computeReleaseDate(testGeneration)}}}
+	suites := append([]Suite{newSuite}, listTestSuites(testGeneration-1)()...)
+	runInVirtualTime(t, Options{ListSuites: func() []Suite { return suites }}, func(t *testing.T, f *fixture) {
+		backend := &fixture{}
+		backend.storeRelease(testGeneration - 1)
+		mirror := f.startMirrors("", cacheMisses(backend, func(r *http.Request) string { return r.RequestURI }))[0]
+		checkError(t, f.publishBlob(100).fetchAll(Mirrors), ErrNotFound)
+		checkCount(t, "requests for the two release files", mirror.requestCount.Load(), 2)
+
+		backend.files.Store(newReleasePath, []byte("Date: today"))
+		request := newPrefixRequest(mirror.url+"/"+newReleasePath, 1, time.Second)
+		_, err := f.pool.client.fetchBody(t.Context(), request, 1)
+		checkError(t, err, nil)
+	})
 }

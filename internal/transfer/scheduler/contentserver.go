@@ -63,8 +63,10 @@ func (s *Scheduler) SetContentServers(ids []ContentServerID) {
 }
 
 func (s *Scheduler) findContentServer(id ContentServerID) *contentServer {
-	if position := slices.IndexFunc(s.contentServers, func(c *contentServer) bool { return c.id == id }); position >= 0 {
-		return s.contentServers[position]
+	for _, c := range s.contentServers {
+		if c.id == id {
+			return c
+		}
 	}
 	return nil
 }
@@ -104,7 +106,7 @@ func (s *Scheduler) moveDownloads(from *contentServer) {
 	}
 }
 
-// handleMissingKey follows the answer of c that it lacks the blob of d. A replica may be behind, or the origin restored.
+// handleMissingKey follows the answer of c that it lacks the blob of d. Another server may still have it.
 func (s *Scheduler) handleMissingKey(c *contentServer, d *download) {
 	f := &d.servers
 	if !slices.Contains(f.lackingServers, c) {
@@ -158,7 +160,9 @@ func (s *Scheduler) assignContentServer(d *download) {
 	f.contentServer, f.assignedAt = best, s.now
 	if previous != nil && previous.neighbor != nil {
 		n := previous.neighbor
-		n.pendingSubscriptions = slices.DeleteFunc(n.pendingSubscriptions, func(key index.BlobKey) bool { return key == d.Key })
+		n.pendingSubscriptions = slices.DeleteFunc(n.pendingSubscriptions, func(key index.BlobKey) bool {
+			return key == d.Key
+		})
 		n.pendingUnsubscriptions = append(n.pendingUnsubscriptions, d.Key)
 		s.prepareMessage(n)
 	}

@@ -37,7 +37,8 @@ func TestBlobsSpreadOverContentServersInOneOrderForAllNodes(t *testing.T) {
 		second.SetContentServers([]ContentServerID{13, 11, 12})
 		second.start(Download{Blob: index.Blob{Key: key, Size: largeBlobSize}}, discovery.FileReply{OriginAccess: true})
 		if len(first.dialedServers) != 1 || !slices.Equal(first.dialedServers, second.dialedServers) {
-			t.Fatalf("key %d: expected one common server, actual %v and %v", key, first.dialedServers, second.dialedServers)
+			t.Fatalf("key %d: expected one common server, actual %v and %v",
+				key, first.dialedServers, second.dialedServers)
 		}
 		blobCounts[first.dialedServers[0]]++
 	}
@@ -87,7 +88,7 @@ func TestDownloadMovesToTheNextContentServer(t *testing.T) {
 func TestBlobIsMissingOnlyIfEveryContentServerLacksIt(t *testing.T) {
 	const key = 1000
 	r := startWithOriginAccess(key)
-	for answerCount := range len(testServerIDs) {
+	for answerCount := range testServerIDs {
 		r.HandleMessage(r.openDialedSession(), &sessionpb.Message{MissingKeys: []uint64{key}})
 		r.advanceBy(2 * activeMaintenanceInterval)
 		expected := answerCount+1 == len(testServerIDs)

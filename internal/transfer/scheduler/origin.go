@@ -94,7 +94,8 @@ func (d *download) needsOriginResend() bool {
 // orders the requests of all peers, so HTTP serves only small blobs in an idle swarm, and as a fallback.
 func (s *Scheduler) usesOriginSession(d *download) bool {
 	switch n := s.findContentServerSession(d); {
-	case !d.hasOriginAccess() || d.servers.contentServer.hasFailed || d.servers.isMissingAtOrigin || s.isReaderStarved(d):
+	case !d.hasOriginAccess() || d.servers.contentServer.hasFailed || d.servers.isMissingAtOrigin ||
+		s.isReaderStarved(d):
 		return false
 	case n == nil && !s.allowsOriginSession(d), n != nil && s.now-n.lastMessageAt > maxFallbackDelay:
 		return false
