@@ -3,6 +3,7 @@ package e2e
 import (
 	"cmp"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -11,6 +12,10 @@ import (
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
 )
+
+// stateRequestPattern matches a request for the signed state, except one for the vendor at 127.0.0.4.
+var stateRequestPattern = regexp.MustCompile(
+	`(?m)^(\w*MIRROR |PROXY http://127\.0\.0\.[1-3]:\d+)/\.pkgswarm/state .*\n`)
 
 // mirrorUse is what the archive's mirrors must receive from the apt that uses pkgswarm.
 type mirrorUse int
@@ -242,6 +247,11 @@ func (scenario aptScenario) comparePair(t *testing.T, stock, enabled *aptMachine
 
 	expectedForArchive, expectedForOthers := stock.takeRequests()
 	actualForArchive, actualForOthers := enabled.takeRequests()
+	if scenario.mirrorUse == stockRequests {
+		// Without a current peer, the withdrawal check asks the archive's servers for the signed state.
+		actualForArchive = stateRequestPattern.ReplaceAllString(actualForArchive, "")
+		actualForOthers = stateRequestPattern.ReplaceAllString(actualForOthers, "")
+	}
 	expectEqual("requests for other repositories", expectedForOthers, actualForOthers)
 	switch scenario.mirrorUse {
 	case releaseRequests:

@@ -138,20 +138,6 @@ func (a ArchiveURLs) FindPath(repositoryURI, uri string) (archivePath string, is
 	return "", false
 }
 
-// SelectSuiteRoots returns the URLs below which indexURI is in its suite's directory. That directory is
-// suiteURI relative to repositoryURI. If suiteURI is not below repositoryURI, it returns all URLs.
-func (a ArchiveURLs) SelectSuiteRoots(repositoryURI, suiteURI, indexURI string) ArchiveURLs {
-	suiteDirectory, isBelow := strings.CutPrefix(decodePercents(suiteURI), decodePercents(repositoryURI))
-	if !isBelow {
-		return a
-	}
-	suiteDirectory = path.Join(".", suiteDirectory)
-	return slices.DeleteFunc(slices.Clone(a), func(archiveURL string) bool {
-		indexPath, _ := ArchiveURLs{archiveURL}.FindPath("", indexURI)
-		return path.Dir(indexPath) != suiteDirectory && !strings.HasPrefix(indexPath, suiteDirectory+"/")
-	})
-}
-
 // ListLocations returns repositoryURI and, if that is a readable local mirror list, its mirrors.
 func ListLocations(repositoryURI string) []string {
 	locations := []string{repositoryURI}

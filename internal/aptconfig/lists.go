@@ -13,13 +13,11 @@ import (
 	"pkgswarm/internal/durable"
 )
 
-// RepairLists repairs the lists that release 0.2.0 left writable by apt's sandbox user.
-func (c Configuration) RepairLists() error {
-	return repairLists(c.ListsDirectory(), c.resolveDirectory("Dir::Cache"))
-}
-
 // ListsDirectory returns the directory of apt's package lists.
 func (c Configuration) ListsDirectory() string { return c.resolveDirectory("Dir::State::lists") }
+
+// ArchivesDirectory returns the directory of apt's downloaded packages.
+func (c Configuration) ArchivesDirectory() string { return c.resolveDirectory("Dir::Cache::archives") }
 
 // resolveDirectory returns the value of name, which is relative to that of its parent setting.
 func (c Configuration) resolveDirectory(name string) string {
@@ -30,8 +28,9 @@ func (c Configuration) resolveDirectory(name string) string {
 	return filepath.Join(c.resolveDirectory(name[:separatorIndex]), value)
 }
 
-// repairLists replaces each list that does not belong to root with a copy that does. It deletes one that differs
-// from its release file, and apt's caches, which may have been built from another content.
+// repairLists repairs the lists that release 0.2.0 left writable by apt's sandbox user. It replaces each list
+// that does not belong to root with a copy that does. It deletes one that differs from its release file,
+// and apt's caches, which may have been built from another content.
 func repairLists(listsPath, cachePath string) error {
 	if info, err := os.Stat(listsPath); err != nil || !belongsToRoot(info) || os.Geteuid() != 0 {
 		return nil
@@ -46,7 +45,7 @@ func repairLists(listsPath, cachePath string) error {
 			continue
 		}
 		err = removeInOrder(filepath.Join(cachePath, "srcpkgcache.bin"), filepath.Join(cachePath, "pkgcache.bin"))
-		// Another method of the same apt may be repairing the list too.
+		// A running apt may have deleted the list.
 		err = errors.Join(err, repairList(listPath, info, releases))
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return fmt.Errorf("repair the owner of %s: %w", listPath, err)

@@ -17,11 +17,6 @@ func TestListsOfTheSandboxUserAreRepairedOrDeleted(t *testing.T) {
 	for name, repair := range map[string]func(System) error{
 		"enable":  func(s System) error { _, err := s.Enable("/usr/bin/pkgswarm", testSettings); return err },
 		"disable": func(s System) error { _, err := s.Disable(); return err },
-		"method": func(s System) error {
-			return ParseConfiguration([]string{
-				"Dir=" + s.Root, "Dir::State=var/lib/apt", "Dir::State::lists=lists/", "Dir::Cache=var/cache/apt",
-			}).RepairLists()
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			system := System{Root: t.TempDir()}

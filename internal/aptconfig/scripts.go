@@ -1,70 +1,87 @@
 package aptconfig
 
-import "strings"
+import (
+	"cmp"
+	_ "embed" // For the scripts.
+	"strings"
+)
 
-// OverridesName is the file in the peer's state directory that has the hold and the withdrawals, as compact JSON.
-const OverridesName = "apt-overrides.json"
+// Files in the peer's state directory. The directory of apt's scripts has a copy of each.
+const (
+	// OverridesName has the hold and the withdrawals, as JSON.
+	OverridesName = "apt-overrides.json"
+	// WithdrawnListName has the withdrawals for the scripts, one on each line.
+	WithdrawnListName = "apt-withdrawn"
+	// HoldMarkerName is an empty file that exists during a hold.
+	HoldMarkerName = "apt-hold"
+)
 
-// MethodCapabilities is the method's first message to apt, without the final empty line.
+// Names of the scripts, besides a launcher for each of launchedMethods.
+const (
+	functionsName   = "functions"
+	installHookName = "check-withdrawals"
+	updateHookName  = "enforce-hold"
+)
+
+// MethodCapabilities is the first message of the http and https methods to apt, without the final empty line.
 const MethodCapabilities = "100 Capabilities\nVersion: 1.2\nPipeline: true\nSend-Config: true\nSend-URI-Encoded: true\n"
 
 // listCapabilities replaces MethodCapabilities for mirror lists.
 const listCapabilities = MethodCapabilities + "Single-Instance: true\nAuxRequests: true\n"
 
-// launcherFormat takes the paths of pkgswarm and of the overrides, and a scheme. apt starts its methods one at
-// a time and waits for the capabilities of each, so the script sends them before it loads the program.
-const launcherFormat = `#!/bin/sh
-# Written by "pkgswarm apt enable". Without pkgswarm, apt's own method runs.
-[ -x '%[1]s' ] || exec /usr/lib/apt/methods/%[3]s
-# It also runs if pkgswarm cannot reserve 2 GiB of address space, 256 MiB of data and its threads,
-# unless it would end a hold.
-check_limit() {
-	limit=$(ulimit "$1")
-	if [ "$limit" != unlimited ] && [ "$limit" -lt "$2" ]; then
-		grep -qs '"on_hold":true' '%[2]s' || exec /usr/lib/apt/methods/%[3]s
-		echo "pkgswarm: the peer is on hold, which needs 'ulimit $1' of $2, actual $limit" >&2
-	fi
+// launchedMethod is one of apt's methods that pkgswarm wraps.
+type launchedMethod struct {
+	scheme string
+	// capabilities is the first message to apt. If it is empty, apt's own method sends its message.
+	capabilities string
 }
-check_limit -v 2097152
-check_limit -d 262144
-# bash and dash name the process limit differently.
-if ulimit -u >/dev/null 2>&1; then check_limit -u 256; else check_limit -p 256; fi
-echo '` + MethodCapabilities + `'
-exec '%[1]s' apt method %[3]s
-`
+
+var launchedMethods = []launchedMethod{
+	{"http", MethodCapabilities}, {"https", MethodCapabilities}, {"file", ""}, {"copy", ""},
+	{"mirror", listCapabilities}, {"mirror+file", listCapabilities},
+	{"mirror+http", listCapabilities}, {"mirror+https", listCapabilities},
+}
+
+// The templates of the scripts have placeholders of the form @NAME@.
+var (
+	//go:embed scripts/functions.sh
+	functionsTemplate string
+	//go:embed scripts/launcher.sh
+	launcherTemplate string
+	//go:embed scripts/check-withdrawals.sh
+	installHookTemplate string
+	//go:embed scripts/enforce-hold.sh
+	updateHookTemplate string
+)
+
+// writeScripts writes the functions first, because the other scripts source them. No argument may have a quote.
+func (s System) writeScripts(programPath, stateDirectory string, withdrawnListURLs []string) error {
+	writeScript := func(name, template string, method launchedMethod) error {
+		printCapabilities := "'/usr/lib/apt/methods/" + method.scheme + "' </dev/null"
+		if method.capabilities != "" {
+			printCapabilities = "echo '" + method.capabilities + "'"
+		}
+		script := strings.NewReplacer(
+			"@PROGRAM@", programPath, "@STATE_DIRECTORY@", stateDirectory, "@SCRIPT_DIRECTORY@", s.LocateScripts(),
+			"@CACHE_DIRECTORY@", s.resolvePath(cacheDirectory), "@LIST_URLS@", strings.Join(withdrawnListURLs, "\n"),
+			"@WITHDRAWN_LIST@", WithdrawnListName, "@HOLD_MARKER@", HoldMarkerName,
+			"@SCHEME@", method.scheme, "@PRINT_CAPABILITIES@", printCapabilities,
+		).Replace(template)
+		return writePublicFile(s.resolvePath(launcherDirectory, name), script, 0o755)
+	}
+	if err := writeScript(functionsName, functionsTemplate, launchedMethod{}); err != nil {
+		return err
+	}
+	err := cmp.Or(writeScript(installHookName, installHookTemplate, launchedMethod{}),
+		writeScript(updateHookName, updateHookTemplate, launchedMethod{}))
+	for _, method := range launchedMethods {
+		err = cmp.Or(err, writeScript(method.scheme, launcherTemplate, method))
+	}
+	return err
+}
 
 // IsMethodCommandLine reports whether commandLine, from /proc, is that of a launcher or of the method that it starts.
 func IsMethodCommandLine(commandLine string) bool {
 	return strings.Contains(commandLine, launcherDirectory+"/http") ||
 		strings.Contains(commandLine, "\x00apt\x00method\x00http")
 }
-
-// hookFormat takes the paths of pkgswarm and of the overrides. The script also sees the packages that
-// no method of pkgswarm has handled: those in apt's cache or in a file: source, and all under a ulimit.
-const hookFormat = `#!/bin/sh
-# Written by "pkgswarm apt enable". Fails if one of the packages that apt is about to install is withdrawn.
-[ -x '%[1]s' ] || exec cat >/dev/null
-input=$(cat)
-case $input in
-'VERSION 2'*) paths=$(printf '%%s\n' "$input" | LC_ALL=C sed -n '1,/^$/d; s,^\([^ ]* \)\{4\}/,/,p') || exit ;;
-*) paths=$input ;;
-esac
-[ -n "$paths" ] || exit 0
-run_query() { printf '%%s\n' "$input" | '%[1]s' apt "$@"; }
-overrides=$({
-	answer=$(run_query print-peer-withdrawals) || run_query print-server-withdrawals ${answer:+--peer-cut-off}
-	printf '%%s\n' "$answer"
-	cat '%[2]s'
-} 2>/dev/null)
-case $overrides in *'"withdrawals":'*) ;; *) exit 0 ;; esac
-printf '%%s\n' "$paths" | {
-	status=0
-	while IFS= read -r path; do
-		hash=$(sha256sum <"$path") || continue
-		entry=$(printf '%%s' "$overrides" | grep -m 1 -oE "\"${hash%%%% *}\":"'"([^"\]|\\.)*"') || continue
-		printf 'pkgswarm: %%s: the publisher has withdrawn this file: %%s\n' "$path" "${entry#*:}" >&2
-		status=1
-	done
-	exit $status
-}
-`

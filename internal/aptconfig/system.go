@@ -24,7 +24,6 @@ const (
 	// settingsPath sorts early, so that an administrator's own Dir::Bin::Methods settings override it.
 	settingsPath      = "etc/apt/apt.conf.d/00-pkgswarm"
 	launcherDirectory = "etc/apt/pkgswarm-methods"
-	hookPath          = launcherDirectory + "/check-withdrawals"
 	cacheDirectory    = "var/cache/apt"
 	listsDirectory    = "var/lib/apt/lists"
 	dpkgStatusPath    = "var/lib/dpkg/status"
@@ -36,11 +35,8 @@ const hookFirstWord = "pkgswarm_hook=1"
 // MaxPipelineDepth is the number of requests that apt passes to the method before it needs a response.
 const MaxPipelineDepth = 1000
 
-// schemes lists the methods that pkgswarm wraps.
+// schemes lists the methods that can use the peer.
 var schemes = []string{"http", "https"}
-
-// listSchemes lists the methods for mirror lists, which pkgswarm wraps too.
-var listSchemes = []string{"mirror", "mirror+file", "mirror+http", "mirror+https"}
 
 // System is the apt configuration under one root directory.
 // The order of the writes keeps apt working after a crash at any point.
@@ -75,39 +71,58 @@ func (s System) ReadChangeTime() (changeTime time.Time) {
 
 // HasUnreadableSources reports whether this process lacks the permission to read one of apt's sources files.
 func (s System) HasUnreadableSources() bool {
+	return slices.ContainsFunc(s.listSourcesPaths(), func(path string) bool {
+		return errors.Is(unix.Access(path, unix.R_OK), os.ErrPermission)
+	})
+}
+
+// HasPrivateSources reports whether one of apt's sources files is not readable by every user.
+func (s System) HasPrivateSources() bool {
+	return slices.ContainsFunc(s.listSourcesPaths(), func(path string) bool {
+		info, err := os.Stat(path)
+		return err == nil && info.Mode()&0o004 == 0
+	})
+}
+
+// HasChangedSourcesSinceUpdate reports whether a sources file is newer than apt's last attempt to update its lists.
+func (s System) HasChangedSourcesSinceUpdate() bool {
+	updateInfo, err := os.Stat(s.resolvePath(listsDirectory, "partial"))
+	return err == nil && slices.ContainsFunc(s.listSourcesPaths(), func(path string) bool {
+		info, err := os.Stat(path)
+		return err == nil && info.ModTime().After(updateInfo.ModTime())
+	})
+}
+
+// listSourcesPaths returns the paths of apt's sources files and of their directory.
+func (s System) listSourcesPaths() []string {
 	mainPath := s.resolvePath("etc/apt/sources.list")
 	paths := slices.DeleteFunc(listDirectory(mainPath+".d"), func(path string) bool {
 		return filepath.Ext(path) != ".list" && filepath.Ext(path) != ".sources"
 	})
-	return slices.ContainsFunc(append(paths, mainPath, mainPath+".d"), func(path string) bool {
-		return errors.Is(unix.Access(path, unix.R_OK), os.ErrPermission)
-	})
+	return append(paths, mainPath, mainPath+".d")
 }
 
 func (s System) resolvePath(elements ...string) string {
 	return filepath.Join(s.Root, filepath.Join(elements...))
 }
 
-// Enable makes apt start the pkgswarm binary at programPath as its http and https
-// method. It is idempotent, and returns the paths of the sources files that it restored.
-func (s System) Enable(programPath string, settings Settings) (restoredPaths []string, err error) {
+// Enable makes apt start the pkgswarm binary at programPath as its methods and hooks. Where that cannot start,
+// the scripts fetch the withdrawn hashes from withdrawnListURLs. It is idempotent, and returns the paths of
+// the sources files that it restored.
+func (s System) Enable(
+	programPath string, settings Settings, withdrawnListURLs ...string,
+) (restoredPaths []string, err error) {
 	content, err := s.formatSettings(programPath, settings)
 	if err != nil {
 		return nil, err
 	}
-	overridesPath := filepath.Join(settings.StateDirectory, OverridesName)
-	hook := fmt.Sprintf(hookFormat, programPath, overridesPath)
-	if err := writePublicFile(s.resolvePath(hookPath), hook, 0o755); err != nil {
-		return nil, err
+	encoder := strings.NewReplacer("'", "%27", "\n", "%0A")
+	var encodedURLs []string
+	for _, listURL := range withdrawnListURLs {
+		encodedURLs = append(encodedURLs, encoder.Replace(RemoveCredentials(listURL)))
 	}
-	for _, scheme := range slices.Concat(schemes, listSchemes) {
-		launcher := fmt.Sprintf(launcherFormat, programPath, overridesPath, scheme)
-		if slices.Contains(listSchemes, scheme) {
-			launcher = strings.Replace(launcher, MethodCapabilities, listCapabilities, 1)
-		}
-		if err := writePublicFile(s.resolvePath(launcherDirectory, scheme), launcher, 0o755); err != nil {
-			return nil, err
-		}
+	if err := s.writeScripts(programPath, settings.StateDirectory, encodedURLs); err != nil {
+		return nil, err
 	}
 	if err := writePublicFile(s.resolvePath(settingsPath), content, 0o644); err != nil {
 		return nil, err
@@ -155,11 +170,15 @@ func (s System) formatSettings(programPath string, settings Settings) (string, e
 
 	content := "// Written by \"pkgswarm apt enable\", and removed by \"pkgswarm apt disable\".\n"
 	addSetting := func(name string, value any) { content += fmt.Sprintf("%s \"%v\";\n", name, value) }
-	for _, scheme := range slices.Concat(schemes, listSchemes) {
-		addSetting(formatMethodKey(scheme), s.resolvePath(launcherDirectory, scheme))
+	for _, method := range launchedMethods {
+		addSetting(formatMethodKey(method.scheme), s.resolvePath(launcherDirectory, method.scheme))
 	}
-	addSetting("DPkg::Pre-Install-Pkgs::",
-		fmt.Sprintf("%s && [ ! -x '%[2]s' ] || '%[2]s'", hookFirstWord, s.resolvePath(hookPath)))
+	formatHook := func(name string) string {
+		return fmt.Sprintf("[ ! -x '%[1]s' ] || '%[1]s'", s.resolvePath(launcherDirectory, name))
+	}
+	addSetting("APT::Update::Pre-Invoke::", formatHook(updateHookName)+" before")
+	addSetting("APT::Update::Post-Invoke::", formatHook(updateHookName)+" after")
+	addSetting("DPkg::Pre-Install-Pkgs::", hookFirstWord+" && "+formatHook(installHookName))
 	addSetting("DPkg::Tools::Options::"+hookFirstWord+"::Version", 2)
 	addSetting("Acquire::Max-Pipeline-Depth", MaxPipelineDepth)
 	addSetting(gatewayKey, address)

@@ -167,28 +167,6 @@ func TestFindPathAcceptsOnlyTheArchive(t *testing.T) {
 	}
 }
 
-func TestSelectSuiteRootsExcludesARepositoryInASubdirectory(t *testing.T) {
-	const listURI = "mirror+http://list.example/"
-	for _, test := range []struct {
-		suiteURI, indexPath string
-		isSelected          bool
-	}{
-		{listURI + "dists/s/", "dists/s/InRelease", true},
-		{listURI + "dists/a%2bb/", "dists/a+b/main/binary-amd64/Packages.gz", true},
-		{listURI + "dists/s/", "security/dists/s/InRelease", false},
-		{listURI + "./", "./InRelease", true},
-		{listURI, "InRelease", true},
-		{listURI + "./", "security/./InRelease", false},
-		{"", "dists/s/InRelease", true},
-	} {
-		roots := ArchiveURLs{mirrorURL}.SelectSuiteRoots(listURI, test.suiteURI, mirrorURL+"/"+test.indexPath)
-		if isSelected := len(roots) > 0; isSelected != test.isSelected {
-			t.Errorf("%s of suite %q: expected %t, actual %t",
-				test.indexPath, test.suiteURI, test.isSelected, isSelected)
-		}
-	}
-}
-
 func TestConfigurationAppliesAptsDefaults(t *testing.T) {
 	configuration := ParseConfiguration([]string{"acquire::HTTP::Dl-Limit=100", timeoutKey + "=invalid"})
 	if actual := configuration.DownloadLimit("https"); actual != 102400 {

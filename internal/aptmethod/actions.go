@@ -10,6 +10,7 @@ import (
 
 // startDownload makes the first request for d.
 func (m *method) startDownload(d *download) {
+	m.withdrawals.Start(d.describeFile())
 	switch {
 	case d.isAtServer():
 		// The time of apt's list says nothing about the version with the expected hash.
@@ -153,7 +154,7 @@ func (m *method) failPermanently(d *download) {
 func (m *method) refuseWithdrawn(d *download, contentPath string) bool {
 	file := d.describeFile()
 	file.ContentPath = contentPath
-	reason, isWithdrawn := m.withdrawals.FindWithdrawal(file, d.peerStatus)
+	reason, isWithdrawn := m.withdrawals.FindWithdrawal(file)
 	if isWithdrawn {
 		m.reportWithdrawal(d, reason)
 	}
@@ -167,11 +168,15 @@ func (m *method) reportWithdrawal(d *download, reason string) {
 
 // refuseHeld answers d if a hold keeps it from apt, and reports whether it did. contentPath is "" before the download.
 func (m *method) refuseHeld(d *download, contentPath string) bool {
-	isHeld := contentPath == "" && m.isHeld(d)
-	if isHeld {
-		m.reportHold(d)
+	isPeerOnHold := m.gateway.isPeerOnHold.Load()
+	if m.gateway.hasResponse.Load() && !isPeerOnHold {
+		return false // The peer overrules a record that is unreadable or outdated.
 	}
-	return isHeld
+	answers := m.hold.FindRefusal(d.acquire, contentPath, isPeerOnHold)
+	for _, answer := range answers {
+		m.sendToApt(d, answer)
+	}
+	return len(answers) > 0
 }
 
 // sendToApt sends message, which is about d, under the URI that apt knows.

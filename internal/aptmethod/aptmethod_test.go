@@ -15,7 +15,9 @@ import (
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/aptmethod/hold"
 	"pkgswarm/internal/format/aptprotocol"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 // deadlineConn calls onDeadline instead of setting a read deadline.
@@ -77,6 +79,8 @@ func TestInvalidResponseIsNeitherKeptNorReportedAsDone(t *testing.T) {
 
 func TestHoldKeepsEveryUnhashedIndexOfTheArchiveFromTheStockMethod(t *testing.T) {
 	const listURI = "mirror+http://list.example/"
+	stateDirectory := t.TempDir()
+	testcheck.RequireNoError(t, aptprotocol.Overrides{IsOnHold: true, SwarmName: "test"}.Save(stateDirectory))
 	for _, test := range []struct {
 		repositoryURI, uri string
 		isHeld             bool
@@ -87,8 +91,10 @@ func TestHoldKeepsEveryUnhashedIndexOfTheArchiveFromTheStockMethod(t *testing.T)
 	} {
 		var toStockMethod strings.Builder
 		m := newMethod("http", "", io.Discard, child.NewClient(&toStockMethod))
-		m.settings.ArchiveURLs = aptconfig.ArchiveURLs{"http://mirror.example", listURI}
-		m.readOverrides = func() aptprotocol.Overrides { return aptprotocol.Overrides{IsOnHold: true} }
+		m.hold = hold.Read(aptconfig.ParseConfiguration([]string{
+			"Acquire::pkgswarm::Archive-URLs=http://mirror.example " + listURI,
+			"Acquire::pkgswarm::State-Directory=" + stateDirectory,
+		}))
 		m.handleAptMessage(child.NewMessage(child.StatusAcquire, test.uri).WithHeader("Index-File", "true").
 			WithHeader("Target-Repo-URI", test.repositoryURI))
 		if isHeld := toStockMethod.Len() == 0; isHeld != test.isHeld {

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"pkgswarm/internal/aptconfig"
-	"pkgswarm/internal/aptmethod/withdrawal"
 	"pkgswarm/internal/format/aptprotocol"
 )
 
@@ -47,18 +46,15 @@ type gatewayClient struct {
 
 	// isPeerOnHold is set if the last response had [HoldHeader].
 	isPeerOnHold atomic.Bool
+	// hasResponse is set once isPeerOnHold is valid.
+	hasResponse atomic.Bool
 }
 
 // repeatDownload queues d without blocking.
 func (c *gatewayClient) repeatDownload(d *download) { go func() { c.downloads <- d }() }
 
 // handleFailure ends a download that the peer has not answered.
-func (c *gatewayClient) handleFailure(d *download) {
-	if !c.isDisabled {
-		d.peerStatus = withdrawal.PeerSilent
-	}
-	c.handleResult(d, eventFailed)
-}
+func (c *gatewayClient) handleFailure(d *download) { c.handleResult(d, eventFailed) }
 
 // runDownloads uses the peer until it is stopped, hung or not current. Every later download fails at once.
 func (c *gatewayClient) runDownloads(ctx context.Context) {

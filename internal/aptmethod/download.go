@@ -30,8 +30,6 @@ type download struct {
 	busyCount int64
 	// hasPeerPrefix is set if an aborted response has left a partial file for apt's own method to resume.
 	hasPeerPrefix bool
-	// peerStatus is what the withdrawal check needs to know about the last request to the peer.
-	peerStatus withdrawal.PeerStatus
 	// release is nil unless the file is a suite's release file that the peer may deliver.
 	release *releaseRequest
 }

@@ -12,13 +12,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/aptmethod/hold"
 	"pkgswarm/internal/aptmethod/withdrawal"
 	"pkgswarm/internal/format/aptprotocol"
 )
@@ -42,7 +42,7 @@ type method struct {
 	credentialChildren *child.Pool
 	gateway            *gatewayClient
 	withdrawals        *withdrawal.Check
-	readOverrides      func() aptprotocol.Overrides
+	hold               hold.Hold
 
 	serverProbe serverProbe
 	transfers   transferScheduler
@@ -102,9 +102,6 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 			return err
 		}
 	}
-	if err := configuration.RepairLists(); err != nil {
-		fmt.Fprintln(os.Stderr, "pkgswarm:", err)
-	}
 	// Outside the sandbox, this process reads no network data.
 	m.gateway.isDisabled = dropPrivileges() != nil
 	go m.gateway.runDownloads(ctx)
@@ -131,7 +128,7 @@ func newMethod(scheme string, firstMessage child.Message, toApt io.Writer, clien
 		child:              client,
 		credentialChildren: child.NewTemporaryPool(firstMessage),
 		withdrawals:        withdrawal.NewCheck(firstMessage),
-		readOverrides:      aptprotocol.NewOverridesReader(settings.StateDirectory),
+		hold:               hold.Read(configuration),
 	}
 	m.Proxies.Configuration, m.listAheadReleases = configuration, sync.OnceValue(m.lists.ListAhead)
 	m.outage.timeout = configuration.ReadTransferTimeout(scheme)
@@ -142,7 +139,7 @@ func newMethod(scheme string, firstMessage child.Message, toApt io.Writer, clien
 		downloads:     make(chan *download, aptconfig.MaxPipelineDepth),
 		readResponse:  m.readResponse,
 		handleResult:  m.handlePeerResult,
-		readOverrides: m.readOverrides,
+		readOverrides: aptprotocol.NewOverridesReader(settings.StateDirectory),
 		installation:  newInstallation(settings.StateDirectory, configuration.ListsDirectory()),
 	}
 	return m

@@ -37,7 +37,7 @@ func (m *method) startRelease(d *download) {
 	switch {
 	case d.childResult != "":
 		mirrorResults <- d.childResult
-	case m.readOverrides().IsOnHold:
+	case m.hold.IsActive():
 		fetchFirstResult = func() child.Message { return <-m.requestComparison(d, mirrorResults) }
 	default:
 		m.requestComparison(d, mirrorResults)

@@ -16,7 +16,6 @@ import (
 	"syscall"
 
 	"pkgswarm/internal/aptmethod/child"
-	"pkgswarm/internal/aptmethod/withdrawal"
 	"pkgswarm/internal/format/aptprotocol"
 )
 
@@ -24,10 +23,9 @@ import (
 func (m *method) readResponse(d *download, response *http.Response) (event, error) {
 	hasHeader := func(name string) bool { return response.Header.Get(name) != "" }
 	m.gateway.isPeerOnHold.Store(hasHeader(aptprotocol.HoldHeader))
-	d.peerStatus = withdrawal.PeerAnswered
+	m.gateway.hasResponse.Store(true)
 	switch status := response.StatusCode; {
 	case status == http.StatusOK:
-		d.peerStatus = withdrawal.PeerNotAsked
 		return m.saveFile(d, response)
 	case status == http.StatusFound && d.release == nil:
 		return eventRepeat, nil // The patch of an index is still arriving.
@@ -52,7 +50,6 @@ func (m *method) readResponse(d *download, response *http.Response) (event, erro
 		if hasHeader(aptprotocol.InterruptedHeader) {
 			m.outage.recordInterruption()
 		}
-		d.peerStatus = withdrawal.PeerOffline
 		return eventOffline, nil
 	default:
 		return eventFailed, nil

@@ -11,7 +11,7 @@ import (
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod"
-	"pkgswarm/internal/aptmethod/withdrawal"
+	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/index"
 )
 
@@ -28,8 +28,8 @@ func newAptCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newAptEnableCommand(), newAptDisableCommand(), newAptMethodCommand(),
-		newAptPeerWithdrawalsCommand(), newAptServerWithdrawalsCommand())
+	command.AddCommand(newAptEnableCommand(), newAptDisableCommand(), newAptMethodCommand())
+	command.AddCommand(newAptHookCommands()...)
 	return command
 }
 
@@ -42,7 +42,8 @@ func newAptEnableCommand() *cobra.Command {
 A source belongs to the distribution if its URI, or an entry of its mirror list,
 is the swarm's origin or one of its mirrors, or is given with --archive-url.
 The sources do not change. Running the command again keeps the earlier URLs and
-the settings that are not given.`,
+the settings that are not given. apt can use one swarm: to use another, run
+"apt disable" first.`,
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
@@ -75,45 +76,55 @@ the settings that are not given.`,
 		if err != nil {
 			return err
 		}
-		settings.ArchiveURLs, err = selectArchiveURLs(state, *archiveURLs, *swarmPath)
+		addedURLs, swarm, err := selectArchiveURLs(state, *archiveURLs, *swarmPath)
 		if err != nil {
 			return err
 		}
-		return enableApt(command, system, settings)
+		settings.ArchiveURLs = slices.Concat(state.ArchiveURLs, addedURLs)
+		change := aptChange{
+			previous: state, previousOverrides: aptprotocol.ReadOverrides(system.LocateScripts()),
+			settings: settings, addedURLs: addedURLs, swarm: swarm,
+			overrides: aptprotocol.CopyOverrides(command.Context(), settings, aptconfig.Configuration{}.PeerTimeout()),
+		}
+		if err := change.checkSingleArchive(command.Context()); err != nil {
+			return err
+		}
+		return enableApt(command, system, change)
 	}
 	return command
 }
 
-// selectArchiveURLs adds archiveURLs, or else the servers in the file at swarmPath, to those of state.
-func selectArchiveURLs(state aptconfig.State, archiveURLs []string, swarmPath string) ([]string, error) {
+// selectArchiveURLs returns archiveURLs, or else the servers in the file at swarmPath and that file's swarm.
+func selectArchiveURLs(
+	state aptconfig.State, archiveURLs []string, swarmPath string,
+) (selectedURLs []string, swarm *index.Swarm, err error) {
 	isEnabled := len(state.ArchiveURLs) > 0
 	if len(archiveURLs) == 0 {
-		swarm, err := index.LoadSwarm(swarmPath)
-		if err == nil {
+		if swarm, err = index.LoadSwarm(swarmPath); err == nil {
 			archiveURLs = slices.Concat(swarm.Roster.Mirrors, []string{swarm.Roster.OriginURL})
 		} else if !isEnabled {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	if !isEnabled && len(state.SelectSources(archiveURLs)) == 0 {
-		return nil,
+		return nil, nil,
 			fmt.Errorf("none of apt's sources %v is one of %v: name the distribution's source with --archive-url",
 				state.SourceURIs, archiveURLs)
 	}
-	return slices.Concat(state.ArchiveURLs, archiveURLs), nil
+	return archiveURLs, swarm, nil
 }
 
-func enableApt(command *cobra.Command, system aptconfig.System, settings aptconfig.Settings) error {
+func enableApt(command *cobra.Command, system aptconfig.System, change aptChange) error {
 	programPath, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	restoredPaths, err := system.Enable(programPath, settings)
+	restoredPaths, err := system.Enable(programPath, change.settings, change.listWithdrawnListURLs()...)
 	printRestoredPaths(command, restoredPaths)
 	if err != nil {
 		return err
 	}
-	if err := withdrawal.SaveSwarmIdentity(command.Context(), settings, system.LocateScripts()); err != nil {
+	if err := change.selectCopy().Save(system.LocateScripts()); err != nil {
 		return err
 	}
 	state, err := system.ReadState(command.Context())
@@ -155,38 +166,14 @@ func newAptDisableCommand() *cobra.Command {
 
 func newAptMethodCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:       "method SCHEME",
-		Short:     "Speak apt's method protocol on standard input and output",
-		Hidden:    true,
-		ValidArgs: []string{"http", "https", "mirror", "mirror+file", "mirror+http", "mirror+https"},
-		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+		Use:    "method SCHEME",
+		Short:  "Speak apt's method protocol on standard input and output",
+		Hidden: true,
+		Args:   cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return aptmethod.Run(command.Context(), arguments[0], command.InOrStdin(), command.OutOrStdout())
 		},
 	}
-}
-
-func newAptPeerWithdrawalsCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "print-peer-withdrawals", Short: "Print the peer's withdrawals for apt's hook", Hidden: true,
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return withdrawal.WritePeerWithdrawals(command.InOrStdin(), command.OutOrStdout())
-		},
-	}
-}
-
-func newAptServerWithdrawalsCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "print-server-withdrawals", Short: "Print the servers' withdrawals for apt's hook", Hidden: true,
-		Args: cobra.NoArgs,
-	}
-	isPeerCutOff := command.Flags().Bool("peer-cut-off", false, "use a short timeout, as the peer reaches no server")
-	command.RunE = func(*cobra.Command, []string) error {
-		input, output := command.InOrStdin(), command.OutOrStdout()
-		return withdrawal.WriteServerWithdrawals(command.Context(), input, output, *isPeerCutOff)
-	}
-	return command
 }
 
 // addAptRootFlag adds --apt-root, and returns a function that resolves its value.

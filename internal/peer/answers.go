@@ -27,6 +27,7 @@ func (p *peer) createArchive() *answer.Archive {
 
 		NewTemporaryPool: p.newTemporaryPool, OpenUnlessWithdrawn: p.openUnlessWithdrawn,
 		CountRebuildProgress: p.rebuilder.CountProgress, CancelEarlyFetch: p.switcher.CancelEarlyFetch,
+		FindWithdrawal: p.findWithdrawal,
 		RecordIndexUse: p.recordIndexUse, RecordTLSUse: p.recordTLSUse, OnServedGeneration: p.changes.NotifyAll,
 	})
 }

@@ -27,7 +27,8 @@ func (p *peer) planUpgrades(ctx context.Context) (prefetch.Plan, error) {
 	}
 	if system, isFound := aptconfig.FindSystem(p.config.DpkgStatusPath); isFound && system.HasUnreadableSources() {
 		// Only apt's request for an index shows the scheme of such a source. The first one starts another pass.
-		isSchemeKnown := slices.ContainsFunc(p.listUsedIndexes(), prefetch.IsPackagesPath)
+		isSchemeKnown := slices.ContainsFunc(p.listUsedIndexes(), prefetch.IsPackagesPath) &&
+			!system.HasChangedSourcesSinceUpdate()
 		plan.RequiresTLS = plan.RequiresTLS || p.local.State().HasTLSSource
 		if !isSchemeKnown && !plan.RequiresTLS {
 			return plan, nil

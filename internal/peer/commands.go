@@ -157,9 +157,14 @@ func (p *peer) resolvePaths(ctx context.Context, paths []string) ([]index.Entry,
 	return entries, nil
 }
 
-func (p *peer) handleHold(_ context.Context, request HoldRequest, _ control.ProgressFunc) (HoldResponse, error) {
+func (p *peer) handleHold(ctx context.Context, request HoldRequest, _ control.ProgressFunc) (HoldResponse, error) {
 	heldGeneration, err := p.switcher.SetHold(request.OnHold)
 	if err == nil {
+		p.applyPolicy() // The end of a hold ends the expired withdrawals.
+		err = p.saveOverrides()
+	}
+	if err == nil {
+		_ = p.readHeldReleases(ctx) // runHeldReleaseReads reports a failure, and tries again.
 		err = p.saveOverrides()
 	}
 	p.changes.NotifyAll()

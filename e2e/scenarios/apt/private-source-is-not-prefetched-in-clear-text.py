@@ -6,10 +6,11 @@ another user, with `--prefetch installed`. `apt enable` gets the mirror's URL wi
 The machine has installed a package through the peer, and a new version is published.
 With --before-first-request, apt has installed it before `apt enable`, and has never asked the peer.
 With --private-mirror-list, the source is readable, and names a local list of the https mirror that only `_apt` can read.
+With --changed-source, the source uses http until after the installation. With --changed-and-updated, an update follows the change.
 Expected: the http mirror receives no request for a package.
 --control makes the file readable.
 """
-# variants: --before-first-request --private-mirror-list
+# variants: --before-first-request --private-mirror-list --changed-source --changed-and-updated
 
 from lib import IS_CONTROL
 
@@ -57,10 +58,19 @@ def check_promise():
         peer = site.start_peer("--prefetch=off", "--sharing=off")
         restart_in_machine(site, peer, machine)
         archive_url = tls_mirror.url.replace("https:", "http:")
+        changes_source = "--changed-source" in sys.argv or "--changed-and-updated" in sys.argv
+        if changes_source:
+            machine.write_file(private_path, f"deb {site.mirror.url} stable main\n", 0o600)
+            machine.enable_peer(peer)
         if "--before-first-request" not in sys.argv:
             machine.enable_peer(peer, archive_url)
         machine.require_success("apt-get update --error-on=any && apt-get --yes install hello")
         machine.enable_peer(peer, archive_url)
+        if changes_source:
+            machine.write_file(private_path, f"deb {tls_mirror.url} stable main\n", 0o600)
+            site.mirror.requests.clear()
+        if "--changed-and-updated" in sys.argv:
+            machine.require_success("apt-get update --error-on=any")
         site.archive.write_suite([("hello", "2", 1000), ("not-installed", "1", 1000)])
         site.synchronize_mirror()
         peer.wait_for_generation(site.cluster.publish_archive())

@@ -7,8 +7,6 @@ Expected: `apt-get update` fails or shows the held generation.
 With --withdrawal, the peer runs and knows a withdrawal, and `apt-get download` must not deliver that package.
 --control leaves out the `file:` entry.
 """
-# expected-failure: candidate on hold: expected 1 or None, actual 2
-# expected-failure --withdrawal: withdrawn files delivered: \['hello_1_amd64
 
 # variants: --withdrawal
 

@@ -7,9 +7,6 @@ With --other-mirror, the peer keeps running, and the source changes to a mirror 
 Expected: `apt-get update` fails or keeps the held version. The control has the intact state directory.
 """
 # variants: --damaged --other-mirror
-# expected-failure: expected 1 or None, actual 2
-# expected-failure --damaged: expected 1 or None, actual 2
-# expected-failure --other-mirror: expected 1 or None, actual 2
 
 from lib import IS_CONTROL
 

@@ -4,7 +4,6 @@
 Trigger: the peer lacks a package and reaches no server of the roster. The origin is silent, and apt's own mirror works.
 Expected: `apt-get download` takes less than 1.75 source timeouts. In the control, the origin refuses connections.
 """
-# expected-failure: took [0-9.]+ source timeouts
 
 from lib import IS_CONTROL
 

@@ -6,7 +6,6 @@ Expected: `apt-get download` and `--download-only` refuse the package. In the co
 With --stored, the peer has a copy of the package. With --unknown, the package is newer than the peer's generation.
 """
 # variants: --stored --unknown
-# expected-failure --stored: accepted the withdrawn package in 4 of 4
 
 from lib import IS_CONTROL
 

@@ -5,7 +5,6 @@ Trigger: a container lacks the peer's state directory. Its mirror last synchroni
 The peer has learned the undo, and then stops. The container does not reach the origin.
 Expected: the installation succeeds. In the control, the container can read the state directory.
 """
-# expected-failure: 2 of 2 machines refused the restored package
 
 from lib import IS_CONTROL
 

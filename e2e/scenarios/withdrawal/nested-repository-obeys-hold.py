@@ -8,7 +8,6 @@ Expected: `apt-get update` keeps the held version.
 --control uses the repository at the archive's root.
 """
 # variants: --stopped-peer
-# expected-failure --stopped-peer: candidate on hold: expected 1, actual 2
 
 from lib import IS_CONTROL
 

@@ -8,10 +8,6 @@ With --early-enable, the peer is also stopped during that command. --container-d
 Expected: apt fails. The control is an ordinary installation with every server current.
 """
 # variants: --container --ulimit --download-only --gateway-only --early-enable --container-download
-# expected-failure: accepted the withdrawn package: True
-# expected-failure --container-download: accepted the withdrawn package: True
-# expected-failure --early-enable: accepted the withdrawn package: True
-# expected-failure --ulimit: accepted the withdrawn package: True
 
 from lib import IS_CONTROL
 

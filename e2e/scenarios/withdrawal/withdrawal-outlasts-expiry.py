@@ -4,7 +4,6 @@
 Trigger: the withdrawn package leaves the archive, and `withdraw --expire` succeeds while a mirror still has it.
 Expected: a held peer does not serve it. The control omits the expiry.
 """
-# expected-failure: serves the withdrawn package: True
 from lib import IS_CONTROL
 from lib.check import run_check, try_wait_until
 from lib.cluster import create_cluster

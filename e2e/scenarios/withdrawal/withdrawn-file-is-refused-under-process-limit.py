@@ -6,7 +6,6 @@ Expected: `apt-get download` refuses the withdrawn package. The control sets a l
 With --low-limit the limit is 200, under which apt starts its own method.
 """
 # variants: --low-limit
-# expected-failure --low-limit: download of the withdrawn package exits 0
 
 from lib import IS_CONTROL
 

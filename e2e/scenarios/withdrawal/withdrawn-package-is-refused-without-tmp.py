@@ -1,14 +1,16 @@
 #!/usr/bin/env python3
 """R8: while the peer is stopped, apt asks the servers for withdrawals before an installation.
 
-Kind of fault: a local failure of the query counts as "nothing is withdrawn", without a message. The query needs /tmp.
 Trigger: the peer stops, and a package is then withdrawn. The origin and the mirror answer. /tmp is (1) a full tmpfs
 or (2) read-only, with TMPDIR=/var/tmp. Stock apt installs packages in both states.
+With --no-trackers, the trackers stop too, so that only apt's methods can fetch the withdrawal.
 Expected: apt refuses the package. In the control, /tmp is writable.
 """
-# expected-failure: installed the withdrawn package in 2 of 2
+# variants: --no-trackers
 
 from lib import IS_CONTROL
+
+import sys
 
 from lib.check import run_check
 from lib.site import start_site
@@ -25,6 +27,9 @@ def check_promise():
             machine.require_success("apt-get update --error-on=any")
         peer.kill_process()
         site.cluster.origin.run_command("withdraw", "--reason", "broken", "pool/main/harmful_1_amd64.deb")
+        if "--no-trackers" in sys.argv:
+            for tracker in site.cluster.trackers:
+                tracker.kill_process()
         installed_names = []
         for name, machine in machines.items():
             site.mount_file_system(machine.root / "tmp", "-t", "tmpfs", "-o", TMP_OPTIONS[name], "tmpfs")

@@ -17,20 +17,6 @@ import (
 	"pkgswarm/internal/format/aptprotocol"
 )
 
-// PeerStatus is what the method knows about the peer when it checks a file.
-type PeerStatus int
-
-const (
-	// PeerNotAsked means that the check uses only the saved withdrawals.
-	PeerNotAsked PeerStatus = iota
-	// PeerAnswered means that the peer has answered without the file.
-	PeerAnswered
-	// PeerOffline means that the peer has answered that it reaches no server.
-	PeerOffline
-	// PeerSilent means that the peer is stopped or hung.
-	PeerSilent
-)
-
 // File describes one of apt's requests.
 type File struct {
 	Acquire child.Message
@@ -46,84 +32,84 @@ func (f File) isIndex() bool {
 	return f.Acquire.LookupValue("Index-File") == "true" || path.Base(f.Acquire.LookupValue("URI")) == "Release.gpg"
 }
 
+// locateMirror returns the URL of the archive's root on the file's server, or "" for a file of another repository.
+func (f File) locateMirror() string {
+	if f.Path == "" {
+		return ""
+	}
+	segments := strings.Split(f.Acquire.LookupValue("URI"), "/")
+	return strings.Join(segments[:max(0, len(segments)-1-strings.Count(f.Path, "/"))], "/")
+}
+
 // Check is the withdrawal check of one method process. It is safe for concurrent use.
 type Check struct {
-	firstMessage  child.Message
 	configuration aptconfig.Configuration
-	readOverrides func() aptprotocol.Overrides
-	// originMethods and mirrorMethods have opened auth.conf.
-	originMethods, mirrorMethods *child.Pool
-	isPeerIsolated               func() bool
-	// query sets missedWithdrawals, which maps a hash to the publisher's reason.
-	query             sync.Once
-	missedWithdrawals map[string]string
+	query         *query
+	// readSaved shows the withdrawals that the peer saves while apt runs.
+	readSaved func() aptprotocol.Overrides
+
+	// queryOnce sets newest.
+	queryOnce sync.Once
+	newest    aptprotocol.Withdrawals
 }
 
 // NewCheck returns the check for the apt that has sent firstMessage. The process must still be able to open auth.conf.
 func NewCheck(firstMessage child.Message) *Check {
 	configuration := firstMessage.ParseConfiguration()
 	check := &Check{
-		firstMessage: firstMessage, configuration: configuration,
-		readOverrides: aptprotocol.NewOverridesReader(configuration.Settings().StateDirectory),
-		originMethods: child.NewTemporaryPool(firstMessage), mirrorMethods: child.NewTemporaryPool(firstMessage),
+		configuration: configuration, query: newQuery(firstMessage),
+		readSaved: aptprotocol.NewOverridesReader(configuration.Settings().StateDirectory),
 	}
-	check.isPeerIsolated = sync.OnceValue(check.requestPeerIsolation)
-	// The downloads do not depend on these processes.
-	_, _ = check.originMethods.LoadCredentials(), check.mirrorMethods.LoadCredentials()
+	if configuration.IsDownloadCommand() {
+		check.query.loadCredentials(context.Background())
+	}
 	return check
 }
 
 // Close ends the check's processes.
-func (c *Check) Close() {
-	c.originMethods.Stop()
-	c.mirrorMethods.Stop()
+func (c *Check) Close() { c.query.interruptMethods() }
+
+// Start begins the query that [Check.FindWithdrawal] would wait for, so that it overlaps the download.
+func (c *Check) Start(file File) {
+	if c.bypassesHook(file) {
+		go c.waitForQuery(file)
+	}
 }
 
-// FindWithdrawal reports whether file is withdrawn, and the publisher's reason. Unless peerStatus is [PeerNotAsked],
-// it can block for the peer timeout.
-func (c *Check) FindWithdrawal(file File, peerStatus PeerStatus) (reason string, isWithdrawn bool) {
-	withdrawals, hash := c.readOverrides().Withdrawals, file.SHA256
-	if hash == "" && file.ContentPath != "" && len(withdrawals) > 0 && !file.isIndex() {
-		hash = hashFile(file.ContentPath)
-	}
-	reason, isWithdrawn = withdrawals[hash]
-	if isWithdrawn || peerStatus == PeerNotAsked || !c.bypassesHook(file) ||
-		peerStatus == PeerAnswered && !c.isPeerIsolated() {
+// FindWithdrawal reports whether file is withdrawn, and the publisher's reason. It can block for the peer timeout.
+func (c *Check) FindWithdrawal(file File) (reason string, isWithdrawn bool) {
+	saved, initial := c.readSaved().Withdrawals, c.query.saved.Withdrawals
+	if file.isIndex() {
+		reason, isWithdrawn = saved[file.SHA256]
 		return reason, isWithdrawn
 	}
-	c.query.Do(func() { c.missedWithdrawals = c.queryServers(file, peerStatus != PeerSilent) })
-	reason, isWithdrawn = c.missedWithdrawals[hash]
+	var newest aptprotocol.Withdrawals
+	if c.bypassesHook(file) {
+		newest = c.waitForQuery(file)
+	}
+	contentHash := file.SHA256
+	if contentHash == "" && file.ContentPath != "" && len(saved)+len(initial)+len(newest) > 0 {
+		contentHash = hashFile(file.ContentPath)
+	}
+	if _, wasWithdrawn := initial[contentHash]; wasWithdrawn {
+		newest = c.waitForQuery(file) // The publisher may have undone it.
+	} else if reason, isWithdrawn = saved[contentHash]; isWithdrawn {
+		return reason, true
+	}
+	reason, isWithdrawn = newest[contentHash]
 	return reason, isWithdrawn
 }
 
-// bypassesHook reports whether the method has to check file as the hook would. The hook sees no file outside apt's
-// cache, and does not run after --download-only.
+func (c *Check) waitForQuery(file File) aptprotocol.Withdrawals {
+	c.queryOnce.Do(func() { c.newest = c.query.fetchWithdrawals(context.Background(), file.locateMirror()) })
+	return c.newest
+}
+
+// bypassesHook reports whether file needs the query here. Otherwise the hook makes the one query of this run of apt.
+// The hook sees no file outside apt's cache, and does not run after --download-only.
 func (c *Check) bypassesHook(file File) bool {
 	isInCache := filepath.Base(filepath.Dir(file.Acquire.LookupValue("Filename"))) == "partial"
 	return !file.isIndex() && (!isInCache || c.configuration.IsDownloadOnly())
-}
-
-// requestPeerIsolation reports whether the peer answers that it may have missed a withdrawal.
-func (c *Check) requestPeerIsolation() bool {
-	saved := c.readOverrides()
-	if saved.SwarmName == "" {
-		return false // No query could follow.
-	}
-	timeout := c.configuration.PeerTimeout() / hookPeerTimeoutDivisor
-	overrides, err := fetchConfirmedOverrides(c.configuration.Settings().GatewayAddress, saved, timeout)
-	return err == nil && !overrides.IsCurrent
-}
-
-// queryServers returns the withdrawals according to the origin and the mirror of file.
-func (c *Check) queryServers(file File, isPeerCutOff bool) map[string]string {
-	// The mirror may count an idle connection against a limit for each client.
-	defer c.mirrorMethods.InterruptProcesses()
-	segments := strings.Split(file.Acquire.LookupValue("URI"), "/")
-	mirrorURL := strings.Join(segments[:max(0, len(segments)-1-strings.Count(file.Path, "/"))], "/")
-	query := newWithdrawalQuery(c.firstMessage, c.readOverrides(), []string{mirrorURL})
-	query.credentialStocks = map[string]*child.Pool{mirrorURL: c.mirrorMethods}
-	query.credentialStocks[query.overrides.OriginURL] = c.originMethods
-	return query.fetchWithdrawals(context.Background(), isPeerCutOff)
 }
 
 // hashFile returns the hexadecimal SHA-256 hash of the file at path, or "" if it is unreadable.

@@ -1,14 +1,15 @@
 package aptprotocol
 
 import (
-	"bytes"
 	"context"
+	"crypto/ed25519"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
-
-	"pkgswarm/internal/aptconfig"
+	"net/http/httptrace"
 )
 
 // MaxOverridesSize limits the encoded [Overrides], in bytes.
@@ -16,21 +17,41 @@ const MaxOverridesSize = 16 << 20
 
 // CheckHealth returns an error unless the peer with gatewayAddress answers its health check. It uses no proxy.
 func CheckHealth(ctx context.Context, gatewayAddress string) error {
-	return copyResource(ctx, io.Discard, "http://"+gatewayAddress+"/-/healthz")
+	return readResource(ctx, "http://"+gatewayAddress+"/-/healthz", nil, func(io.Reader) error { return nil })
 }
 
-// CopyOverrides writes the withdrawals of the peer with gatewayAddress to output, in the format of [Overrides].
-func CopyOverrides(ctx context.Context, output io.Writer, gatewayAddress string) error {
-	ctx, cancel := context.WithTimeout(ctx, aptconfig.Configuration{}.PeerTimeout())
-	defer cancel()
-	return copyResource(ctx, output, "http://"+gatewayAddress+OverridesPath)
+// FetchOverrides returns the overrides of the peer with gatewayAddress. Over loopback, the peer must have gatewayKey,
+// unless that is empty.
+func FetchOverrides(
+	ctx context.Context, gatewayAddress string, gatewayKey ed25519.PublicKey, confirmation Confirmation,
+) (Overrides, error) {
+	resourceURL := "http://" + gatewayAddress + OverridesPath
+	if confirmation != NoConfirmation {
+		resourceURL += "?" + ConfirmParameter + "=" + string(confirmation)
+	}
+	var overrides Overrides
+	err := readResource(ctx, resourceURL, gatewayKey, func(body io.Reader) error {
+		return json.NewDecoder(io.LimitReader(body, MaxOverridesSize)).Decode(&overrides)
+	})
+	if err != nil {
+		return Overrides{}, err
+	}
+	return overrides, nil
 }
 
-func copyResource(ctx context.Context, output io.Writer, resourceURL string) error {
+func readResource(
+	ctx context.Context, resourceURL string, gatewayKey ed25519.PublicKey, readBody func(io.Reader) error,
+) error {
+	var isLoopback bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		isLoopback = info.Conn.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()
+	}})
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, resourceURL, nil)
 	if err != nil {
 		return err
 	}
+	challenge := rand.Text()
+	request.Header.Set(ChallengeHeader, challenge)
 	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
 		return err
@@ -39,15 +60,10 @@ func copyResource(ctx context.Context, output io.Writer, resourceURL string) err
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("status %s", response.Status)
 	}
-	_, err = io.Copy(output, io.LimitReader(response.Body, MaxOverridesSize))
-	return err
-}
-
-// FetchOverrides returns the overrides of the peer with gatewayAddress, or none if it does not answer.
-func FetchOverrides(ctx context.Context, gatewayAddress string) (overrides Overrides) {
-	var content bytes.Buffer
-	if CopyOverrides(ctx, &content, gatewayAddress) != nil || json.Unmarshal(content.Bytes(), &overrides) != nil {
-		return Overrides{}
+	if isLoopback { // The state directory says nothing about the peer of another host.
+		if err := VerifyChallenge(gatewayKey, challenge, response.Header.Get(SignatureHeader)); err != nil {
+			return err
+		}
 	}
-	return overrides
+	return readBody(response.Body)
 }

@@ -1,22 +1,21 @@
 package aptprotocol
 
 import (
-	"bytes"
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"pkgswarm/internal/testing/testcheck"
 )
 
-func TestOversizedOverridesAreTruncated(t *testing.T) {
+func TestOversizedOverridesAreRejected(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		_, _ = writer.Write(make([]byte, MaxOverridesSize+1))
+		fmt.Fprintf(writer, `{"swarm_name": "%s"}`, strings.Repeat("a", MaxOverridesSize))
 	}))
 	defer server.Close()
-	var content bytes.Buffer
-	testcheck.RequireNoError(t, copyResource(t.Context(), &content, server.URL+OverridesPath))
-	if content.Len() != MaxOverridesSize {
-		t.Errorf("copied bytes: expected %d, actual %d", MaxOverridesSize, content.Len())
-	}
+	_, err := FetchOverrides(t.Context(), server.Listener.Addr().String(), nil, NoConfirmation)
+	testcheck.RequireError(t, err, io.ErrUnexpectedEOF)
 }

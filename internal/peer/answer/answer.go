@@ -62,6 +62,8 @@ type Config struct {
 
 	// NewTemporaryPool returns a pool of serverURLs, which the caller closes.
 	NewTemporaryPool func(serverURLs []string) *mirror.Pool
+	// FindWithdrawal reports whether the peer refuses contentHash, and the publisher's reason.
+	FindWithdrawal func(contentHash index.Hash) (reason string, isWithdrawn bool)
 	// OpenUnlessWithdrawn calls openFile, and fails if the content is withdrawn, even if the peer has missed that.
 	OpenUnlessWithdrawn func(
 		archivePath string, contentHash index.Hash, openFile func() (gateway.File, error),
@@ -177,11 +179,10 @@ func (a *Archive) translateFileError(contentHash index.Hash, err error) error {
 	return a.TranslateFetchError(err)
 }
 
-// CheckWithdrawal returns an error if the newest roster withdraws contentHash. It does not use the disk.
+// CheckWithdrawal returns an error if contentHash is withdrawn. It does not use the disk.
 func (a *Archive) CheckWithdrawal(contentHash index.Hash) error {
-	if roster := a.States.Roster(); roster.IsWithdrawn(contentHash) {
-		withdrawal := aptprotocol.WithdrawnError{Reason: roster.WithdrawalReasons[contentHash]}
-		return fmt.Errorf("%w: %w", gateway.ErrNotFound, withdrawal)
+	if reason, isWithdrawn := a.FindWithdrawal(contentHash); isWithdrawn {
+		return fmt.Errorf("%w: %w", gateway.ErrNotFound, aptprotocol.WithdrawnError{Reason: reason})
 	}
 	return nil
 }

@@ -21,15 +21,6 @@ const indexCopyCount = 3
 
 // OpenForApt implements [gateway.Archive].
 func (a *Archive) OpenForApt(ctx context.Context, request aptprotocol.Request) (gateway.File, error) {
-	openFile := func() (gateway.File, error) { return a.openWithSourceCheck(ctx, request) }
-	contentHash, err := index.ParseHash(request.SHA256)
-	if err != nil {
-		return openFile()
-	}
-	return a.OpenUnlessWithdrawn(request.Path, contentHash, openFile)
-}
-
-func (a *Archive) openWithSourceCheck(ctx context.Context, request aptprotocol.Request) (gateway.File, error) {
 	a.AddClientLimit(ctx, request.MaxRate)
 	if request.RequiresTLS {
 		ctx = mirror.RequireTLS(ctx)
@@ -56,7 +47,11 @@ func (a *Archive) openWithSourceCheck(ctx context.Context, request aptprotocol.R
 
 func (a *Archive) openRequestedFile(ctx context.Context, request aptprotocol.Request) (gateway.File, error) {
 	if request.SHA256 == "" {
-		return a.openRelease(ctx, request)
+		file, err := a.openRelease(ctx, request)
+		if !errors.Is(err, gateway.ErrNotFound) {
+			a.RecordTLSUse(ctx) // After a change from http to https, apt keeps its lists and requests no index.
+		}
+		return file, err
 	}
 	var expectedHash index.Hash
 	if err := expectedHash.UnmarshalText([]byte(request.SHA256)); err != nil {

@@ -1,0 +1,33 @@
+#!/bin/sh
+# Written by "pkgswarm apt enable". Fails if one of the packages that apt is about to install is withdrawn,
+# or if apt's lists violate a hold. It also sees the packages that no method has handled, such as those in apt's cache.
+[ -x '@PROGRAM@' ] || exec cat >/dev/null
+input=$(cat)
+case $input in
+'VERSION 2'*) paths=$(printf '%s\n' "$input" | LC_ALL=C sed -n '1,/^$/d; s,^\([^ ]* \)\{4\}/,/,p') || exit ;;
+*) paths=$input ;;
+esac
+[ -n "$paths" ] || exit 0
+# shellcheck source=functions.sh
+. '@SCRIPT_DIRECTORY@/functions'
+
+run_program() { printf '%s\n' "$input" | '@PROGRAM@' apt "$1"; }
+
+if is_on_hold; then
+	can_start_program || print_limit_error
+	run_program check-lists || exit
+fi
+if ! can_start_program || ! withdrawals=$(run_program print-withdrawals 2>/dev/null); then
+	withdrawals=$(print_saved_withdrawals; fetch_withdrawals "$input")
+fi
+[ -n "$withdrawals" ] || exit 0
+printf '%s\n' "$paths" | {
+	exit_code=0
+	while IFS= read -r path; do
+		hash=$(sha256sum <"$path") || continue
+		find_withdrawal "${hash%% *}" "$withdrawals" || continue
+		printf 'pkgswarm: %s: %s\n' "$path" "$refusal" >&2
+		exit_code=1
+	done
+	exit $exit_code
+}

@@ -1,0 +1,21 @@
+#!/bin/sh
+# Written by "pkgswarm apt enable". apt runs it with the argument "before" or "after" around each update.
+# On hold, it deletes the lists of later generations. The update of another user does not touch the system's lists.
+# shellcheck disable=SC3067 # dash and bash have -O.
+[ -x '@PROGRAM@' ] && [ -O '@SCRIPT_DIRECTORY@' ] || exit 0
+# shellcheck source=functions.sh
+. '@SCRIPT_DIRECTORY@/functions'
+
+run_program() {
+	{
+		echo 'VERSION 2'
+		apt-config dump --no-empty --format='%F=%V%n'
+		echo
+	} | '@PROGRAM@' apt "$1"
+}
+
+if [ "$1" = before ] && [ "$record_directory" != "$state_directory" ] && can_start_program; then
+	run_program copy-overrides 2>/dev/null # The earlier copy applies if /etc is read-only.
+fi
+is_on_hold && can_start_program || exit 0
+run_program remove-later-lists || [ "$1" = before ]

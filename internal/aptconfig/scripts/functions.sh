@@ -1,0 +1,56 @@
+# shellcheck shell=sh
+# shellcheck disable=SC2034 # Those scripts use the variables.
+# Written by "pkgswarm apt enable". The other scripts of this directory source it.
+state_directory='@STATE_DIRECTORY@' record_directory='@SCRIPT_DIRECTORY@'
+[ ! -e "$state_directory/@WITHDRAWN_LIST@" ] || record_directory=$state_directory
+newline='
+'
+
+is_on_hold() { [ -e "$record_directory/@HOLD_MARKER@" ]; }
+
+# check_limit OPTION MINIMUM fails and sets limit_error if "ulimit OPTION" is below MINIMUM.
+check_limit() {
+	limit=$(ulimit "$1")
+	[ "$limit" != unlimited ] && [ "$limit" -lt "$2" ] || return 0
+	limit_error="pkgswarm: the peer is on hold, which needs 'ulimit $1' of $2, actual $limit"
+	return 1
+}
+
+# can_start_program fails unless pkgswarm can reserve 2 GiB of address space, 256 MiB of data and its threads.
+can_start_program() {
+	check_limit -v 2097152 && check_limit -d 262144 || return
+	# shellcheck disable=SC3045 # bash and dash name the process limit differently.
+	if ulimit -u >/dev/null 2>&1; then check_limit -u 256; else check_limit -p 256; fi
+}
+
+print_limit_error() { printf '%s\n' "$limit_error" >&2; }
+
+print_saved_withdrawals() { cat "$record_directory/@WITHDRAWN_LIST@" 2>/dev/null; }
+
+# fetch_withdrawals SETTINGS prints the hashes that the servers list, for a machine on which pkgswarm cannot start.
+# They are not signed, so they may only refuse a file. SETTINGS has a line NAME=VALUE for each setting of apt.
+fetch_withdrawals() (
+	options=$(printf '%s\n' "$1" | sed -nE '/%|=$/d; s/^(Acquire::|APT::Sandbox::|Dir=|Dir::Etc)/--option=&/p')
+	output_directory=$(mktemp -d -p '@CACHE_DIRECTORY@' || mktemp -d) || exit
+	trap 'rm -rf "$output_directory"' EXIT
+	chown _apt "$output_directory"
+	list_urls='@LIST_URLS@' IFS=$newline
+	set -f --
+	for url in $list_urls; do
+		set -- "$@" "$url" "$output_directory/$#" ''
+	done
+	# shellcheck disable=SC2086 # Each line is one option.
+	PKGSWARM_USE_STOCK_METHOD=1 timeout 4 /usr/lib/apt/apt-helper $options --option=Acquire::Retries=0 \
+		--option=Acquire::http::No-Cache=true download-file "$@" </dev/null >&2
+	set +f
+	for path in "$output_directory"/*; do
+		head -c 1000000 "$path" | grep -xE '[0-9a-f]{64}'
+	done
+) 2>/dev/null
+
+# find_withdrawal HASH WITHDRAWALS sets refusal to the text for apt, or fails if no line of WITHDRAWALS has HASH.
+find_withdrawal() {
+	entry=$(printf '%s\n' "$2" | grep -a -m 1 "^$1") || return
+	reason=${entry#"$1"}
+	refusal="the publisher has withdrawn this file${reason:+:}$reason"
+}

@@ -1,0 +1,60 @@
+#!/bin/sh
+# Written by "pkgswarm apt enable". Without pkgswarm, apt's own method runs.
+[ -x '@PROGRAM@' ] || exec '/usr/lib/apt/methods/@SCHEME@'
+[ -z "$PKGSWARM_USE_STOCK_METHOD" ] || exec '/usr/lib/apt/methods/@SCHEME@'
+# shellcheck source=functions.sh
+. '@SCRIPT_DIRECTORY@/functions'
+
+# filter_requests copies apt's messages, but answers each request for a withdrawn file on descriptor 3.
+filter_requests() {
+	withdrawals=$(print_saved_withdrawals) settings='' has_fetched='' is_download_only=''
+	message='' uri='' hash='' is_index='' is_in_cache=''
+	while IFS= read -r line; do
+		message=$message$line$newline
+		case $line in
+		'Config-Item: APT::Get::Download-Only='[1ty]*) is_download_only=1 ;;
+		'Config-Item: '*) settings=$settings${line#* }$newline ;;
+		'URI: '*) uri=${line#* } ;;
+		'Expected-SHA256: '*) hash=${line#* } ;;
+		'Index-File: true') is_index=1 ;;
+		'Filename: '*/partial/*) is_in_cache=1 ;;
+		'')
+			[ -z "$is_index" ] || hash=''
+			# The hook asks the servers about the files that apt installs from its cache.
+			if [ -n "$hash" ] && [ -z "$has_fetched" ] && { [ -z "$is_in_cache" ] || [ -n "$is_download_only" ]; }; then
+				withdrawals=$withdrawals$newline$(fetch_withdrawals "$settings") has_fetched=1
+			fi
+			if [ -n "$hash" ] && find_withdrawal "$hash" "$withdrawals"; then
+				printf '400 URI Failure\nURI: %s\nMessage: pkgswarm: %s\n\n' "$uri" "$refusal" >&3
+			else
+				printf '%s' "$message"
+			fi
+			message='' uri='' hash='' is_index='' is_in_cache=''
+			;;
+		esac
+	done
+}
+
+scheme='@SCHEME@'
+if ! can_start_program; then
+	[ "${scheme#mirror}" = "$scheme" ] || exec '/usr/lib/apt/methods/@SCHEME@' # A mirror list only redirects.
+	if ! is_on_hold; then
+		exec 3>&1
+		# The first line is the filter's process ID. apt sees the method's exit only once the filter has ended too.
+		{
+			sh -c 'echo "$PPID"'
+			filter_requests
+		} | {
+			read -r filter_id
+			'/usr/lib/apt/methods/@SCHEME@'
+			exit_code=$?
+			kill "$filter_id" 2>/dev/null
+			exit $exit_code
+		}
+		exit
+	fi
+	print_limit_error # apt's own method would end the hold.
+fi
+# apt starts its methods one at a time and waits for the capabilities of each, so they precede the program's start.
+@PRINT_CAPABILITIES@
+exec '@PROGRAM@' apt method '@SCHEME@'

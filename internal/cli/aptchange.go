@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/format/aptprotocol"
+	"pkgswarm/internal/format/index"
+)
+
+// aptChange is the effect of one "apt enable".
+type aptChange struct {
+	previous aptconfig.State
+	// previousOverrides and overrides have no SwarmName if the swarm of their peer is unknown.
+	previousOverrides, overrides aptprotocol.Overrides
+	settings                     aptconfig.Settings
+	// addedURLs are the URLs that the command names. swarm is nil unless they come from a swarm file.
+	addedURLs []string
+	swarm     *index.Swarm
+}
+
+// checkSingleArchive returns an error if the change could make one swarm answer for the sources of another.
+// Sources pass to another swarm only if the command names all of them, as after a swarm was created anew.
+func (c aptChange) checkSingleArchive(ctx context.Context) error {
+	if c.swarm != nil && c.overrides.SwarmName != "" && !c.overrides.IsSameSwarm(c.identifySwarmFile()) &&
+		len(c.previous.ArchiveURLs) == 0 {
+		return fmt.Errorf("the swarm file is that of %q, but the peer at %s belongs to another swarm, %q: "+
+			"check --swarm, --gateway and --state-directory", c.swarm.Name, c.settings.GatewayAddress,
+			c.overrides.SwarmName)
+	}
+	keptSources := slices.DeleteFunc(c.previous.SelectSources(c.previous.ArchiveURLs),
+		aptconfig.ArchiveURLs(c.addedURLs).ContainsSource)
+	if len(keptSources) == 0 {
+		return nil
+	}
+	identities := []aptprotocol.Overrides{
+		c.previousOverrides, aptprotocol.ReadOverrides(c.previous.StateDirectory), c.overrides, c.identifySwarmFile(),
+	}
+	if c.settings.GatewayAddress != c.previous.GatewayAddress {
+		// The state directory may still be that of the earlier gateway.
+		timeout, gateway := aptconfig.Configuration{}.PeerTimeout(), aptconfig.Settings{}
+		gateway.GatewayAddress = c.settings.GatewayAddress
+		identities = append(identities, aptprotocol.CopyOverrides(ctx, gateway, timeout))
+		hasNewSource := len(c.previous.SelectSources(c.settings.ArchiveURLs)) >
+			len(c.previous.SelectSources(c.previous.ArchiveURLs))
+		if hasNewSource && !identities[len(identities)-1].IsSameSwarm(c.previousOverrides) {
+			return formatSecondSwarmError(keptSources, c.previous.GatewayAddress)
+		}
+	}
+	identities = slices.DeleteFunc(identities, func(other aptprotocol.Overrides) bool { return other.SwarmName == "" })
+	if slices.ContainsFunc(identities, func(other aptprotocol.Overrides) bool { return !identities[0].IsSameSwarm(other) }) {
+		return formatSecondSwarmError(keptSources, c.previous.GatewayAddress)
+	}
+	return nil
+}
+
+func formatSecondSwarmError(sourceURIs []string, gatewayAddress string) error {
+	return fmt.Errorf("apt already uses the gateway at %s for %s, and can use only one swarm: "+
+		"run 'pkgswarm apt disable' first", gatewayAddress, strings.Join(sourceURIs, ", "))
+}
+
+func (c aptChange) identifySwarmFile() aptprotocol.Overrides {
+	if c.swarm == nil {
+		return aptprotocol.Overrides{}
+	}
+	return aptprotocol.Overrides{SwarmName: c.swarm.Name, RootKey: c.swarm.RootKey}
+}
+
+// selectCopy returns the overrides to keep beside apt's scripts. Without an answer of the peer, those are the earlier
+// copy, or else the swarm file's identity.
+func (c aptChange) selectCopy() aptprotocol.Overrides {
+	switch identity := c.identifySwarmFile(); {
+	case c.overrides.SwarmName != "":
+		return c.overrides
+	case c.swarm != nil && !identity.IsSameSwarm(c.previousOverrides):
+		identity.OriginURL, identity.MirrorURLs = c.swarm.Roster.OriginURL, c.swarm.Roster.Mirrors
+		// Release 0.2.0 saved its hold and withdrawals without an identity.
+		identity.IsOnHold, identity.Withdrawals = c.overrides.IsOnHold, c.overrides.Withdrawals
+		return identity
+	default:
+		return c.previousOverrides
+	}
+}
+
+// listWithdrawnListURLs returns where the scripts fetch the withdrawn hashes if pkgswarm cannot start.
+func (c aptChange) listWithdrawnListURLs() (listURLs []string) {
+	const maxURLCount = 8
+	serverURLs := c.selectCopy().ListServerURLs()
+	for _, sourceURI := range c.previous.SelectSources(c.settings.ArchiveURLs) {
+		serverURLs = slices.Concat(serverURLs, aptconfig.ListLocations(sourceURI))
+	}
+	for _, serverURL := range serverURLs {
+		listURL := strings.TrimSuffix(serverURL, "/") + "/" + index.WithdrawnPath
+		if child.CanFetchFile(listURL) && !slices.Contains(listURLs, listURL) {
+			listURLs = append(listURLs, listURL)
+		}
+	}
+	return listURLs[:min(len(listURLs), maxURLCount)]
+}
