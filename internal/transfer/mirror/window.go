@@ -29,7 +29,10 @@ type transferWindow struct {
 	waiters        []chan struct{}
 	reductionCount int
 	raiseAt        time.Time
-	// refusalCount counts the refusals of concurrent transfers, and halvedAt is when one last proved a limit.
+	// isProbing is set while the limit grows after a refusal. Only a refusal at that time shows the server's
+	// limit, because the refusals of a first burst lower the window further than necessary.
+	isProbing bool
+	// refusalCount counts those refusals, and halvedAt is when one last proved a limit.
 	refusalCount int
 	halvedAt     time.Time
 }
@@ -55,7 +58,10 @@ func (w *transferWindow) computeLoad() int {
 
 // lowerLimit handles the refusal of an active transfer that started under startLimit.
 func (w *transferWindow) lowerLimit(startLimit int) {
-	w.refusalCount++
+	if w.isProbing {
+		w.refusalCount++
+	}
+	w.isProbing = false
 	w.limit = max(min(w.limit, w.activeCount-1, startLimit-1), 1)
 	if now := time.Now(); now.After(w.raiseAt) {
 		w.reductionCount++
@@ -65,9 +71,10 @@ func (w *transferWindow) lowerLimit(startLimit int) {
 
 func (w *transferWindow) raiseLimit() {
 	if w.limit == maxServerTransferCount {
-		w.reductionCount = 0
+		w.reductionCount, w.isProbing = 0, false
 	} else if time.Now().After(w.raiseAt) {
 		w.limit++
+		w.isProbing = true
 	}
 }
 
