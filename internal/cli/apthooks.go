@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -48,12 +49,28 @@ func printWithdrawalsAsJSON(command *cobra.Command, firstMessage child.Message) 
 	return json.NewEncoder(command.OutOrStdout()).Encode(aptprotocol.Overrides{Withdrawals: withdrawals})
 }
 
-func checkLists(_ *cobra.Command, firstMessage child.Message) error {
+// checkLists trusts a running peer over the record, because a copy in a read-only /etc can outlast its hold.
+func checkLists(command *cobra.Command, firstMessage child.Message) error {
 	configuration := firstMessage.ParseConfiguration()
-	return hold.Read(configuration).CheckLists(configuration.ListsDirectory())
+	err := hold.Read(configuration).CheckLists(configuration.ListsDirectory())
+	if err == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), configuration.PeerTimeout())
+	defer cancel()
+	answer, _ := aptprotocol.FetchOverrides(ctx, configuration.Settings().GatewayAddress,
+		aptprotocol.LoadOverrides(configuration).GatewayKey, aptprotocol.NoConfirmation)
+	// A peer of f16bded sends neither its hold nor its signed states.
+	if len(answer.SignedStates) > 0 && !answer.IsOnHold {
+		return nil
+	}
+	return err
 }
 
-func removeLaterLists(_ *cobra.Command, firstMessage child.Message) error {
+func removeLaterLists(command *cobra.Command, firstMessage child.Message) error {
+	if checkLists(command, firstMessage) == nil {
+		return nil
+	}
 	configuration := firstMessage.ParseConfiguration()
 	releaseNames, err := hold.Read(configuration).RemoveLaterLists(configuration.ListsDirectory())
 	if err != nil || len(releaseNames) == 0 {

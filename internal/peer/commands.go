@@ -158,6 +158,9 @@ func (p *peer) resolvePaths(ctx context.Context, paths []string) ([]index.Entry,
 }
 
 func (p *peer) handleHold(ctx context.Context, request HoldRequest, _ control.ProgressFunc) (HoldResponse, error) {
+	if p.replica != nil && request.OnHold {
+		return HoldResponse{}, errReplicaHold
+	}
 	heldGeneration, err := p.switcher.SetHold(request.OnHold)
 	if err == nil {
 		p.applyPolicy() // The end of a hold ends the expired withdrawals.

@@ -1,0 +1,101 @@
+package hold
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"pkgswarm/internal/aptconfig"
+	"pkgswarm/internal/format/aptprotocol"
+	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/testing/testcheck"
+)
+
+func formatRelease(fields string, day int) string {
+	return fmt.Sprintf("%s\nDate: %02d Jan 2024 00:00:00 UTC\n", fields, day)
+}
+
+func parseRelease(t *testing.T, text string, signerIDs ...string) debian.ReleaseIdentity {
+	t.Helper()
+	release, err := debian.ReadReleaseIdentity(strings.NewReader(text))
+	testcheck.RequireNoError(t, err)
+	release.SignerIDs = signerIDs
+	return release
+}
+
+func TestOnlyALaterVersionOfAHeldSuiteViolatesTheHold(t *testing.T) {
+	const fields = "Origin: A\nSuite: stable\nCodename: one"
+	held := []debian.ReleaseIdentity{parseRelease(t, formatRelease(fields, 5), "1", "2")}
+	for name, test := range map[string]struct {
+		release  debian.ReleaseIdentity
+		expected bool
+	}{
+		"held version":      {parseRelease(t, formatRelease(fields, 5), "1"), false},
+		"earlier":           {parseRelease(t, formatRelease(fields, 4), "1"), false},
+		"later":             {parseRelease(t, formatRelease(fields, 6), "2", "3"), true},
+		"same date":         {parseRelease(t, formatRelease(fields+"\nVersion: 2", 5), "1"), true},
+		"no date":           {parseRelease(t, fields+"\n", "1"), true},
+		"detached":          {parseRelease(t, formatRelease(fields, 6)), true},
+		"new codename":      {parseRelease(t, formatRelease("Origin: A\nSuite: stable\nCodename: two", 6), "1"), true},
+		"renamed suite":     {parseRelease(t, formatRelease("Origin: A\nSuite: oldstable\nCodename: one", 6), "1"), true},
+		"other suite":       {parseRelease(t, formatRelease("Origin: A\nSuite: security", 6), "1"), false},
+		"other origin":      {parseRelease(t, formatRelease("Origin: B\nSuite: stable", 6), "1"), false},
+		"other signing key": {parseRelease(t, formatRelease(fields, 6), "3"), false},
+	} {
+		if actual := isLaterThanHeld(test.release, held); actual != test.expected {
+			t.Errorf("%s: expected %t, actual %t", name, test.expected, actual)
+		}
+	}
+}
+
+func TestRemoveLaterListsKeepsTheListsOfOtherSuites(t *testing.T) {
+	const fields = "Origin: A\nSuite: s"
+	hold := Hold{overrides: aptprotocol.Overrides{
+		IsOnHold: true, HeldReleases: []debian.ReleaseIdentity{parseRelease(t, formatRelease(fields, 5))},
+	}}
+	directory := t.TempDir()
+	for name, content := range map[string]string{
+		"a_dists_s_Release": formatRelease(fields, 6), "a_dists_s_Release.gpg": "", "a_dists_s_main_Packages": "",
+		"a_dists_s_updates_InRelease": formatRelease("Origin: A\nSuite: s/updates", 6), "a_dists_s_updates_Packages": "",
+		"b_dists_s_InRelease": formatRelease(fields, 5), "b_dists_s_main_Packages": "",
+	} {
+		testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o644))
+	}
+	testcheck.RequireError(t, hold.CheckLists(directory), ErrLaterLists)
+	_, err := hold.RemoveLaterLists(directory)
+	testcheck.RequireNoError(t, err)
+	testcheck.RequireNoError(t, hold.CheckLists(directory))
+	expected := []string{
+		"a_dists_s_updates_InRelease", "a_dists_s_updates_Packages", "b_dists_s_InRelease", "b_dists_s_main_Packages",
+	}
+	if actual := listNames(directory); !slices.Equal(expected, actual) {
+		t.Errorf("remaining lists: expected %v, actual %v", expected, actual)
+	}
+}
+
+func TestUnreadableRecordIsAHoldUnlessTheMarkerDisprovesIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		names    []string
+		expected bool
+	}{
+		"no record":            {nil, false},
+		"record of f16bded":    {[]string{aptconfig.OverridesName}, true},
+		"list without marker":  {[]string{aptconfig.OverridesName, aptconfig.WithdrawnListName}, false},
+		"list and marker":      {[]string{aptconfig.OverridesName, aptconfig.WithdrawnListName, aptconfig.HoldMarkerName}, true},
+		"marker of a lost one": {[]string{aptconfig.HoldMarkerName}, true},
+	} {
+		directory := t.TempDir()
+		for _, fileName := range test.names {
+			testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, fileName), []byte("{"), 0o644))
+		}
+		configuration := aptconfig.ParseConfiguration([]string{
+			"Dir=" + t.TempDir(), "Acquire::pkgswarm::State-Directory=" + directory,
+		})
+		if actual := Read(configuration).IsActive(); actual != test.expected {
+			t.Errorf("%s: expected hold %t, actual %t", name, test.expected, actual)
+		}
+	}
+}
