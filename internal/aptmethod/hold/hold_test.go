@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/format/aptprotocol"
@@ -15,7 +16,7 @@ import (
 )
 
 func formatRelease(fields string, day int) string {
-	return fmt.Sprintf("%s\nDate: %02d Jan 2024 00:00:00 UTC\n", fields, day)
+	return fmt.Sprintf("%s\nDate: %s\n", fields, time.Date(2024, 1, day, 0, 0, 0, 0, time.UTC).Format(time.RFC1123))
 }
 
 func parseRelease(t *testing.T, text string, signerIDs ...string) debian.ReleaseIdentity {
