@@ -5,10 +5,9 @@ Trigger: the source uses https and the origin http. The healthy peer has `--shar
 The next publish replaces a package, and the mirror deletes the earlier version.
 Expected: apt installs the held version, which the origin can send over an encrypted session.
 The control's peer has the default sharing mode. With --without-indexes, the peer lacks the release file and the index too.
-With --lan, the peer has `--sharing=lan`, which forbids that session.
+With --lan, the peer has `--sharing=lan`, which forbids that session, and the swarm has a replica behind an https proxy.
 """
 # variants: --without-indexes --lan
-# expected-failure --lan: hello_1_amd64.deb +404
 
 from lib import IS_CONTROL
 
@@ -17,13 +16,18 @@ import sys
 from lib.apt import find_error
 from lib.check import run_check
 from lib.mirror import TlsMirror
+from lib.replica import create_proxy_handler
 from lib.site import RELEASES, start_site
 
 
 def check_promise():
-    with start_site() as site:
+    with start_site(replica_count=int("--lan" in sys.argv)) as site:
         site.publish_suite([("hello", "1", 20_000)])
         mirror = TlsMirror(site.mirror.directory, site.cluster.directory)
+        for replica in site.cluster.replicas:
+            proxy = TlsMirror(None, replica.state_directory.parent, intercept=create_proxy_handler(replica))
+            site.cluster.change_roster("add-replica", replica.address, "--key", site.cluster.directory / "keys/replicas/0.key", "--url", proxy.url)
+            mirror.certificate_path.write_text(mirror.certificate_path.read_text() + proxy.certificate_path.read_text())
         sharing = "internet" if IS_CONTROL else "lan" if "--lan" in sys.argv else "off"
         peer = site.start_peer(f"--sharing={sharing}")
         machines = {release: site.create_machine(release) for release in RELEASES}

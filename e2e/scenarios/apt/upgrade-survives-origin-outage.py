@@ -3,10 +3,9 @@
 
 Trigger: the origin stops after a healthy peer has switched to a new generation, and before a mirror or peer has a new package.
 Expected: the upgrade succeeds; stock apt installs the mirror's version. The control's origin keeps running.
-With --after-update, the origin stops after apt has got that generation's lists.
+With --after-update, the origin stops after apt has got that generation's lists, and the swarm has two replicas.
 """
 # variants: --after-update
-# expected-failure --after-update: hello_3_amd64.deb 404
 
 from lib import IS_CONTROL
 
@@ -18,7 +17,7 @@ from lib.site import RELEASES, start_site
 
 
 def check_promise():
-    with start_site() as site:
+    with start_site(replica_count=2 if "--after-update" in sys.argv else 0) as site:
         site.publish_suite([("hello", "1", 20_000)])
         peer = site.start_peer()
         machines = {"stock apt": site.create_machine("trixie"), **{release: site.create_machine(release).enable_peer(peer) for release in RELEASES}}

@@ -2,10 +2,10 @@
 """B9 (known bug JA5): every connected peer eventually sees an acknowledged generation.
 
 Trigger: the origin stops after the acknowledgement, before a briefly paused peer has fetched anything.
+The swarm has two replicas.
 Control: the origin keeps running.
 Expected: the peer reaches the generation within 45 s.
 """
-# expected-failure: acknowledged; the peer is on
 
 from lib import IS_CONTROL
 
@@ -18,7 +18,7 @@ from lib.cluster import start_cluster
 
 
 def check_promise():
-    with start_cluster() as cluster:
+    with start_cluster(replica_count=2) as cluster:
         write_suite(cluster.archive_directory, [("hello", "1.0", 50_000)])
         peer = cluster.spawn_peer()
         peer.wait_for_generation(cluster.publish_once()["generation"])

@@ -20,6 +20,7 @@ def check_promise():
     with create_cluster() as cluster:
         cluster.initialize_swarm(has_mirror=False, replica_count=2)
         replica, other = cluster.replicas
+        replica.state_directory.parent.rmdir()
         with Disk(replica.state_directory.parent, 256 << 20) as disk:
             cluster.start_servers()
             files = publish_version(cluster, 1)
