@@ -74,7 +74,7 @@ func (r *testReplica) start() {
 	states := index.NewStateHolder(r.swarm)
 	receiver := NewReceiver(ReceiverConfig{
 		Identity: identity, Store: contents, Pins: pins, States: states, ReceiveState: states.Receive,
-		RecordDirectory: r.directory, Logger: discardLogger,
+		RecordDirectory: r.directory, DataDirectories: []string{r.directory}, Logger: discardLogger,
 	})
 	stopReceiver := runInBackground(func(ctx context.Context) { _ = receiver.Run(ctx) })
 	r.receiver.Store(receiver)

@@ -90,6 +90,9 @@ func (r *Receiver) applyPins(request request, generation uint64, blobs []index.B
 	if err != nil {
 		return err
 	}
+	if err := r.syncDataDirectories(request.ctx); err != nil {
+		return fmt.Errorf("sync the stored files: %w", err)
+	}
 	hashes := listHashes(blobs)
 	err = errors.Join(r.config.Pins.setRetainedGenerations(retainedGenerations),
 		r.config.Pins.pinContents(hashes, generation))

@@ -160,6 +160,9 @@ func (m *member) sendHeartbeat(ctx context.Context, last *stateExchange) (status
 func (m *member) recordHeartbeat(status receiverStatus, err error) {
 	if logger := m.set.config.Logger; err == nil && m.heartbeatErr != nil {
 		logger.Info("replica answers", "replica", m.address)
+		if m.set.config.OnAvailable != nil {
+			m.set.config.OnAvailable()
+		}
 	} else if err != nil && (m.heartbeatErr == nil || errors.Is(m.heartbeatErr, errNotContacted)) {
 		logger.Warn("replica is unavailable", "replica", m.address, "error", err)
 	}

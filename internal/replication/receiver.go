@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -19,6 +21,7 @@ import (
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/daemon/service"
+	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/storage/store"
@@ -45,6 +48,8 @@ type ReceiverConfig struct {
 	ReceiveState func([]byte) error
 	// RecordDirectory is the existing directory for the origin's records.
 	RecordDirectory string
+	// DataDirectories hold the files of Store and Pins, and RecordDirectory.
+	DataDirectories []string
 	Logger          *slog.Logger
 }
 
@@ -54,6 +59,9 @@ type Receiver struct {
 	instance  string
 	inventory *inventory
 	listener  *upgradeListener
+
+	// isSynced is set once the files that existed at the start are durable.
+	isSynced atomic.Bool
 
 	receivedBytes atomic.Int64
 	// writerCount is the number of requests that wait for the disk.
@@ -118,10 +126,37 @@ func (r *Receiver) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
+// syncDataDirectories makes the existing files durable, once. Those that were just copied from a backup are not.
+func (r *Receiver) syncDataDirectories(ctx context.Context) error {
+	if r.isSynced.Load() {
+		return nil
+	}
+	for _, directory := range r.config.DataDirectories {
+		paths := func(yield func(string) bool) {
+			if !yield("..") {
+				return
+			}
+			// The store deletes files concurrently, and reports an unreadable directory itself.
+			_ = fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+				if err == nil && (entry.IsDir() || entry.Type().IsRegular()) && !yield(path) {
+					return fs.SkipAll
+				}
+				return nil
+			})
+		}
+		if err := durable.SyncPaths(ctx, directory, paths); err != nil {
+			return err
+		}
+	}
+	r.isSynced.Store(true)
+	return nil
+}
+
 // requestHandler returns the body of the response.
 type requestHandler func(request request) ([]byte, error)
 
 type request struct {
+	ctx   context.Context
 	query url.Values
 	body  io.Reader
 	// state certifies the sender, except in a request for statePath.
@@ -164,7 +199,7 @@ func (r *Receiver) wrapHandler(handle requestHandler) http.HandlerFunc {
 			body = bufio.NewReaderSize(monitoredBody{body, http.NewResponseController(writer), &r.receivedBytes},
 				bodyBufferSize)
 		}
-		response, err := handle(request{query, body, state})
+		response, err := handle(request{httpRequest.Context(), query, body, state})
 		if err != nil {
 			r.config.Logger.Debug("replication request failed", "path", httpRequest.URL.Path, "error", err)
 			http.Error(writer, err.Error(), http.StatusInternalServerError)

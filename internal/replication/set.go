@@ -57,7 +57,9 @@ type Config struct {
 	// MajorityTimeout is the time after which a replica that is neither complete nor progressing counts as failed.
 	// Zero selects 20 s.
 	MajorityTimeout time.Duration
-	Logger          *slog.Logger
+	// OnAvailable, if not nil, is called when a replica starts to answer. It must not block or call the set.
+	OnAvailable func()
+	Logger      *slog.Logger
 }
 
 // Set keeps the roster's replicas complete, and tells a publish when a majority has its files.

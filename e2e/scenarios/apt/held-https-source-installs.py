@@ -11,6 +11,7 @@ With --lan, the peer has `--sharing=lan`, which forbids that session, and the sw
 
 from lib import IS_CONTROL
 
+import os
 import sys
 
 from lib.apt import find_error
@@ -28,6 +29,7 @@ def check_promise():
             proxy = TlsMirror(None, replica.state_directory.parent, intercept=create_proxy_handler(replica))
             site.cluster.change_roster("add-replica", replica.address, "--key", site.cluster.directory / "keys/replicas/0.key", "--url", proxy.url)
             mirror.certificate_path.write_text(mirror.certificate_path.read_text() + proxy.certificate_path.read_text())
+            os.environ["SSL_CERT_FILE"] = str(proxy.certificate_path)
         sharing = "internet" if IS_CONTROL else "lan" if "--lan" in sys.argv else "off"
         peer = site.start_peer(f"--sharing={sharing}")
         machines = {release: site.create_machine(release) for release in RELEASES}

@@ -37,13 +37,15 @@ type Config struct {
 	Identity *transport.Identity
 	// Directory exists, and holds Pins and the origin's records.
 	Directory string
-	Pins      *replication.Pins
-	States    *index.StateHolder
-	Heads     *headsource.Source
-	Catalog   *catalog.Catalog
-	Store     *store.Store
-	Switcher  *generation.Switcher
-	Gossip    exchange.Gossip
+	// StoreDirectory is that of Store.
+	StoreDirectory string
+	Pins           *replication.Pins
+	States         *index.StateHolder
+	Heads          *headsource.Source
+	Catalog        *catalog.Catalog
+	Store          *store.Store
+	Switcher       *generation.Switcher
+	Gossip         exchange.Gossip
 	// OpenObject fetches a retired list.
 	OpenObject catalog.FetchFunc
 	Logger     *slog.Logger
@@ -64,6 +66,7 @@ func New(config Config) *Replica {
 	r.receiver = replication.NewReceiver(replication.ReceiverConfig{
 		Identity: config.Identity, Store: config.Store, Pins: config.Pins, States: config.States,
 		ReceiveState: config.Heads.Receive, RecordDirectory: config.Directory, Logger: config.Logger,
+		DataDirectories: []string{config.Directory, config.StoreDirectory},
 	})
 	r.exchange = exchange.New(exchange.Config{
 		ID: config.Identity.ID(), Store: config.Store, Logger: config.Logger, IsOrigin: true, Gossip: config.Gossip,
