@@ -68,8 +68,6 @@ func (o *origin) collectGarbage(ctx context.Context) (hasGarbage bool, _ error) 
 	}
 	o.Logger.Debug("garbage collected", "removed_count", result.RemovedCount, "removed_bytes", result.RemovedBytes)
 	// The publish may have imported lost files, and pruning forgets others.
-	if o.statistics.isRestoring.Load() || o.statistics.LostFiles().Count > 0 {
-		_, err = o.findMissingBlobs(ctx)
-	}
+	err = o.restorer.RefreshLostFiles(ctx)
 	return result.HasAcquiredGarbage, errors.Join(saveErr, err)
 }

@@ -75,7 +75,7 @@ func (o *origin) listGenerations(ctx context.Context, _ control.Empty, _ control
 	// A restore client reports the state's generation.
 	generation := o.states.StateVersion().Generation
 	if usage, isListed := usages[generation]; isListed {
-		usage.PeerCount = max(0, usage.PeerCount-int(o.restoreClientCount.Load()))
+		usage.PeerCount = max(0, usage.PeerCount-o.peerSource.ClientCount())
 		usages[generation] = usage
 	}
 	list.Generations = slices.SortedFunc(maps.Values(usages), func(left, right GenerationUsage) int {

@@ -27,7 +27,8 @@ func (o *origin) newContentServer() *contentserver.Server {
 		},
 		// Without a tracker majority, a restored origin cannot know that a later generation exists.
 		MayLackEntries: func() bool { return o.catalog.LacksRetired() || !o.statistics.isSynchronized.Load() },
-		IsRecovering:   o.isRecovering, ReportMissing: o.reportMissing, IsKnownHash: o.isKnownHash,
+		IsRecovering:   o.isRecovering, IsKnownHash: o.isKnownHash,
+		ReportMissing: func(contentHash index.Hash) bool { return o.restorer.ReportMissing(contentHash) },
 	})
 }
 

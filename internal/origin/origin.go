@@ -27,6 +27,7 @@ import (
 	"pkgswarm/internal/origin/dirscan"
 	"pkgswarm/internal/origin/garbage"
 	"pkgswarm/internal/origin/publishlog"
+	"pkgswarm/internal/origin/restore"
 	"pkgswarm/internal/origin/rostersigner"
 	"pkgswarm/internal/quorum"
 	"pkgswarm/internal/replication"
@@ -84,9 +85,9 @@ type origin struct {
 	deltas       *deltabuild.Builder
 	deltaPlanner *deltaplan.Planner
 	archive      *archivedir.Directory
+	restorer     *restore.Restorer
+	peerSource   *restore.PeerSource
 	rosterSigner rostersigner.Signer
-	// listenHost is the IP address of the HTTP listener.
-	listenHost string
 
 	// generationLock is held to change the catalog or to collect garbage. It guards the next four fields.
 	generationLock *semaphore.Weighted
@@ -101,25 +102,18 @@ type origin struct {
 	rosterMutex sync.Mutex
 	// adoptionMutex keeps an earlier roster from being applied after a later one.
 	adoptionMutex sync.Mutex
-	// lostFilesMutex keeps an earlier search for lost files from overwriting the result of a later one.
-	lostFilesMutex sync.Mutex
 
 	collector garbage.Collector
 
 	// stateReleased is closed once the signed state may leave this process. A key rotation delays that.
 	stateReleased chan struct{}
-	// restoreClientCount is the number of calls of restoreFromPeers that a tracker counts as peers.
-	restoreClientCount atomic.Int32
 	// waitingPublishCount is the number of publishes that wait for generationLock.
 	waitingPublishCount atomic.Int32
-	// archiveRestoreMutex serializes the calls of restoreFromArchiveExclusively.
-	archiveRestoreMutex sync.Mutex
 
 	// These channels wake the background loops.
 	synchronizationRequests chan struct{}
 	collectionRequests      chan struct{}
 	restoreRequests         chan struct{}
-	archiveRestoreRequests  chan struct{}
 	lateDeltaRequests       chan struct{}
 	statistics              statistics
 }
@@ -134,7 +128,6 @@ func Run(ctx context.Context, config Config) error {
 		Config: config, generationLock: semaphore.NewWeighted(1),
 		synchronizationRequests: make(chan struct{}, 1), collectionRequests: make(chan struct{}, 1),
 		restoreRequests: make(chan struct{}, 1), stateReleased: make(chan struct{}),
-		archiveRestoreRequests: make(chan struct{}, 1),
 	}
 	return o.openAndServe(ctx)
 }
@@ -155,7 +148,6 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 		return err
 	}
 	defer listener.Close()
-	o.listenHost, _, _ = net.SplitHostPort(listener.Addr().String())
 	o.catalog, err = catalog.Open(o.joinPath(catalogFileName))
 	if err != nil {
 		return err
@@ -204,6 +196,7 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 	o.rosterSigner = rostersigner.Signer{
 		Swarm: o.swarm, Key: o.key, StartTime: time.Now(), Countersign: o.proposer.CountersignRoster,
 	}
+	o.createRestorer(listener)
 	return o.runServices(ctx, listener)
 }
 
@@ -224,7 +217,7 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return o.exchange.Run(ctx) })
 	loops := []func(context.Context){
 		o.runStateLoop, o.runSynchronizationLoop, o.runRosterLoop, o.runRemovalLoop,
-		o.runCollectionLoop, o.runRestoreLoop, o.runArchiveRestoreLoop, o.runScrubLoop, o.deltas.Run,
+		o.runCollectionLoop, o.restorer.Run, o.runScrubLoop, o.deltas.Run,
 		o.runLateDeltaLoop, o.archive.RunRefreshLoop, o.replicas.Run,
 	}
 	group.Go(func() error { return o.runReleaseAttempts(ctx) })

@@ -68,8 +68,8 @@ func (o *origin) changeReplicas(
 	if err != nil {
 		return result, err
 	}
-	lostCount, err := o.restoreBeforeReplicaChange(ctx)
-	if err != nil {
+	// A replica that is removed may have the only copy of a file, and one that is added needs the record.
+	if err := errors.Join(o.restorer.RestoreFromReplicas(ctx), o.records.updatePublishedEntries(o.catalog)); err != nil {
 		return result, err
 	}
 	err = o.replicas.WithMajority(ctx, planned.Replicas, newCopyProgress(reportProgress), func(recheck func() error) error {
@@ -87,24 +87,12 @@ func (o *origin) changeReplicas(
 	if err != nil {
 		return result, err
 	}
-	if lostCount > 0 {
+	if lostCount := o.restorer.LostFiles().Count; lostCount > 0 {
 		result.Warnings = append(result.Warnings, fmt.Sprintf("the origin lacks %d files that no replica has sent; "+
 			"keep the state directory of a removed replica, and see 'pkgswarm status'", lostCount))
 	}
 	o.deliverRoster(ctx, &result)
 	return result, nil
-}
-
-// restoreBeforeReplicaChange fetches the files that only the present replicas have, and prepares the record that new
-// ones need. It returns the number of files that the origin still lacks.
-func (o *origin) restoreBeforeReplicaChange(ctx context.Context) (lostCount int, _ error) {
-	missing, err := o.findMissingBlobs(ctx)
-	if err == nil && len(missing) > 0 {
-		if err = o.restoreFromReplicas(ctx, missing); err == nil {
-			_, err = o.findMissingBlobs(ctx)
-		}
-	}
-	return o.statistics.LostFiles().Count, errors.Join(err, o.records.updatePublishedEntries(o.catalog))
 }
 
 // releaseReplicas signs and distributes change, if that still results in the replicas that were checked.

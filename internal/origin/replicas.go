@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
@@ -23,6 +24,12 @@ func (o *origin) openReplicaSet() (err error) {
 	o.replicas, err = replication.NewSet(replication.Config{
 		Key: o.key, Source: replicationSource{o, o.records}, Store: o.store, States: o.states,
 		RetainedGenerations: o.RetainedGenerations, Logger: o.Logger,
+		// A replica that returns may have the files that the origin has lost.
+		OnAvailable: func() {
+			if o.restorer.IsRestoring() || o.restorer.LostFiles().Count > 0 {
+				notify.SendSignal(o.restoreRequests)
+			}
+		},
 	})
 	return err
 }

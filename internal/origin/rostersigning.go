@@ -39,7 +39,7 @@ func (o *origin) announceRoster(ctx context.Context, result *RosterResult, isCon
 	o.Logger.Info("roster changed", "sequence", result.Roster.Sequence)
 	undone := slices.DeleteFunc(slices.Clone(previous.Roster.Withdrawn), result.Roster.IsWithdrawn)
 	if len(undone) > 0 {
-		o.restoreAfterUndo(ctx, undone)
+		o.restorer.RestoreAfterUndo(ctx, undone)
 	}
 	exchange, err := o.exchangeStates(ctx)
 	if err != nil && hasTracker && errors.Is(adoptErr, index.ErrStateNotSaved) {

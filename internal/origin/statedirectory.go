@@ -4,16 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
-	"log/slog"
 	"os"
 	"path/filepath"
 
 	"pkgswarm/internal/durable"
-	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
-	"pkgswarm/internal/transfer/trackerclient"
 )
 
 // stateDirectory is a locked state directory with its swarm file and signed state.
@@ -50,26 +46,3 @@ func openStateDirectory(path string) (directory *stateDirectory, err error) {
 }
 
 func (d *stateDirectory) joinPath(name string) string { return filepath.Join(d.path, name) }
-
-// newTrackerConfig configures a tracker client that only receives states.
-func newTrackerConfig(
-	identity *transport.Identity,
-	states *index.StateHolder,
-	logger *slog.Logger,
-) trackerclient.Config {
-	return trackerclient.Config{
-		Identity: identity, Sharing: discovery.SharingOff, Logger: logger,
-		StateVersion: states.StateVersion,
-		Generation:   func() uint64 { return states.StateVersion().Generation },
-		HeldKeys:     func() iter.Seq[index.BlobKey] { return func(func(index.BlobKey) bool) {} },
-		OnState: func(encoded []byte) {
-			if err := states.Receive(encoded); err != nil {
-				logger.Warn("state from tracker rejected", "error", err)
-			}
-		},
-		OnReply:          func(discovery.Reply) {},
-		OnConnect:        func(discovery.Contact) {},
-		OnDisconnect:     func() {},
-		OnConnectRequest: func(discovery.Contact) {},
-	}
-}

@@ -1,13 +1,12 @@
 package origin
 
 import (
-	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
 
 	"pkgswarm/internal/daemon/control"
-	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/restore"
 	"pkgswarm/internal/replication"
 )
 
@@ -37,36 +36,19 @@ type Status struct {
 	PendingDeltaCount    int   `json:"pending_delta_count"`
 	// Restoring reports that lost files are being fetched.
 	Restoring bool `json:"restoring"`
-	LostFiles
+	restore.LostFiles
 	replication.Status
 }
-
-// LostFiles describes the live or retained content that the origin's store lacks.
-type LostFiles struct {
-	Count int `json:"lost_file_count"`
-	// Paths holds at most maxListedLostFiles paths.
-	Paths []string `json:"lost_files,omitempty"`
-}
-
-// maxListedLostFiles keeps a status small.
-const maxListedLostFiles = 100
 
 // statistics holds the mutable values of a [Status].
 type statistics struct {
 	isSynchronized      atomic.Bool
 	synchronizationTime atomic.Pointer[time.Time]
-	isRestoring         atomic.Bool
-	lostFiles           atomic.Pointer[LostFiles]
-	missingHashes       atomic.Pointer[map[index.Hash]bool]
-	// unrestoredHashes holds the contents that the last complete restore requested from every source and did not get.
-	unrestoredHashes   atomic.Pointer[map[index.Hash]bool]
-	publishCount       atomic.Int64
-	failedPublishCount atomic.Int64
-	deltaCount         atomic.Int64
-	deltaSavedBytes    atomic.Int64
+	publishCount        atomic.Int64
+	failedPublishCount  atomic.Int64
+	deltaCount          atomic.Int64
+	deltaSavedBytes     atomic.Int64
 }
-
-func (s *statistics) LostFiles() LostFiles { return *cmp.Or(s.lostFiles.Load(), &LostFiles{}) }
 
 func (o *origin) buildStatus(context.Context, control.Empty, control.ProgressFunc) (Status, error) {
 	head, _ := o.catalog.Head()
@@ -87,8 +69,8 @@ func (o *origin) buildStatus(context.Context, control.Empty, control.ProgressFun
 		DeltaTotal:            o.statistics.deltaCount.Load(),
 		BytesSavedWithDeltas:  o.statistics.deltaSavedBytes.Load(),
 		PendingDeltaCount:     o.deltas.CountPending(),
-		Restoring:             o.statistics.isRestoring.Load(),
-		LostFiles:             o.statistics.LostFiles(),
+		Restoring:             o.restorer.IsRestoring(),
+		LostFiles:             o.restorer.LostFiles(),
 		Status:                o.replicas.ReadStatus(),
 	}, nil
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -193,9 +192,7 @@ func (o *origin) runSynchronization(ctx, recoveryContext context.Context) (recov
 	}
 	if err == nil && head != nil {
 		// Catching up by a delta does not fetch the snapshot, which new peers and mirrors need.
-		err = o.restoreEach(ctx, head.Objects(), func(object index.Location) error {
-			return o.restoreIndexObject(ctx, recovery, object)
-		})
+		err = o.restorer.RestoreHeadObjects(ctx, recovery)
 	}
 	if err == nil {
 		// A lost retired list never blocks a publish.
@@ -210,7 +207,7 @@ func (o *origin) runSynchronization(ctx, recoveryContext context.Context) (recov
 func (o *origin) recoverIndex(ctx context.Context, recovery quorum.Recovery) error {
 	head := recovery.State.Head
 	fetchObject := func(ctx context.Context, object index.Location) (io.ReadCloser, error) {
-		if err := o.restoreIndexObject(ctx, recovery, object); err != nil {
+		if err := o.restorer.RestoreIndexObject(ctx, recovery, object); err != nil {
 			return nil, err
 		}
 		return o.openBlob(object.Blob)
@@ -226,39 +223,7 @@ func (o *origin) recoverIndex(ctx context.Context, recovery quorum.Recovery) err
 		return fmt.Errorf("recover the index of generation %d: %w", head.Generation, err)
 	}
 	o.Logger.Info("recovered the index", "generation", head.Generation)
-	if o.statistics.isRestoring.Load() {
-		notify.SendSignal(o.archiveRestoreRequests)
-	}
-	notify.SendSignal(o.restoreRequests)
+	o.restorer.HandleRecoveredIndex()
 	notify.SendSignal(o.collectionRequests)
 	return nil
-}
-
-// restoreIndexObject stores an object of the recovered head. It comes
-// from the trackers or, if they have lost it, from any other source.
-func (o *origin) restoreIndexObject(ctx context.Context, recovery quorum.Recovery, object index.Location) error {
-	trackerErr := o.restoreBlob(object.Blob, func(file *store.File) error {
-		if !slices.Contains(recovery.Objects, object.Blob) {
-			return fmt.Errorf("index object %s: %w", object.SHA256, store.ErrMissing)
-		}
-		return o.fetchFromTrackers(ctx, file)
-	})
-	if trackerErr == nil || errors.Is(trackerErr, quorum.ErrConflict) {
-		return trackerErr
-	}
-	for _, restore := range []restoreFunc{
-		o.restoreFromArchive, o.restoreFromReplicas, o.restoreFromMirrors, o.restoreFromPeers,
-	} {
-		if err := restore(ctx, []index.Location{object}); ignoreArchiveStall(err) != nil ||
-			o.store.IsComplete(object.SHA256) {
-			return ignoreArchiveStall(err)
-		}
-	}
-	return trackerErr
-}
-
-func (o *origin) fetchFromTrackers(ctx context.Context, file *store.File) error {
-	return o.bufferOnDisk(
-		func(buffer io.Writer) error { return o.proposer.FetchObject(ctx, file.Blob(), buffer) },
-		func(content *io.SectionReader) error { return file.WriteAll(content) })
 }

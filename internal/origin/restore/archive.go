@@ -1,4 +1,4 @@
-package origin
+package restore
 
 import (
 	"context"
@@ -23,62 +23,62 @@ func ignoreArchiveStall(err error) error {
 
 // runArchiveRestoreLoop copies the files of a recovered index from the archive while runRestoreLoop is busy, possibly
 // with a slow source.
-func (o *origin) runArchiveRestoreLoop(ctx context.Context) {
+func (r *Restorer) runArchiveRestoreLoop(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-o.archiveRestoreRequests:
+		case <-r.archiveRequests:
 		}
-		missing, err := o.findMissingBlobs(ctx)
+		missing, err := r.findMissingBlobs(ctx)
 		if err == nil {
-			err = o.restoreFromArchiveExclusively(ctx, missing)
+			err = r.restoreFromArchiveExclusively(ctx, missing)
 		}
 		if err != nil {
-			o.Logger.Debug("files not restored from the archive", "error", err)
+			r.config.Logger.Debug("files not restored from the archive", "error", err)
 		}
 	}
 }
 
 // restoreFromArchiveExclusively is restoreFromArchive for the two loops, which would otherwise copy each file twice.
-func (o *origin) restoreFromArchiveExclusively(ctx context.Context, missing []index.Location) error {
-	o.archiveRestoreMutex.Lock()
-	defer o.archiveRestoreMutex.Unlock()
-	err := o.restoreFromArchive(ctx, missing)
+func (r *Restorer) restoreFromArchiveExclusively(ctx context.Context, missing []index.Location) error {
+	r.archiveRestoreMutex.Lock()
+	defer r.archiveRestoreMutex.Unlock()
+	err := r.restoreFromArchive(ctx, missing)
 	if errors.Is(err, archiveaccess.ErrStalled) {
-		o.Logger.Warn("files not restored from the archive; trying the other sources", "error", err)
+		r.config.Logger.Warn("files not restored from the archive; trying the other sources", "error", err)
 	}
 	return err
 }
 
-// restoreAfterUndo copies the files with the given hashes from the archive, without a wait for the restore loop,
+// RestoreAfterUndo copies the files with the given hashes from the archive, without a wait for the restore loop,
 // which may be busy with a slow source. It leaves the other sources to that loop.
-func (o *origin) restoreAfterUndo(ctx context.Context, hashes []index.Hash) {
-	defer notify.SendSignal(o.restoreRequests)
-	missing, err := o.findMissingBlobs(ctx)
+func (r *Restorer) RestoreAfterUndo(ctx context.Context, hashes []index.Hash) {
+	defer notify.SendSignal(r.config.Requests)
+	missing, err := r.findMissingBlobs(ctx)
 	if err == nil {
 		isUnrelated := func(location index.Location) bool { return !slices.Contains(hashes, location.SHA256) }
 		missing = slices.DeleteFunc(missing, isUnrelated)
-		err = o.restoreFromArchive(ctx, missing)
+		err = r.restoreFromArchive(ctx, missing)
 	}
 	if err != nil {
-		o.Logger.Debug("files not restored from the archive", "error", err)
+		r.config.Logger.Debug("files not restored from the archive", "error", err)
 	}
 }
 
 // restoreFromArchive reads the directory of the running publish, or else the archive directory.
-func (o *origin) restoreFromArchive(ctx context.Context, missing []index.Location) error {
-	directory := o.archive.SelectSourcePath()
-	return o.archive.Monitor.Try(ctx, directory, func(ctx context.Context) error {
+func (r *Restorer) restoreFromArchive(ctx context.Context, missing []index.Location) error {
+	directory := r.config.SelectArchivePath()
+	return r.config.ArchiveMonitor.Try(ctx, directory, func(ctx context.Context) error {
 		root, err := os.OpenRoot(directory)
 		if err != nil {
-			o.Logger.Debug("archive directory is unavailable", "error", err)
+			r.config.Logger.Debug("archive directory is unavailable", "error", err)
 			return nil
 		}
 		defer root.Close()
-		return o.restoreEach(ctx, missing, func(location index.Location) error {
+		return restoreEach(ctx, r.config.Logger, missing, func(location index.Location) error {
 			defer archiveaccess.RecordProgress(ctx)
-			return o.restoreBlob(location.Blob, func(file *store.File) (err error) {
+			return r.restoreBlob(location.Blob, func(file *store.File) (err error) {
 				for _, filePath := range location.Paths {
 					if err = copyArchiveFile(ctx, root, filePath, file); err == nil {
 						break
