@@ -156,7 +156,8 @@ func newAptDisableCommand() *cobra.Command {
 		if hasRemoved, err := system.Lists().RemoveAhead(); err != nil {
 			return err
 		} else if hasRemoved {
-			fmt.Fprintln(command.OutOrStdout(), "deleted the package lists that were ahead of the mirror; run 'apt update'")
+			fmt.Fprintln(command.OutOrStdout(),
+				"deleted the package lists that were ahead of the mirror; run 'apt update'")
 		}
 		fmt.Fprintln(command.OutOrStdout(), "apt does not use pkgswarm")
 		return nil

@@ -52,7 +52,8 @@ func (c aptChange) checkSingleArchive(ctx context.Context) error {
 		}
 	}
 	identities = slices.DeleteFunc(identities, func(other aptprotocol.Overrides) bool { return other.SwarmName == "" })
-	if slices.ContainsFunc(identities, func(other aptprotocol.Overrides) bool { return !identities[0].IsSameSwarm(other) }) {
+	isOtherSwarm := func(other aptprotocol.Overrides) bool { return !identities[0].IsSameSwarm(other) }
+	if slices.ContainsFunc(identities, isOtherSwarm) {
 		return formatSecondSwarmError(keptSources, c.previous.GatewayAddress)
 	}
 	return nil

@@ -8,7 +8,7 @@ case $input in
 *) paths=$input ;;
 esac
 [ -n "$paths" ] || exit 0
-# shellcheck source=functions.sh
+# shellcheck source-path=SCRIPTDIR source=functions.sh
 . '@SCRIPT_DIRECTORY@/functions'
 
 run_program() { printf '%s\n' "$input" | '@PROGRAM@' apt "$1"; }

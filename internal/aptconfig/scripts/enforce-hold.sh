@@ -3,7 +3,7 @@
 # On hold, it deletes the lists of later generations. The update of another user does not touch the system's lists.
 # shellcheck disable=SC3067 # dash and bash have -O.
 [ -x '@PROGRAM@' ] && [ -O '@SCRIPT_DIRECTORY@' ] || exit 0
-# shellcheck source=functions.sh
+# shellcheck source-path=SCRIPTDIR source=functions.sh
 . '@SCRIPT_DIRECTORY@/functions'
 
 run_program() {

@@ -2,7 +2,7 @@
 # Written by "pkgswarm apt enable". Without pkgswarm, apt's own method runs.
 [ -x '@PROGRAM@' ] || exec '/usr/lib/apt/methods/@SCHEME@'
 [ -z "$PKGSWARM_USE_STOCK_METHOD" ] || exec '/usr/lib/apt/methods/@SCHEME@'
-# shellcheck source=functions.sh
+# shellcheck source-path=SCRIPTDIR source=functions.sh
 . '@SCRIPT_DIRECTORY@/functions'
 
 # filter_requests copies apt's messages, but answers each request for a withdrawn file on descriptor 3.
@@ -48,7 +48,7 @@ if ! can_start_program; then
 			read -r filter_id
 			'/usr/lib/apt/methods/@SCHEME@'
 			exit_code=$?
-			kill "$filter_id" 2>/dev/null
+			kill -s PIPE "$filter_id" 2>/dev/null
 			exit $exit_code
 		}
 		exit

@@ -41,7 +41,7 @@ func TestOnlyALaterVersionOfAHeldSuiteViolatesTheHold(t *testing.T) {
 		"no date":           {parseRelease(t, fields+"\n", "1"), true},
 		"detached":          {parseRelease(t, formatRelease(fields, 6)), true},
 		"new codename":      {parseRelease(t, formatRelease("Origin: A\nSuite: stable\nCodename: two", 6), "1"), true},
-		"renamed suite":     {parseRelease(t, formatRelease("Origin: A\nSuite: oldstable\nCodename: one", 6), "1"), true},
+		"new suite name":    {parseRelease(t, formatRelease("Origin: A\nSuite: old\nCodename: one", 6), "1"), true},
 		"other suite":       {parseRelease(t, formatRelease("Origin: A\nSuite: security", 6), "1"), false},
 		"other origin":      {parseRelease(t, formatRelease("Origin: B\nSuite: stable", 6), "1"), false},
 		"other signing key": {parseRelease(t, formatRelease(fields, 6), "3"), false},
@@ -60,8 +60,8 @@ func TestRemoveLaterListsKeepsTheListsOfOtherSuites(t *testing.T) {
 	directory := t.TempDir()
 	for name, content := range map[string]string{
 		"a_dists_s_Release": formatRelease(fields, 6), "a_dists_s_Release.gpg": "", "a_dists_s_main_Packages": "",
-		"a_dists_s_updates_InRelease": formatRelease("Origin: A\nSuite: s/updates", 6), "a_dists_s_updates_Packages": "",
-		"b_dists_s_InRelease": formatRelease(fields, 5), "b_dists_s_main_Packages": "",
+		"a_dists_s_updates_InRelease": formatRelease("Origin: A\nSuite: s/updates", 6),
+		"a_dists_s_updates_Packages":  "", "b_dists_s_InRelease": formatRelease(fields, 5), "b_dists_s_main_Packages": "",
 	} {
 		testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o644))
 	}
@@ -78,15 +78,16 @@ func TestRemoveLaterListsKeepsTheListsOfOtherSuites(t *testing.T) {
 }
 
 func TestUnreadableRecordIsAHoldUnlessTheMarkerDisprovesIt(t *testing.T) {
+	const record, list, marker = aptconfig.OverridesName, aptconfig.WithdrawnListName, aptconfig.HoldMarkerName
 	for name, test := range map[string]struct {
 		names    []string
 		expected bool
 	}{
 		"no record":            {nil, false},
-		"record of f16bded":    {[]string{aptconfig.OverridesName}, true},
-		"list without marker":  {[]string{aptconfig.OverridesName, aptconfig.WithdrawnListName}, false},
-		"list and marker":      {[]string{aptconfig.OverridesName, aptconfig.WithdrawnListName, aptconfig.HoldMarkerName}, true},
-		"marker of a lost one": {[]string{aptconfig.HoldMarkerName}, true},
+		"record of f16bded":    {[]string{record}, true},
+		"list without marker":  {[]string{record, list}, false},
+		"list and marker":      {[]string{record, list, marker}, true},
+		"marker of a lost one": {[]string{marker}, true},
 	} {
 		directory := t.TempDir()
 		for _, fileName := range test.names {
