@@ -37,7 +37,7 @@ def restart_in_machine(site, peer, machine):
     peer.binary_path = machine.root.parent / "pkgswarm"
     peer.binary_path.write_text(f'#!/bin/sh\nexec chroot --userspec={PEER_OWNER} {machine.root} pkgswarm "$@"\n')
     peer.binary_path.chmod(0o755)
-    peer.arguments += ("--prefetch=installed",)
+    peer.arguments += ("--prefetch=installed", "--dpkg-status=/var/lib/dpkg/status",)
     peer.start_process()
 
 
