@@ -25,13 +25,18 @@ import (
 const aptPackageCount = 40
 
 // runAptMethodIfRequested makes the test binary act as "pkgswarm apt method SCHEME".
+// It fails every other command of apt's scripts, which would otherwise run the tests recursively.
 func runAptMethodIfRequested() {
-	if len(os.Args) == 4 && os.Args[1] == "apt" {
-		if err := aptmethod.Run(context.Background(), os.Args[3], os.Stdin, os.Stdout); err != nil {
-			panic(err)
-		}
-		os.Exit(0)
+	if len(os.Args) < 3 || os.Args[1] != "apt" {
+		return
 	}
+	if os.Args[2] != "method" {
+		os.Exit(1)
+	}
+	if err := aptmethod.Run(context.Background(), os.Args[3], os.Stdin, os.Stdout); err != nil {
+		panic(err)
+	}
+	os.Exit(0)
 }
 
 // aptFixture is the machine's real apt in a private root. Its source is a mirror, and its method asks the gateway.
