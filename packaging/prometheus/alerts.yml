@@ -35,6 +35,13 @@ groups:
         annotations:
           summary: "The origin lacks {{ $value }} files. Its status lists them."
 
+      - alert: PkgswarmReplicaIncomplete
+        expr: pkgswarm_origin_copy_count <= pkgswarm_origin_replicas
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The files have only {{ $value }} copies. Run pkgswarm doctor at the origin."
+
       - alert: PkgswarmTrackerNotVoting
         expr: pkgswarm_tracker_catching_up == 1
         for: 10m
