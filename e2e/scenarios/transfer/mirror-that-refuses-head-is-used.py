@@ -6,7 +6,6 @@ Trigger: two of six mirrors have synchronized. They answer GET, but HEAD gets 40
 whose presigned URL covers only GET. Eight peers each download another package.
 Expected: the origin sends no package. In the control, those mirrors answer HEAD.
 """
-# expected-failure: the origin sent [1-8] of 8 packages
 
 from lib import IS_CONTROL
 

@@ -98,10 +98,17 @@ func (f *fetch) probeServer(ctx context.Context, target *server, timeout time.Du
 
 // probeURL returns nil if fileURL has the size of the blob, or if its server does not implement HEAD.
 func (f *fetch) probeURL(ctx context.Context, fileURL string, header http.Header) error {
-	response, err := f.pool.client.sendRequest(ctx, httpRequest{
+	request := httpRequest{
 		method: http.MethodHead, url: fileURL, header: header,
 		stallTimeout: f.pool.options.StallTimeout, requiresTLS: f.RequiresTLS,
-	})
+	}
+	response, err := f.pool.client.sendRequest(ctx, request)
+	if errors.Is(err, errForbidden) {
+		// The presigned URL to which a mirror redirects permits only GET.
+		request.method = http.MethodGet
+		request.header.Set("Range", "bytes=0-0")
+		response, err = f.pool.client.sendRequest(ctx, request)
+	}
 	if status, isStatus := errors.AsType[*statusError](err); isStatus &&
 		(status.statusCode == http.StatusMethodNotAllowed || status.statusCode == http.StatusNotImplemented) {
 		return nil
@@ -110,5 +117,5 @@ func (f *fetch) probeURL(ctx context.Context, fileURL string, header http.Header
 		return err
 	}
 	defer response.Close()
-	return response.checkSize(response.ContentLength, f.Location.Size)
+	return response.checkRange(0, f.Location.Size)
 }
