@@ -91,7 +91,7 @@ func (m *method) isMirrorLagging(d *download) bool {
 			defer os.Remove(outputPath)
 			acquire := m.ReplaceURI(child.NewMessage(child.StatusAcquire, uri), uri).WithHeader("Filename", outputPath).
 				WithHeader("Index-File", "true").WithHeader("Maximum-Size", strconv.Itoa(debian.MaxReleaseSize))
-			return m.FetchWithRedirects(acquire, 0, m.selectChild).HasStatus(child.StatusDone) &&
+			return m.FetchWithRedirects(acquire, m.selectChild).HasStatus(child.StatusDone) &&
 				isLaterVersion(readRelease(release.ListPath), readRelease(outputPath))
 		})
 	}))

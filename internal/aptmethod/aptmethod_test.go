@@ -62,8 +62,8 @@ func TestInvalidResponseIsNeitherKeptNorReportedAsDone(t *testing.T) {
 	} {
 		var toApt strings.Builder
 		directory := t.TempDir()
-		acquire := child.NewMessage(child.StatusAcquire, "http://mirror.example/a.tar.xz").WithHeader("Maximum-Size", "1").
-			WithHeader("Filename", filepath.Join(directory, "a.tar.xz"))
+		acquire := child.NewMessage(child.StatusAcquire, "http://mirror.example/a.tar.xz").
+			WithHeader("Maximum-Size", "1").WithHeader("Filename", filepath.Join(directory, "a.tar.xz"))
 		response := &http.Response{
 			StatusCode: http.StatusOK, Header: test.header,
 			ContentLength: int64(len(test.body)), Body: io.NopCloser(strings.NewReader(test.body)),

@@ -147,7 +147,8 @@ func (c *gatewayClient) receiveResponses(
 		response, err := http.ReadResponse(reader, nil)
 		if err == nil && needsSignature {
 			needsSignature = false
-			err = aptprotocol.VerifyChallenge(c.readOverrides().GatewayKey, challenge, response.Header.Get(aptprotocol.SignatureHeader))
+			signature := response.Header.Get(aptprotocol.SignatureHeader)
+			err = aptprotocol.VerifyChallenge(c.readOverrides().GatewayKey, challenge, signature)
 		}
 		var result event
 		if err == nil {

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"os"
-	"path"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -92,7 +91,7 @@ func (m *method) selectRelease(d *download, peerEvent event, firstResult child.M
 	if result.LookupValue("FailReason") == "HttpError404" {
 		mirrorRelease = m.fetchDetachedRelease(d)
 	}
-	hasMirrorFailed := mirrorRelease.Date.IsZero() && !result.HasStatus(child.StatusDone)
+	hasMirrorFailed := mirrorRelease.Date.IsZero() && (!result.HasStatus(child.StatusDone) || isCorrupt(d, result))
 	if peerEvent == eventDeferred && hasMirrorFailed && d.position != positionBeforeAlternate {
 		d.SourceTimeout = 0
 		m.repeatAtPeer(d)
@@ -124,7 +123,7 @@ func (m *method) selectRelease(d *download, peerEvent event, firstResult child.M
 func (m *method) completeComparison(d *download, result child.Message) child.Message {
 	for d.childResult == "" {
 		if targetURI := result.LookupValue("New-URI"); child.IsRedirectAllowed(d.uri(), targetURI) {
-			result = m.FetchWithRedirects(m.ReplaceURI(m.formatComparison(d), targetURI), 0, m.selectChild)
+			result = m.FetchWithRedirects(m.ReplaceURI(m.formatComparison(d), targetURI), m.selectChild)
 		}
 		if !isTransientFailure(result) || d.position != positionLast {
 			break
@@ -138,6 +137,13 @@ func (m *method) completeComparison(d *download, result child.Message) child.Mes
 		result = <-m.requestComparison(d, make(chan child.Message, 1))
 	}
 	return result
+}
+
+// isCorrupt reports whether done reports content that lacks the Date and the name that the peer's release file d has.
+func isCorrupt(d *download, done child.Message) bool {
+	release := readRelease(done.LookupValue("Filename"))
+	return done.LookupValue("IMS-Hit") != "true" && release.Date.IsZero() && release.Suite+release.Codename == "" &&
+		!readRelease(d.outputPath()+peerSuffix).Date.IsZero()
 }
 
 // isLaterVersion reports whether candidate has a later Date than other, and nothing shows that it belongs to another
@@ -167,7 +173,7 @@ func (m *method) fetchDetachedRelease(d *download) debian.ReleaseIdentity {
 	}
 	acquire := m.formatComparison(d).ReplaceHeader("URI", directoryURI+"/Release").ReplaceHeader("Last-Modified", "")
 	defer os.Remove(d.outputPath() + mirrorSuffix)
-	return m.readMirrorRelease(d, m.FetchWithRedirects(acquire, 0, m.selectChild))
+	return m.readMirrorRelease(d, m.FetchWithRedirects(acquire, m.selectChild))
 }
 
 func (m *method) deliverPeerRelease(d *download) {
@@ -201,7 +207,8 @@ func (m *method) moveRelease(d *download, done child.Message) child.Message {
 		if err := os.Rename(done.LookupValue("Filename"), d.outputPath()); err != nil {
 			return newFailure(d.uri(), "pkgswarm: "+err.Error())
 		}
-		m.sendToApt(d, child.NewMessage(child.StatusStart, d.uri()).WithHeader("Size", cmp.Or(done.LookupValue("Size"), "0")))
+		size := cmp.Or(done.LookupValue("Size"), "0")
+		m.sendToApt(d, child.NewMessage(child.StatusStart, d.uri()).WithHeader("Size", size))
 	}
 	return done.ReplaceHeader("Filename", d.outputPath())
 }
@@ -211,7 +218,7 @@ func (m *method) moveRelease(d *download, done child.Message) child.Message {
 func (m *method) deliverSignature(d *download) bool {
 	value, _ := m.servedSignatures.Load(d.Path)
 	signature, _ := value.([]byte)
-	if path.Base(d.Path) != "Release.gpg" || len(signature) == 0 || os.WriteFile(d.outputPath(), signature, 0o644) != nil {
+	if len(signature) == 0 || os.WriteFile(d.outputPath(), signature, 0o644) != nil {
 		return false
 	}
 	size, hash := strconv.Itoa(len(signature)), fmt.Sprintf("%x", sha256.Sum256(signature))

@@ -111,7 +111,7 @@ type serverProbe struct {
 }
 
 // findAnsweringServer returns the first of serverURLs from which any response arrives, as probeServers does.
-// Concurrent calls share one probe, and later ones reuse an answer. A stock method cannot cancel a download, so the
+// Concurrent calls share one probe, and later ones reuse an answer. A child method cannot cancel a download, so the
 // probe names an absent object.
 func (m *method) findAnsweringServer(serverURLs []string) (answeringURL string, hasTimedOut bool) {
 	probe, startTime := &m.serverProbe, time.Now()
@@ -170,5 +170,5 @@ func (m *method) fetchProbe(serverURL, archivePath, outputPath string, pool *chi
 	// Index-File makes apt's own method ask a caching proxy to revalidate.
 	acquire := child.NewMessage(child.StatusAcquire, uri).WithHeader("Filename", outputPath).
 		WithHeader("Index-File", "true").WithHeader("Maximum-Size", strconv.Itoa(index.MaxStateSize))
-	return m.FetchWithRedirects(m.ReplaceURI(acquire, uri), 0, pool.SelectClient)
+	return m.FetchWithRedirects(m.ReplaceURI(acquire, uri), pool.SelectClient)
 }

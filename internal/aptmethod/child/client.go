@@ -4,10 +4,9 @@ import (
 	"bufio"
 	"io"
 	"sync"
-	"time"
 )
 
-// Client sends requests to the stock method, and routes its answers. It is safe for concurrent use.
+// Client sends requests to the child method, and routes its answers. It is safe for concurrent use.
 type Client struct {
 	Writer
 	handlerMutex sync.Mutex
@@ -44,26 +43,15 @@ func (c *Client) DispatchMessage(received Message) bool {
 	return len(handlers) > 0
 }
 
-// waitForResult returns the result for acquire, or "" if no response begins within a responseTimeout other than 0.
-func (c *Client) waitForResult(acquire Message, responseTimeout time.Duration) Message {
+// waitForResult returns the result for acquire.
+func (c *Client) waitForResult(acquire Message) Message {
 	results := make(chan Message, 1)
-	timer := time.NewTimer(responseTimeout)
-	if responseTimeout == 0 {
-		timer.Stop()
-	}
 	c.SendRequest(acquire, func(received Message) {
 		if received.IsResult() {
 			results <- received
-		} else if received.HasStatus(StatusStart) {
-			timer.Stop()
 		}
 	})
-	select {
-	case result := <-results:
-		return result
-	case <-timer.C:
-		return ""
-	}
+	return <-results
 }
 
 // HandleMessages calls handleMessage for each message of input, and then onEnd.

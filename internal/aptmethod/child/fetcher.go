@@ -4,12 +4,11 @@ import (
 	"net/url"
 	"os"
 	"strings"
-	"time"
 
 	"pkgswarm/internal/aptconfig"
 )
 
-const MaxRedirectCount = 10
+const maxRedirectCount = 10
 
 // Fetcher makes the requests that apt has not asked for, under apt's configuration.
 type Fetcher struct {
@@ -23,55 +22,32 @@ func CanFetchFile(uri string) bool {
 }
 
 // FetchFile is like FetchWithRedirects, but also accepts a file: URI. It reports whether parseFile accepts the file.
-// If stocks gets a refusal, credentialStocks, which has opened auth.conf or is nil, repeats the request.
-// It does not get the first one, because it cannot be interrupted if the server is silent.
-func (f *Fetcher) FetchFile(
-	acquire Message, responseTimeout time.Duration, stocks, credentialStocks *Pool,
-	parseFile func(path string) bool,
-) bool {
+func (f *Fetcher) FetchFile(acquire Message, pool *Pool, parseFile func(path string) bool) bool {
 	uri, outputPath := acquire.LookupValue("URI"), acquire.LookupValue("Filename")
 	if target, err := url.Parse(uri); err == nil && target.Scheme == "file" {
 		return parseFile(target.Path)
 	}
-	for ; ; stocks = credentialStocks {
-		os.Remove(outputPath) // The stock method would resume it.
-		result := f.FetchWithRedirects(f.ReplaceURI(acquire, uri), responseTimeout, stocks.SelectClient)
-		if result.HasStatus(StatusDone) && parseFile(outputPath) {
-			return true
-		}
-		if credentialStocks == nil || stocks == credentialStocks || !mayNeedCredentials(result) ||
-			!f.Proxies.Configuration.HasCredentialFiles() {
-			return false
-		}
-		stocks.InterruptProcesses() // The server may allow one connection for each client.
-	}
-}
-
-// mayNeedCredentials reports whether result can be a refusal or a login page. For a proxy's refusal of an https
-// tunnel, and for that of a SOCKS proxy, the stock method reports no FailReason. It does not translate the latter.
-func mayNeedCredentials(result Message) bool {
-	text := result.LookupValue("Message")
-	return result.HasStatus(StatusDone) || result.HasStatus(StatusRedirect) ||
-		strings.HasPrefix(result.LookupValue("FailReason"), "HttpError4") ||
-		strings.Contains(text, " 407 ") || strings.Contains(text, "SOCKS proxy ") && strings.Contains(text, " auth")
+	os.Remove(outputPath) // apt's own method would resume it.
+	result := f.FetchWithRedirects(f.ReplaceURI(acquire, uri), pool.SelectClient)
+	return result.HasStatus(StatusDone) && parseFile(outputPath)
 }
 
 // FetchWithRedirects makes a request of this process's own. Like apt, it follows redirects except from https
 // to http, and uses the method of each URI's scheme, which has that scheme's settings. It returns "" for a
 // disabled scheme.
 func (f *Fetcher) FetchWithRedirects(
-	acquire Message, responseTimeout time.Duration, selectStock func(usesTLS bool) (*Client, error),
+	acquire Message, selectClient func(usesTLS bool) (*Client, error),
 ) (result Message) {
-	for range MaxRedirectCount {
+	for range maxRedirectCount {
 		if f.Proxies.Configuration.IsSchemeDisabled(acquire.LookupValue("URI")) {
 			return ""
 		}
 		usesTLS := strings.HasPrefix(acquire.LookupValue("URI"), "https:")
-		stock, err := selectStock(usesTLS)
+		client, err := selectClient(usesTLS)
 		if err != nil {
 			return ""
 		}
-		result = stock.waitForResult(acquire, responseTimeout)
+		result = client.waitForResult(acquire)
 		uri := result.LookupValue("New-URI")
 		if !IsRedirectAllowed(acquire.LookupValue("URI"), uri) {
 			break

@@ -39,7 +39,7 @@ func (p Process) Stop() {
 }
 
 func (p Process) sendInterrupt() {
-	// After SIGINT, the stock method dates its partial file, so that apt can resume it.
+	// After SIGINT, the child method dates its partial file, so that apt can resume it.
 	_ = p.command.Process.Signal(os.Interrupt)
 	p.Input.Close()
 }
@@ -52,7 +52,7 @@ func (p Process) NewPrivateClient(firstMessage Message, onExit func()) *Client {
 	return client
 }
 
-// Pool starts a private stock method for each scheme at its first use. It is safe for concurrent use.
+// Pool starts a private child method for each scheme at its first use. It is safe for concurrent use.
 type Pool struct {
 	configuration aptconfig.Configuration
 	firstMessage  Message
@@ -74,7 +74,7 @@ func NewTemporaryPool(firstMessage Message) *Pool {
 	return NewPool(firstMessage, func() {})
 }
 
-// LoadCredentials starts both stock methods if auth.conf exists. It must precede DropPrivileges.
+// LoadCredentials starts both child methods if auth.conf exists. It must precede DropPrivileges.
 func (p *Pool) LoadCredentials() error {
 	if !p.configuration.HasCredentialFiles() {
 		return nil
@@ -109,7 +109,7 @@ func (p *Pool) SelectClient(usesTLS bool) (*Client, error) {
 	return p.clients[scheme], nil
 }
 
-// InterruptProcesses is like stop, but does not wait, and makes SelectClient fail.
+// InterruptProcesses is like Stop, but does not wait, and makes SelectClient fail.
 func (p *Pool) InterruptProcesses() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

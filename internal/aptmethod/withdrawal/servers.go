@@ -68,7 +68,7 @@ func (s *httpServer) fetchState(states *index.StateHolder) bool {
 	// Index-File makes the method ask a caching proxy to revalidate.
 	acquire := child.NewMessage(child.StatusAcquire, s.url+"/"+index.StatePath).WithHeader("Index-File", "true").
 		WithHeader("Filename", outputPath).WithHeader("Maximum-Size", strconv.Itoa(index.MaxStateSize))
-	return s.fetcher.FetchFile(acquire, 0, s.methods, nil, func(statePath string) bool {
+	return s.fetcher.FetchFile(acquire, s.methods, func(statePath string) bool {
 		return receiveStateFile(states, statePath) == nil
 	})
 }

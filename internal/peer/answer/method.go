@@ -122,7 +122,9 @@ func (a *Archive) resolveContent(
 
 // lookupPatchedIndex returns the uncompressed index at indexPath, if peers rebuild it
 // from patches and it belongs to the same Release file as sibling.
-func (a *Archive) lookupPatchedIndex(indexPath string, sibling resolver.Resolution) (patched resolver.Resolution, isFound bool) {
+func (a *Archive) lookupPatchedIndex(
+	indexPath string, sibling resolver.Resolution,
+) (patched resolver.Resolution, isFound bool) {
 	liveSibling, siblingError := a.Resolver.LookupPath(sibling.CanonicalPath)
 	patched, err := a.Resolver.LookupPath(indexPath)
 	if errors.Join(siblingError, err) != nil || liveSibling.SHA256 != sibling.SHA256 {
