@@ -264,6 +264,8 @@ func TestFilesOfTheGenerationLastServedOutliveTheCatalog(t *testing.T) {
 	requireEqual(t, "the file of the generation last served is stored", true, isContentStored(peer, content))
 	s.requireIndexes(peer, 2)
 	s.runCommand(peer, "clean")
+	requireEqual(t, "the file of the earlier served generation is stored", true, isContentStored(peer, content))
+	s.runCommand(peer, "clean", "--all")
 	requireEqual(t, "the retired file is stored", false, isContentStored(peer, content))
 }
 

@@ -61,7 +61,7 @@ func TestPeerRecoversFromTheLossOfEachPartOfItsState(t *testing.T) {
 	}
 }
 
-func TestCleanKeepsTheCurrentGenerationAndTheOneLastServed(t *testing.T) {
+func TestCleanKeepsTheCurrentGenerationAndEveryServedOne(t *testing.T) {
 	s := startSwarm(t, testbed.Config{})
 	s.publishGeneration()
 	peer := s.startPeer()
@@ -86,6 +86,8 @@ func TestCleanKeepsTheCurrentGenerationAndTheOneLastServed(t *testing.T) {
 	s.requireNoError(peer.Restart(s.ctx))
 	requireStoredAfterClean(true, false, true)
 	s.requireIndexes(peer, 3)
+	requireStoredAfterClean(true, false, true)
+	s.runCommand(peer, "clean", "--all")
 	requireStoredAfterClean(false, false, true)
 }
 

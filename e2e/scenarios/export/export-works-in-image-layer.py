@@ -3,10 +3,9 @@
 
 Kind of fault: the check for RENAME_EXCHANGE uses new directories, but overlayfs refuses to rename one of a lower layer.
 Trigger: an image holds the state directory and the export of a synchronized replica. The replica starts from that image
-on overlayfs with redirect_dir=off, and a generation is published.
-Expected: it exports that generation, or exits at its start. In the control, redirect_dir is on.
+on overlayfs with redirect_dir=off, and three generations are published.
+Expected: it exports each of them, with every package. In the control, redirect_dir is on.
 """
-# expected-failure: invalid cross-device link
 
 from lib import IS_CONTROL
 
@@ -40,17 +39,18 @@ def check_promise():
         run_command("mount", "-t", "overlay", "overlay", directory / "container", "-o",
                     f"lowerdir={directory}/image,upperdir={directory}/upper,workdir={directory}/work,redirect_dir={'on' if IS_CONTROL else 'off'}")
         replica = start_replica(cluster, "container")
-        cluster.write_file("pool/tool_2_all.deb", b"2")
-        generation = cluster.publish_archive()
-        with contextlib.suppress(TimeoutError):
-            wait_for_export(replica, generation)
-        status = replica.get_status() if replica.process.poll() is None else None
-        replica.kill_process()
-        run_command("umount", directory / "container")
-        if status is None:
-            return True, "the replica exits at its start"
-        return status.get("exported_generation") == generation, (
-            f"generation {status['generation']} of {generation}; switch_error ends with {status.get('switch_error', '')[-25:]!r}")
+        for version in range(2, 5):
+            cluster.write_file(f"pool/tool_{version}_all.deb", str(version).encode())
+            generation = cluster.publish_archive()
+            with contextlib.suppress(TimeoutError):
+                wait_for_export(replica, generation)
+            contents = [path.read_text() for path in sorted(replica.state_directory.glob("export/pool/*"))]
+            if not (holds := contents == [str(number) for number in range(1, version + 1)]):
+                break
+        replica.stop_process()
+        log_text = replica.log_path.read_text()
+        run_command("umount", "--lazy", directory / "container")
+        return holds, f"packages after publish {version}: {contents}; log: {log_text[-200:]!r}"
 
 
 run_check(check_promise)

@@ -7,7 +7,6 @@ With --deleted, the state directory is deleted. With --released, 4d16dda has wri
 The control keeps the state directory.
 """
 # variants: --deleted --released
-# expected-failure --released: missing from the export: .'pool
 
 from lib import IS_CONTROL
 

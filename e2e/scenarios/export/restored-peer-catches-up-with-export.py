@@ -5,7 +5,6 @@ Trigger: a key rotation and a withdrawal follow the hold, so that the exported s
 is then replaced with a backup from before the hold, while no server runs.
 Expected: the replica shows the exported generation. The control omits the rotation.
 """
-# expected-failure: the replica shows generation \d+, and its export \d+
 from lib import IS_CONTROL
 
 from lib.check import run_check, try_wait_until, wait_until

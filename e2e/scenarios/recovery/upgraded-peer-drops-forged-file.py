@@ -4,7 +4,6 @@
 Trigger: a 4d16dda replica exports the thief's package, switches to the recovery's generation, and is then upgraded.
 Expected: one publish later, it neither serves nor exports that package. The control upgrades it before the recovery.
 """
-# intermittent-failure: the forged package is exported: True; the gateway answers 200
 from lib import IS_CONTROL
 import os
 import shutil

@@ -45,7 +45,7 @@ func BenchmarkExport(b *testing.B) {
 	measureExport := func(unit string) {
 		startTime := time.Now()
 		generation := Generation{Catalog: archive.Catalog.Reader, State: archive.State()}
-		generation.IsExported = readGeneration(exporter.directory) == archive.Catalog.Generation()
+		generation.IsExported = exporter.readMarker() == archive.Catalog.Generation()
 		testcheck.RequireNoError(b, exporter.ExportGeneration(b.Context(), generation))
 		b.ReportMetric(time.Since(startTime).Seconds(), unit)
 	}
@@ -86,7 +86,7 @@ func TestReaderOfThePreviousTreeKeepsItsGenerationButNoWithdrawnFile(t *testing.
 	exportAgain := func() {
 		generation := Generation{
 			Catalog: archive.Catalog.Reader, State: archive.State(),
-			IsExported: readGeneration(directory) == archive.Catalog.Generation(),
+			IsExported: exporter.readMarker() == archive.Catalog.Generation(),
 		}
 		testcheck.RequireNoError(t, exporter.ExportGeneration(t.Context(), generation))
 	}
@@ -106,6 +106,7 @@ func TestReaderOfThePreviousTreeKeepsItsGenerationButNoWithdrawnFile(t *testing.
 			t.Fatalf("content in the previous tree: expected %d, actual %q, error %v", version, content, err)
 		}
 		testcheck.RequireNoError(t, blobs.Withdraw([]index.Hash{contentHash}))
+		exporter.HandleRemoval(contentHash)
 		exportAgain()
 		_, err = tree.Stat("version")
 		testcheck.RequireError(t, err, fs.ErrNotExist)
@@ -135,6 +136,8 @@ func TestRefreshRepairsTheExportedTreeInPlace(t *testing.T) {
 		testcheck.RequireNoError(t, errors.Join(tree.RemoveAll("deleted"), tree.Remove("changed/file"),
 			tree.WriteFile("changed/file", nil, fileMode), tree.WriteFile("changed/foreign", nil, fileMode),
 			tree.Remove("replaced"), tree.MkdirAll("replaced/nested", directoryMode)))
+		_, _, err = exporter.Verify(t.Context(), generation.Catalog)
+		testcheck.RequireNoError(t, err)
 		testcheck.RequireNoError(t, exporter.ExportGeneration(t.Context(), generation))
 		for path, expected := range contents {
 			if actual, err := tree.ReadFile(path); string(actual) != expected {
@@ -166,9 +169,7 @@ func TestFileStoredDuringAnExportIsPendingAndNotDamaged(t *testing.T) {
 	state := archive.Publish(map[string]string{"late": "late"})
 	generation := Generation{Catalog: archive.Catalog.Reader, State: state, AllowsMissingFiles: true}
 	testcheck.RequireNoError(t, exporter.ExportGeneration(t.Context(), generation))
-	// This repeats the last step of ExportGeneration after the download has ended.
 	archive.StoreFiles(blobs)
-	testcheck.RequireNoError(t, exporter.prepareSpareTreeWithRetry(t.Context(), generation))
 	requireCounts(0, 1)
 
 	generation.IsExported = true

@@ -3,26 +3,60 @@ package export
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/durable"
-	"pkgswarm/internal/format/debian"
-	"pkgswarm/internal/format/index"
 )
 
-// identityPath holds the result of readIdentity for the tree's root, which no copy of the tree has.
-// A tree of version 0.2 or earlier lacks it.
-const identityPath = index.MetadataDirectory + "/export-identity"
+func (e *Exporter) prepareDirectories() (err error) {
+	if err := durable.MkdirAllPublic(e.directory); err != nil {
+		return err
+	}
+	// Each export also creates the spare directory.
+	if err := durable.MkdirAll(e.spareDirectory, directoryMode); err != nil && !isDiskFull(err) {
+		return err
+	}
+	if e.directory, err = filepath.Abs(e.directory); err != nil {
+		return err
+	}
+	if e.directory, err = filepath.EvalSymlinks(e.directory); err != nil {
+		return err
+	}
+	if err := e.checkOwnership(); err != nil {
+		return err
+	}
+	if err := e.probeExchange(); err != nil {
+		return err
+	}
+	return e.lockDirectory()
+}
+
+// probeExchange exchanges two empty directories, so that an unsuitable location fails before any download.
+func (e *Exporter) probeExchange() error {
+	probePath, sourcePath := e.formatSiblingPath("probe"), e.spareDirectory+probeSuffix
+	defer os.Remove(probePath)
+	defer os.Remove(sourcePath)
+	err := errors.Join(os.MkdirAll(sourcePath, directoryMode), os.MkdirAll(probePath, directoryMode))
+	if err == nil {
+		err = exchangeDirectories(sourcePath, probePath)
+	}
+	if isDiskFull(err) {
+		return nil // The peer must run to free space. The first export reports an unsuitable location.
+	}
+	if errors.Is(err, unix.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return fmt.Errorf("its file system must support RENAME_EXCHANGE, as ext4, XFS and Btrfs do: %w", err)
+	}
+	if err != nil {
+		return fmt.Errorf("its parent must be writable and on the same mount as %s: %w", e.spareDirectory, err)
+	}
+	return nil
+}
 
 // readIdentity describes the inode of directory.
 func readIdentity(directory string) ([]byte, error) {
@@ -38,21 +72,6 @@ func checkIdentity(directory string) (isPresent, isValid bool) {
 	recorded, readErr := os.ReadFile(filepath.Join(directory, identityPath))
 	actual, err := readIdentity(directory)
 	return !errors.Is(readErr, fs.ErrNotExist), err == nil && bytes.Equal(recorded, actual)
-}
-
-// isWrittenInPlace reports whether the marker of the tree at directory was written after it and the root were
-// created. That is false in a copy that keeps hard links or modification times.
-func isWrittenInPlace(directory string) bool {
-	var root, marker unix.Statx_t
-	const mask = unix.STATX_BTIME | unix.STATX_MTIME
-	if errors.Join(unix.Statx(unix.AT_FDCWD, directory, 0, mask, &root),
-		unix.Statx(unix.AT_FDCWD, filepath.Join(directory, markerPath), 0, mask, &marker)) != nil {
-		return false
-	}
-	precedesWrite := func(birth unix.StatxTimestamp) bool {
-		return cmp.Or(cmp.Compare(birth.Sec, marker.Mtime.Sec), cmp.Compare(birth.Nsec, marker.Mtime.Nsec)) <= 0
-	}
-	return precedesWrite(root.Btime) && precedesWrite(marker.Btime)
 }
 
 // formatSiblingPath returns a hidden path beside the export directory.
@@ -75,115 +94,71 @@ func (e *Exporter) lockDirectory() error {
 	return nil
 }
 
-// claimDirectory creates or checks the export directory before an update changes it. The caller holds mutex.
-func (e *Exporter) claimDirectory(ctx context.Context) error {
-	if identity, err := readIdentity(e.directory); err == nil && bytes.Equal(identity, e.exportedIdentity) {
+// hasKnownTree reports whether e.exported describes the export directory. The caller holds mutex.
+func (e *Exporter) hasKnownTree() bool {
+	identity, _ := readIdentity(e.directory)
+	return e.exported != nil && bytes.Equal(identity, e.exported.identity) && !e.IsDeleted()
+}
+
+// claimDirectory creates or checks an export directory that e.exported does not describe. The caller holds mutex.
+func (e *Exporter) claimDirectory() error {
+	if e.hasKnownTree() {
 		return nil
 	}
-	e.exportedIdentity = nil
+	e.exported = nil
 	if err := durable.MkdirAllPublic(e.directory); err != nil {
 		return err
 	}
-	if err := cmp.Or(e.checkOwnership(), e.lockDirectory()); err != nil {
+	if err := e.checkOwnership(); err != nil {
 		return err
 	}
-	if _, isValid := checkIdentity(e.directory); isValid || !e.IsPresent() {
-		return nil
-	}
-	if err := e.preserveUnknownFiles(ctx); err != nil {
-		return err
-	}
-	// The update of the spare tree destroys the evidence by which checkOwnership accepted the directory.
-	identity, err := readIdentity(e.directory)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(filepath.Join(e.directory, identityPath), identity, fileMode)
+	return e.lockDirectory()
 }
 
-// checkOwnership returns an error unless the export directory is empty, was created by a peer, or looks like a
-// moved export or one of version 0.2. Some copies look the same, so claimDirectory preserves their files.
+// isWrittenInPlace reports whether the marker of the tree at directory was written after it and the root were
+// created. That is false in a copy that keeps hard links or modification times.
+func isWrittenInPlace(directory string) bool {
+	var root, marker unix.Statx_t
+	const mask = unix.STATX_BTIME | unix.STATX_MTIME
+	if errors.Join(unix.Statx(unix.AT_FDCWD, directory, 0, mask, &root),
+		unix.Statx(unix.AT_FDCWD, filepath.Join(directory, markerPath), 0, mask, &marker)) != nil {
+		return false
+	}
+	precedesWrite := func(birth unix.StatxTimestamp) bool {
+		return cmp.Or(cmp.Compare(birth.Sec, marker.Mtime.Sec), cmp.Compare(birth.Nsec, marker.Mtime.Nsec)) <= 0
+	}
+	return precedesWrite(root.Btime) && precedesWrite(marker.Btime)
+}
+
+// checkOwnership returns an error unless the export directory is empty, has a valid identity, was written by version
+// 0.2 or earlier, or was moved with the state directory, so that the store or the spare tree has each of its files.
 func (e *Exporter) checkOwnership() error {
 	hasIdentity, isValid := checkIdentity(e.directory)
 	entries, err := os.ReadDir(e.directory)
-	if isValid || len(entries) == 0 {
+	if isValid || len(entries) == 0 || !hasIdentity && isWrittenInPlace(e.directory) {
 		return err
 	}
-	foreignPath := entries[0].Name()
-	if e.IsPresent() {
-		unknownPaths, hasStoreLink, err := e.compareWithState()
-		isEarlierExport := !hasIdentity && isWrittenInPlace(e.directory)
-		if err != nil || isEarlierExport && hasStoreLink {
-			return err
-		}
-		if isEarlierExport {
-			dropIndexedPaths(e.directory, unknownPaths)
-			// A peer retains packages for longer than the index lists them.
-			maps.DeleteFunc(unknownPaths, func(path string, _ bool) bool { return debian.IsImmutablePath(path) })
-		}
-		if len(unknownPaths) == 0 {
-			return nil
-		}
-		foreignPath = slices.Min(slices.Collect(maps.Keys(unknownPaths)))
+	refusePath := func(relativePath string) error {
+		return fmt.Errorf("it contains %s, which this peer has not exported; use an empty directory, "+
+			"and adopt existing files with 'pkgswarm import'", relativePath)
 	}
-	return fmt.Errorf("it contains %s, which an export would delete; use an empty directory, "+
-		"and adopt existing files with 'pkgswarm import'", foreignPath)
-}
-
-// compareWithState returns the exported archive paths that are neither links into the store nor in another tree.
-func (e *Exporter) compareWithState() (unknownPaths map[string]bool, hasStoreLink bool, err error) {
-	unknownPaths = map[string]bool{}
-	storedFiles := e.indexStoredFiles(func(index.Blob) bool { return true })
-	err = visitFiles(e.directory, func(relativePath string, info fs.FileInfo) error {
-		if _, isStored := storedFiles[readFileID(info)]; isStored {
-			hasStoreLink = true
+	if !e.IsPresent() {
+		return refusePath(entries[0].Name())
+	}
+	storedFiles := e.indexStoredFiles()
+	return visitFiles(e.directory, func(relativePath string, info fs.FileInfo) error {
+		_, isStored := storedFiles[readFileID(info)]
+		_, spareErr := os.Lstat(filepath.Join(e.spareDirectory, relativePath))
+		if isStored || isMetadata(relativePath) || spareErr == nil {
 			return nil
 		}
-		_, err := os.Lstat(filepath.Join(e.spareDirectory, relativePath))
-		if err != nil {
-			// An expired file leaves the spare tree first, then the exported one, and last the previous one.
-			_, err = os.Lstat(filepath.Join(e.formatPreviousPath(), relativePath))
-		}
-		if err != nil && !strings.HasPrefix(relativePath, index.MetadataDirectory+"/") {
-			unknownPaths[relativePath] = true
-		}
-		return nil
-	})
-	return unknownPaths, hasStoreLink, err
-}
-
-// dropIndexedPaths deletes from paths those that an index object in the tree at directory lists.
-// After an error, paths keeps more elements.
-func dropIndexedPaths(directory string, paths map[string]bool) {
-	root := filepath.Join(directory, index.MetadataDirectory)
-	_ = visitFiles(root, func(relativePath string, info fs.FileInfo) error {
-		if !info.Mode().IsRegular() {
-			return nil
-		}
-		object, err := os.Open(filepath.Join(root, relativePath))
-		if err != nil {
-			return err
-		}
-		for change, err := range index.ReadChanges(object, "") {
-			if err != nil {
-				break // The object is no snapshot or delta.
-			}
-			delete(paths, change.Path)
-		}
-		return object.Close()
+		return refusePath(relativePath)
 	})
 }
 
-// visitFiles calls visit for everything below root but directories. It skips what is deleted meanwhile.
-func visitFiles(root string, visit func(relativePath string, info fs.FileInfo) error) error {
-	return filepath.Walk(root, func(fullPath string, info fs.FileInfo, err error) error {
-		switch {
-		case errors.Is(err, fs.ErrNotExist) || err == nil && info.IsDir():
-			return nil
-		case info == nil:
-			return err
-		}
-		// A directory that cannot be read counts as a file.
-		return visit(strings.TrimPrefix(fullPath, root+"/"), info)
-	})
+// isInBothTrees reports whether relativePath is one file in the exported and the spare tree, which only a peer links.
+func (e *Exporter) isInBothTrees(relativePath string) bool {
+	exportedInfo, _ := os.Lstat(filepath.Join(e.directory, relativePath))
+	spareInfo, _ := os.Lstat(filepath.Join(e.spareDirectory, relativePath))
+	return os.SameFile(exportedInfo, spareInfo)
 }

@@ -2,52 +2,73 @@ package export
 
 import (
 	"crypto/sha256"
-	"io/fs"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
 	"pkgswarm/internal/format/index"
-	"pkgswarm/internal/storage/store"
-	"pkgswarm/internal/testing/peertest"
 	"pkgswarm/internal/testing/testcheck"
 )
 
 func TestEveryUnknownContentIsPreservedUntilItIsWithdrawn(t *testing.T) {
-	archive, blobs := peertest.NewArchive(t), peertest.OpenStore(t, store.Options{})
-	archive.Publish(map[string]string{"live": "stored"})
-	archive.StoreFiles(blobs)
-	exporter, err := Open(filepath.Join(t.TempDir(), "export"), t.TempDir(), blobs, nil)
-	testcheck.RequireNoError(t, err)
-	defer exporter.Close()
+	f := newFixture(t)
 	for _, contents := range []map[string]string{
 		{"live": "first", "copy": "stored", "a": "file", markerPath: "marker", ".pkgswarm/notes": "notes"},
-		{"live": "second", "a/b": "nested", "withdrawn": "withdrawn"},
+		{"live": "second", "a/b": "nested", markerPath: "marker", "withdrawn": "withdrawn"},
 	} {
-		testcheck.RequireNoError(t, os.RemoveAll(exporter.directory))
+		testcheck.RequireNoError(t, os.RemoveAll(f.directory))
 		for relativePath, content := range contents {
-			fullPath := filepath.Join(exporter.directory, relativePath)
-			testcheck.RequireNoError(t, os.MkdirAll(filepath.Dir(fullPath), directoryMode))
-			testcheck.RequireNoError(t, os.WriteFile(fullPath, []byte(content), fileMode))
+			f.replaceFile(relativePath, content)
 		}
-		// The second call repeats an interrupted adoption.
-		for range 2 {
-			testcheck.RequireNoError(t, exporter.preserveUnknownFiles(t.Context()))
-		}
+		testcheck.RequireNoError(t, f.reopenExporter())
+		f.exportContents(map[string]string{"live": "stored"})
 	}
 	withdrawnHashes := []index.Hash{sha256.Sum256([]byte("withdrawn"))}
-	testcheck.RequireNoError(t, exporter.RemovePreservedContents(t.Context(), withdrawnHashes))
-	root, actual := exporter.formatPreservedPath(), map[string]string{}
-	testcheck.RequireNoError(t, visitFiles(root, func(relativePath string, _ fs.FileInfo) error {
-		content, err := os.ReadFile(filepath.Join(root, relativePath))
-		actual[relativePath] = string(content)
-		return err
-	}))
+	testcheck.RequireNoError(t, f.RemovePreservedContents(t.Context(), withdrawnHashes))
 	expected := map[string]string{
 		"1/live": "first", "1/a": "file", "1/.pkgswarm/notes": "notes", "2/live": "second", "2/a/b": "nested",
 	}
-	if !maps.Equal(expected, actual) {
+	if actual := f.readFiles(f.formatPreservedPath()); !maps.Equal(expected, actual) {
 		t.Fatalf("preserved files: expected %v, actual %v", expected, actual)
+	}
+}
+
+func TestMovedExportWithoutASpareTreeOpensOnlyWithoutForeignFiles(t *testing.T) {
+	f := newFixture(t)
+	f.exportContents(map[string]string{"pool/retired.deb": "retired"})
+	f.exportContents(map[string]string{"pool/live.deb": "live"})
+	testcheck.RequireNoError(t, exec.CommandContext(t.Context(), "cp", "-al", f.directory, f.directory+"-moved").Run())
+	testcheck.RequireNoError(t, os.RemoveAll(f.directory))
+	testcheck.RequireNoError(t, RemoveSpareTrees(f.spareDirectory))
+	f.directory += "-moved"
+	f.replaceFile("notes", "notes")
+	if f.reopenExporter() == nil {
+		t.Fatal("a copy with a foreign file was opened")
+	}
+	testcheck.RequireNoError(t, os.Remove(filepath.Join(f.directory, "notes")))
+	testcheck.RequireNoError(t, f.reopenExporter())
+	f.exportCatalog()
+	f.requireCatalogExported(nil)
+	if _, isValid := checkIdentity(f.directory); !isValid {
+		t.Fatal("the moved tree has no valid identity")
+	}
+}
+
+func TestInterruptedRenewalLosesNoFile(t *testing.T) {
+	for _, directory := range []string{".", "dists", index.MetadataDirectory} {
+		f := newFixture(t)
+		f.exportContents(map[string]string{"dists/Release": "1", "pool/a.deb": "a"})
+		f.replaceFile("dists/foreign", "foreign")
+		f.exportContents(map[string]string{"dists/Release": "2", "pool/a.deb": "a"})
+		fullPath := filepath.Join(f.spareDirectory, directory)
+		testcheck.RequireNoError(t, os.Rename(fullPath, fullPath+renewalSuffix))
+		testcheck.RequireNoError(t, f.reopenExporter())
+		f.exportContents(map[string]string{"dists/Release": "3", "pool/a.deb": "a"})
+		f.requireCatalogExported(nil)
+		if preserved := f.readFiles(f.formatPreservedPath()); len(preserved) != 1 {
+			t.Errorf("renewal of %s: expected 1 preserved file, actual %v", directory, preserved)
+		}
 	}
 }

@@ -1,305 +1,209 @@
 package export
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
-	"fmt"
-	"hash/maphash"
 	"io"
 	"io/fs"
 	"os"
-	"path"
 	"path/filepath"
 	"strings"
-	"sync"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
-	"pkgswarm/internal/concurrency/parallel"
 	"pkgswarm/internal/durable"
-	"pkgswarm/internal/format/debian"
-	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/catalog"
-	"pkgswarm/internal/storage/store"
 )
 
-// batchLength is the number of records that are in memory at once.
-const batchLength = 2048
-
-// undeletablePrefix starts the name of a directory that the peer may not empty, and has renamed instead.
-const undeletablePrefix = ".pkgswarm-undeletable-"
-
-type comparedRecord struct {
-	catalog.Record
-	// isCurrent is set if the tree needs no change for the record.
-	isCurrent bool
+// tree is what the exporter knows about the exported or the spare tree, from one scan and its own changes.
+type tree struct {
+	directory string
+	// identity is the result of readIdentity.
+	identity []byte
+	// files holds the files that the peer owns, by relative path.
+	files map[string]treeFile
+	// foreignPaths lists the other files.
+	foreignPaths []string
+	// unsyncedPaths is the set of the relative paths that may not be durable.
+	unsyncedPaths map[string]bool
+	// updateCount is the number of updates that have started.
+	updateCount uint64
 }
 
-// treeUpdate changes only the paths that differ. It never writes into an existing
-// file, which may be a link into the store or open in the HTTP server.
-type treeUpdate struct {
-	directory          string
-	blobs              *store.Store
-	allowsMissingFiles bool
-	// expectedPaths holds the hashes of the relative paths to keep. The seed is
-	// new for each update.
-	expectedPaths map[uint64]struct{}
-	seed          maphash.Seed
-	// changes holds the relative paths that need a sync.
-	changes map[string]bool
-	// fileHashes holds the hash of the content of each call of writeFile.
-	fileHashes map[string]index.Hash
-	// copyPaths holds the newest copy of each content whose stored file has reached the limit on hard links.
-	copyPaths map[index.Hash]string
-	// changedPaths lists the paths of the live records that were not current in the tree.
-	changedPaths []string
+// treeFile is a file that the peer owns.
+type treeFile struct {
+	// contentHash is zero for a stale file, which must be replaced or deleted and may no longer exist.
+	contentHash index.Hash
+	inode       uint64
+	size        int64
+	// lastUpdate is the tree's updateCount during the last update that expected the path.
+	lastUpdate uint64
 }
 
-// updateSpareTree makes the spare tree show generation, without a sync.
-func (e *Exporter) updateSpareTree(ctx context.Context, generation Generation) (*treeUpdate, error) {
-	marker := fmt.Appendf(nil, markerFormat, generation.Catalog.Generation())
-	if err := durable.MkdirAll(e.spareDirectory, directoryMode); err != nil {
-		return nil, err
-	}
-	update := &treeUpdate{
-		directory: e.spareDirectory, blobs: e.blobs, allowsMissingFiles: generation.AllowsMissingFiles,
-		expectedPaths: map[uint64]struct{}{}, seed: maphash.MakeSeed(), changes: map[string]bool{},
-		fileHashes: map[string]index.Hash{}, copyPaths: map[index.Hash]string{},
-	}
-	if err := update.writeStates(generation); err != nil {
-		return nil, err
-	}
-	identity, err := readIdentity(update.directory)
-	err = errors.Join(err, update.writeFile(identityPath, identity), update.writeFile(markerPath, marker),
-		update.writeFile(swarmIDPath, []byte(generation.SwarmID.String())))
-	for _, object := range generation.Objects {
-		err = errors.Join(err, update.linkObject(object.Blob))
-	}
+func (f treeFile) isStale() bool { return f.contentHash == index.Hash{} }
+
+func (t *tree) formatPath(relativePath string) string { return t.directory + "/" + relativePath }
+
+// recordFile records that the file with info at relativePath has contentHash.
+func (t *tree) recordFile(relativePath string, contentHash index.Hash, info fs.FileInfo) {
+	t.files[relativePath] = treeFile{contentHash, readFileID(info).inode, info.Size(), t.updateCount}
+}
+
+// hasExternalChange reports whether another program has deleted, replaced or truncated a file of t.
+func (t *tree) hasExternalChange(ctx context.Context) bool {
+	root, err := os.Open(t.directory)
 	if err != nil {
-		return nil, err
-	}
-	// This precedes linkRecords, because the catalog may apply a retired list at any time.
-	unlistedBlobs := map[string]index.Blob{}
-	if err := e.visitUnlistedFiles(ctx, generation.Catalog, func(relativePath string, blob index.Blob) {
-		unlistedBlobs[relativePath] = blob
-	}); err != nil {
-		return nil, err
-	}
-	// Live entries come first, because a path belongs to the first entry that claims it.
-	for _, isRetired := range []bool{false, true} {
-		if err := update.linkRecords(ctx, generation.Catalog, isRetired); err != nil {
-			return nil, err
-		}
-	}
-	for relativePath, blob := range unlistedBlobs {
-		_ = update.linkBlob(relativePath, blob) // A retired file is optional.
-	}
-	retiredCopy, err := generation.Catalog.EncodeRetiredCopy()
-	if err == nil {
-		err = update.writeFile(retiredCopyPath, retiredCopy)
-	}
-	if err != nil && !isDiskFull(err) { // The copy is as optional as the retired files.
-		return nil, err
-	}
-	if err := update.removeUnexpected(ctx); err != nil {
-		return nil, err
-	}
-	return update, nil
-}
-
-// linkRecords adds either the live or the retired records of generation.
-func (u *treeUpdate) linkRecords(ctx context.Context, generation catalog.Reader, isRetired bool) error {
-	var batch []*comparedRecord
-	for record, err := range generation.NewestRecords() {
-		if err == nil && record.Retired == isRetired {
-			if batch = append(batch, &comparedRecord{Record: record}); len(batch) == batchLength {
-				batch, err = nil, u.linkBatch(ctx, batch)
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return u.linkBatch(ctx, batch)
-}
-
-// linkBatch compares the records with the tree in parallel, and adds those that differ in order.
-func (u *treeUpdate) linkBatch(ctx context.Context, batch []*comparedRecord) error {
-	if err := parallel.ForEach(ctx, batch, func(_ context.Context, record *comparedRecord) error {
-		isExported := !record.Retired || debian.IsImmutablePath(record.Path)
-		record.isCurrent = isExported && len(record.Patches) == 0 && u.hasBlob(record.Path, record.Blob)
-		return nil
-	}); err != nil {
-		return context.Cause(ctx)
-	}
-	for _, record := range batch {
-		if record.isCurrent {
-			u.markExpected(record.Path)
-			if record.NeedsPieceHashes() {
-				u.markExpected(index.FormatObjectPath(record.PieceRoot))
-			}
-		} else if err := u.linkRecord(record.Record); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// hasBlob reports whether linkBlob would change nothing.
-func (u *treeUpdate) hasBlob(relativePath string, blob index.Blob) bool {
-	info, err := os.Lstat(filepath.Join(u.directory, relativePath))
-	if err != nil || info.Mode() != fileMode {
-		return false
-	}
-	if storedInfo, err := os.Stat(u.blobs.FormatPath(blob.SHA256)); err != nil || !os.SameFile(info, storedInfo) {
-		return false
-	}
-	if !blob.NeedsPieceHashes() {
 		return true
 	}
-	info, err = os.Lstat(filepath.Join(u.directory, index.FormatObjectPath(blob.PieceRoot)))
-	return err == nil && info.Mode() == fileMode && info.Size() == computePieceHashesSize(blob)
-}
-
-func computePieceHashesSize(blob index.Blob) int64 {
-	return int64(blob.PieceCount() * len(index.Hash{}))
-}
-
-func (u *treeUpdate) linkRecord(record catalog.Record) error {
-	if record.Retired {
-		if debian.IsImmutablePath(record.Path) {
-			// A retired file is optional: a live file may have replaced one of its directories.
-			_ = u.linkBlob(record.Path, record.Blob)
+	defer root.Close()
+	descriptor := int(root.Fd())
+	var status unix.Stat_t
+	for relativePath, file := range t.files {
+		if !file.isStale() && (unix.Fstatat(descriptor, relativePath, &status, unix.AT_SYMLINK_NOFOLLOW) != nil ||
+			status.Ino != file.inode || status.Size != file.size || ctx.Err() != nil) {
+			return true
 		}
+	}
+	return false
+}
+
+// scanUnknownTrees scans both trees before either changes, because isInBothTrees compares them. The caller holds mutex.
+func (e *Exporter) scanUnknownTrees(ctx context.Context, generation catalog.Reader) (err error) {
+	if e.exported != nil && e.spare != nil {
 		return nil
 	}
-	u.changedPaths = append(u.changedPaths, record.Path)
-	err := u.linkBlob(record.Path, record.Blob)
-	isOptional := u.allowsMissingFiles || u.blobs.IsWithdrawn(record.SHA256) || deltapath.IsDelta(record.Path)
-	if err == nil && !isOptional && !u.isExpected(record.Path) {
-		return fmt.Errorf("%s: %w", record.Path, store.ErrMissing)
+	if err := e.blobs.WaitForRebuild(ctx); err != nil {
+		return err
 	}
-	for _, patch := range record.Patches {
-		err = errors.Join(err, u.linkObject(patch.Blob))
+	scan := treeScan{Exporter: e, generation: generation, storedFiles: e.indexStoredFiles()}
+	if e.exported == nil {
+		e.exported, err = scan.scanTree(ctx, e.directory)
+	}
+	if e.spare == nil && err == nil {
+		if err = e.prepareSpareDirectory(); err == nil || isDiskFull(err) {
+			e.spare, err = scan.scanTree(ctx, e.spareDirectory)
+		}
 	}
 	return err
 }
 
-func (u *treeUpdate) linkObject(object index.Blob) error {
-	return u.linkBlob(index.FormatObjectPath(object.SHA256), object)
+// treeScan decides which files of a tree the peer owns.
+type treeScan struct {
+	*Exporter
+	generation  catalog.Reader
+	storedFiles map[fileID]index.Blob
 }
 
-// linkBlob adds blob at relativePath, and its piece hash list, if blob is stored.
-func (u *treeUpdate) linkBlob(relativePath string, blob index.Blob) error {
-	file, isStored := u.blobs.AcquireHash(blob.SHA256)
-	if !isStored {
-		return nil
-	}
-	defer file.Release()
-	storedInfo, err := os.Stat(file.Path())
+// scanTree also corrects the modes. An earlier process may have ended before a sync, so it
+// marks everything as unsynced but the links to files that the store has synced.
+func (s treeScan) scanTree(ctx context.Context, directory string) (*tree, error) {
+	scanned := &tree{directory: directory, files: map[string]treeFile{}, unsyncedPaths: map[string]bool{}}
+	scanned.identity, _ = readIdentity(directory)
+	_, hasValidIdentity := checkIdentity(directory)
+	err := visitEntries(directory, func(relativePath string, info fs.FileInfo) error {
+		if info.IsDir() {
+			if isWritableDirectory(scanned.formatPath(relativePath)) {
+				scanned.unsyncedPaths[relativePath] = true
+				return ensureMode(scanned.formatPath(relativePath), info, directoryMode)
+			}
+			return nil
+		}
+		blob, isStored := s.storedFiles[readFileID(info)]
+		isOwned := isStored
+		if !isStored {
+			blob.SHA256, isOwned = s.identifyUnstoredFile(directory, relativePath, hasValidIdentity)
+		}
+		if !isOwned {
+			scanned.foreignPaths = append(scanned.foreignPaths, relativePath)
+			return context.Cause(ctx)
+		}
+		if scanned.recordFile(relativePath, blob.SHA256, info); scanned.files[relativePath].isStale() {
+			return context.Cause(ctx)
+		}
+		if !isStored {
+			scanned.unsyncedPaths[relativePath] = true
+		}
+		return cmp.Or(context.Cause(ctx), ensureMode(scanned.formatPath(relativePath), info, fileMode))
+	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	err = u.ensurePath(relativePath,
-		func(_ string, info fs.FileInfo) bool { return os.SameFile(info, storedInfo) },
-		func(fullPath string) error { return u.linkOrCopy(file, fullPath) }, fileMode)
-	if err != nil || !blob.NeedsPieceHashes() {
-		return err
-	}
-	return u.ensurePath(index.FormatObjectPath(blob.PieceRoot),
-		func(_ string, info fs.FileInfo) bool { return info.Size() == computePieceHashesSize(blob) },
-		func(fullPath string) error { return os.WriteFile(fullPath, file.PieceHashes(), fileMode) }, fileMode)
+	return scanned, nil
 }
 
-// linkOrCopy creates a hard link to file at fullPath. At the file system's limit on links
-// it creates a durable copy instead, to which the next paths of that content are linked.
-func (u *treeUpdate) linkOrCopy(file *store.File, fullPath string) error {
-	contentHash := file.Blob().SHA256
-	if err := os.Link(cmp.Or(u.copyPaths[contentHash], file.Path()), fullPath); !errors.Is(err, unix.EMLINK) {
-		return err
+// identifyUnstoredFile classifies a file that is no link into the store. Only metadata can have a nonzero contentHash.
+func (s treeScan) identifyUnstoredFile(
+	directory, relativePath string, hasValidIdentity bool,
+) (contentHash index.Hash, isOwned bool) {
+	fullPath := filepath.Join(directory, relativePath)
+	if isMetadata(relativePath) {
+		if contentHash = hashFileOnDisk(fullPath); s.blobs.IsComplete(contentHash) {
+			return index.Hash{}, true // It is a copy of an index object.
+		}
+		return contentHash, true
 	}
-	u.copyPaths[contentHash] = fullPath
-	return durable.WriteStream(fullPath, fileMode, func(output io.Writer) error {
-		_, err := io.Copy(output, file.NewReader())
-		return err
+	if _, isListed, _ := s.generation.Lookup(relativePath); isListed && hasValidIdentity || s.isInBothTrees(relativePath) {
+		return index.Hash{}, true
+	}
+	contentHash = hashFileOnDisk(fullPath)
+	return index.Hash{}, s.blobs.IsComplete(contentHash) || s.blobs.IsWithdrawn(contentHash)
+}
+
+// fileID is equal for all hard links to a file.
+type fileID struct{ device, inode uint64 }
+
+func readFileID(info fs.FileInfo) fileID {
+	status := info.Sys().(*syscall.Stat_t)
+	return fileID{uint64(status.Dev), status.Ino} //nolint:unconvert // The type of Dev depends on the architecture.
+}
+
+// indexStoredFiles returns the complete blobs.
+func (e *Exporter) indexStoredFiles() map[fileID]index.Blob {
+	blobs := map[fileID]index.Blob{}
+	for blob := range e.blobs.Blobs() {
+		if info, err := os.Stat(e.blobs.FormatPath(blob.SHA256)); err == nil {
+			blobs[readFileID(info)] = blob
+		}
+	}
+	return blobs
+}
+
+// visitEntries calls visit for root and everything below it. It skips what is deleted meanwhile,
+// and the content of a directory that it may not read.
+func visitEntries(root string, visit func(relativePath string, info fs.FileInfo) error) error {
+	return filepath.Walk(root, func(fullPath string, info fs.FileInfo, err error) error {
+		if err == nil {
+			err = visit(cmp.Or(strings.TrimPrefix(fullPath[len(root):], "/"), "."), info)
+		} else if errors.Is(err, fs.ErrPermission) {
+			return nil
+		}
+		return ignoreNotExist(err)
 	})
 }
 
-// removePath deletes fullPath recursively. A directory of another user can only be renamed within its parent.
-func removePath(fullPath string) error {
-	err := os.RemoveAll(fullPath)
-	if !errors.Is(err, fs.ErrPermission) {
-		return err
-	}
-	if strings.HasPrefix(filepath.Base(fullPath), undeletablePrefix) {
+// visitFiles is visitEntries without the directories.
+func visitFiles(root string, visit func(relativePath string, info fs.FileInfo) error) error {
+	return visitEntries(root, func(relativePath string, info fs.FileInfo) error {
+		if info.IsDir() {
+			return nil
+		}
+		return visit(relativePath, info)
+	})
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
 		return nil
 	}
-	return os.Rename(fullPath, filepath.Join(filepath.Dir(fullPath), undeletablePrefix+rand.Text()))
+	return err
 }
 
-// isUsableDirectory excludes a subdirectory that the peer may not change.
-func (u *treeUpdate) isUsableDirectory(fullPath string, info fs.FileInfo) bool {
-	return info.IsDir() && fullPath == filepath.Clean(u.directory) || isWritableDirectory(fullPath, info)
-}
-
-func isWritableDirectory(fullPath string, info fs.FileInfo) bool {
-	return info.IsDir() && !errors.Is(unix.Access(fullPath, unix.R_OK|unix.W_OK|unix.X_OK), fs.ErrPermission)
-}
-
-func (u *treeUpdate) writeFile(relativePath string, content []byte) error {
-	u.fileHashes[relativePath] = sha256.Sum256(content)
-	hasContent := func(fullPath string, _ fs.FileInfo) bool {
-		existing, err := os.ReadFile(fullPath)
-		return err == nil && bytes.Equal(existing, content)
-	}
-	return u.ensurePath(relativePath, hasContent, func(fullPath string) error {
-		return os.WriteFile(fullPath, content, fileMode)
-	}, fileMode)
-}
-
-// ensurePath marks relativePath as expected, and replaces it through create unless
-// isCurrent accepts it. It does nothing for a path that is already expected.
-func (u *treeUpdate) ensurePath(
-	relativePath string, isCurrent func(fullPath string, info fs.FileInfo) bool, create func(fullPath string) error,
-	mode fs.FileMode,
-) error {
-	if u.isExpected(relativePath) {
-		return nil
-	}
-	u.expectedPaths[maphash.String(u.seed, relativePath)] = struct{}{}
-	err := u.ensurePath(path.Dir(relativePath),
-		u.isUsableDirectory,
-		func(fullPath string) error { return os.Mkdir(fullPath, directoryMode) }, directoryMode)
-	if err != nil {
-		return err
-	}
-	fullPath := filepath.Join(u.directory, relativePath)
-	info, err := os.Lstat(fullPath)
-	if err != nil || !isCurrent(fullPath, info) {
-		if err := removePath(fullPath); err != nil {
-			return err
-		}
-		if err := create(fullPath); err != nil {
-			_ = os.Remove(fullPath) // It may be incomplete.
-			return err
-		}
-		if info, err = os.Lstat(fullPath); err != nil {
-			return err
-		}
-		u.changes[path.Dir(relativePath)] = true
-		if isUnshared(relativePath, info.IsDir()) {
-			u.changes[relativePath] = true
-		}
-	}
-	if info.Mode().Perm() != mode {
-		u.changes[relativePath] = true
-	}
-	return ensureMode(fullPath, info, mode)
+func isWritableDirectory(fullPath string) bool {
+	return !errors.Is(unix.Access(fullPath, unix.R_OK|unix.W_OK|unix.X_OK), fs.ErrPermission)
 }
 
 // ensureMode overrides the daemon's umask, because the HTTP server runs as another user.
@@ -314,55 +218,29 @@ func ensureMode(fullPath string, info fs.FileInfo, mode fs.FileMode) error {
 	return err
 }
 
-// isUnshared reports whether relativePath may be anything but a link to a file that the store has synced.
-func isUnshared(relativePath string, isDirectory bool) bool {
-	return isDirectory || strings.HasPrefix(relativePath, index.MetadataDirectory)
-}
-
-func (u *treeUpdate) isExpected(relativePath string) bool {
-	_, isFound := u.expectedPaths[maphash.String(u.seed, relativePath)]
-	return isFound
-}
-
-// markExpected keeps the existing relativePath and its directories.
-func (u *treeUpdate) markExpected(relativePath string) {
-	for ; !u.isExpected(relativePath); relativePath = path.Dir(relativePath) {
-		u.expectedPaths[maphash.String(u.seed, relativePath)] = struct{}{}
+// hashFileOnDisk returns zero unless fullPath is a readable regular file. It ignores
+// the page cache of a synced file, which can hold bytes whose write has failed.
+func hashFileOnDisk(fullPath string) index.Hash {
+	if info, err := os.Lstat(fullPath); err != nil || !info.Mode().IsRegular() {
+		return index.Hash{}
 	}
+	file, err := os.Open(fullPath)
+	if err != nil {
+		return index.Hash{}
+	}
+	defer file.Close()
+	if durable.DropCachedPages(file) != nil {
+		return index.Hash{}
+	}
+	contentHash, err := hashContent(file)
+	if err != nil {
+		return index.Hash{}
+	}
+	return contentHash
 }
 
-// removeUnexpected visits the directories of each depth in parallel.
-func (u *treeUpdate) removeUnexpected(ctx context.Context) error {
-	for directories := []string{"."}; len(directories) > 0; {
-		var mutex sync.Mutex
-		var subdirectories []string
-		if err := parallel.ForEach(ctx, directories, func(_ context.Context, directory string) error {
-			remaining, isChanged, err := u.pruneDirectory(directory)
-			mutex.Lock()
-			defer mutex.Unlock()
-			subdirectories = append(subdirectories, remaining...)
-			if isChanged {
-				u.changes[directory] = true
-			}
-			return err
-		}); err != nil {
-			return cmp.Or(context.Cause(ctx), err)
-		}
-		directories = subdirectories
-	}
-	return nil
-}
-
-// pruneDirectory removes the unexpected entries of directory, and returns its remaining subdirectories.
-func (u *treeUpdate) pruneDirectory(directory string) (subdirectories []string, isChanged bool, err error) {
-	entries, err := os.ReadDir(filepath.Join(u.directory, directory))
-	for _, entry := range entries {
-		if relativePath := path.Join(directory, entry.Name()); !u.isExpected(relativePath) {
-			err = cmp.Or(err, removePath(filepath.Join(u.directory, relativePath)))
-			isChanged = true
-		} else if entry.IsDir() {
-			subdirectories = append(subdirectories, relativePath)
-		}
-	}
-	return subdirectories, isChanged, err
+func hashContent(content io.Reader) (index.Hash, error) {
+	hasher := sha256.New()
+	_, err := io.Copy(hasher, content)
+	return index.Hash(hasher.Sum(nil)), err
 }

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/durable"
+	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/peer/export"
@@ -43,6 +45,33 @@ func (s *Switcher) readExportedGeneration() uint64 {
 		return state.Version().Generation
 	}
 	return s.config.Exporter.ReadMarkedGeneration(s.config.Swarm, s.config.States.State())
+}
+
+// isExportAhead reports whether the export shows a later generation than the catalog, as after a restore of that.
+func (s *Switcher) isExportAhead() bool {
+	return s.readExportedGeneration() > s.config.Catalog.Generation()
+}
+
+// adoptExportedFiles keeps the retired files of an export that is ahead of the catalog. It stages the entries of the
+// signed retired lists, and stores the exported files that those omit for a whole retention.
+func (s *Switcher) adoptExportedFiles(ctx context.Context, incoming *catalog.Incoming) error {
+	// An entry would shorten the retention of an apt index in a rebuilt catalog.
+	includesIndexes := s.config.Catalog.Generation() > 0
+	openObject := func(ctx context.Context, object index.Location) (io.ReadCloser, error) {
+		s.restoreObject(ctx, object.Blob)
+		return content.NewStoredObjectOpener(s.config.Store)(ctx, object)
+	}
+	if err := incoming.AddRetiredEntries(ctx, openObject, func(entry index.Entry) bool {
+		return !debian.IsIndexPath(entry.Path) || includesIndexes && debian.IsImmutablePath(entry.Path)
+	}); err != nil {
+		return err
+	}
+	incoming.RestartHistory()
+	s.config.ApplyWithdrawals()
+	if err := s.config.Exporter.RestoreStore(ctx, incoming.Reader); err != nil {
+		return err
+	}
+	return s.config.Exporter.RestoreUnlistedFiles(ctx, incoming.Reader)
 }
 
 // readSavedExportState returns the state that saveExportState wrote to path, or nil if that is missing or invalid.
@@ -87,13 +116,15 @@ func (s *Switcher) exportStoredFiles(ctx context.Context) error {
 // The files that an incomplete export lacks are in pendingCount instead, because a refresh may not have added them yet.
 func (s *Switcher) VerifyExport(ctx context.Context) (damagedCount, pendingCount int, err error) {
 	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
 	s.detectDeletedExport()
 	if s.config.Exporter == nil || s.replica.complete.Load() == nil && !s.isCurrentGenerationExported() {
-		s.commitMutex.Unlock()
-		damagedCount, err = s.verifyOtherExport(ctx)
-		return damagedCount, 0, err
+		if exportedGeneration := s.readExportedGeneration(); exportedGeneration > 0 {
+			return 0, 0, fmt.Errorf("cannot verify the export of generation %d, whose index or signed state the peer lacks; "+
+				"run 'pkgswarm unhold' if the peer is on hold", exportedGeneration)
+		}
+		return 0, 0, nil
 	}
-	defer s.commitMutex.Unlock()
 	damagedCount = 1 // The state file is damaged, unless it names the current generation.
 	if s.isCurrentGenerationExported() {
 		damagedCount, pendingCount, err = s.config.Exporter.Verify(ctx, s.config.Catalog.Reader)
@@ -107,21 +138,6 @@ func (s *Switcher) VerifyExport(ctx context.Context) (damagedCount, pendingCount
 	}
 	s.RequestRefresh() // The refresh also restores index objects, and deletes foreign files.
 	return damagedCount, pendingCount, err
-}
-
-// verifyOtherExport deletes the corrupt files of an export that the catalog does not describe.
-func (s *Switcher) verifyOtherExport(ctx context.Context) (int, error) {
-	exportedGeneration := s.readExportedGeneration()
-	if exportedGeneration == 0 {
-		return 0, nil
-	}
-	removedCount, err := s.config.Exporter.VerifyWithoutCatalog(ctx, s.config.Swarm, s.config.Catalog.Reader)
-	if removedCount > 0 {
-		err = errors.Join(err, fmt.Errorf(
-			"deleted %d corrupt files from the export of generation %d, which is incomplete until the next export",
-			removedCount, exportedGeneration))
-	}
-	return removedCount, err
 }
 
 // restoreObject links an index object that the store lacks from the export, which may be ahead of the catalog.

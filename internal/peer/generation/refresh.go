@@ -47,6 +47,9 @@ type replicaState struct {
 
 // HandleRemoval records that the content with contentHash has left the store.
 func (s *Switcher) HandleRemoval(contentHash index.Hash) {
+	if s.config.Exporter != nil {
+		s.config.Exporter.HandleRemoval(contentHash)
+	}
 	if s.Newest().IsLive(contentHash) || s.config.Catalog.IsLive(contentHash) {
 		s.replica.lossCount.Add(1)
 	}

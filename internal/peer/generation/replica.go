@@ -1,8 +1,8 @@
 package generation
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -11,12 +11,10 @@ import (
 
 	"pkgswarm/internal/concurrency/backoff"
 	"pkgswarm/internal/concurrency/notify"
-	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/storage/catalog"
-	"pkgswarm/internal/storage/store"
 )
 
 var optionalFileRetries = backoff.Policy{Initial: 5 * time.Second, Max: 10 * time.Minute}
@@ -28,104 +26,92 @@ const maxAwaitedDeltaFailures = 16
 // replicateGeneration stores every file of generation, and those of its patches, package deltas
 // and index objects that are available.
 func (s *Switcher) replicateGeneration(ctx context.Context, generation catalog.Reader) error {
-	err := s.fetchGeneration(ctx, generation, maxAwaitedDeltaFailures)
-	if err != nil || !s.mayLackExportedEntries(generation) {
-		return err
-	}
-	// Only the export has the files of the generations that the catalog skips. A full store would evict them.
-	if err := s.config.Exporter.RestoreRetiredFiles(ctx, generation); !errors.Is(err, store.ErrNoSpace) {
-		return err
-	}
-	return nil
-}
-
-// mayLackExportedEntries reports whether the export may have retired files that generation has no entries for.
-func (s *Switcher) mayLackExportedEntries(generation catalog.Reader) bool {
-	return generation.LacksRetired() && s.readExportedGeneration() > s.config.Catalog.Generation()
-}
-
-// recordRetiredPackages stages the entries of the retired packages that replicateGeneration has kept. A file without
-// an entry cannot be linked again after a loss of the store or the export. It reads only stored retired lists.
-func (s *Switcher) recordRetiredPackages(ctx context.Context, incoming *catalog.Incoming) error {
-	if !s.mayLackExportedEntries(incoming.Reader) {
-		return nil
-	}
-	openObject := content.NewStoredObjectOpener(s.config.Store)
-	// An entry would shorten the retention of an apt index in a rebuilt catalog.
-	includesIndexes := s.config.Catalog.Generation() > 0
-	return incoming.AddRetiredEntries(ctx, openObject, func(entry index.Entry) bool {
-		isIncluded := !debian.IsIndexPath(entry.Path) || includesIndexes && debian.IsImmutablePath(entry.Path)
-		return isIncluded && s.config.Store.IsComplete(entry.SHA256)
-	})
+	return s.fetchGeneration(ctx, generation, maxAwaitedDeltaFailures)
 }
 
 // fetchGeneration implements replicateGeneration. It cancels the package deltas after maxDeltaFailures have failed.
 func (s *Switcher) fetchGeneration(ctx context.Context, generation catalog.Reader, maxDeltaFailures int64) error {
 	// The store must not refuse a file whose withdrawal expired with the state of this generation.
 	s.config.ApplyWithdrawals()
-	if s.readExportedGeneration() > 0 {
+	hasExport := s.readExportedGeneration() > 0
+	if hasExport {
 		if err := s.config.Exporter.RestoreStore(ctx, generation); err != nil {
 			return err
 		}
 	}
-	// Only keys are collected: an open catalog transaction must not wait for the network.
-	var fileKeys, patchKeys []index.BlobKey
-	// A lookup by key may find an index's by-hash alias, which has no patches.
-	patchedEntries := map[index.BlobKey]index.Entry{}
-	for entry, err := range generation.Entries("") {
-		if err == nil && entry.Size == 0 {
-			err = s.fetchUnlessWithdrawn(ctx, entry)
-		} else if err == nil && !s.config.Store.IsComplete(entry.SHA256) {
-			fileKeys = append(fileKeys, entry.Key)
-		}
-		if err != nil {
-			return err
-		}
-		for _, patch := range entry.Patches {
-			patchKeys, patchedEntries[entry.Key] = append(patchKeys, patch.Key), entry
-		}
+	missing, patchKeys, err := s.listMissingFiles(generation)
+	if err == nil && hasExport {
+		err = s.config.Exporter.RestoreFiles(ctx, missing)
 	}
-
-	// A client that misses a patch or delta has other ways to the same content, so the pass succeeds without it.
+	if err != nil {
+		return err
+	}
 	var optionalFetches sync.WaitGroup
 	defer optionalFetches.Wait()
-	logFailure := func(err error) {
-		if err != nil && ctx.Err() == nil {
-			s.config.Logger.Warn("the replica lacks an index object or a delta", "error", err)
-			s.replica.lacksOptionalFiles.Store(true)
-			s.changes.NotifyAll()
+	optionalFetches.Go(func() { s.fetchIndexObjects(ctx, generation, patchKeys) })
+	return s.fetchFiles(ctx, missing, maxDeltaFailures)
+}
+
+// listMissingFiles returns one entry for each content of generation that is not stored, and the keys of all patches.
+// The entries are in key order, so that all replicas exchange the same files at the same time.
+func (s *Switcher) listMissingFiles(
+	generation catalog.Reader,
+) (missing []index.Entry, patchKeys []index.BlobKey, _ error) {
+	for entry, err := range generation.Entries("") {
+		if err != nil {
+			return nil, nil, err
+		}
+		if !s.config.Store.IsComplete(entry.SHA256) {
+			missing = append(missing, entry)
+		}
+		for _, patch := range entry.Patches {
+			patchKeys = append(patchKeys, patch.Key)
 		}
 	}
-	optionalFetches.Go(func() {
-		head, _ := generation.Head()
-		objects, err := catalog.ListObjects(ctx, head, s.config.Fetcher.OpenObject)
-		logFailure(err)
-		s.protectHistoryObjects(head.Generation, objects)
-		for _, key := range sortUniqueKeys(patchKeys) {
-			if object, isFound, _ := generation.LocateKey(key); isFound {
-				objects = append(objects, object)
-			}
-		}
-		for _, object := range objects {
-			s.restoreObject(ctx, object.Blob)
-		}
-		logFailure(content.FetchEach(ctx, objects, s.config.Fetcher.FetchObject))
+	// An apt index precedes its by-hash alias, which has no patches.
+	slices.SortStableFunc(missing, func(a, b index.Entry) int {
+		return cmp.Or(cmp.Compare(a.Key, b.Key), len(b.Patches)-len(a.Patches))
 	})
+	slices.Sort(patchKeys)
+	return slices.CompactFunc(missing, func(a, b index.Entry) bool { return a.Blob == b.Blob }),
+		slices.Compact(patchKeys), nil
+}
 
+// recordOptionalFailure schedules the retry of an index object, patch or package delta. A client
+// that misses one has other ways to the same content, so a generation is complete without it.
+func (s *Switcher) recordOptionalFailure(ctx context.Context, err error) {
+	if err != nil && ctx.Err() == nil {
+		s.config.Logger.Warn("the replica lacks an index object or a delta", "error", err)
+		s.replica.lacksOptionalFiles.Store(true)
+		s.changes.NotifyAll()
+	}
+}
+
+// fetchIndexObjects stores the objects that the head of generation or its histories list, and the patches with patchKeys.
+func (s *Switcher) fetchIndexObjects(ctx context.Context, generation catalog.Reader, patchKeys []index.BlobKey) {
+	head, _ := generation.Head()
+	objects, err := catalog.ListObjects(ctx, head, s.config.Fetcher.OpenObject)
+	s.recordOptionalFailure(ctx, err)
+	s.protectHistoryObjects(head.Generation, objects)
+	for _, key := range patchKeys {
+		if object, isFound, _ := generation.LocateKey(key); isFound {
+			objects = append(objects, object)
+		}
+	}
+	for _, object := range objects {
+		s.restoreObject(ctx, object.Blob)
+	}
+	s.recordOptionalFailure(ctx, content.FetchEach(ctx, objects, s.config.Fetcher.FetchObject))
+}
+
+// fetchFiles stores entries. The failure of a package delta is no error, but maxDeltaFailures cancel the other deltas.
+func (s *Switcher) fetchFiles(ctx context.Context, entries []index.Entry, maxDeltaFailures int64) error {
 	var deltaFailureCount atomic.Int64
 	deltaContext, cancelDeltas := context.WithCancel(ctx)
 	defer cancelDeltas()
-	// All replicas fetch in key order, so they exchange the same files at the same time.
-	return content.FetchEach(ctx, sortUniqueKeys(fileKeys), func(ctx context.Context, key index.BlobKey) error {
-		if entry, hasPatches := patchedEntries[key]; hasPatches {
+	return content.FetchEach(ctx, entries, func(ctx context.Context, entry index.Entry) error {
+		if !deltapath.IsDelta(entry.Path) {
 			return s.fetchUnlessWithdrawn(ctx, entry)
-		}
-		record, isFound, err := generation.LookupKey(key)
-		if err != nil || !isFound || record.Retired {
-			return err
-		}
-		if !deltapath.IsDelta(record.Path) {
-			return s.fetchUnlessWithdrawn(ctx, record.Entry)
 		}
 		if deltaContext.Err() != nil {
 			return ctx.Err()
@@ -133,8 +119,8 @@ func (s *Switcher) fetchGeneration(ctx context.Context, generation catalog.Reade
 		fetchContext, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(deltaContext, cancel)()
-		if err := s.fetchUnlessWithdrawn(fetchContext, record.Entry); err != nil && fetchContext.Err() == nil {
-			logFailure(err)
+		if err := s.fetchUnlessWithdrawn(fetchContext, entry); err != nil && fetchContext.Err() == nil {
+			s.recordOptionalFailure(ctx, err)
 			if deltaFailureCount.Add(1) == maxDeltaFailures {
 				cancelDeltas()
 			}
@@ -196,9 +182,4 @@ func (s *Switcher) IsReplicatedObject(contentHash index.Hash) bool {
 		}
 	}
 	return false
-}
-
-func sortUniqueKeys(keys []index.BlobKey) []index.BlobKey {
-	slices.Sort(keys)
-	return slices.Compact(keys)
 }

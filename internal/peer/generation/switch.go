@@ -26,11 +26,17 @@ var errTargetChanged = errors.New("a hold or a newer head has replaced the targe
 
 func (s *Switcher) runSwitches(ctx context.Context) {
 	defer s.stopEarlyFetches()
-	failureCount := 0
+	failureCount, isFirstAttempt := 0, true
 	for ctx.Err() == nil && s.changes.WaitUntil(ctx, s.IsPending) == nil {
 		startTime := time.Now()
 		state := s.config.States.State()
+		newestState := state
 		head := s.selectTarget(state)
+		// The exported generation needs no source, so it precedes any later one.
+		if exported := s.selectExportedTarget(); exported != nil && (isFirstAttempt || hasHead(exported, head)) {
+			head, state = exported.Head.Head, exported
+		}
+		isFirstAttempt = false
 		s.isRetryRequested.Store(false)
 		switch err := s.attemptSwitch(ctx, head, state); {
 		case err == nil:
@@ -49,7 +55,7 @@ func (s *Switcher) runSwitches(ctx context.Context) {
 			s.config.Logger.Warn("staying on the current generation",
 				"generation", s.config.Catalog.Generation(), "error", err)
 			s.changes.WaitWithTimeout(ctx, s.computeRetryDelay(failureCount), func() bool {
-				return s.isRetryRequested.Load() || s.config.States.State() != state
+				return s.isRetryRequested.Load() || s.config.States.State() != newestState
 			})
 		}
 	}
@@ -98,7 +104,7 @@ func (s *Switcher) waitUntilSupersededAndStalled(ctx context.Context, head index
 // switchGeneration stages head, stores the files that must be present when it is
 // shown, and commits it. A crash at any step leaves the previous generation current.
 func (s *Switcher) switchGeneration(ctx context.Context, head index.Head, state *index.SignedState) error {
-	incoming, err := s.stageGeneration(ctx, head)
+	incoming, err := s.config.Catalog.CatchUp(s.markIfAwaited(ctx), head, s.usesSection, s.startEarlyFetches(ctx, head))
 	if err != nil {
 		s.config.OnAbort(s.config.Catalog.Reader)
 		return err
@@ -111,9 +117,12 @@ func (s *Switcher) switchGeneration(ctx context.Context, head index.Head, state 
 	// A removal that began earlier may delete a file that the staged generation has made live again.
 	s.config.Store.WaitForRemovals()
 
-	input, err := s.storeRequiredFiles(ctx, incoming.Reader)
+	if s.isExportAhead() {
+		err = s.adoptExportedFiles(ctx, incoming)
+	}
+	var input replicaInput
 	if err == nil {
-		err = s.recordRetiredPackages(ctx, incoming)
+		input, err = s.storeRequiredFiles(ctx, incoming.Reader)
 	}
 	if err == nil {
 		err = s.commitGeneration(ctx, incoming, state, input)
@@ -122,19 +131,6 @@ func (s *Switcher) switchGeneration(ctx context.Context, head index.Head, state 
 		s.config.OnAbort(incoming.Reader)
 	}
 	return err
-}
-
-// stageGeneration stages head. If the export is ahead of the catalog, it adds the export's retired entries.
-func (s *Switcher) stageGeneration(ctx context.Context, head index.Head) (*catalog.Incoming, error) {
-	incoming, err := s.config.Catalog.CatchUp(s.markIfAwaited(ctx), head, s.usesSection, s.startEarlyFetches(ctx, head))
-	if err != nil || s.readExportedGeneration() <= s.config.Catalog.Generation() {
-		return incoming, err
-	}
-	if err := incoming.ApplyRetiredCopy(ctx, s.config.Exporter.ReadRetiredCopy()); err != nil {
-		incoming.Abort()
-		return nil, fmt.Errorf("apply the retired entries of the export: %w", err)
-	}
-	return incoming, nil
 }
 
 // storeRequiredFiles repeats its pass until the store has lost no live file during one.
@@ -162,7 +158,8 @@ func (s *Switcher) commitGeneration(
 	if heldHead != nil && incoming.Generation() > max(heldHead.Generation, s.config.Catalog.Generation()) {
 		return errTargetChanged
 	}
-	if serial := s.config.States.StateVersion().CertificateSerial; serial != state.Version().CertificateSerial {
+	if serial := s.config.States.StateVersion().CertificateSerial; serial != state.Version().CertificateSerial &&
+		state != s.initialExport {
 		return fmt.Errorf("certificate %d replaced the head's signing key", serial)
 	}
 	// The export comes first, so that it is in place when status shows the generation.

@@ -16,6 +16,7 @@ import (
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/peer/export"
 	"pkgswarm/internal/peer/localstate"
 	"pkgswarm/internal/storage/catalog"
@@ -81,6 +82,8 @@ type Config struct {
 // Switcher is the only writer of a peer's current generation, hold and export. It is safe for concurrent use.
 type Switcher struct {
 	config Config
+	// initialExport is the state that the export showed at the start, or nil. It is immutable.
+	initialExport *index.SignedState
 	// changes is notified when an input of the target or any field below changes.
 	changes notify.Broadcast
 
@@ -106,7 +109,12 @@ type failure struct {
 }
 
 // New returns a switcher, which does nothing until it runs.
-func New(config Config) *Switcher { return &Switcher{config: config} }
+func New(config Config) *Switcher {
+	switcher := &Switcher{config: config}
+	switcher.migrateCatalog(context.Background())
+	switcher.initialExport = switcher.readExportedState()
+	return switcher
+}
 
 // Run switches to each target, and keeps a replica complete, until ctx is canceled.
 func (s *Switcher) Run(ctx context.Context) {
@@ -130,6 +138,17 @@ func (s *Switcher) Run(ctx context.Context) {
 		})
 	}
 	s.runSwitches(ctx)
+}
+
+// migrateCatalog revokes the entries that an earlier release has kept across the recovery from a key theft.
+func (s *Switcher) migrateCatalog(ctx context.Context) {
+	isMigrated, err := s.config.Catalog.RevokeEarlierEpoch(ctx)
+	if isMigrated {
+		err = s.config.Catalog.LoadRetired(ctx, content.NewStoredObjectOpener(s.config.Store))
+	}
+	if err != nil {
+		s.config.Logger.Debug("the retired entries are loaded on request", "error", err)
+	}
 }
 
 // NotifyChange makes the switcher read its inputs again.
@@ -181,11 +200,24 @@ func (s *Switcher) selectTarget(state *index.SignedState) index.Head {
 	} else if state.Version().Generation > 0 && s.config.IsInRollout() {
 		target = state.Head.Head
 	}
+	if exported := s.selectExportedTarget(); exported.Version().Generation > target.Generation {
+		target = exported.Head.Head
+	}
 	// After the loss of the catalog and the signed state, only ServedGeneration identifies a stale head.
 	if target.Generation <= current.Generation || target.Generation < local.ServedGeneration {
 		return current
 	}
 	return target
+}
+
+// selectExportedTarget returns initialExport if the peer has yet to catch up with it, and otherwise nil.
+// Its head counts even if a later certificate has replaced its key, because the export has already shown it.
+func (s *Switcher) selectExportedTarget() *index.SignedState {
+	generation, local := s.initialExport.Version().Generation, s.config.Local.State()
+	if generation <= s.config.Catalog.Generation() || generation < local.ServedGeneration || local.HeldHead != nil {
+		return nil
+	}
+	return s.initialExport
 }
 
 func (s *Switcher) usesSection(name string) bool {

@@ -115,6 +115,13 @@ func (i *Incoming) AddRetiredEntries(ctx context.Context, fetch FetchFunc, isSel
 	})
 }
 
+// RestartHistory records that the catalog does not know all entries of the generations before the staged one.
+func (i *Incoming) RestartHistory() {
+	next := *i.staged.Load()
+	next.HistoryStart = HistoryStart{Generation: next.head.Generation, NextPieceNumber: next.head.NextPieceNumber}
+	i.staged.Store(&next)
+}
+
 // selectChanges returns the retired entries that satisfy isSelected, or nil if the list is unavailable or damaged.
 func (l retiredList) selectChanges(
 	ctx context.Context, fetch FetchFunc, isSelected func(index.Entry) bool,

@@ -132,6 +132,13 @@ func (f *File) Release() {
 	}
 }
 
+// ReleaseUnused is like [File.Release], but does not count as a use in the order of evictions.
+func (f *File) ReleaseUnused() {
+	if !f.isReleased.Swap(true) {
+		f.entry.store.releaseEntry(f.entry, false)
+	}
+}
+
 // useEntry runs use with a reference of its own, so that a concurrent Release cannot unload the entry.
 func (f *File) useEntry(use func() error) error {
 	s := f.entry.store

@@ -1,16 +1,15 @@
 #!/usr/bin/env python3
-"""B3, E1, E7: "verify" finds the corrupt files of an export that is ahead of its state directory, and keeps its generation.
+"""B3, E1, E7: an export that is ahead of a held peer keeps its generation. "verify" refuses it until the hold ends.
 
 Trigger: the state directory is replaced with a backup that was made on hold. A bit flips in an exported retired package
 that the origin no longer retains. With --hash-list it flips in a piece hash list, and with --state in .pkgswarm/state.
-Expected: after "verify" the export lacks the corrupt bytes, and it has the newest package.
+Expected: "verify" fails and names "unhold". After that command, the export lacks the corrupt bytes. It always has the newest package.
 The control flips the bit in a retired package that the origin retains.
 """
 # variants: --hash-list --state
 
 from lib import IS_CONTROL
 
-import contextlib
 import shutil
 import sys
 
@@ -58,13 +57,14 @@ def check_promise():
         corrupt_path.write_bytes(corrupt_content)
         replica.spawn_process()
         wait_until(lambda: "is checking" not in replica.get_status().get("replica_error", ""), "first refresh")
-        output = "failed"
-        with contextlib.suppress(RuntimeError):
-            output = replica.run_command("verify").strip()
+        result = replica.try_command("verify")
+        is_refused = result.returncode == 1 and "unhold" in result.stderr and (replica.export_directory / live_path).exists()
+        replica.run_command("unhold")
+        replica.wait_for_export(cluster.compute_generation(5))
         is_corrupt = read_if_present(corrupt_path) == corrupt_content
         has_newest_package = (replica.export_directory / live_path).exists()
-        return has_newest_package and not is_corrupt, (
-            f"exported: corrupt file {is_corrupt}, newest package {has_newest_package}; verify: {output}")
+        return is_refused and has_newest_package and not is_corrupt, (
+            f"verify: {result.stderr.strip()}; exported after unhold: corrupt file {is_corrupt}, newest package {has_newest_package}")
 
 
 run_check(check_promise)

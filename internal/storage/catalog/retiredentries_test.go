@@ -13,47 +13,10 @@ import (
 	"pkgswarm/internal/testing/testcheck"
 )
 
-func TestRetiredCopyAppliesOnlyIfIntactAndOfAnEarlierGenerationOfTheEpoch(t *testing.T) {
-	const retiredPath = "pool/a_1_arm64.deb"
-	archive := peertest.NewArchive(t)
-	earlierHead := archive.Publish(map[string]string{"kept": "kept"}).Head.Head
-	archive.Publish(map[string]string{"kept": "kept", retiredPath: "retired"})
-	head := archive.Publish(map[string]string{"kept": "kept"}).Head.Head
-	encoded, err := archive.Catalog.EncodeRetiredCopy()
-	testcheck.RequireNoError(t, err)
-	damaged := bytes.Clone(encoded)
-	damaged[len(damaged)-30] ^= 1
-	nextEpochHead := head
-	for index.ComputeEpoch(nextEpochHead.Generation) == index.ComputeEpoch(head.Generation) {
-		nextEpochHead.Generation *= 2
-	}
-	for name, testCase := range map[string]struct {
-		head     index.Head
-		encoded  []byte
-		expected uint64
-	}{
-		"intact": {head, encoded, head.Generation}, "damaged": {head, damaged, 0}, "missing": {head, nil, 0},
-		"earlier head": {earlierHead, encoded, 0}, "next epoch": {nextEpochHead, encoded, 0},
-	} {
-		target := peertest.OpenCatalog(t)
-		incoming, err := target.CatchUp(t.Context(), testCase.head, nil, archive.OpenObject)
-		testcheck.RequireNoError(t, err)
-		testcheck.RequireNoError(t, incoming.ApplyRetiredCopy(t.Context(), testCase.encoded))
-		testcheck.RequireNoError(t, incoming.Commit())
-		record, _, err := target.Lookup(retiredPath)
-		testcheck.RequireNoError(t, err)
-		if record.RetiredGeneration != testCase.expected {
-			t.Errorf("%s: RetiredGeneration: expected %d, actual %d", name, testCase.expected, record.RetiredGeneration)
-		}
-	}
-}
-
-func TestRetiredCopyDoesNotCommitTheStagedGeneration(t *testing.T) {
+func TestAddRetiredEntriesDoesNotCommitTheStagedGeneration(t *testing.T) {
 	archive := peertest.NewArchive(t)
 	archive.Publish(map[string]string{"kept": "kept", "pool/a_1_arm64.deb": "retired"})
 	head := archive.Publish(map[string]string{"kept": "kept"}).Head.Head
-	encoded, err := archive.Catalog.EncodeRetiredCopy()
-	testcheck.RequireNoError(t, err)
 	path := filepath.Join(t.TempDir(), "catalog.db")
 	for attempt := range 3 {
 		target, err := catalog.Open(path)
@@ -63,7 +26,8 @@ func TestRetiredCopyDoesNotCommitTheStagedGeneration(t *testing.T) {
 		} else {
 			incoming, err := target.CatchUp(t.Context(), head, nil, archive.OpenObject)
 			testcheck.RequireNoError(t, err)
-			testcheck.RequireNoError(t, incoming.ApplyRetiredCopy(t.Context(), encoded))
+			testcheck.RequireNoError(t,
+				incoming.AddRetiredEntries(t.Context(), archive.OpenObject, func(index.Entry) bool { return true }))
 			incoming.Abort()
 		}
 		testcheck.RequireNoError(t, target.Close())
