@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -24,16 +25,20 @@ func newAddReplicaCommand() *cobra.Command {
 	proxyURL := command.Flags().String("url", "", "https `URL` of a proxy in front of the replica, for downloads")
 	requireFlags(command, "key")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		_, statErr := os.Stat(*keyPath)
 		publicKey, err := loadOrCreateKey(*keyPath)
 		if err != nil {
 			return err
+		}
+		startCommand := fmt.Sprintf("'pkgswarm peer --prefetch all --key %s --listen %s'", *keyPath, arguments[0])
+		if statErr != nil {
+			command.PrintErrf("Created the key. Start the replica with %s.\n", startCommand)
 		}
 		replica := index.Replica{Address: arguments[0], PublicKey: publicKey, URL: *proxyURL}
 		err = changeReplicas(command, *stateDirectory, origin.ReplicaChange{Add: []index.Replica{replica}})
 		// The control socket transmits only the text of an error.
 		if err != nil && strings.Contains(err.Error(), replication.ErrNoMajority.Error()) {
-			return fmt.Errorf("%w; start the replica with 'pkgswarm peer --prefetch all --key %s --listen %s', "+
-				"and repeat this command", err, *keyPath, replica.Address)
+			return fmt.Errorf("%w; start the replica with %s, and repeat this command", err, startCommand)
 		}
 		return err
 	}

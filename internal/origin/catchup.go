@@ -11,6 +11,7 @@ import (
 	"pkgswarm/internal/concurrency/progress"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/quorum"
+	"pkgswarm/internal/transfer/mirror"
 )
 
 // An origin cannot tell whether its disk, or those of the trackers, came from a backup.
@@ -54,10 +55,14 @@ func (o *origin) runRemovalLoop(ctx context.Context) {
 }
 
 // mergeMirrorStates ignores invalid states, because mirrors are untrusted. o.states records a conflict.
+// The replicas' states arrive with their heartbeats, so that a hung one delays no command.
 func (o *origin) mergeMirrorStates(ctx context.Context) {
 	ctx, cancel := progress.WithTimeout(ctx, stateExchangeTimeout)
 	defer cancel()
-	o.mirrors.FetchStates(ctx, func(encodedState []byte) { _ = o.states.Receive(encodedState) })
+	mirrors := mirror.NewPool(mirror.Options{Logger: o.Logger})
+	defer mirrors.Close()
+	mirrors.SetServers(o.states.Roster().Mirrors, nil)
+	mirrors.FetchStates(ctx, func(encodedState []byte) { _ = o.states.Receive(encodedState) })
 }
 
 // mergeAllStates merges the states of the archive, the mirrors and the trackers.

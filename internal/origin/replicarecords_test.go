@@ -1,0 +1,47 @@
+package origin
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"testing"
+
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/publishlog"
+	"pkgswarm/internal/replication"
+	"pkgswarm/internal/testing/testcheck"
+)
+
+func newTestRecords(t *testing.T) *replicaRecords {
+	t.Helper()
+	directory := &stateDirectory{path: t.TempDir()}
+	return &replicaRecords{directory: directory, log: publishlog.Load(directory.joinPath(publishLogFileName))}
+}
+
+func TestCopiedPublishesAreListedButAreNotTheOriginsOwn(t *testing.T) {
+	records := newTestRecords(t)
+	testcheck.RequireNoError(t, records.log.RecordPublish("/archive", publishlog.Generation{Generation: 5}, nil))
+	copied, err := json.Marshal([]publishlog.Generation{{Generation: 6}, {Generation: 5}, {Generation: 3}})
+	testcheck.RequireNoError(t, err)
+	for _, content := range [][]byte{copied, []byte("damaged")} {
+		testcheck.RequireNoError(t, records.MergeRecord(replication.PublishLog, content))
+	}
+	var actual []uint64
+	for _, generation := range records.listPublishes() {
+		actual = append(actual, generation.Generation)
+	}
+	if expected, own := []uint64{6, 5, 3}, records.log.Content().Generations; !slices.Equal(actual, expected) || len(own) != 1 {
+		t.Errorf("expected the publishes %v and 1 own, actual %v and %+v", expected, actual, own)
+	}
+}
+
+func TestOnlyAnOriginThatNeverPublishedTakesPublishedEntriesFromAReplica(t *testing.T) {
+	records := newTestRecords(t)
+	published, forged := index.Hash{1}, index.Hash{2}
+	testcheck.RequireNoError(t, records.MergeRecord(replication.PublishedEntries, published[:]))
+	testcheck.RequireNoError(t, records.log.RecordPublish("/archive", publishlog.Generation{Generation: 5}, nil))
+	testcheck.RequireNoError(t, records.MergeRecord(replication.PublishedEntries, forged[:]))
+	if actual, err := records.ReadRecord(replication.PublishedEntries); !bytes.Equal(actual, published[:]) {
+		t.Errorf("expected only the digest %s, actual %x, error %v", published, actual, err)
+	}
+}
