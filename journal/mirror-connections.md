@@ -16,6 +16,6 @@ A fixed limit of 2 misses 1.25 x stock apt on every seed, because apt pipelines 
 first version took 6.4, 6.3 and 6.8 s, against 6.4, 6.2 and 6.4 s for f16bded and 6.1 s for stock apt.
 
 That version halved the window after the first burst. The burst's refusals lower the window too far, so under the race detector it ended at one
-connection, and a test took 12 s, above its limit of 9 s. Only a refusal while the window grows now counts.
+connection, and a test took 12 s, above its limit of 9 s. Only a refusal while the window grows now counts, which gives 6.6, 6.5 and 6.8 s.
 
 apt can still be refused while the peer finds the limit.

@@ -4,7 +4,7 @@
 Trigger: the origin is stopped, and three mirrors have no piece hash lists. They get the rates of RATES in the order in
 which the peer first requests the package, and a rate of 0 means that the mirror lacks it. The first always sends 4 kB/s.
 Expected: the right bytes arrive within the case's timeout, and the mirrors send the file once. With --corrupt, the first
-mirror's bytes are wrong, so they send it twice. In the control, every mirror is fast.
+mirror's bytes are wrong, so they send it twice. In the control, every mirror is fast and correct.
 """
 # variants: --second-is-slow --third-lacks-file --corrupt
 
@@ -25,9 +25,11 @@ FILE_SIZE, TIMEOUT_S, RATES = (
     (400_000, 90, [4000, 13_000, 0]) if "--third-lacks-file" in sys.argv
     else (3_000_000, 40, [4000, 12_000, FAST_RATE]) if "--second-is-slow" in sys.argv
     else (3_000_000, 55, [4000, 200_000, 200_000]))
-COPY_COUNT = 2 if "--corrupt" in sys.argv else 1
+IS_CORRUPT = "--corrupt" in sys.argv and not IS_CONTROL
+COPY_COUNT = 2 if IS_CORRUPT else 1
 # A mirror counts up to three chunks that it writes to a connection which the peer has closed.
-CHUNK_SIZE, MAX_EXCESS_BYTES = 1000, 10_000
+# A fast first mirror sends all of the first range, which the peer cannot verify without the list.
+CHUNK_SIZE, MAX_EXCESS_BYTES = 1000, 65_536 if IS_CONTROL else 10_000
 
 
 def check_promise():
@@ -41,7 +43,7 @@ def check_promise():
             mirror = handler.server
             if handler.archive_path == PATH and handler.command == "GET" and mirror not in requested_mirrors:
                 mirror.bytes_per_second = FAST_RATE if IS_CONTROL else RATES[len(requested_mirrors)]
-                if "--corrupt" in sys.argv and not requested_mirrors:
+                if IS_CORRUPT and not requested_mirrors:
                     mirror.directory = corrupt_directory
                 requested_mirrors.append(mirror)
             is_missing = handler.archive_path != PATH or mirror.bytes_per_second == 0
