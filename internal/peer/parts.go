@@ -15,6 +15,7 @@ import (
 	"pkgswarm/internal/peer/localstate"
 	"pkgswarm/internal/peer/retention"
 	"pkgswarm/internal/storage/catalog"
+	"pkgswarm/internal/transfer/demand"
 	"pkgswarm/internal/transfer/mirror"
 )
 
@@ -98,7 +99,7 @@ func (p *peer) storeGeneratedObject(object index.Blob, writeContent func(io.Writ
 
 // recordTLSUse remembers that a client has an https source, if ctx says so.
 func (p *peer) recordTLSUse(ctx context.Context) {
-	if mirror.RequiresTLS(ctx) && !p.local.State().HasTLSSource {
+	if demand.RequiresTLS(ctx) && !p.local.State().HasTLSSource {
 		p.local.UpdateOrLog(func(state *localstate.State) { state.HasTLSSource = true })
 	}
 }
@@ -106,7 +107,7 @@ func (p *peer) recordTLSUse(ctx context.Context) {
 // refetchEntry fetches a lost file without a client. A replica fetches every file, and so reveals no selection.
 func (p *peer) refetchEntry(ctx context.Context, entry index.Entry) error {
 	if p.local.State().HasTLSSource && p.config.Prefetch != PrefetchAll && !debian.IsIndexPath(entry.Path) {
-		ctx = mirror.RequireTLS(ctx)
+		ctx = demand.WithTLS(ctx)
 	}
 	return p.fetcher.FetchEntry(ctx, entry)
 }

@@ -16,7 +16,7 @@ import (
 	"pkgswarm/internal/peer/prefetch"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/storage/store"
-	"pkgswarm/internal/transfer/mirror"
+	"pkgswarm/internal/transfer/demand"
 )
 
 // dpkgPollInterval is the time between two checks of dpkg's status file and apt's configuration.
@@ -124,7 +124,7 @@ func (p *peer) prefetchUpgrades(ctx context.Context) error {
 		p.archive.AddClientLimit(ctx, plan.MaxRate)
 	}
 	if plan.RequiresTLS {
-		ctx = mirror.RequireTLS(ctx)
+		ctx = demand.WithTLS(ctx)
 		p.recordTLSUse(ctx)
 	}
 	return content.FetchEach(ctx, entries, func(ctx context.Context, entry index.Entry) error {

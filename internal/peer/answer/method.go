@@ -13,7 +13,6 @@ import (
 	"pkgswarm/internal/peer/gateway"
 	"pkgswarm/internal/peer/resolver"
 	"pkgswarm/internal/transfer/demand"
-	"pkgswarm/internal/transfer/mirror"
 )
 
 // indexCopyCount counts the peer's copy of an index, the method's and apt's.
@@ -23,7 +22,7 @@ const indexCopyCount = 3
 func (a *Archive) OpenForApt(ctx context.Context, request aptprotocol.Request) (gateway.File, error) {
 	a.AddClientLimit(ctx, request.MaxRate)
 	if request.RequiresTLS {
-		ctx = mirror.RequireTLS(ctx)
+		ctx = demand.WithTLS(ctx)
 	}
 	if request.SourceTimeout == 0 {
 		return a.openRequestedFile(ctx, request)

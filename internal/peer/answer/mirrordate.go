@@ -11,7 +11,7 @@ import (
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/headsource"
-	"pkgswarm/internal/transfer/mirror"
+	"pkgswarm/internal/transfer/demand"
 )
 
 const (
@@ -90,7 +90,7 @@ func (a *Archive) fetchNewestDate(
 	defer cancel()
 	pool := a.NewTemporaryPool(mirrorURLs)
 	defer pool.Close()
-	pool.FetchPrefix(ctx, mirror.Mirrors, releasePath, debian.ReleaseHeaderSize, func(prefix []byte) {
+	pool.FetchPrefix(ctx, releasePath, debian.ReleaseHeaderSize, demand.RequiresTLS(ctx), func(prefix []byte) {
 		header, _ := debian.ReadReleaseHeader(bytes.NewReader(prefix))
 		if header.Date.After(newestDate) && time.Until(header.Date) < aptprotocol.MaxFutureDate {
 			newestDate = header.Date

@@ -16,6 +16,7 @@ type (
 	partialReadKey  struct{}
 	intermediateKey struct{}
 	clientMirrorKey struct{}
+	tlsKey          struct{}
 )
 
 var clientCount atomic.Uint64
@@ -71,3 +72,9 @@ func WithClientMirror(ctx context.Context) context.Context {
 
 // HasClientMirror reports whether ctx derives from [WithClientMirror].
 func HasClientMirror(ctx context.Context) bool { return ctx.Value(clientMirrorKey{}) != nil }
+
+// WithTLS marks the fetches of ctx as those of a client that permits no request in clear text.
+func WithTLS(ctx context.Context) context.Context { return context.WithValue(ctx, tlsKey{}, true) }
+
+// RequiresTLS reports whether ctx derives from [WithTLS].
+func RequiresTLS(ctx context.Context) bool { return ctx.Value(tlsKey{}) != nil }

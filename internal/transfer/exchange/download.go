@@ -70,7 +70,7 @@ func (d *download) useFile(use func() error) error {
 
 // Fetch returns when the blob at location is complete and durable in the store. It returns an
 // error wrapping [ErrUnavailable] or [ErrUnreachable] if nobody delivers the blob. The values that package demand
-// stores in ctx set the download's priority, and mirror.RequireTLS restricts its servers.
+// stores in ctx set the download's priority, and restrict its servers.
 func (e *Exchange) Fetch(ctx context.Context, location index.Location) error {
 	for attempt := 1; ; attempt++ {
 		err := e.fetchOnce(ctx, location)

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"pkgswarm/internal/transfer/demand"
-	"pkgswarm/internal/transfer/mirror"
 	"pkgswarm/internal/transfer/scheduler"
 )
 
@@ -28,7 +27,7 @@ type waiter struct {
 }
 
 func newWaiter(ctx context.Context) *waiter {
-	return &waiter{demand: demand.FromContext(ctx), isIndex: demand.IsIndex(ctx), requiresTLS: mirror.RequiresTLS(ctx)}
+	return &waiter{demand: demand.FromContext(ctx), isIndex: demand.IsIndex(ctx), requiresTLS: demand.RequiresTLS(ctx)}
 }
 
 func (d *download) cancelWaitersWithMirror(cause error) {

@@ -147,22 +147,23 @@ func (p *Pool) FetchStates(ctx context.Context, onState func(encoded []byte)) {
 	p.fetchFromEach(servers, onState, func(target *server) ([]byte, error) {
 		return p.client.fetchContent(ctx, httpRequest{
 			method: http.MethodGet, url: target.formatURL(index.StatePath), header: http.Header{},
-			stallTimeout: p.options.StallTimeout, requiresTLS: RequiresTLS(ctx),
+			stallTimeout: p.options.StallTimeout,
 		}, index.MaxStateSize)
 	})
 }
 
-// FetchPrefix is like [Pool.FetchStates] for the first length bytes of path on every server of source.
+// FetchPrefix is like [Pool.FetchStates] for the first length bytes of path on every mirror.
+// requiresTLS restricts the requests, redirects included, to https URLs.
 func (p *Pool) FetchPrefix(
 	ctx context.Context,
-	source Source,
 	path string,
 	length int64,
+	requiresTLS bool,
 	onContent func(prefix []byte),
 ) {
-	p.fetchFromEach(p.listServers(source), onContent, func(target *server) ([]byte, error) {
+	p.fetchFromEach(p.listServers(Mirrors), onContent, func(target *server) ([]byte, error) {
 		request := newPrefixRequest(target.formatURL(path), length, p.options.StallTimeout)
-		request.requiresTLS = RequiresTLS(ctx)
+		request.requiresTLS = requiresTLS
 		return p.client.fetchBody(ctx, request, length)
 	})
 }

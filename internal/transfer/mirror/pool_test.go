@@ -210,7 +210,7 @@ func TestFetchPrefixTruncatesWithAndWithoutRangeSupport(t *testing.T) {
 	f.files.Store("InRelease", []byte("Date: today"))
 	f.startMirrors("", f, mirrortest.IgnoreRange(f))
 	var prefixes string
-	f.pool.FetchPrefix(t.Context(), Mirrors, "InRelease", 4, func(prefix []byte) { prefixes += string(prefix) })
+	f.pool.FetchPrefix(t.Context(), "InRelease", 4, false, func(prefix []byte) { prefixes += string(prefix) })
 	if prefixes != "DateDate" {
 		t.Errorf("expected prefixes %q, actual %q", "DateDate", prefixes)
 	}

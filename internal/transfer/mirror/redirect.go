@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/netip"
+	"net/url"
 	"regexp"
 	"strings"
 	"syscall"
@@ -16,6 +17,8 @@ import (
 
 var (
 	errForbiddenRedirect = errors.New("redirect to a more local address than the server's")
+	// errPlainHTTP wraps ErrNotFound, because the server works and a retry does not help.
+	errPlainHTTP = fmt.Errorf("the client requires https: %w", ErrNotFound)
 	// qualifiedName excludes single labels, and numeric forms such as 0x7f.1 that a proxy may read as an address.
 	qualifiedName = regexp.MustCompile(`\.[A-Za-z][A-Za-z0-9-]*\.?$`)
 	localName     = regexp.MustCompile(`(?i)\.(localhost|local|internal|home\.arpa)\.?$`)
@@ -110,4 +113,11 @@ func (r *redirectChain) sendInScope(request *http.Request) (*http.Response, erro
 	}
 	r.proxiedRequest = request
 	return c.transports[transport.ScopeInvalid].RoundTrip(request)
+}
+
+func checkScheme(target *url.URL, requiresTLS bool) error {
+	if target.Scheme != "https" && requiresTLS {
+		return errPlainHTTP
+	}
+	return nil
 }
