@@ -27,6 +27,7 @@ func newLongevityCommands() []*cobra.Command {
 			}),
 		newArchiveSizeCommand(),
 		newPublishTimeCommand(),
+		newExportSwitchCommand(),
 		newLargeFileCommand(),
 		newCommandsCommand(),
 	}
@@ -94,6 +95,16 @@ func newPublishTimeCommand() *cobra.Command {
 			return longevity.MeasurePublishTime(ctx, common, size, replicaCount)
 		})
 	command.Flags().IntVar(&replicaCount, "replicas", replicaCount, "`COUNT` of replicas in the roster")
+	addArchiveSizeFlags(command, &size)
+	return command
+}
+
+func newExportSwitchCommand() *cobra.Command {
+	size := longevity.ArchiveSizeConfig{TotalSize: 2e9}
+	command := newLongevityCommand("export-switch", "Measure what each publish costs an exporting peer",
+		func(ctx context.Context, common longevity.Config) (any, error) {
+			return longevity.MeasureExportSwitch(ctx, common, size)
+		})
 	addArchiveSizeFlags(command, &size)
 	return command
 }
