@@ -39,12 +39,14 @@ func configureDaemon(command *cobra.Command, stateDirectory *string, run func(co
 	requireFlags(command, stateDirectoryFlag)
 
 	command.Args = cobra.NoArgs
-	// Cobra checks required flags after PreRunE, so the file can supply them.
+	// The file can supply the required flags.
 	command.PreRunE = func(*cobra.Command, []string) error {
-		if configPath == "" {
-			return nil
+		if configPath != "" {
+			if err := config.ApplyFile(flags, configPath); err != nil {
+				return configurationError{err}
+			}
 		}
-		if err := config.ApplyFile(flags, configPath); err != nil {
+		if err := command.ValidateRequiredFlags(); err != nil {
 			return configurationError{err}
 		}
 		return nil
@@ -89,6 +91,7 @@ func configureDaemon(command *cobra.Command, stateDirectory *string, run func(co
 			if path, isFound := config.FindSource(flags, invalid.Key); isFound {
 				return configurationError{fmt.Errorf("%s: %w", path, invalid)}
 			}
+			return configurationError{err}
 		}
 		return err
 	}

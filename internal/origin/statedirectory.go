@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"pkgswarm/internal/daemon/config"
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
@@ -28,7 +29,7 @@ func openStateDirectory(path string) (directory *stateDirectory, err error) {
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%w: copy the swarm's file there, or create a swarm with 'pkgswarm init'", err)
 	} else if err != nil {
-		return nil, err
+		return nil, config.ClassifyError("state-directory", path, err)
 	}
 	directory.identity, err = transport.NewIdentity()
 	if err != nil {

@@ -33,6 +33,8 @@ type Status struct {
 	ConflictingGeneration uint64 `json:"conflicting_generation"`
 	// IsStarting is set until the first head query after the start has ended.
 	IsStarting bool `json:"starting"`
+	// SignatureError is the reason why the last received state was refused, while no state has verified.
+	SignatureError string `json:"signature_error,omitempty"`
 	// SwitchError is the reason why the last generation switch failed.
 	SwitchError        string   `json:"switch_error,omitempty"`
 	OnHold             bool     `json:"on_hold"`
@@ -144,6 +146,9 @@ func (p *peer) handleStatus(ctx context.Context, _ control.Empty, _ control.Prog
 	status.MappedPort = p.network.mappedPort.Load()
 	status.UploadPauseReason = p.restrictions.selectUploadPause()
 	status.MonthlyUploadBytes = p.restrictions.quota.Usage().Bytes
+	if err := p.heads.SignatureError(); err != nil {
+		status.SignatureError = err.Error()
+	}
 	if err := p.switcher.LastError(); err != nil {
 		status.SwitchError = err.Error()
 	}

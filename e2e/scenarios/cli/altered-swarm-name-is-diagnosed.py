@@ -1,12 +1,10 @@
 #!/usr/bin/env python3
 """M4: `doctor` names the fix for each problem that it finds.
 
-Kind of fault: a signed state that fails verification is logged only at level debug, even if every server sends one.
 Trigger: swarm.toml was copied from a web page, which replaced the space in its name with U+00A0. No signature verifies.
-Expected: within 10 s, the log or `doctor` mentions the signature, the name or a mismatch. Instead `doctor` reports connected
-trackers and advises to allow outbound connections. In the control, the name is unchanged and the peer gets the generation.
+Expected: within 10 s, both the log and `doctor` name the swarm file as the cause.
+In the control, the name is unchanged and the peer gets the generation.
 """
-# expected-failure: cause named: False
 
 from lib import IS_CONTROL
 
@@ -32,7 +30,7 @@ def check_promise():
             return True, "the peer has the generation, or has refused the file"
         report = subprocess.run([cluster.binary_path, "doctor", "--state-directory", peer.state_directory, "--apt-root", cluster.directory],
                                 capture_output=True, text=True).stdout
-        is_diagnosed = re.search(r"signature|\bname\b|mismatch|not match|another swarm|verif", report + peer.log_path.read_text()) is not None
+        is_diagnosed = "the name and the root key in swarm.toml" in report and "compare the swarm file" in peer.log_path.read_text()
         daemon_lines = " ".join(re.search(r"^\w+ +daemon .*\n.*|\Z", report, re.MULTILINE)[0].split())
         return is_diagnosed, f"cause named: {is_diagnosed}; doctor: {daemon_lines}"
 

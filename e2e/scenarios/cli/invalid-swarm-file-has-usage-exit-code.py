@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
 """K7: an invalid configuration stops the daemon with exit code 78, so that systemd does not restart it.
 
-Kind of fault: some errors in typed files exit 1. systemd then restarts the peer until its start limit refuses the corrected file.
 Trigger: swarm.toml is empty, or still has the Markdown fence of the page that it was copied from; origin.toml lacks `listen`.
 Expected: exit code 78 each time. In the control, the fence is in peer.toml.
 """
-# expected-failure: exit codes: .*: 1
 
 from lib import IS_CONTROL
 

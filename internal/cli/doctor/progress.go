@@ -45,12 +45,14 @@ func isLoadingFirstGeneration(status peer.Status) bool {
 }
 
 func checkGeneration(status peer.Status) Finding {
-	nameErr := index.CheckNameForm(status.Swarm)
-	if nameErr != nil && status.Generation == 0 && !isLoadingFirstGeneration(status) {
-		return Finding{"daemon", Failure, "the peer has no generation, and " + nameErr.Error(),
-			"copy the distribution's swarm.toml again without a conversion, and restart the peer"}
-	}
-	switch {
+	const swarmFileFix = "copy the distribution's swarm.toml again without a conversion, and restart the peer"
+	lacksGeneration := status.Generation == 0 && !isLoadingFirstGeneration(status)
+	switch nameErr := index.CheckNameForm(status.Swarm); {
+	case lacksGeneration && nameErr != nil:
+		return Finding{"daemon", Failure, "the peer has no generation, and " + nameErr.Error(), swarmFileFix}
+	case lacksGeneration && status.SignatureError != "":
+		message := "no received state matches the name and the root key in swarm.toml: " + status.SignatureError
+		return Finding{"daemon", Failure, message, swarmFileFix}
 	case status.ConflictingGeneration > 0:
 		message := fmt.Sprintf("the origin has signed two heads of generation %d", status.ConflictingGeneration)
 		return Finding{"daemon", Failure, message, "tell the archive's operator"}

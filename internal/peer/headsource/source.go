@@ -59,6 +59,8 @@ type Source struct {
 	hasAuthorityAnswer atomic.Bool
 	// hasServerContact is set by a state from the origin or a mirror. A failed query and a lost tracker clear it.
 	hasServerContact atomic.Bool
+	// signatureErr is the last error of a signature check while the peer had no state, or nil.
+	signatureErr atomic.Pointer[error]
 	// neighborVersion is the last version that a neighbor called current, or nil.
 	neighborVersion atomic.Pointer[index.StateVersion]
 	// trustedVersion is the same for the neighbors that may replace the servers.
@@ -94,6 +96,9 @@ func (s *Source) Receive(encodedState []byte) error {
 	} else if err != nil {
 		s.config.Logger.Debug("ignoring an invalid signed state", "error", err)
 	}
+	if errors.Is(err, index.ErrBadSignature) && s.config.States.State() == nil && s.signatureErr.Swap(&err) == nil {
+		s.config.Logger.Warn("no signed state has verified yet; compare the swarm file with the origin's", "error", err)
+	}
 	select {
 	case <-replaced:
 		s.config.OnStateChange()
@@ -102,6 +107,15 @@ func (s *Source) Receive(encodedState []byte) error {
 	default:
 	}
 	return err
+}
+
+// SignatureError returns the last failed signature check, unless a state has verified. An altered name or root key
+// in the swarm file fails every check.
+func (s *Source) SignatureError() error {
+	if err := s.signatureErr.Load(); err != nil && s.config.States.State() == nil {
+		return *err
+	}
+	return nil
 }
 
 // IsFirstQueryDone reports whether every source has answered, failed or timed out since the start.
