@@ -69,10 +69,12 @@ func (o *origin) changeReplicas(
 		return result, err
 	}
 	// A replica that is removed may have the only copy of a file, and one that is added needs the record.
-	if err := errors.Join(o.restorer.RestoreFromReplicas(ctx), o.records.updatePublishedEntries(o.catalog)); err != nil {
+	err = errors.Join(o.restorer.RestoreFromReplicas(ctx), o.records.updatePublishedEntries(o.catalog))
+	if err != nil {
 		return result, err
 	}
-	err = o.replicas.WithMajority(ctx, planned.Replicas, newCopyProgress(reportProgress), func(recheck func() error) error {
+	onProgress := newCopyProgress(reportProgress)
+	err = o.replicas.WithMajority(ctx, planned.Replicas, onProgress, func(recheck func() error) error {
 		// No publish may commit with a majority of the previous replicas after this check.
 		return o.withPublishLock(ctx, func() (err error) {
 			if err = synchronize(); err == nil {

@@ -52,7 +52,7 @@ func (r *replicaRecords) MergeRecord(name replication.RecordName, content []byte
 	}
 	known := r.listPublishes()
 	merged := mergePublishes(known, decodePublishes(content))
-	if slices.EqualFunc(known, merged, func(left, right Generation) bool { return left.Generation == right.Generation }) {
+	if slices.EqualFunc(known, merged, isSameGeneration) {
 		return nil
 	}
 	encoded, err := json.Marshal(merged)
@@ -93,11 +93,15 @@ func decodePublishes(encoded []byte) (generations []Generation) {
 	return generations
 }
 
+func isSameGeneration(left, right Generation) bool { return left.Generation == right.Generation }
+
 // mergePublishes takes a generation that both lists have from preferred.
 func mergePublishes(preferred, others []Generation) []Generation {
 	merged := slices.Concat(preferred, others)
-	slices.SortStableFunc(merged, func(left, right Generation) int { return cmp.Compare(right.Generation, left.Generation) })
-	merged = slices.CompactFunc(merged, func(left, right Generation) bool { return left.Generation == right.Generation })
+	slices.SortStableFunc(merged, func(left, right Generation) int {
+		return cmp.Compare(right.Generation, left.Generation)
+	})
+	merged = slices.CompactFunc(merged, isSameGeneration)
 	return merged[:min(len(merged), publishlog.MaxLength)]
 }
 

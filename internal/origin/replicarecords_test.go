@@ -30,7 +30,8 @@ func TestCopiedPublishesAreListedButAreNotTheOriginsOwn(t *testing.T) {
 	for _, generation := range records.listPublishes() {
 		actual = append(actual, generation.Generation)
 	}
-	if expected, own := []uint64{6, 5, 3}, records.log.Content().Generations; !slices.Equal(actual, expected) || len(own) != 1 {
+	expected, own := []uint64{6, 5, 3}, records.log.Content().Generations
+	if !slices.Equal(actual, expected) || len(own) != 1 {
 		t.Errorf("expected the publishes %v and 1 own, actual %v and %+v", expected, actual, own)
 	}
 }

@@ -202,7 +202,8 @@ func (p *peer) createNetworkComponents() error {
 		return err
 	}
 	p.endpoint, err = transport.Listen(transport.EndpointConfig{
-		Identity: identity, Address: p.selectEndpointAddress(), LANOnly: p.config.Sharing == SharingLAN, Logger: p.logger,
+		Identity: identity, Address: p.selectEndpointAddress(), LANOnly: p.config.Sharing == SharingLAN,
+		Logger:             p.logger,
 		OnSession:          p.addSession,
 		SendConnectRequest: func(target discovery.Contact) { p.tracker.SendConnectRequest(target) },
 	})

@@ -136,7 +136,8 @@ func (c *Config) validateReplica() error {
 	case c.KeyPath == "":
 	case c.Prefetch != PrefetchAll:
 		return daemonconfig.ValueError{
-			Key: "key", Value: c.KeyPath, Reason: fmt.Sprintf("requires prefetch %q, actual %q", PrefetchAll, c.Prefetch),
+			Key: "key", Value: c.KeyPath,
+			Reason: fmt.Sprintf("requires prefetch %q, actual %q", PrefetchAll, c.Prefetch),
 		}
 	case c.MaxStoreSize != 0:
 		return daemonconfig.ValueError{Key: "max-store-size", Value: c.MaxStoreSize, Reason: reason}

@@ -55,7 +55,8 @@ func (c client) sendRequest(ctx context.Context, path string, query url.Values, 
 	if c.instance != "" {
 		parameters.Set(instanceParameter, c.instance)
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://replica"+path+"?"+parameters.Encode(), body)
+	requestURL := "http://replica" + path + "?" + parameters.Encode()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, requestURL, body)
 	if err != nil {
 		return nil, err
 	}

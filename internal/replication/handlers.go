@@ -140,7 +140,7 @@ func (r *Receiver) storeFiles(request request) ([]byte, error) {
 func importFiles(batch *store.Batch, body io.Reader) (imported []index.Blob, _ error) {
 	for {
 		expected, err := readBlob(body)
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return imported, nil
 		} else if err != nil {
 			return imported, err

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 
@@ -111,7 +112,7 @@ func readBlob(input io.Reader) (index.Blob, error) {
 func readBlobs(input io.Reader) (blobs []index.Blob, _ error) {
 	for {
 		blob, err := readBlob(input)
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return blobs, nil
 		} else if err != nil {
 			return nil, fmt.Errorf("read blob %d of the list: %w", len(blobs), err)

@@ -215,7 +215,10 @@ func TestOnlyReleasedContentIsCollected(t *testing.T) {
 	blobs := o.storeBlobs(1, 2)
 	testcheck.RequireNoError(t, o.publishBlobs(blobs))
 	o.ReleaseContent(blobs[0].SHA256)
-	testcheck.WaitUntil(t, "a collected file", func() bool { replica.collectGarbage(); return !replica.hasAll(blobs[0]) })
+	testcheck.WaitUntil(t, "a collected file", func() bool {
+		replica.collectGarbage()
+		return !replica.hasAll(blobs[0])
+	})
 	o.stop()
 
 	// A new origin does not know the retained files yet.
@@ -252,7 +255,8 @@ func TestReplicaAcceptsOnlyTheCertifiedKeyAndVerifiedContent(t *testing.T) {
 	testcheck.RequireError(t, newClient(stranger, replica.Replica).sendFiles(t.Context(), revoked.store, blobs),
 		errForbidden)
 	body := append(appendBlob(nil, blobs[0]), make([]byte, blobs[0].Size)...)
-	_, err = newClient(current.identity, replica.Replica).sendRequest(t.Context(), filesPath, nil, bytes.NewReader(body))
+	certified := newClient(current.identity, replica.Replica)
+	_, err = certified.sendRequest(t.Context(), filesPath, nil, bytes.NewReader(body))
 	requireErrorTexts(t, err, index.ErrHashMismatch.Error())
 	if replica.hasAll(blobs[0]) || replica.hasAll(blobs[1]) {
 		t.Error("expected no stored file")
@@ -298,7 +302,8 @@ func TestUnlistedReplicaIsCompletedOnRequest(t *testing.T) {
 	testcheck.RequireNoError(t, o.publishBlobs(blobs))
 	candidate := newTestReplica(t, swarm.Swarm)
 	candidate.start()
-	err := o.WithMajority(t.Context(), []index.Replica{candidate.Replica}, func(Status) {}, func(recheck func() error) error {
+	planned := []index.Replica{candidate.Replica}
+	err := o.WithMajority(t.Context(), planned, func(Status) {}, func(recheck func() error) error {
 		if !candidate.hasAll(blobs...) || o.HasCompleteReplica() {
 			t.Error("expected a complete candidate that is not yet counted")
 		}

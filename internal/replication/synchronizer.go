@@ -251,7 +251,9 @@ func (s *synchronizer) uploadBatch(ctx context.Context, _ int, batch []index.Blo
 		return err
 	}
 	size := sumSizes(batch)
-	batch = slices.DeleteFunc(batch, func(blob index.Blob) bool { return !slices.Contains(missing.Hashes, blob.SHA256) })
+	batch = slices.DeleteFunc(batch, func(blob index.Blob) bool {
+		return !slices.Contains(missing.Hashes, blob.SHA256)
+	})
 	if len(batch) > 0 {
 		if err := s.client.sendFiles(ctx, s.Store, batch); err != nil {
 			return err

@@ -23,9 +23,9 @@ func checkOrigin(ctx context.Context, stateDirectory string) []Finding {
 		trackers = Finding{"trackers", Failure, "no majority answers, so a publish fails", "start the voting trackers"}
 	}
 	files := Finding{"files", OK, "the origin has every live and retained file", ""}
-	if status.LostFiles.Count > 0 {
+	if lost := status.LostFiles; lost.Count > 0 {
 		files = Finding{
-			"files", Warning, fmt.Sprintf("the origin lacks %d files", status.LostFiles.Count),
+			"files", Warning, fmt.Sprintf("the origin lacks %d files", lost.Count),
 			`start every replica, and see the paths in "pkgswarm status"`,
 		}
 	}

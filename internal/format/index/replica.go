@@ -26,7 +26,7 @@ func (r Replica) BaseURL() string { return cmp.Or(r.URL, r.DirectURL()) }
 // DirectURL returns the URL of the replica's own HTTP server.
 func (r Replica) DirectURL() string { return (&url.URL{Scheme: "http", Host: r.Address}).String() }
 
-// ContentServer is the origin or a replica. Each serves [StatePath], [SessionPath], the objects and the archive's paths.
+// ContentServer is the origin or a replica. Each serves [StatePath], [SessionPath], objects and archive paths.
 type ContentServer struct {
 	// URL is the base URL for downloads.
 	URL string

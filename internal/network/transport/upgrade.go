@@ -118,7 +118,9 @@ func ProtocolUpgradeHandler(identity *Identity, protocol string, onConn func(*Co
 	})
 }
 
-func acceptUpgrade(ctx context.Context, identity *Identity, protocol string, writer http.ResponseWriter) (*Conn, error) {
+func acceptUpgrade(
+	ctx context.Context, identity *Identity, protocol string, writer http.ResponseWriter,
+) (*Conn, error) {
 	// The client sends nothing before it has read the response, so the server's read buffer is empty.
 	socket, _, err := http.NewResponseController(writer).Hijack()
 	if err != nil {

@@ -169,7 +169,8 @@ func (r *Restorer) listServerSources() []Source {
 
 // restoreContents tries each source in turn, the cheapest first, and then updates unrestoredHashes.
 func (r *Restorer) restoreContents(ctx context.Context) error {
-	sources := append(r.listServerSources(), r.rebuildDeltasIfNothingElseIsMissing, r.config.FetchFromPeers, r.rebuildDeltas)
+	sources := append(r.listServerSources(),
+		r.rebuildDeltasIfNothingElseIsMissing, r.config.FetchFromPeers, r.rebuildDeltas)
 	var unrestored map[index.Hash]bool
 	isArchiveStalled := false
 	for sourceIndex := 0; ; sourceIndex++ {

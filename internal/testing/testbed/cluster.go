@@ -257,7 +257,8 @@ func (c *Cluster) AddReplica(keyPath string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.addPeerNode("replica", host, append([]string{"--prefetch", "all", "--key", keyPath}, c.Config.ReplicaFlags...))
+	flags := append([]string{"--prefetch", "all", "--key", keyPath}, c.Config.ReplicaFlags...)
+	return c.addPeerNode("replica", host, flags)
 }
 
 func (c *Cluster) addPeerNode(namePrefix string, host *Host, flags []string) (*Node, error) {
