@@ -7,7 +7,6 @@ the origin is stopped. Its IPv6 address alternates between preferred and depreca
 router advertisements. Stock apt keeps its connection and needs 12 s.
 Expected: apt waits at most 1.25 times that plus 1 s. In the control, the IPv6 addresses do not change.
 """
-# expected-failure: the mirror sent [0-9.]+ copies
 
 from lib import IS_CONTROL
 
