@@ -13,6 +13,9 @@ import (
 
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/peer"
+	"pkgswarm/internal/peer/importer"
+	"pkgswarm/internal/peer/listing"
+	"pkgswarm/internal/peer/verification"
 )
 
 // peerCall describes a command that makes one call to the peer and prints the response.
@@ -45,16 +48,17 @@ func (c peerCall[Response]) configureCommand(command *cobra.Command) *cobra.Comm
 	return command
 }
 
-func formatFileTotals(totals peer.FileTotals) string {
-	return fmt.Sprintf("%s (%s)",
-		english.Plural(totals.FileCount, "file", ""), humanize.Bytes(uint64(totals.TotalSize)))
+func formatFileTotals(fileCount int, totalSize int64) string {
+	return fmt.Sprintf("%s (%s)", english.Plural(fileCount, "file", ""), humanize.Bytes(uint64(totalSize)))
 }
 
 func newGetCommand() *cobra.Command {
 	return peerCall[peer.FileTotals]{
-		method:         peer.GetMethod,
-		buildRequest:   func(paths []string) (any, error) { return peer.GetRequest{Paths: paths}, nil },
-		formatResponse: func(totals peer.FileTotals) string { return "Complete: " + formatFileTotals(totals) + "." },
+		method:       peer.GetMethod,
+		buildRequest: func(paths []string) (any, error) { return peer.GetRequest{Paths: paths}, nil },
+		formatResponse: func(totals peer.FileTotals) string {
+			return "Complete: " + formatFileTotals(totals.FileCount, totals.TotalSize) + "."
+		},
 	}.configureCommand(&cobra.Command{
 		Use: "get PATH...", Short: "Store files of the archive, and wait until all are complete",
 		Args: cobra.MinimumNArgs(1),
@@ -84,14 +88,14 @@ func newHoldCall(onHold bool, responseFormat string) peerCall[peer.HoldResponse]
 }
 
 func newVerifyCommand() *cobra.Command {
-	return peerCall[peer.VerifyResponse]{
+	return peerCall[verification.Result]{
 		method: peer.VerifyMethod,
-		formatResponse: func(response peer.VerifyResponse) string {
+		formatResponse: func(response verification.Result) string {
 			if response.CorruptCount == 0 {
-				return "Verified " + formatFileTotals(response.FileTotals) + "."
+				return "Verified " + formatFileTotals(response.FileCount, response.TotalSize) + "."
 			}
 			return fmt.Sprintf("Checked %s. Deleted %d corrupt, and fetched those of the current generation again.",
-				formatFileTotals(response.FileTotals), response.CorruptCount)
+				formatFileTotals(response.FileCount, response.TotalSize), response.CorruptCount)
 		},
 	}.configureCommand(&cobra.Command{
 		Use: "verify", Short: "Hash every stored file, and replace the corrupt ones", Args: cobra.NoArgs,
@@ -101,9 +105,11 @@ func newVerifyCommand() *cobra.Command {
 func newCleanCommand() *cobra.Command {
 	var request peer.CleanRequest
 	command := peerCall[peer.FileTotals]{
-		method:         peer.CleanMethod,
-		buildRequest:   func([]string) (any, error) { return request, nil },
-		formatResponse: func(totals peer.FileTotals) string { return "Removed " + formatFileTotals(totals) + "." },
+		method:       peer.CleanMethod,
+		buildRequest: func([]string) (any, error) { return request, nil },
+		formatResponse: func(totals peer.FileTotals) string {
+			return "Removed " + formatFileTotals(totals.FileCount, totals.TotalSize) + "."
+		},
 	}.configureCommand(&cobra.Command{
 		Use: "clean", Short: "Delete the stored files that neither the current generation nor apt's lists name",
 		Long: "Delete the stored files that neither the current generation nor apt's lists name,\n" +
@@ -117,15 +123,15 @@ func newCleanCommand() *cobra.Command {
 }
 
 func newImportCommand() *cobra.Command {
-	return peerCall[peer.ImportResponse]{
+	return peerCall[importer.Result]{
 		method: peer.ImportMethod,
 		buildRequest: func(arguments []string) (any, error) {
 			directory, err := filepath.Abs(arguments[0])
 			return peer.ImportRequest{Directory: directory}, err
 		},
-		formatResponse: func(response peer.ImportResponse) string {
+		formatResponse: func(response importer.Result) string {
 			return fmt.Sprintf("Imported %s. Skipped %d already stored, %d not in the archive and %d unreadable.",
-				formatFileTotals(response.FileTotals), response.StoredCount, response.UnmatchedCount,
+				formatFileTotals(response.FileCount, response.TotalSize), response.StoredCount, response.UnmatchedCount,
 				response.UnreadableCount)
 		},
 	}.configureCommand(&cobra.Command{
@@ -154,7 +160,7 @@ func newListCommand() *cobra.Command {
 func printFileTable(ctx context.Context, stateDirectory string, output *bufio.Writer) error {
 	const rowFormat = "%-8s %8s  %s\n"
 	fmt.Fprintf(output, rowFormat, "STATE", "SIZE", "PATH")
-	return control.CallStream(ctx, stateDirectory, peer.ListMethod, control.Empty{}, func(file peer.ListedFile) error {
+	return control.CallStream(ctx, stateDirectory, peer.ListMethod, control.Empty{}, func(file listing.File) error {
 		state := "-"
 		if file.Complete {
 			state = "complete"

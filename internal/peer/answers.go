@@ -28,6 +28,6 @@ func (p *peer) createArchive() *answer.Archive {
 		NewTemporaryPool: p.newTemporaryPool, OpenUnlessWithdrawn: p.openUnlessWithdrawn,
 		CountRebuildProgress: p.rebuilder.CountProgress, CancelEarlyFetch: p.switcher.CancelEarlyFetch,
 		FindWithdrawal: p.findWithdrawal,
-		RecordIndexUse: p.recordIndexUse, RecordTLSUse: p.recordTLSUse, OnServedGeneration: p.changes.NotifyAll,
+		RecordIndexUse: p.usedIndexes.AddRequest, RecordTLSUse: p.recordTLSUse, OnServedGeneration: p.changes.NotifyAll,
 	})
 }

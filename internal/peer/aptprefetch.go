@@ -27,7 +27,7 @@ func (p *peer) planUpgrades(ctx context.Context) (prefetch.Plan, error) {
 	}
 	if system, isFound := aptconfig.FindSystem(p.config.DpkgStatusPath); isFound && system.HasUnreadableSources() {
 		// Only apt's request for an index shows the scheme of such a source. The first one starts another pass.
-		isSchemeKnown := slices.ContainsFunc(p.listUsedIndexes(), prefetch.IsPackagesPath) &&
+		isSchemeKnown := slices.ContainsFunc(p.usedIndexes.ListPaths(), prefetch.IsPackagesPath) &&
 			!system.HasChangedSourcesSinceUpdate()
 		plan.RequiresTLS = plan.RequiresTLS || p.local.State().HasTLSSource
 		if !isSchemeKnown && !plan.RequiresTLS {
@@ -70,7 +70,7 @@ func (p *peer) copyIndex(ctx context.Context, archivePath, outputPath string) er
 	} else if err != nil {
 		return err
 	}
-	p.recordIndexUse(archivePath)
+	p.usedIndexes.AddRequest(archivePath)
 	return p.fetcher.ReadEntry(ctx, resolved.Entry, func(content io.Reader) error {
 		file, err := os.Create(outputPath)
 		if err != nil {

@@ -55,12 +55,6 @@ type CleanRequest struct {
 	IncludesEarlierLists bool `json:"includes_earlier_lists"`
 }
 
-// VerifyResponse counts the checked files, and those that were corrupt and are now deleted or restored.
-type VerifyResponse struct {
-	FileTotals
-	CorruptCount int `json:"corrupt_count"`
-}
-
 func (p *peer) newControlServer() *control.Server {
 	server := control.NewServer()
 	control.Handle(server, control.StatusMethod, p.handleStatus)

@@ -51,7 +51,7 @@ func (p *peer) createSwitcher() *generation.Switcher {
 		IsFirstQueryDone:    p.heads.IsFirstQueryDone,
 		IsStateCurrent:      p.heads.WasConfirmedByAuthority,
 		ApplyWithdrawals:    p.applyPolicy,
-		ListExpectedIndexes: p.listExpectedIndexes,
+		ListExpectedIndexes: func() []string { return p.usedIndexes.ListExpectedPaths(p.archive.ListAwaitedReleases()) },
 		ListRequiredFiles: func(incoming catalog.Reader) ([]index.Entry, error) {
 			entries, err := p.listRequiredIndexes(incoming)
 			p.retention.CollectEarlierVersions(entries)

@@ -34,7 +34,10 @@ import (
 	"pkgswarm/internal/peer/rebuild"
 	"pkgswarm/internal/peer/resolver"
 	"pkgswarm/internal/peer/retention"
+	"pkgswarm/internal/peer/storedkeys"
 	"pkgswarm/internal/peer/uploadpolicy"
+	"pkgswarm/internal/peer/usedindexes"
+	"pkgswarm/internal/peer/verification"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/transfer/exchange"
@@ -83,6 +86,9 @@ type peer struct {
 	switcher    *generation.Switcher
 	retention   *retention.Policy
 	regenerator *retention.Regenerator
+	usedIndexes *usedindexes.Record
+	storedKeys  *storedkeys.Reconciler
+	verifier    *verification.Verifier
 	resolver    *resolver.Resolver
 	archive     *answer.Archive
 	// hasParts is set once the pointers above are.
@@ -184,6 +190,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	p.switcher = p.createSwitcher()
 	p.retention = p.createRetentionPolicy()
 	p.regenerator = p.createRegenerator()
+	p.createFileParts()
 	p.resolver = p.createResolver()
 	p.archive = p.createArchive()
 	p.createReplica()
@@ -287,7 +294,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 	for _, runLoop := range []func(context.Context){
 		p.runPortMapping, p.runLANDiscovery, p.watchHostConditions, p.runUploadQuota,
 		p.heads.Run, p.switcher.Run, p.retention.Run, p.regenerator.Run, p.runContactSaving, p.local.Run,
-		p.runScrubs, p.runKeyReconciliation, p.removeUnusedSpareTree,
+		p.runScrubs, p.storedKeys.Run, p.removeUnusedSpareTree,
 		p.rebuilder.Run, p.runPrefetch, p.runOverrideExport, p.runSwarmServerPolls, p.runNeighborRedials,
 		p.runHeldReleaseReads,
 	} {

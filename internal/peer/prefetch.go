@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"os"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/peer/prefetch"
+	"pkgswarm/internal/peer/usedindexes"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/transfer/demand"
@@ -37,7 +39,7 @@ func (p *peer) readPrefetchInput() prefetchInput {
 		return prefetchInput{}
 	}
 	input := prefetchInput{generation: p.catalog.Generation(), rosterSequence: p.states.StateVersion().RosterSequence}
-	input.usedIndexes = strings.Join(p.listUsedIndexes(), "\n")
+	input.usedIndexes = strings.Join(p.usedIndexes.ListPaths(), "\n")
 	if info, err := os.Stat(p.config.DpkgStatusPath); err == nil {
 		input.dpkgStatusModTime = info.ModTime().UnixNano()
 	}
@@ -92,7 +94,7 @@ func (p *peer) selectPrefetchSuites(generation catalog.Reader) ([]prefetch.Suite
 	if p.config.Prefetch != PrefetchInstalled {
 		return nil, nil
 	}
-	return prefetch.SelectSuites(generation, p.listUsedIndexes())
+	return prefetch.SelectSuites(generation, p.usedIndexes.ListPaths())
 }
 
 // prefetchUpgrades stores the packages of the next upgrade.
@@ -101,7 +103,7 @@ func (p *peer) prefetchUpgrades(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	entries, err := lookupLiveEntries(p.catalog.Reader, plan.Paths)
+	entries, err := usedindexes.LookupLiveEntries(p.catalog.Reader, plan.Paths)
 	if err != nil {
 		return err
 	}
@@ -130,4 +132,14 @@ func (p *peer) prefetchUpgrades(ctx context.Context) error {
 	return content.FetchEach(ctx, entries, func(ctx context.Context, entry index.Entry) error {
 		return store.IgnoreWithdrawn(p.fetcher.FetchEntry(ctx, entry))
 	})
+}
+
+// listRequiredIndexes returns the apt indexes that clients or the prefetch use.
+func (p *peer) listRequiredIndexes(generation catalog.Reader) ([]index.Entry, error) {
+	entries, lookupErr := usedindexes.LookupLiveEntries(generation, p.usedIndexes.ListPaths())
+	suites, selectErr := p.selectPrefetchSuites(generation)
+	for _, suite := range suites {
+		entries = append(append(entries, suite.Release), suite.Packages...)
+	}
+	return entries, errors.Join(lookupErr, selectErr)
 }

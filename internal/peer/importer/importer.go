@@ -1,4 +1,5 @@
-package peer
+// Package importer adopts existing copies of the archive's files, so that the peer need not download them.
+package importer
 
 import (
 	"cmp"
@@ -8,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -18,21 +20,40 @@ import (
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
-	"pkgswarm/internal/peer/resolver"
 	"pkgswarm/internal/storage/catalog"
 )
 
 // importConcurrency is high so that many files share each group commit.
 const importConcurrency = 64
 
-// ImportRequest names an absolute directory whose files the daemon reads.
-type ImportRequest struct {
-	Directory string `json:"directory"`
+// Index gives access to the generations of a peer.
+type Index interface {
+	// Newest returns the staged generation if there is one, and otherwise the current one.
+	Newest() catalog.Reader
+	// WaitUntilStaged returns nil once Newest is the target generation.
+	WaitUntilStaged(context.Context) error
+	// LoadSection adds a section to the current generation.
+	LoadSection(ctx context.Context, name string) error
 }
 
-// ImportResponse counts the regular files of an import. FileTotals counts the adopted ones.
-type ImportResponse struct {
-	FileTotals
+// Importer holds the dependencies of an import. All are required.
+type Importer struct {
+	Index  Index
+	Logger *slog.Logger
+	// HasAllSections is set if Index loads every section by itself.
+	HasAllSections bool
+
+	IsStored    func(index.Hash) bool
+	IsWithdrawn func(index.Hash) bool
+	// StoreEntry verifies and durably stores the content of an entry.
+	StoreEntry func(index.Entry, io.Reader) error
+}
+
+// Result counts the regular files of an import.
+type Result struct {
+	// FileCount and TotalSize describe the adopted files.
+	FileCount int   `json:"file_count"`
+	TotalSize int64 `json:"total_size"`
 	// StoredCount files were in the store already.
 	StoredCount int `json:"stored_count"`
 	// UnmatchedCount files have content that the index does not list, or that is withdrawn.
@@ -44,7 +65,7 @@ type ImportResponse struct {
 
 // importRun is the state of one import.
 type importRun struct {
-	peer             *peer
+	*Importer
 	directory        *os.Root
 	reportProgress   control.ProgressFunc
 	hasStagingFailed atomic.Bool
@@ -52,32 +73,22 @@ type importRun struct {
 
 	// mutex guards the fields below.
 	mutex        sync.Mutex
-	response     ImportResponse
+	result       Result
 	visitedCount int64
 }
 
-// handleImport copies the files whose content the index lists into the store, whatever their names.
-func (p *peer) handleImport(
-	ctx context.Context, request ImportRequest, reportProgress control.ProgressFunc,
-) (ImportResponse, error) {
-	root, err := os.OpenRoot(request.Directory)
-	if err != nil {
-		return ImportResponse{}, err
-	}
-	defer root.Close()
-	if err := p.waitForImportIndex(ctx); err != nil {
-		return ImportResponse{}, err
-	}
-	run := &importRun{peer: p, directory: root, reportProgress: reportProgress}
+// ImportFiles copies the files below root whose content the index lists into the store, whatever their names.
+func (i *Importer) ImportFiles(ctx context.Context, root *os.Root, reportProgress control.ProgressFunc) (Result, error) {
+	run := &importRun{Importer: i, directory: root, reportProgress: reportProgress}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(importConcurrency)
 	walkErr := run.visitFiles(groupContext, ".", func(path string) {
 		group.Go(func() error { return run.importFile(groupContext, path) })
 	})
 	if err := cmp.Or(group.Wait(), walkErr); err != nil {
-		return ImportResponse{}, fmt.Errorf("import %s: %w", request.Directory, err)
+		return Result{}, fmt.Errorf("import %s: %w", root.Name(), err)
 	}
-	return run.response, nil
+	return run.result, nil
 }
 
 // visitFiles passes the regular files below directoryPath to visit. [fs.WalkDir] refuses names that are not UTF-8.
@@ -101,33 +112,18 @@ func (r *importRun) visitFiles(ctx context.Context, directoryPath string, visit 
 		case entry.Type() == fs.ModeSymlink:
 			// A target within the directory is visited under its own name.
 			if _, err := r.directory.Stat(path); err != nil {
-				r.peer.logger.Warn("import skips a symbolic link", "path", path, "error", err)
-				r.countFile(func(response *ImportResponse) { response.UnreadableCount++ })
+				r.Logger.Warn("import skips a symbolic link", "path", path, "error", err)
+				r.countFile(func(result *Result) { result.UnreadableCount++ })
 			}
 		}
 	}
 	return r.skipUnreadable(err)
 }
 
-// waitForImportIndex waits for an index to match against. A replica uses the staged one, because it commits
-// a generation only when it has every file. Other peers can load further sections only after the commit.
-func (p *peer) waitForImportIndex(ctx context.Context) error {
-	headErr := p.heads.Refresh(ctx)
-	waitForIndex := p.switcher.WaitForTarget
-	if p.config.Prefetch == PrefetchAll {
-		waitForIndex = p.switcher.WaitUntilStaged
-	}
-	err := waitForIndex(ctx)
-	if p.switcher.Newest().Generation() > 0 {
-		return nil
-	}
-	return cmp.Or(err, headErr, resolver.ErrNoGeneration)
-}
-
-func (r *importRun) countFile(update func(*ImportResponse)) {
+func (r *importRun) countFile(update func(*Result)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	update(&r.response)
+	update(&r.result)
 	r.visitedCount++
 	r.reportProgress(control.Progress{Stage: "importing", Completed: r.visitedCount, Unit: control.UnitFiles})
 }
@@ -136,7 +132,7 @@ func (r *importRun) countFile(update func(*ImportResponse)) {
 // other.
 func (r *importRun) skipUnreadable(err error) error {
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
-		r.countFile(func(response *ImportResponse) { response.UnreadableCount++ })
+		r.countFile(func(result *Result) { result.UnreadableCount++ })
 		return nil
 	}
 	return err
@@ -168,10 +164,10 @@ func (r *importRun) inferSection(path string) (section string, isCertain bool) {
 
 // loadAllSections only logs a failure, because most files without a section, such as a README, are in none.
 func (r *importRun) loadAllSections(ctx context.Context) {
-	head, _ := r.peer.catalog.Head()
+	head, _ := r.Index.Newest().Head()
 	for _, section := range head.Sections {
-		if err := r.peer.switcher.LoadSection(ctx, section.Name); err != nil {
-			r.peer.logger.Warn("import cannot match files of a section", "section", section.Name, "error", err)
+		if err := r.Index.LoadSection(ctx, section.Name); err != nil {
+			r.Logger.Warn("import cannot match files of a section", "section", section.Name, "error", err)
 			return
 		}
 	}
@@ -181,24 +177,23 @@ func (r *importRun) loadAllSections(ctx context.Context) {
 func (r *importRun) lookupContent(
 	ctx context.Context, path string, contentHash index.Hash,
 ) (catalog.Record, bool, error) {
-	switcher := r.peer.switcher
-	if record, isFound, err := switcher.Newest().LookupHash(contentHash); isFound || err != nil {
+	if record, isFound, err := r.Index.Newest().LookupHash(contentHash); isFound || err != nil {
 		return record, isFound, err
 	}
 	// A replica's index is not staged between two attempts of its switch.
-	if !r.hasStagingFailed.Load() && switcher.WaitUntilStaged(ctx) != nil {
+	if !r.hasStagingFailed.Load() && r.Index.WaitUntilStaged(ctx) != nil {
 		r.hasStagingFailed.Store(true)
 	}
-	if r.peer.config.Prefetch != PrefetchAll {
+	if !r.HasAllSections {
 		section, isCertain := r.inferSection(path)
-		if err := switcher.LoadSection(ctx, section); err != nil {
+		if err := r.Index.LoadSection(ctx, section); err != nil {
 			return catalog.Record{}, false, fmt.Errorf("load the index for %s: %w", path, err)
 		}
-		if _, isFound, _ := switcher.Newest().LookupHash(contentHash); !isFound && !isCertain {
+		if _, isFound, _ := r.Index.Newest().LookupHash(contentHash); !isFound && !isCertain {
 			r.sectionLoad.Do(func() { r.loadAllSections(ctx) })
 		}
 	}
-	return switcher.Newest().LookupHash(contentHash)
+	return r.Index.Newest().LookupHash(contentHash)
 }
 
 // importFile hashes the file before it copies it, so that unmatched files cause no write or eviction.
@@ -214,18 +209,18 @@ func (r *importRun) importFile(ctx context.Context, path string) error {
 	switch {
 	case err != nil:
 		return err
-	case !isFound || r.peer.archive.CheckWithdrawal(record.SHA256) != nil:
-		r.countFile(func(response *ImportResponse) { response.UnmatchedCount++ })
-	case r.peer.store.IsComplete(record.SHA256):
-		r.countFile(func(response *ImportResponse) { response.StoredCount++ })
+	case !isFound || r.IsWithdrawn(record.SHA256):
+		r.countFile(func(result *Result) { result.UnmatchedCount++ })
+	case r.IsStored(record.SHA256):
+		r.countFile(func(result *Result) { result.StoredCount++ })
 	default:
-		err := r.readFile(path, func(source io.Reader) error { return r.peer.fetcher.StoreEntry(record.Entry, source) })
+		err := r.readFile(path, func(source io.Reader) error { return r.StoreEntry(record.Entry, source) })
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
-		r.countFile(func(response *ImportResponse) {
-			response.FileCount++
-			response.TotalSize += record.Size
+		r.countFile(func(result *Result) {
+			result.FileCount++
+			result.TotalSize += record.Size
 		})
 	}
 	return nil

@@ -1,7 +1,7 @@
-package peer
+// Package usedindexes remembers the apt indexes that clients request, so that each switch fetches them in advance.
+package usedindexes
 
 import (
-	"errors"
 	"maps"
 	"path"
 	"slices"
@@ -24,40 +24,50 @@ const (
 	defaultComponent = "main"
 )
 
-// listUsedIndexes returns the mutable paths of the apt indexes that clients use.
-func (p *peer) listUsedIndexes() []string {
-	return slices.Sorted(maps.Keys(p.local.State().UsedIndexes))
+// Record keeps the used indexes in the local state. It is safe for concurrent use.
+type Record struct {
+	Local   *localstate.File
+	Catalog catalog.Reader
+	// Architectures lists those whose Packages files a new peer expects.
+	Architectures []string
+	// OnChange is called after AddRequest has changed the record.
+	OnChange func()
 }
 
-// listExpectedIndexes returns the used indexes. If there are none yet, it returns the Release
+// ListPaths returns the mutable paths of the apt indexes that clients use.
+func (r *Record) ListPaths() []string {
+	return slices.Sorted(maps.Keys(r.Local.State().UsedIndexes))
+}
+
+// ListExpectedPaths returns the used indexes. If there are none yet, it returns the Release
 // files that clients await, and the Packages indexes of their suites' default component.
-func (p *peer) listExpectedIndexes() []string {
-	indexPaths := p.listUsedIndexes()
+func (r *Record) ListExpectedPaths(awaitedReleases []string) []string {
+	indexPaths := r.ListPaths()
 	if len(indexPaths) > 0 {
 		return indexPaths
 	}
-	for _, releasePath := range p.archive.ListAwaitedReleases() {
+	for _, releasePath := range awaitedReleases {
 		indexPaths = append(indexPaths, releasePath)
 		componentDirectory := path.Join(path.Dir(releasePath), defaultComponent)
-		for _, architecture := range p.config.Architectures {
+		for _, architecture := range r.Architectures {
 			indexPaths = append(indexPaths, path.Join(componentDirectory, "binary-"+architecture, "Packages"))
 		}
 	}
 	return indexPaths
 }
 
-// recordIndexUse remembers that a client requested indexPath, if it is an apt index.
+// AddRequest remembers that a client requested indexPath, if it is an apt index.
 // It writes to disk at most once a day for each index.
-func (p *peer) recordIndexUse(indexPath string) {
+func (r *Record) AddRequest(indexPath string) {
 	today := time.Now().Unix() / secondsPerDay
 	if !debian.IsIndexPath(indexPath) || debian.IsImmutablePath(indexPath) || isPdiffPatch(indexPath) ||
-		p.local.State().UsedIndexes[indexPath] == today {
+		r.Local.State().UsedIndexes[indexPath] == today {
 		return
 	}
-	p.local.UpdateOrLog(func(state *localstate.State) {
+	r.Local.UpdateOrLog(func(state *localstate.State) {
 		maps.DeleteFunc(state.UsedIndexes, func(usedPath string, requestDay int64) bool {
 			// apt requests an index only when it has changed.
-			record, isFound, _ := p.catalog.Lookup(usedPath)
+			record, isFound, _ := r.Catalog.Lookup(usedPath)
 			isUnchanged := isFound && !record.Retired && record.ModTime.Unix()/secondsPerDay <= requestDay
 			return isPdiffPatch(usedPath) || today-requestDay > usedIndexExpiryDays && !isUnchanged
 		})
@@ -65,7 +75,7 @@ func (p *peer) recordIndexUse(indexPath string) {
 			state.UsedIndexes[indexPath] = today
 		}
 	})
-	p.changes.NotifyAll()
+	r.OnChange()
 }
 
 // isPdiffPatch reports whether indexPath is one of apt's own patches. Each has a new name, and apt requests it once.
@@ -73,18 +83,8 @@ func isPdiffPatch(indexPath string) bool {
 	return strings.HasSuffix(path.Dir(indexPath), ".diff") && path.Base(indexPath) != "Index"
 }
 
-// listRequiredIndexes returns the apt indexes that clients or the prefetch use.
-func (p *peer) listRequiredIndexes(generation catalog.Reader) ([]index.Entry, error) {
-	entries, lookupErr := lookupLiveEntries(generation, p.listUsedIndexes())
-	suites, selectErr := p.selectPrefetchSuites(generation)
-	for _, suite := range suites {
-		entries = append(append(entries, suite.Release), suite.Packages...)
-	}
-	return entries, errors.Join(lookupErr, selectErr)
-}
-
-// lookupLiveEntries returns the entries at those paths that are part of generation.
-func lookupLiveEntries(generation catalog.Reader, paths []string) ([]index.Entry, error) {
+// LookupLiveEntries returns the entries at those paths that are part of generation.
+func LookupLiveEntries(generation catalog.Reader, paths []string) ([]index.Entry, error) {
 	var entries []index.Entry
 	for _, path := range paths {
 		record, isFound, err := generation.Lookup(path)

@@ -1,20 +1,20 @@
-package peer
+// Package listing reports the files of a peer's generation, and which of them are stored.
+package listing
 
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"encoding/json"
 	"io"
 	"math"
 
-	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/durable"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/catalog"
 )
 
-// ListedFile is one file of the current generation.
-type ListedFile struct {
+// File is one file of the current generation.
+type File struct {
 	Path             string     `json:"path"`
 	Size             int64      `json:"size"`
 	SHA256           index.Hash `json:"sha256"`
@@ -23,19 +23,26 @@ type ListedFile struct {
 	Complete         bool       `json:"complete"`
 }
 
-// handleList spools the listing to an unnamed file. A catalog transaction that
-// waited for a paused client, such as a pager, would block generation switches.
-func (p *peer) handleList(ctx context.Context, _ control.Empty, sendItem func(json.RawMessage) error) error {
-	p.waitForFirstSwitch(ctx)
+// Lister holds the dependencies of a listing. All are required.
+type Lister struct {
+	Catalog catalog.Reader
+	// SpoolDirectory receives an unnamed temporary file.
+	SpoolDirectory string
+	IsStored       func(index.Hash) bool
+}
+
+// SendFiles passes each [File] of the current generation to sendItem, in path order. It spools them first, because
+// a catalog transaction that waited for a paused client, such as a pager, would block generation switches.
+func (l Lister) SendFiles(sendItem func(json.RawMessage) error) error {
 	var listing io.Reader
-	spool, err := durable.CreateUnlinked(p.config.StateDirectory)
+	spool, err := durable.CreateUnlinked(l.SpoolDirectory)
 	if err == nil {
 		defer spool.Close()
-		listing, err = io.NewSectionReader(spool, 0, math.MaxInt64), p.writeListing(spool)
+		listing, err = io.NewSectionReader(spool, 0, math.MaxInt64), l.writeListing(spool)
 	}
 	if err != nil { // The disk may be full or read-only.
 		var buffer bytes.Buffer
-		if err := p.writeListing(&buffer); err != nil {
+		if err := l.writeListing(&buffer); err != nil {
 			return err
 		}
 		listing = &buffer
@@ -52,18 +59,17 @@ func (p *peer) handleList(ctx context.Context, _ control.Empty, sendItem func(js
 	return nil
 }
 
-func (p *peer) writeListing(output io.Writer) error {
+func (l Lister) writeListing(output io.Writer) error {
 	buffered := bufio.NewWriter(output)
 	encoder := json.NewEncoder(buffered)
-	for entry, err := range p.catalog.Entries("") {
+	for entry, err := range l.Catalog.Entries("") {
 		if err != nil {
-			p.switcher.RequestRetry() // The switch rebuilds a corrupt catalog.
 			return err
 		}
-		if err := encoder.Encode(ListedFile{
+		if err := encoder.Encode(File{
 			Path: entry.Path, Size: entry.Size, SHA256: entry.SHA256,
 			FirstPieceNumber: uint64(entry.Key), PieceCount: entry.PieceCount(),
-			Complete: p.store.IsComplete(entry.SHA256),
+			Complete: l.IsStored(entry.SHA256),
 		}); err != nil {
 			return err
 		}
