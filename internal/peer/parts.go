@@ -43,15 +43,17 @@ func (p *peer) createSwitcher() *generation.Switcher {
 	return generation.New(generation.Config{
 		Swarm: p.swarm, States: p.states, Local: p.local, Catalog: p.catalog, Store: p.store,
 		Exporter: p.exporter, Fetcher: p.fetcher, Logger: p.logger,
-		ExportStatePath:     p.formatStatePath(exportStateName),
-		IsReplica:           p.config.Prefetch == PrefetchAll,
-		Architectures:       p.config.Architectures,
-		MaxRetryDelay:       time.Duration(p.config.PollInterval),
-		IsInRollout:         p.isInRollout,
-		IsFirstQueryDone:    p.heads.IsFirstQueryDone,
-		IsStateCurrent:      p.heads.WasConfirmedByAuthority,
-		ApplyWithdrawals:    p.applyPolicy,
-		ListExpectedIndexes: func() []string { return p.usedIndexes.ListExpectedPaths(p.archive.ListAwaitedReleases()) },
+		ExportStatePath:  p.formatStatePath(exportStateName),
+		IsReplica:        p.config.Prefetch == PrefetchAll,
+		Architectures:    p.config.Architectures,
+		MaxRetryDelay:    time.Duration(p.config.PollInterval),
+		IsInRollout:      p.isInRollout,
+		IsFirstQueryDone: p.heads.IsFirstQueryDone,
+		IsStateCurrent:   p.heads.WasConfirmedByAuthority,
+		ApplyWithdrawals: p.applyPolicy,
+		ListExpectedIndexes: func() []string {
+			return p.usedIndexes.ListExpectedPaths(p.archive.ListAwaitedReleases())
+		},
 		ListRequiredFiles: func(incoming catalog.Reader) ([]index.Entry, error) {
 			entries, err := p.listRequiredIndexes(incoming)
 			p.retention.CollectEarlierVersions(entries)

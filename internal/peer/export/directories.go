@@ -198,8 +198,9 @@ func (e *Exporter) clearTree(target *tree) error {
 // removeEmptyParents deletes the directories that the removal of relativePath has left empty.
 func (u *treeUpdate) removeEmptyParents(relativePath string) {
 	directory := path.Dir(relativePath)
-	for ; directory != "." && ignoreNotExist(unix.Rmdir(u.formatPath(directory))) == nil; directory = path.Dir(directory) {
+	for directory != "." && ignoreNotExist(unix.Rmdir(u.formatPath(directory))) == nil {
 		delete(u.isDirectoryRenewed, directory)
+		directory = path.Dir(directory)
 	}
 	u.unsyncedPaths[directory] = true
 }

@@ -37,7 +37,8 @@ func listMetadata(generation Generation, identity []byte) []expectedFile {
 	}
 	shownState := generation.State
 	if generation.RosterState != nil {
-		files, shownState = append(files, newWrittenFile(headStatePath, generation.State.Encode())), generation.RosterState
+		files = append(files, newWrittenFile(headStatePath, generation.State.Encode()))
+		shownState = generation.RosterState
 	}
 	return append(files, newWrittenFile(index.WithdrawnPath, shownState.Roster.EncodeWithdrawn()),
 		newWrittenFile(index.StatePath, shownState.Encode()))

@@ -43,7 +43,9 @@ func conflictsWithAny(relativePath string, contents map[string]string) bool {
 }
 
 func TestRandomHistoryExportsEachGenerationAndLosesNoForeignFile(t *testing.T) {
-	mutablePaths := []string{"trace", "dists/a/Release", "dists/a/main/Packages", "dists/b/Release", "shape", "shape/file"}
+	mutablePaths := []string{
+		"trace", "dists/a/Release", "dists/a/main/Packages", "dists/b/Release", "shape", "shape/file",
+	}
 	paths := append([]string{"pool/a/1.deb", "pool/a/2.deb", "pool/b/1.deb", "dists/a/3.deb", "4.deb"}, mutablePaths...)
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -91,7 +93,8 @@ func TestRandomHistoryExportsEachGenerationAndLosesNoForeignFile(t *testing.T) {
 				}
 			}
 			remaining := slices.Concat(slices.Collect(maps.Values(f.readFiles(f.formatPreservedPath()))),
-				slices.Collect(maps.Values(f.readFiles(f.directory))), slices.Collect(maps.Values(f.readFiles(f.spareDirectory))))
+				slices.Collect(maps.Values(f.readFiles(f.directory))),
+				slices.Collect(maps.Values(f.readFiles(f.spareDirectory))))
 			for _, content := range foreignContents {
 				if !slices.Contains(remaining, content) {
 					t.Errorf("the file with %q is lost", content)

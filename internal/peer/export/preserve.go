@@ -18,7 +18,7 @@ func (e *Exporter) formatPreservedPath() string { return e.formatSiblingPath("pr
 
 // preserveFile durably places relativePath of directory in the first numbered subdirectory of formatPreservedPath that
 // has no other file at that path. placeFile is [os.Rename] or [os.Link].
-func (e *Exporter) preserveFile(directory, relativePath string, placeFile func(source, destination string) error) error {
+func (e *Exporter) preserveFile(directory, relativePath string, placeFile func(from, to string) error) error {
 	sourcePath := filepath.Join(directory, relativePath)
 	info, err := os.Lstat(sourcePath)
 	if err != nil {

@@ -146,7 +146,8 @@ func (s treeScan) identifyUnstoredFile(
 		}
 		return contentHash, true
 	}
-	if _, isListed, _ := s.generation.Lookup(relativePath); isListed && hasValidIdentity || s.isInBothTrees(relativePath) {
+	_, isListed, _ := s.generation.Lookup(relativePath)
+	if isListed && hasValidIdentity || s.isInBothTrees(relativePath) {
 		return index.Hash{}, true
 	}
 	contentHash = hashFileOnDisk(fullPath)

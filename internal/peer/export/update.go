@@ -60,7 +60,8 @@ func (e *Exporter) updateTree(ctx context.Context, target *tree, generation Gene
 		metadata = target.appendIfChanged(metadata, file)
 	}
 	// Deletions come first, because they free space.
-	if err := update.removeFiles(func(file treeFile) bool { return file.lastUpdate != target.updateCount }); err != nil {
+	isUnexpected := func(file treeFile) bool { return file.lastUpdate != target.updateCount }
+	if err := update.removeFiles(isUnexpected); err != nil {
 		return err
 	}
 	for _, file := range plan.live {
@@ -148,7 +149,7 @@ func (u *treeUpdate) linkOrCopy(file *store.File, fullPath, relativePath string)
 	})
 }
 
-// replaceFile atomically gives relativePath the content with contentHash. createFile creates a path that does not exist.
+// replaceFile atomically gives relativePath the content with contentHash. createFile gets an unused path.
 func (u *treeUpdate) replaceFile(relativePath string, contentHash index.Hash, createFile func(string) error) error {
 	existing, isOwned := u.files[relativePath]
 	if existing.contentHash == contentHash {

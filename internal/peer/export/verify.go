@@ -30,7 +30,8 @@ func (e *Exporter) Verify(ctx context.Context, generation catalog.Reader) (damag
 		return 0, 0, err
 	}
 	for relativePath, file := range e.exported.files {
-		if expectedHash, isObject := parseObjectPath(relativePath); isObject && e.isWrong(file, relativePath, expectedHash) {
+		expectedHash, isObject := parseObjectPath(relativePath)
+		if isObject && e.isWrong(file, relativePath, expectedHash) {
 			damagedCount++
 		}
 	}

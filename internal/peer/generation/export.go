@@ -120,8 +120,8 @@ func (s *Switcher) VerifyExport(ctx context.Context) (damagedCount, pendingCount
 	s.detectDeletedExport()
 	if s.config.Exporter == nil || s.replica.complete.Load() == nil && !s.isCurrentGenerationExported() {
 		if exportedGeneration := s.readExportedGeneration(); exportedGeneration > 0 {
-			return 0, 0, fmt.Errorf("cannot verify the export of generation %d, whose index or signed state the peer lacks; "+
-				"run 'pkgswarm unhold' if the peer is on hold", exportedGeneration)
+			return 0, 0, fmt.Errorf("cannot verify the export of generation %d, whose index or signed state "+
+				"the peer lacks; run 'pkgswarm unhold' if the peer is on hold", exportedGeneration)
 		}
 		return 0, 0, nil
 	}

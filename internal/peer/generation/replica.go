@@ -87,7 +87,7 @@ func (s *Switcher) recordOptionalFailure(ctx context.Context, err error) {
 	}
 }
 
-// fetchIndexObjects stores the objects that the head of generation or its histories list, and the patches with patchKeys.
+// fetchIndexObjects stores the objects that the head of generation or its histories list, and its patches.
 func (s *Switcher) fetchIndexObjects(ctx context.Context, generation catalog.Reader, patchKeys []index.BlobKey) {
 	head, _ := generation.Head()
 	objects, err := catalog.ListObjects(ctx, head, s.config.Fetcher.OpenObject)

@@ -78,7 +78,9 @@ type importRun struct {
 }
 
 // ImportFiles copies the files below root whose content the index lists into the store, whatever their names.
-func (i *Importer) ImportFiles(ctx context.Context, root *os.Root, reportProgress control.ProgressFunc) (Result, error) {
+func (i *Importer) ImportFiles(
+	ctx context.Context, root *os.Root, reportProgress control.ProgressFunc,
+) (Result, error) {
 	run := &importRun{Importer: i, directory: root, reportProgress: reportProgress}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(importConcurrency)

@@ -31,7 +31,8 @@ func TestOnlyListedContentIsImportedWhateverItsName(t *testing.T) {
 	defer root.Close()
 	testcheck.RequireNoError(t, root.Mkdir("nested", 0o700))
 	testcheck.RequireNoError(t, root.Symlink("../outside", "link"))
-	for name, content := range map[string]string{"nested/\xff": "new", "a": "stored", "b": "withdrawn", "new": "other"} {
+	contents := map[string]string{"nested/\xff": "new", "a": "stored", "b": "withdrawn", "new": "other"}
+	for name, content := range contents {
 		testcheck.RequireNoError(t, root.WriteFile(name, []byte(content), 0o600))
 	}
 	importer := Importer{

@@ -18,7 +18,8 @@ func TestListingHasOneGenerationEvenWithoutASpoolFile(t *testing.T) {
 		archive.Publish(map[string]string{"retired": "retired"})
 		archive.Publish(map[string]string{"b": "stored", "a": "missing"})
 		storedHash := archive.FindEntry("b").SHA256
-		lister := Lister{archive.Catalog.Reader, spoolDirectory, func(hash index.Hash) bool { return hash == storedHash }}
+		isStored := func(contentHash index.Hash) bool { return contentHash == storedHash }
+		lister := Lister{archive.Catalog.Reader, spoolDirectory, isStored}
 		var actual []string
 		testcheck.RequireNoError(t, lister.SendFiles(func(item json.RawMessage) error {
 			archive.Publish(map[string]string{"later": "later"})

@@ -25,7 +25,7 @@ func TestServedHistoryCombinesAllRecords(t *testing.T) {
 		"new peer":        {nil, Defaults{}, []uint64{6}},
 		"lost file":       {nil, Defaults{HasStore: true}, []uint64{1, 2, 3, 4, 5, 6}},
 		"intact file":     {recordTwoGenerations, Defaults{HasStore: true, ServedGeneration: 4}, []uint64{2, 4, 6}},
-		"older file":      {recordTwoGenerations, Defaults{HasStore: true, ServedGeneration: 5}, []uint64{1, 2, 3, 4, 5, 6}},
+		"older file":      {recordTwoGenerations, Defaults{ServedGeneration: 5}, []uint64{1, 2, 3, 4, 5, 6}},
 		"earlier release": {writeEarlierFormat, Defaults{HasStore: true}, []uint64{1, 2, 3, 6}},
 	} {
 		swarm, path := indextest.NewSwarm(t).Swarm, filepath.Join(t.TempDir(), "peer.json")

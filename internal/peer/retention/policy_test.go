@@ -94,7 +94,9 @@ func (f *fixture) switchToFiles(paths ...string) {
 }
 
 func (f *fixture) recordServed() {
-	f.config.Local.UpdateOrLog(func(state *localstate.State) { state.RecordServedGeneration(f.config.Catalog.Generation()) })
+	f.config.Local.UpdateOrLog(func(state *localstate.State) {
+		state.RecordServedGeneration(f.config.Catalog.Generation())
+	})
 }
 
 func (f *fixture) runForDuration(duration time.Duration) {

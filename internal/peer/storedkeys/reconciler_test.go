@@ -27,7 +27,8 @@ func TestContentOfAForkIsOfferedOnlyUnderItsNewNumber(t *testing.T) {
 	for range 2 { // The second pass changes nothing.
 		testcheck.RequireNoError(t, reconciler.reconcileKeys(t.Context()))
 		if !slices.Equal(offered, []index.Blob{renumbered}) || !slices.Equal(forgotten, []index.Blob{earlier}) {
-			t.Fatalf("offered and forgotten: expected %v and %v, actual %v and %v", renumbered, earlier, offered, forgotten)
+			t.Fatalf("offered and forgotten: expected %v and %v, actual %v and %v",
+				renumbered, earlier, offered, forgotten)
 		}
 	}
 	if blob, isComplete := blobs.LookupComplete(earlier.Key); isComplete {

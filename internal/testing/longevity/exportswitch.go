@@ -13,7 +13,9 @@ import (
 
 // MeasureExportSwitch measures the join of one exporting peer and each of its switches, until the peer is idle.
 // After each it checks the size of every new package in the export.
-func MeasureExportSwitch(ctx context.Context, config Config, size ArchiveSizeConfig) (results []Measurements, err error) {
+func MeasureExportSwitch(
+	ctx context.Context, config Config, size ArchiveSizeConfig,
+) (results []Measurements, err error) {
 	archive, err := size.createSparseArchive(config.Seed)
 	if err != nil {
 		return nil, err
