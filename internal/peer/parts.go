@@ -185,13 +185,13 @@ func (p *peer) removeExportedLinks(contentHash index.Hash) {
 	}
 }
 
-// removeUnusedSpareTree deletes the hard links with which a former export would keep evicted and withdrawn content.
-func (p *peer) removeUnusedSpareTree(context.Context) {
+// removeUnusedStagingTree deletes the hard links with which a former export would keep evicted and withdrawn content.
+func (p *peer) removeUnusedStagingTree(context.Context) {
 	if p.exporter != nil {
 		return
 	}
-	if err := export.RemoveSpareTrees(p.formatStatePath(spareTreeName)); err != nil {
-		p.logger.Warn("cannot delete the spare tree of a former export", "error", err)
+	if err := export.RemoveStagingTrees(p.formatStatePath(stagingTreeName)); err != nil {
+		p.logger.Warn("cannot delete the staging tree of a former export", "error", err)
 	}
 }
 

@@ -51,7 +51,7 @@ const (
 	signedStateName = aptprotocol.SignedStateName
 	catalogName     = "catalog.db"
 	storeName       = "store"
-	spareTreeName   = "export-spare"
+	stagingTreeName = "export-spare"
 	exportStateName = "export-state"
 )
 
@@ -175,7 +175,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 	defer func() { err = errors.Join(err, p.store.Close()) }()
 	p.isStoreNew = p.store.UsedBytes() == 0
 	if config.ExportDirectory != "" {
-		p.exporter, err = export.Open(config.ExportDirectory, p.formatStatePath(spareTreeName), p.store, p.offerBlob)
+		p.exporter, err = export.Open(config.ExportDirectory, p.formatStatePath(stagingTreeName), p.store, p.offerBlob)
 		if err != nil {
 			return daemonconfig.ClassifyError("export-directory", config.ExportDirectory, err)
 		}
@@ -294,7 +294,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 	for _, runLoop := range []func(context.Context){
 		p.runPortMapping, p.runLANDiscovery, p.watchHostConditions, p.runUploadQuota,
 		p.heads.Run, p.switcher.Run, p.retention.Run, p.regenerator.Run, p.runContactSaving, p.local.Run,
-		p.runScrubs, p.storedKeys.Run, p.removeUnusedSpareTree,
+		p.runScrubs, p.storedKeys.Run, p.removeUnusedStagingTree,
 		p.rebuilder.Run, p.runPrefetch, p.runOverrideExport, p.runSwarmServerPolls, p.runNeighborRedials,
 		p.runHeldReleaseReads,
 	} {

@@ -18,7 +18,7 @@ import (
 	"pkgswarm/internal/format/deltapath"
 )
 
-// Suffixes of temporary names. Each follows the name of the spare directory.
+// Suffixes of temporary names. Each follows the name of the staging directory.
 const (
 	// renewalSuffix also follows the name of any other directory that renewDirectory is emptying.
 	renewalSuffix     = ".pkgswarm-renewal"
@@ -26,7 +26,7 @@ const (
 	probeSuffix       = ".probe"
 )
 
-// obsoleteTreeSuffixes follow the name of the spare directory in those of an earlier release's further trees.
+// obsoleteTreeSuffixes follow the name of the staging directory in those of an earlier release's further trees.
 var obsoleteTreeSuffixes = []string{".previous", ".detached"}
 
 // undeletablePrefix starts the name of a directory that the peer may not empty, and has renamed instead.
@@ -35,23 +35,23 @@ const undeletablePrefix = ".pkgswarm-undeletable-"
 // errRescanRequired ends an update whose plan may rely on the files in a directory that has left the tree.
 var errRescanRequired = errors.New("a directory that the peer may not change has left the tree")
 
-// RemoveSpareTrees deletes what an [Exporter] with spareDirectory keeps beside the exported tree.
-func RemoveSpareTrees(spareDirectory string) (err error) {
+// RemoveStagingTrees deletes what an [Exporter] with stagingDirectory keeps beside the exported tree.
+func RemoveStagingTrees(stagingDirectory string) (err error) {
 	for _, suffix := range append([]string{"", renewalSuffix, replacementSuffix}, obsoleteTreeSuffixes...) {
-		err = errors.Join(err, os.RemoveAll(spareDirectory+suffix))
+		err = errors.Join(err, os.RemoveAll(stagingDirectory+suffix))
 	}
 	return err
 }
 
-// prepareSpareDirectory creates the spare directory, and completes an interrupted renewal of it.
-func (e *Exporter) prepareSpareDirectory() error {
+// prepareStagingDirectory creates the staging directory, and completes an interrupted renewal of it.
+func (e *Exporter) prepareStagingDirectory() error {
 	for _, suffix := range append([]string{replacementSuffix}, obsoleteTreeSuffixes...) {
-		_ = os.RemoveAll(e.spareDirectory + suffix) // A directory of another user stays.
+		_ = os.RemoveAll(e.stagingDirectory + suffix) // A directory of another user stays.
 	}
-	if err := durable.MkdirAllPublic(e.spareDirectory); err != nil {
+	if err := durable.MkdirAllPublic(e.stagingDirectory); err != nil {
 		return err
 	}
-	return ignoreNotExist(e.moveEntries(e.spareDirectory+renewalSuffix, e.spareDirectory))
+	return ignoreNotExist(e.moveEntries(e.stagingDirectory+renewalSuffix, e.stagingDirectory))
 }
 
 // prepareParent makes the directory of relativePath usable before that path changes. replacesContent is set if the

@@ -1,8 +1,8 @@
 // Package export maintains a plain archive tree that a static HTTP server can
 // serve as a mirror. Its files are hard links into the store.
 //
-// There are two trees: the exported one and a spare, which has the previous generation. A switch
-// applies the changed paths to the spare and exchanges the two directories in one rename.
+// There are two trees: the exported one and a staging tree, which has the previous generation. A switch
+// applies the changed paths to the staging tree and exchanges the two directories in one rename.
 //
 // The export is output only. The peer reads its identity, its signed head, and content that it verifies by hash.
 // It deletes only the files that it owns, and moves any other file to a directory beside the export.
@@ -31,8 +31,8 @@ const (
 	fileMode      = 0o644
 )
 
-// ErrCleanup reports that a generation was exported, but that the spare tree could not be updated.
-var ErrCleanup = errors.New("cannot update the spare tree")
+// ErrCleanup reports that a generation was exported, but that the staging tree could not be updated.
+var ErrCleanup = errors.New("cannot update the staging tree")
 
 // Generation describes what to export.
 type Generation struct {
@@ -52,15 +52,15 @@ type Generation struct {
 
 // Exporter owns one export directory. It is safe for concurrent use.
 type Exporter struct {
-	directory      string
-	spareDirectory string
-	blobs          *store.Store
-	onRestore      func(index.Blob)
+	directory        string
+	stagingDirectory string
+	blobs            *store.Store
+	onRestore        func(index.Blob)
 
 	// mutex serializes updates and guards the fields below.
 	mutex sync.Mutex
-	// exported and spare are nil until their tree is scanned, and after a failure that may have changed it.
-	exported, spare *tree
+	// exported and staging are nil until their tree is scanned, and after a failure that may have changed it.
+	exported, staging *tree
 	// lock is the result of lockDirectory.
 	lock *os.File
 
@@ -72,10 +72,10 @@ type Exporter struct {
 }
 
 // Open prepares directory, which must be missing, empty or an earlier export.
-// spareDirectory must be on the store's file system, and so must directory.
+// stagingDirectory must be on the store's file system, and so must directory.
 // onRestore receives each blob that [Exporter.RestoreStore] adds to blobs.
-func Open(directory, spareDirectory string, blobs *store.Store, onRestore func(index.Blob)) (*Exporter, error) {
-	exporter := &Exporter{directory: directory, spareDirectory: spareDirectory, blobs: blobs, onRestore: onRestore}
+func Open(directory, stagingDirectory string, blobs *store.Store, onRestore func(index.Blob)) (*Exporter, error) {
+	exporter := &Exporter{directory: directory, stagingDirectory: stagingDirectory, blobs: blobs, onRestore: onRestore}
 	if err := exporter.prepareDirectories(); err != nil {
 		return nil, fmt.Errorf("export directory %s: %w", directory, err)
 	}
@@ -103,8 +103,8 @@ func (e *Exporter) ExportGeneration(ctx context.Context, generation Generation) 
 		err = e.updateExport(ctx, generation)
 	}
 	if err == nil {
-		if err = e.cleanSpareTree(ctx, generation); err != nil {
-			e.spare, err = nil, fmt.Errorf("%w: %w", ErrCleanup, err)
+		if err = e.cleanStagingTree(ctx, generation); err != nil {
+			e.staging, err = nil, fmt.Errorf("%w: %w", ErrCleanup, err)
 		}
 	}
 	if err != nil {
@@ -117,8 +117,8 @@ func (e *Exporter) updateExport(ctx context.Context, generation Generation) (err
 	if err := e.claimDirectory(); err != nil {
 		return err
 	}
-	if !generation.IsExported && e.spare != nil && e.spare.hasExternalChange(ctx) {
-		e.spare = nil
+	if !generation.IsExported && e.staging != nil && e.staging.hasExternalChange(ctx) {
+		e.staging = nil
 	}
 	if err := e.scanUnknownTrees(ctx, generation.Catalog); err != nil {
 		return err
@@ -131,7 +131,7 @@ func (e *Exporter) updateExport(ctx context.Context, generation Generation) (err
 			return err
 		}
 	} else if err = e.switchTrees(ctx, generation); err != nil {
-		e.spare = nil
+		e.staging = nil
 		return err
 	}
 	entries, err := os.ReadDir(e.directory)
@@ -140,12 +140,12 @@ func (e *Exporter) updateExport(ctx context.Context, generation Generation) (err
 	return errors.Join(err, durable.SyncDirectory(filepath.Dir(e.directory)))
 }
 
-// switchTrees makes the spare tree show generation, and exchanges it with the exported one.
+// switchTrees makes the staging tree show generation, and exchanges it with the exported one.
 func (e *Exporter) switchTrees(ctx context.Context, generation Generation) error {
-	err := e.updateTree(ctx, e.spare, generation)
+	err := e.updateTree(ctx, e.staging, generation)
 	if errors.Is(err, unix.EXDEV) { // overlayfs cannot rename a directory of a lower layer.
-		if err = e.clearTree(e.spare); err == nil {
-			err = e.updateTree(ctx, e.spare, generation)
+		if err = e.clearTree(e.staging); err == nil {
+			err = e.updateTree(ctx, e.staging, generation)
 		}
 	}
 	if err == nil {
@@ -155,29 +155,29 @@ func (e *Exporter) switchTrees(ctx context.Context, generation Generation) error
 		return err
 	}
 	e.rootEntries.Store(nil)
-	err = exchangeDirectories(e.spareDirectory, e.directory)
+	err = exchangeDirectories(e.stagingDirectory, e.directory)
 	if errors.Is(err, unix.EXDEV) && e.probeExchange() == nil {
 		if err = e.clearTree(e.exported); err == nil {
-			err = exchangeDirectories(e.spareDirectory, e.directory)
+			err = exchangeDirectories(e.stagingDirectory, e.directory)
 		}
 	}
 	if err != nil {
 		e.exported = nil
 		return err
 	}
-	e.exported, e.spare = e.spare, e.exported
-	e.exported.directory, e.spare.directory = e.directory, e.spareDirectory
+	e.exported, e.staging = e.staging, e.exported
+	e.exported.directory, e.staging.directory = e.directory, e.stagingDirectory
 	return nil
 }
 
-// cleanSpareTree removes the foreign files of the spare tree, and those that would keep the space of evicted or
+// cleanStagingTree removes the foreign files of the staging tree, and those that would keep the space of evicted or
 // withdrawn content. It fills an empty tree, so that the next switch costs only its change.
-func (e *Exporter) cleanSpareTree(ctx context.Context, generation Generation) error {
-	if len(e.spare.files) == 0 {
+func (e *Exporter) cleanStagingTree(ctx context.Context, generation Generation) error {
+	if len(e.staging.files) == 0 {
 		generation.AllowsMissingFiles = true
-		return e.updateTree(ctx, e.spare, generation)
+		return e.updateTree(ctx, e.staging, generation)
 	}
-	update := e.newUpdate(e.spare)
+	update := e.newUpdate(e.staging)
 	update.renewsDirectories = false
 	return update.removeFiles(func(file treeFile) bool { return file.isStale() })
 }

@@ -39,7 +39,7 @@ func BenchmarkExport(b *testing.B) {
 	var exporter *Exporter
 	openExporter := func() {
 		var err error
-		exporter, err = Open(filepath.Join(directory, "export"), filepath.Join(directory, "spare"), blobs, nil)
+		exporter, err = Open(filepath.Join(directory, "export"), filepath.Join(directory, "staging"), blobs, nil)
 		testcheck.RequireNoError(b, err)
 	}
 	measureExport := func(unit string) {

@@ -23,7 +23,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f, directory := &fixture{t: t, archive: peertest.NewArchive(t)}, t.TempDir()
 	f.Exporter = &Exporter{
-		directory: filepath.Join(directory, "export"), spareDirectory: filepath.Join(directory, "spare"),
+		directory: filepath.Join(directory, "export"), stagingDirectory: filepath.Join(directory, "staging"),
 		blobs: peertest.OpenStore(t, store.Options{OnRemove: func(blob index.Blob) { f.HandleRemoval(blob.SHA256) }}),
 	}
 	testcheck.RequireNoError(t, f.reopenExporter())
@@ -33,7 +33,7 @@ func newFixture(t *testing.T) *fixture {
 
 func (f *fixture) reopenExporter() error {
 	_ = f.Close()
-	exporter, err := Open(f.directory, f.spareDirectory, f.blobs, func(index.Blob) {})
+	exporter, err := Open(f.directory, f.stagingDirectory, f.blobs, func(index.Blob) {})
 	if err == nil {
 		f.Exporter = exporter
 	}

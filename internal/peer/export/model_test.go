@@ -94,7 +94,7 @@ func TestRandomHistoryExportsEachGenerationAndLosesNoForeignFile(t *testing.T) {
 			}
 			remaining := slices.Concat(slices.Collect(maps.Values(f.readFiles(f.formatPreservedPath()))),
 				slices.Collect(maps.Values(f.readFiles(f.directory))),
-				slices.Collect(maps.Values(f.readFiles(f.spareDirectory))))
+				slices.Collect(maps.Values(f.readFiles(f.stagingDirectory))))
 			for _, content := range foreignContents {
 				if !slices.Contains(remaining, content) {
 					t.Errorf("the file with %q is lost", content)

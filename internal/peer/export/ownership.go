@@ -18,8 +18,8 @@ func (e *Exporter) prepareDirectories() (err error) {
 	if err := durable.MkdirAllPublic(e.directory); err != nil {
 		return err
 	}
-	// Each export also creates the spare directory.
-	if err := durable.MkdirAll(e.spareDirectory, directoryMode); err != nil && !isDiskFull(err) {
+	// Each export also creates the staging directory.
+	if err := durable.MkdirAll(e.stagingDirectory, directoryMode); err != nil && !isDiskFull(err) {
 		return err
 	}
 	if e.directory, err = filepath.Abs(e.directory); err != nil {
@@ -39,7 +39,7 @@ func (e *Exporter) prepareDirectories() (err error) {
 
 // probeExchange exchanges two empty directories, so that an unsuitable location fails before any download.
 func (e *Exporter) probeExchange() error {
-	probePath, sourcePath := e.formatSiblingPath("probe"), e.spareDirectory+probeSuffix
+	probePath, sourcePath := e.formatSiblingPath("probe"), e.stagingDirectory+probeSuffix
 	defer os.Remove(probePath)
 	defer os.Remove(sourcePath)
 	err := errors.Join(os.MkdirAll(sourcePath, directoryMode), os.MkdirAll(probePath, directoryMode))
@@ -53,7 +53,7 @@ func (e *Exporter) probeExchange() error {
 		return fmt.Errorf("its file system must support RENAME_EXCHANGE, as ext4, XFS and Btrfs do: %w", err)
 	}
 	if err != nil {
-		return fmt.Errorf("its parent must be writable and on the same mount as %s: %w", e.spareDirectory, err)
+		return fmt.Errorf("its parent must be writable and on the same mount as %s: %w", e.stagingDirectory, err)
 	}
 	return nil
 }
@@ -131,7 +131,7 @@ func isWrittenInPlace(directory string) bool {
 }
 
 // checkOwnership returns an error unless the export directory is empty, has a valid identity, was written by version
-// 0.2 or earlier, or was moved with the state directory, so that the store or the spare tree has each of its files.
+// 0.2 or earlier, or was moved with the state directory, so that the store or the staging tree has each of its files.
 func (e *Exporter) checkOwnership() error {
 	hasIdentity, isValid := checkIdentity(e.directory)
 	entries, err := os.ReadDir(e.directory)
@@ -148,17 +148,17 @@ func (e *Exporter) checkOwnership() error {
 	storedFiles := e.indexStoredFiles()
 	return visitFiles(e.directory, func(relativePath string, info fs.FileInfo) error {
 		_, isStored := storedFiles[readFileID(info)]
-		_, spareErr := os.Lstat(filepath.Join(e.spareDirectory, relativePath))
-		if isStored || isMetadata(relativePath) || spareErr == nil {
+		_, stagingErr := os.Lstat(filepath.Join(e.stagingDirectory, relativePath))
+		if isStored || isMetadata(relativePath) || stagingErr == nil {
 			return nil
 		}
 		return refusePath(relativePath)
 	})
 }
 
-// isInBothTrees reports whether relativePath is one file in the exported and the spare tree, which only a peer links.
+// isInBothTrees reports whether relativePath is one file in the exported and the staging tree, which only a peer links.
 func (e *Exporter) isInBothTrees(relativePath string) bool {
 	exportedInfo, _ := os.Lstat(filepath.Join(e.directory, relativePath))
-	spareInfo, _ := os.Lstat(filepath.Join(e.spareDirectory, relativePath))
-	return os.SameFile(exportedInfo, spareInfo)
+	stagingInfo, _ := os.Lstat(filepath.Join(e.stagingDirectory, relativePath))
+	return os.SameFile(exportedInfo, stagingInfo)
 }

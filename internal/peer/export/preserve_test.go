@@ -35,13 +35,13 @@ func TestEveryUnknownContentIsPreservedUntilItIsWithdrawn(t *testing.T) {
 	}
 }
 
-func TestMovedExportWithoutASpareTreeOpensOnlyWithoutForeignFiles(t *testing.T) {
+func TestMovedExportWithoutAStagingTreeOpensOnlyWithoutForeignFiles(t *testing.T) {
 	f := newFixture(t)
 	f.exportContents(map[string]string{"pool/retired.deb": "retired"})
 	f.exportContents(map[string]string{"pool/live.deb": "live"})
 	testcheck.RequireNoError(t, exec.CommandContext(t.Context(), "cp", "-al", f.directory, f.directory+"-moved").Run())
 	testcheck.RequireNoError(t, os.RemoveAll(f.directory))
-	testcheck.RequireNoError(t, RemoveSpareTrees(f.spareDirectory))
+	testcheck.RequireNoError(t, RemoveStagingTrees(f.stagingDirectory))
 	f.directory += "-moved"
 	f.replaceFile("notes", "notes")
 	if f.reopenExporter() == nil {
@@ -62,7 +62,7 @@ func TestInterruptedRenewalLosesNoFile(t *testing.T) {
 		f.exportContents(map[string]string{"dists/Release": "1", "pool/a.deb": "a"})
 		f.replaceFile("dists/foreign", "foreign")
 		f.exportContents(map[string]string{"dists/Release": "2", "pool/a.deb": "a"})
-		fullPath := filepath.Join(f.spareDirectory, directory)
+		fullPath := filepath.Join(f.stagingDirectory, directory)
 		testcheck.RequireNoError(t, os.Rename(fullPath, fullPath+renewalSuffix))
 		testcheck.RequireNoError(t, f.reopenExporter())
 		f.exportContents(map[string]string{"dists/Release": "3", "pool/a.deb": "a"})

@@ -22,7 +22,7 @@ func (e *Exporter) markRemovedContents() {
 		e.removedHashes.Delete(contentHash)
 		isRemoved[contentHash.(index.Hash)] = true
 	}
-	for _, target := range []*tree{e.exported, e.spare} {
+	for _, target := range []*tree{e.exported, e.staging} {
 		if target == nil || len(isRemoved) == 0 {
 			continue
 		}
@@ -44,7 +44,7 @@ func (e *Exporter) RemoveLinks(generation catalog.Reader, contentHash index.Hash
 		paths = append(paths, record.Path)
 	}
 	for _, relativePath := range paths {
-		for _, directory := range []string{e.directory, e.spareDirectory} {
+		for _, directory := range []string{e.directory, e.stagingDirectory} {
 			if fullPath := filepath.Join(directory, relativePath); e.isStoreLink(fullPath, contentHash) {
 				_ = os.Remove(fullPath)
 			}
@@ -70,7 +70,7 @@ func (e *Exporter) RemoveContents(ctx context.Context, contentHashes []index.Has
 		}
 	}()
 	return errors.Join(removeContents(ctx, e.directory, contentHashes),
-		removeContents(ctx, e.spareDirectory, contentHashes))
+		removeContents(ctx, e.stagingDirectory, contentHashes))
 }
 
 // RemovePreservedContents deletes the preserved files that have one of contentHashes. It reads every such file.

@@ -19,7 +19,7 @@ import (
 	"pkgswarm/internal/storage/catalog"
 )
 
-// tree is what the exporter knows about the exported or the spare tree, from one scan and its own changes.
+// tree is what the exporter knows about the exported or the staging tree, from one scan and its own changes.
 type tree struct {
 	directory string
 	// identity is the result of readIdentity.
@@ -73,7 +73,7 @@ func (t *tree) hasExternalChange(ctx context.Context) bool {
 
 // scanUnknownTrees scans both trees before either changes, because isInBothTrees compares them. The caller holds mutex.
 func (e *Exporter) scanUnknownTrees(ctx context.Context, generation catalog.Reader) (err error) {
-	if e.exported != nil && e.spare != nil {
+	if e.exported != nil && e.staging != nil {
 		return nil
 	}
 	if err := e.blobs.WaitForRebuild(ctx); err != nil {
@@ -83,9 +83,9 @@ func (e *Exporter) scanUnknownTrees(ctx context.Context, generation catalog.Read
 	if e.exported == nil {
 		e.exported, err = scan.scanTree(ctx, e.directory)
 	}
-	if e.spare == nil && err == nil {
-		if err = e.prepareSpareDirectory(); err == nil || isDiskFull(err) {
-			e.spare, err = scan.scanTree(ctx, e.spareDirectory)
+	if e.staging == nil && err == nil {
+		if err = e.prepareStagingDirectory(); err == nil || isDiskFull(err) {
+			e.staging, err = scan.scanTree(ctx, e.stagingDirectory)
 		}
 	}
 	return err

@@ -37,7 +37,7 @@ type treeUpdate struct {
 
 func (e *Exporter) newUpdate(target *tree) *treeUpdate {
 	return &treeUpdate{
-		tree: target, exporter: e, renewsDirectories: target == e.spare,
+		tree: target, exporter: e, renewsDirectories: target == e.staging,
 		isDirectoryRenewed: map[string]bool{}, copyPaths: map[index.Hash]string{},
 	}
 }
@@ -125,7 +125,7 @@ func (u *treeUpdate) writeFile(relativePath string, contentHash index.Hash, cont
 	}
 	err := u.replaceFile(relativePath, contentHash, func(fullPath string) error {
 		if fullPath == u.formatPath(relativePath) && u.renewsDirectories {
-			return os.WriteFile(fullPath, content, fileMode) // Nobody reads the spare tree's new files before the sync.
+			return os.WriteFile(fullPath, content, fileMode) // The tree is synced before it is exported.
 		}
 		return durable.WriteFile(fullPath, content, fileMode)
 	})
@@ -161,7 +161,7 @@ func (u *treeUpdate) replaceFile(relativePath string, contentHash index.Hash, cr
 	fullPath := u.formatPath(relativePath)
 	newPath := fullPath
 	if info, err := os.Lstat(fullPath); err == nil && isOwned && !info.IsDir() {
-		newPath = u.exporter.spareDirectory + replacementSuffix
+		newPath = u.exporter.stagingDirectory + replacementSuffix
 		_ = os.Remove(newPath) // A remaining file makes createFile fail.
 		defer os.Remove(newPath)
 	} else if err == nil {

@@ -22,7 +22,7 @@ func (e *Exporter) Verify(ctx context.Context, generation catalog.Reader) (damag
 	if earlier == nil {
 		earlier = &tree{}
 	}
-	e.exported, e.spare = nil, nil
+	e.exported, e.staging = nil, nil
 	if err := e.claimDirectory(); err != nil {
 		return 0, 0, err
 	}

@@ -47,7 +47,7 @@ func (p *Policy) runRepairs(ctx context.Context) {
 		lostHashes := p.lostHashes
 		p.lostHashes = nil
 		p.mutex.Unlock()
-		if err := content.FetchEach(ctx, lostHashes, p.RestoreContent); err != nil && ctx.Err() == nil {
+		if err := content.FetchEach(ctx, lostHashes, p.RefetchContent); err != nil && ctx.Err() == nil {
 			p.config.Logger.Warn("cannot fetch a corrupt file again", "error", err)
 		}
 	}
@@ -61,23 +61,23 @@ func (p *Policy) runRepairRetries(ctx context.Context) {
 			if !notify.WaitForDelay(ctx, repairRetries.ComputeDelay(attempt)) {
 				return
 			}
-			if err := content.FetchEach(ctx, p.ListFailedRepairs(), p.RestoreContent); err != nil {
+			if err := content.FetchEach(ctx, p.ListFailedRepairs(), p.RefetchContent); err != nil {
 				p.config.Logger.Debug("repeated refetch failed", "attempt", attempt, "error", err)
 			}
 		}
 	}
 }
 
-// ListFailedRepairs returns the hashes for which the last [Policy.RestoreContent] failed.
+// ListFailedRepairs returns the hashes for which the last [Policy.RefetchContent] failed.
 func (p *Policy) ListFailedRepairs() []index.Hash {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return slices.Collect(maps.Keys(p.failedHashes))
 }
 
-// RestoreContent fetches the file that has contentHash, if it is part of the current generation.
+// RefetchContent fetches the file that has contentHash, if it is part of the current generation.
 // After an error the fetch is repeated in the background.
-func (p *Policy) RestoreContent(ctx context.Context, contentHash index.Hash) error {
+func (p *Policy) RefetchContent(ctx context.Context, contentHash index.Hash) error {
 	err := p.fetchLiveContent(ctx, contentHash)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -36,8 +36,8 @@ type Export interface {
 
 // Repairer fetches lost files again.
 type Repairer interface {
-	RestoreContent(context.Context, index.Hash) error
-	// ListFailedRepairs returns the hashes for which the last RestoreContent failed.
+	RefetchContent(context.Context, index.Hash) error
+	// ListFailedRepairs returns the hashes for which the last RefetchContent failed.
 	ListFailedRepairs() []index.Hash
 }
 
@@ -72,7 +72,7 @@ func (v *Verifier) VerifyFiles(ctx context.Context, reportProgress control.Progr
 		return Result{}, context.Cause(ctx)
 	}
 	err := content.FetchEach(ctx, result.Corrupt, func(ctx context.Context, blob index.Blob) error {
-		return v.Repairer.RestoreContent(ctx, blob.SHA256)
+		return v.Repairer.RefetchContent(ctx, blob.SHA256)
 	})
 	if err != nil && storeErr == nil {
 		storeErr = fmt.Errorf("deleted %d corrupt files, but cannot fetch all of them again: %w",
@@ -85,7 +85,7 @@ func (v *Verifier) VerifyFiles(ctx context.Context, reportProgress control.Progr
 	if storeErr != nil {
 		return Result{}, storeErr
 	}
-	if err := content.FetchEach(ctx, failedHashes, v.Repairer.RestoreContent); err != nil {
+	if err := content.FetchEach(ctx, failedHashes, v.Repairer.RefetchContent); err != nil {
 		return Result{}, errors.Join(exportErr,
 			fmt.Errorf("cannot fetch a corrupt file that was deleted earlier: %w", err))
 	}

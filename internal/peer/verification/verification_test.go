@@ -30,7 +30,7 @@ func (f *fakeParts) RepairExport(context.Context) error {
 	return nil
 }
 
-func (f *fakeParts) RestoreContent(_ context.Context, contentHash index.Hash) error {
+func (f *fakeParts) RefetchContent(_ context.Context, contentHash index.Hash) error {
 	f.fetchedHashes = append(f.fetchedHashes, contentHash)
 	return f.fetchErr
 }
