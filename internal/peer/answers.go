@@ -10,9 +10,9 @@ import (
 func (p *peer) createResolver() *resolver.Resolver {
 	return &resolver.Resolver{
 		Catalog: p.catalog, States: p.states, Heads: p.heads, Switcher: p.switcher, OpenObject: p.fetcher.OpenObject,
-		IsOnHold: p.isOnHold, IsInRollout: p.isInRollout, IsTrackerDisconnected: p.network.isTrackerDisconnected.Load,
+		IsOnHold: p.isOnHold, IsInRollout: p.isInRollout, IsTrackerDisconnected: p.network.IsTrackerDisconnected,
 		IsStored: p.store.IsComplete, CheckEpoch: p.checkEpoch, SynchronizeTracker: p.tracker.Synchronize,
-		QueryLAN: p.lanQueryRequests.NotifyAll, HasCaughtUp: &p.hasCaughtUp,
+		QueryLAN: p.network.RequestLANQuery, HasCaughtUp: &p.hasCaughtUp,
 	}
 }
 

@@ -33,7 +33,7 @@ type missedWithdrawalState struct {
 
 // mayHaveMissedWithdrawal reports whether an outage or a suspension may have ended undetected.
 func (p *peer) mayHaveMissedWithdrawal() bool {
-	return p.network.watcher.HasUnreportedSuspension() || p.heads.IsInterrupted() || p.heads.IsIsolated()
+	return p.network.HasUnreportedSuspension() || p.heads.IsInterrupted() || p.heads.IsIsolated()
 }
 
 // openUnlessWithdrawn runs openFile and, for a package, queryMissedWithdrawals concurrently, so that their timeouts

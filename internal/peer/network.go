@@ -2,14 +2,12 @@ package peer
 
 import (
 	"context"
-	"net/netip"
-	"sync/atomic"
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
-	"pkgswarm/internal/network/hostnetwork"
-	"pkgswarm/internal/network/portmap"
+	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/peer/connectivity"
 	"pkgswarm/internal/peer/headsource"
 	"pkgswarm/internal/peer/localstate"
 )
@@ -28,89 +26,34 @@ const (
 	redialedContactCount = 8
 )
 
-// networkState records how the host is connected. Each change notifies peer.changes.
-type networkState struct {
-	watcher hostnetwork.Watcher
-	// host is nil until it has been read.
-	host              atomic.Pointer[hostnetwork.State]
-	interruptionCount atomic.Uint64
-	// observedAddress is the address that a tracker saw last, or nil.
-	observedAddress atomic.Pointer[netip.Addr]
-	mappedPort      atomic.Uint32
-	// isTrackerDisconnected is set while no tracker answers.
-	isTrackerDisconnected atomic.Bool
-}
-
-// watchNetwork replaces every connection after a suspension or a route change. TCP would take minutes to notice.
-func (p *peer) watchNetwork(ctx context.Context) error {
-	return p.network.watcher.Watch(ctx, func(state hostnetwork.State, isInterrupted bool) {
-		p.network.host.Store(&state)
-		if isInterrupted {
-			p.logger.Info("reconnecting after a suspension or a route change",
-				"ipv4_source", state.IPv4.Source, "ipv6_source", state.IPv6.Source)
-			p.network.interruptionCount.Add(1)
-			p.exchange.CloseSessions(func(*transport.Conn) bool { return true })
-			p.servers.ResetConnections()
-			p.tracker.Reconnect()
-			if p.network.watcher.HasUnreportedSuspension() {
-				p.heads.HandleSuspension()
-			} else {
-				p.heads.HandleInterruption()
-			}
-		}
-		p.changes.NotifyAll()
+func (p *peer) createNetworkMonitor() *connectivity.Monitor {
+	return connectivity.New(connectivity.Config{
+		SwarmID: p.swarm.ID(), ID: p.endpoint.ID(), ListenAddress: p.endpoint.Address(), Logger: p.logger,
+		Changes:           &p.changes,
+		AllowsPortMapping: func() bool { return p.config.PortMapping && p.selectSharing() == SharingInternet },
+		AllowsLANQueries:  func() bool { return p.config.MDNS && p.isInRollout() },
+		IsLANSource:       func() bool { return p.selectSharing() != SharingOff },
+		OnInterruption:    p.replaceConnections,
+		OnOutage: func() {
+			p.exchange.CloseSessions(func(session *transport.Conn) bool {
+				return session.MeasureSilence() >= maxSessionSilence &&
+					!transport.IsOnLocalNetwork(session.RemoteAddrPort().Addr())
+			})
+		},
+		OnMappedPort: p.tracker.SetMappedPort,
+		OnLANContact: func(contact discovery.Contact) { p.exchange.AddContacts([]discovery.Contact{contact}) },
 	})
 }
 
-// recordObservedAddress detects the interruptions that the host does not see,
-// such as a captive portal or a new address of the router.
-func (p *peer) recordObservedAddress(address netip.Addr, wasDisconnected bool) {
-	previous := p.network.observedAddress.Swap(&address)
-	if wasDisconnected || previous != nil && *previous != address {
-		p.logger.Info("reconnecting after an outage or a change of the public address", "address", address)
-		p.exchange.CloseSessions(func(session *transport.Conn) bool {
-			return session.MeasureSilence() >= maxSessionSilence &&
-				!transport.IsOnLocalNetwork(session.RemoteAddrPort().Addr())
-		})
+func (p *peer) replaceConnections(isSuspension bool) {
+	p.exchange.CloseSessions(func(*transport.Conn) bool { return true })
+	p.servers.ResetConnections()
+	p.tracker.Reconnect()
+	if isSuspension {
+		p.heads.HandleSuspension()
+	} else {
+		p.heads.HandleInterruption()
 	}
-	p.changes.NotifyAll()
-}
-
-// isListeningOn reports whether the peer accepts sessions at one of the host's addresses.
-func (p *peer) isListeningOn(address netip.Addr) bool {
-	listenAddress := p.endpoint.Address().Addr()
-	return listenAddress.IsUnspecified() || listenAddress == address
-}
-
-// runPortMapping maps the listening port while the peer shares with the internet and a tracker sees it behind a NAT.
-func (p *peer) runPortMapping(ctx context.Context) {
-	type mappingInput struct {
-		route             hostnetwork.Route
-		interruptionCount uint64
-	}
-	readInput := func() mappingInput {
-		host, observed := p.network.host.Load(), p.network.observedAddress.Load()
-		if !p.config.PortMapping || host == nil || observed == nil || p.selectSharing() != SharingInternet {
-			return mappingInput{}
-		}
-		source := host.IPv4.Source
-		isBehindNAT := observed.Is4() && transport.ClassifyAddress(*observed) == transport.ScopePublic &&
-			transport.ClassifyAddress(source) == transport.ScopePrivate
-		if !isBehindNAT || !host.IPv4.Gateway.Is4() || !p.isListeningOn(source) {
-			return mappingInput{}
-		}
-		return mappingInput{host.IPv4, p.network.interruptionCount.Load()}
-	}
-	notify.RunForEachInput(ctx, &p.changes, readInput, func(ctx context.Context, input mappingInput) {
-		portmap.MaintainMapping(ctx, portmap.Config{
-			Gateway: input.route.Gateway, Internal: netip.AddrPortFrom(input.route.Source, p.endpoint.Port()),
-			Logger: p.logger,
-			OnChange: func(externalPort uint16) {
-				p.network.mappedPort.Store(uint32(externalPort))
-				p.tracker.SetMappedPort(externalPort)
-			},
-		})
-	})
 }
 
 // runNeighborRedials replaces lost sessions while no tracker pushes heads. A neighbor closes its sessions when it

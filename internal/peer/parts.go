@@ -123,7 +123,7 @@ func (p *peer) newTemporaryPool(serverURLs []string) *mirror.Pool {
 
 // connectNeighbors queries the LAN, and dials contacts if there is no session. It reports whether it dialed any.
 func (p *peer) connectNeighbors(contacts []discovery.Contact) bool {
-	p.lanQueryRequests.NotifyAll()
+	p.network.RequestLANQuery()
 	if len(contacts) == 0 || p.exchange.Stats().NeighborCount > 0 || !p.isInRollout() {
 		return false
 	}
@@ -150,7 +150,7 @@ func (p *peer) handleSwitch() {
 }
 
 func (p *peer) handleTrackerConnect(self discovery.Contact) {
-	p.recordObservedAddress(self.Address.Addr(), p.network.isTrackerDisconnected.Swap(false))
+	p.network.HandleTrackerConnect(self.Address.Addr())
 	p.endpoint.SetSelf(self)
 	p.exchange.SetSelf(self)
 	p.exchange.SetTrackerConnected(true)
@@ -161,7 +161,7 @@ func (p *peer) handleTrackerConnect(self discovery.Contact) {
 
 func (p *peer) handleTrackerDisconnect() {
 	p.exchange.SetTrackerConnected(false)
-	p.network.isTrackerDisconnected.Store(true)
+	p.network.HandleTrackerDisconnect()
 	p.heads.SetTrackerReliable(false)
 	p.changes.NotifyAll()
 }

@@ -25,6 +25,7 @@ import (
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/peer/answer"
+	"pkgswarm/internal/peer/connectivity"
 	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/peer/export"
 	"pkgswarm/internal/peer/gateway"
@@ -79,6 +80,7 @@ type peer struct {
 	endpoint  *transport.Endpoint
 	tracker   *trackerclient.Client
 	exchange  *exchange.Exchange
+	network   *connectivity.Monitor
 	fetcher   *content.Fetcher
 	rebuilder *rebuild.Rebuilder
 
@@ -96,12 +98,9 @@ type peer struct {
 
 	// keyChanges is notified when stored content may have other keys than the catalog gives it.
 	keyChanges notify.Broadcast
-	// lanQueryRequests is notified when neighbors on the LAN will be needed.
-	lanQueryRequests notify.Broadcast
 	// changes is notified when an input of the port mapping, the LAN discovery or the prefetch changes.
 	changes           notify.Broadcast
 	policy            policyState
-	network           networkState
 	restrictions      restrictionState
 	missedWithdrawals missedWithdrawalState
 	heldReleases      heldReleaseState
@@ -238,7 +237,7 @@ func (p *peer) createNetworkComponents() error {
 		OnMissing:         func(key index.BlobKey) { p.regenerator.RequestObject(key) },
 		OnContact:         p.heads.AddContact,
 		Gossip:            gossip{p.states, p.heads},
-		IsStateCurrent:    func() bool { return !p.network.watcher.HasUnreportedSuspension() && p.heads.IsCurrent() },
+		IsStateCurrent:    func() bool { return !p.network.HasUnreportedSuspension() && p.heads.IsCurrent() },
 		OnCurrentNeighbor: p.heads.HandleCurrentNeighbor,
 	})
 	p.exchange.SetMaxDownloadRate(int64(p.config.MaxDownloadRate))
@@ -258,6 +257,7 @@ func (p *peer) createNetworkComponents() error {
 		OnPong:           p.handleTrackerPong,
 		OnConnectRequest: p.endpoint.HandleConnectRequest,
 	})
+	p.network = p.createNetworkMonitor()
 	p.rebuilder = p.newRebuilder()
 	p.fetcher = &content.Fetcher{
 		Store: p.store, Downloader: p.rebuilder, CountProgress: p.rebuilder.CountProgress, LocateKey: p.locateKey,
@@ -285,14 +285,16 @@ func (p *peer) runComponents(ctx context.Context) error {
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{p.exchange.Run, p.endpoint.Run, p.tracker.Run, p.watchNetwork} {
+	for _, run := range []func(context.Context) error{
+		p.exchange.Run, p.endpoint.Run, p.tracker.Run, p.network.WatchHost,
+	} {
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error { return p.runReplica(ctx) })
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	for _, runLoop := range []func(context.Context){
-		p.runPortMapping, p.runLANDiscovery, p.watchHostConditions, p.runUploadQuota,
+		p.network.RunPortMapping, p.network.RunLANDiscovery, p.watchHostConditions, p.runUploadQuota,
 		p.heads.Run, p.switcher.Run, p.retention.Run, p.regenerator.Run, p.runContactSaving, p.local.Run,
 		p.runScrubs, p.storedKeys.Run, p.removeUnusedStagingTree,
 		p.rebuilder.Run, p.runPrefetch, p.runOverrideExport, p.runSwarmServerPolls, p.runNeighborRedials,

@@ -143,7 +143,7 @@ func (p *peer) handleStatus(ctx context.Context, _ control.Empty, _ control.Prog
 	status.TrackerMayBeBehind = connection.MayBeBehind
 	status.addTransfers(stats)
 	status.Statistics = p.rebuilder.Statistics()
-	status.MappedPort = p.network.mappedPort.Load()
+	status.MappedPort = p.network.MappedPort()
 	status.UploadPauseReason = p.restrictions.selectUploadPause()
 	status.MonthlyUploadBytes = p.restrictions.quota.Usage().Bytes
 	if err := p.heads.SignatureError(); err != nil {
