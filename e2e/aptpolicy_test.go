@@ -71,7 +71,9 @@ func TestAptStaysOnTheHeldGeneration(t *testing.T) {
 		const showPolicy = "apt-get -qq update; apt-cache policy tool"
 		expected := m.requireSuccess(showPolicy)
 		c.runCommand(c.peer, "hold")
-		c.waitUntil("the hold is saved", func() bool { return aptprotocol.ReadOverrides(c.peer.StateDirectory).IsOnHold })
+		c.waitUntil("the hold is saved", func() bool {
+			return aptprotocol.ReadOverrides(c.peer.StateDirectory).IsOnHold
+		})
 		c.copyGeneration("2")
 		c.publishDirectory()
 		requireEqual(c.t, "policy on hold", expected, m.requireSuccess(showPolicy))

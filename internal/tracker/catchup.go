@@ -22,7 +22,8 @@ const (
 	confirmationTimeout = trackerwire.ResponseTimeout / 2
 )
 
-// mergeMirrorStates adopts the states of the roster's mirrors and replicas, which are newer if every voter was restored.
+// mergeMirrorStates adopts the states of the roster's mirrors and replicas, which are newer if every voter was
+// restored.
 // With only one voter it also asks the origin, because no other tracker would report the voter's replacement.
 func (s *server) mergeMirrorStates(ctx context.Context, roster index.Roster) {
 	ctx, cancel := progress.WithTimeout(ctx, mirrorQueryTimeout)

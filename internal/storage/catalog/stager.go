@@ -51,7 +51,8 @@ func newStager(ctx context.Context, base *revision, head index.Head) (*stager, e
 	}
 	if base.head.Generation == 0 {
 		record.HistoryStart = HistoryStart{
-			Generation: head.Generation, NextPieceNumber: head.NextPieceNumber, IsFirstHead: head.Parent == index.Hash{},
+			Generation: head.Generation, NextPieceNumber: head.NextPieceNumber,
+			IsFirstHead: head.Parent == index.Hash{},
 		}
 	}
 	next := &revision{revisionRecord: record, database: base.database, head: head}
