@@ -26,3 +26,12 @@ also in the new build:
 | 3 | 6.52 s | 5.91 s | 7.2 s |
 
 A mirror that has a package but not yet the release file is no longer used for it, even while the content servers are down.
+
+## Two further callers
+
+| Caller | Decision |
+|---|---|
+| The peer's comparison of dates asked up to three mirrors for a release file that they may not have yet. | It always adds a query. No release file can vouch for another suite, and a mirror may lag by any number of generations. The value changes each minute, so that a cached copy cannot hide an update. A mirror that refuses queries is not compared; the apt method still compares with its own. |
+| A restoring origin asked for lost files without a check. | It applies the check, but probes a lagging mirror with the query instead of omitting it. A half-synchronized mirror may have the only copy, and a lost file is worse than a cached 404. |
+
+Both can still leave a 404 in a cache that ignores the query.

@@ -180,7 +180,11 @@ func (o *origin) openAndServe(ctx context.Context) (err error) {
 	if err := o.openReplicaSet(); err != nil {
 		return err
 	}
-	o.mirrors = mirror.NewPool(mirror.Options{Logger: o.Logger})
+	var suites mirror.SuiteCache
+	o.mirrors = mirror.NewPool(mirror.Options{
+		Logger: o.Logger, ProbesLaggingMirrors: true,
+		ListSuites: func() []mirror.Suite { return suites.ListSuites(o.catalog.Reader) },
+	})
 	defer o.mirrors.Close()
 
 	if err := o.loadState(ctx); err != nil {

@@ -216,10 +216,10 @@ func (p *peer) createNetworkComponents() error {
 	if err != nil {
 		return err
 	}
-	var suites suiteCache
+	var suites mirror.SuiteCache
 	p.servers = mirror.NewPool(mirror.Options{
 		Logger: p.logger, OnMirrorReachability: p.heads.SetMirrorsReachable,
-		ListSuites: func() []mirror.Suite { return suites.getSuites(p.switcher.Newest()) },
+		ListSuites: func() []mirror.Suite { return suites.ListSuites(p.switcher.Newest()) },
 	})
 	p.exchange = exchange.New(exchange.Config{
 		ID: identity.ID(), Store: p.store, Logger: p.logger, Servers: p.servers,

@@ -54,6 +54,9 @@ type Options struct {
 	// ListSuites returns the archive's suites, the newest first. A mirror is asked for a package
 	// or an index only once it has synchronized that file. If ListSuites is nil, it is asked at once.
 	ListSuites func() []Suite
+	// ProbesLaggingMirrors sends the probe with a query to a mirror whose release file precedes the requested file,
+	// instead of omitting that mirror. It is for a restore, in which that mirror may have the only copy.
+	ProbesLaggingMirrors bool
 }
 
 // Pool is an HTTP client for the mirrors and the content servers. It is safe for concurrent use.
@@ -161,8 +164,11 @@ func (p *Pool) FetchPrefix(
 	requiresTLS bool,
 	onContent func(prefix []byte),
 ) {
+	// A mirror may not have path yet, so the URL differs from apt's. It changes
+	// each minute, because a cache that is purged of apt's URL keeps this one.
+	minute := uint64(time.Now().Unix() / 60)
 	p.fetchFromEach(p.listServers(Mirrors), onContent, func(target *server) ([]byte, error) {
-		request := newPrefixRequest(target.formatURL(path), length, p.options.StallTimeout)
+		request := newPrefixRequest(formatDistinctURL(target.formatURL(path), minute), length, p.options.StallTimeout)
 		request.requiresTLS = requiresTLS
 		return p.client.fetchBody(ctx, request, length)
 	})

@@ -83,7 +83,8 @@ func (f *fetch) checkSynchronized(ctx context.Context, target *server, stallTime
 			generation := p.raiseSynchronizedGeneration(target, suite.findGeneration(date))
 			if generation >= provingGeneration {
 				return nil
-			} else if generation < location.Generation && suite.Versions[0].Generation <= location.Generation {
+			} else if generation < location.Generation && suite.Versions[0].Generation <= location.Generation &&
+				!p.options.ProbesLaggingMirrors {
 				return errNotSynchronized
 			}
 		}
@@ -129,13 +130,13 @@ func (f *fetch) probeDistinctURL(ctx context.Context, target *server) error {
 		probeURL := formatDistinctURL(target.formatURL(path), f.Location.Generation)
 		return f.probeURL(ctx, probeURL, http.Header{"Cache-Control": {"no-cache, no-store"}})
 	})
-	if err == nil {
+	if err == nil && !f.pool.options.ProbesLaggingMirrors { // Such a mirror may be half-synchronized.
 		f.pool.raiseSynchronizedGeneration(target, f.Location.Generation)
 	}
 	return err
 }
 
 // formatDistinctURL adds a query, which a static server ignores, and which gives another cache key than apt's request.
-func formatDistinctURL(fileURL string, generation uint64) string {
-	return fmt.Sprintf("%s?pkgswarm=%d", fileURL, generation)
+func formatDistinctURL(fileURL string, value uint64) string {
+	return fmt.Sprintf("%s?pkgswarm=%d", fileURL, value)
 }

@@ -128,3 +128,44 @@ func TestCheckOfANewSuiteLeavesNoMissOfItsReleaseFile(t *testing.T) {
 		checkError(t, err, nil)
 	})
 }
+
+func TestDateComparisonLeavesNoMissOfAReleaseFile(t *testing.T) {
+	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
+		backend := &fixture{}
+		mirror := f.startMirrors("", cacheMisses(backend, func(r *http.Request) string { return r.RequestURI }))[0]
+		var answerCount int64
+		compareDate := func() {
+			f.pool.FetchPrefix(t.Context(), testReleasePath, 1, false, func([]byte) { answerCount++ })
+		}
+		compareDate()
+		checkCount(t, "answers before the synchronization", answerCount, 0)
+
+		backend.storeRelease(testGeneration)
+		request := newPrefixRequest(mirror.url+"/"+testReleasePath, 1, time.Second)
+		_, err := f.pool.client.fetchBody(t.Context(), request, 1)
+		checkError(t, err, nil)
+		time.Sleep(time.Minute)
+		compareDate()
+		checkCount(t, "answers after the synchronization", answerCount, 1)
+	})
+}
+
+func TestRestoreUsesAHalfSynchronizedMirrorAndLeavesNoMiss(t *testing.T) {
+	options := Options{ListSuites: listTestSuites(testGeneration-1, testGeneration), ProbesLaggingMirrors: true}
+	runInVirtualTime(t, options, func(t *testing.T, f *fixture) {
+		backend, missing, copied := &fixture{}, f.publishBlob(100), f.publishBlob(200)
+		backend.storeRelease(testGeneration - 1)
+		backend.files.Store(copied.location.Paths[0], copied.blob.Content)
+		mirror := f.startMirrors("", cacheMisses(backend, func(r *http.Request) string { return r.RequestURI }))[0]
+		checkError(t, missing.fetchAll(Mirrors), ErrNotFound)
+		checkError(t, copied.fetchAll(Mirrors), nil)
+		// The mirror's copy of one file does not prove that it has the other.
+		checkError(t, missing.fetchAll(Mirrors), ErrNotFound)
+
+		backend.files.Store(missing.location.Paths[0], missing.blob.Content)
+		target, _ := newServer(Mirrors, mirror.url)
+		request := newPrefixRequest(target.formatURL(missing.location.Paths[0]), 1, time.Second)
+		_, err := f.pool.client.fetchBody(t.Context(), request, 1)
+		checkError(t, err, nil)
+	})
+}
