@@ -16,8 +16,8 @@ func newDemoCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Run a whole swarm on loopback and upgrade its machines",
-		Long: `Generate an archive, start an origin, three trackers, a mirror and the peers, publish
-several generations, and upgrade each peer's private apt root. It needs no privileges,
+		Long: `Generate an archive, start an origin, two replicas, three trackers, a mirror and the peers,
+publish several generations, and upgrade each peer's private apt root. It needs no privileges,
 uses only 127.0.0.1, and removes its data from $TMPDIR when it ends.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {

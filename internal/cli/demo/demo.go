@@ -21,6 +21,7 @@ import (
 
 const (
 	trackerCount    = 3
+	replicaCount    = 2
 	changedFraction = 0.02
 	// laggingPeriod makes every third machine stay on generation 1 until the last publish.
 	laggingPeriod = 3
@@ -79,10 +80,11 @@ func Run(ctx context.Context, configuration Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	fmt.Fprintf(d.Output, "Starting an origin, %d trackers, a mirror and %d peers on 127.0.0.1, in %s\n",
-		trackerCount, d.PeerCount, directory)
+	fmt.Fprintf(d.Output, "Starting an origin, %d replicas, %d trackers, a mirror and %d peers on 127.0.0.1, in %s\n",
+		replicaCount, trackerCount, d.PeerCount, directory)
 	d.cluster, err = testbed.StartCluster(ctx, testbed.Config{
-		Binary: d.Binary, Directory: directory, TrackerCount: trackerCount, MirrorCount: 1, HasBusyMirrors: true,
+		Binary: d.Binary, Directory: directory, TrackerCount: trackerCount, ReplicaCount: replicaCount,
+		MirrorCount: 1, HasBusyMirrors: true,
 	})
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -220,7 +222,7 @@ func (d *demo) printResults(results []upgradeResult) {
 		len(results), total.fileCount,
 		workload.ComputePercentile(waits, 50), workload.ComputePercentile(waits, 99),
 		workload.ComputePercentile(waits, 100))
-	fmt.Fprintf(d.Output, "  from peers %s (%d%%), from the mirror %s, from the origin %s\n",
+	fmt.Fprintf(d.Output, "  from peers %s (%d%%), from the mirror %s, from the origin and its replicas %s\n",
 		formatSize(total.peerBytes),
 		100*total.peerBytes/max(1, total.peerBytes+total.mirrorBytes+total.originBytes), formatSize(total.mirrorBytes),
 		formatSize(total.originBytes))
