@@ -133,6 +133,9 @@ func (o *origin) inheritPreviousState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := o.inheritLaterHead(ctx, &completion); err != nil {
+		return err
+	}
 	o.logCompletion(completion)
 	previousEpoch := index.ComputeEpoch(o.catalog.Generation())
 	if previous != nil {
@@ -147,6 +150,45 @@ func (o *origin) inheritPreviousState(ctx context.Context) error {
 	}
 	o.saveOwnState(signed)
 	return o.states.Merge(signed)
+}
+
+// inheritLaterHead makes the LaterHead of completion its Head, if a server has that index.
+func (o *origin) inheritLaterHead(ctx context.Context, completion *rotation.Completion) error {
+	if completion.LaterHead == nil {
+		return nil
+	}
+	if o.restorer == nil {
+		// This attempt precedes the services, which must not wait for a download.
+		return rotation.ErrPending
+	}
+	o.mirrors.SetServers(completion.Roster.Mirrors, listReplicaURLs(completion.Roster))
+	switch err := o.fetchIndex(ctx, *completion.LaterHead); {
+	case ctx.Err() != nil:
+		return rotation.ErrPending
+	case err != nil:
+		o.Logger.Warn("the trackers have lost a generation whose index no server has; its retired files end",
+			"generation", completion.LaterHead.Generation, "error", err)
+	default:
+		completion.Head = completion.LaterHead
+	}
+	return nil
+}
+
+// fetchIndex stores the objects of head, and returns nil if the catalog can load them. The catalog stays unchanged.
+func (o *origin) fetchIndex(ctx context.Context, head index.Head) error {
+	for _, object := range head.Objects() {
+		if err := o.restorer.RestoreObjectFromServers(ctx, object); err != nil {
+			return err
+		}
+	}
+	if !o.catalog.NeedsCatchUp(head, nil) {
+		return nil
+	}
+	incoming, err := o.catalog.CatchUp(ctx, head, nil, o.openObject)
+	if err == nil {
+		incoming.Abort()
+	}
+	return err
 }
 
 func (o *origin) logCompletion(completion rotation.Completion) {

@@ -37,15 +37,26 @@ func (r *Restorer) RestoreIndexObject(ctx context.Context, recovery quorum.Recov
 	if trackerErr == nil || errors.Is(trackerErr, quorum.ErrConflict) {
 		return trackerErr
 	}
-	for _, restore := range []Source{
-		r.restoreFromArchive, r.restoreFromReplicas, r.restoreFromMirrors, r.config.FetchFromPeers,
-	} {
+	return r.restoreObject(ctx, object, trackerErr, r.config.FetchFromPeers)
+}
+
+// RestoreObjectFromServers stores an index object that the archive, a replica or a mirror has.
+func (r *Restorer) RestoreObjectFromServers(ctx context.Context, object index.Location) error {
+	return r.restoreObject(ctx, object, fmt.Errorf("index object %s: %w", object.SHA256, store.ErrMissing))
+}
+
+// restoreObject asks the archive, the replicas, the mirrors and lastSources. It returns missingErr if none has object.
+func (r *Restorer) restoreObject(
+	ctx context.Context, object index.Location, missingErr error, lastSources ...Source,
+) error {
+	sources := []Source{r.restoreFromArchive, r.restoreFromReplicas, r.restoreFromMirrors}
+	for _, restore := range append(sources, lastSources...) {
 		if err := ignoreArchiveStall(restore(ctx, []index.Location{object})); err != nil ||
 			r.config.Store.IsComplete(object.SHA256) {
 			return err
 		}
 	}
-	return trackerErr
+	return missingErr
 }
 
 // RestoreFromReplicas fetches the missing content that a replica has, and updates [Restorer.LostFiles].

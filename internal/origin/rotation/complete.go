@@ -24,6 +24,9 @@ type Completion struct {
 	Roster index.Roster
 	// Head is nil if no majority has confirmed one.
 	Head *index.Head
+	// LaterHead, unless nil, is a head of a trusted key that restored voters have lost. It replaces Head if the caller
+	// can fetch its index. A head without an index would block the publish that ends such a loss.
+	LaterHead *index.Head
 	// MissedWithdrawals are those of Roster that the unreleased roster lacks.
 	MissedWithdrawals []index.Hash
 	// IgnoredChanges describes the changes of a stolen key that Roster omits.
@@ -60,6 +63,7 @@ func Complete(state *index.SignedState, public *PublicState, discardsMissed bool
 	// Without a majority, peers could take an outdated head for the newest.
 	if hasMajority {
 		completion.Head = selectInheritedHead(state, roster, public)
+		completion.LaterHead = selectLaterHead(state, completion.Head, public)
 	}
 	if hasMajority && !public.IsConfirmed() {
 		completion.UnansweredVoters = listAddresses(public.States.Roster().Voters())
@@ -182,4 +186,15 @@ func selectInheritedHead(state *index.SignedState, roster index.Roster, public *
 		return nil
 	}
 	return &head.Head
+}
+
+// selectLaterHead returns the newest head of public if it follows inherited, which may be nil, and the rotation of
+// state trusts the previous key's packages.
+func selectLaterHead(state *index.SignedState, inherited *index.Head, public *PublicState) *index.Head {
+	previous := public.States.State()
+	if !state.Roster.Rotation.TrustsPreviousKey || previous == nil || previous.Head == nil ||
+		inherited != nil && inherited.Generation >= previous.Head.Generation {
+		return nil
+	}
+	return &previous.Head.Head
 }
