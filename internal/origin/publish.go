@@ -223,7 +223,7 @@ func (p *publication) startStage(stage string) {
 func (o *origin) newImporter(isDryRun bool) *importer.Importer {
 	return importer.New(importer.Config{
 		Store: o.store, Catalog: o.catalog, TemporaryDirectory: o.StateDirectory, IsDryRun: isDryRun,
-		OnNewContent: o.collector.MarkUnpublished, Logger: o.Logger,
+		TrustsStore: o.replicas.HasCompleteReplica(), OnNewContent: o.collector.MarkUnpublished, Logger: o.Logger,
 	}, o.states.Roster().Withdrawn)
 }
 

@@ -27,6 +27,8 @@ type Config struct {
 	TemporaryDirectory string
 	// IsDryRun is set to hash content without storing it.
 	IsDryRun bool
+	// TrustsStore is set if a replica can repair a damaged copy. Lookup then neither reads nor checks stored files.
+	TrustsStore bool
 	// OnNewContent is called concurrently for each import that the store lacked.
 	OnNewContent func(index.Hash)
 	Logger       *slog.Logger
@@ -40,6 +42,8 @@ type Importer struct {
 	batch     *store.Batch
 	// uncommittedHashes is the set of contents that were imported since the last CommitImports.
 	uncommittedHashes sync.Map
+	// loadSnapshot describes the store at the first lookup since the last Release.
+	loadSnapshot func() *store.Snapshot
 	// verifications maps a hash to the function that returns the result of its one verification.
 	verifications sync.Map
 }
@@ -47,6 +51,7 @@ type Importer struct {
 // New returns an importer that omits the withdrawn hashes.
 func New(config Config, withdrawn []index.Hash) *Importer {
 	created := &Importer{config: config, batch: config.Store.NewBatch()}
+	created.loadSnapshot = sync.OnceValue(config.Store.TakeSnapshot)
 	created.SetWithdrawn(withdrawn)
 	return created
 }
@@ -66,6 +71,12 @@ func (i *Importer) IsWithdrawn(contentHash index.Hash) bool { return i.withdrawn
 func (i *Importer) Lookup(contentHash index.Hash) (index.Blob, bool) {
 	if i.withdrawn[contentHash] {
 		return index.Blob{SHA256: contentHash}, true
+	}
+	if i.config.TrustsStore {
+		// Content that the snapshot lacks may be an import that no replica has yet.
+		if blob, found := i.loadSnapshot().LookupHash(contentHash); found {
+			return blob, true
+		}
 	}
 	blob, found := i.config.Store.LookupHash(contentHash)
 	blob.Key = 0
@@ -135,5 +146,6 @@ func (i *Importer) CommitKeys(keyedBlobs []index.Blob) error { return i.batch.Co
 // Release lets a collection delete the unpublished imports. i can import again afterward.
 func (i *Importer) Release() {
 	i.batch.Release()
+	i.loadSnapshot = sync.OnceValue(i.config.Store.TakeSnapshot)
 	i.uncommittedHashes.Clear()
 }

@@ -50,6 +50,11 @@ func TestCorruptCopyNeedsAnImportWhichKeepsItsKey(t *testing.T) {
 	storage.CommitGeneration(map[string]string{"a": "content"})
 	contentHash := origintest.HashContent("content")
 	testcheck.RequireNoError(t, os.WriteFile(storage.Store.FormatPath(contentHash), []byte("corrupt"), 0o600))
+	config.TrustsStore = true
+	if blob, found := New(config, nil).Lookup(contentHash); !found || blob.Size != int64(len("content")) {
+		t.Fatalf("lookup with TrustsStore: expected the recorded blob, actual %+v", blob)
+	}
+	config.TrustsStore = false
 	if _, found := New(config, nil).Lookup(contentHash); found {
 		t.Fatal("lookup of a corrupt copy: expected no result, actual one")
 	}
