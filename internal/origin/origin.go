@@ -103,7 +103,8 @@ type origin struct {
 	// adoptionMutex keeps an earlier roster from being applied after a later one.
 	adoptionMutex sync.Mutex
 
-	collector garbage.Collector
+	collector    garbage.Collector
+	listingCache dirscan.ListingCache
 
 	// stateReleased is closed once the signed state may leave this process. A key rotation delays that.
 	stateReleased chan struct{}

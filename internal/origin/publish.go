@@ -274,7 +274,7 @@ func (p *publication) importArchive(ctx context.Context) (*archive.Archive, map[
 	encoder := p.importer.NewPatchEncoder()
 	source, err := archive.Read(ctx, p.request.ArchiveDirectory, archive.Options{
 		Contents: p.importer, Cache: p.hashCache, Keyring: p.request.Keyring, KeyringContent: p.request.KeyringContent,
-		OnIndex: encoder.StartIndex,
+		Listings: &p.listingCache, OnIndex: encoder.StartIndex,
 		ReadClockRange: func() (earliest, latest time.Time, clockNote string) {
 			clock := p.readClockRange()
 			return clock.Earliest, clock.Latest, clock.Note

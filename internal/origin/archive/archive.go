@@ -46,6 +46,8 @@ type Options struct {
 	Contents Contents
 	// Cache avoids reading unchanged files. Read updates it.
 	Cache *dirscan.HashCache
+	// Listings, unless nil, avoids listing unchanged directories. Read updates it.
+	Listings *dirscan.ListingCache
 	// Keyring names the OpenPGP keyring in KeyringContent. One of its keys must have
 	// signed each suite, and each file must have every listed hash, not only the SHA-256 one.
 	Keyring        string
@@ -103,7 +105,7 @@ type reader struct {
 // Read scans directory, imports the content that options.Contents lacks, and
 // checks that the archive is consistent and did not change meanwhile.
 func Read(ctx context.Context, directory string, options Options) (*Archive, error) {
-	scanned, err := dirscan.Scan(ctx, directory, newExcludeFunc(directory))
+	scanned, err := dirscan.ScanWithCache(ctx, directory, newExcludeFunc(directory), options.Listings)
 	if err != nil {
 		return nil, err
 	}

@@ -80,14 +80,18 @@ func (t *Tree) ReadFile(ctx context.Context, file File, use func(io.Reader) erro
 // waitForNextTimestamp returns once a write would get a timestamp after changeTime.
 // A write within the same clock tick would leave the fingerprint unchanged.
 func waitForNextTimestamp(changeTime time.Time) {
-	granularity := kernelTick
-	if changeTime.Nanosecond() == 0 {
-		granularity += time.Second
-	}
+	granularity := computeTimestampGranularity(changeTime)
 	// A timestamp further in the future predates a clock change, so a write cannot repeat it.
 	if delay := time.Until(changeTime.Add(granularity)); delay <= granularity {
 		time.Sleep(delay)
 	}
+}
+
+func computeTimestampGranularity(changeTime time.Time) time.Duration {
+	if changeTime.Nanosecond() == 0 {
+		return kernelTick + time.Second
+	}
+	return kernelTick
 }
 
 func checkFingerprint(content *os.File, file File) error {

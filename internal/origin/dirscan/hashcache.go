@@ -42,6 +42,8 @@ const (
 type HashCache struct {
 	mutex  sync.RWMutex
 	hashes map[cacheKey]index.Hash
+	// addedCount is the number of records that were added or loaded since the last removal.
+	addedCount int
 }
 
 // LoadHashCache reads the file that [HashCache.Save] wrote. If it is missing or damaged, the cache is empty.
@@ -60,7 +62,7 @@ func LoadHashCache(cachePath string) *HashCache {
 	for record := range slices.Chunk(records, cacheRecordSize) {
 		hashes[cacheKey(record)] = index.Hash(record[cacheKeySize:])
 	}
-	return &HashCache{hashes: hashes}
+	return &HashCache{hashes: hashes, addedCount: len(hashes)}
 }
 
 // Save writes the cache to cachePath.
@@ -93,12 +95,17 @@ func (c *HashCache) Add(file File, kind RecordKind, hash index.Hash) {
 		c.hashes = map[cacheKey]index.Hash{}
 	}
 	c.hashes[key] = hash
+	c.addedCount++
 }
 
-// Retain removes every record except those of files.
+// Retain removes every record except those of files, once an eighth of the records is new. A stale record matches
+// no file, so it costs only space.
 func (c *HashCache) Retain(files []File) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.addedCount < len(c.hashes)/8 {
+		return
+	}
 	retained := make(map[cacheKey]index.Hash, len(files))
 	for _, file := range files {
 		fileKey := computeCacheKey(file)
@@ -108,7 +115,7 @@ func (c *HashCache) Retain(files []File) {
 			}
 		}
 	}
-	c.hashes = retained
+	c.hashes, c.addedCount = retained, 0
 }
 
 func (k cacheKey) selectKind(kind RecordKind) cacheKey {

@@ -9,10 +9,15 @@ import (
 
 // A write through a shared memory mapping updates the file's times only if it faults, which it does in a clean page.
 
-// isMemoryFileSystem reports whether file is on a file system whose pages never become clean.
-func isMemoryFileSystem(file *os.File) bool {
-	fileSystemType := readFileSystemType(file)
+// isMemoryFileSystem reports whether the pages of a file system never become clean.
+func isMemoryFileSystem(fileSystemType uint32) bool {
 	return fileSystemType == unix.TMPFS_MAGIC || fileSystemType == unix.RAMFS_MAGIC
+}
+
+// isLocalDiskFileSystem reports whether a file system is known to be neither stacked nor remote.
+func isLocalDiskFileSystem(fileSystemType uint32) bool {
+	return fileSystemType == unix.EXT4_SUPER_MAGIC || fileSystemType == unix.XFS_SUPER_MAGIC ||
+		fileSystemType == unix.BTRFS_SUPER_MAGIC
 }
 
 // readFileSystemType returns zero after an error.
@@ -24,11 +29,10 @@ func readFileSystemType(file *os.File) uint32 {
 
 // cleanPages writes the dirty pages of file, so that every later write changes its fingerprint.
 func cleanPages(file *os.File) (err error) {
-	switch readFileSystemType(file) {
-	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC:
+	if isLocalDiskFileSystem(readFileSystemType(file)) {
 		// This call needs no journal commit, but it does not pass a stacked file system.
 		err = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
-	default:
+	} else {
 		err = unix.Fdatasync(int(file.Fd()))
 	}
 	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EROFS) || errors.Is(err, errors.ErrUnsupported) {

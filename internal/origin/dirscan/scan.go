@@ -3,6 +3,7 @@
 package dirscan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -43,13 +45,19 @@ type Tree struct {
 	// Root is absolute and contains no symbolic link.
 	Root string
 	// Files is sorted by path.
-	Files   []File
-	exclude ExcludeFunc
+	Files    []File
+	exclude  ExcludeFunc
+	listings *ListingCache
 }
 
 // Scan lists the regular files under root. A symbolic link appears as the file or
 // directory that it resolves to. exclude may be nil.
 func Scan(ctx context.Context, root string, exclude ExcludeFunc) (*Tree, error) {
+	return ScanWithCache(ctx, root, exclude, nil)
+}
+
+// ScanWithCache is [Scan]. It and [Tree.CheckUnchanged] use and update listings, which may be nil.
+func ScanWithCache(ctx context.Context, root string, exclude ExcludeFunc, listings *ListingCache) (*Tree, error) {
 	root, err := ResolveDirectory(root)
 	if err != nil {
 		return nil, err
@@ -57,7 +65,7 @@ func Scan(ctx context.Context, root string, exclude ExcludeFunc) (*Tree, error) 
 	if exclude == nil {
 		exclude = func(string, bool) bool { return false }
 	}
-	tree := &Tree{Root: root, exclude: exclude}
+	tree := &Tree{Root: root, exclude: exclude, listings: listings}
 	var mutex sync.Mutex
 	// Chunks avoid the copies of a growing slice.
 	var chunks [][]File
@@ -78,13 +86,15 @@ func Scan(ctx context.Context, root string, exclude ExcludeFunc) (*Tree, error) 
 
 func comparePaths(left, right File) int { return strings.Compare(left.Path, right.Path) }
 
-// visitFiles calls visit concurrently with the sorted files of each directory on disk that has any.
+// visitFiles calls visit concurrently with nonempty, nearly sorted groups of files.
 func (t *Tree) visitFiles(ctx context.Context, visit func([]File) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	s := &scanner{Tree: t, group: group, visit: visit, aliasCounts: map[string]int{}}
-	group.Go(func() error { return s.scanDirectory(ctx, ".", []string{"."}) })
-	return group.Wait()
+	s := &scanner{Tree: t, group: group, visit: visit, table: t.listings.beginScan(), aliasCounts: map[string]int{}}
+	group.Go(func() error { return s.scanDirectory(ctx, ".", []string{"."}, nil) })
+	err := group.Wait()
+	t.listings.endScan(s.table, err == nil)
+	return err
 }
 
 // ResolveDirectory returns the absolute path of directory, without symbolic links.
@@ -109,8 +119,13 @@ func (t *Tree) Find(filePath string) (int, bool) {
 func (t *Tree) CheckUnchanged(ctx context.Context) error {
 	isPresent := make([]bool, len(t.Files))
 	err := t.visitFiles(ctx, func(files []File) error {
+		fileIndex := -1
 		for _, file := range files {
-			fileIndex, found := t.Find(file.Path)
+			fileIndex++
+			found := fileIndex < len(t.Files) && t.Files[fileIndex].Path == file.Path
+			if !found {
+				fileIndex, found = t.Find(file.Path)
+			}
 			if !found || t.Files[fileIndex] != file {
 				return fmt.Errorf("%s: %w: it was created or modified", file.Path, ErrChanged)
 			}
@@ -128,6 +143,7 @@ type scanner struct {
 	*Tree
 	group     *errgroup.Group
 	visit     func([]File) error
+	table     *listingTable
 	pathCount atomic.Int64
 	// mutex guards aliasCounts, whose keys are resolved directories, and aliasedSize.
 	mutex       sync.Mutex
@@ -135,8 +151,11 @@ type scanner struct {
 	aliasedSize int
 }
 
-// countAlias applies the limits on symbolic links to a directory with the entries names.
-func (s *scanner) countAlias(directoryPath, resolvedDirectory string, names []string) error {
+// countPaths applies the limits on paths and symbolic links to a directory with the entries names.
+func (s *scanner) countPaths(directoryPath, resolvedDirectory string, names []string) error {
+	if s.pathCount.Add(int64(len(names))) > maxPathCount {
+		return fmt.Errorf("%s: %w: the tree has more than %d paths", directoryPath, ErrUnsupported, maxPathCount)
+	}
 	if directoryPath == resolvedDirectory {
 		return nil
 	}
@@ -157,18 +176,23 @@ func (s *scanner) countAlias(directoryPath, resolvedDirectory string, names []st
 	return nil
 }
 
-// scanDirectory visits the files under directoryPath. ancestors holds the resolved
-// paths of the directories from the root to this one.
-func (s *scanner) scanDirectory(ctx context.Context, directoryPath string, ancestors []string) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	resolvedDirectory := ancestors[len(ancestors)-1]
-	directory, err := os.OpenFile(
-		filepath.Join(s.Root, resolvedDirectory),
-		os.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_NONBLOCK,
-		0,
-	)
+// listedDirectory is a directory whose names are known.
+type listedDirectory struct {
+	path string
+	// ancestors holds the resolved paths of the directories from the root to this one.
+	ancestors []string
+	names     []string
+	// descriptor is that of the directory, or of an ancestor from which prefix leads to it.
+	descriptor int
+	prefix     string
+	isInMemory bool
+}
+
+// scanDirectory visits the files under directoryPath. key is nil for the root.
+func (s *scanner) scanDirectory(ctx context.Context, directoryPath string, ancestors []string, key *directoryKey) error {
+	listingTime := time.Now()
+	directory, err := os.OpenFile(filepath.Join(s.Root, ancestors[len(ancestors)-1]),
+		os.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return err
 	}
@@ -177,43 +201,62 @@ func (s *scanner) scanDirectory(ctx context.Context, directoryPath string, ances
 	if err != nil {
 		return err
 	}
-	if s.pathCount.Add(int64(len(names))) > maxPathCount {
-		return fmt.Errorf("%s: %w: the tree has more than %d paths", directoryPath, ErrUnsupported, maxPathCount)
-	}
-	if err := s.countAlias(directoryPath, resolvedDirectory, names); err != nil {
+	slices.Sort(names)
+	files, fileSystemType := make([]File, 0, len(names)), readFileSystemType(directory)
+	hasOnlyFiles, err := s.addPaths(ctx, &files, listedDirectory{
+		path: directoryPath, ancestors: ancestors, names: names, descriptor: int(directory.Fd()),
+		isInMemory: isMemoryFileSystem(fileSystemType),
+	})
+	if err != nil || len(files) == 0 {
 		return err
 	}
-	slices.Sort(names)
-	files := make([]File, 0, len(names))
-	isInMemory := isMemoryFileSystem(directory)
-	for _, name := range names {
-		file := File{Path: path.Join(directoryPath, name), IsInMemory: isInMemory}
-		file.resolvedPath = file.Path
-		if resolvedDirectory != directoryPath {
-			file.resolvedPath = path.Join(resolvedDirectory, name)
-		}
-		var status unix.Stat_t
-		if err := unix.Fstatat(int(directory.Fd()), name, &status, unix.AT_SYMLINK_NOFOLLOW); err != nil {
-			return wrapAccessError(file.Path, err)
-		}
-		archiveaccess.RecordProgress(ctx)
-		if err := s.addPath(ctx, &files, file, &status, ancestors); err != nil {
-			return err
-		}
-	}
-	if len(files) == 0 {
-		return nil
+	var status unix.Stat_t
+	// The path may have led to another directory when key was read.
+	if hasOnlyFiles && key != nil && s.listings != nil && unix.Fstat(int(directory.Fd()), &status) == nil &&
+		newDirectoryKey(&status) == *key {
+		s.table.addNames(*key, slices.Clone(names), listingTime, fileSystemType)
 	}
 	return s.visit(files)
 }
 
-// addPath appends a regular file to files, and scans a directory.
+// addPaths calls addPath for each name of directory, and reports whether all are regular files.
+func (s *scanner) addPaths(ctx context.Context, files *[]File, directory listedDirectory) (hasOnlyFiles bool, _ error) {
+	resolvedDirectory := directory.ancestors[len(directory.ancestors)-1]
+	if err := cmp.Or(ctx.Err(), s.countPaths(directory.path, resolvedDirectory, directory.names)); err != nil {
+		return false, err
+	}
+	hasOnlyFiles = true
+	for _, name := range directory.names {
+		file := File{Path: joinName(directory.path, name), IsInMemory: directory.isInMemory}
+		file.resolvedPath = file.Path
+		if resolvedDirectory != directory.path {
+			file.resolvedPath = joinName(resolvedDirectory, name)
+		}
+		var status unix.Stat_t
+		relativePath := directory.prefix + name
+		if err := unix.Fstatat(directory.descriptor, relativePath, &status, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+			return false, wrapAccessError(file.Path, err)
+		}
+		archiveaccess.RecordProgress(ctx)
+		hasOnlyFiles = hasOnlyFiles && status.Mode&unix.S_IFMT == unix.S_IFREG
+		if err := s.addPath(ctx, files, file, &status, directory, relativePath); err != nil {
+			return false, err
+		}
+	}
+	return hasOnlyFiles, nil
+}
+
+func joinName(directoryPath, name string) string {
+	if directoryPath == "." {
+		return name
+	}
+	return directoryPath + "/" + name
+}
+
+// addPath appends a regular file to files, and scans a directory. relativePath leads to file from the descriptor of
+// parent.
 func (s *scanner) addPath(
-	ctx context.Context,
-	files *[]File,
-	file File,
-	status *unix.Stat_t,
-	ancestors []string,
+	ctx context.Context, files *[]File, file File, status *unix.Stat_t, parent listedDirectory, relativePath string,
 ) error {
 	isSymlink := status.Mode&unix.S_IFMT == unix.S_IFLNK
 	if s.exclude(file.Path, isSymlink) {
@@ -235,21 +278,29 @@ func (s *scanner) addPath(
 		*files = append(*files, file)
 		return nil
 	case unix.S_IFDIR:
-		if slices.Contains(ancestors, file.resolvedPath) {
-			return fmt.Errorf(
-				"%s: %w: the symlink forms a cycle through directory %q",
-				file.Path,
-				ErrUnsupported,
-				file.resolvedPath,
-			)
+		if slices.Contains(parent.ancestors, file.resolvedPath) {
+			return fmt.Errorf("%s: %w: the symlink forms a cycle through directory %q",
+				file.Path, ErrUnsupported, file.resolvedPath)
 		}
-		directoryPath, chain := file.Path, append(slices.Clip(ancestors), file.resolvedPath)
-		if scan := func() error { return s.scanDirectory(ctx, directoryPath, chain) }; !s.group.TryGo(scan) {
-			return scan()
+		ancestors := append(slices.Clip(parent.ancestors), file.resolvedPath)
+		if names, isCached := s.table.lookupNames(newDirectoryKey(status)); isCached && !isSymlink {
+			_, err := s.addPaths(ctx, files, listedDirectory{
+				path: file.Path, ancestors: ancestors, names: names, descriptor: parent.descriptor,
+				prefix: relativePath + "/",
+			})
+			return err
 		}
-		return nil
+		return s.startScan(ctx, file.Path, ancestors, newDirectoryKey(status))
 	}
 	return fmt.Errorf("%s: %w: it is not a regular file or a directory", file.Path, ErrUnsupported)
+}
+
+// startScan calls scanDirectory, on another goroutine if one is available.
+func (s *scanner) startScan(ctx context.Context, directoryPath string, ancestors []string, key directoryKey) error {
+	if scan := func() error { return s.scanDirectory(ctx, directoryPath, ancestors, &key) }; !s.group.TryGo(scan) {
+		return scan()
+	}
+	return nil
 }
 
 // resolveSymlink returns the target of linkPath, relative to the root, and stores the target's status.

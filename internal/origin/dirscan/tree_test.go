@@ -9,6 +9,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/format/index"
 )
@@ -118,6 +121,60 @@ func TestHashCacheSurvivesRestartButNotDamage(t *testing.T) {
 			if actual := LoadHashCache(cachePath).hashes; len(actual) != 0 {
 				t.Errorf("damage at offset %d: expected an empty cache, actual %v", offset, actual)
 			}
+		}
+	}
+}
+
+func TestCachedScanEqualsAnUncachedOneAfterEveryKindOfChange(t *testing.T) {
+	root, listings := t.TempDir(), &ListingCache{}
+	runScript(t, root, "mkdir -p p/a p/a-b p/c; for d in p/*; do echo 1 >$d/file; done")
+	var previous *Tree
+	for _, script := range []string{
+		"true", "echo 2 >p/a/new", "touch -r p/a/file time; echo 3 >p/a/file; touch -r time p/a/file; rm time",
+		"touch -r p/a time; rm p/a/new; touch -r time p/a; rm time", "mv p/c p/d", "ln -s d p/alias",
+		"mv p/a p/old; mv p/a-b p/a", "rm p/a/file; mkdir p/a/file; echo 4 >p/a/file/inner", "ln -s file p/old/link",
+	} {
+		runScript(t, root, script)
+		if previous != nil {
+			if err := previous.CheckUnchanged(t.Context()); !errors.Is(err, ErrChanged) {
+				t.Errorf("script %q: expected error %v, actual %v", script, ErrChanged, err)
+			}
+		}
+		// A directory that has just changed is not cached.
+		time.Sleep(2 * kernelTick)
+		expected, err := Scan(t.Context(), root, nil)
+		for range 2 {
+			var cachedErr error
+			previous, cachedErr = ScanWithCache(t.Context(), root, nil, listings)
+			if err := errors.Join(err, cachedErr); err != nil {
+				t.Fatal(err)
+			}
+			if !slices.Equal(previous.Files, expected.Files) {
+				t.Fatalf("script %q: expected %v, actual %v", script, expected.Files, previous.Files)
+			}
+		}
+	}
+}
+
+func TestListingIsCachedOnlyIfALaterChangeMustAlterItsKey(t *testing.T) {
+	changeTime := time.Unix(1000, 1)
+	key := directoryKey{fingerprint: fingerprint{changeTime: changeTime.UnixNano()}}
+	for _, test := range []struct {
+		age            time.Duration
+		fileSystemType uint32
+		expected       bool
+	}{
+		{time.Second, unix.XFS_SUPER_MAGIC, true},
+		{kernelTick, unix.XFS_SUPER_MAGIC, false},
+		{-time.Hour, unix.XFS_SUPER_MAGIC, false},
+		{time.Second, unix.NFS_SUPER_MAGIC, false},
+	} {
+		var cache ListingCache
+		table := cache.beginScan()
+		table.addNames(key, []string{"file"}, changeTime.Add(test.age), test.fileSystemType)
+		cache.endScan(table, true)
+		if _, actual := cache.beginScan().lookupNames(key); actual != test.expected {
+			t.Errorf("%+v: actual %t", test, actual)
 		}
 	}
 }
