@@ -62,7 +62,8 @@ func (o *origin) collectGarbage(ctx context.Context) (hasGarbage bool, _ error) 
 	if err := o.deltaPlanner.SaveWithdrawnDeltas(); err != nil {
 		o.Logger.Warn("deltas of withdrawn files not recorded", "error", err)
 	}
-	result, err := o.collector.Collect(ctx)
+	// Without a second copy, a lost file must be found while the archive or a peer still has it.
+	result, err := o.collector.Collect(ctx, !o.replicas.HasCompleteReplica())
 	if err != nil {
 		return true, errors.Join(saveErr, err)
 	}

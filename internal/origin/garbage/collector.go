@@ -3,13 +3,18 @@ package garbage
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/storage/store"
 )
+
+// sweepInterval limits the life of garbage that no catalog entry and no publish accounts for.
+const sweepInterval = 24 * time.Hour
 
 // Collector deletes the files past retention, superseded index objects, and the imports of failed publishes.
 // Its exported fields are set before the first call, except for IsReferenced, which needs none until a collection.
@@ -30,6 +35,10 @@ type Collector struct {
 	// protects every blob.
 	roots  atomic.Pointer[map[index.Hash]bool]
 	hasRun atomic.Bool
+	// knownRoots is roots of the last collection, if that left no garbage. Otherwise it is nil.
+	knownRoots map[index.Hash]bool
+	// sweepTime is that of the last collection that read every record of the store.
+	sweepTime time.Time
 }
 
 // IsReferenced reports whether the store must keep the content that has contentHash.
@@ -48,9 +57,19 @@ func (c *Collector) HasRun() bool { return c.hasRun.Load() }
 
 // Collect prunes the catalog and the store. The catalog must have the committed head, and no publish may run.
 // The result has HasAcquiredGarbage if a later call can delete more.
-func (c *Collector) Collect(ctx context.Context) (store.CollectResult, error) {
-	if err := c.Catalog.PruneRetired(ctx, c.RetainedGenerations, nil); err != nil {
-		return store.CollectResult{}, err
+//
+// With needsSweep, it checks every blob, and also drops the records of lost files. Otherwise it may check only the
+// blobs that have lost a reference since the last call, and those passed to [Collector.MarkUnpublished].
+func (c *Collector) Collect(ctx context.Context, needsSweep bool) (result store.CollectResult, err error) {
+	candidates := c.knownRoots
+	needsSweep = needsSweep || candidates == nil || time.Since(c.sweepTime) > sweepInterval
+	c.knownRoots = nil
+	var onUnreferenced func(index.Blob)
+	if !needsSweep {
+		onUnreferenced = func(blob index.Blob) { candidates[blob.SHA256] = true }
+	}
+	if err := c.Catalog.PruneRetired(ctx, c.RetainedGenerations, onUnreferenced); err != nil {
+		return result, err
 	}
 	roots, isComplete := c.findUnlistedRetiredBlobs()
 	if !isComplete {
@@ -62,7 +81,19 @@ func (c *Collector) Collect(ctx context.Context) (store.CollectResult, error) {
 	}
 	c.roots.Store(&roots)
 	defer c.roots.Store(nil)
-	result, err := c.Store.Collect(ctx)
+	if needsSweep {
+		c.sweepTime = time.Now()
+		result, err = c.Store.Collect(ctx)
+	} else {
+		for key := range c.unpublishedImports.Range {
+			candidates[key.(index.Hash)] = true
+		}
+		maps.DeleteFunc(candidates, func(contentHash index.Hash, _ bool) bool { return c.IsReferenced(contentHash) })
+		result, err = c.Store.CollectAmong(ctx, maps.Keys(candidates))
+	}
+	if err == nil && !result.HasAcquiredGarbage {
+		c.knownRoots = maps.Clone(roots)
+	}
 	c.hasRun.Store(true)
 	for key := range c.unpublishedImports.Range {
 		if contentHash := key.(index.Hash); !c.Store.IsComplete(contentHash) || c.Catalog.IsReferenced(contentHash) {

@@ -1,6 +1,9 @@
 package garbage
 
 import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -24,7 +27,7 @@ func TestCollectionKeepsExactlyTheLiveAndRetainedContent(t *testing.T) {
 	collector.MarkUnpublished(unpublished.SHA256)
 
 	for _, isAcquired := range []bool{true, false} {
-		result, err := collector.Collect(t.Context())
+		result, err := collector.Collect(t.Context(), true)
 		if err != nil || result.HasAcquiredGarbage != isAcquired {
 			t.Fatalf("expected HasAcquiredGarbage %t, actual %+v, error %v", isAcquired, result, err)
 		}
@@ -41,5 +44,35 @@ func TestCollectionKeepsExactlyTheLiveAndRetainedContent(t *testing.T) {
 		if object.Generation == storage.Catalog.Generation() && !storage.Store.IsComplete(object.SHA256) {
 			t.Errorf("expected the index object %s, actual none", object.SHA256)
 		}
+	}
+}
+
+func TestCollectionWithoutASweepLeavesNothingForOne(t *testing.T) {
+	collector := &Collector{RetainedGenerations: 2, IsStoreRebuilding: func() bool { return false }}
+	storage := origintest.OpenStorage(t, store.Options{IsProtected: collector.IsReferenced})
+	collector.Catalog, collector.Store = storage.Catalog, storage.Store
+	random, removedCount := rand.New(rand.NewPCG(1, 2)), 0
+	for step := range 3 * MaxSupersededHeadCount {
+		content := strconv.Itoa(step)
+		storage.CommitGeneration(map[string]string{"a" + strconv.Itoa(random.IntN(3)): content})
+		if step%4 == 0 {
+			batch := storage.Store.NewBatch()
+			unpublished, err := batch.Import(strings.NewReader("x"+content), int64(1+len(content)))
+			testcheck.RequireNoError(t, err)
+			testcheck.RequireNoError(t, batch.Commit())
+			batch.Release()
+			collector.MarkUnpublished(unpublished.SHA256)
+		}
+		result, err := collector.Collect(t.Context(), false)
+		testcheck.RequireNoError(t, err)
+		removedCount += result.RemovedCount
+		remaining := slices.Collect(storage.Store.RecordedHashes())
+		if result, err := collector.Collect(t.Context(), true); err != nil || result.RemovedCount != 0 {
+			t.Fatalf("sweep after step %d: expected no removal of %d blobs, actual %+v, error %v",
+				step, len(remaining), result, err)
+		}
+	}
+	if removedCount < 3*MaxSupersededHeadCount {
+		t.Errorf("expected at least %d removals, actual %d", 3*MaxSupersededHeadCount, removedCount)
 	}
 }

@@ -112,7 +112,10 @@ func (i *Importer) Import(content io.Reader, size int64) (index.Blob, error) {
 
 // ImportIndexObject imports an object of the swarm's index, which [Importer.CommitKeys] makes durable.
 func (i *Importer) ImportIndexObject(content io.Reader, size int64) error {
-	_, err := i.batch.Import(content, size)
+	blob, err := i.batch.Import(content, size)
+	if err == nil && !i.config.Store.IsComplete(blob.SHA256) {
+		i.config.OnNewContent(blob.SHA256)
+	}
 	return err
 }
 

@@ -124,6 +124,18 @@ func (s *Store) retryWithdrawals() {
 // Collect removes every complete blob and partial file that is neither protected
 // nor acquired, whatever the limits. [Store.Trim] only enforces the limits.
 func (s *Store) Collect(ctx context.Context) (CollectResult, error) {
+	return s.CollectAmong(ctx, func(yield func(index.Hash) bool) {
+		for blob := range s.iterateRemovable(true) {
+			if !yield(blob.SHA256) {
+				return
+			}
+		}
+	})
+}
+
+// CollectAmong is [Store.Collect] for the partial files and for candidates, which must be unprotected or have lost
+// their file.
+func (s *Store) CollectAmong(ctx context.Context, candidates iter.Seq[index.Hash]) (CollectResult, error) {
 	var result CollectResult
 	hashes := s.selectPartials(math.MaxInt64, func(contentHash index.Hash) bool {
 		return !s.options.IsProtected(contentHash)
@@ -136,8 +148,8 @@ func (s *Store) Collect(ctx context.Context) (CollectResult, error) {
 		hashes = hashes[:0]
 		return errors.Join(err, context.Cause(ctx))
 	}
-	for blob := range s.iterateRemovable(true) {
-		if hashes = append(hashes, blob.SHA256); len(hashes) >= maxGroupLength {
+	for contentHash := range candidates {
+		if hashes = append(hashes, contentHash); len(hashes) >= maxGroupLength {
 			if err := removeSelected(); err != nil {
 				return result, err
 			}
