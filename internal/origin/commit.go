@@ -11,6 +11,7 @@ import (
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/changeset"
+	"pkgswarm/internal/origin/mirrormetadata"
 	"pkgswarm/internal/quorum"
 	"pkgswarm/internal/storage/catalog"
 )
@@ -93,6 +94,7 @@ func (p *publication) commitGeneration(ctx context.Context, changes *changeset.S
 	}
 	defer incoming.Abort()
 	head, _ := incoming.Head()
+	parent := p.catalog.Generation()
 	if err := p.waitForReplicas(ctx, head, changes.Entries); err != nil {
 		return err
 	}
@@ -103,6 +105,7 @@ func (p *publication) commitGeneration(ctx context.Context, changes *changeset.S
 		notify.SendSignal(p.synchronizationRequests)
 		return err
 	}
+	p.committedChange = mirrormetadata.Change{Parent: parent, Generation: head.Generation, Entries: changes.Entries}
 	p.finishDeltas(ctx)
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"pkgswarm/internal/origin/changeset"
 	"pkgswarm/internal/origin/deltabuild"
 	"pkgswarm/internal/origin/importer"
+	"pkgswarm/internal/origin/mirrormetadata"
 	"pkgswarm/internal/origin/publishlog"
 	"pkgswarm/internal/quorum"
 	"pkgswarm/internal/replication"
@@ -82,6 +83,8 @@ type publication struct {
 	// sourceParent is the generation that was current before source was read.
 	sourceParent uint64
 	patches      map[string][]index.Patch
+	// committedChange describes the last generation that this publish has committed.
+	committedChange mirrormetadata.Change
 	// importedPairs are those whose deltas the generation adds.
 	importedPairs []deltabuild.Pair
 	result        PublishResult

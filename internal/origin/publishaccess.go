@@ -87,7 +87,7 @@ func (p *publication) readPublishedEntries(
 // writeMetadata writes the metadata of the catalog's generation to the archive.
 func (p *publication) writeMetadata(ctx context.Context) error {
 	err := p.accessArchive(ctx, func(ctx context.Context) error {
-		return p.archive.Writer.WriteGeneration(ctx, p.request.ArchiveDirectory, func(err error) {
+		return p.archive.Writer.WriteGeneration(ctx, p.request.ArchiveDirectory, p.committedChange, func(err error) {
 			p.Logger.Warn("published entries not recorded in the archive", "error", err)
 		})
 	})

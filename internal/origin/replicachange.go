@@ -10,6 +10,7 @@ import (
 	"pkgswarm/internal/daemon/control"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/format/wire"
+	"pkgswarm/internal/origin/mirrormetadata"
 	"pkgswarm/internal/origin/rostersigner"
 	"pkgswarm/internal/quorum"
 )
@@ -69,7 +70,8 @@ func (o *origin) changeReplicas(
 		return result, err
 	}
 	// A replica that is removed may have the only copy of a file, and one that is added needs the record.
-	err = errors.Join(o.restorer.RestoreFromReplicas(ctx), o.records.updatePublishedEntries(o.catalog))
+	err = errors.Join(o.restorer.RestoreFromReplicas(ctx),
+		o.records.updatePublishedEntries(o.catalog, mirrormetadata.Change{}))
 	if err != nil {
 		return result, err
 	}

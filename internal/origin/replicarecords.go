@@ -29,7 +29,8 @@ type replicaRecords struct {
 	directory *stateDirectory
 	log       *publishlog.Log
 	// mutex serializes the updates of the two files.
-	mutex sync.Mutex
+	mutex        sync.Mutex
+	entryEncoder mirrormetadata.EntryEncoder
 }
 
 // ReadRecord implements [replication.Source].
@@ -111,17 +112,17 @@ func (r *replicaRecords) readPublishedEntries() (mirrormetadata.PublishedEntries
 }
 
 // updatePublishedEntries records the generation of source, if this origin has published it.
-func (r *replicaRecords) updatePublishedEntries(source *catalog.Catalog) error {
+func (r *replicaRecords) updatePublishedEntries(source *catalog.Catalog, change mirrormetadata.Change) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	published, err := r.readPublishedEntries()
+	content, err := r.readFile(publishedEntriesFileName)
 	if err != nil {
 		return err
 	}
 	var encoded []byte
 	err = source.View(func(view catalog.Reader) (err error) {
 		if view.Generation() == r.log.Content().LastGeneration() {
-			encoded, err = published.Encode(view)
+			encoded, err = r.entryEncoder.Encode(content, view, change)
 		}
 		return err
 	})

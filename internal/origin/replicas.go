@@ -148,7 +148,7 @@ func newCopyProgress(reportProgress control.ProgressFunc) func(replication.Statu
 // copies of its generation.
 func (p *publication) saveReplicaRecords(ctx context.Context) {
 	if len(p.states.Roster().Replicas) > 0 {
-		if err := p.records.updatePublishedEntries(p.catalog); err != nil {
+		if err := p.records.updatePublishedEntries(p.catalog, p.committedChange); err != nil {
 			p.addWarning("published entries not recorded for the replicas: %v", err)
 		}
 	}

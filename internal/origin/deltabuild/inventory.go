@@ -6,7 +6,6 @@ package deltabuild
 
 import (
 	"path"
-	"regexp"
 	"strings"
 
 	"pault.ag/go/debian/version"
@@ -23,8 +22,6 @@ const (
 	// maxFamilySize bounds the search for a base with another name. A larger family is not one package.
 	maxFamilySize = 256
 )
-
-var digitsPattern = regexp.MustCompile(`[0-9]+`)
 
 // savesEnough reports whether deltas of deltaSize bytes are worth publishing for a package of targetSize bytes.
 func savesEnough(deltaSize, targetSize int64) bool {
@@ -77,8 +74,17 @@ func parseFileName(archivePath string) (fileName, bool) {
 	return fileName{fields[0], fields[1], fields[2]}, true
 }
 
+// formatFamily replaces each number in the name with 0, and appends the architecture.
 func (f fileName) formatFamily() string {
-	return digitsPattern.ReplaceAllLiteralString(f.name, "0") + "_" + f.architecture
+	family := make([]byte, 0, 128)
+	for _, character := range []byte(f.name) {
+		if character < '0' || character > '9' {
+			family = append(family, character)
+		} else if len(family) == 0 || family[len(family)-1] != '0' {
+			family = append(family, '0')
+		}
+	}
+	return string(append(append(family, '_'), f.architecture...))
 }
 
 // AddPackage ignores a file whose name is not that of a binary package.

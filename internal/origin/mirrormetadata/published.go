@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
+	"sync"
 
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
@@ -35,11 +37,16 @@ func computeEntryDigest(entry index.Entry) index.Hash {
 
 // ReadPublishedEntries returns the empty set if archiveDirectory has no such file. A damaged digest matches no entry.
 func ReadPublishedEntries(archiveDirectory string) (PublishedEntries, error) {
+	digests, err := readDigests(archiveDirectory)
+	return DecodePublishedEntries(digests), err
+}
+
+func readDigests(archiveDirectory string) ([]byte, error) {
 	digests, err := readFile(archiveDirectory, PublishedEntriesPath, math.MaxInt64)
 	if errors.Is(err, os.ErrNotExist) {
-		return PublishedEntries{}, nil
+		return nil, nil
 	}
-	return DecodePublishedEntries(digests), err
+	return digests, err
 }
 
 // DecodePublishedEntries parses the content of the file.
@@ -51,10 +58,10 @@ func DecodePublishedEntries(digests []byte) PublishedEntries {
 	return published
 }
 
-// Encode returns the new content of the file of p, or nil if view adds no entry. view has just been published from
+// encode returns the new content of the file of p, or nil if view adds no entry. view has just been published from
 // the archive. The content has its live entries, and those of p that it retains. If p is empty, it also has the
-// retired entries that view's catalog has built, because earlier releases recorded none. Encode modifies p.
-func (p PublishedEntries) Encode(view catalog.Reader) ([]byte, error) {
+// retired entries that view's catalog has built, because earlier releases recorded none. encode modifies p.
+func (p PublishedEntries) encode(view catalog.Reader) ([]byte, error) {
 	var digests []byte
 	hasNewEntry, isNewFile := false, len(p) == 0
 	for record, err := range view.Records("") {
@@ -79,18 +86,60 @@ func (p PublishedEntries) Encode(view catalog.Reader) ([]byte, error) {
 	return digests, nil
 }
 
-func (u update) writePublishedEntries(ctx context.Context) error {
-	published, err := ReadPublishedEntries(u.directory)
+// Change lists the entries that a generation adds to its parent. The zero value describes no generation.
+type Change struct {
+	Parent, Generation uint64
+	Entries            []index.Entry
+}
+
+// EntryEncoder updates one file of [PublishedEntries]. The zero value is ready, and safe for concurrent use.
+type EntryEncoder struct {
+	mutex sync.Mutex
+	// The last result had checksum and the live entries of generation.
+	generation uint64
+	checksum   index.Hash
+	// appendedSize is the part of it that was added without a removal of expired entries.
+	appendedSize int
+}
+
+// Encode returns the successor of a file's content after a publish of view, or nil if the file needs no change.
+// If content is the last result and change leads from its generation to view, Encode only appends digests,
+// until those are a fifth of the file.
+func (e *EntryEncoder) Encode(content []byte, view catalog.Reader, change Change) (encoded []byte, err error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.appendedSize += len(change.Entries) * sha256.Size
+	if change.Generation == view.Generation() && change.Parent == e.generation && e.appendedSize < len(content)/5 &&
+		sha256.Sum256(content) == e.checksum {
+		encoded = slices.Clip(content)
+		for _, entry := range change.Entries {
+			digest := computeEntryDigest(entry)
+			encoded = append(encoded, digest[:]...)
+		}
+	} else {
+		e.generation, e.appendedSize = 0, 0
+		if encoded, err = DecodePublishedEntries(content).encode(view); err != nil {
+			return nil, err
+		}
+	}
+	if encoded != nil {
+		content = encoded
+	}
+	e.generation, e.checksum = view.Generation(), sha256.Sum256(content)
+	return encoded, nil
+}
+
+func (u update) writePublishedEntries(ctx context.Context, change Change) error {
+	content, err := readDigests(u.directory)
 	if err != nil {
 		return err
 	}
-	var encoded []byte
 	err = u.viewCatalog(ctx, func(view catalog.Reader) (err error) {
-		encoded, err = published.Encode(view)
+		content, err = u.entryEncoder.Encode(content, view, change)
 		return err
 	})
-	if err != nil || encoded == nil {
+	if err != nil || content == nil {
 		return err
 	}
-	return u.replaceFileDurably(ctx, PublishedEntriesPath, encoded)
+	return u.replaceFileDurably(ctx, PublishedEntriesPath, content)
 }

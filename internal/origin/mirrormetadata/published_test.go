@@ -1,10 +1,14 @@
 package mirrormetadata
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/storage/store"
+	"pkgswarm/internal/testing/origintest"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 func TestPublishedEntriesExcludeReleaseFileWithForgedDate(t *testing.T) {
@@ -15,6 +19,38 @@ func TestPublishedEntriesExcludeReleaseFileWithForgedDate(t *testing.T) {
 		if !published.HasEntry(genuine) || published.HasEntry(forged) {
 			t.Errorf("%s: expected only the genuine entry, actual genuine %t and forged %t",
 				path, published.HasEntry(genuine), published.HasEntry(forged))
+		}
+	}
+}
+
+func TestEncodedEntriesAlwaysIncludeTheLiveOnesAndStayBounded(t *testing.T) {
+	const fileCount = 30
+	storage, files := origintest.OpenStorage(t, store.Options{}), map[string]string{}
+	for fileIndex := range fileCount {
+		files[strconv.Itoa(fileIndex)] = "first" + strconv.Itoa(fileIndex)
+	}
+	storage.CommitGeneration(files)
+	var encoder EntryEncoder
+	var content []byte
+	for step := range fileCount {
+		filePath, parent := strconv.Itoa(step), storage.Catalog.Generation()
+		storage.CommitGeneration(map[string]string{filePath: "second" + filePath})
+		testcheck.RequireNoError(t, storage.Catalog.PruneRetired(t.Context(), 1, nil))
+		record, _, err := storage.Catalog.Lookup(filePath)
+		testcheck.RequireNoError(t, err)
+		if step == 10 {
+			continue // Another origin has published this generation.
+		} else if step == 20 {
+			content[len(content)-1] ^= 1
+		}
+		content, err = encoder.Encode(content, storage.Catalog.Reader, Change{parent, parent + 1, []index.Entry{record.Entry}})
+		testcheck.RequireNoError(t, err)
+		published := DecodePublishedEntries(content)
+		for entry := range storage.Catalog.Entries("") {
+			if !published.HasEntry(entry) || len(published) > fileCount*3/2 {
+				t.Fatalf("step %d: expected %s among at most %d digests, actual %t among %d",
+					step, entry.Path, fileCount*3/2, published.HasEntry(entry), len(published))
+			}
 		}
 	}
 }

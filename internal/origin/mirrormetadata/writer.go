@@ -50,6 +50,7 @@ type Writer struct {
 	ListIndexObjects func(context.Context) []index.Blob
 
 	hashes, deltaHashes dirscan.HashCache
+	entryEncoder        EntryEncoder
 	// unsyncedFiles has an unsyncedFile key for each file that was written since the last sync of its archive.
 	unsyncedFiles sync.Map
 }
@@ -78,13 +79,13 @@ func (e *Writer) runUpdate(ctx context.Context, directory string, run func(updat
 // WriteGeneration gives directory, from which the catalog's generation was just published, that generation's metadata.
 // Without mirrors, it only updates the [PublishedEntries] of an existing metadata directory. An error of that update
 // goes to onWarning. The catalog must not change until ctx ends or the call returns.
-func (e *Writer) WriteGeneration(ctx context.Context, directory string, onWarning func(error)) error {
+func (e *Writer) WriteGeneration(ctx context.Context, directory string, change Change, onWarning func(error)) error {
 	hasMirrors := len(e.Signer.State().Roster.Mirrors) > 0
 	if _, err := os.Stat(filepath.Join(directory, index.MetadataDirectory)); err != nil && !hasMirrors {
 		return nil
 	}
 	err := e.runUpdate(ctx, directory, func(u update) error {
-		if err := u.writePublishedEntries(ctx); err != nil {
+		if err := u.writePublishedEntries(ctx, change); err != nil {
 			onWarning(err)
 		}
 		if !hasMirrors {
