@@ -99,12 +99,12 @@ func (c client) sendList(
 }
 
 // sendFiles returns nil once the replica durably has each of blobs that source has.
-func (c client) sendFiles(ctx context.Context, source *store.Store, blobs []index.Blob) error {
+func (c client) sendFiles(ctx context.Context, source *store.Store, reads *sharedReads, blobs []index.Blob) error {
 	reader, writer := io.Pipe()
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
-		writer.CloseWithError(writeFiles(writer, source, blobs))
+		writer.CloseWithError(writeFiles(writer, source, reads, blobs))
 	}()
 	_, err := c.sendRequest(ctx, filesPath, nil, reader)
 	reader.Close()
@@ -112,8 +112,8 @@ func (c client) sendFiles(ctx context.Context, source *store.Store, blobs []inde
 	return err
 }
 
-func writeFiles(output io.Writer, source *store.Store, blobs []index.Blob) error {
-	buffered, buffer := bufio.NewWriterSize(output, bodyBufferSize), make([]byte, index.MaxPieceSize)
+func writeFiles(output io.Writer, source *store.Store, reads *sharedReads, blobs []index.Blob) error {
+	buffered := bufio.NewWriterSize(output, bodyBufferSize)
 	for _, blob := range blobs {
 		file, isStored := source.AcquireHash(blob.SHA256)
 		if !isStored {
@@ -121,8 +121,7 @@ func writeFiles(output io.Writer, source *store.Store, blobs []index.Blob) error
 		}
 		_, err := buffered.Write(appendBlob(nil, blob))
 		if err == nil {
-			// The struct hides ReadFrom, whose unaligned reads would verify pieces twice.
-			_, err = io.CopyBuffer(struct{ io.Writer }{buffered}, file.NewReader(), buffer)
+			err = reads.copyFile(buffered, file)
 		}
 		file.Release()
 		if err != nil {

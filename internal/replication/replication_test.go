@@ -252,7 +252,8 @@ func TestReplicaAcceptsOnlyTheCertifiedKeyAndVerifiedContent(t *testing.T) {
 
 	stranger, err := transport.NewIdentity()
 	testcheck.RequireNoError(t, err)
-	testcheck.RequireError(t, newClient(stranger, replica.Replica).sendFiles(t.Context(), revoked.store, blobs),
+	strangerClient := newClient(stranger, replica.Replica)
+	testcheck.RequireError(t, strangerClient.sendFiles(t.Context(), revoked.store, &sharedReads{}, blobs),
 		errForbidden)
 	body := append(appendBlob(nil, blobs[0]), make([]byte, blobs[0].Size)...)
 	certified := newClient(current.identity, replica.Replica)

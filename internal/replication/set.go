@@ -71,6 +71,7 @@ type Set struct {
 	changes notify.Broadcast
 	// membershipRequests wakes Run.
 	membershipRequests chan struct{}
+	reads              sharedReads
 
 	// mutex guards the fields below, and the shared fields of every member.
 	mutex   sync.Mutex

@@ -234,8 +234,14 @@ func (s *synchronizer) uploadMissing(ctx context.Context) error {
 		previousCount = len(blobs)
 		s.member.remainingBytes.Store(totalSize)
 		// A replica that catches up also downloads the live files itself, in ascending order of their keys.
-		slices.SortFunc(blobs, func(left, right index.Blob) int { return cmp.Compare(right.Key, left.Key) })
+		// New files have no key. The largest start first, in one order for all replicas, so that they share reads.
+		slices.SortFunc(blobs, func(left, right index.Blob) int {
+			return cmp.Or(cmp.Compare(right.Key, left.Key), cmp.Compare(right.Size, left.Size),
+				bytes.Compare(left.SHA256[:], right.SHA256[:]))
+		})
+		endUpload := s.member.set.reads.beginUpload()
 		err := parallel.ForEachLimited(ctx, uploadConcurrency, splitIntoBatches(blobs), s.uploadBatch)
+		endUpload()
 		if err == nil {
 			err = s.pinBlobs(ctx, pinPath, 0, nil)
 		}
@@ -255,7 +261,7 @@ func (s *synchronizer) uploadBatch(ctx context.Context, _ int, batch []index.Blo
 		return !slices.Contains(missing.Hashes, blob.SHA256)
 	})
 	if len(batch) > 0 {
-		if err := s.client.sendFiles(ctx, s.Store, batch); err != nil {
+		if err := s.client.sendFiles(ctx, s.Store, &s.member.set.reads, batch); err != nil {
 			return err
 		}
 		s.member.updateState(func() { s.member.failureCount, s.member.passErr = 0, nil })
