@@ -19,12 +19,8 @@ type progressCounter struct {
 	completedBytes, totalBytes atomic.Int64
 }
 
-// progressWriter reports the bytes written to it as progress.
-type progressWriter struct{ *reader }
-
-func (w progressWriter) Write(data []byte) (int, error) {
-	w.OnProgress(w.progress.completedBytes.Add(int64(len(data))), w.progress.totalBytes.Load())
-	return len(data), nil
+func (r *reader) reportReadBytes(byteCount int) {
+	r.OnProgress(r.progress.completedBytes.Add(int64(byteCount)), r.progress.totalBytes.Load())
 }
 
 // importFiles sets the Blob of the files at fileIndexes. It reads only those that changed or are not stored.
@@ -72,8 +68,9 @@ func (r *reader) resolveFromCache(ctx context.Context, fileIndex int) bool {
 
 func (r *reader) importFile(ctx context.Context, fileIndex int) error {
 	source := r.tree.Files[fileIndex]
-	err := r.tree.ReadFile(ctx, source, func(content io.Reader) (err error) {
-		r.files[fileIndex].Blob, err = r.Contents.Import(io.TeeReader(content, progressWriter{r}), source.Size())
+	err := r.tree.ReadContent(ctx, source, func(content *dirscan.Content) (err error) {
+		content.OnRead = r.reportReadBytes
+		r.files[fileIndex].Blob, err = r.Contents.Import(content, source.Size())
 		return err
 	})
 	if err == nil {

@@ -54,6 +54,36 @@ func (f File) ModTime() time.Time { return time.Unix(0, f.fingerprint.modTime) }
 // ReadFile passes the content of file to use. Reads fail once ctx is done. If the
 // file changes between the scan and the return of use, the error wraps [ErrChanged].
 func (t *Tree) ReadFile(ctx context.Context, file File, use func(io.Reader) error) error {
+	return t.ReadContent(ctx, file, func(content *Content) error { return use(content) })
+}
+
+// Content reads an open file of a tree.
+type Content struct {
+	// OnRead, unless nil, receives the number of bytes of each read.
+	OnRead func(byteCount int)
+	ctx    context.Context
+	file   *os.File
+}
+
+func (c *Content) Read(buffer []byte) (int, error) {
+	byteCount, err := archiveaccess.NewReader(c.ctx, c.file).Read(buffer)
+	if c.OnRead != nil {
+		c.OnRead(byteCount)
+	}
+	return byteCount, err
+}
+
+// SwitchToClone makes the empty file clone a reflink of the file, and reads clone from then on.
+func (c *Content) SwitchToClone(clone *os.File) error {
+	if err := unix.IoctlFileClone(int(clone.Fd()), int(c.file.Fd())); err != nil {
+		return os.NewSyscallError("FICLONE", err)
+	}
+	c.file = clone
+	return nil
+}
+
+// ReadContent is [Tree.ReadFile] for a caller that needs a [Content].
+func (t *Tree) ReadContent(ctx context.Context, file File, use func(*Content) error) error {
 	waitForNextTimestamp(time.Unix(0, file.fingerprint.changeTime))
 	// O_NONBLOCK keeps the call from blocking if a FIFO has replaced the file.
 	content, err := os.OpenFile(filepath.Join(t.Root, file.resolvedPath), os.O_RDONLY|unix.O_NONBLOCK, 0)
@@ -67,7 +97,7 @@ func (t *Tree) ReadFile(ctx context.Context, file File, use func(io.Reader) erro
 	if err := cleanPages(content); err != nil {
 		return wrapAccessError(file.Path, err)
 	}
-	useErr := use(archiveaccess.NewReader(ctx, content))
+	useErr := use(&Content{ctx: ctx, file: content})
 	if err := checkFingerprint(content, file); err != nil {
 		return err
 	}

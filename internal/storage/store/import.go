@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"pkgswarm/internal/format/index"
 )
@@ -52,6 +53,20 @@ func (d *disk) createStagedPath() string {
 	return d.partialDirectory + "/" + rand.Text() + stagedSuffix
 }
 
+// hashContent describes content, which must have exactly size bytes.
+func (f *stagedFile) hashContent(content io.Reader, size int64) (err error) {
+	f.blob, f.pieceHashes, err = index.HashBlob(content, size)
+	if err != nil {
+		return err
+	}
+	if _, err := io.ReadFull(content, make([]byte, 1)); err == nil {
+		return fmt.Errorf("%w: content is longer than the expected %d bytes", index.ErrHashMismatch, size)
+	} else if err != io.EOF {
+		return err
+	}
+	return nil
+}
+
 // stageContent hashes content, which must have exactly size bytes, while copying
 // it to a temporary file. The file is deleted unless use renames it.
 func (s *Store) stageContent(content io.Reader, size int64, use func(*stagedFile) error) (err error) {
@@ -60,13 +75,7 @@ func (s *Store) stageContent(content io.Reader, size int64, use func(*stagedFile
 	writer := writerPool.Get().(*bufio.Writer)
 	defer writerPool.Put(writer)
 	writer.Reset(staged)
-	staged.blob, staged.pieceHashes, err = index.HashBlob(io.TeeReader(content, writer), size)
-	if err != nil {
-		return err
-	}
-	if _, err := io.ReadFull(content, make([]byte, 1)); err == nil {
-		return fmt.Errorf("%w: content is longer than the expected %d bytes", index.ErrHashMismatch, size)
-	} else if err != io.EOF {
+	if err := staged.hashContent(io.TeeReader(content, writer), size); err != nil {
 		return err
 	}
 	if err := writer.Flush(); err != nil {
@@ -131,12 +140,14 @@ type Batch struct {
 	store *Store
 	mutex sync.Mutex
 	files map[index.Hash]*File
+	// hasFailedClone is set once a reflink has failed, after which the batch only copies.
+	hasFailedClone atomic.Bool
 }
 
 // NewBatch returns an empty batch, which the caller must release.
 func (s *Store) NewBatch() *Batch { return &Batch{store: s, files: map[index.Hash]*File{}} }
 
-// Import hashes and copies content, which must have exactly size bytes, and returns
+// Import hashes and copies or clones content, which must have exactly size bytes, and returns
 // its description with key zero. Call it concurrently to use several cores.
 func (b *Batch) Import(content io.Reader, size int64) (blob index.Blob, err error) {
 	s, unhashed := b.store, index.Blob{Size: size}
@@ -154,7 +165,7 @@ func (b *Batch) Import(content io.Reader, size int64) (blob index.Blob, err erro
 	}
 	defer s.reservedBytes.Add(-computeDiskUsage(size))
 	defer s.unwrittenBytes.Add(-size)
-	err = s.stageContent(content, size, func(staged *stagedFile) error {
+	err = b.stageImport(content, size, func(staged *stagedFile) error {
 		blob = staged.blob
 		// A stored copy is preferred to the staged one, so a corrupt one must be deleted first.
 		if s.IsComplete(blob.SHA256) {
