@@ -32,7 +32,14 @@ func (p *peer) createFileParts() {
 		Catalog: p.catalog.Reader, Store: p.store, Logger: p.logger, Changes: &p.keyChanges,
 		RetryInterval: time.Duration(p.config.PollInterval), Newest: p.switcher.Newest,
 		IsReplicatedObject: p.switcher.IsReplicatedObject, OfferBlob: p.offerBlob, ForgetBlob: p.forgetBlob,
+		CountRebuilds: p.storeRebuildCount.Load,
 	}
+}
+
+// handleStoreRebuild is the store's callback for a database that has lost its keys.
+func (p *peer) handleStoreRebuild() {
+	p.storeRebuildCount.Add(1)
+	p.keyChanges.NotifyAll()
 }
 
 // hasKeyConflict is the store's callback. A rebuild of the store may call it before the parts exist.

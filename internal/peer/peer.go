@@ -97,7 +97,8 @@ type peer struct {
 	hasParts atomic.Bool
 
 	// keyChanges is notified when stored content may have other keys than the catalog gives it.
-	keyChanges notify.Broadcast
+	keyChanges        notify.Broadcast
+	storeRebuildCount atomic.Uint64
 	// changes is notified when an input of the port mapping, the LAN discovery or the prefetch changes.
 	changes           notify.Broadcast
 	policy            policyState
@@ -166,7 +167,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) (err error) {
 		MaxSize: int64(config.MaxStoreSize), MinFreeSpace: minFreeSpace, DefersCreation: true,
 		IsProtected: p.isProtected, OnRemove: p.handleRemoval, OnRemoveRelayed: p.forgetBlob,
 		RemoveLinks: p.removeExportedLinks, Logger: logger,
-		OnRestore: p.handleRestore, OnRebuild: p.keyChanges.NotifyAll, HasKeyConflict: p.hasKeyConflict,
+		OnRestore: p.handleRestore, OnRebuild: p.handleStoreRebuild, HasKeyConflict: p.hasKeyConflict,
 	})
 	if err != nil {
 		return err

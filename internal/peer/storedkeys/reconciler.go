@@ -4,7 +4,9 @@ package storedkeys
 import (
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
+	"maps"
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
@@ -34,6 +36,12 @@ type Reconciler struct {
 	IsReplicatedObject func(index.Hash) bool
 	// OfferBlob and ForgetBlob start and end the uploads of a blob under its key.
 	OfferBlob, ForgetBlob func(index.Blob)
+	// CountRebuilds returns the number of finished rebuilds of the store's database, each of which loses all keys.
+	CountRebuilds func() uint64
+
+	// position and rebuildCount are those of the last pass that succeeded.
+	position     catalog.Position
+	rebuildCount uint64
 }
 
 // HasConflict reports whether the newest index gives the number of blob to other content, as it can after a fork.
@@ -67,7 +75,12 @@ func (r *Reconciler) Run(ctx context.Context) {
 // reconcileKeys offers each stored content under the key that the catalog gives it, and under no key of other content.
 func (r *Reconciler) reconcileKeys(ctx context.Context) error {
 	var conflicting, unbound []index.Blob
-	for blob := range r.Store.Blobs() {
+	position, rebuildCount := r.Catalog.Position(), r.CountRebuilds()
+	blobs, err := r.selectChangedBlobs(rebuildCount)
+	if err != nil {
+		return err
+	}
+	for blob := range blobs {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
@@ -85,7 +98,7 @@ func (r *Reconciler) reconcileKeys(ctx context.Context) error {
 			unbound = append(unbound, expected)
 		}
 	}
-	err := errors.Join(r.Store.UnbindKeys(conflicting), r.Store.BindKeys(unbound))
+	err = errors.Join(r.Store.UnbindKeys(conflicting), r.Store.BindKeys(unbound))
 	for _, blob := range conflicting {
 		r.ForgetBlob(blob)
 	}
@@ -94,5 +107,34 @@ func (r *Reconciler) reconcileKeys(ctx context.Context) error {
 			r.OfferBlob(stored)
 		}
 	}
+	if r.position, r.rebuildCount = position, rebuildCount; err != nil {
+		r.position = catalog.Position{}
+	}
 	return err
+}
+
+// selectChangedBlobs returns the stored blobs that have the content or the key of an entry that was added since the
+// last pass. It returns all blobs if there was none, or if the catalog or the store's database has been rebuilt.
+func (r *Reconciler) selectChangedBlobs(rebuildCount uint64) (iter.Seq[index.Blob], error) {
+	records, isKnown := r.Catalog.AddedRecords(r.position)
+	if !isKnown || rebuildCount != r.rebuildCount {
+		return r.Store.Blobs(), nil
+	}
+	blobs := map[index.Blob]bool{}
+	addIfStored := func(blob index.Blob, isStored bool) {
+		if isStored {
+			blobs[blob] = true
+		}
+	}
+	for record, err := range records {
+		if err != nil {
+			return nil, err
+		}
+		addIfStored(r.Store.LookupHash(record.SHA256))
+		addIfStored(r.Store.LookupComplete(record.Key))
+		for _, patch := range record.Patches {
+			addIfStored(r.Store.LookupHash(patch.SHA256))
+		}
+	}
+	return maps.Keys(blobs), nil
 }

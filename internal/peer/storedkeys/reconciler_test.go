@@ -12,17 +12,28 @@ import (
 )
 
 func TestContentOfAForkIsOfferedOnlyUnderItsNewNumber(t *testing.T) {
+	for _, isFirstPass := range []bool{true, false} {
+		checkFork(t, isFirstPass)
+	}
+}
+
+func checkFork(t *testing.T, isFirstPass bool) {
 	lost, current, blobs := peertest.NewArchive(t), peertest.NewArchive(t), peertest.OpenStore(t, store.Options{})
 	lost.Publish(map[string]string{"a": "unchanged", "b": "renumbered"})
 	lost.StoreFiles(blobs)
-	current.Publish(map[string]string{"a": "unchanged", "b": "other", "c": "renumbered"})
+	current.Publish(map[string]string{"a": "unchanged"})
 	var offered, forgotten []index.Blob
 	reconciler := Reconciler{
 		Catalog: current.Catalog.Reader, Store: blobs, Newest: func() catalog.Reader { return current.Catalog.Reader },
+		CountRebuilds:      func() uint64 { return 0 },
 		IsReplicatedObject: func(index.Hash) bool { return false },
 		OfferBlob:          func(blob index.Blob) { offered = append(offered, blob) },
 		ForgetBlob:         func(blob index.Blob) { forgotten = append(forgotten, blob) },
 	}
+	if !isFirstPass {
+		testcheck.RequireNoError(t, reconciler.reconcileKeys(t.Context()))
+	}
+	current.Publish(map[string]string{"a": "unchanged", "b": "other", "c": "renumbered"})
 	earlier, renumbered := lost.FindEntry("b").Blob, current.FindEntry("c").Blob
 	for range 2 { // The second pass changes nothing.
 		testcheck.RequireNoError(t, reconciler.reconcileKeys(t.Context()))
