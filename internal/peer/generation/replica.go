@@ -3,6 +3,7 @@ package generation
 import (
 	"cmp"
 	"context"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -26,11 +27,26 @@ const maxAwaitedDeltaFailures = 16
 // replicateGeneration stores every file of generation, and those of its patches, package deltas
 // and index objects that are available.
 func (s *Switcher) replicateGeneration(ctx context.Context, generation catalog.Reader) error {
-	return s.fetchGeneration(ctx, generation, maxAwaitedDeltaFailures)
+	return s.fetchGeneration(ctx, generation, s.selectUncheckedRecords(generation), maxAwaitedDeltaFailures)
 }
 
-// fetchGeneration implements replicateGeneration. It cancels the package deltas after maxDeltaFailures have failed.
-func (s *Switcher) fetchGeneration(ctx context.Context, generation catalog.Reader, maxDeltaFailures int64) error {
+// selectUncheckedRecords returns only the entries that generation adds if the current one is complete in an export.
+// That has a link to each other file, which the next export checks. After any failure it returns all entries.
+func (s *Switcher) selectUncheckedRecords(generation catalog.Reader) iter.Seq2[catalog.Record, error] {
+	position := s.config.Catalog.Position() // It precedes CheckReplica, so that a commit can only add records.
+	completeGeneration, err := s.CheckReplica()
+	added, isKnown := generation.AddedRecords(position)
+	if s.config.Exporter != nil && isKnown && err == nil && completeGeneration == s.config.Catalog.Generation() &&
+		s.lastFailure.Load() == nil && s.replica.lastFailure.Load() == nil {
+		return added
+	}
+	return generation.Records("")
+}
+
+// fetchGeneration implements replicateGeneration for records. It cancels the package deltas after maxDeltaFailures.
+func (s *Switcher) fetchGeneration(
+	ctx context.Context, generation catalog.Reader, records iter.Seq2[catalog.Record, error], maxDeltaFailures int64,
+) error {
 	// The store must not refuse a file whose withdrawal expired with the state of this generation.
 	s.config.ApplyWithdrawals()
 	hasExport := s.readExportedGeneration() > 0
@@ -39,7 +55,7 @@ func (s *Switcher) fetchGeneration(ctx context.Context, generation catalog.Reade
 			return err
 		}
 	}
-	missing, patchKeys, err := s.listMissingFiles(generation)
+	missing, patchKeys, err := s.listMissingFiles(records)
 	if err == nil && hasExport {
 		err = s.config.Exporter.RestoreFiles(ctx, missing)
 	}
@@ -52,19 +68,21 @@ func (s *Switcher) fetchGeneration(ctx context.Context, generation catalog.Reade
 	return s.fetchFiles(ctx, missing, maxDeltaFailures)
 }
 
-// listMissingFiles returns one entry for each content of generation that is not stored, and the keys of all patches.
+// listMissingFiles returns one entry for each live content of records that is not stored, and the keys of the patches.
 // The entries are in key order, so that all replicas exchange the same files at the same time.
 func (s *Switcher) listMissingFiles(
-	generation catalog.Reader,
+	records iter.Seq2[catalog.Record, error],
 ) (missing []index.Entry, patchKeys []index.BlobKey, _ error) {
-	for entry, err := range generation.Entries("") {
+	for record, err := range records {
 		if err != nil {
 			return nil, nil, err
+		} else if record.Retired {
+			continue
 		}
-		if !s.config.Store.IsComplete(entry.SHA256) {
-			missing = append(missing, entry)
+		if !s.config.Store.IsComplete(record.SHA256) {
+			missing = append(missing, record.Entry)
 		}
-		for _, patch := range entry.Patches {
+		for _, patch := range record.Patches {
 			patchKeys = append(patchKeys, patch.Key)
 		}
 	}
@@ -141,7 +159,7 @@ func (s *Switcher) retryOptionalFiles(ctx context.Context) {
 		s.replica.lacksOptionalFiles.Store(false)
 		earlierCount := s.countStoredBlobs()
 		// A refresh handles the loss of a required file.
-		_ = s.fetchGeneration(ctx, s.config.Catalog.Reader, math.MaxInt64)
+		_ = s.fetchGeneration(ctx, s.config.Catalog.Reader, s.config.Catalog.Records(""), math.MaxInt64)
 		if failureCount++; !s.replica.lacksOptionalFiles.Load() {
 			failureCount = 0
 		}
