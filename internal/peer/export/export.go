@@ -117,6 +117,7 @@ func (e *Exporter) updateExport(ctx context.Context, generation Generation) (err
 	if err := e.claimDirectory(); err != nil {
 		return err
 	}
+	e.markRemovedContents() // A link that RemoveLinks has deleted is no external change.
 	if !generation.IsExported && e.staging != nil && e.staging.hasExternalChange(ctx) {
 		e.staging = nil
 	}

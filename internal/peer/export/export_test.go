@@ -178,3 +178,20 @@ func TestFileStoredDuringAnExportIsPendingAndNotDamaged(t *testing.T) {
 	testcheck.RequireNoError(t, os.Remove(filepath.Join(directory, "late")))
 	requireCounts(1, 0)
 }
+
+func TestOnlyAnExternalChangeCausesAScanOfTheStagingTree(t *testing.T) {
+	f := newFixture(t)
+	f.exportContents(map[string]string{"pool/expired.deb": "expired", "pool/live.deb": "live"})
+	f.exportContents(map[string]string{"pool/live.deb": "live"})
+	expiredBlob, staging := f.archive.FindEntry("pool/expired.deb").Blob, f.staging
+	f.RemoveLinks(f.archive.Catalog.Reader, expiredBlob.SHA256)
+	f.removeBlob(expiredBlob)
+	if f.exportContents(map[string]string{"pool/live.deb": "live"}); f.exported != staging {
+		t.Error("the staging tree was scanned after a deletion by the store")
+	}
+	testcheck.RequireNoError(t, os.Remove(f.staging.formatPath("pool/live.deb")))
+	f.exportContents(map[string]string{"pool/live.deb": "live"})
+	if actual := f.readFiles(f.directory); len(actual) != 1 || actual["pool/live.deb"] != "live" {
+		t.Errorf("exported files: expected pool/live.deb, actual %v", actual)
+	}
+}

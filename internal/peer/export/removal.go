@@ -37,7 +37,8 @@ func (e *Exporter) markRemovedContents() {
 // RemoveLinks deletes the paths of content that the store is about to delete, so that the deletion frees disk
 // space, and takes effect on a full disk. It takes no lock. The next export deletes any path that it misses.
 func (e *Exporter) RemoveLinks(generation catalog.Reader, contentHash index.Hash) {
-	defer e.HandleRemoval(contentHash)
+	e.HandleRemoval(contentHash)
+	defer e.HandleRemoval(contentHash) // A concurrent export may have linked the content again.
 	paths := []string{index.FormatObjectPath(contentHash)}
 	records, _ := generation.ListRecordsByHash(contentHash)
 	for _, record := range records {
