@@ -74,7 +74,11 @@ func newPeerCommand() *cobra.Command {
 				return config.ValueError{Key: name, Value: flag.Value, Reason: reason}
 			}
 		}
-		service.LimitHeapGrowth(service.PeerHeapGrowth)
+		if settings.ExportDirectory != "" {
+			service.LimitHeapGrowth(service.ExporterHeapGrowth)
+		} else {
+			service.LimitHeapGrowth(service.PeerHeapGrowth)
+		}
 		return peer.Run(ctx, settings, logger)
 	})
 	return command

@@ -10,6 +10,8 @@ import (
 const (
 	// PeerHeapGrowth keeps a peer under 64 MB of resident memory.
 	PeerHeapGrowth = 6 << 20
+	// ExporterHeapGrowth applies to a peer with an export, whose record of the trees makes each collection costly.
+	ExporterHeapGrowth = 128 << 20
 	// OriginHeapGrowth exceeds the live heap of a publish of 60,000 files, which a lower limit slows down.
 	OriginHeapGrowth = 192 << 20
 
