@@ -17,13 +17,18 @@ var releasedBinary = flag.String("released-binary", os.Getenv(testbed.ReleasedBi
 
 // startReleasedSwarm starts a swarm whose nodes, including later peers, run the previous release.
 func startReleasedSwarm(t *testing.T) *swarm {
-	if *releasedBinary == "" {
-		t.Skip(testbed.ReleasedBinaryVariable, "is not set")
+	return startSwarmWithBinary(t, testbed.ReleasedBinaryVariable, *releasedBinary)
+}
+
+// startSwarmWithBinary skips the test if binary, the value of the environment variable variableName, is empty.
+func startSwarmWithBinary(t *testing.T, variableName, binary string) *swarm {
+	if binary == "" {
+		t.Skip(variableName, "is not set")
 	}
 	return startSwarm(t, testbed.Config{TrackerCount: 3}, func(cluster *testbed.Cluster) error {
-		cluster.Config.Binary = *releasedBinary
+		cluster.Config.Binary = binary
 		for _, node := range cluster.Nodes() {
-			node.Binary = *releasedBinary
+			node.Binary = binary
 		}
 		return nil
 	})
@@ -34,8 +39,21 @@ func (s *swarm) upgradeNode(node *testbed.Node) {
 	s.requireNoError(node.Restart(s.ctx))
 }
 
-func TestStateOfThePreviousReleaseOpensWhole(t *testing.T) {
-	s := startReleasedSwarm(t)
+func TestStateOfEveryReleaseOpensWhole(t *testing.T) {
+	t.Parallel()
+	for variableName, binary := range map[string]string{
+		"PKGSWARM_0_1_BINARY":          os.Getenv("PKGSWARM_0_1_BINARY"),
+		"PKGSWARM_0_2_BINARY":          os.Getenv("PKGSWARM_0_2_BINARY"),
+		testbed.ReleasedBinaryVariable: *releasedBinary,
+	} {
+		t.Run(variableName, func(t *testing.T) {
+			requireStateOpensWhole(t, startSwarmWithBinary(t, variableName, binary))
+		})
+	}
+}
+
+// requireStateOpensWhole lets the nodes of s write their state, and then upgrades all of them.
+func requireStateOpensWhole(t *testing.T, s *swarm) {
 	s.publishGeneration()
 	held, replica := s.startPeer(), s.startPeer("--prefetch", "all")
 	s.requireIndexes(held, 1)

@@ -1,11 +1,13 @@
 """A Debian root in which dpkg installs the pkgswarm package of this checkout or of a release."""
 
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
 from typing import NamedTuple, Self
 
+from lib.check import wait_until
 from lib.cluster import Cluster
 from lib.process import CommandResult, run_command
 from lib.site import ROOTS_DIRECTORY
@@ -69,6 +71,16 @@ class DebianRoot:
             f"Package: pkgswarm\nVersion: {version}\nArchitecture: all\nMaintainer: Test <test@example.invalid>\nDescription: test\n")
         run_command("dpkg-deb", "-Znone", "--build", tree, f"{tree}.deb")
         return f"/tmp/{version}.deb"
+
+    def start_peer(self) -> subprocess.Popen[bytes]:
+        """Starts the installed peer as its service does, and returns once it has a generation."""
+        self.run_shell("install -d -o pkgswarm-peer -g pkgswarm-peer /var/lib/pkgswarm-peer").check_returncode()
+        process = subprocess.Popen(
+            ["chroot", "--userspec=pkgswarm-peer:pkgswarm-peer", self.directory, "/usr/bin/pkgswarm", "peer",
+             "--config", "/etc/pkgswarm/peer.toml", "--state-directory", "/var/lib/pkgswarm-peer",
+             "--swarm", "/etc/pkgswarm/swarm.toml", "--listen", "127.0.0.1:9978"], stderr=subprocess.DEVNULL, env={"PATH": "/usr/sbin:/usr/bin"})
+        wait_until(lambda: re.search(r'"generation": [1-9]', self.run_shell("pkgswarm status --json").stdout), "peer has a generation")
+        return process
 
     def configure_swarm(self, cluster: Cluster) -> None:
         assert cluster.mirror, "the cluster has no mirror"
