@@ -75,6 +75,8 @@ type Status struct {
 	BytesDuplicate   int64 `json:"bytes_duplicate"`
 	// BytesFromSpareMirrors is the part of BytesFromMirrors that only shortened a client's wait.
 	BytesFromSpareMirrors int64 `json:"bytes_from_spare_mirrors"`
+	// BytesFromExportingPeers is the part of BytesFromMirrors that arrived in sessions.
+	BytesFromExportingPeers int64 `json:"bytes_from_exporting_peers"`
 	rebuild.Statistics
 
 	StalledDownloadCount int                          `json:"stalled_download_count"`
@@ -173,6 +175,7 @@ func (p *peer) isGenerationConfirmed() bool {
 
 func (s *Status) addTransfers(stats exchange.Stats) {
 	s.BytesFromSpareMirrors = stats.BytesFromSpareMirrors
+	s.BytesFromExportingPeers = stats.BytesFromExportingPeers
 	s.Resources = ResourceStatus{
 		ScheduledDownloadCount: stats.Resources.DownloadCount,
 		DownloadSlotCount:      stats.DownloadSlotCount,

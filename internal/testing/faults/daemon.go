@@ -43,12 +43,13 @@ type status struct {
 	LatestGeneration      uint64 `json:"latest_generation"`
 	ConflictingGeneration uint64 `json:"conflicting_generation"`
 	// ExportedGeneration is nil in releases that lack the field.
-	ExportedGeneration    *uint64          `json:"exported_generation"`
-	NeighborCount         int              `json:"neighbor_count"`
-	DownloadCount         int              `json:"download_count"`
-	Resources             map[string]int64 `json:"resources"`
-	BytesFromSpareMirrors int64            `json:"bytes_from_spare_mirrors"`
-	SwitchError           string           `json:"switch_error"`
+	ExportedGeneration      *uint64          `json:"exported_generation"`
+	NeighborCount           int              `json:"neighbor_count"`
+	DownloadCount           int              `json:"download_count"`
+	Resources               map[string]int64 `json:"resources"`
+	BytesFromSpareMirrors   int64            `json:"bytes_from_spare_mirrors"`
+	BytesFromExportingPeers int64            `json:"bytes_from_exporting_peers"`
+	SwitchError             string           `json:"switch_error"`
 }
 
 // selectExportedGeneration returns the generation whose export an exporting peer reports as complete, or zero.

@@ -147,13 +147,13 @@ func editFile(path string) error {
 	return errors.Join(flipBit(file, 1000), file.Close())
 }
 
-// killWorkers kills the child processes of the targets, at any stage of their work.
+// killWorkers kills the delta workers of the targets, at any stage of their work.
 func killWorkers(ctx context.Context, r *run, fault Fault) (revertFaultFunc, error) {
 	return r.startBackgroundTask(ctx, func(ctx context.Context) error {
 		for testbed.SleepUntil(ctx, time.Now().Add(workerKillInterval)) == nil {
 			for _, target := range fault.Targets {
 				if process := r.daemons[fault.kind.role][target].node().Process(); process != nil {
-					process.SignalChildren(syscall.SIGKILL)
+					process.SignalDeltaWorkers(syscall.SIGKILL)
 				}
 			}
 		}

@@ -38,8 +38,9 @@ func sumDownloads(ctx context.Context, machines []*machine) (counts byteCounts, 
 		if err != nil {
 			return counts, err
 		}
-		counts.fromPeers += current.BytesFromPeers
-		counts.fromServers += current.BytesFromMirrors + current.BytesFromOrigin
+		// The exporting peer is the swarm's seed: the limits apply to the roster's mirrors and the origin.
+		counts.fromPeers += current.BytesFromPeers + current.BytesFromExportingPeers
+		counts.fromServers += current.BytesFromMirrors - current.BytesFromExportingPeers + current.BytesFromOrigin
 		counts.fromSpareMirrors += current.BytesFromSpareMirrors
 	}
 	return counts, nil

@@ -59,12 +59,14 @@ func ListChildren(processID int) (childIDs []int) {
 	return childIDs
 }
 
-// SignalChildren sends signal to the children of the process.
-func (p *Process) SignalChildren(signal syscall.Signal) {
+// SignalDeltaWorkers sends signal to the children of the process that are delta workers.
+func (p *Process) SignalDeltaWorkers(signal syscall.Signal) {
 	for _, childID := range ListChildren(p.PID()) {
 		// The handle refers to one process even if its ID is reused. The second listing shows that it is the child.
 		child, _ := os.FindProcess(childID)
-		if slices.Contains(ListChildren(p.PID()), childID) && p.CheckRunning() == nil {
+		commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", childID))
+		if strings.Contains(string(commandLine), "\x00delta-worker\x00") &&
+			slices.Contains(ListChildren(p.PID()), childID) && p.CheckRunning() == nil {
 			_ = child.Signal(signal) // The child may have ended.
 		}
 		_ = child.Release()

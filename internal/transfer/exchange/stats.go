@@ -29,7 +29,9 @@ type Stats struct {
 	BytesFromMirrors, BytesFromOrigin int64
 	// BytesFromSpareMirrors is the part of BytesFromMirrors that only shortened a client's wait.
 	BytesFromSpareMirrors int64
-	BytesUploaded         int64
+	// BytesFromExportingPeers is the part of BytesFromMirrors that arrived in sessions.
+	BytesFromExportingPeers int64
+	BytesUploaded           int64
 	// BytesRelayed were received only to be forwarded.
 	BytesRelayed int64
 	// BytesDuplicate were received when they were no longer needed.
@@ -62,6 +64,7 @@ func (s *Stats) countPiece(source *session, size int64, isNew, isRelayed bool) {
 		s.BytesFromOrigin += size
 	case source.isMirror:
 		s.BytesFromMirrors += size
+		s.BytesFromExportingPeers += size
 	case isNew && !isRelayed:
 		s.BytesFromPeers += size
 	}

@@ -15,7 +15,7 @@ func TestEveryPieceFromAServerCountsButOnlyNeededPiecesFromPeers(t *testing.T) {
 		"content server":            {contentServer, true, false, Stats{BytesFromOrigin: 7}},
 		"content server, duplicate": {contentServer, false, false, Stats{BytesFromOrigin: 7}},
 		"content server, relayed":   {contentServer, true, true, Stats{BytesFromOrigin: 7, BytesRelayed: 7}},
-		"exporting peer":            {exporter, true, false, Stats{BytesFromMirrors: 7}},
+		"exporting peer":            {exporter, true, false, Stats{BytesFromMirrors: 7, BytesFromExportingPeers: 7}},
 		"peer":                      {peer, true, false, Stats{BytesFromPeers: 7}},
 		"peer, duplicate":           {peer, false, false, Stats{}},
 		"peer, relayed":             {peer, true, true, Stats{BytesRelayed: 7}},
