@@ -86,7 +86,7 @@ func (p *Policy) removeExpired(ctx context.Context) error {
 	var oldObjects []index.Blob
 	var retentionErr error
 	lacksRetired := p.config.Catalog.LacksRetired()
-	for blob := range p.config.Store.Blobs() {
+	for blob := range p.config.Store.BlobsExcept(p.config.Catalog.IsLive) {
 		if p.IsProtected(blob.SHA256) || !hasFullHistory && p.config.Catalog.MayPredateHistory(blob) {
 			continue
 		}

@@ -282,9 +282,15 @@ func (s *Store) LookupPieceHashes(pieceRoot index.Hash) ([]byte, bool) {
 
 // Blobs iterates over the complete blobs in hash order, once for each key. The
 // loop body may call the store. Blobs added or removed meanwhile may be omitted.
-func (s *Store) Blobs() iter.Seq[index.Blob] {
+func (s *Store) Blobs() iter.Seq[index.Blob] { return s.BlobsExcept(protectNothing) }
+
+// BlobsExcept is like [Store.Blobs], but omits the contents that satisfy isOmitted, and does not check their files.
+func (s *Store) BlobsExcept(isOmitted func(index.Hash) bool) iter.Seq[index.Blob] {
 	return func(yield func(index.Blob) bool) {
 		for stored := range s.database.iterateRecords() {
+			if isOmitted(stored.blob.SHA256) {
+				continue
+			}
 			if _, isComplete := s.lookupStored(stored.blob.SHA256); !isComplete {
 				continue
 			}
