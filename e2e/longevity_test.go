@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"pkgswarm/internal/testing/testbed"
@@ -62,7 +64,8 @@ func TestUpgradesContinueOnANearlyFullDisk(t *testing.T) {
 	requireCrashDisk(t)
 	const capacity, minFreeSpace = 8_000_000, 1_000_000 // The archive has 4 MB.
 	s := startSwarm(t, testbed.Config{})
-	peer := s.startPeer("--min-free-space", "1MB")
+	// The files of the served generations are protected for their retention, so that must fit.
+	peer := s.startPeer("--min-free-space", "1MB", "--retained-generations", "1")
 	disk := s.moveToCrashDisk(peer)
 	disk.SetCapacity(capacity)
 	for s.countReceivedBytes(peer) < 2*capacity {
@@ -73,5 +76,29 @@ func TestUpgradesContinueOnANearlyFullDisk(t *testing.T) {
 			t.Fatalf("generation %d: expected at least %d free bytes, actual %d",
 				s.generation, minFreeSpace/2, freeSpace)
 		}
+	}
+}
+
+func TestStoreThatServedGenerationsFillRefusesPackagesOnlyUntilTheyExpire(t *testing.T) {
+	const retainedGenerations, oldPath, newPath = 3, "pool/old_1_all.deb", "pool/new_1_all.deb"
+	s := startSwarm(t, testbed.Config{})
+	peer := s.startPeer("--max-store-size", "2MB", "--retained-generations", fmt.Sprint(retainedGenerations))
+	oldContent, newContent := strings.Repeat("o", 1_000_000), strings.Repeat("n", 1_000_000)
+	publishAndServe := func(packagePath, content string) {
+		s.writeGeneration()
+		_ = os.Remove(filepath.Join(s.ArchiveDirectory, oldPath))
+		s.writeFile(filepath.Join(s.ArchiveDirectory, packagePath), content)
+		_, err := s.Publish(s.ctx)
+		s.requireNoError(err)
+		s.requireIndexes(peer, s.generation)
+	}
+	publishAndServe(oldPath, oldContent)
+	s.runCommand(peer, "get", oldPath)
+	for laterCount := 1; laterCount <= retainedGenerations+1; laterCount++ {
+		publishAndServe(newPath, newContent)
+		_, err := peer.RunCommand(s.ctx, "get", newPath)
+		isRetained := laterCount <= retainedGenerations
+		requireEqual(t, fmt.Sprintf("refusal after %d later generations", laterCount), isRetained, err != nil)
+		requireEqual(t, "the served package is stored", isRetained, isContentStored(peer, oldContent))
 	}
 }

@@ -120,9 +120,11 @@ func (p *Policy) mayBeServed(contentHash index.Hash) bool {
 		return true
 	}
 	records, err := p.config.Catalog.ListRecordsByHash(contentHash)
+	// The history keeps an expired generation until the next collection.
+	firstRetained := p.config.Catalog.FindLastExpiredGeneration(p.config.RetainedGenerations())
 	return err != nil || slices.ContainsFunc(records, func(record catalog.Record) bool {
 		return !record.Revoked && !p.isExpiredIndex(record) &&
-			local.ServedHistory.Intersects(record.Generation, record.RetiredGeneration)
+			local.ServedHistory.Intersects(max(record.Generation, firstRetained), record.RetiredGeneration)
 	})
 }
 
