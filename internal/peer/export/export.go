@@ -98,6 +98,9 @@ func (e *Exporter) Close() error {
 func (e *Exporter) ExportGeneration(ctx context.Context, generation Generation) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if ctx.Err() != nil { // A switch cancels the refresh that waits for it. A failed update would cost a scan.
+		return context.Cause(ctx)
+	}
 	err := e.updateExport(ctx, generation)
 	if errors.Is(err, store.ErrCorrupt) || errors.Is(err, errRescanRequired) { // The second attempt scans the tree.
 		err = e.updateExport(ctx, generation)
