@@ -64,7 +64,7 @@ The subjects and names are model-labelled. Older journal entries use the old nam
 | calendar-truncated-prepared-delta-is-omitted | delta/truncated-prepared-delta-is-rebuilt.py |
 | calendar-undated-suite-is-ignored-silently | publish/undated-suite-is-reported.py |
 | catchup-damaged-released-export-goes-back | export/damaged-old-export-does-not-regress.py |
-| catchup-foreign-released-export-is-replaced | export/foreign-old-export-is-preserved.py |
+| catchup-foreign-released-export-is-replaced | export/old-export-of-other-swarm-is-replaced.py |
 | catchup-restore-shortens-retention | export/restore-keeps-retention.py |
 | chain-clean-deletes-listed-package | store/clean-keeps-listed-package.py |
 | client-canceled-request-refuses-suite | apt/canceled-request-keeps-suite-available.py |
@@ -123,7 +123,7 @@ The subjects and names are model-labelled. Older journal entries use the old nam
 | delta-always-replica-rebuilds-nothing | delta/exporting-peer-rebuilds-with-always.py |
 | delta-built-from-corrupt-base | delta/corrupt-base-is-not-used.py |
 | delta-dry-run-signs-generation | delta/dry-run-signs-no-generation.py |
-| delta-epoch-ignored | delta/late-deltas-respect-epoch.py |
+| delta-epoch-ignored | delta/version-with-epoch-gets-delta.py |
 | delta-hung-worker-not-superseded | delta/hung-worker-is-superseded.py |
 | delta-idle-workers-unbounded | delta/idle-workers-are-bounded.py |
 | delta-killed-build-not-repeated | delta/killed-build-is-repeated.py |
@@ -473,7 +473,7 @@ The subjects and names are model-labelled. Older journal entries use the old nam
 | store-export-keeps-truncated-file | export/truncated-file-is-repaired.py |
 | store-export-mixes-generations-in-slow-copy | export/slow-copy-has-one-generation.py |
 | store-export-of-previous-release | export/export-of-old-release-is-continued.py |
-| store-export-retries-failed-sync | export/failed-sync-is-handled.py |
+| store-export-retries-failed-sync | export/failed-fsync-prevents-switch.py |
 | store-export-serves-oldest-retired-content | export/retired-path-has-newest-content.py |
 | store-file-of-other-owner-unreadable | store/file-of-other-owner-is-readable.py |
 | store-foreign-directory-stops-export | export/foreign-directory-does-not-stop-export.py |

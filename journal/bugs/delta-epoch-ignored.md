@@ -5,4 +5,4 @@
 - **Cause:** Versions came from file names.
 - **Fix:** The epochs of the control files decide if no lower name exists. A first attempt accepted any retired version, and failed the
   existing test that a downgrade has no base.
-- **Test:** `e2e/scenarios/delta/late-deltas-respect-epoch.py`
+- **Test:** `e2e/scenarios/delta/version-with-epoch-gets-delta.py`

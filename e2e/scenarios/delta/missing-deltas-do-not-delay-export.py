@@ -4,6 +4,7 @@
 Trigger: the origin is down, and the mirror has 600 packages without their deltas. A replica starts.
 Expected: it exports the generation within 50 s; one download times out after 20 s. In the control the mirror has the deltas.
 """
+# slow
 
 from lib import IS_CONTROL
 

@@ -4,6 +4,7 @@
 Trigger: the origin is down, and the mirror has 9 packages without their deltas of 4.3 MB. A client pipelines its requests.
 Expected: the mirror is asked for every package within 75 s; one download times out after 20 s. In the control it has the deltas.
 """
+# slow
 
 from lib import IS_CONTROL
 

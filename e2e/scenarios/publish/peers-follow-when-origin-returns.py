@@ -5,6 +5,7 @@ Trigger: the origin is killed after the acknowledgement, before three paused pee
 30 s later, without the archive directory. Control: the origin keeps running.
 Expected: no peer confirms the previous Release meanwhile. Then each switches without a request, and serves the package.
 """
+# slow
 
 from lib import IS_CONTROL
 

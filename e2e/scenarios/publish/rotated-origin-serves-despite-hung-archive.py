@@ -4,6 +4,7 @@
 Trigger: the archive's file system does not answer at the origin's first start after `rotate-key`.
 Expected: the origin answers `status` within 120 s, serves a package, and `withdraw` exits 0. The control omits the rotation.
 """
+# slow
 from lib import IS_CONTROL
 from lib.check import run_check, try_wait_until
 from lib.cluster import create_cluster

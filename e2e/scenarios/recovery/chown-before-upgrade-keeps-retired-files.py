@@ -6,6 +6,7 @@ Trigger: while an exporting f16bded peer is stopped, the servers are upgraded fr
 Expected: one generation after its retirement, the export of the returned peer still has a package.
 The control omits the chown.
 """
+# slow
 from lib import IS_CONTROL
 import os
 import time

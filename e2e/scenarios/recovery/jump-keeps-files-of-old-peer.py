@@ -5,6 +5,7 @@ Trigger: while an exporting f16bded peer is stopped, the only voter loses its di
 Expected: one generation after its retirement, the export of the returned peer still has a package.
 The control keeps the voter's disk.
 """
+# slow
 from lib import IS_CONTROL
 import os
 import shutil

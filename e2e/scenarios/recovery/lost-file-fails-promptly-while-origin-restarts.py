@@ -6,6 +6,7 @@ the origin restarts every 5 s. Each start begins its search again, during which 
 Expected: the request ends within 60 s. In the control the origin does not restart.
 """
 # intermittent-failure: the request has ended: False
+# slow
 from lib import IS_CONTROL
 import concurrent.futures
 import time

@@ -6,6 +6,7 @@ With --outage, three upgraded voters and the origin restart together instead.
 Expected: two generations after its retirement, the export still has a package. The control restarts the servers without the upgrade.
 """
 # variants: --outage
+# slow
 from lib import IS_CONTROL
 import os
 import sys

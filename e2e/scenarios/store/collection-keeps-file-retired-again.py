@@ -4,6 +4,7 @@
 Trigger: while the peer is stopped, a package that it has stored as retired returns, and is retired again 12 generations later.
 Expected: the package outlives the next collection. The control keeps the peer running.
 """
+# slow
 
 from lib import IS_CONTROL
 

@@ -7,6 +7,7 @@ Expected: the package arrives within 100 s (it takes 76 s at 32 KiB/s), usually 
 The control has no other transfer.
 """
 # intermittent-failure: arrived: False
+# slow
 
 from lib import IS_CONTROL
 

@@ -7,6 +7,7 @@ Expected: the first three arrive within 140 s. The failure is intermittent; 4d16
 With --control the client requests them directly from a mirror, over the same link.
 """
 # intermittent-failure: the first 3 packages have status codes
+# slow
 
 from lib import IS_CONTROL
 
