@@ -6,7 +6,6 @@ for a healthy peer that apt uses.
 Expected: no fix says to enable apt or to restart. In the control, root runs it for that peer.
 """
 # variants: --unprivileged
-# expected-failure: fixes that do not apply: \['
 # expected-failure --unprivileged: fixes that do not apply: \['
 from lib import IS_CONTROL
 

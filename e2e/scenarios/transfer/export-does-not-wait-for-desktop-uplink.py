@@ -4,7 +4,6 @@
 Trigger: one desktop, with 50 Mbit/s down and 10 Mbit/s up, prefetches the same 120 MB as the mirror.
 Expected: the export takes at most 3 times as long as without the desktop, plus 3 s. In the control, the desktop prefetches nothing.
 """
-# expected-failure: with a desktop: expected at most
 from lib import IS_CONTROL
 
 import time
