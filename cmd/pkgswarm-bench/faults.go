@@ -47,6 +47,8 @@ func newFaultsCommand() *cobra.Command {
 		faults.DefaultArchiveSize,
 		"`BYTES` in one generation of the archive; the largest packages have a tenth",
 	)
+	flags.IntVar(&campaign.RosterReplicaCount, "roster-replicas", 0,
+		"`COUNT` of replicas in the roster, which get faults of their own")
 	flags.IntVar(&campaign.SiteSize, "site-size", 0, "`COUNT` of the peers that share one LAN behind a NAT")
 	flags.BoolVar(
 		&campaign.IsDense,

@@ -21,6 +21,8 @@ type Campaign struct {
 	Options
 	FirstSeed                                           uint64
 	ScheduleCount, PeerCount, RoundCount, ParallelCount int
+	// RosterReplicaCount replicas are added to each schedule, with faults of their own.
+	RosterReplicaCount int
 	// IsDense selects [GenerateDenseSchedule].
 	IsDense bool
 	// HasDeltas selects [GenerateDeltaSchedule].
@@ -34,6 +36,7 @@ func (c Campaign) generateSchedule(seed uint64) Schedule {
 	if c.HasDeltas {
 		schedule := GenerateDeltaSchedule(seed, peerCount, c.RoundCount)
 		schedule.Links, schedule.LacksReplica = shape.Links, shape.LacksReplica
+		schedule.addRosterReplicas(c.RosterReplicaCount)
 		return schedule
 	}
 	if shape.hasLargeWorkload() {
@@ -44,6 +47,7 @@ func (c Campaign) generateSchedule(seed uint64) Schedule {
 		schedule = GenerateDenseSchedule(seed, peerCount, c.RoundCount)
 	}
 	schedule.Shape = shape
+	schedule.addRosterReplicas(c.RosterReplicaCount)
 	schedule.addOutageRound()
 	return schedule
 }

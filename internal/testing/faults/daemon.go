@@ -19,7 +19,7 @@ import (
 	"pkgswarm/internal/testing/testbed"
 )
 
-// daemon is one origin, tracker or peer of a run.
+// daemon is one origin, tracker, replica or peer of a run.
 type daemon struct {
 	recorder *checker.Recorder
 	// currentNode changes when a lost machine is replaced.
@@ -37,6 +37,7 @@ type daemon struct {
 // status holds the fields of all roles that the runner reads.
 type status struct {
 	testbed.Status
+	CopyCount        int  `json:"copy_count"`
 	TrackerConnected bool `json:"tracker_connected"`
 	Voting           bool `json:"voting"`
 
@@ -151,6 +152,9 @@ func holdGeneration(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFu
 func startSecondDaemon(ctx context.Context, d *daemon, _ *rand.Rand) (revertFaultFunc, error) {
 	node := d.node()
 	role, _, _ := strings.Cut(node.Name, "-")
+	if Role(role) == RoleReplica {
+		role = string(RolePeer)
+	}
 	arguments := append([]string{role, "--listen", netip.AddrPortFrom(node.Host.Address, 9000).String()}, node.Flags...)
 	if node.GatewayAddress != "" {
 		arguments = append(arguments, "--http-listen", "127.0.0.1:9001")

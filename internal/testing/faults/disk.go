@@ -210,7 +210,7 @@ func damageMetadata(ctx context.Context, d *daemon, random *rand.Rand) (revertFa
 		err := filepath.WalkDir(d.node().StateDirectory, func(path string, entry fs.DirEntry, err error) error {
 			switch {
 			case err != nil:
-			case entry.Name() == "blobs" || entry.Name() == "trackers":
+			case entry.Name() == "blobs" || entry.Name() == "trackers" || entry.Name() == "replicas":
 				return fs.SkipDir
 			case entry.IsDir() && strings.Contains(entry.Name(), exportName):
 				return fs.SkipDir

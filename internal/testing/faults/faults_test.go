@@ -77,6 +77,45 @@ func listCoveringSchedules() []Schedule {
 	return schedules
 }
 
+// newReplicaCoveringSchedule has every kind of fault of a roster replica. Each round also has one of the origin.
+func newReplicaCoveringSchedule() Schedule {
+	schedule := Schedule{Seed: 3, PeerCount: minPeerCount, TrackerCount: 3, RosterReplicaCount: 2}
+	random, kinds := workload.NewRandom(schedule.Seed, "covering schedules"), listDaemonKinds(RoleReplica)
+	originNames := []string{"origin/power-loss", "origin/empty-disk", "origin/kill", "origin/old-disk"}
+	schedule.Rounds = make([][]Fault, len(originNames))
+	for _, name := range originNames {
+		kinds = append(kinds, findKind(name))
+	}
+	for kindIndex, kind := range kinds {
+		fault, round := schedule.drawFault(random, kind), &schedule.Rounds[kindIndex%len(originNames)]
+		*round = append(*round, fault)
+	}
+	schedule.SustainedFault = schedule.newSustainedFault(findKind("replica/kill"))
+	return schedule
+}
+
+func TestRosterReplicasOnlyAddFaultsOfReplicas(t *testing.T) {
+	replicaKinds := make(map[string]bool)
+	for seed := uint64(1); seed <= 50; seed++ {
+		campaign := Campaign{PeerCount: 30, RoundCount: 3}
+		expected := campaign.generateSchedule(seed)
+		campaign.RosterReplicaCount = 2
+		schedule := campaign.generateSchedule(seed)
+		actual := slices.DeleteFunc(schedule.listFaults(), func(fault Fault) bool {
+			if fault.kind.role == RoleReplica {
+				replicaKinds[fault.Name()] = true
+			}
+			return fault.kind.role == RoleReplica
+		})
+		if fmt.Sprint(actual) != fmt.Sprint(expected.listFaults()) {
+			t.Errorf("seed %d: expected the faults %v, actual %v", seed, expected.listFaults(), actual)
+		}
+	}
+	if expected := len(listDaemonKinds(RoleReplica)); len(replicaKinds) != expected {
+		t.Errorf("expected %d kinds of fault of replicas, actual %v", expected, replicaKinds)
+	}
+}
+
 // buildTestBinary builds daemons with the race detector if this test has it, or with -race-daemons.
 func buildTestBinary(t *testing.T) string {
 	if err := CheckSupport(); err != nil || testing.Short() {
@@ -132,6 +171,7 @@ func TestPromisesHoldUnderEveryKindOfFault(t *testing.T) {
 	for _, schedule := range listCoveringSchedules() {
 		startSchedule(schedule.SustainedFault.Name(), schedule, Options{})
 	}
+	startSchedule("roster replicas", newReplicaCoveringSchedule(), Options{})
 	startSchedule("dense", GenerateDenseSchedule(1, minPeerCount, 3), Options{})
 	startSchedule(
 		"site with larger packages",

@@ -55,7 +55,8 @@ func (k faultKind) computeWeight() float64 {
 	return 1
 }
 
-// listKinds returns every kind of fault. A change to the list changes the schedule of every seed.
+// listKinds returns every kind of fault except those of RoleReplica.
+// A change to the list changes the schedule of every seed.
 func listKinds() []faultKind {
 	kinds := []faultKind{
 		{role: RolePeer, name: "hold", inject: injectOnEach(holdGeneration)},
@@ -83,39 +84,7 @@ func listKinds() []faultKind {
 		{role: RoleOrigin, name: "rebuild-with-new-key", inject: rebuildOrigin, group: signingKeyGroup},
 	}
 	for _, role := range []Role{RolePeer, RoleTracker, RoleOrigin} {
-		isServer := role != RolePeer
-		diskGroup := map[Role]exclusionGroup{RoleTracker: trackerDiskGroup, RoleOrigin: signingKeyGroup}[role]
-		kinds = append(kinds, []faultKind{
-			{role: role, name: "kill", inject: injectOnEach(killDaemon), isSustainable: isServer},
-			{role: role, name: "terminate", inject: injectOnEach(terminateDaemon)},
-			{role: role, name: "pause", inject: injectOnEach(pauseDaemon), isSustainable: isServer},
-			{role: role, name: "clock-jump", inject: injectOnEach(jumpClock)},
-			{role: role, name: "second-daemon", inject: injectOnEach(startSecondDaemon)},
-			{role: role, name: "partition", inject: partitionTargets(true, true), isSustainable: isServer},
-			{role: role, name: "partition-inbound", inject: partitionTargets(true, false)},
-			{role: role, name: "partition-outbound", inject: partitionTargets(false, true)},
-			{role: role, name: "power-loss", inject: injectOnEach(cutPower), needsCrashFS: true},
-			{role: role, name: "fsync-errors", inject: injectOnEach(failSyncs), needsCrashFS: true},
-			{role: role, name: "full-disk", inject: injectOnEach(fillDisk), needsCrashFS: true},
-			{role: role, name: "hung-disk", inject: injectOnEach(hangDisk), needsCrashFS: true},
-			{
-				role:        role,
-				name:        "old-disk",
-				inject:      injectOnEach(restoreOldDisk),
-				minDuration: 2 * publishInterval,
-				group:       diskGroup,
-			},
-			{role: role, name: "empty-disk", inject: injectOnEach(emptyDisk), group: diskGroup},
-			{role: role, name: "metadata-bit-rot", inject: injectOnEach(damageMetadata), group: diskGroup},
-		}...)
-		if role != RoleTracker {
-			kinds = append(kinds, []faultKind{
-				{role: role, name: "bit-rot", inject: injectOnEach(damageBlobs(flipBit))},
-				{role: role, name: "truncated-store", inject: injectOnEach(damageBlobs(truncateFile))},
-				{role: role, name: "bit-rot-without-database", inject: injectOnEach(damageBlobsAndDeleteDatabase)},
-				{role: role, name: "deleted-store", inject: injectOnEach(deleteStore)},
-			}...)
-		}
+		kinds = append(kinds, listDaemonKinds(role)...)
 	}
 	for _, setting := range []string{
 		"sharing=off", "sharing=lan", "prefetch=all", "max-upload-rate=20kB/s", "retained-generations=1",
@@ -152,9 +121,47 @@ func listKinds() []faultKind {
 	return kinds
 }
 
+// listDaemonKinds returns the faults of the process, the network and the disk of a daemon with role.
+func listDaemonKinds(role Role) []faultKind {
+	isServer := role != RolePeer
+	diskGroup := map[Role]exclusionGroup{RoleTracker: trackerDiskGroup, RoleOrigin: signingKeyGroup}[role]
+	kinds := []faultKind{
+		{role: role, name: "kill", inject: injectOnEach(killDaemon), isSustainable: isServer},
+		{role: role, name: "terminate", inject: injectOnEach(terminateDaemon)},
+		{role: role, name: "pause", inject: injectOnEach(pauseDaemon), isSustainable: isServer},
+		{role: role, name: "clock-jump", inject: injectOnEach(jumpClock)},
+		{role: role, name: "second-daemon", inject: injectOnEach(startSecondDaemon)},
+		{role: role, name: "partition", inject: partitionTargets(true, true), isSustainable: isServer},
+		{role: role, name: "partition-inbound", inject: partitionTargets(true, false)},
+		{role: role, name: "partition-outbound", inject: partitionTargets(false, true)},
+		{role: role, name: "power-loss", inject: injectOnEach(cutPower), needsCrashFS: true},
+		{role: role, name: "fsync-errors", inject: injectOnEach(failSyncs), needsCrashFS: true},
+		{role: role, name: "full-disk", inject: injectOnEach(fillDisk), needsCrashFS: true},
+		{role: role, name: "hung-disk", inject: injectOnEach(hangDisk), needsCrashFS: true},
+		{
+			role:        role,
+			name:        "old-disk",
+			inject:      injectOnEach(restoreOldDisk),
+			minDuration: 2 * publishInterval,
+			group:       diskGroup,
+		},
+		{role: role, name: "empty-disk", inject: injectOnEach(emptyDisk), group: diskGroup},
+		{role: role, name: "metadata-bit-rot", inject: injectOnEach(damageMetadata), group: diskGroup},
+	}
+	if role != RoleTracker {
+		kinds = append(kinds, []faultKind{
+			{role: role, name: "bit-rot", inject: injectOnEach(damageBlobs(flipBit))},
+			{role: role, name: "truncated-store", inject: injectOnEach(damageBlobs(truncateFile))},
+			{role: role, name: "bit-rot-without-database", inject: injectOnEach(damageBlobsAndDeleteDatabase)},
+			{role: role, name: "deleted-store", inject: injectOnEach(deleteStore)},
+		}...)
+	}
+	return kinds
+}
+
 // findKind returns the kind with the given [Fault.Name], which must exist.
 func findKind(name string) faultKind {
-	kinds := listKinds()
+	kinds := slices.Concat(listKinds(), listDaemonKinds(RoleReplica))
 	return kinds[slices.IndexFunc(kinds, func(kind faultKind) bool { return Fault{kind: kind}.Name() == name })]
 }
 

@@ -47,7 +47,7 @@ func (r *run) selectTimeout(limit time.Duration) time.Duration {
 
 // checkLiveness requires, without restarting any daemon, that the faults have left no lasting effect.
 func (r *run) checkLiveness(ctx context.Context) error {
-	if err := r.runProbes(ctx, r.probeServers, r.probeUploads); err != nil {
+	if err := r.runProbes(ctx, r.probeServers, r.probeUploads, r.probeRosterReplicas); err != nil {
 		return err
 	}
 	return r.runOnMachines(ctx, (*machine).waitUntilIdle)
@@ -166,7 +166,11 @@ func (r *run) probeUploads(ctx context.Context, machines []*machine) error {
 	r.mirrorsLackProbes.Store(true)
 	defer r.mirrorsLackProbes.Store(false)
 	return r.applyFault(ctx, r.schedule.newSustainedFault(findKind("origin/partition")), func() error {
-		return runOnGroup(ctx, machines, (*machine).probeUpload)
+		runUploads := func() error { return runOnGroup(ctx, machines, (*machine).probeUpload) }
+		if r.schedule.RosterReplicaCount == 0 {
+			return runUploads()
+		}
+		return r.applyFault(ctx, r.schedule.newSustainedFault(findKind("replica/partition")), runUploads)
 	})
 }
 

@@ -98,7 +98,7 @@ func separatePeers(ctx context.Context, r *run, fault Fault) (revertFaultFunc, e
 // separateFromServers leaves the targets only other peers.
 func separateFromServers(ctx context.Context, r *run, fault Fault) (revertFaultFunc, error) {
 	var servers []string
-	for _, d := range slices.Concat(r.daemons[RoleOrigin], r.daemons[RoleTracker]) {
+	for _, d := range slices.Concat(r.daemons[RoleOrigin], r.daemons[RoleTracker], r.daemons[RoleReplica]) {
 		servers = append(servers, d.node().Host.Address.String())
 	}
 	for _, mirror := range r.cluster.Mirrors {

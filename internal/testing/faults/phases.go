@@ -154,7 +154,7 @@ func (r *run) auditPeers(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	if err := r.runOnMachines(ctx, (*machine).auditStore); err != nil {
+	if err := errors.Join(r.runOnMachines(ctx, (*machine).auditStore), r.auditRosterReplicas(ctx)); err != nil {
 		return err
 	}
 	if !r.schedule.LacksReplica {

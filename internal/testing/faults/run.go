@@ -114,6 +114,9 @@ func (r *run) addDaemons() error {
 	for _, node := range r.cluster.Trackers {
 		err = errors.Join(err, r.addDaemon(RoleTracker, node))
 	}
+	for _, node := range r.cluster.Replicas {
+		err = errors.Join(err, r.addDaemon(RoleReplica, node))
+	}
 	for peerIndex := range r.schedule.PeerCount {
 		err = errors.Join(err, r.addMachine(peerIndex))
 	}
@@ -142,9 +145,9 @@ func (r *run) startCluster(ctx context.Context) error {
 	return r.runOnDaemons(ctx, func(ctx context.Context, _ Role, d *daemon) error { return d.startProcess(ctx) })
 }
 
-// runOnDaemons calls action for the trackers, the origin and the peers, concurrently within each role.
+// runOnDaemons calls action for each daemon, concurrently within each role.
 func (r *run) runOnDaemons(ctx context.Context, action func(context.Context, Role, *daemon) error) error {
-	for _, role := range []Role{RoleTracker, RoleOrigin, RolePeer} {
+	for _, role := range []Role{RoleTracker, RoleReplica, RoleOrigin, RolePeer} {
 		if err := parallel.ForEachLimited(
 			ctx,
 			parallel.Unlimited,

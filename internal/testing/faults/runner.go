@@ -37,7 +37,7 @@ type Options struct {
 	Binary string
 	// Directory receives all state, logs/, runner.log and, after a failure, history.json.
 	Directory string
-	// DaemonFlags is passed to every origin, tracker and peer.
+	// DaemonFlags is passed to every daemon.
 	DaemonFlags []string
 	// ArchiveSize is the size of one generation in bytes. Zero means [DefaultArchiveSize].
 	ArchiveSize int64
@@ -88,6 +88,7 @@ func runAndCheck(
 		Binary:       options.Binary,
 		Directory:    options.Directory,
 		TrackerCount: schedule.TrackerCount,
+		ReplicaCount: schedule.RosterReplicaCount,
 		MirrorCount:  mirrorCount,
 		Network:      network,
 		OriginFlags: append(
@@ -95,6 +96,7 @@ func runAndCheck(
 			options.DaemonFlags...),
 		TrackerFlags: options.DaemonFlags,
 		PeerFlags:    options.DaemonFlags,
+		ReplicaFlags: options.DaemonFlags,
 	})
 	if err != nil {
 		return result, err

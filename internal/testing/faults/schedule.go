@@ -35,9 +35,13 @@ const (
 	RoleTracker Role = "tracker"
 	RoleOrigin  Role = "origin"
 	RoleMirror  Role = "mirror"
+	// RoleReplica is a replica in the roster, unlike the exporting peer of [Shape.LacksReplica].
+	RoleReplica Role = "replica"
 )
 
-func (r Role) isNeededToPublish() bool { return r == RoleOrigin || r == RoleTracker }
+func (r Role) isNeededToPublish() bool {
+	return r == RoleOrigin || r == RoleTracker || r == RoleReplica
+}
 
 // Fault is one step of a schedule.
 type Fault struct {
@@ -63,6 +67,8 @@ type Schedule struct {
 	Shape
 	Seed                    uint64
 	PeerCount, TrackerCount int
+	// RosterReplicaCount is the number of nodes of RoleReplica.
+	RosterReplicaCount int
 	// IsDense is set by [GenerateDenseSchedule].
 	IsDense bool
 	// Each round starts when a publish has been acknowledged after the previous one.
@@ -111,6 +117,7 @@ func (s *Schedule) listFaults() []Fault { return append(slices.Concat(s.Rounds..
 func (s *Schedule) countNodes(role Role) int {
 	return map[Role]int{
 		RolePeer: s.PeerCount, RoleTracker: s.TrackerCount, RoleOrigin: 1, RoleMirror: mirrorCount,
+		RoleReplica: s.RosterReplicaCount,
 	}[role]
 }
 
