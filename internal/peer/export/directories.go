@@ -85,6 +85,9 @@ func (u *treeUpdate) prepareDirectory(directory string, needsRenewal bool) error
 		if err = u.clearPath(directory); err == nil {
 			err = createDirectory(fullPath)
 		}
+		if err == nil && info.Mode()&fs.ModeSymlink != 0 {
+			err = errRescanRequired // The recorded files below the link have left the tree with it.
+		}
 	default:
 		err = createDirectory(fullPath)
 	}
