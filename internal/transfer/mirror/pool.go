@@ -86,7 +86,7 @@ type Pool struct {
 
 // NewPool returns a pool without servers. It uses the proxy named by the environment.
 func NewPool(options Options) *Pool {
-	return newPool(options, transport.ClassifyAddress, http.ProxyFromEnvironment)
+	return newPool(options, classifyServerAddress, http.ProxyFromEnvironment)
 }
 
 func newPool(

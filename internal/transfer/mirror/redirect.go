@@ -22,7 +22,31 @@ var (
 	// qualifiedName excludes single labels, and numeric forms such as 0x7f.1 that a proxy may read as an address.
 	qualifiedName = regexp.MustCompile(`\.[A-Za-z][A-Za-z0-9-]*\.?$`)
 	localName     = regexp.MustCompile(`(?i)\.(localhost|local|internal|home\.arpa)\.?$`)
+	// localNAT64Prefix contains the prefixes that a network selects for its own NAT64 gateways (RFC 8215).
+	localNAT64Prefix = netip.MustParsePrefix("64:ff9b:1::/48")
 )
+
+// classifyServerAddress extends [transport.ClassifyAddress] to localNAT64Prefix. The length of the network's prefix is
+// unknown, so an address is public if one length of RFC 6052 gives a public IPv4 address, and none gives a local one.
+func classifyServerAddress(address netip.Addr) transport.Scope {
+	if !localNAT64Prefix.Contains(address) {
+		return transport.ClassifyAddress(address)
+	}
+	scope, octets := transport.ScopeInvalid, address.As16()
+	for _, offsets := range [][4]int{{6, 7, 9, 10}, {7, 9, 10, 11}, {9, 10, 11, 12}, {12, 13, 14, 15}} {
+		var embedded [4]byte
+		for octetIndex, offset := range offsets {
+			embedded[octetIndex] = octets[offset]
+		}
+		ipv4 := netip.AddrFrom4(embedded)
+		if embeddedScope := transport.ClassifyAddress(ipv4); embeddedScope == transport.ScopePublic {
+			scope = embeddedScope
+		} else if embeddedScope != transport.ScopeInvalid || ipv4.IsLinkLocalUnicast() {
+			return transport.ScopeInvalid
+		}
+	}
+	return scope
+}
 
 // newDialer checks each address after name resolution, so that a DNS name cannot hide it.
 func (c *client) newDialer(minScope transport.Scope) *net.Dialer {
@@ -38,7 +62,7 @@ func (c *client) newDialer(minScope transport.Scope) *net.Dialer {
 }
 
 // classifySender returns the narrowest scope to which a server at address may redirect. A routed address
-// without a scope, such as one of 6to4 or of a local NAT64 prefix, may belong to any public host.
+// without a scope, such as one of 6to4, may belong to any public host.
 func (c *client) classifySender(address netip.Addr) transport.Scope {
 	scope := c.classify(address)
 	if scope == transport.ScopeInvalid && address.IsGlobalUnicast() {

@@ -61,3 +61,16 @@ func TestServerAtARoutedAddressWithoutAScopeRedirectsOnlyToPublicAddresses(t *te
 		}
 	}
 }
+
+func TestLocalNAT64AddressIsPublicOnlyIfNoPrefixLengthGivesALocalAddress(t *testing.T) {
+	for address, expected := range map[string]transport.Scope{
+		"64:ff9b:1::198.51.100.7": transport.ScopePublic, "64:ff9b:1:c633:64:700::": transport.ScopePublic,
+		"64:ff9b:1::10.0.0.1": transport.ScopeInvalid, "64:ff9b:1::127.0.0.1": transport.ScopeInvalid,
+		"64:ff9b:1::169.254.1.1": transport.ScopeInvalid, "64:ff9b:1::": transport.ScopeInvalid,
+		"64:ff9b:1:a00:0:100:198.51.100.7": transport.ScopeInvalid,
+	} {
+		if actual := classifyServerAddress(netip.MustParseAddr(address)); actual != expected {
+			t.Errorf("%s: expected scope %d, actual %d", address, expected, actual)
+		}
+	}
+}
