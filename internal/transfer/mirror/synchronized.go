@@ -75,18 +75,14 @@ func (f *fetch) checkSynchronized(ctx context.Context, target *server, stallTime
 		return nil
 	}
 	if location.Generation <= newestGeneration {
-		suite, date, err := f.fetchReleaseDate(ctx, target, suites, stallTimeout)
-		if err != nil && !errors.Is(err, ErrNotFound) {
+		isLagging, err := f.compareReleaseFiles(ctx, target, suites, stallTimeout)
+		if err != nil {
 			return err
 		}
-		if err == nil {
-			generation := p.raiseSynchronizedGeneration(target, suite.findGeneration(date))
-			if generation >= provingGeneration {
-				return nil
-			} else if generation < location.Generation && suite.Versions[0].Generation <= location.Generation &&
-				!p.options.ProbesLaggingMirrors {
-				return errNotSynchronized
-			}
+		if generation := p.raiseSynchronizedGeneration(target, 0); generation >= provingGeneration {
+			return nil
+		} else if isLagging && generation < location.Generation && !p.options.ProbesLaggingMirrors {
+			return errNotSynchronized
 		}
 	}
 	return f.probeDistinctURL(ctx, target)
@@ -100,28 +96,58 @@ func (p *Pool) raiseSynchronizedGeneration(target *server, generation uint64) ui
 	return target.synchronizedGeneration
 }
 
-// fetchReleaseDate returns the first of suites that target carries, and the Date of its copy.
-func (f *fetch) fetchReleaseDate(
+// compareReleaseFiles reads the release files of target until one decides whether target has the location's generation,
+// and records the generations that they prove. isLagging is false if none shows that target lacks that generation.
+func (f *fetch) compareReleaseFiles(
 	ctx context.Context, target *server, suites []Suite, stallTimeout time.Duration,
-) (suite Suite, date time.Time, err error) {
-	for _, suite = range suites[:min(len(suites), maxSuiteRequestCount)] {
-		releaseURL, generation := target.formatURL(suite.ReleasePath), suite.Versions[0].Generation
-		if generation == suites[0].NewestVersion().Generation &&
-			generation > suites[len(suites)-1].Versions[0].Generation {
-			// The suite may be new, so that the mirror still lacks the release file itself.
-			releaseURL = formatDistinctURL(releaseURL, generation)
-		}
-		request := newPrefixRequest(releaseURL, debian.ReleaseHeaderSize, stallTimeout)
-		request.requiresTLS = f.RequiresTLS
-		var prefix []byte
-		if prefix, err = f.pool.client.fetchBody(ctx, request, debian.ReleaseHeaderSize); err == nil {
-			header, _ := debian.ReadReleaseHeader(bytes.NewReader(prefix))
-			return suite, header.Date, nil
-		} else if !errors.Is(err, ErrNotFound) {
+) (isLagging bool, err error) {
+	fileGeneration, hasSuite := f.Location.Generation, false
+	for _, suite := range suites[:min(len(suites), maxSuiteRequestCount)] {
+		precedesFile := suite.NewestVersion().Generation < fileGeneration
+		if precedesFile && hasSuite {
 			break
 		}
+		date, err := f.fetchReleaseDate(ctx, formatReleaseURL(target, suite, suites), stallTimeout)
+		if errors.Is(err, ErrNotFound) {
+			continue
+		} else if err != nil {
+			return false, fmt.Errorf("%s: %w", suite.ReleasePath, err)
+		}
+		generation := suite.findGeneration(date)
+		if f.pool.raiseSynchronizedGeneration(target, generation) >= fileGeneration {
+			return false, nil
+		}
+		// A suite that changed only after fileGeneration has the same Date whether or not target has the file.
+		lacksVersion := precedesFile || slices.ContainsFunc(suite.Versions, func(version ReleaseVersion) bool {
+			return generation < version.Generation && version.Generation <= fileGeneration
+		})
+		// A Date before every known version may be that of a suite which target no longer synchronizes.
+		if lacksVersion && generation > 0 {
+			return true, nil
+		}
+		isLagging, hasSuite = isLagging || lacksVersion, true
 	}
-	return suite, date, fmt.Errorf("%s: %w", suite.ReleasePath, err)
+	return isLagging, nil
+}
+
+// formatReleaseURL returns the URL at target of the release file of suite, which is one of suites.
+func formatReleaseURL(target *server, suite Suite, suites []Suite) string {
+	releaseURL, generation := target.formatURL(suite.ReleasePath), suite.Versions[0].Generation
+	if generation == suites[0].NewestVersion().Generation && generation > suites[len(suites)-1].Versions[0].Generation {
+		// The suite may be new, so that the mirror still lacks the release file itself.
+		return formatDistinctURL(releaseURL, generation)
+	}
+	return releaseURL
+}
+
+func (f *fetch) fetchReleaseDate(
+	ctx context.Context, releaseURL string, stallTimeout time.Duration,
+) (time.Time, error) {
+	request := newPrefixRequest(releaseURL, debian.ReleaseHeaderSize, stallTimeout)
+	request.requiresTLS = f.RequiresTLS
+	prefix, err := f.pool.client.fetchBody(ctx, request, debian.ReleaseHeaderSize)
+	header, _ := debian.ReadReleaseHeader(bytes.NewReader(prefix))
+	return header.Date, err
 }
 
 // probeDistinctURL decides where no release file does: the file is older than all known versions, or newer.

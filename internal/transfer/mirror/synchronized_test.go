@@ -129,6 +129,26 @@ func TestCheckOfANewSuiteLeavesNoMissOfItsReleaseFile(t *testing.T) {
 	})
 }
 
+func TestSuiteThatChangedWithTheFileDecides(t *testing.T) {
+	const laterReleasePath = "dists/later/InRelease"
+	later := listTestSuites(testGeneration-1, testGeneration+1)()[0]
+	later.ReleasePath = laterReleasePath
+	suites := append([]Suite{later}, listTestSuites(testGeneration-1, testGeneration)()...)
+	for mirrorGeneration, expected := range map[uint64]error{testGeneration - 1: ErrNotFound, testGeneration: nil} {
+		runInVirtualTime(t, Options{ListSuites: func() []Suite { return suites }}, func(t *testing.T, f *fixture) {
+			f.storeRelease(testGeneration - 1)
+			earlierRelease, _ := f.files.Load(testReleasePath)
+			f.files.Store(laterReleasePath, earlierRelease)
+			f.storeRelease(mirrorGeneration)
+			mirror := f.startMirrors("", mirrortest.HideMetadata(f))[0]
+			checkError(t, f.publishBlob(100).fetchAll(Mirrors), expected)
+			if expected != nil {
+				checkCount(t, "requests for the two release files", mirror.requestCount.Load(), 2)
+			}
+		})
+	}
+}
+
 func TestDateComparisonLeavesNoMissOfAReleaseFile(t *testing.T) {
 	runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
 		backend := &fixture{}
