@@ -110,8 +110,12 @@ func (f *fetch) tryServers(ctx context.Context) error {
 		slices.SortStableFunc(f.resumable, func(left, right resumableServer) int {
 			return cmp.Compare(right.bytesPerSecond, left.bytesPerSecond)
 		})
-		target := f.resumable[0].target
-		f.resumable = f.resumable[1:]
+		// Under requiresOneServer, a change of server discards the staged bytes, so their server continues.
+		position := max(0, slices.IndexFunc(f.resumable, func(other resumableServer) bool {
+			return f.selectStagedOffset(other.target) > 0
+		}))
+		target := f.resumable[position].target
+		f.resumable = slices.Delete(f.resumable, position, position+1)
 		if isDone, err := f.tryServer(ctx, target, false); isDone {
 			return err
 		}

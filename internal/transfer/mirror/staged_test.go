@@ -76,11 +76,15 @@ func TestLateSlowdownResumesAtAnotherMirror(t *testing.T) {
 		"closes in body":  {mirrortest.TruncateBody(100_000), 12 * time.Second, size},
 		"ignores Range":   {mirrortest.IgnoreRange, 12 * time.Second, size + slowdownOffset + 12*bytesPerSecond},
 		// The mixed file, the corrupt mirror's own copy, and the slow mirror's.
-		"corrupt": {mirrortest.CorruptBody, slowMirrorDuration + 2*defaultStallTimeout, 3 * size},
+		"corrupt": {mirrortest.CorruptBody, slowMirrorDuration + defaultStallTimeout + 3*time.Second, 3 * size},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, Options{}, func(t *testing.T, f *fixture) {
-				slowing := mirrortest.HideMetadata(sendSlowlyFrom(f, slowdownOffset, bytesPerSecond))
+				var requestCount atomic.Int64
+				slowing := mirrortest.HideMetadata(http.HandlerFunc(func(writer http.ResponseWriter, r *http.Request) {
+					requestCount.Add(1)
+					sendSlowlyFrom(f, slowdownOffset, bytesPerSecond).ServeHTTP(writer, r)
+				}))
 				f.rankFirst(f.startMirrors("", slowing, mirrortest.HideMetadata(test.fault(f)))[0])
 				startTime := time.Now()
 				checkError(t, f.publishBlob(size).fetchAll(Mirrors), nil)
@@ -88,6 +92,12 @@ func TestLateSlowdownResumesAtAnotherMirror(t *testing.T) {
 					t.Errorf("duration: expected at most %v, actual %v", test.maxDuration, actual)
 				}
 				f.checkReceivedBytes(test.maxBytes)
+				// Only a corrupt successor returns the file to the slow one.
+				expectedCount := int64(1)
+				if name == "corrupt" {
+					expectedCount++
+				}
+				checkCount(t, "requests to the slow mirror", requestCount.Load(), expectedCount)
 			})
 		})
 	}
