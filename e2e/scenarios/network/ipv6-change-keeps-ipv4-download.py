@@ -6,12 +6,16 @@ Trigger: a dual-stack host downloads a 12 MB package over IPv4 from a mirror wit
 the origin is stopped. Its IPv6 address alternates between preferred and deprecated every 5 s, as with conflicting
 router advertisements. Stock apt keeps its connection and needs 12 s.
 Expected: apt waits at most 1.25 times that plus 1 s. In the control, the IPv6 addresses do not change.
+With --without-range, the mirror ignores Range, and the peer must also keep its connection: the mirror sends one copy.
 """
+# variants: --without-range
+# expected-failure --without-range: the mirror sent [0-9.]+ copies
 
 from lib import IS_CONTROL
 
 import itertools
 import subprocess
+import sys
 import time
 
 from lib.apt import AptRoot
@@ -44,7 +48,7 @@ def check_promise():
                     "address add 192.168.77.2/24 dev host0", "address add 2001:db8:1::2/64 dev host0 nodad",
                     "address add 2001:db8:1::3/64 dev host0 nodad", "route add default via 2001:db8:1::1"):
         run_command("ip", *command.split())  # The network namespace is private.
-    mirror = Mirror(bytes_per_second=BYTES_PER_SECOND)
+    mirror = Mirror(bytes_per_second=BYTES_PER_SECOND, supports_range="--without-range" not in sys.argv)
     mirror.intercept = lambda handler: handler.archive_path.startswith(".pkgswarm/") and handler.send_content(404, b"")
     with start_cluster([mirror.url]) as cluster:
         mirror.directory, peer = cluster.archive_directory, cluster.spawn_peer()
@@ -59,9 +63,10 @@ def check_promise():
             start_thread(alternate_source_address)
         stock_duration_s, earlier_bytes = measure_download(stock_root), mirror.sent_bytes
         swarm_duration_s = measure_download(swarm_root)
-        return swarm_duration_s <= 1.25 * stock_duration_s + 1, (
+        copy_count = (mirror.sent_bytes - earlier_bytes) / PACKAGE_SIZE
+        return swarm_duration_s <= 1.25 * stock_duration_s + 1 and (mirror.supports_range or copy_count < 1.05), (
             f"{swarm_duration_s:.0f} s with pkgswarm (timeout {TIMEOUT_S} s) and {stock_duration_s:.0f} s without; "
-            f"the mirror sent {(mirror.sent_bytes - earlier_bytes) / PACKAGE_SIZE:.1f} copies")
+            f"the mirror sent {copy_count:.1f} copies")
 
 
 run_check(check_promise)

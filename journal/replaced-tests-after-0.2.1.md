@@ -1,0 +1,48 @@
+# Independent check of the tests that changed after f16bded
+
+This check is model-labelled. Its author wrote none of the changes, and read the diffs of the Go tests since f16bded and of the scripts since their move
+(9ce5f7f). The mechanical merge of the script library (82743aa) and the move itself were not read line by line, and neither were the changes to the simulator
+and the multi-host driver. "Changed promise" means that the project's design ends or replaces the old promise.
+
+| Tests | Verdict |
+|---|---|
+| Literal generations became first + n - 1 | As strict. |
+| Deleted or retargeted tests of running 0.1 and 0.2.0 nodes; legacy peers; the new-swarm marker | Changed promise. Tests of their stored state remain. |
+| `TestAptBehavesAsWithoutPkgswarm`: release requests | Changed promise. It requires exactly stock apt's release requests. |
+| The same test ignores requests for `.pkgswarm/state` | Changed promise, and only at the archive's servers. Their number is not checked. |
+| Three apt tests that do not count `InRelease` | Changed promise. They set no limit, but the differential test does. |
+| `apt/mirror-list-fails-over` compares errors without the host | Changed promise. Exit codes, files and requests stay equal. |
+| `withdrawal/hold-applies-after-kill`, `apt/private-source-is-not-prefetched-in-clear-text`, `network/nat64-*` | Only the set-up changed. |
+| `apt/printed-uris-exist`, the two scripts of missed withdrawals, the restarted voter, theft with a lost archive, the restored disk, retired paths, bit rot, the incomplete export | They were expected failures that no implementation can pass. Each asserts a weaker, stated promise. |
+| Four scripts that gained replicas | Same assertions. Without replicas the old failures remain, and no script shows them now. |
+| The archive directory's scripts and Go tests; older dates | Changed promise. The old assertion follows the advice of the new error. |
+| `TestSecondHeadOfOneGeneration...`, epoch tests | Same assertions. The test signs the second head itself. |
+| `clean` tests | Stricter: the old assertion follows `clean --all`. |
+| `export/held-restore-is-verified-after-unhold` | **Weaker**, by the changed promise on exports: after a restore from a held backup, corrupt exported files stay until `unhold`. |
+| Export unit tests; the catalog's retired copy | Changed promise. A refresh repairs external changes only after `verify` or the daily check. |
+| `TestLateSlowdownResumesAtAnotherMirror` | **Was looser than necessary.** A corrupt successor may now cost 13 s instead of 20 s, and requests to the slow mirror are counted again. f16bded allowed no delay. The rest is the price of resumption: the slow mirror sends its prefix again, however long that is. |
+| `TestDryRunKeepsTheSlowTransfer...`, `TestHedgedTransferOnASharedLink...`, `TestUnverifiedProgressGrowsAcrossARestart` | **Had no equal replacement; restored** in `resumption_test.go`. The limits are the old ones, except 10 s more after a corrupt mirror, and a third transfer. |
+| The other hedging tests and scripts | Changed promise; the byte limits are stricter. |
+| `network/ipv6-change-keeps-ipv4-download` | **Passed although the fault remains.** `--without-range` is an expected failure: 115 s and 9.3 copies, against stock apt's 12 s. |
+| `TestOnlyAnArchiveAccessWithoutProgressIsAbandoned` | Five tests of `archiveaccess` replace it. |
+| `e2e/imports_test.go` | **Looser:** `aptmethod` moved to the top layer, and may import storage and transfer. No promise depends on it. |
+| Fault schedules: 8 processors for each instead of 10, beside other CI jobs | The limits are equal, on a busier host. |
+| One scenario runner and concurrent CI (45d781f) | Stricter for scripts, because controls run. The upgrade tests no longer run with 0.2.0, whose nodes need not work in the swarm. |
+| Peer share counts exporting peers as peers; `killed-workers` kills only delta workers; one delta script needs an idle host | The first two keep their earlier meaning, except that duplicate pieces from an exporting peer now count as bytes from peers. No fault schedule kills the archive writer. The script's assertion is unchanged. |
+
+## A promise that became narrower
+
+A mirror that has a package but not yet its release file is no longer used for it, even while every content server is down. f16bded used it.
+[The reason](early-mirror-requests.md) is a cache that ignores the query.
+
+## Attempts to break the changes
+
+[Four regressions](bugs/regressions-of-the-mirror-check-resumption-and-export.md) were found and fixed. These attempts on real processes found nothing:
+
+| Subject | Attempt |
+|---|---|
+| Export | Six random histories of 22 steps, two from an export of each earlier release: kills during a switch, restored or deleted state, foreign files, downgrades. A concurrent reader saw no missing file and no lower generation, and no foreign file was lost. |
+| Served generations | Eight random histories of 24 steps after an upgrade from f16bded, with lost records and catalogs, and `clean` after each step. |
+| Byte counts | One 2 MB package each from the origin, a peer, an exporting peer and a mirror was counted exactly, under the right source. |
+
+From reading only: the export treats two kinds of file as its own although an operator wrote them, a replacement at a path that the catalog lists, and a copy of stored content.
