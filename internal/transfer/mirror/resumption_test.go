@@ -30,7 +30,8 @@ func TestOneCorrectMirrorCompletesAFileAmongFaultyOnes(t *testing.T) {
 				for range 1 + random.IntN(3) {
 					var handler http.Handler = f
 					for _, fault := range []mirrortest.Fault{
-						mirrortest.IgnoreRange, mirrortest.CorruptBody, mirrortest.TruncateBody(drawSize()), drawDelay(),
+						mirrortest.IgnoreRange, mirrortest.CorruptBody,
+						mirrortest.TruncateBody(drawSize()), drawDelay(),
 					} {
 						if random.IntN(2) == 0 {
 							handler = fault(handler)
