@@ -29,6 +29,8 @@ and the multi-host driver. "Changed promise" means that the project's design end
 | Fault schedules: 8 processors for each instead of 10, beside other CI jobs | The limits are equal, on a busier host. |
 | One scenario runner and concurrent CI (45d781f) | Stricter for scripts, because controls run. The upgrade tests no longer run with 0.2.0, whose nodes need not work in the swarm. |
 | Peer share counts exporting peers as peers; `killed-workers` kills only delta workers; one delta script needs an idle host | The first two keep their earlier meaning, except that duplicate pieces from an exporting peer now count as bytes from peers. No fault schedule kills the archive writer. The script's assertion is unchanged. |
+| `TestUpgradesContinueOnANearlyFullDisk` has `--retained-generations 1` | **Weaker**, because P3 now protects every served generation: with the default retention, a small store refuses packages where f16bded evicted. A new test checks the refusal and its end. |
+| `TestStateOfEveryReleaseOpensWhole` | Stricter: three releases instead of one. |
 
 ## A promise that became narrower
 
