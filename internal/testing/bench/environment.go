@@ -48,7 +48,7 @@ func (e *environment) openResources(ctx context.Context) (err error) {
 	}
 	e.cluster, err = testbed.NewCluster(testbed.Config{
 		Binary: e.options.Binary, Directory: e.directory, LogDirectory: e.options.LogDirectory,
-		Network: e.network, UseNginx: true,
+		Network: e.network, UseNginx: true, ReplicaCount: e.options.ReplicaCount,
 		TrackerCount: e.trace.Servers.TrackerCount, MirrorCount: e.trace.Servers.MirrorCount,
 		OriginFlags: e.options.OriginFlags, TrackerFlags: e.options.TrackerFlags, PeerFlags: e.options.PeerFlags,
 	})
@@ -104,6 +104,9 @@ func (e *environment) shapeLinks(context.Context) error {
 	e.isShaped = true
 	servers, queueDelay := e.trace.Servers, e.options.QueueDelay
 	errs := []error{e.cluster.ServerRouter.Shape(servers.OriginUplink, 0, queueDelay)}
+	for _, replica := range e.cluster.Replicas {
+		errs = append(errs, replica.Host.Shape(servers.OriginUplink, 0, queueDelay))
+	}
 	for _, mirror := range e.cluster.Mirrors {
 		errs = append(errs, mirror.Router.Shape(servers.MirrorUplink, 0, queueDelay))
 	}

@@ -88,7 +88,8 @@ func (r *run) selectSystem() error {
 	default:
 		return fmt.Errorf("unknown system %q", r.options.System)
 	}
-	if r.swarm == nil && (len(r.trace.Publishes) > 1 || r.trace.IsPrefetch || r.options.InjectFaults) {
+	hasFaults := r.options.InjectFaults || r.options.DestroyOrigin
+	if r.swarm == nil && (len(r.trace.Publishes) > 1 || r.trace.IsPrefetch || hasFaults) {
 		return fmt.Errorf("system %s supports only one publish, without prefetch or faults", r.options.System)
 	}
 	if r.options.System == Libtorrent && r.trace.Upgrades[0].Generation == 0 {
@@ -159,6 +160,9 @@ func (r *run) runTrace(ctx context.Context) (samples []sample, err error) {
 	}
 	if r.options.InjectFaults {
 		group.Go(func() error { return r.injectFaults(groupContext, cancelFunctions) })
+	}
+	if r.options.DestroyOrigin {
+		group.Go(func() error { return r.destroyOrigin(groupContext) })
 	}
 	group.Go(func() error {
 		upgrading.Wait()

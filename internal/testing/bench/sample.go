@@ -42,6 +42,9 @@ func (r *run) takeSample() (sample, error) {
 		originLinkBytes: readCounters(r.cluster.ServerRouter).SentBytes,
 		originBytes:     readCounters(r.cluster.Origin.Host).SentBytes,
 	}
+	for _, replica := range r.cluster.Replicas {
+		current.originBytes += readCounters(replica.Host).SentBytes
+	}
 	for _, tracker := range r.cluster.Trackers {
 		current.trackerBytes += readCounters(tracker.Host).SentBytes
 	}

@@ -85,6 +85,8 @@ func listUnsimulatedScenarios() []Scenario {
 					report.P99(), 1.5*reference.P99()+5)
 			},
 		},
+		newReplicaStorm(),
+		newOriginLossStorm(),
 		{Scenario: workload.Scenario{
 			Name:         "prefetch-waste",
 			Description:  "Bytes prefetched and never installed, with four publishes per upgrade",

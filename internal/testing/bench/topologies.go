@@ -62,6 +62,9 @@ func (e *environment) listTrackerHosts() (hosts []*testbed.Host) {
 
 func (e *environment) listServerHosts() []*testbed.Host {
 	hosts := append(e.listTrackerHosts(), e.cluster.Origin.Host)
+	for _, replica := range e.cluster.Replicas {
+		hosts = append(hosts, replica.Host)
+	}
 	for _, mirror := range e.cluster.Mirrors {
 		hosts = append(hosts, mirror.Host)
 	}
