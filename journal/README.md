@@ -14,6 +14,10 @@ The last column names what a later entry replaces.
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [content-servers](content-servers.md) | First copies from the origin and its replicas | |
+| [resumption](resumption.md) | Resuming instead of hedging | |
+| [early-mirror-requests](early-mirror-requests.md) | Leaving no cached 404 at a mirror | |
+| [mirror-connections](mirror-connections.md) | Leaving apt its connections | |
 | [scheduler-redesign](scheduler-redesign.md) | One escalation rule, one priority function, and thresholds from measured rates | |
 | [scheduler-ablation](scheduler-ablation.md) | What each scheduling rule gains by itself | |
 | [speed-floor](speed-floor.md) | Using idle mirrors while a client waits | |
@@ -46,6 +50,10 @@ The last column names what a later entry replaces.
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [apt-fallback-by-redirect](apt-fallback-by-redirect.md) | apt performs the fallback to servers | |
+| [lists-ahead-of-the-mirror](lists-ahead-of-the-mirror.md) | Which release file apt gets | |
+| [one-withdrawal-check](one-withdrawal-check.md) | One check for every delivery path | |
+| [holds-on-lists](holds-on-lists.md) | Holds on apt's lists | |
 | [apt-integration](apt-integration.md) | A wrapper method instead of rewritten sources | |
 | [packaging](packaging.md) | The Debian package and its units | Rewriting of sources: [apt-integration](apt-integration.md) |
 | [apt-pipelining](apt-pipelining.md) | Learning apt's download list early | |
@@ -76,6 +84,7 @@ The last column names what a later entry replaces.
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [export-output-only](export-output-only.md) | The export is output only | |
 | [index-format](index-format.md) | The encoding of the index | |
 | [catalog-staging](catalog-staging.md) | Committing a generation in small transactions | |
 | [retired-entries-and-epochs](retired-entries-and-epochs.md) | Retired entries after a snapshot; recovery from a stolen key | |
@@ -88,6 +97,11 @@ The last column names what a later entry replaces.
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [replicas](replicas.md) | When a replica counts | |
+| [countersigned-withdrawals](countersigned-withdrawals.md) | Withdrawals that outlive their signing key | |
+| [second-rotation-of-a-day](second-rotation-of-a-day.md) | The epoch of a second rotation in one day | |
+| [archive-directory](archive-directory.md) | The archive directory as a setting | |
+| [hung-archive](hung-archive.md) | A hung archive blocks only its publish | |
 | [consensus](consensus.md) | Paxos with generations as ballots, and why not Raft | |
 | [roster-merge](roster-merge.md) | Ordering rosters, and catching up after a restore | |
 | [publish-safety](publish-safety.md) | Detecting changes and surviving a crash in a publish | |
@@ -100,6 +114,9 @@ The last column names what a later entry replaces.
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [ci-phases](ci-phases.md) | CI in three phases, with one runner | |
+| [scenario-names](scenario-names.md) | Old and new names of the scenarios | |
+| [old-release-tests](old-release-tests.md) | The tests of old releases | |
 | [fault-testing](fault-testing.md) | The design of the fault schedules | |
 | [fault-coverage](fault-coverage.md) | Why the fault schedules missed real faults | |
 | [final-promise-check](final-promise-check.md) | Three checks of the promises before 0.2.0 | Remaining weaknesses: [fault-coverage](fault-coverage.md), [peer-ownership](peer-ownership.md), [roster-merge](roster-merge.md) |
