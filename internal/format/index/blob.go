@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 )
 
 // Piece geometry. These values are part of the index format.
@@ -80,6 +82,21 @@ func (b Blob) PieceRange(pieceIndex int) (offset int64, length int) {
 // NeedsPieceHashes reports whether verifying a piece requires the piece hash list.
 func (b Blob) NeedsPieceHashes() bool { return b.Size > MinPieceSize }
 
+// From minConcurrentHashSize on, HashBlob computes its two hashes on two cores, because the largest file of a publish
+// determines its duration. concurrentHashChunkSize is a multiple of every piece size.
+const (
+	minConcurrentHashSize   = 16 << 20
+	concurrentHashChunkSize = 4 * MaxPieceSize
+)
+
+func appendPieceHashes(pieceHashes, content []byte, pieceSize int) []byte {
+	for piece := range slices.Chunk(content, pieceSize) {
+		pieceHash := sha256.Sum256(piece)
+		pieceHashes = append(pieceHashes, pieceHash[:]...)
+	}
+	return pieceHashes
+}
+
 // HashBlob reads exactly size bytes from content. It returns their description,
 // with a zero Key, and the piece hash list, which is nil unless the blob needs one.
 func HashBlob(content io.Reader, size int64) (Blob, []byte, error) {
@@ -88,18 +105,25 @@ func HashBlob(content io.Reader, size int64) (Blob, []byte, error) {
 	}
 	blob := Blob{Size: size}
 	contentHasher := sha256.New()
-	buffer := make([]byte, min(int64(blob.PieceSize()), size))
+	bufferSize, isConcurrent := min(int64(blob.PieceSize()), size), size >= minConcurrentHashSize
+	if isConcurrent {
+		bufferSize = concurrentHashChunkSize
+	}
+	buffer := make([]byte, bufferSize)
 	var pieceHashes []byte
-	for pieceIndex := range blob.PieceCount() {
-		offset, length := blob.PieceRange(pieceIndex)
-		if _, err := io.ReadFull(content, buffer[:length]); err != nil {
-			return Blob{}, nil, fmt.Errorf("read %d bytes at offset %d: %w", length, offset, err)
+	for offset := int64(0); offset < size; offset += bufferSize {
+		chunk := buffer[:min(bufferSize, size-offset)]
+		if _, err := io.ReadFull(content, chunk); err != nil {
+			return Blob{}, nil, fmt.Errorf("read %d bytes at offset %d: %w", len(chunk), offset, err)
 		}
-		contentHasher.Write(buffer[:length])
-		if blob.NeedsPieceHashes() {
-			pieceHash := sha256.Sum256(buffer[:length])
-			pieceHashes = append(pieceHashes, pieceHash[:]...)
+		var pieceHasher sync.WaitGroup
+		if isConcurrent {
+			pieceHasher.Go(func() { pieceHashes = appendPieceHashes(pieceHashes, chunk, blob.PieceSize()) })
+		} else if blob.NeedsPieceHashes() {
+			pieceHashes = appendPieceHashes(pieceHashes, chunk, blob.PieceSize())
 		}
+		contentHasher.Write(chunk)
+		pieceHasher.Wait()
 	}
 	contentHasher.Sum(blob.SHA256[:0])
 	if blob.NeedsPieceHashes() {
