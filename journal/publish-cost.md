@@ -1,0 +1,54 @@
+# A publish costs its change
+
+**Problem.** A 2% publish of 90 GB read 92 GB, because the origin had the only copy and verified it. The targets with replicas are reads of
+3 times the change and 10 processor seconds for 60,000 files, 20 s for 300,000 files, and the first package at a peer within
+1.25 times a copy of the change plus 3 s. **All four are missed**; the reads only narrowly.
+
+All runs shared 32 cores with other jobs, and versions did not alternate unless stated. Load inflates processor time: the same
+verification took 114 s in an earlier study and 145 s here. No run of the final version was on an idle machine.
+
+## 60,000 files, 90 GB sparse
+
+`pkgswarm-bench publish-time`; the three changes have 1.4, 2.9 and 1.3 GB.
+
+| Version | Replicas | Load | Read / change | Processor s | First package, s |
+|---|---|---|---|---|---|
+| f16bded, on 12 cores | 0 | 60 to 90 | 65, 32, 70 | 145, 145, 146 | 32, 23, 39 |
+| Replicas, before these changes | 2 | 10 | 67, 34 | 177, 175 | 12, 20 |
+| Changes 1 to 6 | 2 | 30 to 55 | 3.5, 3.2, 3.4 | 24, 32, 20 | 9.0, 13.3, 6.2 |
+
+## Each change
+
+The 300,000-file archive has one directory for each package, a `Packages` of 227 MB, and two replicas.
+
+| Change | Its own gain |
+|---|---|
+| 1. With a complete replica, verify no stored file, and look hashes up in one pass over `store.db` | Removes the read of the whole store, which is nearly all of the table's difference. The lookups had cost 5.4 s for 300,000 files. |
+| 2. Reuse the listing of an unchanged directory; prune the hash cache only when an eighth is new | The scans' share of the profile fell from 16.0 to 7.1 s. The totals did not show it: 57 and 59 s before at a load of 55 to 85, and 61 s after at 85 to 88. |
+| 3. Collect only what has lost a reference | 3.2 s of the earlier profile. Totals: 61 to 47 s, while the load fell to 40 to 55. |
+| 4. Append to the two records of published entries | 1.2 s for each in the earlier profile. Totals: 47 to 41 s at equal load. |
+| 5. Read and verify a chunk once for all replicas | A change of 1.8 GB is read 3.07 times instead of 4. That saves one hash pass, about 1.8 s. |
+| 6. Reflinks | On XFS, a publish of 32 MiB allocates 0.1 MB. Time was not measured. The clone is hashed, because the source could change in between. |
+| 7. Two cores for the two hashes of a file from 16 MiB | 512 MiB take 0.66 to 0.71 s instead of 0.96 to 1.06 s, in alternation. The load hid its effect on a publish. |
+
+**What failed.** Request chunks of 256 KiB instead of net/http's 32 KiB for the copies gained nothing measurable (15.5 to 17.3 s against 15.6 to 18.2 s,
+in alternation), and were dropped.
+
+## Roofline, and what remains
+
+| For each GB of change | Processor s |
+|---|---|
+| Import: the file's hash and its pieces' hashes | 1.6 |
+| The hash after the sync, which detects a lost writeback error | 0.8 |
+| Verifying the pieces that go to the replicas | 0.8 |
+| Encrypting and sending to two replicas | 0.9 |
+
+That is 7.4 s for 1.8 GB on idle cores, and three reads, before any index. A profile under load showed 15.9 s, of which 7.5 s were SHA-256.
+The targets therefore need fewer passes: a checksum instead of the hash after the sync, and copies that are fed from the import's own read.
+The second would also overlap the copy with the import, which now run one after the other. Both weaken or move a check, and were not tried.
+
+For 300,000 files, the two scans need 1.2 million `lstat` calls, which took 5.1 s. The rest of the last profile (37 s) was the patch and the
+compressed copy of `Packages` (8.0 s), imports (4.3 s), the index's snapshot (3.1 s), Go's collector (2.4 s), the delta inventory (1.9 s) and
+parsing (1.7 s). A 2% change rewrites that `Packages` whole, so going further needs an index format in parts.
+
+**Deltas** still delay a publish for up to 60 s. Without that wait, and before peers can wait for late deltas, a storm would download whole packages.
