@@ -59,6 +59,7 @@ func TestConcurrentUploadsGetEveryByteFromOneRead(t *testing.T) {
 	}
 	uploads.Wait()
 	if actual := source.readCount.Load(); actual != int64(len(source.content)) || reads.sharedSize != 0 {
-		t.Errorf("expected %d read bytes and none kept, actual %d and %d", len(source.content), actual, reads.sharedSize)
+		t.Errorf("expected %d read bytes and none kept, actual %d and %d",
+			len(source.content), actual, reads.sharedSize)
 	}
 }

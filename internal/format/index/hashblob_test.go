@@ -19,7 +19,8 @@ func TestHashBlobGivesTheSameHashesOnTwoCores(t *testing.T) {
 			expected = append(expected, pieceHash[:]...)
 		}
 		if err != nil || blob.SHA256 != sha256.Sum256(content[:size]) || !bytes.Equal(pieceHashes, expected) {
-			t.Errorf("size %d: expected the hashes of the content and its pieces, actual %+v, error %v", size, blob, err)
+			t.Errorf("size %d: expected the hashes of the content and its pieces, actual %+v, error %v",
+				size, blob, err)
 		}
 	}
 }

@@ -189,7 +189,9 @@ type listedDirectory struct {
 }
 
 // scanDirectory visits the files under directoryPath. key is nil for the root.
-func (s *scanner) scanDirectory(ctx context.Context, directoryPath string, ancestors []string, key *directoryKey) error {
+func (s *scanner) scanDirectory(
+	ctx context.Context, directoryPath string, ancestors []string, key *directoryKey,
+) error {
 	listingTime := time.Now()
 	directory, err := os.OpenFile(filepath.Join(s.Root, ancestors[len(ancestors)-1]),
 		os.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)

@@ -43,10 +43,12 @@ func TestEncodedEntriesAlwaysIncludeTheLiveOnesAndStayBounded(t *testing.T) {
 		} else if step == 20 {
 			content[len(content)-1] ^= 1
 		}
-		content, err = encoder.Encode(content, storage.Catalog.Reader, Change{parent, parent + 1, []index.Entry{record.Entry}})
+		change := Change{parent, parent + 1, []index.Entry{record.Entry}}
+		content, err = encoder.Encode(content, storage.Catalog.Reader, change)
 		testcheck.RequireNoError(t, err)
 		published := DecodePublishedEntries(content)
-		for entry := range storage.Catalog.Entries("") {
+		for entry, err := range storage.Catalog.Entries("") {
+			testcheck.RequireNoError(t, err)
 			if !published.HasEntry(entry) || len(published) > fileCount*3/2 {
 				t.Fatalf("step %d: expected %s among at most %d digests, actual %t among %d",
 					step, entry.Path, fileCount*3/2, published.HasEntry(entry), len(published))
