@@ -39,17 +39,27 @@ without a catalog, the third tree, and the search of index objects for known pat
 go run ./cmd/pkgswarm-bench export-switch --updates 7
 ```
 
-60,000 files, 2 GB, the whole exporting peer until it is idle, on a shared 32-core virtual machine. The runs were not alternated.
+60,000 files, 2 GB, the whole exporting peer until it is idle, on a shared 32-core virtual machine. Each row is one run, and includes the
+rows above. **The runs were not alternated, and the load differed**; at a load of 90 the same work took up to 1.7 times the CPU time.
+The last column comes from profiles, and so depends less on the load.
 
-| Version | CPU s of each switch | Peak MB |
-|---|---|---|
-| f16bded | 56.0, 33.1, 34.7 | 98 |
-| This layout alone | 3.0, 3.4, 6.4, 3.3, 3.4, 20.3, 3.5 | 119 to 156 |
+| Version | Load | CPU s of each switch | Own gain |
+|---|---|---|---|
+| f16bded | 10 | 56.0, 33.1, 34.7 | |
+| This layout | 2 | 3.0, 3.4, 6.4, 3.3, 3.4, 20.3, 3.5 | 30 s |
+| Keys are reconciled only for added entries | 90 | 3.3, 4.1, 4.1, 8.2, 5.1, 5.5, 11.2, 5.2, 5.5, 11.8, 5.5, 6.0, 32.3, 6.0 | From 35% of a switch to 1% |
+| Missing files are sought only among added entries | 90 | 2.3, 3.3, 3.1, 3.1, 6.9, 4.0, 4.0, 3.7, 3.8, 8.1, 4.1, 4.2, 25.0, 4.7 | 1.0 to 1.8 s beside the row above, which ran at the same time |
+| The heap may double; the store's own deletions cause no scan | 70 | 3.3, 3.5, 3.9, 6.6, 3.7, 3.6, 6.2, 3.4, 3.3, 6.6, 3.3, 3.6 | Garbage collector from 15% to 4%, for 30 MB; not visible in the total |
+| A collection skips live files early | 35 | 2.2, 2.9, 4.0, 2.6, 2.7, 3.1, 16.8, 3.4, 3.2, 3.1, 5.3, 3.3 | A collection adds about 1.5 to 2 s instead of 3 |
+| A canceled refresh keeps the record | 50 to 140 | 2.1, 2.6, 2.7, 2.5, 2.3, 2.8, 2.5, 2.6, 4.2, 2.6, 2.5, 2.7, 2.6, 2.7 | No switch of over 15 s in this run |
 
-The two higher figures were not profiled; a collection starts about a minute after a switch.
+The figures of 4 to 12 s include a collection, which follows a switch within a minute. The outliers of 17 to 32 s look like a scan and a sync of a
+whole tree. The first guess, the store's own deletions, did not end them. The second is by reading: a refresh that a switch cancels dropped the record.
+
+With 300,000 files, the fifth row's version took 22.4, 28.0, 13.5, 25.0 and 13.0 CPU s at a load of 50 to 160, and 535 MB. f16bded took 189 in another benchmark.
+
+**The targets of 2 and 6 CPU s are missed.** Three passes still follow the size of the archive: the `lstat` of the staging tree (12% of a switch),
+the comparison with the catalog (8%), and the collection.
 
 **Roofline.** 1,200 files are downloaded and committed (320 µs each for the file, 0.1 s for hashing 40 MB: 0.5 s), and linked
 and unlinked in two trees (44 µs: 0.1 s). One `lstat` of each file adds 0.2 s. That is 0.8 CPU s at 60,000 files, and 3.6 at 300,000.
-
-**Profile** of about 3.3 CPU s for each switch: key reconciliation 35%, the garbage collector 19%, the search for missing files 10%, the
-export itself 10%. The first and the third visit every stored file.
