@@ -97,6 +97,7 @@ The last column names what a later entry replaces.
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [publish-cost](publish-cost.md) | A publish that costs its change | |
 | [replicas](replicas.md) | When a replica counts | |
 | [countersigned-withdrawals](countersigned-withdrawals.md) | Withdrawals that outlive their signing key | |
 | [second-rotation-of-a-day](second-rotation-of-a-day.md) | The epoch of a second rotation in one day | |
@@ -114,6 +115,8 @@ The last column names what a later entry replaces.
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [replaced-tests-after-0.2.1](replaced-tests-after-0.2.1.md) | The check of every replaced test | |
+| [cost-of-0.2.1](cost-of-0.2.1.md) | What the fixes of 0.2.1 cost | |
 | [ci-phases](ci-phases.md) | CI in three phases, with one runner | |
 | [scenario-names](scenario-names.md) | Old and new names of the scenarios | |
 | [old-release-tests](old-release-tests.md) | The tests of old releases | |
