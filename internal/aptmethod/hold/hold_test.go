@@ -61,8 +61,9 @@ func TestRemoveLaterListsKeepsTheListsOfOtherSuites(t *testing.T) {
 	for name, content := range map[string]string{
 		"a_dists_s_Release": formatRelease(fields, 6), "a_dists_s_Release.gpg": "", "a_dists_s_main_Packages": "",
 		"a_dists_s_updates_InRelease": formatRelease("Origin: A\nSuite: s/updates", 6),
-		"a_dists_s_updates_Packages":  "", "b_dists_s_InRelease": formatRelease(fields, 5),
-		"b_dists_s_main_Packages": "",
+		"a_dists_s_updates_Packages":  "",
+		"b_dists_s_InRelease":         formatRelease(fields, 5),
+		"b_dists_s_main_Packages":     "",
 	} {
 		testcheck.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o644))
 	}
