@@ -101,7 +101,7 @@ func (r *Receiver) applyPins(request request, generation uint64, blobs []index.B
 	}
 	// A removal that began before the pins were durable may still delete one of the files.
 	r.config.Store.WaitForRemovals()
-	r.inventory.recordIfMissing(hashes...)
+	r.inventory.recordRequest(hashes...)
 	return r.config.Store.BindKeys(slices.DeleteFunc(slices.Clone(blobs), func(blob index.Blob) bool {
 		_, isBound := r.config.Store.LookupComplete(blob.Key)
 		return isBound || blob.Key == 0
@@ -131,8 +131,8 @@ func (r *Receiver) filterBlobs(request request) ([]byte, error) {
 func (r *Receiver) storeFiles(request request) ([]byte, error) {
 	batch := r.config.Store.NewBatch()
 	defer batch.Release()
-	defer r.inventory.recordChange()
 	blobs, importErr := importFiles(batch, request.body)
+	r.inventory.recordCopy(listHashes(blobs)...)
 	defer r.beginWrite()()
 	return nil, errors.Join(importErr, batch.Commit(blobs...))
 }

@@ -18,38 +18,73 @@ const sweepBatchSize = 256
 type inventory struct {
 	pins  *Pins
 	store *store.Store
+	now   func() time.Time
 	// lossCount increases after each addition to missing that no request has caused.
 	lossCount atomic.Uint64
-	// changeTime is the time of the start, of the last addition to missing, or of the last copy.
-	changeTime atomic.Pointer[time.Time]
 	// sweepCursor is used only by sweepPins.
 	sweepCursor index.Hash
 
 	mutex sync.Mutex
-	// missing may also hold contents that have since been stored or unpinned.
-	missing map[index.Hash]bool
+	// missing has each content's request time: that of its loss or its last pin. It may also hold contents that have
+	// since been stored or unpinned.
+	missing map[index.Hash]time.Time
+	// copyTimes maps a request time to the last arrival of such a content. Entries expire after repairTimeout.
+	copyTimes map[time.Time]time.Time
 }
 
 func newInventory(pins *Pins, store *store.Store) *inventory {
-	created := &inventory{pins: pins, store: store, missing: map[index.Hash]bool{}}
-	created.recordChange()
-	return created
+	return &inventory{
+		pins: pins, store: store, now: time.Now,
+		missing: map[index.Hash]time.Time{}, copyTimes: map[time.Time]time.Time{},
+	}
 }
 
-func (i *inventory) recordChange() { i.changeTime.Store(new(time.Now())) }
+// recordCopy reports the arrival of hashes from the origin.
+func (i *inventory) recordCopy(hashes ...index.Hash) {
+	now := i.now()
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	maps.DeleteFunc(i.copyTimes, func(_, copyTime time.Time) bool { return now.Sub(copyTime) >= repairTimeout })
+	for _, contentHash := range hashes {
+		if requestTime, isMissing := i.missing[contentHash]; isMissing {
+			i.copyTimes[requestTime] = now
+		}
+	}
+}
+
+// isCopyExpected reports whether the missing content was requested within repairTimeout, or one that was requested no
+// later has arrived within it. Later requests do not count, or publishes would postpone the answer that no server has it.
+func (i *inventory) isCopyExpected(contentHash index.Hash) bool {
+	now := i.now()
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	requestTime, isMissing := i.missing[contentHash]
+	for otherRequestTime, copyTime := range i.copyTimes {
+		if !otherRequestTime.After(requestTime) && now.Sub(copyTime) < repairTimeout {
+			return true
+		}
+	}
+	// Content that is no longer missing has just arrived.
+	return !isMissing || now.Sub(requestTime) < repairTimeout
+}
 
 // recordIfMissing reports whether it has added a hash to missing.
-func (i *inventory) recordIfMissing(hashes ...index.Hash) (hasAdded bool) {
+func (i *inventory) recordIfMissing(hashes ...index.Hash) bool { return i.addMissing(hashes, false) }
+
+// recordRequest adds those of hashes that the store lacks to missing, and renews their request time.
+func (i *inventory) recordRequest(hashes ...index.Hash) { i.addMissing(hashes, true) }
+
+func (i *inventory) addMissing(hashes []index.Hash, renewsTime bool) (hasAdded bool) {
+	now := i.now()
 	for _, contentHash := range hashes {
 		if !i.store.IsComplete(contentHash) {
 			i.mutex.Lock()
-			hasAdded = hasAdded || !i.missing[contentHash]
-			i.missing[contentHash] = true
+			_, isKnown := i.missing[contentHash]
+			if hasAdded = hasAdded || !isKnown; !isKnown || renewsTime {
+				i.missing[contentHash] = now
+			}
 			i.mutex.Unlock()
 		}
-	}
-	if hasAdded {
-		i.recordChange()
 	}
 	return hasAdded
 }
@@ -57,7 +92,7 @@ func (i *inventory) recordIfMissing(hashes ...index.Hash) (hasAdded bool) {
 // recordLoss reports the removal of content from the store.
 func (i *inventory) recordLoss(contentHash index.Hash) {
 	if i.pins.IsPinned(contentHash) {
-		i.recordIfMissing(contentHash)
+		i.recordRequest(contentHash)
 		i.lossCount.Add(1)
 	}
 }

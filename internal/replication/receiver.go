@@ -29,7 +29,7 @@ import (
 
 const (
 	sweepInterval = time.Second
-	// repairTimeout is the time without a loss or a copy after which a missing file is not expected to arrive.
+	// repairTimeout is the time without progress after which a missing file is not expected to arrive.
 	repairTimeout = 15 * time.Second
 	// bodyStallTimeout ends a request whose sender has vanished.
 	bodyStallTimeout = time.Minute
@@ -92,7 +92,7 @@ func (r *Receiver) ReportMissing(contentHash index.Hash) bool {
 	if r.inventory.recordIfMissing(contentHash) {
 		r.inventory.lossCount.Add(1)
 	}
-	return time.Since(*r.inventory.changeTime.Load()) < repairTimeout
+	return r.inventory.isCopyExpected(contentHash)
 }
 
 // ReceivedBytes returns the size of the requests since the start.
