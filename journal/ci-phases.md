@@ -34,6 +34,9 @@ That is 1,300 s for 7,700 processor seconds: 18% of the machine. The roofline is
 The first run, beside other work at a load of up to 73, took 854 s for the tests. Its one starvation failure was a prefetch whose
 rebuild had idle priority; that script now needs an idle host.
 
+On an idle machine with the tools installed, `.ci/run` then took 801 s, with 898 scenario cases instead of 710. The Go half ends last,
+after 573 s; its fault schedules take 188 s of that and mostly wait, so they are the next to overlap.
+
 ## One runner
 
 A Go test and a shell script each had rules for variants and expected failures. `e2e/scenarios/run` replaces both. It starts

@@ -53,7 +53,8 @@ func (i *inventory) recordCopy(hashes ...index.Hash) {
 }
 
 // isCopyExpected reports whether the missing content was requested within repairTimeout, or one that was requested no
-// later has arrived within it. Later requests do not count, or publishes would postpone the answer that no server has it.
+// later has arrived within it. Later requests do not count, or publishes would postpone the answer that no server
+// has it.
 func (i *inventory) isCopyExpected(contentHash index.Hash) bool {
 	now := i.now()
 	i.mutex.Lock()
