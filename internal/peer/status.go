@@ -77,6 +77,8 @@ type Status struct {
 	BytesFromSpareMirrors int64 `json:"bytes_from_spare_mirrors"`
 	// BytesFromExportingPeers is the part of BytesFromMirrors that arrived in sessions.
 	BytesFromExportingPeers int64 `json:"bytes_from_exporting_peers"`
+	// ServerBytesByReason counts only the verified pieces in BytesFromMirrors and BytesFromOrigin.
+	ServerBytesByReason map[string]int64 `json:"server_bytes_by_reason"`
 	rebuild.Statistics
 
 	StalledDownloadCount int                          `json:"stalled_download_count"`
@@ -176,6 +178,7 @@ func (p *peer) isGenerationConfirmed() bool {
 func (s *Status) addTransfers(stats exchange.Stats) {
 	s.BytesFromSpareMirrors = stats.BytesFromSpareMirrors
 	s.BytesFromExportingPeers = stats.BytesFromExportingPeers
+	s.ServerBytesByReason = stats.ServerBytes.MapByReason()
 	s.Resources = ResourceStatus{
 		ScheduledDownloadCount: stats.Resources.DownloadCount,
 		DownloadSlotCount:      stats.DownloadSlotCount,

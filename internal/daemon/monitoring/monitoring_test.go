@@ -16,7 +16,8 @@ import (
 
 const (
 	peerStatus = `{"role":"peer","generation":7,"head_time":"2026-05-01T12:00:00Z","on_hold":true,
-		"bytes_from_peers":3000000,"bytes_from_mirrors":1000000,"bytes_from_origin":0,"store":{"file_count":5}}`
+		"bytes_from_peers":3000000,"bytes_from_mirrors":1000000,"bytes_from_origin":0,"store":{"file_count":5},
+		"server_bytes_by_reason":{"index":9}}`
 	trackerStatus = `{"role":"tracker","generation":10,"peer_count":2000,` +
 		`"peers_by_generation":{"9":500,"10":1500},"announce_total":4}`
 )
@@ -62,7 +63,7 @@ func TestMetricsFollowTheStatusFields(t *testing.T) {
 			"pkgswarm_peer_generation 7\n", "pkgswarm_peer_bytes_from_peers_total counter\n",
 			"pkgswarm_peer_bytes_from_peers_total 3e+06\n",
 			"pkgswarm_peer_head_timestamp_seconds 1.7776368e+09\n", "pkgswarm_peer_on_hold 1\n",
-			"pkgswarm_peer_store_file_count 5\n",
+			"pkgswarm_peer_store_file_count 5\n", `pkgswarm_peer_server_bytes_total{reason="index"} 9`,
 			"go_goroutines ", "process_resident_memory_bytes ",
 		},
 		trackerStatus: {`pkgswarm_tracker_peers{generation="9"} 500`, "pkgswarm_tracker_announce_total 4\n"},

@@ -30,7 +30,8 @@ type Field struct {
 
 // IsCounter reports whether the value only increases while the daemon runs.
 func (f Field) IsCounter() bool {
-	return strings.HasPrefix(f.Name, "bytes_") || strings.HasSuffix(f.Name, "_total")
+	return strings.HasPrefix(f.Name, "bytes_") || strings.HasSuffix(f.Name, "_total") ||
+		strings.Contains(f.Name, "_bytes_by_")
 }
 
 // IsByteAmount reports whether the value's unit is the byte.

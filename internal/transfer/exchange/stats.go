@@ -31,6 +31,7 @@ type Stats struct {
 	BytesFromSpareMirrors int64
 	// BytesFromExportingPeers is the part of BytesFromMirrors that arrived in sessions.
 	BytesFromExportingPeers int64
+	ServerBytes             scheduler.ServerBytes
 	BytesUploaded           int64
 	// BytesRelayed were received only to be forwarded.
 	BytesRelayed int64
@@ -96,6 +97,7 @@ func (s Stall) DescribeFix() string {
 func (e *Exchange) publishStats() {
 	e.stats.NeighborCount = e.scheduler.NeighborCount()
 	e.stats.RemainingBytes = e.scheduler.RemainingBytes()
+	e.stats.ServerBytes = e.scheduler.ServerBytes()
 	e.stats.Resources = e.scheduler.CountResources()
 	e.stats.DownloadCount = len(e.downloads)
 	e.stats.DownloadSlotCount = e.slots.usedCount
