@@ -40,6 +40,22 @@ func TestPeerReceivesOnlyTheStatePartsThatItLacks(t *testing.T) {
 	})
 }
 
+func TestSwarmSizeFollowsTheReportedPeerCountAndOutlastsTheTracker(t *testing.T) {
+	t.Parallel()
+	_, trackers := startTrackers(t, 1)
+	first := startPeer(t, trackers[0], trackerclient.Config{})
+	startPeer(t, trackers[0], trackerclient.Config{})
+	waitForStatus(t, func() int {
+		_ = first.Synchronize(t.Context()) // Every pong carries the count.
+		return first.SwarmSize()
+	}, func(size int) bool { return size == 2 })
+	trackers[0].stop()
+	receiveValue(t, first.disconnects)
+	if actual := first.SwarmSize(); actual != 2 {
+		t.Errorf("swarm size without a tracker: expected 2, actual %d", actual)
+	}
+}
+
 func TestRunAnswersStatusAndLocksItsDirectory(t *testing.T) {
 	t.Parallel()
 	_, trackers := startTrackers(t, 1)

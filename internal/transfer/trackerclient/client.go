@@ -111,6 +111,8 @@ type Client struct {
 	status         Status
 	lastRequestAt  time.Time
 	connectTargets []uint64
+	// trackerPeerCount is the last peer count that a tracker has reported.
+	trackerPeerCount int
 	// isDisconnected is set from OnDisconnect until the next OnConnect.
 	isDisconnected bool
 	// failureCount counts the rounds of dials that failed or exceeded disconnectTimeout.
@@ -173,6 +175,14 @@ func (c *Client) Status() Status {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.status
+}
+
+// SwarmSize estimates the number of online peers from the last count that a tracker has reported, or returns
+// zero before the first report. A report precedes each call of OnState. The estimate outlasts an outage.
+func (c *Client) SwarmSize() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.trackerPeerCount * len(c.trackers)
 }
 
 // Announce sends announce, or drops it while no connection is established.

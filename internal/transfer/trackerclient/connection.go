@@ -1,7 +1,6 @@
 package trackerclient
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -21,6 +20,8 @@ const (
 	backlogInterval = 100 * time.Millisecond
 	// migrationInterval is the mean time between attempts to return to the preferred tracker.
 	migrationInterval = 2 * time.Minute
+	// maxTrackerPeerCount limits the delays that a false report can cause.
+	maxTrackerPeerCount = 1 << 20
 )
 
 // connection is an established connection to one tracker.
@@ -34,9 +35,6 @@ type connection struct {
 	// selector is the subject of the rendezvous hash that ranks the trackers.
 	selector uint64
 	pongs    chan struct{}
-
-	// trackerPeerCount is the last reported one. It belongs to receiveMessages until that returns.
-	trackerPeerCount uint32
 
 	// Client.mutex guards the fields below.
 	pingCount, pongCount uint64
@@ -198,7 +196,11 @@ func (c *Client) receiveMessages(conn *connection) error {
 }
 
 func (c *Client) handleMessage(conn *connection, message *trackerpb.ServerMessage) error {
-	conn.trackerPeerCount = cmp.Or(message.PeerCount, conn.trackerPeerCount)
+	if message.PeerCount > 0 {
+		c.mutex.Lock()
+		c.trackerPeerCount = min(int(message.PeerCount), maxTrackerPeerCount)
+		c.mutex.Unlock()
+	}
 	if len(message.State) > 0 {
 		c.config.OnState(message.State)
 	}

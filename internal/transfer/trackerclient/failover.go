@@ -51,15 +51,13 @@ func (c *Client) Run(ctx context.Context) error {
 			c.reportDisconnect(ctx, err)
 		}
 		connectedAt := time.Now()
-		var trackerPeerCount uint32
 		for conn != nil {
 			selector, failedTracker = conn.selector, conn.tracker
-			replacement := c.serveConnection(ctx, conn)
-			conn, trackerPeerCount = replacement, conn.trackerPeerCount
+			conn = c.serveConnection(ctx, conn)
 		}
 		if time.Since(connectedAt) >= stableDuration {
 			failureCount = 0
-			c.waitForFailover(ctx, trackerPeerCount)
+			c.waitForFailover(ctx)
 			continue
 		}
 		failureCount++
@@ -69,15 +67,17 @@ func (c *Client) Run(ctx context.Context) error {
 }
 
 // waitForFailover spreads the reconnections of a failed tracker's peers over time.
-func (c *Client) waitForFailover(ctx context.Context, trackerPeerCount uint32) {
-	jitter := computeIdleFailoverJitter(trackerPeerCount)
+func (c *Client) waitForFailover(ctx context.Context) {
+	c.mutex.Lock()
+	jitter := computeIdleFailoverJitter(c.trackerPeerCount)
+	c.mutex.Unlock()
 	if c.isActive() {
 		jitter = activeFailoverJitter
 	}
 	waitForSignal(ctx, c.demanded, rand.N(jitter))
 }
 
-func computeIdleFailoverJitter(trackerPeerCount uint32) time.Duration {
+func computeIdleFailoverJitter(trackerPeerCount int) time.Duration {
 	return min(max(time.Duration(trackerPeerCount)*time.Second/idleFailoverRate, minIdleFailoverJitter),
 		maxIdleFailoverJitter)
 }
