@@ -18,6 +18,9 @@ Debug::NoLocking "true";
 #clear AptCli::Hooks;
 `
 
+// chrootDetectionFailed is an exit code of ischroot(1).
+const chrootDetectionFailed = 2
+
 // IndexTarget is an index that "apt update" downloads if the repository has it.
 type IndexTarget struct {
 	// Identifier is the kind of the index, such as "Packages".
@@ -71,8 +74,17 @@ func (c Configuration) ListSourceURIs(ctx context.Context) (uris []string, err e
 
 // ListUpgradeURIs returns what "apt full-upgrade" would download if its package lists were those in listsPath.
 func (s System) ListUpgradeURIs(ctx context.Context, listsPath string) ([]string, error) {
-	lines, err := s.runQuery(ctx, "apt-get", "dist-upgrade", "--print-uris", "-qq", "--allow-downgrades",
-		"--allow-remove-essential", "--allow-unauthenticated", "--option=Dir::State::lists="+listsPath)
+	arguments := []string{
+		"dist-upgrade", "--print-uris", "-qq", "--allow-downgrades", "--allow-remove-essential",
+		"--allow-unauthenticated", "--option=Dir::State::lists=" + listsPath,
+	}
+	// apt includes every phased update if "ischroot -t" succeeds. It also does if it may not inspect process 1,
+	// which root's apt may.
+	if detection := exec.CommandContext(ctx, "ischroot"); detection.Run() != nil &&
+		detection.ProcessState.ExitCode() == chrootDetectionFailed {
+		arguments = append(arguments, "--option=Dir::Bin::ischroot=/bin/false")
+	}
+	lines, err := s.runQuery(ctx, "apt-get", arguments...)
 	var uris []string
 	for _, line := range lines {
 		if quoted, isURI := strings.CutPrefix(line, "'"); isURI {

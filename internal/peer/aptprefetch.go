@@ -41,6 +41,13 @@ func (p *peer) planUpgrades(ctx context.Context) (prefetch.Plan, error) {
 	return plan, err
 }
 
+// followsHostApt reports whether the prefetch is for the apt of the peer's own host, as it is by default.
+// That apt may not use the peer. Whoever names another root has chosen it for the peer.
+func (p *peer) followsHostApt() bool {
+	system, isFound := aptconfig.FindSystem(p.config.DpkgStatusPath)
+	return isFound && system.Root == "/"
+}
+
 func (p *peer) queryApt(ctx context.Context) (prefetch.Plan, error) {
 	system, isFound := aptconfig.FindSystem(p.config.DpkgStatusPath)
 	if !isFound {
@@ -53,7 +60,9 @@ func (p *peer) queryApt(ctx context.Context) (prefetch.Plan, error) {
 	roster := p.states.Roster()
 	return prefetch.AptQuery{
 		System:         system,
-		ArchiveURLs:    append([]string{roster.OriginURL, "http://" + p.gatewayAddress}, roster.Mirrors...),
+		ArchiveURLs:    append([]string{roster.OriginURL}, roster.Mirrors...),
+		GatewayURL:     "http://" + p.gatewayAddress,
+		RequiresUse:    p.followsHostApt(),
 		ListsDirectory: listsDirectory,
 		CopyFile:       p.copyIndex,
 	}.Run(ctx)

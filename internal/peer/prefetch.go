@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -91,10 +92,12 @@ func (p *peer) prefetchWithRetries(ctx context.Context) {
 
 // selectPrefetchSuites returns the indexes that prefetchUpgrades reads, if it is enabled.
 func (p *peer) selectPrefetchSuites(generation catalog.Reader) ([]prefetch.Suite, error) {
-	if p.config.Prefetch != PrefetchInstalled {
+	usedPaths := p.usedIndexes.ListPaths()
+	if p.config.Prefetch != PrefetchInstalled ||
+		!slices.ContainsFunc(usedPaths, prefetch.IsPackagesPath) && p.followsHostApt() {
 		return nil, nil
 	}
-	return prefetch.SelectSuites(generation, p.usedIndexes.ListPaths())
+	return prefetch.SelectSuites(generation, usedPaths)
 }
 
 // prefetchUpgrades stores the packages of the next upgrade.
@@ -136,7 +139,7 @@ func (p *peer) prefetchUpgrades(ctx context.Context) error {
 
 // listRequiredIndexes returns the apt indexes that clients or the prefetch use.
 func (p *peer) listRequiredIndexes(generation catalog.Reader) ([]index.Entry, error) {
-	entries, lookupErr := usedindexes.LookupLiveEntries(generation, p.usedIndexes.ListPaths())
+	entries, lookupErr := p.usedIndexes.ListRequiredEntries(generation)
 	suites, selectErr := p.selectPrefetchSuites(generation)
 	for _, suite := range suites {
 		entries = append(append(entries, suite.Release), suite.Packages...)

@@ -7,7 +7,6 @@ Trigger: the peer runs as an unprivileged user with ProtectProc=invisible, as in
 upgrades has Phased-Update-Percentage: 0, so root's apt defers it.
 Expected: the peer prefetches only the other upgrade. In the control, the peer runs as root.
 """
-# expected-failure: the peer prefetched .*'phased'
 
 from lib import IS_CONTROL
 

@@ -6,9 +6,6 @@ Contents-amd64.gz once, and only patches after that. "apt update" runs after a p
 Expected: the update meets the limit. In the control, apt does not fetch Contents.
 With --removed-target, the archive has no pdiffs, and apt stops fetching Contents after its first update.
 """
-# intermittent-failure: MB; with pkgswarm
-# intermittent-failure --removed-target: MB; with pkgswarm
-
 # variants: --removed-target
 
 from lib import IS_CONTROL

@@ -5,7 +5,6 @@ Trigger: the package is installed with its defaults, as on a tracker of the setu
 package has an update.
 Expected: the update is not downloaded twice, by the peer and then by apt from its mirror. The control enables apt.
 """
-# expected-failure: the peer prefetched the update: True; apt requested it from the mirror: True
 from lib import IS_CONTROL
 
 import json

@@ -25,6 +25,8 @@ type File struct {
 // Package is one paragraph of a Packages file. Its Path is relative to the archive's root.
 type Package struct {
 	Name, Version, Architecture string
+	// IsPhased reports that apt defers the package on some machines.
+	IsPhased bool
 	File
 }
 
@@ -39,6 +41,7 @@ type InstalledPackage struct {
 func ReadPackages(content io.Reader, visit func(Package) error) error {
 	fieldNames := []string{
 		"Package", "Version", "Architecture", "Filename", "Size", "SHA256", "SHA512", "SHA1", "MD5sum",
+		"Phased-Update-Percentage",
 	}
 	return scanParagraphs(content, fieldNames, func(values [][]byte) error {
 		file, err := parseFile(string(values[3]), values[4], values[5])
@@ -48,6 +51,7 @@ func ReadPackages(content io.Reader, visit func(Package) error) error {
 		file.OtherHashes = OtherHashes{SHA512: string(values[6]), SHA1: string(values[7]), MD5: string(values[8])}
 		return visit(Package{
 			Name: string(values[0]), Version: string(values[1]), Architecture: string(values[2]), File: file,
+			IsPhased: len(values[9]) > 0 && string(values[9]) != "100",
 		})
 	})
 }

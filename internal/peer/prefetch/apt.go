@@ -34,6 +34,10 @@ type AptQuery struct {
 	System aptconfig.System
 	// ArchiveURLs identifies the archive's sources, besides the URLs of "pkgswarm apt enable".
 	ArchiveURLs aptconfig.ArchiveURLs
+	// GatewayURL is the URL of the peer's gateway. If RequiresUse is set, the plan is empty unless apt is enabled
+	// or the source names that URL.
+	GatewayURL  string
+	RequiresUse bool
 	// ListsDirectory is an absolute path that holds a private set of package lists during the query.
 	ListsDirectory string
 	// CopyFile writes a file of the generation to outputPath. It returns [fs.ErrNotExist] if there is none.
@@ -48,7 +52,7 @@ func (q AptQuery) Run(ctx context.Context) (Plan, error) {
 	} else if err != nil {
 		return Plan{}, err
 	}
-	q.ArchiveURLs = slices.Concat(q.ArchiveURLs, configuration.Settings().ArchiveURLs)
+	q.ArchiveURLs = slices.Concat(q.ArchiveURLs, []string{q.GatewayURL}, configuration.Settings().ArchiveURLs)
 	targets, err := q.System.ListIndexTargets(ctx)
 	if err != nil {
 		return Plan{}, err
@@ -65,6 +69,14 @@ func (q AptQuery) Run(ctx context.Context) (Plan, error) {
 			targets = append(targets, aptconfig.IndexTarget{RepositoryURI: archiveURL})
 		}
 		return q.buildPlan(configuration, targets, nil), ErrNoAptSource
+	}
+	if q.RequiresUse && configuration.Settings().GatewayAddress == "" {
+		targets = slices.DeleteFunc(targets, func(target aptconfig.IndexTarget) bool {
+			return !aptconfig.ArchiveURLs{q.GatewayURL}.ContainsSource(target.RepositoryURI)
+		})
+		if len(targets) == 0 {
+			return Plan{}, nil
+		}
 	}
 	defer os.RemoveAll(q.ListsDirectory)
 	if err := q.createLists(ctx, targets); err != nil {

@@ -89,7 +89,7 @@ type candidate struct {
 
 // ListUpgrades returns the archive path of the highest version in suites of each
 // package that the dpkg status file at statusPath lists with a lower one. It
-// skips held packages and NotAutomatic suites, and does not read apt's pins.
+// skips held packages, phased updates and NotAutomatic suites, and does not read apt's pins.
 func ListUpgrades(ctx context.Context, statusPath string, suites []Suite, readEntry ReadFunc) ([]string, error) {
 	candidates, err := readInstalled(statusPath)
 	if err != nil {
@@ -149,6 +149,9 @@ func updateCandidates(candidates map[string][]*candidate, indexPath string, cont
 	}
 	defer packages.Close()
 	return debian.ReadPackages(packages, func(available debian.Package) error {
+		if available.IsPhased {
+			return nil
+		}
 		for _, current := range candidates[available.Name] {
 			// A package may change between "all" and a native architecture.
 			if available.Architecture != current.architecture && available.Architecture != "all" &&

@@ -59,13 +59,14 @@ func TestPredictionFollowsTheSuitesThatAptUses(t *testing.T) {
 		"dists/backports/InRelease": "NotAutomatic: yes\n",
 		"dists/stable" + indexPath: formatPackages("tool_1.9_amd64", "tool_1.10_amd64", "same_1_amd64", "held_2_amd64",
 			"removed_2_amd64",
-			"absent_2_amd64", "epoch_9_amd64", "candidate_1~rc1_amd64", "foreign_2_amd64", "portable_2_all"),
+			"absent_2_amd64", "epoch_9_amd64", "candidate_1~rc1_amd64", "foreign_2_amd64", "portable_2_all") +
+			"Phased-Update-Percentage: 10\n" + formatPackages("phased_2_amd64"),
 		"dists/unstable" + indexPath:  formatPackages("tool_3_amd64"),
 		"dists/backports" + indexPath: formatPackages("tool_2_amd64"),
 	}
 	generation, statusPath := stageArchive(t, contents), filepath.Join(t.TempDir(), "status")
 	status := formatStatus("install ok installed", "tool_1.2_amd64", "same_1_amd64", "epoch_1:1_amd64",
-		"candidate_1_amd64", "foreign_1_i386", "portable_1_amd64") +
+		"candidate_1_amd64", "foreign_1_i386", "portable_1_amd64", "phased_1_amd64") +
 		formatStatus("hold ok installed", "held_1_amd64") + formatStatus("deinstall ok config-files", "removed_1_amd64")
 	if err := os.WriteFile(statusPath, []byte(status), 0o644); err != nil {
 		t.Fatal(err)

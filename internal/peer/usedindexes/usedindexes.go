@@ -20,6 +20,8 @@ const (
 	// usedIndexExpiryDays is the time without a request after which an index is no longer fetched in advance.
 	usedIndexExpiryDays = 30
 	secondsPerDay       = 24 * 60 * 60
+	// maxSpeculativeSize limits an index that a switch downloads whole although apt may not request it again.
+	maxSpeculativeSize = 256 << 10
 	// defaultComponent is the component that nearly every apt source enables.
 	defaultComponent = "main"
 )
@@ -37,6 +39,21 @@ type Record struct {
 // ListPaths returns the mutable paths of the apt indexes that clients use.
 func (r *Record) ListPaths() []string {
 	return slices.Sorted(maps.Keys(r.Local.State().UsedIndexes))
+}
+
+// ListRequiredEntries returns the used indexes that a switch to generation stores in advance. It omits a large index
+// without patches, such as Contents, because apt may update that with pdiffs or no longer use it. apt always needs
+// Packages.
+func (r *Record) ListRequiredEntries(generation catalog.Reader) ([]index.Entry, error) {
+	entries, err := LookupLiveEntries(generation, r.ListPaths())
+	return slices.DeleteFunc(entries, func(entry index.Entry) bool {
+		if entry.Size <= maxSpeculativeSize || len(entry.Patches) > 0 || debian.IsSuiteReleasePath(entry.Path) {
+			return false
+		}
+		uncompressedPath := debian.TrimCompression(entry.Path)
+		pdiffIndex, hasPdiffs, _ := generation.Lookup(uncompressedPath + ".diff/Index")
+		return path.Base(uncompressedPath) != "Packages" || hasPdiffs && !pdiffIndex.Retired
+	}), err
 }
 
 // ListExpectedPaths returns the used indexes. If there are none yet, it returns the Release
