@@ -82,7 +82,7 @@ func newDeltaCodecCommand() *cobra.Command {
 		return os.WriteFile(*outputPath, encoded, 0o644)
 	}
 	command.AddCommand(&cobra.Command{
-		Use:    "step STEP BASE NEW_PACKAGE DELTA",
+		Use:    "step STEP BASE TARGET DELTA",
 		Hidden: true,
 		Args:   cobra.ExactArgs(4),
 		RunE: func(step *cobra.Command, arguments []string) error {

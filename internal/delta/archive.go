@@ -14,14 +14,11 @@ import (
 
 	"pkgswarm/internal/delta/arena"
 	"pkgswarm/internal/delta/xz"
+	"pkgswarm/internal/format/debian"
 )
 
-const (
-	arMagic      = "!<arch>\n"
-	arHeaderSize = 60
-	// maxMemberCount bounds the ar members before the data member.
-	maxMemberCount = 16
-)
+// maxMemberCount bounds the ar members before the data member.
+const maxMemberCount = 16
 
 // archive is a file with xz blocks: a package or a compressed kernel module.
 type archive struct {
@@ -43,35 +40,24 @@ func CheckPackage(deb *io.SectionReader) error {
 }
 
 func openPackage(deb *io.SectionReader) (*archive, error) {
-	var header [arHeaderSize]byte
-	if err := readFull(deb, header[:len(arMagic)], 0, ErrUnsupported); err != nil {
-		return nil, err
-	}
-	if string(header[:len(arMagic)]) != arMagic {
-		return nil, fmt.Errorf("%w: not an ar archive", ErrUnsupported)
-	}
 	a := &archive{reader: deb}
-	offset := int64(len(arMagic))
-	for range maxMemberCount {
-		if err := readFull(deb, header[:], offset, ErrUnsupported); err != nil {
-			return nil, fmt.Errorf("find data.tar.xz: %w", err)
-		}
-		name := strings.TrimRight(string(header[:16]), " /")
-		size, err := strconv.ParseUint(strings.TrimSpace(string(header[48:58])), 10, 63)
+	memberCount := 0
+	for member, err := range debian.IterateMembers(deb) {
 		if err != nil {
-			return nil, fmt.Errorf("%w: size of member %q: %w", ErrUnsupported, name, err)
+			return nil, classifyError(err, ErrUnsupported)
 		}
-		member := Range{offset + arHeaderSize, int64(size)}
-		if name == "control.tar.xz" || name == "data.tar.xz" {
+		if member.Name == "control.tar.xz" || member.Name == "data.tar.xz" {
 			a.dataOffset = a.plainSize
-			if err := a.addStream(member); err != nil {
-				return nil, fmt.Errorf("member %s: %w", name, classifyError(err, ErrUnsupported))
+			if err := a.addStream(Range{member.Offset, member.Content.Size()}); err != nil {
+				return nil, fmt.Errorf("member %s: %w", member.Name, classifyError(err, ErrUnsupported))
 			}
 		}
-		if name == "data.tar.xz" && len(a.blocks) > 0 {
+		if member.Name == "data.tar.xz" && len(a.blocks) > 0 {
 			return a, nil
 		}
-		offset = member.End() + member.Size%2
+		if memberCount++; memberCount == maxMemberCount {
+			break
+		}
 	}
 	return nil, fmt.Errorf("%w: no data.tar.xz among the first %d members", ErrUnsupported, maxMemberCount)
 }
@@ -161,7 +147,7 @@ func isValidPath(filePath string) bool {
 // readModificationTime returns the time of the first ar member, to which dpkg-deb also clamps the times of the files.
 func (a *archive) readModificationTime() int {
 	var field [12]byte
-	_, _ = a.reader.ReadAt(field[:], int64(len(arMagic))+16) // A wrong time only makes a delta larger.
+	_, _ = a.reader.ReadAt(field[:], int64(len(debian.ArSignature))+16) // A wrong time only makes a delta larger.
 	seconds, _ := strconv.ParseUint(strings.TrimSpace(string(field[:])), 10, 31)
 	return int(seconds)
 }

@@ -45,7 +45,7 @@ func replaceDataPart(t fataler, encoded []byte, replacement sections) *Delta {
 func requireExactOrRefused(t fataler, d *Delta, base Base, newDeb []byte) {
 	t.Helper()
 	var output bytes.Buffer
-	err := d.RebuildPart(t.Context(), 1, base, &output)
+	err := d.RebuildPart(t.Context(), 1, FormPublished, base, &output)
 	expected := d.Parts[1].Target.slice(newDeb)
 	switch {
 	case err == nil && bytes.Equal(output.Bytes(), expected):
@@ -72,7 +72,7 @@ func TestDamagedDeltaIsRefused(t *testing.T) {
 		damaged[offset] ^= 0x10
 		d, err := Open(bytes.NewReader(damaged), int64(len(damaged)))
 		if err == nil {
-			err = d.Rebuild(t.Context(), base, make(sliceWriter, len(newDeb)), 1)
+			err = d.Rebuild(t.Context(), FormPublished, base, make(sliceWriter, len(newDeb)), 1)
 		}
 		expectedErr := ErrCorrupt
 		if offset == len(magic) {
@@ -143,7 +143,7 @@ func FuzzHeader(f *testing.F) {
 		modified := slices.Concat(appendChecksum(bytes.Clone(header)), encoded[headerSize:])
 		d, err := Open(bytes.NewReader(modified), int64(len(modified)))
 		if err == nil {
-			err = d.RebuildPart(t.Context(), len(d.Parts)-1, base, io.Discard)
+			err = d.RebuildPart(t.Context(), len(d.Parts)-1, FormPublished, base, io.Discard)
 		}
 		isCause := func(cause error) bool { return errors.Is(err, cause) }
 		if !slices.ContainsFunc([]error{nil, ErrCorrupt, ErrUnsupported, ErrBaseMismatch}, isCause) {

@@ -15,6 +15,7 @@ import (
 	"io"
 
 	"pkgswarm/internal/delta/hints"
+	"pkgswarm/internal/delta/plainform"
 )
 
 // FormatVersion changes with every change to the container or to a model, because each makes older deltas undecodable.
@@ -55,6 +56,16 @@ type Range struct {
 // End returns the offset after the range.
 func (r Range) End() int64 { return r.Offset + r.Size }
 
+// Form is an encoding of the new package that a delta can yield.
+type Form int
+
+const (
+	// FormPublished is the package's file, bit for bit.
+	FormPublished Form = iota
+	// FormPlain is the package with uncompressed members, as package plainform defines it.
+	FormPlain
+)
+
 // Part describes the independent piece of a delta for one xz block.
 type Part struct {
 	// Target is the range of the new package that the part yields.
@@ -68,6 +79,25 @@ type Part struct {
 	block Range
 	// manifestSize is the size of the manifest at the start of Patch.
 	manifestSize int64
+	// plainOutput is the range of the plain form that the part yields: plainPrefix, the block and padding.
+	plainOutput Range
+	plainPrefix []byte
+}
+
+// Output returns the range of form that the part yields.
+func (p *Part) Output(form Form) Range {
+	if form == FormPlain {
+		return p.plainOutput
+	}
+	return p.Target
+}
+
+// ListInputs returns the ranges of the delta, besides its header, that the part reads to yield form.
+func (p *Part) ListInputs(form Form) []Range {
+	if hasModules := p.PlainSize > p.block.Size; form == FormPlain && !hasModules {
+		return []Range{p.Patch}
+	}
+	return []Range{p.Patch, p.Hints}
 }
 
 // headerField is a size that the header stores, with its range.
@@ -98,6 +128,8 @@ func (p *Part) isWithinLimits() bool {
 
 // Delta is an opened delta, which consists of a header, all patches and all hints. It is safe for concurrent use.
 type Delta struct {
+	// Version is the delta's format version.
+	Version int
 	// TargetSize is the size of the new package.
 	TargetSize int64
 	HeaderSize int64
@@ -109,19 +141,33 @@ type Delta struct {
 	reader io.ReaderAt
 }
 
-// Open reads the header of a delta of size bytes. The other bytes need to be readable only once a part uses them.
-func Open(reader io.ReaderAt, size int64) (*Delta, error) {
+// ReadFormat returns the format version of a delta. For one above [FormatVersion], it returns an error wrapping
+// [ErrUnsupported].
+func ReadFormat(reader io.ReaderAt) (version int, err error) {
+	version, _, err = readPreamble(reader)
+	return version, err
+}
+
+func readPreamble(reader io.ReaderAt) (version int, headerSize int64, _ error) {
 	var preamble [preambleSize]byte
 	if err := readFull(reader, preamble[:], 0, ErrCorrupt); err != nil {
-		return nil, err
+		return 0, 0, err
 	}
 	if string(preamble[:len(magic)]) != magic {
-		return nil, fmt.Errorf("%w: magic %q", ErrCorrupt, preamble[:len(magic)])
+		return 0, 0, fmt.Errorf("%w: magic %q", ErrCorrupt, preamble[:len(magic)])
 	}
-	if version := preamble[len(magic)]; version != FormatVersion {
-		return nil, fmt.Errorf("%w: expected version %d, actual %d", ErrUnsupported, FormatVersion, version)
+	if version = int(preamble[len(magic)]); version < 1 || version > FormatVersion {
+		return 0, 0, fmt.Errorf("%w: expected version 1 to %d, actual %d", ErrUnsupported, FormatVersion, version)
 	}
-	d := &Delta{reader: reader, HeaderSize: int64(binary.LittleEndian.Uint32(preamble[len(magic)+1:]))}
+	return version, int64(binary.LittleEndian.Uint32(preamble[len(magic)+1:])), nil
+}
+
+// Open reads the header of a delta of size bytes. The other bytes need to be readable only once a part uses them.
+func Open(reader io.ReaderAt, size int64) (_ *Delta, err error) {
+	d := &Delta{reader: reader}
+	if d.Version, d.HeaderSize, err = readPreamble(reader); err != nil {
+		return nil, err
+	}
 	if d.HeaderSize <= int64(preambleSize+checksumSize) || d.HeaderSize > min(size, maxHeaderSize) {
 		return nil, fmt.Errorf("%w: header of %d bytes", ErrCorrupt, d.HeaderSize)
 	}
@@ -151,7 +197,30 @@ func Open(reader io.ReaderAt, size int64) (*Delta, error) {
 	if expectedSize := d.PatchSize + previous.Hints.End(); size != expectedSize {
 		return nil, fmt.Errorf("%w: expected %d bytes, actual %d", ErrCorrupt, expectedSize, size)
 	}
+	// The header does not say where the control member ends. It is one block unless it exceeds 24 MiB.
+	d.locatePlainOutputs(1)
 	return d, nil
+}
+
+// OutputSize returns the size of form, or zero if the delta cannot yield it.
+func (d *Delta) OutputSize(form Form) int64 { return d.Parts[len(d.Parts)-1].Output(form).End() }
+
+// locatePlainOutputs divides the plain form among the parts. The first controlPartCount are the control member.
+func (d *Delta) locatePlainOutputs(controlPartCount int) {
+	if controlPartCount < 1 || controlPartCount >= len(d.Parts) {
+		return
+	}
+	control, data, last := &d.Parts[0], &d.Parts[controlPartCount], &d.Parts[len(d.Parts)-1]
+	dataSize := last.block.End() - data.block.Offset
+	var padding []byte
+	control.plainPrefix, data.plainPrefix, padding = plainform.FormatFraming(data.block.Offset, dataSize)
+	var previous Range
+	for index := range d.Parts {
+		part := &d.Parts[index]
+		part.plainOutput = Range{previous.End(), int64(len(part.plainPrefix)) + part.block.Size}
+		previous = part.plainOutput
+	}
+	last.plainOutput.Size += int64(len(padding))
 }
 
 func encodeHeader(parts []Part) ([]byte, error) {

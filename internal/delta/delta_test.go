@@ -17,6 +17,7 @@ import (
 	"pgregory.net/rapid"
 
 	"pkgswarm/internal/delta/deltatest"
+	"pkgswarm/internal/delta/plainform"
 )
 
 // fataler is the part of testing.TB that rapid.T also has.
@@ -71,12 +72,22 @@ func (w sliceWriter) WriteAt(data []byte, offset int64) (int, error) {
 	return copy(w[offset:offset+int64(len(data))], data), nil
 }
 
-func requireExactRebuild(t fataler, d *Delta, base Base, expected []byte) {
+// listForms returns deb in each [Form].
+func listForms(t fataler, deb []byte) map[Form][]byte {
 	t.Helper()
-	actual := make(sliceWriter, d.TargetSize)
-	requireNoError(t, d.Rebuild(t.Context(), base, actual, 3))
-	if !bytes.Equal(actual, expected) {
-		t.Fatalf("the %d rebuilt bytes differ from the %d expected ones", len(actual), len(expected))
+	var plain bytes.Buffer
+	requireNoError(t, plainform.Write(&plain, newSectionReader(deb)))
+	return map[Form][]byte{FormPublished: deb, FormPlain: plain.Bytes()}
+}
+
+func requireExactRebuild(t fataler, d *Delta, base Base, newDeb []byte) {
+	t.Helper()
+	for form, expected := range listForms(t, newDeb) {
+		actual := make(sliceWriter, d.OutputSize(form))
+		requireNoError(t, d.Rebuild(t.Context(), form, base, actual, 3))
+		if !bytes.Equal(actual, expected) {
+			t.Fatalf("form %d: the %d rebuilt bytes differ from the %d expected ones", form, len(actual), len(expected))
+		}
 	}
 }
 
@@ -177,12 +188,14 @@ func TestPartReadsOnlyItsOwnRanges(t *testing.T) {
 	encoded := generateDelta(t, old.Build(), newDeb)
 	_, base := installPackage(t, old)
 	d := openDelta(t, encoded)
-	for index, part := range d.Parts {
-		partial := openDelta(t, keepRanges(encoded, Range{Size: d.HeaderSize}, part.Patch, part.Hints))
-		var output bytes.Buffer
-		requireNoError(t, partial.RebuildPart(t.Context(), index, base, &output))
-		if !bytes.Equal(output.Bytes(), part.Target.slice(newDeb)) {
-			t.Errorf("part %d differs from range %+v of the package", index, part.Target)
+	for form, expected := range listForms(t, newDeb) {
+		for index, part := range d.Parts {
+			partial := openDelta(t, keepRanges(encoded, append(part.ListInputs(form), Range{Size: d.HeaderSize})...))
+			var output bytes.Buffer
+			requireNoError(t, partial.RebuildPart(t.Context(), index, form, base, &output))
+			if !bytes.Equal(output.Bytes(), part.Output(form).slice(expected)) {
+				t.Errorf("part %d differs from range %+v of form %d", index, part.Output(form), form)
+			}
 		}
 	}
 }
@@ -241,7 +254,7 @@ func TestDamagedBaseFileFailsOnlyItsParts(t *testing.T) {
 		failedCount := 0
 		for index, part := range d.Parts {
 			var output bytes.Buffer
-			err := d.RebuildPart(t.Context(), index, base, &output)
+			err := d.RebuildPart(t.Context(), index, FormPublished, base, &output)
 			if errors.Is(err, ErrBaseMismatch) && output.Len() == 0 {
 				failedCount++
 			} else if err != nil || !bytes.Equal(output.Bytes(), part.Target.slice(newDeb)) {
@@ -287,7 +300,7 @@ func TestCanceledRebuildLeavesBaseUsable(t *testing.T) {
 	d, base := openDelta(t, encoded), openPackageBase(t, oldDeb)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if err := d.RebuildPart(ctx, 1, base, io.Discard); !errors.Is(err, context.Canceled) {
+	if err := d.RebuildPart(ctx, 1, FormPublished, base, io.Discard); !errors.Is(err, context.Canceled) {
 		t.Errorf("expected error %v, actual %v", context.Canceled, err)
 	}
 	requireExactRebuild(t, d, base, newDeb)

@@ -15,7 +15,9 @@ import (
 	"pkgswarm/internal/delta/entropy"
 	"pkgswarm/internal/delta/hints"
 	"pkgswarm/internal/delta/patch"
+	"pkgswarm/internal/delta/plainform"
 	"pkgswarm/internal/delta/xz"
+	"pkgswarm/internal/format/debian"
 )
 
 var errInvalidField = errors.New("invalid field")
@@ -24,7 +26,7 @@ var errInvalidField = errors.New("invalid field")
 // classified already. I/O errors and nil pass unchanged.
 func classifyError(err, sentinel error) error {
 	isCause := func(cause error) bool { return errors.Is(err, cause) }
-	causes := []error{xz.ErrInvalid, patch.ErrInvalid, hints.ErrInvalid, errInvalidField}
+	causes := []error{xz.ErrInvalid, patch.ErrInvalid, hints.ErrInvalid, debian.ErrMalformed, errInvalidField}
 	isMalformed := slices.ContainsFunc(causes, isCause)
 	if isMalformed && !slices.ContainsFunc([]error{ErrUnsupported, ErrCorrupt, ErrBaseMismatch}, isCause) {
 		return fmt.Errorf("%w: %w", sentinel, err)
@@ -47,10 +49,11 @@ func forEachPart(ctx context.Context, partCount, workerCount int, visit func(con
 	return group.Wait()
 }
 
-// Rebuild writes the new package to output. It rebuilds up to workerCount parts at once.
-func (d *Delta) Rebuild(ctx context.Context, base Base, output io.WriterAt, workerCount int) error {
+// Rebuild writes form to output. It rebuilds up to workerCount parts at once.
+func (d *Delta) Rebuild(ctx context.Context, form Form, base Base, output io.WriterAt, workerCount int) error {
 	return forEachPart(ctx, len(d.Parts), workerCount, func(ctx context.Context, partIndex int) error {
-		return d.RebuildPart(ctx, partIndex, base, io.NewOffsetWriter(output, d.Parts[partIndex].Target.Offset))
+		offset := d.Parts[partIndex].Output(form).Offset
+		return d.RebuildPart(ctx, partIndex, form, base, io.NewOffsetWriter(output, offset))
 	})
 }
 
@@ -64,17 +67,20 @@ func (d *Delta) CheckPart(partIndex int, base Base) error {
 	return base.checkFiles(m.files)
 }
 
-// RebuildPart writes the part's Target range of the new package to output, and never more bytes than that. It returns
+// RebuildPart writes the part's [Part.Output] range of form to output, and never more bytes than that. It returns
 // an error wrapping [ErrBaseMismatch] before any output, or one wrapping [ErrCorrupt] at any time.
-func (d *Delta) RebuildPart(ctx context.Context, partIndex int, base Base, output io.Writer) error {
-	if err := d.rebuildPart(ctx, partIndex, base, output); err != nil {
+func (d *Delta) RebuildPart(ctx context.Context, partIndex int, form Form, base Base, output io.Writer) error {
+	if err := d.rebuildPart(ctx, partIndex, form, base, output); err != nil {
 		return fmt.Errorf("rebuild part %d: %w", partIndex, classifyError(err, ErrCorrupt))
 	}
 	return nil
 }
 
-func (d *Delta) rebuildPart(ctx context.Context, partIndex int, base Base, output io.Writer) error {
+func (d *Delta) rebuildPart(ctx context.Context, partIndex int, form Form, base Base, output io.Writer) error {
 	part := &d.Parts[partIndex]
+	if part.Output(form).Size == 0 {
+		return fmt.Errorf("%w: the delta does not yield form %d", ErrUnsupported, form)
+	}
 	// patchMemory is freed before the block's match finder, the largest allocation, is needed.
 	var memory, patchMemory arena.Arena
 	defer memory.Free()
@@ -84,12 +90,15 @@ func (d *Delta) rebuildPart(ctx context.Context, partIndex int, base Base, outpu
 		return err
 	}
 	block := plainTarget{plain: arena.Allocate[byte](&memory, int(part.block.Size))}
-	if len(patcher.modules) == 0 {
+	if len(patcher.modules) == 0 && form == FormPublished {
 		block.runs = allocateRuns(&memory, len(block.plain))
 	}
 	block.runs, err = patcher.decodeRemainder(block.runs, block.plain)
 	if err != nil {
 		return err
+	}
+	if len(patcher.modules) == 0 && form == FormPlain {
+		return part.writePlainOutput(output, block.plain)
 	}
 	encodedHints, err := d.readSection(arena.Allocate[byte](&memory, int(part.Hints.Size)), part.Hints.Offset)
 	if err != nil {
@@ -108,6 +117,9 @@ func (d *Delta) rebuildPart(ctx context.Context, partIndex int, base Base, outpu
 		}
 	}
 	patchMemory.Free()
+	if form == FormPlain {
+		return part.writePlainOutput(output, block.plain)
+	}
 
 	checked := &checkedWriter{output: output, remaining: part.Target.Size}
 	if err := c.compress(ctx, checked, hints.NewCoder(&memory, c.Coder, len(block.plain)), block); err != nil {
@@ -115,6 +127,16 @@ func (d *Delta) rebuildPart(ctx context.Context, partIndex int, base Base, outpu
 	}
 	if checked.remaining != 0 || checked.checksum != c.codeChecksum(0) {
 		return fmt.Errorf("%w: wrong size or checksum of the output", ErrCorrupt)
+	}
+	return nil
+}
+
+func (p *Part) writePlainOutput(output io.Writer, block []byte) error {
+	padding := bytes.Repeat([]byte{plainform.PaddingByte}, int(p.plainOutput.Size)-len(p.plainPrefix)-len(block))
+	for _, data := range [][]byte{p.plainPrefix, block, padding} {
+		if _, err := output.Write(data); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -17,6 +17,10 @@ const dpkgInfoDirectory = "var/lib/dpkg/info/"
 // optionalPaths matches the files that small installations exclude with dpkg's path-exclude option.
 var optionalPaths = regexp.MustCompile(`^usr/share/(doc|man|info|locale|help|gnome/help|groff|lintian|linda)/`)
 
+// IsOptionalBaseFile reports whether small installations often lack the file at filePath, which is relative to the root
+// directory. Most deltas work without such files.
+func IsOptionalBaseFile(filePath string) bool { return optionalPaths.MatchString(filePath) }
+
 // A part uses optional files only if they save minOptionalGain bytes, and 1/optionalGainDivisor of what the others do.
 const (
 	minOptionalGain     = 8 << 10
@@ -51,7 +55,7 @@ func loadSource(ctx context.Context, memory *arena.Arena, old *archive, modifica
 	}
 	var required, optional []baseFile
 	for _, file := range listInstalledFiles(plain, old.dataOffset) {
-		if optionalPaths.MatchString(file.path) {
+		if IsOptionalBaseFile(file.path) {
 			optional = append(optional, file)
 		} else {
 			required = append(required, file)

@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 
+	"pkgswarm/internal/delta"
 	"pkgswarm/internal/format/index"
 )
 
@@ -26,6 +27,7 @@ const CommandName = "delta-worker"
 type task struct {
 	// TargetHash is set to generate a delta, whose one input is the target. Otherwise the inputs are deltas.
 	TargetHash       *index.Hash
+	Form             delta.Form
 	FileCount        int
 	HasBaseFile      bool
 	RootDirectory    string
@@ -126,7 +128,9 @@ type Rebuild struct {
 	RootDirectory string
 	// Base is that package's file. It serves the parts for which the installed files do not suffice.
 	Base *os.File
-	// Output receives each part at its offset in the package. The caller verifies it.
+	// Form selects the encoding of the package in Output.
+	Form delta.Form
+	// Output receives each part at its offset in that form. The caller verifies it.
 	Output           *os.File
 	ScratchDirectory string
 	// MaxPartCount is the number of parts that the caller runs concurrently. It determines the memory limit.
@@ -138,7 +142,7 @@ type Rebuild struct {
 // Start starts a process that waits for [Process.StartPart]. The caller must kill it.
 func (r Rebuild) Start() (*Process, error) {
 	work := task{
-		RootDirectory: r.RootDirectory, ScratchDirectory: r.ScratchDirectory,
+		Form: r.Form, RootDirectory: r.RootDirectory, ScratchDirectory: r.ScratchDirectory,
 		ThreadCount: r.MaxPartCount, IsBackground: r.IsBackground,
 	}
 	return startProcess(work, r.Output, r.Base, r.Deltas)

@@ -152,8 +152,8 @@ func (w *worker) rebuildPart(ctx context.Context, partIndex int, bases []openBas
 		if base, err = openBase(); err != nil {
 			continue
 		}
-		output := io.NewOffsetWriter(w.output, last.Parts[partIndex].Target.Offset)
-		if err = last.RebuildPart(ctx, partIndex, base, output); err == nil {
+		output := io.NewOffsetWriter(w.output, last.Parts[partIndex].Output(w.Form).Offset)
+		if err = last.RebuildPart(ctx, partIndex, w.Form, base, output); err == nil {
 			break
 		}
 	}
@@ -185,7 +185,7 @@ func (w *worker) verifyDelta(ctx context.Context) error {
 	if err := errors.Join(openErr, baseErr, createErr); err != nil {
 		return err
 	}
-	if err := generated.Rebuild(ctx, base, rebuilt, w.ThreadCount); err != nil {
+	if err := generated.Rebuild(ctx, delta.FormPublished, base, rebuilt, w.ThreadCount); err != nil {
 		return err
 	}
 	hasher := sha256.New()

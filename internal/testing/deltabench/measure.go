@@ -3,6 +3,7 @@ package deltabench
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/delta"
+	"pkgswarm/internal/delta/plainform"
+	"pkgswarm/internal/durable"
 )
 
 // The measured steps. Each runs in a process of its own with one worker.
@@ -23,6 +26,7 @@ const (
 	stepGenerate         = "generate"
 	stepRebuildInstalled = "rebuild-from-installed"
 	stepRebuildPackage   = "rebuild-from-package"
+	stepRebuildPlain     = "plain-from-installed"
 	stepZstdGenerate     = "zstd-generate"
 	stepZstdRebuild      = "zstd-rebuild-with-xz"
 )
@@ -44,12 +48,14 @@ type Usage struct {
 
 // Result describes the delta of one pair, or the sum of several.
 type Result struct {
-	Name        string           `json:"name"`
-	PackageSize int64            `json:"package_size"`
-	DeltaSize   int64            `json:"delta_size"`
-	PatchSize   int64            `json:"patch_size"`
-	ZstdSize    int64            `json:"zstd_size,omitempty"`
-	Steps       map[string]Usage `json:"steps"`
+	Name        string `json:"name"`
+	PackageSize int64  `json:"package_size"`
+	DeltaSize   int64  `json:"delta_size"`
+	// PublishedInputSize and PlainInputSize count the bytes of the delta that a machine downloads for each form.
+	PublishedInputSize int64            `json:"published_input_size"`
+	PlainInputSize     int64            `json:"plain_input_size"`
+	ZstdSize           int64            `json:"zstd_size,omitempty"`
+	Steps              map[string]Usage `json:"steps"`
 }
 
 // MeasurePairs generates the delta of each pair and rebuilds the package from both bases. It fails unless every rebuild
@@ -86,36 +92,61 @@ func (r *Result) measurePair(ctx context.Context, config MeasureConfig, pair Pai
 	defer os.RemoveAll(scratch)
 	oldPath, newPath := filepath.Join(config.Directory, pair.Old.Path), filepath.Join(config.Directory, pair.New.Path)
 	deltaPath, root := filepath.Join(scratch, "delta"), filepath.Join(scratch, "root")
-	runStep := func(step, basePath string) (err error) {
+	runStep := func(step, basePath, target string) (err error) {
 		r.Steps[step], err = runScript(ctx, `exec "$@"`,
-			append(slices.Clip(config.StepCommand), step, basePath, newPath, deltaPath)...)
+			append(slices.Clip(config.StepCommand), step, basePath, target, deltaPath)...)
 		return err
 	}
-	if err := runStep(stepGenerate, oldPath); err != nil {
+	if err := runStep(stepGenerate, oldPath, newPath); err != nil {
 		return err
 	}
 	var files openFiles
 	defer files.closeAll()
 	encoded := files.openFile(deltaPath)
 	if encoded.Size() == 0 {
-		r.DeltaSize, r.PatchSize, r.ZstdSize = r.PackageSize, r.PackageSize, r.PackageSize
+		r.DeltaSize, r.ZstdSize = r.PackageSize, r.PackageSize
+		r.PublishedInputSize, r.PlainInputSize = r.PackageSize, r.PackageSize
 		return files.err
 	}
 	d, err := delta.Open(encoded, encoded.Size())
 	if err != nil {
 		return err
 	}
-	r.DeltaSize, r.PatchSize = encoded.Size(), d.PatchSize
+	r.DeltaSize = encoded.Size()
+	r.PublishedInputSize, r.PlainInputSize = sumInputs(d, delta.FormPublished), sumInputs(d, delta.FormPlain)
 	if _, err := runScript(ctx, installScript, oldPath, root); err != nil {
 		return err
 	}
-	if err := errors.Join(runStep(stepRebuildInstalled, root), runStep(stepRebuildPackage, oldPath)); err != nil {
+	publishedHash, plainHash, err := hashForms(files.openFile(newPath))
+	if err != nil {
+		return err
+	}
+	err = errors.Join(runStep(stepRebuildPlain, root, plainHash), runStep(stepRebuildInstalled, root, publishedHash),
+		runStep(stepRebuildPackage, oldPath, publishedHash))
+	if err != nil {
 		return err
 	}
 	if !config.ComparesZstd {
 		return nil
 	}
 	return r.measureZstd(ctx, oldPath, newPath, scratch)
+}
+
+func sumInputs(d *delta.Delta, form delta.Form) int64 {
+	size := d.HeaderSize
+	for _, part := range d.Parts {
+		for _, input := range part.ListInputs(form) {
+			size += input.Size
+		}
+	}
+	return size
+}
+
+func hashForms(deb *io.SectionReader) (publishedHash, plainHash string, _ error) {
+	published, plain := sha256.New(), sha256.New()
+	_, err := io.Copy(published, deb)
+	err = errors.Join(err, plainform.Write(plain, deb))
+	return hex.EncodeToString(published.Sum(nil)), hex.EncodeToString(plain.Sum(nil)), err
 }
 
 // measureZstd patches the uncompressed members with zstd, and compresses the result with xz's default preset.
@@ -177,52 +208,60 @@ func (o *openFiles) closeAll() {
 	}
 }
 
-// RunStep performs one step of [MeasurePairs] in the calling process. The delta of an unsupported package is empty.
-func RunStep(ctx context.Context, step, basePath, newPath, deltaPath string) error {
+// RunStep performs one step of [MeasurePairs] in the calling process. target is the path of the new package for
+// a generation, and the expected SHA-256 hash for a rebuild. The delta of an unsupported package is empty.
+func RunStep(ctx context.Context, step, basePath, target, deltaPath string) error {
 	var files openFiles
 	defer files.closeAll()
-	newDeb := files.openFile(newPath)
 	switch step {
 	case stepGenerate:
 		output, err := os.Create(deltaPath)
 		if err != nil {
 			return err
 		}
-		err = delta.Generate(ctx, output, files.openFile(basePath), newDeb, 1)
+		err = delta.Generate(ctx, output, files.openFile(basePath), files.openFile(target), 1)
 		if errors.Is(err, delta.ErrUnsupported) {
 			err = nil
 		}
 		return errors.Join(files.err, err, output.Close())
 	case stepRebuildInstalled:
-		return verifyRebuild(ctx, delta.NewInstalledBase(basePath), files.openFile(deltaPath), newDeb)
+		return verifyRebuild(ctx, delta.FormPublished, delta.NewInstalledBase(basePath), deltaPath, target)
+	case stepRebuildPlain:
+		return verifyRebuild(ctx, delta.FormPlain, delta.NewInstalledBase(basePath), deltaPath, target)
 	case stepRebuildPackage:
 		base, err := delta.NewPackageBase(files.openFile(basePath), filepath.Dir(deltaPath))
 		if err != nil {
 			return err
 		}
-		return verifyRebuild(ctx, base, files.openFile(deltaPath), newDeb)
+		return verifyRebuild(ctx, delta.FormPublished, base, deltaPath, target)
 	default:
 		return fmt.Errorf("unknown step %q", step)
 	}
 }
 
-func verifyRebuild(ctx context.Context, base delta.Base, encoded, newDeb *io.SectionReader) error {
+// verifyRebuild writes form to a file and hashes it.
+func verifyRebuild(ctx context.Context, form delta.Form, base delta.Base, deltaPath, expectedHash string) error {
 	defer base.Close()
+	var files openFiles
+	defer files.closeAll()
+	encoded := files.openFile(deltaPath)
 	d, err := delta.Open(encoded, encoded.Size())
+	if err := errors.Join(files.err, err); err != nil {
+		return err
+	}
+	output, err := durable.CreateUnlinked(filepath.Dir(deltaPath))
 	if err != nil {
 		return err
 	}
-	expected, actual := sha256.New(), sha256.New()
+	defer output.Close()
+	hasher := sha256.New()
 	for partIndex := range d.Parts {
-		if err := d.RebuildPart(ctx, partIndex, base, actual); err != nil {
+		if err := d.RebuildPart(ctx, partIndex, form, base, io.MultiWriter(output, hasher)); err != nil {
 			return err
 		}
 	}
-	if _, err := io.Copy(expected, newDeb); err != nil {
-		return err
-	}
-	if !slices.Equal(expected.Sum(nil), actual.Sum(nil)) {
-		return fmt.Errorf("rebuilt package: expected SHA-256 %x, actual %x", expected.Sum(nil), actual.Sum(nil))
+	if actualHash := hex.EncodeToString(hasher.Sum(nil)); actualHash != expectedHash {
+		return fmt.Errorf("rebuilt package: expected SHA-256 %s, actual %s", expectedHash, actualHash)
 	}
 	return nil
 }
@@ -235,7 +274,8 @@ func FormatSummary(results []Result) string {
 	for _, result := range results {
 		total.PackageSize += result.PackageSize
 		total.DeltaSize += result.DeltaSize
-		total.PatchSize += result.PatchSize
+		total.PublishedInputSize += result.PublishedInputSize
+		total.PlainInputSize += result.PlainInputSize
 		total.ZstdSize += result.ZstdSize
 		for step, usage := range result.Steps {
 			sum := total.Steps[step]
@@ -247,8 +287,10 @@ func FormatSummary(results []Result) string {
 		}
 	}
 	toPercent := func(size int64) float64 { return 100 * float64(size) / float64(total.PackageSize) }
-	summary := fmt.Sprintf("%d pairs, %d rebuilt exactly, %.0f MB: deltas %.1f%%, patches alone %.1f%%\n", len(results),
-		rebuiltCount, float64(total.PackageSize)/1e6, toPercent(total.DeltaSize), toPercent(total.PatchSize))
+	summary := fmt.Sprintf("%d pairs, %d rebuilt exactly, %.0f MB\n",
+		len(results), rebuiltCount, float64(total.PackageSize)/1e6)
+	summary += fmt.Sprintf("stored deltas %.2f%%, download for the published form %.2f%%, for the plain form %.2f%%\n",
+		toPercent(total.DeltaSize), toPercent(total.PublishedInputSize), toPercent(total.PlainInputSize))
 	if measuredSizes[stepZstdGenerate] > 0 {
 		summary += fmt.Sprintf("zstd --patch-from: %.1f%%\n", toPercent(total.ZstdSize))
 	}

@@ -1,0 +1,33 @@
+package delta
+
+import "time"
+
+// The processor time of a rebuild from installed files, fitted to the tuning pairs on an AMD EPYC.
+const (
+	costPerPart = 2 * time.Millisecond
+	// Every form pays for the bytes of the patch and of the block.
+	costPerPatchByte = 250 * time.Nanosecond
+	costPerBlockByte = 5 * time.Nanosecond
+	// Compression costs time for its output and for its input.
+	costPerCompressedByte   = 170 * time.Nanosecond
+	costPerUncompressedByte = 25 * time.Nanosecond
+	// typicalModuleRatio is the uncompressed size of a kernel module over its compressed size.
+	typicalModuleRatio = 5
+)
+
+// EstimateCost returns the processor time that the part needs to yield form. It uses only the exported fields of a
+// part that no delta has returned, so a caller can estimate the cost of typical sizes.
+func (p *Part) EstimateCost(form Form) time.Duration {
+	cost := costPerPart + time.Duration(p.Patch.Size)*costPerPatchByte + time.Duration(p.PlainSize)*costPerBlockByte
+	if moduleSize := p.PlainSize - p.block.Size; p.block.Size > 0 && moduleSize > 0 {
+		return cost + estimateCompressionCost(moduleSize/typicalModuleRatio, moduleSize)
+	}
+	if form == FormPublished {
+		cost += estimateCompressionCost(p.Target.Size, p.PlainSize)
+	}
+	return cost
+}
+
+func estimateCompressionCost(compressedSize, uncompressedSize int64) time.Duration {
+	return time.Duration(compressedSize)*costPerCompressedByte + time.Duration(uncompressedSize)*costPerUncompressedByte
+}
