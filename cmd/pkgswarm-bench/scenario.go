@@ -22,6 +22,7 @@ type scenarioCommand struct {
 	seeds           []uint
 	machineCount    int
 	roundTrips      []time.Duration
+	publishInterval time.Duration
 	outputDirectory string
 	isBrief         bool
 }
@@ -45,6 +46,7 @@ func newScenarioCommands() (commands []*cobra.Command) {
 func (s *scenarioCommand) addFlags(flags *pflag.FlagSet) {
 	options := &s.options
 	flags.IntVar(&s.machineCount, "peers", 0, "`COUNT` of machines, unless the scenario fixes it")
+	addPublishIntervalFlag(flags, &s.publishInterval)
 	flags.UintSliceVar(&s.seeds, "seed", []uint{1}, "seeds of the traces, one run each")
 	flags.Var(config.NewEnum(&options.System, bench.Pkgswarm, bench.Nginx, bench.Libtorrent), "system",
 		"system to measure")
@@ -77,6 +79,11 @@ func (s *scenarioCommand) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&options.AptCount, "apt-count", options.AptCount, "number of machines that run real apt")
 }
 
+func addPublishIntervalFlag(flags *pflag.FlagSet, interval *time.Duration) {
+	flags.DurationVar(interval, "publish-interval", workload.DefaultPublishInterval,
+		"time between two publishes of a production day; at least 5s are used")
+}
+
 func (s *scenarioCommand) runScenario(command *cobra.Command, _ []string) error {
 	if s.machineCount < 0 {
 		return fmt.Errorf("--peers is %d, expected at least 1", s.machineCount)
@@ -101,9 +108,9 @@ func (s *scenarioCommand) runScenario(command *cobra.Command, _ []string) error 
 		return report.WriteFiles(s.outputDirectory)
 	}
 	for _, seed := range s.seeds {
-		err := s.scenario.Run(command.Context(), workload.NewStormConfig(uint64(seed), s.machineCount),
-			s.options, printReport)
-		if err != nil {
+		storm := workload.NewStormConfig(uint64(seed), s.machineCount)
+		storm.PublishInterval = s.publishInterval
+		if err := s.scenario.Run(command.Context(), storm, s.options, printReport); err != nil {
 			return err
 		}
 	}

@@ -30,7 +30,8 @@ func TestEveryScenarioHasAPlayableTrace(t *testing.T) {
 				t.Errorf("%s: machine %d starts at %s, before it joins or its generation is published",
 					scenario.Name, upgrade.MachineIndex, upgrade.Start)
 			}
-			if slices.ContainsFunc(upgrade.Files, func(file workload.File) bool {
+			// A machine stores what it has prefetched since its last upgrade.
+			if !(trace.HasPrefetch && machine.PeerGeneration > 0) && slices.ContainsFunc(upgrade.Files, func(file workload.File) bool {
 				return slices.Contains(machine.Stored, file)
 			}) {
 				t.Errorf("%s: machine %d requests a file that it stores", scenario.Name, upgrade.MachineIndex)

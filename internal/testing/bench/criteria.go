@@ -24,6 +24,9 @@ func (r *Report) HasPassed() bool {
 // P99 returns the 99th percentile of all waits, in seconds.
 func (r *Report) P99() float64 { return float64(r.Groups[0].Wait.P99) }
 
+// computeTimeToFix returns the seconds from the start of the publish until 99% of the machines have their files.
+func (r *Report) computeTimeToFix() float64 { return r.PublishSeconds + r.P99() }
+
 // RequireAtMost adds the criterion that actual is at most a finite limit.
 func (r *Report) RequireAtMost(name string, actual, limit float64) {
 	r.Criteria = append(r.Criteria, Criterion{
@@ -43,16 +46,18 @@ func (r *Report) requireValidRun() {
 
 // requireTargets adds the finite limits of targets, and that of the payload.
 func (r *Report) requireTargets(targets workload.Targets) {
+	r.targets, r.WireSeconds, r.AllowanceBytes = &targets, targets.WireTime, int64(targets.AllowanceBytes)
 	requireIfLimited := func(name string, actual, limit float64) {
 		if !math.IsInf(limit, 1) {
 			r.RequireAtMost(name, actual, limit)
 		}
 	}
 	requireIfLimited("p99 seconds", r.P99(), targets.MaxP99)
+	requireIfLimited("seconds to the fix", r.computeTimeToFix(), targets.MaxTimeToFix)
 	requireIfLimited("server MB", convertToMegabytes(r.ServerBytes.Total), targets.MaxServerBytes/megabyte)
 	requireIfLimited("origin MB", convertToMegabytes(r.ServerBytes.Origin), targets.MaxOriginBytes/megabyte)
 	// With several publishes, prefetch also downloads versions that no upgrade needs.
-	if all := r.Groups[0].Traffic; !r.trace.IsPrefetch || len(r.trace.Publishes) == 1 {
+	if all := r.Groups[0].Traffic; !r.trace.HasPrefetch || len(r.trace.Publishes) == 1 {
 		all.NeededBytes += r.trace.EstimateIndexBytes()
 		r.RequireAtMost("payload / needed bytes", all.computePayloadRatio(), workload.MaxPayloadRatio)
 	}
@@ -101,21 +106,26 @@ func requireStockAptSpeed(report, reference *Report) {
 	report.RequireAtMost("seconds within 1.25 x stock apt", report.P99(), 1.25*reference.P99())
 }
 
-func requireSpeedFloor(report, reference *Report) {
-	report.RequireAtMost("p99 seconds within the speed floor",
-		report.P99(), workload.ComputeSpeedFloor(reference.P99()))
+// listWaits returns the seconds of each upgrade, in the order of the trace.
+func (r *Report) listWaits() []float64 {
+	waits := make([]float64, len(r.Upgrades))
+	for _, upgrade := range r.Upgrades {
+		waits[upgrade.upgradeIndex] = float64(upgrade.Wait)
+	}
+	return waits
 }
 
-// requireSpeedFloorPerJob compares traces that have one upgrade for each machine.
+func requireSpeedFloor(report, reference *Report) {
+	report.RequireAtMost("p99 seconds within the speed floor",
+		report.P99(), report.targets.ComputeFloorP99(reference.listWaits()))
+}
+
 func requireSpeedFloorPerJob(report, reference *Report) {
-	stockWaits := map[int]float64{}
-	for _, upgrade := range reference.Upgrades {
-		stockWaits[upgrade.MachineIndex] = float64(upgrade.Wait)
-	}
+	stockWaits := reference.listWaits()
 	var slowCount, verySlowCount float64
 	for _, upgrade := range report.Upgrades {
-		stockWait := stockWaits[upgrade.MachineIndex]
-		if float64(upgrade.Wait) > workload.ComputeSpeedFloor(stockWait) {
+		stockWait := stockWaits[upgrade.upgradeIndex]
+		if float64(upgrade.Wait) > report.targets.ComputeSpeedFloor(upgrade.upgradeIndex, stockWait) {
 			slowCount++
 		}
 		if float64(upgrade.Wait) > 3*stockWait+1 {

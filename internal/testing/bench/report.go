@@ -38,6 +38,9 @@ type Report struct {
 	CompulsoryBytes int64        `json:"compulsory_bytes"`
 	Bound           BoundSeconds `json:"bound_seconds"`
 	ServerBytes     ServerBytes  `json:"server_bytes"`
+	// WireSeconds and AllowanceBytes are those of [workload.Targets].
+	WireSeconds    float64 `json:"wire_seconds,omitempty"`
+	AllowanceBytes int64   `json:"allowance_bytes,omitempty"`
 
 	// Groups summarizes all machines first, then each class and other subsets.
 	Groups    []GroupSummary `json:"groups"`
@@ -59,6 +62,8 @@ type Report struct {
 	Upgrades []UpgradeResult `json:"upgrades"`
 
 	trace *workload.Trace
+	// targets is nil for a baseline or a reference run.
+	targets *workload.Targets
 }
 
 // BoundSeconds is a [workload.Bound] with its two maxima.
@@ -163,8 +168,10 @@ type UpgradeResult struct {
 	Error             string       `json:"error,omitempty"`
 	NotableFiles      []FileResult `json:"notable_files"`
 
-	start time.Time
-	err   error
+	// upgradeIndex refers to the trace.
+	upgradeIndex int
+	start        time.Time
+	err          error
 	// deliveredFiles and deliveryTimes are parallel, in the order of delivery.
 	deliveredFiles []workload.File
 	deliveryTimes  []Seconds

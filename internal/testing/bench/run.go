@@ -89,7 +89,7 @@ func (r *run) selectSystem() error {
 		return fmt.Errorf("unknown system %q", r.options.System)
 	}
 	hasFaults := r.options.InjectFaults || r.options.DestroyOrigin
-	if r.swarm == nil && (len(r.trace.Publishes) > 1 || r.trace.IsPrefetch || hasFaults) {
+	if r.swarm == nil && (len(r.trace.Publishes) > 1 || r.trace.HasPrefetch || hasFaults) {
 		return fmt.Errorf("system %s supports only one publish, without prefetch or faults", r.options.System)
 	}
 	if r.options.System == Libtorrent && r.trace.Upgrades[0].Generation == 0 {

@@ -94,7 +94,7 @@ func listUnsimulatedScenarios() []Scenario {
 			GenerateTrace: func(config workload.StormConfig) *workload.Trace {
 				config.HistoryGenerationCount = 1
 				trace := workload.GenerateRepeatedStorms(config, 4, 4, 25*time.Second)
-				trace.IsPrefetch = true
+				trace.HasPrefetch, trace.HasNoClients = true, true
 				return trace
 			},
 		}},
@@ -198,8 +198,7 @@ func (s *Scenario) selectReference(report *Report, targets workload.Targets, use
 	case targets.HasSpeedFloorPerJob:
 		s.configureReference, s.compareReference = useStockApt, requireSpeedFloorPerJob
 	case targets.HasSpeedFloor && (usesEstimate || targets.MirrorP99 > 2*report.P99()):
-		limit := workload.ComputeSpeedFloor(targets.MirrorP99)
-		report.RequireAtMost("p99 seconds within the estimated speed floor", report.P99(), limit)
+		report.RequireAtMost("p99 seconds within the estimated speed floor", report.P99(), targets.EstimatedFloorP99)
 	case targets.HasSpeedFloor:
 		s.configureReference, s.compareReference = useStockApt, requireSpeedFloor
 	}

@@ -83,6 +83,7 @@ func (r *run) describeUpgrades() []UpgradeResult {
 	results := slices.Clone(r.results)
 	for upgradeIndex, upgrade := range r.trace.Upgrades {
 		result := &results[upgradeIndex]
+		result.upgradeIndex = upgradeIndex
 		result.MachineIndex, result.StartSeconds = upgrade.MachineIndex, upgrade.Start.Seconds()
 		result.Bytes, result.FileCount = workload.SumSizes(upgrade.Files), len(upgrade.Files)
 		files := make([]FileResult, len(upgrade.Files))

@@ -27,6 +27,8 @@ const (
 
 	relayedCounter   = "bytes_relayed"
 	duplicateCounter = "bytes_duplicate"
+	// reasonPrefix precedes the keys of a status's "server_bytes_by_reason".
+	reasonPrefix = "reason_"
 )
 
 // swarmSystem is pkgswarm.
@@ -53,12 +55,22 @@ type swarmPeer struct {
 // its upgrades without running apt, which hundreds of peers on one host cannot do at once.
 func (p *swarmPeer) formatStatusLinkPath() string { return p.StateDirectory + "-dpkg-status" }
 
-// ByteCounters holds the fields of a peer's status whose names start with "bytes_".
+// ByteCounters holds the fields of a peer's status whose names start with "bytes_", and its server bytes by reason.
 // Relayed and duplicate bytes are not part of the bytes from any source.
 type ByteCounters map[string]int64
 
 func (c ByteCounters) sumFromServers() int64 { return c["bytes_from_origin"] + c["bytes_from_mirrors"] }
 func (c ByteCounters) sumReceived() int64    { return c.sumFromServers() + c["bytes_from_peers"] }
+
+func (c ByteCounters) mapReasons() map[string]int64 {
+	byReason := map[string]int64{}
+	for name, byteCount := range c {
+		if reason, isReason := strings.CutPrefix(name, reasonPrefix); isReason {
+			byReason[reason] = byteCount
+		}
+	}
+	return byReason
+}
 
 // fetchCounters returns nil if the peer is offline. It uses the control socket,
 // because a "status" process for each poll would load the host.
@@ -76,6 +88,12 @@ func (p *swarmPeer) fetchCounters(ctx context.Context) ByteCounters {
 	for name, value := range status {
 		if number, ok := value.(float64); ok && strings.HasPrefix(name, "bytes_") {
 			counters[name] = int64(number)
+		}
+	}
+	byReason, _ := status["server_bytes_by_reason"].(map[string]any) // f16bded has none.
+	for reason, value := range byReason {
+		if number, ok := value.(float64); ok {
+			counters[reasonPrefix+reason] = int64(number)
 		}
 	}
 	return counters
@@ -132,13 +150,13 @@ func (s *swarmSystem) addPeers() (nodes []*testbed.Node, err error) {
 			return nil, err
 		}
 		peer := &swarmPeer{Machine: node.NewMachine(s.trace.Archive, nil)}
-		if machineIndex < s.options.AptCount || s.trace.IsPrefetch {
+		if machineIndex < s.options.AptCount || s.trace.HasPrefetch {
 			peer.aptRoot, err = node.NewAptRoot(s.trace.Archive.ExportKeyring(), s.cluster.Mirrors...)
 			if err != nil {
 				return nil, err
 			}
 		}
-		if s.trace.IsPrefetch {
+		if s.trace.HasPrefetch {
 			node.Flags = append(node.Flags, "--prefetch", "installed", "--dpkg-status", peer.formatStatusLinkPath())
 			if err := os.Link(peer.aptRoot.StatusPath(), peer.formatStatusLinkPath()); err != nil {
 				return nil, err
@@ -211,13 +229,14 @@ func (s *swarmSystem) upgradeToEarlierGeneration(ctx context.Context, machineInd
 	isOtherGeneration := func(file workload.File) bool { return file.Generation != generation }
 	files := slices.DeleteFunc(slices.Clone(machine.Stored), isOtherGeneration)
 	// After the first refresh, a daemon follows apt's indexes by itself.
-	if generation > machine.Generation || len(files) == 0 && 1 < generation && generation < machine.Generation {
+	lastGeneration := machine.LastPeerGeneration()
+	if generation > lastGeneration || len(files) == 0 && 1 < generation && generation < lastGeneration {
 		return nil
 	}
 	if _, err := peer.refreshUntil(ctx, generation); err != nil {
 		return err
 	}
-	if err := peer.Download(ctx, files, nil); err != nil || generation < machine.Generation {
+	if err := peer.Download(ctx, files, nil); err != nil || generation < lastGeneration {
 		return err
 	}
 	return s.endHistory(ctx, machineIndex)
@@ -226,7 +245,7 @@ func (s *swarmSystem) upgradeToEarlierGeneration(ctx context.Context, machineInd
 // endHistory leaves a machine in its state after its last upgrade before the timed run.
 func (s *swarmSystem) endHistory(ctx context.Context, machineIndex int) (err error) {
 	peer, machine, archive := s.peers[machineIndex], s.trace.Machines[machineIndex], s.trace.Archive
-	if s.trace.IsPrefetch {
+	if s.trace.HasPrefetch {
 		err = peer.aptRoot.SetInstalled(archive, archive.ListChangedFiles(machine.Installed, 0, machine.Generation))
 	} else if peer.aptRoot != nil && s.hasCurrentLists(machineIndex) {
 		_, err = peer.aptRoot.Refresh(ctx, archive)
@@ -235,7 +254,7 @@ func (s *swarmSystem) endHistory(ctx context.Context, machineIndex int) (err err
 		return errors.Join(err, peer.Stop())
 	}
 	// Without a timed publish, only apt's lists lag, and the daemon follows the swarm.
-	peer.isHeld = machine.Generation < s.trace.HistoryGenerationCount && len(s.trace.Publishes) > 0
+	peer.isHeld = machine.LastPeerGeneration() < s.trace.HistoryGenerationCount && len(s.trace.Publishes) > 0
 	if peer.isHeld {
 		return errors.Join(err, peer.SetHold(ctx, true))
 	}
@@ -289,7 +308,7 @@ func (s *swarmSystem) runUpgrade(ctx context.Context, upgrade workload.Upgrade, 
 	peer := s.peers[upgrade.MachineIndex]
 	result.UsesApt = peer.AptRoot != nil
 	var err error
-	if s.trace.IsPrefetch {
+	if s.trace.HasNoClients {
 		err = s.waitUntilStored(ctx, peer, upgrade.Files)
 	} else if upgrade.Generation > 0 {
 		result.RefreshRetryCount, err = peer.refreshUntil(ctx, upgrade.Generation)

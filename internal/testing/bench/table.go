@@ -26,6 +26,16 @@ func (r *Report) FormatSummary() string {
 	fmt.Fprintf(&text, "; servers sent %.1f MB (%.2f x compulsory); host CPU %.0f%%, peak %.0f%%",
 		convertToMegabytes(r.ServerBytes.Total), computeRatio(r.ServerBytes.Total, r.CompulsoryBytes),
 		100*r.MeanHostCPU, 100*r.PeakHostCPU)
+	if r.trace.HasNoClients && len(r.trace.Publishes) == 1 {
+		fmt.Fprintf(&text, "; time_to_fix=%.2f", r.computeTimeToFix())
+	}
+	if r.targets != nil {
+		fmt.Fprintf(&text, "; wire_time=%.2f %s", r.targets.WireTime,
+			r.targets.FormatServerBytes(r.ServerBytes.Total, r.ServerBytes.Origin, all.Reported.mapReasons()))
+	}
+	if r.HasPassed() {
+		text.WriteString("; all criteria hold")
+	}
 	for _, criterion := range r.Criteria {
 		if !criterion.Passed {
 			fmt.Fprintf(&text, "; MISS %s: %s", criterion.Name, criterion.Detail)

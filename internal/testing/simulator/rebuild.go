@@ -43,25 +43,42 @@ func (s *simulation) drawDelta(file workload.File) (size int64, rebuildTime time
 
 func compareSampleSizes(a, b DeltaSample) int { return cmp.Compare(a.PackageSize, b.PackageSize) }
 
+// rebuildState is the processor of one peer.
+type rebuildState struct {
+	idleTimes [coreCount]time.Duration
+	endTimes  map[*blob]time.Duration
+}
+
+// scheduleRebuild returns when the package of b is rebuilt. Only the first call for a blob takes processor time.
+func (r *rebuildState) scheduleRebuild(b *blob, now time.Duration) time.Duration {
+	if endTime, exists := r.endTimes[b]; exists {
+		return endTime
+	}
+	partCount, endTime := 1+b.file.Size/partSize, now
+	for range partCount {
+		idleTime := &r.idleTimes[slices.Index(r.idleTimes[:], slices.Min(r.idleTimes[:]))]
+		*idleTime = max(*idleTime, now) + b.rebuildTime/time.Duration(partCount)
+		endTime = max(endTime, *idleTime)
+	}
+	r.endTimes[b] = endTime
+	return endTime
+}
+
 // fetchPackages is like fetchBlobs, but rebuilds each delta once all of it has arrived.
 func (n *node) fetchPackages(blobs []*blob, isAwaited bool, onComplete func(last *blob)) {
 	if len(n.deltaSamples) == 0 || len(blobs) == 0 {
 		n.fetchBlobs(blobs, isAwaited, onComplete)
 		return
 	}
-	remainingCount, idleTimes := len(blobs), make([]time.Duration, coreCount)
+	remainingCount, endTime := len(blobs), n.now
 	rebuild := func(b *blob) {
-		partCount := 1 + b.file.Size/partSize
-		for range partCount {
-			coreIndex := slices.Index(idleTimes, slices.Min(idleTimes))
-			idleTimes[coreIndex] = max(idleTimes[coreIndex], n.now) + b.rebuildTime/time.Duration(partCount)
-		}
+		endTime = max(endTime, n.rebuilds.scheduleRebuild(b, n.now))
 		remainingCount--
 		if remainingCount == 0 {
-			n.scheduleAt(slices.Max(idleTimes), func() { onComplete(b) })
+			n.scheduleAt(max(endTime, n.now), func() { onComplete(b) })
 		}
 	}
 	for _, b := range blobs {
-		n.fetchBlobs([]*blob{b}, isAwaited, rebuild)
+		n.fetchBlobs([]*blob{b}, isAwaited, func(*blob) { rebuild(b) })
 	}
 }

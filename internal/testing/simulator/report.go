@@ -42,9 +42,9 @@ func (r *Result) ComputePayloadRatio() float64 {
 }
 
 // countAboveSpeedFloor returns the number of upgrades that exceed the speed floor of their own wait with mirrors alone.
-func (r *Result) countAboveSpeedFloor() (count int) {
+func (r *Result) countAboveSpeedFloor(targets workload.Targets) (count int) {
 	for _, upgrade := range r.Upgrades {
-		if convertToSeconds(upgrade.Wait) > workload.ComputeSpeedFloor(upgrade.MirrorWait.Seconds()) {
+		if convertToSeconds(upgrade.Wait) > targets.ComputeSpeedFloor(upgrade.upgradeIndex, upgrade.MirrorWait.Seconds()) {
 			count++
 		}
 	}
@@ -63,8 +63,9 @@ func (r *Result) ListMisses(targets workload.Targets) (names []string) {
 	addMiss("failures", r.FailureCount > 0)
 	addMiss("bans", r.BanCount > 0)
 	addMiss("p99", p99 > targets.MaxP99)
-	addMiss("floor", targets.HasSpeedFloor && p99 > workload.ComputeSpeedFloor(targets.MirrorP99))
-	addMiss("job_floor", targets.HasSpeedFloorPerJob && r.countAboveSpeedFloor() > len(r.Upgrades)/100)
+	addMiss("time_to_fix", r.PublishTime.Seconds()+p99 > targets.MaxTimeToFix)
+	addMiss("floor", targets.HasSpeedFloor && p99 > targets.EstimatedFloorP99)
+	addMiss("job_floor", targets.HasSpeedFloorPerJob && r.countAboveSpeedFloor(targets) > len(r.Upgrades)/100)
 	addMiss("server", float64(r.ServerBytes) > targets.MaxServerBytes)
 	addMiss("origin", float64(r.OriginBytes) > targets.MaxOriginBytes)
 	addMiss("payload", r.ComputePayloadRatio() > workload.MaxPayloadRatio)
@@ -85,11 +86,13 @@ func (r *Result) FormatSummary(trace *workload.Trace, targets workload.Targets) 
 		})}
 		fmt.Fprintf(&text, " connected_p99=%.2f", connected.ComputeWait(99))
 	}
-	fmt.Fprintf(&text, " bound=%.2f p99_limit=%.2f mirrors_p99=%.2f above_floor=%d unfinished=%d",
-		targets.Bound, targets.MaxP99, targets.MirrorP99, r.countAboveSpeedFloor(), r.UnfinishedCount)
-	fmt.Fprintf(&text, " server_mb=%.1f server_limit_mb=%.1f origin_mb=%.1f compulsory_mb=%.1f demand_mb=%.1f",
-		float64(r.ServerBytes)/megabyte, targets.MaxServerBytes/megabyte, float64(r.OriginBytes)/megabyte,
-		targets.CompulsoryBytes/megabyte, targets.DemandBytes/megabyte)
+	if trace.HasNoClients {
+		fmt.Fprintf(&text, " time_to_fix=%.2f", r.PublishTime.Seconds()+r.ComputeWait(99))
+	}
+	fmt.Fprintf(&text, " bound=%.2f wire_time=%.2f p99_limit=%.2f mirrors_p99=%.2f above_floor=%d unfinished=%d",
+		targets.Bound, targets.WireTime, targets.MaxP99, targets.MirrorP99, r.countAboveSpeedFloor(targets),
+		r.UnfinishedCount)
+	fmt.Fprintf(&text, " %s", targets.FormatServerBytes(r.ServerBytes, r.OriginBytes, r.ServerBytesByReason))
 	fmt.Fprintf(&text, " payload=%.3f relayed_mb=%.1f misses=%s", r.ComputePayloadRatio(),
 		float64(r.RelayedBytes)/megabyte, cmp.Or(strings.Join(r.ListMisses(targets), ","), "none"))
 	return text.String()

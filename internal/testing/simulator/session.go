@@ -87,11 +87,7 @@ func (n *node) ConnectContentServer(id scheduler.ContentServerID) {
 
 // canConnect reports whether a dial, a connect-back or a hole punch between n and other succeeds.
 func (n *node) canConnect(other *node) bool {
-	class, otherClass := n.machine.Class, other.machine.Class
-	if n.site != other.site && class.Unreachable && otherClass.Unreachable {
-		return !class.BlocksHolePunches() && !otherClass.BlocksHolePunches()
-	}
-	return true
+	return n.site == other.site || n.machine.Class.CanConnect(other.machine.Class)
 }
 
 // openSession plays the TCP handshake. Of two crossing attempts, that of the lower ID continues.

@@ -8,8 +8,13 @@ import (
 	"time"
 )
 
-// maxBound limits the search for a bound.
-const maxBound = 24 * time.Hour
+const (
+	// maxBound limits the search for a bound.
+	maxBound = 24 * time.Hour
+	// wireOverhead is the uplink bytes for each payload byte in the reference storm: 8% for TCP, IP and TLS headers and
+	// acknowledgements, and 3% for control messages and relays (journal/production-benchmarks.md).
+	wireOverhead = 1.08 * 1.03
+)
 
 // Bound holds the smallest p99 wait that each bandwidth constraint permits,
 // with the largest 1% of the upgrades omitted.
@@ -58,16 +63,93 @@ func (t *Trace) MapHolders() map[File][]int {
 	return holders
 }
 
-// ComputeCompulsoryBytes returns the size of one copy of each requested package file without a holder.
+// ComputeCompulsoryBytes returns the size of one copy of each package file without a holder
+// that a client requests or a peer prefetches.
 func (t *Trace) ComputeCompulsoryBytes() int64 {
+	return t.sumUnheldSizes(slices.Concat(t.Upgrades, t.ListPrefetches()))
+}
+
+// sumUnheldSizes returns the size of one copy of each file of upgrades that has no holder.
+func (t *Trace) sumUnheldSizes(upgrades []Upgrade) (size int64) {
 	holders := t.MapHolders()
-	var compulsoryBytes int64
-	for file := range mapFirstRequests(t.Upgrades) {
+	for file := range mapFirstRequests(upgrades) {
 		if len(holders[file]) == 0 {
-			compulsoryBytes += file.Size
+			size += file.Size
 		}
 	}
-	return compulsoryBytes
+	return size
+}
+
+// ListPrefetches returns, for each machine and each timed generation that is current while the machine is online,
+// the files that a prefetch adds to those that the machine has stored or prefetched.
+func (t *Trace) ListPrefetches() (prefetches []Upgrade) {
+	if !t.HasPrefetch {
+		return nil
+	}
+	for machineIndex, machine := range t.Machines {
+		generation := machine.LastPeerGeneration()
+		for publishIndex, publish := range t.Publishes {
+			isReplaced := publishIndex+1 < len(t.Publishes) && t.Publishes[publishIndex+1].Time <= machine.JoinTime
+			if isReplaced || machine.LeaveTime > 0 && machine.LeaveTime <= publish.Time {
+				continue
+			}
+			prefetches = append(prefetches, Upgrade{
+				MachineIndex: machineIndex, Start: max(publish.Time, machine.JoinTime), Generation: publish.Generation,
+				Files: t.Archive.ListChangedFiles(machine.Installed, generation, publish.Generation),
+			})
+			generation = publish.Generation
+		}
+	}
+	return prefetches
+}
+
+// ComputeWireTime returns how long after the last start the usable uplinks of the peers finish sending the demand
+// with its [wireOverhead], if they begin at the first start and the servers send two copies of the compulsory bytes.
+func (t *Trace) ComputeWireTime() (wireTime time.Duration) {
+	if len(t.Upgrades) == 0 {
+		return 0
+	}
+	firstStart, lastStart := findStartRange(t.Upgrades)
+	peerFraction := 1 - 2*float64(t.sumUnheldSizes(t.Upgrades))/float64(max(t.ComputeDemand(), 1))
+	for _, cut := range reachabilityCuts {
+		var demand, capacity float64
+		for _, upgrade := range t.Upgrades {
+			if cut.isReceiver(t.Machines[upgrade.MachineIndex].Class) {
+				demand += float64(SumSizes(upgrade.Files))
+			}
+		}
+		for _, machine := range t.Machines {
+			if cut.isSender(machine.Class) {
+				capacity += machine.Class.Uplink.computeCapacity(time.Second)
+			}
+		}
+		if capacity > 0 {
+			sendTime := scaleDuration(time.Second, wireOverhead*peerFraction*demand/capacity)
+			wireTime = max(wireTime, sendTime-(lastStart-firstStart))
+		}
+	}
+	return wireTime
+}
+
+// reachabilityCut is a set of machines with the set of those that can have a session with any of them.
+type reachabilityCut struct{ isReceiver, isSender func(Class) bool }
+
+// reachabilityCuts holds the cuts of all machines, of the unreachable ones, and of those that block hole punches.
+var reachabilityCuts = [...]reachabilityCut{
+	{isReceiver: func(Class) bool { return true }, isSender: func(Class) bool { return true }},
+	{
+		isReceiver: func(class Class) bool { return class.Unreachable },
+		isSender:   func(class Class) bool { return !class.BlocksHolePunches() },
+	},
+	{isReceiver: Class.BlocksHolePunches, isSender: func(class Class) bool { return !class.Unreachable }},
+}
+
+func findStartRange(upgrades []Upgrade) (firstStart, lastStart time.Duration) {
+	firstStart, lastStart = upgrades[0].Start, upgrades[0].Start
+	for _, upgrade := range upgrades {
+		firstStart, lastStart = min(firstStart, upgrade.Start), max(lastStart, upgrade.Start)
+	}
+	return firstStart, lastStart
 }
 
 // ComputeBound returns the bandwidth bound of the trace.
@@ -86,21 +168,18 @@ func (t *Trace) ComputeBound() Bound {
 		downlinkWaits = append(downlinkWaits, time.Duration(seconds*float64(time.Second)))
 	}
 
-	firstStart, lastStart := upgrades[0].Start, upgrades[0].Start
-	for _, upgrade := range upgrades {
-		firstStart, lastStart = min(firstStart, upgrade.Start), max(lastStart, upgrade.Start)
-	}
-	findUplinkWait := func(isReceiver, isSender func(Class) bool) time.Duration {
+	firstStart, lastStart := findStartRange(upgrades)
+	findUplinkWait := func(cut reachabilityCut) time.Duration {
 		var demand float64
 		for _, upgrade := range upgrades {
-			if isReceiver(t.Machines[upgrade.MachineIndex].Class) {
+			if cut.isReceiver(t.Machines[upgrade.MachineIndex].Class) {
 				demand += float64(SumSizes(upgrade.Files))
 			}
 		}
 		return findSmallestWait(func(wait time.Duration) bool {
 			capacity := t.computeServerCapacity(0, firstStart, lastStart+wait)
 			for _, machine := range t.Machines {
-				if isSender(machine.Class) {
+				if cut.isSender(machine.Class) {
 					capacity += machine.Class.Uplink.computeCapacity(lastStart + wait - firstStart)
 				}
 			}
@@ -115,17 +194,12 @@ func (t *Trace) ComputeBound() Bound {
 			compulsory[t.FindMirrorSyncTime(file.Generation)] += file.Size
 		}
 	}
-	isAny := func(Class) bool { return true }
-	isReachable := func(class Class) bool { return !class.Unreachable }
-	isUnreachable := func(class Class) bool { return class.Unreachable }
-	isConnectable := func(class Class) bool { return !class.BlocksHolePunches() }
 	return Bound{
-		Downlink: ComputePercentile(downlinkWaits, 99),
-		Uplinks:  findUplinkWait(isAny, isAny),
-		Reachability: max(findUplinkWait(isUnreachable, isConnectable),
-			findUplinkWait(Class.BlocksHolePunches, isReachable)),
-		Servers: t.findServerWait(compulsory, firstStart, lastStart),
-		Holders: t.findHolderWait(holders, firstRequests),
+		Downlink:     ComputePercentile(downlinkWaits, 99),
+		Uplinks:      findUplinkWait(reachabilityCuts[0]),
+		Reachability: max(findUplinkWait(reachabilityCuts[1]), findUplinkWait(reachabilityCuts[2])),
+		Servers:      t.findServerWait(compulsory, firstStart, lastStart),
+		Holders:      t.findHolderWait(holders, firstRequests),
 	}
 }
 

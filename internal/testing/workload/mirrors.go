@@ -34,7 +34,7 @@ func (t *Trace) EstimateIndexBytes() (size int64) {
 		if machine.Generation == 0 {
 			size += int64(len(t.Archive.Packages)) * (SnapshotSizePerPackage + PackagesSizePerPackage)
 		} else if len(t.Publishes) > 0 {
-			changeCount := t.Archive.CountChanges(machine.Generation, finalGeneration)
+			changeCount := t.Archive.CountChanges(machine.LastPeerGeneration(), finalGeneration)
 			size += int64(changeCount) * (DeltaSizePerPackage + PatchSizePerPackage)
 		}
 	}

@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// productionLinkFraction is the share of the random workloads that have the links of the production day.
+const productionLinkFraction = 0.25
+
 // sampler draws the parameters of a random workload.
 type sampler struct{ *rand.Rand }
 
@@ -49,6 +52,9 @@ func GenerateRandom(config StormConfig) *Trace {
 	config.MachineCount = cmp.Or(config.MachineCount, s.drawInt(100, 300))
 	config.RoundTrips = RoundTripRange{}
 	config.Classes = s.drawClasses()
+	if NewRandom(config.Archive.Seed, "link mix").Float64() < productionLinkFraction {
+		config.Classes = listProductionClasses()
+	}
 	config.Servers = s.drawServers(config)
 	config.LaggingFraction = s.drawUniform(0, 0.5)
 	config.MaxLag = int(s.drawLogUniform(1, 41))

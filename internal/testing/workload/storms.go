@@ -119,7 +119,7 @@ func GenerateLargePackageStorm(config StormConfig) *Trace {
 func GeneratePrefetchStorm(config StormConfig) *Trace {
 	config.StartWindow = 0
 	trace := GenerateStorm(config)
-	trace.IsPrefetch = true
+	trace.HasPrefetch, trace.HasNoClients = true, true
 	return trace
 }
 
