@@ -9,10 +9,13 @@ import (
 	"pkgswarm/internal/testing/workload"
 )
 
+// staleMirrorDelay outlasts every run.
+const staleMirrorDelay = 24 * time.Hour
+
 // generateStormWithStaleMirrors returns a storm in which no mirror gets the new generation.
 func generateStormWithStaleMirrors(config workload.StormConfig) *workload.Trace {
 	trace := workload.GenerateStorm(config)
-	trace.Servers.MirrorSyncDelay = 24 * time.Hour
+	trace.Servers.MirrorSyncDelay = staleMirrorDelay
 	return trace
 }
 
@@ -23,12 +26,27 @@ func newReplicaStorm() Scenario {
 			Description:  "The storm with two replicas, stale mirrors, and the origin destroyed at its acknowledgement",
 			MachineCount: 250, GenerateTrace: generateStormWithStaleMirrors,
 		},
-		Configure:          func(options *Options) { options.ReplicaCount, options.DestroyOrigin = 2, true },
+		Configure:          replaceOriginWithReplicas,
 		configureReference: func(_ *workload.Trace, options *Options) { options.DestroyOrigin = false },
 		compareReference: func(report, reference *Report) {
 			report.RequireAtMost("p99 seconds within 1.1 x fault-free + 2", report.P99(), 1.1*reference.P99()+2)
 		},
 	}
+}
+
+func newReplicaSecurityFix() Scenario {
+	scenario := workload.NewSecurityFixScenario()
+	scenario.Name = "replica-security-fix"
+	scenario.Description = "The security fix with two replicas, stale mirrors, and the origin destroyed"
+	scenario.GenerateTrace = func(config workload.StormConfig) *workload.Trace {
+		config.Servers.MirrorSyncDelay = staleMirrorDelay
+		return workload.GenerateSecurityFix(config)
+	}
+	return Scenario{Scenario: scenario, Configure: replaceOriginWithReplicas}
+}
+
+func replaceOriginWithReplicas(options *Options) {
+	options.ReplicaCount, options.DestroyOrigin = 2, true
 }
 
 func newOriginLossStorm() Scenario {

@@ -28,6 +28,8 @@ type snapshot struct {
 	machineUsages, trackerUsages []testbed.Usage
 	originUsage                  testbed.Usage
 	peerCounters                 []ByteCounters
+	// replicaCopyBytes counts what the replicas receive from the origin.
+	replicaCopyBytes int64
 }
 
 func (r *run) takeSample() (sample, error) {
@@ -76,6 +78,13 @@ func (r *run) takeSnapshot(ctx context.Context) (current snapshot, err error) {
 	current.sample, err = r.takeSample()
 	if err != nil {
 		return current, err
+	}
+	for _, replica := range r.cluster.Replicas {
+		byteCount, err := replica.Host.ReadCountedBytes(ctx)
+		if err != nil {
+			return current, err
+		}
+		current.replicaCopyBytes += byteCount
 	}
 	current.originUsage = readUsage(r.cluster.Origin.Process())
 	for _, tracker := range r.cluster.Trackers {

@@ -87,6 +87,7 @@ func listUnsimulatedScenarios() []Scenario {
 		},
 		newReplicaStorm(),
 		newOriginLossStorm(),
+		newReplicaSecurityFix(),
 		{Scenario: workload.Scenario{
 			Name:         "prefetch-waste",
 			Description:  "Bytes prefetched and never installed, with four publishes per upgrade",

@@ -25,7 +25,8 @@ func (r *run) buildReport(initial, final snapshot, samples []sample) *Report {
 		},
 		ServerBytes: ServerBytes{
 			Origin: final.originBytes - initial.originBytes, Trackers: final.trackerBytes - initial.trackerBytes,
-			Mirrors: final.mirrorBytes - initial.mirrorBytes,
+			Mirrors:       final.mirrorBytes - initial.mirrorBytes,
+			ReplicaCopies: final.replicaCopyBytes - initial.replicaCopyBytes,
 		},
 		Roles: []RoleUsage{
 			summarizeUsage("peer", initial.machineUsages, final.machineUsages),
@@ -36,6 +37,7 @@ func (r *run) buildReport(initial, final snapshot, samples []sample) *Report {
 		IdleRoundTrip: ComputeDistribution(r.roundTrips),
 		Upgrades:      r.describeUpgrades(),
 	}
+	report.ServerBytes.Origin -= report.ServerBytes.ReplicaCopies
 	report.ServerBytes.Total = report.ServerBytes.Origin + report.ServerBytes.Trackers + report.ServerBytes.Mirrors
 	if err := r.cluster.CheckNoCrashes(); err != nil {
 		report.Crashes = err.Error()

@@ -33,6 +33,9 @@ func (r *Report) FormatSummary() string {
 		fmt.Fprintf(&text, "; wire_time=%.2f %s", r.targets.WireTime,
 			r.targets.FormatServerBytes(r.ServerBytes.Total, r.ServerBytes.Origin, all.Reported.mapReasons()))
 	}
+	if r.Options.ReplicaCount > 0 {
+		fmt.Fprintf(&text, " replica_copies_mb=%.1f", convertToMegabytes(r.ServerBytes.ReplicaCopies))
+	}
 	if r.HasPassed() {
 		text.WriteString("; all criteria hold")
 	}
