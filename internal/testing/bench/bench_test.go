@@ -31,7 +31,8 @@ func TestEveryScenarioHasAPlayableTrace(t *testing.T) {
 					scenario.Name, upgrade.MachineIndex, upgrade.Start)
 			}
 			// A machine stores what it has prefetched since its last upgrade.
-			if !(trace.HasPrefetch && machine.PeerGeneration > 0) && slices.ContainsFunc(upgrade.Files, func(file workload.File) bool {
+			hasPrefetched := trace.HasPrefetch && machine.PeerGeneration > 0
+			if !hasPrefetched && slices.ContainsFunc(upgrade.Files, func(file workload.File) bool {
 				return slices.Contains(machine.Stored, file)
 			}) {
 				t.Errorf("%s: machine %d requests a file that it stores", scenario.Name, upgrade.MachineIndex)

@@ -44,7 +44,8 @@ func (r *Result) ComputePayloadRatio() float64 {
 // countAboveSpeedFloor returns the number of upgrades that exceed the speed floor of their own wait with mirrors alone.
 func (r *Result) countAboveSpeedFloor(targets workload.Targets) (count int) {
 	for _, upgrade := range r.Upgrades {
-		if convertToSeconds(upgrade.Wait) > targets.ComputeSpeedFloor(upgrade.upgradeIndex, upgrade.MirrorWait.Seconds()) {
+		floor := targets.ComputeSpeedFloor(upgrade.upgradeIndex, upgrade.MirrorWait.Seconds())
+		if convertToSeconds(upgrade.Wait) > floor {
 			count++
 		}
 	}

@@ -43,7 +43,8 @@ func (t *Trace) buildSupply(mirrorWaits []time.Duration) *supply {
 		}
 	}
 	for _, prefetch := range t.ListPrefetches() {
-		requests = append(requests, request{source{prefetch.MachineIndex, prefetch.Start, prefetch.Start}, prefetch.Files})
+		requests = append(requests,
+			request{source{prefetch.MachineIndex, prefetch.Start, prefetch.Start}, prefetch.Files})
 	}
 	for upgradeIndex, upgrade := range t.Upgrades {
 		endTime := upgrade.Start + mirrorWaits[upgradeIndex]

@@ -22,7 +22,8 @@ func newInstallTrace(file File, clientCount, holderCount int, holderClass Class)
 func TestAllowanceIsWhatConnectableHoldersCannotSendWithinTheSpeedFloor(t *testing.T) {
 	// The mirror is unlimited, so the speed floor is 1 s with fewer than 4 connectable holders, and otherwise 6 s.
 	const payloadRate = Rate(100 / payloadFraction)
-	reachable, symmetric := Class{Uplink: payloadRate}, Class{Uplink: payloadRate, Unreachable: true, HasSymmetricNAT: true}
+	reachable := Class{Uplink: payloadRate}
+	symmetric := Class{Uplink: payloadRate, Unreachable: true, HasSymmetricNAT: true}
 	for name, test := range map[string]struct {
 		clientCount, holderCount         int
 		holderClass                      Class
