@@ -4,8 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"flag"
-	"fmt"
 	"log/slog"
+	"net/http"
+	_ "net/http/pprof"
 	"os"
 	"testing"
 	"time"
@@ -15,7 +16,11 @@ import (
 	"pkgswarm/internal/testing/trackerload"
 )
 
-var loadSeed = flag.Uint64("seed", 21, "seed of BenchmarkCapacity's workload")
+// The flags of BenchmarkCapacity.
+var (
+	capacityOptions = trackerload.NewOptions(flag.CommandLine)
+	pprofAddress    = flag.String("pprof-address", "", "HOST:PORT at which one tracker serves net/http/pprof")
+)
 
 // runMultiplexedTracker is the main function of this test binary as a tracker process.
 func runMultiplexedTracker(arguments []string) error {
@@ -25,8 +30,12 @@ func runMultiplexedTracker(arguments []string) error {
 	flags.StringVar(&config.Listen, "listen", "", "")
 	flags.StringVar(&config.SwarmPath, "swarm", "", "")
 	flags.StringVar(&config.KeyPath, "key", "", "")
+	flags.StringVar(pprofAddress, "pprof-address", "", "")
 	if err := flags.Parse(arguments); err != nil {
 		return err
+	}
+	if *pprofAddress != "" {
+		go func() { slog.Info("this tracker serves no profiles", "error", http.ListenAndServe(*pprofAddress, nil)) }()
 	}
 	s, err := newServer(config)
 	if err != nil {
@@ -39,50 +48,45 @@ func runMultiplexedTracker(arguments []string) error {
 	return s.serveListener(context.Background(), listener, config)
 }
 
-// runMultiplexedLoad completes config, and runs it with this test binary as the trackers.
-func runMultiplexedLoad(t testing.TB, config trackerload.Config) trackerload.Result {
+// prepareMultiplexedLoad makes this test binary the trackers of config.
+func prepareMultiplexedLoad(t testing.TB, config *trackerload.Config) {
 	binary, err := testbed.BuildBinary(t.Context(), t.TempDir())
 	testcheck.RequireNoError(t, err)
 	config.Cluster.Binary, config.Cluster.Directory, config.Logger = binary, t.TempDir(), slog.Default()
 	config.MultiplexedTrackerBinary, err = os.Executable()
 	testcheck.RequireNoError(t, err)
-	result, err := trackerload.Run(t.Context(), config)
-	testcheck.RequireNoError(t, err)
-	return result
 }
 
 func TestEveryMultiplexedAnnounceIsAnsweredAfterTrackerIsKilled(t *testing.T) {
-	result := runMultiplexedLoad(t, trackerload.Config{
-		Cluster: testbed.Config{TrackerCount: 3}, PeerCount: 60, AnnounceCount: 60, Window: time.Second,
-		Fault: trackerload.FaultKill, Seed: 1,
+	recording, err := trackerload.Record(t.Context(), trackerload.RecordingConfig{
+		Seed: 1, MachineCount: 20, PackageCount: 500, ArchiveSize: 50e6,
+		Window: time.Second, PrefetchWindow: time.Second, Duration: 3 * time.Second,
 	})
-	if result.UnansweredCount > 0 || result.ReachablePeerCount != 30 || result.PeerBytesPerAnnounce == 0 ||
-		result.LinkBytesPerAnnounce == 0 {
-		t.Errorf("expected every answer, 30 reachable peers and counted traffic, actual %+v", result)
+	testcheck.RequireNoError(t, err)
+	config := trackerload.Config{
+		Cluster: testbed.Config{TrackerCount: 3}, PeerCount: 60, WaitingCount: 40, Recording: recording,
+		Fault: trackerload.FaultKill,
+	}
+	prepareMultiplexedLoad(t, &config)
+	result, err := trackerload.Run(t.Context(), config)
+	if err != nil || result.UnansweredCount > 0 || result.ReachablePeerCount != 30 || result.PeerBytesPerPeer == 0 ||
+		result.LinkBytesPerPeer == 0 {
+		t.Errorf("expected every answer, 30 reachable peers and counted traffic, actual %+v, error %v", result, err)
 	}
 }
 
 // BenchmarkCapacity measures trackers without a socket for each peer. docs/guides/capacity.md describes the method.
 func BenchmarkCapacity(b *testing.B) {
-	for _, load := range []struct {
-		trackerCount, coreCount, peerCount int
-		fault                              string
-	}{
-		{1, 8, 19_000, trackerload.FaultNone},
-		{1, 8, 100_000, trackerload.FaultNone},
-		{3, 6, 200_000, trackerload.FaultNone},
-		{3, 6, 200_000, trackerload.FaultKill},
-	} {
-		b.Run(fmt.Sprintf("peers=%d/fault=%s", load.peerCount, load.fault), func(b *testing.B) {
-			for b.Loop() {
-				encoded, err := json.Marshal(runMultiplexedLoad(b, trackerload.Config{
-					Cluster: testbed.Config{TrackerCount: load.trackerCount}, TrackerCoreCount: load.coreCount,
-					PeerCount: load.peerCount, AnnounceCount: 50_000, Window: 10 * time.Second, Fault: load.fault,
-					Seed: *loadSeed,
-				}))
-				testcheck.RequireNoError(b, err)
-				b.Log(string(encoded))
-			}
-		})
+	for b.Loop() {
+		prepareMultiplexedLoad(b, &capacityOptions.Config)
+		capacityOptions.Cluster.TrackerFlags = []string{"--pprof-address=" + *pprofAddress}
+		if testing.Verbose() {
+			slog.SetLogLoggerLevel(slog.LevelDebug)
+		}
+		result, err := capacityOptions.Run(b.Context())
+		testcheck.RequireNoError(b, err)
+		encoded, err := json.Marshal(result)
+		testcheck.RequireNoError(b, err)
+		b.Log(string(encoded))
 	}
 }

@@ -13,29 +13,60 @@ import (
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
+	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/tracker/sourcetable"
 	"pkgswarm/internal/transfer/trackerclient"
 )
 
-// peer drives the production tracker client as a daemon would, without transferring files.
+// peer sends the announces of a recorded machine through the production tracker client. What depends on the
+// replies is not recorded: connect requests, lease renewals, and the requests that a new connection repeats.
 type peer struct {
+	// Immutable after newPeer.
 	client   *trackerclient.Client
 	identity *transport.Identity
 	address  netip.Addr
+	machine  *RecordedMachine
+	// copyIndex distinguishes the peers of one machine.
+	copyIndex int
+	keys      *keyMapping
 
 	mu       sync.Mutex
 	heldKeys []index.BlobKey
-	// requests is the current upgrade, announced at announcedAt.
-	requests       []discovery.FileRequest
-	announcedAt    time.Time
-	unansweredKeys []index.BlobKey
-	neighbors      []discovery.PeerID
-	// leases holds the largest grant for each file, because a renewal repeats the grant.
-	leases       map[index.BlobKey]int64
-	latencies    []time.Duration
-	contactCount int
-	stateAt      time.Time
+	// downloads holds the last request for each file that is neither completed nor removed.
+	downloads []download
+	pending   []pendingAnnounce
+	neighbors []discovery.PeerID
+	stateAt   time.Time
+	// onNextState is nil, or is called once.
+	onNextState func()
+	// isWaiting repeats the last wait report.
+	isWaiting bool
+	// generation is the one that the peer reports.
+	generation uint64
+	peerMeasurements
+}
+
+type download struct {
+	request           discovery.FileRequest
+	isAnswered        bool
+	isRenewalRequired bool
+}
+
+// pendingAnnounce is an announce with requests that lack a reply.
+type pendingAnnounce struct {
+	scheduledAt time.Time
+	isAwaited   bool
+	keys        []index.BlobKey
+}
+
+type peerMeasurements struct {
+	awaitedLatencies, backgroundLatencies []time.Duration
+	// leases holds the size of each file that was leased whole.
+	leases                      map[index.BlobKey]int64
+	announceCount, contactCount int
 	// disconnectCount counts the calls of OnDisconnect, each of which sends a daemon to the mirrors.
 	disconnectCount int
+	connectedAt     time.Time
 }
 
 // derivePeerAddress gives each peer its own loopback address.
@@ -43,33 +74,31 @@ func derivePeerAddress(peerIndex int) netip.Addr {
 	return netip.AddrFrom4([4]byte{127, 1 + byte(peerIndex>>16), byte(peerIndex >> 8), byte(peerIndex)})
 }
 
-func newPeer(
-	peerIndex int,
-	listenPort uint16,
-	heldKeys []index.BlobKey,
-	dialFrom func(context.Context, netip.Addr, string) (net.Conn, error),
-) (*peer, error) {
+func (r *run) newPeer(peerIndex int, listenPort uint16) (*peer, error) {
 	identity, err := transport.NewIdentity()
 	if err != nil {
 		return nil, err
 	}
+	machines := r.Recording.Prefetching
+	if peerIndex < r.WaitingCount {
+		machines = r.Recording.Waiting
+	}
 	p := &peer{
-		identity: identity,
-		address:  derivePeerAddress(peerIndex),
-		heldKeys: heldKeys,
-		leases:   map[index.BlobKey]int64{},
+		identity: identity, address: derivePeerAddress(peerIndex), keys: r.keys,
+		machine: &machines[peerIndex%len(machines)], copyIndex: peerIndex / len(machines),
 	}
-	dialTracker := func(ctx context.Context, _, address string) (net.Conn, error) {
-		return dialFrom(ctx, p.address, address)
-	}
+	p.heldKeys = p.mapKeys(p.machine.HeldKeys)
 	p.client = trackerclient.New(trackerclient.Config{
-		Identity: identity, ListenPort: listenPort, DialContext: dialTracker, Logger: slog.New(slog.DiscardHandler),
+		Identity: identity, ListenPort: listenPort, Logger: slog.New(slog.DiscardHandler),
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return r.dialTracker(ctx, p.address, address)
+		},
 		StateVersion:     func() index.StateVersion { return index.StateVersion{} },
-		Generation:       func() uint64 { return 0 },
+		Generation:       p.readGeneration,
 		HeldKeys:         p.listHeldKeys,
-		OnState:          func([]byte) { p.runLocked(func() { p.stateAt = time.Now() }) },
+		OnState:          p.handleState,
 		OnReply:          p.handleReply,
-		OnConnect:        func(discovery.Contact) { p.runLocked(p.sendRequestsLocked) },
+		OnConnect:        p.handleConnect,
 		OnDisconnect:     func() { p.runLocked(func() { p.disconnectCount++ }) },
 		OnConnectRequest: func(discovery.Contact) {},
 	})
@@ -82,29 +111,116 @@ func (p *peer) runLocked(action func()) {
 	action()
 }
 
+func (p *peer) handleState([]byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.stateAt = time.Now()
+	if p.onNextState != nil {
+		p.onNextState()
+		p.onNextState = nil
+	}
+}
+
+func (p *peer) readGeneration() uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.generation
+}
+
 func (p *peer) listHeldKeys() iter.Seq[index.BlobKey] {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return slices.Values(p.heldKeys)
 }
 
-func (p *peer) sendRequestsLocked() {
-	p.client.Announce(discovery.Announce{Requests: p.requests, Neighbors: p.neighbors})
+func (p *peer) mapKeys(recorded []index.BlobKey) []index.BlobKey {
+	keys := make([]index.BlobKey, len(recorded))
+	for keyIndex, key := range recorded {
+		keys[keyIndex] = p.keys.mapKey(key, p.copyIndex)
+	}
+	return keys
 }
 
-func (p *peer) startUpgrade(requests []discovery.FileRequest, scheduledAt time.Time) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.requests, p.announcedAt, p.unansweredKeys = requests, scheduledAt, appendKeys(nil, requests)
-	p.sendRequestsLocked()
+// replayAnnounces sends the machine's announces at their recorded times after start, until end.
+func (p *peer) replayAnnounces(ctx context.Context, start, end time.Time) {
+	p.runLocked(func() { p.generation++ })
+	p.client.NotifyStateChanged()
+	if p.machine.WaitEnd > 0 {
+		// "apt update" confirms the head.
+		ping := time.AfterFunc(time.Until(start.Add(p.machine.WaitStart)), func() { _ = p.client.Synchronize(ctx) })
+		defer ping.Stop()
+	}
+	for _, recorded := range p.machine.Announces {
+		scheduledAt := start.Add(recorded.Time)
+		if scheduledAt.After(end) || testbed.SleepUntil(ctx, scheduledAt) != nil {
+			return
+		}
+		isAwaited := p.machine.WaitStart <= recorded.Time && recorded.Time < p.machine.WaitEnd
+		p.sendRecorded(recorded.Announce, pendingAnnounce{scheduledAt: scheduledAt, isAwaited: isAwaited})
+	}
 }
 
-// completeUpgrade reports the files as held. An announce that is unanswered by now never gets a latency.
-func (p *peer) completeUpgrade() {
+func (p *peer) sendRecorded(announce discovery.Announce, pending pendingAnnounce) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.client.Announce(discovery.Announce{Completed: appendKeys(nil, p.requests)})
-	p.heldKeys, p.requests, p.unansweredKeys, p.neighbors = appendKeys(p.heldKeys, p.requests), nil, nil, nil
+	announce.Completed, announce.Removed = p.mapKeys(announce.Completed), p.mapKeys(announce.Removed)
+	p.heldKeys = append(p.heldKeys, announce.Completed...)
+	for _, key := range slices.Concat(announce.Completed, announce.Removed) {
+		p.downloads = slices.DeleteFunc(p.downloads, func(d download) bool { return d.request.Key == key })
+		p.recordAnswer(key)
+	}
+	announce.Requests = slices.Clone(announce.Requests)
+	for requestIndex := range announce.Requests {
+		request := &announce.Requests[requestIndex]
+		request.Key = p.keys.mapKey(request.Key, p.copyIndex)
+		pending.keys = append(pending.keys, request.Key)
+		if d := p.findDownload(request.Key); d != nil {
+			d.request = *request
+		} else {
+			p.downloads = append(p.downloads, download{request: *request})
+		}
+	}
+	if len(pending.keys) > 0 {
+		p.pending = append(p.pending, pending)
+	}
+	if announce.Wait != nil {
+		p.isWaiting = announce.Wait.IsWaiting
+	}
+	announce.Neighbors = p.neighbors[max(len(p.neighbors)-len(announce.Neighbors), 0):]
+	p.sendAnnounce(announce)
+}
+
+func (p *peer) sendAnnounce(announce discovery.Announce) {
+	p.announceCount++
+	p.client.Announce(announce)
+}
+
+func (p *peer) findDownload(key index.BlobKey) *download {
+	for downloadIndex := range p.downloads {
+		if d := &p.downloads[downloadIndex]; d.request.Key == key {
+			return d
+		}
+	}
+	return nil
+}
+
+// handleConnect repeats the requests, as the scheduler does.
+func (p *peer) handleConnect(self discovery.Contact) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !self.Reachable {
+		p.connectedAt = time.Now()
+	}
+	announce := discovery.Announce{Neighbors: p.neighbors}
+	for _, d := range p.downloads {
+		announce.Requests = append(announce.Requests, d.request)
+	}
+	if p.isWaiting {
+		announce.Wait = &discovery.WaitReport{IsWaiting: true}
+	}
+	if len(announce.Requests) > 0 {
+		p.sendAnnounce(announce)
+	}
 }
 
 func (p *peer) handleReply(reply discovery.Reply) {
@@ -118,14 +234,67 @@ func (p *peer) handleReply(reply discovery.Reply) {
 		}
 	}
 	for _, file := range reply.Files {
-		if file.LeaseBytes > p.leases[file.Key] {
-			p.leases[file.Key] = file.LeaseBytes
+		p.recordAnswer(file.Key)
+		d := p.findDownload(file.Key)
+		if d == nil {
+			continue
 		}
-		if keyIndex := slices.Index(p.unansweredKeys, file.Key); keyIndex >= 0 {
-			p.unansweredKeys = slices.Delete(p.unansweredKeys, keyIndex, keyIndex+1)
-			if len(p.unansweredKeys) == 0 {
-				p.latencies = append(p.latencies, time.Since(p.announcedAt))
-			}
+		d.isAnswered = true
+		if file.HolderCount == 0 && file.LeaseBytes == d.request.Size && !d.request.Slow {
+			p.recordLease(d)
 		}
 	}
+}
+
+func (p *peer) recordLease(d *download) {
+	if p.leases == nil {
+		p.leases = map[index.BlobKey]int64{}
+	}
+	p.leases[d.request.Key] = d.request.Size
+	if !d.isRenewalRequired {
+		d.isRenewalRequired = true
+		p.scheduleRenewal(d.request.Key)
+	}
+}
+
+func (p *peer) scheduleRenewal(key index.BlobKey) {
+	time.AfterFunc(sourcetable.LeaseDuration/3, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if d := p.findDownload(key); d != nil {
+			p.sendAnnounce(discovery.Announce{Requests: []discovery.FileRequest{{Key: key, Size: d.request.Size}}})
+			p.scheduleRenewal(key)
+		}
+	})
+}
+
+// recordAnswer ends the wait of every announce for the reply about key.
+func (p *peer) recordAnswer(key index.BlobKey) {
+	for pendingIndex := range p.pending {
+		pending := &p.pending[pendingIndex]
+		pending.keys = slices.DeleteFunc(pending.keys, func(other index.BlobKey) bool { return other == key })
+		if len(pending.keys) == 0 {
+			p.recordLatency(*pending)
+		}
+	}
+	p.pending = slices.DeleteFunc(p.pending, func(pending pendingAnnounce) bool { return len(pending.keys) == 0 })
+}
+
+func (p *peer) recordLatency(pending pendingAnnounce) {
+	latencies := &p.backgroundLatencies
+	if pending.isAwaited {
+		latencies = &p.awaitedLatencies
+	}
+	*latencies = append(*latencies, time.Since(pending.scheduledAt))
+}
+
+// stopDownloads ends the renewals, and returns the number of announces without a reply. These count with their age.
+func (p *peer) stopDownloads() (unansweredCount int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, pending := range p.pending {
+		p.recordLatency(pending)
+	}
+	unansweredCount, p.pending, p.downloads = len(p.pending), nil, nil
+	return unansweredCount
 }

@@ -23,11 +23,13 @@ func listenOnLoopback(ctx context.Context) (net.Listener, error) {
 	return config.Listen(ctx, "tcp4", ":0")
 }
 
-// answerProbes passes the reachability test for every second peer, until listener is closed.
+// answerProbes passes the reachability test for the peers of reachable machines, until listener is closed.
 func answerProbes(ctx context.Context, listener net.Listener, peers []*peer) {
 	identities := map[netip.Addr]*transport.Identity{}
-	for peerIndex := 0; peerIndex < len(peers); peerIndex += 2 {
-		identities[peers[peerIndex].address] = peers[peerIndex].identity
+	for _, p := range peers {
+		if p.machine.IsReachable {
+			identities[p.address] = p.identity
+		}
 	}
 	var handshakes sync.WaitGroup
 	defer handshakes.Wait()

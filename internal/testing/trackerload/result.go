@@ -7,84 +7,109 @@ import (
 	"pkgswarm/internal/testing/workload"
 )
 
+// Latencies describes the times from an announce's recorded time until every file has its reply or is complete.
+type Latencies struct {
+	Count           int     `json:"count"`
+	P50Milliseconds float64 `json:"p50_ms"`
+	P99Milliseconds float64 `json:"p99_ms"`
+	MaxMilliseconds float64 `json:"max_ms"`
+}
+
 // Result holds the measurements of one run.
 type Result struct {
 	PeerCount          int     `json:"peer_count"`
+	WaitingCount       int     `json:"waiting_count"`
 	ReachablePeerCount int     `json:"reachable_peer_count"`
 	ConnectSeconds     float64 `json:"connect_seconds"`
 	// HeadDeliverySeconds runs from the start of the publish until the last peer has the head.
 	HeadDeliverySeconds float64 `json:"head_delivery_seconds"`
 
-	AnnounceCount int `json:"announce_count"`
-	// UnansweredCount counts the announces that lacked a reply when their upgrade ended.
-	UnansweredCount int `json:"unanswered_count"`
-	// Latency runs from an announce's scheduled time until every file has its reply.
-	// An unanswered announce counts with the duration of its upgrade.
-	LatencyP50Milliseconds float64 `json:"latency_p50_ms"`
-	LatencyP99Milliseconds float64 `json:"latency_p99_ms"`
-	LatencyMaxMilliseconds float64 `json:"latency_max_ms"`
-	FilesPerAnnounce       float64 `json:"files_per_announce"`
-	ContactsPerAnnounce    float64 `json:"contacts_per_announce"`
+	// Awaited covers the announces of peers while their client waits, and Background the others.
+	Awaited    Latencies `json:"awaited"`
+	Background Latencies `json:"background"`
+	// UnansweredCount counts the announces that lacked a reply at the end.
+	UnansweredCount  int     `json:"unanswered_count"`
+	AnnouncesPerPeer float64 `json:"announces_per_peer"`
+	ContactsPerPeer  float64 `json:"contacts_per_peer"`
 	// LeaseRatio is the leased bytes over the bytes of the requested files that no peer held.
 	LeaseRatio float64 `json:"lease_ratio"`
-	// DisconnectCount counts the times that a peer found no tracker during the announces.
+	// HeldFileLeaseCount counts the leases of files that a peer held before the publish.
+	HeldFileLeaseCount int `json:"held_file_lease_count"`
+	// DisconnectCount counts the times that a peer found no tracker.
 	DisconnectCount int `json:"disconnect_count"`
+	// ReconnectSeconds runs from the fault until the last new connection.
+	ReconnectSeconds float64 `json:"reconnect_seconds,omitzero"`
 
 	// The traffic from trackers to peers includes TLS framing, but no TCP or IP headers.
-	PeerBytesPerAnnounce float64 `json:"tracker_bytes_per_announce"`
-	PeerReadsPerAnnounce float64 `json:"peer_reads_per_announce"`
+	PeerBytesPerPeer float64 `json:"tracker_bytes_per_peer"`
+	ReadsPerPeer     float64 `json:"reads_per_peer"`
+	// LinkBytesPerPeer is the traffic between trackers. It is measured only with multiplexed peers.
+	LinkBytesPerPeer float64 `json:"link_bytes_per_peer,omitzero"`
 
-	// LinkBytesPerAnnounce is the traffic between trackers. It is measured only with multiplexed peers.
-	LinkBytesPerAnnounce float64 `json:"link_bytes_per_announce,omitzero"`
-
-	// The kernel's counters: the largest peak of a tracker, and the sum of the CPU times.
-	TrackerPeakResidentBytes       int64   `json:"tracker_peak_resident_bytes"`
-	TrackerMicrosecondsPerAnnounce float64 `json:"tracker_cpu_us_per_announce"`
+	// The kernel's counters: the largest peak of a tracker, the sum of the CPU times, and the most cores
+	// that one tracker used during one second.
+	TrackerPeakResidentBytes   int64   `json:"tracker_peak_resident_bytes"`
+	TrackerMicrosecondsPerPeer float64 `json:"tracker_cpu_us_per_peer"`
+	TrackerPeakCoreCount       float64 `json:"tracker_peak_core_count"`
+	// GeneratorPeakCoreCount shows whether the generator had spare cores.
+	GeneratorPeakCoreCount float64 `json:"generator_peak_core_count"`
 }
 
-// sumCompulsoryBytes returns the size of the files in upgrades that no peer holds yet.
-func sumCompulsoryBytes(peers []*peer, upgrades []upgrade) (total int64) {
-	seenKeys := map[index.BlobKey]bool{}
+// mapFileSizes returns the size of each file that peers request, and zero for each that one of them holds.
+func mapFileSizes(peers []*peer) map[index.BlobKey]int64 {
+	sizes := map[index.BlobKey]int64{}
 	for _, p := range peers {
-		for key := range p.listHeldKeys() {
-			seenKeys[key] = true
-		}
-	}
-	for _, u := range upgrades {
-		for _, request := range u.requests {
-			if !seenKeys[request.Key] {
-				seenKeys[request.Key], total = true, total+request.Size
+		for _, announce := range p.machine.Announces {
+			for _, request := range announce.Requests {
+				sizes[p.keys.mapKey(request.Key, p.copyIndex)] = request.Size
 			}
 		}
 	}
-	return total
+	for _, p := range peers {
+		for key := range p.listHeldKeys() {
+			sizes[key] = 0
+		}
+	}
+	return sizes
 }
 
-func (r *Result) addPeerMeasurements(peers []*peer, compulsoryBytes int64, upgradeDuration time.Duration) {
-	var latencies []time.Duration
-	var leasedBytes int64
+func (r *Result) addPeerMeasurements(peers []*peer, sizes map[index.BlobKey]int64, faultAt time.Time) {
+	var awaited, background []time.Duration
+	var leasedBytes, compulsoryBytes int64
 	for _, p := range peers {
+		r.UnansweredCount += p.stopDownloads()
 		if p.client.Status().Self.Reachable {
 			r.ReachablePeerCount++
 		}
 		p.runLocked(func() {
-			latencies = append(latencies, p.latencies...)
+			awaited, background = append(awaited, p.awaitedLatencies...), append(background, p.backgroundLatencies...)
 			r.DisconnectCount += p.disconnectCount
-			r.ContactsPerAnnounce += float64(p.contactCount)
-			for _, size := range p.leases {
+			r.ReconnectSeconds = max(r.ReconnectSeconds, p.connectedAt.Sub(faultAt).Seconds())
+			r.AnnouncesPerPeer += float64(p.announceCount)
+			r.ContactsPerPeer += float64(p.contactCount)
+			for key, size := range p.leases {
 				leasedBytes += size
+				if sizes[key] == 0 {
+					r.HeldFileLeaseCount++
+				}
 			}
 		})
 	}
-	r.ContactsPerAnnounce /= float64(r.AnnounceCount)
-	r.LeaseRatio = float64(leasedBytes) / float64(compulsoryBytes)
-	for r.UnansweredCount = r.AnnounceCount - len(latencies); len(latencies) < r.AnnounceCount; {
-		latencies = append(latencies, upgradeDuration)
+	for _, size := range sizes {
+		compulsoryBytes += size
+	}
+	r.AnnouncesPerPeer /= float64(len(peers))
+	r.ContactsPerPeer /= float64(len(peers))
+	r.LeaseRatio = float64(leasedBytes) / float64(max(compulsoryBytes, 1))
+	r.Awaited, r.Background = summarizeLatencies(awaited), summarizeLatencies(background)
+}
+
+func summarizeLatencies(latencies []time.Duration) Latencies {
+	if len(latencies) == 0 {
+		return Latencies{}
 	}
 	computeMilliseconds := func(percent int) float64 {
 		return float64(workload.ComputePercentile(latencies, percent).Microseconds()) / 1e3
 	}
-	r.LatencyP50Milliseconds = computeMilliseconds(50)
-	r.LatencyP99Milliseconds = computeMilliseconds(99)
-	r.LatencyMaxMilliseconds = computeMilliseconds(100)
+	return Latencies{len(latencies), computeMilliseconds(50), computeMilliseconds(99), computeMilliseconds(100)}
 }

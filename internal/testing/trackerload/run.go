@@ -1,5 +1,6 @@
 // Package trackerload measures trackers under the load of many peers. It runs
-// tracker processes, and the production tracker client for each peer.
+// tracker processes, and the production tracker client for each peer. The peers replay
+// what the production scheduler has sent in the simulator.
 // docs/guides/capacity.md describes the workload.
 package trackerload
 
@@ -21,26 +22,28 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pkgswarm/internal/concurrency/parallel"
-	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/testing/testbed"
-	"pkgswarm/internal/testing/workload"
 )
 
 // The values of [Config.Fault].
 const (
-	FaultNone  = "none"
-	FaultKill  = "kill"
-	FaultPause = "pause"
+	FaultNone = "none"
+	// FaultKill and FaultPause concern the first tracker, and FaultRestart all.
+	FaultKill    = "kill"
+	FaultPause   = "pause"
+	FaultRestart = "restart"
 )
 
 const (
-	connectRate = 4000
+	connectRate = 8000
 	// spareDescriptorCount covers reachability tests and failovers.
 	spareDescriptorCount = 1000
 	generatorGCPercent   = 800
 	phaseTimeout         = time.Minute
-	maxUpgradeDuration   = 8 * time.Second
+	probeTimeout         = 25 * time.Second
+	// replyTimeout limits the wait for replies after the last announce.
+	replyTimeout = 10 * time.Second
 )
 
 // Config describes a run.
@@ -53,19 +56,23 @@ type Config struct {
 	// TrackerCoreCount is the number of cores to which each tracker is pinned, or zero.
 	TrackerCoreCount int
 	PeerCount        int
-	// AnnounceCount upgrades start within Window. If it exceeds PeerCount, peers upgrade to successive generations.
-	AnnounceCount int
-	Window        time.Duration
-	// Fault happens to the first tracker after a third of Window.
+	// WaitingCount of the peers have a client that awaits the upgrade. The others prefetch it.
+	WaitingCount int
+	Recording    *Recording
+	// Fault happens when half of the clients have started.
 	Fault  string
-	Seed   uint64
 	Logger *slog.Logger
 }
 
 func (c Config) validate() error {
-	if min(c.Cluster.TrackerCount, c.PeerCount, c.AnnounceCount) < 1 || c.Window <= 0 || c.TrackerCoreCount < 0 {
-		return fmt.Errorf("%d trackers of %d cores, %d peers, %d announces and a window of %v: each must be positive",
-			c.Cluster.TrackerCount, c.TrackerCoreCount, c.PeerCount, c.AnnounceCount, c.Window)
+	if min(c.Cluster.TrackerCount, c.PeerCount) < 1 || min(c.TrackerCoreCount, c.WaitingCount) < 0 ||
+		c.WaitingCount > c.PeerCount {
+		return fmt.Errorf("%d trackers of %d cores, and %d peers of which %d wait: expected positive counts, "+
+			"and no more waiting peers than peers",
+			c.Cluster.TrackerCount, c.TrackerCoreCount, c.PeerCount, c.WaitingCount)
+	}
+	if faults := []string{FaultNone, FaultKill, FaultPause, FaultRestart}; !slices.Contains(faults, c.Fault) {
+		return fmt.Errorf("unknown fault %q, expected one of %q", c.Fault, faults)
 	}
 	if c.MultiplexedTrackerBinary != "" {
 		return nil
@@ -81,23 +88,18 @@ func (c Config) validate() error {
 	return nil
 }
 
-type upgrade struct {
-	start    time.Duration
-	requests []discovery.FileRequest
-}
-
 type run struct {
 	Config
-	cluster   *testbed.Cluster
-	interests *interests
-	peers     []*peer
-	result    Result
-	trackers  *trackerSet
+	cluster  *testbed.Cluster
+	keys     *keyMapping
+	peers    []*peer
+	result   Result
+	trackers *trackerSet
 	// peerTraffic is counted at the peers' ends.
 	peerTraffic trafficCounters
 }
 
-// Run connects the peers, publishes a head, and then sends the announces.
+// Run connects the peers, publishes a head, and replays the recording.
 func Run(ctx context.Context, config Config) (Result, error) {
 	if err := config.validate(); err != nil {
 		return Result{}, err
@@ -117,30 +119,37 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := &run{
-		Config: config, cluster: cluster,
-		result: Result{PeerCount: config.PeerCount, AnnounceCount: config.AnnounceCount},
+		Config: config, cluster: cluster, keys: newKeyMapping(config.Recording),
+		result: Result{PeerCount: config.PeerCount, WaitingCount: config.WaitingCount},
 	}
-	r.interests = newInterests(config.Seed, heldGenerationCount+r.countRounds())
 	r.trackers, err = startTrackers(ctx, cluster.Trackers, config)
 	if err != nil {
 		return Result{}, err
 	}
+	if firstCore := len(cluster.Trackers) * config.TrackerCoreCount; 0 < firstCore && firstCore < runtime.NumCPU() {
+		// The generator keeps off the trackers' cores.
+		coreCount := runtime.NumCPU() - firstCore
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(coreCount))
+		defer func() { _ = pinProcess(os.Getpid(), 0, runtime.NumCPU()) }() // The result is complete by then.
+		if err := pinProcess(os.Getpid(), firstCore, coreCount); err != nil {
+			return Result{}, err
+		}
+	}
 	if err := cluster.Origin.Start(ctx); err != nil {
+		return Result{}, err
+	}
+	// The first publish waits for the trackers' genesis, so it is not the timed one.
+	if err := r.publishHead(ctx, "first"); err != nil {
 		return Result{}, err
 	}
 	if err := r.connectPeers(ctx, &tasks); err != nil {
 		return Result{}, fmt.Errorf("connect peers: %w", err)
 	}
-	if err := r.publishHead(ctx); err != nil {
-		return Result{}, fmt.Errorf("deliver head: %w", err)
-	}
-	if err := r.runUpgrades(ctx); err != nil {
-		return Result{}, fmt.Errorf("send announces: %w", err)
+	if err := r.runStorm(ctx); err != nil {
+		return Result{}, fmt.Errorf("replay the storm: %w", err)
 	}
 	return r.result, cluster.CheckNoCrashes()
 }
-
-func (r *run) countRounds() int { return (r.AnnounceCount + r.PeerCount - 1) / r.PeerCount }
 
 func (r *run) connectPeers(ctx context.Context, tasks *sync.WaitGroup) error {
 	swarm, err := index.LoadSwarm(r.cluster.SwarmPath)
@@ -155,8 +164,7 @@ func (r *run) connectPeers(ctx context.Context, tasks *sync.WaitGroup) error {
 	r.peers = make([]*peer, r.PeerCount)
 	if err := parallel.ForEachLimited(ctx, runtime.NumCPU(), r.peers,
 		func(_ context.Context, peerIndex int, _ *peer) (err error) {
-			r.peers[peerIndex], err = newPeer(peerIndex, listener.Addr().(*net.TCPAddr).AddrPort().Port(),
-				r.interests.listHeldKeys(peerIndex), r.dialTracker)
+			r.peers[peerIndex], err = r.newPeer(peerIndex, listener.Addr().(*net.TCPAddr).AddrPort().Port())
 			return err
 		}); err != nil {
 		return err
@@ -174,7 +182,16 @@ func (r *run) connectPeers(ctx context.Context, tasks *sync.WaitGroup) error {
 	}
 	err = r.waitForPeers(ctx, func(p *peer) bool { return p.client.Status().Connected })
 	r.result.ConnectSeconds = time.Since(start).Seconds()
-	return err
+	if err != nil {
+		return err
+	}
+	// A reachability test that fails leaves its peer unreachable, which the result shows.
+	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_ = r.waitForPeers(probeContext, func(p *peer) bool {
+		return p.client.Status().Self.Reachable == p.machine.IsReachable
+	})
+	return nil
 }
 
 func (r *run) dialTracker(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
@@ -197,58 +214,29 @@ func (r *run) waitForPeers(ctx context.Context, isReady func(*peer) bool) error 
 	})
 }
 
-// publishHead publishes twice, and times the second one: the first waits for the trackers' genesis.
-func (r *run) publishHead(ctx context.Context) error {
-	r.Logger.Info("publishing")
+// publishHead returns when every peer has the new head.
+func (r *run) publishHead(ctx context.Context, name string) error {
 	if err := os.MkdirAll(r.cluster.ArchiveDirectory, 0o755); err != nil {
 		return err
 	}
-	for _, name := range []string{"first", "second"} {
-		if err := os.WriteFile(filepath.Join(r.cluster.ArchiveDirectory, name), []byte(name), 0o644); err != nil {
-			return err
-		}
-		start := time.Now()
-		if _, err := r.cluster.Publish(ctx); err != nil {
-			return err
-		}
-		r.result.HeadDeliverySeconds = 0
-		if err := r.waitForPeers(ctx, func(p *peer) bool {
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			r.result.HeadDeliverySeconds = max(r.result.HeadDeliverySeconds, p.stateAt.Sub(start).Seconds())
-			return p.stateAt.After(start)
-		}); err != nil {
-			return err
-		}
+	if err := os.WriteFile(filepath.Join(r.cluster.ArchiveDirectory, name), []byte(name), 0o644); err != nil {
+		return err
 	}
-	return nil
+	start := time.Now()
+	if _, err := r.cluster.Publish(ctx); err != nil {
+		return err
+	}
+	return r.waitForPeers(ctx, func(p *peer) bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		r.result.HeadDeliverySeconds = max(r.result.HeadDeliverySeconds, p.stateAt.Sub(start).Seconds())
+		return p.stateAt.After(start)
+	})
 }
 
-// scheduleUpgrades spreads the starts uniformly at random. Upgrade i belongs to peer i modulo PeerCount.
-func (r *run) scheduleUpgrades() (upgrades []upgrade, upgradeDuration time.Duration) {
-	random := workload.NewRandom(r.Seed, "starts")
-	starts := make([]time.Duration, r.AnnounceCount)
-	for upgradeIndex := range starts {
-		starts[upgradeIndex] = time.Duration(random.Int64N(int64(r.Window)))
-	}
-	slices.Sort(starts)
-	upgradeDuration = maxUpgradeDuration
-	for upgradeIndex, start := range starts {
-		upgrades = append(upgrades, upgrade{
-			start, r.interests.listUpgrade(upgradeIndex%r.PeerCount, upgradeIndex/r.PeerCount),
-		})
-		r.result.FilesPerAnnounce += float64(len(upgrades[upgradeIndex].requests))
-		if upgradeIndex >= r.PeerCount {
-			upgradeDuration = min(upgradeDuration, start-starts[upgradeIndex-r.PeerCount])
-		}
-	}
-	r.result.FilesPerAnnounce /= float64(r.AnnounceCount)
-	return upgrades, upgradeDuration
-}
-
-func (r *run) runUpgrades(ctx context.Context) error {
-	upgrades, upgradeDuration := r.scheduleUpgrades()
-	compulsoryBytes := sumCompulsoryBytes(r.peers, upgrades)
+// runStorm publishes a head. Each peer starts its replay when it receives that.
+func (r *run) runStorm(ctx context.Context) error {
+	sizes := mapFileSizes(r.peers)
 	runtime.GC()
 	initialUsage, err := r.trackers.readUsage()
 	if err != nil {
@@ -256,50 +244,73 @@ func (r *run) runUpgrades(ctx context.Context) error {
 	}
 	r.peerTraffic.readBytes.Store(0)
 	r.peerTraffic.readCount.Store(0)
-	r.Logger.Info("announcing", "announce_count", r.AnnounceCount, "window", r.Window)
-	start := time.Now().Add(time.Second)
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return r.injectFault(ctx, start.Add(r.Window/3)) })
-	for peerIndex, p := range r.peers {
-		p.runLocked(func() { p.disconnectCount = 0 })
-		group.Go(func() error {
-			for upgradeIndex := peerIndex; upgradeIndex < len(upgrades); upgradeIndex += r.PeerCount {
-				scheduledAt := start.Add(upgrades[upgradeIndex].start)
-				if err := testbed.SleepUntil(ctx, scheduledAt); err != nil {
-					return err
-				}
-				p.startUpgrade(upgrades[upgradeIndex].requests, scheduledAt)
-				if err := testbed.SleepUntil(ctx, scheduledAt.Add(upgradeDuration)); err != nil {
-					return err
-				}
-				p.completeUpgrade()
-			}
-			return nil
+	r.Logger.Info("replaying", "duration", r.Recording.Config.Duration)
+	start := time.Now()
+	faultAt, end := start.Add(r.Recording.Config.Window/2), start.Add(r.Recording.Config.Duration)
+	var group errgroup.Group
+	for _, p := range r.peers {
+		p.runLocked(func() {
+			p.disconnectCount = 0
+			p.onNextState = func() { go p.replayAnnounces(ctx, time.Now(), end) }
 		})
 	}
+	group.Go(func() error { return r.publishHead(ctx, "second") })
+	group.Go(func() error { return r.watchTrackers(ctx, faultAt, end) })
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	// An announce that remains without a reply is part of the result.
+	replyContext, cancel := context.WithTimeout(ctx, replyTimeout)
+	defer cancel()
+	_ = r.waitForPeers(replyContext, func(p *peer) (isAnswered bool) {
+		p.runLocked(func() { isAnswered = len(p.pending) == 0 })
+		return isAnswered
+	})
 	finalUsage, err := r.trackers.readUsage()
+	peerCount := float64(r.PeerCount)
 	r.result.TrackerPeakResidentBytes = r.trackers.peakResidentBytes
-	announceCount := float64(r.AnnounceCount)
-	r.result.TrackerMicrosecondsPerAnnounce = float64((finalUsage.cpuTime - initialUsage.cpuTime).Microseconds()) /
-		announceCount
-	r.result.LinkBytesPerAnnounce = float64(finalUsage.linkBytes-initialUsage.linkBytes) / announceCount
-	r.result.PeerBytesPerAnnounce = float64(r.peerTraffic.readBytes.Load()) / announceCount
-	r.result.PeerReadsPerAnnounce = float64(r.peerTraffic.readCount.Load()) / announceCount
-	r.result.addPeerMeasurements(r.peers, compulsoryBytes, upgradeDuration)
+	r.result.TrackerMicrosecondsPerPeer = float64((finalUsage.cpuTime - initialUsage.cpuTime).Microseconds()) / peerCount
+	r.result.LinkBytesPerPeer = float64(finalUsage.linkBytes-initialUsage.linkBytes) / peerCount
+	r.result.PeerBytesPerPeer = float64(r.peerTraffic.readBytes.Load()) / peerCount
+	r.result.ReadsPerPeer = float64(r.peerTraffic.readCount.Load()) / peerCount
+	r.result.addPeerMeasurements(r.peers, sizes, faultAt)
 	return err
 }
 
-// injectFault reads the usage first, because a killed tracker has none afterward.
-func (r *run) injectFault(ctx context.Context, faultAt time.Time) error {
-	if err := testbed.SleepUntil(ctx, faultAt); err != nil {
-		return err
+// watchTrackers reads the usage once a second until end, and injects the fault.
+func (r *run) watchTrackers(ctx context.Context, faultAt, end time.Time) error {
+	fault := r.Fault
+	previousAt, previousTime := time.Now(), readOwnCPUTime()
+	for previousAt.Before(end) {
+		nextAt := previousAt.Add(time.Second)
+		isFaultDue := fault != FaultNone && faultAt.Before(nextAt.Add(time.Second/2))
+		if isFaultDue {
+			nextAt = faultAt
+		}
+		if err := testbed.SleepUntil(ctx, nextAt); err != nil {
+			return err
+		}
+		if _, err := r.trackers.readUsage(); err != nil {
+			return err
+		}
+		now, cpuTime := time.Now(), readOwnCPUTime()
+		coreCount := (cpuTime - previousTime).Seconds() / now.Sub(previousAt).Seconds()
+		r.result.GeneratorPeakCoreCount = max(r.result.GeneratorPeakCoreCount, coreCount)
+		r.result.TrackerPeakCoreCount = max(r.result.TrackerPeakCoreCount, r.trackers.busiestCoreCount)
+		r.Logger.Debug("load", "tracker_cores", r.trackers.busiestCoreCount, "generator_cores", coreCount)
+		previousAt, previousTime = now, cpuTime
+		if isFaultDue {
+			if err := r.trackers.injectFault(ctx, fault); err != nil {
+				return err
+			}
+			fault = FaultNone
+		}
 	}
-	if _, err := r.trackers.readUsage(); err != nil {
-		return err
-	}
-	r.trackers.injectFault(r.Fault)
 	return nil
+}
+
+func readOwnCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -2,69 +2,48 @@ package trackerload
 
 import (
 	"log/slog"
-	"net/netip"
-	"runtime"
+	"path/filepath"
+	"reflect"
 	"testing"
 	"time"
 
-	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/testing/testbed"
-	"pkgswarm/internal/testing/workload"
-	"pkgswarm/internal/tracker/sourcetable"
+	"pkgswarm/internal/testing/testcheck"
 )
+
+var smallStorm = RecordingConfig{
+	Seed: 1, MachineCount: 20, PackageCount: 500, ArchiveSize: 50e6,
+	Window: time.Second, PrefetchWindow: time.Second, Duration: 3 * time.Second,
+}
 
 func TestEveryAnnounceIsAnsweredAfterTrackerIsKilled(t *testing.T) {
 	binary, err := testbed.BuildBinary(t.Context(), t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
+	testcheck.RequireNoError(t, err)
+	recording, err := Record(t.Context(), smallStorm)
+	testcheck.RequireNoError(t, err)
 	result, err := Run(t.Context(), Config{
 		Cluster:   testbed.Config{Binary: binary, Directory: t.TempDir(), TrackerCount: 3},
-		PeerCount: 60, AnnounceCount: 60, Window: time.Second, Fault: FaultKill,
-		Seed: 1, Logger: slog.New(slog.DiscardHandler),
+		PeerCount: 60, WaitingCount: 40, Recording: recording, Fault: FaultKill, Logger: slog.New(slog.DiscardHandler),
 	})
-	if err != nil || result.UnansweredCount > 0 || result.LeaseRatio < 1 || result.ContactsPerAnnounce < 1 ||
-		result.ReachablePeerCount != 30 {
+	if err != nil || result.UnansweredCount > 0 || result.LeaseRatio < 1 || result.ContactsPerPeer < 1 ||
+		result.ReachablePeerCount != 30 || result.Awaited.Count == 0 || result.Background.Count == 0 {
 		t.Errorf("unexpected result %+v, error %v", result, err)
 	}
 }
 
-// replyDiscarder implements the only effect that a single tracker's announces have.
-type replyDiscarder struct{ sourcetable.Effects }
-
-func (replyDiscarder) SendReply(discovery.PeerID, discovery.Reply) {}
-
-// BenchmarkTableAnnounce measures the serial part of a tracker with 100,000 peers, without sockets.
-func BenchmarkTableAnnounce(b *testing.B) {
-	const peerCount, activeCount, announceInterval = 100_000, 25_000, 200 * time.Microsecond
-	var now time.Duration
-	table := sourcetable.New(sourcetable.Config{
-		Now: func() time.Duration { return now }, Random: workload.NewRandom(1, "table"), Effects: replyDiscarder{},
-	})
-	interests := newInterests(1, heldGenerationCount+1)
-	for peerIndex := range peerCount {
-		description := sourcetable.Description{
-			Address: netip.AddrPortFrom(derivePeerAddress(peerIndex), 7000), Reachable: peerIndex%2 == 0,
-		}
-		table.AddPeer(discovery.PeerID(peerIndex), sourcetable.Profile{Description: description})
-		table.Announce(discovery.PeerID(peerIndex), discovery.Announce{Completed: interests.listHeldKeys(peerIndex)})
+func TestSavedRecordingIsUsedOnlyForItsConfig(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "recording")
+	recorded, err := LoadOrRecord(t.Context(), path, smallStorm)
+	testcheck.RequireNoError(t, err)
+	loaded, err := LoadOrRecord(t.Context(), path, smallStorm)
+	testcheck.RequireNoError(t, err)
+	if CountAnnounces(recorded.Waiting) < 1 || !reflect.DeepEqual(recorded, loaded) {
+		t.Errorf("expected equal recordings, actual %.1f and %.1f announces per machine",
+			CountAnnounces(recorded.Waiting), CountAnnounces(loaded.Waiting))
 	}
-	var memory runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&memory)
-	upgrades := make([][]discovery.FileRequest, peerCount)
-	for peerIndex := range upgrades {
-		upgrades[peerIndex] = interests.listUpgrade(peerIndex, 0)
+	other := smallStorm
+	other.Seed++
+	if _, err := LoadOrRecord(t.Context(), path, other); err == nil {
+		t.Errorf("seed %d: expected an error for the recording of seed %d", other.Seed, smallStorm.Seed)
 	}
-	for announceIndex := 0; b.Loop(); announceIndex++ {
-		now += announceInterval
-		peerIndex := announceIndex % peerCount
-		table.Announce(discovery.PeerID(peerIndex), discovery.Announce{Requests: upgrades[peerIndex]})
-		if peerIndex = (announceIndex - activeCount) % peerCount; peerIndex >= 0 {
-			table.Announce(discovery.PeerID(peerIndex), discovery.Announce{
-				Completed: appendKeys(nil, upgrades[peerIndex]),
-			})
-		}
-	}
-	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "table-MB")
 }

@@ -1,14 +1,18 @@
 package trackerload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
 	"net/netip"
 	"os"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/testing/testbed"
@@ -21,16 +25,25 @@ type trackerUsage struct {
 	linkBytes int64
 }
 
+// trackerProcess is one tracker under load.
+type trackerProcess struct {
+	node      *testbed.Node
+	firstCore int
+	// dialer is nil if each peer has its own socket.
+	dialer atomic.Pointer[multiplexedDialer]
+	// usage is the reading at readAt, which a killed or paused tracker keeps. earlierUsage precedes a restart.
+	usage, earlierUsage trackerUsage
+	readAt              time.Time
+	hasFailed           bool
+}
+
 // trackerSet is the tracker processes under load.
 type trackerSet struct {
-	nodes []*testbed.Node
-	// dialers maps the trackers' addresses. It is empty if each peer has its own socket.
-	dialers map[string]*multiplexedDialer
-	// usages holds the last reading of each tracker, because a killed or paused one has none.
-	usages []trackerUsage
-	// failedCount is the number of trackers, from the first, that are killed or paused.
-	failedCount       int
+	config            Config
+	processes         []*trackerProcess
 	peakResidentBytes int64
+	// busiestCoreCount is the most cores that a tracker used between the last two readings.
+	busiestCoreCount float64
 }
 
 // pinProcess restricts every thread of a process to coreCount cores, starting at firstCore.
@@ -56,70 +69,103 @@ func pinProcess(processID, firstCore, coreCount int) error {
 }
 
 // startTrackers starts each of nodes, on its own cores unless config.TrackerCoreCount is zero.
-func startTrackers(ctx context.Context, nodes []*testbed.Node, config Config) (_ *trackerSet, err error) {
-	s := &trackerSet{nodes: nodes, dialers: map[string]*multiplexedDialer{}, usages: make([]trackerUsage, len(nodes))}
+func startTrackers(ctx context.Context, nodes []*testbed.Node, config Config) (*trackerSet, error) {
+	s := &trackerSet{config: config}
 	for trackerIndex, node := range nodes {
 		node.Environment = append(node.Environment, fmt.Sprintf("GOMAXPROCS=%d", config.TrackerCoreCount))
-		if config.MultiplexedTrackerBinary == "" {
-			err = node.Start(ctx)
-		} else {
-			node.Binary = config.MultiplexedTrackerBinary
-			err = s.startMultiplexedTracker(ctx, node)
-		}
-		if err == nil && config.TrackerCoreCount > 0 {
-			err = pinProcess(node.Process().PID(), trackerIndex*config.TrackerCoreCount, config.TrackerCoreCount)
-		}
-		if err != nil {
-			return nil, err
-		}
+		node.Binary = cmp.Or(config.MultiplexedTrackerBinary, node.Binary)
+		s.processes = append(s.processes, &trackerProcess{node: node, firstCore: trackerIndex * config.TrackerCoreCount})
 	}
-	return s, nil
+	return s, s.startProcesses(ctx)
 }
 
-func (s *trackerSet) startMultiplexedTracker(ctx context.Context, node *testbed.Node) error {
-	if err := node.Launch(); err != nil {
-		return err
+func (s *trackerSet) startProcesses(ctx context.Context) error {
+	var group errgroup.Group
+	for _, process := range s.processes {
+		group.Go(func() error { return process.startTracker(ctx, s.config) })
 	}
-	return testbed.WaitUntil(ctx, phaseTimeout, func(context.Context) (err error) {
-		s.dialers[node.Address], err = newMultiplexedDialer(ctx, node.Address)
-		return err
-	})
+	return group.Wait()
+}
+
+func (p *trackerProcess) startTracker(ctx context.Context, config Config) (err error) {
+	if config.MultiplexedTrackerBinary == "" {
+		err = p.node.Start(ctx)
+	} else if err = p.node.Launch(); err == nil {
+		err = testbed.WaitUntil(ctx, phaseTimeout, func(context.Context) error {
+			dialer, err := newMultiplexedDialer(ctx, p.node.Address)
+			if err == nil {
+				p.dialer.Store(dialer)
+			}
+			return err
+		})
+	}
+	if err == nil && config.TrackerCoreCount > 0 {
+		err = pinProcess(p.node.Process().PID(), p.firstCore, config.TrackerCoreCount)
+	}
+	return err
 }
 
 func (s *trackerSet) dialTracker(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
-	if dialer := s.dialers[address]; dialer != nil {
-		return dialer.openStream(source)
+	for _, process := range s.processes {
+		if dialer := process.dialer.Load(); dialer != nil && process.node.Address == address {
+			return dialer.openStream(source)
+		}
 	}
 	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: source.AsSlice()}}
 	return dialer.DialContext(ctx, "tcp", address)
 }
 
-func (s *trackerSet) injectFault(fault string) {
-	switch fault {
+// injectFault must follow readUsage, because a killed tracker has no usage. Restarted trackers serve until ctx ends.
+func (s *trackerSet) injectFault(ctx context.Context, fault string) error {
+	switch first := s.processes[0]; fault {
 	case FaultKill:
-		s.nodes[0].Kill()
-		s.failedCount = 1
+		first.node.Kill()
+		first.hasFailed = true
 	case FaultPause:
-		s.nodes[0].Pause()
-		s.failedCount = 1
+		first.node.Pause()
+		first.hasFailed = true
+	case FaultRestart:
+		var killers sync.WaitGroup
+		for _, process := range s.processes {
+			process.earlierUsage = process.usage
+			killers.Go(process.node.Kill)
+		}
+		killers.Wait()
+		return s.startProcesses(ctx)
 	}
+	return nil
 }
 
 func (s *trackerSet) readUsage() (total trackerUsage, err error) {
-	for trackerIndex, node := range s.nodes {
-		usage := &s.usages[trackerIndex]
-		if trackerIndex >= s.failedCount {
-			resources, err := node.Process().ReadUsage()
-			if dialer := s.dialers[node.Address]; err == nil && dialer != nil {
-				usage.linkBytes, err = dialer.fetchLinkBytes()
-			}
-			if err != nil {
+	s.busiestCoreCount = 0
+	for _, process := range s.processes {
+		if !process.hasFailed {
+			if err := s.updateUsage(process); err != nil {
 				return trackerUsage{}, err
 			}
-			usage.cpuTime = resources.CPUTime
-			s.peakResidentBytes = max(s.peakResidentBytes, resources.PeakResidentBytes)
 		}
-		total.cpuTime, total.linkBytes = total.cpuTime+usage.cpuTime, total.linkBytes+usage.linkBytes
+		total.cpuTime, total.linkBytes = total.cpuTime+process.usage.cpuTime, total.linkBytes+process.usage.linkBytes
 	}
 	return total, nil
+}
+
+func (s *trackerSet) updateUsage(process *trackerProcess) error {
+	resources, err := process.node.Process().ReadUsage()
+	if err != nil {
+		return err
+	}
+	now, usage := time.Now(), process.earlierUsage
+	usage.cpuTime += resources.CPUTime
+	if dialer := process.dialer.Load(); dialer != nil {
+		linkBytes, err := dialer.fetchLinkBytes()
+		if err != nil {
+			return err
+		}
+		usage.linkBytes += linkBytes
+	}
+	coreCount := (usage.cpuTime - process.usage.cpuTime).Seconds() / now.Sub(process.readAt).Seconds()
+	s.busiestCoreCount = max(s.busiestCoreCount, coreCount)
+	s.peakResidentBytes = max(s.peakResidentBytes, resources.PeakResidentBytes)
+	process.usage, process.readAt = usage, now
+	return nil
 }
