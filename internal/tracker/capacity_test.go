@@ -60,7 +60,7 @@ func prepareMultiplexedLoad(t testing.TB, config *trackerload.Config) {
 func TestEveryMultiplexedAnnounceIsAnsweredAfterTrackerIsKilled(t *testing.T) {
 	recording, err := trackerload.Record(t.Context(), trackerload.RecordingConfig{
 		Seed: 1, MachineCount: 20, PackageCount: 500, ArchiveSize: 50e6,
-		Window: time.Second, PrefetchWindow: time.Second, Duration: 3 * time.Second,
+		Window: time.Second, Duration: 3 * time.Second,
 	})
 	testcheck.RequireNoError(t, err)
 	config := trackerload.Config{

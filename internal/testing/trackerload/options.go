@@ -3,6 +3,7 @@ package trackerload
 import (
 	"context"
 	"flag"
+	"time"
 )
 
 // Options holds the command line of a run.
@@ -26,7 +27,7 @@ func NewOptions(flags *flag.FlagSet) *Options {
 	flags.Uint64Var(&storm.Seed, "seed", storm.Seed, "`SEED` of the workload")
 	flags.IntVar(&storm.MachineCount, "recorded-peers", storm.MachineCount, "`COUNT` of simulated machines")
 	flags.DurationVar(&storm.Window, "window", storm.Window, "`DURATION` within which apt starts")
-	flags.DurationVar(&storm.PrefetchWindow, "prefetch-window", storm.PrefetchWindow,
+	flags.DurationVar(&o.PrefetchWindow, "prefetch-window", 100*time.Second,
 		"`DURATION` within which the prefetches start")
 	flags.DurationVar(&storm.Duration, "duration", storm.Duration, "`DURATION` of the replay")
 	flags.StringVar(&o.recordingPath, "recording", "", "`FILE` that keeps the recording for later runs")

@@ -14,6 +14,7 @@ import (
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/testing/testbed"
+	"pkgswarm/internal/testing/workload"
 	"pkgswarm/internal/tracker/sourcetable"
 	"pkgswarm/internal/transfer/trackerclient"
 )
@@ -27,8 +28,9 @@ type peer struct {
 	address  netip.Addr
 	machine  *RecordedMachine
 	// copyIndex distinguishes the peers of one machine.
-	copyIndex int
-	keys      *keyMapping
+	copyIndex     int
+	keys          *keyMapping
+	prefetchDelay time.Duration
 
 	mu       sync.Mutex
 	heldKeys []index.BlobKey
@@ -86,6 +88,10 @@ func (r *run) newPeer(peerIndex int, listenPort uint16) (*peer, error) {
 	p := &peer{
 		identity: identity, address: derivePeerAddress(peerIndex), keys: r.keys,
 		machine: &machines[peerIndex%len(machines)], copyIndex: peerIndex / len(machines),
+	}
+	if p.machine.PrefetchStart > 0 {
+		fraction := workload.NewRandom(r.Recording.Config.Seed, "prefetch delay", peerIndex).Float64()
+		p.prefetchDelay = time.Duration(fraction * float64(r.PrefetchWindow))
 	}
 	p.heldKeys = p.mapKeys(p.machine.HeldKeys)
 	p.client = trackerclient.New(trackerclient.Config{
@@ -152,6 +158,9 @@ func (p *peer) replayAnnounces(ctx context.Context, start, end time.Time) {
 	}
 	for _, recorded := range p.machine.Announces {
 		scheduledAt := start.Add(recorded.Time)
+		if recorded.Time >= p.machine.PrefetchStart {
+			scheduledAt = scheduledAt.Add(p.prefetchDelay)
+		}
 		if scheduledAt.After(end) || testbed.SleepUntil(ctx, scheduledAt) != nil {
 			return
 		}

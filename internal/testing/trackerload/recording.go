@@ -27,8 +27,8 @@ type RecordingConfig struct {
 	Seed                       uint64
 	MachineCount, PackageCount int
 	ArchiveSize                int64
-	// Clients start their upgrades within Window after the publish, and prefetches start within PrefetchWindow.
-	Window, PrefetchWindow time.Duration
+	// Clients start their upgrades within Window after the publish.
+	Window time.Duration
 	// Duration is the recorded time after the publish.
 	Duration time.Duration
 }
@@ -37,7 +37,7 @@ type RecordingConfig struct {
 func NewRecordingConfig(seed uint64) RecordingConfig {
 	return RecordingConfig{
 		Seed: seed, MachineCount: 1000, PackageCount: 60_000, ArchiveSize: 90e9,
-		Window: 10 * time.Second, PrefetchWindow: 100 * time.Second, Duration: 45 * time.Second,
+		Window: 10 * time.Second, Duration: 45 * time.Second,
 	}
 }
 
@@ -55,12 +55,13 @@ type RecordedMachine struct {
 	Announces   []simulator.RecordedAnnounce
 	// A client waits from WaitStart to WaitEnd. Both are zero for a prefetch.
 	WaitStart, WaitEnd time.Duration
+	// PrefetchStart is the end of the index refresh that precedes a prefetch. It is zero if a client waits.
+	PrefetchStart time.Duration
 }
 
 // Record simulates the storms of config.
 func Record(ctx context.Context, config RecordingConfig) (*Recording, error) {
-	if min(config.MachineCount, config.PackageCount) < 1 || config.Window <= 0 || config.PrefetchWindow < 0 ||
-		config.Duration < config.Window {
+	if min(config.MachineCount, config.PackageCount) < 1 || config.Window <= 0 || config.Duration < config.Window {
 		return nil, fmt.Errorf("recording %+v: expected positive counts, and a positive window within the duration",
 			config)
 	}
@@ -117,11 +118,11 @@ func recordStorm(ctx context.Context, config RecordingConfig, isPrefetch bool) (
 	storm := workload.NewStormConfig(config.Seed, config.MachineCount)
 	storm.Archive = workload.NewArchiveConfig(config.Seed, config.PackageCount, config.ArchiveSize)
 	storm.StartWindow = config.Window
+	generateTrace := workload.GenerateStorm
 	if isPrefetch {
-		storm.StartWindow = config.PrefetchWindow
+		generateTrace = workload.GeneratePrefetchStorm
 	}
-	trace := workload.GenerateStorm(storm)
-	trace.IsPrefetch = isPrefetch
+	trace := generateTrace(storm)
 	var lastStart time.Duration
 	for _, upgrade := range trace.Upgrades {
 		lastStart = max(lastStart, upgrade.Start)
@@ -140,7 +141,9 @@ func recordStorm(ctx context.Context, config RecordingConfig, isPrefetch bool) (
 		}
 	}
 	for _, upgrade := range result.Upgrades {
-		if machine := &machines[upgrade.MachineIndex]; !isPrefetch {
+		if machine := &machines[upgrade.MachineIndex]; isPrefetch {
+			machine.PrefetchStart = upgrade.Refresh
+		} else {
 			machine.WaitStart, machine.WaitEnd = upgrade.Start, upgrade.Start+min(upgrade.Wait, config.Duration)
 		}
 	}

@@ -58,7 +58,9 @@ type Config struct {
 	PeerCount        int
 	// WaitingCount of the peers have a client that awaits the upgrade. The others prefetch it.
 	WaitingCount int
-	Recording    *Recording
+	// PrefetchWindow is the time over which the starts of the prefetches are spread.
+	PrefetchWindow time.Duration
+	Recording      *Recording
 	// Fault happens when half of the clients have started.
 	Fault  string
 	Logger *slog.Logger
@@ -269,7 +271,7 @@ func (r *run) runStorm(ctx context.Context) error {
 	finalUsage, err := r.trackers.readUsage()
 	peerCount := float64(r.PeerCount)
 	r.result.TrackerPeakResidentBytes = r.trackers.peakResidentBytes
-	r.result.TrackerMicrosecondsPerPeer = float64((finalUsage.cpuTime - initialUsage.cpuTime).Microseconds()) / peerCount
+	r.result.TrackerMicrosecondsPerPeer = (finalUsage.cpuTime - initialUsage.cpuTime).Seconds() * 1e6 / peerCount
 	r.result.LinkBytesPerPeer = float64(finalUsage.linkBytes-initialUsage.linkBytes) / peerCount
 	r.result.PeerBytesPerPeer = float64(r.peerTraffic.readBytes.Load()) / peerCount
 	r.result.ReadsPerPeer = float64(r.peerTraffic.readCount.Load()) / peerCount

@@ -13,7 +13,7 @@ import (
 
 var smallStorm = RecordingConfig{
 	Seed: 1, MachineCount: 20, PackageCount: 500, ArchiveSize: 50e6,
-	Window: time.Second, PrefetchWindow: time.Second, Duration: 3 * time.Second,
+	Window: time.Second, Duration: 3 * time.Second,
 }
 
 func TestEveryAnnounceIsAnsweredAfterTrackerIsKilled(t *testing.T) {

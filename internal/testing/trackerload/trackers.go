@@ -74,7 +74,8 @@ func startTrackers(ctx context.Context, nodes []*testbed.Node, config Config) (*
 	for trackerIndex, node := range nodes {
 		node.Environment = append(node.Environment, fmt.Sprintf("GOMAXPROCS=%d", config.TrackerCoreCount))
 		node.Binary = cmp.Or(config.MultiplexedTrackerBinary, node.Binary)
-		s.processes = append(s.processes, &trackerProcess{node: node, firstCore: trackerIndex * config.TrackerCoreCount})
+		process := &trackerProcess{node: node, firstCore: trackerIndex * config.TrackerCoreCount}
+		s.processes = append(s.processes, process)
 	}
 	return s, s.startProcesses(ctx)
 }
