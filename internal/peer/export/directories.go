@@ -170,7 +170,8 @@ func (u *treeUpdate) removeEntries(relativePath string) error {
 	if err != nil {
 		return ignoreNotExist(err)
 	}
-	if _, isOwned := u.files[relativePath]; !isOwned && !info.IsDir() {
+	if !info.IsDir() && !u.ownsFile(relativePath, info) {
+		delete(u.files, relativePath)
 		return u.exporter.preserveFile(u.directory, relativePath, os.Rename)
 	}
 	if info.IsDir() {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"pkgswarm/internal/format/index"
@@ -69,6 +70,33 @@ func TestInterruptedRenewalLosesNoFile(t *testing.T) {
 		f.requireCatalogExported(nil)
 		if preserved := f.readFiles(f.formatPreservedPath()); len(preserved) != 1 {
 			t.Errorf("renewal of %s: expected 1 preserved file, actual %v", directory, preserved)
+		}
+	}
+}
+
+func TestReplacementOfAListedFileIsPreserved(t *testing.T) {
+	for _, test := range []struct{ isReopened, isEvicted bool }{{false, false}, {true, false}, {false, true}} {
+		f := newFixture(t)
+		f.exportContents(map[string]string{"dists/Release": "1", "pool/a.deb": "published"})
+		f.exportContents(map[string]string{"dists/Release": "2", "pool/a.deb": "published"})
+		f.replaceFile("pool/a.deb", "operator's")
+		expected := []string{"operator's"}
+		if test.isReopened {
+			testcheck.RequireNoError(t, f.reopenExporter())
+		}
+		if test.isEvicted {
+			f.exportContents(map[string]string{"dists/Release": "retired"})
+			f.replaceFile("pool/a.deb", "second")
+			f.removeBlob(index.Blob{SHA256: sha256.Sum256([]byte("published"))})
+			f.exportCatalog()
+			expected = append(expected, "second")
+		}
+		f.exportContents(map[string]string{"dists/Release": "3", "pool/a.deb": "published"})
+		f.exportContents(map[string]string{"dists/Release": "4", "pool/a.deb": "published"})
+		f.requireCatalogExported(nil)
+		actual := slices.Sorted(maps.Values(f.readFiles(f.formatPreservedPath())))
+		if !slices.Equal(expected, actual) {
+			t.Errorf("%+v: preserved files: expected %v, actual %v", test, expected, actual)
 		}
 	}
 }

@@ -28,7 +28,7 @@ func (e *Exporter) markRemovedContents() {
 		}
 		for relativePath, file := range target.files {
 			if isRemoved[file.contentHash] {
-				target.files[relativePath] = treeFile{}
+				target.files[relativePath] = treeFile{inode: file.inode}
 			}
 		}
 	}

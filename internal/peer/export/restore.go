@@ -77,19 +77,25 @@ func (e *Exporter) listStalePaths() (stalePaths map[string]bool, isTreeKnown boo
 func (e *Exporter) removeCorruptSources(sources []store.LinkSource) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	_, hasValidIdentity := checkIdentity(e.directory)
 	for _, source := range sources {
 		if e.blobs.IsComplete(source.Blob.SHA256) {
 			continue
 		}
+		relativePath := source.Path[len(e.directory)+1:]
 		if actualHash := hashFileOnDisk(source.Path); actualHash == source.Blob.SHA256 || actualHash == (index.Hash{}) {
 			continue
-		} else if hasValidIdentity {
+		} else if e.isOwnLink(relativePath) {
 			_ = os.Remove(source.Path)
 		} else {
-			_ = e.preserveFile(e.directory, source.Path[len(e.directory):], os.Rename)
+			_ = e.preserveFile(e.directory, relativePath, os.Rename)
 		}
 	}
+}
+
+// isOwnLink reports whether the peer has created the exported file at relativePath. The caller holds mutex.
+func (e *Exporter) isOwnLink(relativePath string) bool {
+	info, err := os.Lstat(filepath.Join(e.directory, relativePath))
+	return err == nil && e.exported != nil && e.exported.ownsFile(relativePath, info) || e.isInBothTrees(relativePath)
 }
 
 // RestoreObject is [Exporter.RestoreStore] for one index object.

@@ -53,6 +53,12 @@ func (t *tree) recordFile(relativePath string, contentHash index.Hash, info fs.F
 	t.files[relativePath] = treeFile{contentHash, readFileID(info).inode, info.Size(), t.updateCount}
 }
 
+// ownsFile reports whether info, which is that of relativePath, describes the recorded file and not a replacement.
+func (t *tree) ownsFile(relativePath string, info fs.FileInfo) bool {
+	file, isRecorded := t.files[relativePath]
+	return isRecorded && !info.IsDir() && file.inode == readFileID(info).inode
+}
+
 // hasExternalChange reports whether another program has deleted, replaced or truncated a file of t.
 func (t *tree) hasExternalChange(ctx context.Context) bool {
 	root, err := os.Open(t.directory)
@@ -103,7 +109,6 @@ type treeScan struct {
 func (s treeScan) scanTree(ctx context.Context, directory string) (*tree, error) {
 	scanned := &tree{directory: directory, files: map[string]treeFile{}, unsyncedPaths: map[string]bool{}}
 	scanned.identity, _ = readIdentity(directory)
-	_, hasValidIdentity := checkIdentity(directory)
 	err := visitEntries(directory, func(relativePath string, info fs.FileInfo) error {
 		if info.IsDir() {
 			if isWritableDirectory(scanned.formatPath(relativePath)) {
@@ -115,7 +120,7 @@ func (s treeScan) scanTree(ctx context.Context, directory string) (*tree, error)
 		blob, isStored := s.storedFiles[readFileID(info)]
 		isOwned := isStored
 		if !isStored {
-			blob.SHA256, isOwned = s.identifyUnstoredFile(directory, relativePath, hasValidIdentity)
+			blob.SHA256, isOwned = s.identifyUnstoredFile(directory, relativePath)
 		}
 		if !isOwned {
 			scanned.foreignPaths = append(scanned.foreignPaths, relativePath)
@@ -136,9 +141,7 @@ func (s treeScan) scanTree(ctx context.Context, directory string) (*tree, error)
 }
 
 // identifyUnstoredFile classifies a file that is no link into the store. Only metadata can have a nonzero contentHash.
-func (s treeScan) identifyUnstoredFile(
-	directory, relativePath string, hasValidIdentity bool,
-) (contentHash index.Hash, isOwned bool) {
+func (s treeScan) identifyUnstoredFile(directory, relativePath string) (contentHash index.Hash, isOwned bool) {
 	fullPath := filepath.Join(directory, relativePath)
 	if isMetadata(relativePath) {
 		if contentHash = hashFileOnDisk(fullPath); s.blobs.IsComplete(contentHash) {
@@ -146,12 +149,12 @@ func (s treeScan) identifyUnstoredFile(
 		}
 		return contentHash, true
 	}
-	_, isListed, _ := s.generation.Lookup(relativePath)
-	if isListed && hasValidIdentity || s.isInBothTrees(relativePath) {
+	if s.isInBothTrees(relativePath) {
 		return index.Hash{}, true
 	}
 	contentHash = hashFileOnDisk(fullPath)
-	return index.Hash{}, s.blobs.IsComplete(contentHash) || s.blobs.IsWithdrawn(contentHash)
+	_, isPublished, _ := s.generation.LookupHash(contentHash)
+	return index.Hash{}, isPublished || s.blobs.IsComplete(contentHash) || s.blobs.IsWithdrawn(contentHash)
 }
 
 // fileID is equal for all hard links to a file.

@@ -151,7 +151,7 @@ func (u *treeUpdate) linkOrCopy(file *store.File, fullPath, relativePath string)
 
 // replaceFile atomically gives relativePath the content with contentHash. createFile gets an unused path.
 func (u *treeUpdate) replaceFile(relativePath string, contentHash index.Hash, createFile func(string) error) error {
-	existing, isOwned := u.files[relativePath]
+	existing := u.files[relativePath]
 	if existing.contentHash == contentHash {
 		return nil
 	}
@@ -160,7 +160,7 @@ func (u *treeUpdate) replaceFile(relativePath string, contentHash index.Hash, cr
 	}
 	fullPath := u.formatPath(relativePath)
 	newPath := fullPath
-	if info, err := os.Lstat(fullPath); err == nil && isOwned && !info.IsDir() {
+	if info, err := os.Lstat(fullPath); err == nil && u.ownsFile(relativePath, info) {
 		newPath = u.exporter.stagingDirectory + replacementSuffix
 		_ = os.Remove(newPath) // A remaining file makes createFile fail.
 		defer os.Remove(newPath)
@@ -225,6 +225,10 @@ func (u *treeUpdate) removeFile(relativePath string) error {
 		if err := u.prepareParent(relativePath, false); err != nil {
 			return err
 		}
+	}
+	if info, err := os.Lstat(u.formatPath(relativePath)); err == nil && !info.IsDir() && !u.ownsFile(relativePath, info) {
+		delete(u.files, relativePath)
+		return u.moveForeignFile(relativePath)
 	}
 	err := ignoreNotExist(unix.Unlink(u.formatPath(relativePath)))
 	if errors.Is(err, fs.ErrPermission) { // Another user now owns the directory, which prepareParent replaces.

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"pkgswarm/internal/format/debian"
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/catalog"
 )
 
@@ -38,11 +39,14 @@ func (c *SuiteCache) ListSuites(view catalog.Reader) []Suite {
 // listSuites returns the live suites below prefix with their retained versions, the newest first.
 func listSuites(view catalog.Reader, prefix string) ([]Suite, error) {
 	versions, isLive := map[string][]ReleaseVersion{}, map[string]bool{}
+	indexGenerations := map[index.Hash]uint64{}
 	for record, err := range view.Records(prefix) {
 		if err != nil {
 			return nil, err
 		}
-		if debian.IsSuiteReleasePath(record.Path) && !record.Revoked {
+		if debian.IsByHashPath(record.Path) {
+			indexGenerations[record.SHA256] = record.Generation
+		} else if debian.IsSuiteReleasePath(record.Path) && !record.Revoked {
 			version := ReleaseVersion{Generation: record.Generation, Date: record.ModTime}
 			versions[record.Path] = append(versions[record.Path], version)
 			if !record.Retired {
@@ -56,7 +60,7 @@ func listSuites(view catalog.Reader, prefix string) ([]Suite, error) {
 		if name == "Release" && isLive[directory+"InRelease"] {
 			continue // apt requests InRelease.
 		}
-		suite := Suite{ReleasePath: releasePath, Versions: versions[releasePath]}
+		suite := Suite{ReleasePath: releasePath, Versions: versions[releasePath], IndexGenerations: indexGenerations}
 		if isLive[directory+"Release"] {
 			// The ModTime of an InRelease file beside a Release file may be later than its Date.
 			suite.Versions = versions[directory+"Release"]

@@ -20,13 +20,15 @@ import (
 // maxSuiteRequestCount limits the release files that are requested from a mirror that carries only some suites.
 const maxSuiteRequestCount = 4
 
-var errNotSynchronized = fmt.Errorf("its release file precedes the file: %w", ErrNotFound)
+var errNotSynchronized = fmt.Errorf("no release file of the mirror shows that it has the file: %w", ErrNotFound)
 
 // Suite lists the known versions of one release file.
 type Suite struct {
 	ReleasePath string
 	// Versions is in the order of generations, and not empty.
 	Versions []ReleaseVersion
+	// IndexGenerations maps the hash of each live or retained by-hash file to the generation that published it.
+	IndexGenerations map[index.Hash]uint64
 }
 
 // ReleaseVersion is the Date of a release file that Generation published.
@@ -47,6 +49,16 @@ func (s Suite) findGeneration(date time.Time) uint64 {
 		}
 	}
 	return 0
+}
+
+// findListedGeneration returns the newest generation among the by-hash files that releaseContent lists, or zero.
+func (s Suite) findListedGeneration(releaseContent []byte) (generation uint64) {
+	if release, err := debian.ReadRelease(bytes.NewReader(releaseContent)); err == nil {
+		for _, file := range release.Files {
+			generation = max(generation, s.IndexGenerations[file.SHA256])
+		}
+	}
+	return generation
 }
 
 // isRequestedByApt reports whether apt requests path because a release file or an index lists it.
@@ -71,21 +83,19 @@ func (f *fetch) checkSynchronized(ctx context.Context, target *server, stallTime
 	if location.MayHaveLaterPath {
 		provingGeneration = max(provingGeneration, newestGeneration)
 	}
-	if p.raiseSynchronizedGeneration(target, 0) >= provingGeneration {
-		return nil
-	}
-	if location.Generation <= newestGeneration {
-		isLagging, err := f.compareReleaseFiles(ctx, target, suites, stallTimeout)
-		if err != nil {
+	if p.raiseSynchronizedGeneration(target, 0) < provingGeneration && provingGeneration <= newestGeneration {
+		if err := f.compareReleaseFiles(ctx, target, suites, provingGeneration, stallTimeout); err != nil {
 			return err
 		}
-		if generation := p.raiseSynchronizedGeneration(target, 0); generation >= provingGeneration {
-			return nil
-		} else if isLagging && generation < location.Generation && !p.options.ProbesLaggingMirrors {
-			return errNotSynchronized
-		}
 	}
-	return f.probeDistinctURL(ctx, target)
+	switch {
+	case p.raiseSynchronizedGeneration(target, 0) >= provingGeneration:
+		return nil
+	case p.options.ProbesLaggingMirrors:
+		return f.probeDistinctURL(ctx, target)
+	default:
+		return errNotSynchronized
+	}
 }
 
 // raiseSynchronizedGeneration records that target has the files of generation, and returns the highest such generation.
@@ -96,38 +106,42 @@ func (p *Pool) raiseSynchronizedGeneration(target *server, generation uint64) ui
 	return target.synchronizedGeneration
 }
 
-// compareReleaseFiles reads the release files of target until one decides whether target has the location's generation,
-// and records the generations that they prove. isLagging is false if none shows that target lacks that generation.
+// compareReleaseFiles reads the release files of target until one decides whether target has fileGeneration,
+// and records the generations that they prove.
 func (f *fetch) compareReleaseFiles(
-	ctx context.Context, target *server, suites []Suite, stallTimeout time.Duration,
-) (isLagging bool, err error) {
-	fileGeneration, hasSuite := f.Location.Generation, false
+	ctx context.Context, target *server, suites []Suite, fileGeneration uint64, stallTimeout time.Duration,
+) error {
 	for _, suite := range suites[:min(len(suites), maxSuiteRequestCount)] {
-		precedesFile := suite.NewestVersion().Generation < fileGeneration
-		if precedesFile && hasSuite {
+		if suite.NewestVersion().Generation < fileGeneration {
 			break
 		}
-		date, err := f.fetchReleaseDate(ctx, formatReleaseURL(target, suite, suites), stallTimeout)
+		// A suite that changed only after fileGeneration has the same Date whether or not target has the file.
+		isLagging := func(generation uint64) bool {
+			return slices.ContainsFunc(suite.Versions, func(version ReleaseVersion) bool {
+				return generation < version.Generation && version.Generation <= fileGeneration
+			})
+		}
+		releaseURL := formatReleaseURL(target, suite, suites)
+		content, err := f.fetchRelease(ctx, releaseURL, debian.ReleaseHeaderSize, stallTimeout)
+		header, _ := debian.ReadReleaseHeader(bytes.NewReader(content))
+		generation := suite.findGeneration(header.Date)
+		if err == nil && generation == 0 && !isLagging(0) && len(suite.IndexGenerations) > 0 {
+			// The index of a new peer has only the newest Date, but the by-hash files of every retained generation.
+			content, err = f.fetchRelease(ctx, releaseURL, debian.MaxReleaseSize, stallTimeout)
+			generation = suite.findListedGeneration(content)
+		}
 		if errors.Is(err, ErrNotFound) {
 			continue
 		} else if err != nil {
-			return false, fmt.Errorf("%s: %w", suite.ReleasePath, err)
+			return fmt.Errorf("%s: %w", suite.ReleasePath, err)
 		}
-		generation := suite.findGeneration(date)
-		if f.pool.raiseSynchronizedGeneration(target, generation) >= fileGeneration {
-			return false, nil
-		}
-		// A suite that changed only after fileGeneration has the same Date whether or not target has the file.
-		lacksVersion := precedesFile || slices.ContainsFunc(suite.Versions, func(version ReleaseVersion) bool {
-			return generation < version.Generation && version.Generation <= fileGeneration
-		})
 		// A Date before every known version may be that of a suite which target no longer synchronizes.
-		if lacksVersion && generation > 0 {
-			return true, nil
+		if f.pool.raiseSynchronizedGeneration(target, generation) >= fileGeneration ||
+			generation > 0 && isLagging(generation) {
+			break
 		}
-		isLagging, hasSuite = isLagging || lacksVersion, true
 	}
-	return isLagging, nil
+	return nil
 }
 
 // formatReleaseURL returns the URL at target of the release file of suite, which is one of suites.
@@ -140,26 +154,21 @@ func formatReleaseURL(target *server, suite Suite, suites []Suite) string {
 	return releaseURL
 }
 
-func (f *fetch) fetchReleaseDate(
-	ctx context.Context, releaseURL string, stallTimeout time.Duration,
-) (time.Time, error) {
-	request := newPrefixRequest(releaseURL, debian.ReleaseHeaderSize, stallTimeout)
+// fetchRelease returns the first length bytes of a release file.
+func (f *fetch) fetchRelease(
+	ctx context.Context, releaseURL string, length int64, stallTimeout time.Duration,
+) ([]byte, error) {
+	request := newPrefixRequest(releaseURL, length, stallTimeout)
 	request.requiresTLS = f.RequiresTLS
-	prefix, err := f.pool.client.fetchBody(ctx, request, debian.ReleaseHeaderSize)
-	header, _ := debian.ReadReleaseHeader(bytes.NewReader(prefix))
-	return header.Date, err
+	return f.pool.client.fetchBody(ctx, request, length)
 }
 
-// probeDistinctURL decides where no release file does: the file is older than all known versions, or newer.
+// probeDistinctURL proves nothing about other files, because target may be half-synchronized.
 func (f *fetch) probeDistinctURL(ctx context.Context, target *server) error {
-	err := f.tryPaths(func(path string) error {
+	return f.tryPaths(func(path string) error {
 		probeURL := formatDistinctURL(target.formatURL(path), f.Location.Generation)
 		return f.probeURL(ctx, probeURL, http.Header{"Cache-Control": {"no-cache, no-store"}})
 	})
-	if err == nil && !f.pool.options.ProbesLaggingMirrors { // Such a mirror may be half-synchronized.
-		f.pool.raiseSynchronizedGeneration(target, f.Location.Generation)
-	}
-	return err
 }
 
 // formatDistinctURL adds a query, which a static server ignores, and which gives another cache key than apt's request.

@@ -1,12 +1,15 @@
 package mirror
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/transfer/mirror/mirrortest"
 )
 
@@ -16,9 +19,16 @@ func computeReleaseDate(generation uint64) time.Time {
 	return time.Unix(int64(generation)*3600, 0).UTC()
 }
 
-// listTestSuites returns a suite that each of generations has changed.
+func computeIndexHash(generation uint64) index.Hash {
+	return sha256.Sum256(fmt.Append(nil, generation))
+}
+
+// listTestSuites returns a suite with the Date of each of generations, and the by-hash files of all earlier ones.
 func listTestSuites(generations ...uint64) func() []Suite {
-	suite := Suite{ReleasePath: testReleasePath}
+	suite := Suite{ReleasePath: testReleasePath, IndexGenerations: map[index.Hash]uint64{}}
+	for generation := range slices.Max(generations) + 1 {
+		suite.IndexGenerations[computeIndexHash(generation)] = generation
+	}
 	for _, generation := range generations {
 		suite.Versions = append(suite.Versions, ReleaseVersion{generation, computeReleaseDate(generation)})
 	}
@@ -26,7 +36,8 @@ func listTestSuites(generations ...uint64) func() []Suite {
 }
 
 func (f *fixture) storeRelease(generation uint64) {
-	f.files.Store(testReleasePath, fmt.Appendf(nil, "Date: %s\n", computeReleaseDate(generation).Format(time.RFC1123)))
+	f.files.Store(testReleasePath, fmt.Appendf(nil, "Date: %s\nSHA256:\n %s 1 main/binary-all/Packages\n",
+		computeReleaseDate(generation).Format(time.RFC1123), computeIndexHash(generation)))
 }
 
 // cacheMisses is a cache that keeps every 404 of backend, under the key that selectKey returns.
@@ -46,20 +57,16 @@ func cacheMisses(backend *fixture, selectKey func(*http.Request) string) http.Ha
 
 func TestEarlyFetchLeavesNoMissInACache(t *testing.T) {
 	selectPath := func(request *http.Request) string { return request.URL.Path }
-	selectURL := func(request *http.Request) string { return request.RequestURI }
 	for name, test := range map[string]struct {
 		knownGenerations []uint64
 		mayHaveLaterPath bool
-		selectKey        func(*http.Request) string
 	}{
-		"newest release":     {[]uint64{testGeneration - 1, testGeneration}, false, selectPath},
-		"only known release": {[]uint64{testGeneration}, false, selectPath},
-		"earlier release": {
-			[]uint64{testGeneration - 1, testGeneration, testGeneration + 1}, false, selectPath,
-		},
-		"before every release":    {[]uint64{testGeneration + 1}, false, selectURL},
-		"after every release":     {[]uint64{testGeneration - 1}, false, selectURL},
-		"published a second time": {[]uint64{testGeneration - 1, testGeneration}, true, selectURL},
+		"newest release":          {[]uint64{testGeneration - 1, testGeneration}, false},
+		"only known release":      {[]uint64{testGeneration}, false},
+		"earlier release":         {[]uint64{testGeneration - 1, testGeneration, testGeneration + 1}, false},
+		"before every release":    {[]uint64{testGeneration + 1}, false},
+		"after every release":     {[]uint64{testGeneration - 1}, false},
+		"published a second time": {[]uint64{testGeneration - 1, testGeneration}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			options := Options{ListSuites: listTestSuites(test.knownGenerations...)}
@@ -71,8 +78,8 @@ func TestEarlyFetchLeavesNoMissInACache(t *testing.T) {
 				backend.storeRelease(testGeneration - 1)
 				// The first mirror gets a request, and the others a probe.
 				caches := []http.Handler{
-					cacheMisses(backend, test.selectKey), cacheMisses(backend, test.selectKey),
-					cacheMisses(backend, test.selectKey),
+					cacheMisses(backend, selectPath), cacheMisses(backend, selectPath),
+					cacheMisses(backend, selectPath),
 				}
 				mirrors := f.startMirrors("", caches...)
 				checkError(t, blob.fetchAll(Mirrors), ErrNotFound)
@@ -113,14 +120,15 @@ func TestSynchronizedMirrorWithoutMetadataCostsOneCheck(t *testing.T) {
 
 func TestCheckOfANewSuiteLeavesNoMissOfItsReleaseFile(t *testing.T) {
 	const newReleasePath = "dists/new/InRelease"
-	newSuite := Suite{newReleasePath, []ReleaseVersion{{testGeneration, computeReleaseDate(testGeneration)}}}
+	newSuite := listTestSuites(testGeneration)()[0]
+	newSuite.ReleasePath = newReleasePath
 	suites := append([]Suite{newSuite}, listTestSuites(testGeneration-1)()...)
 	runInVirtualTime(t, Options{ListSuites: func() []Suite { return suites }}, func(t *testing.T, f *fixture) {
 		backend := &fixture{}
 		backend.storeRelease(testGeneration - 1)
 		mirror := f.startMirrors("", cacheMisses(backend, func(r *http.Request) string { return r.RequestURI }))[0]
 		checkError(t, f.publishBlob(100).fetchAll(Mirrors), ErrNotFound)
-		checkCount(t, "requests for the two release files", mirror.requestCount.Load(), 2)
+		checkCount(t, "requests", mirror.requestCount.Load(), 1)
 
 		backend.files.Store(newReleasePath, []byte("Date: today"))
 		request := newPrefixRequest(mirror.url+"/"+newReleasePath, 1, time.Second)
