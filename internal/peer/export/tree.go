@@ -109,6 +109,7 @@ type treeScan struct {
 func (s treeScan) scanTree(ctx context.Context, directory string) (*tree, error) {
 	scanned := &tree{directory: directory, files: map[string]treeFile{}, unsyncedPaths: map[string]bool{}}
 	scanned.identity, _ = readIdentity(directory)
+	_, hasValidIdentity := checkIdentity(directory)
 	err := visitEntries(directory, func(relativePath string, info fs.FileInfo) error {
 		if info.IsDir() {
 			if isWritableDirectory(scanned.formatPath(relativePath)) {
@@ -120,7 +121,7 @@ func (s treeScan) scanTree(ctx context.Context, directory string) (*tree, error)
 		blob, isStored := s.storedFiles[readFileID(info)]
 		isOwned := isStored
 		if !isStored {
-			blob.SHA256, isOwned = s.identifyUnstoredFile(directory, relativePath)
+			blob.SHA256, isOwned = s.identifyUnstoredFile(directory, relativePath, hasValidIdentity)
 		}
 		if !isOwned {
 			scanned.foreignPaths = append(scanned.foreignPaths, relativePath)
@@ -141,7 +142,9 @@ func (s treeScan) scanTree(ctx context.Context, directory string) (*tree, error)
 }
 
 // identifyUnstoredFile classifies a file that is no link into the store. Only metadata can have a nonzero contentHash.
-func (s treeScan) identifyUnstoredFile(directory, relativePath string) (contentHash index.Hash, isOwned bool) {
+func (s treeScan) identifyUnstoredFile(
+	directory, relativePath string, hasValidIdentity bool,
+) (contentHash index.Hash, isOwned bool) {
 	fullPath := filepath.Join(directory, relativePath)
 	if isMetadata(relativePath) {
 		if contentHash = hashFileOnDisk(fullPath); s.blobs.IsComplete(contentHash) {
@@ -153,8 +156,10 @@ func (s treeScan) identifyUnstoredFile(directory, relativePath string) (contentH
 		return index.Hash{}, true
 	}
 	contentHash = hashFileOnDisk(fullPath)
+	_, isListed, _ := s.generation.Lookup(relativePath)
 	_, isPublished, _ := s.generation.LookupHash(contentHash)
-	return index.Hash{}, isPublished || s.blobs.IsComplete(contentHash) || s.blobs.IsWithdrawn(contentHash)
+	return index.Hash{}, isListed && isPublished && hasValidIdentity ||
+		s.blobs.IsComplete(contentHash) || s.blobs.IsWithdrawn(contentHash)
 }
 
 // fileID is equal for all hard links to a file.
