@@ -35,3 +35,19 @@ A mirror that has a package but not yet the release file is no longer used for i
 | A restoring origin asked for lost files without a check. | It applies the check, but probes a lagging mirror with the query instead of omitting it. A half-synchronized mirror may have the only copy, and a lost file is worse than a cached 404. |
 
 Both can still leave a 404 in a cache that ignores the query.
+
+## The probe with a query is gone
+
+A cache that ignores the query could still keep the probe's 404. The probe decided three cases: a file newer than every release file, one with
+several paths, and an old file at a mirror that is behind every `Date` that the peer knows.
+
+| Option | Result |
+|---|---|
+| Compare the mirror's `Date` with the time of the file's generation | A generation number gives only a lower bound of its time. |
+| Compare it with the file's modification time | `cp -p` and aptly's hard links keep an earlier time. |
+| Another spelling of the path (`//`, `%2F`) | nginx normalizes its key as it does the path. |
+| Probe only while no content server works | That is also when mirrors lag most. P5 permits a refusal; P6 has no exception. |
+| **No probe. A new peer finds the mirror's generation from the by-hash files that its release file lists.** | Chosen. The snapshot has the by-hash files of every retained generation. |
+
+Without by-hash files, a new peer takes old files from peers and content servers until the mirror has synchronized. The three cases of
+`TestEarlyFetchLeavesNoMissInACache` that needed the query in the key now use the path alone. Only the restoring origin still probes.

@@ -27,6 +27,9 @@ have no identity and must open, and their retired packages must stay exported. S
 what the peer cannot prove to be its own is moved aside. Deleted: the unsigned list of retired entries, the verification of a tree
 without a catalog, the third tree, and the search of index objects for known paths.
 
+A file at a listed path first counted as the peer's whatever its content, so an operator's replacement was deleted. Now it must have a published hash, be
+linked in both trees, or have the inode that the running exporter recorded. A published hash alone was not enough: it deleted a dropped image from an adopted copy.
+
 ## What failed
 
 - Accepting every tree with a marker and no identity lost no file, but broke the promise that a copy is refused. `isWrittenInPlace` stays.
