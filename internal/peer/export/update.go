@@ -226,11 +226,12 @@ func (u *treeUpdate) removeFile(relativePath string) error {
 			return err
 		}
 	}
-	if info, err := os.Lstat(u.formatPath(relativePath)); err == nil && !info.IsDir() && !u.ownsFile(relativePath, info) {
+	info, err := os.Lstat(u.formatPath(relativePath))
+	if err == nil && !info.IsDir() && !u.ownsFile(relativePath, info) {
 		delete(u.files, relativePath)
 		return u.moveForeignFile(relativePath)
 	}
-	err := ignoreNotExist(unix.Unlink(u.formatPath(relativePath)))
+	err = ignoreNotExist(unix.Unlink(u.formatPath(relativePath)))
 	if errors.Is(err, fs.ErrPermission) { // Another user now owns the directory, which prepareParent replaces.
 		if err = u.prepareParent(relativePath, false); err == nil {
 			err = ignoreNotExist(unix.Unlink(u.formatPath(relativePath)))
