@@ -21,6 +21,6 @@ on 127.0.0.2 by default, a stop waits at most 60 s, and peers get an empty dpkg 
 path inside a chroot, and passed because nothing was prefetched. A passing run cannot show such a loss. A search found no other script that relies on the default.
 
 In the first full run, 736 of 746 cases passed. Four scripts were not converted yet, three markers were obsolete, and three scripts failed.
-Two of those were then rewritten for changes of the product. The set-up of `recovery/first-voter-catches-up-before-voting` found no tracker majority; that was not diagnosed.
+Two of those were then rewritten for changes of the product. The set-up of `recovery/first-voter-catches-up-before-voting` found no tracker majority; [that was a race in the script](bugs/first-voter-test-precedes-catch-up.md).
 
 **Not done.** The near-copies of the redial and restore families are still separate scripts, and only five repeated idioms were folded into the library.
