@@ -86,6 +86,8 @@ func newOriginCommand() *cobra.Command {
 		"`DURATION` between background verifications of every stored file")
 	command.Flags().BoolVar(&settings.DiscardMissedWithdrawals, "discard-missed-withdrawals", false,
 		"at the first start after rotate-key, take no roster change of the previous key, and need no majority")
+	command.Flags().BoolVar(&settings.DiscardMissedGenerations, "discard-missed-generations", false,
+		"at the first start after rotate-key, do not wait for the replicas, whose later generations then end")
 	addDeltaFlags(command, &settings)
 	configureDaemon(command, &settings.StateDirectory, func(ctx context.Context, logger *slog.Logger) error {
 		if err := checkOriginSettings(settings); err != nil {
@@ -142,6 +144,7 @@ func newRotateKeyCommand() *cobra.Command {
 			"The state directory needs only swarm.toml, so this also rebuilds a destroyed origin.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			config.OnWarning = func(err error) { command.PrintErrln("warning:", err) }
 			state, err := origin.RotateKey(command.Context(), config)
 			if err != nil {
 				return err

@@ -65,6 +65,9 @@ type Config struct {
 	DeltaTimeout time.Duration
 	// DiscardMissedWithdrawals makes the first start after a key rotation ignore the previous key's newest roster.
 	DiscardMissedWithdrawals bool
+	// DiscardMissedGenerations makes that start continue without the replicas, so that lost ones can be removed. It is
+	// off because the files that only they have end; see journal/bugs/rotation-precedes-replicas.md.
+	DiscardMissedGenerations bool
 	Logger                   *slog.Logger
 }
 
@@ -108,6 +111,8 @@ type origin struct {
 
 	// stateReleased is closed once the signed state may leave this process. A key rotation delays that.
 	stateReleased chan struct{}
+	// pendingCause holds what a rotation waits for, or nil.
+	pendingCause atomic.Pointer[error]
 	// waitingPublishCount is the number of publishes that wait for generationLock.
 	waitingPublishCount atomic.Int32
 

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
@@ -22,6 +24,9 @@ const (
 	ownStateFileName = "own-state"
 	// damagedEpochFileName holds [rotation.Sources.DamagedEpoch] in decimal.
 	damagedEpochFileName = "damaged-epoch"
+	// lastRotationSuffix follows the root key's path in that of [rotation.Sources.LastIssued]. Only the root key signs
+	// certificates, so this file has the newest one even after a restore of every server.
+	lastRotationSuffix = ".last-rotation"
 )
 
 // RotateConfig configures [RotateKey].
@@ -30,6 +35,8 @@ type RotateConfig struct {
 	StateDirectory string
 	RootKeyPath    string
 	rotation.Options
+	// OnWarning, if not nil, receives a failure that does not prevent the rotation.
+	OnWarning func(error)
 }
 
 // RotateKey replaces the signing key. The previous key is revoked once an origin
@@ -48,6 +55,11 @@ func RotateKey(ctx context.Context, config RotateConfig) (*index.SignedState, er
 		Directory: directory.states, Public: index.NewStateHolder(directory.swarm),
 		Stored: directory.readState(stateFileName), Own: directory.readState(ownStateFileName),
 		DamagedEpoch: directory.readDamagedEpoch(),
+	}
+	recordPath, recordErr := resolveLastRotationPath(config.RootKeyPath)
+	if recordErr == nil {
+		sources.LastIssued = directory.readStateAt(recordPath)
+		sources.IsLastIssuedSeparate = !directory.containsPath(recordPath)
 	}
 	if sources.Conflict, err = rotation.LoadConflict(directory.joinPath(rotationConflictFileName)); err != nil {
 		return nil, err
@@ -69,7 +81,43 @@ func RotateKey(ctx context.Context, config RotateConfig) (*index.SignedState, er
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	return installSigningKey(config.StateDirectory, directory.swarm, rootKey, template, roster)
+	state, err := installSigningKey(config.StateDirectory, directory.swarm, rootKey, template, roster)
+	if err != nil {
+		return nil, err
+	}
+	if recordErr == nil {
+		recordErr = durable.WriteFile(recordPath, state.Encode(), 0o644)
+	}
+	// A read-only root key must not delay a revocation.
+	if recordErr != nil && config.OnWarning != nil {
+		config.OnWarning(fmt.Errorf("cannot record the certificate beside the root key: %w; copy %s to the key's "+
+			"path with the suffix %s, so that a rotation after a restore continues above it",
+			recordErr, directory.joinPath(stateFileName), lastRotationSuffix))
+	}
+	return state, nil
+}
+
+// resolveLastRotationPath returns an absolute path without symbolic links.
+func resolveLastRotationPath(rootKeyPath string) (string, error) {
+	if info, err := os.Stat(rootKeyPath); err != nil || !info.Mode().IsRegular() {
+		return "", fmt.Errorf("%s is not a regular file", rootKeyPath)
+	}
+	resolved, err := resolvePath(rootKeyPath)
+	return resolved + lastRotationSuffix, err
+}
+
+func resolvePath(path string) (string, error) {
+	absolute, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(absolute)
+}
+
+// containsPath reports whether resolvedPath is in the state directory. It is true if that cannot be resolved.
+func (d *stateDirectory) containsPath(resolvedPath string) bool {
+	directory, err := resolvePath(d.joinPath("."))
+	return err != nil || strings.HasPrefix(resolvedPath, directory+"/")
 }
 
 // fetchPublicState asks the servers of the directory's roster.
@@ -81,7 +129,11 @@ func (d *stateDirectory) fetchPublicState(ctx context.Context, logger *slog.Logg
 
 // readState returns nil if the file is missing or invalid.
 func (d *stateDirectory) readState(fileName string) *index.SignedState {
-	encoded, _ := os.ReadFile(d.joinPath(fileName))
+	return d.readStateAt(d.joinPath(fileName))
+}
+
+func (d *stateDirectory) readStateAt(path string) *index.SignedState {
+	encoded, _ := os.ReadFile(path)
 	state, _ := d.swarm.VerifyState(encoded)
 	return state
 }

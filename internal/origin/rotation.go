@@ -60,15 +60,19 @@ func (o *origin) attemptRelease(ctx context.Context) error {
 
 // runReleaseAttempts calls attemptRelease until the state is released or ctx ends.
 func (o *origin) runReleaseAttempts(ctx context.Context) error {
-	if !o.isStateReleased() {
-		o.Logger.Warn("serving files only", "reason", rotation.ErrPending)
-	}
 	for !o.isStateReleased() && notify.WaitForDelay(ctx, synchronizationRetryDelay) {
 		if err := o.attemptRelease(ctx); err != nil && !errors.Is(err, rotation.ErrPending) {
 			return err
 		}
 	}
 	return nil
+}
+
+// recordPendingCause logs cause unless it is unchanged.
+func (o *origin) recordPendingCause(cause error) {
+	if previous := o.pendingCause.Swap(&cause); previous == nil || (*previous).Error() != cause.Error() {
+		o.Logger.Warn("serving files only", "reason", cause)
+	}
 }
 
 func (o *origin) isStateReleased() bool {
@@ -88,6 +92,9 @@ func (o *origin) waitForRelease(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	case <-time.After(quorum.DefaultMajorityTimeout):
+		if cause := o.pendingCause.Load(); cause != nil {
+			return *cause
+		}
 		return rotation.ErrPending
 	}
 }
@@ -120,12 +127,14 @@ func (o *origin) inheritPreviousState(ctx context.Context) error {
 		// The state is already released.
 		return o.states.Merge(previous)
 	}
-	completion, err := rotation.Complete(state, public, o.DiscardMissedWithdrawals, time.Now())
+	discards := rotation.Discards{Withdrawals: o.DiscardMissedWithdrawals, Generations: o.DiscardMissedGenerations}
+	completion, err := rotation.Complete(state, public, discards, time.Now())
 	if conflict, isConflict := errors.AsType[*rotation.Conflict](err); isConflict {
 		path := o.joinPath(rotationConflictFileName)
 		return errors.Join(fmt.Errorf("%w. To continue with the swarm's values, which are now in %s, repeat the same "+
 			"'pkgswarm rotate-key' command", conflict, path), conflict.Save(path))
 	} else if errors.Is(err, rotation.ErrPending) {
+		o.recordPendingCause(err)
 		if err := o.store.Withdraw(completion.Roster.Withdrawn); err != nil {
 			o.Logger.Error("cannot delete withdrawn files", "error", err)
 		}
@@ -133,6 +142,7 @@ func (o *origin) inheritPreviousState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	o.pendingCause.Store(nil)
 	if err := o.inheritLaterHead(ctx, &completion); err != nil {
 		return err
 	}

@@ -206,3 +206,20 @@ func TestRotationsFromOneBackupHaveAscendingSerials(t *testing.T) {
 		previousSerial = state.Certificate.Serial
 	}
 }
+
+func TestRotationWarnsIfItCannotWriteTheRootKeysRecord(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	_, err := Init(InitConfig{
+		StateDirectory: directory, Name: "test", OriginURL: "http://localhost", Trackers: []string{"localhost:1"},
+	})
+	testcheck.RequireNoError(t, err)
+	runScript(t, directory, "mkdir "+RootKeyFileName+lastRotationSuffix)
+	var warning error
+	_, err = RotateKey(t.Context(), RotateConfig{
+		StateDirectory: directory, RootKeyPath: filepath.Join(directory, RootKeyFileName),
+		Options: rotation.Options{Offline: true}, OnWarning: func(err error) { warning = err },
+	})
+	testcheck.RequireNoError(t, err)
+	requireErrorText(t, warning, "cannot record the certificate", lastRotationSuffix)
+}

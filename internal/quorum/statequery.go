@@ -19,6 +19,8 @@ type StateAnswer struct {
 	// HasVotes is set if the tracker votes, or is catching up with votes on its disk.
 	HasVotes           bool
 	AcceptedGeneration uint64
+	// MayBeRestored is set unless the tracker is known to have lost no vote.
+	MayBeRestored bool
 	// PeerWait is the time until the tracker has heard from its peers since its start.
 	PeerWait time.Duration
 }
@@ -50,6 +52,7 @@ func QueryState(
 		UnmergedStates:     response.UnmergedStates[:min(len(response.UnmergedStates), index.MaxUnmergedCount)],
 		HasVotes:           !response.CatchingUp || response.AcceptedGeneration > 0,
 		AcceptedGeneration: response.AcceptedGeneration,
+		MayBeRestored:      response.MayBeRestored,
 		PeerWait:           time.Duration(response.PeerWaitMilliseconds) * time.Millisecond,
 	}, nil
 }

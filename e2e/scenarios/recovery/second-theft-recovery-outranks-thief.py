@@ -4,10 +4,12 @@
 Trigger: after a recovery from a theft, the new key is stolen too. The thief publishes with clocks that are 40 years
 ahead, only to a peer and to copies of the servers. The operator repeats "rotate-key --offline --stolen".
 Expected: the peer advances to the recovery's generation and refuses the forged package. With --released, it runs f16bded.
-With --lost-recoveries, a joint restore then loses both recoveries, and the next one has a lower epoch. The peer keeps its
-generation, refuses release files and raises the alert, until the recovery is repeated. The control has no thief.
+With --online, the second rotation omits --offline.
+With --lost-recoveries, a joint restore then loses both recoveries, and the peer advances to the next one too.
+With --lost-record, the root key's record is lost as well, so that one has a lower epoch. The peer keeps its generation,
+refuses release files and raises the alert, until the recovery is repeated. The control has no thief.
 """
-# variants: --released --lost-recoveries
+# variants: --released --online --lost-recoveries --lost-record
 from lib import IS_CONTROL
 import os
 import sys
@@ -20,9 +22,9 @@ BASE, YEAR_S = [("base", "1", 5000)], 365 * 86_400
 
 def check_promise():
     with create_cluster() as cluster:
-        def recover_from_theft(name):
+        def recover_from_theft(name, flags=("--offline", "--stolen")):
             cluster.origin.stop_process()
-            cluster.rotate_key("--offline", "--stolen").check_returncode()
+            cluster.rotate_key(*flags).check_returncode()
             cluster.origin.start_process()
             return cluster.publish_suite(BASE + [(name, "1", 5000)])
 
@@ -41,20 +43,29 @@ def check_promise():
             peer.run_command("get", "pool/forged_1_all.deb")
             peer.stop_process()
             cluster.restore_servers(backups)
-        generation = recover_from_theft("second")
+        generation = recover_from_theft("second", ["--stolen"]) if "--online" in sys.argv else recover_from_theft("second")
+        if generation <= shown_generation:
+            return False, f"generation {generation} was acknowledged after {shown_generation}"
         if not IS_CONTROL:
             peer.start_process()
         peer.wait_for_status("generation", generation)
         forged_status = peer.fetch_response("pool/forged_1_all.deb")[0]
-        holds = generation > shown_generation and forged_status == 404
+        holds = forged_status == 404
         description = f"generation {generation} follows {shown_generation}; the forged package gets {forged_status}"
-        if "--lost-recoveries" not in sys.argv:
+        if "--lost-recoveries" not in sys.argv and "--lost-record" not in sys.argv:
             return holds, description
 
         peer.stop_process()
         cluster.restore_servers(first_backups)
-        recover_from_theft("third")
+        if "--lost-record" in sys.argv:
+            os.remove(f"{cluster.root_key_path}.last-rotation")
+        restored_generation = recover_from_theft("third")
         peer.start_process()
+        if "--lost-recoveries" in sys.argv:
+            release = (cluster.archive_directory / "dists/stable/Release").read_bytes()
+            is_current = try_wait_until(lambda: peer.fetch_response("dists/stable/Release") == (200, release), 15)
+            return holds and restored_generation > generation and is_current and not cluster.list_alerts(), (
+                f"{description}; after the restore, generation {restored_generation}; the peer serves it: {is_current}")
         has_alert = try_wait_until(lambda: peer.get_status()["conflicting_generation"], 15)
         observed = peer.get_status()["generation"], peer.fetch_response("dists/stable/Release")[0]
         peer.wait_for_status("generation", recover_from_theft("fourth"))

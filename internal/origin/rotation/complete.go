@@ -11,8 +11,18 @@ import (
 )
 
 // ErrPending reports that [Complete] must be called again with a later [PublicState].
-var ErrPending = errors.New("the new signing key is not in use until a majority of the voting trackers has " +
-	"sent the roster of the previous key; start them, or start the origin with --discard-missed-withdrawals")
+var ErrPending = errors.New("the new signing key is not in use yet")
+
+var errVotersPending = fmt.Errorf("%w: it waits until a majority of the voting trackers has sent the roster of the "+
+	"previous key; start them, or start the origin with --discard-missed-withdrawals", ErrPending)
+
+// Discards selects what [Complete] does not wait for.
+type Discards struct {
+	// Withdrawals takes no roster change of the previous key, and waits for no server.
+	Withdrawals bool
+	// Generations waits for no replica.
+	Generations bool
+}
 
 // IsUnreleased reports whether state may come from a rotation that no origin has completed.
 func IsUnreleased(state *index.SignedState) bool {
@@ -35,10 +45,11 @@ type Completion struct {
 	UnansweredVoters []string
 }
 
-// Complete returns the unreleased state with what it takes from public, whose certificate is not its own. With
-// discardsMissed, it takes no roster change and needs no majority. The error is a [*Conflict] if the rotation must be
-// repeated. With [ErrPending], only the Roster of the result is set, whose withdrawals the caller must apply.
-func Complete(state *index.SignedState, public *PublicState, discardsMissed bool, now time.Time) (Completion, error) {
+// Complete returns the unreleased state with what it takes from public, whose certificate is not its own.
+// The error is a [*Conflict] if the rotation must be repeated. With [ErrPending], only the Roster of the result is set,
+// whose withdrawals the caller must apply.
+func Complete(state *index.SignedState, public *PublicState, discards Discards, now time.Time) (Completion, error) {
+	discardsMissed := discards.Withdrawals
 	if conflict := findConflict(state, public, discardsMissed); conflict != nil {
 		return Completion{}, conflict
 	}
@@ -46,7 +57,14 @@ func Complete(state *index.SignedState, public *PublicState, discardsMissed bool
 	// The voters of a stolen key's roster may be the thief's, who could block the recovery by stopping them.
 	hasMajority := public.IsConfirmed() || !isTrusted && public.hasMajority(roster)
 	if (!hasMajority || !public.hasPeerStates) && !discardsMissed {
-		return Completion{Roster: roster}, ErrPending
+		return Completion{Roster: roster}, errVotersPending
+	}
+	// The release replaces the previous key's head on every node, so a replica that starts later cannot return it.
+	awaited := public.listAwaitedReplicas(roster)
+	if len(awaited) > 0 && state.Roster.Rotation.TrustsPreviousKey && discards == (Discards{}) {
+		return Completion{Roster: roster}, fmt.Errorf("%w: the trackers have restarted, so the replicas %q may have "+
+			"later generations; start them or, if they are lost, start the origin with --discard-missed-generations",
+			ErrPending, awaited)
 	}
 	if err := roster.Validate(); err != nil {
 		return Completion{}, fmt.Errorf(

@@ -24,8 +24,8 @@ type Options struct {
 	OriginURL string
 	// Offline starts from the roster of the state directory instead of asking the servers for a newer one.
 	Offline bool
-	// Stolen continues in the [index.Epoch] of the day. With Offline it recovers from a theft: the epoch is always a
-	// new one, and the retired paths that the origin has no record of publishing end.
+	// Stolen starts a new [index.Epoch]; canKeepEpoch has the exception. With Offline it recovers from a theft: the
+	// retired paths that the origin has no record of publishing end.
 	Stolen bool
 	// AcceptRoster continues after [ErrForeignChanges].
 	AcceptRoster bool
@@ -39,6 +39,10 @@ type Sources struct {
 	Stored, Own *index.SignedState
 	// Public is empty with [Options.Offline].
 	Public *index.StateHolder
+	// LastIssued is the result of the last rotation with this copy of the root key, or nil.
+	LastIssued *index.SignedState
+	// IsLastIssuedSeparate is set if LastIssued is stored outside the state directory, and so outlives its restore.
+	IsLastIssuedSeparate bool
 	// Conflict is that of a refused rotation, or zero.
 	Conflict Conflict
 	// DamagedEpoch is the last epoch in which the origin could not continue, or zero.
@@ -114,7 +118,7 @@ func (s Sources) mergeNewestRoster() index.Roster {
 // the root key's signatures and from the clock, so no number that a thief has signed can exhaust them.
 func (s Sources) computeNextCertificate(swarm *index.Swarm, options Options, now time.Time) index.KeyCertificate {
 	next := index.KeyCertificate{Serial: s.Conflict.Serial, Epoch: s.Conflict.Epoch}
-	for _, state := range []*index.SignedState{s.Directory.State(), s.Public.State()} {
+	for _, state := range []*index.SignedState{s.Directory.State(), s.Public.State(), s.LastIssued} {
 		if state != nil {
 			next.Serial = max(next.Serial, state.Certificate.Serial)
 			next.Epoch = max(next.Epoch, state.Certificate.Epoch)
@@ -127,10 +131,11 @@ func (s Sources) computeNextCertificate(swarm *index.Swarm, options Options, now
 	return next
 }
 
-// canKeepEpoch reports whether epoch is already that of the day, and the number clock can continue in it. The next
-// epoch would be ahead of the clock, so a rotation after a restore would not reach it.
+// canKeepEpoch reports whether epoch is already that of the day, the number clock can continue in it, and no separate
+// record has it. The next epoch is ahead of the clock, so a rotation after a restore reaches it only by such a record.
 func (s Sources) canKeepEpoch(swarm *index.Swarm, epoch index.Epoch, now time.Time) bool {
-	if epoch < index.ComputeClockEpoch(now) || epoch <= s.DamagedEpoch {
+	isRecorded := s.IsLastIssuedSeparate && s.LastIssued != nil && s.LastIssued.Certificate.Epoch == epoch
+	if epoch < index.ComputeClockEpoch(now) || epoch <= s.DamagedEpoch || isRecorded {
 		return false
 	}
 	for _, state := range []*index.SignedState{s.Directory.State(), s.Public.State()} {

@@ -30,6 +30,10 @@ type PublicState struct {
 	hasAnswer bool
 	// hasPeerStates is set if a tracker has run long enough for its peers to send what a restore has lost.
 	hasPeerStates bool
+	// continuousTrackers holds the trackers that have lost no vote.
+	continuousTrackers []index.PublicKey
+	// answeredURLs holds the mirrors and replicas that have answered.
+	answeredURLs []string
 	// acceptedStates has a key for each tracker that answered with its votes. The value
 	// is its released state if it has accepted that generation or a later one, else nil.
 	acceptedStates map[index.PublicKey]*index.SignedState
@@ -80,16 +84,21 @@ func queryServers(
 	mirrors := mirror.NewPool(mirror.Options{Logger: logger})
 	defer mirrors.Close()
 	mirrors.SetServers(listStateURLs(roster), nil)
-	mirrors.FetchStates(ctx, func(encodedState []byte) {
+	answeredURLs := mirrors.FetchStates(ctx, func(encodedState []byte) {
 		public.mutex.Lock()
 		defer public.mutex.Unlock()
 		public.hasAnswer = public.States.Receive(encodedState) == nil || public.hasAnswer
 	})
+	public.answeredURLs = append(public.answeredURLs, answeredURLs...)
 }
 
-// listStateURLs returns the URLs of the mirrors and the replicas.
+// listStateURLs returns the URLs of the mirrors, the replicas and their proxies.
 func listStateURLs(roster index.Roster) []string {
-	return slices.Concat(roster.Mirrors, roster.ContentServerURLs()[1:])
+	urls := slices.Clone(roster.Mirrors)
+	for _, replica := range roster.Replicas {
+		urls = append(urls, replica.BaseURL(), replica.DirectURL())
+	}
+	return slices.Compact(urls)
 }
 
 // HasAnswer reports whether any server has answered.
@@ -114,6 +123,9 @@ func (p *PublicState) recordAnswer(swarm *index.Swarm, tracker index.Tracker, an
 	defer p.mutex.Unlock()
 	p.hasAnswer = true
 	p.hasPeerStates = p.hasPeerStates || answer.PeerWait == 0
+	if !answer.MayBeRestored {
+		p.continuousTrackers = append(p.continuousTrackers, tracker.PublicKey)
+	}
 	if answer.HasVotes {
 		p.acceptedStates[tracker.PublicKey] = state
 	}
@@ -135,6 +147,27 @@ func (p *PublicState) hasMajority(roster index.Roster) bool {
 
 // IsConfirmed reports whether p.States has every change that a tracker majority had stored before the query.
 func (p *PublicState) IsConfirmed() bool { return p.hasMajority(p.States.Roster()) }
+
+// listAwaitedReplicas returns the addresses of the silent replicas of roster, if its voters may have lost heads and
+// fewer replicas have answered than a publish needs. A proxy's answer does not count.
+func (p *PublicState) listAwaitedReplicas(roster index.Roster) (addresses []string) {
+	voters, continuousCount := roster.Voters(), 0
+	for _, voter := range voters {
+		if slices.Contains(p.continuousTrackers, voter.PublicKey) {
+			continuousCount++
+		}
+	}
+	for _, replica := range roster.Replicas {
+		if !slices.Contains(p.answeredURLs, replica.DirectURL()) {
+			addresses = append(addresses, replica.Address)
+		}
+	}
+	copyCount := 1 + len(roster.Replicas)
+	if 2*continuousCount > len(voters) || 2*(copyCount-len(addresses)) > copyCount {
+		return nil
+	}
+	return addresses
+}
 
 // findAcceptedHead returns the newest released head whose index a voter of roster has received, or nil.
 func (p *PublicState) findAcceptedHead(roster index.Roster) *index.SignedHead {

@@ -2,6 +2,7 @@ package rotation
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -38,7 +39,7 @@ func newHolder(t *testing.T, swarm *indextest.Swarm, state *index.SignedState) *
 // newPublicState returns the answer of every voter in the roster of state.
 func newPublicState(t *testing.T, swarm *indextest.Swarm, state *index.SignedState) *PublicState {
 	public := &PublicState{
-		States: newHolder(t, swarm, state), hasPeerStates: true,
+		States: newHolder(t, swarm, state), hasPeerStates: true, answeredURLs: listStateURLs(state.Roster.Roster),
 		acceptedStates: map[index.PublicKey]*index.SignedState{},
 	}
 	for _, voter := range state.Roster.Voters() {
@@ -111,7 +112,7 @@ func TestOnlyWithdrawalsOfAStolenKeyAreInheritedAtTheRelease(t *testing.T) {
 			later := editRoster(swarm, func(roster *index.Roster) { roster.SetWithdrawal(index.Hash{2}, "") })
 			unreleased, err := rotateKey(t, swarm, Options{Stolen: isStolen}, own, own, own)
 			testcheck.RequireNoError(t, err)
-			actual, err := Complete(unreleased, newPublicState(t, swarm, later), false, testTime)
+			actual, err := Complete(unreleased, newPublicState(t, swarm, later), Discards{}, testTime)
 			testcheck.RequireNoError(t, err)
 			isInherited := len(ListUnsafeChanges(own.Roster.Roster, actual.Roster)) > 0
 			if isInherited == isStolen || !actual.Roster.IsWithdrawn(index.Hash{2}) {
@@ -132,7 +133,7 @@ func TestThiefsNumbersCannotBlockLaterRotationsOfTheSameDay(t *testing.T) {
 			&index.Head{Generation: end.FirstGeneration() - 1, NextPieceNumber: end.FirstPieceNumber()})
 		unreleased, err := rotateKey(t, swarm, Options{Stolen: true, Offline: true}, own, own, nil)
 		testcheck.RequireNoError(t, err)
-		completion, err := Complete(unreleased, newPublicState(t, swarm, forged), false, testTime)
+		completion, err := Complete(unreleased, newPublicState(t, swarm, forged), Discards{}, testTime)
 		testcheck.RequireNoError(t, err)
 		swarm.Roster = completion.Roster
 		first := swarm.NewNumberClock(swarm.Certificate.Epoch).ComputeNumbers(testTime)
@@ -151,7 +152,7 @@ func TestRotationThatRepeatsAnEpochIsRefused(t *testing.T) {
 	testcheck.RequireNoError(t, err)
 	unreleased, err := rotateKey(t, swarm, options, backup, backup, nil)
 	testcheck.RequireNoError(t, err)
-	_, err = Complete(unreleased, newPublicState(t, swarm, missed), false, testTime)
+	_, err = Complete(unreleased, newPublicState(t, swarm, missed), Discards{}, testTime)
 	conflict, isConflict := errors.AsType[*Conflict](err)
 	if !isConflict || conflict.Epoch != missed.Certificate.Epoch {
 		t.Errorf("expected a conflict with epoch %d, actual %v", missed.Certificate.Epoch, err)
@@ -184,6 +185,76 @@ func TestSecondRotationOfADayKeepsItsEpochOnlyIfTheClockCanContinue(t *testing.T
 		if err != nil || actual.Epoch != input.expected || actual.Serial <= state.Certificate.Serial {
 			t.Errorf("%s: expected epoch %d and a later serial, actual %+v, error %v",
 				name, input.expected, actual, err)
+		}
+	}
+}
+
+func TestRotationContinuesAboveTheRootKeysRecord(t *testing.T) {
+	today := index.ComputeClockEpoch(testTime)
+	for name, input := range map[string]struct {
+		options                Options
+		isRestored, isSeparate bool
+		now                    time.Time
+		expected               index.Epoch
+	}{
+		"second of a day":             {Options{Stolen: true}, false, true, testTime, today + 1},
+		"record in the directory":     {Options{Stolen: true}, false, false, testTime, today},
+		"restore":                     {Options{Stolen: true}, true, true, testTime, today + 1},
+		"restore and theft":           {Options{Stolen: true, Offline: true}, true, false, testTime, today + 1},
+		"restore with reverted clock": {Options{Stolen: true}, true, true, testTime.AddDate(0, 0, -9), today + 1},
+		"restore without --stolen":    {Options{}, true, true, testTime, today},
+	} {
+		swarm := newTestSwarm(t)
+		stored := swarm.NewState(nil)
+		issued, err := rotateKey(t, swarm, Options{Stolen: true}, stored, stored, stored)
+		testcheck.RequireNoError(t, err)
+		if !input.isRestored {
+			stored = issued
+		}
+		actual, _, err := Prepare(swarm.Swarm, input.options, Sources{
+			Directory: newHolder(t, swarm, stored), Stored: stored, Public: newHolder(t, swarm, nil),
+			LastIssued: issued, IsLastIssuedSeparate: input.isSeparate,
+		}, input.now)
+		if err != nil || actual.Epoch != input.expected || actual.Serial <= issued.Certificate.Serial {
+			t.Errorf("%s: expected epoch %d and a serial above %d, actual %+v, error %v",
+				name, input.expected, issued.Certificate.Serial, actual, err)
+		}
+	}
+}
+
+func TestReleaseWaitsForAMajorityOfCopiesOnlyIfTheVotersMayBeRestored(t *testing.T) {
+	for name, input := range map[string]struct {
+		options                 Options
+		discards                Discards
+		answerCount             int
+		isContinuous, isPending bool
+	}{
+		"no answer":       {isPending: true},
+		"two of five":     {options: Options{Stolen: true}, answerCount: 1, isPending: true},
+		"three of five":   {options: Options{Stolen: true}, answerCount: 2},
+		"running voters":  {options: Options{Stolen: true}, isContinuous: true},
+		"theft":           {options: Options{Stolen: true, Offline: true}},
+		"lost replicas":   {discards: Discards{Generations: true}},
+		"no wait for any": {discards: Discards{Withdrawals: true}},
+	} {
+		swarm := newTestSwarm(t)
+		previous := editRoster(swarm, func(roster *index.Roster) {
+			for keyByte := range byte(4) {
+				roster.Replicas = append(roster.Replicas, index.Replica{
+					Address: fmt.Sprint("127.0.0.1:", 3+keyByte), PublicKey: index.PublicKey{3 + keyByte},
+				})
+			}
+		})
+		unreleased, err := rotateKey(t, swarm, input.options, previous, previous, previous)
+		testcheck.RequireNoError(t, err)
+		public := newPublicState(t, swarm, previous)
+		public.answeredURLs = listStateURLs(swarm.Roster)[:input.answerCount]
+		if input.isContinuous {
+			public.continuousTrackers = []index.PublicKey{swarm.Roster.Trackers[0].PublicKey}
+		}
+		_, err = Complete(unreleased, public, input.discards, testTime)
+		if errors.Is(err, ErrPending) != input.isPending || !input.isPending && err != nil {
+			t.Errorf("%s: expected pending=%t, actual error %v", name, input.isPending, err)
 		}
 	}
 }

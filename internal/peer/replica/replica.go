@@ -78,6 +78,7 @@ func New(config Config) *Replica {
 			replication.Path:  r.receiver.UpgradeHandler(),
 		},
 		ReadState: r.readState, LookupPath: r.lookupPath, IsRecovering: r.isRecovering,
+		HasState:       func() bool { return r.config.States.State() != nil },
 		MayLackEntries: r.mayLackEntries, ReportMissing: r.receiver.ReportMissing, IsKnownHash: r.isKnownHash,
 	})
 	return r

@@ -46,6 +46,9 @@ type Config struct {
 	Handlers map[string]http.Handler
 	// ReadState returns nil while the signed state must not leave the node. Sessions are then refused too.
 	ReadState func() *index.SignedState
+	// HasState, if not nil, reports whether the node has a state even though ReadState returns nil. The 503 then has
+	// the header Retry-After.
+	HasState func() bool
 	// LookupPath returns the live or retired entry at an archive path.
 	LookupPath func(ctx context.Context, archivePath string) (catalog.Record, bool, error)
 	// IsRecovering reports whether any path or object may be absent only temporarily.
@@ -92,6 +95,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			writer.WriteHeader(http.StatusBadRequest)
 		case (requestPath == index.SessionPath || requestPath == index.StatePath ||
 			requestPath == index.WithdrawnPath) && s.config.ReadState() == nil:
+			if s.config.HasState != nil && s.config.HasState() {
+				writer.Header().Set("Retry-After", "1")
+			}
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		case s.config.Handlers[requestPath] != nil:
 			s.config.Handlers[requestPath].ServeHTTP(writer, request)

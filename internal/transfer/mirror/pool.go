@@ -142,19 +142,6 @@ func (p *Pool) BytesReceived(source Source) int64 { return p.receivedBytes[sourc
 // SpareBytesReceived returns the part of the mirrors' bytes that requests with UsesSpareCapacity received.
 func (p *Pool) SpareBytesReceived() int64 { return p.spareBytes.Load() }
 
-// FetchStates requests the signed state from every server at once, and
-// passes each unverified answer to onState as it arrives, one call at a time. It
-// returns when every server has answered or failed, or ctx is done.
-func (p *Pool) FetchStates(ctx context.Context, onState func(encoded []byte)) {
-	servers := append(p.listServers(Mirrors), p.listServers(ContentServers)...)
-	p.fetchFromEach(servers, onState, func(target *server) ([]byte, error) {
-		return p.client.fetchContent(ctx, httpRequest{
-			method: http.MethodGet, url: target.formatURL(index.StatePath), header: http.Header{},
-			stallTimeout: p.options.StallTimeout,
-		}, index.MaxStateSize)
-	})
-}
-
 // FetchPrefix is like [Pool.FetchStates] for the first length bytes of path on every mirror.
 // requiresTLS restricts the requests, redirects included, to https URLs.
 func (p *Pool) FetchPrefix(
