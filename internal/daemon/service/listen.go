@@ -3,11 +3,12 @@ package service
 import (
 	"fmt"
 	"net"
+	"slices"
 
 	"github.com/coreos/go-systemd/v22/activation"
 )
 
-// ActivatedAddress is the listen address that selects the socket passed by systemd.
+// ActivatedAddress is the listen address that selects the sockets passed by systemd.
 const ActivatedAddress = "systemd"
 
 // Listen returns a TCP listener on address, which is HOST:PORT or [ActivatedAddress].
@@ -19,9 +20,9 @@ func Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on %q: %w", address, err)
 	}
-	if len(listeners) != 1 || listeners[0] == nil {
-		return nil, fmt.Errorf("listen on %q: expected 1 stream socket from the socket unit, received %d sockets",
-			address, len(listeners))
+	if len(listeners) == 0 || slices.Contains(listeners, nil) {
+		return nil, fmt.Errorf("listen on %q: expected one or more sockets from the socket unit, all of them "+
+			"stream sockets, received %d sockets", address, len(listeners))
 	}
-	return listeners[0], nil
+	return mergeListeners(listeners), nil
 }
