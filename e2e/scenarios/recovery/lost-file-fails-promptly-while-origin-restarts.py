@@ -5,7 +5,6 @@ Trigger: the origin is restored without its store, so a retired package is lost.
 the origin restarts every 5 s. Each start begins its search again, during which it answers 503.
 Expected: the request ends within 60 s. In the control the origin does not restart.
 """
-# intermittent-failure: the request has ended: False
 # slow
 from lib import IS_CONTROL
 import concurrent.futures

@@ -63,6 +63,8 @@ func (e *Exchange) finishServerRequest(d *download, request *scheduler.ServerReq
 		}
 	case errors.Is(err, mirror.ErrNotFound):
 		e.scheduler.HandleServerResult(request, scheduler.ServerNotFound)
+	case errors.Is(err, mirror.ErrPending) && request.FromOrigin:
+		e.scheduler.HandleServerResult(request, scheduler.ServerPending)
 	case errors.Is(err, mirror.ErrBusy):
 		e.scheduler.HandleServerResult(request, scheduler.ServerBusy)
 	case errors.Is(err, mirror.ErrUnavailable):

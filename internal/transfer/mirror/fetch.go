@@ -38,6 +38,7 @@ type fetch struct {
 	failures            []string
 	hasTransientFailure bool
 	hasBusyServer       bool
+	hasPendingServer    bool
 	hasPlainHTTPServer  bool
 }
 
@@ -176,7 +177,8 @@ func (f *fetch) addFailure(target *server, err error) {
 	f.failures = append(f.failures, fmt.Sprintf("%s: %v", target, err))
 	// A content server never answers 403, so that status comes from a proxy.
 	isBlocked := f.Source == ContentServers && errors.Is(err, errForbidden)
-	f.hasTransientFailure = f.hasTransientFailure || !isAbsence(err) || isBlocked
+	f.hasPendingServer = f.hasPendingServer || isFilePending(err)
+	f.hasTransientFailure = f.hasTransientFailure || !isAbsence(err) && !isFilePending(err) || isBlocked
 	f.hasPlainHTTPServer = f.hasPlainHTTPServer || errors.Is(err, errPlainHTTP)
 	f.hasBusyServer = f.hasBusyServer || isBusyStatus(err) || errors.Is(err, ErrBusy)
 }
@@ -184,7 +186,9 @@ func (f *fetch) addFailure(target *server, err error) {
 // describeFailures returns the error of a fetch for which every server has failed.
 func (f *fetch) describeFailures() error {
 	err := ErrUnavailable
-	if !f.hasTransientFailure {
+	if !f.hasTransientFailure && f.hasPendingServer {
+		err = fmt.Errorf("%w: %w", ErrUnavailable, ErrPending)
+	} else if !f.hasTransientFailure {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, ErrNotFound)
 	} else if f.hasBusyServer {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, ErrBusy)

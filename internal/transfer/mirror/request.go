@@ -17,6 +17,8 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrBusy accompanies ErrUnavailable if a server answers 429 or 503, and fewer connections do not help.
 	ErrBusy = errors.New("server is busy")
+	// ErrPending wraps ErrBusy. It replaces that if every server lacks the content, and one may still get it.
+	ErrPending = fmt.Errorf("%w restoring the content", ErrBusy)
 	// ErrTLSRequired accompanies ErrUnavailable if [Request.RequiresTLS] excluded a server, which may have the content.
 	ErrTLSRequired = errors.New("a server without https was not asked")
 	// ErrInterrupted reports a request with [Request.IsInterruptible] that ended after some of its pieces.

@@ -375,3 +375,23 @@ func TestExcludedOriginLacksABlobOnlyIfItsSessionSaysSo(t *testing.T) {
 		}
 	}
 }
+
+func TestOtherDownloadersExtendNoWaitForAFileThatTheOriginLacks(t *testing.T) {
+	for result, expectsEnd := range map[ServerResult]bool{ServerPending: true, ServerBusy: false} {
+		r := newRecorder()
+		r.start(Download{Blob: missingBlob}, discovery.FileReply{LeaseBytes: missingBlob.Size, DownloaderCount: 1})
+		r.HandleContentServerFailure(0)
+		for end := r.now + 2*unreachableTimeout; r.now < end; r.advanceBy(activeMaintenanceInterval) {
+			for ; len(r.requests) > 0; r.requests = r.requests[1:] {
+				if request := r.requests[0]; request.FromOrigin {
+					r.HandleServerResult(request, result)
+				} else {
+					r.HandleServerResult(request, ServerNotFound)
+				}
+			}
+		}
+		if hasEnded := slices.Equal(r.endErrors, []error{ErrUnreachable}); hasEnded != expectsEnd {
+			t.Errorf("result %d: expected an end: %t, actual errors %v", result, expectsEnd, r.endErrors)
+		}
+	}
+}
