@@ -7,7 +7,6 @@ With --whole-command, apt installs the package, which includes the hook.
 """
 # variants: --whole-command
 # needs-idle-host
-# intermittent-failure --whole-command: exit code 0, delay
 
 from lib import IS_CONTROL
 

@@ -32,6 +32,7 @@ const maxSuiteCount = 256
 type Heads interface {
 	Confirm(ctx context.Context) error
 	WaitForFirstAnswer(ctx context.Context)
+	IsBrieflyInterrupted() bool
 	AreMirrorsUnreachable() bool
 }
 

@@ -56,7 +56,11 @@ func (a *Archive) openRequestedFile(ctx context.Context, request aptprotocol.Req
 	if err := expectedHash.UnmarshalText([]byte(request.SHA256)); err != nil {
 		return nil, fmt.Errorf("%w: %w", gateway.ErrNotFound, err)
 	}
-	a.Heads.WaitForFirstAnswer(ctx)
+	// The method or its hook asks the servers about each package while the peer is interrupted. A peer that may have
+	// missed states for longer waits as well, which gives a slow server a second timeout.
+	if !a.Heads.IsBrieflyInterrupted() || debian.IsIndexPath(request.Path) || !a.Store.IsComplete(expectedHash) {
+		a.Heads.WaitForFirstAnswer(ctx)
+	}
 	if err := a.CheckWithdrawal(expectedHash); err != nil {
 		return nil, err
 	}

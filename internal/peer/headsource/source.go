@@ -70,6 +70,8 @@ type Source struct {
 	// interruptionCount counts the calls of HandleInterruption,
 	// and queriedInterruptionCount those whose query has ended.
 	interruptionCount, queriedInterruptionCount atomic.Uint64
+	// hadTrackerUntilInterruption is set if the peer was current, with a reliable tracker, at the last interruption.
+	hadTrackerUntilInterruption atomic.Bool
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -141,6 +143,12 @@ func (s *Source) IsInterrupted() bool {
 	return s.queriedInterruptionCount.Load() < s.interruptionCount.Load()
 }
 
+// IsBrieflyInterrupted is like IsInterrupted, but also requires that a tracker pushed states until that interruption.
+// It is false after a suspension.
+func (s *Source) IsBrieflyInterrupted() bool {
+	return s.IsInterrupted() && s.hadTrackerUntilInterruption.Load()
+}
+
 // IsTrackerUnreliable reports whether no tracker is connected that will push the next head.
 func (s *Source) IsTrackerUnreliable() bool { return s.isTrackerUnreliable.Load() }
 
@@ -160,6 +168,7 @@ func (s *Source) WaitForFirstAnswer(ctx context.Context) {
 
 // HandleInterruption starts a query for the states that the peer missed during a suspension or on another network.
 func (s *Source) HandleInterruption() {
+	s.hadTrackerUntilInterruption.Store(s.IsCurrent() && !s.IsTrackerUnreliable())
 	s.interruptionCount.Add(1)
 	s.config.OnProgress()
 	s.changes.NotifyAll()

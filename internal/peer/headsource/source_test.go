@@ -302,6 +302,26 @@ func TestRequestsWaitForTheQueryAfterAnInterruption(t *testing.T) {
 	}
 }
 
+func TestOnlyARouteChangeOfAPeerWithATrackerIsABriefInterruption(t *testing.T) {
+	for name, interrupt := range map[string]func(*Source){
+		"route change": (*Source).HandleInterruption,
+		"suspension":   (*Source).HandleSuspension,
+		"route change without a tracker": func(s *Source) {
+			s.SetTrackerReliable(false)
+			s.HandleInterruption()
+		},
+	} {
+		testcheck.RunInBubble(t, func(t *testing.T) {
+			f := startSource(t, network{nil, 2, 2})
+			f.network.Store(&network{errHanging, hanging, hanging})
+			interrupt(f.Source)
+			if expected, actual := name == "route change", f.IsBrieflyInterrupted(); actual != expected {
+				t.Errorf("%s: expected %t, actual %t", name, expected, actual)
+			}
+		})
+	}
+}
+
 func TestSourceIsNotCurrentDuringTheQueryAfterAnInterruption(t *testing.T) {
 	testcheck.RunInBubble(t, func(t *testing.T) {
 		f := startSource(t, network{nil, 2, 2})
