@@ -82,6 +82,8 @@ func newOriginCommand() *cobra.Command {
 		"keep a retired file for `N` generations")
 	command.Flags().IntVar(&settings.MaxTransfers, "max-transfers", origin.DefaultMaxTransfers,
 		"answer 503 above `N` concurrent HTTP transfers")
+	command.Flags().Var((*config.Networks)(&settings.TrustedProxies), "trusted-proxy",
+		"`NETWORK` of a reverse proxy whose X-Forwarded-For header names the client, besides loopback; repeatable")
 	command.Flags().Var((*config.Duration)(&settings.ScrubInterval), "scrub-interval",
 		"`DURATION` between background verifications of every stored file")
 	command.Flags().BoolVar(&settings.DiscardMissedWithdrawals, "discard-missed-withdrawals", false,

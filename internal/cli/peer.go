@@ -26,6 +26,8 @@ func newPeerCommand() *cobra.Command {
 		"`HOST:PORT` of the gateway for apt, or \"systemd\" for socket activation")
 	flags.Var(&settings.HTTPAllow, "http-allow",
 		"`NETWORK` whose clients may use the gateway besides loopback ones; repeatable")
+	flags.Var(&settings.TrustedProxies, "trusted-proxy",
+		"`NETWORK` of a replica's reverse proxy, whose X-Forwarded-For header names the client; repeatable")
 	flags.StringVar(&settings.Region, "region", "", "prefer the trackers of the region with this `NAME`")
 	flags.StringSliceVar(&settings.Architectures, "architecture", settings.Architectures,
 		"`NAME` of an architecture, or \"source\", to index before apt asks for it; repeatable")
@@ -41,7 +43,7 @@ func newPeerCommand() *cobra.Command {
 	flags.BoolVar(&settings.PauseOnBattery, "pause-on-battery", settings.PauseOnBattery,
 		"stop uploads and prefetch on battery power")
 	flags.BoolVar(&settings.PortMapping, "port-mapping", settings.PortMapping,
-		"ask a NAT router to forward the listening port, with NAT-PMP or UPnP")
+		"ask the router to forward the listening port, with NAT-PMP, PCP or UPnP")
 	flags.BoolVar(&settings.MDNS, "mdns", settings.MDNS, "find peers on the LAN with multicast DNS")
 	flags.Var(config.NewEnum(&settings.Prefetch, peer.PrefetchOff, peer.PrefetchInstalled, peer.PrefetchAll),
 		"prefetch", "the files to fetch before apt asks for them")

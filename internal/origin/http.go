@@ -12,7 +12,7 @@ import (
 
 func (o *origin) newContentServer() *contentserver.Server {
 	return contentserver.New(contentserver.Config{
-		Store: o.store, Logger: o.Logger, MaxTransfers: o.MaxTransfers,
+		Store: o.store, Logger: o.Logger, MaxTransfers: o.MaxTransfers, TrustedProxies: o.TrustedProxies,
 		Handlers: map[string]http.Handler{
 			index.SessionPath: transport.UpgradeHandler(o.identity, o.exchange.AddSession),
 		},

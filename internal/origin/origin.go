@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,6 +58,8 @@ type Config struct {
 	RetainedGenerations uint64
 	// MaxTransfers limits the concurrent HTTP transfers. Zero selects the default.
 	MaxTransfers int
+	// TrustedProxies lists the reverse proxies besides loopback ones.
+	TrustedProxies []netip.Prefix
 	// ScrubInterval separates two verifications of the whole store. Zero selects the default.
 	ScrubInterval time.Duration
 	// DeltaThreadCount limits the threads that build deltas. Zero disables deltas.

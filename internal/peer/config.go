@@ -53,6 +53,8 @@ type Config struct {
 	HTTPListen string
 	// HTTPAllow lists the gateway's clients besides loopback ones.
 	HTTPAllow config.Networks
+	// TrustedProxies lists a replica's reverse proxies besides loopback ones.
+	TrustedProxies config.Networks
 	// Region selects the trackers to prefer.
 	Region string
 	// Architectures lists the index sections to load before a client asks for them.

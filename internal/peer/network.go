@@ -6,6 +6,7 @@ import (
 
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/network/hostnetwork"
 	"pkgswarm/internal/network/transport"
 	"pkgswarm/internal/peer/connectivity"
 	"pkgswarm/internal/peer/headsource"
@@ -40,16 +41,17 @@ func (p *peer) createNetworkMonitor() *connectivity.Monitor {
 					!transport.IsOnLocalNetwork(session.RemoteAddrPort().Addr())
 			})
 		},
-		OnMappedPort: p.tracker.SetMappedPort,
+		OnMappedPort: p.tracker.SetMappedPort, RequestReachabilityTest: p.tracker.Reconnect,
 		OnLANContact: func(contact discovery.Contact) { p.exchange.AddContacts([]discovery.Contact{contact}) },
 	})
 }
 
-func (p *peer) replaceConnections(isSuspension bool) {
-	p.exchange.CloseSessions(func(*transport.Conn) bool { return true })
-	p.servers.ResetConnections()
+func (p *peer) replaceConnections(change hostnetwork.Change) {
+	p.exchange.CloseSessions(func(session *transport.Conn) bool { return change.BreaksConnection(session) })
+	p.servers.ResetConnections(change.BreaksConnection)
+	// The tracker needs the host's new addresses, even if its connection has survived.
 	p.tracker.Reconnect()
-	if isSuspension {
+	if change.IsSuspension {
 		p.heads.HandleSuspension()
 	} else {
 		p.heads.HandleInterruption()

@@ -150,7 +150,7 @@ func (p *peer) handleSwitch() {
 }
 
 func (p *peer) handleTrackerConnect(self discovery.Contact) {
-	p.network.HandleTrackerConnect(self.Address.Addr())
+	p.network.HandleTrackerConnect(self)
 	p.endpoint.SetSelf(self)
 	p.exchange.SetSelf(self)
 	p.exchange.SetTrackerConnected(true)

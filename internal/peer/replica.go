@@ -69,8 +69,8 @@ func (p *peer) createReplica() {
 	}
 	p.replica.Replica = replica.New(replica.Config{
 		Identity: p.replica.identity, Directory: p.formatStatePath(replicaDirectoryName), Pins: p.replica.pins,
-		StoreDirectory: p.formatStatePath(storeName),
-		States:         p.states, Heads: p.heads, Catalog: p.catalog, Store: p.store, Switcher: p.switcher,
+		StoreDirectory: p.formatStatePath(storeName), TrustedProxies: p.config.TrustedProxies,
+		States: p.states, Heads: p.heads, Catalog: p.catalog, Store: p.store, Switcher: p.switcher,
 		Gossip: gossip{p.states, p.heads}, OpenObject: p.fetcher.OpenObject, Logger: p.logger,
 	})
 }

@@ -5,7 +5,6 @@ Kind of fault: the peer dials the addresses of one family in series and remember
 Trigger: the mirror's name has two IPv4 addresses. The first drops packets, and the second works.
 Expected: the download meets that bound, and the mirror supplies most bytes. In the control, both addresses work.
 """
-# expected-failure: from the origin and 0 from the mirror
 
 from lib import IS_CONTROL
 

@@ -6,7 +6,6 @@ Trigger: both routers answer an unsolicited SYN with a reset, as OpenWrt's defau
 the dial and its NAT entry. The round trip between the peers is 20 ms (ROUND_TRIP_MS). The origin is stopped.
 Expected: each of four requesters gets its file from the holder. In the control, the routers drop such a SYN.
 """
-# expected-failure: [1-4] of 4 requesters did not reach the holder
 
 from lib import IS_CONTROL
 
@@ -19,24 +18,14 @@ import subprocess
 import time
 
 from lib.archive import generate_content
-from lib.check import run_check, wait_until
+from lib.check import run_check
 from lib.cluster import start_cluster
-from lib.node import Node
-from lib.process import run_command, start_thread
+from lib.namespace import create_namespace, run_script, spawn_peer_in_namespace
+from lib.process import start_thread
 
 SERVER_HOST, SITE_NUMBERS, LINK_DELAY_S = "198.51.100.1", itertools.count(1), float(os.environ.get("ROUND_TRIP_MS", 20)) / 4000
 PATHS = [f"pool/tool{index}_1_all.deb" for index in range(4)]
 TUNSETIFF, IFF_TUN_WITHOUT_PACKET_INFO = 0x400454CA, 0x1001
-
-
-def create_namespace():
-    process_id = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
-    wait_until(lambda: os.readlink(f"/proc/{process_id}/ns/net") != os.readlink("/proc/self/ns/net"), "namespace exists")
-    return process_id
-
-
-def run_script(process_id, script):
-    run_command("nsenter", f"--target={process_id}", "--net", "sh", "-ec", script)
 
 
 def open_tunnel(name):
@@ -73,13 +62,7 @@ def start_site_peer(cluster):
     run_script(host_id, "ip link set lo up; ip link set lan up; ip address add 192.168.1.10/24 dev lan; ip route add default via 192.168.1.1")
     start_thread(forward_with_delay, *descriptors)
     start_thread(forward_with_delay, *reversed(descriptors))
-    binary_path, launcher_path = cluster.binary_path, cluster.directory / f"run-in-site{number}"
-    launcher_path.write_text(f'#!/bin/sh\nexec nsenter --target={host_id} --net {binary_path} "$@"\n')
-    launcher_path.chmod(0o755)
-    cluster.binary_path = launcher_path
-    peer = Node(cluster, f"site{number}", "peer", "", "--swarm", cluster.swarm_path, "--port-mapping=false").spawn_process()
-    cluster.binary_path = binary_path
-    return peer
+    return spawn_peer_in_namespace(cluster, host_id, "--port-mapping=false")
 
 
 def check_promise():

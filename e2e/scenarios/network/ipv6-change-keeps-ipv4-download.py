@@ -9,7 +9,6 @@ Expected: apt waits at most 1.25 times that plus 1 s. In the control, the IPv6 a
 With --without-range, the mirror ignores Range, and the peer must also keep its connection: the mirror sends one copy.
 """
 # variants: --without-range
-# expected-failure --without-range: the mirror sent [0-9.]+ copies
 
 from lib import IS_CONTROL
 

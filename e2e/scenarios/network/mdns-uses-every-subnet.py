@@ -6,7 +6,6 @@ Trigger: the link has a global and a unique local IPv6 prefix, and both hosts ha
 them in the other order, or (2) also has IPv4. The trackers and the origin are stopped.
 Expected: the requester gets the holder's file. In the control, both hosts have the same order and no IPv4 on the link.
 """
-# expected-failure: 2 of 2 holders are not found
 
 from lib import IS_CONTROL
 
@@ -15,9 +14,9 @@ import subprocess
 import time
 
 from lib.archive import generate_content
-from lib.check import run_check, wait_until
+from lib.check import run_check
 from lib.cluster import start_cluster
-from lib.node import Node
+from lib.namespace import create_namespace, run_script, spawn_peer_in_namespace
 from lib.process import run_command
 
 SERVER_HOST, PATH = "198.51.100.1", "pool/tool_1_all.deb"
@@ -26,14 +25,9 @@ HOLDER_ADDRESSES = {"same order": ("fd00:1::10/64", "2001:db8:1::10/64")} if IS_
     "other order": ("2001:db8:1::10/64", "fd00:1::10/64"), "dual-stack": ("fd00:1::10/64", "2001:db8:1::10/64", "192.168.1.10/24")}
 
 
-def run_script(process_id, script):
-    run_command("nsenter", f"--target={process_id}", "--net", "sh", "-ec", script)
-
-
 def create_host(number):
     """Returns the process ID of a namespace whose own link reaches only the servers."""
-    process_id = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
-    wait_until(lambda: os.readlink(f"/proc/{process_id}/ns/net") != os.readlink("/proc/self/ns/net"), "namespace exists")
+    process_id = create_namespace()
     run_script(os.getpid(), f"""ip link add site{number} type veth peer name uplink netns {process_id}; ip link set site{number} up
         ip address add 192.0.2.{4 * number + 1}/30 dev site{number}""")
     run_script(process_id, f"""sysctl -qw net.ipv6.conf.default.accept_dad=0; ip link set lo up; ip link set uplink up
@@ -42,12 +36,7 @@ def create_host(number):
 
 
 def start_peer(cluster, process_id, generation):
-    binary_path, launcher_path = cluster.binary_path, cluster.directory / f"run-on-host{process_id}"
-    launcher_path.write_text(f'#!/bin/sh\nexec nsenter --target={process_id} --net {binary_path} "$@"\n')
-    launcher_path.chmod(0o755)
-    cluster.binary_path = launcher_path
-    peer = Node(cluster, f"host{process_id}", "peer", "", "--swarm", cluster.swarm_path).spawn_process()
-    cluster.binary_path = binary_path
+    peer = spawn_peer_in_namespace(cluster, process_id)
     peer.wait_for_generation(generation)
     return peer
 

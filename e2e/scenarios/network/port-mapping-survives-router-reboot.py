@@ -5,8 +5,9 @@ Kind of fault: only a timer of 10 minutes or a change of the host's own route re
 end of an outage, a failed reachability test and NAT-PMP's restart announcements (RFC 6886, sections 3.2.1 and 3.7).
 Trigger: the router, behind a switch, restarts. It drops packets for 12 s, forgets its mappings, and multicasts its new epoch.
 Expected: the peer is reachable within 45 s. In the control, the router keeps its mappings.
+With --silent, the router announces nothing.
 """
-# expected-failure: ^0 mapping requests after the restart
+# variants: --silent
 
 from lib import IS_CONTROL
 
@@ -16,24 +17,15 @@ import os
 import socket
 import struct
 import subprocess
+import sys
 import time
 
 from lib.check import run_check, wait_until
 from lib.cluster import start_cluster
-from lib.node import Node
-from lib.process import run_command, start_thread
+from lib.namespace import create_namespace, run_script, spawn_peer_in_namespace
+from lib.process import start_thread
 
 SERVER_HOST, PUBLIC_ADDRESS, GATEWAY_ADDRESS = "198.51.100.1", "203.0.113.2", "192.168.1.1"
-
-
-def create_namespace():
-    process_id = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
-    wait_until(lambda: os.readlink(f"/proc/{process_id}/ns/net") != os.readlink("/proc/self/ns/net"), "namespace exists")
-    return process_id
-
-
-def run_script(process_id, script):
-    run_command("nsenter", f"--target={process_id}", "--net", "sh", "-ec", script)
 
 
 class NatPmpServer:
@@ -78,16 +70,12 @@ def check_promise():
     server = NatPmpServer(router_id)
     with start_cluster(host=SERVER_HOST) as cluster:
         cluster.write_file("pool/tool_1_all.deb", b"1")
-        generation, binary_path, launcher_path = cluster.publish_archive(), cluster.binary_path, cluster.directory / "run-on-host"
-        launcher_path.write_text(f'#!/bin/sh\nexec nsenter --target={host_id} --net {binary_path} "$@"\n')
-        launcher_path.chmod(0o755)
-        cluster.binary_path = launcher_path
-        peer = Node(cluster, "peer", "peer", "", "--swarm", cluster.swarm_path).spawn_process()
+        generation, peer = cluster.publish_archive(), spawn_peer_in_namespace(cluster, host_id)
         peer.wait_for_generation(generation)
         wait_until(lambda: peer.get_status()["reachable"], "peer is reachable", 40)
 
         run_script(router_id, "nft add rule ip router outage drop")
-        subprocess.Popen([binary_path, "get", "--state-directory", peer.state_directory, "pool/tool_1_all.deb"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        subprocess.Popen([cluster.binary_path, "get", "--state-directory", peer.state_directory, "pool/tool_1_all.deb"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         time.sleep(12)
         wait_until(lambda: not peer.get_status()["tracker_connected"], "peer has noticed the outage", 70)
         if not IS_CONTROL:
@@ -95,7 +83,8 @@ def check_promise():
             server.start_time = time.monotonic()
         earlier_request_count = server.request_count
         run_script(router_id, "nft flush chain ip router outage")
-        start_thread(server.announce_address)
+        if "--silent" not in sys.argv:
+            start_thread(server.announce_address)
         wait_until(lambda: peer.get_status()["tracker_connected"], "peer has a tracker", 30)
         with contextlib.suppress(TimeoutError):
             wait_until(lambda: time.sleep(0.5) or peer.get_status()["reachable"], "peer is reachable", 45)

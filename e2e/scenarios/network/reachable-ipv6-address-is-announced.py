@@ -7,7 +7,6 @@ Trigger: both peers are behind symmetric IPv4 NATs. The holder's router admits i
 on an interface without a carrier. The origin is stopped.
 Expected: the other peer gets the holder's package each time. In the control, the holder has only its stable address.
 """
-# expected-failure: 3 of 3 holders are not reached over IPv6
 
 from lib import IS_CONTROL
 
@@ -17,10 +16,9 @@ import subprocess
 import time
 
 from lib.archive import generate_content
-from lib.check import run_check, wait_until
+from lib.check import run_check
 from lib.cluster import start_cluster
-from lib.node import Node
-from lib.process import run_command
+from lib.namespace import create_namespace, run_script, spawn_peer_in_namespace
 
 SERVER_HOST, SITE_NUMBERS = "198.51.100.1", itertools.count(1)
 EXTRA_ADDRESS_SCRIPTS = {"none": "true"} if IS_CONTROL else {
@@ -31,20 +29,9 @@ EXTRA_ADDRESS_SCRIPTS = {"none": "true"} if IS_CONTROL else {
 FORWARDING_SCRIPT = "sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1 net.ipv6.conf.default.accept_dad=0"
 
 
-def create_namespace():
-    process_id = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
-    wait_until(lambda: os.readlink(f"/proc/{process_id}/ns/net") != os.readlink("/proc/self/ns/net"), "namespace exists")
-    run_script(process_id, f"ip link set lo up; {FORWARDING_SCRIPT}")
-    return process_id
-
-
-def run_script(process_id, script):
-    run_command("nsenter", f"--target={process_id}", "--net", "sh", "-ec", script)
-
-
 def start_site_peer(cluster, extra_address_script, is_admitted):
     """Starts a peer behind its own router, whose IPv6 firewall admits the peer's stable address if is_admitted is set."""
-    number, router_id, host_id = next(SITE_NUMBERS), create_namespace(), create_namespace()
+    number, router_id, host_id = next(SITE_NUMBERS), create_namespace(FORWARDING_SCRIPT), create_namespace(FORWARDING_SCRIPT)
     address = f"2001:db8:{number}:1::10"
     run_script(os.getpid(), f"""ip link add site{number} type veth peer name wan netns {router_id}; ip link set site{number} up
         ip address add 203.0.113.{4 * number + 1}/30 dev site{number}; ip address add 2001:db8:{number}::1/64 dev site{number}
@@ -62,13 +49,7 @@ def start_site_peer(cluster, extra_address_script, is_admitted):
     run_script(host_id, f"""ip link set lan up; ip address add 192.168.1.10/24 dev lan; ip route add default via 192.168.1.1
         ip address add {address}/64 dev lan; ip route add default via 2001:db8:{number}:1::1
         {extra_address_script.format(address=address)}""")
-    binary_path, launcher_path = cluster.binary_path, cluster.directory / f"run-in-site{number}"
-    launcher_path.write_text(f'#!/bin/sh\nexec nsenter --target={host_id} --net {binary_path} "$@"\n')
-    launcher_path.chmod(0o755)
-    cluster.binary_path = launcher_path
-    peer = Node(cluster, f"site{number}", "peer", "", "--swarm", cluster.swarm_path).spawn_process()
-    cluster.binary_path = binary_path
-    return peer
+    return spawn_peer_in_namespace(cluster, host_id)
 
 
 def check_promise():

@@ -6,8 +6,6 @@ Trigger: resolv.conf lists two name servers. The first drops every query, and th
 the swarm's servers has its own DNS name. The C library resolves each name in 5 s, and stock apt works.
 Expected: within 90 s the peer has the generation and a tracker. In the control, the working name server is first.
 """
-# expected-failure: tracker_connected=False
-# slow
 
 from lib import IS_CONTROL
 

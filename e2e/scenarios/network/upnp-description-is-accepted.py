@@ -6,7 +6,6 @@ Trigger: the device description (1) declares the encoding ISO-8859-1, (2) declar
 friendly name without a declaration. The peer does not need that name.
 Expected: a mapping on each router. In the control, the description is UTF-8.
 """
-# expected-failure: no mapping on 3 of 3 routers
 
 from lib import IS_CONTROL
 

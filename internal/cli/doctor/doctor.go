@@ -103,7 +103,7 @@ func checkReachability(status peer.Status) Finding {
 		}
 	case !status.Reachable:
 		return Finding{"reachability", Warning, "inbound connections do not arrive, so fewer peers can connect",
-			`allow or forward the TCP port of the "listen" setting, or enable UPnP or NAT-PMP on the router`}
+			`allow or forward the TCP port of the "listen" setting, or enable UPnP, PCP or NAT-PMP on the router`}
 	}
 	return Finding{"reachability", OK, "other peers can connect", ""}
 }

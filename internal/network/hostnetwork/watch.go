@@ -33,10 +33,8 @@ func (w *Watcher) HasUnreportedSuspension() bool {
 	return heartbeatTime != 0 && readBootClock()-heartbeatTime >= minSuspension
 }
 
-// Watch calls onChange with the initial state and with each later one, until ctx is
-// canceled. isInterrupted is set if connections have probably failed: a default
-// route has changed, or the machine or the process was suspended.
-func (w *Watcher) Watch(ctx context.Context, onChange func(state State, isInterrupted bool)) error {
+// Watch calls onChange with the initial state and with each change, until ctx is canceled.
+func (w *Watcher) Watch(ctx context.Context, onChange func(Change)) error {
 	notifications, err := openNotifications()
 	if err != nil {
 		return fmt.Errorf("subscribe to address and route changes: %w", err)
@@ -45,7 +43,7 @@ func (w *Watcher) Watch(ctx context.Context, onChange func(state State, isInterr
 	defer context.AfterFunc(ctx, func() { notifications.Close() })()
 
 	state, heartbeatTime := ReadState(), readBootClock()
-	onChange(state, false)
+	onChange(Change{Previous: state, Current: state})
 	for {
 		w.heartbeatTime.Store(int64(heartbeatTime))
 		previous, previousHeartbeatTime := state, heartbeatTime
@@ -59,10 +57,10 @@ func (w *Watcher) Watch(ctx context.Context, onChange func(state State, isInterr
 			return nil
 		}
 		heartbeatTime = readBootClock()
-		isInterrupted := heartbeatTime-previousHeartbeatTime >= minSuspension || state.IPv4 != previous.IPv4 ||
-			state.IPv6 != previous.IPv6
-		if isInterrupted || !slices.Equal(state.Links, previous.Links) {
-			onChange(state, isInterrupted)
+		change := Change{previous, state, heartbeatTime-previousHeartbeatTime >= minSuspension}
+		if change.IsInterruption() || !slices.Equal(state.Links, previous.Links) ||
+			!slices.Equal(state.Addresses, previous.Addresses) {
+			onChange(change)
 		}
 	}
 }
@@ -74,7 +72,7 @@ func openNotifications() (*os.File, error) {
 		return nil, err
 	}
 	const groups = unix.RTMGRP_LINK | unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV6_IFADDR |
-		unix.RTMGRP_IPV6_ROUTE
+		unix.RTMGRP_IPV6_ROUTE | unix.RTMGRP_IPV4_RULE | 1<<(unix.RTNLGRP_IPV6_RULE-1)
 	if err := unix.Bind(descriptor, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: groups}); err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor))
 	}

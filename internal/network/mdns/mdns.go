@@ -52,7 +52,7 @@ func (s Service) selectGroup() netip.AddrPort {
 
 // AnswerQueries answers the queries from the link's subnet. It returns nil when ctx is canceled.
 func (s Service) AnswerQueries(ctx context.Context) error {
-	socket, err := listenGroup(s.selectGroup(), s.Link.Index)
+	socket, err := hostnetwork.ListenGroup(s.selectGroup(), s.Link.Index)
 	if err != nil {
 		return err
 	}

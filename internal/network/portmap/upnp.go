@@ -1,6 +1,7 @@
 package portmap
 
 import (
+	"bytes"
 	"context"
 	"encoding/xml"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"regexp"
 	"slices"
 	"time"
 
@@ -18,6 +20,8 @@ import (
 	"github.com/huin/goupnp/httpu"
 	"github.com/huin/goupnp/soap"
 	"github.com/huin/goupnp/ssdp"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 const (
@@ -34,7 +38,10 @@ const (
 	minRandomPort, maxRandomPort = 10000, 32000
 )
 
-var errNotGateway = errors.New("the host is not the gateway")
+var (
+	errNotGateway  = errors.New("the host is not the gateway")
+	xmlDeclaration = regexp.MustCompile(`^\s*<\?xml[^>]*>`)
+)
 
 // The arguments of the SOAP actions, in the order of the specification.
 type (
@@ -151,7 +158,9 @@ func fetchConnectionServices(ctx context.Context, client *http.Client, location 
 
 func parseConnectionServices(description io.Reader, location *url.URL) ([]*goupnp.Service, error) {
 	var root goupnp.RootDevice
-	if err := xml.NewDecoder(description).Decode(&root); err != nil {
+	decoder := xml.NewDecoder(description)
+	decoder.Strict = false // A device's name may contain a bare ampersand.
+	if err := decoder.Decode(&root); err != nil {
 		return nil, err
 	}
 	baseURL, err := location.Parse(root.URLBaseStr)
@@ -179,21 +188,35 @@ func newGatewayClient(gateway netip.Addr) *http.Client {
 		if target, _ := netip.ParseAddrPort(address); target.Addr() != gateway {
 			return nil, fmt.Errorf("dial %s: %w %s", address, errNotGateway, gateway)
 		}
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return limitedConn{conn, io.LimitReader(conn, maxResponseSize)}, nil
+		return new(net.Dialer).DialContext(ctx, network, address)
 	}
-	return &http.Client{
-		Timeout:   requestTimeout,
-		Transport: &http.Transport{DialContext: dialGateway, DisableKeepAlives: true, DisableCompression: true},
-	}
+	return &http.Client{Timeout: requestTimeout, Transport: xmlTransport{&http.Transport{
+		DialContext: dialGateway, DisableKeepAlives: true, DisableCompression: true,
+		MaxResponseHeaderBytes: maxResponseSize,
+	}}}
 }
 
-type limitedConn struct {
-	net.Conn
-	reader io.Reader
+// xmlTransport passes each response body through normalizeXML.
+type xmlTransport struct{ http.RoundTripper }
+
+func (t xmlTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.RoundTripper.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	document, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
+	if err != nil {
+		return nil, err
+	}
+	response.Body = io.NopCloser(bytes.NewReader(normalizeXML(document)))
+	return response, nil
 }
 
-func (c limitedConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+// normalizeXML returns document as UTF-8 without a declaration. Devices use many encodings, often undeclared.
+// Every value that a mapping needs is ASCII, so other characters may be replaced.
+func normalizeXML(document []byte) []byte {
+	// These decoders replace invalid input instead of failing.
+	document, _, _ = transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), document)
+	return xmlDeclaration.ReplaceAll(bytes.ToValidUTF8(document, nil), nil)
+}

@@ -41,7 +41,8 @@ func TestMappingIsAddedToTheConnectedWANService(t *testing.T) {
 	const (
 		service = "<service><serviceType>" + serviceTypePrefix +
 			"%s</serviceType><controlURL>%s</controlURL></service>"
-		envelope = `<s:Envelope xmlns:s="http://schemas.xmlsoap.org/soap/envelope/"><s:Body><Response>` +
+		envelope = `<?xml version="1.0" encoding="ISO-8859-1"?>` +
+			`<s:Envelope xmlns:s="http://schemas.xmlsoap.org/soap/envelope/"><s:Body><Response>` +
 			`<NewConnectionStatus>%s</NewConnectionStatus></Response></s:Body></s:Envelope>`
 	)
 	testcheck.RunInNetworkNamespace(t, func(t *testing.T) {

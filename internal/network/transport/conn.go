@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -36,6 +37,8 @@ type Conn struct {
 	polled *polledSocket
 	// isPunched marks a simultaneous open, whose first round-trip sample can be near zero on any path.
 	isPunched bool
+	// clientAddress is valid for an accepted upgrade. It differs from the socket's behind a reverse proxy.
+	clientAddress netip.Addr
 	// closeHooks are idempotent, and are set before the connection is handed out.
 	closeHooks []func()
 }
@@ -47,8 +50,11 @@ func (c *Conn) RemoteID() discovery.PeerID { return c.remoteID }
 func (c *Conn) RemoteKey() ed25519.PublicKey { return c.remoteKey }
 
 // RemoteAddrPort returns the remote TCP address, with IPv4 in its 4-byte form.
-// It is invalid if the connection does not use TCP.
-func (c *Conn) RemoteAddrPort() netip.AddrPort { return convertAddress(c.RemoteAddr()) }
+// It is invalid if the connection does not use TCP. Behind a reverse proxy, it has the client's IP address.
+func (c *Conn) RemoteAddrPort() netip.AddrPort {
+	address := convertAddress(c.RemoteAddr())
+	return netip.AddrPortFrom(cmp.Or(c.clientAddress, address.Addr()), address.Port())
+}
 
 // Protocol returns the negotiated ALPN protocol.
 func (c *Conn) Protocol() string { return c.protocol }

@@ -57,6 +57,7 @@ type Endpoint struct {
 	mutex        sync.Mutex
 	reachable    bool
 	trackerScope Scope
+	usesNAT64    bool
 	attempts     map[attemptKey]context.CancelFunc
 	// openTimes holds the time at which the newest open session with each peer began.
 	openTimes map[discovery.PeerID]time.Time
@@ -169,6 +170,9 @@ func (e *Endpoint) startAttempt(contact discovery.Contact, verifiesID bool) {
 		trackerScope:     e.trackerScope,
 		isOnLocalNetwork: IsOnLocalNetwork,
 		lanOnly:          e.config.LANOnly,
+	}
+	if e.usesNAT64 {
+		contact.Address = translateToNAT64(contact.Address)
 	}
 	dialContext, cancelDial := context.WithTimeout(e.lifetime, dialTimeout)
 	e.attempts[key] = cancelDial

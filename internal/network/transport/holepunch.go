@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/discovery"
 )
 
@@ -19,17 +21,25 @@ import (
 // serverRoleMarker, which no TLS record starts with.
 const serverRoleMarker = 0x00
 
-// A NAT may answer a SYN with a reset until its own host has dialed.
+// A router may reject a SYN until its own host has dialed, and the rejection closes the sender's NAT again.
+// Between two such routers the SYNs must cross, so a rejected end keeps one SYN in flight for holePunchRedialDuration.
 const (
-	holePunchDialCount         = 5
-	initialHolePunchRetryDelay = 100 * time.Millisecond
+	holePunchRedialDuration  = 4 * time.Second
+	minHolePunchDialInterval = 20 * time.Millisecond
 )
+
+// isRejection reports whether err comes from a reset, or from an ICMP error that a firewall sends.
+func isRejection(err error) bool {
+	errno, _ := errors.AsType[unix.Errno](err)
+	return errno == unix.ECONNREFUSED || errno == unix.ECONNRESET || errno == unix.EHOSTUNREACH || errno == unix.EACCES
+}
 
 // punchHole performs this end's half of a TCP simultaneous open. The first SYN
 // opens the local NAT or firewall, and the socket then waits for the SYN of the other end.
 func (e *Endpoint) punchHole(dialContext context.Context, contact discovery.Contact) (*Conn, error) {
 	dialer := e.newBoundDialer(e.Port())
-	for dialIndex := 0; ; dialIndex++ {
+	for startTime := time.Now(); ; {
+		dialTime := time.Now()
 		socket, err := dialer.DialContext(dialContext, "tcp", contact.Address.String())
 		if err == nil {
 			conn, err := e.config.Identity.authenticatePunchedSocket(e.lifetime, socket, contact.ID)
@@ -38,12 +48,13 @@ func (e *Endpoint) punchHole(dialContext context.Context, contact discovery.Cont
 			}
 			return conn, err
 		}
-		if !errors.Is(err, unix.ECONNREFUSED) || dialIndex == holePunchDialCount-1 {
+		if !isRejection(err) || time.Since(startTime) >= holePunchRedialDuration {
 			return nil, err
 		}
-		select {
-		case <-time.After(initialHolePunchRetryDelay << dialIndex):
-		case <-dialContext.Done():
+		// Without jitter, each end's SYN could follow the other end's rejection forever.
+		roundTrip := time.Since(dialTime)
+		interval := max(roundTrip, minHolePunchDialInterval)
+		if !notify.WaitForDelay(dialContext, interval-roundTrip+rand.N(interval/4)) {
 			return nil, err
 		}
 	}

@@ -124,7 +124,7 @@ func (i *Identity) ProbeEndpoint(ctx context.Context, address netip.AddrPort, ex
 }
 
 func (i *Identity) dialAddress(ctx context.Context, address, protocol string) (*Conn, error) {
-	socket, err := newDialer().DialContext(ctx, "tcp", address)
+	socket, err := NewHostDialFunc(newDialer())(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

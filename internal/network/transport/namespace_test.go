@@ -6,13 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"net"
 	"net/netip"
 	"os"
 	"os/exec"
 	"testing"
 	"time"
 
+	"github.com/vishvananda/netlink"
 	"go.uber.org/goleak"
+	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/network/transport"
@@ -67,10 +70,16 @@ type endpointProcess struct {
 }
 
 // startEndpointProcess starts an endpoint behind a stateful firewall, which masquerades if usesNAT is set.
-func startEndpointProcess(t *testing.T, network *testbed.Network, usesNAT bool) endpointProcess {
+// It drops unsolicited packets if rejection is empty.
+func startEndpointProcess(
+	t *testing.T, network *testbed.Network, usesNAT bool, rejection testbed.Rejection,
+) endpointProcess {
 	host, err := network.Router.AddHost()
 	testcheck.RequireNoError(t, err)
 	testcheck.RequireNoError(t, host.DropInboundConnections(t.Context()))
+	if rejection != "" {
+		testcheck.RequireNoError(t, host.RejectInboundConnections(t.Context(), rejection))
+	}
 	contact := discovery.Contact{Address: netip.AddrPortFrom(host.Address, endpointPort)}
 	if usesNAT {
 		testcheck.RequireNoError(t, host.EnableNAT(t.Context(), testbed.PortPreservingNAT))
@@ -92,22 +101,56 @@ func startEndpointProcess(t *testing.T, network *testbed.Network, usesNAT bool) 
 	return process
 }
 
-func TestHolePunchConnectsTwoHostsThatDropInboundConnections(t *testing.T) {
+func TestEndpointBehindNAT64DialsPublicIPv4ContactsThroughIt(t *testing.T) {
+	testcheck.RunInNetworkNamespace(t, func(t *testing.T) {
+		loopback := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: 1}}
+		translated := netip.MustParseAddr("64:ff9b::198.51.100.7")
+		testcheck.RequireNoError(t, netlink.AddrAdd(loopback, &netlink.Addr{
+			IPNet: netlink.NewIPNet(translated.AsSlice()), Flags: unix.IFA_F_NODAD,
+		}))
+		listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.AddrPortFrom(translated, endpointPort)))
+		testcheck.RequireNoError(t, err)
+		defer listener.Close()
+		identity, err := transport.NewIdentity()
+		testcheck.RequireNoError(t, err)
+		endpoint, err := transport.Listen(transport.EndpointConfig{Identity: identity, Address: ":0"})
+		testcheck.RequireNoError(t, err)
+		defer endpoint.Close()
+
+		endpoint.SetTrackerAddress(netip.MustParseAddr("64:ff9b::198.51.100.1"))
+		endpoint.Connect(discovery.Contact{
+			ID: 1, Address: netip.AddrPortFrom(netip.MustParseAddr("198.51.100.7"), endpointPort), Reachable: true,
+		})
+		testcheck.RequireNoError(t, listener.SetDeadline(time.Now().Add(30*time.Second)))
+		socket, err := listener.Accept()
+		testcheck.RequireNoError(t, err)
+		socket.Close()
+	})
+}
+
+func TestHolePunchConnectsTwoHostsThatBlockInboundConnections(t *testing.T) {
 	_, nftErr := exec.LookPath("nft")
 	if err := errors.Join(testbed.CheckNamespaceSupport(), nftErr); err != nil {
 		t.Skip(err)
 	}
 	const roundTrip = 40 * time.Millisecond
-	for _, usesNAT := range []bool{false, true} {
+	for _, firewall := range []struct {
+		usesNAT   bool
+		rejection testbed.Rejection
+	}{
+		{false, ""}, {true, ""}, {false, testbed.RejectWithReset}, {true, testbed.RejectWithReset},
+		{true, testbed.RejectWithICMP}, {true, testbed.RejectWithICMPProhibited},
+	} {
 		// relayDelay is the time that the connect request spends in the tracker. With zero, the SYNs cross.
 		for _, relayDelay := range []time.Duration{0, roundTrip, 1200 * time.Millisecond} {
-			t.Run(fmt.Sprintf("nat=%t/relay=%s", usesNAT, relayDelay), func(t *testing.T) {
+			t.Run(fmt.Sprintf("%+v/relay=%s", firewall, relayDelay), func(t *testing.T) {
 				t.Parallel()
 				network, err := testbed.NewNetwork()
 				testcheck.RequireNoError(t, err)
 				t.Cleanup(network.Close)
 				testcheck.RequireNoError(t, network.AddDelay(roundTrip, roundTrip))
-				first, second := startEndpointProcess(t, network, usesNAT), startEndpointProcess(t, network, usesNAT)
+				first := startEndpointProcess(t, network, firewall.usesNAT, firewall.rejection)
+				second := startEndpointProcess(t, network, firewall.usesNAT, firewall.rejection)
 				// The timeout excludes the set-up, which waits for a lock that all namespaces share.
 				defer time.AfterFunc(30*time.Second, func() { first.kill(); second.kill() }).Stop()
 

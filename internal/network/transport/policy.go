@@ -62,6 +62,16 @@ func ClassifyAddress(address netip.Addr) Scope {
 	}
 }
 
+// translateToNAT64 returns target unchanged unless it is a public IPv4 address.
+func translateToNAT64(target netip.AddrPort) netip.AddrPort {
+	if !target.Addr().Is4() || ClassifyAddress(target.Addr()) != ScopePublic {
+		return target
+	}
+	octets := nat64Prefix.Addr().As16()
+	copy(octets[12:], target.Addr().AsSlice())
+	return netip.AddrPortFrom(netip.AddrFrom16(octets), target.Port())
+}
+
 func containsAddress(prefixes []netip.Prefix, address netip.Addr) bool {
 	return slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(address) })
 }

@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"pkgswarm/internal/network/hostnetwork"
 )
 
 // listenOnSharedPort returns a listener whose port outbound sockets can also
@@ -41,6 +43,8 @@ func enablePortSharing(descriptor int) error {
 // prepareSharedPortDial also makes closing abortive. An orderly close over a failed
 // path would block the next connection between the same two ports for minutes.
 func prepareSharedPortDial(descriptor int) error {
+	// Other peers dial the address that the tracker observes.
+	hostnetwork.PreferStableSource(descriptor)
 	return errors.Join(
 		enablePortSharing(descriptor),
 		unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}),
@@ -82,10 +86,11 @@ func (e *Endpoint) DialContext(ctx context.Context, network, address string) (ne
 
 // SetTrackerAddress records the address at which a tracker has proved its roster key.
 // A private or loopback address permits dials to peers of that scope.
+// A NAT64 address makes the endpoint dial public IPv4 addresses through NAT64 too.
 func (e *Endpoint) SetTrackerAddress(address netip.Addr) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.trackerScope = ClassifyAddress(address)
+	e.trackerScope, e.usesNAT64 = ClassifyAddress(address), nat64Prefix.Contains(address)
 }
 
 func isSourceError(err error) bool {

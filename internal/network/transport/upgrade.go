@@ -26,7 +26,7 @@ const upgradeResponseFormat = "HTTP/1.1 101 Switching Protocols\r\nConnection: U
 // upgradeTransport uses HTTP/1.1 only, which a custom DialContext implies.
 var upgradeTransport = &http.Transport{
 	Proxy:                  http.ProxyFromEnvironment,
-	DialContext:            newDialer().DialContext,
+	DialContext:            NewHostDialFunc(newDialer()),
 	DisableKeepAlives:      true,
 	DisableCompression:     true,
 	MaxResponseHeaderBytes: 16 << 10,
@@ -111,6 +111,7 @@ func ProtocolUpgradeHandler(identity *Identity, protocol string, onConn func(*Co
 			return acceptUpgrade(request.Context(), identity, protocol, writer)
 		})
 		if err == nil {
+			conn.clientAddress = source.Addr().Unmap()
 			onConn(conn)
 		} else if errors.Is(err, errConnectionLimit) {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)

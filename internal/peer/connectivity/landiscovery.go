@@ -13,13 +13,13 @@ import (
 const (
 	// minLANQueryInterval limits the mDNS queries on one link.
 	minLANQueryInterval = 10 * time.Second
-	maxLANLinkCount     = 8
+	maxLANLinkCount     = 16
 )
 
 // RequestLANQuery makes the discovery query each link again, at most once in minLANQueryInterval.
 func (m *Monitor) RequestLANQuery() { m.lanQueryRequests.NotifyAll() }
 
-// RunLANDiscovery runs mDNS on each link on which the peer listens. A loopback interface is not a link.
+// RunLANDiscovery runs mDNS in each subnet in which the peer listens. A loopback interface is not a link.
 func (m *Monitor) RunLANDiscovery(ctx context.Context) {
 	type discoveryInput struct {
 		host     *hostnetwork.State

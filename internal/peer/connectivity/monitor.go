@@ -12,8 +12,6 @@ import (
 	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/network/hostnetwork"
-	"pkgswarm/internal/network/portmap"
-	"pkgswarm/internal/network/transport"
 )
 
 // Config holds the dependencies of a [Monitor]. All are required.
@@ -28,13 +26,15 @@ type Config struct {
 
 	AllowsPortMapping, AllowsLANQueries, IsLANSource func() bool
 	// OnInterruption is called after a suspension or a route change, which TCP would take minutes to notice.
-	OnInterruption func(isSuspension bool)
+	OnInterruption func(hostnetwork.Change)
 	// OnOutage is called after an interruption that the host does not see, such as
 	// a captive portal or a new address of the router.
 	OnOutage func()
 	// OnMappedPort receives the router's external port, or zero.
 	OnMappedPort func(uint16)
-	OnLANContact func(discovery.Contact)
+	// RequestReachabilityTest makes the tracker dial the peer again.
+	RequestReachabilityTest func()
+	OnLANContact            func(discovery.Contact)
 }
 
 // Monitor records how the host is connected. It is safe for concurrent use.
@@ -49,23 +49,32 @@ type Monitor struct {
 	mappedPort            atomic.Uint32
 	isTrackerDisconnected atomic.Bool
 	lanQueryRequests      notify.Broadcast
+	// isReachable is the tracker's last result. isRetesting is set from RequestReachabilityTest until the next one.
+	isReachable, isRetesting                 atomic.Bool
+	ipv4RenewalRequests, ipv6RenewalRequests chan struct{}
 }
 
 // New returns a monitor, which does nothing until it runs.
-func New(config Config) *Monitor { return &Monitor{config: config} }
+func New(config Config) *Monitor {
+	return &Monitor{
+		config: config, ipv4RenewalRequests: make(chan struct{}, 1), ipv6RenewalRequests: make(chan struct{}, 1),
+	}
+}
 
 // WatchHost follows the host's routes and suspensions until ctx is canceled.
 func (m *Monitor) WatchHost(ctx context.Context) error {
-	return m.watcher.Watch(ctx, m.handleHostState)
+	return m.watcher.Watch(ctx, m.handleHostChange)
 }
 
-func (m *Monitor) handleHostState(state hostnetwork.State, isInterrupted bool) {
+func (m *Monitor) handleHostChange(change hostnetwork.Change) {
+	state := change.Current
 	m.host.Store(&state)
-	if isInterrupted {
+	if change.IsInterruption() {
 		m.config.Logger.Info("reconnecting after a suspension or a route change",
 			"ipv4_source", state.IPv4.Source, "ipv6_source", state.IPv6.Source)
 		m.interruptionCount.Add(1)
-		m.config.OnInterruption(m.HasUnreportedSuspension())
+		change.IsSuspension = change.IsSuspension || m.HasUnreportedSuspension()
+		m.config.OnInterruption(change)
 	}
 	m.config.Changes.NotifyAll()
 }
@@ -73,10 +82,13 @@ func (m *Monitor) handleHostState(state hostnetwork.State, isInterrupted bool) {
 // HasUnreportedSuspension reports whether the host has resumed, and the call of OnInterruption has not yet returned.
 func (m *Monitor) HasUnreportedSuspension() bool { return m.watcher.HasUnreportedSuspension() }
 
-// HandleTrackerConnect records the address at which a tracker sees the peer.
-func (m *Monitor) HandleTrackerConnect(address netip.Addr) {
+// HandleTrackerConnect records how a tracker sees the peer.
+func (m *Monitor) HandleTrackerConnect(self discovery.Contact) {
+	address := self.Address.Addr()
 	previous := m.observedAddress.Swap(&address)
-	if m.isTrackerDisconnected.Swap(false) || previous != nil && *previous != address {
+	isOutage := m.isTrackerDisconnected.Swap(false) || previous != nil && *previous != address
+	m.recordReachability(self.Reachable, isOutage)
+	if isOutage {
 		m.config.Logger.Info("reconnecting after an outage or a change of the public address", "address", address)
 		m.config.OnOutage()
 	}
@@ -95,38 +107,4 @@ func (m *Monitor) MappedPort() uint32 { return m.mappedPort.Load() }
 // isListeningOn reports whether the peer accepts sessions at one of the host's addresses.
 func (m *Monitor) isListeningOn(address netip.Addr) bool {
 	return m.config.ListenAddress.Addr().IsUnspecified() || m.config.ListenAddress.Addr() == address
-}
-
-// mappingInput identifies one port mapping. It is zero if none is needed.
-type mappingInput struct {
-	route             hostnetwork.Route
-	interruptionCount uint64
-}
-
-func (m *Monitor) readMappingInput() mappingInput {
-	host, observed := m.host.Load(), m.observedAddress.Load()
-	if host == nil || observed == nil || !m.config.AllowsPortMapping() {
-		return mappingInput{}
-	}
-	source := host.IPv4.Source
-	isBehindNAT := observed.Is4() && transport.ClassifyAddress(*observed) == transport.ScopePublic &&
-		transport.ClassifyAddress(source) == transport.ScopePrivate
-	if !isBehindNAT || !host.IPv4.Gateway.Is4() || !m.isListeningOn(source) {
-		return mappingInput{}
-	}
-	return mappingInput{host.IPv4, m.interruptionCount.Load()}
-}
-
-// RunPortMapping maps the listening port while a tracker sees the peer behind a NAT, until ctx is canceled.
-func (m *Monitor) RunPortMapping(ctx context.Context) {
-	notify.RunForEachInput(ctx, m.config.Changes, m.readMappingInput, func(ctx context.Context, input mappingInput) {
-		portmap.MaintainMapping(ctx, portmap.Config{
-			Gateway: input.route.Gateway, Logger: m.config.Logger,
-			Internal: netip.AddrPortFrom(input.route.Source, m.config.ListenAddress.Port()),
-			OnChange: func(externalPort uint16) {
-				m.mappedPort.Store(uint32(externalPort))
-				m.config.OnMappedPort(externalPort)
-			},
-		})
-	})
 }

@@ -4,17 +4,49 @@ import (
 	"log/slog"
 	"net/netip"
 	"testing"
+	"time"
 
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/discovery"
 	"pkgswarm/internal/network/hostnetwork"
+	"pkgswarm/internal/testing/testcheck"
 )
 
 func newMonitor(listenAddress string, onOutage func()) *Monitor {
 	return New(Config{
 		ListenAddress: netip.MustParseAddrPort(listenAddress), Logger: slog.New(slog.DiscardHandler),
 		Changes: &notify.Broadcast{}, AllowsPortMapping: func() bool { return true },
-		OnInterruption: func(bool) {}, OnOutage: onOutage,
+		OnInterruption: func(hostnetwork.Change) {}, OnOutage: onOutage, RequestReachabilityTest: func() {},
 	})
+}
+
+func newSelf(address string, isReachable bool) discovery.Contact {
+	return discovery.Contact{Address: netip.AddrPortFrom(netip.MustParseAddr(address), 1), Reachable: isReachable}
+}
+
+func TestMappingIsRenewedOnceIfThePeerStaysUnreachable(t *testing.T) {
+	// The events are a connection (c), a successful test (r), an outage (o) and a restored mapping (m).
+	for events, expected := range map[string]bool{
+		"c": false, "cc": false, "crcr": false, "crocr": false, "crc": true, "coc": true, "cmoc": false, "cmcoc": true,
+	} {
+		testcheck.RunInBubble(t, func(t *testing.T) {
+			monitor := newMonitor("0.0.0.0:1", func() {})
+			for _, event := range events {
+				switch event {
+				case 'o':
+					monitor.HandleTrackerDisconnect()
+				case 'm':
+					monitor.retestIfUnreachable()
+				default:
+					monitor.HandleTrackerConnect(newSelf("203.0.113.1", event == 'r'))
+				}
+			}
+			time.Sleep(2 * reachabilityTestDuration)
+			if actual := len(monitor.ipv4RenewalRequests) > 0; actual != expected {
+				t.Errorf("events %s: expected renewal %t, actual %t", events, expected, actual)
+			}
+		})
+	}
 }
 
 func TestOutageIsALostTrackerOrANewPublicAddress(t *testing.T) {
@@ -30,7 +62,7 @@ func TestOutageIsALostTrackerOrANewPublicAddress(t *testing.T) {
 		if isOutage = false; step.wasDisconnected {
 			monitor.HandleTrackerDisconnect()
 		}
-		if monitor.HandleTrackerConnect(netip.MustParseAddr(step.address)); isOutage != step.expected {
+		if monitor.HandleTrackerConnect(newSelf(step.address, false)); isOutage != step.expected {
 			t.Errorf("outage at step %d: expected %t, actual %t", stepIndex, step.expected, isOutage)
 		}
 	}
@@ -49,11 +81,11 @@ func TestPortIsMappedOnlyBehindANATAndAgainAfterAnInterruption(t *testing.T) {
 		state := hostnetwork.State{IPv4: hostnetwork.Route{
 			Gateway: netip.MustParseAddr("192.168.1.1"), Source: netip.MustParseAddr(testCase.source),
 		}}
-		monitor.handleHostState(state, false)
-		monitor.HandleTrackerConnect(netip.MustParseAddr(testCase.observed))
-		input := monitor.readMappingInput()
-		monitor.handleHostState(state, true)
-		isMapped, isRenewed := input != mappingInput{}, monitor.readMappingInput() != input
+		monitor.handleHostChange(hostnetwork.Change{Previous: state, Current: state})
+		monitor.HandleTrackerConnect(newSelf(testCase.observed, false))
+		input := monitor.readMappingInput(selectNATRoute)
+		monitor.handleHostChange(hostnetwork.Change{Previous: state, Current: state, IsSuspension: true})
+		isMapped, isRenewed := input != mappingInput{}, monitor.readMappingInput(selectNATRoute) != input
 		if isMapped != testCase.expected || isRenewed != testCase.expected {
 			t.Errorf("%+v: actual mapping %t and renewal %t", testCase, isMapped, isRenewed)
 		}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,7 @@ type Config struct {
 	Directory string
 	// StoreDirectory is that of Store.
 	StoreDirectory string
+	TrustedProxies []netip.Prefix
 	Pins           *replication.Pins
 	States         *index.StateHolder
 	Heads          *headsource.Source
@@ -73,6 +75,7 @@ func New(config Config) *Replica {
 	})
 	r.server = contentserver.New(contentserver.Config{
 		Store: config.Store, Logger: config.Logger, MaxTransfers: contentserver.DefaultMaxTransfers,
+		TrustedProxies: config.TrustedProxies,
 		Handlers: map[string]http.Handler{
 			index.SessionPath: transport.UpgradeHandler(config.Identity, r.exchange.AddSession),
 			replication.Path:  r.receiver.UpgradeHandler(),

@@ -46,6 +46,24 @@ func (h *Host) EnableNAT(ctx context.Context, kind NATKind) error {
 	return h.ApplyFirewall(ctx, fmt.Sprintf(natRulesFormat, InterfaceName, kind))
 }
 
+// Rejection is the nftables statement with which a router answers an unsolicited SYN.
+type Rejection string
+
+// The rejections of common firewalls.
+const (
+	RejectWithReset          Rejection = "reject with tcp reset"
+	RejectWithICMP           Rejection = "reject with icmpx port-unreachable"
+	RejectWithICMPProhibited Rejection = "reject with icmpx admin-prohibited"
+)
+
+// RejectInboundConnections makes the host answer the unsolicited SYNs that [Host.EnableNAT] or
+// [Host.DropInboundConnections] would drop.
+func (h *Host) RejectInboundConnections(ctx context.Context, rejection Rejection) error {
+	return h.ApplyFirewall(ctx, fmt.Sprintf(`table inet rejecting {
+		chain input { type filter hook input priority -1; iifname %q meta l4proto tcp ct state new %s; }
+	}`, InterfaceName, rejection))
+}
+
 // formatAddressSet returns the addresses of hosts as an nftables set.
 func formatAddressSet(hosts []*Host) string {
 	addresses := make([]string, len(hosts))

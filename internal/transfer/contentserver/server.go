@@ -42,6 +42,8 @@ type Config struct {
 	Logger *slog.Logger
 	// MaxTransfers limits the concurrent transfers of files.
 	MaxTransfers int
+	// TrustedProxies lists the reverse proxies besides loopback ones. It is optional.
+	TrustedProxies []netip.Prefix
 	// Handlers maps paths without a leading slash, such as [index.SessionPath], to the handler of their GET requests.
 	Handlers map[string]http.Handler
 	// ReadState returns nil while the signed state must not leave the node. Sessions are then refused too.
@@ -80,7 +82,9 @@ func (s *Server) RefusedRequestCount() int64 { return s.refusedRequestCount.Load
 // Serve answers the requests of listener until ctx is canceled.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	transfers := transport.NewSourceLimiter(s.config.MaxTransfers, maxTransfersPerSource)
+	proxies := trustedProxies(s.config.TrustedProxies)
 	handler := func(writer http.ResponseWriter, request *http.Request) {
+		request.RemoteAddr = netip.AddrPortFrom(proxies.findClient(request), 0).String()
 		requestPath := strings.TrimPrefix(path.Clean("/"+request.URL.Path), "/")
 		// A response without content does not pass a transferWriter. An upgrade to a session clears the deadline.
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeStallTimeout))
@@ -119,19 +123,23 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			s.serveFile(writer, request, requestPath)
 		}
 	}
-	return service.ServeHTTP(ctx, &http.Server{Handler: http.HandlerFunc(handler), ConnState: newConnectionLimit()},
-		listener)
+	server := &http.Server{Handler: http.HandlerFunc(handler), ConnState: newConnectionLimit(proxies)}
+	return service.ServeHTTP(ctx, server, listener)
 }
 
 // newConnectionLimit returns a hook that closes a connection above the limits at
 // once. An upgraded connection counts against the limits of sessions instead.
-func newConnectionLimit() func(net.Conn, http.ConnState) {
+func newConnectionLimit(proxies trustedProxies) func(net.Conn, http.ConnState) {
 	limiter := transport.NewSourceLimiter(maxConnectionCount, maxConnectionsPerSource)
 	var releases sync.Map
 	return func(connection net.Conn, state http.ConnState) {
 		switch state {
 		case http.StateNew:
-			if release, err := limiter.AcquireSlot(parseSource(connection.RemoteAddr().String())); err == nil {
+			source := parseSource(connection.RemoteAddr().String())
+			if proxies.containsAddress(source) {
+				source = netip.IPv6Loopback() // Only the total limit applies to loopback.
+			}
+			if release, err := limiter.AcquireSlot(source); err == nil {
 				releases.Store(connection, release)
 			} else {
 				connection.Close()

@@ -23,7 +23,7 @@ func (c *fakeConnection) Close() error {
 }
 
 func TestOneAddressCannotOccupyEveryConnection(t *testing.T) {
-	setState := newConnectionLimit()
+	setState := newConnectionLimit(nil)
 	openConnection := func(lastOctet byte) *fakeConnection {
 		connection := &fakeConnection{lastOctet: lastOctet}
 		setState(connection, http.StateNew)

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/netip"
 	"net/url"
 	"strconv"
@@ -70,10 +72,8 @@ type client struct {
 
 	link linkMeter
 
-	// mutex guards connected, which resetConnections cancels and replaces.
-	mutex      sync.Mutex
-	connected  context.Context
-	disconnect context.CancelFunc
+	// requests maps each running *activeRequest to nil.
+	requests sync.Map
 }
 
 func newClient(
@@ -82,12 +82,11 @@ func newClient(
 	selectProxy func(*http.Request) (*url.URL, error),
 ) *client {
 	c := &client{stallTimeout: stallTimeout, classify: classify, selectProxy: selectProxy}
-	c.connected, c.disconnect = context.WithCancel(context.Background())
 	c.link.periods = make(map[*response]linkSample)
 	for scope := range transport.ScopePublic + 1 {
 		c.transports[scope] = &http.Transport{
 			Proxy:                  selectProxy,
-			DialContext:            c.newDialer(scope).DialContext,
+			DialContext:            transport.NewHostDialFunc(c.newDialer(scope)),
 			TLSHandshakeTimeout:    stallTimeout,
 			DisableCompression:     true,
 			MaxIdleConns:           2 * maxTransferCount,
@@ -105,23 +104,34 @@ func (c *client) closeIdleConnections() {
 	}
 }
 
-func (c *client) resetConnections() {
-	c.closeIdleConnections()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.disconnect()
-	c.connected, c.disconnect = context.WithCancel(context.Background())
+// activeRequest lets resetConnections end a request.
+type activeRequest struct {
+	cancel context.CancelCauseFunc
+	// connection is nil while the request waits for one.
+	connection atomic.Pointer[net.Conn]
 }
 
-// newRequestContext returns a child of ctx that resetConnections cancels.
+func (c *client) resetConnections(isBroken func(net.Conn) bool) {
+	c.closeIdleConnections()
+	for key := range c.requests.Range {
+		request := key.(*activeRequest)
+		if connection := request.connection.Load(); connection == nil || isBroken(*connection) {
+			request.cancel(errStalled)
+		}
+	}
+}
+
+// newRequestContext returns a child of ctx that resetConnections can cancel.
 func (c *client) newRequestContext(ctx context.Context) (context.Context, context.CancelCauseFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	stopWatching := context.AfterFunc(c.connected, func() { cancel(errStalled) })
+	request := new(activeRequest)
+	ctx, request.cancel = context.WithCancelCause(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn: func(string) { request.connection.Store(nil) },
+		GotConn: func(info httptrace.GotConnInfo) { request.connection.Store(&info.Conn) },
+	}))
+	c.requests.Store(request, nil)
 	return ctx, func(cause error) {
-		stopWatching()
-		cancel(cause)
+		c.requests.Delete(request)
+		request.cancel(cause)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -109,8 +110,9 @@ func (p *Pool) Close() { p.client.closeIdleConnections() }
 // DownloadLimit returns the bucket that limits the rate of blob content.
 func (p *Pool) DownloadLimit() *ratelimit.Bucket { return &p.downloadLimit }
 
-// ResetConnections closes the idle connections, and fails the current requests as if they had stalled.
-func (p *Pool) ResetConnections() { p.client.resetConnections() }
+// ResetConnections closes the idle connections. Each request that has a broken connection, or none yet, fails as if
+// it had stalled.
+func (p *Pool) ResetConnections(isBroken func(net.Conn) bool) { p.client.resetConnections(isBroken) }
 
 // SetServers replaces the server list. A server that stays keeps its history.
 // An invalid URL is logged and skipped.

@@ -75,7 +75,7 @@ func (c *client) classifySender(address netip.Addr) transport.Scope {
 // request. Behind a proxy, public names often have no local DNS record.
 func (c *client) resolveScopes(request *http.Request) (maxScope, minScope transport.Scope) {
 	host := request.URL.Hostname()
-	addresses, err := net.DefaultResolver.LookupNetIP(request.Context(), "ip", host)
+	addresses, err := transport.ResolveHost(request.Context(), host)
 	if err != nil && (!qualifiedName.MatchString(host) || localName.MatchString(host)) {
 		return transport.ScopePublic, transport.ScopeInvalid
 	}

@@ -17,11 +17,12 @@ import (
 	"pkgswarm/internal/format/trackerwire"
 	"pkgswarm/internal/format/wire"
 	"pkgswarm/internal/format/wire/trackerpb"
+	"pkgswarm/internal/network/hostnetwork"
 	"pkgswarm/internal/network/transport"
 )
 
 const (
-	// dialTimeout applies to the name look-up, to the handshake with each address, and to the first message.
+	// dialTimeout applies to the connect and to the handshake with each address, and to the first message.
 	// That may contain a large state, so its bytes extend the timeout.
 	dialTimeout  = 5 * time.Second
 	maxQueueSize = 8 << 20
@@ -75,9 +76,9 @@ func (c *Client) openConnection(ctx context.Context, tracker index.Tracker) (*co
 		CountsGenerations: true,
 		ProtocolVersion:   wire.ProtocolVersion,
 	}
-	if localAddress.Is4() && !localAddress.IsLoopback() {
-		profile.Ipv6Address = trackerwire.AppendAddress(nil,
-			netip.AddrPortFrom(findPublicIPv6Address(), c.config.ListenPort))
+	// Behind NAT64, the tracker observes an IPv4 address although localAddress is IPv6.
+	if address := hostnetwork.ReadStableIPv6Source(); transport.ClassifyAddress(address) == transport.ScopePublic {
+		profile.Ipv6Address = trackerwire.AppendAddress(nil, netip.AddrPortFrom(address, c.config.ListenPort))
 	}
 	conn.report = c.buildReport()
 	conn.stream.Send(&trackerpb.ClientMessage{Profile: profile, Report: conn.report}, 0)
@@ -104,29 +105,35 @@ func (c *Client) dialTracker(ctx context.Context, tracker index.Tracker) (*trans
 	if err != nil {
 		return nil, err
 	}
-	lookupContext, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	addresses, err := net.DefaultResolver.LookupNetIP(lookupContext, "ip", host)
-	slices.SortStableFunc(addresses, func(a, b netip.Addr) int { return a.Unmap().BitLen() - b.Unmap().BitLen() })
-	for _, address := range addresses {
-		var socket *transport.Conn
-		socket, err = c.dialAddress(ctx, net.JoinHostPort(address.Unmap().String(), port), tracker.PublicKey[:])
-		if err == nil {
-			return socket, nil
+	addresses, err := transport.ResolveHost(ctx, host)
+	ipv4Addresses := slices.DeleteFunc(slices.Clone(addresses), netip.Addr.Is6)
+	for _, remaining := range [][]netip.Addr{ipv4Addresses, slices.DeleteFunc(addresses, netip.Addr.Is4)} {
+		for len(remaining) > 0 {
+			socket, address, dialError := transport.DialAddresses(ctx, c.dialAddress, remaining, port)
+			if err = dialError; err != nil {
+				break
+			}
+			var conn *transport.Conn
+			if conn, err = c.authenticateTracker(ctx, socket, tracker.PublicKey[:]); err == nil {
+				return conn, nil
+			}
+			remaining = slices.DeleteFunc(remaining, func(other netip.Addr) bool { return other == address })
 		}
 	}
 	return nil, fmt.Errorf("connect: %w", err)
 }
 
-func (c *Client) dialAddress(
-	ctx context.Context, address string, expectedKey ed25519.PublicKey,
+func (c *Client) dialAddress(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return c.config.DialContext(ctx, network, address)
+}
+
+func (c *Client) authenticateTracker(
+	ctx context.Context, socket net.Conn, expectedKey ed25519.PublicKey,
 ) (*transport.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	socket, err := c.config.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
 	conn, err := c.config.Identity.Client(ctx, socket, trackerwire.ClientProtocol)
 	if err != nil {
 		return nil, err
@@ -140,16 +147,4 @@ func (c *Client) dialAddress(
 		c.config.OnAuthenticated(conn.RemoteAddrPort().Addr())
 	}
 	return conn, nil
-}
-
-// findPublicIPv6Address returns an invalid address if the host has none or cannot list its interfaces.
-func findPublicIPv6Address() netip.Addr {
-	networks, _ := net.InterfaceAddrs()
-	for _, network := range networks {
-		prefix, err := netip.ParsePrefix(network.String())
-		if err == nil && prefix.Addr().Is6() && transport.ClassifyAddress(prefix.Addr()) == transport.ScopePublic {
-			return prefix.Addr()
-		}
-	}
-	return netip.Addr{}
 }

@@ -80,12 +80,15 @@ func TestTrackerAddressIsReportedOnlyAfterTheTrackerProvesItsKey(t *testing.T) {
 		Identity: clientIdentity, OnAuthenticated: func(address netip.Addr) { actual = append(actual, address) },
 	})
 
-	_, err = client.dialAddress(t.Context(), listener.Addr().String(), clientIdentity.PublicKey())
+	tracker := index.Tracker{Address: listener.Addr().String()}
+	copy(tracker.PublicKey[:], clientIdentity.PublicKey())
+	_, err = client.dialTracker(t.Context(), tracker)
 	testcheck.RequireError(t, err, transport.ErrUnexpectedIdentity)
 	if len(actual) > 0 {
 		t.Fatalf("listener with another key: expected no reported address, actual %v", actual)
 	}
-	conn, err := client.dialAddress(t.Context(), listener.Addr().String(), trackerIdentity.PublicKey())
+	copy(tracker.PublicKey[:], trackerIdentity.PublicKey())
+	conn, err := client.dialTracker(t.Context(), tracker)
 	testcheck.RequireNoError(t, err)
 	conn.Close()
 	if expected := []netip.Addr{netip.MustParseAddr("127.0.0.1")}; !slices.Equal(actual, expected) {

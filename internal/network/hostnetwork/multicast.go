@@ -1,4 +1,4 @@
-package mdns
+package hostnetwork
 
 import (
 	"fmt"
@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// listenGroup returns a socket that is bound to group on one interface. [net.ListenMulticastUDP] binds to the
-// wildcard address, and would take the unicast packets of the host's own responder (RFC 6762, section 15.1).
-func listenGroup(group netip.AddrPort, interfaceIndex int) (*net.UDPConn, error) {
+// ListenGroup returns a socket that is bound to group on one interface. [net.ListenMulticastUDP] binds to the
+// wildcard address, and would take the unicast packets of the host's own mDNS responder (RFC 6762, section 15.1).
+func ListenGroup(group netip.AddrPort, interfaceIndex int) (*net.UDPConn, error) {
 	family := unix.AF_INET6
 	if group.Addr().Is4() {
 		family = unix.AF_INET
@@ -20,7 +20,7 @@ func listenGroup(group netip.AddrPort, interfaceIndex int) (*net.UDPConn, error)
 	if err != nil {
 		return nil, os.NewSyscallError("socket", err)
 	}
-	file := os.NewFile(uintptr(descriptor), "mdns")
+	file := os.NewFile(uintptr(descriptor), "multicast")
 	defer file.Close()
 	if err := joinGroup(descriptor, group, interfaceIndex); err != nil {
 		return nil, fmt.Errorf("join %s on interface %d: %w", group, interfaceIndex, err)
