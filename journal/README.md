@@ -20,7 +20,8 @@ The last column names what a later entry replaces.
 | [mirror-connections](mirror-connections.md) | Leaving apt its connections | |
 | [scheduler-redesign](scheduler-redesign.md) | One escalation rule, one priority function, and thresholds from measured rates | |
 | [scheduler-ablation](scheduler-ablation.md) | What each scheduling rule gains by itself | |
-| [speed-floor](speed-floor.md) | Using idle mirrors while a client waits | |
+| [speed-floor](speed-floor.md) | Using idle mirrors while a client waits | For common files: [offload](offload.md) |
+| [offload](offload.md) | Leaving common files and prefetches to peers | |
 | [distribution-design](distribution-design.md) | Offers against pull, push and trees | |
 | [offer-protocol](offer-protocol.md) | Offers instead of have messages; lease delegation | |
 | [piece-size](piece-size.md) | The minimum piece size | |

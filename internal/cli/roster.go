@@ -47,6 +47,9 @@ func newRosterCommand() *cobra.Command {
 			}),
 		newRosterSubcommand("set-rollout PERCENT", "Set the share of peers that use the swarm; at 0 all use mirrors",
 			editRollout),
+		newRosterSubcommand("set-speed-floor default|strict",
+			"Choose how long clients wait for peers; strict shortens waits and takes more from the mirrors",
+			editSpeedFloor),
 		newRosterSubcommand("remove-tracker HOST:PORT", "Remove a tracker",
 			func(_ index.Roster, arguments []string) (origin.RosterChange, error) {
 				return origin.RosterChange{RemoveTrackers: arguments}, nil
@@ -104,6 +107,13 @@ func editRollout(_ index.Roster, arguments []string) (origin.RosterChange, error
 		return origin.RosterChange{}, fmt.Errorf("PERCENT %q is not an integer from 0 to 100", arguments[0])
 	}
 	return origin.RosterChange{RolloutPercent: &percent}, nil
+}
+
+func editSpeedFloor(_ index.Roster, arguments []string) (origin.RosterChange, error) {
+	if arguments[0] != "default" && arguments[0] != "strict" {
+		return origin.RosterChange{}, fmt.Errorf("the speed floor %q is neither default nor strict", arguments[0])
+	}
+	return origin.RosterChange{StrictSpeedFloor: new(arguments[0] == "strict")}, nil
 }
 
 func newAddMirrorCommand() *cobra.Command {

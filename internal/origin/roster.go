@@ -27,9 +27,10 @@ type RosterChange struct {
 	AddMirrors     []string `json:"add_mirrors,omitempty"`
 	RemoveMirrors  []string `json:"remove_mirrors,omitempty"`
 	// MirrorRates maps the URLs of mirrors to bytes per second. Zero removes a limit.
-	MirrorRates    map[string]int64 `json:"mirror_rates,omitempty"`
-	OriginURL      string           `json:"origin_url,omitempty"`
-	RolloutPercent *int             `json:"rollout_percent,omitempty"`
+	MirrorRates      map[string]int64 `json:"mirror_rates,omitempty"`
+	OriginURL        string           `json:"origin_url,omitempty"`
+	RolloutPercent   *int             `json:"rollout_percent,omitempty"`
+	StrictSpeedFloor *bool            `json:"strict_speed_floor,omitempty"`
 	// Withdraw holds SHA-256 hashes in hexadecimal, or paths of live or retained files.
 	Withdraw []string `json:"withdraw,omitempty"`
 	// Reason, if not empty, becomes the reason of each element of Withdraw.
@@ -138,6 +139,9 @@ func listAssignedSettings(change RosterChange, result RosterResult) (settings []
 	if change.RolloutPercent != nil {
 		settings = append(settings, index.RolloutSetting)
 	}
+	if change.StrictSpeedFloor != nil {
+		settings = append(settings, index.SpeedFloorSetting)
+	}
 	for _, tracker := range change.AddTrackers {
 		settings = append(settings, index.NewTrackerSetting(tracker.Address))
 	}
@@ -198,6 +202,7 @@ func applyServerChanges(roster *index.Roster, change RosterChange) error {
 	}
 	roster.OriginURL = cmp.Or(change.OriginURL, roster.OriginURL)
 	roster.RolloutPercent = *cmp.Or(change.RolloutPercent, &roster.RolloutPercent)
+	roster.StrictSpeedFloor = *cmp.Or(change.StrictSpeedFloor, &roster.StrictSpeedFloor)
 	return nil
 }
 

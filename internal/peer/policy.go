@@ -38,6 +38,9 @@ func (p *peer) applyPolicy() {
 		p.servers.SetServers(roster.Mirrors, others.ContentServerURLs())
 		p.exchange.SetContentServers(others.ContentServers())
 		p.servers.SetMirrorRates(roster.MirrorRates)
+		p.exchange.SetMirrorPolicy(exchange.MirrorPolicy{
+			HasStrictFloor: roster.StrictSpeedFloor, NeedsGrants: len(roster.MirrorRates) == len(roster.Mirrors),
+		})
 		p.tracker.SetTrackers(roster.Trackers)
 		if err := p.store.Withdraw(withdrawn); err != nil {
 			p.logger.Error("cannot delete withdrawn files", "error", err)

@@ -5,4 +5,4 @@
 - **Cause:** Since 17bcce7, the only downloader of a queued file changed to HTTP after 10 s, and the origin's sessions yielded to that traffic.
 - **Fix:** That rule is reverted.
 - **Test:** `e2e/scenarios/transfer/http-fallback-serves-popular-files.py`.
-- **Cost:** [The bug that it fixed](stall-paced-origin-session-blocks-fallback.md) is open again.
+- **Cost:** [The bug that it fixed](stall-paced-origin-session-blocks-fallback.md) needed another fix.

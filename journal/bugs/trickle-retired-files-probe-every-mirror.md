@@ -5,4 +5,4 @@
 - **Cause:** Since 17bcce7, no miss of a retired file was recorded.
 - **Fix:** Each mirror has a separate record for retired files, and one request probes while the others wait. Retries ignore the record, and it applies only while the origin works.
 - **Test:** `e2e/scenarios/transfer/retired-files-do-not-probe-every-mirror.py`, `TestMissOfARetiredFileAppliesOnlyToRetiredFiles`.
-- **Cost:** For 8 s after a miss, the origin may send retired files that a mirror still has.
+- **Cost:** For 8 s after one miss, the origin sent retired files that a mirror still had (`retired-miss-keeps-mirror.py`). It now takes three misses without a delivery. The 200 packages then cause 78 requests.

@@ -6,7 +6,6 @@ With --no-tracker: a package of 2 MB, whose only holder uploads 100 kB/s, while 
 trackers. Expected: the peer meets the limit. The reference download reads and hashes the file, as apt does.
 """
 # intermittent-failure: wait: expected at most
-# expected-failure --no-tracker: wait: expected at most
 
 # needs-idle-host
 # variants: --no-tracker

@@ -5,7 +5,6 @@ Trigger: four peers hold 40 MB of packages, and upload 2 MB/s each. Eight new pe
 packages beside a fast idle mirror. Expected: servers send at most 112 MB. With --control the mirror has the lowest
 signed rate.
 """
-# expected-failure: server MB: expected at most
 
 from lib import IS_CONTROL
 

@@ -6,7 +6,6 @@ session yields to its queue.
 Expected: the package arrives within 100 s (it takes 76 s at 32 KiB/s), usually within 30 s.
 The control has no other transfer.
 """
-# intermittent-failure: arrived: False
 # slow
 
 from lib import IS_CONTROL

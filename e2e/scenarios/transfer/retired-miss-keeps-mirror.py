@@ -5,7 +5,6 @@ Trigger: a client gets a retired package that the mirrors lack, and then request
 The origin's link has 1 Mbit/s.
 Expected: the mirrors send over 95% of the other 29. In the control, the mirrors have the first package too.
 """
-# intermittent-failure: packages arrived in
 
 from lib import IS_CONTROL
 

@@ -54,6 +54,8 @@ type Roster struct {
 	// MirrorRates maps a mirror's URL to the bytes per second that the whole swarm may take
 	// from it to speed up downloads that a client awaits. Each rate is positive.
 	MirrorRates map[string]int64 `toml:"mirror-rates,omitempty"`
+	// StrictSpeedFloor gives every file the speed floor of a rare one, at the cost of more bytes from the mirrors.
+	StrictSpeedFloor bool `toml:"strict-speed-floor,omitempty"`
 	// WithdrawalReasons holds the publisher's reason for those withdrawn hashes that have one.
 	WithdrawalReasons map[Hash]string `toml:"withdrawal-reasons,omitempty"`
 	// EncryptedArchivePath is readable only with the signing key that stored it. It may be empty.

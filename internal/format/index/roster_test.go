@@ -70,6 +70,7 @@ func TestMergedRostersHaveTheLatestChangeOfEverySetting(t *testing.T) {
 		func(roster *Roster) { roster.SetMirror("http://localhost/limited", 5) },
 		func(roster *Roster) { roster.RemoveMirror("http://localhost/limited") },
 		func(roster *Roster) { roster.RolloutPercent++ },
+		func(roster *Roster) { roster.StrictSpeedFloor = true },
 		func(roster *Roster) { roster.OriginURL += "/a" },
 	}
 	rapid.Check(t, func(t *rapid.T) {

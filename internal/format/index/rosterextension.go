@@ -70,7 +70,8 @@ func (r Roster) encodeExtension() []Hash {
 
 func (r Roster) encodeExtensionFields() []Hash {
 	// Each group of optional fields is written if it or a later one has a value.
-	hasRecoveryFields := r.MinCountersignedSerial != 0 || len(r.changeTimes.seen) > 0 || r.confirmation != nil
+	hasRecoveryFields := r.MinCountersignedSerial != 0 || len(r.changeTimes.seen) > 0 || r.confirmation != nil ||
+		r.StrictSpeedFloor
 	hasReplicas := len(r.Replicas) > 0 || hasRecoveryFields
 	hasRemovalOffset := r.changeTimes.removalOffset != 0 || hasReplicas
 	hasOriginFields := r.Rotation != (Rotation{}) || r.EncryptedArchivePath != "" || hasRemovalOffset
@@ -114,6 +115,9 @@ func (r Roster) encodeExtensionFields() []Hash {
 		content.writeUint(r.MinCountersignedSerial)
 		content.writeTimeRanges(r.changeTimes.seen)
 		content.writeConfirmation(r.confirmation, r.Withdrawn)
+	}
+	if r.StrictSpeedFloor {
+		content.writeBool(r.StrictSpeedFloor)
 	}
 
 	var framed encoder
@@ -167,11 +171,14 @@ func (r *Roster) extractExtension() error {
 	if len(content.data) > 0 {
 		r.Replicas = content.readReplicas()
 	}
-	// Any bytes after the countersignatures are fields of a later release.
 	if len(content.data) > 0 {
 		r.MinCountersignedSerial = content.readCounter("minimum countersigned serial")
 		r.changeTimes.seen = content.readTimeRanges()
 		r.confirmation = content.readConfirmation(r.Withdrawn)
+	}
+	// Any bytes after this group are fields of a later release.
+	if len(content.data) > 0 {
+		r.StrictSpeedFloor = content.readBool("strict speed floor flag")
 	}
 
 	// An origin that does not know the extension leaves the keys of what it removes. They are dropped here.

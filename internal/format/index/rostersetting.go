@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// settingKey identifies the origin URL, the rollout percentage, the voters, the replicas,
+// settingKey identifies the origin URL, the rollout percentage, the speed floor, the voters, the replicas,
 // or one non-voting tracker, mirror or withdrawal.
 type settingKey uint64
 
@@ -22,6 +22,8 @@ var originKey, rolloutKey, votersKey = deriveSettingKey("origin"), deriveSetting
 // The replicas are one setting for the same reason.
 var replicasKey = deriveSettingKey("replicas")
 
+var speedFloorKey = deriveSettingKey("speed floor")
+
 func deriveTrackerKey(address string) settingKey { return deriveSettingKey("tracker " + address) }
 
 func deriveMirrorKey(mirrorURL string) settingKey { return deriveSettingKey("mirror " + mirrorURL) }
@@ -35,9 +37,10 @@ type Setting struct{ key settingKey }
 
 // The settings that every roster has.
 var (
-	OriginSetting   = Setting{originKey}
-	RolloutSetting  = Setting{rolloutKey}
-	ReplicasSetting = Setting{replicasKey}
+	OriginSetting     = Setting{originKey}
+	RolloutSetting    = Setting{rolloutKey}
+	ReplicasSetting   = Setting{replicasKey}
+	SpeedFloorSetting = Setting{speedFloorKey}
 )
 
 // NewTrackerSetting names the non-voting tracker at address.
@@ -61,8 +64,9 @@ func (d *decoder) readSettingKey() settingKey {
 
 // The values of settings. That of a non-voting tracker is a [Tracker].
 type (
-	originSetting  string
-	rolloutSetting int
+	originSetting     string
+	rolloutSetting    int
+	speedFloorSetting bool
 	// votersSetting ends with zero values.
 	votersSetting [MaxTrackerCount]Tracker
 	// replicasSetting ends with zero values.
@@ -84,7 +88,7 @@ func (r Roster) listSettings() map[settingKey]any {
 	copy(replicas[:], r.Replicas)
 	settings := map[settingKey]any{
 		originKey: originSetting(r.OriginURL), rolloutKey: rolloutSetting(r.RolloutPercent), votersKey: voters,
-		replicasKey: replicas,
+		replicasKey: replicas, speedFloorKey: speedFloorSetting(r.StrictSpeedFloor),
 	}
 	for _, tracker := range r.Trackers {
 		if !tracker.Voting {
@@ -107,6 +111,8 @@ func (r *Roster) replaceSetting(previous, next any) {
 		r.OriginURL = string(next)
 	case rolloutSetting:
 		r.RolloutPercent = int(next)
+	case speedFloorSetting:
+		r.StrictSpeedFloor = bool(next)
 	case votersSetting:
 		r.SetVoters(slices.DeleteFunc(next[:], func(tracker Tracker) bool { return !tracker.Voting }))
 	case replicasSetting:

@@ -25,6 +25,9 @@ func ListUnsafeChanges(own, other index.Roster) (changes []string) {
 	if !maps.Equal(own.MirrorRates, other.MirrorRates) {
 		changes = append(changes, "the rates of the mirrors differ")
 	}
+	if own.StrictSpeedFloor != other.StrictSpeedFloor {
+		changes = append(changes, "the speed floors differ")
+	}
 	if ended := slices.DeleteFunc(slices.Clone(own.Withdrawn), other.IsWithdrawn); len(ended) > 0 {
 		changes = append(changes, fmt.Sprintf("%d withdrawals have ended, such as that of %s", len(ended), ended[0]))
 	}

@@ -68,6 +68,7 @@ func rotateKey(
 // unsafeEdits maps a part of each description to its change.
 var unsafeEdits = map[string]func(*index.Roster){
 	"thief.example": func(roster *index.Roster) { roster.OriginURL = "http://thief.example" },
+	"speed floor":   func(roster *index.Roster) { roster.StrictSpeedFloor = true },
 	"rollout":       func(roster *index.Roster) { roster.RolloutPercent = 0 },
 	"mirror":        func(roster *index.Roster) { roster.SetMirror("http://mirror.example", 0) },
 	"have ended":    func(roster *index.Roster) { roster.RemoveWithdrawal(index.Hash{1}) },

@@ -87,6 +87,9 @@ type Config struct {
 // UploadPolicy restricts uploads and relays.
 type UploadPolicy = scheduler.UploadPolicy
 
+// MirrorPolicy is the operator's rule for the spare capacity of mirrors.
+type MirrorPolicy = scheduler.MirrorPolicy
+
 // Exchange is one node's side of all piece transfers. Its methods are safe for
 // concurrent use, also before Run, and only Run and Fetch block.
 type Exchange struct {
@@ -220,6 +223,11 @@ func (e *Exchange) Prioritize(key index.BlobKey, pieceIndex int) {
 // SetUploadPolicy replaces the upload policy.
 func (e *Exchange) SetUploadPolicy(policy UploadPolicy) {
 	e.postEvent(func() { e.scheduler.SetUploadPolicy(policy) })
+}
+
+// SetMirrorPolicy replaces the mirror policy.
+func (e *Exchange) SetMirrorPolicy(policy MirrorPolicy) {
+	e.postEvent(func() { e.scheduler.SetMirrorPolicy(policy) })
 }
 
 // SetMaxDownloadRate limits the content bytes per second from all sessions and servers. Zero removes the limit.

@@ -12,10 +12,12 @@ func TestMissOfARetiredFileAppliesOnlyToRetiredFiles(t *testing.T) {
 		missing.location.IsRetired, first.location.IsRetired, second.location.IsRetired = true, true, true
 		first.location.Generation--
 		f.files.Delete(missing.location.Paths[0])
-		checkError(t, missing.fetchAll(Mirrors), ErrNotFound)
+		for range minRetiredMissCount {
+			checkError(t, missing.fetchAll(Mirrors), ErrNotFound)
+		}
 		checkError(t, f.publishBlob(100).fetchAll(Mirrors), nil)
 		checkError(t, first.fetchAll(Mirrors), ErrNotFound)
-		checkCount(t, "requests", mirror.requestCount.Load(), 2)
+		checkCount(t, "requests", mirror.requestCount.Load(), minRetiredMissCount+1)
 
 		// After the delivery of a retired file, a miss excludes no other one.
 		time.Sleep(staleDuration)

@@ -132,7 +132,7 @@ func (p *Pool) checkUsable(target *server, request *Request) error {
 // isAssumedToLack reports whether a recent miss applies to location. The caller holds Pool.mutex.
 func (s *server) isAssumedToLack(location index.Location, now time.Time) bool {
 	if usesRetiredHistory(location) {
-		return now.Sub(s.retired.missedAt) < staleDuration && !s.retired.hasRecentDelivery()
+		return s.retired.isAssumedEmpty(now)
 	}
 	generation := location.Generation
 	return generation == s.staleGeneration && generation > s.confirmedGeneration && now.Before(s.staleEnd)
@@ -202,7 +202,7 @@ func (p *Pool) recordFailure(target *server, location index.Location, err error)
 	}
 	if target.source == Mirrors && isAbsence(err) && p.hasWorkingContentServer(false) {
 		if usesRetiredHistory(location) {
-			target.retired.missedAt = now
+			target.retired.recordMiss(now)
 		} else if generation > target.confirmedGeneration &&
 			(generation >= target.staleGeneration || now.After(target.staleEnd)) {
 			target.staleGeneration, target.staleEnd = generation, now.Add(staleDuration)

@@ -58,7 +58,7 @@ func (p *Pacer) adjustRate(now, delay time.Duration) {
 		p.capacity *= max(1+controllerGain*delayError*interval.Seconds(), 0.5)
 	}
 	p.limitCapacity(now, delayError < 0)
-	p.pacingRate = max(p.capacity*max(1+controllerGain*delayError, 0.25), minCapacity)
+	p.pacingRate = max(p.capacity*max(1+controllerGain*delayError, 0.25), minCapacity, p.MinRate)
 }
 
 // limitCapacity keeps the capacity in proportion to the delivery rate.
@@ -67,7 +67,7 @@ func (p *Pacer) limitCapacity(now time.Duration, isCongested bool) {
 	if isCongested {
 		limit = initialCapacity/4 + 1.6*p.rate.Read(now)
 	}
-	p.capacity = max(min(p.capacity, limit), minCapacity)
+	p.capacity = max(min(p.capacity, limit), minCapacity, p.MinRate)
 	p.pacingRate = min(p.pacingRate, limit)
 }
 

@@ -53,8 +53,9 @@ func newCompleteClaim(blob index.Blob) *sessionpb.Message {
 func TestLargeOffersDoNotPostponeTheFallbackOfAnotherBlob(t *testing.T) {
 	other := index.Blob{Key: 500, Size: 2000 * index.MinPieceSize}
 	r := newRecorder()
-	r.start(Download{Blob: other, HasPieceHashes: true}, discovery.FileReply{HolderCount: 9, DownloaderCount: 9})
-	r.start(Download{Blob: missingBlob}, discovery.FileReply{HolderCount: 9, DownloaderCount: 9})
+	sources := discovery.FileReply{HolderCount: 9, DownloaderCount: 9}
+	r.start(Download{Blob: other, HasPieceHashes: true, Demand: Demand{Client: 1}}, sources)
+	r.start(Download{Blob: missingBlob, Demand: Demand{Client: 1}}, sources)
 	for second := range uint32(56) {
 		offer := newCompleteOffer(other, 2048)
 		offer.Offers[0].Blobs[0].Pieces = &sessionpb.PieceSet{ByteOffset: second, Bitmap: []byte{0xff}}

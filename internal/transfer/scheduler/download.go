@@ -82,6 +82,7 @@ type download struct {
 	relay         relayState
 	locality      localityState
 	relayRequests relayRequests
+	background    backgroundState
 	level         sourceLevel
 }
 
@@ -165,6 +166,7 @@ func (s *Scheduler) processStartQueue() {
 		}
 		s.startLocality(d)
 		d.started, d.servers.isIndexUpdate = true, d.isIndex && d.Size <= maxIndexUpdateSize
+		d.background.isReported = s.isBackground(d)
 		s.startIndexMirrorDelay(d)
 		s.subscribeAtNeighbors(d)
 		s.requestSources(d, s.countInitialSources(d), false)
@@ -266,6 +268,9 @@ func (s *Scheduler) recordPiece(d *download, pieceIndex int) int {
 	size := d.markStored(pieceIndex)
 	s.countDownload(d, 1)
 	d.lastPieceAt = s.now
+	if d.hasClient() {
+		s.spare.schedule.receivedBytes += int64(size)
+	}
 	if !d.relay.active {
 		s.downlink.receivedBytes += int64(size)
 		s.downlink.lastPieceAt = s.now
@@ -302,6 +307,7 @@ func (s *Scheduler) maintainDownloads() {
 			continue
 		}
 		s.expireIndexMirrorDelay(d)
+		s.maintainBackground(d)
 		d.level = s.computeLevel(d)
 		s.maintainLocality(d)
 		s.bypassSlowPeers(d)

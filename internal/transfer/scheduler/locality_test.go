@@ -106,7 +106,7 @@ func TestOnlyAFastLANHolderExcludesRemoteSources(t *testing.T) {
 func TestPiecesLeftToTheLANAreExcludedUntilItStalls(t *testing.T) {
 	const localID = 10
 	r := newRecorder()
-	r.StartDownload(Download{Blob: missingBlob})
+	r.StartDownload(Download{Blob: missingBlob, Demand: Demand{Client: 1}})
 	r.advanceBy(startBatchDelay)
 	r.AddNeighbor(localID, LocalNeighbor)
 	r.HandleMessage(localID, &sessionpb.Message{

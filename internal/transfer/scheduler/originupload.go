@@ -18,6 +18,8 @@ const (
 	originPopularityWeight = 3
 	// mirrorMissBonus ranks a blob that only the origin has above one that mirrors can also send.
 	mirrorMissBonus = 100
+	// originBackgroundPenalty ranks the first copies that a client awaits above all others.
+	originBackgroundPenalty = 2 * mirrorMissBonus
 	// resendPenalty exceeds every other difference in priority.
 	resendPenalty = 1000
 	// fullCreditNeighborCount is the number of sessions up to which the origin offers whole credits.
@@ -92,6 +94,9 @@ func (s *Scheduler) computeOriginPriority(sub *subscription) float64 {
 		math.Log2(float64(b.pieceCount+4))
 	if b.isMirrorMiss {
 		priority += mirrorMissBonus
+	}
+	if sub.isBackground {
+		priority -= originBackgroundPenalty
 	}
 	if isResending(sub) {
 		priority -= resendPenalty

@@ -91,7 +91,7 @@ func newCompleteOffer(blob index.Blob, creditKiB uint32) *sessionpb.Message {
 
 func TestNeighborThatWithholdsPiecesCannotBlockFallback(t *testing.T) {
 	r := newRecorder()
-	r.StartDownload(Download{Blob: missingBlob})
+	r.StartDownload(Download{Blob: missingBlob, Demand: Demand{Client: 1}})
 	r.HandleReply(discovery.Reply{
 		Files: []discovery.FileReply{{Key: missingBlob.Key, HolderCount: 9, DownloaderCount: 9}},
 	})

@@ -27,7 +27,7 @@ func (s *Scheduler) subscribe(n *neighbor, d *download) {
 	n.pendingSubscriptions = append(n.pendingSubscriptions, d.Key)
 	s.prepareMessage(n)
 	hasPriority := d.Size >= largeBlobSize || d.isIndex || d.relay.active || d.isNATBlocked() ||
-		d.demand.ProcessingTime > 0
+		d.demand.ProcessingTime > 0 || s.isBackground(d)
 	if hasPriority || d.excluded.Any() || n.kind == contentServerNeighbor || s.selectLocalRole(n, d) != followerRole {
 		s.reportProgress(n, d)
 	}
@@ -37,6 +37,7 @@ func (s *Scheduler) subscribe(n *neighbor, d *download) {
 func (s *Scheduler) reportProgress(n *neighbor, d *download) {
 	progress := &sessionpb.Progress{
 		Key: uint64(d.Key), Relay: d.relay.active, Isolated: d.isNATBlocked(), LocalRole: s.selectLocalRole(n, d),
+		Background: s.reportsBackground(n, d),
 	}
 	if scarcity := s.computeDownloadPriority(d); scarcity > 0 {
 		progress.Scarcity = encodePriority(scarcity)

@@ -74,9 +74,9 @@ type subscription struct {
 	offerRank    float64 // sort key of offerPieces
 	isOfferable  bool    // listed in neighbor.offerable
 	removed      bool
-	// isRelay, isNATBlocked and localRole repeat the subscriber's last progress report.
-	isRelay, isNATBlocked bool
-	localRole             sessionpb.LocalRole
+	// The next four fields repeat the subscriber's last progress report.
+	isRelay, isNATBlocked, isBackground bool
+	localRole                           sessionpb.LocalRole
 	// asksForResend is set at the origin if no peer supplies the subscriber.
 	asksForResend bool
 	// originCopyCount is the subscriber's part of the origin's sentRecord.
@@ -232,6 +232,7 @@ func (s *Scheduler) applyProgress(sub *subscription, progress *sessionpb.Progres
 		sub.blob.countSubscriber(1)
 	}
 	sub.isRelay, sub.isNATBlocked, sub.localRole = progress.Relay, progress.Isolated, progress.LocalRole
+	sub.isBackground = progress.Background
 	d := sub.blob.download
 	if sub.isRelay && d != nil &&
 		(d.relay.active || (int(progress.SubscriberCount) < minRelayFanOut && !sub.isNATBlocked)) {

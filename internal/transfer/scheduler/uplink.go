@@ -10,6 +10,8 @@ const (
 	// An offer's credit is creditTime of the uplink, and at least minCredit.
 	creditTime = 40 * time.Millisecond
 	minCredit  = 32 << 10
+	// minOriginRate keeps the sessions of a content server above minProgressRate while other traffic fills its link.
+	minOriginRate = 3 * minProgressRate
 )
 
 // linkClass separates traffic that crosses the uplink from traffic on the LAN.
@@ -40,7 +42,7 @@ func newUplink(isOrigin bool) uplink {
 	if isOrigin {
 		// The window sustains about 2 Gbit/s over the Internet. Most subscribers
 		// decline, because they accept only what they can forward.
-		limits := pacer.Limits{MaxWindow: 48 << 20, MaxDelaySamples: 64}
+		limits := pacer.Limits{MaxWindow: 48 << 20, MinRate: minOriginRate, MaxDelaySamples: 64}
 		return uplink{Pacer: pacer.New(limits), acceptance: 1, minAcceptance: 0.2}
 	}
 	limits := pacer.Limits{MaxWindow: 8 << 20, MaxDelaySamples: 8}

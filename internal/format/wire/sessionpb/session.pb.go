@@ -438,6 +438,8 @@ type Progress struct {
 	Isolated bool `protobuf:"varint,8,opt,name=isolated,proto3" json:"isolated,omitempty"`
 	// For the origin: no mirror delivered the blob to the sender.
 	MirrorMiss bool `protobuf:"varint,9,opt,name=mirror_miss,json=mirrorMiss,proto3" json:"mirror_miss,omitempty"`
+	// No client waits for the blob, so the sender is served after all subscribers for which one does.
+	Background bool `protobuf:"varint,10,opt,name=background,proto3" json:"background,omitempty"`
 	// For a neighbor on the LAN.
 	LocalRole     LocalRole `protobuf:"varint,14,opt,name=local_role,json=localRole,proto3,enum=pkgswarm.session.LocalRole" json:"local_role,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -526,6 +528,13 @@ func (x *Progress) GetIsolated() bool {
 func (x *Progress) GetMirrorMiss() bool {
 	if x != nil {
 		return x.MirrorMiss
+	}
+	return false
+}
+
+func (x *Progress) GetBackground() bool {
+	if x != nil {
+		return x.Background
 	}
 	return false
 }
@@ -865,7 +874,7 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\bPieceSet\x12\x1f\n" +
 	"\vbyte_offset\x18\x01 \x01(\rR\n" +
 	"byteOffset\x12\x16\n" +
-	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xc8\x02\n" +
+	"\x06bitmap\x18\x02 \x01(\fR\x06bitmap\"\xe8\x02\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x126\n" +
 	"\bexcluded\x18\x02 \x01(\v2\x1a.pkgswarm.session.PieceSetR\bexcluded\x12)\n" +
@@ -875,7 +884,11 @@ const file_sessionpb_session_proto_rawDesc = "" +
 	"\bscarcity\x18\a \x01(\rR\bscarcity\x12\x1a\n" +
 	"\bisolated\x18\b \x01(\bR\bisolated\x12\x1f\n" +
 	"\vmirror_miss\x18\t \x01(\bR\n" +
-	"mirrorMiss\x12:\n" +
+	"mirrorMiss\x12\x1e\n" +
+	"\n" +
+	"background\x18\n" +
+	" \x01(\bR\n" +
+	"background\x12:\n" +
 	"\n" +
 	"local_role\x18\x0e \x01(\x0e2\x1b.pkgswarm.session.LocalRoleR\tlocalRoleJ\x04\b\x03\x10\x04\"r\n" +
 	"\x05Offer\x12\x16\n" +

@@ -1,0 +1,64 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+)
+
+// A download that no client awaits takes from servers only first copies, and from peers only what no client needs.
+
+const (
+	// backgroundPenalty exceeds the sum of all terms of an upload's priority.
+	backgroundPenalty = 3 * maxPriority
+	// backgroundFallbackDelay is the total time for which a background download may be overdue, because its sources
+	// serve clients, before it uses servers.
+	backgroundFallbackDelay = 45 * time.Second
+)
+
+// isBackground excludes the indexes, which a client may need at any moment, and the downloads of a mirror.
+func (s *Scheduler) isBackground(d *download) bool {
+	return !d.hasClient() && !d.isIndex && !s.IsMirror
+}
+
+// reportsBackground returns the class of d that n is told. A relay has that of its most urgent subscriber, and so
+// does a download at a content server. Between downloaders, an inherited class would circulate and never end.
+func (s *Scheduler) reportsBackground(n *neighbor, d *download) bool {
+	inheritsClass := d.relay.active || n.kind == contentServerNeighbor
+	return s.isBackground(d) && (!inheritsClass || !d.hasAwaitingSubscriber())
+}
+
+func (d *download) hasAwaitingSubscriber() bool {
+	return slices.ContainsFunc(d.subscriptions, func(sub *subscription) bool { return !sub.isBackground })
+}
+
+// maintainBackground follows each maintenance interval of d. It repeats the progress of d if its class has changed.
+func (s *Scheduler) maintainBackground(d *download) {
+	isBackground := s.isBackground(d)
+	if isBackground && s.isOverdue(d) {
+		d.background.overdueTime += activeMaintenanceInterval
+	}
+	isInherited := isBackground && d.hasAwaitingSubscriber()
+	hasChanged := isBackground != d.background.isReported
+	if !hasChanged && isInherited == d.background.isInherited {
+		return
+	}
+	d.background.isReported, d.background.isInherited = isBackground, isInherited
+	for _, n := range s.neighbors.values {
+		if d.isSubscribedAt(n) && (hasChanged || d.relay.active || n.kind == contentServerNeighbor) {
+			s.reportProgress(n, d)
+		}
+	}
+}
+
+// backgroundState is the part of a download that concerns its class.
+type backgroundState struct {
+	// isReported repeats isBackground at the last report, and isInherited is set if a subscriber overrode that.
+	isReported, isInherited bool
+	overdueTime             time.Duration
+}
+
+// defersFallback reports whether an overdue d keeps waiting for the peers that have or fetch its blob.
+func (s *Scheduler) defersFallback(d *download) bool {
+	return s.isBackground(d) && s.tracker.connected && d.request.countConnectableSources() > 0 &&
+		!s.lacksSessionSource(d) && d.background.overdueTime < backgroundFallbackDelay
+}

@@ -1,0 +1,91 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"pkgswarm/internal/format/discovery"
+	"pkgswarm/internal/format/index"
+)
+
+// waitCase is the download of one blob from a neighbor and a mirror. Rates are in bytes per second.
+type waitCase struct {
+	holderCount                int
+	policy                     MirrorPolicy
+	lacksTracker               bool
+	neighborRate, downlinkRate float64
+}
+
+var waitBlob = index.Blob{Key: 5000, Size: 1000 * index.MinPieceSize}
+
+// playWait returns the length of the wait, and the share of the blob that the mirror has sent.
+func (c waitCase) playWait() (wait time.Duration, mirrorShare float64) {
+	const step = 10 * time.Millisecond
+	r := newRecorder()
+	r.SetMirrorPolicy(c.policy)
+	r.SetTrackerConnected(!c.lacksTracker)
+	startedAt := r.now
+	r.StartDownload(Download{Blob: waitBlob, HasPieceHashes: true, Demand: Demand{Client: 1}})
+	r.advanceBy(startBatchDelay)
+	var neighborPieces, downlinkPieces float64
+	var deliveredCount, mirrorCount int
+	for ; len(r.endErrors) == 0 && r.now-startedAt < time.Minute; r.advanceBy(step) {
+		for ; len(r.announces) > 0; r.announces = r.announces[1:] {
+			r.HandleReply(discovery.Reply{
+				Files: []discovery.FileReply{{Key: waitBlob.Key, HolderCount: c.holderCount}},
+				Spare: &discovery.SpareGrant{Bytes: discovery.UnlimitedBytes},
+			})
+		}
+		neighborPieces += c.neighborRate * step.Seconds() / index.MinPieceSize
+		downlinkPieces = min(downlinkPieces, 1) + c.downlinkRate*step.Seconds()/index.MinPieceSize
+		for ; neighborPieces >= 1; neighborPieces-- {
+			r.receive(newCompleteOffer(waitBlob, index.MinPieceSize>>10))
+			r.deliverAccepted()
+			downlinkPieces--
+		}
+		for ; downlinkPieces >= 1 && len(r.requests) > 0; downlinkPieces-- {
+			request := r.requests[0]
+			r.HandleServerPiece(request, request.FirstPiece+deliveredCount)
+			mirrorCount++
+			if deliveredCount++; deliveredCount == request.PieceCount {
+				r.requests, deliveredCount = r.requests[1:], 0
+				r.HandleServerResult(request, ServerDelivered)
+			}
+		}
+	}
+	return r.now - startedAt, float64(mirrorCount) / float64(waitBlob.PieceCount())
+}
+
+func TestMirrorsSendOnlyWhatKeepsTheSpeedFloor(t *testing.T) {
+	for _, downlinkRate := range []float64{1e6, 4e6, 7.5e6, 20e6, 100e6} {
+		mirrorTime := float64(waitBlob.Size) / downlinkRate
+		strictFloor, commonFloor := 1.25*mirrorTime+1, max(6, 1.35*mirrorTime+3)
+		sufficientRate := min(0.9*downlinkRate, float64(waitBlob.Size)/4.5)
+		for name, test := range map[string]struct {
+			waitCase
+			maxSeconds, maxMirrorShare float64
+		}{
+			"rare file":               {waitCase{holderCount: 3, neighborRate: 1e5}, strictFloor, 1},
+			"no tracker":              {waitCase{lacksTracker: true, neighborRate: 1e5}, strictFloor, 1},
+			"slow holders":            {waitCase{holderCount: 4, neighborRate: 1e5}, commonFloor, 1},
+			"half-sufficient holders": {waitCase{holderCount: 4, neighborRate: sufficientRate / 2}, commonFloor, 0.55},
+			"sufficient holders":      {waitCase{holderCount: 4, neighborRate: sufficientRate}, commonFloor, 0.03},
+			"signed strict floor": {
+				waitCase{holderCount: 4, neighborRate: 1e5, policy: MirrorPolicy{HasStrictFloor: true}}, strictFloor, 1,
+			},
+		} {
+			test.downlinkRate = downlinkRate
+			if wait, share := test.playWait(); wait.Seconds() > test.maxSeconds || share > test.maxMirrorShare {
+				t.Errorf("%s, downlink %g: expected at most %.1f s and a mirror share of %g, actual %v and %g",
+					name, downlinkRate, test.maxSeconds, test.maxMirrorShare, wait, share)
+			}
+		}
+	}
+}
+
+func TestSignedRatesApplyWithoutATracker(t *testing.T) {
+	test := waitCase{lacksTracker: true, policy: MirrorPolicy{NeedsGrants: true}, neighborRate: 1e6, downlinkRate: 1e8}
+	if _, share := test.playWait(); share > 0 {
+		t.Errorf("expected no bytes from the mirror, actual a share of %g", share)
+	}
+}
