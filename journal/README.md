@@ -102,6 +102,7 @@ The last column names what a later entry replaces.
 | [replicas](replicas.md) | When a replica counts | |
 | [countersigned-withdrawals](countersigned-withdrawals.md) | Withdrawals that outlive their signing key | |
 | [second-rotation-of-a-day](second-rotation-of-a-day.md) | The epoch of a second rotation in one day | |
+| [reverted-clocks](reverted-clocks.md) | Why a jump has no random gap | |
 | [archive-directory](archive-directory.md) | The archive directory as a setting | |
 | [hung-archive](hung-archive.md) | A hung archive blocks only its publish | |
 | [consensus](consensus.md) | Paxos with generations as ballots, and why not Raft | |
