@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,11 +40,13 @@ type gatewayClient struct {
 	readResponse func(*download, *http.Response) (event, error)
 	// handleResult takes ownership of the download.
 	handleResult  func(*download, event)
+	showProgress  func(d *download, doneBytes int64)
 	readOverrides func() aptprotocol.Overrides
 	installation  *installation
 	// isDisabled makes every download fail without a connection.
 	isDisabled bool
 
+	progress progressFile
 	// isPeerOnHold is set if the last response had [HoldHeader].
 	isPeerOnHold atomic.Bool
 	// hasResponse is set once isPeerOnHold is valid.
@@ -144,7 +147,7 @@ func (c *gatewayClient) receiveResponses(
 	// The state directory says nothing about the peer of another host.
 	needsSignature := connection.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()
 	for d := range unanswered {
-		response, err := http.ReadResponse(reader, nil)
+		response, err := c.readFinalResponse(reader, d)
 		if err == nil && needsSignature {
 			needsSignature = false
 			signature := response.Header.Get(aptprotocol.SignatureHeader)
@@ -161,6 +164,20 @@ func (c *gatewayClient) receiveResponses(
 		response.Body.Close()
 	}
 	return nil, net.ErrClosed
+}
+
+// readFinalResponse returns the response to d, after it has shown the progress of the interim ones.
+func (c *gatewayClient) readFinalResponse(reader *bufio.Reader, d *download) (*http.Response, error) {
+	defer c.progress.remove()
+	for {
+		response, err := http.ReadResponse(reader, nil)
+		if err != nil || response.StatusCode != http.StatusProcessing {
+			return response, err
+		}
+		if doneBytes, err := strconv.ParseInt(response.Header.Get(aptprotocol.ProgressHeader), 10, 64); err == nil {
+			c.showProgress(d, doneBytes)
+		}
+	}
 }
 
 // runHealthChecks extends the deadline of connection while the peer is healthy, until ctx is canceled.

@@ -30,6 +30,8 @@ type download struct {
 	busyCount int64
 	// hasPeerPrefix is set if an aborted response has left a partial file for apt's own method to resume.
 	hasPeerPrefix bool
+	// hasReportedStart is set once apt has received "URI Start" for the peer's file.
+	hasReportedStart bool
 	// release is nil unless the file is a suite's release file that the peer may deliver.
 	release *releaseRequest
 }

@@ -96,6 +96,7 @@ func Run(ctx context.Context, scheme string, input io.Reader, output io.Writer) 
 	}
 	m := newMethod(scheme, firstMessage, output, client)
 	defer m.withdrawals.Close()
+	defer m.gateway.progress.remove()
 	defer m.credentialChildren.Stop()
 	if m.usesHTTP() {
 		if err := m.credentialChildren.LoadCredentials(); err != nil {
@@ -119,10 +120,11 @@ func newMethod(scheme string, firstMessage child.Message, toApt io.Writer, clien
 		lists:       aptconfig.Lists{Directory: configuration.ListsDirectory()},
 		retryPolicy: configuration.ReadRetryPolicy(),
 		requestTemplate: aptprotocol.Request{
-			RequiresTLS:   scheme == "https",
-			MaxRate:       configuration.DownloadLimit(scheme),
-			SourceTimeout: configuration.PeerTimeout() / aptprotocol.SourceTimeoutDivisor,
-			CanCompare:    true,
+			RequiresTLS:     scheme == "https",
+			MaxRate:         configuration.DownloadLimit(scheme),
+			SourceTimeout:   configuration.PeerTimeout() / aptprotocol.SourceTimeoutDivisor,
+			CanCompare:      true,
+			AcceptsProgress: true,
 		},
 		toApt:              newAptQueue(toApt, configuration, scheme),
 		child:              client,
@@ -139,6 +141,7 @@ func newMethod(scheme string, firstMessage child.Message, toApt io.Writer, clien
 		downloads:     make(chan *download, aptconfig.MaxPipelineDepth),
 		readResponse:  m.readResponse,
 		handleResult:  m.handlePeerResult,
+		showProgress:  m.showProgress,
 		readOverrides: aptprotocol.NewOverridesReader(settings.StateDirectory),
 		installation:  newInstallation(settings.StateDirectory, configuration.ListsDirectory()),
 	}

@@ -77,7 +77,7 @@ func (m *method) saveFile(d *download, response *http.Response) (event, error) {
 	if d.release != nil {
 		outputPath += peerSuffix
 	} else {
-		m.sendToApt(d, child.NewMessage(child.StatusStart, d.uri()).WithHeader("Size", size))
+		m.reportStart(d, response.ContentLength)
 	}
 	hash, err := saveBody(response, outputPath, expectedHash, d.maxSize(isUncompressed))
 	isAborted := errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, new(*net.OpError))

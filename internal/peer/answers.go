@@ -3,7 +3,9 @@ package peer
 import (
 	"time"
 
+	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/answer"
+	"pkgswarm/internal/peer/gateway"
 	"pkgswarm/internal/peer/resolver"
 )
 
@@ -13,6 +15,12 @@ func (p *peer) createResolver() *resolver.Resolver {
 		IsOnHold: p.isOnHold, IsInRollout: p.isInRollout, IsTrackerDisconnected: p.network.IsTrackerDisconnected,
 		IsStored: p.store.IsComplete, CheckEpoch: p.checkEpoch, SynchronizeTracker: p.tracker.Synchronize,
 		QueryLAN: p.network.RequestLANQuery, HasCaughtUp: &p.hasCaughtUp,
+	}
+}
+
+func (p *peer) pollRebuild(contentHash index.Hash) gateway.RebuildProgress {
+	return gateway.RebuildProgress{
+		DoneBytes: p.rebuilder.PollProgress(contentHash), StepCount: p.rebuilder.CountProgress(contentHash),
 	}
 }
 

@@ -306,7 +306,7 @@ func (p *peer) runComponents(ctx context.Context) error {
 	group.Go(func() error {
 		return gateway.Serve(ctx, listener, gateway.Config{
 			Archive: p.archive, Admin: p.newAdminHandler(), AllowedNetworks: p.config.HTTPAllow,
-			Key: p.local.State().GatewayKey, IsOnHold: p.isOnHold, Logger: p.logger,
+			Key: p.local.State().GatewayKey, IsOnHold: p.isOnHold, PollRebuild: p.pollRebuild, Logger: p.logger,
 		})
 	})
 	group.Go(func() error { return p.newControlServer().Serve(ctx, p.config.StateDirectory) })

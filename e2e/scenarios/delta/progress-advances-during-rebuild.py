@@ -4,7 +4,6 @@
 Trigger: apt downloads a package with 16 MB of compressible data, whose rebuild runs `xz -6` for longer than 6 s, unless the processor is very fast.
 Expected: fewer than 12 consecutive progress updates (6 s) show the same percentage. The control has --deltas off.
 """
-# intermittent-failure: consecutive updates with one percentage: expected below 12, actual \d+
 # slow
 from lib import IS_CONTROL
 

@@ -30,6 +30,8 @@ const (
 	CutOffHeader = "Pkgswarm-Cut-Off"
 	// InterruptedHeader accompanies CutOffHeader if the peer had a source earlier during the request.
 	InterruptedHeader = "Pkgswarm-Interrupted"
+	// ProgressHeader holds, in an interim response with status 102, the finished bytes of a package's rebuild.
+	ProgressHeader = "Pkgswarm-Progress"
 	// OverridesPath is where the gateway answers with its [Overrides].
 	OverridesPath = "/-/apt-overrides.json"
 	// ConfirmParameter makes the peer learn the withdrawals that it may have missed before it answers OverridesPath.
@@ -61,17 +63,20 @@ type Request struct {
 	RequiredSpace int64
 	// CanCompare is set if the method acts on [CompareHeader].
 	CanCompare bool
+	// AcceptsProgress is set if the method reads interim responses with [ProgressHeader].
+	AcceptsProgress bool
 }
 
 // FormatTarget returns the target of the HTTP request.
 func (r Request) FormatTarget() string {
 	query := url.Values{
-		"sha256":  {r.SHA256},
-		"tls":     {strconv.FormatBool(r.RequiresTLS)},
-		"rate":    {strconv.FormatInt(r.MaxRate, 10)},
-		"timeout": {r.SourceTimeout.String()},
-		"space":   {strconv.FormatInt(r.RequiredSpace, 10)},
-		"compare": {strconv.FormatBool(r.CanCompare)},
+		"sha256":   {r.SHA256},
+		"tls":      {strconv.FormatBool(r.RequiresTLS)},
+		"rate":     {strconv.FormatInt(r.MaxRate, 10)},
+		"timeout":  {r.SourceTimeout.String()},
+		"space":    {strconv.FormatInt(r.RequiredSpace, 10)},
+		"compare":  {strconv.FormatBool(r.CanCompare)},
+		"progress": {strconv.FormatBool(r.AcceptsProgress)},
 	}
 	return (&url.URL{Path: PathPrefix + r.Path, RawQuery: query.Encode()}).RequestURI()
 }
@@ -80,10 +85,11 @@ func (r Request) FormatTarget() string {
 func ParseRequest(target *url.URL) Request {
 	query := target.Query()
 	request := Request{
-		Path:        path.Clean("/" + strings.TrimPrefix(target.Path, PathPrefix))[1:],
-		SHA256:      query.Get("sha256"),
-		RequiresTLS: query.Get("tls") == "true",
-		CanCompare:  query.Get("compare") == "true",
+		Path:            path.Clean("/" + strings.TrimPrefix(target.Path, PathPrefix))[1:],
+		SHA256:          query.Get("sha256"),
+		RequiresTLS:     query.Get("tls") == "true",
+		CanCompare:      query.Get("compare") == "true",
+		AcceptsProgress: query.Get("progress") == "true",
 	}
 	request.RequiredSpace, _ = strconv.ParseInt(query.Get("space"), 10, 64)
 	if rate, err := strconv.ParseInt(query.Get("rate"), 10, 64); err == nil && rate > 0 {

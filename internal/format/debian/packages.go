@@ -33,6 +33,8 @@ type Package struct {
 // InstalledPackage is a package that dpkg's status database lists as installed.
 type InstalledPackage struct {
 	Name, Version, Architecture string
+	// Size is the Installed-Size in bytes, or zero.
+	Size int64
 	// Held reports that the package is on hold, so apt does not upgrade it.
 	Held bool
 }
@@ -82,15 +84,16 @@ func ReadSources(content io.Reader, visit func(File) error) error {
 
 // ReadInstalled calls visit for each installed package in dpkg's status file.
 func ReadInstalled(content io.Reader, visit func(InstalledPackage) error) error {
-	return scanParagraphs(content, []string{"Package", "Version", "Architecture", "Status"},
+	return scanParagraphs(content, []string{"Package", "Version", "Architecture", "Status", "Installed-Size"},
 		func(values [][]byte) error {
 			status := bytes.Fields(values[3]) // selection, error flag, state
 			if len(status) != 3 || string(status[2]) == "not-installed" || string(status[2]) == "config-files" {
 				return nil
 			}
+			kibibytes, _ := strconv.ParseUint(string(values[4]), 10, 40) // dpkg does not require the field.
 			return visit(InstalledPackage{
 				Name: string(values[0]), Version: string(values[1]), Architecture: string(values[2]),
-				Held: string(status[0]) == "hold",
+				Size: int64(kibibytes) << 10, Held: string(status[0]) == "hold",
 			})
 		})
 }

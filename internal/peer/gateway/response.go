@@ -59,7 +59,9 @@ func (g *gateway) serveFile(
 
 	g.resetHeader(writer.Header(), request)
 	response := &fileResponse{ctx: ctx, writer: writer, onProgress: extendDeadlines}
+	response.stopReports = g.startProgressReports(ctx, connection, request, extendDeadlines)
 	err := response.sendFile(request, opening)
+	response.stopReports()
 	isStalled := err != nil && ctx.Err() != nil
 	if connection.stallCount++; !isStalled {
 		connection.stallCount = 0
@@ -102,7 +104,9 @@ type fileResponse struct {
 	ctx        context.Context
 	writer     http.ResponseWriter
 	onProgress func()
-	file       File
+	// stopReports ends the interim responses.
+	stopReports func()
+	file        File
 	// initialInputPieceCount is the result of file.CountInputPieces at the start of the response.
 	initialInputPieceCount int
 
@@ -205,6 +209,7 @@ func (r *fileResponse) Write(data []byte) (int, error) {
 func (r *fileResponse) sendHeader() {
 	if !r.isHeaderSent {
 		r.isHeaderSent = true
+		r.stopReports()
 		r.writer.WriteHeader(r.statusCode)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"pkgswarm/internal/daemon/service"
+	"pkgswarm/internal/format/index"
 )
 
 const (
@@ -35,6 +36,8 @@ type Config struct {
 	// Key signs the apt method's challenges, and IsOnHold selects its hold header. Both may be nil.
 	Key      ed25519.PrivateKey
 	IsOnHold func() bool
+	// PollRebuild describes the rebuild of the content that a client waits for next. It may be nil.
+	PollRebuild func(index.Hash) RebuildProgress
 	// Admin serves the paths under /-/. It may be nil.
 	Admin http.Handler
 	// AllowedNetworks lists the clients that may connect besides loopback ones.

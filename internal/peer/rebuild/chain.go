@@ -1,19 +1,19 @@
 package rebuild
 
 import (
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 
-	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 )
 
-// maxChainLength limits the scratch files of a worker, which has one for each intermediate version.
-const maxChainLength = 8
+const (
+	// maxChainLength limits the scratch files of a worker, which has one for each intermediate version.
+	maxChainLength = 8
+	// minPresentShare of a base's Installed-Size must exist. A delta avoids optional files unless they are a large share.
+	minPresentShare = 0.7
+)
 
 // chain leads from a version that the machine has to a requested package.
 type chain struct {
@@ -22,6 +22,8 @@ type chain struct {
 	// base is the hash of the first delta's base. Its package is stored or installed, or both.
 	base        index.Hash
 	isInstalled bool
+	// isBaseUnverified is set if only a rebuild can show whether the installed files exist.
+	isBaseUnverified bool
 }
 
 func (c chain) sumSizes() (size int64) {
@@ -45,8 +47,7 @@ func (r *Rebuilder) findChain(location index.Location) (chain, bool) {
 				continue
 			}
 			isVisited[name.Base] = true
-			longer.isInstalled = r.installed.contains(name.Installed)
-			if longer.isInstalled || r.config.Store.IsComplete(name.Base) {
+			if r.findBase(&longer, name, location.Size) {
 				return longer, true
 			}
 			if len(longer.deltas) < maxChainLength {
@@ -57,45 +58,20 @@ func (r *Rebuilder) findChain(location index.Location) (chain, bool) {
 	return chain{}, false
 }
 
-// installedPackages caches the content of dpkg's status file.
-type installedPackages struct {
-	statusPath string
-
-	// mutex guards the fields below. identities was read from the file that info describes.
-	mutex      sync.Mutex
-	info       os.FileInfo
-	identities map[deltapath.ShortHash]bool
-}
-
-// findRootDirectory returns the directory into which the dpkg of statusPath installs.
-func (p *installedPackages) findRootDirectory() string {
-	absolutePath, _ := filepath.Abs(p.statusPath)
-	if directory, isStandard := strings.CutSuffix(absolutePath, "/var/lib/dpkg/status"); isStandard {
-		return directory + "/"
+// findBase sets the fields of c that describe the base of the delta with name, and reports whether that is usable for
+// a package of targetSize bytes. A part fails if one of its files is missing, so a package of one part needs every
+// required file.
+func (r *Rebuilder) findBase(c *chain, name deltapath.Name, targetSize int64) bool {
+	installed, isInstalled := r.installed.lookupPackage(name.Installed)
+	c.isInstalled = isInstalled
+	if isStored := r.config.Store.IsComplete(name.Base); isStored || !isInstalled {
+		return isStored
 	}
-	return "/"
-}
-
-// contains reports whether the package with identity is installed. It ignores what it cannot read.
-func (p *installedPackages) contains(identity deltapath.ShortHash) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	info, err := os.Stat(p.statusPath)
-	if err != nil {
-		return false
+	files := r.installed.checkFiles(installed)
+	c.isBaseUnverified = !files.isListed
+	if !files.lacksRequired && !files.lacksOptional {
+		return true
 	}
-	if os.SameFile(info, p.info) && info.ModTime().Equal(p.info.ModTime()) && info.Size() == p.info.Size() {
-		return p.identities[identity]
-	}
-	status, err := os.Open(p.statusPath)
-	if err != nil {
-		return false
-	}
-	defer status.Close()
-	p.info, p.identities = info, map[deltapath.ShortHash]bool{}
-	_ = debian.ReadInstalled(status, func(installed debian.InstalledPackage) error {
-		p.identities[deltapath.HashIdentity(installed.Name, installed.Version, installed.Architecture)] = true
-		return nil
-	})
-	return p.identities[identity]
+	hasMostBytes := files.presentBytes > 0 && float64(files.presentBytes) >= minPresentShare*float64(installed.Size)
+	return hasMostBytes && (!files.lacksRequired || targetSize > typicalPartSize)
 }

@@ -36,6 +36,8 @@ const (
 	// processingTimeDivisor scales the priority that a delta gains from the rebuilds that follow it. At full weight,
 	// long upgrades delay the short ones by more than they gain.
 	processingTimeDivisor = 4
+	// deltaProgressWeight is the share of a rebuild's progress that the download of its deltas makes.
+	deltaProgressWeight = 0.4
 )
 
 // job fetches one package. The goroutine in run owns its fields, unless stated otherwise.
@@ -50,6 +52,8 @@ type job struct {
 	wasActive bool
 	// needsPriority is set by each [Rebuilder.Prioritize] for the package.
 	needsPriority atomic.Bool
+	// doneBytes is the value of [Rebuilder.PollProgress].
+	doneBytes atomic.Int64
 
 	target *partialDownload
 	// lastDelta produces the target. earlierDeltas lead to its base, and are fetched whole.
@@ -72,7 +76,7 @@ func newJob(r *Rebuilder, location index.Location, chain chain, cancel context.C
 		target: &partialDownload{Location: location, rebuilder: r},
 	}
 	j.plan.DeltaRatio = float64(chain.sumSizes()) / float64(location.Size)
-	j.plan.MinimizesBytes = r.config.Mode == ModeAlways
+	j.plan.MinimizesBytes, j.plan.IsBaseUnverified = r.config.Mode == ModeAlways, chain.isBaseUnverified
 	var deltas []*partialDownload
 	for _, entry := range chain.deltas {
 		location := index.Location{Blob: entry.Blob, Paths: []string{entry.Path}, Generation: entry.Generation}
@@ -148,6 +152,7 @@ func (j *job) advance(ctx context.Context) error {
 		return err
 	}
 	parts := j.publishProgress(hasNewParts)
+	j.updateDoneBytes(parts)
 	if !slices.ContainsFunc(parts, planner.Part.IsNeeded) {
 		return j.commitTarget()
 	}
@@ -237,6 +242,23 @@ func (j *job) publishProgress(hasNewParts bool) []planner.Part {
 	return slices.Clone(j.plan.Parts)
 }
 
+// updateDoneBytes counts the stored bytes in full, and the others by the received deltas and the worker's output.
+func (j *job) updateDoneBytes(parts []planner.Part) {
+	var missingBytes, deltaSize, missingDeltaBytes float64
+	for _, part := range parts {
+		missingBytes += float64(part.MissingBytes)
+		deltaSize += float64(part.DeltaSize)
+		missingDeltaBytes += float64(part.MissingDeltaBytes)
+	}
+	deltaShare := max(1-missingDeltaBytes/deltaSize, 0)
+	outputShare := min(float64(j.worker.countWrittenBytes())/float64(j.target.Size), 1)
+	doneShare := deltaProgressWeight*deltaShare + (1-deltaProgressWeight)*outputShare
+	if doneBytes := j.target.Size - int64(missingBytes*(1-doneShare)); doneBytes > j.doneBytes.Load() {
+		j.doneBytes.Store(doneBytes)
+		j.rebuilder.progressCount.Add(1)
+	}
+}
+
 func (j *job) updateRequests(ctx context.Context, parts []planner.Part) (err error) {
 	var deltaRanges, targetRanges []delta.Range
 	for partIndex, part := range j.parts {
@@ -282,7 +304,7 @@ func (j *job) handleResult(result deltaworker.Result, isRunning bool) error {
 	j.worker.progressTime = time.Now()
 	if result.Error != "" {
 		j.reportFailure(fmt.Errorf("part %d: %s", result.PartIndex, result.Error))
-		j.rebuilder.updateState(func() { j.plan.Parts[result.PartIndex].State = planner.Failed })
+		j.rebuilder.updateState(func() { j.rebuilder.planner.FailPart(&j.plan, result.PartIndex) })
 		return nil
 	}
 	for pieceIndex, overlap := range j.target.iteratePieces(j.parts[result.PartIndex].Target) {

@@ -130,6 +130,16 @@ func (r *Rebuilder) CountProgress(contentHash index.Hash) int {
 	return int(r.progressCount.Load())
 }
 
+// PollProgress returns the finished share of the rebuild of contentHash, multiplied by the package's size.
+func (r *Rebuilder) PollProgress(contentHash index.Hash) (doneBytes int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if j := r.jobs[contentHash]; j != nil {
+		return j.doneBytes.Load()
+	}
+	return 0
+}
+
 // Prioritize reports that a reader waits for a piece. For a package that has a job, the plan selects the pieces.
 func (r *Rebuilder) Prioritize(key index.BlobKey, pieceIndex int) {
 	r.mutex.Lock()

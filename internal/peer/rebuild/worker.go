@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 	"time"
 
 	"pkgswarm/internal/delta"
@@ -33,6 +34,16 @@ type worker struct {
 	startedParts map[int]bool
 	// unstoredBytes maps the index of a piece that is not stored to the number of its bytes that Output holds.
 	unstoredBytes map[int]int64
+}
+
+// countWrittenBytes returns the disk space of Output, which is sparse and grows while parts run.
+func (w *worker) countWrittenBytes() int64 {
+	const blockSize = 512
+	info, err := w.Output.Stat()
+	if err != nil {
+		return 0 // Output is nil.
+	}
+	return info.Sys().(*syscall.Stat_t).Blocks * blockSize
 }
 
 // stopProcess ends the process and closes its inputs. Output remains, and a later part starts another process.

@@ -97,6 +97,9 @@ type Package struct {
 	BlocksReader bool
 	// HasDeltaSource is set if peers have the missing deltas, which may then be queued behind other uploads.
 	HasDeltaSource bool
+	// IsBaseUnverified is set if the files of the base may all be missing. Until a part of such a package has been
+	// rebuilt, only one of them requests its deltas, and none does once the failures outnumber the successes.
+	IsBaseUnverified bool
 
 	// missingBytes is the sum over the parts and their deltas. It has not changed since progressTime.
 	missingBytes int64
@@ -132,12 +135,15 @@ type Planner struct {
 	savedBytes int64
 	// hasDeltaFailure is set if the download of a delta has failed since startTime.
 	hasDeltaFailure bool
+	// baseSuccessCount and baseFailureCount count the parts with IsBaseUnverified that have ended since startTime.
+	baseSuccessCount, baseFailureCount int
 }
 
 // Add appends pkg to the queue.
 func (p *Planner) Add(pkg *Package, now time.Time) {
 	if len(p.queue) == 0 {
 		p.startTime, p.savedBytes, p.hasDeltaFailure = now, 0, false
+		p.baseSuccessCount, p.baseFailureCount = 0, 0
 	}
 	p.queue = append(p.queue, pkg)
 }
@@ -156,9 +162,21 @@ func (p *Planner) FinishPart(pkg *Package, partIndex int, now time.Time) {
 	part := &pkg.Parts[partIndex]
 	part.State = Rebuilt
 	p.savedBytes += part.Size - part.DeltaSize
+	// The first part is the control member, which may need no file.
+	if pkg.IsBaseUnverified && partIndex > 0 {
+		p.baseSuccessCount++
+	}
 	// The duration at idle priority does not predict the duration for a client.
 	if pkg.IsAwaited {
 		p.processor.addSample(part.Cost, now.Sub(part.startTime))
+	}
+}
+
+// FailPart records the failed rebuild of the running part at partIndex.
+func (p *Planner) FailPart(pkg *Package, partIndex int) {
+	pkg.Parts[partIndex].State = Failed
+	if pkg.IsBaseUnverified {
+		p.baseFailureCount++
 	}
 }
 
@@ -325,7 +343,8 @@ func (p *Planner) assignParts(now time.Time, otherBytes int64) {
 		}
 		endTime := startTime + p.predictSeconds(part, now)
 		part.isAssigned = endTime < max(float64(networkBytes)/rate, toleratedTime)
-		if !part.isAssigned || isNetworkFast && part.MissingDeltaBytes > 0 {
+		lacksBase := pkg.IsBaseUnverified && p.baseFailureCount > p.baseSuccessCount
+		if !part.isAssigned || (isNetworkFast || lacksBase) && part.MissingDeltaBytes > 0 {
 			part.isAssigned = false
 			continue
 		}
@@ -335,6 +354,20 @@ func (p *Planner) assignParts(now time.Time, otherBytes int64) {
 			idleTimes[workerIndex] = endTime
 		}
 	}
+}
+
+func (p *Planner) needsBaseProbe(pkg *Package) bool {
+	return p.baseSuccessCount == 0 && pkg.IsBaseUnverified && pkg.IsAwaited && !pkg.MinimizesBytes
+}
+
+// selectBaseProbe returns the one package that may request its deltas although it needs a probe, or nil.
+func (p *Planner) selectBaseProbe() *Package {
+	for pkg, part := range p.iterateParts {
+		if p.needsBaseProbe(pkg) && part.isAssigned {
+			return pkg
+		}
+	}
+	return nil
 }
 
 // selectRequests fills the window with the deltas of the assigned parts, and then with the other parts from the
@@ -353,13 +386,14 @@ func (p *Planner) selectRequests(now time.Time) {
 	if unassignedBytes >= minWindowSize/8 && !p.processor.isMeasured() {
 		remainingCost = time.Duration(p.WorkerCount) * unmeasuredLookahead
 	}
-	requestedCosts := map[*Package]time.Duration{}
+	requestedCosts, baseProbe := map[*Package]time.Duration{}, p.selectBaseProbe()
 	for pkg, part := range p.iterateParts {
 		part.Request = RequestNothing
 		ignoresWindow := p.hasDeltaFailure && (pkg.MinimizesBytes || !pkg.IsAwaited)
 		isInWindow := (pkg.BlocksReader || ignoresWindow || windows[pkg.IsAwaited] > 0 && remainingCost > 0) &&
 			requestedCosts[pkg] < time.Duration(p.WorkerCount)*packageLookahead
-		if part.isAssigned && part.MissingDeltaBytes > 0 && isInWindow {
+		awaitsProbe := p.needsBaseProbe(pkg) && pkg != baseProbe && !pkg.BlocksReader
+		if part.isAssigned && part.MissingDeltaBytes > 0 && isInWindow && !awaitsProbe {
 			part.Request = RequestDelta
 			requestedCosts[pkg] += part.Cost
 			if !ignoresWindow {
