@@ -21,6 +21,7 @@ const (
 	functionsName   = "functions"
 	installHookName = "check-withdrawals"
 	updateHookName  = "enforce-hold"
+	cleanupHookName = "remove-plain-packages"
 )
 
 // MethodCapabilities is the first message of the http and https methods to apt, without the final empty line.
@@ -52,6 +53,8 @@ var (
 	installHookTemplate string
 	//go:embed scripts/enforce-hold.sh
 	updateHookTemplate string
+	//go:embed scripts/remove-plain-packages.sh
+	cleanupHookTemplate string
 )
 
 // writeScripts writes the functions first, because the other scripts source them. No argument may have a quote.
@@ -65,6 +68,7 @@ func (s System) writeScripts(programPath, stateDirectory string, withdrawnListUR
 			"@PROGRAM@", programPath, "@STATE_DIRECTORY@", stateDirectory, "@SCRIPT_DIRECTORY@", s.LocateScripts(),
 			"@CACHE_DIRECTORY@", s.resolvePath(cacheDirectory), "@LIST_URLS@", strings.Join(withdrawnListURLs, "\n"),
 			"@WITHDRAWN_LIST@", WithdrawnListName, "@HOLD_MARKER@", HoldMarkerName,
+			"@RECORD_SUFFIX@", PlainRecordSuffix,
 			"@SCHEME@", method.scheme, "@PRINT_CAPABILITIES@", printCapabilities,
 		).Replace(template)
 		return writePublicFile(s.resolvePath(launcherDirectory, name), script, 0o755)
@@ -73,7 +77,8 @@ func (s System) writeScripts(programPath, stateDirectory string, withdrawnListUR
 		return err
 	}
 	err := cmp.Or(writeScript(installHookName, installHookTemplate, launchedMethod{}),
-		writeScript(updateHookName, updateHookTemplate, launchedMethod{}))
+		writeScript(updateHookName, updateHookTemplate, launchedMethod{}),
+		writeScript(cleanupHookName, cleanupHookTemplate, launchedMethod{}))
 	for _, method := range launchedMethods {
 		err = cmp.Or(err, writeScript(method.scheme, launcherTemplate, method))
 	}

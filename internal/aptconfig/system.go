@@ -180,6 +180,10 @@ func (s System) formatSettings(programPath string, settings Settings) (string, e
 	addSetting("APT::Update::Post-Invoke::", formatHook(updateHookName)+" after")
 	addSetting("DPkg::Pre-Install-Pkgs::", hookFirstWord+" && "+formatHook(installHookName))
 	addSetting("DPkg::Tools::Options::"+hookFirstWord+"::Version", 2)
+	addSetting("DPkg::Post-Invoke::", formatHook(cleanupHookName))
+	for _, setting := range plainListSettings {
+		addSetting(plainListKey+"::"+setting[0], setting[1])
+	}
 	addSetting("Acquire::Max-Pipeline-Depth", MaxPipelineDepth)
 	addSetting(gatewayKey, address)
 	addSetting(archiveURLsKey, strings.Join(slices.Compact(archiveURLs), " "))

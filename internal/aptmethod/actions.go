@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/aptmethod/plain"
 	"pkgswarm/internal/format/aptprotocol"
 )
 
 // startDownload makes the first request for d.
 func (m *method) startDownload(d *download) {
 	m.withdrawals.Start(d.describeFile())
+	plain.RemoveRecord(d.outputPath())
 	switch {
 	case d.isAtServer():
 		// The time of apt's list says nothing about the version with the expected hash.
@@ -18,6 +20,9 @@ func (m *method) startDownload(d *download) {
 		m.requestFromChild(d)
 	case !m.usesHTTP():
 		m.applyEvent(d, eventMissing)
+	case !d.hasExpectedHash() && plain.IsListURI(d.uri()):
+		// Without a release file, apt tries every optional index. No signature would cover this one.
+		m.sendToApt(d, newFailure(d.uri(), "no release file lists this index"))
 	case m.deliverSignature(d):
 	case d.Path != "" && d.isReleaseFile():
 		m.startRelease(d)

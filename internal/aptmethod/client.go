@@ -17,6 +17,7 @@ import (
 
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/format/aptprotocol"
+	"pkgswarm/internal/format/plainlist"
 )
 
 const (
@@ -122,12 +123,17 @@ func (c *gatewayClient) sendRequests(
 		request := next.Request
 		switch {
 		case next.state == statePeerAfterMirror:
+			request.Plain = plainlist.Form{}
 		case next.isIndex():
 			request.RequiredSpace = indexSpaceMargin
 		default:
 			request.RequiredSpace = estimateSpace()
+			if request.Plain.Size > 0 && !c.installation.hasPlainSpace(next, request.RequiredSpace) {
+				request.Plain = plainlist.Form{}
+			}
 		}
 		target := request.FormatTarget()
+		next.Plain = request.Plain
 		unanswered <- next
 		// If the write fails, so does the read of the response.
 		fmt.Fprintf(output, "GET %s HTTP/1.1\r\nHost: %s\r\n%s\r\n", target, c.address, extraHeader)

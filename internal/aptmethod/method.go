@@ -19,6 +19,7 @@ import (
 	"pkgswarm/internal/aptconfig"
 	"pkgswarm/internal/aptmethod/child"
 	"pkgswarm/internal/aptmethod/hold"
+	"pkgswarm/internal/aptmethod/plain"
 	"pkgswarm/internal/aptmethod/withdrawal"
 	"pkgswarm/internal/format/aptprotocol"
 )
@@ -43,6 +44,7 @@ type method struct {
 	gateway            *gatewayClient
 	withdrawals        *withdrawal.Check
 	hold               hold.Hold
+	plainLists         *plain.Lists
 
 	serverProbe serverProbe
 	transfers   transferScheduler
@@ -131,6 +133,7 @@ func newMethod(scheme string, firstMessage child.Message, toApt io.Writer, clien
 		credentialChildren: child.NewTemporaryPool(firstMessage),
 		withdrawals:        withdrawal.NewCheck(firstMessage),
 		hold:               hold.Read(configuration),
+		plainLists:         plain.NewLists(configuration),
 	}
 	m.Proxies.Configuration, m.listAheadReleases = configuration, sync.OnceValue(m.lists.ListAhead)
 	m.outage.timeout = configuration.ReadTransferTimeout(scheme)
@@ -172,6 +175,7 @@ func (m *method) handleAptMessage(received child.Message) {
 		return
 	}
 	m.locateDownload(d)
+	d.Plain = m.plainLists.Lookup(d.acquire, d.Path)
 	if needsRequeue := m.gateway.installation.recordRequest(d); needsRequeue {
 		m.requeueRequest(d)
 	} else {

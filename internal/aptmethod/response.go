@@ -16,8 +16,13 @@ import (
 	"syscall"
 
 	"pkgswarm/internal/aptmethod/child"
+	"pkgswarm/internal/aptmethod/plain"
 	"pkgswarm/internal/format/aptprotocol"
+	"pkgswarm/internal/format/plainlist"
 )
+
+// maxCopyBufferSize fits the processor's cache.
+const maxCopyBufferSize = 256 << 10
 
 // readResponse returns the event for the peer's response to d. An error ends the connection.
 func (m *method) readResponse(d *download, response *http.Response) (event, error) {
@@ -25,6 +30,8 @@ func (m *method) readResponse(d *download, response *http.Response) (event, erro
 	m.gateway.isPeerOnHold.Store(hasHeader(aptprotocol.HoldHeader))
 	m.gateway.hasResponse.Store(true)
 	switch status := response.StatusCode; {
+	case status == http.StatusOK && hasHeader(aptprotocol.PlainHeader):
+		return m.savePlainFile(d, response)
 	case status == http.StatusOK:
 		return m.saveFile(d, response)
 	case status == http.StatusFound && d.release == nil:
@@ -107,14 +114,43 @@ func (m *method) saveFile(d *download, response *http.Response) (event, error) {
 		if err := os.WriteFile(requestedPath, nil, 0o644); err != nil {
 			return eventFailed, err
 		}
-		for _, algorithm := range []string{"MD5Sum", "SHA1", "SHA256", "SHA512"} {
-			for _, value := range d.acquire.ListValues("Expected-" + algorithm) {
-				done = done.WithHeader(algorithm+"-Hash", value)
-			}
-		}
+		done = d.appendExpectedHashes(done)
 	}
 	d.peerResult = done
 	return eventDelivered, nil
+}
+
+// savePlainFile saves the plain form of a package. apt then gets the hashes of the published file, for bytes that
+// match the archive's signed list instead. After a failure, the peer may still deliver the published file.
+func (m *method) savePlainFile(d *download, response *http.Response) (event, error) {
+	expected := d.Plain
+	if expected.Size == 0 {
+		return eventFailed, fmt.Errorf("%s has no signed plain form, but its response has %s",
+			d.Path, aptprotocol.PlainHeader)
+	}
+	m.reportStart(d, d.packageSize())
+	err := plain.SaveFile(d.outputPath(), d.SHA256, func(temporaryPath string) error {
+		_, err := saveBody(response, temporaryPath, expected.SHA256.String(), expected.Size)
+		return err
+	})
+	if err != nil {
+		d.Plain = plainlist.Form{}
+		return eventFailed, err
+	}
+	size := strconv.FormatInt(d.packageSize(), 10)
+	d.peerResult = d.appendExpectedHashes(child.NewMessage(child.StatusDone, d.uri()).
+		WithHeader("Filename", d.outputPath()).WithHeader("Size", size).WithHeader("Checksum-FileSize-Hash", size))
+	return eventDelivered, nil
+}
+
+// appendExpectedHashes makes done report the hashes that apt expects, so that apt does not hash the file.
+func (d *download) appendExpectedHashes(done child.Message) child.Message {
+	for _, algorithm := range []string{"MD5Sum", "SHA1", "SHA256", "SHA512"} {
+		for _, value := range d.acquire.ListValues("Expected-" + algorithm) {
+			done = done.WithHeader(algorithm+"-Hash", value)
+		}
+	}
+	return done
 }
 
 // isCompressedIndex reports whether apt will decompress the file and verify the result.
@@ -148,7 +184,8 @@ func saveBody(response *http.Response, outputPath, expectedHash string, maxSize 
 		return "", err
 	}
 	hasher := sha256.New()
-	_, err = io.Copy(io.MultiWriter(file, hasher), response.Body)
+	buffer := make([]byte, min(response.ContentLength+1, maxCopyBufferSize))
+	_, err = io.CopyBuffer(io.MultiWriter(file, hasher), response.Body, buffer)
 	if err := errors.Join(err, file.Close()); err != nil {
 		return "", err
 	}

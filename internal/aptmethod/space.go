@@ -43,7 +43,8 @@ func hasFreeSpace(directory string, byteCount int64) bool {
 // requestedPackage is one of apt's requests. After a redirect or a failure, another one has the same OutputPath.
 type requestedPackage struct {
 	URI, OutputPath string
-	Size            int64
+	// PlainSize is zero unless the method accepts the plain form.
+	Size, PlainSize int64
 }
 
 // sumPackageSizes returns the sum of getSize over packages, counting each output path once.
@@ -84,7 +85,7 @@ func (i *installation) recordRequest(d *download) (needsRequeue bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if size := d.packageSize(); size > 0 {
-		i.packages = append(i.packages, requestedPackage{d.uri(), d.acquire.LookupValue("Filename"), size})
+		i.packages = append(i.packages, requestedPackage{d.uri(), d.outputPath(), size, d.Plain.Size})
 		if len(i.packages) == 1 && d.usesMirrorList() && d.marker == "" {
 			return true
 		}
@@ -106,6 +107,16 @@ func (i *installation) waitForBatch(knownCount int) int {
 		time.Sleep(requestBatchInterval)
 	}
 	return knownCount
+}
+
+// hasPlainSpace reports whether apt's cache has room for the plain form of every package that may get one, besides
+// requiredSpace for the installation. apt's own check counts only the published sizes.
+func (i *installation) hasPlainSpace(d *download, requiredSpace int64) bool {
+	// The peer's copy is usually on the same file system. It also leaves room for the packages of other hosts.
+	const copyCount = 2
+	getPlainSize := func(requested requestedPackage) int64 { return requested.PlainSize }
+	plainSize := sumPackageSizes(i.listPackages(), getPlainSize)
+	return hasFreeSpace(filepath.Dir(d.outputPath()), requiredSpace+copyCount*plainSize)
 }
 
 // estimateSpace returns the value of [Request.RequiredSpace]. It includes the packages of apt's other methods.

@@ -53,6 +53,7 @@ func NewRootCommand() *cobra.Command {
 		newOriginCommand(),
 		newPublishCommand(),
 		newPrepareDeltasCommand(),
+		newListPlainHashesCommand(),
 		newGenerationsCommand(),
 		newRosterCommand(),
 		newWithdrawCommand(),

@@ -35,7 +35,7 @@ func (p *peer) createArchive() *answer.Archive {
 
 		NewTemporaryPool: p.newTemporaryPool, OpenUnlessWithdrawn: p.openUnlessWithdrawn,
 		CountRebuildProgress: p.rebuilder.CountProgress, CancelEarlyFetch: p.switcher.CancelEarlyFetch,
-		FindWithdrawal: p.findWithdrawal,
+		FindWithdrawal: p.findWithdrawal, FetchPlain: p.rebuilder.FetchPlain,
 		RecordIndexUse: p.usedIndexes.AddRequest, RecordTLSUse: p.recordTLSUse, OnServedGeneration: p.changes.NotifyAll,
 	})
 }

@@ -25,7 +25,9 @@ printf '%s\n' "$paths" | {
 	exit_code=0
 	while IFS= read -r path; do
 		hash=$(sha256sum <"$path") || continue
-		find_withdrawal "${hash%% *}" "$withdrawals" || continue
+		# The record of a plain package has the hash of its published file.
+		published_hash=$(grep -sxE -m 1 '[0-9a-f]{64}' "${path%/*}/partial/${path##*/}@RECORD_SUFFIX@")
+		find_withdrawal "${hash%% *}" "$withdrawals" || find_withdrawal "${published_hash:-${hash%% *}}" "$withdrawals" || continue
 		printf 'pkgswarm: %s: %s\n' "$path" "$refusal" >&2
 		exit_code=1
 	done

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"pkgswarm/internal/format/plainlist"
 )
 
 const (
@@ -14,6 +16,8 @@ const (
 	PathPrefix = "/-/apt/"
 	// UncompressedHeader marks a response that has the uncompressed form of the requested index.
 	UncompressedHeader = "Pkgswarm-Uncompressed"
+	// PlainHeader marks a response that has the plain form of the requested package.
+	PlainHeader = "Pkgswarm-Plain"
 	// ReasonHeader holds the publisher's reason in a response with status 410.
 	ReasonHeader = "Pkgswarm-Withdrawal-Reason"
 	// HoldHeader marks a response of a peer that is on hold.
@@ -42,6 +46,9 @@ const (
 	// SourceTimeoutDivisor derives [Request.SourceTimeout] from the peer timeout: 0.8 s from the default of 4 s.
 	SourceTimeoutDivisor = 5
 
+	// maxPlainSize is that of two members with the largest size that an ar header can state.
+	maxPlainSize = 2e10
+
 	minSourceTimeout = 100 * time.Millisecond
 	// maxSourceTimeout is below the gateway's stall timeout.
 	maxSourceTimeout = time.Minute
@@ -65,6 +72,8 @@ type Request struct {
 	CanCompare bool
 	// AcceptsProgress is set if the method reads interim responses with [ProgressHeader].
 	AcceptsProgress bool
+	// Plain, unless it is zero, is the form that the method accepts instead of the package with SHA256.
+	Plain plainlist.Form
 }
 
 // FormatTarget returns the target of the HTTP request.
@@ -77,6 +86,10 @@ func (r Request) FormatTarget() string {
 		"space":    {strconv.FormatInt(r.RequiredSpace, 10)},
 		"compare":  {strconv.FormatBool(r.CanCompare)},
 		"progress": {strconv.FormatBool(r.AcceptsProgress)},
+	}
+	if r.Plain.Size > 0 {
+		query.Set("plain-sha256", r.Plain.SHA256.String())
+		query.Set("plain-size", strconv.FormatInt(r.Plain.Size, 10))
 	}
 	return (&url.URL{Path: PathPrefix + r.Path, RawQuery: query.Encode()}).RequestURI()
 }
@@ -97,6 +110,12 @@ func ParseRequest(target *url.URL) Request {
 	}
 	if timeout, err := time.ParseDuration(query.Get("timeout")); err == nil && timeout > 0 {
 		request.SourceTimeout = min(max(timeout, minSourceTimeout), maxSourceTimeout)
+	}
+	var plain plainlist.Form
+	plain.Size, _ = strconv.ParseInt(query.Get("plain-size"), 10, 64)
+	if plain.Size > 0 && plain.Size <= maxPlainSize &&
+		plain.SHA256.UnmarshalText([]byte(query.Get("plain-sha256"))) == nil {
+		request.Plain = plain
 	}
 	return request
 }

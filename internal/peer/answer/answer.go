@@ -17,9 +17,11 @@ import (
 	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/plainlist"
 	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/peer/gateway"
 	"pkgswarm/internal/peer/localstate"
+	"pkgswarm/internal/peer/rebuild"
 	"pkgswarm/internal/peer/resolver"
 	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/transfer/exchange"
@@ -71,6 +73,8 @@ type Config struct {
 	) (gateway.File, error)
 	// CountRebuildProgress returns a number that grows while the peer rebuilds the content from a delta.
 	CountRebuildProgress func(index.Hash) int
+	// FetchPlain is [rebuild.Rebuilder.FetchPlain].
+	FetchPlain func(context.Context, index.Location, plainlist.Form) *rebuild.PlainFile
 	// CancelEarlyFetch ends the switch's download of an uncompressed index, whose compressed form a client takes.
 	CancelEarlyFetch func(indexPath string)
 	// RecordIndexUse and RecordTLSUse record a client's request, for later switches and repairs.

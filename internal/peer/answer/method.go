@@ -98,6 +98,9 @@ func (a *Archive) openWithinSpace(
 		if err := a.CheckFreeSpace(requiredSpace); err != nil {
 			return nil, err
 		}
+		if request.Plain.Size > 0 {
+			return a.openPlainOrPublished(ctx, resolved, request.Plain)
+		}
 	}
 	return a.openResolved(ctx, resolved)
 }

@@ -176,13 +176,18 @@ func (f *Fetcher) completeFile(ctx context.Context, entry index.Entry, file *sto
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
+	if err := f.Downloader.Fetch(ctx, f.LocateEntry(entry)); err != nil {
+		return fmt.Errorf("%s: %w", entry.Path, err)
+	}
+	return nil
+}
+
+// LocateEntry returns the server paths of the content of entry.
+func (f *Fetcher) LocateEntry(entry index.Entry) index.Location {
 	location, isFound := f.LocateKey(entry.Key)
 	if !isFound || location.SHA256 != entry.SHA256 {
 		paths := []string{entry.Path, index.FormatObjectPath(entry.SHA256)}
 		location = index.Location{Blob: entry.Blob, Paths: paths, Generation: entry.Generation}
 	}
-	if err := f.Downloader.Fetch(ctx, location); err != nil {
-		return fmt.Errorf("%s: %w", entry.Path, err)
-	}
-	return nil
+	return location
 }

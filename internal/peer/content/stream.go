@@ -19,9 +19,9 @@ import (
 const (
 	// maxFetchCount limits the fetches of one stream whose data is found corrupt again and again.
 	maxFetchCount = 3
-	// prioritizeDelay is the wait for one piece after which its download fetches that
+	// PrioritizeDelay is the wait for one piece after which its download fetches that
 	// piece next. Rarest-first order could otherwise exceed apt's idle timeout.
-	prioritizeDelay = 15 * time.Second
+	PrioritizeDelay = 15 * time.Second
 	// partialPrioritizeDelay replaces it for a client that reads only a part of the file.
 	partialPrioritizeDelay = 20 * time.Millisecond
 )
@@ -179,7 +179,7 @@ func (s *Stream) readPiecesInParallel(ctx context.Context, firstIndex int, buffe
 
 // waitForPiece repeats its call of Prioritize, which has no effect before the download has started.
 func (s *Stream) waitForPiece(ctx context.Context, pieceIndex int) error {
-	delay := prioritizeDelay
+	delay := PrioritizeDelay
 	if demand.IsPartialRead(ctx) {
 		delay = partialPrioritizeDelay
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"pkgswarm/internal/format/aptprotocol"
+	"pkgswarm/internal/format/plainlist"
 )
 
 // ErrOffline reports that the peer has no source. The gateway answers it with 503.
@@ -44,6 +45,9 @@ var ErrUnconfirmedAbsence = fmt.Errorf("no tracker confirms the head: %w", ErrNo
 // UncompressedFile is the uncompressed form of the index that the apt method requested.
 type UncompressedFile struct{ File }
 
+// PlainFile is the plain form of the package that the apt method requested.
+type PlainFile struct{ File }
+
 // ReleaseFile is a suite's InRelease or Release file.
 type ReleaseFile struct {
 	File
@@ -68,7 +72,12 @@ func isFromAptMethod(request *http.Request) bool {
 
 func (g *gateway) openFile(ctx context.Context, request *http.Request) (File, error) {
 	if isFromAptMethod(request) {
-		return g.Archive.OpenForApt(ctx, aptprotocol.ParseRequest(request.URL))
+		parsed := aptprotocol.ParseRequest(request.URL)
+		if isLocal, _ := ctx.Value(localClientContextKey{}).(bool); !isLocal {
+			// A plain form is made from local files, and only the client's hash verifies it.
+			parsed.Plain = plainlist.Form{}
+		}
+		return g.Archive.OpenForApt(ctx, parsed)
 	}
 	return g.Archive.Open(ctx, parseArchivePath(request))
 }

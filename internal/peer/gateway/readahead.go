@@ -98,6 +98,7 @@ func (g *gateway) startReadAhead(ctx context.Context, socket net.Conn) *readAhea
 		queuedSize: semaphore.NewWeighted(maxQueuedRequestSize),
 		closed:     make(chan struct{}),
 	}
+	ctx = context.WithValue(ctx, localClientContextKey{}, isClientAllowed(socket.RemoteAddr(), nil))
 	connection.ctx, connection.cancel = context.WithCancel(demand.WithClient(ctx, demand.NewClient(), 0))
 	// A header leaves this queue before its request leaves connection.requests, so a send never blocks.
 	headers := make(chan []byte, maxQueuedRequestCount)

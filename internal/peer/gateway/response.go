@@ -146,6 +146,8 @@ func (r *fileResponse) sendFile(request *http.Request, opening *fileOpening) err
 	switch file := r.file.(type) {
 	case UncompressedFile:
 		r.Header().Set(aptprotocol.UncompressedHeader, "true")
+	case PlainFile:
+		r.Header().Set(aptprotocol.PlainHeader, "true")
 	case ReleaseFile:
 		file.setHeader(r.Header())
 	}

@@ -59,6 +59,9 @@ type gateway struct {
 
 type connectionContextKey struct{}
 
+// localClientContextKey has the value true if the client's address is a loopback one.
+type localClientContextKey struct{}
+
 // Serve answers HTTP requests on the TCP listener until ctx is canceled, and
 // then returns nil. Every file is closed when it returns.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {

@@ -11,7 +11,7 @@ import (
 const (
 	// maxChainLength limits the scratch files of a worker, which has one for each intermediate version.
 	maxChainLength = 8
-	// minPresentShare of a base's Installed-Size must exist. A delta avoids optional files unless they are a large share.
+	// minPresentShare of a base's Installed-Size must exist. A delta avoids optional files unless they are large.
 	minPresentShare = 0.7
 )
 

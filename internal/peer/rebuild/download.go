@@ -19,6 +19,8 @@ type partialDownload struct {
 	rebuilder *Rebuilder
 	// isDelta stores the blob like a relayed one, so that packages can evict it after its use.
 	isDelta bool
+	// isEvictable makes that survive a crash. The delta of a plain form is retained instead.
+	isEvictable bool
 	// file is nil until acquireFile.
 	file *store.File
 	// results receives the result of the fetch. It is nil unless a fetch is started and its result is unread.
@@ -31,13 +33,29 @@ func (d *partialDownload) acquireFile() (err error) {
 	switch blobs := d.rebuilder.config.Store; {
 	case d.file != nil:
 	case d.isDelta:
-		if d.file, err = blobs.AcquireForRelay(d.Blob); err == nil {
+		if d.file, err = blobs.AcquireForRelay(d.Blob); err == nil && d.isEvictable {
 			blobs.PersistRelayed(d.file)
 		}
 	default:
 		d.file, err = blobs.Acquire(d.Blob)
 	}
 	return err
+}
+
+func (d *partialDownload) markEvictable() {
+	if d.isEvictable = true; d.file != nil {
+		d.rebuilder.config.Store.PersistRelayed(d.file)
+	}
+}
+
+// retainFile makes a delta that has all its pieces durable, and protects it like a package.
+func (d *partialDownload) retainFile() error {
+	file, err := d.rebuilder.config.Store.Acquire(d.Blob)
+	if err != nil {
+		return err
+	}
+	defer file.Release()
+	return d.commitFile()
 }
 
 func (d *partialDownload) wholeRange() delta.Range { return delta.Range{Size: d.Size} }

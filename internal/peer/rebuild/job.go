@@ -12,18 +12,10 @@ import (
 	"pkgswarm/internal/delta"
 	"pkgswarm/internal/delta/deltaworker"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/plainlist"
 	"pkgswarm/internal/peer/rebuild/planner"
 	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/transfer/demand"
-)
-
-// The processor time of a part on the reference machine. The planner scales it by the measured speed.
-const (
-	costPerPart        = 5 * time.Millisecond
-	costPerPackageByte = 200 * time.Nanosecond
-	costPerPlainByte   = 30 * time.Nanosecond
-	// costPerPatchedByte applies to each intermediate version of a chain.
-	costPerPatchedByte = 10 * time.Nanosecond
 )
 
 const (
@@ -44,6 +36,9 @@ const (
 type job struct {
 	rebuilder *Rebuilder
 	chain     chain
+	// plain is zero unless the client accepts that form. plainFile is set once the job has produced it.
+	plain     plainlist.Form
+	plainFile *PlainFile
 	// cancel, done and planChanges are immutable.
 	cancel            context.CancelFunc
 	done, planChanges chan struct{}
@@ -54,6 +49,9 @@ type job struct {
 	needsPriority atomic.Bool
 	// doneBytes is the value of [Rebuilder.PollProgress].
 	doneBytes atomic.Int64
+	// The Rebuilder's mutex guards polledBytes, which has been the polled value of doneBytes since pollTime.
+	polledBytes int64
+	pollTime    time.Time
 
 	target *partialDownload
 	// lastDelta produces the target. earlierDeltas lead to its base, and are fetched whole.
@@ -70,17 +68,23 @@ type job struct {
 	rebuiltBytes, savedBytes int64
 }
 
-func newJob(r *Rebuilder, location index.Location, chain chain, cancel context.CancelFunc) *job {
+func newJob(r *Rebuilder, location index.Location, chain chain, plain plainlist.Form, cancel context.CancelFunc) *job {
 	j := &job{
-		rebuilder: r, chain: chain, cancel: cancel, done: make(chan struct{}), planChanges: make(chan struct{}, 1),
+		rebuilder: r, chain: chain, plain: plain,
+		cancel: cancel, done: make(chan struct{}), planChanges: make(chan struct{}, 1),
 		target: &partialDownload{Location: location, rebuilder: r},
 	}
 	j.plan.DeltaRatio = float64(chain.sumSizes()) / float64(location.Size)
 	j.plan.MinimizesBytes, j.plan.IsBaseUnverified = r.config.Mode == ModeAlways, chain.isBaseUnverified
+	plainSize := typicalCompressionRatio * location.Size
+	if plain.Size > 0 {
+		j.worker.Form, j.plan.IsIndivisible, plainSize = delta.FormPlain, true, plain.Size
+	}
 	var deltas []*partialDownload
 	for _, entry := range chain.deltas {
 		location := index.Location{Blob: entry.Blob, Paths: []string{entry.Path}, Generation: entry.Generation}
-		deltas = append(deltas, &partialDownload{Location: location, rebuilder: r, isDelta: true})
+		deltas = append(deltas,
+			&partialDownload{Location: location, rebuilder: r, isDelta: true, isEvictable: plain.Size == 0})
 	}
 	j.earlierDeltas, j.lastDelta = deltas[:len(deltas)-1], deltas[len(deltas)-1]
 	partCount := 1 + location.Size/typicalPartSize
@@ -89,10 +93,9 @@ func newJob(r *Rebuilder, location index.Location, chain chain, cancel context.C
 		return delta.Range{Offset: offset, Size: size*(partIndex+1)/partCount - offset}
 	}
 	for partIndex := range partCount {
-		target := divideRange(location.Size, partIndex)
 		j.parts = append(j.parts, delta.Part{
-			Target: target, Patch: divideRange(j.lastDelta.Size, partIndex),
-			PlainSize: typicalCompressionRatio * target.Size,
+			Target: divideRange(location.Size, partIndex), Patch: divideRange(j.lastDelta.Size, partIndex),
+			PlainSize: plainSize / partCount,
 		})
 	}
 	return j
@@ -102,7 +105,8 @@ func (j *job) listDeltas() []*partialDownload {
 	return append(slices.Clip(j.earlierDeltas), j.lastDelta)
 }
 
-// run returns nil when the package is complete. After an error the caller downloads the missing pieces.
+// run returns nil when the package is complete or plainFile is set.
+// After an error the caller downloads the missing pieces.
 func (j *job) run(ctx context.Context) error {
 	defer j.closeWorker()
 	for _, download := range append(j.listDeltas(), j.target) {
@@ -111,10 +115,15 @@ func (j *job) run(ctx context.Context) error {
 	if err := j.target.acquireFile(); err != nil {
 		return err
 	}
+	if j.plain.Size > 0 {
+		if err := j.resumePlainForm(); err != nil {
+			return err
+		}
+	}
 	j.publishProgress(true)
 	// No plan concerns a package that has all its pieces and lacks only its commit.
 	notify.SendSignal(j.planChanges)
-	for !j.target.file.IsComplete() {
+	for !j.target.file.IsComplete() && j.plainFile == nil {
 		var err error
 		select {
 		case <-ctx.Done():
@@ -153,7 +162,15 @@ func (j *job) advance(ctx context.Context) error {
 	}
 	parts := j.publishProgress(hasNewParts)
 	j.updateDoneBytes(parts)
-	if !slices.ContainsFunc(parts, planner.Part.IsNeeded) {
+	isNeeded := slices.ContainsFunc(parts, planner.Part.IsNeeded)
+	switch isPlain := j.worker.Form == delta.FormPlain; {
+	case isPlain && slices.ContainsFunc(parts, func(part planner.Part) bool { return part.State == planner.Failed }):
+		j.abandonPlainForm()
+		return nil
+	case isPlain && !isNeeded && j.target.countMissingBytes(j.target.wholeRange()) > 0:
+		j.finishPlainForm()
+		return nil
+	case !isNeeded:
 		return j.commitTarget()
 	}
 	if hasNewParts {
@@ -161,6 +178,10 @@ func (j *job) advance(ctx context.Context) error {
 		return nil
 	}
 	err = errors.Join(j.updateRequests(ctx, parts), j.updateWorker(parts))
+	if errors.Is(err, errNoScratchSpace) && j.worker.Form == delta.FormPlain {
+		j.abandonPlainForm()
+		return nil
+	}
 	if j.needsPriority.Swap(false) {
 		for _, download := range append(j.listDeltas(), j.target) {
 			download.prioritizeRequest()
@@ -183,6 +204,7 @@ func (j *job) readHeader() (hasNewParts bool, _ error) {
 	case header.TargetSize != j.target.Size:
 		return false, fmt.Errorf("size of the delta's target: expected %d, actual %d", j.target.Size, header.TargetSize)
 	}
+	j.selectForm(header)
 	j.parts, j.headerSize = header.Parts, header.HeaderSize
 	return true, nil
 }
@@ -200,15 +222,25 @@ func (j *job) describeParts() (parts []planner.Part) {
 	}
 	partCount := int64(len(j.parts))
 	missingShare := (sharedMissingBytes + partCount - 1) / partCount
-	plainCost := costPerPlainByte + time.Duration(len(j.earlierDeltas))*costPerPatchedByte
+	// The plain form needs every part until the last byte of the published file has arrived.
+	var minMissingBytes int64
+	if j.worker.Form == delta.FormPlain {
+		minMissingBytes = min(j.target.countMissingBytes(j.target.wholeRange()), 1)
+	}
 	for _, part := range j.parts {
+		// An intermediate version is only patched.
+		patch := delta.Part{Patch: delta.Range{Size: sharedSize / partCount}}
+		patch.PlainSize = int64(len(j.earlierDeltas)) * part.PlainSize
+		cost := part.EstimateCost(j.worker.Form)
+		if sharedSize > 0 {
+			cost += patch.EstimateCost(delta.FormPlain)
+		}
 		parts = append(parts, planner.Part{
 			Size:              part.Target.Size,
-			MissingBytes:      j.target.countMissingBytes(part.Target),
+			MissingBytes:      max(j.target.countMissingBytes(part.Target), minMissingBytes),
 			DeltaSize:         part.Patch.Size + part.Hints.Size + sharedSize/partCount,
 			MissingDeltaBytes: j.lastDelta.countMissingBytes(part.Patch, part.Hints) + missingShare,
-			Cost: costPerPart + time.Duration(part.Target.Size)*costPerPackageByte +
-				time.Duration(part.PlainSize)*plainCost,
+			Cost:              cost,
 		})
 	}
 	return parts
@@ -242,6 +274,13 @@ func (j *job) publishProgress(hasNewParts bool) []planner.Part {
 	return slices.Clone(j.plan.Parts)
 }
 
+func (j *job) getOutputSize() int64 {
+	if j.worker.Form == delta.FormPlain {
+		return j.plain.Size
+	}
+	return j.target.Size
+}
+
 // updateDoneBytes counts the stored bytes in full, and the others by the received deltas and the worker's output.
 func (j *job) updateDoneBytes(parts []planner.Part) {
 	var missingBytes, deltaSize, missingDeltaBytes float64
@@ -251,7 +290,7 @@ func (j *job) updateDoneBytes(parts []planner.Part) {
 		missingDeltaBytes += float64(part.MissingDeltaBytes)
 	}
 	deltaShare := max(1-missingDeltaBytes/deltaSize, 0)
-	outputShare := min(float64(j.worker.countWrittenBytes())/float64(j.target.Size), 1)
+	outputShare := min(float64(j.worker.countWrittenBytes())/float64(j.getOutputSize()), 1)
 	doneShare := deltaProgressWeight*deltaShare + (1-deltaProgressWeight)*outputShare
 	if doneBytes := j.target.Size - int64(missingBytes*(1-doneShare)); doneBytes > j.doneBytes.Load() {
 		j.doneBytes.Store(doneBytes)
@@ -273,6 +312,9 @@ func (j *job) updateRequests(ctx context.Context, parts []planner.Part) (err err
 			return j.targetError
 		}
 	}
+	if j.worker.Form == delta.FormPlain && len(targetRanges) > 0 {
+		targetRanges = []delta.Range{j.target.wholeRange()}
+	}
 	j.rebuilder.mutex.Lock()
 	deltaContext := demand.WithProcessingTime(ctx, j.plan.ProcessingTime/processingTimeDivisor)
 	j.rebuilder.mutex.Unlock()
@@ -285,7 +327,8 @@ func (j *job) updateRequests(ctx context.Context, parts []planner.Part) (err err
 		}
 	}
 	err = errors.Join(err, j.lastDelta.requestRanges(deltaContext, deltaRanges, j.planChanges))
-	if j.worker.Output != nil && time.Since(j.worker.startTime) > streamingDelay {
+	if j.worker.Form == delta.FormPublished && j.worker.Output != nil &&
+		time.Since(j.worker.startTime) > streamingDelay {
 		// The piece hash list arrives with any piece.
 		targetRanges = append(targetRanges, firstByte)
 	}
@@ -307,8 +350,10 @@ func (j *job) handleResult(result deltaworker.Result, isRunning bool) error {
 		j.rebuilder.updateState(func() { j.rebuilder.planner.FailPart(&j.plan, result.PartIndex) })
 		return nil
 	}
-	for pieceIndex, overlap := range j.target.iteratePieces(j.parts[result.PartIndex].Target) {
-		j.worker.unstoredBytes[pieceIndex] += overlap
+	if j.worker.Form == delta.FormPublished {
+		for pieceIndex, overlap := range j.target.iteratePieces(j.parts[result.PartIndex].Target) {
+			j.worker.unstoredBytes[pieceIndex] += overlap
+		}
 	}
 	j.rebuilder.progressCount.Add(1)
 	j.rebuilder.updateState(func() { j.rebuilder.planner.FinishPart(&j.plan, result.PartIndex, time.Now()) })

@@ -19,6 +19,7 @@ import (
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/delta/deltaworker"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/plainlist"
 	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/peer/rebuild/planner"
 	"pkgswarm/internal/storage/store"
@@ -77,6 +78,8 @@ type Statistics struct {
 	BytesSaved int64 `json:"bytes_saved_with_deltas"`
 	// FailureTotal counts the packages of which a failure made the peer download any part.
 	FailureTotal int64 `json:"rebuild_failure_total"`
+	// PlainPackageTotal counts the packages that were rebuilt in the plain form. BytesRebuilt has their published size.
+	PlainPackageTotal int64 `json:"plain_package_total"`
 }
 
 // Rebuilder is a [content.Downloader] that uses deltas. Its methods are safe for concurrent use.
@@ -93,9 +96,9 @@ type Rebuilder struct {
 	mutex   sync.Mutex
 	planner planner.Planner
 	jobs    map[index.Hash]*job
-	// plainCount counts the downloads without a job. plainBytes estimates the remainder of the awaited ones.
-	plainCount int
-	plainBytes int64
+	// wholeCount counts the downloads without a job. wholeBytes estimates the remainder of the awaited ones.
+	wholeCount int
+	wholeBytes int64
 	// scratchBytes is the sum of the scratchBytes of all workers.
 	scratchBytes int64
 	statistics   Statistics
@@ -131,13 +134,21 @@ func (r *Rebuilder) CountProgress(contentHash index.Hash) int {
 }
 
 // PollProgress returns the finished share of the rebuild of contentHash, multiplied by the package's size.
+// The caller waits for this package before any other, so a long time without progress acts like [Rebuilder.Prioritize].
 func (r *Rebuilder) PollProgress(contentHash index.Hash) (doneBytes int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if j := r.jobs[contentHash]; j != nil {
-		return j.doneBytes.Load()
+	j := r.jobs[contentHash]
+	if j == nil {
+		return 0
 	}
-	return 0
+	if doneBytes = j.doneBytes.Load(); doneBytes != j.polledBytes || j.pollTime.IsZero() {
+		j.polledBytes, j.pollTime = doneBytes, time.Now()
+	} else if time.Since(j.pollTime) > content.PrioritizeDelay {
+		j.plan.BlocksReader, j.pollTime = true, time.Now()
+		j.needsPriority.Store(true)
+	}
+	return doneBytes
 }
 
 // Prioritize reports that a reader waits for a piece. For a package that has a job, the plan selects the pieces.
@@ -169,14 +180,8 @@ func (r *Rebuilder) Fetch(ctx context.Context, location index.Location) error {
 	if r.config.Mode == ModeOff {
 		return r.Network.Fetch(ctx, location)
 	}
-	for {
-		chain, isFound := r.findChain(location)
-		if !isFound {
-			break
-		}
-		if isFailed := r.runOrAwaitJob(ctx, location, chain); isFailed {
-			break
-		}
+	if ctx.Value(withoutDeltasKey{}) == nil {
+		r.rebuildPackage(ctx, location, plainlist.Form{})
 		if r.config.Store.IsComplete(location.SHA256) {
 			return nil
 		}
@@ -189,26 +194,43 @@ func (r *Rebuilder) Fetch(ctx context.Context, location index.Location) error {
 	if isAwaited(ctx) {
 		remainingBytes = location.Size / 2
 	}
-	r.countPlainDownload(1, remainingBytes)
-	defer r.countPlainDownload(-1, -remainingBytes)
+	r.countWholeDownload(1, remainingBytes)
+	defer r.countWholeDownload(-1, -remainingBytes)
 	return r.Network.Fetch(ctx, location)
+}
+
+// rebuildPackage returns when the package is complete or has no usable delta, or with its plain form.
+func (r *Rebuilder) rebuildPackage(ctx context.Context, location index.Location, plain plainlist.Form) *PlainFile {
+	for r.config.Mode != ModeOff && ctx.Err() == nil {
+		chain, isFound := r.findChain(location)
+		if !isFound {
+			break
+		}
+		file, isFailed := r.runOrAwaitJob(ctx, location, chain, plain)
+		if file != nil || isFailed || r.config.Store.IsComplete(location.SHA256) {
+			return file
+		}
+	}
+	return nil
 }
 
 func isAwaited(ctx context.Context) bool { return demand.FromContext(ctx).Client != 0 }
 
-func (r *Rebuilder) countPlainDownload(countChange int, byteChange int64) {
+func (r *Rebuilder) countWholeDownload(countChange int, byteChange int64) {
 	r.updateState(func() {
-		r.plainCount += countChange
-		r.plainBytes += byteChange
+		r.wholeCount += countChange
+		r.wholeBytes += byteChange
 	})
 }
 
 // runOrAwaitJob runs a job with the demand of ctx, or waits for the end of another caller's. A client replaces a
 // background job, whose worker cannot regain its priority.
-func (r *Rebuilder) runOrAwaitJob(ctx context.Context, location index.Location, chain chain) (isFailed bool) {
+func (r *Rebuilder) runOrAwaitJob(
+	ctx context.Context, location index.Location, chain chain, plain plainlist.Form,
+) (_ *PlainFile, isFailed bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	j := newJob(r, location, chain, cancel)
+	j := newJob(r, location, chain, plain, cancel)
 	j.plan.IsAwaited = isAwaited(ctx)
 
 	r.mutex.Lock()
@@ -224,7 +246,7 @@ func (r *Rebuilder) runOrAwaitJob(ctx context.Context, location index.Location, 
 		case <-previous.done:
 		case <-ctx.Done():
 		}
-		return false
+		return nil, false
 	}
 	if previous != nil {
 		previous.cancel()
@@ -243,7 +265,7 @@ func (r *Rebuilder) runOrAwaitJob(ctx context.Context, location index.Location, 
 		}
 	})
 	close(j.done)
-	return isFailed
+	return j.plainFile, isFailed
 }
 
 // Run plans the jobs until ctx ends.
@@ -268,11 +290,11 @@ func (r *Rebuilder) planJobs(now time.Time) bool {
 	receivedBytes := r.ReceivedBytes()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.planner.Update(now, r.plainBytes)
-	r.planner.Network.AddSample(now, receivedBytes, r.plainCount > 0 || r.planner.CountRequestedBytes() > 0)
+	r.planner.Update(now, r.wholeBytes)
+	r.planner.Network.AddSample(now, receivedBytes, r.wholeCount > 0 || r.planner.CountRequestedBytes() > 0)
 	if len(r.jobs) > 0 && now.Sub(r.logTime) >= time.Second {
 		r.logTime = now
-		r.config.Logger.Debug("rebuilds planned", append(r.planner.Describe(now), "other_bytes", r.plainBytes)...)
+		r.config.Logger.Debug("rebuilds planned", append(r.planner.Describe(now), "other_bytes", r.wholeBytes)...)
 	}
 	for _, j := range r.jobs {
 		isActive := slices.ContainsFunc(j.plan.Parts, func(part planner.Part) bool {
@@ -283,5 +305,5 @@ func (r *Rebuilder) planJobs(now time.Time) bool {
 		}
 		j.wasActive = isActive
 	}
-	return len(r.jobs)+r.plainCount > 0
+	return len(r.jobs)+r.wholeCount > 0
 }

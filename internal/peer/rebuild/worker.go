@@ -21,6 +21,8 @@ const (
 	workerTimeoutFactor = 20
 )
 
+var errNoScratchSpace = errors.New("too little scratch space")
+
 // worker is the process of a job and its files. The zero value has not started.
 type worker struct {
 	deltaworker.Rebuild
@@ -28,8 +30,8 @@ type worker struct {
 	results <-chan deltaworker.Result
 	// startTime is when the first process started. progressTime is when a part last started or ended.
 	startTime, progressTime time.Time
-	// scratchBytes is the disk space that is reserved for process.
-	scratchBytes int64
+	// scratchBytes is the disk space that is reserved for process, and outputBytes that for Output.
+	scratchBytes, outputBytes int64
 	// startedParts is the set of the indexes of the parts that process has received.
 	startedParts map[int]bool
 	// unstoredBytes maps the index of a piece that is not stored to the number of its bytes that Output holds.
@@ -63,6 +65,7 @@ func (j *job) stopProcess() {
 func (j *job) closeWorker() {
 	j.stopProcess()
 	j.worker.Output.Close()
+	j.rebuilder.updateState(func() { j.rebuilder.scratchBytes -= j.worker.outputBytes })
 }
 
 // reserveScratchSpace fails unless the temporary files of all workers fit the disk. The size of the target stands for
@@ -73,7 +76,7 @@ func (j *job) reserveScratchSpace() error {
 	if j.worker.Base != nil {
 		uncompressedCount++
 	}
-	size := j.chain.sumSizes() + j.target.Size
+	size, outputBytes := j.chain.sumSizes(), j.getOutputSize()-j.worker.outputBytes
 	for _, part := range j.parts {
 		size += uncompressedCount * part.PlainSize
 	}
@@ -83,11 +86,13 @@ func (j *job) reserveScratchSpace() error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if available := max(capacity-r.scratchBytes, 0); size > available {
-		return fmt.Errorf("the rebuild needs %d bytes of scratch space, and %d are available", size, available)
+	if available := max(capacity-r.scratchBytes, 0); size+outputBytes > available {
+		return fmt.Errorf("%w: the rebuild needs %d bytes, and %d are available",
+			errNoScratchSpace, size+outputBytes, available)
 	}
-	r.scratchBytes += size
+	r.scratchBytes += size + outputBytes
 	j.worker.scratchBytes = size
+	j.worker.outputBytes += outputBytes
 	return nil
 }
 
@@ -199,6 +204,7 @@ func (j *job) startParts(parts []planner.Part) error {
 		}
 		w.startedParts[partIndex], w.progressTime = true, time.Now()
 		w.process.StartPart(partIndex)
+		j.rebuilder.progressCount.Add(1)
 	}
 	return nil
 }

@@ -30,8 +30,10 @@ const (
 	// packageLookahead is the cost, for each worker, of one package's deltas to request at once. The pieces of a
 	// blob arrive in any order, so its parts would otherwise all complete together.
 	packageLookahead = 3 * time.Second
+	// assumedRate, in bytes per second, is the least that a plan for plain packages assumes without a measurement.
+	assumedRate = 12.5e6
 	// No delta is requested for a client while the network delivers over minFastRate bytes per second, and over
-	// fastRateFactor times the rate of all workers.
+	// fastRateFactor times the rate at which all workers would rebuild it.
 	minFastRate    = 8e6
 	fastRateFactor = 1.5
 	// A running part is overdue after overdueFactor times its predicted duration.
@@ -86,6 +88,8 @@ type Package struct {
 	Parts []Part
 	// DeltaRatio is the size of the deltas divided by the size of the package.
 	DeltaRatio float64
+	// IsIndivisible is set for the plain form: either all parts are rebuilt, or all are downloaded.
+	IsIndivisible bool
 	// IsAwaited is set if a client waits. Other packages are rebuilt however long that takes.
 	IsAwaited bool
 	// MinimizesBytes assigns every part to the processor, even if the network is faster.
@@ -184,19 +188,26 @@ func (p *Planner) FailPart(pkg *Package, partIndex int) {
 // downloads outside the queue.
 func (p *Planner) Update(now time.Time, otherBytes int64) {
 	slices.SortStableFunc(p.queue, func(a, b *Package) int {
-		if a.IsAwaited == b.IsAwaited {
-			return cmp.Compare(a.DeltaRatio, b.DeltaRatio)
-		}
-		if a.IsAwaited {
-			return -1
-		}
-		return 1
+		return cmp.Or(compareFlags(a.IsAwaited, b.IsAwaited), compareFlags(a.IsIndivisible, b.IsIndivisible),
+			cmp.Compare(a.DeltaRatio, b.DeltaRatio))
 	})
 	p.estimateSlowdown(now)
 	p.failStalledParts(now)
 	p.assignParts(now, otherBytes)
 	p.selectRequests(now)
 	p.startParts(now)
+}
+
+// compareFlags sorts true first.
+func compareFlags(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	default:
+		return 1
+	}
 }
 
 // CountRequestedBytes returns the missing bytes of all requests.
@@ -249,18 +260,6 @@ func (p *Planner) iterateParts(yield func(*Package, *Part) bool) {
 	}
 }
 
-// isNetworkFast reports whether rate is so high that rebuilds would gain less than wrong predictions cost.
-func (p *Planner) isNetworkFast(rate float64) bool {
-	var size int64
-	var cost time.Duration
-	for _, part := range p.iterateParts {
-		size += part.Size
-		cost += part.Cost
-	}
-	processorRate := float64(p.WorkerCount) * float64(size) / (p.slowdown * cost.Seconds())
-	return rate > max(minFastRate, fastRateFactor*processorRate)
-}
-
 // estimateSlowdown counts an overdue part as half done, so that a slow processor is noticed before a part ends.
 func (p *Planner) estimateSlowdown(now time.Time) {
 	estimator := p.processor
@@ -294,68 +293,6 @@ func (p *Planner) failStalledParts(now time.Time) {
 	}
 }
 
-// predictSeconds returns the time that a worker still needs for part. For an overdue part it grows with the delay,
-// so the network takes over from a worker that hangs.
-func (p *Planner) predictSeconds(part *Part, now time.Time) float64 {
-	seconds := p.slowdown * part.Cost.Seconds()
-	if part.State == Running {
-		return math.Abs(seconds - now.Sub(part.startTime).Seconds())
-	}
-	return seconds
-}
-
-// assignParts gives a part to the processor if its rebuild ends before the network could have downloaded it and
-// all other unassigned parts. Times are seconds from now.
-func (p *Planner) assignParts(now time.Time, otherBytes int64) {
-	networkBytes, savedBytes := otherBytes, p.savedBytes
-	var idleTimes []float64
-	for pkg, part := range p.iterateParts {
-		if pkg.IsAwaited && part.IsNeeded() {
-			networkBytes += part.MissingBytes
-			savedBytes -= part.DeltaSize - part.MissingDeltaBytes
-		}
-		if pkg.IsAwaited && part.State == Running {
-			idleTimes = append(idleTimes, p.predictSeconds(part, now))
-		}
-	}
-	for len(idleTimes) < p.WorkerCount {
-		idleTimes = append(idleTimes, 0)
-	}
-	rate := p.Network.Rate(now)
-	toleratedTime := min(
-		(shortUpgradeDuration - now.Sub(p.startTime)).Seconds(),
-		maxTimeShare*float64(networkBytes+savedBytes)/rate)
-
-	isNetworkFast := p.isNetworkFast(rate)
-	var deltaBytes int64
-	for pkg, part := range p.iterateParts {
-		part.isAssigned = part.IsNeeded() && part.State != Failed
-		if !part.isAssigned || !pkg.IsAwaited || pkg.MinimizesBytes {
-			continue
-		}
-		workerIndex := slices.Index(idleTimes, slices.Min(idleTimes))
-		var startTime float64
-		if part.State == Pending {
-			startTime = idleTimes[workerIndex]
-		}
-		if part.MissingDeltaBytes > 0 {
-			startTime = max(startTime, requestLatency.Seconds()+float64(deltaBytes+part.MissingDeltaBytes)/rate)
-		}
-		endTime := startTime + p.predictSeconds(part, now)
-		part.isAssigned = endTime < max(float64(networkBytes)/rate, toleratedTime)
-		lacksBase := pkg.IsBaseUnverified && p.baseFailureCount > p.baseSuccessCount
-		if !part.isAssigned || (isNetworkFast || lacksBase) && part.MissingDeltaBytes > 0 {
-			part.isAssigned = false
-			continue
-		}
-		deltaBytes += part.MissingDeltaBytes
-		networkBytes -= part.MissingBytes - part.MissingDeltaBytes
-		if part.State == Pending {
-			idleTimes[workerIndex] = endTime
-		}
-	}
-}
-
 func (p *Planner) needsBaseProbe(pkg *Package) bool {
 	return p.baseSuccessCount == 0 && pkg.IsBaseUnverified && pkg.IsAwaited && !pkg.MinimizesBytes
 }
@@ -373,7 +310,7 @@ func (p *Planner) selectBaseProbe() *Package {
 // selectRequests fills the window with the deltas of the assigned parts, and then with the other parts from the
 // end of the queue. Until the processor's speed is known, the other parts precede all but the first deltas.
 func (p *Planner) selectRequests(now time.Time) {
-	windowSize := max(minWindowSize, p.Network.Rate(now)*windowDuration.Seconds())
+	windowSize := max(minWindowSize, p.estimateRate(now)*windowDuration.Seconds())
 	// Awaited and background parts have separate windows.
 	windows := map[bool]float64{true: windowSize, false: windowSize}
 	var unassignedBytes int64

@@ -1,0 +1,52 @@
+package aptconfig
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+const (
+	// PlainListName is the name of the index in which an archive signs the plain form of each package.
+	PlainListName = "Plain-Hashes"
+	// PlainRecordSuffix follows a package's name in the partial directory of apt's cache. That file exists while the
+	// cache has the plain form, and holds the hash of the published file.
+	PlainRecordSuffix = ".published-sha256"
+
+	plainListKey = "Acquire::IndexTargets::deb::" + PlainListName
+)
+
+// plainListSettings make apt download and verify the list of each component whose release file has one.
+var plainListSettings = [][2]string{
+	{"MetaKey", "$(COMPONENT)/binary-$(ARCHITECTURE)/" + PlainListName},
+	{"ShortDescription", PlainListName},
+	{"Description", "$(RELEASE)/$(COMPONENT) $(ARCHITECTURE) " + PlainListName},
+	{"KeepCompressed", "false"},
+}
+
+// installationCommands lists the commands of apt and apt-get that pass what they download to dpkg.
+var installationCommands = []string{
+	"install", "reinstall", "upgrade", "dist-upgrade", "full-upgrade", "dselect-upgrade", "build-dep", "satisfy",
+}
+
+// AllowsPlainPackages reports whether the running apt installs what it downloads at once, and keeps none of it.
+func (c Configuration) AllowsPlainPackages() bool {
+	isFalse := func(name string) bool { return slices.Contains(falseValues, strings.ToLower(c.Lookup(name))) }
+	const keepKey = "APT::Keep-Downloaded-Packages"
+	isInstallation := slices.ContainsFunc(strings.Fields(c.Lookup("CommandLine::AsString")), func(word string) bool {
+		return slices.Contains(installationCommands, word)
+	})
+	// The hook after dpkg gets no configuration, so it knows only the default directory.
+	defaultCache := filepath.Join(c.Lookup("Dir"), cacheDirectory, "archives")
+	return (c.Lookup("Binary") == "apt" || c.Lookup("Binary") == "apt-get") && isInstallation &&
+		!c.IsDownloadCommand() &&
+		c.Lookup(plainListKey+"::MetaKey") != "" && !isFalse(plainListKey+"::DefaultEnabled") &&
+		(c.Lookup(keepKey) == "" || isFalse(keepKey)) && filepath.Clean(c.ArchivesDirectory()) == defaultCache
+}
+
+// FormatListPrefix returns the start of the names that apt gives to the lists of a source's suite.
+func FormatListPrefix(repositoryURI, suite string) string {
+	_, location, _ := strings.Cut(RemoveCredentials(repositoryURI), ":")
+	location = strings.NewReplacer("[", "", "]", "").Replace(strings.TrimPrefix(location, "//"))
+	return FormatListName(location + "dists/" + strings.NewReplacer("+", "%2b", "~", "%7e").Replace(suite) + "/")
+}

@@ -1,0 +1,149 @@
+package planner
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// schedule is the predicted work of the assigned parts. Times are seconds from now.
+type schedule struct {
+	// idleTimes holds the time at which each worker ends its last part.
+	idleTimes []float64
+	// deltaBytes is the remainder of the assigned deltas. networkBytes adds that of all unassigned packages.
+	deltaBytes, networkBytes int64
+}
+
+// iterateUnits yields the groups of parts that come from one source: each part, or all of an indivisible package.
+// It omits the groups that are complete.
+func (p *Planner) iterateUnits(yield func(*Package, []Part) bool) {
+	for _, pkg := range p.queue {
+		unitLength := 1
+		if pkg.IsIndivisible {
+			unitLength = max(len(pkg.Parts), 1)
+		}
+		for unit := range slices.Chunk(pkg.Parts, unitLength) {
+			if slices.ContainsFunc(unit, Part.IsNeeded) && !yield(pkg, unit) {
+				return
+			}
+		}
+	}
+}
+
+// sumParts returns one part with the total sizes and cost of unit. It is Failed if one of them is, and has
+// RequestPackage if one of them does.
+func sumParts(unit []Part) (total Part) {
+	for _, part := range unit {
+		total.Size += part.Size
+		total.MissingBytes += part.MissingBytes
+		total.DeltaSize += part.DeltaSize
+		total.MissingDeltaBytes += part.MissingDeltaBytes
+		total.Cost += part.Cost
+		total.State, total.Request = max(total.State, part.State), max(total.Request, part.Request)
+	}
+	return total
+}
+
+// predictSeconds returns the time that a worker still needs for part. For an overdue part it grows with the delay,
+// so the network takes over from a worker that hangs.
+func (p *Planner) predictSeconds(part *Part, now time.Time) float64 {
+	seconds := p.slowdown * part.Cost.Seconds()
+	if part.State == Running {
+		return math.Abs(seconds - now.Sub(part.startTime).Seconds())
+	}
+	return seconds
+}
+
+// assignParts gives a unit to the processor if its rebuild ends before the network could have downloaded it and
+// all other unassigned units.
+func (p *Planner) assignParts(now time.Time, otherBytes int64) {
+	current, savedBytes := schedule{networkBytes: otherBytes}, p.savedBytes
+	for pkg, unit := range p.iterateUnits {
+		if total := sumParts(unit); pkg.IsAwaited {
+			current.networkBytes += total.MissingBytes
+			savedBytes -= total.DeltaSize - total.MissingDeltaBytes
+		}
+	}
+	for pkg, part := range p.iterateParts {
+		part.isAssigned = false
+		if pkg.IsAwaited && part.State == Running {
+			current.idleTimes = append(current.idleTimes, p.predictSeconds(part, now))
+		}
+	}
+	for len(current.idleTimes) < p.WorkerCount {
+		current.idleTimes = append(current.idleTimes, 0)
+	}
+	rate := p.estimateRate(now)
+	toleratedTime := min(
+		(shortUpgradeDuration - now.Sub(p.startTime)).Seconds(),
+		maxTimeShare*float64(current.networkBytes+savedBytes)/rate)
+
+	for pkg, unit := range p.iterateUnits {
+		total := sumParts(unit)
+		if total.State == Failed {
+			continue
+		}
+		if pkg.IsAwaited && !pkg.MinimizesBytes {
+			next, endTime := p.addUnit(current, pkg, unit, rate, now)
+			if endTime >= max(float64(current.networkBytes)/rate, toleratedTime) ||
+				total.MissingDeltaBytes > 0 && !p.mayRequestDelta(pkg, total, rate) {
+				continue
+			}
+			current = next
+		}
+		for partIndex := range unit {
+			unit[partIndex].isAssigned = unit[partIndex].IsNeeded()
+		}
+	}
+}
+
+// estimateRate returns the network's rate. Without a measurement, a plain package starts with its delta, whose rebuild
+// is faster than most links. Other packages start as they would without deltas.
+func (p *Planner) estimateRate(now time.Time) float64 {
+	rate := p.Network.Rate(now)
+	if math.IsInf(rate, 1) && slices.ContainsFunc(p.queue, func(pkg *Package) bool { return pkg.IsIndivisible }) {
+		return max(p.Network.peakRate, assumedRate)
+	}
+	return rate
+}
+
+// addUnit returns current with unit assigned, and the time at which the rebuild of unit ends.
+func (p *Planner) addUnit(
+	current schedule, pkg *Package, unit []Part, rate float64, now time.Time,
+) (next schedule, endTime float64) {
+	total, latency := sumParts(unit), requestLatency.Seconds()
+	if pkg.IsIndivisible && total.Request != RequestPackage {
+		latency = 0 // The download would have the same.
+	}
+	next = schedule{
+		slices.Clone(current.idleTimes), current.deltaBytes,
+		current.networkBytes - total.MissingBytes + total.MissingDeltaBytes,
+	}
+	for partIndex := range unit {
+		part := &unit[partIndex]
+		if !part.IsNeeded() {
+			continue
+		}
+		workerIndex := slices.Index(next.idleTimes, slices.Min(next.idleTimes))
+		var startTime float64
+		if part.State == Pending {
+			startTime = next.idleTimes[workerIndex]
+		}
+		if next.deltaBytes += part.MissingDeltaBytes; part.MissingDeltaBytes > 0 {
+			startTime = max(startTime, latency+float64(next.deltaBytes)/rate)
+		}
+		partEndTime := startTime + p.predictSeconds(part, now)
+		if endTime = max(endTime, partEndTime); part.State == Pending {
+			next.idleTimes[workerIndex] = partEndTime
+		}
+	}
+	return next, endTime
+}
+
+// mayRequestDelta is false if the base of pkg is probably missing, or if rate is so high that the rebuild of total
+// would gain less than a wrong prediction costs.
+func (p *Planner) mayRequestDelta(pkg *Package, total Part, rate float64) bool {
+	processorRate := float64(p.WorkerCount) * float64(total.Size) / (p.slowdown * total.Cost.Seconds())
+	return rate <= max(minFastRate, fastRateFactor*processorRate) &&
+		(!pkg.IsBaseUnverified || p.baseFailureCount <= p.baseSuccessCount)
+}
