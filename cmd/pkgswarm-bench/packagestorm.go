@@ -18,7 +18,20 @@ import (
 
 func newPackageStormCommand() *cobra.Command {
 	command := &cobra.Command{Use: "package-storm", Short: "A publish storm of real Debian packages, with real apt"}
-	command.AddCommand(newPreparePoolCommand(), newRunPackageStormCommand())
+	command.AddCommand(newAddChainsCommand(), newPreparePoolCommand(), newRunPackageStormCommand())
+	return command
+}
+
+func newAddChainsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "add-chains PAIRS_DIRECTORY OUTPUT_DIRECTORY",
+		Short: "Copy downloaded pairs, and add a third version of each small package",
+		Args:  cobra.ExactArgs(2),
+	}
+	class := command.Flags().String("class", "security", "`NAME` of the class of pairs")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return packagestorm.AddChains(command.Context(), arguments[0], *class, arguments[1], runtime.GOMAXPROCS(0))
+	}
 	return command
 }
 
@@ -50,6 +63,10 @@ func newRunPackageStormCommand() *cobra.Command {
 	flags.IntVar(&options.MachineCount, "machines", options.MachineCount, "number of machines that upgrade")
 	flags.Var(&options.GenerationSize, "generation-size", "`SIZE` of a desktop's packages that a generation replaces")
 	flags.Var(&options.LinkRate, "link-rate", "`RATE` of every link, without history or delay of the mirrors")
+	flags.StringVar((*string)(&options.Client), "client", string(options.Client),
+		"`NAME` of the client: install (until apt starts dpkg) or download (--download-only)")
+	flags.BoolVar(&options.UsesStockApt, "stock-apt", false,
+		"with --link-rate, download from a mirror without pkgswarm")
 	flags.BoolVar(&options.Prefetch, "prefetch", false, "measure prefetch instead of apt")
 	flags.BoolVar(&options.HasInstalledFiles, "installed-files", true, "give every machine its installed files")
 	flags.BoolVar(&options.HasStoredPackages, "stored-packages", true,

@@ -96,7 +96,7 @@ func DownloadPairs(ctx context.Context, config DownloadConfig) ([]Pair, error) {
 			return nil, err
 		}
 		pairs = append(pairs, classPairs...)
-		if err := writePairs(directory, pairs); err != nil {
+		if err := WritePairs(directory, pairs); err != nil {
 			return nil, err
 		}
 	}

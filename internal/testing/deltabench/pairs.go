@@ -52,7 +52,8 @@ func ReadPairs(directory string) ([]Pair, error) {
 	return pairs, nil
 }
 
-func writePairs(directory string, pairs []Pair) error {
+// WritePairs is the inverse of [ReadPairs].
+func WritePairs(directory string, pairs []Pair) error {
 	encoded, err := json.MarshalIndent(pairs, "", " ")
 	if err != nil {
 		return err

@@ -8,9 +8,11 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"pkgswarm/internal/daemon/config"
 	"pkgswarm/internal/testing/testbed"
@@ -26,6 +28,9 @@ const (
 	servicePort    = 9978
 	// valuePort is neither shaped nor counted on host 0. The trackers' ports follow it.
 	valuePort = 9979
+
+	deltaThreadCount = 16
+	coresPerMachine  = 2
 
 	queueDelay = 100 * time.Millisecond
 	// setupTimeout limits the wait for the machines of one generation. The storm runs without the late ones.
@@ -46,6 +51,9 @@ type Options struct {
 	GenerationSize config.Size
 	// LinkRate, if not zero, is the rate of every link. There is then no history, and no delay of the mirrors.
 	LinkRate config.Rate
+	Client   Client
+	// UsesStockApt makes apt download from the first mirror, without pkgswarm. It needs LinkRate.
+	UsesStockApt bool
 	// Prefetch measures the time from the acknowledgement until the peers have prefetched their upgrades.
 	Prefetch bool
 	// HasInstalledFiles and HasStoredPackages permit the two kinds of base.
@@ -60,7 +68,7 @@ type Options struct {
 // NewOptions returns the options of the real-package storm.
 func NewOptions() Options {
 	return Options{
-		RunName: "run", Seed: 1, MachineCount: 100, GenerationSize: 35e6,
+		RunName: "run", Seed: 1, MachineCount: 100, GenerationSize: 35e6, Client: ClientInstall,
 		HasInstalledFiles: true, HasStoredPackages: true, SettleTime: 5 * time.Second, Timeout: 6 * time.Minute,
 	}
 }
@@ -85,6 +93,12 @@ func RunHost(
 	if len(servers) != firstMachineIndex || hostIndex < 0 || hostIndex >= firstMachineIndex+options.MachineCount {
 		return nil, fmt.Errorf("expected %d server addresses and a host index below %d, actual %d and %d",
 			firstMachineIndex, firstMachineIndex+options.MachineCount, len(servers), hostIndex)
+	}
+	if options.Client != ClientDownload && options.Client != ClientInstall {
+		return nil, fmt.Errorf("client: expected %q or %q, actual %q", ClientDownload, ClientInstall, options.Client)
+	}
+	if options.UsesStockApt && options.LinkRate == 0 {
+		return nil, errors.New("stock apt needs a link rate, with which the mirrors have no delay")
 	}
 	pool, err := readPool(options.PoolDirectory)
 	if err != nil {
@@ -111,6 +125,7 @@ func RunHost(
 }
 
 // RunLocally runs every host in a network namespace of this machine, with the given range of round trips.
+// Each machine gets coresPerMachine cores, which are its own if there are enough.
 func RunLocally(ctx context.Context, options Options, minRoundTrip, maxRoundTrip time.Duration) (*Report, error) {
 	network, err := testbed.NewNetwork()
 	if err != nil {
@@ -119,10 +134,16 @@ func RunLocally(ctx context.Context, options Options, minRoundTrip, maxRoundTrip
 	defer network.Close()
 	var hosts []*testbed.Host
 	var addresses []netip.Addr
-	for range firstMachineIndex + options.MachineCount {
+	for hostIndex := range firstMachineIndex + options.MachineCount {
 		added, err := network.Router.AddHost()
 		if err != nil {
 			return nil, err
+		}
+		if machineIndex := hostIndex - firstMachineIndex; machineIndex >= 0 {
+			added.Cores = &unix.CPUSet{}
+			for coreIndex := range coresPerMachine {
+				added.Cores.Set((coresPerMachine*machineIndex + coreIndex) % runtime.NumCPU())
+			}
 		}
 		hosts, addresses = append(hosts, added), append(addresses, added.Address)
 	}

@@ -19,13 +19,7 @@ import (
 	"pkgswarm/internal/testing/workload"
 )
 
-// aptSettings give apt's own http method the pipelining and the index format that the package configures, for a
-// peer of any version.
-const aptSettings = `Acquire::http { Proxy "DIRECT"; Timeout "120"; Pipeline-Depth "1000"; };
-Acquire::Max-Pipeline-Depth "1000";
-Acquire::Languages "none";
-Acquire::IndexTargets::deb::Packages::CompressionTypes "uncompressed";
-`
+const aptSettings = `Acquire::Languages "none";`
 
 // unpackScript writes the files and the control files of the package $1, named $2, to the directory $3. It omits
 // /etc, whose files would configure apt.
@@ -59,6 +53,11 @@ func (h *host) runMachine(ctx context.Context, machineIndex int) error {
 	if err := setup.Wait(); err != nil {
 		return err
 	}
+	if h.UsesStockApt {
+		if _, err := h.runCommand(ctx, h.Binary, "apt", "disable", "--apt-root", u.apt.Directory); err != nil {
+			return err
+		}
+	}
 	// The setup's writes must not delay the syncs of the storm.
 	if _, err := h.runCommand(ctx, "sync", "--file-system", h.directory); err != nil {
 		return err
@@ -83,8 +82,8 @@ func (h *host) runMachine(ctx context.Context, machineIndex int) error {
 }
 
 func (u *upgrader) createMachine(ctx context.Context) (err error) {
-	const gatewayURL = "http://" + gatewayAddress + "/"
-	u.apt, err = testbed.NewStockAptRoot(u.network, u.joinPath("root"), u.Archive.ExportKeyring(), gatewayURL)
+	mirrorURL := "http://" + u.formatServerAddress(1+u.machineIndex%mirrorCount, servicePort) + "/"
+	u.apt, err = testbed.NewStockAptRoot(u.network, u.joinPath("root"), u.Archive.ExportKeyring(), mirrorURL)
 	if err != nil {
 		return err
 	}
@@ -101,7 +100,13 @@ func (u *upgrader) createMachine(ctx context.Context) (err error) {
 	var status []byte
 	for _, pairIndex := range u.Machines[u.machineIndex].Installed {
 		installed := u.selectVersion(pairIndex, u.Machines[u.machineIndex].Generation)
-		status = fmt.Appendf(status, "%sStatus: install ok installed\n\n", installed.formatIdentity())
+		status = fmt.Appendf(status, "%sStatus: install ok installed\nInstalled-Size: %d\n\n",
+			installed.formatIdentity(), installed.Plain.Size>>10)
+	}
+	_, err = u.runCommand(ctx, u.Binary, "apt", "enable", "--apt-root", u.apt.Directory, "--archive-url", mirrorURL,
+		"--gateway", gatewayAddress, "--state-directory", u.peer.StateDirectory)
+	if err != nil {
+		return err
 	}
 	swarm, err := u.waitForValue(ctx, "swarm")
 	return errors.Join(err, os.WriteFile(swarmPath, swarm, 0o644), os.WriteFile(u.apt.StatusPath(), status, 0o644),
@@ -119,7 +124,7 @@ func (u *upgrader) installFiles(ctx context.Context) error {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	unpackMutex.Lock()
 	for _, file := range files {
-		old := u.pairs[file.PackageIndex].Old
+		old := u.selectVersion(file.PackageIndex, u.Machines[u.machineIndex].Generation)
 		directory := filepath.Join(u.WorkDirectory, "unpacked", old.SHA256.String())
 		arguments = append(arguments, directory+"/.")
 		if _, err := os.Stat(directory); err != nil {
@@ -160,14 +165,18 @@ func (u *upgrader) replayHistory(ctx context.Context) error {
 		return err
 	}
 	var paths []string
-	for _, file := range machine.Stored {
-		paths = append(paths, u.pairs[file.PackageIndex].New.Path, u.pairs[file.PackageIndex].formatDeltaPath())
+	for _, pairIndex := range machine.Installed {
+		for _, change := range u.listChanges(pairIndex, 1, machine.Generation) {
+			paths = append(paths, change.New.Path, change.formatDeltaPath())
+		}
 	}
 	if u.HasStoredPackages && (u.bases[u.machineIndex].storesPackages || !u.HasInstalledFiles) {
 		for _, file := range u.findUpgrade(u.machineIndex).Files {
-			paths = append(paths, u.pairs[file.PackageIndex].Old.Path)
+			paths = append(paths, u.selectVersion(file.PackageIndex, machine.Generation).Path)
 		}
 	}
+	slices.Sort(paths)
+	paths = slices.Compact(paths)
 	directory := u.joinPath("import")
 	err := u.putValue(ctx, fmt.Sprint("held/", u.machineIndex), nil)
 	if err := errors.Join(err, os.Mkdir(directory, 0o755), u.linkFromPool(directory, paths...)); err != nil {
@@ -222,6 +231,9 @@ func (u *upgrader) measureUpgrade(ctx context.Context) MachineResult {
 	linkAfter, linkAfterErr := u.link.ReadCounters()
 	result.PayloadBytes = sumReceivedBytes(after) - sumReceivedBytes(before)
 	result.LinkBytes = linkAfter.ReceivedBytes - linkBefore.ReceivedBytes
+	if err == nil && !u.Prefetch {
+		result.PlainBytes, err = u.verifyCache(upgrade)
+	}
 	if err := errors.Join(err, beforeErr, afterErr, linkBeforeErr, linkAfterErr); err != nil {
 		result.Error = err.Error()
 	}
@@ -232,7 +244,6 @@ func sumReceivedBytes(status testbed.Status) int64 {
 	return status.BytesFromPeers + status.BytesFromMirrors + status.BytesFromOrigin
 }
 
-// runUpgrade relies on apt to verify each file against the signed index. It sets result.AttemptCount.
 func (u *upgrader) runUpgrade(
 	ctx context.Context, upgrade workload.Upgrade, startTime time.Time, result *MachineResult,
 ) error {
@@ -245,15 +256,8 @@ func (u *upgrader) runUpgrade(
 	if err := errors.Join(testbed.SleepUntil(ctx, startTime), u.refreshIndexes(ctx, u.timedGeneration())); err != nil {
 		return err
 	}
-	arguments := []string{"--download-only", "install"}
-	for _, file := range upgrade.Files {
-		arguments = append(arguments, u.pairs[file.PackageIndex].New.Name)
-	}
-	return testbed.WaitUntil(ctx, u.Timeout, func(ctx context.Context) error {
-		result.AttemptCount++
-		_, err := u.apt.RunAptGet(ctx, arguments...)
-		return err
-	})
+	result.UpdateDuration = time.Since(startTime)
+	return u.runApt(ctx, upgrade, result)
 }
 
 func (u *upgrader) waitForPrefetch(ctx context.Context, upgrade workload.Upgrade) error {

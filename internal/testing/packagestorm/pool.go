@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -15,8 +16,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pkgswarm/internal/cli/plainhashes"
 	"pkgswarm/internal/format/debian"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/plainlist"
 	"pkgswarm/internal/origin/deltabuild"
 	"pkgswarm/internal/testing/deltabench"
 	"pkgswarm/internal/testing/testbed"
@@ -27,6 +30,9 @@ const manifestName = "manifest.json"
 // epochPattern matches the epoch that apt, unlike an archive, puts in a file name.
 var epochPattern = regexp.MustCompile(`_[0-9]+%3a`)
 
+// linkMutex serializes the links to the pool, because the two pairs of a chain share a file.
+var linkMutex sync.Mutex
+
 // packageFile is one version of a package in the pool.
 type packageFile struct {
 	debian.BinaryPackage
@@ -34,13 +40,17 @@ type packageFile struct {
 	Path   string
 	Size   int64
 	SHA256 index.Hash
+	// Plain is zero if the package has no plain form.
+	Plain plainlist.Form
 }
 
-// packagePair is a package before and after its one upgrade.
+// packagePair is a package before and after an upgrade.
 type packagePair struct {
 	Source   string
 	Profiles []string
 	Old, New packageFile
+	// Earlier is the upgrade that leads to Old, or nil.
+	Earlier *packagePair `json:"-"`
 }
 
 // formatDeltaPath returns the path, relative to the pool directory and to an origin's state directory, of the
@@ -49,17 +59,22 @@ func (p packagePair) formatDeltaPath() string {
 	return "deltas/" + p.New.SHA256.String() + "-" + p.Old.SHA256.String()
 }
 
+// selectPairs returns the pairs of class that a desktop or a server has.
+func selectPairs(pairsDirectory, class string) ([]deltabench.Pair, error) {
+	pairs, err := deltabench.ReadPairs(pairsDirectory)
+	return slices.DeleteFunc(pairs, func(pair deltabench.Pair) bool {
+		isInstalled := slices.Contains(pair.Profiles, "desktop") || slices.Contains(pair.Profiles, "server")
+		return pair.Class != class || !isInstalled
+	}), err
+}
+
 // PreparePool links the pairs of class from pairsDirectory into poolDirectory, and builds their deltas. The calling
 // program must serve the delta worker's command.
 func PreparePool(ctx context.Context, pairsDirectory, class, poolDirectory string, threadCount int) error {
-	downloaded, err := deltabench.ReadPairs(pairsDirectory)
+	downloaded, err := selectPairs(pairsDirectory, class)
 	if err != nil {
 		return err
 	}
-	downloaded = slices.DeleteFunc(downloaded, func(pair deltabench.Pair) bool {
-		isInstalled := slices.Contains(pair.Profiles, "desktop") || slices.Contains(pair.Profiles, "server")
-		return pair.Class != class || !isInstalled
-	})
 	var basePaths sync.Map
 	builder, err := deltabuild.NewBuilder(deltabuild.Config{
 		Directory: filepath.Join(poolDirectory, "deltas"), ThreadCount: threadCount,
@@ -113,8 +128,12 @@ func linkPackage(pairsDirectory string, source deltabench.Package, poolDirectory
 	control, controlErr := debian.ReadBinaryPackage(file)
 	blob, _, hashErr := index.HashBlob(file, source.Size)
 	path = epochPattern.ReplaceAllString(path, "_")
+	linkMutex.Lock()
 	linkErr := testbed.LinkFile(file.Name(), filepath.Join(poolDirectory, path))
-	return packageFile{control, path, source.Size, blob.SHA256}, errors.Join(controlErr, hashErr, linkErr)
+	linkMutex.Unlock()
+	plain, plainErr := plainhashes.HashPlainForm(io.NewSectionReader(file, 0, source.Size))
+	return packageFile{control, path, source.Size, blob.SHA256, plain},
+		errors.Join(controlErr, hashErr, linkErr, plainErr)
 }
 
 func readPool(poolDirectory string) (pairs []packagePair, err error) {
@@ -122,5 +141,5 @@ func readPool(poolDirectory string) (pairs []packagePair, err error) {
 	if err == nil {
 		err = json.Unmarshal(encoded, &pairs)
 	}
-	return pairs, err
+	return linkChains(pairs), err
 }

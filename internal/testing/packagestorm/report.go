@@ -17,13 +17,16 @@ type MachineResult struct {
 	MachineIndex int
 	Class        string
 	// Lag is the number of earlier generations that the machine skipped.
-	Lag  int
-	Wait time.Duration
+	Lag int
+	// UpdateDuration is the part of Wait until apt had the new lists.
+	Wait, UpdateDuration time.Duration
 	// AttemptCount is the number of apt's runs. Error is set if the last one failed.
 	AttemptCount int
 	Error        string `json:",omitempty"`
 	// PackageBytes is the size of the upgrade. The peer counts PayloadBytes, and the interface LinkBytes.
 	PackageBytes, PayloadBytes, LinkBytes int64
+	// PlainBytes is the share of PackageBytes that apt got in the plain form.
+	PlainBytes int64
 	// CPUSeconds and PeakResidentBytes cover the peer and its workers.
 	CPUSeconds        float64
 	PeakResidentBytes int64
@@ -71,7 +74,8 @@ func (r *Report) FormatTable() string {
 		}
 	}
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "GROUP\tUPGRADES\tP50 S\tP99 S\tMAX S\tMEAN MB\tPAYLOAD\tON THE LINK\tMEAN CPU S\tPEAK MB")
+	fmt.Fprintln(table, "GROUP\tUPGRADES\tP50 S\tP99 S\tMAX S\tMEAN MB\tPAYLOAD\tON THE LINK\tMEAN CPU S\tPEAK MB"+
+		"\tPLAIN\tMEAN UPDATE S")
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
 		fmt.Fprintf(table, "%s\t%s\n", name, formatGroup(groups[name]))
 	}
@@ -94,13 +98,16 @@ func formatGroup(machines []MachineResult) string {
 		waits = append(waits, wait)
 		total.PackageBytes += machine.PackageBytes
 		total.PayloadBytes += machine.PayloadBytes
+		total.PlainBytes += machine.PlainBytes
+		total.UpdateDuration += machine.UpdateDuration
 		total.LinkBytes += machine.LinkBytes
 		total.CPUSeconds += machine.CPUSeconds
 		total.PeakResidentBytes = max(total.PeakResidentBytes, machine.PeakResidentBytes)
 	}
 	machineCount, packageBytes := float64(len(machines)), float64(total.PackageBytes)
-	return fmt.Sprintf("%d\t%.2f\t%.2f\t%.2f\t%.1f\t%.1f%%\t%.1f%%\t%.1f\t%.0f", len(machines),
+	return fmt.Sprintf("%d\t%.2f\t%.2f\t%.2f\t%.1f\t%.1f%%\t%.1f%%\t%.1f\t%.0f\t%.0f%%\t%.2f", len(machines),
 		workload.ComputePercentile(waits, 50), workload.ComputePercentile(waits, 99), slices.Max(waits),
 		packageBytes/machineCount/1e6, 100*float64(total.PayloadBytes)/packageBytes,
-		100*float64(total.LinkBytes)/packageBytes, total.CPUSeconds/machineCount, float64(total.PeakResidentBytes)/1e6)
+		100*float64(total.LinkBytes)/packageBytes, total.CPUSeconds/machineCount, float64(total.PeakResidentBytes)/1e6,
+		100*float64(total.PlainBytes)/packageBytes, total.UpdateDuration.Seconds()/machineCount)
 }

@@ -15,6 +15,8 @@ const (
 	// documentation and locales.
 	storingShare = 0.5
 	minimalShare = 0.1
+	// chainShare of the sources change twice, if the pool has a third version.
+	chainShare = 0.5
 	// A draw of sources ends within sizeTolerance of a generation's size above its goal.
 	sizeTolerance = 0.25
 )
@@ -30,7 +32,9 @@ type scenario struct {
 	pairs []packagePair
 	// changeGenerations holds the generation that publishes the new version of each pair.
 	changeGenerations []int
-	bases             []machine
+	// earlierGenerations holds the generation that publishes the old version of each pair. It is 1 without a chain.
+	earlierGenerations []int
+	bases              []machine
 }
 
 func newScenario(pool []packagePair, options Options) *scenario {
@@ -85,6 +89,13 @@ func (s *scenario) drawGenerations(pool []packagePair, options Options) {
 		if generations[pair.Source] != 0 {
 			s.pairs = append(s.pairs, pair)
 			s.changeGenerations = append(s.changeGenerations, generations[pair.Source])
+			s.earlierGenerations = append(s.earlierGenerations, 1)
+			// The packages of a source change together.
+			sourceRandom := workload.NewRandom(options.Seed, "chain of "+pair.Source)
+			last := generations[pair.Source]
+			if pair.Earlier != nil && last > 2 && sourceRandom.Float64() < chainShare {
+				s.earlierGenerations[len(s.pairs)-1] = 2 + sourceRandom.IntN(last-2)
+			}
 		}
 	}
 }
@@ -123,7 +134,21 @@ func (s *scenario) selectVersion(pairIndex, generation int) packageFile {
 	if s.changeGenerations[pairIndex] <= generation {
 		return s.pairs[pairIndex].New
 	}
+	if s.earlierGenerations[pairIndex] > generation {
+		return s.pairs[pairIndex].Earlier.Old
+	}
 	return s.pairs[pairIndex].Old
+}
+
+// listChanges returns the upgrades of the package at pairIndex that generations from first to last publish.
+func (s *scenario) listChanges(pairIndex, first, last int) (changes []packagePair) {
+	if generation := s.earlierGenerations[pairIndex]; generation >= max(first, 2) && generation <= last {
+		changes = append(changes, *s.pairs[pairIndex].Earlier)
+	}
+	if generation := s.changeGenerations[pairIndex]; generation >= first && generation <= last {
+		changes = append(changes, s.pairs[pairIndex])
+	}
+	return changes
 }
 
 // findUpgrade returns an upgrade without files if the machine has none.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/plainlist"
 	"pkgswarm/internal/testing/testbed"
 	"pkgswarm/internal/testing/workload"
 )
@@ -72,7 +73,9 @@ func (h *host) waitForJSON(ctx context.Context, name string, value any) error {
 
 // startServers returns the origin and then the trackers, also after an error.
 func (h *host) startServers(ctx context.Context) ([]*testbed.Node, error) {
-	nodes := []*testbed.Node{h.newNode("origin", "origin", servicePort)}
+	nodes := []*testbed.Node{
+		h.newNode("origin", "origin", servicePort, fmt.Sprint("--delta-threads=", deltaThreadCount)),
+	}
 	arguments := []string{
 		"init", "--name=package-storm", "--state-directory", h.joinPath("origin"),
 		"--origin", "http://" + h.formatServerAddress(0, servicePort),
@@ -148,9 +151,11 @@ func (h *host) collectResults(ctx context.Context, machineIndexes []int) (result
 func (h *host) publishGeneration(ctx context.Context, origin *testbed.Node, generation int) (time.Duration, error) {
 	archiveDirectory := h.joinPath("archive")
 	err := h.writeArchive(generation)
-	for pairIndex, pair := range h.pairs {
-		if h.changeGenerations[pairIndex] == generation && (!h.BuildsDeltas || generation != h.timedGeneration()) {
-			err = errors.Join(err, h.linkFromPool(origin.StateDirectory, pair.formatDeltaPath()))
+	for pairIndex := range h.pairs {
+		for _, change := range h.listChanges(pairIndex, generation, generation) {
+			if !h.BuildsDeltas || generation != h.timedGeneration() {
+				err = errors.Join(err, h.linkFromPool(origin.StateDirectory, change.formatDeltaPath()))
+			}
 		}
 	}
 	if err != nil {
@@ -181,19 +186,24 @@ func (f packageFile) formatIdentity() string {
 // any subset of them is a valid installation.
 func (h *host) writeArchive(generation int) (err error) {
 	var stanzas []string
-	for pairIndex, pair := range h.pairs {
+	plainForms := map[index.Hash]plainlist.Form{}
+	for pairIndex := range h.pairs {
 		live := h.selectVersion(pairIndex, generation)
+		if live.Plain.Size > 0 {
+			plainForms[live.SHA256] = live.Plain
+		}
 		stanzas = append(stanzas,
 			fmt.Sprintf("%sFilename: %s\nSize: %d\nSHA256: %s\n\n",
 				live.formatIdentity(), live.Path, live.Size, live.SHA256))
-		if live != pair.Old {
-			err = errors.Join(err, os.RemoveAll(h.joinPath("archive", pair.Old.Path)))
+		for _, change := range h.listChanges(pairIndex, 1, generation) {
+			err = errors.Join(err, os.RemoveAll(h.joinPath("archive", change.Old.Path)))
 		}
 		if _, statErr := os.Stat(h.joinPath("archive", live.Path)); statErr != nil {
 			err = errors.Join(err, h.copyFromPool(live.Path))
 		}
 	}
-	return errors.Join(err, workload.WriteIndexes(h.Archive, h.joinPath("archive"), generation, stanzas))
+	return errors.Join(err,
+		workload.WriteIndexes(h.Archive, h.joinPath("archive"), generation, stanzas, plainlist.Encode(plainForms)))
 }
 
 // copyFromPool does not link the file, because a publish refuses a file whose link count another host changes.

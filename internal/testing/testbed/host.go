@@ -28,6 +28,8 @@ var loopbackAddress = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 // [Network], or this process's own namespace.
 type Host struct {
 	Address netip.Addr
+	// Cores, if it is not nil, is the processor affinity of the processes that the host starts.
+	Cores *unix.CPUSet
 
 	// The other fields are zero in this process's own namespace.
 	network          *Network
@@ -54,6 +56,13 @@ func (h *Host) RunInNamespace(action func() error) error {
 			if err != nil {
 				return fmt.Errorf("enter the namespace of %s: %w", h.Address, err)
 			}
+		}
+		if h.Cores != nil {
+			var original unix.CPUSet
+			if err := errors.Join(unix.SchedGetaffinity(0, &original), unix.SchedSetaffinity(0, h.Cores)); err != nil {
+				return fmt.Errorf("set the processor affinity of %s: %w", h.Address, err)
+			}
+			defer func() { _ = unix.SchedSetaffinity(0, &original) }() // The thread had this affinity.
 		}
 		return action()
 	})

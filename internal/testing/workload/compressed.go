@@ -45,7 +45,8 @@ func (a *Archive) InstallFiles(rootDirectory string, files []File) error {
 }
 
 // WriteIndexes writes the signed indexes of generation to directory. stanzas describe packages from another source
-// than archive, which supplies only the signing key.
-func WriteIndexes(archive *Archive, directory string, generation int, stanzas []string) error {
-	return (&Writer{archive: archive, directory: directory, stanzas: stanzas}).writeIndexes(generation)
+// than archive, which supplies only the signing key. plainHashes is the content of Plain-Hashes, or nil.
+func WriteIndexes(archive *Archive, directory string, generation int, stanzas []string, plainHashes []byte) error {
+	writer := &Writer{archive: archive, directory: directory, stanzas: stanzas, plainHashes: plainHashes}
+	return writer.writeIndexes(generation)
 }

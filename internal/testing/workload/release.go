@@ -77,11 +77,11 @@ func (a *Archive) ExportKeyring() []byte {
 	return keyring.Bytes()
 }
 
-// signRelease returns the contents of Release and InRelease.
-func (a *Archive) signRelease(release Release) (plain, signed []byte) {
-	plain = fmt.Appendf(nil, releaseFormat+"Date: %s\n", release.Generation,
+// signRelease returns the contents of Release and InRelease. otherChecksums holds the lines of further indexes.
+func (a *Archive) signRelease(release Release, otherChecksums string) (plain, signed []byte) {
+	plain = fmt.Appendf(nil, releaseFormat+"%sDate: %s\n", release.Generation,
 		release.Packages.SHA256, release.Packages.Size, release.CompressedPackages.SHA256,
-		release.CompressedPackages.Size,
+		release.CompressedPackages.Size, otherChecksums,
 		archiveEpoch.Add(time.Duration(release.Generation)*time.Minute).Format(time.RFC1123))
 	key, config := a.signingKey()
 	// clearsign.Encode omits the armor checksum, without which gpgv 2.2 rejects some signatures.

@@ -31,6 +31,8 @@ type Writer struct {
 	files       []File
 	stanzas     []string
 	byHashPaths []string
+	// plainHashes is the content of Plain-Hashes, or nil.
+	plainHashes []byte
 }
 
 // NewWriter returns a writer of archive to directory, which it creates when needed.
@@ -91,7 +93,18 @@ func (w *Writer) writeIndexes(generation int) error {
 		Generation: generation, Packages: describeIndex(packages),
 		CompressedPackages: describeIndex(compressed.Bytes()),
 	}
-	plainRelease, inRelease := w.archive.signRelease(release)
+	var otherChecksums string
+	if w.plainHashes != nil {
+		const listPath = indexDirectory + "/Plain-Hashes"
+		list := describeIndex(w.plainHashes)
+		otherChecksums = fmt.Sprintf(" %x %d %s\n", list.SHA256, list.Size, listPath)
+		for _, path := range []string{list.FormatByHashPath(), suiteDirectory + "/" + listPath} {
+			if err := w.replaceFile(path, bytes.NewReader(w.plainHashes), list.Size); err != nil {
+				return err
+			}
+		}
+	}
+	plainRelease, inRelease := w.archive.signRelease(release, otherChecksums)
 	for _, file := range []struct {
 		path    string
 		content []byte
