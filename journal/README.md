@@ -70,6 +70,7 @@ The last column names what a later entry replaces.
 | Entry | Subject | Superseded |
 |---|---|---|
 | [connection-setup](connection-setup.md) | Small TLS handshakes | |
+| [real-networks](real-networks.md) | Slow names, dead addresses, rejecting routers and PCP | |
 | [nat-traversal](nat-traversal.md) | TCP hole punching against QUIC and libp2p | |
 | [network-interruptions](network-interruptions.md) | Recovery from suspension, new addresses and captive portals | |
 | [download-ownership](download-ownership.md) | What a download owns, and which download goes first | |
