@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"math"
+	"math/rand/v2"
 	"time"
 
 	"pkgswarm/internal/format/discovery"
@@ -18,10 +20,18 @@ const (
 // minRetransmissionTimeout is Linux's. A connection's congestion window halves in each idle timeout.
 const minRetransmissionTimeout = 200 * time.Millisecond
 
+const (
+	// queueDelay is the length of a link's queue.
+	queueDelay = 100 * time.Millisecond
+	// maxLossRate limits computeLossRate. It is fitted to real processes (journal/simulator-calibration.md).
+	maxLossRate = 0.1
+)
+
 // lanDelay is the one-way delay between two hosts of one site.
 const lanDelay = 150 * time.Microsecond
 
-// link is one direction of an access link: a lossless first-in, first-out queue.
+// link is one direction of an access link: a first-in, first-out queue. It drops nothing:
+// a backlog beyond queueDelay stands for the bytes that TCP is retransmitting.
 type link struct {
 	rate      workload.Rate
 	freeAt    time.Duration
@@ -39,8 +49,15 @@ func (l *link) enqueue(now time.Duration, size int) (start, end time.Duration) {
 	return start, l.freeAt
 }
 
+// computeLossRate returns the share of its packets that a flow with roundTrip loses at the link.
+// That is the part of the bytes in flight that fits neither the path nor a queue of queueDelay.
+func (l *link) computeLossRate(now, roundTrip time.Duration) float64 {
+	backlog := l.freeAt - now
+	return min(float64(max(backlog-queueDelay, 0))/float64(max(backlog, 0)+roundTrip), maxLossRate)
+}
+
 // network delivers the messages between two hosts in order. It charges headers,
-// acknowledgements and TCP slow start, but models no loss.
+// acknowledgements, TCP slow start, and the losses at a full downlink.
 type network struct {
 	engine
 	roundTrips workload.RoundTripRange
@@ -52,6 +69,8 @@ type site struct {
 	*process
 	network          *network
 	uplink, downlink link
+	// random draws the losses at downlink.
+	random *rand.Rand
 	// delay and isCutOff never change during a run, so other sites may read them.
 	delay    time.Duration
 	isCutOff bool
@@ -66,6 +85,7 @@ type host struct {
 // addHost returns the only host of a new site.
 func (n *network) addHost(uplink, downlink workload.Rate, delay time.Duration) *host {
 	return &host{site: &site{
+		random:  rand.New(rand.NewPCG(uint64(len(n.processes)), 0)),
 		process: n.addProcess(), network: n, uplink: link{rate: uplink}, downlink: link{rate: downlink}, delay: delay,
 	}}
 }
@@ -111,31 +131,19 @@ func (h *host) transmitOn(c *connection, receiver *host, size int, deliver func(
 	}
 	arrivalTime := end + delay
 	h.scheduleOn(receiver.process, start+delay, func() {
+		lossRate := downlink.computeLossRate(receiver.now, 2*delay)
 		_, receivedAt := downlink.enqueue(receiver.now, wireSize)
 		returnLink.enqueue(receiver.now, (segmentCount+1)/2*segmentHeader)
-		receiver.scheduleAt(max(receivedAt, arrivalTime), deliver)
+		receivedAt = max(receivedAt, arrivalTime)
+		if c != nil {
+			if lossRate > 0 && receiver.random.Float64() > math.Pow(1-lossRate, float64(segmentCount)) {
+				roundTrip := 2*delay + queueDelay
+				receivedAt += receiver.drawRecoveryTime(lossRate, segmentCount, roundTrip)
+				receiver.scheduleOn(h.process, receiver.now+delay, func() { c.handleLoss(h.now, roundTrip) })
+			}
+			receivedAt = max(receivedAt, c.deliveredAt)
+			c.deliveredAt = receivedAt
+		}
+		receiver.scheduleAt(receivedAt, deliver)
 	})
-}
-
-// connection is the sending half of a TCP connection.
-type connection struct {
-	congestionWindow int
-	// roundSize bytes were sent in the round trip that began at roundStart.
-	roundSize  int
-	roundStart time.Duration
-	lastSentAt time.Duration
-}
-
-// applyCongestionWindow returns when the last of size bytes is sent, if the link alone sends them from start to end.
-func (c *connection) applyCongestionWindow(start, end time.Duration, size int, roundTrip time.Duration) time.Duration {
-	idleTimeoutCount := max(start-c.lastSentAt, 0) / (minRetransmissionTimeout + roundTrip)
-	c.congestionWindow = max(c.congestionWindow>>idleTimeoutCount, initialCongestionWindow)
-	if start >= c.roundStart+roundTrip {
-		c.roundStart, c.roundSize = start, 0
-	}
-	for c.roundSize += size; c.roundSize > c.congestionWindow; c.congestionWindow *= 2 {
-		c.roundStart, c.roundSize = c.roundStart+roundTrip, c.roundSize-c.congestionWindow
-	}
-	c.lastSentAt = max(c.lastSentAt, c.roundStart, end)
-	return c.lastSentAt
 }

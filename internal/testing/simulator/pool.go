@@ -157,7 +157,7 @@ func (n *node) startTransfer(r *serverRequest, target *serverHistory) {
 		t.response.connection = target.idleConnections[lastIndex]
 		target.idleConnections = target.idleConnections[:lastIndex]
 	} else {
-		t.response.connection = &httpConnection{}
+		t.response.connection = &httpConnection{window: initialCongestionWindow}
 		sendTime += 2 * n.computeDelay(s.host)
 	}
 	n.scheduleAt(sendTime, func() {

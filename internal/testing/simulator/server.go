@@ -1,13 +1,9 @@
 package simulator
 
-import "time"
-
 const (
 	httpHeaderSize = 250
 	// chunkSize is the unit in which a server sends a response.
 	chunkSize = 16 << 10
-	// queueDelay is the length of a link's queue. TCP keeps it full, and loses the packets beyond it.
-	queueDelay = 100 * time.Millisecond
 )
 
 // server is the HTTP server of a mirror or of the origin. Its responses share the uplink equally, as TCP flows do.
@@ -16,14 +12,6 @@ type server struct {
 	// ready holds the responses whose congestion window permits another chunk.
 	ready       []*response
 	isScheduled bool
-}
-
-// httpConnection is the server's end of a TCP connection.
-type httpConnection struct {
-	window, inFlightSize int
-	// reducedAt is the time of the last loss, or zero during the first slow start.
-	reducedAt  time.Duration
-	lastSentAt time.Duration
 }
 
 // response is the body of one HTTP response. Once it is started, only the server accesses its mutable fields.
@@ -39,9 +27,6 @@ type response struct {
 }
 
 func (s *server) startResponse(r *response) {
-	c := r.connection
-	idleTimeoutCount := (s.now - c.lastSentAt) / (minRetransmissionTimeout + 2*s.computeDelay(r.client))
-	c.window = max(c.window>>idleTimeoutCount, initialCongestionWindow)
 	s.markReady(r)
 	s.sendChunks()
 }
@@ -77,31 +62,21 @@ func (s *server) sendChunk() {
 		return
 	}
 	r.unsentSize -= int64(size)
-	r.connection.inFlightSize += size
-	r.connection.lastSentAt = s.now
+	c, client := r.connection, r.client
+	c.inFlightSize += size
 	s.markReady(r)
-	client := r.client
+	chunk := sentChunk{
+		size: size, deliveredSize: c.deliveredSize, sentAt: s.now, isApplicationLimited: r.unsentSize == 0,
+	}
 	s.transmit(client, size, func() {
-		isLoss := client.downlink.freeAt > client.now+queueDelay
-		client.scheduleOn(s.process, client.now+client.computeDelay(s.host), func() {
-			s.handleAcknowledgement(r, size, isLoss)
+		delay := client.computeDelay(s.host)
+		lostSize := int(client.downlink.computeLossRate(client.now, 2*delay) * float64(size))
+		client.scheduleOn(s.process, client.now+delay, func() {
+			s.uplink.enqueue(s.now, lostSize)
+			c.handleAcknowledgement(s.now, 2*delay, chunk)
+			s.markReady(r)
+			s.sendChunks()
 		})
 		r.onChunk(size)
 	})
-}
-
-// handleAcknowledgement applies slow start, additive increase, and CUBIC's multiplicative decrease.
-func (s *server) handleAcknowledgement(r *response, size int, isLoss bool) {
-	switch c := r.connection; {
-	case isLoss && s.now-c.reducedAt > queueDelay+2*s.computeDelay(r.client):
-		c.window, c.reducedAt = max(c.window*7/10, initialCongestionWindow), s.now
-	case isLoss || c.window > 2*c.inFlightSize:
-	case c.reducedAt == 0:
-		c.window += size
-	default:
-		c.window += size * chunkSize / c.window
-	}
-	r.connection.inFlightSize -= size
-	s.markReady(r)
-	s.sendChunks()
 }

@@ -13,7 +13,7 @@ const (
 	SnapshotSizePerPackage = 73
 	DeltaSizePerPackage    = 90
 	// PackagesSizePerPackage applies to the compressed Packages file.
-	PackagesSizePerPackage = 135
+	PackagesSizePerPackage = 158
 	// PatchSizePerPackage applies to each changed package of a patch to that file.
 	PatchSizePerPackage = 110
 )
