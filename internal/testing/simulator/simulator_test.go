@@ -3,6 +3,7 @@ package simulator
 import (
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -170,6 +171,28 @@ func TestReplicasShareTheFirstCopiesAndReplaceADestroyedOrigin(t *testing.T) {
 		if sum := totals[0] + totals[1] + totals[2]; sum > aloneBytes*5/4 || min(totals[1], totals[2]) < sum/20 {
 			t.Errorf("DestroysOrigin %t: expected at most %d bytes, a twentieth from each replica, actual %d",
 				destroysOrigin, aloneBytes*5/4, totals)
+		}
+	}
+}
+
+func TestSessionAtAFullDownlinkLosesPacketsAndKeepsItsOrder(t *testing.T) {
+	const messageCount = 20
+	for _, backlog := range []time.Duration{0, time.Minute} {
+		n := network{roundTrips: workload.RoundTripRange{Min: 20 * time.Millisecond, Max: 20 * time.Millisecond}}
+		n.lookahead = 10 * time.Millisecond
+		sender, receiver := n.addHost(0, 0, 0), n.addHost(0, 100*workload.Mbit, 0)
+		receiver.downlink.freeAt = backlog
+		c := connection{reducedAt: -time.Hour}
+		var received []int
+		for messageIndex := range messageCount {
+			sender.transmitOn(&c, receiver, 4*segmentPayload, func() { received = append(received, messageIndex) })
+		}
+		if err := n.runUntil(t.Context(), time.Hour, func() bool { return false }); err != nil {
+			t.Fatal(err)
+		}
+		if len(received) != messageCount || !slices.IsSorted(received) || (c.slowStartThreshold > 0) != (backlog > 0) {
+			t.Errorf("backlog %v: expected %d ordered messages and a loss only with a backlog, actual %v and %+v",
+				backlog, messageCount, received, c)
 		}
 	}
 }
