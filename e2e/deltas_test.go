@@ -258,11 +258,11 @@ func TestPackageArrivesIfItsDeltaDoesNotFitOrIsUnavailable(t *testing.T) {
 	s.requireVersion(s.startMachine(), 1)
 }
 
-func TestLateDeltaFollowsWithoutAPublish(t *testing.T) {
+func TestLateDeltaFollowsWithoutAHead(t *testing.T) {
 	s := startDeltaSwarm(t, "--delta-timeout=0s")
 	s.publishVersion(1)
-	s.waitForExportedDeltas(1)
 	generation := s.fetchStatus(s.Origin).Generation
+	s.requireNoError(s.Origin.WaitForDeltaBuilds(s.ctx))
 	peer := s.startMachine()
 	s.requireNoError(peer.WaitForGeneration(s.ctx, generation))
 	s.requireRebuild(peer, 1)
@@ -271,8 +271,11 @@ func TestLateDeltaFollowsWithoutAPublish(t *testing.T) {
 
 	s.publishVersion(2)
 	s.requireNoError(s.Origin.Restart(s.ctx))
-	s.publishVersion(2)
-	s.waitForExportedDeltas(2)
+	s.publishVersion(3)
+	s.requireNoError(s.Origin.WaitForDeltaBuilds(s.ctx))
+	s.writeFile(filepath.Join(s.ArchiveDirectory, "other"), "other")
+	s.runCommand(s.Origin, "publish", s.ArchiveDirectory)
+	requireEqual(t, "deltas after the next publish", 3, len(s.listExportedDeltas()))
 }
 
 func TestPreparedDeltaIsInTheAcknowledgedGeneration(t *testing.T) {
@@ -337,4 +340,27 @@ func TestPeersOfThePreviousReleaseWorkInASwarmWithDeltas(t *testing.T) {
 	// Only the released replica has the delta.
 	s.stopOriginAndMirrors()
 	s.requireRebuild(current, 1)
+}
+
+func TestPeersOfThePreviousReleaseIgnorePendingDeltas(t *testing.T) {
+	if *releasedBinary == "" {
+		t.Skip(testbed.ReleasedBinaryVariable, "is not set")
+	}
+	s := startDeltaSwarm(t, "--delta-timeout=0s")
+	s.Config.Binary = *releasedBinary
+	released := s.startMachine()
+	exportDirectory := filepath.Join(s.Config.Directory, "export")
+	replica := s.startPeer("--prefetch=all", "--export-directory", exportDirectory)
+	s.publishVersion(1)
+	s.requireNoError(s.Origin.WaitForDeltaBuilds(s.ctx))
+	s.requireNoError(replica.WaitForGeneration(s.ctx, s.ComputeGeneration(2)))
+	s.requireVersion(released, 1)
+	requireEqual(t, "failures of the released peer", 0, s.fetchDeltaStatus(released).FailureTotal)
+
+	s.writeFile(filepath.Join(s.ArchiveDirectory, "other"), "other")
+	s.runCommand(s.Origin, "publish", s.ArchiveDirectory)
+	s.requireNoError(replica.WaitForGeneration(s.ctx, s.ComputeGeneration(3)))
+	deltaPath := s.listExportedDeltas()[0]
+	requireEqual(t, "exported delta", s.readFile(deltaPath),
+		s.readFile(filepath.Join(exportDirectory, deltapath.Prefix, filepath.Base(deltaPath))))
 }

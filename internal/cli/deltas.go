@@ -17,11 +17,13 @@ import (
 const deltaThreadsFlag = "delta-threads"
 
 func addDeltaFlags(command *cobra.Command, settings *origin.Config) {
-	settings.DeltaTimeout = origin.DefaultDeltaTimeout
+	settings.PrefetchDeltaWait = origin.DefaultPrefetchDeltaWait
 	command.Flags().IntVar(&settings.DeltaThreadCount, deltaThreadsFlag, 0,
 		"build deltas with `N` threads; 0 disables deltas (default: one for each core and 8GB of memory)")
 	command.Flags().Var((*config.Duration)(&settings.DeltaTimeout), "delta-timeout",
-		"longest `DURATION` for which a publish waits for its deltas")
+		"longest `DURATION` for which a publish waits for its deltas (default: they follow the publish)")
+	command.Flags().Var((*config.Duration)(&settings.PrefetchDeltaWait), "prefetch-delta-wait",
+		"longest `DURATION` for which a peer's prefetch waits for a delta that follows its publish")
 }
 
 // NewDeltaWorkerCommand returns the hidden command through which a program runs the delta codec in a child process.
@@ -38,7 +40,7 @@ func newPrepareDeltasCommand() *cobra.Command {
 		Use:   "prepare-deltas PACKAGE_FILE...",
 		Short: "Build the deltas of new packages before their publish",
 		Long: "Build the delta of each .deb file from its published predecessor, so that a publish within 7 days\n" +
-			"does not wait for it. The origin reads the files, whose names must be NAME_VERSION_ARCHITECTURE.deb.",
+			"includes it. The origin reads the files, whose names must be NAME_VERSION_ARCHITECTURE.deb.",
 		Args: cobra.MinimumNArgs(1),
 	}
 	stateDirectory, asJSON := addStateDirectoryFlag(command, originStateDirectory), addJSONFlag(command)
@@ -77,7 +79,7 @@ func formatPublishedDeltas(result origin.PublishResult) (lines string) {
 		lines += "\n" + formatDeltaSummary(result.DeltaSummary)
 	}
 	if result.PendingDeltaCount > 0 {
-		lines += fmt.Sprintf("\nThe deltas of %s will follow in another generation.",
+		lines += fmt.Sprintf("\nThe deltas of %s are pending, and follow as they are built.",
 			english.Plural(result.PendingDeltaCount, "package", ""))
 	}
 	return lines

@@ -16,6 +16,7 @@ func (o *origin) handleRemoval(blob index.Blob) {
 	// A rebuild of the store removes blobs without a key, possibly before o.exchange exists.
 	if blob.Key != 0 {
 		o.exchange.Forget(blob)
+		o.lateDeltas.NotifyChange()
 	}
 	if o.collector.IsReferenced(blob.SHA256) {
 		notify.SendSignal(o.restoreRequests)

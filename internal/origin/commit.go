@@ -44,10 +44,11 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 		return nil
 	}
 	p.deltas.AllowRetries()
+	p.needsDeltaPlan.Store(true)
 	if p.result.Unchanged {
 		return p.confirmGeneration(ctx)
 	}
-	if err := p.addDeltas(ctx, changes, p.DeltaTimeout); err != nil {
+	if err := p.addDeltas(ctx, changes); err != nil {
 		return err
 	}
 	return p.commitGeneration(ctx, changes)
@@ -125,6 +126,8 @@ func (p *publication) buildGeneration(
 	ctx context.Context, reservation quorum.Reservation, changes *changeset.Set,
 ) (*catalog.Incoming, error) {
 	changes.AssignNumbers(reservation.Generation, reservation.FirstPieceNumber)
+	headTime := time.Now()
+	p.deltaPlanner.SetPendingTimes(changes, headTime)
 	var keyedBlobs []index.Blob
 	for _, entry := range changes.Entries {
 		keyedBlobs = append(keyedBlobs, entry.Blob)
@@ -138,7 +141,7 @@ func (p *publication) buildGeneration(
 		return nil, err
 	}
 	incoming, err := p.catalog.Build(ctx, catalog.BuildRequest{
-		Generation: reservation.Generation, NextPieceNumber: reservation.NextPieceNumber, Time: time.Now(),
+		Generation: reservation.Generation, NextPieceNumber: reservation.NextPieceNumber, Time: headTime,
 		Entries: changes.Entries, RemovedPaths: changes.RemovedPaths, Fetch: p.openObject,
 		TrustsPreviousEpoch: isTrusted, IsPublished: published.HasEntry, IsStored: p.store.IsComplete,
 		Put: func(object index.Blob, _ []byte, content *io.SectionReader) error {

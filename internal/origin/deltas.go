@@ -13,25 +13,23 @@ import (
 	"pkgswarm/internal/origin/changeset"
 	"pkgswarm/internal/origin/deltabuild"
 	"pkgswarm/internal/origin/deltaplan"
-	"pkgswarm/internal/replication"
+	"pkgswarm/internal/origin/importer"
+	"pkgswarm/internal/origin/latedelta"
 )
 
 // PrepareDeltasMethod is the control method that takes a [PrepareDeltasRequest] and returns a [DeltaSummary].
 const PrepareDeltasMethod = "prepare-deltas"
 
-// DefaultDeltaTimeout is the default of [Config.DeltaTimeout].
-const DefaultDeltaTimeout = time.Minute
+// DefaultPrefetchDeltaWait is the default of [Config.PrefetchDeltaWait].
+const DefaultPrefetchDeltaWait = 2 * time.Minute
 
 // DeltaDirectoryName is the directory, in the state directory, of the deltas that are built and not yet published.
 const DeltaDirectoryName = "deltas"
 
 const (
 	withdrawnDeltasFileName = "withdrawn-deltas.json"
-	// lateDeltaInterval separates the generations of late deltas while more are being built. Every generation
-	// counts toward the retention of retired files.
-	lateDeltaInterval = 30 * time.Minute
-	// lateDeltaRetryDelay separates the attempts to publish late deltas.
-	lateDeltaRetryDelay = 5 * time.Second
+	// deltaPlanInterval separates the checks for a generation whose pending deltas this process has not planned.
+	deltaPlanInterval = time.Second
 )
 
 // DeltaSummary counts new deltas.
@@ -42,30 +40,54 @@ type PrepareDeltasRequest struct {
 	Paths []string `json:"paths"`
 }
 
-// openDeltaBuilder sets o.deltas and o.deltaPlanner. Without threads, no build is ever queued.
+// openDeltaBuilder sets o.deltas, o.deltaPlanner and o.lateDeltas. Without threads, no build is ever queued.
 func (o *origin) openDeltaBuilder() (err error) {
-	o.lateDeltaRequests = make(chan struct{}, 1)
 	o.deltas, err = deltabuild.NewBuilder(deltabuild.Config{
 		Directory: o.joinPath(DeltaDirectoryName), ThreadCount: max(o.DeltaThreadCount, 1),
 		FormatPath: o.store.FormatPath,
-		OnIdle:     func() { notify.SendSignal(o.lateDeltaRequests) }, Logger: o.Logger,
+		OnBuildEnd: func() { o.lateDeltas.NotifyChange() }, Logger: o.Logger,
 	})
 	o.deltaPlanner = &deltaplan.Planner{
 		Builder: o.deltas, Catalog: o.catalog, Store: o.store, ThreadCount: o.DeltaThreadCount,
 		RetainedGenerations: o.RetainedGenerations, WithdrawnDeltasPath: o.joinPath(withdrawnDeltasFileName),
 		ReadRoster: o.states.Roster, FetchHolderCounts: o.fetchHolderCounts, Logger: o.Logger,
+		PrefetchWait: o.PrefetchDeltaWait,
 	}
+	o.lateDeltas = latedelta.New(latedelta.Config{
+		Swarm: o.swarm, Key: o.key, Builder: o.deltas, Store: o.store, Logger: o.Logger,
+		NewImporter: func() *importer.Importer { return o.newImporter(false) },
+		CopyContents: func(ctx context.Context, hashes []index.Hash) error {
+			return o.replicas.CopyContents(ctx, hashes)
+		},
+		ReadRoster: o.states.Roster, ReadSettledRoster: o.readSettledRoster, OnPublish: o.countDelta,
+	})
+	o.collector.IsLateDelta = o.lateDeltas.HasContent
 	return err
 }
 
-// addDeltas waits up to timeout for the missing deltas, adds the finished ones to changes, and removes the obsolete
-// ones. A delta that fails is omitted.
-func (p *publication) addDeltas(ctx context.Context, changes *changeset.Set, timeout time.Duration) error {
-	waitContext, cancel := context.WithTimeout(ctx, timeout)
+// readSettledRoster returns the roster after the change that is running, if any.
+func (o *origin) readSettledRoster() index.Roster {
+	o.rosterMutex.Lock()
+	defer o.rosterMutex.Unlock()
+	return o.states.Roster()
+}
+
+func (o *origin) countDelta(deltaSize, targetSize int64) {
+	o.statistics.deltaCount.Add(1)
+	o.statistics.deltaSavedBytes.Add(targetSize - deltaSize)
+}
+
+// addDeltas adds the finished deltas to changes, lists the others as pending, and removes the obsolete ones.
+// It first waits for up to DeltaTimeout. A delta that fails is omitted.
+func (p *publication) addDeltas(ctx context.Context, changes *changeset.Set) error {
+	waitContext, cancel := context.WithTimeout(ctx, p.DeltaTimeout)
 	defer cancel()
 	plan, err := p.deltaPlanner.StartBuilds(ctx, changes)
 	if err != nil {
 		return err
+	}
+	if p.DeltaTimeout > 0 {
+		plan.RequeueCorrupt()
 	}
 	totalCount := int64(p.deltas.CountPending())
 	p.deltas.WaitUntilIdle(waitContext, func(pendingCount int) {
@@ -74,31 +96,32 @@ func (p *publication) addDeltas(ctx context.Context, changes *changeset.Set, tim
 			Stage: "building deltas", Completed: completedCount, Total: totalCount, Unit: control.UnitFiles,
 		})
 	})
-	outcome, err := plan.AddFinished(p.importer.Import)
-	p.importedPairs, p.result.PendingDeltaCount = outcome.Added, len(outcome.Pending)
-	for _, packagePath := range slices.Sorted(maps.Keys(outcome.WithdrawnHashes)) {
+	p.deltaOutcome, err = plan.AddFinished(ctx, p.importer.Import)
+	p.result.PendingDeltaCount = len(p.deltaOutcome.Pending)
+	for _, packagePath := range slices.Sorted(maps.Keys(p.deltaOutcome.WithdrawnHashes)) {
 		p.addWarning("the delta of %s is withdrawn and was omitted; 'pkgswarm withdraw --undo %s' ends that",
-			packagePath, outcome.WithdrawnHashes[packagePath])
+			packagePath, p.deltaOutcome.WithdrawnHashes[packagePath])
 	}
 	return cmp.Or(err, ctx.Err())
 }
 
 // finishDeltas runs after the commit of the deltas of addDeltas.
 func (p *publication) finishDeltas(ctx context.Context) {
-	if len(p.importedPairs) == 0 {
+	p.needsDeltaPlan.Store(false)
+	wasPublishedLate := p.lateDeltas.SetPending(p.catalog.Generation(), p.deltaOutcome.Pending)
+	if len(p.deltaOutcome.Added) == 0 {
 		return
 	}
-	p.statistics.deltaCount.Add(int64(p.result.DeltaCount))
-	p.statistics.deltaSavedBytes.Add(p.result.DeltaSavedBytes)
 	// A withdrawal that began before the commit did not find these deltas, so it is repeated.
-	p.rosterMutex.Lock()
-	roster := p.states.Roster()
-	p.rosterMutex.Unlock()
+	roster := p.readSettledRoster()
 	var change RosterChange
-	for _, pair := range p.importedPairs {
-		p.deltas.RemoveResult(pair)
-		if roster.IsWithdrawn(pair.Target.SHA256) {
-			change.Withdraw = append(change.Withdraw, pair.Target.SHA256.String())
+	for _, added := range p.deltaOutcome.Added {
+		p.deltas.RemoveResult(added.Pair)
+		if !wasPublishedLate[added.ID()] {
+			p.countDelta(added.Size, added.Target.Size)
+		}
+		if roster.IsWithdrawn(added.Target.SHA256) {
+			change.Withdraw = append(change.Withdraw, added.Target.SHA256.String())
 		}
 	}
 	if _, err := p.changeRoster(ctx, change, nil); err != nil {
@@ -107,70 +130,29 @@ func (p *publication) finishDeltas(ctx context.Context) {
 	}
 }
 
-// runLateDeltaLoop resumes the builds after a start, and publishes the deltas that end after their publish.
-func (o *origin) runLateDeltaLoop(ctx context.Context) {
-	for {
-		var retry <-chan time.Time
-		if err := o.withGenerationLock(ctx, func() error { return o.publishLateDeltas(ctx) }); err != nil {
-			o.Logger.Debug("late deltas are not published", "error", err)
-			retry = time.After(lateDeltaRetryDelay)
+// runDeltaPlanLoop resumes the builds of a generation that this process did not publish, and after a publish
+// that committed none.
+func (o *origin) runDeltaPlanLoop(ctx context.Context) {
+	needsPlan := func() bool { return o.needsDeltaPlan.Load() || o.lateDeltas.Generation() != o.catalog.Generation() }
+	for hasTime := true; hasTime; hasTime = notify.WaitForDelay(ctx, deltaPlanInterval) {
+		if !needsPlan() || o.isRecovering() {
+			continue
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-o.lateDeltaRequests:
-		case <-retry:
-		case <-time.After(lateDeltaInterval):
+		err := o.withGenerationLock(ctx, func() error {
+			if !needsPlan() {
+				return nil
+			}
+			plan, err := o.deltaPlanner.StartBuilds(ctx, &changeset.Set{})
+			if err == nil {
+				o.needsDeltaPlan.Store(false)
+				o.lateDeltas.SetPending(o.catalog.Generation(), plan.ListPending())
+			}
+			return err
+		})
+		if err != nil {
+			o.Logger.Debug("pending deltas are not planned", "error", err)
 		}
 	}
-}
-
-// publishLateDeltas commits a generation that differs from the current one only in deltas. It acts only if this
-// origin published the current generation under its present epoch, so it never endorses another origin's or a stolen
-// key's content. The caller holds generationLock.
-func (o *origin) publishLateDeltas(ctx context.Context) error {
-	published, generation := o.log.Content(), o.catalog.Generation()
-	if len(published.Generations) == 0 || published.Generations[0].Generation != generation ||
-		index.ComputeEpoch(generation) != o.states.State().Certificate.Epoch {
-		return nil
-	}
-	if o.DeltaThreadCount == 0 {
-		return nil
-	}
-	changes := &changeset.Set{}
-	if !o.hasPublished {
-		// The disk may be a backup. Only an operator's publish makes the first signature after a start.
-		_, err := o.deltaPlanner.StartBuilds(ctx, changes)
-		return err
-	}
-	p := &publication{origin: o, reportProgress: func(control.Progress) {}, importer: o.newImporter(false)}
-	defer p.importer.Release()
-	if copies := o.replicas.ReadStatus(); copies.CopyCount < copies.RequiredCopyCount {
-		return replication.ErrNoMajority
-	}
-	ctx, p.replicaCopy = o.replicas.StartCopy(ctx)
-	defer p.replicaCopy.End()
-	if err := p.addDeltas(ctx, changes, 0); err != nil || len(changes.Entries) == 0 {
-		return err
-	}
-	if err := o.synchronizeInBackground(ctx); err != nil || o.catalog.Generation() != generation {
-		return err
-	}
-	p.archiveState = o.archive.MergeState(ctx)
-	defer o.archive.MarkPublishRunning(published.ArchiveDirectory)()
-	if err := p.commitGeneration(ctx, changes); err != nil {
-		return err
-	}
-	o.Logger.Info("late deltas published", "generation", o.catalog.Generation(), "delta_count", len(changes.Entries))
-	defer notify.SendSignal(o.collectionRequests)
-	head, _ := o.catalog.Head()
-	changes.Summary.FileCount = published.Generations[0].FileCount
-	record := Generation{Generation: head.Generation, Time: head.Time, Summary: changes.Summary}
-	if err := o.log.RecordPublish(published.ArchiveDirectory, record, published.OmittedPaths); err != nil {
-		o.Logger.Warn("publish log not saved", "error", err)
-	}
-	p.saveReplicaRecords(ctx)
-	return o.archive.Refresh(ctx)
 }
 
 func (o *origin) prepareDeltas(

@@ -27,6 +27,7 @@ import (
 	"pkgswarm/internal/origin/deltaplan"
 	"pkgswarm/internal/origin/dirscan"
 	"pkgswarm/internal/origin/garbage"
+	"pkgswarm/internal/origin/latedelta"
 	"pkgswarm/internal/origin/publishlog"
 	"pkgswarm/internal/origin/restore"
 	"pkgswarm/internal/origin/rostersigner"
@@ -66,6 +67,8 @@ type Config struct {
 	DeltaThreadCount int
 	// DeltaTimeout limits the time for which a publish waits for its deltas.
 	DeltaTimeout time.Duration
+	// PrefetchDeltaWait limits the time for which the peers' prefetch waits for a pending delta.
+	PrefetchDeltaWait time.Duration
 	// DiscardMissedWithdrawals makes the first start after a key rotation ignore the previous key's newest roster.
 	DiscardMissedWithdrawals bool
 	// DiscardMissedGenerations makes that start continue without the replicas, so that lost ones can be removed. It is
@@ -90,18 +93,17 @@ type origin struct {
 	log          *publishlog.Log
 	deltas       *deltabuild.Builder
 	deltaPlanner *deltaplan.Planner
+	lateDeltas   *latedelta.Publisher
 	archive      *archivedir.Directory
 	restorer     *restore.Restorer
 	peerSource   *restore.PeerSource
 	rosterSigner rostersigner.Signer
 
-	// generationLock is held to change the catalog or to collect garbage. It guards the next four fields.
+	// generationLock is held to change the catalog or to collect garbage. It guards the next three fields.
 	generationLock *semaphore.Weighted
 	hashCache      *dirscan.HashCache
 	// hasCaughtUp is set once a publish of this process has consulted the mirrors and the trackers' peers.
 	hasCaughtUp bool
-	// hasPublished is set once this process has acknowledged a publish that was no dry run.
-	hasPublished bool
 	// mayBeRestored is that of the last [quorum.Recovery].
 	mayBeRestored bool
 	// rosterMutex serializes roster changes, which do not wait for a publish.
@@ -119,11 +121,13 @@ type origin struct {
 	// waitingPublishCount is the number of publishes that wait for generationLock.
 	waitingPublishCount atomic.Int32
 
+	// needsDeltaPlan is set while the builder's queue may not be that of the catalog's generation.
+	needsDeltaPlan atomic.Bool
+
 	// These channels wake the background loops.
 	synchronizationRequests chan struct{}
 	collectionRequests      chan struct{}
 	restoreRequests         chan struct{}
-	lateDeltaRequests       chan struct{}
 	statistics              statistics
 }
 
@@ -231,7 +235,7 @@ func (o *origin) runServices(ctx context.Context, listener net.Listener) error {
 	loops := []func(context.Context){
 		o.runStateLoop, o.runSynchronizationLoop, o.runRosterLoop, o.runRemovalLoop,
 		o.runCollectionLoop, o.restorer.Run, o.runScrubLoop, o.deltas.Run,
-		o.runLateDeltaLoop, o.archive.RunRefreshLoop, o.replicas.Run,
+		o.runDeltaPlanLoop, o.lateDeltas.Run, o.archive.RunRefreshLoop, o.replicas.Run,
 	}
 	group.Go(func() error { return o.runReleaseAttempts(ctx) })
 	for _, runLoop := range loops {

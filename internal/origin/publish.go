@@ -14,7 +14,7 @@ import (
 	"pkgswarm/internal/origin/archive"
 	"pkgswarm/internal/origin/archiveaccess"
 	"pkgswarm/internal/origin/changeset"
-	"pkgswarm/internal/origin/deltabuild"
+	"pkgswarm/internal/origin/deltaplan"
 	"pkgswarm/internal/origin/importer"
 	"pkgswarm/internal/origin/mirrormetadata"
 	"pkgswarm/internal/origin/publishlog"
@@ -60,7 +60,7 @@ type PublishResult struct {
 	ChangeSummary
 	// Status counts the copies of the generation. It is zero in a dry run.
 	replication.Status
-	// PendingDeltaCount is the number of deltas that were not built in time. A later generation adds them.
+	// PendingDeltaCount is the number of deltas that the generation lists as pending. They follow without a head.
 	PendingDeltaCount int      `json:"pending_delta_count"`
 	Unchanged         bool     `json:"unchanged"`
 	DryRun            bool     `json:"dry_run"`
@@ -85,9 +85,8 @@ type publication struct {
 	patches      map[string][]index.Patch
 	// committedChange describes the last generation that this publish has committed.
 	committedChange mirrormetadata.Change
-	// importedPairs are those whose deltas the generation adds.
-	importedPairs []deltabuild.Pair
-	result        PublishResult
+	deltaOutcome    deltaplan.Outcome
+	result          PublishResult
 	// archiveState is the state that the archive had before the publish. It may be nil.
 	archiveState *index.SignedState
 	// omittedPaths holds a path for each withdrawn hash that the archive has.
@@ -161,11 +160,7 @@ func (p *publication) runStages(ctx context.Context) error {
 	if p.request.DryRun {
 		return nil
 	}
-	p.hasPublished = true
 	defer notify.SendSignal(p.collectionRequests)
-	if p.result.Unchanged {
-		notify.SendSignal(p.lateDeltaRequests)
-	}
 	generation := Generation{Generation: head.Generation, Time: head.Time, Summary: p.result.ChangeSummary}
 	if err := p.log.RecordPublish(p.request.ArchiveDirectory, generation, p.omittedPaths); err != nil {
 		p.Logger.Warn("publish log not saved", "error", err)

@@ -70,7 +70,7 @@ func (s replicationSource) ReadManifest(ctx context.Context) (manifest replicati
 		return nil
 	})
 	_, kept := o.collector.ListIndexObjects(ctx)
-	manifest.Blobs = append(manifest.Blobs, kept...)
+	manifest.Blobs = slices.Concat(manifest.Blobs, kept, o.lateDeltas.ListBlobs())
 	return manifest, err
 }
 

@@ -68,7 +68,7 @@ func (o *origin) buildStatus(context.Context, control.Empty, control.ProgressFun
 		ConflictingGeneration: o.states.ConflictingGeneration(),
 		DeltaTotal:            o.statistics.deltaCount.Load(),
 		BytesSavedWithDeltas:  o.statistics.deltaSavedBytes.Load(),
-		PendingDeltaCount:     o.deltas.CountPending(),
+		PendingDeltaCount:     max(o.deltas.CountPending(), o.lateDeltas.CountPending()),
 		Restoring:             o.restorer.IsRestoring(),
 		LostFiles:             o.restorer.LostFiles(),
 		Status:                o.replicas.ReadStatus(),

@@ -66,6 +66,7 @@ func (o *origin) adoptState(state *index.SignedState) error {
 	roster := o.states.Roster()
 	o.mirrors.SetServers(roster.Mirrors, listReplicaURLs(roster))
 	o.exchange.NotifyStateChanged()
+	defer o.lateDeltas.NotifyChange()
 	return errors.Join(err, o.store.Withdraw(roster.Withdrawn))
 }
 

@@ -4,8 +4,16 @@ import (
 	"iter"
 
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/latedelta"
 	"pkgswarm/internal/peer/rebuild"
 )
+
+func (p *peer) newLateDeltaResolver() *latedelta.Resolver {
+	return latedelta.New(latedelta.Config{
+		Swarm: p.swarm, Catalog: p.catalog.Reader, Logger: p.logger, ReadState: p.states.State,
+		SendQuery: func(ids []index.DeltaID, serial uint64) bool { return p.tracker.QueryLateDeltas(ids, serial) },
+	})
+}
 
 func (p *peer) newRebuilder() *rebuild.Rebuilder {
 	mode := p.config.Deltas
@@ -19,7 +27,7 @@ func (p *peer) newRebuilder() *rebuild.Rebuilder {
 		listEntries = func(prefix string) iter.Seq2[index.Entry, error] { return p.switcher.Newest().Entries(prefix) }
 	}
 	return rebuild.New(rebuild.Config{
-		Mode: mode, Store: p.store, Network: p.exchange, ListEntries: listEntries,
+		Mode: mode, Store: p.store, Network: p.exchange, ListEntries: listEntries, LateDeltas: p.lateDeltas,
 		DpkgStatusPath: p.config.DpkgStatusPath, ScratchDirectory: p.config.StateDirectory, Logger: p.logger,
 	})
 }

@@ -69,7 +69,7 @@ func (p *peer) createRetentionPolicy() *retention.Policy {
 	config := retention.Config{
 		Local: p.local, Catalog: p.catalog, Store: p.store, Switcher: p.switcher, Logger: p.logger,
 		RetainedGenerations: p.selectRetainedGenerations, FetchEntry: p.refetchEntry,
-		OpenObject: p.fetcher.OpenObject,
+		OpenObject: p.fetcher.OpenObject, LocateLateDelta: p.lateDeltas.LocateKey,
 	}
 	// The export must stay one complete generation, so no limit deletes its live files.
 	if p.exporter == nil {
@@ -141,6 +141,7 @@ func (p *peer) handleHeadProgress() {
 }
 
 func (p *peer) handleSwitch() {
+	p.lateDeltas.HandleSwitch()
 	p.changes.NotifyAll()
 	p.keyChanges.NotifyAll()
 	p.retention.HandleSwitch()
@@ -154,6 +155,7 @@ func (p *peer) handleTrackerConnect(self discovery.Contact) {
 	p.endpoint.SetSelf(self)
 	p.exchange.SetSelf(self)
 	p.exchange.SetTrackerConnected(true)
+	p.lateDeltas.HandleConnect()
 	p.heads.SetTrackerReliable(true)
 	p.changes.NotifyAll()
 	p.switcher.RequestRetry()

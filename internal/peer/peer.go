@@ -31,6 +31,7 @@ import (
 	"pkgswarm/internal/peer/gateway"
 	"pkgswarm/internal/peer/generation"
 	"pkgswarm/internal/peer/headsource"
+	"pkgswarm/internal/peer/latedelta"
 	"pkgswarm/internal/peer/localstate"
 	"pkgswarm/internal/peer/rebuild"
 	"pkgswarm/internal/peer/resolver"
@@ -76,13 +77,14 @@ type peer struct {
 	// replica is nil without a key.
 	replica *replicaRole
 
-	servers   *mirror.Pool
-	endpoint  *transport.Endpoint
-	tracker   *trackerclient.Client
-	exchange  *exchange.Exchange
-	network   *connectivity.Monitor
-	fetcher   *content.Fetcher
-	rebuilder *rebuild.Rebuilder
+	servers    *mirror.Pool
+	endpoint   *transport.Endpoint
+	tracker    *trackerclient.Client
+	exchange   *exchange.Exchange
+	network    *connectivity.Monitor
+	fetcher    *content.Fetcher
+	rebuilder  *rebuild.Rebuilder
+	lateDeltas *latedelta.Resolver
 
 	heads       *headsource.Source
 	switcher    *generation.Switcher
@@ -242,6 +244,7 @@ func (p *peer) createNetworkComponents() error {
 		OnCurrentNeighbor: p.heads.HandleCurrentNeighbor,
 	})
 	p.exchange.SetMaxDownloadRate(int64(p.config.MaxDownloadRate))
+	p.lateDeltas = p.newLateDeltaResolver()
 	p.tracker = trackerclient.New(trackerclient.Config{
 		Identity: identity, ListenPort: p.endpoint.Port(), DialContext: p.endpoint.DialContext,
 		Region: p.config.Region, Sharing: announcedSharing[p.selectSharing()], Logger: p.logger,
@@ -256,6 +259,7 @@ func (p *peer) createNetworkComponents() error {
 		OnConnect:        p.handleTrackerConnect,
 		OnDisconnect:     p.handleTrackerDisconnect,
 		OnPong:           p.handleTrackerPong,
+		OnLateDeltas:     p.lateDeltas.HandleResults,
 		OnConnectRequest: p.endpoint.HandleConnectRequest,
 	})
 	p.network = p.createNetworkMonitor()
@@ -338,7 +342,8 @@ func (p *peer) iterateHeldKeys() iter.Seq[index.BlobKey] {
 	}
 }
 
-// locateKey finds a blob in the newest index that the peer has, or among the objects of the newest head.
+// locateKey finds a blob in the newest index that the peer has, among the objects of the newest head, or among the
+// late deltas.
 func (p *peer) locateKey(key index.BlobKey) (index.Location, bool) {
 	if location, isFound, _ := p.switcher.Newest().LocateKey(key); isFound {
 		return location, true
@@ -350,5 +355,5 @@ func (p *peer) locateKey(key index.BlobKey) (index.Location, bool) {
 			}
 		}
 	}
-	return index.Location{}, false
+	return p.lateDeltas.LocateKey(key)
 }

@@ -14,7 +14,6 @@ import (
 	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/aptprotocol"
 	"pkgswarm/internal/format/index"
-	"pkgswarm/internal/peer/content"
 	"pkgswarm/internal/peer/prefetch"
 	"pkgswarm/internal/peer/usedindexes"
 	"pkgswarm/internal/storage/catalog"
@@ -57,12 +56,22 @@ func (p *peer) runPrefetch(ctx context.Context) {
 	}
 	// The files of an outdated generation are not needed.
 	_ = p.changes.WaitUntil(ctx, func() bool { return p.heads.IsFirstQueryDone() && !p.switcher.IsPending() })
+	var generation uint64
+	var switchTime time.Time
 	for ctx.Err() == nil {
 		input := p.readPrefetchInput()
+		if input.generation > generation {
+			generation, switchTime = input.generation, time.Now()
+		}
+		head, _ := p.catalog.Head()
+		downloads := prefetch.Pass{
+			FetchEntry: p.prefetchEntry, ListPendingDeltas: p.rebuilder.ListAwaitedDeltas, Deltas: p.lateDeltas,
+			HeadTime: head.Time, SwitchTime: switchTime,
+		}
 		passContext, cancel := context.WithCancel(ctx)
 		var pass sync.WaitGroup
 		if input.generation > 0 {
-			pass.Go(func() { p.prefetchWithRetries(passContext) })
+			pass.Go(func() { p.prefetchWithRetries(passContext, downloads) })
 		}
 		for isChanged := false; !isChanged && ctx.Err() == nil; {
 			isChanged = p.changes.WaitWithTimeout(ctx, dpkgPollInterval, func() bool {
@@ -74,10 +83,10 @@ func (p *peer) runPrefetch(ctx context.Context) {
 	}
 }
 
-func (p *peer) prefetchWithRetries(ctx context.Context) {
+func (p *peer) prefetchWithRetries(ctx context.Context, downloads prefetch.Pass) {
 	retries := backoff.Policy{Initial: time.Second, Max: 15 * time.Minute}
 	for failureCount := 1; ; failureCount++ {
-		err := p.prefetchUpgrades(ctx)
+		err := p.prefetchUpgrades(ctx, downloads)
 		if err == nil || ctx.Err() != nil {
 			return
 		}
@@ -101,7 +110,7 @@ func (p *peer) selectPrefetchSuites(generation catalog.Reader) ([]prefetch.Suite
 }
 
 // prefetchUpgrades stores the packages of the next upgrade.
-func (p *peer) prefetchUpgrades(ctx context.Context) error {
+func (p *peer) prefetchUpgrades(ctx context.Context, downloads prefetch.Pass) error {
 	plan, err := p.planUpgrades(ctx)
 	if err != nil {
 		return err
@@ -132,9 +141,11 @@ func (p *peer) prefetchUpgrades(ctx context.Context) error {
 		ctx = demand.WithTLS(ctx)
 		p.recordTLSUse(ctx)
 	}
-	return content.FetchEach(ctx, entries, func(ctx context.Context, entry index.Entry) error {
-		return store.IgnoreWithdrawn(p.fetcher.FetchEntry(ctx, entry))
-	})
+	return downloads.Run(ctx, entries)
+}
+
+func (p *peer) prefetchEntry(ctx context.Context, entry index.Entry) error {
+	return store.IgnoreWithdrawn(p.fetcher.FetchEntry(ctx, entry))
 }
 
 // listRequiredIndexes returns the apt indexes that clients or the prefetch use.

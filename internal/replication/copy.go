@@ -69,8 +69,18 @@ func (s *Set) StartCopy(ctx context.Context) (context.Context, *Copy) {
 }
 
 // AddContents starts the copy of stored content that the publish will probably need.
-func (c *Copy) AddContents(hashes ...index.Hash) {
-	c.set.updateMembers(func(member *member) {
+func (c *Copy) AddContents(hashes ...index.Hash) { c.set.queueContents(hashes) }
+
+// CopyContents copies stored content that belongs to no generation yet, and returns nil once a majority of the origin
+// and the replicas has it. The manifest must list it from now on. The copy continues after ctx ends.
+func (s *Set) CopyContents(ctx context.Context, hashes []index.Hash) error {
+	s.queueContents(hashes)
+	listReplicas := func() []index.Replica { return s.config.States.Roster().Replicas }
+	return s.waitForMajority(ctx, listReplicas, time.Now(), s.config.Source.ReadCatalogVersion, func(Status) {})
+}
+
+func (s *Set) queueContents(hashes []index.Hash) {
+	s.updateMembers(func(member *member) {
 		for _, contentHash := range hashes[:min(len(hashes), maxQueuedHashCount-len(member.earlyBlobs))] {
 			member.earlyBlobs[contentHash] = true
 		}

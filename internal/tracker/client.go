@@ -68,6 +68,7 @@ func (s *server) startReceiver(ctx context.Context, c *client, isFirst bool) {
 	s.clientTasks.Go(func() {
 		if err := s.receiveMessage(ctx, c, isFirst); err != nil {
 			s.unregisterClient(c)
+			s.lateDeltas.removePeer(c.stream)
 			c.cancel()
 			s.logger.Debug("peer connection ended", "error", err)
 			return
@@ -99,6 +100,9 @@ func (s *server) receiveMessage(ctx context.Context, c *client, isFirst bool) er
 			return err
 		}
 	}
+	if err := s.lateDeltas.answerQuery(c.stream, message.LateDeltaQuery); err != nil {
+		return err
+	}
 	return s.handleClientMessage(ctx, c, message)
 }
 
@@ -117,6 +121,7 @@ func (s *server) applyProfile(ctx context.Context, c *client, encoded *trackerpb
 func computeCost(message *trackerpb.ClientMessage) int {
 	cost := messageCost + len(message.CompletedKeys) + len(message.RemovedKeys) +
 		requestCost*len(message.Requests.GetKeys()) + connectRequestCost*len(message.ConnectTargets)
+	cost += requestCost * len(message.LateDeltaQuery.GetIds())
 	if len(message.State) > 0 {
 		cost += stateCost
 	}

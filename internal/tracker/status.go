@@ -67,7 +67,7 @@ func (s *server) buildStatus() Status {
 // serveStatistics sends peer and holder counts to the owner of the signing key, and closes conn.
 func (s *server) serveStatistics(conn *transport.Conn) error {
 	defer conn.Close()
-	if state := s.state.Load(); state == nil || !slices.Equal(state.Certificate.SigningKey[:], conn.RemoteKey()) {
+	if !s.hasSigningKey(conn) {
 		return transport.ErrUnexpectedIdentity
 	}
 	statistics := &trackerpb.Statistics{PeersByGeneration: map[uint64]uint32{}}

@@ -63,6 +63,7 @@ type server struct {
 	startedAt time.Time
 	// probeSlots limits the concurrent reachability tests.
 	probeSlots chan struct{}
+	lateDeltas *lateDeltaTable
 	outbox     chan func()
 	jobs       chan tableJob
 	// rosterChanged signals maintainLinks.
@@ -144,7 +145,7 @@ func newServer(config Config) (*server, error) {
 		return nil, err
 	}
 	s := &server{
-		logger: logger, identity: identity, swarm: swarm, startedAt: time.Now(),
+		logger: logger, identity: identity, swarm: swarm, startedAt: time.Now(), lateDeltas: newLateDeltaTable(),
 		probeSlots: make(chan struct{}, maxProbeCount), rosterChanged: make(chan struct{}, 1),
 		jobs: make(chan tableJob, jobQueueLength), outbox: make(chan func(), outboxLength),
 		clients: map[discovery.PeerID]*client{}, links: map[sourcetable.TrackerID]*trackerwire.Stream{},
@@ -174,6 +175,7 @@ func (s *server) acceptConnections(ctx context.Context, listener net.Listener, c
 		Identity: s.identity,
 		Protocols: []string{
 			trackerwire.ClientProtocol, trackerwire.LinkProtocol, trackerwire.StatisticsProtocol, quorum.Protocol,
+			trackerwire.LateDeltaProtocol,
 		},
 		MaxConnections:          int(cmp.Or(config.MaxConnections, DefaultMaxConnections)),
 		MaxConnectionsPerSource: int(cmp.Or(config.MaxConnectionsPerAddress, DefaultMaxConnectionsPerAddress)),
@@ -187,6 +189,8 @@ func (s *server) acceptConnections(ctx context.Context, listener net.Listener, c
 				s.serveLink(ctx, conn)
 			case trackerwire.StatisticsProtocol:
 				s.logger.Debug("statistics connection ended", "error", s.serveStatistics(conn))
+			case trackerwire.LateDeltaProtocol:
+				s.logger.Debug("late delta connection ended", "error", s.serveLateDeltas(ctx, conn))
 			default:
 				s.voter.ServeConn(ctx, conn)
 			}

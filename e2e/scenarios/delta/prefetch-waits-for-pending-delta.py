@@ -4,7 +4,6 @@
 Trigger: the build of a delta outlasts --delta-timeout by 5 s, while a peer with the previous version is online.
 Expected: the peer downloads less than half of the package. In the control, the publish waits for the delta.
 """
-# expected-failure: downloaded bytes: expected below 4000000, actual \d+
 from lib import IS_CONTROL
 
 import contextlib

@@ -1,15 +1,18 @@
 // Package deltapath defines the archive paths of package deltas:
 //
 //	.pkgswarm/deltas/TARGET-BASE-INSTALLED
+//	.pkgswarm/deltas/TARGET-vFORMAT-BASE-INSTALLED
 //
+// The second form is for the formats after 1, so that a peer does not download what it cannot read.
 // A path holds all that a peer needs to select a delta, so the index format has no field for deltas, and a peer
-// that does not know them sees ordinary files. docs/reference/formats.md describes the three fields.
+// that does not know them sees ordinary files. docs/reference/formats.md describes the fields.
 package deltapath
 
 import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"pkgswarm/internal/format/index"
@@ -38,10 +41,18 @@ type Name struct {
 	Base index.Hash
 	// Installed is the [HashIdentity] of the older package.
 	Installed ShortHash
+	// Format is the version of the delta format. Zero stands for 1.
+	Format int
 }
 
 // Path returns the delta's path in the archive.
-func (n Name) Path() string { return fmt.Sprintf("%s%x-%s-%x", Prefix, n.Target, n.Base, n.Installed) }
+func (n Name) Path() string {
+	formatField := ""
+	if n.Format > 1 {
+		formatField = fmt.Sprintf("v%d-", n.Format)
+	}
+	return fmt.Sprintf("%s%x-%s%s-%x", Prefix, n.Target, formatField, n.Base, n.Installed)
+}
 
 // FormatTargetPrefix returns the common prefix of the paths of the deltas that rebuild target.
 func FormatTargetPrefix(target index.Hash) string {
@@ -51,12 +62,21 @@ func FormatTargetPrefix(target index.Hash) string {
 // IsDelta reports whether archivePath is in the directory of deltas.
 func IsDelta(archivePath string) bool { return strings.HasPrefix(archivePath, Prefix) }
 
+// IsPending reports whether entry announces a delta that the origin was still building. Its content is empty, and
+// its ModTime is the end of the time for which a prefetch waits, on the clock of the head's Time.
+func IsPending(entry index.Entry) bool { return entry.Size == 0 && IsDelta(entry.Path) }
+
 // Parse is the inverse of [Name.Path]. It returns false for any other path.
 func Parse(archivePath string) (Name, bool) {
-	var name Name
+	name := Name{Format: 1}
 	fields, hasPrefix := strings.CutPrefix(archivePath, Prefix)
 	if !hasPrefix {
 		return name, false
+	}
+	if target, rest, hasFormat := strings.Cut(fields, "-v"); hasFormat {
+		format, bases, _ := strings.Cut(rest, "-")
+		name.Format, _ = strconv.Atoi(format) // Another text fails the final comparison.
+		fields = target + bases
 	}
 	decoded, err := hex.DecodeString(strings.ReplaceAll(fields, "-", ""))
 	if err != nil {

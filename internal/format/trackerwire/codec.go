@@ -24,6 +24,8 @@ const (
 	LinkProtocol = "pkgswarm-link/1"
 	// StatisticsProtocol gives the origin a tracker's peer counts.
 	StatisticsProtocol = "pkgswarm-statistics/1"
+	// LateDeltaProtocol carries late deltas from the origin to a tracker.
+	LateDeltaProtocol = "pkgswarm-late-deltas/1"
 )
 
 // Limits of one message.
@@ -32,6 +34,8 @@ const (
 	MaxServerMessageSize = index.MaxStateSize + 4<<10
 	// MaxKeyCount applies to each key list.
 	MaxKeyCount = 4096
+	// MaxLateDeltaCount applies to each list of late deltas or their IDs.
+	MaxLateDeltaCount = 512
 	// MaxPeerCount applies to each list of peers.
 	MaxPeerCount    = 256
 	MaxRegionLength = 64

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -52,9 +53,9 @@ type Config struct {
 	ThreadCount int
 	// FormatPath returns the path of a stored package, which may not exist.
 	FormatPath func(index.Hash) string
-	// OnIdle is called when the last queued build has ended.
-	OnIdle func()
-	Logger *slog.Logger
+	// OnBuildEnd is called after each queued build.
+	OnBuildEnd func()
+	Logger     *slog.Logger
 }
 
 // Builder builds deltas in the background. Its methods are safe for concurrent use.
@@ -63,12 +64,11 @@ type Builder struct {
 	threads *semaphore.Weighted
 
 	// mutex guards the fields below. changed is closed and replaced when one of them changes.
-	mutex   sync.Mutex
-	changed chan struct{}
-	queue   []Pair
-	// The keys of running and failureCounts are result names.
-	running       map[string]bool
-	failureCounts map[string]int
+	mutex         sync.Mutex
+	changed       chan struct{}
+	queue         []Pair
+	running       map[PairID]bool
+	failureCounts map[PairID]int
 }
 
 // NewBuilder creates config.Directory, and deletes the temporary files that a crash left there.
@@ -84,7 +84,7 @@ func NewBuilder(config Config) (*Builder, error) {
 	}
 	return &Builder{
 		config: config, threads: semaphore.NewWeighted(int64(config.ThreadCount)),
-		changed: make(chan struct{}), running: map[string]bool{}, failureCounts: map[string]int{},
+		changed: make(chan struct{}), running: map[PairID]bool{}, failureCounts: map[PairID]int{},
 	}, err
 }
 
@@ -127,7 +127,7 @@ func (b *Builder) ListUnbuilt(pairs []Pair) []Pair {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		_, err := os.Stat(b.formatResultPath(pair))
-		if err == nil || b.failureCounts[pair.formatResultName()] >= maxAttemptCount {
+		if err == nil || b.failureCounts[pair.ID()] >= maxAttemptCount {
 			return true
 		}
 		// A file that is missing now may be restored later.
@@ -138,7 +138,7 @@ func (b *Builder) ListUnbuilt(pairs []Pair) []Pair {
 		}
 		defer target.Close()
 		if delta.CheckPackage(io.NewSectionReader(target, 0, pair.Target.Size)) != nil {
-			b.failureCounts[pair.formatResultName()] = maxAttemptCount
+			b.failureCounts[pair.ID()] = maxAttemptCount
 			return true
 		}
 		return baseErr != nil
@@ -148,8 +148,8 @@ func (b *Builder) ListUnbuilt(pairs []Pair) []Pair {
 // AllowRetries gives each pair without an attempt left one more, because the cause of its failures may have ended.
 func (b *Builder) AllowRetries() {
 	b.updateState(func() {
-		for name, failureCount := range b.failureCounts {
-			b.failureCounts[name] = min(failureCount, maxAttemptCount-1)
+		for id, failureCount := range b.failureCounts {
+			b.failureCounts[id] = min(failureCount, maxAttemptCount-1)
 		}
 	})
 }
@@ -158,9 +158,27 @@ func (b *Builder) AllowRetries() {
 func (b *Builder) SetQueue(pairs []Pair) {
 	b.updateState(func() {
 		b.queue = slices.DeleteFunc(slices.Clone(pairs), func(pair Pair) bool {
-			return b.running[pair.formatResultName()]
+			return b.running[pair.ID()]
 		})
 	})
+}
+
+// SortQueue moves the pairs with the highest countDemand to the front. It keeps the order of equal ones.
+func (b *Builder) SortQueue(countDemand func(PairID) int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	slices.SortStableFunc(b.queue, func(x, y Pair) int { return cmp.Compare(countDemand(y.ID()), countDemand(x.ID())) })
+}
+
+// ListPending returns the set of the queued and running builds.
+func (b *Builder) ListPending() map[PairID]bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	pending := maps.Clone(b.running)
+	for _, pair := range b.queue {
+		pending[pair.ID()] = true
+	}
+	return pending
 }
 
 // CountPending returns the number of queued and running builds.
@@ -198,7 +216,7 @@ func (b *Builder) buildNext(ctx context.Context) bool {
 			return false
 		}
 		pair, b.queue = b.queue[0], b.queue[1:]
-		b.running[pair.formatResultName()] = true
+		b.running[pair.ID()] = true
 		return true
 	}
 	if !b.waitUntil(ctx, takePair) {
@@ -213,16 +231,21 @@ func (b *Builder) buildNext(ctx context.Context) bool {
 		b.config.Logger.Warn("a package has no delta", "path", pair.Target.Path, "error", err)
 	}
 	b.updateState(func() {
-		name := pair.formatResultName()
-		delete(b.running, name)
+		delete(b.running, pair.ID())
 		if err != nil {
-			b.failureCounts[name]++
+			b.recordFailure(pair)
 		}
 	})
-	if b.CountPending() == 0 {
-		b.config.OnIdle()
-	}
+	b.config.OnBuildEnd()
 	return true
+}
+
+// recordFailure queues another build of pair if it has an attempt left. The caller holds mutex.
+func (b *Builder) recordFailure(pair Pair) {
+	id := pair.ID()
+	if b.failureCounts[id]++; b.failureCounts[id] < maxAttemptCount && !b.running[id] {
+		b.queue = append(b.queue, pair)
+	}
 }
 
 // Build stores the result of pair, unless it exists. target has the content of pair.Target. Build returns the size
@@ -326,19 +349,51 @@ func (b *Builder) ImportResult(
 		// Only a truncated delta has a checksum file.
 		return index.Entry{}, cmp.Or(b.verifyResult(pair, sha256.Sum256(nil)), os.ErrNotExist)
 	}
+	// The peers detect a result that is no delta.
+	format, _ := delta.ReadFormat(result)
+	entry, err := b.DescribeDelta(pair, format)
+	if err != nil {
+		return index.Entry{}, err
+	}
+	if entry.Blob, err = importContent(result, info.Size()); err == nil {
+		err = b.verifyResult(pair, entry.SHA256)
+	}
+	return entry, err
+}
+
+// DescribeDelta returns the entry of the delta of pair in format, without its content.
+func (b *Builder) DescribeDelta(pair Pair, format int) (index.Entry, error) {
 	base, err := b.readPackage(pair.Base)
 	if err != nil {
 		return index.Entry{}, fmt.Errorf("%s: %w", pair.Base.Path, err)
 	}
 	name := deltapath.Name{
-		Target: deltapath.Shorten(pair.Target.SHA256), Base: pair.Base.SHA256,
+		Target: deltapath.Shorten(pair.Target.SHA256), Base: pair.Base.SHA256, Format: format,
 		Installed: deltapath.HashIdentity(base.Name, base.Version, base.Architecture),
 	}
-	blob, err := importContent(result, info.Size())
-	if err == nil {
-		err = b.verifyResult(pair, blob.SHA256)
+	return index.Entry{Path: name.Path(), ModTime: pair.Target.ModTime, Section: pair.Target.Section}, nil
+}
+
+// ListResultHashes maps the hash of each target to those of its results, except for the empty ones.
+func (b *Builder) ListResultHashes(targets []index.Hash) (map[index.Hash][]index.Hash, error) {
+	if len(targets) == 0 {
+		return nil, nil
 	}
-	return index.Entry{Path: name.Path(), Blob: blob, ModTime: pair.Target.ModTime, Section: pair.Target.Section}, err
+	hashes := map[index.Hash][]index.Hash{}
+	files, err := os.ReadDir(b.config.Directory)
+	for _, file := range files {
+		targetText, _, _ := strings.Cut(file.Name(), "-")
+		target, _ := index.ParseHash(targetText)
+		if !strings.HasSuffix(file.Name(), checksumSuffix) || !slices.Contains(targets, target) {
+			continue
+		}
+		// A publish may remove the file. The catalog then has its hash.
+		checksum, _ := os.ReadFile(filepath.Join(b.config.Directory, file.Name()))
+		if len(checksum) == sha256.Size {
+			hashes[target] = append(hashes[target], index.Hash(checksum))
+		}
+	}
+	return hashes, err
 }
 
 // verifyResult deletes the result of pair, and queues another build, unless its checksum is actual.
@@ -348,12 +403,7 @@ func (b *Builder) verifyResult(pair Pair, actual index.Hash) error {
 		return nil
 	}
 	b.RemoveResult(pair)
-	b.updateState(func() {
-		name := pair.formatResultName()
-		if b.failureCounts[name]++; b.failureCounts[name] < maxAttemptCount && !b.running[name] {
-			b.queue = append(b.queue, pair)
-		}
-	})
+	b.updateState(func() { b.recordFailure(pair) })
 	return errors.Join(fmt.Errorf("%w: expected hash %x, actual %s", ErrCorruptResult, expected, actual), err)
 }
 
@@ -388,10 +438,9 @@ func (b *Builder) RemoveResult(pair Pair) {
 func (b *Builder) RemoveExpired(neededPairs []Pair) error {
 	needed := map[string]bool{}
 	b.updateState(func() {
-		failureCounts := map[string]int{}
+		failureCounts := map[PairID]int{}
 		for _, pair := range neededPairs {
-			name := pair.formatResultName()
-			needed[name], failureCounts[name] = true, b.failureCounts[name]
+			needed[pair.formatResultName()], failureCounts[pair.ID()] = true, b.failureCounts[pair.ID()]
 		}
 		b.failureCounts = failureCounts
 	})

@@ -40,12 +40,21 @@ type Pair struct {
 	Base, Target index.Entry
 }
 
+// PairID identifies the contents of a [Pair].
+type PairID struct {
+	Base, Target index.Hash
+}
+
+// ID returns the hashes of p.
+func (p Pair) ID() PairID { return PairID{p.Base.SHA256, p.Target.SHA256} }
+
 // Inventory holds the packages and the deltas of the generation that is being built. It omits withdrawn packages.
 type Inventory struct {
 	// MinGeneration is the first generation whose packages and deltas are recent enough.
 	MinGeneration uint64
-	// Deltas are the live entries below [deltapath.Prefix]. The Generation of a new one is zero.
-	Deltas []index.Entry
+	// Deltas are the live entries below [deltapath.Prefix], except for those in Pending. The Generation of a new one
+	// is zero.
+	Deltas, Pending []index.Entry
 	// ReadEpoch, unless nil, returns the epoch of a package's version, which its file name omits.
 	ReadEpoch func(index.Entry) uint
 
@@ -191,9 +200,43 @@ func (i *Inventory) iterateRecentPackages(yield func(index.Entry) bool) {
 	}
 }
 
-// ListMissingPairs returns one pair for each recent content that has a base and no delta.
+// MatchPending returns the pair of each path in Pending whose packages are both retained.
+func (i *Inventory) MatchPending() map[string]Pair {
+	pairs := map[string]Pair{}
+	if len(i.Pending) == 0 {
+		return pairs
+	}
+	contents := map[deltapath.ShortHash]*Package{}
+	for _, entry := range i.Pending {
+		name, _ := deltapath.Parse(entry.Path)
+		contents[name.Target], contents[deltapath.Shorten(name.Base)] = nil, nil
+	}
+	for _, packages := range i.versions {
+		for packageIndex := range packages {
+			shortHash := deltapath.Shorten(packages[packageIndex].SHA256)
+			if known, isNeeded := contents[shortHash]; isNeeded && (known == nil || !known.IsLive) {
+				contents[shortHash] = &packages[packageIndex]
+			}
+		}
+	}
+	for _, entry := range i.Pending {
+		name, _ := deltapath.Parse(entry.Path)
+		base, target := contents[deltapath.Shorten(name.Base)], contents[name.Target]
+		if base != nil && target != nil && base.SHA256 == name.Base && i.isRecent(target.Entry) {
+			pairs[entry.Path] = Pair{Base: base.Entry, Target: target.Entry}
+		}
+	}
+	return pairs
+}
+
+// ListMissingPairs returns the pairs of Pending, and one for each other recent content that has a base and no delta.
+// The former include superseded targets, through which the chains of lagging machines lead.
 func (i *Inventory) ListMissingPairs() (pairs []Pair) {
 	deltas := i.groupDeltas()
+	for _, pair := range i.MatchPending() {
+		pairs = append(pairs, pair)
+		deltas[deltapath.Shorten(pair.Target.SHA256)] = nil
+	}
 	for target := range i.iterateRecentPackages {
 		shortHash := deltapath.Shorten(target.SHA256)
 		if _, isCovered := deltas[shortHash]; isCovered {

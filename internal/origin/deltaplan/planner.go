@@ -7,9 +7,15 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
+	"runtime"
 	"slices"
+	"strings"
+	"time"
 
+	"pkgswarm/internal/concurrency/parallel"
+	"pkgswarm/internal/delta"
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/origin/changeset"
@@ -26,6 +32,8 @@ type Planner struct {
 	// ThreadCount is zero if deltas are disabled.
 	ThreadCount         int
 	RetainedGenerations uint64
+	// PrefetchWait is the time for which a prefetch waits for a pending delta.
+	PrefetchWait time.Duration
 	// WithdrawnDeltasPath names the file that maps the hash of each withdrawn package to those of its deltas.
 	// A withdrawal outlasts the catalog's records, which are the only other link between them.
 	WithdrawnDeltasPath string
@@ -46,9 +54,23 @@ type Plan struct {
 	unusablePaths []string
 }
 
+// PendingDelta is a delta that a generation lists without its content.
+type PendingDelta struct {
+	Path string
+	// Pair is zero if the origin no longer builds the delta.
+	deltabuild.Pair
+}
+
+// AddedDelta is a delta of Size bytes that a generation adds.
+type AddedDelta struct {
+	deltabuild.Pair
+	Size int64
+}
+
 // Outcome describes the missing deltas of a [Plan] after [Plan.AddFinished].
 type Outcome struct {
-	Added, Pending []deltabuild.Pair
+	Added   []AddedDelta
+	Pending []PendingDelta
 	// WithdrawnHashes maps the path of a package that is not withdrawn to the hash of its omitted delta, which is.
 	WithdrawnHashes map[string]index.Hash
 }
@@ -88,6 +110,8 @@ func (p *Planner) readInventory(
 				inventory.AddPackage(deltabuild.Package{Entry: record.Entry, IsLive: isLive})
 			}
 		case record.Retired:
+		case deltapath.IsPending(record.Entry):
+			inventory.Pending = append(inventory.Pending, record.Entry)
 		case p.ThreadCount > 0 && p.Store.IsComplete(record.SHA256):
 			inventory.Deltas = append(inventory.Deltas, record.Entry)
 		default:
@@ -123,33 +147,118 @@ func (p *Planner) queueDeltas(ctx context.Context, inventory *deltabuild.Invento
 	return pairs
 }
 
-// AddFinished passes the built deltas to importContent and adds them to the change set, and removes the obsolete ones.
-// A delta that fails is omitted.
-func (p *Plan) AddFinished(importContent func(io.Reader, int64) (index.Blob, error)) (Outcome, error) {
-	outcome := Outcome{Pending: p.planner.Builder.ListUnbuilt(p.pairs), WithdrawnHashes: map[string]index.Hash{}}
-	added := &changeset.Set{}
+// RequeueCorrupt verifies the results that the plan needs, and queues a build for each corrupt one.
+func (p *Plan) RequeueCorrupt() {
 	for _, pair := range p.pairs {
-		entry, err := p.planner.Builder.ImportResult(pair, importContent)
-		if err != nil && !errors.Is(err, os.ErrNotExist) {
-			p.planner.Logger.Warn("a package has no delta", "path", pair.Target.Path, "error", err)
-		}
-		switch roster := p.planner.ReadRoster(); {
-		case errors.Is(err, deltabuild.ErrCorruptResult):
-			outcome.Pending = append(outcome.Pending, pair)
-		case err != nil || roster.IsWithdrawn(pair.Target.SHA256):
+		// AddFinished reports any other error.
+		_, _ = p.planner.Builder.ImportResult(pair, func(content io.Reader, size int64) (index.Blob, error) {
+			blob, _, err := index.HashBlob(content, size)
+			return blob, err
+		})
+	}
+}
+
+// ListPending returns the pending deltas of the catalog's generation.
+func (p *Plan) ListPending() (pending []PendingDelta) {
+	pairs := p.inventory.MatchPending()
+	for _, entry := range p.inventory.Pending {
+		pending = append(pending, PendingDelta{Path: entry.Path, Pair: pairs[entry.Path]})
+	}
+	return pending
+}
+
+// ImportFunc stores content. It is safe for concurrent use.
+type ImportFunc func(content io.Reader, size int64) (index.Blob, error)
+
+// pairResult is the entry of a finished or pending delta, or else the reason for its absence.
+type pairResult struct {
+	entry index.Entry
+	err   error
+}
+
+// importResults describes each of p.pairs.
+func (p *Plan) importResults(ctx context.Context, importContent ImportFunc) ([]pairResult, error) {
+	builder, results := p.planner.Builder, make([]pairResult, len(p.pairs))
+	// A build that ends after this line is imported or stays pending.
+	isPending := builder.ListPending()
+	return results, parallel.ForEachLimited(ctx, runtime.GOMAXPROCS(0), p.pairs,
+		func(_ context.Context, pairIndex int, pair deltabuild.Pair) error {
+			entry, err := builder.ImportResult(pair, importContent)
+			if err != nil && !errors.Is(err, os.ErrNotExist) {
+				p.planner.Logger.Warn("a package has no delta", "path", pair.Target.Path, "error", err)
+			}
+			if errors.Is(err, deltabuild.ErrCorruptResult) || errors.Is(err, os.ErrNotExist) && isPending[pair.ID()] {
+				entry, err = builder.DescribeDelta(pair, delta.FormatVersion)
+			}
+			results[pairIndex] = pairResult{entry, err}
+			return nil
+		})
+}
+
+// AddFinished passes the built deltas to importContent and adds them to the change set, lists the unfinished ones
+// as pending, and removes the obsolete ones. A delta that fails is omitted.
+func (p *Plan) AddFinished(ctx context.Context, importContent ImportFunc) (Outcome, error) {
+	outcome := Outcome{WithdrawnHashes: map[string]index.Hash{}}
+	results, err := p.importResults(ctx, importContent)
+	if err != nil {
+		return outcome, err
+	}
+	added, roster := &changeset.Set{}, p.planner.ReadRoster()
+	var pendingEntries []index.Entry
+	var pendingPairs []deltabuild.Pair
+	for pairIndex, pair := range p.pairs {
+		switch entry := results[pairIndex].entry; {
+		case results[pairIndex].err != nil || roster.IsWithdrawn(pair.Target.SHA256):
+		case entry.Size == 0:
+			pendingEntries, pendingPairs = append(pendingEntries, entry), append(pendingPairs, pair)
+			outcome.Pending = append(outcome.Pending, PendingDelta{Path: entry.Path, Pair: pair})
 		case roster.IsWithdrawn(entry.SHA256):
 			outcome.WithdrawnHashes[pair.Target.Path] = entry.SHA256
 		default:
 			added.Entries = append(added.Entries, entry)
 			p.changes.Summary.AddDelta(entry.Size, pair.Target.Size)
-			outcome.Added = append(outcome.Added, pair)
+			outcome.Added = append(outcome.Added, AddedDelta{pair, entry.Size})
 		}
 	}
 	p.inventory.Deltas = append(p.inventory.Deltas, added.Entries...)
 	if err := p.planner.Catalog.View(added.ApplyHistory); err != nil {
 		return outcome, err
 	}
-	added.RemovedPaths = append(p.unusablePaths, p.inventory.ListObsoletePaths(outcome.Pending)...)
+	added.RemovedPaths = slices.Concat(p.unusablePaths, p.inventory.ListObsoletePaths(pendingPairs))
+	if err := p.replacePendingEntries(added, pendingEntries, importContent); err != nil {
+		return outcome, err
+	}
 	p.changes.AddDeltas(added)
 	return outcome, nil
+}
+
+// replacePendingEntries makes changes list exactly entries as pending. Those that are already listed keep their time.
+func (p *Plan) replacePendingEntries(changes *changeset.Set, entries []index.Entry, importContent ImportFunc) error {
+	isListed := map[string]bool{}
+	for _, entry := range p.inventory.Pending {
+		isListed[entry.Path] = true
+	}
+	if len(entries) > 0 {
+		emptyBlob, err := importContent(strings.NewReader(""), 0)
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			if entry.Blob = emptyBlob; !isListed[entry.Path] {
+				changes.Entries = append(changes.Entries, entry)
+			}
+			delete(isListed, entry.Path)
+		}
+	}
+	changes.RemovedPaths = slices.AppendSeq(changes.RemovedPaths, maps.Keys(isListed))
+	return nil
+}
+
+// SetPendingTimes completes the pending deltas that changes adds to a head of headTime.
+func (p *Planner) SetPendingTimes(changes *changeset.Set, headTime time.Time) {
+	for entryIndex, entry := range changes.Entries {
+		if deltapath.IsPending(entry) {
+			changes.Entries[entryIndex].ModTime = headTime.Truncate(time.Second).Add(p.PrefetchWait)
+		}
+	}
 }

@@ -36,11 +36,11 @@ func (p *Planner) SaveWithdrawnDeltas() error {
 	maps.DeleteFunc(deltasByTarget, func(target index.Hash, deltaHashes []index.Hash) bool {
 		return !roster.IsWithdrawn(target) && !slices.ContainsFunc(deltaHashes, roster.IsWithdrawn)
 	})
-	for _, target := range roster.Withdrawn {
-		deltaHashes, err := p.ListDeltasOf([]index.Hash{target})
-		if err != nil {
-			return err
-		}
+	current, err := p.mapDeltasOf(roster.Withdrawn)
+	if err != nil {
+		return err
+	}
+	for target, deltaHashes := range current {
 		for _, deltaHash := range deltaHashes {
 			if !slices.Contains(deltasByTarget[target], deltaHash) {
 				deltasByTarget[target] = append(deltasByTarget[target], deltaHash)
@@ -57,16 +57,31 @@ func (p *Planner) SaveWithdrawnDeltas() error {
 	return durable.WriteFile(p.WithdrawnDeltasPath, encoded, 0o600)
 }
 
-// ListDeltasOf returns the hashes of the live and retained deltas that rebuild one of targets. They contain parts
-// of those files, so they are withdrawn with them.
+// ListDeltasOf returns the hashes of the live, retained and late deltas that rebuild one of targets. They contain
+// parts of those files, so they are withdrawn with them.
 func (p *Planner) ListDeltasOf(targets []index.Hash) (hashes []index.Hash, _ error) {
+	deltasByTarget, err := p.mapDeltasOf(targets)
+	for _, target := range targets {
+		hashes = append(hashes, deltasByTarget[target]...)
+	}
+	return hashes, err
+}
+
+func (p *Planner) mapDeltasOf(targets []index.Hash) (map[index.Hash][]index.Hash, error) {
+	// The results are read first, because a publish removes one only after the catalog has it.
+	deltasByTarget, err := p.Builder.ListResultHashes(targets)
+	if err != nil {
+		return nil, err
+	}
 	for _, target := range targets {
 		for record, err := range p.Catalog.Records(deltapath.FormatTargetPrefix(target)) {
 			if err != nil {
 				return nil, err
 			}
-			hashes = append(hashes, record.SHA256)
+			if !deltapath.IsPending(record.Entry) {
+				deltasByTarget[target] = append(deltasByTarget[target], record.SHA256)
+			}
 		}
 	}
-	return hashes, nil
+	return deltasByTarget, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/origin/deltabuild"
 	"pkgswarm/internal/storage/store"
 	"pkgswarm/internal/testing/origintest"
 	"pkgswarm/internal/testing/testcheck"
@@ -18,7 +19,12 @@ func TestDeltasOfAWithdrawnPackageAreKnownUntilTheirOwnWithdrawalEnds(t *testing
 	deltaPath := deltapath.Name{Target: deltapath.Shorten(target)}.Path()
 	storage.CommitGeneration(map[string]string{"a.deb": "package", deltaPath: "delta", "other": "1"})
 	var roster index.Roster
+	builder, err := deltabuild.NewBuilder(deltabuild.Config{Directory: t.TempDir(), ThreadCount: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
 	planner := &Planner{
+		Builder: builder,
 		Catalog: storage.Catalog, WithdrawnDeltasPath: filepath.Join(t.TempDir(), "withdrawn"),
 		ReadRoster: func() index.Roster { return roster },
 	}

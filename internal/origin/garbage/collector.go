@@ -26,6 +26,8 @@ type Collector struct {
 	RetainedGenerations uint64
 	// IsStoreRebuilding reports whether the store's database may lack a stored file.
 	IsStoreRebuilding func() bool
+	// IsLateDelta, unless nil, reports whether content is served before a generation has it.
+	IsLateDelta func(index.Hash) bool
 
 	indexObjects indexObjects
 	// unpublishedImports is the set of hashes that a publish of this process added to the store, until a collection
@@ -44,7 +46,8 @@ type Collector struct {
 // IsReferenced reports whether the store must keep the content that has contentHash.
 func (c *Collector) IsReferenced(contentHash index.Hash) bool {
 	roots := c.roots.Load()
-	return roots == nil || (*roots)[contentHash] || c.Catalog.IsReferenced(contentHash)
+	return roots == nil || (*roots)[contentHash] || c.Catalog.IsReferenced(contentHash) ||
+		c.IsLateDelta != nil && c.IsLateDelta(contentHash)
 }
 
 // MarkUnpublished records that a publish has added contentHash to the store, so it belongs to no earlier generation.

@@ -46,7 +46,9 @@ func (e *Writer) buildManifest(ctx context.Context) (*manifest, error) {
 			if err != nil {
 				return err
 			}
-			built.deltas = append(built.deltas, entry)
+			if !deltapath.IsPending(entry) {
+				built.deltas = append(built.deltas, entry)
+			}
 		}
 		built.objects, err = listObjects(view, indexObjects)
 		return err

@@ -1,9 +1,12 @@
 package rebuild
 
 import (
+	"context"
+	"iter"
 	"slices"
 	"strings"
 
+	"pkgswarm/internal/delta"
 	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 )
@@ -33,17 +36,83 @@ func (c chain) sumSizes() (size int64) {
 	return size
 }
 
+// LateDeltas supplies the deltas that the index lists as pending.
+type LateDeltas interface {
+	// Resolve returns the delta that has been built for pending. Its Size is zero if there is none.
+	Resolve(pending index.Entry) (resolved index.Entry, isKnown bool)
+	// FetchResults returns once Resolve knows the deltas that are already built, or after a short timeout.
+	FetchResults(ctx context.Context, pending []index.Entry)
+}
+
 // findChain returns a chain with the fewest deltas among those that are smaller than the package at location.
 func (r *Rebuilder) findChain(location index.Location) (chain, bool) {
+	return r.searchChain(location, nil)
+}
+
+// listPendingDeltas returns the pending deltas that may give the package at location a chain, or a shorter one.
+func (r *Rebuilder) listPendingDeltas(location index.Location) (pending []index.Entry) {
+	if r.config.Mode == ModeOff {
+		return nil
+	}
+	if _, isFound := r.searchChain(location, &pending); !isFound {
+		return nil
+	}
+	return pending
+}
+
+// ListAwaitedDeltas returns the pending deltas that may let the machine rebuild entry, unless it already can.
+func (r *Rebuilder) ListAwaitedDeltas(entry index.Entry) []index.Entry {
+	if r.config.Mode == ModeOff || r.config.Store.IsComplete(entry.SHA256) {
+		return nil
+	}
+	location := index.Location{Blob: entry.Blob, Paths: []string{entry.Path}}
+	if _, isFound := r.findChain(location); isFound {
+		return nil
+	}
+	return r.listPendingDeltas(location)
+}
+
+// iterateDeltas yields the readable deltas that rebuild target. It omits those that are still being built if pending
+// is nil. Otherwise it yields them with Size zero, and first appends them to *pending.
+func (r *Rebuilder) iterateDeltas(target index.Hash, pending *[]index.Entry) iter.Seq2[deltapath.Name, index.Entry] {
+	var names []deltapath.Name
+	var entries []index.Entry
+	for entry, err := range r.config.ListEntries(deltapath.FormatTargetPrefix(target)) {
+		name, isValid := deltapath.Parse(entry.Path)
+		if err != nil || !isValid || name.Format > delta.FormatVersion {
+			continue
+		}
+		if deltapath.IsPending(entry) {
+			switch resolved, isKnown := r.config.LateDeltas.Resolve(entry); {
+			case resolved.Size > 0:
+				entry = resolved
+			case !isKnown && pending != nil:
+				*pending = append(*pending, entry)
+			default:
+				continue
+			}
+		}
+		names, entries = append(names, name), append(entries, entry)
+	}
+	return func(yield func(deltapath.Name, index.Entry) bool) {
+		for deltaIndex, name := range names {
+			if !yield(name, entries[deltaIndex]) {
+				return
+			}
+		}
+	}
+}
+
+// searchChain is findChain. With pending, the chain may have the deltas that it appends there.
+func (r *Rebuilder) searchChain(location index.Location, pending *[]index.Entry) (chain, bool) {
 	if !slices.ContainsFunc(location.Paths, func(path string) bool { return strings.HasSuffix(path, ".deb") }) {
 		return chain{}, false
 	}
 	isVisited := map[index.Hash]bool{location.SHA256: true}
 	for queue := []chain{{base: location.SHA256}}; len(queue) > 0; queue = queue[1:] {
-		for entry, err := range r.config.ListEntries(deltapath.FormatTargetPrefix(queue[0].base)) {
-			name, isValid := deltapath.Parse(entry.Path)
+		for name, entry := range r.iterateDeltas(queue[0].base, pending) {
 			longer := chain{deltas: append([]index.Entry{entry}, queue[0].deltas...), base: name.Base}
-			if err != nil || !isValid || isVisited[name.Base] || entry.Size == 0 || longer.sumSizes() >= location.Size {
+			if isVisited[name.Base] || longer.sumSizes() >= location.Size {
 				continue
 			}
 			isVisited[name.Base] = true

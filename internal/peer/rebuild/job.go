@@ -82,6 +82,7 @@ func newJob(r *Rebuilder, location index.Location, chain chain, plain plainlist.
 	}
 	var deltas []*partialDownload
 	for _, entry := range chain.deltas {
+		j.plan.HasLateDelta = j.plan.HasLateDelta || entry.Key == index.DeriveLateKey(entry.SHA256)
 		location := index.Location{Blob: entry.Blob, Paths: []string{entry.Path}, Generation: entry.Generation}
 		deltas = append(deltas,
 			&partialDownload{Location: location, rebuilder: r, isDelta: true, isEvictable: plain.Size == 0})

@@ -64,6 +64,7 @@ type Config struct {
 	Network Network
 	// ListEntries returns the live entries whose path starts with prefix.
 	ListEntries    func(prefix string) iter.Seq2[index.Entry, error]
+	LateDeltas     LateDeltas
 	DpkgStatusPath string
 	// ScratchDirectory receives unnamed files.
 	ScratchDirectory string
@@ -201,6 +202,9 @@ func (r *Rebuilder) Fetch(ctx context.Context, location index.Location) error {
 
 // rebuildPackage returns when the package is complete or has no usable delta, or with its plain form.
 func (r *Rebuilder) rebuildPackage(ctx context.Context, location index.Location, plain plainlist.Form) *PlainFile {
+	if pending := r.listPendingDeltas(location); len(pending) > 0 {
+		r.config.LateDeltas.FetchResults(ctx, pending)
+	}
 	for r.config.Mode != ModeOff && ctx.Err() == nil {
 		chain, isFound := r.findChain(location)
 		if !isFound {

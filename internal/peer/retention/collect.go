@@ -98,6 +98,10 @@ func (p *Policy) removeExpired(ctx context.Context) error {
 			if p.isExpiredIndex(record) {
 				expiredHashes = append(expiredHashes, blob.SHA256)
 			}
+		case blob.Key == index.DeriveLateKey(blob.SHA256):
+			if _, isPending := p.config.LocateLateDelta(blob.Key); !isPending {
+				expiredHashes = append(expiredHashes, blob.SHA256)
+			}
 		case blob.Key.IsNumbered() && lacksRetired:
 			retentionErr = errRetirementUnknown
 		case blob.Key.IsNumbered():

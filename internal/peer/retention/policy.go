@@ -43,6 +43,8 @@ type Config struct {
 	FetchEntry func(context.Context, index.Entry) error
 	// OpenObject fetches a retired list.
 	OpenObject catalog.FetchFunc
+	// LocateLateDelta finds the late deltas of the current generation.
+	LocateLateDelta func(index.BlobKey) (index.Location, bool)
 }
 
 // Policy applies the retention rules to one store. It is safe for concurrent use.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/deltapath"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/storage/catalog"
 	"pkgswarm/internal/storage/store"
@@ -132,6 +133,10 @@ func (r *Reconciler) selectChangedBlobs(rebuildCount uint64) (iter.Seq[index.Blo
 		}
 		addIfStored(r.Store.LookupHash(record.SHA256))
 		addIfStored(r.Store.LookupComplete(record.Key))
+		if deltapath.IsDelta(record.Path) {
+			// A used delta is found only by its key.
+			addIfStored(r.Store.LookupComplete(index.DeriveLateKey(record.SHA256)))
+		}
 		for _, patch := range record.Patches {
 			addIfStored(r.Store.LookupHash(patch.SHA256))
 		}

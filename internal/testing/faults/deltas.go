@@ -53,6 +53,9 @@ func GenerateDeltaSchedule(seed uint64, peerCount, roundCount int) Schedule {
 	return schedule
 }
 
+// selectDeltaTimeout makes the deltas of an odd seed part of their publish, and those of an even seed late.
+func (s Schedule) selectDeltaTimeout() time.Duration { return time.Duration(s.Seed%2) * time.Minute }
+
 func (r *run) runDeltaSchedule(ctx context.Context, result *Result) error {
 	for _, m := range r.machines {
 		m.node().UseDeltas()
@@ -76,6 +79,11 @@ func (r *run) upgradeUnderDeltaFaults(ctx context.Context) error {
 		if err := r.applyFault(ctx, r.schedule.newSustainedFault(kind), func() error {
 			if err := r.publishAndConverge(ctx); err != nil {
 				return err
+			}
+			if r.schedule.selectDeltaTimeout() == 0 {
+				if err := r.publisher.origin.node().WaitForDeltaBuilds(ctx); err != nil {
+					return err
+				}
 			}
 			return r.runOnMachines(ctx, (*machine).upgradeOnce)
 		}); err != nil {

@@ -92,7 +92,7 @@ func runAndCheck(
 		MirrorCount:  mirrorCount,
 		Network:      network,
 		OriginFlags: append(
-			[]string{"--retained-generations", "4"},
+			[]string{"--retained-generations", "4", "--delta-timeout", schedule.selectDeltaTimeout().String()},
 			options.DaemonFlags...),
 		TrackerFlags: options.DaemonFlags,
 		PeerFlags:    options.DaemonFlags,

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"pkgswarm/internal/testing/workload"
 )
@@ -26,6 +27,18 @@ type DeltaStatus struct {
 // FetchDeltaStatus runs "pkgswarm status".
 func (n *Node) FetchDeltaStatus(ctx context.Context) (DeltaStatus, error) {
 	return RunJSONCommand[DeltaStatus](ctx, n, "status")
+}
+
+// WaitForDeltaBuilds returns once the origin has no pending delta. Its timeout is long, because a worker runs at a low
+// priority.
+func (n *Node) WaitForDeltaBuilds(ctx context.Context) error {
+	return WaitUntil(ctx, 10*time.Minute, func(ctx context.Context) error {
+		status, err := n.FetchDeltaStatus(ctx)
+		if err == nil && status.PendingDeltaCount > 0 {
+			err = fmt.Errorf("pending deltas: expected 0, actual %d", status.PendingDeltaCount)
+		}
+		return err
+	})
 }
 
 // RootDirectory returns the root directory of the peer's machine, which is that of [Node.NewAptRoot].

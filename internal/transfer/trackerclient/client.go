@@ -78,6 +78,8 @@ type Config struct {
 	OnConnectRequest func(from discovery.Contact)
 	// OnPong reports whether the tracker has confirmed that its head is the newest. It may be nil.
 	OnPong func(isConfirmed bool)
+	// OnLateDeltas receives the results of [Client.QueryLateDeltas]. It may be nil.
+	OnLateDeltas func(documents [][]byte, answeredSerial uint64)
 }
 
 // Status describes the tracker connection.

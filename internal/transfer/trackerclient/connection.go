@@ -232,6 +232,9 @@ func (c *Client) handleMessage(conn *connection, message *trackerpb.ServerMessag
 		}
 		c.config.OnConnectRequest(from)
 	}
+	if late := message.LateDeltas; late != nil && c.config.OnLateDeltas != nil {
+		c.config.OnLateDeltas(late.Documents, late.AnsweredSerial)
+	}
 	if len(message.RefillKeys) > 0 {
 		c.announceRefill(slices.Sorted(discovery.DecodeKeys(message.RefillKeys)))
 	}

@@ -43,10 +43,11 @@ type ClientMessage struct {
 	// Parts of a signed state that the tracker lacks.
 	State []byte `protobuf:"bytes,15,opt,name=state,proto3" json:"state,omitempty"`
 	// The sender's hole punches. 0: unknown, 1: some succeed, 2: all fail.
-	PunchOutcome  uint32      `protobuf:"varint,13,opt,name=punch_outcome,json=punchOutcome,proto3" json:"punch_outcome,omitempty"`
-	WaitReport    *WaitReport `protobuf:"bytes,12,opt,name=wait_report,json=waitReport,proto3" json:"wait_report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PunchOutcome   uint32          `protobuf:"varint,13,opt,name=punch_outcome,json=punchOutcome,proto3" json:"punch_outcome,omitempty"`
+	WaitReport     *WaitReport     `protobuf:"bytes,12,opt,name=wait_report,json=waitReport,proto3" json:"wait_report,omitempty"`
+	LateDeltaQuery *LateDeltaQuery `protobuf:"bytes,40,opt,name=late_delta_query,json=lateDeltaQuery,proto3" json:"late_delta_query,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClientMessage) Reset() {
@@ -166,6 +167,13 @@ func (x *ClientMessage) GetPunchOutcome() uint32 {
 func (x *ClientMessage) GetWaitReport() *WaitReport {
 	if x != nil {
 		return x.WaitReport
+	}
+	return nil
+}
+
+func (x *ClientMessage) GetLateDeltaQuery() *LateDeltaQuery {
+	if x != nil {
+		return x.LateDeltaQuery
 	}
 	return nil
 }
@@ -667,7 +675,8 @@ type ServerMessage struct {
 	MayBeBehind bool        `protobuf:"varint,20,opt,name=may_be_behind,json=mayBeBehind,proto3" json:"may_be_behind,omitempty"`
 	SpareGrant  *SpareGrant `protobuf:"bytes,14,opt,name=spare_grant,json=spareGrant,proto3" json:"spare_grant,omitempty"`
 	// It accompanies the first message.
-	ProtocolVersion uint32 `protobuf:"varint,30,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	ProtocolVersion uint32      `protobuf:"varint,30,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	LateDeltas      *LateDeltas `protobuf:"bytes,40,opt,name=late_deltas,json=lateDeltas,proto3" json:"late_deltas,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -791,6 +800,13 @@ func (x *ServerMessage) GetProtocolVersion() uint32 {
 		return x.ProtocolVersion
 	}
 	return 0
+}
+
+func (x *ServerMessage) GetLateDeltas() *LateDeltas {
+	if x != nil {
+		return x.LateDeltas
+	}
+	return nil
 }
 
 // LinkMessage is a frame between two trackers.
@@ -1156,11 +1172,182 @@ func (x *HolderQuery) GetKeys() []uint64 {
 	return nil
 }
 
+// LateDeltaQuery replaces the pending package deltas whose results the sender waits for.
+type LateDeltaQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateDeltaQuery) Reset() {
+	*x = LateDeltaQuery{}
+	mi := &file_trackerpb_tracker_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateDeltaQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateDeltaQuery) ProtoMessage() {}
+
+func (x *LateDeltaQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_trackerpb_tracker_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateDeltaQuery.ProtoReflect.Descriptor instead.
+func (*LateDeltaQuery) Descriptor() ([]byte, []int) {
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LateDeltaQuery) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *LateDeltaQuery) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+// LateDeltas goes from the origin to a tracker in the late delta protocol, and from a tracker to a peer.
+type LateDeltas struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Signed results.
+	Documents [][]byte `protobuf:"bytes,1,rep,name=documents,proto3" json:"documents,omitempty"`
+	// To a peer: the serial of the query for which documents holds all results that the tracker has.
+	AnsweredSerial uint64 `protobuf:"varint,2,opt,name=answered_serial,json=answeredSerial,proto3" json:"answered_serial,omitempty"`
+	// To a tracker: asks for waiter_counts.
+	RequestsDemand bool `protobuf:"varint,3,opt,name=requests_demand,json=requestsDemand,proto3" json:"requests_demand,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LateDeltas) Reset() {
+	*x = LateDeltas{}
+	mi := &file_trackerpb_tracker_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateDeltas) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateDeltas) ProtoMessage() {}
+
+func (x *LateDeltas) ProtoReflect() protoreflect.Message {
+	mi := &file_trackerpb_tracker_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateDeltas.ProtoReflect.Descriptor instead.
+func (*LateDeltas) Descriptor() ([]byte, []int) {
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LateDeltas) GetDocuments() [][]byte {
+	if x != nil {
+		return x.Documents
+	}
+	return nil
+}
+
+func (x *LateDeltas) GetAnsweredSerial() uint64 {
+	if x != nil {
+		return x.AnsweredSerial
+	}
+	return 0
+}
+
+func (x *LateDeltas) GetRequestsDemand() bool {
+	if x != nil {
+		return x.RequestsDemand
+	}
+	return false
+}
+
+// LateDeltaDemand is a tracker's answer to each LateDeltas.
+type LateDeltaDemand struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	HasCounts bool                   `protobuf:"varint,1,opt,name=has_counts,json=hasCounts,proto3" json:"has_counts,omitempty"`
+	// The number of the tracker's peers that wait for each delta.
+	WaiterCounts  map[uint64]uint32 `protobuf:"bytes,2,rep,name=waiter_counts,json=waiterCounts,proto3" json:"waiter_counts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateDeltaDemand) Reset() {
+	*x = LateDeltaDemand{}
+	mi := &file_trackerpb_tracker_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateDeltaDemand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateDeltaDemand) ProtoMessage() {}
+
+func (x *LateDeltaDemand) ProtoReflect() protoreflect.Message {
+	mi := &file_trackerpb_tracker_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateDeltaDemand.ProtoReflect.Descriptor instead.
+func (*LateDeltaDemand) Descriptor() ([]byte, []int) {
+	return file_trackerpb_tracker_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *LateDeltaDemand) GetHasCounts() bool {
+	if x != nil {
+		return x.HasCounts
+	}
+	return false
+}
+
+func (x *LateDeltaDemand) GetWaiterCounts() map[uint64]uint32 {
+	if x != nil {
+		return x.WaiterCounts
+	}
+	return nil
+}
+
 var File_trackerpb_tracker_proto protoreflect.FileDescriptor
 
 const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\n" +
-	"\x17trackerpb/tracker.proto\x12\x10pkgswarm.tracker\"\xbc\x04\n" +
+	"\x17trackerpb/tracker.proto\x12\x10pkgswarm.tracker\"\x88\x05\n" +
 	"\rClientMessage\x123\n" +
 	"\aprofile\x18\x01 \x01(\v2\x19.pkgswarm.tracker.ProfileR\aprofile\x120\n" +
 	"\x06report\x18\x02 \x01(\v2\x18.pkgswarm.tracker.ReportR\x06report\x12!\n" +
@@ -1177,7 +1364,8 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x05state\x18\x0f \x01(\fR\x05state\x12#\n" +
 	"\rpunch_outcome\x18\r \x01(\rR\fpunchOutcome\x12=\n" +
 	"\vwait_report\x18\f \x01(\v2\x1c.pkgswarm.tracker.WaitReportR\n" +
-	"waitReport\"b\n" +
+	"waitReport\x12J\n" +
+	"\x10late_delta_query\x18( \x01(\v2 .pkgswarm.tracker.LateDeltaQueryR\x0elateDeltaQuery\"b\n" +
 	"\n" +
 	"WaitReport\x12\x1d\n" +
 	"\n" +
@@ -1219,7 +1407,7 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x11downloader_counts\x18\x03 \x03(\rR\x10downloaderCounts\x12\x1f\n" +
 	"\vlease_bytes\x18\x04 \x03(\x04R\n" +
 	"leaseBytes\x12%\n" +
-	"\x0eblocked_counts\x18\x05 \x03(\rR\rblockedCounts\"\xd7\x03\n" +
+	"\x0eblocked_counts\x18\x05 \x03(\rR\rblockedCounts\"\x96\x04\n" +
 	"\rServerMessage\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12\x12\n" +
 	"\x04self\x18\x02 \x01(\fR\x04self\x12\x1a\n" +
@@ -1236,7 +1424,9 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\rmay_be_behind\x18\x14 \x01(\bR\vmayBeBehind\x12=\n" +
 	"\vspare_grant\x18\x0e \x01(\v2\x1c.pkgswarm.tracker.SpareGrantR\n" +
 	"spareGrant\x12)\n" +
-	"\x10protocol_version\x18\x1e \x01(\rR\x0fprotocolVersion\"\xc8\x03\n" +
+	"\x10protocol_version\x18\x1e \x01(\rR\x0fprotocolVersion\x12=\n" +
+	"\vlate_deltas\x18( \x01(\v2\x1c.pkgswarm.tracker.LateDeltasR\n" +
+	"lateDeltas\"\xc8\x03\n" +
 	"\vLinkMessage\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12C\n" +
 	"\vdescription\x18\x02 \x01(\v2!.pkgswarm.tracker.PeerDescriptionR\vdescription\x12?\n" +
@@ -1272,7 +1462,22 @@ const file_trackerpb_tracker_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"!\n" +
 	"\vHolderQuery\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\x04R\x04keysB)Z'pkgswarm/internal/format/wire/trackerpbb\x06proto3"
+	"\x04keys\x18\x01 \x03(\x04R\x04keys\":\n" +
+	"\x0eLateDeltaQuery\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"|\n" +
+	"\n" +
+	"LateDeltas\x12\x1c\n" +
+	"\tdocuments\x18\x01 \x03(\fR\tdocuments\x12'\n" +
+	"\x0fanswered_serial\x18\x02 \x01(\x04R\x0eansweredSerial\x12'\n" +
+	"\x0frequests_demand\x18\x03 \x01(\bR\x0erequestsDemand\"\xcb\x01\n" +
+	"\x0fLateDeltaDemand\x12\x1d\n" +
+	"\n" +
+	"has_counts\x18\x01 \x01(\bR\thasCounts\x12X\n" +
+	"\rwaiter_counts\x18\x02 \x03(\v23.pkgswarm.tracker.LateDeltaDemand.WaiterCountsEntryR\fwaiterCounts\x1a?\n" +
+	"\x11WaiterCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B)Z'pkgswarm/internal/format/wire/trackerpbb\x06proto3"
 
 var (
 	file_trackerpb_tracker_proto_rawDescOnce sync.Once
@@ -1286,7 +1491,7 @@ func file_trackerpb_tracker_proto_rawDescGZIP() []byte {
 	return file_trackerpb_tracker_proto_rawDescData
 }
 
-var file_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_trackerpb_tracker_proto_goTypes = []any{
 	(*ClientMessage)(nil),   // 0: pkgswarm.tracker.ClientMessage
 	(*WaitReport)(nil),      // 1: pkgswarm.tracker.WaitReport
@@ -1302,8 +1507,12 @@ var file_trackerpb_tracker_proto_goTypes = []any{
 	(*Memberships)(nil),     // 11: pkgswarm.tracker.Memberships
 	(*Statistics)(nil),      // 12: pkgswarm.tracker.Statistics
 	(*HolderQuery)(nil),     // 13: pkgswarm.tracker.HolderQuery
-	nil,                     // 14: pkgswarm.tracker.Statistics.PeersByGenerationEntry
-	nil,                     // 15: pkgswarm.tracker.Statistics.HoldersByKeyEntry
+	(*LateDeltaQuery)(nil),  // 14: pkgswarm.tracker.LateDeltaQuery
+	(*LateDeltas)(nil),      // 15: pkgswarm.tracker.LateDeltas
+	(*LateDeltaDemand)(nil), // 16: pkgswarm.tracker.LateDeltaDemand
+	nil,                     // 17: pkgswarm.tracker.Statistics.PeersByGenerationEntry
+	nil,                     // 18: pkgswarm.tracker.Statistics.HoldersByKeyEntry
+	nil,                     // 19: pkgswarm.tracker.LateDeltaDemand.WaiterCountsEntry
 }
 var file_trackerpb_tracker_proto_depIdxs = []int32{
 	4,  // 0: pkgswarm.tracker.ClientMessage.profile:type_name -> pkgswarm.tracker.Profile
@@ -1311,19 +1520,22 @@ var file_trackerpb_tracker_proto_depIdxs = []int32{
 	6,  // 2: pkgswarm.tracker.ClientMessage.requests:type_name -> pkgswarm.tracker.Requests
 	3,  // 3: pkgswarm.tracker.ClientMessage.downloaded_bytes:type_name -> pkgswarm.tracker.DownloadedBytes
 	1,  // 4: pkgswarm.tracker.ClientMessage.wait_report:type_name -> pkgswarm.tracker.WaitReport
-	7,  // 5: pkgswarm.tracker.ServerMessage.files:type_name -> pkgswarm.tracker.FileReplies
-	2,  // 6: pkgswarm.tracker.ServerMessage.spare_grant:type_name -> pkgswarm.tracker.SpareGrant
-	10, // 7: pkgswarm.tracker.LinkMessage.description:type_name -> pkgswarm.tracker.PeerDescription
-	11, // 8: pkgswarm.tracker.LinkMessage.memberships:type_name -> pkgswarm.tracker.Memberships
-	6,  // 9: pkgswarm.tracker.LinkMessage.queries:type_name -> pkgswarm.tracker.Requests
-	11, // 10: pkgswarm.tracker.LinkMessage.decisions:type_name -> pkgswarm.tracker.Memberships
-	14, // 11: pkgswarm.tracker.Statistics.peers_by_generation:type_name -> pkgswarm.tracker.Statistics.PeersByGenerationEntry
-	15, // 12: pkgswarm.tracker.Statistics.holders_by_key:type_name -> pkgswarm.tracker.Statistics.HoldersByKeyEntry
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 5: pkgswarm.tracker.ClientMessage.late_delta_query:type_name -> pkgswarm.tracker.LateDeltaQuery
+	7,  // 6: pkgswarm.tracker.ServerMessage.files:type_name -> pkgswarm.tracker.FileReplies
+	2,  // 7: pkgswarm.tracker.ServerMessage.spare_grant:type_name -> pkgswarm.tracker.SpareGrant
+	15, // 8: pkgswarm.tracker.ServerMessage.late_deltas:type_name -> pkgswarm.tracker.LateDeltas
+	10, // 9: pkgswarm.tracker.LinkMessage.description:type_name -> pkgswarm.tracker.PeerDescription
+	11, // 10: pkgswarm.tracker.LinkMessage.memberships:type_name -> pkgswarm.tracker.Memberships
+	6,  // 11: pkgswarm.tracker.LinkMessage.queries:type_name -> pkgswarm.tracker.Requests
+	11, // 12: pkgswarm.tracker.LinkMessage.decisions:type_name -> pkgswarm.tracker.Memberships
+	17, // 13: pkgswarm.tracker.Statistics.peers_by_generation:type_name -> pkgswarm.tracker.Statistics.PeersByGenerationEntry
+	18, // 14: pkgswarm.tracker.Statistics.holders_by_key:type_name -> pkgswarm.tracker.Statistics.HoldersByKeyEntry
+	19, // 15: pkgswarm.tracker.LateDeltaDemand.waiter_counts:type_name -> pkgswarm.tracker.LateDeltaDemand.WaiterCountsEntry
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_trackerpb_tracker_proto_init() }
@@ -1337,7 +1549,7 @@ func file_trackerpb_tracker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_trackerpb_tracker_proto_rawDesc), len(file_trackerpb_tracker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

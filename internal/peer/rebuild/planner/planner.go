@@ -42,6 +42,9 @@ const (
 	// maxStallTimeout applies where bytes matter more than time. It is below the timeout of the gateway.
 	minStallTimeout = 15 * time.Second
 	maxStallTimeout = 75 * time.Second
+	// unmirroredStallTimeout replaces minStallTimeout for a delta that only the content servers have. A mirror may have
+	// the package while those are unreachable.
+	unmirroredStallTimeout = 2 * time.Second
 )
 
 // State is the progress of a part's rebuild.
@@ -104,6 +107,8 @@ type Package struct {
 	// IsBaseUnverified is set if the files of the base may all be missing. Until a part of such a package has been
 	// rebuilt, only one of them requests its deltas, and none does once the failures outnumber the successes.
 	IsBaseUnverified bool
+	// HasLateDelta is set if one of the deltas followed its generation, so that no mirror has it.
+	HasLateDelta bool
 
 	// missingBytes is the sum over the parts and their deltas. It has not changed since progressTime.
 	missingBytes int64
@@ -280,6 +285,9 @@ func (p *Planner) failStalledParts(now time.Time) {
 			timeout = minStallTimeout
 		}
 		isNetworkStalled := p.Network.measureStall(now) > timeout
+		if timeout == minStallTimeout && pkg.HasLateDelta && !pkg.HasDeltaSource {
+			isNetworkStalled = p.Network.measureStall(now) > unmirroredStallTimeout
+		}
 		if pkg.HasDeltaSource {
 			timeout = maxStallTimeout
 		}

@@ -1,0 +1,72 @@
+package index
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+)
+
+const (
+	lateDeltaKind = "late-delta"
+	// MaxLateDeltaSize is the size limit of a signed [LateDelta].
+	MaxLateDeltaSize = 256
+	// lateKeyBit is the highest set bit of the key of a late delta. Piece numbers stay far below it.
+	lateKeyBit = 1 << 62
+)
+
+// DeltaID identifies a pending package delta in messages.
+type DeltaID uint64
+
+// DeriveDeltaID returns the ID of the pending delta at archivePath.
+func DeriveDeltaID(archivePath string) DeltaID {
+	pathHash := sha256.Sum256([]byte(archivePath))
+	return DeltaID(binary.BigEndian.Uint64(pathHash[:]))
+}
+
+// DeriveLateKey returns the key of the late delta whose content has contentHash. It uses no piece number, so it
+// needs no reservation. Unlike an unnumbered object, the blob has the priority of a file.
+func DeriveLateKey(contentHash Hash) BlobKey {
+	return BlobKey(binary.BigEndian.Uint64(contentHash[:])>>2 | lateKeyBit)
+}
+
+// LateDelta is the result of a package delta that an index lists as pending. It holds in every generation.
+type LateDelta struct {
+	ID DeltaID
+	// Blob has the key of [DeriveLateKey]. It is zero if the origin has no such delta.
+	Blob
+}
+
+// SignLateDelta returns the input of [Swarm.VerifyLateDelta].
+func (s *Swarm) SignLateDelta(signingKey ed25519.PrivateKey, result LateDelta) []byte {
+	payload := encoder{data: binary.BigEndian.AppendUint64(nil, uint64(result.ID))}
+	payload.writeBool(result.Size > 0)
+	if result.Size > 0 {
+		writeContent(&payload, &payload, result.Blob)
+	}
+	return s.signDocument(lateDeltaKind, signingKey, payload.data)
+}
+
+// VerifyLateDelta decodes document and checks the signature of signingKey.
+func (s *Swarm) VerifyLateDelta(signingKey PublicKey, document []byte) (LateDelta, error) {
+	return openDocument(s, lateDeltaKind, signingKey, document, func(payload []byte) (LateDelta, error) {
+		input := decoder{data: payload}
+		var id [8]byte
+		input.readFixed("delta ID", id[:])
+		result := LateDelta{ID: DeltaID(binary.BigEndian.Uint64(id[:]))}
+		if input.readBool("content flag") {
+			result.Blob = readContent(&input, &input)
+			result.Key = DeriveLateKey(result.SHA256)
+		}
+		return result, input.checkEnd()
+	})
+}
+
+// ReadLateDeltaID returns the ID in a signed [LateDelta], without verifying it.
+func ReadLateDeltaID(document []byte) (DeltaID, error) {
+	if len(document) <= ed25519.SignatureSize || len(document) > MaxLateDeltaSize {
+		return 0, fmt.Errorf("%w: size of a late delta: expected %d to %d, actual %d",
+			ErrMalformed, ed25519.SignatureSize+1, MaxLateDeltaSize, len(document))
+	}
+	return DeltaID(binary.BigEndian.Uint64(document)), nil
+}

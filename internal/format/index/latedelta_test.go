@@ -1,0 +1,34 @@
+package index
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"testing"
+)
+
+func TestLateDeltaVerifiesOnlyUnchangedAndUsesNoPieceNumber(t *testing.T) {
+	swarm, key := &Swarm{Name: "example"}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	largest := Blob{Size: MaxBlobSize, SHA256: Hash(bytes.Repeat([]byte{0xff}, 32)), PieceRoot: Hash{2}}
+	for _, blob := range []Blob{{}, {Size: 1}, largest} {
+		expected := LateDelta{ID: DeriveDeltaID("path"), Blob: blob}
+		if blob.Size > 0 {
+			expected.Key = DeriveLateKey(blob.SHA256)
+			if !expected.Key.IsNumbered() || expected.Key < 1<<53 {
+				t.Errorf("key %d: expected one above all piece numbers and below the unnumbered objects", expected.Key)
+			}
+		}
+		document := swarm.SignLateDelta(key, expected)
+		actual, err := swarm.VerifyLateDelta(DerivePublicKey(key), document)
+		if id, idErr := ReadLateDeltaID(document); err != nil || idErr != nil || actual != expected || id != expected.ID {
+			t.Errorf("expected %+v, actual %+v with ID %d and errors %v, %v", expected, actual, id, err, idErr)
+		}
+		for offset := range document {
+			corrupt := bytes.Clone(document)
+			corrupt[offset] ^= 1
+			if _, err := swarm.VerifyLateDelta(DerivePublicKey(key), corrupt); !errors.Is(err, ErrBadSignature) {
+				t.Errorf("corruption at offset %d: expected error %v, actual %v", offset, ErrBadSignature, err)
+			}
+		}
+	}
+}

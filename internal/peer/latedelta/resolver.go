@@ -1,0 +1,239 @@
+// Package latedelta learns from the tracker what has become of the package deltas that the index lists as pending.
+package latedelta
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"pkgswarm/internal/concurrency/notify"
+	"pkgswarm/internal/format/deltapath"
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/trackerwire"
+	"pkgswarm/internal/storage/catalog"
+)
+
+const (
+	// queryDelay batches the deltas of one upgrade.
+	queryDelay = 5 * time.Millisecond
+	// answerTimeout limits the time for which a download waits for one round trip to the tracker.
+	answerTimeout = 500 * time.Millisecond
+)
+
+// Config holds the dependencies of a [Resolver]. All are required.
+type Config struct {
+	Swarm   *index.Swarm
+	Catalog catalog.Reader
+	Logger  *slog.Logger
+	// ReadState returns the newest signed state, or nil.
+	ReadState func() *index.SignedState
+	// SendQuery replaces the deltas for which the tracker sends results. It returns false without a tracker.
+	SendQuery func(ids []index.DeltaID, serial uint64) bool
+}
+
+// pendingDelta is the state of one pending entry.
+type pendingDelta struct {
+	path string
+	// result is nil until the tracker has sent one.
+	result *index.LateDelta
+	// serial is that of the first query that named the delta on the current connection, or zero.
+	serial uint64
+	// waiterCount is the number of calls that wait for the result.
+	waiterCount int
+}
+
+// Resolver is safe for concurrent use.
+type Resolver struct {
+	config Config
+	// changes is notified when a result or answeredSerial changes.
+	changes notify.Broadcast
+
+	// mutex guards the fields below.
+	mutex  sync.Mutex
+	deltas map[index.DeltaID]*pendingDelta
+	// sentSerial is that of the last query. answeredSerial is that of the last one that needs no further wait.
+	sentSerial, answeredSerial uint64
+	isQueryDue                 bool
+	// hasOmittedDeltas is set if the last query had no room for every delta. Each result makes room.
+	hasOmittedDeltas bool
+}
+
+// New returns a resolver without results.
+func New(config Config) *Resolver {
+	return &Resolver{config: config, deltas: map[index.DeltaID]*pendingDelta{}}
+}
+
+// Resolve returns the delta that the origin has built for the pending entry, as a file that only peers and content
+// servers have. Its Size is zero if there is none. isKnown is false if the delta may still come.
+func (r *Resolver) Resolve(pending index.Entry) (resolved index.Entry, isKnown bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delta := r.deltas[index.DeriveDeltaID(pending.Path)]
+	if delta == nil || delta.result == nil {
+		return index.Entry{}, false
+	}
+	return r.describeResult(delta.result), true
+}
+
+// describeResult gives the entry a generation that no mirror has, unless it is ahead of this peer.
+func (r *Resolver) describeResult(result *index.LateDelta) index.Entry {
+	return index.Entry{
+		Path: index.FormatObjectPath(result.SHA256), Blob: result.Blob, Generation: r.config.Catalog.Generation() + 1,
+	}
+}
+
+// LocateKey returns the location of a late delta that this peer has asked for.
+func (r *Resolver) LocateKey(key index.BlobKey) (index.Location, bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, delta := range r.deltas {
+		if delta.result != nil && delta.result.Size > 0 && delta.result.Key == key {
+			entry := r.describeResult(delta.result)
+			return index.Location{Blob: entry.Blob, Paths: []string{entry.Path}, Generation: entry.Generation}, true
+		}
+	}
+	return index.Location{}, false
+}
+
+// FetchResults returns once Resolve knows what the tracker knows about the pending entries, or after answerTimeout.
+func (r *Resolver) FetchResults(ctx context.Context, pending []index.Entry) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	r.waitForDeltas(ctx, pending, func(deltas []*pendingDelta) bool {
+		for _, delta := range deltas {
+			if delta.result == nil && (delta.serial == 0 || delta.serial > r.answeredSerial) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// WaitForAny returns once Resolve knows one of the pending entries, or ctx ends.
+func (r *Resolver) WaitForAny(ctx context.Context, pending []index.Entry) {
+	r.waitForDeltas(ctx, pending, func(deltas []*pendingDelta) bool {
+		for _, delta := range deltas {
+			if delta.result != nil {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// waitForDeltas asks for the results of pending, and calls isDone with mutex held after each change.
+func (r *Resolver) waitForDeltas(ctx context.Context, pending []index.Entry, isDone func([]*pendingDelta) bool) {
+	var deltas []*pendingDelta
+	r.mutex.Lock()
+	for _, entry := range pending {
+		id := index.DeriveDeltaID(entry.Path)
+		if r.deltas[id] == nil {
+			r.deltas[id] = &pendingDelta{path: entry.Path}
+		}
+		deltas = append(deltas, r.deltas[id])
+		if r.deltas[id].waiterCount++; r.deltas[id].result == nil && r.deltas[id].serial == 0 {
+			r.scheduleQuery()
+		}
+	}
+	r.mutex.Unlock()
+	_ = r.changes.WaitUntil(ctx, func() bool { // The caller finds out from Resolve.
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		return isDone(deltas)
+	})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, delta := range deltas {
+		delta.waiterCount--
+	}
+}
+
+// scheduleQuery needs mutex.
+func (r *Resolver) scheduleQuery() {
+	if !r.isQueryDue {
+		r.isQueryDue = true
+		time.AfterFunc(queryDelay, r.sendQuery)
+	}
+}
+
+// sendQuery names the deltas without a result: as many as fit, and first those that are awaited but were not named.
+func (r *Resolver) sendQuery() {
+	defer r.changes.NotifyAll()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isQueryDue = false
+	r.sentSerial++
+	var newIDs, earlierIDs []index.DeltaID
+	for id, delta := range r.deltas {
+		switch {
+		case delta.result != nil:
+		case delta.serial != 0:
+			earlierIDs = append(earlierIDs, id)
+		case delta.waiterCount > 0:
+			newIDs = append(newIDs, id)
+		}
+	}
+	ids := append(newIDs, earlierIDs...)
+	r.hasOmittedDeltas = len(ids) > trackerwire.MaxLateDeltaCount
+	for idIndex, id := range ids {
+		if delta := r.deltas[id]; idIndex >= trackerwire.MaxLateDeltaCount {
+			delta.serial = 0
+		} else if delta.serial == 0 {
+			delta.serial = r.sentSerial
+		}
+	}
+	if len(ids) > 0 && !r.config.SendQuery(ids[:min(len(ids), trackerwire.MaxLateDeltaCount)], r.sentSerial) {
+		r.answeredSerial = r.sentSerial
+	}
+}
+
+// HandleConnect repeats the query on a new connection to a tracker.
+func (r *Resolver) HandleConnect() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, delta := range r.deltas {
+		if delta.serial = 0; delta.result == nil && delta.waiterCount > 0 {
+			r.scheduleQuery()
+		}
+	}
+}
+
+// HandleResults takes the signed results that a tracker has sent, in answer to the query of answeredSerial or zero.
+func (r *Resolver) HandleResults(documents [][]byte, answeredSerial uint64) {
+	defer r.changes.NotifyAll()
+	var results []index.LateDelta
+	if state := r.config.ReadState(); state != nil {
+		for _, document := range documents {
+			if result, err := r.config.Swarm.VerifyLateDelta(state.Certificate.SigningKey, document); err != nil {
+				r.config.Logger.Debug("late delta ignored", "error", err)
+			} else {
+				results = append(results, result)
+			}
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.answeredSerial = max(r.answeredSerial, min(answeredSerial, r.sentSerial))
+	for _, result := range results {
+		if delta := r.deltas[result.ID]; delta != nil {
+			delta.result = &result
+		}
+	}
+	if r.hasOmittedDeltas && len(results) > 0 {
+		r.scheduleQuery()
+	}
+}
+
+// HandleSwitch forgets the deltas that the new generation does not list as pending, and those that the origin did not
+// have, because each publish repeats the failed builds.
+func (r *Resolver) HandleSwitch() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maps.DeleteFunc(r.deltas, func(_ index.DeltaID, delta *pendingDelta) bool {
+		record, isFound, _ := r.config.Catalog.Lookup(delta.path)
+		isPending := isFound && !record.Retired && deltapath.IsPending(record.Entry)
+		return delta.waiterCount == 0 && (!isPending || delta.result != nil && delta.result.Size == 0)
+	})
+}

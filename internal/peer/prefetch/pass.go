@@ -1,0 +1,77 @@
+package prefetch
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/peer/content"
+)
+
+// PendingDeltas is the source of the deltas that follow their publish.
+type PendingDeltas interface {
+	// FetchResults returns once the deltas that are already built are no longer pending.
+	FetchResults(ctx context.Context, pending []index.Entry)
+	// WaitForAny returns once one of pending is no longer pending, or ctx ends.
+	WaitForAny(ctx context.Context, pending []index.Entry)
+}
+
+// Pass stores the packages of one upgrade. All its fields are required.
+type Pass struct {
+	FetchEntry func(context.Context, index.Entry) error
+	// ListPendingDeltas returns the pending deltas that may let this machine rebuild a package that it cannot yet.
+	ListPendingDeltas func(index.Entry) []index.Entry
+	Deltas            PendingDeltas
+	// HeadTime is the Time of the generation's head, and SwitchTime is when the peer began to show it.
+	HeadTime, SwitchTime time.Time
+}
+
+// Run fetches each of entries once its deltas are built, or have reached their time limit. A failure does not stop
+// the other fetches; the first one is returned.
+func (p Pass) Run(ctx context.Context, entries []index.Entry) error {
+	var fetches errgroup.Group
+	for isFirstRound := true; len(entries) > 0 && ctx.Err() == nil; isFirstRound = false {
+		ready, waiting, pending, deadline := p.divideEntries(entries)
+		if isFirstRound && len(pending) > 0 {
+			p.Deltas.FetchResults(ctx, pending)
+			continue
+		}
+		fetches.Go(func() error { return content.FetchEach(ctx, ready, p.FetchEntry) })
+		if entries = waiting; len(entries) > 0 {
+			waitContext, cancel := context.WithDeadline(ctx, deadline)
+			p.Deltas.WaitForAny(waitContext, pending)
+			cancel()
+		}
+	}
+	return cmp.Or(fetches.Wait(), ctx.Err())
+}
+
+// divideEntries separates the entries that wait for one of pending. deadline is the earliest limit of those.
+func (p Pass) divideEntries(entries []index.Entry) (ready, waiting, pending []index.Entry, deadline time.Time) {
+	now := time.Now()
+	for _, entry := range entries {
+		deltas := slices.DeleteFunc(p.ListPendingDeltas(entry), func(delta index.Entry) bool {
+			return !p.computeDeadline(delta).After(now)
+		})
+		if len(deltas) == 0 {
+			ready = append(ready, entry)
+			continue
+		}
+		waiting, pending = append(waiting, entry), append(pending, deltas...)
+	}
+	if len(pending) > 0 {
+		deadline = p.computeDeadline(slices.MinFunc(pending, func(a, b index.Entry) int {
+			return a.ModTime.Compare(b.ModTime)
+		}))
+	}
+	return ready, waiting, pending, deadline
+}
+
+// computeDeadline uses only a difference of the origin's times, so the two clocks need not agree.
+func (p Pass) computeDeadline(pending index.Entry) time.Time {
+	return p.SwitchTime.Add(pending.ModTime.Sub(p.HeadTime))
+}

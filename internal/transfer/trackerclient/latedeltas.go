@@ -1,0 +1,17 @@
+package trackerclient
+
+import (
+	"pkgswarm/internal/format/index"
+	"pkgswarm/internal/format/wire/trackerpb"
+)
+
+// QueryLateDeltas replaces the pending deltas whose results [Config.OnLateDeltas] receives from the current
+// connection. ids has at most trackerwire.MaxLateDeltaCount elements. It returns false if there is no connection.
+func (c *Client) QueryLateDeltas(ids []index.DeltaID, serial uint64) bool {
+	query := &trackerpb.LateDeltaQuery{Serial: serial}
+	for _, id := range ids {
+		query.Ids = append(query.Ids, uint64(id))
+	}
+	c.sendMessage(&trackerpb.ClientMessage{LateDeltaQuery: query}, 0)
+	return c.Status().Connected
+}
