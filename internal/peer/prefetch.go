@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -56,22 +57,33 @@ func (p *peer) runPrefetch(ctx context.Context) {
 	}
 	// The files of an outdated generation are not needed.
 	_ = p.changes.WaitUntil(ctx, func() bool { return p.heads.IsFirstQueryDone() && !p.switcher.IsPending() })
-	var generation uint64
-	var switchTime time.Time
+	var pacer prefetch.Pacer
+	var previous prefetchInput
+	var startTime time.Time
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	downloads := prefetch.Pass{
+		FetchEntry: p.prefetchEntry, ListPendingDeltas: p.rebuilder.ListAwaitedDeltas, Deltas: p.lateDeltas,
+		ReadUrgencies: p.readUrgencies,
+	}
 	for ctx.Err() == nil {
 		input := p.readPrefetchInput()
-		if input.generation > generation {
-			generation, switchTime = input.generation, time.Now()
-		}
-		head, _ := p.catalog.Head()
-		downloads := prefetch.Pass{
-			FetchEntry: p.prefetchEntry, ListPendingDeltas: p.rebuilder.ListAwaitedDeltas, Deltas: p.lateDeltas,
-			HeadTime: head.Time, SwitchTime: switchTime,
-		}
 		passContext, cancel := context.WithCancel(ctx)
 		var pass sync.WaitGroup
 		if input.generation > 0 {
-			pass.Go(func() { p.prefetchWithRetries(passContext, downloads) })
+			if input.generation != previous.generation {
+				head, _ := p.catalog.Head()
+				downloads.HeadTime, downloads.SwitchTime = head.Time, time.Now()
+			}
+			if input.generation != previous.generation || input.rosterSequence != previous.rosterSequence {
+				downloads.Delay = prefetch.DrawDelay(p.tracker.SwarmSize(), random)
+				startTime = pacer.HandlePublish(time.Now(), downloads.Delay)
+			}
+			previous = input
+			pass.Go(func() {
+				if notify.WaitForDelay(passContext, time.Until(startTime)) {
+					p.prefetchWithRetries(passContext, downloads, pacer.FinishPass)
+				}
+			})
 		}
 		for isChanged := false; !isChanged && ctx.Err() == nil; {
 			isChanged = p.changes.WaitWithTimeout(ctx, dpkgPollInterval, func() bool {
@@ -83,11 +95,14 @@ func (p *peer) runPrefetch(ctx context.Context) {
 	}
 }
 
-func (p *peer) prefetchWithRetries(ctx context.Context, downloads prefetch.Pass) {
+func (p *peer) prefetchWithRetries(ctx context.Context, downloads prefetch.Pass, onAttempt func()) {
 	retries := backoff.Policy{Initial: time.Second, Max: 15 * time.Minute}
 	for failureCount := 1; ; failureCount++ {
 		err := p.prefetchUpgrades(ctx, downloads)
-		if err == nil || ctx.Err() != nil {
+		if ctx.Err() != nil {
+			return
+		}
+		if onAttempt(); err == nil {
 			return
 		}
 		if failureCount == 1 {
@@ -120,10 +135,11 @@ func (p *peer) prefetchUpgrades(ctx context.Context, downloads prefetch.Pass) er
 		return err
 	}
 	var totalSize, missingSize int64
+	var missing []index.Entry
 	for _, entry := range entries {
 		totalSize += entry.Size
 		if !p.store.IsComplete(entry.SHA256) {
-			missingSize += entry.Size
+			missing, missingSize = append(missing, entry), missingSize+entry.Size
 		}
 	}
 	if missingSize > 0 {
@@ -141,7 +157,19 @@ func (p *peer) prefetchUpgrades(ctx context.Context, downloads prefetch.Pass) er
 		ctx = demand.WithTLS(ctx)
 		p.recordTLSUse(ctx)
 	}
-	return downloads.Run(ctx, entries)
+	return downloads.Run(ctx, missing)
+}
+
+// readUrgencies returns nil after a failure, because the order is only a preference.
+func (p *peer) readUrgencies(ctx context.Context, entries []index.Entry) (urgencies map[string]prefetch.Urgency) {
+	suites, err := p.selectPrefetchSuites(p.catalog.Reader)
+	if err == nil {
+		urgencies, err = prefetch.ReadUrgencies(ctx, entries, suites, p.fetcher.ReadEntry)
+	}
+	if err != nil {
+		p.logger.Debug("prefetch has no order", "error", err)
+	}
+	return urgencies
 }
 
 func (p *peer) prefetchEntry(ctx context.Context, entry index.Entry) error {

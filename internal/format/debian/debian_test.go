@@ -34,7 +34,7 @@ func collectAll[Item any](read func(io.Reader, func(Item) error) error, text str
 func TestReadPackagesHandlesLongLinesAndRelativePaths(t *testing.T) {
 	expected := []Package{
 		{
-			"a", "1:2", "all", false,
+			"a", "1:2", "all", false, false,
 			File{Path: "pool/a_1%3a2_all.deb", Size: 7, SHA256: [32]byte(bytes.Repeat([]byte{0xab}, 32))},
 		},
 		{Name: "b", File: File{Path: "pool/b.deb"}},

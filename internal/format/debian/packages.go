@@ -27,6 +27,8 @@ type Package struct {
 	Name, Version, Architecture string
 	// IsPhased reports that apt defers the package on some machines.
 	IsPhased bool
+	// IsStandard reports a Priority of standard or higher, with which a default installation has the package.
+	IsStandard bool
 	File
 }
 
@@ -43,7 +45,7 @@ type InstalledPackage struct {
 func ReadPackages(content io.Reader, visit func(Package) error) error {
 	fieldNames := []string{
 		"Package", "Version", "Architecture", "Filename", "Size", "SHA256", "SHA512", "SHA1", "MD5sum",
-		"Phased-Update-Percentage",
+		"Phased-Update-Percentage", "Priority",
 	}
 	return scanParagraphs(content, fieldNames, func(values [][]byte) error {
 		file, err := parseFile(string(values[3]), values[4], values[5])
@@ -54,6 +56,8 @@ func ReadPackages(content io.Reader, visit func(Package) error) error {
 		return visit(Package{
 			Name: string(values[0]), Version: string(values[1]), Architecture: string(values[2]), File: file,
 			IsPhased: len(values[9]) > 0 && string(values[9]) != "100",
+			IsStandard: string(values[10]) == "required" || string(values[10]) == "important" ||
+				string(values[10]) == "standard",
 		})
 	})
 }

@@ -8,9 +8,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pkgswarm/internal/concurrency/notify"
 	"pkgswarm/internal/format/index"
 	"pkgswarm/internal/peer/content"
 )
+
+// minDeferredSize is the size of the less urgent packages from which they wait for the most urgent ones. Fewer bytes
+// delay those by seconds, which is not worth a second announce.
+const minDeferredSize = 16 << 20
 
 // PendingDeltas is the source of the deltas that follow their publish.
 type PendingDeltas interface {
@@ -28,11 +33,23 @@ type Pass struct {
 	Deltas            PendingDeltas
 	// HeadTime is the Time of the generation's head, and SwitchTime is when the peer began to show it.
 	HeadTime, SwitchTime time.Time
+	// Delay is the result of [DrawDelay]. All peers learn of a delta, or reach its limit, at the same time, so half of
+	// Delay follows each wait for one.
+	Delay time.Duration
+	// ReadUrgencies is [ReadUrgencies] for the peer's suites.
+	ReadUrgencies func(context.Context, []index.Entry) map[string]Urgency
 }
 
 // Run fetches each of entries once its deltas are built, or have reached their time limit. A failure does not stop
 // the other fetches; the first one is returned.
 func (p Pass) Run(ctx context.Context, entries []index.Entry) error {
+	var urgencies map[string]Urgency
+	if len(entries) > 1 && sumSizes(entries) >= minDeferredSize {
+		urgencies = p.ReadUrgencies(ctx, entries)
+	}
+	entries = slices.SortedStableFunc(slices.Values(entries), func(a, b index.Entry) int {
+		return cmp.Compare(urgencies[b.Path], urgencies[a.Path])
+	})
 	var fetches errgroup.Group
 	for isFirstRound := true; len(entries) > 0 && ctx.Err() == nil; isFirstRound = false {
 		ready, waiting, pending, deadline := p.divideEntries(entries)
@@ -40,14 +57,34 @@ func (p Pass) Run(ctx context.Context, entries []index.Entry) error {
 			p.Deltas.FetchResults(ctx, pending)
 			continue
 		}
-		fetches.Go(func() error { return content.FetchEach(ctx, ready, p.FetchEntry) })
+		fetches.Go(func() error { return p.fetchInOrder(ctx, ready, urgencies) })
 		if entries = waiting; len(entries) > 0 {
 			waitContext, cancel := context.WithDeadline(ctx, deadline)
 			p.Deltas.WaitForAny(waitContext, pending)
 			cancel()
+			notify.WaitForDelay(ctx, p.Delay/2)
 		}
 	}
 	return cmp.Or(fetches.Wait(), ctx.Err())
+}
+
+// fetchInOrder fetches the most urgent of entries, which are sorted by urgency, and then the others.
+func (p Pass) fetchInOrder(ctx context.Context, entries []index.Entry, urgencies map[string]Urgency) error {
+	urgentCount := slices.IndexFunc(entries, func(entry index.Entry) bool {
+		return urgencies[entry.Path] < urgencies[entries[0].Path]
+	})
+	if urgentCount < 0 || sumSizes(entries[urgentCount:]) < minDeferredSize {
+		urgentCount = len(entries)
+	}
+	urgentErr := content.FetchEach(ctx, entries[:urgentCount], p.FetchEntry)
+	return cmp.Or(urgentErr, content.FetchEach(ctx, entries[urgentCount:], p.FetchEntry))
+}
+
+func sumSizes(entries []index.Entry) (size int64) {
+	for _, entry := range entries {
+		size += entry.Size
+	}
+	return size
 }
 
 // divideEntries separates the entries that wait for one of pending. deadline is the earliest limit of those.

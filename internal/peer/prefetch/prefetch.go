@@ -106,13 +106,11 @@ func ListUpgrades(ctx context.Context, statusPath string, suites []Suite, readEn
 		if header.NotAutomatic {
 			continue
 		}
-		for _, entry := range suite.Packages {
-			err := readEntry(ctx, entry, func(content io.Reader) error {
-				return updateCandidates(candidates, entry.Path, content)
-			})
-			if err != nil {
-				return nil, fmt.Errorf("read %s: %w", entry.Path, err)
-			}
+		err := suite.visitPackages(ctx, readEntry, func(available debian.Package) {
+			updateCandidates(candidates[available.Name], available)
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
 	paths := map[string]bool{}
@@ -142,27 +140,17 @@ func readInstalled(statusPath string) (map[string][]*candidate, error) {
 	})
 }
 
-func updateCandidates(candidates map[string][]*candidate, indexPath string, content io.Reader) error {
-	packages, err := debian.Decompress(indexPath, content)
-	if err != nil {
-		return err
+// updateCandidates offers available to the candidates of its name.
+func updateCandidates(candidates []*candidate, available debian.Package) {
+	for _, current := range candidates {
+		// A package may change between "all" and a native architecture.
+		if available.Architecture != current.architecture && available.Architecture != "all" &&
+			current.architecture != "all" {
+			continue
+		}
+		availableVersion, err := version.Parse(available.Version)
+		if err == nil && !available.IsPhased && version.Compare(availableVersion, current.version) > 0 {
+			current.version, current.path = availableVersion, available.Path
+		}
 	}
-	defer packages.Close()
-	return debian.ReadPackages(packages, func(available debian.Package) error {
-		if available.IsPhased {
-			return nil
-		}
-		for _, current := range candidates[available.Name] {
-			// A package may change between "all" and a native architecture.
-			if available.Architecture != current.architecture && available.Architecture != "all" &&
-				current.architecture != "all" {
-				continue
-			}
-			availableVersion, err := version.Parse(available.Version)
-			if err == nil && version.Compare(availableVersion, current.version) > 0 {
-				current.version, current.path = availableVersion, available.Path
-			}
-		}
-		return nil
-	})
 }

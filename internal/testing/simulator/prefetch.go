@@ -1,5 +1,11 @@
 package simulator
 
+import (
+	"time"
+
+	"pkgswarm/internal/peer/prefetch"
+)
+
 // prefetchState is the state of a peer's "--prefetch installed".
 type prefetchState struct {
 	// blobs holds, by timed generation, the upgrade of the machine's installed packages to that generation.
@@ -9,12 +15,16 @@ type prefetchState struct {
 	lastBlob   *blob
 	// onPass is called after the next complete pass. It may be nil.
 	onPass func()
+	pacer  prefetch.Pacer
 }
 
 // resolvePrefetches must precede the run, because resolveFiles does.
 func (n *node) resolvePrefetches() {
 	if !n.trace.HasPrefetch {
 		return
+	}
+	if n.machine.JoinTime == 0 {
+		n.prefetch.pacer.FinishPass()
 	}
 	n.prefetch.blobs = map[int][]*blob{}
 	for _, publish := range n.trace.Publishes {
@@ -26,11 +36,29 @@ func (n *node) resolvePrefetches() {
 // startPrefetch starts the pass that follows a switch.
 func (n *node) startPrefetch() {
 	p, generation := &n.prefetch, n.catalog.generation
-	blobs, exists := p.blobs[generation]
-	if !exists || n.catalog.isSwitching {
+	if n.catalog.isSwitching {
 		return
 	}
+	blobs, exists := p.blobs[generation]
+	if !exists {
+		p.pacer.FinishPass()
+		return
+	}
+	now := time.Time{}.Add(n.now)
+	startTime := p.pacer.HandlePublish(now, prefetch.DrawDelay(len(n.trace.Machines), n.scheduler.Random))
+	n.scheduleAt(n.now+max(0, startTime.Sub(now)), func() {
+		if n.isOnline && n.catalog.generation == generation {
+			n.runPrefetch(generation, blobs)
+		}
+	})
+}
+
+func (n *node) runPrefetch(generation int, blobs []*blob) {
+	p := &n.prefetch
 	n.fetchPackages(blobs, false, func(last *blob) {
+		if generation == n.catalog.generation {
+			p.pacer.FinishPass()
+		}
 		p.generation, p.lastBlob = max(p.generation, generation), last
 		if onPass := p.onPass; onPass != nil {
 			p.onPass = nil
