@@ -180,12 +180,13 @@ func TestCutOffPeerRefusesAPartlyStoredFileWithAStatusCode(t *testing.T) {
 
 func TestPrefetchStoresWhatAptWouldDownload(t *testing.T) {
 	runWithEachApt(t, func(c *aptComparison, suite string) {
-		// apt has the lists of generation 1, and has never used the peer.
+		// apt has the lists of generation 1. It is enabled, but has never asked the peer.
 		m := c.newMachine("pkgswarm", suite, addOtherSuites+definePinFunction+`add_pin pinned 'origin 127.0.0.4' 995
 			echo 'APT::Default-Release "stable"; APT::Architectures { "i386"; };' >apt.conf
 			printf '%s\n' 'Package: library' 'Version: 0' 'Architecture: i386' 'Multi-Arch: same' \
 				'Status: install ok installed' >>/var/lib/dpkg/status
-			apt-get update`)
+			apt-get update
+			`+enableApt)
 		// The peer runs in the chroot, so that it finds this version of apt.
 		m.requireSuccess(`printf '#!/bin/sh\nexec %s /usr/local/bin/pkgswarm "$@"' ` + m.EnterPath + ` >/tmp/pkgswarm
 			chmod +x /tmp/pkgswarm`)
