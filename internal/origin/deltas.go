@@ -97,7 +97,8 @@ func (p *publication) addDeltas(ctx context.Context, changes *changeset.Set) err
 		})
 	})
 	p.deltaOutcome, err = plan.AddFinished(ctx, p.importer.Import)
-	p.result.PendingDeltaCount = len(p.deltaOutcome.Pending)
+	p.result.PendingDeltaCount = len(slices.DeleteFunc(slices.Clone(p.deltaOutcome.Pending),
+		func(pending deltaplan.PendingDelta) bool { return pending.IsAlternative }))
 	for _, packagePath := range slices.Sorted(maps.Keys(p.deltaOutcome.WithdrawnHashes)) {
 		p.addWarning("the delta of %s is withdrawn and was omitted; 'pkgswarm withdraw --undo %s' ends that",
 			packagePath, p.deltaOutcome.WithdrawnHashes[packagePath])
@@ -117,7 +118,7 @@ func (p *publication) finishDeltas(ctx context.Context) {
 	var change RosterChange
 	for _, added := range p.deltaOutcome.Added {
 		p.deltas.RemoveResult(added.Pair)
-		if !wasPublishedLate[added.ID()] {
+		if !wasPublishedLate[added.ID()] && !added.IsAlternative {
 			p.countDelta(added.Size, added.Target.Size)
 		}
 		if roster.IsWithdrawn(added.Target.SHA256) {

@@ -60,7 +60,7 @@ type PublishResult struct {
 	ChangeSummary
 	// Status counts the copies of the generation. It is zero in a dry run.
 	replication.Status
-	// PendingDeltaCount is the number of deltas that the generation lists as pending. They follow without a head.
+	// PendingDeltaCount is the number of packages whose delta the generation lists as pending. It follows without a head.
 	PendingDeltaCount int      `json:"pending_delta_count"`
 	Unchanged         bool     `json:"unchanged"`
 	DryRun            bool     `json:"dry_run"`

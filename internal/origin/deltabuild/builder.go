@@ -154,20 +154,31 @@ func (b *Builder) AllowRetries() {
 	})
 }
 
-// SetQueue replaces the pairs that wait for a build. The first is built first.
-func (b *Builder) SetQueue(pairs []Pair) {
+// SetQueue replaces the pairs that wait for a build, in the order of [Builder.SortQueue].
+func (b *Builder) SetQueue(pairs []Pair, countDemand func(Pair) int) {
 	b.updateState(func() {
-		b.queue = slices.DeleteFunc(slices.Clone(pairs), func(pair Pair) bool {
-			return b.running[pair.ID()]
-		})
+		b.queue = slices.DeleteFunc(slices.Clone(pairs), func(pair Pair) bool { return b.running[pair.ID()] })
+		sortPairs(b.queue, countDemand)
 	})
 }
 
-// SortQueue moves the pairs with the highest countDemand to the front. It keeps the order of equal ones.
-func (b *Builder) SortQueue(countDemand func(PairID) int) {
+// SortQueue moves the pairs with the highest countDemand to the front, but no alternative before another pair.
+// It keeps the order of equal ones.
+func (b *Builder) SortQueue(countDemand func(Pair) int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	slices.SortStableFunc(b.queue, func(x, y Pair) int { return cmp.Compare(countDemand(y.ID()), countDemand(x.ID())) })
+	sortPairs(b.queue, countDemand)
+}
+
+func sortPairs(pairs []Pair, countDemand func(Pair) int) {
+	slices.SortStableFunc(pairs, func(x, y Pair) int {
+		if x.IsAlternative == y.IsAlternative {
+			return cmp.Compare(countDemand(y), countDemand(x))
+		} else if x.IsAlternative {
+			return 1
+		}
+		return -1
+	})
 }
 
 // ListPending returns the set of the queued and running builds.

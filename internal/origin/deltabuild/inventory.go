@@ -5,8 +5,11 @@
 package deltabuild
 
 import (
+	"cmp"
 	"path"
+	"slices"
 	"strings"
+	"unicode"
 
 	"pault.ag/go/debian/version"
 
@@ -21,6 +24,11 @@ const (
 	minSavedBytes = 8 << 10
 	// maxFamilySize bounds the search for a base with another name. A larger family is not one package.
 	maxFamilySize = 256
+	// maxDirectCount limits the deltas from the versions before a package's base. Machines that lag further use
+	// a chain.
+	maxDirectCount = 2
+	// minSiblingSize is the size from which a package gets a delta from a sibling.
+	minSiblingSize = 1 << 20
 )
 
 // savesEnough reports whether deltas of deltaSize bytes are worth publishing for a package of targetSize bytes.
@@ -38,6 +46,9 @@ type Package struct {
 // Pair names the two files of a delta.
 type Pair struct {
 	Base, Target index.Entry
+	// IsAlternative is set unless Base is the result of [Inventory.SelectBase]. Such a delta only makes some machines'
+	// download smaller still.
+	IsAlternative bool
 }
 
 // PairID identifies the contents of a [Pair].
@@ -129,49 +140,100 @@ func (i *Inventory) listCandidates(name fileName) (candidates []Package) {
 
 // The ranks of a candidate for a base, from the worst to the best.
 const (
-	rankUnusable = iota
 	// rankLowerEpoch is a version that only its epoch makes lower than the target's.
-	rankLowerEpoch
+	rankLowerEpoch = iota
 	// rankSimilarName is a lower version whose name differs only in numbers, as those of kernels and libraries do.
 	rankSimilarName
 	rankSameName
 )
 
-// SelectBase returns the highest version of the best rank among those that were published before target.
-func (i *Inventory) SelectBase(target index.Entry) (base index.Entry, isFound bool) {
+// rankedBase is a candidate for a base.
+type rankedBase struct {
+	index.Entry
+	rank    int
+	version version.Version
+}
+
+// listBases returns the usable versions that were published before target: the best rank first, and within it the
+// highest version.
+func (i *Inventory) listBases(target index.Entry) (bases []rankedBase) {
 	targetName, isPackage := parseFileName(target.Path)
 	targetVersion, err := version.Parse(targetName.version)
 	if !isPackage || err != nil {
-		return base, false
+		return nil
 	}
-	var baseVersion version.Version
-	baseRank := rankUnusable
 	for _, candidate := range i.listCandidates(targetName) {
 		if candidate.Generation == 0 || target.Generation != 0 && candidate.Generation >= target.Generation {
 			continue
 		}
 		name, _ := parseFileName(candidate.Path)
-		candidateVersion, err := version.Parse(name.version)
-		if err != nil {
+		base := rankedBase{Entry: candidate.Entry}
+		if base.version, err = version.Parse(name.version); err != nil {
 			continue
 		}
-		var rank int
-		isLower, isSameName := version.Compare(candidateVersion, targetVersion) < 0, name.name == targetName.name
+		isLower, isSameName := version.Compare(base.version, targetVersion) < 0, name.name == targetName.name
 		switch {
 		case isLower && isSameName:
-			rank = rankSameName
+			base.rank = rankSameName
 		case isLower:
-			rank = rankSimilarName
+			base.rank = rankSimilarName
 		case isSameName && i.ReadEpoch != nil && i.ReadEpoch(candidate.Entry) < i.ReadEpoch(target):
-			rank = rankLowerEpoch
+			base.rank = rankLowerEpoch
 		default:
 			continue
 		}
-		if rank > baseRank || rank == baseRank && version.Compare(candidateVersion, baseVersion) > 0 {
-			base, baseVersion, baseRank = candidate.Entry, candidateVersion, rank
+		bases = append(bases, base)
+	}
+	slices.SortStableFunc(bases, func(a, b rankedBase) int {
+		return cmp.Or(b.rank-a.rank, version.Compare(b.version, a.version))
+	})
+	return bases
+}
+
+// SelectBase returns the highest version of the best rank among those that were published before target.
+func (i *Inventory) SelectBase(target index.Entry) (base index.Entry, isFound bool) {
+	if bases := i.listBases(target); len(bases) > 0 {
+		return bases[0].Entry, true
+	}
+	return base, false
+}
+
+// ListPairs returns the deltas for a new target: first the one from [Inventory.SelectBase], and then the direct ones
+// from the versions before that, which lagging machines have.
+func (i *Inventory) ListPairs(target index.Entry) (pairs []Pair) {
+	bases := i.listBases(target)
+	bases = slices.CompactFunc(bases, func(a, b rankedBase) bool { return version.Compare(a.version, b.version) == 0 })
+	for baseIndex, base := range bases[:min(len(bases), 1+maxDirectCount)] {
+		if base.rank != bases[0].rank || base.SHA256 == target.SHA256 {
+			break
+		}
+		pairs = append(pairs, Pair{Base: base.Entry, Target: target, IsAlternative: baseIndex > 0})
+	}
+	return pairs
+}
+
+// ListSiblingPairs returns deltas between those of the new packages that are probably two builds of one library,
+// such as libwebkit2gtk-4.1-0 and libwebkitgtk-6.0-4. A machine that upgrades both needs their common change once.
+// Siblings have the same directory, version, architecture and letters in their names, and a similar size.
+func ListSiblingPairs(packages []index.Entry) (pairs []Pair) {
+	firstSiblings := map[fileName]index.Entry{}
+	for _, target := range slices.SortedFunc(slices.Values(packages), func(a, b index.Entry) int {
+		return cmp.Compare(path.Base(a.Path), path.Base(b.Path))
+	}) {
+		name, isPackage := parseFileName(target.Path)
+		if !isPackage || target.Size < minSiblingSize {
+			continue
+		}
+		name.name = path.Dir(target.Path) + "/" + strings.Join(strings.FieldsFunc(name.name, func(character rune) bool {
+			return !unicode.IsLetter(character)
+		}), "")
+		if base, isFound := firstSiblings[name]; !isFound {
+			firstSiblings[name] = target
+		} else if base.SHA256 != target.SHA256 && 2*min(base.Size, target.Size) >= max(base.Size, target.Size) {
+			pairs = append(pairs, Pair{Base: base, Target: target, IsAlternative: true})
 		}
 	}
-	return base, baseRank != rankUnusable
+	return pairs
 }
 
 // groupDeltas maps each target to its deltas.
@@ -223,53 +285,67 @@ func (i *Inventory) MatchPending() map[string]Pair {
 		name, _ := deltapath.Parse(entry.Path)
 		base, target := contents[deltapath.Shorten(name.Base)], contents[name.Target]
 		if base != nil && target != nil && base.SHA256 == name.Base && i.isRecent(target.Entry) {
-			pairs[entry.Path] = Pair{Base: base.Entry, Target: target.Entry}
+			selected, _ := i.SelectBase(target.Entry)
+			pairs[entry.Path] = Pair{Base: base.Entry, Target: target.Entry, IsAlternative: selected.SHA256 != name.Base}
 		}
 	}
 	return pairs
 }
 
-// ListMissingPairs returns the pairs of Pending, and one for each other recent content that has a base and no delta.
-// The former include superseded targets, through which the chains of lagging machines lead.
+// ListMissingPairs returns the pairs of Pending, all those of each new content, and one for each other recent content
+// that has a base and no delta. The first include superseded targets, through which lagging machines' chains lead.
 func (i *Inventory) ListMissingPairs() (pairs []Pair) {
 	deltas := i.groupDeltas()
 	for _, pair := range i.MatchPending() {
 		pairs = append(pairs, pair)
 		deltas[deltapath.Shorten(pair.Target.SHA256)] = nil
 	}
+	var newPackages []index.Entry
 	for target := range i.iterateRecentPackages {
 		shortHash := deltapath.Shorten(target.SHA256)
 		if _, isCovered := deltas[shortHash]; isCovered {
 			continue
 		}
-		if base, isFound := i.SelectBase(target); isFound && base.SHA256 != target.SHA256 {
-			pairs = append(pairs, Pair{Base: base, Target: target})
-			deltas[shortHash] = nil
+		targetPairs := i.ListPairs(target)
+		if len(targetPairs) == 0 {
+			continue
+		}
+		deltas[shortHash] = nil
+		if target.Generation == 0 {
+			pairs, newPackages = append(pairs, targetPairs...), append(newPackages, target)
+		} else {
+			pairs = append(pairs, targetPairs[0])
 		}
 	}
-	return pairs
+	return append(pairs, ListSiblingPairs(newPackages)...)
 }
 
-// ListObsoletePaths returns the published deltas that are older than MinGeneration, or in no chain that leads
-// to a live package and saves enough. The deltas of pendingPairs count as empty.
+// ListObsoletePaths returns the published deltas that are older than MinGeneration, or in no shortest chain that
+// leads to a live package and saves enough. The deltas of pendingPairs count as empty, but replace no chain.
 func (i *Inventory) ListObsoletePaths(pendingPairs []Pair) (paths []string) {
 	deltas := i.groupDeltas()
 	isUsed := map[string]bool{}
-	var markChains func(target index.Hash, chainSize, packageSize int64)
-	markChains = func(target index.Hash, chainSize, packageSize int64) {
-		for _, entry := range deltas[deltapath.Shorten(target)] {
-			if i.isRecent(entry) && !isUsed[entry.Path] && savesEnough(chainSize+entry.Size, packageSize) {
-				isUsed[entry.Path] = true
+	markChains := func(target index.Hash, packageSize int64) {
+		if len(deltas[deltapath.Shorten(target)]) == 0 {
+			return
+		}
+		chainSizes := map[index.Hash]int64{target: 0}
+		for queue := []index.Hash{target}; len(queue) > 0; queue = queue[1:] {
+			for _, entry := range deltas[deltapath.Shorten(queue[0])] {
 				name, _ := deltapath.Parse(entry.Path)
-				markChains(name.Base, chainSize+entry.Size, packageSize)
+				chainSize := chainSizes[queue[0]] + entry.Size
+				if _, isReached := chainSizes[name.Base]; !isReached && i.isRecent(entry) &&
+					savesEnough(chainSize, packageSize) {
+					isUsed[entry.Path], chainSizes[name.Base], queue = true, chainSize, append(queue, name.Base)
+				}
 			}
 		}
 	}
 	for target := range i.iterateRecentPackages {
-		markChains(target.SHA256, 0, target.Size)
+		markChains(target.SHA256, target.Size)
 	}
 	for _, pair := range pendingPairs {
-		markChains(pair.Base.SHA256, 0, pair.Target.Size)
+		markChains(pair.Base.SHA256, pair.Target.Size)
 	}
 	for _, entry := range i.Deltas {
 		if !isUsed[entry.Path] && entry.Generation != 0 {

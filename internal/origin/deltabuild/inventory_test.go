@@ -2,7 +2,9 @@ package deltabuild
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"pkgswarm/internal/format/deltapath"
@@ -74,5 +76,60 @@ func TestDeltaStaysWhileItsChainIsRecentAndSavesEnough(t *testing.T) {
 		if pairs := inventory.ListMissingPairs(); len(pairs) != 0 {
 			t.Errorf("%s: expected no missing pair, actual %v", name, pairs)
 		}
+	}
+}
+
+func TestNewPackageGetsDirectAndSiblingDeltas(t *testing.T) {
+	var inventory Inventory
+	for stem, generation := range map[string]uint64{
+		"a_1_all": 1, "a_2_all": 2, "a_3_all": 3, "a_4_all": 4, "a_5_all": 0,
+		"earlier_1_all": 1, "earlier_2_all": 2, "earlier_3_all": 3,
+		"libweb2-4.1_1_all": 1, "libweb2-4.1_2_all": 0, "libweb-6.0_1_all": 1, "libweb-6.0_2_all": 0,
+		"libweb-dev_1_all": 1, "libweb-dev_2_all": 0,
+	} {
+		entry := newEntry(stem, generation)
+		entry.Size = minSiblingSize
+		inventory.AddPackage(Package{Entry: entry, IsLive: generation == 0 || stem == "earlier_3_all"})
+	}
+	var actual []string
+	for _, pair := range inventory.ListMissingPairs() {
+		description := fmt.Sprintln(pair.Base.Path, pair.Target.Path, pair.IsAlternative)
+		actual = append(actual, strings.NewReplacer("pool/", "", "_all.deb", "", "\n", "").Replace(description))
+	}
+	expected := []string{
+		"a_2 a_5 true", "a_3 a_5 true", "a_4 a_5 false", "earlier_2 earlier_3 false",
+		"libweb-6.0_1 libweb-6.0_2 false", "libweb-6.0_2 libweb2-4.1_2 true", "libweb-dev_1 libweb-dev_2 false",
+		"libweb2-4.1_1 libweb2-4.1_2 false",
+	}
+	if slices.Sort(actual); !slices.Equal(expected, actual) {
+		t.Errorf("pairs: expected %q, actual %q", expected, actual)
+	}
+}
+
+func TestDirectDeltaReplacesAChainOnlyOnceItIsBuilt(t *testing.T) {
+	first, second, third := newEntry("a_1_all", 1), newEntry("a_2_all", 2), newEntry("a_3_all", 3)
+	inventory := Inventory{Deltas: []index.Entry{newDelta(first, second, 1e3), newDelta(second, third, 1e3)}}
+	inventory.AddPackage(Package{Entry: third, IsLive: true})
+	if actual := inventory.ListObsoletePaths([]Pair{{Base: first, Target: third}}); len(actual) > 0 {
+		t.Errorf("with a pending direct delta: expected no obsolete path, actual %q", actual)
+	}
+	inventory.Deltas = append(inventory.Deltas, newDelta(first, third, 1e3))
+	if actual := inventory.ListObsoletePaths(nil); !slices.Equal(actual, []string{inventory.Deltas[0].Path}) {
+		t.Errorf("expected the obsolete path %s, actual %q", inventory.Deltas[0].Path, actual)
+	}
+}
+
+func TestQueueHasTheMostDemandedFirstAndAlternativesLast(t *testing.T) {
+	newPair := func(demand int64, isAlternative bool) Pair {
+		return Pair{Target: index.Entry{Blob: index.Blob{Size: demand}}, IsAlternative: isAlternative}
+	}
+	pairs := []Pair{newPair(8, true), newPair(1, false), newPair(9, true), newPair(2, false)}
+	sortPairs(pairs, func(pair Pair) int { return int(pair.Target.Size) })
+	var actual []int64
+	for _, pair := range pairs {
+		actual = append(actual, pair.Target.Size)
+	}
+	if expected := []int64{2, 1, 9, 8}; !slices.Equal(expected, actual) {
+		t.Errorf("demands: expected %v, actual %v", expected, actual)
 	}
 }

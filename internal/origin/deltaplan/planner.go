@@ -140,10 +140,8 @@ func (p *Planner) queueDeltas(ctx context.Context, inventory *deltabuild.Invento
 		}
 		holderCounts = p.FetchHolderCounts(ctx, baseKeys)
 	}
-	slices.SortFunc(queue, func(a, b deltabuild.Pair) int {
-		return cmp.Or(holderCounts[b.Base.Key]-holderCounts[a.Base.Key], cmp.Compare(a.Target.Size, b.Target.Size))
-	})
-	p.Builder.SetQueue(queue)
+	slices.SortFunc(queue, func(a, b deltabuild.Pair) int { return cmp.Compare(a.Target.Size, b.Target.Size) })
+	p.Builder.SetQueue(queue, func(pair deltabuild.Pair) int { return holderCounts[pair.Base.Key] })
 	return pairs
 }
 
@@ -216,7 +214,9 @@ func (p *Plan) AddFinished(ctx context.Context, importContent ImportFunc) (Outco
 			outcome.WithdrawnHashes[pair.Target.Path] = entry.SHA256
 		default:
 			added.Entries = append(added.Entries, entry)
-			p.changes.Summary.AddDelta(entry.Size, pair.Target.Size)
+			if !pair.IsAlternative {
+				p.changes.Summary.AddDelta(entry.Size, pair.Target.Size)
+			}
 			outcome.Added = append(outcome.Added, AddedDelta{pair, entry.Size})
 		}
 	}

@@ -17,6 +17,7 @@ import (
 )
 
 // PrepareDeltas builds the deltas of packages that are not yet published, from their published predecessors.
+// Those from siblings follow the publish.
 func (p *Planner) PrepareDeltas(
 	ctx context.Context, monitor *archiveaccess.Monitor, packagePaths []string,
 ) (summary changeset.DeltaSummary, _ error) {
@@ -67,16 +68,25 @@ func (p *Planner) prepareDelta(
 		return 0, 0, err
 	}
 	defer file.Close()
-	target := index.Entry{Path: packagePath}
-	base, hasBase := inventory.SelectBase(target)
-	if !hasBase {
+	pairs := inventory.ListPairs(index.Entry{Path: packagePath})
+	if len(pairs) == 0 {
 		return 0, 0, nil
 	}
-	target.Blob, _, err = index.HashBlob(archiveaccess.NewReader(ctx, file), info.Size())
+	target, _, err := index.HashBlob(archiveaccess.NewReader(ctx, file), info.Size())
 	if err != nil {
 		return 0, 0, err
 	}
 	defer archiveaccess.Suspend(ctx)()
-	deltaSize, err = p.Builder.Build(ctx, deltabuild.Pair{Base: base, Target: target}, file)
-	return deltaSize, target.Size, err
+	for _, pair := range pairs {
+		pair.Target.Blob = target
+		size, err := p.Builder.Build(ctx, pair, file)
+		if !pair.IsAlternative {
+			deltaSize = size
+		}
+		// The publish builds an alternative that fails here.
+		if !pair.IsAlternative && (err != nil || size == 0) {
+			return 0, target.Size, err
+		}
+	}
+	return deltaSize, target.Size, ctx.Err()
 }

@@ -151,6 +151,6 @@ func (p *Publisher) recordDemand(tracker index.Tracker, waiterCounts map[uint64]
 	}
 	p.mutex.Unlock()
 	if len(demand) > 0 {
-		p.config.Builder.SortQueue(func(pair deltabuild.PairID) int { return demand[pair] })
+		p.config.Builder.SortQueue(func(pair deltabuild.Pair) int { return demand[pair.ID()] })
 	}
 }

@@ -43,7 +43,7 @@ type Config struct {
 	CopyContents func(context.Context, []index.Hash) error
 	// ReadRoster returns the newest roster. ReadSettledRoster first waits for a running change.
 	ReadRoster, ReadSettledRoster func() index.Roster
-	// OnPublish is called once for each delta.
+	// OnPublish is called once for each delta that is no alternative.
 	OnPublish func(deltaSize, targetSize int64)
 }
 
@@ -272,7 +272,7 @@ func (p *Publisher) signResults(results map[*lateDelta]index.Blob, roster index.
 		}
 		if delta.isAvailable = isAvailable; isAvailable {
 			result.Blob = blob
-			if !delta.isCounted {
+			if !delta.isCounted && !delta.IsAlternative {
 				delta.isCounted = true
 				p.config.OnPublish(blob.Size, delta.Target.Size)
 			}
