@@ -2,7 +2,10 @@ package cli
 
 import (
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -83,4 +86,13 @@ func formatPublishedDeltas(result origin.PublishResult) (lines string) {
 			english.Plural(result.PendingDeltaCount, "package", ""))
 	}
 	return lines
+}
+
+// formatDeltaExplanations returns lines to append to the result of a publish.
+func formatDeltaExplanations(result origin.PublishResult) string {
+	var lines strings.Builder
+	for _, packagePath := range slices.Sorted(maps.Keys(result.PackagesWithoutDelta)) {
+		fmt.Fprintf(&lines, "\nNo delta for %s: %s", packagePath, result.PackagesWithoutDelta[packagePath])
+	}
+	return lines.String()
 }

@@ -30,6 +30,8 @@ func newPublishCommand() *cobra.Command {
 	command.Flags().BoolVar(&request.Verify, "verify", false,
 		"first read every file in the origin's store, and replace the corrupt ones")
 	command.MarkFlagsMutuallyExclusive("dry-run", "verify")
+	command.Flags().BoolVar(&request.ExplainsDeltas, "explain-deltas", false,
+		"say why each of the newest packages has no delta")
 	command.Flags().StringVar(&request.Keyring, "keyring", "",
 		"refuse a suite that apt would reject with this OpenPGP keyring `FILE`")
 	command.Flags().StringArrayVar(&request.AllowOlderDate, "allow-older-date", nil,
@@ -58,7 +60,8 @@ func newPublishCommand() *cobra.Command {
 		if *asJSON {
 			return printJSON(command, result)
 		}
-		_, err = fmt.Fprintln(command.OutOrStdout(), formatPublishResult(result)+formatCopies(result.Status))
+		_, err = fmt.Fprintln(command.OutOrStdout(),
+			formatPublishResult(result)+formatCopies(result.Status)+formatDeltaExplanations(result))
 		return err
 	}
 	return command

@@ -41,6 +41,7 @@ func (p *publication) commitChanges(ctx context.Context, isReplicated bool) erro
 	p.result.Unchanged = changes.IsEmpty() && isReplicated && isInEpoch && !p.hasLostIndexObject() &&
 		!p.mayBeRestored && !p.hasMovedArchive()
 	if p.request.DryRun {
+		p.explainDeltas(changes)
 		return nil
 	}
 	p.deltas.AllowRetries()

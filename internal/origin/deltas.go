@@ -131,6 +131,17 @@ func (p *publication) finishDeltas(ctx context.Context) {
 	}
 }
 
+// explainDeltas describes the catalog's generation with changes, if the request asks for that.
+func (p *publication) explainDeltas(changes *changeset.Set) {
+	if !p.request.ExplainsDeltas {
+		return
+	}
+	var err error
+	if p.result.PackagesWithoutDelta, err = p.deltaPlanner.ExplainMissingDeltas(changes); err != nil {
+		p.addWarning("%v", err)
+	}
+}
+
 // runDeltaPlanLoop resumes the builds of a generation that this process did not publish, and after a publish
 // that committed none.
 func (o *origin) runDeltaPlanLoop(ctx context.Context) {

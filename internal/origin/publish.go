@@ -36,6 +36,8 @@ type PublishRequest struct {
 	DryRun bool `json:"dry_run,omitempty"`
 	// Verify reads every stored file first, and replaces the corrupt ones.
 	Verify bool `json:"verify,omitempty"`
+	// ExplainsDeltas requests [PublishResult.PackagesWithoutDelta].
+	ExplainsDeltas bool `json:"explains_deltas,omitempty"`
 	// Keyring, if not empty, names the OpenPGP keyring against which every suite's signature is verified.
 	Keyring string `json:"keyring,omitempty"`
 	// KeyringContent is sent because the daemon's user may be unable to read the file.
@@ -61,10 +63,12 @@ type PublishResult struct {
 	// Status counts the copies of the generation. It is zero in a dry run.
 	replication.Status
 	// PendingDeltaCount is the number of packages whose delta the generation lists as pending. It follows without a head.
-	PendingDeltaCount int      `json:"pending_delta_count"`
-	Unchanged         bool     `json:"unchanged"`
-	DryRun            bool     `json:"dry_run"`
-	Warnings          []string `json:"warnings,omitempty"`
+	PendingDeltaCount int `json:"pending_delta_count"`
+	// PackagesWithoutDelta maps paths to reasons.
+	PackagesWithoutDelta map[string]string `json:"packages_without_delta,omitempty"`
+	Unchanged            bool              `json:"unchanged"`
+	DryRun               bool              `json:"dry_run"`
+	Warnings             []string          `json:"warnings,omitempty"`
 }
 
 // publication is the state of one publish.
@@ -160,6 +164,7 @@ func (p *publication) runStages(ctx context.Context) error {
 	if p.request.DryRun {
 		return nil
 	}
+	p.explainDeltas(&changeset.Set{})
 	defer notify.SendSignal(p.collectionRequests)
 	generation := Generation{Generation: head.Generation, Time: head.Time, Summary: p.result.ChangeSummary}
 	if err := p.log.RecordPublish(p.request.ArchiveDirectory, generation, p.omittedPaths); err != nil {

@@ -64,11 +64,17 @@ type Builder struct {
 	threads *semaphore.Weighted
 
 	// mutex guards the fields below. changed is closed and replaced when one of them changes.
-	mutex         sync.Mutex
-	changed       chan struct{}
-	queue         []Pair
-	running       map[PairID]bool
-	failureCounts map[PairID]int
+	mutex    sync.Mutex
+	changed  chan struct{}
+	queue    []Pair
+	running  map[PairID]bool
+	failures map[PairID]buildFailure
+}
+
+// buildFailure counts the consecutive failures of one pair. err is that of the last one.
+type buildFailure struct {
+	count int
+	err   error
 }
 
 // NewBuilder creates config.Directory, and deletes the temporary files that a crash left there.
@@ -84,7 +90,7 @@ func NewBuilder(config Config) (*Builder, error) {
 	}
 	return &Builder{
 		config: config, threads: semaphore.NewWeighted(int64(config.ThreadCount)),
-		changed: make(chan struct{}), running: map[PairID]bool{}, failureCounts: map[PairID]int{},
+		changed: make(chan struct{}), running: map[PairID]bool{}, failures: map[PairID]buildFailure{},
 	}, err
 }
 
@@ -127,7 +133,7 @@ func (b *Builder) ListUnbuilt(pairs []Pair) []Pair {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		_, err := os.Stat(b.formatResultPath(pair))
-		if err == nil || b.failureCounts[pair.ID()] >= maxAttemptCount {
+		if err == nil || b.failures[pair.ID()].count >= maxAttemptCount {
 			return true
 		}
 		// A file that is missing now may be restored later.
@@ -138,7 +144,7 @@ func (b *Builder) ListUnbuilt(pairs []Pair) []Pair {
 		}
 		defer target.Close()
 		if delta.CheckPackage(io.NewSectionReader(target, 0, pair.Target.Size)) != nil {
-			b.failureCounts[pair.ID()] = maxAttemptCount
+			b.failures[pair.ID()] = buildFailure{count: maxAttemptCount}
 			return true
 		}
 		return baseErr != nil
@@ -148,8 +154,8 @@ func (b *Builder) ListUnbuilt(pairs []Pair) []Pair {
 // AllowRetries gives each pair without an attempt left one more, because the cause of its failures may have ended.
 func (b *Builder) AllowRetries() {
 	b.updateState(func() {
-		for id, failureCount := range b.failureCounts {
-			b.failureCounts[id] = min(failureCount, maxAttemptCount-1)
+		for id, failure := range b.failures {
+			b.failures[id] = buildFailure{min(failure.count, maxAttemptCount-1), failure.err}
 		}
 	})
 }
@@ -244,7 +250,7 @@ func (b *Builder) buildNext(ctx context.Context) bool {
 	b.updateState(func() {
 		delete(b.running, pair.ID())
 		if err != nil {
-			b.recordFailure(pair)
+			b.recordFailure(pair, err)
 		}
 	})
 	b.config.OnBuildEnd()
@@ -252,9 +258,10 @@ func (b *Builder) buildNext(ctx context.Context) bool {
 }
 
 // recordFailure queues another build of pair if it has an attempt left. The caller holds mutex.
-func (b *Builder) recordFailure(pair Pair) {
+func (b *Builder) recordFailure(pair Pair, err error) {
 	id := pair.ID()
-	if b.failureCounts[id]++; b.failureCounts[id] < maxAttemptCount && !b.running[id] {
+	b.failures[id] = buildFailure{b.failures[id].count + 1, err}
+	if b.failures[id].count < maxAttemptCount && !b.running[id] {
 		b.queue = append(b.queue, pair)
 	}
 }
@@ -298,6 +305,10 @@ func (b *Builder) Build(ctx context.Context, pair Pair, target *os.File) (int64,
 		return 0, err
 	}
 	if result.IsUnsupported || !savesEnough(size, pair.Target.Size) {
+		reason := cmp.Or(result.Error, describeSaving(size, pair.Target.Size))
+		if err := os.WriteFile(b.formatResultPath(pair)+reasonSuffix, []byte(reason), 0o644); err != nil {
+			return 0, err
+		}
 		size = 0
 	}
 	return size, durable.WriteStream(b.formatResultPath(pair), 0o644, func(file io.Writer) error {
@@ -414,7 +425,7 @@ func (b *Builder) verifyResult(pair Pair, actual index.Hash) error {
 		return nil
 	}
 	b.RemoveResult(pair)
-	b.updateState(func() { b.recordFailure(pair) })
+	b.updateState(func() { b.recordFailure(pair, ErrCorruptResult) })
 	return errors.Join(fmt.Errorf("%w: expected hash %x, actual %s", ErrCorruptResult, expected, actual), err)
 }
 
@@ -449,15 +460,15 @@ func (b *Builder) RemoveResult(pair Pair) {
 func (b *Builder) RemoveExpired(neededPairs []Pair) error {
 	needed := map[string]bool{}
 	b.updateState(func() {
-		failureCounts := map[PairID]int{}
+		failures := map[PairID]buildFailure{}
 		for _, pair := range neededPairs {
-			needed[pair.formatResultName()], failureCounts[pair.ID()] = true, b.failureCounts[pair.ID()]
+			needed[pair.formatResultName()], failures[pair.ID()] = true, b.failures[pair.ID()]
 		}
-		b.failureCounts = failureCounts
+		b.failures = failures
 	})
 	files, err := os.ReadDir(b.config.Directory)
 	for _, file := range files {
-		if needed[strings.TrimSuffix(file.Name(), checksumSuffix)] {
+		if resultName, _, _ := strings.Cut(file.Name(), "."); needed[resultName] {
 			continue
 		}
 		if info, statErr := file.Info(); statErr == nil && time.Since(info.ModTime()) > resultRetention {

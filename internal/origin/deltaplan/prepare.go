@@ -16,13 +16,15 @@ import (
 	"pkgswarm/internal/origin/deltabuild"
 )
 
+var errDeltasDisabled = errors.New("the origin builds no deltas, because --delta-threads is 0")
+
 // PrepareDeltas builds the deltas of packages that are not yet published, from their published predecessors.
 // Those from siblings follow the publish.
 func (p *Planner) PrepareDeltas(
 	ctx context.Context, monitor *archiveaccess.Monitor, packagePaths []string,
 ) (summary changeset.DeltaSummary, _ error) {
 	if p.ThreadCount == 0 {
-		return summary, errors.New("the origin builds no deltas, because --delta-threads is 0")
+		return summary, errDeltasDisabled
 	}
 	inventory, _, err := p.readInventory(&changeset.Set{})
 	if err != nil {
