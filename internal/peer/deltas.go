@@ -28,6 +28,10 @@ func (p *peer) newRebuilder() *rebuild.Rebuilder {
 	}
 	return rebuild.New(rebuild.Config{
 		Mode: mode, Store: p.store, Network: p.exchange, ListEntries: listEntries, LateDeltas: p.lateDeltas,
+		LookupGeneration: func(contentHash index.Hash) uint64 {
+			record, _, _ := p.switcher.Newest().LookupHash(contentHash)
+			return record.Generation
+		},
 		DpkgStatusPath: p.config.DpkgStatusPath, ScratchDirectory: p.config.StateDirectory, Logger: p.logger,
 	})
 }

@@ -269,6 +269,11 @@ func (b *Builder) recordFailure(pair Pair, err error) {
 // Build stores the result of pair, unless it exists. target has the content of pair.Target. Build returns the size
 // of the delta, or zero if the package is to be downloaded whole.
 func (b *Builder) Build(ctx context.Context, pair Pair, target *os.File) (int64, error) {
+	return b.BuildFrom(ctx, pair, b.config.FormatPath(pair.Base.SHA256), target)
+}
+
+// BuildFrom is like Build for a base that is at basePath instead of in the store.
+func (b *Builder) BuildFrom(ctx context.Context, pair Pair, basePath string, target *os.File) (int64, error) {
 	if info, err := os.Stat(b.formatResultPath(pair)); err == nil {
 		return info.Size(), nil
 	}
@@ -277,7 +282,7 @@ func (b *Builder) Build(ctx context.Context, pair Pair, target *os.File) (int64,
 		return 0, err
 	}
 	defer b.threads.Release(threadCount)
-	base, err := os.Open(b.config.FormatPath(pair.Base.SHA256))
+	base, err := os.Open(basePath)
 	if err != nil {
 		return 0, err
 	}

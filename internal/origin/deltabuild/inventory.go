@@ -41,6 +41,8 @@ type Package struct {
 	// Generation is zero for content that is not yet published.
 	index.Entry
 	IsLive bool
+	// RetiredGeneration is zero unless a published generation has retired the package.
+	RetiredGeneration uint64
 }
 
 // Pair names the two files of a delta.
@@ -149,7 +151,7 @@ const (
 
 // rankedBase is a candidate for a base.
 type rankedBase struct {
-	index.Entry
+	Package
 	rank    int
 	version version.Version
 }
@@ -167,7 +169,7 @@ func (i *Inventory) listBases(target index.Entry) (bases []rankedBase) {
 			continue
 		}
 		name, _ := parseFileName(candidate.Path)
-		base := rankedBase{Entry: candidate.Entry}
+		base := rankedBase{Package: candidate}
 		if base.version, err = version.Parse(name.version); err != nil {
 			continue
 		}
@@ -204,7 +206,8 @@ func (i *Inventory) ListPairs(target index.Entry) (pairs []Pair) {
 	bases := i.listBases(target)
 	bases = slices.CompactFunc(bases, func(a, b rankedBase) bool { return version.Compare(a.version, b.version) == 0 })
 	for baseIndex, base := range bases[:min(len(bases), 1+maxDirectCount)] {
-		if base.rank != bases[0].rank || base.SHA256 == target.SHA256 {
+		isExpired := base.RetiredGeneration != 0 && base.RetiredGeneration < i.MinGeneration
+		if base.rank != bases[0].rank || base.SHA256 == target.SHA256 || baseIndex > 0 && isExpired {
 			break
 		}
 		pairs = append(pairs, Pair{Base: base.Entry, Target: target, IsAlternative: baseIndex > 0})
@@ -320,7 +323,7 @@ func (i *Inventory) ListMissingPairs() (pairs []Pair) {
 	return append(pairs, ListSiblingPairs(newPackages)...)
 }
 
-// ListObsoletePaths returns the published deltas that are older than MinGeneration, or in no shortest chain that
+// ListObsoletePaths returns the deltas that are older than MinGeneration, or in no shortest chain that
 // leads to a live package and saves enough. The deltas of pendingPairs count as empty, but replace no chain.
 func (i *Inventory) ListObsoletePaths(pendingPairs []Pair) (paths []string) {
 	deltas := i.groupDeltas()
@@ -348,7 +351,7 @@ func (i *Inventory) ListObsoletePaths(pendingPairs []Pair) (paths []string) {
 		markChains(pair.Base.SHA256, pair.Target.Size)
 	}
 	for _, entry := range i.Deltas {
-		if !isUsed[entry.Path] && entry.Generation != 0 {
+		if !isUsed[entry.Path] {
 			paths = append(paths, entry.Path)
 		}
 	}

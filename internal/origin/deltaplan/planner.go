@@ -106,8 +106,10 @@ func (p *Planner) readInventory(
 			return nil, nil, err
 		case !deltapath.IsDelta(record.Path):
 			if p.ThreadCount > 0 && !roster.IsWithdrawn(record.SHA256) {
-				isLive := !record.Retired && !isDisplaced[record.Path]
-				inventory.AddPackage(deltabuild.Package{Entry: record.Entry, IsLive: isLive})
+				inventory.AddPackage(deltabuild.Package{
+					Entry: record.Entry, IsLive: !record.Retired && !isDisplaced[record.Path],
+					RetiredGeneration: record.RetiredGeneration,
+				})
 			}
 		case record.Retired:
 		case deltapath.IsPending(record.Entry):
@@ -201,7 +203,7 @@ func (p *Plan) AddFinished(ctx context.Context, importContent ImportFunc) (Outco
 	if err != nil {
 		return outcome, err
 	}
-	added, roster := &changeset.Set{}, p.planner.ReadRoster()
+	builtPairs, roster := map[string]deltabuild.Pair{}, p.planner.ReadRoster()
 	var pendingEntries []index.Entry
 	var pendingPairs []deltabuild.Pair
 	for pairIndex, pair := range p.pairs {
@@ -213,18 +215,29 @@ func (p *Plan) AddFinished(ctx context.Context, importContent ImportFunc) (Outco
 		case roster.IsWithdrawn(entry.SHA256):
 			outcome.WithdrawnHashes[pair.Target.Path] = entry.SHA256
 		default:
+			p.inventory.Deltas, builtPairs[entry.Path] = append(p.inventory.Deltas, entry), pair
+		}
+	}
+	// A late delta may be obsolete before a generation has it.
+	added := &changeset.Set{RemovedPaths: slices.Clone(p.unusablePaths)}
+	for _, obsoletePath := range p.inventory.ListObsoletePaths(pendingPairs) {
+		if _, isNew := builtPairs[obsoletePath]; !isNew {
+			added.RemovedPaths = append(added.RemovedPaths, obsoletePath)
+		}
+		delete(builtPairs, obsoletePath)
+	}
+	for _, entry := range p.inventory.Deltas {
+		if pair, isNew := builtPairs[entry.Path]; isNew {
 			added.Entries = append(added.Entries, entry)
+			outcome.Added = append(outcome.Added, AddedDelta{pair, entry.Size})
 			if !pair.IsAlternative {
 				p.changes.Summary.AddDelta(entry.Size, pair.Target.Size)
 			}
-			outcome.Added = append(outcome.Added, AddedDelta{pair, entry.Size})
 		}
 	}
-	p.inventory.Deltas = append(p.inventory.Deltas, added.Entries...)
 	if err := p.planner.Catalog.View(added.ApplyHistory); err != nil {
 		return outcome, err
 	}
-	added.RemovedPaths = slices.Concat(p.unusablePaths, p.inventory.ListObsoletePaths(pendingPairs))
 	if err := p.replacePendingEntries(added, pendingEntries, importContent); err != nil {
 		return outcome, err
 	}

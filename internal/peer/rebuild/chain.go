@@ -1,8 +1,8 @@
 package rebuild
 
 import (
+	"cmp"
 	"context"
-	"iter"
 	"slices"
 	"strings"
 
@@ -14,6 +14,8 @@ import (
 const (
 	// maxChainLength limits the scratch files of a worker, which has one for each intermediate version.
 	maxChainLength = 8
+	// The time to apply one delta counts like the download of the package's size divided by stepCostDivisor.
+	stepCostDivisor = 25
 	// minPresentShare of a base's Installed-Size must exist. A delta avoids optional files unless they are large.
 	minPresentShare = 0.7
 )
@@ -44,7 +46,7 @@ type LateDeltas interface {
 	FetchResults(ctx context.Context, pending []index.Entry)
 }
 
-// findChain returns a chain with the fewest deltas among those that are smaller than the package at location.
+// findChain returns the cheapest chain among those that are smaller than the package at location.
 func (r *Rebuilder) findChain(location index.Location) (chain, bool) {
 	return r.searchChain(location, nil)
 }
@@ -65,18 +67,22 @@ func (r *Rebuilder) ListAwaitedDeltas(entry index.Entry) []index.Entry {
 	if r.config.Mode == ModeOff || r.config.Store.IsComplete(entry.SHA256) {
 		return nil
 	}
-	location := index.Location{Blob: entry.Blob, Paths: []string{entry.Path}}
+	location := index.Location{Blob: entry.Blob, Paths: []string{entry.Path}, Generation: entry.Generation}
 	if _, isFound := r.findChain(location); isFound {
 		return nil
 	}
 	return r.listPendingDeltas(location)
 }
 
-// iterateDeltas yields the readable deltas that rebuild target. It omits those that are still being built if pending
-// is nil. Otherwise it yields them with Size zero, and first appends them to *pending.
-func (r *Rebuilder) iterateDeltas(target index.Hash, pending *[]index.Entry) iter.Seq2[deltapath.Name, index.Entry] {
-	var names []deltapath.Name
-	var entries []index.Entry
+// namedDelta is a delta and the fields of its path in the index.
+type namedDelta struct {
+	index.Entry
+	name deltapath.Name
+}
+
+// listDeltas returns the readable deltas that rebuild target. It omits those that are still being built if pending
+// is nil. Otherwise it returns them with Size zero, and also appends them to *pending.
+func (r *Rebuilder) listDeltas(target index.Hash, pending *[]index.Entry) (deltas []namedDelta) {
 	for entry, err := range r.config.ListEntries(deltapath.FormatTargetPrefix(target)) {
 		name, isValid := deltapath.Parse(entry.Path)
 		if err != nil || !isValid || name.Format > delta.FormatVersion {
@@ -92,34 +98,58 @@ func (r *Rebuilder) iterateDeltas(target index.Hash, pending *[]index.Entry) ite
 				continue
 			}
 		}
-		names, entries = append(names, name), append(entries, entry)
+		deltas = append(deltas, namedDelta{entry, name})
 	}
-	return func(yield func(deltapath.Name, index.Entry) bool) {
-		for deltaIndex, name := range names {
-			if !yield(name, entries[deltaIndex]) {
-				return
-			}
-		}
-	}
+	return deltas
 }
 
-// searchChain is findChain. With pending, the chain may have the deltas that it appends there.
+// searchState is a chain whose base the machine may not have.
+type searchState struct {
+	chain
+	// name is that of the first delta.
+	name deltapath.Name
+	// cost is in bytes. isShared is set if the base is a sibling, a package that is as new as the requested one.
+	// A machine that has the sibling's base upgrades that too, so the deltas that lead to it cost nothing more.
+	cost     int64
+	isShared bool
+}
+
+// searchChain is findChain. With pending, the chain may have the deltas that it appends there, and the installed files
+// of its base are not checked.
 func (r *Rebuilder) searchChain(location index.Location, pending *[]index.Entry) (chain, bool) {
 	if !slices.ContainsFunc(location.Paths, func(path string) bool { return strings.HasSuffix(path, ".deb") }) {
 		return chain{}, false
 	}
-	isVisited := map[index.Hash]bool{location.SHA256: true}
-	for queue := []chain{{base: location.SHA256}}; len(queue) > 0; queue = queue[1:] {
-		for name, entry := range r.iterateDeltas(queue[0].base, pending) {
-			longer := chain{deltas: append([]index.Entry{entry}, queue[0].deltas...), base: name.Base}
-			if isVisited[name.Base] || longer.sumSizes() >= location.Size {
-				continue
+	hasBase := func(state *searchState) bool {
+		if pending == nil {
+			return r.findBase(&state.chain, state.name, location.Size)
+		}
+		_, isInstalled := r.installed.lookupPackage(state.name.Installed)
+		return isInstalled || r.config.Store.IsComplete(state.base)
+	}
+	isVisited := map[index.Hash]bool{}
+	for queue := []searchState{{chain: chain{base: location.SHA256}}}; len(queue) > 0; {
+		slices.SortStableFunc(queue, func(a, b searchState) int { return cmp.Compare(a.cost, b.cost) })
+		state := queue[0]
+		if queue = queue[1:]; isVisited[state.base] {
+			continue
+		}
+		if isVisited[state.base] = true; len(state.deltas) > 0 && hasBase(&state) {
+			return state.chain, true
+		}
+		deltas := r.listDeltas(state.base, pending)
+		for _, first := range deltas {
+			longer := searchState{
+				chain: chain{deltas: append([]index.Entry{first.Entry}, state.deltas...), base: first.name.Base},
+				name:  first.name, cost: state.cost + location.Size/stepCostDivisor, isShared: state.isShared,
 			}
-			isVisited[name.Base] = true
-			if r.findBase(&longer, name, location.Size) {
-				return longer, true
+			if !state.isShared {
+				longer.cost += first.Size
 			}
-			if len(longer.deltas) < maxChainLength {
+			if len(state.deltas) == 0 && len(deltas) > 1 {
+				longer.isShared = r.config.LookupGeneration(longer.base) >= location.Generation
+			}
+			if longer.sumSizes() < location.Size && len(longer.deltas) <= maxChainLength {
 				queue = append(queue, longer)
 			}
 		}

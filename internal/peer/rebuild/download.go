@@ -102,7 +102,7 @@ func (d *partialDownload) requestRanges(ctx context.Context, ranges []delta.Rang
 	}
 	if d.reserved == nil || !reserved.Equal(d.reserved) {
 		d.reserved = reserved
-		d.rebuilder.SetReservedPieces(d.Key, reserved)
+		d.rebuilder.reservePieces(d)
 	}
 	if d.results == nil {
 		if d.isDelta {
@@ -144,7 +144,7 @@ func (d *partialDownload) stopFetch() error {
 	d.cancel()
 	err := <-d.results
 	d.results, d.reserved = nil, nil
-	d.rebuilder.SetReservedPieces(d.Key, nil)
+	d.rebuilder.reservePieces(d)
 	return err
 }
 

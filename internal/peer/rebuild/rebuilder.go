@@ -63,9 +63,11 @@ type Config struct {
 	Store   *store.Store
 	Network Network
 	// ListEntries returns the live entries whose path starts with prefix.
-	ListEntries    func(prefix string) iter.Seq2[index.Entry, error]
-	LateDeltas     LateDeltas
-	DpkgStatusPath string
+	ListEntries func(prefix string) iter.Seq2[index.Entry, error]
+	// LookupGeneration returns the generation that published a content, or zero.
+	LookupGeneration func(index.Hash) uint64
+	LateDeltas       LateDeltas
+	DpkgStatusPath   string
 	// ScratchDirectory receives unnamed files.
 	ScratchDirectory string
 	Logger           *slog.Logger
@@ -86,8 +88,9 @@ type Statistics struct {
 // Rebuilder is a [content.Downloader] that uses deltas. Its methods are safe for concurrent use.
 type Rebuilder struct {
 	Network
-	config    Config
-	installed installedPackages
+	config       Config
+	installed    installedPackages
+	reservations reservations
 	// planRequests wakes Run.
 	planRequests chan struct{}
 	// progressCount grows while any job advances.
