@@ -62,7 +62,7 @@ type PublishResult struct {
 	ChangeSummary
 	// Status counts the copies of the generation. It is zero in a dry run.
 	replication.Status
-	// PendingDeltaCount is the number of packages whose delta the generation lists as pending. It follows without a head.
+	// PendingDeltaCount is the number of packages whose delta is pending, and follows without a head.
 	PendingDeltaCount int `json:"pending_delta_count"`
 	// PackagesWithoutDelta maps paths to reasons.
 	PackagesWithoutDelta map[string]string `json:"packages_without_delta,omitempty"`

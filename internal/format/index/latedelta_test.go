@@ -20,7 +20,8 @@ func TestLateDeltaVerifiesOnlyUnchangedAndUsesNoPieceNumber(t *testing.T) {
 		}
 		document := swarm.SignLateDelta(key, expected)
 		actual, err := swarm.VerifyLateDelta(DerivePublicKey(key), document)
-		if id, idErr := ReadLateDeltaID(document); err != nil || idErr != nil || actual != expected || id != expected.ID {
+		id, idErr := ReadLateDeltaID(document)
+		if err != nil || idErr != nil || actual != expected || id != expected.ID {
 			t.Errorf("expected %+v, actual %+v with ID %d and errors %v, %v", expected, actual, id, err, idErr)
 		}
 		for offset := range document {

@@ -289,7 +289,9 @@ func (i *Inventory) MatchPending() map[string]Pair {
 		base, target := contents[deltapath.Shorten(name.Base)], contents[name.Target]
 		if base != nil && target != nil && base.SHA256 == name.Base && i.isRecent(target.Entry) {
 			selected, _ := i.SelectBase(target.Entry)
-			pairs[entry.Path] = Pair{Base: base.Entry, Target: target.Entry, IsAlternative: selected.SHA256 != name.Base}
+			pairs[entry.Path] = Pair{
+				Base: base.Entry, Target: target.Entry, IsAlternative: selected.SHA256 != name.Base,
+			}
 		}
 	}
 	return pairs

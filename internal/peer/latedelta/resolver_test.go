@@ -28,7 +28,9 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	t.Helper()
-	f := &fixture{key: ed25519.NewKeyFromSeed(make([]byte, 32)), documents: map[index.DeltaID][]byte{}, isConnected: true}
+	f := &fixture{
+		key: ed25519.NewKeyFromSeed(make([]byte, 32)), documents: map[index.DeltaID][]byte{}, isConnected: true,
+	}
 	certificate := index.KeyCertificate{SigningKey: index.DerivePublicKey(f.key)}
 	f.Resolver = New(Config{
 		Swarm: &index.Swarm{}, Catalog: peertest.NewArchive(t).Catalog.Reader, Logger: slog.New(slog.DiscardHandler),
@@ -65,7 +67,9 @@ func TestFetchResultsTakesOneRoundTripAndAcceptsOnlyTheSigningKey(t *testing.T) 
 		expectedDuration time.Duration
 		expectsResult    bool
 	}{
-		"built":   {func(f *fixture, entry index.Entry) { f.addResult(f.key, entry) }, queryDelay + roundTripTime, true},
+		"built": {func(f *fixture, entry index.Entry) {
+			f.addResult(f.key, entry)
+		}, queryDelay + roundTripTime, true},
 		"pending": {func(*fixture, index.Entry) {}, queryDelay + roundTripTime, false},
 		"other key": {func(f *fixture, entry index.Entry) {
 			f.addResult(ed25519.NewKeyFromSeed(f.key[32:]), entry)

@@ -77,7 +77,8 @@ func TestUrgencyComesFromTheSuiteAndThePriority(t *testing.T) {
 	contents := map[string]string{
 		"dists/stable/InRelease": "1", "dists/stable-security/InRelease": "2",
 		"dists/stable" + indexPath: "Priority: required\n" + formatPackages("libc_2_all") +
-			"Priority: standard\n" + formatPackages("ssl_2_all") + "Priority: optional\n" + formatPackages("game_2_all"),
+			"Priority: standard\n" + formatPackages("ssl_2_all") +
+			"Priority: optional\n" + formatPackages("game_2_all"),
 		"dists/stable-security" + indexPath: formatPackages("ssl_2_all", "absent_2_all"),
 	}
 	suites, err := SelectSuites(stageArchive(t, contents),
@@ -118,9 +119,10 @@ func TestPacerDelaysNeitherTheFirstPassNorOneThatIsDue(t *testing.T) {
 		t.Errorf("first pass: expected no delay, actual %v", startTime.Sub(now))
 	}
 	pacer.FinishPass()
-	for publishIndex := range time.Duration(10) {
-		if startTime := pacer.HandlePublish(now.Add(publishIndex*time.Second), time.Minute); startTime.Sub(now) != time.Minute {
-			t.Errorf("publish %d: expected a start after %v, actual %v", publishIndex, time.Minute, startTime.Sub(now))
+	for publishIndex := range 10 {
+		startTime := pacer.HandlePublish(now.Add(time.Duration(publishIndex)*time.Second), time.Minute)
+		if actual := startTime.Sub(now); actual != time.Minute {
+			t.Errorf("publish %d: expected a start after %v, actual %v", publishIndex, time.Minute, actual)
 		}
 	}
 }
