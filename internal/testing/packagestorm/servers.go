@@ -106,6 +106,11 @@ func (h *host) publishHistory(ctx context.Context, origin *testbed.Node) ([]int,
 		if _, err := h.publishGeneration(ctx, origin, generation); err != nil {
 			return nil, err
 		}
+		// A peer remembers a mirror that has not answered.
+		h.waitForHosts(ctx, fmt.Sprint("synchronized/", generation), []int{1, mirrorCount})
+		if err := h.putValue(ctx, fmt.Sprint("published/", generation), nil); err != nil {
+			return nil, err
+		}
 		var machineIndexes []int
 		for machineIndex, machine := range h.Machines {
 			if machine.Generation == generation {
@@ -166,12 +171,10 @@ func (h *host) publishGeneration(ctx context.Context, origin *testbed.Node, gene
 		return 0, err
 	}
 	duration := time.Since(startTime)
-	putErr := h.putValue(ctx, fmt.Sprint("published/", generation), nil)
-	if generation < h.HistoryGenerationCount {
-		return duration, putErr
-	}
+	var putErr error
 	arguments := []string{"--create", "--directory", archiveDirectory}
 	if generation == h.timedGeneration() {
+		putErr = h.putValue(ctx, fmt.Sprint("published/", generation), nil)
 		arguments = append(arguments, fmt.Sprint("--newer-mtime=@", startTime.Unix()-1))
 	}
 	metadata, tarErr := h.runCommand(ctx, "tar", append(arguments, index.MetadataDirectory)...)
@@ -213,7 +216,7 @@ func (h *host) copyFromPool(relativePath string) error {
 	return errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, content, 0o644))
 }
 
-// runMirror serves the last earlier generation, and the timed one after the delay of the mirrors.
+// runMirror serves each earlier generation at once, and the timed one after the delay of the mirrors.
 func (h *host) runMirror(ctx context.Context, hostIndex int) error {
 	h.link.ExemptPort = valuePort
 	if err := h.shapeLink(ctx, workload.Class{Uplink: h.Servers.MirrorUplink}); err != nil {
@@ -224,8 +227,12 @@ func (h *host) runMirror(ctx context.Context, hostIndex int) error {
 		return err
 	}
 	defer server.Close()
-	if err := h.synchronizeMirror(ctx, h.HistoryGenerationCount, 0); err != nil {
-		return err
+	for generation := 1; generation <= h.HistoryGenerationCount; generation++ {
+		err := h.synchronizeMirror(ctx, generation, 0)
+		putErr := h.putValue(ctx, fmt.Sprint("synchronized/", generation, "/", hostIndex), nil)
+		if err := errors.Join(err, putErr); err != nil {
+			return err
+		}
 	}
 	if _, err := h.waitForValue(ctx, fmt.Sprint("published/", h.timedGeneration())); err != nil {
 		return err
