@@ -18,6 +18,8 @@ const (
 	stepCostDivisor = 25
 	// minPresentShare of a base's Installed-Size must exist. A delta avoids optional files unless they are large.
 	minPresentShare = 0.7
+	// xzBlockSize is the uncompressed size of a part, as dpkg-deb compresses by default.
+	xzBlockSize = 24 << 20
 )
 
 // chain leads from a version that the machine has to a requested package.
@@ -122,7 +124,7 @@ func (r *Rebuilder) searchChain(location index.Location, pending *[]index.Entry)
 	}
 	hasBase := func(state *searchState) bool {
 		if pending == nil {
-			return r.findBase(&state.chain, state.name, location.Size)
+			return r.findBase(&state.chain, state.name)
 		}
 		_, isInstalled := r.installed.lookupPackage(state.name.Installed)
 		return isInstalled || r.config.Store.IsComplete(state.base)
@@ -157,10 +159,9 @@ func (r *Rebuilder) searchChain(location index.Location, pending *[]index.Entry)
 	return chain{}, false
 }
 
-// findBase sets the fields of c that describe the base of the delta with name, and reports whether that is usable for
-// a package of targetSize bytes. A part fails if one of its files is missing, so a package of one part needs every
-// required file.
-func (r *Rebuilder) findBase(c *chain, name deltapath.Name, targetSize int64) bool {
+// findBase sets the fields of c that describe the base of the delta with name, and reports whether that is usable.
+// A part fails if one of its files is missing, so a package of one part needs every required file.
+func (r *Rebuilder) findBase(c *chain, name deltapath.Name) bool {
 	installed, isInstalled := r.installed.lookupPackage(name.Installed)
 	c.isInstalled = isInstalled
 	if isStored := r.config.Store.IsComplete(name.Base); isStored || !isInstalled {
@@ -171,6 +172,7 @@ func (r *Rebuilder) findBase(c *chain, name deltapath.Name, targetSize int64) bo
 	if !files.lacksRequired && !files.lacksOptional {
 		return true
 	}
+	hasOnePart := installed.Size > 0 && installed.Size <= xzBlockSize
 	hasMostBytes := files.presentBytes > 0 && float64(files.presentBytes) >= minPresentShare*float64(installed.Size)
-	return hasMostBytes && (!files.lacksRequired || targetSize > typicalPartSize)
+	return hasMostBytes && (!files.lacksRequired || !hasOnePart)
 }
