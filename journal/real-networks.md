@@ -28,8 +28,18 @@ A reset ends the sender's socket and deletes its NAT entry. The old five dials w
 | A dial time agreed through the tracker | Not built. It needs a protocol change and the one-way delays. |
 | **Redial after each rejection, for 4 s** | One SYN is nearly always in flight, so the other end's first SYN usually crosses it. It needs no protocol change. |
 
-Redialing at once can lock both ends in step: each SYN follows the reset that has just closed the other NAT. Each pause therefore has a random part of up to a quarter of the round trip.
-At most one dial per 20 ms bounds a hopeless attempt at about 180 SYNs. A router that drops causes no redial.
+The first version paused after each rejection for a random part of the round trip, so that the two ends could not stay in step. A repeated test then failed once in 450 cases, between routers that send ICMP errors.
+Such an error ends the socket but leaves the NAT entry. A SYN that arrives during the pause reaches the listener. Its answer never arrives, apparently because its sequence number is outside the entry's window,
+and its half-open connection makes the next dial fail with `EADDRNOTAVAIL`.
+
+| Variant, with a random relay delay and a round trip of 40 ms | Failures with resets | With ICMP errors |
+|---|---|---|
+| A pause after each rejection | 0 of 120 | 31 of 240 |
+| A socket filter that hides those SYNs from the listener | Not built: the kernel refuses it without privileges | |
+| **No pause for the first 100 dials** | 0 of 160 | 5 of 320 |
+
+The remaining failures fall into the time that a redial takes on a loaded host. The fear of staying in step was wrong, or the host's own jitter ends it.
+Later dials pause for 20 ms on average, which bounds a hopeless attempt at about 300 SYNs. A router that drops causes no redial.
 
 Requesters that reached a holder, both behind routers that reset:
 

@@ -24,8 +24,11 @@ const serverRoleMarker = 0x00
 // A router may reject a SYN until its own host has dialed, and the rejection closes the sender's NAT again.
 // Between two such routers the SYNs must cross, so a rejected end keeps one SYN in flight for holePunchRedialDuration.
 const (
-	holePunchRedialDuration  = 4 * time.Second
-	minHolePunchDialInterval = 20 * time.Millisecond
+	holePunchRedialDuration = 4 * time.Second
+	// An ICMP error leaves the NAT open. A SYN that arrives between two dials then reaches the listener, whose
+	// sequence number the NAT refuses. So only the dials after immediateRedialCount have a pause.
+	immediateRedialCount = 100
+	maxRedialPause       = 40 * time.Millisecond
 )
 
 // isRejection reports whether err comes from a reset, or from an ICMP error that a firewall sends.
@@ -38,8 +41,7 @@ func isRejection(err error) bool {
 // opens the local NAT or firewall, and the socket then waits for the SYN of the other end.
 func (e *Endpoint) punchHole(dialContext context.Context, contact discovery.Contact) (*Conn, error) {
 	dialer := e.newBoundDialer(e.Port())
-	for startTime := time.Now(); ; {
-		dialTime := time.Now()
+	for dialIndex, startTime := 0, time.Now(); ; dialIndex++ {
 		socket, err := dialer.DialContext(dialContext, "tcp", contact.Address.String())
 		if err == nil {
 			conn, err := e.config.Identity.authenticatePunchedSocket(e.lifetime, socket, contact.ID)
@@ -51,10 +53,7 @@ func (e *Endpoint) punchHole(dialContext context.Context, contact discovery.Cont
 		if !isRejection(err) || time.Since(startTime) >= holePunchRedialDuration {
 			return nil, err
 		}
-		// Without jitter, each end's SYN could follow the other end's rejection forever.
-		roundTrip := time.Since(dialTime)
-		interval := max(roundTrip, minHolePunchDialInterval)
-		if !notify.WaitForDelay(dialContext, interval-roundTrip+rand.N(interval/4)) {
+		if dialIndex >= immediateRedialCount && !notify.WaitForDelay(dialContext, rand.N(maxRedialPause)) {
 			return nil, err
 		}
 	}
